@@ -1,0 +1,182 @@
+package dagkv
+
+import (
+	"log/slog"
+	"time"
+)
+
+// Options configures a Node. DataDirectory and CredentialsFile are required.
+type Options struct {
+	// DataDirectory holds the replica. One process at a time may open it.
+	DataDirectory string
+	// CredentialsFile is the file that "dagkv fleet enroll" wrote for this device.
+	CredentialsFile string
+	// ListenAddress accepts peer connections. Empty accepts none.
+	ListenAddress string
+	// AdvertiseAddress is the address that peers learn. Empty derives it from ListenAddress.
+	AdvertiseAddress string
+	// Peers lists seed addresses as host:port.
+	Peers []string
+	// DisableDiscovery limits the node to Peers and inbound connections.
+	DisableDiscovery bool
+	// DisableMDNS turns off multicast discovery only.
+	DisableMDNS bool
+	// ForceReady ends the joining or recovering state without waiting for
+	// peers. Reads may then return older values than this device once did.
+	ForceReady bool
+	// Logger receives structured logs. Nil discards them.
+	Logger *slog.Logger
+}
+
+// Version identifies one write of a key. For one key, the bytewise order of
+// versions is their order.
+type Version string
+
+// BlockID is the CID of a block.
+type BlockID string
+
+// Record is the winning version of a key.
+type Record struct {
+	Key     string
+	Value   []byte
+	Version Version
+	// Deleted marks a tombstone. Scan omits tombstones.
+	Deleted bool
+	// ConflictCount is the number of live versions besides the winner.
+	ConflictCount int
+}
+
+// KeyVersion is one live version of a key.
+type KeyVersion struct {
+	Version Version
+	Value   []byte
+	Deleted bool
+	Author  string
+	Time    time.Time
+}
+
+// Operation writes or deletes one key.
+type Operation struct {
+	Key    string
+	Value  []byte
+	Delete bool
+	// IfVersion requires this winning version on the local replica.
+	IfVersion Version
+	// IfAbsent requires that the key is absent or deleted on the local replica.
+	IfAbsent bool
+	// IfPresent requires that the key has a value on the local replica.
+	IfPresent bool
+}
+
+// WriteResult identifies a write that is on stable storage.
+type WriteResult struct {
+	Version Version
+	Block   BlockID
+}
+
+// ScanOptions selects keys. The zero value selects all of them.
+type ScanOptions struct {
+	Prefix     string
+	StartAfter string
+	// Limit is the maximum record count. Zero means no limit.
+	Limit int
+}
+
+// WatchOptions selects the changes that Watch reports.
+type WatchOptions struct {
+	Prefix string
+	// Cursor resumes after an earlier Event. Empty starts at the present.
+	Cursor string
+}
+
+// Event reports the current winner of a key that changed.
+type Event struct {
+	Record
+	// Cursor resumes the watch after this event, also across restarts.
+	Cursor string
+}
+
+// State says whether a node serves data.
+type State string
+
+// The states of a node.
+const (
+	StateJoining    State = "joining"
+	StateRecovering State = "recovering"
+	StateReady      State = "ready"
+)
+
+// Status describes a node. Its JSON form is the body of GET /v1/status.
+type Status struct {
+	Name  string `json:"name"`
+	Role  string `json:"role"`
+	State State  `json:"state"`
+	// Dataset is the CID of the genesis block. It is empty until the node has one.
+	Dataset   BlockID `json:"dataset"`
+	HeadCount int     `json:"head_count"`
+	// HeadsDigest is equal on two nodes exactly when their merged histories are.
+	HeadsDigest   string `json:"heads_digest"`
+	MergedBlocks  uint64 `json:"merged_blocks"`
+	StagedBlocks  uint64 `json:"staged_blocks"`
+	MissingBlocks uint64 `json:"missing_blocks"`
+	DamagedBlocks uint64 `json:"damaged_blocks"`
+	// UnreplicatedBlocks counts local writes that no peer is known to hold.
+	UnreplicatedBlocks uint64 `json:"unreplicated_blocks"`
+	// LagBlocks estimates how many blocks the connected peers have and this node lacks.
+	LagBlocks uint64 `json:"lag_blocks"`
+	// StorageError is the disk failure that currently blocks writes, if any.
+	StorageError string       `json:"storage_error,omitempty"`
+	Counters     Counters     `json:"counters"`
+	Peers        []PeerStatus `json:"peers"`
+	// Missing details at most 100 of the missing blocks, oldest first.
+	Missing []MissingBlock `json:"missing"`
+}
+
+// Counters count events since the node was opened.
+type Counters struct {
+	BlocksReceived uint64 `json:"blocks_received"`
+	// BlocksDuplicate counts received blocks that were already stored.
+	BlocksDuplicate uint64 `json:"blocks_duplicate"`
+	BlocksMerged    uint64 `json:"blocks_merged"`
+	// WalksStarted counts the fetches that this node requested.
+	WalksStarted uint64 `json:"walks_started"`
+	// BytesReceived and BytesSent count peer traffic, TLS overhead included.
+	BytesReceived uint64 `json:"bytes_received"`
+	BytesSent     uint64 `json:"bytes_sent"`
+}
+
+// PeerStatus describes a connected peer, or an address whose last connection failed.
+type PeerStatus struct {
+	Name    string `json:"name"`
+	Role    string `json:"role"`
+	Address string `json:"address"`
+	// Direction is "inbound" or "outbound".
+	Direction string `json:"direction"`
+	Connected bool   `json:"connected"`
+	// Relation is "source" (this node follows it), "subscriber" (it follows this node) or "standby".
+	Relation              string  `json:"relation,omitempty"`
+	RoundTripMilliseconds float64 `json:"round_trip_ms"`
+	// LagBlocks is how many fewer blocks the peer has merged than this node.
+	LagBlocks          uint64    `json:"lag_blocks"`
+	UnreplicatedBlocks uint64    `json:"unreplicated_blocks"`
+	BytesReceived      uint64    `json:"bytes_received"`
+	BytesSent          uint64    `json:"bytes_sent"`
+	LastContact        time.Time `json:"last_contact,omitzero"`
+	LastError          string    `json:"last_error"`
+}
+
+// MissingBlock describes a block that is known to exist and could not be fetched.
+type MissingBlock struct {
+	Block       BlockID   `json:"block"`
+	Since       time.Time `json:"since"`
+	Attempts    int       `json:"attempts"`
+	LastError   string    `json:"last_error"`
+	AnnouncedBy string    `json:"announced_by"`
+}
+
+// Faults makes reads of blocks for peers fail. It exists for fault tests.
+type Faults struct {
+	Withhold []BlockID
+	// Stall makes those reads hang instead of returning an error.
+	Stall bool
+}
