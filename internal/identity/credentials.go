@@ -1,0 +1,83 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+)
+
+// Credentials identify one device and its fleet. They are safe for concurrent
+// use, and print as the device name only.
+type Credentials struct {
+	Name string
+	Role Role
+
+	key       ed25519.PrivateKey
+	authority *x509.Certificate
+	// self is replaced by ApplyRenewal.
+	self atomic.Pointer[Device]
+}
+
+// LoadCredentials reads the file that Fleet.Enroll produced. It does not check
+// the expiry time, so that a device opens offline whatever its clock reads.
+func LoadCredentials(path string) (*Credentials, error) {
+	credentials, err := readCredentials(path)
+	if err != nil {
+		return nil, fmt.Errorf("load credentials file %s: %w", path, err)
+	}
+	return credentials, nil
+}
+
+func readCredentials(path string) (*Credentials, error) {
+	key, certificates, err := readKeyFile(path)
+	if err != nil {
+		return nil, err
+	}
+	last := len(certificates) - 1
+	if last == 0 {
+		return nil, errors.New("expected a device certificate and a CA certificate, as \"dagkv fleet enroll\" writes them")
+	}
+	credentials := &Credentials{key: key, authority: certificates[last]}
+	self, err := verifyChain(credentials.authority, certificates[:last])
+	if err != nil {
+		return nil, err
+	}
+	credentials.Name, credentials.Role = self.Name, self.Role
+	credentials.self.Store(self)
+	return credentials, nil
+}
+
+// Encode returns the credentials file, with the current renewal.
+func (c *Credentials) Encode() ([]byte, error) {
+	return encodeKeyFile(c.key, append(getRawCertificates(c.self.Load().chain), c.authority.Raw)...)
+}
+
+// TLSCertificate returns the current chain, without the CA, and the key.
+func (c *Credentials) TLSCertificate() *tls.Certificate {
+	chain := c.self.Load().chain
+	return &tls.Certificate{Certificate: getRawCertificates(chain), PrivateKey: c.key, Leaf: chain[0]}
+}
+
+// ExpiryTime returns the end of the certificate's validity. It is zero for a relay.
+func (c *Credentials) ExpiryTime() time.Time { return c.self.Load().ExpiryTime }
+
+// FleetID returns a short public fingerprint of the CA.
+func (c *Credentials) FleetID() string {
+	digest := sha256.Sum256(c.authority.Raw)
+	return hex.EncodeToString(digest[:6])
+}
+
+// Format keeps the private key out of every fmt verb.
+func (c *Credentials) Format(state fmt.State, _ rune) {
+	_, _ = fmt.Fprintf(state, "%s %q", c.Role, c.Name)
+}
+
+// LogValue keeps the private key out of structured logs.
+func (c *Credentials) LogValue() slog.Value { return slog.StringValue(c.Name) }

@@ -1,0 +1,192 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// The files of a fleet directory. The two lists hold one device name per line.
+const (
+	authorityFile = "ca.pem"
+	enrolledFile  = "enrolled.txt"
+	revokedFile   = "revoked.txt"
+)
+
+// TabletLifetime is how long a tablet certificate is valid after enrolment or
+// renewal. Relay certificates and the CA do not expire.
+const TabletLifetime = 2 * 365 * 24 * time.Hour
+
+// noExpiry is RFC 5280's value for a certificate without an expiry time.
+var noExpiry = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+
+// Fleet is an open fleet CA. It is safe for concurrent use.
+type Fleet struct {
+	directory   string
+	key         ed25519.PrivateKey
+	certificate *x509.Certificate
+}
+
+// InitFleet creates a CA in directory. It never replaces an existing CA.
+func InitFleet(directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return fmt.Errorf("create fleet directory: %w", err)
+	}
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return fmt.Errorf("generate CA key: %w", err)
+	}
+	template := &x509.Certificate{
+		Subject:               pkix.Name{CommonName: "dagkv"},
+		NotBefore:             time.Unix(0, 0),
+		NotAfter:              noExpiry,
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, key)
+	if err != nil {
+		return fmt.Errorf("create CA certificate: %w", err)
+	}
+	data, err := encodeKeyFile(key, certificate)
+	if err != nil {
+		return err
+	}
+	// Link, unlike Rename, fails when the destination exists.
+	err = publishFile(filepath.Join(directory, authorityFile), data, os.Link)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("directory %s already holds a fleet CA: %w", directory, fs.ErrExist)
+	}
+	return err
+}
+
+// OpenFleet opens the CA that InitFleet created in directory.
+func OpenFleet(directory string) (*Fleet, error) {
+	path := filepath.Join(directory, authorityFile)
+	key, certificates, err := readKeyFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("directory %s holds no fleet CA; create one with \"dagkv fleet init\": %w", directory, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read fleet CA %s: %w", path, err)
+	}
+	if !certificates[0].IsCA {
+		return nil, fmt.Errorf("read fleet CA %s: the certificate is not a CA certificate", path)
+	}
+	return &Fleet{directory: directory, key: key, certificate: certificates[0]}, nil
+}
+
+// Enroll generates a key for the device and returns its credentials file: the
+// key, the certificate and the CA certificate as PEM. A name may be enrolled
+// again, unless it is revoked.
+func (f *Fleet) Enroll(name string, role Role) ([]byte, error) {
+	return f.EnrollAt(name, role, time.Now())
+}
+
+// EnrollAt is Enroll with an explicit enrolment time.
+func (f *Fleet) EnrollAt(name string, role Role, now time.Time) ([]byte, error) {
+	if err := errors.Join(ValidateName(name), validateRole(role)); err != nil {
+		return nil, err
+	}
+	revoked, err := f.containsName(revokedFile, name)
+	if err != nil {
+		return nil, err
+	}
+	if revoked {
+		return nil, fmt.Errorf("device name %q is %w permanently; enrol the replacement under a new name", name, ErrRevoked)
+	}
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, fmt.Errorf("generate device key: %w", err)
+	}
+	certificate, err := issueCertificate(name, role, publicKey, now, f.certificate, f.key)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.appendName(enrolledFile, name); err != nil {
+		return nil, err
+	}
+	return encodeKeyFile(key, certificate, f.certificate.Raw)
+}
+
+// Revoke returns a PEM revocation of every certificate with that name, past
+// and future. It refuses a name that was never enrolled, so that a typing
+// error cannot pass for a revocation.
+func (f *Fleet) Revoke(name string) ([]byte, error) {
+	if err := ValidateName(name); err != nil {
+		return nil, err
+	}
+	enrolled, err := f.containsName(enrolledFile, name)
+	if err != nil {
+		return nil, err
+	}
+	if !enrolled {
+		return nil, fmt.Errorf("device name %q is not listed in %s; check the spelling, or add the name to that file",
+			name, filepath.Join(f.directory, enrolledFile))
+	}
+	if err := f.appendName(revokedFile, name); err != nil {
+		return nil, err
+	}
+	return EncodeRevocations(signRevocation(f.key, name, time.Now())), nil
+}
+
+// issueCertificate signs a certificate without extensions, since every full
+// handshake carries it.
+func issueCertificate(name string, role Role, publicKey any, now time.Time,
+	issuer *x509.Certificate, issuerKey ed25519.PrivateKey,
+) ([]byte, error) {
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
+		NotBefore: now,
+		NotAfter:  noExpiry,
+	}
+	if role == RoleTablet {
+		template.NotAfter = now.Add(TabletLifetime)
+	}
+	parent := &x509.Certificate{RawSubject: issuer.RawSubject}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, publicKey, issuerKey)
+	if err != nil {
+		return nil, fmt.Errorf("create certificate for %q: %w", name, err)
+	}
+	return certificate, nil
+}
+
+func (f *Fleet) containsName(listFile, name string) (bool, error) {
+	data, err := os.ReadFile(filepath.Join(f.directory, listFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	for line := range strings.Lines(strings.TrimPrefix(string(data), "\ufeff")) {
+		if strings.TrimSpace(line) == name {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// appendName does not sync: the lists only catch operator errors, and no node
+// depends on them.
+func (f *Fleet) appendName(listFile, name string) error {
+	file, err := os.OpenFile(filepath.Join(f.directory, listFile), os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	line := name + "\n"
+	if info, err := file.Stat(); err == nil && info.Size() > 0 {
+		// An editor may have saved the list without a final newline.
+		var last [1]byte
+		if _, err := file.ReadAt(last[:], info.Size()-1); err == nil && last[0] != '\n' {
+			line = "\n" + line
+		}
+	}
+	_, err = file.WriteString(line)
+	return errors.Join(err, file.Close())
+}

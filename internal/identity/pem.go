@@ -1,0 +1,106 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+)
+
+const (
+	pemPrivateKey  = "PRIVATE KEY"
+	pemCertificate = "CERTIFICATE"
+	pemRevocation  = "DAGKV REVOCATION"
+
+	// maxKeyFileBytes bounds a credentials or CA file. A real one is under 3 KiB.
+	maxKeyFileBytes = 64 << 10
+)
+
+// decodePEM returns the contents of all blocks of blockType, in order.
+func decodePEM(data []byte, blockType string) [][]byte {
+	var contents [][]byte
+	rest := bytes.TrimPrefix(data, []byte("\ufeff"))
+	for {
+		var block *pem.Block
+		if block, rest = pem.Decode(rest); block == nil {
+			return contents
+		}
+		if block.Type == blockType {
+			contents = append(contents, block.Bytes)
+		}
+	}
+}
+
+func encodePEM(blockType string, contents ...[]byte) []byte {
+	var data []byte
+	for _, content := range contents {
+		data = append(data, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: content})...)
+	}
+	return data
+}
+
+func encodeKeyFile(key ed25519.PrivateKey, certificates ...[]byte) ([]byte, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, fmt.Errorf("encode private key: %w", err)
+	}
+	return append(encodePEM(pemPrivateKey, der), encodePEM(pemCertificate, certificates...)...), nil
+}
+
+// readKeyFile reads one Ed25519 key and at least one certificate. The first
+// certificate belongs to the key. No error quotes the file's content.
+func readKeyFile(path string) (ed25519.PrivateKey, []*x509.Certificate, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { _ = file.Close() }()
+	data, err := io.ReadAll(io.LimitReader(file, maxKeyFileBytes+1))
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(data) > maxKeyFileBytes {
+		return nil, nil, fmt.Errorf("file is larger than %d bytes", maxKeyFileBytes)
+	}
+	keys := decodePEM(data, pemPrivateKey)
+	if len(keys) != 1 {
+		return nil, nil, fmt.Errorf("found %d PEM private keys; expected 1", len(keys))
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(keys[0])
+	key, isEd25519 := parsed.(ed25519.PrivateKey)
+	if err != nil || !isEd25519 {
+		return nil, nil, errors.New("private key is not a valid Ed25519 key")
+	}
+	certificates, err := parseCertificates(data)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !key.Public().(ed25519.PublicKey).Equal(certificates[0].PublicKey) {
+		return nil, nil, errors.New("private key does not match the certificate")
+	}
+	return key, certificates, nil
+}
+
+// parseCertificates returns the certificates in PEM data, at least one.
+func parseCertificates(data []byte) ([]*x509.Certificate, error) {
+	certificates, err := x509.ParseCertificates(bytes.Join(decodePEM(data, pemCertificate), nil))
+	if err != nil {
+		return nil, err
+	}
+	if len(certificates) == 0 {
+		return nil, errors.New("found no PEM certificate")
+	}
+	return certificates, nil
+}
+
+func getRawCertificates(certificates []*x509.Certificate) [][]byte {
+	raw := make([][]byte, len(certificates))
+	for index, certificate := range certificates {
+		raw[index] = certificate.Raw
+	}
+	return raw
+}

@@ -1,0 +1,145 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A revocation is format(1) | Unix seconds(8) | name | signature(64).
+const (
+	revocationFormat      = 1
+	revocationHeaderBytes = 9
+	// revocationContext separates these signatures from those of certificates.
+	revocationContext = "dagkv revocation\x00"
+)
+
+// MaxRevocations bounds a RevocationSet, at about 20 MB of memory.
+const MaxRevocations = 1 << 16
+
+// Revocation is a verified statement of the CA that a name is revoked.
+type Revocation struct {
+	Name string
+	Time time.Time
+	// Raw is the signed binary form.
+	Raw []byte
+}
+
+func signRevocation(key ed25519.PrivateKey, name string, now time.Time) Revocation {
+	body := binary.BigEndian.AppendUint64([]byte{revocationFormat}, uint64(now.Unix()))
+	body = append(body, name...)
+	signature := ed25519.Sign(key, slices.Concat([]byte(revocationContext), body))
+	return Revocation{Name: name, Time: now, Raw: append(body, signature...)}
+}
+
+// VerifyRevocation parses the binary form and checks the CA's signature.
+func (c *Credentials) VerifyRevocation(raw []byte) (Revocation, error) {
+	if len(raw) > 0 && raw[0] != revocationFormat {
+		return Revocation{}, fmt.Errorf("revocation has format %d; this version supports format %d", raw[0], revocationFormat)
+	}
+	bodyLength := len(raw) - ed25519.SignatureSize
+	if bodyLength <= revocationHeaderBytes || bodyLength > revocationHeaderBytes+MaxNameBytes {
+		return Revocation{}, fmt.Errorf("revocation has an invalid length of %d bytes", len(raw))
+	}
+	body, signature := raw[:bodyLength], raw[bodyLength:]
+	if c.authority.CheckSignature(x509.PureEd25519, slices.Concat([]byte(revocationContext), body), signature) != nil {
+		return Revocation{}, fmt.Errorf("revocation is %w", ErrForeignFleet)
+	}
+	return Revocation{
+		Name: string(body[revocationHeaderBytes:]),
+		Time: time.Unix(int64(binary.BigEndian.Uint64(body[1:])), 0),
+		Raw:  bytes.Clone(raw),
+	}, nil
+}
+
+// DecodeRevocations verifies every revocation in PEM data. It returns the
+// valid ones, and an error if there is an invalid one or none at all.
+func (c *Credentials) DecodeRevocations(data []byte) ([]Revocation, error) {
+	blocks := decodePEM(data, pemRevocation)
+	if len(blocks) == 0 {
+		return nil, errors.New("found no PEM block of type " + pemRevocation)
+	}
+	var revocations []Revocation
+	var lastError error
+	for _, raw := range blocks {
+		if revocation, err := c.VerifyRevocation(raw); err != nil {
+			lastError = err
+		} else {
+			revocations = append(revocations, revocation)
+		}
+	}
+	return revocations, lastError
+}
+
+// EncodeRevocations returns the PEM form that DecodeRevocations reads.
+func EncodeRevocations(revocations ...Revocation) []byte {
+	var data []byte
+	for _, revocation := range revocations {
+		data = append(data, encodePEM(pemRevocation, revocation.Raw)...)
+	}
+	return data
+}
+
+// RevocationDigest is the XOR of the hashes of a set of revoked names. Only the
+// CA adds names, so nobody else can search for a collision.
+type RevocationDigest [8]byte
+
+// RevocationSet is a grow-only set of revocations, keyed by name. The zero
+// value is empty. It is safe for concurrent use.
+type RevocationSet struct {
+	mutex  sync.RWMutex
+	byName map[string]Revocation
+	digest RevocationDigest
+}
+
+// Add inserts revocation and reports whether its name is new.
+func (s *RevocationSet) Add(revocation Revocation) (bool, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, found := s.byName[revocation.Name]; found {
+		return false, nil
+	}
+	if len(s.byName) >= MaxRevocations {
+		return false, fmt.Errorf("revocation list is at its limit of %d names", MaxRevocations)
+	}
+	if s.byName == nil {
+		s.byName = map[string]Revocation{}
+	}
+	s.byName[revocation.Name] = revocation
+	hash := sha256.Sum256([]byte(revocation.Name))
+	subtle.XORBytes(s.digest[:], s.digest[:], hash[:len(s.digest)])
+	return true, nil
+}
+
+// Get returns the revocation of name, if there is one.
+func (s *RevocationSet) Get(name string) (Revocation, bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	revocation, found := s.byName[name]
+	return revocation, found
+}
+
+// List returns all revocations, newest first.
+func (s *RevocationSet) List() []Revocation {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.SortedFunc(maps.Values(s.byName), func(a, b Revocation) int {
+		return bytes.Compare(b.Raw, a.Raw) // Raw starts with the big-endian time.
+	})
+}
+
+// Digest returns a value that is equal for sets with equal names.
+func (s *RevocationSet) Digest() RevocationDigest {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.digest
+}
