@@ -1,0 +1,104 @@
+// Package block defines blocks, their canonical DAG-CBOR encoding, hashes and versions.
+package block
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+)
+
+// Format is the version of the canonical encoding.
+const Format = 1
+
+// Limits of one block.
+const (
+	MaxKeyBytes    = 1024
+	MaxValueBytes  = 1 << 20
+	MaxOperations  = 10_000
+	MaxAuthorBytes = 255
+	// MaxBytes limits the sum of key and value sizes.
+	MaxBytes = 4 << 20
+	// MaxParents keeps a block's parent hashes within 8 KiB, which any usable connection carries.
+	MaxParents = 256
+	// MaxSupersedes limits the superseded versions of all operations together.
+	MaxSupersedes = 1 << 17
+	// MaxTime keeps times exact in JSON numbers.
+	MaxTime = 1<<53 - 1
+)
+
+// Operation writes one key.
+type Operation struct {
+	Key     []byte
+	Value   []byte
+	Deleted bool
+	// Supersedes lists, in ascending order, the live versions of Key that the writer held.
+	Supersedes []Version
+}
+
+// Block is the content of a block apart from its parents. A join block is the zero value.
+type Block struct {
+	// Time is in Unix milliseconds, and exceeds the time of every superseded version.
+	Time   uint64
+	Author []byte
+	// Operations are in ascending key order, one per key.
+	Operations []Operation
+}
+
+// IsJoin reports whether the block only links its parents.
+func (b *Block) IsJoin() bool { return b.Time == 0 && len(b.Author) == 0 && len(b.Operations) == 0 }
+
+// Size returns the sum of key and value sizes.
+func (b *Block) Size() int {
+	size := 0
+	for i := range b.Operations {
+		size += len(b.Operations[i].Key) + len(b.Operations[i].Value)
+	}
+	return size
+}
+
+// Validate checks the limits and the canonical order of b.
+func (b *Block) Validate() error {
+	switch {
+	case b.Time > MaxTime:
+		return fmt.Errorf("block time %d exceeds %d", b.Time, uint64(MaxTime))
+	case len(b.Author) > MaxAuthorBytes || !utf8.Valid(b.Author):
+		return fmt.Errorf("block author is not UTF-8 of at most %d bytes", MaxAuthorBytes)
+	case len(b.Operations) > MaxOperations:
+		return fmt.Errorf("block has %d operations, limit %d", len(b.Operations), MaxOperations)
+	case b.Size() > MaxBytes:
+		return fmt.Errorf("block has %d bytes, limit %d", b.Size(), MaxBytes)
+	}
+	supersedesCount := 0
+	for i := range b.Operations {
+		operation := &b.Operations[i]
+		if i > 0 && bytes.Compare(b.Operations[i-1].Key, operation.Key) >= 0 {
+			return fmt.Errorf("key %q is repeated or out of order", operation.Key)
+		}
+		if err := operation.validate(b.Time); err != nil {
+			return fmt.Errorf("operation %d: %w", i, err)
+		}
+		supersedesCount += len(operation.Supersedes)
+	}
+	if supersedesCount > MaxSupersedes {
+		return fmt.Errorf("block supersedes %d versions, limit %d", supersedesCount, MaxSupersedes)
+	}
+	return nil
+}
+
+func (o *Operation) validate(time uint64) error {
+	switch {
+	case len(o.Key) == 0 || len(o.Key) > MaxKeyBytes || !utf8.Valid(o.Key):
+		return fmt.Errorf("key is not UTF-8 of 1 to %d bytes", MaxKeyBytes)
+	case len(o.Value) > MaxValueBytes:
+		return fmt.Errorf("value has %d bytes, limit %d", len(o.Value), MaxValueBytes)
+	case o.Deleted && len(o.Value) > 0:
+		return errors.New("tombstone has a value")
+	}
+	for i, version := range o.Supersedes {
+		if version.Time >= time || i > 0 && o.Supersedes[i-1].Compare(version) >= 0 {
+			return fmt.Errorf("superseded version %s is out of order or not older than block time %d", version, time)
+		}
+	}
+	return nil
+}

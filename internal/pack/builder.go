@@ -1,0 +1,148 @@
+package pack
+
+import (
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// Builder assembles a pack from blocks in topological order. It copies what it
+// is given. The zero value is empty; Build resets it.
+type Builder struct {
+	// A reference is a block index plus one, or minus an external index minus one.
+	references map[block.Hash]int32
+	externals  []block.Hash
+	hashes     []block.Hash
+	parents    []int32
+	parentEnds []uint32
+	columns    columns
+
+	operationCount, supersedesCount, rawBytes int
+
+	// sourceReferences caches the reference of each table index of source, or 0.
+	source           *Pack
+	sourceReferences []int32
+}
+
+// Len returns the number of blocks added.
+func (b *Builder) Len() int { return len(b.hashes) }
+
+// HasRoom reports whether next can be added within targetBytes of uncompressed
+// payload and the limits of a pack. An empty builder has room for any block.
+func (b *Builder) HasRoom(next *block.Block, targetBytes int) bool {
+	return b.Len() == 0 || b.Len() < MaxBlocks &&
+		len(b.externals)+b.Len()+block.MaxParents < MaxTableSize &&
+		len(b.parents)+block.MaxParents <= MaxLinks &&
+		b.operationCount+len(next.Operations) <= MaxOperations &&
+		b.supersedesCount+countSupersedes(next) <= block.MaxSupersedes &&
+		b.rawBytes+next.Size() <= min(targetBytes, block.MaxBytes/2)
+}
+
+// Add appends a block with the given hash and parents. Links encode smallest
+// when parents are listed oldest first.
+func (b *Builder) Add(hash block.Hash, parents []block.Hash, content *block.Block) {
+	for _, parent := range parents {
+		b.parents = append(b.parents, b.resolveParent(parent))
+	}
+	b.appendBlock(hash, content)
+}
+
+// AddFrom appends block index of source, which must be completely decoded.
+func (b *Builder) AddFrom(source *Pack, index int) {
+	if b.source != source {
+		b.source = source
+		b.sourceReferences = append(b.sourceReferences[:0], make([]int32, len(source.Table))...)
+	}
+	for _, parent := range slices.Backward(source.Parents(index)) {
+		if b.sourceReferences[parent] == 0 {
+			b.sourceReferences[parent] = b.resolveParent(source.Table[parent])
+		}
+		b.parents = append(b.parents, b.sourceReferences[parent])
+	}
+	b.appendBlock(source.Hashes()[index], &source.Blocks[index])
+	b.sourceReferences[source.ExternalCount+index] = int32(b.Len())
+}
+
+func (b *Builder) resolveParent(hash block.Hash) int32 {
+	reference, found := b.references[hash]
+	if !found {
+		b.externals = append(b.externals, hash)
+		reference = -int32(len(b.externals))
+		b.setReference(hash, reference)
+	}
+	return reference
+}
+
+func (b *Builder) setReference(hash block.Hash, reference int32) {
+	if b.references == nil {
+		b.references = make(map[block.Hash]int32)
+	}
+	b.references[hash] = reference
+}
+
+func (b *Builder) appendBlock(hash block.Hash, content *block.Block) {
+	b.hashes = append(b.hashes, hash)
+	b.setReference(hash, int32(b.Len()))
+	b.parentEnds = append(b.parentEnds, uint32(len(b.parents)))
+	b.columns.appendBlock(content)
+	b.operationCount += len(content.Operations)
+	b.supersedesCount += countSupersedes(content)
+	b.rawBytes += content.Size()
+}
+
+func countSupersedes(content *block.Block) int {
+	count := 0
+	for i := range content.Operations {
+		count += len(content.Operations[i].Supersedes)
+	}
+	return count
+}
+
+// Build returns the completely decoded pack of at least one block, and resets the builder.
+func (b *Builder) Build() (*Pack, error) {
+	defer func() { *b = Builder{} }()
+	p := &Pack{
+		Table:         slices.Concat(b.externals, b.hashes),
+		ExternalCount: len(b.externals),
+		parents:       make([]uint16, len(b.parents)),
+		parentEnds:    append([]uint32{0}, b.parentEnds...),
+	}
+	for i, reference := range b.parents {
+		if reference < 0 {
+			p.parents[i] = uint16(-reference - 1)
+		} else {
+			p.parents[i] = uint16(p.ExternalCount + int(reference) - 1)
+		}
+	}
+	for index := range p.Len() {
+		slices.Sort(p.Parents(index))
+		slices.Reverse(p.Parents(index))
+	}
+	p.Links, p.HasChild = p.encodeLinks(), markChildren(len(p.Table), p.parents)
+	return p, b.columns.encodeInto(p, b.operationCount)
+}
+
+// Select returns the blocks of p for which include is true, or nil if there is
+// none. If that is all of them it returns p itself.
+func (p *Pack) Select(include func(index int) bool) (*Pack, error) {
+	var selected []int
+	for index := range p.Len() {
+		if include(index) {
+			selected = append(selected, index)
+		}
+	}
+	switch len(selected) {
+	case 0:
+		return nil, nil //nolint:nilnil // An empty selection is not an error.
+	case p.Len():
+		return p, nil
+	}
+	if err := p.Decode(); err != nil {
+		return nil, err
+	}
+	var builder Builder
+	for _, index := range selected {
+		builder.AddFrom(p, index)
+	}
+	return builder.Build()
+}

@@ -1,0 +1,160 @@
+// Package pack encodes runs of blocks in topological order for disk and wire.
+//
+// A pack numbers its table: first the parents outside the pack, then its own
+// blocks. Links are runs of table indexes, so the links and payload sections
+// mean the same on every replica and travel from disk to wire to disk without
+// re-encoding. Only the table is encoded differently on disk and on the wire.
+package pack
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// Format is the version of the pack encoding.
+const Format = 1
+
+// Limits of one pack. Any valid block fits in a pack by itself.
+const (
+	MaxBlocks = 4096
+	// MaxTableSize limits externals plus blocks, so any subset of a pack is a valid pack.
+	MaxTableSize  = 8192
+	MaxOperations = 16384
+	// MaxRawBytes limits the uncompressed payload.
+	MaxRawBytes = block.MaxBytes + block.MaxSupersedes*block.VersionBytes + 1<<20
+	// MaxLinkBytes limits the uncompressed links section.
+	MaxLinkBytes = 4 * (MaxLinks + MaxBlocks)
+	// MaxLinks limits the parents of all blocks together.
+	MaxLinks = 1 << 18
+	// TargetBytes is the uncompressed size of a full pack. Larger packs compress
+	// better, and cost more to read one value from.
+	TargetBytes = 256 << 10
+)
+
+// Pack is a run of blocks. The Decode methods fill the derived fields and are
+// idempotent; a pack may be shared between goroutines once they have returned.
+type Pack struct {
+	// Table holds the hashes of the external parents, then those of the blocks.
+	Table         []block.Hash
+	ExternalCount int
+	// Links and Payload are the encoded sections.
+	Links, Payload []byte
+
+	// HasChild is indexed like Table. DecodeLinks sets it.
+	HasChild []bool
+	// Blocks is set by DecodeKeys, without values, and completed by DecodeValues.
+	Blocks []block.Block
+
+	parents    []uint16
+	parentEnds []uint32
+	// valueSizes has one entry per operation until DecodeValues consumes it.
+	valueSizes []uint32
+	hasValues  bool
+}
+
+// Len returns the number of blocks.
+func (p *Pack) Len() int { return len(p.Table) - p.ExternalCount }
+
+// Hashes returns the hashes of the blocks.
+func (p *Pack) Hashes() []block.Hash { return p.Table[p.ExternalCount:] }
+
+// Externals returns the hashes of the parents outside the pack.
+func (p *Pack) Externals() []block.Hash { return p.Table[:p.ExternalCount] }
+
+// HasValues reports whether the pack is completely decoded.
+func (p *Pack) HasValues() bool { return p.hasValues && p.HasChild != nil }
+
+// Decode decodes links, keys and values.
+func (p *Pack) Decode() error {
+	if err := p.DecodeLinks(); err != nil {
+		return err
+	}
+	return p.DecodeValues()
+}
+
+// ComputeHashes validates every block and derives its hash from its content.
+// The external hashes must be set.
+func (p *Pack) ComputeHashes(encoder *block.Encoder) error {
+	if err := p.Decode(); err != nil {
+		return err
+	}
+	hashes := p.Hashes()
+	for i := range p.Blocks {
+		err := p.Blocks[i].Validate()
+		if err == nil {
+			hashes[i], err = encoder.Hash(&p.Blocks[i], p.Table, p.Parents(i))
+		}
+		if err != nil {
+			return fmt.Errorf("%w: block %d: %w", codec.ErrMalformed, i, err)
+		}
+	}
+	return p.checkDistinct()
+}
+
+// checkDistinct rejects a table that repeats a hash, which would merge a block twice.
+func (p *Pack) checkDistinct() error {
+	slots := make([]uint16, 2<<bits.Len(uint(len(p.Table))))
+	mask := uint32(len(slots) - 1)
+	for i := range p.Table {
+		slot := binary.LittleEndian.Uint32(p.Table[i][:]) & mask
+		for ; slots[slot] != 0; slot = (slot + 1) & mask {
+			if p.Table[slots[slot]-1].ID() == p.Table[i].ID() {
+				return fmt.Errorf("%w: pack repeats block %s", codec.ErrMalformed, p.Table[i])
+			}
+		}
+		slots[slot] = uint16(i + 1)
+	}
+	return nil
+}
+
+// computeDigest covers the hashes of the blocks without a child in the pack,
+// which in turn cover every other block and link.
+func (p *Pack) computeDigest() block.ID {
+	var leaves []byte
+	for i := p.ExternalCount; i < len(p.Table); i++ {
+		if !p.HasChild[i] {
+			leaves = append(leaves, p.Table[i][:]...)
+		}
+	}
+	return block.Hash(sha256.Sum256(leaves)).ID()
+}
+
+// AppendHeader appends the self-contained disk form of all but the payload.
+func (p *Pack) AppendHeader(buffer []byte) []byte {
+	buffer = p.appendCounts(buffer)
+	for i := range p.Table {
+		buffer = append(buffer, p.Table[i][:]...)
+	}
+	return codec.AppendBytes(buffer, p.Links)
+}
+
+// ReadHeader reads what AppendHeader wrote. Errors are recorded in reader.
+func ReadHeader(reader *codec.Reader) *Pack {
+	p := readCounts(reader)
+	for i := range p.Table {
+		reader.Fill(p.Table[i][:])
+	}
+	p.Links = reader.Bytes()
+	return p
+}
+
+func (p *Pack) appendCounts(buffer []byte) []byte {
+	return codec.AppendUints(buffer, Format, uint64(p.ExternalCount), uint64(p.Len()))
+}
+
+func readCounts(reader *codec.Reader) *Pack {
+	if format := reader.Uint(); format != Format {
+		reader.Failf("pack format %d is not supported, expected %d", format, Format)
+	}
+	externalCount := reader.Count(MaxTableSize)
+	blockCount := reader.Count(min(MaxBlocks, MaxTableSize-externalCount))
+	if blockCount == 0 {
+		reader.Failf("pack has no blocks")
+	}
+	return &Pack{Table: make([]block.Hash, externalCount+blockCount), ExternalCount: externalCount}
+}

@@ -1,0 +1,210 @@
+package pack
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// The payload is three sections and one raw field:
+//
+//	numbers   varint columns, each with its size; see the column constants
+//	names     authors, then keys
+//	values    values
+//	prefixes  hash prefixes of superseded versions, which do not compress
+//
+// Merging and replay read all but the values.
+const (
+	columnTime            = iota // per block: difference to the previous block
+	columnAuthorSize             // per block: 0 repeats the previous author, else size + 1
+	columnOperationCount         // per block
+	columnKeySize                // per operation
+	columnValueSize              // per operation: 0 is a tombstone, else size + 1
+	columnSupersedesCount        // per operation
+	columnSupersededAge          // per superseded version: block time minus its time
+	columnCount
+)
+
+// columns is an uncompressed payload under construction.
+type columns struct {
+	numbers                         [columnCount][]byte
+	authors, keys, values, prefixes []byte
+	lastTime                        uint64
+	lastAuthor                      []byte
+}
+
+func (c *columns) appendNumber(column, value int) {
+	c.numbers[column] = binary.AppendUvarint(c.numbers[column], uint64(value))
+}
+
+func (c *columns) appendBlock(b *block.Block) {
+	c.numbers[columnTime] = binary.AppendVarint(c.numbers[columnTime], int64(b.Time-c.lastTime))
+	c.lastTime = b.Time
+	if string(b.Author) == string(c.lastAuthor) {
+		c.appendNumber(columnAuthorSize, 0)
+	} else {
+		c.appendNumber(columnAuthorSize, len(b.Author)+1)
+		c.authors = append(c.authors, b.Author...)
+		c.lastAuthor = c.authors[len(c.authors)-len(b.Author):]
+	}
+	c.appendNumber(columnOperationCount, len(b.Operations))
+	for i := range b.Operations {
+		operation := &b.Operations[i]
+		c.appendNumber(columnKeySize, len(operation.Key))
+		c.keys = append(c.keys, operation.Key...)
+		if operation.Deleted {
+			c.appendNumber(columnValueSize, 0)
+		} else {
+			c.appendNumber(columnValueSize, len(operation.Value)+1)
+			c.values = append(c.values, operation.Value...)
+		}
+		c.appendNumber(columnSupersedesCount, len(operation.Supersedes))
+		for _, version := range operation.Supersedes {
+			c.numbers[columnSupersededAge] = binary.AppendUvarint(c.numbers[columnSupersededAge], b.Time-version.Time)
+			c.prefixes = binary.BigEndian.AppendUint64(c.prefixes, version.HashPrefix)
+		}
+	}
+}
+
+// encodeInto sets the payload and the decoded blocks of p, which takes over the buffers of c.
+func (c *columns) encodeInto(p *Pack, operationCount int) error {
+	numbers := codec.AppendUints(nil, uint64(operationCount), uint64(len(c.authors)))
+	for _, column := range c.numbers {
+		numbers = codec.AppendBytes(numbers, column)
+	}
+	names := append(c.authors, c.keys...) //nolint:gocritic // c is not used again.
+	p.Payload = codec.AppendBytes(appendSection(appendSection(appendSection(nil, numbers), names), c.values), c.prefixes)
+	if err := p.parseKeys(numbers, names, c.prefixes); err != nil {
+		return err
+	}
+	return p.parseValues(c.values)
+}
+
+type payloadSections struct {
+	numbers, names, values section
+	prefixes               []byte
+}
+
+func (p *Pack) splitPayload() (payloadSections, error) {
+	reader := codec.NewReader(p.Payload)
+	var s payloadSections
+	s.numbers = readSection(reader, MaxRawBytes)
+	s.names = readSection(reader, MaxRawBytes-s.numbers.rawSize)
+	s.values = readSection(reader, MaxRawBytes-s.numbers.rawSize-s.names.rawSize)
+	s.prefixes = reader.Bytes()
+	return s, reader.Finish()
+}
+
+// RawSize returns the uncompressed size of the payload, without decoding it.
+func (p *Pack) RawSize() int {
+	s, _ := p.splitPayload() // A malformed payload fails in DecodeKeys.
+	return s.numbers.rawSize + s.names.rawSize + s.values.rawSize + len(s.prefixes)
+}
+
+// DecodeKeys decodes the blocks except for their values.
+func (p *Pack) DecodeKeys() error {
+	if p.Blocks != nil {
+		return nil
+	}
+	s, err := p.splitPayload()
+	if err != nil {
+		return err
+	}
+	numbers, err := s.numbers.decompress()
+	if err != nil {
+		return err
+	}
+	names, err := s.names.decompress()
+	if err != nil {
+		return err
+	}
+	return p.parseKeys(numbers, names, s.prefixes)
+}
+
+func (p *Pack) parseKeys(numbers, names, prefixes []byte) error {
+	header, keys := codec.NewReader(numbers), codec.NewReader(names)
+	operations := make([]block.Operation, header.Count(MaxOperations))
+	authors := codec.NewReader(keys.Next(header.Count(len(names))))
+	var column [columnCount]codec.Reader
+	for i := range column {
+		column[i] = *codec.NewReader(header.Bytes())
+	}
+	if len(prefixes)%8 != 0 || len(prefixes)/8 > block.MaxSupersedes {
+		header.Failf("superseded versions take %d bytes", len(prefixes))
+		return header.Err()
+	}
+	versions := make([]block.Version, len(prefixes)/8)
+	blocks, valueSizes := make([]block.Block, p.Len()), make([]uint32, 0, len(operations))
+	var previous block.Block
+	for index := range blocks {
+		b := &blocks[index]
+		b.Time, b.Author = previous.Time+uint64(column[columnTime].Int()), previous.Author
+		if size := column[columnAuthorSize].Count(block.MaxAuthorBytes + 1); size > 0 {
+			b.Author = authors.Next(size - 1)
+		}
+		count := column[columnOperationCount].Count(len(operations))
+		b.Operations, operations = operations[:count:count], operations[count:]
+		for i := range b.Operations {
+			operation := &b.Operations[i]
+			operation.Key = keys.Next(column[columnKeySize].Count(block.MaxKeyBytes))
+			size := column[columnValueSize].Count(block.MaxValueBytes + 1)
+			operation.Deleted = size == 0
+			valueSizes = append(valueSizes, uint32(max(size-1, 0)))
+			count := column[columnSupersedesCount].Count(len(versions))
+			operation.Supersedes, versions = versions[:count:count], versions[count:]
+			for j := range operation.Supersedes {
+				operation.Supersedes[j] = block.Version{
+					Time:       b.Time - column[columnSupersededAge].Uint(),
+					HashPrefix: binary.BigEndian.Uint64(prefixes),
+				}
+				prefixes = prefixes[8:]
+			}
+		}
+		previous = *b
+	}
+	if len(operations)+len(versions) > 0 {
+		header.Failf("%d operations and %d versions belong to no block", len(operations), len(versions))
+	}
+	err := errors.Join(header.Finish(), keys.Finish(), authors.Finish())
+	for i := range column {
+		err = errors.Join(err, column[i].Finish())
+	}
+	if err == nil {
+		p.Blocks, p.valueSizes = blocks, valueSizes
+	}
+	return err
+}
+
+// DecodeValues decodes the blocks completely.
+func (p *Pack) DecodeValues() error {
+	if p.hasValues {
+		return nil
+	}
+	if err := p.DecodeKeys(); err != nil {
+		return err
+	}
+	s, _ := p.splitPayload() // DecodeKeys has checked the framing.
+	values, err := s.values.decompress()
+	if err != nil {
+		return err
+	}
+	return p.parseValues(values)
+}
+
+func (p *Pack) parseValues(values []byte) error {
+	reader, sizes := codec.NewReader(values), p.valueSizes
+	for index := range p.Blocks {
+		operations := p.Blocks[index].Operations
+		for i := range operations {
+			operations[i].Value = reader.Next(int(sizes[i]))
+		}
+		sizes = sizes[len(operations):]
+	}
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	p.valueSizes, p.hasValues = nil, true
+	return nil
+}

@@ -1,0 +1,68 @@
+package pack
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// A section is {raw size, stored size, bytes}. The bytes are a zstd frame
+// unless both sizes are equal.
+
+// minCompressBytes is the size below which a zstd frame costs more than it saves.
+const minCompressBytes = 128
+
+var encoders = sync.Pool{New: func() any {
+	// The options are constant and valid. Containers carry their own checksums.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+		zstd.WithWindowSize(2*TargetBytes), zstd.WithLowerEncoderMem(true))
+	return encoder
+}}
+
+var decoders = sync.Pool{New: func() any {
+	// The capacity limit stops a frame that expands past its declared raw size.
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
+		zstd.WithDecoderMaxMemory(MaxRawBytes))
+	return decoder
+}}
+
+type section struct {
+	rawSize int
+	stored  []byte
+}
+
+func appendSection(buffer, raw []byte) []byte {
+	stored := raw
+	if len(raw) >= minCompressBytes {
+		encoder, _ := encoders.Get().(*zstd.Encoder)
+		if frame := encoder.EncodeAll(raw, make([]byte, 0, len(raw)/3)); len(frame) < len(raw) {
+			stored = frame
+		}
+		encoders.Put(encoder)
+	}
+	return codec.AppendBytes(codec.AppendUints(buffer, uint64(len(raw))), stored)
+}
+
+func readSection(reader *codec.Reader, maxRawSize int) section {
+	return section{reader.Count(maxRawSize), reader.Bytes()}
+}
+
+func (s section) decompress() ([]byte, error) {
+	if len(s.stored) == s.rawSize {
+		return s.stored, nil
+	}
+	decoder, _ := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(decoder)
+	// 16 spare bytes let the decoder use its fastest copy routines.
+	raw, err := decoder.DecodeAll(s.stored, make([]byte, 0, s.rawSize+16))
+	if err != nil {
+		return nil, fmt.Errorf("%w: decompress section: %w", codec.ErrMalformed, err)
+	}
+	if len(raw) != s.rawSize {
+		return nil, fmt.Errorf("%w: section has %d bytes, declared %d", codec.ErrMalformed, len(raw), s.rawSize)
+	}
+	return raw, nil
+}

@@ -1,0 +1,137 @@
+package pack
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// WindowSize is the number of recent hashes that both ends of a stream remember.
+const WindowSize = 2048
+
+// MaxStreamHeaderBytes limits what StreamEncoder.AppendHeader appends.
+const MaxStreamHeaderBytes = MaxTableSize*(len(block.Hash{})+1) + MaxLinkBytes + 64
+
+// window numbers every hash that a stream has introduced or carried. The last
+// WindowSize of them can be named by that number.
+type window struct {
+	hashes []block.Hash
+	count  uint64
+}
+
+func (w *window) push(hash block.Hash) {
+	if len(w.hashes) < WindowSize {
+		w.hashes = append(w.hashes, hash)
+	} else {
+		w.hashes[w.count%WindowSize] = hash
+	}
+	w.count++
+}
+
+// StreamEncoder writes pack headers for one ordered stream. A header omits the
+// hashes of the blocks, which the receiver computes, and names external parents
+// as runs in the window: a token 0 and a full hash, or (distance, length - 1).
+type StreamEncoder struct {
+	window  window
+	numbers map[block.ID]uint64
+}
+
+// AppendHeader appends the wire form of all of p but its payload. It requires DecodeLinks.
+func (e *StreamEncoder) AppendHeader(buffer []byte, p *Pack) []byte {
+	digest := p.computeDigest()
+	buffer = codec.AppendBytes(append(p.appendCounts(buffer), digest[:]...), p.Links)
+	var introduced []block.Hash
+	for externals := p.Externals(); len(externals) > 0; {
+		number, found := e.numbers[externals[0].ID()]
+		length := 1
+		if found {
+			for length < len(externals) && number+uint64(length) < e.window.count &&
+				e.window.hashes[(number+uint64(length))%WindowSize] == externals[length] {
+				length++
+			}
+			buffer = codec.AppendUints(buffer, e.window.count-number, uint64(length-1))
+		} else {
+			buffer = append(binary.AppendUvarint(buffer, 0), externals[0][:]...)
+			introduced = append(introduced, externals[0])
+		}
+		externals = externals[length:]
+	}
+	e.push(introduced)
+	e.push(p.Hashes())
+	return buffer
+}
+
+func (e *StreamEncoder) push(hashes []block.Hash) {
+	if e.numbers == nil {
+		e.numbers = make(map[block.ID]uint64)
+	}
+	for _, hash := range hashes {
+		if e.window.count >= WindowSize {
+			delete(e.numbers, e.window.hashes[e.window.count%WindowSize].ID())
+		}
+		e.numbers[hash.ID()] = e.window.count
+		e.window.push(hash)
+	}
+}
+
+// Incoming is a decompressed pack whose hashes are not yet known.
+type Incoming struct {
+	pack      *Pack
+	digest    block.ID
+	externals []byte
+}
+
+// Parse decompresses a pack. It needs no stream state, so it can run ahead of
+// StreamDecoder.Resolve on another goroutine.
+func Parse(header, payload []byte) (*Incoming, error) {
+	reader := codec.NewReader(header)
+	incoming := &Incoming{pack: readCounts(reader)}
+	reader.Fill(incoming.digest[:])
+	incoming.pack.Links, incoming.pack.Payload = reader.Bytes(), payload
+	incoming.externals = reader.Rest()
+	if err := reader.Err(); err != nil {
+		return nil, err
+	}
+	return incoming, incoming.pack.Decode()
+}
+
+// StreamDecoder mirrors a StreamEncoder.
+type StreamDecoder struct {
+	window window
+}
+
+// Resolve computes the hashes of the stream's next pack and checks its digest.
+func (d *StreamDecoder) Resolve(incoming *Incoming) (*Pack, error) {
+	p, reader := incoming.pack, codec.NewReader(incoming.externals)
+	var introduced []block.Hash
+	for externals := p.Externals(); len(externals) > 0 && reader.Err() == nil; {
+		distance := reader.Count(len(d.window.hashes))
+		if distance == 0 {
+			reader.Fill(externals[0][:])
+			introduced, externals = append(introduced, externals[0]), externals[1:]
+			continue
+		}
+		length := 1 + reader.Count(min(distance, len(externals))-1)
+		for i := range length {
+			externals[i] = d.window.hashes[(d.window.count-uint64(distance-i))%WindowSize]
+		}
+		externals = externals[length:]
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	if err := p.ComputeHashes(new(block.Encoder)); err != nil {
+		return nil, err
+	}
+	if p.computeDigest() != incoming.digest {
+		return nil, fmt.Errorf("%w: the blocks do not match the pack's digest", codec.ErrMalformed)
+	}
+	for _, hashes := range [][]block.Hash{introduced, p.Hashes()} {
+		for _, hash := range hashes {
+			d.window.push(hash)
+		}
+	}
+	return p, nil
+}
