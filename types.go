@@ -111,6 +111,8 @@ type Status struct {
 	Name  string `json:"name"`
 	Role  string `json:"role"`
 	State State  `json:"state"`
+	// Health summarizes the other fields; see DeriveHealth.
+	Health Health `json:"health"`
 	// Dataset is the CID of the genesis block. It is empty until the node has one.
 	Dataset   BlockID `json:"dataset"`
 	HeadCount int     `json:"head_count"`

@@ -1,0 +1,160 @@
+package dagkv
+
+import (
+	"fmt"
+	"time"
+)
+
+// HealthCode is a stable name for the condition of a node.
+type HealthCode string
+
+// The health codes, from the highest rank to the lowest. A node reports the
+// first one that applies, so that a root cause hides its consequences.
+const (
+	HealthStorageError  HealthCode = "storage_error"
+	HealthJoining       HealthCode = "joining"
+	HealthRecovering    HealthCode = "recovering"
+	HealthDamagedBlocks HealthCode = "damaged_blocks"
+	HealthOffline       HealthCode = "offline"
+	HealthReconnecting  HealthCode = "reconnecting"
+	HealthMissingBlocks HealthCode = "missing_blocks"
+	HealthCatchingUp    HealthCode = "catching_up"
+	HealthUploading     HealthCode = "uploading"
+	HealthCurrent       HealthCode = "current"
+)
+
+// Severity says whether a health code needs an operator.
+type Severity string
+
+// The severities. SeverityInfo is expected to end without intervention.
+const (
+	SeverityOK      Severity = "ok"
+	SeverityInfo    Severity = "info"
+	SeverityWarning Severity = "warning"
+	SeverityError   Severity = "error"
+)
+
+const (
+	// healthGracePeriod keeps routine cellular drops below SeverityWarning.
+	healthGracePeriod = 30 * time.Second
+	// inFlightBlockLimit is the lag that still counts as current: two seconds
+	// of the fleet's peak write rate. Under load the lag is never zero.
+	inFlightBlockLimit = 500
+)
+
+// Health says whether a node is current and, if not, why and what to do.
+// Programs match Code; the wording of Message and Action may change.
+type Health struct {
+	Code     HealthCode `json:"code"`
+	Severity Severity   `json:"severity"`
+	Message  string     `json:"message"`
+	// Action is empty when the operator has nothing to do.
+	Action string `json:"action,omitempty"`
+}
+
+// DeriveHealth computes the Health of status at the time now. It ignores status.Health.
+func DeriveHealth(status Status, now time.Time) Health {
+	peers := summarizePeers(status.Peers)
+	switch {
+	case status.StorageError != "":
+		return Health{HealthStorageError, SeverityError, "writes fail: " + status.StorageError,
+			"Free space in the data directory, or replace the disk."}
+	case status.State != StateReady:
+		return deriveStartupHealth(status, peers, now)
+	case status.DamagedBlocks > 0:
+		return Health{HealthDamagedBlocks, SeverityWarning,
+			formatCount(status.DamagedBlocks, "stored block") + " failed a checksum and will be fetched again",
+			"Keep a peer connected, and check the disk."}
+	case peers.connectedCount == 0:
+		return deriveOfflineHealth(status, peers, now)
+	case hasStalledBlock(status, now):
+		return Health{HealthMissingBlocks, SeverityWarning, describeOldestMissingBlock(status, now), missingBlockAction}
+	case status.LagBlocks > inFlightBlockLimit || status.MissingBlocks > 0 || status.StagedBlocks > 0:
+		return Health{HealthCatchingUp, SeverityInfo, fmt.Sprintf("about %s behind, %d staged, %d missing",
+			formatCount(status.LagBlocks, "block"), status.StagedBlocks, status.MissingBlocks), ""}
+	case status.UnreplicatedBlocks > inFlightBlockLimit:
+		return Health{HealthUploading, SeverityInfo, describeUnreplicatedBlocks(status), ""}
+	}
+	return Health{HealthCurrent, SeverityOK, "in sync with " + formatCount(peers.connectedCount, "peer"), ""}
+}
+
+const (
+	missingBlockAction = "Connect a peer that holds the block, or run dagkv verify on the peer that announced it."
+	connectivityAction = "Check the network and the --peer addresses."
+)
+
+type peerSummary struct {
+	connectedCount uint64
+	lastContact    time.Time
+	// errorSuffix describes one failed connection, for the end of a message.
+	errorSuffix string
+}
+
+func summarizePeers(peers []PeerStatus) peerSummary {
+	var summary peerSummary
+	for i := range peers {
+		peer := &peers[i]
+		if peer.Connected {
+			summary.connectedCount++
+		} else if peer.LastError != "" && summary.errorSuffix == "" {
+			summary.errorSuffix = fmt.Sprintf(" (%s: %s)", peer.Address, peer.LastError)
+		}
+		if peer.LastContact.After(summary.lastContact) {
+			summary.lastContact = peer.LastContact
+		}
+	}
+	return summary
+}
+
+func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health {
+	health := Health{Code: HealthJoining, Severity: SeverityWarning, Message: "a new replica serves no data until it has caught up; "}
+	offlineAction := connectivityAction + " On the first node of a fleet, run dagkv init before dagkv serve."
+	if status.State == StateRecovering {
+		health.Code, health.Message = HealthRecovering, "a restored replica serves no data until it has caught up; "
+		offlineAction = connectivityAction + " To serve possibly older data, restart with --force-ready."
+	}
+	switch {
+	case peers.connectedCount == 0:
+		health.Message += "no peer is connected" + peers.errorSuffix
+		health.Action = offlineAction
+	case hasStalledBlock(status, now):
+		health.Message += describeOldestMissingBlock(status, now)
+		health.Action = missingBlockAction
+	default:
+		health.Severity = SeverityInfo
+		health.Message += "about " + formatCount(status.LagBlocks, "block") + " behind"
+	}
+	return health
+}
+
+func deriveOfflineHealth(status Status, peers peerSummary, now time.Time) Health {
+	message := "no peer is connected" + peers.errorSuffix + ", so reads may be stale"
+	if status.UnreplicatedBlocks > 0 {
+		message += "; " + describeUnreplicatedBlocks(status)
+	}
+	if now.Sub(peers.lastContact) < healthGracePeriod {
+		return Health{HealthReconnecting, SeverityInfo, message, ""}
+	}
+	return Health{HealthOffline, SeverityWarning, message, connectivityAction}
+}
+
+func hasStalledBlock(status Status, now time.Time) bool {
+	return len(status.Missing) > 0 && now.Sub(status.Missing[0].Since) >= healthGracePeriod
+}
+
+func describeOldestMissingBlock(status Status, now time.Time) string {
+	oldest := status.Missing[0]
+	return fmt.Sprintf("%s missing, %d staged; %s has been unavailable for %s (last error: %s)",
+		formatCount(status.MissingBlocks, "block"), status.StagedBlocks, oldest.Block, now.Sub(oldest.Since).Round(time.Second), oldest.LastError)
+}
+
+func describeUnreplicatedBlocks(status Status) string {
+	return formatCount(status.UnreplicatedBlocks, "local write") + " not yet replicated"
+}
+
+func formatCount(count uint64, noun string) string {
+	if count == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", count, noun)
+}

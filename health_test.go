@@ -1,0 +1,46 @@
+package dagkv
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestDeriveHealthReportsRootCause(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	connected := []PeerStatus{{Connected: true, LastContact: now}}
+	disconnectedFor := func(age time.Duration) []PeerStatus {
+		return []PeerStatus{{Address: "relay:7420", LastError: "connection refused", LastContact: now.Add(-age)}}
+	}
+	missingFor := func(age time.Duration) []MissingBlock {
+		return []MissingBlock{{Block: "bafyexample", Since: now.Add(-age), LastError: "timeout"}}
+	}
+	for _, test := range []struct {
+		status    Status
+		code      HealthCode
+		severity  Severity
+		substring string
+	}{
+		{Status{State: StateReady, Peers: connected, LagBlocks: 30, UnreplicatedBlocks: 2}, HealthCurrent, SeverityOK, "1 peer"},
+		{Status{State: StateJoining, StorageError: "no space left"}, HealthStorageError, SeverityError, "no space left"},
+		{Status{State: StateJoining}, HealthJoining, SeverityWarning, "no peer"},
+		{Status{State: StateJoining, Peers: connected, LagBlocks: 7}, HealthJoining, SeverityInfo, "7 blocks"},
+		{Status{State: StateRecovering, Peers: connected, Missing: missingFor(time.Hour)}, HealthRecovering, SeverityWarning, "bafyexample"},
+		{Status{State: StateReady, DamagedBlocks: 2}, HealthDamagedBlocks, SeverityWarning, "2 stored blocks"},
+		{Status{State: StateReady, UnreplicatedBlocks: 3}, HealthOffline, SeverityWarning, "3 local writes"},
+		{Status{State: StateReady, Peers: disconnectedFor(time.Hour), Missing: missingFor(time.Hour)}, HealthOffline, SeverityWarning, "relay:7420: connection refused"},
+		{Status{State: StateReady, Peers: disconnectedFor(time.Second)}, HealthReconnecting, SeverityInfo, "stale"},
+		{Status{State: StateReady, Peers: connected, MissingBlocks: 1, Missing: missingFor(time.Minute)}, HealthMissingBlocks, SeverityWarning, "bafyexample has been unavailable for 1m0s"},
+		{Status{State: StateReady, Peers: connected, MissingBlocks: 1, Missing: missingFor(time.Second)}, HealthCatchingUp, SeverityInfo, "1 missing"},
+		{Status{State: StateReady, Peers: connected, LagBlocks: 9000}, HealthCatchingUp, SeverityInfo, "9000 blocks"},
+		{Status{State: StateReady, Peers: connected, UnreplicatedBlocks: 9000}, HealthUploading, SeverityInfo, "9000 local writes"},
+	} {
+		health := DeriveHealth(test.status, now)
+		if health.Code != test.code || health.Severity != test.severity || !strings.Contains(health.Message, test.substring) {
+			t.Errorf("got %+v, expected code %s, severity %s and %q in the message", health, test.code, test.severity, test.substring)
+		}
+		if needsOperator := test.severity == SeverityWarning || test.severity == SeverityError; needsOperator != (health.Action != "") {
+			t.Errorf("%s at severity %s has action %q", health.Code, health.Severity, health.Action)
+		}
+	}
+}
