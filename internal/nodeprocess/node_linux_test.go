@@ -2,7 +2,6 @@ package nodeprocess
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -23,13 +22,13 @@ func TestMain(m *testing.M) {
 	case "":
 		m.Run()
 	case "serve":
-		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-		defer stop()
+		signals := make(chan os.Signal, 1)
+		signal.Notify(signals, syscall.SIGTERM)
 		address := os.Args[slices.Index(os.Args, "--api")+1]
 		go func() {
 			_ = http.ListenAndServe(address, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 		}()
-		<-ctx.Done()
+		<-signals
 	case "allocate":
 		runtime.KeepAlive(bytes.Repeat([]byte{1}, 2*TabletMemoryBytes))
 	default:
