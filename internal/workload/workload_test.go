@@ -65,3 +65,18 @@ func BenchmarkGenerateWrite(b *testing.B) {
 		generator.GenerateWrite()
 	}
 }
+
+func TestStateDigestDetectsSwappedValues(t *testing.T) {
+	computeDigest := func(pairs ...string) (digest StateDigest) {
+		for pair := range slices.Chunk(pairs, 2) {
+			digest.AddHash(HashRecord(pair[0], []byte(pair[1])))
+		}
+		return digest
+	}
+	if computeDigest("a", "1", "b", "2") != computeDigest("b", "2", "a", "1") {
+		t.Error("the digest depends on record order")
+	}
+	if computeDigest("a", "1", "b", "2") == computeDigest("a", "2", "b", "1") {
+		t.Error("the digest ignores which key has which value")
+	}
+}

@@ -1,0 +1,191 @@
+// Package history generates synthetic block histories of the reference
+// workload, for benchmarks and fault tests. Memory grows with the key count
+// and not with the block count.
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/workload"
+)
+
+// Shape selects who writes a history.
+type Shape string
+
+const (
+	// Chain has one writer, so each block has one parent.
+	Chain Shape = "chain"
+	// Fleet has 4,000 writers behind 60 relays at 250 writes a second. Each links
+	// all the heads that have reached it, about 40, and supersedes only the
+	// versions that have reached it.
+	Fleet Shape = "fleet"
+)
+
+// Spec determines a history. Its writes are those of workload.GenerateWrites, one per block.
+type Spec struct {
+	Shape      Shape  `json:"shape"`
+	WriteCount int    `json:"write_count"`
+	KeyCount   int    `json:"key_count"`
+	Seed       uint64 `json:"seed"`
+}
+
+// Validate checks the shape and the counts.
+func (s Spec) Validate() error {
+	if s.Shape != Chain && s.Shape != Fleet {
+		return fmt.Errorf("shape %q is neither %q nor %q", s.Shape, Chain, Fleet)
+	}
+	if s.KeyCount < 1 || s.KeyCount > s.WriteCount {
+		return fmt.Errorf("key count %d is not between 1 and the write count %d", s.KeyCount, s.WriteCount)
+	}
+	return nil
+}
+
+// Summary describes a history and the state that merging it must give. It is
+// computed without the store.
+type Summary struct {
+	State workload.StateDigest `json:"state"`
+	// ConflictCount is the number of keys with more than one live version.
+	ConflictCount int `json:"conflict_count"`
+	// LinkCount is the number of parents of all blocks together.
+	LinkCount int `json:"link_count"`
+}
+
+// Entry is one generated block. Parents is valid until the next Entry.
+type Entry struct {
+	Hash    block.Hash
+	Parents []block.Hash
+	Block   block.Block
+}
+
+const (
+	// windowSize is the number of recent blocks that a writer may not have received.
+	// It spans a second, several times the longest propagation delay.
+	windowSize = block.MaxParents
+	// ringSize covers the window and the parents of its blocks.
+	ringSize = 2 * windowSize
+)
+
+// recentBlock is what later writers need to know about a block.
+type recentBlock struct {
+	origin
+	keyIndex   int
+	written    liveVersion
+	supersedes []block.Version
+	// parents is a set of ring slots.
+	parents slotSet
+}
+
+type slotSet [ringSize / 64]uint64
+
+type liveVersion struct {
+	version    block.Version
+	recordHash uint64
+}
+
+// generator numbers blocks by log position. Position 0 is the genesis block.
+type generator struct {
+	network *network
+	encoder block.Encoder
+	hashes  [ringSize]block.Hash
+	blocks  [ringSize]recentBlock
+	// settled holds each key's live versions after the blocks that have left the window.
+	settled [][]liveVersion
+
+	parentSlots []uint16
+	parents     []block.Hash
+}
+
+// Generate calls emit for each block of spec after genesis, in topological order.
+func Generate(spec Spec, genesis block.Hash, emit func(*Entry) error) (Summary, error) {
+	if err := spec.Validate(); err != nil {
+		return Summary{}, err
+	}
+	g := &generator{network: newNetwork(spec), settled: make([][]liveVersion, spec.KeyCount)}
+	g.hashes[0], g.blocks[0].keyIndex = genesis, -1
+	var summary Summary
+	position := 1
+	for write := range workload.GenerateWrites(spec.Seed, spec.WriteCount, spec.KeyCount) {
+		entry, err := g.appendBlock(position, &write)
+		if err == nil {
+			err = emit(&entry)
+		}
+		if err != nil {
+			return Summary{}, fmt.Errorf("generate block %d: %w", position, err)
+		}
+		summary.LinkCount += len(entry.Parents)
+		g.settleBlock(position - windowSize)
+		position++
+	}
+	for unsettled := position - windowSize; unsettled < position; unsettled++ {
+		g.settleBlock(unsettled)
+	}
+	for _, versions := range g.settled {
+		summary.State.AddHash(slices.MaxFunc(versions, func(a, b liveVersion) int { return a.version.Compare(b.version) }).recordHash)
+		if len(versions) > 1 {
+			summary.ConflictCount++
+		}
+	}
+	return summary, nil
+}
+
+func (g *generator) appendBlock(position int, write *workload.Write) (Entry, error) {
+	next := recentBlock{origin: g.network.chooseOrigin(), keyIndex: write.KeyIndex}
+	held := g.linkHeads(position, &next)
+
+	time := next.readClock()
+	for _, live := range held {
+		next.supersedes = append(next.supersedes, live.version)
+		time = max(time, live.version.Time+1)
+	}
+	slices.SortFunc(next.supersedes, block.Version.Compare)
+	content := block.Block{
+		Time: time, Author: next.author.name,
+		Operations: []block.Operation{{Key: []byte(write.Key), Value: write.Value, Supersedes: next.supersedes}},
+	}
+	hash, err := g.encoder.Hash(&content, g.hashes[:], g.parentSlots)
+	next.written = liveVersion{block.NewVersion(time, &hash), workload.HashRecord(write.Key, write.Value)}
+	g.hashes[position%ringSize], g.blocks[position%ringSize] = hash, next
+	return Entry{Hash: hash, Parents: g.parents, Block: content}, err
+}
+
+// linkHeads makes the heads that next's author holds the parents of next, and
+// returns the live versions of its key that the author holds.
+func (g *generator) linkHeads(position int, next *recentBlock) []liveVersion {
+	held := slices.Clone(g.settled[next.keyIndex])
+	var hasChild slotSet
+	received := g.parentSlots[:0]
+	for earlier := max(0, position-windowSize); earlier < position; earlier++ {
+		recent := &g.blocks[earlier%ringSize]
+		if earlier > 0 && !g.network.hasReceived(&next.origin, &recent.origin) {
+			continue
+		}
+		received = append(received, uint16(earlier%ringSize))
+		for index := range hasChild {
+			hasChild[index] |= recent.parents[index]
+		}
+		if recent.keyIndex == next.keyIndex {
+			held = recent.applyTo(held)
+		}
+	}
+	g.parentSlots = slices.DeleteFunc(received, func(slot uint16) bool { return hasChild[slot/64]>>(slot%64)&1 != 0 })
+	g.parents = g.parents[:0]
+	for _, slot := range g.parentSlots {
+		next.parents[slot/64] |= 1 << (slot % 64)
+		g.parents = append(g.parents, g.hashes[slot])
+	}
+	return held
+}
+
+func (g *generator) settleBlock(position int) {
+	if position > 0 {
+		recent := &g.blocks[position%ringSize]
+		g.settled[recent.keyIndex] = recent.applyTo(g.settled[recent.keyIndex])
+	}
+}
+
+// applyTo merges the block's write into the live versions of its key.
+func (b *recentBlock) applyTo(versions []liveVersion) []liveVersion {
+	return append(slices.DeleteFunc(versions, func(live liveVersion) bool { return slices.Contains(b.supersedes, live.version) }), b.written)
+}
