@@ -3,15 +3,11 @@ package identity
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -22,9 +18,6 @@ const (
 	// revocationContext separates these signatures from those of certificates.
 	revocationContext = "dagkv revocation\x00"
 )
-
-// MaxRevocations bounds a RevocationSet, at about 20 MB of memory.
-const MaxRevocations = 1 << 16
 
 // Revocation is a verified statement of the CA that a name is revoked.
 type Revocation struct {
@@ -87,59 +80,4 @@ func EncodeRevocations(revocations ...Revocation) []byte {
 		data = append(data, encodePEM(pemRevocation, revocation.Raw)...)
 	}
 	return data
-}
-
-// RevocationDigest is the XOR of the hashes of a set of revoked names. Only the
-// CA adds names, so nobody else can search for a collision.
-type RevocationDigest [8]byte
-
-// RevocationSet is a grow-only set of revocations, keyed by name. The zero
-// value is empty. It is safe for concurrent use.
-type RevocationSet struct {
-	mutex  sync.RWMutex
-	byName map[string]Revocation
-	digest RevocationDigest
-}
-
-// Add inserts revocation and reports whether its name is new.
-func (s *RevocationSet) Add(revocation Revocation) (bool, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if _, found := s.byName[revocation.Name]; found {
-		return false, nil
-	}
-	if len(s.byName) >= MaxRevocations {
-		return false, fmt.Errorf("revocation list is at its limit of %d names", MaxRevocations)
-	}
-	if s.byName == nil {
-		s.byName = map[string]Revocation{}
-	}
-	s.byName[revocation.Name] = revocation
-	hash := sha256.Sum256([]byte(revocation.Name))
-	subtle.XORBytes(s.digest[:], s.digest[:], hash[:len(s.digest)])
-	return true, nil
-}
-
-// Get returns the revocation of name, if there is one.
-func (s *RevocationSet) Get(name string) (Revocation, bool) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	revocation, found := s.byName[name]
-	return revocation, found
-}
-
-// List returns all revocations, newest first.
-func (s *RevocationSet) List() []Revocation {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return slices.SortedFunc(maps.Values(s.byName), func(a, b Revocation) int {
-		return bytes.Compare(b.Raw, a.Raw) // Raw starts with the big-endian time.
-	})
-}
-
-// Digest returns a value that is equal for sets with equal names.
-func (s *RevocationSet) Digest() RevocationDigest {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.digest
 }

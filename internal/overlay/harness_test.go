@@ -1,0 +1,252 @@
+package overlay
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/identity/identitytest"
+)
+
+const testTimeout = 90 * time.Second
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout: %s", description)
+		}
+	}
+}
+
+// testNode runs an overlay with a sync layer that records what it is given.
+type testNode struct {
+	*Overlay
+	name     string
+	settings Config
+	// proxy is the node's advertised address. It outlives restarts.
+	proxy *testProxy
+
+	stateMutex sync.Mutex
+	served     map[string]*Link
+	serveCount int
+	source     string
+	frames     []string
+}
+
+type testFleet struct {
+	*identitytest.Fleet
+	t testing.TB
+}
+
+func newTestFleet(t testing.TB) testFleet { return testFleet{Fleet: identitytest.NewFleet(t), t: t} }
+
+// prepareNode returns a stopped node whose settings the test may change.
+func (f testFleet) prepareNode(name string, role identity.Role, seeds ...*testNode) *testNode {
+	node := &testNode{name: name, proxy: startProxy(f.t), served: map[string]*Link{}}
+	node.settings = Config{
+		CredentialsFile:  f.Enroll(f.t, name, role),
+		StateDirectory:   f.t.TempDir(),
+		ListenAddress:    "127.0.0.1:0",
+		AdvertiseAddress: node.proxy.address,
+		DisableMDNS:      true,
+		Serve:            func(_ context.Context, link *Link) error { return node.serveLink(f.t, link) },
+		PreferSource: func(name string) {
+			node.stateMutex.Lock()
+			defer node.stateMutex.Unlock()
+			node.source = name
+		},
+	}
+	for _, seed := range seeds {
+		node.settings.Seeds = append(node.settings.Seeds, seed.proxy.address)
+	}
+	return node
+}
+
+func (f testFleet) startNode(name string, role identity.Role, seeds ...*testNode) *testNode {
+	return f.prepareNode(name, role, seeds...).start(f.t)
+}
+
+func (f testFleet) startNodes(count int, role identity.Role, seeds ...*testNode) []*testNode {
+	nodes := make([]*testNode, count)
+	for index := range nodes {
+		nodes[index] = f.startNode(fmt.Sprintf("%s-%04d", role, index), role, seeds...)
+	}
+	return nodes
+}
+
+func (n *testNode) start(t testing.TB) *testNode {
+	t.Helper()
+	n.settings.Credentials = identitytest.LoadCredentials(t, n.settings.CredentialsFile)
+	started, err := Start(n.settings)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, started.Close()) })
+	n.Overlay = started
+	n.proxy.setTarget(started.Address())
+	return n
+}
+
+func (n *testNode) stop(t testing.TB) {
+	t.Helper()
+	n.proxy.setTarget("")
+	requireNoError(t, n.Close())
+}
+
+func (n *testNode) serveLink(t testing.TB, link *Link) error {
+	n.stateMutex.Lock()
+	if n.served[link.PeerName()] != nil {
+		t.Errorf("%s: two Serve calls for %s overlap", n.name, link.PeerName())
+	}
+	n.served[link.PeerName()] = link
+	n.serveCount++
+	n.stateMutex.Unlock()
+	for {
+		frame, err := link.Receive()
+		n.stateMutex.Lock()
+		if err != nil {
+			delete(n.served, link.PeerName())
+			n.stateMutex.Unlock()
+			return err
+		}
+		n.frames = append(n.frames, string(frame))
+		n.stateMutex.Unlock()
+	}
+}
+
+func (n *testNode) getLink(name string) *Link {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	return n.served[name]
+}
+
+func (n *testNode) listPeers() []string {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	return slices.Sorted(maps.Keys(n.served))
+}
+
+func (n *testNode) getSource() string {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	return n.source
+}
+
+func (n *testNode) getServeCount() int {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	return n.serveCount
+}
+
+func (n *testNode) countAddresses() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.book.entries)
+}
+
+func waitForPeers(t testing.TB, node *testNode, expected ...string) {
+	t.Helper()
+	waitUntil(t, fmt.Sprintf("%s has peers %q", node.name, expected), func() bool { return slices.Equal(node.listPeers(), expected) })
+}
+
+// waitForDelivery sends a frame from sender until receiver has it.
+func waitForDelivery(t testing.TB, sender, receiver *testNode, frame string) {
+	t.Helper()
+	waitUntil(t, fmt.Sprintf("%s receives %q", receiver.name, frame), func() bool {
+		if link := sender.getLink(receiver.name); link != nil {
+			_ = link.Send([]byte(frame))
+		}
+		receiver.stateMutex.Lock()
+		defer receiver.stateMutex.Unlock()
+		return slices.Contains(receiver.frames, frame)
+	})
+}
+
+// measureGraph returns the number of nodes that the first one reaches through
+// the given ones, the greatest hop count, and the greatest degree.
+func measureGraph(nodes []*testNode) (reachedCount, depth, greatestDegree int) {
+	peers := map[string][]string{}
+	for _, node := range nodes {
+		peers[node.name] = node.listPeers()
+		greatestDegree = max(greatestDegree, len(peers[node.name]))
+	}
+	hops := map[string]int{nodes[0].name: 0}
+	for queue := []string{nodes[0].name}; len(queue) > 0; queue = queue[1:] {
+		depth = hops[queue[0]]
+		for _, name := range peers[queue[0]] {
+			if _, visited := hops[name]; !visited && slices.Contains(peers[name], queue[0]) {
+				hops[name] = depth + 1
+				queue = append(queue, name)
+			}
+		}
+	}
+	return len(hops), depth, greatestDegree
+}
+
+// testProxy forwards TCP connections to a target that may change.
+type testProxy struct {
+	address     string
+	target      atomic.Pointer[string]
+	acceptCount atomic.Int64
+	// halfOpen keeps the target's socket open when the client's closes.
+	halfOpen atomic.Bool
+}
+
+func startProxy(t testing.TB) *testProxy {
+	t.Helper()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	proxy := &testProxy{address: listener.Addr().String()}
+	proxy.setTarget("")
+	ctx := t.Context()
+	go func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			proxy.acceptCount.Add(1)
+			go proxy.forwardConnection(ctx, client)
+		}
+	}()
+	return proxy
+}
+
+// setTarget affects new connections. An empty address refuses them.
+func (p *testProxy) setTarget(address string) { p.target.Store(&address) }
+
+func (p *testProxy) forwardConnection(ctx context.Context, client net.Conn) {
+	defer func() { _ = client.Close() }()
+	target := *p.target.Load()
+	if target == "" {
+		return
+	}
+	server, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+	if err != nil {
+		return
+	}
+	defer func() { _ = server.Close() }()
+	// The wrappers prevent splice, which takes two more descriptors per direction.
+	go func() {
+		_, _ = io.CopyBuffer(struct{ io.Writer }{server}, struct{ io.Reader }{client}, make([]byte, 4096))
+		if !p.halfOpen.Load() {
+			_ = server.Close()
+		}
+	}()
+	_, _ = io.CopyBuffer(struct{ io.Writer }{client}, struct{ io.Reader }{server}, make([]byte, 4096))
+}

@@ -1,0 +1,206 @@
+package overlay
+
+import (
+	"errors"
+	"fmt"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+// messageKind is the first byte of a control frame. Receivers ignore unknown
+// kinds, and bytes after the fields that they know. Pending messages are sent
+// in the order of these values.
+type messageKind uint8
+
+const (
+	// kindHello is the first frame in each direction.
+	kindHello messageKind = iota
+	// kindRevocationSummary answers a hello with a different revocation digest.
+	kindRevocationSummary
+	// kindRevocations carries revocations of one bucket.
+	kindRevocations
+	// kindRenewal carries a renewed certificate from a relay to a tablet.
+	kindRenewal
+	// kindStatus reports a changed status.
+	kindStatus
+	// kindMemberRequest asks for kindMembers.
+	kindMemberRequest
+	// kindMembers lists the sender's connected relays and a sample of tablets.
+	kindMembers
+	// kindRebalance asks a tablet to replace this relay with a less loaded one.
+	kindRebalance
+	// kindGoodbye asks the peer to close the link and not to redial it.
+	kindGoodbye
+)
+
+// maxMembers bounds a member list. With the longest names and addresses it still fits a frame.
+const maxMembers = maxAddressesPerRole + peerSampleSize
+
+type hello struct {
+	// incarnation and sequence order the links that the sender has admitted.
+	incarnation, sequence uint32
+	revocationDigest      identity.RevocationDigest
+	// static means that the sender has discovery off and cannot replace the link.
+	static bool
+	// address is where the sender accepts connections, or empty.
+	address string
+}
+
+type status struct {
+	// tabletCount counts the sender's links to tablets, followerCount those that follow it.
+	tabletCount, followerCount uint16
+	// hasRelay means that the sender has a link to a relay.
+	hasRelay bool
+	// following means that the receiver is the sender's source.
+	following bool
+}
+
+type member struct {
+	name    string
+	role    identity.Role
+	address string
+	status  status
+}
+
+// message is a decoded control frame. Its kind says which fields apply.
+type message struct {
+	kind        messageKind
+	hello       hello
+	status      status
+	members     []member
+	summary     identity.RevocationSummary
+	revocations [][]byte
+	renewal     []byte
+}
+
+func encodeMessage(m message) []byte {
+	var builder cryptobyte.Builder
+	builder.AddUint8(uint8(m.kind))
+	switch m.kind {
+	case kindHello:
+		builder.AddUint32(m.hello.incarnation)
+		builder.AddUint32(m.hello.sequence)
+		builder.AddBytes(m.hello.revocationDigest[:])
+		builder.AddUint8(encodeFlag(m.hello.static))
+		addString(&builder, m.hello.address)
+		addStatus(&builder, m.status)
+	case kindStatus:
+		addStatus(&builder, m.status)
+	case kindMembers:
+		addStatus(&builder, m.status)
+		builder.AddUint16(uint16(len(m.members)))
+		for _, member := range m.members {
+			builder.AddUint8(encodeFlag(member.role == identity.RoleRelay))
+			addString(&builder, member.name)
+			addString(&builder, member.address)
+			addStatus(&builder, member.status)
+		}
+	case kindRevocationSummary:
+		for _, digest := range m.summary {
+			builder.AddBytes(digest[:])
+		}
+	case kindRevocations:
+		for _, raw := range m.revocations {
+			addString(&builder, string(raw))
+		}
+	case kindRenewal:
+		builder.AddBytes(m.renewal)
+	case kindMemberRequest, kindRebalance, kindGoodbye:
+	}
+	return builder.BytesOrPanic() // Names, addresses and revocations are validated to fit 255 bytes.
+}
+
+func decodeMessage(frame []byte) (message, error) {
+	if len(frame) == 0 {
+		return message{}, errors.New("control frame is empty")
+	}
+	m := message{kind: messageKind(frame[0])}
+	input := cryptobyte.String(frame[1:])
+	valid := true
+	switch m.kind {
+	case kindHello:
+		valid = input.ReadUint32(&m.hello.incarnation) && input.ReadUint32(&m.hello.sequence) &&
+			input.CopyBytes(m.hello.revocationDigest[:]) && readFlag(&input, &m.hello.static) &&
+			readString(&input, &m.hello.address) && readStatus(&input, &m.status)
+	case kindStatus:
+		valid = readStatus(&input, &m.status)
+	case kindMembers:
+		valid = readStatus(&input, &m.status) && readMembers(&input, &m.members)
+	case kindRevocationSummary:
+		for index := range m.summary {
+			valid = valid && input.CopyBytes(m.summary[index][:])
+		}
+	case kindRevocations:
+		for valid && !input.Empty() {
+			var raw cryptobyte.String
+			valid = input.ReadUint8LengthPrefixed(&raw) && len(m.revocations) < maxRevocationsPerMessage
+			m.revocations = append(m.revocations, raw)
+		}
+	case kindRenewal:
+		m.renewal = input
+	case kindMemberRequest, kindRebalance, kindGoodbye:
+	}
+	if !valid {
+		return message{}, fmt.Errorf("control frame of kind %d and %d bytes is malformed", m.kind, len(frame))
+	}
+	return m, nil
+}
+
+func readMembers(input *cryptobyte.String, members *[]member) bool {
+	var count uint16
+	if !input.ReadUint16(&count) || count > maxMembers {
+		return false
+	}
+	for range count {
+		next := member{role: identity.RoleTablet}
+		var isRelay bool
+		if !readFlag(input, &isRelay) || !readString(input, &next.name) || !readString(input, &next.address) || !readStatus(input, &next.status) {
+			return false
+		}
+		if isRelay {
+			next.role = identity.RoleRelay
+		}
+		*members = append(*members, next)
+	}
+	return true
+}
+
+func addStatus(builder *cryptobyte.Builder, s status) {
+	builder.AddUint16(s.tabletCount)
+	builder.AddUint16(s.followerCount)
+	builder.AddUint8(encodeFlag(s.hasRelay) | encodeFlag(s.following)<<1)
+}
+
+func readStatus(input *cryptobyte.String, s *status) bool {
+	var flags uint8
+	valid := input.ReadUint16(&s.tabletCount) && input.ReadUint16(&s.followerCount) && input.ReadUint8(&flags)
+	s.hasRelay, s.following = flags&1 != 0, flags&2 != 0
+	return valid
+}
+
+func addString(builder *cryptobyte.Builder, text string) {
+	builder.AddUint8LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes([]byte(text)) })
+}
+
+func readString(input *cryptobyte.String, text *string) bool {
+	var content cryptobyte.String
+	valid := input.ReadUint8LengthPrefixed(&content)
+	*text = string(content)
+	return valid
+}
+
+func encodeFlag(flag bool) uint8 {
+	if flag {
+		return 1
+	}
+	return 0
+}
+
+func readFlag(input *cryptobyte.String, flag *bool) bool {
+	var value uint8
+	valid := input.ReadUint8(&value)
+	*flag = value&1 != 0
+	return valid
+}

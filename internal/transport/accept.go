@@ -1,0 +1,134 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// maxPendingConnections bounds accepted sockets that are not yet
+	// authenticated. Further ones wait in the kernel's backlog.
+	maxPendingConnections = 1024
+	// maxConcurrentHandshakes bounds the clients that have been answered and have
+	// not finished. At a round trip of 100 ms it admits 1,280 per second. A
+	// socket that sends nothing takes no slot.
+	maxConcurrentHandshakes = 128
+	// acceptRetryDelay applies when Accept fails, for example without free descriptors.
+	acceptRetryDelay = 100 * time.Millisecond
+	// drainTimeout is how long a refused client has to read the TLS alert.
+	drainTimeout = 2 * time.Second
+)
+
+// Handler receives the outcome of each inbound connection, on that
+// connection's goroutine.
+type Handler struct {
+	// Serve gets an authenticated connection and the payload of its first frame.
+	// The connection closes when Serve returns.
+	Serve func(conn *Conn, firstFrame []byte)
+	// Fail gets the reason why a connection did not reach Serve.
+	Fail func(remoteAddress string, err error)
+}
+
+// Listen opens a TCP listener for Endpoint.Accept.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: -1} // The sync layer sends keepalives.
+	return config.Listen(ctx, "tcp", address)
+}
+
+// Accept serves listener until ctx ends. It then closes the listener and all
+// its connections, and waits for the handlers.
+func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Handler) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close()
+	})
+	pending := make(semaphore, maxPendingConnections)
+	handshakes := make(semaphore, maxConcurrentHandshakes)
+	for pending.acquire(ctx) == nil {
+		socket, err := listener.Accept()
+		if err != nil {
+			pending.release()
+			if ctx.Err() != nil {
+				return
+			}
+			handler.Fail("", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		group.Go(func() {
+			defer func() { _ = socket.Close() }()
+			defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+			conn, firstFrame, err := e.authenticateClient(ctx, socket, handshakes)
+			if err != nil {
+				handler.Fail(socket.RemoteAddr().String(), err)
+				drainSocket(socket)
+				pending.release()
+				return
+			}
+			pending.release()
+			handler.Serve(conn, firstFrame)
+		})
+	}
+}
+
+func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, handshakes semaphore) (*Conn, []byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, nil, err
+	}
+	conn, config := e.prepareConn(socket)
+	config.WrapSession, config.UnwrapSession = e.ticketKeys.EncryptTicket, e.ticketKeys.DecryptTicket
+	var holdsSlot, protocolMismatch bool
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		protocolMismatch = !slices.Contains(hello.SupportedProtos, e.protocol)
+		err := handshakes.acquire(ctx)
+		holdsSlot = err == nil
+		return nil, err
+	}
+	conn.secure = tls.Server(conn.socket, config)
+	conn.reader = bufio.NewReaderSize(conn.secure, readBufferBytes)
+	err := conn.secure.HandshakeContext(ctx)
+	if holdsSlot {
+		handshakes.release()
+	}
+	if protocolMismatch {
+		return nil, nil, ErrProtocolMismatch
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("TLS handshake: %w", e.explainAlert(err))
+	}
+	_, firstFrame, err := conn.Receive()
+	return conn, firstFrame, errors.Join(err, socket.SetDeadline(time.Time{}))
+}
+
+// drainSocket waits for the client to close first. Closing with unread input
+// would reset the connection, and the client would report that instead of the alert.
+func drainSocket(socket net.Conn) {
+	if socket.SetReadDeadline(time.Now().Add(drainTimeout)) == nil {
+		_, _ = io.CopyN(io.Discard, socket, 2*MaxFrameBytes)
+	}
+}
+
+type semaphore chan struct{}
+
+func (s semaphore) acquire(ctx context.Context) error {
+	select {
+	case s <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s semaphore) release() { <-s }

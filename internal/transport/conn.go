@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"bufio"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+const (
+	// readBufferBytes only serves frame headers: crypto/tls buffers whole records.
+	readBufferBytes = 256
+	// writeBufferBytes is the most that one Send copies at a time.
+	writeBufferBytes = 64 << 10
+)
+
+// writerPool keeps idle connections from holding a write buffer each.
+var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
+
+// Conn is an authenticated connection that carries frames. One goroutine may
+// call Receive; all other methods are safe for concurrent use.
+type Conn struct {
+	// Peer is the verified identity of the other end.
+	Peer *identity.Device
+
+	endpoint  *Endpoint
+	socket    *countingConn
+	secure    *tls.Conn
+	reader    *bufio.Reader
+	sendMutex sync.Mutex
+}
+
+// Receive returns the next frame. The caller owns the payload.
+func (c *Conn) Receive() (Lane, []byte, error) {
+	lane, payload, err := readFrame(c.reader)
+	if err != nil {
+		// In TLS 1.3 a client learns of its rejection only at its first read.
+		return 0, nil, c.endpoint.explainAlert(err)
+	}
+	return lane, payload, nil
+}
+
+// Send writes the frames contiguously. Up to writeBufferBytes they share one
+// TLS write, and so the 22 bytes of overhead of a record. If a frame is too
+// large, Send writes nothing.
+func (c *Conn) Send(lane Lane, frames ...[]byte) error {
+	for _, frame := range frames {
+		if err := checkFrameLength(uint64(len(frame))); err != nil {
+			return err
+		}
+	}
+	c.sendMutex.Lock()
+	defer c.sendMutex.Unlock()
+	writer := writerPool.Get().(*bufio.Writer)
+	writer.Reset(c.secure)
+	for _, frame := range frames {
+		writeFrame(writer, lane, frame)
+	}
+	err := writer.Flush()
+	writer.Reset(nil)
+	writerPool.Put(writer)
+	return err
+}
+
+// Close unblocks Send and Receive. It sends no TLS close_notify, which could
+// block on a stalled link; frames already reveal truncation.
+func (c *Conn) Close() error { return c.socket.Close() }
+
+// RemoteAddress returns the peer's host:port as this end sees it.
+func (c *Conn) RemoteAddress() string { return c.socket.RemoteAddr().String() }
+
+// ByteCounts returns the TCP payload bytes of this connection, handshake included.
+func (c *Conn) ByteCounts() (received, sent uint64) { return c.socket.own.load() }
+
+type byteCounters struct{ received, sent atomic.Uint64 }
+
+func (b *byteCounters) load() (received, sent uint64) { return b.received.Load(), b.sent.Load() }
+
+// countingConn counts bytes below TLS, for itself and for its endpoint.
+type countingConn struct {
+	net.Conn
+	own   byteCounters
+	total *byteCounters
+}
+
+func (c *countingConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.own.received.Add(uint64(count))
+	c.total.received.Add(uint64(count))
+	return count, err
+}
+
+func (c *countingConn) Write(buffer []byte) (int, error) {
+	count, err := c.Conn.Write(buffer)
+	c.own.sent.Add(uint64(count))
+	c.total.sent.Add(uint64(count))
+	return count, err
+}

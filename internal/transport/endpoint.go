@@ -1,0 +1,166 @@
+// Package transport carries length-prefixed frames over TCP with mutual TLS 1.3.
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+// Protocol is the ALPN name of the peer protocol. An incompatible change to any
+// lane needs a new name.
+const Protocol = "dagkv/1"
+
+const (
+	// connectTimeout covers three SYNs. A new dial then beats the kernel's backoff.
+	connectTimeout = 5 * time.Second
+	// handshakeTimeout bounds the TLS handshake and the client's first frame.
+	handshakeTimeout = 10 * time.Second
+	// sessionCacheSize is the number of addresses whose TLS session is kept.
+	sessionCacheSize = 64
+
+	alertBadCertificate        tls.AlertError = 42
+	alertNoApplicationProtocol tls.AlertError = 120
+)
+
+// Errors that a retry alone does not resolve.
+var (
+	// ErrProtocolMismatch reports a peer without a common protocol version.
+	ErrProtocolMismatch = errors.New("peer does not support protocol " + Protocol + "; upgrade the older of the two nodes")
+	// ErrRejected reports that the peer refused this device's certificate.
+	ErrRejected = errors.New("peer rejected this device's certificate")
+)
+
+// CertificateError reports that this device refused the peer's certificate.
+type CertificateError struct {
+	// PeerName is set only if the fleet CA signed it.
+	PeerName string
+	Err      error
+}
+
+func (e *CertificateError) Error() string { return e.Err.Error() }
+
+func (e *CertificateError) Unwrap() error { return e.Err }
+
+// Endpoint dials and accepts connections for one device.
+type Endpoint struct {
+	credentials *identity.Credentials
+	revocations *identity.RevocationSet
+	now         func() time.Time
+	protocol    string
+	// ticketKeys only holds the session ticket keys, which crypto/tls rotates.
+	ticketKeys *tls.Config
+	sessions   atomic.Pointer[tls.ClientSessionCache]
+	total      byteCounters
+}
+
+// NewEndpoint returns an endpoint that checks each peer against revocations,
+// and against the clock now.
+func NewEndpoint(credentials *identity.Credentials, revocations *identity.RevocationSet, now func() time.Time) *Endpoint {
+	endpoint := &Endpoint{
+		credentials: credentials,
+		revocations: revocations,
+		now:         now,
+		protocol:    Protocol,
+		ticketKeys:  &tls.Config{MinVersion: tls.VersionTLS13},
+	}
+	endpoint.ClearSessions()
+	return endpoint
+}
+
+// ClearSessions makes the next dials present the current certificate. A resumed
+// session would repeat the one from before a renewal.
+func (e *Endpoint) ClearSessions() {
+	cache := tls.NewLRUClientSessionCache(sessionCacheSize)
+	e.sessions.Store(&cache)
+}
+
+// ByteCounts returns the TCP payload bytes of all connections, failed ones included.
+func (e *Endpoint) ByteCounts() (received, sent uint64) { return e.total.load() }
+
+// Dial connects to address and authenticates the peer, in two round trips. The
+// server waits for a first frame before it accepts the connection.
+func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1} // The sync layer sends keepalives.
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn, config := e.prepareConn(socket)
+	config.ClientSessionCache = *e.sessions.Load()
+	conn.secure = tls.Client(conn.socket, config)
+	conn.reader = bufio.NewReaderSize(conn.secure, readBufferBytes)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	if err := conn.secure.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("TLS handshake: %w", e.explainAlert(err))
+	}
+	return conn, nil
+}
+
+// prepareConn returns a Conn without its TLS layer, and the settings that both
+// ends share. The handshake sets Conn.Peer.
+func (e *Endpoint) prepareConn(socket net.Conn) (*Conn, *tls.Config) {
+	conn := &Conn{endpoint: e, socket: &countingConn{Conn: socket, total: &e.total}}
+	return conn, &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		NextProtos:   []string{e.protocol},
+		Certificates: []tls.Certificate{*e.credentials.TLSCertificate()},
+		// The default hybrid key exchange adds 2.3 kB to every handshake.
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		DynamicRecordSizingDisabled: true,
+		Time:                        e.now,
+		// Peers have no host names. VerifyConnection replaces the standard check
+		// and, unlike VerifyPeerCertificate, also runs for a resumed session.
+		InsecureSkipVerify: true, //nolint:gosec // See above.
+		ClientAuth:         tls.RequireAnyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			conn.Peer, err = e.verifyConnection(state)
+			return err
+		},
+	}
+}
+
+func (e *Endpoint) verifyConnection(state tls.ConnectionState) (*identity.Device, error) {
+	if state.NegotiatedProtocol != e.protocol {
+		return nil, ErrProtocolMismatch
+	}
+	peer, err := e.credentials.VerifyPeer(state.PeerCertificates, e.revocations, e.now())
+	if errors.Is(err, identity.ErrRevoked) || errors.Is(err, identity.ErrExpired) {
+		return nil, &CertificateError{PeerName: state.PeerCertificates[0].Subject.CommonName, Err: err}
+	}
+	if err != nil {
+		return nil, &CertificateError{Err: err}
+	}
+	return peer, nil
+}
+
+// explainAlert replaces a TLS alert from the peer with its possible causes.
+func (e *Endpoint) explainAlert(err error) error {
+	var remote *net.OpError
+	if !errors.As(err, &remote) || remote.Op != "remote error" {
+		return err
+	}
+	// crypto/tls does not export the type of a received alert.
+	switch remote.Err.Error() {
+	case alertNoApplicationProtocol.Error():
+		return ErrProtocolMismatch
+	case alertBadCertificate.Error():
+		expiryTime := e.credentials.ExpiryTime()
+		if expiryTime.IsZero() {
+			return fmt.Errorf("%w: %q is revoked, or the peer belongs to another fleet", ErrRejected, e.credentials.Name)
+		}
+		return fmt.Errorf("%w: %q is revoked, or the peer's clock is past the expiry time %s (this device's clock reads %s), "+
+			"or the peer belongs to another fleet; the peer's status names the cause",
+			ErrRejected, e.credentials.Name, expiryTime.UTC().Format(time.RFC3339), e.now().UTC().Format(time.RFC3339))
+	}
+	return err
+}
