@@ -14,6 +14,7 @@ var errCut = errors.New("link cut")
 // connection is one client socket, its target socket and the two pipes between them.
 type connection struct {
 	proxy      *Proxy
+	target     string
 	acceptedAt time.Time
 	ctx        context.Context
 	cancel     context.CancelCauseFunc

@@ -65,9 +65,10 @@ type Proxy struct {
 	cancel    context.CancelFunc
 	waitGroup sync.WaitGroup
 
-	mutex       sync.Mutex
-	target      string
-	connections map[*connection]struct{}
+	mutex             sync.Mutex
+	target            string
+	connections       map[*connection]struct{}
+	blackholedTargets map[string]bool
 }
 
 // state is an immutable Settings value with a channel that closes when it is replaced.
@@ -81,17 +82,29 @@ const acceptRetryInterval = 10 * time.Millisecond
 
 // Listen starts a proxy on listenAddress, such as "127.0.0.1:0", that forwards to targetAddress.
 func Listen(listenAddress, targetAddress string, settings Settings) (*Proxy, error) {
-	config := net.ListenConfig{Control: configureSocket}
-	config.SetMultipathTCP(false) // MPTCP sockets reject TCP_MAXSEG on older kernels.
-	listener, err := config.Listen(context.Background(), "tcp", listenAddress)
+	listener, err := NewListener(listenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("start link proxy for %s: %w", targetAddress, err)
 	}
-	proxy := &Proxy{listener: listener, target: targetAddress, connections: map[*connection]struct{}{}}
-	proxy.ctx, proxy.cancel = context.WithCancel(context.Background())
-	proxy.state.Store(&state{Settings: settings, replaced: make(chan struct{})})
+	proxy := New(settings)
+	proxy.listener, proxy.target = listener, targetAddress
 	proxy.waitGroup.Go(proxy.acceptConnections)
 	return proxy, nil
+}
+
+// New returns a proxy without a listener or an address. It carries the connections passed to Forward.
+func New(settings Settings) *Proxy {
+	proxy := &Proxy{connections: map[*connection]struct{}{}, blackholedTargets: map[string]bool{}}
+	proxy.ctx, proxy.cancel = context.WithCancel(context.Background())
+	proxy.state.Store(&state{Settings: settings, replaced: make(chan struct{})})
+	return proxy
+}
+
+// NewListener returns a listener whose connections are configured for Forward.
+func NewListener(address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: configureSocket}
+	config.SetMultipathTCP(false) // MPTCP sockets reject TCP_MAXSEG on older kernels.
+	return config.Listen(context.Background(), "tcp", address)
 }
 
 // Address returns the address that clients dial.
@@ -148,9 +161,11 @@ func (p *Proxy) Statistics() Statistics {
 // Close stops listening, closes all connections and waits for their goroutines.
 func (p *Proxy) Close() error {
 	p.cancel()
-	err := p.listener.Close()
-	p.waitGroup.Wait()
-	return err
+	defer p.waitGroup.Wait()
+	if p.listener == nil {
+		return nil
+	}
+	return p.listener.Close()
 }
 
 func (p *Proxy) acceptConnections() {
@@ -160,19 +175,45 @@ func (p *Proxy) acceptConnections() {
 			sleepUntil(p.ctx, time.Now().Add(acceptRetryInterval))
 			continue
 		}
-		p.waitGroup.Go(func() { p.serveClient(client.(*net.TCPConn)) })
+		p.mutex.Lock()
+		target := p.target
+		p.mutex.Unlock()
+		p.waitGroup.Go(func() { p.Forward(client.(*net.TCPConn), target) })
 	}
 }
 
-func (p *Proxy) serveClient(client *net.TCPConn) {
+// SetTargetBlackhole is Settings.Blackhole for the connections to one target.
+// Clearing it resets them, as the first packets after an outage would.
+func (p *Proxy) SetTargetBlackhole(targetAddress string, isBlackhole bool) {
 	p.mutex.Lock()
-	settings, target := p.Settings(), p.target
+	defer p.mutex.Unlock()
+	if p.blackholedTargets[targetAddress] == isBlackhole {
+		return
+	}
+	p.blackholedTargets[targetAddress] = isBlackhole
+	for connection := range p.connections {
+		switch {
+		case connection.target != targetAddress:
+		case isBlackhole:
+			connection.blackholed.Store(true)
+		default:
+			connection.cut()
+		}
+	}
+}
+
+// Forward carries client to target over the link, and returns once the connection has ended.
+func (p *Proxy) Forward(client *net.TCPConn, target string) {
+	p.mutex.Lock()
+	settings := p.Settings()
+	settings.Blackhole = settings.Blackhole || p.blackholedTargets[target]
 	if settings.Refuse && !settings.Blackhole {
 		p.mutex.Unlock()
 		resetSocket(client)
 		return
 	}
 	connection := newConnection(p)
+	connection.target = target
 	connection.applySettings(settings)
 	p.connections[connection] = struct{}{}
 	p.connectionCount.Add(1)

@@ -1,0 +1,186 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/norvane/dagkv/internal/fleet/record"
+	"github.com/norvane/dagkv/internal/fleet/scenario"
+)
+
+// faultSlot names something that has at most one fault at a time.
+type faultSlot struct {
+	// nodeName is empty for the partition.
+	nodeName  string
+	isNetwork bool
+}
+
+type activeFault struct {
+	requestEnd context.CancelFunc
+	ended      chan struct{}
+}
+
+// faultTable tracks the faults that are in force.
+type faultTable struct {
+	mutex  sync.Mutex
+	active map[faultSlot]activeFault
+}
+
+// inject calls begin, and calls end in the background at deadline or on request.
+// A zero deadline means on request only. It does nothing if slot already has a fault.
+func (t *faultTable) inject(slot faultSlot, deadline time.Time, begin, end func()) {
+	endContext, requestEnd := context.WithCancel(context.Background())
+	fault := activeFault{requestEnd, make(chan struct{})}
+	t.mutex.Lock()
+	if _, isBusy := t.active[slot]; isBusy {
+		t.mutex.Unlock()
+		requestEnd()
+		return
+	}
+	if t.active == nil {
+		t.active = map[faultSlot]activeFault{}
+	}
+	t.active[slot] = fault
+	t.mutex.Unlock()
+
+	begin()
+	go func() {
+		if !deadline.IsZero() {
+			defer time.AfterFunc(time.Until(deadline), requestEnd).Stop()
+		}
+		<-endContext.Done()
+		end()
+		t.mutex.Lock()
+		delete(t.active, slot)
+		t.mutex.Unlock()
+		close(fault.ended)
+	}()
+}
+
+// end ends the faults in the slots that isSelected accepts, and waits for that.
+func (t *faultTable) end(isSelected func(faultSlot) bool) {
+	t.mutex.Lock()
+	selected := maps.Clone(t.active)
+	t.mutex.Unlock()
+	maps.DeleteFunc(selected, func(slot faultSlot, _ activeFault) bool { return !isSelected(slot) })
+	forEachNode(slices.Collect(maps.Values(selected)), func(fault activeFault) {
+		fault.requestEnd()
+		<-fault.ended
+	})
+}
+
+func (t *faultTable) endAll() { t.end(func(faultSlot) bool { return true }) }
+
+// injectProcessFault calls begin, which ends or pauses the process of n, and later starts or resumes it.
+func (r *runner) injectProcessFault(ctx context.Context, n *node, name string, deadline time.Time, begin func() error) {
+	var start record.Time
+	r.faults.inject(faultSlot{nodeName: n.Name}, deadline, func() {
+		n.observe(ctx)
+		start = record.Now()
+		r.recordFailure(ctx, n.Name, begin())
+	}, func() {
+		if n.process.IsRunning() {
+			r.recordFailure(ctx, n.Name, n.process.Process().Resume())
+			n.isUp.Store(true)
+		} else {
+			r.recordFailure(ctx, n.Name, n.start(ctx))
+		}
+		r.recorder.Append(record.Event{Kind: record.KindFault, Node: n.Name, Name: name, Start: start})
+	})
+}
+
+// beginProcessFault performs one of the actions that take a process down.
+func (n *node) beginProcessFault(ctx context.Context, action scenario.Action) error {
+	dataDirectory := n.process.Config.DataDirectory
+	backupDirectory := filepath.Join(n.runner.DataDirectory, "backups", n.Name)
+	switch action {
+	case scenario.Kill:
+		n.kill()
+		return nil
+	case scenario.Pause:
+		n.isUp.Store(false)
+		return n.process.Process().Pause()
+	case scenario.Backup:
+		status, _ := n.sample(ctx, true) // Zero is a valid lower bound too.
+		n.backupBlocks = status.MergedBlocks
+		return errors.Join(n.stop(), cloneDirectory(dataDirectory, backupDirectory, true))
+	case scenario.Wipe:
+		return n.replaceDisk(ctx, 0, func() error { return os.RemoveAll(dataDirectory) })
+	case scenario.Restore:
+		return n.replaceDisk(ctx, n.backupBlocks, func() error { return cloneDirectory(backupDirectory, dataDirectory, true) })
+	default:
+		return n.stop()
+	}
+}
+
+// replaceDisk first waits until the node reports that a peer holds each of its writes.
+// No system keeps a write whose only copy is destroyed, and after this wait the checker need excuse none.
+func (n *node) replaceDisk(ctx context.Context, mergedBlocks uint64, replace func() error) error {
+	n.writeGate.Lock()
+	defer n.writeGate.Unlock()
+	if err := n.waitUntilReplicated(ctx); err != nil {
+		return err
+	}
+	n.observe(ctx)
+	n.kill()
+	n.sampleMutex.Lock()
+	defer n.sampleMutex.Unlock()
+	n.isNewDisk, n.lastSample = true, record.Status{}
+	n.runner.recorder.Append(record.Event{Kind: record.KindDisk, Node: n.Name, Count: mergedBlocks})
+	return errors.Join(n.runner.recorder.Flush(), replace())
+}
+
+// injectOffline runs on every machine, since each proxies its own nodes' connections to the offline node.
+func (r *runner) injectOffline(ctx context.Context, description *scenario.Node, deadline time.Time) {
+	var start record.Time
+	r.faults.inject(faultSlot{nodeName: description.Name, isNetwork: true}, deadline, func() {
+		r.network.SetOffline(description.Index, true)
+		start = record.Now()
+	}, func() {
+		end := record.Now()
+		r.network.SetOffline(description.Index, false)
+		if n := r.nodeByIndex[description.Index]; n != nil {
+			r.recorder.Append(record.Event{Kind: record.KindFault, Node: n.Name, Name: record.FaultOffline, Start: start, End: end})
+			r.observers.Go(func() { n.measureUpload(ctx, end) })
+		}
+	})
+}
+
+// measureUpload records how long the writes of an offline period take to reach a peer.
+func (n *node) measureUpload(ctx context.Context, reconnectTime record.Time) {
+	if status, err := n.sample(ctx, false); err != nil || status.UnreplicatedBlocks == 0 {
+		return
+	}
+	_ = n.waitUntilReplicated(ctx) // A timeout shows as the longest duration.
+	if ctx.Err() == nil {
+		n.runner.recorder.Append(record.Event{Kind: record.KindDuration, Node: n.Name, Name: "reconnect to own writes on a peer", Start: reconnectTime})
+	}
+}
+
+func (r *runner) injectPartition(side []*scenario.Node, deadline time.Time) {
+	start := record.Now()
+	r.faults.inject(faultSlot{isNetwork: true}, deadline, func() {
+		indexes := make([]int, len(side))
+		for position, n := range side {
+			indexes[position] = n.Index
+		}
+		r.network.SetPartition(indexes)
+	}, func() {
+		r.network.SetPartition(nil)
+		r.recorder.Append(record.Event{Kind: record.KindFault, Name: string(scenario.Partition), Start: start})
+	})
+}
+
+// setWithheld replaces the blocks that the node withholds. A node that is down gets them when it starts.
+func (n *node) setWithheld(ctx context.Context, faults *faultsRequest) error {
+	if previous := n.withheld.Swap(faults); !n.isUp.Load() || previous == nil && len(faults.Withhold) == 0 {
+		return nil
+	}
+	return n.api.setFaults(ctx, faults)
+}

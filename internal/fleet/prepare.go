@@ -1,0 +1,149 @@
+package fleet
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/norvane/dagkv/internal/fleet/record"
+	"github.com/norvane/dagkv/internal/fleet/scenario"
+	"github.com/norvane/dagkv/internal/nodeprocess"
+	"github.com/norvane/dagkv/internal/workload"
+)
+
+// Names inside a prepared directory.
+const (
+	authorityDirectoryName   = "authority"
+	credentialsDirectoryName = "credentials"
+	seedDirectoryName        = "seed"
+	manifestFileName         = "manifest.json"
+	seedNodeName             = "seed"
+)
+
+// manifest describes the seed directory. It is written last, so it marks a complete one.
+type manifest struct {
+	KeyCount   uint64 `json:"key_count"`
+	BlockCount uint64 `json:"block_count"`
+}
+
+func readManifest(directory string) (result manifest, err error) {
+	content, err := os.ReadFile(filepath.Join(directory, manifestFileName))
+	if err == nil {
+		err = json.Unmarshal(content, &result)
+	}
+	return result, err
+}
+
+func getCredentialsFile(directory, role, name string) string {
+	return filepath.Join(directory, credentialsDirectoryName, role, name+".pem")
+}
+
+// Prepare fills directory with what all machines of a run share: a fleet CA, each node's credentials,
+// and a data directory with the initial dataset. It keeps what an earlier call left there.
+func Prepare(ctx context.Context, s *scenario.Scenario, binary, directory string) error {
+	existing, err := readManifest(directory)
+	isNew := errors.Is(err, os.ErrNotExist)
+	switch {
+	case isNew:
+		err = nodeprocess.RunCommand(ctx, binary, "fleet", "init", filepath.Join(directory, authorityDirectoryName))
+	case err == nil && existing.KeyCount != uint64(s.DatasetKeys):
+		err = fmt.Errorf("%s was prepared with %d keys, but dataset_keys is %d", directory, existing.KeyCount, s.DatasetKeys)
+	}
+	if err != nil {
+		return err
+	}
+	namesByRole := map[string][]string{"relay": {seedNodeName}}
+	for _, n := range s.Nodes {
+		namesByRole[n.Group.Role] = append(namesByRole[n.Group.Role], n.Name)
+	}
+	for role, names := range namesByRole {
+		if err := enrollNodes(ctx, binary, directory, role, names); err != nil {
+			return err
+		}
+	}
+	if !isNew {
+		return nil
+	}
+	return createSeed(ctx, s, binary, directory)
+}
+
+func enrollNodes(ctx context.Context, binary, directory, role string, names []string) error {
+	var nameFlags []string
+	for _, name := range names {
+		if _, err := os.Stat(getCredentialsFile(directory, role, name)); err != nil {
+			nameFlags = append(nameFlags, "--name", name)
+		}
+	}
+	if len(nameFlags) == 0 {
+		return nil
+	}
+	return nodeprocess.RunCommand(ctx, binary, append([]string{
+		"fleet", "enroll", filepath.Join(directory, authorityDirectoryName),
+		"--role", role, "--out-dir", filepath.Join(directory, credentialsDirectoryName, role),
+	}, nameFlags...)...)
+}
+
+func createSeed(ctx context.Context, s *scenario.Scenario, binary, directory string) error {
+	seed, err := nodeprocess.NewNode(nodeprocess.Config{
+		Binary:           binary,
+		DataDirectory:    filepath.Join(directory, seedDirectoryName),
+		CredentialsFile:  getCredentialsFile(directory, "relay", seedNodeName),
+		DisableDiscovery: true,
+		LogFile:          filepath.Join(directory, "seed.log"),
+	})
+	if err != nil {
+		return err
+	}
+	if err := nodeprocess.RunCommand(ctx, binary, "init", "--data", seed.Config.DataDirectory, "--credentials", seed.Config.CredentialsFile); err != nil {
+		return err
+	}
+	if err := seed.Start(); err != nil {
+		return err
+	}
+	defer seed.Kill()
+	if err := seed.WaitUntilReady(ctx); err != nil {
+		return err
+	}
+	api := newAPIClient(seed.Config)
+	if err := api.importKeys(ctx, 0, s.DatasetKeys, s.DatasetBatchSize); err != nil {
+		return fmt.Errorf("import the initial dataset: %w", err)
+	}
+	status, err := api.getStatus(ctx)
+	if err = errors.Join(err, seed.Stop()); err != nil {
+		return err
+	}
+	content, err := json.Marshal(manifest{KeyCount: uint64(s.DatasetKeys), BlockCount: status.MergedBlocks})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(directory, manifestFileName), content, 0o600)
+}
+
+// importKeys imports keyCount work orders from firstKeyIndex on, batchSize per block.
+func (c *apiClient) importKeys(ctx context.Context, firstKeyIndex, keyCount, batchSize int) error {
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() {
+		buffered := bufio.NewWriterSize(writer, 64<<10)
+		encoder := json.NewEncoder(buffered)
+		generator := workload.NewGenerator(uint64(firstKeyIndex), 1)
+		var err error
+		for keyIndex := firstKeyIndex; keyIndex < firstKeyIndex+keyCount && err == nil; keyIndex++ {
+			key := workload.FormatKey(keyIndex)
+			err = encoder.Encode(newPut(key, record.EncodeValue(key, record.BulkWriteID, generator.GenerateValue(keyIndex))))
+		}
+		writer.CloseWithError(errors.Join(err, buffered.Flush()))
+	}()
+	var response struct{ Imported int }
+	err := c.callJSON(ctx, http.MethodPost, fmt.Sprintf("/v1/import?batch_size=%d", batchSize), reader, &response)
+	if err == nil && response.Imported != keyCount {
+		return fmt.Errorf("the node imported %d keys, expected %d", response.Imported, keyCount)
+	}
+	return err
+}
