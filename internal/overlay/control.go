@@ -133,6 +133,9 @@ func (o *Overlay) applyMessage(link *Link, received message, now time.Time) erro
 	case kindRevocationSummary:
 		o.enqueueRevocations(link, o.revocations.Summary().Diff(received.summary))
 	case kindStatus:
+		if received.status.hasRelay && !link.status.hasRelay && !link.isRelay() && !o.isRelay() && o.planner.source == nil {
+			o.enqueueMessage(link, kindMemberRequest) // A neighbour has found a relay.
+		}
 		link.status = received.status
 		if o.isRelay() {
 			return nil // Loads can wait for the planner's next tick.

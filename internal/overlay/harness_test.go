@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -47,6 +48,7 @@ type testNode struct {
 	serveCount int
 	source     string
 	frames     []string
+	blocked    map[string]bool
 }
 
 type testFleet struct {
@@ -107,8 +109,25 @@ func (n *testNode) stop(t testing.TB) {
 	requireNoError(t, n.Close())
 }
 
+// blockPeers cuts the links to peers and refuses new ones, or ends that.
+func (n *testNode) blockPeers(active bool, peers []*testNode) {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	n.blocked = map[string]bool{}
+	for _, peer := range peers {
+		n.blocked[peer.name] = active
+		if link := n.served[peer.name]; link != nil && active {
+			_ = link.Close()
+		}
+	}
+}
+
 func (n *testNode) serveLink(t testing.TB, link *Link) error {
 	n.stateMutex.Lock()
+	if n.blocked[link.PeerName()] {
+		n.stateMutex.Unlock()
+		return errors.New("partitioned")
+	}
 	if n.served[link.PeerName()] != nil {
 		t.Errorf("%s: two Serve calls for %s overlap", n.name, link.PeerName())
 	}

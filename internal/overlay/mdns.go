@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
@@ -10,13 +11,17 @@ import (
 	"time"
 
 	"github.com/hashicorp/mdns"
+	"github.com/miekg/dns"
+	"golang.org/x/net/ipv4"
 
 	"github.com/norvane/dagkv/internal/identity"
 )
 
 const (
-	mdnsService = "_dagkv._tcp"
-	// mdnsQueryTimeout is how long a query collects answers. Close may wait that long.
+	mdnsService        = "_dagkv._tcp"
+	mdnsGroupAddress   = "224.0.0.251:5353"
+	maxMDNSPacketBytes = 9000
+	// mdnsQueryTimeout is how long a query collects answers.
 	mdnsQueryTimeout = 500 * time.Millisecond
 	// The interval between queries doubles from the first value to the limit.
 	firstMDNSInterval = time.Second
@@ -65,7 +70,7 @@ func (o *Overlay) runMDNS(listener *net.TCPAddr) {
 		}
 		if time.Now().After(nextQueryTime) {
 			for _, network := range networks {
-				o.queryMDNS(network)
+				o.discoverMDNS(network)
 			}
 			nextQueryTime = time.Now().Add(computeBackoff(firstMDNSInterval, maxMDNSInterval, queryCount))
 			queryCount++
@@ -131,36 +136,22 @@ func (o *Overlay) startMDNSServer(network localNetwork, port int) (*mdns.Server,
 	return mdns.NewServer(&mdns.Config{Zone: service, Iface: device, Logger: slog.NewLogLogger(o.logger.Handler(), slog.LevelDebug)})
 }
 
-func (o *Overlay) queryMDNS(network localNetwork) {
-	// The library modifies an answer after sending it, so answers are read only after the query.
-	answers := make(chan *mdns.ServiceEntry, maxMDNSAnswers)
-	device, err := net.InterfaceByIndex(network.interfaceIndex)
-	if err == nil && o.ctx.Err() == nil {
-		err = mdns.QueryContext(o.ctx, &mdns.QueryParam{
-			Service: mdnsService, Timeout: mdnsQueryTimeout, Interface: device, Entries: answers, DisableIPv6: true,
-			Logger: slog.NewLogLogger(o.logger.Handler(), slog.LevelDebug),
-		})
-	}
+// discoverMDNS learns and dials the nodes that answer one query on network.
+func (o *Overlay) discoverMDNS(network localNetwork) {
+	found, err := o.queryMDNS(network)
 	if err != nil {
 		o.logger.Debug("mDNS query failed", "network", network.prefix, "error", err)
 	}
-	close(answers)
-
+	shuffleSlice(found)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	dialCount := 0
-	for answer := range answers {
-		found, valid := o.parseMDNSAnswer(answer, network)
-		if !valid {
-			continue
-		}
-		known := o.book.entries[found.address]
-		if known != nil {
-			// A listed neighbour that comes back need not wait for its backoff.
-			if known.failureCount > 0 {
+	for _, listed := range found {
+		if known := o.book.entries[listed.address]; known != nil {
+			if known.failureCount > 0 { // The node is back, so its backoff ends.
 				known.nextDialTime = time.Time{}
 			}
-		} else if entry := o.learnMember(found); entry != nil && dialCount < maxMDNSDials {
+		} else if entry := o.learnMember(listed); entry != nil && dialCount < maxMDNSDials {
 			o.dialEntry(entry, time.Now())
 			dialCount++
 		}
@@ -168,17 +159,66 @@ func (o *Overlay) queryMDNS(network localNetwork) {
 	sendSignal(o.planSignal)
 }
 
-// parseMDNSAnswer accepts other nodes of this fleet inside network. Answers are
-// unauthenticated, so they must not direct dials to any other network.
-func (o *Overlay) parseMDNSAnswer(answer *mdns.ServiceEntry, network localNetwork) (member, bool) {
-	ip, _ := netip.AddrFromSlice(answer.AddrV4.To4())
-	if !network.prefix.Contains(ip) || answer.Host == o.buildMDNSInstance(network)+".local." {
-		return member{}, false
+// queryMDNS sends a one-shot query (RFC 6762, section 5.1). It replaces
+// mdns.Query, which fails without a default route, as at a site with no uplink.
+func (o *Overlay) queryMDNS(network localNetwork) ([]member, error) {
+	device, err := net.InterfaceByIndex(network.interfaceIndex)
+	if err != nil {
+		return nil, err
 	}
-	for _, role := range []identity.Role{identity.RoleTablet, identity.RoleRelay} {
-		if slices.Equal(answer.InfoFields, o.buildMDNSText(role)) {
-			return member{role: role, address: netip.AddrPortFrom(ip, uint16(answer.Port)).String()}, true
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: network.prefix.Addr().AsSlice()})
+	if err != nil {
+		return nil, err
+	}
+	// Closing the socket ends the read loop.
+	ctx, cancel := context.WithTimeout(o.ctx, mdnsQueryTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	if err := ipv4.NewPacketConn(socket).SetMulticastInterface(device); err != nil {
+		return nil, err
+	}
+	query, err := (&dns.Msg{Question: []dns.Question{{Name: mdnsService + ".local.", Qtype: dns.TypePTR, Qclass: dns.ClassINET}}}).Pack()
+	if err != nil {
+		return nil, err
+	}
+	if _, err := socket.WriteToUDPAddrPort(query, netip.MustParseAddrPort(mdnsGroupAddress)); err != nil {
+		return nil, err
+	}
+	var found []member
+	packet := make([]byte, maxMDNSPacketBytes)
+	for len(found) < maxMDNSAnswers {
+		length, sender, err := socket.ReadFromUDPAddrPort(packet)
+		if err != nil {
+			break
+		}
+		if listed, valid := o.parseMDNSAnswer(packet[:length], sender.Addr(), network); valid {
+			found = append(found, listed)
 		}
 	}
-	return member{}, false
+	return found, nil
+}
+
+// parseMDNSAnswer accepts other nodes of this fleet. Answers are unauthenticated,
+// so one can only name its own sender, inside network.
+func (o *Overlay) parseMDNSAnswer(packet []byte, sender netip.Addr, network localNetwork) (member, bool) {
+	var answer dns.Msg
+	if !network.prefix.Contains(sender) || answer.Unpack(packet) != nil {
+		return member{}, false
+	}
+	var found member
+	for _, record := range answer.Answer {
+		switch record := record.(type) {
+		case *dns.SRV:
+			if record.Target != o.buildMDNSInstance(network)+".local." {
+				found.address = netip.AddrPortFrom(sender, record.Port).String()
+			}
+		case *dns.TXT:
+			for _, role := range []identity.Role{identity.RoleTablet, identity.RoleRelay} {
+				if slices.Equal(record.Txt, o.buildMDNSText(role)) {
+					found.role = role
+				}
+			}
+		}
+	}
+	return found, found.address != "" && found.role != ""
 }

@@ -26,8 +26,9 @@ const (
 	// sessionCacheSize is the number of addresses whose TLS session is kept.
 	sessionCacheSize = 64
 
-	alertBadCertificate        tls.AlertError = 42
-	alertNoApplicationProtocol tls.AlertError = 120
+	// TLS alert codes, from RFC 8446.
+	alertBadCertificate        = 42
+	alertNoApplicationProtocol = 120
 )
 
 // Errors that a retry alone does not resolve.
@@ -151,9 +152,9 @@ func (e *Endpoint) explainAlert(err error) error {
 	}
 	// crypto/tls does not export the type of a received alert.
 	switch remote.Err.Error() {
-	case alertNoApplicationProtocol.Error():
+	case tls.AlertError(alertNoApplicationProtocol).Error():
 		return ErrProtocolMismatch
-	case alertBadCertificate.Error():
+	case tls.AlertError(alertBadCertificate).Error():
 		expiryTime := e.credentials.ExpiryTime()
 		if expiryTime.IsZero() {
 			return fmt.Errorf("%w: %q is revoked, or the peer belongs to another fleet", ErrRejected, e.credentials.Name)

@@ -1,0 +1,67 @@
+package overlay
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+const namespaceVariable = "DAGKV_TEST_NETWORK_NAMESPACE"
+
+// TestMDNS reruns itself in a new network namespace, so that no multicast leaves the test.
+func TestMDNS(t *testing.T) {
+	t.Parallel()
+	if os.Getenv(namespaceVariable) != "" {
+		checkMDNS(t)
+		return
+	}
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestMDNS$", "-test.v")
+	command.Env = append(os.Environ(), namespaceVariable+"=1")
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	}
+	output, err := command.CombinedOutput()
+	if command.ProcessState == nil || strings.Contains(string(output), "--- SKIP") {
+		t.Skipf("cannot create a network namespace: %v\n%s", err, output)
+	}
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}
+
+func checkMDNS(t *testing.T) {
+	t.Helper()
+	for _, arguments := range []string{
+		"link set lo up",
+		"link add site type veth peer name switch",
+		"address add 192.0.2.1/24 dev site",
+		"link set switch up",
+		"link set site up",
+	} {
+		if output, err := exec.CommandContext(t.Context(), "ip", strings.Fields(arguments)...).CombinedOutput(); err != nil {
+			t.Skipf("ip %s: %v: %s", arguments, err, output)
+		}
+	}
+	startNode := func(fleet testFleet, name string, role identity.Role) *testNode {
+		node := fleet.prepareNode(name, role)
+		node.settings.ListenAddress, node.settings.AdvertiseAddress, node.settings.DisableMDNS = ":0", "", false
+		return node.start(t)
+	}
+	fleet := newTestFleet(t)
+	foreign := startNode(newTestFleet(t), "foreign", identity.RoleTablet)
+	first, second := startNode(fleet, "first", identity.RoleTablet), startNode(fleet, "second", identity.RoleTablet)
+	waitForDelivery(t, first, second, "frame")
+
+	startNode(fleet, "relay", identity.RoleRelay)
+	waitForPeers(t, first, "relay")
+	waitForPeers(t, second, "relay")
+	if received, _ := foreign.ByteCounts(); received > 0 || foreign.countAddresses() > 0 {
+		t.Error("nodes of different fleets discovered each other")
+	}
+}
