@@ -145,3 +145,12 @@ func appendHead(out []byte, major byte, value uint64) []byte {
 		return binary.BigEndian.AppendUint64(append(out, major|27), value)
 	}
 }
+
+// HashWithParents returns the hash of b with the given parents, in any order.
+func (e *Encoder) HashWithParents(b *Block, parents []Hash) (Hash, error) {
+	indexes := make([]uint16, len(parents))
+	for i := range indexes {
+		indexes[i] = uint16(i)
+	}
+	return e.Hash(b, parents, indexes)
+}

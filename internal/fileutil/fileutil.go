@@ -1,0 +1,64 @@
+// Package fileutil has durable file operations on a real or simulated file system.
+package fileutil
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// SyncDirectory makes the creation, renaming and removal of its entries durable.
+func SyncDirectory(fs vfs.FS, directory string) error {
+	file, err := fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// MakeDirectory durably creates directory and its parents, for the owner alone.
+func MakeDirectory(fs vfs.FS, directory string) error {
+	if _, err := fs.Stat(directory); err == nil {
+		return nil
+	}
+	parent := fs.PathDir(directory)
+	if parent != directory {
+		if err := MakeDirectory(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, parent)
+}
+
+// ReadFile returns the content of the file at path.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	return content, errors.Join(err, file.Close())
+}
+
+// WriteFile replaces the file at path atomically and durably.
+func WriteFile(fs vfs.FS, path string, content []byte) error {
+	file, err := fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// A vfs.File may modify the slice that it is given.
+	if _, err = file.Write(append([]byte(nil), content...)); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = fs.Rename(path+".tmp", path)
+	}
+	if err != nil {
+		return err
+	}
+	return SyncDirectory(fs, fs.PathDir(path))
+}

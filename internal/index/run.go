@@ -1,0 +1,86 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// firstTablePrefix is the lowest first key byte that gets its own table. Lower keys are small and share one.
+const firstTablePrefix = 'f'
+
+// Run is a sorted set of changes that Commit applies atomically. Each first key
+// byte gets its own table, so that a compaction of one key space does not rewrite another.
+type Run struct {
+	db     *DB
+	name   string
+	paths  []string
+	writer *sstable.Writer
+	prefix byte
+	err    error
+}
+
+// NewRun starts a run. Concurrent runs need different names.
+func (d *DB) NewRun(name string) *Run { return &Run{db: d, name: name} }
+
+// Put sets key to value, or deletes key if value is nil. Keys must ascend. Errors surface in Commit.
+func (r *Run) Put(key, value []byte) {
+	if r.err == nil && (r.writer == nil || key[0] != r.prefix && key[0] >= firstTablePrefix) {
+		r.err = r.startTable(key[0])
+	}
+	switch {
+	case r.err != nil:
+	case value == nil:
+		r.err = r.writer.Delete(key)
+	default:
+		r.err = r.writer.Set(key, value)
+	}
+}
+
+func (r *Run) startTable(prefix byte) error {
+	if err := r.finishTable(); err != nil {
+		return err
+	}
+	fs := r.db.options.FS
+	path := fs.PathJoin(r.db.scratch, fmt.Sprintf("%s-%d.sst", r.name, len(r.paths)))
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	options := r.db.options.MakeWriterOptions(0, r.db.db.TableFormat())
+	if prefix != ValuePrefix {
+		options.Compression = sstable.NoCompression
+	}
+	r.paths, r.prefix = append(r.paths, path), prefix
+	r.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	return nil
+}
+
+// finishTable closes the current table, which also fsyncs it.
+func (r *Run) finishTable() error {
+	if r.writer == nil {
+		return nil
+	}
+	writer := r.writer
+	r.writer = nil
+	return writer.Close()
+}
+
+// Commit applies the run durably, or not at all.
+func (r *Run) Commit() error {
+	err := errors.Join(r.err, r.finishTable())
+	if err == nil {
+		err = r.db.db.Ingest(context.Background(), r.paths)
+	}
+	if err != nil {
+		for _, path := range r.paths {
+			_ = r.db.options.FS.Remove(path) // Open clears what remains.
+		}
+		return fmt.Errorf("write index run: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// packCache holds completely decoded packs, up to a size in bytes.
+type packCache struct {
+	mutex          sync.Mutex
+	entries        *simplelru.LRU[cacheKey, cachedPack]
+	size, capacity int
+}
+
+type cacheKey struct {
+	file   fileID
+	offset int64
+}
+
+type cachedPack struct {
+	pack *LogPack
+	size int
+}
+
+func newPackCache(capacity int) *packCache {
+	c := &packCache{capacity: capacity}
+	// NewLRU fails only for a size below 1.
+	c.entries, _ = simplelru.NewLRU(math.MaxInt32, func(_ cacheKey, evicted cachedPack) { c.size -= evicted.size })
+	return c
+}
+
+func (c *packCache) get(at location) *LogPack {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry, _ := c.entries.Get(cacheKey{at.file, at.offset})
+	return entry.pack
+}
+
+func (c *packCache) add(at location, p *LogPack) {
+	const bytesPerPack, bytesPerTableEntry, bytesPerBlock, bytesPerOperation = 512, 48, 160, 80
+	size := bytesPerPack + at.size + p.RawSize() + bytesPerTableEntry*len(p.Table)
+	for i := range p.Blocks {
+		size += bytesPerBlock + bytesPerOperation*len(p.Blocks[i].Operations)
+	}
+	key := cacheKey{at.file, at.offset}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.entries.Contains(key) {
+		return
+	}
+	c.entries.Add(key, cachedPack{p, size})
+	// The newest pack stays even if it alone exceeds the capacity, so that its values can be read in turn.
+	for c.size += size; c.size > c.capacity && c.entries.Len() > 1; {
+		c.entries.RemoveOldest()
+	}
+}

@@ -1,0 +1,173 @@
+package store
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+)
+
+// IngestResult counts what became of the blocks of a pack. Blocks that are in
+// none of the counts were dropped because the staging area is at its limits.
+type IngestResult struct {
+	Merged, Staged, Duplicates int
+}
+
+// blockState classifies one table entry of a pack that is being ingested.
+type blockState uint8
+
+const (
+	stateAbsent blockState = iota
+	stateMerged
+	stateStaged
+	stateToMerge
+	stateToStage
+)
+
+// classification is indexed like the pack's table.
+type classification struct {
+	states    []blockState
+	positions []uint64
+	// childless marks blocks that are new here and were not missing, so that no stored block has them as a parent.
+	childless []bool
+	// allMerged holds while every entry so far is merged or will be.
+	allMerged bool
+}
+
+// Ingest stores the new blocks of p in one commit: it merges those whose parents
+// are all merged, and stages the others. p must have verified hashes. The commit
+// becomes durable and visible with the next Sync. source goes to the merge hook.
+func (s *Store) Ingest(p *pack.Pack, source any, now time.Time) (result IngestResult, err error) {
+	err = s.withCommitLock(func() error {
+		result, err = s.ingest(p, source, false, now)
+		return err
+	})
+	return result, err
+}
+
+func (s *Store) ingest(p *pack.Pack, source any, local bool, now time.Time) (IngestResult, error) {
+	var result IngestResult
+	classes, err := s.classify(p)
+	if err != nil {
+		return result, err
+	}
+	states := classes.states[p.ExternalCount:]
+	toMerge, err := p.Select(func(i int) bool { return states[i] == stateToMerge })
+	if err != nil {
+		return result, err
+	}
+	toStage, err := p.Select(func(i int) bool { return states[i] == stateToStage })
+	if err != nil {
+		return result, err
+	}
+	result.Duplicates = p.Len()
+	c, staging := &commit{local: local}, s.frontier.staging
+	if toMerge != nil {
+		c.merged = &LogPack{Pack: toMerge, First: s.frontier.end, ExternalPositions: selectExternals(p, toMerge, classes.positions)}
+		staging.cursor = min(staging.cursor, s.resolveMissing(c, toMerge))
+		result.Merged = toMerge.Len()
+		result.Duplicates -= toMerge.Len()
+	}
+	if toStage != nil {
+		result.Duplicates -= toStage.Len()
+		if s.stage(c, &staging, toStage, selectExternals(p, toStage, classes.states), now) {
+			result.Staged = toStage.Len()
+		}
+	}
+	if staging != s.frontier.staging {
+		c.mutations = append(c.mutations, staging.makeMutation())
+	}
+	if result.Merged+result.Staged == 0 {
+		return result, nil
+	}
+	return result, s.commit(c, source)
+}
+
+// selectExternals maps attributes, indexed like the table of whole, to the externals of a subset of it.
+func selectExternals[T any](whole, subset *pack.Pack, attributes []T) []T {
+	selected := make([]T, subset.ExternalCount)
+	if subset == whole {
+		copy(selected, attributes)
+		return selected
+	}
+	indexes := make(map[block.Hash]int, len(whole.Table))
+	for i, hash := range whole.Table {
+		indexes[hash] = i
+	}
+	for i, hash := range subset.Externals() {
+		selected[i] = attributes[indexes[hash]]
+	}
+	return selected
+}
+
+func (s *Store) classify(p *pack.Pack) (*classification, error) {
+	classes := &classification{make([]blockState, len(p.Table)), make([]uint64, len(p.Table)), make([]bool, len(p.Table)), true}
+	nextPosition := s.frontier.end
+	for i, hash := range p.Table {
+		var err error
+		if i < p.ExternalCount {
+			classes.states[i], classes.positions[i], err = s.locate(hash.ID(), true, 0)
+		} else {
+			err = s.classifyBlock(classes, p, i)
+		}
+		if err != nil {
+			return nil, err
+		}
+		switch classes.states[i] {
+		case stateToMerge:
+			if nextPosition > 0 && len(p.Parents(i-p.ExternalCount)) == 0 {
+				return nil, fmt.Errorf("%w: %s is a second genesis block", ErrForeignDataset, hash)
+			}
+			classes.positions[i] = nextPosition
+			nextPosition++
+		case stateMerged:
+		default:
+			classes.allMerged = false
+		}
+	}
+	return classes, nil
+}
+
+// classifyBlock is the exact duplicate check that blind merges need. It reads
+// the index only for a block without a new or recent parent.
+func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex int) error {
+	mergeable, isNew, minPosition := true, false, uint64(0)
+	for _, parent := range p.Parents(tableIndex - p.ExternalCount) {
+		if isNew = isNew || classes.childless[parent]; isNew && classes.allMerged {
+			break
+		}
+		state := classes.states[parent]
+		mergeable = mergeable && (state == stateMerged || state == stateToMerge)
+		minPosition = max(minPosition, classes.positions[parent])
+	}
+	hash, state := p.Table[tableIndex], stateAbsent
+	if !isNew {
+		var err error
+		if state, classes.positions[tableIndex], err = s.locate(hash.ID(), mergeable, minPosition); err != nil {
+			return err
+		}
+	}
+	if state == stateAbsent {
+		_, wasMissing := s.frontier.missing[hash]
+		classes.childless[tableIndex] = !wasMissing
+		if state = stateToStage; mergeable {
+			state = stateToMerge
+		}
+	}
+	classes.states[tableIndex] = state
+	return nil
+}
+
+// locate finds a block in the log at or above minPosition, if it may be merged, or else in staging.
+func (s *Store) locate(id block.ID, mayBeMerged bool, minPosition uint64) (blockState, uint64, error) {
+	if mayBeMerged {
+		if position, found, err := s.findMerged(id, minPosition); found || err != nil {
+			return stateMerged, position, err
+		}
+	}
+	if staged, err := s.isStaged(id); staged || err != nil {
+		return stateStaged, 0, err
+	}
+	return stateAbsent, 0, nil
+}

@@ -1,0 +1,161 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sort"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// prefixHeadsInterval is the spacing of the recorded heads of log prefixes,
+// which end a walk. A walk scans up to this many blocks more than it must.
+const prefixHeadsInterval = 256
+
+// Depth says how much of a pack a reader needs.
+type Depth uint8
+
+// Each depth includes those before it.
+const (
+	// DepthLinks is the hashes and decoded links.
+	DepthLinks Depth = iota
+	// DepthPayload adds the payload, checksummed and still compressed.
+	DepthPayload
+	// DepthKeys adds the decoded blocks without their values.
+	DepthKeys
+	// DepthValues is the completely decoded pack.
+	DepthValues
+)
+
+// DamageError reports log positions that cannot be read. It matches ErrDamaged.
+type DamageError struct {
+	Positions Range
+	Cause     error
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("%v: log positions %d to %d: %v", ErrDamaged, e.Positions.First, e.Positions.End-1, e.Cause)
+}
+
+// Unwrap returns ErrDamaged and the cause.
+func (e *DamageError) Unwrap() []error { return []error{ErrDamaged, e.Cause} }
+
+// ReadPack returns the pack of the merge log that contains position. The caller
+// may decode it further, and must not modify it.
+func (s *Store) ReadPack(position uint64, depth Depth) (*LogPack, error) {
+	var previous location
+	for {
+		at, err := s.findLocation(position)
+		if err != nil {
+			return nil, err
+		}
+		result, err := s.readLocation(at, depth)
+		// A checkpoint may have repacked the segment since findLocation.
+		if !errors.Is(err, fs.ErrNotExist) || at == previous {
+			return result, err
+		}
+		previous = at
+	}
+}
+
+// ReadHash returns the hash of the block at position.
+func (s *Store) ReadHash(position uint64) (block.Hash, error) {
+	s.mutex.RLock()
+	for _, table := range []*memtable{s.active, s.frozen} {
+		if table != nil && position-table.base < uint64(len(table.hashes)) {
+			defer s.mutex.RUnlock()
+			return table.hashes[position-table.base], nil
+		}
+	}
+	s.mutex.RUnlock()
+	source, err := s.ReadPack(position, DepthLinks)
+	if err != nil {
+		return block.Hash{}, err
+	}
+	return source.Hashes()[position-source.First], nil
+}
+
+// ReadPrefixHeads returns the heads of a prefix of the log that ends near
+// position, as log positions. The end is 0 if none is recorded there.
+func (s *Store) ReadPrefixHeads(position uint64) (end uint64, heads []uint64, err error) {
+	value, err := s.getLatest(makeNumberKey(prefixPrefixHeads, position/prefixHeadsInterval))
+	if value == nil || err != nil {
+		return 0, nil, err
+	}
+	reader := codec.NewReader(value)
+	end = reader.Uint()
+	heads = make([]uint64, reader.Count(reader.Len()))
+	for i := range heads {
+		heads[i] = end - reader.Uint()
+	}
+	return end, heads, reader.Finish()
+}
+
+func (s *Store) findLocation(position uint64) (location, error) {
+	s.mutex.RLock()
+	for _, table := range []*memtable{s.active, s.frozen} {
+		if table != nil && position-table.base < uint64(len(table.hashes)) {
+			defer s.mutex.RUnlock()
+			locations := table.locations
+			return locations[sort.Search(len(locations), func(i int) bool { return locations[i].positions.End > position })], nil
+		}
+	}
+	s.mutex.RUnlock()
+	iterator, err := s.index.NewIterator([]byte{prefixLocation})
+	if err != nil {
+		return location{}, err
+	}
+	var at location
+	if iterator.SeekGE([]byte(makeNumberKey(prefixLocation, position))) {
+		at, err = decodeLocation(iterator.Value())
+	}
+	if err = errors.Join(err, iterator.Close()); err == nil && !at.positions.Contains(position) {
+		err = fmt.Errorf("log position %d is not stored", position)
+	}
+	return at, err
+}
+
+func (s *Store) readLocation(at location, depth Depth) (*LogPack, error) {
+	if cached := s.cache.get(at); cached != nil {
+		return cached, nil
+	}
+	result, err := s.readRecordAt(at, depth)
+	if err != nil {
+		return nil, &DamageError{at.positions, err}
+	}
+	if depth == DepthValues {
+		s.cache.add(at, result)
+	}
+	return result, nil
+}
+
+func (s *Store) readRecordAt(at location, depth Depth) (*LogPack, error) {
+	file, err := s.fs.Open(s.getLogPath(at.file))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size := at.size
+	if depth == DepthLinks {
+		size = at.headerEnd
+	}
+	record := make([]byte, size)
+	if _, err := file.ReadAt(record, at.offset); err != nil {
+		return nil, err
+	}
+	c, err := decodeRecord(record, at.offset)
+	if err != nil {
+		return nil, err
+	}
+	if c.merged == nil || c.merged.Range() != at.positions {
+		return nil, fmt.Errorf("%w: the record holds other blocks", codec.ErrMalformed)
+	}
+	if err = c.merged.DecodeLinks(); err == nil && depth == DepthKeys {
+		err = c.merged.DecodeKeys()
+	} else if err == nil && depth == DepthValues {
+		err = c.merged.DecodeValues()
+	}
+	return c.merged, err
+}

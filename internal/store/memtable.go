@@ -1,0 +1,123 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// Limits that end a memtable besides Options.MemtableEntries. They bound the replay at start-up.
+const (
+	maxMemtableLogBytes = 32 << 20
+	maxMemtableBytes    = 6 << 20 // keys and mutations
+	// A record costs about as much to replay as this many entries.
+	entriesPerRecord = 8
+)
+
+// memtable holds the effects of the commits since a checkpoint. It only grows,
+// so a reader can use it at any earlier log position.
+type memtable struct {
+	// hashes[i] is the block at log position base + i.
+	base      uint64
+	hashes    []block.Hash
+	hashSlots slotTable
+	state     stateTable
+	locations []location
+	mutations map[string][]byte
+
+	firstSegment, endSegment uint64
+	recordCount              int
+	logBytes, mutationBytes  int
+	// checkpoint is the value of keyCheckpoint, set when the memtable is frozen.
+	checkpoint []byte
+}
+
+func newMemtable(base, firstSegment uint64) *memtable {
+	return &memtable{base: base, firstSegment: firstSegment, mutations: make(map[string][]byte)}
+}
+
+// reserve sizes m like its predecessor, which avoids regrowing every table during a catch-up.
+func (m *memtable) reserve(previous *memtable) {
+	m.hashes = make([]block.Hash, 0, len(previous.hashes)*33/32)
+	m.hashSlots = make(slotTable, len(previous.hashSlots))
+	m.state.reserve(&previous.state)
+}
+
+func (m *memtable) isFull(maxEntries int) bool {
+	entryCount := len(m.hashes) + len(m.state.entries) + 2*len(m.mutations) + entriesPerRecord*m.recordCount
+	return entryCount >= maxEntries || m.logBytes >= maxMemtableLogBytes ||
+		len(m.state.keyBytes)+m.mutationBytes >= maxMemtableBytes
+}
+
+func (m *memtable) applyMutation(change mutation) {
+	m.mutations[change.key] = change.value
+	m.mutationBytes += len(change.key) + len(change.value)
+}
+
+func (m *memtable) applyMerge(merged *LogPack, at location) {
+	m.locations = append(m.locations, at)
+	hashes := merged.Hashes()
+	for i := range hashes {
+		offset := uint32(len(m.hashes))
+		m.hashes = append(m.hashes, hashes[i])
+		m.hashSlots.insert(len(m.hashes), m.hashBlock)
+		content := &merged.Blocks[i]
+		version := block.NewVersion(content.Time, &hashes[i])
+		for j := range content.Operations {
+			m.state.apply(&content.Operations[j], memtableEntry{version: version, offset: offset, operation: uint16(j)}, m.hasPrefix)
+		}
+	}
+}
+
+func (m *memtable) hashBlock(index int) uint64 { return binary.BigEndian.Uint64(m.hashes[index][:]) }
+
+func (m *memtable) hasPrefix(prefix uint64) bool {
+	return m.hashSlots.find(prefix, func(index int) bool { return m.hashBlock(index) == prefix }) >= 0
+}
+
+// findPosition returns the log position of a block. m may be nil.
+func (m *memtable) findPosition(id block.ID) (uint64, bool) {
+	if m == nil {
+		return 0, false
+	}
+	index := m.hashSlots.find(binary.BigEndian.Uint64(id[:]), func(index int) bool { return m.hashes[index].ID() == id })
+	return m.base + uint64(index), index >= 0
+}
+
+// slotTable is an open-addressing hash index over a slice that the caller owns.
+// A slot holds the top 8 bits of the hash over the element's index plus one, so
+// that a probe seldom touches the element. It holds no pointers for the collector to scan.
+type slotTable []uint32
+
+const slotIndexMask = 1<<24 - 1
+
+// find returns the index of the element that matches, or -1.
+func (t slotTable) find(hash uint64, matches func(index int) bool) int {
+	if len(t) == 0 {
+		return -1
+	}
+	mask, tag := uint64(len(t)-1), uint32(hash>>32)&^slotIndexMask
+	for slot := hash & mask; t[slot] != 0; slot = (slot + 1) & mask {
+		if index := int(t[slot]&slotIndexMask) - 1; t[slot]&^slotIndexMask == tag && matches(index) {
+			return index
+		}
+	}
+	return -1
+}
+
+// insert indexes the last of count elements.
+func (t *slotTable) insert(count int, hashElement func(index int) uint64) {
+	first := count - 1
+	if count*2 > len(*t) {
+		*t, first = make(slotTable, max(64, 2*len(*t))), 0
+	}
+	slots, mask := *t, uint64(len(*t)-1)
+	for index := first; index < count; index++ {
+		hash := hashElement(index)
+		slot := hash & mask
+		for slots[slot] != 0 {
+			slot = (slot + 1) & mask
+		}
+		slots[slot] = uint32(hash>>32)&^slotIndexMask | uint32(index+1)
+	}
+}

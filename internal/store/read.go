@@ -1,0 +1,83 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// FindVersions returns the live versions of key in the newest view, the winner first.
+func (s *Store) FindVersions(key []byte) ([]Entry, error) {
+	return s.findVersions(key, func() uint64 { return s.View().End })
+}
+
+// findVersions reads the state at log position getEnd(). The position, the
+// memtables and the index iterator are taken under one lock, so the index is
+// neither ahead of that position nor behind the memtables.
+func (s *Store) findVersions(key []byte, getEnd func() uint64) ([]Entry, error) {
+	var changes keyChanges
+	name := appendKeyName(make([]byte, 0, len(key)+2), prefixState, key)
+	s.mutex.RLock()
+	end := getEnd()
+	for _, table := range []*memtable{s.active, s.frozen} {
+		if table != nil {
+			table.collectChanges(&changes, table.state.findKey(key), end)
+		}
+	}
+	iterator, err := s.index.NewIterator(name)
+	s.mutex.RUnlock()
+	if err != nil {
+		return nil, err
+	}
+	for valid := iterator.SeekPrefixGE(name); valid; valid = iterator.Next() {
+		changes.added = append(changes.added, decodeEntry(iterator.Key(), iterator.Value()))
+	}
+	if err := iterator.Close(); err != nil {
+		return nil, fmt.Errorf("%w: read the versions of key %q: %w", ErrDamaged, key, err)
+	}
+	return changes.resolve(), nil
+}
+
+// Content is what a version wrote. Its slices must not be modified.
+type Content struct {
+	Author, Value []byte
+}
+
+func (c Content) append(buffer []byte) []byte {
+	return append(codec.AppendBytes(buffer, c.Author), c.Value...)
+}
+
+func decodeContent(encoded []byte) Content {
+	reader := codec.NewReader(encoded)
+	return Content{reader.Bytes(), reader.Rest()}
+}
+
+// ReadContent returns the author and value of a version of key.
+func (s *Store) ReadContent(key []byte, entry Entry) (Content, error) {
+	var indexError error
+	if entry.Position < s.values.end.Load() {
+		var encoded []byte
+		if encoded, indexError = s.index.Get(appendVersionKey(nil, prefixValue, key, entry.Version)); encoded != nil {
+			return decodeContent(encoded), nil
+		}
+	}
+	content, err := s.readLoggedContent(key, entry)
+	if err != nil {
+		return Content{}, errors.Join(err, indexError)
+	}
+	return content, nil
+}
+
+func (s *Store) readLoggedContent(key []byte, entry Entry) (Content, error) {
+	source, err := s.ReadPack(entry.Position, DepthValues)
+	if err != nil {
+		return Content{}, err
+	}
+	written := &source.Blocks[entry.Position-source.First]
+	if int(entry.Operation) >= len(written.Operations) || !bytes.Equal(written.Operations[entry.Operation].Key, key) {
+		return Content{}, fmt.Errorf("%w: the block at log position %d does not write key %q", ErrDamaged, entry.Position, key)
+	}
+	return Content{written.Author, written.Operations[entry.Operation].Value}, nil
+}

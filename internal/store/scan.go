@@ -1,0 +1,194 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sort"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/index"
+)
+
+// logReadsPerValueRun is how many packs a scan decompresses, one per value,
+// before it has spent about as much as copying one run of values to the index.
+const logReadsPerValueRun = 16
+
+// Scanner iterates in key order over the state of one view. It is not safe for concurrent use.
+type Scanner struct {
+	store  *Store
+	end    uint64
+	tables []tableCursor
+	state  *index.Iterator
+	// stateKey is the user key at the state iterator, or empty at its end.
+	stateKey []byte
+
+	// values holds the versions below valueEnd that were still live there.
+	values      *index.Iterator
+	valuePrefix []byte
+	valueEnd    uint64
+	valueKey    []byte
+	// logReadCount is the number of packs that this scan has decompressed.
+	logReadCount int
+
+	key     []byte
+	changes keyChanges
+}
+
+// tableCursor is the unvisited keys of a memtable that the scan selects.
+type tableCursor struct {
+	table *memtable
+	keys  keyList
+	order []uint32
+}
+
+// NewScanner starts a scan of the keys that begin with prefix and are greater than startAfter.
+func (s *Store) NewScanner(prefix, startAfter []byte) (*Scanner, error) {
+	scanner := &Scanner{store: s, valuePrefix: appendKeyPrefix(nil, prefixValue, prefix)}
+	s.mutex.Lock()
+	tables := []*memtable{s.active, s.frozen}
+	state, err := s.index.NewIterator(appendKeyPrefix(nil, prefixState, prefix))
+	if err == nil {
+		scanner.end, scanner.state = s.View().End, state
+		s.scanners[scanner] = struct{}{}
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range tables {
+		if table == nil {
+			continue
+		}
+		order, keys := s.sortKeys(&table.state)
+		order = order[sort.Search(len(order), func(i int) bool {
+			key := keys.getKey(order[i])
+			return bytes.Compare(key, prefix) >= 0 && bytes.Compare(key, startAfter) > 0
+		}):]
+		order = order[:sort.Search(len(order), func(i int) bool { return !bytes.HasPrefix(keys.getKey(order[i]), prefix) })]
+		scanner.tables = append(scanner.tables, tableCursor{table, keys, order})
+	}
+	// 0x01 sorts after the terminator of startAfter, and before every longer key.
+	scanner.loadStateKey(state.SeekGE(append(appendKeyPrefix(nil, prefixState, startAfter), 1)))
+	return scanner, nil
+}
+
+func (c *Scanner) loadStateKey(valid bool) {
+	if c.stateKey = c.stateKey[:0]; valid {
+		c.stateKey = appendUserKey(c.stateKey, c.state.Key())
+	}
+}
+
+// Next returns the next key and its live versions, the winner first, or a nil
+// key at the end. The results are valid until the next call.
+func (c *Scanner) Next() ([]byte, []Entry, error) {
+	for {
+		if err := c.state.Error(); err != nil {
+			return nil, nil, fmt.Errorf("%w: scan the state: %w", ErrDamaged, err)
+		}
+		next := c.stateKey
+		for _, cursor := range c.tables {
+			if len(cursor.order) > 0 {
+				if key := cursor.keys.getKey(cursor.order[0]); len(next) == 0 || bytes.Compare(key, next) < 0 {
+					next = key
+				}
+			}
+		}
+		if len(next) == 0 {
+			return nil, nil, nil
+		}
+		c.key = append(c.key[:0], next...)
+		if live := c.collectVersions(); len(live) > 0 && c.state.Error() == nil {
+			return c.key, live, nil
+		}
+	}
+}
+
+// collectVersions advances every source past c.key.
+func (c *Scanner) collectVersions() []Entry {
+	c.changes.added, c.changes.removed = c.changes.added[:0], c.changes.removed[:0]
+	for bytes.Equal(c.stateKey, c.key) {
+		c.changes.added = append(c.changes.added, decodeEntry(c.state.Key(), c.state.Value()))
+		c.loadStateKey(c.state.Next())
+	}
+	for i := range c.tables {
+		if cursor := &c.tables[i]; len(cursor.order) > 0 && bytes.Equal(cursor.keys.getKey(cursor.order[0]), c.key) {
+			c.store.mutex.RLock()
+			cursor.table.collectChanges(&c.changes, int(cursor.order[0]), c.end)
+			c.store.mutex.RUnlock()
+			cursor.order = cursor.order[1:]
+		}
+	}
+	return c.changes.resolve()
+}
+
+// ReadContent returns the content of a version of the current key, valid until the next call.
+// Calls must be in ascending order of key and version.
+func (c *Scanner) ReadContent(entry Entry) (Content, error) {
+	if entry.Position >= c.valueEnd {
+		if err := c.advanceValues(entry.Position); err != nil {
+			return Content{}, err
+		}
+	}
+	if entry.Position < c.valueEnd && c.seekValue(entry.Version) {
+		return decodeContent(c.values.Value()), nil
+	}
+	return c.store.readLoggedContent(c.key, entry)
+}
+
+// advanceValues reopens the value iterator if more values have been copied.
+// Reading the log in key order decompresses a pack per value, so a scan that
+// keeps doing so copies values itself, which bounds its cost by one pass over the log.
+func (c *Scanner) advanceValues(position uint64) error {
+	if position >= c.store.values.end.Load() && !c.store.isCached(position) {
+		if c.logReadCount++; c.logReadCount%logReadsPerValueRun == 0 {
+			_ = c.store.copyValues() // The log still has the values.
+		}
+	}
+	end := c.store.values.end.Load()
+	if position >= end {
+		return nil
+	}
+	values, err := c.store.index.NewIterator(c.valuePrefix)
+	if err != nil {
+		return err
+	}
+	if c.values != nil {
+		_ = c.values.Close() // A read error has already sent that read to the log.
+	}
+	c.values, c.valueEnd = values, end
+	return nil
+}
+
+// seekValue steps before it seeks: the version is usually next, and a seek visits every level.
+func (c *Scanner) seekValue(version block.Version) bool {
+	const maxSteps = 8
+	c.valueKey = appendVersionKey(c.valueKey[:0], prefixValue, c.key, version)
+	for range maxSteps {
+		if !c.values.Valid() {
+			break
+		}
+		if comparison := bytes.Compare(c.values.Key(), c.valueKey); comparison >= 0 {
+			return comparison == 0
+		}
+		c.values.Next()
+	}
+	return c.values.SeekGE(c.valueKey) && bytes.Equal(c.values.Key(), c.valueKey)
+}
+
+// Close releases the view.
+func (c *Scanner) Close() error {
+	c.store.mutex.Lock()
+	delete(c.store.scanners, c)
+	c.store.mutex.Unlock()
+	err := c.state.Close()
+	if c.values != nil {
+		err = errors.Join(err, c.values.Close())
+	}
+	return err
+}
+
+func (s *Store) isCached(position uint64) bool {
+	at, err := s.findLocation(position)
+	return err == nil && s.cache.get(at) != nil
+}

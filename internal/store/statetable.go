@@ -1,0 +1,182 @@
+package store
+
+import (
+	"bytes"
+	"hash/maphash"
+	"slices"
+	"sync"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+var keySeed = maphash.MakeSeed()
+
+// stateTable is the part of a memtable that maps keys to changes of their live versions.
+type stateTable struct {
+	// Key i is keyBytes[keyEnds[i-1]:keyEnds[i]]. Both only grow.
+	keyBytes []byte
+	keyEnds  []uint32
+	slots    slotTable
+	chains   []versionChains
+	entries  []memtableEntry
+
+	sortMutex sync.Mutex
+	// sorted holds the first len(sorted) key indexes in key order. It is replaced, never modified.
+	sorted []uint32
+}
+
+// versionChains are two linked lists of entries, as index plus one, newest first.
+// An entry moves from live to dead when it is superseded, which keeps the cost
+// of a write to a hot key independent of that key's history.
+type versionChains struct{ live, dead uint32 }
+
+type memtableEntry struct {
+	version block.Version
+	// offset is the log position relative to the memtable's base; supersededAt is that of the superseding block.
+	offset, supersededAt uint32
+	next                 uint32
+	operation            uint16
+	deleted              bool
+	// removal marks a version from before this memtable that the block at offset superseded.
+	removal bool
+}
+
+func (t *stateTable) reserve(previous *stateTable) {
+	t.keyBytes = make([]byte, 0, len(previous.keyBytes)*33/32)
+	t.keyEnds = make([]uint32, 0, len(previous.keyEnds)*33/32)
+	t.chains = make([]versionChains, 0, cap(t.keyEnds))
+	t.entries = make([]memtableEntry, 0, len(previous.entries)*33/32)
+	t.slots = make(slotTable, len(previous.slots))
+}
+
+// keyList is a snapshot of the keys, readable without a lock.
+type keyList struct {
+	bytes []byte
+	ends  []uint32
+}
+
+func (t *stateTable) listKeys() keyList { return keyList{t.keyBytes, t.keyEnds} }
+
+func (l keyList) getKey(index uint32) []byte {
+	if index == 0 {
+		return l.bytes[:l.ends[0]]
+	}
+	return l.bytes[l.ends[index-1]:l.ends[index]]
+}
+
+func (t *stateTable) findKey(key []byte) int {
+	keys := t.listKeys()
+	return t.slots.find(maphash.Bytes(keySeed, key), func(index int) bool { return bytes.Equal(keys.getKey(uint32(index)), key) })
+}
+
+// apply merges one operation without reading older state. isRecent reports
+// whether the block with a hash prefix is in this memtable.
+func (t *stateTable) apply(operation *block.Operation, entry memtableEntry, isRecent func(hashPrefix uint64) bool) {
+	index := t.findKey(operation.Key)
+	if index < 0 {
+		index = len(t.chains)
+		t.keyBytes = append(t.keyBytes, operation.Key...)
+		t.keyEnds, t.chains = append(t.keyEnds, uint32(len(t.keyBytes))), append(t.chains, versionChains{})
+		t.slots.insert(len(t.chains), func(index int) uint64 { return maphash.Bytes(keySeed, t.listKeys().getKey(uint32(index))) })
+	}
+	chains := &t.chains[index]
+	for _, version := range operation.Supersedes {
+		// A recent version that is not live was superseded by a concurrent write already.
+		if !t.supersede(chains, version, entry.offset) && !isRecent(version.HashPrefix) {
+			t.push(chains, memtableEntry{version: version, offset: entry.offset, removal: true})
+		}
+	}
+	entry.deleted = operation.Deleted
+	t.push(chains, entry)
+}
+
+func (t *stateTable) push(chains *versionChains, entry memtableEntry) {
+	entry.next = chains.live
+	t.entries = append(t.entries, entry)
+	chains.live = uint32(len(t.entries))
+}
+
+// supersede reports whether the live chain has an entry or a removal for version.
+func (t *stateTable) supersede(chains *versionChains, version block.Version, offset uint32) bool {
+	for link := &chains.live; *link != 0; link = &t.entries[*link-1].next {
+		if entry := &t.entries[*link-1]; entry.version == version {
+			if !entry.removal {
+				*link, entry.next, chains.dead = entry.next, chains.dead, *link
+				entry.supersededAt = offset
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// keyChanges are the versions that memtables add to and remove from a key.
+type keyChanges struct {
+	added   []Entry
+	removed []block.Version
+}
+
+// collectChanges adds the changes to key index by the blocks below log position end.
+func (m *memtable) collectChanges(changes *keyChanges, index int, end uint64) {
+	if index < 0 || end <= m.base {
+		return
+	}
+	limit, entries := end-m.base, m.state.entries
+	collect := func(entry *memtableEntry) {
+		switch {
+		case uint64(entry.offset) >= limit:
+		case entry.removal:
+			changes.removed = append(changes.removed, entry.version)
+		default:
+			changes.added = append(changes.added, Entry{entry.version, m.base + uint64(entry.offset), entry.operation, entry.deleted})
+		}
+	}
+	for link := m.state.chains[index].live; link != 0; link = entries[link-1].next {
+		collect(&entries[link-1])
+	}
+	for link := m.state.chains[index].dead; link != 0 && uint64(entries[link-1].supersededAt) >= limit; link = entries[link-1].next {
+		collect(&entries[link-1])
+	}
+}
+
+// resolve returns the live versions, the winner first. added may repeat a
+// version, since the index can already contain a frozen memtable.
+func (c *keyChanges) resolve() []Entry {
+	if len(c.added)+len(c.removed) <= 1 {
+		return c.added
+	}
+	slices.SortFunc(c.removed, block.Version.Compare)
+	live := slices.DeleteFunc(c.added, func(entry Entry) bool {
+		_, removed := slices.BinarySearchFunc(c.removed, entry.Version, block.Version.Compare)
+		return removed
+	})
+	slices.SortFunc(live, func(a, b Entry) int { return b.Version.Compare(a.Version) })
+	return slices.CompactFunc(live, func(a, b Entry) bool { return a.Version == b.Version })
+}
+
+// sortKeys returns the indexes of at least the given keys in key order, and the
+// keys that they refer to. It sorts only the keys added since the last call.
+func (s *Store) sortKeys(table *stateTable) ([]uint32, keyList) {
+	table.sortMutex.Lock()
+	defer table.sortMutex.Unlock()
+	s.mutex.RLock()
+	keys := table.listKeys()
+	s.mutex.RUnlock()
+	if len(table.sorted) == len(keys.ends) {
+		return table.sorted, keys
+	}
+	compare := func(a, b uint32) int { return bytes.Compare(keys.getKey(a), keys.getKey(b)) }
+	added := make([]uint32, len(keys.ends)-len(table.sorted))
+	for i := range added {
+		added[i] = uint32(len(table.sorted) + i)
+	}
+	slices.SortFunc(added, compare)
+	merged, rest := make([]uint32, 0, len(keys.ends)), table.sorted
+	for _, index := range added {
+		before, _ := slices.BinarySearchFunc(rest, index, compare)
+		merged, rest = append(append(merged, rest[:before]...), index), rest[before:]
+	}
+	merged = append(merged, rest...)
+	table.sorted = merged
+	return merged, keys
+}

@@ -1,0 +1,149 @@
+// Package store keeps one replica on disk: the merge log, the staging area and the state.
+//
+// Every change is one commit, written as one checksummed record to the log,
+// which is also the WAL. Its effects collect in a memtable, and a checkpoint
+// moves a full memtable into the index. Start-up reads the last checkpoint and
+// replays the records after it, which are at most two memtables' worth.
+//
+// Committers see the latest commit. Everyone else sees the View that is
+// published after the fsync.
+package store
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/index"
+)
+
+// Errors that callers tell apart.
+var (
+	// ErrStorage is a failed write or fsync. Nothing acknowledged is lost, and a later write may succeed.
+	ErrStorage = errors.New("storage failure")
+	// ErrDamaged is stored data that fails its checksum or cannot be read.
+	ErrDamaged = errors.New("stored data is damaged")
+	// ErrForeignDataset is a block that belongs to another dataset.
+	ErrForeignDataset = errors.New("block belongs to another dataset")
+	// ErrConditionFailed is a write whose condition does not hold.
+	ErrConditionFailed = errors.New("condition failed")
+)
+
+// Options configures a Store. Zero limits take defaults that suit a tablet.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// Manual starts no goroutines. The caller then calls Sync and Maintain.
+	Manual bool
+	// MemtableEntries limits one memtable, and with it the replay at start-up.
+	MemtableEntries int
+	// ValueRunBytes is the amount of values that one run copies from the log to the index.
+	ValueRunBytes int
+	// CacheBytes is the size of the index cache, and also that of the pack cache.
+	CacheBytes int
+	Logger     *slog.Logger
+}
+
+func (o *Options) applyDefaults() {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.MemtableEntries == 0 {
+		o.MemtableEntries = 192 << 10
+	}
+	if o.ValueRunBytes == 0 {
+		o.ValueRunBytes = 8 << 20
+	}
+	if o.CacheBytes == 0 {
+		o.CacheBytes = 6 << 20
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+}
+
+// MergeHook learns of blocks from peers just before they can appear in a View.
+// source is the argument of Ingest, or nil for blocks that merged from staging.
+// It runs under the commit lock and must not call the store.
+type MergeHook func(merged Range, source any)
+
+// Store is one replica. Its methods are safe for concurrent use, except Close.
+type Store struct {
+	options Options
+	fs      vfs.FS
+	lock    io.Closer
+	index   *index.DB
+	cache   *packCache
+
+	// The lock order is commitMutex, checkpointMutex, syncMutex, mutex.
+	commitMutex     sync.Mutex
+	checkpointMutex sync.Mutex
+	syncMutex       sync.Mutex
+	mutex           sync.RWMutex
+
+	// These change under both commitMutex and mutex, so either suffices to read them.
+	frontier  *frontier
+	active    *memtable
+	latest    *View
+	log       logWriter
+	mergeHook MergeHook
+
+	// These are guarded by mutex.
+	frozen *memtable
+	// syncError is a failed fsync. It blocks commits until reload has discarded the unsynced ones.
+	syncError error
+	scanners  map[*Scanner]struct{}
+
+	view atomic.Pointer[View]
+	// syncedOffset is the durable length of the open segment.
+	syncedOffset atomic.Int64
+	// writeError is the last storage failure, until a commit succeeds.
+	writeError  atomic.Pointer[error]
+	mergedCount atomic.Uint64
+
+	writes     writeQueue
+	values     valueCopier
+	background background
+}
+
+// SetMergeHook installs hook for all later merges.
+func (s *Store) SetMergeHook(hook MergeHook) {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	s.mergeHook = hook
+}
+
+// View returns the newest durable view.
+func (s *Store) View() *View { return s.view.Load() }
+
+// LatestEnd returns the log length including commits that are not yet durable.
+func (s *Store) LatestEnd() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.latest.End
+}
+
+// MergedCount returns the number of blocks merged since Open.
+func (s *Store) MergedCount() uint64 { return s.mergedCount.Load() }
+
+// WriteError returns the failure of the last commit or fsync, or nil if it succeeded.
+func (s *Store) WriteError() error {
+	if err := s.writeError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Close makes all commits durable and releases the directory.
+func (s *Store) Close() error {
+	s.background.stop()
+	err := s.Sync()
+	for scanner := range s.scanners {
+		err = errors.Join(err, scanner.Close())
+	}
+	return errors.Join(err, s.log.close(), s.index.Close(), s.lock.Close())
+}

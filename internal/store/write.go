@@ -1,0 +1,227 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+)
+
+// maxClockMillis, in the year 10889, leaves room above any clock for superseding writes.
+const maxClockMillis = 1 << 48
+
+// Operation is a local write of one key.
+type Operation struct {
+	Key, Value []byte
+	Deleted    bool
+	// Condition, if set, must accept the key's winning version, which is nil if there is none.
+	Condition func(winner *Entry) bool
+}
+
+// Write is a request to write one block. Store.Write sets the result fields.
+type Write struct {
+	Author     string
+	Now        time.Time
+	Operations []Operation
+
+	Hash    block.Hash
+	Version block.Version
+	// Position is the block's position in the merge log.
+	Position uint64
+	Err      error
+
+	// view is the commit that must be durable before the result is reported.
+	view *View
+}
+
+// writeQueue lets the first caller to get the commit lock commit every waiting write as one pack.
+type writeQueue struct {
+	mutex   sync.Mutex
+	pending []*Write
+}
+
+// Write commits one block per write, in order, each linked to all heads, and
+// returns when they are durable. It returns the first error of any of them.
+// A write without operations on an empty store is the genesis block.
+func (s *Store) Write(writes ...*Write) error {
+	s.writes.mutex.Lock()
+	s.writes.pending = append(s.writes.pending, writes...)
+	s.writes.mutex.Unlock()
+
+	s.commitMutex.Lock()
+	if last := writes[len(writes)-1]; last.view == nil {
+		s.writes.mutex.Lock()
+		group := s.writes.pending
+		s.writes.pending = nil
+		s.writes.mutex.Unlock()
+		s.commitWrites(group)
+	}
+	s.commitMutex.Unlock()
+
+	// A failed condition waits too, since it reveals the latest state.
+	syncError := s.syncThrough(writes[len(writes)-1].view)
+	var firstError error
+	for _, write := range writes {
+		if syncError != nil {
+			write.Err = syncError
+		}
+		if firstError == nil {
+			firstError = write.Err
+		}
+	}
+	return firstError
+}
+
+// writeGroup builds a chain of local blocks.
+type writeGroup struct {
+	store   *Store
+	now     time.Time
+	builder pack.Builder
+	encoder block.Encoder
+	parents []block.Hash
+	// written holds the only live version of each key that builder writes.
+	written map[string]Entry
+	pending []*Write
+}
+
+func (s *Store) commitWrites(writes []*Write) {
+	group := &writeGroup{store: s, now: writes[0].Now, written: make(map[string]Entry)}
+	err := s.reloadAfterFailedSync()
+	if err == nil {
+		err = group.joinHeads()
+	}
+	group.parents = listHashes(s.frontier.heads)
+	for _, write := range writes {
+		if err == nil {
+			err = group.add(write)
+		}
+		if err != nil {
+			write.Err = s.reportFailure(err)
+		}
+	}
+	if err == nil {
+		_ = group.flush() // It sets the error of each write.
+	}
+	for _, write := range writes {
+		write.view = s.latest
+	}
+}
+
+// joinHeads commits join blocks until one block can link all heads. Joins depend
+// only on the set of heads, so replicas with equal heads create the same ones.
+func (g *writeGroup) joinHeads() error {
+	for len(g.store.frontier.heads) > block.MaxParents {
+		heads := listHashes(g.store.frontier.heads)
+		slices.SortFunc(heads, block.CompareHashes)
+		for g.parents = range slices.Chunk(heads, block.MaxParents) {
+			if len(g.parents) == 1 {
+				continue
+			}
+			if _, err := g.appendBlock(&block.Block{}); err != nil {
+				return err
+			}
+		}
+		if err := g.flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// add returns an error only if it also fails the writes that follow.
+func (g *writeGroup) add(write *Write) error {
+	content, err := g.makeBlock(write)
+	if err != nil {
+		write.Err = err
+		return nil //nolint:nilerr // The error concerns this write alone.
+	}
+	if write.Hash, err = g.appendBlock(content); err != nil {
+		return err
+	}
+	write.Version = block.NewVersion(content.Time, &write.Hash)
+	for i := range content.Operations {
+		g.written[string(content.Operations[i].Key)] = Entry{Version: write.Version, Deleted: content.Operations[i].Deleted}
+	}
+	g.parents, g.pending = []block.Hash{write.Hash}, append(g.pending, write)
+	return nil
+}
+
+func (g *writeGroup) makeBlock(write *Write) (*block.Block, error) {
+	if (len(g.parents) == 0) != (len(write.Operations) == 0) {
+		return nil, errors.New("the first block, and only the first, must have no operations")
+	}
+	content := &block.Block{
+		Time:       uint64(min(max(write.Now.UnixMilli(), 1), maxClockMillis)),
+		Author:     []byte(write.Author),
+		Operations: make([]block.Operation, len(write.Operations)),
+	}
+	for i, operation := range write.Operations {
+		live, err := g.findVersions(operation.Key)
+		if err != nil {
+			return nil, err
+		}
+		var winner *Entry
+		if len(live) > 0 {
+			winner = &live[0]
+			content.Time = max(content.Time, winner.Version.Time+1)
+		}
+		if operation.Condition != nil && !operation.Condition(winner) {
+			return nil, fmt.Errorf("%w for key %q", ErrConditionFailed, operation.Key)
+		}
+		content.Operations[i] = block.Operation{Key: operation.Key, Value: operation.Value, Deleted: operation.Deleted}
+		for _, entry := range slices.Backward(live) {
+			content.Operations[i].Supersedes = append(content.Operations[i].Supersedes, entry.Version)
+		}
+	}
+	slices.SortFunc(content.Operations, func(a, b block.Operation) int { return bytes.Compare(a.Key, b.Key) })
+	return content, content.Validate()
+}
+
+func (g *writeGroup) findVersions(key []byte) ([]Entry, error) {
+	if entry, found := g.written[string(key)]; found {
+		return []Entry{entry}, nil
+	}
+	return g.store.findVersions(key, func() uint64 { return math.MaxUint64 })
+}
+
+func (g *writeGroup) appendBlock(content *block.Block) (block.Hash, error) {
+	if !g.builder.HasRoom(content, pack.TargetBytes) {
+		if err := g.flush(); err != nil {
+			return block.Hash{}, err
+		}
+	}
+	hash, err := g.encoder.HashWithParents(content, g.parents)
+	if err == nil {
+		g.builder.Add(hash, g.parents, content)
+	}
+	return hash, err
+}
+
+func (g *writeGroup) flush() error {
+	if g.builder.Len() == 0 {
+		return nil
+	}
+	built, err := g.builder.Build()
+	if err == nil {
+		var result IngestResult
+		result, err = g.store.ingest(built, nil, true, g.now)
+		// A peer may have sent the same block, which then waits in the ready queue.
+		for due := result.Merged < built.Len(); due && err == nil; {
+			due, err = g.store.sweepStaging()
+		}
+	}
+	for _, write := range g.pending {
+		if write.Err = err; err == nil {
+			write.Position, _, write.Err = g.store.findMerged(write.Hash.ID(), 0)
+		}
+	}
+	g.pending = nil
+	clear(g.written)
+	return err
+}
