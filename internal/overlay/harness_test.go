@@ -53,14 +53,26 @@ type testNode struct {
 
 type testFleet struct {
 	*identitytest.Fleet
-	t testing.TB
+	t       testing.TB
+	proxies *[]*testProxy
 }
 
-func newTestFleet(t testing.TB) testFleet { return testFleet{Fleet: identitytest.NewFleet(t), t: t} }
+// newTestFleet closes the proxies only after all nodes. Otherwise a node would
+// redial a freed port, which by then may belong to another test.
+func newTestFleet(t testing.TB) testFleet {
+	fleet := testFleet{Fleet: identitytest.NewFleet(t), t: t, proxies: new([]*testProxy)}
+	t.Cleanup(func() {
+		for _, proxy := range *fleet.proxies {
+			_ = proxy.listener.Close()
+		}
+	})
+	return fleet
+}
 
 // prepareNode returns a stopped node whose settings the test may change.
 func (f testFleet) prepareNode(name string, role identity.Role, seeds ...*testNode) *testNode {
 	node := &testNode{name: name, proxy: startProxy(f.t), served: map[string]*Link{}}
+	*f.proxies = append(*f.proxies, node.proxy)
 	node.settings = Config{
 		CredentialsFile:  f.Enroll(f.t, name, role),
 		StateDirectory:   f.t.TempDir(),
@@ -97,8 +109,8 @@ func (n *testNode) start(t testing.TB) *testNode {
 	n.settings.Credentials = identitytest.LoadCredentials(t, n.settings.CredentialsFile)
 	started, err := Start(n.settings)
 	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, started.Close()) })
 	n.Overlay = started
+	t.Cleanup(func() { n.stop(t) })
 	n.proxy.setTarget(started.Address())
 	return n
 }
@@ -111,13 +123,17 @@ func (n *testNode) stop(t testing.TB) {
 
 // blockPeers cuts the links to peers and refuses new ones, or ends that.
 func (n *testNode) blockPeers(active bool, peers []*testNode) {
-	n.stateMutex.Lock()
-	defer n.stateMutex.Unlock()
-	n.blocked = map[string]bool{}
+	blocked := map[string]bool{}
 	for _, peer := range peers {
-		n.blocked[peer.name] = active
-		if link := n.served[peer.name]; link != nil && active {
+		blocked[peer.name] = active
+	}
+	n.stateMutex.Lock()
+	n.blocked = blocked
+	n.stateMutex.Unlock()
+	for _, peer := range peers {
+		if link := n.getLink(peer.name); link != nil && active {
 			_ = link.Close()
+			<-link.done
 		}
 	}
 }
@@ -218,6 +234,7 @@ func measureGraph(nodes []*testNode) (reachedCount, depth, greatestDegree int) {
 
 // testProxy forwards TCP connections to a target that may change.
 type testProxy struct {
+	listener    net.Listener
 	address     string
 	target      atomic.Pointer[string]
 	acceptCount atomic.Int64
@@ -229,8 +246,7 @@ func startProxy(t testing.TB) *testProxy {
 	t.Helper()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	requireNoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	proxy := &testProxy{address: listener.Addr().String()}
+	proxy := &testProxy{listener: listener, address: listener.Addr().String()}
 	proxy.setTarget("")
 	ctx := t.Context()
 	go func() {

@@ -33,6 +33,11 @@ func (o *Overlay) planPeerLinks(links linkSet, now time.Time) {
 	if len(links.relays) > 0 {
 		// A seed may have no route to a relay but through this tablet.
 		o.dialMatching(now, func(entry *addressEntry) bool { return entry.seed && entry.keep && isPeer(entry) })
+		for _, entry := range o.book.entries {
+			if isPeer(entry) && entry.isRemovable() {
+				o.book.setKeep(entry, false)
+			}
+		}
 		links.tablets = slices.DeleteFunc(slices.Clone(links.tablets), func(link *Link) bool {
 			// A link to a seed stays: the two tablets' relays may be cut off from each other.
 			redundant := link.status.hasRelay && link.Outbound() && !link.entry.seed
