@@ -1,0 +1,71 @@
+# Membership: which connections exist
+
+## Problem
+
+4,000 tablets are configured with the same one or two seeds, but should spread over 60 relays and survive the loss of
+a third of them. With no relay, 1,000 peers should form one graph of bounded degree. Advertised addresses may be
+unreachable, and tablets accept no connections.
+
+All figures are from the overlay's own tests: one process, real TCP and TLS through a proxy on loopback, no sync
+traffic, a shared 32-core machine. Variants ran alternately, three times each, with a 15 s timeout. Times start when
+the last node has started or the fault is applied.
+
+    go test ./internal/overlay -v -run TestTabletsSpread -relays 60 -tablets 1000
+    go test ./internal/overlay -v -run TestPeersFormBounded -tablets 1000
+    go test ./internal/overlay -v -run TestPeersRejoin -tablets 500
+
+## Spreading tablets
+
+1,000 tablets, 60 relays, one seed. The mean is 16.7 followers. Balanced means that every tablet has exactly two relays
+and that no relay has more than 22 followers or 22 standbys.
+
+| Variant | Balanced after | Followers per relay | Connections opened per tablet |
+|---|---|---|---|
+| Tablets choose a standby, relays never shed | not in 15 s | 0 to 1,000 | 2.0 |
+| Relays shed, tablets take the cheapest relay | not in 15 s | 8 to 22, 8 to 37, 7 to 33 | 6.1, 6.0, 6.0 |
+| **Relays shed, tablets draw with weight 1/cost** | 1.0, 1.0, 1.1 s | 10 to 22, 12 to 22, 11 to 21 | 3.3, 3.4, 3.5 |
+
+Shedding by itself is what empties the seed. The random draw by itself nearly halves the connections: with the cheapest
+relay, all tablets that hold the same list pick the same one, which then sheds them again. After 20 of the 60 relays
+stop, the chosen design is balanced again in 4.2, 5.5 and 4.4 s, at 1.1 to 1.2 more connections per tablet.
+
+The relay decides who moves, because it knows its exact excess and a tablet only has a stale list. Followers and
+standbys are balanced separately, or a second seed would be everybody's standby. A tablet obeys six requests and then
+one per ten minutes: a relay that tablets cannot reach lowers the mean for ever and would cause endless moves.
+
+Considered and not built: rendezvous hashing. It needs no load reports, but ignores distance and unreachable relays.
+
+## Peers without a relay
+
+Each peer dials three random others from samples of 16 addresses, and a node above ten links retires random ones. It
+spares a peer that reports fewer than three links, so the bound gives way before anybody is cut off. From one seed,
+1,000 peers were one graph with a greatest degree of 10 after 0.45 to 0.52 s, and the breadth-first depth was 5 or 6.
+
+A partition is the hard case: each side replaces its lost links and then has no reason to dial. 500 peers, split in half:
+
+| Variant | One graph again after |
+|---|---|
+| Dial only when short of links, plus one random edge a minute | 0.04 s, not in 15 s, not in 15 s |
+| **Also redial every lost neighbour, whatever the degree** | 3, 21, 3 ms |
+
+The test refuses connections instead of dropping packets, so a real partition adds up to one connect timeout (5 s) and
+one backoff. Lost neighbours are told from deliberately closed ones by a goodbye message.
+
+## One connection per pair
+
+"The lower name's dial wins" alone is wrong: a restarted node with the higher name would be refused until its old,
+half-open connection timed out. "The newest wins" alone lets simultaneous dials close each other. So a dialler that
+already has a link drops the new one before it says hello, and each hello carries a process incarnation and a counter.
+The link that the peer admitted last wins, and names decide only while our own dial is unanswered. The hello
+follows the TLS Finished message without waiting, so it adds no round trip.
+
+## Wrong guesses
+
+- **The mDNS library's client would do.** It joins the multicast group on the default interface, which fails with
+  "no such device" when there is no default route. That is a plausible state for a site without an uplink, and the
+  namespace test hit it at once. Its responder stays; the one-shot query is ours, per interface.
+- **Periodic member requests would be enough for peers to learn of a returning relay.** In the test that took 25 s.
+  A peer now asks as soon as a neighbour reports a relay: 1.8 s for the same test.
+- **A failure that said "a tablet received an inbound connection"** appeared in 3 of 24 runs on two cores. The harness
+  freed proxy ports while other nodes still redialled them, and parallel tests reused those ports. With the ports held
+  until all nodes stop, it appeared in 0 of 60.
