@@ -159,3 +159,9 @@ func (s *Store) readRecordAt(at location, depth Depth) (*LogPack, error) {
 	}
 	return c.merged, err
 }
+
+// FindPackRange returns the log positions of the pack that contains position.
+func (s *Store) FindPackRange(position uint64) (Range, error) {
+	at, err := s.findLocation(position)
+	return at.positions, err
+}

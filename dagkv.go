@@ -1,0 +1,149 @@
+// Package dagkv is a peer-to-peer replicated key-value store on a Merkle-CRDT.
+//
+// Each write is a content-addressed block that links the writer's heads. A Node
+// saves writes locally, without waiting for the network, and exchanges blocks
+// with its peers in the background. Its visible state is always the merge of a
+// gap-free history, and a broken transfer resumes, from any peer, where it stopped.
+//
+// Init creates a dataset once, on the fleet's first node. Open runs a replica.
+package dagkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/overlay"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/syncer"
+)
+
+// relayCacheBytes sizes each cache of a relay, which serves hundreds of subscribers from it.
+const relayCacheBytes = 32 << 20
+
+// Node is one replica. Its methods are safe for concurrent use.
+type Node struct {
+	credentials *identity.Credentials
+	logger      *slog.Logger
+	store       *store.Store
+	replica     *syncer.Replica
+	overlay     *overlay.Overlay
+	// links maps the name of each connected peer to its *overlay.Link.
+	links sync.Map
+
+	// closing is done once Close is called. storeGate is held for reading by
+	// each call into the store, and for writing by Close.
+	closing    context.Context
+	startClose context.CancelFunc
+	storeGate  sync.RWMutex
+	tasks      sync.WaitGroup
+	closeOnce  func() error
+}
+
+// Init creates a new dataset in dataDirectory. Run it on the fleet's first node
+// only: every other node starts from an empty directory and joins.
+func Init(dataDirectory, credentialsFile string) (err error) {
+	credentials, err := identity.LoadCredentials(credentialsFile)
+	if err != nil {
+		return err
+	}
+	replicaStore, err := store.Open(store.Options{Directory: dataDirectory})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, replicaStore.Close()) }()
+	if view := replicaStore.View(); view.End+view.StagedCount > 0 {
+		return fmt.Errorf("%w: %s", ErrDirectoryNotEmpty, dataDirectory)
+	}
+	if _, err := checkDirectoryIdentity(replicaStore, dataDirectory, credentials.Name); err != nil {
+		return err
+	}
+	return syncer.CreateDataset(replicaStore, credentials.Name, time.Now())
+}
+
+// Open runs the replica in options.DataDirectory. An empty or restored directory
+// answers ErrNotReady until it has caught up with its peers; see WaitUntilReady.
+func Open(options Options) (*Node, error) {
+	if options.DataDirectory == "" || options.CredentialsFile == "" {
+		return nil, fmt.Errorf("%w: Options.DataDirectory and Options.CredentialsFile are required", ErrInvalid)
+	}
+	credentials, err := identity.LoadCredentials(options.CredentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{credentials: credentials, logger: options.Logger}
+	if n.logger == nil {
+		n.logger = slog.New(slog.DiscardHandler)
+	}
+	storeOptions := store.Options{Directory: options.DataDirectory, Logger: n.logger}
+	if credentials.Role == identity.RoleRelay {
+		storeOptions.CacheBytes = relayCacheBytes
+	}
+	if n.store, err = store.Open(storeOptions); err != nil {
+		return nil, err
+	}
+	n.closing, n.startClose = context.WithCancel(context.Background())
+	n.closeOnce = sync.OnceValue(n.close)
+	if err := n.startNetwork(options); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	return n, nil
+}
+
+// Close disconnects the peers and releases the data directory. Calls in progress end with ErrClosed.
+func (n *Node) Close() error { return n.closeOnce() }
+
+func (n *Node) close() (err error) {
+	n.startClose()
+	if n.overlay != nil {
+		err = n.overlay.Close()
+	}
+	n.tasks.Wait()
+	n.storeGate.Lock()
+	defer n.storeGate.Unlock()
+	if n.replica != nil {
+		n.replica.Close()
+	}
+	return errors.Join(err, n.store.Close())
+}
+
+// WaitUntilReady returns once the node serves data.
+func (n *Node) WaitUntilReady(ctx context.Context) error { return n.waitFor(ctx, n.replica.Ready()) }
+
+func (n *Node) waitFor(ctx context.Context, event <-chan struct{}) error {
+	select {
+	case <-event:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.closing.Done():
+		return ErrClosed
+	}
+}
+
+// useStore keeps the store open while use runs. use must not call it again.
+func (n *Node) useStore(use func() error) error {
+	n.storeGate.RLock()
+	defer n.storeGate.RUnlock()
+	if n.closing.Err() != nil {
+		return ErrClosed
+	}
+	return use()
+}
+
+// useData is useStore for calls that read or write user data.
+func (n *Node) useData(ctx context.Context, use func() error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return n.useStore(func() error {
+		if state := n.replica.State(); state != syncer.StateReady {
+			return fmt.Errorf("%w: it is %s, and serves data once it has caught up with its peers", ErrNotReady, state)
+		}
+		return use()
+	})
+}

@@ -1,0 +1,42 @@
+package dagkv
+
+import (
+	"errors"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// Errors that errors.Is tells apart.
+var (
+	// ErrNotFound is a key that is absent or deleted.
+	ErrNotFound = errors.New("key not found")
+	// ErrNotReady is a data call on a node that is joining or recovering.
+	ErrNotReady = errors.New("node is not ready")
+	// ErrInvalid is an argument that can never be accepted.
+	ErrInvalid = errors.New("invalid argument")
+	// ErrTooLarge is a key, value or batch past its limit.
+	ErrTooLarge = errors.New("input is too large")
+	// ErrConditionFailed is a conditional write whose condition does not hold on this replica.
+	ErrConditionFailed = store.ErrConditionFailed
+	// ErrCursorExpired is a watch cursor that a restore or prune has voided.
+	ErrCursorExpired = errors.New("watch cursor has expired")
+	// ErrStorage is a failed disk write or fsync. The write may or may not have
+	// been saved; everything acknowledged earlier is intact.
+	ErrStorage = store.ErrStorage
+	// ErrDamaged is stored data that fails its checksum.
+	ErrDamaged = store.ErrDamaged
+	// ErrClosed is a call on a closed node.
+	ErrClosed = errors.New("node is closed")
+	// ErrDirectoryNotEmpty is Init or Restore on a directory that holds data.
+	ErrDirectoryNotEmpty = errors.New("directory already holds data")
+)
+
+// Limits of one write.
+const (
+	MaxKeyBytes        = block.MaxKeyBytes
+	MaxValueBytes      = block.MaxValueBytes
+	MaxBatchOperations = block.MaxOperations
+	// MaxBatchBytes limits the sum of the key and value sizes in a batch.
+	MaxBatchBytes = block.MaxBytes
+)

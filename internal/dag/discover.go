@@ -1,0 +1,119 @@
+package dag
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// The first rounds ask little, so that discovery fits in a connection that carries only 50 kB.
+const (
+	smallRoundCount = 3
+	smallSampleSize = 192
+	// MaxSampleSize limits Step.Ask.
+	MaxSampleSize = 1024
+)
+
+// classify marks the descendants of absent blocks in window as absent, and returns the blocks that remain undecided.
+func (p *Plan) classify(window store.Range) (undecided []uint64, err error) {
+	for position := window.First; position < window.End; {
+		if p.stored.Contains(position) || p.isLacking(position) {
+			position++
+			continue
+		}
+		source, err := p.log.ReadPack(position, store.DepthLinks)
+		if damage, ok := errors.AsType[*store.DamageError](err); ok {
+			position = damage.Positions.End // They cannot be sent either.
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		isAbsent := make([]bool, len(source.Table))
+		for index := range isAbsent {
+			isAbsent[index] = p.absent.Contains(source.GetPosition(uint16(index)))
+		}
+		for ; position < min(window.End, source.Range().End); position++ {
+			index := int(position - source.First)
+			switch {
+			case p.stored.Contains(position) || p.isLacking(position):
+			case slices.ContainsFunc(source.Parents(index), func(parent uint16) bool { return isAbsent[parent] }):
+				isAbsent[source.ExternalCount+index] = true
+				p.absent.Add(position)
+			default:
+				undecided = append(undecided, position)
+			}
+		}
+	}
+	return undecided, nil
+}
+
+// ask samples the oldest undecided blocks, whose absence settles their
+// descendants, and blocks further on, whose presence settles their ancestors.
+func (p *Plan) ask(undecided []uint64, windowEnd uint64) (Step, error) {
+	size := smallSampleSize
+	if p.roundCount++; p.roundCount > smallRoundCount {
+		size = MaxSampleSize
+	}
+	sample := undecided
+	if len(undecided) > size {
+		sample = slices.Clone(undecided[:size/3])
+		for i := range size / 6 {
+			sample = append(sample, undecided[len(undecided)-1-i*len(undecided)/(size/6)])
+		}
+		sample = append(sample, p.sampleAhead(windowEnd, size/4)...)
+		for _, head := range p.view.Heads[max(0, len(p.view.Heads)-size/4):] {
+			sample = append(sample, head.Position)
+		}
+		slices.Sort(sample)
+		sample = slices.Compact(sample)
+	}
+	var ids []block.ID
+	p.asked = p.asked[:0]
+	for _, position := range sample {
+		if position < p.cursor || p.stored.Contains(position) || p.isLacking(position) {
+			continue
+		}
+		hash, err := p.log.ReadHash(position)
+		if errors.Is(err, store.ErrDamaged) {
+			continue
+		}
+		if err != nil {
+			return Step{}, err
+		}
+		ids, p.asked = append(ids, hash.ID()), append(p.asked, position)
+	}
+	return Step{Ask: ids}, nil
+}
+
+// sampleAhead spreads count positions between first and the next block known to be absent.
+func (p *Plan) sampleAhead(first uint64, count int) []uint64 {
+	end := p.view.End
+	if next, err := p.absent.Select(p.absent.Rank(first)); err == nil {
+		end = min(end, next)
+	}
+	var sample []uint64
+	for i := 0; i < count && first < end; i++ {
+		sample = append(sample, end-1-uint64(i)*(end-first)/uint64(count))
+	}
+	return sample
+}
+
+// Answer records, for each block of the last Step.Ask, whether the peer has stored it.
+func (p *Plan) Answer(stored []bool) error {
+	if len(stored) != len(p.asked) {
+		return fmt.Errorf("peer answered for %d blocks, expected %d", len(stored), len(p.asked))
+	}
+	for i, position := range p.asked {
+		if stored[i] {
+			p.markStored(position)
+		} else {
+			p.absent.Add(position)
+		}
+	}
+	p.asked = p.asked[:0]
+	return nil
+}

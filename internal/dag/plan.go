@@ -1,0 +1,153 @@
+// Package dag finds the blocks of a merge log that a peer lacks.
+//
+// It runs on the serving side, on its own link index, so the peer needs no
+// traversal of its staged blocks: it names its tips and missing blocks, and
+// answers "is this stored?". Two rules settle most blocks without a question.
+// A stored block's parents are stored or missing. So the ancestors of a stored
+// block are stored, and the descendants of an absent one are absent, in both
+// cases not passing through a missing block.
+package dag
+
+import (
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// windowBlocks is how much of the log one step classifies. Planning is lazy, so
+// the time to the first block does not depend on how far behind the peer is.
+const windowBlocks = 8192
+
+// Log is the part of a store that a plan reads.
+type Log interface {
+	View() *store.View
+	FindPosition(id block.ID) (position uint64, found bool, err error)
+	FindPackRange(position uint64) (store.Range, error)
+	ReadPack(position uint64, depth store.Depth) (*store.LogPack, error)
+	ReadHash(position uint64) (block.Hash, error)
+	ReadPrefixHeads(position uint64) (end uint64, heads []uint64, err error)
+}
+
+// Request describes what the peer has stored.
+type Request struct {
+	// Have are stored blocks. If Complete, every stored block is one of them or their ancestor.
+	Have     []block.ID
+	Complete bool
+	// Missing are the parents of stored blocks that are not stored.
+	Missing []block.ID
+}
+
+// Step is the next thing to do. If all fields are empty, call Next again.
+type Step struct {
+	// Ask lists blocks to ask the peer about. Answer must precede the next call of Next.
+	Ask []block.ID
+	// Send lists the next blocks that the peer lacks, in log order.
+	Send []store.Range
+	Done bool
+}
+
+// Plan computes the difference between a view of the log and one peer, in bounded steps.
+type Plan struct {
+	log  Log
+	view *store.View
+	// exact holds if the peer lacks every block that is not marked stored.
+	exact bool
+	// Everything below cursor is stored by the peer, or was returned in a Step.
+	cursor uint64
+
+	// stored has the positions that the peer has. unvisited is the subset whose parents are not yet marked.
+	stored, unvisited *roaring64.Bitmap
+	absent, missing   *roaring64.Bitmap
+
+	asked      []uint64
+	roundCount int
+}
+
+// NewPlan starts a plan for the current view of log.
+func NewPlan(log Log, request Request) (*Plan, error) {
+	p := &Plan{
+		log: log, view: log.View(), exact: request.Complete,
+		stored: roaring64.New(), unvisited: roaring64.New(), absent: roaring64.New(), missing: roaring64.New(),
+	}
+	for _, id := range request.Have {
+		position, found, err := log.FindPosition(id)
+		if err != nil {
+			return nil, err
+		}
+		if p.exact = p.exact && found; found {
+			p.markStored(position)
+		}
+	}
+	// Missing is resolved second, so that it covers every ancestor of Have even as the log grows.
+	for _, id := range request.Missing {
+		position, found, err := log.FindPosition(id)
+		if err != nil {
+			return nil, err
+		}
+		if found && !p.stored.Contains(position) {
+			p.missing.Add(position)
+		}
+	}
+	return p, nil
+}
+
+// End returns the log length that the plan covers.
+func (p *Plan) End() uint64 { return p.view.End }
+
+// Cursor returns the position below which no further block will be sent.
+func (p *Plan) Cursor() uint64 { return min(p.cursor, p.view.End) }
+
+// Next does a bounded amount of work.
+func (p *Plan) Next() (Step, error) {
+	if done, err := p.walk(); !done || err != nil {
+		return Step{}, err
+	}
+	for p.cursor < p.view.End && p.stored.Contains(p.cursor) {
+		p.cursor++
+	}
+	if p.cursor >= p.view.End {
+		return Step{Done: true}, nil
+	}
+	window := store.Range{First: p.cursor, End: p.alignWindow(min(p.cursor+windowBlocks, p.view.End))}
+	if p.exact {
+		p.cursor = window.End
+		return Step{Send: listRanges(window, func(position uint64) bool { return !p.stored.Contains(position) })}, nil
+	}
+	undecided, err := p.classify(window)
+	if err != nil {
+		return Step{}, err
+	}
+	if len(undecided) > 0 {
+		return p.ask(undecided, window.End)
+	}
+	p.cursor = window.End
+	return Step{Send: listRanges(window, p.isLacking)}, nil
+}
+
+// alignWindow extends a window to the end of a pack, so that the pack can be sent as it is stored.
+func (p *Plan) alignWindow(end uint64) uint64 {
+	if last, err := p.log.FindPackRange(end - 1); err == nil {
+		return min(last.End, p.view.End)
+	}
+	return end
+}
+
+func (p *Plan) isLacking(position uint64) bool {
+	return (p.absent.Contains(position) || p.missing.Contains(position)) && !p.stored.Contains(position)
+}
+
+func listRanges(window store.Range, include func(position uint64) bool) []store.Range {
+	var ranges []store.Range
+	for position := window.First; position < window.End; position++ {
+		if !include(position) {
+			continue
+		}
+		if last := len(ranges) - 1; last >= 0 && ranges[last].End == position {
+			ranges[last].End++
+		} else {
+			ranges = append(ranges, store.Range{First: position, End: position + 1})
+		}
+	}
+	return ranges
+}

@@ -1,0 +1,73 @@
+package syncer
+
+import (
+	"errors"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// confirmState tracks the acknowledgement of local writes. The writer names one
+// of its blocks, and the peer replies when that block is merged and durable there.
+type confirmState struct {
+	// requestedEnd follows the block of the open request, or is 0. confirmedEnd follows that of the last reply.
+	requestedEnd, confirmedEnd uint64
+	// awaited is the block of the peer's open request.
+	awaited []block.ID
+}
+
+// requestConfirmation asks about the newest local write that the peer has been sent.
+func (s *Session) requestConfirmation() {
+	r, replication := s.replica, &s.replica.store.View().Replication
+	if s.confirm.requestedEnd != 0 {
+		return
+	}
+	end := replication.FindLocalEnd(s.send.cursor)
+	isNeeded := end > replication.PeerEnd || s.peer.IsRelay && !r.config.IsRelay && end > replication.RelayEnd
+	if !isNeeded || end <= s.confirm.confirmedEnd {
+		return
+	}
+	// A relay with hundreds of subscribers needs the reply of one.
+	const maxOpenRequests = 3
+	openCount := 0
+	for _, other := range r.sessions {
+		if other.confirm.requestedEnd != 0 {
+			openCount++
+		}
+	}
+	if openCount >= maxOpenRequests && r.parent != s {
+		return
+	}
+	if hash, err := r.store.ReadHash(end - 1); err == nil {
+		s.confirm.requestedEnd = end
+		s.queue(&Message{kind: kindConfirm, ids: []block.ID{hash.ID()}})
+	}
+}
+
+func (s *Session) answerConfirmation() {
+	if len(s.confirm.awaited) == 0 {
+		return
+	}
+	if _, merged, _ := s.replica.store.FindPosition(s.confirm.awaited[0]); merged {
+		s.confirm.awaited = nil
+		s.queue(&Message{kind: kindConfirmed})
+	}
+}
+
+func (s *Session) handleConfirmed() error {
+	r := s.replica
+	r.mutex.Lock()
+	end := s.confirm.requestedEnd
+	r.mutex.Unlock()
+	if end == 0 {
+		return errors.New("peer confirmed a block that it was not asked about")
+	}
+	err := r.store.ConfirmReplicated(end, s.peer.IsRelay)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// After a storage failure, the next periodic check asks again.
+	if s.confirm.requestedEnd = 0; err == nil {
+		s.confirm.confirmedEnd = end
+		s.requestConfirmation()
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package syncer
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/pack"
+)
+
+// A pack travels as its header and payload, cut into fragments between which
+// other messages can pass. The first frame is
+// {header size, payload size, resumable, [payload digest, payload offset], bytes}.
+const (
+	// fragmentBytes is also the payload size above which a single block is resumable.
+	fragmentBytes   = 8 << 10
+	maxPayloadBytes = pack.MaxRawBytes + 1<<10
+	// partialSaveInterval bounds how much of a large block a crash can lose.
+	partialSaveInterval = time.Second
+)
+
+func digestPayload(payload []byte) block.ID { return block.Hash(sha256.Sum256(payload)).ID() }
+
+// outgoingPack is the unsent remainder of a pack.
+type outgoingPack struct {
+	// prefix starts the next frame.
+	prefix          []byte
+	header, payload []byte
+}
+
+func newOutgoingPack(encoder *pack.StreamEncoder, p *pack.Pack, partials []partialOffer) *outgoingPack {
+	out := &outgoingPack{header: encoder.AppendHeader(nil, p), payload: p.Payload}
+	resumable := p.Len() == 1 && len(p.Payload) > fragmentBytes
+	out.prefix = codec.AppendUints([]byte{byte(kindPackStart)}, uint64(len(out.header)), uint64(len(p.Payload)))
+	if out.prefix = codec.AppendBool(out.prefix, resumable); resumable {
+		digest, offset := digestPayload(p.Payload), 0
+		if index := slices.IndexFunc(partials, func(offer partialOffer) bool { return offer.digest == digest }); index >= 0 {
+			offset = min(partials[index].size, len(p.Payload))
+		}
+		out.prefix, out.payload = codec.AppendUints(append(out.prefix, digest[:]...), uint64(offset)), p.Payload[offset:]
+	}
+	return out
+}
+
+func (o *outgoingPack) isDone() bool { return len(o.header)+len(o.payload) == 0 }
+
+func (o *outgoingPack) takeFrame() []byte {
+	headerSize := min(len(o.header), fragmentBytes)
+	payloadSize := min(len(o.payload), fragmentBytes-headerSize)
+	frame := slices.Concat(o.prefix, o.header[:headerSize], o.payload[:payloadSize])
+	o.prefix, o.header, o.payload = []byte{byte(kindFragment)}, o.header[headerSize:], o.payload[payloadSize:]
+	return frame
+}
+
+// assembly is a pack that has partly arrived.
+type assembly struct {
+	header, payload         []byte
+	headerSize, payloadSize int
+
+	resumable bool
+	digest    block.ID
+	savedSize int
+	savedAt   time.Time
+}
+
+// Decode parses a frame, and decompresses the pack that it completes. It may
+// run ahead of Handle, on one other goroutine. An error ends the session.
+func (s *Session) Decode(now time.Time, frame []byte) (*Message, error) {
+	s.recordReceived(now)
+	if len(frame) == 0 {
+		return nil, fmt.Errorf("%w: empty frame", codec.ErrMalformed)
+	}
+	kind, reader := messageKind(frame[0]), codec.NewReader(frame[1:])
+	if kind != kindPackStart && kind != kindFragment {
+		return decodeMessage(kind, reader)
+	}
+	if (kind == kindPackStart) != (s.assembly == nil) {
+		return nil, fmt.Errorf("%w: pack fragment out of sequence", codec.ErrMalformed)
+	}
+	if kind == kindPackStart {
+		if err := s.startAssembly(now, reader); err != nil {
+			return nil, err
+		}
+	}
+	incoming, err := s.addFragment(now, reader.Rest())
+	return &Message{kind: kindFragment, number: uint64(len(frame)), incoming: incoming}, err
+}
+
+func (s *Session) startAssembly(now time.Time, reader *codec.Reader) (err error) {
+	a := &assembly{headerSize: reader.Count(pack.MaxStreamHeaderBytes), payloadSize: reader.Count(maxPayloadBytes), savedAt: now}
+	if a.resumable = reader.Bool(); a.resumable {
+		reader.Fill(a.digest[:])
+		a.savedSize = reader.Count(a.payloadSize)
+	}
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	if a.savedSize > 0 {
+		if a.payload, err = s.replica.partials.load(a.digest, a.savedSize); err != nil {
+			return err
+		}
+	}
+	// Past one ordinary pack, memory grows only with the bytes that really arrive.
+	a.payload = slices.Grow(a.payload, min(a.payloadSize-a.savedSize, pack.TargetBytes))
+	s.assembly = a
+	return nil
+}
+
+func (s *Session) addFragment(now time.Time, data []byte) (*pack.Incoming, error) {
+	a := s.assembly
+	headerPart := min(len(data), a.headerSize-len(a.header))
+	if len(data) == 0 || len(data)-headerPart > a.payloadSize-len(a.payload) {
+		return nil, fmt.Errorf("%w: pack fragment of %d bytes does not fit the declared size", codec.ErrMalformed, len(data))
+	}
+	a.header, a.payload = append(a.header, data[:headerPart]...), append(a.payload, data[headerPart:]...)
+	if len(a.header) < a.headerSize || len(a.payload) < a.payloadSize {
+		if now.Sub(a.savedAt) >= partialSaveInterval {
+			a.savedAt = now
+			s.savePartial()
+		}
+		return nil, nil //nolint:nilnil // The pack is not complete yet.
+	}
+	s.assembly = nil
+	if a.savedSize > 0 && digestPayload(a.payload) != a.digest {
+		s.replica.partials.remove(a.digest)
+		return nil, errors.New("a resumed block does not match its digest, and will be fetched again")
+	}
+	if a.resumable {
+		s.replica.partials.remove(a.digest)
+	}
+	return pack.Parse(a.header, a.payload)
+}
+
+// savePartial makes the received part of a large block durable.
+func (s *Session) savePartial() {
+	a := s.assembly
+	if a == nil || !a.resumable || len(a.payload) == a.savedSize {
+		return
+	}
+	if err := s.replica.partials.save(a.digest, s.peer.Name, a.payload); err != nil {
+		s.replica.logger.Debug("could not save a partial block", "error", err)
+		return
+	}
+	a.savedSize = len(a.payload)
+}

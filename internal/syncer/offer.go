@@ -1,0 +1,96 @@
+package syncer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// announceInterval is the shortest time between announcements. An unchanged one is not repeated.
+const announceInterval = time.Second
+
+// offerState tracks whether a peer has something new. An announcement never starts a walk by itself.
+type offerState struct {
+	sent   announcement
+	sentAt time.Time
+
+	hasAnnouncement bool
+	latest          announcement
+	// pending is the oldest announcement whose heads are not known to be stored, and pendingSince is its time.
+	pending      announcement
+	pendingSince time.Time
+	// fetchedDigest was the peer's digest when the last fetch from it started.
+	fetchedDigest block.ID
+	// newIDs are blocks that the peer has and this node lacks.
+	newIDs []block.ID
+}
+
+func (s *Session) announce(now time.Time) {
+	r, view := s.replica, s.replica.store.View()
+	a := announcement{
+		digest: view.Digest(), state: r.State(), end: view.End,
+		unreplicatedBlocks: view.Replication.CountUnreplicated(), headCount: uint64(len(view.Heads)),
+	}
+	if sent := &s.offer.sent; a.digest == sent.digest && a.state == sent.state && a.unreplicatedBlocks == sent.unreplicatedBlocks {
+		return
+	}
+	// A branch that nothing has linked becomes the oldest head.
+	for i, head := range view.Heads {
+		if i < maxAnnouncedHeads/2 || i >= len(view.Heads)-maxAnnouncedHeads/2 {
+			a.heads = append(a.heads, head.Hash.ID())
+		}
+	}
+	s.offer.sent, s.offer.sentAt = a, now
+	s.queue(&Message{kind: kindAnnounce, announcement: a})
+}
+
+// handleAnnouncement reports whether it is the session's first.
+func (s *Session) handleAnnouncement(now time.Time, a announcement) (isFirst bool) {
+	isFirst = !s.offer.hasAnnouncement
+	s.offer.hasAnnouncement, s.offer.latest = true, a
+	if a.state == StateReady {
+		s.replica.counters.remember(s.peer.Name, deviceCounter{s.hello.runID, a.end})
+	}
+	s.requestTarget(now)
+	if isFirst {
+		s.evaluateOffer(now)
+	}
+	return isFirst
+}
+
+// evaluateOffer updates the scheduler's view of what the peer has.
+func (s *Session) evaluateOffer(now time.Time) {
+	r, offer, view := s.replica, &s.offer, s.replica.store.View()
+	if !offer.hasAnnouncement {
+		return
+	}
+	offer.newIDs = nil
+	if offer.latest.digest == view.Digest() {
+		offer.pendingSince = time.Time{}
+	} else if !offer.pendingSince.IsZero() {
+		offer.newIDs = s.listNewHeads(&offer.pending)
+	}
+	if len(offer.newIDs) == 0 && offer.latest.digest != view.Digest() && (offer.pendingSince.IsZero() || offer.pending.digest != offer.latest.digest) {
+		offer.pending, offer.pendingSince = offer.latest, now
+		offer.newIDs = s.listNewHeads(&offer.pending)
+	}
+	// The announced heads are a sample. If they are all stored and the digests
+	// still differ once the peer has stopped changing, only a fetch can tell.
+	isUnclear := !offer.pendingSince.IsZero() && offer.pending.headCount > uint64(len(offer.pending.heads)) &&
+		offer.pending.digest != offer.fetchedDigest && now.Sub(offer.pendingSince) >= repairDelay
+	s.gaps.readable = slices.DeleteFunc(s.gaps.readable, r.isStored)
+	offer.newIDs = append(offer.newIDs, s.gaps.readable...)
+
+	s.fetch.hasOffer, s.fetch.fillsGap = len(offer.newIDs) > 0 || isUnclear, len(s.gaps.readable) > 0
+	if s.fetch.offerSince = offer.pendingSince; offer.pendingSince.IsZero() {
+		s.fetch.offerSince = now
+	}
+	s.fetch.isFarAhead = len(offer.newIDs) > 0 && offer.latest.end > view.End+offer.latest.unreplicatedBlocks+maxQueryCount
+}
+
+func (s *Session) listNewHeads(a *announcement) []block.ID {
+	return slices.DeleteFunc(slices.Clone(a.heads), func(id block.ID) bool {
+		return slices.Contains(s.gaps.reported, id) || s.replica.isStored(id)
+	})
+}

@@ -1,0 +1,132 @@
+package syncer
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
+)
+
+// maxPartialFiles limits the partly received blocks on disk. The least recently extended one goes first.
+const maxPartialFiles = 64
+
+// partialOffer tells a sender that the first size bytes of a payload are already here.
+type partialOffer struct {
+	digest block.ID
+	size   int
+}
+
+type partialFile struct {
+	partialOffer
+	// peerName is the last sender, or empty after a restart.
+	peerName string
+}
+
+// partialSet keeps the received prefixes of large blocks, one file per payload
+// digest. A file has no checksum of its own: the digest covers the finished payload.
+type partialSet struct {
+	fs        vfs.FS
+	directory string
+	mutex     sync.Mutex
+	// files is ordered oldest first.
+	files []partialFile
+}
+
+func openPartialSet(fs vfs.FS, directory string) (*partialSet, error) {
+	if err := fileutil.MakeDirectory(fs, directory); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(directory)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	set := &partialSet{fs: fs, directory: directory}
+	for _, name := range names {
+		digest, decodeError := hex.DecodeString(name)
+		info, statError := fs.Stat(fs.PathJoin(directory, name))
+		if decodeError == nil && statError == nil && len(digest) == len(block.ID{}) && info.Size() <= maxPayloadBytes {
+			set.files = append(set.files, partialFile{partialOffer: partialOffer{block.ID(digest), int(info.Size())}})
+		}
+	}
+	return set, nil
+}
+
+func (p *partialSet) getPath(digest block.ID) string {
+	return p.fs.PathJoin(p.directory, hex.EncodeToString(digest[:]))
+}
+
+// listOffers returns the newest prefixes, those from peerName first.
+func (p *partialSet) listOffers(peerName string) []partialOffer {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var offers []partialOffer
+	for _, fromPeer := range []bool{true, false} {
+		for _, file := range slices.Backward(p.files) {
+			if (file.peerName == peerName) == fromPeer && len(offers) < maxPartialCount {
+				offers = append(offers, file.partialOffer)
+			}
+		}
+	}
+	return offers
+}
+
+func (p *partialSet) load(digest block.ID, size int) ([]byte, error) {
+	content, err := fileutil.ReadFile(p.fs, p.getPath(digest))
+	if err == nil && len(content) < size {
+		err = fmt.Errorf("only %d bytes are saved", len(content))
+	}
+	if err != nil {
+		p.remove(digest)
+		return nil, fmt.Errorf("resume a block at offset %d: %w", size, err)
+	}
+	return content[:size], nil
+}
+
+// save extends the file of digest to prefix.
+func (p *partialSet) save(digest block.ID, peerName string, prefix []byte) error {
+	savedSize := p.take(digest)
+	if savedSize < len(prefix) {
+		file, err := p.fs.OpenReadWrite(p.getPath(digest), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = file.WriteAt(slices.Clone(prefix[savedSize:]), int64(savedSize))
+		if err = errors.Join(err, file.Sync(), file.Close(), fileutil.SyncDirectory(p.fs, p.directory)); err != nil {
+			return errors.Join(err, p.fs.Remove(p.getPath(digest)))
+		}
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.files = append(p.files, partialFile{partialOffer{digest, max(savedSize, len(prefix))}, peerName})
+	if len(p.files) > maxPartialFiles {
+		_ = p.fs.Remove(p.getPath(p.files[0].digest)) // The next start lists what remains.
+		p.files = p.files[1:]
+	}
+	return nil
+}
+
+// take unlists digest and returns its saved size.
+func (p *partialSet) take(digest block.ID) (size int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.files = slices.DeleteFunc(p.files, func(file partialFile) bool {
+		if file.digest == digest {
+			size = max(size, file.size)
+		}
+		return file.digest == digest
+	})
+	return size
+}
+
+func (p *partialSet) remove(digest block.ID) {
+	if p.take(digest) > 0 {
+		_ = p.fs.Remove(p.getPath(digest)) // The next start lists what remains.
+	}
+}

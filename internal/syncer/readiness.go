@@ -1,0 +1,248 @@
+package syncer
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// State says whether a replica may serve data.
+type State uint8
+
+// An empty disk is joining and a restored one is recovering. Either becomes
+// ready when it has merged the heads that the peers in reach had at first contact.
+const (
+	StateJoining State = iota
+	StateRecovering
+	StateReady
+)
+
+func (s State) String() string { return [...]string{"joining", "recovering", "ready"}[s] }
+
+const (
+	stateSetting = "state"
+	// inboundWait is how long peers get to dial a node that was down. It exceeds their longest backoff.
+	inboundWait = 2500 * time.Millisecond
+	// maxContactWait ends the wait for a seed that neither connects nor fails, and then freezes the set of targets.
+	maxContactWait = 5 * time.Second
+	// lostTargetTimeout drops the target of a peer that has gone, if another target has been reached.
+	lostTargetTimeout = 15 * time.Second
+	maxTargetHeads    = 64 << 10
+)
+
+// syncTarget is the heads of one peer at first contact. It is frozen, so live writes cannot outrun it.
+type syncTarget struct {
+	peerName string
+	// heads are those not yet merged.
+	heads      []block.ID
+	isComplete bool
+	lastSeen   time.Time
+}
+
+// readiness is guarded by Replica.mutex, except for the atomics.
+type readiness struct {
+	state    atomic.Uint32
+	timeline atomic.Uint64
+	ready    chan struct{}
+	// savedState is the durable state.
+	savedState State
+	endAtOpen  uint64
+	// hasCaughtUp says that this run has been joining or recovering.
+	hasCaughtUp, hasRolledBack bool
+	force, seedsTried          bool
+
+	waitingSince, firstTargetAt time.Time
+	targets                     []*syncTarget
+}
+
+func makeStateSetting(state State, timeline uint64) store.Setting {
+	return store.Setting{Name: stateSetting, Value: codec.AppendUints(nil, uint64(state), timeline)}
+}
+
+// CreateDataset writes the genesis block into an empty store, which is then ready.
+func CreateDataset(replicaStore *store.Store, author string, now time.Time) error {
+	if err := replicaStore.PutSettings(makeStateSetting(StateReady, uint64(now.UnixNano()))); err != nil {
+		return err
+	}
+	return replicaStore.Write(&store.Write{Author: author, Now: now})
+}
+
+// RecoveringSetting makes the next replica on a store recovering.
+func RecoveringSetting() store.Setting { return makeStateSetting(StateRecovering, 0) }
+
+func (r *Replica) loadReadiness(now time.Time) error {
+	value, err := r.store.GetSetting(stateSetting)
+	reader, d := codec.NewReader(value), &r.readiness
+	d.savedState = State(reader.Count(int(StateReady)))
+	d.timeline.Store(reader.Uint())
+	if d.endAtOpen = r.store.View().End; d.endAtOpen == 0 {
+		d.savedState = StateJoining
+	}
+	d.state.Store(uint32(d.savedState))
+	d.ready, d.waitingSince, d.force = make(chan struct{}), now, r.config.ForceReady
+	if d.hasCaughtUp = d.savedState != StateReady; !d.hasCaughtUp {
+		close(d.ready)
+	}
+	return err
+}
+
+// State returns the current state.
+func (r *Replica) State() State { return State(r.readiness.state.Load()) }
+
+// Timeline changes whenever log positions may have changed their meaning.
+func (r *Replica) Timeline() uint64 { return r.readiness.timeline.Load() }
+
+// Ready returns a channel that is closed when the replica is ready.
+func (r *Replica) Ready() <-chan struct{} {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.readiness.ready
+}
+
+// SetSeedsTried reports that each address known at start has been connected or has failed.
+func (r *Replica) SetSeedsTried() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.readiness.seedsTried = true
+}
+
+// HasCheckedPeers reports whether every peer in reach has had its chance to report a rollback.
+func (r *Replica) HasCheckedPeers() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.readiness.seedsTried && !slices.ContainsFunc(r.sessions, func(s *Session) bool { return !s.hasHello })
+}
+
+// checkRollback starts a recovery if a peer saw an earlier run further on than this disk is.
+func (r *Replica) checkRollback(now time.Time, remembered deviceCounter) {
+	d := &r.readiness
+	if r.State() != StateReady || d.force || d.hasRolledBack || remembered.runID == r.config.RunID || remembered.end <= d.endAtOpen ||
+		d.hasCaughtUp && remembered.end <= r.store.View().End {
+		return
+	}
+	r.logger.Warn("this data directory is older than a peer remembers; recovering before serving",
+		"merged_blocks", d.endAtOpen, "remembered_blocks", remembered.end)
+	d.state.Store(uint32(StateRecovering))
+	d.timeline.Store(0)
+	d.ready, d.waitingSince, d.firstTargetAt, d.hasRolledBack = make(chan struct{}), now, time.Time{}, true
+	for _, s := range r.sessions {
+		s.requestTarget(now)
+	}
+}
+
+// requestTarget asks for the peer's heads. A joining peer proves nothing, but recovering ones count each other.
+func (s *Session) requestTarget(now time.Time) {
+	d := &s.replica.readiness
+	if s.replica.State() == StateReady || s.target != nil || s.offer.latest.state == StateJoining {
+		return
+	}
+	index := slices.IndexFunc(d.targets, func(target *syncTarget) bool { return target.peerName == s.peer.Name })
+	switch {
+	case index >= 0:
+		s.target = d.targets[index]
+	case len(d.targets) > 0 && now.Sub(d.firstTargetAt) > maxContactWait && slices.ContainsFunc(d.targets, func(target *syncTarget) bool {
+		return now.Sub(target.lastSeen) < lostTargetTimeout
+	}):
+		return
+	default:
+		if len(d.targets) == 0 {
+			d.firstTargetAt = now
+		}
+		s.target = &syncTarget{peerName: s.peer.Name}
+		d.targets = append(d.targets, s.target)
+	}
+	if s.target.lastSeen = now; !s.target.isComplete {
+		s.target.heads = nil
+		s.queue(&Message{kind: kindHeadsRequest})
+	}
+}
+
+func (s *Session) sendHeads() {
+	m, heads := &Message{kind: kindHeads}, s.replica.store.View().Heads
+	for i, head := range heads {
+		if m.ids = append(m.ids, head.Hash.ID()); len(m.ids) == maxHeadsPerFrame && i+1 < len(heads) {
+			s.queue(m)
+			m.ids = nil
+		}
+	}
+	m.flag = true
+	s.queue(m)
+}
+
+func (s *Session) handleHeads(ids []block.ID, isLast bool) error {
+	if s.target == nil || s.target.isComplete {
+		return nil
+	}
+	if s.target.heads, s.target.isComplete = append(s.target.heads, ids...), isLast; len(s.target.heads) > maxTargetHeads {
+		return errors.New("peer sent too many heads")
+	}
+	return nil
+}
+
+// hasReachedTargets reports whether a joining or recovering replica may serve.
+func (r *Replica) hasReachedTargets(now time.Time) bool {
+	d := &r.readiness
+	if r.store.View().End == 0 || d.force {
+		return r.store.View().End > 0
+	}
+	waited := now.Sub(d.waitingSince)
+	isInContact := waited < maxContactWait && !d.seedsTried || waited < inboundWait && r.config.ExpectsInbound
+	for _, s := range r.sessions {
+		s.requestTarget(now)
+		if s.target != nil {
+			s.target.lastSeen = now
+		}
+		isInContact = isInContact || !s.offer.hasAnnouncement && waited < maxContactWait
+	}
+	reachedAny, reachedAll := false, true
+	for _, target := range d.targets {
+		for len(target.heads) > 0 {
+			if _, merged, _ := r.store.FindPosition(target.heads[0]); !merged {
+				break
+			}
+			target.heads = target.heads[1:]
+		}
+		isReached := target.isComplete && len(target.heads) == 0
+		reachedAny = reachedAny || isReached
+		reachedAll = reachedAll && (isReached || now.Sub(target.lastSeen) >= lostTargetTimeout)
+	}
+	return reachedAny && reachedAll && !isInContact
+}
+
+// updateReadiness makes a change of state durable before a ready replica serves. It takes the mutex itself.
+func (r *Replica) updateReadiness(now time.Time) {
+	d := &r.readiness
+	r.mutex.Lock()
+	state := r.State()
+	if state != StateReady && r.hasReachedTargets(now) {
+		state = StateReady
+	}
+	isSaved := state == d.savedState && state == r.State()
+	r.mutex.Unlock()
+	if isSaved {
+		return
+	}
+	timeline := r.config.RunID ^ uint64(now.UnixNano())
+	if r.store.PutSettings(makeStateSetting(state, timeline)) != nil || r.store.Sync() != nil {
+		return // The store has logged the failure, and the next tick tries again.
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if d.savedState = state; state != StateReady {
+		return
+	}
+	r.logger.Info("caught up; serving data", "merged_blocks", r.store.View().End)
+	d.timeline.Store(timeline)
+	d.state.Store(uint32(StateReady))
+	d.targets, d.hasCaughtUp = nil, true
+	close(d.ready)
+	for _, s := range r.sessions {
+		s.target = nil
+		s.announce(now)
+	}
+}

@@ -1,0 +1,215 @@
+package syncer
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const (
+	// maxClaims limits the blocks that concurrent fetches have reserved.
+	maxClaims = 64 << 10
+	// claimTimeout frees the claims of a fetch that makes no progress.
+	claimTimeout = 3 * time.Second
+)
+
+var errNoFetch = errors.New("peer sent part of a fetch that was not requested")
+
+// startFetch sends the replica's sync position, from which any peer can resume exactly.
+func (s *Session) startFetch(exclusive, follow bool) {
+	r := s.replica
+	tips := r.store.Tips()
+	request := fetchRequest{exclusive: exclusive, follow: follow, partials: r.partials.listOffers(s.peer.Name)}
+	for _, hash := range tips.Staged {
+		request.Have = append(request.Have, hash.ID())
+	}
+	for _, head := range slices.Backward(tips.Heads) {
+		request.Have = append(request.Have, head.Hash.ID())
+	}
+	request.Complete = len(request.Have) <= maxHaveCount
+	request.Have = append(request.Have, r.listHints()...)
+	request.Have = request.Have[:min(len(request.Have), maxHaveCount)]
+	// The blocks that this peer can read go first, in case the list is cut short.
+	request.Missing = slices.DeleteFunc(slices.Clone(s.gaps.readable), r.isStored)
+	for _, missing := range tips.Missing[:min(len(tips.Missing), maxMissingCount-len(request.Missing))] {
+		request.Missing = append(request.Missing, missing.Hash.ID())
+	}
+	s.queue(&Message{kind: kindFetch, fetch: request})
+	if !s.offer.hasAnnouncement || s.offer.latest.digest != r.store.View().Digest() {
+		r.walksStarted.Add(1)
+	}
+	s.offer.fetchedDigest, s.offer.pendingSince, s.gaps.readable = s.offer.latest.digest, time.Time{}, nil
+}
+
+// listHints returns the parents of the oldest unreplicated write. A peer that
+// lacks this node's writes probably has those, which shortens its discovery.
+func (r *Replica) listHints() []block.ID {
+	unreplicated := r.store.View().Replication.Unreplicated
+	if len(unreplicated) == 0 {
+		return nil
+	}
+	source, err := r.store.ReadPack(unreplicated[0].First, store.DepthLinks)
+	if err != nil {
+		return nil
+	}
+	var hints []block.ID
+	for _, parent := range source.Parents(int(unreplicated[0].First - source.First)) {
+		hints = append(hints, source.Table[parent].ID())
+	}
+	return hints
+}
+
+// isStored treats a block that cannot be looked up as absent, which at worst repeats a transfer.
+func (r *Replica) isStored(id block.ID) bool {
+	stored, _ := r.store.IsStored(id)
+	return stored
+}
+
+func (s *Session) handleFragment(now time.Time, m *Message) error {
+	r := s.replica
+	r.mutex.Lock()
+	running := s.fetch.phase != phaseIdle
+	r.mutex.Unlock()
+	if !running {
+		return errNoFetch
+	}
+	var result store.IngestResult
+	if m.incoming != nil {
+		p, err := s.decoder.Resolve(m.incoming)
+		if err != nil {
+			return err
+		}
+		if result, err = r.store.Ingest(p, s, now); err != nil {
+			r.recordIngestFailure(now, err)
+			return fmt.Errorf("store received blocks: %w", err)
+		}
+		r.blocksReceived.Add(uint64(p.Len()))
+		r.blocksDuplicate.Add(uint64(result.Duplicates))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if s.consumedBytes += m.number; s.consumedBytes >= creditBytes {
+		s.queue(&Message{kind: kindCredit, number: s.consumedBytes})
+		s.consumedBytes = 0
+	}
+	s.fetch.recordProgress(now, m.number, result.Merged+result.Staged, result.Duplicates)
+	return nil
+}
+
+// recordIngestFailure pauses fetching, so that a full disk does not download the same blocks in a loop.
+func (r *Replica) recordIngestFailure(now time.Time, err error) {
+	if errors.Is(err, store.ErrStorage) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.scheduler.pause(now)
+	}
+}
+
+// recordMerge is the store's merge hook.
+func (r *Replica) recordMerge(merged store.Range, source any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	from, _ := source.(*Session)
+	if from == nil || from.fetch.isBulk {
+		for _, s := range r.sessions {
+			if s != from {
+				s.send.suspectEnd = merged.End
+			}
+		}
+	}
+	if from == nil {
+		return
+	}
+	control := &from.send
+	if last := len(control.echo) - 1; last >= 0 && control.echo[last].End == merged.First {
+		control.echo[last].End = merged.End
+	} else if control.echo = append(control.echo, merged); len(control.echo) > maxEchoRanges {
+		control.suspectEnd, control.echo = max(control.suspectEnd, control.echo[0].End), control.echo[1:]
+	}
+}
+
+func (s *Session) handleFetchEvent(now time.Time, m *Message) error {
+	r := s.replica
+	if s.fetch.phase == phaseIdle {
+		return errNoFetch
+	}
+	switch m.kind {
+	case kindGaps:
+		s.recordGaps(now, m.ids)
+	case kindCaughtUp:
+		r.scheduler.recordCaughtUp(now, &s.fetch)
+	case kindEnd:
+		r.scheduler.recordEnd(now, &s.fetch, endReason(m.number))
+	default:
+	}
+	s.fetch.lastProgress = now
+	if m.kind == kindCaughtUp || m.kind == kindEnd {
+		r.releaseClaims(s)
+		s.gaps.probed = nil
+		for _, other := range r.sessions {
+			if other == s || other.fetch.hasOffer {
+				other.evaluateOffer(now)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Session) handleQuery(now time.Time, m *Message) error {
+	r := s.replica
+	answer := &Message{kind: kindAnswer, number: m.number, answers: make([]bool, len(m.ids))}
+	if m.number == uint64(queryReadable) {
+		return s.queueReadQuery(m.ids)
+	}
+	if m.number == uint64(queryStored) {
+		for i, id := range m.ids {
+			answer.answers[i] = r.isStored(id)
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if s.fetch.phase == phaseIdle || m.number > uint64(queryReadable) {
+		return errNoFetch
+	}
+	if m.number == uint64(queryClaim) {
+		answer.flag = !s.grantClaim(m.ids, answer.answers)
+	}
+	s.fetch.lastProgress = now
+	s.queue(answer)
+	return nil
+}
+
+// grantClaim reserves all of ids that are not stored, or none if another fetch may deliver one.
+func (s *Session) grantClaim(ids []block.ID, stored []bool) bool {
+	r := s.replica
+	for i, id := range ids {
+		if stored[i] = r.isStored(id); stored[i] {
+			continue
+		}
+		if !r.scheduler.allowsClaims() {
+			return false
+		}
+		if owner := r.claims[id]; owner != nil && owner != s || len(r.claims) >= maxClaims {
+			s.fetch.lostClaim = true
+			return false
+		}
+	}
+	for i, id := range ids {
+		if !stored[i] {
+			r.claims[id], s.fetch.hasClaims = s, true
+		}
+	}
+	return true
+}
+
+func (r *Replica) releaseClaims(s *Session) {
+	if s.fetch.hasClaims {
+		s.fetch.hasClaims = false
+		maps.DeleteFunc(r.claims, func(_ block.ID, owner *Session) bool { return owner == s })
+	}
+}

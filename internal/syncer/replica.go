@@ -1,0 +1,252 @@
+// Package syncer keeps a store in sync with its peers.
+//
+// A Replica and its Sessions hold all protocol logic and take the time as an
+// argument. They do no network I/O and need no goroutines, so production
+// (driver.go) and the simulator drive the same code.
+package syncer
+
+import (
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// Live blocks are pushed at once after a pause, and otherwise batched for an
+// interval, which shares the compression context, the TLS record and the fsync.
+const (
+	sourcePushInterval = 10 * time.Millisecond
+	relayPushInterval  = 40 * time.Millisecond
+	tabletPushInterval = 100 * time.Millisecond
+	// checkInterval paces timeouts, offers and scheduling.
+	checkInterval = 200 * time.Millisecond
+	probeInterval = time.Second
+)
+
+// Config configures a Replica.
+type Config struct {
+	Name    string
+	IsRelay bool
+	Store   *store.Store
+	// FS and Directory hold partly received blocks.
+	FS        vfs.FS
+	Directory string
+	// RunID is a random number that differs in each run of the process.
+	RunID uint64
+	// ExpectsInbound makes a joining or recovering node wait for peers that dial it.
+	ExpectsInbound bool
+	// ForceReady skips the wait of a joining or recovering node.
+	ForceReady bool
+	// Synchronous reads blocks without goroutines or timeouts, for simulation.
+	Synchronous bool
+	Logger      *slog.Logger
+}
+
+// Replica is the sync state of one node.
+type Replica struct {
+	config    Config
+	store     *store.Store
+	logger    *slog.Logger
+	rank      uint64
+	startedAt time.Time
+
+	source    source
+	livePacks livePacks
+	partials  *partialSet
+	counters  counterSet
+	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
+	bulkSlots chan struct{}
+
+	blocksReceived, blocksDuplicate, walksStarted atomic.Uint64
+
+	// mutex guards the fields below and the control state of every session. The
+	// store's merge hook takes it, so it is never held while committing.
+	mutex     sync.Mutex
+	sessions  []*Session
+	scheduler scheduler
+	readiness readiness
+	// claims maps blocks to the shared fetch that is delivering them.
+	claims      map[block.ID]*Session
+	gapRecords  map[block.ID]gapRecord
+	probeOffset int
+
+	parent          *Session
+	route           route
+	holdDown        holdDown
+	preferredSource string
+
+	sourcePacer, relayPacer, tabletPacer pacer
+	// lastWindow spares a reconnect the slow start.
+	lastWindow struct {
+		peerName string
+		size     uint64
+	}
+	generation                            uint64
+	nextCheck, nextProbe, nextCounterSave time.Time
+}
+
+// pacer releases live blocks to a class of peers at common boundaries, so that they can share packs.
+type pacer struct {
+	interval time.Duration
+	end      uint64
+	next     time.Time
+}
+
+// New returns the replica of config.Store. Tick must then be called as it asks.
+func New(now time.Time, config Config) (*Replica, error) {
+	r := &Replica{
+		config: config, store: config.Store, logger: config.Logger,
+		rank: computeRank(config.Name, config.IsRelay), startedAt: now,
+		source:      source{store: config.Store, synchronous: config.Synchronous, hung: make(map[any]struct{})},
+		counters:    counterSet{unsaved: make(map[string]deviceCounter)},
+		bulkSlots:   make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		claims:      make(map[block.ID]*Session),
+		gapRecords:  make(map[block.ID]gapRecord),
+		sourcePacer: pacer{interval: sourcePushInterval},
+		relayPacer:  pacer{interval: relayPushInterval},
+		tabletPacer: pacer{interval: tabletPushInterval},
+		generation:  config.Store.View().Generation,
+	}
+	if r.logger == nil {
+		r.logger = slog.New(slog.DiscardHandler)
+	}
+	var err error
+	if r.partials, err = openPartialSet(config.FS, config.Directory); err != nil {
+		return nil, err
+	}
+	if err := r.loadReadiness(now); err != nil {
+		return nil, err
+	}
+	r.store.SetMergeHook(r.recordMerge)
+	return r, nil
+}
+
+// Close releases the store. All sessions must be closed.
+func (r *Replica) Close() {
+	r.SetFaults(nil, false)
+	r.source.readers.Wait()
+	_ = r.counters.save(r.store) // Other peers remember the counters too.
+}
+
+func (r *Replica) getPacer(s *Session) *pacer {
+	switch {
+	case s == r.parent:
+		return &r.sourcePacer
+	case s.peer.IsRelay:
+		return &r.relayPacer
+	default:
+		return &r.tabletPacer
+	}
+}
+
+// Tick does the work that is due. One goroutine calls it, whenever the store
+// has a new view, and at the latest at the time that it returns.
+func (r *Replica) Tick(now time.Time) time.Time {
+	view := r.store.View()
+	r.mutex.Lock()
+	isCheckDue, isSaveDue := !now.Before(r.nextCheck), !now.Before(r.nextCounterSave)
+	if isCheckDue {
+		r.nextCheck = now.Add(checkInterval)
+		r.check(now)
+	}
+	if isSaveDue {
+		r.nextCounterSave = now.Add(counterSaveInterval)
+	}
+	next := r.pushLive(now, view)
+	r.mutex.Unlock()
+
+	r.updateReadiness(now)
+	if isSaveDue {
+		_ = r.counters.save(r.store) // The next save tries again.
+	}
+	return next
+}
+
+// pushLive wakes the sessions that have new blocks to send, and returns the next deadline.
+func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
+	next := r.nextCheck
+	for _, p := range []*pacer{&r.sourcePacer, &r.relayPacer, &r.tabletPacer} {
+		switch {
+		case p.end >= view.End:
+		case !now.Before(p.next):
+			p.end, p.next = view.End, now.Add(p.interval)
+			for _, s := range r.sessions {
+				if r.getPacer(s) == p && s.send.active {
+					s.driver.Wake()
+				}
+			}
+		case p.next.Before(next) && len(r.sessions) > 0:
+			next = p.next
+		}
+	}
+	for _, s := range r.sessions {
+		if view.Generation != r.generation {
+			s.abort(errors.New("received blocks were discarded after a failed fsync"))
+		}
+		s.answerConfirmation()
+	}
+	r.generation = view.Generation
+	return next
+}
+
+func (r *Replica) check(now time.Time) {
+	for _, s := range r.sessions {
+		s.checkKeepalive(now)
+		if now.Sub(s.offer.sentAt) >= announceInterval {
+			s.announce(now)
+		}
+		if err := s.checkDataset(); err != nil {
+			s.abort(err)
+		}
+		if s.fetch.hasClaims && now.Sub(s.fetch.lastProgress) > claimTimeout {
+			r.releaseClaims(s)
+		}
+		if len(s.gaps.watched) > 0 && !now.Before(s.gaps.nextCheck) {
+			s.driver.Wake()
+		}
+		s.evaluateOffer(now)
+		s.requestConfirmation()
+	}
+	if !now.Before(r.nextProbe) {
+		r.nextProbe = now.Add(probeInterval)
+		r.probeGaps()
+	}
+	r.update(now)
+}
+
+// update brings the tree and the fetches in line with what is known.
+func (r *Replica) update(now time.Time) {
+	previous := r.parent
+	if r.updateTree(now); r.parent != previous {
+		// Their pacers have changed.
+		for _, s := range []*Session{previous, r.parent} {
+			if s != nil && !s.failed {
+				s.driver.Wake()
+			}
+		}
+	}
+	for _, next := range r.scheduler.decide(now) {
+		s := next.peer.owner
+		switch next.kind {
+		case actionStartExclusive, actionStartShared:
+			s.startFetch(next.kind == actionStartExclusive, s.fetch.relation != RelationStandby)
+		case actionStop:
+			s.queue(&Message{kind: kindStop})
+		case actionCheckCover:
+			if ids := next.subject.owner.offer.newIDs; len(ids) > 0 {
+				s.queue(&Message{kind: kindQuery, number: uint64(queryReadable), ids: ids})
+			} else {
+				r.scheduler.recordCover(now, next.peer, false)
+			}
+		case actionAbort:
+			s.abort(errors.New("peer did not end its fetch when asked to"))
+		}
+	}
+}

@@ -1,0 +1,258 @@
+package syncer
+
+import (
+	"slices"
+	"time"
+)
+
+// The scheduler decides what is fetched from whom. It is a state machine without I/O.
+//
+// Catch-ups that may overlap never run together: one holds the token, and the
+// others wait for a time slice. Two kinds of fetch need no token. A tree
+// neighbour follows once it has caught up, since the tree delivers each block
+// once. And a small catch-up from a tree neighbour claims its blocks by ID first.
+const (
+	// repairDelay is how long the tree gets to deliver what a standby has announced.
+	repairDelay = 2 * time.Second
+	// maxRepairDelay ends the wait for a source that has those blocks and is slow to send them.
+	maxRepairDelay = 8 * time.Second
+	timeSlice      = 2 * time.Second
+	// stallTimeout, plus four round trips, is the silence after which a fetch gives way.
+	stallTimeout = 1500 * time.Millisecond
+	// stopTimeout is the silence after which a fetch that was asked to stop ends its connection.
+	stopTimeout = 20 * time.Second
+	// firstTrialDelay precedes the first trial of another peer with the same history. It doubles with each trial.
+	firstTrialDelay = 3 * time.Second
+	coverLifetime   = 2 * time.Second
+	// emptyFetchInterval spaces the fetches from one peer that bring nothing.
+	emptyFetchInterval = 500 * time.Millisecond
+	claimRetryDelay    = 100 * time.Millisecond
+	failureDelay       = 2 * time.Second
+	// maxDuplicates stops a fetch that overlaps with another, so that it starts again from the current tips.
+	maxDuplicates = 256
+)
+
+type fetchPhase uint8
+
+const (
+	phaseIdle fetchPhase = iota
+	phaseCatchingUp
+	phaseFollowing
+	// phaseStopping drains the packs in flight, so that the next fetch starts from exact tips.
+	phaseStopping
+)
+
+// fetchState is the scheduler's record of one peer.
+type fetchState struct {
+	owner *Session
+
+	// The replica sets these inputs.
+	relation   Relation
+	isEligible bool
+	roundTrip  time.Duration
+	// hasOffer says that the peer has had something new since offerSince. fillsGap says that it can read a missing block.
+	hasOffer, fillsGap, isFarAhead bool
+	offerSince                     time.Time
+	hasClaims, lostClaim           bool
+
+	phase fetchPhase
+	// isBulk holds while the blocks of an exclusive catch-up arrive.
+	isBulk                             bool
+	needsToken                         bool
+	startedAt, lastProgress, notBefore time.Time
+	byteCount                          uint64
+	blockCount, duplicateCount         int
+	// rate is the bytes per second of the last full time slice, or 0.
+	rate float64
+
+	// coveredBy is the peer that was asked at coverCheckedAt whether it has this one's offer too.
+	coveredBy      *fetchState
+	isCovered      bool
+	coverCheckedAt time.Time
+	// coverQuery is the peer whose offer this one is being asked about.
+	coverQuery *fetchState
+}
+
+type actionKind uint8
+
+const (
+	actionStartExclusive actionKind = iota
+	actionStartShared
+	actionStop
+	// actionCheckCover asks peer whether it has the offer of subject.
+	actionCheckCover
+	actionAbort
+)
+
+type action struct {
+	kind          actionKind
+	peer, subject *fetchState
+}
+
+type scheduler struct {
+	peers []*fetchState
+	// holder has the token. successor gets it next, if it still needs it.
+	holder, successor *fetchState
+	// isWaiting says that a catch-up waits for claimed blocks or a stopping fetch.
+	isWaiting   bool
+	trialDelay  time.Duration
+	pausedUntil time.Time
+	actions     []action
+}
+
+func (s *scheduler) add(peer *fetchState) { s.peers = append(s.peers, peer) }
+
+func (s *scheduler) remove(peer *fetchState) {
+	s.peers = slices.DeleteFunc(s.peers, func(other *fetchState) bool { return other == peer })
+	s.release(peer)
+	if s.successor == peer {
+		s.successor = nil
+	}
+}
+
+func (s *scheduler) pause(now time.Time) { s.pausedUntil = now.Add(failureDelay) }
+
+func (s *scheduler) allowsClaims() bool { return s.holder == nil && !s.isWaiting }
+
+func (s *scheduler) release(peer *fetchState) {
+	if s.holder == peer {
+		s.holder = nil
+	}
+}
+
+func (f *fetchState) recordProgress(now time.Time, byteCount uint64, blockCount, duplicateCount int) {
+	f.byteCount += byteCount
+	f.blockCount += blockCount
+	if f.duplicateCount += duplicateCount; f.duplicateCount < maxDuplicates {
+		f.lastProgress = now
+	}
+}
+
+func (f *fetchState) isStalled(now time.Time) bool {
+	return now.Sub(f.lastProgress) > stallTimeout+4*f.roundTrip
+}
+
+func (f *fetchState) computeRate(now time.Time) float64 {
+	return float64(f.byteCount+1) / max(now.Sub(f.startedAt), time.Millisecond).Seconds()
+}
+
+func (s *scheduler) recordCaughtUp(now time.Time, peer *fetchState) {
+	if peer.phase == phaseCatchingUp {
+		peer.phase = phaseFollowing
+	}
+	s.finishCatchUp(now, peer, true)
+}
+
+func (s *scheduler) recordEnd(now time.Time, peer *fetchState, reason endReason) {
+	s.finishCatchUp(now, peer, peer.phase == phaseCatchingUp && reason == endDone)
+	peer.phase = phaseIdle
+	switch {
+	case reason == endDeferred && peer.lostClaim:
+		peer.notBefore = now.Add(claimRetryDelay)
+	case reason == endDeferred:
+		peer.needsToken = true
+	case reason != endDone:
+		peer.notBefore = now.Add(failureDelay)
+	case peer.blockCount == 0 && peer.notBefore.Before(now):
+		peer.notBefore = peer.startedAt.Add(emptyFetchInterval)
+	}
+}
+
+func (s *scheduler) finishCatchUp(now time.Time, peer *fetchState, isComplete bool) {
+	if peer.isBulk && now.Sub(peer.startedAt) >= timeSlice {
+		peer.rate = peer.computeRate(now)
+	}
+	if peer.isBulk && isComplete {
+		// What the others had in common with this peer is here now, so the rest may be small enough to claim.
+		for _, other := range s.peers {
+			other.needsToken = false
+		}
+		s.trialDelay = 0
+	}
+	peer.isBulk = false
+	s.release(peer)
+}
+
+func (s *scheduler) recordCover(now time.Time, asked *fetchState, isCovered bool) {
+	if subject := asked.coverQuery; subject != nil {
+		subject.coveredBy, subject.isCovered, subject.coverCheckedAt = asked, isCovered, now
+		asked.coverQuery = nil
+	}
+}
+
+// decide returns the actions to take now. The result is valid until the next call.
+func (s *scheduler) decide(now time.Time) []action {
+	s.actions = s.actions[:0]
+	for _, peer := range s.peers {
+		s.checkRunning(now, peer)
+	}
+	if now.Before(s.pausedUntil) {
+		return s.actions
+	}
+	if s.holder != nil {
+		s.considerPreemption(now)
+	} else {
+		s.grantToken(now)
+	}
+	for _, peer := range s.peers {
+		if peer.relation != RelationStandby && peer.canStart(now) && !s.requiresToken(peer) {
+			s.start(now, peer, actionStartShared)
+		}
+	}
+	return s.actions
+}
+
+func (s *scheduler) checkRunning(now time.Time, peer *fetchState) {
+	switch peer.phase {
+	case phaseFollowing:
+		// An offer that outlives a quiet stream was left out of it.
+		isIncomplete := peer.fillsGap || peer.hasOffer && now.Sub(peer.offerSince) > repairDelay && peer.isStalled(now)
+		if peer.relation == RelationStandby || isIncomplete || peer.duplicateCount >= maxDuplicates {
+			s.stop(now, peer)
+		}
+	case phaseCatchingUp:
+		if peer.duplicateCount >= maxDuplicates || now.Sub(peer.lastProgress) > stopTimeout {
+			s.stop(now, peer)
+		}
+	case phaseStopping:
+		if peer.isStalled(now) {
+			s.release(peer)
+		}
+		if now.Sub(peer.lastProgress) > stopTimeout {
+			s.actions = append(s.actions, action{kind: actionAbort, peer: peer})
+		}
+	case phaseIdle:
+	}
+}
+
+func (f *fetchState) canStart(now time.Time) bool {
+	return f.phase == phaseIdle && f.isEligible && !now.Before(f.notBefore)
+}
+
+// requiresToken reports whether an idle peer's next fetch must be exclusive.
+func (s *scheduler) requiresToken(peer *fetchState) bool {
+	switch peer.relation {
+	case RelationSource:
+		// The source is the likeliest to have much to send. It only shares while a subscriber holds the token.
+		return peer.needsToken || s.holder == nil || s.holder.relation != RelationSubscriber
+	case RelationSubscriber:
+		return peer.needsToken || peer.isFarAhead
+	default:
+		return peer.hasOffer
+	}
+}
+
+func (s *scheduler) start(now time.Time, peer *fetchState, kind actionKind) {
+	peer.phase, peer.isBulk, peer.startedAt, peer.lastProgress = phaseCatchingUp, kind == actionStartExclusive, now, now
+	peer.needsToken, peer.lostClaim, peer.hasOffer, peer.fillsGap, peer.coveredBy = false, false, false, false, nil
+	peer.byteCount, peer.blockCount, peer.duplicateCount = 0, 0, 0
+	s.actions = append(s.actions, action{kind: kind, peer: peer})
+}
+
+func (s *scheduler) stop(now time.Time, peer *fetchState) {
+	if peer.phase == phaseFollowing {
+		peer.lastProgress = now
+	}
+	peer.phase = phaseStopping
+	s.actions = append(s.actions, action{kind: actionStop, peer: peer})
+}

@@ -1,0 +1,309 @@
+package syncer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/dag"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const (
+	// firstPackBytes is the size limit of a connection's first pack. The limit then
+	// grows with the bytes sent, so that a cut loses at most half of a connection's work.
+	firstPackBytes = 8 << 10
+	// maxBytesPerSend bounds how long control messages wait for one write.
+	maxBytesPerSend = 128 << 10
+	// maxSharedLiveBlocks is the longest range that is treated as live rather than bulk.
+	maxSharedLiveBlocks = 1024
+	// maxEchoRanges limits sendControl.echo.
+	maxEchoRanges   = 1024
+	workingInterval = 500 * time.Millisecond
+)
+
+// sendControl is what the other goroutines tell the sender. Replica.mutex guards it.
+type sendControl struct {
+	// active holds from the peer's fetch request until this side has queued its end.
+	active  bool
+	request *fetchRequest
+	stop    bool
+	answer  *Message
+	flow    flowControl
+	// echo lists blocks that the peer sent, which must not go back to it.
+	echo []store.Range
+	// suspectEnd follows the last block that came from a catch-up or from
+	// staging. The peer may have those, so a follow ends rather than pushes them.
+	suspectEnd uint64
+	// following and cursor are published by the sender. The peer has or was sent everything below cursor.
+	following bool
+	cursor    uint64
+}
+
+// sender serves the peer's fetch. Only the goroutine that calls Session.Next uses it.
+type sender struct {
+	session *Session
+	encoder pack.StreamEncoder
+	packer  packer
+	current *outgoingPack
+
+	request *fetchRequest
+	// plan is nil while following.
+	plan *dag.Plan
+	// cursor follows the last position that was given to packer or skipped.
+	cursor uint64
+	// awaiting is set while a query is open. claimed lists the positions of a claim.
+	awaiting    bool
+	claimed     []uint64
+	lastWorking time.Time
+}
+
+// sendState is a snapshot of the guarded inputs of one step.
+type sendState struct {
+	stop, toSource   bool
+	answer           *Message
+	sentBytes        uint64
+	liveEnd, suspect uint64
+}
+
+// step does a bounded amount of work. It reports false if the sender must wait.
+func (d *sender) step(now time.Time) (bool, error) {
+	state := d.readControl()
+	switch {
+	case d.request == nil:
+		return false, nil
+	case d.awaiting:
+		if state.answer == nil {
+			return false, nil
+		}
+		return true, d.applyAnswer(state.answer)
+	case state.stop:
+		d.end(endDone)
+	case len(d.packer.pending) > 0:
+		return true, d.startPack(state)
+	case d.plan != nil || d.cursor == unplanned:
+		if err := d.advancePlan(now, state); err != nil {
+			d.session.replica.logger.Warn("cannot serve a fetch", "peer", d.session.peer.Name, "error", err)
+			d.end(endFailed)
+		}
+	case d.cursor < state.suspect:
+		d.end(endDone)
+	case d.cursor < state.liveEnd:
+		d.queueRanges([]store.Range{{First: d.cursor, End: state.liveEnd}}, state.liveEnd)
+	default:
+		return false, nil
+	}
+	return true, nil
+}
+
+// unplanned is the cursor of a fetch that has no plan yet.
+const unplanned = ^uint64(0)
+
+func (d *sender) readControl() sendState {
+	s, r := d.session, d.session.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	control := &s.send
+	if control.request != nil {
+		d.request, d.cursor, control.request = control.request, unplanned, nil
+	}
+	if d.request != nil && d.cursor != unplanned {
+		if control.cursor = d.cursor; len(d.packer.pending) > 0 {
+			control.cursor = d.packer.pending[0].First
+		}
+		control.following = d.plan == nil
+		s.requestConfirmation()
+	}
+	state := sendState{control.stop, r.parent == s, control.answer, control.flow.sent, r.getPacer(s).end, control.suspectEnd}
+	control.answer = nil
+	return state
+}
+
+func (d *sender) advancePlan(now time.Time, state sendState) (err error) {
+	if d.plan == nil {
+		if d.plan, err = dag.NewPlan(d.session.replica.store, d.request.Request); err != nil {
+			return err
+		}
+		d.cursor, d.lastWorking = 0, now
+	}
+	step, err := d.plan.Next()
+	switch {
+	case err != nil:
+		return err
+	case len(step.Ask) > 0:
+		d.ask(queryStored, step.Ask)
+	case len(step.Send) > 0:
+		if d.queueRanges(step.Send, d.plan.Cursor()); !d.request.exclusive {
+			return d.claim(state.toSource)
+		}
+	case step.Done && d.request.follow:
+		d.cursor, d.plan = d.plan.End(), nil
+		d.session.queueUnlocked(&Message{kind: kindCaughtUp})
+	case step.Done:
+		d.cursor = d.plan.End()
+		d.end(endDone)
+	case now.Sub(d.lastWorking) >= workingInterval:
+		d.lastWorking = now
+		d.session.queueUnlocked(&Message{kind: kindWorking})
+	}
+	return nil
+}
+
+// queueRanges queues ranges, except for what the peer sent itself, and moves the cursor to end.
+func (d *sender) queueRanges(ranges []store.Range, end uint64) {
+	r := d.session.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	control := &d.session.send
+	d.packer.pending, d.cursor = subtractRanges(ranges, control.echo), end
+	control.echo = slices.DeleteFunc(control.echo, func(positions store.Range) bool { return positions.End <= end })
+}
+
+// subtractRanges returns the parts of ranges outside removed. Both are ascending and disjoint.
+func subtractRanges(ranges, removed []store.Range) []store.Range {
+	var result []store.Range
+	for _, positions := range ranges {
+		for len(removed) > 0 && removed[0].End <= positions.First {
+			removed = removed[1:]
+		}
+		for _, cut := range removed {
+			if cut.First >= positions.End {
+				break
+			}
+			if cut.First > positions.First {
+				result = append(result, store.Range{First: positions.First, End: cut.First})
+			}
+			positions.First = min(cut.End, positions.End)
+		}
+		if positions.Len() > 0 {
+			result = append(result, positions)
+		}
+	}
+	return result
+}
+
+// claim reserves the pending blocks at the peer, which is fetching from others too.
+// A node uploads to one source, so its own unreplicated writes need no claim there.
+func (d *sender) claim(toSource bool) error {
+	replicaStore := d.session.replica.store
+	unclaimed := d.packer.pending
+	if toSource {
+		unclaimed = subtractRanges(unclaimed, replicaStore.View().Replication.Unreplicated)
+	}
+	for _, positions := range unclaimed {
+		if uint64(len(d.claimed))+positions.Len() > maxQueryCount {
+			d.end(endDeferred)
+			return nil
+		}
+		for position := positions.First; position < positions.End; position++ {
+			d.claimed = append(d.claimed, position)
+		}
+	}
+	ids := make([]block.ID, len(d.claimed))
+	for i, position := range d.claimed {
+		// An unreadable block keeps the zero ID, and becomes a gap.
+		if hash, err := replicaStore.ReadHash(position); err == nil {
+			ids[i] = hash.ID()
+		}
+	}
+	if len(ids) > 0 {
+		d.ask(queryClaim, ids)
+	}
+	return nil
+}
+
+func (d *sender) ask(kind queryKind, ids []block.ID) {
+	d.awaiting = true
+	d.session.queueUnlocked(&Message{kind: kindQuery, number: uint64(kind), ids: ids})
+}
+
+func (d *sender) applyAnswer(answer *Message) error {
+	claimed := d.claimed
+	d.awaiting, d.claimed = false, nil
+	switch {
+	case claimed == nil:
+		return d.plan.Answer(answer.answers)
+	case answer.flag:
+		d.end(endDeferred)
+		return nil
+	case len(answer.answers) != len(claimed):
+		return errors.New("peer answered a claim for another number of blocks")
+	}
+	var stored []store.Range
+	for i, position := range claimed {
+		if answer.answers[i] {
+			stored = append(stored, store.Range{First: position, End: position + 1})
+		}
+	}
+	d.packer.pending = subtractRanges(d.packer.pending, stored)
+	return nil
+}
+
+func (d *sender) startPack(state sendState) (err error) {
+	r := d.session.replica
+	sizeLimit := int(min(max(firstPackBytes, state.sentBytes), 2*maxPayloadBytes))
+	positions := d.packer.pending[0]
+	isSmall := d.packer.pending[len(d.packer.pending)-1].End-positions.First <= maxSharedLiveBlocks
+	var built *pack.Pack
+	if d.plan == nil && isSmall && len(d.packer.pending) == 1 && r.source.faults.Load() == nil {
+		if shared := r.livePacks.get(&r.source, positions); shared != nil && len(shared.Payload) <= sizeLimit {
+			built = shared
+			d.packer.skipTo(positions.End)
+		}
+	}
+	if built == nil {
+		if !isSmall {
+			r.bulkSlots <- struct{}{}
+			defer func() { <-r.bulkSlots }()
+		}
+		if built, err = d.packer.takePack(sizeLimit); err != nil {
+			return err
+		}
+	}
+	if len(d.packer.gaps) > 0 {
+		d.session.queueUnlocked(&Message{kind: kindGaps, ids: d.packer.gaps})
+		d.packer.gaps = nil
+	}
+	if built != nil {
+		d.current = newOutgoingPack(&d.encoder, built, d.request.partials)
+	}
+	return nil
+}
+
+// end queues the end of the fetch. Every pack has been handed over by then, so it follows them.
+func (d *sender) end(reason endReason) {
+	s := d.session
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	if d.cursor != unplanned && len(d.packer.pending) == 0 {
+		s.send.cursor = d.cursor
+		s.requestConfirmation()
+	}
+	d.request, d.plan, d.claimed, d.packer = nil, nil, nil, packer{source: d.packer.source}
+	s.send.active, s.send.stop, s.send.following = false, false, false
+	s.queue(&Message{kind: kindEnd, number: uint64(reason)})
+}
+
+// takeFragments returns as much of the current pack as the window allows.
+func (d *sender) takeFragments(now time.Time) [][]byte {
+	r, flow := d.session.replica, &d.session.send.flow
+	r.mutex.Lock()
+	room := min(flow.getRoom(), maxBytesPerSend)
+	r.mutex.Unlock()
+	var frames [][]byte
+	for size := 0; size < room && d.current != nil; {
+		frame := d.current.takeFrame()
+		frames, size = append(frames, frame), size+len(frame)
+		if d.current.isDone() {
+			d.current = nil
+		}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, frame := range frames {
+		flow.recordSend(now, len(frame))
+	}
+	return frames
+}

@@ -1,0 +1,143 @@
+package syncer
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const (
+	// readTimeout turns a block that the disk does not deliver into a gap. A false gap only costs staging.
+	readTimeout = time.Second
+	// hungReadTimeout applies while another read is hung, so that many bad blocks do not add up.
+	hungReadTimeout = 100 * time.Millisecond
+	// maxHungReads limits the goroutines that wait for reads past their timeout.
+	maxHungReads = 4096
+)
+
+var (
+	errReadTimeout = errors.New("read timed out")
+	errWithheld    = errors.New("block is withheld by fault injection")
+)
+
+// faultSet makes reads of blocks for peers fail.
+type faultSet struct {
+	withheld map[block.ID]struct{}
+	stall    bool
+	// cleared releases the stalled reads.
+	cleared chan struct{}
+}
+
+// source reads blocks for peers, with a timeout on each read.
+type source struct {
+	store *store.Store
+	// synchronous reads on the calling goroutine, where a stall can only be an error.
+	synchronous bool
+	faults      atomic.Pointer[faultSet]
+	// readers counts the goroutines that use the store.
+	readers sync.WaitGroup
+
+	mutex sync.Mutex
+	// hung has the keys of the reads that are past their timeout. Another read of one fails at once.
+	hung map[any]struct{}
+}
+
+// SetFaults makes reads of the withheld blocks for peers fail, or hang if stall is set. It replaces earlier faults.
+func (r *Replica) SetFaults(withheld []block.Hash, stall bool) {
+	var faults *faultSet
+	if len(withheld) > 0 {
+		faults = &faultSet{make(map[block.ID]struct{}), stall, make(chan struct{})}
+		for _, hash := range withheld {
+			faults.withheld[hash.ID()] = struct{}{}
+		}
+	}
+	if previous := r.source.faults.Swap(faults); previous != nil {
+		close(previous.cleared)
+	}
+}
+
+// runWithTimeout returns the result of read, or errReadTimeout while read goes on.
+func runWithTimeout[T any](s *source, key any, read func() (T, error)) (value T, err error) {
+	if s.synchronous {
+		return read()
+	}
+	s.mutex.Lock()
+	_, isHung := s.hung[key]
+	hungCount := len(s.hung)
+	s.mutex.Unlock()
+	if isHung || hungCount >= maxHungReads {
+		return value, errReadTimeout
+	}
+	var result T
+	done := make(chan error, 1)
+	s.readers.Go(func() {
+		var err error
+		result, err = read()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.hung, key)
+		done <- err
+	})
+	timer := time.NewTimer(readTimeout)
+	if _, isBlock := key.(block.ID); isBlock && hungCount > 0 {
+		timer.Reset(hungReadTimeout)
+	}
+	defer timer.Stop()
+	select {
+	case err := <-done:
+		return result, err
+	case <-timer.C:
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(done) == 0 {
+		s.hung[key] = struct{}{}
+	}
+	return value, errReadTimeout
+}
+
+// readPack returns the pack that contains position. On failure it returns the positions that are affected.
+func (s *source) readPack(position uint64, depth store.Depth) (*store.LogPack, store.Range, error) {
+	positions, err := s.store.FindPackRange(position)
+	if err != nil {
+		return nil, store.Range{First: position, End: position + 1}, err
+	}
+	type readKey struct {
+		first uint64
+		depth store.Depth
+	}
+	p, err := runWithTimeout(s, readKey{positions.First, depth}, func() (*store.LogPack, error) { return s.store.ReadPack(position, depth) })
+	return p, positions, err
+}
+
+// checkFaults is the injected part of reading one block.
+func (s *source) checkFaults(id block.ID) error {
+	faults := s.faults.Load()
+	if faults == nil {
+		return nil
+	}
+	if _, withheld := faults.withheld[id]; !withheld {
+		return nil
+	}
+	_, err := runWithTimeout(s, id, func() (struct{}, error) {
+		if faults.stall && !s.synchronous {
+			<-faults.cleared
+		}
+		return struct{}{}, errWithheld
+	})
+	return err
+}
+
+// isReadable reports whether a fetch would deliver the block now.
+func (s *source) isReadable(id block.ID) bool {
+	position, found, err := s.store.FindPosition(id)
+	if !found || err != nil || s.checkFaults(id) != nil {
+		return false
+	}
+	_, _, err = s.readPack(position, store.DepthPayload)
+	return err == nil
+}

@@ -1,0 +1,60 @@
+package syncer
+
+import (
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// Status describes the sync state of a replica.
+type Status struct {
+	BlocksReceived, BlocksDuplicate, WalksStarted uint64
+	// LagBlocks is how many more blocks the furthest peer has merged.
+	LagBlocks uint64
+	Peers     []PeerStatus
+	Missing   []MissingStatus
+}
+
+// PeerStatus describes one session.
+type PeerStatus struct {
+	Peer
+	Relation    Relation
+	RoundTrip   time.Duration
+	LastContact time.Time
+	// LagBlocks is how many fewer blocks the peer had merged than this node, at its last announcement.
+	LagBlocks          uint64
+	UnreplicatedBlocks uint64
+}
+
+// MissingStatus describes a missing block.
+type MissingStatus struct {
+	Hash  block.Hash
+	Since time.Time
+	// Attempts counts the fetches in this run in which ReportedBy or another peer could not read the block.
+	Attempts   int
+	ReportedBy string
+}
+
+// Status returns the counters, the sessions and the oldest maxMissing missing blocks.
+func (r *Replica) Status(maxMissing int) Status {
+	view := r.store.View()
+	status := Status{BlocksReceived: r.blocksReceived.Load(), BlocksDuplicate: r.blocksDuplicate.Load(), WalksStarted: r.walksStarted.Load()}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.sessions {
+		announced := &s.offer.latest
+		status.LagBlocks = max(status.LagBlocks, announced.end-min(announced.end, view.End))
+		status.Peers = append(status.Peers, PeerStatus{
+			Peer: s.peer, Relation: s.fetch.relation, RoundTrip: s.keepalive.roundTrip, LastContact: s.getLastReceived(),
+			LagBlocks: view.End - min(announced.end, view.End), UnreplicatedBlocks: announced.unreplicatedBlocks,
+		})
+	}
+	if view.MissingCount > 0 {
+		missing := r.store.Tips().Missing
+		for _, entry := range missing[:min(len(missing), maxMissing)] {
+			record := r.gapRecords[entry.Hash.ID()]
+			status.Missing = append(status.Missing, MissingStatus{entry.Hash, entry.Since, record.attempts, record.reportedBy})
+		}
+	}
+	return status
+}

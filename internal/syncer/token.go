@@ -1,0 +1,127 @@
+package syncer
+
+import (
+	"slices"
+	"time"
+)
+
+// grantToken starts the next exclusive catch-up, once nothing that may overlap with it is in flight.
+func (s *scheduler) grantToken(now time.Time) {
+	var source *fetchState
+	isTreeActive := false
+	for _, peer := range s.peers {
+		if peer.relation != RelationStandby && peer.phase != phaseIdle {
+			if isTreeActive = true; peer.relation == RelationSource && peer.phase != phaseStopping {
+				source = peer
+			}
+		}
+	}
+	next := s.successor
+	if next == nil || !next.canStart(now) || !s.requiresToken(next) {
+		next = s.findCandidate(now, func(peer *fetchState) bool {
+			return peer.relation != RelationStandby || s.isRepairDue(now, peer, source, isTreeActive)
+		})
+	}
+	if s.successor, s.isWaiting = next, next != nil; next == nil {
+		return
+	}
+	// A standby may have what the source is about to push.
+	if next.relation == RelationStandby && source != nil {
+		s.stop(now, source)
+	}
+	if slices.ContainsFunc(s.peers, func(peer *fetchState) bool {
+		return (peer.hasClaims || peer.phase == phaseStopping) && !peer.isStalled(now)
+	}) {
+		return
+	}
+	s.holder, s.successor, s.isWaiting = next, nil, false
+	s.start(now, next, actionStartExclusive)
+}
+
+// findCandidate returns the accepted peer that has waited longest for the token, the source first among equals.
+func (s *scheduler) findCandidate(now time.Time, accept func(*fetchState) bool) *fetchState {
+	var best *fetchState
+	for _, peer := range s.peers {
+		if !peer.canStart(now) || !s.requiresToken(peer) {
+			continue
+		}
+		isBetter := best == nil || peer.startedAt.Before(best.startedAt) ||
+			peer.startedAt.Equal(best.startedAt) && peer.relation == RelationSource
+		if isBetter && accept(peer) {
+			best = peer
+		}
+	}
+	return best
+}
+
+// isRepairDue reports whether the tree has failed to deliver the offer of a standby.
+func (s *scheduler) isRepairDue(now time.Time, standby, source *fetchState, isTreeActive bool) bool {
+	age := now.Sub(standby.offerSince)
+	switch {
+	case !isTreeActive || age >= maxRepairDelay:
+		return true
+	case age < repairDelay && !standby.fillsGap:
+		return false
+	case source == nil:
+		return true
+	default:
+		isCovered, isKnown := s.checkCover(now, source, standby)
+		return isKnown && !isCovered
+	}
+}
+
+// checkCover reports whether asked has the offer of subject too, and asks if that is not known.
+func (s *scheduler) checkCover(now time.Time, asked, subject *fetchState) (isCovered, isKnown bool) {
+	isKnown = subject.coveredBy == asked
+	isFresh := isKnown && now.Sub(subject.coverCheckedAt) < coverLifetime
+	if !isFresh && asked.coverQuery == nil {
+		asked.coverQuery = subject
+		s.actions = append(s.actions, action{kind: actionCheckCover, peer: asked, subject: subject})
+	}
+	// A stale "no" must not start a fetch.
+	return isKnown && subject.isCovered, isFresh || isKnown && subject.isCovered
+}
+
+// considerPreemption takes the token from a holder that has stalled, that keeps
+// another branch waiting, or that may be slower than a peer with the same history.
+func (s *scheduler) considerPreemption(now time.Time) {
+	holder := s.holder
+	if holder.phase != phaseCatchingUp {
+		return
+	}
+	if holder.isStalled(now) {
+		if s.successor = s.findCandidate(now, func(*fetchState) bool { return true }); s.successor != nil {
+			holder.notBefore = now.Add(failureDelay)
+			s.stop(now, holder)
+			s.release(holder)
+		}
+		return
+	}
+	elapsed := now.Sub(holder.startedAt)
+	if elapsed < timeSlice {
+		return
+	}
+	s.successor = s.findCandidate(now, func(peer *fetchState) bool {
+		if peer.relation == RelationSubscriber && peer.needsToken && !peer.hasOffer {
+			return true
+		}
+		if !peer.hasOffer {
+			return false
+		}
+		isCovered, isKnown := s.checkCover(now, holder, peer)
+		return isKnown && !isCovered
+	})
+	if s.successor == nil {
+		const minSpeedup = 1.5
+		isTrialDue := elapsed >= max(s.trialDelay, firstTrialDelay)
+		s.successor = s.findCandidate(now, func(peer *fetchState) bool {
+			return peer.hasOffer && (peer.rate > minSpeedup*holder.computeRate(now) || peer.rate == 0 && isTrialDue)
+		})
+		if s.successor != nil && s.successor.rate == 0 {
+			s.trialDelay = 2 * max(s.trialDelay, firstTrialDelay)
+		}
+	}
+	if s.successor != nil {
+		s.stop(now, holder)
+	}
+}

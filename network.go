@@ -1,0 +1,85 @@
+package dagkv
+
+import (
+	"context"
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/overlay"
+	"github.com/norvane/dagkv/internal/syncer"
+)
+
+// rollbackCheckTimeout is how long Open gives the peers to report that this disk
+// was rolled back. Only a network that neither connects nor fails uses all of it.
+const rollbackCheckTimeout = 700 * time.Millisecond
+
+func (n *Node) startNetwork(options Options) error {
+	restored, err := checkDirectoryIdentity(n.store, options.DataDirectory, n.credentials.Name)
+	if err != nil {
+		return err
+	}
+	if restored {
+		n.logger.Warn("this data directory is a copy; recovering before serving", "directory", options.DataDirectory)
+	}
+	isRelay := n.credentials.Role == identity.RoleRelay
+	n.replica, err = syncer.New(time.Now(), syncer.Config{
+		Name: n.credentials.Name, IsRelay: isRelay, Store: n.store,
+		FS: vfs.Default, Directory: filepath.Join(options.DataDirectory, "partial"),
+		RunID:          rand.Uint64(), //nolint:gosec // It only has to differ between runs.
+		ExpectsInbound: options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),
+		ForceReady:     options.ForceReady, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.replica.Tick(time.Now())
+	n.tasks.Go(func() { n.replica.Run(n.closing) })
+	n.overlay, err = overlay.Start(overlay.Config{
+		Credentials: n.credentials, CredentialsFile: options.CredentialsFile,
+		StateDirectory: filepath.Join(options.DataDirectory, "network"),
+		ListenAddress:  options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
+		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, Logger: n.logger,
+		Serve: n.serveLink, PreferSource: n.replica.PreferSource,
+	})
+	if err != nil {
+		return err
+	}
+	n.tasks.Go(func() {
+		if n.waitFor(context.Background(), n.overlay.SeedsTried()) == nil {
+			n.replica.SetSeedsTried()
+		}
+	})
+	for start := time.Now(); n.replica.State() == syncer.StateReady && !n.replica.HasCheckedPeers() && time.Since(start) < rollbackCheckTimeout; {
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
+	n.links.Store(link.PeerName(), link)
+	defer n.links.Delete(link.PeerName())
+	return n.replica.Serve(ctx, syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay}, link)
+}
+
+// Address returns the address on which the node accepts peers, or "" if it accepts none.
+func (n *Node) Address() string { return n.overlay.Address() }
+
+// SetFaults replaces the injected faults. The zero Faults clears them.
+func (n *Node) SetFaults(faults Faults) error {
+	withheld := make([]block.Hash, len(faults.Withhold))
+	for i, id := range faults.Withhold {
+		var err error
+		if withheld[i], err = parseBlockID(id); err != nil {
+			return err
+		}
+	}
+	return n.useStore(func() error {
+		n.replica.SetFaults(withheld, faults.Stall)
+		return nil
+	})
+}

@@ -1,0 +1,182 @@
+package dagkv
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// Get returns the winning version of key. For a deleted key it returns
+// ErrNotFound together with the tombstone's record.
+func (n *Node) Get(ctx context.Context, key string) (record Record, err error) {
+	err = n.useVersions(ctx, key, func(live []store.Entry) error {
+		record, err = n.readRecord([]byte(key), live)
+		return err
+	})
+	if err == nil && record.Deleted {
+		err = ErrNotFound
+	}
+	return record, err
+}
+
+// Versions returns the live versions of key, the winner first. More than one is
+// a conflict, which the next write of the key resolves.
+func (n *Node) Versions(ctx context.Context, key string) (versions []KeyVersion, err error) {
+	err = n.useVersions(ctx, key, func(live []store.Entry) error {
+		for _, entry := range live {
+			content, err := n.store.ReadContent([]byte(key), entry)
+			if err != nil {
+				return err
+			}
+			versions = append(versions, KeyVersion{
+				Version: Version(entry.Version.String()), Value: copyValue(entry, content), Deleted: entry.Deleted,
+				Author: string(content.Author), Time: time.UnixMilli(int64(entry.Version.Time)).UTC(),
+			})
+		}
+		return nil
+	})
+	return versions, err
+}
+
+func (n *Node) useVersions(ctx context.Context, key string, use func([]store.Entry) error) error {
+	if err := validateKey(key); err != nil {
+		return err
+	}
+	return n.useData(ctx, func() error {
+		live, err := n.store.FindVersions([]byte(key))
+		if err != nil {
+			return err
+		}
+		if len(live) == 0 {
+			return ErrNotFound
+		}
+		return use(live)
+	})
+}
+
+func (n *Node) readRecord(key []byte, live []store.Entry) (Record, error) {
+	return makeRecord(key, live, func(entry store.Entry) (store.Content, error) { return n.store.ReadContent(key, entry) })
+}
+
+func makeRecord(key []byte, live []store.Entry, readContent func(store.Entry) (store.Content, error)) (Record, error) {
+	record := Record{Key: string(key), Version: Version(live[0].Version.String()), Deleted: live[0].Deleted, ConflictCount: len(live) - 1}
+	if record.Deleted {
+		return record, nil
+	}
+	content, err := readContent(live[0])
+	record.Value = copyValue(live[0], content)
+	return record, err
+}
+
+// copyValue returns nil only for a tombstone.
+func copyValue(entry store.Entry, content store.Content) []byte {
+	if entry.Deleted {
+		return nil
+	}
+	return append([]byte{}, content.Value...)
+}
+
+// Scan yields the keys that have a value, in key order, from one consistent view. An error ends it.
+func (n *Node) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
+	return n.scan(ctx, options, func(live []store.Entry) bool { return !live[0].Deleted })
+}
+
+// Conflicts is like Scan for the keys that have more than one live version. Their winner may be a tombstone.
+func (n *Node) Conflicts(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
+	return n.scan(ctx, options, func(live []store.Entry) bool { return len(live) > 1 })
+}
+
+func (n *Node) scan(ctx context.Context, options ScanOptions, include func([]store.Entry) bool) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		var scanner *store.Scanner
+		err := n.useData(ctx, func() (err error) {
+			if options.Limit < 0 {
+				return fmt.Errorf("%w: limit %d is negative", ErrInvalid, options.Limit)
+			}
+			scanner, err = n.store.NewScanner([]byte(options.Prefix), []byte(options.StartAfter))
+			return err
+		})
+		if err == nil {
+			// After Close, the store has closed the scanner.
+			defer func() { _ = n.useStore(scanner.Close) }()
+		}
+		// The store is not in use while yield runs, so the loop body may call any method, Close included.
+		for count := 0; err == nil && (options.Limit == 0 || count < options.Limit); count++ {
+			var record Record
+			err = n.useStore(func() (err error) {
+				record, err = readNextRecord(ctx, scanner, include)
+				return err
+			})
+			if err == nil && (record.Key == "" || !yield(record, nil)) {
+				return
+			}
+		}
+		if err != nil {
+			yield(Record{}, err)
+		}
+	}
+}
+
+// readNextRecord returns the zero Record at the end.
+func readNextRecord(ctx context.Context, scanner *store.Scanner, include func([]store.Entry) bool) (Record, error) {
+	for ctx.Err() == nil {
+		key, live, err := scanner.Next()
+		if key == nil || err != nil {
+			return Record{}, err
+		}
+		if include(live) {
+			return makeRecord(key, live, scanner.ReadContent)
+		}
+	}
+	return Record{}, ctx.Err()
+}
+
+// WaitForBlock returns once the block is merged on this replica, so that later reads reflect it.
+func (n *Node) WaitForBlock(ctx context.Context, id BlockID) error {
+	return n.waitForPosition(ctx, id, func(uint64, *store.View) bool { return true })
+}
+
+// WaitForRelay returns once a relay has saved the block, which this node must have written.
+func (n *Node) WaitForRelay(ctx context.Context, id BlockID) error {
+	return n.waitForPosition(ctx, id, func(position uint64, view *store.View) bool {
+		return n.credentials.Role == identity.RoleRelay || position < view.Replication.RelayEnd
+	})
+}
+
+func (n *Node) waitForPosition(ctx context.Context, id BlockID, accept func(position uint64, view *store.View) bool) error {
+	hash, err := parseBlockID(id)
+	if err != nil {
+		return err
+	}
+	var position uint64
+	for merged := false; ; {
+		view := n.store.View()
+		if !merged {
+			if err := n.useStore(func() (err error) {
+				position, merged, err = n.store.FindPosition(hash.ID())
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+		if merged && accept(position, view) {
+			return nil
+		}
+		if err := n.waitFor(ctx, view.Superseded()); err != nil {
+			return err
+		}
+	}
+}
+
+func parseBlockID(id BlockID) (block.Hash, error) {
+	hash, err := block.ParseHash(string(id))
+	if err != nil {
+		return hash, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return hash, nil
+}

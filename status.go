@@ -1,0 +1,77 @@
+package dagkv
+
+import (
+	"cmp"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/overlay"
+	"github.com/norvane/dagkv/internal/syncer"
+)
+
+// maxMissingDetails limits Status.Missing.
+const maxMissingDetails = 100
+
+// Status describes the node. It answers in every state, and reads nothing from disk.
+func (n *Node) Status() Status {
+	view, sync := n.store.View(), n.replica.Status(maxMissingDetails)
+	digest := view.Digest()
+	status := Status{
+		Name: n.credentials.Name, Role: string(n.credentials.Role), State: State(n.replica.State().String()),
+		HeadCount: len(view.Heads), HeadsDigest: hex.EncodeToString(digest[:]),
+		MergedBlocks: view.End, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
+		UnreplicatedBlocks: view.Replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
+		Counters: Counters{
+			BlocksReceived: sync.BlocksReceived, BlocksDuplicate: sync.BlocksDuplicate,
+			BlocksMerged: n.store.MergedCount(), WalksStarted: sync.WalksStarted,
+		},
+		Peers: n.describePeers(sync.Peers), Missing: []MissingBlock{},
+	}
+	status.Counters.BytesReceived, status.Counters.BytesSent = n.overlay.ByteCounts()
+	if view.End > 0 {
+		status.Dataset = BlockID(view.Genesis.String())
+	}
+	if err := n.store.WriteError(); err != nil {
+		status.StorageError = err.Error()
+	}
+	for _, missing := range sync.Missing {
+		lastError := "no connected peer can read it"
+		if missing.ReportedBy != "" {
+			lastError = missing.ReportedBy + " has the block and could not read it"
+		}
+		status.Missing = append(status.Missing, MissingBlock{
+			Block: BlockID(missing.Hash.String()), Since: missing.Since.UTC(),
+			Attempts: missing.Attempts, LastError: lastError, AnnouncedBy: missing.ReportedBy,
+		})
+	}
+	status.Health = DeriveHealth(status, time.Now())
+	return status
+}
+
+func (n *Node) describePeers(sessions []syncer.PeerStatus) []PeerStatus {
+	peers := []PeerStatus{}
+	for _, session := range sessions {
+		value, _ := n.links.Load(session.Name)
+		link, found := value.(*overlay.Link)
+		if !found {
+			continue
+		}
+		peer := PeerStatus{
+			Name: session.Name, Role: string(link.PeerRole()), Address: link.Address(), Direction: "inbound", Connected: true,
+			Relation: session.Relation.String(), RoundTripMilliseconds: float64(session.RoundTrip.Microseconds()) / 1000,
+			LagBlocks: session.LagBlocks, UnreplicatedBlocks: session.UnreplicatedBlocks, LastContact: session.LastContact.UTC(),
+		}
+		if peer.BytesReceived, peer.BytesSent = link.ByteCounts(); link.Outbound() {
+			peer.Direction = "outbound"
+		}
+		peers = append(peers, peer)
+	}
+	for _, failure := range n.overlay.Failures() {
+		peers = append(peers, PeerStatus{Name: failure.Name, Address: failure.Address, Direction: "outbound", LastError: failure.Error})
+	}
+	slices.SortFunc(peers, func(a, b PeerStatus) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
+	})
+	return peers
+}

@@ -1,0 +1,118 @@
+package dagkv
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// watchCursor is a place in the merge log. The log is this replica's own order,
+// so a cursor also names the timeline, which a restore or a wipe replaces.
+type watchCursor struct {
+	timeline, position uint64
+	// operation is the index of the next operation in the block at position.
+	operation int
+}
+
+const watchCursorFormat = "%x-%d-%d"
+
+func (c watchCursor) String() string {
+	return fmt.Sprintf(watchCursorFormat, c.timeline, c.position, c.operation)
+}
+
+// Watch yields the current winner of each key that changes after Watch returns,
+// or after options.Cursor. It never yields an older version of a key after a
+// newer one, and quick changes to one key may coalesce. A slow consumer delays
+// nothing else. The sequence ends with an error when ctx ends or the node closes.
+func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event, error], error) {
+	var start watchCursor
+	if err := n.useData(ctx, func() (err error) {
+		start, err = n.resolveCursor(options.Cursor)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return func(yield func(Event, error) bool) {
+		w := &watcher{node: n, prefix: []byte(options.Prefix), cursor: start}
+		for {
+			event, err := w.waitForEvent(ctx)
+			if !yield(event, err) || err != nil {
+				return
+			}
+		}
+	}, nil
+}
+
+func (n *Node) resolveCursor(text string) (watchCursor, error) {
+	present := watchCursor{timeline: n.replica.Timeline(), position: n.store.View().End}
+	if text == "" {
+		return present, nil
+	}
+	var cursor watchCursor
+	_, err := fmt.Sscanf(text, watchCursorFormat, &cursor.timeline, &cursor.position, &cursor.operation)
+	if err != nil || cursor.String() != text || cursor.operation < 0 {
+		return cursor, fmt.Errorf("%w: %.64q is not a watch cursor", ErrInvalid, text)
+	}
+	if cursor.timeline != present.timeline || cursor.position > present.position {
+		return cursor, fmt.Errorf("%w: it is from another replica, or from before a restore", ErrCursorExpired)
+	}
+	return cursor, nil
+}
+
+// watcher reads the merge log as a list of changed keys.
+type watcher struct {
+	node   *Node
+	prefix []byte
+	cursor watchCursor
+	// source is the pack that was last read.
+	source *store.LogPack
+}
+
+func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
+	for event.Key == "" && err == nil {
+		if view := w.node.store.View(); w.cursor.position >= view.End {
+			err = w.node.waitFor(ctx, view.Superseded())
+		} else {
+			err = w.node.useData(ctx, func() (err error) {
+				event, err = w.readBlock()
+				return err
+			})
+		}
+	}
+	return event, err
+}
+
+// readBlock advances through the block at the cursor. It returns the zero Event at the block's end.
+func (w *watcher) readBlock() (Event, error) {
+	if w.cursor.timeline != w.node.replica.Timeline() {
+		return Event{}, ErrCursorExpired
+	}
+	if w.source == nil || !w.source.Range().Contains(w.cursor.position) {
+		source, err := w.node.store.ReadPack(w.cursor.position, store.DepthKeys)
+		if err != nil {
+			return Event{}, err
+		}
+		w.source = source
+	}
+	for operations := w.source.Blocks[w.cursor.position-w.source.First].Operations; w.cursor.operation < len(operations); {
+		key := operations[w.cursor.operation].Key
+		w.cursor.operation++
+		if !bytes.HasPrefix(key, w.prefix) {
+			continue
+		}
+		live, err := w.node.store.FindVersions(key)
+		if err != nil {
+			return Event{}, err
+		}
+		// A winner that is later in the log is reported when the cursor reaches it.
+		if len(live) > 0 && live[0].Position <= w.cursor.position {
+			record, err := w.node.readRecord(key, live)
+			return Event{record, w.cursor.String()}, err
+		}
+	}
+	w.cursor.position, w.cursor.operation = w.cursor.position+1, 0
+	return Event{}, nil
+}

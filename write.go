@@ -1,0 +1,105 @@
+package dagkv
+
+import (
+	"context"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// Put sets key to value. The write is on stable storage when Put returns.
+func (n *Node) Put(ctx context.Context, key string, value []byte) (WriteResult, error) {
+	return n.Apply(ctx, []Operation{{Key: key, Value: value}})
+}
+
+// Delete writes a tombstone for key. It is on stable storage when Delete returns.
+func (n *Node) Delete(ctx context.Context, key string) (WriteResult, error) {
+	return n.Apply(ctx, []Operation{{Key: key, Delete: true}})
+}
+
+// Apply writes operations as one block, which every replica merges atomically.
+// A key may appear once. The block is on stable storage when Apply returns.
+func (n *Node) Apply(ctx context.Context, operations []Operation) (WriteResult, error) {
+	if err := validateBatch(operations); err != nil {
+		return WriteResult{}, err
+	}
+	write := n.makeWrite(operations)
+	if err := n.useData(ctx, func() error { return n.store.Write(write) }); err != nil {
+		return WriteResult{}, err
+	}
+	return WriteResult{Version(write.Version.String()), BlockID(write.Hash.String())}, nil
+}
+
+// ValidateOperation checks one operation against the limits.
+func ValidateOperation(operation Operation) error {
+	switch {
+	case len(operation.Value) > MaxValueBytes:
+		return fmt.Errorf("%w: value has %d bytes, limit %d", ErrTooLarge, len(operation.Value), MaxValueBytes)
+	case operation.Delete && len(operation.Value) > 0:
+		return fmt.Errorf("%w: the delete of key %.64q has a value", ErrInvalid, operation.Key)
+	}
+	return validateKey(operation.Key)
+}
+
+func validateKey(key string) error {
+	switch {
+	case key == "":
+		return fmt.Errorf("%w: key is empty", ErrInvalid)
+	case len(key) > MaxKeyBytes:
+		return fmt.Errorf("%w: key has %d bytes, limit %d", ErrTooLarge, len(key), MaxKeyBytes)
+	case !utf8.ValidString(key):
+		return fmt.Errorf("%w: key %.64q is not UTF-8", ErrInvalid, key)
+	}
+	return nil
+}
+
+func validateBatch(operations []Operation) error {
+	if len(operations) == 0 {
+		return fmt.Errorf("%w: batch has no operations", ErrInvalid)
+	}
+	if len(operations) > MaxBatchOperations {
+		return fmt.Errorf("%w: batch has %d operations, limit %d", ErrTooLarge, len(operations), MaxBatchOperations)
+	}
+	size, keys := 0, make(map[string]struct{}, len(operations))
+	for _, operation := range operations {
+		if err := ValidateOperation(operation); err != nil {
+			return err
+		}
+		if _, repeated := keys[operation.Key]; repeated {
+			return fmt.Errorf("%w: batch has key %.64q twice", ErrInvalid, operation.Key)
+		}
+		keys[operation.Key] = struct{}{}
+		size += len(operation.Key) + len(operation.Value)
+	}
+	if size > MaxBatchBytes {
+		return fmt.Errorf("%w: batch has %d bytes of keys and values, limit %d", ErrTooLarge, size, MaxBatchBytes)
+	}
+	return nil
+}
+
+func (n *Node) makeWrite(operations []Operation) *store.Write {
+	write := &store.Write{Author: n.credentials.Name, Now: time.Now(), Operations: make([]store.Operation, len(operations))}
+	for i, operation := range operations {
+		write.Operations[i] = store.Operation{
+			Key: []byte(operation.Key), Value: operation.Value, Deleted: operation.Delete, Condition: makeCondition(operation),
+		}
+	}
+	return write
+}
+
+func (o *Operation) isConditional() bool { return o.IfVersion != "" || o.IfAbsent || o.IfPresent }
+
+func makeCondition(operation Operation) func(*store.Entry) bool {
+	if !operation.isConditional() {
+		return nil
+	}
+	return func(winner *store.Entry) bool {
+		hasValue := winner != nil && !winner.Deleted
+		if operation.IfAbsent && hasValue || operation.IfPresent && !hasValue {
+			return false
+		}
+		return operation.IfVersion == "" || winner != nil && Version(winner.Version.String()) == operation.IfVersion
+	}
+}
