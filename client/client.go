@@ -1,0 +1,221 @@
+// Package client is the Go client of the dagkv HTTP API. Its methods mirror
+// those of dagkv.Node, and errors.Is matches its errors against the sentinels
+// of package dagkv.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+const (
+	dialTimeout = 10 * time.Second
+	// idleConnectionTimeout is below the server's, so that a write never meets a closing connection.
+	idleConnectionTimeout = time.Minute
+	maxIdleConnections    = 256
+	transferBufferBytes   = 64 << 10
+	maxErrorBodyBytes     = 64 << 10
+)
+
+// Error is an error response of the API. Any other error of a write leaves its outcome unknown.
+type Error = protocol.Error
+
+// ErrUnauthorized reports a missing or incorrect token.
+var ErrUnauthorized = protocol.ErrUnauthorized
+
+// Client calls one node. It is safe for concurrent use, and only contexts limit the duration of its calls.
+type Client struct {
+	// HTTPClient sends the requests. It may be replaced before the first call.
+	HTTPClient *http.Client
+
+	baseURL, token string
+}
+
+// New returns a client of the API at address, which is host:port or a URL.
+func New(address, token string) *Client {
+	if strings.HasPrefix(address, ":") {
+		address = "127.0.0.1" + address
+	}
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
+	}
+	return &Client{
+		baseURL: strings.TrimRight(address, "/"),
+		token:   token,
+		HTTPClient: &http.Client{
+			Transport: &http.Transport{
+				DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+				IdleConnTimeout:     idleConnectionTimeout,
+				MaxIdleConnsPerHost: maxIdleConnections,
+				ReadBufferSize:      transferBufferBytes,
+				DisableCompression:  true,
+			},
+			// The API never redirects. A proxy that cleans paths would turn a write into a GET of another key.
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+	}
+}
+
+// Endpoint is the bound addresses and the token of a running node.
+type Endpoint = protocol.Endpoint
+
+// ReadEndpoint reads what "dagkv serve" recorded in dataDirectory. The error
+// matches fs.ErrNotExist when no node runs there.
+func ReadEndpoint(dataDirectory string) (Endpoint, error) {
+	var endpoint Endpoint
+	path := filepath.Join(dataDirectory, protocol.EndpointFile)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return endpoint, fmt.Errorf("no node is running in %s; start one with \"dagkv serve\": %w", dataDirectory, err)
+	}
+	if err != nil {
+		return endpoint, err
+	}
+	if err := json.Unmarshal(content, &endpoint); err != nil {
+		return endpoint, fmt.Errorf("read %s: %w", path, err)
+	}
+	return endpoint, nil
+}
+
+// NewFromDirectory returns a client of the node that runs in dataDirectory.
+func NewFromDirectory(dataDirectory string) (*Client, error) {
+	endpoint, err := ReadEndpoint(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return New(endpoint.APIAddress, endpoint.Token), nil
+}
+
+// Close releases idle connections.
+func (c *Client) Close() { c.HTTPClient.CloseIdleConnections() }
+
+// StatusPageURL returns a link to the status page. It grants access to the
+// status and to the names of conflicting keys, but to no value and no write.
+func (c *Client) StatusPageURL() string {
+	return c.baseURL + "/?" + protocol.ViewTokenParameter + "=" + protocol.DeriveViewToken(c.token)
+}
+
+// Option modifies one call.
+type Option func(query url.Values)
+
+// WithAfter makes a read wait until block is merged on the node. An empty block has no effect.
+func WithAfter(block dagkv.BlockID) Option {
+	return func(query url.Values) {
+		if block != "" {
+			query.Add("after", string(block))
+		}
+	}
+}
+
+// WithRelayWait makes a write wait until a relay has saved it.
+func WithRelayWait() Option { return withParameter("wait", "relay") }
+
+// WithTimeout limits the wait of WithAfter (default 10 s) or WithRelayWait (default
+// unlimited). The call then fails with context.DeadlineExceeded.
+func WithTimeout(timeout time.Duration) Option { return withParameter("timeout", timeout.String()) }
+
+func withParameter(name, value string) Option {
+	return func(query url.Values) {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+}
+
+// call describes one request.
+type call struct {
+	method  string // The default is GET.
+	path    string
+	query   url.Values
+	options []Option
+	header  http.Header
+	body    io.Reader
+}
+
+// send returns the response whatever its status.
+func (c *Client) send(ctx context.Context, call call) (*http.Response, error) {
+	query := call.query
+	if query == nil {
+		query = url.Values{}
+	}
+	for _, option := range call.options {
+		option(query)
+	}
+	target := c.baseURL + call.path
+	if len(query) > 0 {
+		target += "?" + query.Encode()
+	}
+	request, err := http.NewRequestWithContext(ctx, cmp.Or(call.method, http.MethodGet), target, call.body)
+	if err != nil {
+		return nil, err
+	}
+	if call.header != nil {
+		request.Header = call.header
+	}
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	return c.HTTPClient.Do(request)
+}
+
+// open returns the body of a 200 response, which the caller closes.
+func (c *Client) open(ctx context.Context, call call) (io.ReadCloser, error) {
+	response, err := c.send(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		return nil, readError(response)
+	}
+	return response.Body, nil
+}
+
+// exchangeJSON decodes the body of a 200 response into result.
+func (c *Client) exchangeJSON(ctx context.Context, call call, result any) error {
+	body, err := c.open(ctx, call)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if err := json.UnmarshalRead(body, result); err != nil {
+		return fmt.Errorf("read response of %s: %w", call.path, err)
+	}
+	return nil
+}
+
+// download copies the body of a 200 response to output. A truncated body is an error.
+func (c *Client) download(ctx context.Context, call call, output io.Writer) error {
+	body, err := c.open(ctx, call)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if _, err := io.Copy(output, body); err != nil {
+		return fmt.Errorf("the output of %s is incomplete: %w", call.path, err)
+	}
+	return nil
+}
+
+func readError(response *http.Response) error {
+	var decoded protocol.ErrorResponse
+	if err := json.UnmarshalRead(io.LimitReader(response.Body, maxErrorBodyBytes), &decoded); err != nil || decoded.Error == nil {
+		return fmt.Errorf("%s answered %q, which is not a dagkv API response", response.Request.URL.Host, response.Status)
+	}
+	decoded.Error.StatusCode = response.StatusCode
+	return decoded.Error
+}

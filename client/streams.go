@@ -1,0 +1,115 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"net/url"
+	"strconv"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+// Scan yields records in key order, from one consistent view. A scan that is cut short ends with an error.
+func (c *Client) Scan(ctx context.Context, selection dagkv.ScanOptions, options ...Option) iter.Seq2[dagkv.Record, error] {
+	return c.readRecords(ctx, buildScanCall("/v1/kv", selection, options))
+}
+
+// Conflicts yields the winner of each key that has more than one live version.
+func (c *Client) Conflicts(ctx context.Context, selection dagkv.ScanOptions, options ...Option) iter.Seq2[dagkv.Record, error] {
+	return c.readRecords(ctx, buildScanCall("/v1/conflicts", selection, options))
+}
+
+// Export writes a scan to output as JSON Lines, which Import reads. After an error, output is incomplete.
+func (c *Client) Export(ctx context.Context, selection dagkv.ScanOptions, output io.Writer, options ...Option) error {
+	return c.download(ctx, buildScanCall("/v1/kv", selection, options), output)
+}
+
+func buildScanCall(path string, selection dagkv.ScanOptions, options []Option) call {
+	query := url.Values{}
+	withParameter("prefix", selection.Prefix)(query)
+	withParameter("start_after", selection.StartAfter)(query)
+	if selection.Limit != 0 {
+		query.Set("limit", strconv.Itoa(selection.Limit))
+	}
+	return call{path: path, query: query, options: options}
+}
+
+func newLineScanner(body io.Reader) *bufio.Scanner {
+	scanner := bufio.NewScanner(body)
+	scanner.Buffer(make([]byte, transferBufferBytes), protocol.MaxLineBytes)
+	scanner.Split(protocol.NewLineSplitter())
+	return scanner
+}
+
+func (c *Client) readRecords(ctx context.Context, request call) iter.Seq2[dagkv.Record, error] {
+	return func(yield func(dagkv.Record, error) bool) {
+		body, err := c.open(ctx, request)
+		if err != nil {
+			yield(dagkv.Record{}, err)
+			return
+		}
+		defer body.Close()
+		var decoder protocol.LineDecoder
+		scanner := newLineScanner(body)
+		for scanner.Scan() {
+			var record dagkv.Record
+			if record, err = decoder.DecodeRecord(scanner.Bytes()); err != nil {
+				break
+			}
+			if !yield(record, nil) {
+				return
+			}
+		}
+		// A failed read is the cause of a truncated last line.
+		if err = cmp.Or(scanner.Err(), err); err != nil {
+			yield(dagkv.Record{}, fmt.Errorf("the scan is incomplete: %w", err))
+		}
+	}
+}
+
+// Watch returns the changes after selection.Cursor, or after the present. The
+// start position is fixed when Watch returns. The sequence can be iterated
+// once, and ends only with an error; call Watch with the last cursor to resume.
+// Canceling ctx releases the connection.
+func (c *Client) Watch(ctx context.Context, selection dagkv.WatchOptions, options ...Option) (iter.Seq2[dagkv.Event, error], error) {
+	query := url.Values{}
+	withParameter("prefix", selection.Prefix)(query)
+	withParameter("cursor", selection.Cursor)(query)
+	body, err := c.open(ctx, call{path: "/v1/watch", query: query, options: options})
+	if err != nil {
+		return nil, err
+	}
+	return func(yield func(dagkv.Event, error) bool) {
+		defer body.Close()
+		if err := readEvents(body, yield); err != nil {
+			yield(dagkv.Event{}, fmt.Errorf("the watch ended: %w", cmp.Or(ctx.Err(), err)))
+		}
+	}, nil
+}
+
+// readEvents returns nil when yield stops the iteration.
+func readEvents(body io.Reader, yield func(dagkv.Event, error) bool) error {
+	var decoder protocol.LineDecoder
+	var cursor string
+	scanner := newLineScanner(body)
+	for scanner.Scan() {
+		if id, ok := bytes.CutPrefix(scanner.Bytes(), []byte("id: ")); ok {
+			cursor = string(id)
+		} else if data, ok := bytes.CutPrefix(scanner.Bytes(), []byte("data: ")); ok {
+			record, err := decoder.DecodeRecord(data)
+			if err != nil {
+				return cmp.Or(scanner.Err(), err)
+			}
+			if !yield(dagkv.Event{Record: record, Cursor: cursor}, nil) {
+				return nil
+			}
+		}
+	}
+	return cmp.Or(scanner.Err(), dagkv.ErrClosed)
+}

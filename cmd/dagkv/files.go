@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// standardStream is the file name of standard input or output.
+const standardStream = "-"
+
+// readInput passes the file at path to consume, and closes it.
+func readInput(ctx context.Context, path string, consume func(input io.Reader, sizeBytes int64) error) error {
+	file := os.Stdin
+	if path != standardStream {
+		var err error
+		if file, err = os.Open(path); err != nil {
+			return err
+		}
+		defer file.Close()
+	}
+	info, err := file.Stat()
+	switch {
+	case err != nil:
+		return err
+	case info.IsDir():
+		return fmt.Errorf("%s is a directory", path)
+	case info.Mode().IsRegular():
+		return consume(file, info.Size())
+	}
+	// A read of a terminal or pipe cannot be interrupted, so a signal would not end the command.
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
+	go func() {
+		_, err := io.Copy(writer, file)
+		writer.CloseWithError(err)
+	}()
+	return consume(reader, -1)
+}
+
+// readInputWithProgress is readInput with a progress bar.
+func readInputWithProgress(ctx context.Context, path, description string, consume func(io.Reader) error) error {
+	return readInput(ctx, path, func(input io.Reader, sizeBytes int64) error {
+		bar := newProgressBar(description, sizeBytes, true)
+		defer clearProgressBar(bar)
+		return consume(io.TeeReader(input, progressWriter{bar}))
+	})
+}
+
+// writeOutput passes produce a writer for path, and shows progress. A regular
+// file gets its name, with mode 0600, only once it is complete and synced.
+func writeOutput(path, description string, produce func(io.Writer) error) error {
+	bar := newProgressBar(description, -1, true)
+	defer clearProgressBar(bar)
+	produceTo := func(file *os.File) error { return produce(io.MultiWriter(file, progressWriter{bar})) }
+	if path == standardStream {
+		if isTerminal(os.Stdout) {
+			return errors.New("standard output is a terminal; name an output file, or redirect it")
+		}
+		return produceTo(os.Stdout)
+	}
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		// A rename would replace the link, device or pipe itself.
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		if err != nil {
+			return err
+		}
+		return errors.Join(produceTo(file), file.Close())
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.partial")
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(produceTo(file), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/client"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+const (
+	// tokenVariable has no flag, because other users can read a command line.
+	tokenVariable = "DAGKV_TOKEN"
+	// environmentAnnotation marks a flag whose value came from the environment.
+	environmentAnnotation = "dagkv_environment"
+)
+
+// applyEnvironment sets each flag that the command line omits from DAGKV_<FLAG>.
+func applyEnvironment(flags *pflag.FlagSet) error {
+	var failures []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		variable := "DAGKV_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		value := os.Getenv(variable)
+		if value == "" || flag.Changed || flag.Annotations[cobra.FlagSetByCobraAnnotation] != nil {
+			return
+		}
+		if err := errors.Join(flags.Set(flag.Name, value), flags.SetAnnotation(flag.Name, environmentAnnotation, []string{variable})); err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", variable, err))
+		}
+	})
+	return errors.Join(failures...)
+}
+
+func isOnCommandLine(command *cobra.Command, name string) bool {
+	flag := command.Flags().Lookup(name)
+	return flag.Changed && flag.Annotations[environmentAnnotation] == nil
+}
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+// requireArguments accepts minimum to maximum arguments, and otherwise reports the usage line.
+func requireArguments(minimum, maximum int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) < minimum || len(arguments) > maximum {
+			return fmt.Errorf("unexpected argument count %d; usage: %s", len(arguments), command.UseLine())
+		}
+		return nil
+	}
+}
+
+// session is what a client command works with.
+type session struct {
+	*client.Client
+	output    *printer
+	arguments []string
+	// newClient resolves the node's address again, since a restart may change it.
+	newClient func() (*client.Client, error)
+}
+
+// newClientCommand gives command the flags --api, --data and --json, and runs it against the node that they select.
+func newClientCommand(command *cobra.Command, run func(context.Context, *session) error) *cobra.Command {
+	flags := command.Flags()
+	address := flags.String("api", protocol.DefaultAPIAddress, "`address` of the node's HTTP API; the token comes from "+tokenVariable)
+	dataDirectory := flags.String("data", "", "data `directory` of a local node, which supplies its address and token")
+	asJSON := flags.Bool("json", false, "print JSON, one object per line")
+	newClient := func() (*client.Client, error) { return resolveClient(command, *address, *dataDirectory) }
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		node, err := newClient()
+		if err != nil {
+			return err
+		}
+		output := newPrinter(os.Stdout, *asJSON)
+		err = run(command.Context(), &session{Client: node, output: output, arguments: arguments, newClient: newClient})
+		if dialError, ok := errors.AsType[*net.OpError](err); ok && dialError.Op == "dial" {
+			err = fmt.Errorf("cannot reach the node: %w; check that \"dagkv serve\" is running", dialError)
+		}
+		if flushError := output.Flush(); err == nil {
+			return flushError
+		}
+		return err
+	}
+	return command
+}
+
+// resolveClient prefers the command line to the environment, and --data to --api.
+func resolveClient(command *cobra.Command, address, dataDirectory string) (*client.Client, error) {
+	if dataDirectory != "" && !isOnCommandLine(command, "api") {
+		return client.NewFromDirectory(dataDirectory)
+	}
+	if token := readTokenVariable(); token != "" {
+		return client.New(address, token), nil
+	}
+	if dataDirectory == "" {
+		return nil, fmt.Errorf("no token for the API at %s: set %s, or pass --data with the node's data directory", address, tokenVariable)
+	}
+	endpoint, err := client.ReadEndpoint(dataDirectory)
+	return client.New(address, endpoint.Token), err
+}
+
+// readTokenVariable trims whitespace, which an HTTP header cannot preserve.
+func readTokenVariable() string { return strings.TrimSpace(os.Getenv(tokenVariable)) }
+
+// addReadFlags adds --after and --timeout, and returns a function that builds their options.
+func addReadFlags(command *cobra.Command) func() []client.Option {
+	after := command.Flags().String("after", "", "wait until the block with this `CID` is merged on the node")
+	timeout := command.Flags().Duration("timeout", 10*time.Second, "limit on the wait of --after")
+	return func() []client.Option {
+		if *after == "" {
+			return nil
+		}
+		return []client.Option{client.WithAfter(dagkv.BlockID(*after)), client.WithTimeout(*timeout)}
+	}
+}
+
+// addScanFlags adds the flags that select keys. The prefix may also be the first argument.
+func addScanFlags(command *cobra.Command) func(arguments []string) dagkv.ScanOptions {
+	var selection dagkv.ScanOptions
+	command.Flags().StringVar(&selection.Prefix, "prefix", "", "select the keys that start with this `prefix`")
+	command.Flags().StringVar(&selection.StartAfter, "start-after", "", "select the keys that sort after this `key`")
+	command.Flags().IntVar(&selection.Limit, "limit", 0, "maximum record `count`; 0 is unlimited")
+	return func(arguments []string) dagkv.ScanOptions {
+		selection.Prefix = getArgument(arguments, 0, selection.Prefix)
+		return selection
+	}
+}
+
+func getArgument(arguments []string, index int, defaultValue string) string {
+	if index < len(arguments) {
+		return arguments[index]
+	}
+	return defaultValue
+}
+
+// writeFlags are the flags of put, delete and batch.
+type writeFlags struct {
+	wait    string
+	timeout time.Duration
+}
+
+func addWriteFlags(command *cobra.Command) *writeFlags {
+	flags := &writeFlags{}
+	command.Flags().StringVar(&flags.wait, "wait", "", "with the value `relay`, also wait until a relay has saved the write")
+	command.Flags().DurationVar(&flags.timeout, "timeout", 0, "limit on the wait of --wait; 0 is unlimited")
+	return flags
+}
+
+func (f *writeFlags) applyOperations(ctx context.Context, session *session, operations ...dagkv.Operation) error {
+	var options []client.Option
+	switch f.wait {
+	case "":
+	case "relay":
+		options = append(options, client.WithRelayWait())
+	default:
+		return fmt.Errorf("--wait %q is not supported; the only value is relay", f.wait)
+	}
+	if f.timeout != 0 {
+		options = append(options, client.WithTimeout(f.timeout))
+	}
+	result, err := session.Apply(ctx, operations, options...)
+	if err != nil {
+		return err
+	}
+	return session.output.printResult(protocol.WriteResponse(result), "version %s\nblock   %s", result.Version, result.Block)
+}
+
+// addVersionCondition adds --if-version. An empty value is an error, because an
+// unset shell variable would otherwise make the write unconditional.
+func addVersionCondition(command *cobra.Command, operation *dagkv.Operation) {
+	command.Flags().Func("if-version", "write only if the key is at this `version` on the node", func(version string) error {
+		if version == "" {
+			return errors.New("the version is empty")
+		}
+		operation.IfVersion = dagkv.Version(version)
+		return nil
+	})
+}

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import [FILE]",
+		Short: "Load JSON Lines of operations",
+		Long: `Load operations from FILE or standard input, one JSON object per line:
+
+  {"key": "orders/1", "value": "text"}
+  {"key": "photos/1", "value_base64": "/9j/4A=="}
+  {"key": "orders/2", "delete": true}
+
+An error names its line, and every line before that one is saved.`,
+		Args: requireArguments(0, 1),
+	}
+	batchSize := command.Flags().Int("batch-size", 1000, "`count` of operations in one block")
+	return newClientCommand(command, func(ctx context.Context, session *session) error {
+		var importedCount int
+		err := readInputWithProgress(ctx, getArgument(session.arguments, 0, standardStream), "importing", func(input io.Reader) (err error) {
+			importedCount, err = session.Import(ctx, input, *batchSize)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return session.output.printResult(protocol.ImportResponse{Imported: importedCount}, "imported %d operations", importedCount)
+	})
+}

@@ -1,0 +1,99 @@
+// Command dagkv runs a node, manages a fleet's credentials, and is a client of a running node.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/norvane/dagkv"
+)
+
+// The exit codes that scripts can rely on.
+const (
+	exitFailure         = 1
+	exitNotFound        = 3
+	exitConditionFailed = 4
+)
+
+func main() { os.Exit(runCommandLine()) }
+
+func runCommandLine() int {
+	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stopSignals()
+	// The first signal starts a clean shutdown, and a second one ends the process.
+	context.AfterFunc(ctx, stopSignals)
+
+	err := newRootCommand().ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "dagkv:", escapeMultilineText(strings.TrimPrefix(err.Error(), "dagkv: ")))
+	switch {
+	case errors.Is(err, dagkv.ErrNotFound):
+		return exitNotFound
+	case errors.Is(err, dagkv.ErrConditionFailed):
+		return exitConditionFailed
+	}
+	return exitFailure
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "dagkv",
+		Short: "A peer-to-peer replicated key-value store",
+		Long: `dagkv is a peer-to-peer replicated key-value store for devices on unreliable links.
+
+Every flag is also an environment variable: --fault-injection is DAGKV_FAULT_INJECTION.`,
+		Version:           getBuildVersion(),
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see \"%s --help\"", err, command.CommandPath())
+	})
+	addCommandGroup(root, "Run a fleet:",
+		newFleetCommand(),
+		newInitCommand(),
+		newServeCommand(),
+	)
+	addCommandGroup(root, "Read and write:",
+		newGetCommand(),
+		newPutCommand(),
+		newDeleteCommand(),
+		newBatchCommand(),
+		newScanCommand(),
+		newWatchCommand(),
+		newConflictsCommand(),
+		newVersionsCommand(),
+	)
+	addCommandGroup(root, "Operate a node:",
+		newStatusCommand(),
+		newImportCommand(),
+		newExportCommand(),
+	)
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+func getBuildVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/norvane/dagkv"
+)
+
+func newPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put KEY [VALUE]",
+		Short: "Write a value",
+		Long:  "Write a value: the argument, or else the content of --file or standard input.\nThe exit code is 4 when a condition fails.",
+		Args:  requireArguments(1, 2),
+	}
+	var operation dagkv.Operation
+	valueFile := command.Flags().String("file", standardStream, "read the value from this `file`")
+	command.Flags().BoolVar(&operation.IfAbsent, "if-absent", false, "write only if the key has no value on the node")
+	addVersionCondition(command, &operation)
+	flags := addWriteFlags(command)
+	return newClientCommand(command, func(ctx context.Context, session *session) (err error) {
+		operation.Key = session.arguments[0]
+		switch {
+		case len(session.arguments) == 1:
+			if operation.Value, err = readValueFile(ctx, *valueFile); err != nil {
+				return err
+			}
+		case isOnCommandLine(command, "file"):
+			return errors.New("pass either VALUE or --file, not both")
+		default:
+			operation.Value = []byte(session.arguments[1])
+		}
+		return flags.applyOperations(ctx, session, operation)
+	})
+}
+
+func readValueFile(ctx context.Context, path string) (value []byte, err error) {
+	err = readInput(ctx, path, func(input io.Reader, _ int64) error {
+		value, err = io.ReadAll(io.LimitReader(input, dagkv.MaxValueBytes+1))
+		return err
+	})
+	if len(value) > dagkv.MaxValueBytes {
+		return nil, fmt.Errorf("%w: the value exceeds %d bytes", dagkv.ErrTooLarge, dagkv.MaxValueBytes)
+	}
+	return value, err
+}

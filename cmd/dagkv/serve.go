@@ -1,0 +1,200 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+const (
+	// defaultRelayListenAddress is fixed because other nodes are configured with it.
+	defaultRelayListenAddress = ":7420"
+	// defaultTabletListenAddress takes any port, because peers learn a tablet's address by discovery.
+	defaultTabletListenAddress = ":0"
+	// tabletMemoryLimitBytes is the soft limit of the Go runtime. With the binary's pages, it keeps a tablet under 96 MiB.
+	tabletMemoryLimitBytes = 64 << 20
+)
+
+type serveFlags struct {
+	options                         dagkv.Options
+	apiAddress, logLevel, logFormat string
+	discovery, mdns, faultInjection bool
+}
+
+func newServeCommand() *cobra.Command {
+	var flags serveFlags
+	command := &cobra.Command{
+		Use:   "serve --data DIR --credentials FILE [--listen ADDR] [--api ADDR] [--peer ADDR]...",
+		Short: "Run a node",
+		Long: `Run a node until SIGINT or SIGTERM.
+
+The API token is DAGKV_TOKEN, or else a random one in DIR/` + protocol.TokenFile + `. Port 0 selects a
+free port; DIR/` + protocol.EndpointFile + ` has the bound addresses while the node runs.`,
+		Args: requireArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runNode(command.Context(), flags, command.Flags().Changed("listen"))
+		},
+	}
+	addNodeFlags(command, &flags.options)
+	set := command.Flags()
+	set.StringVar(&flags.options.ListenAddress, "listen", "",
+		"`address` for peer connections; empty accepts none (default "+defaultRelayListenAddress+" on a relay, "+defaultTabletListenAddress+" on a tablet)")
+	set.StringVar(&flags.apiAddress, "api", protocol.DefaultAPIAddress, "`address` of the HTTP API")
+	set.StringSliceVar(&flags.options.Peers, "peer", nil, "`host:port` of a peer; repeat it, or separate addresses with commas")
+	set.StringVar(&flags.options.AdvertiseAddress, "advertise", "", "`address` that peers learn (default from --listen)")
+	set.BoolVar(&flags.discovery, "discovery", true, "connect to peers besides those of --peer")
+	set.BoolVar(&flags.mdns, "mdns", true, "find peers on the local network by multicast DNS")
+	set.BoolVar(&flags.options.ForceReady, "force-ready", false, "serve data without catching up first; reads may return older values than before")
+	set.BoolVar(&flags.faultInjection, "fault-injection", false, "enable PUT /debug/faults, for tests")
+	set.StringVar(&flags.logLevel, "log-level", "info", "`level` of logs: debug, info, warn or error")
+	set.StringVar(&flags.logFormat, "log-format", "text", "`format` of logs: text or json")
+	return command
+}
+
+func runNode(ctx context.Context, flags serveFlags, hasListenAddress bool) error {
+	options := flags.options
+	options.DisableDiscovery, options.DisableMDNS = !flags.discovery, !flags.mdns
+	var err error
+	if options.Logger, err = newLogger(flags.logLevel, flags.logFormat); err != nil {
+		return err
+	}
+	if options.Peers, err = normalizePeerAddresses(options.Peers); err != nil {
+		return err
+	}
+	credentials, err := identity.LoadCredentials(options.CredentialsFile)
+	if err != nil {
+		return err
+	}
+	defaultListenAddress := defaultRelayListenAddress
+	if credentials.Role == identity.RoleTablet {
+		defaultListenAddress = defaultTabletListenAddress
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(tabletMemoryLimitBytes)
+		}
+	}
+	if !hasListenAddress {
+		options.ListenAddress = defaultListenAddress
+	}
+
+	listener, err := listenForAPI(ctx, flags.apiAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	node, err := dagkv.Open(options)
+	if err != nil {
+		return err
+	}
+	err = serveAPI(ctx, node, listener, options.DataDirectory, httpapi.Options{FaultInjection: flags.faultInjection, Logger: options.Logger})
+	if err = errors.Join(err, node.Close()); err == nil {
+		options.Logger.Info("stopped")
+	}
+	return err
+}
+
+func listenForAPI(ctx context.Context, address string) (net.Listener, error) {
+	if address == "" {
+		return nil, errors.New("--api is empty; expected host:port") // net.Listen would bind every interface.
+	}
+	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("--api: %w", err)
+	}
+	return listener, nil
+}
+
+func normalizePeerAddresses(addresses []string) ([]string, error) {
+	var normalized []string
+	for _, address := range addresses {
+		if address = strings.TrimSpace(address); address == "" {
+			continue
+		}
+		_, port, _ := net.SplitHostPort(address) // An error leaves port empty.
+		if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+			return nil, fmt.Errorf("--peer %q is not host:port", address)
+		}
+		normalized = append(normalized, address)
+	}
+	return normalized, nil
+}
+
+func newLogger(levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, fmt.Errorf("--log-level %q is not debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format %q is not text or json", format)
+}
+
+// serveAPI runs while node holds the lock of dataDirectory, so no other process writes the files there.
+func serveAPI(ctx context.Context, node *dagkv.Node, listener net.Listener, dataDirectory string, options httpapi.Options) (err error) {
+	if options.Token, err = loadOrCreateToken(dataDirectory); err != nil {
+		return err
+	}
+	server, err := httpapi.NewServer(node, options)
+	if err != nil {
+		return err
+	}
+	boundAddress := *listener.Addr().(*net.TCPAddr)
+	if !boundAddress.IP.IsLoopback() {
+		options.Logger.Warn("the API is reachable from the network, without TLS", "api", boundAddress.String())
+	}
+	if boundAddress.IP.IsUnspecified() {
+		boundAddress.IP = net.IPv4(127, 0, 0, 1)
+	}
+	endpointFile := filepath.Join(dataDirectory, protocol.EndpointFile)
+	content, err := protocol.Marshal(protocol.Endpoint{APIAddress: boundAddress.String(), PeerAddress: node.Address(), Token: options.Token})
+	if err != nil {
+		return err
+	}
+	// A node on a full disk still serves reads.
+	if err := identity.WriteSecret(endpointFile, content); err != nil {
+		options.Logger.Warn("clients cannot find this node with --data", "error", err)
+	}
+	defer func() { _ = os.Remove(endpointFile) }()
+
+	status := node.Status()
+	options.Logger.Info("serving", "name", status.Name, "role", status.Role, "state", status.State,
+		"listen", node.Address(), "api", boundAddress.String(), "version", getBuildVersion())
+	return server.Serve(ctx, listener)
+}
+
+func loadOrCreateToken(dataDirectory string) (string, error) {
+	if token := readTokenVariable(); token != "" {
+		return token, nil
+	}
+	path := filepath.Join(dataDirectory, protocol.TokenFile)
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	if token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff")); token != "" {
+		// A copy of the directory may have widened the mode.
+		return token, os.Chmod(path, 0o600)
+	}
+	token := rand.Text()
+	return token, identity.WriteSecret(path, []byte(token+"\n"))
+}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/norvane/dagkv"
+)
+
+const (
+	statusPollInterval = 200 * time.Millisecond
+	// statusRequestTimeout distinguishes a paused or hung node from a slow one.
+	statusRequestTimeout = 30 * time.Second
+)
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Say whether a node is current and, if not, why and what to do",
+		Args:  requireArguments(0, 0),
+	}
+	verbose := command.Flags().BoolP("verbose", "v", false, "also list the peers and the missing blocks")
+	untilCurrent := command.Flags().Bool("until-current", false, "show progress until the node is current")
+	return newClientCommand(command, func(ctx context.Context, session *session) error {
+		status, err := fetchStatus(ctx, session)
+		if err == nil && *untilCurrent {
+			status, err = waitUntilCurrent(ctx, session, status)
+		}
+		if err != nil {
+			return err
+		}
+		if session.output.asJSON {
+			return session.output.printJSON(status)
+		}
+		fmt.Fprintln(session.output, formatHealthLine(status))
+		fmt.Fprintf(session.output, "Status page: %s\n", session.StatusPageURL())
+		if *verbose {
+			return printStatusDetails(session.output, status)
+		}
+		return nil
+	})
+}
+
+func fetchStatus(ctx context.Context, session *session) (dagkv.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusRequestTimeout)
+	defer cancel()
+	return session.Status(ctx)
+}
+
+func waitUntilCurrent(ctx context.Context, session *session, status dagkv.Status) (dagkv.Status, error) {
+	bar := newProgressBar("", -1, false)
+	defer clearProgressBar(bar)
+	for status.Health.Code != dagkv.HealthCurrent {
+		bar.Describe(fmt.Sprintf("%s, about %d blocks behind", status.Health.Code, status.LagBlocks))
+		_ = bar.Set64(int64(status.MergedBlocks)) // Progress is not a result.
+		time.Sleep(statusPollInterval)
+		var err error
+		if status, err = fetchStatus(ctx, session); err != nil {
+			return status, err
+		}
+	}
+	return status, nil
+}
+
+func formatHealthLine(status dagkv.Status) string {
+	verdict := "is current"
+	if status.Health.Code != dagkv.HealthCurrent {
+		verdict = fmt.Sprintf("is not current (%s)", status.Health.Code)
+	}
+	return escapeText(strings.TrimSpace(fmt.Sprintf("%s %s: %s. %s", status.Name, verdict, status.Health.Message, status.Health.Action)))
+}
+
+func printStatusDetails(output io.Writer, status dagkv.Status) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	printRow := func(cells ...any) {
+		texts := make([]string, len(cells))
+		for i, cell := range cells {
+			texts[i] = escapeText(fmt.Sprint(cell))
+		}
+		fmt.Fprintln(table, strings.Join(texts, "\t"))
+	}
+	printRow()
+	printRow("Node", status.Role+", "+string(status.State))
+	printRow("Dataset", status.Dataset)
+	printRow("Heads", fmt.Sprintf("%d, digest %s", status.HeadCount, status.HeadsDigest))
+	printRow("Blocks", fmt.Sprintf("%d merged, %d staged, %d missing, %d damaged, %d unreplicated",
+		status.MergedBlocks, status.StagedBlocks, status.MissingBlocks, status.DamagedBlocks, status.UnreplicatedBlocks))
+	if len(status.Peers) > 0 {
+		printRow()
+		printRow("PEER", "ADDRESS", "DIRECTION", "CONNECTED", "ROUND TRIP", "LAG", "LAST ERROR")
+	}
+	for i := range status.Peers {
+		peer := &status.Peers[i]
+		printRow(peer.Name, peer.Address, peer.Direction, peer.Connected, fmt.Sprintf("%.0f ms", peer.RoundTripMilliseconds), peer.LagBlocks, peer.LastError)
+	}
+	if len(status.Missing) > 0 {
+		printRow()
+		printRow("MISSING BLOCK", "AGE", "ATTEMPTS", "ANNOUNCED BY", "LAST ERROR")
+	}
+	for _, missing := range status.Missing {
+		printRow(missing.Block, time.Since(missing.Since).Round(time.Second), missing.Attempts, missing.AnnouncedBy, missing.LastError)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,72 @@
+# Example Prometheus alerts for relays. /metrics needs the API token:
+#
+#   scrape_configs:
+#     - job_name: dagkv
+#       authorization: {credentials_file: /etc/prometheus/dagkv-token}
+#       static_configs: [{targets: ["127.0.0.1:7421"]}]
+#
+# Tablets are offline routinely, so no alert fires for the absence of one.
+groups:
+  - name: dagkv
+    rules:
+      - alert: DagkvDown
+        expr: up{job="dagkv"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Check the process and the scrape token."
+
+      - alert: DagkvStorageError
+        expr: dagkv_storage_error == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} rejects writes. Free space in the data directory, or replace the disk."
+
+      - alert: DagkvNotReady
+        expr: dagkv_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is still joining or recovering. dagkv status gives the reason."
+
+      - alert: DagkvRelayIsolated
+        expr: dagkv_connected_relays == 0 and on (instance) dagkv_info{role="relay"}
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no other relay, so the writes of its tablets stay at the depot."
+
+      - alert: DagkvBlockUnavailable
+        expr: dagkv_oldest_missing_block_age_seconds > 300
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lacked a block for {{ $value | humanizeDuration }}. dagkv status --verbose names it."
+
+      - alert: DagkvDamagedBlocks
+        expr: dagkv_damaged_blocks > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged blocks that no peer has repaired. Check the disk."
+
+      # 15,000 blocks are one minute of the fleet's peak write rate.
+      - alert: DagkvFallingBehind
+        expr: dagkv_lag_blocks > 15000 and deriv(dagkv_lag_blocks[5m]) >= 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value }} blocks behind, and the lag is not decreasing."
+
+      - alert: DagkvRepeatedFetches
+        expr: rate(dagkv_blocks_duplicate_total[10m]) > 1 + 0.5 * rate(dagkv_blocks_received_total[10m])
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than half of the blocks that {{ $labels.instance }} receives are already stored."
+
+      - alert: DagkvServerErrors
+        expr: sum by (instance) (rate(dagkv_http_requests_total{code=~"500|507"}[5m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "API requests fail on {{ $labels.instance }}. Its log has the errors."

@@ -1,0 +1,445 @@
+openapi: 3.0.3
+info:
+  title: dagkv HTTP API
+  version: "1"
+  description: The API of one dagkv node. api.md explains the semantics.
+servers:
+  - url: http://127.0.0.1:7421
+security:
+  - token: []
+
+paths:
+  /v1/kv/{key}:
+    parameters:
+      - $ref: "#/components/parameters/Key"
+    get:
+      operationId: getValue
+      summary: Read the winning value of a key
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      responses:
+        "200":
+          description: The value.
+          headers:
+            ETag: {required: true, description: The quoted version., schema: {type: string}}
+            Dagkv-Conflicts: {required: true, description: The number of live versions besides the winner., schema: {type: integer}}
+          content:
+            application/octet-stream: {schema: {type: string, format: binary}}
+        "304": {description: The version matches If-None-Match.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/ConditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+        default: {$ref: "#/components/responses/Failure"}
+    put:
+      operationId: putValue
+      summary: Write a value
+      parameters: &keyWriteParameters
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      requestBody:
+        content:
+          application/octet-stream: {schema: {type: string, format: binary, maxLength: 1048576}}
+      responses: &writeResponses
+        "200": {$ref: "#/components/responses/Written"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "412": {$ref: "#/components/responses/ConditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+        default: {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: deleteValue
+      summary: Delete a key
+      parameters: *keyWriteParameters
+      responses: *writeResponses
+
+  /v1/versions/{key}:
+    parameters:
+      - $ref: "#/components/parameters/Key"
+    get:
+      operationId: listVersions
+      summary: List the live versions of a key, the winner first
+      parameters:
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The versions.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Versions"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/kv:
+    get:
+      operationId: scanRecords
+      summary: Stream records in key order, from one consistent view
+      parameters: &scanParameters
+        - $ref: "#/components/parameters/Prefix"
+        - {name: start_after, in: query, description: Select the keys that sort after this one., schema: {type: string}}
+        - {name: limit, in: query, description: The maximum record count. 0 is unlimited., schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
+      responses: &scanResponses
+        "200":
+          description: One record per line. A failure in mid-stream sends an error line and aborts the response.
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Record"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/conflicts:
+    get:
+      operationId: scanConflicts
+      summary: Stream the winner of each key that has more than one live version
+      parameters: *scanParameters
+      responses: *scanResponses
+
+  /v1/batch:
+    post:
+      operationId: applyBatch
+      summary: Write several keys as one atomic block
+      parameters:
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [operations]
+              properties:
+                operations: {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/Operation"}}
+      responses: *writeResponses
+
+  /v1/import:
+    post:
+      operationId: importOperations
+      summary: Stream operations in, one per line
+      parameters:
+        - {name: batch_size, in: query, description: Operations per block., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      requestBody:
+        content:
+          application/x-ndjson: {schema: {$ref: "#/components/schemas/Operation"}}
+      responses:
+        "200": {$ref: "#/components/responses/Imported"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/watch:
+    get:
+      operationId: watchChanges
+      summary: Stream the current winner of each key that changes
+      parameters:
+        - $ref: "#/components/parameters/Prefix"
+        - {name: cursor, in: query, description: The id of the event after which to resume., schema: {type: string}}
+        - {name: Last-Event-ID, in: header, description: Overrides cursor., schema: {type: string}}
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: Server-sent events. Each id is a cursor, and each data is a Record.
+          content:
+            text/event-stream: {schema: {type: string}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "410": {$ref: "#/components/responses/CursorExpired"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Describe the node, in every state
+      security: &viewSecurity [{token: []}, {viewToken: []}]
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+
+  /v1/status/conflicts:
+    get:
+      operationId: getConflictSummary
+      summary: List the first 50 conflicting keys without values, from a cache
+      security: *viewSecurity
+      responses:
+        "200":
+          description: The summary.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/ConflictSummary"}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /:
+    get:
+      operationId: getStatusPage
+      summary: The status page
+      security: *viewSecurity
+      responses:
+        "200": {description: The page., content: {text/html: {schema: {type: string}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+
+  /healthz:
+    get:
+      operationId: checkLiveness
+      summary: Check that the process runs
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Check that the node serves data
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics
+      responses:
+        "200": {$ref: "#/components/responses/Text"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+
+  /debug/faults:
+    put:
+      operationId: setFaults
+      summary: Make reads of blocks for peers fail or hang; requires --fault-injection
+      requestBody:
+        required: true
+        content: &faultsContent
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                withhold: {type: array, items: {type: string}}
+                mode: {type: string, enum: [error, stall], default: error}
+      responses:
+        "200": {description: The faults now in effect., content: *faultsContent}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+
+  /debug/pprof/{profile}:
+    get:
+      operationId: getProfile
+      summary: Go runtime profiles, as in net/http/pprof
+      parameters:
+        - {name: profile, in: path, required: true, schema: {type: string}}
+        - {name: seconds, in: query, schema: {type: integer}}
+        - {name: debug, in: query, schema: {type: integer}}
+      responses:
+        "200": {description: The profile., content: {"*/*": {schema: {type: string, format: binary}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+    viewToken: {type: apiKey, in: query, name: view, description: The read-only token in the URL that dagkv status prints.}
+
+  parameters:
+    Key: {name: key, in: path, required: true, description: "1 to 1,024 bytes of UTF-8. No path cleaning applies.", schema: {type: string}}
+    Prefix: {name: prefix, in: query, description: Select the keys that start with this., schema: {type: string}}
+    After: {name: after, in: query, description: Wait until the block with this CID is merged here., schema: {type: string}}
+    Wait: {name: wait, in: query, description: Also wait until a relay has saved the write., schema: {type: string, enum: [relay]}}
+    Timeout:
+      name: timeout
+      in: query
+      description: Limits after (default 10s) or wait (default unlimited). A duration such as 500ms, or a number of seconds.
+      schema: {type: string}
+    IfMatch: {name: If-Match, in: header, description: "Quoted versions, or *.", schema: {type: string}}
+    IfNoneMatch: {name: If-None-Match, in: header, description: "* requires an absent key. A read also accepts quoted versions.", schema: {type: string}}
+
+  responses:
+    Written:
+      description: The write is on stable storage.
+      headers:
+        ETag: {required: true, description: The quoted version., schema: {type: string}}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [version, block]
+            properties:
+              version: {type: string}
+              block: {type: string, description: The CID of the block.}
+    Imported:
+      description: All of the input is on stable storage.
+      content:
+        application/json:
+          schema: {type: object, required: [imported], properties: {imported: {type: integer}}}
+    Text: {description: Plain text., content: {text/plain: {schema: {type: string}}}}
+    Invalid:
+      description: The request is malformed.
+      content: &errorContent
+        application/json: {schema: {$ref: "#/components/schemas/Error"}}
+    Unauthorized: {description: The token is missing or incorrect., content: *errorContent}
+    NotFound: {description: The key or path is absent. A read of a deleted key has an ETag., content: *errorContent}
+    CursorExpired: {description: A prune or restore has voided the cursor., content: *errorContent}
+    ConditionFailed: {description: A condition does not hold on this replica., content: *errorContent}
+    TooLarge: {description: The input exceeds a limit., content: *errorContent}
+    Unavailable: {description: "The node is joining, recovering or shutting down.", content: *errorContent}
+    Timeout: {description: The wait timed out. A write is saved locally nonetheless., content: *errorContent}
+    Failure: {description: "A failure of the node: 507 for the disk, else 500.", content: *errorContent}
+
+  schemas:
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code:
+              type: string
+              enum: [invalid, unauthorized, not_found, unknown_path, method_not_allowed, cursor_expired, condition_failed,
+                     too_large, internal, damaged, not_ready, closed, timeout, storage]
+            message: {type: string}
+            line: {type: integer, description: The line at which an import stopped.}
+            imported: {type: integer, description: What a failed import saved.}
+            version: {type: string, description: The saved write whose wait for a relay failed.}
+            block: {type: string, description: The block of that write.}
+    Record:
+      type: object
+      required: [key, version]
+      properties:
+        key: {type: string}
+        value: {type: string, description: "The value, when it is UTF-8."}
+        value_base64: {type: string, format: byte, description: Any other value.}
+        deleted: {type: boolean}
+        version: {type: string}
+        conflicts: {type: integer, description: "The number of other live versions, when there are any."}
+    Operation:
+      type: object
+      description: Needs value, value_base64 or delete. Only a batch accepts conditions.
+      required: [key]
+      properties:
+        key: {type: string}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        delete: {type: boolean}
+        if_version: {type: string}
+        if_absent: {type: boolean}
+        if_present: {type: boolean}
+    Versions:
+      type: object
+      required: [versions]
+      properties:
+        versions:
+          type: array
+          items:
+            type: object
+            required: [version, deleted, author, time]
+            properties:
+              version: {type: string}
+              value: {type: string}
+              value_base64: {type: string, format: byte}
+              deleted: {type: boolean}
+              author: {type: string}
+              time: {type: string, format: date-time}
+    ConflictSummary:
+      type: object
+      required: [conflicts, truncated, time]
+      properties:
+        truncated: {type: boolean}
+        time: {type: string, format: date-time, description: When the summary was computed.}
+        conflicts:
+          type: array
+          items:
+            type: object
+            required: [key, authors, time]
+            properties:
+              key: {type: string}
+              authors: {type: array, description: The winner first., items: {type: string}}
+              time: {type: string, format: date-time}
+    Status:
+      type: object
+      required: [name, role, state, health, head_count, heads_digest, merged_blocks, staged_blocks, missing_blocks,
+                 unreplicated_blocks, counters, peers, missing]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [tablet, relay]}
+        state: {type: string, enum: [joining, recovering, ready]}
+        health:
+          type: object
+          required: [code, severity, message]
+          properties:
+            code:
+              type: string
+              enum: [storage_error, joining, recovering, damaged_blocks, offline, reconnecting, missing_blocks, catching_up, uploading, current]
+            severity: {type: string, enum: [ok, info, warning, error]}
+            message: {type: string}
+            action: {type: string}
+        dataset: {type: string, description: The CID of the genesis block.}
+        head_count: {type: integer}
+        heads_digest: {type: string, description: Equal digests mean equal merged history.}
+        merged_blocks: {type: integer}
+        staged_blocks: {type: integer}
+        missing_blocks: {type: integer}
+        damaged_blocks: {type: integer}
+        unreplicated_blocks: {type: integer, description: Local writes that no peer is known to hold.}
+        lag_blocks: {type: integer, description: An estimate of the blocks that peers have and this node lacks.}
+        storage_error: {type: string}
+        counters:
+          type: object
+          description: Counts since the process started.
+          required: [blocks_received, blocks_duplicate, blocks_merged, walks_started, bytes_received, bytes_sent]
+          additionalProperties: {type: integer}
+        peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
+        missing: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/MissingBlock"}}
+    Peer:
+      type: object
+      required: [name, address, direction, connected, round_trip_ms, lag_blocks, last_error]
+      properties:
+        name: {type: string}
+        role: {type: string}
+        address: {type: string}
+        direction: {type: string, enum: [inbound, outbound]}
+        connected: {type: boolean}
+        relation: {type: string}
+        round_trip_ms: {type: number}
+        lag_blocks: {type: integer, description: How many fewer blocks the peer has merged than this node.}
+        unreplicated_blocks: {type: integer}
+        bytes_received: {type: integer}
+        bytes_sent: {type: integer}
+        last_contact: {type: string, format: date-time}
+        last_error: {type: string}
+    MissingBlock:
+      type: object
+      required: [block, since, attempts, last_error, announced_by]
+      properties:
+        block: {type: string}
+        since: {type: string, format: date-time}
+        attempts: {type: integer}
+        last_error: {type: string}
+        announced_by: {type: string}

@@ -1,0 +1,191 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+const (
+	contentTypeJSON      = "application/json"
+	contentTypeJSONLines = "application/x-ndjson"
+	contentTypeBinary    = "application/octet-stream"
+)
+
+// exchange is one request and its response. As a ResponseWriter it applies streamIdleTimeout to each write.
+type exchange struct {
+	http.ResponseWriter
+	controller *http.ResponseController
+	request    *http.Request
+	query      url.Values
+	// parameter is the decoded remainder of the path: a key or a profile name.
+	parameter string
+	// statusCode is zero until the response has started.
+	statusCode int
+	// bodyConsumed is true once the request body has returned io.EOF or an error.
+	bodyConsumed bool
+	// afterError runs between the error response and the draining of the request body.
+	afterError func()
+}
+
+func newExchange(writer http.ResponseWriter, request *http.Request, parameter string) *exchange {
+	header := writer.Header()
+	header["Cache-Control"] = []string{"no-store"}
+	header["X-Content-Type-Options"] = []string{"nosniff"}
+	return &exchange{
+		ResponseWriter: writer,
+		controller:     http.NewResponseController(writer),
+		request:        request,
+		parameter:      parameter,
+		bodyConsumed:   request.ContentLength == 0,
+	}
+}
+
+// Unwrap gives http.ResponseController the underlying writer.
+func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
+
+func (x *exchange) WriteHeader(statusCode int) {
+	x.statusCode = statusCode
+	x.ResponseWriter.WriteHeader(statusCode)
+}
+
+func (x *exchange) Write(data []byte) (int, error) {
+	if x.statusCode == 0 {
+		x.statusCode = http.StatusOK
+	}
+	// A failure to set a deadline means a closed connection, which the write reports.
+	_ = x.controller.SetWriteDeadline(time.Now().Add(streamIdleTimeout))
+	return x.ResponseWriter.Write(data)
+}
+
+func (x *exchange) writeBody(statusCode int, contentType string, body []byte) {
+	x.Header().Set("Content-Type", contentType)
+	x.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	x.WriteHeader(statusCode)
+	_, _ = x.Write(body) // The client is gone, and the body is short of its Content-Length.
+}
+
+func (x *exchange) writeJSON(body any) error {
+	encoded, err := protocol.Marshal(body)
+	if err == nil {
+		x.writeBody(http.StatusOK, contentTypeJSON, encoded)
+	}
+	return err
+}
+
+// finishWithError sends failure, or aborts a response that has started.
+func (x *exchange) finishWithError(failure *protocol.Error) {
+	body, _ := protocol.Marshal(protocol.ErrorResponse{Error: failure}) // Strings and integers always encode.
+	if x.statusCode != 0 {
+		if x.Header().Get("Content-Type") == contentTypeJSONLines {
+			_, _ = x.Write(body)
+			_ = x.controller.Flush()
+		}
+		// Omitting the last chunk makes HTTP clients report the response as truncated.
+		panic(http.ErrAbortHandler)
+	}
+	if failure.StatusCode == http.StatusServiceUnavailable {
+		x.Header().Set("Retry-After", "1")
+	}
+	// Closing a socket with unread input resets it, and a client that is still
+	// sending then loses the response. So respond first and drain afterwards.
+	mustDrain := x.afterError != nil || !x.bodyConsumed
+	if mustDrain {
+		_ = x.controller.EnableFullDuplex()
+		x.Header().Set("Connection", "close")
+	}
+	x.writeBody(failure.StatusCode, contentTypeJSON, body)
+	if !mustDrain {
+		return
+	}
+	_ = x.controller.Flush()
+	_ = x.controller.SetReadDeadline(time.Now().Add(drainTimeout))
+	if x.afterError != nil {
+		x.afterError()
+	}
+	_, _ = io.Copy(io.Discard, x.request.Body)
+}
+
+// openBody returns the request body with a size limit and an idle timeout. Its errors are API errors.
+func (x *exchange) openBody(maxBytes int64, idleTimeout time.Duration) (io.Reader, error) {
+	if encoding := x.request.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return nil, protocol.Errorf(dagkv.ErrInvalid, "Content-Encoding %.20q is not supported; send the body uncompressed", encoding)
+	}
+	if x.request.ContentLength > maxBytes {
+		return nil, newBodyTooLargeError(maxBytes)
+	}
+	return &bodyReader{exchange: x, maxBytes: maxBytes, idleTimeout: idleTimeout}, nil
+}
+
+const unlimitedBytes = math.MaxInt64
+
+func newBodyTooLargeError(maxBytes int64) error {
+	return protocol.Errorf(dagkv.ErrTooLarge, "the request body exceeds %d bytes", maxBytes)
+}
+
+type bodyReader struct {
+	exchange            *exchange
+	maxBytes, readBytes int64
+	idleTimeout         time.Duration
+}
+
+func (b *bodyReader) Read(buffer []byte) (int, error) {
+	x := b.exchange
+	// After the body, net/http reads the socket to detect a disconnect. A deadline would cancel the request.
+	if !x.bodyConsumed {
+		_ = x.controller.SetReadDeadline(time.Now().Add(b.idleTimeout))
+	}
+	count, err := x.request.Body.Read(buffer)
+	b.readBytes += int64(count)
+	x.bodyConsumed = err != nil
+	switch {
+	case b.readBytes > b.maxBytes:
+		return 0, newBodyTooLargeError(b.maxBytes)
+	case err != nil && !errors.Is(err, io.EOF):
+		return count, protocol.Errorf(dagkv.ErrInvalid, "read request body: %s", err)
+	}
+	return count, err
+}
+
+func (x *exchange) parseInteger(name string, defaultValue, minimum, maximum int) (int, error) {
+	text := x.query.Get(name)
+	if text == "" {
+		return defaultValue, nil
+	}
+	value, err := strconv.Atoi(text)
+	if err != nil || value < minimum {
+		return 0, protocol.Errorf(dagkv.ErrInvalid, "%s=%.40q is not an integer of at least %d", name, text, minimum)
+	}
+	if value > maximum {
+		return 0, protocol.Errorf(dagkv.ErrTooLarge, "%s=%d exceeds %d", name, value, maximum)
+	}
+	return value, nil
+}
+
+// parseTimeout accepts a Go duration or a number of seconds.
+func (x *exchange) parseTimeout(defaultValue time.Duration) (time.Duration, error) {
+	text := x.query.Get("timeout")
+	if text == "" {
+		return defaultValue, nil
+	}
+	duration := text
+	if _, err := strconv.ParseFloat(text, 64); err == nil {
+		duration += "s"
+	}
+	timeout, err := time.ParseDuration(duration)
+	if err != nil || timeout < 0 {
+		return 0, protocol.Errorf(dagkv.ErrInvalid, "timeout=%.40q is not a duration such as 500ms or 30s", text)
+	}
+	return timeout, nil
+}
+
+func (x *exchange) parseKey() (string, error) {
+	return x.parameter, dagkv.ValidateOperation(dagkv.Operation{Key: x.parameter})
+}

@@ -1,0 +1,155 @@
+package httpapi
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+const (
+	defaultImportBatchSize = 1000
+	// importReadBytes is the size of one read of the body, and so of one group of parsed operations.
+	importReadBytes = 256 << 10
+	// importQueueLength is the number of groups that the parser may be ahead of the store.
+	importQueueLength = 4
+)
+
+func (s *Server) handleImport(x *exchange) error {
+	batchSize, err := x.parseInteger("batch_size", defaultImportBatchSize, 1, dagkv.MaxBatchOperations)
+	if err != nil {
+		return err
+	}
+	if x.query.Get("wait") != "" {
+		return protocol.Errorf(dagkv.ErrInvalid, "an import does not support wait; follow it with a write that has wait=relay")
+	}
+	body, err := x.openBody(unlimitedBytes, streamIdleTimeout)
+	if err = errors.Join(err, rejectConditionalHeaders(x), s.requireReady()); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(x.request.Context())
+	defer cancel()
+	if err := s.importSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.importSlots.Release(1)
+
+	parser := &importParser{body: body, groups: make(chan []numberedOperation, importQueueLength), canceled: ctx.Done()}
+	go parser.run()
+	// The parser may be blocked on the body, which must not be read after the handler returns.
+	x.afterError = parser.wait
+	savedCount, err := s.node.Import(ctx, parser.yieldOperations, batchSize)
+	if err != nil {
+		failure := protocol.Errorf(err, "line %d: %s (%d operations were saved)", parser.currentLine, err, savedCount)
+		failure.Line, failure.Imported = parser.currentLine, &savedCount
+		return failure
+	}
+	return x.writeJSON(protocol.ImportResponse{Imported: savedCount})
+}
+
+type numberedOperation struct {
+	operation dagkv.Operation
+	line      int
+}
+
+// importParser parses JSON Lines on its own goroutine, in parallel with the commits.
+type importParser struct {
+	body     io.Reader
+	canceled <-chan struct{}
+	groups   chan []numberedOperation
+
+	// The parsing goroutine owns these until it closes groups.
+	pending    []numberedOperation
+	parsedLine int
+	failure    error
+
+	// currentLine belongs to the consumer: the line of the last operation or error that it took.
+	currentLine int
+}
+
+func (p *importParser) run() {
+	defer close(p.groups)
+	p.failure = p.parseLines()
+	if err := p.sendPending(); err != nil {
+		p.failure = err
+	}
+}
+
+func (p *importParser) wait() {
+	for range p.groups {
+	}
+}
+
+// Read hands over the parsed operations before it blocks on the body, so a slow sender's lines are not delayed.
+func (p *importParser) Read(buffer []byte) (int, error) {
+	if err := p.sendPending(); err != nil {
+		return 0, err
+	}
+	return p.body.Read(buffer)
+}
+
+func (p *importParser) sendPending() error {
+	select {
+	case <-p.canceled:
+		return context.Canceled
+	default:
+	}
+	if len(p.pending) == 0 {
+		return nil
+	}
+	select {
+	case p.groups <- p.pending:
+		p.pending = make([]numberedOperation, 0, len(p.pending))
+		return nil
+	case <-p.canceled:
+		return context.Canceled
+	}
+}
+
+func (p *importParser) parseLines() error {
+	scanner := bufio.NewScanner(protocol.DecodeText(bufio.NewReaderSize(p, importReadBytes)))
+	scanner.Buffer(nil, protocol.MaxLineBytes)
+	scanner.Split(protocol.NewLineSplitter())
+	var decoder protocol.LineDecoder
+	for p.parsedLine = 1; scanner.Scan(); p.parsedLine++ {
+		// Concatenated files have a byte order mark at the start of each part.
+		line := bytes.TrimSpace(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")))
+		if len(line) == 0 {
+			continue
+		}
+		operation, err := decoder.DecodeOperation(line)
+		if err != nil {
+			if scanner.Err() != nil {
+				break // A failed read truncated this line.
+			}
+			return err
+		}
+		if operation.IfVersion != "" || operation.IfAbsent || operation.IfPresent {
+			return protocol.Errorf(dagkv.ErrInvalid, "an import does not support conditions; use a batch")
+		}
+		p.pending = append(p.pending, numberedOperation{operation, p.parsedLine})
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return protocol.Errorf(dagkv.ErrTooLarge, "the line exceeds %d bytes; expected one JSON object per line", protocol.MaxLineBytes)
+	}
+	return scanner.Err()
+}
+
+func (p *importParser) yieldOperations(yield func(dagkv.Operation, error) bool) {
+	for group := range p.groups {
+		for i := range group {
+			p.currentLine = group[i].line
+			if !yield(group[i].operation, nil) {
+				return
+			}
+		}
+	}
+	if p.failure != nil {
+		p.currentLine = p.parsedLine
+		yield(dagkv.Operation{}, p.failure)
+	}
+}

@@ -1,0 +1,123 @@
+package httpapi
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/norvane/dagkv"
+)
+
+type metrics struct {
+	requestCount    *prometheus.CounterVec
+	requestDuration *prometheus.HistogramVec
+	// getHandler builds the registry at the first scrape. Most tablets are never scraped.
+	getHandler func() http.Handler
+}
+
+func newMetrics(getStatus func() dagkv.Status) *metrics {
+	m := &metrics{
+		requestCount: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "dagkv_http_requests_total", Help: "API requests by route, method and status code.",
+		}, []string{"route", "method", "code"}),
+		requestDuration: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "dagkv_http_request_duration_seconds", Help: "Duration of API requests.",
+			Buckets: prometheus.ExponentialBuckets(0.0002, 4, 9),
+		}, []string{"route", "method"}),
+	}
+	m.getHandler = sync.OnceValue(func() http.Handler {
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(m.requestCount, m.requestDuration, statusCollector(getStatus),
+			collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		// A gzip writer costs a tablet more memory than the response.
+		return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
+	})
+	return m
+}
+
+func (m *metrics) observeRequest(route, method string, statusCode int, duration time.Duration) {
+	switch method {
+	case http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete:
+	default:
+		method = "other" // Clients choose the method, and label values must be a bounded set.
+	}
+	m.requestCount.WithLabelValues(route, method, strconv.Itoa(statusCode)).Inc()
+	m.requestDuration.WithLabelValues(route, method).Observe(duration.Seconds())
+}
+
+func (m *metrics) handleScrape(x *exchange) error {
+	m.getHandler().ServeHTTP(x, x.request)
+	return nil
+}
+
+// statusCollector exports one Status per scrape.
+type statusCollector func() dagkv.Status
+
+// Describe sends nothing, which registers the collector as unchecked.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (getStatus statusCollector) Collect(output chan<- prometheus.Metric) {
+	emit := func(name, help string, value float64, labels prometheus.Labels) {
+		valueType := prometheus.GaugeValue
+		if strings.HasSuffix(name, "_total") {
+			valueType = prometheus.CounterValue
+		}
+		description := prometheus.NewDesc("dagkv_"+name, help, nil, labels)
+		metric, err := prometheus.NewConstMetric(description, valueType, value)
+		if err != nil {
+			metric = prometheus.NewInvalidMetric(description, err)
+		}
+		output <- metric
+	}
+	status := getStatus()
+	emit("info", "Identity of the node.", 1, prometheus.Labels{"name": status.Name, "role": status.Role, "dataset": string(status.Dataset)})
+	emit("health", "The current health code.", 1, prometheus.Labels{"code": string(status.Health.Code), "severity": string(status.Health.Severity)})
+	emit("ready", "1 when the node serves data.", convertBoolean(status.State == dagkv.StateReady), nil)
+	emit("storage_error", "1 while a disk failure blocks writes.", convertBoolean(status.StorageError != ""), nil)
+	emit("heads", "Merged blocks without a merged child.", float64(status.HeadCount), nil)
+	emit("merged_blocks", "Blocks in the visible history.", float64(status.MergedBlocks), nil)
+	emit("staged_blocks", "Fetched blocks that have an unmerged ancestor.", float64(status.StagedBlocks), nil)
+	emit("missing_blocks", "Known blocks that are not stored.", float64(status.MissingBlocks), nil)
+	emit("damaged_blocks", "Stored blocks that failed a checksum.", float64(status.DamagedBlocks), nil)
+	emit("unreplicated_blocks", "Local writes that no peer is known to hold.", float64(status.UnreplicatedBlocks), nil)
+	emit("lag_blocks", "Estimated blocks that connected peers have and this node lacks.", float64(status.LagBlocks), nil)
+	emit("blocks_received_total", "Blocks received from peers.", float64(status.Counters.BlocksReceived), nil)
+	emit("blocks_duplicate_total", "Received blocks that were already stored.", float64(status.Counters.BlocksDuplicate), nil)
+	emit("blocks_merged_total", "Blocks merged since the start.", float64(status.Counters.BlocksMerged), nil)
+	emit("walks_started_total", "Fetches that this node requested.", float64(status.Counters.WalksStarted), nil)
+	emit("received_bytes_total", "Bytes received from peers.", float64(status.Counters.BytesReceived), nil)
+	emit("sent_bytes_total", "Bytes sent to peers.", float64(status.Counters.BytesSent), nil)
+
+	var oldestMissingAge time.Duration
+	if len(status.Missing) > 0 {
+		oldestMissingAge = time.Since(status.Missing[0].Since)
+	}
+	emit("oldest_missing_block_age_seconds", "Age of the oldest missing block, or 0.", oldestMissingAge.Seconds(), nil)
+
+	// Peers are aggregated: a series per tablet and relay would be 240,000 series in a full fleet.
+	var connectedCount, relayCount float64
+	var maxPeerLag uint64
+	for i := range status.Peers {
+		if peer := &status.Peers[i]; peer.Connected {
+			connectedCount++
+			relayCount += convertBoolean(peer.Role == "relay")
+			maxPeerLag = max(maxPeerLag, peer.LagBlocks)
+		}
+	}
+	emit("connected_peers", "Connected peers of any role.", connectedCount, nil)
+	emit("connected_relays", "Connected relays.", relayCount, nil)
+	emit("max_peer_lag_blocks", "Greatest lag of a connected peer behind this node.", float64(maxPeerLag), nil)
+}
+
+func convertBoolean(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,72 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+// maxControlBodyBytes bounds the bodies that carry no data: faults and revocations.
+const maxControlBodyBytes = 4 << 20
+
+func (s *Server) handleStatus(x *exchange) error { return x.writeJSON(s.node.Status()) }
+
+func handleLiveness(x *exchange) error {
+	x.writeBody(http.StatusOK, "text/plain; charset=utf-8", []byte("ok\n"))
+	return nil
+}
+
+func (s *Server) handleReadiness(x *exchange) error {
+	if state := s.node.Status().State; state != dagkv.StateReady {
+		// This path needs no token, so it omits the peer addresses that describeError would add.
+		x.finishWithError(protocol.Errorf(dagkv.ErrNotReady, "the node is %s", state))
+		return nil
+	}
+	return handleLiveness(x)
+}
+
+func (x *exchange) readControlBody() ([]byte, error) {
+	body, err := x.openBody(maxControlBodyBytes, bodyIdleTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(body)
+}
+
+func (s *Server) handleFaults(x *exchange) error {
+	body, err := x.readControlBody()
+	if err != nil {
+		return err
+	}
+	request := protocol.FaultsRequest{}
+	if err := json.Unmarshal(body, &request, json.RejectUnknownMembers(true)); err != nil {
+		return protocol.Errorf(dagkv.ErrInvalid, "decode faults: %s", err)
+	}
+	if request.Mode == "" {
+		request.Mode = protocol.FaultModeError
+	}
+	if request.Mode != protocol.FaultModeError && request.Mode != protocol.FaultModeStall {
+		return protocol.Errorf(dagkv.ErrInvalid, `mode %.40q is neither "error" nor "stall"`, request.Mode)
+	}
+	if err := s.node.SetFaults(dagkv.Faults{Withhold: request.Withhold, Stall: request.Mode == protocol.FaultModeStall}); err != nil {
+		return err
+	}
+	return x.writeJSON(request)
+}
+
+func handleProfile(x *exchange) error {
+	switch x.parameter {
+	case "profile":
+		pprof.Profile(x, x.request)
+	case "trace":
+		pprof.Trace(x, x.request)
+	default:
+		pprof.Index(x, x.request)
+	}
+	return nil
+}

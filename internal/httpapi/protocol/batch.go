@@ -1,0 +1,120 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/norvane/dagkv"
+)
+
+// EncodeBatch returns the body of POST /v1/batch.
+func EncodeBatch(operations []dagkv.Operation) ([]byte, error) {
+	body := []byte(`{"operations":[`)
+	for i, operation := range operations {
+		if err := dagkv.ValidateOperation(operation); err != nil {
+			return nil, fmt.Errorf("operations[%d]: %w", i, err)
+		}
+		if i > 0 {
+			body = append(body, ',')
+		}
+		body = AppendOperation(body, operation)
+	}
+	return append(body, "]}"...), nil
+}
+
+// DecodeBatch reads the body of POST /v1/batch. It stops at the first
+// operation past a limit, and buffers the JSON of one operation at a time.
+func DecodeBatch(body io.Reader) ([]dagkv.Operation, error) {
+	batch := &batchDecoder{body: body}
+	batch.decoder = jsontext.NewDecoder(batch)
+	err := batch.decodeBody()
+	if err == nil {
+		return batch.operations, nil
+	}
+	if apiError, ok := errors.AsType[*Error](err); ok {
+		return nil, apiError
+	}
+	return nil, Errorf(dagkv.ErrInvalid, `%s; expected {"operations": [...]}`, describeSyntaxError(err))
+}
+
+type batchDecoder struct {
+	body       io.Reader
+	decoder    *jsontext.Decoder
+	operations []dagkv.Operation
+	// readBytes counts bytes read from body; operationOffset is where the current operation starts.
+	readBytes, operationOffset int64
+}
+
+// Read feeds the decoder, and fails when one operation would exceed MaxLineBytes.
+func (b *batchDecoder) Read(buffer []byte) (int, error) {
+	allowance := b.operationOffset + MaxLineBytes - b.readBytes
+	if allowance <= 0 {
+		return 0, Errorf(dagkv.ErrTooLarge, "operations[%d] exceeds %d bytes of JSON", len(b.operations), MaxLineBytes)
+	}
+	count, err := b.body.Read(buffer[:min(int64(len(buffer)), allowance)])
+	b.readBytes += int64(count)
+	return count, err
+}
+
+func (b *batchDecoder) decodeBody() error {
+	if err := readDelimiter(b.decoder, '{'); err != nil {
+		return err
+	}
+	for b.decoder.PeekKind() != '}' {
+		name, err := b.decoder.ReadToken()
+		if err != nil {
+			return err
+		}
+		if name.String() == "operations" {
+			err = b.decodeOperations()
+		} else {
+			err = b.decoder.SkipValue()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := readDelimiter(b.decoder, '}'); err != nil {
+		return err
+	}
+	_, err := b.decoder.ReadToken()
+	switch {
+	case err == nil:
+		return errors.New("unexpected data after the JSON object")
+	case !errors.Is(err, io.EOF):
+		return err
+	case len(b.operations) == 0:
+		return errors.New("the batch has no operations")
+	}
+	return nil
+}
+
+func (b *batchDecoder) decodeOperations() error {
+	if err := readDelimiter(b.decoder, '['); err != nil {
+		return err
+	}
+	payloadBytes := 0
+	for b.decoder.PeekKind() != ']' {
+		b.operationOffset = b.decoder.InputOffset()
+		var decoded object
+		if err := decoded.read(b.decoder); err != nil {
+			return fmt.Errorf("operations[%d]: %w", len(b.operations), err)
+		}
+		operation, err := decoded.buildOperation()
+		if err != nil {
+			return Errorf(err, "operations[%d]: %s", len(b.operations), err)
+		}
+		b.operations = append(b.operations, operation)
+		payloadBytes += len(operation.Key) + len(operation.Value)
+		if len(b.operations) > dagkv.MaxBatchOperations {
+			return Errorf(dagkv.ErrTooLarge, "the batch exceeds %d operations", dagkv.MaxBatchOperations)
+		}
+		if payloadBytes > dagkv.MaxBatchBytes {
+			return Errorf(dagkv.ErrTooLarge, "the keys and values of the batch exceed %d bytes", dagkv.MaxBatchBytes)
+		}
+	}
+	return readDelimiter(b.decoder, ']')
+}

@@ -1,0 +1,218 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/norvane/dagkv"
+)
+
+// object is the union of the fields of operations, records and errors. It is
+// decoded token by token, which avoids a copy of each value through a string.
+type object struct {
+	operation        dagkv.Operation
+	record           dagkv.Record
+	failure          jsontext.Value
+	hasKey, hasValue bool
+}
+
+// LineDecoder decodes one JSON object per call, reusing its buffers. Invalid
+// UTF-8 is an error, never replaced. Results do not alias the line.
+type LineDecoder struct {
+	decoder jsontext.Decoder
+	input   bytes.Buffer
+}
+
+// DecodeOperation decodes and validates one line of an import.
+func (d *LineDecoder) DecodeOperation(line []byte) (dagkv.Operation, error) {
+	decoded, err := d.decodeLine(line)
+	if err != nil {
+		return dagkv.Operation{}, err
+	}
+	return decoded.buildOperation()
+}
+
+// DecodeRecord decodes one line of a scan or a watch. A line that reports a
+// failure of the stream is returned as that error.
+func (d *LineDecoder) DecodeRecord(line []byte) (dagkv.Record, error) {
+	decoded, err := d.decodeLine(line)
+	if err != nil {
+		return dagkv.Record{}, err
+	}
+	if !decoded.hasKey {
+		failure := &Error{}
+		if err := json.Unmarshal(decoded.failure, failure); err != nil {
+			return dagkv.Record{}, errMissingKey
+		}
+		return dagkv.Record{}, failure
+	}
+	decoded.record.Key, decoded.record.Value = decoded.operation.Key, decoded.operation.Value
+	return decoded.record, nil
+}
+
+var errMissingKey = Errorf(dagkv.ErrInvalid, `field "key" is missing`)
+
+func (d *LineDecoder) decodeLine(line []byte) (object, error) {
+	// jsontext reads a bytes.Buffer without copying it.
+	d.input = *bytes.NewBuffer(line)
+	d.decoder.Reset(&d.input)
+	var decoded object
+	err := decoded.read(&d.decoder)
+	if err == nil && len(bytes.TrimSpace(line[d.decoder.InputOffset():])) > 0 {
+		err = errors.New("unexpected data after the JSON object")
+	}
+	if err != nil {
+		return decoded, Errorf(dagkv.ErrInvalid, "%s; expected one JSON object per line, in UTF-8", describeSyntaxError(err))
+	}
+	return decoded, nil
+}
+
+func describeSyntaxError(err error) string {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return "incomplete JSON object"
+	}
+	if syntaxError, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return fmt.Sprintf("%s at byte offset %d", syntaxError.Err, syntaxError.ByteOffset)
+	}
+	return err.Error()
+}
+
+func (o *object) buildOperation() (dagkv.Operation, error) {
+	switch {
+	case !o.hasKey:
+		return o.operation, errMissingKey
+	case o.operation.Delete && len(o.operation.Value) > 0:
+		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has both a value and "delete": true`, o.operation.Key)
+	case o.operation.Delete:
+		o.operation.Value = nil
+	case !o.hasValue:
+		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q needs "value", "value_base64" or "delete": true`, o.operation.Key)
+	}
+	return o.operation, dagkv.ValidateOperation(o.operation)
+}
+
+func readDelimiter(decoder *jsontext.Decoder, expected jsontext.Kind) error {
+	token, err := decoder.ReadToken()
+	if err == nil && token.Kind() != expected {
+		return fmt.Errorf("found JSON token %q instead of %q", token.Kind().String(), expected.String())
+	}
+	return err
+}
+
+func (o *object) read(decoder *jsontext.Decoder) error {
+	if err := readDelimiter(decoder, '{'); err != nil {
+		return err
+	}
+	var nameBuffer [32]byte
+	for decoder.PeekKind() != '}' {
+		quotedName, err := decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		name, err := jsontext.AppendUnquote(nameBuffer[:0], quotedName)
+		if err != nil {
+			return err
+		}
+		value, err := decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		// A null version would make a write unconditional, so it is an error; other nulls mean absent.
+		if value.Kind() == 'n' && string(name) != "if_version" {
+			continue
+		}
+		if err := o.setField(name, value); err != nil {
+			return fmt.Errorf("field %.80q %w", string(name), err)
+		}
+	}
+	return readDelimiter(decoder, '}')
+}
+
+func (o *object) setField(name []byte, value jsontext.Value) (err error) {
+	switch string(name) {
+	case "key":
+		o.hasKey = true
+		return decodeString(value, &o.operation.Key)
+	case "value":
+		return o.setValue(value, false)
+	case "value_base64":
+		return o.setValue(value, true)
+	case "delete":
+		return decodeBoolean(value, &o.operation.Delete)
+	case "if_version":
+		if err = decodeString(value, &o.operation.IfVersion); err == nil && o.operation.IfVersion == "" {
+			return errors.New("must not be empty")
+		}
+		return err
+	case "if_absent":
+		return decodeBoolean(value, &o.operation.IfAbsent)
+	case "if_present":
+		return decodeBoolean(value, &o.operation.IfPresent)
+	// Operations may carry the fields of a record with other types, so type errors in these are ignored.
+	case "version":
+		_ = decodeString(value, &o.record.Version)
+	case "deleted":
+		_ = decodeBoolean(value, &o.record.Deleted)
+	case "conflicts":
+		o.record.ConflictCount, _ = strconv.Atoi(string(value))
+	case "error":
+		o.failure = value.Clone()
+	default:
+		// Ignoring a misspelled condition would make the write unconditional.
+		if bytes.HasPrefix(name, []byte("if_")) {
+			return errors.New("is not one of if_version, if_absent and if_present")
+		}
+	}
+	return nil
+}
+
+var errNotString = errors.New("must be a JSON string")
+
+func (o *object) setValue(quoted jsontext.Value, isBase64 bool) error {
+	if quoted.Kind() != '"' {
+		return errNotString
+	}
+	value, err := jsontext.AppendUnquote(nil, quoted)
+	if err == nil && isBase64 {
+		value, err = base64.StdEncoding.AppendDecode(nil, value)
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("is malformed: %w", err)
+	case len(value) > 0 && len(o.operation.Value) > 0:
+		return errors.New("is the second value of this operation")
+	case len(o.operation.Value) == 0:
+		o.operation.Value = value
+	}
+	if cap(value) > 2*len(value)+64 {
+		// Limits count decoded bytes, so the capacity of a heavily escaped value must not be retained.
+		o.operation.Value = bytes.Clone(o.operation.Value)
+	}
+	o.hasValue = true
+	return nil
+}
+
+func decodeString[Text ~string](quoted jsontext.Value, target *Text) error {
+	if quoted.Kind() != '"' {
+		return errNotString
+	}
+	var buffer [128]byte
+	text, err := jsontext.AppendUnquote(buffer[:0], quoted)
+	*target = Text(text)
+	return err
+}
+
+func decodeBoolean(value jsontext.Value, target *bool) error {
+	if value.Kind() != 't' && value.Kind() != 'f' {
+		return errors.New("must be true or false")
+	}
+	*target = value.Kind() == 't'
+	return nil
+}

@@ -1,0 +1,95 @@
+package protocol
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/norvane/dagkv"
+)
+
+// Errors that only the HTTP layer returns.
+var (
+	ErrUnauthorized     = errors.New("unauthorized")
+	ErrUnknownPath      = errors.New("unknown path")
+	ErrMethodNotAllowed = errors.New("method not allowed")
+)
+
+// errorClasses maps sentinels to codes and back. The first match wins.
+var errorClasses = []struct {
+	sentinel   error
+	code       string
+	statusCode int
+}{
+	{dagkv.ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
+	{dagkv.ErrInvalid, "invalid", http.StatusBadRequest},
+	{dagkv.ErrNotFound, "not_found", http.StatusNotFound},
+	{dagkv.ErrConditionFailed, "condition_failed", http.StatusPreconditionFailed},
+	{dagkv.ErrCursorExpired, "cursor_expired", http.StatusGone},
+	{dagkv.ErrNotReady, "not_ready", http.StatusServiceUnavailable},
+	{dagkv.ErrClosed, "closed", http.StatusServiceUnavailable},
+	{dagkv.ErrDamaged, "damaged", http.StatusInternalServerError},
+	{dagkv.ErrStorage, "storage", http.StatusInsufficientStorage},
+	{context.DeadlineExceeded, "timeout", http.StatusGatewayTimeout},
+	{ErrUnauthorized, "unauthorized", http.StatusUnauthorized},
+	{ErrUnknownPath, "unknown_path", http.StatusNotFound},
+	{ErrMethodNotAllowed, "method_not_allowed", http.StatusMethodNotAllowed},
+}
+
+// ErrorResponse is the body of every error.
+type ErrorResponse struct {
+	Error *Error `json:"error"`
+}
+
+// Error is an API error. It unwraps to the sentinel of its Code.
+type Error struct {
+	// StatusCode is the HTTP status.
+	StatusCode int    `json:"-"`
+	Code       string `json:"code"`
+	Message    string `json:"message"`
+	// Line is the input line at which an import stopped.
+	Line int `json:"line,omitzero"`
+	// Imported counts what a failed import saved.
+	Imported *int `json:"imported,omitzero"`
+	// Version and Block identify a write that is saved locally, although the wait for a relay failed.
+	Version dagkv.Version `json:"version,omitzero"`
+	Block   dagkv.BlockID `json:"block,omitzero"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func (e *Error) Unwrap() error {
+	for _, class := range errorClasses {
+		if class.code == e.Code {
+			return class.sentinel
+		}
+	}
+	return nil
+}
+
+// Errorf returns an Error of the class of cause, with a message of its own.
+func Errorf(cause error, format string, arguments ...any) *Error {
+	result := &Error{StatusCode: http.StatusInternalServerError, Code: "internal", Message: fmt.Sprintf(format, arguments...)}
+	if errors.Is(cause, context.Canceled) {
+		// A client that is still there to read this was interrupted by a shutdown.
+		cause = dagkv.ErrClosed
+	}
+	for _, class := range errorClasses {
+		if errors.Is(cause, class.sentinel) {
+			result.Code, result.StatusCode = class.code, class.statusCode
+			break
+		}
+	}
+	return result
+}
+
+// ConvertError returns the API form of err.
+func ConvertError(err error) *Error {
+	converted := Errorf(err, "%s", err)
+	if detailed, ok := errors.AsType[*Error](err); ok {
+		converted.Line, converted.Imported = detailed.Line, detailed.Imported
+		converted.Version, converted.Block = detailed.Version, detailed.Block
+	}
+	return converted
+}

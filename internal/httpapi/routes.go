@@ -1,0 +1,151 @@
+package httpapi
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+// accessLevel orders what a request may do.
+type accessLevel int
+
+const (
+	accessPublic accessLevel = iota
+	// accessView is granted by the view token. It exposes no value and allows no write.
+	accessView
+	accessFull
+)
+
+type handlerFunc func(*exchange) error
+
+// route serves one path. http.ServeMux is not used because it cleans paths, which would change keys.
+type route struct {
+	// pattern is a literal path, or a prefix followed by a {parameter} that takes the rest.
+	pattern  string
+	access   accessLevel
+	handlers methods
+}
+
+type methods map[string]handlerFunc
+
+func (s *Server) buildRoutes(faultInjection bool) []route {
+	get, put, post := http.MethodGet, http.MethodPut, http.MethodPost
+	routes := []route{
+		{"/v1/kv/{key}", accessFull, methods{get: s.withAfter(s.handleGet), put: s.handlePut, http.MethodDelete: s.handleDelete}},
+		{"/v1/kv", accessFull, methods{get: s.withAfter(s.handleScan)}},
+		{"/v1/versions/{key}", accessFull, methods{get: s.withAfter(s.handleVersions)}},
+		{"/v1/conflicts", accessFull, methods{get: s.withAfter(s.handleConflicts)}},
+		{"/v1/batch", accessFull, methods{post: s.handleBatch}},
+		{"/v1/import", accessFull, methods{post: s.handleImport}},
+		{"/v1/watch", accessFull, methods{get: s.withAfter(s.handleWatch)}},
+		{"/v1/status", accessView, methods{get: s.withAfter(s.handleStatus)}},
+		{"/v1/status/conflicts", accessView, methods{get: s.handleConflictSummary}},
+		{"/healthz", accessPublic, methods{get: handleLiveness}},
+		{"/readyz", accessPublic, methods{get: s.handleReadiness}},
+		{"/metrics", accessFull, methods{get: s.metrics.handleScrape}},
+		{"/", accessView, methods{get: handleStatusPage}},
+		{"/debug/pprof/{profile}", accessFull, methods{get: handleProfile}},
+	}
+	if faultInjection {
+		routes = append(routes, route{"/debug/faults", accessFull, methods{put: s.handleFaults}})
+	}
+	return routes
+}
+
+// unknownRoute requires the token, so that only authorized clients learn which paths exist.
+var unknownRoute = route{pattern: "unknown", access: accessFull}
+
+func (s *Server) matchRoute(path string) (matched *route, parameter string) {
+	for i := range s.routes {
+		prefix, _, hasParameter := strings.Cut(s.routes[i].pattern, "{")
+		if rest, ok := strings.CutPrefix(path, prefix); ok && (hasParameter || rest == "") {
+			return &s.routes[i], rest
+		}
+	}
+	return &unknownRoute, ""
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	startTime := time.Now()
+	matched, parameter := s.matchRoute(request.URL.Path)
+	x := newExchange(writer, request, parameter)
+	defer func() { s.metrics.observeRequest(matched.pattern, request.Method, x.statusCode, time.Since(startTime)) }()
+	err := s.dispatch(x, matched)
+	if err == nil {
+		return
+	}
+	failure := s.describeError(err)
+	if failure.Code == "internal" || failure.Code == "damaged" {
+		s.logger.Error("API request failed", "route", matched.pattern, "error", err)
+	}
+	x.finishWithError(failure)
+}
+
+// describeError adds the reason and the remedy to the error of a node that is not ready.
+func (s *Server) describeError(err error) *protocol.Error {
+	failure := protocol.ConvertError(err)
+	if failure.Code == "not_ready" {
+		if status := s.node.Status(); status.State != dagkv.StateReady {
+			failure.Message = strings.TrimSpace(failure.Message + ": " + status.Health.Message + ". " + status.Health.Action)
+		}
+	}
+	return failure
+}
+
+func (s *Server) dispatch(x *exchange, matched *route) error {
+	var queryError error
+	x.query, queryError = url.ParseQuery(x.request.URL.RawQuery)
+	if s.authenticate(x) < matched.access {
+		x.Header().Set("WWW-Authenticate", `Bearer realm="dagkv"`)
+		return protocol.Errorf(protocol.ErrUnauthorized,
+			`missing or incorrect token: send "Authorization: Bearer TOKEN", or open the status page URL that "dagkv status" prints`)
+	}
+	if matched == &unknownRoute {
+		return protocol.Errorf(protocol.ErrUnknownPath, "no endpoint has the path %.80q", x.request.URL.Path)
+	}
+	method := x.request.Method
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	handler, ok := matched.handlers[method]
+	if !ok {
+		allowed := strings.Join(slices.Sorted(maps.Keys(matched.handlers)), ", ")
+		x.Header().Set("Allow", allowed)
+		return protocol.Errorf(protocol.ErrMethodNotAllowed, "%s allows %s, not %.20s", matched.pattern, allowed, method)
+	}
+	if queryError != nil {
+		return protocol.Errorf(dagkv.ErrInvalid, "malformed query string: %s", queryError)
+	}
+	return handler(x)
+}
+
+// authenticate uses no cookie and no other credential that a browser attaches
+// by itself, so another site cannot make an authorized request.
+func (s *Server) authenticate(x *exchange) accessLevel {
+	scheme, token, _ := strings.Cut(x.request.Header.Get("Authorization"), " ")
+	if strings.EqualFold(scheme, "Bearer") {
+		if matchesDigest(strings.TrimSpace(token), s.tokenDigest) {
+			return accessFull
+		}
+	} else {
+		token = x.query.Get(protocol.ViewTokenParameter)
+	}
+	if matchesDigest(token, s.viewTokenDigest) {
+		return accessView
+	}
+	return accessPublic
+}
+
+func matchesDigest(token string, expected [sha256.Size]byte) bool {
+	digest := sha256.Sum256([]byte(token))
+	return subtle.ConstantTimeCompare(digest[:], expected[:]) == 1
+}

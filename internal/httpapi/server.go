@@ -1,0 +1,148 @@
+// Package httpapi serves a node over HTTP: the data API, metrics, debug
+// endpoints and the status page.
+package httpapi
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+// The server has no timeout on a whole request, because scans, watches and
+// imports are unbounded. Each read and write has an idle timeout instead.
+const (
+	readHeaderTimeout = 30 * time.Second
+	keepAliveTimeout  = 2 * time.Minute
+	// bodyIdleTimeout is short because a stalled body holds part of limits.bodyBudgetBytes.
+	bodyIdleTimeout = 30 * time.Second
+	// streamIdleTimeout is long because the other end may be a slow pipeline or a pager.
+	streamIdleTimeout = 10 * time.Minute
+	// drainTimeout bounds the discarding of a request body after an error response.
+	drainTimeout    = 10 * time.Second
+	shutdownTimeout = 3 * time.Second
+	maxHeaderBytes  = 32 << 10
+)
+
+// limits bound the memory of concurrent requests. Work past a limit waits.
+type limits struct {
+	connectionCount int
+	importCount     int64
+	// bodyBudgetBytes is shared by the bodies of puts and batches.
+	bodyBudgetBytes int64
+}
+
+var (
+	tabletLimits = limits{connectionCount: 1024, importCount: 2, bodyBudgetBytes: 8 << 20}
+	relayLimits  = limits{connectionCount: 16384, importCount: 16, bodyBudgetBytes: 128 << 20}
+)
+
+// Options configures a Server.
+type Options struct {
+	// Token authorizes requests. It must not be empty.
+	Token string
+	// FaultInjection enables PUT /debug/faults.
+	FaultInjection bool
+	// Logger receives failures of the server. Nil discards them.
+	Logger *slog.Logger
+}
+
+// Server is the http.Handler of one node.
+type Server struct {
+	node   *dagkv.Node
+	logger *slog.Logger
+	routes []route
+	limits limits
+
+	// Tokens are compared by digest, so that the time reveals neither content nor length.
+	tokenDigest, viewTokenDigest [sha256.Size]byte
+
+	bodyBudget, importSlots *semaphore.Weighted
+	metrics                 *metrics
+	conflictCache           conflictCache
+
+	// stopping is canceled when a shutdown starts. It ends watches and waits, while writes finish.
+	stopping context.Context
+	stop     context.CancelFunc
+}
+
+// NewServer returns a server for node. The caller closes node after Serve returns.
+func NewServer(node *dagkv.Node, options Options) (*Server, error) {
+	if options.Token == "" {
+		return nil, errors.New("httpapi: Options.Token is empty")
+	}
+	server := &Server{
+		node:            node,
+		logger:          options.Logger,
+		limits:          tabletLimits,
+		tokenDigest:     sha256.Sum256([]byte(options.Token)),
+		viewTokenDigest: sha256.Sum256([]byte(protocol.DeriveViewToken(options.Token))),
+	}
+	if server.logger == nil {
+		server.logger = slog.New(slog.DiscardHandler)
+	}
+	if node.Status().Role == "relay" {
+		server.limits = relayLimits
+	}
+	server.bodyBudget = semaphore.NewWeighted(server.limits.bodyBudgetBytes)
+	server.importSlots = semaphore.NewWeighted(server.limits.importCount)
+	server.stopping, server.stop = context.WithCancel(context.Background())
+	server.metrics = newMetrics(node.Status)
+	server.routes = server.buildRoutes(options.FaultInjection)
+	return server, nil
+}
+
+// Serve answers requests on listener until ctx ends, then gives requests in
+// flight shutdownTimeout to finish. It closes listener.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	httpServer := &http.Server{
+		Handler:           s,
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       keepAliveTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+	}
+	serveResult := make(chan error, 1)
+	go func() { serveResult <- httpServer.Serve(netutil.LimitListener(listener, s.limits.connectionCount)) }()
+	defer s.stop()
+	select {
+	case err := <-serveResult:
+		return errors.Join(err, httpServer.Close())
+	case <-ctx.Done():
+	}
+	s.stop()
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if err := httpServer.Shutdown(shutdownContext); err != nil {
+		s.logger.Warn("closing API connections that outlasted the shutdown timeout", "timeout", shutdownTimeout)
+		return httpServer.Close()
+	}
+	return nil
+}
+
+// newWaitContext returns a context for a wait without a bound of its own. It
+// ends with parent or at the start of a shutdown.
+func (s *Server) newWaitContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	unregister := context.AfterFunc(s.stopping, cancel)
+	return ctx, func() {
+		unregister()
+		cancel()
+	}
+}
+
+func (s *Server) requireReady() error {
+	if status := s.node.Status(); status.State != dagkv.StateReady {
+		return protocol.Errorf(dagkv.ErrNotReady, "the node is %s", status.State)
+	}
+	return nil
+}

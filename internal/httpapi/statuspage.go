@@ -1,0 +1,111 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/sha256"
+	_ "embed" // The status page is part of the binary.
+	"encoding/base64"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/norvane/dagkv"
+)
+
+var (
+	//go:embed statuspage/index.html
+	pageTemplate string
+	//go:embed statuspage/style.css
+	pageStyle string
+	//go:embed statuspage/script.js
+	pageScript string
+)
+
+// buildStatusPage inlines the style and the script, because a browser would
+// request separate files without the token. The page itself contains no data.
+var buildStatusPage = sync.OnceValues(func() (page []byte, contentSecurityPolicy string) {
+	// Browsers normalize CRLF, which a Windows checkout introduces, before they hash.
+	style, script := strings.ReplaceAll(pageStyle, "\r", ""), strings.ReplaceAll(pageScript, "\r", "")
+	page = []byte(strings.NewReplacer("/*STYLE*/", style, "/*SCRIPT*/", script).Replace(pageTemplate))
+	return page, "default-src 'none'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
+		"require-trusted-types-for 'script'; style-src " + formatHashSource(style) + "; script-src " + formatHashSource(script)
+})
+
+func formatHashSource(content string) string {
+	digest := sha256.Sum256([]byte(content))
+	return "'sha256-" + base64.StdEncoding.EncodeToString(digest[:]) + "'"
+}
+
+func handleStatusPage(x *exchange) error {
+	page, policy := buildStatusPage()
+	x.Header().Set("Content-Security-Policy", policy)
+	x.Header().Set("Referrer-Policy", "no-referrer")
+	x.writeBody(http.StatusOK, "text/html; charset=utf-8", page)
+	return nil
+}
+
+const (
+	maxSummaryConflicts = 50
+	// conflictScanIdleFactor limits the scans for open status pages to 2% of a core.
+	conflictScanIdleFactor = 50
+)
+
+// conflictSummary lists keys and authors without values, so that the view token may read it.
+type conflictSummary struct {
+	Conflicts []conflictEntry `json:"conflicts"`
+	Truncated bool            `json:"truncated"`
+	Time      time.Time       `json:"time"`
+}
+
+type conflictEntry struct {
+	Key     string    `json:"key"`
+	Authors []string  `json:"authors"`
+	Time    time.Time `json:"time"`
+}
+
+type conflictCache struct {
+	mutex   sync.Mutex
+	summary conflictSummary
+	expiry  time.Time
+}
+
+func (s *Server) handleConflictSummary(x *exchange) error {
+	summary, err := s.getConflictSummary(x.request.Context())
+	if err != nil {
+		return err
+	}
+	return x.writeJSON(summary)
+}
+
+func (s *Server) getConflictSummary(ctx context.Context) (conflictSummary, error) {
+	cache := &s.conflictCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if time.Now().Before(cache.expiry) {
+		return cache.summary, nil
+	}
+	summary := conflictSummary{Time: time.Now()}
+	for record, err := range s.node.Conflicts(ctx, dagkv.ScanOptions{Limit: maxSummaryConflicts + 1}) {
+		if err != nil {
+			return summary, err
+		}
+		if summary.Truncated = len(summary.Conflicts) == maxSummaryConflicts; summary.Truncated {
+			break
+		}
+		versions, err := s.node.Versions(ctx, record.Key)
+		if err != nil {
+			return summary, err
+		}
+		if len(versions) < 2 {
+			continue // Resolved since the scan started.
+		}
+		entry := conflictEntry{Key: record.Key, Time: versions[0].Time}
+		for _, version := range versions {
+			entry.Authors = append(entry.Authors, version.Author)
+		}
+		summary.Conflicts = append(summary.Conflicts, entry)
+	}
+	cache.summary, cache.expiry = summary, time.Now().Add(conflictScanIdleFactor*time.Since(summary.Time))
+	return summary, nil
+}

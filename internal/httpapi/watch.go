@@ -1,0 +1,106 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+// heartbeatInterval keeps proxies and NAT mappings from closing an idle watch.
+const heartbeatInterval = 15 * time.Second
+
+func (s *Server) handleWatch(x *exchange) error {
+	ctx, cancel := s.newWaitContext(x.request.Context())
+	defer cancel()
+	// EventSource reconnects with the original URL, so the header is the newer position.
+	cursor := cmp.Or(x.request.Header.Get("Last-Event-ID"), x.query.Get("cursor"))
+	events, err := s.node.Watch(ctx, dagkv.WatchOptions{Prefix: x.query.Get("prefix"), Cursor: cursor})
+	if err != nil {
+		return err
+	}
+	// The start position is fixed, so a client that has the headers misses no later write.
+	x.Header().Set("Content-Type", "text/event-stream")
+	x.Header().Set("X-Accel-Buffering", "no")
+	x.WriteHeader(http.StatusOK)
+	if x.request.Method == http.MethodHead {
+		return nil
+	}
+	stream := &eventStream{exchange: x, cancel: cancel, hasPending: make(chan struct{}, 1)}
+	stream.flush("")
+	var flusher sync.WaitGroup
+	flusher.Go(func() { stream.flushUntilDone(ctx) })
+	for event, eventError := range events {
+		if err = eventError; err != nil {
+			break
+		}
+		stream.appendEvent(event)
+	}
+	isCanceled := ctx.Err() != nil
+	cancel()
+	flusher.Wait()
+	stream.flush("")
+	if isCanceled {
+		return nil
+	}
+	return err
+}
+
+// eventStream sends each event at once, and shares one write among the events of a burst.
+type eventStream struct {
+	exchange   *exchange
+	cancel     context.CancelFunc
+	hasPending chan struct{}
+
+	// mutex guards pending and the writes to exchange.
+	mutex   sync.Mutex
+	pending []byte
+}
+
+func (e *eventStream) appendEvent(event dagkv.Event) {
+	e.mutex.Lock()
+	e.pending = append(append(append(e.pending, "id: "...), event.Cursor...), "\ndata: "...)
+	e.pending = append(protocol.AppendRecord(e.pending, event.Record), "\n\n"...)
+	isFull := len(e.pending) >= streamChunkBytes
+	e.mutex.Unlock()
+	if isFull {
+		e.flush("")
+		return
+	}
+	select {
+	case e.hasPending <- struct{}{}:
+	default:
+	}
+}
+
+func (e *eventStream) flushUntilDone(ctx context.Context) {
+	heartbeat := time.NewTicker(heartbeatInterval)
+	defer heartbeat.Stop()
+	for {
+		select {
+		case <-e.hasPending:
+			e.flush("")
+		case <-heartbeat.C:
+			e.flush(":\n\n")
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// flush sends the pending events and then suffix. A failure cancels the watch.
+func (e *eventStream) flush(suffix string) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if _, err := e.exchange.Write(append(e.pending, suffix...)); err != nil || e.exchange.controller.Flush() != nil {
+		e.cancel()
+	}
+	e.pending = e.pending[:0]
+	if cap(e.pending) > 2*streamChunkBytes {
+		e.pending = nil // An idle watch must not retain the buffer of a large value.
+	}
+}

@@ -1,0 +1,145 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+// unbudgetedBodyBytes is the size up to which a body skips the budget, so that
+// ordinary writes never queue behind large ones. The connection limit bounds their sum.
+const unbudgetedBodyBytes = 8 << 10
+
+func (s *Server) handlePut(x *exchange) error {
+	operation, err := s.parseOperation(x)
+	if err != nil {
+		return err
+	}
+	return s.serveWrite(x, dagkv.MaxValueBytes, func(body io.Reader) ([]dagkv.Operation, error) {
+		value, err := readValue(body, x.request.ContentLength)
+		operation := operation
+		operation.Value = value
+		return []dagkv.Operation{operation}, err
+	})
+}
+
+func readValue(body io.Reader, contentLength int64) ([]byte, error) {
+	if contentLength < 0 {
+		return io.ReadAll(body)
+	}
+	value := make([]byte, contentLength)
+	_, err := io.ReadFull(body, value)
+	return value, err
+}
+
+func (s *Server) handleDelete(x *exchange) error {
+	operation, err := s.parseOperation(x)
+	if err != nil {
+		return err
+	}
+	operation.Delete = true
+	return s.serveWrite(x, dagkv.MaxValueBytes, func(body io.Reader) ([]dagkv.Operation, error) {
+		_, err := io.Copy(io.Discard, body)
+		return []dagkv.Operation{operation}, err
+	})
+}
+
+func (s *Server) handleBatch(x *exchange) error {
+	if err := rejectConditionalHeaders(x); err != nil {
+		return err
+	}
+	return s.serveWrite(x, protocol.MaxBatchBodyBytes, func(body io.Reader) ([]dagkv.Operation, error) {
+		return protocol.DecodeBatch(protocol.DecodeText(body))
+	})
+}
+
+func rejectConditionalHeaders(x *exchange) error {
+	if parseEntityTags(x.request, "If-Match") != nil || parseEntityTags(x.request, "If-None-Match") != nil {
+		return protocol.Errorf(dagkv.ErrInvalid, "If-Match and If-None-Match apply to one key; use if_version or if_absent in the operations of a batch")
+	}
+	return nil
+}
+
+// parseOperation returns the key and the conditions of a PUT or DELETE.
+func (s *Server) parseOperation(x *exchange) (dagkv.Operation, error) {
+	key, err := x.parseKey()
+	operation := dagkv.Operation{Key: key}
+	if err != nil {
+		return operation, err
+	}
+	if tags := parseEntityTags(x.request, "If-None-Match"); tags != nil {
+		if !slices.Equal(tags, []string{"*"}) {
+			return operation, protocol.Errorf(dagkv.ErrInvalid, "If-None-Match on a write must be *")
+		}
+		operation.IfAbsent = true
+	}
+	tags := parseEntityTags(x.request, "If-Match")
+	if operation.IfPresent = slices.Contains(tags, "*"); operation.IfPresent || tags == nil {
+		return operation, nil
+	}
+	// This read only selects one of the tags. The node checks it again under its commit lock.
+	current, err := s.node.Get(x.request.Context(), key)
+	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
+		return operation, err
+	}
+	if !containsVersion(tags, current.Version) {
+		return operation, newVersionMismatchError(key, current.Version)
+	}
+	operation.IfVersion = current.Version
+	return operation, nil
+}
+
+type operationDecoder func(body io.Reader) ([]dagkv.Operation, error)
+
+// serveWrite validates the parameters before it writes, so that a 400 means that nothing was saved.
+func (s *Server) serveWrite(x *exchange, maxBodyBytes int64, decode operationDecoder) error {
+	wait := x.query.Get("wait")
+	if wait != "" && wait != "relay" {
+		return protocol.Errorf(dagkv.ErrInvalid, "wait=%.40q is not supported; the only value is relay", wait)
+	}
+	timeout, err := x.parseTimeout(math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	result, err := s.applyBody(x, maxBodyBytes, decode)
+	if err != nil {
+		return err
+	}
+	if wait != "" {
+		if err := s.waitWithTimeout(x, timeout, s.node.WaitForRelay, result.Block); err != nil {
+			failure := protocol.Errorf(err, "block %s is saved here and will replicate, but no relay has confirmed it: %s", result.Block, err)
+			failure.Version, failure.Block = result.Version, result.Block
+			return failure
+		}
+	}
+	x.Header().Set("ETag", `"`+string(result.Version)+`"`)
+	return x.writeJSON(protocol.WriteResponse(result))
+}
+
+// applyBody holds a share of the body budget from the first read until the commit.
+func (s *Server) applyBody(x *exchange, maxBodyBytes int64, decode operationDecoder) (dagkv.WriteResult, error) {
+	body, err := x.openBody(maxBodyBytes, bodyIdleTimeout)
+	if err != nil {
+		return dagkv.WriteResult{}, err
+	}
+	reservedBytes := x.request.ContentLength
+	if reservedBytes < 0 {
+		reservedBytes = maxBodyBytes
+	}
+	if reservedBytes > unbudgetedBodyBytes {
+		reservedBytes = min(reservedBytes, s.limits.bodyBudgetBytes)
+		if err := s.bodyBudget.Acquire(x.request.Context(), reservedBytes); err != nil {
+			return dagkv.WriteResult{}, err
+		}
+		defer s.bodyBudget.Release(reservedBytes)
+	}
+	operations, err := decode(body)
+	if err != nil {
+		return dagkv.WriteResult{}, err
+	}
+	return s.node.Apply(x.request.Context(), operations)
+}
