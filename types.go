@@ -62,6 +62,9 @@ type Operation struct {
 	Delete bool
 	// IfVersion requires this winning version on the local replica.
 	IfVersion Version
+	// IfVersions requires exactly these live versions, in any order. An app that
+	// resolves a conflict sets it, so that it cannot supersede an edit that it has not seen.
+	IfVersions []Version
 	// IfAbsent requires that the key is absent or deleted on the local replica.
 	IfAbsent bool
 	// IfPresent requires that the key has a value on the local replica.

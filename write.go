@@ -3,6 +3,7 @@ package dagkv
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 	"unicode/utf8"
 
@@ -89,17 +90,26 @@ func (n *Node) makeWrite(operations []Operation) *store.Write {
 	return write
 }
 
-func (o *Operation) isConditional() bool { return o.IfVersion != "" || o.IfAbsent || o.IfPresent }
+func (o *Operation) isConditional() bool {
+	return o.IfVersion != "" || len(o.IfVersions) > 0 || o.IfAbsent || o.IfPresent
+}
 
-func makeCondition(operation Operation) func(*store.Entry) bool {
+func makeCondition(operation Operation) func([]store.Entry) bool {
 	if !operation.isConditional() {
 		return nil
 	}
-	return func(winner *store.Entry) bool {
-		hasValue := winner != nil && !winner.Deleted
-		if operation.IfAbsent && hasValue || operation.IfPresent && !hasValue {
+	expected := slices.Compact(slices.Sorted(slices.Values(operation.IfVersions)))
+	slices.Reverse(expected)
+	matches := func(entry store.Entry, version Version) bool { return Version(entry.Version.String()) == version }
+	return func(live []store.Entry) bool {
+		hasValue := len(live) > 0 && !live[0].Deleted
+		switch {
+		case operation.IfAbsent && hasValue, operation.IfPresent && !hasValue:
 			return false
+		case len(expected) > 0 && !slices.EqualFunc(live, expected, matches):
+			return false
+		default:
+			return operation.IfVersion == "" || len(live) > 0 && matches(live[0], operation.IfVersion)
 		}
-		return operation.IfVersion == "" || winner != nil && Version(winner.Version.String()) == operation.IfVersion
 	}
 }

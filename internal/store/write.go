@@ -20,8 +20,8 @@ const maxClockMillis = 1 << 48
 type Operation struct {
 	Key, Value []byte
 	Deleted    bool
-	// Condition, if set, must accept the key's winning version, which is nil if there is none.
-	Condition func(winner *Entry) bool
+	// Condition, if set, must accept the key's live versions, the winner first.
+	Condition func(live []Entry) bool
 }
 
 // Write is a request to write one block. Store.Write sets the result fields.
@@ -166,12 +166,10 @@ func (g *writeGroup) makeBlock(write *Write) (*block.Block, error) {
 		if err != nil {
 			return nil, err
 		}
-		var winner *Entry
 		if len(live) > 0 {
-			winner = &live[0]
-			content.Time = max(content.Time, winner.Version.Time+1)
+			content.Time = max(content.Time, live[0].Version.Time+1)
 		}
-		if operation.Condition != nil && !operation.Condition(winner) {
+		if operation.Condition != nil && !operation.Condition(live) {
 			return nil, fmt.Errorf("%w for key %q", ErrConditionFailed, operation.Key)
 		}
 		content.Operations[i] = block.Operation{Key: operation.Key, Value: operation.Value, Deleted: operation.Deleted}
