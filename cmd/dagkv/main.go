@@ -61,6 +61,7 @@ Every flag is also an environment variable: --fault-injection is DAGKV_FAULT_INJ
 		return fmt.Errorf("%w; see \"%s --help\"", err, command.CommandPath())
 	})
 	addCommandGroup(root, "Run a fleet:",
+		newDemoCommand(),
 		newFleetCommand(),
 		newInitCommand(),
 		newServeCommand(),

@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/client"
+	"github.com/norvane/dagkv/internal/fleet/network"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/linkproxy"
+	"github.com/norvane/dagkv/internal/nodeprocess"
+	"github.com/norvane/dagkv/internal/workload"
+)
+
+// demoRelaysPerTablet gives each tablet a source and a standby.
+const demoRelaysPerTablet = 2
+
+type demoNode struct {
+	*nodeprocess.Node
+	name   string
+	client *client.Client
+}
+
+// demoFleet owns the demo's directory, processes and links.
+type demoFleet struct {
+	output    io.Writer
+	directory string
+	// nodes holds the relays and then the tablets.
+	nodes, tablets []*demoNode
+	proxies        []*linkproxy.Proxy
+	links          []*network.Link
+	generator      *workload.Generator
+	writeCount     int
+}
+
+func (f *demoFleet) start(ctx context.Context, relayCount, tabletCount int) error {
+	fleetDirectory := filepath.Join(f.directory, "fleet")
+	if err := identity.InitFleet(fleetDirectory); err != nil {
+		return err
+	}
+	authority, err := identity.OpenFleet(fleetDirectory)
+	if err != nil {
+		return err
+	}
+	var relayAddresses []string
+	for index := range relayCount {
+		relay, err := f.startNode(authority, identity.RoleRelay, index+1, relayAddresses)
+		if err != nil {
+			return err
+		}
+		relayAddresses = append(relayAddresses, relay.Config.ListenAddress)
+	}
+	for index := range tabletCount {
+		var linkAddresses []string
+		for offset := range min(relayCount, demoRelaysPerTablet) {
+			address, err := f.startLink(relayAddresses[(index+offset)%relayCount])
+			if err != nil {
+				return err
+			}
+			linkAddresses = append(linkAddresses, address)
+		}
+		if _, err := f.startNode(authority, identity.RoleTablet, index+1, linkAddresses); err != nil {
+			return err
+		}
+	}
+	f.tablets = f.nodes[relayCount:]
+	ctx, cancel := context.WithTimeout(ctx, demoTimeout)
+	defer cancel()
+	for _, node := range f.nodes {
+		if err := node.WaitUntilReady(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startNode enrolls and starts a node. The first one creates the dataset.
+func (f *demoFleet) startNode(authority *identity.Fleet, role identity.Role, number int, peers []string) (*demoNode, error) {
+	binary, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("%s-%d", role, number)
+	config := nodeprocess.Config{
+		Binary:          binary,
+		DataDirectory:   filepath.Join(f.directory, name),
+		CredentialsFile: filepath.Join(f.directory, name+".pem"),
+		LogFile:         filepath.Join(f.directory, name+".log"),
+		Peers:           peers,
+		// Discovery would lead the tablets past their links.
+		DisableDiscovery: true,
+	}
+	// Variables that configure the user's real node must not reach these.
+	for _, variable := range os.Environ() {
+		if variableName, _, _ := strings.Cut(variable, "="); strings.HasPrefix(variableName, "DAGKV_") && variableName != tokenVariable {
+			config.Environment = append(config.Environment, variableName+"=")
+		}
+	}
+	credentials, err := authority.Enroll(name, role)
+	if err != nil {
+		return nil, err
+	}
+	if err := identity.WriteSecret(config.CredentialsFile, credentials); err != nil {
+		return nil, err
+	}
+	if len(f.nodes) == 0 {
+		if err := dagkv.Init(config.DataDirectory, config.CredentialsFile); err != nil {
+			return nil, err
+		}
+	}
+	process, err := nodeprocess.NewNode(config)
+	if err != nil {
+		return nil, err
+	}
+	node := &demoNode{Node: process, name: name, client: client.New(process.Config.APIAddress, process.Config.Token)}
+	f.nodes = append(f.nodes, node)
+	return node, node.Start()
+}
+
+// startLink returns the address of a new unreliable link to relayAddress.
+func (f *demoFleet) startLink(relayAddress string) (string, error) {
+	proxy, err := linkproxy.Listen("127.0.0.1:0", relayAddress, linkproxy.Settings{})
+	if err != nil {
+		return "", err
+	}
+	link := network.NewLink(proxy, rand.NewPCG(rand.Uint64(), 0))
+	link.Configure(network.LinkSettings{
+		RoundTrip:         60*time.Millisecond + rand.N(140*time.Millisecond),
+		MegabitsPerSecond: 5,
+		StallInterval:     12 * time.Second,
+		StallDuration:     1500 * time.Millisecond,
+		CutInterval:       12 * time.Second,
+	})
+	f.proxies, f.links = append(f.proxies, proxy), append(f.links, link)
+	return proxy.Address(), nil
+}
+
+// close kills the nodes, since their data is about to be removed.
+func (f *demoFleet) close() error {
+	for _, node := range f.nodes {
+		node.Kill()
+		node.client.Close()
+	}
+	for _, link := range f.links {
+		link.Close()
+	}
+	return os.RemoveAll(f.directory)
+}
