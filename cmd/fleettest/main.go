@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 		Short:        "Test a fleet of dagkv processes against its promises",
 		SilenceUsage: true,
 	}
-	root.AddCommand(newRunCommand(), newPrepareCommand(), &cobra.Command{
+	root.AddCommand(newRunCommand(), newPrepareCommand(), newBuildBrokenCommand(), &cobra.Command{
 		Use:   "check RECORD_DIRECTORY...",
 		Short: "Check the records of all machines of a run, and print the report",
 		Args:  cobra.MinimumNArgs(1),

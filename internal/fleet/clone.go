@@ -9,9 +9,10 @@ import (
 )
 
 // isImmutable reports whether a node never modifies the file at path, although it may delete it.
+// That covers sstables and the merge log, in which each process starts a new segment.
 func isImmutable(path string) bool {
 	extension := filepath.Ext(path)
-	return extension == ".sst" || extension == ".blob"
+	return extension == ".sst" || extension == ".blob" || filepath.Base(filepath.Dir(path)) == "log"
 }
 
 // cloneDirectory replaces destination with a durable copy of the data directory source, which

@@ -11,7 +11,7 @@ steps:
   - {do: recover}
   - {do: wait_visible, nodes: [tablet], write: below}
   - {do: wait_stored, nodes: [tablet], blocks: 1020}
-  - {do: expect_absent, nodes: [tablet], write: gap}
   - {do: expect_absent, nodes: [tablet], write: above}
+  - {do: expect_absent, nodes: [tablet], write: gap}
   - {do: release}
   - {do: wait_visible, nodes: [tablet], write: above}

@@ -158,7 +158,11 @@ func (h *history) addEvent(event *record.Event) {
 		h.quietTime = event.End
 	case record.KindFailure:
 		h.result.addViolation(RunCompleted, "%s %s: %s", formatTime(event.End), event.Node, event.Message)
-	case record.KindRun, record.KindPhase, record.KindDuration:
+	case record.KindRun:
+		for _, description := range event.Run.Nodes {
+			h.nodeByName[description.Name].discardLastCounters()
+		}
+	case record.KindPhase, record.KindDuration:
 	}
 }
 

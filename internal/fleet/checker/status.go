@@ -38,6 +38,23 @@ func (h *history) checkRepeatedWork() {
 	}
 }
 
+// discardLastCounters takes the counters of the last sample before a power loss from the
+// sample before it. The last one may count blocks whose fsync was still in progress.
+func (n *node) discardLastCounters() {
+	samples := n.listSamplesOfLastDisk()
+	if len(samples) == 0 {
+		return
+	}
+	event := *samples[len(samples)-1]
+	status, earlier := *event.Status, new(record.Status)
+	if len(samples) > 1 && samples[len(samples)-2].Status.ProcessStart == status.ProcessStart {
+		earlier = samples[len(samples)-2].Status
+	}
+	status.BlocksReceived, status.BlocksMerged = earlier.BlocksReceived, earlier.BlocksMerged
+	event.Status = &status
+	samples[len(samples)-1] = &event
+}
+
 func (h *history) checkCounters(n *node, disks []*diskUse) {
 	var receivedCount, duplicateCount uint64
 	for _, disk := range disks {

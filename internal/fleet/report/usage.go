@@ -8,6 +8,9 @@ import (
 	"github.com/norvane/dagkv/internal/fleet/record"
 )
 
+// minUsageDuration omits phases that are too short for the 10 ms resolution of CPU time.
+const minUsageDuration = time.Second
+
 // usage is what one node consumed in one phase, while it was running.
 type usage struct {
 	elapsed, cpuTime                 time.Duration
@@ -46,7 +49,7 @@ func (s *summary) writeUsage(table io.Writer) {
 					continue
 				}
 				total := sumUsage(samples, p.name)
-				if total.elapsed <= 0 {
+				if total.elapsed < minUsageDuration {
 					continue
 				}
 				cpuPercents = append(cpuPercents, 100*total.cpuTime.Seconds()/total.elapsed.Seconds())
