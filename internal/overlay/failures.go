@@ -26,6 +26,8 @@ type Failure struct {
 	Address string
 	Error   string
 	Time    time.Time
+	// Inbound means that the peer had dialled this node.
+	Inbound bool
 }
 
 type failureState struct {
@@ -80,7 +82,7 @@ func (o *Overlay) recordRefusal(address string, err error) {
 
 func (o *Overlay) recordInboundFailure(name, address string, err error) {
 	inbound := o.failures.inbound
-	inbound[name] = Failure{Name: name, Address: address, Error: err.Error(), Time: time.Now()}
+	inbound[name] = Failure{Name: name, Address: address, Error: err.Error(), Time: time.Now(), Inbound: true}
 	if len(inbound) > maxInboundFailures {
 		oldest := slices.MinFunc(slices.Collect(maps.Values(inbound)), func(a, b Failure) int { return a.Time.Compare(b.Time) })
 		delete(inbound, oldest.Name)

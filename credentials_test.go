@@ -1,0 +1,41 @@
+package dagkv_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+func TestRevokedDeviceIsCutOffAndItsEarlierWritesStay(t *testing.T) {
+	fleet := newTestFleet(t)
+	first := fleet.openReady("first", identity.RoleRelay)
+	second := fleet.openReady("second", identity.RoleRelay, first)
+	stolen := fleet.openReady("stolen", identity.RoleTablet, second)
+	if remaining := time.Until(stolen.CertificateExpiryTime()); remaining < identity.TabletLifetime/2 || !first.CertificateExpiryTime().IsZero() {
+		t.Errorf("the tablet's certificate expires in %v, the relay's at %v", remaining, first.CertificateExpiryTime())
+	}
+	putValue(t, stolen, "before", "value")
+	waitForConvergence(t, first, second, stolen)
+
+	if err := first.AddRevocation([]byte("stolen")); !errors.Is(err, dagkv.ErrInvalid) {
+		t.Errorf("AddRevocation of unsigned data returned %v", err)
+	}
+	requireNoError(t, first.AddRevocation(fleet.authority.Revoke(t, "stolen")))
+	waitUntil(t, "the revoked tablet reports its rejection", func() bool {
+		return slices.ContainsFunc(stolen.Status().Peers, func(peer dagkv.PeerStatus) bool { return strings.Contains(peer.LastError, "is revoked") })
+	})
+	putValue(t, stolen, "after", "value")
+	requireNoError(t, second.Close())
+	second = fleet.openReady("second", identity.RoleRelay)
+	if revocations := second.ListRevocations(); len(revocations) != 1 || revocations[0].Name != "stolen" {
+		t.Errorf("revocations after a restart are %v", revocations)
+	}
+	if records := scanAll(t, second, dagkv.ScanOptions{}); len(records) != 1 || records[0].Key != "before" {
+		t.Errorf("records are %v; expected only the key before", records)
+	}
+}
