@@ -19,6 +19,8 @@ type testFleet struct {
 	t         *testing.T
 	authority *identitytest.Fleet
 	options   map[string]dagkv.Options
+	// configure, if set, adjusts the options of each node that is opened.
+	configure func(*dagkv.Options)
 }
 
 func newTestFleet(t *testing.T) *testFleet {
@@ -43,6 +45,9 @@ func (f *testFleet) open(name string, role identity.Role, peers ...*dagkv.Node) 
 	}
 	for _, peer := range peers {
 		options.Peers = append(options.Peers, peer.Address())
+	}
+	if f.configure != nil {
+		f.configure(&options)
 	}
 	node, err := dagkv.Open(options)
 	requireNoError(f.t, err)

@@ -1,6 +1,7 @@
 package dagkv
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
+	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/syncer"
 )
 
@@ -33,6 +35,8 @@ func (n *Node) startNetwork(options Options) error {
 		RunID:          rand.Uint64(), //nolint:gosec // It only has to differ between runs.
 		ExpectsInbound: options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),
 		ForceReady:     options.ForceReady, Logger: n.logger,
+		SnapshotMinBytes: max(0, cmp.Or(options.SnapshotMinBytes, snapshot.DefaultMinBytes)),
+		RetentionBytes:   max(0, cmp.Or(options.RetentionBytes, syncer.DefaultRetentionBytes)),
 	})
 	if err != nil {
 		return err

@@ -2,8 +2,10 @@ package dagkv
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -28,6 +30,7 @@ func (n *Node) Get(ctx context.Context, key string) (record Record, err error) {
 // a conflict, which the next write of the key resolves.
 func (n *Node) Versions(ctx context.Context, key string) (versions []KeyVersion, err error) {
 	err = n.useVersions(ctx, key, func(live []store.Entry) error {
+		versions = nil
 		for _, entry := range live {
 			content, err := n.store.ReadContent([]byte(key), entry)
 			if err != nil {
@@ -47,16 +50,26 @@ func (n *Node) useVersions(ctx context.Context, key string, use func([]store.Ent
 	if err := validateKey(key); err != nil {
 		return err
 	}
-	return n.useData(ctx, func() error {
-		live, err := n.store.FindVersions([]byte(key))
+	return n.useData(ctx, func() error { return n.readVersions([]byte(key), use) })
+}
+
+// readVersions passes the live versions of key to use. A version can be superseded and
+// pruned before use reads its value; use then runs again with the newer ones.
+func (n *Node) readVersions(key []byte, use func([]store.Entry) error) error {
+	var previous []store.Entry
+	for {
+		live, err := n.store.FindVersions(key)
 		if err != nil {
 			return err
 		}
 		if len(live) == 0 {
 			return ErrNotFound
 		}
-		return use(live)
-	})
+		if err = use(live); !errors.Is(err, store.ErrPruned) || slices.Equal(live, previous) {
+			return err
+		}
+		previous = live
+	}
 }
 
 func (n *Node) readRecord(key []byte, live []store.Entry) (Record, error) {
@@ -144,7 +157,7 @@ func (n *Node) WaitForBlock(ctx context.Context, id BlockID) error {
 // WaitForRelay returns once a relay has saved the block, which this node must have written.
 func (n *Node) WaitForRelay(ctx context.Context, id BlockID) error {
 	return n.waitForPosition(ctx, id, func(position uint64, view *store.View) bool {
-		return n.credentials.Role == identity.RoleRelay || position < view.Replication.RelayEnd
+		return n.credentials.Role == identity.RoleRelay || position < max(view.Replication.RelayEnd, view.Horizon.End)
 	})
 }
 
@@ -153,21 +166,18 @@ func (n *Node) waitForPosition(ctx context.Context, id BlockID, accept func(posi
 	if err != nil {
 		return err
 	}
-	var position uint64
-	for merged := false; ; {
-		view := n.store.View()
-		if !merged {
-			if err := n.useStore(func() (err error) {
-				position, merged, err = n.store.FindPosition(hash.ID())
-				return err
-			}); err != nil {
-				return err
-			}
+	defer n.replica.AwaitBlock(hash.ID())()
+	for {
+		view, isAccepted := n.store.View(), false
+		err := n.useStore(func() error {
+			position, merged, err := n.store.FindPosition(hash.ID())
+			isAccepted = merged && accept(position, view)
+			return err
+		})
+		if err == nil && !isAccepted {
+			err = n.waitFor(ctx, view.Superseded())
 		}
-		if merged && accept(position, view) {
-			return nil
-		}
-		if err := n.waitFor(ctx, view.Superseded()); err != nil {
+		if err != nil || isAccepted {
 			return err
 		}
 	}

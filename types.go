@@ -24,6 +24,12 @@ type Options struct {
 	// ForceReady ends the joining or recovering state without waiting for
 	// peers. Reads may then return older values than this device once did.
 	ForceReady bool
+	// RetentionBytes is how much history a tablet keeps on disk once two relays
+	// hold it. Zero means 512 MiB, and a negative value keeps everything. Relays keep everything.
+	RetentionBytes int64
+	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot
+	// instead of blocks. Zero means 16 MiB. With a negative value the node neither offers nor takes snapshots.
+	SnapshotMinBytes int64
 	// Logger receives structured logs. Nil discards them.
 	Logger *slog.Logger
 }
@@ -125,6 +131,10 @@ type Status struct {
 	StagedBlocks  uint64 `json:"staged_blocks"`
 	MissingBlocks uint64 `json:"missing_blocks"`
 	DamagedBlocks uint64 `json:"damaged_blocks"`
+	// PrunedBlocks counts the merged blocks that were pruned, or that a snapshot stood in for.
+	PrunedBlocks uint64 `json:"pruned_blocks"`
+	// SnapshotBytes is how much of a snapshot has arrived, or 0 if none is being downloaded.
+	SnapshotBytes int64 `json:"snapshot_bytes"`
 	// UnreplicatedBlocks counts local writes that no peer is known to hold.
 	UnreplicatedBlocks uint64 `json:"unreplicated_blocks"`
 	// LagBlocks estimates how many blocks the connected peers have and this node lacks.
@@ -144,7 +154,8 @@ type Counters struct {
 	BlocksDuplicate uint64 `json:"blocks_duplicate"`
 	BlocksMerged    uint64 `json:"blocks_merged"`
 	// WalksStarted counts the fetches that this node requested.
-	WalksStarted uint64 `json:"walks_started"`
+	WalksStarted       uint64 `json:"walks_started"`
+	SnapshotsInstalled uint64 `json:"snapshots_installed"`
 	// BytesReceived and BytesSent count peer traffic, TLS overhead included.
 	BytesReceived uint64 `json:"bytes_received"`
 	BytesSent     uint64 `json:"bytes_sent"`

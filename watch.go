@@ -3,6 +3,7 @@ package dagkv
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -56,8 +57,8 @@ func (n *Node) resolveCursor(text string) (watchCursor, error) {
 	if err != nil || cursor.String() != text || cursor.operation < 0 {
 		return cursor, fmt.Errorf("%w: %.64q is not a watch cursor", ErrInvalid, text)
 	}
-	if cursor.timeline != present.timeline || cursor.position > present.position {
-		return cursor, fmt.Errorf("%w: it is from another replica, or from before a restore", ErrCursorExpired)
+	if cursor.timeline != present.timeline || cursor.position > present.position || cursor.position < n.store.View().Horizon.End {
+		return cursor, fmt.Errorf("%w: it is from another replica, or from before a restore, a snapshot or a prune", ErrCursorExpired)
 	}
 	return cursor, nil
 }
@@ -87,11 +88,14 @@ func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
 
 // readBlock advances through the block at the cursor. It returns the zero Event at the block's end.
 func (w *watcher) readBlock() (Event, error) {
-	if w.cursor.timeline != w.node.replica.Timeline() {
+	if w.cursor.timeline != w.node.replica.Timeline() || w.cursor.position < w.node.store.View().Horizon.End {
 		return Event{}, ErrCursorExpired
 	}
 	if w.source == nil || !w.source.Range().Contains(w.cursor.position) {
 		source, err := w.node.store.ReadPack(w.cursor.position, store.DepthKeys)
+		if errors.Is(err, store.ErrPruned) {
+			err = ErrCursorExpired
+		}
 		if err != nil {
 			return Event{}, err
 		}
@@ -103,13 +107,15 @@ func (w *watcher) readBlock() (Event, error) {
 		if !bytes.HasPrefix(key, w.prefix) {
 			continue
 		}
-		live, err := w.node.store.FindVersions(key)
-		if err != nil {
-			return Event{}, err
-		}
-		// A winner that is later in the log is reported when the cursor reaches it.
-		if len(live) > 0 && live[0].Position <= w.cursor.position {
-			record, err := w.node.readRecord(key, live)
+		var record Record
+		err := w.node.readVersions(key, func(live []store.Entry) (err error) {
+			// A winner that is later in the log is reported when the cursor reaches it.
+			if record = (Record{}); live[0].Position <= w.cursor.position {
+				record, err = w.node.readRecord(key, live)
+			}
+			return err
+		})
+		if record.Key != "" || err != nil {
 			return Event{record, w.cursor.String()}, err
 		}
 	}

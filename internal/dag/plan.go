@@ -36,6 +36,8 @@ type Request struct {
 	Complete bool
 	// Missing are the parents of stored blocks that are not stored.
 	Missing []block.ID
+	// Pruned, if set, are merged blocks that the peer can no longer recognise. They are never sent or asked about.
+	Pruned *Ancestors
 }
 
 // Step is the next thing to do. If all fields are empty, call Next again.
@@ -70,6 +72,9 @@ func NewPlan(log Log, request Request) (*Plan, error) {
 		log: log, view: log.View(), exact: request.Complete,
 		stored: roaring64.New(), unvisited: roaring64.New(), absent: roaring64.New(), missing: roaring64.New(),
 	}
+	if p.cursor = p.view.Horizon.End; request.Pruned != nil {
+		p.cursor, p.stored = max(p.cursor, request.Pruned.floor), request.Pruned.others.Clone()
+	}
 	for _, id := range request.Have {
 		position, found, err := log.FindPosition(id)
 		if err != nil {
@@ -85,7 +90,7 @@ func NewPlan(log Log, request Request) (*Plan, error) {
 		if err != nil {
 			return nil, err
 		}
-		if found && !p.stored.Contains(position) {
+		if found && !p.isSettled(position) {
 			p.missing.Add(position)
 		}
 	}
@@ -97,6 +102,16 @@ func (p *Plan) End() uint64 { return p.view.End }
 
 // Cursor returns the position below which no further block will be sent.
 func (p *Plan) Cursor() uint64 { return min(p.cursor, p.view.End) }
+
+// CountStoredFrom returns how many blocks from position on the peer is known to have.
+func (p *Plan) CountStoredFrom(position uint64) uint64 {
+	return p.stored.GetCardinality() - p.stored.Rank(position)
+}
+
+// isSettled reports whether the block at position will not be sent.
+func (p *Plan) isSettled(position uint64) bool {
+	return position < p.cursor || p.stored.Contains(position)
+}
 
 // Next does a bounded amount of work.
 func (p *Plan) Next() (Step, error) {

@@ -19,7 +19,10 @@ func (p *Plan) markStored(position uint64) {
 // walk marks the ancestors of the stored blocks, newest first. It stops early at
 // a log prefix whose heads are all stored, so its cost follows the divergence, not the depth.
 func (p *Plan) walk() (done bool, err error) {
-	if !p.unvisited.IsEmpty() && !slices.ContainsFunc(p.view.Heads, func(head store.Head) bool { return !p.stored.Contains(head.Position) }) {
+	// Pruning may have passed the cursor.
+	p.cursor = max(p.cursor, p.log.View().Horizon.End)
+	p.unvisited.RemoveRange(0, p.cursor)
+	if !p.unvisited.IsEmpty() && !slices.ContainsFunc(p.view.Heads, func(head store.Head) bool { return !p.isSettled(head.Position) }) {
 		p.skipStoredPrefix(p.view.End)
 	}
 	for range maxPacksPerStep {
@@ -41,7 +44,7 @@ func (p *Plan) walk() (done bool, err error) {
 		if err != nil {
 			return false, err
 		}
-		if !slices.ContainsFunc(heads, func(head uint64) bool { return !p.stored.Contains(head) }) {
+		if !slices.ContainsFunc(heads, func(head uint64) bool { return !p.isSettled(head) }) {
 			p.skipStoredPrefix(end)
 		}
 	}

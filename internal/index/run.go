@@ -11,7 +11,10 @@ import (
 )
 
 // firstTablePrefix is the lowest first key byte that gets its own table. Lower keys are small and share one.
-const firstTablePrefix = 'f'
+const firstTablePrefix = 'g'
+
+// maxTableBytes splits the state of a snapshot into tables that compact independently.
+const maxTableBytes = 32 << 20
 
 // Run is a sorted set of changes that Commit applies atomically. Each first key
 // byte gets its own table, so that a compaction of one key space does not rewrite another.
@@ -21,7 +24,9 @@ type Run struct {
 	paths  []string
 	writer *sstable.Writer
 	prefix byte
-	err    error
+	// tableBytes is the uncompressed size of the current table.
+	tableBytes int
+	err        error
 }
 
 // NewRun starts a run. Concurrent runs need different names.
@@ -29,16 +34,30 @@ func (d *DB) NewRun(name string) *Run { return &Run{db: d, name: name} }
 
 // Put sets key to value, or deletes key if value is nil. Keys must ascend. Errors surface in Commit.
 func (r *Run) Put(key, value []byte) {
-	if r.err == nil && (r.writer == nil || key[0] != r.prefix && key[0] >= firstTablePrefix) {
-		r.err = r.startTable(key[0])
-	}
 	switch {
-	case r.err != nil:
+	case !r.prepareTable(key):
 	case value == nil:
 		r.err = r.writer.Delete(key)
 	default:
 		r.err = r.writer.Set(key, value)
+		r.tableBytes += len(key) + len(value)
 	}
+}
+
+// DeleteRange deletes the keys from start up to end that the index had before
+// this run. It must precede the puts of its key space.
+func (r *Run) DeleteRange(start, end []byte) {
+	if r.prepareTable(start) {
+		r.err = r.writer.DeleteRange(start, end)
+	}
+}
+
+func (r *Run) prepareTable(key []byte) bool {
+	isFull := r.tableBytes >= maxTableBytes && key[0] >= VersionedPrefix
+	if r.err == nil && (r.writer == nil || isFull || key[0] != r.prefix && key[0] >= firstTablePrefix) {
+		r.err, r.tableBytes = r.startTable(key[0]), 0
+	}
+	return r.err == nil
 }
 
 func (r *Run) startTable(prefix byte) error {
@@ -70,17 +89,30 @@ func (r *Run) finishTable() error {
 	return writer.Close()
 }
 
-// Commit applies the run durably, or not at all.
-func (r *Run) Commit() error {
-	err := errors.Join(r.err, r.finishTable())
+// Commit applies the run and others, which cover other key spaces, durably or not at all.
+func (r *Run) Commit(others ...*Run) (err error) {
+	var paths []string
+	for _, run := range append(others, r) {
+		defer run.Discard()
+		err, paths = errors.Join(err, run.err, run.finishTable()), append(paths, run.paths...)
+	}
 	if err == nil {
-		err = r.db.db.Ingest(context.Background(), r.paths)
+		err = r.db.db.Ingest(context.Background(), paths)
 	}
 	if err != nil {
-		for _, path := range r.paths {
-			_ = r.db.options.FS.Remove(path) // Open clears what remains.
-		}
 		return fmt.Errorf("write index run: %w", err)
 	}
+	for _, run := range append(others, r) {
+		run.paths = nil // Ingest has moved them.
+	}
 	return nil
+}
+
+// Discard removes the files of a run that is not committed.
+func (r *Run) Discard() {
+	_ = r.finishTable() // Its file is about to be removed.
+	for _, path := range r.paths {
+		_ = r.db.options.FS.Remove(path) // Open clears what remains.
+	}
+	r.paths = nil
 }

@@ -63,6 +63,15 @@ func (e *StreamEncoder) AppendHeader(buffer []byte, p *Pack) []byte {
 	return buffer
 }
 
+// Knows reports whether the stream has recently carried or introduced hash.
+func (e *StreamEncoder) Knows(hash block.Hash) bool {
+	_, found := e.numbers[hash.ID()]
+	return found
+}
+
+// Forget makes later packs introduce their external parents again.
+func (e *StreamEncoder) Forget() { clear(e.numbers) }
+
 func (e *StreamEncoder) push(hashes []block.Hash) {
 	if e.numbers == nil {
 		e.numbers = make(map[block.ID]uint64)

@@ -14,15 +14,25 @@ import (
 
 // Checkpoint moves every commit so far into the index, so that the next Open replays nothing.
 func (s *Store) Checkpoint() error {
-	return s.withCommitLock(func() error {
-		if err := s.checkpointFrozen(); err != nil || s.active.recordCount == 0 {
-			return err
-		}
-		if err := s.freezeActive(); err != nil {
-			return err
-		}
-		return s.checkpointFrozen()
-	})
+	if err := s.withCommitLock(s.freezeLatest); err != nil {
+		return err
+	}
+	return s.checkpointFrozen()
+}
+
+// checkpointActive is Checkpoint for a caller that holds commitMutex. It leaves no segment open.
+func (s *Store) checkpointActive() error {
+	if err := s.freezeLatest(); err != nil {
+		return err
+	}
+	return s.checkpointFrozen()
+}
+
+func (s *Store) freezeLatest() error {
+	if err := s.checkpointFrozen(); err != nil || s.active.recordCount == 0 && s.active.firstSegment == s.log.id.number && s.log.file == nil {
+		return err
+	}
+	return s.freezeActive()
 }
 
 // checkpointFrozen moves the frozen memtable, if any, into the index in one atomic ingestion.
@@ -49,9 +59,7 @@ func (s *Store) checkpointFrozen() error {
 		run.Put([]byte(key), table.mutations[key])
 	}
 	writePositions(run, table)
-	for _, at := range locations {
-		run.Put([]byte(makeNumberKey(prefixLocation, at.positions.End-1)), at.appendValue(nil))
-	}
+	writeLocations(run, locations)
 	s.writeState(run, table)
 	if err := run.Commit(); err != nil {
 		return err
@@ -66,6 +74,12 @@ func (s *Store) checkpointFrozen() error {
 func (s *Store) removeSegments(first, end uint64) {
 	for number := first; number < end; number++ {
 		_ = s.fs.Remove(s.getLogPath(fileID{number: number})) // The next Open tries again.
+	}
+}
+
+func writeLocations(run *index.Run, locations []location) {
+	for _, at := range locations {
+		run.Put([]byte(makeNumberKey(prefixLocation, at.positions.End-1)), at.appendValue(nil))
 	}
 }
 

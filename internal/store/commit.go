@@ -44,8 +44,10 @@ func (s *Store) commit(c *commit, source any) error {
 		return s.reportFailure(err)
 	}
 	if c.merged != nil {
-		if !c.local && s.mergeHook != nil {
-			s.mergeHook(at.positions, source)
+		if !c.local {
+			if s.remoteEnd = at.positions.End; s.mergeHook != nil {
+				s.mergeHook(at.positions, source)
+			}
 		}
 		if at.rawSize <= maxCachedCommitBytes && c.merged.HasValues() {
 			s.cache.add(at, c.merged)
@@ -88,15 +90,17 @@ func applyCommit(f *frontier, table *memtable, c *commit, at location) {
 
 func (s *Store) makeView(generation uint64) *View {
 	view := &View{
-		End:          s.frontier.end,
-		Heads:        s.frontier.heads,
-		Genesis:      s.frontier.genesis,
-		StagedCount:  s.frontier.staging.blockCount,
-		MissingCount: len(s.frontier.missing),
-		Replication:  s.frontier.replication,
-		Generation:   generation,
-		logOffset:    s.log.offset,
-		superseded:   make(chan struct{}),
+		End:           s.frontier.end,
+		Heads:         s.frontier.heads,
+		Genesis:       s.frontier.genesis,
+		StagedCount:   s.frontier.staging.blockCount,
+		MissingCount:  len(s.frontier.missing),
+		Replication:   s.frontier.replication,
+		Horizon:       s.frontier.horizon,
+		SnapshotCount: s.snapshotCount,
+		Generation:    generation,
+		logOffset:     s.log.offset,
+		superseded:    make(chan struct{}),
 	}
 	if s.latest != nil {
 		view.sequence = s.latest.sequence + 1

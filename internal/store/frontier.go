@@ -23,6 +23,9 @@ type frontier struct {
 	// heads is replaced, never modified, since views share it.
 	heads       []Head
 	replication Replication
+	horizon     Horizon
+	// horizonPositions indexes horizon.Heads.
+	horizonPositions map[block.ID]uint64
 	// stagedTips are the staged blocks without a stored child.
 	stagedTips map[block.Hash]struct{}
 	// missing are the parents of staged blocks that are not stored.
@@ -85,6 +88,8 @@ func (f *frontier) applyMutation(m mutation) {
 	switch {
 	case m.key == keyStaging:
 		f.staging = stagingState{reader.Uint(), reader.Uint(), reader.Uint()}
+	case m.key == keyHorizon:
+		f.setHorizon(reader)
 	case m.key == keyReplication:
 		f.replication.confirm(reader.Uint(), reader.Uint())
 	case m.key[0] == prefixMissing && m.value == nil:
@@ -100,11 +105,8 @@ func (f *frontier) applyMutation(m mutation) {
 
 // appendCheckpoint appends the fields that no mutation carries.
 func (f *frontier) appendCheckpoint(buffer []byte) []byte {
-	buffer = codec.AppendUints(append(buffer, f.genesis[:]...), f.end, uint64(len(f.heads)))
-	for _, head := range f.heads {
-		buffer = append(codec.AppendUints(buffer, head.Position), head.Hash[:]...)
-	}
-	buffer = codec.AppendUints(buffer, uint64(len(f.replication.Unreplicated)))
+	buffer = codec.AppendUints(append(buffer, f.genesis[:]...), f.end)
+	buffer = codec.AppendUints(appendHeads(buffer, f.heads), uint64(len(f.replication.Unreplicated)))
 	for _, positions := range f.replication.Unreplicated {
 		buffer = codec.AppendUints(buffer, positions.First, positions.End)
 	}
@@ -113,15 +115,27 @@ func (f *frontier) appendCheckpoint(buffer []byte) []byte {
 
 func (f *frontier) readCheckpoint(reader *codec.Reader) {
 	reader.Fill(f.genesis[:])
-	f.end = reader.Uint()
-	f.heads = make([]Head, reader.Count(reader.Len()))
-	for i := range f.heads {
-		f.heads[i].Position = reader.Uint()
-		reader.Fill(f.heads[i].Hash[:])
-	}
+	f.end, f.heads = reader.Uint(), readHeads(reader)
 	for range reader.Count(reader.Len()) {
 		f.replication.Unreplicated = append(f.replication.Unreplicated, Range{reader.Uint(), reader.Uint()})
 	}
+}
+
+func appendHeads(buffer []byte, heads []Head) []byte {
+	buffer = codec.AppendUints(buffer, uint64(len(heads)))
+	for _, head := range heads {
+		buffer = append(codec.AppendUints(buffer, head.Position), head.Hash[:]...)
+	}
+	return buffer
+}
+
+func readHeads(reader *codec.Reader) []Head {
+	heads := make([]Head, reader.Count(reader.Len()))
+	for i := range heads {
+		heads[i].Position = reader.Uint()
+		reader.Fill(heads[i].Hash[:])
+	}
+	return heads
 }
 
 // MissingBlock is a parent of a staged block that is not stored.

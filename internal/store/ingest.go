@@ -38,17 +38,28 @@ type classification struct {
 // Ingest stores the new blocks of p in one commit: it merges those whose parents
 // are all merged, and stages the others. p must have verified hashes. The commit
 // becomes durable and visible with the next Sync. source goes to the merge hook.
-func (s *Store) Ingest(p *pack.Pack, source any, now time.Time) (result IngestResult, err error) {
+func (s *Store) Ingest(p *pack.Pack, source any, now time.Time) (IngestResult, error) {
+	return s.IngestAbove(0, p, source, now)
+}
+
+// IngestAbove is Ingest for a pack that has no block behind the horizon that ended
+// at verifiedEnd. Under any other horizon, blocks that may be pruned ones count as duplicates.
+func (s *Store) IngestAbove(verifiedEnd uint64, p *pack.Pack, source any, now time.Time) (result IngestResult, err error) {
 	err = s.withCommitLock(func() error {
-		result, err = s.ingest(p, source, false, now)
+		result, err = s.ingest(p, ingestOrigin{source: source, mayBePruned: verifiedEnd != s.frontier.horizon.End}, now)
 		return err
 	})
 	return result, err
 }
 
-func (s *Store) ingest(p *pack.Pack, source any, local bool, now time.Time) (IngestResult, error) {
+type ingestOrigin struct {
+	source             any
+	local, mayBePruned bool
+}
+
+func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (IngestResult, error) {
 	var result IngestResult
-	classes, err := s.classify(p)
+	classes, err := s.classify(p, origin.mayBePruned)
 	if err != nil {
 		return result, err
 	}
@@ -62,7 +73,7 @@ func (s *Store) ingest(p *pack.Pack, source any, local bool, now time.Time) (Ing
 		return result, err
 	}
 	result.Duplicates = p.Len()
-	c, staging := &commit{local: local}, s.frontier.staging
+	c, staging := &commit{local: origin.local}, s.frontier.staging
 	if toMerge != nil {
 		c.merged = &LogPack{Pack: toMerge, First: s.frontier.end, ExternalPositions: selectExternals(p, toMerge, classes.positions)}
 		staging.cursor = min(staging.cursor, s.resolveMissing(c, toMerge))
@@ -81,7 +92,7 @@ func (s *Store) ingest(p *pack.Pack, source any, local bool, now time.Time) (Ing
 	if result.Merged+result.Staged == 0 {
 		return result, nil
 	}
-	return result, s.commit(c, source)
+	return result, s.commit(c, origin.source)
 }
 
 // selectExternals maps attributes, indexed like the table of whole, to the externals of a subset of it.
@@ -101,14 +112,14 @@ func selectExternals[T any](whole, subset *pack.Pack, attributes []T) []T {
 	return selected
 }
 
-func (s *Store) classify(p *pack.Pack) (*classification, error) {
+func (s *Store) classify(p *pack.Pack, mayBePruned bool) (*classification, error) {
 	classes := &classification{make([]blockState, len(p.Table)), make([]uint64, len(p.Table)), make([]bool, len(p.Table)), true}
 	nextPosition := s.frontier.end
 	for i, hash := range p.Table {
 		var err error
 		if i < p.ExternalCount {
 			classes.states[i], classes.positions[i], err = s.locate(hash.ID(), true, 0)
-		} else {
+		} else if !mayBePruned || s.isAboveHorizon(classes, p, i) {
 			err = s.classifyBlock(classes, p, i)
 		}
 		if err != nil {

@@ -12,18 +12,20 @@ import (
 // mutations; a checkpoint derives the next three; the value copier writes the rest.
 const (
 	keyCheckpoint  = "ac" // frontier and first unreplayed segment
+	keyHorizon     = "ah" // Horizon
 	keyReplication = "ar" // Replication.PeerEnd and RelayEnd
 	keyStaging     = "as" // stagingState
 	prefixSetting  = "az" // + name: an opaque value of the caller
 
-	prefixMissing     = 'b' // + hash: missingEntry
-	prefixPrefixHeads = 'c' // + interval number: the heads of a log prefix
-	prefixStagedTip   = 'd' // + hash
-	prefixStagedState = 'e' // + staged pack number: stagedPackState
-	prefixStagedPack  = 'f' // + staged pack number: the pack
-	prefixStagedBlock = 'g' // + block ID
+	prefixPrunedBlock = 'b' // + block ID: a block that is known to be behind the horizon
+	prefixMissing     = 'c' // + hash: missingEntry
+	prefixPrefixHeads = 'd' // + interval number: the heads of a log prefix
+	prefixStagedTip   = 'e' // + hash
+	prefixStagedState = 'f' // + staged pack number: stagedPackState
+	prefixStagedPack  = 'g' // + staged pack number: the pack
+	prefixStagedBlock = 'h' // + block ID
 
-	prefixPosition = 'h'                   // + block ID: log position
+	prefixPosition = 'i'                   // + block ID: log position
 	prefixLocation = 'p'                   // + last position of a pack: location
 	prefixState    = index.VersionedPrefix // + key + version: Entry
 	prefixValue    = index.ValuePrefix     // + key + version: author and value

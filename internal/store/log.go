@@ -70,6 +70,11 @@ func (s *Store) ReadHash(position uint64) (block.Hash, error) {
 		}
 	}
 	s.mutex.RUnlock()
+	for _, head := range s.View().Horizon.Heads {
+		if head.Position == position {
+			return head.Hash, nil
+		}
+	}
 	source, err := s.ReadPack(position, DepthLinks)
 	if err != nil {
 		return block.Hash{}, err
@@ -94,6 +99,9 @@ func (s *Store) ReadPrefixHeads(position uint64) (end uint64, heads []uint64, er
 }
 
 func (s *Store) findLocation(position uint64) (location, error) {
+	if err := s.checkRetained(position); err != nil {
+		return location{}, err
+	}
 	s.mutex.RLock()
 	for _, table := range []*memtable{s.active, s.frozen} {
 		if table != nil && position-table.base < uint64(len(table.hashes)) {

@@ -10,7 +10,7 @@ import (
 // saves the index read whenever the memtables reach back that far.
 func (s *Store) findMerged(id block.ID, minPosition uint64) (position uint64, found bool, err error) {
 	s.mutex.RLock()
-	base := s.active.base
+	base, isPruned := s.active.base, s.frontier.horizon.End > 0
 	if position, found = s.active.findPosition(id); !found && s.frozen != nil {
 		base = s.frozen.base
 		position, found = s.frozen.findPosition(id)
@@ -20,7 +20,10 @@ func (s *Store) findMerged(id block.ID, minPosition uint64) (position uint64, fo
 		return position, found, nil
 	}
 	value, err := s.index.Get([]byte(makeIDKey(prefixPosition, id)))
-	return codec.NewReader(value).Uint(), value != nil, err
+	if position, found = codec.NewReader(value).Uint(), value != nil; isPruned && err == nil {
+		return s.findBehindHorizon(id, position, found)
+	}
+	return position, found, err
 }
 
 // FindPosition returns the log position of a block that is merged and durable.

@@ -23,11 +23,27 @@ func shouldRepack(table *memtable) bool {
 }
 
 // repack rewrites the memtable's blocks as full packs in one file. Log positions do not change.
-func (s *Store) repack(table *memtable) (locations []location, err error) {
+func (s *Store) repack(table *memtable) ([]location, error) {
 	if len(table.locations) == 0 {
 		return nil, nil
 	}
-	writer, err := s.createLogFile(fileID{table.firstSegment, true}, 0)
+	return s.writePackFile(fileID{table.firstSegment, true}, func(joiner *packJoiner) error {
+		for _, at := range table.locations {
+			source, err := s.readLocation(at, DepthPayload)
+			if err == nil {
+				err = joiner.add(source)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// writePackFile durably writes the packs that fill adds to joiner.
+func (s *Store) writePackFile(id fileID, fill func(joiner *packJoiner) error) (locations []location, err error) {
+	writer, err := s.createLogFile(id, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -38,14 +54,8 @@ func (s *Store) repack(table *memtable) (locations []location, err error) {
 		locations = append(locations, at)
 		return err
 	}}
-	for _, at := range table.locations {
-		source, err := s.readLocation(at, DepthPayload)
-		if err == nil {
-			err = joiner.add(source)
-		}
-		if err != nil {
-			return nil, err
-		}
+	if err := fill(&joiner); err != nil {
+		return nil, err
 	}
 	if err := joiner.flush(); err != nil {
 		return nil, err

@@ -68,7 +68,7 @@ func (s *Store) loadCheckpoint() (*loadedState, error) {
 			s.removeSegments(firstObsolete, firstSegment)
 		}
 	}
-	for _, prefix := range []string{keyReplication, keyStaging, string(prefixMissing), string(prefixStagedTip)} {
+	for _, prefix := range []string{keyHorizon, keyReplication, keyStaging, string(prefixMissing), string(prefixStagedTip)} {
 		err = errors.Join(err, s.index.Visit([]byte(prefix), func(key, value []byte) error {
 			f.applyMutation(mutation{string(key), append(present, value...)}) //nolint:gocritic // Makes an empty value non-nil.
 			return nil

@@ -73,6 +73,10 @@ func (r *Replication) addLocal(positions Range) {
 	r.Unreplicated = ranges
 }
 
+func (r *Replication) makeMutation() mutation {
+	return mutation{keyReplication, codec.AppendUints(nil, r.PeerEnd, r.RelayEnd)}
+}
+
 func (r *Replication) confirm(peerEnd, relayEnd uint64) {
 	r.PeerEnd, r.RelayEnd = peerEnd, relayEnd
 	r.Unreplicated = slices.DeleteFunc(slices.Clone(r.Unreplicated), func(positions Range) bool { return positions.End <= peerEnd })
@@ -92,6 +96,7 @@ func (s *Store) ConfirmReplicated(end uint64, byRelay bool) error {
 		if peerEnd == current.PeerEnd && relayEnd == current.RelayEnd {
 			return nil
 		}
-		return s.commit(&commit{mutations: []mutation{{keyReplication, codec.AppendUints(nil, peerEnd, relayEnd)}}}, nil)
+		confirmed := Replication{PeerEnd: peerEnd, RelayEnd: relayEnd}
+		return s.commit(&commit{mutations: []mutation{confirmed.makeMutation()}}, nil)
 	})
 }

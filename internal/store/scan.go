@@ -24,7 +24,9 @@ type Scanner struct {
 	stateKey []byte
 
 	// values holds the versions below valueEnd that were still live there.
-	values      *index.Iterator
+	values *index.Iterator
+	// firstValues is what values was at first. It has the versions superseded since, which the log may have pruned.
+	firstValues *index.Iterator
 	valuePrefix []byte
 	valueEnd    uint64
 	valueKey    []byte
@@ -44,13 +46,24 @@ type tableCursor struct {
 
 // NewScanner starts a scan of the keys that begin with prefix and are greater than startAfter.
 func (s *Store) NewScanner(prefix, startAfter []byte) (*Scanner, error) {
+	return s.openScanner(prefix, startAfter, func() (*View, []*memtable, *index.Iterator, error) {
+		state, err := s.index.NewIterator(appendKeyPrefix(nil, prefixState, prefix))
+		return s.View(), []*memtable{s.active, s.frozen}, state, err
+	})
+}
+
+// openScanner calls openState under the store's mutex.
+func (s *Store) openScanner(prefix, startAfter []byte, openState func() (*View, []*memtable, *index.Iterator, error)) (*Scanner, error) {
 	scanner := &Scanner{store: s, valuePrefix: appendKeyPrefix(nil, prefixValue, prefix)}
 	s.mutex.Lock()
-	tables := []*memtable{s.active, s.frozen}
-	state, err := s.index.NewIterator(appendKeyPrefix(nil, prefixState, prefix))
+	view, tables, state, err := openState()
 	if err == nil {
-		scanner.end, scanner.state = s.View().End, state
-		s.scanners[scanner] = struct{}{}
+		scanner.end, scanner.state, scanner.valueEnd = view.End, state, s.values.end.Load()
+		if scanner.values, err = s.index.NewIterator(scanner.valuePrefix); err != nil {
+			err = errors.Join(err, state.Close())
+		} else {
+			s.scanners[scanner] = struct{}{}
+		}
 	}
 	s.mutex.Unlock()
 	if err != nil {
@@ -133,6 +146,9 @@ func (c *Scanner) ReadContent(entry Entry) (Content, error) {
 	if entry.Position < c.valueEnd && c.seekValue(entry.Version) {
 		return decodeContent(c.values.Value()), nil
 	}
+	if entry.Position < c.valueEnd && c.firstValues != nil && c.firstValues.SeekGE(c.valueKey) && bytes.Equal(c.firstValues.Key(), c.valueKey) {
+		return decodeContent(c.firstValues.Value()), nil
+	}
 	return c.store.readLoggedContent(c.key, entry)
 }
 
@@ -153,7 +169,9 @@ func (c *Scanner) advanceValues(position uint64) error {
 	if err != nil {
 		return err
 	}
-	if c.values != nil {
+	if c.firstValues == nil {
+		c.firstValues = c.values
+	} else {
 		_ = c.values.Close() // A read error has already sent that read to the log.
 	}
 	c.values, c.valueEnd = values, end
@@ -181,9 +199,9 @@ func (c *Scanner) Close() error {
 	c.store.mutex.Lock()
 	delete(c.store.scanners, c)
 	c.store.mutex.Unlock()
-	err := c.state.Close()
-	if c.values != nil {
-		err = errors.Join(err, c.values.Close())
+	err := errors.Join(c.state.Close(), c.values.Close())
+	if c.firstValues != nil {
+		err = errors.Join(err, c.firstValues.Close())
 	}
 	return err
 }

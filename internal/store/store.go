@@ -91,6 +91,8 @@ type Store struct {
 	latest    *View
 	log       logWriter
 	mergeHook MergeHook
+	// remoteEnd follows the last block from a peer. snapshotCount is View.SnapshotCount.
+	remoteEnd, snapshotCount uint64
 
 	// These are guarded by mutex.
 	frozen *memtable

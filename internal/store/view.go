@@ -34,6 +34,9 @@ type View struct {
 	StagedCount  uint64
 	MissingCount int
 	Replication  Replication
+	Horizon      Horizon
+	// SnapshotCount is the number of snapshots installed since Open. Each voids all earlier positions.
+	SnapshotCount uint64
 	// Generation changes when unsynced commits are discarded. Positions at or
 	// above End that were learned under an earlier generation are void.
 	Generation uint64
@@ -52,7 +55,7 @@ func (v *View) Superseded() <-chan struct{} { return v.superseded }
 func (v *View) Digest() block.ID {
 	v.digestOnce.Do(func() {
 		hasher := sha256.New()
-		for _, hash := range slices.SortedFunc(slices.Values(listHashes(v.Heads)), block.CompareHashes) {
+		for _, hash := range slices.SortedFunc(slices.Values(ListHashes(v.Heads)), block.CompareHashes) {
 			hasher.Write(hash[:])
 		}
 		v.digest = block.ID(hasher.Sum(nil))
@@ -60,7 +63,8 @@ func (v *View) Digest() block.ID {
 	return v.digest
 }
 
-func listHashes(heads []Head) []block.Hash {
+// ListHashes returns the hash of each head.
+func ListHashes(heads []Head) []block.Hash {
 	hashes := make([]block.Hash, len(heads))
 	for i, head := range heads {
 		hashes[i] = head.Hash

@@ -96,7 +96,7 @@ func (s *Store) commitWrites(writes []*Write) {
 	if err == nil {
 		err = group.joinHeads()
 	}
-	group.parents = listHashes(s.frontier.heads)
+	group.parents = ListHashes(s.frontier.heads)
 	for _, write := range writes {
 		if err == nil {
 			err = group.add(write)
@@ -117,7 +117,7 @@ func (s *Store) commitWrites(writes []*Write) {
 // only on the set of heads, so replicas with equal heads create the same ones.
 func (g *writeGroup) joinHeads() error {
 	for len(g.store.frontier.heads) > block.MaxParents {
-		heads := listHashes(g.store.frontier.heads)
+		heads := ListHashes(g.store.frontier.heads)
 		slices.SortFunc(heads, block.CompareHashes)
 		for g.parents = range slices.Chunk(heads, block.MaxParents) {
 			if len(g.parents) == 1 {
@@ -208,7 +208,7 @@ func (g *writeGroup) flush() error {
 	built, err := g.builder.Build()
 	if err == nil {
 		var result IngestResult
-		result, err = g.store.ingest(built, nil, true, g.now)
+		result, err = g.store.ingest(built, ingestOrigin{local: true}, g.now)
 		// A peer may have sent the same block, which then waits in the ready queue.
 		for due := result.Merged < built.Len(); due && err == nil; {
 			due, err = g.store.sweepStaging()

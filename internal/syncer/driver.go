@@ -23,8 +23,11 @@ const (
 	maxPacksInMemory  = 2
 )
 
-// Run calls Tick in real time until ctx ends.
+// Run calls Tick and Maintain in real time until ctx ends.
 func (r *Replica) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { r.runMaintenance(ctx) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -35,6 +38,18 @@ func (r *Replica) Run(ctx context.Context) {
 			return
 		case <-timer.C:
 		case <-view.Superseded():
+		}
+	}
+}
+
+func (r *Replica) runMaintenance(ctx context.Context) {
+	for ctx.Err() == nil {
+		if !r.Maintain(ctx, time.Now()) {
+			select {
+			case <-ctx.Done():
+			case <-r.maintenanceRequests:
+			case <-time.After(time.Second):
+			}
 		}
 	}
 }
@@ -69,7 +84,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) e
 				abort(err)
 			}
 		}
-		if m.incoming != nil {
+		if m.hasPayload() {
 			<-packSlots
 		}
 		if m.kind == kindPong {
@@ -100,7 +115,7 @@ func (s *Session) readMessages(connection Connection, messages chan<- *Message, 
 		if err != nil {
 			return err
 		}
-		if m.incoming != nil {
+		if m.hasPayload() {
 			packSlots <- struct{}{}
 		}
 		messages <- m

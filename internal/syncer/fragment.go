@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/snapshot"
 )
 
 // A pack travels as its header and payload, cut into fragments between which
@@ -32,16 +33,18 @@ type outgoingPack struct {
 	header, payload []byte
 }
 
-func newOutgoingPack(encoder *pack.StreamEncoder, p *pack.Pack, partials []partialOffer) *outgoingPack {
-	out := &outgoingPack{header: encoder.AppendHeader(nil, p), payload: p.Payload}
-	resumable := p.Len() == 1 && len(p.Payload) > fragmentBytes
-	out.prefix = codec.AppendUints([]byte{byte(kindPackStart)}, uint64(len(out.header)), uint64(len(p.Payload)))
+// newOutgoing starts a pack, or a snapshot chunk if header is empty. isRepeatable
+// says that the next connection would produce the same payload.
+func newOutgoing(header, payload []byte, isRepeatable bool, partials []partialOffer) *outgoingPack {
+	out := &outgoingPack{header: header, payload: payload}
+	resumable := isRepeatable && len(payload) > fragmentBytes
+	out.prefix = codec.AppendUints([]byte{byte(kindPackStart)}, uint64(len(header)), uint64(len(payload)))
 	if out.prefix = codec.AppendBool(out.prefix, resumable); resumable {
-		digest, offset := digestPayload(p.Payload), 0
+		digest, offset := digestPayload(payload), 0
 		if index := slices.IndexFunc(partials, func(offer partialOffer) bool { return offer.digest == digest }); index >= 0 {
-			offset = min(partials[index].size, len(p.Payload))
+			offset = min(partials[index].size, len(payload)-1)
 		}
-		out.prefix, out.payload = codec.AppendUints(append(out.prefix, digest[:]...), uint64(offset)), p.Payload[offset:]
+		out.prefix, out.payload = codec.AppendUints(append(out.prefix, digest[:]...), uint64(offset)), payload[offset:]
 	}
 	return out
 }
@@ -86,8 +89,14 @@ func (s *Session) Decode(now time.Time, frame []byte) (*Message, error) {
 			return nil, err
 		}
 	}
-	incoming, err := s.addFragment(now, reader.Rest())
-	return &Message{kind: kindFragment, number: uint64(len(frame)), incoming: incoming}, err
+	a, m := s.assembly, &Message{kind: kindFragment, number: uint64(len(frame)), flag: s.assembly.headerSize == 0}
+	isComplete, err := s.addFragment(now, reader.Rest())
+	if isComplete && m.flag {
+		m.chunk, err = snapshot.DecodeChunk(a.payload)
+	} else if isComplete {
+		m.incoming, err = pack.Parse(a.header, a.payload)
+	}
+	return m, err
 }
 
 func (s *Session) startAssembly(now time.Time, reader *codec.Reader) (err error) {
@@ -110,11 +119,11 @@ func (s *Session) startAssembly(now time.Time, reader *codec.Reader) (err error)
 	return nil
 }
 
-func (s *Session) addFragment(now time.Time, data []byte) (*pack.Incoming, error) {
+func (s *Session) addFragment(now time.Time, data []byte) (isComplete bool, err error) {
 	a := s.assembly
 	headerPart := min(len(data), a.headerSize-len(a.header))
 	if len(data) == 0 || len(data)-headerPart > a.payloadSize-len(a.payload) {
-		return nil, fmt.Errorf("%w: pack fragment of %d bytes does not fit the declared size", codec.ErrMalformed, len(data))
+		return false, fmt.Errorf("%w: pack fragment of %d bytes does not fit the declared size", codec.ErrMalformed, len(data))
 	}
 	a.header, a.payload = append(a.header, data[:headerPart]...), append(a.payload, data[headerPart:]...)
 	if len(a.header) < a.headerSize || len(a.payload) < a.payloadSize {
@@ -122,17 +131,17 @@ func (s *Session) addFragment(now time.Time, data []byte) (*pack.Incoming, error
 			a.savedAt = now
 			s.savePartial()
 		}
-		return nil, nil //nolint:nilnil // The pack is not complete yet.
+		return false, nil
 	}
 	s.assembly = nil
 	if a.savedSize > 0 && digestPayload(a.payload) != a.digest {
 		s.replica.partials.remove(a.digest)
-		return nil, errors.New("a resumed block does not match its digest, and will be fetched again")
+		return false, errors.New("a resumed block does not match its digest, and will be fetched again")
 	}
 	if a.resumable {
 		s.replica.partials.remove(a.digest)
 	}
-	return pack.Parse(a.header, a.payload)
+	return true, nil
 }
 
 // savePartial makes the received part of a large block durable.

@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -78,6 +79,10 @@ func (r *Replica) probeGaps() {
 			delete(r.gapRecords, id)
 		}
 	}
+	r.gapSet = maps.Clone(listed)
+	for _, id := range r.listPossiblyPruned() {
+		add(id)
+	}
 	if len(gaps) > maxGapCount {
 		r.probeOffset = (r.probeOffset + maxGapCount) % len(gaps)
 		gaps = slices.Concat(gaps[r.probeOffset:], gaps[:r.probeOffset])[:maxGapCount]
@@ -119,10 +124,18 @@ func (s *Session) answerReadQueries(now time.Time) {
 		}
 		s.queueUnlocked(answer)
 	}
-	if readable := slices.DeleteFunc(watched, func(id block.ID) bool { return !r.source.isReadable(id) }); len(readable) > 0 {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		s.gaps.watched = slices.DeleteFunc(slices.Clone(s.gaps.watched), func(id block.ID) bool { return slices.Contains(readable, id) })
-		s.queue(&Message{kind: kindReadable, ids: readable})
+	s.reportWatched(kindPruned, watched, s.sender.isPruned)
+	s.reportWatched(kindReadable, watched, func(id block.ID) bool { return !s.sender.isPruned(id) && r.source.isReadable(id) })
+}
+
+// reportWatched sends the blocks of watched that match, and stops watching them.
+func (s *Session) reportWatched(kind messageKind, watched []block.ID, matches func(block.ID) bool) {
+	matching := slices.DeleteFunc(slices.Clone(watched), func(id block.ID) bool { return !matches(id) })
+	if len(matching) == 0 {
+		return
 	}
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	s.gaps.watched = slices.DeleteFunc(slices.Clone(s.gaps.watched), func(id block.ID) bool { return slices.Contains(matching, id) })
+	s.queue(&Message{kind: kind, ids: matching})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/dag"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/snapshot"
 )
 
 // Protocol is the version of the sync messages.
@@ -55,6 +56,11 @@ const (
 	kindReadable
 	kindConfirm
 	kindConfirmed
+	kindPruned
+	kindSnapshotOpen
+	kindSnapshotTarget
+	kindSnapshotRange
+	kindCount
 )
 
 // hello is the first message in each direction.
@@ -82,6 +88,10 @@ type fetchRequest struct {
 	exclusive bool
 	follow    bool
 	partials  []partialOffer
+	// horizon are the heads of the receiver's pruned history, of horizonEnd blocks.
+	horizon         []block.ID
+	horizonEnd      uint64
+	acceptsSnapshot bool
 }
 
 // queryKind says what a query asks of each block.
@@ -94,6 +104,10 @@ const (
 	queryClaim
 	// queryReadable is asked by a receiver, to learn whether two peers offer the same history.
 	queryReadable
+	// queryMerged asks a relay whether it has durably merged the blocks.
+	queryMerged
+	// querySnapshot asks whether the open snapshot contains them.
+	querySnapshot
 )
 
 // endReason says why a fetch ended.
@@ -106,6 +120,8 @@ const (
 	endDeferred
 	// endFailed means that the sender could not read its index.
 	endFailed
+	// endSnapshot means that a snapshot costs less than the remaining blocks.
+	endSnapshot
 )
 
 // Message is a decoded frame. Each kind uses a few of the fields.
@@ -113,7 +129,8 @@ type Message struct {
 	kind messageKind
 	// number is a timestamp, byte count, query kind or end reason.
 	number uint64
-	// flag marks the last heads frame, a refused claim, or a route through the receiver.
+	// flag marks the last heads frame, a refused claim, a route through the receiver,
+	// a verified horizon, a resumed download, or a fragment of a snapshot chunk.
 	flag    bool
 	ids     []block.ID
 	answers []bool
@@ -122,9 +139,13 @@ type Message struct {
 	announcement announcement
 	route        route
 	fetch        fetchRequest
-	// incoming is set on the fragment that completes a pack.
+	snapshot     snapshotMessage
+	// The fragment that completes a pack or a snapshot chunk carries it.
 	incoming *pack.Incoming
+	chunk    *snapshot.Chunk
 }
+
+func (m *Message) hasPayload() bool { return m.incoming != nil || m.chunk != nil }
 
 // hasNumber and maxIDCount give the layout of the kinds without their own encoding.
 func (k messageKind) hasNumber() bool {
@@ -135,9 +156,9 @@ func (k messageKind) maxIDCount() int {
 	switch k {
 	case kindHeads:
 		return maxHeadsPerFrame
-	case kindQuery:
+	case kindQuery, kindSnapshotOpen:
 		return maxQueryCount
-	case kindGaps, kindProbe, kindReadable:
+	case kindGaps, kindProbe, kindReadable, kindPruned:
 		return maxGapCount
 	case kindConfirm:
 		return 1
@@ -146,7 +167,9 @@ func (k messageKind) maxIDCount() int {
 	}
 }
 
-func (k messageKind) hasFlag() bool { return k == kindHeads || k == kindAnswer || k == kindRoute }
+func (k messageKind) hasFlag() bool {
+	return k == kindHeads || k == kindAnswer || k == kindRoute || k == kindPruned || k == kindSnapshotOpen
+}
 
 func (m *Message) encode() []byte {
 	frame := []byte{byte(m.kind)}
@@ -172,10 +195,10 @@ func (m *Message) encode() []byte {
 	case kindFetch:
 		f := &m.fetch
 		frame = codec.AppendBool(codec.AppendBool(codec.AppendBool(frame, f.exclusive), f.follow), f.Complete)
-		frame = codec.AppendUints(appendIDs(appendIDs(frame, f.Have), f.Missing), uint64(len(f.partials)))
-		for _, partial := range f.partials {
-			frame = codec.AppendUints(append(frame, partial.digest[:]...), uint64(partial.size))
-		}
+		frame = appendPartials(appendIDs(appendIDs(frame, f.Have), f.Missing), f.partials)
+		frame = codec.AppendBool(codec.AppendUints(appendIDs(frame, f.horizon), f.horizonEnd), f.acceptsSnapshot)
+	case kindSnapshotTarget, kindSnapshotRange:
+		frame = m.snapshot.append(frame, m.kind)
 	case kindAnswer:
 		bitmap := make([]byte, (len(m.answers)+7)/8)
 		for i, answer := range m.answers {
@@ -192,7 +215,7 @@ func (m *Message) encode() []byte {
 // decodeMessage decodes every kind but the parts of a pack.
 func decodeMessage(kind messageKind, reader *codec.Reader) (*Message, error) {
 	m := &Message{kind: kind}
-	if kind > kindConfirmed {
+	if kind >= kindCount {
 		reader.Failf("unknown message kind %d", kind)
 	}
 	if kind.hasNumber() {
@@ -228,11 +251,9 @@ func decodeMessage(kind messageKind, reader *codec.Reader) (*Message, error) {
 		f := &m.fetch
 		f.exclusive, f.follow, f.Complete = reader.Bool(), reader.Bool(), reader.Bool()
 		f.Have, f.Missing = readIDs(reader, maxHaveCount), readIDs(reader, maxMissingCount)
-		f.partials = make([]partialOffer, reader.Count(maxPartialCount))
-		for i := range f.partials {
-			reader.Fill(f.partials[i].digest[:])
-			f.partials[i].size = reader.Count(maxPayloadBytes)
-		}
+		f.partials, f.horizon, f.horizonEnd, f.acceptsSnapshot = readPartials(reader), readIDs(reader, snapshot.MaxHeads), reader.Uint(), reader.Bool()
+	case kindSnapshotTarget, kindSnapshotRange:
+		m.snapshot.read(reader, kind)
 	case kindAnswer:
 		m.answers = make([]bool, reader.Count(maxQueryCount))
 		bitmap := reader.Next((len(m.answers) + 7) / 8)

@@ -66,12 +66,14 @@ func (s *Session) evaluateOffer(now time.Time) {
 		return
 	}
 	offer.newIDs = nil
-	if offer.latest.digest == view.Digest() {
+	// The heads of a peer that is behind the horizon cannot be recognised, and it could not serve a fetch.
+	isNothingNew := offer.latest.digest == view.Digest() || offer.latest.end < view.Horizon.End
+	if isNothingNew {
 		offer.pendingSince = time.Time{}
 	} else if !offer.pendingSince.IsZero() {
 		offer.newIDs = s.listNewHeads(&offer.pending)
 	}
-	if len(offer.newIDs) == 0 && offer.latest.digest != view.Digest() && (offer.pendingSince.IsZero() || offer.pending.digest != offer.latest.digest) {
+	if len(offer.newIDs) == 0 && !isNothingNew && (offer.pendingSince.IsZero() || offer.pending.digest != offer.latest.digest) {
 		offer.pending, offer.pendingSince = offer.latest, now
 		offer.newIDs = s.listNewHeads(&offer.pending)
 	}

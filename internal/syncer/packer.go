@@ -44,6 +44,10 @@ func (p *packer) takePack(sizeLimit int) (*pack.Pack, error) {
 	var builder pack.Builder
 	for len(p.pending) > 0 {
 		position := p.pending[0].First
+		if horizonEnd := p.source.store.View().Horizon.End; position < horizonEnd {
+			p.skipTo(horizonEnd)
+			continue
+		}
 		if !p.load(position) {
 			break
 		}

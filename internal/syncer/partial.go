@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/fileutil"
 )
 
@@ -20,6 +21,23 @@ const maxPartialFiles = 64
 type partialOffer struct {
 	digest block.ID
 	size   int
+}
+
+func appendPartials(frame []byte, offers []partialOffer) []byte {
+	frame = codec.AppendUints(frame, uint64(len(offers)))
+	for _, offer := range offers {
+		frame = codec.AppendUints(append(frame, offer.digest[:]...), uint64(offer.size))
+	}
+	return frame
+}
+
+func readPartials(reader *codec.Reader) []partialOffer {
+	offers := make([]partialOffer, reader.Count(maxPartialCount))
+	for i := range offers {
+		reader.Fill(offers[i].digest[:])
+		offers[i].size = reader.Count(maxPayloadBytes)
+	}
+	return offers
 }
 
 type partialFile struct {

@@ -21,10 +21,13 @@ const (
 var errNoFetch = errors.New("peer sent part of a fetch that was not requested")
 
 // startFetch sends the replica's sync position, from which any peer can resume exactly.
-func (s *Session) startFetch(exclusive, follow bool) {
+func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 	r := s.replica
 	tips := r.store.Tips()
 	request := fetchRequest{exclusive: exclusive, follow: follow, partials: r.partials.listOffers(s.peer.Name)}
+	horizon := r.store.View().Horizon
+	request.horizon, request.horizonEnd, request.acceptsSnapshot = listIDs(horizon.Heads), horizon.End, s.peer.IsRelay && r.acceptsSnapshot(now)
+	s.horizon, s.fetch.isOutdated = horizonState{requestedEnd: horizon.End}, false
 	for _, hash := range tips.Staged {
 		request.Have = append(request.Have, hash.ID())
 	}
@@ -73,10 +76,20 @@ func (r *Replica) isStored(id block.ID) bool {
 func (s *Session) handleFragment(now time.Time, m *Message) error {
 	r := s.replica
 	r.mutex.Lock()
-	running := s.fetch.phase != phaseIdle
+	isExpected, horizon := s.fetch.phase != phaseIdle, s.horizon
+	if c := &r.snapshotClient; m.flag {
+		if isExpected = c.session == s && c.step == stepStreaming; isExpected {
+			c.lastProgress = now
+		}
+	}
 	r.mutex.Unlock()
-	if !running {
+	if !isExpected {
 		return errNoFetch
+	}
+	if m.chunk != nil {
+		if err := s.handleChunk(now, m.chunk); err != nil {
+			return err
+		}
 	}
 	var result store.IngestResult
 	if m.incoming != nil {
@@ -84,7 +97,7 @@ func (s *Session) handleFragment(now time.Time, m *Message) error {
 		if err != nil {
 			return err
 		}
-		if result, err = r.store.Ingest(p, s, now); err != nil {
+		if result, err = r.store.IngestAbove(horizon.getVerifiedHorizon(), p, s, now); err != nil {
 			r.recordIngestFailure(now, err)
 			return fmt.Errorf("store received blocks: %w", err)
 		}
@@ -145,6 +158,7 @@ func (s *Session) handleFetchEvent(now time.Time, m *Message) error {
 		r.scheduler.recordCaughtUp(now, &s.fetch)
 	case kindEnd:
 		r.scheduler.recordEnd(now, &s.fetch, endReason(m.number))
+		r.snapshotClient.isWanted = r.snapshotClient.isWanted || m.number == uint64(endSnapshot) && r.acceptsSnapshot(now)
 	default:
 	}
 	s.fetch.lastProgress = now
@@ -166,10 +180,23 @@ func (s *Session) handleQuery(now time.Time, m *Message) error {
 	if m.number == uint64(queryReadable) {
 		return s.queueReadQuery(m.ids)
 	}
-	if m.number == uint64(queryStored) {
+	switch m.number {
+	case uint64(queryStored):
 		for i, id := range m.ids {
 			answer.answers[i] = r.isStored(id)
 		}
+	case uint64(queryMerged):
+		for i, id := range m.ids {
+			answer.answers[i] = r.isRetained(id)
+		}
+		s.queueUnlocked(answer)
+		return nil
+	case uint64(querySnapshot):
+		err := s.answerSnapshotQuery(m.ids, answer.answers)
+		if err == nil {
+			s.queueUnlocked(answer)
+		}
+		return err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -35,7 +35,7 @@ type Config struct {
 	Name    string
 	IsRelay bool
 	Store   *store.Store
-	// FS and Directory hold partly received blocks.
+	// FS and Directory hold partly received blocks and snapshots.
 	FS        vfs.FS
 	Directory string
 	// RunID is a random number that differs in each run of the process.
@@ -44,6 +44,10 @@ type Config struct {
 	ExpectsInbound bool
 	// ForceReady skips the wait of a joining or recovering node.
 	ForceReady bool
+	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot. At 0 a node neither offers nor takes one.
+	SnapshotMinBytes int64
+	// RetentionBytes is the size to which a tablet prunes its log. At 0 it never prunes.
+	RetentionBytes int64
 	// Synchronous reads blocks without goroutines or timeouts, for simulation.
 	Synchronous bool
 	Logger      *slog.Logger
@@ -64,7 +68,10 @@ type Replica struct {
 	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
 	bulkSlots chan struct{}
 
-	blocksReceived, blocksDuplicate, walksStarted atomic.Uint64
+	blocksReceived, blocksDuplicate, walksStarted, snapshotsInstalled atomic.Uint64
+
+	snapshotClient      snapshotClient
+	maintenanceRequests chan struct{}
 
 	// mutex guards the fields below and the control state of every session. The
 	// store's merge hook takes it, so it is never held while committing.
@@ -73,9 +80,14 @@ type Replica struct {
 	scheduler scheduler
 	readiness readiness
 	// claims maps blocks to the shared fetch that is delivering them.
-	claims      map[block.ID]*Session
-	gapRecords  map[block.ID]gapRecord
+	claims     map[block.ID]*Session
+	gapRecords map[block.ID]gapRecord
+	// gapSet has the gaps of the last probe. awaited are the blocks that readers wait for.
+	gapSet      map[block.ID]bool
+	awaited     []block.ID
 	probeOffset int
+	pins        []*pinnedView
+	pruning     *pruning
 
 	parent          *Session
 	route           route
@@ -88,7 +100,8 @@ type Replica struct {
 		peerName string
 		size     uint64
 	}
-	generation                            uint64
+	// generation and snapshotCount are those of the view that the sessions' positions refer to.
+	generation, snapshotCount             uint64
 	nextCheck, nextProbe, nextCounterSave time.Time
 }
 
@@ -104,24 +117,25 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r := &Replica{
 		config: config, store: config.Store, logger: config.Logger,
 		rank: computeRank(config.Name, config.IsRelay), startedAt: now,
-		source:      source{store: config.Store, synchronous: config.Synchronous, hung: make(map[any]struct{})},
-		counters:    counterSet{unsaved: make(map[string]deviceCounter)},
-		bulkSlots:   make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
-		claims:      make(map[block.ID]*Session),
-		gapRecords:  make(map[block.ID]gapRecord),
-		sourcePacer: pacer{interval: sourcePushInterval},
-		relayPacer:  pacer{interval: relayPushInterval},
-		tabletPacer: pacer{interval: tabletPushInterval},
-		generation:  config.Store.View().Generation,
+		source:              source{store: config.Store, synchronous: config.Synchronous, hung: make(map[any]struct{})},
+		counters:            counterSet{unsaved: make(map[string]deviceCounter)},
+		bulkSlots:           make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		claims:              make(map[block.ID]*Session),
+		gapRecords:          make(map[block.ID]gapRecord),
+		sourcePacer:         pacer{interval: sourcePushInterval},
+		relayPacer:          pacer{interval: relayPushInterval},
+		tabletPacer:         pacer{interval: tabletPushInterval},
+		generation:          config.Store.View().Generation,
+		maintenanceRequests: make(chan struct{}, 1),
 	}
 	if r.logger == nil {
 		r.logger = slog.New(slog.DiscardHandler)
 	}
 	var err error
-	if r.partials, err = openPartialSet(config.FS, config.Directory); err != nil {
+	if r.partials, err = openPartialSet(config.FS, config.FS.PathJoin(config.Directory, "blocks")); err != nil {
 		return nil, err
 	}
-	if err := r.loadReadiness(now); err != nil {
+	if err := errors.Join(r.loadReadiness(now), r.resumeDownload()); err != nil {
 		return nil, err
 	}
 	r.store.SetMergeHook(r.recordMerge)
@@ -132,6 +146,12 @@ func New(now time.Time, config Config) (*Replica, error) {
 func (r *Replica) Close() {
 	r.SetFaults(nil, false)
 	r.source.readers.Wait()
+	for len(r.pins) > 0 {
+		r.releasePin(0)
+	}
+	if download := r.snapshotClient.download; download != nil {
+		_ = download.Close() // It resumes from the last successful save.
+	}
 	_ = r.counters.save(r.store) // Other peers remember the counters too.
 }
 
@@ -186,14 +206,22 @@ func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 			next = p.next
 		}
 	}
+	r.abortStaleSessions(view)
 	for _, s := range r.sessions {
-		if view.Generation != r.generation {
-			s.abort(errors.New("received blocks were discarded after a failed fsync"))
-		}
 		s.answerConfirmation()
 	}
-	r.generation = view.Generation
 	return next
+}
+
+// abortStaleSessions ends the sessions once their log positions are void. They reconnect at once.
+func (r *Replica) abortStaleSessions(view *store.View) {
+	if view.Generation <= r.generation && view.SnapshotCount <= r.snapshotCount {
+		return
+	}
+	r.generation, r.snapshotCount = view.Generation, view.SnapshotCount
+	for _, s := range r.sessions {
+		s.abort(errors.New("reconnecting after a snapshot or a failed fsync"))
+	}
 }
 
 func (r *Replica) check(now time.Time) {
@@ -218,6 +246,8 @@ func (r *Replica) check(now time.Time) {
 		r.nextProbe = now.Add(probeInterval)
 		r.probeGaps()
 	}
+	r.checkPins(now)
+	r.checkHorizon(now)
 	r.update(now)
 }
 
@@ -232,11 +262,12 @@ func (r *Replica) update(now time.Time) {
 			}
 		}
 	}
+	r.updateDownload(now)
 	for _, next := range r.scheduler.decide(now) {
 		s := next.peer.owner
 		switch next.kind {
 		case actionStartExclusive, actionStartShared:
-			s.startFetch(next.kind == actionStartExclusive, s.fetch.relation != RelationStandby)
+			s.startFetch(now, next.kind == actionStartExclusive, s.fetch.relation != RelationStandby)
 		case actionStop:
 			s.queue(&Message{kind: kindStop})
 		case actionCheckCover:

@@ -54,6 +54,8 @@ type fetchState struct {
 	hasOffer, fillsGap, isFarAhead bool
 	offerSince                     time.Time
 	hasClaims, lostClaim           bool
+	// isOutdated says that the replica has pruned since the fetch started.
+	isOutdated bool
 
 	phase fetchPhase
 	// isBulk holds while the blocks of an exclusive catch-up arrive.
@@ -94,7 +96,9 @@ type scheduler struct {
 	// holder has the token. successor gets it next, if it still needs it.
 	holder, successor *fetchState
 	// isWaiting says that a catch-up waits for claimed blocks or a stopping fetch.
-	isWaiting   bool
+	isWaiting bool
+	// isSuspended stops all fetches, for a snapshot download.
+	isSuspended bool
 	trialDelay  time.Duration
 	pausedUntil time.Time
 	actions     []action
@@ -113,6 +117,13 @@ func (s *scheduler) remove(peer *fetchState) {
 func (s *scheduler) pause(now time.Time) { s.pausedUntil = now.Add(failureDelay) }
 
 func (s *scheduler) allowsClaims() bool { return s.holder == nil && !s.isWaiting }
+
+// isDrained reports whether no fetch is delivering blocks.
+func (s *scheduler) isDrained(now time.Time) bool {
+	return !slices.ContainsFunc(s.peers, func(peer *fetchState) bool {
+		return peer.phase != phaseIdle && (peer.phase != phaseStopping || !peer.isStalled(now))
+	})
+}
 
 func (s *scheduler) release(peer *fetchState) {
 	if s.holder == peer {
@@ -151,6 +162,8 @@ func (s *scheduler) recordEnd(now time.Time, peer *fetchState, reason endReason)
 		peer.notBefore = now.Add(claimRetryDelay)
 	case reason == endDeferred:
 		peer.needsToken = true
+	case reason == endSnapshot:
+		peer.notBefore = now.Add(claimRetryDelay)
 	case reason != endDone:
 		peer.notBefore = now.Add(failureDelay)
 	case peer.blockCount == 0 && peer.notBefore.Before(now):
@@ -186,7 +199,7 @@ func (s *scheduler) decide(now time.Time) []action {
 	for _, peer := range s.peers {
 		s.checkRunning(now, peer)
 	}
-	if now.Before(s.pausedUntil) {
+	if s.isSuspended || now.Before(s.pausedUntil) {
 		return s.actions
 	}
 	if s.holder != nil {
@@ -207,11 +220,11 @@ func (s *scheduler) checkRunning(now time.Time, peer *fetchState) {
 	case phaseFollowing:
 		// An offer that outlives a quiet stream was left out of it.
 		isIncomplete := peer.fillsGap || peer.hasOffer && now.Sub(peer.offerSince) > repairDelay && peer.isStalled(now)
-		if peer.relation == RelationStandby || isIncomplete || peer.duplicateCount >= maxDuplicates {
+		if peer.relation == RelationStandby || isIncomplete || peer.isOutdated || s.isSuspended || peer.duplicateCount >= maxDuplicates {
 			s.stop(now, peer)
 		}
 	case phaseCatchingUp:
-		if peer.duplicateCount >= maxDuplicates || now.Sub(peer.lastProgress) > stopTimeout {
+		if s.isSuspended || peer.duplicateCount >= maxDuplicates || now.Sub(peer.lastProgress) > stopTimeout {
 			s.stop(now, peer)
 		}
 	case phaseStopping:

@@ -8,6 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/dag"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -58,6 +59,10 @@ type sender struct {
 	awaiting    bool
 	claimed     []uint64
 	lastWorking time.Time
+
+	// pruned is the history behind the peer's horizon, or nil.
+	pruned   *dag.Ancestors
+	producer *snapshot.Producer
 }
 
 // sendState is a snapshot of the guarded inputs of one step.
@@ -68,12 +73,16 @@ type sendState struct {
 	liveEnd, suspect uint64
 }
 
+func (s sendState) getSizeLimit() int {
+	return int(min(max(firstPackBytes, s.sentBytes), 2*maxPayloadBytes))
+}
+
 // step does a bounded amount of work. It reports false if the sender must wait.
 func (d *sender) step(now time.Time) (bool, error) {
 	state := d.readControl()
 	switch {
 	case d.request == nil:
-		return false, nil
+		return d.stepSnapshot(now, state.getSizeLimit()), nil
 	case d.awaiting:
 		if state.answer == nil {
 			return false, nil
@@ -85,7 +94,9 @@ func (d *sender) step(now time.Time) (bool, error) {
 		return true, d.startPack(state)
 	case d.plan != nil || d.cursor == unplanned:
 		if err := d.advancePlan(now, state); err != nil {
-			d.session.replica.logger.Warn("cannot serve a fetch", "peer", d.session.peer.Name, "error", err)
+			if !errors.Is(err, dag.ErrUnknownBlock) && !errors.Is(err, store.ErrPruned) {
+				d.session.replica.logger.Warn("cannot serve a fetch", "peer", d.session.peer.Name, "error", err)
+			}
 			d.end(endFailed)
 		}
 	case d.cursor < state.suspect:
@@ -123,6 +134,9 @@ func (d *sender) readControl() sendState {
 
 func (d *sender) advancePlan(now time.Time, state sendState) (err error) {
 	if d.plan == nil {
+		if err := d.resolveHorizon(); err != nil {
+			return err
+		}
 		if d.plan, err = dag.NewPlan(d.session.replica.store, d.request.Request); err != nil {
 			return err
 		}
@@ -134,6 +148,8 @@ func (d *sender) advancePlan(now time.Time, state sendState) (err error) {
 		return err
 	case len(step.Ask) > 0:
 		d.ask(queryStored, step.Ask)
+	case len(step.Send) > 0 && d.prefersSnapshot(step.Send[0].First):
+		d.end(endSnapshot)
 	case len(step.Send) > 0:
 		if d.queueRanges(step.Send, d.plan.Cursor()); !d.request.exclusive {
 			return d.claim(state.toSource)
@@ -243,7 +259,7 @@ func (d *sender) applyAnswer(answer *Message) error {
 
 func (d *sender) startPack(state sendState) (err error) {
 	r := d.session.replica
-	sizeLimit := int(min(max(firstPackBytes, state.sentBytes), 2*maxPayloadBytes))
+	sizeLimit := state.getSizeLimit()
 	positions := d.packer.pending[0]
 	isSmall := d.packer.pending[len(d.packer.pending)-1].End-positions.First <= maxSharedLiveBlocks
 	var built *pack.Pack
@@ -267,7 +283,8 @@ func (d *sender) startPack(state sendState) (err error) {
 		d.packer.gaps = nil
 	}
 	if built != nil {
-		d.current = newOutgoingPack(&d.encoder, built, d.request.partials)
+		d.reportPrunedParents(built)
+		d.current = newOutgoing(d.encoder.AppendHeader(nil, built), built.Payload, built.Len() == 1, d.request.partials)
 	}
 	return nil
 }

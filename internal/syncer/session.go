@@ -58,6 +58,10 @@ type Session struct {
 	confirm     confirmState
 	tree        treeState
 	target      *syncTarget
+	horizon     horizonState
+	snapshot    snapshotService
+	// holderCheck is the check that this peer is being asked about.
+	holderCheck *holderCheck
 }
 
 // AddSession starts the protocol on a new connection.
@@ -87,6 +91,8 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 // Close ends the session, and saves a partly received block.
 func (s *Session) Close(now time.Time) {
 	s.savePartial()
+	s.saveDownload()
+	s.sender.closeProducer()
 	r := s.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -155,6 +161,14 @@ func (s *Session) Handle(now time.Time, m *Message) error {
 		return s.handleQuery(now, m)
 	case kindConfirmed:
 		return s.handleConfirmed()
+	case kindPruned:
+		return s.handlePruned(m)
+	case kindSnapshotTarget:
+		return s.handleSnapshotTarget(now, m.snapshot.target)
+	case kindAnswer:
+		if m.number == uint64(querySnapshot) {
+			return s.handleSnapshotAnswer(now, m.answers)
+		}
 	default:
 	}
 	r := s.replica
@@ -193,6 +207,8 @@ func (s *Session) handleControl(now time.Time, m *Message) (changed bool, err er
 		err = s.handleHeads(m.ids, m.flag)
 	case kindFetch, kindStop, kindCredit:
 		err = s.handleSendControl(now, m)
+	case kindSnapshotOpen, kindSnapshotRange:
+		err = s.handleSnapshotRequest(m)
 	case kindAnswer:
 		return s.handleAnswer(now, m), nil
 	case kindWorking, kindCaughtUp, kindEnd, kindGaps:
@@ -201,7 +217,9 @@ func (s *Session) handleControl(now time.Time, m *Message) (changed bool, err er
 		s.gaps.watched, s.gaps.nextCheck = m.ids, now
 		s.driver.Wake()
 	case kindReadable:
-		s.gaps.readable = m.ids
+		// The probe also lists blocks that are only awaited, which the tree will bring.
+		awaited := s.replica.listPossiblyPruned()
+		s.gaps.readable = slices.DeleteFunc(m.ids, func(id block.ID) bool { return slices.Contains(awaited, id) && !s.replica.gapSet[id] })
 		s.evaluateOffer(now)
 		return true, nil
 	case kindConfirm:
@@ -231,6 +249,10 @@ func (s *Session) handleAnswer(now time.Time, m *Message) (changed bool) {
 	if queryKind(m.number) == queryReadable {
 		s.replica.scheduler.recordCover(now, &s.fetch, !slices.Contains(m.answers, false))
 		return true
+	}
+	if queryKind(m.number) == queryMerged {
+		s.handleHolderAnswer(m.answers)
+		return false
 	}
 	s.send.answer = m
 	s.driver.Wake()

@@ -8,7 +8,9 @@ import (
 
 // Status describes the sync state of a replica.
 type Status struct {
-	BlocksReceived, BlocksDuplicate, WalksStarted uint64
+	BlocksReceived, BlocksDuplicate, WalksStarted, SnapshotsInstalled uint64
+	// SnapshotBytes is the size of the snapshot download in progress.
+	SnapshotBytes int64
 	// LagBlocks is how many more blocks the furthest peer has merged.
 	LagBlocks uint64
 	Peers     []PeerStatus
@@ -39,6 +41,7 @@ type MissingStatus struct {
 func (r *Replica) Status(maxMissing int) Status {
 	view := r.store.View()
 	status := Status{BlocksReceived: r.blocksReceived.Load(), BlocksDuplicate: r.blocksDuplicate.Load(), WalksStarted: r.walksStarted.Load()}
+	status.SnapshotsInstalled, status.SnapshotBytes = r.snapshotsInstalled.Load(), r.snapshotClient.downloadedBytes.Load()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, s := range r.sessions {

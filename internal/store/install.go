@@ -1,0 +1,266 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/index"
+)
+
+// MaxSnapshotTail limits the local blocks after a snapshot's base, which the installation holds in memory.
+const MaxSnapshotTail = 128 << 10
+
+var (
+	// ErrSnapshotObsolete is a snapshot that can no longer be joined with the local history.
+	ErrSnapshotObsolete = errors.New("snapshot does not fit the local history")
+	// ErrSnapshotOutdated means that Snapshot.Contains does not cover a block that the snapshot may contain.
+	ErrSnapshotOutdated = errors.New("blocks arrived during the installation of a snapshot")
+)
+
+// KeyState is all live versions of a key in a snapshot, in ascending order.
+type KeyState struct {
+	Key      []byte
+	Versions []SnapshotVersion
+}
+
+// SnapshotVersion is one live version. Content is nil if its block is in the snapshot's base.
+type SnapshotVersion struct {
+	Version block.Version
+	Deleted bool
+	Content *Content
+}
+
+// Snapshot is the state at a set of heads, as its difference to a prefix of the local log.
+type Snapshot struct {
+	Genesis    block.Hash
+	Heads      []block.Hash
+	BlockCount uint64
+	// BaseEnd is the length of that prefix. Every block of it is an ancestor of Heads.
+	BaseEnd uint64
+	// Contains says, for each local block from BaseEnd on, whether it is an ancestor of Heads.
+	// Any later block must be a local write that is newer than the snapshot.
+	Contains []bool
+	// Keys yields the keys that changed since the base, in ascending order.
+	Keys iter.Seq2[KeyState, error]
+}
+
+// installation joins a snapshot with the local state.
+type installation struct {
+	*Snapshot
+	store *Store
+	// tail maps the version of each local block after the base to whether the snapshot contains it.
+	tail map[block.Version]bool
+}
+
+// InstallSnapshot makes the state the merge of the snapshot's history and the
+// local one, in one atomic ingestion. The snapshot's heads become the horizon,
+// the local blocks that it lacks are renumbered to follow them, and staged blocks are dropped.
+//
+// The join needs no replay. It adds versions that this replica has never seen,
+// and removes those that the snapshot's history has seen and superseded. Both
+// commute with local writes, so reads and writes go on until the final step.
+func (s *Store) InstallSnapshot(snapshot *Snapshot) error {
+	in := &installation{Snapshot: snapshot, store: s, tail: make(map[block.Version]bool)}
+	if err := in.readTail(); err != nil {
+		return err
+	}
+	states, values := s.index.NewRun("snapshot-state"), s.index.NewRun("snapshot-values")
+	defer states.Discard()
+	defer values.Discard()
+	if err := errors.Join(in.writeChanges(states, values), s.flushToIndex()); err != nil {
+		return err
+	}
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if err := errors.Join(s.reloadAfterFailedSync(), s.checkpointActive(), s.copyAllValues()); err != nil {
+		return err
+	}
+	return in.switchOver(states, values)
+}
+
+// flushToIndex does most of the work that the final step needs, without blocking writers.
+func (s *Store) flushToIndex() error { return errors.Join(s.Checkpoint(), s.copyAllValues()) }
+
+func (s *Store) copyAllValues() (err error) {
+	for end := s.View().End; s.values.end.Load() < end && err == nil; {
+		err = s.copyValues()
+	}
+	return err
+}
+
+func (in *installation) getAnsweredEnd() uint64 { return in.BaseEnd + uint64(len(in.Contains)) }
+
+func (in *installation) containsPosition(position uint64) bool {
+	return position < in.getAnsweredEnd() && in.Contains[position-in.BaseEnd]
+}
+
+// visitLog calls visit for each block in positions.
+func (s *Store) visitLog(positions Range, depth Depth, visit func(source *LogPack, index int) error) error {
+	for position := positions.First; position < positions.End; {
+		source, err := s.ReadPack(position, depth)
+		for ; err == nil && position < min(positions.End, source.Range().End); position++ {
+			err = visit(source, int(position-source.First))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (in *installation) readTail() error {
+	view := in.store.View()
+	if in.BaseEnd < view.Horizon.End || in.getAnsweredEnd() > view.End || view.End > 0 && view.Genesis != in.Genesis {
+		return ErrSnapshotObsolete
+	}
+	return in.store.visitLog(Range{in.BaseEnd, in.getAnsweredEnd()}, DepthKeys, func(source *LogPack, index int) error {
+		in.tail[block.NewVersion(source.Blocks[index].Time, &source.Hashes()[index])] = in.containsPosition(source.First + uint64(index))
+		return nil
+	})
+}
+
+// writeChanges merges the snapshot's keys with the local ones.
+func (in *installation) writeChanges(states, values *index.Run) error {
+	scanner, err := in.store.NewScanner(nil, nil)
+	if err != nil {
+		return err
+	}
+	defer scanner.Close()
+	localKey, local, err := scanner.Next()
+	var key, value []byte
+	for state, readError := range in.Keys {
+		for err == nil && localKey != nil && bytes.Compare(localKey, state.Key) < 0 {
+			localKey, local, err = scanner.Next()
+		}
+		if err = errors.Join(err, readError); err != nil {
+			return err
+		}
+		var current []Entry
+		if bytes.Equal(localKey, state.Key) {
+			current = local
+		}
+		for _, change := range in.listChanges(state.Versions, current) {
+			key = appendVersionKey(key[:0], prefixState, state.Key, change.Version)
+			if change.Content == nil {
+				states.Put(key, nil)
+				key[0] = prefixValue
+				values.Put(key, nil)
+				continue
+			}
+			value = Entry{Position: prunedPosition, Deleted: change.Deleted}.appendValue(value[:0])
+			states.Put(key, value)
+			key[0], value = prefixValue, change.Content.append(value[:0])
+			values.Put(key, value)
+		}
+	}
+	return err
+}
+
+// listChanges returns the versions to add, and those to remove without content, in ascending order.
+func (in *installation) listChanges(versions []SnapshotVersion, current []Entry) (changes []SnapshotVersion) {
+	for _, version := range versions {
+		if _, isLocal := in.tail[version.Version]; version.Content != nil && !isLocal {
+			changes = append(changes, version)
+		}
+	}
+	compare := func(a, b SnapshotVersion) int { return a.Version.Compare(b.Version) }
+	for _, entry := range current {
+		isContained, isTail := in.tail[entry.Version]
+		isUnseen := entry.Position >= in.getAnsweredEnd() || isTail && !isContained
+		if _, isLive := slices.BinarySearchFunc(versions, SnapshotVersion{Version: entry.Version}, compare); !isLive && !isUnseen {
+			changes = append(changes, SnapshotVersion{Version: entry.Version})
+		}
+	}
+	slices.SortFunc(changes, compare)
+	return changes
+}
+
+// switchOver is the final step. The caller holds commitMutex, and everything is in the index.
+func (in *installation) switchOver(states, values *index.Run) error {
+	s := in.store
+	if s.frontier.end >= in.BlockCount || s.frontier.end-in.BaseEnd > 2*MaxSnapshotTail || in.BaseEnd < s.frontier.horizon.End {
+		return ErrSnapshotObsolete
+	}
+	next, table, err := in.rewriteTail()
+	if err != nil {
+		return err
+	}
+	s.values.mutex.Lock()
+	defer s.values.mutex.Unlock()
+	nextSegment := table.firstSegment + 1
+	run := s.index.NewRun("snapshot")
+	run.Put([]byte(keyCheckpoint), next.appendCheckpoint(codec.AppendUints(nil, nextSegment, nextSegment)))
+	for _, change := range []mutation{next.horizon.makeMutation(), next.replication.makeMutation(), next.staging.makeMutation()} {
+		run.Put([]byte(change.key), change.value)
+	}
+	// A range deletion does not cover the keys of its own ingestion.
+	run.DeleteRange([]byte{prefixPrunedBlock}, []byte{prefixPosition})
+	run.DeleteRange([]byte{prefixPosition}, []byte{prefixPosition + 1})
+	writePositions(run, table)
+	run.DeleteRange([]byte{prefixLocation}, []byte{prefixLocation + 1})
+	writeLocations(run, table.locations)
+	values.Put([]byte(keyValueEnd), codec.AppendUints(nil, next.end))
+	if err := run.Commit(states, values); err != nil {
+		return s.reportFailure(err)
+	}
+	s.syncMutex.Lock()
+	s.mutex.Lock()
+	s.values.end.Store(next.end)
+	s.snapshotCount++
+	s.install(&loadedState{frontier: next, active: newMemtable(next.end, nextSegment), log: logWriter{id: fileID{number: nextSegment}}}, s.latest.Generation)
+	s.mutex.Unlock()
+	s.syncMutex.Unlock()
+	_ = s.removeUnreferencedFiles() // The next prune tries again.
+	return nil
+}
+
+// rewriteTail writes the local blocks that the snapshot lacks at their new
+// positions. It returns the new frontier, and a memtable with their hashes and locations.
+func (in *installation) rewriteTail() (*frontier, *memtable, error) {
+	s, old, next := in.store, in.store.frontier, newFrontier()
+	next.genesis, next.end = in.Genesis, in.BlockCount
+	positions := make(map[block.Hash]uint64)
+	for i, hash := range in.Heads {
+		positions[hash] = in.BlockCount - uint64(len(in.Heads)-i)
+		next.heads = append(next.heads, Head{positions[hash], hash})
+	}
+	next.applyMutation(Horizon{in.BlockCount, next.heads}.makeMutation())
+	next.replication.PeerEnd, next.replication.RelayEnd = in.BlockCount, in.BlockCount
+
+	table := newMemtable(in.BlockCount, s.log.id.number)
+	var err error
+	table.locations, err = s.writePackFile(fileID{table.firstSegment, true}, func(joiner *packJoiner) error {
+		return s.visitLog(Range{in.BaseEnd, old.end}, DepthValues, func(source *LogPack, index int) error {
+			position := source.First + uint64(index)
+			// Another replica can create the same join block.
+			if position >= in.getAnsweredEnd() && (position < s.remoteEnd || source.Blocks[index].IsJoin()) {
+				return ErrSnapshotOutdated
+			}
+			if in.containsPosition(position) {
+				return nil
+			}
+			single, err := source.Select(func(i int) bool { return i == index })
+			if err != nil {
+				return err
+			}
+			moved := &LogPack{Pack: single, First: next.end}
+			for _, parent := range single.Externals() {
+				moved.ExternalPositions = append(moved.ExternalPositions, positions[parent])
+			}
+			positions[single.Hashes()[0]], table.hashes = next.end, append(table.hashes, single.Hashes()[0])
+			next.applyMerge(moved, old.replication.IsUnreplicated(position))
+			if position < old.replication.PeerEnd {
+				next.replication.PeerEnd = next.end
+			}
+			if position < old.replication.RelayEnd {
+				next.replication.RelayEnd = next.end
+			}
+			return joiner.add(moved)
+		})
+	})
+	return next, table, err
+}

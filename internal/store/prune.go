@@ -1,0 +1,163 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// maxCleanupBlocks bounds the memory of one cleanup run.
+const maxCleanupBlocks = 256 << 10
+
+// ReadPrefix returns a prefix of the log that ends at or a little below position,
+// or the horizon if there is none above it.
+func (s *Store) ReadPrefix(position uint64) (Horizon, error) {
+	view := s.View()
+	if position >= view.End {
+		return Horizon{view.End, view.Heads}, nil
+	}
+	for probe := position; probe > view.Horizon.End; probe -= min(probe, prefixHeadsInterval) {
+		end, positions, err := s.ReadPrefixHeads(probe)
+		if err != nil {
+			return Horizon{}, err
+		}
+		if end <= view.Horizon.End || end > position {
+			continue
+		}
+		prefix := Horizon{End: end}
+		for _, headPosition := range positions {
+			hash, err := s.ReadHash(headPosition)
+			if err != nil {
+				return Horizon{}, err
+			}
+			prefix.Heads = append(prefix.Heads, Head{headPosition, hash})
+		}
+		return prefix, nil
+	}
+	return view.Horizon, nil
+}
+
+// ProposeHorizon returns the prefix whose removal brings the log back to three
+// quarters of budgetBytes. Its End is 0 if the log is within the budget.
+func (s *Store) ProposeHorizon(budgetBytes int64) (Horizon, error) {
+	names, err := s.fs.List(s.getLogDirectory())
+	if err != nil {
+		return Horizon{}, err
+	}
+	var size int64
+	for _, name := range names {
+		if info, err := s.fs.Stat(s.fs.PathJoin(s.getLogDirectory(), name)); err == nil {
+			size += info.Size()
+		}
+	}
+	view := s.View()
+	// A staged pack may name any merged block as a parent.
+	if size <= budgetBytes || view.StagedCount > 0 {
+		return Horizon{}, nil
+	}
+	keptBlocks := uint64(float64(view.End-view.Horizon.End) * 0.75 * float64(budgetBytes) / float64(size))
+	horizon, err := s.ReadPrefix(min(view.End-keptBlocks, s.getCheckpointEnd()))
+	if err != nil || horizon.End <= view.Horizon.End {
+		return Horizon{}, err
+	}
+	return horizon, nil
+}
+
+func (s *Store) getCheckpointEnd() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.frozen != nil {
+		return s.frozen.base
+	}
+	return s.active.base
+}
+
+// Prune does one step of removing the history below horizon, a result of
+// ProposeHorizon that relays hold. It reports whether it must be called again.
+func (s *Store) Prune(horizon Horizon) (more bool, err error) {
+	if s.values.end.Load() < horizon.End {
+		return true, s.copyValues()
+	}
+	err = s.withCommitLock(func() error {
+		if horizon.End <= s.frontier.horizon.End || s.frontier.staging.blockCount > 0 {
+			return nil
+		}
+		return s.commit(&commit{mutations: []mutation{horizon.makeMutation()}}, nil)
+	})
+	if err = errors.Join(err, s.Sync()); err != nil {
+		return false, err
+	}
+	return s.cleanBehindHorizon()
+}
+
+// cleanBehindHorizon deletes some of the index entries and files of pruned blocks. It is idempotent.
+func (s *Store) cleanBehindHorizon() (more bool, err error) {
+	horizonEnd := s.View().Horizon.End
+	iterator, err := s.index.NewIterator([]byte{prefixLocation})
+	if err != nil {
+		return false, err
+	}
+	var ids []block.ID
+	var end uint64
+	for valid := iterator.First(); valid && !more; valid = iterator.Next() {
+		at, err := decodeLocation(iterator.Value())
+		if err != nil || at.positions.End > horizonEnd {
+			break
+		}
+		// The entries of an unreadable pack stay, and lookups ignore them.
+		if source, err := s.readRecordAt(at, DepthLinks); err == nil {
+			for _, hash := range source.Hashes() {
+				ids = append(ids, hash.ID())
+			}
+		}
+		end, more = at.positions.End, len(ids) >= maxCleanupBlocks
+	}
+	if err := iterator.Close(); err != nil {
+		return false, err
+	}
+	if end > 0 {
+		slices.SortFunc(ids, func(a, b block.ID) int { return slices.Compare(a[:], b[:]) })
+		run := s.index.NewRun("prune")
+		run.DeleteRange([]byte{prefixPrefixHeads}, []byte(makeNumberKey(prefixPrefixHeads, end/prefixHeadsInterval)))
+		for _, id := range ids {
+			run.Put([]byte(makeIDKey(prefixPosition, id)), nil)
+		}
+		run.DeleteRange([]byte{prefixLocation}, []byte(makeNumberKey(prefixLocation, end)))
+		if err := run.Commit(); err != nil {
+			return false, err
+		}
+	}
+	return more, s.removeUnreferencedFiles()
+}
+
+// removeUnreferencedFiles removes the checkpointed log files that hold no retained pack.
+func (s *Store) removeUnreferencedFiles() error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	value, err := s.index.Get([]byte(keyCheckpoint))
+	if err != nil {
+		return err
+	}
+	firstReplayed := s.fs.PathBase(s.getLogPath(fileID{number: codec.NewReader(value).Uint()}))
+	referenced := make(map[string]bool)
+	var previous *fileID
+	if err := s.index.Visit([]byte{prefixLocation}, func(_, value []byte) error {
+		at, err := decodeLocation(value)
+		if previous == nil || *previous != at.file {
+			previous, referenced[s.fs.PathBase(s.getLogPath(at.file))] = &at.file, true
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	names, err := s.fs.List(s.getLogDirectory())
+	slices.Sort(names)
+	for _, name := range names {
+		if name < firstReplayed && !referenced[name] {
+			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.getLogDirectory(), name)))
+		}
+	}
+	return err
+}

@@ -1,0 +1,178 @@
+package syncer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/dag"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const (
+	// DefaultRetentionBytes keeps about three hours of the fleet's peak for peers without a relay.
+	DefaultRetentionBytes = 512 << 20
+	// minHolders is how many relays must hold history before a tablet prunes it.
+	minHolders = 2
+	// maxAwaitedBlocks limits the blocks that are checked against the horizon for waiting readers.
+	maxAwaitedBlocks = 64
+)
+
+// pruning is a proposed horizon that is waiting for its holders.
+type pruning struct {
+	horizon store.Horizon
+	holders *holderCheck
+}
+
+// Maintain does one step of the slow work that is due: installing a snapshot, or
+// pruning. It reports whether there is more. One goroutine calls it, about once a second.
+func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
+	r.mutex.Lock()
+	step, proposal := r.snapshotClient.step, r.pruning
+	isHeld := proposal != nil && len(proposal.holders.holders) >= minHolders
+	r.mutex.Unlock()
+	var err error
+	switch {
+	case step == stepInstalling:
+		r.installSnapshot(ctx, now)
+		proposal = nil
+	case r.config.IsRelay || r.config.RetentionBytes == 0 || step != stepNone || r.snapshotClient.isStarted.Load():
+		// A download builds on the local log.
+	case proposal == nil:
+		var horizon store.Horizon
+		if horizon, err = r.store.ProposeHorizon(r.config.RetentionBytes); horizon.End > 0 && len(horizon.Heads) <= maxQueryCount {
+			proposal = &pruning{horizon, newHolderCheck(horizon.Heads)}
+		}
+	case isHeld:
+		if more, err = r.store.Prune(proposal.horizon); !more || err != nil {
+			proposal = nil
+		}
+	}
+	if err != nil {
+		r.logger.Debug("cannot prune", "error", err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pruning = proposal
+	return more && err == nil
+}
+
+func (r *Replica) requestMaintenance() {
+	select {
+	case r.maintenanceRequests <- struct{}{}:
+	default:
+	}
+}
+
+// checkHorizon is the periodic part of pruning.
+func (r *Replica) checkHorizon(now time.Time) {
+	if r.pruning != nil && len(r.pruning.holders.holders) < minHolders && now.Sub(r.pruning.holders.askedAt) >= time.Second {
+		r.askHolders(now, r.pruning.holders)
+	}
+	for _, s := range r.sessions {
+		s.fetch.isOutdated = s.horizon.requestedEnd != r.store.View().Horizon.End
+	}
+}
+
+// horizonState is the horizon under which the current fetch was requested.
+type horizonState struct {
+	requestedEnd uint64
+	// isVerified says that the peer has that horizon, and sends nothing from behind it.
+	isVerified bool
+}
+
+// getVerifiedHorizon returns the argument for Store.IngestAbove.
+func (h horizonState) getVerifiedHorizon() uint64 {
+	if h.isVerified {
+		return h.requestedEnd
+	}
+	return 0
+}
+
+// handlePruned takes the peer's word that it has verified the horizon, and that ids are behind it.
+func (s *Session) handlePruned(m *Message) error {
+	r := s.replica
+	r.mutex.Lock()
+	s.horizon.isVerified = s.horizon.isVerified || m.flag
+	r.mutex.Unlock()
+	if len(m.ids) == 0 {
+		return nil
+	}
+	return r.store.MarkPruned(m.ids)
+}
+
+// resolveHorizon finds the blocks that the peer has pruned. A log that lacks
+// that horizon can serve the peer only if it has pruned further itself.
+func (d *sender) resolveHorizon() (err error) {
+	replicaStore := d.session.replica.store
+	if d.pruned, d.request.Pruned = nil, nil; d.request.horizonEnd == 0 {
+		return nil
+	}
+	// What the peer has pruned since it learned of a block is introduced to it again.
+	d.encoder.Forget()
+	ownEnd := replicaStore.View().Horizon.End
+	pruned, err := dag.FindAncestors(replicaStore, d.request.horizon)
+	switch {
+	case err == nil:
+		d.pruned, d.request.Pruned = pruned, pruned
+		d.session.queueUnlocked(&Message{kind: kindPruned, flag: true})
+	case errors.Is(err, dag.ErrUnknownBlock) && d.request.horizonEnd <= ownEnd:
+		return nil
+	}
+	return err
+}
+
+// isPruned reports whether a block is behind the peer's horizon.
+func (d *sender) isPruned(id block.ID) bool {
+	if d.pruned == nil {
+		return false
+	}
+	replicaStore := d.session.replica.store
+	position, found, _ := replicaStore.FindPosition(id)
+	return found && position >= replicaStore.View().Horizon.End && d.pruned.Contains(position)
+}
+
+// reportPrunedParents precedes a pack whose parents the peer would otherwise take for missing.
+func (d *sender) reportPrunedParents(p *pack.Pack) {
+	if d.pruned == nil {
+		return
+	}
+	var ids []block.ID
+	for _, hash := range p.Externals() {
+		if !d.encoder.Knows(hash) && d.isPruned(hash.ID()) {
+			ids = append(ids, hash.ID())
+		}
+	}
+	for batch := range slices.Chunk(ids, maxGapCount) {
+		d.session.queueUnlocked(&Message{kind: kindPruned, ids: batch})
+	}
+}
+
+// AwaitBlock has the peers check whether a block that a reader waits for is
+// behind the horizon, where this replica cannot look it up. cancel ends that.
+func (r *Replica) AwaitBlock(id block.ID) (cancel func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.awaited = append(r.awaited, id)
+	return func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		index := slices.Index(r.awaited, id)
+		r.awaited = slices.Delete(r.awaited, index, index+1)
+	}
+}
+
+// listPossiblyPruned returns blocks that something waits for, and that may be behind the horizon.
+func (r *Replica) listPossiblyPruned() []block.ID {
+	if r.store.View().Horizon.End == 0 {
+		return nil
+	}
+	ids := slices.Clone(r.awaited)
+	for _, target := range r.readiness.targets {
+		ids = append(ids, target.heads[:min(len(target.heads), maxAwaitedBlocks)]...)
+	}
+	return slices.DeleteFunc(ids[:min(len(ids), maxAwaitedBlocks)], r.isStored)
+}

@@ -1,0 +1,224 @@
+package syncer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const (
+	// maxPins limits the pinned views. Each holds up to two memtables, and index files that compaction has replaced.
+	maxPins = 4
+	// pinIdleTimeout is how long a tablet can be away and still resume with the same view.
+	pinIdleTimeout = 15 * time.Minute
+	// maxSharedPinLag is how many blocks a view may be behind and still serve a new download.
+	maxSharedPinLag = 8192
+	// holderTimeout refuses a view that no other relay confirms.
+	holderTimeout = 5 * time.Second
+)
+
+// pinnedView is a snapshot that a relay offers.
+type pinnedView struct {
+	*store.Pin
+	target   snapshot.Target
+	holders  *holderCheck
+	lastUsed time.Time
+}
+
+// snapshotService is the relay's side of one session. Replica.mutex guards it.
+type snapshotService struct {
+	// request is the tablet's kindSnapshotOpen or kindSnapshotRange that the sender has not yet taken.
+	request   *Message
+	view      *pinnedView
+	isOpening bool
+	openedAt  time.Time
+}
+
+func (r *Replica) canServeSnapshot() bool {
+	return r.config.IsRelay && r.config.SnapshotMinBytes > 0 && r.source.faults.Load() == nil && r.store.View().Horizon.End == 0
+}
+
+// prefersSnapshot decides, once per fetch, when the peer lacks nearly all blocks from first on.
+func (d *sender) prefersSnapshot(first uint64) bool {
+	r, backlog := d.session.replica, store.Range{First: first, End: d.plan.End()}
+	if !d.request.acceptsSnapshot || !r.canServeSnapshot() || d.plan.CountStoredFrom(first) > backlog.Len()/10 {
+		return false
+	}
+	d.request.acceptsSnapshot = false
+	return snapshot.IsCheaper(r.store, backlog, r.config.SnapshotMinBytes)
+}
+
+func (s *Session) handleSnapshotRequest(m *Message) error {
+	if s.snapshot.request != nil {
+		return errors.New("peer sent a snapshot request before the previous one was served")
+	}
+	s.snapshot.request = m
+	s.driver.Wake()
+	return nil
+}
+
+// findPin returns a view that contains required. A download that isResumed gets
+// the view whose heads they are, if it is still pinned, and then just goes on.
+func (r *Replica) findPin(now time.Time, required []block.ID, isResumed bool) *pinnedView {
+	var newest *pinnedView
+	for _, view := range r.pins {
+		isSame := slices.Equal(view.target.ListHeadIDs(), required)
+		if isSame && isResumed {
+			return view
+		}
+		if !isSame && snapshot.ContainsAll(r.store, view.Pin, required) {
+			newest = view
+		}
+	}
+	// A shared view must cover nearly all that the tablet lacks.
+	var requiredEnd uint64
+	for _, id := range required {
+		position, _, _ := r.store.FindPosition(id)
+		requiredEnd = max(requiredEnd, position+1)
+	}
+	if newest != nil && r.store.View().End-newest.View.End <= min(maxSharedPinLag, (newest.View.End-requiredEnd)/32) {
+		return newest
+	}
+	idleIndex := slices.IndexFunc(r.pins, func(view *pinnedView) bool { return !r.isPinInUse(view) })
+	if len(r.pins) == maxPins && idleIndex < 0 {
+		return newest
+	}
+	pin, err := r.store.NewPin()
+	if err != nil {
+		return newest
+	}
+	if len(pin.View.Heads) > snapshot.MaxHeads || !snapshot.ContainsAll(r.store, pin, required) {
+		_ = pin.Close() // It was never read.
+		return newest
+	}
+	if len(r.pins) == maxPins {
+		r.releasePin(idleIndex)
+	}
+	view := &pinnedView{Pin: pin, holders: newHolderCheck(pin.View.Heads), lastUsed: now}
+	view.target = snapshot.Target{Genesis: pin.View.Genesis, Heads: store.ListHashes(pin.View.Heads), BlockCount: pin.View.End}
+	r.pins = append(r.pins, view)
+	return view
+}
+
+func (r *Replica) isPinInUse(view *pinnedView) bool {
+	return slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.snapshot.view == view })
+}
+
+func (r *Replica) releasePin(index int) {
+	_ = r.pins[index].Close() // A pin only reads.
+	r.pins = slices.Delete(r.pins, index, index+1)
+}
+
+func (r *Replica) checkPins(now time.Time) {
+	for index, view := range slices.Backward(r.pins) {
+		if r.isPinInUse(view) {
+			view.lastUsed = now
+		} else if now.Sub(view.lastUsed) > pinIdleTimeout {
+			r.releasePin(index)
+		}
+	}
+	for _, s := range r.sessions {
+		if s.snapshot.isOpening {
+			s.driver.Wake()
+		}
+	}
+}
+
+// openSnapshot answers kindSnapshotOpen. The tablet will drop its history, so
+// the view must be on a second relay first, if one is in reach.
+func (s *Session) openSnapshot(now time.Time) {
+	r, service := s.replica, &s.snapshot
+	if service.request != nil && service.request.kind == kindSnapshotOpen {
+		if service.view = nil; r.canServeSnapshot() {
+			service.view = r.findPin(now, service.request.ids, service.request.flag)
+		}
+		service.request, service.isOpening, service.openedAt = nil, true, now
+	}
+	if !service.isOpening {
+		return
+	}
+	if view := service.view; view != nil && len(view.holders.holders) == 0 && r.askHolders(now, view.holders) {
+		if now.Sub(service.openedAt) < holderTimeout {
+			return
+		}
+		service.view = nil
+	}
+	reply := &Message{kind: kindSnapshotTarget}
+	if service.isOpening = false; service.view != nil {
+		reply.snapshot.target = service.view.target
+	}
+	s.queue(reply)
+}
+
+// stepSnapshot starts the next chunk, if the tablet has asked for any.
+func (d *sender) stepSnapshot(now time.Time, sizeLimit int) bool {
+	s, r := d.session, d.session.replica
+	r.mutex.Lock()
+	s.openSnapshot(now)
+	request, view := s.snapshot.request, s.snapshot.view
+	s.snapshot.request = nil
+	r.mutex.Unlock()
+	if request == nil && d.producer == nil {
+		return false
+	}
+	err := errors.New("no snapshot is open")
+	if view != nil && r.canServeSnapshot() {
+		err = d.startChunk(request, view, sizeLimit)
+	}
+	if err != nil {
+		r.logger.Info("cannot serve a snapshot", "peer", s.peer.Name, "error", err)
+		d.closeProducer()
+		s.queueUnlocked(&Message{kind: kindSnapshotTarget})
+	}
+	return true
+}
+
+func (d *sender) startChunk(request *Message, view *pinnedView, sizeLimit int) error {
+	r := d.session.replica
+	r.bulkSlots <- struct{}{}
+	defer func() { <-r.bulkSlots }()
+	var partials []partialOffer
+	if request != nil {
+		d.closeProducer()
+		producer, err := snapshot.NewProducer(r.store, view.Pin, request.snapshot.request)
+		if err != nil {
+			return err
+		}
+		d.producer, partials = producer, request.snapshot.partials
+		// A request's first chunk is the same on every attempt, so a large value in it can resume.
+		sizeLimit = firstPackBytes
+	}
+	chunk, isLast, err := d.producer.Next(sizeLimit)
+	if err != nil {
+		return err
+	}
+	if d.current = newOutgoing(nil, chunk, request != nil, partials); isLast {
+		d.closeProducer()
+	}
+	return nil
+}
+
+func (d *sender) closeProducer() {
+	if d.producer != nil {
+		_ = d.producer.Close() // A failed read has been reported.
+		d.producer = nil
+	}
+}
+
+// answerSnapshotQuery tells which of ids the open snapshot contains.
+func (s *Session) answerSnapshotQuery(ids []block.ID, answers []bool) (err error) {
+	s.replica.mutex.Lock()
+	view := s.snapshot.view
+	s.replica.mutex.Unlock()
+	if view == nil {
+		return errors.New("peer asked about a snapshot that is not open")
+	}
+	for i := 0; i < len(ids) && err == nil; i++ {
+		answers[i], err = snapshot.Contains(s.replica.store, view.Pin, ids[i])
+	}
+	return err
+}
