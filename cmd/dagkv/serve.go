@@ -61,6 +61,10 @@ free port; DIR/` + protocol.EndpointFile + ` has the bound addresses while the n
 	set.BoolVar(&flags.discovery, "discovery", true, "connect to peers besides those of --peer")
 	set.BoolVar(&flags.mdns, "mdns", true, "find peers on the local network by multicast DNS")
 	set.BoolVar(&flags.options.ForceReady, "force-ready", false, "serve data without catching up first; reads may return older values than before")
+	set.Int64Var(&flags.options.RetentionBytes, "retention-bytes", 0,
+		"`bytes` of history that a tablet keeps once two relays hold it; -1 keeps everything (default 512 MiB)")
+	set.Int64Var(&flags.options.SnapshotMinBytes, "snapshot-min-bytes", 0,
+		"least backlog in `bytes` for which a relay offers a snapshot; -1 turns snapshots off (default 16 MiB)")
 	set.BoolVar(&flags.faultInjection, "fault-injection", false, "enable PUT /debug/faults, for tests")
 	set.StringVar(&flags.logLevel, "log-level", "info", "`level` of logs: debug, info, warn or error")
 	set.StringVar(&flags.logFormat, "log-format", "text", "`format` of logs: text or json")
