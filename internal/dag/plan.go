@@ -62,6 +62,9 @@ type Plan struct {
 	stored, unvisited *roaring64.Bitmap
 	absent, missing   *roaring64.Bitmap
 
+	// unknownHave and unknownMissing are the blocks of the request that are not in the log yet.
+	unknownHave, unknownMissing []block.ID
+
 	asked      []uint64
 	roundCount int
 }
@@ -69,32 +72,62 @@ type Plan struct {
 // NewPlan starts a plan for the current view of log.
 func NewPlan(log Log, request Request) (*Plan, error) {
 	p := &Plan{
-		log: log, view: log.View(), exact: request.Complete,
+		log: log, view: log.View(), exact: request.Complete, unknownHave: request.Have, unknownMissing: request.Missing,
 		stored: roaring64.New(), unvisited: roaring64.New(), absent: roaring64.New(), missing: roaring64.New(),
 	}
 	if p.cursor = p.view.Horizon.End; request.Pruned != nil {
 		p.cursor, p.stored = max(p.cursor, request.Pruned.floor), request.Pruned.others.Clone()
 	}
-	for _, id := range request.Have {
-		position, found, err := log.FindPosition(id)
-		if err != nil {
-			return nil, err
-		}
-		if p.exact = p.exact && found; found {
-			p.markStored(position)
-		}
+	return p, p.resolveRequest()
+}
+
+// resolveRequest marks the blocks of the request that have become known.
+func (p *Plan) resolveRequest() (err error) {
+	if p.unknownHave, err = p.resolveIDs(p.unknownHave, p.markStored); err != nil {
+		return err
 	}
 	// Missing is resolved second, so that it covers every ancestor of Have even as the log grows.
-	for _, id := range request.Missing {
-		position, found, err := log.FindPosition(id)
-		if err != nil {
-			return nil, err
-		}
-		if found && !p.isSettled(position) {
+	p.unknownMissing, err = p.resolveIDs(p.unknownMissing, func(position uint64) {
+		if !p.isSettled(position) {
 			p.missing.Add(position)
 		}
+	})
+	p.exact = p.exact && len(p.unknownHave) == 0
+	return err
+}
+
+func (p *Plan) resolveIDs(ids []block.ID, mark func(position uint64)) (unknown []block.ID, err error) {
+	for _, id := range ids {
+		position, found, err := p.log.FindPosition(id)
+		switch {
+		case err != nil:
+			return nil, err
+		case found:
+			mark(position)
+		default:
+			unknown = append(unknown, id)
+		}
 	}
-	return p, nil
+	return unknown, nil
+}
+
+// IsPeerAhead reports whether the peer has blocks that may still enter the log
+// after End. New blocks then have to be planned with Extend instead of pushed.
+func (p *Plan) IsPeerAhead() bool {
+	return len(p.unknownHave) > 0 || !p.stored.IsEmpty() && p.stored.Maximum() >= p.view.End
+}
+
+// Extend continues a finished plan from cursor to the current end of the log. The peer has the blocks in stored.
+func (p *Plan) Extend(cursor uint64, stored []store.Range) error {
+	p.view, p.cursor, p.roundCount = p.log.View(), max(p.cursor, cursor), 0
+	if err := p.resolveRequest(); err != nil {
+		return err
+	}
+	for _, positions := range stored {
+		p.stored.AddRange(positions.First, positions.End)
+		p.unvisited.AddRange(positions.First, positions.End)
+	}
+	return nil
 }
 
 // End returns the log length that the plan covers.

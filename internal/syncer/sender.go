@@ -51,8 +51,9 @@ type sender struct {
 	current *outgoingPack
 
 	request *fetchRequest
-	// plan is nil while following.
-	plan *dag.Plan
+	// plan is nil while following. heldPlan then keeps it for as long as the peer is ahead.
+	plan, heldPlan *dag.Plan
+	hasCaughtUp    bool
 	// cursor follows the last position that was given to packer or skipped.
 	cursor uint64
 	// awaiting is set while a query is open. claimed lists the positions of a claim.
@@ -102,11 +103,24 @@ func (d *sender) step(now time.Time) (bool, error) {
 	case d.cursor < state.suspect:
 		d.end(endDone)
 	case d.cursor < state.liveEnd:
-		d.queueRanges([]store.Range{{First: d.cursor, End: state.liveEnd}}, state.liveEnd)
+		return true, d.follow(state.liveEnd)
 	default:
 		return false, nil
 	}
 	return true, nil
+}
+
+// follow pushes the blocks up to end. If the peer had blocks that this node
+// lacked, they may be among them, so the plan goes on to find out.
+func (d *sender) follow(end uint64) error {
+	all := store.Range{First: d.cursor, End: end}
+	if d.queueRanges([]store.Range{all}, end); d.heldPlan == nil || len(d.packer.pending) == 0 {
+		return nil
+	}
+	d.cursor = d.packer.pending[0].First
+	echoed := subtractRanges([]store.Range{{First: d.cursor, End: end}}, d.packer.pending)
+	d.plan, d.heldPlan, d.packer.pending = d.heldPlan, nil, nil
+	return d.plan.Extend(d.cursor, echoed)
 }
 
 // unplanned is the cursor of a fetch that has no plan yet.
@@ -151,12 +165,17 @@ func (d *sender) advancePlan(now time.Time, state sendState) (err error) {
 	case len(step.Send) > 0 && d.prefersSnapshot(step.Send[0].First):
 		d.end(endSnapshot)
 	case len(step.Send) > 0:
-		if d.queueRanges(step.Send, d.plan.Cursor()); !d.request.exclusive {
+		if d.queueRanges(step.Send, d.plan.Cursor()); !d.request.exclusive && !d.hasCaughtUp {
 			return d.claim(state.toSource)
 		}
 	case step.Done && d.request.follow:
-		d.cursor, d.plan = d.plan.End(), nil
-		d.session.queueUnlocked(&Message{kind: kindCaughtUp})
+		if d.plan.IsPeerAhead() {
+			d.heldPlan = d.plan
+		}
+		if d.cursor, d.plan = d.plan.End(), nil; !d.hasCaughtUp {
+			d.hasCaughtUp, d.request.acceptsSnapshot = true, false
+			d.session.queueUnlocked(&Message{kind: kindCaughtUp})
+		}
 	case step.Done:
 		d.cursor = d.plan.End()
 		d.end(endDone)
@@ -299,6 +318,7 @@ func (d *sender) end(reason endReason) {
 		s.requestConfirmation()
 	}
 	d.request, d.plan, d.claimed, d.packer = nil, nil, nil, packer{source: d.packer.source}
+	d.heldPlan, d.hasCaughtUp = nil, false
 	s.send.active, s.send.stop, s.send.following = false, false, false
 	s.queue(&Message{kind: kindEnd, number: uint64(reason)})
 }
