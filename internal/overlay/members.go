@@ -11,10 +11,13 @@ const (
 	// peerSampleSize is the number of tablet addresses in a member list.
 	peerSampleSize = 16
 	// The interval between member requests doubles from the first value to the
-	// limit. A list of 60 relays is about 2 kB, or 4 B/s for an idle tablet.
+	// limit. A list of 60 relays is about 2 kB, or 3 B/s for an idle tablet.
 	firstRefreshInterval     = time.Second
 	maxTabletRefreshInterval = 15 * time.Minute
 	maxRelayRefreshInterval  = 30 * time.Second
+	// A tablet that has its relays skips to the limit after this many requests.
+	// Further doubling would cost more than its keepalives for several minutes.
+	startupRefreshCount = 3
 )
 
 func describeLink(link *Link) member {
@@ -93,6 +96,10 @@ func (o *Overlay) refreshMembers(links linkSet, now time.Time) {
 	} else if len(candidates) == 0 {
 		candidates = links.tablets
 	}
+	// A long interval chosen while relays were up must not outlast them.
+	if latest := now.Add(maxRelayRefreshInterval); now.Sub(state.lastRelayTime) > relayGracePeriod && state.nextRefreshTime.After(latest) {
+		state.nextRefreshTime = latest
+	}
 	if len(candidates) == 0 || now.Before(state.nextRefreshTime) {
 		return
 	}
@@ -101,6 +108,10 @@ func (o *Overlay) refreshMembers(links linkSet, now time.Time) {
 	if o.isRelay() || len(links.relays) == 0 {
 		limit = maxRelayRefreshInterval
 	}
-	state.nextRefreshTime = now.Add(computeBackoff(firstRefreshInterval, limit, state.refreshCount))
+	interval := computeBackoff(firstRefreshInterval, limit, state.refreshCount)
+	if !o.isRelay() && len(links.relays) >= relayLinkTarget && state.refreshCount >= startupRefreshCount {
+		interval = addJitter(limit)
+	}
+	state.nextRefreshTime = now.Add(interval)
 	state.refreshCount++
 }
