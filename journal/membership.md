@@ -6,7 +6,7 @@
 a third of them. With no relay, 1,000 peers should form one graph of bounded degree. Advertised addresses may be
 unreachable, and tablets accept no connections.
 
-All figures are from the overlay's own tests: one process, real TCP and TLS through a proxy on loopback, no sync
+Unless a section says otherwise, figures are from the overlay's own tests: one process, real TCP and TLS through a proxy on loopback, no sync
 traffic, a shared 32-core machine. Variants ran alternately, three times each, with a 15 s timeout. Times start when
 the last node has started or the fault is applied.
 
@@ -59,8 +59,26 @@ already has a link drops the new one before it says hello, and each hello carrie
 The link that the peer admitted last wins, and names decide only while our own dial is unanswered. The hello
 follows the TLS Finished message without waiting, so it adds no round trip.
 
+## With real processes
+
+Single runs of `dagkv serve` on loopback in one network namespace, one seed, on the same machine. Each time is from one
+write, made right after the event, until all running nodes have the same heads; it includes polling every node in turn.
+
+| Fleet | Event | Time |
+|---|---|---|
+| 6 relays, 90 tablets | None; 10 to 19 followers per relay | 0.24 s |
+| | Two relays are killed, the seed among them | 0.34 s |
+| | A third is paused, so its connections go silent | 5.3 s |
+| | All are killed, a tablet restarts, one relay that is no seed returns | 1.6 s |
+| 120 tablets | None; degrees 3 to 10 | 0.48 s |
+| | 40 are killed, the seed among them | 0.86 s |
+| 8 tablets, mDNS only, no gateway | None; all had joined 2.6 s after their start | 0.60 s |
+
 ## Wrong guesses
 
+- **Doubling the interval between member requests would be cheap enough.** Between about 20 and 50 s after its start an
+  idle tablet with 6 relays used a median of 44 B/s, sync keepalives included, and the list grows with the relay count.
+  A tablet that has both its relays now skips to about one request in 11 minutes: 32 B/s.
 - **The mDNS library's client would do.** It joins the multicast group on the default interface, which fails with
   "no such device" when there is no default route. That is a plausible state for a site without an uplink, and the
   namespace test hit it at once. Its responder stays; the one-shot query is ours, per interface.
