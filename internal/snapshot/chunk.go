@@ -108,14 +108,25 @@ func (b *chunkBuilder) encode(interval Interval) []byte {
 	for _, column := range b.columns {
 		encoded = pack.AppendCompressed(encoded, column)
 	}
-	digest := sha256.Sum256(encoded)
-	return append(encoded, digest[:]...)
+	return appendDigest(encoded)
+}
+
+func appendDigest(body []byte) []byte {
+	digest := sha256.Sum256(body)
+	return append(body, digest[:]...)
+}
+
+// cutDigest undoes appendDigest, and reports whether the digest matches.
+func cutDigest(encoded []byte) ([]byte, bool) {
+	body := encoded[:max(0, len(encoded)-sha256.Size)]
+	digest := sha256.Sum256(body)
+	return body, bytes.Equal(digest[:], encoded[len(body):])
 }
 
 // DecodeChunk verifies and decodes a chunk. The result aliases encoded.
 func DecodeChunk(encoded []byte) (*Chunk, error) {
-	body := encoded[:max(0, len(encoded)-sha256.Size)]
-	if digest := sha256.Sum256(body); !bytes.Equal(digest[:], encoded[len(body):]) {
+	body, isIntact := cutDigest(encoded)
+	if !isIntact {
 		return nil, fmt.Errorf("%w: snapshot chunk does not match its hash", codec.ErrMalformed)
 	}
 	reader := codec.NewReader(body)

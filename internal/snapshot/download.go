@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -85,8 +84,7 @@ func Resume(fileSystem vfs.FS, directory string) (*Download, error) {
 		return nil, err
 	}
 	var saved progress
-	body := content[:max(0, len(content)-sha256.Size)]
-	if digest := sha256.Sum256(body); !bytes.Equal(digest[:], content[len(body):]) || json.Unmarshal(body, &saved) != nil || saved.Format != Format {
+	if body, isIntact := cutDigest(content); !isIntact || json.Unmarshal(body, &saved) != nil || saved.Format != Format {
 		return nil, fmt.Errorf("%w: the saved download is damaged or has another format", fs.ErrNotExist)
 	}
 	return open(fileSystem, directory, saved)
@@ -200,8 +198,7 @@ func (d *Download) Save() error {
 	if err = errors.Join(err, d.chunks.SyncData()); err != nil {
 		return err
 	}
-	digest := sha256.Sum256(body)
-	err = fileutil.WriteFile(d.fs, d.fs.PathJoin(d.directory, progressFileName), append(body, digest[:]...))
+	err = fileutil.WriteFile(d.fs, d.fs.PathJoin(d.directory, progressFileName), appendDigest(body))
 	d.isSaved = err == nil
 	return err
 }
