@@ -69,6 +69,8 @@ func DeriveHealth(status Status, now time.Time) Health {
 		return deriveOfflineHealth(status, peers, now)
 	case hasStalledBlock(status, now):
 		return Health{HealthMissingBlocks, SeverityWarning, describeOldestMissingBlock(status, now), missingBlockAction}
+	case status.SnapshotBytes > 0:
+		return Health{HealthCatchingUp, SeverityInfo, describeSnapshot(status), ""}
 	case status.LagBlocks > inFlightBlockLimit || status.MissingBlocks > 0 || status.StagedBlocks > 0:
 		return Health{HealthCatchingUp, SeverityInfo, fmt.Sprintf("about %s behind, %d staged, %d missing",
 			formatCount(status.LagBlocks, "block"), status.StagedBlocks, status.MissingBlocks), ""}
@@ -120,6 +122,9 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 	case hasStalledBlock(status, now):
 		health.Message += describeOldestMissingBlock(status, now)
 		health.Action = missingBlockAction
+	case status.SnapshotBytes > 0:
+		health.Severity = SeverityInfo
+		health.Message += describeSnapshot(status)
 	default:
 		health.Severity = SeverityInfo
 		health.Message += "about " + formatCount(status.LagBlocks, "block") + " behind"
@@ -146,6 +151,10 @@ func describeOldestMissingBlock(status Status, now time.Time) string {
 	oldest := status.Missing[0]
 	return fmt.Sprintf("%s missing, %d staged; %s has been unavailable for %s (last error: %s)",
 		formatCount(status.MissingBlocks, "block"), status.StagedBlocks, oldest.Block, now.Sub(oldest.Since).Round(time.Second), oldest.LastError)
+}
+
+func describeSnapshot(status Status) string {
+	return fmt.Sprintf("downloading a snapshot, %.1f MB received", float64(status.SnapshotBytes)/1e6)
 }
 
 func describeUnreplicatedBlocks(status Status) string {

@@ -74,7 +74,7 @@ func (c *Client) Apply(ctx context.Context, operations []dagkv.Operation, option
 
 // buildWriteCall sends one unconditional operation without JSON, which saves escaping its value.
 func buildWriteCall(operations []dagkv.Operation) (call, error) {
-	if len(operations) != 1 || operations[0].IfVersion != "" || operations[0].IfAbsent || operations[0].IfPresent {
+	if len(operations) != 1 || protocol.IsConditional(operations[0]) {
 		body, err := protocol.EncodeBatch(operations)
 		return call{method: http.MethodPost, path: "/v1/batch", body: bytes.NewReader(body)}, err
 	}

@@ -34,3 +34,10 @@ func (c *Client) SetFaults(ctx context.Context, faults dagkv.Faults) error {
 func (c *Client) AddRevocation(ctx context.Context, revocation []byte) error {
 	return c.download(ctx, call{method: http.MethodPost, path: "/v1/revocations", body: bytes.NewReader(revocation)}, io.Discard)
 }
+
+// ListRevocations returns the revocations that the node holds, newest first.
+func (c *Client) ListRevocations(ctx context.Context) ([]dagkv.Revocation, error) {
+	var response protocol.RevocationsResponse
+	err := c.exchangeJSON(ctx, call{path: "/v1/revocations"}, &response)
+	return response.Revocations, err
+}

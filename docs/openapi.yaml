@@ -195,6 +195,38 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/revocations:
+    get:
+      operationId: listRevocations
+      summary: List the revoked devices, newest first
+      responses:
+        "200":
+          description: The revocations.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revocations]
+                properties:
+                  revocations:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, time]
+                      properties: {name: {type: string}, time: {type: string, format: date-time}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+    post:
+      operationId: addRevocation
+      summary: Save and spread revocations that the fleet CA signed
+      requestBody:
+        required: true
+        content: {application/x-pem-file: {schema: {type: string}}}
+      responses:
+        "200": {description: The revocations are on stable storage., content: {application/json: {schema: {type: object}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /:
     get:
       operationId: getStatusPage
@@ -349,6 +381,7 @@ components:
         value_base64: {type: string, format: byte}
         delete: {type: boolean}
         if_version: {type: string}
+        if_versions: {type: array, minItems: 1, items: {type: string}}
         if_absent: {type: boolean}
         if_present: {type: boolean}
     Versions:
@@ -384,6 +417,7 @@ components:
               time: {type: string, format: date-time}
     Status:
       type: object
+      description: Later releases may add fields.
       required: [name, role, state, health, head_count, heads_digest, merged_blocks, staged_blocks, missing_blocks,
                  unreplicated_blocks, counters, peers, missing]
       properties:
@@ -407,13 +441,15 @@ components:
         staged_blocks: {type: integer}
         missing_blocks: {type: integer}
         damaged_blocks: {type: integer}
+        pruned_blocks: {type: integer, description: Merged blocks that were pruned or replaced by a snapshot.}
+        snapshot_bytes: {type: integer, description: "Received bytes of the snapshot in progress, or 0."}
         unreplicated_blocks: {type: integer, description: Local writes that no peer is known to hold.}
         lag_blocks: {type: integer, description: An estimate of the blocks that peers have and this node lacks.}
         storage_error: {type: string}
         counters:
           type: object
           description: Counts since the process started.
-          required: [blocks_received, blocks_duplicate, blocks_merged, walks_started, bytes_received, bytes_sent]
+          required: [blocks_received, blocks_duplicate, blocks_merged, walks_started, snapshots_installed, bytes_received, bytes_sent]
           additionalProperties: {type: integer}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         missing: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/MissingBlock"}}

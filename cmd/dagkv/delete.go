@@ -11,7 +11,7 @@ import (
 func newDeleteCommand() *cobra.Command {
 	command := &cobra.Command{Use: "delete KEY", Short: "Delete a key", Args: requireArguments(1, 1)}
 	operation := dagkv.Operation{Delete: true}
-	addVersionCondition(command, &operation)
+	addVersionConditions(command, &operation)
 	flags := addWriteFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		operation.Key = session.arguments[0]

@@ -176,14 +176,23 @@ func (f *writeFlags) applyOperations(ctx context.Context, session *session, oper
 	return session.output.printResult(protocol.WriteResponse(result), "version %s\nblock   %s", result.Version, result.Block)
 }
 
-// addVersionCondition adds --if-version. An empty value is an error, because an
-// unset shell variable would otherwise make the write unconditional.
-func addVersionCondition(command *cobra.Command, operation *dagkv.Operation) {
+// addVersionConditions adds --if-version and --if-versions. An empty value is an
+// error, because an unset shell variable would otherwise make the write unconditional.
+func addVersionConditions(command *cobra.Command, operation *dagkv.Operation) {
 	command.Flags().Func("if-version", "write only if the key is at this `version` on the node", func(version string) error {
 		if version == "" {
 			return errors.New("the version is empty")
 		}
 		operation.IfVersion = dagkv.Version(version)
+		return nil
+	})
+	command.Flags().Func("if-versions", "write only if the live versions are exactly this comma-separated `list`", func(list string) error {
+		for version := range strings.SplitSeq(list, ",") {
+			if version = strings.TrimSpace(version); version == "" {
+				return errors.New("a version is empty")
+			}
+			operation.IfVersions = append(operation.IfVersions, dagkv.Version(version))
+		}
 		return nil
 	})
 }

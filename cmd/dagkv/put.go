@@ -21,7 +21,7 @@ func newPutCommand() *cobra.Command {
 	var operation dagkv.Operation
 	valueFile := command.Flags().String("file", standardStream, "read the value from this `file`")
 	command.Flags().BoolVar(&operation.IfAbsent, "if-absent", false, "write only if the key has no value on the node")
-	addVersionCondition(command, &operation)
+	addVersionConditions(command, &operation)
 	flags := addWriteFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) (err error) {
 		operation.Key = session.arguments[0]

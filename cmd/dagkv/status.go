@@ -89,8 +89,8 @@ func printStatusDetails(output io.Writer, status dagkv.Status) error {
 	printRow("Node", status.Role+", "+string(status.State))
 	printRow("Dataset", status.Dataset)
 	printRow("Heads", fmt.Sprintf("%d, digest %s", status.HeadCount, status.HeadsDigest))
-	printRow("Blocks", fmt.Sprintf("%d merged, %d staged, %d missing, %d damaged, %d unreplicated",
-		status.MergedBlocks, status.StagedBlocks, status.MissingBlocks, status.DamagedBlocks, status.UnreplicatedBlocks))
+	printRow("Blocks", fmt.Sprintf("%d merged, %d pruned, %d staged, %d missing, %d damaged, %d unreplicated",
+		status.MergedBlocks, status.PrunedBlocks, status.StagedBlocks, status.MissingBlocks, status.DamagedBlocks, status.UnreplicatedBlocks))
 	if len(status.Peers) > 0 {
 		printRow()
 		printRow("PEER", "ADDRESS", "DIRECTION", "CONNECTED", "ROUND TRIP", "LAG", "LAST ERROR")

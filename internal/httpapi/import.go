@@ -128,7 +128,7 @@ func (p *importParser) parseLines() error {
 			}
 			return err
 		}
-		if operation.IfVersion != "" || operation.IfAbsent || operation.IfPresent {
+		if protocol.IsConditional(operation) {
 			return protocol.Errorf(dagkv.ErrInvalid, "an import does not support conditions; use a batch")
 		}
 		p.pending = append(p.pending, numberedOperation{operation, p.parsedLine})

@@ -38,6 +38,21 @@ func (x *exchange) readControlBody() ([]byte, error) {
 	return io.ReadAll(body)
 }
 
+func (s *Server) handleAddRevocation(x *exchange) error {
+	body, err := x.readControlBody()
+	if err != nil {
+		return err
+	}
+	if err := s.node.AddRevocation(body); err != nil {
+		return err
+	}
+	return x.writeJSON(struct{}{})
+}
+
+func (s *Server) handleListRevocations(x *exchange) error {
+	return x.writeJSON(protocol.RevocationsResponse{Revocations: s.node.ListRevocations()})
+}
+
 func (s *Server) handleFaults(x *exchange) error {
 	body, err := x.readControlBody()
 	if err != nil {

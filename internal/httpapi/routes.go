@@ -48,6 +48,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/watch", accessFull, methods{get: s.withAfter(s.handleWatch)}},
 		{"/v1/status", accessView, methods{get: s.withAfter(s.handleStatus)}},
 		{"/v1/status/conflicts", accessView, methods{get: s.handleConflictSummary}},
+		{"/v1/revocations", accessFull, methods{get: s.handleListRevocations, post: s.handleAddRevocation}},
 		{"/healthz", accessPublic, methods{get: handleLiveness}},
 		{"/readyz", accessPublic, methods{get: s.handleReadiness}},
 		{"/metrics", accessFull, methods{get: s.metrics.handleScrape}},

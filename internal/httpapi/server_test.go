@@ -105,3 +105,15 @@ func TestMetricsCoverTheExampleAlerts(t *testing.T) {
 		}
 	}
 }
+
+func TestRevocations(t *testing.T) {
+	api := startAPI(t, httpapitest.Config{})
+	api.Config.Fleet.Enroll(t, "stolen", identity.RoleTablet)
+	api.expectStatus(400, "POST /v1/revocations", "stolen")
+	api.expectStatus(200, "GET /v1/revocations", "").expectSubstrings(`"revocations":[]`)
+	api.expectStatus(200, "POST /v1/revocations", string(api.Config.Fleet.Revoke(t, "stolen")))
+	api.expectStatus(200, "GET /v1/revocations", "").expectSubstrings(`"name":"stolen"`)
+	if revocations, err := api.Client.ListRevocations(t.Context()); err != nil || len(revocations) != 1 || revocations[0].Name != "stolen" {
+		t.Errorf("ListRevocations() = %v, %v", revocations, err)
+	}
+}

@@ -10,6 +10,9 @@ import (
 	"github.com/norvane/dagkv"
 )
 
+// maxBatchVersions bounds the memory of the if_versions of one batch.
+const maxBatchVersions = 10 * dagkv.MaxBatchOperations
+
 // EncodeBatch returns the body of POST /v1/batch.
 func EncodeBatch(operations []dagkv.Operation) ([]byte, error) {
 	body := []byte(`{"operations":[`)
@@ -96,7 +99,7 @@ func (b *batchDecoder) decodeOperations() error {
 	if err := readDelimiter(b.decoder, '['); err != nil {
 		return err
 	}
-	payloadBytes := 0
+	payloadBytes, versionCount := 0, 0
 	for b.decoder.PeekKind() != ']' {
 		b.operationOffset = b.decoder.InputOffset()
 		var decoded object
@@ -111,6 +114,9 @@ func (b *batchDecoder) decodeOperations() error {
 		payloadBytes += len(operation.Key) + len(operation.Value)
 		if len(b.operations) > dagkv.MaxBatchOperations {
 			return Errorf(dagkv.ErrTooLarge, "the batch exceeds %d operations", dagkv.MaxBatchOperations)
+		}
+		if versionCount += len(operation.IfVersions); versionCount > maxBatchVersions {
+			return Errorf(dagkv.ErrTooLarge, "the if_versions of the batch exceed %d versions", maxBatchVersions)
 		}
 		if payloadBytes > dagkv.MaxBatchBytes {
 			return Errorf(dagkv.ErrTooLarge, "the keys and values of the batch exceed %d bytes", dagkv.MaxBatchBytes)

@@ -125,7 +125,7 @@ func (o *object) read(decoder *jsontext.Decoder) error {
 			return err
 		}
 		// A null version would make a write unconditional, so it is an error; other nulls mean absent.
-		if value.Kind() == 'n' && string(name) != "if_version" {
+		if value.Kind() == 'n' && !bytes.HasPrefix(name, []byte("if_version")) {
 			continue
 		}
 		if err := o.setField(name, value); err != nil {
@@ -151,6 +151,12 @@ func (o *object) setField(name []byte, value jsontext.Value) (err error) {
 			return errors.New("must not be empty")
 		}
 		return err
+	case "if_versions":
+		var versions []dagkv.Version
+		if len(value) > maxVersionListBytes || json.Unmarshal(value, &versions) != nil || len(versions) == 0 {
+			return fmt.Errorf("must be a non-empty array of strings, of at most %d bytes", maxVersionListBytes)
+		}
+		o.operation.IfVersions = versions
 	case "if_absent":
 		return decodeBoolean(value, &o.operation.IfAbsent)
 	case "if_present":
@@ -167,7 +173,7 @@ func (o *object) setField(name []byte, value jsontext.Value) (err error) {
 	default:
 		// Ignoring a misspelled condition would make the write unconditional.
 		if bytes.HasPrefix(name, []byte("if_")) {
-			return errors.New("is not one of if_version, if_absent and if_present")
+			return errors.New("is not one of if_version, if_versions, if_absent and if_present")
 		}
 	}
 	return nil

@@ -42,6 +42,13 @@ func AppendOperation(buffer []byte, operation dagkv.Operation) []byte {
 	if operation.IfVersion != "" {
 		buffer = appendString(append(buffer, `,"if_version":`...), operation.IfVersion)
 	}
+	if len(operation.IfVersions) > 0 {
+		buffer = append(buffer, `,"if_versions":[`...)
+		for _, version := range operation.IfVersions {
+			buffer = append(appendString(buffer, version), ',')
+		}
+		buffer[len(buffer)-1] = ']'
+	}
 	if operation.IfAbsent {
 		buffer = append(buffer, `,"if_absent":true`...)
 	}
@@ -49,6 +56,11 @@ func AppendOperation(buffer []byte, operation dagkv.Operation) []byte {
 		buffer = append(buffer, `,"if_present":true`...)
 	}
 	return append(buffer, '}')
+}
+
+// IsConditional reports whether operation has any condition.
+func IsConditional(operation dagkv.Operation) bool {
+	return operation.IfVersion != "" || len(operation.IfVersions) > 0 || operation.IfAbsent || operation.IfPresent
 }
 
 func appendValue(buffer, value []byte) []byte {

@@ -18,8 +18,10 @@ import (
 const (
 	// maxEscapeFactor is the length of \u0000, the longest JSON form of one byte.
 	maxEscapeFactor = 6
+	// maxVersionListBytes bounds if_versions, with room for a version from each device of a fleet.
+	maxVersionListBytes = 256 << 10
 	// MaxLineBytes bounds the JSON form of one operation or record.
-	MaxLineBytes = maxEscapeFactor*(dagkv.MaxKeyBytes+dagkv.MaxValueBytes) + 4096
+	MaxLineBytes = maxEscapeFactor*(dagkv.MaxKeyBytes+dagkv.MaxValueBytes) + maxVersionListBytes + 4096
 	// MaxBatchBodyBytes bounds the JSON form of a batch.
 	MaxBatchBodyBytes = maxEscapeFactor*dagkv.MaxBatchBytes + 256*dagkv.MaxBatchOperations
 
@@ -53,6 +55,11 @@ type WriteResponse struct {
 // ImportResponse is the body of a successful import.
 type ImportResponse struct {
 	Imported int `json:"imported"`
+}
+
+// RevocationsResponse is the body of GET /v1/revocations.
+type RevocationsResponse struct {
+	Revocations []dagkv.Revocation `json:"revocations"`
 }
 
 // FaultsRequest is the body of PUT /debug/faults.

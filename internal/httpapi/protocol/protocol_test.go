@@ -32,9 +32,11 @@ var invalidOperations = map[string]string{
 	`{"key":"a","value":"1","value":"2"}`:           "duplicate",
 	`{"key":"a","value":"1","value_base64":"MQ=="}`: "second value",
 	`{"key":"a","value_base64":"*"}`:                "base64",
-	`{"key":"a","value":"1","if_versions":"1"}`:      "if_version",
+	`{"key":"a","value":"1","if_revision":"1"}`:     "if_version",
 	`{"key":"a","value":"1","if_version":""}`:       "empty",
 	`{"key":"a","value":"1","if_version":null}`:     "JSON string",
+	`{"key":"a","value":"1","if_versions":[]}`:      "non-empty",
+	`{"key":"a","value":"1","if_versions":null}`:    "non-empty",
 	`{"key":"a","value":"\ud800 "}`:                 "surrogate",
 	"{\"key\":\"a\",\"value\":\"\xe9 \"}":           "invalid UTF-8",
 	`{"key":"a","value":"1"}{"key":"b"}`:            "after the JSON object",
@@ -53,6 +55,22 @@ func isSameOperation(a, b dagkv.Operation) bool {
 	hasSameValue := bytes.Equal(a.Value, b.Value)
 	a.Value, b.Value = nil, nil
 	return hasSameValue && reflect.DeepEqual(a, b)
+}
+
+// A condition that the encoding omits would make a write unconditional.
+func TestEveryConditionIsEncoded(t *testing.T) {
+	samples := map[reflect.Kind]any{reflect.Bool: true, reflect.String: dagkv.Version("1"), reflect.Slice: []dagkv.Version{"1", "2"}}
+	for field := range reflect.TypeFor[dagkv.Operation]().Fields() {
+		if slices.Contains([]string{"Key", "Value", "Delete"}, field.Name) {
+			continue
+		}
+		operation := dagkv.Operation{Key: "a"}
+		reflect.ValueOf(&operation).Elem().FieldByIndex(field.Index).Set(reflect.ValueOf(samples[field.Type.Kind()]))
+		decoded, err := new(LineDecoder).DecodeOperation(AppendOperation(nil, operation))
+		if err != nil || !isSameOperation(decoded, operation) || !IsConditional(operation) {
+			t.Errorf("%s: %+v decoded as %+v, %v; IsConditional is %t", field.Name, operation, decoded, err, IsConditional(operation))
+		}
+	}
 }
 
 // FuzzDecodeOperation checks that an accepted line is JSON, and means the same after encoding and in a batch.

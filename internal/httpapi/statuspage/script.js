@@ -9,7 +9,8 @@
  * @typedef {{code: string, severity: string, message: string, action?: string}} Health
  * @typedef {{name: string, role: string, state: string, health: Health, dataset: string, head_count: number,
  *   heads_digest: string, merged_blocks: number, staged_blocks: number, missing_blocks: number, lag_blocks: number,
- *   unreplicated_blocks: number, counters: Record<string, number>, peers: Peer[], missing: MissingBlock[]}} Status
+ *   unreplicated_blocks: number, pruned_blocks: number, snapshot_bytes: number, counters: Record<string, number>,
+ *   peers: Peer[], missing: MissingBlock[]}} Status
  * @typedef {{key: string, authors: string[], time: string}} Conflict
  * @typedef {{time: number, counters: Record<string, number>, lag: number, unreplicated: number}} Sample
  * @typedef {{name: string, getValue: (index: number) => number}} Series
@@ -149,6 +150,13 @@ function renderCatchUp(status) {
   findElement("#catch-up").hidden = remaining === 0 || status.health.code === "current";
   const total = status.merged_blocks + remaining, index = samples.length - 1;
   const bar = /** @type {HTMLProgressElement} */ (findElement("#catch-up-bar"));
+  if (status.snapshot_bytes > 0) {
+    // The size of a snapshot is unknown, so the bar is indeterminate.
+    bar.removeAttribute("value");
+    const byteRate = formatBytes(computeRate("bytes_received", index, RATE_SAMPLE_COUNT));
+    setText("#catch-up-text", `${formatBytes(status.snapshot_bytes)} of a snapshot received · ${byteRate}/s`);
+    return;
+  }
   bar.value = total ? status.merged_blocks / total : 0;
   // The time left follows the decrease of the lag, because the fleet keeps writing during a catch-up.
   const first = samples[Math.max(0, index - RATE_SAMPLE_COUNT)], last = samples[index];
@@ -214,7 +222,7 @@ function renderStatus(status) {
   setText("#dataset", abbreviateIdentifier(status.dataset));
   setText("#heads-digest", abbreviateIdentifier(status.heads_digest));
   findElement("#totals").replaceChildren(...Object.entries({
-    "Merged blocks": status.merged_blocks, "Heads": status.head_count, "Staged blocks": status.staged_blocks,
+    "Merged blocks": status.merged_blocks, "Pruned blocks": status.pruned_blocks, "Heads": status.head_count, "Staged blocks": status.staged_blocks,
     "Missing blocks": status.missing_blocks, "Unreplicated writes": status.unreplicated_blocks, "Duplicates received": status.counters.blocks_duplicate,
   }).map(([label, count]) => createElement("div", "card", createElement("div", "label", label), createElement("div", "total", formatCount(count)))));
   renderHealth(status.health);
