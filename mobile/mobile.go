@@ -1,0 +1,97 @@
+// Package mobile wraps dagkv in the types that gomobile can bind for Android
+// and iOS. Calls block, so keep them off the UI thread. They are safe for
+// concurrent use, except on Options and Batch.
+//
+// Each error message starts with one of the HTTP API's error codes and a
+// colon, such as "not_ready: " or "condition_failed: ".
+package mobile
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+// Options configures a Node. See dagkv.Options.
+type Options struct {
+	DataDirectory    string
+	CredentialsFile  string
+	ListenAddress    string
+	DisableDiscovery bool
+	DisableMDNS      bool
+	ForceReady       bool
+	peers            []string
+}
+
+// NewOptions returns the default options for a data directory and a credentials file.
+func NewOptions(dataDirectory, credentialsFile string) *Options {
+	return &Options{DataDirectory: dataDirectory, CredentialsFile: credentialsFile}
+}
+
+// AddPeer adds a seed address as host:port.
+func (o *Options) AddPeer(address string) { o.peers = append(o.peers, address) }
+
+// Node is an open replica.
+type Node struct {
+	node *dagkv.Node
+}
+
+// Open opens a replica and starts syncing in the background.
+func Open(options *Options) (*Node, error) {
+	if options == nil {
+		return nil, prefixErrorCode(fmt.Errorf("%w: options is null", dagkv.ErrInvalid))
+	}
+	node, err := dagkv.Open(dagkv.Options{
+		DataDirectory: options.DataDirectory, CredentialsFile: options.CredentialsFile,
+		ListenAddress: options.ListenAddress, Peers: options.peers,
+		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, ForceReady: options.ForceReady,
+	})
+	if err != nil {
+		return nil, prefixErrorCode(err)
+	}
+	return &Node{node: node}, nil
+}
+
+// Close stops syncing, ends all subscriptions and releases the data directory.
+func (n *Node) Close() error { return prefixErrorCode(n.node.Close()) }
+
+// GetStatusJSON returns the body of GET /v1/status.
+func (n *Node) GetStatusJSON() (string, error) {
+	data, err := json.Marshal(n.node.Status())
+	return string(data), prefixErrorCode(err)
+}
+
+// WaitUntilReady waits until a joining or recovering node serves data.
+func (n *Node) WaitUntilReady(timeoutMilliseconds int64) error {
+	return callWithTimeout(timeoutMilliseconds, n.node.WaitUntilReady)
+}
+
+// WaitForBlock waits until the block of a WriteResult from any device is merged here.
+func (n *Node) WaitForBlock(block string, timeoutMilliseconds int64) error {
+	return callWithTimeout(timeoutMilliseconds, func(ctx context.Context) error { return n.node.WaitForBlock(ctx, dagkv.BlockID(block)) })
+}
+
+// WaitForRelay waits until a relay has saved the block of a WriteResult.
+func (n *Node) WaitForRelay(block string, timeoutMilliseconds int64) error {
+	return callWithTimeout(timeoutMilliseconds, func(ctx context.Context) error { return n.node.WaitForRelay(ctx, dagkv.BlockID(block)) })
+}
+
+func callWithTimeout(timeoutMilliseconds int64, call func(context.Context) error) error {
+	// The bound keeps Long.MAX_VALUE, the usual way to say "no timeout", from overflowing.
+	const maxMilliseconds = 1 << 40
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(min(timeoutMilliseconds, maxMilliseconds))*time.Millisecond)
+	defer cancel()
+	return prefixErrorCode(call(ctx))
+}
+
+// prefixErrorCode puts the error's class in its message, the only part that crosses the binding.
+func prefixErrorCode(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", protocol.ConvertError(err).Code, err)
+}

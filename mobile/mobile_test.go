@@ -1,0 +1,122 @@
+package mobile
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/identity/identitytest"
+)
+
+// mustSucceed returns value, and panics on err, which fails the test with the caller's stack.
+func mustSucceed[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func expectErrorCode(t *testing.T, err error, code string) {
+	t.Helper()
+	if !strings.HasPrefix(fmt.Sprint(err), code+": ") {
+		t.Fatalf("error = %v, expected the code %s", err, code)
+	}
+}
+
+func openNode(t *testing.T, createDataset bool) *Node {
+	t.Helper()
+	options := NewOptions(t.TempDir(), identitytest.NewFleet(t).Enroll(t, "tablet", identity.RoleTablet))
+	options.DisableDiscovery, options.DisableMDNS = true, true
+	if createDataset {
+		if err := dagkv.Init(options.DataDirectory, options.CredentialsFile); err != nil {
+			t.Fatal(err)
+		}
+	}
+	node := mustSucceed(Open(options))
+	t.Cleanup(func() { _ = node.Close() })
+	return node
+}
+
+func TestWriteReadAndDelete(t *testing.T) {
+	node := openNode(t, true)
+	written := mustSucceed(node.Put("key", []byte("one")))
+	if err := node.WaitForBlock(written.Block, math.MaxInt64); err != nil {
+		t.Fatal(err)
+	}
+	batch, value := NewBatch(), []byte("two")
+	batch.PutIfVersion("key", value, written.Version)
+	clear(value)
+	mustSucceed(node.Apply(batch))
+	_, err := node.Apply(batch)
+	expectErrorCode(t, err, "condition_failed")
+	if record := mustSucceed(mustSucceed(node.ListVersions("key")).Get(0)); string(record.Value) != "two" || record.Author != "tablet" {
+		t.Fatalf("winner = %+v, expected the value two by tablet", record)
+	}
+	deleted := mustSucceed(node.Delete("key"))
+	if record := mustSucceed(node.Get("key")); record.Exists || record.Version != deleted.Version {
+		t.Fatalf("record = %+v, expected the tombstone %s", record, deleted.Version)
+	}
+}
+
+func TestPutIfVersionsDetectsLaterWrite(t *testing.T) {
+	node := openNode(t, true)
+	for range 2 { // First with no version, then with one.
+		batch := NewBatch()
+		batch.PutIfVersions("key", nil, mustSucceed(node.ListVersions("key")))
+		mustSucceed(node.Apply(batch))
+		_, err := node.Apply(batch)
+		expectErrorCode(t, err, "condition_failed")
+	}
+}
+
+func TestScanPagesByCountAndSize(t *testing.T) {
+	node := openNode(t, true)
+	for index := range 5 {
+		mustSucceed(node.Put(fmt.Sprint("photos/", index), make([]byte, dagkv.MaxValueBytes)))
+	}
+	for _, page := range []struct {
+		startAfter          string
+		limit, expectedSize int
+		expectedMore        bool
+	}{{"", 2, 2, true}, {"", 0, 4, true}, {"photos/3", 1, 1, false}} {
+		if list := mustSucceed(node.Scan("photos/", page.startAfter, page.limit)); list.Size() != page.expectedSize || list.HasMore != page.expectedMore {
+			t.Errorf("page %+v has %d records and HasMore = %v", page, list.Size(), list.HasMore)
+		}
+	}
+	_, err := mustSucceed(node.ListConflicts("", "", 0)).Get(0)
+	expectErrorCode(t, err, "invalid")
+}
+
+type channelListener chan string
+
+func (l channelListener) OnChange(record *Record, _ string) { l <- record.Key }
+func (l channelListener) OnError(message string)            { l <- message }
+
+func TestWatchReportsChangesAndClose(t *testing.T) {
+	node, listener := openNode(t, true), make(channelListener, 2)
+	defer mustSucceed(node.Watch("orders/", "", listener)).Cancel()
+	mustSucceed(node.Put("other", nil))
+	mustSucceed(node.Put("orders/1", nil))
+	if key := <-listener; key != "orders/1" {
+		t.Fatalf("event = %q, expected orders/1", key)
+	}
+	if err := node.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if message := <-listener; !strings.HasPrefix(message, "closed: ") {
+		t.Fatalf("event = %q, expected the code closed", message)
+	}
+}
+
+func TestJoiningNodeReportsNotReady(t *testing.T) {
+	node := openNode(t, false)
+	_, err := node.Get("key")
+	expectErrorCode(t, err, "not_ready")
+	expectErrorCode(t, node.WaitUntilReady(1), "timeout")
+	if status := mustSucceed(node.GetStatusJSON()); !strings.Contains(status, `"state":"joining"`) {
+		t.Fatalf("status = %s, expected the state joining", status)
+	}
+}
