@@ -45,6 +45,7 @@ type receiver interface {
 
 type compareOptions struct {
 	dataset      datasetFlags
+	builds       buildFlags
 	linkNames    []string
 	shapes       []string
 	natsSettings []string
@@ -57,6 +58,7 @@ func newCompareCommand() *cobra.Command {
 	command := newBenchmarkCommand("compare", "Time catch-up side by side: dagkv builds and NATS KV mirrors", options.run)
 	flags := command.Flags()
 	options.dataset.register(flags, 0)
+	options.builds.register(flags)
 	flags.StringSliceVar(&options.linkNames, "link", []string{"loopback", "wan", "wan-cuts", "slow"}, "links to measure")
 	flags.StringSliceVar(&options.shapes, "shape", []string{"chain", "fleet"}, "histories to measure")
 	flags.StringArrayVar(&options.natsSettings, "nats", []string{"default", "fastest"}, "NATS `setting`: default, fastest, none or a list of options; repeatable")
@@ -72,6 +74,9 @@ func (o *compareOptions) run(ctx context.Context, env *environment) error {
 	systems, err := o.buildSystems(ctx, env)
 	if err != nil {
 		return err
+	}
+	if len(systems) == 0 {
+		return errors.New("--dagkv none and --nats none leave nothing to measure")
 	}
 	jsonFile, err := os.OpenFile(o.jsonFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
@@ -97,7 +102,14 @@ func (o *compareOptions) run(ctx context.Context, env *environment) error {
 }
 
 func (o *compareOptions) buildSystems(ctx context.Context, env *environment) ([]system, error) {
+	builds, err := o.builds.prepareBuilds(ctx, env)
+	if err != nil {
+		return nil, err
+	}
 	var systems []system
+	for _, build := range builds {
+		systems = append(systems, build)
+	}
 	if len(o.natsSettings) == 1 && o.natsSettings[0] == "none" {
 		return systems, nil
 	}

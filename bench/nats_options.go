@@ -7,13 +7,13 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 )
 
-// natsFastest holds the winners of the sweep in README.md, by link.
+// natsFastest holds the winners of the sweep in journal/benchmark-method.md, by link.
 var natsFastest = map[string]string{
-	"loopback":      "compression=off,persist=async,gogc=400",
-	"loopback-cuts": "compression=off,persist=async,gogc=400,reconnect=10ms",
-	"wan":           "compression=s2_best,persist=async",
-	"wan-cuts":      "compression=s2_best,persist=async,reconnect=10ms",
-	"slow":          "compression=s2_best,persist=async",
+	"loopback":      "compression=s2_better,persist=async,gogc=400",
+	"loopback-cuts": "compression=s2_better,persist=async,gogc=400,reconnect=10ms",
+	"wan":           "compression=s2_better,persist=async,gogc=400",
+	"wan-cuts":      "compression=s2_better,persist=async,gogc=400,reconnect=10ms",
+	"slow":          "compression=s2_best",
 }
 
 type natsOptions struct {

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// maxPendingCalls bounds the calls of callAtInterval that run at once.
+const maxPendingCalls = 4096
+
+// latencies collects samples. It is safe for concurrent use.
+type latencies struct {
+	mutex   sync.Mutex
+	samples []time.Duration
+}
+
+func (l *latencies) addSample(latency time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.samples = append(l.samples, latency)
+}
+
+func (l *latencies) String() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.samples) == 0 {
+		return "no samples"
+	}
+	slices.Sort(l.samples)
+	getPercentile := func(percent int) float64 { return l.samples[(len(l.samples)*percent+99)/100-1].Seconds() * 1000 }
+	return fmt.Sprintf("p50 %.3f ms, p99 %.3f ms, max %.1f ms, %d samples", getPercentile(50), getPercentile(99), getPercentile(100), len(l.samples))
+}
+
+// callAtInterval starts the call that prepare returns at each interval, until
+// ctx ends or a call fails. It does not wait for the previous call, so a stall
+// shows in every call that it delays.
+func callAtInterval(ctx context.Context, interval time.Duration, prepare func() func() error) (*latencies, error) {
+	result := &latencies{}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxPendingCalls)
+	for ticks := time.Tick(interval); ; {
+		select {
+		case <-ctx.Done():
+			return result, group.Wait()
+		case <-ticks:
+			call, start := prepare(), time.Now()
+			group.Go(func() error {
+				defer func() { result.addSample(time.Since(start)) }()
+				return call()
+			})
+		}
+	}
+}

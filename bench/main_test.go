@@ -1,0 +1,61 @@
+//go:build linux
+
+package main
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/history"
+)
+
+// TestCommands runs each benchmark on a small history. A command fails if a final state is wrong.
+func TestCommands(t *testing.T) {
+	cacheDirectory := t.TempDir()
+	for arguments, expectedOutput := range map[string]string{
+		"compare --link loopback --writes 3000 --repeats 1":    "| nats fastest | ",
+		"resume --link wan-cuts --shape fleet --writes 100000": "identical: 50000 keys",
+		"fanout --writes 3000 --tablets 3":                     "identical on 5 tablets",
+		"local --writes 3000 --duration 100ms":                 "durable Put, concurrency 64",
+	} {
+		t.Run(strings.Fields(arguments)[0], func(t *testing.T) {
+			var output strings.Builder
+			command := newRootCommand()
+			command.SetArgs(append(strings.Fields(arguments), "--cache", cacheDirectory, "--memory-limit", "0", "--timeout", "3m"))
+			command.SetOut(&output)
+			command.SetErr(t.Output())
+			err := command.ExecuteContext(t.Context())
+			if err != nil || !strings.Contains(output.String(), expectedOutput) || strings.Contains(output.String(), "timed out") {
+				t.Fatalf("error %v and output %s, expected %q", err, &output, expectedOutput)
+			}
+		})
+	}
+}
+
+func TestCacheFollowsFingerprint(t *testing.T) {
+	env := &environment{cacheDirectory: t.TempDir(), progress: t.Output()}
+	createCount := 0
+	for _, step := range []struct {
+		fingerprint string
+		expected    int
+	}{{"a", 1}, {"a", 1}, {"b", 2}} {
+		_, actual, err := loadCached(env, "test", history.Spec{}, step.fingerprint, func(string) (int, error) {
+			createCount++
+			return createCount, nil
+		})
+		if err != nil || actual != step.expected {
+			t.Fatalf("fingerprint %s gave entry %d and error %v, expected entry %d", step.fingerprint, actual, err, step.expected)
+		}
+	}
+}
+
+func TestLatencyPercentiles(t *testing.T) {
+	var samples latencies
+	for index := range 200 {
+		samples.addSample(time.Duration(200-index) * time.Millisecond)
+	}
+	if expected := "p50 100.000 ms, p99 198.000 ms, max 200.0 ms, 200 samples"; samples.String() != expected {
+		t.Fatalf("summary = %q, expected %q", &samples, expected)
+	}
+}
