@@ -1,0 +1,30 @@
+# Staging whole packs
+
+## Problem
+
+Two million blocks above a gap must wait on disk, within a tablet's memory, and 150,000 of them must merge within 5 s of
+the gap's return. Staging and merging must be one atomic commit.
+
+## Options
+
+None of the losing options was built; the rate is from an earlier prototype of the store.
+
+| Option | Outcome |
+|---|---|
+| One index record per block, with an index from parent to waiting child, and a ready queue | A read before each write ran at 23,000 blocks/s, which is 6.5 s for 150,000. A block has 25 to 60 parents. |
+| Staging in Pebble with its own WAL, beside the merge log | Two logs cannot commit atomically; tips would need repair after a crash. |
+| Packs, with wait edges between packs | Needs an entry per external parent of each pack, and a lookup for each merged block. |
+| Packs in arrival order, and one cursor | Chosen. |
+
+A stream arrives in topological order, so one forward sweep merges all of it. Each missing block records the first pack
+that waits for it, and its arrival moves the cursor back to there. A pack that fills an older gap while it is itself staged
+records that pack too. The ready queue is one integer. A pack that mixes the descendants of two gaps merges in part.
+
+The cost: the return of an old gap re-examines every pack staged since, also those that wait for another gap.
+
+The log record of a commit carries its index mutations, so replay has no staging logic at all.
+
+`missing` and the staged tips are held in memory, with limits of 16,384 and 65,536. They measure the width of the staging
+area. A pack that would exceed them is dropped before it is stored, and is fetched again when there is room.
+
+docs/fleet.md has the measured times.
