@@ -1,11 +1,13 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -64,7 +66,7 @@ func newNode(r *runner, description *scenario.Node, endpoints []network.Endpoint
 		APIAddress:       apiAddress,
 		DisableDiscovery: r.Scenario.DisableDiscovery,
 		FaultInjection:   true,
-		Token:            rand.Text(),
+		Token:            cmp.Or(os.Getenv("DAGKV_TOKEN"), rand.Text()),
 		Environment:      []string{fmt.Sprintf("GOMAXPROCS=%d", group.Cores)},
 		LogFile:          filepath.Join(r.RecordDirectory, logDirectoryName, description.Name+".log"),
 		Limits:           nodeprocess.Limits{MemoryBytes: group.MemoryMB * 1e6},
