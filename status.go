@@ -59,20 +59,25 @@ func (n *Node) describePeers(sessions []syncer.PeerStatus) []PeerStatus {
 			continue
 		}
 		peer := PeerStatus{
-			Name: session.Name, Role: string(link.PeerRole()), Address: link.Address(), Direction: "inbound", Connected: true,
+			Name: session.Name, Role: string(link.PeerRole()), Address: link.Address(), Direction: describeDirection(link.Outbound()), Connected: true,
 			Relation: session.Relation.String(), RoundTripMilliseconds: float64(session.RoundTrip.Microseconds()) / 1000,
 			LagBlocks: session.LagBlocks, UnreplicatedBlocks: session.UnreplicatedBlocks, LastContact: session.LastContact.UTC(),
 		}
-		if peer.BytesReceived, peer.BytesSent = link.ByteCounts(); link.Outbound() {
-			peer.Direction = "outbound"
-		}
+		peer.BytesReceived, peer.BytesSent = link.ByteCounts()
 		peers = append(peers, peer)
 	}
 	for _, failure := range n.overlay.Failures() {
-		peers = append(peers, PeerStatus{Name: failure.Name, Address: failure.Address, Direction: "outbound", LastError: failure.Error})
+		peers = append(peers, PeerStatus{Name: failure.Name, Address: failure.Address, Direction: describeDirection(!failure.Inbound), LastError: failure.Error})
 	}
 	slices.SortFunc(peers, func(a, b PeerStatus) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
 	})
 	return peers
+}
+
+func describeDirection(isOutbound bool) string {
+	if isOutbound {
+		return "outbound"
+	}
+	return "inbound"
 }

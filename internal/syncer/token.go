@@ -34,6 +34,12 @@ func (s *scheduler) grantToken(now time.Time) {
 	}) {
 		return
 	}
+	// What a stalled fetch still has in flight would arrive a second time.
+	for _, peer := range s.peers {
+		if peer.phase == phaseStopping && peer.relation != RelationSubscriber {
+			s.actions = append(s.actions, action{kind: actionAbort, peer: peer})
+		}
+	}
 	s.holder, s.successor, s.isWaiting = next, nil, false
 	s.start(now, next, actionStartExclusive)
 }
