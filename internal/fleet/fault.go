@@ -124,7 +124,10 @@ func (n *node) beginProcessFault(ctx context.Context, action scenario.Action) er
 func (n *node) replaceDisk(ctx context.Context, mergedBlocks uint64, replace func() error) error {
 	n.writeGate.Lock()
 	defer n.writeGate.Unlock()
-	if err := n.waitUntilReplicated(ctx); err != nil {
+	err := n.waitForStatus(ctx, defaultStepTimeout, "a peer holds every local write", func(status statusResponse) bool {
+		return status.UnreplicatedBlocks == 0
+	})
+	if err != nil {
 		return err
 	}
 	n.observe(ctx)
@@ -143,24 +146,15 @@ func (r *runner) injectOffline(ctx context.Context, description *scenario.Node, 
 		r.network.SetOffline(description.Index, true)
 		start = record.Now()
 	}, func() {
-		end := record.Now()
-		r.network.SetOffline(description.Index, false)
 		if n := r.nodeByIndex[description.Index]; n != nil {
-			r.recorder.Append(record.Event{Kind: record.KindFault, Node: n.Name, Name: record.FaultOffline, Start: start, End: end})
-			r.observers.Go(func() { n.measureUpload(ctx, end) })
+			// The last trace of the outage depends on all of its writes, so it times their upload.
+			if n.hasLoad.Load() && n.isReady.Load() && n.isUp.Load() && ctx.Err() == nil {
+				r.load.sendTrace(ctx, n)
+			}
+			r.recorder.Append(record.Event{Kind: record.KindFault, Node: n.Name, Name: record.FaultOffline, Start: start})
 		}
+		r.network.SetOffline(description.Index, false)
 	})
-}
-
-// measureUpload records how long the writes of an offline period take to reach a peer.
-func (n *node) measureUpload(ctx context.Context, reconnectTime record.Time) {
-	if status, err := n.sample(ctx, false); err != nil || status.UnreplicatedBlocks == 0 {
-		return
-	}
-	_ = n.waitUntilReplicated(ctx) // A timeout shows as the longest duration.
-	if ctx.Err() == nil {
-		n.runner.recorder.Append(record.Event{Kind: record.KindDuration, Node: n.Name, Name: "reconnect to own writes on a peer", Start: reconnectTime})
-	}
 }
 
 func (r *runner) injectPartition(side []*scenario.Node, deadline time.Time) {

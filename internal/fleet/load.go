@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -80,13 +81,14 @@ func (l *load) setRates(ctx context.Context, writers []*node, writesPerSecond, t
 	l.arrivalLoops.Wait()
 	arrivalContext, cancel := context.WithCancel(ctx)
 	l.stopArrivals = cancel
+	for _, n := range l.runner.nodes {
+		n.hasLoad.Store(writesPerSecond > 0 && slices.Contains(writers, n))
+	}
 	tracesPerSecond = min(tracesPerSecond, writesPerSecond/2)
 	l.startArrivals(arrivalContext, writers, writesPerSecond-tracesPerSecond, func(n *node) {
 		_, _ = l.sendWrite(ctx, n, l.generateOperations()) // The record has the outcome.
 	})
-	l.startArrivals(arrivalContext, writers, tracesPerSecond, func(n *node) {
-		_, _ = l.sendWrite(ctx, n, []operation{{record.TracePrefix + l.generateWriteID(), l.generateDocument()}})
-	})
+	l.startArrivals(arrivalContext, writers, tracesPerSecond, func(n *node) { l.sendTrace(ctx, n) })
 	l.startArrivals(arrivalContext, l.runner.nodes, readsPerSecond, func(n *node) {
 		if key := l.chooseReadKey(); key != "" {
 			_, _ = n.get(ctx, key)
@@ -179,6 +181,10 @@ func (l *load) chooseReadKey() string {
 	default:
 		return workload.FormatKey(l.generator.ChooseKeyIndex())
 	}
+}
+
+func (l *load) sendTrace(ctx context.Context, n *node) {
+	_, _ = l.sendWrite(ctx, n, []operation{{record.TracePrefix + l.generateWriteID(), l.generateDocument()}})
 }
 
 // sendWrite records the write before sending it, so that the record explains every value even after a crash.

@@ -36,6 +36,8 @@ type node struct {
 
 	// isUp is set while the process answers, and isReady once it has served data.
 	isUp, isReady atomic.Bool
+	// hasLoad is set while the load writes to the node.
+	hasLoad atomic.Bool
 	// expectedExit is the process that the harness last ended.
 	expectedExit atomic.Pointer[nodeprocess.Process]
 	// withheld is set again after each restart.
@@ -233,12 +235,6 @@ func (n *node) waitForStatus(ctx context.Context, timeout time.Duration, conditi
 		return fmt.Errorf("%w; last status: %+v", err, last)
 	}
 	return nil
-}
-
-func (n *node) waitUntilReplicated(ctx context.Context) error {
-	return n.waitForStatus(ctx, defaultStepTimeout, "a peer holds every local write", func(status statusResponse) bool {
-		return status.UnreplicatedBlocks == 0
-	})
 }
 
 // get records one read.

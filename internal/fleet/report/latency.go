@@ -11,6 +11,9 @@ import (
 	"github.com/norvane/dagkv/internal/fleet/record"
 )
 
+// maxTraceInterval is the time without a trace write after which the fleet counts as idle.
+const maxTraceInterval = 2 * time.Second
+
 func isTrace(write *record.Event) bool {
 	return write != nil && strings.HasPrefix(write.Operations[0].Key, record.TracePrefix)
 }
@@ -73,9 +76,40 @@ func (s *summary) addFailoverTimes() {
 func (s *summary) addFailoverTime(node string, fault *record.Event) {
 	sightings := s.sightingsByNode[node]
 	index := slices.IndexFunc(sightings, func(seen sighting) bool { return seen.write.End > fault.Start })
-	// Without a trace write during the fault there is nothing to measure.
-	if index >= 0 && sightings[index].write.End < fault.End && !s.hasFault(node, fault.Start, sightings[index].time) {
+	wasUnderLoad := slices.ContainsFunc(sightings, func(seen sighting) bool {
+		return fault.Start < seen.write.End && seen.write.End < min(fault.End, fault.Start.Add(maxTraceInterval))
+	})
+	if wasUnderLoad && !s.hasFault(node, fault.Start, sightings[index].time) {
 		name := "failover after " + fault.Name + " of the source"
 		s.durations[name] = append(s.durations[name], sightings[index].time.Sub(fault.Start))
+	}
+}
+
+// addUploadTimes measures, for each outage, the time from its end until another node shows the last trace written in it.
+func (s *summary) addUploadTimes() {
+	firstSightings := map[*record.Event]record.Time{}
+	for _, sightings := range s.sightingsByNode {
+		for _, seen := range sightings {
+			if first, isSet := firstSightings[seen.write]; !isSet || seen.time < first {
+				firstSightings[seen.write] = seen.time
+			}
+		}
+	}
+	for node, faults := range s.faultsByNode {
+		for _, fault := range faults {
+			if fault.Name != record.FaultOffline {
+				continue
+			}
+			var arrival record.Time
+			for write, seenTime := range firstSightings {
+				if write.Node == node && fault.Start < write.End && write.End < fault.End {
+					arrival = max(arrival, seenTime)
+				}
+			}
+			if arrival != 0 && !s.hasFault(node, fault.End+1, arrival) {
+				const name = "reconnect to own writes on a peer"
+				s.durations[name] = append(s.durations[name], arrival.Sub(fault.End))
+			}
+		}
 	}
 }

@@ -52,6 +52,7 @@ func Write(output io.Writer, events []*record.Event, result *checker.Result) err
 		s.writeUsage(table)
 		s.writeCopies(table, result.Copies)
 		s.addFailoverTimes()
+		s.addUploadTimes()
 		if result.Verdicts[checker.Convergence].ViolationCount == 0 {
 			s.durations["end of writes and faults to convergence"] = []time.Duration{result.ConvergenceTime}
 		}
