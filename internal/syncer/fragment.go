@@ -2,7 +2,6 @@ package syncer
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -136,7 +135,7 @@ func (s *Session) addFragment(now time.Time, data []byte) (isComplete bool, err 
 	s.assembly = nil
 	if a.savedSize > 0 && digestPayload(a.payload) != a.digest {
 		s.replica.partials.remove(a.digest)
-		return false, errors.New("a resumed block does not match its digest, and will be fetched again")
+		return false, fmt.Errorf("%w: the resumed payload does not match its digest", ErrPartialLost)
 	}
 	if a.resumable {
 		s.replica.partials.remove(a.digest)

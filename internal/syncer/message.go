@@ -142,7 +142,9 @@ type Message struct {
 	snapshot     snapshotMessage
 	// The fragment that completes a pack or a snapshot chunk carries it.
 	incoming *pack.Incoming
-	chunk    *snapshot.Chunk
+	// hashes are the blocks of that pack, once Handle has computed them.
+	hashes []block.Hash
+	chunk  *snapshot.Chunk
 }
 
 func (m *Message) hasPayload() bool { return m.incoming != nil || m.chunk != nil }

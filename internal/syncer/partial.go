@@ -17,6 +17,9 @@ import (
 // maxPartialFiles limits the partly received blocks on disk. The least recently extended one goes first.
 const maxPartialFiles = 64
 
+// ErrPartialLost ends a session that resumes a block whose saved prefix is gone or damaged. The next one starts it again.
+var ErrPartialLost = errors.New("the saved part of a block is lost")
+
 // partialOffer tells a sender that the first size bytes of a payload are already here.
 type partialOffer struct {
 	digest block.ID
@@ -102,7 +105,7 @@ func (p *partialSet) load(digest block.ID, size int) ([]byte, error) {
 	}
 	if err != nil {
 		p.remove(digest)
-		return nil, fmt.Errorf("resume a block at offset %d: %w", size, err)
+		return nil, fmt.Errorf("%w: resume at offset %d: %w", ErrPartialLost, size, err)
 	}
 	return content[:size], nil
 }

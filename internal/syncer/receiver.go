@@ -97,6 +97,7 @@ func (s *Session) handleFragment(now time.Time, m *Message) error {
 		if err != nil {
 			return err
 		}
+		m.hashes = p.Hashes()
 		if result, err = r.store.IngestAbove(horizon.getVerifiedHorizon(), p, s, now); err != nil {
 			r.recordIngestFailure(now, err)
 			return fmt.Errorf("store received blocks: %w", err)

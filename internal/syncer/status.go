@@ -6,9 +6,17 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 )
 
+// Counters are totals since New.
+type Counters struct{ BlocksReceived, BlocksDuplicate, WalksStarted, SnapshotsInstalled uint64 }
+
+// Counters returns the totals, without taking a lock.
+func (r *Replica) Counters() Counters {
+	return Counters{r.blocksReceived.Load(), r.blocksDuplicate.Load(), r.walksStarted.Load(), r.snapshotsInstalled.Load()}
+}
+
 // Status describes the sync state of a replica.
 type Status struct {
-	BlocksReceived, BlocksDuplicate, WalksStarted, SnapshotsInstalled uint64
+	Counters
 	// SnapshotBytes is the size of the snapshot download in progress.
 	SnapshotBytes int64
 	// LagBlocks is how many more blocks the furthest peer has merged.
@@ -40,8 +48,7 @@ type MissingStatus struct {
 // Status returns the counters, the sessions and the oldest maxMissing missing blocks.
 func (r *Replica) Status(maxMissing int) Status {
 	view := r.store.View()
-	status := Status{BlocksReceived: r.blocksReceived.Load(), BlocksDuplicate: r.blocksDuplicate.Load(), WalksStarted: r.walksStarted.Load()}
-	status.SnapshotsInstalled, status.SnapshotBytes = r.snapshotsInstalled.Load(), r.snapshotClient.downloadedBytes.Load()
+	status := Status{Counters: r.Counters(), SnapshotBytes: r.snapshotClient.downloadedBytes.Load()}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, s := range r.sessions {

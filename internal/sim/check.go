@@ -1,0 +1,258 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/syncer"
+)
+
+// maxKeysPerViewCheck bounds the reads after each view. checkAll reads every key.
+const maxKeysPerViewCheck = 4
+
+// observation is what a node has shown, across its processes.
+type observation struct {
+	// visible is the history of the last view. Only the replacement of the disk lowers it.
+	visible *bitset.BitSet
+	// pruned is the history behind the horizon.
+	pruned *bitset.BitSet
+	// confirmedEnd is the last Replication.PeerEnd that was checked.
+	confirmedEnd uint64
+	// isCatchingUp holds from the replacement of the disk until the node serves.
+	// contacts has the history of each peer at the start of each connection in that time.
+	isCatchingUp bool
+	contacts     []*bitset.BitSet
+	// wasReady says that the disk has served data, so that it must serve at once after a restart.
+	wasReady bool
+	// forbidsDuplicates is set where no fault can make two fetches overlap.
+	forbidsDuplicates bool
+	// everVisible is the union of all views, including those of replaced disks.
+	everVisible *bitset.BitSet
+}
+
+// checkView checks I1 and I4, and that reads never go backwards.
+func (n *node) checkView() {
+	w, view, observed := n.world, n.process.view, &n.observed
+	history, err := w.model.findHistory(n.process.store, view.Heads)
+	if err != nil {
+		w.failf("I1: %s: %w", n.name, err)
+		return
+	}
+	if lost := w.model.describeDifference(observed.visible, history); lost != "" {
+		w.failf("I4: %s has shown and then lost %s", n.name, lost)
+	}
+	if uint64(history.Count()) != view.End {
+		w.failf("I1, I5: %s has merged %d blocks, and its heads have a history of %d", n.name, view.End, history.Count())
+	}
+	added := history.Difference(observed.visible).AsSlice(make([]uint, history.DifferenceCardinality(observed.visible)))
+	observed.visible = history
+	observed.everVisible.InPlaceUnion(history)
+	if len(added) > 0 {
+		w.logf("%s: shows %d blocks, %d heads, %d staged, %d missing", n.name, view.End, len(view.Heads), view.StagedCount, view.MissingCount)
+	}
+	for range min(len(added), maxKeysPerViewCheck) {
+		if operations := w.model.blocks[drawElement(w, added...)].operations; len(operations) > 0 {
+			n.checkKey(drawElement(w, operations...).Key)
+		}
+	}
+	n.checkHorizon(view)
+	n.checkConfirmation(view)
+}
+
+// checkHorizon checks that a tablet drops only history that relays hold: two for pruning, and one for a snapshot.
+func (n *node) checkHorizon(view *store.View) {
+	w, observed := n.world, &n.observed
+	if view.Horizon.End == uint64(observed.pruned.Count()) {
+		return
+	}
+	w.logf("%s: its horizon is at %d", n.name, view.Horizon.End)
+	pruned, err := w.model.findHistory(n.process.store, view.Horizon.Heads)
+	if err != nil || uint64(pruned.Count()) != view.Horizon.End || !observed.visible.IsSuperSet(pruned) {
+		w.failf("I1: the horizon of %s is not a merged history of %d blocks: %w", n.name, view.Horizon.End, err)
+		return
+	}
+	holderCount := 0
+	for _, other := range w.nodes {
+		if other.isRelay && other.observed.everVisible.IsSuperSet(pruned) {
+			holderCount++
+		}
+	}
+	// A new process cannot tell which of the two its predecessor did last.
+	if isPruning := view.SnapshotCount == 0 && n.process.hasShownView; holderCount == 0 || holderCount < 2 && isPruning {
+		w.failf("%s drops history that %d relays hold", n.name, holderCount)
+	}
+	n.usage.horizonCount++
+	observed.pruned = pruned
+}
+
+func (n *node) checkKey(key []byte) {
+	replicaStore := n.process.store
+	entries, err := replicaStore.FindVersions(key)
+	if err == nil {
+		err = n.compareVersions(string(key), entries, func(entry store.Entry) (store.Content, error) { return replicaStore.ReadContent(key, entry) })
+	}
+	if err != nil {
+		n.world.failf("I1: %s reads key %q: %w", n.name, key, err)
+	}
+}
+
+func (n *node) compareVersions(key string, entries []store.Entry, readContent func(store.Entry) (store.Content, error)) error {
+	expected := n.world.model.findLiveWrites(key, n.observed.visible)
+	if len(entries) != len(expected) {
+		return fmt.Errorf("it has versions %v, expected those of blocks %v", entries, expected)
+	}
+	for i, entry := range slices.Backward(entries) {
+		operation := expected[i].findOperation(key)
+		if entry.Version != expected[i].getVersion() || entry.Deleted != operation.Deleted {
+			return fmt.Errorf("version %d is %+v, expected that of block %v", i, entry, expected[i])
+		}
+		content, err := readContent(entry)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(content.Value, operation.Value) || string(content.Author) != expected[i].author {
+			return fmt.Errorf("version %d is %.20q by %q, expected %.20q by %q", i, content.Value, content.Author, operation.Value, expected[i].author)
+		}
+	}
+	return nil
+}
+
+// checkConfirmation checks that a write counts as replicated only after another node has made it durable.
+func (n *node) checkConfirmation(view *store.View) {
+	w, end := n.world, view.Replication.PeerEnd
+	if end <= max(n.observed.confirmedEnd, view.Horizon.End) {
+		return
+	}
+	n.observed.confirmedEnd = end
+	hash, err := n.process.store.ReadHash(end - 1)
+	if err != nil {
+		return // Damage and pruning have their own checks.
+	}
+	confirmed := w.model.byHash[hash]
+	if !slices.ContainsFunc(w.nodes, func(other *node) bool { return other != n && other.observed.everVisible.Test(confirmed.index) }) {
+		w.failf("I4: %s counts block %v as replicated, and no other node has made it durable", n.name, confirmed)
+	}
+}
+
+// checkStart checks I3 and the state in which a node starts.
+func (n *node) checkStart() {
+	// Replay reads each record twice, a record weighs at least 8 entries, and each segment adds a few reads.
+	p := n.process
+	segments, _ := n.disk.List(logDirectory) // Open has created it.
+	if limit := n.storeOptions.MemtableEntries + 8*len(segments) + 64; p.faults.logReadCount > limit {
+		n.world.failf("I3: %s read its log %d times to start, limit %d", n.name, p.faults.logReadCount, limit)
+	}
+	if n.observed.wasReady && !n.isReady() {
+		n.world.failf("%s is %v after a normal restart, expected ready", n.name, p.replica.State())
+	}
+	n.observed.contacts = nil
+	p.schedule(0, n.checkAll)
+}
+
+// checkAll compares the whole state and the sync position with the model.
+func (n *node) checkAll() {
+	if err := n.compareScan(); err != nil {
+		n.world.failf("I1: %s scans its state: %w", n.name, err)
+	}
+	if err := n.compareTips(); err != nil {
+		n.world.failf("I2: %s: %w", n.name, err)
+	}
+}
+
+func (n *node) compareScan() error {
+	scanner, err := n.process.store.NewScanner(nil, nil)
+	if err != nil {
+		return err
+	}
+	defer scanner.Close()
+	for _, expected := range append(n.world.model.listKeys(n.observed.visible), "") {
+		key, entries, err := scanner.Next()
+		if err != nil || string(key) != expected {
+			return errors.Join(err, fmt.Errorf("the next key is %q, expected %q", key, expected))
+		}
+		if err := n.compareVersions(expected, entries, scanner.ReadContent); err != nil {
+			return fmt.Errorf("key %q: %w", key, err)
+		}
+	}
+	return nil
+}
+
+// compareTips checks that the stored blocks are exactly the ancestors of the tips, not passing through a missing block.
+func (n *node) compareTips() error {
+	m, replicaStore := n.world.model, n.process.store
+	tips := replicaStore.Tips()
+	if !slices.Equal(tips.Heads, n.process.view.Heads) {
+		return nil // The model learns of a write when it is durable.
+	}
+	stored, isReached := n.observed.visible.Clone(), make(map[block.Hash]bool)
+	for _, missing := range tips.Missing {
+		isReached[missing.Hash] = false
+	}
+	for pending := slices.Clone(tips.Staged); len(pending) > 0; pending = pending[1:] {
+		next := m.byHash[pending[0]]
+		if _, isMissing := isReached[next.hash]; isMissing {
+			isReached[next.hash] = true
+		} else if !stored.Test(next.index) {
+			stored.Set(next.index)
+			for _, parent := range next.parents {
+				pending = append(pending, parent.hash)
+			}
+		}
+	}
+	for _, missing := range tips.Missing {
+		if !isReached[missing.Hash] {
+			return fmt.Errorf("block %v is listed as missing, and no stored block has it as a parent", m.byHash[missing.Hash])
+		}
+	}
+	// Every block is checked in a short history, and about 256 in a long one.
+	for i := len(m.blocks) - 1; i >= 0; i -= 1 + len(m.blocks)/256 {
+		if n.observed.pruned.Test(uint(i)) {
+			continue
+		}
+		if isStored, err := replicaStore.IsStored(m.blocks[i].hash.ID()); err != nil || isStored != stored.Test(uint(i)) {
+			return errors.Join(err, fmt.Errorf("block %v has stored=%v, and the tips imply the opposite", m.blocks[i], isStored))
+		}
+	}
+	return nil
+}
+
+func (n *node) recordContact(peer *node) {
+	if n.observed.isCatchingUp {
+		n.observed.contacts = append(n.observed.contacts, peer.observed.visible)
+	}
+}
+
+// checkReadiness checks that a replaced disk serves only after it has caught up with a peer.
+func (n *node) checkReadiness() {
+	observed := &n.observed
+	if observed.wasReady = n.isReady() && !n.isCopy; !observed.isCatchingUp || !observed.wasReady {
+		return
+	}
+	if len(observed.contacts) > 0 && !slices.ContainsFunc(observed.contacts, observed.visible.IsSuperSet) {
+		n.world.failf("%s serves from a replaced disk before it has caught up with any peer", n.name)
+	}
+	observed.isCatchingUp, observed.contacts = false, nil
+}
+
+// checkDuplicates checks I5 where it is exact. Elsewhere, a stalled stream that resumes may overlap with its replacement.
+func (n *node) checkDuplicates(count uint64) {
+	if n.world.logf("%s: %d duplicates", n.name, count); n.observed.forbidsDuplicates {
+		n.world.failf("I5: %s received %d blocks that it had stored", n.name, count)
+	}
+}
+
+// checkSessionError fails the simulation if a correct peer's message is refused for any reason but a disk fault.
+func (n *node) checkSessionError(err error) {
+	if !slices.ContainsFunc([]error{syscall.ENOSPC, store.ErrStorage, store.ErrSnapshotObsolete, syncer.ErrPartialLost}, func(expected error) bool {
+		return errors.Is(err, expected)
+	}) {
+		n.world.failf("%s refuses a message: %w", n.name, err)
+	}
+}

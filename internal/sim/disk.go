@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"math/rand/v2"
+	"path"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const (
+	dataDirectory  = "/data"
+	logDirectory   = dataDirectory + "/log"
+	indexDirectory = dataDirectory + "/index"
+	sectorBytes    = 512
+)
+
+type crashKind uint8
+
+const (
+	crashKill crashKind = iota
+	crashPowerLoss
+)
+
+func (k crashKind) String() string { return [...]string{"kill", "power loss"}[k] }
+
+// diskFaults is the I/O error injector of one process. A crash takes an image
+// of the disk; the process then finishes its call on the old disk, and its results are discarded.
+type diskFaults struct {
+	process *process
+	// crashCountdown is the number of mutating operations until the crash, or 0.
+	crashCountdown int
+	crashKind      crashKind
+	logReadCount   int
+}
+
+// intercept ignores the reads and removals in the index, which Pebble also issues from its own goroutines.
+func (d *diskFaults) intercept(operation errorfs.Op) error {
+	isRead := operation.Kind.ReadOrWrite() == errorfs.OpIsRead
+	if strings.HasPrefix(operation.Path, indexDirectory) && (isRead || operation.Kind == errorfs.OpRemove) {
+		return nil
+	}
+	p, n := d.process, d.process.node
+	isLog := strings.HasPrefix(operation.Path, logDirectory)
+	switch {
+	case p.hasCrashed:
+		return nil
+	case isRead:
+		if isLog && operation.Kind == errorfs.OpFileReadAt {
+			d.logReadCount++
+		}
+		return nil
+	case isLog:
+		p.hasCommits = true
+	}
+	if d.crashCountdown > 0 {
+		if d.crashCountdown--; d.crashCountdown == 0 {
+			n.world.logf("%s: crash point at operation %d on %s", n.name, operation.Kind, operation.Path)
+			p.crash(d.crashKind)
+			return nil
+		}
+	}
+	// Pebble ends the process if its manifest cannot be written, which the crashes cover.
+	isManifest := path.Dir(operation.Path) == indexDirectory && !strings.HasSuffix(operation.Path, ".sst") || operation.Path == indexDirectory
+	if n.diskErrorRate > 0 && p.replica != nil && !isManifest && n.world.drawBool(n.diskErrorRate) {
+		n.world.logf("%s: operation %d on %s fails", n.name, operation.Kind, operation.Path)
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+// takeCrashImage returns the disk as a crash leaves it. After a kill the unsynced
+// changes remain, still unsynced. After a power loss a random part of them is
+// durable. That part is drawn here, since CrashClone draws in map order.
+func takeCrashImage(disk *vfs.MemFS, kind crashKind, seed uint64) (*vfs.MemFS, error) {
+	image := disk.CrashClone(vfs.CrashCloneCfg{})
+	keepRate := 1.0
+	if kind == crashPowerLoss {
+		keepRate = []float64{0, 0, 0.5, 0.9}[seed%4]
+	}
+	if err := copyChanges(disk, image, "/", keepRate, seed); err != nil {
+		return nil, err
+	}
+	if kind == crashPowerLoss {
+		image = cloneDisk(image)
+	}
+	return image, nil
+}
+
+// cloneDisk returns a copy of disk in which everything is durable.
+func cloneDisk(disk *vfs.MemFS) *vfs.MemFS {
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}
+
+// copyChanges copies the share keepRate of the directory entries and sectors that image lacks.
+func copyChanges(disk, image *vfs.MemFS, directory string, keepRate float64, seed uint64) error {
+	names, err := disk.List(directory)
+	for _, name := range names {
+		name = path.Join(directory, name)
+		random := rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(name)))))
+		info, statError := disk.Stat(name)
+		_, imageError := image.Stat(name)
+		switch {
+		case statError != nil, imageError != nil && random.Float64() >= keepRate:
+		case info.IsDir():
+			err = errors.Join(err, image.MkdirAll(name, 0o700), copyChanges(disk, image, name, keepRate, seed))
+		default:
+			err = errors.Join(err, copyFileChanges(disk, image, name, keepRate, random))
+		}
+	}
+	if keepRate == 1 {
+		names, _ = image.List(directory) // The directory was just created or found.
+		for _, name := range names {
+			if _, statError := disk.Stat(path.Join(directory, name)); statError != nil {
+				err = errors.Join(err, image.RemoveAll(path.Join(directory, name)))
+			}
+		}
+	}
+	return err
+}
+
+func copyFileChanges(disk, image *vfs.MemFS, name string, keepRate float64, random *rand.Rand) error {
+	current, err := disk.UnsafeGetFileDataBuffer(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // Pebble has just removed an obsolete file.
+	}
+	durable, err := image.UnsafeGetFileDataBuffer(name)
+	if err != nil || !bytes.HasPrefix(current, durable) {
+		// The directory entry is unsynced, and the content may have been synced.
+		if err == nil && random.Float64() >= keepRate {
+			return nil
+		}
+		return createFile(image, name, current)
+	}
+	file, err := image.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	for offset := len(durable); offset < len(current) && err == nil; {
+		end := min(len(current), (offset/sectorBytes+1)*sectorBytes)
+		if random.Float64() < keepRate {
+			_, err = file.WriteAt(current[offset:end], int64(offset))
+		} else if strings.HasPrefix(name, indexDirectory) {
+			break // Pebble expects a torn manifest to be a prefix.
+		}
+		offset = end
+	}
+	return errors.Join(err, file.Close())
+}
+
+func createFile(disk *vfs.MemFS, name string, content []byte) error {
+	file, err := disk.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, 0)
+	return errors.Join(err, file.Sync(), file.Close())
+}

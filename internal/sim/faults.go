@@ -1,0 +1,216 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// fault is one kind of disturbance. inject applies it once, to random nodes or links.
+type fault struct {
+	name   string
+	inject func(*scenario)
+	// isClean says that the fault never makes a replica give up on a stream that is still open.
+	isClean bool
+	// maxCount, if set, limits the injections in one simulation.
+	maxCount int
+}
+
+var faults = []fault{
+	{name: "cut", isClean: true, inject: func(s *scenario) { s.drawLink().cut(false) }},
+	{name: "link down", isClean: true, inject: (*scenario).takeLinkDown},
+	{name: "byte limit", isClean: true, inject: (*scenario).limitBytes},
+	{name: "relay change", isClean: true, inject: (*scenario).changeRelay},
+	{name: "kill", isClean: true, inject: func(s *scenario) { s.crashNode(crashKill) }},
+	{name: "power loss", isClean: true, inject: func(s *scenario) { s.crashNode(crashPowerLoss) }},
+	{name: "wrong clock", isClean: true, inject: (*scenario).shiftClock},
+	{name: "burst", isClean: true, maxCount: 3, inject: func(s *scenario) { s.write(s.drawNode(), drawElement(s.world, 100, 400, 1500), 100) }},
+	{name: "large block", isClean: true, maxCount: 3, inject: func(s *scenario) { s.write(s.drawNode(), 1, drawElement(s.world, 20<<10, 200<<10)) }},
+	{name: "withheld block", isClean: true, inject: (*scenario).withholdBlocks},
+	{name: "many heads", maxCount: 2, inject: func(s *scenario) { s.addSiblings(s.drawNode()) }},
+	{name: "silent cut", inject: func(s *scenario) { s.drawLink().cut(true) }},
+	{name: "one-way partition", inject: (*scenario).blockOneWay},
+	{name: "partition", inject: (*scenario).partitionNodes},
+	{name: "slow link", inject: (*scenario).slowLink},
+	{name: "pause", inject: func(s *scenario) { s.drawNode().pausedUntil = s.now + s.drawFaultDuration() }},
+	{name: "disk errors", inject: (*scenario).failDisk},
+	{name: "wiped disk", maxCount: 2, inject: func(s *scenario) { s.replaceDisk(s.drawNode(), vfs.NewCrashableMem()) }},
+	{name: "restored disk", maxCount: 2, inject: (*scenario).backUpAndRestore},
+}
+
+func (s *scenario) drawNode() *node { return drawElement(s.world, s.nodes...) }
+func (s *scenario) drawLink() *link { return drawElement(s.world, s.links...) }
+
+func (s *scenario) drawFaultDuration() time.Duration {
+	return s.drawDuration(0, drawElement(s.world, 300*time.Millisecond, 3*time.Second, 15*time.Second))
+}
+
+// undoLater runs undo after a random time, or when the faults end.
+func (s *scenario) undoLater(undo func()) {
+	isDone := false
+	undoOnce := func() {
+		if !isDone {
+			isDone = true
+			undo()
+		}
+	}
+	s.undos = append(s.undos, undoOnce)
+	s.schedule(s.drawFaultDuration(), undoOnce)
+}
+
+func (s *scenario) takeLinkDown() {
+	l := s.drawLink()
+	l.isDown = true
+	l.cut(false)
+	s.undoLater(func() { l.isDown = false })
+}
+
+func (s *scenario) limitBytes() {
+	l := s.drawLink()
+	l.byteLimit = drawElement(s.world, 500, 5000, minConnectionBytes)
+	s.undoLater(func() { l.byteLimit = s.permanentByteLimit })
+}
+
+func (s *scenario) changeRelay() {
+	l := s.drawLink()
+	if n := l.ends[0]; !n.isRelay {
+		if n.preferredSource = l.ends[1].name; n.process != nil {
+			n.process.replica.PreferSource(n.preferredSource)
+		}
+	}
+}
+
+// crashNode crashes a node now or at one of its next disk operations, and sometimes again while it starts.
+func (s *scenario) crashNode(kind crashKind) {
+	n := s.drawNode()
+	p := n.process
+	if p == nil {
+		return
+	}
+	n.restartDelay = s.drawFaultDuration()
+	if s.drawBool(0.3) {
+		n.startCrashCountdown = s.drawInt(1, 40)
+	}
+	if s.drawBool(0.3) {
+		p.execute(func() { p.crash(kind) })
+	} else {
+		p.faults.crashKind, p.faults.crashCountdown = kind, s.drawInt(1, drawElement(s.world, 4, 100))
+	}
+}
+
+func (s *scenario) shiftClock() {
+	const day = 24 * time.Hour
+	s.drawNode().clockOffset = drawElement(s.world, -100*365*day, -21*day, -time.Minute, 0, time.Second, 21*day, 100*365*day)
+}
+
+// withholdBlocks makes recent or old blocks unreadable, on one node or on all.
+func (s *scenario) withholdBlocks() {
+	blocks := s.model.blocks
+	var hashes []block.Hash
+	for range drawElement(s.world, 1, 1, 2, 20) {
+		age := s.random.IntN(min(len(blocks), drawElement(s.world, 1, 10, len(blocks))))
+		hashes = append(hashes, blocks[len(blocks)-1-age].hash)
+	}
+	nodes := s.nodes
+	if s.drawBool(0.5) {
+		nodes = []*node{s.drawNode()}
+	}
+	for _, n := range nodes {
+		n.setWithheld(slices.Concat(n.withheld, hashes))
+	}
+	if s.drawBool(0.7) {
+		s.undoLater(func() {
+			for _, n := range nodes {
+				n.setWithheld(slices.DeleteFunc(slices.Clone(n.withheld), func(hash block.Hash) bool { return slices.Contains(hashes, hash) }))
+			}
+		})
+	}
+}
+
+func (n *node) setWithheld(hashes []block.Hash) {
+	n.world.logf("%s: withholds %d blocks", n.name, len(hashes))
+	if n.withheld = hashes; n.process != nil {
+		n.process.replica.SetFaults(hashes, false)
+	}
+}
+
+func (s *scenario) blockOneWay() {
+	l, side := s.drawLink(), s.drawInt(0, 1)
+	l.setBlocked(side, true)
+	s.undoLater(func() { l.setBlocked(side, false) })
+}
+
+func (s *scenario) partitionNodes() {
+	sides := s.random.Uint64()
+	crossing := slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return sides>>l.ends[0].index&1 == sides>>l.ends[1].index&1 })
+	setBlocked := func(isBlocked bool) {
+		for _, l := range crossing {
+			l.setBlocked(0, isBlocked)
+			l.setBlocked(1, isBlocked)
+		}
+	}
+	setBlocked(true)
+	s.undoLater(func() { setBlocked(false) })
+}
+
+func (s *scenario) slowLink() {
+	const slowBytesPerSecond = 8 << 10
+	l := s.drawLink()
+	if rate, delay := l.bytesPerSecond, l.delay; rate != slowBytesPerSecond {
+		l.bytesPerSecond, l.delay = slowBytesPerSecond, s.drawDuration(delay, time.Second)
+		s.undoLater(func() {
+			// The backlog leaves at the old rate, which a real link would not do for long.
+			if l.bytesPerSecond, l.delay = rate, delay; slices.ContainsFunc(l.endpoints[:], func(e *endpoint) bool {
+				return e != nil && e.busyUntil > s.now+time.Second
+			}) {
+				l.cut(false)
+			}
+		})
+	}
+}
+
+func (s *scenario) failDisk() {
+	n := s.drawNode()
+	n.diskErrorRate = drawElement(s.world, 0.02, 0.2, 1)
+	s.undoLater(func() { n.diskErrorRate = 0 })
+}
+
+func (s *scenario) backUpAndRestore() {
+	n := s.drawNode()
+	backup, err := takeCrashImage(n.disk, crashPowerLoss, s.random.Uint64())
+	if err != nil {
+		s.failf("back up %s: %w", n.name, err)
+	}
+	s.schedule(s.drawFaultDuration(), func() {
+		if !s.isHealed && s.replaceDisk(n, backup) {
+			n.isCopy = true
+		}
+	})
+}
+
+// replaceDisk loses what only n has. It refuses unless a neighbour can serve, as an empty fleet cannot open by itself.
+func (s *scenario) replaceDisk(n *node, disk *vfs.MemFS) bool {
+	if !slices.ContainsFunc(n.links, func(l *link) bool { return l.ends[1-l.getSide(n)].observed.wasReady }) {
+		return false
+	}
+	// Tablets with snapshots rely on the relays for history, so one other relay must have what they dropped.
+	if s.hasSnapshots && n.isRelay && !slices.ContainsFunc(s.nodes, func(other *node) bool {
+		return other != n && other.isRelay && other.observed.wasReady && !slices.ContainsFunc(s.nodes, func(tablet *node) bool {
+			return !other.observed.visible.IsSuperSet(tablet.observed.pruned)
+		})
+	}) {
+		return false
+	}
+	if p := n.process; p != nil {
+		n.restartDelay = s.drawFaultDuration()
+		p.execute(func() { p.crash(crashPowerLoss) })
+	}
+	s.logf("%s: its disk is replaced", n.name)
+	n.disk, n.isCopy, s.hasLostDisk = disk, false, true
+	n.observed = observation{visible: &bitset.BitSet{}, pruned: &bitset.BitSet{}, everVisible: n.observed.everVisible, isCatchingUp: true}
+	return true
+}

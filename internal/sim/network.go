@@ -1,0 +1,280 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/syncer"
+	"github.com/norvane/dagkv/internal/transport"
+)
+
+const (
+	// socketBufferBytes is the unread data at which a sender blocks.
+	socketBufferBytes = 1 << 20
+	// frameHeaderBytes and sendOverheadBytes model the framing, and a TLS record in a TCP packet.
+	frameHeaderBytes  = 2
+	sendOverheadBytes = 22 + 52
+	firstRedialDelay  = 100 * time.Millisecond
+	maxRedialDelay    = 2 * time.Second
+)
+
+var errReplaced = errors.New("the peer has connected again")
+
+// link is the path between two nodes. ends[0] dials, and dials again whenever its connection ends.
+type link struct {
+	world *world
+	ends  [2]*node
+	// endpoints are the open ends of the latest connection, indexed like ends.
+	endpoints [2]*endpoint
+
+	delay          time.Duration
+	bytesPerSecond int
+	// byteLimit, if set, cuts each connection once it has carried that much.
+	byteLimit int
+	// isDown refuses connections. isBlocked[i] holds the frames on their way to ends[i].
+	isDown       bool
+	isBlocked    [2]bool
+	failureCount int
+}
+
+// connection is what the two endpoints share.
+type connection struct {
+	byteCount int
+	// isCut drops whatever is sent.
+	isCut bool
+}
+
+// arrival is a frame in flight. A nil frame ends the stream.
+type arrival struct {
+	at    time.Duration
+	frame []byte
+}
+
+// endpoint drives one session as syncer.Replica.Serve does.
+type endpoint struct {
+	*connection
+	link    *link
+	side    int
+	process *process
+	session *syncer.Session
+	peer    *endpoint
+
+	inbox      []arrival
+	inboxBytes int
+	// busyUntil is when the last frame sent will have left.
+	busyUntil time.Duration
+	// isAwake says that a call of Next is scheduled, or waits for room in the peer's inbox if isStalled.
+	isAwake, isStalled, isClosed bool
+}
+
+func (w *world) addLink(dialer, acceptor *node, delay time.Duration, bytesPerSecond int) *link {
+	l := &link{world: w, ends: [2]*node{dialer, acceptor}, delay: delay, bytesPerSecond: bytesPerSecond}
+	w.links, dialer.links, acceptor.links = append(w.links, l), append(dialer.links, l), append(acceptor.links, l)
+	return l
+}
+
+func (l *link) String() string { return l.ends[0].name + "-" + l.ends[1].name }
+
+func (l *link) getSide(n *node) int { return slices.Index(l.ends[:], n) }
+
+// scheduleDial connects after delay and the two round trips of TCP and TLS.
+func (l *link) scheduleDial(dialer *process, delay time.Duration, isFirst bool) {
+	dialer.schedule(delay+4*l.delay, func() {
+		w, acceptor := l.world, l.ends[1]
+		if l.isDown || l.isBlocked != [2]bool{} || acceptor.process == nil || w.now < acceptor.pausedUntil {
+			l.failureCount++
+			l.scheduleRedial(dialer)
+		} else {
+			l.failureCount = 0
+			l.connect()
+		}
+		if isFirst {
+			if dialer.untriedSeedCount--; dialer.untriedSeedCount == 0 {
+				dialer.replica.SetSeedsTried()
+			}
+		}
+	})
+}
+
+func (l *link) scheduleRedial(dialer *process) {
+	limit := min(firstRedialDelay<<min(l.failureCount, 8), maxRedialDelay)
+	l.scheduleDial(dialer, l.world.drawDuration(limit/2, limit), false)
+}
+
+func (l *link) connect() {
+	w, acceptor := l.world, l.ends[1].process
+	if stale := l.endpoints[1]; stale != nil {
+		if acceptor.execute(func() { stale.close(errReplaced) }); acceptor.hasCrashed {
+			l.scheduleRedial(l.ends[0].process)
+			return
+		}
+	}
+	w.logf("%v: connected", l)
+	shared := &connection{}
+	for side, n := range l.ends {
+		l.endpoints[side] = &endpoint{connection: shared, link: l, side: side, process: n.process}
+	}
+	for side, e := range l.endpoints {
+		peer := l.ends[1-side]
+		e.peer = l.endpoints[1-side]
+		e.session = e.process.replica.AddSession(w.getTime(), syncer.Peer{Name: peer.name, IsRelay: peer.isRelay}, syncer.Driver{
+			Wake:  e.wake,
+			Abort: func(err error) { e.process.schedule(0, func() { e.close(err) }) },
+		})
+		if w.model != nil {
+			l.ends[side].recordContact(peer)
+		}
+	}
+}
+
+// cut loses the frames in flight. A silent cut leaves both ends to find out by their timeouts.
+func (l *link) cut(isSilent bool) {
+	for _, e := range l.endpoints {
+		if e == nil {
+			continue
+		}
+		e.isCut, e.inbox, e.inboxBytes = true, nil, 0
+		if !isSilent {
+			e.enqueue(arrival{at: l.world.now + l.world.drawDuration(0, 2*l.delay)})
+		}
+	}
+}
+
+func (l *link) setBlocked(side int, isBlocked bool) {
+	l.isBlocked[side] = isBlocked
+	if e := l.endpoints[side]; e != nil && !isBlocked {
+		e.process.schedule(0, e.receive)
+	}
+}
+
+func (e *endpoint) wake() {
+	if !e.isAwake {
+		e.isAwake = true
+		e.process.schedule(0, e.send)
+	}
+}
+
+// send calls Next only after a Wake or a result of more, so that a lost wake-up stalls the simulation too.
+func (e *endpoint) send() {
+	w := e.link.world
+	if e.isStalled = e.peer.inboxBytes > socketBufferBytes; e.isClosed || e.isStalled {
+		return
+	}
+	e.isAwake = false
+	frames, more, err := e.session.Next(w.getTime())
+	if e.process.hasCrashed {
+		return
+	}
+	if err != nil {
+		e.close(err)
+		return
+	}
+	overhead := sendOverheadBytes
+	for _, frame := range frames {
+		e.transmit(frame, overhead+frameHeaderBytes+len(frame))
+		overhead = 0
+	}
+	if more {
+		e.wake()
+	}
+}
+
+func (e *endpoint) transmit(frame []byte, wireBytes int) {
+	l, w, sender := e.link, e.link.world, e.process.node
+	if len(frame) > transport.MaxFrameBytes {
+		w.failf("I6: %s sends a frame of %d bytes, limit %d", sender.name, len(frame), transport.MaxFrameBytes)
+	}
+	w.recordFrame(sender, frame)
+	sender.usage.bytesSent, sender.usage.framesSent = sender.usage.bytesSent+uint64(wireBytes), sender.usage.framesSent+1
+	if e.isCut {
+		return
+	}
+	e.busyUntil = max(e.busyUntil, w.now) + time.Duration(wireBytes)*time.Second/time.Duration(l.bytesPerSecond)
+	if e.byteCount += wireBytes; l.byteLimit > 0 && e.byteCount > l.byteLimit {
+		e.isCut = true
+		e.peer.enqueue(arrival{at: e.busyUntil + l.delay})
+		e.enqueue(arrival{at: e.busyUntil + l.delay})
+		return
+	}
+	receiver := &e.peer.process.node.usage
+	receiver.bytesReceived, receiver.framesReceived = receiver.bytesReceived+uint64(wireBytes), receiver.framesReceived+1
+	e.peer.enqueue(arrival{e.busyUntil + l.delay, bytes.Clone(frame)})
+}
+
+func (e *endpoint) enqueue(next arrival) {
+	if e.isClosed {
+		// A host that is up answers with a reset.
+		if e.process.node.process != nil && next.frame != nil && !e.link.isBlocked[e.side] {
+			e.isCut = true
+			e.peer.enqueue(arrival{at: next.at + e.link.delay})
+		}
+		return
+	}
+	if len(e.inbox) > 0 {
+		next.at = max(next.at, e.inbox[len(e.inbox)-1].at)
+	}
+	e.inbox, e.inboxBytes = append(e.inbox, next), e.inboxBytes+len(next.frame)
+	e.process.schedule(next.at-e.link.world.now, e.receive)
+}
+
+// receive handles one frame, so that other work can run between two frames.
+func (e *endpoint) receive() {
+	w := e.link.world
+	isDue := func() bool { return len(e.inbox) > 0 && e.inbox[0].at <= w.now }
+	if e.isClosed || e.link.isBlocked[e.side] || !isDue() {
+		return
+	}
+	frame := e.inbox[0].frame
+	e.inbox[0] = arrival{}
+	if e.inbox, e.inboxBytes = e.inbox[1:], e.inboxBytes-len(frame); isDue() {
+		e.process.schedule(0, e.receive)
+	}
+	if e.peer.isStalled {
+		e.peer.isStalled = false
+		e.peer.process.schedule(0, e.peer.send)
+	}
+	if frame == nil {
+		e.close(io.EOF)
+	} else if err := e.handle(frame); err != nil && !e.process.hasCrashed {
+		e.process.node.checkSessionError(err)
+		e.close(err)
+	}
+}
+
+func (e *endpoint) handle(frame []byte) error {
+	w := e.link.world
+	message, err := e.session.Decode(w.getTime(), frame)
+	if err != nil {
+		return err
+	}
+	before := e.process.replica.Counters()
+	err = e.session.Handle(w.getTime(), message)
+	if w.trace != nil {
+		w.logf("%s <- %s: %v", e.process.node.name, e.peer.process.node.name, message)
+	}
+	e.process.collectCounters(before)
+	return err
+}
+
+func (e *endpoint) close(cause error) {
+	if e.isClosed {
+		return
+	}
+	w := e.link.world
+	w.logf("%s: closes its connection to %s: %v", e.process.node.name, e.peer.process.node.name, cause)
+	e.abandon(true)
+	if e.session.Close(w.getTime()); e.side == 0 {
+		e.link.scheduleRedial(e.process)
+	}
+}
+
+// abandon closes the socket. Unless the host has lost power, the peer then reads the end of the stream.
+func (e *endpoint) abandon(notifiesPeer bool) {
+	e.isClosed, e.inbox, e.inboxBytes, e.link.endpoints[e.side] = true, nil, 0, nil
+	if notifiesPeer && !e.isCut {
+		e.peer.enqueue(arrival{at: e.link.world.now + e.link.delay})
+	}
+}

@@ -1,0 +1,303 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/syncer"
+)
+
+// maintenanceRetryDelay is the interval of the store's own background loop.
+const maintenanceRetryDelay = 500 * time.Millisecond
+
+// node is a device: what outlives its processes.
+type node struct {
+	world   *world
+	index   int
+	name    string
+	isRelay bool
+	links   []*link
+	// preferredSource is the relay that the overlay would choose.
+	preferredSource string
+
+	disk         *vfs.MemFS
+	storeOptions store.Options
+	// snapshotMinBytes and retentionBytes are as in syncer.Config.
+	snapshotMinBytes, retentionBytes int64
+	// syncDelay and maintenanceDelay are the longest times until the store's background work runs.
+	syncDelay, maintenanceDelay time.Duration
+	// process is nil while the node is down. After a crash it restarts in restartDelay.
+	process      *process
+	restartDelay time.Duration
+
+	// These are the current faults.
+	diskErrorRate float64
+	clockOffset   time.Duration
+	pausedUntil   time.Duration
+	withheld      []block.Hash
+	// isCopy says that the disk is a restored copy, which the next start detects.
+	isCopy bool
+	// startCrashCountdown, if set, makes the next process crash while it starts or soon after.
+	startCrashCountdown int
+
+	observed observation
+	usage    usage
+}
+
+// usage counts what a node has done, over all its processes.
+type usage struct {
+	bytesSent, bytesReceived, framesSent, framesReceived uint64
+	blocksReceived, blocksDuplicate                      uint64
+	horizonCount                                         int
+	// busyTime is the real time spent in the node's store and syncer.
+	busyTime time.Duration
+}
+
+// process is one run of a node.
+type process struct {
+	node    *node
+	faults  diskFaults
+	store   *store.Store
+	replica *syncer.Replica
+	view    *store.View
+	// untriedSeedCount is the number of links that the node dials and has not yet tried.
+	untriedSeedCount int
+
+	hasCrashed, hasShownView bool
+	// hasCommits says that the log was written since the last sync was scheduled.
+	hasCommits                           bool
+	isSyncScheduled, isMaintenanceQueued bool
+	// tickNumber cancels the earlier timers.
+	tickNumber uint64
+}
+
+func (w *world) addNode(isRelay bool, disk *vfs.MemFS) *node {
+	n := &node{world: w, index: len(w.nodes), name: fmt.Sprintf("tablet%d", len(w.nodes)), isRelay: isRelay, disk: disk}
+	if isRelay {
+		n.name = fmt.Sprintf("relay%d", n.index)
+	}
+	w.nodes = append(w.nodes, n)
+	return n
+}
+
+func (n *node) isReady() bool {
+	return n.process != nil && n.process.replica.State() == syncer.StateReady
+}
+
+func (n *node) openStore(disk vfs.FS) (*store.Store, error) {
+	options := n.storeOptions
+	options.FS, options.Directory, options.Manual, options.Logger = disk, dataDirectory, true, n.makeLogger()
+	return store.Open(options)
+}
+
+func (n *node) makeLogger() *slog.Logger {
+	if n.world.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(n.world.trace, nil)).With("node", n.name)
+}
+
+// createDataset does what "dagkv init" does.
+func (n *node) createDataset() {
+	replicaStore, err := n.openStore(n.disk)
+	if err == nil {
+		err = errors.Join(syncer.CreateDataset(replicaStore, n.name, n.world.getTime()), replicaStore.Close())
+	}
+	if err != nil {
+		n.world.failf("create the dataset: %w", err)
+	}
+}
+
+func (n *node) start() {
+	w := n.world
+	if n.process != nil || w.err != nil {
+		return
+	}
+	w.logf("%s: starts", n.name)
+	p := &process{node: n}
+	p.faults = diskFaults{process: p, crashCountdown: n.startCrashCountdown, crashKind: crashPowerLoss}
+	n.process, n.startCrashCountdown = p, 0
+	p.execute(func() {
+		if err := p.open(errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.faults.intercept))); err != nil {
+			w.failf("%s does not start: %w", n.name, err)
+			p.release()
+			n.process = nil
+		} else if w.model != nil && !p.hasCrashed {
+			n.isCopy = false
+			n.checkStart()
+		}
+	})
+	if n.process != p {
+		return
+	}
+	p.scheduleMaintenance(0)
+	p.scheduleReplicaMaintenance(0)
+	for _, l := range n.links {
+		if l.ends[0] == n {
+			p.untriedSeedCount++
+			l.scheduleDial(p, 0, true)
+		}
+	}
+	if p.untriedSeedCount == 0 {
+		p.replica.SetSeedsTried()
+	}
+}
+
+func (p *process) open(disk vfs.FS) (err error) {
+	n, w := p.node, p.node.world
+	if p.store, err = n.openStore(disk); err != nil {
+		return err
+	}
+	if n.isCopy && p.store.View().End > 0 {
+		if err := errors.Join(p.store.PutSettings(syncer.RecoveringSetting()), p.store.Sync()); err != nil {
+			return err
+		}
+	}
+	p.replica, err = syncer.New(w.getTime(), syncer.Config{
+		Name: n.name, IsRelay: n.isRelay, Store: p.store, FS: disk, Directory: dataDirectory + "/transfers",
+		RunID: w.random.Uint64(), ExpectsInbound: n.isRelay, Synchronous: true, Logger: n.makeLogger(),
+		SnapshotMinBytes: n.snapshotMinBytes, RetentionBytes: n.retentionBytes,
+	})
+	if err == nil {
+		p.replica.PreferSource(n.preferredSource)
+		p.replica.SetFaults(n.withheld, false)
+	}
+	return err
+}
+
+// schedule runs action in the process after delay, unless the process has ended by then.
+func (p *process) schedule(delay time.Duration, action func()) {
+	n := p.node
+	n.world.schedule(delay, func() {
+		switch {
+		case n.process != p:
+		case n.world.now < n.pausedUntil:
+			p.schedule(n.pausedUntil-n.world.now, action)
+		default:
+			p.execute(action)
+		}
+	})
+}
+
+// execute runs action, and then schedules what the production goroutines would do next.
+func (p *process) execute(action func()) {
+	n, w := p.node, p.node.world
+	startedAt := time.Now()
+	action()
+	n.usage.busyTime += time.Since(startedAt)
+	if n.process != p {
+		return
+	}
+	if p.hasCrashed {
+		p.end()
+		return
+	}
+	if view := p.store.View(); view != p.view {
+		p.view = view
+		p.scheduleTick(0)
+		w.onView(n)
+		p.hasShownView = true
+	}
+	if p.hasCommits && !p.isSyncScheduled {
+		p.isSyncScheduled = true
+		p.schedule(w.drawDuration(0, n.syncDelay), func() {
+			_ = p.store.Sync() // Maintenance recovers from a failure.
+			p.hasCommits, p.isSyncScheduled = false, false
+			p.scheduleMaintenance(w.drawDuration(0, n.maintenanceDelay))
+		})
+	}
+}
+
+func (p *process) scheduleTick(delay time.Duration) {
+	w := p.node.world
+	p.tickNumber++
+	number := p.tickNumber
+	p.schedule(delay, func() {
+		if number != p.tickNumber {
+			return
+		}
+		p.scheduleTick(p.replica.Tick(w.getTime()).Sub(w.getTime()))
+		if w.model != nil && !p.hasCrashed {
+			p.node.checkReadiness()
+		}
+	})
+}
+
+func (p *process) scheduleMaintenance(delay time.Duration) {
+	if p.isMaintenanceQueued {
+		return
+	}
+	p.isMaintenanceQueued = true
+	p.schedule(delay, func() {
+		more, err := p.store.Maintain()
+		if p.isMaintenanceQueued = false; err != nil {
+			p.node.world.logf("%s: maintenance fails: %v", p.node.name, err)
+			p.scheduleMaintenance(maintenanceRetryDelay)
+		} else if more {
+			p.scheduleMaintenance(time.Millisecond)
+		}
+	})
+}
+
+func (p *process) scheduleReplicaMaintenance(delay time.Duration) {
+	w := p.node.world
+	p.schedule(delay, func() {
+		if p.replica.Maintain(context.Background(), w.getTime()) {
+			p.scheduleReplicaMaintenance(time.Millisecond)
+		} else {
+			p.scheduleReplicaMaintenance(w.drawDuration(0, time.Second))
+		}
+	})
+}
+
+// crash replaces the node's disk by what the crash leaves. The process ends when its current action returns.
+func (p *process) crash(kind crashKind) {
+	n := p.node
+	n.world.logf("%s: %v", n.name, kind)
+	image, err := takeCrashImage(n.disk, kind, n.world.random.Uint64())
+	if err != nil {
+		n.world.failf("copy the disk of %s: %w", n.name, err)
+	}
+	n.disk, p.hasCrashed, p.faults.crashKind = image, true, kind
+}
+
+// end drops the connections of a crashed process, and schedules the restart.
+func (p *process) end() {
+	n := p.node
+	n.process = nil
+	for _, l := range n.links {
+		if e := l.endpoints[l.getSide(n)]; e != nil {
+			e.abandon(p.faults.crashKind == crashKill)
+		}
+	}
+	p.release()
+	n.world.schedule(n.restartDelay, n.start)
+}
+
+func (p *process) release() {
+	p.hasCrashed = true
+	if p.replica != nil {
+		p.replica.Close()
+	}
+	if p.store != nil {
+		_ = p.store.Close() // Its disk is no longer the node's.
+	}
+}
+
+// collectCounters adds the duplicates and blocks that the process has received since before.
+func (p *process) collectCounters(before syncer.Counters) {
+	after := p.replica.Counters()
+	p.node.usage.blocksReceived += after.BlocksReceived - before.BlocksReceived
+	p.node.usage.blocksDuplicate += after.BlocksDuplicate - before.BlocksDuplicate
+	if count := after.BlocksDuplicate - before.BlocksDuplicate; count > 0 && !p.hasCrashed {
+		p.node.checkDuplicates(count)
+	}
+}

@@ -1,0 +1,273 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const (
+	// convergenceTimeout is the promise, counted from the end of the faults.
+	convergenceTimeout = 60 * time.Second
+	// minConnectionBytes is the smallest connection on which I8 promises progress.
+	minConnectionBytes = 50_000
+	// maxIdleBytesPerSecond limits the traffic on each link once nothing is left to send, also while a block is withheld.
+	maxIdleBytesPerSecond = 500
+	idleMeasurementTime   = 10 * time.Second
+)
+
+// Result summarizes a simulation.
+type Result struct {
+	// Description lists the topology and the faults that the seed chose.
+	Description string
+	// TraceDigest is equal in two runs that sent the same frames at the same times.
+	TraceDigest uint32
+	BlockCount  int
+	// BlocksReceived includes BlocksDuplicate.
+	BlocksReceived, BlocksDuplicate uint64
+	// HorizonCount is how often a tablet pruned or installed a snapshot.
+	HorizonCount    int
+	ConvergenceTime time.Duration
+}
+
+// scenario is a simulation with faults. Each seed enables a random subset of them,
+// since a fault that is always on can hide the states that the others reach.
+type scenario struct {
+	*world
+	faults      []fault
+	faultCounts map[string]int
+	undos       []func()
+	keyCount    int
+	// permanentByteLimit stays on every link after the faults end.
+	permanentByteLimit                  int
+	isHealed, hasLostDisk, hasSnapshots bool
+}
+
+// Run simulates one seed and returns the first violation. If trace is not nil, every event is written to it.
+func Run(seed uint64, trace io.Writer) (result Result, err error) {
+	s := &scenario{world: newWorld(seed, trace), faultCounts: make(map[string]int)}
+	s.model, s.onView = newModel(), (*node).checkView
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, cause, debug.Stack())
+		}
+	}()
+	result.Description = s.configure()
+	s.logf("%s", result.Description)
+	s.runFaults()
+	result.ConvergenceTime = s.heal()
+	s.close()
+	result.TraceDigest, result.BlockCount = s.traceDigest, len(s.model.blocks)
+	for _, n := range s.nodes {
+		result.BlocksReceived += n.usage.blocksReceived
+		result.HorizonCount += n.usage.horizonCount
+		result.BlocksDuplicate += n.usage.blocksDuplicate
+	}
+	return result, s.err
+}
+
+func (s *scenario) configure() (description string) {
+	isClean, faultRate := s.drawBool(0.35), drawElement(s.world, 0.2, 0.5, 0.9)
+	var names []string
+	for _, candidate := range faults {
+		if (candidate.isClean || !isClean) && s.drawBool(faultRate) {
+			s.faults, names = append(s.faults, candidate), append(names, candidate.name)
+		}
+	}
+	s.keyCount = drawElement(s.world, 3, 40, 600)
+	if s.drawBool(0.1) {
+		s.permanentByteLimit = minConnectionBytes
+	}
+	topology := s.buildTopology()
+	for _, n := range s.nodes {
+		isLeaf := !n.isRelay && !slices.ContainsFunc(n.links, func(l *link) bool { return !l.ends[1-l.getSide(n)].isRelay })
+		n.observed.forbidsDuplicates = isClean && isLeaf
+	}
+	// A pruned tablet cannot serve an empty one, so pruning needs a relay in reach of every tablet.
+	if s.hasSnapshots = topology == "depots" && s.drawBool(0.5); s.hasSnapshots {
+		s.enableSnapshots()
+	}
+	return fmt.Sprintf("%s of %d nodes, clean=%v, snapshots=%v, byte limit %d, faults %q",
+		topology, len(s.nodes), isClean, s.hasSnapshots, s.permanentByteLimit, names)
+}
+
+func (s *scenario) enableSnapshots() {
+	for _, n := range s.nodes {
+		n.snapshotMinBytes, n.retentionBytes = drawElement[int64](s.world, 1, 1, 10_000), drawElement[int64](s.world, 0, 1, 20_000)
+	}
+}
+
+func (s *scenario) buildTopology() string {
+	topology := drawElement(s.world, "depots", "depots", "depots", "line", "mesh")
+	relayCount, tabletCount := s.drawInt(1, 3), s.drawInt(1, 5)
+	if topology != "depots" {
+		relayCount, tabletCount = s.drawInt(0, 2), s.drawInt(2, 6)
+	}
+	for index := range relayCount + tabletCount {
+		n := s.addNode(index < relayCount, vfs.NewCrashableMem())
+		n.storeOptions = store.Options{
+			MemtableEntries: drawElement(s.world, 150, 600, 3000, 20_000),
+			ValueRunBytes:   drawElement(s.world, 16<<10, 64<<10, 1<<20),
+			CacheBytes:      drawElement(s.world, 64<<10, 1<<20),
+		}
+		n.syncDelay = drawElement(s.world, time.Millisecond, 5*time.Millisecond, 60*time.Millisecond)
+		n.maintenanceDelay = drawElement(s.world, time.Millisecond, 300*time.Millisecond)
+		n.observed = observation{visible: &bitset.BitSet{}, pruned: &bitset.BitSet{}, everVisible: &bitset.BitSet{}, isCatchingUp: index > 0}
+	}
+	order := s.random.Perm(len(s.nodes))
+	for index, n := range s.nodes {
+		var peers []int
+		switch {
+		case topology == "line" && index > 0:
+			n, peers = s.nodes[order[index]], order[index-1:index]
+		case topology == "mesh":
+			peers = s.random.Perm(index)[:min(index, s.drawInt(1, 3))]
+		case topology == "depots" && n.isRelay:
+			peers = s.random.Perm(index)
+		case topology == "depots":
+			peers = s.random.Perm(relayCount)[:min(relayCount, 2)]
+			n.preferredSource = s.nodes[peers[0]].name
+		}
+		for _, peer := range peers {
+			delay := drawElement(s.world, 100*time.Microsecond, 10*time.Millisecond, 50*time.Millisecond, 150*time.Millisecond)
+			rate := drawElement(s.world, 250_000, 2_500_000, 100_000_000)
+			if s.permanentByteLimit > 0 {
+				delay = min(delay, 10*time.Millisecond) // Otherwise the handshakes alone could outlast the timeout.
+			}
+			s.addLink(n, s.nodes[peer], delay, rate).byteLimit = s.permanentByteLimit
+		}
+	}
+	return topology
+}
+
+func (s *scenario) runFaults() {
+	first := s.nodes[0]
+	first.createDataset()
+	first.start()
+	if historyLength := drawElement(s.world, 0, 0, 0, 0, 50, 50, 50, 1500, 1500, 10_000); historyLength > 0 {
+		s.write(first, historyLength, 40)
+	}
+	for _, n := range s.nodes[1:] {
+		s.schedule(s.drawDuration(0, drawElement(s.world, 0, time.Second, 10*time.Second)), n.start)
+	}
+	s.runWriters(drawElement(s.world, 20*time.Millisecond, 100*time.Millisecond, time.Second))
+	meanInterval := drawElement(s.world, 150*time.Millisecond, 500*time.Millisecond, 2*time.Second)
+	for end := s.drawDuration(5*time.Second, 30*time.Second); s.now < end && s.err == nil; {
+		s.runFor(s.drawDuration(0, 2*meanInterval))
+		if p := s.drawNode().process; p != nil && s.drawBool(0.1) {
+			p.schedule(0, p.node.checkAll)
+		}
+		if len(s.faults) == 0 || s.err != nil {
+			continue
+		}
+		next := drawElement(s.world, s.faults...)
+		if s.faultCounts[next.name]++; next.maxCount == 0 || s.faultCounts[next.name] <= next.maxCount {
+			s.logf("fault: %s", next.name)
+			next.inject(s)
+		}
+	}
+}
+
+// heal ends the faults, last of all the withheld blocks, and returns the longest time that convergence took.
+func (s *scenario) heal() time.Duration {
+	s.logf("the faults end")
+	s.isHealed = true
+	for _, undo := range s.undos {
+		undo()
+	}
+	var withheld []block.Hash
+	for _, n := range s.nodes {
+		n.startCrashCountdown, n.pausedUntil, withheld = 0, min(n.pausedUntil, s.now), append(withheld, n.withheld...)
+		if n.start(); n.process != nil {
+			n.process.faults.crashCountdown = 0
+		}
+	}
+	var elapsed time.Duration
+	if len(withheld) > 0 {
+		elapsed = s.runUntil(convergenceTimeout, func() error { return s.compareUnaffected(withheld) })
+		s.checkIdleTraffic()
+		for _, n := range s.nodes {
+			n.setWithheld(nil)
+		}
+	}
+	elapsed = max(elapsed, s.runUntil(convergenceTimeout, s.compareReplicas))
+	s.checkIdleTraffic()
+	s.runUntil(0, s.compareReplicas)
+	for _, n := range s.nodes {
+		if s.err == nil {
+			n.checkAll()
+		}
+	}
+	return elapsed
+}
+
+// findSurvivors returns the blocks that some node shows. They include every acknowledged write whose disk was kept.
+func (s *scenario) findSurvivors() *bitset.BitSet {
+	survivors := &bitset.BitSet{}
+	for _, n := range s.nodes {
+		survivors.InPlaceUnion(n.observed.visible)
+	}
+	return survivors
+}
+
+// compareUnaffected checks I7: every node gets each block that does not descend from a withheld one.
+func (s *scenario) compareUnaffected(withheld []block.Hash) error {
+	expected := s.findSurvivors()
+	for _, candidate := range s.model.blocks {
+		if slices.ContainsFunc(withheld, func(hash block.Hash) bool { return candidate.history.Test(s.model.byHash[hash].index) }) {
+			expected.Clear(candidate.index)
+		}
+	}
+	for _, n := range s.nodes {
+		if lacking := s.model.describeDifference(expected, n.observed.visible); lacking != "" {
+			return fmt.Errorf("I7: while blocks are withheld, %s lacks unrelated ones: %s", n.name, lacking)
+		}
+	}
+	return nil
+}
+
+func (s *scenario) compareReplicas() error {
+	expected := s.findSurvivors()
+	for _, n := range s.nodes {
+		if lacking := s.model.describeDifference(expected, n.observed.visible); lacking != "" {
+			return fmt.Errorf("no convergence: %s lacks %s", n.name, lacking)
+		}
+	}
+	for _, n := range s.nodes {
+		switch view := n.process.view; {
+		case !n.isReady():
+			return fmt.Errorf("%s has every block and is still %v", n.name, n.process.replica.State())
+		case view.Replication.CountUnreplicated() > 0:
+			return fmt.Errorf("%s still counts %d writes as unreplicated", n.name, view.Replication.CountUnreplicated())
+		case view.StagedCount+uint64(view.MissingCount) > 0 && !s.hasLostDisk:
+			return fmt.Errorf("%s has every block, and still %d staged and %d missing", n.name, view.StagedCount, view.MissingCount)
+		}
+	}
+	return nil
+}
+
+// checkIdleTraffic detects a retry loop: once the transfers have ended, only keepalives and probes may remain.
+func (s *scenario) checkIdleTraffic() {
+	countBytes := func() (total uint64) {
+		for _, n := range s.nodes {
+			total += n.usage.bytesSent
+		}
+		return total
+	}
+	s.runUntil(convergenceTimeout, func() error {
+		before := countBytes()
+		s.runFor(idleMeasurementTime)
+		if rate := float64(countBytes()-before) / idleMeasurementTime.Seconds() / float64(len(s.links)); rate > maxIdleBytesPerSecond {
+			return fmt.Errorf("an idle link carries %.0f B/s, limit %d", rate, maxIdleBytesPerSecond)
+		}
+		return nil
+	})
+}

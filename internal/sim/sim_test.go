@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+var (
+	seedRange   = flag.String("seeds", "", "the seeds that TestSeeds runs, as FIRST or FIRST-LAST")
+	printsTrace = flag.Bool("events", false, "print every event of the simulation")
+)
+
+func listSeeds(t *testing.T) (seeds []uint64) {
+	first, last := uint64(1), uint64(30)
+	if *seedRange != "" {
+		switch count, err := fmt.Sscanf(*seedRange, "%d-%d", &first, &last); count {
+		case 0:
+			t.Fatalf("-seeds=%q is not FIRST or FIRST-LAST: %v", *seedRange, err)
+		case 1:
+			last = first
+		}
+	} else if os.Getenv("CI") == "true" {
+		last = 300
+	}
+	for seed := first; seed <= last; seed++ {
+		seeds = append(seeds, seed)
+	}
+	return seeds
+}
+
+func runSeed(t *testing.T, seed uint64) Result {
+	var trace io.Writer
+	if *printsTrace {
+		trace = os.Stdout
+	}
+	result, err := Run(seed, trace)
+	if err != nil {
+		t.Errorf("seed %d: %v\n%s\nreplay: go test ./internal/sim -run TestSeeds -events -seeds %d", seed, err, result.Description, seed)
+	}
+	return result
+}
+
+func TestSeeds(t *testing.T) {
+	var mutex sync.Mutex
+	var times []time.Duration
+	var total Result
+	t.Cleanup(func() {
+		if slices.Sort(times); len(times) > 0 {
+			t.Logf("%d seeds, %d blocks, %d received, %d duplicates, %d horizons; convergence p50 %v, p99 %v, max %v", len(times), total.BlockCount,
+				total.BlocksReceived, total.BlocksDuplicate, total.HorizonCount, times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
+		}
+	})
+	for _, seed := range listSeeds(t) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := runSeed(t, seed)
+			mutex.Lock()
+			defer mutex.Unlock()
+			times = append(times, result.ConvergenceTime)
+			total.HorizonCount += result.HorizonCount
+			total.BlockCount += result.BlockCount
+			total.BlocksReceived += result.BlocksReceived
+			total.BlocksDuplicate += result.BlocksDuplicate
+		})
+	}
+}
+
+func TestSeedReplaysTheSameTrace(t *testing.T) {
+	seeds := listSeeds(t)
+	if *seedRange == "" {
+		seeds = seeds[:len(seeds)/6]
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			first, _ := Run(seed, nil)
+			if second, _ := Run(seed, nil); first != second || first.TraceDigest == 0 {
+				t.Errorf("the first run gave %+v, and the second %+v", first, second)
+			}
+		})
+	}
+}

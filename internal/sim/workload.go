@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// drawOperations returns one to three operations on distinct keys. Low keys are the busy ones.
+func (s *scenario) drawOperations(valueBytes int) []store.Operation {
+	var operations []store.Operation
+	for range drawElement(s.world, 1, 1, 1, 2, 3) {
+		key := fmt.Appendf(nil, "key/%d", s.random.IntN(1+s.random.IntN(s.keyCount)))
+		if slices.ContainsFunc(operations, func(other store.Operation) bool { return slices.Equal(other.Key, key) }) {
+			continue
+		}
+		operation := store.Operation{Key: key, Deleted: s.drawBool(0.1)}
+		if !operation.Deleted {
+			operation.Value = make([]byte, s.drawInt(valueBytes/2, valueBytes))
+			for i := range operation.Value {
+				operation.Value[i] = byte(s.random.Uint32())
+			}
+		}
+		operations = append(operations, operation)
+	}
+	return operations
+}
+
+// write submits a chain of blocks to a node that serves data, and checks the acknowledgement.
+func (s *scenario) write(n *node, blockCount, valueBytes int) {
+	if !n.isReady() || s.now < n.pausedUntil {
+		return
+	}
+	writes := make([]*store.Write, blockCount)
+	for i := range writes {
+		writes[i] = &store.Write{Author: n.name, Now: s.getTime().Add(n.clockOffset), Operations: s.drawOperations(valueBytes)}
+	}
+	p, seen := n.process, n.observed.visible
+	var err error
+	p.execute(func() {
+		err = p.store.Write(writes...)
+		// A write that fails or is not acknowledged may still take effect.
+		for _, write := range writes {
+			s.model.submitted[write.Hash] = submission{n.name, write.Operations, write.Version.Time}
+		}
+		s.logf("%s: writes %d blocks up to %x: %v", n.name, blockCount, writes[blockCount-1].Hash[:3], err)
+	})
+	if p.hasCrashed || s.err != nil {
+		return
+	}
+	if err != nil && !errors.Is(err, store.ErrStorage) {
+		s.failf("%s fails a write: %w", n.name, err)
+	}
+	for _, write := range writes {
+		written := s.model.byHash[write.Hash]
+		if write.Err == nil && (written == nil || !n.observed.visible.Test(written.index) || !written.history.IsSuperSet(seen)) {
+			s.failf("%s acknowledged block %x, which is not visible or does not link all that was visible", n.name, write.Hash[:3])
+		}
+	}
+}
+
+// addSiblings gives a node more heads than one block can link, as hundreds of offline devices would.
+func (s *scenario) addSiblings(n *node) {
+	if !n.isReady() || s.now < n.pausedUntil {
+		return
+	}
+	var builder pack.Builder
+	var encoder block.Encoder
+	parents := []block.Hash{drawElement(s.world, n.process.view.Heads...).Hash}
+	for i := range s.drawInt(block.MaxParents+1, 3*block.MaxParents) {
+		key, value := fmt.Appendf(nil, "sibling/%d/%d", s.sequence, i), []byte("offline")
+		content := &block.Block{Time: uint64(s.getTime().UnixMilli()), Author: []byte("sibling"), Operations: []block.Operation{{Key: key, Value: value}}}
+		hash, err := encoder.HashWithParents(content, parents)
+		if err != nil {
+			s.failf("hash a sibling: %w", err)
+			return
+		}
+		builder.Add(hash, parents, content)
+		s.model.submitted[hash] = submission{"sibling", []store.Operation{{Key: key, Value: value}}, content.Time}
+	}
+	p := n.process
+	p.execute(func() {
+		built, err := builder.Build()
+		if err == nil {
+			_, err = p.store.Ingest(built, nil, s.getTime())
+		}
+		s.logf("%s: gets sibling heads: %v", n.name, errors.Join(err, p.store.Sync()))
+	})
+}
+
+// runWriters submits writes at random times while faults run.
+func (s *scenario) runWriters(meanInterval time.Duration) {
+	s.schedule(s.drawDuration(0, 2*meanInterval), func() {
+		if s.isHealed {
+			return
+		}
+		s.write(drawElement(s.world, s.nodes...), drawElement(s.world, 1, 1, 1, 1, 2, 5), 200)
+		s.runWriters(meanInterval)
+	})
+}
