@@ -60,7 +60,7 @@ var comparer = func() *pebble.Comparer {
 // Open opens or creates the index in options.Directory.
 func Open(options Options) (*DB, error) {
 	configuration := &pebble.Options{
-		FS:                 options.FS,
+		FS:                 markerOrderingFS{options.FS},
 		Comparer:           comparer,
 		CacheSize:          options.CacheBytes,
 		DisableWAL:         true,

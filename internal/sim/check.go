@@ -250,7 +250,7 @@ func (n *node) checkDuplicates(count uint64) {
 
 // checkSessionError fails the simulation if a correct peer's message is refused for any reason but a disk fault.
 func (n *node) checkSessionError(err error) {
-	if !slices.ContainsFunc([]error{syscall.ENOSPC, store.ErrStorage, store.ErrSnapshotObsolete, syncer.ErrPartialLost}, func(expected error) bool {
+	if !slices.ContainsFunc([]error{syscall.ENOSPC, store.ErrStorage, store.ErrSnapshotObsolete, syncer.ErrPartialLost, syncer.ErrOvertaken}, func(expected error) bool {
 		return errors.Is(err, expected)
 	}) {
 		n.world.failf("%s refuses a message: %w", n.name, err)

@@ -46,7 +46,7 @@ func (s *Store) commit(c *commit, source any) error {
 	if c.merged != nil {
 		if !c.local {
 			if s.remoteEnd = at.positions.End; s.mergeHook != nil {
-				s.mergeHook(at.positions, source)
+				s.mergeHook(c.merged, source)
 			}
 		}
 		if at.rawSize <= maxCachedCommitBytes && c.merged.HasValues() {

@@ -69,7 +69,7 @@ func (o *Options) applyDefaults() {
 // MergeHook learns of blocks from peers just before they can appear in a View.
 // source is the argument of Ingest, or nil for blocks that merged from staging.
 // It runs under the commit lock and must not call the store.
-type MergeHook func(merged Range, source any)
+type MergeHook func(merged *LogPack, source any)
 
 // Store is one replica. Its methods are safe for concurrent use, except Close.
 type Store struct {

@@ -18,6 +18,9 @@ const (
 	claimTimeout = 3 * time.Second
 )
 
+// ErrOvertaken ends a session whose stalled stream resumes after another peer has taken over.
+var ErrOvertaken = errors.New("another peer has delivered the blocks that this connection delayed")
+
 var errNoFetch = errors.New("peer sent part of a fetch that was not requested")
 
 // startFetch sends the replica's sync position, from which any peer can resume exactly.
@@ -76,7 +79,7 @@ func (r *Replica) isStored(id block.ID) bool {
 func (s *Session) handleFragment(now time.Time, m *Message) error {
 	r := s.replica
 	r.mutex.Lock()
-	isExpected, horizon := s.fetch.phase != phaseIdle, s.horizon
+	isExpected, horizon, isRedundant := s.fetch.phase != phaseIdle, s.horizon, !m.flag && s.fetch.isRedundant()
 	if c := &r.snapshotClient; m.flag {
 		if isExpected = c.session == s && c.step == stepStreaming; isExpected {
 			c.lastProgress = now
@@ -85,6 +88,9 @@ func (s *Session) handleFragment(now time.Time, m *Message) error {
 	r.mutex.Unlock()
 	if !isExpected {
 		return errNoFetch
+	}
+	if isRedundant {
+		return ErrOvertaken
 	}
 	if m.chunk != nil {
 		if err := s.handleChunk(now, m.chunk); err != nil {
@@ -121,29 +127,6 @@ func (r *Replica) recordIngestFailure(now time.Time, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.scheduler.pause(now)
-	}
-}
-
-// recordMerge is the store's merge hook.
-func (r *Replica) recordMerge(merged store.Range, source any) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	from, _ := source.(*Session)
-	if from == nil || from.fetch.isBulk {
-		for _, s := range r.sessions {
-			if s != from {
-				s.send.suspectEnd = merged.End
-			}
-		}
-	}
-	if from == nil {
-		return
-	}
-	control := &from.send
-	if last := len(control.echo) - 1; last >= 0 && control.echo[last].End == merged.First {
-		control.echo[last].End = merged.End
-	} else if control.echo = append(control.echo, merged); len(control.echo) > maxEchoRanges {
-		control.suspectEnd, control.echo = max(control.suspectEnd, control.echo[0].End), control.echo[1:]
 	}
 }
 

@@ -75,10 +75,12 @@ type Replica struct {
 
 	// mutex guards the fields below and the control state of every session. The
 	// store's merge hook takes it, so it is never held while committing.
-	mutex     sync.Mutex
-	sessions  []*Session
-	scheduler scheduler
-	readiness readiness
+	mutex    sync.Mutex
+	sessions []*Session
+	// sessionsByName has the newest session of each peer.
+	sessionsByName map[string]*Session
+	scheduler      scheduler
+	readiness      readiness
 	// claims maps blocks to the shared fetch that is delivering them.
 	claims     map[block.ID]*Session
 	gapRecords map[block.ID]gapRecord
@@ -120,6 +122,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		source:              source{store: config.Store, synchronous: config.Synchronous, hung: make(map[any]struct{})},
 		counters:            counterSet{unsaved: make(map[string]deviceCounter)},
 		bulkSlots:           make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		sessionsByName:      make(map[string]*Session),
 		claims:              make(map[block.ID]*Session),
 		gapRecords:          make(map[block.ID]gapRecord),
 		sourcePacer:         pacer{interval: sourcePushInterval},

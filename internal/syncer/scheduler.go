@@ -21,6 +21,9 @@ const (
 	stallTimeout = 1500 * time.Millisecond
 	// stopTimeout is the silence after which a fetch that was asked to stop ends its connection.
 	stopTimeout = 20 * time.Second
+	// drainTimeout, plus four round trips, is how long a slow stream may keep other history waiting.
+	// The trial of a peer with the same history waits for stopTimeout instead, since an overlap would only cost bytes.
+	drainTimeout = 3 * time.Second
 	// firstTrialDelay precedes the first trial of another peer with the same history. It doubles with each trial.
 	firstTrialDelay = 3 * time.Second
 	coverLifetime   = 2 * time.Second
@@ -62,8 +65,13 @@ type fetchState struct {
 	isBulk                             bool
 	needsToken                         bool
 	startedAt, lastProgress, notBefore time.Time
-	byteCount                          uint64
-	blockCount, duplicateCount         int
+	// drainDeadline ends the wait for a stopping fetch. wasFollowing says that it was a live stream.
+	drainDeadline time.Time
+	wasFollowing  bool
+	// isOvertaken says that an exclusive fetch has started while this one could still deliver blocks.
+	isOvertaken                bool
+	byteCount                  uint64
+	blockCount, duplicateCount int
 	// rate is the bytes per second of the last full time slice, or 0.
 	rate float64
 
@@ -95,8 +103,9 @@ type scheduler struct {
 	peers []*fetchState
 	// holder has the token. successor gets it next, if it still needs it.
 	holder, successor *fetchState
-	// isWaiting says that a catch-up waits for claimed blocks or a stopping fetch.
-	isWaiting bool
+	// isWaiting says that a catch-up has waited since waitingSince for claimed blocks or a stopping fetch.
+	isWaiting    bool
+	waitingSince time.Time
 	// isSuspended stops all fetches, for a snapshot download.
 	isSuspended bool
 	trialDelay  time.Duration
@@ -121,7 +130,7 @@ func (s *scheduler) allowsClaims() bool { return s.holder == nil && !s.isWaiting
 // isDrained reports whether no fetch is delivering blocks.
 func (s *scheduler) isDrained(now time.Time) bool {
 	return !slices.ContainsFunc(s.peers, func(peer *fetchState) bool {
-		return peer.phase != phaseIdle && (peer.phase != phaseStopping || !peer.isStalled(now))
+		return peer.phase != phaseIdle && (peer.phase != phaseStopping || peer.isDraining(now))
 	})
 }
 
@@ -141,6 +150,18 @@ func (f *fetchState) recordProgress(now time.Time, byteCount uint64, blockCount,
 
 func (f *fetchState) isStalled(now time.Time) bool {
 	return now.Sub(f.lastProgress) > stallTimeout+4*f.roundTrip
+}
+
+// isDraining reports whether the next fetch should wait for the end of this one.
+func (f *fetchState) isDraining(now time.Time) bool {
+	return f.phase == phaseStopping && !f.isStalled(now) && now.Before(f.drainDeadline)
+}
+
+// isRedundant reports whether the rest of the stream is what another fetch is
+// delivering. Only closing the connection keeps that from being sent again. A
+// catch-up may be the only source of its blocks, so it goes on until the first duplicate.
+func (f *fetchState) isRedundant() bool {
+	return f.isOvertaken && (f.wasFollowing || f.duplicateCount > 0)
 }
 
 func (f *fetchState) computeRate(now time.Time) float64 {
@@ -228,7 +249,7 @@ func (s *scheduler) checkRunning(now time.Time, peer *fetchState) {
 			s.stop(now, peer)
 		}
 	case phaseStopping:
-		if peer.isStalled(now) {
+		if !peer.isDraining(now) {
 			s.release(peer)
 		}
 		if now.Sub(peer.lastProgress) > stopTimeout {
@@ -258,14 +279,14 @@ func (s *scheduler) requiresToken(peer *fetchState) bool {
 func (s *scheduler) start(now time.Time, peer *fetchState, kind actionKind) {
 	peer.phase, peer.isBulk, peer.startedAt, peer.lastProgress = phaseCatchingUp, kind == actionStartExclusive, now, now
 	peer.needsToken, peer.lostClaim, peer.hasOffer, peer.fillsGap, peer.coveredBy = false, false, false, false, nil
-	peer.byteCount, peer.blockCount, peer.duplicateCount = 0, 0, 0
+	peer.byteCount, peer.blockCount, peer.duplicateCount, peer.isOvertaken = 0, 0, 0, false
 	s.actions = append(s.actions, action{kind: kind, peer: peer})
 }
 
 func (s *scheduler) stop(now time.Time, peer *fetchState) {
-	if peer.phase == phaseFollowing {
+	if peer.wasFollowing = peer.phase == phaseFollowing; peer.wasFollowing {
 		peer.lastProgress = now
 	}
-	peer.phase = phaseStopping
+	peer.phase, peer.drainDeadline = phaseStopping, now.Add(drainTimeout+4*peer.roundTrip)
 	s.actions = append(s.actions, action{kind: actionStop, peer: peer})
 }

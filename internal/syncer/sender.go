@@ -20,9 +20,7 @@ const (
 	maxBytesPerSend = 128 << 10
 	// maxSharedLiveBlocks is the longest range that is treated as live rather than bulk.
 	maxSharedLiveBlocks = 1024
-	// maxEchoRanges limits sendControl.echo.
-	maxEchoRanges   = 1024
-	workingInterval = 500 * time.Millisecond
+	workingInterval     = 500 * time.Millisecond
 )
 
 // sendControl is what the other goroutines tell the sender. Replica.mutex guards it.
@@ -33,7 +31,7 @@ type sendControl struct {
 	stop    bool
 	answer  *Message
 	flow    flowControl
-	// echo lists blocks that the peer sent, which must not go back to it.
+	// echo lists blocks that the peer sent or wrote, which must not go back to it.
 	echo []store.Range
 	// suspectEnd follows the last block that came from a catch-up or from
 	// staging. The peer may have those, so a follow ends rather than pushes them.

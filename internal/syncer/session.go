@@ -73,7 +73,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.sessions = append(r.sessions, s)
+	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
 	r.scheduler.add(&s.fetch)
 	s.fetch.owner, s.keepalive.lastSent = s, now
 	s.send.flow.window = initialWindowBytes
@@ -97,6 +97,9 @@ func (s *Session) Close(now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.sessions = slices.DeleteFunc(r.sessions, func(other *Session) bool { return other == s })
+	if r.sessionsByName[s.peer.Name] == s {
+		delete(r.sessionsByName, s.peer.Name)
+	}
 	if s.send.flow.window != initialWindowBytes {
 		r.lastWindow.peerName, r.lastWindow.size = s.peer.Name, s.send.flow.window
 	}
@@ -154,6 +157,10 @@ func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
 
 // Handle acts on a decoded message. An error ends the session.
 func (s *Session) Handle(now time.Time, m *Message) error {
+	// Only Handle writes hasHello, so it needs no lock to read it.
+	if s.hasHello == (m.kind == kindHello) {
+		return errors.New("the first message, and only the first, must be a hello")
+	}
 	switch m.kind {
 	case kindFragment:
 		return s.handleFragment(now, m)
@@ -174,9 +181,6 @@ func (s *Session) Handle(now time.Time, m *Message) error {
 	r := s.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if s.hasHello == (m.kind == kindHello) {
-		return errors.New("the first message, and only the first, must be a hello")
-	}
 	changed, err := s.handleControl(now, m)
 	if changed && err == nil {
 		r.update(now)

@@ -22,6 +22,9 @@ func (s *scheduler) grantToken(now time.Time) {
 			return peer.relation != RelationStandby || s.isRepairDue(now, peer, source, isTreeActive)
 		})
 	}
+	if !s.isWaiting {
+		s.waitingSince = now
+	}
 	if s.successor, s.isWaiting = next, next != nil; next == nil {
 		return
 	}
@@ -30,9 +33,12 @@ func (s *scheduler) grantToken(now time.Time) {
 		s.stop(now, source)
 	}
 	if slices.ContainsFunc(s.peers, func(peer *fetchState) bool {
-		return (peer.hasClaims || peer.phase == phaseStopping) && !peer.isStalled(now)
+		return peer.isDraining(now) || peer.hasClaims && !peer.isStalled(now) && now.Sub(s.waitingSince) < drainTimeout
 	}) {
 		return
+	}
+	for _, peer := range s.peers {
+		peer.isOvertaken = peer.phase == phaseStopping
 	}
 	// What a stalled fetch still has in flight would arrive a second time.
 	for _, peer := range s.peers {
@@ -128,6 +134,8 @@ func (s *scheduler) considerPreemption(now time.Time) {
 		}
 	}
 	if s.successor != nil {
-		s.stop(now, holder)
+		if s.stop(now, holder); s.successor.coveredBy == holder && s.successor.isCovered {
+			holder.drainDeadline = now.Add(stopTimeout)
+		}
 	}
 }

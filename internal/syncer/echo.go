@@ -1,0 +1,41 @@
+package syncer
+
+import (
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// maxEchoRanges limits sendControl.echo.
+const maxEchoRanges = 1024
+
+// recordMerge is the store's merge hook. It notes which peers have the new blocks, or may have them.
+func (r *Replica) recordMerge(merged *store.LogPack, source any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	from, _ := source.(*Session)
+	if from == nil || from.fetch.isBulk {
+		for _, s := range r.sessions {
+			if s != from {
+				s.send.suspectEnd = merged.Range().End
+			}
+		}
+	}
+	if from != nil {
+		from.send.addEcho(merged.Range())
+	}
+	// While a writer changes its source, its blocks arrive here by another path. Should it
+	// have lost them, it finds them missing and fetches again, when they are no longer listed.
+	for i := range merged.Blocks {
+		author := r.sessionsByName[string(merged.Blocks[i].Author)]
+		if author != nil && author != from && author.offer.latest.state == StateReady {
+			author.send.addEcho(store.Range{First: merged.First + uint64(i), End: merged.First + uint64(i) + 1})
+		}
+	}
+}
+
+func (c *sendControl) addEcho(positions store.Range) {
+	if last := len(c.echo) - 1; last >= 0 && c.echo[last].End == positions.First {
+		c.echo[last].End = positions.End
+	} else if c.echo = append(c.echo, positions); len(c.echo) > maxEchoRanges {
+		c.suspectEnd, c.echo = max(c.suspectEnd, c.echo[0].End), c.echo[1:]
+	}
+}
