@@ -1,19 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
 )
-
-// Format is the version of the directory layout, the log records and the index keys.
-const Format = 1
-
-const formatFileName = "FORMAT"
 
 // Open opens the store in options.Directory, and creates an empty one if there is none.
 func Open(options Options) (_ *Store, err error) {
@@ -22,19 +15,20 @@ func Open(options Options) (_ *Store, err error) {
 	if err := fileutil.MakeDirectory(s.fs, options.Directory); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
-	if s.lock, err = s.fs.Lock(s.fs.PathJoin(options.Directory, "LOCK")); err != nil {
-		return nil, fmt.Errorf("lock %s, which another process may have open: %w", options.Directory, err)
+	if s.lock, err = lockDirectory(s.fs, options.Directory); err != nil {
+		return nil, err
 	}
 	defer func() {
 		if err != nil {
 			err = errors.Join(err, s.lock.Close())
 		}
 	}()
-	indexDirectory := s.fs.PathJoin(options.Directory, "index")
+	indexDirectory := s.getPath(indexDirectoryName)
 	if err := s.checkFormat(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(fileutil.MakeDirectory(s.fs, s.getLogDirectory()), fileutil.MakeDirectory(s.fs, indexDirectory)); err != nil {
+	if err := errors.Join(fileutil.MakeDirectory(s.fs, s.getLogDirectory()), fileutil.MakeDirectory(s.fs, indexDirectory),
+		s.fs.RemoveAll(s.getPath(backupDirectoryName))); err != nil {
 		return nil, err
 	}
 	s.index, err = index.Open(index.Options{
@@ -56,19 +50,6 @@ func Open(options Options) (_ *Store, err error) {
 		s.startBackground()
 	}
 	return s, nil
-}
-
-func (s *Store) checkFormat() error {
-	path, expected := s.fs.PathJoin(s.options.Directory, formatFileName), fmt.Appendf(nil, "dagkv store %d\n", Format)
-	content, err := fileutil.ReadFile(s.fs, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fileutil.WriteFile(s.fs, path, expected)
-	}
-	if err == nil && !bytes.Equal(content, expected) {
-		return fmt.Errorf("%s has format %.40q, and this release reads only %q: upgrade dagkv",
-			s.options.Directory, bytes.TrimSpace(content), bytes.TrimSpace(expected))
-	}
-	return err
 }
 
 // install replaces the in-memory state. The caller holds every lock, or is Open.

@@ -29,7 +29,7 @@ type fileID struct {
 	repacked bool
 }
 
-func (s *Store) getLogDirectory() string { return s.fs.PathJoin(s.options.Directory, "log") }
+func (s *Store) getLogDirectory() string { return s.getPath(logDirectoryName) }
 
 func (s *Store) getLogPath(file fileID) string {
 	extension := "log"

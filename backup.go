@@ -1,0 +1,59 @@
+package dagkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// Backup writes a consistent copy of the replica as a tar archive, while reads
+// and writes go on. It has every write that returned before the call, and no secrets.
+func (n *Node) Backup(ctx context.Context, output io.Writer) error {
+	var backup *store.Backup
+	if err := n.useData(ctx, func() (err error) {
+		backup, err = n.store.StartBackup()
+		return err
+	}); err != nil {
+		return err
+	}
+	return errors.Join(backup.WriteArchive(cancellableWriter{ctx, n.closing, output}), backup.Close())
+}
+
+type cancellableWriter struct {
+	ctx, closing context.Context
+	output       io.Writer
+}
+
+func (w cancellableWriter) Write(data []byte) (int, error) {
+	if w.closing.Err() != nil {
+		return 0, ErrClosed
+	}
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return w.output.Write(data)
+}
+
+// Restore unpacks a backup into dataDirectory, which must be absent or empty
+// (else ErrDirectoryNotEmpty). A truncated or altered archive gives ErrInvalid and leaves
+// the directory empty. The result opens as recovering, under any device's credentials.
+func Restore(dataDirectory string, archive io.Reader) error {
+	if dataDirectory == "" {
+		return fmt.Errorf("%w: dataDirectory is empty", ErrInvalid)
+	}
+	err := store.Restore(vfs.Default, dataDirectory, archive)
+	switch {
+	case errors.Is(err, store.ErrNotEmpty):
+		return fmt.Errorf("%w: %s", ErrDirectoryNotEmpty, dataDirectory)
+	case errors.Is(err, codec.ErrMalformed):
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	default:
+		return err
+	}
+}

@@ -1,0 +1,180 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+)
+
+// maxListedProblems limits Verification.Problems.
+const maxListedProblems = 100
+
+// Verification is the result of Verify.
+type Verification struct {
+	BlockCount, KeyCount, DamagedCount, ProblemCount uint64
+	Problems                                         []string
+}
+
+type verifier struct {
+	Verification
+	store   *Store
+	view    *View
+	encoder block.Encoder
+	// heads are the heads of the log so far, or nil after a pack that could not be read.
+	heads *roaring64.Bitmap
+}
+
+// Verify checks the log as of the call, and the index against it. Each check stays true under later commits.
+func (s *Store) Verify(ctx context.Context) (Verification, error) {
+	v := &verifier{store: s, view: s.View(), heads: roaring64.New()}
+	for _, head := range v.view.Horizon.Heads {
+		v.heads.Add(head.Position)
+	}
+	for position := v.view.Horizon.End; position < v.view.End && ctx.Err() == nil; {
+		position = v.checkPackAt(position)
+	}
+	if v.heads != nil && ctx.Err() == nil && !slices.EqualFunc(v.heads.ToArray(), v.view.Heads, func(position uint64, head Head) bool { return position == head.Position }) {
+		v.addProblem(errors.New("the recorded heads are not the blocks without a child"))
+	}
+	v.addProblem(v.checkState(ctx))
+	for prefix := byte(keyCheckpoint[0]); prefix <= prefixValue && ctx.Err() == nil; prefix++ {
+		if err := s.index.Visit([]byte{prefix}, func(_, _ []byte) error { return ctx.Err() }); err != nil && ctx.Err() == nil {
+			v.addProblem(fmt.Errorf("read the index: %w", err))
+		}
+	}
+	if s.View().SnapshotCount != v.view.SnapshotCount {
+		return Verification{}, errors.New("a snapshot was installed during the verification: run it again")
+	}
+	return v.Verification, context.Cause(ctx)
+}
+
+func (v *verifier) addProblem(err error) {
+	if err == nil {
+		return
+	}
+	if v.ProblemCount++; len(v.Problems) < maxListedProblems {
+		v.Problems = append(v.Problems, err.Error())
+	}
+}
+
+// checkPackAt returns the position after the pack.
+func (v *verifier) checkPackAt(position uint64) uint64 {
+	source, err := v.store.readUncached(position, DepthValues)
+	if err != nil {
+		v.heads = nil
+		if horizonEnd := v.store.View().Horizon.End; horizonEnd > position {
+			return horizonEnd
+		}
+		v.addProblem(err)
+		if damage, isDamage := errors.AsType[*DamageError](err); isDamage {
+			v.DamagedCount += damage.Positions.End - position
+			return damage.Positions.End
+		}
+		return v.view.End
+	}
+	end := min(source.Range().End, v.view.End)
+	recomputed := *source.Pack
+	recomputed.Table = slices.Clone(source.Table)
+	if err := checkHashes(&recomputed, source.Hashes(), &v.encoder); err != nil {
+		v.addProblem(v.store.reportDamage(source.Range(), err))
+		v.DamagedCount += end - position
+	}
+	for i, hash := range source.Table {
+		v.addProblem(v.checkPosition(hash, source.GetPosition(uint16(i))))
+	}
+	for ; position < end; position++ {
+		index := int(position - source.First)
+		if v.BlockCount++; v.heads != nil {
+			for _, parent := range source.Parents(index) {
+				v.heads.Remove(source.GetPosition(parent))
+			}
+			v.heads.Add(position)
+		}
+		content := &source.Blocks[index]
+		for i := range content.Operations {
+			written := Entry{block.NewVersion(content.Time, &source.Hashes()[index]), position, uint16(i), content.Operations[i].Deleted}
+			if err := v.checkOperation(content, written); err != nil {
+				v.addProblem(fmt.Errorf("key %.64q of block %s: %w", content.Operations[i].Key, source.Hashes()[index], err))
+			}
+		}
+	}
+	return end
+}
+
+func checkHashes(p *pack.Pack, expected []block.Hash, encoder *block.Encoder) error {
+	if err := p.ComputeHashes(encoder); err != nil || slices.Equal(p.Hashes(), expected) {
+		return err
+	}
+	return errors.New("the blocks do not match their recorded hashes")
+}
+
+func (v *verifier) checkPosition(hash block.Hash, expected uint64) error {
+	position, found, err := v.store.findMerged(hash.ID(), 0)
+	if err != nil || found && position == expected || expected < v.store.View().Horizon.End {
+		return err
+	}
+	return fmt.Errorf("the index does not have block %s at log position %d", hash, expected)
+}
+
+func (v *verifier) checkOperation(content *block.Block, written Entry) error {
+	operation := &content.Operations[written.Operation]
+	live, err := v.store.FindVersions(operation.Key)
+	if err != nil {
+		return err
+	}
+	if len(live) == 0 || live[0].Version.Compare(written.Version) < 0 {
+		return errors.New("the state has neither this version nor a later one")
+	}
+	for _, entry := range live {
+		if slices.Contains(operation.Supersedes, entry.Version) {
+			return fmt.Errorf("the state has the superseded version %s", entry.Version)
+		}
+		if entry.Version != written.Version {
+			continue
+		}
+		// A version from before a snapshot keeps its old position, and its value is in the index.
+		if entry != written && entry.Position >= v.store.View().Horizon.End {
+			return fmt.Errorf("the state has the entry %+v, expected %+v", entry, written)
+		}
+		copied, err := v.store.index.Get(appendVersionKey(nil, prefixValue, operation.Key, entry.Version))
+		if copied != nil && !bytes.Equal(copied, Content{content.Author, operation.Value}.append(nil)) {
+			return errors.New("the index has another value")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkState counts the keys, and reads the values that the log no longer has.
+func (v *verifier) checkState(ctx context.Context) error {
+	scanner, err := v.store.NewScanner(nil, nil)
+	if err != nil {
+		return err
+	}
+	defer scanner.Close()
+	for ctx.Err() == nil {
+		key, live, err := scanner.Next()
+		if key == nil || err != nil {
+			return err
+		}
+		v.KeyCount++
+		for _, entry := range slices.Backward(live) {
+			if entry.Position >= v.view.Horizon.End {
+				continue
+			}
+			if _, err := scanner.ReadContent(entry); err != nil {
+				v.addProblem(fmt.Errorf("version %s of key %.64q has no value: %w", entry.Version, key, err))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+package dagkv
+
+import "context"
+
+// VerifyReport is the result of Verify.
+type VerifyReport struct {
+	// OK says that no problem was found.
+	OK bool `json:"ok"`
+	// CheckedBlocks counts the merged blocks that were read. It excludes damaged and pruned ones.
+	CheckedBlocks uint64 `json:"checked_blocks"`
+	// CheckedKeys counts the keys of the state, deleted ones included.
+	CheckedKeys uint64 `json:"checked_keys"`
+	// DamagedBlocks counts the unreadable blocks, which the node then fetches from its peers.
+	DamagedBlocks uint64 `json:"damaged_blocks"`
+	ProblemCount  uint64 `json:"problem_count"`
+	// Problems describes the first 100 problems.
+	Problems []string `json:"problems"`
+}
+
+// Verify reads the whole replica from disk, while reads and writes go on. It checks every
+// checksum, recomputes every hash, and checks the links, the heads and the state
+// against the blocks. What it finds is in the report; an error means that it did not finish.
+func (n *Node) Verify(ctx context.Context) (report VerifyReport, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(n.closing, func() { cancel(ErrClosed) })()
+	err = n.useStore(func() error {
+		result, err := n.store.Verify(ctx)
+		report = VerifyReport{
+			OK: err == nil && result.ProblemCount == 0, CheckedBlocks: result.BlockCount, CheckedKeys: result.KeyCount,
+			DamagedBlocks: result.DamagedCount, ProblemCount: result.ProblemCount, Problems: append([]string{}, result.Problems...),
+		}
+		return err
+	})
+	return report, err
+}
