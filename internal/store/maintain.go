@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maintenanceInterval paces retries after a failure, and the check for values to copy.
+	// maintenanceInterval paces retries after a failure, and the check whether a catch-up has ended.
 	maintenanceInterval = 500 * time.Millisecond
 	// catchUpBytesPerInterval is the merge rate above which copying values waits, to leave the cores to the catch-up.
 	catchUpBytesPerInterval = 1 << 20
@@ -15,13 +15,15 @@ const (
 
 // background runs the goroutines of a store that is not manual. Its zero value ignores requests.
 type background struct {
-	syncRequests, maintenanceRequests chan struct{}
-	cancel                            context.CancelFunc
-	group                             sync.WaitGroup
+	syncRequests, maintenanceRequests, valueRequests chan struct{}
+	cancel                                           context.CancelFunc
+	group                                            sync.WaitGroup
 }
 
 func (b *background) requestSync()        { signal(b.syncRequests) }
 func (b *background) requestMaintenance() { signal(b.maintenanceRequests) }
+
+func (b *background) requestValueCopy() { signal(b.valueRequests) }
 
 func signal(requests chan struct{}) {
 	select {
@@ -62,38 +64,64 @@ func (s *Store) startBackground() {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.background.cancel = cancel
 	s.background.syncRequests, s.background.maintenanceRequests = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.background.valueRequests = make(chan struct{}, 1)
 	s.background.requestMaintenance()
-	s.startLoop(ctx, s.background.syncRequests, func() (bool, error) { return false, s.Sync() })
+	s.background.requestValueCopy()
+	s.startLoop(ctx, s.background.syncRequests, func() (bool, error) {
+		err := s.Sync()
+		if err != nil {
+			s.background.requestMaintenance()
+		}
+		if s.isValueCopyDue() {
+			s.background.requestValueCopy()
+		}
+		return false, err
+	})
 	s.startLoop(ctx, s.background.maintenanceRequests, s.maintainLog)
-	lastPendingBytes := s.values.pendingBytes.Load()
-	s.startLoop(ctx, nil, func() (bool, error) {
-		pendingBytes := s.values.pendingBytes.Load()
-		catchingUp := pendingBytes-lastPendingBytes > catchUpBytesPerInterval
-		if lastPendingBytes = pendingBytes; catchingUp || !s.isValueCopyDue() {
+	var isCopying bool
+	var lastPendingBytes int64
+	s.startLoop(ctx, s.background.valueRequests, func() (bool, error) {
+		if !s.isValueCopyDue() {
+			isCopying = false
 			return false, nil
+		}
+		if !isCopying {
+			lastPendingBytes = s.values.pendingBytes.Load()
+			sleep(ctx, maintenanceInterval)
+		}
+		pendingBytes := s.values.pendingBytes.Load()
+		isCopying = pendingBytes-lastPendingBytes <= catchUpBytesPerInterval && ctx.Err() == nil
+		if lastPendingBytes = pendingBytes; !isCopying {
+			return true, nil
 		}
 		return true, s.copyValues()
 	})
 }
 
-// startLoop runs step on each request and each interval, and again while it reports more work.
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+}
+
+// startLoop runs step on each request, and again while it reports more work or fails.
+// It has no timer otherwise, since wake-ups are most of an idle tablet's CPU time.
 func (s *Store) startLoop(ctx context.Context, requests <-chan struct{}, step func() (bool, error)) {
 	s.background.group.Go(func() {
-		ticker := time.NewTicker(maintenanceInterval)
-		defer ticker.Stop()
-		failing := false
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-requests:
-			case <-ticker.C:
+		var more, failing bool
+		for ctx.Err() == nil {
+			if failing {
+				sleep(ctx, maintenanceInterval)
+			} else if !more {
+				select {
+				case <-ctx.Done():
+					return
+				case <-requests:
+				}
 			}
-			more, err := step()
-			for more && err == nil && ctx.Err() == nil {
-				more, err = step()
-			}
-			if err != nil && !failing {
+			var err error
+			if more, err = step(); err != nil && !failing {
 				s.options.Logger.Warn("store maintenance failed and will be retried", "error", err)
 			}
 			failing = err != nil

@@ -23,6 +23,8 @@ const (
 	maxPacksInMemory  = 2
 )
 
+const quietCheckInterval = time.Second
+
 // Run calls Tick and Maintain in real time until ctx ends.
 func (r *Replica) Run(ctx context.Context) {
 	var group sync.WaitGroup
@@ -32,13 +34,33 @@ func (r *Replica) Run(ctx context.Context) {
 	defer timer.Stop()
 	for {
 		view := r.store.View()
-		timer.Reset(time.Until(r.Tick(time.Now())))
+		r.isResting.Store(false)
+		timer.Reset(time.Until(r.extendSleep(r.Tick(time.Now()))))
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
 		case <-view.Superseded():
+		case <-r.tickRequests:
 		}
+	}
+}
+
+// extendSleep postpones the periodic check of a quiet replica, since wake-ups are most of an idle tablet's CPU time.
+func (r *Replica) extendSleep(deadline time.Time) time.Time {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !deadline.Equal(r.nextCheck) || !r.isQuiet() {
+		return deadline
+	}
+	r.isResting.Store(true)
+	return deadline.Add(quietCheckInterval - checkInterval)
+}
+
+func signal(events chan<- struct{}) {
+	select {
+	case events <- struct{}{}:
+	default:
 	}
 }
 
@@ -59,12 +81,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) e
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	wake := make(chan struct{}, 1)
-	s := r.AddSession(time.Now(), peer, Driver{Abort: abort, Wake: func() {
-		select {
-		case wake <- struct{}{}:
-		default:
-		}
-	}})
+	s := r.AddSession(time.Now(), peer, Driver{Abort: abort, Wake: func() { signal(wake) }})
 	messages, packSlots := make(chan *Message, maxQueuedMessages), make(chan struct{}, maxPacksInMemory)
 	var group sync.WaitGroup
 	group.Go(func() {

@@ -60,12 +60,7 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	return more && err == nil
 }
 
-func (r *Replica) requestMaintenance() {
-	select {
-	case r.maintenanceRequests <- struct{}{}:
-	default:
-	}
-}
+func (r *Replica) requestMaintenance() { signal(r.maintenanceRequests) }
 
 // checkHorizon is the periodic part of pruning.
 func (r *Replica) checkHorizon(now time.Time) {

@@ -34,6 +34,7 @@ func (s *Session) handlePong(now time.Time, number uint64) {
 		s.keepalive.roundTrip = max(now.Sub(s.keepalive.lastPing), time.Microsecond)
 		s.fetch.roundTrip = s.keepalive.roundTrip
 		s.send.flow.recordRoundTrip(s.keepalive.roundTrip)
+		s.driver.Wake() // The round trip selects the pacer.
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,10 @@ const (
 	sourcePushInterval = 10 * time.Millisecond
 	relayPushInterval  = 40 * time.Millisecond
 	tabletPushInterval = 100 * time.Millisecond
+	// distantPushInterval applies past distantRoundTrip, which means a cellular link. Half as many
+	// packs halve a tablet's wake-ups and fsyncs, and compress better.
+	distantPushInterval = 200 * time.Millisecond
+	distantRoundTrip    = 50 * time.Millisecond
 	// checkInterval paces timeouts, offers and scheduling.
 	checkInterval = 200 * time.Millisecond
 	probeInterval = time.Second
@@ -70,8 +75,10 @@ type Replica struct {
 
 	blocksReceived, blocksDuplicate, walksStarted, snapshotsInstalled atomic.Uint64
 
-	snapshotClient      snapshotClient
-	maintenanceRequests chan struct{}
+	// isResting holds while Run sleeps past the next check.
+	isResting                         atomic.Bool
+	snapshotClient                    snapshotClient
+	maintenanceRequests, tickRequests chan struct{}
 
 	// mutex guards the fields below and the control state of every session. The
 	// store's merge hook takes it, so it is never held while committing.
@@ -96,7 +103,7 @@ type Replica struct {
 	holdDown        holdDown
 	preferredSource string
 
-	sourcePacer, relayPacer, tabletPacer pacer
+	sourcePacer, relayPacer, tabletPacer, distantPacer pacer
 	// lastWindow spares a reconnect the slow start.
 	lastWindow struct {
 		peerName string
@@ -127,6 +134,8 @@ func New(now time.Time, config Config) (*Replica, error) {
 		gapRecords:          make(map[block.ID]gapRecord),
 		sourcePacer:         pacer{interval: sourcePushInterval},
 		relayPacer:          pacer{interval: relayPushInterval},
+		distantPacer:        pacer{interval: distantPushInterval},
+		tickRequests:        make(chan struct{}, 1),
 		tabletPacer:         pacer{interval: tabletPushInterval},
 		generation:          config.Store.View().Generation,
 		maintenanceRequests: make(chan struct{}, 1),
@@ -164,8 +173,10 @@ func (r *Replica) getPacer(s *Session) *pacer {
 		return &r.sourcePacer
 	case s.peer.IsRelay:
 		return &r.relayPacer
-	default:
+	case !r.config.IsRelay || s.send.flow.minRoundTrip < distantRoundTrip:
 		return &r.tabletPacer
+	default:
+		return &r.distantPacer
 	}
 }
 
@@ -195,17 +206,17 @@ func (r *Replica) Tick(now time.Time) time.Time {
 // pushLive wakes the sessions that have new blocks to send, and returns the next deadline.
 func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 	next := r.nextCheck
-	for _, p := range []*pacer{&r.sourcePacer, &r.relayPacer, &r.tabletPacer} {
+	for _, p := range []*pacer{&r.sourcePacer, &r.relayPacer, &r.tabletPacer, &r.distantPacer} {
 		switch {
 		case p.end >= view.End:
 		case !now.Before(p.next):
 			p.end, p.next = view.End, now.Add(p.interval)
 			for _, s := range r.sessions {
-				if r.getPacer(s) == p && s.send.active {
+				if r.getPacer(s) == p && s.hasLiveBlocks(view.End) {
 					s.driver.Wake()
 				}
 			}
-		case p.next.Before(next) && len(r.sessions) > 0:
+		case p.next.Before(next) && slices.ContainsFunc(r.sessions, func(s *Session) bool { return r.getPacer(s) == p && s.send.active }):
 			next = p.next
 		}
 	}
@@ -214,6 +225,22 @@ func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 		s.answerConfirmation()
 	}
 	return next
+}
+
+// hasLiveBlocks reports whether the sender may have blocks below end to push, besides those that came from the peer.
+func (s *Session) hasLiveBlocks(end uint64) bool {
+	echo := s.send.echo
+	isEchoOnly := s.send.following && len(echo) == 1 && echo[0].First <= s.send.cursor && echo[0].End >= end
+	return s.send.active && !isEchoOnly
+}
+
+// isQuiet reports whether only keepalives and announcements are pending.
+func (r *Replica) isQuiet() bool {
+	return r.State() == StateReady && r.snapshotClient.step == stepNone && r.store.View().MissingCount == 0 && len(r.awaited) == 0 &&
+		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
+			isSettled := s.fetch.phase == phaseFollowing || s.fetch.phase == phaseIdle && s.fetch.relation == RelationStandby
+			return !isSettled || len(s.gaps.watched) > 0 || s.snapshot.isOpening
+		})
 }
 
 // abortStaleSessions ends the sessions once their log positions are void. They reconnect at once.
@@ -256,6 +283,9 @@ func (r *Replica) check(now time.Time) {
 
 // update brings the tree and the fetches in line with what is known.
 func (r *Replica) update(now time.Time) {
+	if r.isResting.CompareAndSwap(true, false) {
+		signal(r.tickRequests)
+	}
 	previous := r.parent
 	if r.updateTree(now); r.parent != previous {
 		// Their pacers have changed.
