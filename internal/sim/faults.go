@@ -187,7 +187,9 @@ func (s *scenario) backUpAndRestore() {
 	}
 	s.schedule(s.drawFaultDuration(), func() {
 		if !s.isHealed && s.replaceDisk(n, backup) {
-			n.isCopy = true
+			// A rollback below the file system leaves no trace on the disk, so only peers can report it.
+			n.isCopy = s.drawBool(0.6)
+			n.observed.isCatchingUp = n.isCopy
 		}
 	})
 }

@@ -22,7 +22,7 @@ const (
 	// stopTimeout is the silence after which a fetch that was asked to stop ends its connection.
 	stopTimeout = 20 * time.Second
 	// drainTimeout, plus four round trips, is how long a slow stream may keep other history waiting.
-	// The trial of a peer with the same history waits for stopTimeout instead, since an overlap would only cost bytes.
+	// The trial of a peer that may have the same history waits up to stopTimeout, since that wait delays no other block.
 	drainTimeout = 3 * time.Second
 	// firstTrialDelay precedes the first trial of another peer with the same history. It doubles with each trial.
 	firstTrialDelay = 3 * time.Second
@@ -210,7 +210,9 @@ func (s *scheduler) finishCatchUp(now time.Time, peer *fetchState, isComplete bo
 func (s *scheduler) recordCover(now time.Time, asked *fetchState, isCovered bool) {
 	if subject := asked.coverQuery; subject != nil {
 		subject.coveredBy, subject.isCovered, subject.coverCheckedAt = asked, isCovered, now
-		asked.coverQuery = nil
+		if asked.coverQuery = nil; !isCovered && asked.drainDeadline.Sub(now) > drainTimeout {
+			asked.drainDeadline = now.Add(drainTimeout)
+		}
 	}
 }
 

@@ -11,8 +11,12 @@ import (
 	"github.com/norvane/dagkv/internal/pack"
 )
 
-// maxQueuedBytes ends a session whose peer sends requests and does not read the replies.
-const maxQueuedBytes = 4 << 20
+const (
+	// maxQueuedBytes ends a session whose peer sends requests and does not read the replies.
+	maxQueuedBytes = 4 << 20
+	// queuedFrameOverhead is the memory of a queued frame beyond its content.
+	queuedFrameOverhead = 48
+)
 
 // Peer identifies the authenticated other end of a connection.
 type Peer struct {
@@ -112,7 +116,7 @@ func (s *Session) Close(now time.Time) {
 // queue adds a control message. Control messages overtake the fragments that are not yet sent.
 func (s *Session) queue(m *Message) {
 	frame := m.encode()
-	if s.outboxBytes += len(frame); s.outboxBytes > maxQueuedBytes {
+	if s.outboxBytes += len(frame) + queuedFrameOverhead; s.outboxBytes > maxQueuedBytes {
 		s.abort(errors.New("peer does not read its replies"))
 		return
 	}

@@ -40,12 +40,6 @@ func (s *scheduler) grantToken(now time.Time) {
 	for _, peer := range s.peers {
 		peer.isOvertaken = peer.phase == phaseStopping
 	}
-	// What a stalled fetch still has in flight would arrive a second time.
-	for _, peer := range s.peers {
-		if peer.phase == phaseStopping && peer.relation != RelationSubscriber {
-			s.actions = append(s.actions, action{kind: actionAbort, peer: peer})
-		}
-	}
 	s.holder, s.successor, s.isWaiting = next, nil, false
 	s.start(now, next, actionStartExclusive)
 }
@@ -123,7 +117,8 @@ func (s *scheduler) considerPreemption(now time.Time) {
 		isCovered, isKnown := s.checkCover(now, holder, peer)
 		return isKnown && !isCovered
 	})
-	if s.successor == nil {
+	isTrial := s.successor == nil
+	if isTrial {
 		const minSpeedup = 1.5
 		isTrialDue := elapsed >= max(s.trialDelay, firstTrialDelay)
 		s.successor = s.findCandidate(now, func(peer *fetchState) bool {
@@ -134,7 +129,7 @@ func (s *scheduler) considerPreemption(now time.Time) {
 		}
 	}
 	if s.successor != nil {
-		if s.stop(now, holder); s.successor.coveredBy == holder && s.successor.isCovered {
+		if s.stop(now, holder); isTrial && holder.blockCount > 0 {
 			holder.drainDeadline = now.Add(stopTimeout)
 		}
 	}

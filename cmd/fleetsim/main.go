@@ -1,0 +1,52 @@
+// Command fleetsim simulates a whole fleet in one process, and prints its latency and the cost per node.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"github.com/norvane/dagkv/internal/sim"
+)
+
+func main() {
+	var config sim.FleetConfig
+	flag.Uint64Var(&config.Seed, "seed", 1, "seed of the network and the workload")
+	flag.IntVar(&config.RelayCount, "relays", 60, "number of relays")
+	flag.IntVar(&config.TabletCount, "tablets", 4000, "number of tablets")
+	flag.IntVar(&config.WritesPerSecond, "rate", 250, "writes per second in the whole fleet")
+	flag.DurationVar(&config.Duration, "duration", 10*time.Second, "simulated time to measure")
+	flag.Parse()
+	if min(config.RelayCount, config.TabletCount, config.WritesPerSecond) < 1 || config.Duration < time.Second || flag.NArg() > 0 {
+		fmt.Fprintln(os.Stderr, "fleetsim: -relays, -tablets and -rate must be at least 1, -duration at least 1s, and there are no other arguments")
+		os.Exit(2)
+	}
+	report, err := sim.RunFleet(config)
+	if err == nil {
+		err = printReport(config, report)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "fleetsim:", err)
+		os.Exit(1)
+	}
+}
+
+func printReport(config sim.FleetConfig, report sim.FleetReport) error {
+	fmt.Printf("%d relays, %d tablets, %d writes in %v, %.1f parents per block\n",
+		config.RelayCount, config.TabletCount, report.WriteCount, config.Duration, report.ParentsPerBlock)
+	fmt.Printf("write to visible: p50 %v, p99 %v, max %v; converged %v after the last write\n",
+		report.LatencyP50, report.LatencyP99, report.LatencyMax, report.ConvergenceTime)
+	fmt.Printf("copies per block: tablets %.4f, relays %.4f\n\n", report.TabletCopies, report.RelayCopies)
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "per second\tkB in\tkB out\tmessages in\tmessages out\t% of a core\t")
+	printCost := func(name string, cost sim.Cost) {
+		fmt.Fprintf(table, "%s\t%.1f\t%.2f\t%.1f\t%.1f\t%.2f\t\n",
+			name, cost.BytesReceived/1000, cost.BytesSent/1000, cost.MessagesReceived, cost.MessagesSent, 100*cost.Cores)
+	}
+	printCost("tablet", report.Tablet)
+	printCost("relay", report.Relay)
+	printCost("busiest relay", report.BusiestRelay)
+	return table.Flush()
+}

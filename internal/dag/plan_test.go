@@ -1,0 +1,275 @@
+package dag_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/dag"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// graph is a DAG whose blocks are named by their index, in topological order.
+type graph struct {
+	hashes  []block.Hash
+	parents [][]int
+	indexes map[block.ID]int
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func makeContent(index int) *block.Block { return &block.Block{Time: uint64(index + 1)} }
+
+func (g *graph) listHashes(indexes []int) (hashes []block.Hash) {
+	for _, index := range indexes {
+		hashes = append(hashes, g.hashes[index])
+	}
+	return hashes
+}
+
+func (g *graph) add(t *testing.T, parents ...int) int {
+	t.Helper()
+	parents = slices.Compact(slices.Sorted(slices.Values(parents)))
+	hash, err := new(block.Encoder).HashWithParents(makeContent(len(g.hashes)), g.listHashes(parents))
+	requireNoError(t, err)
+	if g.indexes == nil {
+		g.indexes = make(map[block.ID]int)
+	}
+	g.indexes[hash.ID()], g.hashes, g.parents = len(g.hashes), append(g.hashes, hash), append(g.parents, parents)
+	return len(g.hashes) - 1
+}
+
+func (g *graph) addChain(t *testing.T, parent, length int) int {
+	t.Helper()
+	for range length {
+		parent = g.add(t, parent)
+	}
+	return parent
+}
+
+// generateGraph has writers that each extend their own branch, and sometimes link those of others.
+func generateGraph(t *testing.T, random *rand.Rand, blockCount int) *graph {
+	t.Helper()
+	g := &graph{}
+	g.add(t)
+	tips, linkRate := make([]int, 1+random.IntN(30)), []float64{0, 0.02, 0.3, 0.9}[random.IntN(4)]
+	for range blockCount - 1 {
+		writer := random.IntN(len(tips))
+		parents := []int{tips[writer]}
+		for random.Float64() < linkRate {
+			parents = append(parents, tips[random.IntN(len(tips))])
+		}
+		tips[writer] = g.add(t, parents...)
+	}
+	return g
+}
+
+// findAncestors includes heads.
+func (g *graph) findAncestors(heads ...int) []bool {
+	members := make([]bool, len(g.hashes))
+	for _, head := range heads {
+		members[head] = true
+	}
+	for index, parents := range slices.Backward(g.parents) {
+		for _, parent := range parents {
+			members[parent] = members[parent] || members[index]
+		}
+	}
+	return members
+}
+
+// server is a real store. order has the block at each log position.
+type server struct {
+	*store.Store
+	order     []int
+	readCount int
+}
+
+func (s *server) ReadPack(position uint64, depth store.Depth) (*store.LogPack, error) {
+	s.readCount++
+	return s.Store.ReadPack(position, depth)
+}
+
+// openServer merges members in a random topological order, in packs of random sizes.
+func openServer(t *testing.T, random *rand.Rand, g *graph, members []bool) *server {
+	t.Helper()
+	opened, err := store.Open(store.Options{FS: vfs.NewMem(), Directory: "data", Manual: true, MemtableEntries: 8000})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, opened.Close()) })
+	s, times := &server{Store: opened}, make([]int, len(members))
+	for index, isMember := range members {
+		for _, parent := range g.parents[index] {
+			times[index] = max(times[index], times[parent]+1+random.IntN(8))
+		}
+		if isMember {
+			s.order = append(s.order, index)
+		}
+	}
+	slices.SortStableFunc(s.order, func(a, b int) int { return times[a] - times[b] })
+	for batch := range slices.Chunk(s.order, 1+len(s.order)/200+random.IntN(100)) {
+		var builder pack.Builder
+		for _, index := range batch {
+			builder.Add(g.hashes[index], g.listHashes(g.parents[index]), makeContent(index))
+		}
+		built, err := builder.Build()
+		requireNoError(t, err)
+		_, err = s.Ingest(built, nil, time.Time{})
+		requireNoError(t, err)
+	}
+	requireNoError(t, s.Sync())
+	return s
+}
+
+// describeClient returns the request of a client that has any set of blocks, merged or staged.
+func (g *graph) describeClient(stored []bool, maxHaveCount int) dag.Request {
+	hasChild := make([]bool, len(stored))
+	for index, parents := range g.parents {
+		for _, parent := range parents {
+			hasChild[parent] = hasChild[parent] || stored[index]
+		}
+	}
+	var request dag.Request
+	for index, hash := range g.hashes {
+		if stored[index] && !hasChild[index] {
+			request.Have = append(request.Have, hash.ID())
+		} else if !stored[index] && hasChild[index] {
+			request.Missing = append(request.Missing, hash.ID())
+		}
+	}
+	request.Complete = len(request.Have) <= maxHaveCount
+	request.Have = request.Have[:min(len(request.Have), maxHaveCount)]
+	return request
+}
+
+// runFetch requires that the plan names exactly the blocks that the client lacks, in log order. It returns them.
+func runFetch(t *testing.T, g *graph, s *server, stored []bool, request dag.Request) (sent []int, roundCount int) {
+	t.Helper()
+	plan, err := dag.NewPlan(s, request)
+	requireNoError(t, err)
+	for step := (dag.Step{}); !step.Done; {
+		step, err = plan.Next()
+		requireNoError(t, err)
+		for _, positions := range step.Send {
+			sent = append(sent, s.order[positions.First:positions.End]...)
+		}
+		if len(step.Ask) > dag.MaxSampleSize {
+			t.Fatalf("a round asks about %d blocks, limit %d", len(step.Ask), dag.MaxSampleSize)
+		}
+		if len(step.Ask) > 0 {
+			answers := make([]bool, len(step.Ask))
+			for i, id := range step.Ask {
+				answers[i] = stored[g.indexes[id]]
+			}
+			requireNoError(t, plan.Answer(answers))
+			roundCount++
+		}
+	}
+	if expected := slices.DeleteFunc(slices.Clone(s.order), func(index int) bool { return stored[index] }); !slices.Equal(sent, expected) {
+		t.Fatalf("the fetch sends %d blocks, expected the %d that the client lacks\nsent:     %v\nexpected: %v", len(sent), len(expected), sent, expected)
+	}
+	return sent, roundCount
+}
+
+// Each fetch is from another peer, loses some blocks as gaps, and is cut at a random point.
+func TestFetchSendsExactlyWhatTheClientLacks(t *testing.T) {
+	const maxRounds = 3
+	var roundCounts [maxRounds + 1]int
+	for seed := range uint64(150) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			g := generateGraph(t, random, 2+random.IntN([]int{20, 300, 1500}[seed%3]))
+			drawHistory := func() []bool { return g.findAncestors(random.Perm(len(g.hashes))[:1+random.IntN(min(20, len(g.hashes)))]...) }
+			servers := []*server{openServer(t, random, g, drawHistory()), openServer(t, random, g, drawHistory()), openServer(t, random, g, drawHistory())}
+			stored := make([]bool, len(g.hashes))
+			if seed%2 == 0 {
+				stored = drawHistory()
+			}
+			for range 12 {
+				request := g.describeClient(stored, []int{0, 2, 256, 256}[random.IntN(4)])
+				sent, roundCount := runFetch(t, g, servers[random.IntN(len(servers))], stored, request)
+				if roundCount > maxRounds {
+					t.Fatalf("discovery took %d rounds, limit %d", roundCount, maxRounds)
+				}
+				roundCounts[roundCount]++
+				gapRate := []float64{0, 0.01, 0.2}[random.IntN(3)]
+				for _, index := range sent[:random.IntN(len(sent)+1)] {
+					stored[index] = random.Float64() >= gapRate
+				}
+			}
+		})
+	}
+	t.Logf("fetches by number of discovery rounds: %v", roundCounts)
+}
+
+func TestCostFollowsTheDivergence(t *testing.T) {
+	const depth = 40_000
+	g := &graph{}
+	common := g.addChain(t, g.add(t), depth)
+	serverHead, clientHead := g.addChain(t, common, 500), g.addChain(t, common, 500)
+	random := rand.New(rand.NewPCG(1, 0))
+	s := openServer(t, random, g, g.findAncestors(serverHead))
+	withGap := g.findAncestors(serverHead)
+	withGap[depth/2] = false
+	for _, test := range []struct {
+		name                string
+		stored              []bool
+		maxRounds, maxReads int
+	}{
+		{"empty client", make([]bool, len(g.hashes)), 0, 0},
+		{"equal client", g.findAncestors(serverHead), 0, 0},
+		{"client behind", g.findAncestors(common), 0, 3},
+		{"client far behind", g.findAncestors(100), 0, 3},
+		{"client with its own branch", g.findAncestors(clientHead), 3, 20},
+		{"deep gap", withGap, 0, 200},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s.readCount = 0
+			if _, roundCount := runFetch(t, g, s, test.stored, g.describeClient(test.stored, 256)); roundCount > test.maxRounds || s.readCount > test.maxReads {
+				t.Errorf("the fetch took %d rounds and %d pack reads, limits %d and %d", roundCount, s.readCount, test.maxRounds, test.maxReads)
+			}
+		})
+	}
+}
+
+func TestAnswerOfAnotherLengthIsRefused(t *testing.T) {
+	g := &graph{}
+	s := openServer(t, rand.New(rand.NewPCG(1, 0)), g, g.findAncestors(g.addChain(t, g.add(t), 10)))
+	plan, err := dag.NewPlan(s, dag.Request{})
+	requireNoError(t, err)
+	step, err := plan.Next()
+	if requireNoError(t, err); len(step.Ask) == 0 || plan.Answer(make([]bool, len(step.Ask)+1)) == nil {
+		t.Fatalf("Answer accepted %d answers to %d questions", len(step.Ask)+1, len(step.Ask))
+	}
+}
+
+func TestFindAncestorsEqualsTheClosure(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		g := generateGraph(t, random, 1000)
+		s := openServer(t, random, g, slices.Repeat([]bool{true}, len(g.hashes)))
+		first, second := random.IntN(1000), random.IntN(1000)
+		ancestors, err := dag.FindAncestors(s, []block.ID{g.hashes[first].ID(), g.hashes[second].ID()})
+		requireNoError(t, err)
+		expected := g.findAncestors(first, second)
+		for position, index := range s.order {
+			if ancestors.Contains(uint64(position)) != expected[index] {
+				t.Fatalf("seed %d: Contains(%d) = %v, expected the opposite", seed, position, !expected[index])
+			}
+		}
+		if _, err := dag.FindAncestors(s, []block.ID{{1}}); !errors.Is(err, dag.ErrUnknownBlock) {
+			t.Fatalf("FindAncestors of an unknown block = %v, expected ErrUnknownBlock", err)
+		}
+	}
+}

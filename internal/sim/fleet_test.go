@@ -1,0 +1,21 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// The clock is simulated, so the latency is exact and repeats in every run.
+func TestFleetDeliversEachBlockOnceWithinASecond(t *testing.T) {
+	t.Parallel()
+	report, err := RunFleet(FleetConfig{Seed: 1, RelayCount: 4, TabletCount: 24, WritesPerSecond: 100, Duration: 3 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.WriteCount < 200 || report.LatencyP50 < 2*minTabletDelay || report.LatencyMax > time.Second {
+		t.Errorf("report = %+v, expected about 300 writes that take from %v to 1s", report, 2*minTabletDelay)
+	}
+	if report.TabletCopies != 1 || report.RelayCopies != 1 {
+		t.Errorf("copies per block = %v at tablets and %v at relays, expected 1", report.TabletCopies, report.RelayCopies)
+	}
+}

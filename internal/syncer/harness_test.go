@@ -1,0 +1,200 @@
+package syncer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const stepInterval = 10 * time.Millisecond
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// testNetwork steps real replicas in simulated time. Unlike package sim, it can script single messages.
+type testNetwork struct {
+	t     testing.TB
+	now   time.Time
+	nodes []*testNode
+	ends  []*testEnd
+}
+
+type testNode struct {
+	*Replica
+	network *testNetwork
+	name    string
+	isRelay bool
+	fs      vfs.FS
+}
+
+// testEnd is one session. It sends to peer, or to a script that reads sent if peer is nil.
+type testEnd struct {
+	*Session
+	node *testNode
+	peer *testEnd
+	// sent has the frames that are not yet delivered, and sentKinds counts all frames.
+	sent      [][]byte
+	sentKinds [kindCount]int
+	// bytesPerStep, if not 0, limits the delivery. A negative one stalls it.
+	bytesPerStep, credit int
+	err                  error
+	isClosed             bool
+}
+
+func newTestNetwork(t testing.TB) *testNetwork {
+	return &testNetwork{t: t, now: time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)}
+}
+
+// addNode returns a ready node that holds the genesis block, which is the same on all of them.
+func (n *testNetwork) addNode(name string, isRelay bool) *testNode {
+	node := &testNode{network: n, name: name, isRelay: isRelay, fs: vfs.NewMem()}
+	node.open()
+	n.nodes = append(n.nodes, node)
+	n.t.Cleanup(node.close)
+	return node
+}
+
+func (n *testNode) open() {
+	t := n.network.t
+	replicaStore, err := store.Open(store.Options{FS: n.fs, Directory: "data", Manual: true})
+	if requireNoError(t, err); replicaStore.View().End == 0 {
+		requireNoError(t, CreateDataset(replicaStore, "founder", time.UnixMilli(1)))
+	}
+	n.Replica, err = New(n.network.now, Config{
+		Name: n.name, IsRelay: n.isRelay, Store: replicaStore, FS: n.fs, Directory: "transfers",
+		RunID: uint64(n.network.now.UnixNano()), Synchronous: true, SnapshotMinBytes: 1 << 40,
+	})
+	requireNoError(t, err)
+}
+
+func (n *testNode) close() {
+	for _, end := range n.network.ends {
+		if end.node == n {
+			end.close(errors.New("node closed"))
+		}
+	}
+	n.Close()
+	requireNoError(n.network.t, n.store.Close())
+}
+
+// write commits a chain of blocks with values of 32 hexadecimal digits. Equal arguments on equal heads give equal blocks.
+func (n *testNode) write(prefix string, count int) {
+	writes := make([]*store.Write, count)
+	for i := range writes {
+		key := fmt.Appendf(nil, "%s/%d", prefix, i)
+		value := digestPayload(key)
+		writes[i] = &store.Write{Author: "writer", Now: time.UnixMilli(2), Operations: []store.Operation{{Key: key, Value: fmt.Appendf(nil, "%x", value)}}}
+	}
+	requireNoError(n.network.t, n.store.Write(writes...))
+}
+
+func (n *testNode) hasKey(key string) bool {
+	versions, err := n.store.FindVersions([]byte(key))
+	requireNoError(n.network.t, err)
+	return len(versions) > 0
+}
+
+// addEnd opens a session whose peer is a script.
+func (n *testNode) addEnd(peer Peer) *testEnd {
+	end := &testEnd{node: n}
+	end.Session = n.AddSession(n.network.now, peer, Driver{Wake: func() {}, Abort: func(err error) { end.err = err }})
+	n.network.ends = append(n.network.ends, end)
+	return end
+}
+
+// connect returns the end of server, which sends to client.
+func (n *testNetwork) connect(client, server *testNode) *testEnd {
+	clientEnd, serverEnd := client.addEnd(Peer{server.name, server.isRelay}), server.addEnd(Peer{client.name, client.isRelay})
+	clientEnd.peer, serverEnd.peer = serverEnd, clientEnd
+	return serverEnd
+}
+
+func (e *testEnd) close(cause error) {
+	if e.isClosed {
+		return
+	}
+	e.err, e.isClosed = cause, true
+	if e.Close(e.node.network.now); e.peer != nil {
+		e.peer.close(errors.New("peer closed the connection"))
+	}
+}
+
+func (e *testEnd) receiveFrame(frame []byte) {
+	if e.isClosed {
+		return
+	}
+	m, err := e.Decode(e.node.network.now, frame)
+	if err == nil {
+		err = e.Handle(e.node.network.now, m)
+	}
+	if err = errors.Join(err, e.err); err != nil {
+		e.close(err)
+	}
+}
+
+func (e *testEnd) receive(messages ...*Message) {
+	for _, m := range messages {
+		e.receiveFrame(m.encode())
+	}
+}
+
+func (e *testEnd) step() {
+	for more := true; more && e.err == nil; {
+		var frames [][]byte
+		frames, more, e.err = e.Next(e.node.network.now)
+		for _, frame := range frames {
+			e.sent = append(e.sent, frame)
+			e.sentKinds[frame[0]]++
+		}
+	}
+	if e.err != nil {
+		e.close(e.err)
+	}
+	for e.credit = min(e.credit, 0) + e.bytesPerStep; e.peer != nil && len(e.sent) > 0 && (e.bytesPerStep == 0 || e.credit > 0); e.sent = e.sent[1:] {
+		e.peer.receiveFrame(e.sent[0])
+		e.credit -= len(e.sent[0])
+	}
+}
+
+func (n *testNetwork) step() {
+	n.now = n.now.Add(stepInterval)
+	for _, end := range n.ends {
+		end.step()
+	}
+	n.ends = slices.DeleteFunc(n.ends, func(end *testEnd) bool { return end.isClosed })
+	for _, node := range n.nodes {
+		requireNoError(n.t, node.store.Sync())
+		for more := true; more; {
+			var err error
+			more, err = node.store.Maintain()
+			requireNoError(n.t, err)
+		}
+		node.Tick(n.now)
+	}
+}
+
+func (n *testNetwork) runFor(duration time.Duration) {
+	for range duration / stepInterval {
+		n.step()
+	}
+}
+
+// runUntil fails the test unless holds becomes true within timeout of simulated time.
+func (n *testNetwork) runUntil(timeout time.Duration, description string, holds func() bool) {
+	n.t.Helper()
+	for deadline := n.now.Add(timeout); !holds(); n.step() {
+		if n.now.After(deadline) {
+			n.t.Fatalf("expected within %v: %s", timeout, description)
+		}
+	}
+}
