@@ -190,7 +190,9 @@ func TestFetchSendsExactlyWhatTheClientLacks(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			g := generateGraph(t, random, 2+random.IntN([]int{20, 300, 1500}[seed%3]))
-			drawHistory := func() []bool { return g.findAncestors(random.Perm(len(g.hashes))[:1+random.IntN(min(20, len(g.hashes)))]...) }
+			drawHistory := func() []bool {
+				return g.findAncestors(random.Perm(len(g.hashes))[:1+random.IntN(min(20, len(g.hashes)))]...)
+			}
 			servers := []*server{openServer(t, random, g, drawHistory()), openServer(t, random, g, drawHistory()), openServer(t, random, g, drawHistory())}
 			stored := make([]bool, len(g.hashes))
 			if seed%2 == 0 {

@@ -27,6 +27,9 @@ type Builder struct {
 // Len returns the number of blocks added.
 func (b *Builder) Len() int { return len(b.hashes) }
 
+// CountExternals returns the number of their parents that are outside the pack.
+func (b *Builder) CountExternals() int { return len(b.externals) }
+
 // HasRoom reports whether next can be added within targetBytes of uncompressed
 // payload and the limits of a pack. An empty builder has room for any block.
 func (b *Builder) HasRoom(next *block.Block, targetBytes int) bool {

@@ -12,7 +12,7 @@ import (
 const WindowSize = 2048
 
 // MaxStreamHeaderBytes limits what StreamEncoder.AppendHeader appends.
-const MaxStreamHeaderBytes = MaxTableSize*(len(block.Hash{})+1) + MaxLinkBytes + 64
+const MaxStreamHeaderBytes = MaxTableSize*ExternalBytes + MaxLinkBytes + 64
 
 // window numbers every hash that a stream has introduced or carried. The last
 // WindowSize of them can be named by that number.
@@ -144,3 +144,6 @@ func (d *StreamDecoder) Resolve(incoming *Incoming) (*Pack, error) {
 	}
 	return p, nil
 }
+
+// ExternalBytes is the most that one parent outside a pack adds to its stream header.
+const ExternalBytes = len(block.Hash{}) + 1

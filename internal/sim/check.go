@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 
@@ -33,6 +34,8 @@ type observation struct {
 	wasReady bool
 	// forbidsDuplicates is set where no fault can make two fetches overlap.
 	forbidsDuplicates bool
+	// transitUntil is a little after the node last had a subscriber. Until then it is not a leaf of the tree.
+	transitUntil time.Duration
 	// everVisible is the union of all views, including those of replaced disks.
 	everVisible *bitset.BitSet
 }
@@ -241,10 +244,22 @@ func (n *node) checkReadiness() {
 	observed.isCatchingUp, observed.contacts = false, nil
 }
 
-// checkDuplicates checks I5 where it is exact. Elsewhere, a stalled stream that resumes may overlap with its replacement.
+// checkDuplicates runs after each message, and checks I5 where it is exact. Elsewhere a stalled
+// stream may overlap with its replacement, and a changing tree may have a cycle for a round trip.
 func (n *node) checkDuplicates(count uint64) {
-	if n.world.logf("%s: %d duplicates", n.name, count); n.observed.forbidsDuplicates {
-		n.world.failf("I5: %s received %d blocks that it had stored", n.name, count)
+	const transitGraceTime = 2 * time.Second
+	w, observed := n.world, &n.observed
+	if count > 0 {
+		w.logf("%s: %d duplicates", n.name, count)
+	}
+	if !observed.forbidsDuplicates {
+		return
+	}
+	if slices.ContainsFunc(n.process.replica.Status(0).Peers, func(peer syncer.PeerStatus) bool { return peer.Relation == syncer.RelationSubscriber }) {
+		observed.transitUntil = w.now + transitGraceTime
+	}
+	if count > 0 && w.now >= observed.transitUntil {
+		w.failf("I5: %s received %d blocks that it had stored", n.name, count)
 	}
 }
 

@@ -297,7 +297,7 @@ func (p *process) collectCounters(before syncer.Counters) {
 	after := p.replica.Counters()
 	p.node.usage.blocksReceived += after.BlocksReceived - before.BlocksReceived
 	p.node.usage.blocksDuplicate += after.BlocksDuplicate - before.BlocksDuplicate
-	if count := after.BlocksDuplicate - before.BlocksDuplicate; count > 0 && !p.hasCrashed {
-		p.node.checkDuplicates(count)
+	if !p.hasCrashed {
+		p.node.checkDuplicates(after.BlocksDuplicate - before.BlocksDuplicate)
 	}
 }

@@ -60,6 +60,7 @@ func TestSeeds(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			result := runSeed(t, seed)
+			t.Logf("seed %d converged in %v with %d duplicates", seed, result.ConvergenceTime, result.BlocksDuplicate)
 			mutex.Lock()
 			defer mutex.Unlock()
 			times = append(times, result.ConvergenceTime)

@@ -16,7 +16,8 @@ const (
 	// DefaultRetentionBytes keeps about three hours of the fleet's peak for peers without a relay.
 	DefaultRetentionBytes = 512 << 20
 	// minHolders is how many relays must hold history before a tablet prunes it.
-	minHolders = 2
+	minHolders        = 2
+	maxHolderAskDelay = time.Minute
 	// maxAwaitedBlocks limits the blocks that are checked against the horizon for waiting readers.
 	maxAwaitedBlocks = 64
 )
@@ -25,6 +26,8 @@ const (
 type pruning struct {
 	horizon store.Horizon
 	holders *holderCheck
+	// askDelay doubles while a relay lacks the heads, since each question repeats all of them.
+	askDelay time.Duration
 }
 
 // Maintain does one step of the slow work that is due: installing a snapshot, or
@@ -44,7 +47,7 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	case proposal == nil:
 		var horizon store.Horizon
 		if horizon, err = r.store.ProposeHorizon(r.config.RetentionBytes); horizon.End > 0 && len(horizon.Heads) <= maxQueryCount {
-			proposal = &pruning{horizon, newHolderCheck(horizon.Heads)}
+			proposal = &pruning{horizon, newHolderCheck(horizon.Heads), time.Second}
 		}
 	case isHeld:
 		if more, err = r.store.Prune(proposal.horizon); !more || err != nil {
@@ -64,8 +67,8 @@ func (r *Replica) requestMaintenance() { signal(r.maintenanceRequests) }
 
 // checkHorizon is the periodic part of pruning.
 func (r *Replica) checkHorizon(now time.Time) {
-	if r.pruning != nil && len(r.pruning.holders.holders) < minHolders && now.Sub(r.pruning.holders.askedAt) >= time.Second {
-		r.askHolders(now, r.pruning.holders)
+	if p := r.pruning; p != nil && len(p.holders.holders) < minHolders && now.Sub(p.holders.askedAt) >= p.askDelay && r.askHolders(now, p.holders) {
+		p.askDelay = min(2*p.askDelay, maxHolderAskDelay)
 	}
 	for _, s := range r.sessions {
 		s.fetch.isOutdated = s.horizon.requestedEnd != r.store.View().Horizon.End

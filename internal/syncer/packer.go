@@ -64,7 +64,7 @@ func (p *packer) takePack(sizeLimit int) (*pack.Pack, error) {
 			break
 		}
 		index := int(position - stored.First)
-		if !builder.HasRoom(&stored.Blocks[index], min(sizeLimit, pack.TargetBytes)) {
+		if !builder.HasRoom(&stored.Blocks[index], min(sizeLimit-builder.CountExternals()*pack.ExternalBytes, pack.TargetBytes)) {
 			break
 		}
 		p.skipTo(position + 1)
@@ -98,9 +98,14 @@ func (p *packer) canSendStored(stored *store.LogPack, sizeLimit int, isFirst boo
 		return false
 	}
 	isOnly := isFirst && len(p.pending) == 1 && next == stored.Range()
-	fits := stored.Len() == 1 || len(stored.Payload) <= sizeLimit/2
+	fits := stored.Len() == 1 || estimateWireBytes(stored.Pack) <= sizeLimit/2
 	return fits && (isOnly || stored.RawSize() >= minStoredPackBytes) &&
 		(p.source.faults.Load() == nil || !slices.ContainsFunc(stored.Hashes(), p.source.isWithheld))
+}
+
+// estimateWireBytes includes the header, which in a wide DAG can exceed the payload.
+func estimateWireBytes(p *pack.Pack) int {
+	return len(p.Payload) + len(p.Links) + p.ExternalCount*pack.ExternalBytes
 }
 
 func (s *source) isWithheld(hash block.Hash) bool {

@@ -38,6 +38,8 @@ const (
 // syncTarget is the heads of one peer at first contact. It is frozen, so live writes cannot outrun it.
 type syncTarget struct {
 	peerName string
+	// runID is the peer's run. A later one may have another disk, without those heads.
+	runID uint64
 	// heads are those not yet merged.
 	heads      []block.ID
 	isComplete bool
@@ -144,7 +146,9 @@ func (s *Session) requestTarget(now time.Time) {
 	index := slices.IndexFunc(d.targets, func(target *syncTarget) bool { return target.peerName == s.peer.Name })
 	switch {
 	case index >= 0:
-		s.target = d.targets[index]
+		if s.target = d.targets[index]; s.target.runID != s.hello.runID {
+			s.target.runID, s.target.isComplete = s.hello.runID, false
+		}
 	case len(d.targets) > 0 && now.Sub(d.firstTargetAt) > maxContactWait && slices.ContainsFunc(d.targets, func(target *syncTarget) bool {
 		return now.Sub(target.lastSeen) < lostTargetTimeout
 	}):
@@ -153,7 +157,7 @@ func (s *Session) requestTarget(now time.Time) {
 		if len(d.targets) == 0 {
 			d.firstTargetAt = now
 		}
-		s.target = &syncTarget{peerName: s.peer.Name}
+		s.target = &syncTarget{peerName: s.peer.Name, runID: s.hello.runID}
 		d.targets = append(d.targets, s.target)
 	}
 	if s.target.lastSeen = now; !s.target.isComplete {

@@ -281,7 +281,7 @@ func (d *sender) startPack(state sendState) (err error) {
 	isSmall := d.packer.pending[len(d.packer.pending)-1].End-positions.First <= maxSharedLiveBlocks
 	var built *pack.Pack
 	if d.plan == nil && isSmall && len(d.packer.pending) == 1 && r.source.faults.Load() == nil {
-		if shared := r.livePacks.get(&r.source, positions); shared != nil && len(shared.Payload) <= sizeLimit {
+		if shared := r.livePacks.get(&r.source, positions); shared != nil && estimateWireBytes(shared) <= sizeLimit {
 			built = shared
 			d.packer.skipTo(positions.End)
 		}
