@@ -65,7 +65,9 @@ func (r *Replica) probeGaps() {
 	}
 	if r.store.View().MissingCount > 0 {
 		for _, missing := range r.store.Tips().Missing {
-			add(missing.Hash.ID())
+			if !originPush || time.Since(missing.Since) >= meshGapDelay {
+				add(missing.Hash.ID())
+			}
 		}
 	}
 	for _, s := range r.sessions {

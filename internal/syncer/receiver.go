@@ -128,17 +128,17 @@ func (r *Replica) recordMerge(merged store.Range, source any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	from, _ := source.(*Session)
-	if from == nil || from.fetch.isBulk {
-		for _, s := range r.sessions {
-			if s != from {
-				s.send.suspectEnd = merged.End
-			}
+	for _, s := range r.sessions {
+		switch {
+		case s == from || s.isMeshEdge() && (from == nil || from.peer.IsRelay):
+			s.send.addEcho(merged)
+		case from == nil && !originPush || from != nil && from.fetch.isBulk:
+			s.send.suspectEnd = merged.End
 		}
 	}
-	if from == nil {
-		return
-	}
-	control := &from.send
+}
+
+func (control *sendControl) addEcho(merged store.Range) {
 	if last := len(control.echo) - 1; last >= 0 && control.echo[last].End == merged.First {
 		control.echo[last].End = merged.End
 	} else if control.echo = append(control.echo, merged); len(control.echo) > maxEchoRanges {

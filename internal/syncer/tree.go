@@ -108,6 +108,9 @@ func (r *Replica) updateTree(now time.Time) {
 	}
 	r.parent = r.chooseSource(now)
 	r.route = route{path: []uint64{r.rank}}
+	if originPush && r.config.IsRelay {
+		r.parent, r.route = nil, route{path: []uint64{0, r.rank}}
+	}
 	if r.parent != nil {
 		r.route = route{append(slices.Clone(r.parent.tree.route.path), r.rank), r.parent.tree.route.cost + r.getHopCost(r.parent)}
 	}
@@ -115,7 +118,7 @@ func (r *Replica) updateTree(now time.Time) {
 		relation := RelationStandby
 		if s == r.parent {
 			relation = RelationSource
-		} else if s.tree.followsUs {
+		} else if s.tree.followsUs || s.isMeshEdge() {
 			relation = RelationSubscriber
 		}
 		if relation != s.fetch.relation || s.keepalive.relationSince.IsZero() {
