@@ -19,14 +19,15 @@ const (
 	contentTypeBinary    = "application/octet-stream"
 )
 
-// exchange is one request and its response. As a ResponseWriter it applies streamIdleTimeout to each write.
+// exchange is one request and its response. As a ResponseWriter it applies writeTimeout to each write.
 type exchange struct {
 	http.ResponseWriter
 	controller *http.ResponseController
 	request    *http.Request
 	query      url.Values
 	// parameter is the decoded remainder of the path: a key or a profile name.
-	parameter string
+	parameter    string
+	writeTimeout time.Duration
 	// statusCode is zero until the response has started.
 	statusCode int
 	// bodyConsumed is true once the request body has returned io.EOF or an error.
@@ -44,6 +45,7 @@ func newExchange(writer http.ResponseWriter, request *http.Request, parameter st
 		controller:     http.NewResponseController(writer),
 		request:        request,
 		parameter:      parameter,
+		writeTimeout:   streamIdleTimeout,
 		bodyConsumed:   request.ContentLength == 0,
 	}
 }
@@ -61,7 +63,7 @@ func (x *exchange) Write(data []byte) (int, error) {
 		x.statusCode = http.StatusOK
 	}
 	// A failure to set a deadline means a closed connection, which the write reports.
-	_ = x.controller.SetWriteDeadline(time.Now().Add(streamIdleTimeout))
+	_ = x.controller.SetWriteDeadline(time.Now().Add(x.writeTimeout))
 	return x.ResponseWriter.Write(data)
 }
 

@@ -30,3 +30,15 @@ func (s *Server) ReplaceScan(scan func(context.Context, dagkv.ScanOptions) iter.
 	matched, _ := s.matchRoute("/v1/kv")
 	matched.handlers[http.MethodGet] = func(x *exchange) error { return streamRecords(x, scan) }
 }
+
+// ExhaustBudgets takes all of the request and response budgets, and returns the function that releases them.
+func (s *Server) ExhaustBudgets(ctx context.Context) func() {
+	size := s.limits.bodyBudgetBytes
+	if s.requestBudget.Acquire(ctx, size) != nil || s.responseBudget.Acquire(ctx, size) != nil {
+		panic("a finished request still holds part of a budget")
+	}
+	return func() {
+		s.requestBudget.Release(size)
+		s.responseBudget.Release(size)
+	}
+}

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -181,17 +183,43 @@ func TestFailedScanNeverLooksComplete(t *testing.T) {
 	}
 }
 
-func TestLargeWritesQueueForTheBodyBudget(t *testing.T) {
+func TestLargeValuesQueueForTheBudgets(t *testing.T) {
 	api := startAPI(t, httpapitest.Config{Role: identity.RoleTablet})
 	ctx := httpapitest.NewContext(t)
 	var writers sync.WaitGroup
 	for i := range 24 {
 		writers.Go(func() {
-			if _, err := api.Client.Put(ctx, fmt.Sprint(i), make([]byte, dagkv.MaxValueBytes)); err != nil {
-				t.Error(err)
+			value := bytes.Repeat([]byte{byte(i)}, dagkv.MaxValueBytes)
+			_, putError := api.Client.Put(ctx, fmt.Sprint(i), value)
+			if record, err := api.Client.Get(ctx, fmt.Sprint(i)); putError != nil || err != nil || !bytes.Equal(record.Value, value) {
+				t.Errorf("key %d: Put returned %v, Get returned %d bytes and %v", i, putError, len(record.Value), err)
 			}
 		})
 	}
 	writers.Wait()
 	expectEqual(t, api.Node.Status().MergedBlocks, 25)
+}
+
+func TestExhaustedBudgetsDelayOnlyLargeValues(t *testing.T) {
+	api := startAPI(t, httpapitest.Config{Role: identity.RoleTablet})
+	large := strings.Repeat("v", dagkv.MaxValueBytes)
+	api.expectStatus(200, "PUT /v1/kv/large", large)
+	release := api.Handler.ExhaustBudgets(httpapitest.NewContext(t))
+	var isReleased atomic.Bool
+	var readers sync.WaitGroup
+	for range 16 {
+		readers.Go(func() {
+			record, err := api.Client.Get(t.Context(), "large")
+			if err != nil || string(record.Value) != large || !isReleased.Load() {
+				t.Errorf("Get returned %d bytes and %v; budget released: %t", len(record.Value), err, isReleased.Load())
+			}
+		})
+	}
+	for range 20 {
+		api.expectStatus(200, "PUT /v1/kv/small", "1")
+		api.expectStatus(200, "GET /v1/kv/small", "")
+	}
+	isReleased.Store(true)
+	release()
+	readers.Wait()
 }

@@ -64,7 +64,8 @@ func (s *Server) handleGet(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	record, err := s.node.Get(x.request.Context(), key)
+	record, release, err := readWithinBudget(x, s, key, s.node.Get, measureRecord)
+	defer release()
 	if record.Version != "" {
 		x.Header().Set("ETag", `"`+string(record.Version)+`"`)
 		x.Header().Set(protocol.ConflictsHeader, strconv.Itoa(record.ConflictCount))
@@ -111,7 +112,8 @@ func (s *Server) handleVersions(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	versions, err := s.node.Versions(x.request.Context(), key)
+	versions, release, err := readWithinBudget(x, s, key, s.node.Versions, measureVersions)
+	defer release()
 	if err != nil {
 		return err
 	}

@@ -10,10 +10,6 @@ import (
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
-// unbudgetedBodyBytes is the size up to which a body skips the budget, so that
-// ordinary writes never queue behind large ones. The connection limit bounds their sum.
-const unbudgetedBodyBytes = 8 << 10
-
 func (s *Server) handlePut(x *exchange) error {
 	operation, err := s.parseOperation(x)
 	if err != nil {
@@ -82,7 +78,7 @@ func (s *Server) parseOperation(x *exchange) (dagkv.Operation, error) {
 		return operation, nil
 	}
 	// This read only selects one of the tags. The node checks it again under its commit lock.
-	current, err := s.node.Get(x.request.Context(), key)
+	current, _, err := readWithSlot(x.request.Context(), s, key, s.node.Get, measureRecord)
 	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
 		return operation, err
 	}
@@ -130,12 +126,12 @@ func (s *Server) applyBody(x *exchange, maxBodyBytes int64, decode operationDeco
 	if reservedBytes < 0 {
 		reservedBytes = maxBodyBytes
 	}
-	if reservedBytes > unbudgetedBodyBytes {
-		reservedBytes = min(reservedBytes, s.limits.bodyBudgetBytes)
-		if err := s.bodyBudget.Acquire(x.request.Context(), reservedBytes); err != nil {
+	reservedBytes = s.computeReservation(reservedBytes)
+	if reservedBytes > 0 {
+		if err := s.requestBudget.Acquire(x.request.Context(), reservedBytes); err != nil {
 			return dagkv.WriteResult{}, err
 		}
-		defer s.bodyBudget.Release(reservedBytes)
+		defer s.requestBudget.Release(reservedBytes)
 	}
 	operations, err := decode(body)
 	if err != nil {

@@ -100,10 +100,13 @@ func (o *object) buildOperation() (dagkv.Operation, error) {
 
 func readDelimiter(decoder *jsontext.Decoder, expected jsontext.Kind) error {
 	token, err := decoder.ReadToken()
-	if err == nil && token.Kind() != expected {
-		return fmt.Errorf("found JSON token %q instead of %q", token.Kind().String(), expected.String())
+	switch {
+	case err != nil || token.Kind() == expected:
+		return err
+	case token.Kind() == '[':
+		return errors.New("found a JSON array instead of an object")
 	}
-	return err
+	return fmt.Errorf("found JSON token %q instead of %q", token.Kind().String(), expected.String())
 }
 
 func (o *object) read(decoder *jsontext.Decoder) error {

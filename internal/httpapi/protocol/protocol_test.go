@@ -19,7 +19,7 @@ import (
 )
 
 var invalidOperations = map[string]string{
-	`[{"key":"a","value":"1"}]`:                     `"["`,
+	`[{"key":"a","value":"1"}]`:                     "JSON array",
 	`{`:                                             "incomplete",
 	`{"value":"1"}`:                                 `"key" is missing`,
 	`{"key":"a"}`:                                   `needs "value"`,

@@ -107,7 +107,7 @@ function createPlot(title, format, seriesList) {
   // The first sample has no rate.
   const plotted = samples.slice(1), endTime = samples[samples.length - 1].time;
   const valueLists = seriesList.map((series) => plotted.map((_, index) => series.getValue(index + 1)));
-  const peak = Math.max(1, ...valueLists.flat()), step = 10 ** Math.floor(Math.log10(peak));
+  const peak = Math.max(10, ...valueLists.flat()), step = 10 ** Math.floor(Math.log10(peak));
   const maximum = Math.ceil(peak / step) * step;
   const drawing = createShape("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none", role: "img", "aria-label": title });
   const positions = plotted.map((sample) => 100 - (endTime - sample.time) * 100 / PLOT_WINDOW_MS);
