@@ -41,3 +41,25 @@ func (c *Client) ListRevocations(ctx context.Context) ([]dagkv.Revocation, error
 	err := c.exchangeJSON(ctx, call{path: "/v1/revocations"}, &response)
 	return response.Revocations, err
 }
+
+// Verify checks the node's whole replica. Problems are in the report; an error means that the check did not finish.
+func (c *Client) Verify(ctx context.Context) (dagkv.VerifyReport, error) {
+	var report dagkv.VerifyReport
+	err := c.exchangeJSON(ctx, call{method: http.MethodPost, path: "/v1/verify"}, &report)
+	return report, err
+}
+
+// Backup writes an archive for dagkv.Restore to output. After an error, output is incomplete.
+func (c *Client) Backup(ctx context.Context, output io.Writer, options ...Option) error {
+	return c.download(ctx, call{path: "/v1/backup", options: options}, output)
+}
+
+// ExportHistory writes the merged blocks to output as a CAR file. After an error, output is incomplete.
+func (c *Client) ExportHistory(ctx context.Context, output io.Writer, options ...Option) error {
+	return c.download(ctx, call{path: "/v1/history", options: options}, output)
+}
+
+// ImportHistory merges the blocks of a CAR file, and counts the new ones as Import counts operations.
+func (c *Client) ImportHistory(ctx context.Context, input io.Reader) (int, error) {
+	return c.upload(ctx, call{path: "/v1/history"}, input)
+}

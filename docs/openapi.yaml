@@ -195,6 +195,65 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/verify:
+    post:
+      operationId: verifyReplica
+      summary: Check every checksum, hash and link, and the state against the blocks
+      responses:
+        "200":
+          description: The check finished. ok says whether it found no problem.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ok, checked_blocks, checked_keys, damaged_blocks, problem_count, problems]
+                properties:
+                  ok: {type: boolean}
+                  checked_blocks: {type: integer}
+                  checked_keys: {type: integer}
+                  damaged_blocks: {type: integer}
+                  problem_count: {type: integer}
+                  problems: {type: array, maxItems: 100, items: {type: string}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/backup:
+    get:
+      operationId: downloadBackup
+      summary: Stream a consistent archive of the replica
+      parameters: &downloadParameters
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": {description: The archive., content: {application/x-tar: {schema: {type: string, format: binary}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/history:
+    get:
+      operationId: exportHistory
+      summary: Stream the merged blocks as a CARv1 file; a pruned replica answers 400
+      parameters: *downloadParameters
+      responses:
+        "200":
+          description: The file.
+          content: &historyContent
+            application/vnd.ipld.car: {schema: {type: string, format: binary}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: importHistory
+      summary: Merge the blocks of a CARv1 file, also on a joining node
+      requestBody: {required: true, content: *historyContent}
+      responses:
+        "200": {$ref: "#/components/responses/Imported"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/revocations:
     get:
       operationId: listRevocations

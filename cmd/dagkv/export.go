@@ -2,27 +2,33 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/spf13/cobra"
+
+	"github.com/norvane/dagkv"
 )
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export [FILE]",
-		Short: "Save the current values as JSON Lines",
+		Short: "Save the current values as JSON Lines, or the history as a CAR file",
 		Args:  requireArguments(0, 1),
 	}
-	outputFile := command.Flags().String("out", standardStream, "output `file`, instead of the argument")
+	outputFile, format := addOutputFlag(command), addFormatFlag(command)
 	buildSelection, buildOptions := addScanFlags(command), addReadFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
-		path := getArgument(session.arguments, 0, *outputFile)
-		if path == standardStream && session.output.isTerminal {
+		path, selection := getArgument(session.arguments, 0, *outputFile), buildSelection(nil)
+		switch {
+		case *format == formatCAR && selection != dagkv.ScanOptions{}:
+			return errors.New("--format car exports the whole history; it takes no --prefix, --start-after or --limit")
+		case *format == formatCAR:
+			return saveOutput(session.output, path, func(output io.Writer) error { return session.ExportHistory(ctx, output, buildOptions()...) })
+		case path == standardStream && session.output.isTerminal:
 			session.output.asJSON = true
-			return session.output.printRecords(session.Scan(ctx, buildSelection(nil), buildOptions()...))
+			return session.output.printRecords(session.Scan(ctx, selection, buildOptions()...))
 		}
-		return writeOutput(path, "exporting", func(output io.Writer) error {
-			return session.Export(ctx, buildSelection(nil), output, buildOptions()...)
-		})
+		return saveOutput(session.output, path, func(output io.Writer) error { return session.Export(ctx, selection, output, buildOptions()...) })
 	})
 }

@@ -29,7 +29,7 @@ func readInput(ctx context.Context, path string, consume func(input io.Reader, s
 	case info.IsDir():
 		return fmt.Errorf("%s is a directory", path)
 	case info.Mode().IsRegular():
-		return consume(file, info.Size())
+		return consume(contextReader{ctx, file}, info.Size())
 	}
 	// A read of a terminal or pipe cannot be interrupted, so a signal would not end the command.
 	reader, writer := io.Pipe()
@@ -42,26 +42,57 @@ func readInput(ctx context.Context, path string, consume func(input io.Reader, s
 	return consume(reader, -1)
 }
 
+// contextReader fails once ctx ends.
+type contextReader struct {
+	ctx   context.Context
+	input io.Reader
+}
+
+func (r contextReader) Read(buffer []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.input.Read(buffer)
+}
+
 // readInputWithProgress is readInput with a progress bar.
 func readInputWithProgress(ctx context.Context, path, description string, consume func(io.Reader) error) error {
 	return readInput(ctx, path, func(input io.Reader, sizeBytes int64) error {
 		bar := newProgressBar(description, sizeBytes, true)
 		defer clearProgressBar(bar)
-		return consume(io.TeeReader(input, progressWriter{bar}))
+		return consume(io.TeeReader(input, &progressWriter{bar: bar}))
 	})
 }
 
-// writeOutput passes produce a writer for path, and shows progress. A regular
-// file gets its name, with mode 0600, only once it is complete and synced.
-func writeOutput(path, description string, produce func(io.Writer) error) error {
-	bar := newProgressBar(description, -1, true)
-	defer clearProgressBar(bar)
-	produceTo := func(file *os.File) error { return produce(io.MultiWriter(file, progressWriter{bar})) }
-	if path == standardStream {
+// saveOutput is writeOutput with progress. It reports the result unless standard output has the data.
+func saveOutput(results *printer, path string, produce func(io.Writer) error) error {
+	progress := &progressWriter{bar: newProgressBar("saving", -1, true)}
+	err := writeOutput(path, func(output io.Writer) error { return produce(io.MultiWriter(output, progress)) })
+	clearProgressBar(progress.bar)
+	if err != nil || isStandardOutput(path) {
+		return err
+	}
+	return results.printResult(struct {
+		File  string `json:"file"`
+		Bytes int64  `json:"bytes"`
+	}{path, progress.byteCount}, "saved %d bytes in %s", progress.byteCount, path)
+}
+
+// isStandardOutput also recognizes paths such as /dev/stdout.
+func isStandardOutput(path string) bool {
+	info, err := os.Stat(path)
+	outputInfo, outputError := os.Stdout.Stat()
+	return path == standardStream || err == nil && outputError == nil && os.SameFile(info, outputInfo)
+}
+
+// writeOutput passes produce a writer for path. A regular file gets its name,
+// with mode 0600, only once it is complete and synced.
+func writeOutput(path string, produce func(io.Writer) error) error {
+	if isStandardOutput(path) {
 		if isTerminal(os.Stdout) {
 			return errors.New("standard output is a terminal; name an output file, or redirect it")
 		}
-		return produceTo(os.Stdout)
+		return produce(os.Stdout)
 	}
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		// A rename would replace the link, device or pipe itself.
@@ -69,13 +100,13 @@ func writeOutput(path, description string, produce func(io.Writer) error) error 
 		if err != nil {
 			return err
 		}
-		return errors.Join(produceTo(file), file.Close())
+		return errors.Join(produce(file), file.Close())
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.partial")
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(produceTo(file), file.Sync(), file.Close()); err == nil {
+	if err = errors.Join(produce(file), file.Sync(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

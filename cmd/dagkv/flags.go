@@ -196,3 +196,24 @@ func addVersionConditions(command *cobra.Command, operation *dagkv.Operation) {
 		return nil
 	})
 }
+
+func addOutputFlag(command *cobra.Command) *string {
+	return command.Flags().String("out", standardStream, "output `file`, instead of the argument")
+}
+
+// The values of --format.
+const (
+	formatJSONLines = "jsonl"
+	formatCAR       = "car"
+)
+
+func addFormatFlag(command *cobra.Command) *string {
+	format := formatJSONLines
+	command.Flags().Func("format", "file `format`: jsonl for values (default), or car for history", func(value string) error {
+		if format = value; format != formatJSONLines && format != formatCAR {
+			return errors.New("expected jsonl or car")
+		}
+		return nil
+	})
+	return &format
+}

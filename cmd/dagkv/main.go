@@ -80,6 +80,9 @@ Every flag is also an environment variable: --fault-injection is DAGKV_FAULT_INJ
 		newStatusCommand(),
 		newImportCommand(),
 		newExportCommand(),
+		newVerifyCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 	)
 	return root
 }

@@ -128,29 +128,40 @@ func newProgressBar(description string, total int64, countsBytes bool) *progress
 	if total == 0 {
 		total = -1
 	}
+	return startProgressBar(description, total, progressbar.OptionShowBytes(countsBytes), progressbar.OptionShowCount())
+}
+
+// newSpinner shows only the elapsed time, for work that reports no progress.
+func newSpinner(description string) *progressbar.ProgressBar {
+	return startProgressBar(description, -1)
+}
+
+func startProgressBar(description string, total int64, options ...progressbar.Option) *progressbar.ProgressBar {
 	output := io.Discard
 	if isTerminal(os.Stderr) {
 		output = os.Stderr
 	}
-	return progressbar.NewOptions64(total,
+	return progressbar.NewOptions64(total, append(options,
 		progressbar.OptionSetWriter(output),
 		progressbar.OptionSetVisibility(output != io.Discard),
 		progressbar.OptionSetDescription(description),
-		progressbar.OptionShowBytes(countsBytes),
-		progressbar.OptionShowCount(),
 		progressbar.OptionSetWidth(20),
 		progressbar.OptionThrottle(100*time.Millisecond),
 		progressbar.OptionClearOnFinish(),
-	)
+	)...)
 }
 
 // clearProgressBar ignores errors, because progress is not a result.
 func clearProgressBar(bar *progressbar.ProgressBar) { _ = bar.Finish() }
 
 // progressWriter counts bytes on a bar, and never fails: a file may grow past the bar's total.
-type progressWriter struct{ bar *progressbar.ProgressBar }
+type progressWriter struct {
+	bar       *progressbar.ProgressBar
+	byteCount int64
+}
 
-func (w progressWriter) Write(data []byte) (int, error) {
+func (w *progressWriter) Write(data []byte) (int, error) {
+	w.byteCount += int64(len(data))
 	_ = w.bar.Add(len(data))
 	return len(data), nil
 }

@@ -29,7 +29,7 @@ func TestFailedOutputPreservesTheExistingFile(t *testing.T) {
 	if err := os.WriteFile(path, []byte("complete"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	err := writeOutput(path, "exporting", func(output io.Writer) error {
+	err := writeOutput(path, func(output io.Writer) error {
 		_, _ = io.WriteString(output, "partial")
 		return io.ErrUnexpectedEOF
 	})

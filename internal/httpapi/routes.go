@@ -1,8 +1,10 @@
 package httpapi
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -38,6 +40,9 @@ type methods map[string]handlerFunc
 
 func (s *Server) buildRoutes(faultInjection bool) []route {
 	get, put, post := http.MethodGet, http.MethodPut, http.MethodPost
+	download := func(contentType string, produce func(context.Context, io.Writer) error) handlerFunc {
+		return s.withAfter(s.withMaintenanceSlot(newDownloadHandler(contentType, produce)))
+	}
 	routes := []route{
 		{"/v1/kv/{key}", accessFull, methods{get: s.withAfter(s.handleGet), put: s.handlePut, http.MethodDelete: s.handleDelete}},
 		{"/v1/kv", accessFull, methods{get: s.withAfter(s.handleScan)}},
@@ -48,6 +53,9 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/watch", accessFull, methods{get: s.withAfter(s.handleWatch)}},
 		{"/v1/status", accessView, methods{get: s.withAfter(s.handleStatus)}},
 		{"/v1/status/conflicts", accessView, methods{get: s.handleConflictSummary}},
+		{"/v1/verify", accessFull, methods{post: s.withMaintenanceSlot(s.handleVerify)}},
+		{"/v1/backup", accessFull, methods{get: download(contentTypeTar, s.node.Backup)}},
+		{"/v1/history", accessFull, methods{get: download(contentTypeCAR, s.node.ExportHistory), post: s.handleImportHistory}},
 		{"/v1/revocations", accessFull, methods{get: s.handleListRevocations, post: s.handleAddRevocation}},
 		{"/healthz", accessPublic, methods{get: handleLiveness}},
 		{"/readyz", accessPublic, methods{get: s.handleReadiness}},

@@ -37,6 +37,8 @@ const (
 type limits struct {
 	connectionCount int
 	importCount     int64
+	// maintenanceCount bounds verifications, backups and history exports together.
+	maintenanceCount int64
 	// readCount bounds the reads of single keys whose size is not yet known.
 	readCount int64
 	// bodyBudgetBytes is shared by the bodies of puts and batches. Responses with values have a second budget of that size.
@@ -44,8 +46,8 @@ type limits struct {
 }
 
 var (
-	tabletLimits = limits{connectionCount: 1024, importCount: 2, readCount: 4, bodyBudgetBytes: 8 << 20}
-	relayLimits  = limits{connectionCount: 16384, importCount: 16, readCount: 64, bodyBudgetBytes: 128 << 20}
+	tabletLimits = limits{connectionCount: 1024, importCount: 2, maintenanceCount: 2, readCount: 4, bodyBudgetBytes: 8 << 20}
+	relayLimits  = limits{connectionCount: 16384, importCount: 16, maintenanceCount: 4, readCount: 64, bodyBudgetBytes: 128 << 20}
 )
 
 // Options configures a Server.
@@ -68,10 +70,10 @@ type Server struct {
 	// Tokens are compared by digest, so that the time reveals neither content nor length.
 	tokenDigest, viewTokenDigest [sha256.Size]byte
 
-	requestBudget, responseBudget *semaphore.Weighted
-	importSlots, readSlots        *semaphore.Weighted
-	metrics                       *metrics
-	conflictCache                 conflictCache
+	requestBudget, responseBudget            *semaphore.Weighted
+	importSlots, maintenanceSlots, readSlots *semaphore.Weighted
+	metrics                                  *metrics
+	conflictCache                            conflictCache
 
 	// stopping is canceled when a shutdown starts. It ends watches and waits, while writes finish.
 	stopping context.Context
@@ -98,6 +100,7 @@ func NewServer(node *dagkv.Node, options Options) (*Server, error) {
 	}
 	server.requestBudget = semaphore.NewWeighted(server.limits.bodyBudgetBytes)
 	server.responseBudget = semaphore.NewWeighted(server.limits.bodyBudgetBytes)
+	server.maintenanceSlots = semaphore.NewWeighted(server.limits.maintenanceCount)
 	server.readSlots = semaphore.NewWeighted(server.limits.readCount)
 	server.importSlots = semaphore.NewWeighted(server.limits.importCount)
 	server.stopping, server.stop = context.WithCancel(context.Background())

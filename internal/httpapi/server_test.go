@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/httpapitest"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 	"github.com/norvane/dagkv/internal/identity"
@@ -55,6 +56,7 @@ func TestJoiningNodeServesOnlyStatus(t *testing.T) {
 	api := startAPI(t, httpapitest.Config{Join: true, Role: identity.RoleTablet})
 	for request, body := range map[string]string{
 		"GET /v1/kv/a": "", "PUT /v1/kv/a": "1", "DELETE /v1/kv/a": "", "GET /v1/kv": "", "GET /v1/versions/a": "", "GET /v1/conflicts": "",
+		"GET /v1/backup": "", "GET /v1/history": "",
 		"GET /v1/watch": "", "POST /v1/batch": buildBatch(1, "v"), "POST /v1/import": buildLines(1), "GET /v1/kv/a?after=" + unknownBlock: "",
 	} {
 		api.expectStatus(503, request, body).expectSubstrings(`"not_ready"`, "no peer is connected")
@@ -116,4 +118,18 @@ func TestRevocations(t *testing.T) {
 	if revocations, err := api.Client.ListRevocations(t.Context()); err != nil || len(revocations) != 1 || revocations[0].Name != "stolen" {
 		t.Errorf("ListRevocations() = %v, %v", revocations, err)
 	}
+}
+
+func TestMaintenanceEndpoints(t *testing.T) {
+	source := startAPI(t, httpapitest.Config{})
+	block := source.expectStatus(200, "PUT /v1/kv/a", "1").getField("block")
+	source.expectStatus(200, "POST /v1/verify", "").expectSubstrings(`"ok":true`, `"checked_blocks":2`)
+	requireNoError(t, dagkv.Restore(t.TempDir(), strings.NewReader(source.expectStatus(200, "GET /v1/backup?after="+block, "").body)))
+
+	history := source.expectStatus(200, "GET /v1/history", "").body
+	startAPI(t, httpapitest.Config{}).expectStatus(400, "POST /v1/history", history).expectSubstrings("dataset", `"imported":0`)
+	target := startAPI(t, httpapitest.Config{Join: true})
+	target.expectStatus(400, "POST /v1/history", history[:len(history)-1]).expectSubstrings("1 blocks were saved")
+	target.expectStatus(200, "POST /v1/history", history).expectSubstrings(`"imported":1`)
+	expectEqual(t, target.Node.Status().HeadsDigest, source.Node.Status().HeadsDigest)
 }

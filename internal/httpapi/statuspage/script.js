@@ -178,17 +178,20 @@ function renderPeers(status) {
     .sort((a, b) => getRank(a) - getRank(b) || a.name.localeCompare(b.name, "en", { numeric: true }));
   setText("#peers h2", status.role === "relay" ? "Fleet" : "Peers");
   setText("#peers .summary", `${status.peers.filter((peer) => peer.connected).length} of ${status.peers.length} connected`);
+  // The figures of a disconnected peer are unknown, not zero.
+  /** @param {(peer: Peer) => string} format @returns {(peer: Peer) => string} */
+  const ifConnected = (format) => (peer) => (peer.connected ? format(peer) : "–");
   renderTable("#peers", [
     { title: "Device", format: (peer) => peer.name || "unknown", getSeverity },
     { title: "Role", format: (peer) => peer.role },
     { title: "Link", className: "muted", format: (peer) => (peer.connected ? [peer.direction, peer.relation].filter(Boolean).join(", ") : "disconnected") },
     { title: "Address", className: "identifier muted", format: (peer) => peer.address },
-    { title: "Round trip", className: "number", format: (peer) => (peer.connected ? `${formatCount(peer.round_trip_ms)} ms` : "") },
-    { title: "Lag", className: "number", format: (peer) => formatCount(peer.lag_blocks) },
-    { title: "Unreplicated", className: "number", format: (peer) => formatCount(peer.unreplicated_blocks) },
-    { title: "Received", className: "number", format: (peer) => formatBytes(peer.bytes_received) },
-    { title: "Sent", className: "number", format: (peer) => formatBytes(peer.bytes_sent) },
-    { title: "Last contact", className: "number", format: (peer) => (peer.last_contact ? `${formatAge(peer.last_contact)} ago` : "never") },
+    { title: "Round trip", className: "number", format: ifConnected((peer) => `${formatCount(peer.round_trip_ms)} ms`) },
+    { title: "Lag", className: "number", format: ifConnected((peer) => formatCount(peer.lag_blocks)) },
+    { title: "Unreplicated", className: "number", format: ifConnected((peer) => formatCount(peer.unreplicated_blocks)) },
+    { title: "Received", className: "number", format: ifConnected((peer) => formatBytes(peer.bytes_received)) },
+    { title: "Sent", className: "number", format: ifConnected((peer) => formatBytes(peer.bytes_sent)) },
+    { title: "Last contact", className: "number", format: (peer) => (peer.last_contact ? `${formatAge(peer.last_contact)} ago` : "–") },
     { title: "Last error", className: "wrap muted", format: (peer) => peer.last_error },
   ], peers);
 }

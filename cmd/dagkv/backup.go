@@ -1,0 +1,24 @@
+package main
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+)
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup [FILE]",
+		Short: "Save a consistent archive of a running node",
+		Long:  "Save a consistent tar archive of a running node, for \"dagkv restore\". It has the data and no credentials.",
+		Args:  requireArguments(0, 1),
+	}
+	outputFile := addOutputFlag(command)
+	buildOptions := addReadFlags(command)
+	return newClientCommand(command, func(ctx context.Context, session *session) error {
+		return saveOutput(session.output, getArgument(session.arguments, 0, *outputFile), func(output io.Writer) error {
+			return session.Backup(ctx, output, buildOptions()...)
+		})
+	})
+}

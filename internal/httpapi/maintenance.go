@@ -1,0 +1,64 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+const (
+	contentTypeTar = "application/x-tar"
+	contentTypeCAR = "application/vnd.ipld.car"
+)
+
+// withMaintenanceSlot limits the handlers that read the whole replica.
+func (s *Server) withMaintenanceSlot(handler handlerFunc) handlerFunc {
+	return func(x *exchange) error {
+		if err := s.maintenanceSlots.Acquire(x.request.Context(), 1); err != nil {
+			return err
+		}
+		defer s.maintenanceSlots.Release(1)
+		return handler(x)
+	}
+}
+
+func (s *Server) handleVerify(x *exchange) error {
+	ctx, cancel := s.newWaitContext(x.request.Context())
+	defer cancel()
+	report, err := s.node.Verify(ctx)
+	if err != nil {
+		return err
+	}
+	return x.writeJSON(report)
+}
+
+// newDownloadHandler streams the output of produce. A failure after the first byte aborts the response.
+func newDownloadHandler(contentType string, produce func(context.Context, io.Writer) error) handlerFunc {
+	return func(x *exchange) error {
+		x.Header().Set("Content-Type", contentType)
+		err := produce(x.request.Context(), x)
+		if err != nil && x.request.Context().Err() != nil {
+			return newDisconnectError(err)
+		}
+		return err
+	}
+}
+
+func (s *Server) handleImportHistory(x *exchange) error {
+	body, err := x.openBody(unlimitedBytes, streamIdleTimeout)
+	if err != nil {
+		return err
+	}
+	if err := s.importSlots.Acquire(x.request.Context(), 1); err != nil {
+		return err
+	}
+	defer s.importSlots.Release(1)
+	savedCount, err := s.node.ImportHistory(x.request.Context(), body)
+	if err != nil {
+		failure := protocol.Errorf(err, "%s (%d blocks were saved)", err, savedCount)
+		failure.Imported = &savedCount
+		return failure
+	}
+	return x.writeJSON(protocol.ImportResponse{Imported: savedCount})
+}
