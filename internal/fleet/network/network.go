@@ -141,7 +141,7 @@ func (n *Network) acceptConnections(listener net.Listener, target int) {
 				return
 			}
 			n.links[source].proxy.Forward(client.(*net.TCPConn), n.endpoints[target].ListenAddress)
-			n.owners.markActive(source)
+			n.owners.markLostConnection(source)
 		})
 	}
 }

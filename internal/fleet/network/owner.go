@@ -1,11 +1,10 @@
 package network
 
 import (
-	"cmp"
 	"fmt"
 	"net"
 	"os"
-	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,8 +26,12 @@ type process struct {
 	// mutex is held while the process starts, since it can dial before its ID is known.
 	mutex sync.Mutex
 	id    int
-	// lastActivity orders the search: a node that just started or lost a connection is the likeliest dialer.
-	lastActivity atomic.Int64
+	// hasLostConnection marks a process that may have replaced a socket, which keeps its descriptor count.
+	hasLostConnection atomic.Bool
+
+	// The table's mutex guards these, which describe the last indexDescriptors.
+	indexTime       time.Time
+	descriptorCount int64
 }
 
 func newOwnerTable(nodeCount int) *ownerTable {
@@ -40,64 +43,71 @@ func (t *ownerTable) registerProcess(nodeIndex int, start func() (int, error)) (
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.id, err = start()
-	t.markActive(nodeIndex)
 	return err
 }
 
-func (t *ownerTable) markActive(nodeIndex int) {
-	t.processes[nodeIndex].lastActivity.Store(time.Now().UnixNano())
+func (t *ownerTable) markLostConnection(nodeIndex int) {
+	t.processes[nodeIndex].hasLostConnection.Store(true)
 }
 
+// findOwner searches the likely processes first. It skips those that were indexed
+// after the connection arrived, so a backlog of connections shares one full search.
 func (t *ownerTable) findOwner(accepted *net.TCPConn) (nodeIndex int, err error) {
-	inode, err := findSocketInode(accepted.RemoteAddr().(*net.TCPAddr), accepted.LocalAddr().(*net.TCPAddr))
-	if err != nil {
-		return 0, err
-	}
-	socket := fmt.Sprintf("socket:[%d]", inode)
+	arrivalTime := time.Now()
+	source, destination := accepted.RemoteAddr().(*net.TCPAddr), accepted.LocalAddr().(*net.TCPAddr)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.nodeBySocket) > maxCachedSockets {
 		clear(t.nodeBySocket)
-	}
-	nodeIndex, isFound := t.nodeBySocket[socket]
-	for candidates := t.listCandidates(); !isFound; candidates = candidates[1:] {
-		if len(candidates) == 0 {
-			return 0, fmt.Errorf("no node has %s open", socket)
+		for index := range t.processes {
+			t.processes[index].indexTime = time.Time{}
 		}
-		t.indexDescriptors(candidates[0])
-		nodeIndex, isFound = t.nodeBySocket[socket]
 	}
-	t.markActive(nodeIndex)
-	return nodeIndex, nil
+	for _, mustIndex := range []func(*process) bool{nil, (*process).isLikelyDialer, func(*process) bool { return true }} {
+		for index := 0; mustIndex != nil && index < len(t.processes); index++ {
+			if p := &t.processes[index]; p.indexTime.Before(arrivalTime) && mustIndex(p) {
+				t.indexDescriptors(index)
+			}
+		}
+		// This fails once the dialer has given up, which spares the next search.
+		inode, err := findSocketInode(source, destination)
+		if err != nil {
+			return 0, err
+		}
+		if nodeIndex, isFound := t.nodeBySocket[fmt.Sprintf("socket:[%d]", inode)]; isFound {
+			return nodeIndex, nil
+		}
+	}
+	return 0, fmt.Errorf("no node has the socket from %s open", source)
 }
 
-func (t *ownerTable) listCandidates() []int {
-	activityTimes := make([]int64, len(t.processes))
-	candidates := make([]int, len(t.processes))
-	for index := range t.processes {
-		candidates[index], activityTimes[index] = index, t.processes[index].lastActivity.Load()
-	}
-	slices.SortFunc(candidates, func(a, b int) int { return cmp.Compare(activityTimes[b], activityTimes[a]) })
-	return candidates
+func (p *process) getDescriptorDirectory() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return fmt.Sprintf("/proc/%d/fd", p.id)
+}
+
+// isLikelyDialer costs one system call, whereas indexing costs one per descriptor.
+// Since Linux 6.2 the size of the directory is the number of descriptors.
+func (p *process) isLikelyDialer() bool {
+	info, err := os.Stat(p.getDescriptorDirectory())
+	return err == nil && (info.Size() != p.descriptorCount || p.hasLostConnection.Load())
 }
 
 // indexDescriptors ignores errors, since processes exit and descriptors close at any time.
 func (t *ownerTable) indexDescriptors(nodeIndex int) {
 	p := &t.processes[nodeIndex]
-	p.mutex.Lock()
-	processID := p.id
-	p.mutex.Unlock()
-	if processID == 0 {
-		return
-	}
-	directory, err := os.OpenRoot(fmt.Sprintf("/proc/%d/fd", processID))
+	p.indexTime = time.Now()
+	p.hasLostConnection.Store(false)
+	directory, err := os.OpenRoot(p.getDescriptorDirectory())
 	if err != nil {
 		return
 	}
 	defer directory.Close()
 	entries, _ := os.ReadDir(directory.Name())
+	p.descriptorCount = int64(len(entries))
 	for _, entry := range entries {
-		if target, err := directory.Readlink(entry.Name()); err == nil {
+		if target, err := directory.Readlink(entry.Name()); err == nil && strings.HasPrefix(target, "socket:") {
 			t.nodeBySocket[target] = nodeIndex
 		}
 	}
