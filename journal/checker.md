@@ -1,0 +1,63 @@
+# Checking the promises from outside
+
+## Problem
+
+The promises concern what clients see while nodes fail. A checker that read blocks or reused the merge would share
+the product's mistakes, so this one gets only requests, responses and status counters.
+
+## Causality without the DAG
+
+A block links all of its writer's heads. So a write depends on every write that its node had acknowledged or shown
+before the request was sent. That order is a subset of the true one, which makes each reported violation real.
+
+| Option | Result |
+|---|---|
+| Export the history and replay it | Not built: it checks the product against its own links. |
+| A vector clock per write | Not built: 1,000 authors times 150,000 writes is 600 MB. |
+| Each write stores a prefix length of its node's list of known writes; each replica keeps one cursor per author | Kept. The work per replica is linear in the record. |
+
+Watching every key on 1,000 nodes would be 250,000 events/s, more work than the sync under test. Instead all nodes watch
+a few trace keys a second. A trace depends on everything before it, so it still raises the minimum version of all earlier keys.
+
+Three cases would give false alarms, and each has a unit test. A watch event can be overtaken by a later get, so it is
+compared only with earlier events. A scan's own content binds that scan but not the reads that overlap it. A write without
+a response may take effect at any later time.
+
+A wiped disk destroys unreplicated writes. Excusing them would also excuse real losses, so the harness waits for
+`unreplicated_blocks` to reach 0 first and excuses nothing.
+
+## Per-node links with discovery on
+
+A proxy per configured peer misses the addresses that nodes discover, and a proxy per relay cannot tell who dialed. Network
+namespaces or a user ID per node would tell, but need root. The harness advertises loopback proxies and finds the dialer
+from the socket's inode (`sock_diag`) and `/proc/PID/fd`.
+
+The first search went through the processes by recent activity. That was enough at 305 nodes. At 1,000 nodes with about 50
+sstables open in each, the harness used 2 cores and its descriptors grew from 8,000 to 16,500 in 130 s. A connection whose
+dialer had given up cost a search of every process, which delayed the next. Now waiting connections share a search, and
+processes whose descriptor count has changed go first.
+
+## Wrong guesses
+
+- Polling `unreplicated_blocks` to time the upload after an outage gave 10 to 20 s. Under steady writes it is seldom 0.
+  A trace written at the end of the outage replaced it.
+- Failover was first timed to the next trace write whenever that came, and gave 42 s in an idle phase.
+
+## Does the checker fail?
+
+| Defect | Reported as |
+|---|---|
+| A block above a gap is merged | A get lacks a version that a visible write depends on; the final states differ under equal heads. |
+| A fetch resumes 20 blocks early | 10,030 blocks received, 20 of them again. |
+
+## First findings
+
+All runs were on one 32-core machine that other work also loaded, so their timings are upper bounds. None of the completed
+runs, at 2 to 305 nodes, had a lost write, a gap or a read that went backwards.
+
+| Scenario | Finding |
+|---|---|
+| `all-faults` | Two tablets got about 440 duplicates each, 1.027 copies, right after leaving a stalled source. |
+| `no-relay-100` | Two peers at 1.020 and 1.024 copies. |
+| `reconnect-storm-100` | Own writes reached a relay after 3.5 s at the median and 6.9 s at most. |
+| `relay-failure-100` | Failover took up to 3.9 s after a kill and 9.2 s after a pause. |
