@@ -60,9 +60,12 @@ func (d *dataset) startRelay(ctx context.Context, name string, cpus []int) (*rel
 }
 
 func (d *dataset) startRelayIn(ctx context.Context, directory string, cpus []int) (*relay, error) {
-	node, err := d.newNode(ctx, filepath.Base(directory), "relay", nodeprocess.Config{
-		DataDirectory: directory, ExtraArguments: []string{"--force-ready"}, Limits: nodeprocess.Limits{CPUs: cpus},
-	})
+	config := nodeprocess.Config{DataDirectory: directory, ExtraArguments: []string{"--force-ready"}, Limits: nodeprocess.Limits{CPUs: cpus}}
+	if !d.build.env.allowSnapshots {
+		// A snapshot skips the overwritten blocks, so it would hide the speed of block transfer. See journal/baseline.md.
+		config.ExtraArguments = append(config.ExtraArguments, "--snapshot-min-bytes=-1")
+	}
+	node, err := d.newNode(ctx, filepath.Base(directory), "relay", config)
 	if err != nil {
 		return nil, err
 	}
