@@ -288,6 +288,7 @@ func (r *Replica) update(now time.Time) {
 	}
 	previous := r.parent
 	if r.updateTree(now); r.parent != previous {
+		r.logSource()
 		// Their pacers have changed.
 		for _, s := range []*Session{previous, r.parent} {
 			if s != nil && !s.failed {
@@ -298,6 +299,9 @@ func (r *Replica) update(now time.Time) {
 	r.updateDownload(now)
 	for _, next := range r.scheduler.decide(now) {
 		s := next.peer.owner
+		if next.kind != actionCheckCover {
+			r.logger.Debug("fetch scheduled", "action", next.kind, "peer", s.peer.Name, "relation", s.fetch.relation)
+		}
 		switch next.kind {
 		case actionStartExclusive, actionStartShared:
 			s.startFetch(now, next.kind == actionStartExclusive, s.fetch.relation != RelationStandby)

@@ -94,6 +94,10 @@ const (
 	actionAbort
 )
 
+func (k actionKind) String() string {
+	return [...]string{"start exclusive", "start shared", "stop", "check cover", "abort"}[k]
+}
+
 type action struct {
 	kind          actionKind
 	peer, subject *fetchState

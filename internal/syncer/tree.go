@@ -183,3 +183,11 @@ func (r *Replica) compareSources(a, b *Session) int {
 		preferIf(func(s *Session) bool { return s == r.parent }),
 	)
 }
+
+func (r *Replica) logSource() {
+	name := ""
+	if r.parent != nil {
+		name = r.parent.peer.Name
+	}
+	r.logger.Debug("source changed", "source", name, "root_rank", r.route.path[0], "cost", r.route.cost)
+}
