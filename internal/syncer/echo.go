@@ -14,7 +14,9 @@ func (r *Replica) recordMerge(merged *store.LogPack, source any) {
 	from, _ := source.(*Session)
 	if from == nil || from.fetch.isBulk {
 		for _, s := range r.sessions {
-			if s != from {
+			// A tablet that follows a relay ends that stream itself before it fetches from a standby.
+			isLeaf := r.config.IsRelay && !s.peer.IsRelay && s.fetch.relation == RelationSubscriber
+			if s != from && !isLeaf {
 				s.send.suspectEnd = merged.Range().End
 			}
 		}

@@ -8,8 +8,13 @@ import (
 // An idle connection sends one byte per interval. A tree edge carries the live
 // traffic, so its silence must be noticed soon; the others are kept cheap.
 const (
-	treeKeepaliveInterval    = 2 * time.Second
-	treeSilenceTimeout       = 5500 * time.Millisecond
+	treeKeepaliveInterval = 2 * time.Second
+	treeSilenceTimeout    = 5500 * time.Millisecond
+	// Bytes between relays are cheap, and a silent relay there stalls many tablets.
+	relayKeepaliveInterval = 500 * time.Millisecond
+	relaySilenceTimeout    = 3 * time.Second
+	// probeTimeout ends a standby that does not answer when it is needed as a source.
+	probeTimeout             = 2 * time.Second
 	standbyKeepaliveInterval = 10 * time.Second
 	standbySilenceTimeout    = 25 * time.Second
 	pingInterval             = 30 * time.Second
@@ -19,8 +24,10 @@ type keepaliveState struct {
 	lastSent, lastPing time.Time
 	// relationSince restarts the silence timeout, since the peer learns of a new relation later.
 	relationSince time.Time
-	pingNumber    uint64
-	roundTrip     time.Duration
+	// probedAt is when the peer was last asked for a sign of life.
+	probedAt   time.Time
+	pingNumber uint64
+	roundTrip  time.Duration
 }
 
 func (s *Session) sendPing(now time.Time) {
@@ -42,15 +49,35 @@ func (s *Session) checkKeepalive(now time.Time) {
 	interval, timeout := standbyKeepaliveInterval, standbySilenceTimeout
 	if s.fetch.relation != RelationStandby {
 		interval, timeout = treeKeepaliveInterval, treeSilenceTimeout
+		if s.peer.IsRelay && s.replica.config.IsRelay {
+			interval, timeout = relayKeepaliveInterval, relaySilenceTimeout
+		}
 	}
 	timeout += 2 * s.keepalive.roundTrip
 	switch {
 	case min(now.Sub(s.getLastReceived()), now.Sub(s.keepalive.relationSince)) > timeout:
 		s.abort(fmt.Errorf("peer was silent for %v", timeout.Round(time.Millisecond)))
+	case s.isProbeOpen() && now.Sub(s.keepalive.probedAt) > probeTimeout+4*s.keepalive.roundTrip:
+		s.abort(fmt.Errorf("peer did not answer a ping within %v", probeTimeout))
 	case now.Sub(s.keepalive.lastPing) >= pingInterval:
 		s.sendPing(now)
 	case now.Sub(s.keepalive.lastSent) >= interval && len(s.outbox) == 0:
 		s.queue(&Message{kind: kindKeepalive})
+	}
+}
+
+// isResponsive reports whether the peer has sent anything within maxSilence, plus two round trips.
+func (s *Session) isResponsive(now time.Time, maxSilence time.Duration) bool {
+	return !s.failed && now.Sub(s.getLastReceived()) <= maxSilence+2*s.keepalive.roundTrip
+}
+
+func (s *Session) isProbeOpen() bool { return s.keepalive.probedAt.After(s.getLastReceived()) }
+
+// probeLiveness makes a live peer send something, and ends the session of a dead one soon.
+func (s *Session) probeLiveness(now time.Time) {
+	if !s.isProbeOpen() {
+		s.keepalive.probedAt = now
+		s.sendPing(now)
 	}
 }
 

@@ -203,6 +203,7 @@ func (s *Session) grantClaim(ids []block.ID, stored []bool) bool {
 			continue
 		}
 		if !r.scheduler.allowsClaims() {
+			s.fetch.wasRefused = true
 			return false
 		}
 		if owner := r.claims[id]; owner != nil && owner != s || len(r.claims) >= maxClaims {

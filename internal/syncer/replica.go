@@ -63,7 +63,6 @@ type Replica struct {
 	config    Config
 	store     *store.Store
 	logger    *slog.Logger
-	rank      uint64
 	startedAt time.Time
 
 	source    source
@@ -98,8 +97,11 @@ type Replica struct {
 	pins        []*pinnedView
 	pruning     *pruning
 
-	parent          *Session
-	route           route
+	parent *Session
+	rank   uint64
+	route  route
+	// rootSince is when the root of route last changed.
+	rootSince       time.Time
 	holdDown        holdDown
 	preferredSource string
 
@@ -125,7 +127,8 @@ type pacer struct {
 func New(now time.Time, config Config) (*Replica, error) {
 	r := &Replica{
 		config: config, store: config.Store, logger: config.Logger,
-		rank: computeRank(config.Name, config.IsRelay), startedAt: now,
+		startedAt:           now,
+		scheduler:           scheduler{isRelay: config.IsRelay},
 		source:              source{store: config.Store, synchronous: config.Synchronous, hung: make(map[any]struct{})},
 		counters:            counterSet{unsaved: make(map[string]deviceCounter)},
 		bulkSlots:           make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
@@ -140,6 +143,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		generation:          config.Store.View().Generation,
 		maintenanceRequests: make(chan struct{}, 1),
 	}
+	r.renewRank(now)
 	if r.logger == nil {
 		r.logger = slog.New(slog.DiscardHandler)
 	}

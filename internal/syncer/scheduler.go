@@ -14,6 +14,9 @@ import (
 const (
 	// repairDelay is how long the tree gets to deliver what a standby has announced.
 	repairDelay = 2 * time.Second
+	// crossRoleRepairDelay applies between a tablet and a relay. It outlasts the failover
+	// among relays, during which every tablet's standby has blocks that its source lacks.
+	crossRoleRepairDelay = 5 * time.Second
 	// maxRepairDelay ends the wait for a source that has those blocks and is slow to send them.
 	maxRepairDelay = 8 * time.Second
 	timeSlice      = 2 * time.Second
@@ -57,6 +60,8 @@ type fetchState struct {
 	hasOffer, fillsGap, isFarAhead bool
 	offerSince                     time.Time
 	hasClaims, lostClaim           bool
+	// wasRefused says that a claim arrived while another fetch held the token or waited for it.
+	wasRefused bool
 	// isOutdated says that the replica has pruned since the fetch started.
 	isOutdated bool
 
@@ -104,7 +109,10 @@ type action struct {
 }
 
 type scheduler struct {
-	peers []*fetchState
+	isRelay bool
+	peers   []*fetchState
+	// nextRepair lets the tree run between two fetches from standbys, each of which interrupts the source.
+	nextRepair time.Time
 	// holder has the token. successor gets it next, if it still needs it.
 	holder, successor *fetchState
 	// isWaiting says that a catch-up has waited since waitingSince for claimed blocks or a stopping fetch.
@@ -183,7 +191,7 @@ func (s *scheduler) recordEnd(now time.Time, peer *fetchState, reason endReason)
 	s.finishCatchUp(now, peer, peer.phase == phaseCatchingUp && reason == endDone)
 	peer.phase = phaseIdle
 	switch {
-	case reason == endDeferred && peer.lostClaim:
+	case reason == endDeferred && (peer.lostClaim || peer.wasRefused && s.allowsClaims()):
 		peer.notBefore = now.Add(claimRetryDelay)
 	case reason == endDeferred:
 		peer.needsToken = true
@@ -199,6 +207,9 @@ func (s *scheduler) recordEnd(now time.Time, peer *fetchState, reason endReason)
 func (s *scheduler) finishCatchUp(now time.Time, peer *fetchState, isComplete bool) {
 	if peer.isBulk && now.Sub(peer.startedAt) >= timeSlice {
 		peer.rate = peer.computeRate(now)
+	}
+	if peer.isBulk && peer.relation == RelationStandby {
+		s.nextRepair = now.Add(repairDelay)
 	}
 	if peer.isBulk && isComplete {
 		// What the others had in common with this peer is here now, so the rest may be small enough to claim.
@@ -285,7 +296,7 @@ func (s *scheduler) requiresToken(peer *fetchState) bool {
 func (s *scheduler) start(now time.Time, peer *fetchState, kind actionKind) {
 	peer.phase, peer.isBulk, peer.startedAt, peer.lastProgress = phaseCatchingUp, kind == actionStartExclusive, now, now
 	peer.needsToken, peer.lostClaim, peer.hasOffer, peer.fillsGap, peer.coveredBy = false, false, false, false, nil
-	peer.byteCount, peer.blockCount, peer.duplicateCount, peer.isOvertaken = 0, 0, 0, false
+	peer.byteCount, peer.blockCount, peer.duplicateCount, peer.isOvertaken, peer.wasRefused = 0, 0, 0, false, false
 	s.actions = append(s.actions, action{kind: kind, peer: peer})
 }
 

@@ -77,6 +77,9 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if peer.IsRelay && !slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.peer.IsRelay && other.isResponsive(now, standbySilenceTimeout) }) {
+		r.renewRank(now)
+	}
 	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
 	r.scheduler.add(&s.fetch)
 	s.fetch.owner, s.keepalive.lastSent = s, now
@@ -209,6 +212,7 @@ func (s *Session) handleControl(now time.Time, m *Message) (changed bool, err er
 		s.queue(&Message{kind: kindPong, number: m.number})
 	case kindPong:
 		s.handlePong(now, m.number)
+		return true, nil
 	case kindHeadsRequest:
 		s.sendHeads()
 	case kindHeads:

@@ -18,7 +18,7 @@ func (s *scheduler) grantToken(now time.Time) {
 	}
 	next := s.successor
 	if next == nil || !next.canStart(now) || !s.requiresToken(next) {
-		next = s.findCandidate(now, func(peer *fetchState) bool {
+		next = s.findByPriority(now, func(peer *fetchState) bool {
 			return peer.relation != RelationStandby || s.isRepairDue(now, peer, source, isTreeActive)
 		})
 	}
@@ -44,6 +44,36 @@ func (s *scheduler) grantToken(now time.Time) {
 	s.start(now, next, actionStartExclusive)
 }
 
+// getPriority is lowest for the peer whose stream carries the most. While a tree edge
+// waits for the token, every standby has an offer, so serving those first never ends.
+func (f *fetchState) getPriority() int {
+	priority := 0
+	switch f.relation {
+	case RelationSource:
+		return 0
+	case RelationSubscriber:
+		priority = 1
+	case RelationStandby:
+		priority = 3
+	}
+	if !f.owner.peer.IsRelay {
+		priority++
+	}
+	return priority
+}
+
+const priorityCount = 5
+
+// findByPriority is findCandidate among the accepted peers of the lowest priority value.
+func (s *scheduler) findByPriority(now time.Time, accept func(*fetchState) bool) *fetchState {
+	for priority := range priorityCount {
+		if found := s.findCandidate(now, func(peer *fetchState) bool { return peer.getPriority() == priority && accept(peer) }); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
 // findCandidate returns the accepted peer that has waited longest for the token, the source first among equals.
 func (s *scheduler) findCandidate(now time.Time, accept func(*fetchState) bool) *fetchState {
 	var best *fetchState
@@ -62,12 +92,17 @@ func (s *scheduler) findCandidate(now time.Time, accept func(*fetchState) bool) 
 
 // isRepairDue reports whether the tree has failed to deliver the offer of a standby.
 func (s *scheduler) isRepairDue(now time.Time, standby, source *fetchState, isTreeActive bool) bool {
-	age := now.Sub(standby.offerSince)
+	age, delay := now.Sub(standby.offerSince), repairDelay
+	if standby.owner.peer.IsRelay != s.isRelay {
+		delay = crossRoleRepairDelay
+	}
 	switch {
-	case !isTreeActive || age >= maxRepairDelay:
+	case !isTreeActive:
 		return true
-	case age < repairDelay && !standby.fillsGap:
+	case !standby.fillsGap && (age < delay || now.Before(s.nextRepair)):
 		return false
+	case age >= maxRepairDelay:
+		return true
 	case source == nil:
 		return true
 	default:
@@ -96,7 +131,7 @@ func (s *scheduler) considerPreemption(now time.Time) {
 		return
 	}
 	if holder.isStalled(now) {
-		if s.successor = s.findCandidate(now, func(*fetchState) bool { return true }); s.successor != nil {
+		if s.successor = s.findByPriority(now, func(*fetchState) bool { return true }); s.successor != nil {
 			holder.notBefore = now.Add(failureDelay)
 			s.stop(now, holder)
 			s.release(holder)
@@ -107,7 +142,12 @@ func (s *scheduler) considerPreemption(now time.Time) {
 	if elapsed < timeSlice {
 		return
 	}
-	s.successor = s.findCandidate(now, func(peer *fetchState) bool {
+	// Time slices rotate among all peers, but a standby hands back to the tree first.
+	find := s.findCandidate
+	if holder.relation == RelationStandby {
+		find = s.findByPriority
+	}
+	s.successor = find(now, func(peer *fetchState) bool {
 		if peer.relation == RelationSubscriber && peer.needsToken && !peer.hasOffer {
 			return true
 		}
@@ -122,7 +162,8 @@ func (s *scheduler) considerPreemption(now time.Time) {
 		const minSpeedup = 1.5
 		isTrialDue := elapsed >= max(s.trialDelay, firstTrialDelay)
 		s.successor = s.findCandidate(now, func(peer *fetchState) bool {
-			return peer.hasOffer && (peer.rate > minSpeedup*holder.computeRate(now) || peer.rate == 0 && isTrialDue)
+			isCellularDetour := s.isRelay && holder.owner.peer.IsRelay && !peer.owner.peer.IsRelay
+			return peer.hasOffer && !isCellularDetour && (peer.rate > minSpeedup*holder.computeRate(now) || peer.rate == 0 && isTrialDue)
 		})
 		if s.successor != nil && s.successor.rate == 0 {
 			s.trialDelay = 2 * max(s.trialDelay, firstTrialDelay)

@@ -20,7 +20,15 @@ const (
 	// its own, since those may be stale routes to a root that has died.
 	holdDownTime = 1500 * time.Millisecond
 	// rootSettleTime is how long a better root must last before a tablet leaves its relay or carries a relay's traffic.
-	rootSettleTime = 3 * time.Second
+	// With relaySilenceTimeout it exceeds treeSilenceTimeout, so that by then no tablet advertises a dead root.
+	rootSettleTime = 4 * time.Second
+	// maxCandidateSilence is the silence after which a standby must answer a ping to become the source.
+	// Its route may be as old as standbySilenceTimeout. Under load it announces every second.
+	maxCandidateSilence = 1500 * time.Millisecond
+	// maxSourceSilence is the silence after which a tablet prefers a responsive standby to its source.
+	maxSourceSilence = 3500 * time.Millisecond
+	// rankIdentityMask selects the bits of a relay's rank that do not depend on the time.
+	rankIdentityMask = 1<<63 | 1<<31 - 1
 )
 
 // Relation is the role of a connection in the spanning tree.
@@ -71,6 +79,19 @@ func computeRank(name string, isRelay bool) uint64 {
 	return rank
 }
 
+// renewRank puts a relay that starts, or that reconnects to the other relays, behind
+// all of them. It lacks their recent blocks, and as the root it would stall the fleet.
+func (r *Replica) renewRank(now time.Time) {
+	if r.rank = computeRank(r.config.Name, r.config.IsRelay); r.config.IsRelay {
+		r.rank = r.rank&rankIdentityMask | uint64(uint32(now.Unix()))<<31
+	}
+}
+
+// isOwnRank reports whether rank is this node's, also from before renewRank.
+func (r *Replica) isOwnRank(rank uint64) bool {
+	return rank == r.rank || r.config.IsRelay && (rank^r.rank)&rankIdentityMask == 0
+}
+
 // PreferSource names the relay that a tablet should follow when it has a choice.
 func (r *Replica) PreferSource(name string) {
 	r.mutex.Lock()
@@ -107,9 +128,13 @@ func (r *Replica) updateTree(now time.Time) {
 		r.holdDown = holdDown{r.route.path[0], r.route.cost, now.Add(holdDownTime)}
 	}
 	r.parent = r.chooseSource(now)
+	previous := r.route
 	r.route = route{path: []uint64{r.rank}}
 	if r.parent != nil {
 		r.route = route{append(slices.Clone(r.parent.tree.route.path), r.rank), r.parent.tree.route.cost + r.getHopCost(r.parent)}
+	}
+	if len(previous.path) == 0 || previous.path[0] != r.route.path[0] {
+		r.rootSince = now
 	}
 	for _, s := range r.sessions {
 		relation := RelationStandby
@@ -130,20 +155,33 @@ func (r *Replica) updateTree(now time.Time) {
 }
 
 func (r *Replica) chooseSource(now time.Time) *Session {
-	var best *Session
+	var best, bestSilent *Session
+	isSourceSilent := !r.config.IsRelay && r.parent != nil && !r.parent.isResponsive(now, maxSourceSilence)
 	// A tablet stays with its relay while the relays elect a new root.
-	staysWithRelay := !r.config.IsRelay && r.parent != nil && r.parent.peer.IsRelay && r.isUsableSource(now, r.parent)
+	staysWithRelay := !r.config.IsRelay && r.parent != nil && r.parent.peer.IsRelay && r.isUsableSource(now, r.parent) && !isSourceSilent
+	// A route that was there before this node's root changed is probably about to change too.
+	hasSettled := now.Sub(r.rootSince) >= rootSettleTime && (r.parent == nil || r.parent.tree.route.path[0] == r.route.path[0] && !r.parent.failed)
 	for _, s := range r.sessions {
-		if !r.isUsableSource(now, s) {
+		if !r.isUsableSource(now, s) || s == r.parent && isSourceSilent {
 			continue
 		}
 		mustSettle := r.config.IsRelay && !s.peer.IsRelay || staysWithRelay && s.tree.route.path[0] != r.parent.tree.route.path[0]
-		if s != r.parent && mustSettle && now.Sub(s.tree.rootSince) < rootSettleTime {
+		if s != r.parent && mustSettle && (!hasSettled || now.Sub(s.tree.rootSince) < rootSettleTime) {
 			continue
 		}
-		if best == nil || r.compareSources(s, best) < 0 {
-			best = s
+		slot := &best
+		if s != r.parent && !s.isResponsive(now, maxCandidateSilence) {
+			slot = &bestSilent
 		}
+		if *slot == nil || r.compareSources(s, *slot) < 0 {
+			*slot = s
+		}
+	}
+	if bestSilent != nil && (best == nil || r.compareSources(bestSilent, best) < 0) {
+		bestSilent.probeLiveness(now)
+	}
+	if best == nil && isSourceSilent && r.isUsableSource(now, r.parent) {
+		return r.parent
 	}
 	return best
 }
@@ -151,7 +189,7 @@ func (r *Replica) chooseSource(now time.Time) *Session {
 func (r *Replica) isUsableSource(now time.Time, s *Session) bool {
 	path, cost := s.tree.route.path, s.tree.route.cost
 	if s.failed || len(path) == 0 || len(path) >= maxRouteLength || cost > (maxRouteLength-1)*tabletHopCost ||
-		path[0] >= r.rank || slices.Contains(path, r.rank) {
+		path[0] >= r.rank || slices.ContainsFunc(path, r.isOwnRank) {
 		return false
 	}
 	if now.Before(r.holdDown.until) && path[0] == r.holdDown.root {
