@@ -38,6 +38,8 @@ type DB struct {
 	db      *pebble.DB
 	options *pebble.Options
 	scratch string
+	// scheduler is nil if compactions are disabled.
+	scheduler *scheduler
 }
 
 // Iterator reads the index as it was when the iterator was created.
@@ -88,6 +90,12 @@ func Open(options Options) (*DB, error) {
 			Compression:  func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
 	}
+	var compactions *scheduler
+	if !options.DisableCompactions {
+		compactions = newScheduler()
+		configuration.Experimental.CompactionScheduler = compactions
+		configuration.FS = cancellingFS{options.FS, &compactions.closing}
+	}
 	configuration.EnsureDefaults()
 	db, err := pebble.Open(options.Directory, configuration)
 	if err != nil {
@@ -97,8 +105,15 @@ func Open(options Options) (*DB, error) {
 	if err := errors.Join(options.FS.RemoveAll(scratch), options.FS.MkdirAll(scratch, 0o700)); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	return &DB{db: db, options: configuration, scratch: scratch}, nil
+	d := &DB{db: db, options: configuration, scratch: scratch, scheduler: compactions}
+	if compactions != nil {
+		go compactions.run(d.getDepth)
+	}
+	return d, nil
 }
+
+// getDepth returns the greatest number of uncompacted runs that overlap.
+func (d *DB) getDepth() int { return int(d.db.Metrics().Levels[0].Sublevels) }
 
 // Get returns a copy of the value of key, or nil if the key is absent.
 func (d *DB) Get(key []byte) ([]byte, error) {
@@ -135,7 +150,12 @@ func (d *DB) Visit(prefix []byte, visit func(key, value []byte) error) error {
 }
 
 // Close closes the index. All iterators must be closed.
-func (d *DB) Close() error { return d.db.Close() }
+func (d *DB) Close() error {
+	if d.scheduler != nil {
+		d.scheduler.close()
+	}
+	return d.db.Close()
+}
 
 type logger struct{ log *slog.Logger }
 

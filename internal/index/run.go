@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -97,7 +98,7 @@ func (r *Run) Commit(others ...*Run) (err error) {
 		err, paths = errors.Join(err, run.err, run.finishTable()), append(paths, run.paths...)
 	}
 	if err == nil {
-		err = r.db.db.Ingest(context.Background(), paths)
+		err = r.ingest(paths)
 	}
 	if err != nil {
 		return fmt.Errorf("write index run: %w", err)
@@ -106,6 +107,20 @@ func (r *Run) Commit(others ...*Run) (err error) {
 		run.paths = nil // Ingest has moved them.
 	}
 	return nil
+}
+
+func (r *Run) ingest(paths []string) error {
+	if compactions := r.db.scheduler; compactions != nil {
+		maxDepth := maxDeferredDepth
+		if r.prefix >= ValuePrefix {
+			maxDepth = maxDeferredValueDepth
+		}
+		if r.db.getDepth() >= maxDepth+maxDeferredValueDepth {
+			time.Sleep(throttleDelay)
+		}
+		compactions.recordRun(maxDepth)
+	}
+	return r.db.db.Ingest(context.Background(), paths)
 }
 
 // Discard removes the files of a run that is not committed.

@@ -1,0 +1,112 @@
+package index
+
+import (
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A compaction waits for a burst of runs to end. That leaves the cores to a
+// catch-up, and merges the whole burst in one pass instead of rewriting it repeatedly.
+const (
+	// burstInterval is the longest pause between two runs of one burst.
+	burstInterval = 1500 * time.Millisecond
+	// A read checks one Bloom filter for each overlapping run. At these depths the
+	// filters still fit a tablet's cache, and beyond them compactions stop waiting.
+	maxDeferredDepth      = 32
+	maxDeferredValueDepth = 96
+	// throttleDelay slows runs that are maxDeferredValueDepth past their limit to a rate that compactions exceed.
+	throttleDelay = time.Second
+)
+
+// scheduler runs one compaction at a time. It is also that compaction's grant handle.
+type scheduler struct {
+	db pebble.DBForCompaction
+	// wake reports a waiting compaction or a new run, and finished the end of a compaction.
+	wake, finished chan struct{}
+	stop, stopped  chan struct{}
+	burst          atomic.Pointer[burst]
+	closing        atomic.Bool
+}
+
+// burst is the time and the depth limit of the last run.
+type burst struct {
+	lastRun  time.Time
+	maxDepth int
+}
+
+func newScheduler() *scheduler {
+	s := &scheduler{
+		wake: make(chan struct{}, 1), finished: make(chan struct{}, 1),
+		stop: make(chan struct{}), stopped: make(chan struct{}),
+	}
+	s.burst.Store(&burst{time.Now(), maxDeferredDepth})
+	return s
+}
+
+// run schedules compactions until close. getDepth returns the number of overlapping runs.
+func (s *scheduler) run(getDepth func() int) {
+	defer close(s.stopped)
+	for !s.closing.Load() {
+		var burstEnd <-chan time.Time
+		event := s.wake
+		last := s.burst.Load()
+		if delay := burstInterval - time.Since(last.lastRun); delay > 0 && getDepth() < last.maxDepth {
+			burstEnd = time.After(delay)
+		} else if waiting, _ := s.db.GetWaitingCompaction(); waiting && s.db.Schedule(s) {
+			event = s.finished
+		}
+		select {
+		case <-event:
+		case <-burstEnd:
+		case <-s.stop:
+		}
+	}
+}
+
+func (s *scheduler) recordRun(maxDepth int) {
+	s.burst.Store(&burst{time.Now(), maxDepth})
+	signal(s.wake)
+}
+
+func (s *scheduler) close() {
+	s.closing.Store(true)
+	close(s.stop)
+	<-s.stopped
+}
+
+func signal(events chan<- struct{}) {
+	select {
+	case events <- struct{}{}:
+	default:
+	}
+}
+
+func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	signal(s.wake)
+	return false, nil
+}
+
+func (s *scheduler) Register(_ int, db pebble.DBForCompaction)         { s.db = db }
+func (s *scheduler) Done()                                             { signal(s.finished) }
+func (s *scheduler) Unregister()                                       {}
+func (s *scheduler) UpdateGetAllowedWithoutPermission()                {}
+func (s *scheduler) Started()                                          {}
+func (s *scheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (s *scheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+
+// cancellingFS ends a compaction at its next table once closing is set. Pebble's Close would wait for all of it.
+type cancellingFS struct {
+	vfs.FS
+	closing *atomic.Bool
+}
+
+func (fs cancellingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.closing.Load() && strings.HasSuffix(name, ".sst") {
+		return nil, pebble.ErrCancelledCompaction
+	}
+	return fs.FS.Create(name, category)
+}
