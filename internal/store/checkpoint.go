@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -83,52 +84,78 @@ func writeLocations(run *index.Run, locations []location) {
 	}
 }
 
+// gatherCount is how many scattered memtable entries a checkpoint loads in one loop, so that their cache misses overlap.
+const gatherCount = 256
+
 func writePositions(run *index.Run, table *memtable) {
-	// An element is 40 bits of the hash over the block's index, which sorts as a plain integer.
 	order := make([]uint64, len(table.hashes))
 	for i := range order {
-		order[i] = table.hashBlock(i)&^slotIndexMask | uint64(i)
+		order[i] = table.hashBlock(i)&^elementIndexMask | uint64(i)
 	}
-	slices.Sort(order)
+	sortElements(order, make([]uint64, len(order)))
 	for i := 1; i < len(order); i++ {
-		for j := i; j > 0 && order[j-1]>>24 == order[j]>>24 &&
-			block.CompareHashes(table.hashes[order[j-1]&slotIndexMask], table.hashes[order[j]&slotIndexMask]) > 0; j-- {
+		for j := i; j > 0 && order[j-1]>>elementIndexBits == order[j]>>elementIndexBits &&
+			block.CompareHashes(table.hashes[order[j-1]&elementIndexMask], table.hashes[order[j]&elementIndexMask]) > 0; j-- {
 			order[j-1], order[j] = order[j], order[j-1]
 		}
 	}
+	var ids [gatherCount]block.ID
 	key, value := []byte{prefixPosition}, []byte(nil)
-	for _, element := range order {
-		id := table.hashes[element&slotIndexMask].ID()
-		key, value = append(key[:1], id[:]...), codec.AppendUints(value[:0], table.base+element&slotIndexMask)
-		run.Put(key, value)
+	for elements := range slices.Chunk(order, gatherCount) {
+		for i, element := range elements {
+			ids[i] = block.ID(table.hashes[element&elementIndexMask][:])
+		}
+		for i, element := range elements {
+			key, value = append(key[:1], ids[i][:]...), binary.AppendUvarint(value[:0], table.base+element&elementIndexMask)
+			run.Put(key, value)
+		}
 	}
 }
 
 func (s *Store) writeState(run *index.Run, table *memtable) {
 	order, keys := s.sortKeys(&table.state)
+	var newest [gatherCount]memtableEntry
+	var names [gatherCount][]byte
 	var changes keyChanges
 	var key, value []byte
-	for _, keyIndex := range order {
-		changes.added, changes.removed = changes.added[:0], changes.removed[:0]
-		table.collectChanges(&changes, int(keyIndex), math.MaxUint64)
-		for _, version := range changes.removed {
-			changes.added = append(changes.added, Entry{Version: version, Position: math.MaxUint64})
+	for keyIndexes := range slices.Chunk(order, gatherCount) {
+		for i, keyIndex := range keyIndexes {
+			newest[i], names[i] = table.state.entries[table.state.chains[keyIndex].live-1], keys.getKey(keyIndex)
 		}
-		slices.SortFunc(changes.added, func(a, b Entry) int {
-			return cmp.Or(a.Version.Compare(b.Version), cmp.Compare(b.Position, a.Position))
-		})
-		for i, entry := range changes.added {
-			// Only a block that supersedes a version outside its ancestry repeats one. The removal wins, as in resolve.
-			if i > 0 && entry.Version == changes.added[i-1].Version {
-				continue
-			}
-			key = appendVersionKey(key[:0], prefixState, keys.getKey(keyIndex), entry.Version)
-			if entry.Position == math.MaxUint64 {
-				run.Put(key, nil)
+		for i, keyIndex := range keyIndexes {
+			changes.added, changes.removed = changes.added[:0], changes.removed[:0]
+			if newest[i].next == 0 {
+				table.collectEntry(&changes, &newest[i])
 			} else {
-				value = entry.appendValue(value[:0])
-				run.Put(key, value)
+				table.collectChanges(&changes, int(keyIndex), math.MaxUint64)
+			}
+			for _, entry := range changes.listIndexChanges() {
+				key = appendVersionKey(key[:0], prefixState, names[i], entry.Version)
+				if entry.Position == removalPosition {
+					run.Put(key, nil)
+				} else {
+					value = entry.appendValue(value[:0])
+					run.Put(key, value)
+				}
 			}
 		}
 	}
+}
+
+// removalPosition marks a result of listIndexChanges that deletes its version.
+const removalPosition = math.MaxUint64
+
+// listIndexChanges returns one change per version, in ascending order.
+func (c *keyChanges) listIndexChanges() []Entry {
+	for _, version := range c.removed {
+		c.added = append(c.added, Entry{Version: version, Position: removalPosition})
+	}
+	if len(c.added) == 1 {
+		return c.added
+	}
+	slices.SortFunc(c.added, func(a, b Entry) int {
+		return cmp.Or(a.Version.Compare(b.Version), cmp.Compare(b.Position, a.Position))
+	})
+	// Only a block that supersedes a version outside its ancestry repeats one. The removal wins, as in resolve.
+	return slices.CompactFunc(c.added, func(a, b Entry) bool { return a.Version == b.Version })
 }

@@ -123,12 +123,8 @@ func (m *memtable) collectChanges(changes *keyChanges, index int, end uint64) {
 	}
 	limit, entries := end-m.base, m.state.entries
 	collect := func(entry *memtableEntry) {
-		switch {
-		case uint64(entry.offset) >= limit:
-		case entry.removal:
-			changes.removed = append(changes.removed, entry.version)
-		default:
-			changes.added = append(changes.added, Entry{entry.version, m.base + uint64(entry.offset), entry.operation, entry.deleted})
+		if uint64(entry.offset) < limit {
+			m.collectEntry(changes, entry)
 		}
 	}
 	for link := m.state.chains[index].live; link != 0; link = entries[link-1].next {
@@ -136,6 +132,14 @@ func (m *memtable) collectChanges(changes *keyChanges, index int, end uint64) {
 	}
 	for link := m.state.chains[index].dead; link != 0 && uint64(entries[link-1].supersededAt) >= limit; link = entries[link-1].next {
 		collect(&entries[link-1])
+	}
+}
+
+func (m *memtable) collectEntry(changes *keyChanges, entry *memtableEntry) {
+	if entry.removal {
+		changes.removed = append(changes.removed, entry.version)
+	} else {
+		changes.added = append(changes.added, Entry{entry.version, m.base + uint64(entry.offset), entry.operation, entry.deleted})
 	}
 }
 
@@ -166,11 +170,7 @@ func (s *Store) sortKeys(table *stateTable) ([]uint32, keyList) {
 		return table.sorted, keys
 	}
 	compare := func(a, b uint32) int { return bytes.Compare(keys.getKey(a), keys.getKey(b)) }
-	added := make([]uint32, len(keys.ends)-len(table.sorted))
-	for i := range added {
-		added[i] = uint32(len(table.sorted) + i)
-	}
-	slices.SortFunc(added, compare)
+	added := sortByKey(len(table.sorted), len(keys.ends), keys.getKey)
 	merged, rest := make([]uint32, 0, len(keys.ends)), table.sorted
 	for _, index := range added {
 		before, _ := slices.BinarySearchFunc(rest, index, compare)
