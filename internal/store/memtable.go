@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/norvane/dagkv/internal/block"
 )
@@ -56,24 +57,24 @@ func (m *memtable) applyMutation(change mutation) {
 
 func (m *memtable) applyMerge(merged *LogPack, at location) {
 	m.locations = append(m.locations, at)
-	hashes := merged.Hashes()
-	for i := range hashes {
-		offset := uint32(len(m.hashes))
-		m.hashes = append(m.hashes, hashes[i])
-		m.hashSlots.insert(len(m.hashes), m.hashBlock)
-		content := &merged.Blocks[i]
-		version := block.NewVersion(content.Time, &hashes[i])
-		for j := range content.Operations {
-			m.state.apply(&content.Operations[j], memtableEntry{version: version, offset: offset, operation: uint16(j)}, m.hasPrefix)
+	first := len(m.hashes)
+	m.hashes = append(m.hashes, merged.Hashes()...)
+	m.hashSlots.insertAll(first, len(m.hashes), m.hashBlock)
+	keyHashes := m.state.hashKeys(merged.Blocks)
+	for i := range merged.Blocks {
+		content, offset := &merged.Blocks[i], first+i
+		version := block.NewVersion(content.Time, &m.hashes[offset])
+		isRecent := func(prefix uint64) bool {
+			return m.hashSlots.find(prefix, func(index int) bool { return index <= offset && m.hashBlock(index) == prefix }) >= 0
 		}
+		for j := range content.Operations {
+			m.state.apply(&content.Operations[j], keyHashes[j], memtableEntry{version: version, offset: uint32(offset), operation: uint16(j)}, isRecent)
+		}
+		keyHashes = keyHashes[len(content.Operations):]
 	}
 }
 
 func (m *memtable) hashBlock(index int) uint64 { return binary.BigEndian.Uint64(m.hashes[index][:]) }
-
-func (m *memtable) hasPrefix(prefix uint64) bool {
-	return m.hashSlots.find(prefix, func(index int) bool { return m.hashBlock(index) == prefix }) >= 0
-}
 
 // findPosition returns the log position of a block. m may be nil.
 func (m *memtable) findPosition(id block.ID) (uint64, bool) {
@@ -105,19 +106,41 @@ func (t slotTable) find(hash uint64, matches func(index int) bool) int {
 	return -1
 }
 
-// insert indexes the last of count elements.
-func (t *slotTable) insert(count int, hashElement func(index int) uint64) {
-	first := count - 1
-	if count*2 > len(*t) {
-		*t, first = make(slotTable, max(64, 2*len(*t))), 0
+// insertAll indexes the elements from first up to end, which follow those that t has.
+func (t *slotTable) insertAll(first, end int, hashElement func(index int) uint64) {
+	if end*2 > len(*t) {
+		*t, first = make(slotTable, max(64, 2<<bits.Len(uint(end-1)))), 0
 	}
-	slots, mask := *t, uint64(len(*t)-1)
-	for index := first; index < count; index++ {
-		hash := hashElement(index)
-		slot := hash & mask
-		for slots[slot] != 0 {
-			slot = (slot + 1) & mask
+	var hashes [gatherCount]uint64
+	for ; first < end; first += gatherCount {
+		batch := hashes[:min(gatherCount, end-first)]
+		for i := range batch {
+			batch[i] = hashElement(first + i)
 		}
-		slots[slot] = uint32(hash>>32)&^slotIndexMask | uint32(index+1)
+		t.prefetch(batch)
+		for i, hash := range batch {
+			t.insert(first+i, hash)
+		}
 	}
+}
+
+// insert requires a free slot.
+func (t slotTable) insert(index int, hash uint64) {
+	mask := uint64(len(t) - 1)
+	slot := hash & mask
+	for t[slot] != 0 {
+		slot = (slot + 1) & mask
+	}
+	t[slot] = uint32(hash>>32)&^slotIndexMask | uint32(index+1)
+}
+
+// prefetch loads the first slot of each hash. Go has no prefetch instruction, but
+// the cache misses of a loop without branches overlap. The result keeps the loads alive.
+//
+//go:noinline
+func (t slotTable) prefetch(hashes []uint64) (sum uint32) {
+	for i := 0; i < len(hashes) && len(t) > 0; i++ {
+		sum += t[hashes[i]&uint64(len(t)-1)]
+	}
+	return sum
 }

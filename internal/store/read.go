@@ -18,12 +18,12 @@ func (s *Store) FindVersions(key []byte) ([]Entry, error) {
 // neither ahead of that position nor behind the memtables.
 func (s *Store) findVersions(key []byte, getEnd func() uint64) ([]Entry, error) {
 	var changes keyChanges
-	name := appendKeyName(make([]byte, 0, len(key)+2), prefixState, key)
+	name, keyHash := appendKeyName(make([]byte, 0, len(key)+2), prefixState, key), hashKey(key)
 	s.mutex.RLock()
 	end := getEnd()
 	for _, table := range []*memtable{s.active, s.frozen} {
 		if table != nil {
-			table.collectChanges(&changes, table.state.findKey(key), end)
+			table.collectChanges(&changes, table.state.findKey(key, keyHash), end)
 		}
 	}
 	iterator, err := s.index.NewIterator(name)

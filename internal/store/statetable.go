@@ -14,11 +14,12 @@ var keySeed = maphash.MakeSeed()
 // stateTable is the part of a memtable that maps keys to changes of their live versions.
 type stateTable struct {
 	// Key i is keyBytes[keyEnds[i-1]:keyEnds[i]]. Both only grow.
-	keyBytes []byte
-	keyEnds  []uint32
-	slots    slotTable
-	chains   []versionChains
-	entries  []memtableEntry
+	keyBytes  []byte
+	keyEnds   []uint32
+	slots     slotTable
+	chains    []versionChains
+	entries   []memtableEntry
+	keyHashes []uint64
 
 	sortMutex sync.Mutex
 	// sorted holds the first len(sorted) key indexes in key order. It is replaced, never modified.
@@ -64,20 +65,37 @@ func (l keyList) getKey(index uint32) []byte {
 	return l.bytes[l.ends[index-1]:l.ends[index]]
 }
 
-func (t *stateTable) findKey(key []byte) int {
-	keys := t.listKeys()
-	return t.slots.find(maphash.Bytes(keySeed, key), func(index int) bool { return bytes.Equal(keys.getKey(uint32(index)), key) })
+func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
+
+func (t *stateTable) findKey(key []byte, hash uint64) int {
+	return t.slots.find(hash, func(index int) bool { return bytes.Equal(t.listKeys().getKey(uint32(index)), key) })
+}
+
+// hashKeys returns the hash of each operation's key, valid until the next call, and prefetches their slots.
+func (t *stateTable) hashKeys(blocks []block.Block) []uint64 {
+	t.keyHashes = t.keyHashes[:0]
+	for i := range blocks {
+		for j := range blocks[i].Operations {
+			t.keyHashes = append(t.keyHashes, hashKey(blocks[i].Operations[j].Key))
+		}
+	}
+	t.slots.prefetch(t.keyHashes)
+	return t.keyHashes
 }
 
 // apply merges one operation without reading older state. isRecent reports
 // whether the block with a hash prefix is in this memtable.
-func (t *stateTable) apply(operation *block.Operation, entry memtableEntry, isRecent func(hashPrefix uint64) bool) {
-	index := t.findKey(operation.Key)
+func (t *stateTable) apply(operation *block.Operation, keyHash uint64, entry memtableEntry, isRecent func(hashPrefix uint64) bool) {
+	index := t.findKey(operation.Key, keyHash)
 	if index < 0 {
 		index = len(t.chains)
 		t.keyBytes = append(t.keyBytes, operation.Key...)
 		t.keyEnds, t.chains = append(t.keyEnds, uint32(len(t.keyBytes))), append(t.chains, versionChains{})
-		t.slots.insert(len(t.chains), func(index int) uint64 { return maphash.Bytes(keySeed, t.listKeys().getKey(uint32(index))) })
+		if 2*len(t.chains) <= len(t.slots) {
+			t.slots.insert(index, keyHash)
+		} else {
+			t.slots.insertAll(index, index+1, func(index int) uint64 { return hashKey(t.listKeys().getKey(uint32(index))) })
+		}
 	}
 	chains := &t.chains[index]
 	for _, version := range operation.Supersedes {
