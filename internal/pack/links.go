@@ -33,6 +33,20 @@ func (p *Pack) encodeLinks() []byte {
 	return appendSection(nil, raw)
 }
 
+// linkRun is the table indexes from top down to top - length + 1.
+type linkRun struct{ top, length uint16 }
+
+// DecodeLinks expands a run by copying from these.
+var (
+	allTrue           = slices.Repeat([]bool{true}, block.MaxParents)
+	descendingIndexes = func() (indexes [MaxTableSize]uint16) {
+		for i := range indexes {
+			indexes[i] = uint16(MaxTableSize - 1 - i)
+		}
+		return indexes
+	}()
+)
+
 // DecodeLinks decodes the parents of every block.
 func (p *Pack) DecodeLinks() error {
 	if p.HasChild != nil {
@@ -48,25 +62,27 @@ func (p *Pack) DecodeLinks() error {
 		return err
 	}
 	reader := codec.NewReader(raw)
-	parents := make([]uint16, 0, p.Len()*min(max(p.ExternalCount, 1), 64))
+	// The runs are collected first, so that parents is allocated at its size.
+	runs, linkCount := make([]linkRun, 0, len(raw)/2), 0
 	ends := make([]uint32, 1, p.Len()+1)
 	for index := range p.Len() {
-		previous, remaining := p.ExternalCount+index, min(block.MaxParents, MaxLinks-len(parents))
+		previous, remaining := p.ExternalCount+index, min(block.MaxParents, MaxLinks-linkCount)
 		for range reader.Count(block.MaxParents) {
 			top := previous - 1 - reader.Count(previous-1)
 			length := 1 + reader.Count(min(top, remaining-1))
 			if reader.Err() != nil {
 				return reader.Err()
 			}
-			parents = slices.Grow(parents, length)[:len(parents)+length]
-			for i, run := 0, parents[len(parents)-length:]; i < len(run); i++ {
-				run[i] = uint16(top - i)
-			}
+			runs, linkCount = append(runs, linkRun{uint16(top), uint16(length)}), linkCount+length
 			previous, remaining = top-length+1, remaining-length
 		}
-		ends = append(ends, uint32(len(parents)))
+		ends = append(ends, uint32(linkCount))
 	}
-	hasChild := markChildren(len(p.Table), parents)
+	parents, hasChild := make([]uint16, 0, linkCount), make([]bool, len(p.Table))
+	for _, run := range runs {
+		parents = append(parents, descendingIndexes[MaxTableSize-1-run.top:][:run.length]...)
+		copy(hasChild[run.top+1-run.length:run.top+1], allTrue)
+	}
 	// A store removes every external from its heads, so each must really be a parent.
 	if unused := slices.Index(hasChild[:p.ExternalCount], false); unused >= 0 {
 		reader.Failf("external %d is not a parent of any block", unused)
