@@ -52,9 +52,10 @@ type Pack struct {
 
 	parents    []uint16
 	parentEnds []uint32
-	// valueSizes has one entry per operation until DecodeValues consumes it.
+	// valueSizes has one entry per operation.
 	valueSizes []uint32
 	hasValues  bool
+	borrowed   *valueBuffer
 }
 
 // Len returns the number of blocks.

@@ -3,6 +3,7 @@ package pack
 import (
 	"encoding/binary"
 	"errors"
+	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -178,7 +179,9 @@ func (p *Pack) parseKeys(numbers, names, prefixes []byte) error {
 }
 
 // DecodeValues decodes the blocks completely.
-func (p *Pack) DecodeValues() error {
+func (p *Pack) DecodeValues() error { return p.decodeValuesInto(nil) }
+
+func (p *Pack) decodeValuesInto(buffer []byte) error {
 	if p.hasValues {
 		return nil
 	}
@@ -186,11 +189,40 @@ func (p *Pack) DecodeValues() error {
 		return err
 	}
 	s, _ := p.splitPayload() // DecodeKeys has checked the framing.
-	values, err := s.values.decompress()
+	values, err := s.values.decompressInto(buffer)
 	if err != nil {
 		return err
 	}
 	return p.parseValues(values)
+}
+
+// valueBuffer holds the values of a full pack. zstd takes its fastest path with room for one more block of 128 KiB.
+type valueBuffer [TargetBytes + 128<<10 + decoderSpareBytes]byte
+
+var valueBuffers = sync.Pool{New: func() any { return new(valueBuffer) }}
+
+// BorrowValues is DecodeValues into a reused buffer, if the pack is over a quarter
+// full. The pack must not be shared until ReturnValues, which ends the life of the values.
+func (p *Pack) BorrowValues() error {
+	if p.hasValues || p.RawSize() <= TargetBytes/4 {
+		return p.DecodeValues()
+	}
+	p.borrowed, _ = valueBuffers.Get().(*valueBuffer)
+	return p.decodeValuesInto(p.borrowed[:])
+}
+
+// ReturnValues undoes BorrowValues. The keys stay decoded.
+func (p *Pack) ReturnValues() {
+	if p.borrowed == nil {
+		return
+	}
+	for index := range p.Blocks {
+		for i := range p.Blocks[index].Operations {
+			p.Blocks[index].Operations[i].Value = nil
+		}
+	}
+	valueBuffers.Put(p.borrowed)
+	p.borrowed, p.hasValues = nil, false
 }
 
 func (p *Pack) parseValues(values []byte) error {
@@ -205,6 +237,6 @@ func (p *Pack) parseValues(values []byte) error {
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	p.valueSizes, p.hasValues = nil, true
+	p.hasValues = true
 	return nil
 }

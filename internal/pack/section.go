@@ -15,6 +15,9 @@ import (
 // minCompressBytes is the size below which a zstd frame costs more than it saves.
 const minCompressBytes = 128
 
+// decoderSpareBytes after its output let the decoder use its fastest copy routines.
+const decoderSpareBytes = 16
+
 var encoders = sync.Pool{New: func() any {
 	// The options are constant and valid. Containers carry their own checksums.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
@@ -50,14 +53,23 @@ func readSection(reader *codec.Reader, maxRawSize int) section {
 	return section{reader.Count(maxRawSize), reader.Bytes()}
 }
 
-func (s section) decompress() ([]byte, error) {
+func (s section) decompress() ([]byte, error) { return s.decompressInto(nil) }
+
+// decompressInto uses buffer if that has room for the section and decoderSpareBytes.
+func (s section) decompressInto(buffer []byte) ([]byte, error) {
 	if len(s.stored) == s.rawSize {
 		return s.stored, nil
 	}
 	decoder, _ := decoders.Get().(*zstd.Decoder)
 	defer decoders.Put(decoder)
-	// 16 spare bytes let the decoder use its fastest copy routines.
-	raw, err := decoder.DecodeAll(s.stored, make([]byte, 0, s.rawSize+16))
+	return s.decode(decoder, buffer)
+}
+
+func (s section) decode(decoder *zstd.Decoder, buffer []byte) ([]byte, error) {
+	if cap(buffer) < s.rawSize+decoderSpareBytes {
+		buffer = make([]byte, 0, s.rawSize+decoderSpareBytes)
+	}
+	raw, err := decoder.DecodeAll(s.stored, buffer[:0])
 	if err != nil {
 		return nil, fmt.Errorf("%w: decompress section: %w", codec.ErrMalformed, err)
 	}

@@ -2,6 +2,7 @@ package pack
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -103,7 +104,7 @@ func Parse(header, payload []byte) (*Incoming, error) {
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
-	return incoming, incoming.pack.Decode()
+	return incoming, errors.Join(incoming.pack.DecodeLinks(), incoming.pack.BorrowValues())
 }
 
 // StreamDecoder mirrors a StreamEncoder.
@@ -112,8 +113,10 @@ type StreamDecoder struct {
 }
 
 // Resolve computes the hashes of the stream's next pack and checks its digest.
+// The result has its links and keys decoded.
 func (d *StreamDecoder) Resolve(incoming *Incoming) (*Pack, error) {
 	p, reader := incoming.pack, codec.NewReader(incoming.externals)
+	defer p.ReturnValues()
 	var introduced []block.Hash
 	for externals := p.Externals(); len(externals) > 0 && reader.Err() == nil; {
 		distance := reader.Count(len(d.window.hashes))
