@@ -35,8 +35,28 @@ func (w *window) push(hash block.Hash) {
 // hashes of the blocks, which the receiver computes, and names external parents
 // as runs in the window: a token 0 and a full hash, or (distance, length - 1).
 type StreamEncoder struct {
-	window  window
-	numbers map[block.ID]uint64
+	window window
+	// The window is indexed by hash chains, newest first, which need no removal. A link is
+	// a number plus one: newest holds the first of each bucket, and older the next of each window entry.
+	newest, older []uint64
+	// forgotten is the number below which the window is not searched.
+	forgotten uint64
+}
+
+func selectBucket(hash *block.Hash) uint16 { return binary.LittleEndian.Uint16(hash[:]) % WindowSize }
+
+// findNumber returns the latest number of hash, if that is in the window.
+func (e *StreamEncoder) findNumber(hash *block.Hash) (uint64, bool) {
+	if e.newest == nil {
+		return 0, false
+	}
+	oldest := max(e.forgotten, e.window.count-uint64(len(e.window.hashes)))
+	for link := e.newest[selectBucket(hash)]; link > oldest; link = e.older[(link-1)%WindowSize] {
+		if e.window.hashes[(link-1)%WindowSize] == *hash {
+			return link - 1, true
+		}
+	}
+	return 0, false
 }
 
 // AppendHeader appends the wire form of all of p but its payload. It requires DecodeLinks.
@@ -45,7 +65,7 @@ func (e *StreamEncoder) AppendHeader(buffer []byte, p *Pack) []byte {
 	buffer = codec.AppendBytes(append(p.appendCounts(buffer), digest[:]...), p.Links)
 	var introduced []block.Hash
 	for externals := p.Externals(); len(externals) > 0; {
-		number, found := e.numbers[externals[0].ID()]
+		number, found := e.findNumber(&externals[0])
 		length := 1
 		if found {
 			for length < len(externals) && number+uint64(length) < e.window.count &&
@@ -66,23 +86,21 @@ func (e *StreamEncoder) AppendHeader(buffer []byte, p *Pack) []byte {
 
 // Knows reports whether the stream has recently carried or introduced hash.
 func (e *StreamEncoder) Knows(hash block.Hash) bool {
-	_, found := e.numbers[hash.ID()]
+	_, found := e.findNumber(&hash)
 	return found
 }
 
 // Forget makes later packs introduce their external parents again.
-func (e *StreamEncoder) Forget() { clear(e.numbers) }
+func (e *StreamEncoder) Forget() { e.forgotten = e.window.count }
 
 func (e *StreamEncoder) push(hashes []block.Hash) {
-	if e.numbers == nil {
-		e.numbers = make(map[block.ID]uint64)
+	if e.newest == nil {
+		e.newest, e.older = make([]uint64, WindowSize), make([]uint64, WindowSize)
 	}
-	for _, hash := range hashes {
-		if e.window.count >= WindowSize {
-			delete(e.numbers, e.window.hashes[e.window.count%WindowSize].ID())
-		}
-		e.numbers[hash.ID()] = e.window.count
-		e.window.push(hash)
+	for i := range hashes {
+		newest := &e.newest[selectBucket(&hashes[i])]
+		e.older[e.window.count%WindowSize], *newest = *newest, e.window.count+1
+		e.window.push(hashes[i])
 	}
 }
 
