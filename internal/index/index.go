@@ -94,7 +94,7 @@ func Open(options Options) (*DB, error) {
 	if !options.DisableCompactions {
 		compactions = newScheduler()
 		configuration.Experimental.CompactionScheduler = compactions
-		configuration.FS = cancellingFS{options.FS, &compactions.closing}
+		configuration.FS = cancellingFS{configuration.FS, &compactions.closing}
 	}
 	configuration.EnsureDefaults()
 	db, err := pebble.Open(options.Directory, configuration)

@@ -11,6 +11,9 @@ const (
 	maintenanceInterval = 500 * time.Millisecond
 	// catchUpBytesPerInterval is the merge rate above which copying values waits, to leave the cores to the catch-up.
 	catchUpBytesPerInterval = 1 << 20
+	// After an fsync of bulkSyncBytes the next one waits, so that the packs of a catch-up share it. Local writes do not wait.
+	bulkSyncBytes = 32 << 10
+	bulkSyncPause = 15 * time.Millisecond
 )
 
 // background runs the goroutines of a store that is not manual. Its zero value ignores requests.
@@ -68,12 +71,16 @@ func (s *Store) startBackground() {
 	s.background.requestMaintenance()
 	s.background.requestValueCopy()
 	s.startLoop(ctx, s.background.syncRequests, func() (bool, error) {
+		offset := s.syncedOffset.Load()
 		err := s.Sync()
 		if err != nil {
 			s.background.requestMaintenance()
 		}
 		if s.isValueCopyDue() {
 			s.background.requestValueCopy()
+		}
+		if s.syncedOffset.Load()-offset >= bulkSyncBytes {
+			sleep(ctx, bulkSyncPause)
 		}
 		return false, err
 	})
