@@ -36,6 +36,26 @@ func (s *Store) freezeLatest() error {
 	return s.freezeActive()
 }
 
+// maxMemtableUsage is how far small commits may overfill the active memtable while a checkpoint runs.
+const maxMemtableUsage = 1.25
+
+// mayOverfill reports whether a commit may go on without waiting for the running checkpoint.
+func (s *Store) mayOverfill() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.frozen != nil && s.active.getUsage(s.options.MemtableEntries) < maxMemtableUsage
+}
+
+// waitForMemtable is the back pressure on a catch-up. It waits outside commitMutex, so that local writes go on.
+func (s *Store) waitForMemtable() {
+	s.mutex.RLock()
+	isFull := s.frozen != nil && s.active.isFull(s.options.MemtableEntries)
+	s.mutex.RUnlock()
+	if isFull {
+		_ = s.checkpointFrozen() // A commit reports the failure once the memtable is overfull.
+	}
+}
+
 // checkpointFrozen moves the frozen memtable, if any, into the index in one atomic ingestion.
 func (s *Store) checkpointFrozen() error {
 	s.checkpointMutex.Lock()

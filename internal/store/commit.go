@@ -110,7 +110,7 @@ func (s *Store) makeView(generation uint64) *View {
 
 // prepareLog freezes a full memtable and opens a segment if none is open.
 func (s *Store) prepareLog() error {
-	if s.active.isFull(s.options.MemtableEntries) {
+	if s.active.isFull(s.options.MemtableEntries) && !s.mayOverfill() {
 		// Waiting for the previous checkpoint is the back pressure that bounds memory.
 		if err := s.checkpointFrozen(); err != nil {
 			return err
@@ -140,22 +140,18 @@ func (s *Store) freezeActive() error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
+	next := newMemtable(s.frontier.end, 0)
+	next.reserve(s.active) // Readers do not wait for this allocation.
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_ = s.log.close() // Its records are durable.
-	s.frozen, s.active = s.active, freezeMemtable(s.active, s.frontier, s.log.id.number)
+	next.firstSegment = s.log.id.number
+	s.active.freeze(s.frontier, next.firstSegment)
+	s.frozen, s.active = s.active, next
 	s.background.requestMaintenance()
 	return nil
-}
-
-// freezeMemtable completes table and returns its successor, which starts at nextSegment.
-func freezeMemtable(table *memtable, f *frontier, nextSegment uint64) *memtable {
-	table.endSegment, table.checkpoint = nextSegment, f.appendCheckpoint(nil)
-	next := newMemtable(f.end, nextSegment)
-	next.reserve(table)
-	return next
 }
 
 // Sync makes all commits so far durable and visible.

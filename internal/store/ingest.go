@@ -45,6 +45,7 @@ func (s *Store) Ingest(p *pack.Pack, source any, now time.Time) (IngestResult, e
 // IngestAbove is Ingest for a pack that has no block behind the horizon that ended
 // at verifiedEnd. Under any other horizon, blocks that may be pruned ones count as duplicates.
 func (s *Store) IngestAbove(verifiedEnd uint64, p *pack.Pack, source any, now time.Time) (result IngestResult, err error) {
+	s.waitForMemtable()
 	err = s.withCommitLock(func() error {
 		result, err = s.ingest(p, ingestOrigin{source: source, mayBePruned: verifiedEnd != s.frontier.horizon.End}, now)
 		return err

@@ -44,10 +44,18 @@ func (m *memtable) reserve(previous *memtable) {
 	m.state.reserve(&previous.state)
 }
 
-func (m *memtable) isFull(maxEntries int) bool {
+// freeze completes m, whose successor starts at nextSegment.
+func (m *memtable) freeze(f *frontier, nextSegment uint64) {
+	m.endSegment, m.checkpoint = nextSegment, f.appendCheckpoint(nil)
+}
+
+func (m *memtable) isFull(maxEntries int) bool { return m.getUsage(maxEntries) >= 1 }
+
+// getUsage returns the fraction of its tightest limit that m has reached.
+func (m *memtable) getUsage(maxEntries int) float64 {
 	entryCount := len(m.hashes) + len(m.state.entries) + 2*len(m.mutations) + entriesPerRecord*m.recordCount
-	return entryCount >= maxEntries || m.logBytes >= maxMemtableLogBytes ||
-		len(m.state.keyBytes)+m.mutationBytes >= maxMemtableBytes
+	return max(float64(entryCount)/float64(maxEntries), float64(m.logBytes)/maxMemtableLogBytes,
+		float64(len(m.state.keyBytes)+m.mutationBytes)/maxMemtableBytes)
 }
 
 func (m *memtable) applyMutation(change mutation) {

@@ -46,7 +46,8 @@ func (s *Store) load(lastLength int64) (*loadedState, error) {
 			length = previousLengths[i+1]
 		}
 		if loaded.frozen == nil && loaded.active.isFull(s.options.MemtableEntries) {
-			loaded.frozen, loaded.active = loaded.active, freezeMemtable(loaded.active, loaded.frontier, loaded.log.id.number)
+			loaded.active.freeze(loaded.frontier, loaded.log.id.number)
+			loaded.frozen, loaded.active = loaded.active, newMemtable(loaded.frontier.end, loaded.log.id.number)
 		}
 		if err := s.replaySegment(loaded, length); err != nil {
 			return nil, fmt.Errorf("replay %s: %w", s.getLogPath(loaded.log.id), err)
