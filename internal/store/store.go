@@ -56,7 +56,7 @@ func (o *Options) applyDefaults() {
 		o.MemtableEntries = 192 << 10
 	}
 	if o.ValueRunBytes == 0 {
-		o.ValueRunBytes = 8 << 20
+		o.ValueRunBytes = 12 << 20
 	}
 	if o.CacheBytes == 0 {
 		o.CacheBytes = 6 << 20

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/index"
 )
 
 // valueCopier copies values from the log into the index, in key order.
@@ -21,18 +23,71 @@ type valueCopier struct {
 	end atomic.Uint64
 	// pendingBytes estimates the uncompressed size of the log from end on.
 	pendingBytes atomic.Int64
+	// run keeps its buffers until the backlog is copied.
+	run valueRun
 }
 
-// valueChange writes a version's content, or removes it if content is nil.
+// valueRun is the changes of one run, in log order.
+type valueRun struct {
+	changes []valueChange
+	// data holds each change's key, followed by its encoded Content.
+	data []byte
+}
+
+// valueChange writes a version's content, or removes it if contentSize is 0.
 type valueChange struct {
-	key     []byte
-	version block.Version
-	content *block.Block
-	value   []byte
+	version                      block.Version
+	offset, keySize, contentSize uint32
 }
 
-// bytesPerValueChange is the memory of a valueChange and its decoded operation.
-const bytesPerValueChange = 200
+// bytesPerValueChange is the memory of a valueChange and of its sort elements.
+const bytesPerValueChange = 52
+
+func (r *valueRun) getSize() int { return len(r.data) + len(r.changes)*bytesPerValueChange }
+
+func (r *valueRun) getKey(index uint32) []byte {
+	return r.data[r.changes[index].offset:][:r.changes[index].keySize]
+}
+
+func (r *valueRun) addBlock(content *block.Block, version block.Version) {
+	for i := range content.Operations {
+		operation, offset := &content.Operations[i], len(r.data)
+		r.data = Content{content.Author, operation.Value}.append(append(r.data, operation.Key...))
+		keySize := uint32(len(operation.Key))
+		r.changes = append(r.changes, valueChange{version, uint32(offset), keySize, uint32(len(r.data)-offset) - keySize})
+		for _, superseded := range operation.Supersedes {
+			r.changes = append(r.changes, valueChange{superseded, uint32(offset), keySize, 0})
+		}
+	}
+}
+
+func (r *valueRun) writeTo(run *index.Run) {
+	var key []byte
+	var changes []valueChange
+	for order := sortByKey(0, len(r.changes), r.getKey); len(order) > 0; {
+		userKey := r.getKey(order[0])
+		for changes = changes[:0]; len(order) > 0 && bytes.Equal(r.getKey(order[0]), userKey); order = order[1:] {
+			changes = append(changes, r.changes[order[0]])
+		}
+		// The removal of a version sorts before its write, and cancels it.
+		slices.SortFunc(changes, func(a, b valueChange) int {
+			return cmp.Or(a.version.Compare(b.version), cmp.Compare(a.contentSize, b.contentSize))
+		})
+		for rest := changes; len(rest) > 0; {
+			first, count := rest[0], 1
+			for count < len(rest) && rest[count].version == first.version {
+				count++
+			}
+			key = appendVersionKey(key[:0], prefixValue, userKey, first.version)
+			if first.contentSize > 0 {
+				run.Put(key, r.data[first.offset+first.keySize:][:first.contentSize])
+			} else if rest[count-1].contentSize == 0 {
+				run.Put(key, nil)
+			}
+			rest = rest[count:]
+		}
+	}
+}
 
 func (s *Store) loadValueEnd() error {
 	value, err := s.index.Get([]byte(keyValueEnd))
@@ -42,9 +97,9 @@ func (s *Store) loadValueEnd() error {
 	return err
 }
 
-// isValueCopyDue leaves at most half a run uncopied, which the pack cache can hold.
+// isValueCopyDue leaves at most a third of a run uncopied, which the pack cache can hold.
 func (s *Store) isValueCopyDue() bool {
-	return s.values.end.Load() < s.View().End && s.values.pendingBytes.Load() >= int64(s.options.ValueRunBytes/2)
+	return s.values.end.Load() < s.View().End && s.values.pendingBytes.Load() >= int64(s.options.ValueRunBytes/3)
 }
 
 // copyValues copies one run of values.
@@ -55,36 +110,12 @@ func (s *Store) copyValues() error {
 	if start >= end {
 		return nil
 	}
-	changes, position, err := s.collectValueChanges(start, end)
+	position, err := s.collectValueChanges(start, end)
 	if err != nil {
 		return fmt.Errorf("copy values from log position %d: %w", start, err)
 	}
-	// The removal of a version sorts before its write, and cancels it.
-	slices.SortFunc(changes, func(a, b valueChange) int {
-		if comparison := bytes.Compare(a.key, b.key); comparison != 0 {
-			return comparison
-		}
-		if a.version != b.version {
-			return a.version.Compare(b.version)
-		}
-		return countContent(a) - countContent(b)
-	})
 	run := s.index.NewRun("values")
-	var key, value []byte
-	for len(changes) > 0 {
-		first, count := changes[0], 1
-		for count < len(changes) && changes[count].version == first.version && bytes.Equal(changes[count].key, first.key) {
-			count++
-		}
-		key = appendVersionKey(key[:0], prefixValue, first.key, first.version)
-		if first.content != nil {
-			value = Content{first.content.Author, first.value}.append(value[:0])
-			run.Put(key, value)
-		} else if changes[count-1].content == nil {
-			run.Put(key, nil)
-		}
-		changes = changes[count:]
-	}
+	s.values.run.writeTo(run)
 	run.Put([]byte(keyValueEnd), codec.AppendUints(nil, position))
 	if err := run.Commit(); err != nil {
 		return err
@@ -92,38 +123,29 @@ func (s *Store) copyValues() error {
 	s.values.end.Store(position)
 	if position == end {
 		s.values.pendingBytes.Store(0)
+		s.values.run = valueRun{}
 	}
 	return nil
 }
 
-func countContent(change valueChange) int {
-	if change.content == nil {
-		return 0
-	}
-	return 1
-}
-
-// collectValueChanges reads packs from start until a run is full, and returns the position that it reached.
-func (s *Store) collectValueChanges(start, end uint64) (changes []valueChange, position uint64, err error) {
-	size := 0
-	for position = start; position < end && size+len(changes)*bytesPerValueChange < s.options.ValueRunBytes; {
+// collectValueChanges reads packs from start until the run is full, and returns the position that it reached.
+func (s *Store) collectValueChanges(start, end uint64) (position uint64, err error) {
+	const typicalBlockBytes = 512
+	run := &s.values.run
+	run.changes, run.data = run.changes[:0], slices.Grow(run.data[:0], int(min((end-start)*typicalBlockBytes, uint64(s.options.ValueRunBytes))))
+	for position = start; position < end && run.getSize() < s.options.ValueRunBytes; {
 		source, err := s.ReadPack(position, DepthPayload)
 		if err == nil {
-			err = source.DecodeValues()
+			err = source.BorrowValues()
 		}
 		if err != nil {
-			return nil, 0, err
+			return 0, err
 		}
-		for size += source.RawSize(); position < min(end, source.Range().End); position++ {
+		for ; position < min(end, source.Range().End); position++ {
 			content := &source.Blocks[position-source.First]
-			version := block.NewVersion(content.Time, &source.Hashes()[position-source.First])
-			for _, operation := range content.Operations {
-				changes = append(changes, valueChange{operation.Key, version, content, operation.Value})
-				for _, superseded := range operation.Supersedes {
-					changes = append(changes, valueChange{key: operation.Key, version: superseded})
-				}
-			}
+			run.addBlock(content, block.NewVersion(content.Time, &source.Hashes()[position-source.First]))
 		}
+		source.ReturnValues()
 	}
-	return changes, position, nil
+	return position, nil
 }
