@@ -59,6 +59,22 @@ var comparer = func() *pebble.Comparer {
 	return &c
 }()
 
+// valueCompression is zstd at its fastest level.
+var valueCompression = func() *sstable.CompressionProfile {
+	profile := *sstable.SnappyCompression
+	profile.Name, profile.DataBlocks = "ZSTD1", sstable.BalancedCompression.DataBlocks
+	return &profile
+}()
+
+// selectSpanPolicy gives each key space its own tables, as a Run does, and keeps valueCompression to the values.
+func selectSpanPolicy(start []byte) (pebble.SpanPolicy, []byte, error) {
+	prefix := byte(firstTablePrefix - 1)
+	if len(start) > 0 {
+		prefix = max(prefix, start[0])
+	}
+	return pebble.SpanPolicy{PreferFastCompression: prefix != ValuePrefix}, []byte{prefix + 1}, nil
+}
+
 // Open opens or creates the index in options.Directory.
 func Open(options Options) (*DB, error) {
 	configuration := &pebble.Options{
@@ -71,7 +87,7 @@ func Open(options Options) (*DB, error) {
 		// Each ingestion adds a sublevel. Compacting several at once lowers write amplification.
 		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       math.MaxInt32,
-		LBaseMaxBytes:               256 << 20,
+		LBaseMaxBytes:               64 << 20,
 		MaxOpenFiles:                512,
 		MaxManifestFileSize:         4 << 20,
 		DisableAutomaticCompactions: options.DisableCompactions,
@@ -83,13 +99,17 @@ func Open(options Options) (*DB, error) {
 	configuration.Experimental.FileCacheShards = 1
 	configuration.Experimental.ReadSamplingMultiplier = -1
 	for level := range configuration.Levels {
-		configuration.TargetFileSizes[level] = 16 << 20
+		// A table has one Bloom filter, which a cache miss reads whole.
+		configuration.TargetFileSizes[level] = 4 << 20
 		configuration.Levels[level] = pebble.LevelOptions{
-			BlockSize:    8 << 10,
+			BlockSize:    16 << 10,
 			FilterPolicy: bloom.FilterPolicy(10),
-			Compression:  func() *sstable.CompressionProfile { return sstable.SnappyCompression },
+			Compression:  func() *sstable.CompressionProfile { return valueCompression },
 		}
 	}
+	configuration.Levels[0].BlockSize = 8 << 10
+	configuration.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
+	configuration.Experimental.SpanPolicyFunc = selectSpanPolicy
 	var compactions *scheduler
 	if !options.DisableCompactions {
 		compactions = newScheduler()
