@@ -26,27 +26,41 @@ var encoders = sync.Pool{New: func() any {
 }}
 
 var decoders = sync.Pool{New: func() any {
-	// The capacity limit stops a frame that expands past its declared raw size.
-	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
-		zstd.WithDecoderMaxMemory(MaxRawBytes))
+	decoder, _ := newDecoder() // The options are constant and valid.
 	return decoder
 }}
+
+func newDecoder(options ...zstd.DOption) (*zstd.Decoder, error) {
+	// The capacity limit stops a frame that expands past its declared raw size.
+	return zstd.NewReader(nil, append(options, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
+		zstd.WithDecoderMaxMemory(MaxRawBytes))...)
+}
 
 type section struct {
 	rawSize int
 	stored  []byte
 }
 
+func (s section) append(buffer []byte) []byte {
+	return codec.AppendBytes(codec.AppendUints(buffer, uint64(s.rawSize)), s.stored)
+}
+
 func appendSection(buffer, raw []byte) []byte {
-	stored := raw
-	if len(raw) >= minCompressBytes {
-		encoder, _ := encoders.Get().(*zstd.Encoder)
-		if frame := encoder.EncodeAll(raw, make([]byte, 0, len(raw)/3)); len(frame) < len(raw) {
-			stored = frame
-		}
-		encoders.Put(encoder)
+	if len(raw) < minCompressBytes {
+		return section{len(raw), raw}.append(buffer)
 	}
-	return codec.AppendBytes(codec.AppendUints(buffer, uint64(len(raw))), stored)
+	encoder, _ := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
+	return appendFrame(buffer, raw, encoder)
+}
+
+// appendFrame appends raw as a section, compressed by encoder if that is smaller.
+func appendFrame(buffer, raw []byte, encoder *zstd.Encoder) []byte {
+	stored := encoder.EncodeAll(raw, make([]byte, 0, len(raw)/3))
+	if len(stored) >= len(raw) {
+		stored = raw
+	}
+	return section{len(raw), stored}.append(buffer)
 }
 
 func readSection(reader *codec.Reader, maxRawSize int) section {
@@ -58,7 +72,7 @@ func (s section) decompress() ([]byte, error) { return s.decompressInto(nil) }
 // decompressInto uses buffer if that has room for the section and decoderSpareBytes.
 func (s section) decompressInto(buffer []byte) ([]byte, error) {
 	if len(s.stored) == s.rawSize {
-		return s.stored, nil
+		return s.stored, nil // Taking a decoder may allocate one.
 	}
 	decoder, _ := decoders.Get().(*zstd.Decoder)
 	defer decoders.Put(decoder)
@@ -66,6 +80,9 @@ func (s section) decompressInto(buffer []byte) ([]byte, error) {
 }
 
 func (s section) decode(decoder *zstd.Decoder, buffer []byte) ([]byte, error) {
+	if len(s.stored) == s.rawSize {
+		return s.stored, nil
+	}
 	if cap(buffer) < s.rawSize+decoderSpareBytes {
 		buffer = make([]byte, 0, s.rawSize+decoderSpareBytes)
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 )
@@ -13,7 +15,7 @@ import (
 const WindowSize = 2048
 
 // MaxStreamHeaderBytes limits what StreamEncoder.AppendHeader appends.
-const MaxStreamHeaderBytes = MaxTableSize*ExternalBytes + MaxLinkBytes + 64
+const MaxStreamHeaderBytes = MaxTableSize*ExternalBytes + MaxLinkBytes + dictionaryBytes + 64
 
 // window numbers every hash that a stream has introduced or carried. The last
 // WindowSize of them can be named by that number.
@@ -41,6 +43,10 @@ type StreamEncoder struct {
 	newest, older []uint64
 	// forgotten is the number below which the window is not searched.
 	forgotten uint64
+
+	// dictionary is what the receiver has. lostBytes is what a newer one would have saved so far.
+	dictionary *dictionary
+	lostBytes  int
 }
 
 func selectBucket(hash *block.Hash) uint16 { return binary.LittleEndian.Uint16(hash[:]) % WindowSize }
@@ -61,8 +67,12 @@ func (e *StreamEncoder) findNumber(hash *block.Hash) (uint64, bool) {
 
 // AppendHeader appends the wire form of all of p but its payload. It requires DecodeLinks.
 func (e *StreamEncoder) AppendHeader(buffer []byte, p *Pack) []byte {
+	return e.appendHeader(buffer, p, []byte{modePlain})
+}
+
+func (e *StreamEncoder) appendHeader(buffer []byte, p *Pack, mode []byte) []byte {
 	digest := p.computeDigest()
-	buffer = codec.AppendBytes(append(p.appendCounts(buffer), digest[:]...), p.Links)
+	buffer = append(codec.AppendBytes(append(p.appendCounts(buffer), digest[:]...), p.Links), mode...)
 	var introduced []block.Hash
 	for externals := p.Externals(); len(externals) > 0; {
 		number, found := e.findNumber(&externals[0])
@@ -111,23 +121,25 @@ type Incoming struct {
 	externals []byte
 }
 
-// Parse decompresses a pack. It needs no stream state, so it can run ahead of
-// StreamDecoder.Resolve on another goroutine.
-func Parse(header, payload []byte) (*Incoming, error) {
+// StreamDecoder mirrors a StreamEncoder. Each pack goes through Parse and then
+// Resolve, in stream order. Each of the two may have its own goroutine.
+type StreamDecoder struct {
+	// Parse owns dictionary, and Resolve owns window.
+	dictionary *zstd.Decoder
+	window     window
+}
+
+// Parse decompresses the stream's next pack.
+func (d *StreamDecoder) Parse(header, payload []byte) (*Incoming, error) {
 	reader := codec.NewReader(header)
 	incoming := &Incoming{pack: readCounts(reader)}
 	reader.Fill(incoming.digest[:])
 	incoming.pack.Links, incoming.pack.Payload = reader.Bytes(), payload
-	incoming.externals = reader.Rest()
-	if err := reader.Err(); err != nil {
+	if err := d.applyDictionary(reader, incoming.pack); err != nil {
 		return nil, err
 	}
+	incoming.externals = reader.Rest()
 	return incoming, errors.Join(incoming.pack.DecodeLinks(), incoming.pack.BorrowValues())
-}
-
-// StreamDecoder mirrors a StreamEncoder.
-type StreamDecoder struct {
-	window window
 }
 
 // Resolve computes the hashes of the stream's next pack and checks its digest.

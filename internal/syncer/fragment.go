@@ -93,7 +93,7 @@ func (s *Session) Decode(now time.Time, frame []byte) (*Message, error) {
 	if isComplete && m.flag {
 		m.chunk, err = snapshot.DecodeChunk(a.payload)
 	} else if isComplete {
-		m.incoming, err = pack.Parse(a.header, a.payload)
+		m.incoming, err = s.decoder.Parse(a.header, a.payload)
 	}
 	return m, err
 }

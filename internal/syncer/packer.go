@@ -137,28 +137,29 @@ func (p *packer) addGap(id block.ID) {
 type livePacks struct {
 	mutex   sync.Mutex
 	entries []livePack
+	sampler pack.Sampler
 }
 
 type livePack struct {
 	positions store.Range
 	// build returns nil unless the positions make exactly one pack.
-	build func() *pack.Pack
+	build func() *pack.Shared
 }
 
-func (l *livePacks) get(blocks *source, positions store.Range) *pack.Pack {
+func (l *livePacks) get(blocks *source, positions store.Range) *pack.Shared {
 	l.mutex.Lock()
 	index := slices.IndexFunc(l.entries, func(entry livePack) bool { return entry.positions == positions })
 	if index < 0 {
 		if len(l.entries) == livePackCount {
 			l.entries = slices.Delete(l.entries, 0, 1)
 		}
-		index, l.entries = len(l.entries), append(l.entries, livePack{positions, sync.OnceValue(func() *pack.Pack {
+		index, l.entries = len(l.entries), append(l.entries, livePack{positions, sync.OnceValue(func() *pack.Shared {
 			own := packer{source: blocks, pending: []store.Range{positions}}
 			built, err := own.takePack(minStoredPackBytes * 2)
 			if err != nil || len(own.pending)+len(own.gaps) > 0 || built == nil || built.RawSize() > pack.TargetBytes {
 				return nil
 			}
-			return built
+			return l.sampler.Share(built, positions.First)
 		})})
 	}
 	build := l.entries[index].build

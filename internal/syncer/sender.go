@@ -274,14 +274,14 @@ func (d *sender) applyAnswer(answer *Message) error {
 	return nil
 }
 
-func (d *sender) startPack(state sendState) (err error) {
+func (d *sender) startPack(state sendState) error {
 	r := d.session.replica
 	sizeLimit := state.getSizeLimit()
 	positions := d.packer.pending[0]
 	isSmall := d.packer.pending[len(d.packer.pending)-1].End-positions.First <= maxSharedLiveBlocks
-	var built *pack.Pack
+	var built *pack.Shared
 	if d.plan == nil && isSmall && len(d.packer.pending) == 1 && r.source.faults.Load() == nil {
-		if shared := r.livePacks.get(&r.source, positions); shared != nil && estimateWireBytes(shared) <= sizeLimit {
+		if shared := r.livePacks.get(&r.source, positions); shared != nil && estimateWireBytes(shared.Pack) <= sizeLimit {
 			built = shared
 			d.packer.skipTo(positions.End)
 		}
@@ -291,17 +291,20 @@ func (d *sender) startPack(state sendState) (err error) {
 			r.bulkSlots <- struct{}{}
 			defer func() { <-r.bulkSlots }()
 		}
-		if built, err = d.packer.takePack(sizeLimit); err != nil {
+		own, err := d.packer.takePack(sizeLimit)
+		if err != nil {
 			return err
 		}
+		built = &pack.Shared{Pack: own}
 	}
 	if len(d.packer.gaps) > 0 {
 		d.session.queueUnlocked(&Message{kind: kindGaps, ids: d.packer.gaps})
 		d.packer.gaps = nil
 	}
-	if built != nil {
-		d.reportPrunedParents(built)
-		d.current = newOutgoing(d.encoder.AppendHeader(nil, built), built.Payload, built.Len() == 1, d.request.partials)
+	if built.Pack != nil {
+		d.reportPrunedParents(built.Pack)
+		header, payload := d.encoder.EncodeShared(built)
+		d.current = newOutgoing(header, payload, built.Len() == 1, d.request.partials)
 	}
 	return nil
 }

@@ -1,0 +1,156 @@
+package pack
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// A live pack has too few values to compress well by itself. On the wire, its
+// names and values may be compressed against a sample of earlier ones. One
+// sample serves every stream of a node, so a pack is still encoded only once.
+const (
+	dictionaryBytes     = 32 << 10
+	dictionaryNameBytes = 4 << 10
+	// maxSampledValueBytes keeps one large value from filling a dictionary.
+	maxSampledValueBytes = 1 << 10
+	// dictionaryLifeBytes is the amount of live data after which a dictionary is replaced.
+	dictionaryLifeBytes = 32 << 20
+	// maxDictionaryPackBytes is the uncompressed size above which a dictionary gains nothing.
+	maxDictionaryPackBytes = 64 << 10
+	dictionaryID           = 1
+)
+
+// A stream header has one of these modes. modeNewDictionary is followed by a section.
+const (
+	modePlain = iota
+	modeDictionary
+	modeNewDictionary
+)
+
+type dictionary struct {
+	// section is the compressed content.
+	section []byte
+	encoder *zstd.Encoder
+}
+
+func newDictionary(content []byte) *dictionary {
+	// The options are valid for any content.
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true),
+		zstd.WithWindowSize(2*maxDictionaryPackBytes), zstd.WithEncoderDictRaw(dictionaryID, content))
+	return &dictionary{appendSection(nil, content), encoder}
+}
+
+// Shared is a pack that many streams send.
+type Shared struct {
+	*Pack
+	// dictionary is nil, or what compactPayload was compressed against.
+	dictionary     *dictionary
+	compactPayload []byte
+}
+
+// Sampler draws dictionaries from a node's live packs. It is safe for concurrent use.
+type Sampler struct {
+	mutex   sync.Mutex
+	current *dictionary
+	// sampledEnd follows the last block that was counted in remainingBytes or sampled.
+	sampledEnd     uint64
+	remainingBytes int
+	names, values  []byte
+}
+
+// Share prepares p, whose first block has the given log position, for StreamEncoder.EncodeShared.
+func (s *Sampler) Share(p *Pack, position uint64) *Shared {
+	if p.RawSize() > maxDictionaryPackBytes || p.DecodeValues() != nil {
+		return &Shared{Pack: p}
+	}
+	current := s.addSample(p, position)
+	if current == nil {
+		return &Shared{Pack: p}
+	}
+	payload, err := p.recompress(section.decompress, func(buffer, raw []byte) []byte { return appendFrame(buffer, raw, current.encoder) })
+	if err != nil || len(payload) >= len(p.Payload) {
+		return &Shared{Pack: p}
+	}
+	return &Shared{p, current, payload}
+}
+
+// addSample returns the dictionary that was current before p.
+func (s *Sampler) addSample(p *Pack, position uint64) *dictionary {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current, end := s.current, position+uint64(p.Len())
+	if end <= s.sampledEnd {
+		return current
+	}
+	for _, b := range p.Blocks[max(s.sampledEnd, position)-position:] {
+		if s.remainingBytes > 0 {
+			s.remainingBytes -= b.Size()
+			continue
+		}
+		for _, operation := range b.Operations {
+			if len(s.names) < dictionaryNameBytes {
+				s.names = append(append(s.names, b.Author...), operation.Key...)
+			}
+			s.values = append(s.values, operation.Value[:min(len(operation.Value), maxSampledValueBytes)]...)
+		}
+	}
+	if s.sampledEnd = end; len(s.names)+len(s.values) >= dictionaryBytes {
+		s.current = newDictionary(slices.Concat(s.names, s.values)[:dictionaryBytes])
+		s.names, s.values, s.remainingBytes = nil, nil, dictionaryLifeBytes
+	}
+	return current
+}
+
+// recompress returns the payload with its names and values passed through decompress and appendCompressed.
+func (p *Pack) recompress(decompress func(section) ([]byte, error), appendCompressed func(buffer, raw []byte) []byte) ([]byte, error) {
+	s, err := p.splitPayload()
+	if err != nil {
+		return nil, err
+	}
+	names, namesError := decompress(s.names)
+	values, valuesError := decompress(s.values)
+	payload := appendCompressed(appendCompressed(s.numbers.append(nil), names), values)
+	return codec.AppendBytes(payload, s.prefixes), cmp.Or(namesError, valuesError)
+}
+
+// EncodeShared returns the header and the payload of p for this stream. It sends
+// a dictionary once the stream has lost that many bytes without it, so a short
+// connection never pays for one.
+func (e *StreamEncoder) EncodeShared(p *Shared) (header, payload []byte) {
+	switch {
+	case p.dictionary == nil:
+	case p.dictionary == e.dictionary:
+		return e.appendHeader(nil, p.Pack, []byte{modeDictionary}), p.compactPayload
+	case e.lostBytes >= len(p.dictionary.section):
+		e.dictionary, e.lostBytes = p.dictionary, 0
+		return e.appendHeader(nil, p.Pack, append([]byte{modeNewDictionary}, p.dictionary.section...)), p.compactPayload
+	default:
+		e.lostBytes += len(p.Payload) - len(p.compactPayload)
+	}
+	return e.AppendHeader(nil, p.Pack), p.Payload
+}
+
+// applyDictionary reads the mode of a header, and makes the payload of p self-contained.
+func (d *StreamDecoder) applyDictionary(header *codec.Reader, p *Pack) (err error) {
+	mode := header.Count(modeNewDictionary)
+	if mode == modeNewDictionary {
+		if content := ReadCompressed(header, dictionaryBytes); header.Err() == nil {
+			d.dictionary, err = newDecoder(zstd.WithDecoderDictRaw(dictionaryID, content))
+		}
+	}
+	if err = errors.Join(err, header.Err()); err != nil || mode == modePlain {
+		return err
+	}
+	if d.dictionary == nil || p.RawSize() > maxDictionaryPackBytes {
+		return fmt.Errorf("%w: a pack of %d bytes cannot use a dictionary here", codec.ErrMalformed, p.RawSize())
+	}
+	p.Payload, err = p.recompress(func(s section) ([]byte, error) { return s.decode(d.dictionary, nil) }, appendSection)
+	return err
+}
