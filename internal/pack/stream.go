@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -114,39 +115,57 @@ func (e *StreamEncoder) push(hashes []block.Hash) {
 	}
 }
 
-// Incoming is a decompressed pack whose hashes are not yet known.
-type Incoming struct {
-	pack      *Pack
-	digest    block.ID
-	externals []byte
+// StreamDecoder mirrors a StreamEncoder.
+type StreamDecoder struct {
+	dictionary *zstd.Decoder
+	// resolveLast resolves the last parsed pack, and before it every earlier one. It alone uses window.
+	resolveLast func() error
+	window      window
 }
 
-// StreamDecoder mirrors a StreamEncoder. Each pack goes through Parse and then
-// Resolve, in stream order. Each of the two may have its own goroutine.
-type StreamDecoder struct {
-	// Parse owns dictionary, and Resolve owns window.
-	dictionary *zstd.Decoder
-	window     window
+// Incoming is a decompressed pack whose hashes are not yet known.
+type Incoming struct {
+	pack    *Pack
+	resolve func() error
+	// RawSize is the uncompressed size of the payload.
+	RawSize int
+}
+
+// Resolve computes the hashes of the pack and checks its digest, once. It is safe for
+// concurrent use, also with Parse. The result has its links and keys decoded.
+func (i *Incoming) Resolve() (*Pack, error) {
+	if err := i.resolve(); err != nil {
+		return nil, err
+	}
+	return i.pack, nil
 }
 
 // Parse decompresses the stream's next pack.
 func (d *StreamDecoder) Parse(header, payload []byte) (*Incoming, error) {
 	reader := codec.NewReader(header)
-	incoming := &Incoming{pack: readCounts(reader)}
-	reader.Fill(incoming.digest[:])
-	incoming.pack.Links, incoming.pack.Payload = reader.Bytes(), payload
-	if err := d.applyDictionary(reader, incoming.pack); err != nil {
+	p := readCounts(reader)
+	var digest block.ID
+	reader.Fill(digest[:])
+	p.Links, p.Payload = reader.Bytes(), payload
+	if err := d.applyDictionary(reader, p); err != nil {
 		return nil, err
 	}
-	incoming.externals = reader.Rest()
-	return incoming, errors.Join(incoming.pack.DecodeLinks(), incoming.pack.BorrowValues())
+	if err := errors.Join(p.DecodeLinks(), p.BorrowValues()); err != nil {
+		return nil, err
+	}
+	resolvePrevious := d.resolveLast
+	d.resolveLast = sync.OnceValue(func() error {
+		defer p.ReturnValues()
+		if resolvePrevious != nil && resolvePrevious() != nil {
+			return resolvePrevious()
+		}
+		return d.resolve(p, reader, digest)
+	})
+	return &Incoming{p, d.resolveLast, p.RawSize()}, nil
 }
 
-// Resolve computes the hashes of the stream's next pack and checks its digest.
-// The result has its links and keys decoded.
-func (d *StreamDecoder) Resolve(incoming *Incoming) (*Pack, error) {
-	p, reader := incoming.pack, codec.NewReader(incoming.externals)
-	defer p.ReturnValues()
+// resolve reads the externals of p from reader.
+func (d *StreamDecoder) resolve(p *Pack, reader *codec.Reader, digest block.ID) error {
 	var introduced []block.Hash
 	for externals := p.Externals(); len(externals) > 0 && reader.Err() == nil; {
 		distance := reader.Count(len(d.window.hashes))
@@ -162,20 +181,20 @@ func (d *StreamDecoder) Resolve(incoming *Incoming) (*Pack, error) {
 		externals = externals[length:]
 	}
 	if err := reader.Finish(); err != nil {
-		return nil, err
+		return err
 	}
 	if err := p.ComputeHashes(new(block.Encoder)); err != nil {
-		return nil, err
+		return err
 	}
-	if p.computeDigest() != incoming.digest {
-		return nil, fmt.Errorf("%w: the blocks do not match the pack's digest", codec.ErrMalformed)
+	if p.computeDigest() != digest {
+		return fmt.Errorf("%w: the blocks do not match the pack's digest", codec.ErrMalformed)
 	}
 	for _, hashes := range [][]block.Hash{introduced, p.Hashes()} {
 		for _, hash := range hashes {
 			d.window.push(hash)
 		}
 	}
-	return p, nil
+	return nil
 }
 
 // ExternalBytes is the most that one parent outside a pack adds to its stream header.

@@ -4,6 +4,10 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/norvane/dagkv/internal/pack"
 )
 
 // Connection is an ordered, authenticated stream of frames.
@@ -16,12 +20,28 @@ type Connection interface {
 	SetRoundTrip(time.Duration)
 }
 
-// The reader decompresses the next pack while the handler hashes and stores the
-// previous one. These limit what waits between them.
+// The reader decompresses a pack while another goroutine hashes the previous one
+// and the handler stores the one before. These limit what waits between them.
 const (
 	maxQueuedMessages = 64
-	maxPacksInMemory  = 2
+	// maxQueuedPayloadBytes is uncompressed. Two payloads of any size fit.
+	maxQueuedPayloadBytes = 6 * pack.TargetBytes
+	// A pack below minPipelinedBytes is hashed by the handler, which saves a wake-up.
+	minPipelinedBytes = 32 << 10
 )
+
+// getQueuedSize returns the share of maxQueuedPayloadBytes that m takes.
+func (m *Message) getQueuedSize() int64 {
+	switch {
+	case m.incoming != nil:
+		// Links take memory too, so a pack counts as full at least.
+		return int64(min(max(m.incoming.RawSize, pack.TargetBytes), maxQueuedPayloadBytes/2))
+	case m.hasPayload():
+		return maxQueuedPayloadBytes / 2
+	default:
+		return 0
+	}
+}
 
 const quietCheckInterval = time.Second
 
@@ -82,7 +102,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) e
 	defer abort(nil)
 	wake := make(chan struct{}, 1)
 	s := r.AddSession(time.Now(), peer, Driver{Abort: abort, Wake: func() { signal(wake) }})
-	messages, packSlots := make(chan *Message, maxQueuedMessages), make(chan struct{}, maxPacksInMemory)
+	messages, queuedBytes := make(chan *Message, maxQueuedMessages), semaphore.NewWeighted(maxQueuedPayloadBytes)
 	var group sync.WaitGroup
 	group.Go(func() {
 		<-ctx.Done()
@@ -90,7 +110,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) e
 	})
 	group.Go(func() {
 		defer close(messages)
-		abort(s.readMessages(connection, messages, packSlots))
+		abort(s.readMessages(connection, messages, queuedBytes))
 	})
 	group.Go(func() { s.writeFrames(ctx, connection, wake, abort) })
 	// The packs that arrived before a cut are stored before the next fetch can start.
@@ -101,9 +121,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) e
 				abort(err)
 			}
 		}
-		if m.hasPayload() {
-			<-packSlots
-		}
+		queuedBytes.Release(m.getQueuedSize())
 		if m.kind == kindPong {
 			connection.SetRoundTrip(s.getRoundTrip())
 		}
@@ -122,7 +140,7 @@ func (s *Session) getRoundTrip() time.Duration {
 	return s.keepalive.roundTrip
 }
 
-func (s *Session) readMessages(connection Connection, messages chan<- *Message, packSlots chan<- struct{}) error {
+func (s *Session) readMessages(connection Connection, messages chan<- *Message, queuedBytes *semaphore.Weighted) error {
 	for {
 		frame, err := connection.Receive()
 		if err != nil {
@@ -132,8 +150,9 @@ func (s *Session) readMessages(connection Connection, messages chan<- *Message, 
 		if err != nil {
 			return err
 		}
-		if m.hasPayload() {
-			packSlots <- struct{}{}
+		_ = queuedBytes.Acquire(context.Background(), m.getQueuedSize()) // The handler drains every message.
+		if m.incoming != nil && m.incoming.RawSize >= minPipelinedBytes {
+			go m.incoming.Resolve() //nolint:errcheck // The handler gets the same result.
 		}
 		messages <- m
 	}

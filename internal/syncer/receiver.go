@@ -99,7 +99,7 @@ func (s *Session) handleFragment(now time.Time, m *Message) error {
 	}
 	var result store.IngestResult
 	if m.incoming != nil {
-		p, err := s.decoder.Resolve(m.incoming)
+		p, err := m.incoming.Resolve()
 		if err != nil {
 			return err
 		}

@@ -41,7 +41,7 @@ type Session struct {
 	peer    Peer
 	driver  Driver
 
-	// Decode owns assembly, Handle owns decoder and consumedBytes, and Next owns sender.
+	// Decode owns assembly and decoder, Handle owns consumedBytes, and Next owns sender.
 	assembly      *assembly
 	decoder       pack.StreamDecoder
 	consumedBytes uint64
