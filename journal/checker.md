@@ -35,7 +35,8 @@ from the socket's inode (`sock_diag`) and `/proc/PID/fd`.
 The first search went through the processes by recent activity. That was enough at 305 nodes. At 1,000 nodes with about 50
 sstables open in each, the harness used 2 cores and its descriptors grew from 8,000 to 16,500 in 130 s. A connection whose
 dialer had given up cost a search of every process, which delayed the next. Now waiting connections share a search, and
-processes whose descriptor count has changed go first.
+processes whose descriptor count has changed go first. The descriptors then stayed at 7,200, and an idle tablet's traffic
+fell from 739 to 29 B/s, so most of that had come from the harness's slow accepts.
 
 ## Wrong guesses
 
@@ -53,11 +54,11 @@ processes whose descriptor count has changed go first.
 ## First findings
 
 All runs were on one 32-core machine that other work also loaded, so their timings are upper bounds. None of the completed
-runs, at 2 to 305 nodes, had a lost write, a gap or a read that went backwards.
+runs, at 2 to 1,000 nodes, had a lost write, a gap or a read that went backwards.
 
 | Scenario | Finding |
 |---|---|
-| `all-faults` | Two tablets got about 440 duplicates each, 1.027 copies, right after leaving a stalled source. |
+| `all-faults` | Two tablets got about 440 duplicates each, 1.027 copies, right after leaving a stalled source. With that connection closed on failover, the same scenario gave 1.000. |
 | `no-relay-100` | Two peers at 1.020 and 1.024 copies. |
 | `reconnect-storm-100` | Own writes reached a relay after 3.5 s at the median and 6.9 s at most. |
 | `relay-failure-100` | Failover took up to 3.9 s after a kill and 9.2 s after a pause. |
