@@ -79,7 +79,7 @@ func Open(options Options) (*Node, error) {
 	if n.logger == nil {
 		n.logger = slog.New(slog.DiscardHandler)
 	}
-	storeOptions := store.Options{Directory: options.DataDirectory, Logger: n.logger}
+	storeOptions := store.Options{Directory: options.DataDirectory, Author: credentials.Name, Logger: n.logger}
 	if credentials.Role == identity.RoleRelay {
 		storeOptions.CacheBytes = relayCacheBytes
 	}

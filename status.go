@@ -22,7 +22,7 @@ func (n *Node) Status() Status {
 		HeadCount: len(view.Heads), HeadsDigest: hex.EncodeToString(digest[:]),
 		MergedBlocks: view.End, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
-		PrunedBlocks: view.Horizon.End, SnapshotBytes: sync.SnapshotBytes,
+		DamagedBlocks: n.store.CountDamaged(), PrunedBlocks: view.Horizon.End, SnapshotBytes: sync.SnapshotBytes,
 		Counters: Counters{
 			BlocksReceived: sync.BlocksReceived, BlocksDuplicate: sync.BlocksDuplicate,
 			BlocksMerged: n.store.MergedCount(), WalksStarted: sync.WalksStarted, SnapshotsInstalled: sync.SnapshotsInstalled,

@@ -1,6 +1,6 @@
 // Package index is a sorted key-value file set on Pebble that changes only by
 // atomic ingestion of sorted runs. It uses neither Pebble's WAL nor its
-// memtable: the merge log is the WAL, and an ingestion is durable on return.
+// memtable: the merge log is the WAL, and an ingestion is durable once DB.Sync succeeds.
 package index
 
 import (
@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Keys that start with VersionedPrefix or a greater byte are {name, 0x00,
+// VersionedPrefix and greater bytes start keys of the form {name, 0x00,
 // suffix}, and Bloom filters cover the name alone.
 const VersionedPrefix = 's'
 
@@ -30,14 +30,18 @@ type Options struct {
 	CacheBytes int64
 	// DisableCompactions removes all background I/O, which makes a simulation repeatable.
 	DisableCompactions bool
-	Logger             *slog.Logger
+	// MustExist makes a missing index ErrCorrupt.
+	MustExist bool
+	// OnCorruption is called when a table fails a checksum or is missing.
+	OnCorruption func(error)
+	Logger       *slog.Logger
 }
 
 // DB is an open index.
 type DB struct {
 	db      *pebble.DB
 	options *pebble.Options
-	scratch string
+	catalog *catalogFS
 	// scheduler is nil if compactions are disabled.
 	scheduler *scheduler
 }
@@ -77,24 +81,32 @@ func selectSpanPolicy(start []byte) (pebble.SpanPolicy, []byte, error) {
 
 // Open opens or creates the index in options.Directory.
 func Open(options Options) (*DB, error) {
+	const format = pebble.FormatVirtualSSTables
+	catalog, err := openCatalog(options, format)
+	if err != nil {
+		return nil, fmt.Errorf("open index %s: %w", options.Directory, err)
+	}
+	d := &DB{catalog: catalog}
 	configuration := &pebble.Options{
-		FS:                 markerOrderingFS{options.FS},
+		FS:                 catalog,
 		Comparer:           comparer,
 		CacheSize:          options.CacheBytes,
 		DisableWAL:         true,
 		MemTableSize:       64 << 10,
-		FormatMajorVersion: pebble.FormatVirtualSSTables,
+		FormatMajorVersion: format,
 		// Each ingestion adds a sublevel. Compacting several at once lowers write amplification.
 		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       math.MaxInt32,
 		LBaseMaxBytes:               64 << 20,
 		MaxOpenFiles:                512,
-		MaxManifestFileSize:         4 << 20,
+		MaxManifestFileSize:         32 << 10,
 		DisableAutomaticCompactions: options.DisableCompactions,
 		DisableTableStats:           options.DisableCompactions,
 		Logger:                      logger{options.Logger},
 		// The default listener ends the process on a checksum failure; the failed read reports it instead.
-		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { options.OnCorruption(info.Details) },
+		},
 	}
 	configuration.Experimental.FileCacheShards = 1
 	configuration.Experimental.ReadSamplingMultiplier = -1
@@ -113,21 +125,25 @@ func Open(options Options) (*DB, error) {
 	var compactions *scheduler
 	if !options.DisableCompactions {
 		compactions = newScheduler()
+		configuration.EventListener.BackgroundError = func(err error) {
+			if !compactions.hasFailed.Swap(true) {
+				options.Logger.Warn("index maintenance failed and will be retried", "error", err)
+			}
+		}
 		configuration.Experimental.CompactionScheduler = compactions
 		configuration.FS = cancellingFS{configuration.FS, &compactions.closing}
 	}
 	configuration.EnsureDefaults()
-	db, err := pebble.Open(options.Directory, configuration)
-	if err != nil {
+	if d.db, err = pebble.Open(pebbleDirectory, configuration); err != nil {
+		// Pebble only lists and measures the tables as it opens.
+		if catalog.diskError.Load() == nil {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
 		return nil, fmt.Errorf("open index %s: %w", options.Directory, err)
 	}
-	scratch := options.FS.PathJoin(options.Directory, "incoming")
-	if err := errors.Join(options.FS.RemoveAll(scratch), options.FS.MkdirAll(scratch, 0o700)); err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	d := &DB{db: db, options: configuration, scratch: scratch, scheduler: compactions}
+	d.options, d.scheduler = configuration, compactions
 	if compactions != nil {
-		go compactions.run(d.getDepth)
+		go compactions.run(d.getDepth, d.Sync)
 	}
 	return d, nil
 }
@@ -138,6 +154,12 @@ func (d *DB) getDepth() int { return int(d.db.Metrics().Levels[0].Sublevels) }
 // Get returns a copy of the value of key, or nil if the key is absent.
 func (d *DB) Get(key []byte) ([]byte, error) {
 	value, closer, err := d.db.Get(key)
+	if d.catalog.blocksReads.Load() {
+		if err == nil {
+			_ = closer.Close() // It only releases the value.
+		}
+		return nil, errNotDurable
+	}
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	}
@@ -154,7 +176,11 @@ func (d *DB) NewIterator(prefix []byte) (*Iterator, error) {
 		upper = upper[:len(upper)-1]
 	}
 	upper[len(upper)-1]++
-	return d.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: upper, UseL6Filters: true})
+	iterator, err := d.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: upper, UseL6Filters: true})
+	if err == nil && d.catalog.blocksReads.Load() {
+		return nil, errors.Join(errNotDurable, iterator.Close())
+	}
+	return iterator, err
 }
 
 // Visit calls visit for each key that starts with prefix. Its arguments are valid during the call.
@@ -187,7 +213,7 @@ func (l logger) Errorf(format string, arguments ...any) {
 	l.log.Warn("index error", "detail", fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf must not return: Pebble calls it when its manifest is in an unknown state.
+// Fatalf must not return: with its manifest in memory, Pebble calls it only for a broken invariant.
 func (l logger) Fatalf(format string, arguments ...any) {
 	panic(fmt.Sprintf("index: "+format, arguments...))
 }

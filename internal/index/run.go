@@ -20,6 +20,9 @@ const maxTableBytes = 32 << 20
 // Run is a sorted set of changes that Commit applies atomically. Each first key
 // byte gets its own table, so that a compaction of one key space does not rewrite another.
 type Run struct {
+	// ChangesReads marks a run whose content the log does not have. If it is committed and not durable, reads fail until it is.
+	ChangesReads bool
+
 	db     *DB
 	name   string
 	paths  []string
@@ -66,7 +69,7 @@ func (r *Run) startTable(prefix byte) error {
 		return err
 	}
 	fs := r.db.options.FS
-	path := fs.PathJoin(r.db.scratch, fmt.Sprintf("%s-%d.sst", r.name, len(r.paths)))
+	path := fs.PathJoin(pebbleDirectory, fmt.Sprintf("%s-%d.sst", r.name, len(r.paths)))
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -90,7 +93,8 @@ func (r *Run) finishTable() error {
 	return writer.Close()
 }
 
-// Commit applies the run and others, which cover other key spaces, durably or not at all.
+// Commit applies the run and others, which cover other key spaces, completely or not at all.
+// They are durable unless the disk fails; see DB.Sync.
 func (r *Run) Commit(others ...*Run) (err error) {
 	var paths []string
 	for _, run := range append(others, r) {
@@ -98,6 +102,10 @@ func (r *Run) Commit(others ...*Run) (err error) {
 		err, paths = errors.Join(err, run.err, run.finishTable()), append(paths, run.paths...)
 	}
 	if err == nil {
+		if r.ChangesReads {
+			r.db.catalog.isChangingReads.Store(true)
+			defer r.db.catalog.isChangingReads.Store(false)
+		}
 		err = r.ingest(paths)
 	}
 	if err != nil {

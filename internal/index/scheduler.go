@@ -20,16 +20,18 @@ const (
 	maxDeferredValueDepth = 96
 	// throttleDelay slows runs that are maxDeferredValueDepth past their limit to a rate that compactions exceed.
 	throttleDelay = time.Second
+	// retryDelay follows a failure. Pebble would retry at once, which on a nearly full disk takes a core and all the free space.
+	retryDelay = 10 * time.Second
 )
 
 // scheduler runs one compaction at a time. It is also that compaction's grant handle.
 type scheduler struct {
 	db pebble.DBForCompaction
 	// wake reports a waiting compaction or a new run, and finished the end of a compaction.
-	wake, finished chan struct{}
-	stop, stopped  chan struct{}
-	burst          atomic.Pointer[burst]
-	closing        atomic.Bool
+	wake, finished     chan struct{}
+	stop, stopped      chan struct{}
+	burst              atomic.Pointer[burst]
+	closing, hasFailed atomic.Bool
 }
 
 // burst is the time and the depth limit of the last run.
@@ -47,14 +49,17 @@ func newScheduler() *scheduler {
 	return s
 }
 
-// run schedules compactions until close. getDepth returns the number of overlapping runs.
-func (s *scheduler) run(getDepth func() int) {
+// run schedules compactions until close. getDepth returns the number of overlapping runs, and
+// syncCatalog fails while the inputs of the last compaction cannot be removed.
+func (s *scheduler) run(getDepth func() int, syncCatalog func() error) {
 	defer close(s.stopped)
 	for !s.closing.Load() {
 		var burstEnd <-chan time.Time
 		event := s.wake
 		last := s.burst.Load()
-		if delay := burstInterval - time.Since(last.lastRun); delay > 0 && getDepth() < last.maxDepth {
+		if s.hasFailed.Swap(false) || syncCatalog() != nil {
+			event, burstEnd = nil, time.After(retryDelay)
+		} else if delay := burstInterval - time.Since(last.lastRun); delay > 0 && getDepth() < last.maxDepth {
 			burstEnd = time.After(delay)
 		} else if waiting, _ := s.db.GetWaitingCompaction(); waiting && s.db.Schedule(s) {
 			event = s.finished

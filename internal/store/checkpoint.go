@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -64,15 +65,17 @@ func (s *Store) checkpointFrozen() error {
 	table := s.frozen
 	s.mutex.RUnlock()
 	if table == nil {
+		s.removeSegments(0, 0)
 		return nil
 	}
 	locations, firstObsolete := table.locations, table.endSegment
 	if shouldRepack(table) {
-		var err error
-		if locations, err = s.repack(table); err != nil {
+		// Segments with a damaged record are kept as they are, and the record is repaired later.
+		if repacked, err := s.repack(table); err == nil {
+			locations, firstObsolete = repacked, table.firstSegment
+		} else if !errors.Is(err, ErrDamaged) {
 			return fmt.Errorf("repack the merge log: %w", err)
 		}
-		firstObsolete = table.firstSegment
 	}
 	run := s.index.NewRun("checkpoint")
 	run.Put([]byte(keyCheckpoint), append(codec.AppendUints(nil, table.endSegment, firstObsolete), table.checkpoint...))
@@ -90,12 +93,6 @@ func (s *Store) checkpointFrozen() error {
 	s.mutex.Unlock()
 	s.removeSegments(firstObsolete, table.endSegment)
 	return nil
-}
-
-func (s *Store) removeSegments(first, end uint64) {
-	for number := first; number < end; number++ {
-		_ = s.fs.Remove(s.getLogPath(fileID{number: number})) // The next Open tries again.
-	}
 }
 
 func writeLocations(run *index.Run, locations []location) {

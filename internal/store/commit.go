@@ -122,6 +122,10 @@ func (s *Store) prepareLog() error {
 	if s.log.file != nil {
 		return nil
 	}
+	// A replay finds this segment from the checkpoint in memory, and maybe not from an earlier one.
+	if err := s.syncIndex(); err != nil {
+		return err
+	}
 	writer, err := s.createLogFile(s.log.id, s.log.offset)
 	if err != nil {
 		return err
@@ -213,6 +217,9 @@ func (s *Store) reloadAfterFailedSync() error {
 	s.checkpointMutex.Lock()
 	s.syncMutex.Lock()
 	loaded, err := s.load(s.syncedOffset.Load())
+	if err == nil && loaded.damage != nil {
+		err = fmt.Errorf("a restart of the node salvages the log: %w", loaded.damage)
+	}
 	if err == nil {
 		s.mutex.Lock()
 		_ = s.log.close() // Its unsynced records are being discarded.

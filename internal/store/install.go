@@ -86,8 +86,8 @@ func (s *Store) InstallSnapshot(snapshot *Snapshot) error {
 func (s *Store) flushToIndex() error { return errors.Join(s.Checkpoint(), s.copyAllValues()) }
 
 func (s *Store) copyAllValues() (err error) {
-	for end := s.View().End; s.values.end.Load() < end && err == nil; {
-		err = s.copyValues()
+	for end, more := s.View().End, true; more && err == nil; {
+		more, err = s.copyValuesBelow(end)
 	}
 	return err
 }
@@ -193,6 +193,7 @@ func (in *installation) switchOver(states, values *index.Run) error {
 	defer s.values.mutex.Unlock()
 	nextSegment := table.firstSegment + 1
 	run := s.index.NewRun("snapshot")
+	run.ChangesReads = true
 	run.Put([]byte(keyCheckpoint), next.appendCheckpoint(codec.AppendUints(nil, nextSegment, nextSegment)))
 	for _, change := range []mutation{next.horizon.makeMutation(), next.replication.makeMutation(), next.staging.makeMutation()} {
 		run.Put([]byte(change.key), change.value)
@@ -203,7 +204,7 @@ func (in *installation) switchOver(states, values *index.Run) error {
 	writePositions(run, table)
 	run.DeleteRange([]byte{prefixLocation}, []byte{prefixLocation + 1})
 	writeLocations(run, table.locations)
-	values.Put([]byte(keyValueEnd), codec.AppendUints(nil, next.end))
+	values.Put([]byte(keyValueEnd), encodeValueEnd(next.end, noSkippedPosition))
 	if err := run.Commit(states, values); err != nil {
 		return s.reportFailure(err)
 	}
@@ -214,6 +215,7 @@ func (in *installation) switchOver(states, values *index.Run) error {
 	s.install(&loadedState{frontier: next, active: newMemtable(next.end, nextSegment), log: logWriter{id: fileID{number: nextSegment}}}, s.latest.Generation)
 	s.mutex.Unlock()
 	s.syncMutex.Unlock()
+	_ = s.syncIndex()               // Maintenance tries again.
 	_ = s.removeUnreferencedFiles() // The next prune tries again.
 	return nil
 }
@@ -233,7 +235,7 @@ func (in *installation) rewriteTail() (*frontier, *memtable, error) {
 
 	table := newMemtable(in.BlockCount, s.log.id.number)
 	var err error
-	table.locations, err = s.writePackFile(fileID{table.firstSegment, true}, func(joiner *packJoiner) error {
+	table.locations, err = s.writePackFile(fileID{table.firstSegment, packFile}, func(joiner *packJoiner) error {
 		return s.visitLog(Range{in.BaseEnd, old.end}, DepthValues, func(source *LogPack, index int) error {
 			position := source.First + uint64(index)
 			// Another replica can create the same join block.

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"sort"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -45,19 +44,7 @@ func (e *DamageError) Unwrap() []error { return []error{ErrDamaged, e.Cause} }
 // ReadPack returns the pack of the merge log that contains position. The caller
 // may decode it further, and must not modify it.
 func (s *Store) ReadPack(position uint64, depth Depth) (*LogPack, error) {
-	var previous location
-	for {
-		at, err := s.findLocation(position)
-		if err != nil {
-			return nil, err
-		}
-		result, err := s.readLocation(at, depth)
-		// A checkpoint may have repacked the segment since findLocation.
-		if !errors.Is(err, fs.ErrNotExist) || at == previous {
-			return result, err
-		}
-		previous = at
-	}
+	return s.readPackWith(position, func(at location) (*LogPack, error) { return s.readLocation(at, depth) })
 }
 
 // ReadHash returns the hash of the block at position.
@@ -131,7 +118,7 @@ func (s *Store) readLocation(at location, depth Depth) (*LogPack, error) {
 	}
 	result, err := s.readRecordAt(at, depth)
 	if err != nil {
-		return nil, &DamageError{at.positions, err}
+		return nil, err
 	}
 	if depth == DepthValues {
 		s.cache.add(at, result)

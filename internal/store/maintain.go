@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 )
@@ -51,7 +52,7 @@ func (s *Store) Maintain() (bool, error) {
 	return true, s.copyValues()
 }
 
-// maintainLog recovers from a failed fsync, checkpoints, and sweeps one staged pack.
+// maintainLog recovers from a failed fsync, checkpoints, sweeps one staged pack, and records damage.
 func (s *Store) maintainLog() (swept bool, err error) {
 	if err := s.checkpointFrozen(); err != nil {
 		return false, err
@@ -60,7 +61,7 @@ func (s *Store) maintainLog() (swept bool, err error) {
 		swept, err = s.sweepStaging()
 		return err
 	})
-	return swept, err
+	return swept, errors.Join(err, s.maintainDamage(), s.index.Sync())
 }
 
 func (s *Store) startBackground() {

@@ -23,33 +23,24 @@ func Open(options Options) (_ *Store, err error) {
 			err = errors.Join(err, s.lock.Close())
 		}
 	}()
-	indexDirectory := s.getPath(indexDirectoryName)
 	if err := s.checkFormat(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(fileutil.MakeDirectory(s.fs, s.getLogDirectory()), fileutil.MakeDirectory(s.fs, indexDirectory),
-		s.fs.RemoveAll(s.getPath(backupDirectoryName))); err != nil {
+	_ = s.fs.RemoveAll(s.getPath(backupDirectoryName)) // The links of an interrupted backup only take space.
+	if err := s.openFiles(); err != nil {
 		return nil, err
 	}
-	s.index, err = index.Open(index.Options{
-		FS: s.fs, Directory: indexDirectory, CacheBytes: int64(options.CacheBytes),
-		DisableCompactions: options.Manual, Logger: options.Logger,
-	})
-	if err != nil {
-		return nil, err
-	}
-	loaded, err := s.load(0)
-	if err == nil {
-		err = s.loadValueEnd()
-	}
-	if err != nil {
-		return nil, errors.Join(err, s.index.Close())
-	}
-	s.install(loaded, 0)
 	if !options.Manual {
 		s.startBackground()
 	}
 	return s, nil
+}
+
+func (s *Store) makeIndexOptions() index.Options {
+	return index.Options{
+		FS: s.fs, Directory: s.getPath(indexDirectoryName), CacheBytes: int64(s.options.CacheBytes),
+		DisableCompactions: s.options.Manual, Logger: s.options.Logger,
+	}
 }
 
 // install replaces the in-memory state. The caller holds every lock, or is Open.

@@ -77,8 +77,8 @@ func (s *Store) getCheckpointEnd() uint64 {
 // Prune does one step of removing the history below horizon, a result of
 // ProposeHorizon that relays hold. It reports whether it must be called again.
 func (s *Store) Prune(horizon Horizon) (more bool, err error) {
-	if s.values.end.Load() < horizon.End {
-		return true, s.copyValues()
+	if more, err := s.copyValuesBelow(horizon.End); more || err != nil {
+		return more, err
 	}
 	err = s.withCommitLock(func() error {
 		if horizon.End <= s.frontier.horizon.End || s.frontier.staging.blockCount > 0 {
@@ -86,7 +86,8 @@ func (s *Store) Prune(horizon Horizon) (more bool, err error) {
 		}
 		return s.commit(&commit{mutations: []mutation{horizon.makeMutation()}}, nil)
 	})
-	if err = errors.Join(err, s.Sync()); err != nil {
+	// Damage to the log must not be able to take back a horizon whose files are gone.
+	if err = errors.Join(err, s.Checkpoint(), s.syncIndex()); err != nil {
 		return false, err
 	}
 	return s.cleanBehindHorizon()
@@ -150,6 +151,9 @@ func (s *Store) removeUnreferencedFiles() error {
 		}
 		return err
 	}); err != nil {
+		return err
+	}
+	if err := s.syncIndex(); err != nil {
 		return err
 	}
 	names, err := s.fs.List(s.getLogDirectory())

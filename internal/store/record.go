@@ -1,10 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"runtime"
+	"syscall"
 
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
@@ -23,6 +27,12 @@ const (
 	recordMagic       = 0x31c6dad4
 	recordPrefixBytes = 24
 	maxRecordBytes    = 4 * pack.MaxRawBytes
+)
+
+const (
+	// sectorBytes is the step of the search for a record, and so what one unreadable sector costs.
+	sectorBytes     = 4096
+	maxReadAttempts = 3
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -140,10 +150,69 @@ func decodeRecord(record []byte, offset int64) (*commit, error) {
 	}
 	for range reader.Count(reader.Len()) {
 		key, isSet, value := string(reader.Bytes()), reader.Bool(), reader.Bytes()
+		if key == "" {
+			reader.Failf("mutation has no key")
+		}
 		if !isSet {
 			value = nil
 		}
 		c.mutations = append(c.mutations, mutation{key, value})
 	}
 	return c, reader.Finish()
+}
+
+// readCommit reads a record and decodes what applyCommit needs.
+func readCommit(file io.ReaderAt, offset, limit int64) (*commit, recordPrefix, error) {
+	record, err := readRecord(file, offset, limit)
+	// Recovery gives up on an unreadable record for good, so one failed read must not decide that.
+	for attempt := 1; attempt < maxReadAttempts && isUnreadable(err); attempt++ {
+		record, err = readRecord(file, offset, limit)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := decodeRecord(record, offset)
+	if err == nil && c.merged != nil {
+		err = errors.Join(c.merged.DecodeLinks(), c.merged.DecodeKeys())
+	}
+	return c, record, err
+}
+
+// findCommit returns the first valid record from *offset on and advances past it, or returns nil at limit.
+func findCommit(file io.ReaderAt, offset *int64, limit int64) (*commit, recordPrefix, error) {
+	magic, sector := binary.LittleEndian.AppendUint32(nil, recordMagic), make([]byte, sectorBytes)
+	for *offset < limit {
+		c, record, err := readCommit(file, *offset, limit)
+		if err == nil {
+			*offset += int64(len(record))
+			return c, record, nil
+		}
+		if !isDamage(err) {
+			return nil, nil, err
+		}
+		*offset++
+		window := sector[:sectorBytes-*offset%sectorBytes]
+		size, err := file.ReadAt(window, *offset)
+		if err != nil && !isDamage(err) {
+			return nil, nil, err
+		}
+		// The magic may straddle the end of the window, so its first byte is what is searched for.
+		if distance := bytes.IndexByte(window[:size], magic[0]); distance >= 0 {
+			*offset += int64(distance)
+		} else {
+			*offset += int64(len(window))
+		}
+	}
+	return nil, nil, nil
+}
+
+// isUnreadable reports whether err is how the operating system reports a bad sector.
+func isUnreadable(err error) bool {
+	const windowsErrorCRC = syscall.Errno(23)
+	return errors.Is(err, syscall.EIO) || runtime.GOOS == "windows" && errors.Is(err, windowsErrorCRC)
+}
+
+// isDamage tells lost bytes from a failure that leaves them intact, such as too many open files.
+func isDamage(err error) bool {
+	return errors.Is(err, codec.ErrMalformed) || errors.Is(err, io.EOF) || isUnreadable(err)
 }

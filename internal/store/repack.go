@@ -27,13 +27,13 @@ func (s *Store) repack(table *memtable) ([]location, error) {
 	if len(table.locations) == 0 {
 		return nil, nil
 	}
-	return s.writePackFile(fileID{table.firstSegment, true}, func(joiner *packJoiner) error {
+	return s.writePackFile(fileID{table.firstSegment, packFile}, func(joiner *packJoiner) error {
 		for _, at := range table.locations {
 			source, err := s.readLocation(at, DepthPayload)
-			if err == nil {
-				err = joiner.add(source)
-			}
 			if err != nil {
+				return s.reportDamage(at.positions, err)
+			}
+			if err := joiner.add(source); err != nil {
 				return err
 			}
 		}
@@ -47,7 +47,11 @@ func (s *Store) writePackFile(id fileID, fill func(joiner *packJoiner) error) (l
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, writer.close()) }()
+	defer func() {
+		if err = errors.Join(err, writer.close()); err != nil {
+			_ = s.fs.Remove(s.getLogPath(id)) // It only takes space, and a retry replaces it.
+		}
+	}()
 	joiner := packJoiner{emit: func(joined *LogPack) error {
 		at, err := writer.write(&commit{merged: joined}, 0)
 		writer.offset += int64(at.size)

@@ -1,11 +1,8 @@
 package store
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +16,8 @@ type loadedState struct {
 	frontier       *frontier
 	active, frozen *memtable
 	log            logWriter
+	// damage ended the replay early. Records that were durable may follow it.
+	damage error
 }
 
 // load reads the checkpoint and replays the segments after it. A lastLength
@@ -28,17 +27,27 @@ func (s *Store) load(lastLength int64) (*loadedState, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load checkpoint: %w", err)
 	}
+	numbers, err := s.listSegments(loaded.active.firstSegment)
+	if err != nil {
+		return nil, err
+	}
 	// previousLengths[i] is the valid length of the segment before the i-th one.
 	var previousLengths []int64
-	for number := loaded.active.firstSegment; ; number++ {
-		previousLength, exists, err := s.inspectSegment(fileID{number: number})
-		if err != nil {
+	for i := range numbers {
+		id := fileID{number: loaded.active.firstSegment + uint64(i)}
+		previousLength, isEmpty, err := s.inspectSegment(id)
+		if err == nil {
+			previousLengths = append(previousLengths, previousLength)
+			continue
+		}
+		if !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		if !exists {
-			break
+		// The last segment may have been torn as it was created.
+		if !isEmpty || i+1 < len(numbers) {
+			loaded.damage = fmt.Errorf("%w: %s: %w", ErrDamaged, s.getLogPath(id), err)
 		}
-		previousLengths = append(previousLengths, previousLength)
+		break
 	}
 	for i := range previousLengths {
 		length := lastLength
@@ -49,12 +58,29 @@ func (s *Store) load(lastLength int64) (*loadedState, error) {
 			loaded.active.freeze(loaded.frontier, loaded.log.id.number)
 			loaded.frozen, loaded.active = loaded.active, newMemtable(loaded.frontier.end, loaded.log.id.number)
 		}
-		if err := s.replaySegment(loaded, length); err != nil {
-			return nil, fmt.Errorf("replay %s: %w", s.getLogPath(loaded.log.id), err)
+		if err = s.replaySegment(loaded, length); err != nil {
+			err = fmt.Errorf("replay %s: %w", s.getLogPath(loaded.log.id), err)
 		}
-		loaded.log.id.number++
+		if loaded.log.id.number++; errors.Is(err, ErrDamaged) {
+			loaded.damage = err
+			return loaded, nil
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	return loaded, nil
+}
+
+// listSegments returns the numbers of the segments from first on, in ascending order.
+func (s *Store) listSegments(first uint64) (numbers []uint64, err error) {
+	names, err := listIfPresent(s.fs, s.getLogDirectory())
+	for _, name := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(name, "%d.log", &number); err == nil && number >= first && name == (fileID{number: number}).getName() {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
 }
 
 func (s *Store) loadCheckpoint() (*loadedState, error) {
@@ -78,36 +104,21 @@ func (s *Store) loadCheckpoint() (*loadedState, error) {
 	return &loadedState{frontier: f, active: newMemtable(f.end, firstSegment), log: logWriter{id: fileID{number: firstSegment}}}, err
 }
 
-// inspectSegment treats a file with a torn header and no records as absent.
-func (s *Store) inspectSegment(id fileID) (previousLength int64, exists bool, err error) {
-	file, err := s.fs.Open(s.getLogPath(id))
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, false, nil
-	}
+// inspectSegment reads a segment's header. isEmpty says that the file has no room for a record.
+func (s *Store) inspectSegment(id fileID) (previousLength int64, isEmpty bool, err error) {
+	file, size, err := s.openLogFile(s.getLogPath(id))
 	if err != nil {
 		return 0, false, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return 0, false, err
-	}
 	previousLength, err = readSegmentHeader(file)
-	switch {
-	case err == nil:
-		return previousLength, true, nil
-	case !errors.Is(err, codec.ErrMalformed) && !errors.Is(err, io.EOF):
-		return 0, false, err
-	case info.Size() <= segmentHeaderBytes:
-		return 0, false, nil
-	default:
-		return 0, false, fmt.Errorf("%w: %s: %w", ErrDamaged, s.getLogPath(id), err)
-	}
+	return previousLength, size <= segmentHeaderBytes, err
 }
 
-// replaySegment applies the records of segment loaded.log.id. If length is 0
-// the segment may have a torn tail, and ends at its first invalid record.
+// replaySegment applies the records of segment loaded.log.id, and sets loaded.log.offset to their
+// end. If length is 0 the segment may have a torn tail, and ends at its first invalid record.
 func (s *Store) replaySegment(loaded *loadedState, length int64) error {
+	// Windows flushes only a file that is open for writing.
 	file, err := s.fs.OpenReadWrite(s.getLogPath(loaded.log.id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -118,60 +129,47 @@ func (s *Store) replaySegment(loaded *loadedState, length int64) error {
 		// A killed process leaves records in the page cache. They are about to become visible.
 		info, err := file.Stat()
 		if err = errors.Join(err, file.SyncData(), fileutil.SyncDirectory(s.fs, s.getLogDirectory())); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrStorage, err)
 		}
 		limit = info.Size()
 	}
-	offset := int64(segmentHeaderBytes)
-	for offset < limit {
+	for loaded.log.offset = segmentHeaderBytes; loaded.log.offset < limit; {
+		offset := loaded.log.offset
 		c, record, err := readCommit(file, offset, limit)
-		if err != nil && !errors.Is(err, codec.ErrMalformed) && !errors.Is(err, io.EOF) {
+		if err != nil && !isDamage(err) {
 			return err
 		}
-		if err != nil {
-			if length == 0 && !wasSyncedPast(file, offset, limit) {
-				break
+		if err != nil && length == 0 && !isUnreadable(err) {
+			if wasSynced, err := wasSyncedPast(file, offset, limit); !wasSynced || err != nil {
+				return err
 			}
+		}
+		if err == nil && c.merged != nil && c.merged.First != loaded.frontier.end {
+			err = fmt.Errorf("its log position is %d, expected %d", c.merged.First, loaded.frontier.end)
+		}
+		if err != nil {
 			return fmt.Errorf("%w: record at offset %d: %w", ErrDamaged, offset, err)
 		}
-		if c.merged != nil && c.merged.First != loaded.frontier.end {
-			return fmt.Errorf("%w: record at offset %d has position %d, expected %d", ErrDamaged, offset, c.merged.First, loaded.frontier.end)
-		}
 		applyCommit(loaded.frontier, loaded.active, c, makeLocation(c, loaded.log.id, offset, int(record.getHeaderEnd()), len(record)))
-		offset += int64(len(record))
+		loaded.log.offset += int64(len(record))
 	}
-	loaded.log.offset = offset
 	return nil
-}
-
-// readCommit reads a record and decodes what applyCommit needs.
-func readCommit(file io.ReaderAt, offset, limit int64) (*commit, recordPrefix, error) {
-	record, err := readRecord(file, offset, limit)
-	if err != nil {
-		return nil, nil, err
-	}
-	c, err := decodeRecord(record, offset)
-	if err == nil && c.merged != nil {
-		err = errors.Join(c.merged.DecodeLinks(), c.merged.DecodeKeys())
-	}
-	return c, record, err
 }
 
 // wasSyncedPast tells damage from a torn tail: it reports whether a later valid
 // record was written when the invalid one at offset was already durable.
-func wasSyncedPast(file io.ReaderAt, offset, limit int64) bool {
-	tail := make([]byte, limit-offset)
-	size, _ := file.ReadAt(tail, offset) // A short read only shortens the search.
-	magic := binary.LittleEndian.AppendUint32(nil, recordMagic)
-	for start := 1; start < size; start++ {
-		distance := bytes.Index(tail[start:size], magic)
-		if distance < 0 {
-			break
-		}
-		start += distance
-		if _, record, err := readCommit(file, offset+int64(start), limit); err == nil && record.getSyncedOffset() > offset {
-			return true
+func wasSyncedPast(file vfs.File, offset, limit int64) (bool, error) {
+	for next := offset; ; {
+		c, record, err := findCommit(file, &next, limit)
+		if c == nil || record.getSyncedOffset() > offset {
+			return c != nil, err
 		}
 	}
-	return false
+}
+
+// sealLog appends an empty record, which proves that the durable ones before it are not a torn tail.
+func (s *Store) sealLog() {
+	if s.log.file != nil && s.syncError == nil {
+		_, _ = s.log.write(&commit{}, s.syncedOffset.Load()) // The log is complete without it.
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,20 +25,71 @@ const (
 	maxRetainedBufferBytes = 1 << 20
 )
 
-// fileID names a log file. A checkpoint may rewrite segments into one repacked file.
+// fileKind says what wrote a log file.
+type fileKind uint8
+
+const (
+	segmentFile fileKind = iota
+	// packFile replaces the segments of a checkpoint, and has the number of the first.
+	packFile
+	// repairFile replaces one damaged pack, and has its first log position as the number.
+	repairFile
+	orphanFile
+)
+
+// fileID names a file of records.
 type fileID struct {
-	number   uint64
-	repacked bool
+	number uint64
+	kind   fileKind
+}
+
+// getName gives a repair file a name that sorts first, since it is always older than the checkpoint.
+func (id fileID) getName() string {
+	return fmt.Sprintf([...]string{"%010d.log", "%010d.pack", "0-%015d.pack", "%010d.pack"}[id.kind], id.number)
 }
 
 func (s *Store) getLogDirectory() string { return s.getPath(logDirectoryName) }
 
 func (s *Store) getLogPath(file fileID) string {
-	extension := "log"
-	if file.repacked {
-		extension = "pack"
+	if file.kind == orphanFile {
+		return s.getPath(orphanDirectoryName, file.getName())
 	}
-	return s.fs.PathJoin(s.getLogDirectory(), fmt.Sprintf("%010d.%s", file.number, extension))
+	return s.getPath(logDirectoryName, file.getName())
+}
+
+func (s *Store) openLogFile(path string) (file vfs.File, size int64, err error) {
+	if file, err = s.fs.Open(path); err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, info.Size(), nil
+}
+
+// removeSegments removes checkpointed segments, now or in a later call. The caller holds checkpointMutex.
+func (s *Store) removeSegments(first, end uint64) {
+	for number := first; number < end; number++ {
+		s.obsoleteSegments = append(s.obsoleteSegments, number)
+	}
+	if len(s.obsoleteSegments) == 0 || s.syncIndex() != nil {
+		return
+	}
+	// Windows does not remove a file that a reader has open.
+	s.obsoleteSegments = slices.DeleteFunc(s.obsoleteSegments, func(number uint64) bool {
+		err := s.fs.Remove(s.getLogPath(fileID{number: number}))
+		return err == nil || errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+// syncIndex precedes whatever relies on the durability of an index run. Maintenance retries a failure.
+func (s *Store) syncIndex() error {
+	err := s.index.Sync()
+	if err != nil {
+		s.background.requestMaintenance()
+	}
+	return err
 }
 
 // location is where a pack of the merge log is on disk.
@@ -50,14 +103,14 @@ type location struct {
 }
 
 func (l location) appendValue(buffer []byte) []byte {
-	return codec.AppendUints(codec.AppendBool(buffer, l.file.repacked),
+	return codec.AppendUints(buffer, uint64(l.file.kind),
 		l.file.number, l.positions.First, l.positions.End, uint64(l.offset), uint64(l.headerEnd), uint64(l.size))
 }
 
 func decodeLocation(value []byte) (location, error) {
 	reader := codec.NewReader(value)
 	var l location
-	l.file.repacked, l.file.number = reader.Bool(), reader.Uint()
+	l.file.kind, l.file.number = fileKind(reader.Count(int(repairFile))), reader.Uint()
 	l.positions = Range{reader.Uint(), reader.Uint()}
 	l.offset, l.headerEnd, l.size = int64(reader.Uint()), reader.Count(maxRecordBytes), reader.Count(maxRecordBytes)
 	return l, reader.Finish()
@@ -84,7 +137,7 @@ func (s *Store) createLogFile(id fileID, previousLength int64) (logWriter, error
 		err = file.Sync()
 	}
 	if err == nil {
-		err = fileutil.SyncDirectory(s.fs, s.getLogDirectory())
+		err = fileutil.SyncDirectory(s.fs, s.fs.PathDir(s.getLogPath(id)))
 	}
 	if err != nil {
 		return logWriter{}, errors.Join(err, file.Close())

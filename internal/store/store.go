@@ -10,6 +10,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -37,6 +38,8 @@ var (
 type Options struct {
 	FS        vfs.FS
 	Directory string
+	// Author is the name under which this device writes. A recovery takes extra care of its blocks.
+	Author string
 	// Manual starts no goroutines. The caller then calls Sync and Maintain.
 	Manual bool
 	// MemtableEntries limits one memtable, and with it the replay at start-up.
@@ -107,6 +110,14 @@ type Store struct {
 	writeError  atomic.Pointer[error]
 	mergedCount atomic.Uint64
 
+	// obsoleteSegments await their removal. checkpointMutex guards them.
+	obsoleteSegments []uint64
+	// indexDamage is the first corruption of the index in this run.
+	indexDamage atomic.Pointer[error]
+	hasOrphans  atomic.Bool
+	damage      damageSet
+	scrub       scrubState
+
 	writes     writeQueue
 	values     valueCopier
 	background background
@@ -132,9 +143,9 @@ func (s *Store) LatestEnd() uint64 {
 // MergedCount returns the number of blocks merged since Open.
 func (s *Store) MergedCount() uint64 { return s.mergedCount.Load() }
 
-// WriteError returns the failure of the last commit or fsync, or nil if it succeeded.
+// WriteError returns the failure of the last commit or fsync, or damage to the index, or nil.
 func (s *Store) WriteError() error {
-	if err := s.writeError.Load(); err != nil {
+	if err := cmp.Or(s.indexDamage.Load(), s.writeError.Load()); err != nil {
 		return *err
 	}
 	return nil
@@ -144,6 +155,7 @@ func (s *Store) WriteError() error {
 func (s *Store) Close() error {
 	s.background.stop()
 	err := s.Sync()
+	s.sealLog()
 	for scanner := range s.scanners {
 		err = errors.Join(err, scanner.Close())
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ type valueCopier struct {
 	mutex sync.Mutex
 	// end is the log position up to which values are copied.
 	end atomic.Uint64
+	// firstSkipped is the first log position below end that could not be read; see skipped.go.
+	firstSkipped atomic.Uint64
 	// pendingBytes estimates the uncompressed size of the log from end on.
 	pendingBytes atomic.Int64
 	// run keeps its buffers until the backlog is copied.
@@ -91,7 +94,9 @@ func (r *valueRun) writeTo(run *index.Run) {
 
 func (s *Store) loadValueEnd() error {
 	value, err := s.index.Get([]byte(keyValueEnd))
-	s.values.end.Store(codec.NewReader(value).Uint())
+	reader := codec.NewReader(value)
+	s.values.end.Store(reader.Uint())
+	s.values.firstSkipped.Store(reader.Uint() - 1)
 	// The size of the backlog is unknown, so one run finds out.
 	s.values.pendingBytes.Store(int64(s.options.ValueRunBytes))
 	return err
@@ -116,7 +121,7 @@ func (s *Store) copyValues() error {
 	}
 	run := s.index.NewRun("values")
 	s.values.run.writeTo(run)
-	run.Put([]byte(keyValueEnd), codec.AppendUints(nil, position))
+	run.Put([]byte(keyValueEnd), encodeValueEnd(position, s.values.firstSkipped.Load()))
 	if err := run.Commit(); err != nil {
 		return err
 	}
@@ -135,6 +140,12 @@ func (s *Store) collectValueChanges(start, end uint64) (position uint64, err err
 	run.changes, run.data = run.changes[:0], slices.Grow(run.data[:0], int(min((end-start)*typicalBlockBytes, uint64(s.options.ValueRunBytes))))
 	for position = start; position < end && run.getSize() < s.options.ValueRunBytes; {
 		source, err := s.ReadPack(position, DepthPayload)
+		if damage, isDamage := errors.AsType[*DamageError](err); isDamage {
+			s.values.firstSkipped.CompareAndSwap(noSkippedPosition, position)
+			s.background.requestMaintenance()
+			position = min(end, damage.Positions.End)
+			continue
+		}
 		if err == nil {
 			err = source.BorrowValues()
 		}

@@ -13,6 +13,7 @@ var kindNames = [...]string{
 	kindPackStart: "pack-start", kindFragment: "fragment", kindCredit: "credit", kindGaps: "gaps", kindWorking: "working",
 	kindCaughtUp: "caught-up", kindEnd: "end", kindProbe: "probe", kindReadable: "readable", kindConfirm: "confirm", kindConfirmed: "confirmed",
 	kindPruned: "pruned", kindSnapshotOpen: "snapshot-open", kindSnapshotTarget: "snapshot-target", kindSnapshotRange: "snapshot-range",
+	kindRepairRequest: "repair-request", kindRepairData: "repair-data",
 }
 
 func (k messageKind) String() string {

@@ -30,9 +30,10 @@ type pruning struct {
 	askDelay time.Duration
 }
 
-// Maintain does one step of the slow work that is due: installing a snapshot, or
+// Maintain does one step of the slow work that is due: repairing, installing a snapshot, or
 // pruning. It reports whether there is more. One goroutine calls it, about once a second.
 func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
+	hasDiskWork := r.maintainDisk(now)
 	r.mutex.Lock()
 	step, proposal := r.snapshotClient.step, r.pruning
 	isHeld := proposal != nil && len(proposal.holders.holders) >= minHolders
@@ -60,7 +61,7 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.pruning = proposal
-	return more && err == nil
+	return more && err == nil || hasDiskWork
 }
 
 func (r *Replica) requestMaintenance() { signal(r.maintenanceRequests) }

@@ -60,6 +60,8 @@ const (
 	kindSnapshotOpen
 	kindSnapshotTarget
 	kindSnapshotRange
+	kindRepairRequest
+	kindRepairData
 	kindCount
 )
 
@@ -108,6 +110,8 @@ const (
 	queryMerged
 	// querySnapshot asks whether the open snapshot contains them.
 	querySnapshot
+	// queryOrphans is queryMerged, asked about salvaged blocks.
+	queryOrphans
 )
 
 // endReason says why a fetch ended.
@@ -140,6 +144,7 @@ type Message struct {
 	route        route
 	fetch        fetchRequest
 	snapshot     snapshotMessage
+	repair       repairMessage
 	// The fragment that completes a pack or a snapshot chunk carries it.
 	incoming *pack.Incoming
 	// hashes are the blocks of that pack, once Handle has computed them.
@@ -162,6 +167,8 @@ func (k messageKind) maxIDCount() int {
 		return maxQueryCount
 	case kindGaps, kindProbe, kindReadable, kindPruned:
 		return maxGapCount
+	case kindRepairRequest:
+		return maxRepairIDs
 	case kindConfirm:
 		return 1
 	default:
@@ -201,6 +208,8 @@ func (m *Message) encode() []byte {
 		frame = codec.AppendBool(codec.AppendUints(appendIDs(frame, f.horizon), f.horizonEnd), f.acceptsSnapshot)
 	case kindSnapshotTarget, kindSnapshotRange:
 		frame = m.snapshot.append(frame, m.kind)
+	case kindRepairRequest, kindRepairData:
+		frame = m.repair.append(frame)
 	case kindAnswer:
 		bitmap := make([]byte, (len(m.answers)+7)/8)
 		for i, answer := range m.answers {
@@ -256,6 +265,8 @@ func decodeMessage(kind messageKind, reader *codec.Reader) (*Message, error) {
 		f.partials, f.horizon, f.horizonEnd, f.acceptsSnapshot = readPartials(reader), readIDs(reader, snapshot.MaxHeads), reader.Uint(), reader.Bool()
 	case kindSnapshotTarget, kindSnapshotRange:
 		m.snapshot.read(reader, kind)
+	case kindRepairRequest, kindRepairData:
+		m.repair.read(reader)
 	case kindAnswer:
 		m.answers = make([]bool, reader.Count(maxQueryCount))
 		bitmap := reader.Next((len(m.answers) + 7) / 8)

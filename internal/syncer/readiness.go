@@ -215,7 +215,7 @@ func (r *Replica) hasReachedTargets(now time.Time) bool {
 		reachedAny = reachedAny || isReached
 		reachedAll = reachedAll && (isReached || now.Sub(target.lastSeen) >= lostTargetTimeout)
 	}
-	return reachedAny && reachedAll && !isInContact
+	return reachedAny && reachedAll && !isInContact && !r.isWaitingForOrphans(now)
 }
 
 // updateReadiness makes a change of state durable before a ready replica serves. It takes the mutex itself.

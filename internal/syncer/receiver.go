@@ -169,7 +169,7 @@ func (s *Session) handleQuery(now time.Time, m *Message) error {
 		for i, id := range m.ids {
 			answer.answers[i] = r.isStored(id)
 		}
-	case uint64(queryMerged):
+	case uint64(queryMerged), uint64(queryOrphans):
 		for i, id := range m.ids {
 			answer.answers[i] = r.isRetained(id)
 		}

@@ -87,6 +87,8 @@ type Replica struct {
 	sessionsByName map[string]*Session
 	scheduler      scheduler
 	readiness      readiness
+	repair         repairClient
+	orphans        orphanState
 	// claims maps blocks to the shared fetch that is delivering them.
 	claims     map[block.ID]*Session
 	gapRecords map[block.ID]gapRecord
@@ -149,6 +151,9 @@ func New(now time.Time, config Config) (*Replica, error) {
 	}
 	var err error
 	if r.partials, err = openPartialSet(config.FS, config.FS.PathJoin(config.Directory, "blocks")); err != nil {
+		return nil, err
+	}
+	if err := r.acceptSalvage(); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(r.loadReadiness(now), r.resumeDownload()); err != nil {

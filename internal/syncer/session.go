@@ -64,6 +64,7 @@ type Session struct {
 	target      *syncTarget
 	horizon     horizonState
 	snapshot    snapshotService
+	repair      repairSession
 	// holderCheck is the check that this peer is being asked about.
 	holderCheck *holderCheck
 }
@@ -143,6 +144,7 @@ func (s *Session) abort(err error) {
 // Next returns the frames to send. more says to call it again without waiting for Wake.
 func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
 	s.answerReadQueries(now)
+	s.answerRepairRequest()
 	if s.sender.current == nil {
 		if more, err = s.sender.step(now); err != nil {
 			return nil, false, err
@@ -219,6 +221,8 @@ func (s *Session) handleControl(now time.Time, m *Message) (changed bool, err er
 		err = s.handleHeads(m.ids, m.flag)
 	case kindFetch, kindStop, kindCredit:
 		err = s.handleSendControl(now, m)
+	case kindRepairRequest, kindRepairData:
+		err = s.handleRepairMessage(m)
 	case kindSnapshotOpen, kindSnapshotRange:
 		err = s.handleSnapshotRequest(m)
 	case kindAnswer:
@@ -264,6 +268,10 @@ func (s *Session) handleAnswer(now time.Time, m *Message) (changed bool) {
 	}
 	if queryKind(m.number) == queryMerged {
 		s.handleHolderAnswer(m.answers)
+		return false
+	}
+	if queryKind(m.number) == queryOrphans {
+		s.handleOrphanAnswer(m)
 		return false
 	}
 	s.send.answer = m

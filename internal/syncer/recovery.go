@@ -1,0 +1,171 @@
+package syncer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const (
+	// A pass over the orphans is repeated at the first interval while the node recovers, and then at the second.
+	orphanPassInterval, readyOrphanPassInterval = time.Second, 30 * time.Second
+	// orphanWait is how long a node that has reached its targets waits for the parents of
+	// staged orphans. No peer in reach has them then, and they may be lost for good.
+	orphanWait = 15 * time.Second
+)
+
+// acceptSalvage makes the replica recovering if Open has salvaged its store: reads must not go backwards.
+func (r *Replica) acceptSalvage() error {
+	if value, err := r.store.GetSetting(store.SalvagedSetting); value == nil {
+		return err
+	}
+	// A snapshot download refers to the old log positions.
+	if err := r.config.FS.RemoveAll(r.getDownloadDirectory()); err != nil {
+		return err
+	}
+	return errors.Join(r.store.PutSettings(RecoveringSetting(), store.Setting{Name: store.SalvagedSetting}), r.store.Sync())
+}
+
+// maintainDisk does one step of the work that damage causes, and reports whether there is more.
+func (r *Replica) maintainDisk(now time.Time) bool {
+	hasRepairs, repairError := r.maintainRepair(now)
+	hasOrphans, orphanError := r.maintainOrphans(now)
+	if err := errors.Join(repairError, orphanError, r.store.Scrub(now)); err != nil {
+		r.logger.Debug("disk maintenance failed and will be retried", "error", err)
+	}
+	return hasRepairs || hasOrphans
+}
+
+// orphanState follows the store's orphans until each is merged here or on a relay.
+//
+// An orphan that a snapshot has dropped from staging may be behind the horizon, where
+// a second merge could not be detected. It is not if a relay with that horizon lacks it.
+type orphanState struct {
+	// These belong to Maintain. hasStaged and hasIngested describe the current pass.
+	cursor                 store.OrphanCursor
+	absent                 *pack.Pack
+	hasStaged, hasIngested bool
+	nextPass               time.Time
+
+	// Replica.mutex guards the rest. relay was asked about absent under the horizon that ends at horizonEnd.
+	relay      *Session
+	horizonEnd uint64
+	answer     *Message
+	// isSettled says that the last pass left only staged orphans.
+	isSettled bool
+	reachedAt time.Time
+}
+
+func (r *Replica) maintainOrphans(now time.Time) (more bool, err error) {
+	o := &r.orphans
+	if !r.store.HasOrphans() || now.Before(o.nextPass) {
+		return false, nil
+	}
+	if o.absent != nil {
+		return r.ingestOrphans(now)
+	}
+	cursor := o.cursor
+	orphans, err := r.store.ReadOrphans(&cursor)
+	if err != nil {
+		return false, err
+	}
+	if orphans == nil {
+		return false, r.endOrphanPass(now)
+	}
+	o.absent, err = orphans.Select(func(i int) bool {
+		id := orphans.Hashes()[i].ID()
+		if _, isMerged, _ := r.store.FindPosition(id); isMerged {
+			return false
+		}
+		isStaged := r.isStored(id)
+		o.hasStaged = o.hasStaged || isStaged
+		return !isStaged
+	})
+	if err == nil {
+		o.cursor = cursor
+	}
+	return err == nil, err
+}
+
+func (r *Replica) endOrphanPass(now time.Time) (err error) {
+	o := &r.orphans
+	if !o.hasStaged && !o.hasIngested {
+		err = r.store.RemoveOrphans()
+	}
+	if o.nextPass = now.Add(orphanPassInterval); r.State() == StateReady {
+		o.nextPass = now.Add(readyOrphanPassInterval)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	o.isSettled = !o.hasIngested
+	o.cursor, o.hasStaged, o.hasIngested = store.OrphanCursor{}, false, false
+	return err
+}
+
+// ingestOrphans stores the absent orphans that no relay holds, once that is known.
+func (r *Replica) ingestOrphans(now time.Time) (more bool, err error) {
+	o := &r.orphans
+	isOnRelay, horizonEnd := r.askAboutOrphans()
+	if isOnRelay == nil {
+		return false, nil
+	}
+	absent := o.absent
+	unreplicated, err := absent.Select(func(i int) bool { return !isOnRelay[i] })
+	if unreplicated != nil {
+		o.hasIngested = true
+		_, err = r.store.IngestAbove(horizonEnd, unreplicated, nil, now)
+	}
+	if err == nil {
+		o.absent = nil
+	}
+	return err == nil, err
+}
+
+// askAboutOrphans returns nil until a relay has answered.
+func (r *Replica) askAboutOrphans() (isOnRelay []bool, horizonEnd uint64) {
+	o := &r.orphans
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if answer := o.answer; answer != nil {
+		if o.relay, o.answer = nil, nil; len(answer.answers) == o.absent.Len() {
+			return answer.answers, o.horizonEnd
+		}
+	}
+	if o.relay != nil && !o.relay.failed {
+		return nil, 0
+	}
+	if o.relay, o.horizonEnd = nil, r.store.View().Horizon.End; o.horizonEnd == 0 {
+		return make([]bool, o.absent.Len()), 0
+	}
+	if index := slices.IndexFunc(r.sessions, func(s *Session) bool {
+		return s.peer.IsRelay && !s.failed && s.horizon.getVerifiedHorizon() == o.horizonEnd
+	}); index >= 0 {
+		ids := make([]block.ID, o.absent.Len())
+		for i, hash := range o.absent.Hashes() {
+			ids[i] = hash.ID()
+		}
+		o.relay = r.sessions[index]
+		o.relay.queue(&Message{kind: kindQuery, number: uint64(queryOrphans), ids: ids})
+	}
+	return nil, 0
+}
+
+func (s *Session) handleOrphanAnswer(m *Message) {
+	if r := s.replica; r.orphans.relay == s {
+		r.orphans.answer = m
+		r.requestMaintenance()
+	}
+}
+
+// isWaitingForOrphans keeps a node that has reached its targets recovering until it shows its own writes again.
+func (r *Replica) isWaitingForOrphans(now time.Time) bool {
+	o := &r.orphans
+	if o.reachedAt.IsZero() {
+		o.reachedAt = now
+	}
+	return r.store.HasOrphans() && (!o.isSettled || now.Sub(o.reachedAt) < orphanWait)
+}

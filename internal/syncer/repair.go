@@ -1,0 +1,217 @@
+package syncer
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// A repair reads a stream: the canonical bytes of the listed blocks, each after its
+// length. Every peer produces the same stream, so it resumes at any offset from any
+// of them. One request is open at a time, which is the repair's whole share of the link.
+const (
+	// A connection's first reply is small enough to arrive before an early cut. The size then doubles.
+	minRepairBytes = 8 << 10
+	maxRepairBytes = 64 << 10
+	// maxRepairIDs is the most blocks that one request lists.
+	maxRepairIDs  = 128
+	repairTimeout = 10 * time.Second
+	// repairRetryDelay follows a pack that no connected peer could serve.
+	repairRetryDelay = 2 * time.Second
+)
+
+// repairMessage is the body of kindRepairRequest and kindRepairData.
+type repairMessage struct {
+	offset, sizeLimit int
+	// data is empty if the peer cannot read the first block.
+	data []byte
+}
+
+func (m *repairMessage) append(frame []byte) []byte {
+	return append(codec.AppendUints(frame, uint64(m.offset), uint64(m.sizeLimit)), m.data...)
+}
+
+func (m *repairMessage) read(reader *codec.Reader) {
+	m.offset, m.sizeLimit = reader.Count(block.MaxEncodedBytes+binary.MaxVarintLen32), reader.Count(maxRepairBytes)
+	m.data = reader.Next(min(reader.Len(), m.sizeLimit))
+}
+
+// repairSession is the repair state of one session. Replica.mutex guards it.
+type repairSession struct {
+	// request is the peer's open request.
+	request *Message
+	// sentAt is the time of this node's open request, or zero.
+	sentAt     time.Time
+	sizeLimit  int
+	hasRefused bool
+}
+
+// repairClient belongs to Maintain, except for peer and reply, which Replica.mutex guards.
+type repairClient struct {
+	current *store.Repair
+	// received is the start of the stream of current.Needed.
+	received []byte
+	// nextPosition rotates through the damaged packs, so that one that is lost for good delays no other.
+	nextPosition uint64
+	retryAt      time.Time
+
+	peer  *Session
+	reply *Message
+}
+
+// maintainRepair does one step of repairing the damaged packs, and reports whether there is more.
+func (r *Replica) maintainRepair(now time.Time) (more bool, err error) {
+	c := &r.repair
+	if isWaiting := r.takeRepairReply(now); isWaiting || now.Before(c.retryAt) {
+		return false, nil
+	}
+	damage := r.store.ListDamage()
+	if c.current != nil && !slices.Contains(damage, c.current.Positions) {
+		c.current = nil
+	}
+	switch {
+	case len(damage) == 0:
+		return false, nil
+	case c.current == nil:
+		next := damage[max(0, slices.IndexFunc(damage, func(positions store.Range) bool { return positions.First >= c.nextPosition }))]
+		c.nextPosition, c.received = next.End, nil
+		c.current, err = r.store.StartRepair(next)
+	case len(c.current.Needed) == 0:
+		err = r.store.FinishRepair(c.current)
+		c.current = nil
+	default:
+		r.requestRepair(now, len(damage))
+		return false, nil
+	}
+	if err != nil {
+		c.current, c.retryAt = nil, now.Add(repairRetryDelay)
+	}
+	return err == nil, err
+}
+
+// takeRepairReply adds the reply to the open request, and reports whether that is still awaited.
+func (r *Replica) takeRepairReply(now time.Time) (isWaiting bool) {
+	c := &r.repair
+	r.mutex.Lock()
+	peer, reply := c.peer, c.reply
+	if isWaiting = peer != nil && reply == nil && !peer.failed && now.Sub(peer.repair.sentAt) < repairTimeout; !isWaiting {
+		c.peer, c.reply = nil, nil
+	}
+	r.mutex.Unlock()
+	if peer == nil || isWaiting {
+		return isWaiting
+	}
+	isUseful := reply != nil && len(reply.repair.data) > 0 && c.addData(reply.repair.data) == nil
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	peer.repair.hasRefused, peer.repair.sizeLimit = !isUseful, 2*peer.repair.sizeLimit
+	return false
+}
+
+func (c *repairClient) addData(data []byte) (err error) {
+	for c.received = append(c.received, data...); len(c.received) > 0 && err == nil; {
+		size, prefixSize := binary.Uvarint(c.received)
+		if prefixSize < 0 || size > uint64(block.MaxEncodedBytes) {
+			err = errors.New("repair stream has an invalid block length")
+		} else if end := prefixSize + int(size); prefixSize > 0 && end <= len(c.received) {
+			err, c.received = c.current.AddBlock(c.received[prefixSize:end]), c.received[end:]
+		} else {
+			return nil
+		}
+	}
+	c.received = nil
+	return err
+}
+
+// requestRepair asks a peer that has not refused this pack, and a relay if it can.
+func (r *Replica) requestRepair(now time.Time, damagedPackCount int) {
+	c := &r.repair
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.sessions {
+		if s.hasHello && !s.failed && !s.repair.hasRefused && s.repair.sentAt.IsZero() && (c.peer == nil || s.peer.IsRelay && !c.peer.peer.IsRelay) {
+			c.peer = s
+		}
+	}
+	if s := c.peer; s != nil {
+		s.repair.sentAt, s.repair.sizeLimit = now, min(max(s.repair.sizeLimit, minRepairBytes), maxRepairBytes)
+		s.queue(&Message{
+			kind: kindRepairRequest, ids: c.current.Needed[:min(len(c.current.Needed), maxRepairIDs)],
+			repair: repairMessage{offset: len(c.received), sizeLimit: s.repair.sizeLimit},
+		})
+		return
+	}
+	// What has arrived is kept across a reconnect. A repair without any starts over, which also rereads the disk.
+	hasData := len(c.received) > 0 || uint64(len(c.current.Needed)) < c.current.Positions.Len()
+	isRefused := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.repair.hasRefused })
+	if !hasData || isRefused && damagedPackCount > 1 {
+		c.current = nil
+	}
+	for _, s := range r.sessions {
+		s.repair.hasRefused = false
+	}
+	c.retryAt = now.Add(repairRetryDelay)
+}
+
+func (s *Session) handleRepairMessage(m *Message) error {
+	switch r := s.replica; {
+	case m.kind == kindRepairRequest && s.repair.request != nil:
+		return errors.New("peer sent a repair request before the previous one was answered")
+	case m.kind == kindRepairRequest:
+		s.repair.request = m
+		s.driver.Wake()
+	case s.repair.sentAt.IsZero():
+		return errors.New("peer sent repair data that was not requested")
+	default:
+		// A reply after the timeout is dropped.
+		if s.repair.sentAt = (time.Time{}); r.repair.peer == s {
+			r.repair.reply = m
+			r.requestMaintenance()
+		}
+	}
+	return nil
+}
+
+// answerRepairRequest runs in Next, where a slow read does not delay received blocks.
+func (s *Session) answerRepairRequest() {
+	r := s.replica
+	r.mutex.Lock()
+	request := s.repair.request
+	s.repair.request = nil
+	r.mutex.Unlock()
+	if request == nil {
+		return
+	}
+	reply := request.repair
+	reply.data = nil
+	var encoder block.Encoder
+	offset := reply.offset
+	for i := 0; i < len(request.ids) && len(reply.data) < reply.sizeLimit; i++ {
+		canonical, err := r.source.readCanonical(request.ids[i], &encoder)
+		if err != nil {
+			break
+		}
+		entry := codec.AppendBytes(nil, canonical)
+		entry, offset = entry[min(offset, len(entry)):], 0
+		reply.data = append(reply.data, entry[:min(len(entry), reply.sizeLimit-len(reply.data))]...)
+	}
+	s.queueUnlocked(&Message{kind: kindRepairData, repair: reply})
+}
+
+func (s *source) readCanonical(id block.ID, encoder *block.Encoder) ([]byte, error) {
+	position, found, err := s.store.FindPosition(id)
+	if err = errors.Join(err, s.checkFaults(id)); err != nil || !found {
+		return nil, errors.Join(errors.New("block is not available"), err)
+	}
+	stored, _, err := s.readPack(position, store.DepthValues)
+	if err != nil {
+		return nil, err
+	}
+	index := int(position - stored.First)
+	return encoder.Encode(&stored.Blocks[index], stored.Table, stored.Parents(index))
+}
