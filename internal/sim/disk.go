@@ -37,7 +37,9 @@ type diskFaults struct {
 	// crashCountdown is the number of mutating operations until the crash, or 0.
 	crashCountdown int
 	crashKind      crashKind
-	logReadCount   int
+	// crashTrigger, if set, delays the countdown until an operation on a path that contains it.
+	crashTrigger string
+	logReadCount int
 }
 
 // intercept ignores the reads and removals in the index, which Pebble also issues from its own goroutines.
@@ -59,7 +61,10 @@ func (d *diskFaults) intercept(operation errorfs.Op) error {
 	case isLog:
 		p.hasCommits = true
 	}
-	if d.crashCountdown > 0 {
+	if strings.Contains(operation.Path, d.crashTrigger) {
+		d.crashTrigger = ""
+	}
+	if d.crashCountdown > 0 && d.crashTrigger == "" {
 		if d.crashCountdown--; d.crashCountdown == 0 {
 			n.world.logf("%s: crash point at operation %d on %s", n.name, operation.Kind, operation.Path)
 			p.crash(d.crashKind)

@@ -10,6 +10,8 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 )
 
+const day = 24 * time.Hour
+
 // fault is one kind of disturbance. inject applies it once, to random nodes or links.
 type fault struct {
 	name   string
@@ -23,6 +25,7 @@ type fault struct {
 var faults = []fault{
 	{name: "cut", isClean: true, inject: func(s *scenario) { s.drawLink().cut(false) }},
 	{name: "link down", isClean: true, inject: (*scenario).takeLinkDown},
+	{name: "offline", isClean: true, maxCount: 3, inject: (*scenario).takeOffline},
 	{name: "byte limit", isClean: true, inject: (*scenario).limitBytes},
 	{name: "relay change", isClean: true, inject: (*scenario).changeRelay},
 	{name: "kill", isClean: true, inject: func(s *scenario) { s.crashNode(crashKill) }},
@@ -69,6 +72,24 @@ func (s *scenario) takeLinkDown() {
 	s.undoLater(func() { l.isDown = false })
 }
 
+// takeOffline has a node write weeks behind the others, for long enough that they prune the parents of those writes.
+func (s *scenario) takeOffline() {
+	n := s.drawNode()
+	setDown := func(isDown bool) {
+		for _, l := range n.links {
+			if l.isDown = isDown; isDown {
+				l.cut(false)
+			}
+		}
+	}
+	setDown(true)
+	n.clockOffset = -21 * day
+	s.write(n, s.drawInt(1, 20), 100)
+	s.write(s.drawNode(), 600, 20)
+	s.undos = append(s.undos, func() { setDown(false) })
+	s.schedule(s.drawDuration(3*time.Second, 20*time.Second), func() { setDown(false) })
+}
+
 func (s *scenario) limitBytes() {
 	l := s.drawLink()
 	l.byteLimit = drawElement(s.world, 500, 5000, minConnectionBytes)
@@ -98,12 +119,13 @@ func (s *scenario) crashNode(kind crashKind) {
 	if s.drawBool(0.3) {
 		p.execute(func() { p.crash(kind) })
 	} else {
-		p.faults.crashKind, p.faults.crashCountdown = kind, s.drawInt(1, drawElement(s.world, 4, 100))
+		p.faults.crashKind, p.faults.crashCountdown = kind, s.drawInt(1, drawElement(s.world, 4, 30, 100))
+		// Rare multi-file steps get their share of the crashes.
+		p.faults.crashTrigger = drawElement(s.world, "", "", "", "checkpoint", ".pack", "transfers/", "snapshot-state", "prune")
 	}
 }
 
 func (s *scenario) shiftClock() {
-	const day = 24 * time.Hour
 	s.drawNode().clockOffset = drawElement(s.world, -100*365*day, -21*day, -time.Minute, 0, time.Second, 21*day, 100*365*day)
 }
 

@@ -92,7 +92,7 @@ func (s *scenario) configure() (description string) {
 		n.observed.forbidsDuplicates = isClean && isLeaf
 	}
 	// A pruned tablet cannot serve an empty one, so pruning needs a relay in reach of every tablet.
-	if s.hasSnapshots = topology == "depots" && s.drawBool(0.5); s.hasSnapshots {
+	if s.hasSnapshots = topology == "depots" && s.drawBool(0.6); s.hasSnapshots {
 		s.enableSnapshots()
 	}
 	return fmt.Sprintf("%s of %d nodes, clean=%v, snapshots=%v, byte limit %d, faults %q",
@@ -134,7 +134,9 @@ func (s *scenario) buildTopology() string {
 			peers = s.random.Perm(index)
 		case topology == "depots":
 			peers = s.random.Perm(relayCount)[:min(relayCount, 2)]
-			n.preferredSource = s.nodes[peers[0]].name
+			if n.preferredSource = s.nodes[peers[0]].name; index > relayCount && s.drawBool(0.2) {
+				peers = append(peers, s.drawInt(relayCount, index-1)) // A neighbour at the same site.
+			}
 		}
 		for _, peer := range peers {
 			delay := drawElement(s.world, 100*time.Microsecond, 10*time.Millisecond, 50*time.Millisecond, 150*time.Millisecond)
