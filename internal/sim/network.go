@@ -120,7 +120,7 @@ func (l *link) connect() {
 	for side, e := range l.endpoints {
 		peer := l.ends[1-side]
 		e.peer = l.endpoints[1-side]
-		e.session = e.process.replica.AddSession(w.getTime(), syncer.Peer{Name: peer.name, IsRelay: peer.isRelay}, syncer.Driver{
+		e.session = e.process.replica.AddSession(e.process.getTime(), syncer.Peer{Name: peer.name, IsRelay: peer.isRelay}, syncer.Driver{
 			Wake:  e.wake,
 			Abort: func(err error) { e.process.schedule(0, func() { e.close(err) }) },
 		})
@@ -159,12 +159,11 @@ func (e *endpoint) wake() {
 
 // send calls Next only after a Wake or a result of more, so that a lost wake-up stalls the simulation too.
 func (e *endpoint) send() {
-	w := e.link.world
 	if e.isStalled = e.peer.inboxBytes > socketBufferBytes; e.isClosed || e.isStalled {
 		return
 	}
 	e.isAwake = false
-	frames, more, err := e.session.Next(w.getTime())
+	frames, more, err := e.session.Next(e.process.getTime())
 	if e.process.hasCrashed {
 		return
 	}
@@ -246,12 +245,12 @@ func (e *endpoint) receive() {
 
 func (e *endpoint) handle(frame []byte) error {
 	w := e.link.world
-	message, err := e.session.Decode(w.getTime(), frame)
+	message, err := e.session.Decode(e.process.getTime(), frame)
 	if err != nil {
 		return err
 	}
 	before := e.process.replica.Counters()
-	err = e.session.Handle(w.getTime(), message)
+	err = e.session.Handle(e.process.getTime(), message)
 	if w.trace != nil {
 		w.logf("%s <- %s: %v", e.process.node.name, e.peer.process.node.name, message)
 	}
@@ -266,7 +265,7 @@ func (e *endpoint) close(cause error) {
 	w := e.link.world
 	w.logf("%s: closes its connection to %s: %v", e.process.node.name, e.peer.process.node.name, cause)
 	e.abandon(true)
-	if e.session.Close(w.getTime()); e.side == 0 {
+	if e.session.Close(e.process.getTime()); e.side == 0 {
 		e.link.scheduleRedial(e.process)
 	}
 }

@@ -63,11 +63,13 @@ type usage struct {
 
 // process is one run of a node.
 type process struct {
-	node    *node
-	faults  diskFaults
-	store   *store.Store
-	replica *syncer.Replica
-	view    *store.View
+	node   *node
+	faults diskFaults
+	// clockOffset stays as it was at the start, like the monotonic clock.
+	clockOffset time.Duration
+	store       *store.Store
+	replica     *syncer.Replica
+	view        *store.View
 	// untriedSeedCount is the number of links that the node dials and has not yet tried.
 	untriedSeedCount int
 
@@ -122,7 +124,7 @@ func (n *node) start() {
 		return
 	}
 	w.logf("%s: starts", n.name)
-	p := &process{node: n}
+	p := &process{node: n, clockOffset: n.clockOffset}
 	p.faults = diskFaults{process: p, crashCountdown: n.startCrashCountdown, crashKind: crashPowerLoss}
 	n.process, n.startCrashCountdown = p, 0
 	p.execute(func() {
@@ -161,7 +163,7 @@ func (p *process) open(disk vfs.FS) (err error) {
 			return err
 		}
 	}
-	p.replica, err = syncer.New(w.getTime(), syncer.Config{
+	p.replica, err = syncer.New(p.getTime(), syncer.Config{
 		Name: n.name, IsRelay: n.isRelay, Store: p.store, FS: disk, Directory: dataDirectory + "/transfers",
 		RunID: w.random.Uint64(), ExpectsInbound: n.isRelay, Synchronous: true, Logger: n.makeLogger(),
 		SnapshotMinBytes: n.snapshotMinBytes, RetentionBytes: n.retentionBytes,
@@ -172,6 +174,8 @@ func (p *process) open(disk vfs.FS) (err error) {
 	}
 	return err
 }
+
+func (p *process) getTime() time.Time { return p.node.world.getTime().Add(p.clockOffset) }
 
 // schedule runs action in the process after delay, unless the process has ended by then.
 func (p *process) schedule(delay time.Duration, action func()) {
@@ -224,7 +228,7 @@ func (p *process) scheduleTick(delay time.Duration) {
 		if number != p.tickNumber {
 			return
 		}
-		p.scheduleTick(p.replica.Tick(w.getTime()).Sub(w.getTime()))
+		p.scheduleTick(p.replica.Tick(p.getTime()).Sub(p.getTime()))
 		if w.model != nil && !p.hasCrashed {
 			p.node.checkReadiness()
 		}
@@ -250,7 +254,7 @@ func (p *process) scheduleMaintenance(delay time.Duration) {
 func (p *process) scheduleReplicaMaintenance(delay time.Duration) {
 	w := p.node.world
 	p.schedule(delay, func() {
-		if p.replica.Maintain(context.Background(), w.getTime()) {
+		if p.replica.Maintain(context.Background(), p.getTime()) {
 			p.scheduleReplicaMaintenance(time.Millisecond)
 		} else {
 			p.scheduleReplicaMaintenance(w.drawDuration(0, time.Second))

@@ -36,7 +36,7 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	hasDiskWork := r.maintainDisk(now)
 	r.mutex.Lock()
 	step, proposal := r.snapshotClient.step, r.pruning
-	isHeld := proposal != nil && len(proposal.holders.holders) >= minHolders
+	isHeld := proposal != nil && len(proposal.holders.holders) >= minHolders && (!r.isHorizonDue() || r.scheduler.isSuspended && r.scheduler.isDrained(now))
 	r.mutex.Unlock()
 	var err error
 	switch {
@@ -62,6 +62,13 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	defer r.mutex.Unlock()
 	r.pruning = proposal
 	return more && err == nil || hasDiskWork
+}
+
+// isHorizonDue reports whether the fetches must drain for a new horizon. A stream that
+// began under the old one would not say which parents are pruned, and its blocks would be dropped.
+func (r *Replica) isHorizonDue() bool {
+	return r.pruning != nil && len(r.pruning.holders.holders) >= minHolders && !r.snapshotClient.isStarted.Load() &&
+		r.pruning.horizon.End > r.store.View().Horizon.End
 }
 
 func (r *Replica) requestMaintenance() { signal(r.maintenanceRequests) }
@@ -107,12 +114,16 @@ func (s *Session) handlePruned(m *Message) error {
 // that horizon can serve the peer only if it has pruned further itself.
 func (d *sender) resolveHorizon() (err error) {
 	replicaStore := d.session.replica.store
+	ownEnd := replicaStore.View().Horizon.End
+	// What is left of this log descends from history that such a peer lacks, and could only be staged or dropped.
+	if d.session.getAnnouncedEnd() < ownEnd {
+		return store.ErrPruned
+	}
 	if d.pruned, d.request.Pruned = nil, nil; d.request.horizonEnd == 0 {
 		return nil
 	}
 	// What the peer has pruned since it learned of a block is introduced to it again.
 	d.encoder.Forget()
-	ownEnd := replicaStore.View().Horizon.End
 	pruned, err := dag.FindAncestors(replicaStore, d.request.horizon)
 	switch {
 	case err == nil:
@@ -122,6 +133,12 @@ func (d *sender) resolveHorizon() (err error) {
 		return nil
 	}
 	return err
+}
+
+func (s *Session) getAnnouncedEnd() uint64 {
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	return s.offer.latest.end
 }
 
 // isPruned reports whether a block is behind the peer's horizon.
@@ -170,6 +187,9 @@ func (r *Replica) listPossiblyPruned() []block.ID {
 		return nil
 	}
 	ids := slices.Clone(r.awaited)
+	for _, s := range r.sessions {
+		ids = append(ids, s.confirm.awaited...)
+	}
 	for _, target := range r.readiness.targets {
 		ids = append(ids, target.heads[:min(len(target.heads), maxAwaitedBlocks)]...)
 	}

@@ -53,6 +53,11 @@ func (s *Session) checkKeepalive(now time.Time) {
 			interval, timeout = relayKeepaliveInterval, relaySilenceTimeout
 		}
 	}
+	// A standby that is sending a fetch or a snapshot must be noticed as soon as a tree edge.
+	if isAwaited := s.fetch.phase != phaseIdle || s.replica.snapshotClient.session == s; isAwaited && s.fetch.relation == RelationStandby &&
+		!s.isResponsive(now, treeSilenceTimeout-probeTimeout) {
+		s.probeLiveness(now)
+	}
 	timeout += 2 * s.keepalive.roundTrip
 	switch {
 	case min(now.Sub(s.getLastReceived()), now.Sub(s.keepalive.relationSince)) > timeout:

@@ -77,6 +77,8 @@ type fetchState struct {
 	isOvertaken                bool
 	byteCount                  uint64
 	blockCount, duplicateCount int
+	// retryDelay doubles with each fetch in a row that brings only duplicates.
+	retryDelay time.Duration
 	// rate is the bytes per second of the last full time slice, or 0.
 	rate float64
 
@@ -118,7 +120,7 @@ type scheduler struct {
 	// isWaiting says that a catch-up has waited since waitingSince for claimed blocks or a stopping fetch.
 	isWaiting    bool
 	waitingSince time.Time
-	// isSuspended stops all fetches, for a snapshot download.
+	// isSuspended stops all fetches, for a snapshot download or a new horizon.
 	isSuspended bool
 	trialDelay  time.Duration
 	pausedUntil time.Time
@@ -199,7 +201,13 @@ func (s *scheduler) recordEnd(now time.Time, peer *fetchState, reason endReason)
 		peer.notBefore = now.Add(claimRetryDelay)
 	case reason != endDone:
 		peer.notBefore = now.Add(failureDelay)
-	case peer.blockCount == 0 && peer.notBefore.Before(now):
+	case peer.blockCount == 0 && peer.duplicateCount >= maxDuplicates:
+		// The same request would bring the same blocks.
+		peer.retryDelay = min(max(2*peer.retryDelay, emptyFetchInterval), stopTimeout)
+		peer.notBefore = now.Add(peer.retryDelay)
+	case peer.blockCount > 0:
+		peer.retryDelay = 0
+	case peer.notBefore.Before(now):
 		peer.notBefore = peer.startedAt.Add(emptyFetchInterval)
 	}
 }

@@ -110,8 +110,10 @@ func (r *Replica) updateDownload(now time.Time) {
 			}
 		}
 	}
-	r.scheduler.isSuspended = c.step != stepNone
+	r.scheduler.isSuspended = c.step != stepNone || r.isHorizonDue()
 	switch {
+	case c.step == stepNone && r.scheduler.isSuspended && r.scheduler.isDrained(now):
+		r.requestMaintenance()
 	case c.step == stepWaiting && !now.Before(c.notBefore) && c.session.fetch.phase == phaseIdle && r.scheduler.isDrained(now):
 		r.openDownload(now)
 	case c.step > stepWaiting && now.Sub(c.lastProgress) > stopTimeout:
