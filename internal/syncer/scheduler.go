@@ -55,7 +55,9 @@ type fetchState struct {
 	// The replica sets these inputs.
 	relation   Relation
 	isEligible bool
-	roundTrip  time.Duration
+	// isSilent says that nothing has arrived lately. A fetch from a dead standby would interrupt the source for nothing.
+	isSilent  bool
+	roundTrip time.Duration
 	// hasOffer says that the peer has had something new since offerSince. fillsGap says that it can read a missing block.
 	hasOffer, fillsGap, isFarAhead bool
 	offerSince                     time.Time

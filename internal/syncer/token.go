@@ -29,19 +29,29 @@ func (s *scheduler) grantToken(now time.Time) {
 		return
 	}
 	// A standby may have what the source is about to push.
-	if next.relation == RelationStandby && source != nil {
+	if next.relation == RelationStandby && source != nil && !s.isUpload(next) {
 		s.stop(now, source)
 	}
 	if slices.ContainsFunc(s.peers, func(peer *fetchState) bool {
-		return peer.isDraining(now) || peer.hasClaims && !peer.isStalled(now) && now.Sub(s.waitingSince) < drainTimeout
+		isInFlight := peer.isDraining(now) || peer.hasClaims && !peer.isStalled(now) && now.Sub(s.waitingSince) < drainTimeout
+		return isInFlight && !s.mayOverlap(peer, next)
 	}) {
 		return
 	}
 	for _, peer := range s.peers {
-		peer.isOvertaken = peer.phase == phaseStopping
+		peer.isOvertaken = peer.phase == phaseStopping && !s.mayOverlap(peer, next)
 	}
 	s.holder, s.successor, s.isWaiting = next, nil, false
 	s.start(now, next, actionStartExclusive)
+}
+
+// isUpload reports whether peer is a tablet and this node a relay.
+func (s *scheduler) isUpload(peer *fetchState) bool { return s.isRelay && !peer.owner.peer.IsRelay }
+
+// mayOverlap reports whether next starts without waiting for running. A few blocks that
+// a relay receives twice cost less than a cellular stall that holds up all of its tablets.
+func (s *scheduler) mayOverlap(running, next *fetchState) bool {
+	return s.isUpload(running) && !running.isBulk && !s.isUpload(next)
 }
 
 // getPriority is lowest for the peer whose stream carries the most. While a tree edge
@@ -99,6 +109,8 @@ func (s *scheduler) isRepairDue(now time.Time, standby, source *fetchState, isTr
 	switch {
 	case !isTreeActive:
 		return true
+	case standby.isSilent:
+		return false
 	case !standby.fillsGap && (age < delay || now.Before(s.nextRepair)):
 		return false
 	case age >= maxRepairDelay:
@@ -162,7 +174,7 @@ func (s *scheduler) considerPreemption(now time.Time) {
 		const minSpeedup = 1.5
 		isTrialDue := elapsed >= max(s.trialDelay, firstTrialDelay)
 		s.successor = s.findCandidate(now, func(peer *fetchState) bool {
-			isCellularDetour := s.isRelay && holder.owner.peer.IsRelay && !peer.owner.peer.IsRelay
+			isCellularDetour := s.isUpload(peer) && !s.isUpload(holder)
 			return peer.hasOffer && !isCellularDetour && (peer.rate > minSpeedup*holder.computeRate(now) || peer.rate == 0 && isTrialDue)
 		})
 		if s.successor != nil && s.successor.rate == 0 {

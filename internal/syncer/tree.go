@@ -147,6 +147,10 @@ func (r *Replica) updateTree(now time.Time) {
 			s.fetch.relation, s.keepalive.relationSince = relation, now
 		}
 		s.fetch.isEligible = len(s.tree.route.path) > 0 && !s.failed
+		s.fetch.isSilent = !s.isResponsive(now, maxCandidateSilence)
+		if s.fetch.isSilent && s.fetch.hasOffer && relation == RelationStandby && (s.fetch.fillsGap || now.Sub(s.fetch.offerSince) >= repairDelay) {
+			s.probeLiveness(now)
+		}
 		if !s.tree.sentRoute.equals(r.route) || s.tree.sentIsSource != (s == r.parent) {
 			s.tree.sentRoute, s.tree.sentIsSource = r.route, s == r.parent
 			s.queue(&Message{kind: kindRoute, route: r.route, flag: s == r.parent})
