@@ -133,10 +133,11 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func (r *runner) createNodes() (err error) {
 	// Alone, a run takes its own loopback address, so that concurrent runs can use the same ports.
-	localHost := "127.0.0.1"
+	// Otherwise it advertises a host name, since a peer on another machine rewrites a loopback address.
+	localHost, advertisedHost := "127.0.0.1", "localhost"
 	if len(r.Machines) == 0 {
 		localHost = fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(256), 1+rand.IntN(250))
-		r.Machines = []string{localHost}
+		r.Machines, advertisedHost = []string{localHost}, localHost
 	}
 	if r.MachineIndex < 0 || r.MachineIndex >= len(r.Machines) || len(r.Machines) > 1 && r.StartTime.IsZero() {
 		return fmt.Errorf("%d machines need a machine index below that number, not %d, and a start time", len(r.Machines), r.MachineIndex)
@@ -150,7 +151,7 @@ func (r *runner) createNodes() (err error) {
 		endpoints[index].IsLocal = machine == r.MachineIndex
 		if n.Group.Listen {
 			endpoints[index].ListenAddress = formatAddress(r.Machines[machine], n, 0)
-			endpoints[index].AdvertiseAddress = formatAddress(localHost, n, 1)
+			endpoints[index].AdvertiseAddress = formatAddress(advertisedHost, n, 1)
 		}
 	}
 	r.nodeByIndex = make([]*node, len(endpoints))

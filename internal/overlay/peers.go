@@ -24,6 +24,9 @@ const (
 	// randomEdgeInterval spaces the extra dials that join components which formed
 	// without any failed link between them.
 	randomEdgeInterval = time.Minute
+	// firstRandomEdgeDelay precedes the first of them. The links before it lead to the seeds'
+	// neighbours, so a fleet that is configured as a chain still has a chain's diameter.
+	firstRandomEdgeDelay = 10 * time.Second
 )
 
 // planPeerLinks manages a tablet's links to other tablets.
@@ -73,7 +76,9 @@ func (o *Overlay) planPeerLinks(links linkSet, now time.Time) {
 	o.dialEntry(entry, now)
 	// Once every known address has failed, the search slows down.
 	state.nextPeerDialTime = now.Add(computeBackoff(peerDialInterval, maxRedialDelay/4, entry.failureCount))
-	state.nextRandomEdgeTime = now.Add(addJitter(randomEdgeInterval))
+	if !now.Before(state.nextRandomEdgeTime) {
+		state.nextRandomEdgeTime = now.Add(addJitter(randomEdgeInterval))
+	}
 	state.isDue(state.nextPeerDialTime, now)
 }
 

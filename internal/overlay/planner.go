@@ -40,7 +40,7 @@ type plannerState struct {
 func newPlannerState(now time.Time) plannerState {
 	return plannerState{
 		lastRelayTime:        now,
-		nextRandomEdgeTime:   now.Add(addJitter(randomEdgeInterval)),
+		nextRandomEdgeTime:   now.Add(addJitter(firstRandomEdgeDelay)),
 		nextRenewalCheckTime: now.Add(renewalCheckInterval),
 	}
 }

@@ -14,9 +14,10 @@ func (r *Replica) recordMerge(merged *store.LogPack, source any) {
 	from, _ := source.(*Session)
 	if from == nil || from.fetch.isBulk {
 		for _, s := range r.sessions {
-			// A tablet that follows a relay ends that stream itself before it fetches from a standby.
-			isLeaf := r.config.IsRelay && !s.peer.IsRelay && s.fetch.relation == RelationSubscriber
-			if s != from && !isLeaf {
+			// A subscriber ends its stream itself before it fetches from a standby. So it lacks what
+			// comes from the source, and a relay's tablet also lacks what comes from anywhere else.
+			isLacking := s.fetch.relation == RelationSubscriber && (from != nil && from == r.parent || r.scheduler.isUpload(&s.fetch))
+			if s != from && !isLacking {
 				s.send.suspectEnd = merged.Range().End
 			}
 		}
