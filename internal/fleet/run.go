@@ -197,7 +197,7 @@ func (r *runner) recordRun() {
 		SeedKeys: r.manifest.KeyCount, SeedBlocks: r.manifest.BlockCount,
 	}
 	for _, n := range r.nodes {
-		run.Nodes = append(run.Nodes, record.Node{Name: n.Name, Group: n.Group.Name, MaxCopies: n.Group.MaxCopies})
+		run.Nodes = append(run.Nodes, record.Node{Name: n.Name, Group: n.Group.Name, MaxCopies: n.Group.MaxCopies, IsLossy: r.Scenario.IsLossy(n.Node)})
 	}
 	r.recorder.Append(record.Event{Kind: record.KindRun, Run: run})
 	if r.segmentIndex > 0 {

@@ -102,6 +102,8 @@ type Node struct {
 	Group string `json:"group"`
 	// MaxCopies bounds the blocks that the node receives, per block that it lacked.
 	MaxCopies float64 `json:"max_copies"`
+	// IsLossy says that the node's link stalls, is cut or drops connections in some part of the run.
+	IsLossy bool `json:"lossy,omitempty"`
 }
 
 // Operation is one key of a write.

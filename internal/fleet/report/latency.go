@@ -32,31 +32,39 @@ func (s *summary) writeLatencies(table io.Writer) {
 		if len(p.writeLatencies) == 0 {
 			continue
 		}
-		var latencies []time.Duration
-		maxByWrite := map[*record.Event]time.Duration{}
-		slowestNode, slowestLatency, omittedCount := "-", time.Duration(0), 0
-		for node, sightings := range s.sightingsByNode {
-			nodeStart := len(latencies)
-			for _, seen := range sightings {
-				switch sent := seen.write.End; {
-				case s.findPhase(sent) != p:
-				case s.hasFault(node, sent, seen.time) || s.hasFault(seen.write.Node, sent, seen.time):
-					omittedCount++
-				default:
-					latencies = append(latencies, seen.time.Sub(sent))
-					maxByWrite[seen.write] = max(maxByWrite[seen.write], seen.time.Sub(sent))
-				}
-			}
-			if latency := computeQuantile(latencies[nodeStart:], 0.99); latency > slowestLatency {
-				slowestNode, slowestLatency = node, latency
+		s.writeLatencyRow(table, p, p.name, nil)
+		if len(s.lossyNodes) > 0 && len(s.lossyNodes) < len(s.groupByNode) {
+			s.writeLatencyRow(table, p, "  sound links", s.lossyNodes)
+		}
+	}
+}
+
+// writeLatencyRow also omits the pairs that have an excluded node.
+func (s *summary) writeLatencyRow(table io.Writer, p *phase, label string, excluded map[string]bool) {
+	var latencies []time.Duration
+	maxByWrite := map[*record.Event]time.Duration{}
+	slowestNode, slowestLatency, omittedCount := "-", time.Duration(0), 0
+	for node, sightings := range s.sightingsByNode {
+		nodeStart := len(latencies)
+		for _, seen := range sightings {
+			switch sent := seen.write.End; {
+			case s.findPhase(sent) != p:
+			case excluded[node] || excluded[seen.write.Node] || s.hasFault(node, sent, seen.time) || s.hasFault(seen.write.Node, sent, seen.time):
+				omittedCount++
+			default:
+				latencies = append(latencies, seen.time.Sub(sent))
+				maxByWrite[seen.write] = max(maxByWrite[seen.write], seen.time.Sub(sent))
 			}
 		}
-		length := p.end.Sub(p.start)
-		fmt.Fprintf(table, "%s\t%s\t%.0f\t%s\t%s\t%s\t%s %s\t%d\t%d\n", p.name, length.Round(100*time.Millisecond),
-			float64(len(p.writeLatencies))/length.Seconds(), formatQuantiles(p.writeLatencies, 0.5, 0.99),
-			formatQuantiles(latencies, 0.5, 0.99, 1), formatQuantiles(slices.Collect(maps.Values(maxByWrite)), 0.5, 0.99),
-			slowestNode, slowestLatency.Round(time.Millisecond), len(latencies), omittedCount)
+		if latency := computeQuantile(latencies[nodeStart:], 0.99); latency > slowestLatency {
+			slowestNode, slowestLatency = node, latency
+		}
 	}
+	length := p.end.Sub(p.start)
+	fmt.Fprintf(table, "%s\t%s\t%.0f\t%s\t%s\t%s\t%s %s\t%d\t%d\n", label, length.Round(100*time.Millisecond),
+		float64(len(p.writeLatencies))/length.Seconds(), formatQuantiles(p.writeLatencies, 0.5, 0.99),
+		formatQuantiles(latencies, 0.5, 0.99, 1), formatQuantiles(slices.Collect(maps.Values(maxByWrite)), 0.5, 0.99),
+		slowestNode, slowestLatency.Round(time.Millisecond), len(latencies), omittedCount)
 }
 
 // addFailoverTimes measures, for each node whose source failed, the time until it shows a trace write sent after that.
@@ -81,6 +89,9 @@ func (s *summary) addFailoverTime(node string, fault *record.Event) {
 	})
 	if wasUnderLoad && !s.hasFault(node, fault.Start, sightings[index].time) {
 		name := "failover after " + fault.Name + " of the source"
+		if s.lossyNodes[node] {
+			name += ", lossy link"
+		}
 		s.durations[name] = append(s.durations[name], sightings[index].time.Sub(fault.Start))
 	}
 }

@@ -20,6 +20,7 @@ type summary struct {
 	run         *record.Run
 	groups      []string
 	groupByNode map[string]string
+	lossyNodes  map[string]bool
 	phases      []*phase
 	// faultsByNode holds faults of the whole fleet under the empty name.
 	faultsByNode  map[string][]*record.Event
@@ -68,6 +69,7 @@ func Write(output io.Writer, events []*record.Event, result *checker.Result) err
 func summarize(events []*record.Event) *summary {
 	s := &summary{
 		groupByNode:     map[string]string{},
+		lossyNodes:      map[string]bool{},
 		faultsByNode:    map[string][]*record.Event{},
 		samplesByNode:   map[string][]*record.Event{},
 		sightingsByNode: map[string][]sighting{},
@@ -118,7 +120,9 @@ func summarize(events []*record.Event) *summary {
 func (s *summary) addRun(run *record.Run) {
 	s.run = run
 	for _, node := range run.Nodes {
-		s.groupByNode[node.Name] = node.Group
+		if s.groupByNode[node.Name] = node.Group; node.IsLossy {
+			s.lossyNodes[node.Name] = true
+		}
 		if !slices.Contains(s.groups, node.Group) {
 			s.groups = append(s.groups, node.Group)
 		}

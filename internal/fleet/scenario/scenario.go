@@ -167,6 +167,16 @@ func (s *Scenario) assignPeers(group *Group) error {
 	return nil
 }
 
+// IsLossy reports whether the link of n, or one that a step may give it, interrupts traffic.
+func (s *Scenario) IsLossy(n *Node) bool {
+	interrupts := func(link network.LinkSettings) bool {
+		return link != network.LinkSettings{RoundTrip: link.RoundTrip, MegabitsPerSecond: link.MegabitsPerSecond}
+	}
+	return interrupts(n.Group.Link) || slices.ContainsFunc(s.Steps, func(step Step) bool {
+		return interrupts(step.Link) && (len(step.Nodes) == 0 || slices.Contains(step.Nodes, n.Name) || slices.Contains(step.Nodes, n.Group.Name))
+	})
+}
+
 // FindNodes returns the nodes with the given node or group names, or all nodes if names is empty.
 func (s *Scenario) FindNodes(names []string) ([]*Node, error) {
 	for _, name := range names {

@@ -1,0 +1,97 @@
+package syncer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// newRelayMesh returns fully connected relays, the root first.
+func newRelayMesh(network *testNetwork, relayCount int) []*testNode {
+	var relays []*testNode
+	for i := range relayCount {
+		relay := network.addNode(fmt.Sprint("relay-", i), true)
+		for _, other := range relays {
+			network.connect(relay, other)
+		}
+		relays = append(relays, relay)
+	}
+	network.runFor(2 * time.Second)
+	slices.SortFunc(relays, func(a, b *testNode) int { return len(a.route.path) - len(b.route.path) })
+	return relays
+}
+
+// silence stops all traffic of node and leaves its connections open.
+func (n *testNode) silence() {
+	for _, end := range n.network.ends {
+		if end.node == n {
+			end.bytesPerStep, end.peer.bytesPerStep = -1, -1
+		}
+	}
+}
+
+func TestSilentStandbysDoNotBecomeSources(t *testing.T) {
+	network := newTestNetwork(t)
+	relays := newRelayMesh(network, 6)
+	for _, relay := range relays[:4] {
+		relay.silence()
+	}
+	// Each silent standby still has a route to the dead root, and a trial of it would cost a silence timeout.
+	network.runUntil(relaySilenceTimeout+holdDownTime+time.Second, "the live relays form a tree", func() bool {
+		return relays[4].parent != nil && relays[4].parent.peer.Name == relays[5].name ||
+			relays[5].parent != nil && relays[5].parent.peer.Name == relays[4].name
+	})
+	for i := range 20 {
+		key := fmt.Sprint("live-", i)
+		relays[4].write(key, 1)
+		network.runUntil(600*time.Millisecond, key+" arrives", func() bool { return relays[5].hasKey(key + "/0") })
+		network.runFor(500 * time.Millisecond)
+	}
+}
+
+func TestReturningRelayDoesNotBecomeRoot(t *testing.T) {
+	network := newTestNetwork(t)
+	relays := newRelayMesh(network, 3)
+	relays[0].close()
+	network.runFor(5 * time.Second)
+	expectedRoot := relays[1].route.path[0]
+	relays[0].open()
+	for _, other := range relays[1:] {
+		network.connect(relays[0], other)
+	}
+	network.runFor(5 * time.Second)
+	for _, relay := range relays {
+		if root := relay.route.path[0]; root != expectedRoot {
+			t.Errorf("%s has root %d, expected %d", relay.name, root, expectedRoot)
+		}
+	}
+}
+
+func TestCatchUpDoesNotRestartSubscribers(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, tablet, late := network.addNode("relay", true), network.addNode("tablet", false), network.addNode("late", true)
+	tabletEnd := network.connect(tablet, relay).peer
+	network.runFor(2 * time.Second)
+	expectedCount := tabletEnd.sentKinds[kindFetch]
+	late.write("bulk", 3000)
+	network.connect(relay, late)
+	network.runUntil(5*time.Second, "the catch-up reaches the tablet", func() bool { return tablet.hasKey("bulk/2999") })
+	if count := tabletEnd.sentKinds[kindFetch]; count != expectedCount {
+		t.Errorf("the tablet sent %d fetches, expected %d", count, expectedCount)
+	}
+	requireNoDuplicates(t, tablet, 3000)
+}
+
+func TestSourceGetsTokenBeforeStandbys(t *testing.T) {
+	now := time.Unix(1000, 0)
+	s := scheduler{isRelay: true}
+	for range 70 {
+		s.add(&fetchState{owner: &Session{}, isEligible: true, hasOffer: true, offerSince: now.Add(-time.Minute)})
+	}
+	source := &fetchState{owner: &Session{peer: Peer{IsRelay: true}}, relation: RelationSource, isEligible: true, startedAt: now.Add(-time.Second)}
+	s.add(source)
+	if actions := s.decide(now); len(actions) != 1 || actions[0].peer != source {
+		t.Errorf("the actions are %+v, expected one fetch from the source", actions)
+	}
+}
