@@ -47,3 +47,14 @@ The first `resume --shape fleet` on this commit failed the benchmark's own check
 catch-up. `merged_blocks` went from under a third to the whole history in one step, at 43.5 B per write: the relay had
 sent a snapshot of the 1 million live keys. The benchmarks have since turned snapshots off unless `--snapshots` is
 given. To measure the baseline on a fleet-shaped history, run a later bench/ with `--dagkv` set to a checkout of the tag.
+
+Measured that way, one run each, with 1 million keys on loopback and 100,000 on the WAN:
+
+| Fleet-shaped history | dagkv, writes/s | Wire B/write (over floor) | NATS fastest, writes/s |
+|---|---|---|---|
+| `resume`, 2M writes | 105,788 | 79.0 (+10.4) | |
+| Loopback, 2M writes | 124,503 | 76.6 (+8.0) | 275,768 |
+| WAN, 200k writes | 31,101 | 76.2 (+8.0) | 38,039 |
+
+NATS is ahead here. It keeps one revision per key, so it transfers half of these writes and no conflicts. `resume` ended
+with no duplicate and the identical state, 96,552 conflicts included.
