@@ -12,6 +12,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/fleet/record"
 	"github.com/norvane/dagkv/internal/fleet/scenario"
+	"github.com/norvane/dagkv/internal/nodeprocess"
 )
 
 // faultSlot names something that has at most one fault at a time.
@@ -109,11 +110,11 @@ func (n *node) beginProcessFault(ctx context.Context, action scenario.Action) er
 	case scenario.Backup:
 		status, _ := n.sample(ctx, true) // Zero is a valid lower bound too.
 		n.backupBlocks = status.MergedBlocks
-		return errors.Join(n.stop(), cloneDirectory(dataDirectory, backupDirectory, true))
+		return errors.Join(n.stop(), nodeprocess.CloneDirectory(dataDirectory, backupDirectory, true))
 	case scenario.Wipe:
 		return n.replaceDisk(ctx, 0, func() error { return os.RemoveAll(dataDirectory) })
 	case scenario.Restore:
-		return n.replaceDisk(ctx, n.backupBlocks, func() error { return cloneDirectory(backupDirectory, dataDirectory, true) })
+		return n.replaceDisk(ctx, n.backupBlocks, func() error { return nodeprocess.CloneDirectory(backupDirectory, dataDirectory, true) })
 	default:
 		return n.stop()
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/norvane/dagkv/internal/fleet/network"
 	"github.com/norvane/dagkv/internal/fleet/record"
 	"github.com/norvane/dagkv/internal/fleet/scenario"
+	"github.com/norvane/dagkv/internal/nodeprocess"
 )
 
 const (
@@ -178,14 +179,14 @@ func (r *runner) createDisks() error {
 	}
 	// Hard links need a copy on the file system of the data directories.
 	seedDirectory := filepath.Join(r.DataDirectory, seedDirectoryName)
-	if err := cloneDirectory(filepath.Join(r.PreparedDirectory, seedDirectoryName), seedDirectory, false); err != nil {
+	if err := nodeprocess.CloneDirectory(filepath.Join(r.PreparedDirectory, seedDirectoryName), seedDirectory, false); err != nil {
 		return err
 	}
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, n := range r.nodes {
 		if !n.Group.EmptyDisk {
-			workers.Go(func() error { return cloneDirectory(seedDirectory, n.process.Config.DataDirectory, true) })
+			workers.Go(func() error { return nodeprocess.CloneDirectory(seedDirectory, n.process.Config.DataDirectory, true) })
 		}
 	}
 	return workers.Wait()

@@ -5,6 +5,7 @@ package history
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -23,12 +24,22 @@ const (
 	Fleet Shape = "fleet"
 )
 
-// Spec determines a history. Its writes are those of workload.GenerateWrites, one per block.
+// Spec determines a history, with one write per block.
 type Spec struct {
 	Shape      Shape  `json:"shape"`
 	WriteCount int    `json:"write_count"`
 	KeyCount   int    `json:"key_count"`
 	Seed       uint64 `json:"seed"`
+	// KeysFirst creates all keys before the first overwrite, instead of interleaving the two.
+	KeysFirst bool `json:"keys_first"`
+}
+
+// GenerateWrites yields the writes of the history.
+func (s Spec) GenerateWrites() iter.Seq[workload.Write] {
+	if s.KeysFirst {
+		return workload.GenerateOverwrites(s.Seed, s.WriteCount, s.KeyCount)
+	}
+	return workload.GenerateWrites(s.Seed, s.WriteCount, s.KeyCount)
 }
 
 // Validate checks the shape and the counts.
@@ -106,7 +117,7 @@ func Generate(spec Spec, genesis block.Hash, emit func(*Entry) error) (Summary, 
 	g.hashes[0], g.blocks[0].keyIndex = genesis, -1
 	var summary Summary
 	position := 1
-	for write := range workload.GenerateWrites(spec.Seed, spec.WriteCount, spec.KeyCount) {
+	for write := range spec.GenerateWrites() {
 		entry, err := g.appendBlock(position, &write)
 		if err == nil {
 			err = emit(&entry)

@@ -1,4 +1,4 @@
-package fleet
+package nodeprocess
 
 import (
 	"errors"
@@ -15,9 +15,9 @@ func isImmutable(path string) bool {
 	return extension == ".sst" || extension == ".blob" || filepath.Base(filepath.Dir(path)) == "log"
 }
 
-// cloneDirectory replaces destination with a durable copy of the data directory source, which
+// CloneDirectory replaces destination with a durable copy of the data directory source, which
 // no process has open. With mayLink, both are on one file system and share their immutable files.
-func cloneDirectory(source, destination string, mayLink bool) error {
+func CloneDirectory(source, destination string, mayLink bool) error {
 	if err := errors.Join(os.RemoveAll(destination), os.MkdirAll(destination, 0o700)); err != nil {
 		return err
 	}
@@ -29,7 +29,7 @@ func cloneDirectory(source, destination string, mayLink bool) error {
 		sourcePath, destinationPath := filepath.Join(source, entry.Name()), filepath.Join(destination, entry.Name())
 		switch {
 		case entry.Type() == fs.ModeDir:
-			err = cloneDirectory(sourcePath, destinationPath, mayLink)
+			err = CloneDirectory(sourcePath, destinationPath, mayLink)
 		case mayLink && isImmutable(sourcePath):
 			err = os.Link(sourcePath, destinationPath)
 		default:
