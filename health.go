@@ -154,7 +154,11 @@ func describeOldestMissingBlock(status Status, now time.Time) string {
 }
 
 func describeSnapshot(status Status) string {
-	return fmt.Sprintf("downloading a snapshot, %.1f MB received", float64(status.SnapshotBytes)/1e6)
+	megabytes := float64(status.SnapshotBytes) / 1e6
+	if status.SnapshotInstalling {
+		return fmt.Sprintf("installing a snapshot of %.1f MB", megabytes)
+	}
+	return fmt.Sprintf("downloading a snapshot instead of about %s, %.1f MB received", formatCount(status.LagBlocks, "block"), megabytes)
 }
 
 func describeUnreplicatedBlocks(status Status) string {

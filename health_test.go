@@ -28,6 +28,7 @@ func TestDeriveHealthReportsRootCause(t *testing.T) {
 		{Status{State: StateRecovering, Peers: connected, Missing: missingFor(time.Hour)}, HealthRecovering, SeverityWarning, "bafyexample"},
 		{Status{State: StateJoining, Peers: connected, SnapshotBytes: 2_500_000}, HealthJoining, SeverityInfo, "2.5 MB"},
 		{Status{State: StateReady, Peers: connected, SnapshotBytes: 1}, HealthCatchingUp, SeverityInfo, "snapshot"},
+		{Status{State: StateReady, Peers: connected, SnapshotBytes: 1, SnapshotInstalling: true}, HealthCatchingUp, SeverityInfo, "installing"},
 		{Status{State: StateReady, DamagedBlocks: 2}, HealthDamagedBlocks, SeverityWarning, "2 stored blocks"},
 		{Status{State: StateReady, UnreplicatedBlocks: 3}, HealthOffline, SeverityWarning, "3 local writes"},
 		{Status{State: StateReady, Peers: disconnectedFor(time.Hour), Missing: missingFor(time.Hour)}, HealthOffline, SeverityWarning, "relay:7420: connection refused"},

@@ -15,17 +15,20 @@ const maxMissingDetails = 100
 
 // Status describes the node. It answers in every state, and reads nothing from disk.
 func (n *Node) Status() Status {
-	view, sync := n.store.View(), n.replica.Status(maxMissingDetails)
+	// In this order, a download that has ended shows its installation.
+	sync, view := n.replica.Status(maxMissingDetails), n.store.View()
 	digest := view.Digest()
 	status := Status{
 		Name: n.credentials.Name, Role: string(n.credentials.Role), State: State(n.replica.State().String()),
 		HeadCount: len(view.Heads), HeadsDigest: hex.EncodeToString(digest[:]),
 		MergedBlocks: view.End, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
-		DamagedBlocks: n.store.CountDamaged(), PrunedBlocks: view.Horizon.End, SnapshotBytes: sync.SnapshotBytes,
+		DamagedBlocks: n.store.CountDamaged(), PrunedBlocks: view.Horizon.End,
+		SnapshotBytes: sync.SnapshotBytes, SnapshotInstalling: sync.IsInstallingSnapshot,
 		Counters: Counters{
 			BlocksReceived: sync.BlocksReceived, BlocksDuplicate: sync.BlocksDuplicate,
-			BlocksMerged: n.store.MergedCount(), WalksStarted: sync.WalksStarted, SnapshotsInstalled: sync.SnapshotsInstalled,
+			BlocksMerged: n.store.MergedCount(), WalksStarted: sync.WalksStarted,
+			SnapshotsInstalled: sync.SnapshotsInstalled, BlocksSkipped: sync.BlocksSkipped,
 		},
 		Peers: n.describePeers(sync.Peers), Missing: []MissingBlock{},
 	}

@@ -133,8 +133,10 @@ type Status struct {
 	DamagedBlocks uint64 `json:"damaged_blocks"`
 	// PrunedBlocks counts the merged blocks that were pruned, or that a snapshot stood in for.
 	PrunedBlocks uint64 `json:"pruned_blocks"`
-	// SnapshotBytes is how much of a snapshot has arrived, or 0 if none is being downloaded.
+	// SnapshotBytes is how much of a snapshot is on stable storage, or 0 if none is being downloaded.
 	SnapshotBytes int64 `json:"snapshot_bytes"`
+	// SnapshotInstalling says that the download is complete and is being joined with the local state.
+	SnapshotInstalling bool `json:"snapshot_installing"`
 	// UnreplicatedBlocks counts local writes that no peer is known to hold.
 	UnreplicatedBlocks uint64 `json:"unreplicated_blocks"`
 	// LagBlocks estimates how many blocks the connected peers have and this node lacks.
@@ -156,6 +158,8 @@ type Counters struct {
 	// WalksStarted counts the fetches that this node requested.
 	WalksStarted       uint64 `json:"walks_started"`
 	SnapshotsInstalled uint64 `json:"snapshots_installed"`
+	// BlocksSkipped counts the blocks that those snapshots stood in for. BlocksMerged omits them.
+	BlocksSkipped uint64 `json:"blocks_skipped"`
 	// BytesReceived and BytesSent count peer traffic, TLS overhead included.
 	BytesReceived uint64 `json:"bytes_received"`
 	BytesSent     uint64 `json:"bytes_sent"`

@@ -502,13 +502,14 @@ components:
         damaged_blocks: {type: integer}
         pruned_blocks: {type: integer, description: Merged blocks that were pruned or replaced by a snapshot.}
         snapshot_bytes: {type: integer, description: "Received bytes of the snapshot in progress, or 0."}
+        snapshot_installing: {type: boolean, description: The download is complete and is being installed.}
         unreplicated_blocks: {type: integer, description: Local writes that no peer is known to hold.}
         lag_blocks: {type: integer, description: An estimate of the blocks that peers have and this node lacks.}
         storage_error: {type: string}
         counters:
           type: object
           description: Counts since the process started.
-          required: [blocks_received, blocks_duplicate, blocks_merged, walks_started, snapshots_installed, bytes_received, bytes_sent]
+          required: [blocks_received, blocks_duplicate, blocks_merged, walks_started, snapshots_installed, blocks_skipped, bytes_received, bytes_sent]
           additionalProperties: {type: integer}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         missing: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/MissingBlock"}}

@@ -57,7 +57,7 @@ func waitUntilCurrent(ctx context.Context, session *session, status dagkv.Status
 	bar := newProgressBar("", -1, false)
 	defer clearProgressBar(bar)
 	for status.Health.Code != dagkv.HealthCurrent {
-		bar.Describe(fmt.Sprintf("%s, about %d blocks behind", status.Health.Code, status.LagBlocks))
+		bar.Describe(escapeText(fmt.Sprintf("%s: %s", status.Health.Code, status.Health.Message)))
 		_ = bar.Set64(int64(status.MergedBlocks)) // Progress is not a result.
 		time.Sleep(statusPollInterval)
 		var err error

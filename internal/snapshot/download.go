@@ -14,6 +14,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 const (
@@ -67,6 +68,8 @@ type Download struct {
 	chunks    vfs.File
 	progress  progress
 	isSaved   bool
+	// installation, if set, has been given every chunk.
+	installation *store.Installation
 }
 
 // Start begins a download on top of the local log prefix with the given length and heads.
@@ -112,8 +115,14 @@ func (d *Download) ListRequiredHeads() []block.ID {
 	return d.progress.Target.ListHeadIDs()
 }
 
-// SetTarget changes the target to one that contains ListRequiredHeads.
-func (d *Download) SetTarget(target Target) { d.progress.Target, d.isSaved = target, false }
+// SetTarget changes the target to one that contains ListRequiredHeads, and reports whether it is another one.
+func (d *Download) SetTarget(target Target) (isChanged bool) {
+	if isChanged = !slices.Equal(target.ListHeadIDs(), d.progress.Target.ListHeadIDs()); isChanged {
+		d.discardInstallation()
+		d.progress.Target, d.isSaved = target, false
+	}
+	return isChanged
+}
 
 // NextRequest returns the next unfinished range after the cursor, wrapping around, or false if all are finished.
 func (d *Download) NextRequest() (Request, bool) {
@@ -156,6 +165,7 @@ func (d *Download) Add(chunk *Chunk) (isLast bool, err error) {
 	p.Layers[len(p.Layers)-1] += int64(len(record))
 	p.Cursor, d.isSaved = bytes.Clone(chunk.Through), false
 	d.finishInterval(Interval{request.After, p.Cursor}, isLast)
+	d.joinChunk(chunk)
 	return isLast, nil
 }
 
@@ -204,7 +214,13 @@ func (d *Download) Save() error {
 }
 
 // Close saves the download for Resume.
-func (d *Download) Close() error { return errors.Join(d.Save(), d.chunks.Close()) }
+func (d *Download) Close() error {
+	d.discardInstallation()
+	return errors.Join(d.Save(), d.chunks.Close())
+}
 
 // Discard deletes the download.
-func (d *Download) Discard() error { return errors.Join(d.chunks.Close(), d.fs.RemoveAll(d.directory)) }
+func (d *Download) Discard() error {
+	d.discardInstallation()
+	return errors.Join(d.chunks.Close(), d.fs.RemoveAll(d.directory))
+}

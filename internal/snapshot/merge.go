@@ -6,20 +6,56 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// Install joins a finished download with the local state. contains is as in store.Snapshot.
-func (d *Download) Install(ctx context.Context, destination *store.Store, contains []bool) error {
+// Prepare starts the installation of a download that has no chunks yet. While
+// the target stays the same, each chunk is then joined as it arrives, and Install
+// only commits. contains is as in store.Snapshot.
+func (d *Download) Prepare(destination *store.Store, contains []bool) (err error) {
+	if d.installation == nil && d.Size() == 0 {
+		d.installation, err = d.startInstallation(destination, contains)
+	}
+	return err
+}
+
+func (d *Download) startInstallation(destination *store.Store, contains []bool) (*store.Installation, error) {
 	target := &d.progress.Target
-	return destination.InstallSnapshot(&store.Snapshot{
-		Genesis: target.Genesis, Heads: target.Heads, BlockCount: target.BlockCount,
-		BaseEnd: d.progress.BaseEnd, Contains: contains, Keys: d.mergeLayers(ctx),
+	return destination.StartInstallation(store.Snapshot{
+		Genesis: target.Genesis, Heads: target.Heads, BlockCount: target.BlockCount, BaseEnd: d.progress.BaseEnd, Contains: contains,
 	})
+}
+
+func (d *Download) joinChunk(chunk *Chunk) {
+	for i := 0; i < len(chunk.Keys) && d.installation != nil; i++ {
+		if d.installation.Add(chunk.Keys[i]) != nil {
+			d.discardInstallation() // Install tries again, and reports the failure.
+		}
+	}
+}
+
+func (d *Download) discardInstallation() {
+	if d.installation != nil {
+		d.installation.Discard()
+		d.installation = nil
+	}
+}
+
+// Install joins a finished download with the local state, and returns the number of blocks that it stood in for.
+func (d *Download) Install(ctx context.Context, destination *store.Store, contains []bool) (skippedCount uint64, err error) {
+	defer d.discardInstallation()
+	if d.installation == nil {
+		if d.installation, err = d.startInstallation(destination, contains); err != nil {
+			return 0, err
+		}
+		if err := d.mergeLayers(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return d.installation.Commit()
 }
 
 // layerReader iterates over the keys of one layer.
@@ -53,24 +89,23 @@ func (l *layerReader) fill() error {
 	return nil
 }
 
-// mergeLayers yields each key's versions from the newest layer that has it. A
+// mergeLayers installs each key's versions from the newest layer that has it. A
 // version's content comes from the layer in which it first appeared.
-func (d *Download) mergeLayers(ctx context.Context) iter.Seq2[store.KeyState, error] {
-	return func(yield func(store.KeyState, error) bool) {
-		layers, offset := make([]layerReader, len(d.progress.Layers)), int64(0)
-		for i, size := range d.progress.Layers {
-			layers[i].file, offset = io.NewSectionReader(d.chunks, offset, size), offset+size
+func (d *Download) mergeLayers(ctx context.Context) error {
+	layers, offset := make([]layerReader, len(d.progress.Layers)), int64(0)
+	for i, size := range d.progress.Layers {
+		layers[i].file, offset = io.NewSectionReader(d.chunks, offset, size), offset+size
+	}
+	for ctx.Err() == nil {
+		state, err := takeLowestKey(layers)
+		if state.Key == nil || err != nil {
+			return err
 		}
-		for {
-			state, err := takeLowestKey(layers)
-			if err == nil {
-				err = ctx.Err()
-			}
-			if state.Key == nil && err == nil || !yield(state, err) || err != nil {
-				return
-			}
+		if err := d.installation.Add(state); err != nil {
+			return err
 		}
 	}
+	return ctx.Err()
 }
 
 func takeLowestKey(layers []layerReader) (state store.KeyState, err error) {

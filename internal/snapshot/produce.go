@@ -26,6 +26,9 @@ type Producer struct {
 	scanner   *store.Scanner
 	base      *dag.Ancestors
 	remaining Interval
+	// queue has the chunks that are scanned and not yet returned. isScanned says that the last is among them.
+	queue     []<-chan []byte
+	isScanned bool
 }
 
 // NewProducer requires that the pinned view contains request.Base.
@@ -38,7 +41,7 @@ func NewProducer(source *store.Store, pin *store.Pin, request Request) (*Produce
 		return nil, err
 	}
 	scanner, err := pin.NewScanner(request.After)
-	return &Producer{scanner, base, request.Interval}, err
+	return &Producer{scanner: scanner, base: base, remaining: request.Interval}, err
 }
 
 // Contains reports whether a block is part of the pinned history.
@@ -55,29 +58,44 @@ func ContainsAll(source *store.Store, pin *store.Pin, ids []block.ID) bool {
 	})
 }
 
-// Next returns the next chunk, of about sizeLimit uncompressed bytes, and whether it is the last.
-func (p *Producer) Next(sizeLimit int) (encoded []byte, isLast bool, err error) {
-	var builder chunkBuilder
+// Next returns the next chunk, of about sizeLimit uncompressed bytes, and whether
+// it is the last. It scans readAheadCount chunks more, which other goroutines compress.
+func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast bool, err error) {
+	for !p.isScanned && len(p.queue) <= readAheadCount {
+		var builder chunkBuilder
+		interval, err := p.scanChunk(&builder, sizeLimit)
+		if err != nil {
+			return nil, false, err
+		}
+		result := make(chan []byte, 1)
+		go func() { result <- builder.encode(interval) }()
+		p.queue = append(p.queue, result)
+	}
+	encoded, p.queue = <-p.queue[0], p.queue[1:]
+	return encoded, p.isScanned && len(p.queue) == 0, nil
+}
+
+func (p *Producer) scanChunk(builder *chunkBuilder, sizeLimit int) (Interval, error) {
 	interval := p.remaining
 	for scanned := 1; ; scanned++ {
 		key, live, err := p.scanner.Next()
 		if err != nil {
-			return nil, false, err
+			return interval, err
 		}
-		if key == nil || !interval.contains(key) {
-			return builder.encode(interval), true, nil
+		if p.isScanned = key == nil || !interval.contains(key); p.isScanned {
+			return interval, nil
 		}
 		// Superseding a version writes a new one, so a key with none outside the base is unchanged.
 		if slices.ContainsFunc(live, func(entry store.Entry) bool { return !p.base.Contains(entry.Position) }) {
-			if err := p.addKey(&builder, key, live); err != nil {
-				return nil, false, err
+			if err := p.addKey(builder, key, live); err != nil {
+				return interval, err
 			}
 		}
-		isLast = bytes.Equal(key, interval.Through)
-		if isLast || builder.computeSize() >= min(sizeLimit, pack.TargetBytes) || builder.versionCount >= maxChunkVersions/4 || scanned >= maxScannedKeys {
+		p.isScanned = bytes.Equal(key, interval.Through)
+		if p.isScanned || builder.computeSize() >= min(sizeLimit, pack.TargetBytes) || builder.versionCount >= maxChunkVersions/4 || scanned >= maxScannedKeys {
 			interval.Through = bytes.Clone(key)
 			p.remaining.After = interval.Through
-			return builder.encode(interval), isLast, nil
+			return interval, nil
 		}
 	}
 }

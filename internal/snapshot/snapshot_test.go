@@ -32,7 +32,12 @@ type replica struct {
 
 func openReplica(t testing.TB, name string, fs *vfs.MemFS) *replica {
 	t.Helper()
-	opened, err := store.Open(store.Options{FS: fs, Directory: "data", Manual: true, MemtableEntries: 400, ValueRunBytes: 8 << 10})
+	return openReplicaThrough(t, name, fs, fs)
+}
+
+func openReplicaThrough(t testing.TB, name string, fs *vfs.MemFS, wrapper vfs.FS) *replica {
+	t.Helper()
+	opened, err := store.Open(store.Options{FS: wrapper, Directory: "data", Manual: true, MemtableEntries: 400, ValueRunBytes: 8 << 10})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, opened.Close()) })
 	return &replica{opened, t, name, fs}
@@ -81,10 +86,26 @@ func (r *replica) describe() []string {
 	}
 }
 
+func makeTarget(pin *store.Pin) Target {
+	return Target{pin.View.Genesis, store.ListHashes(pin.View.Heads), pin.View.End}
+}
+
+func listContained(t testing.TB, tablet *replica, first uint64, relay *replica, pin *store.Pin) (contains []bool) {
+	t.Helper()
+	for position := first; position < tablet.View().End; position++ {
+		hash, err := tablet.ReadHash(position)
+		requireNoError(t, err)
+		contained, err := Contains(relay.Store, pin, hash.ID())
+		requireNoError(t, err)
+		contains = append(contains, contained)
+	}
+	return contains
+}
+
 // download fetches up to chunkLimit chunks from pin, and reports whether the download is finished.
 func download(t testing.TB, d *Download, relay *replica, pin *store.Pin, chunkLimit int) bool {
 	t.Helper()
-	d.SetTarget(Target{pin.View.Genesis, store.ListHashes(pin.View.Heads), pin.View.End})
+	d.SetTarget(makeTarget(pin))
 	for request, found := d.NextRequest(); found; request, found = d.NextRequest() {
 		producer, err := NewProducer(relay.Store, pin, request)
 		requireNoError(t, err)
@@ -93,7 +114,7 @@ func download(t testing.TB, d *Download, relay *replica, pin *store.Pin, chunkLi
 			if chunkLimit == 0 {
 				return false
 			}
-			encoded, _, err := producer.Next(300)
+			encoded, _, err := producer.Next(300, chunkLimit%3)
 			requireNoError(t, err)
 			chunk, err := DecodeChunk(encoded)
 			requireNoError(t, err)
@@ -107,7 +128,7 @@ func download(t testing.TB, d *Download, relay *replica, pin *store.Pin, chunkLi
 // The download changes relay and view after every few chunks, loses power, and
 // everyone keeps writing. The result must equal a replica that merged every block.
 func TestInstallEqualsMergingEveryBlock(t *testing.T) {
-	for seed := range uint64(25) {
+	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -156,21 +177,22 @@ func takeSnapshot(t *testing.T, random *rand.Rand, relays []*replica, tablet *re
 		requireNoError(t, err)
 		defer pin.Close()
 		relay.writeRandom(random, 100, 3) // The pin must not see these.
-		finished = download(t, d, relay, pin, 2+attempt)
+		chunkLimit := 2 + attempt
+		if attempt == 0 {
+			// A new download is joined as it arrives. Half of them finish with that view.
+			d.SetTarget(makeTarget(pin))
+			requireNoError(t, d.Prepare(tablet.Store, listContained(t, tablet, base.End, relay, pin)))
+			writeOnTablet()
+			chunkLimit += 1000 * random.IntN(2)
+		}
+		finished = download(t, d, relay, pin, chunkLimit)
 		if requireNoError(t, d.Save()); random.IntN(3) == 0 {
 			tablet = openReplica(t, "tablet", tablet.fs.CrashClone(vfs.CrashCloneCfg{}))
 			d, err = Resume(tablet.fs, "download")
 			requireNoError(t, err)
 		}
 	}
-	var contains []bool
-	for position := base.End; position < tablet.View().End; position++ {
-		hash, err := tablet.ReadHash(position)
-		requireNoError(t, err)
-		contained, err := Contains(relay.Store, pin, hash.ID())
-		requireNoError(t, err)
-		contains = append(contains, contained)
-	}
+	contains := listContained(t, tablet, base.End, relay, pin)
 	writeOnTablet()
 
 	reference := openReplica(t, "reference", vfs.NewMem())
@@ -186,7 +208,11 @@ func takeSnapshot(t *testing.T, random *rand.Rand, relays []*replica, tablet *re
 	reference.pull(tablet)
 	unreplicated := tablet.View().Replication.CountUnreplicated()
 
-	requireNoError(t, errors.Join(d.Install(t.Context(), tablet.Store, contains), d.Discard()))
+	previousEnd := tablet.View().End
+	skippedCount, err := d.Install(t.Context(), tablet.Store, contains)
+	if requireNoError(t, errors.Join(err, d.Discard())); previousEnd+skippedCount != reference.View().End {
+		t.Fatalf("%d blocks were skipped, expected %d", skippedCount, reference.View().End-previousEnd)
+	}
 	for _, installed := range []*replica{tablet, openReplica(t, "tablet", tablet.fs.CrashClone(vfs.CrashCloneCfg{}))} {
 		if actual, expected := installed.describe(), reference.describe(); !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("state after the snapshot:\n%s\nexpected:\n%s", strings.Join(actual, "\n"), strings.Join(expected, "\n"))

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"errors"
-	"iter"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -34,7 +33,7 @@ type SnapshotVersion struct {
 	Content *Content
 }
 
-// Snapshot is the state at a set of heads, as its difference to a prefix of the local log.
+// Snapshot describes the state at a set of heads, as its difference to a prefix of the local log.
 type Snapshot struct {
 	Genesis    block.Hash
 	Heads      []block.Hash
@@ -44,42 +43,76 @@ type Snapshot struct {
 	// Contains says, for each local block from BaseEnd on, whether it is an ancestor of Heads.
 	// Any later block must be a local write that is newer than the snapshot.
 	Contains []bool
-	// Keys yields the keys that changed since the base, in ascending order.
-	Keys iter.Seq2[KeyState, error]
 }
 
-// installation joins a snapshot with the local state.
-type installation struct {
-	*Snapshot
-	store *Store
-	// tail maps the version of each local block after the base to whether the snapshot contains it.
-	tail map[block.Version]bool
-}
-
-// InstallSnapshot makes the state the merge of the snapshot's history and the
-// local one, in one atomic ingestion. The snapshot's heads become the horizon,
-// the local blocks that it lacks are renumbered to follow them, and staged blocks are dropped.
+// Installation joins a snapshot with the local state. It is not safe for concurrent use.
 //
 // The join needs no replay. It adds versions that this replica has never seen,
 // and removes those that the snapshot's history has seen and superseded. Both
-// commute with local writes, so reads and writes go on until the final step.
-func (s *Store) InstallSnapshot(snapshot *Snapshot) error {
-	in := &installation{Snapshot: snapshot, store: s, tail: make(map[block.Version]bool)}
-	if err := in.readTail(); err != nil {
-		return err
+// commute with local writes, so reads and writes go on until the end of Commit.
+type Installation struct {
+	Snapshot
+	store *Store
+	// tail maps the version of each local block after the base to whether the snapshot contains it.
+	tail map[block.Version]bool
+
+	// scanner is at localKey, the first local key that Add has not passed. It is nil after Discard.
+	scanner  *Scanner
+	localKey []byte
+	local    []Entry
+
+	states, values *index.Run
+	changes        []SnapshotVersion
+	key, value     []byte
+}
+
+// StartInstallation begins an installation. A store has one at a time, and the caller ends it with Commit or Discard.
+func (s *Store) StartInstallation(snapshot Snapshot) (_ *Installation, err error) {
+	in := &Installation{
+		Snapshot: snapshot, store: s, tail: make(map[block.Version]bool),
+		states: s.index.NewRun("snapshot-state"), values: s.index.NewRun("snapshot-values"),
 	}
-	states, values := s.index.NewRun("snapshot-state"), s.index.NewRun("snapshot-values")
-	defer states.Discard()
-	defer values.Discard()
-	if err := errors.Join(in.writeChanges(states, values), s.flushToIndex()); err != nil {
-		return err
+	if err := in.readTail(); err != nil {
+		return nil, err
+	}
+	if in.scanner, err = s.NewScanner(nil, nil); err != nil {
+		return nil, err
+	}
+	if in.localKey, in.local, err = in.scanner.Next(); err != nil {
+		in.Discard()
+		return nil, err
+	}
+	return in, nil
+}
+
+// Discard releases the installation. It is idempotent.
+func (in *Installation) Discard() {
+	if in.scanner != nil {
+		_ = in.scanner.Close() // Add has reported a failed read.
+		in.scanner = nil
+	}
+	in.states.Discard()
+	in.values.Discard()
+}
+
+// Commit makes the state the merge of the snapshot's history and the local one,
+// in one atomic ingestion. The snapshot's heads become the horizon, the local
+// blocks that it lacks are renumbered to follow them, and staged blocks are dropped.
+// It returns the number of blocks that the snapshot stood in for.
+func (in *Installation) Commit() (skippedCount uint64, err error) {
+	defer in.Discard()
+	s := in.store
+	if err := s.flushToIndex(); err != nil {
+		return 0, err
 	}
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	if err := errors.Join(s.reloadAfterFailedSync(), s.checkpointActive(), s.copyAllValues()); err != nil {
-		return err
+		return 0, err
 	}
-	return in.switchOver(states, values)
+	previousEnd := s.frontier.end
+	err = in.switchOver()
+	return s.frontier.end - previousEnd, err
 }
 
 // flushToIndex does most of the work that the final step needs, without blocking writers.
@@ -92,9 +125,9 @@ func (s *Store) copyAllValues() (err error) {
 	return err
 }
 
-func (in *installation) getAnsweredEnd() uint64 { return in.BaseEnd + uint64(len(in.Contains)) }
+func (in *Installation) getAnsweredEnd() uint64 { return in.BaseEnd + uint64(len(in.Contains)) }
 
-func (in *installation) containsPosition(position uint64) bool {
+func (in *Installation) containsPosition(position uint64) bool {
 	return position < in.getAnsweredEnd() && in.Contains[position-in.BaseEnd]
 }
 
@@ -112,7 +145,7 @@ func (s *Store) visitLog(positions Range, depth Depth, visit func(source *LogPac
 	return nil
 }
 
-func (in *installation) readTail() error {
+func (in *Installation) readTail() error {
 	view := in.store.View()
 	if in.BaseEnd < view.Horizon.End || in.getAnsweredEnd() > view.End || view.End > 0 && view.Genesis != in.Genesis {
 		return ErrSnapshotObsolete
@@ -123,45 +156,36 @@ func (in *installation) readTail() error {
 	})
 }
 
-// writeChanges merges the snapshot's keys with the local ones.
-func (in *installation) writeChanges(states, values *index.Run) error {
-	scanner, err := in.store.NewScanner(nil, nil)
-	if err != nil {
-		return err
-	}
-	defer scanner.Close()
-	localKey, local, err := scanner.Next()
-	var key, value []byte
-	for state, readError := range in.Keys {
-		for err == nil && localKey != nil && bytes.Compare(localKey, state.Key) < 0 {
-			localKey, local, err = scanner.Next()
-		}
-		if err = errors.Join(err, readError); err != nil {
+// Add takes the next key that changed since the base. Keys must ascend.
+func (in *Installation) Add(state KeyState) (err error) {
+	for in.localKey != nil && bytes.Compare(in.localKey, state.Key) < 0 {
+		if in.localKey, in.local, err = in.scanner.Next(); err != nil {
 			return err
 		}
-		var current []Entry
-		if bytes.Equal(localKey, state.Key) {
-			current = local
-		}
-		for _, change := range in.listChanges(state.Versions, current) {
-			key = appendVersionKey(key[:0], prefixState, state.Key, change.Version)
-			if change.Content == nil {
-				states.Put(key, nil)
-				key[0] = prefixValue
-				values.Put(key, nil)
-				continue
-			}
-			value = Entry{Position: prunedPosition, Deleted: change.Deleted}.appendValue(value[:0])
-			states.Put(key, value)
-			key[0], value = prefixValue, change.Content.append(value[:0])
-			values.Put(key, value)
-		}
 	}
-	return err
+	var current []Entry
+	if bytes.Equal(in.localKey, state.Key) {
+		current = in.local
+	}
+	for _, change := range in.listChanges(state.Versions, current) {
+		in.key = appendVersionKey(in.key[:0], prefixState, state.Key, change.Version)
+		if change.Content == nil {
+			in.states.Put(in.key, nil)
+			in.key[0] = prefixValue
+			in.values.Put(in.key, nil)
+			continue
+		}
+		in.value = Entry{Position: prunedPosition, Deleted: change.Deleted}.appendValue(in.value[:0])
+		in.states.Put(in.key, in.value)
+		in.key[0], in.value = prefixValue, change.Content.append(in.value[:0])
+		in.values.Put(in.key, in.value)
+	}
+	return nil
 }
 
 // listChanges returns the versions to add, and those to remove without content, in ascending order.
-func (in *installation) listChanges(versions []SnapshotVersion, current []Entry) (changes []SnapshotVersion) {
+func (in *Installation) listChanges(versions []SnapshotVersion, current []Entry) []SnapshotVersion {
+	changes := in.changes[:0]
 	for _, version := range versions {
 		if _, isLocal := in.tail[version.Version]; version.Content != nil && !isLocal {
 			changes = append(changes, version)
@@ -176,11 +200,12 @@ func (in *installation) listChanges(versions []SnapshotVersion, current []Entry)
 		}
 	}
 	slices.SortFunc(changes, compare)
+	in.changes = changes
 	return changes
 }
 
 // switchOver is the final step. The caller holds commitMutex, and everything is in the index.
-func (in *installation) switchOver(states, values *index.Run) error {
+func (in *Installation) switchOver() error {
 	s := in.store
 	if s.frontier.end >= in.BlockCount || s.frontier.end-in.BaseEnd > 2*MaxSnapshotTail || in.BaseEnd < s.frontier.horizon.End {
 		return ErrSnapshotObsolete
@@ -204,8 +229,8 @@ func (in *installation) switchOver(states, values *index.Run) error {
 	writePositions(run, table)
 	run.DeleteRange([]byte{prefixLocation}, []byte{prefixLocation + 1})
 	writeLocations(run, table.locations)
-	values.Put([]byte(keyValueEnd), encodeValueEnd(next.end, noSkippedPosition))
-	if err := run.Commit(states, values); err != nil {
+	in.values.Put([]byte(keyValueEnd), encodeValueEnd(next.end, noSkippedPosition))
+	if err := run.Commit(in.states, in.values); err != nil {
 		return s.reportFailure(err)
 	}
 	s.syncMutex.Lock()
@@ -222,7 +247,7 @@ func (in *installation) switchOver(states, values *index.Run) error {
 
 // rewriteTail writes the local blocks that the snapshot lacks at their new
 // positions. It returns the new frontier, and a memtable with their hashes and locations.
-func (in *installation) rewriteTail() (*frontier, *memtable, error) {
+func (in *Installation) rewriteTail() (*frontier, *memtable, error) {
 	s, old, next := in.store, in.store.frontier, newFrontier()
 	next.genesis, next.end = in.Genesis, in.BlockCount
 	positions := make(map[block.Hash]uint64)

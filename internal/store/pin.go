@@ -17,8 +17,8 @@ type Pin struct {
 	store  *Store
 	tables []*memtable
 	mutex  sync.Mutex
-	// state is nil once the pin is closed.
-	state *index.Iterator
+	// state is nil once the pin is closed. values spares a late scan the log reads for versions superseded since.
+	state, values *index.Iterator
 }
 
 // NewPin pins the newest view. The caller closes the pin before the store.
@@ -26,20 +26,34 @@ func (s *Store) NewPin() (*Pin, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	state, err := s.index.NewIterator([]byte{prefixState})
-	return &Pin{View: s.View(), store: s, tables: []*memtable{s.active, s.frozen}, state: state}, err
+	if err != nil {
+		return nil, err
+	}
+	values, err := s.index.NewIterator([]byte{prefixValue})
+	if err != nil {
+		return nil, errors.Join(err, state.Close())
+	}
+	return &Pin{View: s.View(), store: s, tables: []*memtable{s.active, s.frozen}, state: state, values: values}, nil
 }
 
 // NewScanner starts a scan of the pinned keys that are greater than startAfter. It outlives the pin.
 func (p *Pin) NewScanner(startAfter []byte) (*Scanner, error) {
-	return p.store.openScanner(nil, startAfter, func() (*View, []*memtable, *index.Iterator, error) {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		if p.state == nil {
-			return nil, nil, nil, errors.New("the pinned view has been released")
-		}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.state == nil {
+		return nil, errors.New("the pinned view has been released")
+	}
+	scanner, err := p.store.openScanner(nil, startAfter, func() (*View, []*memtable, *index.Iterator, error) {
 		state, err := p.state.Clone(pebble.CloneOptions{})
 		return p.View, p.tables, state, err
 	})
+	if err != nil {
+		return nil, err
+	}
+	if scanner.firstValues, err = p.values.Clone(pebble.CloneOptions{}); err != nil {
+		return nil, errors.Join(err, scanner.Close())
+	}
+	return scanner, nil
 }
 
 // Close releases the view. It is idempotent.
@@ -51,5 +65,5 @@ func (p *Pin) Close() error {
 	}
 	state := p.state
 	p.state = nil
-	return state.Close()
+	return errors.Join(state.Close(), p.values.Close())
 }

@@ -43,7 +43,9 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	case step == stepInstalling:
 		r.installSnapshot(ctx, now)
 		proposal = nil
-	case r.config.IsRelay || r.config.RetentionBytes == 0 || step != stepNone || r.snapshotClient.isStarted.Load():
+	case step == stepNone && r.snapshotClient.isStarted.Load():
+		r.discardUnwantedDownload()
+	case r.config.IsRelay || r.config.RetentionBytes == 0 || step != stepNone:
 		// A download builds on the local log.
 	case proposal == nil:
 		var horizon store.Horizon

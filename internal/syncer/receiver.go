@@ -83,6 +83,7 @@ func (s *Session) handleFragment(now time.Time, m *Message) error {
 	if c := &r.snapshotClient; m.flag {
 		if isExpected = c.session == s && c.step == stepStreaming; isExpected {
 			c.lastProgress = now
+			c.preferRelay(now, s.peer.Name)
 		}
 	}
 	r.mutex.Unlock()
@@ -142,7 +143,10 @@ func (s *Session) handleFetchEvent(now time.Time, m *Message) error {
 		r.scheduler.recordCaughtUp(now, &s.fetch)
 	case kindEnd:
 		r.scheduler.recordEnd(now, &s.fetch, endReason(m.number))
-		r.snapshotClient.isWanted = r.snapshotClient.isWanted || m.number == uint64(endSnapshot) && r.acceptsSnapshot(now)
+		if m.number == uint64(endSnapshot) && r.acceptsSnapshot(now) {
+			r.snapshotClient.isWanted = true
+			r.snapshotClient.preferRelay(now, s.peer.Name)
+		}
 	default:
 	}
 	s.fetch.lastProgress = now

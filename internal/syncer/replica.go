@@ -72,7 +72,7 @@ type Replica struct {
 	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
 	bulkSlots chan struct{}
 
-	blocksReceived, blocksDuplicate, walksStarted, snapshotsInstalled atomic.Uint64
+	blocksReceived, blocksDuplicate, walksStarted, snapshotsInstalled, blocksSkipped atomic.Uint64
 
 	// isResting holds while Run sleeps past the next check.
 	isResting                         atomic.Bool

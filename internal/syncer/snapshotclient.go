@@ -1,7 +1,6 @@
 package syncer
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,18 +10,23 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 )
 
 const (
 	downloadSaveInterval = 250 * time.Millisecond
-	// A relay that refuses is asked again after refusalDelay, since it may only lag.
-	// After maxRefusals in a row the tablet fetches blocks instead, for snapshotBackoff.
+	// A relay that refuses is asked again after refusalDelay, since it may only lag. After
+	// refusalTimeout, or maxRefusals with no download to lose, the tablet fetches blocks for snapshotBackoff.
 	refusalDelay    = 400 * time.Millisecond
+	refusalTimeout  = 15 * time.Second
 	maxRefusals     = 8
 	snapshotBackoff = time.Minute
+	// relayReturnTimeout is how long a download waits for its relay after a cut.
+	// Another relay has another view, which costs a pass over the finished keys.
+	relayReturnTimeout = 5 * time.Second
+	// maxAskedBlocks keeps one question within a short connection.
+	maxAskedBlocks = min(1024, maxQueryCount)
 )
 
 type downloadStep uint8
@@ -43,26 +47,50 @@ const (
 // fetched, so only local writes extend the log. Uploads go on.
 type snapshotClient struct {
 	// Replica.mutex guards these.
-	isWanted      bool
-	step          downloadStep
-	session       *Session
-	refusalCount  int
-	refusedBy     string
-	notBefore     time.Time
-	lastProgress  time.Time
-	required      []block.ID
-	proposedBase  store.Horizon
-	contains      []bool
-	askedCount    int
-	disabledUntil time.Time
+	isWanted     bool
+	step         downloadStep
+	session      *Session
+	lastProgress time.Time
+	required     []block.ID
+	proposedBase store.Horizon
+	// relayName proposed the snapshot or answered for it, most recently at relayHeardAt.
+	relayName    string
+	relayHeardAt time.Time
+	// refusalCount counts the refusals in a row since refusedSince.
+	refusalCount                           int
+	refusedBy                              string
+	refusedSince, notBefore, disabledUntil time.Time
 
-	// mutex guards the download, whose methods do I/O. It is taken before Replica.mutex.
+	// mutex guards the next fields, since the download's methods do I/O. It is taken before Replica.mutex.
 	mutex    sync.Mutex
 	download *snapshot.Download
 	savedAt  time.Time
-	// isStarted mirrors download != nil.
-	isStarted       atomic.Bool
-	downloadedBytes atomic.Int64
+	// contains has the answers for the current target, which are needed up to log position askedEnd.
+	contains   []bool
+	askedEnd   uint64
+	hasAsked   bool
+	askedCount int
+	// wasPostponed says that refusals have led to a backoff since the last chunk.
+	wasPostponed bool
+
+	// isStarted mirrors download != nil, and savedBytes its durable size.
+	isStarted  atomic.Bool
+	savedBytes atomic.Int64
+}
+
+func (c *snapshotClient) preferRelay(now time.Time, name string) {
+	c.relayName, c.relayHeardAt = name, now
+}
+
+func (c *snapshotClient) forgetAnswers() { c.contains, c.hasAsked = nil, false }
+
+func (c *snapshotClient) save(now time.Time) error {
+	err := c.download.Save()
+	if err == nil {
+		c.savedAt = now
+		c.savedBytes.Store(c.download.Size())
+	}
+	return err
 }
 
 func (r *Replica) getDownloadDirectory() string {
@@ -85,7 +113,7 @@ func (r *Replica) resumeDownload() error {
 	c := &r.snapshotClient
 	c.download, c.isWanted, c.required = download, true, download.ListRequiredHeads()
 	c.isStarted.Store(true)
-	c.downloadedBytes.Store(download.Size())
+	c.savedBytes.Store(download.Size())
 	return nil
 }
 
@@ -102,17 +130,28 @@ func (r *Replica) updateDownload(now time.Time) {
 	if c.session != nil && (c.step == stepWaiting || !slices.Contains(r.sessions, c.session)) {
 		c.session = nil
 	}
+	// A catch-up asks for a snapshot only at its start, so it is stopped once when the backoff ends.
+	stopsFetches := !c.disabledUntil.IsZero() && !now.Before(c.disabledUntil)
+	if stopsFetches {
+		c.disabledUntil = time.Time{}
+	}
 	if c.session == nil {
 		c.step = stepNone
+		if r.sessionsByName[c.relayName] == nil && now.Sub(c.relayHeardAt) >= relayReturnTimeout && c.savedBytes.Load() == 0 {
+			// Nothing has arrived, and the next relay makes its own estimate.
+			c.isWanted = false
+		}
 		if c.isWanted && r.acceptsSnapshot(now) {
-			if c.session = r.chooseSnapshotRelay(); c.session != nil {
+			awaitsRelay := c.relayName != c.refusedBy && now.Sub(c.relayHeardAt) < relayReturnTimeout
+			if c.session = r.chooseSnapshotRelay(awaitsRelay); c.session != nil {
 				c.step = stepWaiting
 			}
+			stopsFetches = stopsFetches || awaitsRelay
 		}
 	}
-	r.scheduler.isSuspended = c.step != stepNone || r.isHorizonDue()
+	r.scheduler.isSuspended = c.step != stepNone || stopsFetches || r.isHorizonDue()
 	switch {
-	case c.step == stepNone && r.scheduler.isSuspended && r.scheduler.isDrained(now):
+	case c.step == stepNone && r.isHorizonDue() && r.scheduler.isDrained(now):
 		r.requestMaintenance()
 	case c.step == stepWaiting && !now.Before(c.notBefore) && c.session.fetch.phase == phaseIdle && r.scheduler.isDrained(now):
 		r.openDownload(now)
@@ -122,11 +161,14 @@ func (r *Replica) updateDownload(now time.Time) {
 	}
 }
 
-// chooseSnapshotRelay prefers the source, unless that has just refused.
-func (r *Replica) chooseSnapshotRelay() *Session {
+// chooseSnapshotRelay prefers the source, unless that has just refused. With awaitsRelay it takes only the last relay.
+func (r *Replica) chooseSnapshotRelay(awaitsRelay bool) *Session {
 	var best *Session
 	refusedBy := r.snapshotClient.refusedBy
 	for _, s := range r.sessions {
+		if awaitsRelay && s.peer.Name != r.snapshotClient.relayName {
+			continue
+		}
 		if s.peer.IsRelay && !s.failed && (best == nil || best.peer.Name == refusedBy || s == r.parent && s.peer.Name != refusedBy) {
 			best = s
 		}
@@ -145,7 +187,7 @@ func (r *Replica) openDownload(now time.Time) {
 		}
 		c.required = listIDs(c.proposedBase.Heads)
 	}
-	c.step, c.lastProgress, c.contains = stepOpening, now, nil
+	c.step, c.lastProgress = stepOpening, now
 	c.session.queue(&Message{kind: kindSnapshotOpen, ids: c.required, flag: c.isStarted.Load()})
 }
 
@@ -170,174 +212,4 @@ func (r *Replica) postponeSnapshot(now time.Time) {
 	c := &r.snapshotClient
 	c.isWanted, c.step, c.session, c.refusalCount, c.disabledUntil = c.isStarted.Load(), stepNone, nil, 0, now.Add(snapshotBackoff)
 	r.scheduler.isSuspended = false
-}
-
-// withDownload runs advance if the download is at one of steps on this session.
-// advance holds only the client's mutex, and returns what to do under the replica's.
-func (s *Session) withDownload(now time.Time, advance func() (func(), error), steps ...downloadStep) error {
-	r, c := s.replica, &s.replica.snapshotClient
-	r.mutex.Lock()
-	isExpected := c.session == s && slices.Contains(steps, c.step)
-	r.mutex.Unlock()
-	if !isExpected {
-		return errors.New("peer sent part of a snapshot that was not requested")
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	apply, err := advance()
-	if err != nil && !errors.Is(err, codec.ErrMalformed) {
-		r.abandonDownload(now, err)
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if c.download != nil {
-		c.required = c.download.ListRequiredHeads()
-	}
-	if err == nil && c.session == s {
-		c.lastProgress = now
-		apply()
-	}
-	return err
-}
-
-// abandonDownload deletes the download. The caller holds the client's mutex.
-func (r *Replica) abandonDownload(now time.Time, cause error) {
-	r.logger.Info("abandoning the snapshot download", "reason", cause)
-	r.discardDownload()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.postponeSnapshot(now)
-}
-
-func (r *Replica) discardDownload() {
-	if c := &r.snapshotClient; c.download != nil {
-		_ = c.download.Discard() // The next start removes what remains.
-		c.download = nil
-		c.isStarted.Store(false)
-		c.downloadedBytes.Store(0)
-	}
-}
-
-func (s *Session) handleSnapshotTarget(now time.Time, target snapshot.Target) error {
-	r, c := s.replica, &s.replica.snapshotClient
-	if len(target.Heads) == 0 {
-		return s.withDownload(now, func() (func(), error) {
-			return func() {
-				c.step, c.refusedBy, c.notBefore = stepWaiting, s.peer.Name, now.Add(refusalDelay)
-				if c.refusalCount++; c.refusalCount >= maxRefusals {
-					r.postponeSnapshot(now)
-				}
-			}, nil
-		}, stepOpening, stepStreaming)
-	}
-	return s.withDownload(now, func() (_ func(), err error) {
-		if c.download == nil {
-			if c.download, err = snapshot.Start(r.config.FS, r.getDownloadDirectory(), c.proposedBase.End, listIDs(c.proposedBase.Heads)); err != nil {
-				return nil, err
-			}
-			c.isStarted.Store(true)
-			r.logger.Info("downloading a snapshot", "peer", s.peer.Name, "blocks_replaced", target.BlockCount-c.proposedBase.End)
-		}
-		if view := r.store.View(); view.End-c.download.BaseEnd() > store.MaxSnapshotTail || view.End >= target.BlockCount {
-			return nil, store.ErrSnapshotObsolete
-		}
-		c.download.SetTarget(target)
-		return s.continueDownload()
-	}, stepOpening)
-}
-
-func (s *Session) handleChunk(now time.Time, chunk *snapshot.Chunk) error {
-	c := &s.replica.snapshotClient
-	return s.withDownload(now, func() (func(), error) {
-		isLast, err := c.download.Add(chunk)
-		if c.downloadedBytes.Store(c.download.Size()); err == nil && (isLast || now.Sub(c.savedAt) >= downloadSaveInterval) {
-			c.savedAt, err = now, c.download.Save()
-		}
-		if err != nil || !isLast {
-			return func() {}, err
-		}
-		return s.continueDownload()
-	}, stepStreaming)
-}
-
-// continueDownload requests the next range, or else asks about the next local blocks, or else starts the installation.
-func (s *Session) continueDownload() (func(), error) {
-	r, c := s.replica, &s.replica.snapshotClient
-	if request, found := c.download.NextRequest(); found {
-		m := &Message{kind: kindSnapshotRange, snapshot: snapshotMessage{request: request, partials: r.partials.listOffers(s.peer.Name)}}
-		return func() { c.step = stepStreaming; s.queue(m) }, nil
-	}
-	if err := r.store.Sync(); err != nil {
-		return nil, err
-	}
-	// Later local writes cannot be in the snapshot, so a short last batch ends the questions.
-	first := c.download.BaseEnd() + uint64(len(c.contains))
-	var ids []block.ID
-	for position := first; position < min(r.store.View().End, first+maxQueryCount) && len(c.contains)%maxQueryCount == 0; position++ {
-		hash, err := r.store.ReadHash(position)
-		if err != nil {
-			return nil, err
-		}
-		ids = append(ids, hash.ID())
-	}
-	if len(ids) == 0 {
-		return func() { c.step = stepInstalling; r.requestMaintenance() }, nil
-	}
-	return func() {
-		c.step, c.askedCount = stepAsking, len(ids)
-		s.queue(&Message{kind: kindQuery, number: uint64(querySnapshot), ids: ids})
-	}, nil
-}
-
-func (s *Session) handleSnapshotAnswer(now time.Time, answers []bool) error {
-	c := &s.replica.snapshotClient
-	return s.withDownload(now, func() (func(), error) {
-		if len(answers) != c.askedCount {
-			return nil, fmt.Errorf("%w: peer answered for %d blocks, expected %d", codec.ErrMalformed, len(answers), c.askedCount)
-		}
-		c.contains = append(c.contains, answers...)
-		return s.continueDownload()
-	}, stepAsking)
-}
-
-// saveDownload makes the chunks of a connection that has ended durable.
-func (s *Session) saveDownload() {
-	r, c := s.replica, &s.replica.snapshotClient
-	r.mutex.Lock()
-	isStreaming := c.session == s && c.step == stepStreaming
-	r.mutex.Unlock()
-	if !isStreaming {
-		return
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.download != nil {
-		_ = c.download.Save() // The next chunk saves again, and reports a failure.
-	}
-}
-
-// installSnapshot joins a finished download with the local state.
-func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
-	c := &r.snapshotClient
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	err := c.download.Install(ctx, r.store, c.contains)
-	switch {
-	case err == nil:
-		r.logger.Info("installed a snapshot", "merged_blocks", r.store.View().End, "downloaded_bytes", c.download.Size())
-		r.snapshotsInstalled.Add(1)
-		r.discardDownload()
-	case errors.Is(err, store.ErrSnapshotObsolete) || errors.Is(err, codec.ErrMalformed):
-		r.abandonDownload(now, err)
-	case ctx.Err() == nil && !errors.Is(err, store.ErrSnapshotOutdated):
-		r.logger.Warn("cannot install the snapshot yet", "error", err)
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	c.isWanted, c.step, c.session, c.refusalCount, c.notBefore = c.download != nil, stepNone, nil, 0, now.Add(refusalDelay)
-	if err == nil {
-		// Their heads may be behind the new horizon.
-		r.readiness.targets = nil
-		r.abortStaleSessions(r.store.View())
-	}
 }

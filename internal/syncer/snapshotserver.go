@@ -19,6 +19,10 @@ const (
 	maxSharedPinLag = 8192
 	// holderTimeout refuses a view that no other relay confirms.
 	holderTimeout = 5 * time.Second
+	// readAheadChunks are compressed in parallel, while cores are idle, once a
+	// connection has carried minReadAheadBytes. A cut wastes them.
+	readAheadChunks   = 3
+	minReadAheadBytes = 2 << 20
 )
 
 // pinnedView is a snapshot that a relay offers.
@@ -39,7 +43,8 @@ type snapshotService struct {
 }
 
 func (r *Replica) canServeSnapshot() bool {
-	return r.config.IsRelay && r.config.SnapshotMinBytes > 0 && r.source.faults.Load() == nil && r.store.View().Horizon.End == 0
+	return r.config.IsRelay && r.config.SnapshotMinBytes > 0 && r.State() == StateReady &&
+		r.source.faults.Load() == nil && r.store.View().Horizon.End == 0
 }
 
 // prefersSnapshot decides, once per fetch, when the peer lacks nearly all blocks from first on.
@@ -124,6 +129,9 @@ func (r *Replica) checkPins(now time.Time) {
 	for _, s := range r.sessions {
 		if s.snapshot.isOpening {
 			s.driver.Wake()
+		} else if s.send.active {
+			// The tablet has gone back to blocks.
+			s.snapshot.view = nil
 		}
 	}
 }
@@ -192,7 +200,11 @@ func (d *sender) startChunk(request *Message, view *pinnedView, sizeLimit int) e
 		// A request's first chunk is the same on every attempt, so a large value in it can resume.
 		sizeLimit = firstPackBytes
 	}
-	chunk, isLast, err := d.producer.Next(sizeLimit)
+	readAheadCount := 0
+	if sizeLimit >= minReadAheadBytes && 2*len(r.bulkSlots) <= cap(r.bulkSlots) {
+		readAheadCount = readAheadChunks
+	}
+	chunk, isLast, err := d.producer.Next(sizeLimit, readAheadCount)
 	if err != nil {
 		return err
 	}

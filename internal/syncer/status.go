@@ -7,18 +7,19 @@ import (
 )
 
 // Counters are totals since New.
-type Counters struct{ BlocksReceived, BlocksDuplicate, WalksStarted, SnapshotsInstalled uint64 }
+type Counters struct{ BlocksReceived, BlocksDuplicate, WalksStarted, SnapshotsInstalled, BlocksSkipped uint64 }
 
 // Counters returns the totals, without taking a lock.
 func (r *Replica) Counters() Counters {
-	return Counters{r.blocksReceived.Load(), r.blocksDuplicate.Load(), r.walksStarted.Load(), r.snapshotsInstalled.Load()}
+	return Counters{r.blocksReceived.Load(), r.blocksDuplicate.Load(), r.walksStarted.Load(), r.snapshotsInstalled.Load(), r.blocksSkipped.Load()}
 }
 
 // Status describes the sync state of a replica.
 type Status struct {
 	Counters
-	// SnapshotBytes is the size of the snapshot download in progress.
-	SnapshotBytes int64
+	// SnapshotBytes is the durable size of the snapshot download in progress.
+	SnapshotBytes        int64
+	IsInstallingSnapshot bool
 	// LagBlocks is how many more blocks the furthest peer has merged.
 	LagBlocks uint64
 	Peers     []PeerStatus
@@ -48,9 +49,10 @@ type MissingStatus struct {
 // Status returns the counters, the sessions and the oldest maxMissing missing blocks.
 func (r *Replica) Status(maxMissing int) Status {
 	view := r.store.View()
-	status := Status{Counters: r.Counters(), SnapshotBytes: r.snapshotClient.downloadedBytes.Load()}
+	status := Status{Counters: r.Counters(), SnapshotBytes: r.snapshotClient.savedBytes.Load()}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	status.IsInstallingSnapshot = r.snapshotClient.step == stepInstalling
 	for _, s := range r.sessions {
 		announced := &s.offer.latest
 		status.LagBlocks = max(status.LagBlocks, announced.end-min(announced.end, view.End))

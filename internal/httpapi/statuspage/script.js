@@ -9,7 +9,7 @@
  * @typedef {{code: string, severity: string, message: string, action?: string}} Health
  * @typedef {{name: string, role: string, state: string, health: Health, dataset: string, head_count: number,
  *   heads_digest: string, merged_blocks: number, staged_blocks: number, missing_blocks: number, lag_blocks: number,
- *   unreplicated_blocks: number, pruned_blocks: number, snapshot_bytes: number, counters: Record<string, number>,
+ *   unreplicated_blocks: number, pruned_blocks: number, snapshot_bytes: number, snapshot_installing: boolean, counters: Record<string, number>,
  *   peers: Peer[], missing: MissingBlock[]}} Status
  * @typedef {{key: string, authors: string[], time: string}} Conflict
  * @typedef {{time: number, counters: Record<string, number>, lag: number, unreplicated: number}} Sample
@@ -154,7 +154,8 @@ function renderCatchUp(status) {
     // The size of a snapshot is unknown, so the bar is indeterminate.
     bar.removeAttribute("value");
     const byteRate = formatBytes(computeRate("bytes_received", index, RATE_SAMPLE_COUNT));
-    setText("#catch-up-text", `${formatBytes(status.snapshot_bytes)} of a snapshot received · ${byteRate}/s`);
+    const activity = status.snapshot_installing ? "installing" : `${byteRate}/s`;
+    setText("#catch-up-text", `${formatBytes(status.snapshot_bytes)} of a snapshot received · ${activity}`);
     return;
   }
   bar.value = total ? status.merged_blocks / total : 0;

@@ -1,0 +1,176 @@
+package snapshot
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// powerLossRecorder keeps the disk as a power loss before each write, sync, rename or removal would leave it.
+type powerLossRecorder struct {
+	fs *vfs.MemFS
+
+	// mutex guards images, which is nil until recording starts. Pebble removes files in the background.
+	mutex  sync.Mutex
+	images []*vfs.MemFS
+}
+
+func (r *powerLossRecorder) intercept(operation errorfs.Op) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.images != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		// The second image has every unsynced change, so that a premature removal shows.
+		r.images = append(r.images, r.fs.CrashClone(vfs.CrashCloneCfg{}),
+			r.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}))
+	}
+	return nil
+}
+
+// record returns the images during run. The last one is from after it.
+func (r *powerLossRecorder) record(run func()) []*vfs.MemFS {
+	r.mutex.Lock()
+	r.images = []*vfs.MemFS{}
+	r.mutex.Unlock()
+	run()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	defer func() { r.images = nil }()
+	return append(r.images, r.fs.CrashClone(vfs.CrashCloneCfg{}))
+}
+
+// openRecordedTablet returns a relay, and a tablet with the same history.
+func openRecordedTablet(t *testing.T, random *rand.Rand, writeCount int) (relay, tablet *replica, recorder *powerLossRecorder) {
+	t.Helper()
+	recorder = &powerLossRecorder{fs: vfs.NewCrashableMem()}
+	relay = openReplica(t, "relay", vfs.NewMem())
+	tablet = openReplicaThrough(t, "tablet", recorder.fs, errorfs.Wrap(recorder.fs, errorfs.InjectorFunc(recorder.intercept)))
+	requireNoError(t, relay.Write(&store.Write{Author: "relay"}))
+	for range writeCount / 50 {
+		relay.writeRandom(random, 100, 50)
+		tablet.pull(relay)
+		_, err := tablet.Maintain()
+		requireNoError(t, err)
+	}
+	return relay, tablet, recorder
+}
+
+func requireState(t *testing.T, imageIndex int, actual *replica, expected []string) {
+	t.Helper()
+	if !slices.Equal(actual.describe(), expected) {
+		t.Fatalf("image %d: the state of %s is %q, expected %q", imageIndex, actual.name, actual.describe(), expected)
+	}
+}
+
+func TestPowerLossDuringInstall(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	relay, tablet, recorder := openRecordedTablet(t, random, 300)
+	base := Target{Heads: store.ListHashes(tablet.View().Heads), BlockCount: tablet.View().End}
+	relay.writeRandom(random, 100, 300)
+	// The snapshot contains the first local writes, and not the others.
+	tablet.writeRandom(random, 100, 10)
+	relay.pull(tablet)
+	tablet.writeRandom(random, 100, 10)
+	pin, err := relay.NewPin()
+	requireNoError(t, err)
+	defer pin.Close()
+	relay.pull(tablet)
+	before, after := tablet.describe(), relay.describe()
+
+	d, err := Start(tablet.fs, "download", base.BlockCount, base.ListHeadIDs())
+	requireNoError(t, err)
+	download(t, d, relay, pin, 1000)
+	requireNoError(t, d.Save())
+	contains := listContained(t, tablet, base.BlockCount, relay, pin)
+	images := recorder.record(func() {
+		_, err := d.Install(t.Context(), tablet.Store, contains)
+		requireNoError(t, err)
+	})
+
+	installedCount := 0
+	for index, image := range images {
+		restarted := openReplica(t, "tablet", image)
+		if restarted.View().Horizon.End > 0 {
+			installedCount++
+		} else {
+			if requireState(t, index, restarted, before); index == len(images)-1 {
+				t.Fatal("the installation was lost after it had returned")
+			}
+			resumed, err := Resume(image, "download")
+			requireNoError(t, err)
+			_, err = resumed.Install(t.Context(), restarted.Store, contains)
+			requireNoError(t, errors.Join(err, resumed.Discard()))
+		}
+		requireState(t, index, restarted, after)
+		// The renumbered local writes must still be readable for their upload.
+		for position := pin.View.End; position < restarted.View().End; position++ {
+			_, err := restarted.ReadPack(position, store.DepthValues)
+			requireNoError(t, err)
+		}
+		if count := restarted.View().Replication.CountUnreplicated(); count != 10 {
+			t.Fatalf("image %d: %d blocks are unreplicated, expected 10", index, count)
+		}
+	}
+	if t.Logf("%d of %d images have the snapshot", installedCount, len(images)); installedCount == len(images) {
+		t.Fatal("no image precedes the switch")
+	}
+}
+
+func pruneTo(t *testing.T, tablet *replica, horizon store.Horizon) {
+	t.Helper()
+	for more := true; more; {
+		var err error
+		more, err = tablet.Prune(horizon)
+		requireNoError(t, err)
+	}
+}
+
+func TestPowerLossDuringPrune(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(2, 0))
+	relay, tablet, recorder := openRecordedTablet(t, random, 1000)
+	horizon, err := tablet.ProposeHorizon(25 << 10)
+	if requireNoError(t, err); horizon.End == 0 {
+		t.Fatal("the log is within the budget")
+	}
+	filesBefore, err := tablet.fs.List("data/log")
+	requireNoError(t, err)
+	expected := tablet.describe()
+	images := recorder.record(func() { pruneTo(t, tablet, horizon) })
+	relay.writeRandom(random, 100, 5)
+	expectedLater := relay.describe()
+
+	for index, image := range images {
+		restarted := openReplica(t, "tablet", image)
+		requireState(t, index, restarted, expected)
+		end := restarted.View().Horizon.End
+		if end != horizon.End && (end != 0 || index == len(images)-1) {
+			t.Fatalf("image %d: the horizon ends at %d, expected %d", index, end, horizon.End)
+		}
+		for position := end; position < restarted.View().End; {
+			retained, err := restarted.ReadPack(position, store.DepthValues)
+			requireNoError(t, err)
+			position = retained.Range().End
+		}
+		pruneTo(t, restarted, horizon)
+		if files, err := image.List("data/log"); err != nil || slices.Contains(files, slices.Min(filesBefore)) {
+			t.Fatalf("image %d: the log has the files %q and the error %v, expected the oldest to be removed", index, files, err)
+		}
+		for position := restarted.View().End; position < relay.View().End; position++ {
+			later, err := relay.ReadPack(position, store.DepthValues)
+			requireNoError(t, err)
+			_, err = restarted.Ingest(later.Pack, nil, time.Time{})
+			requireNoError(t, errors.Join(err, restarted.Sync()))
+		}
+		requireState(t, index, restarted, expectedLater)
+	}
+	t.Logf("%d images", len(images))
+}

@@ -1,0 +1,233 @@
+package syncer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// withDownload runs advance if the download is at one of steps on this session.
+// advance holds only the client's mutex, and returns what to do under the replica's.
+func (s *Session) withDownload(now time.Time, advance func() (func(), error), steps ...downloadStep) error {
+	r, c := s.replica, &s.replica.snapshotClient
+	r.mutex.Lock()
+	isExpected := c.session == s && slices.Contains(steps, c.step)
+	r.mutex.Unlock()
+	if !isExpected {
+		return errors.New("peer sent part of a snapshot that was not requested")
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	apply, err := advance()
+	if err != nil && !errors.Is(err, codec.ErrMalformed) {
+		r.abandonDownload(now, err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if c.download != nil {
+		c.required = c.download.ListRequiredHeads()
+	}
+	if err == nil && c.session == s {
+		c.lastProgress = now
+		c.preferRelay(now, s.peer.Name)
+		apply()
+	}
+	return err
+}
+
+// abandonDownload deletes the download. The caller holds the client's mutex.
+func (r *Replica) abandonDownload(now time.Time, cause error) {
+	r.logger.Info("abandoning the snapshot download", "reason", cause)
+	r.discardDownload()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.postponeSnapshot(now)
+}
+
+func (r *Replica) discardDownload() {
+	if c := &r.snapshotClient; c.download != nil {
+		_ = c.download.Discard() // The next start removes what remains.
+		c.download = nil
+		c.isStarted.Store(false)
+		c.savedBytes.Store(0)
+		c.forgetAnswers()
+	}
+}
+
+// discardUnwantedDownload removes a download that ended before its first chunk.
+func (r *Replica) discardUnwantedDownload() {
+	c := &r.snapshotClient
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !c.isWanted && c.step == stepNone {
+		r.discardDownload()
+	}
+}
+
+func (s *Session) handleSnapshotTarget(now time.Time, target snapshot.Target) error {
+	r, c := s.replica, &s.replica.snapshotClient
+	if len(target.Heads) == 0 {
+		return s.handleSnapshotRefusal(now)
+	}
+	err := s.withDownload(now, func() (_ func(), err error) {
+		if c.download == nil {
+			if c.download, err = snapshot.Start(r.config.FS, r.getDownloadDirectory(), c.proposedBase.End, listIDs(c.proposedBase.Heads)); err != nil {
+				return nil, err
+			}
+			c.isStarted.Store(true)
+			r.logger.Info("downloading a snapshot", "peer", s.peer.Name, "blocks_replaced", target.BlockCount-c.proposedBase.End)
+		}
+		if view := r.store.View(); view.End-c.download.BaseEnd() > store.MaxSnapshotTail || view.End >= target.BlockCount {
+			return nil, store.ErrSnapshotObsolete
+		}
+		if c.download.SetTarget(target) {
+			c.forgetAnswers()
+		}
+		return s.continueDownload()
+	}, stepOpening)
+	if errors.Is(err, store.ErrSnapshotObsolete) {
+		return nil // Nothing is in flight, so the connection can carry the blocks.
+	}
+	return err
+}
+
+func (s *Session) handleSnapshotRefusal(now time.Time) error {
+	r, c := s.replica, &s.replica.snapshotClient
+	return s.withDownload(now, func() (func(), error) {
+		// No relay may have the target any more, and a download that is kept prevents pruning.
+		if c.download != nil && (c.download.Size() == 0 || c.wasPostponed) {
+			r.discardDownload()
+		}
+		return func() {
+			c.step, c.refusedBy, c.notBefore = stepWaiting, s.peer.Name, now.Add(refusalDelay)
+			if c.refusalCount++; c.refusalCount == 1 {
+				c.refusedSince = now
+			}
+			if c.refusalCount >= maxRefusals && c.download == nil || now.Sub(c.refusedSince) > refusalTimeout {
+				r.postponeSnapshot(now)
+				c.wasPostponed = true
+			}
+		}, nil
+	}, stepOpening, stepStreaming)
+}
+
+func (s *Session) handleChunk(now time.Time, chunk *snapshot.Chunk) error {
+	c := &s.replica.snapshotClient
+	return s.withDownload(now, func() (func(), error) {
+		isLast, err := c.download.Add(chunk)
+		if c.wasPostponed = false; err == nil && (isLast || now.Sub(c.savedAt) >= downloadSaveInterval) {
+			err = c.save(now)
+		}
+		next := func() {}
+		if err == nil && isLast {
+			next, err = s.continueDownload()
+		}
+		return func() { c.refusalCount, c.refusedBy = 0, ""; next() }, err
+	}, stepStreaming)
+}
+
+// continueDownload requests the next range, or else starts the installation. The
+// answers about local blocks are needed for that, and let a new download install as it arrives.
+func (s *Session) continueDownload() (func(), error) {
+	r, c := s.replica, &s.replica.snapshotClient
+	request, isUnfinished := c.download.NextRequest()
+	if !isUnfinished || c.download.Size() == 0 {
+		ids, err := r.listUnansweredBlocks()
+		if c.askedCount = len(ids); len(ids) > 0 || err != nil {
+			return func() {
+				c.step = stepAsking
+				s.queue(&Message{kind: kindQuery, number: uint64(querySnapshot), ids: ids})
+			}, err
+		}
+	}
+	if !isUnfinished {
+		return func() { c.step = stepInstalling; r.requestMaintenance() }, nil
+	}
+	m := &Message{kind: kindSnapshotRange, snapshot: snapshotMessage{request: request, partials: r.partials.listOffers(s.peer.Name)}}
+	return func() { c.step = stepStreaming; s.queue(m) }, c.download.Prepare(r.store, c.contains)
+}
+
+// listUnansweredBlocks returns the next local blocks that the target may contain.
+func (r *Replica) listUnansweredBlocks() (ids []block.ID, err error) {
+	c := &r.snapshotClient
+	if !c.hasAsked {
+		if err := r.store.Sync(); err != nil {
+			return nil, err
+		}
+		// Later local writes cannot be in the target.
+		c.askedEnd, c.hasAsked = r.store.View().End, true
+	}
+	first := c.download.BaseEnd() + uint64(len(c.contains))
+	for position := first; position < min(c.askedEnd, first+maxAskedBlocks); position++ {
+		hash, err := r.store.ReadHash(position)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, hash.ID())
+	}
+	return ids, nil
+}
+
+func (s *Session) handleSnapshotAnswer(now time.Time, answers []bool) error {
+	c := &s.replica.snapshotClient
+	return s.withDownload(now, func() (func(), error) {
+		if len(answers) != c.askedCount {
+			return nil, fmt.Errorf("%w: peer answered for %d blocks, expected %d", codec.ErrMalformed, len(answers), c.askedCount)
+		}
+		c.contains = append(c.contains, answers...)
+		return s.continueDownload()
+	}, stepAsking)
+}
+
+// saveDownload makes the chunks of a connection that has ended durable.
+func (s *Session) saveDownload() {
+	r, c := s.replica, &s.replica.snapshotClient
+	r.mutex.Lock()
+	isStreaming := c.session == s && c.step == stepStreaming
+	r.mutex.Unlock()
+	if !isStreaming {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.download != nil {
+		_ = c.save(c.savedAt) // The next chunk saves again, and reports a failure.
+	}
+}
+
+// installSnapshot joins a finished download with the local state.
+func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
+	c := &r.snapshotClient
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	skippedCount, err := c.download.Install(ctx, r.store, c.contains)
+	c.forgetAnswers()
+	switch {
+	case err == nil:
+		r.logger.Info("installed a snapshot", "merged_blocks", r.store.View().End, "downloaded_bytes", c.download.Size())
+		r.snapshotsInstalled.Add(1)
+		r.blocksSkipped.Add(skippedCount)
+		r.discardDownload()
+	case errors.Is(err, store.ErrSnapshotObsolete) || errors.Is(err, codec.ErrMalformed):
+		r.abandonDownload(now, err)
+	case ctx.Err() == nil && !errors.Is(err, store.ErrSnapshotOutdated):
+		r.logger.Warn("cannot install the snapshot yet", "error", err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	c.isWanted, c.step, c.session, c.refusalCount, c.notBefore = c.download != nil, stepNone, nil, 0, now.Add(refusalDelay)
+	if err == nil {
+		// Their heads may be behind the new horizon.
+		r.readiness.targets = nil
+		r.abortStaleSessions(r.store.View())
+	}
+}
