@@ -214,7 +214,11 @@ type statusResponse struct {
 	StagedBlocks       uint64 `json:"staged_blocks"`
 	MissingBlocks      uint64 `json:"missing_blocks"`
 	UnreplicatedBlocks uint64 `json:"unreplicated_blocks"`
+	PrunedBlocks       uint64 `json:"pruned_blocks"`
+	SnapshotBytes      uint64 `json:"snapshot_bytes"`
+	SnapshotInstalling bool   `json:"snapshot_installing"`
 	Counters           struct {
+		BlocksSkipped   uint64 `json:"blocks_skipped"`
 		BlocksReceived  uint64 `json:"blocks_received"`
 		BlocksDuplicate uint64 `json:"blocks_duplicate"`
 		BlocksMerged    uint64 `json:"blocks_merged"`

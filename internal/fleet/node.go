@@ -179,7 +179,7 @@ func (n *node) observe(ctx context.Context) {
 	_, _ = n.sample(ctx, true)
 }
 
-// sample fetches the status. It is recorded if mustRecord is set, or if the heads or the state have changed.
+// sample fetches the status. It is recorded if mustRecord is set, or if the heads, the state or a snapshot download have changed.
 func (n *node) sample(ctx context.Context, mustRecord bool) (statusResponse, error) {
 	if !n.isUp.Load() {
 		return statusResponse{}, errors.New("the node is down")
@@ -189,7 +189,7 @@ func (n *node) sample(ctx context.Context, mustRecord bool) (statusResponse, err
 	n.sampleMutex.Lock()
 	defer n.sampleMutex.Unlock()
 	status, err := n.api.getStatus(ctx)
-	if err != nil || !mustRecord && status.HeadsDigest == n.lastSample.HeadsDigest && status.State == n.lastSample.State {
+	if err != nil || !mustRecord && status.HeadsDigest == n.lastSample.HeadsDigest && status.State == n.lastSample.State && status.SnapshotBytes == n.lastSample.SnapshotBytes {
 		return status, err
 	}
 	usage, err := n.process.Process().ReadUsage()
@@ -203,6 +203,7 @@ func (n *node) sample(ctx context.Context, mustRecord bool) (statusResponse, err
 	sample := record.Status{
 		ProcessStart: n.processStart, State: status.State, HeadsDigest: status.HeadsDigest,
 		MergedBlocks: status.MergedBlocks, StagedBlocks: status.StagedBlocks, MissingBlocks: status.MissingBlocks,
+		PrunedBlocks: status.PrunedBlocks, SnapshotBytes: status.SnapshotBytes, BlocksSkipped: status.Counters.BlocksSkipped,
 		BlocksReceived: status.Counters.BlocksReceived, BlocksDuplicate: status.Counters.BlocksDuplicate,
 		BlocksMerged: status.Counters.BlocksMerged, WalksStarted: status.Counters.WalksStarted,
 		BytesReceived: status.Counters.BytesReceived, BytesSent: status.Counters.BytesSent,

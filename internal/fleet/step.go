@@ -158,6 +158,16 @@ func (r *runner) runStepOnNode(ctx context.Context, s stepRun, n *node) error {
 		return n.waitForStatus(ctx, s.Timeout, fmt.Sprintf("the count reaches %d blocks", s.Blocks), func(status statusResponse) bool {
 			return status.StagedBlocks >= s.Blocks || s.Action == scenario.WaitStored && status.MergedBlocks+status.StagedBlocks >= s.Blocks
 		})
+	case scenario.WaitPruned:
+		return n.waitForStatus(ctx, s.Timeout, fmt.Sprintf("%d blocks are pruned", s.Blocks), func(status statusResponse) bool {
+			return status.PrunedBlocks >= s.Blocks
+		})
+	case scenario.WaitSnapshot:
+		return n.waitForStatus(ctx, s.Timeout, fmt.Sprintf("%d bytes of a snapshot have arrived", s.Bytes), func(status statusResponse) bool {
+			return status.SnapshotBytes >= s.Bytes
+		})
+	case scenario.KillDuringInstall:
+		return r.killDuringInstall(ctx, s, n)
 	case scenario.WaitVisible:
 		return waitUntil(ctx, s.Timeout, "write "+s.Write+" is visible", func() bool {
 			entry, err := n.get(ctx, record.ContendedPrefix+s.Write)
@@ -202,7 +212,8 @@ func (r *runner) writeNamed(ctx context.Context, n *node, name string, randomByt
 	return err
 }
 
-// importChain adds a chain of s.Blocks blocks with one new key each, and the markers. The last marker has the step's name.
+// importChain adds a chain of s.Blocks blocks with one key each, and the markers. The last marker has the step's name.
+// The keys are new, unless s.Keys limits their number.
 func (r *runner) importChain(ctx context.Context, s stepRun, n *node) error {
 	firstKeyIndex := r.countLoadKeys()
 	for _, earlier := range r.Scenario.Steps[:s.index] {
@@ -210,10 +221,18 @@ func (r *runner) importChain(ctx context.Context, s stepRun, n *node) error {
 	}
 	for marker := range markersPerImport {
 		first, last := int(s.Blocks)*marker/markersPerImport, int(s.Blocks)*(marker+1)/markersPerImport
-		if err := n.api.importKeys(ctx, firstKeyIndex+first, last-first, 1); err != nil {
-			return err
+		for keyCount := int(cmp.Or(s.Keys, s.Blocks)); first < last; {
+			count := min(last-first, keyCount-first%keyCount)
+			if err := n.api.importKeys(ctx, firstKeyIndex+first%keyCount, count, 1); err != nil {
+				return err
+			}
+			event := record.Event{Kind: record.KindImport, Node: n.Name, Count: uint64(count)}
+			if first >= keyCount {
+				event.Count, event.OverwriteCount = 0, uint64(count)
+			}
+			r.recorder.Append(event)
+			first += count
 		}
-		r.recorder.Append(record.Event{Kind: record.KindImport, Node: n.Name, Count: uint64(last - first)})
 		name := s.Name
 		if marker < markersPerImport-1 {
 			name = fmt.Sprintf("%s.%d", s.Name, marker)
@@ -265,8 +284,28 @@ func (r *runner) killDuringSync(ctx context.Context, s stepRun, n *node) error {
 		if err != nil {
 			return err
 		}
-		r.injectProcessFault(ctx, n, string(scenario.Kill), time.Time{}, func() error { return n.beginProcessFault(ctx, scenario.Kill) })
-		r.faults.end(func(slot faultSlot) bool { return slot == faultSlot{nodeName: n.Name} })
+		r.killAndRestart(ctx, n)
 	}
 	return nil
+}
+
+func (r *runner) killAndRestart(ctx context.Context, n *node) {
+	r.injectProcessFault(ctx, n, string(scenario.Kill), time.Time{}, func() error { return n.beginProcessFault(ctx, scenario.Kill) })
+	r.faults.end(func(slot faultSlot) bool { return slot == faultSlot{nodeName: n.Name} })
+}
+
+// killDuringInstall kills n when it has started to install a snapshot, each time s.Duration
+// later than before, so that the kills advance through the installation until one follows the switch.
+func (r *runner) killDuringInstall(ctx context.Context, s stepRun, n *node) error {
+	initial, err := n.sample(ctx, true)
+	for kill, isInstalled := 0, false; kill < s.Kills && err == nil && !isInstalled; kill++ {
+		err = n.waitForStatus(ctx, s.Timeout, "a snapshot is being installed", func(status statusResponse) bool {
+			isInstalled = status.PrunedBlocks > initial.PrunedBlocks
+			return status.SnapshotInstalling || isInstalled
+		})
+		if err == nil && network.Sleep(ctx, time.Duration(kill)*s.Duration) {
+			r.killAndRestart(ctx, n)
+		}
+	}
+	return err
 }

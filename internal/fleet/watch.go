@@ -77,6 +77,8 @@ func (n *node) watchChanges(ctx context.Context) {
 		})
 		if getStatusCode(err) == http.StatusGone {
 			cursor = ""
+			_, _ = n.sample(ctx, true) // The checker looks for the cause in this sample, or else in the next.
+			n.runner.recorder.Append(record.Event{Kind: record.KindWatchExpired, Node: n.Name})
 		} else {
 			n.checkResponse(ctx, err)
 		}

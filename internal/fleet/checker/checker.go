@@ -70,6 +70,7 @@ func Check(events []*record.Event) *Result {
 	history.checkReplicas()
 	history.checkFinalStates()
 	history.checkRepeatedWork()
+	history.forEachNode(history.checkSnapshots)
 	history.checkConvergence()
 	return result
 }

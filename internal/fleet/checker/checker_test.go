@@ -301,6 +301,29 @@ var testCases = []struct {
 		b.finish(nil, "k=v1")
 	}},
 
+	{"a snapshot hides a second merge", NoRepeatedWork, func(b *builder) {
+		b.write("a", "v1", "k")
+		status := b.finish(nil, "k=v1")["b status"].Status
+		status.BlocksSkipped, status.BlocksMerged = 1, 1
+	}},
+	{"a snapshot download starts over", NoRepeatedWork, func(b *builder) {
+		b.sample("b", record.Status{ProcessStart: 1, SnapshotBytes: 9})
+		b.sample("b", record.Status{ProcessStart: 2, SnapshotBytes: 3})
+		b.finish(nil)["b status"].Status.PrunedBlocks = 1
+	}},
+	{"a snapshot download resumes, and ends a watch", noViolation, func(b *builder) {
+		b.sample("b", record.Status{ProcessStart: 1, SnapshotBytes: 9})
+		b.sample("b", record.Status{ProcessStart: 2, SnapshotBytes: 9})
+		b.add(record.Event{Kind: record.KindWatchExpired, Node: "b"})
+		b.finish(nil)["b status"].Status.PrunedBlocks = 1
+	}},
+	{"a watch cursor expires twice for one prune", WritesSurvive, func(b *builder) {
+		b.sample("b", record.Status{PrunedBlocks: 1})
+		b.add(record.Event{Kind: record.KindWatchExpired, Node: "b"})
+		b.add(record.Event{Kind: record.KindWatchExpired, Node: "b"})
+		b.finish(nil)["b status"].Status.PrunedBlocks = 1
+	}},
+
 	{"heads differ", Convergence, func(b *builder) { b.finish(nil)["c status"].Status.HeadsDigest = "other" }},
 	{"a node is not ready", Convergence, func(b *builder) { b.finish(nil)["c status"].Status.State = "joining" }},
 	{"states differ under equal heads", Convergence, func(b *builder) { b.finish(nil)["c final"].Final.Digest = "other" }},

@@ -60,7 +60,9 @@ type node struct {
 	writes []*write
 	reads  []read
 	// statusEvents holds the node's status and disk events.
-	statusEvents   []*record.Event
+	statusEvents []*record.Event
+	// expiryIndexes has the length of statusEvents at each expiry of the watch cursor.
+	expiryIndexes  []int
 	offlinePeriods []*record.Event
 	final          *record.Event
 	// known lists the writes that the node acknowledged or showed, in that order.
@@ -143,11 +145,13 @@ func (h *history) addEvent(event *record.Event) {
 		w.end, w.outcome, w.version = event.End, event.Outcome, event.Version
 	case record.KindImport:
 		h.bulkKeyCount += event.Count
-		h.bulkBlockCount += event.Count
+		h.bulkBlockCount += event.Count + event.OverwriteCount
 	case record.KindGet, record.KindScan, record.KindWatchStart, record.KindWatch:
 		n.reads = append(n.reads, read{event: event})
 	case record.KindStatus, record.KindDisk:
 		n.statusEvents = append(n.statusEvents, event)
+	case record.KindWatchExpired:
+		n.expiryIndexes = append(n.expiryIndexes, len(n.statusEvents))
 	case record.KindFault:
 		if event.Name == record.FaultOffline {
 			n.offlinePeriods = append(n.offlinePeriods, event)

@@ -58,15 +58,17 @@ func (n *node) discardLastCounters() {
 func (h *history) checkCounters(n *node, disks []*diskUse) {
 	var receivedCount, duplicateCount uint64
 	for _, disk := range disks {
-		var diskReceived, diskDuplicate, diskMerged uint64
+		var diskReceived, diskDuplicate, diskMerged, diskSkipped uint64
 		for _, status := range disk.lastByProcess {
 			diskReceived += status.BlocksReceived
 			diskDuplicate += status.BlocksDuplicate
 			diskMerged += status.BlocksMerged
+			diskSkipped += status.BlocksSkipped
 		}
 		// Only the final disk was sampled at rest, when counters and counts must agree.
 		if disk == disks[len(disks)-1] && disk.last != nil && n.final != nil {
-			addedCount := disk.last.MergedBlocks - min(disk.last.MergedBlocks, disk.initialBlocks)
+			// The blocks that a snapshot stood in for must not excuse as many repeats.
+			addedCount := disk.last.MergedBlocks - min(disk.last.MergedBlocks, disk.initialBlocks+diskSkipped)
 			if diskMerged > addedCount {
 				h.result.addViolation(NoRepeatedWork, "%s merged %d times, but gained only %d merged blocks", n.Name, diskMerged, addedCount)
 			}

@@ -35,22 +35,23 @@ type Kind string
 
 // The kinds of event, each with its fields besides Node, Start and End.
 const (
-	KindRun         Kind = "run"          // Run. The first event of each segment.
-	KindWrite       Kind = "write"        // Name is the write ID; Operations. Saved before the request is sent.
-	KindWriteResult Kind = "write_result" // Name, Outcome, Version, Message.
-	KindImport      Kind = "import"       // Count bulk keys, one per block, were acknowledged.
-	KindGet         Kind = "get"          // One entry.
-	KindScan        Kind = "scan"         // Prefix, Entries.
-	KindWatchStart  Kind = "watch_start"  // Prefix, Entries: a watch began without a cursor, and then this scan ran.
-	KindWatch       Kind = "watch"        // One entry.
-	KindDisk        Kind = "disk"         // The data directory was replaced by one with at least Count merged blocks.
-	KindStatus      Kind = "status"       // Status; Name is the current phase.
-	KindFault       Kind = "fault"        // Name is the fault that affected Node, or else all nodes, from Start to End.
-	KindPhase       Kind = "phase"        // The phase Name began.
-	KindDuration    Kind = "duration"     // The measurement Name lasted from Start to End.
-	KindFailure     Kind = "failure"      // Message: a process exited by itself, or a step failed.
-	KindQuiet       Kind = "quiet"        // This machine's writes and faults ended.
-	KindFinal       Kind = "final"        // Prefix, Final, Entries.
+	KindRun          Kind = "run"           // Run. The first event of each segment.
+	KindWrite        Kind = "write"         // Name is the write ID; Operations. Saved before the request is sent.
+	KindWriteResult  Kind = "write_result"  // Name, Outcome, Version, Message.
+	KindImport       Kind = "import"        // Count bulk keys and OverwriteCount overwrites of them, one per block, were acknowledged.
+	KindGet          Kind = "get"           // One entry.
+	KindScan         Kind = "scan"          // Prefix, Entries.
+	KindWatchStart   Kind = "watch_start"   // Prefix, Entries: a watch began without a cursor, and then this scan ran.
+	KindWatch        Kind = "watch"         // One entry.
+	KindWatchExpired Kind = "watch_expired" // The node refused the cursor of its watcher with a 410.
+	KindDisk         Kind = "disk"          // The data directory was replaced by one with at least Count merged blocks.
+	KindStatus       Kind = "status"        // Status; Name is the current phase.
+	KindFault        Kind = "fault"         // Name is the fault that affected Node, or else all nodes, from Start to End.
+	KindPhase        Kind = "phase"         // The phase Name began.
+	KindDuration     Kind = "duration"      // The measurement Name lasted from Start to End.
+	KindFailure      Kind = "failure"       // Message: a process exited by itself, or a step failed.
+	KindQuiet        Kind = "quiet"         // This machine's writes and faults ended.
+	KindFinal        Kind = "final"         // Prefix, Final, Entries.
 )
 
 // Outcome classifies the response to a write.
@@ -68,21 +69,22 @@ const FaultOffline = "offline"
 
 // Event is one line of a record.
 type Event struct {
-	Kind       Kind        `json:"kind"`
-	Node       string      `json:"node,omitempty"`
-	Start      Time        `json:"start,omitempty"`
-	End        Time        `json:"end"`
-	Name       string      `json:"name,omitempty"`
-	Message    string      `json:"message,omitempty"`
-	Operations []Operation `json:"operations,omitempty"`
-	Outcome    Outcome     `json:"outcome,omitempty"`
-	Version    string      `json:"version,omitempty"`
-	Prefix     string      `json:"prefix,omitempty"`
-	Entries    []Entry     `json:"entries,omitempty"`
-	Count      uint64      `json:"count,omitempty"`
-	Run        *Run        `json:"run,omitempty"`
-	Status     *Status     `json:"status,omitempty"`
-	Final      *Final      `json:"final,omitempty"`
+	Kind           Kind        `json:"kind"`
+	Node           string      `json:"node,omitempty"`
+	Start          Time        `json:"start,omitempty"`
+	End            Time        `json:"end"`
+	Name           string      `json:"name,omitempty"`
+	Message        string      `json:"message,omitempty"`
+	Operations     []Operation `json:"operations,omitempty"`
+	Outcome        Outcome     `json:"outcome,omitempty"`
+	Version        string      `json:"version,omitempty"`
+	Prefix         string      `json:"prefix,omitempty"`
+	Entries        []Entry     `json:"entries,omitempty"`
+	Count          uint64      `json:"count,omitempty"`
+	OverwriteCount uint64      `json:"overwrite_count,omitempty"`
+	Run            *Run        `json:"run,omitempty"`
+	Status         *Status     `json:"status,omitempty"`
+	Final          *Final      `json:"final,omitempty"`
 }
 
 // Run describes one machine's share of a run.
@@ -133,6 +135,9 @@ type Status struct {
 	MergedBlocks    uint64 `json:"merged_blocks"`
 	StagedBlocks    uint64 `json:"staged_blocks,omitempty"`
 	MissingBlocks   uint64 `json:"missing_blocks,omitempty"`
+	PrunedBlocks    uint64 `json:"pruned_blocks,omitempty"`
+	SnapshotBytes   uint64 `json:"snapshot_bytes,omitempty"`
+	BlocksSkipped   uint64 `json:"blocks_skipped,omitempty"`
 	BlocksReceived  uint64 `json:"blocks_received"`
 	BlocksDuplicate uint64 `json:"blocks_duplicate,omitempty"`
 	BlocksMerged    uint64 `json:"blocks_merged"`

@@ -14,30 +14,33 @@ type Action string
 
 // The actions.
 const (
-	Phase          Action = "phase"
-	Sleep          Action = "sleep"
-	SetLoad        Action = "load"
-	SetLink        Action = "link"
-	Cut            Action = "cut"
-	Kill           Action = "kill"
-	Stop           Action = "stop"
-	Pause          Action = "pause"
-	Offline        Action = "offline"
-	Partition      Action = "partition"
-	Wipe           Action = "wipe"
-	Backup         Action = "backup"
-	Restore        Action = "restore"
-	Recover        Action = "recover"
-	Write          Action = "write"
-	Import         Action = "import"
-	Withhold       Action = "withhold"
-	Release        Action = "release"
-	KillDuringSync Action = "kill_during_sync"
-	WaitConverged  Action = "wait_converged"
-	WaitVisible    Action = "wait_visible"
-	WaitStored     Action = "wait_stored"
-	WaitStaged     Action = "wait_staged"
-	ExpectAbsent   Action = "expect_absent"
+	Phase             Action = "phase"
+	Sleep             Action = "sleep"
+	SetLoad           Action = "load"
+	SetLink           Action = "link"
+	Cut               Action = "cut"
+	Kill              Action = "kill"
+	Stop              Action = "stop"
+	Pause             Action = "pause"
+	Offline           Action = "offline"
+	Partition         Action = "partition"
+	Wipe              Action = "wipe"
+	Backup            Action = "backup"
+	Restore           Action = "restore"
+	Recover           Action = "recover"
+	Write             Action = "write"
+	Import            Action = "import"
+	Withhold          Action = "withhold"
+	Release           Action = "release"
+	KillDuringSync    Action = "kill_during_sync"
+	WaitConverged     Action = "wait_converged"
+	WaitVisible       Action = "wait_visible"
+	WaitStored        Action = "wait_stored"
+	WaitStaged        Action = "wait_staged"
+	WaitPruned        Action = "wait_pruned"
+	WaitSnapshot      Action = "wait_snapshot"
+	KillDuringInstall Action = "kill_during_install"
+	ExpectAbsent      Action = "expect_absent"
 )
 
 // Step is one element of a scenario's steps.
@@ -59,6 +62,8 @@ type Step struct {
 	ReadsPerSecond  float64              `yaml:"reads_per_second"`
 	Link            network.LinkSettings `yaml:"link"`
 	Blocks          uint64               `yaml:"blocks"`
+	Keys            uint64               `yaml:"keys"`
+	Bytes           uint64               `yaml:"bytes"`
 	Kills           int                  `yaml:"kills"`
 	RandomBytes     int                  `yaml:"random_bytes"`
 	Stall           bool                 `yaml:"stall"`
@@ -92,7 +97,11 @@ func (s *Scenario) validateStep(index int) error {
 		return require(step.Name != "" && isSingleNode && step.Blocks > 0, "a name, blocks and exactly one node")
 	case KillDuringSync:
 		return require(step.Blocks > 0 && step.Kills > 0, "blocks and kills")
-	case WaitStored, WaitStaged:
+	case KillDuringInstall:
+		return require(step.Kills > 0, "kills")
+	case WaitSnapshot:
+		return require(step.Bytes > 0, "bytes")
+	case WaitStored, WaitStaged, WaitPruned:
 		return require(step.Blocks > 0, "blocks")
 	case Withhold, WaitVisible, ExpectAbsent:
 		return require(s.hasEarlierStep(index, func(earlier Step) bool {
