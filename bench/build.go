@@ -97,16 +97,22 @@ func (b *build) loadDataset(ctx context.Context, spec history.Spec) (*dataset, e
 	return d, err
 }
 
-func (d *dataset) seed(ctx context.Context, spec history.Spec) (summary history.Summary, err error) {
+// initialize creates the fleet, and returns a data directory with only the genesis block.
+func (d *dataset) initialize(ctx context.Context) (string, error) {
 	if err := nodeprocess.RunCommand(ctx, d.build.binary, "fleet", "init", filepath.Join(d.directory, "fleet")); err != nil {
-		return summary, err
+		return "", err
 	}
 	credentialsFile, err := d.enrollDevice(ctx, "seed", "relay")
 	if err != nil {
-		return summary, err
+		return "", err
 	}
 	dataDirectory := filepath.Join(d.directory, "data")
-	if err := nodeprocess.RunCommand(ctx, d.build.binary, "init", "--data", dataDirectory, "--credentials", credentialsFile); err != nil {
+	return dataDirectory, nodeprocess.RunCommand(ctx, d.build.binary, "init", "--data", dataDirectory, "--credentials", credentialsFile)
+}
+
+func (d *dataset) seed(ctx context.Context, spec history.Spec) (summary history.Summary, err error) {
+	dataDirectory, err := d.initialize(ctx)
+	if err != nil {
 		return summary, err
 	}
 	output, err := runGo(ctx, filepath.Join(d.build.checkout, "bench"), "run", ".", "seed", "--data", dataDirectory,
@@ -130,8 +136,5 @@ func (d *dataset) enrollDevice(ctx context.Context, name, role string) (string, 
 // copyData returns a new data directory with the history. A node opens it with ForceReady, since it looks restored.
 func (d *dataset) copyData(name string) (string, error) {
 	directory := filepath.Join(d.build.env.workDirectory, name)
-	if err := os.CopyFS(directory, os.DirFS(filepath.Join(d.directory, "data"))); err != nil {
-		return "", err
-	}
-	return directory, syncDirectory(directory)
+	return directory, nodeprocess.CloneDirectory(filepath.Join(d.directory, "data"), directory, true)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"iter"
 	"os"
 	"path/filepath"
 
@@ -41,10 +40,6 @@ func (f *datasetFlags) buildSpec(shape string, defaultWriteCount int) (history.S
 	return spec, spec.Validate()
 }
 
-func generateWrites(spec history.Spec) iter.Seq[workload.Write] {
-	return workload.GenerateWrites(spec.Seed, spec.WriteCount, spec.KeyCount)
-}
-
 // writesSummary describes the writes of a history, apart from any system.
 type writesSummary struct {
 	RawBytes   int64
@@ -56,7 +51,7 @@ type writesSummary struct {
 func (e *environment) summarizeWrites(spec history.Spec) (writesSummary, error) {
 	_, summary, err := loadCached(e, "writes", spec, fingerprintWorkload(), func(string) (writesSummary, error) {
 		meter, recordHashes := workload.NewFloorMeter(), make([]uint64, spec.KeyCount)
-		for write := range generateWrites(spec) {
+		for write := range spec.GenerateWrites() {
 			meter.AddWrite(write.Key, write.Value)
 			recordHashes[write.KeyIndex] = workload.HashRecord(write.Key, write.Value)
 		}

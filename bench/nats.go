@@ -91,7 +91,7 @@ func (s *natsSystem) loadBucket(ctx context.Context, spec history.Spec, director
 		return err
 	}
 	var publishedCount int
-	for write := range generateWrites(spec) {
+	for write := range spec.GenerateWrites() {
 		// One acknowledged write per batch paces the publisher and proves that none was dropped.
 		if publishedCount++; publishedCount%natsBatchSize != 0 && publishedCount != spec.WriteCount {
 			if err := hub.connection.Publish(natsSubjectPrefix+write.Key, write.Value); err != nil {
