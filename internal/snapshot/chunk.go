@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -165,7 +166,7 @@ func (c *Chunk) readKeys(columns *[columnCount]codec.Reader, versions []store.Sn
 	var time uint64
 	for i := range c.Keys {
 		shared := columns[columnKeySize].Count(len(previousKey))
-		key := append(previousKey[:shared:shared], columns[columnKey].Next(columns[columnKeySize].Count(block.MaxKeyBytes-shared))...)
+		key := slices.Concat(previousKey[:shared], columns[columnKey].Next(columns[columnKeySize].Count(block.MaxKeyBytes-shared)))
 		count := columns[columnVersionInfo].Count(len(versions))
 		if count == 0 || !c.contains(key) || bytes.Compare(key, previousKey) <= 0 || !utf8.Valid(key) {
 			return fmt.Errorf("%w: key %q of a chunk is invalid, out of order or without versions", codec.ErrMalformed, key)
