@@ -47,6 +47,8 @@ func newLongHistoryCommand(name, description string, run func(context.Context, *
 	})
 	flags := command.Flags()
 	buildOptions.register(flags)
+	cobra.CheckErr(flags.Set("snapshots", "true"))
+	flags.Lookup("snapshots").DefValue = "true"
 	flags.IntVar(&spec.KeyCount, "keys", 2_000_000, "number of keys")
 	flags.IntVar(&overwriteCount, "overwrites", 20_000_000, "number of writes after the keys exist")
 	flags.IntVar(&repeatCount, "repeats", 1, "runs of each build, in alternation")
