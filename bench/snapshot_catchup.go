@@ -22,11 +22,10 @@ type catchUpResult struct {
 	transferSeconds float64
 	wireBytes       int64
 	usage           nodeprocess.Usage
-	status          dagkv.Status
 }
 
 func (r *catchUpResult) describeMethod() string {
-	if r.status.Counters.SnapshotsInstalled == 0 {
+	if r.transferSeconds == 0 {
 		return "blocks"
 	}
 	return fmt.Sprintf("snapshot, received after %.1f s", r.transferSeconds)
@@ -49,7 +48,7 @@ func measureNewTablet(ctx context.Context, source *relay, l link, newTablet func
 	if err := tablet.startAndWait(ctx); err != nil {
 		return result, err
 	}
-	result.status, err = tablet.waitForStatus(ctx, func(status *dagkv.Status) bool {
+	_, err = tablet.waitForStatus(ctx, func(status *dagkv.Status) bool {
 		if status.SnapshotBytes > snapshotBytes {
 			snapshotBytes, result.transferSeconds = status.SnapshotBytes, time.Since(start).Seconds()
 		}

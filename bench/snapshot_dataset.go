@@ -125,7 +125,7 @@ func (n *node) catchUp(ctx context.Context, source *relay) (dagkv.Status, error)
 }
 
 func (r *relay) isReachedBy(status *dagkv.Status) bool {
-	return status.State == dagkv.StateReady && status.MergedBlocks >= r.initialStatus.MergedBlocks
+	return status.State == dagkv.StateReady && status.SnapshotBytes == 0 && !status.SnapshotInstalling && status.MergedBlocks >= r.initialStatus.MergedBlocks
 }
 
 // newAbsentTablet returns a tablet with the disk that it had before the absence, not yet started.
