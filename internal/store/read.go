@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/index"
 )
 
 // FindVersions returns the live versions of key in the newest view, the winner first.
@@ -18,26 +19,36 @@ func (s *Store) FindVersions(key []byte) ([]Entry, error) {
 // neither ahead of that position nor behind the memtables.
 func (s *Store) findVersions(key []byte, getEnd func() uint64) ([]Entry, error) {
 	var changes keyChanges
-	name, keyHash := appendKeyName(make([]byte, 0, len(key)+2), prefixState, key), hashKey(key)
+	name := appendKeyName(make([]byte, 0, len(key)+2), prefixState, key)
 	s.mutex.RLock()
-	end := getEnd()
-	for _, table := range []*memtable{s.active, s.frozen} {
-		if table != nil {
-			table.collectChanges(&changes, table.state.findKey(key, keyHash), end)
-		}
-	}
+	changes.collectFromTables([2]*memtable{s.active, s.frozen}, key, getEnd())
 	iterator, err := s.index.NewIterator(name)
 	s.mutex.RUnlock()
 	if err != nil {
 		return nil, err
 	}
-	for valid := iterator.SeekPrefixGE(name); valid; valid = iterator.Next() {
-		changes.added = append(changes.added, decodeEntry(iterator.Key(), iterator.Value()))
-	}
+	changes.added = appendIndexedVersions(changes.added, iterator, name)
 	if err := iterator.Close(); err != nil {
 		return nil, fmt.Errorf("%w: read the versions of key %q: %w", ErrDamaged, key, err)
 	}
 	return changes.resolve(), nil
+}
+
+func (c *keyChanges) collectFromTables(tables [2]*memtable, key []byte, end uint64) {
+	keyHash := hashKey(key)
+	for _, table := range tables {
+		if table != nil {
+			table.collectChanges(c, table.state.findKey(key, keyHash), end)
+		}
+	}
+}
+
+// appendIndexedVersions appends the versions under name, a result of appendKeyName.
+func appendIndexedVersions(entries []Entry, iterator *index.Iterator, name []byte) []Entry {
+	for valid := iterator.SeekPrefixGE(name); valid; valid = iterator.Next() {
+		entries = append(entries, decodeEntry(iterator.Key(), iterator.Value()))
+	}
+	return entries
 }
 
 // Content is what a version wrote. Its slices must not be modified.

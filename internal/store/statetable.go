@@ -20,6 +20,8 @@ type stateTable struct {
 	chains    []versionChains
 	entries   []memtableEntry
 	keyHashes []uint64
+	// overwritten marks the keys that have no live version from before this memtable. It is a hint that replay does not restore.
+	overwritten []bool
 
 	sortMutex sync.Mutex
 	// sorted holds the first len(sorted) key indexes in key order. It is replaced, never modified.

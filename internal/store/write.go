@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +21,8 @@ type Operation struct {
 	Deleted    bool
 	// Condition, if set, must accept the key's live versions, the winner first.
 	Condition func(live []Entry) bool
+
+	prefetched prefetchedKey
 }
 
 // Write is a request to write one block. Store.Write sets the result fields.
@@ -50,6 +51,7 @@ type writeQueue struct {
 // returns when they are durable. It returns the first error of any of them.
 // A write without operations on an empty store is the genesis block.
 func (s *Store) Write(writes ...*Write) error {
+	s.prefetchVersions(writes)
 	s.writes.mutex.Lock()
 	s.writes.pending = append(s.writes.pending, writes...)
 	s.writes.mutex.Unlock()
@@ -161,8 +163,9 @@ func (g *writeGroup) makeBlock(write *Write) (*block.Block, error) {
 		Author:     []byte(write.Author),
 		Operations: make([]block.Operation, len(write.Operations)),
 	}
-	for i, operation := range write.Operations {
-		live, err := g.findVersions(operation.Key)
+	for i := range write.Operations {
+		operation := &write.Operations[i]
+		live, err := g.findVersions(operation)
 		if err != nil {
 			return nil, err
 		}
@@ -181,11 +184,11 @@ func (g *writeGroup) makeBlock(write *Write) (*block.Block, error) {
 	return content, content.Validate()
 }
 
-func (g *writeGroup) findVersions(key []byte) ([]Entry, error) {
-	if entry, found := g.written[string(key)]; found {
+func (g *writeGroup) findVersions(operation *Operation) ([]Entry, error) {
+	if entry, found := g.written[string(operation.Key)]; found {
 		return []Entry{entry}, nil
 	}
-	return g.store.findVersions(key, func() uint64 { return math.MaxUint64 })
+	return g.store.findLatestVersions(operation)
 }
 
 func (g *writeGroup) appendBlock(content *block.Block) (block.Hash, error) {
@@ -209,6 +212,9 @@ func (g *writeGroup) flush() error {
 	if err == nil {
 		var result IngestResult
 		result, err = g.store.ingest(built, ingestOrigin{local: true}, g.now)
+		if err == nil && result.Merged == built.Len() {
+			g.store.markOverwritten(g.written)
+		}
 		// A peer may have sent the same block, which then waits in the ready queue.
 		for due := result.Merged < built.Len(); due && err == nil; {
 			due, err = g.store.sweepStaging()
