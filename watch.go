@@ -111,7 +111,7 @@ func (w *watcher) readBlock() (Event, error) {
 		err := w.node.readVersions(key, func(live []store.Entry) (err error) {
 			// A winner that is later in the log is reported when the cursor reaches it.
 			if record = (Record{}); live[0].Position <= w.cursor.position {
-				record, err = w.node.readRecord(key, live)
+				record, err = makeRecord(key, live, func(entry store.Entry) (store.Content, error) { return w.readContent(key, entry) })
 			}
 			return err
 		})
@@ -121,4 +121,12 @@ func (w *watcher) readBlock() (Event, error) {
 	}
 	w.cursor.position, w.cursor.operation = w.cursor.position+1, 0
 	return Event{}, nil
+}
+
+// readContent prefers the current pack, which has the values of the next events too.
+func (w *watcher) readContent(key []byte, entry store.Entry) (store.Content, error) {
+	if content, found := w.source.FindContent(entry); found {
+		return content, nil
+	}
+	return w.node.store.ReadContent(key, entry)
 }

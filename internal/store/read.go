@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/index"
 )
@@ -91,4 +92,17 @@ func (s *Store) readLoggedContent(key []byte, entry Entry) (Content, error) {
 		return Content{}, fmt.Errorf("%w: the block at log position %d does not write key %q", ErrDamaged, entry.Position, key)
 	}
 	return Content{written.Author, written.Operations[entry.Operation].Value}, nil
+}
+
+// FindContent returns the content of a version if p wrote it. It decodes the values of p if necessary.
+func (p *LogPack) FindContent(entry Entry) (Content, bool) {
+	if !p.Range().Contains(entry.Position) || p.DecodeValues() != nil {
+		return Content{}, false
+	}
+	// A snapshot renumbers positions, so the version has to match too.
+	written, hash := &p.Blocks[entry.Position-p.First], &p.Hashes()[entry.Position-p.First]
+	if block.NewVersion(written.Time, hash) != entry.Version || int(entry.Operation) >= len(written.Operations) {
+		return Content{}, false
+	}
+	return Content{written.Author, written.Operations[entry.Operation].Value}, true
 }
