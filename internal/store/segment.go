@@ -23,6 +23,10 @@ const (
 	segmentHeaderBytes = 8 + 8 + 4 // magic, previous length, CRC-32C
 	// maxRetainedBufferBytes keeps one large record from pinning its buffer.
 	maxRetainedBufferBytes = 1 << 20
+	// Small records overwrite zeros, which spares their fsync a change of the file's size
+	// and so a journal commit. The zeros grow with the segment up to paddingBytes, and replay as a torn tail.
+	paddingBytes         = 256 << 10
+	maxPaddedRecordBytes = 16 << 10
 )
 
 // fileKind says what wrote a log file.
@@ -123,6 +127,8 @@ type logWriter struct {
 	file   vfs.File
 	offset int64
 	buffer []byte
+	// paddedEnd follows the zeros that were written ahead of the records.
+	paddedEnd int64
 }
 
 // createLogFile returns a writer of a durable, empty log file.
@@ -163,6 +169,10 @@ func (w *logWriter) write(c *commit, syncedOffset int64) (location, error) {
 	record, headerEnd := encodeRecord(w.buffer, c, w.offset, syncedOffset)
 	if cap(record) <= maxRetainedBufferBytes {
 		w.buffer = record
+	}
+	if w.id.kind == segmentFile && len(record) <= maxPaddedRecordBytes && w.offset+int64(len(record)) > w.paddedEnd {
+		w.paddedEnd = w.offset + min(w.offset, paddingBytes)
+		_, _ = w.file.WriteAt(make([]byte, w.paddedEnd-w.offset), w.offset) // Without the zeros, the record extends the file.
 	}
 	_, err := w.file.WriteAt(record, w.offset)
 	return makeLocation(c, w.id, w.offset, headerEnd, len(record)), err
