@@ -87,7 +87,10 @@ func putValue(t *testing.T, node *dagkv.Node, key, value string) dagkv.WriteResu
 func importChain(t *testing.T, node *dagkv.Node, prefix string, count int) {
 	t.Helper()
 	_, err := node.Import(t.Context(), func(yield func(dagkv.Operation, error) bool) {
-		for i := 0; i < count && yield(dagkv.Operation{Key: fmt.Sprintf("%s%07d", prefix, i), Value: fmt.Appendf(nil, "value %d", i)}, nil); i++ {
+		for i := range count {
+			if !yield(dagkv.Operation{Key: fmt.Sprintf("%s%07d", prefix, i), Value: fmt.Appendf(nil, "value %d", i)}, nil) {
+				return
+			}
 		}
 	}, 1)
 	requireNoError(t, err)
