@@ -36,6 +36,8 @@ type observation struct {
 	forbidsDuplicates bool
 	// transitUntil is a little after the node last had a subscriber. Until then it is not a leaf of the tree.
 	transitUntil time.Duration
+	// isDamaged says that a file has been corrupted.
+	isDamaged bool
 	// everVisible is the union of all views, including those of replaced disks.
 	everVisible *bitset.BitSet
 }
@@ -101,7 +103,7 @@ func (n *node) checkKey(key []byte) {
 	if err == nil {
 		err = n.compareVersions(string(key), entries, func(entry store.Entry) (store.Content, error) { return replicaStore.ReadContent(key, entry) })
 	}
-	if err != nil {
+	if err != nil && !n.isExpectedDamage(err) {
 		n.world.failf("I1: %s reads key %q: %w", n.name, key, err)
 	}
 }
@@ -147,12 +149,13 @@ func (n *node) checkConfirmation(view *store.View) {
 // checkStart checks I3 and the state in which a node starts.
 func (n *node) checkStart() {
 	// Replay reads each record twice, a record weighs at least 8 entries, and each segment adds a few reads.
+	// The search of a torn tail takes more, up to the size of that tail.
 	p := n.process
 	segments, _ := n.disk.List(logDirectory) // Open has created it.
-	if limit := n.storeOptions.MemtableEntries + 8*len(segments) + 64; p.faults.logReadCount > limit {
+	if limit := n.storeOptions.MemtableEntries + 8*len(segments) + 64; p.faults.logReadCount > limit && !n.observed.isDamaged && !n.mayHaveTornTail {
 		n.world.failf("I3: %s read its log %d times to start, limit %d", n.name, p.faults.logReadCount, limit)
 	}
-	if n.observed.wasReady && !n.isReady() {
+	if n.acceptSalvage(); n.observed.wasReady && !n.isReady() {
 		n.world.failf("%s is %v after a normal restart, expected ready", n.name, p.replica.State())
 	}
 	n.observed.contacts = nil
@@ -161,7 +164,7 @@ func (n *node) checkStart() {
 
 // checkAll compares the whole state and the sync position with the model.
 func (n *node) checkAll() {
-	if err := n.compareScan(); err != nil {
+	if err := n.compareScan(); err != nil && !n.isExpectedDamage(err) {
 		n.world.failf("I1: %s scans its state: %w", n.name, err)
 	}
 	if err := n.compareTips(); err != nil {
@@ -200,6 +203,9 @@ func (n *node) compareTips() error {
 	}
 	for pending := slices.Clone(tips.Staged); len(pending) > 0; pending = pending[1:] {
 		next := m.byHash[pending[0]]
+		if next == nil && n.observed.isDamaged {
+			return nil // A salvage has staged a write that was never visible.
+		}
 		if _, isMissing := isReached[next.hash]; isMissing {
 			isReached[next.hash] = true
 		} else if !stored.Test(next.index) {
@@ -265,7 +271,7 @@ func (n *node) checkDuplicates(count uint64) {
 
 // checkSessionError fails the simulation if a correct peer's message is refused for any reason but a disk fault.
 func (n *node) checkSessionError(err error) {
-	if !slices.ContainsFunc([]error{syscall.ENOSPC, store.ErrStorage, store.ErrSnapshotObsolete, syncer.ErrPartialLost, syncer.ErrOvertaken}, func(expected error) bool {
+	if !n.isExpectedDamage(err) && !slices.ContainsFunc([]error{syscall.ENOSPC, store.ErrStorage, store.ErrSnapshotObsolete, syncer.ErrPartialLost, syncer.ErrOvertaken}, func(expected error) bool {
 		return errors.Is(err, expected)
 	}) {
 		n.world.failf("%s refuses a message: %w", n.name, err)

@@ -71,9 +71,7 @@ func (d *diskFaults) intercept(operation errorfs.Op) error {
 			return nil
 		}
 	}
-	// Pebble ends the process if its manifest cannot be written, which the crashes cover.
-	isManifest := path.Dir(operation.Path) == indexDirectory && !strings.HasSuffix(operation.Path, ".sst") || operation.Path == indexDirectory
-	if n.diskErrorRate > 0 && p.replica != nil && !isManifest && n.world.drawBool(n.diskErrorRate) {
+	if n.diskErrorRate > 0 && p.replica != nil && n.world.drawBool(n.diskErrorRate) {
 		n.world.logf("%s: operation %d on %s fails", n.name, operation.Kind, operation.Path)
 		return syscall.ENOSPC
 	}
@@ -151,8 +149,6 @@ func copyFileChanges(disk, image *vfs.MemFS, name string, keepRate float64, rand
 		end := min(len(current), (offset/sectorBytes+1)*sectorBytes)
 		if random.Float64() < keepRate {
 			_, err = file.WriteAt(current[offset:end], int64(offset))
-		} else if strings.HasPrefix(name, indexDirectory) {
-			break // Pebble expects a torn manifest to be a prefix.
 		}
 		offset = end
 	}

@@ -41,6 +41,9 @@ var faults = []fault{
 	{name: "slow link", inject: (*scenario).slowLink},
 	{name: "pause", inject: func(s *scenario) { s.drawNode().pausedUntil = s.now + s.drawFaultDuration() }},
 	{name: "disk errors", inject: (*scenario).failDisk},
+	{name: "corrupted log", maxCount: 6, inject: (*scenario).corruptLog},
+	{name: "corrupted log before a restart", maxCount: 3, inject: func(s *scenario) { s.corruptLog(); s.killDamagedNode() }},
+	{name: "corrupted index", maxCount: 1, inject: (*scenario).corruptIndex},
 	{name: "wiped disk", maxCount: 2, inject: func(s *scenario) { s.replaceDisk(s.drawNode(), vfs.NewCrashableMem()) }},
 	{name: "restored disk", maxCount: 2, inject: (*scenario).backUpAndRestore},
 }
@@ -218,7 +221,7 @@ func (s *scenario) backUpAndRestore() {
 
 // replaceDisk loses what only n has. It refuses unless a neighbour can serve, as an empty fleet cannot open by itself.
 func (s *scenario) replaceDisk(n *node, disk *vfs.MemFS) bool {
-	if !slices.ContainsFunc(n.links, func(l *link) bool { return l.ends[1-l.getSide(n)].observed.wasReady }) {
+	if s.damaged != nil || !slices.ContainsFunc(n.links, func(l *link) bool { return l.ends[1-l.getSide(n)].observed.wasReady }) {
 		return false
 	}
 	// Tablets with snapshots rely on the relays for history, so one other relay must have what they dropped.
@@ -234,7 +237,7 @@ func (s *scenario) replaceDisk(n *node, disk *vfs.MemFS) bool {
 		p.execute(func() { p.crash(crashPowerLoss) })
 	}
 	s.logf("%s: its disk is replaced", n.name)
-	n.disk, n.isCopy, s.hasLostDisk = disk, false, true
+	n.disk, n.isCopy, n.mayHaveTornTail, s.hasLostDisk = disk, false, true, true
 	n.observed = observation{visible: &bitset.BitSet{}, pruned: &bitset.BitSet{}, everVisible: n.observed.everVisible, isCatchingUp: true}
 	return true
 }

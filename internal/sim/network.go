@@ -34,6 +34,8 @@ type link struct {
 	bytesPerSecond int
 	// byteLimit, if set, cuts each connection once it has carried that much.
 	byteLimit int
+	// lifetime, if set, cuts each connection at that age.
+	lifetime time.Duration
 	// isDown refuses connections. isBlocked[i] holds the frames on their way to ends[i].
 	isDown       bool
 	isBlocked    [2]bool
@@ -114,6 +116,13 @@ func (l *link) connect() {
 	}
 	w.logf("%v: connected", l)
 	shared := &connection{}
+	if l.lifetime > 0 {
+		w.schedule(l.lifetime, func() {
+			if e := l.endpoints[0]; e != nil && e.connection == shared {
+				l.cut(false)
+			}
+		})
+	}
 	for side, n := range l.ends {
 		l.endpoints[side] = &endpoint{connection: shared, link: l, side: side, process: n.process}
 	}

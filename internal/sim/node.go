@@ -43,6 +43,8 @@ type node struct {
 	clockOffset   time.Duration
 	pausedUntil   time.Duration
 	withheld      []block.Hash
+	// mayHaveTornTail holds from a power loss until the next commit.
+	mayHaveTornTail bool
 	// isCopy says that the disk is a restored copy, which the next start detects.
 	isCopy bool
 	// startCrashCountdown, if set, makes the next process crash while it starts or soon after.
@@ -77,8 +79,8 @@ type process struct {
 	// hasCommits says that the log was written since the last sync was scheduled.
 	hasCommits                           bool
 	isSyncScheduled, isMaintenanceQueued bool
-	// tickNumber cancels the earlier timers.
-	tickNumber uint64
+	// tickNumber and maintenanceNumber cancel the earlier timers.
+	tickNumber, maintenanceNumber uint64
 }
 
 func (w *world) addNode(isRelay bool, disk *vfs.MemFS) *node {
@@ -97,6 +99,7 @@ func (n *node) isReady() bool {
 func (n *node) openStore(disk vfs.FS) (*store.Store, error) {
 	options := n.storeOptions
 	options.FS, options.Directory, options.Manual, options.Logger = disk, dataDirectory, true, n.makeLogger()
+	options.Author = n.name
 	return store.Open(options)
 }
 
@@ -205,10 +208,15 @@ func (p *process) execute(action func()) {
 		return
 	}
 	if view := p.store.View(); view != p.view {
-		p.view = view
+		p.view, n.mayHaveTornTail = view, n.mayHaveTornTail && p.view == nil
 		p.scheduleTick(0)
 		w.onView(n)
 		p.hasShownView = true
+	}
+	select {
+	case <-p.replica.MaintenanceRequests():
+		p.scheduleReplicaMaintenance(0)
+	default:
 	}
 	if p.hasCommits && !p.isSyncScheduled {
 		p.isSyncScheduled = true
@@ -252,12 +260,17 @@ func (p *process) scheduleMaintenance(delay time.Duration) {
 }
 
 func (p *process) scheduleReplicaMaintenance(delay time.Duration) {
-	w := p.node.world
+	p.maintenanceNumber++
+	number := p.maintenanceNumber
 	p.schedule(delay, func() {
+		if number != p.maintenanceNumber {
+			return
+		}
 		if p.replica.Maintain(context.Background(), p.getTime()) {
 			p.scheduleReplicaMaintenance(time.Millisecond)
 		} else {
-			p.scheduleReplicaMaintenance(w.drawDuration(0, time.Second))
+			p.scheduleReplicaMaintenance(time.Second)
+			p.scheduleMaintenance(0)
 		}
 	})
 }
@@ -271,6 +284,7 @@ func (p *process) crash(kind crashKind) {
 		n.world.failf("copy the disk of %s: %w", n.name, err)
 	}
 	n.disk, p.hasCrashed, p.faults.crashKind = image, true, kind
+	n.mayHaveTornTail = n.mayHaveTornTail || kind == crashPowerLoss
 }
 
 // end drops the connections of a crashed process, and schedules the restart.

@@ -46,7 +46,10 @@ type scenario struct {
 	faultCounts map[string]int
 	undos       []func()
 	keyCount    int
-	// permanentByteLimit stays on every link after the faults end.
+	// damaged is the node whose files get corrupted, or nil.
+	damaged *node
+	// permanentByteLimit and connectionLifetime stay on some links after the faults end.
+	connectionLifetime                  time.Duration
 	permanentByteLimit                  int
 	isHealed, hasLostDisk, hasSnapshots bool
 }
@@ -82,9 +85,17 @@ func (s *scenario) configure() (description string) {
 			s.faults, names = append(s.faults, candidate), append(names, candidate.name)
 		}
 	}
+	if len(s.faults) > 0 {
+		// One fault is frequent, so that it also meets its own recovery.
+		frequent := drawElement(s.world, s.faults...)
+		frequent.maxCount *= 3
+		s.faults = append(s.faults, slices.Repeat([]fault{frequent}, len(s.faults)/2)...)
+	}
 	s.keyCount = drawElement(s.world, 3, 40, 600)
 	if s.drawBool(0.1) {
 		s.permanentByteLimit = minConnectionBytes
+	} else if s.drawBool(0.1) {
+		s.connectionLifetime = 3 * time.Second
 	}
 	topology := s.buildTopology()
 	for _, n := range s.nodes {
@@ -95,8 +106,8 @@ func (s *scenario) configure() (description string) {
 	if s.hasSnapshots = topology == "depots" && s.drawBool(0.6); s.hasSnapshots {
 		s.enableSnapshots()
 	}
-	return fmt.Sprintf("%s of %d nodes, clean=%v, snapshots=%v, byte limit %d, faults %q",
-		topology, len(s.nodes), isClean, s.hasSnapshots, s.permanentByteLimit, names)
+	return fmt.Sprintf("%s of %d nodes, clean=%v, snapshots=%v, byte limit %d, lifetime %v, faults %q",
+		topology, len(s.nodes), isClean, s.hasSnapshots, s.permanentByteLimit, s.connectionLifetime, names)
 }
 
 func (s *scenario) enableSnapshots() {
@@ -144,7 +155,10 @@ func (s *scenario) buildTopology() string {
 			if s.permanentByteLimit > 0 {
 				delay = min(delay, 10*time.Millisecond) // Otherwise the handshakes alone could outlast the timeout.
 			}
-			s.addLink(n, s.nodes[peer], delay, rate).byteLimit = s.permanentByteLimit
+			l := s.addLink(n, s.nodes[peer], delay, rate)
+			if s.drawBool(0.6) {
+				l.byteLimit, l.lifetime = s.permanentByteLimit, s.connectionLifetime
+			}
 		}
 	}
 	return topology
@@ -185,6 +199,7 @@ func (s *scenario) heal() time.Duration {
 	for _, undo := range s.undos {
 		undo()
 	}
+	s.killDamagedNode() // Its cache may hide damage.
 	var withheld []block.Hash
 	for _, n := range s.nodes {
 		n.startCrashCountdown, n.pausedUntil, withheld = 0, min(n.pausedUntil, s.now), append(withheld, n.withheld...)
@@ -193,18 +208,19 @@ func (s *scenario) heal() time.Duration {
 		}
 	}
 	var elapsed time.Duration
-	if len(withheld) > 0 {
+	// A withheld block can also hold up a repair, and with it the blocks in the same pack.
+	if len(withheld) > 0 && s.damaged == nil {
 		elapsed = s.runUntil(convergenceTimeout, func() error { return s.compareUnaffected(withheld) })
 		s.checkIdleTraffic()
-		for _, n := range s.nodes {
-			n.setWithheld(nil)
-		}
+	}
+	for _, n := range s.nodes {
+		n.setWithheld(nil)
 	}
 	elapsed = max(elapsed, s.runUntil(convergenceTimeout, s.compareReplicas))
 	s.checkIdleTraffic()
 	s.runUntil(0, s.compareReplicas)
 	for _, n := range s.nodes {
-		if s.err == nil {
+		if n.observed.isDamaged = false; s.err == nil {
 			n.checkAll()
 		}
 	}
@@ -215,7 +231,9 @@ func (s *scenario) heal() time.Duration {
 func (s *scenario) findSurvivors() *bitset.BitSet {
 	survivors := &bitset.BitSet{}
 	for _, n := range s.nodes {
-		survivors.InPlaceUnion(n.observed.visible)
+		if survivors.InPlaceUnion(n.observed.visible); !s.hasLostDisk {
+			survivors.InPlaceUnion(n.observed.everVisible)
+		}
 	}
 	return survivors
 }
@@ -244,6 +262,11 @@ func (s *scenario) compareReplicas() error {
 		}
 	}
 	for _, n := range s.nodes {
+		if n.observed.isDamaged {
+			if err := n.readWholeLog(); err != nil {
+				return err
+			}
+		}
 		switch view := n.process.view; {
 		case !n.isReady():
 			return fmt.Errorf("%s has every block and is still %v", n.name, n.process.replica.State())
@@ -267,7 +290,7 @@ func (s *scenario) checkIdleTraffic() {
 	s.runUntil(convergenceTimeout, func() error {
 		before := countBytes()
 		s.runFor(idleMeasurementTime)
-		if rate := float64(countBytes()-before) / idleMeasurementTime.Seconds() / float64(len(s.links)); rate > maxIdleBytesPerSecond {
+		if rate := float64(countBytes()-before) / idleMeasurementTime.Seconds() / float64(len(s.links)); rate > maxIdleBytesPerSecond && s.connectionLifetime == 0 {
 			return fmt.Errorf("an idle link carries %.0f B/s, limit %d", rate, maxIdleBytesPerSecond)
 		}
 		return nil

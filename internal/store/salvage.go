@@ -135,6 +135,10 @@ func (s *Store) recoverLog(loaded *loadedState) error {
 	if loaded.damage == nil && s.values.end.Load() > s.frontier.end {
 		loaded.damage = fmt.Errorf("%w: the log ends at position %d, and had reached %d", ErrDamaged, s.frontier.end, s.values.end.Load())
 	}
+	// The blocks past the cut have removed the values that they superseded, and a pruned log cannot supply those again.
+	if loaded.damage != nil && s.values.end.Load() > s.frontier.end && s.frontier.horizon.End > 0 {
+		return fmt.Errorf("%w: it is ahead of a pruned log: %w", index.ErrCorrupt, loaded.damage)
+	}
 	if loaded.damage != nil {
 		s.options.Logger.Error("the end of the log is damaged; salvaging its valid records", "error", loaded.damage)
 		numbers, err := s.listSegments(s.log.id.number)

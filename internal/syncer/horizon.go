@@ -73,6 +73,9 @@ func (r *Replica) isHorizonDue() bool {
 		r.pruning.horizon.End > r.store.View().Horizon.End
 }
 
+// MaintenanceRequests signals that Maintain has work before its next second.
+func (r *Replica) MaintenanceRequests() <-chan struct{} { return r.maintenanceRequests }
+
 func (r *Replica) requestMaintenance() { signal(r.maintenanceRequests) }
 
 // checkHorizon is the periodic part of pruning.

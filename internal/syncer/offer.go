@@ -54,9 +54,41 @@ func (s *Session) handleAnnouncement(now time.Time, a announcement) (isFirst boo
 	}
 	s.requestTarget(now)
 	if isFirst {
+		s.restoreOffer(now)
 		s.evaluateOffer(now)
 	}
 	return isFirst
+}
+
+// maxUnservedOffers limits Replica.unservedOffers. The oldest goes first.
+const maxUnservedOffers = 256
+
+// unservedOffer is what a standby offered when its connection ended. Its age counts on
+// the next one, or else connections shorter than the repair delay would never deliver it.
+type unservedOffer struct {
+	peerName string
+	pending  announcement
+	since    time.Time
+}
+
+func (s *Session) saveOffer(now time.Time) {
+	r, offer := s.replica, unservedOffer{s.peer.Name, s.offer.pending, s.offer.pendingSince}
+	if s.fetch.isBulk {
+		offer.since = now.Add(-crossRoleRepairDelay)
+	}
+	if s.fetch.relation == RelationStandby && (s.fetch.hasOffer || s.fetch.isBulk) && !offer.since.IsZero() {
+		r.unservedOffers = append(r.unservedOffers[max(0, len(r.unservedOffers)+1-maxUnservedOffers):], offer)
+	}
+}
+
+func (s *Session) restoreOffer(now time.Time) {
+	r := s.replica
+	if index := slices.IndexFunc(r.unservedOffers, func(offer unservedOffer) bool { return offer.peerName == s.peer.Name }); index >= 0 {
+		// The source still gets asked first whether it has those blocks.
+		offer := r.unservedOffers[index]
+		s.offer.pending, s.offer.pendingSince = offer.pending, now.Add(-min(now.Sub(offer.since), crossRoleRepairDelay))
+		r.unservedOffers = slices.Delete(r.unservedOffers, index, index+1)
+	}
 }
 
 // evaluateOffer updates the scheduler's view of what the peer has.

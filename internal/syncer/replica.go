@@ -89,6 +89,7 @@ type Replica struct {
 	readiness      readiness
 	repair         repairClient
 	orphans        orphanState
+	unservedOffers []unservedOffer
 	// claims maps blocks to the shared fetch that is delivering them.
 	claims     map[block.ID]*Session
 	gapRecords map[block.ID]gapRecord

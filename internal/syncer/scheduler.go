@@ -203,7 +203,7 @@ func (s *scheduler) recordEnd(now time.Time, peer *fetchState, reason endReason)
 		peer.notBefore = now.Add(claimRetryDelay)
 	case reason != endDone:
 		peer.notBefore = now.Add(failureDelay)
-	case peer.blockCount == 0 && peer.duplicateCount >= maxDuplicates:
+	case peer.blockCount == 0 && peer.duplicateCount > 0:
 		// The same request would bring the same blocks.
 		peer.retryDelay = min(max(2*peer.retryDelay, emptyFetchInterval), stopTimeout)
 		peer.notBefore = now.Add(peer.retryDelay)

@@ -189,3 +189,20 @@ func TestOwnWritesDoNotComeBack(t *testing.T) {
 	network.runFor(500 * time.Millisecond)
 	requireNoDuplicates(t, tablet, 0)
 }
+
+func TestShortConnectionsToAStandbyDeliverItsBranch(t *testing.T) {
+	network := newTestNetwork(t)
+	tablet, source := network.addNode("tablet", false), network.addNode("source", true)
+	network.connect(tablet, source)
+	network.runFor(10 * time.Second)
+	isolated := network.addNode("isolated", true)
+	isolated.write("branch", 10)
+	for range 4 {
+		end := network.connect(tablet, isolated)
+		network.runFor(crossRoleRepairDelay / 2)
+		end.close(errors.New("cut"))
+	}
+	if !source.hasKey("branch/9") {
+		t.Error("the branch did not arrive over 4 connections that each lasted half of the repair delay")
+	}
+}

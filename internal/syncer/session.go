@@ -112,6 +112,7 @@ func (s *Session) Close(now time.Time) {
 		r.lastWindow.peerName, r.lastWindow.size = s.peer.Name, s.send.flow.window
 	}
 	s.failed = true
+	s.saveOffer(now)
 	r.releaseClaims(s)
 	r.scheduler.remove(&s.fetch)
 	r.update(now)

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/bits-and-blooms/bitset"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// chooseDamagedNode returns a running node whose damage can be repaired, or nil. A simulation
+// damages one node, replaces no disk, and needs an unpruned neighbour with all of that node's blocks.
+func (s *scenario) chooseDamagedNode() *node {
+	if s.damaged == nil && !s.hasLostDisk {
+		s.damaged = s.drawNode()
+	}
+	n := s.damaged
+	if n == nil || n.process == nil || s.now < n.pausedUntil || !slices.ContainsFunc(n.links, func(l *link) bool {
+		neighbour := l.ends[1-l.getSide(n)]
+		return (neighbour.isRelay || !s.hasSnapshots) && neighbour.observed.visible.IsSuperSet(n.observed.visible)
+	}) {
+		return nil
+	}
+	return n
+}
+
+// corruptLog changes one byte of a log file under a running node.
+func (s *scenario) corruptLog() {
+	n := s.chooseDamagedNode()
+	if n == nil {
+		return
+	}
+	names, err := n.disk.List(logDirectory)
+	if slices.Sort(names); err != nil || len(names) == 0 {
+		return
+	}
+	p, name := n.process, path.Join(logDirectory, drawElement(s.world, drawElement(s.world, names...), names[len(names)-1]))
+	p.execute(func() {
+		info, err := n.disk.Stat(name)
+		// No reader can tell a damaged last record from a torn write, so one more follows.
+		if errors.Join(err, p.store.Sync(), p.store.PutSettings(store.Setting{Name: "sim"}), p.store.Sync()) == nil && !p.hasCrashed && info.Size() > 0 {
+			s.flipByte(n, name, s.random.Int64N(info.Size()))
+		}
+	})
+}
+
+func (s *scenario) killDamagedNode() {
+	if n := s.damaged; n != nil && n.process != nil {
+		n.process.execute(func() { n.process.crash(crashKill) })
+	}
+}
+
+// corruptIndex changes one byte of the index's catalog while the node is down.
+func (s *scenario) corruptIndex() {
+	if n := s.chooseDamagedNode(); n != nil {
+		p := n.process
+		p.execute(func() { p.crash(crashPowerLoss) })
+		s.flipByte(n, indexDirectory+"/CATALOG", 0)
+	}
+}
+
+func (s *scenario) flipByte(n *node, name string, offset int64) {
+	content, err := n.disk.UnsafeGetFileDataBuffer(name)
+	if err != nil || offset >= int64(len(content)) {
+		return // A checkpoint has just removed the file.
+	}
+	s.logf("%s: byte %d of %s is corrupted", n.name, offset, name)
+	file, err := n.disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.WriteAt([]byte{content[offset] ^ 0x10}, offset)
+		err = errors.Join(err, file.Sync(), file.Close())
+	}
+	if err != nil {
+		s.failf("corrupt %s: %w", name, err)
+	}
+	n.observed.isDamaged, n.observed.forbidsDuplicates = true, false
+}
+
+// acceptSalvage lets a damaged node that starts as recovering show less than before. It must show all of it again in the end.
+func (n *node) acceptSalvage() {
+	if observed := &n.observed; observed.isDamaged && !n.isReady() {
+		observed.visible, observed.pruned, observed.confirmedEnd, observed.wasReady = &bitset.BitSet{}, &bitset.BitSet{}, 0, false
+	}
+}
+
+// isExpectedDamage reports whether err is a read that fails, rather than returns wrong data, on a damaged disk.
+func (n *node) isExpectedDamage(err error) bool {
+	return n.observed.isDamaged && errors.Is(err, store.ErrDamaged)
+}
+
+// readWholeLog finds the damage that no reader has met yet, as the scrub would within a day.
+func (n *node) readWholeLog() (err error) {
+	replicaStore, view := n.process.store, n.process.view
+	n.process.execute(func() {
+		for position := view.Horizon.End; position < view.End; {
+			positions, findError := replicaStore.FindPackRange(position)
+			_, readError := replicaStore.ReadPack(position, store.DepthPayload)
+			position, err = max(position+1, positions.End), errors.Join(err, findError, readError)
+		}
+	})
+	if count := replicaStore.CountDamaged(); err != nil || count > 0 {
+		return fmt.Errorf("%s has %d damaged blocks: %w", n.name, count, err)
+	}
+	return nil
+}
