@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	downloadSaveInterval = 250 * time.Millisecond
+	// downloadSaveInterval bounds what a crash loses. A cut loses no complete chunk.
+	downloadSaveInterval = time.Second
 	// A relay that refuses is asked again after refusalDelay, since it may only lag. After
 	// refusalTimeout, or maxRefusals with no download to lose, the tablet fetches blocks for snapshotBackoff.
 	refusalDelay    = 400 * time.Millisecond
