@@ -1,0 +1,112 @@
+package syncer
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// snapshotFleet has a tablet that is far behind two relays, on slow links that it dials again after each cut.
+type snapshotFleet struct {
+	*testNetwork
+	tablet       *testNode
+	relays       []*testNode
+	links        []*testEnd
+	bytesPerStep int
+}
+
+func newSnapshotFleet(t *testing.T, bytesPerStep int) *snapshotFleet {
+	t.Helper()
+	f := &snapshotFleet{testNetwork: newTestNetwork(t), bytesPerStep: bytesPerStep, links: make([]*testEnd, 2)}
+	f.tablet, f.relays = f.addNode("tablet", false), []*testNode{f.addNode("relay-0", true), f.addNode("relay-1", true)}
+	for _, relay := range f.relays {
+		relay.config.SnapshotMinBytes = 100 << 10
+	}
+	for range 3 {
+		f.relays[0].write("key", 24000)
+	}
+	f.connect(f.relays[0], f.relays[1])
+	f.runUntil(time.Minute, "the relays converge", func() bool { return f.relays[1].store.View().End == f.relays[0].store.View().End })
+	return f
+}
+
+func (f *snapshotFleet) runTabletUntil(timeout time.Duration, description string, holds func(Status) bool) {
+	f.t.Helper()
+	f.runUntil(timeout, description, func() bool {
+		for i, link := range f.links {
+			if (link == nil || link.isClosed) && f.now.UnixMilli()%500 == 0 {
+				f.links[i] = f.connect(f.tablet, f.relays[i])
+				f.links[i].bytesPerStep = f.bytesPerStep
+			}
+		}
+		f.tablet.Maintain(f.t.Context(), f.now)
+		return holds(f.tablet.Status(0))
+	})
+}
+
+func (f *snapshotFleet) runTabletFor(duration time.Duration) {
+	end := f.now.Add(duration)
+	f.runTabletUntil(2*duration, "the time passes", func(Status) bool { return f.now.After(end) })
+}
+
+// setRefusing withholds an unknown block. A relay with any fault serves no snapshots.
+func (f *snapshotFleet) setRefusing(isRefusing bool) {
+	for _, relay := range f.relays {
+		if relay.SetFaults(nil, false); isRefusing {
+			relay.SetFaults([]block.Hash{{1}}, false)
+		}
+	}
+}
+
+func hasChunks(status Status) bool   { return status.SnapshotBytes > 0 }
+func isInstalled(status Status) bool { return status.SnapshotsInstalled > 0 }
+
+func TestDownloadStaysWithItsRelayThroughCuts(t *testing.T) {
+	f := newSnapshotFleet(t, 500)
+	f.runTabletUntil(time.Minute, "a chunk arrives", hasChunks)
+	relayName := f.tablet.snapshotClient.relayName
+	for cut := range 3 {
+		f.relays[0].write(fmt.Sprint("live-", cut), 1)
+		f.tablet.snapshotClient.session.abort(errors.New("cut"))
+		if f.runTabletFor(1500 * time.Millisecond); f.tablet.snapshotClient.relayName != relayName {
+			t.Fatalf("the download moved from %s to %s", relayName, f.tablet.snapshotClient.relayName)
+		}
+	}
+	f.runTabletUntil(time.Minute, "the snapshot is installed", isInstalled)
+}
+
+func TestDownloadOutlastsRefusals(t *testing.T) {
+	f := newSnapshotFleet(t, 500)
+	f.runTabletUntil(time.Minute, "a chunk arrives", hasChunks)
+	for range 2 {
+		f.setRefusing(true)
+		f.runTabletFor(refusalTimeout * 2 / 3)
+		f.setRefusing(false)
+		before := f.tablet.Status(0)
+		f.runTabletUntil(time.Minute, "the download goes on", func(status Status) bool { return status.SnapshotBytes != before.SnapshotBytes })
+	}
+	if f.runTabletUntil(time.Minute, "the snapshot is installed", isInstalled); f.tablet.Status(0).BlocksReceived > 0 {
+		t.Fatalf("the tablet received %d blocks, expected none", f.tablet.Status(0).BlocksReceived)
+	}
+}
+
+func TestCatchUpAsksForASnapshotAgainAfterTheBackoff(t *testing.T) {
+	f := newSnapshotFleet(t, 100)
+	f.runTabletUntil(time.Minute, "a relay proposes a snapshot", func(Status) bool { return f.tablet.snapshotClient.isWanted })
+	f.setRefusing(true)
+	f.runTabletUntil(time.Minute, "blocks arrive instead", func(status Status) bool { return status.BlocksReceived > 0 })
+	f.setRefusing(false)
+	f.runTabletUntil(2*snapshotBackoff, "a chunk arrives", hasChunks)
+}
+
+func TestDownloadThatNoRelayResumesIsDiscarded(t *testing.T) {
+	f := newSnapshotFleet(t, 500)
+	f.runTabletUntil(time.Minute, "a chunk arrives", hasChunks)
+	f.setRefusing(true)
+	f.runTabletUntil(3*snapshotBackoff, "the tablet is current, without a download", func(status Status) bool {
+		return !hasChunks(status) && f.tablet.store.View().End == f.relays[0].store.View().End
+	})
+}
