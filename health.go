@@ -77,7 +77,11 @@ func DeriveHealth(status Status, now time.Time) Health {
 	case status.UnreplicatedBlocks > inFlightBlockLimit:
 		return Health{HealthUploading, SeverityInfo, describeUnreplicatedBlocks(status), ""}
 	}
-	return Health{HealthCurrent, SeverityOK, "in sync with " + formatCount(peers.connectedCount, "peer"), ""}
+	message := "in sync with " + formatCount(peers.connectedCount, "peer")
+	if inFlightCount := status.LagBlocks + status.UnreplicatedBlocks; inFlightCount > 0 {
+		message += ", except for " + formatCount(inFlightCount, "block") + " in flight"
+	}
+	return Health{HealthCurrent, SeverityOK, message, ""}
 }
 
 const (

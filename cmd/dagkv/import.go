@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
+	"net/url"
 
 	"github.com/spf13/cobra"
 
@@ -36,6 +39,9 @@ With --format car, FILE is the output of "dagkv export --format car".`,
 			}
 			return err
 		})
+		if _, isInterrupted := errors.AsType[*url.Error](err); isInterrupted {
+			return fmt.Errorf("%w; an unknown number of %s were saved, and the import can be repeated", err, unit)
+		}
 		if err != nil {
 			return err
 		}

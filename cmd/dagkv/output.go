@@ -147,6 +147,7 @@ func startProgressBar(description string, total int64, options ...progressbar.Op
 		progressbar.OptionSetDescription(description),
 		progressbar.OptionSetWidth(20),
 		progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionSetRenderBlankState(true), // A spinner turns only after its first rendering.
 		progressbar.OptionClearOnFinish(),
 	)...)
 }

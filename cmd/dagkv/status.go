@@ -53,10 +53,26 @@ func fetchStatus(ctx context.Context, session *session) (dagkv.Status, error) {
 	return session.Status(ctx)
 }
 
+// catchUpTarget is the merged block count that includes the blocks in flight when the
+// node was first current. It is fixed then, so that live writes cannot outrun it.
+type catchUpTarget struct{ mergedBlocks uint64 }
+
+func (t *catchUpTarget) isReached(status dagkv.Status) bool {
+	if status.Health.Code != dagkv.HealthCurrent {
+		return false
+	}
+	// The minimum also follows an estimate that decreases because a peer left.
+	if known := status.MergedBlocks + status.LagBlocks; t.mergedBlocks == 0 || known < t.mergedBlocks {
+		t.mergedBlocks = known
+	}
+	return status.MergedBlocks >= t.mergedBlocks
+}
+
 func waitUntilCurrent(ctx context.Context, session *session, status dagkv.Status) (dagkv.Status, error) {
 	bar := newProgressBar("", -1, false)
 	defer clearProgressBar(bar)
-	for status.Health.Code != dagkv.HealthCurrent {
+	var target catchUpTarget
+	for !target.isReached(status) {
 		bar.Describe(escapeText(fmt.Sprintf("%s: %s", status.Health.Code, status.Health.Message)))
 		_ = bar.Set64(int64(status.MergedBlocks)) // Progress is not a result.
 		time.Sleep(statusPollInterval)

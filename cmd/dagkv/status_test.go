@@ -1,0 +1,26 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/norvane/dagkv"
+)
+
+func TestCatchUpTargetIncludesBlocksInFlight(t *testing.T) {
+	var target catchUpTarget
+	for _, step := range []struct {
+		code                    dagkv.HealthCode
+		mergedBlocks, lagBlocks uint64
+		expected                bool
+	}{
+		{dagkv.HealthOffline, 10, 0, false},
+		{dagkv.HealthCurrent, 10, 200, false},
+		{dagkv.HealthCurrent, 209, 30, false},
+		{dagkv.HealthCurrent, 210, 30, true},
+	} {
+		status := dagkv.Status{Health: dagkv.Health{Code: step.code}, MergedBlocks: step.mergedBlocks, LagBlocks: step.lagBlocks}
+		if target.isReached(status) != step.expected {
+			t.Errorf("isReached is %t at %+v", !step.expected, step)
+		}
+	}
+}
