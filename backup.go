@@ -6,14 +6,15 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/store"
 )
 
 // Backup writes a consistent copy of the replica as a tar archive, while reads
-// and writes go on. It has every write that returned before the call, and no secrets.
+// and writes go on. It has every write that returned before the call, the revocations, and no secrets.
 func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	var backup *store.Backup
 	if err := n.useData(ctx, func() (err error) {
@@ -22,7 +23,15 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	}); err != nil {
 		return err
 	}
-	return errors.Join(backup.WriteArchive(cancellableWriter{ctx, n.closing, output}), backup.Close())
+	var err error
+	// A fleet that is restored as a whole has no peer left to learn them from.
+	if revocations := n.overlay.ListRevocations(); len(revocations) > 0 {
+		err = backup.Attach(overlay.RevocationFileName, identity.EncodeRevocations(revocations...))
+	}
+	if err == nil {
+		err = backup.WriteArchive(cancellableWriter{ctx, n.closing, output})
+	}
+	return errors.Join(err, backup.Close())
 }
 
 type cancellableWriter struct {
@@ -47,7 +56,7 @@ func Restore(dataDirectory string, archive io.Reader) error {
 	if dataDirectory == "" {
 		return fmt.Errorf("%w: dataDirectory is empty", ErrInvalid)
 	}
-	err := store.Restore(vfs.Default, dataDirectory, archive)
+	err := store.Restore(fileutil.Disk, dataDirectory, archive)
 	switch {
 	case errors.Is(err, store.ErrNotEmpty):
 		return fmt.Errorf("%w: %s", ErrDirectoryNotEmpty, dataDirectory)

@@ -29,7 +29,14 @@ func TestRevokedDeviceIsCutOffAndItsEarlierWritesStay(t *testing.T) {
 	waitUntil(t, "the revoked tablet reports its rejection", func() bool {
 		return slices.ContainsFunc(stolen.Status().Peers, func(peer dagkv.PeerStatus) bool { return strings.Contains(peer.LastError, "is revoked") })
 	})
+	if status := stolen.Status(); !strings.Contains(status.Health.Action, "credentials") || !status.CertificateExpiryTime.Equal(stolen.CertificateExpiryTime()) {
+		t.Errorf("status = %+v, expected an action about the credentials, and their expiry time", status)
+	}
 	putValue(t, stolen, "after", "value")
+	fleet.restore("restored", takeBackup(t, first))
+	if revocations := fleet.open("restored", identity.RoleRelay).ListRevocations(); len(revocations) != 1 {
+		t.Errorf("revocations after a restore without peers are %v", revocations)
+	}
 	requireNoError(t, second.Close())
 	second = fleet.openReady("second", identity.RoleRelay)
 	if revocations := second.ListRevocations(); len(revocations) != 1 || revocations[0].Name != "stolen" {

@@ -51,6 +51,9 @@ func Init(dataDirectory, credentialsFile string) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := checkNewDirectory(dataDirectory, credentialsFile); err != nil {
+		return err
+	}
 	replicaStore, err := store.Open(store.Options{Directory: dataDirectory})
 	if err != nil {
 		return err
@@ -73,6 +76,9 @@ func Open(options Options) (*Node, error) {
 	}
 	credentials, err := identity.LoadCredentials(options.CredentialsFile)
 	if err != nil {
+		return nil, err
+	}
+	if err := claimSubdirectories(options.DataDirectory); err != nil {
 		return nil, err
 	}
 	n := &Node{credentials: credentials, logger: options.Logger}

@@ -28,7 +28,7 @@ var (
 	ErrDamaged = store.ErrDamaged
 	// ErrClosed is a call on a closed node.
 	ErrClosed = errors.New("node is closed")
-	// ErrDirectoryNotEmpty is Init or Restore on a directory that holds data.
+	// ErrDirectoryNotEmpty is Init or Restore on a directory that holds data, or Open on one that holds another program's.
 	ErrDirectoryNotEmpty = errors.New("directory already holds data")
 )
 

@@ -1,6 +1,7 @@
 package dagkv
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -89,21 +90,36 @@ const (
 	connectivityAction = "Check the network and the --peer addresses."
 )
 
+// refusalActions replace connectivityAction when a dialled peer was reached and the connection was refused.
+var refusalActions = map[Refusal]string{
+	RefusalOwnCertificate:  "Check this device's credentials: enrol it again if they have expired, and under a new name if it is revoked.",
+	RefusalPeerCertificate: "Check that the peer's credentials are valid and from the same fleet as this device's, and check this device's clock.",
+	RefusalProtocol:        "Upgrade the older of the two nodes.",
+	RefusalDataset:         "dagkv init must run on one node only. On the node that should join, export what must be kept, and start with an empty directory.",
+}
+
 type peerSummary struct {
 	connectedCount uint64
 	lastContact    time.Time
 	// errorSuffix describes one failed connection, for the end of a message.
 	errorSuffix string
+	// refusalAction is set if that connection was refused.
+	refusalAction string
 }
 
 func summarizePeers(peers []PeerStatus) peerSummary {
 	var summary peerSummary
 	for i := range peers {
 		peer := &peers[i]
+		// A refused inbound peer is that peer's problem.
+		action := ""
+		if peer.Direction != describeDirection(false) {
+			action = refusalActions[peer.Refusal]
+		}
 		if peer.Connected {
 			summary.connectedCount++
-		} else if peer.LastError != "" && summary.errorSuffix == "" {
-			summary.errorSuffix = fmt.Sprintf(" (%s: %s)", peer.Address, peer.LastError)
+		} else if peer.LastError != "" && (summary.errorSuffix == "" || summary.refusalAction == "" && action != "") {
+			summary.errorSuffix, summary.refusalAction = fmt.Sprintf(" (%s: %s)", peer.Address, peer.LastError), action
 		}
 		if peer.LastContact.After(summary.lastContact) {
 			summary.lastContact = peer.LastContact
@@ -122,7 +138,7 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 	switch {
 	case peers.connectedCount == 0:
 		health.Message += "no peer is connected" + peers.errorSuffix
-		health.Action = offlineAction
+		health.Action = cmp.Or(peers.refusalAction, offlineAction)
 	case hasStalledBlock(status, now):
 		health.Message += describeOldestMissingBlock(status, now)
 		health.Action = missingBlockAction
@@ -141,10 +157,10 @@ func deriveOfflineHealth(status Status, peers peerSummary, now time.Time) Health
 	if status.UnreplicatedBlocks > 0 {
 		message += "; " + describeUnreplicatedBlocks(status)
 	}
-	if now.Sub(peers.lastContact) < healthGracePeriod {
+	if peers.refusalAction == "" && now.Sub(peers.lastContact) < healthGracePeriod {
 		return Health{HealthReconnecting, SeverityInfo, message, ""}
 	}
-	return Health{HealthOffline, SeverityWarning, message, connectivityAction}
+	return Health{HealthOffline, SeverityWarning, message, cmp.Or(peers.refusalAction, connectivityAction)}
 }
 
 func hasStalledBlock(status Status, now time.Time) bool {

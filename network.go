@@ -7,12 +7,12 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 )
 
@@ -31,7 +31,7 @@ func (n *Node) startNetwork(options Options) error {
 	isRelay := n.credentials.Role == identity.RoleRelay
 	n.replica, err = syncer.New(time.Now(), syncer.Config{
 		Name: n.credentials.Name, IsRelay: isRelay, Store: n.store,
-		FS: vfs.Default, Directory: filepath.Join(options.DataDirectory, "partial"),
+		FS: fileutil.Disk, Directory: filepath.Join(options.DataDirectory, partialDirectoryName),
 		RunID:          rand.Uint64(), //nolint:gosec // It only has to differ between runs.
 		ExpectsInbound: options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),
 		ForceReady:     options.ForceReady, Logger: n.logger,
@@ -45,7 +45,7 @@ func (n *Node) startNetwork(options Options) error {
 	n.tasks.Go(func() { n.replica.Run(n.closing) })
 	n.overlay, err = overlay.Start(overlay.Config{
 		Credentials: n.credentials, CredentialsFile: options.CredentialsFile,
-		StateDirectory: filepath.Join(options.DataDirectory, "network"),
+		StateDirectory: filepath.Join(options.DataDirectory, store.NetworkDirectoryName),
 		ListenAddress:  options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, Logger: n.logger,
 		Serve: n.serveLink, PreferSource: n.replica.PreferSource,

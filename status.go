@@ -3,11 +3,13 @@ package dagkv
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/syncer"
+	"github.com/norvane/dagkv/internal/transport"
 )
 
 // maxMissingDetails limits Status.Missing.
@@ -20,7 +22,8 @@ func (n *Node) Status() Status {
 	digest := view.Digest()
 	status := Status{
 		Name: n.credentials.Name, Role: string(n.credentials.Role), State: State(n.replica.State().String()),
-		HeadCount: len(view.Heads), HeadsDigest: hex.EncodeToString(digest[:]),
+		CertificateExpiryTime: n.CertificateExpiryTime().UTC(),
+		HeadCount:             len(view.Heads), HeadsDigest: hex.EncodeToString(digest[:]),
 		MergedBlocks: view.End, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
 		DamagedBlocks: n.store.CountDamaged(), PrunedBlocks: view.Horizon.End,
@@ -70,12 +73,30 @@ func (n *Node) describePeers(sessions []syncer.PeerStatus) []PeerStatus {
 		peers = append(peers, peer)
 	}
 	for _, failure := range n.overlay.Failures() {
-		peers = append(peers, PeerStatus{Name: failure.Name, Address: failure.Address, Direction: describeDirection(!failure.Inbound), LastError: failure.Error})
+		peers = append(peers, PeerStatus{
+			Name: failure.Name, Address: failure.Address, Direction: describeDirection(!failure.Inbound),
+			LastError: failure.Error.Error(), Refusal: classifyRefusal(failure.Error),
+		})
 	}
 	slices.SortFunc(peers, func(a, b PeerStatus) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
 	})
 	return peers
+}
+
+func classifyRefusal(err error) Refusal {
+	_, isPeerCertificate := errors.AsType[*transport.CertificateError](err)
+	switch {
+	case isPeerCertificate:
+		return RefusalPeerCertificate
+	case errors.Is(err, transport.ErrRejected):
+		return RefusalOwnCertificate
+	case errors.Is(err, transport.ErrProtocolMismatch):
+		return RefusalProtocol
+	case errors.Is(err, syncer.ErrOtherDataset):
+		return RefusalDataset
+	}
+	return ""
 }
 
 func describeDirection(isOutbound bool) string {

@@ -122,6 +122,8 @@ type Status struct {
 	State State  `json:"state"`
 	// Health summarizes the other fields; see DeriveHealth.
 	Health Health `json:"health"`
+	// CertificateExpiryTime is zero for a relay; see Node.CertificateExpiryTime.
+	CertificateExpiryTime time.Time `json:"certificate_expiry_time,omitzero"`
 	// Dataset is the CID of the genesis block. It is empty until the node has one.
 	Dataset   BlockID `json:"dataset"`
 	HeadCount int     `json:"head_count"`
@@ -183,7 +185,22 @@ type PeerStatus struct {
 	BytesSent          uint64    `json:"bytes_sent"`
 	LastContact        time.Time `json:"last_contact,omitzero"`
 	LastError          string    `json:"last_error"`
+	// Refusal is set when LastError is not a network failure, so that a retry alone cannot succeed.
+	Refusal Refusal `json:"refusal,omitempty"`
 }
+
+// Refusal is a stable name for the reason why two nodes refuse to sync.
+type Refusal string
+
+// The refusals.
+const (
+	// RefusalOwnCertificate means that the peer rejected this device's certificate.
+	RefusalOwnCertificate Refusal = "own_certificate"
+	// RefusalPeerCertificate means that this node rejected the peer's certificate.
+	RefusalPeerCertificate Refusal = "peer_certificate"
+	RefusalProtocol        Refusal = "protocol"
+	RefusalDataset         Refusal = "dataset"
+)
 
 // MissingBlock describes a block that is known to exist and could not be fetched.
 type MissingBlock struct {

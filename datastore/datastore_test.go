@@ -51,6 +51,7 @@ func TestGoDatastoreSuite(t *testing.T) {
 			var datastore ds.Datastore = openDatastore(t)
 			if name == "SubtestCombinations" {
 				// Its 1,152 queries are set up by about 100,000 writes, which would each wait for an fsync.
+				// autobatch flushes before each query, so the adapter still stores every write and answers every query.
 				datastore = autobatch.NewAutoBatching(datastore.(ds.Batching), dagkv.MaxBatchOperations)
 			}
 			subtest(t, datastore)

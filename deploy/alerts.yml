@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "More than half of the blocks that {{ $labels.instance }} receives are already stored."
 
+      # A tablet that reaches a relay always has at least 640 days left.
+      - alert: DagkvCertificateExpiring
+        expr: dagkv_certificate_expiry_timestamp_seconds - time() < 90 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 90 days. Connect it to a relay, or enrol it again."
+
       - alert: DagkvServerErrors
         expr: sum by (instance) (rate(dagkv_http_requests_total{code=~"500|507"}[5m])) > 0
         for: 5m

@@ -506,6 +506,7 @@ components:
         unreplicated_blocks: {type: integer, description: Local writes that no peer is known to hold.}
         lag_blocks: {type: integer, description: An estimate of the blocks that peers have and this node lacks.}
         storage_error: {type: string}
+        certificate_expiry_time: {type: string, format: date-time, description: Absent on a relay.}
         counters:
           type: object
           description: Counts since the process started.
@@ -530,6 +531,7 @@ components:
         bytes_sent: {type: integer}
         last_contact: {type: string, format: date-time}
         last_error: {type: string}
+        refusal: {type: string, enum: [own_certificate, peer_certificate, protocol, dataset], description: Why a retry alone cannot succeed.}
     MissingBlock:
       type: object
       required: [block, since, attempts, last_error, announced_by]

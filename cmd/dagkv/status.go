@@ -103,6 +103,9 @@ func printStatusDetails(output io.Writer, status dagkv.Status) error {
 	}
 	printRow()
 	printRow("Node", status.Role+", "+string(status.State))
+	if !status.CertificateExpiryTime.IsZero() {
+		printRow("Certificate", "expires at "+status.CertificateExpiryTime.Format(time.RFC3339))
+	}
 	printRow("Dataset", status.Dataset)
 	printRow("Heads", fmt.Sprintf("%d, digest %s", status.HeadCount, status.HeadsDigest))
 	printRow("Blocks", fmt.Sprintf("%d merged, %d pruned, %d staged, %d missing, %d damaged, %d unreplicated",

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -97,6 +98,12 @@ func (getStatus statusCollector) Collect(output chan<- prometheus.Metric) {
 	emit("walks_started_total", "Fetches that this node requested.", float64(status.Counters.WalksStarted), nil)
 	emit("received_bytes_total", "Bytes received from peers.", float64(status.Counters.BytesReceived), nil)
 	emit("sent_bytes_total", "Bytes sent to peers.", float64(status.Counters.BytesSent), nil)
+
+	expirySeconds := math.Inf(1)
+	if !status.CertificateExpiryTime.IsZero() {
+		expirySeconds = float64(status.CertificateExpiryTime.Unix())
+	}
+	emit("certificate_expiry_timestamp_seconds", "When the certificate expires unless a relay renews it. +Inf on a relay.", expirySeconds, nil)
 
 	var oldestMissingAge time.Duration
 	if len(status.Missing) > 0 {

@@ -169,7 +169,7 @@ func (d *DB) Link(directory string) error {
 	for i := 0; i < len(names) && err == nil; i++ {
 		// The output of a compaction in progress comes along, and Open removes it.
 		if isTable(names[i]) && !isRunTable(names[i]) {
-			err = vfs.LinkOrCopy(c.disk, c.getDiskPath(names[i]), c.disk.PathJoin(directory, names[i]))
+			err = fileutil.LinkOrCopy(c.disk, c.getDiskPath(names[i]), c.disk.PathJoin(directory, names[i]))
 		}
 	}
 	if err != nil {
@@ -196,9 +196,9 @@ func (c *catalogFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	return c.MemFS.Open(name, options...)
 }
 
-// Link is used for tables only.
+// Link moves a table of a Run, which Pebble would link and then remove. Android allows no hard links.
 func (c *catalogFS) Link(oldName, newName string) error {
-	return c.disk.Link(c.getDiskPath(oldName), c.getDiskPath(newName))
+	return c.disk.Rename(c.getDiskPath(oldName), c.getDiskPath(newName))
 }
 
 func (c *catalogFS) Remove(name string) error {
@@ -211,7 +211,11 @@ func (c *catalogFS) Remove(name string) error {
 		c.removals = append(c.removals, c.getDiskPath(name))
 		return nil
 	}
-	return c.disk.Remove(c.getDiskPath(name))
+	err := c.disk.Remove(c.getDiskPath(name))
+	if isRunTable(name) && errors.Is(err, fs.ErrNotExist) {
+		return nil // Link has moved it.
+	}
+	return err
 }
 
 func (c *catalogFS) Stat(name string) (vfs.FileInfo, error) {

@@ -38,7 +38,7 @@ type addressEntry struct {
 	// failureCount counts the attempts since firstFailureTime, none of which worked.
 	failureCount     int
 	firstFailureTime time.Time
-	lastError        string
+	lastError        error
 	lastErrorTime    time.Time
 }
 
@@ -46,7 +46,7 @@ func (e *addressEntry) isRelay() bool { return e.role == identity.RoleRelay }
 
 func (e *addressEntry) isRemovable() bool { return !e.seed && !e.dialing && !e.connected }
 
-func (e *addressEntry) clearFailure() { e.failureCount, e.lastError = 0, "" }
+func (e *addressEntry) clearFailure() { e.failureCount, e.lastError = 0, nil }
 
 type addressBook struct {
 	entries map[string]*addressEntry

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	revocationFileName = "revocations.pem"
+	// RevocationFileName is the file in Config.StateDirectory that holds the revocations, as PEM.
+	RevocationFileName = "revocations.pem"
 	renewalFileName    = "renewal.pem"
 	// maxRevocationsPerMessage keeps a frame under 18 KiB.
 	maxRevocationsPerMessage = 128
@@ -108,7 +109,7 @@ func (o *Overlay) saveRevocations() error {
 	if digest == files.savedDigest {
 		return nil
 	}
-	if err := identity.WriteSecret(o.getStatePath(revocationFileName), identity.EncodeRevocations(o.revocations.List()...)); err != nil {
+	if err := identity.WriteSecret(o.getStatePath(RevocationFileName), identity.EncodeRevocations(o.revocations.List()...)); err != nil {
 		return err
 	}
 	files.savedDigest = digest
@@ -117,7 +118,7 @@ func (o *Overlay) saveRevocations() error {
 
 // loadRevocations keeps the valid part of a damaged file. Peers resend the rest.
 func (o *Overlay) loadRevocations() error {
-	path := o.getStatePath(revocationFileName)
+	path := o.getStatePath(RevocationFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -81,7 +81,7 @@ func TestAddRevocationReportsDiskFailure(t *testing.T) {
 	fleet := newTestFleet(t)
 	relay := fleet.startNode("relay", identity.RoleRelay)
 	fleet.Enroll(t, "tablet", identity.RoleTablet)
-	revocation, path := fleet.Revoke(t, "tablet"), relay.getStatePath(revocationFileName)
+	revocation, path := fleet.Revoke(t, "tablet"), relay.getStatePath(RevocationFileName)
 	requireNoError(t, os.Mkdir(path, 0o700))
 	if err := relay.AddRevocation(revocation); err == nil {
 		t.Fatal("AddRevocation succeeded without saving")

@@ -24,7 +24,7 @@ type Failure struct {
 	// Name is empty if the node at Address never identified itself.
 	Name    string
 	Address string
-	Error   string
+	Error   error
 	Time    time.Time
 	// Inbound means that the peer had dialled this node.
 	Inbound bool
@@ -50,7 +50,7 @@ func (o *Overlay) listFailures() []Failure {
 	var failures []Failure
 	inbound := maps.Clone(o.failures.inbound)
 	for _, entry := range o.book.entries {
-		if entry.lastError != "" {
+		if entry.lastError != nil {
 			failures = append(failures, Failure{Name: entry.name, Address: entry.address, Error: entry.lastError, Time: entry.lastErrorTime})
 			delete(inbound, entry.name)
 		}
@@ -66,7 +66,7 @@ func (o *Overlay) listFailures() []Failure {
 }
 
 func (o *Overlay) recordDialFailure(entry *addressEntry, err error) {
-	entry.lastError, entry.lastErrorTime = err.Error(), time.Now()
+	entry.lastError, entry.lastErrorTime = err, time.Now()
 	o.logFailure(entry.address, err)
 }
 
@@ -82,7 +82,7 @@ func (o *Overlay) recordRefusal(address string, err error) {
 
 func (o *Overlay) recordInboundFailure(name, address string, err error) {
 	inbound := o.failures.inbound
-	inbound[name] = Failure{Name: name, Address: address, Error: err.Error(), Time: time.Now(), Inbound: true}
+	inbound[name] = Failure{Name: name, Address: address, Error: err, Time: time.Now(), Inbound: true}
 	if len(inbound) > maxInboundFailures {
 		oldest := slices.MinFunc(slices.Collect(maps.Values(inbound)), func(a, b Failure) int { return a.Time.Compare(b.Time) })
 		delete(inbound, oldest.Name)

@@ -26,7 +26,7 @@ func isClosed(channel <-chan struct{}) bool {
 func waitForFailure(t *testing.T, node *testNode, text string) {
 	t.Helper()
 	waitUntil(t, fmt.Sprintf("%s reports %q", node.name, text), func() bool {
-		return slices.ContainsFunc(node.Failures(), func(failure Failure) bool { return strings.Contains(failure.Error, text) })
+		return slices.ContainsFunc(node.Failures(), func(failure Failure) bool { return strings.Contains(failure.Error.Error(), text) })
 	})
 }
 

@@ -26,15 +26,16 @@ import (
 // last a SHA-256 of all names and contents, without which tar accepts a truncation.
 const (
 	archiveDigestName = "SHA256"
-	// backupDirectoryName holds the hard links of the backups in progress.
-	backupDirectoryName = "backup"
+	// backupDirectoryName holds the hard links of the backups in progress. Open removes it,
+	// so its name must not be one under which an operator would keep archives.
+	backupDirectoryName = "links.tmp"
 	// restoringFormat is the content of the format file until a restore is complete.
 	restoringFormat    = "incomplete restore\n"
 	archiveBufferBytes = 256 << 10
 )
 
 var (
-	archivedDirectories = []string{indexDirectoryName, logDirectoryName, orphanDirectoryName}
+	archivedDirectories = []string{indexDirectoryName, logDirectoryName, orphanDirectoryName, NetworkDirectoryName}
 	archivedFileName    = regexp.MustCompile(`^[0-9A-Za-z][-.0-9A-Za-z]{0,99}$`)
 )
 
@@ -88,9 +89,18 @@ func (s *Store) StartBackup() (*Backup, error) {
 func (s *Store) linkFiles(b *Backup, directory string, names []string) error {
 	err := s.fs.MkdirAll(s.fs.PathJoin(b.directory, directory), 0o700)
 	for i := 0; i < len(names) && err == nil; i++ {
-		err = vfs.LinkOrCopy(s.fs, s.getPath(directory, names[i]), s.fs.PathJoin(b.directory, directory, names[i]))
+		err = fileutil.LinkOrCopy(s.fs, s.getPath(directory, names[i]), s.fs.PathJoin(b.directory, directory, names[i]))
 	}
 	return err
+}
+
+// Attach adds a file that Restore puts in NetworkDirectoryName.
+func (b *Backup) Attach(name string, content []byte) error {
+	directory := b.fs.PathJoin(b.directory, NetworkDirectoryName)
+	if err := b.fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return fileutil.WriteFile(b.fs, b.fs.PathJoin(directory, name), content)
 }
 
 // Close removes the links.
@@ -100,12 +110,11 @@ func (b *Backup) Close() error { return b.fs.RemoveAll(b.directory) }
 func (b *Backup) WriteArchive(output io.Writer) error {
 	buffered := bufio.NewWriterSize(output, archiveBufferBytes)
 	archive := archiveWriter{tar.NewWriter(buffered), sha256.New()}
-	if err := archive.addBytes(formatFileName, makeFormatText()); err != nil {
+	if err := archive.addBytes(FormatFileName, makeFormatText()); err != nil {
 		return err
 	}
 	for _, directory := range archivedDirectories {
-		names, err := b.fs.List(b.fs.PathJoin(b.directory, directory))
-		slices.Sort(names)
+		names, err := listIfPresent(b.fs, b.fs.PathJoin(b.directory, directory))
 		for i := 0; i < len(names) && err == nil; i++ {
 			if archivedFileName.MatchString(names[i]) {
 				err = b.addFile(archive, directory, names[i])
@@ -178,7 +187,7 @@ func Restore(fileSystem vfs.FS, directory string, input io.Reader) (err error) {
 	if err != nil {
 		return err
 	}
-	formatPath := fileSystem.PathJoin(directory, formatFileName)
+	formatPath := fileSystem.PathJoin(directory, FormatFileName)
 	if err = fileutil.WriteFile(fileSystem, formatPath, []byte(restoringFormat)); err == nil {
 		err = extractArchive(fileSystem, directory, tar.NewReader(bufio.NewReaderSize(input, archiveBufferBytes)))
 	}
@@ -186,7 +195,7 @@ func Restore(fileSystem vfs.FS, directory string, input io.Reader) (err error) {
 		err = fileutil.WriteFile(fileSystem, formatPath, makeFormatText())
 	}
 	if err = errors.Join(err, lock.Close()); err != nil {
-		for _, name := range append(slices.Clone(archivedDirectories), formatFileName+".tmp", formatFileName, lockFileName) {
+		for _, name := range append(slices.Clone(archivedDirectories), FormatFileName+".tmp", FormatFileName, LockFileName) {
 			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(directory, name)))
 		}
 	}
@@ -214,7 +223,7 @@ func extractArchive(fileSystem vfs.FS, directory string, archive *tar.Reader) er
 		switch {
 		case header.Typeflag != tar.TypeReg:
 			err = fmt.Errorf("%w: archive entry %.120q is not a regular file", codec.ErrMalformed, header.Name)
-		case isFirst && header.Name == formatFileName:
+		case isFirst && header.Name == FormatFileName:
 			var text []byte
 			if text, err = io.ReadAll(io.LimitReader(teeEntry(header, archive, digest), maxTextBytes)); err == nil && !bytes.Equal(text, makeFormatText()) {
 				err = fmt.Errorf("%w: %w", codec.ErrMalformed, describeUnknownFormat("the backup", text))

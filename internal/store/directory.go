@@ -18,12 +18,19 @@ const Format = 1
 
 // The entries of a store's directory.
 const (
-	formatFileName      = "FORMAT"
-	lockFileName        = "LOCK"
+	FormatFileName      = "FORMAT"
+	LockFileName        = "LOCK"
 	indexDirectoryName  = "index"
 	logDirectoryName    = "log"
 	orphanDirectoryName = "orphans"
+	// NetworkDirectoryName belongs to the caller. A backup has only the files that Backup.Attach adds to it.
+	NetworkDirectoryName = "network"
 )
+
+// ListDirectoryNames returns the subdirectories whose content a store may change or remove.
+func ListDirectoryNames() []string {
+	return []string{indexDirectoryName, logDirectoryName, orphanDirectoryName, salvageDirectoryName, backupDirectoryName, NetworkDirectoryName}
+}
 
 func (s *Store) getPath(elements ...string) string {
 	return s.fs.PathJoin(s.options.Directory, s.fs.PathJoin(elements...))
@@ -33,13 +40,13 @@ func (s *Store) getPath(elements ...string) string {
 // belongs to the process, and vfs tells its own apart by path, so the path must be canonical.
 func lockDirectory(fileSystem vfs.FS, directory string) (lock io.Closer, err error) {
 	canonical := directory
-	if fileSystem == vfs.Default {
+	if fileSystem == fileutil.Disk {
 		if canonical, err = filepath.Abs(directory); err == nil {
 			canonical, err = filepath.EvalSymlinks(canonical)
 		}
 	}
 	if err == nil {
-		lock, err = fileSystem.Lock(fileSystem.PathJoin(canonical, lockFileName))
+		lock, err = fileSystem.Lock(fileSystem.PathJoin(canonical, LockFileName))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another process may have open: %w", directory, err)
@@ -54,10 +61,10 @@ func describeUnknownFormat(subject string, text []byte) error {
 }
 
 func (s *Store) checkFormat() error {
-	text, err := fileutil.ReadFile(s.fs, s.getPath(formatFileName))
+	text, err := fileutil.ReadFile(s.fs, s.getPath(FormatFileName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return fileutil.WriteFile(s.fs, s.getPath(formatFileName), makeFormatText())
+		return fileutil.WriteFile(s.fs, s.getPath(FormatFileName), makeFormatText())
 	case err != nil || bytes.Equal(text, makeFormatText()):
 		return err
 	case string(text) == restoringFormat:

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
 )
@@ -116,7 +114,7 @@ func (s *Store) moveToSalvage(names []string, copiedName string) error {
 		return s.getPath(salvageDirectoryName, name)
 	}
 	if copiedName != "" {
-		err = vfs.LinkOrCopy(s.fs, s.getPath(logDirectoryName, copiedName), getTarget(copiedName))
+		err = fileutil.LinkOrCopy(s.fs, s.getPath(logDirectoryName, copiedName), getTarget(copiedName))
 	}
 	for i := len(names) - 1; i >= 0 && err == nil; i-- {
 		err = s.fs.Rename(s.getPath(logDirectoryName, names[i]), getTarget(names[i]))

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
 )
 
@@ -53,7 +54,7 @@ type Options struct {
 
 func (o *Options) applyDefaults() {
 	if o.FS == nil {
-		o.FS = vfs.Default
+		o.FS = fileutil.Disk
 	}
 	if o.MemtableEntries == 0 {
 		o.MemtableEntries = 192 << 10

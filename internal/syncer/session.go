@@ -280,10 +280,13 @@ func (s *Session) handleAnswer(now time.Time, m *Message) (changed bool) {
 	return false
 }
 
+// ErrOtherDataset ends a session with a peer that has another genesis block.
+var ErrOtherDataset = errors.New("peer holds another dataset")
+
 func (s *Session) checkDataset() error {
 	genesis := s.replica.store.View().Genesis
 	if genesis != (block.Hash{}) && s.hello.genesis != (block.ID{}) && s.hello.genesis != genesis.ID() {
-		return fmt.Errorf(`peer holds another dataset than %s: "dagkv init" must run on one node only`, genesis)
+		return fmt.Errorf("%w than %s", ErrOtherDataset, genesis)
 	}
 	return nil
 }

@@ -1,0 +1,66 @@
+package dagkv_test
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+func TestForeignFilesAreRefusedAndKept(t *testing.T) {
+	credentialsFile := newTestFleet(t).authority.Enroll(t, "relay", identity.RoleRelay)
+	for name, opens := range map[string]bool{"log/app.log": false, "index/a.html": false, "partial/a": false, "backup/old.tar": true} {
+		directory := t.TempDir()
+		path := filepath.Join(directory, name)
+		requireNoError(t, errors.Join(os.Mkdir(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("content"), 0o600)))
+		if err := dagkv.Init(directory, credentialsFile); !errors.Is(err, dagkv.ErrDirectoryNotEmpty) {
+			t.Errorf("Init beside %s = %v, expected ErrDirectoryNotEmpty", name, err)
+		}
+		node, err := dagkv.Open(dagkv.Options{DataDirectory: directory, CredentialsFile: credentialsFile, DisableDiscovery: true, DisableMDNS: true})
+		if err == nil {
+			requireNoError(t, node.Close())
+		}
+		if opens && err != nil || !opens && !errors.Is(err, dagkv.ErrDirectoryNotEmpty) {
+			t.Errorf("Open beside %s = %v", name, err)
+		}
+		if content, err := os.ReadFile(path); string(content) != "content" {
+			t.Errorf("%s has %q, %v, expected its original content", name, content, err)
+		}
+	}
+}
+
+func TestDataDirectoryIsPrivate(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows has no file modes")
+	}
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	putValue(t, relay, "key", "value")
+	fleet.restore("tablet", takeBackup(t, relay))
+	requireNoError(t, os.Chmod(filepath.Join(fleet.options["tablet"].DataDirectory, "log"), 0o755)) //nolint:gosec // As a copy may.
+	requireNoError(t, errors.Join(fleet.openReady("tablet", identity.RoleTablet, relay).Close(), relay.Close()))
+	for _, options := range fleet.options {
+		requireNoError(t, filepath.Walk(options.DataDirectory, func(path string, info fs.FileInfo, err error) error {
+			if err == nil && info.Mode()&0o077 != 0 {
+				t.Errorf("%s has mode %v", path, info.Mode())
+			}
+			return err
+		}))
+	}
+}
+
+func TestSecondDatasetIsToldToJoin(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	fleet.configure = func(options *dagkv.Options) {
+		requireNoError(t, dagkv.Init(options.DataDirectory, options.CredentialsFile))
+	}
+	second := fleet.open("second", identity.RoleRelay, relay)
+	waitUntil(t, "the health names the second init", func() bool { return strings.Contains(second.Status().Health.Action, "dagkv init must") })
+}

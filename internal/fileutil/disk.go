@@ -1,0 +1,43 @@
+package fileutil
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Disk is the operating system's file system. Unlike vfs.Default, it gives new files mode 0600.
+var Disk vfs.FS = privateFS{vfs.Default}
+
+type privateFS struct{ vfs.FS }
+
+func (p privateFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	defer RestrictMode(path, 0o600)
+	return p.FS.Create(path, category)
+}
+
+func (p privateFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	defer RestrictMode(path, 0o600)
+	return p.FS.OpenReadWrite(path, category, options...)
+}
+
+func (p privateFS) Lock(path string) (io.Closer, error) {
+	defer RestrictMode(path, 0o600)
+	return p.FS.Lock(path)
+}
+
+// RestrictMode sets the mode of path, if it exists on a file system that has modes.
+func RestrictMode(path string, mode fs.FileMode) { _ = os.Chmod(path, mode) }
+
+// LinkOrCopy makes newPath a hard link of oldPath, or else a synced copy. vfs.LinkOrCopy
+// does not copy after a permission error, which is how Android and FAT refuse every link.
+func LinkOrCopy(fileSystem vfs.FS, oldPath, newPath string) error {
+	err := vfs.LinkOrCopy(fileSystem, oldPath, newPath)
+	if errors.Is(err, fs.ErrPermission) {
+		return vfs.Copy(fileSystem, oldPath, newPath)
+	}
+	return err
+}
