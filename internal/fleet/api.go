@@ -158,13 +158,21 @@ func (c *apiClient) get(ctx context.Context, key string) (record.Entry, error) {
 func (c *apiClient) list(ctx context.Context, path, prefix string, visit func(wireRecord)) error {
 	return c.call(ctx, http.MethodGet, path+"?prefix="+url.QueryEscape(prefix), nil, func(response *http.Response) error {
 		for decoder := json.NewDecoder(response.Body); ; {
-			var line wireRecord
-			if err := decoder.Decode(&line); errors.Is(err, io.EOF) {
-				return nil
-			} else if err != nil {
-				return err
+			var line struct {
+				wireRecord
+				Error *struct{ Code, Message string }
 			}
-			visit(line)
+			switch err := decoder.Decode(&line); {
+			case errors.Is(err, io.EOF):
+				return nil
+			case err != nil:
+				return err
+			case line.Error != nil && line.Error.Code == "closed":
+				return &statusError{statusCode: http.StatusServiceUnavailable, body: line.Error.Message}
+			case line.Error != nil:
+				return &statusError{statusCode: http.StatusInternalServerError, body: "in mid-stream: " + line.Error.Message}
+			}
+			visit(line.wireRecord)
 		}
 	})
 }

@@ -88,6 +88,7 @@ func (r *runner) injectProcessFault(ctx context.Context, n *node, name string, d
 	}, func() {
 		if n.process.IsRunning() {
 			r.recordFailure(ctx, n.Name, n.process.Process().Resume())
+			n.resumeTime.Store(int64(record.Now()))
 			n.isUp.Store(true)
 		} else {
 			r.recordFailure(ctx, n.Name, n.start(ctx))

@@ -207,7 +207,7 @@ func (l *load) sendWrite(ctx context.Context, n *node, operations []operation) (
 	if err := recorder.Flush(); err != nil {
 		return writeResponse{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
 	defer cancel()
 	response, err := n.api.write(ctx, request)
 	result := record.Event{Kind: record.KindWriteResult, Node: n.Name, Name: event.Name, Outcome: classifyWrite(err), Version: response.Version}

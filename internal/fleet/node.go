@@ -26,6 +26,8 @@ const (
 	requestTimeout = 30 * time.Second
 )
 
+var errRequestTimeout = fmt.Errorf("no response within %s", requestTimeout)
+
 // node is a node of this machine.
 type node struct {
 	*scenario.Node
@@ -38,6 +40,8 @@ type node struct {
 	isUp, isReady atomic.Bool
 	// hasLoad is set while the load writes to the node.
 	hasLoad atomic.Bool
+	// resumeTime is the record.Time at which the last pause ended.
+	resumeTime atomic.Int64
 	// expectedExit is the process that the harness last ended.
 	expectedExit atomic.Pointer[nodeprocess.Process]
 	// withheld is set again after each restart.
@@ -184,7 +188,7 @@ func (n *node) sample(ctx context.Context, mustRecord bool) (statusResponse, err
 	if !n.isUp.Load() {
 		return statusResponse{}, errors.New("the node is down")
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
 	defer cancel()
 	n.sampleMutex.Lock()
 	defer n.sampleMutex.Unlock()
@@ -240,7 +244,7 @@ func (n *node) waitForStatus(ctx context.Context, timeout time.Duration, conditi
 
 // get records one read.
 func (n *node) get(ctx context.Context, key string) (record.Entry, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
 	defer cancel()
 	start := record.Now()
 	entry, err := n.api.get(ctx, key)
@@ -254,7 +258,7 @@ func (n *node) get(ctx context.Context, key string) (record.Entry, error) {
 
 // scan records one scan as an event of the given kind.
 func (n *node) scan(ctx context.Context, kind record.Kind, prefix string) ([]record.Entry, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
 	defer cancel()
 	event := record.Event{Kind: kind, Node: n.Name, Start: record.Now(), Prefix: prefix}
 	err := n.api.list(ctx, "/v1/kv", prefix, func(line wireRecord) { event.Entries = append(event.Entries, line.convertToEntry()) })
@@ -265,8 +269,11 @@ func (n *node) scan(ctx context.Context, kind record.Kind, prefix string) ([]rec
 	return event.Entries, err
 }
 
-// checkResponse records an error response that no injected fault explains.
+// checkResponse records an error response or a timeout that no injected fault explains.
 func (n *node) checkResponse(ctx context.Context, err error) {
+	if errors.Is(err, errRequestTimeout) && n.isUp.Load() && record.Now().Sub(record.Time(n.resumeTime.Load())) > requestTimeout {
+		n.runner.recordFailure(context.WithoutCancel(ctx), n.Name, err)
+	}
 	if statusCode := getStatusCode(err); statusCode != 0 && statusCode != http.StatusServiceUnavailable {
 		n.runner.recordFailure(ctx, n.Name, err)
 	}

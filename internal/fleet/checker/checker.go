@@ -71,6 +71,7 @@ func Check(events []*record.Event) *Result {
 	history.checkFinalStates()
 	history.checkRepeatedWork()
 	history.forEachNode(history.checkSnapshots)
+	history.forEachNode(history.checkReadiness)
 	history.checkConvergence()
 	return result
 }

@@ -324,6 +324,18 @@ var testCases = []struct {
 		b.finish(nil)["b status"].Status.PrunedBlocks = 1
 	}},
 
+	{"a normal restart recovers", WritesSurvive, func(b *builder) {
+		b.sample("b", record.Status{ProcessStart: 1})
+		b.add(record.Event{Kind: record.KindStatus, Node: "b", Status: &record.Status{ProcessStart: 2, State: "recovering"}})
+		b.finish(nil)
+	}},
+	{"a replaced disk recovers", noViolation, func(b *builder) {
+		b.sample("b", record.Status{ProcessStart: 1})
+		b.add(record.Event{Kind: record.KindDisk, Node: "b"})
+		b.add(record.Event{Kind: record.KindStatus, Node: "b", Status: &record.Status{ProcessStart: 2, State: "recovering"}})
+		b.finish(nil)
+	}},
+
 	{"heads differ", Convergence, func(b *builder) { b.finish(nil)["c status"].Status.HeadsDigest = "other" }},
 	{"a node is not ready", Convergence, func(b *builder) { b.finish(nil)["c status"].Status.State = "joining" }},
 	{"states differ under equal heads", Convergence, func(b *builder) { b.finish(nil)["c final"].Final.Digest = "other" }},

@@ -52,6 +52,7 @@ func Write(output io.Writer, events []*record.Event, result *checker.Result) err
 		s.writeLatencies(table)
 		s.writeUsage(table)
 		s.writeCopies(table, result.Copies)
+		s.writeCoverage(table)
 		s.addFailoverTimes()
 		s.addUploadTimes()
 		if result.Verdicts[checker.Convergence].ViolationCount == 0 {

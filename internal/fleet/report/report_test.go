@@ -49,6 +49,7 @@ func TestWriteComputesTheFigures(t *testing.T) {
 		"peak 10s 0 2ms 2ms 120ms 600ms 600ms 120ms 600ms b 600ms 3 3",
 		"peak tablet 1 5.0 5.0 40 40 100 100 250 2 2",
 		"failover after kill of the source 1 700ms",
+		"event count kill 1 offline 1",
 		"reconnect to own writes on a peer 1 300ms",
 	} {
 		if !strings.Contains(strings.Join(strings.Fields(output.String()), " "), expected) {
