@@ -4,6 +4,8 @@ package fileutil
 import (
 	"errors"
 	"io"
+	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -19,10 +21,14 @@ func SyncDirectory(fs vfs.FS, directory string) error {
 
 // MakeDirectory durably creates directory and its parents, for the owner alone.
 func MakeDirectory(fs vfs.FS, directory string) error {
+	parent := fs.PathDir(directory)
 	if _, err := fs.Stat(directory); err == nil {
+		// An earlier call may have ended before its fsync. The parent may be unreadable, or on a read-only mount.
+		if err := SyncDirectory(fs, parent); !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
 		return nil
 	}
-	parent := fs.PathDir(directory)
 	if parent != directory {
 		if err := MakeDirectory(fs, parent); err != nil {
 			return err

@@ -1,0 +1,144 @@
+package dagkv_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+// makeRandomBytes returns a value that the log stores uncompressed.
+func makeRandomBytes(seed byte, size int) []byte {
+	value := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(value)
+	return value
+}
+
+// damageLog zeroes size bytes that end where marker starts in a node's log.
+func (f *testFleet) damageLog(name string, marker []byte, size int) {
+	f.t.Helper()
+	paths, err := filepath.Glob(filepath.Join(f.options[name].DataDirectory, "log", "*"))
+	requireNoError(f.t, err)
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		if end := bytes.Index(content, marker); end >= 0 {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			requireNoError(f.t, err)
+			_, err = file.WriteAt(make([]byte, min(size, end)), int64(max(0, end-size)))
+			requireNoError(f.t, errors.Join(err, file.Close()))
+			return
+		}
+	}
+	f.t.Fatalf("the log of %s does not contain the marker", name)
+}
+
+func TestDamagedBlocksAreRepairedFromAPeer(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	overwriteKeys(t, relay, 1, 3000, 4000)
+	large := makeRandomBytes(7, dagkv.MaxValueBytes)
+	putValue(t, relay, "large", string(large))
+	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
+
+	// This destroys many packs with their headers, up to the start of the large value.
+	offline := fleet.open("tablet", identity.RoleTablet)
+	fleet.damageLog("tablet", large[5000:5100], 500_000)
+	report, err := offline.Verify(t.Context())
+	if requireNoError(t, err); report.OK || report.DamagedBlocks < 1000 || offline.Status().DamagedBlocks != report.DamagedBlocks {
+		t.Fatalf("Verify = %+v with damaged_blocks = %d, expected over 1000 in both", report, offline.Status().DamagedBlocks)
+	}
+	if _, err := offline.Get(t.Context(), "large"); !errors.Is(err, dagkv.ErrDamaged) {
+		t.Fatalf("Get of a damaged value = %v, expected ErrDamaged", err)
+	}
+	putValue(t, offline, "own", "written above the damage")
+	waitUntil(t, "the damage is behind a checkpoint", func() bool {
+		segments, _ := filepath.Glob(filepath.Join(fleet.options["tablet"].DataDirectory, "index", "0*.sst"))
+		return len(segments) > 0
+	})
+	requireNoError(t, offline.Close())
+
+	tablet := fleet.open("tablet", identity.RoleTablet, relay)
+	if state := tablet.Status().State; state != dagkv.StateReady {
+		t.Fatalf("state = %s, expected a normal start", state)
+	}
+	waitUntil(t, "the damage is repaired", func() bool { return tablet.Status().DamagedBlocks == 0 })
+	requireSameState(t, relay, tablet)
+	requireVerified(t, tablet)
+	if counters := tablet.Status().Counters; counters.BlocksMerged != 0 {
+		t.Fatalf("counters = %+v, expected a repair without merges", counters)
+	}
+}
+
+func requireRecovering(t *testing.T, node *dagkv.Node) {
+	t.Helper()
+	if _, err := node.Get(t.Context(), "own"); !errors.Is(err, dagkv.ErrNotReady) {
+		t.Fatalf("Get after a salvage = %v, expected ErrNotReady", err)
+	}
+	requireNoError(t, node.Close())
+}
+
+func requireValue(t *testing.T, node *dagkv.Node, key, expected string) {
+	t.Helper()
+	if record, err := node.Get(t.Context(), key); err != nil || string(record.Value) != expected || record.ConflictCount != 0 {
+		t.Fatalf("Get(%q) = %.100q with %d conflicts, %v, expected %.100q", key, record.Value, record.ConflictCount, err, expected)
+	}
+}
+
+func TestDamagedTailKeepsLaterUnreplicatedWrites(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	value := makeRandomBytes(7, 1000)
+	putValue(t, relay, "damaged", string(value))
+	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
+	offline := fleet.open("tablet", identity.RoleTablet)
+	putValue(t, offline, "own", "unreplicated")
+	requireNoError(t, offline.Close())
+	fleet.damageLog("tablet", value[100:], 10)
+
+	requireRecovering(t, fleet.open("tablet", identity.RoleTablet))
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireValue(t, tablet, "own", "unreplicated")
+	requireSameState(t, relay, tablet)
+	requireVerified(t, tablet)
+}
+
+func TestPrunedTabletWithoutItsIndexKeepsUnreplicatedWrites(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes = 100 << 10 }
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	overwriteKeys(t, relay, 1, 200, 10_000)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireNoError(t, relay.WaitForBlock(newTestContext(t), putValue(t, tablet, "replicated", "must not come back").Block))
+	if err := tablet.ExportHistory(t.Context(), io.Discard); !errors.Is(err, dagkv.ErrInvalid) {
+		t.Fatalf("ExportHistory of a pruned replica = %v, expected ErrInvalid", err)
+	}
+	requireNoError(t, tablet.Close())
+	offline := fleet.open("tablet", identity.RoleTablet)
+	importChain(t, offline, "offline/", 1200)
+	putValue(t, offline, "own", "unreplicated")
+	requireNoError(t, offline.Close())
+	putValue(t, relay, "replicated", "superseded")
+	overwriteKeys(t, relay, 2, 200, 10_000)
+	requireNoError(t, os.RemoveAll(filepath.Join(fleet.options["tablet"].DataDirectory, "index")))
+
+	requireRecovering(t, fleet.open("tablet", identity.RoleTablet))
+	tablet = fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireValue(t, tablet, "own", "unreplicated")
+	requireValue(t, tablet, "replicated", "superseded")
+	requireSameState(t, relay, tablet)
+	requireVerified(t, tablet)
+	if status := tablet.Status(); status.Counters.SnapshotsInstalled != 1 || status.StagedBlocks > 0 {
+		t.Fatalf("status = %+v, expected a recovery from one snapshot", status)
+	}
+
+	fleet.restore("seeded", takeBackup(t, tablet))
+	seeded := fleet.openReady("seeded", identity.RoleTablet, relay)
+	requireSameState(t, relay, seeded)
+	requireVerified(t, seeded)
+}

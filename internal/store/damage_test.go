@@ -1,0 +1,336 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
+)
+
+// damagePack flips a byte of the header or the payload of the pack at position.
+func (s *testStore) damagePack(position uint64, inHeader bool) location {
+	s.t.Helper()
+	at, err := s.findLocation(position)
+	requireNoError(s.t, err)
+	offset := at.offset + int64(at.size) - 1
+	if inHeader {
+		offset = at.offset + int64(at.headerEnd) - 1
+	}
+	flipByte(s.t, s.fs, s.getLogPath(at.file), offset)
+	return at
+}
+
+// repairFrom repairs every damaged pack from the blocks of h.
+func (s *testStore) repairFrom(h *history) {
+	s.t.Helper()
+	for _, positions := range s.ListDamage() {
+		repair, err := s.StartRepair(positions)
+		if requireNoError(s.t, err); repair == nil {
+			continue
+		}
+		for len(repair.Needed) > 0 {
+			b := h.blocks[slices.IndexFunc(h.blocks, func(b *testBlock) bool { return b.hash.ID() == repair.Needed[0] })]
+			single := buildPack(s.t, []*testBlock{b})
+			canonical, err := new(block.Encoder).Encode(&b.Block, single.Table, single.Parents(0))
+			if repair.AddBlock(canonical[1:]) == nil {
+				s.t.Fatal("AddBlock accepted other bytes")
+			}
+			requireNoError(s.t, errors.Join(err, repair.AddBlock(canonical)))
+		}
+		requireNoError(s.t, s.FinishRepair(repair))
+	}
+}
+
+func TestDamagedPackBlocksNothingAndIsRepaired(t *testing.T) {
+	runSeeds(t, 40, func(t *testing.T, random *rand.Rand) {
+		h := generateHistory(t, random, 400)
+		options := makeTestOptions(vfs.NewMem(), 100+random.IntN(900))
+		options.CacheBytes = 1
+		s := openTestStore(t, options)
+		s.deliver(h.blocks[:200], 1+random.IntN(20))
+		at := s.damagePack(random.Uint64N(150), random.IntN(2) == 0)
+		s.deliver(h.blocks[200:], 1+random.IntN(20))
+		s.settle()
+		s.reopen()
+		if !slices.Equal(s.ListDamage(), []Range{at.positions}) || s.isSalvaged() || s.values.end.Load() < 300 {
+			t.Fatalf("damage = %v with values copied to %d, expected %v and a copier that went on", s.ListDamage(), s.values.end.Load(), at.positions)
+		}
+		if result, err := s.Verify(t.Context()); err != nil || result.DamagedCount != at.positions.Len() {
+			t.Fatalf("Verify = %+v, %v, expected %d damaged blocks", result, err, at.positions.Len())
+		}
+		horizon := Horizon{s.View().End, s.View().Heads}
+		if _, err := s.Prune(horizon); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("Prune above values that were never copied = %v, expected ErrDamaged", err)
+		}
+
+		s.repairFrom(h)
+		s.settle()
+		if s.MergedCount() > 0 {
+			t.Fatalf("the repair merged %d blocks", s.MergedCount())
+		}
+		s.reopen()
+		s.requireStored(h, makeSet(h.blocks))
+		s.requireVerified()
+		s.pruneAll()
+		s.requireState(h.mergeBlocks(makeSet(h.blocks)))
+		if names, _ := s.fs.List(s.getLogDirectory()); len(names) > 0 || s.CountDamaged() > 0 {
+			t.Fatalf("files %v and damage %v remain", names, s.ListDamage())
+		}
+	})
+}
+
+func (s *testStore) pruneAll() {
+	s.t.Helper()
+	for more := true; more; {
+		var err error
+		more, err = s.Prune(Horizon{s.View().End, s.View().Heads})
+		requireNoError(s.t, err)
+	}
+}
+
+func TestTransientReadFailureLeavesTheDamagedSet(t *testing.T) {
+	t.Parallel()
+	disk, h := newSwitchedDisk(vfs.NewMem()), generateChain(t, 50, 10)
+	s := openTestStore(t, makeTestOptions(disk, 1000))
+	s.deliver(h.blocks, 10)
+	s.reopen()
+	disk.failIf(func(operation errorfs.Op) bool { return strings.HasPrefix(operation.Path, "/data/log") })
+	if _, err := s.ReadPack(15, DepthValues); !errors.Is(err, ErrDamaged) || s.CountDamaged() != 10 {
+		t.Fatalf("ReadPack = %v with %d damaged blocks, expected ErrDamaged and 10", err, s.CountDamaged())
+	}
+	disk.intercept.Store(nil)
+	if repair, err := s.StartRepair(s.ListDamage()[0]); repair != nil || err != nil || s.CountDamaged() != 0 {
+		t.Fatalf("StartRepair = %v, %v, expected nothing to repair", repair, err)
+	}
+}
+
+func TestScrubResumesWithinItsBudget(t *testing.T) {
+	t.Parallel()
+	disk, h := countingDisk{vfs.NewMem(), new(atomic.Int64)}, generateChain(t, 8000, 1000)
+	s := openTestStore(t, makeTestOptions(disk, 2000))
+	s.deliver(h.blocks, 100)
+	requireNoError(t, s.Checkpoint())
+	at, now := s.damagePack(7950, false), testTime
+	scrubAfter := func(delay time.Duration) (readBytes int64) {
+		before := disk.readBytes.Load()
+		now = now.Add(delay)
+		requireNoError(t, s.Scrub(now))
+		if readBytes = disk.readBytes.Load() - before; readBytes > scrubBytesPerStep*3/2 {
+			t.Fatalf("one step read %d bytes", readBytes)
+		}
+		return readBytes
+	}
+	// A restart after each step would never reach the damage without the saved cursor.
+	for step := 0; s.CountDamaged() == 0; step++ {
+		s.reopen()
+		scrubAfter(0)
+		if scrubAfter(2*scrubSaveInterval) == 0 || scrubAfter(time.Millisecond) > 0 || step > 10 {
+			t.Fatalf("step %d is missing, or is not paced", step)
+		}
+	}
+	if !slices.Equal(s.ListDamage(), []Range{at.positions}) || scrubAfter(time.Hour) > 0 || scrubAfter(scrubPassInterval) == 0 {
+		t.Fatalf("damage = %v, expected %v and one pass a day", s.ListDamage(), at.positions)
+	}
+}
+
+// writeTail leaves blocks after the checkpoint in three segments, and returns the locations of their packs.
+func (s *testStore) writeTail(blocks []*testBlock) (locations []location) {
+	for chunk := range slices.Chunk(blocks, (len(blocks)+2)/3) {
+		s.deliver(chunk, 5)
+		s.settle()
+		s.reopen()
+	}
+	return s.active.locations
+}
+
+func TestDamagedTailLosesOnlyItsOwnBlocks(t *testing.T) {
+	runSeeds(t, 60, func(t *testing.T, random *rand.Rand) {
+		h, disk := generateHistory(t, random, 150), vfs.NewCrashableMem()
+		s := openTestStore(t, makeTestOptions(disk, 10_000))
+		s.deliver(h.blocks[:60], 7)
+		requireNoError(t, s.Checkpoint())
+		locations := s.writeTail(h.blocks[60:])
+		at := locations[random.IntN(len(locations))]
+		path, lost := s.getLogPath(at.file), at.positions
+		s.close()
+		switch random.IntN(5) {
+		case 0:
+			flipByte(t, disk, path, random.Int64N(segmentHeaderBytes))
+			lost = Range{}
+		case 1:
+			requireNoError(t, disk.Remove("/data/log/"+locations[6].file.getName()))
+			lost = Range{90, 120}
+		default:
+			flipByte(t, disk, path, at.offset+random.Int64N(int64(at.size)))
+		}
+
+		// The recovery itself loses power at a random operation.
+		faulty := &faultyDisk{memory: cloneDurably(t, disk), first: random.Int64N(40), end: 1 << 30}
+		if interrupted, err := Open(makeTestOptions(faulty.wrap(false), 10_000)); err == nil {
+			_ = interrupted.Close()
+		}
+		s.options.FS = faulty.losePower()
+		if s.open(); !s.isSalvaged() {
+			t.Fatal("the damage went unnoticed")
+		}
+		s.requireStored(h, makeSet(slices.Concat(h.blocks[:lost.First], h.blocks[lost.End:])))
+		s.deliver(h.blocks[lost.First:lost.End], 5)
+		s.settle()
+		s.reopen()
+		s.requireStored(h, makeSet(h.blocks))
+		s.requireVerified()
+		s.pruneAll()
+		s.requireState(h.mergeBlocks(makeSet(h.blocks)))
+	})
+}
+
+// cloneDurably returns a copy of disk as it is, in which everything is durable.
+func cloneDurably(t *testing.T, disk *vfs.MemFS) *vfs.MemFS {
+	for _, directory := range []string{"/data", "/data/log", "/data/index"} {
+		if err := fileutil.SyncDirectory(disk, directory); !errors.Is(err, fs.ErrNotExist) {
+			requireNoError(t, err)
+		}
+	}
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}
+
+func TestUnreadableSectorInTheTailIsSalvaged(t *testing.T) {
+	t.Parallel()
+	disk, h := newSwitchedDisk(vfs.NewMem()), generateChain(t, 90, 2000)
+	s := openTestStore(t, makeTestOptions(disk, 10_000))
+	at := s.writeTail(h.blocks)[8]
+	s.close()
+	disk.intercept.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && operation.Offset == at.offset && strings.HasSuffix(operation.Path, at.file.getName()) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	s.open()
+	s.requireStored(h, makeSet(slices.Concat(h.blocks[:at.positions.First], h.blocks[at.positions.End:])))
+}
+
+func findLargestTable(t *testing.T, disk vfs.FS) (path string, size int64) {
+	names, err := disk.List("/data/index")
+	requireNoError(t, err)
+	slices.Sort(names)
+	for _, name := range names {
+		if info, err := disk.Stat("/data/index/" + name); err == nil && strings.HasSuffix(name, ".sst") && info.Size() > size {
+			path, size = "/data/index/"+name, info.Size()
+		}
+	}
+	return path, size
+}
+
+func TestCorruptIndexIsRebuiltFromTheLog(t *testing.T) {
+	runSeeds(t, 30, func(t *testing.T, random *rand.Rand) {
+		h, disk := generateHistory(t, random, 200), vfs.NewCrashableMem()
+		s := openTestStore(t, makeTestOptions(disk, 300))
+		s.deliver(h.blocks, 6)
+		s.settle()
+		// The rebuild must take this pack from its repair file.
+		s.damagePack(30, true)
+		_, _ = s.readUncached(30, DepthLinks)
+		s.repairFrom(h)
+		s.close()
+		table, _ := findLargestTable(t, disk)
+		switch random.IntN(5) {
+		case 0:
+			requireNoError(t, disk.RemoveAll("/data/index"))
+		case 1:
+			requireNoError(t, disk.Remove(table))
+		case 2:
+			flipByte(t, disk, "/data/index/CATALOG", random.Int64N(1000))
+		default:
+			flipByte(t, disk, table, 10)
+			if s.open(); !s.isSalvaged() {
+				if result, err := s.Verify(t.Context()); err != nil || result.ProblemCount == 0 || !errors.Is(s.WriteError(), ErrDamaged) {
+					t.Fatalf("Verify = %+v, %v with WriteError %v, expected damage", result, err, s.WriteError())
+				}
+			}
+			s.close()
+		}
+		faulty := &faultyDisk{memory: cloneDurably(t, disk), first: random.Int64N(150), end: 1 << 30}
+		if interrupted, err := Open(makeTestOptions(faulty.wrap(false), 300)); err == nil {
+			_ = interrupted.Close()
+		}
+		s.options.FS = faulty.losePower()
+		if s.open(); !s.isSalvaged() || s.WriteError() != nil {
+			t.Fatalf("salvaged = %v with WriteError %v, expected a rebuilt index", s.isSalvaged(), s.WriteError())
+		}
+		s.requireStored(h, makeSet(h.blocks))
+		s.requireVerified()
+	})
+}
+
+func TestPrunedStoreKeepsItsOwnWritesAsOrphans(t *testing.T) {
+	t.Parallel()
+	h := generateChain(t, 100, 10)
+	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
+	s.deliver(h.blocks[:50], 10)
+	requireNoError(t, s.Checkpoint())
+	s.pruneAll()
+	s.deliver(h.blocks[50:], 10)
+	expected := make(blockSet)
+	for i := range MaxOrphanBatch + 100 {
+		write := makePut("a", fmt.Sprint(i))
+		requireNoError(t, s.Write(write))
+		expected[write.Hash] = true
+	}
+	s.close()
+	requireNoError(t, s.options.FS.RemoveAll("/data/index"))
+	s.open()
+	s.reopen()
+	var orphans []block.Hash
+	for cursor := new(OrphanCursor); ; {
+		batch, err := s.ReadOrphans(cursor)
+		if requireNoError(t, err); batch == nil {
+			break
+		}
+		orphans = append(orphans, batch.Hashes()...)
+	}
+	if requireSet(t, "orphans", orphans, expected); !s.HasOrphans() || s.View().End != 0 {
+		t.Fatalf("HasOrphans = %v with %d merged blocks, expected orphans only", s.HasOrphans(), s.View().End)
+	}
+}
+
+func TestVerifyFindsAnIndexThatDisagreesWithTheLog(t *testing.T) {
+	t.Parallel()
+	h := generateChain(t, 20, 10)
+	b := h.blocks[7]
+	key, version := b.Operations[0].Key, block.NewVersion(b.Time, &b.hash)
+	for expected, change := range map[string]mutation{
+		"does not have block":  {makeIDKey(prefixPosition, b.hash.ID()), []byte{8}},
+		"neither this version": {string(appendVersionKey(nil, prefixState, key, version)), nil},
+		"has the entry":        {string(appendVersionKey(nil, prefixState, key, version)), Entry{Position: 8}.appendValue(nil)},
+		"another value":        {string(appendVersionKey(nil, prefixValue, key, version)), []byte("\x00other")},
+	} {
+		s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
+		s.deliver(h.blocks, 5)
+		requireNoError(t, s.flushToIndex())
+		run := s.index.NewRun("test")
+		run.Put([]byte(change.key), change.value)
+		requireNoError(t, run.Commit())
+		if result, err := s.Verify(t.Context()); err != nil || result.ProblemCount != 1 || !strings.Contains(result.Problems[0], expected) {
+			t.Errorf("Verify = %+v, %v, expected one problem with %q", result, err, expected)
+		}
+	}
+	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
+	b.Operations[0].Value = []byte("not what was hashed")
+	s.deliver(h.blocks, 5)
+	if result, err := s.Verify(t.Context()); err != nil || result.DamagedCount != 5 {
+		t.Errorf("Verify = %+v, %v, expected the 5 blocks of the pack with a wrong hash", result, err)
+	}
+}
