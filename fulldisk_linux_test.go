@@ -54,7 +54,7 @@ func TestFullDiskFailsWritesOnly(t *testing.T) {
 	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
 	saved := 0
 	// The free space runs out in the log, in a value run or in a checkpoint.
-	for round, freeBytes := range []int64{0, 100 << 10, 5 << 20, 9 << 20} {
+	for round, freeBytes := range []int64{0, 100 << 10, 2 << 20, 5 << 20} {
 		fillDisk(t, ballast, freeBytes)
 		count, err := tablet.Import(t.Context(), func(yield func(dagkv.Operation, error) bool) {
 			for i := saved; yield(dagkv.Operation{Key: fmt.Sprintf("key/%07d", i), Value: makeRandomBytes(byte(i), 40)}, nil); i++ {

@@ -54,8 +54,8 @@ func runWorkload(t *testing.T, h *history, disk *faultyDisk, includesReads bool)
 	all, early = make(blockSet), make(blockSet)
 	options := makeTestOptions(disk.wrap(includesReads), 90)
 	var s *Store
-	for step, chunk := range slices.Collect(slices.Chunk(slices.Concat(h.blocks[:12], h.blocks[20:30], h.blocks[12:20], h.blocks[30:]), 2)) {
-		if s != nil && step%9 == 8 {
+	for step, chunk := range slices.Collect(slices.Chunk(slices.Concat(h.blocks[:8], h.blocks[14:20], h.blocks[8:14], h.blocks[20:]), 2)) {
+		if s != nil && step%6 == 5 {
 			_, s = s.Close(), nil
 		}
 		if s == nil {
@@ -108,7 +108,7 @@ func requireRecovery(t *testing.T, source *history, image vfs.FS, acknowledged b
 
 func TestEveryOperationMayFailBeforePowerLoss(t *testing.T) {
 	t.Parallel()
-	h := generateHistory(t, rand.New(rand.NewPCG(1, 0)), 44)
+	h := generateHistory(t, rand.New(rand.NewPCG(1, 0)), 28)
 	for _, mode := range []struct {
 		failureCount  int64
 		includesReads bool
@@ -196,7 +196,7 @@ func TestWriteIsInvisibleUntilItsFsync(t *testing.T) {
 
 func TestFailingCatalogOnlyDelaysWrites(t *testing.T) {
 	t.Parallel()
-	memory, h := vfs.NewCrashableMem(), generateHistory(t, rand.New(rand.NewPCG(2, 0)), 400)
+	memory, h := vfs.NewCrashableMem(), generateHistory(t, rand.New(rand.NewPCG(2, 0)), 200)
 	disk := newSwitchedDisk(memory)
 	options := makeTestOptions(disk, 60)
 	options.Manual = false

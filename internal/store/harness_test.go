@@ -166,7 +166,7 @@ type testStore struct {
 }
 
 func makeTestOptions(fs vfs.FS, memtableEntries int) Options {
-	return Options{FS: fs, Directory: "/data", Author: "local", Manual: true, MemtableEntries: memtableEntries, ValueRunBytes: 4 << 10, CacheBytes: 16 << 10}
+	return Options{FS: fs, Directory: "/data", Author: "local", Manual: true, MemtableEntries: memtableEntries, ValueRunBytes: 4 << 10, CacheBytes: 1 << 20}
 }
 
 func openTestStore(t testing.TB, options Options) *testStore {

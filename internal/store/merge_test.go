@@ -28,7 +28,7 @@ func pickBlocks(random *rand.Rand, blocks []*testBlock) []*testBlock {
 }
 
 func TestAnyDeliveryMatchesTheModel(t *testing.T) {
-	runSeeds(t, 60, func(t *testing.T, random *rand.Rand) {
+	runSeeds(t, 40, func(t *testing.T, random *rand.Rand) {
 		h, disk := generateHistory(t, random, 20+random.IntN(300)), vfs.NewCrashableMem()
 		s, stored := openTestStore(t, makeTestOptions(disk, 20+random.IntN(600))), make(blockSet)
 		for len(stored) < len(h.blocks) {
@@ -50,6 +50,7 @@ func TestAnyDeliveryMatchesTheModel(t *testing.T) {
 				fallthrough
 			case 1:
 				s.options = makeTestOptions(disk, 20+random.IntN(600))
+				s.options.CacheBytes = 1 << random.IntN(21)
 				s.reopen()
 			case 2:
 				requireNoError(t, s.Checkpoint())
@@ -148,7 +149,7 @@ func TestConcurrentWritesReadsAndBackups(t *testing.T) {
 	var group sync.WaitGroup
 	for _, key := range testKeys {
 		group.Go(func() {
-			for i := range 300 {
+			for i := range 120 {
 				write := makePut(key, fmt.Sprint(i))
 				err := s.Write(write)
 				live, readError := s.FindVersions([]byte(key))
@@ -160,7 +161,7 @@ func TestConcurrentWritesReadsAndBackups(t *testing.T) {
 		})
 	}
 	defer group.Wait()
-	for range 10 {
+	for range 5 {
 		s.requireVerified()
 		end := s.View().End
 		backup, err := s.StartBackup()

@@ -196,12 +196,15 @@ func findCommit(file io.ReaderAt, offset *int64, limit int64) (*commit, recordPr
 		if err != nil && !isDamage(err) {
 			return nil, nil, err
 		}
-		// The magic may straddle the end of the window, so its first byte is what is searched for.
-		if distance := bytes.IndexByte(window[:size], magic[0]); distance >= 0 {
-			*offset += int64(distance)
-		} else {
-			*offset += int64(len(window))
+		// The magic may straddle the end of the window.
+		distance := 0
+		for distance < size && !bytes.HasPrefix(magic, window[distance:min(size, distance+len(magic))]) {
+			distance++
 		}
+		if distance == size {
+			distance = len(window)
+		}
+		*offset += int64(distance)
 	}
 	return nil, nil, nil
 }

@@ -227,7 +227,11 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	c.isWanted, c.step, c.session, c.refusalCount, c.notBefore = c.download != nil, stepNone, nil, 0, now.Add(refusalDelay)
 	if err == nil {
 		// Their heads may be behind the new horizon.
+		// A session may have reconnected since Tick saw the new view, and must ask again too.
 		r.readiness.targets = nil
+		for _, s := range r.sessions {
+			s.target = nil
+		}
 		r.abortStaleSessions(r.store.View())
 	}
 }
