@@ -57,10 +57,6 @@ func TestDamagedBlocksAreRepairedFromAPeer(t *testing.T) {
 		t.Fatalf("Get of a damaged value = %v, expected ErrDamaged", err)
 	}
 	putValue(t, offline, "own", "written above the damage")
-	waitUntil(t, "the damage is behind a checkpoint", func() bool {
-		segments, _ := filepath.Glob(filepath.Join(fleet.options["tablet"].DataDirectory, "index", "0*.sst"))
-		return len(segments) > 0
-	})
 	requireNoError(t, offline.Close())
 
 	tablet := fleet.open("tablet", identity.RoleTablet, relay)

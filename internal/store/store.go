@@ -155,6 +155,7 @@ func (s *Store) WriteError() error {
 // Close makes all commits durable and releases the directory.
 func (s *Store) Close() error {
 	s.background.stop()
+	_ = s.maintainDamage() // Otherwise the next run finds the damage again.
 	err := s.Sync()
 	s.sealLog()
 	for scanner := range s.scanners {
