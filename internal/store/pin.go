@@ -50,7 +50,7 @@ func (p *Pin) NewScanner(startAfter []byte) (*Scanner, error) {
 	if err != nil {
 		return nil, err
 	}
-	if scanner.firstValues, err = p.values.Clone(pebble.CloneOptions{}); err != nil {
+	if scanner.pinnedValues, err = p.values.Clone(pebble.CloneOptions{}); err != nil {
 		return nil, errors.Join(err, scanner.Close())
 	}
 	return scanner, nil

@@ -25,11 +25,14 @@ type Scanner struct {
 
 	// values holds the versions below valueEnd that were still live there.
 	values *index.Iterator
-	// firstValues is what values was at first. It has the versions superseded since, which the log may have pruned.
-	firstValues *index.Iterator
-	valuePrefix []byte
-	valueEnd    uint64
-	valueKey    []byte
+	// finalValues is the values of exactly this view, which the copier hands over when it gets
+	// there. Later runs delete versions that the view shows. Store.mutex guards it.
+	finalValues *index.Iterator
+	// pinnedValues, if set, is the values as they were when the view was pinned.
+	pinnedValues *index.Iterator
+	valuePrefix  []byte
+	valueEnd     uint64
+	valueKey     []byte
 	// logReadCount is the number of packs that this scan has decompressed.
 	logReadCount int
 
@@ -146,10 +149,15 @@ func (c *Scanner) ReadContent(entry Entry) (Content, error) {
 	if entry.Position < c.valueEnd && c.seekValue(entry.Version) {
 		return decodeContent(c.values.Value()), nil
 	}
-	if entry.Position < c.valueEnd && c.firstValues != nil && c.firstValues.SeekGE(c.valueKey) && bytes.Equal(c.firstValues.Key(), c.valueKey) {
-		return decodeContent(c.firstValues.Value()), nil
+	if entry.Position < c.valueEnd && c.pinnedValues != nil && c.pinnedValues.SeekGE(c.valueKey) && bytes.Equal(c.pinnedValues.Key(), c.valueKey) {
+		return decodeContent(c.pinnedValues.Value()), nil
 	}
-	return c.store.readLoggedContent(c.key, entry)
+	content, err := c.store.readLoggedContent(c.key, entry)
+	// Only copied values are pruned, so the copier has passed the position since advanceValues.
+	if errors.Is(err, ErrPruned) && entry.Position >= c.valueEnd && entry.Position < c.store.values.end.Load() {
+		return c.ReadContent(entry)
+	}
+	return content, err
 }
 
 // advanceValues reopens the value iterator if more values have been copied.
@@ -161,21 +169,47 @@ func (c *Scanner) advanceValues(position uint64) error {
 			_ = c.store.copyValues() // The log still has the values.
 		}
 	}
-	end := c.store.values.end.Load()
-	if position >= end {
+	if position >= c.store.values.end.Load() {
 		return nil
 	}
-	values, err := c.store.index.NewIterator(c.valuePrefix)
-	if err != nil {
-		return err
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	values, end := c.finalValues, c.end
+	if c.finalValues = nil; values == nil {
+		var err error
+		end = c.store.values.end.Load()
+		if values, err = c.store.index.NewIterator(c.valuePrefix); err != nil {
+			return err
+		}
 	}
-	if c.firstValues == nil {
-		c.firstValues = c.values
-	} else {
-		_ = c.values.Close() // A read error has already sent that read to the log.
-	}
+	_ = c.values.Close() // A read error has already sent that read to the log.
 	c.values, c.valueEnd = values, end
 	return nil
+}
+
+// findCopyLimit returns the position at which the next run of values must end: that of the newest view, or of an open scan.
+func (s *Store) findCopyLimit(start uint64) uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	end := s.View().End
+	for scanner := range s.scanners {
+		if scanner.end > start {
+			end = min(end, scanner.end)
+		}
+	}
+	return end
+}
+
+// setValueEnd records a finished run, and hands the values to the scans of the view that it reached.
+func (s *Store) setValueEnd(position uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.values.end.Store(position)
+	for scanner := range s.scanners {
+		if scanner.end == position && scanner.finalValues == nil {
+			scanner.finalValues, _ = s.index.NewIterator(scanner.valuePrefix) // Without it, the scan reads the log.
+		}
+	}
 }
 
 // seekValue steps before it seeks: the version is usually next, and a seek visits every level.
@@ -199,9 +233,11 @@ func (c *Scanner) Close() error {
 	c.store.mutex.Lock()
 	delete(c.store.scanners, c)
 	c.store.mutex.Unlock()
-	err := errors.Join(c.state.Close(), c.values.Close())
-	if c.firstValues != nil {
-		err = errors.Join(err, c.firstValues.Close())
+	var err error
+	for _, iterator := range []*index.Iterator{c.state, c.values, c.finalValues, c.pinnedValues} {
+		if iterator != nil {
+			err = errors.Join(err, iterator.Close())
+		}
 	}
 	return err
 }

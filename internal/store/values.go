@@ -111,7 +111,8 @@ func (s *Store) isValueCopyDue() bool {
 func (s *Store) copyValues() error {
 	s.values.mutex.Lock()
 	defer s.values.mutex.Unlock()
-	start, end := s.values.end.Load(), s.View().End
+	start, viewEnd := s.values.end.Load(), s.View().End
+	end := s.findCopyLimit(start)
 	if start >= end {
 		return nil
 	}
@@ -125,8 +126,8 @@ func (s *Store) copyValues() error {
 	if err := run.Commit(); err != nil {
 		return err
 	}
-	s.values.end.Store(position)
-	if position == end {
+	s.setValueEnd(position)
+	if position >= viewEnd {
 		s.values.pendingBytes.Store(0)
 		s.values.run = valueRun{}
 	}

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestScanOutlivesThePruningOfItsValues(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	s, err := Open(Options{FS: vfs.NewMem(), Directory: "data", Manual: true, CacheBytes: 1})
+	check(err)
+	defer func() { check(s.Close()) }()
+	check(s.Write(&Write{Author: "writer"}))
+	const keyCount = 10
+	writeAll := func(value string) {
+		for i := range keyCount {
+			check(s.Write(&Write{Author: "writer", Operations: []Operation{{Key: fmt.Appendf(nil, "key/%d", i), Value: []byte(value)}}}))
+		}
+	}
+	writeAll("old")
+	scanner, err := s.NewScanner(nil, nil)
+	check(err)
+	defer func() { check(scanner.Close()) }()
+
+	writeAll("new")
+	check(s.Checkpoint())
+	for more := true; more; {
+		more, err = s.Prune(Horizon{s.View().End, s.View().Heads})
+		check(err)
+	}
+	if s.View().Horizon.End != s.View().End {
+		t.Fatalf("horizon = %d, expected the whole log of %d blocks", s.View().Horizon.End, s.View().End)
+	}
+	for range keyCount {
+		key, live, err := scanner.Next()
+		check(err)
+		content, err := scanner.ReadContent(live[0])
+		if check(err); string(content.Value) != "old" {
+			t.Fatalf("value of %s = %q, expected that of the scan's view", key, content.Value)
+		}
+	}
+}
