@@ -132,12 +132,18 @@ func writePositions(run *index.Run, table *memtable) {
 func (s *Store) writeState(run *index.Run, table *memtable) {
 	order, keys := s.sortKeys(&table.state)
 	var newest [gatherCount]memtableEntry
-	var names [gatherCount][]byte
+	var userKeys [gatherCount][]byte
+	var links [gatherCount]uint32
 	var changes keyChanges
-	var key, value []byte
+	var keyBytes, key, value []byte
 	for keyIndexes := range slices.Chunk(order, gatherCount) {
 		for i, keyIndex := range keyIndexes {
-			newest[i], names[i] = table.state.entries[table.state.chains[keyIndex].live-1], keys.getKey(keyIndex)
+			links[i], userKeys[i] = table.state.chains[keyIndex].live, keys.getKey(keyIndex)
+		}
+		keyBytes = keyBytes[:0]
+		for i := range keyIndexes {
+			newest[i], keyBytes = table.state.entries[links[i]-1], append(keyBytes, userKeys[i]...)
+			userKeys[i] = keyBytes[len(keyBytes)-len(userKeys[i]):]
 		}
 		for i, keyIndex := range keyIndexes {
 			changes.added, changes.removed = changes.added[:0], changes.removed[:0]
@@ -147,7 +153,7 @@ func (s *Store) writeState(run *index.Run, table *memtable) {
 				table.collectChanges(&changes, int(keyIndex), math.MaxUint64)
 			}
 			for _, entry := range changes.listIndexChanges() {
-				key = appendVersionKey(key[:0], prefixState, names[i], entry.Version)
+				key = appendVersionKey(key[:0], prefixState, userKeys[i], entry.Version)
 				if entry.Position == removalPosition {
 					run.Put(key, nil)
 				} else {
