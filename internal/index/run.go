@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,7 @@ func (r *Run) startTable(prefix byte) error {
 		options.Compression = sstable.NoCompression
 	}
 	r.paths, r.prefix = append(r.paths, path), prefix
-	r.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	r.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(&bufferedFile{file, bufio.NewWriterSize(file, writeBufferBytes)}), options)
 	return nil
 }
 
@@ -139,3 +140,16 @@ func (r *Run) Discard() {
 	}
 	r.paths = nil
 }
+
+// writeBufferBytes replaces Pebble's 4 KiB, which costs a system call for each block.
+const writeBufferBytes = 256 << 10
+
+// bufferedFile is a table that is being written. Pebble syncs it before closing it.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+
+func (f *bufferedFile) Sync() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
