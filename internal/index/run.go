@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -17,6 +18,9 @@ const firstTablePrefix = 'g'
 
 // maxTableBytes splits the state of a snapshot into tables that compact independently.
 const maxTableBytes = 32 << 20
+
+// yieldBytes is how much a run writes before it lets readers have its core. Go preempts only after 10 ms.
+const yieldBytes = 64 << 10
 
 // Run is a sorted set of changes that Commit applies atomically. Each first key
 // byte gets its own table, so that a compaction of one key space does not rewrite another.
@@ -45,7 +49,10 @@ func (r *Run) Put(key, value []byte) {
 		r.err = r.writer.Delete(key)
 	default:
 		r.err = r.writer.Set(key, value)
-		r.tableBytes += len(key) + len(value)
+		previous := r.tableBytes
+		if r.tableBytes += len(key) + len(value); r.tableBytes/yieldBytes != previous/yieldBytes {
+			runtime.Gosched()
+		}
 	}
 }
 
