@@ -36,15 +36,22 @@ type Write struct {
 	// Position is the block's position in the merge log.
 	Position uint64
 	Err      error
-
-	// view is the commit that must be durable before the result is reported.
-	view *View
 }
 
-// writeQueue lets the first caller to get the commit lock commit every waiting write as one pack.
+// writeQueue collects the writes that arrive during one commit and fsync, to commit them as one pack.
 type writeQueue struct {
-	mutex   sync.Mutex
-	pending []*Write
+	mutex sync.Mutex
+	// last is the newest batch.
+	last *writeBatch
+}
+
+// writeBatch is committed by the caller that created it.
+type writeBatch struct {
+	writes []*Write
+	// isOpen holds until the commit starts. writeQueue.mutex guards both fields.
+	isOpen bool
+	// done is closed when every write has its result.
+	done chan struct{}
 }
 
 // Write commits one block per write, in order, each linked to all heads, and
@@ -53,31 +60,44 @@ type writeQueue struct {
 func (s *Store) Write(writes ...*Write) error {
 	s.prefetchVersions(writes)
 	s.writes.mutex.Lock()
-	s.writes.pending = append(s.writes.pending, writes...)
+	previous := s.writes.last
+	if previous == nil || !previous.isOpen {
+		s.writes.last = &writeBatch{isOpen: true, done: make(chan struct{})}
+	}
+	batch := s.writes.last
+	batch.writes = append(batch.writes, writes...)
 	s.writes.mutex.Unlock()
-
-	s.commitMutex.Lock()
-	if last := writes[len(writes)-1]; last.view == nil {
-		s.writes.mutex.Lock()
-		group := s.writes.pending
-		s.writes.pending = nil
-		s.writes.mutex.Unlock()
-		s.commitWrites(group)
+	if batch != previous {
+		if previous != nil {
+			<-previous.done
+		}
+		s.commitBatch(batch)
 	}
-	s.commitMutex.Unlock()
-
-	// A failed condition waits too, since it reveals the latest state.
-	syncError := s.syncThrough(writes[len(writes)-1].view)
-	var firstError error
+	<-batch.done
 	for _, write := range writes {
-		if syncError != nil {
-			write.Err = syncError
-		}
-		if firstError == nil {
-			firstError = write.Err
+		if write.Err != nil {
+			return write.Err
 		}
 	}
-	return firstError
+	return nil
+}
+
+func (s *Store) commitBatch(batch *writeBatch) {
+	defer close(batch.done)
+	s.commitMutex.Lock()
+	s.writes.mutex.Lock()
+	writes := batch.writes
+	batch.writes, batch.isOpen = nil, false
+	s.writes.mutex.Unlock()
+	s.commitWrites(writes)
+	view := s.latest
+	s.commitMutex.Unlock()
+	// A failed condition waits too, since it reveals the latest state.
+	if err := s.syncThrough(view); err != nil {
+		for _, write := range writes {
+			write.Err = err
+		}
+	}
 }
 
 // writeGroup builds a chain of local blocks.
@@ -109,9 +129,6 @@ func (s *Store) commitWrites(writes []*Write) {
 	}
 	if err == nil {
 		_ = group.flush() // It sets the error of each write.
-	}
-	for _, write := range writes {
-		write.view = s.latest
 	}
 }
 
