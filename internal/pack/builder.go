@@ -102,7 +102,26 @@ func countSupersedes(content *block.Block) int {
 }
 
 // Build returns the completely decoded pack of at least one block, and resets the builder.
-func (b *Builder) Build() (*Pack, error) {
+func (b *Builder) Build() (*Pack, error) { return b.build(appendSection) }
+
+// maxUncompressedBytes is the largest payload that BuildQuickly leaves uncompressed.
+const maxUncompressedBytes = 32 << 10
+
+// BuildQuickly is Build without the compression of a small pack, for one that will be joined with others later.
+func (b *Builder) BuildQuickly() (*Pack, error) {
+	if b.rawBytes > maxUncompressedBytes {
+		return b.Build()
+	}
+	return b.build(func(buffer, raw []byte) []byte { return section{len(raw), raw}.append(buffer) })
+}
+
+// MayShrink reports whether p may be from BuildQuickly, and would be smaller from Build.
+func (p *Pack) MayShrink() bool {
+	rawSize := p.RawSize()
+	return len(p.Payload) >= rawSize && rawSize >= minCompressBytes && rawSize <= 2*maxUncompressedBytes
+}
+
+func (b *Builder) build(appendPayloadSection func(buffer, raw []byte) []byte) (*Pack, error) {
 	defer func() { *b = Builder{} }()
 	p := &Pack{
 		Table:         slices.Concat(b.externals, b.hashes),
@@ -122,7 +141,7 @@ func (b *Builder) Build() (*Pack, error) {
 		slices.Reverse(p.Parents(index))
 	}
 	p.Links, p.HasChild = p.encodeLinks(), markChildren(len(p.Table), p.parents)
-	return p, b.columns.encodeInto(p, b.operationCount)
+	return p, b.columns.encodeInto(p, b.operationCount, appendPayloadSection)
 }
 
 // Select returns the blocks of p for which include is true, or nil if there is

@@ -70,7 +70,7 @@ func (c *columns) appendBlock(b *block.Block) {
 }
 
 // encodeInto sets the payload and the decoded blocks of p, which takes over the buffers of c.
-func (c *columns) encodeInto(p *Pack, operationCount int) error {
+func (c *columns) encodeInto(p *Pack, operationCount int, appendSection func(buffer, raw []byte) []byte) error {
 	numbers := codec.AppendUints(nil, uint64(operationCount), uint64(len(c.authors)))
 	for _, column := range c.numbers {
 		numbers = codec.AppendBytes(numbers, column)

@@ -225,7 +225,7 @@ func (g *writeGroup) flush() error {
 	if g.builder.Len() == 0 {
 		return nil
 	}
-	built, err := g.builder.Build()
+	built, err := g.builder.BuildQuickly()
 	if err == nil {
 		var result IngestResult
 		result, err = g.store.ingest(built, ingestOrigin{local: true}, g.now)

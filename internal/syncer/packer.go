@@ -97,7 +97,7 @@ func (p *packer) canSendStored(stored *store.LogPack, sizeLimit int, isFirst boo
 	if next.First != stored.First || next.End < stored.Range().End {
 		return false
 	}
-	isOnly := isFirst && len(p.pending) == 1 && next == stored.Range()
+	isOnly := isFirst && len(p.pending) == 1 && next == stored.Range() && !stored.MayShrink()
 	fits := stored.Len() == 1 || estimateWireBytes(stored.Pack) <= sizeLimit/2
 	return fits && (isOnly || stored.RawSize() >= minStoredPackBytes) &&
 		(p.source.faults.Load() == nil || !slices.ContainsFunc(stored.Hashes(), p.source.isWithheld))
