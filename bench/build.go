@@ -120,7 +120,17 @@ func (d *dataset) seed(ctx context.Context, spec history.Spec) (summary history.
 	if err == nil {
 		err = json.Unmarshal(output, &summary)
 	}
-	return summary, err
+	if err != nil {
+		return summary, err
+	}
+	// A relay indexes the values once here, instead of during every measurement.
+	relay, err := d.startRelayIn(ctx, dataDirectory, nil)
+	if err != nil {
+		return summary, err
+	}
+	relay.client.Close()
+	_, _, err = waitUntilIdle(ctx, relay.readUsage)
+	return summary, errors.Join(err, relay.Stop())
 }
 
 // enrollDevice returns a new credentials file.

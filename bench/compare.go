@@ -51,6 +51,7 @@ type compareOptions struct {
 	natsSettings []string
 	repeatCount  int
 	jsonFile     string
+	waitsForIdle bool
 }
 
 func newCompareCommand() *cobra.Command {
@@ -64,6 +65,7 @@ func newCompareCommand() *cobra.Command {
 	flags.StringArrayVar(&options.natsSettings, "nats", []string{"default", "fastest"}, "NATS `setting`: default, fastest, none or a list of options; repeatable")
 	flags.IntVar(&options.repeatCount, "repeats", 3, "runs of each system, in alternation")
 	flags.StringVar(&options.jsonFile, "json", os.DevNull, "`file` to which each run is appended as a JSON line")
+	flags.BoolVar(&options.waitsForIdle, "idle", false, "also measure the receiver when its background work has ended")
 	return command
 }
 
@@ -129,7 +131,7 @@ func (o *compareOptions) runCase(ctx context.Context, env *environment, systems 
 	for range o.repeatCount {
 		for index, system := range systems {
 			run := result{System: system.getName(), Link: link.name, Spec: spec, FloorBytes: writes.FloorBytes, BitsPerSecond: link.settings.BitsPerSecond}
-			if err := measureCatchUp(ctx, env, system, link, &run); err != nil {
+			if err := o.measureCatchUp(ctx, env, system, link, &run); err != nil {
 				return fmt.Errorf("%s, %s, %s: %w", run.System, link.name, spec.Shape, err)
 			}
 			env.logf("%s, %s, %s: %.0f%% in %.2f s", run.System, link.name, spec.Shape, 100*run.Progress, run.Seconds)
@@ -145,7 +147,7 @@ func (o *compareOptions) runCase(ctx context.Context, env *environment, systems 
 
 // measureCatchUp times an empty receiver from its start until it has the whole
 // history or the timeout passes. Only a complete state is verified.
-func measureCatchUp(ctx context.Context, env *environment, system system, link link, run *result) (err error) {
+func (o *compareOptions) measureCatchUp(ctx context.Context, env *environment, system system, link link, run *result) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	source, err := system.startSource(ctx, run.Spec, link)
@@ -183,7 +185,17 @@ func measureCatchUp(ctx context.Context, env *environment, system system, link l
 	if err := errors.Join(receiverError, sourceError); err != nil || run.Progress < 1 {
 		return err
 	}
-	return receiver.verifyState(ctx)
+	if o.waitsForIdle {
+		lastBusy, usage, err := waitUntilIdle(ctx, receiver.readUsage)
+		if err != nil {
+			return err
+		}
+		run.Idle = &idleResult{lastBusy.Sub(start).Seconds(), usage, measureDirectory(directory)}
+	}
+	start = time.Now()
+	err = receiver.verifyState(ctx)
+	run.VerifySeconds = time.Since(start).Seconds()
+	return err
 }
 
 func expectEqual[T comparable](name string, actual, expected T) error {

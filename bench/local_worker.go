@@ -12,10 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/nodeprocess"
 	"github.com/norvane/dagkv/internal/workload"
 )
 
@@ -106,6 +108,9 @@ func (j *localJob) measureGets(ctx, loadContext context.Context, node *dagkv.Nod
 }
 
 func (j *localJob) measureAlone(ctx context.Context, output io.Writer, node *dagkv.Node) error {
+	if _, _, err := waitUntilIdle(ctx, readOwnUsage); err != nil {
+		return err
+	}
 	loadContext, stopLoad := context.WithTimeout(ctx, j.Duration)
 	defer stopLoad()
 	getLatencies, err := j.measureGets(ctx, loadContext, node)
@@ -126,6 +131,15 @@ func (j *localJob) measureAlone(ctx context.Context, output io.Writer, node *dag
 		printFigure(output, fmt.Sprintf("durable Put, concurrency %d", writerCount), "%.0f/s, %.0f%% of the higher fsync rate", rate, 100*rate/max(appendRate, overwriteRate))
 	}
 	return nil
+}
+
+func readOwnUsage() (nodeprocess.Usage, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return nodeprocess.Usage{}, err
+	}
+	stat, err := self.Stat()
+	return nodeprocess.Usage{CPUTime: time.Duration(stat.CPUTime() * float64(time.Second))}, err
 }
 
 // measurePutRate overwrites Zipf-chosen keys. Each writer then checks that its last write, or a later one, is visible.

@@ -31,6 +31,15 @@ type result struct {
 	Receiver      nodeprocess.Usage
 	SourceCPUTime time.Duration
 	DiskBytes     int64
+	Idle          *idleResult
+	VerifySeconds float64
+}
+
+// idleResult is the receiver once its background work has ended.
+type idleResult struct {
+	Seconds   float64
+	Usage     nodeprocess.Usage
+	DiskBytes int64
 }
 
 func (r *result) countWrites() float64 { return r.Progress * float64(r.Spec.WriteCount) }
@@ -62,4 +71,13 @@ func printResults(output io.Writer, writes writesSummary, resultsBySystem [][]re
 			median.Receiver.PeakRSSBytes/mebibyte, median.Receiver.CPUTime.Seconds(), median.SourceCPUTime.Seconds(),
 			float64(median.DiskBytes)/megabyte, float64(median.Receiver.WrittenBytes)/megabyte)
 	}
+	for _, results := range resultsBySystem {
+		median := &results[(len(results)-1)/2]
+		fmt.Fprintf(output, "\n%s: state read in %.1f s", median.System, median.VerifySeconds)
+		if idle := median.Idle; idle != nil {
+			fmt.Fprintf(output, "; idle after %.1f s, peak RSS %d MiB, CPU %.1f s, disk %.0f MB, written %.0f MB", idle.Seconds,
+				idle.Usage.PeakRSSBytes/mebibyte, idle.Usage.CPUTime.Seconds(), float64(idle.DiskBytes)/megabyte, float64(idle.Usage.WrittenBytes)/megabyte)
+		}
+	}
+	fmt.Fprintln(output)
 }
