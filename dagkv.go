@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/store"
@@ -34,6 +36,8 @@ type Node struct {
 	overlay     *overlay.Overlay
 	// links maps the name of each connected peer to its *overlay.Link.
 	links sync.Map
+	// departedPeers has the status of each peer at the end of its last connection.
+	departedPeers *lru.Cache[string, PeerStatus]
 
 	// closing is done once Close is called. storeGate is held for reading by
 	// each call into the store, and for writing by Close.
@@ -82,6 +86,7 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{credentials: credentials, logger: options.Logger}
+	n.departedPeers, _ = lru.New[string, PeerStatus](maxDepartedPeers) // It fails only for a size below 1.
 	if n.logger == nil {
 		n.logger = slog.New(slog.DiscardHandler)
 	}

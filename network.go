@@ -67,7 +67,9 @@ func (n *Node) startNetwork(options Options) error {
 func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
 	n.links.Store(link.PeerName(), link)
 	defer n.links.Delete(link.PeerName())
-	return n.replica.Serve(ctx, syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay}, link)
+	last, err := n.replica.Serve(ctx, syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay}, link)
+	n.departedPeers.Add(link.PeerName(), describePeer(last, link))
+	return err
 }
 
 // Address returns the address on which the node accepts peers, or "" if it accepts none.

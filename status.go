@@ -12,8 +12,11 @@ import (
 	"github.com/norvane/dagkv/internal/transport"
 )
 
-// maxMissingDetails limits Status.Missing.
-const maxMissingDetails = 100
+const (
+	// maxMissingDetails limits Status.Missing.
+	maxMissingDetails = 100
+	maxDepartedPeers  = 4096
+)
 
 // Status describes the node. It answers in every state, and reads nothing from disk.
 func (n *Node) Status() Status {
@@ -60,28 +63,32 @@ func (n *Node) describePeers(sessions []syncer.PeerStatus) []PeerStatus {
 	peers := []PeerStatus{}
 	for _, session := range sessions {
 		value, _ := n.links.Load(session.Name)
-		link, found := value.(*overlay.Link)
-		if !found {
-			continue
+		if link, found := value.(*overlay.Link); found {
+			peer := describePeer(session, link)
+			peer.Connected, peer.Relation = true, session.Relation.String()
+			peers = append(peers, peer)
 		}
-		peer := PeerStatus{
-			Name: session.Name, Role: string(link.PeerRole()), Address: link.Address(), Direction: describeDirection(link.Outbound()), Connected: true,
-			Relation: session.Relation.String(), RoundTripMilliseconds: float64(session.RoundTrip.Microseconds()) / 1000,
-			LagBlocks: session.LagBlocks, UnreplicatedBlocks: session.UnreplicatedBlocks, LastContact: session.LastContact.UTC(),
-		}
-		peer.BytesReceived, peer.BytesSent = link.ByteCounts()
-		peers = append(peers, peer)
 	}
 	for _, failure := range n.overlay.Failures() {
-		peers = append(peers, PeerStatus{
-			Name: failure.Name, Address: failure.Address, Direction: describeDirection(!failure.Inbound),
-			LastError: failure.Error.Error(), Refusal: classifyRefusal(failure.Error),
-		})
+		peer, _ := n.departedPeers.Peek(failure.Name)
+		peer.Name, peer.Address, peer.Direction = failure.Name, failure.Address, describeDirection(!failure.Inbound)
+		peer.LastError, peer.Refusal = failure.Error.Error(), classifyRefusal(failure.Error)
+		peers = append(peers, peer)
 	}
 	slices.SortFunc(peers, func(a, b PeerStatus) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
 	})
 	return peers
+}
+
+func describePeer(session syncer.PeerStatus, link *overlay.Link) PeerStatus {
+	peer := PeerStatus{
+		Name: session.Name, Role: string(link.PeerRole()), Address: link.Address(), Direction: describeDirection(link.Outbound()),
+		RoundTripMilliseconds: float64(session.RoundTrip.Microseconds()) / 1000,
+		LagBlocks:             session.LagBlocks, UnreplicatedBlocks: session.UnreplicatedBlocks, LastContact: session.LastContact.UTC(),
+	}
+	peer.BytesReceived, peer.BytesSent = link.ByteCounts()
+	return peer
 }
 
 func classifyRefusal(err error) Refusal {

@@ -115,3 +115,38 @@ func TestCopiedDirectoryRecoversBeforeServing(t *testing.T) {
 		t.Fatalf("value = %q, expected the newer one", record.Value)
 	}
 }
+
+func TestLostPeerKeepsItsLastContact(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireNoError(t, relay.Close())
+	var status dagkv.Status
+	waitUntil(t, "the relay is listed as disconnected", func() bool {
+		status = tablet.Status()
+		return len(status.Peers) == 1 && !status.Peers[0].Connected
+	})
+	peer := status.Peers[0]
+	if health := dagkv.DeriveHealth(status, peer.LastContact); peer.LastContact.IsZero() || peer.BytesReceived == 0 || health.Code != dagkv.HealthReconnecting {
+		t.Fatalf("peer = %+v, health = %+v, expected its last figures and a routine reconnect", peer, health)
+	}
+}
+
+func TestWatchResumesFromItsStartCursor(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	putValue(t, relay, "before", "1")
+	var options dagkv.WatchOptions
+	_, err := relay.Watch(t.Context(), dagkv.WatchOptions{OnStart: func(cursor string) { options.Cursor = cursor }})
+	requireNoError(t, err)
+	putValue(t, relay, "after", "1")
+	requireNoError(t, relay.Close())
+	events, err := fleet.open("relay", identity.RoleRelay).Watch(newTestContext(t), options)
+	requireNoError(t, err)
+	for event, err := range events {
+		if requireNoError(t, err); event.Key != "after" {
+			t.Fatalf("first event = %+v, expected the write after the start", event)
+		}
+		break
+	}
+}

@@ -96,6 +96,8 @@ type WatchOptions struct {
 	Prefix string
 	// Cursor resumes after an earlier Event. Empty starts at the present.
 	Cursor string
+	// OnStart, if set, gets the cursor of the start before Watch returns, to resume a watch that ends before its first event.
+	OnStart func(cursor string)
 }
 
 // Event reports the current winner of a key that changed.

@@ -36,6 +36,9 @@ func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event
 	}); err != nil {
 		return nil, err
 	}
+	if options.OnStart != nil {
+		options.OnStart(start.String())
+	}
 	return func(yield func(Event, error) bool) {
 		w := &watcher{node: n, prefix: []byte(options.Prefix), cursor: start}
 		for {

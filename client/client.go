@@ -140,12 +140,14 @@ func withParameter(name, value string) Option {
 
 // call describes one request.
 type call struct {
-	method  string // The default is GET.
-	path    string
-	query   url.Values
-	options []Option
-	header  http.Header
-	body    io.Reader
+	// onHeader, if set, gets the header of a 200 response to open.
+	onHeader func(http.Header)
+	method   string // The default is GET.
+	path     string
+	query    url.Values
+	options  []Option
+	header   http.Header
+	body     io.Reader
 }
 
 // send returns the response whatever its status.
@@ -181,6 +183,9 @@ func (c *Client) open(ctx context.Context, call call) (io.ReadCloser, error) {
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		return nil, readError(response)
+	}
+	if call.onHeader != nil {
+		call.onHeader(response.Header)
 	}
 	return response.Body, nil
 }

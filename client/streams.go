@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"net/url"
 	"strconv"
 
@@ -81,7 +82,11 @@ func (c *Client) Watch(ctx context.Context, selection dagkv.WatchOptions, option
 	query := url.Values{}
 	withParameter("prefix", selection.Prefix)(query)
 	withParameter("cursor", selection.Cursor)(query)
-	body, err := c.open(ctx, call{path: "/v1/watch", query: query, options: options})
+	body, err := c.open(ctx, call{path: "/v1/watch", query: query, options: options, onHeader: func(header http.Header) {
+		if selection.OnStart != nil {
+			selection.OnStart(header.Get(protocol.CursorHeader))
+		}
+	}})
 	if err != nil {
 		return nil, err
 	}

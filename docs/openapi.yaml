@@ -161,6 +161,8 @@ paths:
       responses:
         "200":
           description: Server-sent events. Each id is a cursor, and each data is a Record.
+          headers:
+            Dagkv-Cursor: {description: The cursor of the start., schema: {type: string}}
           content:
             text/event-stream: {schema: {type: string}}
         "400": {$ref: "#/components/responses/Invalid"}

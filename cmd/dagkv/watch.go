@@ -21,7 +21,7 @@ func newWatchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "watch [PREFIX]",
 		Short: "Print changes as they happen",
-		Long:  "Print the current value of each key that changes, until interrupted. Once it has a cursor,\nthe watch resumes by itself after a restart of the node. --json prints the cursors.",
+		Long:  "Print the current value of each key that changes, until interrupted. The watch\nresumes by itself after a restart of the node. --json prints the cursors.",
 		Args:  requireArguments(0, 1),
 	}
 	watcher := &watcher{}
@@ -47,14 +47,15 @@ type watcher struct {
 }
 
 func (w *watcher) run(ctx context.Context, options []client.Option) error {
+	w.selection.OnStart = func(cursor string) { w.selection.Cursor = cursor }
 	events, err := w.session.Watch(ctx, w.selection, options...)
 	for err == nil {
 		var streamError error
 		if streamError, err = w.printEvents(events); streamError == nil {
 			break
 		}
-		if w.selection.Cursor == "" || ctx.Err() != nil {
-			return streamError // Without a cursor, a new watch would skip changes.
+		if ctx.Err() != nil {
+			return streamError
 		}
 		fmt.Fprintf(os.Stderr, "dagkv: %s; reconnecting\n", escapeText(streamError.Error()))
 		events, err = w.reconnect(ctx)

@@ -19,7 +19,9 @@ func (s *Server) handleWatch(x *exchange) error {
 	defer cancel()
 	// EventSource reconnects with the original URL, so the header is the newer position.
 	cursor := cmp.Or(x.request.Header.Get("Last-Event-ID"), x.query.Get("cursor"))
-	events, err := s.node.Watch(ctx, dagkv.WatchOptions{Prefix: x.query.Get("prefix"), Cursor: cursor})
+	events, err := s.node.Watch(ctx, dagkv.WatchOptions{Prefix: x.query.Get("prefix"), Cursor: cursor, OnStart: func(start string) {
+		x.Header().Set(protocol.CursorHeader, start)
+	}})
 	if err != nil {
 		return err
 	}

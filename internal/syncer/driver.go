@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -96,8 +97,8 @@ func (r *Replica) runMaintenance(ctx context.Context) {
 	}
 }
 
-// Serve runs a session on connection until it fails or ctx ends, and returns the cause.
-func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) error {
+// Serve runs a session on connection until it fails or ctx ends, and returns the peer's last status and the cause.
+func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (PeerStatus, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	wake := make(chan struct{}, 1)
@@ -128,10 +129,9 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) e
 	}
 	group.Wait()
 	s.Close(time.Now())
-	if err != nil {
-		return err
-	}
-	return context.Cause(ctx)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return s.describePeer(r.store.View().End), cmp.Or(err, context.Cause(ctx))
 }
 
 func (s *Session) getRoundTrip() time.Duration {

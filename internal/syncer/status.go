@@ -56,10 +56,7 @@ func (r *Replica) Status(maxMissing int) Status {
 	for _, s := range r.sessions {
 		announced := &s.offer.latest
 		status.LagBlocks = max(status.LagBlocks, announced.end-min(announced.end, view.End))
-		status.Peers = append(status.Peers, PeerStatus{
-			Peer: s.peer, Relation: s.fetch.relation, RoundTrip: s.keepalive.roundTrip, LastContact: s.getLastReceived(),
-			LagBlocks: view.End - min(announced.end, view.End), UnreplicatedBlocks: announced.unreplicatedBlocks,
-		})
+		status.Peers = append(status.Peers, s.describePeer(view.End))
 	}
 	if view.MissingCount > 0 {
 		missing := r.store.Tips().Missing
@@ -69,4 +66,12 @@ func (r *Replica) Status(maxMissing int) Status {
 		}
 	}
 	return status
+}
+
+func (s *Session) describePeer(end uint64) PeerStatus {
+	announced := &s.offer.latest
+	return PeerStatus{
+		Peer: s.peer, Relation: s.fetch.relation, RoundTrip: s.keepalive.roundTrip, LastContact: s.getLastReceived(),
+		LagBlocks: end - min(announced.end, end), UnreplicatedBlocks: announced.unreplicatedBlocks,
+	}
 }

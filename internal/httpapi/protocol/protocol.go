@@ -27,6 +27,8 @@ const (
 
 	// ConflictsHeader carries Record.ConflictCount.
 	ConflictsHeader = "Dagkv-Conflicts"
+	// CursorHeader is the cursor of the start of a watch.
+	CursorHeader = "Dagkv-Cursor"
 	// ViewTokenParameter carries the view token in the URL of the status page.
 	ViewTokenParameter = "view"
 )
