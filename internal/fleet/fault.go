@@ -116,9 +116,20 @@ func (n *node) beginProcessFault(ctx context.Context, action scenario.Action) er
 		return n.replaceDisk(ctx, 0, func() error { return os.RemoveAll(dataDirectory) })
 	case scenario.Restore:
 		return n.replaceDisk(ctx, n.backupBlocks, func() error { return nodeprocess.CloneDirectory(backupDirectory, dataDirectory, true) })
+	case scenario.Rollback:
+		return n.replaceDisk(ctx, n.backupBlocks, func() error { return rollBackDirectory(backupDirectory, dataDirectory) })
 	default:
 		return n.stop()
 	}
+}
+
+// rollBackDirectory restores a backup as a disk image would: the file by which a node detects a copy keeps its inode.
+func rollBackDirectory(backupDirectory, dataDirectory string) error {
+	identityFile, savedFile := filepath.Join(dataDirectory, "IDENTITY"), backupDirectory+".identity"
+	if err := os.Rename(identityFile, savedFile); err != nil {
+		return err
+	}
+	return errors.Join(nodeprocess.CloneDirectory(backupDirectory, dataDirectory, true), os.Rename(savedFile, identityFile))
 }
 
 // replaceDisk first waits until the node reports that a peer holds each of its writes.

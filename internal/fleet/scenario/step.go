@@ -27,6 +27,7 @@ const (
 	Wipe              Action = "wipe"
 	Backup            Action = "backup"
 	Restore           Action = "restore"
+	Rollback          Action = "rollback"
 	Recover           Action = "recover"
 	Write             Action = "write"
 	Import            Action = "import"
@@ -89,7 +90,7 @@ func (s *Scenario) validateStep(index int) error {
 		return require(step.Name != "", "a name")
 	case Sleep:
 		return require(step.Duration > 0, "a positive for")
-	case Restore:
+	case Restore, Rollback:
 		return require(s.hasEarlierStep(index, func(earlier Step) bool { return earlier.Action == Backup }), "an earlier backup step")
 	case Write:
 		return require(step.Name != "" && isSingleNode, "a name and exactly one node")
