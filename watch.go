@@ -10,7 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// watchCursor is a place in the merge log. The log is this replica's own order,
+// watchCursor is a position in the merge log. The log is this replica's own order,
 // so a cursor also names the timeline, which a restore or a wipe replaces.
 type watchCursor struct {
 	timeline, position uint64

@@ -73,22 +73,22 @@ func (b *addressBook) insertAddress(address string, role identity.Role) *address
 	if entry := b.entries[address]; entry != nil {
 		return entry
 	}
-	var victim *addressEntry
+	var evicted *addressEntry
 	count := 0
 	for _, entry := range b.entries {
 		if entry.role != role {
 			continue
 		}
 		count++
-		if entry.isRemovable() && (victim == nil || rankEviction(entry) > rankEviction(victim)) {
-			victim = entry
+		if entry.isRemovable() && (evicted == nil || rankEviction(entry) > rankEviction(evicted)) {
+			evicted = entry
 		}
 	}
 	if count >= maxAddressesPerRole {
-		if victim == nil {
+		if evicted == nil {
 			return nil
 		}
-		delete(b.entries, victim.address)
+		delete(b.entries, evicted.address)
 	}
 	b.entries[address] = &addressEntry{address: address, role: role}
 	b.changed = true
