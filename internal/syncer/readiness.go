@@ -32,6 +32,9 @@ const (
 	maxContactWait = 5 * time.Second
 	// lostTargetTimeout drops the target of a peer that has gone, if another target has been reached.
 	lostTargetTimeout = 15 * time.Second
+	// rememberedEndWait is how long a node that has reached its targets waits for as many blocks as it
+	// once had. Its peers may lag, but the difference may also be lost writes that never return.
+	rememberedEndWait = 10 * time.Second
 	maxTargetHeads    = 64 << 10
 )
 
@@ -43,7 +46,9 @@ type syncTarget struct {
 	// heads are those not yet merged.
 	heads      []block.ID
 	isComplete bool
-	lastSeen   time.Time
+	// isFromReady says that the peer was ready. A recovering one may be as old as this node.
+	isFromReady bool
+	lastSeen    time.Time
 }
 
 // readiness is guarded by Replica.mutex, except for the atomics.
@@ -60,6 +65,11 @@ type readiness struct {
 
 	waitingSince, firstTargetAt time.Time
 	targets                     []*syncTarget
+	// hasSeenReady makes the targets of recovering peers insufficient.
+	hasSeenReady bool
+	// rememberedEnd is the most blocks that a peer has seen this device announce in an earlier run.
+	rememberedEnd uint64
+	reachedAt     time.Time
 }
 
 func makeStateSetting(state State, timeline uint64) store.Setting {
@@ -86,7 +96,7 @@ func (r *Replica) loadReadiness(now time.Time) error {
 		d.savedState = StateJoining
 	}
 	d.state.Store(uint32(d.savedState))
-	d.ready, d.waitingSince, d.force = make(chan struct{}), now, r.config.ForceReady
+	d.ready, d.waitingSince, d.reachedAt, d.force = make(chan struct{}), now, now, r.config.ForceReady
 	if d.hasCaughtUp = d.savedState != StateReady; !d.hasCaughtUp {
 		close(d.ready)
 	}
@@ -123,6 +133,9 @@ func (r *Replica) HasCheckedPeers() bool {
 // checkRollback starts a recovery if a peer saw an earlier run further on than this disk is.
 func (r *Replica) checkRollback(now time.Time, remembered deviceCounter) {
 	d := &r.readiness
+	if remembered.runID != r.config.RunID {
+		d.rememberedEnd = max(d.rememberedEnd, remembered.end)
+	}
 	if r.State() != StateReady || d.force || d.hasRolledBack || remembered.runID == r.config.RunID || remembered.end <= d.endAtOpen ||
 		d.hasCaughtUp && remembered.end <= r.store.View().End {
 		return
@@ -137,33 +150,44 @@ func (r *Replica) checkRollback(now time.Time, remembered deviceCounter) {
 	}
 }
 
-// requestTarget asks for the peer's heads. A joining peer proves nothing, but recovering ones count each other.
+// requestTarget asks for the peer's heads. A joining peer proves nothing. Recovering
+// ones count each other, so that a fleet restored as a whole opens, unless a ready one has been seen.
 func (s *Session) requestTarget(now time.Time) {
-	d := &s.replica.readiness
-	if s.replica.State() == StateReady || s.target != nil || s.offer.latest.state == StateJoining {
+	d, isReady := &s.replica.readiness, s.offer.latest.state == StateReady
+	if s.replica.State() == StateReady || s.offer.latest.state == StateJoining {
 		return
 	}
-	index := slices.IndexFunc(d.targets, func(target *syncTarget) bool { return target.peerName == s.peer.Name })
-	switch {
-	case index >= 0:
-		if s.target = d.targets[index]; s.target.runID != s.hello.runID {
-			s.target.runID, s.target.isComplete = s.hello.runID, false
+	d.hasSeenReady = d.hasSeenReady || isReady
+	isNew := s.target == nil
+	if isNew {
+		if s.target = d.findTarget(now, s.peer.Name); s.target == nil {
+			return
 		}
-	case len(d.targets) > 0 && now.Sub(d.firstTargetAt) > maxContactWait && slices.ContainsFunc(d.targets, func(target *syncTarget) bool {
-		return now.Sub(target.lastSeen) < lostTargetTimeout
-	}):
-		return
-	default:
-		if len(d.targets) == 0 {
-			d.firstTargetAt = now
-		}
-		s.target = &syncTarget{peerName: s.peer.Name, runID: s.hello.runID}
-		d.targets = append(d.targets, s.target)
 	}
-	if s.target.lastSeen = now; !s.target.isComplete {
-		s.target.heads = nil
+	target := s.target
+	if target.lastSeen = now; target.runID != s.hello.runID || isReady && !target.isFromReady && target.isComplete || isNew && !target.isComplete {
+		target.runID, target.isFromReady, target.isComplete, target.heads = s.hello.runID, isReady, false, nil
 		s.queue(&Message{kind: kindHeadsRequest})
 	}
+}
+
+// findTarget returns the target of a peer, or nil if it came too late to get one. New peers
+// would otherwise postpone the end for ever. They count again while no ready peer gives a target.
+func (d *readiness) findTarget(now time.Time, peerName string) *syncTarget {
+	if index := slices.IndexFunc(d.targets, func(target *syncTarget) bool { return target.peerName == peerName }); index >= 0 {
+		return d.targets[index]
+	}
+	if len(d.targets) == 0 {
+		d.firstTargetAt = now
+	}
+	if now.Sub(d.firstTargetAt) > maxContactWait && slices.ContainsFunc(d.targets, func(target *syncTarget) bool {
+		return target.isFromReady && now.Sub(target.lastSeen) < lostTargetTimeout
+	}) {
+		return nil
+	}
+	target := &syncTarget{peerName: peerName}
+	d.targets = append(d.targets, target)
+	return target
 }
 
 func (s *Session) sendHeads() {
@@ -198,9 +222,6 @@ func (r *Replica) hasReachedTargets(now time.Time) bool {
 	isInContact := waited < maxContactWait && !d.seedsTried || waited < inboundWait && r.config.ExpectsInbound
 	for _, s := range r.sessions {
 		s.requestTarget(now)
-		if s.target != nil {
-			s.target.lastSeen = now
-		}
 		isInContact = isInContact || !s.offer.hasAnnouncement && waited < maxContactWait
 	}
 	reachedAny, reachedAll := false, true
@@ -212,10 +233,15 @@ func (r *Replica) hasReachedTargets(now time.Time) bool {
 			target.heads = target.heads[1:]
 		}
 		isReached := target.isComplete && len(target.heads) == 0
-		reachedAny = reachedAny || isReached
+		reachedAny = reachedAny || isReached && (target.isFromReady || !d.hasSeenReady)
 		reachedAll = reachedAll && (isReached || now.Sub(target.lastSeen) >= lostTargetTimeout)
 	}
-	return reachedAny && reachedAll && !isInContact && !r.isWaitingForOrphans(now)
+	if !reachedAny || !reachedAll || isInContact {
+		d.reachedAt = now
+		return false
+	}
+	isBehindItself := r.store.View().End < d.rememberedEnd && now.Sub(d.reachedAt) < rememberedEndWait
+	return !isBehindItself && !r.isWaitingForOrphans(now)
 }
 
 // updateReadiness makes a change of state durable before a ready replica serves. It takes the mutex itself.
@@ -243,7 +269,7 @@ func (r *Replica) updateReadiness(now time.Time) {
 	r.logger.Info("caught up; serving data", "merged_blocks", r.store.View().End)
 	d.timeline.Store(timeline)
 	d.state.Store(uint32(StateReady))
-	d.targets, d.hasCaughtUp = nil, true
+	d.targets, d.hasCaughtUp, d.hasSeenReady = nil, true, false
 	close(d.ready)
 	for _, s := range r.sessions {
 		s.target = nil

@@ -1,0 +1,55 @@
+package syncer
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func (n *testNode) restartAsRestored() {
+	requireNoError(n.network.t, n.store.PutSettings(RecoveringSetting()))
+	n.close()
+	n.network.now = n.network.now.Add(time.Millisecond)
+	n.open()
+	n.SetSeedsTried()
+}
+
+func TestRecoveringPeerDoesNotReplaceALostReadyOne(t *testing.T) {
+	network := newTestNetwork(t)
+	tablet, current := network.addNode("tablet", false), network.addNode("current", true)
+	current.write("history", 3000)
+	tablet.restartAsRestored()
+	first := network.connect(tablet, current)
+	first.bytesPerStep = 1000
+	network.runUntil(time.Second, "the catch-up starts", func() bool { return tablet.hasKey("history/0") })
+	first.close(errors.New("cut"))
+
+	stale := tablet.addEnd(Peer{Name: "restored", IsRelay: true})
+	greeting := makeGreeting("restored", 1, false, tablet.store.View().Genesis.ID())
+	greeting[1].announcement.state = StateRecovering
+	stale.receive(greeting[:2]...)
+	stale.receive(&Message{kind: kindHeads, ids: greeting[1].announcement.heads, flag: true})
+	network.runFor(2 * lostTargetTimeout)
+	if state := tablet.State(); state != StateRecovering {
+		t.Fatalf("state = %v with %d of 3001 blocks, expected recovering", state, tablet.store.View().End)
+	}
+
+	network.connect(tablet, current)
+	network.runUntil(time.Minute, "the tablet is ready", func() bool { return tablet.State() == StateReady })
+	if !tablet.hasKey("history/2999") {
+		t.Fatal("the tablet is ready without the newest block")
+	}
+}
+
+func TestFleetRestoredAsAWholeOpens(t *testing.T) {
+	network := newTestNetwork(t)
+	older, newer := network.addNode("older", true), network.addNode("newer", true)
+	newer.write("history", 100)
+	older.restartAsRestored()
+	newer.restartAsRestored()
+	network.connect(older, newer)
+	network.runUntil(time.Minute, "both are ready", func() bool { return older.State() == StateReady && newer.State() == StateReady })
+	if !older.hasKey("history/99") {
+		t.Fatal("the older node is ready without the newer one's blocks")
+	}
+}
