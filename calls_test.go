@@ -235,8 +235,13 @@ func TestCloseEndsEveryCallWithErrClosed(t *testing.T) {
 		})
 	}
 	started.Wait()
-	for range node.Scan(ctx, dagkv.ScanOptions{Limit: 2}) {
+	var scanErrors []error
+	for _, err := range node.Scan(ctx, dagkv.ScanOptions{}) {
+		scanErrors = append(scanErrors, err)
 		requireNoError(t, node.Close())
+	}
+	if !slices.Equal(scanErrors, []error{nil, dagkv.ErrClosed}) {
+		t.Errorf("a scan that closes the node yields %v, expected one record and ErrClosed", scanErrors)
 	}
 	finished.Wait()
 	reopened := fleet.openReady("tablet", identity.RoleTablet)

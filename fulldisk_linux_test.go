@@ -57,7 +57,10 @@ func TestFullDiskFailsWritesOnly(t *testing.T) {
 	for round, freeBytes := range []int64{0, 100 << 10, 2 << 20, 5 << 20} {
 		fillDisk(t, ballast, freeBytes)
 		count, err := tablet.Import(t.Context(), func(yield func(dagkv.Operation, error) bool) {
-			for i := saved; yield(dagkv.Operation{Key: fmt.Sprintf("key/%07d", i), Value: makeRandomBytes(byte(i), 40)}, nil); i++ {
+			for i := saved; ; i++ {
+				if !yield(dagkv.Operation{Key: fmt.Sprintf("key/%07d", i), Value: makeRandomBytes(byte(i), 40)}, nil) {
+					return
+				}
 			}
 		}, 1)
 		if saved += count; !errors.Is(err, dagkv.ErrStorage) || !strings.Contains(err.Error(), "no space left") {

@@ -97,7 +97,7 @@ func (s *Store) loadCheckpoint() (*loadedState, error) {
 	}
 	for _, prefix := range []string{keyHorizon, keyReplication, keyStaging, string(prefixMissing), string(prefixStagedTip)} {
 		err = errors.Join(err, s.index.Visit([]byte(prefix), func(key, value []byte) error {
-			f.applyMutation(mutation{string(key), append(present, value...)}) //nolint:gocritic // Makes an empty value non-nil.
+			f.applyMutation(mutation{string(key), append(present, value...)}) // An empty value must not be nil.
 			return nil
 		}))
 	}

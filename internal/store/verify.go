@@ -44,7 +44,7 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 		v.addProblem(errors.New("the recorded heads are not the blocks without a child"))
 	}
 	v.addProblem(v.checkState(ctx))
-	for prefix := byte(keyCheckpoint[0]); prefix <= prefixValue && ctx.Err() == nil; prefix++ {
+	for prefix := keyCheckpoint[0]; prefix <= prefixValue && ctx.Err() == nil; prefix++ {
 		if err := s.index.Visit([]byte{prefix}, func(_, _ []byte) error { return ctx.Err() }); err != nil && ctx.Err() == nil {
 			v.addProblem(fmt.Errorf("read the index: %w", err))
 		}
