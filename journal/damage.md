@@ -1,0 +1,95 @@
+# Damaged and full disks
+
+## The problem
+
+The first store detected damage and did nothing about it. Reading it against Pebble's source showed:
+
+| Fault | What happened |
+|---|---|
+| One bad record in a segment | The repack failed, so the checkpoint, so every write. The value copier stopped there too. |
+| One bad record after the checkpoint | `Open` failed. |
+| A failed write or fsync of Pebble's manifest | `Logger.Fatalf`, which must not return. A failed directory fsync under a marker is a plain `panic`. |
+| A full disk at start | Pebble writes an options file as it opens, so the node did not start. |
+| A damaged manifest | Pebble takes an invalid record for the end of the file, and opens an older index. |
+| A failed compaction out of level 0 | Retried at once: Pebble's back-off by key span skips that level. |
+
+## Pebble's metadata is in memory, and one catalog file is on disk
+
+Options, of which only the last was built:
+
+1. Let `Fatalf` return, and reopen Pebble later. A failed ingestion then deletes tables that the manifest
+   may already name, and every open iterator ties the old instance down. A start on a full disk needs a
+   read-only open and a second reopen.
+2. Block the failing write and retry it. Writers then hang instead of failing.
+3. Show Pebble a file system with only its tables on disk. Each fsync of the manifest saves the whole
+   manifest, with a checksum, by write and rename.
+
+With the third, Pebble sees no metadata error, and opens without writing. A failed save leaves the index ahead
+of its catalog. That is safe while no table or log file is removed and no new segment starts, so those wait for
+`index.Sync`. A snapshot is the one run whose content is not in the log: if its save fails, reads fail until
+the save succeeds, since a power loss would take them back. A change of the index costs three fsyncs instead of two.
+
+`Ingest` is durable without Pebble's WAL only because our Pebble memtable is always empty. An ingestion that
+overlaps the memtable would go through the WAL.
+
+## Damage behind the checkpoint: repair
+
+A failed read adds its pack to a saved set of at most 1,024. So does the scrub, which reads 1 MiB a second,
+once a day, and yields to a catch-up. A pack leaves the set when a second read succeeds, so a passing error
+such as a lack of file descriptors costs no traffic.
+
+The IDs come from the record's header, or else from one pass over the index's position keys. Peers send canonical
+bytes rather than packs. That costs 41 bytes a link, but the stream is the same from every peer, resumes at any
+offset and checks itself. One request of at most 64 KiB is open at a time. The pack goes to a file of its own at its old
+log positions. Rewriting it in place was rejected: a pack need not compress to the same size again.
+
+A damaged record whose effects are still in the memtable forces a checkpoint, also on `Close`, without a repack.
+The value copier skips the pack, and after the repair copies again from there. Until then nothing is pruned
+above it and no snapshot is installed.
+
+## Damage after the checkpoint, or to the index: salvage
+
+Both cases move log files to `salvage/` and ingest every valid pack as if a peer had sent it. Blocks above a
+lost one are staged, and ordinary sync brings the lost one. The node is then recovering. That holds after a
+rebuild from an intact log too, because the record of the directory's identity was in the index.
+
+The first plan stopped there, and would have lost writes: a pruned tablet can only stage what it salvages,
+it then takes a snapshot, and a snapshot drops staged blocks. Ingesting them afterwards is wrong too, since one that
+is behind the new horizon would merge twice and bring back an old value. So the device's own unmerged blocks are
+also kept in `orphans/`, and those that a relay with the same horizon lacks are ingested again.
+
+A bad last record looks like a torn write. Each record says how much of the file was durable when it was written, and
+`Close` appends an empty one, so only the last fsync before a crash stays ambiguous. The counter that peers remember covers that.
+
+## Operating systems
+
+- A failed fsync on Linux may drop its pages, so no file is synced twice: the log starts a new segment, and the catalog a new file.
+- A POSIX lock belongs to the process, and Pebble's `vfs` tells its own locks apart by path. Two spellings of one directory
+  could be opened at once; the path is now canonical.
+- On macOS, `vfs` ends in `os.File.Sync`, which is `F_FULLFSYNC`. Windows has no directory fsync, and does not remove an open file, so
+  the removal of a segment is retried. Both are from the source only.
+- Where hard links are refused, as on Android, a backup copies the files first, and needs the space for that.
+
+## What the tests found
+
+- Failing each of 917 file operations and then losing power showed that a directory whose creation had failed at its fsync was never synced again.
+- The search for the next record first looked for one byte of the magic, and read a torn tail 726 times in one simulated start.
+- The orphan test stayed joining in 7 of 24 runs. The cause was outside it: a session that reconnected during a snapshot's installation kept a dropped target.
+- Removing the fsync of the log, the wait for the catalog, or the copier's return each fails a test.
+
+## Figures
+
+One run on a busy 32-core machine, 300,000 blocks of 200 random bytes over 95,000 keys:
+
+| Verify | Backup (98 MB) | Restore | Export (109 MB) | Import | Rebuild of the index |
+|---|---|---|---|---|---|
+| 7.8 s | 0.4 s | 0.3 s | 0.2 s | 3.0 s | 0.9 s |
+
+Verify looks up each operation in the state, which keeps its memory constant. Deleting a log file of 98,305 blocks under
+a running tablet was repaired over loopback before the Verify that found it had returned.
+
+## Limits
+
+- A destroyed block that no peer holds is lost, and this device's later writes descend from it. They stay on its disk, and no other replica can merge them.
+- Corruption of the index that is found while the node runs is reported as `storage_error`, and rebuilt at the next start.
+- The scrub covers the log. Reads, compactions and Verify cover the index.
