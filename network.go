@@ -16,9 +16,14 @@ import (
 	"github.com/norvane/dagkv/internal/syncer"
 )
 
-// rollbackCheckTimeout is how long Open gives the peers to report that this disk
-// was rolled back. Only a network that neither connects nor fails uses all of it.
-const rollbackCheckTimeout = 700 * time.Millisecond
+// Open gives the peers time to report that this disk was rolled back. How long
+// depends on how far a connection has got, so that a start without a network stays quick.
+const (
+	// unconnectedCheckTimeout is used in full only by a network that neither connects nor fails.
+	unconnectedCheckTimeout = 700 * time.Millisecond
+	connectedCheckTimeout   = 2 * time.Second
+	answeredCheckTimeout    = 5 * time.Second
+)
 
 func (n *Node) startNetwork(options Options) error {
 	restored, err := checkDirectoryIdentity(n.store, options.DataDirectory, n.credentials.Name)
@@ -58,10 +63,22 @@ func (n *Node) startNetwork(options Options) error {
 			n.replica.SetSeedsTried()
 		}
 	})
-	for start := time.Now(); n.replica.State() == syncer.StateReady && !n.replica.HasCheckedPeers() && time.Since(start) < rollbackCheckTimeout; {
-		time.Sleep(time.Millisecond)
-	}
+	n.waitForRollbackCheck()
 	return nil
+}
+
+func (n *Node) waitForRollbackCheck() {
+	for start := time.Now(); n.replica.State() == syncer.StateReady && !n.replica.HasCheckedPeers(); time.Sleep(time.Millisecond) {
+		timeout := unconnectedCheckTimeout
+		if received, sent := n.overlay.ByteCounts(); received > 0 {
+			timeout = answeredCheckTimeout
+		} else if sent > 0 {
+			timeout = connectedCheckTimeout
+		}
+		if time.Since(start) >= timeout {
+			return
+		}
+	}
 }
 
 func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {

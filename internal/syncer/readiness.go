@@ -234,7 +234,9 @@ func (r *Replica) hasReachedTargets(now time.Time) bool {
 		}
 		isReached := target.isComplete && len(target.heads) == 0
 		reachedAny = reachedAny || isReached && (target.isFromReady || !d.hasSeenReady)
-		reachedAll = reachedAll && (isReached || now.Sub(target.lastSeen) >= lostTargetTimeout)
+		// A peer that left before it named its heads gets only the time to redial.
+		absence := now.Sub(target.lastSeen)
+		reachedAll = reachedAll && (isReached || absence >= lostTargetTimeout || !target.isComplete && absence >= inboundWait)
 	}
 	if !reachedAny || !reachedAll || isInContact {
 		d.reachedAt = now
