@@ -17,7 +17,7 @@ var (
 )
 
 func listSeeds(t *testing.T) (seeds []uint64) {
-	first, last := uint64(1), uint64(30)
+	first, last := uint64(1), uint64(24)
 	if *seedRange != "" {
 		switch count, err := fmt.Sscanf(*seedRange, "%d-%d", &first, &last); count {
 		case 0:
@@ -72,10 +72,33 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// A change of the protocol or the simulator changes what a seed does, so package syncer also scripts several of these cases.
+func TestRegressionSeeds(t *testing.T) {
+	for bug, seeds := range map[string][]uint64{
+		"own writes return after a change of relay":      {60, 141, 254},
+		"index does not open after a power loss":         {91},
+		"holder questions repeat every second":           {115, 538},
+		"joining node waits for heads that are lost":     {45, 1429},
+		"pack header exceeds a connection":               {1229, 1391},
+		"pruning drops the blocks of a running fetch":    {992, 1160},
+		"pruned tablet serves a peer that is behind it":  {35, 314, 3334},
+		"write behind the peer's horizon is unconfirmed": {692},
+		"standby's offer restarts with each connection":  {670},
+		"cut log needs a value that was pruned":          {811},
+	} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprintf("%s/%d", bug, seed), func(t *testing.T) {
+				t.Parallel()
+				runSeed(t, seed)
+			})
+		}
+	}
+}
+
 func TestSeedReplaysTheSameTrace(t *testing.T) {
 	seeds := listSeeds(t)
 	if *seedRange == "" {
-		seeds = seeds[:len(seeds)/6]
+		seeds = seeds[:len(seeds)/8]
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

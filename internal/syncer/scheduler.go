@@ -79,7 +79,7 @@ type fetchState struct {
 	isOvertaken                bool
 	byteCount                  uint64
 	blockCount, duplicateCount int
-	// retryDelay doubles with each fetch in a row that brings only duplicates.
+	// retryDelay doubles with each fetch in a row that fails or brings only duplicates.
 	retryDelay time.Duration
 	// rate is the bytes per second of the last full time slice, or 0.
 	rate float64
@@ -202,7 +202,8 @@ func (s *scheduler) recordEnd(now time.Time, peer *fetchState, reason endReason)
 	case reason == endSnapshot:
 		peer.notBefore = now.Add(claimRetryDelay)
 	case reason != endDone:
-		peer.notBefore = now.Add(failureDelay)
+		peer.retryDelay = min(max(2*peer.retryDelay, failureDelay), maxRepairDelay)
+		peer.notBefore = now.Add(peer.retryDelay)
 	case peer.blockCount == 0 && peer.duplicateCount > 0:
 		// The same request would bring the same blocks.
 		peer.retryDelay = min(max(2*peer.retryDelay, emptyFetchInterval), stopTimeout)

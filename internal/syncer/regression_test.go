@@ -1,0 +1,59 @@
+package syncer
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+func TestRecoveryForgetsTheHeadsThatAPeerHasLost(t *testing.T) {
+	network := newTestNetwork(t)
+	node, peer := network.addNode("node", false), network.addNode("peer", true)
+	requireNoError(t, node.store.PutSettings(RecoveringSetting()))
+	node.close()
+	node.open()
+	node.SetSeedsTried()
+	earlierRun := node.addEnd(Peer{"peer", true})
+	earlierRun.receive(makeGreeting("peer", 2, false, block.ID{0xff})...)
+	earlierRun.receive(&Message{kind: kindHeads, ids: []block.ID{{0xff}}, flag: true})
+	if network.runFor(time.Second); node.State() != StateRecovering {
+		t.Fatalf("state = %v while a head is awaited, expected recovering", node.State())
+	}
+	earlierRun.close(errors.New("the peer loses its disk"))
+	network.connect(node, peer)
+	network.runUntil(time.Second, "the node is ready", func() bool { return node.State() == StateReady })
+}
+
+func TestPackSizeLimitCoversOutsideParents(t *testing.T) {
+	node := newTestNetwork(t).addNode("node", true)
+	ingest := func(parents []block.Hash, content *block.Block) block.Hash {
+		hash, err := new(block.Encoder).HashWithParents(content, parents)
+		requireNoError(t, err)
+		var builder pack.Builder
+		builder.Add(hash, parents, content)
+		built, err := builder.Build()
+		requireNoError(t, err)
+		_, err = node.store.Ingest(built, nil, time.Time{})
+		requireNoError(t, errors.Join(err, node.store.Sync()))
+		return hash
+	}
+	var siblings []block.Hash
+	for i := range 2000 {
+		siblings = append(siblings, ingest([]block.Hash{node.store.View().Genesis}, makeWriteBlock(fmt.Sprint(i))))
+	}
+	first := node.store.View().End
+	for i := 0; i < len(siblings); i += 100 {
+		ingest(siblings[i:i+100], makeWriteBlock("child"))
+	}
+	children := packer{source: &node.source, pending: []store.Range{{First: first, End: node.store.View().End}}}
+	built, err := children.takePack(firstPackBytes)
+	requireNoError(t, err)
+	if size := len(new(pack.StreamEncoder).AppendHeader(nil, built)) + len(built.Payload); size > 2*firstPackBytes {
+		t.Errorf("the pack takes %d bytes under a limit of %d", size, firstPackBytes)
+	}
+}
