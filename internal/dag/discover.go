@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -110,10 +112,30 @@ func (p *Plan) Answer(stored []bool) error {
 	for i, position := range p.asked {
 		if stored[i] {
 			p.markStored(position)
+			p.confirmed.Add(position)
 		} else {
 			p.absent.Add(position)
 		}
 	}
 	p.asked = p.asked[:0]
 	return nil
+}
+
+// Progress is what the discovery of an interrupted plan has learned.
+type Progress struct{ confirmed *roaring64.Bitmap }
+
+// SaveProgress returns the progress of a discovery that took many rounds, or nil. The plan must not be used again.
+func (p *Plan) SaveProgress() *Progress {
+	if p.roundCount < smallRoundCount {
+		return nil
+	}
+	return &Progress{p.confirmed}
+}
+
+// Resume starts a new plan for the same peer and log with the progress of an earlier one.
+func (p *Plan) Resume(progress *Progress) {
+	p.confirmed, p.roundCount = progress.confirmed, smallRoundCount
+	for positions := p.confirmed.Iterator(); positions.HasNext(); {
+		p.markStored(positions.Next())
+	}
 }

@@ -65,6 +65,8 @@ type Plan struct {
 	// unknownHave and unknownMissing are the blocks of the request that are not in the log yet.
 	unknownHave, unknownMissing []block.ID
 
+	// confirmed has the positions that the peer has answered "stored" for.
+	confirmed  *roaring64.Bitmap
 	asked      []uint64
 	roundCount int
 }
@@ -73,7 +75,7 @@ type Plan struct {
 func NewPlan(log Log, request Request) (*Plan, error) {
 	p := &Plan{
 		log: log, view: log.View(), exact: request.Complete, unknownHave: request.Have, unknownMissing: request.Missing,
-		stored: roaring64.New(), unvisited: roaring64.New(), absent: roaring64.New(), missing: roaring64.New(),
+		stored: roaring64.New(), unvisited: roaring64.New(), absent: roaring64.New(), missing: roaring64.New(), confirmed: roaring64.New(),
 	}
 	if p.cursor = p.view.Horizon.End; request.Pruned != nil {
 		p.cursor, p.stored = max(p.cursor, request.Pruned.floor), request.Pruned.others.Clone()
@@ -167,7 +169,12 @@ func (p *Plan) Next() (Step, error) {
 		return Step{}, err
 	}
 	if len(undecided) > 0 {
-		return p.ask(undecided, window.End)
+		// Each of many concurrent blocks needs its own question, so what is decided goes before the connection ends.
+		decided := store.Range{First: p.cursor, End: undecided[0]}
+		if p.roundCount < smallRoundCount || len(listRanges(decided, p.isLacking)) == 0 {
+			return p.ask(undecided, window.End)
+		}
+		window = decided
 	}
 	p.cursor = window.End
 	return Step{Send: listRanges(window, p.isLacking)}, nil

@@ -168,11 +168,7 @@ func runFetch(t *testing.T, g *graph, s *server, stored []bool, request dag.Requ
 			t.Fatalf("a round asks about %d blocks, limit %d", len(step.Ask), dag.MaxSampleSize)
 		}
 		if len(step.Ask) > 0 {
-			answers := make([]bool, len(step.Ask))
-			for i, id := range step.Ask {
-				answers[i] = stored[g.indexes[id]]
-			}
-			requireNoError(t, plan.Answer(answers))
+			requireNoError(t, plan.Answer(g.answer(step.Ask, stored)))
 			roundCount++
 		}
 	}
@@ -274,4 +270,51 @@ func TestFindAncestorsEqualsTheClosure(t *testing.T) {
 			t.Fatalf("FindAncestors of an unknown block = %v, expected ErrUnknownBlock", err)
 		}
 	}
+}
+
+// A connection here carries 1,500 questions, and the client ends up with more than twice as many heads.
+func TestInterruptedDiscoveryOfManyHeadsMakesProgress(t *testing.T) {
+	const questionsPerConnection = 1500
+	g := &graph{}
+	g.add(t)
+	for range 4000 {
+		g.add(t, 0)
+	}
+	s := openServer(t, rand.New(rand.NewPCG(1, 0)), g, slices.Repeat([]bool{true}, len(g.hashes)))
+	stored := g.findAncestors(0)
+	var progress *dag.Progress
+	for connectionCount := 0; slices.Contains(stored, false); connectionCount++ {
+		if connectionCount == 30 {
+			t.Fatalf("the client still lacks block %d after 30 connections", slices.Index(stored, false))
+		}
+		plan, err := dag.NewPlan(s, g.describeClient(stored, 0))
+		if requireNoError(t, err); progress != nil {
+			plan.Resume(progress)
+		}
+		for remaining := questionsPerConnection; ; {
+			step, err := plan.Next()
+			requireNoError(t, err)
+			if remaining -= len(step.Ask); step.Done || remaining < 0 {
+				break
+			}
+			for _, positions := range step.Send {
+				for _, index := range s.order[positions.First:positions.End] {
+					if stored[index] {
+						t.Fatalf("block %d is sent twice", index)
+					}
+					stored[index] = true
+				}
+			}
+			requireNoError(t, plan.Answer(g.answer(step.Ask, stored)))
+		}
+		progress = plan.SaveProgress()
+	}
+}
+
+func (g *graph) answer(ids []block.ID, stored []bool) []bool {
+	answers := make([]bool, len(ids))
+	for i, id := range ids {
+		answers[i] = stored[g.indexes[id]]
+	}
+	return answers
 }

@@ -84,6 +84,7 @@ func TestRegressionSeeds(t *testing.T) {
 		"pruned tablet serves a peer that is behind it":  {35, 314, 3334},
 		"write behind the peer's horizon is unconfirmed": {692},
 		"standby's offer restarts with each connection":  {670},
+		"discovery of many heads exceeds a connection":   {3128},
 		"cut log needs a value that was pruned":          {811},
 	} {
 		for _, seed := range seeds {

@@ -90,6 +90,7 @@ type Replica struct {
 	repair         repairClient
 	orphans        orphanState
 	unservedOffers []unservedOffer
+	discoveries    []savedDiscovery
 	// claims maps blocks to the shared fetch that is delivering them.
 	claims     map[block.ID]*Session
 	gapRecords map[block.ID]gapRecord
@@ -258,7 +259,7 @@ func (r *Replica) abortStaleSessions(view *store.View) {
 	if view.Generation <= r.generation && view.SnapshotCount <= r.snapshotCount {
 		return
 	}
-	r.generation, r.snapshotCount = view.Generation, view.SnapshotCount
+	r.generation, r.snapshotCount, r.discoveries = view.Generation, view.SnapshotCount, nil
 	for _, s := range r.sessions {
 		s.abort(errors.New("reconnecting after a snapshot or a failed fsync"))
 	}

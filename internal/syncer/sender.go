@@ -152,6 +152,7 @@ func (d *sender) advancePlan(now time.Time, state sendState) (err error) {
 		if d.plan, err = dag.NewPlan(d.session.replica.store, d.request.Request); err != nil {
 			return err
 		}
+		d.session.resumeDiscovery(d.plan)
 		d.cursor, d.lastWorking = 0, now
 	}
 	step, err := d.plan.Next()

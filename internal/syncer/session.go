@@ -111,6 +111,7 @@ func (s *Session) Close(now time.Time) {
 	if s.send.flow.window != initialWindowBytes {
 		r.lastWindow.peerName, r.lastWindow.size = s.peer.Name, s.send.flow.window
 	}
+	s.saveDiscovery()
 	s.failed = true
 	s.saveOffer(now)
 	r.releaseClaims(s)
