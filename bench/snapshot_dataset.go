@@ -76,6 +76,9 @@ func (h *longHistory) seedWithTablets(ctx context.Context) (err error) {
 		stage := &h.absences[index]
 		stages[h.spec.WriteCount-stage.MissedCount] = func() error {
 			h.build.env.logf("seeded %d writes", h.spec.WriteCount-stage.MissedCount)
+			if err := h.finishCompactions(ctx, dataDirectory); err != nil {
+				return err
+			}
 			stage.RelayLogBytes = measureDirectory(filepath.Join(dataDirectory, "log"))
 			if stage.RelayIndexBytes = measureDirectory(dataDirectory) - stage.RelayLogBytes; stage.MissedCount == 0 {
 				return nil
@@ -87,6 +90,17 @@ func (h *longHistory) seedWithTablets(ctx context.Context) (err error) {
 	group.Go(func() error { h.measureFloors(); return nil })
 	h.summary, err = history.SeedInStages(ctx, dataDirectory, h.spec, stages)
 	return errors.Join(err, group.Wait())
+}
+
+// finishCompactions runs a relay on the history until it is idle. Seeding defers
+// work that would inflate the disk figures, and that every benchmark's relay would repeat.
+func (h *longHistory) finishCompactions(ctx context.Context, dataDirectory string) error {
+	relay, err := h.startRelayIn(ctx, dataDirectory, nil)
+	if err != nil {
+		return err
+	}
+	relay.client.Close()
+	return errors.Join(relay.Process().WaitUntilIdle(ctx), relay.Stop())
 }
 
 // saveTablet catches a tablet up with the history so far, and keeps its directory in the cache.

@@ -10,9 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"time"
 
-	"github.com/norvane/dagkv/internal/fleet/network"
 	"github.com/norvane/dagkv/internal/fleet/record"
 	"github.com/norvane/dagkv/internal/fleet/scenario"
 	"github.com/norvane/dagkv/internal/nodeprocess"
@@ -28,7 +26,7 @@ const (
 	seedNodeName             = "seed"
 )
 
-// minKeysWithDeferredWork spares small datasets the seconds of waitUntilIdle.
+// minKeysWithDeferredWork spares small datasets the seconds of WaitUntilIdle.
 const minKeysWithDeferredWork = 10_000
 
 // manifest describes the seed directory. It is written last, so it marks a complete one.
@@ -120,7 +118,7 @@ func createSeed(ctx context.Context, s *scenario.Scenario, binary, directory str
 		return fmt.Errorf("import the initial dataset: %w", err)
 	}
 	if s.DatasetKeys >= minKeysWithDeferredWork {
-		if err := waitUntilIdle(ctx, seed.Process()); err != nil {
+		if err := seed.Process().WaitUntilIdle(ctx); err != nil {
 			return err
 		}
 	}
@@ -133,19 +131,6 @@ func createSeed(ctx context.Context, s *scenario.Scenario, binary, directory str
 		return err
 	}
 	return os.WriteFile(filepath.Join(directory, manifestFileName), content, 0o600)
-}
-
-// waitUntilIdle waits for the deferred work after an import, which every clone would otherwise repeat.
-func waitUntilIdle(ctx context.Context, process *nodeprocess.Process) error {
-	const interval, maxIdleCPUTime = 2 * time.Second, 20 * time.Millisecond
-	for previous := time.Duration(0); network.Sleep(ctx, interval); {
-		usage, err := process.ReadUsage()
-		if err != nil || usage.CPUTime-previous <= maxIdleCPUTime {
-			return err
-		}
-		previous = usage.CPUTime
-	}
-	return ctx.Err()
 }
 
 // importKeys imports keyCount work orders from firstKeyIndex on, batchSize per block.
