@@ -214,7 +214,8 @@ func (s *Store) setValueEnd(position uint64) {
 
 // seekValue steps before it seeks: the version is usually next, and a seek visits every level.
 func (c *Scanner) seekValue(version block.Version) bool {
-	const maxSteps = 8
+	// With dozens of uncompacted runs, a seek costs more than this many steps.
+	const maxSteps = 64
 	c.valueKey = appendVersionKey(c.valueKey[:0], prefixValue, c.key, version)
 	for range maxSteps {
 		if !c.values.Valid() {
