@@ -1,6 +1,8 @@
 package dagkv
 
 import (
+	"bufio"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -49,14 +51,18 @@ func (w cancellableWriter) Write(data []byte) (int, error) {
 	return w.output.Write(data)
 }
 
-// Restore unpacks a backup into dataDirectory, which must be absent or empty
+// Restore unpacks a backup, which may be gzipped, into dataDirectory, which must be absent or empty
 // (else ErrDirectoryNotEmpty). A truncated or altered archive gives ErrInvalid and leaves
 // the directory empty. The result opens as recovering, under any device's credentials.
 func Restore(dataDirectory string, archive io.Reader) error {
 	if dataDirectory == "" {
 		return fmt.Errorf("%w: dataDirectory is empty", ErrInvalid)
 	}
-	err := store.Restore(fileutil.Disk, dataDirectory, archive)
+	archive, err := decompressArchive(archive)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	err = store.Restore(fileutil.Disk, dataDirectory, archive)
 	switch {
 	case errors.Is(err, store.ErrNotEmpty):
 		return fmt.Errorf("%w: %s", ErrDirectoryNotEmpty, dataDirectory)
@@ -65,4 +71,13 @@ func Restore(dataDirectory string, archive io.Reader) error {
 	default:
 		return err
 	}
+}
+
+func decompressArchive(archive io.Reader) (io.Reader, error) {
+	const gzipMagic = "\x1f\x8b"
+	buffered := bufio.NewReader(archive)
+	if prefix, _ := buffered.Peek(len(gzipMagic)); string(prefix) != gzipMagic {
+		return buffered, nil // The next read repeats a failure.
+	}
+	return gzip.NewReader(buffered)
 }

@@ -3,6 +3,7 @@ package dagkv_test
 import (
 	"archive/tar"
 	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
 	"os"
@@ -106,4 +107,17 @@ func TestRestoreRejectsInvalidArchives(t *testing.T) {
 		t.Fatalf("Restore over a replica = %v, expected ErrDirectoryNotEmpty", err)
 	}
 	requireVerified(t, relay)
+}
+
+func TestRestoreReadsGzip(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	putValue(t, relay, "key", "value")
+	var archive bytes.Buffer
+	compressor := gzip.NewWriter(&archive)
+	requireNoError(t, errors.Join(relay.Backup(t.Context(), compressor), compressor.Close()))
+	fleet.restore("tablet", archive.Bytes())
+	if report := requireVerified(t, fleet.open("tablet", identity.RoleTablet)); report.CheckedKeys != 1 {
+		t.Fatalf("the restored node has %d keys, expected 1", report.CheckedKeys)
+	}
 }

@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	identityFileName = "IDENTITY"
-	identitySetting  = "identity"
+	identitySetting = "identity"
 	// partialDirectoryName holds the blocks and the snapshot that have partly arrived.
 	partialDirectoryName = "partial"
 )
@@ -24,11 +23,14 @@ const (
 // listForeignEntries returns the entries of directory, unless it is absent or already a replica.
 func listForeignEntries(directory string) ([]string, error) {
 	names, err := fileutil.Disk.List(directory)
-	if errors.Is(err, fs.ErrNotExist) || slices.Contains(names, store.FormatFileName) || slices.Contains(names, identityFileName) {
+	if errors.Is(err, fs.ErrNotExist) || slices.Contains(names, store.FormatFileName) || slices.Contains(names, fileutil.IdentityFileName) {
 		return nil, nil
 	}
+	if err != nil {
+		return nil, fmt.Errorf("list the data directory: %w", err)
+	}
 	slices.Sort(names)
-	return names, err
+	return names, nil
 }
 
 // checkNewDirectory refuses a directory that holds other files than credentialsFile and those of an interrupted start.
@@ -65,7 +67,7 @@ func claimSubdirectories(directory string) error {
 // another device's. The store records the device name and a file identity that
 // copying does not preserve, so a restore is detected without any peer.
 func checkDirectoryIdentity(replicaStore *store.Store, directory, deviceName string) (restored bool, err error) {
-	path := filepath.Join(directory, identityFileName)
+	path := filepath.Join(directory, fileutil.IdentityFileName)
 	if _, err = os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		err = fileutil.WriteFile(fileutil.Disk, path, nil)
 	}

@@ -45,6 +45,8 @@ type Client struct {
 	HTTPClient *http.Client
 
 	baseURL, token string
+	// directoryID is set by NewFromDirectory.
+	directoryID string
 }
 
 // New returns a client of the API at address, which is host:port or a URL.
@@ -93,13 +95,17 @@ func ReadEndpoint(dataDirectory string) (Endpoint, error) {
 	return endpoint, nil
 }
 
-// NewFromDirectory returns a client of the node that runs in dataDirectory.
+// NewFromDirectory returns a client of the node that runs in dataDirectory. Any other node refuses its calls.
 func NewFromDirectory(dataDirectory string) (*Client, error) {
 	endpoint, err := ReadEndpoint(dataDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return New(endpoint.APIAddress, endpoint.Token), nil
+	c := New(endpoint.APIAddress, endpoint.Token)
+	if c.directoryID, err = protocol.ReadDirectoryID(dataDirectory); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 // Close releases idle connections.
@@ -171,6 +177,9 @@ func (c *Client) send(ctx context.Context, call call) (*http.Response, error) {
 		request.Header = call.header
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
+	if c.directoryID != "" {
+		request.Header.Set(protocol.DirectoryHeader, c.directoryID)
+	}
 	return c.HTTPClient.Do(request)
 }
 

@@ -10,6 +10,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/norvane/dagkv"
@@ -24,12 +26,16 @@ type Options struct {
 	DisableDiscovery bool
 	DisableMDNS      bool
 	ForceReady       bool
+	RetentionBytes   int64
+	// MemoryLimitBytes is the soft limit of the Go runtime, unless it is 0. An app cannot set GOMEMLIMIT.
+	MemoryLimitBytes int64
 	peers            []string
 }
 
-// NewOptions returns the default options for a data directory and a credentials file.
+// NewOptions returns the options with which "dagkv serve" runs a tablet. It listens on
+// a free port, so that the tablets of a site without a relay can sync with each other.
 func NewOptions(dataDirectory, credentialsFile string) *Options {
-	return &Options{DataDirectory: dataDirectory, CredentialsFile: credentialsFile}
+	return &Options{DataDirectory: dataDirectory, CredentialsFile: credentialsFile, ListenAddress: ":0", MemoryLimitBytes: dagkv.TabletMemoryLimitBytes}
 }
 
 // AddPeer adds a seed address as host:port.
@@ -45,15 +51,28 @@ func Open(options *Options) (*Node, error) {
 	if options == nil {
 		return nil, prefixErrorCode(fmt.Errorf("%w: options is null", dagkv.ErrInvalid))
 	}
+	if options.MemoryLimitBytes > 0 {
+		debug.SetMemoryLimit(options.MemoryLimitBytes)
+	}
 	node, err := dagkv.Open(dagkv.Options{
 		DataDirectory: options.DataDirectory, CredentialsFile: options.CredentialsFile,
-		ListenAddress: options.ListenAddress, Peers: options.peers,
+		ListenAddress: options.ListenAddress, Peers: options.peers, RetentionBytes: options.RetentionBytes,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, ForceReady: options.ForceReady,
 	})
 	if err != nil {
 		return nil, prefixErrorCode(err)
 	}
 	return &Node{node: node}, nil
+}
+
+// Restore seeds an empty data directory from the file that "dagkv backup" wrote on any device of the fleet.
+func Restore(dataDirectory, backupFile string) error {
+	archive, err := os.Open(backupFile)
+	if err != nil {
+		return prefixErrorCode(fmt.Errorf("%w: %w", dagkv.ErrInvalid, err))
+	}
+	defer archive.Close()
+	return prefixErrorCode(dagkv.Restore(dataDirectory, archive))
 }
 
 // Close stops syncing, ends all subscriptions and releases the data directory.

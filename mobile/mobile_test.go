@@ -1,8 +1,12 @@
 package mobile
 
 import (
+	"errors"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"testing"
 
@@ -29,7 +33,7 @@ func expectErrorCode(t *testing.T, err error, code string) {
 func openNode(t *testing.T, createDataset bool) *Node {
 	t.Helper()
 	options := NewOptions(t.TempDir(), identitytest.NewFleet(t).Enroll(t, "tablet", identity.RoleTablet))
-	options.DisableDiscovery, options.DisableMDNS = true, true
+	options.ListenAddress, options.DisableDiscovery, options.DisableMDNS = "", true, true
 	if createDataset {
 		if err := dagkv.Init(options.DataDirectory, options.CredentialsFile); err != nil {
 			t.Fatal(err)
@@ -118,5 +122,38 @@ func TestJoiningNodeReportsNotReady(t *testing.T) {
 	expectErrorCode(t, node.WaitUntilReady(1), "timeout")
 	if status := mustSucceed(node.GetStatusJSON()); !strings.Contains(status, `"state":"joining"`) {
 		t.Fatalf("status = %s, expected the state joining", status)
+	}
+}
+
+func TestSeededTabletSyncsWithRelay(t *testing.T) {
+	fleet, backupFile := identitytest.NewFleet(t), filepath.Join(t.TempDir(), "backup.tar")
+	relayOptions := dagkv.Options{
+		DataDirectory: t.TempDir(), CredentialsFile: fleet.Enroll(t, "relay", identity.RoleRelay),
+		ListenAddress: "127.0.0.1:0", DisableDiscovery: true, DisableMDNS: true,
+	}
+	if err := dagkv.Init(relayOptions.DataDirectory, relayOptions.CredentialsFile); err != nil {
+		t.Fatal(err)
+	}
+	relay := mustSucceed(dagkv.Open(relayOptions))
+	t.Cleanup(func() { _ = relay.Close() })
+	mustSucceed(relay.Put(t.Context(), "seeded", []byte("value")))
+	options := NewOptions(t.TempDir(), fleet.Enroll(t, "tablet", identity.RoleTablet))
+	options.ListenAddress, options.DisableDiscovery, options.DisableMDNS = "", true, true
+	options.AddPeer(relay.Address())
+	archive := mustSucceed(os.Create(backupFile))
+	if err := errors.Join(relay.Backup(t.Context(), archive), archive.Close(), Restore(options.DataDirectory, backupFile)); err != nil {
+		t.Fatal(err)
+	}
+	tablet := mustSucceed(Open(options))
+	t.Cleanup(func() { _ = tablet.Close() })
+	const timeoutMilliseconds = 120_000
+	if err := errors.Join(tablet.WaitUntilReady(timeoutMilliseconds), tablet.WaitForRelay(mustSucceed(tablet.Put("new", nil)).Block, timeoutMilliseconds)); err != nil {
+		t.Fatal(err)
+	}
+	if !mustSucceed(tablet.Get("seeded")).Exists || tablet.node.Status().Counters.BlocksReceived != 0 {
+		t.Errorf("status = %+v, expected the seeded key without a received block", tablet.node.Status())
+	}
+	if limit := debug.SetMemoryLimit(-1); limit != dagkv.TabletMemoryLimitBytes {
+		t.Errorf("the memory limit is %d, expected %d", limit, dagkv.TabletMemoryLimitBytes)
 	}
 }

@@ -27,8 +27,6 @@ const (
 	defaultRelayListenAddress = ":7420"
 	// defaultTabletListenAddress takes any port, because peers learn a tablet's address by discovery.
 	defaultTabletListenAddress = ":0"
-	// tabletMemoryLimitBytes is the soft limit of the Go runtime. With the binary's pages, it keeps a tablet under 96 MiB.
-	tabletMemoryLimitBytes = 64 << 20
 )
 
 type serveFlags struct {
@@ -89,7 +87,7 @@ func runNode(ctx context.Context, flags serveFlags, hasListenAddress bool) error
 	if credentials.Role == identity.RoleTablet {
 		defaultListenAddress = defaultTabletListenAddress
 		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(tabletMemoryLimitBytes)
+			debug.SetMemoryLimit(dagkv.TabletMemoryLimitBytes)
 		}
 	}
 	if !hasListenAddress {
@@ -156,6 +154,9 @@ func newLogger(levelName, format string) (*slog.Logger, error) {
 // serveAPI runs while node holds the lock of dataDirectory, so no other process writes the files there.
 func serveAPI(ctx context.Context, node *dagkv.Node, listener net.Listener, dataDirectory string, options httpapi.Options) (err error) {
 	if options.Token, err = loadOrCreateToken(dataDirectory); err != nil {
+		return err
+	}
+	if options.DirectoryID, err = protocol.ReadDirectoryID(dataDirectory); err != nil {
 		return err
 	}
 	server, err := httpapi.NewServer(node, options)

@@ -12,6 +12,9 @@ import (
 // Disk is the operating system's file system. Unlike vfs.Default, it gives new files mode 0600.
 var Disk vfs.FS = privateFS{vfs.Default}
 
+// IdentityFileName is an empty file in a data directory, whose ReadIdentity tells that directory from its copies.
+const IdentityFileName = "IDENTITY"
+
 type privateFS struct{ vfs.FS }
 
 func (p privateFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -118,6 +118,10 @@ func (s *Server) dispatch(x *exchange, matched *route) error {
 		return protocol.Errorf(protocol.ErrUnauthorized,
 			`missing or incorrect token: send "Authorization: Bearer TOKEN", or open the status page URL that "dagkv status" prints`)
 	}
+	if expected := x.request.Header.Get(protocol.DirectoryHeader); expected != "" && expected != s.directoryID {
+		return protocol.Errorf(dagkv.ErrInvalid, "no node is running in that data directory: its %s leads to %q, which runs in another one",
+			protocol.EndpointFile, s.node.Status().Name)
+	}
 	if matched == &unknownRoute {
 		return protocol.Errorf(protocol.ErrUnknownPath, "no endpoint has the path %.80q", x.request.URL.Path)
 	}

@@ -54,6 +54,8 @@ var (
 type Options struct {
 	// Token authorizes requests. It must not be empty.
 	Token string
+	// DirectoryID is what protocol.DirectoryHeader must be, in a request that has it.
+	DirectoryID string
 	// FaultInjection enables PUT /debug/faults.
 	FaultInjection bool
 	// Logger receives failures of the server. Nil discards them.
@@ -62,10 +64,11 @@ type Options struct {
 
 // Server is the http.Handler of one node.
 type Server struct {
-	node   *dagkv.Node
-	logger *slog.Logger
-	routes []route
-	limits limits
+	node        *dagkv.Node
+	logger      *slog.Logger
+	routes      []route
+	limits      limits
+	directoryID string
 
 	// Tokens are compared by digest, so that the time reveals neither content nor length.
 	tokenDigest, viewTokenDigest [sha256.Size]byte
@@ -87,6 +90,7 @@ func NewServer(node *dagkv.Node, options Options) (*Server, error) {
 	}
 	server := &Server{
 		node:            node,
+		directoryID:     options.DirectoryID,
 		logger:          options.Logger,
 		limits:          tabletLimits,
 		tokenDigest:     sha256.Sum256([]byte(options.Token)),

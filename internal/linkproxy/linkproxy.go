@@ -65,8 +65,10 @@ type Proxy struct {
 	cancel    context.CancelFunc
 	waitGroup sync.WaitGroup
 
+	// target is where the connections of the listener go.
+	target string
+
 	mutex             sync.Mutex
-	target            string
 	connections       map[*connection]struct{}
 	blackholedTargets map[string]bool
 }
@@ -132,13 +134,6 @@ func (p *Proxy) UpdateSettings(update func(*Settings)) {
 	close(previous.replaced)
 }
 
-// SetTarget sends new connections to targetAddress.
-func (p *Proxy) SetTarget(targetAddress string) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.target = targetAddress
-}
-
 // Cut resets all open connections. Bytes in flight are lost.
 func (p *Proxy) Cut() {
 	p.mutex.Lock()
@@ -175,10 +170,7 @@ func (p *Proxy) acceptConnections() {
 			sleepUntil(p.ctx, time.Now().Add(acceptRetryInterval))
 			continue
 		}
-		p.mutex.Lock()
-		target := p.target
-		p.mutex.Unlock()
-		p.waitGroup.Go(func() { p.Forward(client.(*net.TCPConn), target) })
+		p.waitGroup.Go(func() { p.Forward(client.(*net.TCPConn), p.target) })
 	}
 }
 
