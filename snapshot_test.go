@@ -115,3 +115,23 @@ func TestOldOfflineWriteReachesPrunedTablet(t *testing.T) {
 	requireNoError(t, errors.Join(away.Close(), tablet.Close()))
 	requireSameState(t, relay, fleet.open("tablet", identity.RoleTablet))
 }
+
+func TestCutOffRelayServesBlocksInsteadOfASnapshot(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes = 100 << 10 }
+	relay := fleet.openReady("relay-1", identity.RoleRelay)
+	second := fleet.openReady("relay-2", identity.RoleRelay, relay)
+	requireNoError(t, relay.WaitForBlock(newTestContext(t), putValue(t, second, "key", "1").Block))
+	waitUntil(t, "the second relay has announced its write", func() bool {
+		peers := relay.Status().Peers
+		return len(peers) == 1 && peers[0].LagBlocks == 0
+	})
+	requireNoError(t, errors.Join(second.Close(), relay.Close()))
+
+	relay = fleet.open("relay-1", identity.RoleRelay)
+	overwriteKeys(t, relay, 1, 100, 5000)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	if requireSameState(t, relay, tablet); tablet.Status().PrunedBlocks != 0 {
+		t.Fatal("the tablet took a snapshot of history that only one relay holds")
+	}
+}

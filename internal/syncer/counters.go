@@ -12,7 +12,9 @@ import (
 
 const (
 	counterSettingPrefix = "counter/"
-	counterSaveInterval  = 5 * time.Second
+	// anyRelay, which is not a valid device name, has the counter of the relay that announced last.
+	anyRelay            = ""
+	counterSaveInterval = 5 * time.Second
 )
 
 // deviceCounter is a device's count of merged blocks, which only a restore lowers, in one run of its process.

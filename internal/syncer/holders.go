@@ -66,3 +66,8 @@ func (r *Replica) isRetained(id block.ID) bool {
 	_, merged, _ := r.store.FindPosition(id)
 	return merged && r.store.View().Horizon.End == 0
 }
+
+// isCutOff reports whether this relay belongs to a fleet with other relays, and reaches none. Its newest blocks may then be on its disk alone.
+func (r *Replica) isCutOff() bool {
+	return !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay }) && r.counters.load(r.store, anyRelay).end > 0
+}

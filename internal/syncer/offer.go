@@ -51,6 +51,9 @@ func (s *Session) handleAnnouncement(now time.Time, a announcement) (isFirst boo
 	s.offer.hasAnnouncement, s.offer.latest = true, a
 	if a.state == StateReady {
 		s.replica.counters.remember(s.peer.Name, deviceCounter{s.hello.runID, a.end})
+		if s.peer.IsRelay && s.replica.config.IsRelay {
+			s.replica.counters.remember(anyRelay, deviceCounter{s.hello.runID, a.end})
+		}
 	}
 	s.requestTarget(now)
 	if isFirst {
