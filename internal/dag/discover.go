@@ -61,7 +61,10 @@ func (p *Plan) ask(undecided []uint64, windowEnd uint64) (Step, error) {
 		size = MaxSampleSize
 	}
 	sample := undecided
-	if len(undecided) > size {
+	if p.roundCount > smallRoundCount && p.roundCount%2 == 0 {
+		// A long discovery means concurrent blocks, which settle nothing else. Only the oldest can be sent next.
+		sample = undecided[:min(len(undecided), size)]
+	} else if len(undecided) > size {
 		sample = slices.Clone(undecided[:size/3])
 		for i := range size / 6 {
 			sample = append(sample, undecided[len(undecided)-1-i*len(undecided)/(size/6)])

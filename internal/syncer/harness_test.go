@@ -47,8 +47,10 @@ type testEnd struct {
 	sentKinds [kindCount]int
 	// bytesPerStep, if not 0, limits the delivery. A negative one stalls it.
 	bytesPerStep, credit int
-	err                  error
-	isClosed             bool
+	// remainingBytes, if not 0, is how much more this end delivers before the connection is cut.
+	remainingBytes int
+	err            error
+	isClosed       bool
 }
 
 func newTestNetwork(t testing.TB) *testNetwork {
@@ -161,6 +163,11 @@ func (e *testEnd) step() {
 		e.close(e.err)
 	}
 	for e.credit = min(e.credit, 0) + e.bytesPerStep; e.peer != nil && len(e.sent) > 0 && (e.bytesPerStep == 0 || e.credit > 0); e.sent = e.sent[1:] {
+		if e.remainingBytes > 0 {
+			if e.remainingBytes -= len(e.sent[0]); e.remainingBytes <= 0 {
+				e.close(errors.New("cut"))
+			}
+		}
 		e.peer.receiveFrame(e.sent[0])
 		e.credit -= len(e.sent[0])
 	}

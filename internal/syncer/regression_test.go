@@ -29,26 +29,29 @@ func TestRecoveryForgetsTheHeadsThatAPeerHasLost(t *testing.T) {
 	network.runUntil(time.Second, "the node is ready", func() bool { return node.State() == StateReady })
 }
 
+// ingest commits a block of another writer.
+func (n *testNode) ingest(parents []block.Hash, content *block.Block) block.Hash {
+	t := n.network.t
+	hash, err := new(block.Encoder).HashWithParents(content, parents)
+	requireNoError(t, err)
+	var builder pack.Builder
+	builder.Add(hash, parents, content)
+	built, err := builder.Build()
+	requireNoError(t, err)
+	_, err = n.store.Ingest(built, nil, time.Time{})
+	requireNoError(t, errors.Join(err, n.store.Sync()))
+	return hash
+}
+
 func TestPackSizeLimitCoversOutsideParents(t *testing.T) {
 	node := newTestNetwork(t).addNode("node", true)
-	ingest := func(parents []block.Hash, content *block.Block) block.Hash {
-		hash, err := new(block.Encoder).HashWithParents(content, parents)
-		requireNoError(t, err)
-		var builder pack.Builder
-		builder.Add(hash, parents, content)
-		built, err := builder.Build()
-		requireNoError(t, err)
-		_, err = node.store.Ingest(built, nil, time.Time{})
-		requireNoError(t, errors.Join(err, node.store.Sync()))
-		return hash
-	}
 	var siblings []block.Hash
 	for i := range 2000 {
-		siblings = append(siblings, ingest([]block.Hash{node.store.View().Genesis}, makeWriteBlock(fmt.Sprint(i))))
+		siblings = append(siblings, node.ingest([]block.Hash{node.store.View().Genesis}, makeWriteBlock(fmt.Sprint(i))))
 	}
 	first := node.store.View().End
 	for i := 0; i < len(siblings); i += 100 {
-		ingest(siblings[i:i+100], makeWriteBlock("child"))
+		node.ingest(siblings[i:i+100], makeWriteBlock("child"))
 	}
 	children := packer{source: &node.source, pending: []store.Range{{First: first, End: node.store.View().End}}}
 	built, err := children.takePack(firstPackBytes)
@@ -56,4 +59,24 @@ func TestPackSizeLimitCoversOutsideParents(t *testing.T) {
 	if size := len(new(pack.StreamEncoder).AppendHeader(nil, built)) + len(built.Payload); size > 2*firstPackBytes {
 		t.Errorf("the pack takes %d bytes under a limit of %d", size, firstPackBytes)
 	}
+}
+
+func TestThousandsOfHeadsCrossShortConnections(t *testing.T) {
+	const headCount, connectionBytes = 4000, 50_000
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	for i := range headCount {
+		relay.ingest([]block.Hash{relay.store.View().Genesis}, makeWriteBlock(fmt.Sprint(i)))
+	}
+	tablet.write("own", 1)
+	for connectionCount := 0; tablet.store.View().End < headCount+2; connectionCount++ {
+		if connectionCount == 40 {
+			t.Fatalf("the tablet has %d of %d blocks after 40 connections", tablet.store.View().End, headCount+2)
+		}
+		end := network.connect(tablet, relay)
+		end.remainingBytes, end.peer.remainingBytes = connectionBytes/2, connectionBytes/2
+		network.runFor(time.Second)
+		end.close(errors.New("cut"))
+	}
+	requireNoDuplicates(t, tablet, headCount)
 }
