@@ -2,7 +2,6 @@ package dagkv_test
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,10 +26,11 @@ func TestRevokedDeviceIsCutOffAndItsEarlierWritesStay(t *testing.T) {
 	}
 	requireNoError(t, first.AddRevocation(fleet.authority.Revoke(t, "stolen")))
 	waitUntil(t, "the revoked tablet reports its rejection", func() bool {
-		return slices.ContainsFunc(stolen.Status().Peers, func(peer dagkv.PeerStatus) bool { return strings.Contains(peer.LastError, "is revoked") })
+		health := stolen.Status().Health
+		return strings.Contains(health.Message, "is revoked") && strings.Contains(health.Action, "credentials")
 	})
-	if status := stolen.Status(); !strings.Contains(status.Health.Action, "credentials") || !status.CertificateExpiryTime.Equal(stolen.CertificateExpiryTime()) {
-		t.Errorf("status = %+v, expected an action about the credentials, and their expiry time", status)
+	if expiryTime := stolen.Status().CertificateExpiryTime; !expiryTime.Equal(stolen.CertificateExpiryTime()) {
+		t.Errorf("the status has the expiry time %v, expected %v", expiryTime, stolen.CertificateExpiryTime())
 	}
 	putValue(t, stolen, "after", "value")
 	fleet.restore("restored", takeBackup(t, first))

@@ -63,7 +63,8 @@ func (n *Node) describePeers(sessions []syncer.PeerStatus) []PeerStatus {
 	peers := []PeerStatus{}
 	for _, session := range sessions {
 		value, _ := n.links.Load(session.Name)
-		if link, found := value.(*overlay.Link); found {
+		// Before the first announcement the lag is unknown, and a TLS 1.3 client does not even know whether it is refused.
+		if link, found := value.(*overlay.Link); found && session.HasAnnounced {
 			peer := describePeer(session, link)
 			peer.Connected, peer.Relation = true, session.Relation.String()
 			peers = append(peers, peer)

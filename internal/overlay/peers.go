@@ -62,7 +62,7 @@ func (o *Overlay) planPeerLinks(links linkSet, now time.Time) {
 		return
 	}
 
-	pendingCount := o.countPromisingDials(now, isPeer)
+	pendingCount := o.countPendingDials(now, isPeer)
 	needsLink := countMatching(links.tablets, (*Link).Outbound)+pendingCount < outboundPeerTarget &&
 		len(links.tablets)+pendingCount < sufficientDegree
 	if !needsLink && (len(links.tablets) > sufficientDegree || now.Before(state.nextRandomEdgeTime)) {

@@ -94,7 +94,7 @@ func (o *Overlay) dialRelays(linkCount, missingCount int, now time.Time) {
 	o.dialMatching(now, func(entry *addressEntry) bool {
 		return entry.isRelay() && entry.keep || entry.seed && linkCount == 0 && (entry.isRelay() || entry.role == "")
 	})
-	if o.countPromisingDials(now, (*addressEntry).isRelay) >= missingCount {
+	if o.countPendingDials(now, (*addressEntry).isRelay) >= missingCount {
 		return
 	}
 	interval := relayDialInterval
@@ -110,8 +110,8 @@ func (o *Overlay) dialRelays(linkCount, missingCount int, now time.Time) {
 	}
 }
 
-// countPromisingDials counts recent dials, not yet confirmed, of matching addresses that were not failing.
-func (o *Overlay) countPromisingDials(now time.Time, match func(*addressEntry) bool) int {
+// countPendingDials counts recent dials, not yet confirmed, of matching addresses that were not failing.
+func (o *Overlay) countPendingDials(now time.Time, match func(*addressEntry) bool) int {
 	count := 0
 	for _, entry := range o.book.entries {
 		link := o.links[entry.name]

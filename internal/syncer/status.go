@@ -29,9 +29,11 @@ type Status struct {
 // PeerStatus describes one session.
 type PeerStatus struct {
 	Peer
-	Relation    Relation
-	RoundTrip   time.Duration
-	LastContact time.Time
+	// HasAnnounced is false until the peer has accepted the session and told its heads.
+	HasAnnounced bool
+	Relation     Relation
+	RoundTrip    time.Duration
+	LastContact  time.Time
 	// LagBlocks is how many fewer blocks the peer had merged than this node, at its last announcement.
 	LagBlocks          uint64
 	UnreplicatedBlocks uint64
@@ -71,7 +73,7 @@ func (r *Replica) Status(maxMissing int) Status {
 func (s *Session) describePeer(end uint64) PeerStatus {
 	announced := &s.offer.latest
 	return PeerStatus{
-		Peer: s.peer, Relation: s.fetch.relation, RoundTrip: s.keepalive.roundTrip, LastContact: s.getLastReceived(),
+		Peer: s.peer, HasAnnounced: s.offer.hasAnnouncement, Relation: s.fetch.relation, RoundTrip: s.keepalive.roundTrip, LastContact: s.getLastReceived(),
 		LagBlocks: end - min(announced.end, end), UnreplicatedBlocks: announced.unreplicatedBlocks,
 	}
 }

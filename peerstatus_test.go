@@ -1,0 +1,59 @@
+package dagkv_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/overlay"
+)
+
+func TestDisconnectedPeerKeepsItsLastContact(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	middle := fleet.openReady("middle", identity.RoleRelay, relay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, middle)
+	closeTime := time.Now()
+	requireNoError(t, middle.Close())
+	for _, node := range []*dagkv.Node{relay, tablet} {
+		var status dagkv.Status
+		waitUntil(t, "the peer is listed as disconnected", func() bool {
+			status = node.Status()
+			return len(status.Peers) == 1 && !status.Peers[0].Connected
+		})
+		if health := dagkv.DeriveHealth(status, closeTime); health.Code != dagkv.HealthReconnecting {
+			t.Errorf("right after the drop, %s has %+v, expected reconnecting", status.Name, health)
+		}
+	}
+}
+
+func TestNodeIsNotCurrentBeforeAnAnnouncement(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	credentials, err := identity.LoadCredentials(fleet.authority.Enroll(t, "silent", identity.RoleRelay))
+	requireNoError(t, err)
+	received := make(chan error, 1)
+	silent, err := overlay.Start(overlay.Config{
+		Credentials: credentials, StateDirectory: t.TempDir(), Seeds: []string{relay.Address()}, DisableDiscovery: true,
+		Serve: func(ctx context.Context, link *overlay.Link) error {
+			_, err := link.Receive()
+			select {
+			case received <- err:
+			default:
+			}
+			<-ctx.Done()
+			return err
+		},
+	})
+	requireNoError(t, err)
+	err = <-received
+	status := relay.Status()
+	requireNoError(t, errors.Join(err, silent.Close()))
+	if status.Health.Code == dagkv.HealthCurrent || slices.ContainsFunc(status.Peers, func(peer dagkv.PeerStatus) bool { return peer.Connected }) {
+		t.Errorf("status = %+v, expected no connected peer", status)
+	}
+}
