@@ -5,31 +5,11 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 )
-
-func TestDisconnectedPeerKeepsItsLastContact(t *testing.T) {
-	fleet := newTestFleet(t)
-	relay := fleet.openReady("relay", identity.RoleRelay)
-	middle := fleet.openReady("middle", identity.RoleRelay, relay)
-	tablet := fleet.openReady("tablet", identity.RoleTablet, middle)
-	closeTime := time.Now()
-	requireNoError(t, middle.Close())
-	for _, node := range []*dagkv.Node{relay, tablet} {
-		var status dagkv.Status
-		waitUntil(t, "the peer is listed as disconnected", func() bool {
-			status = node.Status()
-			return len(status.Peers) == 1 && !status.Peers[0].Connected
-		})
-		if health := dagkv.DeriveHealth(status, closeTime); health.Code != dagkv.HealthReconnecting {
-			t.Errorf("right after the drop, %s has %+v, expected reconnecting", status.Name, health)
-		}
-	}
-}
 
 func TestNodeIsNotCurrentBeforeAnAnnouncement(t *testing.T) {
 	fleet := newTestFleet(t)

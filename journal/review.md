@@ -1,0 +1,41 @@
+# Review by a newcomer
+
+A model that had written none of the code used the binary and the packages from the README and docs/ alone, and then read
+the code against the source of what it relies on.
+
+## Faults, each fixed with a test
+
+| Fault | Found by | Fix |
+|---|---|---|
+| On Android and FAT, no checkpoint could succeed. They refuse hard links with a permission error, and Pebble's `LinkOrCopy`, which ingestion uses, does not copy after one. | Pebble's source | Ingestion renames its tables; backup and salvage copy. Tested on a file system that refuses links, not on a device. |
+| `serve` on a directory with another program's `log/`, `index/` or `backup/` removed those files, and `init` accepted any directory. An archive saved under `DATA/backup/` was deleted at the next start. | `init` beside a file, then reading | Both refuse such a directory. The links of a backup are in `links.tmp/`. |
+| A backup had no revocations, so a fleet restored as a whole accepted a stolen device again. | `tar t` | The archive has them. |
+| A node was `current` between the handshake and the peer's first announcement, when its lag read 0. That could end `status --until-current` early. | Reading | A peer counts once it has announced. |
+| With `--data` on a copy of a running node's directory, commands went to the original node, writes too. | `cp -r` | The client sends the directory's identity, and any other node refuses. |
+| Data files had mode 0644, and only their directories protected them. | `ls -l` | Files are 0600, and a start resets the subdirectories to 0700. |
+| `mobile` set no memory limit, which an app cannot do itself; had no listener, so tablets without a relay never met; and could not seed from a backup. | Reading | It has the defaults of `dagkv serve`, and `Restore`. |
+| A revoked device, or one with another dataset, was told to check the network. The certificate's expiry time was not in the status or the metrics. | Use | `refusal` selects the action. The expiry time has a field, a metric and an alert. |
+| A gzipped backup was "not a dagkv backup". | Use | `restore` reads it. |
+
+## Checked, and correct
+
+- Every command and request of the reference, with the keys `a//b`, `..`, `%2F`, NUL and 1,024 bytes, empty values, each size limit and
+  the conditions; joining without discovery; a copied directory; seeding; a withheld block; a watch across `kill -9`; the demo.
+- `VerifyConnection` runs on resumed sessions at both ends, and admission repeats the revocation check.
+- zstd's output is capped by the buffer that the declared size selects.
+- `net/http` clears a handler's write deadline between requests, and no read deadline is set after the end of a body.
+- Go's `Sync` is `F_FULLFSYNC` on macOS. The directory lock is taken on a canonical path, since a POSIX lock belongs to the process.
+- A run's range deletions do not cover its own keys, since an ingestion has one sequence number. A cloned iterator keeps its parent's files.
+- go-datastore's `Combinations` subtest is a real check through autobatch, which flushes before each query.
+
+## Left as it is
+
+- Windows has no fsync of a directory, so a rename is durable there only with the next flush of the NTFS journal. macOS, Windows and Android are built, not run.
+- A restore that overwrites the files in place keeps their identity. As with a disk image, only a peer detects it.
+- The runbook's procedure for a block that is lost for good was read, not run.
+
+## Design
+
+`duplicates` found only import lists, constant blocks and the entry points of two modules. `deadcode` found one unused method, now removed.
+The imports already pointed one way; a test now reads the layers from docs/architecture.md. The fixtures are listed in docs/formats.md.
+The store rebuilds an index that it cannot read, so a fixture that merely opens proves little: a test also requires that nothing was salvaged.
