@@ -26,7 +26,8 @@ const (
 	pebbleDirectory = "/"
 )
 
-var errNotDurable = errors.New("the index has changes that the disk could not save yet")
+// ErrNotDurable is a read of changes that a crash could still undo. It succeeds once the disk does.
+var ErrNotDurable = errors.New("the index has changes that the disk could not save yet")
 
 // ErrCorrupt is an index whose files are damaged or missing.
 var ErrCorrupt = errors.New("index is corrupt")

@@ -158,7 +158,7 @@ func (d *DB) Get(key []byte) ([]byte, error) {
 		if err == nil {
 			_ = closer.Close() // It only releases the value.
 		}
-		return nil, errNotDurable
+		return nil, ErrNotDurable
 	}
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
@@ -178,7 +178,7 @@ func (d *DB) NewIterator(prefix []byte) (*Iterator, error) {
 	upper[len(upper)-1]++
 	iterator, err := d.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: upper, UseL6Filters: true})
 	if err == nil && d.catalog.blocksReads.Load() {
-		return nil, errors.Join(errNotDurable, iterator.Close())
+		return nil, errors.Join(ErrNotDurable, iterator.Close())
 	}
 	return iterator, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 )
@@ -164,6 +165,9 @@ func (n *node) checkStart() {
 
 // checkAll compares the whole state and the sync position with the model.
 func (n *node) checkAll() {
+	if n.process.isSwitchUnsaved() {
+		return
+	}
 	if err := n.compareScan(); err != nil && !n.isExpectedDamage(err) {
 		n.world.failf("I1: %s scans its state: %w", n.name, err)
 	}
@@ -271,7 +275,7 @@ func (n *node) checkDuplicates(count uint64) {
 
 // checkSessionError fails the simulation if a correct peer's message is refused for any reason but a disk fault.
 func (n *node) checkSessionError(err error) {
-	if !n.isExpectedDamage(err) && !slices.ContainsFunc([]error{syscall.ENOSPC, store.ErrStorage, store.ErrSnapshotObsolete, syncer.ErrPartialLost, syncer.ErrOvertaken}, func(expected error) bool {
+	if !n.isExpectedDamage(err) && !slices.ContainsFunc([]error{syscall.ENOSPC, index.ErrNotDurable, store.ErrStorage, store.ErrSnapshotObsolete, syncer.ErrPartialLost, syncer.ErrOvertaken}, func(expected error) bool {
 		return errors.Is(err, expected)
 	}) {
 		n.world.failf("%s refuses a message: %w", n.name, err)

@@ -13,7 +13,7 @@ import (
 )
 
 // chooseDamagedNode returns a running node whose damage can be repaired, or nil. A simulation
-// damages one node, replaces no disk, and needs an unpruned neighbour with all of that node's blocks.
+// damages one node, replaces no disk, and needs a ready, unpruned neighbour with all of that node's blocks.
 func (s *scenario) chooseDamagedNode() *node {
 	if s.damaged == nil && !s.hasLostDisk {
 		s.damaged = s.drawNode()
@@ -21,7 +21,7 @@ func (s *scenario) chooseDamagedNode() *node {
 	n := s.damaged
 	if n == nil || n.process == nil || s.now < n.pausedUntil || !slices.ContainsFunc(n.links, func(l *link) bool {
 		neighbour := l.ends[1-l.getSide(n)]
-		return (neighbour.isRelay || !s.hasSnapshots) && neighbour.observed.visible.IsSuperSet(n.observed.visible)
+		return (neighbour.isRelay || !s.hasSnapshots) && neighbour.observed.wasReady && neighbour.observed.visible.IsSuperSet(n.observed.visible)
 	}) {
 		return nil
 	}

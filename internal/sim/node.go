@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 )
@@ -207,7 +208,7 @@ func (p *process) execute(action func()) {
 		p.end()
 		return
 	}
-	if view := p.store.View(); view != p.view {
+	if view := p.store.View(); view != p.view && !p.isSwitchUnsaved() {
 		p.view, n.mayHaveTornTail = view, n.mayHaveTornTail && p.view == nil
 		p.scheduleTick(0)
 		w.onView(n)
@@ -226,6 +227,15 @@ func (p *process) execute(action func()) {
 			p.scheduleMaintenance(w.drawDuration(0, n.maintenanceDelay))
 		})
 	}
+}
+
+// isSwitchUnsaved reports whether the store refuses all reads, since the disk failed during the switch to a snapshot.
+func (p *process) isSwitchUnsaved() bool {
+	if p.view == nil || p.view.SnapshotCount == p.store.View().SnapshotCount {
+		return false
+	}
+	_, err := p.store.FindVersions([]byte("key"))
+	return errors.Is(err, index.ErrNotDurable)
 }
 
 func (p *process) scheduleTick(delay time.Duration) {

@@ -85,6 +85,8 @@ func TestRegressionSeeds(t *testing.T) {
 		"write behind the peer's horizon is unconfirmed": {692},
 		"standby's offer restarts with each connection":  {670},
 		"discovery of many heads exceeds a connection":   {3128},
+		"snapshot heads exceed a connection":             {5695},
+		"equal peer is not asked to confirm":             {324},
 		"cut log needs a value that was pruned":          {811},
 	} {
 		for _, seed := range seeds {

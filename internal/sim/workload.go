@@ -53,7 +53,7 @@ func (s *scenario) write(n *node, blockCount, valueBytes int) {
 	if p.hasCrashed || s.err != nil {
 		return
 	}
-	if err != nil && !errors.Is(err, store.ErrStorage) {
+	if err != nil && !errors.Is(err, store.ErrStorage) && !p.isSwitchUnsaved() {
 		s.failf("%s fails a write: %w", n.name, err)
 	}
 	for _, write := range writes {

@@ -22,6 +22,10 @@ func (s *Session) requestConfirmation() {
 		return
 	}
 	end := replication.FindLocalEnd(s.send.cursor)
+	// A peer with the same history starts no fetch, and an earlier confirmation may have been cut off.
+	if view := r.store.View(); len(replication.Unreplicated) > 0 && s.offer.latest.end == view.End && s.offer.latest.digest == view.Digest() {
+		end = replication.FindLocalEnd(view.End)
+	}
 	isNeeded := end > replication.PeerEnd || s.peer.IsRelay && !r.config.IsRelay && end > replication.RelayEnd
 	if !isNeeded || end <= s.confirm.confirmedEnd {
 		return

@@ -203,7 +203,7 @@ func (r *Replica) proposeBase() (store.Horizon, error) {
 		end -= min(end, 512<<count)
 	}
 	base, err := r.store.ReadPrefix(end)
-	if err == nil && (len(base.Heads) > snapshot.MaxHeads || view.End-base.End > store.MaxSnapshotTail) {
+	if err == nil && (len(base.Heads) > maxSnapshotHeads || view.End-base.End > store.MaxSnapshotTail) {
 		err = fmt.Errorf("the common history has %d heads, and %d local blocks follow it", len(base.Heads), view.End-base.End)
 	}
 	return base, err

@@ -13,6 +13,8 @@ import (
 const (
 	// maxPins limits the pinned views. Each holds up to two memtables, and index files that compaction has replaced.
 	maxPins = 4
+	// maxSnapshotHeads leaves room for a chunk in a 50 kB connection, on which each head takes 64 bytes to resume.
+	maxSnapshotHeads = 384
 	// pinIdleTimeout is how long a tablet can be away and still resume with the same view.
 	pinIdleTimeout = 15 * time.Minute
 	// maxSharedPinLag is how many blocks a view may be behind and still serve a new download.
@@ -99,7 +101,7 @@ func (r *Replica) findPin(now time.Time, required []block.ID, isResumed bool) *p
 	if err != nil {
 		return newest
 	}
-	if len(pin.View.Heads) > snapshot.MaxHeads || !snapshot.ContainsAll(r.store, pin, required) {
+	if len(pin.View.Heads) > maxSnapshotHeads || !snapshot.ContainsAll(r.store, pin, required) {
 		_ = pin.Close() // It was never read.
 		return newest
 	}
