@@ -75,7 +75,7 @@ func TestSeeds(t *testing.T) {
 // A change of the protocol or the simulator changes what a seed does, so package syncer also scripts several of these cases.
 func TestRegressionSeeds(t *testing.T) {
 	for bug, seeds := range map[string][]uint64{
-		"own writes return after a change of relay":      {60, 141, 254},
+		"own writes return after a change of relay":      {60, 141, 254, 2295},
 		"index does not open after a power loss":         {91},
 		"holder questions repeat every second":           {115, 538},
 		"joining node waits for heads that are lost":     {45, 1429},

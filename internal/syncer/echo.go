@@ -29,7 +29,7 @@ func (r *Replica) recordMerge(merged *store.LogPack, source any) {
 	// have lost them, it finds them missing and fetches again, when they are no longer listed.
 	for i := range merged.Blocks {
 		author := r.sessionsByName[string(merged.Blocks[i].Author)]
-		if author != nil && author != from && author.offer.latest.state == StateReady {
+		if author != nil && author != from {
 			author.send.addEcho(store.Range{First: merged.First + uint64(i), End: merged.First + uint64(i) + 1})
 		}
 	}
