@@ -92,7 +92,10 @@ func (f *callsFixture) makeOperation(keyIndex int) dagkv.Operation {
 
 func (f *callsFixture) listOperations(count int) iter.Seq2[dagkv.Operation, error] {
 	return func(yield func(dagkv.Operation, error) bool) {
-		for i := 0; i < count && yield(f.makeOperation(i), nil); i++ {
+		for i := range count {
+			if !yield(f.makeOperation(i), nil) {
+				return
+			}
 		}
 	}
 }
