@@ -2,6 +2,7 @@
 dataset_keys: 2000000
 status_interval: 5s
 traces_per_second: 4
+full_scan_count: 1
 groups:
   - {name: relay, role: relay, count: 15, peers: [relay], peer_count: 3, max_copies: 2, link: {round_trip: 10ms}}
   - {name: tablet, role: tablet, count: 975, peers: [relay], peer_count: 2, max_copies: 1.02, link: {round_trip: 100ms, mbit_per_second: 20}}
