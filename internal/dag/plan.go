@@ -55,6 +55,8 @@ type Plan struct {
 	view *store.View
 	// exact holds if the peer lacks every block that is not marked stored.
 	exact bool
+	// isComplete is Request.Complete.
+	isComplete bool
 	// Everything below cursor is stored by the peer, or was returned in a Step.
 	cursor uint64
 
@@ -74,7 +76,7 @@ type Plan struct {
 // NewPlan starts a plan for the current view of log.
 func NewPlan(log Log, request Request) (*Plan, error) {
 	p := &Plan{
-		log: log, view: log.View(), exact: request.Complete, unknownHave: request.Have, unknownMissing: request.Missing,
+		log: log, view: log.View(), exact: request.Complete, isComplete: request.Complete, unknownHave: request.Have, unknownMissing: request.Missing,
 		stored: roaring64.New(), unvisited: roaring64.New(), absent: roaring64.New(), missing: roaring64.New(), confirmed: roaring64.New(),
 	}
 	if p.cursor = p.view.Horizon.End; request.Pruned != nil {
@@ -150,6 +152,13 @@ func (p *Plan) isSettled(position uint64) bool {
 
 // Next does a bounded amount of work.
 func (p *Plan) Next() (Step, error) {
+	// A reconnected writer's tips arrive while it is being served, which saves reading the links of the rest.
+	if !p.exact && p.isComplete && len(p.unknownHave) > 0 {
+		if err := p.resolveRequest(); err != nil {
+			return Step{}, err
+		}
+		p.exact = len(p.unknownHave) == 0
+	}
 	if done, err := p.walk(); !done || err != nil {
 		return Step{}, err
 	}

@@ -29,6 +29,8 @@ type addressEntry struct {
 	role identity.Role
 	// keep marks a chosen neighbour: a cut link to it is redialled. A goodbye clears it.
 	keep bool
+	// sequence orders the entries by when they were learned.
+	sequence uint64
 	// status and roundTrip are the latest known values, zero if unknown.
 	status    status
 	roundTrip time.Duration
@@ -51,6 +53,8 @@ func (e *addressEntry) clearFailure() { e.failureCount, e.lastError = 0, nil }
 type addressBook struct {
 	entries map[string]*addressEntry
 	seeds   []*addressEntry
+	// insertCount is the sequence of the newest entry.
+	insertCount uint64
 	// changed means that a persisted field differs from the file.
 	changed bool
 }
@@ -90,7 +94,8 @@ func (b *addressBook) insertAddress(address string, role identity.Role) *address
 		}
 		delete(b.entries, evicted.address)
 	}
-	b.entries[address] = &addressEntry{address: address, role: role}
+	b.insertCount++
+	b.entries[address] = &addressEntry{address: address, role: role, sequence: b.insertCount}
 	b.changed = true
 	return b.entries[address]
 }

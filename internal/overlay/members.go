@@ -18,9 +18,6 @@ const (
 	// A tablet that has its relays skips to the limit after this many requests.
 	// Further doubling would cost more than its keepalives for several minutes.
 	startupRefreshCount = 3
-	// Without a relay, this many requests come at the first interval. Each about doubles
-	// the distance to the farthest known peer, which the random edges need.
-	mixingRefreshCount = 10
 )
 
 func describeLink(link *Link) member {
@@ -112,9 +109,6 @@ func (o *Overlay) refreshMembers(links linkSet, now time.Time) {
 		limit = maxRelayRefreshInterval
 	}
 	interval := computeBackoff(firstRefreshInterval, limit, state.refreshCount)
-	if !o.isRelay() && len(links.relays) == 0 && state.refreshCount < mixingRefreshCount {
-		interval = firstRefreshInterval
-	}
 	if !o.isRelay() && len(links.relays) >= relayLinkTarget && state.refreshCount >= startupRefreshCount {
 		interval = addJitter(limit)
 	}

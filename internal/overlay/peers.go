@@ -24,9 +24,12 @@ const (
 	// randomEdgeInterval spaces the extra dials that join components which formed
 	// without any failed link between them.
 	randomEdgeInterval = time.Minute
-	// firstRandomEdgeDelay precedes the first of them. The links before it lead to the seeds'
-	// neighbours, so a fleet that is configured as a chain still has a chain's diameter.
-	firstRandomEdgeDelay = 10 * time.Second
+	// The first mixingEdgeCount of them are a walk: each goes to an address that the previous one
+	// brought, whatever the degree. Otherwise a fleet whose seeds form a chain keeps a chain's diameter.
+	mixingEdgeCount = 8
+	mixingInterval  = 2 * time.Second
+	// minMixingAddresses spares the walk to a site so small that any graph has few hops.
+	minMixingAddresses = 4
 )
 
 // planPeerLinks manages a tablet's links to other tablets.
@@ -65,20 +68,34 @@ func (o *Overlay) planPeerLinks(links linkSet, now time.Time) {
 	pendingCount := o.countPendingDials(now, isPeer)
 	needsLink := countMatching(links.tablets, (*Link).Outbound)+pendingCount < outboundPeerTarget &&
 		len(links.tablets)+pendingCount < sufficientDegree
-	if !needsLink && (len(links.tablets) > sufficientDegree || now.Before(state.nextRandomEdgeTime)) {
+	isMixing := state.randomEdgeCount < mixingEdgeCount
+	if !needsLink && (len(links.tablets) > sufficientDegree && !isMixing || now.Before(state.nextRandomEdgeTime)) {
 		return
 	}
 	candidates := o.listDialable(now, isPeer)
 	if len(candidates) == 0 || !state.isDue(state.nextPeerDialTime, now) {
 		return
 	}
-	entry := slices.MinFunc(candidates, func(a, b *addressEntry) int { return cmp.Compare(a.failureCount, b.failureCount) })
+	if !now.Before(state.nextRandomEdgeTime) {
+		state.randomEdgeCount++
+		interval := randomEdgeInterval
+		if state.randomEdgeCount < mixingEdgeCount {
+			interval = mixingInterval
+		}
+		state.nextRandomEdgeTime = now.Add(addJitter(interval))
+		if isMixing && !needsLink && len(candidates) < minMixingAddresses {
+			return
+		}
+	}
+	entry := slices.MinFunc(candidates, func(a, b *addressEntry) int {
+		if isMixing && a.failureCount == b.failureCount {
+			return cmp.Compare(b.sequence, a.sequence)
+		}
+		return cmp.Compare(a.failureCount, b.failureCount)
+	})
 	o.dialEntry(entry, now)
 	// Once every known address has failed, the search slows down.
 	state.nextPeerDialTime = now.Add(computeBackoff(peerDialInterval, maxRedialDelay/4, entry.failureCount))
-	if !now.Before(state.nextRandomEdgeTime) {
-		state.nextRandomEdgeTime = now.Add(addJitter(randomEdgeInterval))
-	}
 	state.isDue(state.nextPeerDialTime, now)
 }
 

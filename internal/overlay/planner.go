@@ -28,6 +28,7 @@ type plannerState struct {
 
 	nextPeerDialTime   time.Time
 	nextRandomEdgeTime time.Time
+	randomEdgeCount    int
 
 	refreshCount         int
 	nextRefreshTime      time.Time
@@ -40,7 +41,7 @@ type plannerState struct {
 func newPlannerState(now time.Time) plannerState {
 	return plannerState{
 		lastRelayTime:        now,
-		nextRandomEdgeTime:   now.Add(addJitter(firstRandomEdgeDelay)),
+		nextRandomEdgeTime:   now.Add(addJitter(mixingInterval)),
 		nextRenewalCheckTime: now.Add(renewalCheckInterval),
 	}
 }

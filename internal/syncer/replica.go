@@ -65,10 +65,11 @@ type Replica struct {
 	logger    *slog.Logger
 	startedAt time.Time
 
-	source    source
-	livePacks livePacks
-	partials  *partialSet
-	counters  counterSet
+	source       source
+	livePacks    livePacks
+	backlogPacks *backlogPacks
+	partials     *partialSet
+	counters     counterSet
 	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
 	bulkSlots chan struct{}
 
@@ -137,6 +138,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		counters:            counterSet{unsaved: make(map[string]deviceCounter)},
 		bulkSlots:           make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		sessionsByName:      make(map[string]*Session),
+		backlogPacks:        newBacklogPacks(),
 		claims:              make(map[block.ID]*Session),
 		gapRecords:          make(map[block.ID]gapRecord),
 		sourcePacer:         pacer{interval: sourcePushInterval},

@@ -17,6 +17,8 @@ const (
 	// crossRoleRepairDelay applies between a tablet and a relay. It outlasts the failover
 	// among relays, during which every tablet's standby has blocks that its source lacks.
 	crossRoleRepairDelay = 5 * time.Second
+	// hopDelay extends repairDelay in a deep tree of tablets. It covers a push interval and a slow link.
+	hopDelay = 500 * time.Millisecond
 	// maxRepairDelay ends the wait for a source that has those blocks and is slow to send them.
 	maxRepairDelay = 8 * time.Second
 	timeSlice      = 2 * time.Second
@@ -55,6 +57,8 @@ type fetchState struct {
 	// The replica sets these inputs.
 	relation   Relation
 	isEligible bool
+	// cellularHopCount bounds the tablet links on the tree's path to the peer.
+	cellularHopCount uint64
 	// isSilent says that nothing has arrived lately. A fetch from a dead standby would interrupt the source for nothing.
 	isSilent  bool
 	roundTrip time.Duration

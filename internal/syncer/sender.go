@@ -287,8 +287,14 @@ func (d *sender) startPack(state sendState) error {
 			d.packer.skipTo(positions.End)
 		}
 	}
+	if built == nil && r.config.IsRelay && r.source.faults.Load() == nil {
+		if shared := r.backlogPacks.take(&d.packer, sizeLimit); shared != nil {
+			built = &pack.Shared{Pack: shared}
+		}
+	}
 	if built == nil {
-		if !isSmall {
+		// A stream to a relay is the live traffic of all its tablets, however far it has fallen behind.
+		if !isSmall && !d.hasCaughtUp && !d.session.peer.IsRelay {
 			r.bulkSlots <- struct{}{}
 			defer func() { <-r.bulkSlots }()
 		}

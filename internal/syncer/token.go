@@ -100,12 +100,17 @@ func (s *scheduler) findCandidate(now time.Time, accept func(*fetchState) bool) 
 	return best
 }
 
+// getRepairDelay returns how long the tree may take to deliver what standby has.
+func (s *scheduler) getRepairDelay(standby *fetchState) time.Duration {
+	if standby.owner.peer.IsRelay != s.isRelay {
+		return crossRoleRepairDelay
+	}
+	return max(repairDelay, time.Duration(standby.cellularHopCount)*hopDelay)
+}
+
 // isRepairDue reports whether the tree has failed to deliver the offer of a standby.
 func (s *scheduler) isRepairDue(now time.Time, standby, source *fetchState, isTreeActive bool) bool {
-	age, delay := now.Sub(standby.offerSince), repairDelay
-	if standby.owner.peer.IsRelay != s.isRelay {
-		delay = crossRoleRepairDelay
-	}
+	age, delay := now.Sub(standby.offerSince), s.getRepairDelay(standby)
 	switch {
 	case !isTreeActive:
 		return true
@@ -113,7 +118,7 @@ func (s *scheduler) isRepairDue(now time.Time, standby, source *fetchState, isTr
 		return false
 	case !standby.fillsGap && (age < delay || now.Before(s.nextRepair)):
 		return false
-	case age >= maxRepairDelay:
+	case age >= max(maxRepairDelay, 2*delay):
 		return true
 	case source == nil:
 		return true
@@ -163,7 +168,10 @@ func (s *scheduler) considerPreemption(now time.Time) {
 		if peer.relation == RelationSubscriber && peer.needsToken && !peer.hasOffer {
 			return true
 		}
-		if !peer.hasOffer {
+		// The source probably gets a standby's newest blocks before its catch-up ends.
+		isRecent := holder.relation == RelationSource && peer.relation == RelationStandby && !peer.fillsGap &&
+			now.Sub(peer.offerSince) < s.getRepairDelay(peer)
+		if !peer.hasOffer || isRecent {
 			return false
 		}
 		isCovered, isKnown := s.checkCover(now, holder, peer)

@@ -147,6 +147,10 @@ func (r *Replica) updateTree(now time.Time) {
 			s.fetch.relation, s.keepalive.relationSince = relation, now
 		}
 		s.fetch.isEligible = len(s.tree.route.path) > 0 && !s.failed
+		s.fetch.cellularHopCount = 0
+		if len(s.tree.route.path) > 0 && s.tree.route.path[0] == r.route.path[0] {
+			s.fetch.cellularHopCount = (r.route.cost + s.tree.route.cost) / tabletHopCost
+		}
 		s.fetch.isSilent = !s.isResponsive(now, maxCandidateSilence)
 		if s.fetch.isSilent && s.fetch.hasOffer && relation == RelationStandby && (s.fetch.fillsGap || now.Sub(s.fetch.offerSince) >= repairDelay) {
 			s.probeLiveness(now)
