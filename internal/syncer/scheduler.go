@@ -163,9 +163,14 @@ func (s *scheduler) release(peer *fetchState) {
 func (f *fetchState) recordProgress(now time.Time, byteCount uint64, blockCount, duplicateCount int) {
 	f.byteCount += byteCount
 	f.blockCount += blockCount
-	if f.duplicateCount += duplicateCount; f.duplicateCount < maxDuplicates {
+	if f.duplicateCount += duplicateCount; !f.isOverlapping() {
 		f.lastProgress = now
 	}
+}
+
+// isOverlapping reports whether the stream has more duplicates than a relay's tolerated echo explains.
+func (f *fetchState) isOverlapping() bool {
+	return f.duplicateCount >= maxDuplicates+f.blockCount/(echoRatio-1)
 }
 
 func (f *fetchState) isStalled(now time.Time) bool {
@@ -273,11 +278,11 @@ func (s *scheduler) checkRunning(now time.Time, peer *fetchState) {
 	case phaseFollowing:
 		// An offer that outlives a quiet stream was left out of it.
 		isIncomplete := peer.fillsGap || peer.hasOffer && now.Sub(peer.offerSince) > repairDelay && peer.isStalled(now)
-		if peer.relation == RelationStandby || isIncomplete || peer.isOutdated || s.isSuspended || peer.duplicateCount >= maxDuplicates {
+		if peer.relation == RelationStandby || isIncomplete || peer.isOutdated || s.isSuspended || peer.isOverlapping() {
 			s.stop(now, peer)
 		}
 	case phaseCatchingUp:
-		if s.isSuspended || peer.duplicateCount >= maxDuplicates || now.Sub(peer.lastProgress) > stopTimeout {
+		if s.isSuspended || peer.isOverlapping() || now.Sub(peer.lastProgress) > stopTimeout {
 			s.stop(now, peer)
 		}
 	case phaseStopping:

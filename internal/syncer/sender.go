@@ -192,6 +192,9 @@ func (d *sender) queueRanges(ranges []store.Range, end uint64) {
 	defer r.mutex.Unlock()
 	control := &d.session.send
 	d.packer.pending, d.cursor = subtractRanges(ranges, control.echo), end
+	if d.plan == nil && d.heldPlan == nil && d.session.toleratesEcho(ranges[0], d.packer.pending) {
+		d.packer.pending = ranges
+	}
 	control.echo = slices.DeleteFunc(control.echo, func(positions store.Range) bool { return positions.End <= end })
 }
 
@@ -281,14 +284,15 @@ func (d *sender) startPack(state sendState) error {
 	positions := d.packer.pending[0]
 	isSmall := d.packer.pending[len(d.packer.pending)-1].End-positions.First <= maxSharedLiveBlocks
 	var built *pack.Shared
-	if d.plan == nil && isSmall && len(d.packer.pending) == 1 && r.source.faults.Load() == nil {
+	isBacklog := r.config.IsRelay && positions.Len() > backlogAlignment/2 && sizeLimit >= minBacklogSizeLimit
+	if d.plan == nil && isSmall && !isBacklog && len(d.packer.pending) == 1 && r.source.faults.Load() == nil {
 		if shared := r.livePacks.get(&r.source, positions); shared != nil && estimateWireBytes(shared.Pack) <= sizeLimit {
 			built = shared
 			d.packer.skipTo(positions.End)
 		}
 	}
 	if built == nil && r.config.IsRelay && r.source.faults.Load() == nil {
-		if shared := r.backlogPacks.take(&d.packer, sizeLimit); shared != nil {
+		if shared := r.backlogPacks.take(&d.packer, sizeLimit, d.plan == nil); shared != nil {
 			built = &pack.Shared{Pack: shared}
 		}
 	}
