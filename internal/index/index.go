@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -22,6 +23,9 @@ const VersionedPrefix = 's'
 
 // ValuePrefix starts the keys whose values are large and worth compressing.
 const ValuePrefix = 'v'
+
+// Pebble compacts at half this many overlapping runs: 7 to 20.
+const minCompactionThreshold, compactionThresholdSpread = 14, 27
 
 // Options configures a DB.
 type Options struct {
@@ -95,7 +99,8 @@ func Open(options Options) (*DB, error) {
 		MemTableSize:       64 << 10,
 		FormatMajorVersion: format,
 		// Each ingestion adds a sublevel. Compacting several at once lowers write amplification.
-		L0CompactionThreshold:       12,
+		// Replicas merge the same writes, so with one threshold every relay would compact at the same moment.
+		L0CompactionThreshold:       minCompactionThreshold + rand.N(compactionThresholdSpread), //nolint:gosec // It is only jitter.
 		L0StopWritesThreshold:       math.MaxInt32,
 		LBaseMaxBytes:               64 << 20,
 		MaxOpenFiles:                512,
