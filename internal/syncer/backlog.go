@@ -27,7 +27,7 @@ const (
 // backlogPacks joins the small packs of a relay's recent log once for all peers.
 // After an outage dozens of tablets need the same blocks at the same moment.
 type backlogPacks struct {
-	mutex sync.Mutex
+	mutex   sync.Mutex
 	entries *simplelru.LRU[store.Range, func() backlogPack]
 }
 
