@@ -3,6 +3,7 @@ package syncer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,5 +109,32 @@ func TestDownloadThatNoRelayResumesIsDiscarded(t *testing.T) {
 	f.setRefusing(true)
 	f.runTabletUntil(3*snapshotBackoff, "the tablet is current, without a download", func(status Status) bool {
 		return !hasChunks(status) && f.tablet.store.View().End == f.relays[0].store.View().End
+	})
+}
+
+// The installation would leave ancestors of the tablet's later writes on that relay's disk alone.
+func TestDownloadDoesNotResumeOnACutOffRelay(t *testing.T) {
+	f := newSnapshotFleet(t, 500)
+	f.runTabletUntil(time.Minute, "a chunk arrives", hasChunks)
+	if f.relays[0].name == f.tablet.snapshotClient.relayName {
+		slices.Reverse(f.relays)
+		slices.Reverse(f.links)
+	}
+	cutOff, unreachable := f.relays[0], f.relays[1]
+	unreachable.close()
+	unreachable.open()
+	f.links = f.links[:1]
+	cutOff.write("unconfirmed", 1)
+	f.tablet.write("own", 1)
+	f.runTabletUntil(5*time.Minute, "the tablet is current", func(Status) bool {
+		return f.tablet.store.View().Digest() == cutOff.store.View().Digest()
+	})
+
+	f.tablet.write("later", 1)
+	cutOff.close()
+	cutOff.open()
+	f.relays = []*testNode{unreachable}
+	f.runTabletUntil(time.Minute, "the tablet's writes reach the other relay", func(Status) bool {
+		return unreachable.hasKey("own/0") && unreachable.hasKey("later/0")
 	})
 }

@@ -38,10 +38,10 @@ type pinnedView struct {
 // snapshotService is the relay's side of one session. Replica.mutex guards it.
 type snapshotService struct {
 	// request is the tablet's kindSnapshotOpen or kindSnapshotRange that the sender has not yet taken.
-	request              *Message
-	view                 *pinnedView
-	isOpening, isResumed bool
-	openedAt             time.Time
+	request   *Message
+	view      *pinnedView
+	isOpening bool
+	openedAt  time.Time
 }
 
 func (r *Replica) canServeSnapshot() bool {
@@ -142,20 +142,19 @@ func (r *Replica) checkPins(now time.Time) {
 }
 
 // openSnapshot answers kindSnapshotOpen. The tablet will drop its history, so
-// the view must be on a second relay first. The exceptions are a fleet's only
-// relay, and a download that resumes here because the other relays have failed.
+// the view must be on a second relay first. The exception is a fleet's only relay.
 func (s *Session) openSnapshot(now time.Time) {
 	r, service := s.replica, &s.snapshot
 	if service.request != nil && service.request.kind == kindSnapshotOpen {
 		if service.view = nil; r.canServeSnapshot() {
 			service.view = r.findPin(now, service.request.ids, service.request.flag)
 		}
-		service.request, service.isOpening, service.isResumed, service.openedAt = nil, true, service.request.flag, now
+		service.request, service.isOpening, service.openedAt = nil, true, now
 	}
 	if !service.isOpening {
 		return
 	}
-	if view := service.view; view != nil && len(view.holders.holders) == 0 && (r.askHolders(now, view.holders) || !service.isResumed && r.isCutOff()) {
+	if view := service.view; view != nil && len(view.holders.holders) == 0 && (r.askHolders(now, view.holders) || r.isCutOff()) {
 		if now.Sub(service.openedAt) < holderTimeout {
 			return
 		}
