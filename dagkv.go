@@ -42,6 +42,8 @@ type Node struct {
 	links sync.Map
 	// departedPeers has the status of each peer at the end of its last connection.
 	departedPeers *lru.Cache[string, PeerStatus]
+	// watchSlots has an element for each watcher that is using a pack.
+	watchSlots chan struct{}
 
 	// closing is done once Close is called. storeGate is held for reading by
 	// each call into the store, and for writing by Close.
@@ -89,7 +91,7 @@ func Open(options Options) (*Node, error) {
 	if err := claimSubdirectories(options.DataDirectory); err != nil {
 		return nil, err
 	}
-	n := &Node{credentials: credentials, logger: options.Logger}
+	n := &Node{credentials: credentials, logger: options.Logger, watchSlots: make(chan struct{}, maxReadingWatchers)}
 	n.departedPeers, _ = lru.New[string, PeerStatus](maxDepartedPeers) // It fails only for a size below 1.
 	if n.logger == nil {
 		n.logger = slog.New(slog.DiscardHandler)

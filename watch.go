@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"weak"
 
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -18,7 +19,11 @@ type watchCursor struct {
 	operation int
 }
 
-const watchCursorFormat = "%x-%d-%d"
+const (
+	watchCursorFormat = "%x-%d-%d"
+	// maxReadingWatchers bounds the decoded packs, of up to 8 MiB each, that watchers hold at once.
+	maxReadingWatchers = 2
+)
 
 func (c watchCursor) String() string {
 	return fmt.Sprintf(watchCursorFormat, c.timeline, c.position, c.operation)
@@ -71,8 +76,11 @@ type watcher struct {
 	node   *Node
 	prefix []byte
 	cursor watchCursor
-	// source is the pack that was last read.
-	source *store.LogPack
+	// source is the pack that was last read. It is weak, so that an idle or slow consumer retains none.
+	source weak.Pointer[store.LogPack]
+	// depth is how far source is decoded, and nextDepth how far it had to be, which predicts the next pack.
+	// Watchers share the packs with values through the store's cache.
+	depth, nextDepth store.Depth
 }
 
 func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
@@ -81,7 +89,7 @@ func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
 			err = w.node.waitFor(ctx, view.Superseded())
 		} else {
 			err = w.node.useData(ctx, func() (err error) {
-				event, err = w.readBlock()
+				event, err = w.readEvent(view.End)
 				return err
 			})
 		}
@@ -89,47 +97,66 @@ func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
 	return event, err
 }
 
-// readBlock advances through the block at the cursor. It returns the zero Event at the block's end.
-func (w *watcher) readBlock() (Event, error) {
+// readEvent advances through the pack at the cursor, up to position end. It returns the zero Event if it finds none there.
+func (w *watcher) readEvent(end uint64) (Event, error) {
+	w.node.watchSlots <- struct{}{}
+	defer func() { <-w.node.watchSlots }()
 	if w.cursor.timeline != w.node.replica.Timeline() || w.cursor.position < w.node.store.View().Horizon.End {
 		return Event{}, ErrCursorExpired
 	}
-	if w.source == nil || !w.source.Range().Contains(w.cursor.position) {
-		source, err := w.node.store.ReadPack(w.cursor.position, store.DepthKeys)
-		if errors.Is(err, store.ErrPruned) {
-			err = ErrCursorExpired
-		}
-		if err != nil {
-			return Event{}, err
-		}
-		w.source = source
+	source, err := w.loadPack(store.DepthKeys)
+	if err != nil {
+		return Event{}, err
 	}
-	for operations := w.source.Blocks[w.cursor.position-w.source.First].Operations; w.cursor.operation < len(operations); {
-		key := operations[w.cursor.operation].Key
-		w.cursor.operation++
-		if !bytes.HasPrefix(key, w.prefix) {
-			continue
-		}
-		var record Record
-		err := w.node.readVersions(key, func(live []store.Entry) (err error) {
-			// A winner that is later in the log is reported when the cursor reaches it.
-			if record = (Record{}); live[0].Position <= w.cursor.position {
-				record, err = makeRecord(key, live, func(entry store.Entry) (store.Content, error) { return w.readContent(key, entry) })
+	for end = min(end, source.Range().End); w.cursor.position < end; w.cursor.position, w.cursor.operation = w.cursor.position+1, 0 {
+		for operations := source.Blocks[w.cursor.position-source.First].Operations; w.cursor.operation < len(operations); {
+			key := operations[w.cursor.operation].Key
+			w.cursor.operation++
+			if !bytes.HasPrefix(key, w.prefix) {
+				continue
 			}
-			return err
-		})
-		if record.Key != "" || err != nil {
-			return Event{record, w.cursor.String()}, err
+			if record, err := w.readWinner(key); record.Key != "" || err != nil {
+				return Event{record, w.cursor.String()}, err
+			}
 		}
 	}
-	w.cursor.position, w.cursor.operation = w.cursor.position+1, 0
 	return Event{}, nil
+}
+
+// loadPack returns the pack at the cursor, decoded at least to depth.
+func (w *watcher) loadPack(depth store.Depth) (*store.LogPack, error) {
+	w.nextDepth = max(w.nextDepth, depth)
+	if source := w.source.Value(); source != nil && w.depth >= depth && source.Range().Contains(w.cursor.position) {
+		return source, nil
+	}
+	w.depth, w.nextDepth = w.nextDepth, depth
+	source, err := w.node.store.ReadPack(w.cursor.position, w.depth)
+	if errors.Is(err, store.ErrPruned) {
+		err = ErrCursorExpired
+	}
+	w.source = weak.Make(source)
+	return source, err
+}
+
+// readWinner returns the zero Record for a winner that is later in the log, which is reported when the cursor reaches it.
+func (w *watcher) readWinner(key []byte) (record Record, err error) {
+	err = w.node.readVersions(key, func(live []store.Entry) (err error) {
+		if record = (Record{}); live[0].Position <= w.cursor.position {
+			record, err = makeRecord(key, live, func(entry store.Entry) (store.Content, error) { return w.readContent(key, entry) })
+		}
+		return err
+	})
+	return record, err
 }
 
 // readContent prefers the current pack, which has the values of the next events too.
 func (w *watcher) readContent(key []byte, entry store.Entry) (store.Content, error) {
-	if content, found := w.source.FindContent(entry); found {
-		return content, nil
+	if entry.Position == w.cursor.position {
+		if source, err := w.loadPack(store.DepthValues); err == nil {
+			if content, found := source.FindContent(entry); found {
+				return content, nil
+			}
+		}
 	}
 	return w.node.store.ReadContent(key, entry)
 }

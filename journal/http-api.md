@@ -85,7 +85,19 @@ waits, and reads again. On 2 cores, run alternately:
 | response budget | 99, 69, 63 | 304, 255, 211 |
 
 It costs 6% to 21% of the throughput in that overload. On 32 cores the peak fell from 391 to 116 MiB, so the worst runs
-are still above 96 MiB. Scans and watches have no budget; each holds its current record.
+are still above 96 MiB.
+
+Watches were overlooked next. Each kept its own decoded pack, even when idle, and the JSON form of its whole record. A budget
+would let a stalled client delay the others, so a watcher now holds its pack through a weak pointer, two read at a time, and
+large values are encoded in pieces. These three were measured together, once each:
+
+| Tablet's peak RSS, MiB | Before | After |
+|---|---|---|
+| 100 watches that are never read, 1 MiB values | 514 | 187 |
+| 100 such scans | 185 | 173 |
+| 500 watches on an unused prefix, during an import | 185 | 87 |
+
+One watcher ran at 115k, 101k and 120k events/s before, and at 109k, 107k and 94k after. What remains is each stream's current value.
 
 ## The status page's credential
 

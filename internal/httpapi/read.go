@@ -133,22 +133,28 @@ func streamRecords(x *exchange, scan func(context.Context, dagkv.ScanOptions) it
 	x.Header().Set("Content-Type", contentTypeJSONLines)
 	options := dagkv.ScanOptions{Prefix: x.query.Get("prefix"), StartAfter: x.query.Get("start_after"), Limit: limit}
 	var chunk []byte
+	var writeError error
+	flush := func(buffer []byte) []byte {
+		if _, err := x.Write(buffer); err != nil {
+			writeError = newDisconnectError(err)
+		}
+		return buffer[:0]
+	}
 	for record, err := range scan(x.request.Context(), options) {
 		if err != nil {
 			return err
 		}
-		chunk = append(protocol.AppendRecord(chunk, record), '\n')
-		if len(chunk) >= streamChunkBytes {
-			if _, err := x.Write(chunk); err != nil {
-				return newDisconnectError(err)
-			}
-			chunk = chunk[:0]
+		chunk = append(protocol.StreamRecord(chunk, record, flush), '\n')
+		// A record that is partly sent is finished at once, so that a later error starts on its own line.
+		if len(chunk) >= streamChunkBytes || len(record.Value) > protocol.ValuePieceBytes {
+			chunk = flush(chunk)
+		}
+		if writeError != nil {
+			return writeError
 		}
 	}
-	if _, err := x.Write(chunk); err != nil {
-		return newDisconnectError(err)
-	}
-	return nil
+	flush(chunk)
+	return writeError
 }
 
 // newDisconnectError classifies a failed write of the response, which is not a failure of the node.

@@ -66,7 +66,7 @@ type eventStream struct {
 func (e *eventStream) appendEvent(event dagkv.Event) {
 	e.mutex.Lock()
 	e.pending = append(append(append(e.pending, "id: "...), event.Cursor...), "\ndata: "...)
-	e.pending = append(protocol.AppendRecord(e.pending, event.Record), "\n\n"...)
+	e.pending = append(protocol.StreamRecord(e.pending, event.Record, e.sendBuffer), "\n\n"...)
 	isFull := len(e.pending) >= streamChunkBytes
 	e.mutex.Unlock()
 	if isFull {
@@ -94,14 +94,19 @@ func (e *eventStream) flushUntilDone(ctx context.Context) {
 	}
 }
 
-// flush sends the pending events and then suffix. A failure cancels the watch.
+// sendBuffer returns buffer emptied. A failure cancels the watch. The caller holds the mutex.
+func (e *eventStream) sendBuffer(buffer []byte) []byte {
+	if _, err := e.exchange.Write(buffer); err != nil || e.exchange.controller.Flush() != nil {
+		e.cancel()
+	}
+	return buffer[:0]
+}
+
+// flush sends the pending events and then suffix.
 func (e *eventStream) flush(suffix string) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if _, err := e.exchange.Write(append(e.pending, suffix...)); err != nil || e.exchange.controller.Flush() != nil {
-		e.cancel()
-	}
-	e.pending = e.pending[:0]
+	e.pending = e.sendBuffer(append(e.pending, suffix...))
 	if cap(e.pending) > 2*streamChunkBytes {
 		e.pending = nil // An idle watch must not retain the buffer of a large value.
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/base64"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -10,13 +11,26 @@ import (
 	"github.com/norvane/dagkv"
 )
 
+// ValuePieceBytes is how much of a value is encoded between two flushes. As a multiple of 3, it needs no base64 padding.
+const ValuePieceBytes = 48 << 10
+
+// FlushFunc may send buffer. It returns the buffer to go on with.
+type FlushFunc func(buffer []byte) []byte
+
+func keepBuffer(buffer []byte) []byte { return buffer }
+
 // AppendRecord appends the JSON form of record, without a newline.
 func AppendRecord(buffer []byte, record dagkv.Record) []byte {
+	return StreamRecord(buffer, record, keepBuffer)
+}
+
+// StreamRecord is like AppendRecord, and calls flush within a large value, whose JSON form has up to six times its size.
+func StreamRecord(buffer []byte, record dagkv.Record, flush FlushFunc) []byte {
 	buffer = appendString(append(buffer, `{"key":`...), record.Key)
 	if record.Deleted {
 		buffer = append(buffer, `,"deleted":true`...)
 	} else {
-		buffer = appendValue(buffer, record.Value)
+		buffer = appendValue(buffer, record.Value, flush)
 	}
 	buffer = appendString(append(buffer, `,"version":`...), record.Version)
 	if record.ConflictCount > 0 {
@@ -37,7 +51,7 @@ func AppendOperation(buffer []byte, operation dagkv.Operation) []byte {
 	if operation.Delete {
 		buffer = append(buffer, `,"delete":true`...)
 	} else {
-		buffer = appendValue(buffer, operation.Value)
+		buffer = appendValue(buffer, operation.Value, keepBuffer)
 	}
 	if operation.IfVersion != "" {
 		buffer = appendString(append(buffer, `,"if_version":`...), operation.IfVersion)
@@ -63,12 +77,32 @@ func IsConditional(operation dagkv.Operation) bool {
 	return operation.IfVersion != "" || len(operation.IfVersions) > 0 || operation.IfAbsent || operation.IfPresent
 }
 
-func appendValue(buffer, value []byte) []byte {
+func appendValue(buffer, value []byte, flush FlushFunc) []byte {
 	if utf8.Valid(value) {
-		return appendString(append(buffer, `,"value":`...), value)
+		return appendText(append(buffer, `,"value":`...), value, flush)
 	}
 	buffer = append(buffer, `,"value_base64":"`...)
+	for ; len(value) > ValuePieceBytes; value = value[ValuePieceBytes:] {
+		buffer = flush(base64.StdEncoding.AppendEncode(buffer, value[:ValuePieceBytes]))
+	}
 	return append(base64.StdEncoding.AppendEncode(buffer, value), '"')
+}
+
+// appendText quotes text piece by piece, and removes the quotes between the pieces.
+func appendText(buffer, text []byte, flush FlushFunc) []byte {
+	for isFirst := true; ; isFirst = false {
+		size, start := min(len(text), ValuePieceBytes), len(buffer)
+		for size < len(text) && !utf8.RuneStart(text[size]) {
+			size++
+		}
+		if buffer = appendString(buffer, text[:size]); !isFirst {
+			buffer = slices.Delete(buffer, start, start+1)
+		}
+		if text = text[size:]; len(text) == 0 {
+			return buffer
+		}
+		buffer = flush(buffer[:len(buffer)-1])
+	}
 }
 
 func appendString[Text ~string | ~[]byte](buffer []byte, text Text) []byte {

@@ -125,6 +125,27 @@ func FuzzRecordEncoding(f *testing.F) {
 	})
 }
 
+func TestLargeValueIsStreamedInPieces(t *testing.T) {
+	// The lengths of the units put a piece's end at each offset within a character.
+	for _, unit := range []string{"a", "\"\x00", "é€", "𝄞€", "\xff"} {
+		for _, size := range []int{ValuePieceBytes, ValuePieceBytes + len(unit), dagkv.MaxValueBytes} {
+			value := bytes.Repeat([]byte(unit), size/len(unit))
+			var line []byte
+			flush := func(buffer []byte) []byte {
+				if len(buffer) > 6*ValuePieceBytes {
+					t.Fatalf("%d bytes of %q: one piece has %d bytes", size, unit, len(buffer))
+				}
+				line = append(line, buffer...)
+				return buffer[:0]
+			}
+			flush(StreamRecord(nil, dagkv.Record{Key: "k", Value: value, Version: "1"}, flush))
+			if record, err := new(LineDecoder).DecodeRecord(line); err != nil || !bytes.Equal(record.Value, value) {
+				t.Fatalf("%d bytes of %q were decoded as %d other bytes: %v", size, unit, len(record.Value), err)
+			}
+		}
+	}
+}
+
 func FuzzLineSplitter(f *testing.F) {
 	for _, text := range []string{"", "a", "a\r\nb\r\n", "\n\n", "a\r\rb\n\r", "\r\n\r\n\na"} {
 		f.Add(text)

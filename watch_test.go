@@ -1,0 +1,63 @@
+package dagkv_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"iter"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/identity/identitytest"
+)
+
+func measureLiveHeap() int64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+// The test is not parallel, since it measures the heap of the whole process.
+func TestPausedWatchersRetainNoPack(t *testing.T) {
+	options := dagkv.Options{
+		DataDirectory: filepath.Join(t.TempDir(), "data"), DisableMDNS: true,
+		CredentialsFile: identitytest.NewFleet(t).Enroll(t, "tablet", identity.RoleTablet),
+	}
+	requireNoError(t, dagkv.Init(options.DataDirectory, options.CredentialsFile))
+	node, err := dagkv.Open(options)
+	requireNoError(t, err)
+	defer node.Close()
+
+	const watcherCount, largeValueCount = 100, 3
+	var readers []func() (dagkv.Event, error, bool)
+	for range watcherCount {
+		events, err := node.Watch(newTestContext(t), dagkv.WatchOptions{Prefix: "small/"})
+		requireNoError(t, err)
+		readEvent, stop := iter.Pull2(events)
+		t.Cleanup(stop)
+		readers = append(readers, readEvent)
+	}
+	operations := []dagkv.Operation{{Key: "small/1", Value: []byte("1")}, {Key: "small/2", Value: []byte("2")}}
+	for i := range largeValueCount {
+		value := make([]byte, dagkv.MaxValueBytes)
+		_, _ = rand.Read(value)
+		operations = append(operations, dagkv.Operation{Key: fmt.Sprint("large/", i), Value: value})
+	}
+	_, err = node.Apply(t.Context(), operations)
+	requireNoError(t, err)
+
+	initialBytes := measureLiveHeap()
+	for _, expected := range []string{"1", "2"} {
+		for _, readEvent := range readers {
+			if event, err, _ := readEvent(); err != nil || string(event.Value) != expected {
+				t.Fatalf("the event has value %.20q and error %v, expected %q", event.Value, err, expected)
+			}
+		}
+		if growth := measureLiveHeap() - initialBytes; growth > 32<<20 {
+			t.Fatalf("%d paused watchers retain %d bytes", watcherCount, growth)
+		}
+	}
+}
