@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -137,4 +138,28 @@ func TestPrunedTabletWithoutItsIndexKeepsUnreplicatedWrites(t *testing.T) {
 	seeded := fleet.openReady("seeded", identity.RoleTablet, relay)
 	requireSameState(t, relay, seeded)
 	requireVerified(t, seeded)
+}
+
+func TestWritesAboveALostBlockCanBeRescued(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	putValue(t, relay, "obsolete", "merged")
+	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
+	offline := fleet.open("tablet", identity.RoleTablet)
+	value := makeRandomBytes(7, 1000)
+	putValue(t, offline, "lost", string(value))
+	put := putValue(t, offline, "own", "intact")
+	deletion, err := offline.Delete(t.Context(), "obsolete")
+	requireNoError(t, errors.Join(err, offline.Close()))
+	fleet.damageLog("tablet", value[100:], 10)
+
+	var actual []dagkv.Record
+	for record, err := range fleet.open("tablet", identity.RoleTablet).StagedWrites(t.Context()) {
+		requireNoError(t, err)
+		actual = append(actual, record)
+	}
+	expected := []dagkv.Record{{Key: "own", Value: []byte("intact"), Version: put.Version}, {Key: "obsolete", Deleted: true, Version: deletion.Version}}
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("StagedWrites = %+v, expected %+v", actual, expected)
+	}
 }

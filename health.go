@@ -86,7 +86,8 @@ func DeriveHealth(status Status, now time.Time) Health {
 }
 
 const (
-	missingBlockAction = "Connect a peer that holds the block, or run dagkv verify on the peer that announced it."
+	missingBlockAction = "Connect a peer that holds the block, or run dagkv verify on the peer that announced it. " +
+		"If no copy is left, dagkv export --staged saves the writes that wait for it."
 	connectivityAction = "Check the network and the --peer addresses."
 )
 

@@ -31,6 +31,11 @@ func (c *Client) Export(ctx context.Context, selection dagkv.ScanOptions, output
 	return c.download(ctx, buildScanCall("/v1/kv", selection, options), output)
 }
 
+// ExportStaged writes the result of dagkv.Node.StagedWrites to output, in the format of Export.
+func (c *Client) ExportStaged(ctx context.Context, output io.Writer) error {
+	return c.download(ctx, call{path: "/v1/staged"}, output)
+}
+
 func buildScanCall(path string, selection dagkv.ScanOptions, options []Option) call {
 	query := url.Values{}
 	withParameter("prefix", selection.Prefix)(query)

@@ -113,6 +113,12 @@ paths:
       parameters: *scanParameters
       responses: *scanResponses
 
+  /v1/staged:
+    get:
+      operationId: listStagedWrites
+      summary: Stream the writes that wait for a missing block, in their order of arrival
+      responses: *scanResponses
+
   /v1/batch:
     post:
       operationId: applyBatch

@@ -15,6 +15,7 @@ the code against the source of what it relies on.
 | Data files had mode 0644, and only their directories protected them. | `ls -l` | Files are 0600, and a start resets the subdirectories to 0700. |
 | `mobile` set no memory limit, which an app cannot do itself; had no listener, so tablets without a relay never met; and could not seed from a backup. | Reading | It has the defaults of `dagkv serve`, and `Restore`. |
 | A revoked device, or one with another dataset, was told to check the network. The certificate's expiry time was not in the status or the metrics. | Use | `refusal` selects the action. The expiry time has a field, a metric and an alert. |
+| The runbook for a lost block discarded data. A start that found one unreplicated block damaged staged the 50,001 intact writes after it, and the export held none of them. | Running the runbook | `export --staged`, whose output `import` reads. |
 | A gzipped backup was "not a dagkv backup". | Use | `restore` reads it. |
 
 ## Checked, and correct
@@ -32,7 +33,6 @@ the code against the source of what it relies on.
 
 - Windows has no fsync of a directory, so a rename is durable there only with the next flush of the NTFS journal. macOS, Windows and Android are built, not run.
 - A restore that overwrites the files in place keeps their identity. As with a disk image, only a peer detects it.
-- The runbook's procedure for a block that is lost for good was read, not run.
 
 ## Design
 

@@ -18,9 +18,14 @@ func newExportCommand() *cobra.Command {
 	}
 	outputFile, format := addOutputFlag(command), addFormatFlag(command)
 	buildSelection, buildOptions := addScanFlags(command), addReadFlags(command)
+	isStaged := command.Flags().Bool("staged", false, "save the writes that wait for a missing block instead")
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		path, selection := getArgument(session.arguments, 0, *outputFile), buildSelection(nil)
 		switch {
+		case *isStaged && (*format == formatCAR || selection != dagkv.ScanOptions{}):
+			return errors.New("--staged exports all staged writes as JSON Lines; it takes no --format car, --prefix, --start-after or --limit")
+		case *isStaged:
+			return saveOutput(session.output, path, func(output io.Writer) error { return session.ExportStaged(ctx, output) })
 		case *format == formatCAR && selection != dagkv.ScanOptions{}:
 			return errors.New("--format car exports the whole history; it takes no --prefix, --start-after or --limit")
 		case *format == formatCAR:

@@ -28,7 +28,7 @@ func (s *Server) FindPattern(path string) string {
 // ReplaceScan makes GET /v1/kv stream the given sequence.
 func (s *Server) ReplaceScan(scan func(context.Context, dagkv.ScanOptions) iter.Seq2[dagkv.Record, error]) {
 	matched, _ := s.matchRoute("/v1/kv")
-	matched.handlers[http.MethodGet] = func(x *exchange) error { return streamRecords(x, scan) }
+	matched.handlers[http.MethodGet] = func(x *exchange) error { return streamScan(x, scan) }
 }
 
 // ExhaustBudgets takes all of the request and response budgets, and returns the function that releases them.

@@ -120,18 +120,26 @@ func (s *Server) handleVersions(x *exchange) error {
 	return x.writeJSON(protocol.EncodeVersions(versions))
 }
 
-func (s *Server) handleScan(x *exchange) error { return streamRecords(x, s.node.Scan) }
+func (s *Server) handleScan(x *exchange) error { return streamScan(x, s.node.Scan) }
 
-func (s *Server) handleConflicts(x *exchange) error { return streamRecords(x, s.node.Conflicts) }
+func (s *Server) handleConflicts(x *exchange) error { return streamScan(x, s.node.Conflicts) }
 
-// streamRecords starts the response only with the first chunk, so that an early error has its own status code.
-func streamRecords(x *exchange, scan func(context.Context, dagkv.ScanOptions) iter.Seq2[dagkv.Record, error]) error {
+func (s *Server) handleStaged(x *exchange) error {
+	return streamRecords(x, s.node.StagedWrites(x.request.Context()))
+}
+
+func streamScan(x *exchange, scan func(context.Context, dagkv.ScanOptions) iter.Seq2[dagkv.Record, error]) error {
 	limit, err := x.parseInteger("limit", 0, 0, math.MaxInt)
 	if err != nil {
 		return err
 	}
-	x.Header().Set("Content-Type", contentTypeJSONLines)
 	options := dagkv.ScanOptions{Prefix: x.query.Get("prefix"), StartAfter: x.query.Get("start_after"), Limit: limit}
+	return streamRecords(x, scan(x.request.Context(), options))
+}
+
+// streamRecords starts the response only with the first chunk, so that an early error has its own status code.
+func streamRecords(x *exchange, records iter.Seq2[dagkv.Record, error]) error {
+	x.Header().Set("Content-Type", contentTypeJSONLines)
 	var chunk []byte
 	var writeError error
 	flush := func(buffer []byte) []byte {
@@ -140,7 +148,7 @@ func streamRecords(x *exchange, scan func(context.Context, dagkv.ScanOptions) it
 		}
 		return buffer[:0]
 	}
-	for record, err := range scan(x.request.Context(), options) {
+	for record, err := range records {
 		if err != nil {
 			return err
 		}

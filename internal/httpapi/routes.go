@@ -48,6 +48,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/kv", accessFull, methods{get: s.withAfter(s.handleScan)}},
 		{"/v1/versions/{key}", accessFull, methods{get: s.withAfter(s.handleVersions)}},
 		{"/v1/conflicts", accessFull, methods{get: s.withAfter(s.handleConflicts)}},
+		{"/v1/staged", accessFull, methods{get: s.handleStaged}},
 		{"/v1/batch", accessFull, methods{post: s.handleBatch}},
 		{"/v1/import", accessFull, methods{post: s.handleImport}},
 		{"/v1/watch", accessFull, methods{get: s.withAfter(s.handleWatch)}},

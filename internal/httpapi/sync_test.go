@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv/internal/httpapi/httpapitest"
 )
@@ -27,4 +28,22 @@ func TestConflictIsListedUntilResolved(t *testing.T) {
 	relay.expectStatus(200, "GET /v1/status/conflicts", "").expectSubstrings(`"key":"order"`, `"tablet"`, `"relay"`)
 	relay.expectStatus(200, "PUT /v1/kv/order", "merged")
 	expectEqual(t, relay.expectStatus(200, "GET /v1/conflicts", "").listKeys(), "")
+}
+
+func TestStagedWritesAreValidImportInput(t *testing.T) {
+	relay := startAPI(t, httpapitest.Config{FaultInjection: true})
+	tablet := testAPI{relay.StartTablet(t, "tablet"), t}
+	tablet.expectStatus(200, "PUT /v1/kv/obsolete?wait=relay", "0")
+	tablet.Stop()
+	block := relay.expectStatus(200, "PUT /v1/kv/withheld", "1").getField("block")
+	relay.expectStatus(200, "PUT /debug/faults", `{"withhold": ["`+block+`"], "mode": "error"}`)
+	relay.expectStatus(200, "POST /v1/batch", `{"operations": [{"key": "above", "value": "2"}, {"key": "obsolete", "delete": true}]}`)
+	tablet.Server = tablet.Restart(t, relay.Node.Address())
+	staged := ""
+	for ctx := httpapitest.NewContext(t); staged == "" && ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+		staged = tablet.expectStatus(200, "GET /v1/staged", "").body
+	}
+	expectEqual(t, tablet.expectStatus(200, "GET /v1/kv", "").listKeys(), "obsolete")
+	tablet.expectStatus(200, "POST /v1/import", staged)
+	expectEqual(t, tablet.expectStatus(200, "GET /v1/kv", "").listKeys(), "above")
 }

@@ -153,6 +153,28 @@ func (s *Store) promote(number uint64, staging *stagingState) (*commit, error) {
 	return c, toMerge.DecodeKeys()
 }
 
+// ReadStaged returns the unmerged blocks of the first staged pack numbered *cursor or
+// higher, decoded, and advances the cursor. It returns nil at the end.
+func (s *Store) ReadStaged(cursor *uint64) (*pack.Pack, error) {
+	s.mutex.RLock()
+	end := s.frontier.staging.nextPack
+	s.mutex.RUnlock()
+	for *cursor < end {
+		p, state, err := s.readStagedPack(*cursor)
+		*cursor++
+		if p != nil && err == nil {
+			p, err = p.Select(func(i int) bool { return state.merged[i] == 0 })
+		}
+		if err != nil {
+			return nil, err
+		}
+		if p != nil {
+			return p, p.DecodeValues()
+		}
+	}
+	return nil, nil
+}
+
 // readStagedPack returns a nil pack if all its blocks have merged.
 func (s *Store) readStagedPack(number uint64) (*pack.Pack, stagedPackState, error) {
 	encodedState, err := s.getLatest(makeNumberKey(prefixStagedState, number))

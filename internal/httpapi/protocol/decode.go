@@ -85,6 +85,8 @@ func describeSyntaxError(err error) string {
 }
 
 func (o *object) buildOperation() (dagkv.Operation, error) {
+	// The record of a tombstone, as a watch or a staged export has it, is a delete.
+	o.operation.Delete = o.operation.Delete || o.record.Deleted && o.record.Version != "" && !o.hasValue
 	switch {
 	case !o.hasKey:
 		return o.operation, errMissingKey

@@ -1,0 +1,46 @@
+package dagkv
+
+import (
+	"context"
+	"iter"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// StagedWrites yields the writes that are stored here but hidden behind a missing block, in
+// their order of arrival. They are not part of the state: it serves to rescue them when that
+// block is lost for good. It works in every state of the node.
+func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for cursor := uint64(0); ; {
+			var staged *pack.Pack
+			if err := n.useStore(func() (err error) {
+				if err = ctx.Err(); err == nil {
+					staged, err = n.store.ReadStaged(&cursor)
+				}
+				return err
+			}); err != nil {
+				yield(Record{}, err)
+				return
+			}
+			if staged == nil || !yieldWrites(staged, yield) {
+				return
+			}
+		}
+	}
+}
+
+func yieldWrites(source *pack.Pack, yield func(Record, error) bool) bool {
+	for i, hash := range source.Hashes() {
+		version := Version(block.NewVersion(source.Blocks[i].Time, &hash).String())
+		for _, operation := range source.Blocks[i].Operations {
+			value := copyValue(store.Entry{Deleted: operation.Deleted}, store.Content{Value: operation.Value})
+			if !yield(Record{Key: string(operation.Key), Value: value, Version: version, Deleted: operation.Deleted}, nil) {
+				return false
+			}
+		}
+	}
+	return true
+}
