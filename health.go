@@ -19,6 +19,7 @@ const (
 	HealthOffline       HealthCode = "offline"
 	HealthReconnecting  HealthCode = "reconnecting"
 	HealthMissingBlocks HealthCode = "missing_blocks"
+	HealthBehindHorizon HealthCode = "behind_horizon"
 	HealthCatchingUp    HealthCode = "catching_up"
 	HealthUploading     HealthCode = "uploading"
 	HealthCurrent       HealthCode = "current"
@@ -70,6 +71,8 @@ func DeriveHealth(status Status, now time.Time) Health {
 		return deriveOfflineHealth(status, peers, now)
 	case hasStalledBlock(status, now):
 		return Health{HealthMissingBlocks, SeverityWarning, describeOldestMissingBlock(status, now), missingBlockAction}
+	case status.BehindHorizon:
+		return Health{HealthBehindHorizon, SeverityWarning, behindHorizonMessage, behindHorizonAction}
 	case status.SnapshotBytes > 0:
 		return Health{HealthCatchingUp, SeverityInfo, describeSnapshot(status), ""}
 	case status.LagBlocks > inFlightBlockLimit || status.MissingBlocks > 0 || status.StagedBlocks > 0:
@@ -88,7 +91,9 @@ func DeriveHealth(status Status, now time.Time) Health {
 const (
 	missingBlockAction = "Connect a peer that holds the block, or run dagkv verify on the peer that announced it. " +
 		"If no copy is left, dagkv export --staged saves the writes that wait for it."
-	connectivityAction = "Check the network and the --peer addresses."
+	behindHorizonMessage = "the peers in reach have pruned history that this node lacks"
+	behindHorizonAction  = "Connect a relay that has the whole history, or restore a relay's backup here."
+	connectivityAction   = "Check the network and the --peer addresses."
 )
 
 // refusalActions replace connectivityAction when a dialled peer was reached and the connection was refused.
@@ -143,6 +148,9 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 	case hasStalledBlock(status, now):
 		health.Message += describeOldestMissingBlock(status, now)
 		health.Action = missingBlockAction
+	case status.BehindHorizon:
+		health.Message += behindHorizonMessage
+		health.Action = behindHorizonAction
 	case status.SnapshotBytes > 0:
 		health.Severity = SeverityInfo
 		health.Message += describeSnapshot(status)

@@ -151,21 +151,33 @@ func readNextRecord(ctx context.Context, scanner *store.Scanner, include func([]
 
 // WaitForBlock returns once the block is merged on this replica, so that later reads reflect it.
 func (n *Node) WaitForBlock(ctx context.Context, id BlockID) error {
-	return n.waitForPosition(ctx, id, func(uint64, *store.View) bool { return true })
-}
-
-// WaitForRelay returns once a relay has saved the block, which this node must have written.
-func (n *Node) WaitForRelay(ctx context.Context, id BlockID) error {
-	return n.waitForPosition(ctx, id, func(position uint64, view *store.View) bool {
-		return n.credentials.Role == identity.RoleRelay || position < max(view.Replication.RelayEnd, view.Horizon.End)
-	})
-}
-
-func (n *Node) waitForPosition(ctx context.Context, id BlockID, accept func(position uint64, view *store.View) bool) error {
 	hash, err := parseBlockID(id)
 	if err != nil {
 		return err
 	}
+	return n.waitForPosition(ctx, hash, func(uint64, *store.View) bool { return true })
+}
+
+// WaitForRelay returns once a relay has saved the block, which this node must have written.
+func (n *Node) WaitForRelay(ctx context.Context, id BlockID) error {
+	hash, err := parseBlockID(id)
+	if err != nil {
+		return err
+	}
+	errRelayed := errors.New("a relay beyond other tablets has saved the block")
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer n.replica.AwaitRelay(hash.ID(), func() { cancel(errRelayed) })()
+	err = n.waitForPosition(ctx, hash, func(position uint64, view *store.View) bool {
+		return n.credentials.Role == identity.RoleRelay || position < max(view.Replication.RelayEnd, view.Horizon.End)
+	})
+	if errors.Is(context.Cause(ctx), errRelayed) {
+		return nil
+	}
+	return err
+}
+
+func (n *Node) waitForPosition(ctx context.Context, hash block.Hash, accept func(position uint64, view *store.View) bool) error {
 	defer n.replica.AwaitBlock(hash.ID())()
 	for {
 		view, isAccepted := n.store.View(), false

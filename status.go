@@ -29,7 +29,7 @@ func (n *Node) Status() Status {
 		HeadCount:             len(view.Heads), HeadsDigest: hex.EncodeToString(digest[:]),
 		MergedBlocks: view.End, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
-		DamagedBlocks: n.store.CountDamaged(), PrunedBlocks: view.Horizon.End,
+		DamagedBlocks: n.store.CountDamaged(), PrunedBlocks: view.Horizon.End, BehindHorizon: sync.IsBehindHorizon,
 		SnapshotBytes: sync.SnapshotBytes, SnapshotInstalling: sync.IsInstallingSnapshot,
 		Counters: Counters{
 			BlocksReceived: sync.BlocksReceived, BlocksDuplicate: sync.BlocksDuplicate,

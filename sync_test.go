@@ -1,11 +1,14 @@
 package dagkv_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"reflect"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
@@ -149,4 +152,37 @@ func TestWatchResumesFromItsStartCursor(t *testing.T) {
 		}
 		break
 	}
+}
+
+func TestWaitForRelayThroughOtherTablets(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	gateway := fleet.openReady("gateway", identity.RoleTablet, relay)
+	writer := fleet.openReady("writer", identity.RoleTablet, fleet.openReady("neighbour", identity.RoleTablet, gateway))
+	requireNoError(t, relay.Close())
+
+	written := putValue(t, writer, "order", "done").Block
+	requireNoError(t, gateway.WaitForBlock(newTestContext(t), written))
+	ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
+	defer cancel()
+	if err := writer.WaitForRelay(ctx, written); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("WaitForRelay with copies on tablets only = %v, expected a timeout", err)
+	}
+	relay = fleet.open("relay", identity.RoleRelay, gateway)
+	requireNoError(t, writer.WaitForRelay(newTestContext(t), written))
+	requireValue(t, relay, "order", "done")
+}
+
+func TestHealthNamesHistoryThatPeersHavePruned(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes = 100 << 10 }
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	overwriteKeys(t, relay, 1, 200, 10_000)
+	pruned := fleet.openReady("pruned", identity.RoleTablet, relay)
+	empty := fleet.open("empty", identity.RoleTablet, pruned)
+	waitUntil(t, "the health asks for a relay", func() bool { return strings.Contains(empty.Status().Health.Action, "Connect a relay") })
+	requireNoError(t, empty.Close())
+
+	empty = fleet.openReady("empty", identity.RoleTablet, pruned, relay)
+	waitUntil(t, "the node is current", func() bool { return empty.Status().Health.Code == dagkv.HealthCurrent })
 }

@@ -137,6 +137,8 @@ type Status struct {
 	DamagedBlocks uint64 `json:"damaged_blocks"`
 	// PrunedBlocks counts the merged blocks that were pruned, or that a snapshot stood in for.
 	PrunedBlocks uint64 `json:"pruned_blocks"`
+	// BehindHorizon says that the peers in reach have pruned history that this node lacks.
+	BehindHorizon bool `json:"behind_horizon"`
 	// SnapshotBytes is how much of a snapshot is on stable storage, or 0 if none is being downloaded.
 	SnapshotBytes int64 `json:"snapshot_bytes"`
 	// SnapshotInstalling says that the download is complete and is being joined with the local state.

@@ -497,7 +497,7 @@ components:
           properties:
             code:
               type: string
-              enum: [storage_error, joining, recovering, damaged_blocks, offline, reconnecting, missing_blocks, catching_up, uploading, current]
+              enum: [storage_error, joining, recovering, damaged_blocks, offline, reconnecting, missing_blocks, behind_horizon, catching_up, uploading, current]
             severity: {type: string, enum: [ok, info, warning, error]}
             message: {type: string}
             action: {type: string}
@@ -509,6 +509,7 @@ components:
         missing_blocks: {type: integer}
         damaged_blocks: {type: integer}
         pruned_blocks: {type: integer, description: Merged blocks that were pruned or replaced by a snapshot.}
+        behind_horizon: {type: boolean, description: The peers in reach have pruned history that this node lacks.}
         snapshot_bytes: {type: integer, description: "Received bytes of the snapshot in progress, or 0."}
         snapshot_installing: {type: boolean, description: The download is complete and is being installed.}
         unreplicated_blocks: {type: integer, description: Local writes that no peer is known to hold.}

@@ -16,6 +16,8 @@ the code against the source of what it relies on.
 | `mobile` set no memory limit, which an app cannot do itself; had no listener, so tablets without a relay never met; and could not seed from a backup. | Reading | It has the defaults of `dagkv serve`, and `Restore`. |
 | A revoked device, or one with another dataset, was told to check the network. The certificate's expiry time was not in the status or the metrics. | Use | `refusal` selects the action. The expiry time has a field, a metric and an alert. |
 | The runbook for a lost block discarded data. A start that found one unreplicated block damaged staged the 50,001 intact writes after it, and the export held none of them. | Running the runbook | `export --staged`, whose output `import` reads. |
+| `?wait=relay` never returned on a tablet whose path to a relay led through other tablets. | Reading | A query goes up the tree once a second while a writer waits. |
+| A node whose peers had all pruned what it lacked reported only its lag, with no action. | Wiping a fleet's only relay | The fetch ends with its own reason, and health is `behind_horizon`. |
 | A gzipped backup was "not a dagkv backup". | Use | `restore` reads it. |
 
 ## Checked, and correct

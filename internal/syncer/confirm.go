@@ -13,6 +13,8 @@ type confirmState struct {
 	requestedEnd, confirmedEnd uint64
 	// awaited is the block of the peer's open request.
 	awaited []block.ID
+	// hasRelayQuery says that a relay query of the peer has been forwarded.
+	hasRelayQuery bool
 }
 
 // requestConfirmation asks about the newest local write that the peer has been sent.

@@ -13,7 +13,7 @@ var kindNames = [...]string{
 	kindPackStart: "pack-start", kindFragment: "fragment", kindCredit: "credit", kindGaps: "gaps", kindWorking: "working",
 	kindCaughtUp: "caught-up", kindEnd: "end", kindProbe: "probe", kindReadable: "readable", kindConfirm: "confirm", kindConfirmed: "confirmed",
 	kindPruned: "pruned", kindSnapshotOpen: "snapshot-open", kindSnapshotTarget: "snapshot-target", kindSnapshotRange: "snapshot-range",
-	kindRepairRequest: "repair-request", kindRepairData: "repair-data",
+	kindRepairRequest: "repair-request", kindRepairData: "repair-data", kindRelayQuery: "relay-query", kindRelayed: "relayed",
 }
 
 func (k messageKind) String() string {

@@ -62,6 +62,8 @@ const (
 	kindSnapshotRange
 	kindRepairRequest
 	kindRepairData
+	kindRelayQuery
+	kindRelayed
 	kindCount
 )
 
@@ -126,12 +128,14 @@ const (
 	endFailed
 	// endSnapshot means that a snapshot costs less than the remaining blocks.
 	endSnapshot
+	// endPruned means that the sender has pruned blocks that the receiver lacks.
+	endPruned
 )
 
 // Message is a decoded frame. Each kind uses a few of the fields.
 type Message struct {
 	kind messageKind
-	// number is a timestamp, byte count, query kind or end reason.
+	// number is a timestamp, byte count, hop count, query kind or end reason.
 	number uint64
 	// flag marks the last heads frame, a refused claim, a route through the receiver,
 	// a verified horizon, a resumed download, or a fragment of a snapshot chunk.
@@ -156,7 +160,7 @@ func (m *Message) hasPayload() bool { return m.incoming != nil || m.chunk != nil
 
 // hasNumber and maxIDCount give the layout of the kinds without their own encoding.
 func (k messageKind) hasNumber() bool {
-	return k == kindPing || k == kindPong || k == kindCredit || k == kindEnd || k == kindQuery || k == kindAnswer
+	return k == kindPing || k == kindPong || k == kindCredit || k == kindEnd || k == kindQuery || k == kindAnswer || k == kindRelayQuery || k == kindRelayed
 }
 
 func (k messageKind) maxIDCount() int {
@@ -165,7 +169,7 @@ func (k messageKind) maxIDCount() int {
 		return maxHeadsPerFrame
 	case kindQuery, kindSnapshotOpen:
 		return maxQueryCount
-	case kindGaps, kindProbe, kindReadable, kindPruned:
+	case kindGaps, kindProbe, kindReadable, kindPruned, kindRelayQuery, kindRelayed:
 		return maxGapCount
 	case kindRepairRequest:
 		return maxRepairIDs

@@ -12,8 +12,10 @@ const announceInterval = time.Second
 
 // offerState tracks whether a peer has something new. An announcement never starts a walk by itself.
 type offerState struct {
-	sent   announcement
-	sentAt time.Time
+	// isPruned says that the last fetch ended with endPruned.
+	isPruned bool
+	sent     announcement
+	sentAt   time.Time
 
 	hasAnnouncement bool
 	latest          announcement

@@ -152,7 +152,7 @@ func (s *Session) handleFetchEvent(now time.Time, m *Message) error {
 	s.fetch.lastProgress = now
 	if m.kind == kindCaughtUp || m.kind == kindEnd {
 		r.releaseClaims(s)
-		s.gaps.probed = nil
+		s.gaps.probed, s.offer.isPruned = nil, m.kind == kindEnd && endReason(m.number) == endPruned
 		for _, other := range r.sessions {
 			if other == s || other.fetch.hasOffer {
 				other.evaluateOffer(now)

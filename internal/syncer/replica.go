@@ -92,6 +92,7 @@ type Replica struct {
 	orphans        orphanState
 	unservedOffers []unservedOffer
 	discoveries    []savedDiscovery
+	relayWaiters   []*relayWaiter
 	// claims maps blocks to the shared fetch that is delivering them.
 	claims     map[block.ID]*Session
 	gapRecords map[block.ID]gapRecord
@@ -288,6 +289,7 @@ func (r *Replica) check(now time.Time) {
 	if !now.Before(r.nextProbe) {
 		r.nextProbe = now.Add(probeInterval)
 		r.probeGaps()
+		r.askDistantRelay()
 	}
 	r.checkPins(now)
 	r.checkHorizon(now)

@@ -92,8 +92,10 @@ func (d *sender) step(now time.Time) (bool, error) {
 	case len(d.packer.pending) > 0:
 		return true, d.startPack(state)
 	case d.plan != nil || d.cursor == unplanned:
-		if err := d.advancePlan(now, state); err != nil {
-			if !errors.Is(err, dag.ErrUnknownBlock) && !errors.Is(err, store.ErrPruned) {
+		if err := d.advancePlan(now, state); errors.Is(err, store.ErrPruned) {
+			d.end(endPruned)
+		} else if err != nil {
+			if !errors.Is(err, dag.ErrUnknownBlock) {
 				d.session.replica.logger.Warn("cannot serve a fetch", "peer", d.session.peer.Name, "error", err)
 			}
 			d.end(endFailed)

@@ -243,6 +243,10 @@ func (s *Session) handleControl(now time.Time, m *Message) (changed bool, err er
 	case kindConfirm:
 		s.confirm.awaited = m.ids
 		s.answerConfirmation()
+	case kindRelayQuery:
+		s.handleRelayQuery(m)
+	case kindRelayed:
+		s.handleRelayed(m)
 	default:
 	}
 	return false, err

@@ -22,8 +22,10 @@ type Status struct {
 	IsInstallingSnapshot bool
 	// LagBlocks is how many more blocks the furthest peer has merged.
 	LagBlocks uint64
-	Peers     []PeerStatus
-	Missing   []MissingStatus
+	// IsBehindHorizon says that every peer that is ahead, of at least one, has pruned blocks that this node lacks.
+	IsBehindHorizon bool
+	Peers           []PeerStatus
+	Missing         []MissingStatus
 }
 
 // PeerStatus describes one session.
@@ -55,11 +57,14 @@ func (r *Replica) Status(maxMissing int) Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	status.IsInstallingSnapshot = r.snapshotClient.step == stepInstalling
+	hasSupplier := false
 	for _, s := range r.sessions {
 		announced := &s.offer.latest
+		hasSupplier = hasSupplier || announced.end > view.End && !s.offer.isPruned
 		status.LagBlocks = max(status.LagBlocks, announced.end-min(announced.end, view.End))
 		status.Peers = append(status.Peers, s.describePeer(view.End))
 	}
+	status.IsBehindHorizon = status.LagBlocks > 0 && !hasSupplier
 	if view.MissingCount > 0 {
 		missing := r.store.Tips().Missing
 		for _, entry := range missing[:min(len(missing), maxMissing)] {
