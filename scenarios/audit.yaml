@@ -4,6 +4,7 @@
 seed: 1
 dataset_keys: 50000
 full_scan_count: 55
+verify: true
 groups:
   - {name: depot, role: relay, peers: [relay], machines: [0], observer: true, max_copies: 1.1, arguments: &relay [--snapshot-min-bytes=200000], link: &backbone {round_trip: 10ms, cut_every: 30s}}
   - {name: relay, role: relay, count: 5, peers: [depot, relay], machines: [2, 3, 4, 5, 6], observer: true, max_copies: 1.1, arguments: *relay, link: *backbone}
@@ -22,7 +23,7 @@ groups:
   - {name: replaced, role: tablet, count: 8, peers: [depot, relay], peer_count: 2, machines: [0, 1], observer: true, max_copies: 1.02, arguments: *tablet, link: *cellular}
 steps:
   - {do: phase, name: peak}
-  - {do: load, writes_per_second: 250, reads_per_second: 1500}
+  - {do: load, writes_per_second: 250, reads_per_second: 1500, edits_per_second: 25}
   - {do: sleep, for: 4s}
   - {do: backup, nodes: [replaced, replaced-relay], for: 1ms}
   - {do: sleep, for: 4s}
@@ -62,4 +63,7 @@ steps:
   - {do: offline, nodes: [depot], for: 2s}
   - {do: write, nodes: [depot], name: hanging}
   - {do: withhold, nodes: [depot], write: hanging, stall: true}
-  - {do: sleep, for: 20s}
+  - {do: sleep, for: 15s}
+  # An edit can wait 5 s for a relay, which must not delay the start of the convergence time.
+  - {do: load, writes_per_second: 250, reads_per_second: 1500}
+  - {do: sleep, for: 5s}

@@ -36,6 +36,18 @@ var defects = map[string]defect{
 				classes.states[i], classes.positions[i] = stateMerged, s.frontier.end-1
 			}`,
 	},
+	// ?after= and ?wait=relay return at once.
+	"no-wait": {
+		file:        "read.go",
+		original:    "isAccepted = merged && accept(position, view)",
+		replacement: "isAccepted = true || merged && accept(position, view)",
+	},
+	// If-Match is tested only before the commit lock is taken.
+	"racy-condition": {
+		file:        "internal/httpapi/write.go",
+		original:    "operation.IfVersion = current.Version",
+		replacement: "",
+	},
 	// The fetch resumes from 20 blocks before the cut.
 	"refetch-after-cut": {
 		file:     "internal/syncer/receiver.go",

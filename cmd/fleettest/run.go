@@ -61,6 +61,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringSliceVar(&options.Machines, "machines", nil, "host names or addresses of all machines, comma-separated, in the same order on each")
 	flags.IntVar(&options.MachineIndex, "machine-index", 0, "index of this machine in --machines")
 	flags.Int64Var(&startSeconds, "start", 0, "Unix time of the first step; the same command then resumes an interrupted run")
+	flags.Uint64("seed", 0, "replaces the scenario's seed")
 	flags.IntVar(&options.BasePort, "base-port", fleet.DefaultBasePort, "first port; each node takes three")
 	return command
 }
@@ -93,6 +94,9 @@ func runScenario(command *cobra.Command, scenarioFile string, options fleet.Opti
 	options.DataDirectory = cmp.Or(options.DataDirectory, filepath.Join(scratchDirectory, "data"))
 	if err := prepareRun(command, scenarioFile, scratchDirectory, &options); err != nil {
 		return err
+	}
+	if command.Flags().Changed("seed") {
+		options.Scenario.Seed, _ = command.Flags().GetUint64("seed") // newRunCommand defines the flag.
 	}
 	if options.RecordDirectory == "" {
 		options.RecordDirectory = scratchDirectory + "-record"

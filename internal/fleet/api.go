@@ -9,10 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/norvane/dagkv/internal/fleet/record"
@@ -24,6 +26,8 @@ const (
 	// maxWatchLineBytes exceeds the JSON form of any value under record.AuditPrefix.
 	maxWatchLineBytes  = 1 << 20
 	maxIdleConnections = 4
+	// waitTimeout is the timeout parameter of ?after= and ?wait=relay.
+	waitTimeout = 5 * time.Second
 )
 
 // apiClient speaks the documented HTTP API. It does not use package client,
@@ -68,11 +72,12 @@ func classifyWrite(err error) record.Outcome {
 }
 
 // call passes a 200 response to consume.
-func (c *apiClient) call(ctx context.Context, method, path string, body io.Reader, consume func(*http.Response) error) error {
+func (c *apiClient) call(ctx context.Context, method, path string, header http.Header, body io.Reader, consume func(*http.Response) error) error {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.address+path, body)
 	if err != nil {
 		return err
 	}
+	maps.Copy(request.Header, header)
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {
@@ -87,13 +92,17 @@ func (c *apiClient) call(ctx context.Context, method, path string, body io.Reade
 }
 
 func (c *apiClient) callJSON(ctx context.Context, method, path string, body io.Reader, result any) error {
-	return c.call(ctx, method, path, body, func(response *http.Response) error {
+	return c.call(ctx, method, path, nil, body, decodeJSON(result))
+}
+
+func decodeJSON(result any) func(*http.Response) error {
+	return func(response *http.Response) error {
 		content, err := io.ReadAll(response.Body)
 		if err != nil || result == nil {
 			return err
 		}
 		return json.Unmarshal(content, result)
-	})
+	}
 }
 
 // wireRecord is the JSON form of an operation, a record and a watch event.
@@ -125,9 +134,18 @@ func (w wireRecord) convertToEntry() record.Entry {
 type writeResponse struct {
 	Version string `json:"version"`
 	Block   string `json:"block"`
+	// isOnRelay says that ?wait=relay succeeded.
+	isOnRelay bool
 }
 
-func (c *apiClient) write(ctx context.Context, operations []wireRecord) (result writeResponse, err error) {
+type writeOptions struct {
+	// ifVersion is the If-Match header of a write with one operation.
+	ifVersion    string
+	waitForRelay bool
+}
+
+// write treats a timeout of ?wait=relay as an acknowledgement, since the API promises that the write is then saved.
+func (c *apiClient) write(ctx context.Context, operations []wireRecord, options writeOptions) (result writeResponse, err error) {
 	method, path, body := http.MethodPut, "/v1/kv/"+url.PathEscape(operations[0].Key), operations[0].getValue()
 	if len(operations) > 1 {
 		method, path = http.MethodPost, "/v1/batch"
@@ -137,13 +155,30 @@ func (c *apiClient) write(ctx context.Context, operations []wireRecord) (result 
 	} else if operations[0].Delete {
 		method = http.MethodDelete
 	}
-	err = c.callJSON(ctx, method, path, bytes.NewReader(body), &result)
+	header := http.Header{}
+	if options.ifVersion != "" {
+		header.Set("If-Match", `"`+options.ifVersion+`"`)
+	}
+	if options.waitForRelay {
+		path += "?wait=relay&timeout=" + waitTimeout.String()
+	}
+	err = c.call(ctx, method, path, header, bytes.NewReader(body), decodeJSON(&result))
+	result.isOnRelay = options.waitForRelay && err == nil
+	if failure, ok := errors.AsType[*statusError](err); ok && options.waitForRelay && failure.statusCode == http.StatusGatewayTimeout {
+		if json.Unmarshal([]byte(failure.body), &struct{ Error *writeResponse }{&result}) == nil && result.Version != "" {
+			return result, nil
+		}
+	}
 	return result, err
 }
 
-func (c *apiClient) get(ctx context.Context, key string) (record.Entry, error) {
-	entry := record.Entry{Key: key}
-	err := c.call(ctx, http.MethodGet, "/v1/kv/"+url.PathEscape(key), nil, func(response *http.Response) error {
+// get sends afterBlock, unless it is empty, as the after parameter.
+func (c *apiClient) get(ctx context.Context, key, afterBlock string) (record.Entry, error) {
+	entry, path := record.Entry{Key: key}, "/v1/kv/"+url.PathEscape(key)
+	if afterBlock != "" {
+		path += "?" + url.Values{"after": {afterBlock}, "timeout": {waitTimeout.String()}}.Encode()
+	}
+	err := c.call(ctx, http.MethodGet, path, nil, nil, func(response *http.Response) error {
 		value, err := io.ReadAll(response.Body)
 		entry.Version, entry.WriteID = strings.Trim(response.Header.Get("ETag"), `"`), record.DecodeWriteID(key, value)
 		return err
@@ -156,7 +191,7 @@ func (c *apiClient) get(ctx context.Context, key string) (record.Entry, error) {
 
 // list visits the JSON Lines of path, which is /v1/kv or /v1/conflicts.
 func (c *apiClient) list(ctx context.Context, path, prefix string, visit func(wireRecord)) error {
-	return c.call(ctx, http.MethodGet, path+"?prefix="+url.QueryEscape(prefix), nil, func(response *http.Response) error {
+	return c.call(ctx, http.MethodGet, path+"?prefix="+url.QueryEscape(prefix), nil, nil, func(response *http.Response) error {
 		for decoder := json.NewDecoder(response.Body); ; {
 			var line struct {
 				wireRecord
@@ -190,7 +225,7 @@ func (c *apiClient) listVersions(ctx context.Context, key string) ([]string, err
 // watch calls onOpen once the start position is fixed, and then visit for each complete event.
 func (c *apiClient) watch(ctx context.Context, prefix, cursor string, onOpen func() error, visit func(entry record.Entry, cursor string)) error {
 	path := "/v1/watch?" + url.Values{"prefix": {prefix}, "cursor": {cursor}}.Encode()
-	return c.call(ctx, http.MethodGet, path, nil, func(response *http.Response) error {
+	return c.call(ctx, http.MethodGet, path, nil, nil, func(response *http.Response) error {
 		if err := onOpen(); err != nil {
 			return err
 		}
@@ -258,6 +293,18 @@ func (s *statusResponse) findSource() string {
 func (c *apiClient) getStatus(ctx context.Context) (status statusResponse, err error) {
 	err = c.callJSON(ctx, http.MethodGet, "/v1/status", nil, &status)
 	return status, err
+}
+
+// verify returns the problems that POST /v1/verify finds as an error.
+func (c *apiClient) verify(ctx context.Context) error {
+	var report struct {
+		OK       bool
+		Problems []json.RawMessage
+	}
+	if err := c.callJSON(ctx, http.MethodPost, "/v1/verify", nil, &report); err != nil || report.OK {
+		return err
+	}
+	return fmt.Errorf("verify found problems: %s", report.Problems)
 }
 
 // faultsRequest is the body of PUT /debug/faults.

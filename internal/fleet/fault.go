@@ -137,10 +137,7 @@ func rollBackDirectory(backupDirectory, dataDirectory string) error {
 func (n *node) replaceDisk(ctx context.Context, mergedBlocks uint64, replace func() error) error {
 	n.writeGate.Lock()
 	defer n.writeGate.Unlock()
-	err := n.waitForStatus(ctx, defaultStepTimeout, "a peer holds every local write", func(status statusResponse) bool {
-		return status.UnreplicatedBlocks == 0
-	})
-	if err != nil {
+	if err := n.waitUntilReplicated(ctx); err != nil {
 		return err
 	}
 	n.observe(ctx)
@@ -150,6 +147,19 @@ func (n *node) replaceDisk(ctx context.Context, mergedBlocks uint64, replace fun
 	n.isNewDisk, n.lastSample = true, record.Status{}
 	n.runner.recorder.Append(record.Event{Kind: record.KindDisk, Node: n.Name, Count: mergedBlocks})
 	return errors.Join(n.runner.recorder.Flush(), replace())
+}
+
+// waitUntilReplicated relies on unreplicated_blocks, or on ?wait=relay for every second tablet with edits.
+// If either reports a copy too early, the loss of the disk then loses an acknowledged write.
+func (n *node) waitUntilReplicated(ctx context.Context) error {
+	if l := n.runner.load; n.hasEdits.Load() && n.Group.Role == "tablet" && n.Number%2 == 0 {
+		if last, _ := l.sendWriteLocked(ctx, n, l.generateTrace(), writeOptions{waitForRelay: true}); last.isOnRelay {
+			return nil
+		}
+	}
+	return n.waitForStatus(ctx, defaultStepTimeout, "a peer holds every local write", func(status statusResponse) bool {
+		return status.UnreplicatedBlocks == 0
+	})
 }
 
 // injectOffline runs on every machine, since each proxies its own nodes' connections to the offline node.

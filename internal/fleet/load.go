@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -33,6 +34,17 @@ type operation struct {
 	document []byte
 }
 
+// savedWrite is an acknowledged write, with its write ID and its first key.
+type savedWrite struct {
+	writeResponse
+	id, key string
+}
+
+// loadRates are per second. Traces count towards writes, and edits do not.
+type loadRates struct {
+	writes, traces, reads, edits float64
+}
+
 // load sends requests at Poisson arrival times, whether or not earlier ones have been answered.
 type load struct {
 	runner       *runner
@@ -45,10 +57,12 @@ type load struct {
 	stopArrivals context.CancelFunc
 	arrivalLoops sync.WaitGroup
 
-	// mutex guards the generators.
+	// mutex guards the generators and edits.
 	mutex     sync.Mutex
 	random    *rand.Rand
 	generator *workload.Generator
+	// edits holds the acknowledged edits, oldest first.
+	edits []savedWrite
 }
 
 func newLoad(r *runner) *load {
@@ -73,8 +87,8 @@ func (r *runner) isSeeded(key string) bool {
 	return r.Scenario.DatasetKeys > 0 && strings.HasPrefix(key, workload.KeyPrefix)
 }
 
-// setRates replaces this machine's load. Traces count towards writesPerSecond, and reads go to every node.
-func (l *load) setRates(ctx context.Context, writers []*node, writesPerSecond, tracesPerSecond, readsPerSecond float64) {
+// setRates replaces this machine's load. Reads go to every node.
+func (l *load) setRates(ctx context.Context, writers []*node, rates loadRates) {
 	l.controlMutex.Lock()
 	defer l.controlMutex.Unlock()
 	l.stopArrivals()
@@ -82,14 +96,16 @@ func (l *load) setRates(ctx context.Context, writers []*node, writesPerSecond, t
 	arrivalContext, cancel := context.WithCancel(ctx)
 	l.stopArrivals = cancel
 	for _, n := range l.runner.nodes {
-		n.hasLoad.Store(writesPerSecond > 0 && slices.Contains(writers, n))
+		n.hasLoad.Store(rates.writes > 0 && slices.Contains(writers, n))
+		n.hasEdits.Store(rates.edits > 0 && slices.Contains(writers, n))
 	}
-	tracesPerSecond = min(tracesPerSecond, writesPerSecond/2)
-	l.startArrivals(arrivalContext, writers, writesPerSecond-tracesPerSecond, func(n *node) {
-		_, _ = l.sendWrite(ctx, n, l.generateOperations()) // The record has the outcome.
+	rates.traces = min(rates.traces, rates.writes/2)
+	l.startArrivals(arrivalContext, writers, rates.writes-rates.traces, func(n *node) {
+		_, _ = l.sendWrite(ctx, n, l.generateOperations(), writeOptions{}) // The record has the outcome.
 	})
-	l.startArrivals(arrivalContext, writers, tracesPerSecond, func(n *node) { l.sendTrace(ctx, n) })
-	l.startArrivals(arrivalContext, l.runner.nodes, readsPerSecond, func(n *node) {
+	l.startArrivals(arrivalContext, writers, rates.traces, func(n *node) { l.sendTrace(ctx, n) })
+	l.startArrivals(arrivalContext, writers, rates.edits, func(n *node) { l.sendEdit(ctx, n) })
+	l.startArrivals(arrivalContext, l.runner.nodes, rates.reads, func(n *node) {
 		if key := l.chooseReadKey(); key != "" {
 			_, _ = n.get(ctx, key)
 		} else {
@@ -100,7 +116,7 @@ func (l *load) setRates(ctx context.Context, writers []*node, writesPerSecond, t
 
 // stop ends the load and waits for its requests.
 func (l *load) stop() {
-	l.setRates(context.Background(), nil, 0, 0, 0)
+	l.setRates(context.Background(), nil, loadRates{})
 	l.requests.Wait()
 }
 
@@ -183,18 +199,27 @@ func (l *load) chooseReadKey() string {
 	}
 }
 
+func (l *load) generateTrace() []operation {
+	return []operation{{record.TracePrefix + l.generateWriteID(), l.generateDocument()}}
+}
+
 func (l *load) sendTrace(ctx context.Context, n *node) {
-	_, _ = l.sendWrite(ctx, n, []operation{{record.TracePrefix + l.generateWriteID(), l.generateDocument()}})
+	_, _ = l.sendWrite(ctx, n, l.generateTrace(), writeOptions{})
 }
 
 // sendWrite records the write before sending it, so that the record explains every value even after a crash.
-func (l *load) sendWrite(ctx context.Context, n *node, operations []operation) (writeResponse, error) {
+func (l *load) sendWrite(ctx context.Context, n *node, operations []operation, options writeOptions) (savedWrite, error) {
 	if !n.writeGate.TryRLock() {
-		return writeResponse{}, fmt.Errorf("the disk of %s is being replaced", n.Name)
+		return savedWrite{}, fmt.Errorf("the disk of %s is being replaced", n.Name)
 	}
 	defer n.writeGate.RUnlock()
+	return l.sendWriteLocked(ctx, n, operations, options)
+}
+
+// sendWriteLocked requires that the caller holds n.writeGate.
+func (l *load) sendWriteLocked(ctx context.Context, n *node, operations []operation, options writeOptions) (savedWrite, error) {
 	recorder := l.runner.recorder
-	event := record.Event{Kind: record.KindWrite, Node: n.Name, Name: l.generateWriteID()}
+	event := record.Event{Kind: record.KindWrite, Node: n.Name, Name: l.generateWriteID(), Version: options.ifVersion}
 	request := make([]wireRecord, len(operations))
 	for index, op := range operations {
 		request[index] = wireRecord{Key: op.key, Delete: true}
@@ -205,12 +230,14 @@ func (l *load) sendWrite(ctx context.Context, n *node, operations []operation) (
 	}
 	recorder.Append(event)
 	if err := recorder.Flush(); err != nil {
-		return writeResponse{}, err
+		return savedWrite{}, err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
 	defer cancel()
-	response, err := n.api.write(ctx, request)
+	response, err := n.api.write(ctx, request, options)
 	result := record.Event{Kind: record.KindWriteResult, Node: n.Name, Name: event.Name, Outcome: classifyWrite(err), Version: response.Version}
+	result.IsOnRelay = response.isOnRelay && n.Group.Role != "relay"
+	result.IsConditionFailed = options.ifVersion != "" && getStatusCode(err) == http.StatusPreconditionFailed
 	if err != nil {
 		result.Message = err.Error()
 	} else {
@@ -219,6 +246,8 @@ func (l *load) sendWrite(ctx context.Context, n *node, operations []operation) (
 	recorder.Append(result)
 	// The last acknowledgements before a power loss are the ones that a missing fsync would lose.
 	_ = recorder.Flush()
-	n.checkResponse(ctx, err)
-	return response, err
+	if !result.IsConditionFailed {
+		n.checkResponse(ctx, err)
+	}
+	return savedWrite{response, event.Name, operations[0].key}, err
 }

@@ -38,8 +38,8 @@ type node struct {
 
 	// isUp is set while the process answers, and isReady once it has served data.
 	isUp, isReady atomic.Bool
-	// hasLoad is set while the load writes to the node.
-	hasLoad atomic.Bool
+	// hasLoad is set while the load writes to the node, and hasEdits while it sends edits.
+	hasLoad, hasEdits atomic.Bool
 	// resumeTime is the record.Time at which the last pause ended.
 	resumeTime atomic.Int64
 	// expectedExit is the process that the harness last ended.
@@ -244,15 +244,22 @@ func (n *node) waitForStatus(ctx context.Context, timeout time.Duration, conditi
 
 // get records one read.
 func (n *node) get(ctx context.Context, key string) (record.Entry, error) {
+	return n.getAfter(ctx, savedWrite{key: key})
+}
+
+// getAfter records one read of the key of w, with the block of w as the after parameter.
+func (n *node) getAfter(ctx context.Context, w savedWrite) (record.Entry, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
 	defer cancel()
 	start := record.Now()
-	entry, err := n.api.get(ctx, key)
+	entry, err := n.api.get(ctx, w.key, w.Block)
 	if err == nil {
-		entry.Seeded = n.runner.isSeeded(key)
-		n.runner.recorder.Append(record.Event{Kind: record.KindGet, Node: n.Name, Start: start, Entries: []record.Entry{entry}})
+		entry.Seeded = n.runner.isSeeded(w.key)
+		n.runner.recorder.Append(record.Event{Kind: record.KindGet, Node: n.Name, Start: start, Name: w.id, Entries: []record.Entry{entry}})
 	}
-	n.checkResponse(ctx, err)
+	if w.Block == "" || getStatusCode(err) != http.StatusGatewayTimeout {
+		n.checkResponse(ctx, err)
+	}
 	return entry, err
 }
 

@@ -26,7 +26,7 @@ const (
 
 // settle ends all writes and faults, waits for convergence, and records the final states.
 func (r *runner) settle(ctx context.Context) {
-	r.load.setRates(ctx, nil, 0, 0, 0)
+	r.load.setRates(ctx, nil, loadRates{})
 	r.faults.endAll()
 	forEachNode(r.nodes, func(n *node) {
 		r.network.GetLink(n.Index).EndFaults()
@@ -36,6 +36,8 @@ func (r *runner) settle(ctx context.Context) {
 	r.recorder.Append(record.Event{Kind: record.KindQuiet})
 	r.Logger.Info("writes and faults have ended")
 	r.beginPhase(ctx, "settle")
+	var oldReads sync.WaitGroup
+	oldReads.Go(func() { r.load.readAfterOldestEdit(ctx) })
 	// The checker reports a node that has not converged.
 	if len(r.Machines) == 1 {
 		_ = r.waitUntilConverged(ctx, r.nodes, settleTimeout)
@@ -46,6 +48,7 @@ func (r *runner) settle(ctx context.Context) {
 			return false
 		})
 	}
+	oldReads.Wait()
 	r.beginPhase(ctx, "final scans")
 	r.recordFinalStates(ctx)
 	forEachNode(r.nodes, func(n *node) { r.recordFailure(ctx, n.Name, n.stop()) })
@@ -95,6 +98,9 @@ func (r *runner) recordFinalStates(ctx context.Context) {
 				event.Entries, event.Final.Conflicts = nil, nil
 			}
 			r.recorder.Append(event)
+			if r.Scenario.Verify {
+				r.recordFailure(ctx, n.Name, n.api.verify(ctx))
+			}
 			_, _ = n.sample(ctx, true) // The last sample must be at rest, for the checks of the counters.
 			return nil
 		})

@@ -89,8 +89,10 @@ func (r *runner) runStep(ctx context.Context, index, repetition int, scheduledTi
 	case scenario.SetLoad:
 		writerShare := float64(len(s.local)) / float64(len(s.selected))
 		readerShare := float64(len(r.nodes)) / float64(len(r.Scenario.Nodes))
-		r.load.setRates(ctx, s.local, s.WritesPerSecond*writerShare, r.Scenario.TracesPerSecond*writerShare,
-			cmp.Or(s.ReadsPerSecond, s.WritesPerSecond)*readerShare)
+		r.load.setRates(ctx, s.local, loadRates{
+			writes: s.WritesPerSecond * writerShare, traces: r.Scenario.TracesPerSecond * writerShare,
+			reads: cmp.Or(s.ReadsPerSecond, s.WritesPerSecond) * readerShare, edits: s.EditsPerSecond * writerShare,
+		})
 	case scenario.Offline:
 		for _, description := range s.selected {
 			r.injectOffline(ctx, description, s.getDeadline())
@@ -205,7 +207,7 @@ func (r *runner) writeNamed(ctx context.Context, n *node, name string, randomByt
 	if err := waitUntil(ctx, defaultStepTimeout, "the node is ready", n.isReady.Load); err != nil {
 		return err
 	}
-	response, err := r.load.sendWrite(ctx, n, operations)
+	response, err := r.load.sendWrite(ctx, n, operations, writeOptions{})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.blockByWrite[name] = response.Block

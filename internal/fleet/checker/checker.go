@@ -17,7 +17,7 @@ import (
 // Promise names one guarantee.
 type Promise string
 
-// The promises. RunCompleted and ValuesAuthentic are preconditions of the other five.
+// The promises. RunCompleted and ValuesAuthentic are preconditions of the others.
 const (
 	RunCompleted    Promise = "nodes keep running and every step succeeds"
 	ValuesAuthentic Promise = "reads return only what was written"
@@ -26,10 +26,11 @@ const (
 	MonotonicReads  Promise = "reads and watch events never go backwards"
 	NoRepeatedWork  Promise = "no block is refetched or remerged"
 	Convergence     Promise = "replicas are identical within 60 s"
+	OptionsHold     Promise = "If-Match, ?after= and ?wait=relay hold"
 )
 
 // Promises lists every Promise in the order of the report.
-var Promises = []Promise{RunCompleted, ValuesAuthentic, WritesSurvive, CausallyClosed, MonotonicReads, NoRepeatedWork, Convergence}
+var Promises = []Promise{RunCompleted, ValuesAuthentic, WritesSurvive, CausallyClosed, MonotonicReads, NoRepeatedWork, Convergence, OptionsHold}
 
 // ConvergenceTimeout is the promised time from the last write and fault to identical state.
 const ConvergenceTimeout = 60 * time.Second
@@ -72,6 +73,7 @@ func Check(events []*record.Event) *Result {
 	history.checkRepeatedWork()
 	history.forEachNode(history.checkSnapshots)
 	history.forEachNode(history.checkReadiness)
+	history.forEachNode(history.checkWriteOptions)
 	history.checkConvergence()
 	return result
 }

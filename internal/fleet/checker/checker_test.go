@@ -63,6 +63,14 @@ func (b *builder) write(node, version string, keys ...string) {
 	b.send(node, version, record.OutcomeAcknowledged, keys...)
 }
 
+// sendIfMatch records a conditional write of k, and returns its result event.
+func (b *builder) sendIfMatch(node, version, ifVersion string, outcome record.Outcome) *record.Event {
+	b.send(node, version, outcome, "k")
+	request, result := b.events[len(b.events)-2], b.events[len(b.events)-1]
+	request.Version, result.IsConditionFailed = ifVersion, outcome == record.OutcomeRefused
+	return result
+}
+
 // parseEntries reads "k=v1" as a value, "-k=v1" as a tombstone and "k" as an absent key.
 func parseEntries(texts []string) []record.Entry {
 	var entries []record.Entry
@@ -334,6 +342,47 @@ var testCases = []struct {
 		b.add(record.Event{Kind: record.KindDisk, Node: "b"})
 		b.add(record.Event{Kind: record.KindStatus, Node: "b", Status: &record.Status{ProcessStart: 2, State: "recovering"}})
 		b.finish(nil)
+	}},
+
+	{"of two writes with one condition, the second is refused", noViolation, func(b *builder) {
+		b.write("a", "v1", "k")
+		b.sendIfMatch("a", "v2", "v1", record.OutcomeAcknowledged)
+		b.sendIfMatch("a", "v3", "v1", record.OutcomeRefused)
+		b.read(get, "a", "k=v2")
+		b.read(get, "b", "k=v2").Name = "v2"
+		b.finish(nil, "k=v2")
+	}},
+	{"a condition passes on a version older than one that was read", OptionsHold, func(b *builder) {
+		b.write("a", "v1", "k")
+		b.write("a", "v2", "k")
+		b.read(get, "b", "k=v2")
+		b.sendIfMatch("b", "v3", "v1", record.OutcomeAcknowledged)
+		b.finish(nil, "k=v3")
+	}},
+	{"two concurrent writes pass one condition", OptionsHold, func(b *builder) {
+		b.write("a", "v1", "k")
+		firstResult := b.sendIfMatch("a", "v2", "v1", record.OutcomeAcknowledged)
+		firstResult.End = b.sendIfMatch("a", "v3", "v1", record.OutcomeAcknowledged).End
+		b.finish(nil, "k=v3")
+	}},
+	{"a condition that holds is refused", OptionsHold, func(b *builder) {
+		b.write("a", "v1", "k")
+		b.sendIfMatch("a", "v2", "v1", record.OutcomeRefused)
+		b.read(get, "a", "k=v1")
+		b.finish(nil, "k=v1")
+	}},
+	{"a read after a block lacks that block's dependency", OptionsHold, func(b *builder) {
+		b.write("a", "v1", "k1")
+		b.write("a", "v2", "k2")
+		b.read(get, "b", "k1").Name = "v2"
+		b.finish(nil, "k1=v1", "k2=v2")
+	}},
+	{"an offline tablet reports that a relay has its write", OptionsHold, func(b *builder) {
+		b.writeOffline()
+		for _, event := range b.events {
+			event.IsOnRelay = event.Kind == record.KindWriteResult
+		}
+		b.finish(map[string][]string{"k": {"v2", "v1"}}, "k=v2")
 	}},
 
 	{"heads differ", Convergence, func(b *builder) { b.finish(nil)["c status"].Status.HeadsDigest = "other" }},

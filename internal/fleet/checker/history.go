@@ -23,6 +23,9 @@ type write struct {
 	operations []operation
 	// dependencyCount says that the write depends on node.known[:dependencyCount].
 	dependencyCount int
+	// ifVersion is the version of the If-Match header, if there was one.
+	ifVersion                    string
+	isConditionFailed, isOnRelay bool
 }
 
 type operation struct {
@@ -52,6 +55,8 @@ type observation struct {
 type read struct {
 	event        *record.Event
 	observations []observation
+	// after is the write that the after parameter named, or nil.
+	after *write
 }
 
 type node struct {
@@ -131,7 +136,7 @@ func (h *history) addEvent(event *record.Event) {
 	n := h.nodeByName[event.Node]
 	switch event.Kind {
 	case record.KindWrite:
-		w := &write{index: len(h.writes), id: event.Name, node: n, start: event.End, outcome: record.OutcomeUnknown}
+		w := &write{index: len(h.writes), id: event.Name, node: n, start: event.End, outcome: record.OutcomeUnknown, ifVersion: event.Version}
 		for _, recorded := range event.Operations {
 			k := h.getKey(recorded.Key)
 			k.seeded = k.seeded || recorded.Seeded
@@ -143,11 +148,12 @@ func (h *history) addEvent(event *record.Event) {
 	case record.KindWriteResult:
 		w := h.writeByID[event.Name]
 		w.end, w.outcome, w.version = event.End, event.Outcome, event.Version
+		w.isConditionFailed, w.isOnRelay = event.IsConditionFailed, event.IsOnRelay
 	case record.KindImport:
 		h.bulkKeyCount += event.Count
 		h.bulkBlockCount += event.Count + event.OverwriteCount
 	case record.KindGet, record.KindScan, record.KindWatchStart, record.KindWatch:
-		n.reads = append(n.reads, read{event: event})
+		n.reads = append(n.reads, read{event: event, after: h.writeByID[event.Name]})
 	case record.KindStatus, record.KindDisk:
 		n.statusEvents = append(n.statusEvents, event)
 	case record.KindWatchExpired:

@@ -59,6 +59,7 @@ func (n *node) linkDependencies() {
 		case s.write != nil:
 			s.write.dependencyCount = len(n.known)
 		case s.isEnd:
+			addKnown(s.read.after)
 			for _, o := range s.read.observations {
 				addKnown(o.write)
 			}
@@ -145,12 +146,14 @@ func (r *replica) replay() {
 			}
 		case s.write != nil:
 			r.checkWrite(s.write)
+			r.checkAcceptedCondition(s.write)
 		case s.isEnd:
 			r.applyRead(s.read)
 			checkCount += len(s.read.observations)
 		case isScan(s.read.event):
 			r.checkScan(s.read)
 		default:
+			r.checkAfter(s.read)
 			r.checkObservation(s.read.event, s.read.observations[0])
 		}
 	}
@@ -241,6 +244,10 @@ func (r *replica) checkScan(scan *read) {
 			r.checkObservation(scan.event, observation{key: k})
 		}
 	}
+	r.undoTentativeMerge()
+}
+
+func (r *replica) undoTentativeMerge() {
 	for _, undo := range slices.Backward(r.undoLog) {
 		undo()
 	}
@@ -253,6 +260,7 @@ func (r *replica) applyRead(completed *read) {
 		r.watchPrefix = event.Prefix
 		clear(r.watcherMirror)
 	}
+	r.merge(completed.after)
 	for _, o := range completed.observations {
 		r.merge(o.write)
 		r.raiseMinimum(o.key, minimum{o.rank, byRead})

@@ -36,10 +36,10 @@ type Kind string
 // The kinds of event, each with its fields besides Node, Start and End.
 const (
 	KindRun          Kind = "run"           // Run. The first event of each segment.
-	KindWrite        Kind = "write"         // Name is the write ID; Operations. Saved before the request is sent.
-	KindWriteResult  Kind = "write_result"  // Name, Outcome, Version, Message.
+	KindWrite        Kind = "write"         // Name is the write ID; Operations; Version is that of If-Match. Saved before the request is sent.
+	KindWriteResult  Kind = "write_result"  // Name, Outcome, Version, Message, IsOnRelay, IsConditionFailed.
 	KindImport       Kind = "import"        // Count bulk keys and OverwriteCount overwrites of them, one per block, were acknowledged.
-	KindGet          Kind = "get"           // One entry.
+	KindGet          Kind = "get"           // One entry; Name is the write whose block was the after parameter.
 	KindScan         Kind = "scan"          // Prefix, Entries.
 	KindWatchStart   Kind = "watch_start"   // Prefix, Entries: a watch began without a cursor, and then this scan ran.
 	KindWatch        Kind = "watch"         // One entry.
@@ -85,6 +85,9 @@ type Event struct {
 	Run            *Run        `json:"run,omitempty"`
 	Status         *Status     `json:"status,omitempty"`
 	Final          *Final      `json:"final,omitempty"`
+	// IsOnRelay says that ?wait=relay succeeded on a tablet, and IsConditionFailed that the response was a 412.
+	IsOnRelay         bool `json:"on_relay,omitempty"`
+	IsConditionFailed bool `json:"condition_failed,omitempty"`
 }
 
 // Run describes one machine's share of a run.

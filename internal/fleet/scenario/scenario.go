@@ -30,6 +30,7 @@ type Scenario struct {
 	TracesPerSecond  float64       `yaml:"traces_per_second"`
 	FullScanCount    int           `yaml:"full_scan_count"`
 	DisableDiscovery bool          `yaml:"disable_discovery"`
+	Verify           bool          `yaml:"verify"`
 	Groups           []*Group      `yaml:"groups"`
 	Steps            []Step        `yaml:"steps"`
 

@@ -61,6 +61,7 @@ type Step struct {
 	Timeout         time.Duration        `yaml:"timeout"`
 	WritesPerSecond float64              `yaml:"writes_per_second"`
 	ReadsPerSecond  float64              `yaml:"reads_per_second"`
+	EditsPerSecond  float64              `yaml:"edits_per_second"`
 	Link            network.LinkSettings `yaml:"link"`
 	Blocks          uint64               `yaml:"blocks"`
 	Keys            uint64               `yaml:"keys"`
