@@ -27,4 +27,4 @@ The log record of a commit carries its index mutations, so replay has no staging
 `missing` and the staged tips are held in memory, with limits of 16,384 and 65,536. They measure the width of the staging
 area. A pack that would exceed them is dropped before it is stored, and is fetched again when there is room.
 
-docs/fleet.md has the measured times.
+[Guarantees](../docs/guarantees.md#measured) has the measured times.

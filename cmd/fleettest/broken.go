@@ -75,13 +75,21 @@ func newBuildBrokenCommand() *cobra.Command {
 	}
 }
 
-func (d defect) buildBinary(ctx context.Context, outputFile string) error {
+func (d defect) readBrokenSource() ([]byte, error) {
 	source, err := os.ReadFile(d.file)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if matchCount := strings.Count(string(source), d.original); matchCount != 1 {
-		return fmt.Errorf("%s contains %q %d times, expected once: update cmd/fleettest/broken.go", d.file, d.original, matchCount)
+		return nil, fmt.Errorf("%s contains %q %d times, expected once: update cmd/fleettest/broken.go", d.file, d.original, matchCount)
+	}
+	return []byte(strings.Replace(string(source), d.original, d.replacement, 1)), nil
+}
+
+func (d defect) buildBinary(ctx context.Context, outputFile string) error {
+	source, err := d.readBrokenSource()
+	if err != nil {
+		return err
 	}
 	directory, err := os.MkdirTemp("", "fleettest-overlay-")
 	if err != nil {
@@ -90,8 +98,7 @@ func (d defect) buildBinary(ctx context.Context, outputFile string) error {
 	defer func() { _ = os.RemoveAll(directory) }()
 	brokenFile, overlayFile := filepath.Join(directory, "broken.go"), filepath.Join(directory, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{d.file: brokenFile}})
-	if err = errors.Join(err, os.WriteFile(overlayFile, overlay, 0o600),
-		os.WriteFile(brokenFile, []byte(strings.Replace(string(source), d.original, d.replacement, 1)), 0o600)); err != nil {
+	if err = errors.Join(err, os.WriteFile(overlayFile, overlay, 0o600), os.WriteFile(brokenFile, source, 0o600)); err != nil {
 		return err
 	}
 	return nodeprocess.RunCommand(ctx, "go", "build", "-overlay", overlayFile, "-o", outputFile, "./cmd/dagkv")

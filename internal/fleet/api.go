@@ -92,17 +92,15 @@ func (c *apiClient) call(ctx context.Context, method, path string, header http.H
 }
 
 func (c *apiClient) callJSON(ctx context.Context, method, path string, body io.Reader, result any) error {
-	return c.call(ctx, method, path, nil, body, decodeJSON(result))
+	return c.call(ctx, method, path, nil, body, func(response *http.Response) error { return decodeJSON(response.Body, result) })
 }
 
-func decodeJSON(result any) func(*http.Response) error {
-	return func(response *http.Response) error {
-		content, err := io.ReadAll(response.Body)
-		if err != nil || result == nil {
-			return err
-		}
-		return json.Unmarshal(content, result)
+func decodeJSON(body io.Reader, result any) error {
+	content, err := io.ReadAll(body)
+	if err != nil || result == nil {
+		return err
 	}
+	return json.Unmarshal(content, result)
 }
 
 // wireRecord is the JSON form of an operation, a record and a watch event.
@@ -162,7 +160,7 @@ func (c *apiClient) write(ctx context.Context, operations []wireRecord, options 
 	if options.waitForRelay {
 		path += "?wait=relay&timeout=" + waitTimeout.String()
 	}
-	err = c.call(ctx, method, path, header, bytes.NewReader(body), decodeJSON(&result))
+	err = c.call(ctx, method, path, header, bytes.NewReader(body), func(response *http.Response) error { return decodeJSON(response.Body, &result) })
 	result.isOnRelay = options.waitForRelay && err == nil
 	if failure, ok := errors.AsType[*statusError](err); ok && options.waitForRelay && failure.statusCode == http.StatusGatewayTimeout {
 		if json.Unmarshal([]byte(failure.body), &struct{ Error *writeResponse }{&result}) == nil && result.Version != "" {
