@@ -27,10 +27,10 @@ type observation struct {
 	pruned *bitset.BitSet
 	// confirmedEnd is the last Replication.PeerEnd that was checked.
 	confirmedEnd uint64
-	// isCatchingUp holds from the replacement of the disk until the node serves.
-	// contacts has the history of each peer at the start of each connection in that time.
+	// isCatchingUp holds from the replacement or salvage of the disk until the node serves.
+	// contacts are those of the latest process that was not ready at its start.
 	isCatchingUp bool
-	contacts     []*bitset.BitSet
+	contacts     []*contact
 	// wasReady says that the disk has served data, so that it must serve at once after a restart.
 	wasReady bool
 	// forbidsDuplicates is set where no fault can make two fetches overlap.
@@ -92,9 +92,8 @@ func (n *node) checkHorizon(view *store.View) {
 	}
 	// A new process cannot tell which of the two its predecessor did last.
 	if isPruning := view.SnapshotCount == 0 && n.process.hasShownView; holderCount == 0 || holderCount < 2 && isPruning {
-		w.failf("%s drops history that %d relays hold", n.name, holderCount)
+		w.failf("pruning: %s drops history that %d relays hold", n.name, holderCount)
 	}
-	n.usage.horizonCount++
 	observed.pruned = pruned
 }
 
@@ -157,9 +156,11 @@ func (n *node) checkStart() {
 		n.world.failf("I3: %s read its log %d times to start, limit %d", n.name, p.faults.logReadCount, limit)
 	}
 	if n.acceptSalvage(); n.observed.wasReady && !n.isReady() {
-		n.world.failf("%s is %v after a normal restart, expected ready", n.name, p.replica.State())
+		n.world.failf("readiness: %s is %v after a normal restart, expected ready", n.name, p.replica.State())
 	}
-	n.observed.contacts = nil
+	if !n.isReady() {
+		n.observed.contacts = nil
+	}
 	p.schedule(0, n.checkAll)
 }
 
@@ -234,24 +235,6 @@ func (n *node) compareTips() error {
 		}
 	}
 	return nil
-}
-
-func (n *node) recordContact(peer *node) {
-	if n.observed.isCatchingUp {
-		n.observed.contacts = append(n.observed.contacts, peer.observed.visible)
-	}
-}
-
-// checkReadiness checks that a replaced disk serves only after it has caught up with a peer.
-func (n *node) checkReadiness() {
-	observed := &n.observed
-	if observed.wasReady = n.isReady() && !n.isCopy; !observed.isCatchingUp || !observed.wasReady {
-		return
-	}
-	if len(observed.contacts) > 0 && !slices.ContainsFunc(observed.contacts, observed.visible.IsSuperSet) {
-		n.world.failf("%s serves from a replaced disk before it has caught up with any peer", n.name)
-	}
-	observed.isCatchingUp, observed.contacts = false, nil
 }
 
 // checkDuplicates runs after each message, and checks I5 where it is exact. Elsewhere a stalled

@@ -77,6 +77,7 @@ func (s *scenario) flipByte(n *node, name string, offset int64) {
 	if err != nil {
 		s.failf("corrupt %s: %w", name, err)
 	}
+	s.counts[countCorruption]++
 	n.observed.isDamaged, n.observed.forbidsDuplicates = true, false
 }
 
@@ -84,6 +85,8 @@ func (s *scenario) flipByte(n *node, name string, offset int64) {
 func (n *node) acceptSalvage() {
 	if observed := &n.observed; observed.isDamaged && !n.isReady() {
 		observed.visible, observed.pruned, observed.confirmedEnd, observed.wasReady = &bitset.BitSet{}, &bitset.BitSet{}, 0, false
+		observed.isCatchingUp = true
+		n.world.counts[countSalvage]++
 	}
 }
 

@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	dataDirectory  = "/data"
-	logDirectory   = dataDirectory + "/log"
-	indexDirectory = dataDirectory + "/index"
-	sectorBytes    = 512
+	dataDirectory     = "/data"
+	logDirectory      = dataDirectory + "/log"
+	indexDirectory    = dataDirectory + "/index"
+	transferDirectory = dataDirectory + "/transfers"
+	sectorBytes       = 512
 )
 
 type crashKind uint8
@@ -38,8 +39,8 @@ type diskFaults struct {
 	crashCountdown int
 	crashKind      crashKind
 	// crashTrigger, if set, delays the countdown until an operation on a path that contains it.
-	crashTrigger string
-	logReadCount int
+	crashTrigger             string
+	logReadCount, errorCount int
 }
 
 // intercept ignores the reads and removals in the index, which Pebble also issues from its own goroutines.
@@ -67,12 +68,17 @@ func (d *diskFaults) intercept(operation errorfs.Op) error {
 	if d.crashCountdown > 0 && d.crashTrigger == "" {
 		if d.crashCountdown--; d.crashCountdown == 0 {
 			n.world.logf("%s: crash point at operation %d on %s", n.name, operation.Kind, operation.Path)
+			if n.world.counts[countCrashAtOperation]++; p.replica == nil {
+				n.world.counts[countCrashAtStart]++
+			}
 			p.crash(d.crashKind)
 			return nil
 		}
 	}
 	if n.diskErrorRate > 0 && p.replica != nil && n.world.drawBool(n.diskErrorRate) {
 		n.world.logf("%s: operation %d on %s fails", n.name, operation.Kind, operation.Path)
+		d.errorCount++
+		n.world.counts[countDiskError]++
 		return syscall.ENOSPC
 	}
 	return nil

@@ -214,7 +214,9 @@ func (s *scenario) backUpAndRestore() {
 		if !s.isHealed && s.replaceDisk(n, backup) {
 			// A rollback below the file system leaves no trace on the disk, so only peers can report it.
 			n.isCopy = s.drawBool(0.6)
-			n.observed.isCatchingUp = n.isCopy
+			if n.observed.isCatchingUp = n.isCopy; !n.isCopy {
+				s.counts[countRollback]++
+			}
 		}
 	})
 }
@@ -237,6 +239,14 @@ func (s *scenario) replaceDisk(n *node, disk *vfs.MemFS) bool {
 		p.execute(func() { p.crash(crashPowerLoss) })
 	}
 	s.logf("%s: its disk is replaced", n.name)
+	switch {
+	case !n.isRelay:
+		s.counts[countTabletDiskLoss]++
+	case slices.ContainsFunc(s.nodes, func(other *node) bool { return other.observed.pruned.Any() }):
+		s.counts[countHolderDiskLoss]++
+	default:
+		s.counts[countRelayDiskLoss]++
+	}
 	n.disk, n.isCopy, n.mayHaveTornTail, s.hasLostDisk = disk, false, true, true
 	n.observed = observation{visible: &bitset.BitSet{}, pruned: &bitset.BitSet{}, everVisible: n.observed.everVisible, isCatchingUp: true}
 	return true

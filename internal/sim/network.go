@@ -40,6 +40,11 @@ type link struct {
 	isDown       bool
 	isBlocked    [2]bool
 	failureCount int
+
+	// progress is that of both ends at the start of the latest connection. wasExhausted says that it carried minConnectionBytes.
+	progress        [2]progress
+	wasExhausted    bool
+	noProgressCount int
 }
 
 // connection is what the two endpoints share.
@@ -63,6 +68,9 @@ type endpoint struct {
 	process *process
 	session *syncer.Session
 	peer    *endpoint
+	// contact is set if the node was catching up when it connected. hasAnnouncement is tracked only then.
+	contact         *contact
+	hasAnnouncement bool
 
 	inbox      []arrival
 	inboxBytes int
@@ -133,9 +141,10 @@ func (l *link) connect() {
 			Wake:  e.wake,
 			Abort: func(err error) { e.process.schedule(0, func() { e.close(err) }) },
 		})
-		if w.model != nil {
-			l.ends[side].recordContact(peer)
-		}
+		e.contact = e.recordContact()
+	}
+	if w.model != nil {
+		l.checkProgress()
 	}
 }
 
@@ -202,6 +211,9 @@ func (e *endpoint) transmit(frame []byte, wireBytes int) {
 	}
 	e.busyUntil = max(e.busyUntil, w.now) + time.Duration(wireBytes)*time.Second/time.Duration(l.bytesPerSecond)
 	if e.byteCount += wireBytes; l.byteLimit > 0 && e.byteCount > l.byteLimit {
+		if l.wasExhausted = e.byteCount > minConnectionBytes; l.wasExhausted {
+			w.counts[countExhaustion]++
+		}
 		e.isCut = true
 		e.peer.enqueue(arrival{at: e.busyUntil + l.delay})
 		e.enqueue(arrival{at: e.busyUntil + l.delay})
@@ -264,6 +276,7 @@ func (e *endpoint) handle(frame []byte) error {
 		w.logf("%s <- %s: %v", e.process.node.name, e.peer.process.node.name, message)
 	}
 	e.process.collectCounters(before)
+	e.recordAnnouncement()
 	return err
 }
 

@@ -59,7 +59,6 @@ type node struct {
 type usage struct {
 	bytesSent, bytesReceived, framesSent, framesReceived uint64
 	blocksReceived, blocksDuplicate                      uint64
-	horizonCount                                         int
 	// busyTime is the real time spent in the node's store and syncer.
 	busyTime time.Duration
 }
@@ -168,7 +167,7 @@ func (p *process) open(disk vfs.FS) (err error) {
 		}
 	}
 	p.replica, err = syncer.New(p.getTime(), syncer.Config{
-		Name: n.name, IsRelay: n.isRelay, Store: p.store, FS: disk, Directory: dataDirectory + "/transfers",
+		Name: n.name, IsRelay: n.isRelay, Store: p.store, FS: disk, Directory: transferDirectory,
 		RunID: w.random.Uint64(), ExpectsInbound: n.isRelay, Synchronous: true, Logger: n.makeLogger(),
 		SnapshotMinBytes: n.snapshotMinBytes, RetentionBytes: n.retentionBytes,
 	})
@@ -209,6 +208,7 @@ func (p *process) execute(action func()) {
 		return
 	}
 	if view := p.store.View(); view != p.view && !p.isSwitchUnsaved() {
+		w.countChanges(p.view, view)
 		p.view, n.mayHaveTornTail = view, n.mayHaveTornTail && p.view == nil
 		p.scheduleTick(0)
 		w.onView(n)

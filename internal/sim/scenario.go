@@ -33,8 +33,8 @@ type Result struct {
 	BlockCount  int
 	// BlocksReceived includes BlocksDuplicate.
 	BlocksReceived, BlocksDuplicate uint64
-	// HorizonCount is how often a tablet pruned or installed a snapshot.
-	HorizonCount    int
+	// Counts says how often each fault was injected, and how often each event in coverage.go occurred.
+	Counts          map[string]int
 	ConvergenceTime time.Duration
 }
 
@@ -42,10 +42,9 @@ type Result struct {
 // since a fault that is always on can hide the states that the others reach.
 type scenario struct {
 	*world
-	faults      []fault
-	faultCounts map[string]int
-	undos       []func()
-	keyCount    int
+	faults   []fault
+	undos    []func()
+	keyCount int
 	// damaged is the node whose files get corrupted, or nil.
 	damaged *node
 	// permanentByteLimit and connectionLifetime stay on some links after the faults end.
@@ -56,7 +55,7 @@ type scenario struct {
 
 // Run simulates one seed and returns the first violation. If trace is not nil, every event is written to it.
 func Run(seed uint64, trace io.Writer) (result Result, err error) {
-	s := &scenario{world: newWorld(seed, trace), faultCounts: make(map[string]int)}
+	s := &scenario{world: newWorld(seed, trace)}
 	s.model, s.onView = newModel(), (*node).checkView
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -68,10 +67,9 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	s.runFaults()
 	result.ConvergenceTime = s.heal()
 	s.close()
-	result.TraceDigest, result.BlockCount = s.traceDigest, len(s.model.blocks)
+	result.TraceDigest, result.BlockCount, result.Counts = s.traceDigest, len(s.model.blocks), s.counts
 	for _, n := range s.nodes {
 		result.BlocksReceived += n.usage.blocksReceived
-		result.HorizonCount += n.usage.horizonCount
 		result.BlocksDuplicate += n.usage.blocksDuplicate
 	}
 	return result, s.err
@@ -185,7 +183,8 @@ func (s *scenario) runFaults() {
 			continue
 		}
 		next := drawElement(s.world, s.faults...)
-		if s.faultCounts[next.name]++; next.maxCount == 0 || s.faultCounts[next.name] <= next.maxCount {
+		if next.maxCount == 0 || s.counts[next.name] < next.maxCount {
+			s.counts[next.name]++
 			s.logf("fault: %s", next.name)
 			next.inject(s)
 		}

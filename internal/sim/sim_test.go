@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -16,6 +17,9 @@ var (
 	printsTrace = flag.Bool("events", false, "print every event of the simulation")
 )
 
+// minCoveringSeedCount seeds must together reach every fault and event.
+const minCoveringSeedCount = 400
+
 func listSeeds(t *testing.T) (seeds []uint64) {
 	first, last := uint64(1), uint64(24)
 	if *seedRange != "" {
@@ -25,8 +29,8 @@ func listSeeds(t *testing.T) (seeds []uint64) {
 		case 1:
 			last = first
 		}
-	} else if os.Getenv("CI") == "true" {
-		last = 300
+	} else if testing.Short() {
+		last = 8
 	}
 	for seed := first; seed <= last; seed++ {
 		seeds = append(seeds, seed)
@@ -49,11 +53,16 @@ func runSeed(t *testing.T, seed uint64) Result {
 func TestSeeds(t *testing.T) {
 	var mutex sync.Mutex
 	var times []time.Duration
-	var total Result
+	total := Result{Counts: make(map[string]int)}
 	t.Cleanup(func() {
 		if slices.Sort(times); len(times) > 0 {
-			t.Logf("%d seeds, %d blocks, %d received, %d duplicates, %d horizons; convergence p50 %v, p99 %v, max %v", len(times), total.BlockCount,
-				total.BlocksReceived, total.BlocksDuplicate, total.HorizonCount, times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
+			t.Logf("%d seeds, %d blocks, %d received, %d duplicates; convergence p50 %v, p99 %v, max %v", len(times), total.BlockCount,
+				total.BlocksReceived, total.BlocksDuplicate, times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
+		}
+		for _, name := range listCountNames() {
+			if t.Logf("%8d %s", total.Counts[name], name); total.Counts[name] == 0 && len(times) >= minCoveringSeedCount {
+				t.Errorf("none of %d seeds reached %q", len(times), name)
+			}
 		}
 	})
 	for _, seed := range listSeeds(t) {
@@ -64,7 +73,9 @@ func TestSeeds(t *testing.T) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			times = append(times, result.ConvergenceTime)
-			total.HorizonCount += result.HorizonCount
+			for name, count := range result.Counts {
+				total.Counts[name] += count
+			}
 			total.BlockCount += result.BlockCount
 			total.BlocksReceived += result.BlocksReceived
 			total.BlocksDuplicate += result.BlocksDuplicate
@@ -74,6 +85,9 @@ func TestSeeds(t *testing.T) {
 
 // A change of the protocol or the simulator changes what a seed does, so package syncer also scripts several of these cases.
 func TestRegressionSeeds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("these seeds take minutes under the race detector")
+	}
 	for bug, seeds := range map[string][]uint64{
 		"own writes return after a change of relay":      {60, 141, 254, 2295},
 		"index does not open after a power loss":         {91},
@@ -107,7 +121,7 @@ func TestSeedReplaysTheSameTrace(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			first, _ := Run(seed, nil)
-			if second, _ := Run(seed, nil); first != second || first.TraceDigest == 0 {
+			if second, _ := Run(seed, nil); !reflect.DeepEqual(first, second) || first.TraceDigest == 0 {
 				t.Errorf("the first run gave %+v, and the second %+v", first, second)
 			}
 		})

@@ -26,6 +26,8 @@ type world struct {
 	model *model
 	// onView is called with each view that a node publishes.
 	onView func(*node)
+	// counts becomes Result.Counts.
+	counts map[string]int
 
 	// traceDigest covers the time, sender and content of every frame. trace, if set, gets the readable form.
 	traceDigest uint32
@@ -35,7 +37,7 @@ type world struct {
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
-	return &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace}
+	return &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: make(map[string]int)}
 }
 
 func (w *world) failf(format string, arguments ...any) {

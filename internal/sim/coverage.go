@@ -1,0 +1,46 @@
+package sim
+
+import "github.com/norvane/dagkv/internal/store"
+
+// These name what a simulation has reached, in Result.Counts, besides the faults
+// that it chose. A fault can be without effect, as when its node is already down.
+const (
+	countCrashAtOperation = "crash at a disk operation"
+	countCrashAtStart     = "crash during a start"
+	countDiskError        = "failed disk operation"
+	countCorruption       = "corrupted byte"
+	countSalvage          = "salvage"
+	countTabletDiskLoss   = "replaced tablet disk"
+	countRelayDiskLoss    = "replaced relay disk"
+	countHolderDiskLoss   = "replaced relay disk after pruning"
+	countRollback         = "rollback"
+	countExhaustion       = "connection cut at 50 kB"
+	countStaging          = "staging"
+	countPrune            = "prune"
+	countSnapshot         = "snapshot"
+)
+
+// listCountNames returns every key of Result.Counts.
+func listCountNames() []string {
+	names := []string{
+		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
+		countRelayDiskLoss, countHolderDiskLoss, countRollback, countExhaustion, countStaging, countPrune, countSnapshot,
+	}
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+// countChanges counts what happened between two views of one process. previous is nil at its start.
+func (w *world) countChanges(previous, view *store.View) {
+	switch {
+	case previous == nil:
+	case view.SnapshotCount > previous.SnapshotCount:
+		w.counts[countSnapshot]++
+	case view.Horizon.End > previous.Horizon.End:
+		w.counts[countPrune]++
+	case view.StagedCount > 0 && previous.StagedCount == 0:
+		w.counts[countStaging]++
+	}
+}

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"path"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxConnectionsWithoutProgress limits the consecutive connections of a link that carry minConnectionBytes and change
+// neither disk. It is above 0 because the discovery of thousands of heads keeps its progress in memory.
+const maxConnectionsWithoutProgress = 3
+
+// progress is the durable sync position of one process.
+type progress struct {
+	process                  *process
+	mergedCount, stagedCount uint64
+	transferBytes            int64
+	// diskErrorCount excuses a connection whose blocks could not be saved.
+	diskErrorCount int
+}
+
+func (p *process) measureProgress() progress {
+	return progress{p, p.view.End, p.view.StagedCount, sumFileSizes(p.node.disk, transferDirectory), p.faults.errorCount}
+}
+
+func sumFileSizes(disk vfs.FS, name string) (size int64) {
+	if info, err := disk.Stat(name); err == nil && !info.IsDir() {
+		return info.Size()
+	}
+	children, _ := disk.List(name) // An absent directory has no files.
+	for _, child := range children {
+		size += sumFileSizes(disk, path.Join(name, child))
+	}
+	return size
+}
+
+// isExemptFromProgress reports whether I8 does not cover what n receives from peer. The repair of a
+// pack resumes from memory, and a tablet's blocks are of no use to a peer that lacks what it has pruned.
+func (n *node) isExemptFromProgress(peer *node) bool {
+	return n.process.store.CountDamaged() > 0 || !n.observed.visible.IsSuperSet(peer.observed.pruned)
+}
+
+// checkProgress checks I8 for the previous connection, when the next one starts.
+func (l *link) checkProgress() {
+	previous := l.progress
+	l.progress = [2]progress{l.ends[0].process.measureProgress(), l.ends[1].process.measureProgress()}
+	if l.progress != previous || l.ends[0].isExemptFromProgress(l.ends[1]) || l.ends[1].isExemptFromProgress(l.ends[0]) {
+		l.noProgressCount = 0
+	} else if l.wasExhausted {
+		l.noProgressCount++
+	}
+	if l.wasExhausted = false; l.noProgressCount > maxConnectionsWithoutProgress {
+		l.world.failf("I8: %d connections of %v in a row carried %d bytes each and left no durable progress", l.noProgressCount, l, minConnectionBytes)
+	}
+}
