@@ -22,6 +22,17 @@ records that pack too. The ready queue is one integer. A pack that mixes the des
 
 The cost: the return of an old gap re-examines every pack staged since, also those that wait for another gap.
 
+With many gaps that was quadratic, which the simulator showed as a slow seed. The blocks that fill them are staged last, so
+the sweep went to the end and back once per gap. It now tries the pack that filled the last gap, or its successor, before it
+searches. For 200,000 blocks with 2,000 gaps, on an in-memory disk, one run each:
+
+| The gaps are filled by | Before | After |
+|---|---|---|
+| one pack each | 4,000,000 steps, 116 s | 5,998 steps, 1.2 s |
+| packs of 200 blocks | 2,210,800 steps, 55 s | 204,799 steps, 2.8 s |
+
+The remaining steps in the second row pass over packs that have merged, with one lookup each.
+
 The log record of a commit carries its index mutations, so replay has no staging logic at all.
 
 `missing` and the staged tips are held in memory, with limits of 16,384 and 65,536. They measure the width of the staging

@@ -32,6 +32,14 @@ func (s stagedPackState) encode() []byte {
 	return append(codec.AppendUints(nil, s.firstWaiter), s.merged...)
 }
 
+// sweepHint names the pack that probably fills the next gap: the one that filled the last, or its
+// successor. Such packs arrive last, so without it a sweep reads every staged pack once per gap.
+type sweepHint struct {
+	number uint64
+	// isDue says that blocks have merged since that pack was tried.
+	isDue bool
+}
+
 // resolveMissing removes the blocks of arrived from the missing set, and returns the first pack that waits for one.
 func (s *Store) resolveMissing(c *commit, arrived *pack.Pack) uint64 {
 	firstWaiter := uint64(noStagedPack)
@@ -97,6 +105,10 @@ func (s *Store) sweepStaging() (bool, error) {
 	number := staging.cursor
 	staging.cursor++
 	c, err := s.promote(number, &staging)
+	if hint := &s.sweepHint; err == nil && c.merged == nil && hint.isDue && hint.number > number {
+		number, hint.isDue = hint.number, false
+		c, err = s.promote(number, &staging)
+	}
 	switch {
 	case err != nil:
 		return false, fmt.Errorf("merge staged pack %d: %w", number, err)
@@ -142,11 +154,15 @@ func (s *Store) promote(number uint64, staging *stagingState) (*commit, error) {
 			c.mutations = append(c.mutations, mutation{makeBytesKey(prefixStagedTip, hash[:]), nil})
 		}
 	}
-	stateKey := makeNumberKey(prefixStagedState, number)
+	stateKey, nextNumber := makeNumberKey(prefixStagedState, number), number
 	if slices.Contains(state.merged, 0) {
 		c.mutations = append(c.mutations, mutation{stateKey, state.encode()})
 	} else {
 		c.mutations = append(c.mutations, mutation{stateKey, nil}, mutation{makeNumberKey(prefixStagedPack, number), nil})
+		nextNumber++
+	}
+	if s.sweepHint.isDue = true; state.firstWaiter != noStagedPack {
+		s.sweepHint.number = nextNumber
 	}
 	staging.blockCount -= uint64(toMerge.Len())
 	staging.cursor = min(staging.cursor, state.firstWaiter)

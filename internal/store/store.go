@@ -98,6 +98,9 @@ type Store struct {
 	// remoteEnd follows the last block from a peer. snapshotCount is View.SnapshotCount.
 	remoteEnd, snapshotCount uint64
 
+	// commitMutex guards sweepHint.
+	sweepHint sweepHint
+
 	// These are guarded by mutex.
 	frozen *memtable
 	// syncError is a failed fsync. It blocks commits until reload has discarded the unsynced ones.

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// The blocks that fill the gaps are staged after all the others. A sweep that searched for each of them would take gapCount² steps.
+func TestSweepOfManyGapsIsLinear(t *testing.T) {
+	const gapCount, runLength = 200, 5
+	h := newHistory(t)
+	for i := range gapCount * runLength {
+		h.add(t, block.Block{Time: uint64(2 + i), Author: []byte("writer")}, h.blocks[i].hash)
+	}
+	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 0))
+	s.deliver(h.blocks[:1], 1)
+	var gaps []*testBlock
+	for i := 1; i < len(h.blocks); i += runLength {
+		gaps = append(gaps, h.blocks[i])
+		s.deliver(h.blocks[i+1:i+runLength], runLength)
+	}
+	s.deliver(gaps, 1)
+	stepCount := 0
+	for ; s.View().StagedCount > 0; stepCount++ {
+		_, err := s.Maintain()
+		requireNoError(t, errors.Join(err, s.Sync()))
+	}
+	if stepCount > 4*gapCount {
+		t.Errorf("the sweep of %d packs took %d steps", 2*gapCount, stepCount)
+	}
+	s.requireStored(h, makeSet(h.blocks))
+}
