@@ -81,7 +81,9 @@ func (s *Session) saveOffer(now time.Time) {
 	if s.fetch.isBulk {
 		offer.since = now.Add(-crossRoleRepairDelay)
 	}
-	if s.fetch.relation == RelationStandby && (s.fetch.hasOffer || s.fetch.isBulk) && !offer.since.IsZero() {
+	// A source that was cut in a catch-up returns as a standby.
+	isUnserved := s.fetch.relation == RelationStandby && s.fetch.hasOffer || s.fetch.relation != RelationSubscriber && s.fetch.isBulk
+	if isUnserved && !offer.since.IsZero() {
 		r.unservedOffers = append(r.unservedOffers[max(0, len(r.unservedOffers)+1-maxUnservedOffers):], offer)
 	}
 }

@@ -80,3 +80,23 @@ func TestThousandsOfHeadsCrossShortConnections(t *testing.T) {
 	}
 	requireNoDuplicates(t, tablet, headCount)
 }
+
+// The tablet follows the other relay after each cut, and the tree takes rootSettleTime to bring it back.
+func TestCutCatchUpResumesWithoutWaitingForTheTree(t *testing.T) {
+	const blockCount = 20_000
+	network := newTestNetwork(t)
+	current, isolated, tablet := network.addNode("current", true), network.addNode("isolated", true), network.addNode("tablet", false)
+	current.write("history", blockCount)
+	end := network.connect(tablet, current)
+	end.remainingBytes = 50_000
+	network.connect(tablet, isolated)
+	network.runUntil(10*time.Second, "the tablet catches up", func() bool {
+		if end.isClosed {
+			network.runFor(100 * time.Millisecond)
+			end = network.connect(tablet, current)
+			end.remainingBytes = 50_000
+		}
+		return tablet.store.View().End > blockCount
+	})
+	requireNoDuplicates(t, tablet, blockCount)
+}
