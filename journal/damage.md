@@ -56,7 +56,9 @@ rebuild from an intact log too, because the record of the directory's identity w
 The first plan stopped there, and would have lost writes: a pruned tablet can only stage what it salvages,
 it then takes a snapshot, and a snapshot drops staged blocks. Ingesting them afterwards is wrong too, since one that
 is behind the new horizon would merge twice and bring back an old value. So the device's own unmerged blocks are
-also kept in `orphans/`, and those that a relay with the same horizon lacks are ingested again.
+also kept in `orphans/`, and those that a relay with the same horizon lacks are ingested again. The simulator then lost
+blocks that a damaged tablet carried for offline neighbours, so the last 4 MiB of the log are kept whoever wrote them.
+Keeping the whole log would cost a round trip per 512 blocks before the tablet could serve.
 
 A bad last record looks like a torn write. Each record says how much of the file was durable when it was written, and
 `Close` appends an empty one, so only the last fsync before a crash stays ambiguous. The counter that peers remember covers that.

@@ -102,6 +102,7 @@ func TestRegressionSeeds(t *testing.T) {
 		"snapshot heads exceed a connection":             {5695},
 		"equal peer is not asked to confirm":             {324},
 		"cut log needs a value that was pruned":          {811},
+		"salvage drops the blocks of other devices":      {12193},
 	} {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprintf("%s/%d", bug, seed), func(t *testing.T) {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
@@ -275,20 +274,22 @@ func TestCorruptIndexIsRebuiltFromTheLog(t *testing.T) {
 	})
 }
 
-func TestPrunedStoreKeepsItsOwnWritesAsOrphans(t *testing.T) {
+func TestPrunedStoreKeepsOwnAndRecentBlocksAsOrphans(t *testing.T) {
 	t.Parallel()
 	h := generateChain(t, 100, 10)
 	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
 	s.deliver(h.blocks[:50], 10)
 	requireNoError(t, s.Checkpoint())
 	s.pruneAll()
-	s.deliver(h.blocks[50:], 10)
-	expected := make(blockSet)
-	for i := range MaxOrphanBatch + 100 {
-		write := makePut("a", fmt.Sprint(i))
+	s.deliver(h.blocks[50:75], 10)
+	expected, value, random := makeSet(h.blocks[75:]), make([]byte, recentLogBytes/MaxOrphanBatch), rand.NewChaCha8([32]byte{})
+	for range MaxOrphanBatch + 100 {
+		_, _ = random.Read(value) // It cannot fail.
+		write := makePut("a", string(value))
 		requireNoError(t, s.Write(write))
 		expected[write.Hash] = true
 	}
+	s.deliver(h.blocks[75:], 10)
 	s.close()
 	requireNoError(t, s.options.FS.RemoveAll("/data/index"))
 	s.open()

@@ -8,9 +8,12 @@ import (
 	"github.com/norvane/dagkv/internal/pack"
 )
 
-// An orphan is a salvaged block of this device that could not be merged. It may be
-// the only copy, and a snapshot drops staged blocks, so orphans are also kept in
-// files of their own until each is merged again or is known to be on a relay.
+// An orphan is a salvaged block that could not be merged and that no relay may have: one
+// of this device, or a recent one of any. A snapshot drops staged blocks, so orphans are also
+// kept in files of their own until each is merged again or is known to be on a relay.
+
+// recentLogBytes is the end of the log that may hold what other tablets have passed on since the last contact with a relay.
+const recentLogBytes = 4 << 20
 
 // MaxOrphanBatch limits the blocks of one result of ReadOrphans.
 const MaxOrphanBatch = 512
@@ -25,7 +28,7 @@ type orphanWriter struct {
 }
 
 // add keeps the orphans among the blocks of c.
-func (w *orphanWriter) add(c *commit) error {
+func (w *orphanWriter) add(c *commit, isRecent bool) error {
 	// A pack must list its blocks in topological order, which only consecutive records guarantee.
 	if c.merged.First != w.next {
 		if err := w.flush(); err != nil {
@@ -34,7 +37,7 @@ func (w *orphanWriter) add(c *commit) error {
 	}
 	w.next = c.merged.Range().End
 	for i, hash := range c.merged.Hashes() {
-		if content := &c.merged.Blocks[i]; !c.local && !content.IsJoin() && string(content.Author) != w.store.options.Author {
+		if content := &c.merged.Blocks[i]; !isRecent && !c.local && !content.IsJoin() && string(content.Author) != w.store.options.Author {
 			continue
 		}
 		_, isMerged, err := w.store.findMerged(hash.ID(), 0)

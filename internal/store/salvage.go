@@ -176,9 +176,18 @@ func (s *Store) ingestSalvage() error {
 	if err = errors.Join(err, s.PutSettings(Setting{SalvagedSetting, present}), s.Sync()); err != nil {
 		return err
 	}
-	for _, name := range names {
+	recentOffsets, laterBytes := make([]int64, len(names)), int64(0)
+	for i, name := range slices.Backward(names) {
+		info, err := s.fs.Stat(s.getPath(salvageDirectoryName, name))
+		if err != nil {
+			return err
+		}
+		laterBytes += info.Size()
+		recentOffsets[i] = laterBytes - recentLogBytes
+	}
+	for i, name := range names {
 		path := s.getPath(salvageDirectoryName, name)
-		if err := errors.Join(s.ingestFile(path), s.Sync()); err != nil {
+		if err := errors.Join(s.ingestFile(path, recentOffsets[i]), s.Sync()); err != nil {
 			return err
 		}
 		// Removing each file in turn needs little more space than the log had.
@@ -189,7 +198,8 @@ func (s *Store) ingestSalvage() error {
 	return errors.Join(s.fs.RemoveAll(s.getPath(salvageDirectoryName)), fileutil.SyncDirectory(s.fs, s.options.Directory))
 }
 
-func (s *Store) ingestFile(path string) (err error) {
+// ingestFile ingests the valid packs of a file. Those after recentOffset are within recentLogBytes of the log's end.
+func (s *Store) ingestFile(path string, recentOffset int64) (err error) {
 	file, size, err := s.openLogFile(path)
 	if err != nil {
 		return err
@@ -213,7 +223,7 @@ func (s *Store) ingestFile(path string) (err error) {
 			if err != nil || result.Merged == c.merged.Len() {
 				return err
 			}
-			return orphans.add(c)
+			return orphans.add(c, offset > recentOffset)
 		}); err != nil {
 			return err
 		}
