@@ -203,7 +203,7 @@ func (c *apiClient) list(ctx context.Context, path, prefix string, visit func(wi
 			case line.Error != nil && line.Error.Code == "closed":
 				return &statusError{statusCode: http.StatusServiceUnavailable, body: line.Error.Message}
 			case line.Error != nil:
-				return &statusError{statusCode: http.StatusInternalServerError, body: "in mid-stream: " + line.Error.Message}
+				return &statusError{statusCode: http.StatusInternalServerError, body: fmt.Sprintf("%q in mid-stream: %s", line.Error.Code, line.Error.Message)}
 			}
 			visit(line.wireRecord)
 		}
@@ -267,6 +267,9 @@ type statusResponse struct {
 		BytesReceived   uint64 `json:"bytes_received"`
 		BytesSent       uint64 `json:"bytes_sent"`
 	} `json:"counters"`
+	Health struct {
+		Code string `json:"code"`
+	} `json:"health"`
 	Peers []struct {
 		Name      string `json:"name"`
 		Relation  string `json:"relation"`

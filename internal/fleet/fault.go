@@ -118,6 +118,9 @@ func (n *node) beginProcessFault(ctx context.Context, action scenario.Action) er
 		return n.replaceDisk(ctx, n.backupBlocks, func() error { return nodeprocess.CloneDirectory(backupDirectory, dataDirectory, true) })
 	case scenario.Rollback:
 		return n.replaceDisk(ctx, n.backupBlocks, func() error { return rollBackDirectory(backupDirectory, dataDirectory) })
+	case scenario.Damage:
+		n.isDamaged.Store(true)
+		return n.replaceDisk(ctx, 0, func() error { return corruptRandomFile(dataDirectory) })
 	default:
 		return n.stop()
 	}

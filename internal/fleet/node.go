@@ -40,6 +40,8 @@ type node struct {
 	isUp, isReady atomic.Bool
 	// hasLoad is set while the load writes to the node, and hasEdits while it sends edits.
 	hasLoad, hasEdits atomic.Bool
+	// isDamaged is set once the harness has corrupted a file of the node.
+	isDamaged atomic.Bool
 	// resumeTime is the record.Time at which the last pause ended.
 	resumeTime atomic.Int64
 	// expectedExit is the process that the harness last ended.
@@ -98,6 +100,10 @@ func (n *node) start(ctx context.Context) error {
 	if n.Index == 0 && n.isNewDisk && n.processStart == 0 {
 		// Every copy of the seed is recovering. The first one is known to be current.
 		n.process.Config.ExtraArguments = append(slices.Clone(n.Group.Arguments), "--force-ready")
+	}
+	if n.isDamaged.Load() && !n.isNewDisk {
+		// Any later start may be the one that finds the damage, and rebuilds the store.
+		n.runner.recorder.Append(record.Event{Kind: record.KindDisk, Node: n.Name})
 	}
 	startTime := record.Now()
 	n.processStart, n.isNewDisk = startTime, false
@@ -281,7 +287,7 @@ func (n *node) checkResponse(ctx context.Context, err error) {
 	if errors.Is(err, errRequestTimeout) && n.isUp.Load() && record.Now().Sub(record.Time(n.resumeTime.Load())) > requestTimeout {
 		n.runner.recordFailure(context.WithoutCancel(ctx), n.Name, err)
 	}
-	if statusCode := getStatusCode(err); statusCode != 0 && statusCode != http.StatusServiceUnavailable {
+	if statusCode := getStatusCode(err); statusCode != 0 && statusCode != http.StatusServiceUnavailable && !n.isDamageResponse(err) {
 		n.runner.recordFailure(ctx, n.Name, err)
 	}
 }

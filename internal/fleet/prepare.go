@@ -26,8 +26,13 @@ const (
 	seedNodeName             = "seed"
 )
 
-// minKeysWithDeferredWork spares small datasets the seconds of WaitUntilIdle.
-const minKeysWithDeferredWork = 10_000
+const (
+	// minKeysWithDeferredWork and minKeysWithCompaction spare small datasets the seconds of WaitUntilIdle.
+	minKeysWithDeferredWork = 10_000
+	minKeysWithCompaction   = 150_000
+	// Each start draws a compaction threshold. After this many, few clones draw a lower one and compact at start-up.
+	seedRestartCount = 12
+)
 
 // manifest describes the seed directory. It is written last, so it marks a complete one.
 type manifest struct {
@@ -117,10 +122,9 @@ func createSeed(ctx context.Context, s *scenario.Scenario, binary, directory str
 	if err := api.importKeys(ctx, 0, s.DatasetKeys, s.DatasetBatchSize); err != nil {
 		return fmt.Errorf("import the initial dataset: %w", err)
 	}
-	if s.DatasetKeys >= minKeysWithDeferredWork {
-		if err := seed.Process().WaitUntilIdle(ctx); err != nil {
-			return err
-		}
+	api.transport.CloseIdleConnections()
+	if err := finishDeferredWork(ctx, seed, s.DatasetKeys); err != nil {
+		return err
 	}
 	status, err := api.getStatus(ctx)
 	if err = errors.Join(err, seed.Stop()); err != nil {
@@ -131,6 +135,20 @@ func createSeed(ctx context.Context, s *scenario.Scenario, binary, directory str
 		return err
 	}
 	return os.WriteFile(filepath.Join(directory, manifestFileName), content, 0o600)
+}
+
+func finishDeferredWork(ctx context.Context, seed *nodeprocess.Node, keyCount int) error {
+	if keyCount < minKeysWithDeferredWork {
+		return nil
+	}
+	for restartCount := 0; ; restartCount++ {
+		if err := seed.Process().WaitUntilIdle(ctx); err != nil || keyCount < minKeysWithCompaction || restartCount == seedRestartCount {
+			return err
+		}
+		if err := errors.Join(seed.Stop(), seed.Start(), seed.WaitUntilReady(ctx)); err != nil {
+			return err
+		}
+	}
 }
 
 // importKeys imports keyCount work orders from firstKeyIndex on, batchSize per block.

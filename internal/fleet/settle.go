@@ -36,6 +36,11 @@ func (r *runner) settle(ctx context.Context) {
 	r.recorder.Append(record.Event{Kind: record.KindQuiet})
 	r.Logger.Info("writes and faults have ended")
 	r.beginPhase(ctx, "settle")
+	forEachNode(r.nodes, func(n *node) {
+		if n.isDamaged.Load() {
+			r.repairDamage(ctx, n)
+		}
+	})
 	var oldReads sync.WaitGroup
 	oldReads.Go(func() { r.load.readAfterOldestEdit(ctx) })
 	// The checker reports a node that has not converged.

@@ -28,6 +28,7 @@ const (
 	Backup            Action = "backup"
 	Restore           Action = "restore"
 	Rollback          Action = "rollback"
+	Damage            Action = "damage"
 	Recover           Action = "recover"
 	Write             Action = "write"
 	Import            Action = "import"
@@ -85,7 +86,7 @@ func (s *Scenario) validateStep(index int) error {
 	}
 	isSingleNode := step.Count == 1 || len(nodes) == 1
 	switch step.Action {
-	case SetLoad, SetLink, Cut, Kill, Stop, Pause, Offline, Partition, Wipe, Backup, Recover, Release, WaitConverged:
+	case SetLoad, SetLink, Cut, Kill, Stop, Pause, Offline, Partition, Wipe, Damage, Backup, Recover, Release, WaitConverged:
 		return nil
 	case Phase:
 		return require(step.Name != "", "a name")
