@@ -149,7 +149,7 @@ func (n *Node) useStore(use func() error) error {
 	if n.closing.Err() != nil {
 		return ErrClosed
 	}
-	return use()
+	return n.store.ClassifyError(use())
 }
 
 // useData is useStore for calls that read or write user data.

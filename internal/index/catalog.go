@@ -32,6 +32,9 @@ var ErrNotDurable = errors.New("the index has changes that the disk could not sa
 // ErrCorrupt is an index whose files are damaged or missing.
 var ErrCorrupt = errors.New("index is corrupt")
 
+// IsCorruption reports whether err includes a read of a damaged table.
+func IsCorruption(err error) bool { return pebble.IsCorruptionError(err) }
+
 // catalogFS is the file system that Pebble sees. Tables are on disk, and all
 // other files are in memory. Each fsync of the manifest saves it to disk as the
 // catalog, one checksummed file that is replaced atomically.

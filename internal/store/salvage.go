@@ -84,6 +84,14 @@ func (s *Store) reportIndexDamage(cause error) {
 	}
 }
 
+// ClassifyError returns the ErrDamaged that names the remedy if a damaged index caused err, and otherwise err.
+func (s *Store) ClassifyError(err error) error {
+	if damage := s.indexDamage.Load(); damage != nil && index.IsCorruption(err) {
+		return *damage
+	}
+	return err
+}
+
 func (s *Store) discardIndex() error {
 	names, err := listIfPresent(s.fs, s.getLogDirectory())
 	if err = errors.Join(err, fileutil.WriteFile(s.fs, s.getPath(rebuildFileName), nil)); err == nil {

@@ -157,7 +157,10 @@ func (c *Scanner) ReadContent(entry Entry) (Content, error) {
 	if errors.Is(err, ErrPruned) && entry.Position >= c.valueEnd && entry.Position < c.store.values.end.Load() {
 		return c.ReadContent(entry)
 	}
-	return content, err
+	if err != nil {
+		return Content{}, errors.Join(err, c.values.Error())
+	}
+	return content, nil
 }
 
 // advanceValues reopens the value iterator if more values have been copied.
