@@ -35,6 +35,8 @@ type addressEntry struct {
 	status    status
 	roundTrip time.Duration
 
+	// hasTimedOut says that the last link went silent, so a redial is not expected to succeed.
+	hasTimedOut            bool
 	dialing, connected     bool
 	dialTime, nextDialTime time.Time
 	// failureCount counts the attempts since firstFailureTime, none of which worked.

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"errors"
+	"os"
 	"time"
 )
 
@@ -135,7 +136,7 @@ func (o *Overlay) connectEntry(entry *addressEntry) (link *Link, admitted bool) 
 // scheduleRedial updates the entry of an outbound link that has ended with err.
 func (o *Overlay) scheduleRedial(link *Link, err error, now time.Time) {
 	entry := link.entry
-	entry.connected = false
+	entry.connected, entry.hasTimedOut = false, errors.Is(err, os.ErrDeadlineExceeded)
 	if roundTrip := link.getRoundTrip(); roundTrip > 0 {
 		entry.roundTrip = roundTrip
 	}

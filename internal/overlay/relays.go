@@ -21,6 +21,8 @@ const (
 	// A relay sheds tablets above overloadFactor*mean + overloadMargin.
 	overloadFactor = 1.2
 	overloadMargin = 2
+	// relayWarmUpDuration lets a relay that has returned catch up before tablets are shed to it.
+	relayWarmUpDuration = 10 * time.Second
 	// A relay counts an asked tablet as gone for moveDuration, and asks it again
 	// after rebalanceInterval. The tablet seeks a replacement until then.
 	moveDuration      = 3 * time.Second
@@ -116,7 +118,7 @@ func (o *Overlay) countPendingDials(now time.Time, match func(*addressEntry) boo
 	for _, entry := range o.book.entries {
 		link := o.links[entry.name]
 		pending := entry.dialing || entry.connected && link != nil && !link.confirmed
-		if pending && match(entry) && entry.failureCount == 0 && !o.planner.isDue(entry.dialTime.Add(slowDialDuration), now) {
+		if pending && match(entry) && entry.failureCount == 0 && !entry.hasTimedOut && !o.planner.isDue(entry.dialTime.Add(slowDialDuration), now) {
 			count++
 		}
 	}
@@ -178,7 +180,7 @@ func (o *Overlay) receiveRebalance(link *Link, now time.Time) {
 func (o *Overlay) shedLoad(links linkSet, now time.Time) {
 	followerSum, standbySum, relayCount := 0, 0, 1
 	for _, link := range links.relays {
-		if link.hello.address != "" {
+		if link.hello.address != "" && now.Sub(link.startTime) >= relayWarmUpDuration {
 			followerSum += int(link.status.followerCount)
 			standbySum += int(link.status.tabletCount) - int(link.status.followerCount)
 			relayCount++
