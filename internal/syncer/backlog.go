@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -12,14 +13,15 @@ import (
 const (
 	// backlogAlignment makes senders that start at different positions reach the same pack boundaries.
 	backlogAlignment = 256
-	// backlogPackCount limits backlogPacks, each of which holds up to pack.TargetBytes and its compressed form.
-	backlogPackCount = 64
+	// maxBacklogBytes holds about a minute of a tenfold burst.
+	maxBacklogBytes     = 32 << 20
+	maxBacklogPackCount = 2048
 	// minBacklogSizeLimit is about the wire size of a full pack. A connection starts with smaller ones.
 	minBacklogSizeLimit = pack.TargetBytes / 4
 
 	// A relay with minEchoSessions sessions does not cut a tablet's own blocks out of a push of
-	// backlogAlignment blocks or more, if they are at most one in echoRatio. In a burst every
-	// tablet has some in each push, and a pack for each tablet would take dozens of cores.
+	// backlogAlignment blocks or more, while they are at most one in echoRatio of its stream. In a burst
+	// every tablet has some in each push, and a pack for each tablet would take dozens of cores.
 	minEchoSessions = 64
 	echoRatio       = 64
 )
@@ -28,18 +30,22 @@ const (
 // After an outage dozens of tablets need the same blocks at the same moment.
 type backlogPacks struct {
 	mutex   sync.Mutex
-	entries *simplelru.LRU[store.Range, func() backlogPack]
+	entries *simplelru.LRU[store.Range, *backlogPack]
+	size    int
 }
 
-// backlogPack has the positions up to end. Pack is nil if one of them is unreadable.
+// backlogPack has the first positions of its range. pack is nil if one of them is unreadable.
 type backlogPack struct {
-	*pack.Pack
-	end uint64
+	once sync.Once
+	pack *pack.Pack
+	size int
 }
 
 func newBacklogPacks() *backlogPacks {
-	entries, _ := simplelru.NewLRU[store.Range, func() backlogPack](backlogPackCount, nil) // It fails only for a size below 1.
-	return &backlogPacks{entries: entries}
+	b := new(backlogPacks)
+	// NewLRU fails only for a size below 1.
+	b.entries, _ = simplelru.NewLRU(maxBacklogPackCount, func(_ store.Range, evicted *backlogPack) { b.size -= evicted.size })
+	return b
 }
 
 // take consumes the next positions of p if a shared pack has exactly those. Otherwise it returns nil.
@@ -59,38 +65,59 @@ func (b *backlogPacks) take(p *packer, sizeLimit int, isFollowing bool) *pack.Pa
 	}
 	b.mutex.Lock()
 	positions := store.Range{First: first, End: boundary}
-	build, found := b.entries.Get(positions)
+	entry, found := b.entries.Get(positions)
 	if !found {
-		build = sync.OnceValue(func() backlogPack {
-			own := packer{source: p.source, pending: []store.Range{positions}}
-			built, err := own.takePack(pack.TargetBytes)
-			if err != nil || len(own.gaps) > 0 || built == nil || built.RawSize() > pack.TargetBytes {
-				return backlogPack{}
-			}
-			// Skipped positions are not named, so only a pack without any can be shared.
-			end := first + uint64(built.Len())
-			if len(own.pending) > 0 && own.pending[0].First != end || len(own.pending) == 0 && end != boundary {
-				return backlogPack{}
-			}
-			return backlogPack{built, end}
-		})
-		b.entries.Add(positions, build)
+		entry = new(backlogPack)
+		b.entries.Add(positions, entry)
 	}
 	b.mutex.Unlock()
-	shared := build()
-	if shared.Pack == nil || estimateWireBytes(shared.Pack) > sizeLimit {
+	entry.once.Do(func() { b.build(entry, p.source, positions) })
+	if entry.pack == nil || estimateWireBytes(entry.pack) > sizeLimit {
 		return nil
 	}
-	p.skipTo(shared.end)
-	return shared.Pack
+	p.skipTo(first + uint64(entry.pack.Len()))
+	return entry.pack
 }
 
-// toleratesEcho reports whether s gets all of positions, although it lacks only pending.
-func (s *Session) toleratesEcho(positions store.Range, pending []store.Range) bool {
-	r, echoCount := s.replica, positions.Len()
+// build fills entry, and evicts the least recently used packs above maxBacklogBytes.
+func (b *backlogPacks) build(entry *backlogPack, blocks *source, positions store.Range) {
+	own := packer{source: blocks, pending: []store.Range{positions}}
+	built, err := own.takePack(pack.TargetBytes)
+	end := positions.End
+	if len(own.pending) > 0 {
+		end = own.pending[0].First
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	// Skipped positions are not named, so only a pack without any can be shared.
+	if err != nil || built == nil || built.RawSize() > pack.TargetBytes || positions.First+uint64(built.Len()) != end {
+		return
+	}
+	// The decoded blocks are several times the size of what a stream needs.
+	entry.pack = &pack.Pack{Table: built.Table, ExternalCount: built.ExternalCount, Links: built.Links, Payload: slices.Clone(built.Payload), HasChild: built.HasChild}
+	if current, _ := b.entries.Peek(positions); current == entry {
+		entry.size = estimateWireBytes(built) + built.Len()*pack.ExternalBytes
+		for b.size += entry.size; b.size > maxBacklogBytes; {
+			b.entries.RemoveOldest()
+		}
+	}
+}
+
+// echoBudget counts the new blocks that a follow has pushed, and those that the peer had sent itself.
+type echoBudget struct{ pushedCount, echoCount uint64 }
+
+// toleratesEcho reports whether the peer gets all of positions, although it lacks only pending.
+func (d *sender) toleratesEcho(positions store.Range, pending []store.Range) bool {
+	r, budget := d.session.replica, &d.echoBudget
+	echoCount := budget.echoCount + positions.Len()
 	for _, lacking := range pending {
 		echoCount -= lacking.Len()
+		budget.pushedCount += lacking.Len()
 	}
-	return r.scheduler.isUpload(&s.fetch) && len(r.sessions) >= minEchoSessions &&
-		positions.Len() >= backlogAlignment && echoCount*echoRatio <= positions.Len()
+	if !r.scheduler.isUpload(&d.session.fetch) || len(r.sessions) < minEchoSessions ||
+		positions.Len() < backlogAlignment || echoCount*(echoRatio-1) > budget.pushedCount {
+		return false
+	}
+	budget.echoCount = echoCount
+	return true
 }

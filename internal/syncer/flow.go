@@ -15,6 +15,9 @@ const (
 	maxWindowBytes     = 4 << 20
 	// targetQueueDelay, plus half the round trip, is the queueing that the window aims for.
 	targetQueueDelay = 60 * time.Millisecond
+	// liveQueueDelay applies to a live stream. In a burst both ends are busy, and
+	// a window that shrinks with their processing time falls below the write rate.
+	liveQueueDelay = 600 * time.Millisecond
 )
 
 // flowControl is a delay-based window on the pack bytes that the peer has not yet consumed.
@@ -47,7 +50,7 @@ func (f *flowControl) recordRoundTrip(sample time.Duration) {
 	}
 }
 
-func (f *flowControl) recordCredit(now time.Time, size uint64) error {
+func (f *flowControl) recordCredit(now time.Time, size uint64, isLive bool) error {
 	if size == 0 || size > f.sent-f.acked {
 		return fmt.Errorf("peer reports %d bytes consumed of %d in flight", size, f.sent-f.acked)
 	}
@@ -56,7 +59,11 @@ func (f *flowControl) recordCredit(now time.Time, size uint64) error {
 	for f.inFlight[0].sent < f.acked {
 		f.inFlight = f.inFlight[1:]
 	}
-	if now.Sub(f.inFlight[0].at) > f.minRoundTrip*3/2+targetQueueDelay {
+	queueDelay := targetQueueDelay
+	if isLive {
+		queueDelay = liveQueueDelay
+	}
+	if now.Sub(f.inFlight[0].at) > f.minRoundTrip*3/2+queueDelay {
 		f.window = max(f.window-min(f.window, size/2), minWindowBytes)
 	} else if wasLimiting {
 		f.window = min(f.window+size, maxWindowBytes)

@@ -1,7 +1,9 @@
 package syncer
 
 import (
+	"cmp"
 	"fmt"
+	"os"
 	"time"
 )
 
@@ -18,6 +20,9 @@ const (
 	standbyKeepaliveInterval = 10 * time.Second
 	standbySilenceTimeout    = 25 * time.Second
 	pingInterval             = 30 * time.Second
+	// A round trip above suspectRoundTrip may include a stall, so it is measured again after repingInterval.
+	suspectRoundTrip = 500 * time.Millisecond
+	repingInterval   = time.Second
 )
 
 type keepaliveState struct {
@@ -28,17 +33,26 @@ type keepaliveState struct {
 	probedAt   time.Time
 	pingNumber uint64
 	roundTrip  time.Duration
+	// needsReping says that the last sample was long, and that no earlier one confirms it.
+	needsReping bool
+}
+
+// recordSample lets the estimate at most double. Every timeout adds a multiple
+// of it, so a ping that met one stall of 4 s would otherwise add 16 s to them.
+func (k *keepaliveState) recordSample(sample time.Duration) {
+	k.needsReping = sample > max(suspectRoundTrip, 2*k.roundTrip)
+	k.roundTrip = min(sample, cmp.Or(2*k.roundTrip, sample))
 }
 
 func (s *Session) sendPing(now time.Time) {
 	s.keepalive.pingNumber++
-	s.keepalive.lastPing = now
+	s.keepalive.lastPing, s.keepalive.needsReping = now, false
 	s.queue(&Message{kind: kindPing, number: s.keepalive.pingNumber})
 }
 
 func (s *Session) handlePong(now time.Time, number uint64) {
 	if number == s.keepalive.pingNumber {
-		s.keepalive.roundTrip = max(now.Sub(s.keepalive.lastPing), time.Microsecond)
+		s.keepalive.recordSample(max(now.Sub(s.keepalive.lastPing), time.Microsecond))
 		s.fetch.roundTrip = s.keepalive.roundTrip
 		s.send.flow.recordRoundTrip(s.keepalive.roundTrip)
 		s.driver.Wake() // The round trip selects the pacer.
@@ -61,10 +75,10 @@ func (s *Session) checkKeepalive(now time.Time) {
 	timeout += 2 * s.keepalive.roundTrip
 	switch {
 	case min(now.Sub(s.getLastReceived()), now.Sub(s.keepalive.relationSince)) > timeout:
-		s.abort(fmt.Errorf("peer was silent for %v", timeout.Round(time.Millisecond)))
+		s.abort(fmt.Errorf("peer was silent for %v: %w", timeout.Round(time.Millisecond), os.ErrDeadlineExceeded))
 	case s.isProbeOpen() && now.Sub(s.keepalive.probedAt) > probeTimeout+4*s.keepalive.roundTrip:
-		s.abort(fmt.Errorf("peer did not answer a ping within %v", probeTimeout))
-	case now.Sub(s.keepalive.lastPing) >= pingInterval:
+		s.abort(fmt.Errorf("peer did not answer a ping within %v: %w", probeTimeout, os.ErrDeadlineExceeded))
+	case now.Sub(s.keepalive.lastPing) >= pingInterval, s.keepalive.needsReping && now.Sub(s.keepalive.lastPing) >= repingInterval:
 		s.sendPing(now)
 	case now.Sub(s.keepalive.lastSent) >= interval && len(s.outbox) == 0:
 		s.queue(&Message{kind: kindKeepalive})

@@ -137,6 +137,8 @@ func (s *Session) handleFetchEvent(now time.Time, m *Message) error {
 		return errNoFetch
 	}
 	switch m.kind {
+	case kindWorking:
+		s.fetch.lastDelivery = now
 	case kindGaps:
 		s.recordGaps(now, m.ids)
 	case kindCaughtUp:
@@ -194,7 +196,7 @@ func (s *Session) handleQuery(now time.Time, m *Message) error {
 	if m.number == uint64(queryClaim) {
 		answer.flag = !s.grantClaim(m.ids, answer.answers)
 	}
-	s.fetch.lastProgress = now
+	s.fetch.lastProgress, s.fetch.lastDelivery = now, now
 	s.queue(answer)
 	return nil
 }
@@ -206,7 +208,7 @@ func (s *Session) grantClaim(ids []block.ID, stored []bool) bool {
 		if stored[i] = r.isStored(id); stored[i] {
 			continue
 		}
-		if !r.scheduler.allowsClaims() {
+		if !r.scheduler.allowsClaims(&s.fetch) {
 			s.fetch.wasRefused = true
 			return false
 		}

@@ -112,6 +112,7 @@ type Replica struct {
 	preferredSource string
 
 	sourcePacer, relayPacer, tabletPacer, distantPacer pacer
+	sourceSample                                       rateSample
 	// lastWindow spares a reconnect the slow start.
 	lastWindow struct {
 		peerName string
@@ -291,6 +292,7 @@ func (r *Replica) check(now time.Time) {
 		r.probeGaps()
 		r.askDistantRelay()
 	}
+	r.adaptUploadInterval(now)
 	r.checkPins(now)
 	r.checkHorizon(now)
 	r.update(now)

@@ -21,7 +21,13 @@ const (
 	hopDelay = 500 * time.Millisecond
 	// maxRepairDelay ends the wait for a source that has those blocks and is slow to send them.
 	maxRepairDelay = 8 * time.Second
-	timeSlice      = 2 * time.Second
+	// busyTreeRepairDelay precedes, and spaces, the fetches from standbys in the same tree, as long as
+	// the tree has made progress within treeProgressTimeout. A busy tree is late everywhere, and
+	// each such fetch restarts streams and adds to the load.
+	busyTreeRepairDelay = 20 * time.Second
+	treeProgressTimeout = 4 * time.Second
+	timeSlice           = 2 * time.Second
+	maxTimeSlice        = 8 * time.Second
 	// stallTimeout, plus four round trips, is the silence after which a fetch gives way.
 	stallTimeout = 1500 * time.Millisecond
 	// stopTimeout is the silence after which a fetch that was asked to stop ends its connection.
@@ -57,10 +63,14 @@ type fetchState struct {
 	// The replica sets these inputs.
 	relation   Relation
 	isEligible bool
+	// sharesRoot says that the peer is in the same tree.
+	sharesRoot bool
 	// cellularHopCount bounds the tablet links on the tree's path to the peer.
 	cellularHopCount uint64
 	// isSilent says that nothing has arrived lately. A fetch from a dead standby would interrupt the source for nothing.
-	isSilent  bool
+	isSilent bool
+	// isLost says that the peer has been silent for so long that nothing waits for the end of its fetch.
+	isLost    bool
 	roundTrip time.Duration
 	// hasOffer says that the peer has had something new since offerSince. fillsGap says that it can read a missing block.
 	hasOffer, fillsGap, isFarAhead bool
@@ -76,6 +86,8 @@ type fetchState struct {
 	isBulk                             bool
 	needsToken                         bool
 	startedAt, lastProgress, notBefore time.Time
+	// lastDelivery is the last progress that the peer itself made. Starting or stopping a fetch does not count.
+	lastDelivery time.Time
 	// drainDeadline ends the wait for a stopping fetch. wasFollowing says that it was a live stream.
 	drainDeadline time.Time
 	wasFollowing  bool
@@ -85,6 +97,8 @@ type fetchState struct {
 	blockCount, duplicateCount int
 	// retryDelay doubles with each fetch in a row that fails or brings only duplicates.
 	retryDelay time.Duration
+	// extendedSlice grows while the time slices end before the first block, so that a slow discovery can finish.
+	extendedSlice time.Duration
 	// rate is the bytes per second of the last full time slice, or 0.
 	rate float64
 
@@ -121,6 +135,8 @@ type scheduler struct {
 	peers   []*fetchState
 	// nextRepair lets the tree run between two fetches from standbys, each of which interrupts the source.
 	nextRepair time.Time
+	// lastTreeProgress is the latest progress of a tree edge other than an upload.
+	lastTreeProgress time.Time
 	// holder has the token. successor gets it next, if it still needs it.
 	holder, successor *fetchState
 	// isWaiting says that a catch-up has waited since waitingSince for claimed blocks or a stopping fetch.
@@ -145,7 +161,19 @@ func (s *scheduler) remove(peer *fetchState) {
 
 func (s *scheduler) pause(now time.Time) { s.pausedUntil = now.Add(failureDelay) }
 
-func (s *scheduler) allowsClaims() bool { return s.holder == nil && !s.isWaiting }
+// findTokenOwner returns the peer that holds the token or waits for it, or nil.
+func (s *scheduler) findTokenOwner() *fetchState {
+	if s.holder == nil && s.isWaiting {
+		return s.successor
+	}
+	return s.holder
+}
+
+// allowsClaims never lets a tablet's upload hold up a stream between relays, on which the whole fleet depends.
+func (s *scheduler) allowsClaims(peer *fetchState) bool {
+	owner := s.findTokenOwner()
+	return owner == nil || s.isUpload(owner) && !s.isUpload(peer)
+}
 
 // isDrained reports whether no fetch is delivering blocks.
 func (s *scheduler) isDrained(now time.Time) bool {
@@ -164,7 +192,7 @@ func (f *fetchState) recordProgress(now time.Time, byteCount uint64, blockCount,
 	f.byteCount += byteCount
 	f.blockCount += blockCount
 	if f.duplicateCount += duplicateCount; !f.isOverlapping() {
-		f.lastProgress = now
+		f.lastProgress, f.lastDelivery = now, now
 	}
 }
 
@@ -179,7 +207,7 @@ func (f *fetchState) isStalled(now time.Time) bool {
 
 // isDraining reports whether the next fetch should wait for the end of this one.
 func (f *fetchState) isDraining(now time.Time) bool {
-	return f.phase == phaseStopping && !f.isStalled(now) && now.Before(f.drainDeadline)
+	return f.phase == phaseStopping && !f.isLost && !f.isStalled(now) && now.Before(f.drainDeadline)
 }
 
 // isRedundant reports whether the rest of the stream is what another fetch is
@@ -204,7 +232,7 @@ func (s *scheduler) recordEnd(now time.Time, peer *fetchState, reason endReason)
 	s.finishCatchUp(now, peer, peer.phase == phaseCatchingUp && reason == endDone)
 	peer.phase = phaseIdle
 	switch {
-	case reason == endDeferred && (peer.lostClaim || peer.wasRefused && s.allowsClaims()):
+	case reason == endDeferred && (peer.lostClaim || peer.wasRefused && s.allowsClaims(peer)):
 		peer.notBefore = now.Add(claimRetryDelay)
 	case reason == endDeferred:
 		peer.needsToken = true
@@ -254,7 +282,11 @@ func (s *scheduler) recordCover(now time.Time, asked *fetchState, isCovered bool
 // decide returns the actions to take now. The result is valid until the next call.
 func (s *scheduler) decide(now time.Time) []action {
 	s.actions = s.actions[:0]
+	s.lastTreeProgress = time.Time{}
 	for _, peer := range s.peers {
+		if peer.relation != RelationStandby && !s.isUpload(peer) && peer.lastDelivery.After(s.lastTreeProgress) {
+			s.lastTreeProgress = peer.lastDelivery
+		}
 		s.checkRunning(now, peer)
 	}
 	if s.isSuspended || now.Before(s.pausedUntil) {
@@ -304,8 +336,10 @@ func (f *fetchState) canStart(now time.Time) bool {
 func (s *scheduler) requiresToken(peer *fetchState) bool {
 	switch peer.relation {
 	case RelationSource:
-		// The source is the likeliest to have much to send. It only shares while a subscriber holds the token.
-		return peer.needsToken || s.holder == nil || s.holder.relation != RelationSubscriber
+		// The source is the likeliest to have much to send. It only shares with a subscriber or an upload.
+		owner := s.findTokenOwner()
+		mayShare := owner != nil && (s.allowsClaims(peer) || owner == s.holder && owner.relation == RelationSubscriber)
+		return peer.needsToken || !mayShare
 	case RelationSubscriber:
 		return peer.needsToken || peer.isFarAhead
 	default:

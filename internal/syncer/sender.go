@@ -52,6 +52,7 @@ type sender struct {
 	// plan is nil while following. heldPlan then keeps it for as long as the peer is ahead.
 	plan, heldPlan *dag.Plan
 	hasCaughtUp    bool
+	echoBudget     echoBudget
 	// cursor follows the last position that was given to packer or skipped.
 	cursor uint64
 	// awaiting is set while a query is open. claimed lists the positions of a claim.
@@ -194,7 +195,7 @@ func (d *sender) queueRanges(ranges []store.Range, end uint64) {
 	defer r.mutex.Unlock()
 	control := &d.session.send
 	d.packer.pending, d.cursor = subtractRanges(ranges, control.echo), end
-	if d.plan == nil && d.heldPlan == nil && d.session.toleratesEcho(ranges[0], d.packer.pending) {
+	if d.plan == nil && d.heldPlan == nil && d.toleratesEcho(ranges[0], d.packer.pending) {
 		d.packer.pending = ranges
 	}
 	control.echo = slices.DeleteFunc(control.echo, func(positions store.Range) bool { return positions.End <= end })
@@ -301,7 +302,9 @@ func (d *sender) startPack(state sendState) error {
 	if built == nil {
 		// A stream to a relay is the live traffic of all its tablets, however far it has fallen behind.
 		if !isSmall && !d.hasCaughtUp && !d.session.peer.IsRelay {
-			r.bulkSlots <- struct{}{}
+			if !d.acquireBulkSlot() {
+				return nil
+			}
 			defer func() { <-r.bulkSlots }()
 		}
 		own, err := d.packer.takePack(sizeLimit)
@@ -322,6 +325,23 @@ func (d *sender) startPack(state sendState) error {
 	return nil
 }
 
+// acquireBulkSlot gives up after workingInterval, so that a queued peer still gets replies and does not turn elsewhere.
+func (d *sender) acquireBulkSlot() bool {
+	slots := d.session.replica.bulkSlots
+	select {
+	case slots <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-time.After(workingInterval):
+		d.session.queueUnlocked(&Message{kind: kindWorking})
+		return false
+	}
+}
+
 // end queues the end of the fetch. Every pack has been handed over by then, so it follows them.
 func (d *sender) end(reason endReason) {
 	s := d.session
@@ -332,7 +352,7 @@ func (d *sender) end(reason endReason) {
 		s.requestConfirmation()
 	}
 	d.request, d.plan, d.claimed, d.packer = nil, nil, nil, packer{source: d.packer.source}
-	d.heldPlan, d.hasCaughtUp = nil, false
+	d.heldPlan, d.hasCaughtUp, d.echoBudget = nil, false, echoBudget{}
 	s.send.active, s.send.stop, s.send.following = false, false, false
 	s.queue(&Message{kind: kindEnd, number: uint64(reason)})
 }

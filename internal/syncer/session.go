@@ -256,7 +256,7 @@ func (s *Session) handleSendControl(now time.Time, m *Message) error {
 	defer s.driver.Wake()
 	switch {
 	case m.kind == kindCredit:
-		return s.send.flow.recordCredit(now, m.number)
+		return s.send.flow.recordCredit(now, m.number, s.send.following)
 	case m.kind == kindStop:
 		s.send.stop = s.send.active
 	case s.send.active:

@@ -108,13 +108,19 @@ func (s *scheduler) getRepairDelay(standby *fetchState) time.Duration {
 	return max(repairDelay, time.Duration(standby.cellularHopCount)*hopDelay)
 }
 
+// defersToTree reports whether peer is a standby whose offer the tree will probably still deliver.
+func (s *scheduler) defersToTree(now time.Time, peer *fetchState) bool {
+	return peer.relation == RelationStandby && peer.sharesRoot && !peer.fillsGap && now.Sub(s.lastTreeProgress) < treeProgressTimeout &&
+		min(now.Sub(peer.offerSince), now.Sub(s.nextRepair)) < busyTreeRepairDelay
+}
+
 // isRepairDue reports whether the tree has failed to deliver the offer of a standby.
 func (s *scheduler) isRepairDue(now time.Time, standby, source *fetchState, isTreeActive bool) bool {
 	age, delay := now.Sub(standby.offerSince), s.getRepairDelay(standby)
 	switch {
 	case !isTreeActive:
 		return true
-	case standby.isSilent:
+	case standby.isSilent, s.defersToTree(now, standby):
 		return false
 	case !standby.fillsGap && (age < delay || now.Before(s.nextRepair)):
 		return false
@@ -156,7 +162,7 @@ func (s *scheduler) considerPreemption(now time.Time) {
 		return
 	}
 	elapsed := now.Sub(holder.startedAt)
-	if elapsed < timeSlice {
+	if elapsed < max(timeSlice, holder.extendedSlice) {
 		return
 	}
 	// Time slices rotate among all peers, but a standby hands back to the tree first.
@@ -171,7 +177,7 @@ func (s *scheduler) considerPreemption(now time.Time) {
 		// The source probably gets a standby's newest blocks before its catch-up ends.
 		isRecent := holder.relation == RelationSource && peer.relation == RelationStandby && !peer.fillsGap &&
 			now.Sub(peer.offerSince) < s.getRepairDelay(peer)
-		if !peer.hasOffer || isRecent {
+		if !peer.hasOffer || isRecent || s.defersToTree(now, peer) {
 			return false
 		}
 		isCovered, isKnown := s.checkCover(now, holder, peer)
@@ -180,16 +186,23 @@ func (s *scheduler) considerPreemption(now time.Time) {
 	isTrial := s.successor == nil
 	if isTrial {
 		const minSpeedup = 1.5
+		// A trial costs both relays a plan. In a reconnect storm all tablets would start one together.
+		const maxTrialRate = 64 << 10
+		isSlow := holder.computeRate(now) < maxTrialRate
 		isTrialDue := elapsed >= max(s.trialDelay, firstTrialDelay)
 		s.successor = s.findCandidate(now, func(peer *fetchState) bool {
 			isCellularDetour := s.isUpload(peer) && !s.isUpload(holder)
-			return peer.hasOffer && !isCellularDetour && (peer.rate > minSpeedup*holder.computeRate(now) || peer.rate == 0 && isTrialDue)
+			return peer.hasOffer && !isCellularDetour && (isSlow || !s.defersToTree(now, peer)) &&
+				(peer.rate > minSpeedup*holder.computeRate(now) || peer.rate == 0 && isTrialDue)
 		})
 		if s.successor != nil && s.successor.rate == 0 {
 			s.trialDelay = 2 * max(s.trialDelay, firstTrialDelay)
 		}
 	}
 	if s.successor != nil {
+		if holder.extendedSlice = 0; holder.byteCount == 0 {
+			holder.extendedSlice = min(2*elapsed, maxTimeSlice)
+		}
 		if s.stop(now, holder); isTrial && holder.blockCount > 0 {
 			holder.drainDeadline = now.Add(stopTimeout)
 		}

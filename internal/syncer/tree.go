@@ -27,6 +27,8 @@ const (
 	maxCandidateSilence = 1500 * time.Millisecond
 	// maxSourceSilence is the silence after which a tablet prefers a responsive standby to its source.
 	maxSourceSilence = 3500 * time.Millisecond
+	// maxSourceLagBlocks exceeds what a tenfold peak writes between two announcements.
+	maxSourceLagBlocks = 4096
 	// rankIdentityMask selects the bits of a relay's rank that do not depend on the time.
 	rankIdentityMask = 1<<63 | 1<<31 - 1
 )
@@ -148,10 +150,10 @@ func (r *Replica) updateTree(now time.Time) {
 		}
 		s.fetch.isEligible = len(s.tree.route.path) > 0 && !s.failed
 		s.fetch.cellularHopCount = 0
-		if len(s.tree.route.path) > 0 && s.tree.route.path[0] == r.route.path[0] {
+		if s.fetch.sharesRoot = len(s.tree.route.path) > 0 && s.tree.route.path[0] == r.route.path[0]; s.fetch.sharesRoot {
 			s.fetch.cellularHopCount = (r.route.cost + s.tree.route.cost) / tabletHopCost
 		}
-		s.fetch.isSilent = !s.isResponsive(now, maxCandidateSilence)
+		s.fetch.isSilent, s.fetch.isLost = !s.isResponsive(now, maxCandidateSilence), !s.isResponsive(now, maxSourceSilence)
 		if s.fetch.isSilent && s.fetch.hasOffer && relation == RelationStandby && (s.fetch.fillsGap || now.Sub(s.fetch.offerSince) >= repairDelay) {
 			s.probeLiveness(now)
 		}
@@ -225,9 +227,14 @@ func (r *Replica) compareSources(a, b *Session) int {
 		cmp.Compare(a.tree.route.path[0], b.tree.route.path[0]),
 		preferIf(func(s *Session) bool { return s.peer.IsRelay }),
 		byCost,
-		preferIf(func(s *Session) bool { return s.peer.Name == r.preferredSource }),
+		preferIf(func(s *Session) bool { return s.peer.Name == r.preferredSource && (s == r.parent || !s.isFarBehind()) }),
 		preferIf(func(s *Session) bool { return s == r.parent }),
 	)
+}
+
+// isFarBehind reports whether the peer is still catching up, as a relay is after an outage.
+func (s *Session) isFarBehind() bool {
+	return s.offer.latest.end+maxSourceLagBlocks < s.replica.store.View().End
 }
 
 func (r *Replica) logSource() {
