@@ -115,6 +115,8 @@ func Open(options Options) (*DB, error) {
 	}
 	configuration.Experimental.FileCacheShards = 1
 	configuration.Experimental.ReadSamplingMultiplier = -1
+	// Overwrites make every checkpoint dense in tombstones, which would bypass the random threshold above.
+	configuration.Experimental.TombstoneDenseCompactionThreshold = -1
 	for level := range configuration.Levels {
 		// A table has one Bloom filter, which a cache miss reads whole.
 		configuration.TargetFileSizes[level] = 4 << 20
