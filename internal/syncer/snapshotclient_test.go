@@ -138,3 +138,14 @@ func TestDownloadDoesNotResumeOnACutOffRelay(t *testing.T) {
 		return unreachable.hasKey("own/0") && unreachable.hasKey("later/0")
 	})
 }
+
+func TestNoDownloadStartsThatLocalWritesWouldOvertake(t *testing.T) {
+	f := newSnapshotFleet(t, 500)
+	f.tablet.write("offline", int(f.relays[0].store.View().End)-100)
+	f.runTabletUntil(time.Minute, "blocks arrive", func(status Status) bool {
+		if hasChunks(status) {
+			t.Fatal("the tablet downloads a snapshot that a few local writes make obsolete")
+		}
+		return status.BlocksReceived > 0
+	})
+}

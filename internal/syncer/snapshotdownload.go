@@ -86,7 +86,7 @@ func (s *Session) handleSnapshotTarget(now time.Time, target snapshot.Target) er
 			c.isStarted.Store(true)
 			r.logger.Info("downloading a snapshot", "peer", s.peer.Name, "blocks_replaced", target.BlockCount-c.proposedBase.End)
 		}
-		if view := r.store.View(); view.End-c.download.BaseEnd() > store.MaxSnapshotTail || view.End >= target.BlockCount {
+		if isObsolete(c.download, target, r.store.View().End) {
 			return nil, store.ErrSnapshotObsolete
 		}
 		if c.download.SetTarget(target) {
@@ -98,6 +98,17 @@ func (s *Session) handleSnapshotTarget(now time.Time, target snapshot.Target) er
 		return nil // Nothing is in flight, so the connection can carry the blocks.
 	}
 	return err
+}
+
+// isObsolete reports whether a log of end blocks cannot install target, which must be longer than that log.
+// Local writes go on during a download, so a new one needs a margin.
+func isObsolete(download *snapshot.Download, target snapshot.Target, end uint64) bool {
+	const marginDivisor = 8
+	tailCount := end - download.BaseEnd()
+	if download.Size() == 0 {
+		end += tailCount / marginDivisor
+	}
+	return tailCount > store.MaxSnapshotTail || end >= target.BlockCount
 }
 
 func (s *Session) handleSnapshotRefusal(now time.Time) error {
