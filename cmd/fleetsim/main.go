@@ -18,9 +18,11 @@ func main() {
 	flag.IntVar(&config.TabletCount, "tablets", 4000, "number of tablets")
 	flag.IntVar(&config.WritesPerSecond, "rate", 250, "writes per second in the whole fleet")
 	flag.DurationVar(&config.Duration, "duration", 10*time.Second, "simulated time to measure")
+	flag.IntVar(&config.KilledRelayCount, "kill", 0, "number of relays, the busiest first, that are down for the first half of that time")
 	flag.Parse()
-	if min(config.RelayCount, config.TabletCount, config.WritesPerSecond) < 1 || config.Duration < time.Second || flag.NArg() > 0 {
-		fmt.Fprintln(os.Stderr, "fleetsim: -relays, -tablets and -rate must be at least 1, -duration at least 1s, and there are no other arguments")
+	if min(config.RelayCount, config.TabletCount, config.WritesPerSecond) < 1 || config.Duration < time.Second ||
+		config.KilledRelayCount < 0 || config.KilledRelayCount > config.RelayCount || flag.NArg() > 0 {
+		fmt.Fprintln(os.Stderr, "fleetsim: -relays, -tablets and -rate must be at least 1, -duration at least 1s, -kill from 0 to -relays, and there are no other arguments")
 		os.Exit(2)
 	}
 	report, err := sim.RunFleet(config)

@@ -5,19 +5,21 @@ import "github.com/norvane/dagkv/internal/store"
 // These name what a simulation has reached, in Result.Counts, besides the faults
 // that it chose. A fault can be without effect, as when its node is already down.
 const (
-	countCrashAtOperation = "crash at a disk operation"
-	countCrashAtStart     = "crash during a start"
-	countDiskError        = "failed disk operation"
-	countCorruption       = "corrupted byte"
-	countSalvage          = "salvage"
-	countTabletDiskLoss   = "replaced tablet disk"
-	countRelayDiskLoss    = "replaced relay disk"
-	countHolderDiskLoss   = "replaced relay disk after pruning"
-	countRollback         = "rollback"
-	countExhaustion       = "connection cut at 50 kB"
-	countStaging          = "staging"
-	countPrune            = "prune"
-	countSnapshot         = "snapshot"
+	countCrashAtOperation   = "crash at a disk operation"
+	countCrashAtStart       = "crash during a start"
+	countDiskError          = "failed disk operation"
+	countCorruption         = "corrupted byte"
+	countDownloadCorruption = "corrupted byte of a download"
+	countReadError          = "failed read"
+	countSalvage            = "salvage"
+	countTabletDiskLoss     = "replaced tablet disk"
+	countRelayDiskLoss      = "replaced relay disk"
+	countHolderDiskLoss     = "replaced relay disk after pruning"
+	countRollback           = "rollback"
+	countExhaustion         = "connection cut at 50 kB"
+	countStaging            = "staging"
+	countPrune              = "prune"
+	countSnapshot           = "snapshot"
 )
 
 // listCountNames returns every key of Result.Counts.
@@ -25,6 +27,7 @@ func listCountNames() []string {
 	names := []string{
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
 		countRelayDiskLoss, countHolderDiskLoss, countRollback, countExhaustion, countStaging, countPrune, countSnapshot,
+		countDownloadCorruption, countReadError,
 	}
 	for _, f := range faults {
 		names = append(names, f.name)

@@ -3,8 +3,10 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/bits-and-blooms/bitset"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,30 +45,63 @@ func (s *scenario) corruptLog() {
 		info, err := n.disk.Stat(name)
 		// No reader can tell a damaged last record from a torn write, so one more follows.
 		if errors.Join(err, p.store.Sync(), p.store.PutSettings(store.Setting{Name: "sim"}), p.store.Sync()) == nil && !p.hasCrashed && info.Size() > 0 {
-			s.flipByte(n, name, s.random.Int64N(info.Size()))
+			s.corruptStore(n, name, s.random.Int64N(info.Size()))
 		}
 	})
 }
 
 func (s *scenario) killDamagedNode() {
 	if n := s.damaged; n != nil && n.process != nil {
-		n.process.execute(func() { n.process.crash(crashKill) })
+		n.crashNow(crashKill)
 	}
 }
 
 // corruptIndex changes one byte of the index's catalog while the node is down.
 func (s *scenario) corruptIndex() {
 	if n := s.chooseDamagedNode(); n != nil {
-		p := n.process
-		p.execute(func() { p.crash(crashPowerLoss) })
-		s.flipByte(n, indexDirectory+"/CATALOG", 0)
+		n.crashNow(crashPowerLoss)
+		s.corruptStore(n, indexDirectory+"/CATALOG", 0)
 	}
 }
 
-func (s *scenario) flipByte(n *node, name string, offset int64) {
+// corruptDownload changes one byte of the next partial block or snapshot file that a node saves.
+func (s *scenario) corruptDownload() {
+	const pollInterval = 20 * time.Millisecond
+	if s.isHealed {
+		return
+	}
+	for _, index := range s.random.Perm(len(s.nodes)) {
+		n := s.nodes[index]
+		if sizes := listFileSizes(n.disk, transferDirectory); len(sizes) > 0 {
+			name := drawElement(s.world, slices.Sorted(maps.Keys(sizes))...)
+			if s.flipByte(n, name, s.random.Int64N(sizes[name]+1)) {
+				s.counts[countDownloadCorruption]++
+			}
+			return
+		}
+	}
+	s.schedule(pollInterval, s.corruptDownload)
+}
+
+// failReads makes reads of the log fail for a while, as on a disk with weak sectors.
+func (s *scenario) failReads() {
+	if n := s.chooseDamagedNode(); n != nil {
+		n.readErrorRate, n.observed.isDamaged = drawElement(s.world, 0.02, 0.2), true
+		s.undoLater(func() { n.readErrorRate = 0 })
+	}
+}
+
+func (s *scenario) corruptStore(n *node, name string, offset int64) {
+	if s.flipByte(n, name, offset) {
+		s.counts[countCorruption]++
+		n.observed.isDamaged = true
+	}
+}
+
+func (s *scenario) flipByte(n *node, name string, offset int64) (isFlipped bool) {
 	content, err := n.disk.UnsafeGetFileDataBuffer(name)
 	if err != nil || offset >= int64(len(content)) {
-		return // A checkpoint has just removed the file.
+		return false // A checkpoint has just removed the file.
 	}
 	s.logf("%s: byte %d of %s is corrupted", n.name, offset, name)
 	file, err := n.disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
@@ -77,8 +112,7 @@ func (s *scenario) flipByte(n *node, name string, offset int64) {
 	if err != nil {
 		s.failf("corrupt %s: %w", name, err)
 	}
-	s.counts[countCorruption]++
-	n.observed.isDamaged, n.observed.forbidsDuplicates = true, false
+	return true
 }
 
 // acceptSalvage lets a damaged node that starts as recovering show less than before. It must show all of it again in the end.

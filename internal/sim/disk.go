@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"strings"
@@ -41,6 +42,8 @@ type diskFaults struct {
 	// crashTrigger, if set, delays the countdown until an operation on a path that contains it.
 	crashTrigger             string
 	logReadCount, errorCount int
+	// isChecking suspends read errors while the model reads the links of new blocks.
+	isChecking bool
 }
 
 // intercept ignores the reads and removals in the index, which Pebble also issues from its own goroutines.
@@ -56,7 +59,7 @@ func (d *diskFaults) intercept(operation errorfs.Op) error {
 		return nil
 	case isRead:
 		if isLog && operation.Kind == errorfs.OpFileReadAt {
-			d.logReadCount++
+			return d.interceptLogRead()
 		}
 		return nil
 	case isLog:
@@ -82,6 +85,29 @@ func (d *diskFaults) intercept(operation errorfs.Op) error {
 		return syscall.ENOSPC
 	}
 	return nil
+}
+
+func (d *diskFaults) interceptLogRead() error {
+	p, w := d.process, d.process.node.world
+	if d.logReadCount++; p.node.readErrorRate == 0 || p.replica == nil || d.isChecking || !w.drawBool(p.node.readErrorRate) {
+		return nil
+	}
+	d.errorCount++
+	w.counts[countReadError]++
+	return syscall.EIO
+}
+
+// listFileSizes returns the size of each file under name.
+func listFileSizes(disk vfs.FS, name string) map[string]int64 {
+	if info, err := disk.Stat(name); err == nil && !info.IsDir() {
+		return map[string]int64{name: info.Size()}
+	}
+	sizes := make(map[string]int64)
+	children, _ := disk.List(name) // An absent directory has no files.
+	for _, child := range children {
+		maps.Copy(sizes, listFileSizes(disk, path.Join(name, child)))
+	}
+	return sizes
 }
 
 // takeCrashImage returns the disk as a crash leaves it. After a kill the unsynced

@@ -44,6 +44,8 @@ var faults = []fault{
 	{name: "corrupted log", maxCount: 6, inject: (*scenario).corruptLog},
 	{name: "corrupted log before a restart", maxCount: 3, inject: func(s *scenario) { s.corruptLog(); s.killDamagedNode() }},
 	{name: "corrupted index", maxCount: 1, inject: (*scenario).corruptIndex},
+	{name: "corrupted download", inject: (*scenario).corruptDownload},
+	{name: "read errors", maxCount: 3, inject: (*scenario).failReads},
 	{name: "wiped disk", maxCount: 2, inject: func(s *scenario) { s.replaceDisk(s.drawNode(), vfs.NewCrashableMem()) }},
 	{name: "restored disk", maxCount: 2, inject: (*scenario).backUpAndRestore},
 }
@@ -120,7 +122,7 @@ func (s *scenario) crashNode(kind crashKind) {
 		n.startCrashCountdown = s.drawInt(1, 40)
 	}
 	if s.drawBool(0.3) {
-		p.execute(func() { p.crash(kind) })
+		n.crashNow(kind)
 	} else {
 		p.faults.crashKind, p.faults.crashCountdown = kind, s.drawInt(1, drawElement(s.world, 4, 30, 100))
 		// Rare multi-file steps get their share of the crashes.
@@ -234,9 +236,9 @@ func (s *scenario) replaceDisk(n *node, disk *vfs.MemFS) bool {
 	}) {
 		return false
 	}
-	if p := n.process; p != nil {
+	if n.process != nil {
 		n.restartDelay = s.drawFaultDuration()
-		p.execute(func() { p.crash(crashPowerLoss) })
+		n.crashNow(crashPowerLoss)
 	}
 	s.logf("%s: its disk is replaced", n.name)
 	switch {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -31,6 +32,8 @@ type FleetConfig struct {
 	WritesPerSecond         int
 	// Duration is the simulated time for which the load is measured.
 	Duration time.Duration
+	// KilledRelayCount relays, the busiest first, are killed as the measurement starts, and restart halfway through it.
+	KilledRelayCount int
 }
 
 // Cost is what one node uses per second of simulated time.
@@ -78,22 +81,29 @@ func RunFleet(config FleetConfig) (FleetReport, error) {
 	f.runWriters()
 	f.runFor(fleetWarmUpTime)
 
+	relays, tablets := f.nodes[:config.RelayCount], f.nodes[config.RelayCount:]
+	for _, n := range sortBusiestFirst(relays)[:config.KilledRelayCount] {
+		n.restartDelay = config.Duration / 2
+		n.crashNow(crashKill)
+	}
 	for _, n := range f.nodes {
 		n.usage = usage{}
 	}
 	f.writtenAt = make(map[block.Hash]time.Duration)
 	f.runFor(config.Duration)
 	f.isWriting = false
-	relays, tablets := f.nodes[:config.RelayCount], f.nodes[config.RelayCount:]
-	busiest := slices.MaxFunc(relays, func(a, b *node) int { return int(int64(a.usage.bytesSent - b.usage.bytesSent)) })
 	report := FleetReport{
 		WriteCount: len(f.writtenAt), ParentsPerBlock: float64(f.parentCount) / float64(len(f.writtenAt)),
-		Tablet: f.computeCost(tablets...), Relay: f.computeCost(relays...), BusiestRelay: f.computeCost(busiest),
+		Tablet: f.computeCost(tablets...), Relay: f.computeCost(relays...), BusiestRelay: f.computeCost(sortBusiestFirst(relays)[0]),
 	}
 	report.ConvergenceTime = f.runUntil(convergenceTimeout, f.compareDigests)
 	report.TabletCopies, report.RelayCopies = computeCopies(tablets), computeCopies(relays)
 	report.LatencyP50, report.LatencyP99, report.LatencyMax = f.findLatency(0.5), f.findLatency(0.99), f.findLatency(1)
 	return report, f.err
+}
+
+func sortBusiestFirst(nodes []*node) []*node {
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b *node) int { return cmp.Compare(b.usage.bytesSent, a.usage.bytesSent) })
 }
 
 func (f *fleet) build() {
@@ -102,6 +112,7 @@ func (f *fleet) build() {
 		n := f.addNode(index < relayCount, vfs.NewMem())
 		n.syncDelay, n.maintenanceDelay = fleetSyncDelay, maintenanceRetryDelay
 		if n.isRelay {
+			n.disk = vfs.NewCrashableMem()
 			for _, other := range f.nodes[:index] {
 				f.addLink(n, other, f.drawDuration(minRelayDelay, maxRelayDelay), relayBytesPerSecond)
 			}

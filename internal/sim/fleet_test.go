@@ -19,3 +19,14 @@ func TestFleetDeliversEachBlockOnceWithinASecond(t *testing.T) {
 		t.Errorf("copies per block = %v at tablets and %v at relays, expected 1", report.TabletCopies, report.RelayCopies)
 	}
 }
+
+func TestFleetOutlivesItsRootRelay(t *testing.T) {
+	t.Parallel()
+	report, err := RunFleet(FleetConfig{Seed: 1, RelayCount: 4, TabletCount: 24, WritesPerSecond: 50, Duration: 10 * time.Second, KilledRelayCount: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.LatencyP99 > 3*time.Second || report.TabletCopies > 1.02 {
+		t.Errorf("report = %+v, expected a p99 of at most 3s and at most 1.02 copies per block at tablets", report)
+	}
+}

@@ -40,10 +40,10 @@ type node struct {
 	restartDelay time.Duration
 
 	// These are the current faults.
-	diskErrorRate float64
-	clockOffset   time.Duration
-	pausedUntil   time.Duration
-	withheld      []block.Hash
+	diskErrorRate, readErrorRate float64
+	clockOffset                  time.Duration
+	pausedUntil                  time.Duration
+	withheld                     []block.Hash
 	// mayHaveTornTail holds from a power loss until the next commit.
 	mayHaveTornTail bool
 	// isCopy says that the disk is a restored copy, which the next start detects.
@@ -211,8 +211,9 @@ func (p *process) execute(action func()) {
 		w.countChanges(p.view, view)
 		p.view, n.mayHaveTornTail = view, n.mayHaveTornTail && p.view == nil
 		p.scheduleTick(0)
+		p.faults.isChecking = true
 		w.onView(n)
-		p.hasShownView = true
+		p.hasShownView, p.faults.isChecking = true, false
 	}
 	select {
 	case <-p.replica.MaintenanceRequests():
@@ -295,6 +296,12 @@ func (p *process) crash(kind crashKind) {
 	}
 	n.disk, p.hasCrashed, p.faults.crashKind = image, true, kind
 	n.mayHaveTornTail = n.mayHaveTornTail || kind == crashPowerLoss
+}
+
+// crashNow crashes the running process between two of its actions.
+func (n *node) crashNow(kind crashKind) {
+	p := n.process
+	p.execute(func() { p.crash(kind) })
 }
 
 // end drops the connections of a crashed process, and schedules the restart.

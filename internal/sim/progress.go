@@ -1,11 +1,5 @@
 package sim
 
-import (
-	"path"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
-
 // maxConnectionsWithoutProgress limits the consecutive connections of a link that carry minConnectionBytes and change
 // neither disk. It is above 0 because the discovery of thousands of heads keeps its progress in memory.
 const maxConnectionsWithoutProgress = 3
@@ -20,18 +14,11 @@ type progress struct {
 }
 
 func (p *process) measureProgress() progress {
-	return progress{p, p.view.End, p.view.StagedCount, sumFileSizes(p.node.disk, transferDirectory), p.faults.errorCount}
-}
-
-func sumFileSizes(disk vfs.FS, name string) (size int64) {
-	if info, err := disk.Stat(name); err == nil && !info.IsDir() {
-		return info.Size()
+	measured := progress{process: p, mergedCount: p.view.End, stagedCount: p.view.StagedCount, diskErrorCount: p.faults.errorCount}
+	for _, size := range listFileSizes(p.node.disk, transferDirectory) {
+		measured.transferBytes += size
 	}
-	children, _ := disk.List(name) // An absent directory has no files.
-	for _, child := range children {
-		size += sumFileSizes(disk, path.Join(name, child))
-	}
-	return size
+	return measured
 }
 
 // isExemptFromProgress reports whether I8 does not cover what n receives from peer. The repair of a

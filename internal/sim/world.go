@@ -2,7 +2,7 @@
 // with a seeded network, disk and clock, so that a seed replays a failure.
 //
 // Run injects faults and checks every replica against an independent model of
-// the history. RunFleet measures a large fleet without faults.
+// the history. RunFleet measures a large fleet.
 package sim
 
 import (
