@@ -127,7 +127,7 @@ func (p *Plan) Answer(stored []bool) error {
 // Progress is what the discovery of an interrupted plan has learned.
 type Progress struct{ confirmed *roaring64.Bitmap }
 
-// SaveProgress returns the progress of a discovery that took many rounds, or nil. The plan must not be used again.
+// SaveProgress returns the progress of a discovery that took many rounds, or nil. The plan must not be used after Resume.
 func (p *Plan) SaveProgress() *Progress {
 	if p.roundCount < smallRoundCount {
 		return nil

@@ -21,11 +21,14 @@ type savedDiscovery struct {
 // saveDiscovery runs in Close, under Replica.mutex.
 func (s *Session) saveDiscovery() {
 	r := s.replica
-	// Only a session that was aborted can have positions from before a snapshot or a failed fsync.
-	if s.sender.plan == nil || s.failed {
-		return
+	var progress *dag.Progress
+	if s.sender.plan != nil {
+		progress = s.sender.plan.SaveProgress()
+	} else if s.send.flow.acked == 0 {
+		progress = s.sender.discovery // The plan has ended, but none of its blocks may have arrived.
 	}
-	if progress := s.sender.plan.SaveProgress(); progress != nil {
+	// Only a session that was aborted can have positions from before a snapshot or a failed fsync.
+	if progress != nil && !s.failed {
 		r.discoveries = append(r.discoveries[max(0, len(r.discoveries)+1-maxSavedDiscoveries):], savedDiscovery{s.peer.Name, s.hello.runID, progress})
 	}
 }

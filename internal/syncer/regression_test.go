@@ -61,24 +61,46 @@ func TestPackSizeLimitCoversOutsideParents(t *testing.T) {
 	}
 }
 
-func TestThousandsOfHeadsCrossShortConnections(t *testing.T) {
-	const headCount, connectionBytes = 4000, 50_000
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	for i := range headCount {
-		relay.ingest([]block.Hash{relay.store.View().Genesis}, makeWriteBlock(fmt.Sprint(i)))
+func (n *testNode) addHeads(count int) {
+	for i := range count {
+		n.ingest([]block.Hash{n.store.View().Genesis}, makeWriteBlock(fmt.Sprint(i)))
 	}
-	tablet.write("own", 1)
-	for connectionCount := 0; tablet.store.View().End < headCount+2; connectionCount++ {
+}
+
+// syncThroughCuts connects the nodes until they are equal. Each connection carries 25 kB in each direction.
+func (n *testNetwork) syncThroughCuts(tablet, relay *testNode) {
+	n.t.Helper()
+	for connectionCount := 0; tablet.store.View().Digest() != relay.store.View().Digest(); connectionCount++ {
 		if connectionCount == 40 {
-			t.Fatalf("the tablet has %d of %d blocks after 40 connections", tablet.store.View().End, headCount+2)
+			n.t.Fatalf("the tablet has %d blocks and the relay %d after 40 connections", tablet.store.View().End, relay.store.View().End)
 		}
-		end := network.connect(tablet, relay)
-		end.remainingBytes, end.peer.remainingBytes = connectionBytes/2, connectionBytes/2
-		network.runFor(time.Second)
+		end := n.connect(tablet, relay)
+		end.remainingBytes, end.peer.remainingBytes = 25_000, 25_000
+		n.runFor(time.Second)
 		end.close(errors.New("cut"))
 	}
+}
+
+func TestThousandsOfHeadsCrossShortConnections(t *testing.T) {
+	const headCount = 4000
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.addHeads(headCount)
+	tablet.write("own", 1)
+	network.syncThroughCuts(tablet, relay)
 	requireNoDuplicates(t, tablet, headCount)
+}
+
+// At some of these counts the discovery fits a connection, and leaves no room for the first join block.
+func TestFinishedDiscoverySurvivesACut(t *testing.T) {
+	for headCount := 1200; headCount <= 2000; headCount += 100 {
+		network := newTestNetwork(t)
+		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+		relay.addHeads(headCount)
+		tablet.addHeads(headCount)
+		tablet.write("own", 1)
+		network.syncThroughCuts(tablet, relay)
+	}
 }
 
 // The tablet follows the other relay after each cut, and the tree takes rootSettleTime to bring it back.

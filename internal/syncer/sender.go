@@ -53,6 +53,8 @@ type sender struct {
 	plan, heldPlan *dag.Plan
 	hasCaughtUp    bool
 	echoBudget     echoBudget
+	// discovery led to the blocks that a plan queued last. It is nil after a short one.
+	discovery *dag.Progress
 	// cursor follows the last position that was given to packer or skipped.
 	cursor uint64
 	// awaiting is set while a query is open. claimed lists the positions of a claim.
@@ -167,6 +169,7 @@ func (d *sender) advancePlan(now time.Time, state sendState) (err error) {
 	case len(step.Send) > 0 && d.prefersSnapshot(step.Send[0].First):
 		d.end(endSnapshot)
 	case len(step.Send) > 0:
+		d.discovery = d.plan.SaveProgress()
 		if d.queueRanges(step.Send, d.plan.Cursor()); !d.request.exclusive && !d.hasCaughtUp {
 			return d.claim(state.toSource)
 		}
