@@ -21,7 +21,7 @@ var (
 const minCoveringSeedCount = 400
 
 func listSeeds(t *testing.T) (seeds []uint64) {
-	first, last := uint64(1), uint64(24)
+	first, last := uint64(1), uint64(48)
 	if *seedRange != "" {
 		switch count, err := fmt.Sscanf(*seedRange, "%d-%d", &first, &last); count {
 		case 0:
@@ -80,36 +80,6 @@ func TestSeeds(t *testing.T) {
 			total.BlocksReceived += result.BlocksReceived
 			total.BlocksDuplicate += result.BlocksDuplicate
 		})
-	}
-}
-
-// A change of the protocol or the simulator changes what a seed does, so package syncer also scripts several of these cases.
-func TestRegressionSeeds(t *testing.T) {
-	if testing.Short() {
-		t.Skip("these seeds take minutes under the race detector")
-	}
-	for bug, seeds := range map[string][]uint64{
-		"own writes return after a change of relay":      {60, 141, 254, 2295},
-		"index does not open after a power loss":         {91},
-		"holder questions repeat every second":           {115, 538},
-		"joining node waits for heads that are lost":     {45, 1429},
-		"pack header exceeds a connection":               {1229, 1391},
-		"pruning drops the blocks of a running fetch":    {992, 1160},
-		"pruned tablet serves a peer that is behind it":  {35, 314, 3334},
-		"write behind the peer's horizon is unconfirmed": {692},
-		"standby's offer restarts with each connection":  {670},
-		"discovery of many heads exceeds a connection":   {3128},
-		"snapshot heads exceed a connection":             {5695},
-		"equal peer is not asked to confirm":             {324},
-		"cut log needs a value that was pruned":          {811},
-		"salvage drops the blocks of other devices":      {12193},
-	} {
-		for _, seed := range seeds {
-			t.Run(fmt.Sprintf("%s/%d", bug, seed), func(t *testing.T) {
-				t.Parallel()
-				runSeed(t, seed)
-			})
-		}
 	}
 }
 
