@@ -16,13 +16,14 @@ func main() {
 	flag.Uint64Var(&config.Seed, "seed", 1, "seed of the network and the workload")
 	flag.IntVar(&config.RelayCount, "relays", 60, "number of relays")
 	flag.IntVar(&config.TabletCount, "tablets", 4000, "number of tablets")
+	flag.IntVar(&config.ReaderCount, "readers", 0, "number of further tablets, which all follow the last relay and write nothing")
 	flag.IntVar(&config.WritesPerSecond, "rate", 250, "writes per second in the whole fleet")
 	flag.DurationVar(&config.Duration, "duration", 10*time.Second, "simulated time to measure")
 	flag.IntVar(&config.KilledRelayCount, "kill", 0, "number of relays, the busiest first, that are down for the first half of that time")
 	flag.Parse()
 	if min(config.RelayCount, config.TabletCount, config.WritesPerSecond) < 1 || config.Duration < time.Second ||
-		config.KilledRelayCount < 0 || config.KilledRelayCount > config.RelayCount || flag.NArg() > 0 {
-		fmt.Fprintln(os.Stderr, "fleetsim: -relays, -tablets and -rate must be at least 1, -duration at least 1s, -kill from 0 to -relays, and there are no other arguments")
+		min(config.KilledRelayCount, config.ReaderCount) < 0 || config.KilledRelayCount > config.RelayCount || flag.NArg() > 0 {
+		fmt.Fprintln(os.Stderr, "fleetsim: -relays, -tablets and -rate must be at least 1, -duration at least 1s, -readers at least 0, -kill from 0 to -relays, and there are no other arguments")
 		os.Exit(2)
 	}
 	report, err := sim.RunFleet(config)
@@ -50,5 +51,9 @@ func printReport(config sim.FleetConfig, report sim.FleetReport) error {
 	printCost("tablet", report.Tablet)
 	printCost("relay", report.Relay)
 	printCost("busiest relay", report.BusiestRelay)
+	if config.ReaderCount > 0 {
+		printCost("reader", report.Reader)
+		printCost("their relay", report.LastRelay)
+	}
 	return table.Flush()
 }

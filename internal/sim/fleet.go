@@ -30,6 +30,9 @@ type FleetConfig struct {
 	Seed                    uint64
 	RelayCount, TabletCount int
 	WritesPerSecond         int
+	// ReaderCount more tablets all follow the last relay and write nothing. They show
+	// that relay's load in a fleet whose other tablets would not fit in memory.
+	ReaderCount int
 	// Duration is the simulated time for which the load is measured.
 	Duration time.Duration
 	// KilledRelayCount relays, the busiest first, are killed as the measurement starts, and restart halfway through it.
@@ -53,7 +56,9 @@ type FleetReport struct {
 	TabletCopies, RelayCopies float64
 	// Tablet and Relay are means. BusiestRelay is the relay that sends the most bytes.
 	Tablet, Relay, BusiestRelay Cost
-	ConvergenceTime             time.Duration
+	// Reader is the mean of the readers, and LastRelay is their source.
+	Reader, LastRelay Cost
+	ConvergenceTime   time.Duration
 }
 
 type fleet struct {
@@ -94,7 +99,8 @@ func RunFleet(config FleetConfig) (FleetReport, error) {
 	f.isWriting = false
 	report := FleetReport{
 		WriteCount: len(f.writtenAt), ParentsPerBlock: float64(f.parentCount) / float64(len(f.writtenAt)),
-		Tablet: f.computeCost(tablets...), Relay: f.computeCost(relays...), BusiestRelay: f.computeCost(sortBusiestFirst(relays)[0]),
+		Tablet: f.computeCost(tablets[:config.TabletCount]...), Relay: f.computeCost(relays...), BusiestRelay: f.computeCost(sortBusiestFirst(relays)[0]),
+		Reader: f.computeCost(tablets[config.TabletCount:]...), LastRelay: f.computeCost(relays[len(relays)-1]),
 	}
 	report.ConvergenceTime = f.runUntil(convergenceTimeout, f.compareDigests)
 	report.TabletCopies, report.RelayCopies = computeCopies(tablets), computeCopies(relays)
@@ -108,7 +114,7 @@ func sortBusiestFirst(nodes []*node) []*node {
 
 func (f *fleet) build() {
 	relayCount := f.config.RelayCount
-	for index := range relayCount + f.config.TabletCount {
+	for index := range relayCount + f.config.TabletCount + f.config.ReaderCount {
 		n := f.addNode(index < relayCount, vfs.NewMem())
 		n.syncDelay, n.maintenanceDelay = fleetSyncDelay, maintenanceRetryDelay
 		if n.isRelay {
@@ -121,6 +127,9 @@ func (f *fleet) build() {
 		// Thousands of stores share one process, and the cache only has to hold the live packs.
 		n.storeOptions.CacheBytes = 256 << 10
 		delay, source := f.drawDuration(minTabletDelay, maxTabletDelay), index%relayCount
+		if index >= relayCount+f.config.TabletCount {
+			source = relayCount - 1
+		}
 		f.addLink(n, f.nodes[source], delay, tabletBytesPerSecond)
 		if n.preferredSource = f.nodes[source].name; relayCount > 1 {
 			f.addLink(n, f.nodes[(source+f.drawInt(1, relayCount-1))%relayCount], delay, tabletBytesPerSecond)
@@ -139,7 +148,7 @@ func (f *fleet) runWriters() {
 		if !f.isWriting {
 			return
 		}
-		n := drawElement(f.world, f.nodes[f.config.RelayCount:]...)
+		n := drawElement(f.world, f.nodes[f.config.RelayCount:][:f.config.TabletCount]...)
 		key, value := f.generator.GenerateWrite()
 		write := &store.Write{Author: n.name, Now: f.getTime(), Operations: []store.Operation{{Key: []byte(key), Value: value}}}
 		parentCount := len(n.process.store.Tips().Heads)
