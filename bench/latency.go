@@ -37,20 +37,20 @@ func (l *latencies) String() string {
 }
 
 // callAtInterval starts the call that prepare returns at each interval, until
-// ctx ends or a call fails. It does not wait for the previous call, so a stall
-// shows in every call that it delays.
+// ctx ends or a call fails. It does not wait for the previous call, and times a call
+// from when it was due, so a stall shows in every call that it delays. So does the timer's error of up to 1 ms.
 func callAtInterval(ctx context.Context, interval time.Duration, prepare func() func() error) (*latencies, error) {
 	result := &latencies{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxPendingCalls)
-	for ticks := time.Tick(interval); ; {
+	for due := time.Now(); ; due = due.Add(interval) {
 		select {
 		case <-ctx.Done():
 			return result, group.Wait()
-		case <-ticks:
-			call, start := prepare(), time.Now()
+		case <-time.After(time.Until(due)):
+			call := prepare()
 			group.Go(func() error {
-				defer func() { result.addSample(time.Since(start)) }()
+				defer func() { result.addSample(time.Since(due)) }()
 				return call()
 			})
 		}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,7 @@ func newLocalWorkerCommand() *cobra.Command {
 			if err := json.Unmarshal([]byte(arguments[0]), &job); err != nil {
 				return err
 			}
+			debug.SetMemoryLimit(dagkv.TabletMemoryLimitBytes) // As "dagkv serve" does on a tablet.
 			// The catch-up comes first, while the tablet has no writes of its own to upload.
 			if err := job.runWithNode(command, job.measureDuringCatchUp, job.PeerAddress); err != nil {
 				return err
