@@ -118,14 +118,16 @@ func Open(options Options) (*DB, error) {
 	// Overwrites make every checkpoint dense in tombstones, which would bypass the random threshold above.
 	configuration.Experimental.TombstoneDenseCompactionThreshold = -1
 	for level := range configuration.Levels {
-		// A table has one Bloom filter, which a cache miss reads whole.
 		configuration.TargetFileSizes[level] = 4 << 20
 		configuration.Levels[level] = pebble.LevelOptions{
 			BlockSize:    16 << 10,
-			FilterPolicy: bloom.FilterPolicy(10),
+			FilterPolicy: pebble.NoFilterPolicy,
 			Compression:  func() *sstable.CompressionProfile { return valueCompression },
 		}
 	}
+	// Only runs have Bloom filters, since many overlap. A cache miss reads a table's whole
+	// filter, which for a compacted table is over ten times the block that it might save.
+	configuration.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	configuration.Levels[0].BlockSize = 8 << 10
 	configuration.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	configuration.Experimental.SpanPolicyFunc = selectSpanPolicy
@@ -183,7 +185,7 @@ func (d *DB) NewIterator(prefix []byte) (*Iterator, error) {
 		upper = upper[:len(upper)-1]
 	}
 	upper[len(upper)-1]++
-	iterator, err := d.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: upper, UseL6Filters: true})
+	iterator, err := d.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: upper})
 	if err == nil && d.catalog.blocksReads.Load() {
 		return nil, errors.Join(ErrNotDurable, iterator.Close())
 	}
