@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"runtime"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -69,6 +70,14 @@ func (p *Pack) Externals() []block.Hash { return p.Table[:p.ExternalCount] }
 
 // HasValues reports whether the pack is completely decoded.
 func (p *Pack) HasValues() bool { return p.hasValues && p.HasChild != nil }
+
+// YieldIfLarge lets waiting goroutines run before a stage of a catch-up does. The stages wake each
+// other, and Go runs a woken goroutine ahead of its queue, so they would delay a read for 10 ms at a time.
+func (p *Pack) YieldIfLarge() {
+	if p.RawSize() > TargetBytes/4 {
+		runtime.Gosched()
+	}
+}
 
 // Decode decodes links, keys and values.
 func (p *Pack) Decode() error {

@@ -150,6 +150,7 @@ func (d *StreamDecoder) Parse(header, payload []byte) (*Incoming, error) {
 	if err := d.applyDictionary(reader, p); err != nil {
 		return nil, err
 	}
+	p.YieldIfLarge()
 	if err := errors.Join(p.DecodeLinks(), p.BorrowValues()); err != nil {
 		return nil, err
 	}
@@ -183,6 +184,7 @@ func (d *StreamDecoder) resolve(p *Pack, reader *codec.Reader, digest block.ID) 
 	if err := reader.Finish(); err != nil {
 		return err
 	}
+	p.YieldIfLarge()
 	if err := p.ComputeHashes(new(block.Encoder)); err != nil {
 		return err
 	}

@@ -46,6 +46,7 @@ func (s *Store) Ingest(p *pack.Pack, source any, now time.Time) (IngestResult, e
 // at verifiedEnd. Under any other horizon, blocks that may be pruned ones count as duplicates.
 func (s *Store) IngestAbove(verifiedEnd uint64, p *pack.Pack, source any, now time.Time) (result IngestResult, err error) {
 	s.waitForMemtable()
+	p.YieldIfLarge()
 	err = s.withCommitLock(func() error {
 		result, err = s.ingest(p, ingestOrigin{source: source, mayBePruned: verifiedEnd != s.frontier.horizon.End}, now)
 		return err
