@@ -43,16 +43,16 @@ func BenchmarkStages(b *testing.B) {
 		measureStage(b, string(shape)+"/Decompress", func(b *testing.B) {
 			for _, p := range packs {
 				p = copyPack(p)
-				requireNoError(b, p.DecodeLinks())
-				requireNoError(b, p.BorrowValues())
-				p.ReturnValues()
+				requireNoError(b, p.Borrow())
+				p.Release()
 			}
 		})
 		measureStage(b, string(shape)+"/Receive", func(b *testing.B) {
 			var decoder pack.StreamDecoder
 			for i, p := range packs {
-				_, err := receivePack(&decoder, headers[i], p.Payload)
+				received, err := receivePack(&decoder, headers[i], p.Payload)
 				requireNoError(b, err)
+				received.Release()
 			}
 		})
 	}

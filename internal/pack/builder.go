@@ -147,10 +147,10 @@ func (b *Builder) build(appendPayloadSection func(buffer, raw []byte) []byte) (*
 // Select returns the blocks of p for which include is true, or nil if there is
 // none. If that is all of them it returns p itself.
 func (p *Pack) Select(include func(index int) bool) (*Pack, error) {
-	var selected []int
+	selected := make([]uint16, 0, p.Len())
 	for index := range p.Len() {
 		if include(index) {
-			selected = append(selected, index)
+			selected = append(selected, uint16(index))
 		}
 	}
 	switch len(selected) {
@@ -164,7 +164,7 @@ func (p *Pack) Select(include func(index int) bool) (*Pack, error) {
 	}
 	var builder Builder
 	for _, index := range selected {
-		builder.AddFrom(p, index)
+		builder.AddFrom(p, int(index))
 	}
 	return builder.Build()
 }

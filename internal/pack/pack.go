@@ -35,6 +35,8 @@ const (
 	// TargetBytes is the uncompressed size of a full pack. Larger packs compress
 	// better, and cost more to read one value from.
 	TargetBytes = 256 << 10
+	// SmallBytes is the uncompressed size up to which a pack is handled as a live one.
+	SmallBytes = TargetBytes / 4
 )
 
 // Pack is a run of blocks. The Decode methods fill the derived fields and are
@@ -54,9 +56,10 @@ type Pack struct {
 	parents    []uint16
 	parentEnds []uint32
 	// valueSizes has one entry per operation.
-	valueSizes []uint32
-	hasValues  bool
-	borrowed   *valueBuffer
+	valueSizes     []uint32
+	hasValues      bool
+	borrowedKeys   *keyBuffers
+	borrowedValues *valueBuffer
 }
 
 // Len returns the number of blocks.
@@ -74,7 +77,7 @@ func (p *Pack) HasValues() bool { return p.hasValues && p.HasChild != nil }
 // YieldIfLarge lets waiting goroutines run before a stage of a catch-up does. The stages wake each
 // other, and Go runs a woken goroutine ahead of its queue, so they would delay a read for 10 ms at a time.
 func (p *Pack) YieldIfLarge() {
-	if p.RawSize() > TargetBytes/4 {
+	if p.RawSize() > SmallBytes {
 		runtime.Gosched()
 	}
 }

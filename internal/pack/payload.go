@@ -1,9 +1,9 @@
 package pack
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
-	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -77,7 +77,7 @@ func (c *columns) encodeInto(p *Pack, operationCount int, appendSection func(buf
 	}
 	names := append(c.authors, c.keys...) //nolint:gocritic // c is not used again.
 	p.Payload = codec.AppendBytes(appendSection(appendSection(appendSection(nil, numbers), names), c.values), c.prefixes)
-	if err := p.parseKeys(numbers, names, c.prefixes); err != nil {
+	if err := p.parseKeys(&keyBuffers{}, numbers, names, c.prefixes); err != nil {
 		return err
 	}
 	return p.parseValues(c.values)
@@ -113,20 +113,21 @@ func (p *Pack) DecodeKeys() error {
 	if err != nil {
 		return err
 	}
-	numbers, err := s.numbers.decompress()
+	buffers := cmp.Or(p.borrowedKeys, &keyBuffers{})
+	numbers, err := s.numbers.decompressInto(&buffers.numbers)
 	if err != nil {
 		return err
 	}
-	names, err := s.names.decompress()
+	names, err := s.names.decompressInto(&buffers.names)
 	if err != nil {
 		return err
 	}
-	return p.parseKeys(numbers, names, s.prefixes)
+	return p.parseKeys(buffers, numbers, names, s.prefixes)
 }
 
-func (p *Pack) parseKeys(numbers, names, prefixes []byte) error {
+func (p *Pack) parseKeys(buffers *keyBuffers, numbers, names, prefixes []byte) error {
 	header, keys := codec.NewReader(numbers), codec.NewReader(names)
-	operations := make([]block.Operation, header.Count(MaxOperations))
+	operations := resetBuffer(&buffers.operations, header.Count(MaxOperations))
 	authors := codec.NewReader(keys.Next(header.Count(len(names))))
 	var column [columnCount]codec.Reader
 	for i := range column {
@@ -136,8 +137,8 @@ func (p *Pack) parseKeys(numbers, names, prefixes []byte) error {
 		header.Failf("superseded versions take %d bytes", len(prefixes))
 		return header.Err()
 	}
-	versions := make([]block.Version, len(prefixes)/8)
-	blocks, valueSizes := make([]block.Block, p.Len()), make([]uint32, 0, len(operations))
+	versions := resetBuffer(&buffers.versions, len(prefixes)/8)
+	blocks, valueSizes := resetBuffer(&buffers.blocks, p.Len()), resetBuffer(&buffers.valueSizes, len(operations))[:0]
 	var previous block.Block
 	for index := range blocks {
 		b := &blocks[index]
@@ -179,9 +180,9 @@ func (p *Pack) parseKeys(numbers, names, prefixes []byte) error {
 }
 
 // DecodeValues decodes the blocks completely.
-func (p *Pack) DecodeValues() error { return p.decodeValuesInto(nil) }
+func (p *Pack) DecodeValues() error { return p.decodeValuesInto(new([]byte)) }
 
-func (p *Pack) decodeValuesInto(buffer []byte) error {
+func (p *Pack) decodeValuesInto(buffer *[]byte) error {
 	if p.hasValues {
 		return nil
 	}
@@ -194,35 +195,6 @@ func (p *Pack) decodeValuesInto(buffer []byte) error {
 		return err
 	}
 	return p.parseValues(values)
-}
-
-// valueBuffer holds the values of a full pack. zstd takes its fastest path with room for one more block of 128 KiB.
-type valueBuffer [TargetBytes + 128<<10 + decoderSpareBytes]byte
-
-var valueBuffers = sync.Pool{New: func() any { return new(valueBuffer) }}
-
-// BorrowValues is DecodeValues into a reused buffer, if the pack is over a quarter
-// full. The pack must not be shared until ReturnValues, which ends the life of the values.
-func (p *Pack) BorrowValues() error {
-	if p.hasValues || p.RawSize() <= TargetBytes/4 {
-		return p.DecodeValues()
-	}
-	p.borrowed, _ = valueBuffers.Get().(*valueBuffer)
-	return p.decodeValuesInto(p.borrowed[:])
-}
-
-// ReturnValues undoes BorrowValues. The keys stay decoded.
-func (p *Pack) ReturnValues() {
-	if p.borrowed == nil {
-		return
-	}
-	for index := range p.Blocks {
-		for i := range p.Blocks[index].Operations {
-			p.Blocks[index].Operations[i].Value = nil
-		}
-	}
-	valueBuffers.Put(p.borrowed)
-	p.borrowed, p.hasValues = nil, false
 }
 
 func (p *Pack) parseValues(values []byte) error {

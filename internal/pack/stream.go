@@ -2,7 +2,6 @@ package pack
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -132,7 +131,7 @@ type Incoming struct {
 }
 
 // Resolve computes the hashes of the pack and checks its digest, once. It is safe for
-// concurrent use, also with Parse. The result has its links and keys decoded.
+// concurrent use, also with Parse. The result has its links and keys decoded, until its Release.
 func (i *Incoming) Resolve() (*Pack, error) {
 	if err := i.resolve(); err != nil {
 		return nil, err
@@ -151,12 +150,12 @@ func (d *StreamDecoder) Parse(header, payload []byte) (*Incoming, error) {
 		return nil, err
 	}
 	p.YieldIfLarge()
-	if err := errors.Join(p.DecodeLinks(), p.BorrowValues()); err != nil {
+	if err := p.Borrow(); err != nil {
 		return nil, err
 	}
 	resolvePrevious := d.resolveLast
 	d.resolveLast = sync.OnceValue(func() error {
-		defer p.ReturnValues()
+		defer p.releaseValues()
 		if resolvePrevious != nil && resolvePrevious() != nil {
 			return resolvePrevious()
 		}

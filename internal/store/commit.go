@@ -6,11 +6,12 @@ import (
 	"fmt"
 
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/pack"
 )
 
 // maxCachedCommitBytes is the largest pack that a commit puts in the cache.
-// Subscribers and watchers read live packs at once; catch-up packs would only evict them.
-const maxCachedCommitBytes = 64 << 10
+// Subscribers and watchers read live packs at once; catch-up packs would only evict them, and may be borrowed.
+const maxCachedCommitBytes = pack.SmallBytes
 
 // withCommitLock runs change against the latest state.
 func (s *Store) withCommitLock(change func() error) error {

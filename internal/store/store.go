@@ -72,7 +72,7 @@ func (o *Options) applyDefaults() {
 
 // MergeHook learns of blocks from peers just before they can appear in a View.
 // source is the argument of Ingest, or nil for blocks that merged from staging.
-// It runs under the commit lock and must not call the store.
+// It runs under the commit lock and must not call the store or keep merged.
 type MergeHook func(merged *LogPack, source any)
 
 // Store is one replica. Its methods are safe for concurrent use, except Close.

@@ -148,7 +148,7 @@ func (s *Store) collectValueChanges(start, end uint64) (position uint64, err err
 			continue
 		}
 		if err == nil {
-			err = source.BorrowValues()
+			err = source.Borrow()
 		}
 		if err != nil {
 			return 0, err
@@ -157,7 +157,7 @@ func (s *Store) collectValueChanges(start, end uint64) (position uint64, err err
 			content := &source.Blocks[position-source.First]
 			run.addBlock(content, block.NewVersion(content.Time, &source.Hashes()[position-source.First]))
 		}
-		source.ReturnValues()
+		source.Release()
 	}
 	return position, nil
 }

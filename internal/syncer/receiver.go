@@ -104,6 +104,7 @@ func (s *Session) handleFragment(now time.Time, m *Message) error {
 		if err != nil {
 			return err
 		}
+		defer p.Release()
 		m.hashes = p.Hashes()
 		if result, err = r.store.IngestAbove(horizon.getVerifiedHorizon(), p, s, now); err != nil {
 			r.recordIngestFailure(now, err)
