@@ -24,7 +24,7 @@ const (
 	// maxRetainedBufferBytes keeps one large record from pinning its buffer.
 	maxRetainedBufferBytes = 1 << 20
 	// Small records overwrite zeros, which spares their fsync a change of the file's size
-	// and so a journal commit. The zeros grow with the segment up to paddingBytes, and replay as a torn tail.
+	// and so a journal commit. The zeros grow with a series of small records up to paddingBytes, and replay as a torn tail.
 	paddingBytes         = 256 << 10
 	maxPaddedRecordBytes = 16 << 10
 )
@@ -129,6 +129,8 @@ type logWriter struct {
 	buffer []byte
 	// paddedEnd follows the zeros that were written ahead of the records.
 	paddedEnd int64
+	// smallRecordBytes counts from the last record above maxPaddedRecordBytes.
+	smallRecordBytes int64
 }
 
 // createLogFile returns a writer of a durable, empty log file.
@@ -170,8 +172,10 @@ func (w *logWriter) write(c *commit, syncedOffset int64) (location, error) {
 	if cap(record) <= maxRetainedBufferBytes {
 		w.buffer = record
 	}
-	if w.id.kind == segmentFile && len(record) <= maxPaddedRecordBytes && w.offset+int64(len(record)) > w.paddedEnd {
-		w.paddedEnd = w.offset + min(w.offset, paddingBytes)
+	if end := w.offset + int64(len(record)); len(record) > maxPaddedRecordBytes {
+		w.smallRecordBytes = 0
+	} else if w.smallRecordBytes += int64(len(record)); w.id.kind == segmentFile && end > w.paddedEnd {
+		w.paddedEnd = w.offset + min(w.smallRecordBytes, paddingBytes)
 		_, _ = w.file.WriteAt(make([]byte, w.paddedEnd-w.offset), w.offset) // Without the zeros, the record extends the file.
 	}
 	_, err := w.file.WriteAt(record, w.offset)
