@@ -1,6 +1,9 @@
 package store
 
-import "slices"
+import (
+	"runtime"
+	"slices"
+)
 
 // An element is a 40-bit sort key over a 24-bit index, which sorts as a plain integer.
 const (
@@ -9,6 +12,8 @@ const (
 	elementIndexMask = 1<<elementIndexBits - 1
 	// minRadixSortCount is where the radix sort overtakes the comparison sort.
 	minRadixSortCount = 96
+	// minYieldCount is the length from which a sort lets readers run between its passes. Go preempts only after 10 ms.
+	minYieldCount = 1024
 )
 
 // sortElements sorts elements whose indexes ascend. scratch is at least as long.
@@ -25,6 +30,9 @@ func sortElements(elements, scratch []uint64) {
 	for shift := elementIndexBits; shift < 64; shift += 8 {
 		if byte(varyingBits>>shift) == 0 {
 			continue
+		}
+		if len(elements) >= minYieldCount {
+			runtime.Gosched()
 		}
 		var offsets [256]uint32
 		for _, element := range source {

@@ -191,6 +191,10 @@ func (s *Store) sortKeys(table *stateTable) ([]uint32, keyList) {
 	}
 	compare := func(a, b uint32) int { return bytes.Compare(keys.getKey(a), keys.getKey(b)) }
 	added := sortByKey(len(table.sorted), len(keys.ends), keys.getKey)
+	if len(table.sorted) == 0 {
+		table.sorted = added
+		return added, keys
+	}
 	merged, rest := make([]uint32, 0, len(keys.ends)), table.sorted
 	for _, index := range added {
 		before, _ := slices.BinarySearchFunc(rest, index, compare)
