@@ -3,6 +3,7 @@ package pack
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -18,14 +19,38 @@ const minCompressBytes = 128
 // decoderSpareBytes after its output let the decoder use its fastest copy routines.
 const decoderSpareBytes = 16
 
-var encoders = sync.Pool{New: func() any {
+// residentPool is a sync.Pool whose first item survives garbage collections. Those are
+// frequent on a tablet, and each new encoder of 1.4 MB would bring the next one closer.
+type residentPool[T any] struct {
+	resident atomic.Pointer[T]
+	others   sync.Pool
+	create   func() *T
+}
+
+func (p *residentPool[T]) get() *T {
+	if item := p.resident.Swap(nil); item != nil {
+		return item
+	}
+	if item, found := p.others.Get().(*T); found {
+		return item
+	}
+	return p.create()
+}
+
+func (p *residentPool[T]) put(item *T) {
+	if !p.resident.CompareAndSwap(nil, item) {
+		p.others.Put(item)
+	}
+}
+
+var encoders = residentPool[zstd.Encoder]{create: func() *zstd.Encoder {
 	// The options are constant and valid. Containers carry their own checksums.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
 		zstd.WithWindowSize(2*TargetBytes), zstd.WithLowerEncoderMem(true))
 	return encoder
 }}
 
-var decoders = sync.Pool{New: func() any {
+var decoders = residentPool[zstd.Decoder]{create: func() *zstd.Decoder {
 	decoder, _ := newDecoder() // The options are constant and valid.
 	return decoder
 }}
@@ -49,8 +74,8 @@ func appendSection(buffer, raw []byte) []byte {
 	if len(raw) < minCompressBytes {
 		return section{len(raw), raw}.append(buffer)
 	}
-	encoder, _ := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(encoder)
+	encoder := encoders.get()
+	defer encoders.put(encoder)
 	return appendFrame(buffer, raw, encoder)
 }
 
@@ -74,8 +99,8 @@ func (s section) decompressInto(buffer *[]byte) ([]byte, error) {
 	if len(s.stored) == s.rawSize {
 		return s.stored, nil // Taking a decoder may allocate one.
 	}
-	decoder, _ := decoders.Get().(*zstd.Decoder)
-	defer decoders.Put(decoder)
+	decoder := decoders.get()
+	defer decoders.put(decoder)
 	return s.decode(decoder, buffer)
 }
 
