@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
@@ -12,6 +13,7 @@ import (
 func Open(options Options) (_ *Store, err error) {
 	options.applyDefaults()
 	s := &Store{options: options, fs: options.FS, cache: newPackCache(options.CacheBytes), scanners: make(map[*Scanner]struct{})}
+	s.readSlots = make(chan struct{}, readSlotsPerCore*max(2, runtime.GOMAXPROCS(0)))
 	if err := fileutil.MakeDirectory(s.fs, options.Directory); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}

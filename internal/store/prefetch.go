@@ -32,6 +32,8 @@ func (s *Store) prefetchVersions(writes []*Write) {
 }
 
 func (s *Store) prefetchChunk(operations []*Operation) {
+	s.acquireReadSlot()
+	defer s.releaseReadSlot()
 	var unknown []*Operation
 	s.mutex.RLock()
 	tables := [2]*memtable{s.active, s.frozen}

@@ -10,8 +10,19 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 )
 
+// readSlotsPerCore limits concurrent lookups. Each allocates blocks, so hundreds of them keep a
+// tablet's collector running, which slows them until they never catch up with their callers.
+const readSlotsPerCore = 2
+
+// acquireReadSlot waits for a slot. The caller must not wait for commitMutex until releaseReadSlot.
+func (s *Store) acquireReadSlot() { s.readSlots <- struct{}{} }
+
+func (s *Store) releaseReadSlot() { <-s.readSlots }
+
 // FindVersions returns the live versions of key in the newest view, the winner first.
 func (s *Store) FindVersions(key []byte) ([]Entry, error) {
+	s.acquireReadSlot()
+	defer s.releaseReadSlot()
 	return s.findVersions(key, func() uint64 { return s.View().End })
 }
 
@@ -68,6 +79,8 @@ func decodeContent(encoded []byte) Content {
 
 // ReadContent returns the author and value of a version of key.
 func (s *Store) ReadContent(key []byte, entry Entry) (Content, error) {
+	s.acquireReadSlot()
+	defer s.releaseReadSlot()
 	var indexError error
 	if entry.Position < s.values.end.Load() {
 		var encoded []byte

@@ -82,6 +82,8 @@ type Store struct {
 	lock    io.Closer
 	index   *index.DB
 	cache   *packCache
+	// readSlots is a semaphore; see readSlotsPerCore.
+	readSlots chan struct{}
 
 	// The lock order is commitMutex, checkpointMutex, syncMutex, mutex.
 	commitMutex     sync.Mutex
