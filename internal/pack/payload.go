@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -59,6 +60,9 @@ func (c *columns) appendBlock(b *block.Block) {
 			c.appendNumber(columnValueSize, 0)
 		} else {
 			c.appendNumber(columnValueSize, len(operation.Value)+1)
+			if cap(c.values)-len(c.values) < len(operation.Value) {
+				c.values = slices.Grow(c.values, len(c.values)+len(operation.Value)) // append grows by only a quarter.
+			}
 			c.values = append(c.values, operation.Value...)
 		}
 		c.appendNumber(columnSupersedesCount, len(operation.Supersedes))
