@@ -67,20 +67,13 @@ var comparer = func() *pebble.Comparer {
 	return &c
 }()
 
-// valueCompression is zstd at its fastest level.
-var valueCompression = func() *sstable.CompressionProfile {
-	profile := *sstable.SnappyCompression
-	profile.Name, profile.DataBlocks = "ZSTD1", sstable.BalancedCompression.DataBlocks
-	return &profile
-}()
-
-// selectSpanPolicy gives each key space its own tables, as a Run does, and keeps valueCompression to the values.
+// selectSpanPolicy gives each key space its own tables, as a Run does.
 func selectSpanPolicy(start []byte) (pebble.SpanPolicy, []byte, error) {
 	prefix := byte(firstTablePrefix - 1)
 	if len(start) > 0 {
 		prefix = max(prefix, start[0])
 	}
-	return pebble.SpanPolicy{PreferFastCompression: prefix != ValuePrefix}, []byte{prefix + 1}, nil
+	return pebble.SpanPolicy{}, []byte{prefix + 1}, nil
 }
 
 // Open opens or creates the index in options.Directory.
@@ -122,7 +115,7 @@ func Open(options Options) (*DB, error) {
 		configuration.Levels[level] = pebble.LevelOptions{
 			BlockSize:    16 << 10,
 			FilterPolicy: pebble.NoFilterPolicy,
-			Compression:  func() *sstable.CompressionProfile { return valueCompression },
+			Compression:  func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
 	}
 	// Only runs have Bloom filters, since many overlap. A cache miss reads a table's whole
@@ -130,7 +123,6 @@ func Open(options Options) (*DB, error) {
 	// more than 6 bits per key, the filters of a catch-up do not stay in a tablet's cache.
 	configuration.Levels[0].FilterPolicy = bloom.FilterPolicy(6)
 	configuration.Levels[0].BlockSize = 8 << 10
-	configuration.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	configuration.Experimental.SpanPolicyFunc = selectSpanPolicy
 	var compactions *scheduler
 	if !options.DisableCompactions {
