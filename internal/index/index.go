@@ -119,9 +119,8 @@ func Open(options Options) (*DB, error) {
 		}
 	}
 	// Only runs have Bloom filters, since many overlap. A cache miss reads a table's whole
-	// filter, which for a compacted table is over ten times the block that it might save. With
-	// more than 6 bits per key, the filters of a catch-up do not stay in a tablet's cache.
-	configuration.Levels[0].FilterPolicy = bloom.FilterPolicy(6)
+	// filter, which for a compacted table is over ten times the block that it might save.
+	configuration.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	configuration.Levels[0].BlockSize = 8 << 10
 	configuration.Experimental.SpanPolicyFunc = selectSpanPolicy
 	var compactions *scheduler
