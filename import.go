@@ -102,6 +102,10 @@ func (im *importer) endBatch() {
 
 // commit starts writing the finished batches, once the previous group is saved.
 func (im *importer) commit(ctx context.Context) error {
+	_ = im.node.useStore(func() error { // The write reports a closed node.
+		im.node.store.PrefetchVersions(im.writes)
+		return nil
+	})
 	if err := im.wait(); err != nil || im.failed || len(im.writes) == 0 {
 		return err
 	}

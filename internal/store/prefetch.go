@@ -18,8 +18,9 @@ type prefetchedKey struct {
 // prefetchChunkSize bounds the time for which a prefetch holds the store's mutex.
 const prefetchChunkSize = 4096
 
-// prefetchVersions sets Operation.prefetched. After a failed read it leaves that unset, and the commit reads again.
-func (s *Store) prefetchVersions(writes []*Write) {
+// PrefetchVersions is the first step of Write, which a caller may run while its previous Write
+// commits. After a failed read it leaves Operation.prefetched unset, and the commit reads again.
+func (s *Store) PrefetchVersions(writes []*Write) {
 	var operations []*Operation
 	for _, write := range writes {
 		for i := range write.Operations {
@@ -38,6 +39,9 @@ func (s *Store) prefetchChunk(operations []*Operation) {
 	s.mutex.RLock()
 	tables := [2]*memtable{s.active, s.frozen}
 	for _, operation := range operations {
+		if operation.prefetched.tables[0] == s.active {
+			continue
+		}
 		operation.prefetched = prefetchedKey{}
 		if s.active.state.isOverwritten(operation.Key) {
 			operation.prefetched.tables[0] = s.active

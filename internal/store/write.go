@@ -58,7 +58,7 @@ type writeBatch struct {
 // returns when they are durable. It returns the first error of any of them.
 // A write without operations on an empty store is the genesis block.
 func (s *Store) Write(writes ...*Write) error {
-	s.prefetchVersions(writes)
+	s.PrefetchVersions(writes)
 	s.writes.mutex.Lock()
 	previous := s.writes.last
 	if previous == nil || !previous.isOpen {
