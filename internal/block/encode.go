@@ -77,12 +77,8 @@ func (e *Encoder) Encode(b *Block, table []Hash, parents []uint16) ([]byte, erro
 // bucket pass leaves the insertion sort almost nothing to move.
 func (e *Encoder) sortParents(table []Hash, parents []uint16) ([]uint64, error) {
 	order := e.order[:len(parents)]
-	isSorted := true
-	for i := 0; i < len(parents) && isSorted; i++ {
-		order[i] = binary.BigEndian.Uint64(table[parents[i]][:])&^math.MaxUint16 | uint64(parents[i])
-		isSorted = i == 0 || order[i-1]>>16 < order[i]>>16
-	}
-	if isSorted {
+	if len(parents) == 1 {
+		order[0] = uint64(parents[0])
 		return order, nil
 	}
 	var offsets [129]uint16

@@ -97,11 +97,10 @@ func (p *Pack) ComputeHashes(encoder *block.Encoder) error {
 		return err
 	}
 	hashes := p.Hashes()
-	var order parentOrder
 	for i := range p.Blocks {
 		err := p.Blocks[i].Validate()
 		if err == nil {
-			hashes[i], err = encoder.Hash(&p.Blocks[i], p.Table, order.listParents(p, i))
+			hashes[i], err = encoder.Hash(&p.Blocks[i], p.Table, p.Parents(i))
 		}
 		if err != nil {
 			return fmt.Errorf("%w: block %d: %w", codec.ErrMalformed, i, err)
