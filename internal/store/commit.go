@@ -149,10 +149,11 @@ func (s *Store) freezeActive() error {
 	next.reserve(s.active) // Readers do not wait for this allocation.
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
+	closed := s.log
+	_ = closed.close() // Its records are durable. Readers do not wait for this system call either.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_ = s.log.close() // Its records are durable.
-	next.firstSegment = s.log.id.number
+	s.log, next.firstSegment = closed, closed.id.number
 	s.active.freeze(s.frontier, next.firstSegment)
 	s.frozen, s.active = s.active, next
 	s.background.requestMaintenance()
