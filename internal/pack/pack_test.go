@@ -58,6 +58,29 @@ func TestRandomDAGsRoundTrip(t *testing.T) {
 	}
 }
 
+// A store selects from a pack when it has some of its blocks, and may cache the selection.
+func TestReleaseLeavesSelectionsAndLaterPacksIntact(t *testing.T) {
+	entries := generateRandomDAG(t, rand.New(rand.NewPCG(2, 0)), 5000)
+	var encoder pack.StreamEncoder
+	var decoder pack.StreamDecoder
+	var released, selections []*pack.Pack
+	for _, sent := range buildFullPacks(t, entries) {
+		p, err := receivePack(&decoder, encoder.AppendHeader(nil, sent), sent.Payload)
+		requireNoError(t, err)
+		selection, err := p.Select(func(index int) bool { return index < p.Len()/2 })
+		requireNoError(t, err)
+		p.Release()
+		released, selections = append(released, p), append(selections, selection)
+	}
+	if released[0].Blocks != nil {
+		t.Fatal("the first pack was not borrowed")
+	}
+	for i, p := range released {
+		expectBlocks(t, selections[i], entries)
+		entries = expectBlocks(t, p, entries)
+	}
+}
+
 func TestSelectKeepsBlocksAndLinks(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	entries := generateRandomDAG(t, random, 2000)
