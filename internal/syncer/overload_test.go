@@ -1,0 +1,87 @@
+package syncer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestOneStalledPingAtMostDoublesTheRoundTrip(t *testing.T) {
+	var state keepaliveState
+	for _, step := range []struct {
+		sample, expected time.Duration
+		needsReping      bool
+	}{
+		{4 * time.Second, 4 * time.Second, true},
+		{100 * time.Millisecond, 100 * time.Millisecond, false},
+		{4 * time.Second, 200 * time.Millisecond, true},
+		{700 * time.Millisecond, 400 * time.Millisecond, true},
+		{700 * time.Millisecond, 700 * time.Millisecond, false},
+	} {
+		if state.recordSample(step.sample); state.roundTrip != step.expected || state.needsReping != step.needsReping {
+			t.Fatalf("roundTrip is %v and needsReping %t, expected %+v", state.roundTrip, state.needsReping, step)
+		}
+	}
+}
+
+func TestUploadDoesNotHoldUpRelays(t *testing.T) {
+	now := time.Unix(1000, 0)
+	upload := &fetchState{owner: &Session{}, isEligible: true, hasOffer: true, offerSince: now.Add(-time.Minute)}
+	s := scheduler{isRelay: true}
+	if s.add(upload); len(s.decide(now)) != 1 || s.holder != upload {
+		t.Fatal("the tablet did not get the token")
+	}
+	source := &fetchState{owner: &Session{peer: Peer{IsRelay: true}}, relation: RelationSource, isEligible: true}
+	s.add(source)
+	if actions := s.decide(now); len(actions) != 1 || actions[0] != (action{kind: actionStartShared, peer: source}) {
+		t.Errorf("the actions are %+v, expected a shared fetch from the source", actions)
+	}
+	if !s.allowsClaims(source) || s.allowsClaims(&fetchState{owner: &Session{}}) {
+		t.Error("expected claims from the relay to be allowed, and from another tablet not")
+	}
+}
+
+func TestStandbyWaitsWhileTheTreeDelivers(t *testing.T) {
+	for deliveryTime, expectedDelay := range map[time.Duration]time.Duration{
+		time.Minute:     busyTreeRepairDelay,
+		6 * time.Second: 6*time.Second + treeProgressTimeout,
+	} {
+		start := time.Unix(1000, 0)
+		relay := &Session{peer: Peer{IsRelay: true}}
+		source := &fetchState{owner: relay, relation: RelationSource, isEligible: true, phase: phaseFollowing}
+		standby := &fetchState{owner: relay, isEligible: true, sharesRoot: true, hasOffer: true, offerSince: start}
+		s, delay := scheduler{peers: []*fetchState{source, standby}}, time.Duration(0)
+		for source.phase == phaseFollowing && delay < time.Minute {
+			if delay += time.Second; delay <= deliveryTime {
+				source.recordProgress(start.Add(delay), 100, 1, 0)
+			}
+			s.decide(start.Add(delay))
+		}
+		if delay != expectedDelay {
+			t.Errorf("a source that delivers for %v was interrupted after %v, expected %v", deliveryTime, delay, expectedDelay)
+		}
+	}
+}
+
+func TestTabletBatchesUploadsOnlyDuringABurst(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tabletEnd := network.connect(tablet, relay).peer
+	const writeCount = 40
+	countUploads := func(otherBlocksPerWrite int) int {
+		before := tabletEnd.sentKinds[kindPackStart]
+		for range writeCount {
+			relay.write(fmt.Sprint("other-", network.now.UnixMilli()), otherBlocksPerWrite)
+			tablet.write(fmt.Sprint("own-", network.now.UnixMilli()), 1)
+			network.runFor(100 * time.Millisecond)
+		}
+		return tabletEnd.sentKinds[kindPackStart] - before
+	}
+	for _, phase := range []struct{ otherBlocksPerWrite, expectedCount int }{{25, writeCount}, {150, 4}, {1, writeCount}} {
+		countUploads(phase.otherBlocksPerWrite)
+		countUploads(phase.otherBlocksPerWrite)
+		if count := countUploads(phase.otherBlocksPerWrite); count != phase.expectedCount {
+			t.Errorf("%d writes went up in %d packs, expected %+v", writeCount, count, phase)
+		}
+	}
+}
