@@ -85,3 +85,20 @@ func TestTabletBatchesUploadsOnlyDuringABurst(t *testing.T) {
 		}
 	}
 }
+
+// A cellular stall holds both of a tablet's connections, and then releases both streams.
+func TestStallOfBothRelaysRepeatsOnePackAtMost(t *testing.T) {
+	network, tablet, first := startCatchUp(t, 20_000, 2000)
+	network.runFor(300 * time.Millisecond)
+	second := network.ends[len(network.ends)-1]
+	first.bytesPerStep, second.bytesPerStep = -1, -1
+	network.runFor(2500 * time.Millisecond)
+	if second.sentKinds[kindPackStart] == 0 {
+		t.Fatal("the second relay did not take over")
+	}
+	first.bytesPerStep, second.bytesPerStep = 0, 0
+	network.runUntil(10*time.Second, "the catch-up ends", func() bool { return tablet.hasKey("history/19999") })
+	if count := tablet.blocksDuplicate.Load(); count > maxDuplicates {
+		t.Errorf("the tablet received %d duplicates, expected at most %d", count, maxDuplicates)
+	}
+}

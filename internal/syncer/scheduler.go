@@ -92,7 +92,8 @@ type fetchState struct {
 	drainDeadline time.Time
 	wasFollowing  bool
 	// isOvertaken says that an exclusive fetch has started while this one could still deliver blocks.
-	isOvertaken                bool
+	// isOvertaking marks that other fetch, if this one was a catch-up.
+	isOvertaken, isOvertaking  bool
 	byteCount                  uint64
 	blockCount, duplicateCount int
 	// retryDelay doubles with each fetch in a row that fails or brings only duplicates.
@@ -212,9 +213,9 @@ func (f *fetchState) isDraining(now time.Time) bool {
 
 // isRedundant reports whether the rest of the stream is what another fetch is
 // delivering. Only closing the connection keeps that from being sent again. A
-// catch-up may be the only source of its blocks, so it goes on until the first duplicate.
+// catch-up may be the only source of its blocks, so it goes on, and whichever of the two brings a duplicate ends.
 func (f *fetchState) isRedundant() bool {
-	return f.isOvertaken && (f.wasFollowing || f.duplicateCount > 0)
+	return f.isOvertaken && f.wasFollowing || (f.isOvertaken || f.isOvertaking) && f.duplicateCount > 0
 }
 
 func (f *fetchState) computeRate(now time.Time) float64 {
@@ -266,7 +267,7 @@ func (s *scheduler) finishCatchUp(now time.Time, peer *fetchState, isComplete bo
 		}
 		s.trialDelay = 0
 	}
-	peer.isBulk = false
+	peer.isBulk, peer.isOvertaking = false, false
 	s.release(peer)
 }
 

@@ -40,6 +40,7 @@ func (s *scheduler) grantToken(now time.Time) {
 	}
 	for _, peer := range s.peers {
 		peer.isOvertaken = peer.phase == phaseStopping && !s.mayOverlap(peer, next)
+		next.isOvertaking = next.isOvertaking || peer.isOvertaken && !peer.wasFollowing
 	}
 	s.holder, s.successor, s.isWaiting = next, nil, false
 	s.start(now, next, actionStartExclusive)
