@@ -10,7 +10,7 @@ const (
 	burstUploadInterval  = time.Second
 )
 
-// rateSample is the log length that the source had announced at the start of a measurement.
+// rateSample is the log length in one announcement of the source.
 type rateSample struct {
 	sourceName string
 	at         time.Time
@@ -19,17 +19,17 @@ type rateSample struct {
 
 // adaptUploadInterval measures the source's log, since that of a lagging tablet grows slowly.
 func (r *Replica) adaptUploadInterval(now time.Time) {
-	previous, current := r.sourceSample, rateSample{at: now}
-	elapsed := now.Sub(previous.at)
-	// A longer measurement during a burst keeps one late announcement from ending it.
-	if r.config.IsRelay || elapsed < max(announceInterval+checkInterval, 3*r.sourcePacer.interval) {
+	source, previous := r.parent, r.sourceSample
+	if r.config.IsRelay || source == nil || !source.peer.IsRelay || now.Sub(source.offer.receivedAt) > maxSourceSilence {
+		r.sourceSample, r.sourcePacer.interval = rateSample{}, sourcePushInterval
 		return
 	}
-	if r.parent != nil && r.parent.peer.IsRelay && r.parent.offer.hasAnnouncement {
-		current.sourceName, current.end = r.parent.peer.Name, r.parent.offer.latest.end
+	current := rateSample{source.peer.Name, source.offer.receivedAt, source.offer.latest.end}
+	if !current.at.After(previous.at) {
+		return
 	}
 	r.sourceSample, r.sourcePacer.interval = current, sourcePushInterval
-	if current.sourceName == previous.sourceName && float64(current.end) > float64(previous.end)+burstBlocksPerSecond*elapsed.Seconds() {
+	if current.sourceName == previous.sourceName && float64(current.end) > float64(previous.end)+burstBlocksPerSecond*current.at.Sub(previous.at).Seconds() {
 		r.sourcePacer.interval = burstUploadInterval
 	}
 }

@@ -71,7 +71,9 @@ func (r *Replica) Run(ctx context.Context) {
 func (r *Replica) extendSleep(deadline time.Time) time.Time {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !deadline.Equal(r.nextCheck) || !r.isQuiet() {
+	// A pacer's next push may be due just after the next check.
+	isPushPending := min(r.sourcePacer.end, r.relayPacer.end, r.tabletPacer.end, r.distantPacer.end) < r.store.View().End
+	if isPushPending || !deadline.Equal(r.nextCheck) || !r.isQuiet() {
 		return deadline
 	}
 	r.isResting.Store(true)

@@ -19,6 +19,7 @@ type offerState struct {
 
 	hasAnnouncement bool
 	latest          announcement
+	receivedAt      time.Time
 	// pending is the oldest announcement whose heads are not known to be stored, and pendingSince is its time.
 	pending      announcement
 	pendingSince time.Time
@@ -50,7 +51,7 @@ func (s *Session) announce(now time.Time) {
 // handleAnnouncement reports whether it is the session's first.
 func (s *Session) handleAnnouncement(now time.Time, a announcement) (isFirst bool) {
 	isFirst = !s.offer.hasAnnouncement
-	s.offer.hasAnnouncement, s.offer.latest = true, a
+	s.offer.hasAnnouncement, s.offer.latest, s.offer.receivedAt = true, a, now
 	if a.state == StateReady {
 		s.replica.counters.remember(s.peer.Name, deviceCounter{s.hello.runID, a.end})
 		if s.peer.IsRelay && s.replica.config.IsRelay {

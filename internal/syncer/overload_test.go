@@ -102,3 +102,20 @@ func TestStallOfBothRelaysRepeatsOnePackAtMost(t *testing.T) {
 		t.Errorf("the tablet received %d duplicates, expected at most %d", count, maxDuplicates)
 	}
 }
+
+func TestQuietReplicaDoesNotSleepPastAPush(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	network.connect(tablet, relay)
+	network.runFor(2 * time.Second)
+	if deadline := relay.Tick(network.now); !relay.extendSleep(deadline).After(deadline) {
+		t.Fatal("the idle relay does not extend its sleep")
+	}
+	for i := range 2 * checkInterval / stepInterval {
+		relay.write(fmt.Sprint("key-", i), 1)
+		network.step()
+		if sleep := relay.extendSleep(relay.Tick(network.now)).Sub(network.now); relay.tabletPacer.end < relay.store.View().End && sleep > tabletPushInterval {
+			t.Fatalf("the relay sleeps for %v with a block to push", sleep)
+		}
+	}
+}
