@@ -41,3 +41,6 @@ func FindAncestors(log Log, ids []block.ID) (*Ancestors, error) {
 func (a *Ancestors) Contains(position uint64) bool {
 	return position < a.floor || a.others.Contains(position)
 }
+
+// Floor returns the length of a log prefix whose blocks are all members.
+func (a *Ancestors) Floor() uint64 { return a.floor }

@@ -1,6 +1,6 @@
 // Package snapshot moves the state at a set of heads from a relay to a tablet.
 //
-// A relay builds and stores nothing. It pins a view and streams, in key order,
+// A relay builds nothing in advance. It pins a view and streams, in key order,
 // the keys that changed since a base that the tablet names. The tablet records
 // which heads each key range has reached. If it has to go on with another view,
 // on any relay, it fetches the remaining ranges and then only what has changed
@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -60,10 +61,24 @@ type Chunk struct {
 }
 
 type chunkBuilder struct {
+	interval               Interval
 	columns                [columnCount][]byte
 	lastKey                []byte
 	lastTime               uint64
 	keyCount, versionCount int
+	// origins has the log position and the size of each version with content. It stays on the relay.
+	origins []byte
+}
+
+var chunkBuilders = sync.Pool{New: func() any { return &chunkBuilder{} }}
+
+func newChunkBuilder(interval Interval) *chunkBuilder {
+	b, _ := chunkBuilders.Get().(*chunkBuilder)
+	for i := range b.columns {
+		b.columns[i] = b.columns[i][:0]
+	}
+	*b = chunkBuilder{interval: interval, columns: b.columns, origins: b.origins[:0]}
+	return b
 }
 
 func (b *chunkBuilder) computeSize() (size int) {
@@ -103,13 +118,15 @@ func (b *chunkBuilder) addVersion(version store.SnapshotVersion) {
 	b.lastTime = version.Version.Time
 }
 
-func (b *chunkBuilder) encode(interval Interval) []byte {
-	encoded := codec.AppendUints(nil, Format, uint64(b.keyCount), uint64(b.versionCount))
-	encoded = codec.AppendBytes(codec.AppendBytes(encoded, interval.After), interval.Through)
+func (b *chunkBuilder) encode() []byte { return appendDigest(b.appendBody(nil)) }
+
+func (b *chunkBuilder) appendBody(encoded []byte) []byte {
+	encoded = codec.AppendUints(encoded, Format, uint64(b.keyCount), uint64(b.versionCount))
+	encoded = codec.AppendBytes(codec.AppendBytes(encoded, b.interval.After), b.interval.Through)
 	for _, column := range b.columns {
 		encoded = pack.AppendCompressed(encoded, column)
 	}
-	return appendDigest(encoded)
+	return encoded
 }
 
 func appendDigest(body []byte) []byte {
@@ -146,22 +163,30 @@ func DecodeChunk(encoded []byte) (*Chunk, error) {
 	if len(chunk.After) > block.MaxKeyBytes || len(chunk.Through) > block.MaxKeyBytes || !chunk.contains(chunk.Through) && len(chunk.Through) > 0 {
 		reader.Failf("chunk has an invalid key interval")
 	}
-	if err := reader.Finish(); err != nil {
+	if err := reader.Err(); err != nil {
 		return nil, err
 	}
-	err := chunk.readKeys(&columns, versions)
+	err := chunk.readKeys(&columns, versions, reader.Rest())
 	for i := range columns {
 		err = errors.Join(err, columns[i].Finish())
 	}
 	return chunk, err
 }
 
-func (i Interval) contains(key []byte) bool {
+func (i *Interval) contains(key []byte) bool {
 	return bytes.Compare(key, i.After) > 0 && (len(i.Through) == 0 || bytes.Compare(key, i.Through) <= 0)
 }
 
-func (c *Chunk) readKeys(columns *[columnCount]codec.Reader, versions []store.SnapshotVersion) error {
-	contents := make([]store.Content, len(versions))
+// limitTo ends the interval at through, unless it ends earlier.
+func (i *Interval) limitTo(through []byte) {
+	if i.contains(through) {
+		i.Through = through
+	}
+}
+
+// readKeys drops the contents whose bit is set in inBase.
+func (c *Chunk) readKeys(columns *[columnCount]codec.Reader, versions []store.SnapshotVersion, inBase []byte) error {
+	contents := make([]store.Content, 0, len(versions))
 	var previousKey []byte
 	var time uint64
 	for i := range c.Keys {
@@ -179,9 +204,11 @@ func (c *Chunk) readKeys(columns *[columnCount]codec.Reader, versions []store.Sn
 			time += uint64(columns[columnTime].Int())
 			version := store.SnapshotVersion{Version: block.Version{Time: time, HashPrefix: binary.BigEndian.Uint64(prefix[:])}, Deleted: flags&flagDeleted != 0}
 			if flags&flagHasContent != 0 {
-				contents[0].Author = columns[columnAuthor].Bytes()
-				contents[0].Value = columns[columnValue].Next(columns[columnValueSize].Count(block.MaxValueBytes))
-				version.Content, contents = &contents[0], contents[1:]
+				index, valueSize := len(contents), columns[columnValueSize].Count(block.MaxValueBytes)
+				contents = append(contents, store.Content{Author: columns[columnAuthor].Bytes(), Value: columns[columnValue].Next(valueSize)})
+				if index/8 >= len(inBase) || inBase[index/8]>>(index%8)&1 == 0 {
+					version.Content = &contents[index]
+				}
 			}
 			if time > block.MaxTime || j > 0 && version.Version.Compare(c.Keys[i].Versions[j-1].Version) <= 0 {
 				return fmt.Errorf("%w: version %s of key %q is invalid or out of order", codec.ErrMalformed, version.Version, key)

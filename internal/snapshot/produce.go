@@ -2,17 +2,22 @@ package snapshot
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/dag"
-	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
 
 // maxScannedKeys ends a chunk where few keys have changed, so that each takes bounded time.
 const maxScannedKeys = 64 << 10
+
+// keysPerTableBlock is typical of the index's values.
+const keysPerTableBlock = 40
 
 // Request asks for the keys of an interval that changed since Base.
 type Request struct {
@@ -23,25 +28,36 @@ type Request struct {
 
 // Producer streams one request from a pinned view of an unpruned store.
 type Producer struct {
-	scanner   *store.Scanner
+	pin       *store.Pin
 	base      *dag.Ancestors
 	remaining Interval
-	// queue has the chunks that are scanned and not yet returned. isScanned says that the last is among them.
-	queue     []<-chan []byte
+	// scanner, if set, has passed the keys up to scannedKey.
+	scanner    *store.Scanner
+	scannedKey []byte
+	prefetcher *store.ValuePrefetcher
+	// isDense says that the last chunk needed a value from most table blocks.
+	hasIdleCores, isDense bool
+	// queue has the chunks that are started and not yet returned. isScanned says that the last is among them.
+	queue     []pendingChunk
 	isScanned bool
+
+	cache           *Cache
+	series          *series
+	hasChosenSeries bool
+	// sharedBytes counts the versions sent from series, and excessBytes those of them that base has.
+	sharedBytes, excessBytes int
 }
 
-// NewProducer requires that the pinned view contains request.Base.
-func NewProducer(source *store.Store, pin *store.Pin, request Request) (*Producer, error) {
+// pendingChunk waits for a chunk's encoding.
+type pendingChunk func() ([]byte, error)
+
+// NewProducer requires that the pinned view contains request.Base. cache belongs to pin.
+func NewProducer(source *store.Store, pin *store.Pin, cache *Cache, request Request) (*Producer, error) {
 	if !ContainsAll(source, pin, request.Base) {
 		return nil, dag.ErrUnknownBlock
 	}
 	base, err := dag.FindAncestors(source, request.Base)
-	if err != nil {
-		return nil, err
-	}
-	scanner, err := pin.NewScanner(request.After)
-	return &Producer{scanner: scanner, base: base, remaining: request.Interval}, err
+	return &Producer{pin: pin, cache: cache, base: base, remaining: request.Interval}, err
 }
 
 // Contains reports whether a block is part of the pinned history.
@@ -61,55 +77,101 @@ func ContainsAll(source *store.Store, pin *store.Pin, ids []block.ID) bool {
 // Next returns the next chunk, of about sizeLimit uncompressed bytes, and whether
 // it is the last. It scans readAheadCount chunks more, which other goroutines compress.
 func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast bool, err error) {
+	p.hasIdleCores = readAheadCount > 0
 	for !p.isScanned && len(p.queue) <= readAheadCount {
-		var builder chunkBuilder
-		interval, err := p.scanChunk(&builder, sizeLimit)
+		interval, chunk, err := p.startChunk(sizeLimit)
 		if err != nil {
 			return nil, false, err
 		}
-		result := make(chan []byte, 1)
-		go func() { result <- builder.encode(interval) }()
-		p.queue = append(p.queue, result)
+		p.queue = append(p.queue, chunk)
+		p.isScanned, p.remaining.After = bytes.Equal(interval.Through, p.remaining.Through), interval.Through
 	}
-	encoded, p.queue = <-p.queue[0], p.queue[1:]
-	return encoded, p.isScanned && len(p.queue) == 0, nil
+	encoded, err = p.queue[0]()
+	p.queue = slices.Delete(p.queue, 0, 1)
+	return encoded, p.isScanned && len(p.queue) == 0, err
 }
 
-func (p *Producer) scanChunk(builder *chunkBuilder, sizeLimit int) (Interval, error) {
-	interval := p.remaining
+// startChunk returns the chunk at the start of the remaining keys, and its interval.
+func (p *Producer) startChunk(sizeLimit int) (Interval, pendingChunk, error) {
+	if sizeLimit < p.cache.chunkBytes {
+		return p.startOwnChunk(p.remaining, sizeLimit)
+	}
+	return p.startSharedChunk()
+}
+
+func (p *Producer) startOwnChunk(interval Interval, sizeLimit int) (Interval, pendingChunk, error) {
+	builder, err := p.scanChunk(interval, sizeLimit, p.base.Contains)
+	if err != nil {
+		return interval, nil, err
+	}
+	interval, wait := startEncoding(builder, builder.encode)
+	return interval, func() ([]byte, error) { return wait(), nil }, nil
+}
+
+// startEncoding runs encode on another goroutine, and then recycles builder. It does no I/O, so a simulation stays repeatable.
+func startEncoding(builder *chunkBuilder, encode func() []byte) (interval Interval, wait func() []byte) {
+	interval, wait = builder.interval, sync.OnceValue(func() []byte {
+		defer chunkBuilders.Put(builder)
+		return encode()
+	})
+	go wait()
+	return interval, wait
+}
+
+func (p *Producer) seekScanner(after []byte) (err error) {
+	switch {
+	case p.scanner == nil || !bytes.Equal(p.scannedKey, after):
+		if err = p.closeScanner(); err == nil {
+			p.scanner, err = p.pin.NewScanner(after)
+		}
+	case p.hasIdleCores && p.isDense && p.prefetcher == nil:
+		// A scan's first chunk may be its last, when requests take turns.
+		p.prefetcher = p.pin.PrefetchValues(after)
+	case !p.isDense:
+		p.prefetcher.Close()
+		p.prefetcher = nil
+	}
+	return err
+}
+
+// scanChunk collects the changed keys at the start of interval.
+func (p *Producer) scanChunk(interval Interval, sizeLimit int, isInBase func(position uint64) bool) (*chunkBuilder, error) {
+	if err := p.seekScanner(interval.After); err != nil {
+		return nil, err
+	}
+	builder := newChunkBuilder(interval)
 	for scanned := 1; ; scanned++ {
 		key, live, err := p.scanner.Next()
-		if err != nil {
-			return interval, err
+		if err != nil || key == nil || !interval.contains(key) {
+			return builder, errors.Join(err, p.closeScanner())
 		}
-		if p.isScanned = key == nil || !interval.contains(key); p.isScanned {
-			return interval, nil
-		}
+		isFull := scanned >= maxScannedKeys
 		// Superseding a version writes a new one, so a key with none outside the base is unchanged.
-		if slices.ContainsFunc(live, func(entry store.Entry) bool { return !p.base.Contains(entry.Position) }) {
-			if err := p.addKey(builder, key, live); err != nil {
-				return interval, err
+		if slices.ContainsFunc(live, func(entry store.Entry) bool { return !isInBase(entry.Position) }) {
+			if err := p.addKey(builder, key, live, isInBase); err != nil {
+				return nil, err
 			}
+			isFull = isFull || builder.computeSize() >= sizeLimit || builder.versionCount >= maxChunkVersions/4
 		}
-		p.isScanned = bytes.Equal(key, interval.Through)
-		if p.isScanned || builder.computeSize() >= min(sizeLimit, pack.TargetBytes) || builder.versionCount >= maxChunkVersions/4 || scanned >= maxScannedKeys {
-			interval.Through = bytes.Clone(key)
-			p.remaining.After = interval.Through
-			return interval, nil
+		if isFull || bytes.Equal(key, interval.Through) {
+			p.scannedKey, p.isDense = bytes.Clone(key), builder.keyCount*keysPerTableBlock >= scanned
+			builder.interval.Through = p.scannedKey
+			return builder, nil
 		}
 	}
 }
 
-func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry) error {
+func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry, isInBase func(position uint64) bool) error {
 	builder.addKey(key, len(live))
 	for _, entry := range slices.Backward(live) {
 		version := store.SnapshotVersion{Version: entry.Version, Deleted: entry.Deleted}
-		if !p.base.Contains(entry.Position) {
-			content, err := p.scanner.ReadContent(entry)
+		if !isInBase(entry.Position) {
+			content, err := p.readContent(key, entry)
 			if err != nil {
 				return err
 			}
 			version.Content = &content
+			builder.origins = codec.AppendUints(builder.origins, entry.Position, uint64(block.VersionBytes+len(content.Value)))
 		}
 		if builder.addVersion(version); builder.computeSize() > maxChunkRawBytes || builder.versionCount > maxChunkVersions {
 			return fmt.Errorf("the %d conflicting versions of key %q do not fit in a snapshot chunk", len(live), key)
@@ -118,5 +180,26 @@ func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry)
 	return nil
 }
 
-// Close releases the scan.
-func (p *Producer) Close() error { return p.scanner.Close() }
+func (p *Producer) readContent(key []byte, entry store.Entry) (store.Content, error) {
+	if content, found := p.prefetcher.FindContent(key, entry.Version); found {
+		return content, nil
+	}
+	return p.scanner.ReadContent(entry)
+}
+
+func (p *Producer) closeScanner() (err error) {
+	if p.scanner != nil {
+		p.prefetcher.Close()
+		err, p.scanner, p.prefetcher = p.scanner.Close(), nil, nil
+	}
+	return err
+}
+
+// Close releases the scan, and moves the chunks that it read ahead from memory to the cache's file.
+func (p *Producer) Close() error {
+	for _, chunk := range p.queue {
+		_, _ = chunk() // The cache keeps the error.
+	}
+	p.queue = nil
+	return p.closeScanner()
+}

@@ -106,10 +106,14 @@ func listContained(t testing.TB, tablet *replica, first uint64, relay *replica, 
 func download(t testing.TB, d *Download, relay *replica, pin *store.Pin, chunkLimit int) bool {
 	t.Helper()
 	d.SetTarget(makeTarget(pin))
+	cache := NewCache(vfs.NewMem(), "cache", 300)
 	for request, found := d.NextRequest(); found; request, found = d.NextRequest() {
-		producer, err := NewProducer(relay.Store, pin, request)
+		producer, err := NewProducer(relay.Store, pin, cache, request)
 		requireNoError(t, err)
 		defer producer.Close()
+		// Another tablet, with an earlier base, has come first.
+		floor := producer.base.Floor()
+		cache.findSeries(floor-min(floor, (pin.View.End-floor)/2), pin.View.End, true)
 		for isLast := false; !isLast; chunkLimit-- {
 			if chunkLimit == 0 {
 				return false
@@ -226,11 +230,11 @@ func takeSnapshot(t *testing.T, random *rand.Rand, relays []*replica, tablet *re
 }
 
 func makeChunk() []byte {
-	var builder chunkBuilder
+	builder := chunkBuilder{interval: Interval{After: []byte("a"), Through: []byte("z")}}
 	builder.addKey([]byte("key"), 2)
 	builder.addVersion(store.SnapshotVersion{Version: block.Version{Time: 1, HashPrefix: 2}})
 	builder.addVersion(store.SnapshotVersion{Version: block.Version{Time: 3}, Content: &store.Content{Author: []byte("a"), Value: make([]byte, 500)}})
-	return builder.encode(Interval{After: []byte("a"), Through: []byte("z")})
+	return builder.encode()
 }
 
 func TestDecodeChunkRejectsEveryChangedByte(t *testing.T) {

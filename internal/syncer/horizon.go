@@ -33,6 +33,7 @@ type pruning struct {
 // Maintain does one step of the slow work that is due: repairing, installing a snapshot, or
 // pruning. It reports whether there is more. One goroutine calls it, about once a second.
 func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
+	r.removeReleasedCaches()
 	hasDiskWork := r.maintainDisk(now)
 	r.mutex.Lock()
 	step, proposal := r.snapshotClient.step, r.pruning

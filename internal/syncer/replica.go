@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -102,6 +103,9 @@ type Replica struct {
 	probeOffset int
 	pins        []*pinnedView
 	pruning     *pruning
+	// pinCount numbers the cache files. releasedCaches wait for Maintain.
+	pinCount       int
+	releasedCaches []*snapshot.Cache
 
 	parent *Session
 	rank   uint64
@@ -176,6 +180,7 @@ func (r *Replica) Close() {
 	for len(r.pins) > 0 {
 		r.releasePin(0)
 	}
+	r.removeReleasedCaches()
 	if download := r.snapshotClient.download; download != nil {
 		_ = download.Close() // It resumes from the last successful save.
 	}

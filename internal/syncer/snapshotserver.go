@@ -2,23 +2,25 @@ package syncer
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 )
 
 const (
-	// maxPins limits the pinned views. Each holds up to two memtables, and index files that compaction has replaced.
+	// maxPins limits the pinned views. Each holds up to two memtables, a cache file, and index files that compaction has replaced.
 	maxPins = 4
 	// maxSnapshotHeads leaves room for a chunk in a 50 kB connection, on which each head takes 64 bytes to resume.
 	maxSnapshotHeads = 384
 	// pinIdleTimeout is how long a tablet can be away and still resume with the same view.
 	pinIdleTimeout = 15 * time.Minute
 	// maxSharedPinLag is how many blocks a view may be behind and still serve a new download.
-	maxSharedPinLag = 8192
+	maxSharedPinLag = 32 << 10
 	// holderTimeout refuses a view that no other relay confirms.
 	holderTimeout = 5 * time.Second
 	// readAheadChunks are compressed in parallel, while cores are idle, once a
@@ -31,6 +33,7 @@ const (
 type pinnedView struct {
 	*store.Pin
 	target   snapshot.Target
+	cache    *snapshot.Cache
 	holders  *holderCheck
 	lastUsed time.Time
 }
@@ -108,7 +111,9 @@ func (r *Replica) findPin(now time.Time, required []block.ID, isResumed bool) *p
 	if len(r.pins) == maxPins {
 		r.releasePin(idleIndex)
 	}
-	view := &pinnedView{Pin: pin, holders: newHolderCheck(pin.View.Heads), lastUsed: now}
+	r.pinCount++
+	cache := snapshot.NewCache(r.config.FS, r.config.FS.PathJoin(r.getDownloadDirectory(), fmt.Sprint("cache-", r.pinCount)), pack.TargetBytes)
+	view := &pinnedView{Pin: pin, cache: cache, holders: newHolderCheck(pin.View.Heads), lastUsed: now}
 	view.target = snapshot.Target{Genesis: pin.View.Genesis, Heads: store.ListHashes(pin.View.Heads), BlockCount: pin.View.End}
 	r.pins = append(r.pins, view)
 	return view
@@ -120,7 +125,19 @@ func (r *Replica) isPinInUse(view *pinnedView) bool {
 
 func (r *Replica) releasePin(index int) {
 	_ = r.pins[index].Close() // A pin only reads.
+	r.releasedCaches = append(r.releasedCaches, r.pins[index].cache)
 	r.pins = slices.Delete(r.pins, index, index+1)
+}
+
+// removeReleasedCaches does not hold the mutex while the disk deletes large files.
+func (r *Replica) removeReleasedCaches() {
+	r.mutex.Lock()
+	caches := r.releasedCaches
+	r.releasedCaches = nil
+	r.mutex.Unlock()
+	for _, cache := range caches {
+		_ = cache.Close() // The next start removes what remains.
+	}
 }
 
 func (r *Replica) checkPins(now time.Time) {
@@ -197,7 +214,7 @@ func (d *sender) startChunk(request *Message, view *pinnedView, sizeLimit int) e
 	var partials []partialOffer
 	if request != nil {
 		d.closeProducer()
-		producer, err := snapshot.NewProducer(r.store, view.Pin, request.snapshot.request)
+		producer, err := snapshot.NewProducer(r.store, view.Pin, view.cache, request.snapshot.request)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,87 @@
+package snapshot
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// A request leaves a series once more than maxExcessFraction of the bytes are versions
+// that its base has. Block counts cannot predict that, since one block may be a large batch.
+const maxExcessFraction = 0.3
+
+// startSharedChunk is startChunk through the cache. Where a cached chunk overlaps the
+// start or the end of the remaining keys, the request builds that part for itself.
+func (p *Producer) startSharedChunk() (Interval, pendingChunk, error) {
+	interval, sizeLimit := p.remaining, p.cache.chunkBytes
+	isUsable, hasRoom := p.cache.getState()
+	if p.chooseSeries(); p.series == nil || !isUsable {
+		return p.startOwnChunk(interval, sizeLimit)
+	}
+	s := p.series
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, isCached := s.findChunk(interval.After), false
+	if index < len(s.chunks) {
+		next := s.chunks[index]
+		if isCached = bytes.Compare(next.After, interval.After) <= 0; !isCached {
+			interval.limitTo(next.After)
+		} else if interval.limitTo(next.Through); bytes.Equal(interval.After, next.After) && bytes.Equal(interval.Through, next.Through) {
+			return interval, p.adaptChunk(next), nil
+		}
+	}
+	if isCached || !hasRoom {
+		return p.startOwnChunk(interval, sizeLimit)
+	}
+	builder, err := p.scanChunk(interval, sizeLimit, func(position uint64) bool { return position < s.floor })
+	if err != nil {
+		// The version that is unreadable or too large may be one that this request does not need.
+		p.series = nil
+		_ = p.closeScanner() // It has the same error.
+		return p.startOwnChunk(interval, sizeLimit)
+	}
+	chunk := &cachedChunk{}
+	chunk.Interval, chunk.build = startEncoding(builder, func() []byte {
+		return builder.appendBody(codec.AppendBytes(nil, builder.origins))
+	})
+	s.chunks = slices.Insert(s.chunks, index, chunk)
+	return chunk.Interval, p.adaptChunk(chunk), nil
+}
+
+// chooseSeries tries a similar base first, then the request's own floor, and then no series.
+func (p *Producer) chooseSeries() {
+	floor := p.base.Floor()
+	switch {
+	case !p.hasChosenSeries:
+		p.series, p.hasChosenSeries = p.cache.findSeries(floor, p.pin.View.End, false), true
+	case p.series == nil || float64(p.excessBytes-p.cache.chunkBytes) <= maxExcessFraction*float64(p.sharedBytes):
+	case p.series.floor == floor:
+		p.series = nil
+	default:
+		// The queued chunks are still to be counted, and belong to the previous series.
+		p.series, p.excessBytes, p.sharedBytes = p.cache.findSeries(floor, p.pin.View.End, true), -len(p.queue)*p.cache.chunkBytes, 0
+	}
+}
+
+// adaptChunk marks the contents that the request's base has. The tablet must
+// ignore those, since a local write may have superseded them.
+func (p *Producer) adaptChunk(chunk *cachedChunk) pendingChunk {
+	return func() ([]byte, error) {
+		record, err := p.cache.loadRecord(chunk)
+		if err != nil {
+			return nil, err
+		}
+		reader := codec.NewReader(record)
+		var inBase []byte
+		for index, origins := 0, codec.NewReader(reader.Bytes()); origins.Len() > 0; index++ {
+			position, size := origins.Uint(), int(origins.Uint())
+			if p.sharedBytes += size; p.base.Contains(position) {
+				inBase = append(inBase, make([]byte, index/8+1-len(inBase))...)
+				inBase[index/8] |= 1 << (index % 8)
+				p.excessBytes += size
+			}
+		}
+		return appendDigest(slices.Concat(reader.Rest(), inBase)), nil
+	}
+}

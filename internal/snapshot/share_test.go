@@ -1,0 +1,164 @@
+package snapshot
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const testChunkBytes = 400
+
+// pinnedRelay has a history of two writers, and the heads that one of them had along the way.
+type pinnedRelay struct {
+	*replica
+	pin   *store.Pin
+	bases [][]block.ID
+}
+
+func (r *pinnedRelay) addBase(source *replica) {
+	r.bases = append(r.bases, (&Target{Heads: store.ListHashes(source.View().Heads)}).ListHeadIDs())
+}
+
+// newPinnedRelay starts the history with a batch of batchSize keys, which every base but the first has.
+func newPinnedRelay(t *testing.T, batchSize int) *pinnedRelay {
+	t.Helper()
+	r, other := &pinnedRelay{replica: openReplica(t, "relay", vfs.NewMem())}, openReplica(t, "other", vfs.NewMem())
+	r.addBase(r.replica)
+	requireNoError(t, r.Write(&store.Write{Author: "relay"}))
+	batch, random := &store.Write{Author: "relay"}, rand.New(rand.NewPCG(1, 0))
+	for index := range batchSize {
+		batch.Operations = append(batch.Operations, store.Operation{Key: fmt.Appendf(nil, "key/%03d/batch", index), Value: make([]byte, 100)})
+	}
+	requireNoError(t, r.Write(batch))
+	for round := range 30 {
+		if round%3 == 0 {
+			other.pull(r.replica)
+		}
+		r.addBase(other)
+		r.writeRandom(random, 1000, 30)
+		other.writeRandom(random, 1000, 10)
+		r.pull(other)
+	}
+	var err error
+	r.pin, err = r.NewPin()
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, r.pin.Close()) })
+	return r
+}
+
+// stream returns the changed keys as a tablet decodes them, and the number of other keys that came with them.
+func (r *pinnedRelay) stream(cache *Cache, request Request, getSizeLimit func() int) (changes []string, excessCount int, err error) {
+	producer, err := NewProducer(r.Store, r.pin, cache, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer producer.Close()
+	for cursor := request.After; ; {
+		encoded, isLast, err := producer.Next(getSizeLimit(), 2)
+		if err != nil {
+			return nil, 0, err
+		}
+		chunk, err := DecodeChunk(encoded)
+		if err != nil {
+			return nil, 0, err
+		}
+		if !bytes.Equal(chunk.After, cursor) || isLast != bytes.Equal(chunk.Through, request.Through) {
+			return nil, 0, fmt.Errorf("chunk %q does not continue request %q after %q", chunk.Interval, request.Interval, cursor)
+		}
+		for _, state := range chunk.Keys {
+			if !slices.ContainsFunc(state.Versions, func(version store.SnapshotVersion) bool { return version.Content != nil }) {
+				excessCount++
+				continue
+			}
+			for _, version := range state.Versions {
+				changes = append(changes, fmt.Sprint(state.Key, version.Version, version.Deleted, version.Content))
+			}
+		}
+		if cursor = chunk.Through; isLast {
+			return changes, excessCount, nil
+		}
+	}
+}
+
+// checkStream compares a request through cache with the same one in chunks that are too small for it.
+func (r *pinnedRelay) checkStream(cache *Cache, request Request, getSizeLimit func() int) (excessCount int) {
+	expected, _, expectedError := r.stream(cache, request, func() int { return testChunkBytes - 1 })
+	actual, excessCount, err := r.stream(cache, request, getSizeLimit)
+	if err != nil || expectedError != nil || !slices.Equal(actual, expected) {
+		r.t.Errorf("request %q has %d versions (%v), which differ from the %d without the cache (%v)", request.Interval, len(actual), err, len(expected), expectedError)
+	}
+	return excessCount
+}
+
+func getFullSize() int { return testChunkBytes }
+
+func TestSharedChunksDecodeToTheSameChanges(t *testing.T) {
+	relay := newPinnedRelay(t, 1)
+	for round := range uint64(2) {
+		cache := NewCache(vfs.NewMem(), "cache", testChunkBytes)
+		var group sync.WaitGroup
+		for index, base := range relay.bases {
+			group.Go(func() {
+				random, request := rand.New(rand.NewPCG(round, uint64(index))), Request{Base: base}
+				if random.IntN(2) == 0 {
+					request.After = fmt.Appendf(nil, "key/%03d", random.IntN(500))
+				}
+				if random.IntN(2) == 0 {
+					request.Through = fmt.Appendf(nil, "key/%03d", 500+random.IntN(500))
+				}
+				relay.checkStream(cache, request, func() int { return random.IntN(8 * testChunkBytes) })
+			})
+		}
+		group.Wait()
+	}
+}
+
+func TestSimilarBaseBuildsNoChunk(t *testing.T) {
+	relay, fs := newPinnedRelay(t, 1), vfs.NewMem()
+	cache := NewCache(fs, "snapshot/cache", testChunkBytes)
+	relay.checkStream(cache, Request{Base: relay.bases[4]}, getFullSize)
+	size := cache.fileSize
+	if excessCount := relay.checkStream(cache, Request{Base: relay.bases[8]}, getFullSize); excessCount == 0 || cache.fileSize != size {
+		t.Errorf("%d excess keys and a cache of %d bytes, expected the first request's %d bytes", excessCount, cache.fileSize, size)
+	}
+	requireNoError(t, cache.Close())
+	if names, err := fs.List("snapshot"); len(names) > 0 || err != nil {
+		t.Errorf("files after Close = %v, %v, expected none", names, err)
+	}
+}
+
+func TestRequestLeavesASeriesThatRepeatsALargeBatch(t *testing.T) {
+	const batchSize = 1000
+	relay, cache := newPinnedRelay(t, batchSize), NewCache(vfs.NewMem(), "cache", testChunkBytes)
+	relay.checkStream(cache, Request{}, getFullSize)
+	if excessCount := relay.checkStream(cache, Request{Base: relay.bases[1]}, getFullSize); excessCount == 0 || excessCount > batchSize/20 {
+		t.Errorf("%d of the batch's %d keys were sent again, expected a few chunks of them", excessCount, batchSize)
+	}
+}
+
+func TestDamagedCacheFailsOneRequest(t *testing.T) {
+	relay, cache := newPinnedRelay(t, 1), NewCache(vfs.NewMem(), "cache", testChunkBytes)
+	relay.checkStream(cache, Request{}, getFullSize)
+	_, err := cache.file.WriteAt([]byte("damage"), cache.fileSize/2)
+	requireNoError(t, err)
+	if _, _, err := relay.stream(cache, Request{}, getFullSize); err == nil || cache.err == nil {
+		t.Errorf("stream = %v, expected the cache's checksum error", err)
+	}
+	relay.checkStream(cache, Request{}, getFullSize)
+}
+
+func TestUnwritableCacheFailsNoRequest(t *testing.T) {
+	relay, cache := newPinnedRelay(t, 1), NewCache(errorfs.Wrap(vfs.NewMem(), errorfs.ErrInjected), "cache", testChunkBytes)
+	for range 2 {
+		relay.checkStream(cache, Request{}, getFullSize)
+	}
+}
