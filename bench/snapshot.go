@@ -51,6 +51,7 @@ func newLongHistoryCommand(name, description string, run func(context.Context, *
 	flags.Lookup("snapshots").DefValue = "true"
 	flags.IntVar(&spec.KeyCount, "keys", 2_000_000, "number of keys")
 	flags.IntVar(&overwriteCount, "overwrites", 20_000_000, "number of writes after the keys exist")
+	flags.IntVar(&spec.OmittedCount, "omitted-overwrites", 0, "number of further overwrites that are drawn and not stored, since their keys have already changed")
 	flags.IntVar(&repeatCount, "repeats", 1, "runs of each build, in alternation")
 	return command
 }

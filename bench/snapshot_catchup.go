@@ -150,8 +150,11 @@ func (h *longHistory) measureAbsences(ctx context.Context, source *relay, megabi
 		return err
 	}
 	for index, away := range absences {
+		if index >= len(absences)-2 {
+			away.MissedCount += h.spec.OmittedCount
+		}
 		result, duration := &results[index], (time.Duration(away.MissedCount) * time.Second / peakWritesPerSecond).Round(time.Second).String()
-		if away.MissedCount == h.spec.WriteCount {
+		if index == len(absences)-1 {
 			duration = "empty"
 		}
 		fmt.Fprintf(env.output, "| %d | %s | %d | %d | %s | %.1f | %.1f | %.1f | %.1f | %d |\n", megabits, duration, away.MissedCount, away.ChangedKeyCount,

@@ -17,7 +17,11 @@ import (
 	"github.com/norvane/dagkv/internal/workload"
 )
 
-const peakWritesPerSecond = 250
+const (
+	peakWritesPerSecond = 250
+	// sampleInterval keeps polling from loading the nodes.
+	sampleInterval = 200 * time.Millisecond
+)
 
 // absence is a tablet that stopped before the last MissedCount writes of a history.
 type absence struct {
@@ -50,7 +54,7 @@ func (b *build) loadLongHistory(ctx context.Context, spec history.Spec) (*longHi
 		Absences []absence
 	}
 	h := &longHistory{dataset: &dataset{build: b}, spec: spec}
-	directory, saved, err := loadCached(b.env, "overwrites", spec, fmt.Sprintf("%x", sha256.Sum256(buildIDs)), func(directory string) (manifest, error) {
+	directory, saved, err := loadCached(b.env, fmt.Sprint("overwrites-", spec.OmittedCount), spec, fmt.Sprintf("%x", sha256.Sum256(buildIDs)), func(directory string) (manifest, error) {
 		h.directory = directory
 		err := h.seedWithTablets(ctx)
 		return manifest{h.summary, h.absences}, err
@@ -135,7 +139,10 @@ func (n *node) catchUp(ctx context.Context, source *relay) (dagkv.Status, error)
 	if err := n.startAndWait(ctx); err != nil {
 		return dagkv.Status{}, err
 	}
-	return n.waitForStatus(ctx, source.isReachedBy)
+	return n.waitForStatus(ctx, func(status *dagkv.Status) bool {
+		time.Sleep(sampleInterval)
+		return source.isReachedBy(status)
+	})
 }
 
 func (r *relay) isReachedBy(status *dagkv.Status) bool {

@@ -13,10 +13,7 @@ import (
 	"github.com/norvane/dagkv/internal/linkproxy"
 )
 
-const (
-	diskRowCount       = 10
-	diskSampleInterval = 200 * time.Millisecond
-)
+const diskRowCount = 10
 
 func newSnapshotDiskCommand() *cobra.Command {
 	var megabits, retentionBytes int64
@@ -68,7 +65,7 @@ func (h *longHistory) measureTabletDisk(ctx context.Context, megabits, retention
 	for row := 1; row <= diskRowCount; row++ {
 		overwriteCount, peakBytes, totalBytes := away.MissedCount*row/diskRowCount, int64(0), int64(0)
 		status, err := tablet.waitForStatus(ctx, func(status *dagkv.Status) bool {
-			time.Sleep(diskSampleInterval)
+			time.Sleep(sampleInterval)
 			totalBytes = measureDirectory(tablet.Config.DataDirectory)
 			peakBytes = max(peakBytes, totalBytes)
 			return status.MergedBlocks >= firstBlock+uint64(overwriteCount)

@@ -32,12 +32,14 @@ type Spec struct {
 	Seed       uint64 `json:"seed"`
 	// KeysFirst creates all keys before the first overwrite, instead of interleaving the two.
 	KeysFirst bool `json:"keys_first"`
+	// OmittedCount, with KeysFirst, changes the keys that this many more overwrites would.
+	OmittedCount int `json:"omitted_count,omitempty"`
 }
 
 // GenerateWrites yields the writes of the history.
 func (s Spec) GenerateWrites() iter.Seq[workload.Write] {
 	if s.KeysFirst {
-		return workload.GenerateOverwrites(s.Seed, s.WriteCount, s.KeyCount)
+		return workload.GenerateOverwrites(s.Seed, s.WriteCount, s.KeyCount, s.OmittedCount)
 	}
 	return workload.GenerateWrites(s.Seed, s.WriteCount, s.KeyCount)
 }
