@@ -167,7 +167,12 @@ func (d *DB) Get(key []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read index: %w", err)
 	}
-	return append([]byte{}, value...), closer.Close()
+	value = append([]byte{}, value...)
+	// Only Close reports a failed read of a value that is stored apart from its key.
+	if err := closer.Close(); err != nil {
+		return nil, fmt.Errorf("read index: %w", err)
+	}
+	return value, nil
 }
 
 // NewIterator returns an iterator over the keys that start with prefix.

@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -121,9 +120,8 @@ func startEncoding(builder *chunkBuilder, encode func() []byte) (interval Interv
 func (p *Producer) seekScanner(after []byte) (err error) {
 	switch {
 	case p.scanner == nil || !bytes.Equal(p.scannedKey, after):
-		if err = p.closeScanner(); err == nil {
-			p.scanner, err = p.pin.NewScanner(after)
-		}
+		p.closeScanner()
+		p.scanner, err = p.pin.NewScanner(after)
 	case p.hasIdleCores && p.isDense && p.prefetcher == nil:
 		// A scan's first chunk may be its last, when requests take turns.
 		p.prefetcher = p.pin.PrefetchValues(after)
@@ -143,7 +141,8 @@ func (p *Producer) scanChunk(interval Interval, sizeLimit int, isInBase func(pos
 	for scanned := 1; ; scanned++ {
 		key, live, err := p.scanner.Next()
 		if err != nil || key == nil || !interval.contains(key) {
-			return builder, errors.Join(err, p.closeScanner())
+			p.closeScanner()
+			return builder, err
 		}
 		isFull := scanned >= maxScannedKeys
 		// Superseding a version writes a new one, so a key with none outside the base is unchanged.
@@ -187,19 +186,19 @@ func (p *Producer) readContent(key []byte, entry store.Entry) (store.Content, er
 	return p.scanner.ReadContent(entry)
 }
 
-func (p *Producer) closeScanner() (err error) {
+func (p *Producer) closeScanner() {
 	if p.scanner != nil {
 		p.prefetcher.Close()
-		err, p.scanner, p.prefetcher = p.scanner.Close(), nil, nil
+		_ = p.scanner.Close() // A failed read has been reported, or repeated from the log.
+		p.scanner, p.prefetcher = nil, nil
 	}
-	return err
 }
 
 // Close releases the scan, and moves the chunks that it read ahead from memory to the cache's file.
-func (p *Producer) Close() error {
+func (p *Producer) Close() {
 	for _, chunk := range p.queue {
 		_, _ = chunk() // The cache keeps the error.
 	}
 	p.queue = nil
-	return p.closeScanner()
+	p.closeScanner()
 }

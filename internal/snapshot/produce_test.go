@@ -43,7 +43,7 @@ func BenchmarkProduceChanges(b *testing.B) {
 						_, isLast, err = producer.Next(pack.TargetBytes, 0)
 					}
 					requireNoError(b, err)
-					requireNoError(b, producer.Close())
+					producer.Close()
 				}
 			})
 		}

@@ -38,7 +38,7 @@ func (p *Producer) startSharedChunk() (Interval, pendingChunk, error) {
 	if err != nil {
 		// The version that is unreadable or too large may be one that this request does not need.
 		p.series = nil
-		_ = p.closeScanner() // It has the same error.
+		p.closeScanner()
 		return p.startOwnChunk(interval, sizeLimit)
 	}
 	chunk := &cachedChunk{}

@@ -80,7 +80,7 @@ func (r *pinnedRelay) stream(cache *Cache, request Request, getSizeLimit func() 
 				continue
 			}
 			for _, version := range state.Versions {
-				changes = append(changes, fmt.Sprint(state.Key, version.Version, version.Deleted, version.Content))
+				changes = append(changes, fmt.Sprint(string(state.Key), version.Version, version.Deleted, version.Content))
 			}
 		}
 		if cursor = chunk.Through; isLast {

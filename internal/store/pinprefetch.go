@@ -44,7 +44,7 @@ func (p *Pin) PrefetchValues(startKey []byte) *ValuePrefetcher {
 
 func (f *ValuePrefetcher) readBatches(values *index.Iterator, first []byte) {
 	defer close(f.batches)
-	defer values.Close() // The scan repeats a failed read, and reports it.
+	defer func() { _ = values.Close() }() // The scan repeats a failed read, and reports it.
 	// Besides the queue, one buffer is being read and one filled.
 	var buffers [maxQueuedValueBatches + 2][]byte
 	for i, valid := 0, values.SeekGE(first); valid; i = (i + 1) % len(buffers) {
@@ -74,7 +74,8 @@ func (f *ValuePrefetcher) FindContent(key []byte, version block.Version) (Conten
 		}
 		f.key, f.value = f.batch.Bytes(), f.batch.Bytes()
 	}
-	if !bytes.Equal(f.key, f.soughtKey) {
+	// The value is empty if its read failed.
+	if !bytes.Equal(f.key, f.soughtKey) || len(f.value) == 0 {
 		return Content{}, false
 	}
 	return decodeContent(f.value), true

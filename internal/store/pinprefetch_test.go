@@ -48,7 +48,6 @@ func TestValuePrefetcherFindsPinnedVersions(t *testing.T) {
 	requireNoError(t, errors.Join(pin.Close(), s.Close()))
 }
 
-// Pebble keeps the later versions of a key in separate blocks, which it reads only in Iterator.Value.
 func TestUnreadableValueOfAConflictIsNotEmpty(t *testing.T) {
 	var isFailing atomic.Bool
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -76,10 +75,14 @@ func TestUnreadableValueOfAConflictIsNotEmpty(t *testing.T) {
 	if content, err := scanner.ReadContent(entries[1]); err == nil {
 		t.Errorf("ReadContent = %q, expected an error", content.Value)
 	}
+	if content, err := s.ReadContent(key, entries[1]); err == nil {
+		t.Errorf("Store.ReadContent = %q, expected an error", content.Value)
+	}
 	prefetcher := &ValuePrefetcher{batches: make(chan []byte, 1)}
 	prefetcher.readBatches(values, nil)
 	if content, found := prefetcher.FindContent(key, entries[1].Version); found {
 		t.Errorf("FindContent = %q, expected no content", content.Value)
 	}
-	requireNoError(t, errors.Join(scanner.Close(), s.Close()))
+	_ = scanner.Close() // It repeats the injected error.
+	requireNoError(t, s.Close())
 }

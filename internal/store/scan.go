@@ -146,11 +146,10 @@ func (c *Scanner) ReadContent(entry Entry) (Content, error) {
 			return Content{}, err
 		}
 	}
-	if entry.Position < c.valueEnd && c.seekValue(entry.Version) {
-		return decodeContent(c.values.Value()), nil
-	}
-	if entry.Position < c.valueEnd && c.pinnedValues != nil && c.pinnedValues.SeekGE(c.valueKey) && bytes.Equal(c.pinnedValues.Key(), c.valueKey) {
-		return decodeContent(c.pinnedValues.Value()), nil
+	if entry.Position < c.valueEnd {
+		if encoded := c.readIndexedValue(entry.Version); len(encoded) > 0 {
+			return decodeContent(encoded), nil
+		}
 	}
 	content, err := c.store.readLoggedContent(c.key, entry)
 	// Only copied values are pruned, so the copier has passed the position since advanceValues.
@@ -161,6 +160,18 @@ func (c *Scanner) ReadContent(entry Entry) (Content, error) {
 		return Content{}, errors.Join(err, c.values.Error())
 	}
 	return content, nil
+}
+
+// readIndexedValue returns nil if the version is absent or unreadable. Pebble keeps the later
+// versions of a key in separate blocks, so Iterator.Value can fail after a successful seek.
+func (c *Scanner) readIndexedValue(version block.Version) []byte {
+	switch {
+	case c.seekValue(version):
+		return c.values.Value()
+	case c.pinnedValues != nil && c.pinnedValues.SeekGE(c.valueKey) && bytes.Equal(c.pinnedValues.Key(), c.valueKey):
+		return c.pinnedValues.Value()
+	}
+	return nil
 }
 
 // advanceValues reopens the value iterator if more values have been copied.

@@ -238,7 +238,7 @@ func (d *sender) startChunk(request *Message, view *pinnedView, sizeLimit int) e
 
 func (d *sender) closeProducer() {
 	if d.producer != nil {
-		_ = d.producer.Close() // A failed read has been reported.
+		d.producer.Close()
 		d.producer = nil
 	}
 }
