@@ -70,10 +70,13 @@ func TestFullDiskFailsWritesOnly(t *testing.T) {
 		fillDisk(t, ballast, 0)
 		requireNoError(t, tablet.Close())
 
+		// Close and Open remove unfinished and obsolete files, which frees space.
+		fillDisk(t, ballast, 0)
 		tablet = fleet.open("tablet", identity.RoleTablet, relay)
 		if records := scanAll(t, tablet, dagkv.ScanOptions{Prefix: "key/"}); len(records) != saved {
 			t.Fatalf("%d keys after a start on a full disk, expected %d", len(records), saved)
 		}
+		fillDisk(t, ballast, 0)
 		if _, err := tablet.Put(t.Context(), "large", makeRandomBytes(1, dagkv.MaxValueBytes)); !errors.Is(err, dagkv.ErrStorage) {
 			t.Fatalf("Put on a full disk = %v, expected ErrStorage", err)
 		}
