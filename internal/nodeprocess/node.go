@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 )
@@ -197,5 +199,11 @@ func RunCommand(ctx context.Context, binary string, arguments ...string) error {
 // BuildBinary compiles the dagkv command to outputFile. The working directory
 // must be inside a module that contains or requires it.
 func BuildBinary(ctx context.Context, outputFile string) error {
-	return RunCommand(ctx, "go", "build", "-o", outputFile, "github.com/norvane/dagkv/cmd/dagkv")
+	// Only the command's own module has the checksums of all its dependencies.
+	moduleDirectory, listError := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", "github.com/norvane/dagkv").Output()
+	outputFile, err := filepath.Abs(outputFile)
+	if err = errors.Join(listError, err); err != nil {
+		return fmt.Errorf("find the dagkv module from the working directory: %w", err)
+	}
+	return RunCommand(ctx, "go", "-C", strings.TrimSpace(string(moduleDirectory)), "build", "-o", outputFile, "./cmd/dagkv")
 }
