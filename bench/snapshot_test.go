@@ -6,14 +6,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/norvane/dagkv/internal/nodeprocess"
 )
 
 // TestSnapshotCommands shares one small history. A command fails if a final state is wrong.
 func TestSnapshotCommands(t *testing.T) {
 	cacheDirectory, binary := t.TempDir(), filepath.Join(t.TempDir(), "dagkv")
-	if err := nodeprocess.BuildBinary(t.Context(), binary); err != nil {
+	if _, err := runGo(t.Context(), currentCheckout, "build", "-o", binary, "./cmd/dagkv"); err != nil {
 		t.Fatal(err)
 	}
 	t.Setenv("DAGKV_SNAPSHOT_MIN_BYTES", "500000")
