@@ -26,6 +26,14 @@ a response may take effect at any later time.
 A wiped disk destroys unreplicated writes. Excusing them would also excuse real losses, so the harness waits for
 `unreplicated_blocks` to reach 0 first and excuses nothing.
 
+## Request options
+
+| Option | Check | Alternative that was rejected |
+|---|---|---|
+| `?after=` | The named write joins the reader's minimum state for that read. Half of the reads name a random older write, which tablets have pruned. | Only recent writes: they never reach the horizon. |
+| `If-Match` | Two writes race with one version. A node's own versions of a key increase, so their order is known although the requests overlap. | One write per version: a condition tested outside the commit lock would pass. |
+| `?wait=relay` | It must not succeed on an offline tablet, and the harness destroys a tablet's disk right after a success. | Reading the key on every relay: they are on other machines, and later writes hide it. |
+
 ## Per-node links with discovery on
 
 A proxy per configured peer misses the addresses that nodes discover, and a proxy per relay cannot tell who dialed. Network
@@ -43,6 +51,8 @@ fell from 739 to 29 B/s, so most of that had come from the harness's slow accept
 - Polling `unreplicated_blocks` to time the upload after an outage gave 10 to 20 s. Under steady writes it is seldom 0.
   A trace written at the end of the outage replaced it.
 - Failover was first timed to the next trace write whenever that came, and gave 42 s in an idle phase.
+- An idle seed was taken to have no work left. Each start draws its compaction threshold, so most of 305 clones compacted
+  the seed's runs, at 2 to 4 s of CPU each, and starved 8 cores for 160 s. `prepare` now restarts a large seed 12 times.
 
 ## Does the checker fail?
 
@@ -50,6 +60,8 @@ fell from 739 to 29 B/s, so most of that had come from the harness's slow accept
 |---|---|
 | A block above a gap is merged | A get lacks a version that a visible write depends on; the final states differ under equal heads. |
 | A fetch resumes 20 blocks early | 10,030 blocks received, 20 of them again. |
+| `?after=` and `?wait=relay` return at once | 79 of 384 checks of the options failed. |
+| `If-Match` is tested only before the commit lock | 92 of 685 failed. |
 
 ## First findings
 
