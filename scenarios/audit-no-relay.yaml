@@ -15,6 +15,8 @@ steps:
   - {do: pause, nodes: [peer], count: 1, for: 5s, every: 6s, repeat: 10}
   - {do: offline, nodes: [peer], count: 2, for: 8s, every: 7s, repeat: 8}
   - {do: partition, count: 10, for: 6s, every: 25s, repeat: 3}
-  - {do: wipe, nodes: [replaced], count: 1, for: 1s, every: 9s, repeat: 6}
+  - {do: wipe, nodes: [replaced], count: 1, for: 1s, every: 8s, repeat: 7}
+  # One of these nodes may hold the only other copy of another's write, so no two lose their disks together.
+  - {do: sleep, for: 4s}
   - {do: restore, nodes: [replaced], count: 1, for: 1s, every: 8s, repeat: 7}
-  - {do: sleep, for: 62s}
+  - {do: sleep, for: 58s}

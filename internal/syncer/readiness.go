@@ -219,7 +219,9 @@ func (r *Replica) hasReachedTargets(now time.Time) bool {
 		return r.store.View().End > 0
 	}
 	waited := now.Sub(d.waitingSince)
-	isInContact := waited < maxContactWait && !d.seedsTried || waited < inboundWait && r.config.ExpectsInbound
+	// Without a relay, the neighbours that hold this device's last writes need not be its seeds.
+	expectsMorePeers := r.config.ExpectsInbound || !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay })
+	isInContact := waited < maxContactWait && !d.seedsTried || waited < inboundWait && expectsMorePeers
 	for _, s := range r.sessions {
 		s.requestTarget(now)
 		isInContact = isInContact || !s.offer.hasAnnouncement && waited < maxContactWait

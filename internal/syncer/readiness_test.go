@@ -53,3 +53,17 @@ func TestFleetRestoredAsAWholeOpens(t *testing.T) {
 		t.Fatal("the older node is ready without the newer one's blocks")
 	}
 }
+
+func TestRecoveryWithoutARelayWaitsForOtherNeighbours(t *testing.T) {
+	network := newTestNetwork(t)
+	restored, seed, neighbour := network.addNode("restored", false), network.addNode("seed", false), network.addNode("neighbour", false)
+	neighbour.write("last", 1)
+	restored.restartAsRestored()
+	network.connect(restored, seed)
+	network.runFor(2 * time.Second)
+	network.connect(neighbour, restored)
+	network.runUntil(time.Minute, "the node is ready", func() bool { return restored.State() == StateReady })
+	if !restored.hasKey("last/0") {
+		t.Fatal("the node is ready without the block of a neighbour that redialed after 2 s")
+	}
+}
