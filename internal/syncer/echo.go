@@ -4,15 +4,20 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// maxEchoRanges limits sendControl.echo.
-const maxEchoRanges = 1024
+const (
+	// maxEchoRanges limits sendControl.echo.
+	maxEchoRanges = 1024
+	// minBurstBlocks is twice a live pack at peak load. Among equal peers, such a backlog
+	// follows a stall or a partition, and often enters the tree at several nodes at once.
+	minBurstBlocks = 48
+)
 
 // recordMerge is the store's merge hook. It notes which peers have the new blocks, or may have them.
 func (r *Replica) recordMerge(merged *store.LogPack, source any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	from, _ := source.(*Session)
-	if from == nil || from.fetch.isBulk {
+	if from == nil || from.fetch.isBulk || !r.config.IsRelay && merged.Len() >= minBurstBlocks {
 		for _, s := range r.sessions {
 			// A subscriber ends its stream itself before it fetches from a standby. So it lacks what
 			// comes from the source, and a relay's tablet also lacks what comes from anywhere else.
