@@ -117,8 +117,14 @@ func checkHashes(p *pack.Pack, expected []block.Hash, encoder *block.Encoder) er
 
 func (v *verifier) checkPosition(hash block.Hash, expected uint64) error {
 	position, found, err := v.store.findMerged(hash.ID(), 0)
-	if err != nil || found && position == expected || expected < v.store.View().Horizon.End {
+	if err != nil || found && position == expected {
 		return err
+	}
+	// findMerged follows a new horizon before any view has it.
+	v.store.mutex.RLock()
+	defer v.store.mutex.RUnlock()
+	if expected < v.store.frontier.horizon.End {
+		return nil
 	}
 	return fmt.Errorf("the index does not have block %s at log position %d", hash, expected)
 }
