@@ -149,10 +149,9 @@ func (n *node) checkConfirmation(view *store.View) {
 // checkStart checks I3 and the state in which a node starts.
 func (n *node) checkStart() {
 	// Replay reads each record twice, a record weighs at least 8 entries, and each segment adds a few reads.
-	// The search of a torn tail takes more, up to the size of that tail.
 	p := n.process
 	segments, _ := n.disk.List(logDirectory) // Open has created it.
-	if limit := n.storeOptions.MemtableEntries + 8*len(segments) + 64; p.faults.logReadCount > limit && !n.observed.isDamaged && !n.mayHaveTornTail {
+	if limit := n.storeOptions.MemtableEntries + 8*len(segments) + 64; p.faults.logReadCount > limit && !n.observed.isDamaged {
 		n.world.failf("I3: %s read its log %d times to start, limit %d", n.name, p.faults.logReadCount, limit)
 	}
 	if n.acceptSalvage(); n.observed.wasReady && !n.isReady() {

@@ -249,7 +249,7 @@ func (s *scenario) replaceDisk(n *node, disk *vfs.MemFS) bool {
 	default:
 		s.counts[countRelayDiskLoss]++
 	}
-	n.disk, n.isCopy, n.mayHaveTornTail, s.hasLostDisk = disk, false, true, true
+	n.disk, n.isCopy, s.hasLostDisk = disk, false, true
 	n.observed = observation{visible: &bitset.BitSet{}, pruned: &bitset.BitSet{}, everVisible: n.observed.everVisible, isCatchingUp: true}
 	return true
 }

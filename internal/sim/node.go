@@ -44,8 +44,6 @@ type node struct {
 	clockOffset                  time.Duration
 	pausedUntil                  time.Duration
 	withheld                     []block.Hash
-	// mayHaveTornTail holds from a power loss until the next commit.
-	mayHaveTornTail bool
 	// isCopy says that the disk is a restored copy, which the next start detects.
 	isCopy bool
 	// startCrashCountdown, if set, makes the next process crash while it starts or soon after.
@@ -209,7 +207,7 @@ func (p *process) execute(action func()) {
 	}
 	if view := p.store.View(); view != p.view && !p.isSwitchUnsaved() {
 		w.countChanges(p.view, view)
-		p.view, n.mayHaveTornTail = view, n.mayHaveTornTail && p.view == nil
+		p.view = view
 		p.scheduleTick(0)
 		p.faults.isChecking = true
 		w.onView(n)
@@ -295,7 +293,6 @@ func (p *process) crash(kind crashKind) {
 		n.world.failf("copy the disk of %s: %w", n.name, err)
 	}
 	n.disk, p.hasCrashed, p.faults.crashKind = image, true, kind
-	n.mayHaveTornTail = n.mayHaveTornTail || kind == crashPowerLoss
 }
 
 // crashNow crashes the running process between two of its actions.
