@@ -1,0 +1,95 @@
+# Auditing the promises
+
+## Problem
+
+The tests of a component share its author's assumptions. This audit starts from the documents instead: it lists what they
+promise, records what clients see while nodes fail under peak load, and [checks that record](checker.md).
+[Guarantees](../docs/guarantees.md#measured) has the current figures.
+
+## Promises that the record checks
+
+| Promise | Stated in | Check, or scenario |
+|---|---|---|
+| An acknowledged write survives a kill and a power loss | Guarantees | Read back after each restart; final scans; block count. `power-loss` |
+| It reaches every replica; a concurrent edit ends as the value or a conflict | Guarantees, Concepts | Final scans and live versions, against the checker's own merge |
+| State is a gap-free history; a batch is atomic; a scan is one view | Guarantees, API | Each read against the dependencies of all that the node has shown |
+| A write never loses to a version that it saw | Concepts | Each write's version against the node's minimum state |
+| Reads never go backwards, also on an empty, restored or rolled-back disk | Guarantees | Each read against the earlier ones. `audit`, `audit-rollback` |
+| A normal restart serves without peers | Concepts | A ready disk never starts to recover |
+| No refetch or remerge; a snapshot download resumes | Guarantees | Counters against the store's growth; downloaded bytes never shrink |
+| Convergence within 60 s; equal heads mean equal state | Guarantees, Concepts | Heads, and digests of the final scans |
+| A gap delays only its descendants, and costs no traffic | Architecture | `deep-gap-error`, `deep-gap-hang` |
+| Memory does not grow with depth; start-up scans no history | Architecture | `long-branch`, `long-branch-staged`, under a real cap |
+| Overlapping heads start one walk; the scrub delays nothing | Architecture | `overlapping-heads` |
+| Short connections make progress | Architecture | `quick/large-block`, `snapshot-download` |
+| A watch misses no change, never goes back, and resumes by cursor | API | Each watcher's mirror; a cause for each 410 |
+| A 4xx or `not_ready` response wrote nothing; a 504 of `?wait=relay` did write | API | Such writes count as refused, and as acknowledged |
+| `If-Match` is atomic on one replica | API | Racing pairs of writes |
+| `?after=` shows that write, also behind a horizon | API | Reads on other nodes |
+| `?wait=relay` and `unreplicated_blocks` = 0 mean a second copy | API, Concepts | The disk is destroyed right after either |
+| Damage gives `damaged` and never a wrong value, and is repaired | Operations | `audit-damage`; `verify` on every node at the end |
+| Tablets sync without a relay, and fail over between relays | Membership | `audit-no-relay`; failover times in each report |
+
+## Promises that other tests check
+
+| Promise | Tests |
+|---|---|
+| Size limits; other conditions; an import saves exactly the lines before an error | `TestLimitsAreExact`, `TestConditionsGuardTheWholeBatch`, `TestImportErrorNamesLineAndSavedCount` |
+| A failed scan never looks complete; overload waits and does not fail | `TestFailedScanNeverLooksComplete`, `TestLargeValuesQueueForTheBudgets` |
+| A full disk fails only writes, and the node resumes | `TestFullDiskFailsWritesOnly` |
+| A backup under writes is consistent, and seeds another device | `TestBackupUnderWritesSeedsAnotherDevice` |
+| Wrong clocks do no harm; a tablet prunes only what two relays hold | `TestSeeds` |
+| Only enrolled, unrevoked devices connect; revocations spread; certificates renew | `TestVerifyPeerRejectsInvalidChains`, `TestRevocationAppliesToResumedSessions`, `TestRevocationSpreadsAndPersists`, `TestRelayRenewsCertificate` |
+| The API needs its token; files are private | `TestEveryEndpointRequiresTheToken`, `TestDataDirectoryIsPrivate`, `TestSecretsHaveMode0600` |
+| A bad message costs only its connection | `TestBadMessageCostsOnlyItsConnection`, `FuzzSession` |
+| Later releases read earlier files, and earlier ones refuse later files unchanged | `TestFixtures`, `TestTranscripts`, `TestNewerFormatIsRefusedUnchanged` |
+| Nodes find each other from one seed, and tablets spread over relays | `TestRelaysFormMeshFromChainOfSeeds`, `TestTabletsSpreadOverRelays`, `TestMDNS` |
+| The README's commands run; the documented tests exist | `TestReadmeCommands`, `TestDocumentedTestsAndScenariosExist` |
+
+Not checked: power loss on any system but Linux, a torn 4 KiB sector on a real disk, and more than 1,000 real processes.
+
+## Findings
+
+| Finding | Outcome |
+|---|---|
+| A scan failed across a prune or a switch to a snapshot | Fixed in 2fa697c |
+| A restored tablet became ready from a relay that was itself recovering | Fixed in 1825ea7 |
+| The check for a rollback ended too early at 300 ms round trip | Fixed in 0f8c3c5. A restart now waits up to 5 s for a peer that has answered and then stalls. |
+| A relay that was cut off served snapshots that no other relay could confirm | Fixed in c1e5abe. A fleet's only relay still does. |
+| The harness ignored some errors | Fixed in 0834e89 |
+| A pruned tablet with a damaged index answered `internal`, "history is pruned", 364 times in one run | Fixed in c76eb94: it answers `damaged` and names the remedy |
+| A tablet downloaded a snapshot that was a few blocks longer than its log, wrote meanwhile, and had to discard it | Fixed in 7a9d68f: a new download needs a margin |
+| A wiped peer without a relay became ready from its seeds after 2 s, just before it reached the neighbour that held its last write | Fixed in 6d6dcff: it waits 2.5 s, as a relay does |
+| Among equal peers, the root of the tree received up to 1.52 copies of each block | Reduced in 4a05f41; see below |
+| Under CPU starvation relays lag, since each subscriber that is behind needs the token, and its time slice can end during discovery. With 300 subscribers the lag reached 59 s, and lasted 30 s longer than the starvation. | Open. No promise was violated. |
+| `verify` reported missing index entries while a prune was committed but not yet durable | Fixed in f434da6 |
+| In 2 of 10 runs without a relay, a peer that was wiped as a partition began returned older values. Every holder of the newer ones was on the other side. | Not fixable without refusing to serve during partitions: it is the stated limit of the third promise. Disk losses among equal peers now have a scenario without partitions. |
+| One acknowledged write was lost in `audit-no-relay` | The scenario was wrong: it destroyed both copies within 60 ms. It now replaces disks 4 s apart. |
+
+### Duplicates among equal peers
+
+The first guess was that stalled catch-ups resumed together. A log of each duplicate showed live streams instead: after a stall
+or a partition, one backlog entered the new tree at several nodes, and each pushed it to the root.
+
+| Option | Copies on the worst node, in six runs of `audit-no-relay` |
+|---|---|
+| Push every live pack | 1.12 to 1.42 |
+| A tablet asks before it pushes a pack of 48 blocks or more that did not come from its source. Kept. | 1.03 to 1.10 |
+| The same for packs from the source too | 1.02 to 1.09. Not kept: at a push interval of 200 ms, every ordinary pack would cost a round trip per hop. |
+
+The kept option left the p99 latency of `no-relay-100` within the noise: 639 and 1,711 ms before on two machines, 702 and 1,500 ms after.
+
+## Were tests weakened?
+
+Every commit that removed or changed a line of a test, a scenario, the checker or the simulator was read.
+
+| Change | Verdict |
+|---|---|
+| 65fc815 shrank three store tests and the full-disk test, in a commit about something else | They pass at their earlier sizes too, so the change hid no failure. |
+| 0812495 exempted a start after a power loss from the simulator's limit on log reads | A later commit fixed the cause and left the exemption. It is removed; 600 seeds passed without it. |
+| c43acf8 lets the simulator accept refused reads while a switch to a snapshot is unsaved | Right: an answer would show state that is not durable. |
+| 995fe63 allows duplicates in the simulator for 2 s after a node had a subscriber | It is the stated limit of the fourth promise. Leaves are still held to none. |
+| 7a3ff26 runs 24 seeds by default, down from 30 | CI runs hundreds, those six included. |
+| 9e9528d deleted a test of a lost peer's status | It still passes, and `TestLostPeerKeepsItsLastContact` covers the same. |
+| 91b2b80 scans all keys on one node per machine in the fleets of 1,000, down from 12 | For time. Every node's heads and audit keys are still compared. |
+
