@@ -62,6 +62,9 @@ func (s *Session) handleAnnouncement(now time.Time, a announcement) (isFirst boo
 	if isFirst {
 		s.restoreOffer(now)
 		s.evaluateOffer(now)
+		if s.replica.store.CountDamaged() > 0 {
+			s.replica.requestMaintenance()
+		}
 	}
 	return isFirst
 }
@@ -79,12 +82,12 @@ type unservedOffer struct {
 
 func (s *Session) saveOffer(now time.Time) {
 	r, offer := s.replica, unservedOffer{s.peer.Name, s.offer.pending, s.offer.pendingSince}
-	if s.fetch.isBulk {
+	// A tree neighbour that was cut in a catch-up returns as a standby.
+	isInterrupted := s.fetch.isBulk || s.fetch.phase == phaseCatchingUp && s.fetch.byteCount > 0
+	if isInterrupted {
 		offer.since = now.Add(-crossRoleRepairDelay)
 	}
-	// A source that was cut in a catch-up returns as a standby.
-	isUnserved := s.fetch.relation == RelationStandby && s.fetch.hasOffer || s.fetch.relation != RelationSubscriber && s.fetch.isBulk
-	if isUnserved && !offer.since.IsZero() {
+	if isInterrupted || s.fetch.relation == RelationStandby && s.fetch.hasOffer && !offer.since.IsZero() {
 		r.unservedOffers = append(r.unservedOffers[max(0, len(r.unservedOffers)+1-maxUnservedOffers):], offer)
 	}
 }

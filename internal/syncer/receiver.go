@@ -197,7 +197,10 @@ func (s *Session) handleQuery(now time.Time, m *Message) error {
 	if m.number == uint64(queryClaim) {
 		answer.flag = !s.grantClaim(m.ids, answer.answers)
 	}
-	s.fetch.lastProgress, s.fetch.lastDelivery = now, now
+	// Each fetch from a standby restarts the source, whose first questions must not postpone the next one.
+	if s.fetch.lastProgress = now; now.Sub(s.fetch.startedAt) >= stallTimeout {
+		s.fetch.lastDelivery = now
+	}
 	s.queue(answer)
 	return nil
 }

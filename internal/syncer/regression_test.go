@@ -3,10 +3,15 @@ package syncer
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -103,22 +108,107 @@ func TestFinishedDiscoverySurvivesACut(t *testing.T) {
 	}
 }
 
+// runWithCutsUntil is runUntil with a link that is cut each time sender has sent 50 kB.
+func (n *testNetwork) runWithCutsUntil(receiver, sender *testNode, timeout time.Duration, description string, holds func() bool) {
+	n.t.Helper()
+	var end *testEnd
+	n.runUntil(timeout, description, func() bool {
+		if end == nil || end.isClosed {
+			n.runFor(100 * time.Millisecond)
+			end = n.connect(receiver, sender)
+			end.remainingBytes = 50_000
+		}
+		return holds()
+	})
+}
+
 // The tablet follows the other relay after each cut, and the tree takes rootSettleTime to bring it back.
 func TestCutCatchUpResumesWithoutWaitingForTheTree(t *testing.T) {
 	const blockCount = 20_000
-	network := newTestNetwork(t)
-	current, isolated, tablet := network.addNode("current", true), network.addNode("isolated", true), network.addNode("tablet", false)
-	current.write("history", blockCount)
-	end := network.connect(tablet, current)
-	end.remainingBytes = 50_000
-	network.connect(tablet, isolated)
-	network.runUntil(10*time.Second, "the tablet catches up", func() bool {
-		if end.isClosed {
-			network.runFor(100 * time.Millisecond)
-			end = network.connect(tablet, current)
-			end.remainingBytes = 50_000
+	for _, isUpload := range []bool{false, true} {
+		network := newTestNetwork(t)
+		sender, isolated, receiver := network.addNode("current", true), network.addNode("isolated", true), network.addNode("tablet", false)
+		if network.connect(receiver, isolated); isUpload {
+			network.connect(network.addNode("subscriber", false), sender)
+			sender, receiver = receiver, sender
 		}
-		return tablet.store.View().End > blockCount
+		sender.write("history", blockCount)
+		network.runWithCutsUntil(receiver, sender, 15*time.Second, "the receiver catches up", func() bool { return receiver.store.View().End > blockCount })
+		requireNoDuplicates(t, receiver, blockCount)
+	}
+}
+
+func TestIdleSourceDoesNotPostponeAStandby(t *testing.T) {
+	network := newTestNetwork(t)
+	root := network.addNode("root", true)
+	network.runFor(time.Second)
+	receiver, standby := network.addNode("receiver", true), network.addNode("standby", true)
+	// Each has a block that the other cannot get, so every fetch from the root starts with a question.
+	receiver.write("withheld", 1)
+	receiver.SetFaults(store.ListHashes(receiver.store.View().Heads), false)
+	root.write("unreadable", 1)
+	root.SetFaults(store.ListHashes(root.store.View().Heads), false)
+	network.connect(standby, root)
+	network.runFor(time.Second)
+	network.connect(receiver, root)
+	// The root fetches nothing more, so only the standby can deliver its blocks.
+	root.scheduler.pausedUntil = network.now.Add(time.Hour)
+	for _, s := range root.sessions {
+		s.queue(&Message{kind: kindStop})
+	}
+	network.runFor(time.Second)
+	standby.write("history", 20_000)
+	network.runWithCutsUntil(receiver, standby, 15*time.Second, "the receiver catches up", func() bool { return receiver.hasKey("history/19999") })
+}
+
+// damageLog changes a byte of the newest log file.
+func (n *testNode) damageLog(offset int) {
+	t := n.network.t
+	names, err := n.fs.List("data/log")
+	requireNoError(t, err)
+	name := "data/log/" + slices.Max(names)
+	content, err := fileutil.ReadFile(n.fs, name)
+	requireNoError(t, err)
+	file, err := n.fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
+	requireNoError(t, errors.Join(err, file.Close()))
+}
+
+func TestRepairResumesWithEachConnection(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	content := makeWriteBlock("large")
+	content.Operations[0].Value = make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content.Operations[0].Value) // It cannot fail.
+	relay.ingest([]block.Hash{relay.store.View().Genesis}, content)
+	tablet.ingest([]block.Hash{relay.store.View().Genesis}, content)
+	tablet.damageLog(1 << 19)
+	if _, err := tablet.store.ReadPack(1, store.DepthValues); !errors.Is(err, store.ErrDamaged) {
+		t.Fatalf("ReadPack = %v, expected ErrDamaged", err)
+	}
+	network.runWithCutsUntil(tablet, relay, 15*time.Second, "the block is repaired", func() bool {
+		isDue := network.now.UnixMilli()%1000 == 0
+		select {
+		case <-tablet.MaintenanceRequests():
+			isDue = true
+		default:
+		}
+		for isDue {
+			isDue = tablet.Maintain(t.Context(), network.now)
+		}
+		return tablet.store.CountDamaged() == 0
 	})
-	requireNoDuplicates(t, tablet, blockCount)
+}
+
+func TestDamagedLogEndsASnapshotDownload(t *testing.T) {
+	f := newSnapshotFleet(t, 0)
+	f.tablet.write("own", 2000)
+	f.tablet.damageLog(1000)
+	f.runUntil(10*time.Second, "the blocks arrive without a repair", func() bool {
+		if f.links[0] == nil || f.links[0].isClosed {
+			f.links[0] = f.connect(f.tablet, f.relays[0])
+		}
+		return f.tablet.hasKey("key/23999")
+	})
 }

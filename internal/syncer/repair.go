@@ -155,7 +155,9 @@ func (r *Replica) requestRepair(now time.Time, damagedPackCount int) {
 	for _, s := range r.sessions {
 		s.repair.hasRefused = false
 	}
-	c.retryAt = now.Add(repairRetryDelay)
+	if isRefused || !hasData {
+		c.retryAt = now.Add(repairRetryDelay)
+	}
 }
 
 func (s *Session) handleRepairMessage(m *Message) error {

@@ -26,7 +26,8 @@ func (s *Session) withDownload(now time.Time, advance func() (func(), error), st
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	apply, err := advance()
-	if err != nil && !errors.Is(err, codec.ErrMalformed) {
+	// A malformed message costs only its connection. A damaged local record is malformed too.
+	if err != nil && (!errors.Is(err, codec.ErrMalformed) || errors.Is(err, store.ErrDamaged)) {
 		r.abandonDownload(now, err)
 	}
 	r.mutex.Lock()
