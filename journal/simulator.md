@@ -1,0 +1,69 @@
+# A deterministic simulator
+
+## Problem
+
+A model of the sync protocol had sent no block twice in 10,500 fetches, but it had no concurrency, disk or scheduler. Real
+processes reach a given interleaving of a cut, a crash and a prune rarely, and never twice.
+
+## Options
+
+Only the last was built.
+
+| Option | Outcome |
+|---|---|
+| A model of the protocol | It cannot find the bugs below that lie in file handling, message sizes or timers. |
+| The real goroutines under a fake clock | The Go scheduler is not seeded, so a failure would not replay. |
+| The real store and syncer, stepped by one goroutine | Chosen. The syncer takes the time as an argument and does no network I/O, and the store has a manual mode. |
+
+Replay needed two more steps. Pebble's `CrashClone` draws in map order, so the simulator chooses the surviving sectors itself.
+Pebble also reads and removes files from its own goroutines, so those operations are not fault points.
+
+Each seed enables a random subset of the faults, since a fault that is always on hides the states that the others reach.
+
+## Bugs that it found
+
+| Symptom | Cause |
+|---|---|
+| A tablet got its own writes back | It had changed relay, and the new one had them by another path. |
+| The index did not open after a power loss | Pebble's marker was durable without its manifest. |
+| A joining node waited for ever | Its target was heads that the peer had since lost with its disk. |
+| No progress on 50 kB connections, four times | A pack's header, a snapshot's heads, or the discovery of thousands of heads filled the connection. Last, a discovery that just fitted was not saved, because it had finished. |
+| A standby's branch never arrived | Its offer had to age for longer than any connection lasted. |
+| Blocks were dropped and fetched again | A stream outlived the horizon under which it began. |
+| Endless traffic, twice | A pruned tablet served a peer behind its horizon. A tablet repeated its question about a horizon every second. |
+| A write stayed unreplicated, twice | It was behind the peer's horizon, or its confirmation was cut off and equal peers start no fetch. |
+| A salvaged tablet lacked values | The cut tail had superseded them, and the pruned log could not supply them again. |
+| Blocks of offline devices vanished | The tablet that carried them salvaged its log and took a snapshot, which kept only its own blocks. |
+| A standby's transfer advanced once in 4 s | The questions of the idle source counted as progress of the tree. |
+
+## Passing seeds hide bugs too
+
+With a limit of 60 s and histories this small, a slow path passes. Reading the traces of the slowest seeds found four more:
+
+| Convergence | Cause | After the fix |
+|---|---|---|
+| 58 s | A tablet between two separated relays waited 4 s for the tree after each cut. | 20,000 blocks in 2 s, from 71 s |
+| 42 s | A damaged local record looked like a malformed snapshot message, so the connection closed before each repair. | 3 s |
+| 38 s | A repair resumed only at the next second of maintenance. | 2 s |
+| 14 s | The sweep of staged packs was quadratic in the number of gaps. | See [staging](staging.md). |
+
+Three other slow seeds, at 23 to 30 s, had a silently dropped standby connection, which takes 25 s to notice.
+
+## Checks that could not fail
+
+The first readiness check passed a replaced disk that had met no peer at all, or only a joining one. I8 was checked only through
+convergence, which a later write or fault could rescue. A direct check of I8 found the unsaved discovery above in its first 1,000 seeds.
+It allows three connections in a row without durable progress, since a long discovery advances in memory.
+
+Each check now has a deliberate defect that must fail it. Two guesses were wrong. Repeating the gap probe every second stays
+under the idle limit of 500 B/s, so that check sees only loops of whole fetches. And a write that trusts a wrong clock never reaches
+the model's check of block times, because the block's own validation refuses it.
+
+A list of regression seeds was kept at first, and removed. Any new fault or message changes what every seed does, so they
+no longer met their bugs. Scripted tests in `syncer` and `store` keep most of those cases.
+
+## Ten times the fleet
+
+40,000 stores do not fit in one process: 4,060 take 19 GB. A first attempt at 600 relays was stopped after 9 minutes, and the
+overlay remembers only 256 relay addresses anyway. A second, with 6 relays and 400 tablets at 2,500 writes/s, gave each relay
+33 times its real uploads. The model that is kept has 200 relays, few writers, and one relay with its full 200 tablets.
