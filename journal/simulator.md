@@ -34,6 +34,7 @@ Each seed enables a random subset of the faults, since a fault that is always on
 | A write stayed unreplicated, twice | It was behind the peer's horizon, or its confirmation was cut off and equal peers start no fetch. |
 | A salvaged tablet lacked values | The cut tail had superseded them, and the pruned log could not supply them again. |
 | Blocks of offline devices vanished | The tablet that carried them salvaged its log and took a snapshot, which kept only its own blocks. |
+| A tablet got back blocks that it had passed on | The relay had staged them above a gap, and forgot their sender. |
 | A standby's transfer advanced once in 4 s | The questions of the idle source counted as progress of the tree. |
 
 ## Passing seeds hide bugs too

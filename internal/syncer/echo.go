@@ -21,7 +21,8 @@ func (r *Replica) recordMerge(merged *store.LogPack, source any) {
 		for _, s := range r.sessions {
 			// A subscriber ends its stream itself before it fetches from a standby. So it lacks what
 			// comes from the source, and a relay's tablet also lacks what comes from anywhere else.
-			isLacking := s.fetch.relation == RelationSubscriber && (from != nil && from == r.parent || r.scheduler.isUpload(&s.fetch))
+			mayBeSender := from == nil && s.gaps.hasStaged
+			isLacking := s.fetch.relation == RelationSubscriber && !mayBeSender && (from != nil && from == r.parent || r.scheduler.isUpload(&s.fetch))
 			// A relay passes on what a tree edge brings. One restart would cause the next, up to the root and down again.
 			isTreeTraffic := r.config.IsRelay && from != nil && from.fetch.relation != RelationStandby
 			if s != from && !isLacking && !isTreeTraffic {

@@ -24,6 +24,8 @@ type gapState struct {
 	reported []block.ID
 	// probed is the list that the peer is checking, and readable is its reply.
 	probed, readable []block.ID
+	// hasStaged says that blocks from the peer were staged. When they merge, their sender is no longer known.
+	hasStaged bool
 
 	// watched is the list that this node checks for the peer, next at nextCheck.
 	watched   []block.ID

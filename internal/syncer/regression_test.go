@@ -212,3 +212,18 @@ func TestDamagedLogEndsASnapshotDownload(t *testing.T) {
 		return f.tablet.hasKey("key/23999")
 	})
 }
+
+func TestStagedUploadDoesNotReturnToItsTablet(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	network.connect(tablet, relay)
+	network.runFor(time.Second)
+	tablet.write("gap", 1)
+	tablet.SetFaults(store.ListHashes(tablet.store.View().Heads), false)
+	tablet.write("above", 100)
+	network.runUntil(time.Second, "the relay stages the blocks", func() bool { return relay.store.View().StagedCount == 100 })
+	tablet.SetFaults(nil, false)
+	network.runUntil(5*time.Second, "the relay merges them", func() bool { return relay.hasKey("above/99") })
+	network.runFor(time.Second)
+	requireNoDuplicates(t, tablet, 0)
+}
