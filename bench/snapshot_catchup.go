@@ -111,6 +111,7 @@ func (d *dataset) measureEmptyTablet(ctx context.Context, l link, label string) 
 
 func newSnapshotAwayCommand() *cobra.Command {
 	var rates []int64
+	var count int
 	command := newLongHistoryCommand("away", "Catch tablets up after absences, against the link's minimum", func(ctx context.Context, h *longHistory) (err error) {
 		source, err := h.startRelay(ctx, "relay", h.build.env.sourceCPUs)
 		if err != nil {
@@ -119,19 +120,20 @@ func newSnapshotAwayCommand() *cobra.Command {
 		defer func() { err = errors.Join(err, source.stop()) }()
 		fmt.Fprintln(h.build.env.output, "| Mbit/s | Away at peak rate | Writes missed | Keys changed | Method | MB | Floor, MB | Time, s | Minimum, s | Peak RSS, MiB |\n|---|---|---|---|---|---|---|---|---|---|")
 		for _, rate := range rates {
-			if err := h.measureAbsences(ctx, source, rate); err != nil {
+			if err := h.measureAbsences(ctx, source, rate, h.absences[1:min(1+max(count, 0), len(h.absences))]); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
 	command.Flags().Int64SliceVar(&rates, "mbit", []int64{20, 5}, "rates of the link, which has an 80 ms round trip")
+	command.Flags().IntVar(&count, "absences", 5, "number of absences to run, the shortest first")
 	return command
 }
 
 // measureAbsences runs the tablets at once, each on two cores and a link of its own.
-func (h *longHistory) measureAbsences(ctx context.Context, source *relay, megabits int64) error {
-	env, absences, l := h.build.env, h.absences[1:], link{settings: wanSettings}
+func (h *longHistory) measureAbsences(ctx context.Context, source *relay, megabits int64, absences []absence) error {
+	env, l := h.build.env, link{settings: wanSettings}
 	if l.settings.BitsPerSecond = megabits * 1e6; megabits < 1 {
 		return fmt.Errorf("--mbit is %d, expected at least 1", megabits)
 	}
@@ -150,11 +152,12 @@ func (h *longHistory) measureAbsences(ctx context.Context, source *relay, megabi
 		return err
 	}
 	for index, away := range absences {
-		if index >= len(absences)-2 {
+		isEmpty := away.MissedCount == h.spec.WriteCount
+		if away.MissedCount >= h.spec.WriteCount-h.spec.KeyCount {
 			away.MissedCount += h.spec.OmittedCount
 		}
 		result, duration := &results[index], (time.Duration(away.MissedCount) * time.Second / peakWritesPerSecond).Round(time.Second).String()
-		if index == len(absences)-1 {
+		if isEmpty {
 			duration = "empty"
 		}
 		fmt.Fprintf(env.output, "| %d | %s | %d | %d | %s | %.1f | %.1f | %.1f | %.1f | %d |\n", megabits, duration, away.MissedCount, away.ChangedKeyCount,

@@ -4,7 +4,7 @@ import "iter"
 
 // GenerateOverwrites yields writeCount writes that first create the keys 0 to
 // keyCount-1, and then overwrite Zipf-chosen keys, so that the state stops growing.
-// The first omittedCount choices that repeat a key are skipped, so the same keys
+// The first omittedCount choices that repeat a key are skipped, so as many keys
 // change as in a sequence that is omittedCount writes longer.
 func GenerateOverwrites(seed uint64, writeCount, keyCount, omittedCount int) iter.Seq[Write] {
 	return func(yield func(Write) bool) {
