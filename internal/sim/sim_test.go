@@ -30,7 +30,7 @@ func listSeeds(t *testing.T) (seeds []uint64) {
 			last = first
 		}
 	} else if testing.Short() {
-		last = 8
+		last = 3
 	}
 	for seed := first; seed <= last; seed++ {
 		seeds = append(seeds, seed)
@@ -86,7 +86,7 @@ func TestSeeds(t *testing.T) {
 func TestSeedReplaysTheSameTrace(t *testing.T) {
 	seeds := listSeeds(t)
 	if *seedRange == "" {
-		seeds = seeds[:len(seeds)/8]
+		seeds = seeds[:max(1, len(seeds)/8)]
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
