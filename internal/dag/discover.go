@@ -78,11 +78,12 @@ func (p *Plan) ask(undecided []uint64, windowEnd uint64) (Step, error) {
 	}
 	var ids []block.ID
 	p.asked = p.asked[:0]
-	for _, position := range sample {
+	hashes := hashReader{log: p.log}
+	for i, position := range sample {
 		if position < p.cursor || p.stored.Contains(position) || p.isLacking(position) {
 			continue
 		}
-		hash, err := p.log.ReadHash(position)
+		hash, err := hashes.read(sample[i:])
 		if errors.Is(err, store.ErrDamaged) {
 			continue
 		}
@@ -92,6 +93,29 @@ func (p *Plan) ask(undecided []uint64, windowEnd uint64) (Step, error) {
 		ids, p.asked = append(ids, hash.ID()), append(p.asked, position)
 	}
 	return Step{Ask: ids}, nil
+}
+
+// hashReader reads the hashes of ascending positions. Log.ReadHash alone would decode a joined pack for each of them.
+type hashReader struct {
+	log     Log
+	current *store.LogPack
+}
+
+// read returns the hash of sample[0].
+func (r *hashReader) read(sample []uint64) (block.Hash, error) {
+	// The hashes of recent packs are in memory, so only a dense sample is worth reading the pack.
+	const minSamplesPerPack = 8
+	position := sample[0]
+	if r.current == nil || !r.current.Range().Contains(position) {
+		positions, err := r.log.FindPackRange(position)
+		if err != nil || len(sample) < minSamplesPerPack || !positions.Contains(sample[minSamplesPerPack-1]) {
+			return r.log.ReadHash(position)
+		}
+		if r.current, err = r.log.ReadPack(position, store.DepthLinks); err != nil {
+			return r.log.ReadHash(position)
+		}
+	}
+	return r.current.Hashes()[position-r.current.First], nil
 }
 
 // sampleAhead spreads count positions between first and the next block known to be absent.

@@ -22,7 +22,8 @@ const (
 	overloadFactor = 1.2
 	overloadMargin = 2
 	// relayWarmUpDuration lets a relay that has returned catch up before tablets are shed to it.
-	relayWarmUpDuration = 10 * time.Second
+	relayWarmUpDuration  = 10 * time.Second
+	tabletWarmUpDuration = 5 * time.Second
 	// A relay counts an asked tablet as gone for moveDuration, and asks it again
 	// after rebalanceInterval. The tablet seeks a replacement until then.
 	moveDuration      = 3 * time.Second
@@ -63,7 +64,10 @@ func (o *Overlay) chooseSource(relays []*Link, now time.Time) {
 	switch {
 	case len(relays) == 0:
 		o.planner.source = nil
-	case !slices.Contains(relays, source), source.isLeaving(now) && !relays[0].isLeaving(now):
+	case !slices.Contains(relays, source):
+		// Sync has already started on the oldest link.
+		o.planner.source = slices.MinFunc(relays, func(a, b *Link) int { return cmp.Compare(a.sequence, b.sequence) })
+	case source.isLeaving(now) && !relays[0].isLeaving(now):
 		o.planner.source = relays[0]
 	}
 }
@@ -206,8 +210,8 @@ func (o *Overlay) shedExcess(tablets []*Link, mean float64, now time.Time) {
 	}
 	excessCount := len(tablets) - int(mean) - 1
 	tablets = slices.DeleteFunc(tablets, func(link *Link) bool {
-		// A new link is spared until its tablet has said whether it follows.
-		return link.hello.static || link.Outbound() || link.isLeaving(now) || now.Sub(link.startTime) < workingDuration
+		// A new link is spared until its tablet has uploaded its writes, and the loads of a storm are known.
+		return link.hello.static || link.Outbound() || link.isLeaving(now) || now.Sub(link.startTime) < tabletWarmUpDuration
 	})
 	slices.SortFunc(tablets, func(a, b *Link) int { return cmp.Compare(b.getRoundTrip(), a.getRoundTrip()) })
 	for _, link := range tablets[:min(excessCount, len(tablets))] {

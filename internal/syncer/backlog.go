@@ -60,8 +60,13 @@ func (b *backlogPacks) take(p *packer, sizeLimit int, isFollowing bool) *pack.Pa
 		return nil
 	}
 	// A large stored pack is cheaper still: it is sent as it is.
-	if stored, err := p.source.store.FindPackRange(first); err != nil || stored.Len() >= backlogAlignment/2 {
+	stored, err := p.source.store.FindPackRange(first)
+	isLarge := stored.Len() >= backlogAlignment
+	if err != nil || isLarge && stored.First == first && stored.End <= p.pending[0].End {
 		return nil
+	}
+	if isLarge {
+		boundary = min(boundary, stored.End)
 	}
 	b.mutex.Lock()
 	positions := store.Range{First: first, End: boundary}

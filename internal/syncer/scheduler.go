@@ -44,6 +44,9 @@ const (
 	failureDelay       = 2 * time.Second
 	// maxDuplicates stops a fetch that overlaps with another, so that it starts again from the current tips.
 	maxDuplicates = 256
+	// maxRelayDuplicates applies to a live stream between relays. A tablet that changes its
+	// source uploads to both, and in a storm a restart costs far more than those blocks.
+	maxRelayDuplicates = 4096
 )
 
 type fetchPhase uint8
@@ -61,8 +64,8 @@ type fetchState struct {
 	owner *Session
 
 	// The replica sets these inputs.
-	relation   Relation
-	isEligible bool
+	relation                    Relation
+	isEligible, isBetweenRelays bool
 	// sharesRoot says that the peer is in the same tree.
 	sharesRoot bool
 	// cellularHopCount bounds the tablet links on the tree's path to the peer.
@@ -199,7 +202,11 @@ func (f *fetchState) recordProgress(now time.Time, byteCount uint64, blockCount,
 
 // isOverlapping reports whether the stream has more duplicates than a relay's tolerated echo explains.
 func (f *fetchState) isOverlapping() bool {
-	return f.duplicateCount >= maxDuplicates+f.blockCount/(echoRatio-1)
+	limit := maxDuplicates
+	if f.isBetweenRelays && f.phase == phaseFollowing {
+		limit = maxRelayDuplicates
+	}
+	return f.duplicateCount >= limit+f.blockCount/(echoRatio-1)
 }
 
 func (f *fetchState) isStalled(now time.Time) bool {
@@ -310,7 +317,8 @@ func (s *scheduler) checkRunning(now time.Time, peer *fetchState) {
 	switch peer.phase {
 	case phaseFollowing:
 		// An offer that outlives a quiet stream was left out of it.
-		isIncomplete := peer.fillsGap || peer.hasOffer && now.Sub(peer.offerSince) > repairDelay && peer.isStalled(now)
+		isQuiet := peer.isStalled(now) && (!peer.isBetweenRelays || now.Sub(peer.lastProgress) > treeProgressTimeout)
+		isIncomplete := peer.fillsGap || peer.hasOffer && now.Sub(peer.offerSince) > repairDelay && isQuiet
 		if peer.relation == RelationStandby || isIncomplete || peer.isOutdated || s.isSuspended || peer.isOverlapping() {
 			s.stop(now, peer)
 		}

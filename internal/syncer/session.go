@@ -83,7 +83,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	}
 	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
 	r.scheduler.add(&s.fetch)
-	s.fetch.owner, s.keepalive.lastSent = s, now
+	s.fetch.owner, s.fetch.isBetweenRelays, s.keepalive.lastSent = s, peer.IsRelay && r.config.IsRelay, now
 	s.send.flow.window = initialWindowBytes
 	if r.lastWindow.peerName == peer.Name {
 		s.send.flow.window = r.lastWindow.size

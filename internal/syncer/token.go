@@ -172,6 +172,9 @@ func (s *scheduler) considerPreemption(now time.Time) {
 		find = s.findByPriority
 	}
 	s.successor = find(now, func(peer *fetchState) bool {
+		if s.isUpload(peer) && holder.isBetweenRelays && elapsed < maxTimeSlice {
+			return false // A tablet's own writes need no token.
+		}
 		if peer.relation == RelationSubscriber && peer.needsToken && !peer.hasOffer {
 			return true
 		}
@@ -189,7 +192,7 @@ func (s *scheduler) considerPreemption(now time.Time) {
 		const minSpeedup = 1.5
 		// A trial costs both relays a plan. In a reconnect storm all tablets would start one together.
 		const maxTrialRate = 64 << 10
-		isSlow := holder.computeRate(now) < maxTrialRate
+		isSlow := elapsed >= maxTimeSlice && holder.computeRate(now) < maxTrialRate
 		isTrialDue := elapsed >= max(s.trialDelay, firstTrialDelay)
 		s.successor = s.findCandidate(now, func(peer *fetchState) bool {
 			isCellularDetour := s.isUpload(peer) && !s.isUpload(holder)

@@ -227,14 +227,14 @@ func (r *Replica) compareSources(a, b *Session) int {
 		cmp.Compare(a.tree.route.path[0], b.tree.route.path[0]),
 		preferIf(func(s *Session) bool { return s.peer.IsRelay }),
 		byCost,
-		preferIf(func(s *Session) bool { return s.peer.Name == r.preferredSource && (s == r.parent || !s.isFarBehind()) }),
+		preferIf(func(s *Session) bool { return s.peer.Name == r.preferredSource && (s == r.parent || r.mayMoveTo(s)) }),
 		preferIf(func(s *Session) bool { return s == r.parent }),
 	)
 }
 
-// isFarBehind reports whether the peer is still catching up, as a relay is after an outage.
-func (s *Session) isFarBehind() bool {
-	return s.offer.latest.end+maxSourceLagBlocks < s.replica.store.View().End
+// mayMoveTo postpones a voluntary change of source while this node or the new source is catching up.
+func (r *Replica) mayMoveTo(s *Session) bool {
+	return (r.parent == nil || !r.parent.fetch.isBulk) && s.offer.latest.end+maxSourceLagBlocks >= r.store.View().End
 }
 
 func (r *Replica) logSource() {
