@@ -111,7 +111,8 @@ func (s *Store) makeView(generation uint64) *View {
 
 // prepareLog freezes a full memtable and opens a segment if none is open.
 func (s *Store) prepareLog() error {
-	if s.active.isFull(s.options.MemtableEntries) && !s.mayOverfill() {
+	isDue := s.active.isFull(s.options.MemtableEntries) || s.active.isDueEarly(s.options.MemtableEntries, s.background.jitter)
+	if isDue && !s.mayOverfill() {
 		// Waiting for the previous checkpoint is the back pressure that bounds memory.
 		if err := s.checkpointFrozen(); err != nil {
 			return err

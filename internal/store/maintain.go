@@ -23,8 +23,8 @@ type background struct {
 	syncRequests, maintenanceRequests, valueRequests chan struct{}
 	cancel                                           context.CancelFunc
 	group                                            sync.WaitGroup
-	// valueCopyJitterBytes keeps replicas, which merge the same writes, from copying values at the same moment.
-	valueCopyJitterBytes int
+	// jitter, in [0, 1), keeps replicas, which merge the same writes, from checkpointing or copying values at the same moment.
+	jitter float64
 }
 
 func (b *background) requestSync()        { signal(b.syncRequests) }
@@ -70,7 +70,7 @@ func (s *Store) maintainLog() (swept bool, err error) {
 func (s *Store) startBackground() {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.background.cancel = cancel
-	s.background.valueCopyJitterBytes = rand.N(s.options.ValueRunBytes/8 + 1) //nolint:gosec // It is only jitter.
+	s.background.jitter = rand.Float64() //nolint:gosec // It is only jitter.
 	s.background.syncRequests, s.background.maintenanceRequests = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.background.valueRequests = make(chan struct{}, 1)
 	s.background.requestMaintenance()

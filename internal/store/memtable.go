@@ -51,6 +51,12 @@ func (m *memtable) freeze(f *frontier, nextSegment uint64) {
 
 func (m *memtable) isFull(maxEntries int) bool { return m.getUsage(maxEntries) >= 1 }
 
+// isDueEarly ends a memtable of live traffic up to half early, by jitter in [0, 1). That of a catch-up has few records.
+func (m *memtable) isDueEarly(maxEntries int, jitter float64) bool {
+	const minLiveRecordCount = 512
+	return jitter > 0 && m.recordCount >= minLiveRecordCount && m.getUsage(maxEntries) >= 1-jitter/2
+}
+
 // getUsage returns the fraction of its tightest limit that m has reached.
 func (m *memtable) getUsage(maxEntries int) float64 {
 	entryCount := len(m.hashes) + len(m.state.entries) + 2*len(m.mutations) + entriesPerRecord*m.recordCount

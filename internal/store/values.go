@@ -104,7 +104,7 @@ func (s *Store) loadValueEnd() error {
 
 // isValueCopyDue leaves at most a third of a run uncopied, which the pack cache can hold.
 func (s *Store) isValueCopyDue() bool {
-	return s.values.end.Load() < s.View().End && s.values.pendingBytes.Load() >= int64(s.options.ValueRunBytes/3-s.background.valueCopyJitterBytes)
+	return s.values.end.Load() < s.View().End && s.values.pendingBytes.Load() >= int64(float64(s.options.ValueRunBytes/3)*(1-s.background.jitter/3))
 }
 
 // copyValues copies one run of values.
