@@ -95,6 +95,28 @@ func (p *Plan) ask(undecided []uint64, windowEnd uint64) (Step, error) {
 	return Step{Ask: ids}, nil
 }
 
+// SuggestFork names the block at which the peer probably stopped having this log, such as the
+// first write made offline. If that is right, one round settles a log of any length.
+func (p *Plan) SuggestFork(position uint64) { p.fork = position }
+
+// takeFork returns the undecided ones of the suggested block and its parents, once.
+func (p *Plan) takeFork() []uint64 {
+	fork := p.fork
+	if p.fork = 0; fork == 0 || p.isSettled(fork) {
+		return nil
+	}
+	source, err := p.log.ReadPack(fork, store.DepthLinks)
+	if err != nil {
+		return nil // classify handles it.
+	}
+	sample := []uint64{fork}
+	for _, parent := range source.Parents(int(fork - source.First)) {
+		sample = append(sample, source.GetPosition(parent))
+	}
+	slices.Sort(sample)
+	return slices.DeleteFunc(sample, func(position uint64) bool { return p.isSettled(position) || p.isLacking(position) })
+}
+
 // hashReader reads the hashes of ascending positions. Log.ReadHash alone would decode a joined pack for each of them.
 type hashReader struct {
 	log     Log

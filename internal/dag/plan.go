@@ -71,6 +71,8 @@ type Plan struct {
 	confirmed  *roaring64.Bitmap
 	asked      []uint64
 	roundCount int
+	// fork is the argument of SuggestFork until it has been asked about, or 0.
+	fork uint64
 }
 
 // NewPlan starts a plan for the current view of log.
@@ -172,6 +174,9 @@ func (p *Plan) Next() (Step, error) {
 	if p.exact {
 		p.cursor = window.End
 		return Step{Send: listRanges(window, func(position uint64) bool { return !p.stored.Contains(position) })}, nil
+	}
+	if fork := p.takeFork(); len(fork) > 0 {
+		return p.ask(fork, window.End)
 	}
 	undecided, err := p.classify(window)
 	if err != nil {

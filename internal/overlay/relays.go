@@ -116,13 +116,14 @@ func (o *Overlay) dialRelays(linkCount, missingCount int, now time.Time) {
 	}
 }
 
-// countPendingDials counts recent dials, not yet confirmed, of matching addresses that were not failing.
+// countPendingDials counts recent dials, not yet confirmed, of matching addresses that have answered or were not failing.
 func (o *Overlay) countPendingDials(now time.Time, match func(*addressEntry) bool) int {
 	count := 0
 	for _, entry := range o.book.entries {
 		link := o.links[entry.name]
 		pending := entry.dialing || entry.connected && link != nil && !link.confirmed
-		if pending && match(entry) && entry.failureCount == 0 && !entry.hasTimedOut && !o.planner.isDue(entry.dialTime.Add(slowDialDuration), now) {
+		isPromising := entry.connected || entry.failureCount == 0 && !entry.hasTimedOut
+		if pending && match(entry) && isPromising && !o.planner.isDue(entry.dialTime.Add(slowDialDuration), now) {
 			count++
 		}
 	}

@@ -119,3 +119,21 @@ func TestQuietReplicaDoesNotSleepPastAPush(t *testing.T) {
 		}
 	}
 }
+
+func TestOfflineWritesGoUpAfterOneQuery(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.write("history", 30_000)
+	end := network.connect(tablet, relay)
+	network.runUntil(5*time.Second, "the tablet is current", func() bool { return tablet.hasKey("history/29999") })
+	end.close(nil)
+	relay.write("missed", 10)
+	tablet.write("offline", 500)
+	network.step()
+	tabletEnd := network.connect(tablet, relay).peer
+	network.runUntil(5*time.Second, "the writes arrive", func() bool { return relay.hasKey("offline/499") })
+	if count := tabletEnd.sentKinds[kindQuery]; count != 1 {
+		t.Errorf("the tablet sent %d queries, expected 1", count)
+	}
+	requireNoDuplicates(t, relay, 500)
+}

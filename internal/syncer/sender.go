@@ -158,6 +158,9 @@ func (d *sender) advancePlan(now time.Time, state sendState) (err error) {
 			return err
 		}
 		d.session.resumeDiscovery(d.plan)
+		if unreplicated := d.session.replica.store.View().Replication.Unreplicated; len(unreplicated) > 0 {
+			d.plan.SuggestFork(unreplicated[0].First)
+		}
 		d.cursor, d.lastWorking = 0, now
 	}
 	step, err := d.plan.Next()
