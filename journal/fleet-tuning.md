@@ -1,0 +1,92 @@
+# What failed only at 1,000 nodes
+
+## Problem
+
+Every scenario passed with 100 nodes. With 1,000, or with 200 tablets on one relay, four of five did not.
+
+Unless noted, figures are single runs of the committed scenarios on 16 virtual machines of 8 cores, with debug logs. A run
+takes 4 to 13 minutes on 128 cores, so changes were measured in the groups below, not one by one, and not three times each.
+The current figures are in [docs/fleet.md](../docs/fleet.md).
+
+## Relay failures
+
+In the first version, the loss of five relays never healed. Each relay passed its token through some 70 standbys while its
+source waited, which gave every standby a new offer. Tree edges now get the token first, repairs are spaced, a silent standby
+is not chosen as a source, and a returning relay does not become the root.
+
+`relay-failure-1000` after that, and after a second group of changes:
+
+| | Before | After |
+|---|---|---|
+| Failover after a kill, p99 | 2.3 s | 2.0 s |
+| Failover after a pause, p99 | 9.7 s | 6.7 s |
+| Visible on sound links while relays pause and return, p99 | 5.2 s | 2.3 s |
+| Slowest write after the partition healed | 40 s | 23 s |
+
+- **One ping set all timeouts.** They add up to four round trips, and the round trip was the last sample. A ping that met a 4 s stall
+  added 16 s. The estimate now at most doubles per sample, and a long sample is repeated.
+- **A tablet could stop the root.** While a stalled tablet held the root's token, claims from relays were refused, and the
+  fleet received nothing for 6 s. Streams between relays now ignore a tablet's token.
+- **Returning relays got their tablets within two seconds,** while they were still catching up. They now get none for 10 s.
+- **A tablet waited for a silent source twice:** to notice the silence, and again for its stream to drain.
+
+The second run failed with 1.0204 copies on one tablet. A stall held both of its connections, the standby took over, and both
+streams then resumed. Only the overtaken stream was closed at its first duplicate, but it had won the race. Now either is: a unit test
+of that case went from 5,252 duplicates to at most 256.
+
+## A tenfold burst
+
+`relay-burst`: 200 tablets write 2,500 times a second through a relay with 2 cores.
+
+| Variant | Visible in the burst, p99 | Bytes per block | Relay | Result |
+|---|---|---|---|---|
+| A pack per tablet, without its own blocks | minutes | | | failed |
+| Shared packs that return up to 1 in 64 of a tablet's own blocks (4 machines) | 169 s | 393 | | failed |
+| Also a send window that tolerates 600 ms of queueing, and 32 MB of shared packs | 142 s | 296 | 168% of a core, 833 MiB | failed |
+| **Also one upload per second during a burst** | 1.4 s | 143 | 102%, 326 MiB | passed |
+
+The wrong guess was that the relay's sending was the limit. A trace did show the window at its minimum of 48 KiB, below the write
+rate, but correcting that changed little. The cause was the shape of the DAG. Each block went up alone and became a head, and each of
+200 writers linked every head. A lagging tablet links old blocks, which cost the relay an index read, and every other tablet a full hash, so
+each lagging tablet made the others lag. Uploaded as a chain of 12, only one block in 12 becomes a head.
+
+The price is up to a second of latency while the relay's log grows by over 750 blocks a second. Considered and not built: a larger window of recent hashes
+per connection (0.65 MB for each at four times the size), and linking only some heads, which breaks causal order.
+
+## A reconnect storm
+
+`reconnect-storm-1000`: 500 tablets return with 37,500 writes, and lack as many.
+
+| Variant | Own writes on a peer, p50 and p99 | End of writes to convergence |
+|---|---|---|
+| Shared packs for the backlog | 2.5 s, 9.6 s | over 73 s, failed |
+| Also standbys wait for a tree that delivers, relays keep their streams, and no compaction for tombstones | 2.3 s, 8.3 s | 20 s |
+| Also no change of source during a catch-up, and 4,096 tolerated duplicates between relays | 2.4 s, 10.2 s | 12 s |
+
+Under overload every relay is late, so every standby has something that the source lacks. Tablets started 8,518 fetches from
+standbys in 100 s, each with a new discovery, and one relay merged 3,000 blocks in 50 s because its time slices ended during
+discovery. A repair that adds load must back off under load. A standby in the same tree now waits 20 s while the tree makes progress, and a
+fruitless time slice doubles. Making it wait for a stalled or slow source too failed two tests, rightly, and was dropped.
+
+## Replicas do the same work at the same moment
+
+Replicas merge the same writes, so every threshold in bytes or runs is reached everywhere together. On real devices that makes all relays slow at
+once; on shared test machines it saturates every core.
+
+- The copy of values into the index put the p99 of `fleet-100-loopback` at 500 ms (321 ms on a RAM disk). With a random threshold it
+  was 155 ms, on a RAM disk of another machine.
+- A random compaction threshold did not help at first. Logging each compaction's reason showed that the first checkpoint's tombstones
+  triggered one anyway, of 4 CPU seconds. That trigger is now off.
+
+## A tablet's memory
+
+Of 84 MiB, 24 are pages of the executable, 25 live heap, and most of the rest is garbage below the 64 MiB soft limit. One following tablet,
+2 million keys, 600 writes/s for 110 s, single runs:
+
+| `GOGC` | Peak RSS | Share of a core |
+|---|---|---|
+| **100** | 84 MiB | 1.2% |
+| 25 | 68 MiB | 6.6% |
+| 10 | 62 MiB | 2.4% |
+
+The CPU figures also depend on whether a compaction fell into the run. The default stays: a tablet has 256 MB, and CPU time costs battery.
