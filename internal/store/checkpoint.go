@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -77,15 +78,20 @@ func (s *Store) checkpointFrozen() error {
 			return fmt.Errorf("repack the merge log: %w", err)
 		}
 	}
-	run := s.index.NewRun("checkpoint")
+	run, stateRun := s.index.NewRun("checkpoint"), s.index.NewRun("checkpoint-state")
+	// A catch-up waits for checkpoints, so the two large tables use a core each and overlap their fsyncs.
+	var group sync.WaitGroup
+	if group.Go(func() { s.writeState(stateRun, table) }); s.options.Manual {
+		group.Wait() // The order of file operations stays repeatable.
+	}
 	run.Put([]byte(keyCheckpoint), append(codec.AppendUints(nil, table.endSegment, firstObsolete), table.checkpoint...))
 	for _, key := range slices.Sorted(maps.Keys(table.mutations)) {
 		run.Put([]byte(key), table.mutations[key])
 	}
 	writePositions(run, table)
 	writeLocations(run, locations)
-	s.writeState(run, table)
-	if err := run.Commit(); err != nil {
+	group.Wait()
+	if err := run.Commit(stateRun); err != nil {
 		return err
 	}
 	s.mutex.Lock()
