@@ -13,7 +13,9 @@ const (
 	// minRadixSortCount is where the radix sort overtakes the comparison sort.
 	minRadixSortCount = 96
 	// minYieldCount is the length from which a sort lets readers run between its passes. Go preempts only after 10 ms.
-	minYieldCount = 1024
+	minYieldCount = 16 << 10
+	// sortYieldInterval is the number of keys, in smaller sorts, after which it does so too.
+	sortYieldInterval = 4 << 10
 )
 
 // sortElements sorts elements whose indexes ascend. scratch is at least as long.
@@ -94,6 +96,9 @@ func sortSuffixes(elements, scratch []uint64, depth int, getKey func(index uint3
 		}
 		if byte(sortKey) != 0 {
 			sortSuffixes(elements[:count], scratch, depth+elementKeyBytes, getKey)
+		}
+		if len(elements)/sortYieldInterval != (len(elements)-count)/sortYieldInterval {
+			runtime.Gosched()
 		}
 		elements = elements[count:]
 	}
