@@ -129,7 +129,7 @@ type logWriter struct {
 	buffer []byte
 	// paddedEnd follows the zeros that were written ahead of the records.
 	paddedEnd int64
-	// smallRecordBytes counts from the last record above maxPaddedRecordBytes.
+	// smallRecordBytes counts from the last large pack from a peer, since the next one would overwrite the zeros.
 	smallRecordBytes int64
 }
 
@@ -172,14 +172,20 @@ func (w *logWriter) write(c *commit, syncedOffset int64) (location, error) {
 	if cap(record) <= maxRetainedBufferBytes {
 		w.buffer = record
 	}
-	if end := w.offset + int64(len(record)); len(record) > maxPaddedRecordBytes {
+	if w.id.kind == segmentFile && len(record) <= maxPaddedRecordBytes {
+		w.writePadding(int64(len(record)))
+	} else if !c.local {
 		w.smallRecordBytes = 0
-	} else if w.smallRecordBytes += int64(len(record)); w.id.kind == segmentFile && end > w.paddedEnd {
-		w.paddedEnd = w.offset + min(w.smallRecordBytes, paddingBytes)
-		_, _ = w.file.WriteAt(make([]byte, w.paddedEnd-w.offset), w.offset) // Without the zeros, the record extends the file.
 	}
 	_, err := w.file.WriteAt(record, w.offset)
 	return makeLocation(c, w.id, w.offset, headerEnd, len(record)), err
+}
+
+func (w *logWriter) writePadding(recordSize int64) {
+	if w.smallRecordBytes += recordSize; w.offset+recordSize > w.paddedEnd {
+		w.paddedEnd = w.offset + min(w.smallRecordBytes, paddingBytes)
+		_, _ = w.file.WriteAt(make([]byte, w.paddedEnd-w.offset), w.offset) // Without the zeros, the record extends the file.
+	}
 }
 
 func makeLocation(c *commit, file fileID, offset int64, headerEnd, size int) location {
