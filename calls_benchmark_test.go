@@ -5,9 +5,11 @@ import (
 	"iter"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
@@ -34,6 +36,7 @@ func BenchmarkCalls(b *testing.B) {
 			f := newCallsFixture(b, dataset.keyCount, dataset.valueBytes)
 			b.Run("Import", f.measureImport)
 			b.Run("FirstScan", f.measureScan)
+			waitUntilFilesAreStable(b, f.options.DataDirectory)
 			b.Run("Restart", f.measureRestart)
 			b.Run("Scan", f.measureScan)
 			b.Run("Get", f.measureGet)
@@ -71,6 +74,17 @@ func newCallsFixture(b *testing.B, keyCount, valueBytes int) *callsFixture {
 	f.open(b)
 	b.Cleanup(func() { checkCall(b, f.node.Close()) })
 	return f
+}
+
+// waitUntilFilesAreStable returns once the compactions that follow an import have ended.
+func waitUntilFilesAreStable(b *testing.B, dataDirectory string) {
+	for previous := []string(nil); ; time.Sleep(2 * time.Second) {
+		paths, err := filepath.Glob(filepath.Join(dataDirectory, "*", "*"))
+		if checkCall(b, err); slices.Equal(paths, previous) {
+			return
+		}
+		previous = paths
+	}
 }
 
 func checkCall(b *testing.B, err error) {
