@@ -64,6 +64,8 @@ Not checked: power loss on any system but Linux, a torn 4 KiB sector on a real d
 | Under CPU starvation relays lag, since each subscriber that is behind needs the token, and its time slice can end during discovery. With 300 subscribers the lag reached 59 s, and lasted 30 s longer than the starvation. | Open. No promise was violated. |
 | `verify` reported missing index entries while a prune was committed but not yet durable | Fixed in f434da6 |
 | In 2 of 10 runs without a relay, a peer that was wiped as a partition began returned older values. Every holder of the newer ones was on the other side. | Not fixable without refusing to serve during partitions: it is the stated limit of the third promise. Disk losses among equal peers now have a scenario without partitions. |
+| A node with a damaged index accepted writes, but could not upload them until a restart | Open: the runbook asks for that restart, and the harness now makes it. A node could reopen its store by itself. |
+| A snapshot seemed to be discarded | The checker was wrong: a sample fell between the switch and the removal of the download. |
 | One acknowledged write was lost in `audit-no-relay` | The scenario was wrong: it destroyed both copies within 60 ms. It now replaces disks 4 s apart. |
 
 ### Duplicates among equal peers

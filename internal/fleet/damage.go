@@ -12,6 +12,23 @@ import (
 	"github.com/norvane/dagkv/internal/fleet/record"
 )
 
+var errDamagedIndex = errors.New("the node needs a restart to rebuild its index")
+
+func (n *node) hasDamagedIndex(status statusResponse) bool {
+	return n.isDamaged.Load() && status.Health.Code == "storage_error"
+}
+
+// damageDisk only kills a node that has unreplicated writes and a damaged index. Those writes must survive the rebuild.
+func (n *node) damageDisk(ctx context.Context) error {
+	n.isDamaged.Store(true)
+	err := n.replaceDisk(ctx, 0, func() error { return corruptRandomFile(n.process.Config.DataDirectory) })
+	if errors.Is(err, errDamagedIndex) {
+		n.kill()
+		return nil
+	}
+	return err
+}
+
 // corruptRandomFile flips one bit of a random file of the merge log or the index.
 func corruptRandomFile(dataDirectory string) error {
 	logFiles, _ := filepath.Glob(filepath.Join(dataDirectory, "log", "*"))
@@ -41,7 +58,7 @@ func (r *runner) repairDamage(ctx context.Context, n *node) {
 	var lastError error
 	err := waitUntil(ctx, settleTimeout, "the damage is repaired", func() bool {
 		lastError = n.api.verify(ctx)
-		if status, _ := n.sample(ctx, false); status.Health.Code == "storage_error" {
+		if status, _ := n.sample(ctx, false); n.hasDamagedIndex(status) {
 			r.recorder.Append(record.Event{Kind: record.KindFault, Node: n.Name, Name: "damaged index", Start: record.Now()})
 			r.killAndRestart(ctx, n)
 			return false

@@ -119,8 +119,7 @@ func (n *node) beginProcessFault(ctx context.Context, action scenario.Action) er
 	case scenario.Rollback:
 		return n.replaceDisk(ctx, n.backupBlocks, func() error { return rollBackDirectory(backupDirectory, dataDirectory) })
 	case scenario.Damage:
-		n.isDamaged.Store(true)
-		return n.replaceDisk(ctx, 0, func() error { return corruptRandomFile(dataDirectory) })
+		return n.damageDisk(ctx)
 	default:
 		return n.stop()
 	}
@@ -160,9 +159,14 @@ func (n *node) waitUntilReplicated(ctx context.Context) error {
 			return nil
 		}
 	}
-	return n.waitForStatus(ctx, defaultStepTimeout, "a peer holds every local write", func(status statusResponse) bool {
-		return status.UnreplicatedBlocks == 0
+	var indexError error
+	err := n.waitForStatus(ctx, defaultStepTimeout, "a peer holds every local write", func(status statusResponse) bool {
+		if status.UnreplicatedBlocks > 0 && n.hasDamagedIndex(status) {
+			indexError = errDamagedIndex
+		}
+		return status.UnreplicatedBlocks == 0 || indexError != nil
 	})
+	return errors.Join(err, indexError)
 }
 
 // injectOffline runs on every machine, since each proxies its own nodes' connections to the offline node.

@@ -211,7 +211,7 @@ func (n *node) sample(ctx context.Context, mustRecord bool) (statusResponse, err
 		}
 	}
 	sample := record.Status{
-		ProcessStart: n.processStart, State: status.State, HeadsDigest: status.HeadsDigest,
+		ProcessStart: n.processStart, State: status.State, HeadsDigest: status.HeadsDigest, IsInstalling: status.SnapshotInstalling,
 		MergedBlocks: status.MergedBlocks, StagedBlocks: status.StagedBlocks, MissingBlocks: status.MissingBlocks,
 		PrunedBlocks: status.PrunedBlocks, SnapshotBytes: status.SnapshotBytes, BlocksSkipped: status.Counters.BlocksSkipped,
 		BlocksReceived: status.Counters.BlocksReceived, BlocksDuplicate: status.Counters.BlocksDuplicate,

@@ -319,6 +319,11 @@ var testCases = []struct {
 		b.sample("b", record.Status{ProcessStart: 2, SnapshotBytes: 3})
 		b.finish(nil)["b status"].Status.PrunedBlocks = 1
 	}},
+	{"a second snapshot is sampled between its switch and its removal", noViolation, func(b *builder) {
+		b.sample("b", record.Status{SnapshotBytes: 9})
+		b.sample("b", record.Status{SnapshotBytes: 3, PrunedBlocks: 1, IsInstalling: true})
+		b.finish(nil)["b status"].Status.PrunedBlocks = 1
+	}},
 	{"a snapshot download resumes, and ends a watch", noViolation, func(b *builder) {
 		b.sample("b", record.Status{ProcessStart: 1, SnapshotBytes: 9})
 		b.sample("b", record.Status{ProcessStart: 2, SnapshotBytes: 9})

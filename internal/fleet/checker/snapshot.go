@@ -25,7 +25,8 @@ func (h *history) checkDownloads(n *node) {
 			h.result.addViolation(NoRepeatedWork, "%s %s went from %d back to %d bytes of a snapshot that it has not installed",
 				formatTime(event.End), n.Name, downloadedBytes, status.SnapshotBytes)
 		}
-		if downloadedBytes = status.SnapshotBytes; hasShrunk || downloadedBytes == 0 {
+		// At the end of an installation, a sample has both the download and the horizon that it brought.
+		if downloadedBytes = status.SnapshotBytes; hasShrunk && !status.IsInstalling || downloadedBytes == 0 {
 			prunedBefore = status.PrunedBlocks
 		}
 	}

@@ -140,6 +140,7 @@ type Status struct {
 	MissingBlocks   uint64 `json:"missing_blocks,omitempty"`
 	PrunedBlocks    uint64 `json:"pruned_blocks,omitempty"`
 	SnapshotBytes   uint64 `json:"snapshot_bytes,omitempty"`
+	IsInstalling    bool   `json:"installing,omitempty"`
 	BlocksSkipped   uint64 `json:"blocks_skipped,omitempty"`
 	BlocksReceived  uint64 `json:"blocks_received"`
 	BlocksDuplicate uint64 `json:"blocks_duplicate,omitempty"`
