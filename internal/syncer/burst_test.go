@@ -26,3 +26,13 @@ func TestTabletAsksBeforeItForwardsABurst(t *testing.T) {
 		t.Fatalf("the root received %d duplicates, expected 0 and the burst on every node", duplicateCount)
 	}
 }
+
+func TestBurstCounterJoinsOnlyPacksThatArriveTogether(t *testing.T) {
+	var counter burstCounter
+	start := time.Now()
+	counter.add(start, 25)
+	together, next := counter.add(start.Add(time.Millisecond), 25), counter.add(start.Add(tabletPushInterval), 25)
+	if together != 50 || next != 25 {
+		t.Fatalf("counts = %d and %d, expected 50 and 25", together, next)
+	}
+}

@@ -1,6 +1,8 @@
 package syncer
 
 import (
+	"time"
+
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -10,14 +12,30 @@ const (
 	// minBurstBlocks is twice a live pack at peak load. Among equal peers, such a backlog
 	// follows a stall or a partition, and often enters the tree at several nodes at once.
 	minBurstBlocks = 48
+	// burstWindow joins the live packs that a stalled link delivers together.
+	burstWindow = tabletPushInterval / 2
 )
+
+// burstCounter counts the blocks that a peer has delivered since start.
+type burstCounter struct {
+	start      time.Time
+	blockCount int
+}
+
+func (c *burstCounter) add(now time.Time, blockCount int) int {
+	if now.Sub(c.start) > burstWindow {
+		*c = burstCounter{start: now}
+	}
+	c.blockCount += blockCount
+	return c.blockCount
+}
 
 // recordMerge is the store's merge hook. It notes which peers have the new blocks, or may have them.
 func (r *Replica) recordMerge(merged *store.LogPack, source any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	from, _ := source.(*Session)
-	if from == nil || from.fetch.isBulk || !r.config.IsRelay && merged.Len() >= minBurstBlocks {
+	if from == nil || from.fetch.isBulk || !r.config.IsRelay && from.burst.add(from.getLastReceived(), merged.Len()) >= minBurstBlocks {
 		for _, s := range r.sessions {
 			// A subscriber ends its stream itself before it fetches from a standby. So it lacks what
 			// comes from the source, and a relay's tablet also lacks what comes from anywhere else.

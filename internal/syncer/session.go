@@ -60,6 +60,7 @@ type Session struct {
 	offer       offerState
 	gaps        gapState
 	confirm     confirmState
+	burst       burstCounter
 	tree        treeState
 	target      *syncTarget
 	horizon     horizonState
