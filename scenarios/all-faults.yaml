@@ -1,7 +1,7 @@
 # 30 nodes at 250 writes/s under every fault at once: kills, pauses, outages, partitions, and wiped and restored disks.
 dataset_keys: 20000
 groups:
-  - {name: relay, role: relay, count: 4, peers: [relay], observer: true, max_copies: 2, link: {round_trip: 10ms, cut_every: 30s}}
+  - {name: relay, role: relay, count: 4, peers: [relay], observer: true, max_copies: 1.1, link: {round_trip: 10ms, cut_every: 30s}}
   - {name: tablet, role: tablet, count: 18, peers: [relay], peer_count: 2, observer: true, max_copies: 1.02, link: {round_trip: 100ms, mbit_per_second: 20, stall_every: 30s, stall_for: 4s, cut_every: 20s, drop_every: 60s}}
   - {name: replaced, role: tablet, count: 8, peers: [relay], peer_count: 2, observer: true, max_copies: 1.02, link: {round_trip: 100ms, mbit_per_second: 20, stall_every: 30s, stall_for: 4s, cut_every: 20s, drop_every: 60s}}
 steps:

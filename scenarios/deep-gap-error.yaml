@@ -2,7 +2,7 @@
 # Reads of it fail. History below it must be visible, none above it, and other writes must keep flowing.
 disable_discovery: true
 groups:
-  - {name: relay, role: relay, count: 20, peers: [relay], max_copies: 2}
+  - {name: relay, role: relay, count: 20, peers: [relay], max_copies: 1.1}
   - {name: depot, role: relay, peers: [relay], max_copies: 1.02}
   - {name: tablet, role: tablet, count: 4, peers: [relay], memory_mb: 256, observer: true, link: {round_trip: 80ms, mbit_per_second: 20}}
 steps:
@@ -31,3 +31,6 @@ steps:
   - {do: phase, name: release}
   - {do: release}
   - {do: wait_converged, name: after the release}
+  - {do: sleep, for: 10s}
+  - {do: phase, name: no gap idle}
+  - {do: sleep, for: 20s}

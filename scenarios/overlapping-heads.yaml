@@ -6,9 +6,9 @@ disable_discovery: true
 status_interval: 2s
 traces_per_second: 4
 groups:
-  - {name: relay, role: relay, count: 4, peers: [relay], max_copies: 2}
+  - {name: relay, role: relay, count: 4, peers: [relay], max_copies: 1.1}
   - {name: receiver, role: relay, peers: [relay], max_copies: 1.02}
-  - {name: peer, role: relay, count: 300, peers: [relay-0, receiver], max_copies: 2, link: {round_trip: 20ms}}
+  - {name: peer, role: relay, count: 300, peers: [relay-0, receiver], max_copies: 1.1, link: {round_trip: 20ms}}
 steps:
   - {do: load, nodes: [peer], writes_per_second: 50}
   - {do: sleep, for: 5s}

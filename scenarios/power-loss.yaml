@@ -3,7 +3,7 @@
 dataset_keys: 100000
 verify: true
 groups:
-  - {name: relay, role: relay, count: 4, peers: [relay], max_copies: 2}
+  - {name: relay, role: relay, count: 4, peers: [relay], max_copies: 1.1}
   - {name: tablet, role: tablet, count: 28, peers: [relay], peer_count: 2, observer: true, max_copies: 1.02, link: {round_trip: 200ms, mbit_per_second: 20}}
 steps:
   - {do: phase, name: peak}
