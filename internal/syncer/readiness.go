@@ -65,6 +65,7 @@ type readiness struct {
 
 	waitingSince, firstTargetAt time.Time
 	targets                     []*syncTarget
+	isReopened                  bool
 	// hasSeenReady makes the targets of recovering peers insufficient.
 	hasSeenReady bool
 	// rememberedEnd is the most blocks that a peer has seen this device announce in an earlier run.
@@ -190,6 +191,25 @@ func (d *readiness) findTarget(now time.Time, peerName string) *syncTarget {
 	return target
 }
 
+// reopenTargets discards the heads of each target, which may be behind a new horizon. The targets stay, so that
+// the first peer to reconnect does not end the wait for the others. renewContactWait gives them the time for that.
+func (d *readiness) reopenTargets() {
+	for _, target := range d.targets {
+		target.heads, target.isComplete = nil, false
+	}
+	d.isReopened = true
+}
+
+// renewContactWait takes the time after an installation, which Maintain knows only from before it.
+func (d *readiness) renewContactWait(now time.Time) {
+	if d.isReopened {
+		d.isReopened, d.firstTargetAt = false, now
+		for _, target := range d.targets {
+			target.lastSeen = now
+		}
+	}
+}
+
 func (s *Session) sendHeads() {
 	m, heads := &Message{kind: kindHeads}, s.replica.store.View().Heads
 	for i, head := range heads {
@@ -218,6 +238,7 @@ func (r *Replica) hasReachedTargets(now time.Time) bool {
 	if r.store.View().End == 0 || d.force {
 		return r.store.View().End > 0
 	}
+	d.renewContactWait(now)
 	waited := now.Sub(d.waitingSince)
 	// Without a relay, the neighbours that hold this device's last writes need not be its seeds.
 	expectsMorePeers := r.config.ExpectsInbound || !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay })

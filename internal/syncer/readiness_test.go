@@ -67,3 +67,23 @@ func TestRecoveryWithoutARelayWaitsForOtherNeighbours(t *testing.T) {
 		t.Fatal("the node is ready without the block of a neighbour that redialed after 2 s")
 	}
 }
+
+func TestSnapshotDoesNotEndTheWaitForAnotherPeer(t *testing.T) {
+	f := newSnapshotFleet(t, 5000)
+	other := f.addNode("other", true)
+	other.write("newer", 1)
+	f.tablet.restartAsRestored()
+	f.now = f.now.Truncate(time.Second).Add(time.Second)
+	f.runTabletUntil(maxContactWait, "a chunk arrives", hasChunks)
+	f.connect(f.tablet, other)
+	f.runTabletUntil(time.Minute, "the snapshot is installed", isInstalled)
+	if f.runTabletFor(1500 * time.Millisecond); f.tablet.State() == StateReady {
+		t.Fatal("the tablet is ready before it has redialed a peer whose heads it had not reached")
+	}
+	f.connect(f.tablet, other)
+	f.connect(other, f.relays[0]) // It needs the history up to the tablet's horizon to serve it.
+	f.runTabletUntil(time.Minute, "the tablet is ready", func(Status) bool { return f.tablet.State() == StateReady })
+	if !f.tablet.hasKey("newer/0") {
+		t.Fatal("the tablet is ready without that peer's block")
+	}
+}

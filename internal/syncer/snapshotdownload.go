@@ -238,9 +238,8 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	defer r.mutex.Unlock()
 	c.isWanted, c.step, c.session, c.refusalCount, c.notBefore = c.download != nil, stepNone, nil, 0, now.Add(refusalDelay)
 	if err == nil {
-		// Their heads may be behind the new horizon.
+		r.readiness.reopenTargets()
 		// A session may have reconnected since Tick saw the new view, and must ask again too.
-		r.readiness.targets = nil
 		for _, s := range r.sessions {
 			s.target = nil
 		}
