@@ -137,3 +137,18 @@ func TestOfflineWritesGoUpAfterOneQuery(t *testing.T) {
 	}
 	requireNoDuplicates(t, relay, 500)
 }
+
+func TestTabletDoesNotRepeatItsRelaysBacklog(t *testing.T) {
+	start := time.Unix(1000, 0)
+	source := &fetchState{owner: &Session{peer: Peer{IsRelay: true}}, relation: RelationSource, phase: phaseFollowing, isBetweenRelays: true, isFarAhead: true}
+	tablet := &fetchState{owner: &Session{}, relation: RelationSubscriber, isEligible: true, hasOffer: true, isFarAhead: true, offerSince: start}
+	s, delay := scheduler{isRelay: true, peers: []*fetchState{source, tablet}}, time.Duration(0)
+	for s.holder == nil && delay < time.Minute {
+		delay += time.Second
+		source.recordProgress(start.Add(delay), 100, 1, 0)
+		s.decide(start.Add(delay))
+	}
+	if delay != busyTreeRepairDelay {
+		t.Errorf("the tablet got the token after %v, expected %v", delay, busyTreeRepairDelay)
+	}
+}

@@ -141,6 +141,8 @@ type scheduler struct {
 	nextRepair time.Time
 	// lastTreeProgress is the latest progress of a tree edge other than an upload.
 	lastTreeProgress time.Time
+	// isBehindTree says that this relay is working off the backlog of another.
+	isBehindTree bool
 	// holder has the token. successor gets it next, if it still needs it.
 	holder, successor *fetchState
 	// isWaiting says that a catch-up has waited since waitingSince for claimed blocks or a stopping fetch.
@@ -290,10 +292,13 @@ func (s *scheduler) recordCover(now time.Time, asked *fetchState, isCovered bool
 // decide returns the actions to take now. The result is valid until the next call.
 func (s *scheduler) decide(now time.Time) []action {
 	s.actions = s.actions[:0]
-	s.lastTreeProgress = time.Time{}
+	s.lastTreeProgress, s.isBehindTree = time.Time{}, false
 	for _, peer := range s.peers {
 		if peer.relation != RelationStandby && !s.isUpload(peer) && peer.lastDelivery.After(s.lastTreeProgress) {
 			s.lastTreeProgress = peer.lastDelivery
+		}
+		if peer.relation != RelationStandby && peer.isBetweenRelays && peer.isFarAhead && now.Sub(peer.lastDelivery) < treeProgressTimeout {
+			s.isBehindTree = true
 		}
 		s.checkRunning(now, peer)
 	}

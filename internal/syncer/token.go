@@ -89,7 +89,7 @@ func (s *scheduler) findByPriority(now time.Time, accept func(*fetchState) bool)
 func (s *scheduler) findCandidate(now time.Time, accept func(*fetchState) bool) *fetchState {
 	var best *fetchState
 	for _, peer := range s.peers {
-		if !peer.canStart(now) || !s.requiresToken(peer) {
+		if !peer.canStart(now) || !s.requiresToken(peer) || s.defersUpload(now, peer) {
 			continue
 		}
 		isBetter := best == nil || peer.startedAt.Before(best.startedAt) ||
@@ -113,6 +113,12 @@ func (s *scheduler) getRepairDelay(standby *fetchState) time.Duration {
 func (s *scheduler) defersToTree(now time.Time, peer *fetchState) bool {
 	return peer.relation == RelationStandby && peer.sharesRoot && !peer.fillsGap && now.Sub(s.lastTreeProgress) < treeProgressTimeout &&
 		min(now.Sub(peer.offerSince), now.Sub(s.nextRepair)) < busyTreeRepairDelay
+}
+
+// defersUpload reports whether peer is a tablet whose blocks of other authors are probably in the
+// backlog that the tree is delivering. They would arrive twice, here and at the root.
+func (s *scheduler) defersUpload(now time.Time, peer *fetchState) bool {
+	return s.isBehindTree && s.isUpload(peer) && !peer.fillsGap && min(now.Sub(peer.offerSince), now.Sub(peer.startedAt)) < busyTreeRepairDelay
 }
 
 // isRepairDue reports whether the tree has failed to deliver the offer of a standby.
