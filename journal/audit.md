@@ -60,10 +60,12 @@ Not checked: power loss on any system but Linux, a torn 4 KiB sector on a real d
 | A pruned tablet with a damaged index answered `internal`, "history is pruned", 364 times in one run | Fixed in c76eb94: it answers `damaged` and names the remedy |
 | A tablet downloaded a snapshot that was a few blocks longer than its log, wrote meanwhile, and had to discard it | Fixed in 7a9d68f: a new download needs a margin |
 | A wiped peer without a relay became ready from its seeds after 2 s, just before it reached the neighbour that held its last write | Fixed in 6d6dcff: it waits 2.5 s, as a relay does |
-| Among equal peers, the root of the tree received up to 1.52 copies of each block | Reduced in 4a05f41; see below |
+| Among equal peers, the root of the tree received up to 1.52 copies of each block | Reduced in 4a05f41 and ace906e; see below |
 | Under CPU starvation relays lag, since each subscriber that is behind needs the token, and its time slice can end during discovery. With 300 subscribers the lag reached 59 s, and lasted 30 s longer than the starvation. | Open. No promise was violated. |
 | `verify` reported missing index entries while a prune was committed but not yet durable | Fixed in f434da6 |
-| In 2 of 10 runs without a relay, a peer that was wiped as a partition began returned older values. Every holder of the newer ones was on the other side. | Not fixable without refusing to serve during partitions: it is the stated limit of the third promise. Disk losses among equal peers now have a scenario without partitions. |
+| In 2 of 12 runs without a relay, a peer that was wiped as a partition began returned older values. Every holder of the newer ones was on the other side. | Not fixable without refusing to serve during partitions: it is the stated limit of the third promise. Disk losses among equal peers now have a scenario without partitions. |
+| In one run of `audit`, a restored tablet returned older values for 4 s. A partition had ended 0.7 s earlier, and the relay that it caught up with did not yet have what it had shown from the other side. | Open: the same limit. The scenario is unchanged, so it can fail this way again. A relay that has just lost another could delay naming its heads, which would cover short partitions. |
+| Reading that run showed that a snapshot made a recovering tablet forget its other peers' heads | Fixed in ad5a812 |
 | A node with a damaged index accepted writes, but could not upload them until a restart | Open: the runbook asks for that restart, and the harness now makes it. A node could reopen its store by itself. |
 | A snapshot seemed to be discarded | The checker was wrong: a sample fell between the switch and the removal of the download. |
 | One acknowledged write was lost in `audit-no-relay` | The scenario was wrong: it destroyed both copies within 60 ms. It now replaces disks 4 s apart. |
@@ -79,7 +81,15 @@ or a partition, one backlog entered the new tree at several nodes, and each push
 | A tablet asks before it pushes a pack of 48 blocks or more that did not come from its source. Kept. | 1.03 to 1.10 |
 | The same for packs from the source too | 1.02 to 1.09. Not kept: at a push interval of 200 ms, every ordinary pack would cost a round trip per hop. |
 
-The kept option left the p99 latency of `no-relay-100` within the noise: 639 and 1,711 ms before on two machines, 702 and 1,500 ms after.
+That was not enough: in six runs without disk losses, three exceeded the limit of 1.1. A stalled link delivers its backlog as many ordinary packs.
+
+| Option | Copies on the worst node | Median latency under the faults | p99 latency of `no-relay-100` |
+|---|---|---|---|
+| One pack of 48 blocks | 1.07 to 1.15 | 0.4 to 0.8 s | 702 ms; 639 ms without it |
+| 48 blocks within 50 ms. Kept. | 1.02 to 1.06 | 0.5 to 1.5 s, on smaller machines | 552 ms, on a later commit |
+| 16 blocks within 50 ms | 1.01 to 1.03 | 0.5 to 1.4 s, on those machines | 563 ms |
+
+The last row is below one live pack at peak load, so a large subtree would pay a round trip for each. It was not tried with 1,000 peers.
 
 ## Were tests weakened?
 
@@ -93,5 +103,20 @@ Every commit that removed or changed a line of a test, a scenario, the checker o
 | 995fe63 allows duplicates in the simulator for 2 s after a node had a subscriber | It is the stated limit of the fourth promise. Leaves are still held to none. |
 | 7a3ff26 runs 24 seeds by default, down from 30 | CI runs hundreds, those six included. |
 | 9e9528d deleted a test of a lost peer's status | It still passes, and `TestLostPeerKeepsItsLastContact` covers the same. |
+| 3bdea68 removed the simulator's regression seeds | New faults had changed what each seed does. The default run has 48 seeds instead. |
 | 91b2b80 scans all keys on one node per machine in the fleets of 1,000, down from 12 | For time. Every node's heads and audit keys are still compared. |
 
+## Runs
+
+On seven machines, each run of `audit` also had 10 to 20 power losses of a machine, and real partitions of 12 to 60 s.
+Seeds 2 and 4 had slow disks, and seed 2 had packet loss.
+
+| Commits | Scenario | Runs | Failed |
+|---|---|---|---|
+| 3cd9a79 to f73d123 | `audit` on seven machines, seeds 1 to 7 | 7 | 1: the restored tablet |
+| The same | `audit` on one machine | 13 | 1: the discarded snapshot |
+| a2f5f0f to 24cabfe | `audit-damage` | 34 | 7: the wrong error, `verify`, the checker, and 4 waits for a damaged index |
+| ace906e, f73d123 | `audit-damage`, with those last five seeds | 15 | 0 |
+| 24cabfe | `all-faults`, `snapshot-all-faults`, `audit-rollback`; `audit-no-relay-disks` | 7 each; 6 | 0 |
+| a56f5c8 | `power-loss` on seven machines | 1 | 0; the build without fsync had 226,201 violations |
+| Before 3cd9a79 | `power-loss` on four machines | 1 | 0; the build without fsync had 34,267 |
