@@ -15,9 +15,6 @@ import (
 // maxScannedKeys ends a chunk where few keys have changed, so that each takes bounded time.
 const maxScannedKeys = 64 << 10
 
-// keysPerTableBlock is typical of the index's values.
-const keysPerTableBlock = 40
-
 // Request asks for the keys of an interval that changed since Base.
 type Request struct {
 	Interval
@@ -33,9 +30,6 @@ type Producer struct {
 	// scanner, if set, has passed the keys up to scannedKey.
 	scanner    *store.Scanner
 	scannedKey []byte
-	prefetcher *store.ValuePrefetcher
-	// isDense says that the last chunk needed a value from most table blocks.
-	hasIdleCores, isDense bool
 	// queue has the chunks that are started and not yet returned. isScanned says that the last is among them.
 	queue     []pendingChunk
 	isScanned bool
@@ -76,7 +70,6 @@ func ContainsAll(source *store.Store, pin *store.Pin, ids []block.ID) bool {
 // Next returns the next chunk, of about sizeLimit uncompressed bytes, and whether
 // it is the last. It scans readAheadCount chunks more, which other goroutines compress.
 func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast bool, err error) {
-	p.hasIdleCores = readAheadCount > 0
 	for !p.isScanned && len(p.queue) <= readAheadCount {
 		interval, chunk, err := p.startChunk(sizeLimit)
 		if err != nil {
@@ -118,16 +111,9 @@ func startEncoding(builder *chunkBuilder, encode func() []byte) (interval Interv
 }
 
 func (p *Producer) seekScanner(after []byte) (err error) {
-	switch {
-	case p.scanner == nil || !bytes.Equal(p.scannedKey, after):
+	if p.scanner == nil || !bytes.Equal(p.scannedKey, after) {
 		p.closeScanner()
 		p.scanner, err = p.pin.NewScanner(after)
-	case p.hasIdleCores && p.isDense && p.prefetcher == nil:
-		// A scan's first chunk may be its last, when requests take turns.
-		p.prefetcher = p.pin.PrefetchValues(after)
-	case !p.isDense:
-		p.prefetcher.Close()
-		p.prefetcher = nil
 	}
 	return err
 }
@@ -153,7 +139,7 @@ func (p *Producer) scanChunk(interval Interval, sizeLimit int, isInBase func(pos
 			isFull = isFull || builder.computeSize() >= sizeLimit || builder.versionCount >= maxChunkVersions/4
 		}
 		if isFull || bytes.Equal(key, interval.Through) {
-			p.scannedKey, p.isDense = bytes.Clone(key), builder.keyCount*keysPerTableBlock >= scanned
+			p.scannedKey = bytes.Clone(key)
 			builder.interval.Through = p.scannedKey
 			return builder, nil
 		}
@@ -165,7 +151,7 @@ func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry,
 	for _, entry := range slices.Backward(live) {
 		version := store.SnapshotVersion{Version: entry.Version, Deleted: entry.Deleted}
 		if !isInBase(entry.Position) {
-			content, err := p.readContent(key, entry)
+			content, err := p.scanner.ReadContent(entry)
 			if err != nil {
 				return err
 			}
@@ -179,18 +165,10 @@ func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry,
 	return nil
 }
 
-func (p *Producer) readContent(key []byte, entry store.Entry) (store.Content, error) {
-	if content, found := p.prefetcher.FindContent(key, entry.Version); found {
-		return content, nil
-	}
-	return p.scanner.ReadContent(entry)
-}
-
 func (p *Producer) closeScanner() {
 	if p.scanner != nil {
-		p.prefetcher.Close()
 		_ = p.scanner.Close() // A failed read has been reported, or repeated from the log.
-		p.scanner, p.prefetcher = nil, nil
+		p.scanner = nil
 	}
 }
 
