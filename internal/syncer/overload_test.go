@@ -146,7 +146,9 @@ func TestTabletDoesNotRepeatItsRelaysBacklog(t *testing.T) {
 	for s.holder == nil && delay < time.Minute {
 		delay += time.Second
 		source.recordProgress(start.Add(delay), 100, 1, 0)
-		s.decide(start.Add(delay))
+		if s.decide(start.Add(delay)); s.allowsClaims(tablet) {
+			t.Fatalf("the tablet may claim blocks after %v", delay)
+		}
 	}
 	if delay != busyTreeRepairDelay {
 		t.Errorf("the tablet got the token after %v, expected %v", delay, busyTreeRepairDelay)

@@ -177,6 +177,9 @@ func (s *scheduler) findTokenOwner() *fetchState {
 
 // allowsClaims never lets a tablet's upload hold up a stream between relays, on which the whole fleet depends.
 func (s *scheduler) allowsClaims(peer *fetchState) bool {
+	if s.isBehindTree && s.isUpload(peer) {
+		return false // See defersUpload.
+	}
 	owner := s.findTokenOwner()
 	return owner == nil || s.isUpload(owner) && !s.isUpload(peer)
 }
