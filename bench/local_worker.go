@@ -38,7 +38,9 @@ func newLocalWorkerCommand() *cobra.Command {
 			if err := json.Unmarshal([]byte(arguments[0]), &job); err != nil {
 				return err
 			}
-			debug.SetMemoryLimit(dagkv.TabletMemoryLimitBytes) // As "dagkv serve" does on a tablet.
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(dagkv.TabletMemoryLimitBytes) // As "dagkv serve" does on a tablet.
+			}
 			// The catch-up comes first, while the tablet has no writes of its own to upload.
 			if err := job.runWithNode(command, job.measureDuringCatchUp, job.PeerAddress); err != nil {
 				return err

@@ -69,7 +69,7 @@ func writePlot(output io.Writer, runs []result) {
 			slices.SortFunc(repeats, compareRates)
 			low, median, high := repeats[0].computeRate(), repeats[(len(repeats)-1)/2].computeRate(), repeats[len(repeats)-1].computeRate()
 			color := "#aab"
-			if repeats[0].System == "dagkv" {
+			if strings.HasPrefix(repeats[0].System, "dagkv") {
 				color = "#27b"
 			}
 			y += rowHeight
