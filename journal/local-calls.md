@@ -1,0 +1,48 @@
+# Local calls
+
+The targets: a lone durable `Put` at 70% of the disk's fsync rate, 30,000 a second from 64 writers, and a p99 of 5 ms for `Get` and 50 ms
+for `Put` during a catch-up. Each change was measured against its parent, in six alternating runs with 2 million keys, on 2 vCPUs of an
+AMD EPYC virtual machine. Figures are median (range).
+
+## Throughput
+
+| Commit | Change | Call | Before, thousands/s | After |
+|---|---|---|---|---|
+| cf57645 | Read versions before the commit lock | batch | 79 (77 to 90) | 96 (88 to 121) |
+| | | 64 writers | 21.2 (20.1 to 22.4) | 16.3 (15.3 to 17.1) |
+| 65caefd | Take a watched value from its pack | watch | 30 (23 to 37) | 61 (57 to 73) |
+| d8b510a | Write small records over zeros | 1 writer | 2.1 (2.0 to 2.3) | 2.8 (2.6 to 3.0) |
+| a34e41e | One writer commits and syncs for all | 64 writers | 18.6 (16.5 to 19.4) | 42 (38 to 50) |
+| 01cac33 | Leave small local packs uncompressed | 64 writers | 42 | 53 (48 to 62) |
+| e9b3f79 | No zeros after a large record (with four other commits) | 64 writers | 53 (50 to 58) | 44 (42 to 47) |
+| 1731d52 | Limit concurrent lookups | 64 writers | 44 | 41 (39 to 46) |
+| a72c048 | Zeros again after a large local record | 64 writers | 37 (36 to 43) | 47 (43 to 53) |
+| 517fa73 | Double the value column | import | 85 (77 to 94) | 91 (82 to 96) |
+| 9bd30c4 | Read versions while the previous group commits | import | 90 (75 to 93) | 125 (113 to 130) |
+
+The runs with 64 writers made 30,000 calls, which end before the first compaction. The longer run of `bench local` is slower.
+
+## Latency during a catch-up
+
+The benchmark was wrong twice, both times in the product's favour (1b81a0c). Its ticker dropped ticks during a stall, which hid 40% of
+the reads, and it ran without a tablet's soft memory limit. This is the p99 in ms on loopback, after both were fixed:
+
+| Commit | Change | `Get` | `Put` |
+|---|---|---|---|
+| 1dc1c9f | | 34 (25 to 74) | 45 (40 to 61) |
+| 1897751 | Yield between the stages | 17 (16 to 24) | 24 (23 to 38) |
+| fa11657 | Reuse key and link buffers | 19 (16 to 23) | 22 (17 to 25) |
+| e9b3f79 | No zeros after a large record | 18 (17 to 24) | 26 (22 to 36) |
+| c826fdf | Yield while sorting | 12 (11 to 13) | 16 (12 to 17) |
+| 998505b | Keep one zstd encoder and decoder | 11 (10 to 14) | 16 (13 to 18) |
+| 1731d52 | Limit concurrent lookups | 13 (11 to 15) | 14 (13 to 18) |
+| 434374a | Close a segment outside the lock (parent: 10 and 17) | 10 (9 to 13) | 17 (15 to 33) |
+| 60c7440 | Yield less often (parent: 10 and 21) | 12 (10 to 16) | 22 (20 to 41) |
+
+The first guess was slow lookups. An execution trace showed the scheduler instead: Go runs a woken goroutine ahead of its queue, so three
+stages that wake each other hold both cores for whole time slices. `GOMAXPROCS=4` made it worse, 53 ms against 18 in one run.
+
+One traced run collapsed: the catch-up took 84 s, and `Get` had a median of 3 s. Thousands of lookups in flight kept the heap at its soft
+limit, which slowed each of them below the arrival rate. 1731d52 allows two per core. It costs a little throughput, and no later run collapsed.
+
+`Get` still misses its target. The longest remaining stalls in a trace are the garbage collector's, whose mark phase covers a quarter of the catch-up.
