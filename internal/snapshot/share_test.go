@@ -31,7 +31,14 @@ func (r *pinnedRelay) addBase(source *replica) {
 // newPinnedRelay starts the history with a batch of batchSize keys, which every base but the first has.
 func newPinnedRelay(t *testing.T, batchSize int) *pinnedRelay {
 	t.Helper()
-	r, other := &pinnedRelay{replica: openReplica(t, "relay", vfs.NewMem())}, openReplica(t, "other", vfs.NewMem())
+	open := func(name string) *replica {
+		// Requests that take turns reopen their scans, which visits every run, so there are few.
+		opened, err := store.Open(store.Options{FS: vfs.NewMem(), Directory: "data", Manual: true, MemtableEntries: 2000, ValueRunBytes: 256 << 10})
+		requireNoError(t, err)
+		t.Cleanup(func() { requireNoError(t, opened.Close()) })
+		return &replica{Store: opened, t: t, name: name}
+	}
+	r, other := &pinnedRelay{replica: open("relay")}, open("other")
 	r.addBase(r.replica)
 	requireNoError(t, r.Write(&store.Write{Author: "relay"}))
 	batch, random := &store.Write{Author: "relay"}, rand.New(rand.NewPCG(1, 0))
