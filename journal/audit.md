@@ -61,11 +61,13 @@ Not checked: power loss on any system but Linux, a torn 4 KiB sector on a real d
 | A tablet downloaded a snapshot that was a few blocks longer than its log, wrote meanwhile, and had to discard it | Fixed in 7a9d68f: a new download needs a margin |
 | A wiped peer without a relay became ready from its seeds after 2 s, just before it reached the neighbour that held its last write | Fixed in 6d6dcff: it waits 2.5 s, as a relay does |
 | Among equal peers, the root of the tree received up to 1.52 copies of each block | Reduced in 4a05f41 and ace906e; see below |
-| Under CPU starvation relays lag, since each subscriber that is behind needs the token, and its time slice can end during discovery. With 300 subscribers the lag reached 59 s, and lasted 30 s longer than the starvation. | Open. No promise was violated. |
+| Under CPU starvation relays lag, since each subscriber that is behind needs the token, and its time slice can end during discovery. With 300 subscribers the lag reached 59 s, and lasted 30 s longer than the starvation. | Open. No promise was violated. At 24cabfe, 30 s of 200 busy loops on 8 cores still gave a lag of 47 s. |
 | `verify` reported missing index entries while a prune was committed but not yet durable | Fixed in f434da6 |
 | In 2 of 12 runs without a relay, a peer that was wiped as a partition began returned older values. Every holder of the newer ones was on the other side. | Not fixable without refusing to serve during partitions: it is the stated limit of the third promise. Disk losses among equal peers now have a scenario without partitions. |
 | In one run of `audit`, a restored tablet returned older values for 4 s. A partition had ended 0.7 s earlier, and the relay that it caught up with did not yet have what it had shown from the other side. | Open: the same limit. The scenario is unchanged, so it can fail this way again. A relay that has just lost another could delay naming its heads, which would cover short partitions. |
-| Reading that run showed that a snapshot made a recovering tablet forget its other peers' heads | Fixed in ad5a812 |
+| In another, a tablet was restored as a partition began, and its side had missed its last write. It lacked that write for about 0.5 s. | Open: the same limit. Five relays on the other side held the write. |
+| A tablet seemed to receive 3,423 blocks again | They were staged blocks that a snapshot replaced, a stated limit of the fourth promise. The checker still counts them. |
+| A snapshot made a recovering tablet forget its other peers' heads | Fixed in ad5a812 |
 | A node with a damaged index accepted writes, but could not upload them until a restart | Open: the runbook asks for that restart, and the harness now makes it. A node could reopen its store by itself. |
 | A snapshot seemed to be discarded | The checker was wrong: a sample fell between the switch and the removal of the download. |
 | One acknowledged write was lost in `audit-no-relay` | The scenario was wrong: it destroyed both copies within 60 ms. It now replaces disks 4 s apart. |
@@ -113,10 +115,14 @@ Seeds 2 and 4 had slow disks, and seed 2 had packet loss.
 
 | Commits | Scenario | Runs | Failed |
 |---|---|---|---|
+| Before 3cd9a79 | `power-loss` on four machines | 1 | 0; the build without fsync had 34,267 violations |
 | 3cd9a79 to f73d123 | `audit` on seven machines, seeds 1 to 7 | 7 | 1: the restored tablet |
 | The same | `audit` on one machine | 13 | 1: the discarded snapshot |
 | a2f5f0f to 24cabfe | `audit-damage` | 34 | 7: the wrong error, `verify`, the checker, and 4 waits for a damaged index |
 | ace906e, f73d123 | `audit-damage`, with those last five seeds | 15 | 0 |
 | 24cabfe | `all-faults`, `snapshot-all-faults`, `audit-rollback`; `audit-no-relay-disks` | 7 each; 6 | 0 |
 | a56f5c8 | `power-loss` on seven machines | 1 | 0; the build without fsync had 226,201 violations |
-| Before 3cd9a79 | `power-loss` on four machines | 1 | 0; the build without fsync had 34,267 |
+| 0d0fd3f | `audit`: seeds 6 and 1 on seven machines, 21 to 23 on one | 5 | 2: seeds 22 and 23, at the stated limits |
+| 0d0fd3f | The other scenarios under [Measured](../docs/guarantees.md#measured) | 29 | 0; all five broken builds failed |
+
+A seed fixes the faults but not the timing, so seed 6's later pass does not show that its failure is fixed.
