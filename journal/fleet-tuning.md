@@ -2,7 +2,7 @@
 
 ## Problem
 
-Every scenario passed with 100 nodes. With 1,000, or with 200 tablets on one relay, four of five did not.
+Scenarios that passed with 100 nodes failed with 1,000, or with 200 tablets on one relay.
 
 Unless noted, figures are single runs of the committed scenarios on 16 virtual machines of 8 cores, with debug logs. A run
 takes 4 to 13 minutes on 128 cores, so changes were measured in the groups below, not one by one, and not three times each.
@@ -62,6 +62,12 @@ per connection (0.65 MB for each at four times the size), and linking only some 
 | Shared packs for the backlog | 2.5 s, 9.6 s | over 73 s, failed |
 | Also standbys wait for a tree that delivers, relays keep their streams, and no compaction for tombstones | 2.3 s, 8.3 s | 20 s |
 | Also no change of source during a catch-up, and 4,096 tolerated duplicates between relays | 2.4 s, 10.2 s | 12 s |
+| Also asking first about the oldest offline write, random checkpoints, and a compacted initial dataset | 1.5 s, 4.6 s | 7.5 s |
+| Also no token for a tablet while its relay is behind the tree | 1.5 s, 4.0 s | 4.3 s |
+| **Also no claims from such a tablet** (other machines) | 1.6 s, 5.2 s | 12.9 s |
+
+The root received 1.78 copies of each block before the last two changes, then 1.80, then 1.23: the guess that tablets repeated a lagging relay's
+backlog under the token was wrong, since they did it in claims. Whether the last change or the other machines slowed convergence is not known.
 
 Under overload every relay is late, so every standby has something that the source lacks. Tablets started 8,518 fetches from
 standbys in 100 s, each with a new discovery, and one relay merged 3,000 blocks in 50 s because its time slices ended during
@@ -77,6 +83,14 @@ once; on shared test machines it saturates every core.
   was 155 ms, on a RAM disk of another machine.
 - A random compaction threshold did not help at first. Logging each compaction's reason showed that the first checkpoint's tombstones
   triggered one anyway, of 4 CPU seconds. That trigger is now off.
+- Checkpoints still coincided, and put the p99 on sound links in `fleet-1000` at 4.3 s. With a random fill level, a compacted initial
+  dataset and the storm changes above, it was 549 ms.
+
+## Void runs
+
+The last runs of `fleet-1000`, `no-relay-1000` and the storm were started on each machine as its previous run ended. Their nodes synced with
+those still running elsewhere. For the first, the checker reported 1.4 million violations; three of its unknown versions were looked up, and were
+acknowledged writes of the previous run. The other two held over 70,000 blocks before their load began. They were not repeated.
 
 ## A tablet's memory
 
