@@ -46,3 +46,6 @@ One traced run collapsed: the catch-up took 84 s, and `Get` had a median of 3 s.
 limit, which slowed each of them below the arrival rate. 1731d52 allows two per core. It costs a little throughput, and no later run collapsed.
 
 `Get` still misses its target. The longest remaining stalls in a trace are the garbage collector's, whose mark phase covers a quarter of the catch-up.
+
+The WAN was assumed to be the easy case, since it leaves the cores mostly idle, and was measured last. It is worse: 7 to 200 ms in six runs.
+A soft limit of 80 MiB instead of 64 gave 4, 10 and 11 ms; its RSS was not measured. The next step is a smaller live heap, such as smaller memtables.
