@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"weak"
 
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -21,8 +20,10 @@ type watchCursor struct {
 
 const (
 	watchCursorFormat = "%x-%d-%d"
-	// maxReadingWatchers bounds the decoded packs, of up to 8 MiB each, that watchers hold at once.
+	// maxReadingWatchers bounds the decoded packs, of up to 8 MiB each, that watchers read at once.
 	maxReadingWatchers = 2
+	// maxPrivatePackBytes is the decoded size above which watchers share a pack through the store's cache.
+	maxPrivatePackBytes = 1 << 20
 )
 
 func (c watchCursor) String() string {
@@ -76,16 +77,14 @@ type watcher struct {
 	node   *Node
 	prefix []byte
 	cursor watchCursor
-	// source is the pack that was last read. It is weak, so that an idle or slow consumer retains none.
-	source weak.Pointer[store.LogPack]
-	// depth is how far source is decoded, and nextDepth how far it had to be, which predicts the next pack.
-	// Watchers share the packs with values through the store's cache.
-	depth, nextDepth store.Depth
+	// source is the pack that was last read. An idle watcher holds none.
+	source *store.LogPack
 }
 
 func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
 	for event.Key == "" && err == nil {
 		if view := w.node.store.View(); w.cursor.position >= view.End {
+			w.source = nil
 			err = w.node.waitFor(ctx, view.Superseded())
 		} else {
 			err = w.node.useData(ctx, func() (err error) {
@@ -104,7 +103,7 @@ func (w *watcher) readEvent(end uint64) (Event, error) {
 	if w.cursor.timeline != w.node.replica.Timeline() || w.cursor.position < w.node.store.View().Horizon.End {
 		return Event{}, ErrCursorExpired
 	}
-	source, err := w.loadPack(store.DepthKeys)
+	source, err := w.loadPack()
 	if err != nil {
 		return Event{}, err
 	}
@@ -123,18 +122,19 @@ func (w *watcher) readEvent(end uint64) (Event, error) {
 	return Event{}, nil
 }
 
-// loadPack returns the pack at the cursor, decoded at least to depth.
-func (w *watcher) loadPack(depth store.Depth) (*store.LogPack, error) {
-	w.nextDepth = max(w.nextDepth, depth)
-	if source := w.source.Value(); source != nil && w.depth >= depth && source.Range().Contains(w.cursor.position) {
-		return source, nil
+// loadPack returns the pack at the cursor.
+func (w *watcher) loadPack() (*store.LogPack, error) {
+	if w.source != nil && w.source.Range().Contains(w.cursor.position) {
+		return w.source, nil
 	}
-	w.depth, w.nextDepth = w.nextDepth, depth
-	source, err := w.node.store.ReadPack(w.cursor.position, w.depth)
+	source, err := w.node.store.ReadPack(w.cursor.position, store.DepthKeys)
+	if err == nil && source.RawSize() > maxPrivatePackBytes {
+		source, err = w.node.store.ReadPack(w.cursor.position, store.DepthValues)
+	}
 	if errors.Is(err, store.ErrPruned) {
 		err = ErrCursorExpired
 	}
-	w.source = weak.Make(source)
+	w.source = source
 	return source, err
 }
 
@@ -151,12 +151,8 @@ func (w *watcher) readWinner(key []byte) (record Record, err error) {
 
 // readContent prefers the current pack, which has the values of the next events too.
 func (w *watcher) readContent(key []byte, entry store.Entry) (store.Content, error) {
-	if entry.Position == w.cursor.position {
-		if source, err := w.loadPack(store.DepthValues); err == nil {
-			if content, found := source.FindContent(entry); found {
-				return content, nil
-			}
-		}
+	if content, found := w.source.FindContent(entry); found {
+		return content, nil
 	}
 	return w.node.store.ReadContent(key, entry)
 }
