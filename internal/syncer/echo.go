@@ -68,3 +68,11 @@ func (c *sendControl) addEcho(positions store.Range) {
 		c.suspectEnd, c.echo = max(c.suspectEnd, c.echo[0].End), c.echo[1:]
 	}
 }
+
+// reportStagedToSource restarts a tablet's fetch from its source, with the current tips, after this peer has left
+// blocks staged. They cannot be pushed, so the source would get them by another path and send them here again.
+func (s *Session) reportStagedToSource() {
+	if r := s.replica; !r.config.IsRelay && s.gaps.hasStaged && r.parent != nil && r.parent != s && r.store.View().StagedCount > 0 {
+		r.parent.fetch.predatesStaging = true
+	}
+}

@@ -147,6 +147,7 @@ func (s *Session) handleFetchEvent(now time.Time, m *Message) error {
 		r.scheduler.recordCaughtUp(now, &s.fetch)
 	case kindEnd:
 		r.scheduler.recordEnd(now, &s.fetch, endReason(m.number))
+		s.reportStagedToSource()
 		if m.number == uint64(endSnapshot) && r.acceptsSnapshot(now) {
 			r.snapshotClient.isWanted = true
 			r.snapshotClient.preferRelay(now, s.peer.Name)

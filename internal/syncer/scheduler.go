@@ -83,6 +83,8 @@ type fetchState struct {
 	wasRefused bool
 	// isOutdated says that the replica has pruned since the fetch started.
 	isOutdated bool
+	// predatesStaging says that another peer's blocks have been staged since then.
+	predatesStaging bool
 
 	phase fetchPhase
 	// isBulk holds while the blocks of an exclusive catch-up arrive.
@@ -327,7 +329,7 @@ func (s *scheduler) checkRunning(now time.Time, peer *fetchState) {
 		// An offer that outlives a quiet stream was left out of it.
 		isQuiet := peer.isStalled(now) && (!peer.isBetweenRelays || now.Sub(peer.lastProgress) > treeProgressTimeout)
 		isIncomplete := peer.fillsGap || peer.hasOffer && now.Sub(peer.offerSince) > repairDelay && isQuiet
-		if peer.relation == RelationStandby || isIncomplete || peer.isOutdated || s.isSuspended || peer.isOverlapping() {
+		if peer.relation == RelationStandby || isIncomplete || peer.isOutdated || peer.predatesStaging || s.isSuspended || peer.isOverlapping() {
 			s.stop(now, peer)
 		}
 	case phaseCatchingUp:
@@ -367,7 +369,7 @@ func (s *scheduler) requiresToken(peer *fetchState) bool {
 func (s *scheduler) start(now time.Time, peer *fetchState, kind actionKind) {
 	peer.phase, peer.isBulk, peer.startedAt, peer.lastProgress = phaseCatchingUp, kind == actionStartExclusive, now, now
 	peer.needsToken, peer.lostClaim, peer.hasOffer, peer.fillsGap, peer.coveredBy = false, false, false, false, nil
-	peer.byteCount, peer.blockCount, peer.duplicateCount, peer.isOvertaken, peer.wasRefused = 0, 0, 0, false, false
+	peer.byteCount, peer.blockCount, peer.duplicateCount, peer.isOvertaken, peer.wasRefused, peer.predatesStaging = 0, 0, 0, false, false, false
 	s.actions = append(s.actions, action{kind: kind, peer: peer})
 }
 

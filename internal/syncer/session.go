@@ -115,6 +115,7 @@ func (s *Session) Close(now time.Time) {
 	s.saveDiscovery()
 	s.failed = true
 	s.saveOffer(now)
+	s.reportStagedToSource()
 	r.releaseClaims(s)
 	r.scheduler.remove(&s.fetch)
 	r.update(now)
