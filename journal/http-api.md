@@ -88,8 +88,8 @@ It costs 6% to 21% of the throughput in that overload. On 32 cores the peak fell
 are still above 96 MiB.
 
 Watches were overlooked next. Each kept its own decoded pack, even when idle, and the JSON form of its whole record. A budget
-would let a stalled client delay the others, so a watcher now holds its pack through a weak pointer, two read at a time, and
-large values are encoded in pieces. These three were measured together, once each:
+would let a stalled client delay the others, so a watcher now drops its pack when idle and shares large ones, two read at a time, and
+large values are encoded in pieces. These figures, one run each, are from a first version with weak pointers, after which a backlog read slowly near the memory limit:
 
 | Tablet's peak RSS, MiB | Before | After |
 |---|---|---|

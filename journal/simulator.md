@@ -37,8 +37,8 @@ Each seed enables a random subset of the faults, since a fault that is always on
 | A tablet got back blocks that it had passed on | The relay had staged them above a gap, and forgot their sender. |
 | A standby's transfer advanced once in 4 s | The questions of the idle source counted as progress of the tree. |
 
-One failure is open: the duplicates of seed 4021, which [the manual](../docs/simulation.md#result) describes. The 31,000 seeds before that
-run had all passed. Restarting the source's stream whenever another peer's blocks are staged should remove it; that was not tried.
+In seed 4021 a source resent 18 blocks that a tablet had staged from another relay. The 31,000 seeds before that
+run had all passed. The tablet now restarts its fetch from the source when the other fetch ends.
 
 ## Passing seeds hide bugs too
 
