@@ -21,7 +21,7 @@ func newPrepareCommand() *cobra.Command {
 	var options fleet.Options
 	command := &cobra.Command{
 		Use:   "prepare SCENARIO DIRECTORY",
-		Short: "Create the credentials and the initial dataset that the machines of a run share",
+		Short: "Create the secret and the initial dataset that the machines of a run share",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			scratchDirectory, err := os.MkdirTemp("", "fleettest-")
@@ -55,7 +55,7 @@ func newRunCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Binary, "binary", "", binaryUsage)
-	flags.StringVar(&options.PreparedDirectory, "prepared", "", "directory of credentials and the initial dataset, filled if needed (default: temporary)")
+	flags.StringVar(&options.PreparedDirectory, "prepared", "", "directory of the initial dataset, filled if needed (default: temporary)")
 	flags.StringVar(&options.DataDirectory, "data", "", "empty directory for the nodes' data (default: temporary)")
 	flags.StringVar(&options.RecordDirectory, "record", "", "directory for the record and the logs (default: temporary, kept after a failure)")
 	flags.StringSliceVar(&options.Machines, "machines", nil, "host names or addresses of all machines, comma-separated, in the same order on each")
@@ -78,7 +78,7 @@ func prepareRun(command *cobra.Command, scenarioFile, scratchDirectory string, o
 		}
 	}
 	if len(options.Machines) > 1 {
-		return nil // Each machine would create a CA of its own.
+		return nil // Each machine would create a dataset of its own.
 	}
 	return fleet.Prepare(command.Context(), options.Scenario, options.Binary, options.PreparedDirectory)
 }

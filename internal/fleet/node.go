@@ -68,7 +68,7 @@ func newNode(r *runner, description *scenario.Node, endpoints []network.Endpoint
 	config := nodeprocess.Config{
 		Binary:           r.Binary,
 		DataDirectory:    filepath.Join(r.DataDirectory, description.Name),
-		CredentialsFile:  getCredentialsFile(r.PreparedDirectory, group.Role, description.Name),
+		CredentialsFile:  getCredentialsFile(r.credentialsDirectory, description.Name),
 		ListenAddress:    endpoints[description.Index].ListenAddress,
 		AdvertiseAddress: endpoints[description.Index].AdvertiseAddress,
 		APIAddress:       apiAddress,

@@ -48,60 +48,36 @@ func readManifest(directory string) (result manifest, err error) {
 	return result, err
 }
 
-func getCredentialsFile(directory, role, name string) string {
-	return filepath.Join(directory, credentialsDirectoryName, role, name+".pem")
-}
-
-// Prepare fills directory with what all machines of a run share: a fleet CA, each node's credentials,
-// and a data directory with the initial dataset. It keeps what an earlier call left there.
+// Prepare fills directory with what all machines of a run share: a data directory with the initial
+// dataset, and the secret from which each run derives its CA. It keeps what an earlier call left there.
 func Prepare(ctx context.Context, s *scenario.Scenario, binary, directory string) error {
 	existing, err := readManifest(directory)
-	isNew := errors.Is(err, os.ErrNotExist)
-	switch {
-	case isNew:
-		err = nodeprocess.RunCommand(ctx, binary, "fleet", "init", filepath.Join(directory, authorityDirectoryName))
-	case err == nil && existing.KeyCount != uint64(s.DatasetKeys):
-		err = fmt.Errorf("%s was prepared with %d keys, but dataset_keys is %d", directory, existing.KeyCount, s.DatasetKeys)
+	if err == nil && existing.KeyCount != uint64(s.DatasetKeys) {
+		return fmt.Errorf("%s was prepared with %d keys, but dataset_keys is %d", directory, existing.KeyCount, s.DatasetKeys)
 	}
-	if err != nil {
+	if !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	namesByRole := map[string][]string{"relay": {seedNodeName}}
-	for _, n := range s.Nodes {
-		namesByRole[n.Group.Role] = append(namesByRole[n.Group.Role], n.Name)
+	authorityDirectory := filepath.Join(directory, authorityDirectoryName)
+	if err := nodeprocess.RunCommand(ctx, binary, "fleet", "init", authorityDirectory); err != nil {
+		return err
 	}
-	for role, names := range namesByRole {
-		if err := enrollNodes(ctx, binary, directory, role, names); err != nil {
-			return err
-		}
-	}
-	if !isNew {
-		return nil
+	if err := nodeprocess.RunCommand(ctx, binary, "fleet", "enroll", authorityDirectory,
+		"--role", "relay", "--name", seedNodeName, "--out-dir", filepath.Dir(getSeedCredentialsFile(directory))); err != nil {
+		return err
 	}
 	return createSeed(ctx, s, binary, directory)
 }
 
-func enrollNodes(ctx context.Context, binary, directory, role string, names []string) error {
-	var nameFlags []string
-	for _, name := range names {
-		if _, err := os.Stat(getCredentialsFile(directory, role, name)); err != nil {
-			nameFlags = append(nameFlags, "--name", name)
-		}
-	}
-	if len(nameFlags) == 0 {
-		return nil
-	}
-	return nodeprocess.RunCommand(ctx, binary, append([]string{
-		"fleet", "enroll", filepath.Join(directory, authorityDirectoryName),
-		"--role", role, "--out-dir", filepath.Join(directory, credentialsDirectoryName, role),
-	}, nameFlags...)...)
+func getSeedCredentialsFile(directory string) string {
+	return filepath.Join(directory, credentialsDirectoryName, "relay", seedNodeName+".pem")
 }
 
 func createSeed(ctx context.Context, s *scenario.Scenario, binary, directory string) error {
 	seed, err := nodeprocess.NewNode(nodeprocess.Config{
 		Binary:           binary,
 		DataDirectory:    filepath.Join(directory, seedDirectoryName),
-		CredentialsFile:  getCredentialsFile(directory, "relay", seedNodeName),
+		CredentialsFile:  getSeedCredentialsFile(directory),
 		DisableDiscovery: true,
 		LogFile:          filepath.Join(directory, "seed.log"),
 	})

@@ -62,6 +62,8 @@ type runner struct {
 	manifest manifest
 	recorder *record.Writer
 	network  *network.Network
+	// credentialsDirectory holds the CA of this run and the credentials of the local nodes.
+	credentialsDirectory string
 	// nodes holds the nodes of this machine, and nodeByIndex also has nil for the others.
 	nodes, nodeByIndex []*node
 	// segmentIndex counts the earlier, interrupted runs that this one resumes.
@@ -95,10 +97,17 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 		r.resumeTime = time.Now()
 	}
+	if r.credentialsDirectory, err = os.MkdirTemp("", "fleettest-credentials-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(r.credentialsDirectory)) }()
 	if err := r.createNodes(); err != nil {
 		return err
 	}
 	defer r.network.Close()
+	if err := enrollLocalNodes(r.Options, r.credentialsDirectory); err != nil {
+		return fmt.Errorf("create the credentials of this run: %w", err)
+	}
 	if err := r.createDisks(); err != nil {
 		return err
 	}

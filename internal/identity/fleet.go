@@ -37,12 +37,17 @@ type Fleet struct {
 
 // InitFleet creates a CA in directory. It never replaces an existing CA.
 func InitFleet(directory string) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return fmt.Errorf("create fleet directory: %w", err)
-	}
-	publicKey, key, err := ed25519.GenerateKey(nil)
+	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return fmt.Errorf("generate CA key: %w", err)
+	}
+	return InitFleetWithKey(directory, key)
+}
+
+// InitFleetWithKey is InitFleet with an explicit CA key. The devices of two CAs with one key accept each other.
+func InitFleetWithKey(directory string, key ed25519.PrivateKey) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return fmt.Errorf("create fleet directory: %w", err)
 	}
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "dagkv"},
@@ -52,7 +57,7 @@ func InitFleet(directory string) error {
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 	}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, key)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return fmt.Errorf("create CA certificate: %w", err)
 	}
