@@ -314,6 +314,24 @@ var testCases = []struct {
 		status := b.finish(nil, "k=v1")["b status"].Status
 		status.BlocksSkipped, status.BlocksMerged = 1, 1
 	}},
+	{"a local write hides a refetch", NoRepeatedWork, func(b *builder) {
+		b.write("a", "v1", "k")
+		b.write("b", "v2", "k")
+		b.finish(nil, "k=v2")["b status"].Status.BlocksReceived = 2
+	}},
+	{"a snapshot contains a staged block", noViolation, func(b *builder) {
+		b.write("a", "v1", "k")
+		b.write("a", "v2", "k")
+		status := b.finish(nil, "k=v2")["b status"].Status
+		status.BlocksReceived, status.BlocksSkipped, status.StagedBlocksSkipped = 1, 2, 1
+	}},
+	{"a snapshot drops staged blocks that it does not contain", NoRepeatedWork, func(b *builder) {
+		b.write("a", "v1", "k")
+		b.write("a", "v2", "k")
+		b.write("a", "v3", "k")
+		status := b.finish(nil, "k=v3")["b status"].Status
+		status.BlocksReceived, status.BlocksSkipped, status.StagedBlocksSkipped = 4, 1, 2
+	}},
 	{"a snapshot download starts over", NoRepeatedWork, func(b *builder) {
 		b.sample("b", record.Status{ProcessStart: 1, SnapshotBytes: 9})
 		b.sample("b", record.Status{ProcessStart: 2, SnapshotBytes: 3})

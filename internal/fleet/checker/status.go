@@ -8,6 +8,7 @@ import (
 
 // diskUse accumulates the status samples of one data directory, across restarts.
 type diskUse struct {
+	start         record.Time
 	initialBlocks uint64
 	// lastByProcess holds the last sample of each process.
 	lastByProcess map[record.Time]*record.Status
@@ -21,7 +22,7 @@ func (h *history) checkRepeatedWork() {
 		var disks []*diskUse
 		for _, event := range n.statusEvents {
 			if event.Kind == record.KindDisk {
-				disks = append(disks, &diskUse{initialBlocks: event.Count, lastByProcess: map[record.Time]*record.Status{}})
+				disks = append(disks, &diskUse{start: event.End, initialBlocks: event.Count, lastByProcess: map[record.Time]*record.Status{}})
 				continue
 			}
 			disk, status := disks[len(disks)-1], event.Status
@@ -58,12 +59,13 @@ func (n *node) discardLastCounters() {
 func (h *history) checkCounters(n *node, disks []*diskUse) {
 	var receivedCount, duplicateCount uint64
 	for _, disk := range disks {
-		var diskReceived, diskDuplicate, diskMerged, diskSkipped uint64
+		var diskReceived, diskDuplicate, diskMerged, diskSkipped, diskStagedSkipped uint64
 		for _, status := range disk.lastByProcess {
 			diskReceived += status.BlocksReceived
 			diskDuplicate += status.BlocksDuplicate
 			diskMerged += status.BlocksMerged
 			diskSkipped += status.BlocksSkipped
+			diskStagedSkipped += min(status.StagedBlocksSkipped, status.BlocksSkipped)
 		}
 		// Only the final disk was sampled at rest, when counters and counts must agree.
 		if disk == disks[len(disks)-1] && disk.last != nil && n.final != nil {
@@ -73,7 +75,8 @@ func (h *history) checkCounters(n *node, disks []*diskUse) {
 				h.result.addViolation(NoRepeatedWork, "%s merged %d times, but gained only %d merged blocks", n.Name, diskMerged, addedCount)
 			}
 			// A block that was discarded and fetched again is not counted as a duplicate.
-			diskDuplicate = max(diskDuplicate, diskReceived-min(diskReceived, addedCount+disk.last.StagedBlocks))
+			neededCount := addedCount - min(addedCount, n.countWritesSince(disk.start)) + disk.last.StagedBlocks + diskStagedSkipped
+			diskDuplicate = max(diskDuplicate, diskReceived-min(diskReceived, neededCount))
 		}
 		receivedCount += diskReceived
 		duplicateCount += diskDuplicate
@@ -88,6 +91,16 @@ func (h *history) checkCounters(n *node, disks []*diskUse) {
 		h.result.addViolation(NoRepeatedWork, "%s received %d blocks, %d of them again: %.4f copies, limit %g",
 			n.Name, receivedCount, duplicateCount, copies, n.MaxCopies)
 	}
+}
+
+// countWritesSince counts the saved writes of n that were sent after start. It had no need to receive those.
+func (n *node) countWritesSince(start record.Time) (writeCount uint64) {
+	for _, w := range n.writes {
+		if w.rank != 0 && w.start > start {
+			writeCount++
+		}
+	}
+	return writeCount
 }
 
 // checkConvergence requires equal heads within ConvergenceTimeout, and equal final scans.

@@ -148,6 +148,8 @@ type Status struct {
 	WalksStarted    uint64 `json:"walks_started"`
 	BytesReceived   uint64 `json:"bytes_received"`
 	BytesSent       uint64 `json:"bytes_sent"`
+	// StagedBlocksSkipped counts those of BlocksSkipped that the node had received and staged.
+	StagedBlocksSkipped uint64 `json:"staged_blocks_skipped,omitempty"`
 	// Source is the peer that the node follows, if it follows exactly one.
 	Source       string        `json:"source,omitempty"`
 	CPUTime      time.Duration `json:"cpu_time"`
