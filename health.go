@@ -154,6 +154,9 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 	case status.SnapshotBytes > 0:
 		health.Severity = SeverityInfo
 		health.Message += describeSnapshot(status)
+	case status.WaitingForRelays:
+		health.Message += "this device has served data before, and waits for every relay that may hold it"
+		health.Action = "Reconnect the relays that are down or cut off, or wait up to 5 minutes. To serve possibly older data, restart with --force-ready."
 	default:
 		health.Severity = SeverityInfo
 		health.Message += "about " + formatCount(status.LagBlocks, "block") + " behind"

@@ -30,7 +30,8 @@ func (n *Node) Status() Status {
 		MergedBlocks: view.End, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
 		DamagedBlocks: n.store.CountDamaged(), PrunedBlocks: view.Horizon.End, BehindHorizon: sync.IsBehindHorizon,
-		SnapshotBytes: sync.SnapshotBytes, SnapshotInstalling: sync.IsInstallingSnapshot,
+		WaitingForRelays: sync.IsWaitingForRelays,
+		SnapshotBytes:    sync.SnapshotBytes, SnapshotInstalling: sync.IsInstallingSnapshot,
 		Counters: Counters{
 			BlocksReceived: sync.BlocksReceived, BlocksDuplicate: sync.BlocksDuplicate,
 			BlocksMerged: n.store.MergedCount(), WalksStarted: sync.WalksStarted,

@@ -139,6 +139,8 @@ type Status struct {
 	PrunedBlocks uint64 `json:"pruned_blocks"`
 	// BehindHorizon says that the peers in reach have pruned history that this node lacks.
 	BehindHorizon bool `json:"behind_horizon"`
+	// WaitingForRelays says that this device's disk was replaced, and that a relay that may hold what it had shown has not answered.
+	WaitingForRelays bool `json:"waiting_for_relays"`
 	// SnapshotBytes is how much of a snapshot is on stable storage, or 0 if none is being downloaded.
 	SnapshotBytes int64 `json:"snapshot_bytes"`
 	// SnapshotInstalling says that the download is complete and is being joined with the local state.

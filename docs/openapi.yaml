@@ -510,6 +510,7 @@ components:
         damaged_blocks: {type: integer}
         pruned_blocks: {type: integer, description: Merged blocks that were pruned or replaced by a snapshot.}
         behind_horizon: {type: boolean, description: The peers in reach have pruned history that this node lacks.}
+        waiting_for_relays: {type: boolean, description: "This device's disk was replaced, and a relay that may hold what it had shown has not answered."}
         snapshot_bytes: {type: integer, description: "Received bytes of the snapshot in progress, or 0."}
         snapshot_installing: {type: boolean, description: The download is complete and is being installed.}
         unreplicated_blocks: {type: integer, description: Local writes that no peer is known to hold.}

@@ -95,8 +95,8 @@ var ByName = map[string]Defect{
 	},
 	"serve-without-contact": {
 		File:        "internal/syncer/readiness.go",
-		Original:    "reachedAny, reachedAll := false, true",
-		Replacement: "reachedAny, reachedAll := true, true",
+		Original:    "reachedAny, reachedRelay, reachedAll := false, false, true",
+		Replacement: "reachedAny, reachedRelay, reachedAll := true, true, true",
 	},
 	"serve-after-one-peer": {
 		File:        "internal/syncer/readiness.go",

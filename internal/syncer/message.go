@@ -16,14 +16,15 @@ const Protocol = 1
 
 // Limits of the lists in messages.
 const (
-	maxAnnouncedHeads = 4
-	maxHaveCount      = 256
-	maxMissingCount   = 1024
-	maxQueryCount     = dag.MaxSampleSize
-	maxGapCount       = 256
-	maxHeadsPerFrame  = 2048
-	maxPartialCount   = 4
-	maxRouteLength    = 32
+	maxAnnouncedHeads  = 4
+	maxHaveCount       = 256
+	maxMissingCount    = 1024
+	maxQueryCount      = dag.MaxSampleSize
+	maxGapCount        = 256
+	maxHeadsPerFrame   = 2048
+	maxDevicesPerFrame = 128
+	maxPartialCount    = 4
+	maxRouteLength     = 32
 )
 
 // messageKind is the first byte of a frame.
@@ -64,6 +65,10 @@ const (
 	kindRepairData
 	kindRelayQuery
 	kindRelayed
+	kindDevices
+	kindNeedsRelay
+	kindBarrierRequest
+	kindBarrierHeads
 	kindCount
 )
 
@@ -165,8 +170,10 @@ func (k messageKind) hasNumber() bool {
 
 func (k messageKind) maxIDCount() int {
 	switch k {
-	case kindHeads:
+	case kindHeads, kindBarrierHeads:
 		return maxHeadsPerFrame
+	case kindDevices:
+		return maxDevicesPerFrame
 	case kindQuery, kindSnapshotOpen:
 		return maxQueryCount
 	case kindGaps, kindProbe, kindReadable, kindPruned, kindRelayQuery, kindRelayed:
@@ -181,7 +188,7 @@ func (k messageKind) maxIDCount() int {
 }
 
 func (k messageKind) hasFlag() bool {
-	return k == kindHeads || k == kindAnswer || k == kindRoute || k == kindPruned || k == kindSnapshotOpen
+	return k == kindHeads || k == kindBarrierHeads || k == kindAnswer || k == kindRoute || k == kindPruned || k == kindSnapshotOpen
 }
 
 func (m *Message) encode() []byte {

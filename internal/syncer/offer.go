@@ -52,7 +52,9 @@ func (s *Session) announce(now time.Time) {
 func (s *Session) handleAnnouncement(now time.Time, a announcement) (isFirst bool) {
 	isFirst = !s.offer.hasAnnouncement
 	s.offer.hasAnnouncement, s.offer.latest, s.offer.receivedAt = true, a, now
+	s.addToRoster(now, isFirst)
 	if a.state == StateReady {
+		s.dropBarrierWaiter(now)
 		s.replica.counters.remember(s.peer.Name, deviceCounter{s.hello.runID, a.end})
 		if s.peer.IsRelay && s.replica.config.IsRelay {
 			s.replica.counters.remember(anyRelay, deviceCounter{s.hello.runID, a.end})

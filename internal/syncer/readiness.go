@@ -1,12 +1,10 @@
 package syncer
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -35,21 +33,7 @@ const (
 	// rememberedEndWait is how long a node that has reached its targets waits for as many blocks as it
 	// once had. Its peers may lag, but the difference may also be lost writes that never return.
 	rememberedEndWait = 10 * time.Second
-	maxTargetHeads    = 64 << 10
 )
-
-// syncTarget is the heads of one peer at first contact. It is frozen, so live writes cannot outrun it.
-type syncTarget struct {
-	peerName string
-	// runID is the peer's run. A later one may have another disk, without those heads.
-	runID uint64
-	// heads are those not yet merged.
-	heads      []block.ID
-	isComplete bool
-	// isFromReady says that the peer was ready. A recovering one may be as old as this node.
-	isFromReady bool
-	lastSeen    time.Time
-}
 
 // readiness is guarded by Replica.mutex, except for the atomics.
 type readiness struct {
@@ -68,6 +52,8 @@ type readiness struct {
 	isReopened                  bool
 	// hasSeenReady makes the targets of recovering peers insufficient.
 	hasSeenReady bool
+	// isKnown says that a peer knows this device from a fleet of several relays.
+	isKnown bool
 	// rememberedEnd is the most blocks that a peer has seen this device announce in an earlier run.
 	rememberedEnd uint64
 	reachedAt     time.Time
@@ -161,7 +147,7 @@ func (s *Session) requestTarget(now time.Time) {
 	d.hasSeenReady = d.hasSeenReady || isReady
 	isNew := s.target == nil
 	if isNew {
-		if s.target = d.findTarget(now, s.peer.Name); s.target == nil {
+		if s.target = d.findTarget(now, s.peer); s.target == nil {
 			return
 		}
 	}
@@ -173,20 +159,20 @@ func (s *Session) requestTarget(now time.Time) {
 }
 
 // findTarget returns the target of a peer, or nil if it came too late to get one. New peers
-// would otherwise postpone the end for ever. They count again while no ready peer gives a target.
-func (d *readiness) findTarget(now time.Time, peerName string) *syncTarget {
-	if index := slices.IndexFunc(d.targets, func(target *syncTarget) bool { return target.peerName == peerName }); index >= 0 {
+// would otherwise postpone the end for ever. They count again while no ready peer gives a target, and relays while no ready relay does.
+func (d *readiness) findTarget(now time.Time, peer Peer) *syncTarget {
+	if index := slices.IndexFunc(d.targets, func(target *syncTarget) bool { return target.peer == peer }); index >= 0 {
 		return d.targets[index]
 	}
 	if len(d.targets) == 0 {
 		d.firstTargetAt = now
 	}
 	if now.Sub(d.firstTargetAt) > maxContactWait && slices.ContainsFunc(d.targets, func(target *syncTarget) bool {
-		return target.isFromReady && now.Sub(target.lastSeen) < lostTargetTimeout
+		return target.isFromReady && !target.isLost(now) && (target.peer.IsRelay || !peer.IsRelay)
 	}) {
 		return nil
 	}
-	target := &syncTarget{peerName: peerName}
+	target := &syncTarget{peer: peer}
 	d.targets = append(d.targets, target)
 	return target
 }
@@ -210,28 +196,6 @@ func (d *readiness) renewContactWait(now time.Time) {
 	}
 }
 
-func (s *Session) sendHeads() {
-	m, heads := &Message{kind: kindHeads}, s.replica.store.View().Heads
-	for i, head := range heads {
-		if m.ids = append(m.ids, head.Hash.ID()); len(m.ids) == maxHeadsPerFrame && i+1 < len(heads) {
-			s.queue(m)
-			m.ids = nil
-		}
-	}
-	m.flag = true
-	s.queue(m)
-}
-
-func (s *Session) handleHeads(ids []block.ID, isLast bool) error {
-	if s.target == nil || s.target.isComplete {
-		return nil
-	}
-	if s.target.heads, s.target.isComplete = append(s.target.heads, ids...), isLast; len(s.target.heads) > maxTargetHeads {
-		return errors.New("peer sent too many heads")
-	}
-	return nil
-}
-
 // hasReachedTargets reports whether a joining or recovering replica may serve.
 func (r *Replica) hasReachedTargets(now time.Time) bool {
 	d := &r.readiness
@@ -247,26 +211,33 @@ func (r *Replica) hasReachedTargets(now time.Time) bool {
 		s.requestTarget(now)
 		isInContact = isInContact || !s.offer.hasAnnouncement && waited < maxContactWait
 	}
-	reachedAny, reachedAll := false, true
+	reachedAny, reachedRelay, reachedAll := false, false, true
 	for _, target := range d.targets {
-		for len(target.heads) > 0 {
-			if _, merged, _ := r.store.FindPosition(target.heads[0]); !merged {
-				break
-			}
-			target.heads = target.heads[1:]
-		}
-		isReached := target.isComplete && len(target.heads) == 0
+		isReached := target.isReached(r.store)
+		reachedRelay = reachedRelay || isReached && target.peer.IsRelay
 		reachedAny = reachedAny || isReached && (target.isFromReady || !d.hasSeenReady)
-		// A peer that left before it named its heads gets only the time to redial.
-		absence := now.Sub(target.lastSeen)
-		reachedAll = reachedAll && (isReached || absence >= lostTargetTimeout || !target.isComplete && absence >= inboundWait)
+		reachedAll = reachedAll && (isReached || target.isLost(now))
 	}
-	if !reachedAny || !reachedAll || isInContact {
+	// Only a relay's heads follow a barrier.
+	awaitsRelay := r.needsRelay() && !reachedRelay && now.Sub(d.firstTargetAt) < barrierTimeout
+	if !reachedAny || !reachedAll || isInContact || awaitsRelay {
 		d.reachedAt = now
 		return false
 	}
 	isBehindItself := r.store.View().End < d.rememberedEnd && now.Sub(d.reachedAt) < rememberedEndWait
 	return !isBehindItself && !r.isWaitingForOrphans(now)
+}
+
+// needsRelay reports whether this device has served data in a fleet of several relays.
+func (r *Replica) needsRelay() bool {
+	return r.readiness.isKnown || len(r.roster.relays) > 0 && r.State() == StateRecovering
+}
+
+// isWaitingForRelays reports whether a replaced disk reaches no relay, or one that is in a barrier.
+func (r *Replica) isWaitingForRelays() bool {
+	hasRelay := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay && s.target != nil })
+	isDelayed := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay && s.target != nil && !s.target.isComplete })
+	return r.State() != StateReady && r.needsRelay() && (!hasRelay || isDelayed)
 }
 
 // updateReadiness makes a change of state durable before a ready replica serves. It takes the mutex itself.

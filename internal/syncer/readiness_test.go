@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-func (n *testNode) restartAsRestored() {
-	requireNoError(n.network.t, n.store.PutSettings(RecoveringSetting()))
+func (n *testNode) restartInState(state State) {
+	requireNoError(n.network.t, n.store.PutSettings(makeStateSetting(state, 0)))
 	n.close()
 	n.network.now = n.network.now.Add(time.Millisecond)
 	n.open()
@@ -18,7 +18,7 @@ func TestRecoveringPeerDoesNotReplaceALostReadyOne(t *testing.T) {
 	network := newTestNetwork(t)
 	tablet, current := network.addNode("tablet", false), network.addNode("current", true)
 	current.write("history", 3000)
-	tablet.restartAsRestored()
+	tablet.restartInState(StateRecovering)
 	first := network.connect(tablet, current)
 	first.bytesPerStep = 1000
 	network.runUntil(time.Second, "the catch-up starts", func() bool { return tablet.hasKey("history/0") })
@@ -45,8 +45,8 @@ func TestFleetRestoredAsAWholeOpens(t *testing.T) {
 	network := newTestNetwork(t)
 	older, newer := network.addNode("older", true), network.addNode("newer", true)
 	newer.write("history", 100)
-	older.restartAsRestored()
-	newer.restartAsRestored()
+	older.restartInState(StateRecovering)
+	newer.restartInState(StateRecovering)
 	network.connect(older, newer)
 	network.runUntil(time.Minute, "both are ready", func() bool { return older.State() == StateReady && newer.State() == StateReady })
 	if !older.hasKey("history/99") {
@@ -58,7 +58,7 @@ func TestRecoveryWithoutARelayWaitsForOtherNeighbours(t *testing.T) {
 	network := newTestNetwork(t)
 	restored, seed, neighbour := network.addNode("restored", false), network.addNode("seed", false), network.addNode("neighbour", false)
 	neighbour.write("last", 1)
-	restored.restartAsRestored()
+	restored.restartInState(StateRecovering)
 	network.connect(restored, seed)
 	network.runFor(2 * time.Second)
 	network.connect(neighbour, restored)
@@ -72,7 +72,7 @@ func TestSnapshotDoesNotEndTheWaitForAnotherPeer(t *testing.T) {
 	f := newSnapshotFleet(t, 5000)
 	other := f.addNode("other", true)
 	other.write("newer", 1)
-	f.tablet.restartAsRestored()
+	f.tablet.restartInState(StateRecovering)
 	f.now = f.now.Truncate(time.Second).Add(time.Second)
 	f.runTabletUntil(maxContactWait, "a chunk arrives", hasChunks)
 	f.connect(f.tablet, other)

@@ -89,6 +89,8 @@ type Replica struct {
 	sessionsByName map[string]*Session
 	scheduler      scheduler
 	readiness      readiness
+	roster         roster
+	barrier        barrierState
 	repair         repairClient
 	orphans        orphanState
 	unservedOffers []unservedOffer
@@ -144,6 +146,8 @@ func New(now time.Time, config Config) (*Replica, error) {
 		counters:            counterSet{unsaved: make(map[string]deviceCounter)},
 		bulkSlots:           make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		sessionsByName:      make(map[string]*Session),
+		roster:              roster{deviceSet: make(map[string]bool)},
+		barrier:             barrierState{waiters: make(map[string]barrierWaiter)},
 		backlogPacks:        newBacklogPacks(),
 		claims:              make(map[block.ID]*Session),
 		gapRecords:          make(map[block.ID]gapRecord),
@@ -166,7 +170,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := r.acceptSalvage(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.loadReadiness(now), r.resumeDownload()); err != nil {
+	if err := errors.Join(r.loadRoster(now), r.loadReadiness(now), r.resumeDownload()); err != nil {
 		return nil, err
 	}
 	r.store.SetMergeHook(r.recordMerge)
@@ -219,6 +223,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	r.updateReadiness(now)
 	if isSaveDue {
 		_ = r.counters.save(r.store) // The next save tries again.
+		r.saveRoster()
 	}
 	return next
 }
@@ -259,7 +264,7 @@ func (r *Replica) isQuiet() bool {
 	return r.State() == StateReady && r.snapshotClient.step == stepNone && r.store.View().MissingCount == 0 && len(r.awaited) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
 			isSettled := s.fetch.phase == phaseFollowing || s.fetch.phase == phaseIdle && s.fetch.relation == RelationStandby
-			return !isSettled || len(s.gaps.watched) > 0 || s.snapshot.isOpening
+			return !isSettled || len(s.gaps.watched) > 0 || s.snapshot.isOpening || s.barrier.isWaiting
 		})
 }
 
@@ -298,6 +303,8 @@ func (r *Replica) check(now time.Time) {
 		r.askDistantRelay()
 	}
 	r.adaptUploadInterval(now)
+	r.checkRoster(now)
+	r.updateBarrier(now)
 	r.checkPins(now)
 	r.checkHorizon(now)
 	r.update(now)

@@ -63,11 +63,14 @@ type Session struct {
 	burst       burstCounter
 	tree        treeState
 	target      *syncTarget
+	barrier     barrierSession
 	horizon     horizonState
 	snapshot    snapshotService
 	repair      repairSession
 	// holderCheck is the check that this peer is being asked about.
 	holderCheck *holderCheck
+	// reportedDeviceCount is how many known devices the peer has been sent.
+	reportedDeviceCount int
 }
 
 // AddSession starts the protocol on a new connection.
@@ -181,6 +184,9 @@ func (s *Session) Handle(now time.Time, m *Message) error {
 		return s.handleQuery(now, m)
 	case kindConfirmed:
 		return s.handleConfirmed()
+	case kindDevices:
+		s.replica.rememberDevices(m.ids)
+		return nil
 	case kindPruned:
 		return s.handlePruned(m)
 	case kindSnapshotTarget:
@@ -220,9 +226,16 @@ func (s *Session) handleControl(now time.Time, m *Message) (changed bool, err er
 		s.handlePong(now, m.number)
 		return true, nil
 	case kindHeadsRequest:
-		s.sendHeads()
+		s.handleHeadsRequest(now)
+		return s.barrier.isWaiting, nil
 	case kindHeads:
-		err = s.handleHeads(m.ids, m.flag)
+		err = s.target.addHeads(m.ids, m.flag)
+	case kindNeedsRelay:
+		s.replica.readiness.isKnown = true
+	case kindBarrierRequest:
+		s.sendHeads(kindBarrierHeads)
+	case kindBarrierHeads:
+		err = s.handleBarrierHeads(m)
 	case kindFetch, kindStop, kindCredit:
 		err = s.handleSendControl(now, m)
 	case kindRepairRequest, kindRepairData:

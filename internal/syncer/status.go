@@ -24,8 +24,10 @@ type Status struct {
 	LagBlocks uint64
 	// IsBehindHorizon says that every peer that is ahead, of at least one, has pruned blocks that this node lacks.
 	IsBehindHorizon bool
-	Peers           []PeerStatus
-	Missing         []MissingStatus
+	// IsWaitingForRelays says that a replaced disk waits for a relay that may hold what it has shown.
+	IsWaitingForRelays bool
+	Peers              []PeerStatus
+	Missing            []MissingStatus
 }
 
 // PeerStatus describes one session.
@@ -57,6 +59,7 @@ func (r *Replica) Status(maxMissing int) Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	status.IsInstallingSnapshot = r.snapshotClient.step == stepInstalling
+	status.IsWaitingForRelays = r.isWaitingForRelays()
 	hasSupplier := false
 	for _, s := range r.sessions {
 		announced := &s.offer.latest
