@@ -44,18 +44,18 @@ func (d *Download) discardInstallation() {
 	}
 }
 
-// Install joins a finished download with the local state, and returns the number of blocks that it stood in for.
-func (d *Download) Install(ctx context.Context, destination *store.Store, contains []bool) (skippedCount uint64, err error) {
+// Install joins a finished download with the local state. coverage must be complete for the target.
+func (d *Download) Install(ctx context.Context, destination *store.Store, contains []bool, coverage *store.StagedCoverage) (_ store.InstallResult, err error) {
 	defer d.discardInstallation()
 	if d.installation == nil {
 		if d.installation, err = d.startInstallation(destination, contains); err != nil {
-			return 0, err
+			return store.InstallResult{}, err
 		}
 		if err := d.mergeLayers(ctx); err != nil {
-			return 0, err
+			return store.InstallResult{}, err
 		}
 	}
-	return d.installation.Commit()
+	return d.installation.Commit(coverage)
 }
 
 // layerReader iterates over the keys of one layer.

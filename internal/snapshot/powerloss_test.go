@@ -84,6 +84,12 @@ func TestPowerLossDuringInstall(t *testing.T) {
 	defer pin.Close()
 	relay.pull(tablet)
 	before, after := tablet.describe(), relay.describe()
+	// It also contains the first staged blocks. The others wait for the block at gap.
+	gap := relay.View().End
+	relay.writeRandom(random, 100, 21)
+	tablet.pullRange(relay, store.Range{First: base.BlockCount + 200, End: pin.View.End})
+	tablet.pullRange(relay, store.Range{First: gap + 1, End: relay.View().End})
+	final := relay.describe()
 
 	d, err := Start(tablet.fs, "download", base.BlockCount, base.ListHeadIDs())
 	requireNoError(t, err)
@@ -91,7 +97,7 @@ func TestPowerLossDuringInstall(t *testing.T) {
 	requireNoError(t, d.Save())
 	contains := listContained(t, tablet, base.BlockCount, relay, pin)
 	images := recorder.record(func() {
-		_, err := d.Install(t.Context(), tablet.Store, contains)
+		_, err := d.Install(t.Context(), tablet.Store, contains, completeCoverage(t, tablet, base.BlockCount, relay, pin))
 		requireNoError(t, err)
 	})
 
@@ -106,7 +112,7 @@ func TestPowerLossDuringInstall(t *testing.T) {
 			}
 			resumed, err := Resume(image, "download")
 			requireNoError(t, err)
-			_, err = resumed.Install(t.Context(), restarted.Store, contains)
+			_, err = resumed.Install(t.Context(), restarted.Store, contains, completeCoverage(t, restarted, base.BlockCount, relay, pin))
 			requireNoError(t, errors.Join(err, resumed.Discard()))
 		}
 		requireState(t, index, restarted, after)
@@ -118,6 +124,15 @@ func TestPowerLossDuringInstall(t *testing.T) {
 		if count := restarted.View().Replication.CountUnreplicated(); count != 10 {
 			t.Fatalf("image %d: %d blocks are unreplicated, expected 10", index, count)
 		}
+		if view := restarted.View(); view.StagedCount != 20 || view.MissingCount != 1 {
+			t.Fatalf("image %d: %d blocks are staged and %d missing, expected 20 and 1", index, view.StagedCount, view.MissingCount)
+		}
+		restarted.pullRange(relay, store.Range{First: gap, End: gap + 1})
+		for more := true; more; {
+			more, err = restarted.Maintain()
+			requireNoError(t, errors.Join(err, restarted.Sync()))
+		}
+		requireState(t, index, restarted, final)
 	}
 	if t.Logf("%d of %d images have the snapshot", installedCount, len(images)); installedCount == len(images) {
 		t.Fatal("no image precedes the switch")

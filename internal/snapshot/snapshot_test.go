@@ -57,10 +57,17 @@ func (r *replica) writeRandom(random *rand.Rand, keyCount, count int) {
 
 // pull merges the retained log of source.
 func (r *replica) pull(source *replica) {
-	for position := source.View().Horizon.End; position < source.View().End; {
+	r.pullRange(source, store.Range{First: source.View().Horizon.End, End: source.View().End})
+}
+
+// pullRange ingests the blocks at positions of the log of source.
+func (r *replica) pullRange(source *replica, positions store.Range) {
+	for position := positions.First; position < positions.End; {
 		p, err := source.ReadPack(position, store.DepthValues)
 		requireNoError(r.t, err)
-		_, err = r.Ingest(p.Pack, nil, time.Time{})
+		selected, err := p.Select(func(index int) bool { return positions.Contains(p.First + uint64(index)) })
+		requireNoError(r.t, err)
+		_, err = r.Ingest(selected, nil, time.Time{})
 		requireNoError(r.t, err)
 		position = p.Range().End
 	}
@@ -100,6 +107,17 @@ func listContained(t testing.TB, tablet *replica, first uint64, relay *replica, 
 		contains = append(contains, contained)
 	}
 	return contains
+}
+
+func completeCoverage(t testing.TB, tablet *replica, baseEnd uint64, relay *replica, pin *store.Pin) *store.StagedCoverage {
+	t.Helper()
+	for coverage := tablet.NewStagedCoverage(baseEnd); ; {
+		ids, err := coverage.NextQuery(1)
+		if requireNoError(t, err); len(ids) == 0 {
+			return coverage
+		}
+		coverage.Answer([]bool{ContainsAll(relay.Store, pin, ids)})
+	}
 }
 
 // download fetches up to chunkLimit chunks from pin, and reports whether the download is finished.
@@ -200,22 +218,14 @@ func takeSnapshot(t *testing.T, random *rand.Rand, relays []*replica, tablet *re
 	writeOnTablet()
 
 	reference := openReplica(t, "reference", vfs.NewMem())
-	for position := uint64(0); position < pin.View.End; {
-		p, err := relay.ReadPack(position, store.DepthValues)
-		requireNoError(t, err)
-		pinned, err := p.Select(func(index int) bool { return p.First+uint64(index) < pin.View.End })
-		requireNoError(t, err)
-		_, err = reference.Ingest(pinned, nil, time.Time{})
-		requireNoError(t, err)
-		position = p.Range().End
-	}
+	reference.pullRange(relay, store.Range{End: pin.View.End})
 	reference.pull(tablet)
 	unreplicated := tablet.View().Replication.CountUnreplicated()
 
 	previousEnd := tablet.View().End
-	skippedCount, err := d.Install(t.Context(), tablet.Store, contains)
-	if requireNoError(t, errors.Join(err, d.Discard())); previousEnd+skippedCount != reference.View().End {
-		t.Fatalf("%d blocks were skipped, expected %d", skippedCount, reference.View().End-previousEnd)
+	result, err := d.Install(t.Context(), tablet.Store, contains, completeCoverage(t, tablet, base.End, relay, pin))
+	if requireNoError(t, errors.Join(err, d.Discard())); previousEnd+result.SkippedCount != reference.View().End {
+		t.Fatalf("%d blocks were skipped, expected %d", result.SkippedCount, reference.View().End-previousEnd)
 	}
 	for _, installed := range []*replica{tablet, openReplica(t, "tablet", tablet.fs.CrashClone(vfs.CrashCloneCfg{}))} {
 		if actual, expected := installed.describe(), reference.describe(); !reflect.DeepEqual(actual, expected) {

@@ -39,6 +39,8 @@ type missingEntry struct {
 	sinceMillis uint64
 }
 
+func (e missingEntry) encode() []byte { return codec.AppendUints(nil, e.firstWaiter, e.sinceMillis) }
+
 type stagingState struct {
 	blockCount uint64
 	nextPack   uint64

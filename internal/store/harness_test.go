@@ -300,6 +300,13 @@ func (s *testStore) listMerged(h *history) blockSet {
 // requireStored checks a settled store that has been given exactly the blocks of stored.
 func (s *testStore) requireStored(h *history, stored blockSet) {
 	s.t.Helper()
+	s.requireFrontier(h, stored)
+	requireSet(s.t, "merged blocks", slices.Collect(maps.Keys(s.listMerged(h))), h.findMergeable(stored))
+}
+
+// requireFrontier is the part of requireStored that also holds behind a horizon.
+func (s *testStore) requireFrontier(h *history, stored blockSet) {
+	s.t.Helper()
 	merged, missing, stagedTips := h.findMergeable(stored), make(blockSet), h.findTips(stored)
 	maps.DeleteFunc(stagedTips, func(hash block.Hash, _ bool) bool { return merged[hash] })
 	for hash := range stored {
@@ -310,7 +317,7 @@ func (s *testStore) requireStored(h *history, stored blockSet) {
 		}
 	}
 	view, tips := s.View(), s.Tips()
-	if view.End != uint64(len(merged)) || view.StagedCount != uint64(len(stored)-len(merged)) || !maps.Equal(s.listMerged(h), merged) {
+	if view.End != uint64(len(merged)) || view.StagedCount != uint64(len(stored)-len(merged)) {
 		s.t.Fatalf("%d blocks are merged and %d staged, expected %d and %d", view.End, view.StagedCount, len(merged), len(stored)-len(merged))
 	}
 	var missingHashes []block.Hash

@@ -16,7 +16,7 @@ const MaxSnapshotTail = 128 << 10
 var (
 	// ErrSnapshotObsolete is a snapshot that can no longer be joined with the local history.
 	ErrSnapshotObsolete = errors.New("snapshot does not fit the local history")
-	// ErrSnapshotOutdated means that Snapshot.Contains does not cover a block that the snapshot may contain.
+	// ErrSnapshotOutdated means that the snapshot may contain a stored block that neither Snapshot.Contains nor the StagedCoverage describes.
 	ErrSnapshotOutdated = errors.New("blocks arrived during the installation of a snapshot")
 )
 
@@ -61,9 +61,10 @@ type Installation struct {
 	localKey []byte
 	local    []Entry
 
-	states, values *index.Run
-	changes        []SnapshotVersion
-	key, value     []byte
+	states, values, stagedStates, stagedPacks *index.Run
+
+	changes    []SnapshotVersion
+	key, value []byte
 }
 
 // StartInstallation begins an installation. A store has one at a time, and the caller ends it with Commit or Discard.
@@ -71,6 +72,7 @@ func (s *Store) StartInstallation(snapshot Snapshot) (_ *Installation, err error
 	in := &Installation{
 		Snapshot: snapshot, store: s, tail: make(map[block.Version]bool),
 		states: s.index.NewRun("snapshot-state"), values: s.index.NewRun("snapshot-values"),
+		stagedStates: s.index.NewRun("snapshot-staged-states"), stagedPacks: s.index.NewRun("snapshot-staged-packs"),
 	}
 	if err := in.readTail(); err != nil {
 		return nil, err
@@ -91,28 +93,48 @@ func (in *Installation) Discard() {
 		_ = in.scanner.Close() // Add has reported a failed read.
 		in.scanner = nil
 	}
-	in.states.Discard()
-	in.values.Discard()
+	for _, run := range in.listRuns() {
+		run.Discard()
+	}
+}
+
+func (in *Installation) listRuns() []*index.Run {
+	return []*index.Run{in.states, in.values, in.stagedStates, in.stagedPacks}
+}
+
+// InstallResult counts the blocks that a snapshot stood in for.
+type InstallResult struct {
+	SkippedCount uint64
+	// StagedSkippedCount of them were staged.
+	StagedSkippedCount uint64
 }
 
 // Commit makes the state the merge of the snapshot's history and the local one,
 // in one atomic ingestion. The snapshot's heads become the horizon, the local
-// blocks that it lacks are renumbered to follow them, and staged blocks are dropped.
-// It returns the number of blocks that the snapshot stood in for.
-func (in *Installation) Commit() (skippedCount uint64, err error) {
+// blocks that it lacks are renumbered to follow them, and the staged blocks that it lacks stay staged.
+func (in *Installation) Commit(coverage *StagedCoverage) (InstallResult, error) {
 	defer in.Discard()
-	s := in.store
-	if err := s.flushToIndex(); err != nil {
-		return 0, err
+	if !coverage.isComplete() || !coverage.isCurrent() {
+		return InstallResult{}, ErrSnapshotOutdated
+	}
+	s, next := in.store, newFrontier()
+	if err := errors.Join(in.rewriteStaging(next, coverage), s.flushToIndex()); err != nil {
+		return InstallResult{}, err
 	}
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	if err := errors.Join(s.reloadAfterFailedSync(), s.checkpointActive(), s.copyAllValues()); err != nil {
-		return 0, err
+		return InstallResult{}, err
+	}
+	if !coverage.isCurrent() {
+		return InstallResult{}, ErrSnapshotOutdated
 	}
 	previousEnd := s.frontier.end
-	err = in.switchOver()
-	return s.frontier.end - previousEnd, err
+	if err := in.switchOver(next); err != nil {
+		return InstallResult{}, err
+	}
+	s.background.requestMaintenance() // Staged blocks may have become ready.
+	return InstallResult{next.end - previousEnd, coverage.containedCount}, nil
 }
 
 // flushToIndex does most of the work that the final step needs, without blocking writers.
@@ -205,12 +227,12 @@ func (in *Installation) listChanges(versions []SnapshotVersion, current []Entry)
 }
 
 // switchOver is the final step. The caller holds commitMutex, and everything is in the index.
-func (in *Installation) switchOver() error {
+func (in *Installation) switchOver(next *frontier) error {
 	s := in.store
 	if s.frontier.end >= in.BlockCount || s.frontier.end-in.BaseEnd > 2*MaxSnapshotTail || in.BaseEnd < s.frontier.horizon.End {
 		return ErrSnapshotObsolete
 	}
-	next, table, err := in.rewriteTail()
+	table, err := in.rewriteTail(next)
 	if err != nil {
 		return err
 	}
@@ -224,13 +246,12 @@ func (in *Installation) switchOver() error {
 		run.Put([]byte(change.key), change.value)
 	}
 	// A range deletion does not cover the keys of its own ingestion.
-	run.DeleteRange([]byte{prefixPrunedBlock}, []byte{prefixPosition})
 	run.DeleteRange([]byte{prefixPosition}, []byte{prefixPosition + 1})
 	writePositions(run, table)
 	run.DeleteRange([]byte{prefixLocation}, []byte{prefixLocation + 1})
 	writeLocations(run, table.locations)
 	in.values.Put([]byte(keyValueEnd), encodeValueEnd(next.end, noSkippedPosition))
-	if err := run.Commit(in.states, in.values); err != nil {
+	if err := run.Commit(in.listRuns()...); err != nil {
 		return s.reportFailure(err)
 	}
 	s.syncMutex.Lock()
@@ -246,9 +267,9 @@ func (in *Installation) switchOver() error {
 }
 
 // rewriteTail writes the local blocks that the snapshot lacks at their new
-// positions. It returns the new frontier, and a memtable with their hashes and locations.
-func (in *Installation) rewriteTail() (*frontier, *memtable, error) {
-	s, old, next := in.store, in.store.frontier, newFrontier()
+// positions. It completes next, and returns a memtable with their hashes and locations.
+func (in *Installation) rewriteTail(next *frontier) (*memtable, error) {
+	s, old := in.store, in.store.frontier
 	next.genesis, next.end = in.Genesis, in.BlockCount
 	positions := make(map[block.Hash]uint64)
 	for i, hash := range in.Heads {
@@ -289,5 +310,5 @@ func (in *Installation) rewriteTail() (*frontier, *memtable, error) {
 			return joiner.add(moved)
 		})
 	})
-	return next, table, err
+	return table, err
 }

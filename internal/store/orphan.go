@@ -9,7 +9,7 @@ import (
 )
 
 // An orphan is a salvaged block that could not be merged and that no relay may have: one
-// of this device, or a recent one of any. A snapshot drops staged blocks, so orphans are also
+// of this device, or a recent one of any. Staging has limits and is lost with the index, so orphans are also
 // kept in files of their own until each is merged again or is known to be on a relay.
 
 // recentLogBytes is the end of the log that may hold what other tablets have passed on since the last contact with a relay.

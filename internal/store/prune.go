@@ -119,7 +119,7 @@ func (s *Store) cleanBehindHorizon() (more bool, err error) {
 		return false, err
 	}
 	if end > 0 {
-		slices.SortFunc(ids, func(a, b block.ID) int { return slices.Compare(a[:], b[:]) })
+		slices.SortFunc(ids, compareIDs)
 		run := s.index.NewRun("prune")
 		run.DeleteRange([]byte{prefixPrefixHeads}, []byte(makeNumberKey(prefixPrefixHeads, end/prefixHeadsInterval)))
 		for _, id := range ids {

@@ -75,7 +75,7 @@ func (s *Store) stage(c *commit, staging *stagingState, p *pack.Pack, externalSt
 			mutations = append(mutations, mutation{makeBytesKey(prefixStagedTip, hash[:]), nil})
 			tipCount--
 		case externalStates[i] == stateAbsent && !isMissing:
-			entry := codec.AppendUints(nil, number, uint64(max(now.UnixMilli(), 0)))
+			entry := missingEntry{number, uint64(max(now.UnixMilli(), 0))}.encode()
 			mutations = append(mutations, mutation{makeBytesKey(prefixMissing, hash[:]), entry})
 			missingCount++
 		}
@@ -198,7 +198,8 @@ func (s *Store) readStagedPack(number uint64) (*pack.Pack, stagedPackState, erro
 		return nil, stagedPackState{}, err
 	}
 	encodedPack, err := s.getLatest(makeNumberKey(prefixStagedPack, number))
-	if err != nil {
+	// A reader without commitMutex can lose the pack to a sweep between the two lookups.
+	if encodedPack == nil || err != nil {
 		return nil, stagedPackState{}, err
 	}
 	packReader, stateReader := codec.NewReader(encodedPack), codec.NewReader(encodedState)

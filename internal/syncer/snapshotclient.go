@@ -71,19 +71,23 @@ type snapshotClient struct {
 	askedEnd   uint64
 	hasAsked   bool
 	askedCount int
+	// coverage takes the answers about staged blocks. It is nil until contains and the download are complete.
+	coverage *store.StagedCoverage
 	// wasPostponed says that refusals have led to a backoff since the last chunk.
 	wasPostponed bool
 
 	// isStarted mirrors download != nil, and savedBytes its durable size.
 	isStarted  atomic.Bool
 	savedBytes atomic.Int64
+	// stagedBlocksSkipped is Counters.StagedBlocksSkipped.
+	stagedBlocksSkipped atomic.Uint64
 }
 
 func (c *snapshotClient) preferRelay(now time.Time, name string) {
 	c.relayName, c.relayHeardAt = name, now
 }
 
-func (c *snapshotClient) forgetAnswers() { c.contains, c.hasAsked = nil, false }
+func (c *snapshotClient) forgetAnswers() { c.contains, c.hasAsked, c.coverage = nil, false, nil }
 
 func (c *snapshotClient) save(now time.Time) error {
 	err := c.download.Save()

@@ -154,6 +154,12 @@ func (s *Session) continueDownload() (func(), error) {
 	request, isUnfinished := c.download.NextRequest()
 	if !isUnfinished || c.download.Size() == 0 {
 		ids, err := r.listUnansweredBlocks()
+		if len(ids) == 0 && err == nil && !isUnfinished {
+			if c.coverage == nil {
+				c.coverage = r.store.NewStagedCoverage(c.download.BaseEnd())
+			}
+			ids, err = c.coverage.NextQuery(maxAskedBlocks)
+		}
 		if c.askedCount = len(ids); len(ids) > 0 || err != nil {
 			return func() {
 				c.step = stepAsking
@@ -195,7 +201,11 @@ func (s *Session) handleSnapshotAnswer(now time.Time, answers []bool) error {
 		if len(answers) != c.askedCount {
 			return nil, fmt.Errorf("%w: peer answered for %d blocks, expected %d", codec.ErrMalformed, len(answers), c.askedCount)
 		}
-		c.contains = append(c.contains, answers...)
+		if c.coverage != nil {
+			c.coverage.Answer(answers)
+		} else {
+			c.contains = append(c.contains, answers...)
+		}
 		return s.continueDownload()
 	}, stepAsking)
 }
@@ -221,13 +231,14 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	c := &r.snapshotClient
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	skippedCount, err := c.download.Install(ctx, r.store, c.contains)
+	result, err := c.download.Install(ctx, r.store, c.contains, c.coverage)
 	c.forgetAnswers()
 	switch {
 	case err == nil:
 		r.logger.Info("installed a snapshot", "merged_blocks", r.store.View().End, "downloaded_bytes", c.download.Size())
 		r.snapshotsInstalled.Add(1)
-		r.blocksSkipped.Add(skippedCount)
+		r.blocksSkipped.Add(result.SkippedCount)
+		c.stagedBlocksSkipped.Add(result.StagedSkippedCount)
 		r.discardDownload()
 	case errors.Is(err, store.ErrSnapshotObsolete) || errors.Is(err, codec.ErrMalformed):
 		r.abandonDownload(now, err)

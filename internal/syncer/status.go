@@ -7,11 +7,16 @@ import (
 )
 
 // Counters are totals since New.
-type Counters struct{ BlocksReceived, BlocksDuplicate, WalksStarted, SnapshotsInstalled, BlocksSkipped uint64 }
+type Counters struct {
+	BlocksReceived, BlocksDuplicate, WalksStarted, SnapshotsInstalled, BlocksSkipped, StagedBlocksSkipped uint64
+}
 
 // Counters returns the totals, without taking a lock.
 func (r *Replica) Counters() Counters {
-	return Counters{r.blocksReceived.Load(), r.blocksDuplicate.Load(), r.walksStarted.Load(), r.snapshotsInstalled.Load(), r.blocksSkipped.Load()}
+	return Counters{
+		r.blocksReceived.Load(), r.blocksDuplicate.Load(), r.walksStarted.Load(),
+		r.snapshotsInstalled.Load(), r.blocksSkipped.Load(), r.snapshotClient.stagedBlocksSkipped.Load(),
+	}
 }
 
 // Status describes the sync state of a replica.
