@@ -147,7 +147,6 @@ func (s *Session) handleFetchEvent(now time.Time, m *Message) error {
 		r.scheduler.recordCaughtUp(now, &s.fetch)
 	case kindEnd:
 		r.scheduler.recordEnd(now, &s.fetch, endReason(m.number))
-		s.reportStagedToSource()
 		if m.number == uint64(endSnapshot) && r.acceptsSnapshot(now) {
 			r.snapshotClient.isWanted = true
 			r.snapshotClient.preferRelay(now, s.peer.Name)
@@ -157,6 +156,7 @@ func (s *Session) handleFetchEvent(now time.Time, m *Message) error {
 	s.fetch.lastProgress = now
 	if m.kind == kindCaughtUp || m.kind == kindEnd {
 		r.releaseClaims(s)
+		s.reportStagedToSource()
 		s.gaps.probed, s.offer.isPruned = nil, m.kind == kindEnd && endReason(m.number) == endPruned
 		for _, other := range r.sessions {
 			if other == s || other.fetch.hasOffer {

@@ -1,0 +1,92 @@
+package syncer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// copyBlocks ingests the blocks at positions of the log of source, without a session.
+func (n *testNode) copyBlocks(source *testNode, positions store.Range) {
+	t := n.network.t
+	for position := positions.First; position < positions.End; {
+		p, err := source.store.ReadPack(position, store.DepthValues)
+		requireNoError(t, err)
+		selected, err := p.Select(func(index int) bool { return positions.Contains(p.First + uint64(index)) })
+		requireNoError(t, err)
+		_, err = n.store.Ingest(selected, nil, time.Time{})
+		requireNoError(t, errors.Join(err, n.store.Sync()))
+		position = p.Range().End
+	}
+}
+
+func TestSnapshotDoesNotRefetchStagedBlocks(t *testing.T) {
+	const containedCount, aboveCount = 3000, 2000
+	f := newSnapshotFleet(t, 0)
+	snapshotEnd, writer := f.relays[0].store.View().End, f.addNode("writer", false)
+	writer.copyBlocks(f.relays[0], store.Range{End: snapshotEnd})
+	writer.write("above", aboveCount)
+	gap := snapshotEnd + aboveCount/2
+	f.tablet.copyBlocks(writer, store.Range{First: snapshotEnd - containedCount, End: gap})
+	f.tablet.copyBlocks(writer, store.Range{First: gap + 1, End: snapshotEnd + aboveCount})
+
+	f.runTabletUntil(time.Minute, "the snapshot is installed", isInstalled)
+	f.connect(writer, f.relays[0])
+	f.runTabletUntil(time.Minute, "the tablet is current", func(Status) bool { return f.tablet.store.View().Digest() == writer.store.View().Digest() })
+	f.runTabletFor(10 * time.Second)
+	requireNoDuplicates(t, f.tablet, 1)
+	if count, end := f.tablet.Counters().StagedBlocksSkipped, f.tablet.store.View().End; count != containedCount || end != snapshotEnd+aboveCount {
+		t.Fatalf("%d staged blocks were skipped and %d are merged, expected %d and %d", count, end, containedCount, snapshotEnd+aboveCount)
+	}
+}
+
+// The source's stream predates the staged blocks, and would push them once they reach the source.
+func TestSourceDoesNotResendBlocksStagedFromAnotherPeer(t *testing.T) {
+	const aboveCount = 500
+	for name, test := range map[string]struct{ isStandby, isCut bool }{
+		"a standby's fetch ends":  {isStandby: true},
+		"a subscriber catches up": {},
+		"the connection is cut":   {isCut: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := newTestNetwork(t)
+			source, tablet := network.addNode("source", true), network.addNode("tablet", false)
+			sourceFetch := &network.connect(tablet, source).peer.fetch
+			network.runFor(time.Second) // The older relay is the root.
+			peer := network.addNode("peer", true)
+			if test.isStandby {
+				network.connect(peer, source)
+				source.sessionsByName["peer"].fetch.notBefore = network.now.Add(time.Hour)
+			}
+			network.runFor(time.Second)
+			peer.write("gap", 1)
+			peer.SetFaults(store.ListHashes(peer.store.View().Heads), false)
+			peer.write("above", aboveCount)
+			link := network.connect(tablet, peer)
+			link.bytesPerStep = 10
+			network.runUntil(time.Minute, "the tablet fetches from the peer", func() bool { return link.peer.fetch.phase == phaseCatchingUp })
+			link.bytesPerStep = -1
+			network.runUntil(time.Minute, "the tablet follows the source", func() bool { return sourceFetch.phase == phaseFollowing })
+			link.bytesPerStep = 1000
+			network.runUntil(time.Minute, "the stalled blocks are staged", func() bool { return tablet.store.View().StagedCount > 0 })
+			if relation := link.peer.fetch.relation; sourceFetch.relation != RelationSource || (relation == RelationStandby) != test.isStandby {
+				t.Fatalf("the relations are %v and %v, expected a source and isStandby = %v", sourceFetch.relation, relation, test.isStandby)
+			}
+			if test.isCut {
+				link.close(errors.New("cut"))
+			}
+			network.runFor(time.Second)
+
+			writer := network.addNode("writer", false)
+			network.connect(writer, source)
+			network.runFor(time.Second / 2)
+			writer.write("gap", 1)
+			writer.write("above", aboveCount)
+			network.runUntil(time.Minute, "the tablet merges all blocks", func() bool { return tablet.store.View().End == 2+aboveCount })
+			network.runFor(time.Second)
+			requireNoDuplicates(t, tablet, 1+aboveCount)
+		})
+	}
+}
