@@ -41,6 +41,7 @@ paths:
       operationId: putValue
       summary: Write a value
       parameters: &keyWriteParameters
+        - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/IfMatch"
@@ -124,6 +125,7 @@ paths:
       operationId: applyBatch
       summary: Write several keys as one atomic block
       parameters:
+        - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/Timeout"
       requestBody:
@@ -407,7 +409,7 @@ components:
     ConditionFailed: {description: A condition does not hold on this replica., content: *errorContent}
     TooLarge: {description: The input exceeds a limit., content: *errorContent}
     Unavailable: {description: "The node is joining, recovering or shutting down.", content: *errorContent}
-    Timeout: {description: The wait timed out. A write is saved locally nonetheless., content: *errorContent}
+    Timeout: {description: The wait timed out. A write is saved locally if the error has a block., content: *errorContent}
     Failure: {description: "A failure of the node: 507 for the disk, else 500.", content: *errorContent}
 
   schemas:
@@ -514,6 +516,7 @@ components:
         snapshot_bytes: {type: integer, description: "Received bytes of the snapshot in progress, or 0."}
         snapshot_installing: {type: boolean, description: The download is complete and is being installed.}
         unreplicated_blocks: {type: integer, description: Local writes that no peer is known to hold.}
+        replicated_blocks: {type: integer, description: "The blocks merged before the oldest of those writes, or all if there is none."}
         lag_blocks: {type: integer, description: An estimate of the blocks that peers have and this node lacks.}
         storage_error: {type: string}
         certificate_expiry_time: {type: string, format: date-time, description: Absent on a relay.}

@@ -16,6 +16,7 @@ import (
 const (
 	contentTypeJSON      = "application/json"
 	contentTypeJSONLines = "application/x-ndjson"
+	contentTypeEvents    = "text/event-stream"
 	contentTypeBinary    = "application/octet-stream"
 )
 
@@ -40,7 +41,7 @@ func newExchange(writer http.ResponseWriter, request *http.Request, parameter st
 	header := writer.Header()
 	header["Cache-Control"] = []string{"no-store"}
 	header["X-Content-Type-Options"] = []string{"nosniff"}
-	return &exchange{
+	x := &exchange{
 		ResponseWriter: writer,
 		controller:     http.NewResponseController(writer),
 		request:        request,
@@ -48,6 +49,11 @@ func newExchange(writer http.ResponseWriter, request *http.Request, parameter st
 		writeTimeout:   streamIdleTimeout,
 		bodyConsumed:   request.ContentLength == 0,
 	}
+	if !x.bodyConsumed {
+		// net/http discards a body that no handler reads, without a deadline of its own.
+		_ = x.controller.SetReadDeadline(time.Now().Add(bodyIdleTimeout))
+	}
+	return x
 }
 
 // Unwrap gives http.ResponseController the underlying writer.
@@ -119,6 +125,9 @@ func (x *exchange) finishWithError(failure *protocol.Error) {
 func (x *exchange) openBody(maxBytes int64, idleTimeout time.Duration) (io.Reader, error) {
 	if encoding := x.request.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return nil, protocol.Errorf(dagkv.ErrInvalid, "Content-Encoding %.20q is not supported; send the body uncompressed", encoding)
+	}
+	if x.request.Header.Get("Content-Range") != "" {
+		return nil, protocol.Errorf(dagkv.ErrInvalid, "Content-Range is not supported; send the whole body")
 	}
 	if x.request.ContentLength > maxBytes {
 		return nil, newBodyTooLargeError(maxBytes)

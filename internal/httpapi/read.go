@@ -21,19 +21,17 @@ const (
 	streamChunkBytes = 64 << 10
 )
 
-// withAfter delays handler until the blocks in the after parameter are merged.
-func (s *Server) withAfter(handler handlerFunc) handlerFunc {
-	return func(x *exchange) error {
-		for _, block := range x.query["after"] {
-			if block == "" {
-				continue
-			}
-			if err := s.waitForBlock(x, dagkv.BlockID(block)); err != nil {
-				return err
-			}
+// waitForAfterBlocks returns once the blocks in the after parameter are merged.
+func (s *Server) waitForAfterBlocks(x *exchange) error {
+	for _, block := range x.query["after"] {
+		if block == "" {
+			continue
 		}
-		return handler(x)
+		if err := s.waitForBlock(x, dagkv.BlockID(block)); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 func (s *Server) waitForBlock(x *exchange, block dagkv.BlockID) error {

@@ -34,38 +34,45 @@ type route struct {
 	pattern  string
 	access   accessLevel
 	handlers methods
+	// parameters are the query parameters of a path under apiPrefix, besides commonParameters.
+	parameters []string
 }
+
+const apiPrefix = "/v1/"
+
+var commonParameters = []string{"after", "timeout", protocol.ViewTokenParameter}
 
 type methods map[string]handlerFunc
 
 func (s *Server) buildRoutes(faultInjection bool) []route {
 	get, put, post := http.MethodGet, http.MethodPut, http.MethodPost
 	download := func(contentType string, produce func(context.Context, io.Writer) error) handlerFunc {
-		return s.withAfter(s.withMaintenanceSlot(newDownloadHandler(contentType, produce)))
+		return s.withMaintenanceSlot(newDownloadHandler(contentType, produce))
 	}
+	writeParameters, scanParameters := []string{"wait"}, []string{"prefix", "start_after", "limit"}
 	routes := []route{
-		{"/v1/kv/{key}", accessFull, methods{get: s.withAfter(s.handleGet), put: s.handlePut, http.MethodDelete: s.handleDelete}},
-		{"/v1/kv", accessFull, methods{get: s.withAfter(s.handleScan)}},
-		{"/v1/versions/{key}", accessFull, methods{get: s.withAfter(s.handleVersions)}},
-		{"/v1/conflicts", accessFull, methods{get: s.withAfter(s.handleConflicts)}},
-		{"/v1/staged", accessFull, methods{get: s.handleStaged}},
-		{"/v1/batch", accessFull, methods{post: s.handleBatch}},
-		{"/v1/import", accessFull, methods{post: s.handleImport}},
-		{"/v1/watch", accessFull, methods{get: s.withAfter(s.handleWatch)}},
-		{"/v1/status", accessView, methods{get: s.withAfter(s.handleStatus)}},
-		{"/v1/status/conflicts", accessView, methods{get: s.handleConflictSummary}},
-		{"/v1/verify", accessFull, methods{post: s.withMaintenanceSlot(s.handleVerify)}},
-		{"/v1/backup", accessFull, methods{get: download(contentTypeTar, s.node.Backup)}},
-		{"/v1/history", accessFull, methods{get: download(contentTypeCAR, s.node.ExportHistory), post: s.handleImportHistory}},
-		{"/v1/revocations", accessFull, methods{get: s.handleListRevocations, post: s.handleAddRevocation}},
-		{"/healthz", accessPublic, methods{get: handleLiveness}},
-		{"/readyz", accessPublic, methods{get: s.handleReadiness}},
-		{"/metrics", accessFull, methods{get: s.metrics.handleScrape}},
-		{"/", accessView, methods{get: handleStatusPage}},
-		{"/debug/pprof/{profile}", accessFull, methods{get: handleProfile}},
+		{"/v1/kv/{key}", accessFull, methods{get: s.handleGet, put: s.handlePut, http.MethodDelete: s.handleDelete}, writeParameters},
+		{"/v1/kv", accessFull, methods{get: s.handleScan}, scanParameters},
+		{"/v1/versions/{key}", accessFull, methods{get: s.handleVersions}, nil},
+		{"/v1/conflicts", accessFull, methods{get: s.handleConflicts}, scanParameters},
+		{"/v1/staged", accessFull, methods{get: s.handleStaged}, nil},
+		{"/v1/batch", accessFull, methods{post: s.handleBatch}, writeParameters},
+		{"/v1/import", accessFull, methods{post: s.handleImport}, []string{"batch_size", "wait"}},
+		{"/v1/watch", accessFull, methods{get: s.handleWatch}, []string{"prefix", "cursor"}},
+		{"/v1/status", accessView, methods{get: s.handleStatus}, nil},
+		{"/v1/status/conflicts", accessView, methods{get: s.handleConflictSummary}, nil},
+		{"/v1/verify", accessFull, methods{post: s.withMaintenanceSlot(s.handleVerify)}, nil},
+		{"/v1/backup", accessFull, methods{get: download(contentTypeTar, s.node.Backup)}, nil},
+		{"/v1/history", accessFull, methods{get: download(contentTypeCAR, s.node.ExportHistory), post: s.handleImportHistory}, nil},
+		{"/v1/revocations", accessFull, methods{get: s.handleListRevocations, post: s.handleAddRevocation}, nil},
+		{"/healthz", accessPublic, methods{get: handleLiveness}, nil},
+		{"/readyz", accessPublic, methods{get: s.handleReadiness}, nil},
+		{"/metrics", accessFull, methods{get: s.metrics.handleScrape}, nil},
+		{"/", accessView, methods{get: handleStatusPage}, nil},
+		{"/debug/pprof/{profile}", accessFull, methods{get: handleProfile}, nil},
 	}
 	if faultInjection {
-		routes = append(routes, route{"/debug/faults", accessFull, methods{put: s.handleFaults}})
+		routes = append(routes, route{"/debug/faults", accessFull, methods{put: s.handleFaults}, nil})
 	}
 	return routes
 }
@@ -139,7 +146,25 @@ func (s *Server) dispatch(x *exchange, matched *route) error {
 	if queryError != nil {
 		return protocol.Errorf(dagkv.ErrInvalid, "malformed query string: %s", queryError)
 	}
+	if strings.HasPrefix(matched.pattern, apiPrefix) {
+		if err := matched.checkParameters(x.query); err != nil {
+			return err
+		}
+		if err := s.waitForAfterBlocks(x); err != nil {
+			return err
+		}
+	}
 	return handler(x)
+}
+
+// checkParameters refuses what ignoring would turn into another request: a misspelled filter or condition, or the rest of a key after an unescaped "?".
+func (r *route) checkParameters(query url.Values) error {
+	for name := range query {
+		if !slices.Contains(r.parameters, name) && !slices.Contains(commonParameters, name) {
+			return protocol.Errorf(dagkv.ErrInvalid, `%s has no query parameter %.40q; in a key or prefix, write "?" as %%3F and "&" as %%26`, r.pattern, name)
+		}
+	}
+	return nil
 }
 
 // authenticate uses no cookie and no other credential that a browser attaches

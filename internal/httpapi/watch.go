@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,14 +27,14 @@ func (s *Server) handleWatch(x *exchange) error {
 		return err
 	}
 	// The start position is fixed, so a client that has the headers misses no later write.
-	x.Header().Set("Content-Type", "text/event-stream")
+	x.Header().Set("Content-Type", contentTypeEvents)
 	x.Header().Set("X-Accel-Buffering", "no")
 	x.WriteHeader(http.StatusOK)
 	if x.request.Method == http.MethodHead {
 		return nil
 	}
 	stream := &eventStream{exchange: x, cancel: cancel, hasPending: make(chan struct{}, 1)}
-	stream.flush("")
+	stream.flush(makeStartEvent(x))
 	var flusher sync.WaitGroup
 	flusher.Go(func() { stream.flushUntilDone(ctx) })
 	for event, eventError := range events {
@@ -50,6 +51,15 @@ func (s *Server) handleWatch(x *exchange) error {
 		return nil
 	}
 	return err
+}
+
+// makeStartEvent gives an EventSource the start cursor, as an id without data, which it does not dispatch.
+// It cannot read protocol.CursorHeader, so a reconnect before the first event would skip the writes in between.
+func makeStartEvent(x *exchange) string {
+	if !strings.Contains(x.request.Header.Get("Accept"), contentTypeEvents) {
+		return ""
+	}
+	return "id: " + x.Header().Get(protocol.CursorHeader) + "\n\n"
 }
 
 // eventStream sends each event at once, and shares one write among the events of a burst.

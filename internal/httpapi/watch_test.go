@@ -69,3 +69,18 @@ func TestWatchDeliversEveryKeyOfABurst(t *testing.T) {
 		keys[testResponse{body: data, t: t}.getField("key")] = true
 	}
 }
+
+func TestEventSourceResumesBeforeItsFirstEvent(t *testing.T) {
+	api := startAPI(t, httpapitest.Config{})
+	stream := api.openWatch("", "Accept", "text/event-stream")
+	api.Server = api.Restart(t)
+	received, err := io.ReadAll(stream)
+	requireNoError(t, err)
+	lastEventID, found := strings.CutPrefix(strings.TrimSuffix(string(received), "\n\n"), "id: ")
+	if !found {
+		t.Fatalf("the stream is %q, expected an id", received)
+	}
+	api.expectStatus(200, "PUT /v1/kv/between", "1")
+	_, data := readEvent(t, api.openWatch("", "Last-Event-ID", lastEventID))
+	testResponse{body: data, t: t}.expectSubstrings(`"key":"between"`)
+}

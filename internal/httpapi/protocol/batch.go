@@ -71,9 +71,14 @@ func (b *batchDecoder) decodeBody() error {
 		if err != nil {
 			return err
 		}
-		if name.String() == "operations" {
+		switch field := name.String(); {
+		case field == "operations":
 			err = b.decodeOperations()
-		} else {
+		case resemblesCondition([]byte(field)):
+			err = fmt.Errorf("field %.80q is a condition, which belongs in an operation", field)
+		case field == "wait":
+			err = errors.New(`"wait" is a query parameter, not a field`)
+		default:
 			err = b.decoder.SkipValue()
 		}
 		if err != nil {

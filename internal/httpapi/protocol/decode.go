@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 
 	"github.com/go-json-experiment/json"
@@ -86,10 +87,12 @@ func describeSyntaxError(err error) string {
 
 func (o *object) buildOperation() (dagkv.Operation, error) {
 	// The record of a tombstone, as a watch or a staged export has it, is a delete.
-	o.operation.Delete = o.operation.Delete || o.record.Deleted && o.record.Version != "" && !o.hasValue
+	o.operation.Delete = o.operation.Delete || o.record.Deleted && o.record.Version != "" && len(o.operation.Value) == 0
 	switch {
 	case !o.hasKey:
 		return o.operation, errMissingKey
+	case o.record.Deleted && !o.operation.Delete:
+		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has "deleted": true; write "delete": true without a value, or remove the field`, o.operation.Key)
 	case o.operation.Delete && len(o.operation.Value) > 0:
 		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has both a value and "delete": true`, o.operation.Key)
 	case o.operation.Delete:
@@ -176,19 +179,25 @@ func (o *object) setField(name []byte, value jsontext.Value) (err error) {
 	case "error":
 		o.failure = value.Clone()
 	default:
-		// Ignoring a misspelled condition would make the write unconditional.
-		if bytes.HasPrefix(name, []byte("if_")) {
+		if resemblesCondition(name) {
 			return errors.New("is not one of if_version, if_versions, if_absent and if_present")
 		}
 	}
 	return nil
 }
 
+var conditionPattern = regexp.MustCompile(`^(?i)if([-_]|version|absent|present|match|none)`)
+
+// resemblesCondition also matches spellings such as ifVersion and If-Match. Ignoring one would make the write unconditional.
+func resemblesCondition(name []byte) bool {
+	return len(name) > 2 && bytes.EqualFold(name[:2], []byte("if")) && conditionPattern.MatchString(string(name)) //nolint:mirror // Match would move the caller's buffer to the heap.
+}
+
 var errNotString = errors.New("must be a JSON string")
 
 func (o *object) setValue(quoted jsontext.Value, isBase64 bool) error {
 	if quoted.Kind() != '"' {
-		return errNotString
+		return fmt.Errorf("%w (jq -c '.value |= tojson' converts other JSON to one)", errNotString)
 	}
 	value, err := jsontext.AppendUnquote(nil, quoted)
 	if err == nil && isBase64 {
