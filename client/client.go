@@ -120,7 +120,7 @@ func (c *Client) StatusPageURL() string {
 // Option modifies one call.
 type Option func(query url.Values)
 
-// WithAfter makes a read wait until block is merged on the node. An empty block has no effect.
+// WithAfter makes a read or a write wait until block is merged on the node. An empty block has no effect.
 func WithAfter(block dagkv.BlockID) Option {
 	return func(query url.Values) {
 		if block != "" {
@@ -180,7 +180,12 @@ func (c *Client) send(ctx context.Context, call call) (*http.Response, error) {
 	if c.directoryID != "" {
 		request.Header.Set(protocol.DirectoryHeader, c.directoryID)
 	}
-	return c.HTTPClient.Do(request)
+	response, err := c.HTTPClient.Do(request)
+	// A proxy's login page, or a web server at that address, must not pass for a value, an export or a backup.
+	if err == nil && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
+		return nil, errors.Join(newForeignResponseError(response), response.Body.Close())
+	}
+	return response, err
 }
 
 // open returns the body of a 200 response, which the caller closes.
@@ -228,8 +233,12 @@ func (c *Client) download(ctx context.Context, call call, output io.Writer) erro
 func readError(response *http.Response) error {
 	var decoded protocol.ErrorResponse
 	if err := json.UnmarshalRead(io.LimitReader(response.Body, maxErrorBodyBytes), &decoded); err != nil || decoded.Error == nil {
-		return fmt.Errorf("%s answered %q, which is not a dagkv API response", response.Request.URL.Host, response.Status)
+		return newForeignResponseError(response)
 	}
 	decoded.Error.StatusCode = response.StatusCode
 	return decoded.Error
+}
+
+func newForeignResponseError(response *http.Response) error {
+	return fmt.Errorf("%s answered %q, which is not a dagkv API response", response.Request.URL.Host, response.Status)
 }

@@ -103,6 +103,19 @@ func TestForeignResponseIsNotAnAbsentKey(t *testing.T) {
 	}
 }
 
+func TestWebPageIsNotData(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "<html>Sign in</html>") }))
+	defer server.Close()
+	node := client.New(server.URL, "token")
+	if record, err := node.Get(t.Context(), "a"); err == nil {
+		t.Errorf("Get returned %q, expected an error", record.Value)
+	}
+	var archive bytes.Buffer
+	if err := node.Backup(t.Context(), &archive); err == nil {
+		t.Errorf("Backup wrote %q, expected an error", &archive)
+	}
+}
+
 func TestWatchEndsWithAnError(t *testing.T) {
 	server, ctx := httpapitest.StartServer(t, httpapitest.Config{}), httpapitest.NewContext(t)
 	events, err := server.Client.Watch(ctx, dagkv.WatchOptions{})

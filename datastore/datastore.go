@@ -114,15 +114,7 @@ func (b *batch) Put(_ context.Context, key ds.Key, value []byte) error {
 	return b.addOperation(key, dagkv.Operation{Key: key.String(), Value: bytes.Clone(value)})
 }
 
-func (b *batch) Delete(ctx context.Context, key ds.Key) error {
-	exists, err := b.datastore.Has(ctx, key)
-	if err != nil {
-		return err
-	}
-	if !exists { // As in Datastore.Delete.
-		delete(b.operations, key)
-		return nil
-	}
+func (b *batch) Delete(_ context.Context, key ds.Key) error {
 	return b.addOperation(key, dagkv.Operation{Key: key.String(), Delete: true})
 }
 
@@ -135,8 +127,19 @@ func (b *batch) addOperation(key ds.Key, operation dagkv.Operation) error {
 }
 
 func (b *batch) Commit(ctx context.Context) error {
+	var operations []dagkv.Operation
+	for key, operation := range b.operations {
+		if operation.Delete {
+			if exists, err := b.datastore.Has(ctx, key); err != nil {
+				return err
+			} else if !exists {
+				continue // As in Datastore.Delete.
+			}
+		}
+		operations = append(operations, operation)
+	}
 	_, err := b.datastore.node.Import(ctx, func(yield func(dagkv.Operation, error) bool) {
-		for _, operation := range b.operations {
+		for _, operation := range operations {
 			if !yield(operation, nil) {
 				return
 			}

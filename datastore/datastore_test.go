@@ -98,3 +98,15 @@ func TestBatchRefusesOversizedValue(t *testing.T) {
 		t.Fatalf("Put returned %v, expected ErrTooLarge", err)
 	}
 }
+
+func TestBatchDeleteAppliesAtCommit(t *testing.T) {
+	datastore, key := openDatastore(t), ds.NewKey("key")
+	batch, err := datastore.Batch(t.Context())
+	expectNoError(t, err)
+	expectNoError(t, batch.Delete(t.Context(), key))
+	expectNoError(t, datastore.Put(t.Context(), key, []byte("value")))
+	expectNoError(t, batch.Commit(t.Context()))
+	if _, err := datastore.Get(t.Context(), key); !errors.Is(err, ds.ErrNotFound) {
+		t.Fatalf("Get returned %v, expected ErrNotFound", err)
+	}
+}

@@ -157,3 +157,32 @@ func TestSeededTabletSyncsWithRelay(t *testing.T) {
 		t.Errorf("the memory limit is %d, expected %d", limit, dagkv.TabletMemoryLimitBytes)
 	}
 }
+
+func TestConditionalDeleteKeepsLaterWrite(t *testing.T) {
+	node := openNode(t, true)
+	byVersion, byVersions, current := NewBatch(), NewBatch(), NewBatch()
+	byVersion.DeleteIfVersion("key", mustSucceed(node.Put("key", []byte("seen"))).Version)
+	byVersions.DeleteIfVersions("key", mustSucceed(node.ListVersions("key")))
+	mustSucceed(node.Put("key", []byte("unseen")))
+	for _, batch := range []*Batch{byVersion, byVersions} {
+		_, err := node.Apply(batch)
+		expectErrorCode(t, err, "condition_failed")
+	}
+	current.DeleteIfVersions("key", mustSucceed(node.ListVersions("key")))
+	mustSucceed(node.Apply(current))
+	if mustSucceed(node.Get("key")).Exists {
+		t.Error("the key exists after a delete whose condition holds")
+	}
+}
+
+func TestStartCursorResumesSubscriptionWithoutEvents(t *testing.T) {
+	node, listener := openNode(t, true), make(channelListener, 2)
+	first := mustSucceed(node.Watch("", "", listener))
+	first.Cancel()
+	mustSucceed(node.Put("between", nil))
+	defer mustSucceed(node.Watch("", first.StartCursor, listener)).Cancel()
+	mustSucceed(node.Put("later", nil))
+	if key := <-listener; key != "between" {
+		t.Fatalf("event = %q, expected between", key)
+	}
+}

@@ -120,7 +120,9 @@ type Listener interface {
 
 // Subscription is a running Watch.
 type Subscription struct {
-	cancel context.CancelFunc
+	// StartCursor resumes a subscription that ends before its first event.
+	StartCursor string
+	cancel      context.CancelFunc
 }
 
 // Cancel ends the subscription. It does not wait for a callback in progress, so a Listener may call it.
@@ -132,7 +134,8 @@ func (n *Node) Watch(prefix, cursor string, listener Listener) (*Subscription, e
 		return nil, prefixErrorCode(fmt.Errorf("%w: listener is null", dagkv.ErrInvalid))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	events, err := n.node.Watch(ctx, dagkv.WatchOptions{Prefix: prefix, Cursor: cursor})
+	subscription := &Subscription{cancel: cancel}
+	events, err := n.node.Watch(ctx, dagkv.WatchOptions{Prefix: prefix, Cursor: cursor, OnStart: func(start string) { subscription.StartCursor = start }})
 	if err != nil {
 		cancel()
 		return nil, prefixErrorCode(err)
@@ -150,5 +153,5 @@ func (n *Node) Watch(prefix, cursor string, listener Listener) (*Subscription, e
 			listener.OnChange(convertRecord(event.Record), event.Cursor)
 		}
 	}()
-	return &Subscription{cancel: cancel}, nil
+	return subscription, nil
 }

@@ -30,23 +30,41 @@ func (b *Batch) Put(key string, value []byte) {
 // PutIfVersion is Put, provided that version is the local winner of key. An
 // empty version requires that key has no value.
 func (b *Batch) PutIfVersion(key string, value []byte, version string) {
-	b.addOperation(dagkv.Operation{Key: key, Value: value, IfVersion: dagkv.Version(version), IfAbsent: version == ""})
+	b.addIfVersion(dagkv.Operation{Key: key, Value: value}, version)
 }
 
 // PutIfVersions is Put, provided that the live versions of key are still those
 // that ListVersions returned. It resolves a conflict without dropping a later edit.
 func (b *Batch) PutIfVersions(key string, value []byte, versions *RecordList) {
-	operation := dagkv.Operation{Key: key, Value: value, IfAbsent: versions == nil || versions.Size() == 0}
-	if !operation.IfAbsent {
+	b.addIfVersions(dagkv.Operation{Key: key, Value: value}, versions)
+}
+
+// Delete adds a deletion of key.
+func (b *Batch) Delete(key string) { b.addOperation(dagkv.Operation{Key: key, Delete: true}) }
+
+// DeleteIfVersion is Delete with the condition of PutIfVersion.
+func (b *Batch) DeleteIfVersion(key, version string) {
+	b.addIfVersion(dagkv.Operation{Key: key, Delete: true}, version)
+}
+
+// DeleteIfVersions is Delete with the condition of PutIfVersions.
+func (b *Batch) DeleteIfVersions(key string, versions *RecordList) {
+	b.addIfVersions(dagkv.Operation{Key: key, Delete: true}, versions)
+}
+
+func (b *Batch) addIfVersion(operation dagkv.Operation, version string) {
+	operation.IfVersion, operation.IfAbsent = dagkv.Version(version), version == ""
+	b.addOperation(operation)
+}
+
+func (b *Batch) addIfVersions(operation dagkv.Operation, versions *RecordList) {
+	if operation.IfAbsent = versions == nil || versions.Size() == 0; !operation.IfAbsent {
 		for _, record := range versions.records {
 			operation.IfVersions = append(operation.IfVersions, dagkv.Version(record.Version))
 		}
 	}
 	b.addOperation(operation)
 }
-
-// Delete adds a deletion of key.
-func (b *Batch) Delete(key string) { b.addOperation(dagkv.Operation{Key: key, Delete: true}) }
 
 func (b *Batch) addOperation(operation dagkv.Operation) {
 	operation.Value = bytes.Clone(operation.Value) // The binding frees an argument when the call returns.
