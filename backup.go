@@ -2,6 +2,7 @@ package dagkv
 
 import (
 	"bufio"
+	"compress/flate"
 	"compress/gzip"
 	"context"
 	"errors"
@@ -63,10 +64,11 @@ func Restore(dataDirectory string, archive io.Reader) error {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	err = store.Restore(fileutil.Disk, dataDirectory, archive)
+	_, isCorruptGzip := errors.AsType[flate.CorruptInputError](err)
 	switch {
 	case errors.Is(err, store.ErrNotEmpty):
 		return fmt.Errorf("%w: %s", ErrDirectoryNotEmpty, dataDirectory)
-	case errors.Is(err, codec.ErrMalformed):
+	case errors.Is(err, codec.ErrMalformed), errors.Is(err, gzip.ErrChecksum), errors.Is(err, gzip.ErrHeader), isCorruptGzip:
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	default:
 		return err

@@ -85,6 +85,7 @@ func TestRestoreRejectsInvalidArchives(t *testing.T) {
 		"altered":      bytes.Replace(valid, []byte("recognisable"), []byte("RECOGNISABLE"), 1),
 		"newer format": bytes.Replace(valid, []byte("dagkv store 1"), []byte("dagkv store 9"), 1),
 		"text":         bytes.Repeat([]byte("text\n"), 1000),
+		"corrupt gzip": []byte("\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\x00\xff\xff"),
 		"parent path":  appendEntry(tar.Header{Name: "log/../../escaped"}),
 		"backslash":    appendEntry(tar.Header{Name: `log/..\..\escaped`}),
 		"identity":     appendEntry(tar.Header{Name: "IDENTITY"}),

@@ -57,6 +57,9 @@ type Node struct {
 // Init creates a new dataset in dataDirectory. Run it on the fleet's first node
 // only: every other node starts from an empty directory and joins.
 func Init(dataDirectory, credentialsFile string) (err error) {
+	if dataDirectory == "" || credentialsFile == "" {
+		return fmt.Errorf("%w: the data directory and the credentials file are required", ErrInvalid)
+	}
 	credentials, err := identity.LoadCredentials(credentialsFile)
 	if err != nil {
 		return err
@@ -95,6 +98,9 @@ func Open(options Options) (*Node, error) {
 	n.departedPeers, _ = lru.New[string, PeerStatus](maxDepartedPeers) // It fails only for a size below 1.
 	if n.logger == nil {
 		n.logger = slog.New(slog.DiscardHandler)
+	}
+	if options.ForceReady {
+		n.logger.Warn("force-ready is set, so a restored or wiped directory serves old data; omit it at the next start")
 	}
 	storeOptions := store.Options{Directory: options.DataDirectory, Author: credentials.Name, Logger: n.logger}
 	if credentials.Role == identity.RoleRelay {

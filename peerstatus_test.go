@@ -37,3 +37,17 @@ func TestNodeIsNotCurrentBeforeAnAnnouncement(t *testing.T) {
 		t.Errorf("status = %+v, expected no connected peer", status)
 	}
 }
+
+func TestReplicatedBlocksEndAtTheOldestUnreplicatedWrite(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireNoError(t, tablet.WaitForRelay(newTestContext(t), putValue(t, tablet, "online", "1").Block))
+	requireNoError(t, relay.Close())
+	for range 3 {
+		if status := tablet.Status(); status.ReplicatedBlocks != 2 {
+			t.Fatalf("%d of %d blocks are replicated, expected 2", status.ReplicatedBlocks, status.MergedBlocks)
+		}
+		putValue(t, tablet, "offline", "1")
+	}
+}

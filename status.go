@@ -40,6 +40,9 @@ func (n *Node) Status() Status {
 		Peers: n.describePeers(sync.Peers), Missing: []MissingBlock{},
 	}
 	status.Counters.BytesReceived, status.Counters.BytesSent = n.overlay.ByteCounts()
+	if status.ReplicatedBlocks = view.End; len(view.Replication.Unreplicated) > 0 {
+		status.ReplicatedBlocks = view.Replication.Unreplicated[0].First
+	}
 	if view.End > 0 {
 		status.Dataset = BlockID(view.Genesis.String())
 	}

@@ -66,7 +66,8 @@ type Operation struct {
 	Key    string
 	Value  []byte
 	Delete bool
-	// IfVersion requires this winning version on the local replica.
+	// IfVersion requires this winning version on the local replica. Like IfVersions,
+	// it is no condition when empty: a key that was never written needs IfAbsent.
 	IfVersion Version
 	// IfVersions requires exactly these live versions, in any order. An app that
 	// resolves a conflict sets it, so that it cannot supersede an edit that it has not seen.
@@ -147,6 +148,8 @@ type Status struct {
 	SnapshotInstalling bool `json:"snapshot_installing"`
 	// UnreplicatedBlocks counts local writes that no peer is known to hold.
 	UnreplicatedBlocks uint64 `json:"unreplicated_blocks"`
+	// ReplicatedBlocks counts the blocks that were merged before the oldest of those writes, or all merged blocks if there is none.
+	ReplicatedBlocks uint64 `json:"replicated_blocks"`
 	// LagBlocks estimates how many blocks the connected peers have and this node lacks.
 	LagBlocks uint64 `json:"lag_blocks"`
 	// StorageError is the disk failure that currently blocks writes, if any.

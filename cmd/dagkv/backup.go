@@ -12,7 +12,7 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup [FILE]",
 		Short: "Save a consistent archive of a running node",
 		Long:  "Save a consistent tar archive of a running node, for \"dagkv restore\". It has the data and no credentials.",
-		Args:  requireArguments(0, 1),
+		Args:  acceptArgumentOrFlag("out"),
 	}
 	outputFile := addOutputFlag(command)
 	buildOptions := addReadFlags(command)

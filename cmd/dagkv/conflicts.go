@@ -12,7 +12,7 @@ func newConflictsCommand() *cobra.Command {
 		Short: "List the keys that have more than one live version",
 		Long: `List the keys that have more than one live version, each with its winning value.
 "dagkv versions" shows the other versions, and a put or delete resolves the conflict.`,
-		Args: requireArguments(0, 1),
+		Args: acceptArgumentOrFlag("prefix"),
 	}
 	buildSelection, buildOptions := addScanFlags(command), addReadFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 	"github.com/norvane/dagkv/internal/identity"
 )
@@ -67,6 +68,9 @@ func enrollDevices(ctx context.Context, fleetDirectory string, flags *enrollFlag
 	if err != nil {
 		return err
 	}
+	if err := warnOfEnrolledNames(fleet, enrollments); err != nil {
+		return err
+	}
 	if err := writeCredentials(ctx, fleet, enrollments); err != nil {
 		return err
 	}
@@ -118,14 +122,39 @@ func planEnrollments(ctx context.Context, flags *enrollFlags) ([]enrollment, err
 		if path == "" {
 			path = filepath.Join(flags.outputDirectory, url.PathEscape(name)+".pem")
 		}
-		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-			return nil, fmt.Errorf("%s exists and is not a regular file", path)
-		} else if err == nil && info.Size() > 0 && !flags.force {
-			return nil, fmt.Errorf("%s exists; pass --force to replace it", path)
+		if err := checkCredentialsPath(path, flags.force); err != nil {
+			return nil, err
 		}
 		enrollments[i] = enrollment{Name: name, Role: flags.role, File: path}
 	}
 	return enrollments, nil
+}
+
+func checkCredentialsPath(path string, force bool) error {
+	info, err := os.Lstat(path)
+	exists := err == nil
+	if exists && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s exists and is not a regular file", path)
+	}
+	if err := checkOutputFile(path); err != nil {
+		return err
+	}
+	if exists && info.Size() > 0 && !force {
+		return fmt.Errorf("%s exists; pass --force to replace it", path)
+	}
+	return nil
+}
+
+// warnOfEnrolledNames does not refuse them, since a device whose certificate has expired is enrolled again.
+func warnOfEnrolledNames(fleet *identity.Fleet, enrollments []enrollment) error {
+	for _, device := range enrollments {
+		if isEnrolled, err := fleet.IsEnrolled(device.Name); err != nil {
+			return err
+		} else if isEnrolled {
+			printWarning("%q was enrolled before, and those credentials stay valid; another device needs another name", device.Name)
+		}
+	}
+	return nil
 }
 
 func readNamesFile(ctx context.Context, path string) (names []string, err error) {
@@ -152,7 +181,7 @@ func readNamesFile(ctx context.Context, path string) (names []string, err error)
 }
 
 func writeCredentials(ctx context.Context, fleet *identity.Fleet, enrollments []enrollment) error {
-	if err := os.MkdirAll(filepath.Dir(enrollments[0].File), 0o700); err != nil {
+	if err := fileutil.MakeDirectory(fileutil.Disk, filepath.Dir(enrollments[0].File)); err != nil {
 		return err
 	}
 	bar := newProgressBar("enrolling", int64(len(enrollments)), false)

@@ -4,24 +4,38 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/client"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
 func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export [FILE]",
 		Short: "Save the current values as JSON Lines, or the history as a CAR file",
-		Args:  requireArguments(0, 1),
+		Long: `Save the winning value of each key as JSON Lines. That omits deletes and the other versions
+of a conflict: --conflicts saves those versions, and --format car the whole history.`,
+		Args: acceptArgumentOrFlag("out"),
 	}
 	outputFile, format := addOutputFlag(command), addFormatFlag(command)
 	buildSelection, buildOptions := addScanFlags(command), addReadFlags(command)
 	isStaged := command.Flags().Bool("staged", false, "save the writes that wait for a missing block instead")
+	isConflicts := command.Flags().Bool("conflicts", false, "save every live version of the conflicting keys instead, each winner last")
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		path, selection := getArgument(session.arguments, 0, *outputFile), buildSelection(nil)
+		if filepath.Ext(path) == "."+formatCAR && !command.Flags().Changed("format") {
+			printWarning("%s gets JSON Lines without history; a CAR file needs --format car", path)
+		}
 		switch {
+		case *isConflicts && (*isStaged || *format == formatCAR):
+			return errors.New("--conflicts takes no --staged or --format car")
+		case *isConflicts:
+			return saveOutput(session.output, path, func(output io.Writer) error { return exportConflicts(ctx, session, selection, output, buildOptions()) })
 		case *isStaged && (*format == formatCAR || selection != dagkv.ScanOptions{}):
 			return errors.New("--staged exports all staged writes as JSON Lines; it takes no --format car, --prefix, --start-after or --limit")
 		case *isStaged:
@@ -36,4 +50,26 @@ func newExportCommand() *cobra.Command {
 		}
 		return saveOutput(session.output, path, func(output io.Writer) error { return session.Export(ctx, selection, output, buildOptions()...) })
 	})
+}
+
+// exportConflicts writes each key's winner last, so that an import of the output keeps that value.
+func exportConflicts(ctx context.Context, session *session, selection dagkv.ScanOptions, output io.Writer, options []client.Option) error {
+	var line []byte
+	for winner, err := range session.Conflicts(ctx, selection, options...) {
+		if err != nil {
+			return err
+		}
+		versions, err := session.Versions(ctx, winner.Key)
+		if err != nil {
+			return err
+		}
+		for _, version := range slices.Backward(versions) {
+			record := dagkv.Record{Key: winner.Key, Value: version.Value, Version: version.Version, Deleted: version.Deleted}
+			line = append(protocol.AppendRecord(line[:0], record), '\n')
+			if _, err := output.Write(line); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

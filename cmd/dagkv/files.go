@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/identity"
 )
 
 // standardStream is the file name of standard input or output.
@@ -94,23 +96,27 @@ func writeOutput(path string, produce func(io.Writer) error) error {
 		}
 		return produce(os.Stdout)
 	}
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		// A rename would replace the link, device or pipe itself.
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		// A rename would replace the device or pipe itself.
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		if err != nil {
 			return err
 		}
 		return errors.Join(produce(file), file.Close())
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.partial")
-	if err != nil {
+	if err := checkOutputFile(path); err != nil {
 		return err
 	}
-	if err = errors.Join(produce(file), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+	return fileutil.Publish(path, produce)
+}
+
+// checkOutputFile takes a path that is absent or a regular file.
+func checkOutputFile(path string) error {
+	switch {
+	case path == "":
+		return errors.New("the name of the output file is empty")
+	case identity.IsAuthorityFile(path):
+		return fmt.Errorf("%s holds the key of a fleet CA; choose another output file", path)
 	}
 	return nil
 }

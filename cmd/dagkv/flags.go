@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"os"
 	"strings"
 	"time"
@@ -61,6 +62,16 @@ func requireArguments(minimum, maximum int) cobra.PositionalArgs {
 	}
 }
 
+// acceptArgumentOrFlag accepts one optional argument that stands for the named flag.
+func acceptArgumentOrFlag(name string) cobra.PositionalArgs {
+	return cobra.MatchAll(requireArguments(0, 1), func(command *cobra.Command, arguments []string) error {
+		if len(arguments) > 0 && isOnCommandLine(command, name) {
+			return fmt.Errorf("pass either the argument %q or --%s, not both", arguments[0], name)
+		}
+		return nil
+	})
+}
+
 // session is what a client command works with.
 type session struct {
 	*client.Client
@@ -97,13 +108,20 @@ func newClientCommand(command *cobra.Command, run func(context.Context, *session
 
 // resolveClient prefers the command line to the environment, and --data to --api.
 func resolveClient(command *cobra.Command, address, dataDirectory string) (*client.Client, error) {
-	if dataDirectory != "" && !isOnCommandLine(command, "api") {
-		return client.NewFromDirectory(dataDirectory)
+	if !isOnCommandLine(command, "api") {
+		if dataDirectory != "" {
+			return client.NewFromDirectory(dataDirectory)
+		}
+		// An unset shell variable would otherwise select the node at the default address.
+		if isOnCommandLine(command, "data") && !command.Flags().Changed("api") {
+			return nil, errors.New("--data is empty; expected the node's data directory")
+		}
 	}
 	if token := readTokenVariable(); token != "" {
 		return client.New(address, token), nil
 	}
-	if dataDirectory == "" {
+	// The token of the node in DAGKV_DATA must not go to whatever address --api names.
+	if dataDirectory == "" || !isOnCommandLine(command, "data") {
 		return nil, fmt.Errorf("no token for the API at %s: set %s, or pass --data with the node's data directory", address, tokenVariable)
 	}
 	endpoint, err := client.ReadEndpoint(dataDirectory)
@@ -170,10 +188,19 @@ func (f *writeFlags) applyOperations(ctx context.Context, session *session, oper
 		options = append(options, client.WithTimeout(f.timeout))
 	}
 	result, err := session.Apply(ctx, operations, options...)
+	if isOutcomeUnknown(err) {
+		return fmt.Errorf("%w; the write may have been saved", err)
+	}
 	if err != nil {
 		return err
 	}
 	return session.output.printResult(protocol.WriteResponse(result), "version %s\nblock   %s", result.Version, result.Block)
+}
+
+// isOutcomeUnknown reports a request that got no response.
+func isOutcomeUnknown(err error) bool {
+	_, ok := errors.AsType[*url.Error](err)
+	return ok
 }
 
 // addVersionConditions adds --if-version and --if-versions. An empty value is an

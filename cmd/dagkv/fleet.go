@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
 )
 
@@ -50,7 +52,8 @@ func newFleetRevokeCommand() *cobra.Command {
 			return err
 		}
 		// Signing records the name as revoked, so first check that a node can take the result.
-		if _, err := fetchStatus(ctx, session); err != nil {
+		status, err := fetchStatus(ctx, session)
+		if err != nil {
 			return err
 		}
 		for _, name := range *names {
@@ -64,6 +67,9 @@ func newFleetRevokeCommand() *cobra.Command {
 			if err := session.output.printResult(map[string]string{"revoked": name}, "revoked %s", name); err != nil {
 				return err
 			}
+		}
+		if !slices.ContainsFunc(status.Peers, func(peer dagkv.PeerStatus) bool { return peer.Connected && !slices.Contains(*names, peer.Name) }) {
+			printWarning("%s has no other peer connected, so the rest of the fleet has not learned of this; repeat the command on a connected node", status.Name)
 		}
 		return nil
 	})

@@ -3,8 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 )
@@ -19,14 +17,15 @@ func newGetCommand() *cobra.Command {
 	buildOptions := addReadFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		record, err := session.Get(ctx, session.arguments[0], buildOptions()...)
+		// The winner may be a tombstone that hides a concurrent edit.
+		if record.ConflictCount > 0 && (err != nil || !session.output.asJSON) {
+			printWarning(`the key has %d live versions; "dagkv versions" lists them`, record.ConflictCount+1)
+		}
 		if err != nil {
 			return err
 		}
 		if session.output.asJSON {
 			return session.output.printRecord(record)
-		}
-		if record.ConflictCount > 0 {
-			fmt.Fprintf(os.Stderr, "dagkv: the key has %d live versions; \"dagkv versions\" lists them\n", record.ConflictCount+1)
 		}
 		value := record.Value
 		if session.output.isTerminal {

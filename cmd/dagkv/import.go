@@ -5,12 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
+
+// importHints name the remedy for a file that is not JSON Lines, by its extension.
+var importHints = map[string]string{
+	".car":  "a history export needs --format car",
+	".tar":  `a backup is read by "dagkv restore"`,
+	".gz":   "decompress the file first",
+	".json": `convert an array with jq -c '.[]', or pass {"operations": [...]} to "dagkv batch"`,
+}
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -29,8 +37,8 @@ With --format car, FILE is the output of "dagkv export --format car".`,
 	batchSize := command.Flags().Int("batch-size", 1000, "`count` of operations in one block")
 	format := addFormatFlag(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
-		importedCount, unit := 0, "operations"
-		err := readInputWithProgress(ctx, getArgument(session.arguments, 0, standardStream), "importing", func(input io.Reader) (err error) {
+		path, importedCount, unit := getArgument(session.arguments, 0, standardStream), 0, "operations"
+		err := readInputWithProgress(ctx, path, "importing", func(input io.Reader) (err error) {
 			if *format == formatCAR {
 				unit = "blocks"
 				importedCount, err = session.ImportHistory(ctx, input)
@@ -39,8 +47,11 @@ With --format car, FILE is the output of "dagkv export --format car".`,
 			}
 			return err
 		})
-		if _, isInterrupted := errors.AsType[*url.Error](err); isInterrupted {
+		if isOutcomeUnknown(err) {
 			return fmt.Errorf("%w; an unknown number of %s were saved, and the import can be repeated", err, unit)
+		}
+		if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Line == 1 && importHints[filepath.Ext(path)] != "" {
+			return fmt.Errorf("%w; %s", err, importHints[filepath.Ext(path)])
 		}
 		if err != nil {
 			return err

@@ -32,6 +32,11 @@ func newPrinter(file *os.File, asJSON bool) *printer {
 
 func isTerminal(file *os.File) bool { return term.IsTerminal(int(file.Fd())) }
 
+// printWarning writes one line to standard error.
+func printWarning(format string, arguments ...any) {
+	fmt.Fprintln(os.Stderr, "dagkv:", escapeText(fmt.Sprintf(format, arguments...)))
+}
+
 // printResult prints body as JSON, or else the formatted text.
 func (p *printer) printResult(body any, format string, arguments ...any) error {
 	if p.asJSON {

@@ -7,7 +7,7 @@ import (
 )
 
 func newScanCommand() *cobra.Command {
-	command := &cobra.Command{Use: "scan [PREFIX]", Short: "List keys and values in key order", Args: requireArguments(0, 1)}
+	command := &cobra.Command{Use: "scan [PREFIX]", Short: "List keys and values in key order", Args: acceptArgumentOrFlag("prefix")}
 	buildSelection, buildOptions := addScanFlags(command), addReadFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		selection := buildSelection(session.arguments)

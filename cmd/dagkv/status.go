@@ -26,7 +26,7 @@ func newStatusCommand() *cobra.Command {
 		Args:  requireArguments(0, 0),
 	}
 	verbose := command.Flags().BoolP("verbose", "v", false, "also list the peers and the missing blocks")
-	untilCurrent := command.Flags().Bool("until-current", false, "show progress until the node is current")
+	untilCurrent := command.Flags().Bool("until-current", false, "show progress until the node is current and a peer has its earlier writes")
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		status, err := fetchStatus(ctx, session)
 		if err == nil && *untilCurrent {
@@ -53,7 +53,7 @@ func fetchStatus(ctx context.Context, session *session) (dagkv.Status, error) {
 	return session.Status(ctx)
 }
 
-// catchUpTarget is the merged block count that includes the blocks in flight when the
+// catchUpTarget is the merged block count that includes the blocks in flight, in either direction, when the
 // node was first current. It is fixed then, so that live writes cannot outrun it.
 type catchUpTarget struct{ mergedBlocks uint64 }
 
@@ -65,7 +65,7 @@ func (t *catchUpTarget) isReached(status dagkv.Status) bool {
 	if known := status.MergedBlocks + status.LagBlocks; t.mergedBlocks == 0 || known < t.mergedBlocks {
 		t.mergedBlocks = known
 	}
-	return status.MergedBlocks >= t.mergedBlocks
+	return status.MergedBlocks >= t.mergedBlocks && (status.UnreplicatedBlocks == 0 || status.ReplicatedBlocks >= t.mergedBlocks)
 }
 
 func waitUntilCurrent(ctx context.Context, session *session, status dagkv.Status) (dagkv.Status, error) {

@@ -24,3 +24,15 @@ func TestCatchUpTargetIncludesBlocksInFlight(t *testing.T) {
 		}
 	}
 }
+
+func TestCatchUpTargetIncludesUnreplicatedWrites(t *testing.T) {
+	var target catchUpTarget
+	status := dagkv.Status{Health: dagkv.Health{Code: dagkv.HealthCurrent}, MergedBlocks: 410, UnreplicatedBlocks: 400, ReplicatedBlocks: 10}
+	if target.isReached(status) {
+		t.Error("the target is reached although no peer has the 400 writes")
+	}
+	status.MergedBlocks, status.UnreplicatedBlocks, status.ReplicatedBlocks = 415, 5, 410
+	if !target.isReached(status) {
+		t.Error("later writes have moved the target")
+	}
+}

@@ -3,9 +3,7 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +20,7 @@ func newWatchCommand() *cobra.Command {
 		Use:   "watch [PREFIX]",
 		Short: "Print changes as they happen",
 		Long:  "Print the current value of each key that changes, until interrupted. The watch\nresumes by itself after a restart of the node. --json prints the cursors.",
-		Args:  requireArguments(0, 1),
+		Args:  acceptArgumentOrFlag("prefix"),
 	}
 	watcher := &watcher{}
 	command.Flags().StringVar(&watcher.selection.Prefix, "prefix", "", "watch the keys that start with this `prefix`")
@@ -57,7 +55,7 @@ func (w *watcher) run(ctx context.Context, options []client.Option) error {
 		if ctx.Err() != nil {
 			return streamError
 		}
-		fmt.Fprintf(os.Stderr, "dagkv: %s; reconnecting\n", escapeText(streamError.Error()))
+		printWarning("%s; reconnecting", streamError)
 		events, err = w.reconnect(ctx)
 	}
 	return err

@@ -19,15 +19,20 @@ func SyncDirectory(fs vfs.FS, directory string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
+// syncForeignDirectory is SyncDirectory for one that may be unreadable, read-only, or on a file system that cannot sync it.
+func syncForeignDirectory(fs vfs.FS, directory string) error {
+	err := SyncDirectory(fs, directory)
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
 // MakeDirectory durably creates directory and its parents, for the owner alone.
 func MakeDirectory(fs vfs.FS, directory string) error {
 	parent := fs.PathDir(directory)
 	if _, err := fs.Stat(directory); err == nil {
-		// An earlier call may have ended before its fsync. The parent may be unreadable, or on a read-only mount.
-		if err := SyncDirectory(fs, parent); !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
-			return err
-		}
-		return nil
+		return syncForeignDirectory(fs, parent) // An earlier call may have ended before its fsync.
 	}
 	if parent != directory {
 		if err := MakeDirectory(fs, parent); err != nil {

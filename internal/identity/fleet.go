@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/norvane/dagkv/internal/fileutil"
 )
 
 // The files of a fleet directory. The two lists hold one device name per line.
@@ -46,7 +48,7 @@ func InitFleet(directory string) error {
 
 // InitFleetWithKey is InitFleet with an explicit CA key. The devices of two CAs with one key accept each other.
 func InitFleetWithKey(directory string, key ed25519.PrivateKey) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fileutil.MakeDirectory(fileutil.Disk, directory); err != nil {
 		return fmt.Errorf("create fleet directory: %w", err)
 	}
 	template := &x509.Certificate{
@@ -65,8 +67,7 @@ func InitFleetWithKey(directory string, key ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	// Link, unlike Rename, fails when the destination exists.
-	err = publishFile(filepath.Join(directory, authorityFile), data, os.Link)
+	err = fileutil.PublishNew(filepath.Join(directory, authorityFile), fileutil.ProduceBytes(data))
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("directory %s already holds a fleet CA: %w", directory, fs.ErrExist)
 	}
@@ -122,6 +123,15 @@ func (f *Fleet) EnrollAt(name string, role Role, now time.Time) ([]byte, error) 
 	return encodeKeyFile(key, certificate, f.certificate.Raw)
 }
 
+// IsEnrolled reports whether credentials were issued for name.
+func (f *Fleet) IsEnrolled(name string) (bool, error) { return f.containsName(enrolledFile, name) }
+
+// IsAuthorityFile reports whether path holds the key of a fleet CA, which nothing can recreate.
+func IsAuthorityFile(path string) bool {
+	_, certificates, err := readKeyFile(path)
+	return err == nil && certificates[0].IsCA
+}
+
 // Revoke returns a PEM revocation of every certificate with that name, past
 // and future. It refuses a name that was never enrolled, so that a typing
 // error cannot pass for a revocation.
@@ -129,7 +139,7 @@ func (f *Fleet) Revoke(name string) ([]byte, error) {
 	if err := ValidateName(name); err != nil {
 		return nil, err
 	}
-	enrolled, err := f.containsName(enrolledFile, name)
+	enrolled, err := f.IsEnrolled(name)
 	if err != nil {
 		return nil, err
 	}
