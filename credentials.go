@@ -19,7 +19,7 @@ type Revocation struct {
 // returns once they are on stable storage. It works in every state, and
 // repeating a revocation is no error. Any other data is ErrInvalid.
 func (n *Node) AddRevocation(data []byte) error {
-	return n.useStore(func() error {
+	return n.useNode(func() error {
 		err := n.overlay.AddRevocation(data)
 		if errors.Is(err, overlay.ErrInvalidRevocation) {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)

@@ -33,10 +33,17 @@ const TabletMemoryLimitBytes = 64 << 20
 
 // Node is one replica. Its methods are safe for concurrent use.
 type Node struct {
+	// replicaRun changes under both storeGate and runMutex, so either suffices to read it.
+	*replicaRun
+	// runMutex also guards preferredSource, which each run inherits.
+	runMutex        sync.Mutex
+	preferredSource string
+	// endedSessions passes the last status of a session to a rebuild that is waiting for a peer.
+	endedSessions chan syncer.PeerStatus
+
+	options     Options
 	credentials *identity.Credentials
 	logger      *slog.Logger
-	store       *store.Store
-	replica     *syncer.Replica
 	overlay     *overlay.Overlay
 	// links maps the name of each connected peer to its *overlay.Link.
 	links sync.Map
@@ -46,9 +53,9 @@ type Node struct {
 	watchSlots chan struct{}
 
 	// closing is done once Close is called. storeGate is held for reading by
-	// each call into the store, and for writing by Close.
+	// each call into the store, and for writing as a run starts or stops.
 	closing    context.Context
-	startClose context.CancelFunc
+	startClose context.CancelCauseFunc
 	storeGate  sync.RWMutex
 	tasks      sync.WaitGroup
 	closeOnce  func() error
@@ -95,6 +102,7 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{credentials: credentials, logger: options.Logger, watchSlots: make(chan struct{}, maxReadingWatchers)}
+	n.options, n.endedSessions = options, make(chan syncer.PeerStatus)
 	n.departedPeers, _ = lru.New[string, PeerStatus](maxDepartedPeers) // It fails only for a size below 1.
 	if n.logger == nil {
 		n.logger = slog.New(slog.DiscardHandler)
@@ -106,14 +114,26 @@ func Open(options Options) (*Node, error) {
 	if credentials.Role == identity.RoleRelay {
 		storeOptions.CacheBytes = relayCacheBytes
 	}
-	if n.store, err = store.Open(storeOptions); err != nil {
+	replicaStore, err := store.Open(storeOptions)
+	if err != nil {
 		return nil, err
 	}
-	n.closing, n.startClose = context.WithCancel(context.Background())
+	n.closing, n.startClose = context.WithCancelCause(context.Background())
 	n.closeOnce = sync.OnceValue(n.close)
+	restored, err := checkDirectoryIdentity(replicaStore, options.DataDirectory, credentials.Name)
+	if restored {
+		n.logger.Warn("this data directory is a copy; recovering before serving", "directory", options.DataDirectory)
+	}
+	if err == nil {
+		err = n.startRun(replicaStore, Counters{})
+	}
+	if err != nil {
+		return nil, errors.Join(err, replicaStore.Close())
+	}
 	if err := n.startNetwork(options); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
+	n.tasks.Go(n.runRebuilds)
 	return n, nil
 }
 
@@ -121,41 +141,45 @@ func Open(options Options) (*Node, error) {
 func (n *Node) Close() error { return n.closeOnce() }
 
 func (n *Node) close() (err error) {
-	n.startClose()
+	n.startClose(ErrClosed)
 	if n.overlay != nil {
 		err = n.overlay.Close()
 	}
 	n.tasks.Wait()
+	n.stopRun(n.getRun(), ErrClosed)
 	n.storeGate.Lock()
 	defer n.storeGate.Unlock()
-	if n.replica != nil {
-		n.replica.Close()
-	}
 	return errors.Join(err, n.store.Close())
 }
 
 // WaitUntilReady returns once the node serves data.
-func (n *Node) WaitUntilReady(ctx context.Context) error { return n.waitFor(ctx, n.replica.Ready()) }
-
-func (n *Node) waitFor(ctx context.Context, event <-chan struct{}) error {
-	select {
-	case <-event:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-n.closing.Done():
-		return ErrClosed
-	}
+func (n *Node) WaitUntilReady(ctx context.Context) error {
+	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
+		if err := run.waitFor(ctx, run.replica.Ready()); err != nil {
+			return err
+		}
+		return context.Cause(run.running)
+	})
 }
 
-// useStore keeps the store open while use runs. use must not call it again.
-func (n *Node) useStore(use func() error) error {
+// useNode keeps Close from returning while use runs. use must not call it again.
+func (n *Node) useNode(use func() error) error {
 	n.storeGate.RLock()
 	defer n.storeGate.RUnlock()
 	if n.closing.Err() != nil {
 		return ErrClosed
 	}
-	return n.store.ClassifyError(use())
+	return use()
+}
+
+// useStore is useNode for calls that need the store to be open.
+func (n *Node) useStore(use func() error) error {
+	return n.useNode(func() error {
+		if n.running.Err() != nil {
+			return context.Cause(n.running)
+		}
+		return n.store.ClassifyError(use())
+	})
 }
 
 // useData is useStore for calls that read or write user data.

@@ -3,28 +3,127 @@ package dagkv_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
 )
 
-func TestDamagedValueWithoutHistoryIsErrDamaged(t *testing.T) {
+// damageIndex applies damage to the content of each table of a closed node's index.
+func (f *testFleet) damageIndex(name string, damage func(content []byte) []byte) {
+	f.t.Helper()
+	tables, _ := filepath.Glob(filepath.Join(f.options[name].DataDirectory, "index", "*.sst"))
+	for _, table := range tables {
+		content, err := os.ReadFile(table)
+		requireNoError(f.t, errors.Join(err, os.WriteFile(table, damage(content), 0o600)))
+	}
+}
+
+// flipMiddleByte spares the small tables, which Open reads.
+func flipMiddleByte(content []byte) []byte {
+	if len(content) > 100_000 {
+		content[len(content)/2] ^= 1
+	}
+	return content
+}
+
+func requireFailedVerify(t *testing.T, node *dagkv.Node) {
+	t.Helper()
+	if report, err := node.Verify(t.Context()); err != nil || report.OK || len(report.Problems) == 0 {
+		t.Fatalf("Verify = %+v, %v, expected a problem", report, err)
+	}
+}
+
+// writeUntilRebuilt fails if a read returns anything but the last acknowledged value.
+func writeUntilRebuilt(t *testing.T, node *dagkv.Node, key string) {
+	var expected []byte
+	for i, isRebuilt := 0, false; !isRebuilt && t.Context().Err() == nil; i++ {
+		isRebuilt = node.Status().Counters.IndexRebuilds > 0
+		value := fmt.Append(nil, i)
+		_, putError := node.Put(t.Context(), key, value)
+		if putError == nil {
+			expected = value
+		}
+		record, err := node.Get(t.Context(), key)
+		isRefused := errors.Is(err, dagkv.ErrNotReady) || errors.Is(err, dagkv.ErrDamaged)
+		if isRebuilt && errors.Join(putError, err) != nil || !isRefused && !bytes.Equal(record.Value, expected) {
+			t.Errorf("Put = %v, and Get = %q, %v, expected %q", putError, record.Value, err, expected)
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestOfflineNodeRebuildsItsIndexAndStaysReady(t *testing.T) {
+	const keyCount = 120_000
 	fleet := newTestFleet(t)
-	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes = 100 << 10 }
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	importChain(t, relay, "key/", keyCount)
+	waitUntil(t, "the index has a checkpoint", func() bool {
+		tables, _ := filepath.Glob(filepath.Join(fleet.options["relay"].DataDirectory, "index", "[0-9]*.sst"))
+		return len(tables) > 0
+	})
+	requireNoError(t, errors.Join(fleet.openReady("tablet", identity.RoleTablet, relay).Close(), relay.Close()))
+	offline := fleet.open("tablet", identity.RoleTablet)
+	awaited := putValue(t, offline, "own", "unreplicated").Block
+	requireNoError(t, offline.Close())
+	fleet.damageIndex("relay", flipMiddleByte)
+
+	relay = fleet.openReady("relay", identity.RoleRelay)
+	nextRecord, stopScan := iter.Pull2(relay.Scan(t.Context(), dagkv.ScanOptions{}))
+	defer stopScan()
+	_, err, _ := nextRecord()
+	events, watchError := relay.Watch(newTestContext(t), dagkv.WatchOptions{})
+	requireNoError(t, errors.Join(err, watchError))
+	waitResult := make(chan error, 1)
+	go func() { waitResult <- relay.WaitForBlock(t.Context(), awaited) }()
+	var writers sync.WaitGroup
+	t.Cleanup(writers.Wait)
+	for i := range 4 {
+		writers.Go(func() { writeUntilRebuilt(t, relay, fmt.Sprint("writer/", i)) })
+	}
+	requireFailedVerify(t, relay)
+	waitUntil(t, "the index is rebuilt", func() bool { return relay.Status().Counters.IndexRebuilds == 1 })
+	writers.Wait()
+
+	if _, err, _ := nextRecord(); !errors.Is(err, dagkv.ErrNotReady) {
+		t.Fatalf("a scan from before the rebuild gave %v, expected ErrNotReady", err)
+	}
+	for _, err := range events {
+		if !errors.Is(err, dagkv.ErrCursorExpired) && !errors.Is(err, dagkv.ErrNotReady) {
+			t.Fatalf("a watch from before the rebuild gave %v, expected ErrCursorExpired or ErrNotReady", err)
+		}
+	}
+	if _, err := dagkv.Open(fleet.options["relay"]); err == nil {
+		t.Fatal("a second Open succeeded, expected the directory to stay locked")
+	}
+	if count := len(scanAll(t, relay, dagkv.ScanOptions{Prefix: "key/"})); count != keyCount || relay.Status().StorageError != "" {
+		t.Fatalf("the scan has %d keys with status %+v, expected %d and no storage error", count, relay.Status(), keyCount)
+	}
+	requireVerified(t, relay)
+	requireSameState(t, relay, fleet.openReady("tablet", identity.RoleTablet, relay))
+	requireNoError(t, <-waitResult)
+}
+
+func TestPrunedTabletRebuildsItsIndexOnceARelayConnects(t *testing.T) {
+	fleet := newTestFleet(t)
+	forcesReady := false
+	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes, options.ForceReady = 100<<10, forcesReady }
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	value := makeRandomBytes(9, 50_000)
 	putValue(t, relay, "damaged", string(value))
+	putValue(t, relay, "whole", "intact")
 	overwriteKeys(t, relay, 1, 200, 10_000)
-	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
-	tables, _ := filepath.Glob(filepath.Join(fleet.options["tablet"].DataDirectory, "index", "*.sst"))
-	for _, table := range tables {
-		content, err := os.ReadFile(table)
-		requireNoError(t, errors.Join(err, os.WriteFile(table, bytes.Replace(content, value[1000:1016], make([]byte, 16), 1), 0o600)))
-	}
+	requireNoError(t, errors.Join(fleet.openReady("tablet", identity.RoleTablet, relay).Close(), relay.Close()))
+	fleet.damageIndex("tablet", func(content []byte) []byte { return bytes.Replace(content, value[1000:1016], make([]byte, 16), 1) })
 
+	forcesReady = true // It must not apply to the rebuilt store.
 	tablet := fleet.open("tablet", identity.RoleTablet)
 	_, getError := tablet.Get(t.Context(), "damaged")
 	var scanError error
@@ -34,6 +133,26 @@ func TestDamagedValueWithoutHistoryIsErrDamaged(t *testing.T) {
 	if !errors.Is(getError, dagkv.ErrDamaged) || !errors.Is(scanError, dagkv.ErrDamaged) {
 		t.Fatalf("Get = %v and Scan = %v, expected ErrDamaged", getError, scanError)
 	}
-	requireNoError(t, tablet.Close())
-	requireValue(t, fleet.openReady("tablet", identity.RoleTablet, relay), "damaged", string(value))
+	emptyRelay := fleet.open("empty", identity.RoleRelay, tablet)
+	waitUntil(t, "the empty relay has met the tablet", func() bool { return emptyRelay.Status().BehindHorizon })
+	time.Sleep(time.Second) // A wrong rebuild would start by now.
+	putValue(t, tablet, "own", "unreplicated")
+	requireValue(t, tablet, "whole", "intact")
+	if status := tablet.Status(); !status.IndexDamaged || status.Health.Code != dagkv.HealthStorageError {
+		t.Fatalf("status = %+v, expected a damaged index", status)
+	}
+	requireNoError(t, emptyRelay.Close())
+
+	relay = fleet.openReady("relay", identity.RoleRelay, tablet)
+	waitUntil(t, "the tablet serves from a new index", func() bool {
+		isRebuilt := tablet.Status().Counters.IndexRebuilds == 1
+		record, err := tablet.Get(t.Context(), "own")
+		if !errors.Is(err, dagkv.ErrNotReady) && string(record.Value) != "unreplicated" {
+			t.Fatalf("Get = %q, %v, expected the value or ErrNotReady", record.Value, err)
+		}
+		return isRebuilt && err == nil
+	})
+	requireValue(t, tablet, "damaged", string(value))
+	requireSameState(t, relay, tablet)
+	requireVerified(t, tablet)
 }

@@ -58,6 +58,12 @@ type Health struct {
 func DeriveHealth(status Status, now time.Time) Health {
 	peers := summarizePeers(status.Peers)
 	switch {
+	case status.IndexDamaged:
+		action := "Check the disk, and replace it if this repeats."
+		if status.PrunedBlocks > 0 {
+			action = "Connect a relay, which a pruned node needs for the rebuild. " + action
+		}
+		return Health{HealthStorageError, SeverityError, status.StorageError, action}
 	case status.StorageError != "":
 		return Health{HealthStorageError, SeverityError, "writes fail: " + status.StorageError,
 			"Free space in the data directory, or replace the disk."}

@@ -20,7 +20,8 @@ const exportWriteBytes = 256 << 10
 // ExportHistory writes the merged history as a CARv1 file: the heads are its roots,
 // and each block follows its parents. A pruned replica returns ErrInvalid.
 func (n *Node) ExportHistory(ctx context.Context, output io.Writer) error {
-	view := n.store.View()
+	run := n.getRun()
+	view := run.store.View()
 	if err := n.useData(ctx, n.checkUnpruned); err != nil {
 		return err
 	}
@@ -29,7 +30,10 @@ func (n *Node) ExportHistory(ctx context.Context, output io.Writer) error {
 	var source *store.LogPack
 	for position := range view.End {
 		if source == nil || !source.Range().Contains(position) {
-			if err := n.useData(ctx, func() (err error) {
+			if err := n.useRun(run, func() (err error) {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
 				// DepthValues would fill the cache with packs that are read once.
 				if source, err = n.store.ReadPack(position, store.DepthPayload); err != nil {
 					return err

@@ -1,17 +1,13 @@
 package dagkv
 
 import (
-	"cmp"
 	"context"
-	"math/rand/v2"
 	"path/filepath"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
-	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 )
@@ -25,42 +21,22 @@ const (
 	answeredCheckTimeout    = 5 * time.Second
 )
 
-func (n *Node) startNetwork(options Options) error {
-	restored, err := checkDirectoryIdentity(n.store, options.DataDirectory, n.credentials.Name)
-	if err != nil {
-		return err
-	}
-	if restored {
-		n.logger.Warn("this data directory is a copy; recovering before serving", "directory", options.DataDirectory)
-	}
-	isRelay := n.credentials.Role == identity.RoleRelay
-	n.replica, err = syncer.New(time.Now(), syncer.Config{
-		Name: n.credentials.Name, IsRelay: isRelay, Store: n.store,
-		FS: fileutil.Disk, Directory: filepath.Join(options.DataDirectory, partialDirectoryName),
-		RunID:          rand.Uint64(), //nolint:gosec // It only has to differ between runs.
-		ExpectsInbound: options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),
-		ForceReady:     options.ForceReady, Logger: n.logger,
-		SnapshotMinBytes: max(0, cmp.Or(options.SnapshotMinBytes, snapshot.DefaultMinBytes)),
-		RetentionBytes:   max(0, cmp.Or(options.RetentionBytes, syncer.DefaultRetentionBytes)),
-	})
-	if err != nil {
-		return err
-	}
-	n.replica.Tick(time.Now())
-	n.tasks.Go(func() { n.replica.Run(n.closing) })
+func (n *Node) startNetwork(options Options) (err error) {
 	n.overlay, err = overlay.Start(overlay.Config{
 		Credentials: n.credentials, CredentialsFile: options.CredentialsFile,
 		StateDirectory: filepath.Join(options.DataDirectory, store.NetworkDirectoryName),
 		ListenAddress:  options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, Logger: n.logger,
-		Serve: n.serveLink, PreferSource: n.replica.PreferSource,
+		Serve: n.serveLink, PreferSource: n.preferSource,
 	})
 	if err != nil {
 		return err
 	}
+	// A later run waits its full time for the peers to reconnect.
+	run := n.getRun()
 	n.tasks.Go(func() {
-		if n.waitFor(context.Background(), n.overlay.SeedsTried()) == nil {
-			n.replica.SetSeedsTried()
+		if run.waitFor(context.Background(), n.overlay.SeedsTried()) == nil {
+			run.replica.SetSeedsTried()
 		}
 	})
 	n.waitForRollbackCheck()
@@ -81,18 +57,39 @@ func (n *Node) waitForRollbackCheck() {
 	}
 }
 
+func (n *Node) preferSource(name string) {
+	n.runMutex.Lock()
+	defer n.runMutex.Unlock()
+	n.preferredSource = name
+	n.replica.PreferSource(name)
+}
+
 func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
+	run := n.getRun()
+	if err := n.useRun(run, func() error {
+		run.syncTasks.Add(1)
+		return nil
+	}); err != nil {
+		return err
+	}
+	defer run.syncTasks.Done()
+	ctx, cancel := run.deriveContext(ctx)
+	defer cancel()
 	n.links.Store(link.PeerName(), link)
 	defer n.links.Delete(link.PeerName())
-	last, err := n.replica.Serve(ctx, syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay}, link)
+	last, err := run.replica.Serve(ctx, syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay}, link)
 	n.departedPeers.Add(link.PeerName(), describePeer(last, link))
+	select {
+	case n.endedSessions <- last:
+	default:
+	}
 	return err
 }
 
 // Address returns the address on which the node accepts peers, or "" if it accepts none.
 func (n *Node) Address() string { return n.overlay.Address() }
 
-// SetFaults replaces the injected faults. The zero Faults clears them.
+// SetFaults replaces the injected faults. The zero Faults clears them, and so does a rebuild of the index.
 func (n *Node) SetFaults(faults Faults) error {
 	withheld := make([]block.Hash, len(faults.Withhold))
 	for i, id := range faults.Withhold {

@@ -107,21 +107,23 @@ func (n *Node) Conflicts(ctx context.Context, options ScanOptions) iter.Seq2[Rec
 func (n *Node) scan(ctx context.Context, options ScanOptions, include func([]store.Entry) bool) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		var scanner *store.Scanner
+		var run *replicaRun
 		err := n.useData(ctx, func() (err error) {
 			if options.Limit < 0 {
 				return fmt.Errorf("%w: limit %d is negative", ErrInvalid, options.Limit)
 			}
+			run = n.replicaRun
 			scanner, err = n.store.NewScanner([]byte(options.Prefix), []byte(options.StartAfter))
 			return err
 		})
 		if err == nil {
-			// After Close, the store has closed the scanner.
-			defer func() { _ = n.useStore(scanner.Close) }()
+			// After the run, the store has closed the scanner.
+			defer func() { _ = n.useRun(run, scanner.Close) }()
 		}
 		// The store is not in use while yield runs, so the loop body may call any method, Close included.
 		for count := 0; err == nil && (options.Limit == 0 || count < options.Limit); count++ {
 			var record Record
-			err = n.useStore(func() (err error) {
+			err = n.useRun(run, func() (err error) {
 				record, err = readNextRecord(ctx, scanner, include)
 				return err
 			})
@@ -155,7 +157,9 @@ func (n *Node) WaitForBlock(ctx context.Context, id BlockID) error {
 	if err != nil {
 		return err
 	}
-	return n.waitForPosition(ctx, hash, func(uint64, *store.View) bool { return true })
+	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
+		return n.waitForPosition(ctx, run, hash, func(uint64, *store.View) bool { return true })
+	})
 }
 
 // WaitForRelay returns once a relay has saved the block, which this node must have written.
@@ -164,11 +168,15 @@ func (n *Node) WaitForRelay(ctx context.Context, id BlockID) error {
 	if err != nil {
 		return err
 	}
+	return n.waitAcrossRuns(ctx, func(run *replicaRun) error { return n.waitForRelayCopy(ctx, run, hash) })
+}
+
+func (n *Node) waitForRelayCopy(ctx context.Context, run *replicaRun, hash block.Hash) error {
 	errRelayed := errors.New("a relay beyond other tablets has saved the block")
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer n.replica.AwaitRelay(hash.ID(), func() { cancel(errRelayed) })()
-	err = n.waitForPosition(ctx, hash, func(position uint64, view *store.View) bool {
+	defer run.replica.AwaitRelay(hash.ID(), func() { cancel(errRelayed) })()
+	err := n.waitForPosition(ctx, run, hash, func(position uint64, view *store.View) bool {
 		return n.credentials.Role == identity.RoleRelay || position < max(view.Replication.RelayEnd, view.Horizon.End)
 	})
 	if errors.Is(context.Cause(ctx), errRelayed) {
@@ -177,17 +185,17 @@ func (n *Node) WaitForRelay(ctx context.Context, id BlockID) error {
 	return err
 }
 
-func (n *Node) waitForPosition(ctx context.Context, hash block.Hash, accept func(position uint64, view *store.View) bool) error {
-	defer n.replica.AwaitBlock(hash.ID())()
+func (n *Node) waitForPosition(ctx context.Context, run *replicaRun, hash block.Hash, accept func(position uint64, view *store.View) bool) error {
+	defer run.replica.AwaitBlock(hash.ID())()
 	for {
-		view, isAccepted := n.store.View(), false
-		err := n.useStore(func() error {
+		view, isAccepted := run.store.View(), false
+		err := n.useRun(run, func() error {
 			position, merged, err := n.store.FindPosition(hash.ID())
 			isAccepted = merged && accept(position, view)
 			return err
 		})
 		if err == nil && !isAccepted {
-			err = n.waitFor(ctx, view.Superseded())
+			err = run.waitFor(ctx, view.Superseded())
 		}
 		if err != nil || isAccepted {
 			return err

@@ -2,6 +2,7 @@ package dagkv
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"errors"
 	"slices"
@@ -20,33 +21,34 @@ const (
 
 // Status describes the node. It answers in every state, and reads nothing from disk.
 func (n *Node) Status() Status {
+	run := n.getRun()
 	// In this order, a download that has ended shows its installation.
-	sync, view := n.replica.Status(maxMissingDetails), n.store.View()
+	counters, sync, view := run.getCounters(), run.replica.Status(maxMissingDetails), run.store.View()
 	digest := view.Digest()
 	status := Status{
-		Name: n.credentials.Name, Role: string(n.credentials.Role), State: State(n.replica.State().String()),
+		Name: n.credentials.Name, Role: string(n.credentials.Role), State: State(run.replica.State().String()),
 		CertificateExpiryTime: n.CertificateExpiryTime().UTC(),
 		HeadCount:             len(view.Heads), HeadsDigest: hex.EncodeToString(digest[:]),
 		MergedBlocks: view.End, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
-		DamagedBlocks: n.store.CountDamaged(), PrunedBlocks: view.Horizon.End, BehindHorizon: sync.IsBehindHorizon,
 		WaitingForRelays: sync.IsWaitingForRelays,
-		SnapshotBytes:    sync.SnapshotBytes, SnapshotInstalling: sync.IsInstallingSnapshot,
-		Counters: Counters{
-			BlocksReceived: sync.BlocksReceived, BlocksDuplicate: sync.BlocksDuplicate,
-			BlocksMerged: n.store.MergedCount(), WalksStarted: sync.WalksStarted,
-			SnapshotsInstalled: sync.SnapshotsInstalled, BlocksSkipped: sync.BlocksSkipped,
-		},
-		Peers: n.describePeers(sync.Peers), Missing: []MissingBlock{},
+		DamagedBlocks:    run.store.CountDamaged(), PrunedBlocks: view.Horizon.End, BehindHorizon: sync.IsBehindHorizon,
+		SnapshotBytes: sync.SnapshotBytes, SnapshotInstalling: sync.IsInstallingSnapshot,
+		Counters: counters,
+		Peers:    n.describePeers(sync.Peers), Missing: []MissingBlock{},
 	}
 	status.Counters.BytesReceived, status.Counters.BytesSent = n.overlay.ByteCounts()
 	if status.ReplicatedBlocks = view.End; len(view.Replication.Unreplicated) > 0 {
 		status.ReplicatedBlocks = view.Replication.Unreplicated[0].First
 	}
+	if errors.Is(context.Cause(run.running), errRebuilding) {
+		status.State = StateRecovering
+	}
+	status.IndexDamaged = run.store.HasDamagedIndex()
 	if view.End > 0 {
 		status.Dataset = BlockID(view.Genesis.String())
 	}
-	if err := n.store.WriteError(); err != nil {
+	if err := run.store.WriteError(); err != nil {
 		status.StorageError = err.Error()
 	}
 	for _, missing := range sync.Missing {
@@ -61,6 +63,18 @@ func (n *Node) Status() Status {
 	}
 	status.Health = DeriveHealth(status, time.Now())
 	return status
+}
+
+// getCounters returns the counters of this run and the earlier ones, without the bytes.
+func (run *replicaRun) getCounters() Counters {
+	total, own := run.earlierCounters, run.replica.Counters()
+	total.BlocksReceived += own.BlocksReceived
+	total.BlocksDuplicate += own.BlocksDuplicate
+	total.BlocksMerged += run.store.MergedCount()
+	total.WalksStarted += own.WalksStarted
+	total.SnapshotsInstalled += own.SnapshotsInstalled
+	total.BlocksSkipped += own.BlocksSkipped
+	return total
 }
 
 func (n *Node) describePeers(sessions []syncer.PeerStatus) []PeerStatus {

@@ -152,6 +152,8 @@ type Status struct {
 	ReplicatedBlocks uint64 `json:"replicated_blocks"`
 	// LagBlocks estimates how many blocks the connected peers have and this node lacks.
 	LagBlocks uint64 `json:"lag_blocks"`
+	// IndexDamaged holds from a failed checksum of the index until the end of its rebuild.
+	IndexDamaged bool `json:"index_damaged,omitempty"`
 	// StorageError is the disk failure that currently blocks writes, if any.
 	StorageError string       `json:"storage_error,omitempty"`
 	Counters     Counters     `json:"counters"`
@@ -171,6 +173,8 @@ type Counters struct {
 	SnapshotsInstalled uint64 `json:"snapshots_installed"`
 	// BlocksSkipped counts the blocks that those snapshots stood in for. BlocksMerged omits them.
 	BlocksSkipped uint64 `json:"blocks_skipped"`
+	// IndexRebuilds counts the rebuilds of a damaged index that have ended. BlocksMerged omits their merges.
+	IndexRebuilds uint64 `json:"index_rebuilds"`
 	// BytesReceived and BytesSent count peer traffic, TLS overhead included.
 	BytesReceived uint64 `json:"bytes_received"`
 	BytesSent     uint64 `json:"bytes_sent"`

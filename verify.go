@@ -1,6 +1,9 @@
 package dagkv
 
-import "context"
+import (
+	"context"
+	"errors"
+)
 
 // VerifyReport is the result of Verify.
 type VerifyReport struct {
@@ -21,11 +24,15 @@ type VerifyReport struct {
 // checksum, recomputes every hash, and checks the links, the heads and the state
 // against the blocks. What it finds is in the report; an error means that it did not finish.
 func (n *Node) Verify(ctx context.Context) (report VerifyReport, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(n.closing, func() { cancel(ErrClosed) })()
 	err = n.useStore(func() error {
+		ctx, cancel := n.deriveContext(ctx)
+		defer cancel()
 		result, err := n.store.Verify(ctx)
+		// The rebuild that the damage starts ends the verification, which has then found its problem.
+		if errors.Is(err, errRebuilding) {
+			result.AddProblem(n.store.WriteError())
+			err = nil
+		}
 		report = VerifyReport{
 			OK: err == nil && result.ProblemCount == 0, CheckedBlocks: result.BlockCount, CheckedKeys: result.KeyCount,
 			DamagedBlocks: result.DamagedCount, ProblemCount: result.ProblemCount, Problems: append([]string{}, result.Problems...),

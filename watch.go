@@ -36,7 +36,9 @@ func (c watchCursor) String() string {
 // nothing else. The sequence ends with an error when ctx ends or the node closes.
 func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event, error], error) {
 	var start watchCursor
+	var run *replicaRun
 	if err := n.useData(ctx, func() (err error) {
+		run = n.replicaRun
 		start, err = n.resolveCursor(options.Cursor)
 		return err
 	}); err != nil {
@@ -46,7 +48,7 @@ func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event
 		options.OnStart(start.String())
 	}
 	return func(yield func(Event, error) bool) {
-		w := &watcher{node: n, prefix: []byte(options.Prefix), cursor: start}
+		w := &watcher{node: n, run: run, prefix: []byte(options.Prefix), cursor: start}
 		for {
 			event, err := w.waitForEvent(ctx)
 			if !yield(event, err) || err != nil {
@@ -75,6 +77,7 @@ func (n *Node) resolveCursor(text string) (watchCursor, error) {
 // watcher reads the merge log as a list of changed keys.
 type watcher struct {
 	node   *Node
+	run    *replicaRun
 	prefix []byte
 	cursor watchCursor
 	// source is the pack that was last read. An idle watcher holds none.
@@ -83,9 +86,9 @@ type watcher struct {
 
 func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
 	for event.Key == "" && err == nil {
-		if view := w.node.store.View(); w.cursor.position >= view.End {
+		if view := w.run.store.View(); w.cursor.position >= view.End {
 			w.source = nil
-			err = w.node.waitFor(ctx, view.Superseded())
+			err = w.run.waitFor(ctx, view.Superseded())
 		} else {
 			err = w.node.useData(ctx, func() (err error) {
 				event, err = w.readEvent(view.End)

@@ -518,12 +518,13 @@ components:
         unreplicated_blocks: {type: integer, description: Local writes that no peer is known to hold.}
         replicated_blocks: {type: integer, description: "The blocks merged before the oldest of those writes, or all if there is none."}
         lag_blocks: {type: integer, description: An estimate of the blocks that peers have and this node lacks.}
+        index_damaged: {type: boolean}
         storage_error: {type: string}
         certificate_expiry_time: {type: string, format: date-time, description: Absent on a relay.}
         counters:
           type: object
           description: Counts since the process started.
-          required: [blocks_received, blocks_duplicate, blocks_merged, walks_started, snapshots_installed, blocks_skipped, bytes_received, bytes_sent]
+          required: [blocks_received, blocks_duplicate, blocks_merged, walks_started, snapshots_installed, blocks_skipped, index_rebuilds, bytes_received, bytes_sent]
           additionalProperties: {type: integer}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         missing: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/MissingBlock"}}

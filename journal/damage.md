@@ -63,6 +63,28 @@ Keeping the whole log would cost a round trip per 512 blocks before the tablet c
 A bad last record looks like a torn write. Each record says how much of the file was durable when it was written, and
 `Close` appends an empty one, so only the last fsync before a crash stays ambiguous. The counter that peers remember covers that.
 
+## Damage to the index of a running node: rebuild in process
+
+At first such a node reported `storage_error` and waited for a restart. It still took writes whose keys it could read, and often could not
+upload them, since a walk reads the index. Nobody restarts a tablet in the field, and the fault test hid that by restarting it.
+
+| Option | Result |
+|---|---|
+| Exit, and rely on a supervisor | Rejected: an embedded node would end its host application. |
+| Replace the index under the open store, as after a failed fsync | Rejected: positions change, and every scanner, pin and session holds some. |
+| Reopen the whole node | Rejected: it gives up the listener and the directory's lock, and either may be gone afterwards. |
+| Replace the store and the syncer under the same overlay and lock | Built. It runs the start-up's salvage, which the simulator already covers. |
+
+Doing exactly what a restart does would have been wrong in three ways:
+
+- A restart discards the index at once. On an offline, pruned tablet that turns one unreadable table block into no data at all, and it destroys the
+  last copy of the state if the relays have lost theirs. So a pruned node waits for a relay that has merged as many blocks as its horizon covers.
+- A restart is `recovering` afterwards, so a lone relay would never serve again. A running node still knows its heads, and stays ready if the rebuild reaches them.
+- `--force-ready` would have applied again, and served whatever the rebuild left.
+
+Pebble passes an `EIO` to the reader without calling it corruption, so a bad sector under the index survived every restart. The store now
+wraps the index's files and treats it as damage.
+
 ## Operating systems
 
 - A failed fsync on Linux may drop its pages, so no file is synced twice: the log starts a new segment, and the catalog a new file.
@@ -93,5 +115,4 @@ a running tablet was repaired over loopback before the Verify that found it had 
 ## Limits
 
 - A destroyed block that no peer holds is lost, and this device's later writes descend from it. They stay on its disk, and no other replica can merge them.
-- Corruption of the index that is found while the node runs is reported as `storage_error`, and rebuilt at the next start.
 - The scrub covers the log. Reads, compactions and Verify cover the index.

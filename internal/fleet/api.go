@@ -249,6 +249,7 @@ func (c *apiClient) watch(ctx context.Context, prefix, cursor string, onOpen fun
 }
 
 type statusResponse struct {
+	IndexDamaged       bool   `json:"index_damaged"`
 	State              string `json:"state"`
 	HeadsDigest        string `json:"heads_digest"`
 	MergedBlocks       uint64 `json:"merged_blocks"`
@@ -262,6 +263,7 @@ type statusResponse struct {
 		BlocksSkipped   uint64 `json:"blocks_skipped"`
 		BlocksReceived  uint64 `json:"blocks_received"`
 		BlocksDuplicate uint64 `json:"blocks_duplicate"`
+		IndexRebuilds   uint64 `json:"index_rebuilds"`
 		BlocksMerged    uint64 `json:"blocks_merged"`
 		WalksStarted    uint64 `json:"walks_started"`
 		BytesReceived   uint64 `json:"bytes_received"`

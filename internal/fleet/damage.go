@@ -12,21 +12,9 @@ import (
 	"github.com/norvane/dagkv/internal/fleet/record"
 )
 
-var errDamagedIndex = errors.New("the node needs a restart to rebuild its index")
-
-func (n *node) hasDamagedIndex(status statusResponse) bool {
-	return n.isDamaged.Load() && status.Health.Code == "storage_error"
-}
-
-// damageDisk only kills a node that has unreplicated writes and a damaged index. Those writes must survive the rebuild.
 func (n *node) damageDisk(ctx context.Context) error {
 	n.isDamaged.Store(true)
-	err := n.replaceDisk(ctx, 0, func() error { return corruptRandomFile(n.process.Config.DataDirectory) })
-	if errors.Is(err, errDamagedIndex) {
-		n.kill()
-		return nil
-	}
-	return err
+	return n.replaceDisk(ctx, 0, func() error { return corruptRandomFile(n.process.Config.DataDirectory) })
 }
 
 // corruptRandomFile flips one bit of a random file of the merge log or the index.
@@ -48,22 +36,34 @@ func corruptRandomFile(dataDirectory string) error {
 	return nil
 }
 
+// recordRebuild records the start or the end of a rebuild of the index as a new disk, as for a start that finds the
+// damage. On an intact disk the checker takes a rebuild for a violation. The caller holds sampleMutex.
+func (n *node) recordRebuild(status statusResponse) (isRecorded bool) {
+	hasStarted := status.IndexDamaged && status.State != "ready" && n.lastSample.State == "ready"
+	if !n.isDamaged.Load() || !hasStarted && status.Counters.IndexRebuilds == n.rebuildCount {
+		return false
+	}
+	if status.Counters.IndexRebuilds != n.rebuildCount {
+		n.runner.recorder.Append(record.Event{Kind: record.KindFault, Node: n.Name, Name: "damaged index", Start: record.Now()})
+	}
+	n.rebuildCount = status.Counters.IndexRebuilds
+	n.runner.recorder.Append(record.Event{Kind: record.KindDisk, Node: n.Name})
+	return true
+}
+
 // isDamageResponse reports whether err is a documented response of a node that the harness has damaged.
 func (n *node) isDamageResponse(err error) bool {
 	return n.isDamaged.Load() && (getStatusCode(err) == http.StatusInsufficientStorage || strings.Contains(err.Error(), `"damaged"`))
 }
 
-// repairDamage follows the runbook: it verifies the node, and restarts it if the index is damaged.
+// repairDamage verifies the node, which finds the damage that no read has met, until the node has repaired it all.
 func (r *runner) repairDamage(ctx context.Context, n *node) {
 	var lastError error
 	err := waitUntil(ctx, settleTimeout, "the damage is repaired", func() bool {
 		lastError = n.api.verify(ctx)
-		if status, _ := n.sample(ctx, false); n.hasDamagedIndex(status) {
-			r.recorder.Append(record.Event{Kind: record.KindFault, Node: n.Name, Name: "damaged index", Start: record.Now()})
-			r.killAndRestart(ctx, n)
-			return false
-		}
-		return lastError == nil && n.isReady.Load()
+		// A node that has rebuilt its index is recovering without a restart.
+		status, _ := n.sample(ctx, false)
+		return lastError == nil && status.State == "ready" && status.Health.Code != "storage_error"
 	})
 	if err != nil {
 		r.recordFailure(ctx, n.Name, errors.Join(err, lastError))

@@ -159,14 +159,9 @@ func (n *node) waitUntilReplicated(ctx context.Context) error {
 			return nil
 		}
 	}
-	var indexError error
-	err := n.waitForStatus(ctx, defaultStepTimeout, "a peer holds every local write", func(status statusResponse) bool {
-		if status.UnreplicatedBlocks > 0 && n.hasDamagedIndex(status) {
-			indexError = errDamagedIndex
-		}
-		return status.UnreplicatedBlocks == 0 || indexError != nil
+	return n.waitForStatus(ctx, defaultStepTimeout, "a peer holds every local write", func(status statusResponse) bool {
+		return status.UnreplicatedBlocks == 0
 	})
-	return errors.Join(err, indexError)
 }
 
 // injectOffline runs on every machine, since each proxies its own nodes' connections to the offline node.

@@ -61,6 +61,8 @@ type node struct {
 	// isNewDisk is set until the first start on a data directory.
 	isNewDisk  bool
 	lastSample record.Status
+	// rebuildCount is the running process's index_rebuilds.
+	rebuildCount uint64
 }
 
 func newNode(r *runner, description *scenario.Node, endpoints []network.Endpoint, apiAddress string) *node {
@@ -106,7 +108,7 @@ func (n *node) start(ctx context.Context) error {
 		n.runner.recorder.Append(record.Event{Kind: record.KindDisk, Node: n.Name})
 	}
 	startTime := record.Now()
-	n.processStart, n.isNewDisk = startTime, false
+	n.processStart, n.isNewDisk, n.rebuildCount = startTime, false, 0
 	err := n.runner.network.StartProcess(n.Index, func() (int, error) {
 		if err := n.process.Start(); err != nil {
 			return 0, err
@@ -199,6 +201,9 @@ func (n *node) sample(ctx context.Context, mustRecord bool) (statusResponse, err
 	n.sampleMutex.Lock()
 	defer n.sampleMutex.Unlock()
 	status, err := n.api.getStatus(ctx)
+	if err == nil && n.recordRebuild(status) {
+		mustRecord = true
+	}
 	if err != nil || !mustRecord && status.HeadsDigest == n.lastSample.HeadsDigest && status.State == n.lastSample.State && status.SnapshotBytes == n.lastSample.SnapshotBytes {
 		return status, err
 	}

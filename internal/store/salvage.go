@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,25 +23,28 @@ const (
 	rebuildFileName = "REBUILD"
 )
 
-// SalvagedSetting is set when Open has salvaged the log. Log positions have then
+// SalvagedSetting is set when Open or Rebuild has salvaged the log. Log positions have then
 // changed, and blocks that were visible may be gone. Whoever acts on it deletes it.
 const SalvagedSetting = "salvaged"
 
 // openFiles opens the index, replays the log, and recovers from damage to either.
-func (s *Store) openFiles() error {
+func (s *Store) openFiles(ctx context.Context) error {
 	isCorrupt, err := s.hasEntry(rebuildFileName)
 	if err == nil && !isCorrupt {
-		err = s.openIndexAndLog()
-		isCorrupt = errors.Is(err, index.ErrCorrupt) || err != nil && s.indexDamage.Load() != nil
+		err = s.openIndexAndLog(ctx)
+		isCorrupt = errors.Is(err, index.ErrCorrupt) || err != nil && s.HasDamagedIndex()
 	}
 	if !isCorrupt {
 		return err
 	}
-	s.options.Logger.Error("the index is corrupt; rebuilding it from the log", "error", err)
+	if err != nil {
+		s.reportIndexDamage(err)
+	}
+	s.options.Logger.Warn("rebuilding the index from the log")
 	if err := s.discardIndex(); err != nil {
 		return fmt.Errorf("discard the corrupt index: %w", err)
 	}
-	return s.openIndexAndLog()
+	return s.openIndexAndLog(ctx)
 }
 
 func (s *Store) hasEntry(name string) (bool, error) {
@@ -51,7 +55,7 @@ func (s *Store) hasEntry(name string) (bool, error) {
 	return err == nil, err
 }
 
-func (s *Store) openIndexAndLog() (err error) {
+func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 	logNames, err := listIfPresent(s.fs, s.getLogDirectory())
 	if err = errors.Join(err, fileutil.MakeDirectory(s.fs, s.getLogDirectory()), fileutil.MakeDirectory(s.fs, s.getPath(indexDirectoryName))); err != nil {
 		return err
@@ -67,7 +71,7 @@ func (s *Store) openIndexAndLog() (err error) {
 		err = errors.Join(s.loadValueEnd(), s.loadDamage())
 	}
 	if err == nil {
-		err = s.recoverLog(loaded)
+		err = s.recoverLog(ctx, loaded)
 	}
 	if err != nil {
 		return errors.Join(err, s.log.close(), s.index.Close())
@@ -75,26 +79,9 @@ func (s *Store) openIndexAndLog() (err error) {
 	return nil
 }
 
-// reportIndexDamage makes the next Open rebuild the index.
-func (s *Store) reportIndexDamage(cause error) {
-	err := fmt.Errorf("%w: the index fails its checksums, and a restart of the node rebuilds it: %w", ErrDamaged, cause)
-	if s.indexDamage.CompareAndSwap(nil, &err) {
-		s.options.Logger.Error("the index is corrupt; restart the node to rebuild it", "error", cause)
-		_ = fileutil.WriteFile(s.fs, s.getPath(rebuildFileName), nil) // Otherwise the next run finds the damage again.
-	}
-}
-
-// ClassifyError returns the ErrDamaged that names the remedy if a damaged index caused err, and otherwise err.
-func (s *Store) ClassifyError(err error) error {
-	if damage := s.indexDamage.Load(); damage != nil && index.IsCorruption(err) {
-		return *damage
-	}
-	return err
-}
-
 func (s *Store) discardIndex() error {
 	names, err := listIfPresent(s.fs, s.getLogDirectory())
-	if err = errors.Join(err, fileutil.WriteFile(s.fs, s.getPath(rebuildFileName), nil)); err == nil {
+	if err = errors.Join(err, s.markForRebuild()); err == nil {
 		err = s.moveToSalvage(names, "")
 	}
 	if err == nil {
@@ -104,6 +91,7 @@ func (s *Store) discardIndex() error {
 		return err
 	}
 	s.indexDamage.Store(nil)
+	s.indexDamaged = make(chan struct{})
 	s.cache, s.obsoleteSegments = newPackCache(s.options.CacheBytes), nil
 	return errors.Join(s.fs.Remove(s.getPath(rebuildFileName)), fileutil.SyncDirectory(s.fs, s.options.Directory))
 }
@@ -137,7 +125,7 @@ func (s *Store) moveToSalvage(names []string, copiedName string) error {
 }
 
 // recoverLog cuts the log at its damage, if any, and ingests the salvage directory, if any.
-func (s *Store) recoverLog(loaded *loadedState) error {
+func (s *Store) recoverLog(ctx context.Context, loaded *loadedState) error {
 	if loaded.damage == nil && s.values.end.Load() > s.frontier.end {
 		loaded.damage = fmt.Errorf("%w: the log ends at position %d, and had reached %d", ErrDamaged, s.frontier.end, s.values.end.Load())
 	}
@@ -167,7 +155,7 @@ func (s *Store) recoverLog(loaded *loadedState) error {
 		}
 	}
 	if isPending, err := s.hasEntry(salvageDirectoryName); isPending {
-		if err := s.ingestSalvage(); err != nil {
+		if err := s.ingestSalvage(ctx); err != nil {
 			return fmt.Errorf("salvage the log: %w", err)
 		}
 	} else if err != nil {
@@ -178,7 +166,7 @@ func (s *Store) recoverLog(loaded *loadedState) error {
 	return err
 }
 
-func (s *Store) ingestSalvage() error {
+func (s *Store) ingestSalvage(ctx context.Context) error {
 	names, err := listIfPresent(s.fs, s.getPath(salvageDirectoryName))
 	// This commit starts a segment, whose header excludes the damage from later replays.
 	if err = errors.Join(err, s.PutSettings(Setting{SalvagedSetting, present}), s.Sync()); err != nil {
@@ -195,7 +183,7 @@ func (s *Store) ingestSalvage() error {
 	}
 	for i, name := range names {
 		path := s.getPath(salvageDirectoryName, name)
-		if err := errors.Join(s.ingestFile(path, recentOffsets[i]), s.Sync()); err != nil {
+		if err := errors.Join(s.ingestFile(ctx, path, recentOffsets[i]), s.Sync()); err != nil {
 			return err
 		}
 		// Removing each file in turn needs little more space than the log had.
@@ -207,7 +195,7 @@ func (s *Store) ingestSalvage() error {
 }
 
 // ingestFile ingests the valid packs of a file. Those after recentOffset are within recentLogBytes of the log's end.
-func (s *Store) ingestFile(path string, recentOffset int64) (err error) {
+func (s *Store) ingestFile(ctx context.Context, path string, recentOffset int64) (err error) {
 	file, size, err := s.openLogFile(path)
 	if err != nil {
 		return err
@@ -217,8 +205,8 @@ func (s *Store) ingestFile(path string, recentOffset int64) (err error) {
 	defer func() { err = errors.Join(err, orphans.close()) }()
 	for offset := int64(segmentHeaderBytes); ; {
 		c, _, err := findCommit(file, &offset, size)
-		if c == nil {
-			return err
+		if c == nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
 		}
 		if c.merged == nil {
 			continue

@@ -120,9 +120,13 @@ type Store struct {
 	obsoleteSegments []uint64
 	// indexDamage is the first corruption of the index in this run.
 	indexDamage atomic.Pointer[error]
-	hasOrphans  atomic.Bool
-	damage      damageSet
-	scrub       scrubState
+	// indexDamaged is closed when indexDamage is set.
+	indexDamaged chan struct{}
+	// hasClosedFiles is set by Close and Rebuild.
+	hasClosedFiles bool
+	hasOrphans     atomic.Bool
+	damage         damageSet
+	scrub          scrubState
 
 	writes     writeQueue
 	values     valueCopier
@@ -158,7 +162,13 @@ func (s *Store) WriteError() error {
 }
 
 // Close makes all commits durable and releases the directory.
-func (s *Store) Close() error {
+func (s *Store) Close() error { return errors.Join(s.closeFiles(), s.lock.Close()) }
+
+func (s *Store) closeFiles() error {
+	if s.hasClosedFiles {
+		return nil
+	}
+	s.hasClosedFiles = true
 	s.background.stop()
 	_ = s.maintainDamage() // Otherwise the next run finds the damage again.
 	err := s.Sync()
@@ -166,5 +176,5 @@ func (s *Store) Close() error {
 	for scanner := range s.scanners {
 		err = errors.Join(err, scanner.Close())
 	}
-	return errors.Join(err, s.log.close(), s.index.Close(), s.lock.Close())
+	return errors.Join(err, s.log.close(), s.index.Close())
 }

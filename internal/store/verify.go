@@ -41,12 +41,12 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 		position = v.checkPackAt(position)
 	}
 	if v.heads != nil && ctx.Err() == nil && !slices.EqualFunc(v.heads.ToArray(), v.view.Heads, func(position uint64, head Head) bool { return position == head.Position }) {
-		v.addProblem(errors.New("the recorded heads are not the blocks without a child"))
+		v.AddProblem(errors.New("the recorded heads are not the blocks without a child"))
 	}
-	v.addProblem(v.checkState(ctx))
+	v.AddProblem(v.checkState(ctx))
 	for prefix := keyCheckpoint[0]; prefix <= prefixValue && ctx.Err() == nil; prefix++ {
 		if err := s.index.Visit([]byte{prefix}, func(_, _ []byte) error { return ctx.Err() }); err != nil && ctx.Err() == nil {
-			v.addProblem(fmt.Errorf("read the index: %w", err))
+			v.AddProblem(fmt.Errorf("read the index: %w", err))
 		}
 	}
 	if s.View().SnapshotCount != v.view.SnapshotCount {
@@ -55,7 +55,8 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 	return v.Verification, context.Cause(ctx)
 }
 
-func (v *verifier) addProblem(err error) {
+// AddProblem records err, unless it is nil.
+func (v *Verification) AddProblem(err error) {
 	if err == nil {
 		return
 	}
@@ -72,7 +73,7 @@ func (v *verifier) checkPackAt(position uint64) uint64 {
 		if horizonEnd := v.store.View().Horizon.End; horizonEnd > position {
 			return horizonEnd
 		}
-		v.addProblem(err)
+		v.AddProblem(err)
 		if damage, isDamage := errors.AsType[*DamageError](err); isDamage {
 			v.DamagedCount += damage.Positions.End - position
 			return damage.Positions.End
@@ -83,11 +84,11 @@ func (v *verifier) checkPackAt(position uint64) uint64 {
 	recomputed := *source.Pack
 	recomputed.Table = slices.Clone(source.Table)
 	if err := checkHashes(&recomputed, source.Hashes(), &v.encoder); err != nil {
-		v.addProblem(v.store.reportDamage(source.Range(), err))
+		v.AddProblem(v.store.reportDamage(source.Range(), err))
 		v.DamagedCount += end - position
 	}
 	for i, hash := range source.Table {
-		v.addProblem(v.checkPosition(hash, source.GetPosition(uint16(i))))
+		v.AddProblem(v.checkPosition(hash, source.GetPosition(uint16(i))))
 	}
 	for ; position < end; position++ {
 		index := int(position - source.First)
@@ -101,7 +102,7 @@ func (v *verifier) checkPackAt(position uint64) uint64 {
 		for i := range content.Operations {
 			written := Entry{block.NewVersion(content.Time, &source.Hashes()[index]), position, uint16(i), content.Operations[i].Deleted}
 			if err := v.checkOperation(content, written); err != nil {
-				v.addProblem(fmt.Errorf("key %.64q of block %s: %w", content.Operations[i].Key, source.Hashes()[index], err))
+				v.AddProblem(fmt.Errorf("key %.64q of block %s: %w", content.Operations[i].Key, source.Hashes()[index], err))
 			}
 		}
 	}
@@ -178,7 +179,7 @@ func (v *verifier) checkState(ctx context.Context) error {
 				continue
 			}
 			if _, err := scanner.ReadContent(entry); err != nil {
-				v.addProblem(fmt.Errorf("version %s of key %.64q has no value: %w", entry.Version, key, err))
+				v.AddProblem(fmt.Errorf("version %s of key %.64q has no value: %w", entry.Version, key, err))
 			}
 		}
 	}

@@ -23,11 +23,24 @@ func (r *Replica) acceptSalvage() error {
 	if value, err := r.store.GetSetting(store.SalvagedSetting); value == nil {
 		return err
 	}
+	return r.endSalvage(r.store, RecoveringSetting())
+}
+
+// TransferReadiness makes the next replica on rebuilt ready at once, if the closed replica r was ready and no block was lost.
+// A relay with other relays has also lost its roster, which it needs for barriers, so it recovers from them.
+func (r *Replica) TransferReadiness(rebuilt *store.Store) error {
+	if r.State() != StateReady || len(r.roster.relays) > 0 || rebuilt.View().Digest() != r.store.View().Digest() {
+		return nil
+	}
+	return r.endSalvage(rebuilt, makeStateSetting(StateReady, r.Timeline()+1))
+}
+
+func (r *Replica) endSalvage(salvaged *store.Store, state store.Setting) error {
 	// A snapshot download refers to the old log positions.
 	if err := r.config.FS.RemoveAll(r.getDownloadDirectory()); err != nil {
 		return err
 	}
-	return errors.Join(r.store.PutSettings(RecoveringSetting(), store.Setting{Name: store.SalvagedSetting}), r.store.Sync())
+	return errors.Join(salvaged.PutSettings(state, store.Setting{Name: store.SalvagedSetting}), salvaged.Sync())
 }
 
 // maintainDisk does one step of the work that damage causes, and reports whether there is more.

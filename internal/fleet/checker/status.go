@@ -13,6 +13,8 @@ type diskUse struct {
 	// lastByProcess holds the last sample of each process.
 	lastByProcess map[record.Time]*record.Status
 	last          *record.Status
+	// inherited is the first sample after a rebuild without a restart, whose counters include the previous disk's.
+	inherited record.Status
 }
 
 // checkRepeatedWork compares the nodes' counters with the growth of their stores.
@@ -20,6 +22,7 @@ type diskUse struct {
 func (h *history) checkRepeatedWork() {
 	for _, n := range h.nodes {
 		var disks []*diskUse
+		var previous *record.Status
 		for _, event := range n.statusEvents {
 			if event.Kind == record.KindDisk {
 				disks = append(disks, &diskUse{start: event.End, initialBlocks: event.Count, lastByProcess: map[record.Time]*record.Status{}})
@@ -30,7 +33,10 @@ func (h *history) checkRepeatedWork() {
 				h.result.addViolation(NoRepeatedWork, "%s %s went from %d back to %d merged blocks",
 					formatTime(event.End), n.Name, disk.last.MergedBlocks, status.MergedBlocks)
 			}
-			disk.last, disk.lastByProcess[status.ProcessStart] = status, status
+			if disk.last == nil && previous != nil && previous.ProcessStart == status.ProcessStart {
+				disk.inherited = *status
+			}
+			previous, disk.last, disk.lastByProcess[status.ProcessStart] = status, status, status
 		}
 		h.result.addChecks(NoRepeatedWork, len(n.statusEvents))
 		if len(disks) > 0 {
@@ -67,6 +73,10 @@ func (h *history) checkCounters(n *node, disks []*diskUse) {
 			diskSkipped += status.BlocksSkipped
 			diskStagedSkipped += min(status.StagedBlocksSkipped, status.BlocksSkipped)
 		}
+		diskReceived -= min(diskReceived, disk.inherited.BlocksReceived)
+		diskDuplicate -= disk.inherited.BlocksDuplicate
+		diskMerged -= min(diskMerged, disk.inherited.BlocksMerged)
+		diskSkipped -= disk.inherited.BlocksSkipped
 		// Only the final disk was sampled at rest, when counters and counts must agree.
 		if disk == disks[len(disks)-1] && disk.last != nil && n.final != nil {
 			// The blocks that a snapshot stood in for must not excuse as many repeats.

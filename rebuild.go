@@ -1,0 +1,117 @@
+package dagkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/syncer"
+)
+
+const (
+	// A rebuild rewrites the log, and costs a pruned tablet a snapshot. On a disk that keeps
+	// failing, the interval between rebuilds grows until an index has lasted rebuildResetInterval.
+	minRebuildInterval, maxRebuildInterval = 30 * time.Second, 6 * time.Hour
+	rebuildIntervalFactor                  = 4
+	rebuildResetInterval                   = 24 * time.Hour
+	// A rebuild that fails, as on a full disk, resumes after a delay that doubles between these.
+	minResumeDelay, maxResumeDelay = time.Second, 30 * time.Second
+	peerPollInterval               = 250 * time.Millisecond
+)
+
+var errRebuilding = fmt.Errorf("%w: it is rebuilding its damaged index", ErrNotReady)
+
+// rebuildBackoff spaces the rebuilds of one node.
+type rebuildBackoff struct {
+	lastEnd  time.Time
+	interval time.Duration
+}
+
+// takeDelay returns how long a rebuild that is needed at now must wait, and lengthens the next interval.
+func (b *rebuildBackoff) takeDelay(now time.Time) time.Duration {
+	elapsed := now.Sub(b.lastEnd)
+	if elapsed >= rebuildResetInterval {
+		b.interval = 0
+	}
+	delay := max(0, b.interval-elapsed)
+	b.interval = min(max(b.interval*rebuildIntervalFactor, minRebuildInterval), maxRebuildInterval)
+	return delay
+}
+
+// runRebuilds rebuilds the index whenever it is damaged, until the node closes.
+func (n *Node) runRebuilds() {
+	var backoff rebuildBackoff
+	for {
+		run := n.getRun()
+		if run.waitFor(context.Background(), run.store.IndexDamaged()) != nil ||
+			!n.sleep(backoff.takeDelay(time.Now())) || !n.waitForHistorySource(run) {
+			return
+		}
+		n.stopRun(run, errRebuilding)
+		for resumeDelay := minResumeDelay; ; resumeDelay = min(2*resumeDelay, maxResumeDelay) {
+			err, delay := n.rebuildIndex(run), resumeDelay
+			if backoff.lastEnd = time.Now(); err == nil {
+				break
+			}
+			if errors.Is(err, ErrDamaged) {
+				delay = backoff.takeDelay(backoff.lastEnd)
+			}
+			if n.closing.Err() == nil {
+				n.logger.Error("the rebuild of the index failed and will be resumed", "error", err, "delay", delay)
+			}
+			if !n.sleep(delay) {
+				return
+			}
+		}
+		close(run.replaced)
+	}
+}
+
+// rebuildIndex starts the run that follows stopped.
+func (n *Node) rebuildIndex(stopped *replicaRun) error {
+	return stopped.store.Rebuild(n.closing, func(rebuilt *store.Store) error {
+		// The record of the directory's identity was in the index.
+		if _, err := checkDirectoryIdentity(rebuilt, n.options.DataDirectory, n.credentials.Name); err != nil {
+			return err
+		}
+		if err := stopped.replica.TransferReadiness(rebuilt); err != nil {
+			return err
+		}
+		counters := stopped.getCounters()
+		counters.IndexRebuilds++
+		return n.startRun(rebuilt, counters)
+	})
+}
+
+// waitForHistorySource waits for a peer if the log is pruned or damaged, since the index then holds state that the
+// log lacks. Meanwhile an offline tablet keeps serving the intact keys. It returns false if the node closes.
+func (n *Node) waitForHistorySource(run *replicaRun) bool {
+	hasHistory := func(peer syncer.PeerStatus) bool {
+		view := run.store.View()
+		return peer.HasAnnounced && (view.Horizon.End == 0 || peer.IsRelay && peer.LagBlocks <= view.End-view.Horizon.End)
+	}
+	for run.store.View().Horizon.End+run.store.CountDamaged() > 0 && !slices.ContainsFunc(run.replica.Status(0).Peers, hasHistory) {
+		select {
+		case <-n.closing.Done():
+			return false
+		case <-time.After(peerPollInterval):
+		case peer := <-n.endedSessions: // The damage may end each session right after its first announcement.
+			if hasHistory(peer) {
+				return true
+			}
+		}
+	}
+	return true
+}
+
+// sleep waits for duration, and reports whether the node is still open.
+func (n *Node) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-n.closing.Done():
+	}
+	return n.closing.Err() == nil
+}

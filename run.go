@@ -1,0 +1,127 @@
+package dagkv
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/syncer"
+)
+
+// replicaRun is an open store and its syncer. A rebuild of the index replaces it, and voids its log positions.
+type replicaRun struct {
+	store   *store.Store
+	replica *syncer.Replica
+	// earlierCounters are the totals of the runs before this one.
+	earlierCounters Counters
+	// running ends with the cause ErrClosed or errRebuilding. replaced is closed once the next run has started.
+	running  context.Context
+	cancel   context.CancelCauseFunc
+	replaced chan struct{}
+	// syncTasks counts the goroutines that drive replica.
+	syncTasks sync.WaitGroup
+	stopOnce  sync.Once
+}
+
+// startRun starts a syncer on replicaStore, and makes both the current run.
+func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) error {
+	options, isRelay := &n.options, n.credentials.Role == identity.RoleRelay
+	replica, err := syncer.New(time.Now(), syncer.Config{
+		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore,
+		FS: fileutil.Disk, Directory: filepath.Join(options.DataDirectory, partialDirectoryName),
+		RunID:          rand.Uint64(), //nolint:gosec // It only has to differ between runs.
+		ExpectsInbound: options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),
+		// The operator has accepted the state at Open, not what a later rebuild leaves.
+		ForceReady: options.ForceReady && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
+		SnapshotMinBytes: max(0, cmp.Or(options.SnapshotMinBytes, snapshot.DefaultMinBytes)),
+		RetentionBytes:   max(0, cmp.Or(options.RetentionBytes, syncer.DefaultRetentionBytes)),
+	})
+	if err != nil {
+		return err
+	}
+	run := &replicaRun{store: replicaStore, replica: replica, earlierCounters: earlierCounters, replaced: make(chan struct{})}
+	run.running, run.cancel = context.WithCancelCause(n.closing)
+	replica.Tick(time.Now())
+	run.syncTasks.Go(func() { replica.Run(run.running) })
+	n.storeGate.Lock()
+	defer n.storeGate.Unlock()
+	n.runMutex.Lock()
+	defer n.runMutex.Unlock()
+	replica.PreferSource(n.preferredSource)
+	n.replicaRun = run
+	return nil
+}
+
+// stopRun returns once nothing uses the store of run. It is idempotent.
+func (n *Node) stopRun(run *replicaRun, cause error) {
+	run.stopOnce.Do(func() {
+		run.cancel(cause)
+		n.storeGate.Lock()
+		n.storeGate.Unlock() //nolint:staticcheck // It waits for the calls in progress.
+		run.syncTasks.Wait()
+		run.replica.Close()
+	})
+}
+
+// getRun returns the current run, for use outside useStore. Its store may be closed at any time.
+func (n *Node) getRun() *replicaRun {
+	n.runMutex.Lock()
+	defer n.runMutex.Unlock()
+	return n.replicaRun
+}
+
+// useRun is useStore for a later step of a call that started in run.
+func (n *Node) useRun(run *replicaRun, use func() error) error {
+	return n.useStore(func() error {
+		if n.replicaRun != run {
+			return errRebuilding
+		}
+		return use()
+	})
+}
+
+// deriveContext returns a context that also ends with the run.
+func (run *replicaRun) deriveContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(run.running, func() { cancel(context.Cause(run.running)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// waitFor returns the cause of the end of the run or of ctx, unless event comes first.
+func (run *replicaRun) waitFor(ctx context.Context, event <-chan struct{}) error {
+	return waitForEvent(ctx, run.running, event)
+}
+
+func waitForEvent(ctx, lifetime context.Context, event <-chan struct{}) error {
+	select {
+	case <-event:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-lifetime.Done():
+		return context.Cause(lifetime)
+	}
+}
+
+// waitAcrossRuns calls wait with the current run, and with the next one whenever a rebuild interrupts it.
+func (n *Node) waitAcrossRuns(ctx context.Context, wait func(*replicaRun) error) error {
+	for {
+		run := n.getRun()
+		if err := wait(run); err == nil || run.running.Err() == nil {
+			return err
+		}
+		if err := waitForEvent(ctx, n.closing, run.replaced); err != nil {
+			return err
+		}
+	}
+}
