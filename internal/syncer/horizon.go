@@ -84,8 +84,9 @@ func (r *Replica) checkHorizon(now time.Time) {
 	if p := r.pruning; p != nil && len(p.holders.holders) < minHolders && now.Sub(p.holders.askedAt) >= p.askDelay && r.askHolders(now, p.holders) {
 		p.askDelay = min(2*p.askDelay, maxHolderAskDelay)
 	}
+	r.checkUnusable(now)
 	for _, s := range r.sessions {
-		s.fetch.isOutdated = s.horizon.requestedEnd != r.store.View().Horizon.End
+		s.fetch.isOutdated = s.horizon.requestedEnd != r.store.View().Horizon.End || s.horizon.omitsUsableBlocks
 	}
 }
 
@@ -94,6 +95,8 @@ type horizonState struct {
 	requestedEnd uint64
 	// isVerified says that the peer has that horizon, and sends nothing from behind it.
 	isVerified bool
+	// omitsUsableBlocks says that the peer's unusableRecord has been removed since.
+	omitsUsableBlocks bool
 }
 
 // getVerifiedHorizon returns the argument for Store.IngestAbove.

@@ -126,7 +126,7 @@ func (s *Session) evaluateOffer(now time.Time) {
 	// still differ once the peer has stopped changing, only a fetch can tell.
 	isUnclear := !offer.pendingSince.IsZero() && offer.pending.headCount > uint64(len(offer.pending.heads)) &&
 		offer.pending.digest != offer.fetchedDigest && now.Sub(offer.pendingSince) >= repairDelay
-	s.gaps.readable = slices.DeleteFunc(s.gaps.readable, r.isStored)
+	s.gaps.readable = slices.DeleteFunc(s.gaps.readable, func(id block.ID) bool { return r.isStored(id) || s.isUnusable(id) })
 	offer.newIDs = append(offer.newIDs, s.gaps.readable...)
 
 	s.fetch.hasOffer, s.fetch.fillsGap = len(offer.newIDs) > 0 || isUnclear, len(s.gaps.readable) > 0
@@ -138,6 +138,6 @@ func (s *Session) evaluateOffer(now time.Time) {
 
 func (s *Session) listNewHeads(a *announcement) []block.ID {
 	return slices.DeleteFunc(slices.Clone(a.heads), func(id block.ID) bool {
-		return slices.Contains(s.gaps.reported, id) || s.replica.isStored(id)
+		return slices.Contains(s.gaps.reported, id) || s.replica.isStored(id) || s.isUnusable(id)
 	})
 }

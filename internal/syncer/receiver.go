@@ -45,6 +45,7 @@ func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 	for _, missing := range tips.Missing[:min(len(tips.Missing), maxMissingCount-len(request.Missing))] {
 		request.Missing = append(request.Missing, missing.Hash.ID())
 	}
+	s.excludeUnusable(&request)
 	s.queue(&Message{kind: kindFetch, fetch: request})
 	if !s.offer.hasAnnouncement || s.offer.latest.digest != r.store.View().Digest() {
 		r.walksStarted.Add(1)
@@ -112,6 +113,9 @@ func (s *Session) handleFragment(now time.Time, m *Message) error {
 		}
 		r.blocksReceived.Add(uint64(p.Len()))
 		r.blocksDuplicate.Add(uint64(result.Duplicates))
+		if result.Duplicates > 0 {
+			s.recordUnusable(now, p, horizon)
+		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -199,6 +203,7 @@ func (s *Session) handleQuery(now time.Time, m *Message) error {
 	if m.number == uint64(queryClaim) {
 		answer.flag = !s.grantClaim(m.ids, answer.answers)
 	}
+	s.answerUnusableAsStored(m.ids, answer.answers)
 	// Each fetch from a standby restarts the source, whose first questions must not postpone the next one.
 	if s.fetch.lastProgress = now; now.Sub(s.fetch.startedAt) >= stallTimeout {
 		s.fetch.lastDelivery = now

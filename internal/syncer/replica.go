@@ -105,6 +105,7 @@ type Replica struct {
 	probeOffset int
 	pins        []*pinnedView
 	pruning     *pruning
+	unusable    []*unusableRecord
 	// pinCount numbers the cache files. releasedCaches wait for Maintain.
 	pinCount       int
 	releasedCaches []*snapshot.Cache

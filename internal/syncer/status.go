@@ -68,7 +68,7 @@ func (r *Replica) Status(maxMissing int) Status {
 	hasSupplier := false
 	for _, s := range r.sessions {
 		announced := &s.offer.latest
-		hasSupplier = hasSupplier || announced.end > view.End && !s.offer.isPruned
+		hasSupplier = hasSupplier || announced.end > view.End && !s.offer.isPruned && s.findUnusable() == nil
 		status.LagBlocks = max(status.LagBlocks, announced.end-min(announced.end, view.End))
 		status.Peers = append(status.Peers, s.describePeer(view.End))
 	}

@@ -148,7 +148,7 @@ func (r *Replica) updateTree(now time.Time) {
 		if relation != s.fetch.relation || s.keepalive.relationSince.IsZero() {
 			s.fetch.relation, s.keepalive.relationSince = relation, now
 		}
-		s.fetch.isEligible = len(s.tree.route.path) > 0 && !s.failed
+		s.fetch.isEligible = len(s.tree.route.path) > 0 && !s.failed && !s.isFetchUseless()
 		s.fetch.cellularHopCount = 0
 		if s.fetch.sharesRoot = len(s.tree.route.path) > 0 && s.tree.route.path[0] == r.route.path[0]; s.fetch.sharesRoot {
 			s.fetch.cellularHopCount = (r.route.cost + s.tree.route.cost) / tabletHopCost
