@@ -107,7 +107,7 @@ func TestDamagedTailKeepsLaterUnreplicatedWrites(t *testing.T) {
 
 func TestPrunedTabletWithoutItsIndexKeepsUnreplicatedWrites(t *testing.T) {
 	fleet := newTestFleet(t)
-	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes = 100 << 10 }
+	fleet.configure = enableSmallSnapshots
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	overwriteKeys(t, relay, 1, 200, 10_000)
 	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)

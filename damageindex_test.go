@@ -114,7 +114,10 @@ func TestOfflineNodeRebuildsItsIndexAndStaysReady(t *testing.T) {
 func TestPrunedTabletRebuildsItsIndexOnceARelayConnects(t *testing.T) {
 	fleet := newTestFleet(t)
 	forcesReady := false
-	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes, options.ForceReady = 100<<10, forcesReady }
+	fleet.configure = func(options *dagkv.Options) {
+		enableSmallSnapshots(options)
+		options.ForceReady = forcesReady
+	}
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	value := makeRandomBytes(9, 50_000)
 	putValue(t, relay, "damaged", string(value))

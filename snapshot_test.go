@@ -42,9 +42,14 @@ func requireSameState(t *testing.T, reference, node *dagkv.Node) {
 	}
 }
 
+// enableSmallSnapshots also lets a fleet's only relay serve them.
+func enableSmallSnapshots(options *dagkv.Options) {
+	options.SnapshotMinBytes, options.UnconfirmedSnapshots = 100<<10, true
+}
+
 func TestSnapshotReplacesOverwrittenHistory(t *testing.T) {
 	fleet := newTestFleet(t)
-	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes = 100 << 10 }
+	fleet.configure = enableSmallSnapshots
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	first := putValue(t, relay, "shared", "original")
 	overwriteKeys(t, relay, 1, 5000, 30_000)
@@ -118,7 +123,7 @@ func TestOldOfflineWriteReachesPrunedTablet(t *testing.T) {
 
 func TestCutOffRelayServesBlocksInsteadOfASnapshot(t *testing.T) {
 	fleet := newTestFleet(t)
-	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes = 100 << 10 }
+	fleet.configure = enableSmallSnapshots
 	relay := fleet.openReady("relay-1", identity.RoleRelay)
 	second := fleet.openReady("relay-2", identity.RoleRelay, relay)
 	requireNoError(t, relay.WaitForBlock(newTestContext(t), putValue(t, second, "key", "1").Block))

@@ -175,7 +175,7 @@ func TestWaitForRelayThroughOtherTablets(t *testing.T) {
 
 func TestHealthNamesHistoryThatPeersHavePruned(t *testing.T) {
 	fleet := newTestFleet(t)
-	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes = 100 << 10 }
+	fleet.configure = enableSmallSnapshots
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	overwriteKeys(t, relay, 1, 200, 10_000)
 	pruned := fleet.openReady("pruned", identity.RoleTablet, relay)

@@ -30,6 +30,10 @@ type Options struct {
 	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot
 	// instead of blocks. Zero means 16 MiB. With a negative value the node neither offers nor takes snapshots.
 	SnapshotMinBytes int64
+	// UnconfirmedSnapshots lets a fleet's only relay serve snapshots, which spares tablets the overwritten
+	// history. It is off because those tablets cannot refill the relay if its disk is lost. Turn it on
+	// if that disk is replicated or the data is disposable. See journal/snapshots.md.
+	UnconfirmedSnapshots bool
 	// Logger receives structured logs. Nil discards them.
 	Logger *slog.Logger
 }
@@ -175,6 +179,8 @@ type Counters struct {
 	BlocksSkipped uint64 `json:"blocks_skipped"`
 	// IndexRebuilds counts the rebuilds of a damaged index that have ended. BlocksMerged omits their merges.
 	IndexRebuilds uint64 `json:"index_rebuilds"`
+	// StagedBlocksSkipped counts those of BlocksSkipped that had been received and were staged.
+	StagedBlocksSkipped uint64 `json:"staged_blocks_skipped"`
 	// BytesReceived and BytesSent count peer traffic, TLS overhead included.
 	BytesReceived uint64 `json:"bytes_received"`
 	BytesSent     uint64 `json:"bytes_sent"`

@@ -154,6 +154,34 @@ A download could resume unconfirmed on a relay that reached no other, so that th
 But the new view has blocks that only this relay holds. `TestDownloadDoesNotResumeOnACutOffRelay` then removes that relay, and the tablet's writes never reached
 the other one. The exception is gone, and such a tablet now fetches blocks.
 
+## A fleet's only relay
+
+It used to serve snapshots unconfirmed. `TestTabletRefillsTheOnlyRelay` empties its disk afterwards. The tablet could not upload the history
+that it had skipped, so the relay never caught up and none of the tablet's acknowledged writes reached it.
+
+| Option | Outcome |
+|---|---|
+| A tablet serves its state to the empty relay | Not built. That relay has a horizon too. It cannot verify other tablets' horizons or recognise an old parent, so offline writes would stay staged. |
+| Keep the default, and require backups | A backup older than any tablet's snapshot does not help. |
+| No snapshot without a second relay, as for pruning | Chosen. Every tablet then holds the whole history. |
+
+Such a fleet pays for every overwrite: 22 million blocks for an empty tablet in the benchmark, where the state has 2 million keys.
+`--unconfirmed-snapshots` restores the old behaviour, for a relay whose disk is replicated or whose data is disposable.
+
+## Unusable blocks between pruned tablets
+
+A sender that has pruned further cannot verify the receiver's horizon, so the receiver drops each block without a retained parent.
+It then truthfully answered that it lacked them, and got them again. Comparing block counts catches only the receiver whose log is
+shorter than the sender's horizon. In three simulated minutes, 12,288 such blocks were sent 19 times.
+
+| Option | Outcome |
+|---|---|
+| The sender asks whether the receiver has its horizon's heads | Not built: a head behind the receiver's own horizon looks absent, which would stop tablets that can sync. |
+| Stop fetching from that sender | Not built: one late block would also hold back the concurrent ones. |
+| Remember the dropped blocks per sender, and answer that they are stored | Chosen: each is sent once, with no new message. |
+
+The record ends when an absent parent arrives. It holds 4,096 blocks, and past that the second option applies, since the sender's whole log may be unusable.
+
 ## Faults in the first client
 
 These came from reading the code, and each has a test in `snapshotclient_test.go`.

@@ -39,3 +39,27 @@ The log record of a commit carries its index mutations, so replay has no staging
 area. A pack that would exceed them is dropped before it is stored, and is fetched again when there is room.
 
 [Guarantees](../docs/guarantees.md#measured) has the measured times.
+
+## Staged blocks under a snapshot
+
+An installation dropped all staged blocks, since merging one that the snapshot contains would bring superseded versions back. The
+audit counted 3,423 of them as received again. There were two cases. Blocks in the snapshot never travelled again, and the checker
+miscounted them; `staged_blocks_skipped` now reports them. Blocks above it did: `TestSnapshotDoesNotRefetchStagedBlocks` received 2,000 where it needs 1.
+
+| Option | Outcome |
+|---|---|
+| No snapshot while blocks are staged | Not built: one gap would cost a returning tablet the whole history. |
+| Ask the relay about every staged block | Not built: 2 million blocks take 1,954 round trips and 32 MB. |
+| Ask only about the tips and the missing blocks | Not built: it decides only "all" and "none". |
+| Remove the contained blocks in ordinary commits, before or after the switch | Not built. Before it, an abandoned download loses them. After it, a new child takes its parent for staged and waits for ever. |
+| Sample windows of packs, infer the rest along the links, and rewrite staging in the switch's ingestion | Chosen. |
+
+The result is one bit per block. The ingestion needs block IDs in sorted order, so it reads the staged packs once per 262,144 IDs
+rather than holding them all. That is quadratic, and needs no temporary file. It runs before the commit lock is taken, and not at all
+when the snapshot contains every staged block. [Snapshots](../docs/snapshots.md#staged-blocks) has the times.
+
+## Staged blocks and the source's stream
+
+Staged blocks are not pushed, so the source gets them by another path and sends them again. The tablet therefore restarts its
+fetch from the source with its new tips. The first version did so when the other peer's fetch ended. A direct test showed that a
+subscriber's fetch never ends: 500 of 500 blocks came twice. The end of its catch-up now counts too.

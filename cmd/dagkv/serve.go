@@ -63,6 +63,8 @@ free port; DIR/` + protocol.EndpointFile + ` has the bound addresses while the n
 		"`bytes` of history that a tablet keeps once two relays hold it; -1 keeps everything (default 512 MiB)")
 	set.Int64Var(&flags.options.SnapshotMinBytes, "snapshot-min-bytes", 0,
 		"least backlog in `bytes` for which a relay offers a snapshot; -1 turns snapshots off (default 16 MiB)")
+	set.BoolVar(&flags.options.UnconfirmedSnapshots, "unconfirmed-snapshots", false,
+		"let a fleet's only relay serve snapshots; tablets that take one cannot refill its disk")
 	set.BoolVar(&flags.faultInjection, "fault-injection", false, "enable PUT /debug/faults, for tests")
 	set.StringVar(&flags.logLevel, "log-level", "info", "`level` of logs: debug, info, warn or error")
 	set.StringVar(&flags.logFormat, "log-format", "text", "`format` of logs: text or json")

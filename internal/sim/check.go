@@ -72,7 +72,7 @@ func (n *node) checkView() {
 	n.checkConfirmation(view)
 }
 
-// checkHorizon checks that a tablet drops only history that relays hold: two for pruning, and one for a snapshot.
+// checkHorizon checks that a tablet drops only history that two relays hold, or one for an unconfirmed snapshot.
 func (n *node) checkHorizon(view *store.View) {
 	w, observed := n.world, &n.observed
 	if view.Horizon.End == uint64(observed.pruned.Count()) {
@@ -91,7 +91,7 @@ func (n *node) checkHorizon(view *store.View) {
 		}
 	}
 	// A new process cannot tell which of the two its predecessor did last.
-	if isPruning := view.SnapshotCount == 0 && n.process.hasShownView; holderCount == 0 || holderCount < 2 && isPruning {
+	if isPruning := view.SnapshotCount == 0 && n.process.hasShownView; holderCount == 0 || holderCount < 2 && (isPruning || !w.hasUnconfirmedSnapshots()) {
 		w.failf("pruning: %s drops history that %d relays hold", n.name, holderCount)
 	}
 	observed.pruned = pruned

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -167,7 +166,7 @@ func (p *process) open(disk vfs.FS) (err error) {
 	p.replica, err = syncer.New(p.getTime(), syncer.Config{
 		Name: n.name, IsRelay: n.isRelay, Store: p.store, FS: disk, Directory: transferDirectory,
 		RunID: w.random.Uint64(), ExpectsInbound: n.isRelay, Synchronous: true, Logger: n.makeLogger(),
-		SnapshotMinBytes: n.snapshotMinBytes, RetentionBytes: n.retentionBytes,
+		SnapshotMinBytes: n.snapshotMinBytes, RetentionBytes: n.retentionBytes, UnconfirmedSnapshots: n.world.hasUnconfirmedSnapshots(),
 	})
 	if err == nil {
 		p.replica.PreferSource(n.preferredSource)
@@ -275,7 +274,7 @@ func (p *process) scheduleReplicaMaintenance(delay time.Duration) {
 		if number != p.maintenanceNumber {
 			return
 		}
-		if p.replica.Maintain(context.Background(), p.getTime()) {
+		if p.maintainReplica() {
 			p.scheduleReplicaMaintenance(time.Millisecond)
 		} else {
 			p.scheduleReplicaMaintenance(time.Second)

@@ -67,7 +67,9 @@ func (r *Replica) isRetained(id block.ID) bool {
 	return merged && r.store.View().Horizon.End == 0
 }
 
-// isCutOff reports whether this relay belongs to a fleet with other relays, and reaches none. Its newest blocks may then be on its disk alone.
-func (r *Replica) isCutOff() bool {
-	return !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay }) && r.counters.load(r.store, anyRelay).end > 0
+// lacksSecondRelay reports whether a snapshot needs another relay's confirmation, and none is connected. A tablet cannot
+// upload the history that a snapshot has replaced, so the loss of this disk would leave the fleet without it.
+func (r *Replica) lacksSecondRelay() bool {
+	isExempt := r.config.UnconfirmedSnapshots && r.counters.load(r.store, anyRelay).end == 0
+	return !isExempt && !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay })
 }

@@ -52,6 +52,8 @@ type Config struct {
 	ForceReady bool
 	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot. At 0 a node neither offers nor takes one.
 	SnapshotMinBytes int64
+	// UnconfirmedSnapshots lets a relay that has never met another serve snapshots.
+	UnconfirmedSnapshots bool
 	// RetentionBytes is the size to which a tablet prunes its log. At 0 it never prunes.
 	RetentionBytes int64
 	// Synchronous reads blocks without goroutines or timeouts, for simulation.

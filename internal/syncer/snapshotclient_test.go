@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/norvane/dagkv/internal/block"
 )
 
@@ -148,4 +150,21 @@ func TestNoDownloadStartsThatLocalWritesWouldOvertake(t *testing.T) {
 		}
 		return status.BlocksReceived > 0
 	})
+}
+
+func TestTabletRefillsTheOnlyRelay(t *testing.T) {
+	f := &snapshotFleet{testNetwork: newTestNetwork(t), links: make([]*testEnd, 1)}
+	f.tablet, f.relays = f.addNode("tablet", false), []*testNode{f.addNode("relay", true)}
+	relay := f.relays[0]
+	relay.config.SnapshotMinBytes = 1
+	for range 5 {
+		relay.write("key", 1000)
+	}
+	isEqual := func(Status) bool { return f.tablet.store.View().Digest() == relay.store.View().Digest() }
+	f.runTabletUntil(time.Minute, "the tablet is current", isEqual)
+	f.tablet.write("own", 1)
+	relay.close()
+	relay.fs = vfs.NewMem()
+	relay.open()
+	f.runTabletUntil(time.Minute, "the relay's new disk has every block", isEqual)
 }

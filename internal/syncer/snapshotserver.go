@@ -60,9 +60,9 @@ func (d *sender) prefersSnapshot(first uint64) bool {
 	}
 	d.request.acceptsSnapshot = false
 	r.mutex.Lock()
-	isCutOff := r.isCutOff()
+	lacksSecondRelay := r.lacksSecondRelay()
 	r.mutex.Unlock()
-	return !isCutOff && snapshot.IsCheaper(r.store, backlog, r.config.SnapshotMinBytes)
+	return !lacksSecondRelay && snapshot.IsCheaper(r.store, backlog, r.config.SnapshotMinBytes)
 }
 
 func (s *Session) handleSnapshotRequest(m *Message) error {
@@ -159,7 +159,7 @@ func (r *Replica) checkPins(now time.Time) {
 }
 
 // openSnapshot answers kindSnapshotOpen. The tablet will drop its history, so
-// the view must be on a second relay first. The exception is a fleet's only relay.
+// the view must be on a second relay first. The exception is Config.UnconfirmedSnapshots.
 func (s *Session) openSnapshot(now time.Time) {
 	r, service := s.replica, &s.snapshot
 	if service.request != nil && service.request.kind == kindSnapshotOpen {
@@ -171,7 +171,7 @@ func (s *Session) openSnapshot(now time.Time) {
 	if !service.isOpening {
 		return
 	}
-	if view := service.view; view != nil && len(view.holders.holders) == 0 && (r.askHolders(now, view.holders) || r.isCutOff()) {
+	if view := service.view; view != nil && len(view.holders.holders) == 0 && (r.askHolders(now, view.holders) || r.lacksSecondRelay()) {
 		if now.Sub(service.openedAt) < holderTimeout {
 			return
 		}

@@ -73,6 +73,7 @@ func recordTranscript(t *testing.T, usesSnapshot bool) (lines []transcriptLine) 
 	roundCount, liveCount := 2, 60
 	if usesSnapshot {
 		relay.config.SnapshotMinBytes, roundCount, liveCount = 1, 50, 0
+		relay.config.UnconfirmedSnapshots = true
 	}
 	for range roundCount {
 		relay.write("order", 100)
