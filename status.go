@@ -74,6 +74,7 @@ func (run *replicaRun) getCounters() Counters {
 	total.WalksStarted += own.WalksStarted
 	total.SnapshotsInstalled += own.SnapshotsInstalled
 	total.BlocksSkipped += own.BlocksSkipped
+	total.StagedBlocksSkipped += own.StagedBlocksSkipped
 	return total
 }
 

@@ -524,7 +524,7 @@ components:
         counters:
           type: object
           description: Counts since the process started.
-          required: [blocks_received, blocks_duplicate, blocks_merged, walks_started, snapshots_installed, blocks_skipped, index_rebuilds, bytes_received, bytes_sent]
+          required: [blocks_received, blocks_duplicate, blocks_merged, walks_started, snapshots_installed, blocks_skipped, staged_blocks_skipped, index_rebuilds, bytes_received, bytes_sent]
           additionalProperties: {type: integer}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         missing: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/MissingBlock"}}

@@ -90,6 +90,7 @@ func (getStatus statusCollector) Collect(output chan<- prometheus.Metric) {
 	emit("snapshot_bytes", "Received bytes of the snapshot in progress, or 0.", float64(status.SnapshotBytes), nil)
 	emit("blocks_skipped_total", "Blocks that snapshots stood in for since the start.", float64(status.Counters.BlocksSkipped), nil)
 	emit("index_rebuilds_total", "Rebuilds of a damaged index since the start.", float64(status.Counters.IndexRebuilds), nil)
+	emit("staged_blocks_skipped_total", "Skipped blocks that were staged.", float64(status.Counters.StagedBlocksSkipped), nil)
 	emit("snapshots_installed_total", "Snapshots installed since the start.", float64(status.Counters.SnapshotsInstalled), nil)
 	emit("unreplicated_blocks", "Local writes that no peer is known to hold.", float64(status.UnreplicatedBlocks), nil)
 	emit("lag_blocks", "Estimated blocks that connected peers have and this node lacks.", float64(status.LagBlocks), nil)
