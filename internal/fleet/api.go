@@ -260,14 +260,15 @@ type statusResponse struct {
 	SnapshotBytes      uint64 `json:"snapshot_bytes"`
 	SnapshotInstalling bool   `json:"snapshot_installing"`
 	Counters           struct {
-		BlocksSkipped   uint64 `json:"blocks_skipped"`
-		BlocksReceived  uint64 `json:"blocks_received"`
-		BlocksDuplicate uint64 `json:"blocks_duplicate"`
-		IndexRebuilds   uint64 `json:"index_rebuilds"`
-		BlocksMerged    uint64 `json:"blocks_merged"`
-		WalksStarted    uint64 `json:"walks_started"`
-		BytesReceived   uint64 `json:"bytes_received"`
-		BytesSent       uint64 `json:"bytes_sent"`
+		BlocksSkipped       uint64 `json:"blocks_skipped"`
+		StagedBlocksSkipped uint64 `json:"staged_blocks_skipped"`
+		BlocksReceived      uint64 `json:"blocks_received"`
+		BlocksDuplicate     uint64 `json:"blocks_duplicate"`
+		IndexRebuilds       uint64 `json:"index_rebuilds"`
+		BlocksMerged        uint64 `json:"blocks_merged"`
+		WalksStarted        uint64 `json:"walks_started"`
+		BytesReceived       uint64 `json:"bytes_received"`
+		BytesSent           uint64 `json:"bytes_sent"`
 	} `json:"counters"`
 	Health struct {
 		Code string `json:"code"`
