@@ -58,6 +58,7 @@ func (o *Overlay) admitLink(link *Link) error {
 	case existing.isOpen() && !o.shouldReplace(existing, link):
 		return errDuplicate
 	default:
+		o.reportSharedName(existing, link)
 		existing.retired = true
 		_ = existing.Close()
 		link.predecessorDone = existing.done
@@ -66,6 +67,19 @@ func (o *Overlay) admitLink(link *Link) error {
 	link.sequence = o.linkSequence
 	o.links[name] = link
 	return nil
+}
+
+// reportSharedName warns when a process returns after another of its name replaced it, which no restart explains.
+func (o *Overlay) reportSharedName(existing, candidate *Link) {
+	if candidate.Outbound() || !existing.confirmed || candidate.hello.incarnation == existing.hello.incarnation {
+		return
+	}
+	candidate.replacedIncarnation = existing.hello.incarnation
+	if candidate.hello.incarnation == existing.replacedIncarnation && time.Since(o.failures.lastWarningTime) >= warningInterval {
+		o.failures.lastWarningTime = time.Now()
+		o.logger.Warn("two running devices share a name and keep disconnecting each other; enrol one under a new name",
+			"device", candidate.PeerName(), "address", candidate.conn.RemoteAddress(), "other_address", existing.conn.RemoteAddress())
+	}
 }
 
 // shouldReplace decides between two connections to one peer, such that both

@@ -45,6 +45,8 @@ type Link struct {
 	status status
 	// retired means that one end closes the link on purpose, which is no failure.
 	retired bool
+	// replacedIncarnation is the other process of the same name whose link this one replaced.
+	replacedIncarnation uint32
 	// rebalanceTime is when the relay last asked the tablet to move.
 	rebalanceTime time.Time
 	outbox        outbox
