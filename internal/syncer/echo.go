@@ -31,19 +31,14 @@ func (c *burstCounter) add(now time.Time, blockCount int) int {
 }
 
 // recordMerge is the store's merge hook. It notes which peers have the new blocks, or may have them.
+// source is the session that delivered them, or else they were staged or imported.
 func (r *Replica) recordMerge(merged *store.LogPack, source any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	from, _ := source.(*Session)
-	if from == nil || from.fetch.isBulk || !r.config.IsRelay && from.burst.add(from.getLastReceived(), merged.Len()) >= minBurstBlocks {
+	if r.mayHaveOtherPaths(from, merged.Len()) {
 		for _, s := range r.sessions {
-			// A subscriber ends its stream itself before it fetches from a standby. So it lacks what
-			// comes from the source, and a relay's tablet also lacks what comes from anywhere else.
-			mayBeSender := from == nil && s.gaps.hasStaged
-			isLacking := s.fetch.relation == RelationSubscriber && !mayBeSender && (from != nil && from == r.parent || r.scheduler.isUpload(&s.fetch))
-			// A relay passes on what a tree edge brings. One restart would cause the next, up to the root and down again.
-			isTreeTraffic := r.config.IsRelay && from != nil && from.fetch.relation != RelationStandby
-			if s != from && !isLacking && !isTreeTraffic {
+			if s != from && !s.lacksBlocksFrom(from) {
 				s.send.suspectEnd = merged.Range().End
 			}
 		}
@@ -59,6 +54,28 @@ func (r *Replica) recordMerge(merged *store.LogPack, source any) {
 			author.send.addEcho(store.Range{First: merged.First + uint64(i), End: merged.First + uint64(i) + 1})
 		}
 	}
+}
+
+// mayHaveOtherPaths counts a delivery, and reports whether other peers may have received its blocks from elsewhere.
+func (r *Replica) mayHaveOtherPaths(from *Session, blockCount int) bool {
+	switch {
+	case from == nil:
+		return true
+	case r.config.IsRelay:
+		// A relay passes on what a tree edge brings. One restart would cause the next, up to the root and down again.
+		return from.fetch.isBulk && from.fetch.relation == RelationStandby
+	default:
+		return from.fetch.isBulk || from.burst.add(from.getLastReceived(), blockCount) >= minBurstBlocks
+	}
+}
+
+// lacksBlocksFrom reports whether the peer cannot have what from delivers. A subscriber ends its stream itself before it fetches
+// from a standby. So it lacks what comes from the source, and a relay's tablet also lacks what comes from anywhere else.
+func (s *Session) lacksBlocksFrom(from *Session) bool {
+	if mayBeSender := from == nil && s.gaps.hasStaged; mayBeSender || s.fetch.relation != RelationSubscriber {
+		return false
+	}
+	return from != nil && from == s.replica.parent || s.replica.scheduler.isUpload(&s.fetch)
 }
 
 func (c *sendControl) addEcho(positions store.Range) {
