@@ -20,7 +20,7 @@ groups:
     arguments: &tablet [--retention-bytes=2000000, --snapshot-min-bytes=200000]
     link: &cellular {round_trip: 100ms, mbit_per_second: 20, stall_every: 30s, stall_for: 4s, cut_every: 20s, drop_every: 60s}
   - {name: away, role: tablet, count: 10, peers: [relay], peer_count: 2, machines: [2, 3, 4, 5, 6], observer: true, max_copies: 1.02, arguments: *tablet, link: *cellular}
-  - {name: replaced, role: tablet, count: 8, peers: [depot, relay], peer_count: 2, machines: [0, 1], observer: true, max_copies: 1.02, arguments: *tablet, link: *cellular}
+  - {name: replaced, role: tablet, count: 8, peers: [depot, relay], peer_count: 2, machines: [1], observer: true, max_copies: 1.02, arguments: *tablet, link: *cellular}
 steps:
   - {do: phase, name: peak}
   - {do: load, writes_per_second: 250, reads_per_second: 1500, edits_per_second: 25}

@@ -137,6 +137,13 @@ func rollBackDirectory(backupDirectory, dataDirectory string) error {
 // replaceDisk first waits until the node reports that a peer holds each of its writes.
 // No system keeps a write whose only copy is destroyed, and after this wait the checker need excuse none.
 func (n *node) replaceDisk(ctx context.Context, mergedBlocks uint64, replace func() error) error {
+	// A node that listens may hold the only other copy of a write, so no other disk is lost together with its own.
+	lock := n.runner.replacementMutex.RLocker()
+	if n.Group.Listen {
+		lock = &n.runner.replacementMutex
+	}
+	lock.Lock()
+	defer lock.Unlock()
 	n.writeGate.Lock()
 	defer n.writeGate.Unlock()
 	if err := n.waitUntilReplicated(ctx); err != nil {
@@ -153,11 +160,12 @@ func (n *node) replaceDisk(ctx context.Context, mergedBlocks uint64, replace fun
 
 // waitUntilReplicated relies on unreplicated_blocks, or on ?wait=relay for every second tablet with edits.
 // If either reports a copy too early, the loss of the disk then loses an acknowledged write.
+// An earlier confirmation may be from a disk that is gone, so it waits for a new write, which descends from all that n has merged.
 func (n *node) waitUntilReplicated(ctx context.Context) error {
-	if l := n.runner.load; n.hasEdits.Load() && n.Group.Role == "tablet" && n.Number%2 == 0 {
-		if last, _ := l.sendWriteLocked(ctx, n, l.generateTrace(), writeOptions{waitForRelay: true}); last.isOnRelay {
-			return nil
-		}
+	l := n.runner.load
+	options := writeOptions{waitForRelay: n.hasEdits.Load() && n.Group.Role == "tablet" && n.Number%2 == 0}
+	if last, _ := l.sendWriteLocked(ctx, n, l.generateTrace(), options); last.isOnRelay {
+		return nil
 	}
 	return n.waitForStatus(ctx, defaultStepTimeout, "a peer holds every local write", func(status statusResponse) bool {
 		return status.UnreplicatedBlocks == 0

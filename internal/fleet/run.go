@@ -73,6 +73,8 @@ type runner struct {
 	observers sync.WaitGroup
 	load      *load
 	faults    faultTable
+	// replacementMutex is held while a disk is replaced; see replaceDisk.
+	replacementMutex sync.RWMutex
 
 	mutex sync.Mutex
 	phase string

@@ -77,6 +77,7 @@ func (h *history) checkCounters(n *node, disks []*diskUse) {
 		diskDuplicate -= disk.inherited.BlocksDuplicate
 		diskMerged -= min(diskMerged, disk.inherited.BlocksMerged)
 		diskSkipped -= disk.inherited.BlocksSkipped
+		diskStagedSkipped -= min(diskStagedSkipped, disk.inherited.StagedBlocksSkipped)
 		// Only the final disk was sampled at rest, when counters and counts must agree.
 		if disk == disks[len(disks)-1] && disk.last != nil && n.final != nil {
 			// The blocks that a snapshot stood in for must not excuse as many repeats.
