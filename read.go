@@ -158,6 +158,7 @@ func (n *Node) WaitForBlock(ctx context.Context, id BlockID) error {
 		return err
 	}
 	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
+		defer run.replica.AwaitBlock(hash.ID(), nil)()
 		return n.waitForPosition(ctx, run, hash, func(uint64, *store.View) bool { return true })
 	})
 }
@@ -175,7 +176,7 @@ func (n *Node) waitForRelayCopy(ctx context.Context, run *replicaRun, hash block
 	errRelayed := errors.New("a relay beyond other tablets has saved the block")
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer run.replica.AwaitRelay(hash.ID(), func() { cancel(errRelayed) })()
+	defer run.replica.AwaitBlock(hash.ID(), func() { cancel(errRelayed) })()
 	err := n.waitForPosition(ctx, run, hash, func(position uint64, view *store.View) bool {
 		return n.credentials.Role == identity.RoleRelay || position < max(view.Replication.RelayEnd, view.Horizon.End)
 	})
@@ -186,7 +187,6 @@ func (n *Node) waitForRelayCopy(ctx context.Context, run *replicaRun, hash block
 }
 
 func (n *Node) waitForPosition(ctx context.Context, run *replicaRun, hash block.Hash, accept func(position uint64, view *store.View) bool) error {
-	defer run.replica.AwaitBlock(hash.ID())()
 	for {
 		view, isAccepted := run.store.View(), false
 		err := n.useRun(run, func() error {

@@ -35,12 +35,35 @@ func (s *Session) handleHeadsRequest(now time.Time) {
 		s.sendHeads(kindHeads)
 		return
 	}
-	s.queue(&Message{kind: kindNeedsRelay})
+	if !s.peer.LacksBarrier {
+		s.queue(&Message{kind: kindNeedsRelay})
+	}
 	if waiter, found := b.waiters[s.peer.Name]; !found || waiter.runID != s.hello.runID {
 		b.waiters[s.peer.Name] = barrierWaiter{s.hello.runID, b.startedCount + 1, now}
 	}
 	s.barrier.isWaiting = true
 	r.updateBarrier(now)
+}
+
+// handleHeads also takes the answer to a barrier from a relay that lacks its messages. Answers keep the order of the requests.
+func (s *Session) handleHeads(m *Message) error {
+	if s.peer.LacksBarrier && s.barrier.asked != nil {
+		return s.handleBarrierHeads(m)
+	}
+	return s.target.addHeads(m.ids, m.flag)
+}
+
+// requestBarrierHeads asks the peer for a new target of relay, unless it must first answer an earlier request.
+func (s *Session) requestBarrierHeads(relay *rosterRelay) {
+	kind, hasOpenRequest := kindBarrierRequest, s.barrier.asked != nil
+	if s.peer.LacksBarrier {
+		kind, hasOpenRequest = kindHeadsRequest, hasOpenRequest || s.target != nil && !s.target.isComplete
+	}
+	if !hasOpenRequest {
+		relay.target = &syncTarget{runID: s.hello.runID}
+		s.barrier.asked = relay.target
+		s.queue(&Message{kind: kind})
+	}
 }
 
 func (s *Session) handleBarrierHeads(m *Message) error {
@@ -94,10 +117,8 @@ func (r *Replica) collectRelayHeads() (isComplete bool) {
 			continue
 		}
 		isComplete = false
-		if s != nil && s.hasHello && s.barrier.asked == nil && (target == nil || !target.isComplete || target.runID != s.hello.runID) {
-			relay.target = &syncTarget{runID: s.hello.runID}
-			s.barrier.asked = relay.target
-			s.queue(&Message{kind: kindBarrierRequest})
+		if s != nil && s.hasHello && (target == nil || !target.isComplete || target.runID != s.hello.runID) {
+			s.requestBarrierHeads(relay)
 		}
 	}
 	return isComplete

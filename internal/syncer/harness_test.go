@@ -116,7 +116,7 @@ func (n *testNode) addEnd(peer Peer) *testEnd {
 
 // connect returns the end of server, which sends to client.
 func (n *testNetwork) connect(client, server *testNode) *testEnd {
-	clientEnd, serverEnd := client.addEnd(Peer{server.name, server.isRelay}), server.addEnd(Peer{client.name, client.isRelay})
+	clientEnd, serverEnd := client.addEnd(Peer{Name: server.name, IsRelay: server.isRelay}), server.addEnd(Peer{Name: client.name, IsRelay: client.isRelay})
 	clientEnd.peer, serverEnd.peer = serverEnd, clientEnd
 	return serverEnd
 }

@@ -18,8 +18,6 @@ const (
 	// minHolders is how many relays must hold history before a tablet prunes it.
 	minHolders        = 2
 	maxHolderAskDelay = time.Minute
-	// maxAwaitedBlocks limits the blocks that are checked against the horizon for waiting readers.
-	maxAwaitedBlocks = 64
 )
 
 // pruning is a proposed horizon that is waiting for its holders.
@@ -174,33 +172,4 @@ func (d *sender) reportPrunedParents(p *pack.Pack) {
 	for batch := range slices.Chunk(ids, maxGapCount) {
 		d.session.queueUnlocked(&Message{kind: kindPruned, ids: batch})
 	}
-}
-
-// AwaitBlock has the peers check whether a block that a reader waits for is
-// behind the horizon, where this replica cannot look it up. cancel ends that.
-func (r *Replica) AwaitBlock(id block.ID) (cancel func()) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.awaited = append(r.awaited, id)
-	return func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		index := slices.Index(r.awaited, id)
-		r.awaited = slices.Delete(r.awaited, index, index+1)
-	}
-}
-
-// listPossiblyPruned returns blocks that something waits for, and that may be behind the horizon.
-func (r *Replica) listPossiblyPruned() []block.ID {
-	if r.store.View().Horizon.End == 0 {
-		return nil
-	}
-	ids := slices.Clone(r.awaited)
-	for _, s := range r.sessions {
-		ids = append(ids, s.confirm.awaited...)
-	}
-	for _, target := range r.readiness.targets {
-		ids = append(ids, target.heads[:min(len(target.heads), maxAwaitedBlocks)]...)
-	}
-	return slices.DeleteFunc(ids[:min(len(ids), maxAwaitedBlocks)], r.isStored)
 }

@@ -23,7 +23,7 @@ func TestRecoveryForgetsTheHeadsThatAPeerHasLost(t *testing.T) {
 	node.close()
 	node.open()
 	node.SetSeedsTried()
-	earlierRun := node.addEnd(Peer{"peer", true})
+	earlierRun := node.addEnd(Peer{Name: "peer", IsRelay: true})
 	earlierRun.receive(makeGreeting("peer", 2, false, block.ID{0xff})...)
 	earlierRun.receive(&Message{kind: kindHeads, ids: []block.ID{{0xff}}, flag: true})
 	if network.runFor(time.Second); node.State() != StateRecovering {

@@ -10,35 +10,20 @@ import (
 // While a writer waits, a query goes up the tree once a second, to the first relay, and
 // the reply returns by the same path. Nothing is saved, so a lost message costs one second.
 
-// relayWaiter is a writer that waits for a relay to save its block.
-type relayWaiter struct {
-	id      block.ID
-	onSaved func()
-}
-
-// AwaitRelay calls onSaved, which must not block, when a relay beyond other tablets reports the block. cancel ends the wait.
-func (r *Replica) AwaitRelay(id block.ID, onSaved func()) (cancel func()) {
-	waiter := &relayWaiter{id, onSaved}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.relayWaiters = append(r.relayWaiters, waiter)
-	return func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.relayWaiters = slices.DeleteFunc(r.relayWaiters, func(other *relayWaiter) bool { return other == waiter })
-	}
-}
-
 // askDistantRelay starts a query. A source that is a relay confirms writes by itself.
 func (r *Replica) askDistantRelay() {
-	if len(r.relayWaiters) == 0 || r.parent == nil || r.parent.peer.IsRelay {
+	if r.parent == nil || r.parent.peer.IsRelay {
 		return
 	}
 	var ids []block.ID
-	for _, waiter := range r.relayWaiters[:min(len(r.relayWaiters), maxGapCount)] {
-		ids = append(ids, waiter.id)
+	for _, waiter := range r.waiters {
+		if waiter.onRelayed != nil && len(ids) < maxGapCount {
+			ids = append(ids, waiter.id)
+		}
 	}
-	r.parent.queue(&Message{kind: kindRelayQuery, ids: ids})
+	if len(ids) > 0 {
+		r.parent.queue(&Message{kind: kindRelayQuery, ids: ids})
+	}
 }
 
 // handleRelayQuery answers or forwards a query. Its hop count ends a loop of a changing tree.
@@ -57,9 +42,9 @@ func (s *Session) handleRelayQuery(m *Message) {
 // handleRelayed passes a reply to the local writers, and to each subscriber that has asked.
 func (s *Session) handleRelayed(m *Message) {
 	r := s.replica
-	for _, waiter := range r.relayWaiters {
-		if slices.Contains(m.ids, waiter.id) {
-			waiter.onSaved()
+	for _, waiter := range r.waiters {
+		if waiter.onRelayed != nil && slices.Contains(m.ids, waiter.id) {
+			waiter.onRelayed()
 		}
 	}
 	if s != r.parent || m.number >= maxRouteLength {

@@ -97,13 +97,12 @@ type Replica struct {
 	orphans        orphanState
 	unservedOffers []unservedOffer
 	discoveries    []savedDiscovery
-	relayWaiters   []*relayWaiter
 	// claims maps blocks to the shared fetch that is delivering them.
 	claims     map[block.ID]*Session
 	gapRecords map[block.ID]gapRecord
-	// gapSet has the gaps of the last probe. awaited are the blocks that readers wait for.
+	// gapSet has the gaps of the last probe.
 	gapSet      map[block.ID]bool
-	awaited     []block.ID
+	waiters     []*blockWaiter
 	probeOffset int
 	pins        []*pinnedView
 	pruning     *pruning
@@ -264,7 +263,7 @@ func (s *Session) hasLiveBlocks(end uint64) bool {
 
 // isQuiet reports whether only keepalives and announcements are pending.
 func (r *Replica) isQuiet() bool {
-	return r.State() == StateReady && r.snapshotClient.step == stepNone && r.store.View().MissingCount == 0 && len(r.awaited) == 0 &&
+	return r.State() == StateReady && r.snapshotClient.step == stepNone && r.store.View().MissingCount == 0 && len(r.waiters) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
 			isSettled := s.fetch.phase == phaseFollowing || s.fetch.phase == phaseIdle && s.fetch.relation == RelationStandby
 			return !isSettled || len(s.gaps.watched) > 0 || s.snapshot.isOpening || s.barrier.isWaiting

@@ -22,6 +22,8 @@ const (
 type Peer struct {
 	Name    string
 	IsRelay bool
+	// LacksBarrier marks a release that ends the connection at kindDevices or any later kind.
+	LacksBarrier bool
 }
 
 // Driver connects a session to its connection. The functions must not block or call the replica.
@@ -229,7 +231,7 @@ func (s *Session) handleControl(now time.Time, m *Message) (changed bool, err er
 		s.handleHeadsRequest(now)
 		return s.barrier.isWaiting, nil
 	case kindHeads:
-		err = s.target.addHeads(m.ids, m.flag)
+		err = s.handleHeads(m)
 	case kindNeedsRelay:
 		s.replica.readiness.isKnown = true
 	case kindBarrierRequest:

@@ -81,7 +81,7 @@ func recordTranscript(t *testing.T, usesSnapshot bool) (lines []transcriptLine) 
 	large := make([]byte, fragmentBytes+1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(large)
 	requireNoError(t, relay.store.Write(&store.Write{Author: "relay", Now: network.now, Operations: []store.Operation{{Key: []byte("large"), Value: large}}}))
-	relayEnd, tabletEnd := relay.addEnd(Peer{"tablet", false}), tablet.addEnd(Peer{"relay", true})
+	relayEnd, tabletEnd := relay.addEnd(Peer{Name: "tablet", IsRelay: false}), tablet.addEnd(Peer{Name: "relay", IsRelay: true})
 	synchronize := func() {
 		for start := network.now; tablet.store.View().Digest() != relay.store.View().Digest(); {
 			network.stepWithMaintenance()
@@ -121,7 +121,7 @@ func TestTranscripts(t *testing.T) {
 			}
 			network, lines := newTestNetwork(t), readTranscript(t, name)
 			tablet := network.addNode("tablet", false)
-			end := tablet.addEnd(Peer{"relay", true})
+			end := tablet.addEnd(Peer{Name: "relay", IsRelay: true})
 			stepUntil := func(description string, holds func() bool) {
 				for start := network.now; !holds(); network.stepWithMaintenance() {
 					if network.now.Sub(start) > time.Minute {

@@ -91,7 +91,7 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, hand
 	config.WrapSession, config.UnwrapSession = e.ticketKeys.EncryptTicket, e.ticketKeys.DecryptTicket
 	var holdsSlot, protocolMismatch bool
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		protocolMismatch = !slices.Contains(hello.SupportedProtos, e.protocol)
+		protocolMismatch = !slices.ContainsFunc(hello.SupportedProtos, func(name string) bool { return slices.Contains(e.protocols, name) })
 		err := handshakes.acquire(ctx)
 		holdsSlot = err == nil
 		return nil, err

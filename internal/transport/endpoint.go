@@ -8,15 +8,20 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
 )
 
-// Protocol is the ALPN name of the peer protocol. An incompatible change to any
-// lane needs a new name.
-const Protocol = "dagkv/1"
+// The ALPN names of the peer protocol. Anything that an earlier release would refuse on any lane
+// needs a new name, and must not be sent under an earlier one.
+const (
+	Protocol = "dagkv/2"
+	// ProtocolWithoutBarrier lacks the sync messages of the barrier for replaced disks.
+	ProtocolWithoutBarrier = "dagkv/1"
+)
 
 const (
 	// connectTimeout covers three SYNs. A new dial then beats the kernel's backoff.
@@ -34,7 +39,7 @@ const (
 // Errors that a retry alone does not resolve.
 var (
 	// ErrProtocolMismatch reports a peer without a common protocol version.
-	ErrProtocolMismatch = errors.New("peer does not support protocol " + Protocol + "; upgrade the older of the two nodes")
+	ErrProtocolMismatch = errors.New("peer does not support protocol " + ProtocolWithoutBarrier + " or " + Protocol + "; upgrade the older of the two nodes")
 	// ErrRejected reports that the peer refused this device's certificate.
 	ErrRejected = errors.New("peer rejected this device's certificate")
 )
@@ -55,7 +60,8 @@ type Endpoint struct {
 	credentials *identity.Credentials
 	revocations *identity.RevocationSet
 	now         func() time.Time
-	protocol    string
+	// protocols is in order of preference.
+	protocols []string
 	// ticketKeys only holds the session ticket keys, which crypto/tls rotates.
 	ticketKeys *tls.Config
 	sessions   atomic.Pointer[tls.ClientSessionCache]
@@ -69,7 +75,7 @@ func NewEndpoint(credentials *identity.Credentials, revocations *identity.Revoca
 		credentials: credentials,
 		revocations: revocations,
 		now:         now,
-		protocol:    Protocol,
+		protocols:   []string{Protocol, ProtocolWithoutBarrier},
 		ticketKeys:  &tls.Config{MinVersion: tls.VersionTLS13},
 	}
 	endpoint.ClearSessions()
@@ -108,12 +114,12 @@ func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
 }
 
 // prepareConn returns a Conn without its TLS layer, and the settings that both
-// ends share. The handshake sets Conn.Peer.
+// ends share. The handshake sets Conn.Peer and Conn.Protocol.
 func (e *Endpoint) prepareConn(socket net.Conn) (*Conn, *tls.Config) {
 	conn := &Conn{endpoint: e, socket: &countingConn{Conn: socket, total: &e.total}}
 	return conn, &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		NextProtos:   []string{e.protocol},
+		NextProtos:   e.protocols,
 		Certificates: []tls.Certificate{*e.credentials.TLSCertificate()},
 		// The default hybrid key exchange adds 2.3 kB to every handshake.
 		CurvePreferences:            []tls.CurveID{tls.X25519},
@@ -124,6 +130,7 @@ func (e *Endpoint) prepareConn(socket net.Conn) (*Conn, *tls.Config) {
 		InsecureSkipVerify: true, //nolint:gosec // See above.
 		ClientAuth:         tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			conn.Protocol = state.NegotiatedProtocol
 			conn.Peer, err = e.verifyConnection(state)
 			return err
 		},
@@ -131,7 +138,7 @@ func (e *Endpoint) prepareConn(socket net.Conn) (*Conn, *tls.Config) {
 }
 
 func (e *Endpoint) verifyConnection(state tls.ConnectionState) (*identity.Device, error) {
-	if state.NegotiatedProtocol != e.protocol {
+	if !slices.Contains(e.protocols, state.NegotiatedProtocol) {
 		return nil, ErrProtocolMismatch
 	}
 	peer, err := e.credentials.VerifyPeer(state.PeerCertificates, e.revocations, e.now())

@@ -150,7 +150,7 @@ func TestRefusalNamesItsCause(t *testing.T) {
 			clientError: "peer's clock is past the expiry time", serverError: `the clock of "relay" reads`,
 		},
 		"protocol version": {
-			prepare:     func(_, client *Endpoint) { client.protocol = "dagkv/0" },
+			prepare:     func(_, client *Endpoint) { client.protocols = []string{"dagkv/0"} },
 			clientError: "upgrade the older", serverError: "upgrade the older",
 		},
 		"other fleet": {
