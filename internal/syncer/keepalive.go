@@ -27,6 +27,8 @@ const (
 
 type keepaliveState struct {
 	lastSent, lastPing time.Time
+	// lastUpdate is when an announcement or a route was last queued.
+	lastUpdate time.Time
 	// relationSince restarts the silence timeout, since the peer learns of a new relation later.
 	relationSince time.Time
 	// probedAt is when the peer was last asked for a sign of life.
@@ -67,9 +69,7 @@ func (s *Session) checkKeepalive(now time.Time) {
 			interval, timeout = relayKeepaliveInterval, relaySilenceTimeout
 		}
 	}
-	// A standby that is sending a fetch or a snapshot must be noticed as soon as a tree edge.
-	if isAwaited := s.fetch.phase != phaseIdle || s.replica.snapshotClient.session == s; isAwaited && s.fetch.relation == RelationStandby &&
-		!s.isResponsive(now, treeSilenceTimeout-probeTimeout) {
+	if s.fetch.relation == RelationStandby && s.isInUse() && !s.isResponsive(now, treeSilenceTimeout-probeTimeout) {
 		s.probeLiveness(now)
 	}
 	timeout += 2 * s.keepalive.roundTrip
@@ -83,6 +83,13 @@ func (s *Session) checkKeepalive(now time.Time) {
 	case now.Sub(s.keepalive.lastSent) >= interval && len(s.outbox) == 0:
 		s.queue(&Message{kind: kindKeepalive})
 	}
+}
+
+// isInUse reports whether the loss of a standby must be noticed as soon as that of a tree edge:
+// it is sending a fetch or a snapshot, or it may not have received the latest announcement or route.
+func (s *Session) isInUse() bool {
+	return s.fetch.phase != phaseIdle || s.replica.snapshotClient.session == s ||
+		s.keepalive.lastUpdate.Add(s.keepalive.roundTrip).After(s.getLastReceived())
 }
 
 // isResponsive reports whether the peer has sent anything within maxSilence, plus two round trips.

@@ -44,7 +44,7 @@ func (s *Session) announce(now time.Time) {
 			a.heads = append(a.heads, head.Hash.ID())
 		}
 	}
-	s.offer.sent, s.offer.sentAt = a, now
+	s.offer.sent, s.offer.sentAt, s.keepalive.lastUpdate = a, now, now
 	s.queue(&Message{kind: kindAnnounce, announcement: a})
 }
 

@@ -158,7 +158,7 @@ func (r *Replica) updateTree(now time.Time) {
 			s.probeLiveness(now)
 		}
 		if !s.tree.sentRoute.equals(r.route) || s.tree.sentIsSource != (s == r.parent) {
-			s.tree.sentRoute, s.tree.sentIsSource = r.route, s == r.parent
+			s.tree.sentRoute, s.tree.sentIsSource, s.keepalive.lastUpdate = r.route, s == r.parent, now
 			s.queue(&Message{kind: kindRoute, route: r.route, flag: s == r.parent})
 		}
 	}
