@@ -19,9 +19,9 @@ const (
 	// minBacklogSizeLimit is about the wire size of a full pack. A connection starts with smaller ones.
 	minBacklogSizeLimit = pack.TargetBytes / 4
 
-	// A relay with minEchoSessions sessions does not cut a tablet's own blocks out of a push of
+	// A relay with minEchoSessions sessions does not cut a subscriber's own blocks out of a late push, or one of
 	// backlogAlignment blocks or more, while they are at most one in echoRatio of its stream. In a burst
-	// every tablet has some in each push, and a pack for each tablet would take dozens of cores.
+	// every subscriber has some in each push, and a pack for each would take dozens of cores.
 	minEchoSessions = 64
 	echoRatio       = 64
 )
@@ -112,15 +112,15 @@ func (b *backlogPacks) build(entry *backlogPack, blocks *source, positions store
 type echoBudget struct{ pushedCount, echoCount uint64 }
 
 // toleratesEcho reports whether the peer gets all of positions, although it lacks only pending.
-func (d *sender) toleratesEcho(positions store.Range, pending []store.Range) bool {
+func (d *sender) toleratesEcho(positions store.Range, pending []store.Range, isLagging bool) bool {
 	r, budget := d.session.replica, &d.echoBudget
 	echoCount := budget.echoCount + positions.Len()
 	for _, lacking := range pending {
 		echoCount -= lacking.Len()
 		budget.pushedCount += lacking.Len()
 	}
-	if !r.scheduler.isUpload(&d.session.fetch) || len(r.sessions) < minEchoSessions ||
-		positions.Len() < backlogAlignment || echoCount*(echoRatio-1) > budget.pushedCount {
+	if !r.config.IsRelay || d.session == r.parent || len(r.sessions) < minEchoSessions || len(pending) == 0 ||
+		positions.Len() < backlogAlignment && !isLagging || echoCount*(echoRatio-1) > budget.pushedCount {
 		return false
 	}
 	budget.echoCount = echoCount

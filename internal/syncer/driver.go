@@ -125,6 +125,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 			}
 		}
 		queuedBytes.Release(m.getQueuedSize())
+		s.countQueuedFragment(m, -1)
 		if m.kind == kindPong {
 			connection.SetRoundTrip(s.getRoundTrip())
 		}
@@ -134,6 +135,12 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return s.describePeer(r.store.View().End), cmp.Or(err, context.Cause(ctx))
+}
+
+func (s *Session) countQueuedFragment(m *Message, change int32) {
+	if isSnapshot := m.flag; m.kind == kindFragment && !isSnapshot {
+		s.fetch.queuedFragmentCount.Add(change)
+	}
 }
 
 func (s *Session) getRoundTrip() time.Duration {
@@ -152,6 +159,7 @@ func (s *Session) readMessages(connection Connection, messages chan<- *Message, 
 		if err != nil {
 			return err
 		}
+		s.countQueuedFragment(m, 1)
 		_ = queuedBytes.Acquire(context.Background(), m.getQueuedSize()) // The handler drains every message.
 		if m.incoming != nil && m.incoming.RawSize >= minPipelinedBytes {
 			go m.incoming.Resolve() //nolint:errcheck // The handler gets the same result.

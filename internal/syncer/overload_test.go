@@ -154,3 +154,31 @@ func TestTabletDoesNotRepeatItsRelaysBacklog(t *testing.T) {
 		t.Errorf("the tablet got the token after %v, expected %v", delay, busyTreeRepairDelay)
 	}
 }
+
+func TestQueuedFragmentsCountAsProgress(t *testing.T) {
+	for queuedCount, expectedPhase := range []fetchPhase{phaseStopping, phaseFollowing} {
+		start := time.Unix(1000, 0)
+		subscriber := &fetchState{owner: &Session{}, relation: RelationSubscriber, phase: phaseFollowing, hasOffer: true, offerSince: start, lastProgress: start}
+		subscriber.queuedFragmentCount.Store(int32(queuedCount))
+		s := scheduler{isRelay: true, peers: []*fetchState{subscriber}}
+		if s.decide(start.Add(10 * time.Second)); subscriber.phase != expectedPhase {
+			t.Errorf("with %d queued fragments the phase is %d, expected %d", queuedCount, subscriber.phase, expectedPhase)
+		}
+	}
+}
+
+func TestUnansweredAnnouncementEndsASilentStandby(t *testing.T) {
+	network := newTestNetwork(t)
+	source, standby, tablet := network.addNode("source", true), network.addNode("standby", true), network.addNode("tablet", false)
+	network.connect(standby, source)
+	network.connect(tablet, source)
+	network.runFor(time.Second)
+	standbyEnd := network.connect(tablet, standby)
+	network.runFor(time.Minute)
+	if pingCount := standbyEnd.sentKinds[kindPing]; standbyEnd.fetch.relation != RelationStandby || pingCount > 4 {
+		t.Fatalf("the idle %v sent %d pings in a minute, expected a standby and at most 4", standbyEnd.fetch.relation, pingCount)
+	}
+	standbyEnd.bytesPerStep, standbyEnd.peer.bytesPerStep = -1, -1
+	tablet.write("key", 1)
+	network.runUntil(treeSilenceTimeout+time.Second, "the standby connection is closed", func() bool { return standbyEnd.isClosed })
+}

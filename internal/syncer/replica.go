@@ -131,13 +131,6 @@ type Replica struct {
 	nextCheck, nextProbe, nextCounterSave time.Time
 }
 
-// pacer releases live blocks to a class of peers at common boundaries, so that they can share packs.
-type pacer struct {
-	interval time.Duration
-	end      uint64
-	next     time.Time
-}
-
 // New returns the replica of config.Store. Tick must then be called as it asks.
 func New(now time.Time, config Config) (*Replica, error) {
 	r := &Replica{
@@ -237,7 +230,7 @@ func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 		switch {
 		case p.end >= view.End:
 		case !now.Before(p.next):
-			p.end, p.next = view.End, now.Add(p.interval)
+			p.releaseBlocks(now, view.End)
 			for _, s := range r.sessions {
 				if r.getPacer(s) == p && s.hasLiveBlocks(view.End) {
 					s.driver.Wake()

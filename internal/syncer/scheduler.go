@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -85,6 +86,9 @@ type fetchState struct {
 	isOutdated bool
 	// predatesStaging says that another peer's blocks have been staged since then.
 	predatesStaging bool
+
+	// queuedFragmentCount counts the fragments that have arrived and wait for this node. It needs no lock.
+	queuedFragmentCount atomic.Int32
 
 	phase fetchPhase
 	// isBulk holds while the blocks of an exclusive catch-up arrive.
@@ -299,6 +303,10 @@ func (s *scheduler) decide(now time.Time) []action {
 	s.actions = s.actions[:0]
 	s.lastTreeProgress, s.isBehindTree = time.Time{}, false
 	for _, peer := range s.peers {
+		// A node that is slow to store blocks must not blame their sender: each restart would add to its load.
+		if peer.queuedFragmentCount.Load() > 0 {
+			peer.recordProgress(now, 0, 0, 0)
+		}
 		if peer.relation != RelationStandby && !s.isUpload(peer) && peer.lastDelivery.After(s.lastTreeProgress) {
 			s.lastTreeProgress = peer.lastDelivery
 		}

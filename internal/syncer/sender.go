@@ -73,6 +73,8 @@ type sendState struct {
 	answer           *Message
 	sentBytes        uint64
 	liveEnd, suspect uint64
+	// isLagging says that the follower of a relay has missed a push.
+	isLagging bool
 }
 
 func (s sendState) getSizeLimit() int {
@@ -106,7 +108,7 @@ func (d *sender) step(now time.Time) (bool, error) {
 	case d.cursor < state.suspect:
 		d.end(endDone)
 	case d.cursor < state.liveEnd:
-		return true, d.follow(state.liveEnd)
+		return true, d.follow(state.liveEnd, state.isLagging)
 	default:
 		return false, nil
 	}
@@ -115,9 +117,9 @@ func (d *sender) step(now time.Time) (bool, error) {
 
 // follow pushes the blocks up to end. If the peer had blocks that this node
 // lacked, they may be among them, so the plan goes on to find out.
-func (d *sender) follow(end uint64) error {
+func (d *sender) follow(end uint64, isLagging bool) error {
 	all := store.Range{First: d.cursor, End: end}
-	if d.queueRanges([]store.Range{all}, end); d.heldPlan == nil || len(d.packer.pending) == 0 {
+	if d.queueRanges([]store.Range{all}, end, isLagging); d.heldPlan == nil || len(d.packer.pending) == 0 {
 		return nil
 	}
 	d.cursor = d.packer.pending[0].First
@@ -144,7 +146,10 @@ func (d *sender) readControl() sendState {
 		control.following = d.plan == nil
 		s.requestConfirmation()
 	}
-	state := sendState{control.stop, r.parent == s, control.answer, control.flow.sent, r.getPacer(s).end, control.suspectEnd}
+	state := sendState{control.stop, r.parent == s, control.answer, control.flow.sent, r.getPacer(s).end, control.suspectEnd, false}
+	if r.config.IsRelay && !state.toSource {
+		state.liveEnd, state.isLagging = r.getPacer(s).findSharedEnd(d.cursor)
+	}
 	control.answer = nil
 	return state
 }
@@ -173,7 +178,7 @@ func (d *sender) advancePlan(now time.Time, state sendState) (err error) {
 		d.end(endSnapshot)
 	case len(step.Send) > 0:
 		d.discovery = d.plan.SaveProgress()
-		if d.queueRanges(step.Send, d.plan.Cursor()); !d.request.exclusive && !d.hasCaughtUp {
+		if d.queueRanges(step.Send, d.plan.Cursor(), false); !d.request.exclusive && !d.hasCaughtUp {
 			return d.claim(state.toSource)
 		}
 	case step.Done && d.request.follow:
@@ -195,13 +200,13 @@ func (d *sender) advancePlan(now time.Time, state sendState) (err error) {
 }
 
 // queueRanges queues ranges, except for what the peer sent itself, and moves the cursor to end.
-func (d *sender) queueRanges(ranges []store.Range, end uint64) {
+func (d *sender) queueRanges(ranges []store.Range, end uint64, isLagging bool) {
 	r := d.session.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	control := &d.session.send
 	d.packer.pending, d.cursor = subtractRanges(ranges, control.echo), end
-	if d.plan == nil && d.heldPlan == nil && d.toleratesEcho(ranges[0], d.packer.pending) {
+	if d.plan == nil && d.heldPlan == nil && d.toleratesEcho(ranges[0], d.packer.pending, isLagging) {
 		d.packer.pending = ranges
 	}
 	control.echo = slices.DeleteFunc(control.echo, func(positions store.Range) bool { return positions.End <= end })
