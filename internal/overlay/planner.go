@@ -25,6 +25,8 @@ type plannerState struct {
 	lastRelayDialTime time.Time
 	// rebalanceCreditTime implements the token bucket in receiveRebalance.
 	rebalanceCreditTime time.Time
+	// These are the times since which a relay has had too many followers and standbys, or zero.
+	followerExcessTime, standbyExcessTime time.Time
 
 	nextPeerDialTime   time.Time
 	nextRandomEdgeTime time.Time

@@ -21,6 +21,9 @@ const (
 	// A relay sheds tablets above overloadFactor*mean + overloadMargin.
 	overloadFactor = 1.2
 	overloadMargin = 2
+	// minExcessDuration outlasts the delay of load reports. In a reconnect storm every
+	// relay sees its own load rise first, and all of them would shed tablets to each other.
+	minExcessDuration = 4 * time.Second
 	// relayWarmUpDuration lets a relay that has returned catch up before tablets are shed to it.
 	relayWarmUpDuration  = 10 * time.Second
 	tabletWarmUpDuration = 5 * time.Second
@@ -199,14 +202,20 @@ func (o *Overlay) shedLoad(links linkSet, now time.Time) {
 			standbys = append(standbys, link)
 		}
 	}
-	o.shedExcess(followers, float64(followerSum+len(followers))/float64(relayCount), now)
-	o.shedExcess(standbys, float64(standbySum+len(standbys))/float64(relayCount), now)
+	o.shedExcess(followers, float64(followerSum+len(followers))/float64(relayCount), &o.planner.followerExcessTime, now)
+	o.shedExcess(standbys, float64(standbySum+len(standbys))/float64(relayCount), &o.planner.standbyExcessTime, now)
 }
 
 // shedExcess asks the most distant tablets first.
-func (o *Overlay) shedExcess(tablets []*Link, mean float64, now time.Time) {
+func (o *Overlay) shedExcess(tablets []*Link, mean float64, excessTime *time.Time, now time.Time) {
+	limit := overloadFactor*mean + overloadMargin
+	if float64(len(tablets)) <= limit {
+		*excessTime = time.Time{}
+	} else if excessTime.IsZero() {
+		*excessTime = now
+	}
 	tablets = slices.DeleteFunc(tablets, func(link *Link) bool { return now.Sub(link.rebalanceTime) < moveDuration })
-	if float64(len(tablets)) <= overloadFactor*mean+overloadMargin {
+	if float64(len(tablets)) <= limit || now.Sub(*excessTime) < minExcessDuration {
 		return
 	}
 	excessCount := len(tablets) - int(mean) - 1
