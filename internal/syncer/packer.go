@@ -25,6 +25,8 @@ type packer struct {
 	gaps []block.ID
 	// current is the stored pack that was read last.
 	current *store.LogPack
+	// stopsAtBacklog ends a pack where a shared backlog pack can follow.
+	stopsAtBacklog bool
 }
 
 func (p *packer) skipTo(position uint64) {
@@ -48,7 +50,8 @@ func (p *packer) takePack(sizeLimit int) (*pack.Pack, error) {
 			p.skipTo(horizonEnd)
 			continue
 		}
-		if !p.load(position) {
+		isAtBacklog := position%backlogAlignment == 0 && p.pending[0].Len() >= backlogAlignment
+		if p.stopsAtBacklog && isAtBacklog && builder.Len() > 0 || !p.load(position) {
 			break
 		}
 		stored := p.current

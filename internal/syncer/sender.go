@@ -58,8 +58,10 @@ type sender struct {
 	// cursor follows the last position that was given to packer or skipped.
 	cursor uint64
 	// awaiting is set while a query is open. claimed lists the positions of a claim.
-	awaiting    bool
-	claimed     []uint64
+	awaiting bool
+	claimed  []uint64
+	// unclaimed follows the node's own writes in packer, and is claimed once those are sent.
+	unclaimed   []store.Range
 	lastWorking time.Time
 
 	// pruned is the history behind the peer's horizon, or nil.
@@ -96,6 +98,9 @@ func (d *sender) step(now time.Time) (bool, error) {
 		d.end(endDone)
 	case len(d.packer.pending) > 0:
 		return true, d.startPack(state)
+	case len(d.unclaimed) > 0:
+		d.packer.pending, d.unclaimed = d.unclaimed, nil
+		return true, d.claim(state.toSource)
 	case d.plan != nil || d.cursor == unplanned:
 		if err := d.advancePlan(now, state); errors.Is(err, store.ErrPruned) {
 			d.end(endPruned)
@@ -142,6 +147,8 @@ func (d *sender) readControl() sendState {
 	if d.request != nil && d.cursor != unplanned {
 		if control.cursor = d.cursor; len(d.packer.pending) > 0 {
 			control.cursor = d.packer.pending[0].First
+		} else if len(d.unclaimed) > 0 {
+			control.cursor = d.unclaimed[0].First
 		}
 		control.following = d.plan == nil
 		s.requestConfirmation()
@@ -168,7 +175,11 @@ func (d *sender) advancePlan(now time.Time, state sendState) (err error) {
 		}
 		d.cursor, d.lastWorking = 0, now
 	}
-	step, err := d.plan.Next()
+	var step dag.Step
+	err = d.runThrottled(d.plan.End()-d.plan.Cursor(), func() (err error) {
+		step, err = d.plan.Next()
+		return err
+	})
 	switch {
 	case err != nil:
 		return err
@@ -243,6 +254,12 @@ func (d *sender) claim(toSource bool) error {
 	if toSource {
 		unclaimed = subtractRanges(unclaimed, replicaStore.View().Replication.Unreplicated)
 	}
+	// The writes that precede every other block go first, since the claim may be refused.
+	if pending := d.packer.pending; len(unclaimed) > 0 && pending[0].First < unclaimed[0].First {
+		d.unclaimed = subtractRanges(pending, []store.Range{{End: unclaimed[0].First}})
+		d.packer.pending = subtractRanges(pending, d.unclaimed)
+		return nil
+	}
 	for _, positions := range unclaimed {
 		if uint64(len(d.claimed))+positions.Len() > maxQueryCount {
 			d.end(endDeferred)
@@ -305,24 +322,21 @@ func (d *sender) startPack(state sendState) error {
 			d.packer.skipTo(positions.End)
 		}
 	}
-	if built == nil && r.config.IsRelay && r.source.faults.Load() == nil {
+	sharesBacklog := r.config.IsRelay && r.source.faults.Load() == nil
+	if built == nil && sharesBacklog {
 		if shared := r.backlogPacks.take(&d.packer, sizeLimit, d.plan == nil); shared != nil {
 			built = &pack.Shared{Pack: shared}
 		}
 	}
 	if built == nil {
-		// A stream to a relay is the live traffic of all its tablets, however far it has fallen behind.
-		if !isSmall && !d.hasCaughtUp && !d.session.peer.IsRelay {
-			if !d.acquireBulkSlot() {
-				return nil
-			}
-			defer func() { <-r.bulkSlots }()
-		}
-		own, err := d.packer.takePack(sizeLimit)
-		if err != nil {
+		d.packer.stopsAtBacklog = sharesBacklog && sizeLimit >= minBacklogSizeLimit
+		built = new(pack.Shared)
+		if err := d.runThrottled(r.store.View().End-positions.First, func() (err error) {
+			built.Pack, err = d.packer.takePack(sizeLimit)
+			return err
+		}); err != nil {
 			return err
 		}
-		built = &pack.Shared{Pack: own}
 	}
 	if len(d.packer.gaps) > 0 {
 		d.session.queueUnlocked(&Message{kind: kindGaps, ids: d.packer.gaps})
@@ -336,34 +350,17 @@ func (d *sender) startPack(state sendState) error {
 	return nil
 }
 
-// acquireBulkSlot gives up after workingInterval, so that a queued peer still gets replies and does not turn elsewhere.
-func (d *sender) acquireBulkSlot() bool {
-	slots := d.session.replica.bulkSlots
-	select {
-	case slots <- struct{}{}:
-		return true
-	default:
-	}
-	select {
-	case slots <- struct{}{}:
-		return true
-	case <-time.After(workingInterval):
-		d.session.queueUnlocked(&Message{kind: kindWorking})
-		return false
-	}
-}
-
 // end queues the end of the fetch. Every pack has been handed over by then, so it follows them.
 func (d *sender) end(reason endReason) {
 	s := d.session
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
-	if d.cursor != unplanned && len(d.packer.pending) == 0 {
+	if d.cursor != unplanned && len(d.packer.pending)+len(d.unclaimed) == 0 {
 		s.send.cursor = d.cursor
 		s.requestConfirmation()
 	}
 	d.request, d.plan, d.claimed, d.packer = nil, nil, nil, packer{source: d.packer.source}
-	d.heldPlan, d.hasCaughtUp, d.echoBudget = nil, false, echoBudget{}
+	d.heldPlan, d.unclaimed, d.hasCaughtUp, d.echoBudget = nil, nil, false, echoBudget{}
 	s.send.active, s.send.stop, s.send.following = false, false, false
 	s.queue(&Message{kind: kindEnd, number: uint64(reason)})
 }
