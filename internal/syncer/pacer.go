@@ -6,14 +6,21 @@ import (
 	"time"
 )
 
-// maxPacerBoundaries limits pacer.boundaries. A follower that is further behind gets backlog packs.
-const maxPacerBoundaries = 1024
+const (
+	// maxPacerBoundaries limits pacer.boundaries. A follower that is further behind gets backlog packs.
+	maxPacerBoundaries = 1024
+	// A push waits up to maxPushDelay while the packs of minCongestedSessions peers wait to be stored.
+	minCongestedSessions = 8
+	maxPushDelay         = 2 * time.Second
+)
 
 // pacer releases live blocks to a class of peers at common boundaries, so that they can share packs.
 type pacer struct {
 	interval time.Duration
 	end      uint64
 	next     time.Time
+	// isPostponed holds while the next push waits for uploads, and wasPostponed if the last one did.
+	isPostponed, wasPostponed bool
 	// boundaries are the ends of the latest pushes, ascending. droppedCount earlier ones precede them.
 	boundaries   []uint64
 	droppedCount uint
@@ -21,12 +28,13 @@ type pacer struct {
 
 func (p *pacer) releaseBlocks(now time.Time, end uint64) {
 	p.end, p.next = end, now.Add(p.interval)
+	p.isPostponed, p.wasPostponed = false, p.isPostponed
 	if p.boundaries = append(p.boundaries, end); len(p.boundaries) > maxPacerBoundaries {
 		p.boundaries, p.droppedCount = p.boundaries[1:], p.droppedCount+1
 	}
 }
 
-// findSharedEnd returns where the next push to a follower at cursor ends, and whether it has missed a push.
+// findSharedEnd returns where the next push to a follower at cursor ends, and whether it is late.
 //
 // When a relay is short of CPU time, each follower misses other pushes. A pack for each would multiply
 // the relay's work, and keep it overloaded. So missed pushes go in aligned groups of a power of two,
@@ -38,8 +46,20 @@ func (p *pacer) findSharedEnd(cursor uint64) (end uint64, isLagging bool) {
 	index, isBoundary := slices.BinarySearch(p.boundaries, cursor)
 	missedCount := uint(len(p.boundaries) - 1 - index)
 	if !isBoundary {
-		return p.boundaries[index], missedCount > 0
+		return p.boundaries[index], missedCount > 0 || p.wasPostponed
 	}
 	groupSize := 1 << min(bits.Len(missedCount)-1, bits.TrailingZeros(p.droppedCount+uint(index)))
-	return p.boundaries[index+groupSize], missedCount > 1
+	return p.boundaries[index+groupSize], missedCount > 1 || p.wasPostponed
+}
+
+// isCongested reports whether received packs queue up. Commits run one at a time, and each would otherwise
+// wake every sender and then wait behind all of them, so that an overloaded relay stores almost nothing.
+func (r *Replica) isCongested() bool {
+	waitingCount := 0
+	for _, s := range r.sessions {
+		if s.fetch.queuedFragmentCount.Load() > 0 {
+			waitingCount++
+		}
+	}
+	return waitingCount >= minCongestedSessions
 }

@@ -229,6 +229,8 @@ func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 	for _, p := range []*pacer{&r.sourcePacer, &r.relayPacer, &r.tabletPacer, &r.distantPacer} {
 		switch {
 		case p.end >= view.End:
+		case !now.Before(p.next) && now.Sub(p.next) < maxPushDelay && p != &r.sourcePacer && r.isCongested():
+			p.isPostponed = true
 		case !now.Before(p.next):
 			p.releaseBlocks(now, view.End)
 			for _, s := range r.sessions {

@@ -75,7 +75,7 @@ type sendState struct {
 	answer           *Message
 	sentBytes        uint64
 	liveEnd, suspect uint64
-	// isLagging says that the follower of a relay has missed a push.
+	// isLagging says that a relay is late with this push.
 	isLagging bool
 }
 
