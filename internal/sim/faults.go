@@ -39,7 +39,7 @@ var faults = []fault{
 	{name: "one-way partition", inject: (*scenario).blockOneWay},
 	{name: "partition", inject: (*scenario).partitionNodes},
 	{name: "slow link", inject: (*scenario).slowLink},
-	{name: "pause", inject: func(s *scenario) { s.drawNode().pausedUntil = s.now + s.drawFaultDuration() }},
+	{name: "pause", inject: func(s *scenario) { s.drawNode().setPause(s.drawFaultDuration()) }},
 	{name: "disk errors", inject: (*scenario).failDisk},
 	{name: "corrupted log", maxCount: 6, inject: (*scenario).corruptLog},
 	{name: "corrupted log before a restart", maxCount: 3, inject: func(s *scenario) { s.corruptLog(); s.killDamagedNode() }},

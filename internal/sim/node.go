@@ -76,6 +76,8 @@ type process struct {
 	// hasCommits says that the log was written since the last sync was scheduled.
 	hasCommits                           bool
 	isSyncScheduled, isMaintenanceQueued bool
+	// pausedActions became due during a pause.
+	pausedActions []func()
 	// tickNumber and maintenanceNumber cancel the earlier timers.
 	tickNumber, maintenanceNumber uint64
 }
@@ -184,9 +186,22 @@ func (p *process) schedule(delay time.Duration, action func()) {
 		switch {
 		case n.process != p:
 		case n.world.now < n.pausedUntil:
-			p.schedule(n.pausedUntil-n.world.now, action)
+			p.pausedActions = append(p.pausedActions, action)
 		default:
 			p.execute(action)
+		}
+	})
+}
+
+// setPause replaces the node's pause by one that ends after duration.
+func (n *node) setPause(duration time.Duration) {
+	n.pausedUntil = n.world.now + duration
+	n.world.schedule(duration, func() {
+		if p := n.process; p != nil {
+			for _, action := range p.pausedActions {
+				p.schedule(0, action)
+			}
+			p.pausedActions = nil
 		}
 	})
 }
@@ -315,6 +330,7 @@ func (p *process) end() {
 
 func (p *process) release() {
 	p.hasCrashed = true
+	p.node.world.recordLog(p.node)
 	if p.replica != nil {
 		p.replica.Close()
 	}

@@ -28,7 +28,7 @@ const (
 type Result struct {
 	// Description lists the topology and the faults that the seed chose.
 	Description string
-	// TraceDigest is equal in two runs that sent the same frames at the same times.
+	// TraceDigest is equal in two runs that sent the same frames at the same times, and wrote the same logs.
 	TraceDigest uint32
 	BlockCount  int
 	// BlocksReceived includes BlocksDuplicate.
@@ -201,7 +201,8 @@ func (s *scenario) heal() time.Duration {
 	s.killDamagedNode() // Its cache may hide damage.
 	var withheld []block.Hash
 	for _, n := range s.nodes {
-		n.startCrashCountdown, n.pausedUntil, withheld = 0, min(n.pausedUntil, s.now), append(withheld, n.withheld...)
+		n.startCrashCountdown, withheld = 0, append(withheld, n.withheld...)
+		n.setPause(0)
 		if n.start(); n.process != nil {
 			n.process.faults.crashCountdown = 0
 		}

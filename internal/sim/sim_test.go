@@ -69,7 +69,7 @@ func TestSeeds(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			result := runSeed(t, seed)
-			t.Logf("seed %d converged in %v with %d duplicates", seed, result.ConvergenceTime, result.BlocksDuplicate)
+			t.Logf("seed %d converged in %v with %d duplicates and trace digest %08x", seed, result.ConvergenceTime, result.BlocksDuplicate, result.TraceDigest)
 			mutex.Lock()
 			defer mutex.Unlock()
 			times = append(times, result.ConvergenceTime)

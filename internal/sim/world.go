@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -29,7 +31,7 @@ type world struct {
 	// counts becomes Result.Counts.
 	counts map[string]int
 
-	// traceDigest covers the time, sender and content of every frame. trace, if set, gets the readable form.
+	// traceDigest covers the time, sender and content of every frame, and each node's log as a process ends. trace, if set, gets the readable form.
 	traceDigest uint32
 	trace       io.Writer
 	// err is the first violation, which ends the simulation.
@@ -55,6 +57,14 @@ func (w *world) logf(format string, arguments ...any) {
 
 func (w *world) recordFrame(sender *node, frame []byte) {
 	w.traceDigest = crc32.Update(w.traceDigest+uint32(w.now)+uint32(sender.index), crc32.IEEETable, frame)
+}
+
+// recordLog makes a difference between two runs show even if no frame depends on it.
+func (w *world) recordLog(n *node) {
+	for _, name := range slices.Sorted(maps.Keys(listFileSizes(n.disk, logDirectory))) {
+		content, _ := n.disk.UnsafeGetFileDataBuffer(name) // The file was just listed.
+		w.traceDigest = crc32.Update(w.traceDigest, crc32.IEEETable, content)
+	}
 }
 
 func (w *world) runFor(duration time.Duration) {
