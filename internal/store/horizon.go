@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -69,9 +71,9 @@ func (s *Store) MarkPruned(ids []block.ID) error {
 		if len(marked) == 0 {
 			return nil
 		}
-		for hash, entry := range s.frontier.missing {
+		for _, hash := range slices.SortedFunc(maps.Keys(s.frontier.missing), block.CompareHashes) {
 			if marked[hash.ID()] {
-				staging.cursor = min(staging.cursor, entry.firstWaiter)
+				staging.cursor = min(staging.cursor, s.frontier.missing[hash].firstWaiter)
 				c.mutations = append(c.mutations, mutation{makeBytesKey(prefixMissing, hash[:]), nil})
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"time"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
@@ -212,7 +211,7 @@ func (s *Store) ingestFile(ctx context.Context, path string, recentOffset int64)
 			continue
 		}
 		if err := s.withCommitLock(func() error {
-			result, err := s.ingest(c.merged.Pack, ingestOrigin{local: c.local}, time.Now())
+			result, err := s.ingest(c.merged.Pack, ingestOrigin{local: c.local}, s.options.Now())
 			for isDue := true; isDue && err == nil; {
 				isDue, err = s.sweepStaging()
 			}

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,6 +51,8 @@ type Options struct {
 	// CacheBytes is the size of the index cache, and also that of the pack cache.
 	CacheBytes int
 	Logger     *slog.Logger
+	// Now dates the blocks that a salvage finds missing.
+	Now func() time.Time
 }
 
 func (o *Options) applyDefaults() {
@@ -64,6 +67,9 @@ func (o *Options) applyDefaults() {
 	}
 	if o.CacheBytes == 0 {
 		o.CacheBytes = 6 << 20
+	}
+	if o.Now == nil {
+		o.Now = time.Now
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
