@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/store"
-	"github.com/norvane/dagkv/internal/syncer"
 )
 
 const (
@@ -47,7 +45,7 @@ func (n *Node) runRebuilds() {
 	for {
 		run := n.getRun()
 		if run.waitFor(context.Background(), run.store.IndexDamaged()) != nil ||
-			!n.sleep(backoff.takeDelay(time.Now())) || !n.waitForHistorySource(run) {
+			!n.sleep(backoff.takeDelay(time.Now())) || !n.waitUntilRebuildable(run) {
 			return
 		}
 		n.stopRun(run, errRebuilding)
@@ -86,20 +84,15 @@ func (n *Node) rebuildIndex(stopped *replicaRun) error {
 	})
 }
 
-// waitForHistorySource waits for a peer if the log is pruned or damaged, since the index then holds state that the
-// log lacks. Meanwhile an offline tablet keeps serving the intact keys. It returns false if the node closes.
-func (n *Node) waitForHistorySource(run *replicaRun) bool {
-	hasHistory := func(peer syncer.PeerStatus) bool {
-		view := run.store.View()
-		return peer.HasAnnounced && (view.Horizon.End == 0 || peer.IsRelay && peer.LagBlocks <= view.End-view.Horizon.End)
-	}
-	for run.store.View().Horizon.End+run.store.CountDamaged() > 0 && !slices.ContainsFunc(run.replica.Status(0).Peers, hasHistory) {
+// waitUntilRebuildable returns false if the node closes first. Meanwhile an offline tablet keeps serving the intact keys.
+func (n *Node) waitUntilRebuildable(run *replicaRun) bool {
+	for !run.replica.CanRebuild() {
 		select {
 		case <-n.closing.Done():
 			return false
 		case <-time.After(peerPollInterval):
 		case peer := <-n.endedSessions: // The damage may end each session right after its first announcement.
-			if hasHistory(peer) {
+			if run.replica.CanRebuild(peer) {
 				return true
 			}
 		}

@@ -113,6 +113,25 @@ var ByName = map[string]Defect{
 		Original:    "minHolders        = 2",
 		Replacement: "minHolders = 1",
 	},
+	"unbounded-pack-cache": {
+		File:        "internal/store/cache.go",
+		Original:    "c.size > c.capacity &&",
+		Replacement: "false &&",
+	},
+	"unbounded-live-packs": {
+		File:     "internal/syncer/packer.go",
+		Original: "l.entries = slices.Delete(l.entries, 0, 1)",
+	},
+	"unbounded-window": {
+		File:        "internal/syncer/flow.go",
+		Original:    "return int(f.window - min(f.window, f.sent-f.acked))",
+		Replacement: "return int(f.window)",
+	},
+	"leaked-send-times": {
+		File:        "internal/syncer/flow.go",
+		Original:    "for f.inFlight[0].sent < f.acked {",
+		Replacement: "for false {",
+	},
 	"no-payload-checksum": {
 		File:        "internal/store/record.go",
 		Original:    "if len(payload) > 0 && binary.LittleEndian.Uint32(record[16:]) !=",

@@ -171,7 +171,7 @@ func (n *node) checkAll() {
 	if err := n.compareScan(); err != nil && !n.isExpectedDamage(err) {
 		n.world.failf("I1: %s scans its state: %w", n.name, err)
 	}
-	if err := n.compareTips(); err != nil {
+	if err := n.compareTips(); err != nil && !n.isExpectedDamage(err) {
 		n.world.failf("I2: %s: %w", n.name, err)
 	}
 }

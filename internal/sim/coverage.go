@@ -1,6 +1,11 @@
 package sim
 
-import "github.com/norvane/dagkv/internal/store"
+import (
+	"maps"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/store"
+)
 
 // These name what a simulation has reached, in Result.Counts, besides the faults
 // that it chose. A fault can be without effect, as when its node is already down.
@@ -11,6 +16,7 @@ const (
 	countCorruption         = "corrupted byte"
 	countDownloadCorruption = "corrupted byte of a download"
 	countReadError          = "failed read"
+	countRebuild            = "rebuild without a restart"
 	countSalvage            = "salvage"
 	countTabletDiskLoss     = "replaced tablet disk"
 	countRelayDiskLoss      = "replaced relay disk"
@@ -27,12 +33,12 @@ func listCountNames() []string {
 	names := []string{
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
 		countRelayDiskLoss, countHolderDiskLoss, countRollback, countExhaustion, countStaging, countPrune, countSnapshot,
-		countDownloadCorruption, countReadError,
+		countDownloadCorruption, countReadError, countRebuild,
 	}
 	for _, f := range faults {
 		names = append(names, f.name)
 	}
-	return names
+	return append(names, slices.Sorted(maps.Keys(lengthLimits))...)
 }
 
 // countChanges counts what happened between two views of one process. previous is nil at its start.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -126,21 +127,18 @@ func (n *node) acceptSalvage() {
 
 // isExpectedDamage reports whether err is a read that fails, rather than returns wrong data, on a damaged disk.
 func (n *node) isExpectedDamage(err error) bool {
-	return n.observed.isDamaged && errors.Is(err, store.ErrDamaged)
+	return n.observed.isDamaged && errors.Is(n.process.store.ClassifyError(err), store.ErrDamaged)
 }
 
-// readWholeLog finds the damage that no reader has met yet, as the scrub would within a day.
-func (n *node) readWholeLog() (err error) {
-	replicaStore, view := n.process.store, n.process.view
-	n.process.execute(func() {
-		for position := view.Horizon.End; position < view.End; {
-			positions, findError := replicaStore.FindPackRange(position)
-			_, readError := replicaStore.ReadPack(position, store.DepthPayload)
-			position, err = max(position+1, positions.End), errors.Join(err, findError, readError)
-		}
-	})
-	if count := replicaStore.CountDamaged(); err != nil || count > 0 {
-		return fmt.Errorf("%s has %d damaged blocks: %w", n.name, count, err)
+// verifyStore finds the damage that no reader has met yet.
+func (n *node) verifyStore() (err error) {
+	p := n.process
+	if count := p.store.CountDamaged(); count > 0 || p.store.HasDamagedIndex() {
+		return fmt.Errorf("%s has %d damaged blocks, and the storage error %v", n.name, count, p.store.WriteError()) //nolint:errorlint // It may be nil.
 	}
-	return nil
+	var result store.Verification
+	if p.execute(func() { result, err = p.store.Verify(context.Background()) }); result.ProblemCount > 0 {
+		return fmt.Errorf("%s fails its verification: %s", n.name, result.Problems[0])
+	}
+	return err
 }

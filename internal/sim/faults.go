@@ -44,6 +44,7 @@ var faults = []fault{
 	{name: "corrupted log", maxCount: 6, inject: (*scenario).corruptLog},
 	{name: "corrupted log before a restart", maxCount: 3, inject: func(s *scenario) { s.corruptLog(); s.killDamagedNode() }},
 	{name: "corrupted index", maxCount: 1, inject: (*scenario).corruptIndex},
+	{name: "corrupted table", maxCount: 2, inject: (*scenario).corruptTable},
 	{name: "corrupted download", inject: (*scenario).corruptDownload},
 	{name: "read errors", maxCount: 3, inject: (*scenario).failReads},
 	{name: "wiped disk", maxCount: 2, inject: func(s *scenario) { s.replaceDisk(s.drawNode(), vfs.NewCrashableMem()) }},
@@ -53,8 +54,8 @@ var faults = []fault{
 func (s *scenario) drawNode() *node { return drawElement(s.world, s.nodes...) }
 func (s *scenario) drawLink() *link { return drawElement(s.world, s.links...) }
 
-func (s *scenario) drawFaultDuration() time.Duration {
-	return s.drawDuration(0, drawElement(s.world, 300*time.Millisecond, 3*time.Second, 15*time.Second))
+func (w *world) drawFaultDuration() time.Duration {
+	return w.drawDuration(0, drawElement(w, 300*time.Millisecond, 3*time.Second, 15*time.Second))
 }
 
 // undoLater runs undo after a random time, or when the faults end.

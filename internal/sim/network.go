@@ -74,6 +74,8 @@ type endpoint struct {
 
 	inbox      []arrival
 	inboxBytes int
+	// packBytes is the size of the fragments sent.
+	packBytes uint64
 	// busyUntil is when the last frame sent will have left.
 	busyUntil time.Duration
 	// isAwake says that a call of Next is scheduled, or waits for room in the peer's inbox if isStalled.
@@ -193,6 +195,9 @@ func (e *endpoint) send() {
 	for _, frame := range frames {
 		e.transmit(frame, overhead+frameHeaderBytes+len(frame))
 		overhead = 0
+	}
+	if len(frames) > 0 && e.link.world.model != nil {
+		e.checkWindow()
 	}
 	if more {
 		e.wake()

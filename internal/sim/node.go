@@ -64,6 +64,8 @@ type usage struct {
 type process struct {
 	node   *node
 	faults diskFaults
+	// disk is the node's disk behind faults.
+	disk vfs.FS
 	// clockOffset stays as it was at the start, like the monotonic clock.
 	clockOffset time.Duration
 	store       *store.Store
@@ -74,8 +76,8 @@ type process struct {
 
 	hasCrashed, hasShownView bool
 	// hasCommits says that the log was written since the last sync was scheduled.
-	hasCommits                           bool
-	isSyncScheduled, isMaintenanceQueued bool
+	hasCommits                                               bool
+	isSyncScheduled, isMaintenanceQueued, isRebuildScheduled bool
 	// pausedActions became due during a pause.
 	pausedActions []func()
 	// tickNumber and maintenanceNumber cancel the earlier timers.
@@ -98,7 +100,7 @@ func (n *node) isReady() bool {
 func (n *node) openStore(disk vfs.FS) (*store.Store, error) {
 	options := n.storeOptions
 	options.FS, options.Directory, options.Manual, options.Logger = disk, dataDirectory, true, n.makeLogger()
-	options.Author = n.name
+	options.Author, options.Now = n.name, func() time.Time { return n.world.getTime().Add(n.clockOffset) }
 	return store.Open(options)
 }
 
@@ -128,9 +130,10 @@ func (n *node) start() {
 	w.logf("%s: starts", n.name)
 	p := &process{node: n, clockOffset: n.clockOffset}
 	p.faults = diskFaults{process: p, crashCountdown: n.startCrashCountdown, crashKind: crashPowerLoss}
+	p.disk = errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.faults.intercept))
 	n.process, n.startCrashCountdown = p, 0
 	p.execute(func() {
-		if err := p.open(errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.faults.intercept))); err != nil {
+		if err := p.open(); err != nil {
 			w.failf("%s does not start: %w", n.name, err)
 			p.release()
 			n.process = nil
@@ -155,9 +158,9 @@ func (n *node) start() {
 	}
 }
 
-func (p *process) open(disk vfs.FS) (err error) {
-	n, w := p.node, p.node.world
-	if p.store, err = n.openStore(disk); err != nil {
+func (p *process) open() (err error) {
+	n := p.node
+	if p.store, err = n.openStore(p.disk); err != nil {
 		return err
 	}
 	if n.isCopy && p.store.View().End > 0 {
@@ -165,8 +168,13 @@ func (p *process) open(disk vfs.FS) (err error) {
 			return err
 		}
 	}
+	return p.startReplica()
+}
+
+func (p *process) startReplica() (err error) {
+	n, w := p.node, p.node.world
 	p.replica, err = syncer.New(p.getTime(), syncer.Config{
-		Name: n.name, IsRelay: n.isRelay, Store: p.store, FS: disk, Directory: transferDirectory,
+		Name: n.name, IsRelay: n.isRelay, Store: p.store, FS: p.disk, Directory: transferDirectory,
 		RunID: w.random.Uint64(), ExpectsInbound: n.isRelay, Synchronous: true, Logger: n.makeLogger(),
 		SnapshotMinBytes: n.snapshotMinBytes, RetentionBytes: n.retentionBytes, UnconfirmedSnapshots: n.world.hasUnconfirmedSnapshots(),
 	})
@@ -227,6 +235,7 @@ func (p *process) execute(action func()) {
 		w.onView(n)
 		p.hasShownView, p.faults.isChecking = true, false
 	}
+	p.scheduleRebuild()
 	select {
 	case <-p.replica.MaintenanceRequests():
 		p.scheduleReplicaMaintenance(0)

@@ -178,6 +178,7 @@ func (s *scenario) runFaults() {
 		s.runFor(s.drawDuration(0, 2*meanInterval))
 		if p := s.drawNode().process; p != nil && s.drawBool(0.1) {
 			p.schedule(0, p.node.checkAll)
+			s.checkLimits(false)
 		}
 		if len(s.faults) == 0 || s.err != nil {
 			continue
@@ -219,6 +220,7 @@ func (s *scenario) heal() time.Duration {
 	elapsed = max(elapsed, s.runUntil(convergenceTimeout, s.compareReplicas))
 	s.checkIdleTraffic()
 	s.runUntil(0, s.compareReplicas)
+	s.checkLimits(true)
 	for _, n := range s.nodes {
 		if n.observed.isDamaged = false; s.err == nil {
 			n.checkAll()
@@ -263,7 +265,7 @@ func (s *scenario) compareReplicas() error {
 	}
 	for _, n := range s.nodes {
 		if n.observed.isDamaged {
-			if err := n.readWholeLog(); err != nil {
+			if err := n.verifyStore(); err != nil {
 				return err
 			}
 		}

@@ -53,7 +53,7 @@ func (s *scenario) write(n *node, blockCount, valueBytes int) {
 	if p.hasCrashed || s.err != nil {
 		return
 	}
-	if err != nil && !errors.Is(err, store.ErrStorage) && !p.isSwitchUnsaved() {
+	if err != nil && !errors.Is(err, store.ErrStorage) && !p.isSwitchUnsaved() && (!p.store.HasDamagedIndex() || !n.isExpectedDamage(err)) {
 		s.failf("%s fails a write: %w", n.name, err)
 	}
 	for _, write := range writes {
@@ -81,6 +81,7 @@ func (s *scenario) addSiblings(n *node) {
 			return
 		}
 		builder.Add(hash, parents, content)
+		s.siblingCount++
 		s.model.submitted[hash] = submission{"sibling", []store.Operation{{Key: key, Value: value}}, content.Time}
 	}
 	p := n.process

@@ -28,6 +28,8 @@ type world struct {
 	model *model
 	// onView is called with each view that a node publishes.
 	onView func(*node)
+	// siblingCount is the number of concurrent blocks that addSiblings has made.
+	siblingCount int
 	// counts becomes Result.Counts.
 	counts map[string]int
 

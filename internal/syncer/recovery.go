@@ -26,6 +26,15 @@ func (r *Replica) acceptSalvage() error {
 	return r.endSalvage(r.store, RecoveringSetting())
 }
 
+// CanRebuild reports whether the index may be discarded. If the log is pruned or damaged, the
+// index holds state that the log lacks, so a connected peer or one of recentPeers must have it.
+func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
+	peers, view := slices.Concat(r.Status(0).Peers, recentPeers), r.store.View()
+	return view.Horizon.End+r.store.CountDamaged() == 0 || slices.ContainsFunc(peers, func(peer PeerStatus) bool {
+		return peer.HasAnnounced && (view.Horizon.End == 0 || peer.IsRelay && peer.LagBlocks <= view.End-view.Horizon.End)
+	})
+}
+
 // TransferReadiness makes the next replica on rebuilt ready at once, if the closed replica r was ready and no block was lost.
 // A relay with other relays has also lost its roster, which it needs for barriers, so it recovers from them.
 func (r *Replica) TransferReadiness(rebuilt *store.Store) error {

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"reflect"
+	"strings"
+
+	"github.com/norvane/dagkv/internal/pack"
+)
+
+// The I6 check finds every slice and map of a replica and its store by reflection, so that a new queue needs no hook.
+
+const (
+	// A container that lengthLimits does not list must drain to these lengths once the fleet is idle.
+	maxIdleElements = 64
+	maxIdleBytes    = 64 << 10
+	// maxFragmentBytes is 8 KiB of a pack, and the header of its first fragment.
+	maxFragmentBytes = 9 << 10
+)
+
+// lengthLimits holds at all times. A run of many seeds fails if it never finds one of these fields.
+var lengthLimits = map[string]int{
+	"dag.Plan.unknownHave":           256,
+	"dag.Request.Have":               256,
+	"dag.Plan.unknownMissing":        1024,
+	"dag.Request.Missing":            1024,
+	"pack.StreamEncoder.newest":      2048,
+	"pack.StreamEncoder.older":       2048,
+	"pack.window.hashes":             2048,
+	"store.Replication.Unreplicated": 4096,
+	"syncer.backlogPacks.entries":    2048,
+	"syncer.livePacks.entries":       32,
+	"syncer.sendControl.echo":        1024,
+}
+
+type limitChecker struct {
+	node    *node
+	isIdle  bool
+	visited map[uintptr]bool
+}
+
+// checkLimits checks I6 on every running node.
+func (w *world) checkLimits(isIdle bool) {
+	for _, n := range w.nodes {
+		if n.process != nil {
+			checker := limitChecker{n, isIdle, make(map[uintptr]bool)}
+			checker.visitValue(reflect.ValueOf(n.process.replica), "")
+		}
+	}
+}
+
+func (c *limitChecker) checkSize(name string, size, limit int) {
+	if size > limit {
+		c.node.world.failf("I6: %s of %s has size %d, limit %d", name, c.node.name, size, limit)
+	}
+}
+
+// visitValue checks value, which is in the field name, and all that it refers to.
+func (c *limitChecker) visitValue(value reflect.Value, name string) {
+	switch value.Kind() {
+	case reflect.Pointer:
+		if !c.visited[value.Pointer()] {
+			c.visited[value.Pointer()] = true
+			c.visitValue(value.Elem(), name)
+		}
+	case reflect.Struct:
+		c.visitStruct(value, name)
+	case reflect.Map:
+		c.checkLength(value, name)
+	case reflect.Slice:
+		c.checkLength(value, name)
+		if kind := value.Type().Elem().Kind(); kind == reflect.Pointer || kind == reflect.Struct {
+			for i := range value.Len() {
+				c.visitValue(value.Index(i), name)
+			}
+		}
+	default:
+	}
+}
+
+func (c *limitChecker) checkLength(container reflect.Value, name string) {
+	limit, isListed := lengthLimits[name]
+	switch {
+	case isListed:
+		c.node.world.counts[name] = 1
+	case !c.isIdle:
+		return
+	case container.Type().Elem().Kind() == reflect.Uint8:
+		limit = maxIdleBytes
+	default:
+		limit = maxIdleElements + c.node.world.siblingCount // A set of heads follows the width of the DAG.
+	}
+	c.checkSize(name, container.Len(), limit)
+}
+
+func (c *limitChecker) visitStruct(value reflect.Value, name string) {
+	options, structType := &c.node.storeOptions, value.Type()
+	switch typeName := structType.String(); {
+	case typeName == "store.memtable":
+		// Small commits may overfill it by a quarter, and the last commit is a pack of any size.
+		c.checkSize(typeName, value.FieldByName("hashes").Len(), options.MemtableEntries*5/4+pack.MaxBlocks)
+	case typeName == "store.valueRun":
+		c.checkSize(typeName, value.FieldByName("data").Len(), options.ValueRunBytes+pack.MaxRawBytes)
+	case typeName == "store.packCache":
+		// One pack stays, whatever its size.
+		if value.FieldByName("entries").Elem().FieldByName("items").Len() > 1 {
+			c.checkSize(typeName, int(value.FieldByName("size").Int()), options.CacheBytes)
+		}
+	case strings.HasPrefix(typeName, "simplelru.LRU"):
+		c.checkLength(value.FieldByName("items"), name)
+	case typeName == "pack.Pack", typeName == "store.LogPack", typeName == "index.DB", !strings.Contains(structType.PkgPath(), "/dagkv/"):
+		// The decoder limits a pack, and Pebble has its own goroutines.
+	default:
+		for i := range structType.NumField() {
+			c.visitValue(value.Field(i), typeName+"."+structType.Field(i).Name)
+		}
+	}
+}
+
+// checkWindow runs after each send. The last fragment may end past the window, and a window may shrink below what is in flight.
+func (e *endpoint) checkWindow() {
+	flow := reflect.ValueOf(e.session).Elem().FieldByName("send").FieldByName("flow")
+	sentBytes, previous := flow.FieldByName("sent").Uint(), e.packBytes
+	if e.packBytes = sentBytes; sentBytes > previous {
+		checker := limitChecker{node: e.process.node}
+		checker.checkSize("the data in flight", int(sentBytes-flow.FieldByName("acked").Uint()), int(flow.FieldByName("window").Uint())+maxFragmentBytes)
+	}
+}
