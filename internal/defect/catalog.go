@@ -132,6 +132,11 @@ var ByName = map[string]Defect{
 		Original:    "for f.inFlight[0].sent < f.acked {",
 		Replacement: "for false {",
 	},
+	"snapshot-with-one-holder": {
+		File:        "internal/syncer/snapshotserver.go",
+		Original:    "len(view.holders.holders) == 0 &&",
+		Replacement: "false &&",
+	},
 	"no-payload-checksum": {
 		File:        "internal/store/record.go",
 		Original:    "if len(payload) > 0 && binary.LittleEndian.Uint32(record[16:]) !=",
