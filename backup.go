@@ -34,7 +34,11 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	if err == nil {
 		err = backup.WriteArchive(cancellableWriter{ctx, n.closing, output})
 	}
-	return errors.Join(err, backup.Close())
+	// Windows may refuse to remove a link of an open file. The archive is complete nonetheless.
+	if closeError := backup.Close(); closeError != nil {
+		n.logger.Warn("the links of a backup stay until the next start", "error", closeError)
+	}
+	return err
 }
 
 type cancellableWriter struct {

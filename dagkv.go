@@ -18,6 +18,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/store"
@@ -178,7 +179,11 @@ func (n *Node) useStore(use func() error) error {
 		if n.running.Err() != nil {
 			return context.Cause(n.running)
 		}
-		return n.store.ClassifyError(use())
+		err := use()
+		if errors.Is(err, ErrDamaged) && fileutil.IsOutOfDescriptors(err) {
+			return store.ErrOutOfDescriptors
+		}
+		return n.store.ClassifyError(err)
 	})
 }
 

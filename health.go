@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/norvane/dagkv/internal/identity"
 )
 
 // HealthCode is a stable name for the condition of a node.
@@ -90,6 +92,11 @@ func DeriveHealth(status Status, now time.Time) Health {
 	message := "in sync with " + formatCount(peers.connectedCount, "peer")
 	if inFlightCount := status.LagBlocks + status.UnreplicatedBlocks; inFlightCount > 0 {
 		message += ", except for " + formatCount(inFlightCount, "block") + " in flight"
+	}
+	if status.Role == string(identity.RoleRelay) && status.PrunedBlocks > 0 {
+		return Health{HealthCurrent, SeverityWarning,
+			message + ", but this relay has a tablet's data without " + formatCount(status.PrunedBlocks, "block") + " of history, so no device can join through it",
+			"Start it on an empty directory, or on a relay's backup."}
 	}
 	return Health{HealthCurrent, SeverityOK, message, ""}
 }

@@ -22,6 +22,8 @@ func TestDeriveHealthReportsRootCause(t *testing.T) {
 		substring string
 	}{
 		{Status{State: StateReady, Peers: connected, LagBlocks: 30, UnreplicatedBlocks: 2}, HealthCurrent, SeverityOK, "1 peer, except for 32 blocks in flight"},
+		{Status{State: StateReady, Peers: connected, Role: "tablet", PrunedBlocks: 9}, HealthCurrent, SeverityOK, "1 peer"},
+		{Status{State: StateReady, Peers: connected, Role: "relay", PrunedBlocks: 9}, HealthCurrent, SeverityWarning, "9 blocks of history"},
 		{Status{State: StateJoining, StorageError: "no space left"}, HealthStorageError, SeverityError, "no space left"},
 		{Status{State: StateJoining}, HealthJoining, SeverityWarning, "no peer"},
 		{Status{State: StateJoining, Peers: connected, LagBlocks: 7}, HealthJoining, SeverityInfo, "7 blocks"},

@@ -49,6 +49,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} damaged blocks that no peer has repaired. Check the disk."
 
+      - alert: DagkvRelayLacksHistory
+        expr: dagkv_pruned_blocks > 0 and on (instance) dagkv_info{role="relay"}
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} was restored from a pruned tablet. Start it on an empty directory, or on a relay's backup."
+
       # 15,000 blocks are one minute of the fleet's peak write rate.
       - alert: DagkvFallingBehind
         expr: dagkv_lag_blocks > 15000 and deriv(dagkv_lag_blocks[5m]) >= 0

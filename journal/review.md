@@ -20,6 +20,26 @@ the code against the source of what it relies on.
 | A node whose peers had all pruned what it lacked reported only its lag, with no action. | Wiping a fleet's only relay | The fetch ends with its own reason, and health is `behind_horizon`. |
 | A gzipped backup was "not a dagkv backup". | Use | `restore` reads it. |
 
+## Second pass
+
+Another model repeated the review, with the mistakes that users make: misspellings, unset variables, symbolic links, the wrong backup and a mixed fleet.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A node of the first release dropped an upgraded relay every second, at the barrier's new message kinds. The fixtures passed, since they check only what a new node reads. | Running both binaries | ALPN `dagkv/2` enables those kinds. A barrier asks an older relay with `headsRequest`. A field in `hello` was no option: the old decoder refuses trailing bytes. |
+| `DELETE /v1/kv/a?b` deleted `a`. A condition in the query, at the top of a batch or as `ifVersion` was ignored. A PUT with `Content-Range` stored the fragment. | Use | Each gets 400. |
+| `{"value": "", "deleted": true}` was imported as an empty value. | Use | With a version it is a delete, and otherwise an error. |
+| A failed backup through a symbolic link truncated the earlier one, and no output file's rename was synced. `enroll --force` could replace the CA key. | Reading | One `fileutil.Publish` for outputs and secrets; a CA key is never an output. |
+| `status --until-current` returned while up to 500 local writes were on no peer. | Reading | It waits for them. A test for 0 would starve under live writes, so the status has `replicated_blocks`. |
+| An EventSource, or a mobile subscription, that ended before its first event resumed at the present and skipped writes. | Reading | Both get the start cursor. The extra `id` needs the `Accept` header, since a simple parser may expect data after each. |
+| A relay restored from a pruned tablet was `current`, although no device could join through it. | Use | A warning in `backup`, in the health and in the alerts. A new health code would have made `--until-current` hang. |
+| The runbook's exports dropped the losing versions of conflicts, and `get` did not mention an edit behind a winning tombstone. | Reading | `export --conflicts`; `get` warns. |
+| At the open file limit, reads and `verify` reported intact data as damaged. | `ulimit -n 128` | They name the limit. `damaged_blocks` may still count those packs until their recheck. |
+| Two devices with one name disconnected each other with no message. | Use | The relay warns when a replaced process returns, which no restart explains. |
+| With `DAGKV_DATA` set, `--api` sent the local token to any address. The client took a web page for a value or a backup. | Reading | Both are errors. |
+| On a pruned tablet, 64 waits for stored or repeated blocks kept all others from the horizon check. | Reading | The limit applies after the filter. |
+| A `datastore` batch decided a delete before its commit. | Reading | It decides at the commit. |
+
 ## Checked, and correct
 
 - Every command and request of the reference, with the keys `a//b`, `..`, `%2F`, NUL and 1,024 bytes, empty values, each size limit and
@@ -30,11 +50,16 @@ the code against the source of what it relies on.
 - Go's `Sync` is `F_FULLFSYNC` on macOS. The directory lock is taken on a canonical path, since a POSIX lock belongs to the process.
 - A run's range deletions do not cover its own keys, since an ingestion has one sequence number. A cloned iterator keeps its parent's files.
 - go-datastore's `Combinations` subtest is a real check through autobatch, which flushes before each query.
+- 49 variants of an import file and a names file, in other encodings, line endings and layouts, were read correctly or refused with the cause.
+- The tests of the node, store, snapshots, sync, transport and API pass with `GOARCH=386`, which stands in for a 32-bit tablet.
+- Windows refuses to remove or rename an open file. An instrumented in-memory file system showed two such calls in the tests: the cleanup of a failed index run, whose
+  error is ignored, and that of a backup's links, which no longer fails the backup.
 
 ## Left as it is
 
 - Windows has no fsync of a directory, so a rename is durable there only with the next flush of the NTFS journal. macOS, Windows and Android are built, not run.
 - A restore that overwrites the files in place keeps their identity. As with a disk image, only a peer detects it.
+- A node whose data directory is deleted while it runs still acknowledges writes into its open log file. As with a destroyed disk, only peers keep them.
 
 ## Design
 

@@ -17,6 +17,13 @@ func newBackupCommand() *cobra.Command {
 	outputFile := addOutputFlag(command)
 	buildOptions := addReadFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
+		status, err := fetchStatus(ctx, session)
+		if err != nil {
+			return err
+		}
+		if status.PrunedBlocks+status.DamagedBlocks > 0 {
+			printWarning("this backup lacks %d pruned and %d damaged blocks, so it cannot refill a relay by itself", status.PrunedBlocks, status.DamagedBlocks)
+		}
 		return saveOutput(session.output, getArgument(session.arguments, 0, *outputFile), func(output io.Writer) error {
 			return session.Backup(ctx, output, buildOptions()...)
 		})

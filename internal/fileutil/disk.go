@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -43,4 +44,9 @@ func LinkOrCopy(fileSystem vfs.FS, oldPath, newPath string) error {
 		return vfs.Copy(fileSystem, oldPath, newPath)
 	}
 	return err
+}
+
+// IsOutOfDescriptors reports a failure to open a file that says nothing about the file.
+func IsOutOfDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }

@@ -6,20 +6,26 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 )
 
 // maxListedProblems limits Verification.Problems.
 const maxListedProblems = 100
 
+// ErrOutOfDescriptors replaces ErrDamaged for a file that the process could not open.
+var ErrOutOfDescriptors = fmt.Errorf("%w: raise the open file limit of the process, or close API connections", syscall.EMFILE)
+
 // Verification is the result of Verify.
 type Verification struct {
 	BlockCount, KeyCount, DamagedCount, ProblemCount uint64
 	Problems                                         []string
+	isOutOfDescriptors                               bool
 }
 
 type verifier struct {
@@ -52,6 +58,9 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 	if s.View().SnapshotCount != v.view.SnapshotCount {
 		return Verification{}, errors.New("a snapshot was installed during the verification: run it again")
 	}
+	if v.isOutOfDescriptors {
+		return Verification{}, ErrOutOfDescriptors
+	}
 	return v.Verification, context.Cause(ctx)
 }
 
@@ -60,6 +69,7 @@ func (v *Verification) AddProblem(err error) {
 	if err == nil {
 		return
 	}
+	v.isOutOfDescriptors = v.isOutOfDescriptors || fileutil.IsOutOfDescriptors(err)
 	if v.ProblemCount++; len(v.Problems) < maxListedProblems {
 		v.Problems = append(v.Problems, err.Error())
 	}
