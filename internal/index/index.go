@@ -48,6 +48,7 @@ type DB struct {
 	catalog *catalogFS
 	// scheduler is nil if compactions are disabled.
 	scheduler *scheduler
+	iterators iteratorPool
 }
 
 // Iterator reads the index as it was when the iterator was created.
@@ -144,7 +145,7 @@ func Open(options Options) (*DB, error) {
 	}
 	d.options, d.scheduler = configuration, compactions
 	if compactions != nil {
-		go compactions.run(d.getDepth, d.Sync)
+		go compactions.run(d.getDepth, d.Sync, d.iterators.invalidate)
 	}
 	return d, nil
 }
@@ -206,6 +207,7 @@ func (d *DB) Close() error {
 	if d.scheduler != nil {
 		d.scheduler.close()
 	}
+	d.iterators.invalidate()
 	return d.db.Close()
 }
 

@@ -136,6 +136,7 @@ func (r *Run) ingest(paths []string) error {
 		}
 		compactions.recordRun(maxDepth)
 	}
+	defer r.db.iterators.invalidate()
 	return r.db.db.Ingest(context.Background(), paths)
 }
 

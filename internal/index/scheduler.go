@@ -51,7 +51,7 @@ func newScheduler() *scheduler {
 
 // run schedules compactions until close. getDepth returns the number of overlapping runs, and
 // syncCatalog fails while the inputs of the last compaction cannot be removed.
-func (s *scheduler) run(getDepth func() int, syncCatalog func() error) {
+func (s *scheduler) run(getDepth func() int, syncCatalog func() error, onCompacted func()) {
 	defer close(s.stopped)
 	for !s.closing.Load() {
 		var burstEnd <-chan time.Time
@@ -66,6 +66,9 @@ func (s *scheduler) run(getDepth func() int, syncCatalog func() error) {
 		}
 		select {
 		case <-event:
+			if event == s.finished {
+				onCompacted()
+			}
 		case <-burstEnd:
 		case <-s.stop:
 		}

@@ -9,9 +9,9 @@ import (
 
 // packCache holds completely decoded packs, up to a size in bytes.
 type packCache struct {
-	mutex          sync.Mutex
-	entries        *simplelru.LRU[cacheKey, cachedPack]
-	size, capacity int
+	mutex         sync.Mutex
+	entries       *simplelru.LRU[cacheKey, cachedPack]
+	size, maxSize int
 }
 
 type cacheKey struct {
@@ -24,8 +24,8 @@ type cachedPack struct {
 	size int
 }
 
-func newPackCache(capacity int) *packCache {
-	c := &packCache{capacity: capacity}
+func newPackCache(maxSize int) *packCache {
+	c := &packCache{maxSize: maxSize}
 	// NewLRU fails only for a size below 1.
 	c.entries, _ = simplelru.NewLRU(math.MaxInt32, func(_ cacheKey, evicted cachedPack) { c.size -= evicted.size })
 	return c
@@ -38,7 +38,8 @@ func (c *packCache) get(at location) *LogPack {
 	return entry.pack
 }
 
-func (c *packCache) add(at location, p *LogPack) {
+// add grows the cache up to capacity bytes. A cache that is larger already makes room for p.
+func (c *packCache) add(at location, p *LogPack, capacity int) {
 	const bytesPerPack, bytesPerTableEntry, bytesPerBlock, bytesPerOperation = 512, 48, 160, 80
 	size := bytesPerPack + at.size + p.RawSize() + bytesPerTableEntry*len(p.Table)
 	for i := range p.Blocks {
@@ -50,9 +51,10 @@ func (c *packCache) add(at location, p *LogPack) {
 	if c.entries.Contains(key) {
 		return
 	}
+	capacity = max(capacity, min(c.size, c.maxSize))
 	c.entries.Add(key, cachedPack{p, size})
 	// The newest pack stays even if it alone exceeds the capacity, so that its values can be read in turn.
-	for c.size += size; c.size > c.capacity && c.entries.Len() > 1; {
+	for c.size += size; c.size > capacity && c.entries.Len() > 1; {
 		c.entries.RemoveOldest()
 	}
 }

@@ -111,14 +111,14 @@ func writeLocations(run *index.Run, locations []location) {
 const gatherCount = 256
 
 func writePositions(run *index.Run, table *memtable) {
-	order := make([]uint64, len(table.hashes))
+	order := make([]uint64, table.hashes.length)
 	for i := range order {
 		order[i] = table.hashBlock(i)&^elementIndexMask | uint64(i)
 	}
 	sortElements(order, make([]uint64, len(order)))
 	for i := 1; i < len(order); i++ {
 		for j := i; j > 0 && order[j-1]>>elementIndexBits == order[j]>>elementIndexBits &&
-			block.CompareHashes(table.hashes[order[j-1]&elementIndexMask], table.hashes[order[j]&elementIndexMask]) > 0; j-- {
+			block.CompareHashes(*table.getHash(int(order[j-1] & elementIndexMask)), *table.getHash(int(order[j] & elementIndexMask))) > 0; j-- {
 			order[j-1], order[j] = order[j], order[j-1]
 		}
 	}
@@ -126,7 +126,7 @@ func writePositions(run *index.Run, table *memtable) {
 	key, value := []byte{prefixPosition}, []byte(nil)
 	for elements := range slices.Chunk(order, gatherCount) {
 		for i, element := range elements {
-			ids[i] = block.ID(table.hashes[element&elementIndexMask][:])
+			ids[i] = block.ID(table.getHash(int(element & elementIndexMask))[:])
 		}
 		for i, element := range elements {
 			key, value = append(key[:1], ids[i][:]...), binary.AppendUvarint(value[:0], table.base+element&elementIndexMask)
@@ -144,11 +144,11 @@ func (s *Store) writeState(run *index.Run, table *memtable) {
 	var keyBytes, key, value []byte
 	for keyIndexes := range slices.Chunk(order, gatherCount) {
 		for i, keyIndex := range keyIndexes {
-			links[i], userKeys[i] = table.state.chains[keyIndex].live, keys.getKey(keyIndex)
+			links[i], userKeys[i] = table.state.chains.getElement(keyIndex).live, keys.getKey(keyIndex)
 		}
 		keyBytes = keyBytes[:0]
 		for i := range keyIndexes {
-			newest[i], keyBytes = table.state.entries[links[i]-1], append(keyBytes, userKeys[i]...)
+			newest[i], keyBytes = *table.state.getEntry(links[i]), append(keyBytes, userKeys[i]...)
 			userKeys[i] = keyBytes[len(keyBytes)-len(userKeys[i]):]
 		}
 		for i, keyIndex := range keyIndexes {

@@ -51,7 +51,7 @@ func (s *Store) commit(c *commit, source any) error {
 			}
 		}
 		if at.rawSize <= maxCachedCommitBytes && c.merged.HasValues() {
-			s.cache.add(at, c.merged)
+			s.cache.add(at, c.merged, s.options.LiveCacheBytes)
 		}
 		s.mergedCount.Add(at.positions.Len())
 		s.values.pendingBytes.Add(int64(at.rawSize))
@@ -147,7 +147,7 @@ func (s *Store) freezeActive() error {
 		return err
 	}
 	next := newMemtable(s.frontier.end, 0)
-	next.reserve(s.active) // Readers do not wait for this allocation.
+	next.reserveSlots(s.active) // Readers do not wait for this allocation.
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	closed := s.log

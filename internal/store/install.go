@@ -299,7 +299,8 @@ func (in *Installation) rewriteTail(next *frontier) (*memtable, error) {
 			for _, parent := range single.Externals() {
 				moved.ExternalPositions = append(moved.ExternalPositions, positions[parent])
 			}
-			positions[single.Hashes()[0]], table.hashes = next.end, append(table.hashes, single.Hashes()[0])
+			positions[single.Hashes()[0]] = next.end
+			table.hashes.appendElement(single.Hashes()[0])
 			next.applyMerge(moved, old.replication.IsUnreplicated(position))
 			if position < old.replication.PeerEnd {
 				next.replication.PeerEnd = next.end

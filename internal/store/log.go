@@ -51,9 +51,9 @@ func (s *Store) ReadPack(position uint64, depth Depth) (*LogPack, error) {
 func (s *Store) ReadHash(position uint64) (block.Hash, error) {
 	s.mutex.RLock()
 	for _, table := range []*memtable{s.active, s.frozen} {
-		if table != nil && position-table.base < uint64(len(table.hashes)) {
+		if table != nil && position-table.base < uint64(table.hashes.length) {
 			defer s.mutex.RUnlock()
-			return table.hashes[position-table.base], nil
+			return *table.getHash(int(position - table.base)), nil
 		}
 	}
 	s.mutex.RUnlock()
@@ -91,7 +91,7 @@ func (s *Store) findLocation(position uint64) (location, error) {
 	}
 	s.mutex.RLock()
 	for _, table := range []*memtable{s.active, s.frozen} {
-		if table != nil && position-table.base < uint64(len(table.hashes)) {
+		if table != nil && position-table.base < uint64(table.hashes.length) {
 			defer s.mutex.RUnlock()
 			locations := table.locations
 			return locations[sort.Search(len(locations), func(i int) bool { return locations[i].positions.End > position })], nil
@@ -121,7 +121,7 @@ func (s *Store) readLocation(at location, depth Depth) (*LogPack, error) {
 		return nil, err
 	}
 	if depth == DepthValues {
-		s.cache.add(at, result)
+		s.cache.add(at, result, s.options.CacheBytes)
 	}
 	return result, nil
 }

@@ -18,9 +18,9 @@ const (
 // memtable holds the effects of the commits since a checkpoint. It only grows,
 // so a reader can use it at any earlier log position.
 type memtable struct {
-	// hashes[i] is the block at log position base + i.
+	// Element i of hashes is the block at log position base + i.
 	base      uint64
-	hashes    []block.Hash
+	hashes    pagedList[block.Hash]
 	hashSlots slotTable
 	state     stateTable
 	locations []location
@@ -37,11 +37,9 @@ func newMemtable(base, firstSegment uint64) *memtable {
 	return &memtable{base: base, firstSegment: firstSegment, mutations: make(map[string][]byte)}
 }
 
-// reserve sizes m like its predecessor, which avoids regrowing every table during a catch-up.
-func (m *memtable) reserve(previous *memtable) {
-	m.hashes = make([]block.Hash, 0, len(previous.hashes)*33/32)
-	m.hashSlots = make(slotTable, len(previous.hashSlots))
-	m.state.reserve(&previous.state)
+// reserveSlots sizes the hash tables of m like its predecessor's, since readers wait while one grows.
+func (m *memtable) reserveSlots(previous *memtable) {
+	m.hashSlots, m.state.slots = make(slotTable, len(previous.hashSlots)), make(slotTable, len(previous.state.slots))
 }
 
 // freeze completes m, whose successor starts at nextSegment.
@@ -59,9 +57,9 @@ func (m *memtable) isDueEarly(maxEntries int, jitter float64) bool {
 
 // getUsage returns the fraction of its tightest limit that m has reached.
 func (m *memtable) getUsage(maxEntries int) float64 {
-	entryCount := len(m.hashes) + len(m.state.entries) + 2*len(m.mutations) + entriesPerRecord*m.recordCount
+	entryCount := m.hashes.length + m.state.entries.length + 2*len(m.mutations) + entriesPerRecord*m.recordCount
 	return max(float64(entryCount)/float64(maxEntries), float64(m.logBytes)/maxMemtableLogBytes,
-		float64(len(m.state.keyBytes)+m.mutationBytes)/maxMemtableBytes)
+		float64(m.state.keys.size+m.mutationBytes)/maxMemtableBytes)
 }
 
 func (m *memtable) applyMutation(change mutation) {
@@ -71,13 +69,15 @@ func (m *memtable) applyMutation(change mutation) {
 
 func (m *memtable) applyMerge(merged *LogPack, at location) {
 	m.locations = append(m.locations, at)
-	first := len(m.hashes)
-	m.hashes = append(m.hashes, merged.Hashes()...)
-	m.hashSlots.insertAll(first, len(m.hashes), m.hashBlock)
+	first := m.hashes.length
+	for _, hash := range merged.Hashes() {
+		m.hashes.appendElement(hash)
+	}
+	m.hashSlots.insertAll(first, m.hashes.length, m.hashBlock)
 	keyHashes := m.state.hashKeys(merged.Blocks)
 	for i := range merged.Blocks {
 		content, offset := &merged.Blocks[i], first+i
-		version := block.NewVersion(content.Time, &m.hashes[offset])
+		version := block.NewVersion(content.Time, m.getHash(offset))
 		isRecent := func(prefix uint64) bool {
 			return m.hashSlots.find(prefix, func(index int) bool { return index <= offset && m.hashBlock(index) == prefix }) >= 0
 		}
@@ -88,14 +88,16 @@ func (m *memtable) applyMerge(merged *LogPack, at location) {
 	}
 }
 
-func (m *memtable) hashBlock(index int) uint64 { return binary.BigEndian.Uint64(m.hashes[index][:]) }
+func (m *memtable) getHash(index int) *block.Hash { return m.hashes.getElement(uint32(index)) }
+
+func (m *memtable) hashBlock(index int) uint64 { return binary.BigEndian.Uint64(m.getHash(index)[:]) }
 
 // findPosition returns the log position of a block. m may be nil.
 func (m *memtable) findPosition(id block.ID) (uint64, bool) {
 	if m == nil {
 		return 0, false
 	}
-	index := m.hashSlots.find(binary.BigEndian.Uint64(id[:]), func(index int) bool { return m.hashes[index].ID() == id })
+	index := m.hashSlots.find(binary.BigEndian.Uint64(id[:]), func(index int) bool { return m.getHash(index).ID() == id })
 	return m.base + uint64(index), index >= 0
 }
 

@@ -53,16 +53,16 @@ func (s *Store) prefetchChunk(operations []*Operation) {
 		s.mutex.RUnlock()
 		return
 	}
-	iterator, err := s.index.NewIterator([]byte{prefixState})
+	iterator, err := s.index.BorrowIterator()
 	s.mutex.RUnlock()
 	if err != nil {
 		return
 	}
-	defer iterator.Close()
+	defer iterator.Release() //nolint:errcheck // The loop checks for errors.
 	var name []byte
 	for _, index := range sortByKey(0, len(unknown), func(index uint32) []byte { return unknown[index].Key }) {
 		name = appendKeyName(name[:0], prefixState, unknown[index].Key)
-		entries := appendIndexedVersions(nil, iterator, name)
+		entries := appendIndexedVersions(nil, iterator.Iterator, name)
 		if iterator.Error() != nil {
 			return
 		}
@@ -87,7 +87,7 @@ func (s *Store) markOverwritten(keys map[string]Entry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	table := &s.active.state
-	table.overwritten = append(table.overwritten, make([]bool, len(table.chains)-len(table.overwritten))...)
+	table.overwritten = append(table.overwritten, make([]bool, table.chains.length-len(table.overwritten))...)
 	for key := range keys {
 		table.overwritten[table.findKey([]byte(key), hashKey([]byte(key)))] = true
 	}

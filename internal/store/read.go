@@ -34,13 +34,13 @@ func (s *Store) findVersions(key []byte, getEnd func() uint64) ([]Entry, error) 
 	name := appendKeyName(make([]byte, 0, len(key)+2), prefixState, key)
 	s.mutex.RLock()
 	changes.collectFromTables([2]*memtable{s.active, s.frozen}, key, getEnd())
-	iterator, err := s.index.NewIterator(name)
+	iterator, err := s.index.BorrowIterator()
 	s.mutex.RUnlock()
 	if err != nil {
 		return nil, err
 	}
-	changes.added = appendIndexedVersions(changes.added, iterator, name)
-	if err := iterator.Close(); err != nil {
+	changes.added = appendIndexedVersions(changes.added, iterator.Iterator, name)
+	if err := iterator.Release(); err != nil {
 		return nil, fmt.Errorf("%w: read the versions of key %q: %w", ErrDamaged, key, err)
 	}
 	return changes.resolve(), nil

@@ -13,12 +13,10 @@ var keySeed = maphash.MakeSeed()
 
 // stateTable is the part of a memtable that maps keys to changes of their live versions.
 type stateTable struct {
-	// Key i is keyBytes[keyEnds[i-1]:keyEnds[i]]. Both only grow.
-	keyBytes  []byte
-	keyEnds   []uint32
+	keys      keyList
 	slots     slotTable
-	chains    []versionChains
-	entries   []memtableEntry
+	chains    pagedList[versionChains]
+	entries   pagedList[memtableEntry]
 	keyHashes []uint64
 	// overwritten marks the keys that have no live version from before this memtable. It is a hint that replay does not restore.
 	overwritten []bool
@@ -44,33 +42,12 @@ type memtableEntry struct {
 	removal bool
 }
 
-func (t *stateTable) reserve(previous *stateTable) {
-	t.keyBytes = make([]byte, 0, len(previous.keyBytes)*33/32)
-	t.keyEnds = make([]uint32, 0, len(previous.keyEnds)*33/32)
-	t.chains = make([]versionChains, 0, cap(t.keyEnds))
-	t.entries = make([]memtableEntry, 0, len(previous.entries)*33/32)
-	t.slots = make(slotTable, len(previous.slots))
-}
-
-// keyList is a snapshot of the keys, readable without a lock.
-type keyList struct {
-	bytes []byte
-	ends  []uint32
-}
-
-func (t *stateTable) listKeys() keyList { return keyList{t.keyBytes, t.keyEnds} }
-
-func (l keyList) getKey(index uint32) []byte {
-	if index == 0 {
-		return l.bytes[:l.ends[0]]
-	}
-	return l.bytes[l.ends[index-1]:l.ends[index]]
-}
+func (t *stateTable) getEntry(link uint32) *memtableEntry { return t.entries.getElement(link - 1) }
 
 func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
 
 func (t *stateTable) findKey(key []byte, hash uint64) int {
-	return t.slots.find(hash, func(index int) bool { return bytes.Equal(t.listKeys().getKey(uint32(index)), key) })
+	return t.slots.find(hash, func(index int) bool { return bytes.Equal(t.keys.getKey(uint32(index)), key) })
 }
 
 // hashKeys returns the hash of each operation's key, valid until the next call, and prefetches their slots.
@@ -90,16 +67,16 @@ func (t *stateTable) hashKeys(blocks []block.Block) []uint64 {
 func (t *stateTable) apply(operation *block.Operation, keyHash uint64, entry memtableEntry, isRecent func(hashPrefix uint64) bool) {
 	index := t.findKey(operation.Key, keyHash)
 	if index < 0 {
-		index = len(t.chains)
-		t.keyBytes = append(t.keyBytes, operation.Key...)
-		t.keyEnds, t.chains = append(t.keyEnds, uint32(len(t.keyBytes))), append(t.chains, versionChains{})
-		if 2*len(t.chains) <= len(t.slots) {
+		index = t.chains.length
+		t.keys.appendKey(operation.Key)
+		t.chains.appendElement(versionChains{})
+		if 2*t.chains.length <= len(t.slots) {
 			t.slots.insert(index, keyHash)
 		} else {
-			t.slots.insertAll(index, index+1, func(index int) uint64 { return hashKey(t.listKeys().getKey(uint32(index))) })
+			t.slots.insertAll(index, index+1, func(index int) uint64 { return hashKey(t.keys.getKey(uint32(index))) })
 		}
 	}
-	chains := &t.chains[index]
+	chains := t.chains.getElement(uint32(index))
 	for _, version := range operation.Supersedes {
 		// A recent version that is not live was superseded by a concurrent write already.
 		if !t.supersede(chains, version, entry.offset) && !isRecent(version.HashPrefix) {
@@ -112,14 +89,14 @@ func (t *stateTable) apply(operation *block.Operation, keyHash uint64, entry mem
 
 func (t *stateTable) push(chains *versionChains, entry memtableEntry) {
 	entry.next = chains.live
-	t.entries = append(t.entries, entry)
-	chains.live = uint32(len(t.entries))
+	t.entries.appendElement(entry)
+	chains.live = uint32(t.entries.length)
 }
 
 // supersede reports whether the live chain has an entry or a removal for version.
 func (t *stateTable) supersede(chains *versionChains, version block.Version, offset uint32) bool {
-	for link := &chains.live; *link != 0; link = &t.entries[*link-1].next {
-		if entry := &t.entries[*link-1]; entry.version == version {
+	for link := &chains.live; *link != 0; link = &t.getEntry(*link).next {
+		if entry := t.getEntry(*link); entry.version == version {
 			if !entry.removal {
 				*link, entry.next, chains.dead = entry.next, chains.dead, *link
 				entry.supersededAt = offset
@@ -141,17 +118,17 @@ func (m *memtable) collectChanges(changes *keyChanges, index int, end uint64) {
 	if index < 0 || end <= m.base {
 		return
 	}
-	limit, entries := end-m.base, m.state.entries
+	limit, chains := end-m.base, m.state.chains.getElement(uint32(index))
 	collect := func(entry *memtableEntry) {
 		if uint64(entry.offset) < limit {
 			m.collectEntry(changes, entry)
 		}
 	}
-	for link := m.state.chains[index].live; link != 0; link = entries[link-1].next {
-		collect(&entries[link-1])
+	for link := chains.live; link != 0; link = m.state.getEntry(link).next {
+		collect(m.state.getEntry(link))
 	}
-	for link := m.state.chains[index].dead; link != 0 && uint64(entries[link-1].supersededAt) >= limit; link = entries[link-1].next {
-		collect(&entries[link-1])
+	for link := chains.dead; link != 0 && uint64(m.state.getEntry(link).supersededAt) >= limit; link = m.state.getEntry(link).next {
+		collect(m.state.getEntry(link))
 	}
 }
 
@@ -184,18 +161,18 @@ func (s *Store) sortKeys(table *stateTable) ([]uint32, keyList) {
 	table.sortMutex.Lock()
 	defer table.sortMutex.Unlock()
 	s.mutex.RLock()
-	keys := table.listKeys()
+	keys := table.keys
 	s.mutex.RUnlock()
-	if len(table.sorted) == len(keys.ends) {
+	if len(table.sorted) == keys.ends.length {
 		return table.sorted, keys
 	}
 	compare := func(a, b uint32) int { return bytes.Compare(keys.getKey(a), keys.getKey(b)) }
-	added := sortByKey(len(table.sorted), len(keys.ends), keys.getKey)
+	added := sortByKey(len(table.sorted), keys.ends.length, keys.getKey)
 	if len(table.sorted) == 0 {
 		table.sorted = added
 		return added, keys
 	}
-	merged, rest := make([]uint32, 0, len(keys.ends)), table.sorted
+	merged, rest := make([]uint32, 0, keys.ends.length), table.sorted
 	for _, index := range added {
 		before, _ := slices.BinarySearchFunc(rest, index, compare)
 		merged, rest = append(append(merged, rest[:before]...), index), rest[before:]

@@ -50,7 +50,9 @@ type Options struct {
 	ValueRunBytes int
 	// CacheBytes is the size of the index cache, and also that of the pack cache.
 	CacheBytes int
-	Logger     *slog.Logger
+	// LiveCacheBytes is the size up to which commits, as opposed to reads, grow the pack cache.
+	LiveCacheBytes int
+	Logger         *slog.Logger
 	// Now dates the blocks that a salvage finds missing.
 	Now func() time.Time
 }
@@ -67,6 +69,9 @@ func (o *Options) applyDefaults() {
 	}
 	if o.CacheBytes == 0 {
 		o.CacheBytes = 6 << 20
+	}
+	if o.LiveCacheBytes == 0 {
+		o.LiveCacheBytes = o.CacheBytes / 6
 	}
 	if o.Now == nil {
 		o.Now = time.Now
