@@ -37,7 +37,12 @@ func (e *Encoder) Hash(b *Block, table []Hash, parents []uint16) (Hash, error) {
 
 // Encode returns the canonical bytes of b, whose parents are table[i] for each
 // i in parents, in any order. The result is valid until the next call.
-func (e *Encoder) Encode(b *Block, table []Hash, parents []uint16) ([]byte, error) {
+func (e *Encoder) Encode(b *Block, table []Hash, parents []uint16) (canonical []byte, err error) {
+	e.buffer, err = e.appendCanonical(e.buffer[:0], b, table, parents)
+	return e.buffer, err
+}
+
+func (e *Encoder) appendCanonical(out []byte, b *Block, table []Hash, parents []uint16) ([]byte, error) {
 	if len(parents) > MaxParents {
 		return nil, fmt.Errorf("block has %d parents, limit %d", len(parents), MaxParents)
 	}
@@ -46,7 +51,6 @@ func (e *Encoder) Encode(b *Block, table []Hash, parents []uint16) ([]byte, erro
 		return nil, err
 	}
 	// DAG-CBOR orders map keys by length, then bytewise.
-	out := e.buffer[:0]
 	if b.IsJoin() {
 		out = append(out, majorMap|2)
 	} else {
@@ -68,7 +72,6 @@ func (e *Encoder) Encode(b *Block, table []Hash, parents []uint16) ([]byte, erro
 			out = appendOperation(out, &b.Operations[i])
 		}
 	}
-	e.buffer = out
 	return out, nil
 }
 
@@ -79,6 +82,9 @@ func (e *Encoder) sortParents(table []Hash, parents []uint16) ([]uint64, error) 
 	order := e.order[:len(parents)]
 	if len(parents) == 1 {
 		order[0] = uint64(parents[0])
+		return order, nil
+	}
+	if hasVectorKernels && len(parents) >= minRankedParents && len(parents) <= maxRankedParents && rankParents(order, table, parents) {
 		return order, nil
 	}
 	var offsets [129]uint16
@@ -110,6 +116,24 @@ func (e *Encoder) sortParents(table []Hash, parents []uint16) ([]uint64, error) 
 		}
 	}
 	return order, nil
+}
+
+// rankParents takes this many parents.
+const minRankedParents, maxRankedParents = 4, 64
+
+// rankParents is sortParents without branches: it compares all pairs of 32-bit prefixes. It fails if two are equal.
+func rankParents(order []uint64, table []Hash, parents []uint16) bool {
+	var prefixes, ranks [maxRankedParents]uint32
+	for i, parent := range parents {
+		prefixes[i] = binary.BigEndian.Uint32(table[parent][:])
+	}
+	rankPrefixes(&ranks, &prefixes, len(parents))
+	rankSum := 0
+	for i, parent := range parents {
+		order[ranks[i]] = uint64(parent)
+		rankSum += int(ranks[i])
+	}
+	return rankSum == len(parents)*(len(parents)-1)/2
 }
 
 func appendOperation(out []byte, operation *Operation) []byte {

@@ -96,15 +96,13 @@ func (p *Pack) ComputeHashes(encoder *block.Encoder) error {
 	if err := p.Decode(); err != nil {
 		return err
 	}
-	hashes := p.Hashes()
 	for i := range p.Blocks {
-		err := p.Blocks[i].Validate()
-		if err == nil {
-			hashes[i], err = encoder.Hash(&p.Blocks[i], p.Table, p.Parents(i))
-		}
-		if err != nil {
+		if err := p.Blocks[i].Validate(); err != nil {
 			return fmt.Errorf("%w: block %d: %w", codec.ErrMalformed, i, err)
 		}
+	}
+	if err := encoder.HashAll(p.Blocks, p.Table, p.Parents); err != nil {
+		return fmt.Errorf("%w: %w", codec.ErrMalformed, err)
 	}
 	return p.checkDistinct()
 }
