@@ -20,7 +20,7 @@ const firstTablePrefix = 'g'
 const maxTableBytes = 32 << 20
 
 // yieldBytes is how much a run writes before it lets readers have its core. Go preempts only after 10 ms.
-const yieldBytes = 192 << 10
+const yieldBytes = 64 << 10
 
 // Run is a sorted set of changes that Commit applies atomically. Each first key
 // byte gets its own table, so that a compaction of one key space does not rewrite another.

@@ -68,6 +68,12 @@ func sortByKey(first, end int, getKey func(index uint32) []byte) []uint32 {
 	return order
 }
 
+func yieldAtInterval(index int) {
+	if index%minYieldCount == minYieldCount-1 {
+		runtime.Gosched()
+	}
+}
+
 // sortSuffixes sorts elements whose keys share their first depth bytes.
 func sortSuffixes(elements, scratch []uint64, depth int, getKey func(index uint32) []byte) {
 	if len(elements) < 2 {
@@ -75,12 +81,14 @@ func sortSuffixes(elements, scratch []uint64, depth int, getKey func(index uint3
 	}
 	common := getKey(uint32(elements[0] & elementIndexMask))[depth:]
 	for i := 1; i < len(elements) && len(common) > 0; i++ {
+		yieldAtInterval(i)
 		for suffix := getKey(uint32(elements[i] & elementIndexMask))[depth:]; len(suffix) < len(common) || string(suffix[:len(common)]) != string(common); {
 			common = common[:len(common)-1]
 		}
 	}
 	depth += len(common)
 	for i, element := range elements {
+		yieldAtInterval(i)
 		// As in appendKeyPrefix, adding one leaves 0 for the end of a key.
 		suffix, element := getKey(uint32(element & elementIndexMask))[depth:], element&elementIndexMask
 		for j, character := range suffix[:min(len(suffix), elementKeyBytes)] {
