@@ -28,10 +28,6 @@ import (
 // relayCacheBytes sizes each cache of a relay, which serves hundreds of subscribers from it.
 const relayCacheBytes = 32 << 20
 
-// TabletMemoryLimitBytes is the soft limit of the Go runtime that keeps a tablet under 96 MiB, with the
-// binary's pages. Open does not set it, since it applies to the whole process; see debug.SetMemoryLimit.
-const TabletMemoryLimitBytes = 64 << 20
-
 // Node is one replica. Its methods are safe for concurrent use.
 type Node struct {
 	// replicaRun changes under both storeGate and runMutex, so either suffices to read it.

@@ -22,8 +22,6 @@ const (
 	watchCursorFormat = "%x-%d-%d"
 	// maxReadingWatchers bounds the decoded packs, of up to 8 MiB each, that watchers read at once.
 	maxReadingWatchers = 2
-	// maxPrivatePackBytes is the decoded size above which watchers share a pack through the store's cache.
-	maxPrivatePackBytes = 1 << 20
 )
 
 func (c watchCursor) String() string {
@@ -130,10 +128,7 @@ func (w *watcher) loadPack() (*store.LogPack, error) {
 	if w.source != nil && w.source.Range().Contains(w.cursor.position) {
 		return w.source, nil
 	}
-	source, err := w.node.store.ReadPack(w.cursor.position, store.DepthKeys)
-	if err == nil && source.RawSize() > maxPrivatePackBytes {
-		source, err = w.node.store.ReadPack(w.cursor.position, store.DepthValues)
-	}
+	source, err := w.node.store.ReadPack(w.cursor.position, store.DepthSharedIfLarge)
 	if errors.Is(err, store.ErrPruned) {
 		err = ErrCursorExpired
 	}

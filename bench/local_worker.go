@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -38,9 +37,7 @@ func newLocalWorkerCommand() *cobra.Command {
 			if err := json.Unmarshal([]byte(arguments[0]), &job); err != nil {
 				return err
 			}
-			if os.Getenv("GOMEMLIMIT") == "" {
-				debug.SetMemoryLimit(dagkv.TabletMemoryLimitBytes) // As "dagkv serve" does on a tablet.
-			}
+			dagkv.LimitTabletMemory() // As "dagkv serve" does on a tablet.
 			// The catch-up comes first, while the tablet has no writes of its own to upload.
 			if err := job.runWithNode(command, job.measureDuringCatchUp, job.PeerAddress); err != nil {
 				return err

@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"strconv"
 	"strings"
 
@@ -88,9 +87,7 @@ func runNode(ctx context.Context, flags serveFlags, hasListenAddress bool) error
 	defaultListenAddress := defaultRelayListenAddress
 	if credentials.Role == identity.RoleTablet {
 		defaultListenAddress = defaultTabletListenAddress
-		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(dagkv.TabletMemoryLimitBytes)
-		}
+		dagkv.LimitTabletMemory()
 	}
 	if !hasListenAddress {
 		options.ListenAddress = defaultListenAddress

@@ -30,6 +30,11 @@ func (b *Builder) Len() int { return len(b.hashes) }
 // CountExternals returns the number of their parents that are outside the pack.
 func (b *Builder) CountExternals() int { return len(b.externals) }
 
+// ReserveValues allocates room for valueBytes more bytes of values at once.
+func (b *Builder) ReserveValues(valueBytes int) {
+	b.columns.values = slices.Grow(b.columns.values, valueBytes)
+}
+
 // HasRoom reports whether next can be added within targetBytes of uncompressed
 // payload and the limits of a pack. An empty builder has room for any block.
 func (b *Builder) HasRoom(next *block.Block, targetBytes int) bool {

@@ -61,7 +61,9 @@ func (s *Store) commit(c *commit, source any) error {
 	s.log.offset += int64(at.size)
 	s.latest = s.makeView(s.latest.Generation)
 	s.mutex.Unlock()
-	s.background.requestSync()
+	if !s.isSyncImminent {
+		s.background.requestSync()
+	}
 	if s.frontier.staging.cursor != noStagedPack {
 		s.background.requestMaintenance()
 	}

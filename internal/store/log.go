@@ -13,6 +13,8 @@ import (
 // which end a walk. A walk scans up to this many blocks more than it must.
 const prefixHeadsInterval = 256
 
+const maxPrivatePackBytes = 1 << 20
+
 // Depth says how much of a pack a reader needs.
 type Depth uint8
 
@@ -24,6 +26,8 @@ const (
 	DepthPayload
 	// DepthKeys adds the decoded blocks without their values.
 	DepthKeys
+	// DepthSharedIfLarge is DepthKeys, or DepthValues above maxPrivatePackBytes, so that readers share a large pack through the cache.
+	DepthSharedIfLarge
 	// DepthValues is the completely decoded pack.
 	DepthValues
 )
@@ -120,8 +124,8 @@ func (s *Store) readLocation(at location, depth Depth) (*LogPack, error) {
 	if err != nil {
 		return nil, err
 	}
-	if depth == DepthValues {
-		s.cache.add(at, result, s.options.CacheBytes)
+	if result.HasValues() {
+		s.cache.add(at, result, s.cache.maxSize)
 	}
 	return result, nil
 }
@@ -147,10 +151,11 @@ func (s *Store) readRecordAt(at location, depth Depth) (*LogPack, error) {
 	if c.merged == nil || c.merged.Range() != at.positions {
 		return nil, fmt.Errorf("%w: the record holds other blocks", codec.ErrMalformed)
 	}
-	if err = c.merged.DecodeLinks(); err == nil && depth == DepthKeys {
-		err = c.merged.DecodeKeys()
-	} else if err == nil && depth == DepthValues {
+	needsValues := depth == DepthValues || depth == DepthSharedIfLarge && c.merged.RawSize() > maxPrivatePackBytes
+	if err = c.merged.DecodeLinks(); err == nil && needsValues {
 		err = c.merged.DecodeValues()
+	} else if err == nil && depth >= DepthKeys {
+		err = c.merged.DecodeKeys()
 	}
 	return c.merged, err
 }

@@ -49,10 +49,10 @@ func (m *memtable) freeze(f *frontier, nextSegment uint64) {
 
 func (m *memtable) isFull(maxEntries int) bool { return m.getUsage(maxEntries) >= 1 }
 
-// isDueEarly ends a memtable of live traffic up to half early, by jitter in [0, 1). That of a catch-up has few records.
+// isDueEarly ends a memtable of live traffic at 40% to 70% of its limits, by jitter in [0, 1). That of a catch-up has few records.
 func (m *memtable) isDueEarly(maxEntries int, jitter float64) bool {
 	const minLiveRecordCount = 512
-	return jitter > 0 && m.recordCount >= minLiveRecordCount && m.getUsage(maxEntries) >= 1-jitter/2
+	return jitter > 0 && m.recordCount >= minLiveRecordCount && m.getUsage(maxEntries) >= 0.7-0.3*jitter
 }
 
 // getUsage returns the fraction of its tightest limit that m has reached.

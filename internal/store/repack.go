@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"runtime"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
@@ -29,6 +30,7 @@ func (s *Store) repack(table *memtable) ([]location, error) {
 	}
 	return s.writePackFile(fileID{table.firstSegment, packFile}, func(joiner *packJoiner) error {
 		for _, at := range table.locations {
+			runtime.Gosched() // Go preempts only after 10 ms, and readers may be waiting.
 			source, err := s.readLocation(at, DepthPayload)
 			if err != nil {
 				return s.reportDamage(at.positions, err)
@@ -91,6 +93,7 @@ func (j *packJoiner) add(source *LogPack) error {
 			if err := j.flush(); err != nil {
 				return err
 			}
+			j.builder.ReserveValues(pack.TargetBytes) // One full pack predicts another.
 		}
 		if j.builder.Len() == 0 {
 			j.first, j.positions = source.First+uint64(i), make(map[block.Hash]uint64)

@@ -10,9 +10,12 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 )
 
-// logReadsPerValueRun is how many packs a scan decompresses, one per value,
-// before it has spent about as much as copying one run of values to the index.
-const logReadsPerValueRun = 16
+// A scan reads a pack per value that is not yet in the index. The cost of that is the
+// pack's stored size within these bounds, and valueRunCost is that of copying one run of values.
+const (
+	minPackReadCost, maxPackReadCost = 2 << 10, 64 << 10
+	valueRunCost                     = 16 * maxPackReadCost
+)
 
 // Scanner iterates in key order over the state of one view. It is not safe for concurrent use.
 type Scanner struct {
@@ -33,8 +36,8 @@ type Scanner struct {
 	valuePrefix  []byte
 	valueEnd     uint64
 	valueKey     []byte
-	// logReadCount is the number of packs that this scan has decompressed.
-	logReadCount int
+	// logReadCost counts since this scan last copied values.
+	logReadCost int
 
 	key     []byte
 	changes keyChanges
@@ -178,8 +181,9 @@ func (c *Scanner) readIndexedValue(version block.Version) []byte {
 // Reading the log in key order decompresses a pack per value, so a scan that
 // keeps doing so copies values itself, which bounds its cost by one pass over the log.
 func (c *Scanner) advanceValues(position uint64) error {
-	if position >= c.store.values.end.Load() && !c.store.isCached(position) {
-		if c.logReadCount++; c.logReadCount%logReadsPerValueRun == 0 {
+	if position >= c.store.values.end.Load() {
+		if c.logReadCost += c.store.estimateReadCost(position); c.logReadCost >= valueRunCost {
+			c.logReadCost = 0
 			_ = c.store.copyValues() // The log still has the values.
 		}
 	}
@@ -257,7 +261,10 @@ func (c *Scanner) Close() error {
 	return err
 }
 
-func (s *Store) isCached(position uint64) bool {
+func (s *Store) estimateReadCost(position uint64) int {
 	at, err := s.findLocation(position)
-	return err == nil && s.cache.get(at) != nil
+	if err == nil && s.cache.get(at) != nil {
+		return 0
+	}
+	return min(max(at.size, minPackReadCost), maxPackReadCost)
 }

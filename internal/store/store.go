@@ -48,7 +48,7 @@ type Options struct {
 	MemtableEntries int
 	// ValueRunBytes is the amount of values that one run copies from the log to the index.
 	ValueRunBytes int
-	// CacheBytes is the size of the index cache, and also that of the pack cache.
+	// CacheBytes is the size of the index cache. The pack cache has half of it, or LiveCacheBytes if that is more.
 	CacheBytes int
 	// LiveCacheBytes is the size up to which commits, as opposed to reads, grow the pack cache.
 	LiveCacheBytes int
@@ -111,8 +111,10 @@ type Store struct {
 	// remoteEnd follows the last block from a peer. snapshotCount is View.SnapshotCount.
 	remoteEnd, snapshotCount uint64
 
-	// commitMutex guards sweepHint.
+	// These are guarded by commitMutex.
 	sweepHint sweepHint
+	// isSyncImminent says that the committer calls fsync itself, which spares it a handoff to the background goroutine.
+	isSyncImminent bool
 
 	// These are guarded by mutex.
 	frozen *memtable

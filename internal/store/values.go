@@ -102,7 +102,7 @@ func (s *Store) loadValueEnd() error {
 	return err
 }
 
-// isValueCopyDue leaves at most a third of a run uncopied, which the pack cache can hold.
+// isValueCopyDue leaves at most a third of a run uncopied.
 func (s *Store) isValueCopyDue() bool {
 	return s.values.end.Load() < s.View().End && s.values.pendingBytes.Load() >= int64(float64(s.options.ValueRunBytes/3)*(1-s.background.jitter/3))
 }
@@ -136,9 +136,9 @@ func (s *Store) copyValues() error {
 
 // collectValueChanges reads packs from start until the run is full, and returns the position that it reached.
 func (s *Store) collectValueChanges(start, end uint64) (position uint64, err error) {
-	const typicalBlockBytes = 512
-	run := &s.values.run
-	run.changes, run.data = run.changes[:0], slices.Grow(run.data[:0], int(min((end-start)*typicalBlockBytes, uint64(s.options.ValueRunBytes))))
+	const typicalBlockBytes = 400
+	run, expectedBytes := &s.values.run, int(min((end-start)*typicalBlockBytes, uint64(s.options.ValueRunBytes)))
+	run.changes, run.data = slices.Grow(run.changes[:0], expectedBytes/typicalBlockBytes), slices.Grow(run.data[:0], expectedBytes)
 	for position = start; position < end && run.getSize() < s.options.ValueRunBytes; {
 		source, err := s.ReadPack(position, DepthPayload)
 		if damage, isDamage := errors.AsType[*DamageError](err); isDamage {

@@ -38,6 +38,13 @@ type Write struct {
 	Err      error
 }
 
+func (w *Write) countValueBytes() (size int) {
+	for i := range w.Operations {
+		size += len(w.Operations[i].Value)
+	}
+	return size
+}
+
 // writeQueue collects the writes that arrive during one commit and fsync, to commit them as one pack.
 type writeQueue struct {
 	mutex sync.Mutex
@@ -89,7 +96,9 @@ func (s *Store) commitBatch(batch *writeBatch) {
 	writes := batch.writes
 	batch.writes, batch.isOpen = nil, false
 	s.writes.mutex.Unlock()
+	s.isSyncImminent = true
 	s.commitWrites(writes)
+	s.isSyncImminent = false
 	view := s.latest
 	s.commitMutex.Unlock()
 	// A failed condition waits too, since it reveals the latest state.
@@ -97,6 +106,9 @@ func (s *Store) commitBatch(batch *writeBatch) {
 		for _, write := range writes {
 			write.Err = err
 		}
+		s.background.requestSync() // It starts the recovery.
+	} else if s.isValueCopyDue() {
+		s.background.requestValueCopy()
 	}
 }
 
@@ -110,10 +122,15 @@ type writeGroup struct {
 	// written holds the only live version of each key that builder writes.
 	written map[string]Entry
 	pending []*Write
+	// valueBytes is the size of the values that are not yet in builder.
+	valueBytes int
 }
 
 func (s *Store) commitWrites(writes []*Write) {
 	group := &writeGroup{store: s, now: writes[0].Now, written: make(map[string]Entry)}
+	for _, write := range writes {
+		group.valueBytes += write.countValueBytes()
+	}
 	err := s.reloadAfterFailedSync()
 	if err == nil {
 		err = group.joinHeads()
@@ -122,6 +139,7 @@ func (s *Store) commitWrites(writes []*Write) {
 	for _, write := range writes {
 		if err == nil {
 			err = group.add(write)
+			group.valueBytes -= write.countValueBytes()
 		}
 		if err != nil {
 			write.Err = s.reportFailure(err)
@@ -213,6 +231,9 @@ func (g *writeGroup) appendBlock(content *block.Block) (block.Hash, error) {
 		if err := g.flush(); err != nil {
 			return block.Hash{}, err
 		}
+	}
+	if g.builder.Len() == 0 {
+		g.builder.ReserveValues(min(g.valueBytes, pack.TargetBytes))
 	}
 	hash, err := g.encoder.HashWithParents(content, g.parents)
 	if err == nil {

@@ -1,0 +1,82 @@
+package dagkv
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// TabletMemoryLimitBytes is the soft limit of the Go runtime that keeps a tablet under 96 MiB, with the
+// binary's pages. Open does not set it, since it applies to the whole process; see LimitTabletMemory.
+const TabletMemoryLimitBytes = 68 << 20
+
+const (
+	// lowMemoryLimitBytes keeps a tablet that only follows live writes under 64 MiB.
+	lowMemoryLimitBytes = 41 << 20
+	// The low limit may cost one collection per collectionInterval, and maxCollectionBurst more for a checkpoint.
+	collectionInterval = time.Second
+	maxCollectionBurst = 24
+	// Under the high limit, the heap grows up to it instead of to twice its live size.
+	lowGCPercent, highGCPercent = 100, 400
+)
+
+// LimitTabletMemory manages the soft memory limit of a process whose Go heap is one tablet. The limit is 41 MiB, and
+// TabletMemoryLimitBytes while collections are frequent, as in a catch-up. It has no effect if GOMEMLIMIT
+// is set, and ends when debug.SetMemoryLimit sets another limit.
+func LimitTabletMemory() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		limiter := &memoryLimiter{limitBytes: lowMemoryLimitBytes, lastCollection: time.Now()}
+		limiter.applyLimit()
+		limiter.awaitCollection()
+	}
+}
+
+type memoryLimiter struct {
+	limitBytes     int64
+	lastCollection time.Time
+	// burst is a leaky bucket of collections.
+	burst float64
+}
+
+// awaitCollection needs no timer, since wake-ups are most of an idle tablet's CPU time.
+func (l *memoryLimiter) awaitCollection() {
+	runtime.AddCleanup(new(*byte), (*memoryLimiter).handleCollection, l)
+}
+
+func (l *memoryLimiter) handleCollection() {
+	if previous := l.limitBytes; readMemoryLimit() == previous {
+		if l.recordCollection(time.Now()); l.limitBytes != previous {
+			l.applyLimit()
+		}
+		l.awaitCollection()
+	}
+}
+
+func (l *memoryLimiter) recordCollection(now time.Time) {
+	l.burst += 1 - float64(now.Sub(l.lastCollection))/float64(collectionInterval)
+	if l.lastCollection = now; l.burst >= maxCollectionBurst {
+		l.burst, l.limitBytes = maxCollectionBurst, TabletMemoryLimitBytes
+	} else if l.burst <= 0 {
+		l.burst, l.limitBytes = 0, lowMemoryLimitBytes
+	}
+}
+
+func (l *memoryLimiter) applyLimit() {
+	debug.SetMemoryLimit(l.limitBytes)
+	switch {
+	case os.Getenv("GOGC") != "":
+	case l.limitBytes == lowMemoryLimitBytes:
+		debug.SetGCPercent(lowGCPercent)
+	default:
+		debug.SetGCPercent(highGCPercent)
+	}
+}
+
+// readMemoryLimit does not stop the world, unlike debug.SetMemoryLimit(-1).
+func readMemoryLimit() int64 {
+	samples := []metrics.Sample{{Name: "/gc/gomemlimit:bytes"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
+}
