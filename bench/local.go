@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/nodeprocess"
 	"github.com/norvane/dagkv/internal/workload"
 )
@@ -30,7 +31,7 @@ func newLocalCommand() *cobra.Command {
 	var duration time.Duration
 	command := newScenarioCommand("local", "Time Put and Get through the Go API, alone and during a catch-up", "loopback", 2_000_000,
 		func(ctx context.Context, scenario *scenario) error { return runLocal(ctx, scenario, duration) })
-	command.Flags().DurationVar(&duration, "duration", 3*time.Second, "length of each throughput measurement")
+	command.Flags().DurationVar(&duration, "duration", 3*time.Second, "length of each throughput measurement; 0 measures only the catch-up")
 	return command
 }
 
@@ -39,11 +40,20 @@ func runLocal(ctx context.Context, s *scenario, duration time.Duration) (err err
 		return errors.New("local links this checkout's code and takes no --dagkv; run it in the other checkout")
 	}
 	job := localJob{KeyCount: s.spec.KeyCount, Duration: duration, PeerBlockCount: s.spec.WriteCount}
-	relayDirectory, err := s.dataset.copyData("relay")
+	// The identity changes whenever the dataset is seeded again.
+	identity, err := fileutil.ReadIdentity(filepath.Join(s.dataset.directory, "data", fileutil.IdentityFileName))
 	if err != nil {
 		return err
 	}
-	if job.PeerHead, err = extendHistory(ctx, s, relayDirectory); err != nil {
+	extendedDirectory, head, err := loadCached(s.env, "extended", s.spec, identity, func(directory string) (dagkv.BlockID, error) {
+		return extendHistory(ctx, s, filepath.Join(directory, "data"))
+	})
+	if err != nil {
+		return err
+	}
+	job.PeerHead = head
+	relayDirectory := filepath.Join(s.env.workDirectory, "relay")
+	if err := nodeprocess.CloneDirectory(filepath.Join(extendedDirectory, "data"), relayDirectory, true); err != nil {
 		return err
 	}
 	relay, err := s.dataset.startRelayIn(ctx, relayDirectory, s.env.sourceCPUs)
@@ -69,6 +79,9 @@ func runLocal(ctx context.Context, s *scenario, duration time.Duration) (err err
 func extendHistory(ctx context.Context, s *scenario, directory string) (_ dagkv.BlockID, err error) {
 	credentialsFile, err := s.dataset.enrollDevice(ctx, "relay", "relay")
 	if err != nil {
+		return "", err
+	}
+	if err := nodeprocess.CloneDirectory(filepath.Join(s.dataset.directory, "data"), directory, true); err != nil {
 		return "", err
 	}
 	node, err := dagkv.Open(dagkv.Options{DataDirectory: directory, CredentialsFile: credentialsFile, ForceReady: true, DisableDiscovery: true, DisableMDNS: true})

@@ -39,7 +39,7 @@ func newLocalWorkerCommand() *cobra.Command {
 			}
 			dagkv.LimitTabletMemory() // As "dagkv serve" does on a tablet.
 			// The catch-up comes first, while the tablet has no writes of its own to upload.
-			if err := job.runWithNode(command, job.measureDuringCatchUp, job.PeerAddress); err != nil {
+			if err := job.runWithNode(command, job.measureDuringCatchUp, job.PeerAddress); err != nil || job.Duration == 0 {
 				return err
 			}
 			return job.runWithNode(command, job.measureAlone)
