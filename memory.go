@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/norvane/dagkv/internal/pack"
 )
 
 // TabletMemoryLimitBytes is the soft limit of the Go runtime that keeps a tablet under 96 MiB, with the
@@ -14,16 +16,18 @@ const TabletMemoryLimitBytes = 68 << 20
 
 const (
 	// lowMemoryLimitBytes keeps a tablet that only follows live writes under 64 MiB.
-	lowMemoryLimitBytes = 41 << 20
+	lowMemoryLimitBytes = 42 << 20
 	// The low limit may cost one collection per collectionInterval, and maxCollectionBurst more for a checkpoint.
 	collectionInterval = time.Second
-	maxCollectionBurst = 24
+	maxCollectionBurst = 100
+	// minCatchUpPacks is the number of large packs between two collections that shows a catch-up.
+	minCatchUpPacks = 4
 	// Under the high limit, the heap grows up to it instead of to twice its live size.
 	lowGCPercent, highGCPercent = 100, 400
 )
 
-// LimitTabletMemory manages the soft memory limit of a process whose Go heap is one tablet. The limit is 41 MiB, and
-// TabletMemoryLimitBytes while collections are frequent, as in a catch-up. It has no effect if GOMEMLIMIT
+// LimitTabletMemory manages the soft memory limit of a process whose Go heap is one tablet. The limit is 42 MiB, and
+// TabletMemoryLimitBytes in a catch-up or while collections are frequent. It has no effect if GOMEMLIMIT
 // is set, and ends when debug.SetMemoryLimit sets another limit.
 func LimitTabletMemory() {
 	if os.Getenv("GOMEMLIMIT") == "" {
@@ -37,7 +41,8 @@ type memoryLimiter struct {
 	limitBytes     int64
 	lastCollection time.Time
 	// burst is a leaky bucket of collections.
-	burst float64
+	burst          float64
+	largePackCount uint64
 }
 
 // awaitCollection needs no timer, since wake-ups are most of an idle tablet's CPU time.
@@ -47,16 +52,18 @@ func (l *memoryLimiter) awaitCollection() {
 
 func (l *memoryLimiter) handleCollection() {
 	if previous := l.limitBytes; readMemoryLimit() == previous {
-		if l.recordCollection(time.Now()); l.limitBytes != previous {
+		if l.recordCollection(time.Now(), pack.CountLargePacks()); l.limitBytes != previous {
 			l.applyLimit()
 		}
 		l.awaitCollection()
 	}
 }
 
-func (l *memoryLimiter) recordCollection(now time.Time) {
+func (l *memoryLimiter) recordCollection(now time.Time, largePackCount uint64) {
 	l.burst += 1 - float64(now.Sub(l.lastCollection))/float64(collectionInterval)
-	if l.lastCollection = now; l.burst >= maxCollectionBurst {
+	isCatchingUp := largePackCount-l.largePackCount >= minCatchUpPacks
+	l.lastCollection, l.largePackCount = now, largePackCount
+	if isCatchingUp || l.burst >= maxCollectionBurst {
 		l.burst, l.limitBytes = maxCollectionBurst, TabletMemoryLimitBytes
 	} else if l.burst <= 0 {
 		l.burst, l.limitBytes = 0, lowMemoryLimitBytes

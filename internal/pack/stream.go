@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -139,6 +140,11 @@ func (i *Incoming) Resolve() (*Pack, error) {
 	return i.pack, nil
 }
 
+var largePackCount atomic.Uint64
+
+// CountLargePacks returns how many packs above SmallBytes the process has received. It grows quickly only in a catch-up.
+func CountLargePacks() uint64 { return largePackCount.Load() }
+
 // Parse decompresses the stream's next pack.
 func (d *StreamDecoder) Parse(header, payload []byte) (*Incoming, error) {
 	reader := codec.NewReader(header)
@@ -148,6 +154,9 @@ func (d *StreamDecoder) Parse(header, payload []byte) (*Incoming, error) {
 	p.Links, p.Payload = reader.Bytes(), payload
 	if err := d.applyDictionary(reader, p); err != nil {
 		return nil, err
+	}
+	if p.RawSize() > SmallBytes {
+		largePackCount.Add(1)
 	}
 	p.YieldIfLarge()
 	if err := p.Borrow(); err != nil {

@@ -37,8 +37,11 @@ func newMemtable(base, firstSegment uint64) *memtable {
 	return &memtable{base: base, firstSegment: firstSegment, mutations: make(map[string][]byte)}
 }
 
-// reserveSlots sizes the hash tables of m like its predecessor's, since readers wait while one grows.
+// reserveSlots sizes the hash tables of m like its predecessor's, which spares a catch-up their regrowth.
 func (m *memtable) reserveSlots(previous *memtable) {
+	if previous.isLive() {
+		return
+	}
 	m.hashSlots, m.state.slots = make(slotTable, len(previous.hashSlots)), make(slotTable, len(previous.state.slots))
 }
 
@@ -49,10 +52,15 @@ func (m *memtable) freeze(f *frontier, nextSegment uint64) {
 
 func (m *memtable) isFull(maxEntries int) bool { return m.getUsage(maxEntries) >= 1 }
 
-// isDueEarly ends a memtable of live traffic at 40% to 70% of its limits, by jitter in [0, 1). That of a catch-up has few records.
-func (m *memtable) isDueEarly(maxEntries int, jitter float64) bool {
+// isLive tells a memtable of live traffic from one of a catch-up, which has few records.
+func (m *memtable) isLive() bool {
 	const minLiveRecordCount = 512
-	return jitter > 0 && m.recordCount >= minLiveRecordCount && m.getUsage(maxEntries) >= 0.7-0.3*jitter
+	return m.recordCount >= minLiveRecordCount
+}
+
+// isDueEarly ends a memtable of live traffic at 35% to 55% of its limits, by jitter in [0, 1).
+func (m *memtable) isDueEarly(maxEntries int, jitter float64) bool {
+	return jitter > 0 && m.isLive() && m.getUsage(maxEntries) >= 0.55-0.2*jitter
 }
 
 // getUsage returns the fraction of its tightest limit that m has reached.

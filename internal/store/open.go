@@ -36,7 +36,7 @@ func Open(options Options) (_ *Store, err error) {
 }
 
 func newStore(options Options) *Store {
-	s := &Store{options: options, fs: options.FS, cache: newPackCache(max(options.CacheBytes/2, options.LiveCacheBytes)), scanners: make(map[*Scanner]struct{})}
+	s := &Store{options: options, fs: options.FS, cache: newPackCache(max(options.CacheBytes/3, options.LiveCacheBytes)), scanners: make(map[*Scanner]struct{})}
 	s.readSlots = make(chan struct{}, readSlotsPerCore*max(2, runtime.GOMAXPROCS(0)))
 	s.indexDamaged = make(chan struct{})
 	return s

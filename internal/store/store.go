@@ -48,7 +48,7 @@ type Options struct {
 	MemtableEntries int
 	// ValueRunBytes is the amount of values that one run copies from the log to the index.
 	ValueRunBytes int
-	// CacheBytes is the size of the index cache. The pack cache has half of it, or LiveCacheBytes if that is more.
+	// CacheBytes is the size of the index cache. The pack cache has a third of it, or LiveCacheBytes if that is more.
 	CacheBytes int
 	// LiveCacheBytes is the size up to which commits, as opposed to reads, grow the pack cache.
 	LiveCacheBytes int
