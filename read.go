@@ -10,7 +10,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/identity"
-	"github.com/norvane/dagkv/internal/priority"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -51,7 +50,6 @@ func (n *Node) useVersions(ctx context.Context, key string, use func([]store.Ent
 	if err := validateKey(key); err != nil {
 		return err
 	}
-	priority.RecordCall()
 	return n.useData(ctx, func() error { return n.readVersions([]byte(key), use) })
 }
 

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/norvane/dagkv/internal/priority"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -51,7 +51,7 @@ func (r *Run) Put(key, value []byte) {
 		r.err = r.writer.Set(key, value)
 		previous := r.tableBytes
 		if r.tableBytes += len(key) + len(value); r.tableBytes/yieldBytes != previous/yieldBytes {
-			priority.Yield()
+			runtime.Gosched()
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"github.com/norvane/dagkv/internal/priority"
 	"math/bits"
+	"runtime"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -78,7 +78,7 @@ func (p *Pack) HasValues() bool { return p.hasValues && p.HasChild != nil }
 // other, and Go runs a woken goroutine ahead of its queue, so they would delay a read for 10 ms at a time.
 func (p *Pack) YieldIfLarge() {
 	if p.RawSize() > SmallBytes {
-		priority.Yield()
+		runtime.Gosched()
 	}
 }
 

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"github.com/norvane/dagkv/internal/priority"
+	"runtime"
 	"slices"
 )
 
@@ -34,7 +34,7 @@ func sortElements(elements, scratch []uint64) {
 			continue
 		}
 		if len(elements) >= minYieldCount {
-			priority.Yield()
+			runtime.Gosched()
 		}
 		var offsets [256]uint32
 		for _, element := range source {
@@ -70,7 +70,7 @@ func sortByKey(first, end int, getKey func(index uint32) []byte) []uint32 {
 
 func yieldAtInterval(index int) {
 	if index%minYieldCount == minYieldCount-1 {
-		priority.Yield()
+		runtime.Gosched()
 	}
 }
 
@@ -106,7 +106,7 @@ func sortSuffixes(elements, scratch []uint64, depth int, getKey func(index uint3
 			sortSuffixes(elements[:count], scratch, depth+elementKeyBytes, getKey)
 		}
 		if len(elements)/sortYieldInterval != (len(elements)-count)/sortYieldInterval {
-			priority.Yield()
+			runtime.Gosched()
 		}
 		elements = elements[count:]
 	}
