@@ -20,8 +20,8 @@ const (
 	// The low limit may cost one collection per collectionInterval, and maxCollectionBurst more for a checkpoint.
 	collectionInterval = time.Second
 	maxCollectionBurst = 100
-	// minCatchUpPacks is the number of large packs between two collections that shows a catch-up.
-	minCatchUpPacks = 4
+	// A catch-up receives this much uncompressed data between two collections, and also per second.
+	minCatchUpBytes = 1 << 20
 	// Under the high limit, the heap grows up to it instead of to twice its live size.
 	lowGCPercent, highGCPercent = 100, 400
 )
@@ -41,8 +41,8 @@ type memoryLimiter struct {
 	limitBytes     int64
 	lastCollection time.Time
 	// burst is a leaky bucket of collections.
-	burst          float64
-	largePackCount uint64
+	burst         float64
+	receivedBytes uint64
 }
 
 // awaitCollection needs no timer, since wake-ups are most of an idle tablet's CPU time.
@@ -52,17 +52,18 @@ func (l *memoryLimiter) awaitCollection() {
 
 func (l *memoryLimiter) handleCollection() {
 	if previous := l.limitBytes; readMemoryLimit() == previous {
-		if l.recordCollection(time.Now(), pack.CountLargePacks()); l.limitBytes != previous {
+		if l.recordCollection(time.Now(), pack.CountReceivedBytes()); l.limitBytes != previous {
 			l.applyLimit()
 		}
 		l.awaitCollection()
 	}
 }
 
-func (l *memoryLimiter) recordCollection(now time.Time, largePackCount uint64) {
-	l.burst += 1 - float64(now.Sub(l.lastCollection))/float64(collectionInterval)
-	isCatchingUp := largePackCount-l.largePackCount >= minCatchUpPacks
-	l.lastCollection, l.largePackCount = now, largePackCount
+func (l *memoryLimiter) recordCollection(now time.Time, receivedBytes uint64) {
+	elapsed := now.Sub(l.lastCollection)
+	l.burst += 1 - float64(elapsed)/float64(collectionInterval)
+	isCatchingUp := float64(receivedBytes-l.receivedBytes) >= minCatchUpBytes*max(1, elapsed.Seconds())
+	l.lastCollection, l.receivedBytes = now, receivedBytes
 	if isCatchingUp || l.burst >= maxCollectionBurst {
 		l.burst, l.limitBytes = maxCollectionBurst, TabletMemoryLimitBytes
 	} else if l.burst <= 0 {

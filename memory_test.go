@@ -12,19 +12,19 @@ func TestMemoryLimitFollowsCollectionRate(t *testing.T) {
 		name            string
 		collectionCount int
 		interval        time.Duration
-		largePackCount  uint64
+		receivedBytes   uint64
 		expectedBytes   int64
 	}{
-		{"live writes", 100, 3 * time.Second, 0, lowMemoryLimitBytes},
+		{"live writes", 100, 20 * time.Second, 2 << 20, lowMemoryLimitBytes},
 		{"checkpoint", maxCollectionBurst / 2, 20 * time.Millisecond, 0, lowMemoryLimitBytes},
 		{"import", 1000, 300 * time.Millisecond, 0, TabletMemoryLimitBytes},
 		{"reconnection", 1, 5 * time.Second, 0, TabletMemoryLimitBytes},
 		{"live writes again", 10, 20 * time.Second, 0, lowMemoryLimitBytes},
-		{"catch-up", 1, time.Minute, minCatchUpPacks, TabletMemoryLimitBytes},
+		{"catch-up", 1, time.Second, 3 << 20, TabletMemoryLimitBytes},
 	} {
 		for range phase.collectionCount {
 			now = now.Add(phase.interval)
-			limiter.recordCollection(now, limiter.largePackCount+phase.largePackCount)
+			limiter.recordCollection(now, limiter.receivedBytes+phase.receivedBytes)
 		}
 		if limiter.limitBytes != phase.expectedBytes {
 			t.Fatalf("after %s the limit is %d bytes, expected %d", phase.name, limiter.limitBytes, phase.expectedBytes)

@@ -140,10 +140,10 @@ func (i *Incoming) Resolve() (*Pack, error) {
 	return i.pack, nil
 }
 
-var largePackCount atomic.Uint64
+var receivedBytes atomic.Uint64
 
-// CountLargePacks returns how many packs above SmallBytes the process has received. It grows quickly only in a catch-up.
-func CountLargePacks() uint64 { return largePackCount.Load() }
+// CountReceivedBytes returns the uncompressed size of all packs that the process has received.
+func CountReceivedBytes() uint64 { return receivedBytes.Load() }
 
 // Parse decompresses the stream's next pack.
 func (d *StreamDecoder) Parse(header, payload []byte) (*Incoming, error) {
@@ -155,9 +155,7 @@ func (d *StreamDecoder) Parse(header, payload []byte) (*Incoming, error) {
 	if err := d.applyDictionary(reader, p); err != nil {
 		return nil, err
 	}
-	if p.RawSize() > SmallBytes {
-		largePackCount.Add(1)
-	}
+	receivedBytes.Add(uint64(p.RawSize()))
 	p.YieldIfLarge()
 	if err := p.Borrow(); err != nil {
 		return nil, err
