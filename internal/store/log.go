@@ -3,10 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"sort"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/pack"
 )
 
 // prefixHeadsInterval is the spacing of the recorded heads of log prefixes,
@@ -150,6 +152,9 @@ func (s *Store) readRecordAt(at location, depth Depth) (*LogPack, error) {
 	}
 	if c.merged == nil || c.merged.Range() != at.positions {
 		return nil, fmt.Errorf("%w: the record holds other blocks", codec.ErrMalformed)
+	}
+	if depth <= DepthPayload && at.size > pack.SmallBytes/4 {
+		runtime.Gosched() // Such a reader walks the log, and would keep its core from lookups for 10 ms at a time.
 	}
 	needsValues := depth == DepthValues || depth == DepthSharedIfLarge && c.merged.RawSize() > maxPrivatePackBytes
 	if err = c.merged.DecodeLinks(); err == nil && needsValues {
