@@ -28,6 +28,7 @@ type Options struct {
 	ForceReady       bool
 	RetentionBytes   int64
 	// MemoryLimitBytes is the soft limit of the Go runtime, unless it is 0. An app cannot set GOMEMLIMIT.
+	// With the default of NewOptions, the limit is lower outside a catch-up; see dagkv.LimitTabletMemory.
 	MemoryLimitBytes int64
 	peers            []string
 }
@@ -51,7 +52,9 @@ func Open(options *Options) (*Node, error) {
 	if options == nil {
 		return nil, prefixErrorCode(fmt.Errorf("%w: options is null", dagkv.ErrInvalid))
 	}
-	if options.MemoryLimitBytes > 0 {
+	if options.MemoryLimitBytes == dagkv.TabletMemoryLimitBytes {
+		dagkv.LimitTabletMemory()
+	} else if options.MemoryLimitBytes > 0 {
 		debug.SetMemoryLimit(options.MemoryLimitBytes)
 	}
 	node, err := dagkv.Open(dagkv.Options{

@@ -153,8 +153,8 @@ func TestSeededTabletSyncsWithRelay(t *testing.T) {
 	if !mustSucceed(tablet.Get("seeded")).Exists || tablet.node.Status().Counters.BlocksReceived != 0 {
 		t.Errorf("status = %+v, expected the seeded key without a received block", tablet.node.Status())
 	}
-	if limit := debug.SetMemoryLimit(-1); limit != dagkv.TabletMemoryLimitBytes {
-		t.Errorf("the memory limit is %d, expected %d", limit, dagkv.TabletMemoryLimitBytes)
+	if limit := debug.SetMemoryLimit(-1); limit > dagkv.TabletMemoryLimitBytes {
+		t.Errorf("the memory limit is %d, expected at most %d", limit, dagkv.TabletMemoryLimitBytes)
 	}
 }
 

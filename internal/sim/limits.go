@@ -97,7 +97,7 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 	switch typeName := structType.String(); {
 	case typeName == "store.memtable":
 		// Small commits may overfill it by a quarter, and the last commit is a pack of any size.
-		c.checkSize(typeName, value.FieldByName("hashes").Len(), options.MemtableEntries*5/4+pack.MaxBlocks)
+		c.checkSize(typeName, int(value.FieldByName("hashes").FieldByName("length").Int()), options.MemtableEntries*5/4+pack.MaxBlocks)
 	case typeName == "store.valueRun":
 		c.checkSize(typeName, value.FieldByName("data").Len(), options.ValueRunBytes+pack.MaxRawBytes)
 	case typeName == "store.packCache":

@@ -1,0 +1,42 @@
+package index
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestBorrowedIteratorSeesCommitsAndReleasesTables(t *testing.T) {
+	disk := vfs.NewMem()
+	db, err := Open(Options{FS: disk, Directory: "/", CacheBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	const runCount = minCompactionThreshold + compactionThresholdSpread
+	key := []byte{VersionedPrefix, 'k', 0}
+	for value := range byte(runCount / 2) {
+		run := db.NewRun("test")
+		run.Put(key, []byte{value})
+		if err := run.Commit(); err != nil {
+			t.Fatal(err)
+		}
+		iterator, err := db.BorrowIterator()
+		if err != nil || !iterator.SeekPrefixGE(key) || iterator.Value()[0] != value || iterator.Release() != nil {
+			t.Fatalf("the iterator misses run %d (error %v)", value, err)
+		}
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		names, err := disk.List("/")
+		if err != nil || time.Now().After(deadline) {
+			t.Fatalf("files = %v (error %v), expected the catalog and one table", names, err)
+		}
+		if len(names) == 2 {
+			break
+		}
+	}
+	if err := db.Close(); err != nil {
+		t.Fatal(err)
+	}
+}
