@@ -128,6 +128,10 @@ func TestPrunedTabletRebuildsItsIndexOnceARelayConnects(t *testing.T) {
 
 	forcesReady = true // It must not apply to the rebuilt store.
 	tablet := fleet.open("tablet", identity.RoleTablet)
+	requireFailedVerify(t, tablet)
+	requireNoError(t, tablet.Close())
+	tablet = fleet.open("tablet", identity.RoleTablet)
+	requireValue(t, tablet, "whole", "intact")
 	_, getError := tablet.Get(t.Context(), "damaged")
 	var scanError error
 	for _, err := range tablet.Scan(t.Context(), dagkv.ScanOptions{}) {

@@ -75,10 +75,11 @@ upload them, since a walk reads the index. Nobody restarts a tablet in the field
 | Reopen the whole node | Rejected: it gives up the listener and the directory's lock, and either may be gone afterwards. |
 | Replace the store and the syncer under the same overlay and lock | Built. It runs the start-up's salvage, which the simulator already covers. |
 
-Doing exactly what a restart does would have been wrong in three ways:
+Doing exactly what a restart did would have been wrong in three ways:
 
-- A restart discards the index at once. On an offline, pruned tablet that turns one unreadable table block into no data at all, and it destroys the
-  last copy of the state if the relays have lost theirs. So a pruned node waits for a relay that has merged as many blocks as its horizon covers.
+- A restart discarded the index at once. On an offline, pruned tablet that turns one unreadable table block into no data at all, and it destroys the
+  last copy of the state if the relays have lost theirs. So a pruned node waits for a relay that has merged as many blocks as its horizon covers,
+  and no longer leaves a marker for the next start.
 - A restart is `recovering` afterwards, so a lone relay would never serve again. A running node still knows its heads, and stays ready if the rebuild reaches them.
 - `--force-ready` would have applied again, and served whatever the rebuild left.
 

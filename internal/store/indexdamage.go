@@ -9,12 +9,15 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 )
 
-// reportIndexDamage asks the store's owner for a Rebuild, and makes the next Open do one otherwise.
+// reportIndexDamage asks the store's owner for a Rebuild.
 func (s *Store) reportIndexDamage(cause error) {
 	err := fmt.Errorf("%w: a part of the index is unreadable, and the node will rebuild it: %w", ErrDamaged, cause)
 	if s.indexDamage.CompareAndSwap(nil, &err) {
 		s.options.Logger.Error("the index is corrupt and will be rebuilt", "error", cause)
-		_ = s.markForRebuild() // Otherwise the next run finds the damage again.
+		// The next Open may be offline, and must not discard the state behind a horizon then.
+		if view := s.View(); view != nil && view.Horizon.End == 0 {
+			_ = s.markForRebuild() // Otherwise the next run finds the damage again.
+		}
 		close(s.indexDamaged)
 	}
 }
