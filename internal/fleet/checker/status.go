@@ -15,6 +15,7 @@ type diskUse struct {
 	last          *record.Status
 	// inherited is the first sample after a rebuild without a restart, whose counters include the previous disk's.
 	inherited record.Status
+	isRebuilt bool
 }
 
 // checkRepeatedWork compares the nodes' counters with the growth of their stores.
@@ -22,10 +23,9 @@ type diskUse struct {
 func (h *history) checkRepeatedWork() {
 	for _, n := range h.nodes {
 		var disks []*diskUse
-		var previous *record.Status
 		for _, event := range n.statusEvents {
 			if event.Kind == record.KindDisk {
-				disks = append(disks, &diskUse{start: event.End, initialBlocks: event.Count, lastByProcess: map[record.Time]*record.Status{}})
+				disks = append(disks, &diskUse{start: event.End, initialBlocks: event.Count, isRebuilt: event.Name == "rebuild", lastByProcess: map[record.Time]*record.Status{}})
 				continue
 			}
 			disk, status := disks[len(disks)-1], event.Status
@@ -33,10 +33,10 @@ func (h *history) checkRepeatedWork() {
 				h.result.addViolation(NoRepeatedWork, "%s %s went from %d back to %d merged blocks",
 					formatTime(event.End), n.Name, disk.last.MergedBlocks, status.MergedBlocks)
 			}
-			if disk.last == nil && previous != nil && previous.ProcessStart == status.ProcessStart {
+			if disk.last == nil && disk.isRebuilt {
 				disk.inherited = *status
 			}
-			previous, disk.last, disk.lastByProcess[status.ProcessStart] = status, status, status
+			disk.last, disk.lastByProcess[status.ProcessStart] = status, status
 		}
 		h.result.addChecks(NoRepeatedWork, len(n.statusEvents))
 		if len(disks) > 0 {
