@@ -48,6 +48,7 @@ type catalogFS struct {
 	disk      vfs.FS
 	directory string
 	format    pebble.FormatMajorVersion
+	damaged   damagedBlocks
 
 	// diskError is the last failed Stat or List, which tells a failed Open from corruption.
 	diskError atomic.Pointer[error]
@@ -65,6 +66,7 @@ type catalogFS struct {
 // openCatalog recreates Pebble's files in memory, and removes the tables of unfinished runs.
 func openCatalog(options Options, format pebble.FormatMajorVersion) (*catalogFS, error) {
 	c := &catalogFS{MemFS: vfs.NewMem(), disk: options.FS, directory: options.Directory, format: format}
+	c.damaged.errors = make(map[blockAddress]error)
 	names, err := c.disk.List(c.directory)
 	if err != nil {
 		return nil, err
@@ -195,7 +197,7 @@ func (c *catalogFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 
 func (c *catalogFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if isTable(name) {
-		return c.disk.Open(c.getDiskPath(name), options...)
+		return c.openTable(name, options...)
 	}
 	return c.MemFS.Open(name, options...)
 }
