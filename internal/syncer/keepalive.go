@@ -86,9 +86,9 @@ func (s *Session) checkKeepalive(now time.Time) {
 }
 
 // isInUse reports whether the loss of a standby must be noticed as soon as that of a tree edge:
-// it is sending a fetch or a snapshot, or it may not have received the latest announcement or route.
+// it is sending a fetch or a snapshot, it leads to another tree, or it may have missed the latest announcement or route.
 func (s *Session) isInUse() bool {
-	return s.fetch.phase != phaseIdle || s.replica.snapshotClient.session == s ||
+	return s.fetch.phase != phaseIdle || s.replica.snapshotClient.session == s || !s.fetch.sharesRoot ||
 		s.keepalive.lastUpdate.Add(s.keepalive.roundTrip).After(s.getLastReceived())
 }
 
