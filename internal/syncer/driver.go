@@ -3,6 +3,7 @@ package syncer
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -72,7 +73,7 @@ func (r *Replica) extendSleep(deadline time.Time) time.Time {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// A pacer's next push may be due just after the next check.
-	isPushPending := min(r.sourcePacer.end, r.relayPacer.end, r.tabletPacer.end, r.distantPacer.end) < r.store.View().End
+	isPushPending := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.send.active && r.getPacer(s).end < r.store.View().End })
 	if isPushPending || !deadline.Equal(r.nextCheck) || !r.isQuiet() {
 		return deadline
 	}
