@@ -170,3 +170,12 @@ func (s *Store) FindPackRange(position uint64) (Range, error) {
 	at, err := s.findLocation(position)
 	return at.positions, err
 }
+
+// FindCachedPack is FindPackRange, and also returns the decoded pack if it is in the cache.
+func (s *Store) FindCachedPack(position uint64) (*LogPack, Range, error) {
+	at, err := s.findLocation(position)
+	if err != nil {
+		return nil, Range{}, err
+	}
+	return s.cache.get(at), at.positions, nil
+}

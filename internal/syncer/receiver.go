@@ -142,6 +142,8 @@ func (s *Session) handleFetchEvent(now time.Time, m *Message) error {
 	if s.fetch.phase == phaseIdle {
 		return errNoFetch
 	}
+	// A storm ends hundreds of uploads a second, and each evaluation of an offer reads the index under the mutex.
+	isSharedUpload := r.scheduler.isUpload(&s.fetch) && !s.fetch.isBulk
 	switch m.kind {
 	case kindWorking:
 		s.fetch.lastDelivery = now
@@ -163,7 +165,7 @@ func (s *Session) handleFetchEvent(now time.Time, m *Message) error {
 		s.reportStagedToSource()
 		s.gaps.probed, s.offer.isPruned = nil, m.kind == kindEnd && endReason(m.number) == endPruned
 		for _, other := range r.sessions {
-			if other == s || other.fetch.hasOffer {
+			if other == s || other.fetch.hasOffer && !isSharedUpload {
 				other.evaluateOffer(now)
 			}
 		}

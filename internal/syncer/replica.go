@@ -186,6 +186,15 @@ func (r *Replica) Close() {
 	_ = r.counters.save(r.store) // Other peers remember the counters too.
 }
 
+func (r *Replica) countSessions(matches func(*Session) bool) (count int) {
+	for _, s := range r.sessions {
+		if matches(s) {
+			count++
+		}
+	}
+	return count
+}
+
 func (r *Replica) getPacer(s *Session) *pacer {
 	switch {
 	case s == r.parent:
@@ -261,7 +270,7 @@ func (r *Replica) isQuiet() bool {
 	return r.State() == StateReady && r.snapshotClient.step == stepNone && r.store.View().MissingCount == 0 && len(r.waiters) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
 			isSettled := s.fetch.phase == phaseFollowing || s.fetch.phase == phaseIdle && s.fetch.relation == RelationStandby
-			return !isSettled || len(s.gaps.watched) > 0 || s.snapshot.isOpening || s.barrier.isWaiting
+			return !isSettled || s.send.isDeferred || len(s.gaps.watched) > 0 || s.snapshot.isOpening || s.barrier.isWaiting
 		})
 }
 
@@ -278,6 +287,7 @@ func (r *Replica) abortStaleSessions(view *store.View) {
 
 func (r *Replica) check(now time.Time) {
 	for _, s := range r.sessions {
+		s.reportDelay(now)
 		s.checkKeepalive(now)
 		if now.Sub(s.offer.sentAt) >= announceInterval {
 			s.announce(now)

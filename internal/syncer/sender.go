@@ -39,6 +39,11 @@ type sendControl struct {
 	// following and cursor are published by the sender. The peer has or was sent everything below cursor.
 	following bool
 	cursor    uint64
+	// isDeferred says that request waits for the peer's upload.
+	isDeferred bool
+	// checkedCursor is the cursor at lastAdvance, when a check last found the stream current or moving.
+	checkedCursor uint64
+	lastAdvance   time.Time
 }
 
 // sender serves the peer's fetch. Only the goroutine that calls Session.Next uses it.
@@ -85,7 +90,7 @@ func (s sendState) getSizeLimit() int {
 
 // step does a bounded amount of work. It reports false if the sender must wait.
 func (d *sender) step(now time.Time) (bool, error) {
-	state := d.readControl()
+	state := d.readControl(now)
 	switch {
 	case d.request == nil:
 		return d.stepSnapshot(now, state.getSizeLimit()), nil
@@ -136,12 +141,12 @@ func (d *sender) follow(end uint64, isLagging bool) error {
 // unplanned is the cursor of a fetch that has no plan yet.
 const unplanned = ^uint64(0)
 
-func (d *sender) readControl() sendState {
+func (d *sender) readControl(now time.Time) sendState {
 	s, r := d.session, d.session.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	control := &s.send
-	if control.request != nil {
+	if control.isDeferred = s.awaitsUpload(now); control.request != nil && !control.isDeferred {
 		d.request, d.cursor, control.request = control.request, unplanned, nil
 	}
 	if d.request != nil && d.cursor != unplanned {

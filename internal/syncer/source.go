@@ -102,9 +102,12 @@ func runWithTimeout[T any](s *source, key any, read func() (T, error)) (value T,
 
 // readPack returns the pack that contains position. On failure it returns the positions that are affected.
 func (s *source) readPack(position uint64, depth store.Depth) (*store.LogPack, store.Range, error) {
-	positions, err := s.store.FindPackRange(position)
+	cached, positions, err := s.store.FindCachedPack(position)
 	if err != nil {
 		return nil, store.Range{First: position, End: position + 1}, err
+	}
+	if cached != nil {
+		return cached, positions, nil // A timeout costs two passes through the run queue.
 	}
 	type readKey struct {
 		first uint64
