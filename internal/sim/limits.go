@@ -28,7 +28,7 @@ var lengthLimits = map[string]int{
 	"pack.window.hashes":             2048,
 	"store.Replication.Unreplicated": 4096,
 	"syncer.backlogPacks.entries":    2048,
-	"syncer.livePacks.entries":       64,
+	"syncer.livePacks.entries":       32,
 	"syncer.pacer.boundaries":        1024,
 	"store.logWriter.buffer":         1 << 20,
 	"syncer.sendControl.echo":        1024,

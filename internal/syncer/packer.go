@@ -13,7 +13,7 @@ const (
 	// minStoredPackBytes is the uncompressed size from which a stored pack compresses well enough to send as it is.
 	minStoredPackBytes = pack.TargetBytes / 4
 	// livePackCount is how many live packs a node keeps for its subscribers to share.
-	livePackCount = 64
+	livePackCount = 32
 )
 
 // packer turns log positions into packs.
