@@ -1,0 +1,88 @@
+package syncer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestCatchUpWaitsForItsUploadOnlyInAStorm(t *testing.T) {
+	for tabletCount, expectedDelay := range map[int]time.Duration{minStormSessions - 1: 0, minStormSessions: maxUploadWait} {
+		network := newTestNetwork(t)
+		relay := network.addNode("relay", true)
+		relay.write("history", maxSourceLagBlocks+100)
+		var ends []*testEnd
+		for i := range tabletCount {
+			end := relay.addEnd(Peer{Name: fmt.Sprint("tablet-", i)})
+			end.receive(&Message{kind: kindHello},
+				&Message{kind: kindAnnounce, announcement: announcement{state: StateReady, end: 11, unreplicatedBlocks: 10}},
+				&Message{kind: kindRoute, route: route{path: []uint64{relay.rank, 1 << 63}, cost: tabletHopCost}, flag: true})
+			ends = append(ends, end)
+		}
+		// The uploads never arrive.
+		start := network.now
+		ends[0].receive(&Message{kind: kindFetch, fetch: fetchRequest{exclusive: true}})
+		network.runUntil(expectedDelay+2*checkInterval, "the catch-up starts", func() bool { return ends[0].sentKinds[kindQuery] > 0 })
+		if delay, count := network.now.Sub(start), ends[0].sentKinds[kindWorking]; delay < expectedDelay || count < int(expectedDelay/workingInterval) {
+			t.Errorf("with %d tablets the catch-up waited %v with %d reports, expected %v", tabletCount, delay, count, expectedDelay)
+		}
+	}
+}
+
+func TestRelayReportsOnlyAStreamThatItDelays(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, other := network.addNode("relay", true), network.addNode("other", true)
+	end := network.connect(other, relay)
+	for i := range 200 {
+		[]*testNode{relay, other}[i/100].write(fmt.Sprint("live-", i), 1)
+		network.step()
+	}
+	if count := end.sentKinds[kindWorking]; count != 0 {
+		t.Fatalf("a current stream sent %d reports", count)
+	}
+	// The sender gets no CPU time.
+	relay.write("late", 1)
+	for range time.Second / stepInterval {
+		network.now = network.now.Add(stepInterval)
+		relay.Tick(network.now)
+	}
+	if network.runFor(time.Second); end.sentKinds[kindWorking] == 0 || !other.hasKey("late/0") || end.isClosed {
+		t.Errorf("the delayed stream sent %d reports, and its error is %v", end.sentKinds[kindWorking], end.err)
+	}
+}
+
+func TestHungBulkStepFreesItsSlot(t *testing.T) {
+	relay := newTestNetwork(t).addNode("relay", true)
+	relay.bulkSlots = make(chan struct{}, 1)
+	first, second := relay.addEnd(Peer{Name: "first"}), relay.addEnd(Peer{Name: "second"})
+	hasRun := false
+	requireNoError(t, first.sender.runThrottled(maxSharedLiveBlocks+1, func() (err error) {
+		for attempt := 0; attempt < 60 && !hasRun && err == nil; attempt++ {
+			err = second.sender.runThrottled(maxSharedLiveBlocks+1, func() error { hasRun = true; return nil })
+		}
+		return err
+	}))
+	if !hasRun || len(relay.bulkSlots) != 0 {
+		t.Errorf("hasRun is %t, and %d slots are still taken", hasRun, len(relay.bulkSlots))
+	}
+}
+
+func TestOwnWritesPrecedeARefusedClaim(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, tablet, neighbour := network.addNode("relay", true), network.addNode("tablet", false), network.addNode("neighbour", false)
+	tablet.write("own", 10)
+	neighbour.write("carried", 10)
+	// The neighbour fetches nothing, so the tablet's writes stay unreplicated.
+	neighbour.scheduler.pausedUntil = network.now.Add(time.Hour)
+	neighbourEnd := network.connect(tablet, neighbour)
+	network.runUntil(time.Second, "the tablet has its neighbour's writes", func() bool { return tablet.hasKey("carried/9") })
+	neighbourEnd.close(nil)
+	relay.scheduler.holder = &fetchState{owner: &Session{peer: Peer{IsRelay: true}}}
+	network.connect(tablet, relay)
+	if network.runFor(time.Second); !relay.hasKey("own/9") || relay.hasKey("carried/0") {
+		t.Fatal("expected only the tablet's own writes on the relay while another fetch has the token")
+	}
+	relay.scheduler.holder = nil
+	network.runUntil(time.Second, "the other blocks follow", func() bool { return relay.hasKey("carried/9") })
+	requireNoDuplicates(t, relay, 20)
+}
