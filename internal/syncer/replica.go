@@ -27,9 +27,9 @@ const (
 	sourcePushInterval = 10 * time.Millisecond
 	relayPushInterval  = 40 * time.Millisecond
 	tabletPushInterval = 100 * time.Millisecond
-	// distantPushInterval applies past distantRoundTrip, which means a cellular link. Half as many
-	// packs halve a tablet's wake-ups and fsyncs, and compress better.
-	distantPushInterval = 200 * time.Millisecond
+	// distantPushInterval applies past distantRoundTrip, which means a cellular link. Fewer
+	// packs save a tablet wake-ups and fsyncs, and compress better.
+	distantPushInterval = 300 * time.Millisecond
 	distantRoundTrip    = 50 * time.Millisecond
 	// checkInterval paces timeouts, offers and scheduling.
 	checkInterval = 200 * time.Millisecond
