@@ -89,7 +89,9 @@ func (c *sendControl) addEcho(positions store.Range) {
 // reportStagedToSource restarts a tablet's fetch from its source, with the current tips, after this peer has left
 // blocks staged. They cannot be pushed, so the source would get them by another path and send them here again.
 func (s *Session) reportStagedToSource() {
-	if r := s.replica; !r.config.IsRelay && s.gaps.hasStaged && r.parent != nil && r.parent != s && r.store.View().StagedCount > 0 {
+	if r := s.replica; !r.config.IsRelay && s.gaps.hasUnreportedStaging && r.parent != nil && r.parent != s && r.store.View().StagedCount > 0 {
 		r.parent.fetch.predatesStaging = true
 	}
+	// A restart after each empty fetch would hold the token whenever this peer's next claim arrives.
+	s.gaps.hasUnreportedStaging = false
 }

@@ -26,6 +26,8 @@ type gapState struct {
 	probed, readable []block.ID
 	// hasStaged says that blocks from the peer were staged. When they merge, their sender is no longer known.
 	hasStaged bool
+	// hasUnreportedStaging is the same, until reportStagedToSource.
+	hasUnreportedStaging bool
 
 	// watched is the list that this node checks for the peer, next at nextCheck.
 	watched   []block.ID

@@ -123,7 +123,9 @@ func (s *Session) handleFragment(now time.Time, m *Message) error {
 		s.queue(&Message{kind: kindCredit, number: s.consumedBytes})
 		s.consumedBytes = 0
 	}
-	s.gaps.hasStaged = s.gaps.hasStaged || result.Staged > 0
+	if result.Staged > 0 {
+		s.gaps.hasStaged, s.gaps.hasUnreportedStaging = true, true
+	}
 	s.fetch.recordProgress(now, m.number, result.Merged+result.Staged, result.Duplicates)
 	return nil
 }

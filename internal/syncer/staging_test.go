@@ -78,6 +78,15 @@ func TestSourceDoesNotResendBlocksStagedFromAnotherPeer(t *testing.T) {
 				link.close(errors.New("cut"))
 			}
 			network.runFor(time.Second)
+			if !test.isStandby && !test.isCut {
+				network.runUntil(time.Minute, "all blocks are staged", func() bool { return tablet.store.View().StagedCount == aboveCount })
+				network.runFor(time.Second)
+				restartTime := network.now
+				link.peer.fetch.predatesStaging = true
+				if network.runFor(time.Second); link.peer.fetch.startedAt.Before(restartTime) || sourceFetch.startedAt.After(restartTime) {
+					t.Fatal("expected another fetch from the subscriber, which stages nothing and so does not restart the source")
+				}
+			}
 
 			writer := network.addNode("writer", false)
 			network.connect(writer, source)
