@@ -45,6 +45,8 @@ type scenario struct {
 	faults   []fault
 	undos    []func()
 	keyCount int
+	// hasWaitedForRelays ends the exception of awaitsLostRelays.
+	hasWaitedForRelays bool
 	// damaged is the node whose files get corrupted, or nil.
 	damaged *node
 	// permanentByteLimit and connectionLifetime stay on some links after the faults end.
@@ -218,6 +220,8 @@ func (s *scenario) heal() time.Duration {
 		n.setWithheld(nil)
 	}
 	elapsed = max(elapsed, s.runUntil(convergenceTimeout, s.compareReplicas))
+	s.hasWaitedForRelays = true
+	s.runUntil(lostRelayTimeout, s.compareReplicas)
 	s.checkIdleTraffic()
 	s.runUntil(0, s.compareReplicas)
 	s.checkLimits(true)
@@ -270,7 +274,7 @@ func (s *scenario) compareReplicas() error {
 			}
 		}
 		switch view := n.process.view; {
-		case !n.isReady():
+		case !n.isReady() && (s.hasWaitedForRelays || !n.awaitsLostRelays()):
 			return fmt.Errorf("%s has every block and is still %v", n.name, n.process.replica.State())
 		case view.Replication.CountUnreplicated() > 0:
 			return fmt.Errorf("%s still counts %d writes as unreplicated", n.name, view.Replication.CountUnreplicated())
