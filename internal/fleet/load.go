@@ -234,6 +234,7 @@ func (l *load) sendWriteLocked(ctx context.Context, n *node, operations []operat
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
 	defer cancel()
+	start := record.Now()
 	response, err := n.api.write(ctx, request, options)
 	result := record.Event{Kind: record.KindWriteResult, Node: n.Name, Name: event.Name, Outcome: classifyWrite(err), Version: response.Version}
 	result.IsOnRelay = response.isOnRelay && n.Group.Role != "relay"
@@ -247,7 +248,7 @@ func (l *load) sendWriteLocked(ctx context.Context, n *node, operations []operat
 	// The last acknowledgements before a power loss are the ones that a missing fsync would lose.
 	_ = recorder.Flush()
 	if !result.IsConditionFailed {
-		n.checkResponse(ctx, err)
+		n.checkResponse(ctx, start, err)
 	}
 	return savedWrite{response, event.Name, operations[0].key}, err
 }

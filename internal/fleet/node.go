@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -46,6 +47,8 @@ type node struct {
 	resumeTime atomic.Int64
 	// expectedExit is the process that the harness last ended.
 	expectedExit atomic.Pointer[nodeprocess.Process]
+	// serving is nil until the process has served data.
+	serving atomic.Pointer[servingProcess]
 	// withheld is set again after each restart.
 	withheld atomic.Pointer[faultsRequest]
 	// lastWrittenKey is read back after each restart.
@@ -63,6 +66,11 @@ type node struct {
 	lastSample record.Status
 	// rebuildCount is the running process's index_rebuilds.
 	rebuildCount uint64
+}
+
+type servingProcess struct {
+	process *nodeprocess.Process
+	since   record.Time
 }
 
 func newNode(r *runner, description *scenario.Node, endpoints []network.Endpoint, apiAddress string) *node {
@@ -160,6 +168,7 @@ func (n *node) readWhenReady(ctx context.Context, process *nodeprocess.Process, 
 		return
 	}
 	n.runner.recorder.Append(record.Event{Kind: record.KindDuration, Node: n.Name, Name: measurement, Start: startTime})
+	n.serving.Store(&servingProcess{process, record.Now()})
 	n.isReady.Store(true)
 	if key := n.lastWrittenKey.Load(); key != nil {
 		_, _ = n.get(ctx, *key)
@@ -169,6 +178,7 @@ func (n *node) readWhenReady(ctx context.Context, process *nodeprocess.Process, 
 func (n *node) markDown() {
 	n.isUp.Store(false)
 	n.isReady.Store(false)
+	n.serving.Store(nil)
 }
 
 func (n *node) kill() {
@@ -270,7 +280,7 @@ func (n *node) getAfter(ctx context.Context, w savedWrite) (record.Entry, error)
 		n.runner.recorder.Append(record.Event{Kind: record.KindGet, Node: n.Name, Start: start, Name: w.id, Entries: []record.Entry{entry}})
 	}
 	if w.Block == "" || getStatusCode(err) != http.StatusGatewayTimeout {
-		n.checkResponse(ctx, err)
+		n.checkResponse(ctx, start, err)
 	}
 	return entry, err
 }
@@ -284,16 +294,27 @@ func (n *node) scan(ctx context.Context, kind record.Kind, prefix string) ([]rec
 	if err == nil {
 		n.runner.recorder.Append(event)
 	}
-	n.checkResponse(ctx, err)
+	n.checkResponse(ctx, event.Start, err)
 	return event.Entries, err
 }
 
-// checkResponse records an error response or a timeout that no injected fault explains.
-func (n *node) checkResponse(ctx context.Context, err error) {
+// checkResponse records an error response, a timeout or a closed connection that no injected fault explains.
+func (n *node) checkResponse(ctx context.Context, start record.Time, err error) {
 	if errors.Is(err, errRequestTimeout) && n.isUp.Load() && record.Now().Sub(record.Time(n.resumeTime.Load())) > requestTimeout {
 		n.runner.recordFailure(context.WithoutCancel(ctx), n.Name, err)
 	}
 	if statusCode := getStatusCode(err); statusCode != 0 && statusCode != http.StatusServiceUnavailable && !n.isDamageResponse(err) {
 		n.runner.recordFailure(ctx, n.Name, err)
 	}
+	// A panic in a handler only closes the connection. A 503 shows a recovery that falls between two status samples.
+	isClosed := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	if (isClosed || getStatusCode(err) == http.StatusServiceUnavailable) && n.hasServedSince(start) && !n.isDamaged.Load() {
+		n.runner.recordFailure(ctx, n.Name, fmt.Errorf("a node that was serving did not answer: %w", err))
+	}
+}
+
+// hasServedSince reports whether the running process served data before start, and the harness has not ended it.
+func (n *node) hasServedSince(start record.Time) bool {
+	serving := n.serving.Load()
+	return serving != nil && serving.since < start && serving.process != n.expectedExit.Load()
 }

@@ -61,6 +61,7 @@ func (n *node) watchChanges(ctx context.Context) {
 		if !n.isReady.Load() {
 			continue
 		}
+		start := record.Now()
 		err := n.api.watch(ctx, n.getWatchPrefix(), cursor, func() error {
 			if cursor != "" {
 				return nil
@@ -79,8 +80,8 @@ func (n *node) watchChanges(ctx context.Context) {
 			cursor = ""
 			_, _ = n.sample(ctx, true) // The checker looks for the cause in this sample, or else in the next.
 			n.runner.recorder.Append(record.Event{Kind: record.KindWatchExpired, Node: n.Name})
-		} else {
-			n.checkResponse(ctx, err)
+		} else if getStatusCode(err) != 0 { // A stream also ends when its cursor expires.
+			n.checkResponse(ctx, start, err)
 		}
 	}
 }
