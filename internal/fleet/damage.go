@@ -28,12 +28,25 @@ func corruptRandomFile(dataDirectory string) error {
 			return err
 		}
 		if len(content) > 0 {
-			content[rand.IntN(len(content))] ^= 1
+			content[chooseOffset(len(content))] ^= 1 << rand.IntN(8)
 			// Other nodes may share the file through a hard link.
 			return errors.Join(os.Remove(paths[index]), os.WriteFile(paths[index], content, 0o600))
 		}
 	}
 	return nil
+}
+
+// chooseOffset favours a file's header and footer, which a reader parses before it can test a checksum.
+func chooseOffset(fileSize int) int {
+	const headerBytes = 64
+	switch distance := rand.IntN(min(fileSize, headerBytes)); rand.IntN(4) {
+	case 0:
+		return distance
+	case 1:
+		return fileSize - 1 - distance
+	default:
+		return rand.IntN(fileSize)
+	}
 }
 
 // recordRebuild records the start or the end of a rebuild of the index as a new disk, as for a start that finds the
