@@ -23,8 +23,11 @@ steps:
   - {do: sleep, for: 6s}
 
   - {do: phase, name: snapshot beside the gap}
+  # A relay that withholds a block serves no snapshot, so the tablets must not choose it.
+  - {do: offline, nodes: [depot]}
   - {do: recover, nodes: [early]}
   - {do: wait_pruned, nodes: [early], blocks: 100000}
+  - {do: recover, nodes: [depot]}
   - {do: kill, nodes: [early-0], for: 200ms}
   - {do: sleep, for: 5s}
   - {do: release, nodes: [depot]}
