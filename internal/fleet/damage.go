@@ -60,7 +60,7 @@ func (n *node) recordRebuild(status statusResponse) (isRecorded bool) {
 		n.runner.recorder.Append(record.Event{Kind: record.KindFault, Node: n.Name, Name: "damaged index", Start: record.Now()})
 	}
 	n.rebuildCount = status.Counters.IndexRebuilds
-	n.runner.recorder.Append(record.Event{Kind: record.KindDisk, Node: n.Name, Name: "rebuild"})
+	n.runner.recorder.Append(record.Event{Kind: record.KindDisk, Node: n.Name, Name: record.DiskRebuilt})
 	return true
 }
 

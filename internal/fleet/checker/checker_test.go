@@ -314,6 +314,18 @@ var testCases = []struct {
 		status := b.finish(nil, "k=v1")["b status"].Status
 		status.BlocksSkipped, status.BlocksMerged = 1, 1
 	}},
+	{"counters continue across a rebuild", noViolation, func(b *builder) {
+		b.write("a", "v1", "k")
+		b.add(record.Event{Kind: record.KindDisk, Node: "b", Name: record.DiskRebuilt})
+		b.sample("b", record.Status{ProcessStart: 9, BlocksMerged: 5})
+		b.finish(nil, "k=v1")["b status"].Status.BlocksMerged = 7
+	}},
+	{"a block is merged twice after a rebuild", NoRepeatedWork, func(b *builder) {
+		b.write("a", "v1", "k")
+		b.add(record.Event{Kind: record.KindDisk, Node: "b", Name: record.DiskRebuilt})
+		b.sample("b", record.Status{ProcessStart: 9, BlocksMerged: 5})
+		b.finish(nil, "k=v1")["b status"].Status.BlocksMerged = 8
+	}},
 	{"a local write hides a refetch", NoRepeatedWork, func(b *builder) {
 		b.write("a", "v1", "k")
 		b.write("b", "v2", "k")

@@ -25,7 +25,7 @@ func (h *history) checkRepeatedWork() {
 		var disks []*diskUse
 		for _, event := range n.statusEvents {
 			if event.Kind == record.KindDisk {
-				disks = append(disks, &diskUse{start: event.End, initialBlocks: event.Count, isRebuilt: event.Name == "rebuild", lastByProcess: map[record.Time]*record.Status{}})
+				disks = append(disks, &diskUse{start: event.End, initialBlocks: event.Count, isRebuilt: event.Name == record.DiskRebuilt, lastByProcess: map[record.Time]*record.Status{}})
 				continue
 			}
 			disk, status := disks[len(disks)-1], event.Status

@@ -67,6 +67,9 @@ const (
 // FaultOffline names the fault during which a node exchanges nothing with any peer.
 const FaultOffline = "offline"
 
+// DiskRebuilt is the Name of a KindDisk event whose process kept running, with its counters.
+const DiskRebuilt = "rebuild"
+
 // Event is one line of a record.
 type Event struct {
 	Kind           Kind        `json:"kind"`
