@@ -83,13 +83,13 @@ type unservedOffer struct {
 }
 
 func (s *Session) saveOffer(now time.Time) {
-	r, offer := s.replica, unservedOffer{s.peer.Name, s.offer.pending, s.offer.pendingSince}
+	r, offer := s.replica, unservedOffer{s.peer.Name, s.offer.pending, s.offer.pendingSince.Add(-s.fetch.priorOfferAge)}
 	// A tree neighbour that was cut in a catch-up returns as a standby.
 	isInterrupted := s.fetch.isBulk || s.fetch.phase == phaseCatchingUp && s.fetch.byteCount > 0
 	if isInterrupted {
 		offer.since = now.Add(-crossRoleRepairDelay)
 	}
-	if isInterrupted || s.fetch.relation == RelationStandby && s.fetch.hasOffer && !offer.since.IsZero() {
+	if isInterrupted || s.fetch.relation == RelationStandby && s.fetch.hasOffer && !s.offer.pendingSince.IsZero() {
 		r.unservedOffers = append(r.unservedOffers[max(0, len(r.unservedOffers)+1-maxUnservedOffers):], offer)
 	}
 }
@@ -100,6 +100,7 @@ func (s *Session) restoreOffer(now time.Time) {
 		// The source still gets asked first whether it has those blocks.
 		offer := r.unservedOffers[index]
 		s.offer.pending, s.offer.pendingSince = offer.pending, now.Add(-min(now.Sub(offer.since), crossRoleRepairDelay))
+		s.fetch.priorOfferAge = s.offer.pendingSince.Sub(offer.since)
 		r.unservedOffers = slices.Delete(r.unservedOffers, index, index+1)
 	}
 }
@@ -119,7 +120,7 @@ func (s *Session) evaluateOffer(now time.Time) {
 		offer.newIDs = s.listNewHeads(&offer.pending)
 	}
 	if len(offer.newIDs) == 0 && !isNothingNew && (offer.pendingSince.IsZero() || offer.pending.digest != offer.latest.digest) {
-		offer.pending, offer.pendingSince = offer.latest, now
+		offer.pending, offer.pendingSince, s.fetch.priorOfferAge = offer.latest, now, 0
 		offer.newIDs = s.listNewHeads(&offer.pending)
 	}
 	// The announced heads are a sample. If they are all stored and the digests

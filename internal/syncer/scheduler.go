@@ -80,6 +80,8 @@ type fetchState struct {
 	hasOffer, fillsGap, isFarAhead bool
 	offerSince                     time.Time
 	hasClaims, lostClaim           bool
+	// priorOfferAge is how long the offer had waited before offerSince, on earlier connections.
+	priorOfferAge time.Duration
 	// wasRefused says that a claim arrived while another fetch held the token or waited for it.
 	wasRefused bool
 	// isOutdated says that the replica has pruned since the fetch started.

@@ -99,3 +99,27 @@ func TestSourceDoesNotResendBlocksStagedFromAnotherPeer(t *testing.T) {
 		})
 	}
 }
+
+// The tree cannot deliver these blocks, and each connection to the standby is shorter than busyTreeRepairDelay.
+func TestBusyTreeDoesNotStarveAStandbyWithShortConnections(t *testing.T) {
+	network := newTestNetwork(t)
+	source, tablet := network.addNode("source", true), network.addNode("tablet", false)
+	network.connect(tablet, source)
+	network.runFor(time.Second)
+	standby := network.addNode("standby", true)
+	standby.write("gap", 1)
+	standby.SetFaults(store.ListHashes(standby.store.View().Heads), false)
+	standby.write("above", 10)
+	network.connect(standby, source)
+	for connectionCount := 0; tablet.store.View().StagedCount == 0; connectionCount++ {
+		if connectionCount == 4 {
+			t.Fatal("4 connections of 10 s delivered no block of the standby")
+		}
+		link := network.connect(tablet, standby)
+		for range 10 {
+			source.write("live", 1)
+			network.runFor(time.Second)
+		}
+		link.close(errors.New("cut"))
+	}
+}

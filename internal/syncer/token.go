@@ -112,7 +112,7 @@ func (s *scheduler) getRepairDelay(standby *fetchState) time.Duration {
 // defersToTree reports whether peer is a standby whose offer the tree will probably still deliver.
 func (s *scheduler) defersToTree(now time.Time, peer *fetchState) bool {
 	return peer.relation == RelationStandby && peer.sharesRoot && !peer.fillsGap && now.Sub(s.lastTreeProgress) < treeProgressTimeout &&
-		min(now.Sub(peer.offerSince), now.Sub(s.nextRepair)) < busyTreeRepairDelay
+		min(now.Sub(peer.offerSince)+peer.priorOfferAge, now.Sub(s.nextRepair)) < busyTreeRepairDelay
 }
 
 // defersUpload reports whether peer is a tablet whose blocks of other authors are probably in the
