@@ -63,3 +63,9 @@ when the snapshot contains every staged block. [Snapshots](../docs/snapshots.md#
 Staged blocks are not pushed, so the source gets them by another path and sends them again. The tablet therefore restarts its
 fetch from the source with its new tips. The first version did so when the other peer's fetch ended. A direct test showed that a
 subscriber's fetch never ends: 500 of 500 blocks came twice. The end of its catch-up now counts too.
+
+## A standby's branch under live writes
+
+Only the relay that has merged a branch above a gap can send it, so a tablet fetches it from that standby. In `snapshot-staged` one tablet
+had staged nothing after 60 s. A busy tree defers a standby for 20 s, and each cut reduced the offer's age to 5 s. With the age
+kept, the next run stopped at 1,503 of 5,000 blocks, since a cut in mid-fetch started that wait again. Such a fetch now resumes without it.

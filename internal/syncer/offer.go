@@ -86,7 +86,9 @@ func (s *Session) saveOffer(now time.Time) {
 	r, offer := s.replica, unservedOffer{s.peer.Name, s.offer.pending, s.offer.pendingSince.Add(-s.fetch.priorOfferAge)}
 	// A tree neighbour that was cut in a catch-up returns as a standby.
 	isInterrupted := s.fetch.isBulk || s.fetch.phase == phaseCatchingUp && s.fetch.byteCount > 0
-	if isInterrupted {
+	if isInterrupted && s.fetch.relation == RelationStandby {
+		offer.since = now.Add(-busyTreeRepairDelay) // The tree has already failed to deliver these blocks.
+	} else if isInterrupted {
 		offer.since = now.Add(-crossRoleRepairDelay)
 	}
 	if isInterrupted || s.fetch.relation == RelationStandby && s.fetch.hasOffer && !s.offer.pendingSince.IsZero() {

@@ -109,13 +109,14 @@ func TestBusyTreeDoesNotStarveAStandbyWithShortConnections(t *testing.T) {
 	standby := network.addNode("standby", true)
 	standby.write("gap", 1)
 	standby.SetFaults(store.ListHashes(standby.store.View().Heads), false)
-	standby.write("above", 10)
+	standby.write("above", 3000)
 	network.connect(standby, source)
-	for connectionCount := 0; tablet.store.View().StagedCount == 0; connectionCount++ {
-		if connectionCount == 4 {
-			t.Fatal("4 connections of 10 s delivered no block of the standby")
+	for connectionCount := 0; tablet.store.View().StagedCount < 3000; connectionCount++ {
+		if connectionCount == 5 {
+			t.Fatalf("5 connections of 10 s or 50 kB delivered %d blocks, expected 3000", tablet.store.View().StagedCount)
 		}
 		link := network.connect(tablet, standby)
+		link.remainingBytes = 50_000
 		for range 10 {
 			source.write("live", 1)
 			network.runFor(time.Second)
