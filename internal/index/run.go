@@ -160,4 +160,9 @@ type bufferedFile struct {
 
 func (f *bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
 
-func (f *bufferedFile) Sync() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *bufferedFile) Sync() error {
+	err := f.buffer.Flush()
+	// Goroutines that woke while the Bloom filter was built would otherwise wait for the fsync too.
+	runtime.Gosched()
+	return errors.Join(err, f.File.Sync())
+}

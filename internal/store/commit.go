@@ -149,7 +149,6 @@ func (s *Store) freezeActive() error {
 		return err
 	}
 	next := newMemtable(s.frontier.end, 0)
-	next.reserveSlots(s.active) // Readers do not wait for this allocation.
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	closed := s.log

@@ -15,6 +15,9 @@ const (
 	entriesPerRecord = 8
 )
 
+// A pack of minCatchUpPackBlocks predicts a full memtable, whose blocks and keys fit catchUpSlotCapacity.
+const minCatchUpPackBlocks, catchUpSlotCapacity = 512, 128 << 10
+
 // memtable holds the effects of the commits since a checkpoint. It only grows,
 // so a reader can use it at any earlier log position.
 type memtable struct {
@@ -37,14 +40,6 @@ func newMemtable(base, firstSegment uint64) *memtable {
 	return &memtable{base: base, firstSegment: firstSegment, mutations: make(map[string][]byte)}
 }
 
-// reserveSlots sizes the hash tables of m like its predecessor's, which spares a catch-up their regrowth.
-func (m *memtable) reserveSlots(previous *memtable) {
-	if previous.isLive() {
-		return
-	}
-	m.hashSlots, m.state.slots = make(slotTable, len(previous.hashSlots)), make(slotTable, len(previous.state.slots))
-}
-
 // freeze completes m, whose successor starts at nextSegment.
 func (m *memtable) freeze(f *frontier, nextSegment uint64) {
 	m.endSegment, m.checkpoint = nextSegment, f.appendCheckpoint(nil)
@@ -52,15 +47,10 @@ func (m *memtable) freeze(f *frontier, nextSegment uint64) {
 
 func (m *memtable) isFull(maxEntries int) bool { return m.getUsage(maxEntries) >= 1 }
 
-// isLive tells a memtable of live traffic from one of a catch-up, which has few records.
-func (m *memtable) isLive() bool {
-	const minLiveRecordCount = 512
-	return m.recordCount >= minLiveRecordCount
-}
-
-// isDueEarly ends a memtable of live traffic at 35% to 55% of its limits, by jitter in [0, 1).
+// isDueEarly ends a memtable of live traffic at 35% to 55% of its limits, by jitter in [0, 1). That of a catch-up has few records.
 func (m *memtable) isDueEarly(maxEntries int, jitter float64) bool {
-	return jitter > 0 && m.isLive() && m.getUsage(maxEntries) >= 0.55-0.2*jitter
+	const minLiveRecordCount = 512
+	return jitter > 0 && m.recordCount >= minLiveRecordCount && m.getUsage(maxEntries) >= 0.55-0.2*jitter
 }
 
 // getUsage returns the fraction of its tightest limit that m has reached.
@@ -78,6 +68,11 @@ func (m *memtable) applyMutation(change mutation) {
 func (m *memtable) applyMerge(merged *LogPack, at location) {
 	m.locations = append(m.locations, at)
 	first := m.hashes.length
+	if merged.Len() >= minCatchUpPackBlocks {
+		// Readers wait while a hash table grows, so it does that while it is still nearly empty.
+		m.hashSlots.reserve(first, catchUpSlotCapacity, m.hashBlock)
+		m.state.slots.reserve(m.state.chains.length, catchUpSlotCapacity, m.state.hashKeyAt)
+	}
 	for _, hash := range merged.Hashes() {
 		m.hashes.appendElement(hash)
 	}
@@ -130,11 +125,17 @@ func (t slotTable) find(hash uint64, matches func(index int) bool) int {
 	return -1
 }
 
+// reserve makes room for capacity elements in t, which has count of them.
+func (t *slotTable) reserve(count, capacity int, hashElement func(index int) uint64) {
+	if 2*capacity > len(*t) {
+		*t = make(slotTable, max(64, 2<<bits.Len(uint(capacity-1))))
+		t.insertAll(0, count, hashElement)
+	}
+}
+
 // insertAll indexes the elements from first up to end, which follow those that t has.
 func (t *slotTable) insertAll(first, end int, hashElement func(index int) uint64) {
-	if end*2 > len(*t) {
-		*t, first = make(slotTable, max(64, 2<<bits.Len(uint(end-1)))), 0
-	}
+	t.reserve(first, end, hashElement)
 	var hashes [gatherCount]uint64
 	for ; first < end; first += gatherCount {
 		batch := hashes[:min(gatherCount, end-first)]

@@ -15,7 +15,7 @@ const (
 	// minYieldCount is the length from which a sort lets readers run between its passes. Go preempts only after 10 ms.
 	minYieldCount = 16 << 10
 	// sortYieldInterval is the number of keys, in smaller sorts, after which it does so too.
-	sortYieldInterval = 4 << 10
+	sortYieldInterval = 2 << 10
 )
 
 // sortElements sorts elements whose indexes ascend. scratch is at least as long.

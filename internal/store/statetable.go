@@ -46,6 +46,8 @@ func (t *stateTable) getEntry(link uint32) *memtableEntry { return t.entries.get
 
 func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
 
+func (t *stateTable) hashKeyAt(index int) uint64 { return hashKey(t.keys.getKey(uint32(index))) }
+
 func (t *stateTable) findKey(key []byte, hash uint64) int {
 	return t.slots.find(hash, func(index int) bool { return bytes.Equal(t.keys.getKey(uint32(index)), key) })
 }
@@ -70,11 +72,8 @@ func (t *stateTable) apply(operation *block.Operation, keyHash uint64, entry mem
 		index = t.chains.length
 		t.keys.appendKey(operation.Key)
 		t.chains.appendElement(versionChains{})
-		if 2*t.chains.length <= len(t.slots) {
-			t.slots.insert(index, keyHash)
-		} else {
-			t.slots.insertAll(index, index+1, func(index int) uint64 { return hashKey(t.keys.getKey(uint32(index))) })
-		}
+		t.slots.reserve(index, index+1, t.hashKeyAt)
+		t.slots.insert(index, keyHash)
 	}
 	chains := t.chains.getElement(uint32(index))
 	for _, version := range operation.Supersedes {
