@@ -48,7 +48,7 @@ type DB struct {
 	catalog *catalogFS
 	// scheduler is nil if compactions are disabled.
 	scheduler *scheduler
-	iterators iteratorPool
+	lookups   lookupCache
 }
 
 // Iterator reads the index as it was when the iterator was created.
@@ -148,7 +148,7 @@ func Open(options Options) (*DB, error) {
 	}
 	d.options, d.scheduler = configuration, compactions
 	if compactions != nil {
-		go compactions.run(d.getDepth, d.Sync, d.iterators.invalidate)
+		go compactions.run(d.getDepth, d.Sync, d.lookups.invalidate)
 	}
 	return d, nil
 }
@@ -158,6 +158,10 @@ func (d *DB) getDepth() int { return int(d.db.Metrics().Levels[0].Sublevels) }
 
 // Get returns a copy of the value of key, or nil if the key is absent.
 func (d *DB) Get(key []byte) ([]byte, error) {
+	generation, isAbsent := d.lookups.findAbsent(key)
+	if isAbsent && !d.catalog.blocksReads.Load() {
+		return nil, nil
+	}
 	value, closer, err := d.db.Get(key)
 	if d.catalog.blocksReads.Load() {
 		if err == nil {
@@ -166,6 +170,7 @@ func (d *DB) Get(key []byte) ([]byte, error) {
 		return nil, ErrNotDurable
 	}
 	if errors.Is(err, pebble.ErrNotFound) {
+		d.lookups.recordAbsent(key, generation)
 		return nil, nil
 	}
 	if err != nil {
@@ -210,7 +215,7 @@ func (d *DB) Close() error {
 	if d.scheduler != nil {
 		d.scheduler.close()
 	}
-	d.iterators.invalidate()
+	d.lookups.invalidate()
 	return d.db.Close()
 }
 

@@ -136,7 +136,7 @@ func (r *Run) ingest(paths []string) error {
 		}
 		compactions.recordRun(maxDepth)
 	}
-	defer r.db.iterators.invalidate()
+	defer r.db.lookups.invalidate()
 	return r.db.db.Ingest(context.Background(), paths)
 }
 

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	throttleDelay = time.Second
 	// retryDelay follows a failure. Pebble would retry at once, which on a nearly full disk takes a core and all the free space.
 	retryDelay = 10 * time.Second
+	// yieldInterval exceeds the turns of a catch-up's stages, so that a compaction keeps up with them.
+	yieldInterval = time.Millisecond
 )
 
 // scheduler runs one compaction at a time. It is also that compaction's grant handle.
@@ -32,6 +35,8 @@ type scheduler struct {
 	stop, stopped      chan struct{}
 	burst              atomic.Pointer[burst]
 	closing, hasFailed atomic.Bool
+	// lastYield belongs to the running compaction.
+	lastYield time.Time
 }
 
 // burst is the time and the depth limit of the last run.
@@ -98,12 +103,20 @@ func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	return false, nil
 }
 
+// MeasureCPU is called every 128 keys of a compaction, and lets readers have its core.
+func (s *scheduler) MeasureCPU(kind pebble.CompactionGoroutineKind) {
+	const primaryGoroutine = 0
+	if kind == primaryGoroutine && time.Since(s.lastYield) >= yieldInterval {
+		runtime.Gosched()
+		s.lastYield = time.Now()
+	}
+}
+
 func (s *scheduler) Register(_ int, db pebble.DBForCompaction)         { s.db = db }
 func (s *scheduler) Done()                                             { signal(s.finished) }
 func (s *scheduler) Unregister()                                       {}
 func (s *scheduler) UpdateGetAllowedWithoutPermission()                {}
 func (s *scheduler) Started()                                          {}
-func (s *scheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
 func (s *scheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
 
 // cancellingFS ends a compaction at its next table once closing is set. Pebble's Close would wait for all of it.

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -8,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func TestBorrowedIteratorSeesCommitsAndReleasesTables(t *testing.T) {
+func TestLookupsSeeCommitsAndReleaseTables(t *testing.T) {
 	disk := vfs.NewMem()
 	db, err := Open(Options{FS: disk, Directory: "/", CacheBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
@@ -35,6 +36,15 @@ func TestBorrowedIteratorSeesCommitsAndReleasesTables(t *testing.T) {
 		if len(names) == 2 {
 			break
 		}
+	}
+	newKey := []byte("new")
+	before, beforeError := db.Get(newKey)
+	run := db.NewRun("test")
+	run.Put(newKey, newKey)
+	commitError := run.Commit()
+	after, afterError := db.Get(newKey)
+	if err := errors.Join(beforeError, commitError, afterError); err != nil || before != nil || string(after) != "new" {
+		t.Fatalf("the key has value %q before its run and %q after it (error %v)", before, after, err)
 	}
 	if err := db.Close(); err != nil {
 		t.Fatal(err)

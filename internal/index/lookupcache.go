@@ -1,0 +1,93 @@
+package index
+
+import (
+	"errors"
+	"sync"
+)
+
+// maxIdleIterators bounds the blocks that idle iterators keep in memory, one per overlapping run each.
+const maxIdleIterators = 4
+
+// maxAbsentKeyBytes admits block IDs, which a sender looks up at every step while it lacks its peer's heads.
+const maxAbsentKeys, maxAbsentKeyBytes = 1024, 32
+
+// lookupCache spares point lookups the opening of a table of every overlapping run,
+// which costs several times the seek. It is valid for one set of tables.
+type lookupCache struct {
+	mutex sync.Mutex
+	// generation counts the changes of the set of tables. The other fields are of the current one.
+	generation uint64
+	idle       []*Iterator
+	absentKeys map[string]struct{}
+}
+
+// invalidate follows an ingestion, which older iterators miss, and a compaction, whose inputs they keep on disk.
+func (c *lookupCache) invalidate() {
+	c.mutex.Lock()
+	idle := c.idle
+	c.idle, c.absentKeys = nil, nil
+	c.generation++
+	c.mutex.Unlock()
+	for _, iterator := range idle {
+		_ = iterator.Close() // Release found no error.
+	}
+}
+
+func (c *lookupCache) findAbsent(key []byte) (generation uint64, isAbsent bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, isAbsent = c.absentKeys[string(key)]
+	return c.generation, isAbsent
+}
+
+// recordAbsent takes the generation from before the lookup of key.
+func (c *lookupCache) recordAbsent(key []byte, generation uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if generation != c.generation || len(key) > maxAbsentKeyBytes {
+		return
+	}
+	if c.absentKeys == nil || len(c.absentKeys) == maxAbsentKeys {
+		c.absentKeys = make(map[string]struct{})
+	}
+	c.absentKeys[string(key)] = struct{}{}
+}
+
+// BorrowedIterator is an iterator that ends with Release instead of Close.
+type BorrowedIterator struct {
+	*Iterator
+	cache      *lookupCache
+	generation uint64
+}
+
+// BorrowIterator returns an iterator over the keys that start with VersionedPrefix.
+// It includes every run whose Commit has returned. Its position is undefined.
+func (d *DB) BorrowIterator() (borrowed BorrowedIterator, err error) {
+	cache := &d.lookups
+	cache.mutex.Lock()
+	borrowed = BorrowedIterator{cache: cache, generation: cache.generation}
+	if last := len(cache.idle) - 1; last >= 0 {
+		borrowed.Iterator, cache.idle = cache.idle[last], cache.idle[:last]
+	}
+	cache.mutex.Unlock()
+	if borrowed.Iterator == nil {
+		borrowed.Iterator, err = d.NewIterator([]byte{VersionedPrefix})
+	} else if d.catalog.blocksReads.Load() {
+		err = errors.Join(ErrNotDurable, borrowed.Close())
+	}
+	return borrowed, err
+}
+
+// Release returns the error of the last seek and the steps after it.
+func (b BorrowedIterator) Release() error {
+	b.cache.mutex.Lock()
+	isReusable := b.generation == b.cache.generation && len(b.cache.idle) < maxIdleIterators && b.Error() == nil
+	if isReusable {
+		b.cache.idle = append(b.cache.idle, b.Iterator)
+	}
+	b.cache.mutex.Unlock()
+	if isReusable {
+		return nil
+	}
+	return b.Close()
+}
