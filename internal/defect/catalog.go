@@ -115,7 +115,7 @@ var ByName = map[string]Defect{
 	},
 	"unbounded-pack-cache": {
 		File:        "internal/store/cache.go",
-		Original:    "c.size > c.capacity &&",
+		Original:    "c.size > capacity &&",
 		Replacement: "false &&",
 	},
 	"unbounded-live-packs": {

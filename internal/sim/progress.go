@@ -21,10 +21,10 @@ func (p *process) measureProgress() progress {
 	return measured
 }
 
-// isExemptFromProgress reports whether I8 does not cover what n receives from peer. The repair of a
-// pack resumes from memory, and a tablet's blocks are of no use to a peer that lacks what it has pruned.
+// isExemptFromProgress reports whether I8 does not cover what n receives from peer. The repair of a pack resumes from memory,
+// a damaged index awaits its rebuild, and a tablet's blocks are of no use to a peer that lacks what it has pruned.
 func (n *node) isExemptFromProgress(peer *node) bool {
-	return n.process.store.CountDamaged() > 0 || !n.observed.visible.IsSuperSet(peer.observed.pruned)
+	return n.process.store.CountDamaged() > 0 || n.process.store.HasDamagedIndex() || !n.observed.visible.IsSuperSet(peer.observed.pruned)
 }
 
 // checkProgress checks I8 for the previous connection, when the next one starts.

@@ -12,21 +12,20 @@ import (
 // contactWindow is how long after its first contact a node that catches up must also wait for other peers.
 const contactWindow = 5 * time.Second
 
-// lostRelayTimeout is the documented wait for a relay that may hold more, plus the time for a first contact.
-const lostRelayTimeout = 5*time.Minute + contactWindow
+// lostRelayTimeout is the documented wait for a relay that may hold more, plus the time for readiness to spread.
+const lostRelayTimeout = 5*time.Minute + 30*time.Second
 
-// awaitsLostRelays reports whether n is an emptied relay whose relay peers were all emptied too. It cannot know that no other relay exists.
+// awaitsLostRelays reports whether n is a relay that is not ready, and whose relay peers are all joining. It cannot know that no other relay exists.
 func (n *node) awaitsLostRelays() bool {
-	isJoining := func(relay *node) bool { return relay.process.replica.State() == syncer.StateJoining }
 	relayCount := 0
 	for _, l := range n.links {
 		if peer := l.ends[1-l.getSide(n)]; peer.isRelay {
-			if relayCount++; !isJoining(peer) {
+			if relayCount++; peer.process.replica.State() != syncer.StateJoining {
 				return false
 			}
 		}
 	}
-	return n.isRelay && isJoining(n) && relayCount > 0
+	return n.isRelay && !n.isReady() && relayCount > 0
 }
 
 // contact is the history of a ready or recovering peer process when a node that catches up could first learn of it.

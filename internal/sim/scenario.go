@@ -274,7 +274,7 @@ func (s *scenario) compareReplicas() error {
 			}
 		}
 		switch view := n.process.view; {
-		case !n.isReady() && (s.hasWaitedForRelays || !n.awaitsLostRelays()):
+		case !n.isReady() && (s.hasWaitedForRelays || !slices.ContainsFunc(s.nodes, (*node).awaitsLostRelays)):
 			return fmt.Errorf("%s has every block and is still %v", n.name, n.process.replica.State())
 		case view.Replication.CountUnreplicated() > 0:
 			return fmt.Errorf("%s still counts %d writes as unreplicated", n.name, view.Replication.CountUnreplicated())
