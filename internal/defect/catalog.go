@@ -108,6 +108,11 @@ var ByName = map[string]Defect{
 		Original:    "d.savedState = State(reader.Count(int(StateReady)))",
 		Replacement: "if d.savedState = State(reader.Count(int(StateReady))); r.store.View().End > 1 { d.savedState = StateRecovering }",
 	},
+	"no-barrier": {
+		File:        "internal/syncer/barrier.go",
+		Original:    "if !r.isKnownDevice(s.peer.Name) {",
+		Replacement: "if true {",
+	},
 	"prune-with-one-holder": {
 		File:        "internal/syncer/horizon.go",
 		Original:    "minHolders        = 2",

@@ -40,6 +40,7 @@ var violationByDefect = map[string]string{
 	"serve-without-contact":    `readiness: .* before it has caught up with a peer`,
 	"serve-after-one-peer":     `readiness: .* at first contact`,
 	"recover-after-restart":    `readiness: .* after a normal restart`,
+	"no-barrier":               `barrier: `,
 	"prune-with-one-holder":    `pruning: `,
 }
 

@@ -242,6 +242,7 @@ func (s *scenario) replaceDisk(n *node, disk *vfs.MemFS) bool {
 		n.crashNow(crashPowerLoss)
 	}
 	s.logf("%s: its disk is replaced", n.name)
+	s.recordShownBlocks(n)
 	switch {
 	case !n.isRelay:
 		s.counts[countTabletDiskLoss]++

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -49,7 +50,9 @@ type node struct {
 	startCrashCountdown int
 
 	observed observation
-	usage    usage
+	// shownByHolder has, for each relay, the blocks of the replaced disk that it held.
+	shownByHolder map[*node]*bitset.BitSet
+	usage         usage
 }
 
 // usage counts what a node has done, over all its processes.

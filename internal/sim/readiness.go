@@ -77,8 +77,9 @@ func (n *node) checkReadiness() {
 	}
 	if observed.isCatchingUp {
 		n.checkContacts()
+		n.checkShownBlocks()
 	}
-	observed.isCatchingUp, observed.contacts = false, nil
+	observed.isCatchingUp, observed.contacts, n.shownByHolder = false, nil, nil
 	for _, l := range n.links {
 		if e := l.endpoints[1-l.getSide(n)]; e != nil && e.peer.process == n.process {
 			e.recordContact()

@@ -53,6 +53,8 @@ type scenario struct {
 	connectionLifetime                  time.Duration
 	permanentByteLimit                  int
 	isHealed, hasLostDisk, hasSnapshots bool
+	// hasIntroduction says that the faults start only when every relay knows every device.
+	hasIntroduction bool
 }
 
 // Run simulates one seed and returns the first violation. If trace is not nil, every event is written to it.
@@ -64,7 +66,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, cause, debug.Stack())
 		}
 	}()
-	result.Description = s.configure()
+	result.Description = s.configure(seed)
 	s.logf("%s", result.Description)
 	s.runFaults()
 	result.ConvergenceTime = s.heal()
@@ -77,7 +79,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	return result, s.err
 }
 
-func (s *scenario) configure() (description string) {
+func (s *scenario) configure(seed uint64) (description string) {
 	isClean, faultRate := s.drawBool(0.35), drawElement(s.world, 0.2, 0.5, 0.9)
 	var names []string
 	for _, candidate := range faults {
@@ -98,6 +100,7 @@ func (s *scenario) configure() (description string) {
 		s.connectionLifetime = 3 * time.Second
 	}
 	topology := s.buildTopology()
+	s.hasIntroduction = topology == "depots" && seed%3 == 0
 	for _, n := range s.nodes {
 		isLeaf := !n.isRelay && !slices.ContainsFunc(n.links, func(l *link) bool { return !l.ends[1-l.getSide(n)].isRelay })
 		n.observed.forbidsDuplicates = isClean && isLeaf
@@ -170,6 +173,9 @@ func (s *scenario) runFaults() {
 	first.start()
 	if historyLength := drawElement(s.world, 0, 0, 0, 0, 50, 50, 50, 1500, 1500, 10_000); historyLength > 0 {
 		s.write(first, historyLength, 40)
+	}
+	if s.hasIntroduction {
+		s.introduceDevices()
 	}
 	for _, n := range s.nodes[1:] {
 		s.schedule(s.drawDuration(0, drawElement(s.world, 0, time.Second, 10*time.Second)), n.start)

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+)
+
+// introductionTime lets the relays tell each other of every device, and save that.
+const introductionTime = 10 * time.Second
+
+// introduceDevices runs the fleet without faults until every relay knows every device.
+func (s *scenario) introduceDevices() {
+	for _, n := range s.nodes {
+		n.start()
+	}
+	s.runUntil(convergenceTimeout, s.compareReplicas)
+	s.runFor(introductionTime)
+}
+
+// recordShownBlocks runs before the disk of n is replaced, and records what it has shown that each other relay holds.
+func (s *scenario) recordShownBlocks(n *node) {
+	// A tablet that reaches only a neighbour may serve what that one has.
+	isCovered := s.hasIntroduction && (n.isRelay || !slices.ContainsFunc(n.links, func(l *link) bool { return !l.ends[1-l.getSide(n)].isRelay }))
+	if n.shownByHolder == nil {
+		n.shownByHolder = make(map[*node]*bitset.BitSet)
+	}
+	for _, other := range s.nodes {
+		if delete(other.shownByHolder, n); isCovered && other.isRelay && other != n && n.observed.wasReady {
+			n.shownByHolder[other] = n.observed.visible.Intersection(other.observed.visible)
+		}
+	}
+}
+
+// checkShownBlocks checks that a replaced disk serves all that it had shown, unless every relay with it has lost it too.
+func (n *node) checkShownBlocks() {
+	w := n.world
+	for _, holder := range w.nodes {
+		if shown := n.shownByHolder[holder]; shown != nil && !holder.observed.isDamaged {
+			if lacking := w.model.describeDifference(shown, n.observed.visible); lacking != "" {
+				w.failf("barrier: %s serves without what its old disk showed and %s holds: %s", n.name, holder.name, lacking)
+			}
+		}
+	}
+}
