@@ -77,7 +77,7 @@ type Session struct {
 
 // AddSession starts the protocol on a new connection.
 func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
-	s := &Session{replica: r, peer: peer, driver: driver}
+	s := &Session{replica: r, peer: peer, driver: driver, tree: treeState{connectedAt: now}}
 	s.sender = sender{session: s, packer: packer{source: &r.source}}
 	s.recordReceived(now)
 	remembered := r.counters.load(r.store, peer.Name)

@@ -22,6 +22,8 @@ const (
 	// rootSettleTime is how long a better root must last before a tablet leaves its relay or carries a relay's traffic.
 	// With relaySilenceTimeout it exceeds treeSilenceTimeout, so that by then no tablet advertises a dead root.
 	rootSettleTime = 4 * time.Second
+	// rootRedialWait is the longest backoff between two dials.
+	rootRedialWait = 2 * time.Second
 	// maxCandidateSilence is the silence after which a standby must answer a ping to become the source.
 	// Its route may be as old as standbySilenceTimeout. Under load it announces every second.
 	maxCandidateSilence = 1500 * time.Millisecond
@@ -56,6 +58,7 @@ func (r route) equals(other route) bool {
 }
 
 type treeState struct {
+	connectedAt time.Time
 	// route is empty until the peer has sent one. rootSince is when its root last changed.
 	route     route
 	rootSince time.Time
@@ -179,6 +182,9 @@ func (r *Replica) chooseSource(now time.Time) *Session {
 		if s != r.parent && mustSettle && (!hasSettled || now.Sub(s.tree.rootSince) < rootSettleTime) {
 			continue
 		}
+		if r.awaitsRoot(now, s) {
+			continue
+		}
 		slot := &best
 		if s != r.parent && !s.isResponsive(now, maxCandidateSilence) {
 			slot = &bestSilent
@@ -194,6 +200,16 @@ func (r *Replica) chooseSource(now time.Time) *Session {
 		return r.parent
 	}
 	return best
+}
+
+// awaitsRoot reports whether s is a new connection into a better tree, whose root may still connect itself. When a partition
+// ends, the relays of one side have the same backlog. If it entered that tree at two nodes, each would push it to the other.
+func (r *Replica) awaitsRoot(now time.Time, s *Session) bool {
+	return s.fetch.isBetweenRelays && s != r.parent && now.Sub(s.tree.connectedAt) < rootRedialWait &&
+		len(s.tree.route.path) > 1 && s.tree.route.path[0] != r.route.path[0] &&
+		slices.ContainsFunc(r.sessions, func(other *Session) bool {
+			return other.fetch.isBetweenRelays && other.fetch.relation != RelationStandby
+		})
 }
 
 func (r *Replica) isUsableSource(now time.Time, s *Session) bool {
