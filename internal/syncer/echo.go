@@ -1,8 +1,10 @@
 package syncer
 
 import (
+	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -43,6 +45,7 @@ func (r *Replica) recordMerge(merged *store.LogPack, source any) {
 			}
 		}
 	}
+	r.suspectGapReporters(merged, from)
 	if from != nil {
 		from.send.addEcho(merged.Range())
 	}
@@ -52,6 +55,18 @@ func (r *Replica) recordMerge(merged *store.LogPack, source any) {
 		author := r.sessionsByName[string(merged.Blocks[i].Author)]
 		if author != nil && author != from {
 			author.send.addEcho(store.Range{First: merged.First + uint64(i), End: merged.First + uint64(i) + 1})
+		}
+	}
+}
+
+// suspectGapReporters keeps a block that fills a gap from being pushed to the other peers that have it and could not read it.
+func (r *Replica) suspectGapReporters(merged *store.LogPack, from *Session) {
+	if len(r.gapRecords) == 0 || !slices.ContainsFunc(merged.Hashes(), func(hash block.Hash) bool { return r.gapRecords[hash.ID()].attempts > 0 }) {
+		return
+	}
+	for _, s := range r.sessions {
+		if s != from && len(s.gaps.reported) > 0 {
+			s.send.suspectEnd = merged.Range().End
 		}
 	}
 }

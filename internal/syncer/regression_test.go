@@ -227,3 +227,21 @@ func TestStagedUploadDoesNotReturnToItsTablet(t *testing.T) {
 	network.runFor(time.Second)
 	requireNoDuplicates(t, tablet, 0)
 }
+
+func TestFilledGapIsNotPushedToAPeerThatReportedIt(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, first, second := network.addNode("relay", true), network.addNode("first", false), network.addNode("second", false)
+	for _, tablet := range []*testNode{first, second} {
+		network.connect(tablet, relay)
+	}
+	network.runFor(time.Second)
+	for _, tablet := range []*testNode{first, second} {
+		tablet.write("gap", 1)
+		tablet.SetFaults([]block.Hash{tablet.store.View().Heads[0].Hash}, false)
+	}
+	network.runFor(5 * time.Second)
+	first.SetFaults(nil, false)
+	network.runUntil(5*time.Second, "the relay has the block", func() bool { return relay.hasKey("gap/0") })
+	network.runFor(time.Second)
+	requireNoDuplicates(t, second, 0)
+}

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -93,5 +94,23 @@ func TestSourceGetsTokenBeforeStandbys(t *testing.T) {
 	s.add(source)
 	if actions := s.decide(now); len(actions) != 1 || actions[0].peer != source {
 		t.Errorf("the actions are %+v, expected one fetch from the source", actions)
+	}
+}
+
+func TestBacklogOfAPartitionEntersTheOtherTreeOnce(t *testing.T) {
+	network := newTestNetwork(t)
+	relays := newRelayMesh(network, 4)
+	for _, end := range network.ends {
+		if slices.Contains(relays[:2], end.node) != slices.Contains(relays[:2], end.peer.node) {
+			end.close(errors.New("cut"))
+		}
+	}
+	relays[2].write("backlog", 900)
+	network.runFor(10 * time.Second)
+	network.connect(relays[2], relays[0])
+	network.connect(relays[3], relays[1])
+	network.runFor(10 * time.Second)
+	for _, relay := range relays[:2] {
+		requireNoDuplicates(t, relay, 900)
 	}
 }
