@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bits-and-blooms/bitset"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // introductionTime lets the relays tell each other of every device, and save that.
@@ -17,6 +18,9 @@ func (s *scenario) introduceDevices() {
 	}
 	s.runUntil(convergenceTimeout, s.compareReplicas)
 	s.runFor(introductionTime)
+	if slices.ContainsFunc(s.faults, func(f fault) bool { return !f.isClean }) {
+		s.schedule(s.drawDuration(0, 4*time.Second), s.moveAcrossPartition)
+	}
 }
 
 // recordShownBlocks runs before the disk of n is replaced, and records what it has shown that each other relay holds.
@@ -43,4 +47,26 @@ func (n *node) checkShownBlocks() {
 			}
 		}
 	}
+}
+
+// moveAcrossPartition cuts a relay off from the others. One of its peers then restarts with an empty disk on their side.
+func (s *scenario) moveAcrossPartition() {
+	moved := s.drawLink()
+	n, relay := moved.ends[0], moved.ends[1]
+	isolate := func(l *link) {
+		for side := range l.ends {
+			l.setBlocked(side, true)
+			s.undos = append(s.undos, func() { l.setBlocked(side, false) })
+		}
+	}
+	for _, l := range relay.links {
+		if l != moved && l.ends[0].isRelay && l.ends[1].isRelay {
+			isolate(l)
+		}
+	}
+	s.schedule(s.drawDuration(0, 5*time.Second), func() {
+		if !s.isHealed && s.replaceDisk(n, vfs.NewCrashableMem()) {
+			isolate(moved)
+		}
+	})
 }

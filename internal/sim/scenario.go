@@ -182,7 +182,7 @@ func (s *scenario) runFaults() {
 	}
 	s.runWriters(drawElement(s.world, 20*time.Millisecond, 100*time.Millisecond, time.Second))
 	meanInterval := drawElement(s.world, 150*time.Millisecond, 500*time.Millisecond, 2*time.Second)
-	for end := s.drawDuration(5*time.Second, 30*time.Second); s.now < end && s.err == nil; {
+	for end := s.now + s.drawDuration(5*time.Second, 30*time.Second); s.now < end && s.err == nil; {
 		s.runFor(s.drawDuration(0, 2*meanInterval))
 		if p := s.drawNode().process; p != nil && s.drawBool(0.1) {
 			p.schedule(0, p.node.checkAll)

@@ -14,6 +14,9 @@ const (
 	// minBurstBlocks is twice a live pack at peak load. Among equal peers, such a backlog
 	// follows a stall or a partition, and often enters the tree at several nodes at once.
 	minBurstBlocks = 48
+	// minBacklogBlocks is half a second of peak load, more than a tablet carries to its standby when its relay dies.
+	minBacklogBlocks        = 128
+	maxBacklogConnectionAge = 10 * time.Second
 	// burstWindow joins the live packs that a stalled link delivers together.
 	burstWindow = tabletPushInterval / 2
 )
@@ -38,7 +41,7 @@ func (r *Replica) recordMerge(merged *store.LogPack, source any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	from, _ := source.(*Session)
-	if r.mayHaveOtherPaths(from, merged.Len()) {
+	if r.mayHaveOtherPaths(from, merged) {
 		for _, s := range r.sessions {
 			if s != from && !s.lacksBlocksFrom(from) {
 				s.send.suspectEnd = merged.Range().End
@@ -72,16 +75,30 @@ func (r *Replica) suspectGapReporters(merged *store.LogPack, from *Session) {
 }
 
 // mayHaveOtherPaths counts a delivery, and reports whether other peers may have received its blocks from elsewhere.
-func (r *Replica) mayHaveOtherPaths(from *Session, blockCount int) bool {
+func (r *Replica) mayHaveOtherPaths(from *Session, merged *store.LogPack) bool {
 	switch {
 	case from == nil:
 		return true
 	case r.config.IsRelay:
 		// A relay passes on what a tree edge brings. One restart would cause the next, up to the root and down again.
-		return from.fetch.isBulk && from.fetch.relation == RelationStandby
+		return from.fetch.isBulk && from.fetch.relation == RelationStandby || from.deliversBacklog(merged)
 	default:
-		return from.fetch.isBulk || from.burst.add(from.getLastReceived(), blockCount) >= minBurstBlocks
+		return from.fetch.isBulk || from.burst.add(from.getLastReceived(), merged.Len()) >= minBurstBlocks
 	}
+}
+
+// deliversBacklog counts the blocks of other authors in a catch-up, and reports whether they are the writes of another partition.
+// Several peers bring those, each to its own relay. A catch-up on an old connection between relays is only a restarted stream.
+func (s *Session) deliversBacklog(merged *store.LogPack) bool {
+	if s.fetch.phase != phaseCatchingUp || s.peer.IsRelay && s.getLastReceived().Sub(s.tree.connectedAt) > maxBacklogConnectionAge {
+		return false
+	}
+	for i := range merged.Blocks {
+		if string(merged.Blocks[i].Author) != s.peer.Name {
+			s.fetch.foreignBlockCount++
+		}
+	}
+	return s.fetch.foreignBlockCount >= minBacklogBlocks
 }
 
 // lacksBlocksFrom reports whether the peer cannot have what from delivers. A subscriber ends its stream itself before it fetches

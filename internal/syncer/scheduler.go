@@ -107,6 +107,8 @@ type fetchState struct {
 	isOvertaken, isOvertaking  bool
 	byteCount                  uint64
 	blockCount, duplicateCount int
+	// foreignBlockCount counts the merged blocks of a catch-up that the peer did not write.
+	foreignBlockCount int
 	// retryDelay doubles with each fetch in a row that fails or brings only duplicates.
 	retryDelay time.Duration
 	// extendedSlice grows while the time slices end before the first block, so that a slow discovery can finish.
@@ -380,6 +382,7 @@ func (s *scheduler) start(now time.Time, peer *fetchState, kind actionKind) {
 	peer.phase, peer.isBulk, peer.startedAt, peer.lastProgress = phaseCatchingUp, kind == actionStartExclusive, now, now
 	peer.needsToken, peer.lostClaim, peer.hasOffer, peer.fillsGap, peer.coveredBy = false, false, false, false, nil
 	peer.byteCount, peer.blockCount, peer.duplicateCount, peer.isOvertaken, peer.wasRefused, peer.predatesStaging = 0, 0, 0, false, false, false
+	peer.foreignBlockCount = 0
 	s.actions = append(s.actions, action{kind: kind, peer: peer})
 }
 
