@@ -83,7 +83,9 @@ func (r *Replica) loadReadiness(now time.Time) error {
 		d.savedState = StateJoining
 	}
 	d.state.Store(uint32(d.savedState))
-	d.ready, d.waitingSince, d.reachedAt, d.force = make(chan struct{}), now, now, r.config.ForceReady
+	d.ready, d.waitingSince, d.reachedAt = make(chan struct{}), now, now
+	// A flag that was left in the configuration must not hide a later rollback.
+	d.force = r.config.ForceReady && d.savedState != StateReady
 	if d.hasCaughtUp = d.savedState != StateReady; !d.hasCaughtUp {
 		close(d.ready)
 	}

@@ -87,3 +87,17 @@ func TestSnapshotDoesNotEndTheWaitForAnotherPeer(t *testing.T) {
 		t.Fatal("the tablet is ready without that peer's block")
 	}
 }
+
+func TestForceReadyDoesNotHideARollback(t *testing.T) {
+	node := newTestNetwork(t).addNode("tablet", false)
+	config := node.config
+	config.ForceReady = true
+	node.Close()
+	var err error
+	node.Replica, err = New(node.network.now, config)
+	requireNoError(t, err)
+	node.addEnd(Peer{Name: "relay", IsRelay: true}).receive(&Message{kind: kindHello, hello: hello{remembered: deviceCounter{runID: 1, end: 100}}})
+	if state := node.State(); state != StateRecovering {
+		t.Fatalf("state = %v, expected recovering", state)
+	}
+}
