@@ -4,8 +4,8 @@ package defect
 var ByName = map[string]Defect{
 	"no-fsync": {
 		File:        "internal/store/commit.go",
-		Original:    "if err := file.SyncData(); err != nil {",
-		Replacement: "if _, err := file.Stat(); err != nil {",
+		Original:    "if err = file.SyncData();",
+		Replacement: "if _, err = file.Stat();",
 	},
 	"merge-above-gap": {
 		File:     "internal/store/ingest.go",

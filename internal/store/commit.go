@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 )
 
@@ -188,7 +189,10 @@ func (s *Store) syncThrough(target *View) error {
 		return err
 	}
 	// A failed fsync may have dropped its pages, so it is never retried.
-	if err := file.SyncData(); err != nil {
+	if err = file.SyncData(); err == nil && fileutil.IsDeleted(file) {
+		err = errors.New("its file has been deleted")
+	}
+	if err != nil {
 		err = s.reportFailure(fmt.Errorf("fsync the merge log: %w", err))
 		s.mutex.Lock()
 		s.syncError = err
@@ -223,6 +227,9 @@ func (s *Store) reloadAfterFailedSync() error {
 	loaded, err := s.load(s.syncedOffset.Load())
 	if err == nil && loaded.damage != nil {
 		err = fmt.Errorf("a restart of the node salvages the log: %w", loaded.damage)
+	}
+	if shown := s.View().End; err == nil && loaded.frontier.end < shown {
+		err = fmt.Errorf("the log has only %d of its %d blocks, since files have been deleted: restart the node", loaded.frontier.end, shown)
 	}
 	if err == nil {
 		s.mutex.Lock()
