@@ -19,7 +19,7 @@ func TestWritesFailOnceTheirLogIsDeleted(t *testing.T) {
 			requireNoError(t, fleet.openReady("relay", identity.RoleRelay).Close())
 			node, err := dagkv.Open(fleet.options["relay"])
 			requireNoError(t, err)
-			defer node.Close() // It reports the failure again.
+			defer func() { _ = node.Close() }() // It reports the failure again.
 			putValue(t, node, "before", "value")
 			paths, err := filepath.Glob(filepath.Join(fleet.options["relay"].DataDirectory, pattern))
 			requireNoError(t, err)

@@ -49,24 +49,24 @@ func (n *node) checkShownBlocks() {
 	}
 }
 
-// moveAcrossPartition cuts a relay off from the others. One of its peers then restarts with an empty disk on their side.
+// moveAcrossPartition cuts two nodes off from the others. One of them then restarts with an empty disk on the other side.
 func (s *scenario) moveAcrossPartition() {
-	moved := s.drawLink()
-	n, relay := moved.ends[0], moved.ends[1]
-	isolate := func(l *link) {
-		for side := range l.ends {
-			l.setBlocked(side, true)
-			s.undos = append(s.undos, func() { l.setBlocked(side, false) })
+	shared := s.drawLink()
+	n, holder := shared.ends[0], shared.ends[1]
+	setBlocked := func(isBlocked bool, links ...*link) {
+		for _, l := range links {
+			l.setBlocked(0, isBlocked)
+			l.setBlocked(1, isBlocked)
 		}
 	}
-	for _, l := range relay.links {
-		if l != moved && l.ends[0].isRelay && l.ends[1].isRelay {
-			isolate(l)
-		}
-	}
+	links := slices.Concat(n.links, holder.links)
+	setBlocked(true, links...)
+	setBlocked(false, shared)
+	s.undos = append(s.undos, func() { setBlocked(false, links...) })
 	s.schedule(s.drawDuration(0, 5*time.Second), func() {
 		if !s.isHealed && s.replaceDisk(n, vfs.NewCrashableMem()) {
-			isolate(moved)
+			setBlocked(false, n.links...)
+			setBlocked(true, holder.links...)
 		}
 	})
 }
