@@ -17,7 +17,10 @@ import (
 	"github.com/norvane/dagkv/internal/identity/identitytest"
 )
 
-const testTimeout = 90 * time.Second
+const (
+	testTimeout    = 90 * time.Second
+	keepaliveFrame = "keepalive"
+)
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()
@@ -42,6 +45,8 @@ type testNode struct {
 	settings Config
 	// proxy is the node's advertised address. It outlives restarts.
 	proxy *testProxy
+	// isSilent stops the keepalives of a relay.
+	isSilent atomic.Bool
 
 	stateMutex sync.Mutex
 	served     map[string]*Link
@@ -150,6 +155,9 @@ func (n *testNode) serveLink(t testing.TB, link *Link) error {
 	n.served[link.PeerName()] = link
 	n.serveCount++
 	n.stateMutex.Unlock()
+	if link.overlay.isRelay() {
+		go n.sendKeepalives(link)
+	}
 	for {
 		frame, err := link.Receive()
 		n.stateMutex.Lock()
@@ -158,8 +166,23 @@ func (n *testNode) serveLink(t testing.TB, link *Link) error {
 			n.stateMutex.Unlock()
 			return err
 		}
-		n.frames = append(n.frames, string(frame))
+		if string(frame) != keepaliveFrame {
+			n.frames = append(n.frames, string(frame))
+		}
 		n.stateMutex.Unlock()
+	}
+}
+
+func (n *testNode) sendKeepalives(link *Link) {
+	for {
+		select {
+		case <-link.ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+		if !n.isSilent.Load() {
+			_ = link.Send([]byte(keepaliveFrame))
+		}
 	}
 }
 

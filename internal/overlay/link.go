@@ -35,6 +35,8 @@ type Link struct {
 	syncByteCount atomic.Uint64
 	// minimumRoundTrip excludes the queueing delay of bulk transfers. Zero is unknown.
 	minimumRoundTrip atomic.Int64
+	// waitOffset is the time from startTime until Receive began to wait for a frame, or 0 if it is not waiting.
+	waitOffset atomic.Int64
 
 	// Overlay.mutex guards the remaining fields.
 
@@ -89,7 +91,9 @@ func (l *Link) getRoundTrip() time.Duration { return time.Duration(l.minimumRoun
 func (l *Link) Receive() ([]byte, error) {
 	l.markServed()
 	for {
+		l.waitOffset.Store(int64(time.Since(l.startTime)))
 		lane, frame, err := l.conn.Receive()
+		l.waitOffset.Store(0)
 		if errors.Is(err, io.EOF) {
 			return nil, fmt.Errorf("connection closed by the peer: %w", err)
 		}
@@ -126,6 +130,14 @@ func (l *Link) Close() error {
 }
 
 func (l *Link) isRelay() bool { return l.PeerRole() == identity.RoleRelay }
+
+// getSilenceDeadline returns the time from which the link counts as silent, unless a frame arrives.
+func (l *Link) getSilenceDeadline(now time.Time) time.Time {
+	if offset := l.waitOffset.Load(); offset != 0 {
+		return l.startTime.Add(time.Duration(offset) + maxRelaySilence)
+	}
+	return now.Add(maxRelaySilence)
+}
 
 // isOpen reports whether the link is neither closed nor about to be.
 func (l *Link) isOpen() bool { return !l.retired && l.ctx.Err() == nil }

@@ -10,6 +10,9 @@ import (
 const (
 	// relayLinkTarget is a tablet's source and its standby.
 	relayLinkTarget = 2
+	// After maxRelaySilence on all its relay links, a tablet dials another relay without
+	// waiting for their timeouts. An idle source sends a keepalive at least every 3 s.
+	maxRelaySilence = 3500 * time.Millisecond
 	// slowDialDuration is how long a dial counts as likely to succeed.
 	slowDialDuration = time.Second
 	// relayDialInterval spaces a tablet's dials to further relays. While it has
@@ -55,6 +58,7 @@ func sortRelayLinks(relays []*Link, now time.Time) {
 	slices.SortFunc(relays, func(a, b *Link) int {
 		return cmp.Or(
 			cmp.Compare(encodeFlag(a.isLeaving(now)), encodeFlag(b.isLeaving(now))),
+			cmp.Compare(encodeFlag(now.After(a.getSilenceDeadline(now))), encodeFlag(now.After(b.getSilenceDeadline(now)))),
 			cmp.Compare(computeCost(a.status, a.getRoundTrip()), computeCost(b.status, b.getRoundTrip())),
 		)
 	})
@@ -81,6 +85,11 @@ func (o *Overlay) planRelayLinks(relays []*Link, now time.Time) {
 	stayingCount := countMatching(relays, func(link *Link) bool { return !link.isLeaving(now) })
 	if stayingCount < relayLinkTarget {
 		o.dialRelays(len(relays), relayLinkTarget-stayingCount, now)
+		return
+	}
+	silentCount := countMatching(relays, func(link *Link) bool { return o.planner.isDue(link.getSilenceDeadline(now), now) })
+	if silentCount == len(relays) && len(relays) == relayLinkTarget {
+		o.dialRelays(0, 1, now)
 		return
 	}
 	o.planner.relayDialCount = 0

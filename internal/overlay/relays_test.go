@@ -1,8 +1,11 @@
 package overlay
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/identity"
 )
 
 func TestRelayShedsOnlyALastingExcess(t *testing.T) {
@@ -22,9 +25,29 @@ func TestRelayShedsOnlyALastingExcess(t *testing.T) {
 		{time.Minute, lowMean, 0},
 		{time.Minute + minExcessDuration, lowMean, tabletCount - lowMean - 1},
 	} {
-		relay.shedExcess(append([]*Link(nil), tablets...), step.mean, &relay.planner.followerExcessTime, start.Add(step.elapsed))
+		relay.shedExcess(slices.Clone(tablets), step.mean, &relay.planner.followerExcessTime, start.Add(step.elapsed))
 		if count := countMatching(tablets, func(link *Link) bool { return !link.rebalanceTime.IsZero() }); count != step.expectedCount {
 			t.Fatalf("%d tablets were asked to move, expected %+v", count, step)
 		}
 	}
+}
+
+func TestTabletDialsAnotherRelayWhenBothAreSilent(t *testing.T) {
+	t.Parallel()
+	fleet := newTestFleet(t)
+	seed := fleet.startNode("seed", identity.RoleRelay)
+	relays := append(fleet.startNodes(2, identity.RoleRelay, seed), seed)
+	waitForMesh(t, relays)
+	tablet := fleet.startNode("tablet", identity.RoleTablet, seed)
+	waitUntil(t, "the tablet has a standby", func() bool { return len(tablet.listPeers()) == relayLinkTarget })
+	var spare *testNode
+	for _, relay := range relays {
+		if relay.isSilent.Store(tablet.getLink(relay.name) != nil); !relay.isSilent.Load() {
+			spare = relay
+		}
+	}
+	waitUntil(t, "the spare relay replaces a silent one", func() bool {
+		peers := tablet.listPeers()
+		return len(peers) == relayLinkTarget && slices.Contains(peers, spare.name)
+	})
 }
