@@ -154,7 +154,8 @@ func (o *Overlay) scheduleRedial(link *Link, err error, now time.Time) {
 	}
 }
 
-// delayDial counts a failed attempt and sets the time of the next one.
+// delayDial counts a failed attempt and sets the time of the next one. The backoff counts from
+// the start of the attempt, so the dials that an outage kept waiting are repeated as soon as it ends.
 func (o *Overlay) delayDial(entry *addressEntry, now time.Time) {
 	if entry.failureCount == 0 {
 		entry.firstFailureTime = now
@@ -163,6 +164,6 @@ func (o *Overlay) delayDial(entry *addressEntry, now time.Time) {
 	if !entry.seed && len(o.links) > 0 && now.Sub(entry.firstFailureTime) > longOutage {
 		limit = slowRedialDelay
 	}
-	entry.nextDialTime = now.Add(computeBackoff(firstRedialDelay, limit, entry.failureCount))
+	entry.nextDialTime = entry.dialTime.Add(computeBackoff(firstRedialDelay, limit, entry.failureCount))
 	entry.failureCount++
 }

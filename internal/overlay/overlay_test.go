@@ -142,7 +142,7 @@ func TestReconnectReplacesHalfOpenLink(t *testing.T) {
 func TestRedialDelay(t *testing.T) {
 	t.Parallel()
 	now := time.Now()
-	o, entry := &Overlay{}, &addressEntry{seed: true}
+	o, entry := &Overlay{}, &addressEntry{seed: true, dialTime: now}
 	for range 100 {
 		o.scheduleRedial(&Link{entry: entry, confirmed: true, startTime: now}, nil, now)
 		if delay := entry.nextDialTime.Sub(now); delay <= 0 || delay > maxRedialDelay {
@@ -152,7 +152,10 @@ func TestRedialDelay(t *testing.T) {
 	if delay := entry.nextDialTime.Sub(now); delay < maxRedialDelay/2 {
 		t.Errorf("delay after 100 refused links is only %v", delay)
 	}
-	now = entry.nextDialTime
+	now = now.Add(maxRedialDelay)
+	if o.delayDial(entry, now); entry.nextDialTime.After(now) {
+		t.Errorf("a dial that timed out is repeated after %v", entry.nextDialTime.Sub(now))
+	}
 	busy := &Link{entry: entry, confirmed: true, startTime: now}
 	busy.syncByteCount.Store(workingBytes)
 	for _, link := range []*Link{busy, {entry: entry, confirmed: true, startTime: now.Add(-workingDuration)}} {
