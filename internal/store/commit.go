@@ -54,6 +54,9 @@ func (s *Store) commit(c *commit, source any) error {
 		if at.rawSize <= maxCachedCommitBytes && c.merged.HasValues() {
 			s.cache.add(at, c.merged, s.options.LiveCacheBytes)
 		}
+		if c.merged.Len() >= minCatchUpPackBlocks {
+			s.active.reserveSlots(&s.mutex)
+		}
 		s.mergedCount.Add(at.positions.Len())
 		s.values.pendingBytes.Add(int64(at.rawSize))
 	}

@@ -3,6 +3,8 @@ package store
 import (
 	"encoding/binary"
 	"math/bits"
+	"runtime"
+	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
 )
@@ -40,6 +42,21 @@ func newMemtable(base, firstSegment uint64) *memtable {
 	return &memtable{base: base, firstSegment: firstSegment, mutations: make(map[string][]byte)}
 }
 
+// reserveSlots grows the hash tables of m at once, where applyMerge would do it
+// repeatedly while readers wait for lock. The caller is the only writer of m.
+func (m *memtable) reserveSlots(lock sync.Locker) {
+	if min(len(m.hashSlots), len(m.state.slots)) >= 2*catchUpSlotCapacity {
+		return
+	}
+	hashSlots, keySlots := m.hashSlots, m.state.slots
+	hashSlots.reserve(m.hashes.length, catchUpSlotCapacity, m.hashBlock)
+	runtime.Gosched()
+	keySlots.reserve(m.state.chains.length, catchUpSlotCapacity, m.state.hashKeyAt)
+	lock.Lock()
+	defer lock.Unlock()
+	m.hashSlots, m.state.slots = hashSlots, keySlots
+}
+
 // freeze completes m, whose successor starts at nextSegment.
 func (m *memtable) freeze(f *frontier, nextSegment uint64) {
 	m.endSegment, m.checkpoint = nextSegment, f.appendCheckpoint(nil)
@@ -68,11 +85,6 @@ func (m *memtable) applyMutation(change mutation) {
 func (m *memtable) applyMerge(merged *LogPack, at location) {
 	m.locations = append(m.locations, at)
 	first := m.hashes.length
-	if merged.Len() >= minCatchUpPackBlocks {
-		// Readers wait while a hash table grows, so it does that while it is still nearly empty.
-		m.hashSlots.reserve(first, catchUpSlotCapacity, m.hashBlock)
-		m.state.slots.reserve(m.state.chains.length, catchUpSlotCapacity, m.state.hashKeyAt)
-	}
 	for _, hash := range merged.Hashes() {
 		m.hashes.appendElement(hash)
 	}
@@ -129,6 +141,7 @@ func (t slotTable) find(hash uint64, matches func(index int) bool) int {
 func (t *slotTable) reserve(count, capacity int, hashElement func(index int) uint64) {
 	if 2*capacity > len(*t) {
 		*t = make(slotTable, max(64, 2<<bits.Len(uint(capacity-1))))
+		clear(*t) // A fresh page that is read before it is written faults twice.
 		t.insertAll(0, count, hashElement)
 	}
 }
