@@ -69,6 +69,7 @@ const (
 	kindNeedsRelay
 	kindBarrierRequest
 	kindBarrierHeads
+	kindCounters
 	kindCount
 )
 
@@ -147,6 +148,8 @@ type Message struct {
 	flag    bool
 	ids     []block.ID
 	answers []bool
+	// counters has one for each of ids.
+	counters []deviceCounter
 
 	hello        hello
 	announcement announcement
@@ -172,7 +175,7 @@ func (k messageKind) maxIDCount() int {
 	switch k {
 	case kindHeads, kindBarrierHeads:
 		return maxHeadsPerFrame
-	case kindDevices:
+	case kindDevices, kindCounters:
 		return maxDevicesPerFrame
 	case kindQuery, kindSnapshotOpen:
 		return maxQueryCount
@@ -221,6 +224,10 @@ func (m *Message) encode() []byte {
 		frame = m.snapshot.append(frame, m.kind)
 	case kindRepairRequest, kindRepairData:
 		frame = m.repair.append(frame)
+	case kindCounters:
+		for _, counter := range m.counters {
+			frame = codec.AppendUints(frame, counter.runID, counter.end)
+		}
 	case kindAnswer:
 		bitmap := make([]byte, (len(m.answers)+7)/8)
 		for i, answer := range m.answers {
@@ -278,6 +285,10 @@ func decodeMessage(kind messageKind, reader *codec.Reader) (*Message, error) {
 		m.snapshot.read(reader, kind)
 	case kindRepairRequest, kindRepairData:
 		m.repair.read(reader)
+	case kindCounters:
+		for range m.ids {
+			m.counters = append(m.counters, deviceCounter{reader.Uint(), reader.Uint()})
+		}
 	case kindAnswer:
 		m.answers = make([]bool, reader.Count(maxQueryCount))
 		bitmap := reader.Next((len(m.answers) + 7) / 8)

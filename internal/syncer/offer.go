@@ -55,6 +55,7 @@ func (s *Session) handleAnnouncement(now time.Time, a announcement) (isFirst boo
 	s.addToRoster(now, isFirst)
 	if a.state == StateReady {
 		s.dropBarrierWaiter(now)
+		s.replica.sharedCounters.remove(s.peer.Name)
 		s.replica.counters.remember(s.peer.Name, deviceCounter{s.hello.runID, a.end})
 		if s.peer.IsRelay && s.replica.config.IsRelay {
 			s.replica.counters.remember(anyRelay, deviceCounter{s.hello.runID, a.end})

@@ -101,3 +101,21 @@ func TestForceReadyDoesNotHideARollback(t *testing.T) {
 		t.Fatalf("state = %v, expected recovering", state)
 	}
 }
+
+func TestRelayReportsTheRollbackOfAnotherRelaysTablet(t *testing.T) {
+	network := newTestNetwork(t)
+	relays, tablet := newRelayMesh(network, 3), network.addNode("tablet", false)
+	relays[0].write("shown", 10)
+	network.connect(tablet, relays[0])
+	network.runFor(3 * time.Second)
+	for index, expected := range []State{StateReady, StateRecovering} {
+		if tablet.restartInState(StateReady); expected == StateRecovering {
+			tablet.replaceDisk(StateReady)
+		}
+		network.runFor(2 * time.Second)
+		network.connect(tablet, relays[1+index])
+		if network.runUntil(time.Second, "the relay's hello arrives", tablet.HasCheckedPeers); tablet.State() != expected {
+			t.Fatalf("state = %v with %d blocks, expected %v", tablet.State(), tablet.store.View().End, expected)
+		}
+	}
+}

@@ -93,6 +93,7 @@ type Replica struct {
 	readiness      readiness
 	roster         roster
 	barrier        barrierState
+	sharedCounters sharedCounters
 	repair         repairClient
 	orphans        orphanState
 	unservedOffers []unservedOffer
@@ -143,6 +144,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		sessionsByName:      make(map[string]*Session),
 		roster:              roster{deviceSet: make(map[string]bool)},
 		barrier:             barrierState{waiters: make(map[string]barrierWaiter)},
+		sharedCounters:      sharedCounters{byDevice: make(map[block.ID]deviceCounter)},
 		backlogPacks:        newBacklogPacks(),
 		claims:              make(map[block.ID]*Session),
 		gapRecords:          make(map[block.ID]gapRecord),
@@ -307,6 +309,7 @@ func (r *Replica) check(now time.Time) {
 	if !now.Before(r.nextProbe) {
 		r.nextProbe = now.Add(probeInterval)
 		r.probeGaps()
+		r.shareCounters()
 		r.askDistantRelay()
 	}
 	r.adaptUploadInterval(now)

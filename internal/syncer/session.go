@@ -94,7 +94,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	if r.lastWindow.peerName == peer.Name {
 		s.send.flow.window = r.lastWindow.size
 	}
-	s.queue(&Message{kind: kindHello, hello: hello{r.store.View().Genesis.ID(), r.config.RunID, remembered}})
+	s.queue(&Message{kind: kindHello, hello: hello{r.store.View().Genesis.ID(), r.config.RunID, r.sharedCounters.findGreater(peer.Name, remembered)}})
 	s.sendPing(now)
 	s.announce(now)
 	s.assumeRoute(now)
@@ -120,6 +120,7 @@ func (s *Session) Close(now time.Time) {
 	s.saveDiscovery()
 	s.failed = true
 	s.saveOffer(now)
+	s.queueLastCounter()
 	s.reportStagedToSource()
 	r.releaseClaims(s)
 	r.scheduler.remove(&s.fetch)
@@ -232,6 +233,8 @@ func (s *Session) handleControl(now time.Time, m *Message) (changed bool, err er
 		return s.barrier.isWaiting, nil
 	case kindHeads:
 		err = s.handleHeads(m)
+	case kindCounters:
+		s.replica.sharedCounters.add(m.ids, m.counters)
 	case kindNeedsRelay:
 		s.replica.readiness.isKnown = true
 	case kindBarrierRequest:

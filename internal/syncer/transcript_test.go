@@ -154,7 +154,7 @@ func TestTranscripts(t *testing.T) {
 func makeSampleMessage(kind messageKind) *Message {
 	ids, partials := []block.ID{{1}}, []partialOffer{{block.ID{2}, 3}}
 	return &Message{
-		kind: kind, number: 1, flag: true, ids: ids, answers: []bool{true, false, true},
+		kind: kind, number: 1, flag: true, ids: ids, answers: []bool{true, false, true}, counters: []deviceCounter{{23, 24}},
 		hello:        hello{genesis: block.ID{4}, runID: 5, remembered: deviceCounter{6, 7}},
 		announcement: announcement{digest: block.ID{8}, state: StateReady, end: 9, unreplicatedBlocks: 10, headCount: 11, heads: ids},
 		route:        route{cost: 12, path: []uint64{13, 14}},
