@@ -83,8 +83,13 @@ Doing exactly what a restart did would have been wrong in three ways:
 - A restart is `recovering` afterwards, so a lone relay would never serve again. A running node still knows its heads, and stays ready if the rebuild reaches them.
 - `--force-ready` would have applied again, and served whatever the rebuild left.
 
-Pebble passes an `EIO` to the reader without calling it corruption, so a bad sector under the index survived every restart. The store now
-wraps the index's files and treats it as damage.
+Three kinds of damage needed a wrapper around Pebble's files:
+
+| Damage | What Pebble does | Now |
+|---|---|---|
+| A bad sector | Passes `EIO` to the reader without calling it corruption, so no restart rebuilt the index. | It counts as damage. |
+| A bit in the footer's version, which has no checksum | Panics in a background goroutine, at every start. A fleet run found it. | The last 12 bytes are checked as a table opens. A test flips every bit of a table. |
+| A bit in a large block | Searches for that bit on every read, with up to 327,680 checksums of the block. One simulation with a block of 175 kB ran for minutes. | Only the first read pays for that. |
 
 ## Operating systems
 

@@ -18,6 +18,11 @@ Only the last was built.
 Replay needed two more steps. Pebble's `CrashClone` draws in map order, so the simulator chooses the surviving sectors itself.
 Pebble also reads and removes files from its own goroutines, so those operations are not fault points.
 
+Seed 155 still differed once. Replaying 500 seeds twice did not show why: the digest covered only frames. With the logs
+in it, 1 of 60 seeds differed. A salvage dated missing blocks by the real clock, and a fetch lists them by age, so a frame changed only
+when a millisecond ended between two of them. A list of every `range` over a map found one record written in map order too. Afterwards 5,995 seeds
+had equal digests in separate processes, on two machines with different `GOMAXPROCS`.
+
 Each seed enables a random subset of the faults, since a fault that is always on hides the states that the others reach.
 
 ## Bugs that it found
@@ -36,6 +41,8 @@ Each seed enables a random subset of the faults, since a fault that is always on
 | Blocks of offline devices vanished | The tablet that carried them salvaged its log and took a snapshot, which kept only its own blocks. |
 | A tablet got back blocks that it had passed on | The relay had staged them above a gap, and forgot their sender. |
 | A standby's transfer advanced once in 4 s | The questions of the idle source counted as progress of the tree. |
+| A missing block never arrived, in 1 of 6,000 seeds | The fix below, extended to subscribers, restarted the source after every empty fetch. Its token then refused the subscriber's claim each time. |
+| One seed ran for minutes | On each checksum failure Pebble searches for the flipped bit. See [damage](damage.md). |
 
 In seed 4021 a source resent 18 blocks that a tablet had staged from another relay. The 31,000 seeds before that
 run had all passed. The tablet now restarts its fetch from the source when the other fetch ends.
@@ -62,6 +69,11 @@ It allows three connections in a row without durable progress, since a long disc
 Each check now has a deliberate defect that must fail it. Two guesses were wrong. Repeating the gap probe every second stays
 under the idle limit of 500 B/s, so that check sees only loops of whole fetches. And a write that trusts a wrong clock never reaches
 the model's check of block times, because the block's own validation refuses it.
+
+I6 was at first only the size of a frame. Accessors for each queue would have missed the queue that nobody thought of, so the check walks a node's structures by
+reflection. Most limits, such as 64 Ki claims, are far above what a simulation reaches, so it also requires whatever has no listed limit to drain when idle.
+It found no leak, and did flag a new list within minutes of its commit. The pruning check asked for one holder of a snapshot's history,
+so a relay that skipped the confirmation passed. It now asks for two, and that defect fails the first seed.
 
 A list of regression seeds was kept at first, and removed. Any new fault or message changes what every seed does, so they
 no longer met their bugs. Scripted tests in `syncer` and `store` keep most of those cases.

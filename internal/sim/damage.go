@@ -130,15 +130,21 @@ func (n *node) isExpectedDamage(err error) bool {
 	return n.observed.isDamaged && errors.Is(n.process.store.ClassifyError(err), store.ErrDamaged)
 }
 
-// verifyStore finds the damage that no reader has met yet.
+// verifyStore finds the damage that no reader has met yet. It does not repeat a success, since it is slow without compactions.
 func (n *node) verifyStore() (err error) {
 	p := n.process
 	if count := p.store.CountDamaged(); count > 0 || p.store.HasDamagedIndex() {
 		return fmt.Errorf("%s has %d damaged blocks, and the storage error %v", n.name, count, p.store.WriteError()) //nolint:errorlint // It may be nil.
 	}
+	if p.verifiedStore == p.store {
+		return nil
+	}
 	var result store.Verification
 	if p.execute(func() { result, err = p.store.Verify(context.Background()) }); result.ProblemCount > 0 {
 		return fmt.Errorf("%s fails its verification: %s", n.name, result.Problems[0])
+	}
+	if err == nil {
+		p.verifiedStore = p.store
 	}
 	return err
 }

@@ -70,10 +70,11 @@ type process struct {
 	// disk is the node's disk behind faults.
 	disk vfs.FS
 	// clockOffset stays as it was at the start, like the monotonic clock.
-	clockOffset time.Duration
-	store       *store.Store
-	replica     *syncer.Replica
-	view        *store.View
+	clockOffset   time.Duration
+	store         *store.Store
+	replica       *syncer.Replica
+	view          *store.View
+	verifiedStore *store.Store
 	// untriedSeedCount is the number of links that the node dials and has not yet tried.
 	untriedSeedCount int
 
