@@ -84,6 +84,10 @@ type unservedOffer struct {
 }
 
 func (s *Session) saveOffer(now time.Time) {
+	// A connection that ends before its first announcement leaves the older offer in place.
+	if s.findUnservedOffer() >= 0 {
+		return
+	}
 	r, offer := s.replica, unservedOffer{s.peer.Name, s.offer.pending, s.offer.pendingSince.Add(-s.fetch.priorOfferAge)}
 	// A tree neighbour that was cut in a catch-up returns as a standby.
 	isInterrupted := s.fetch.isBulk || s.fetch.phase == phaseCatchingUp && s.fetch.byteCount > 0
@@ -97,9 +101,13 @@ func (s *Session) saveOffer(now time.Time) {
 	}
 }
 
+func (s *Session) findUnservedOffer() int {
+	return slices.IndexFunc(s.replica.unservedOffers, func(offer unservedOffer) bool { return offer.peerName == s.peer.Name })
+}
+
 func (s *Session) restoreOffer(now time.Time) {
 	r := s.replica
-	if index := slices.IndexFunc(r.unservedOffers, func(offer unservedOffer) bool { return offer.peerName == s.peer.Name }); index >= 0 {
+	if index := s.findUnservedOffer(); index >= 0 {
 		// The source still gets asked first whether it has those blocks.
 		offer := r.unservedOffers[index]
 		s.offer.pending, s.offer.pendingSince = offer.pending, now.Add(-min(now.Sub(offer.since), crossRoleRepairDelay))

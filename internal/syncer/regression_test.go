@@ -245,3 +245,13 @@ func TestFilledGapIsNotPushedToAPeerThatReportedIt(t *testing.T) {
 	network.runFor(time.Second)
 	requireNoDuplicates(t, second, 0)
 }
+
+func TestFailingConnectionsKeepOneOfferPerPeer(t *testing.T) {
+	tablet := newTestNetwork(t).addNode("tablet", false)
+	for range 10 {
+		tablet.addEnd(Peer{Name: "relay", IsRelay: true}).close(nil)
+	}
+	if count := len(tablet.unservedOffers); count != 1 {
+		t.Fatalf("the tablet keeps %d offers of one peer, expected 1", count)
+	}
+}
