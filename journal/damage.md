@@ -61,7 +61,10 @@ blocks that a damaged tablet carried for offline neighbours, so the last 4 MiB o
 Keeping the whole log would cost a round trip per 512 blocks before the tablet could serve.
 
 A bad last record looks like a torn write. Each record says how much of the file was durable when it was written, and
-`Close` appends an empty one, so only the last fsync before a crash stays ambiguous. The counter that peers remember covers that.
+`Close` appends an empty one, so only the last fsync before a crash stays ambiguous. The guess that the counter which peers remember
+covers that was wrong: in a fleet run a tablet was killed 40 ms after a commit, a bit of that record flipped, and it served without those 179 blocks. A crash leaves
+whole sectors unwritten, so a last record now counts as damaged if none of its 512-byte sectors is zeros or absent, or if one bit of its prefix repairs it. Zeroed sectors in that
+record still pass for a torn write. A marker after each fsync would tell those too, but not after a power loss, and it adds a write to every commit; it was not built.
 
 ## Damage to the index of a running node: rebuild in process
 

@@ -140,7 +140,7 @@ func (s *Store) replaySegment(loaded *loadedState, length int64) error {
 			return err
 		}
 		if err != nil && length == 0 && !isUnreadable(err) {
-			if wasSynced, err := wasSyncedPast(file, offset, limit); !wasSynced || err != nil {
+			if isTorn, err := isTornTail(file, offset, limit); isTorn || err != nil {
 				return err
 			}
 		}
@@ -154,17 +154,6 @@ func (s *Store) replaySegment(loaded *loadedState, length int64) error {
 		loaded.log.offset += int64(len(record))
 	}
 	return nil
-}
-
-// wasSyncedPast tells damage from a torn tail: it reports whether a later valid
-// record was written when the invalid one at offset was already durable.
-func wasSyncedPast(file vfs.File, offset, limit int64) (bool, error) {
-	for next := offset; ; {
-		c, record, err := findCommit(file, &next, limit)
-		if c == nil || record.getSyncedOffset() > offset {
-			return c != nil, err
-		}
-	}
 }
 
 // sealLog appends an empty record, which proves that the durable ones before it are not a torn tail.
