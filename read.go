@@ -50,7 +50,11 @@ func (n *Node) useVersions(ctx context.Context, key string, use func([]store.Ent
 	if err := validateKey(key); err != nil {
 		return err
 	}
-	return n.useData(ctx, func() error { return n.readVersions([]byte(key), use) })
+	return n.useData(ctx, func() error {
+		n.store.LockPositions()
+		defer n.store.UnlockPositions()
+		return n.readVersions([]byte(key), use)
+	})
 }
 
 // readVersions passes the live versions of key to use. A version can be superseded and

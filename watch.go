@@ -101,6 +101,8 @@ func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
 func (w *watcher) readEvent(end uint64) (Event, error) {
 	w.node.watchSlots <- struct{}{}
 	defer func() { <-w.node.watchSlots }()
+	w.node.store.LockPositions()
+	defer w.node.store.UnlockPositions()
 	if w.cursor.timeline != w.node.replica.Timeline() || w.cursor.position < w.node.store.View().Horizon.End {
 		return Event{}, ErrCursorExpired
 	}

@@ -251,7 +251,9 @@ func (in *Installation) switchOver(next *frontier) error {
 	run.DeleteRange([]byte{prefixLocation}, []byte{prefixLocation + 1})
 	writeLocations(run, table.locations)
 	in.values.Put([]byte(keyValueEnd), encodeValueEnd(next.end, noSkippedPosition))
+	s.switchMutex.Lock()
 	if err := run.Commit(in.listRuns()...); err != nil {
+		s.switchMutex.Unlock()
 		return s.reportFailure(err)
 	}
 	s.syncMutex.Lock()
@@ -261,6 +263,7 @@ func (in *Installation) switchOver(next *frontier) error {
 	s.install(&loadedState{frontier: next, active: newMemtable(next.end, nextSegment), log: logWriter{id: fileID{number: nextSegment}}}, s.latest.Generation)
 	s.mutex.Unlock()
 	s.syncMutex.Unlock()
+	s.switchMutex.Unlock()
 	_ = s.syncIndex()               // Maintenance tries again.
 	_ = s.removeUnreferencedFiles() // The next prune tries again.
 	return nil

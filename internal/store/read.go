@@ -19,6 +19,13 @@ func (s *Store) acquireReadSlot() { s.readSlots <- struct{}{} }
 
 func (s *Store) releaseReadSlot() { <-s.readSlots }
 
+// LockPositions postpones the switch to a snapshot, which replaces the index before the view and renumbers
+// the log. A read of several steps holds it, without nesting it or waiting for commitMutex.
+func (s *Store) LockPositions() { s.switchMutex.RLock() }
+
+// UnlockPositions ends LockPositions.
+func (s *Store) UnlockPositions() { s.switchMutex.RUnlock() }
+
 // FindVersions returns the live versions of key in the newest view, the winner first.
 func (s *Store) FindVersions(key []byte) ([]Entry, error) {
 	s.acquireReadSlot()
@@ -100,11 +107,11 @@ func (s *Store) readLoggedContent(key []byte, entry Entry) (Content, error) {
 	if err != nil {
 		return Content{}, err
 	}
-	written := &source.Blocks[entry.Position-source.First]
-	if int(entry.Operation) >= len(written.Operations) || !bytes.Equal(written.Operations[entry.Operation].Key, key) {
-		return Content{}, fmt.Errorf("%w: the block at log position %d does not write key %q", ErrDamaged, entry.Position, key)
+	content, found := source.FindContent(entry)
+	if !found || !bytes.Equal(source.Blocks[entry.Position-source.First].Operations[entry.Operation].Key, key) {
+		return Content{}, fmt.Errorf("%w: the block at log position %d does not write that version of key %q", ErrDamaged, entry.Position, key)
 	}
-	return Content{written.Author, written.Operations[entry.Operation].Value}, nil
+	return content, nil
 }
 
 // FindContent returns the content of a version if p wrote it. It decodes the values of p if necessary.

@@ -52,6 +52,8 @@ type tableCursor struct {
 
 // NewScanner starts a scan of the keys that begin with prefix and are greater than startAfter.
 func (s *Store) NewScanner(prefix, startAfter []byte) (*Scanner, error) {
+	s.LockPositions()
+	defer s.UnlockPositions()
 	return s.openScanner(prefix, startAfter, func() (*View, []*memtable, *index.Iterator, error) {
 		state, err := s.index.NewIterator(appendKeyPrefix(nil, prefixState, prefix))
 		return s.View(), []*memtable{s.active, s.frozen}, state, err

@@ -96,9 +96,10 @@ type Store struct {
 	// readSlots is a semaphore; see readSlotsPerCore.
 	readSlots chan struct{}
 
-	// The lock order is commitMutex, checkpointMutex, syncMutex, mutex.
+	// The lock order is commitMutex, checkpointMutex, switchMutex, syncMutex, mutex.
 	commitMutex     sync.Mutex
 	checkpointMutex sync.Mutex
+	switchMutex     sync.RWMutex
 	syncMutex       sync.Mutex
 	mutex           sync.RWMutex
 

@@ -55,6 +55,8 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 			v.AddProblem(fmt.Errorf("read the index: %w", err))
 		}
 	}
+	s.LockPositions() // A switch in progress may have caused some of the problems.
+	defer s.UnlockPositions()
 	if s.View().SnapshotCount != v.view.SnapshotCount {
 		return Verification{}, errors.New("a snapshot was installed during the verification: run it again")
 	}
