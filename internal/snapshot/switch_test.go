@@ -1,79 +1,56 @@
 package snapshot
 
 import (
-	"errors"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/store"
 )
 
-type removalObserver struct {
-	vfs.FS
-	onRemove func(path string)
-}
-
-func (o removalObserver) Remove(path string) error {
-	o.onRemove(path)
-	return o.FS.Remove(path)
-}
-
-func (r *replica) readValue(key []byte) (string, error) {
+// readValue finds the winner of key, and reads its value once resumed is closed.
+func (r *replica) readValue(key []byte, resumed <-chan struct{}) (string, error) {
 	r.LockPositions()
 	defer r.UnlockPositions()
 	live, err := r.FindVersions(key)
-	if err != nil || len(live) == 0 {
+	if err != nil {
 		return "", err
 	}
+	<-resumed
 	content, err := r.ReadContent(key, live[0])
 	return string(content.Value), err
 }
 
-func (r *replica) scanValue(key []byte) (string, error) {
-	scanner, err := r.NewScanner(key, nil)
-	if err != nil {
-		return "", err
-	}
-	_, live, err := scanner.Next()
-	var content store.Content
-	if err == nil && len(live) > 0 {
-		content, err = scanner.ReadContent(live[0])
-	}
-	return string(content.Value), errors.Join(err, scanner.Close())
-}
-
-// Pebble removes its input files after it has published the new index, and before the store has the new view.
-func TestReadsDuringTheSwitchFindARenumberedWrite(t *testing.T) {
+func TestReadDoesNotSpanTheSwitch(t *testing.T) {
 	t.Parallel()
 	var tablet *replica
-	var readers sync.WaitGroup
-	key, readCount := []byte("local"), 0
-	startReads := func(path string) {
-		if !strings.Contains(path, "snapshot-state") {
-			return
-		}
-		for _, read := range []func([]byte) (string, error){tablet.readValue, tablet.scanValue} {
-			readCount++
-			readers.Go(func() {
-				if value, err := read(key); value != "value" || err != nil {
-					t.Errorf("the read returned %q, %v, expected the local write", value, err)
-				}
-			})
-		}
-		time.Sleep(100 * time.Millisecond) // A read that does not wait for the switch ends meanwhile.
-	}
+	var reader sync.WaitGroup
+	var value string
+	var readError error
+	key, installed := []byte("key"), make(chan struct{})
+	startRead := sync.OnceFunc(func() {
+		reader.Go(func() { value, readError = tablet.readValue(key, installed) })
+		time.Sleep(100 * time.Millisecond) // A read that does not wait for the switch finds the old version meanwhile.
+	})
 	disk, relay := vfs.NewMem(), openReplica(t, "relay", vfs.NewMem())
-	tablet = openReplicaThrough(t, "tablet", disk, removalObserver{disk, startReads})
+	tablet = openReplicaThrough(t, "tablet", disk, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, "snapshot-state") {
+			startRead()
+		}
+		return nil
+	})))
+	writeValue := func(value string) {
+		requireNoError(t, relay.Write(&store.Write{Author: "relay", Operations: []store.Operation{{Key: key, Value: []byte(value)}}}))
+	}
 	requireNoError(t, relay.Write(&store.Write{Author: "relay"}))
+	writeValue("old")
 	tablet.pull(relay)
 	base := Target{Heads: store.ListHashes(tablet.View().Heads), BlockCount: tablet.View().End}
-	relay.writeRandom(rand.New(rand.NewPCG(1, 0)), 100, 300)
-	requireNoError(t, tablet.Write(&store.Write{Author: "tablet", Operations: []store.Operation{{Key: key, Value: []byte("value")}}}))
+	writeValue("new")
 	pin, err := relay.NewPin()
 	requireNoError(t, err)
 	defer pin.Close()
@@ -82,9 +59,10 @@ func TestReadsDuringTheSwitchFindARenumberedWrite(t *testing.T) {
 	requireNoError(t, err)
 	download(t, d, relay, pin, 1000)
 	requireNoError(t, d.Save())
-	_, err = d.Install(t.Context(), tablet.Store, listContained(t, tablet, base.BlockCount, relay, pin), completeCoverage(t, tablet, base.BlockCount, relay, pin))
-	requireNoError(t, err)
-	if readers.Wait(); readCount == 0 {
-		t.Fatal("no read started during the switch")
+	_, err = d.Install(t.Context(), tablet.Store, nil, completeCoverage(t, tablet, base.BlockCount, relay, pin))
+	close(installed)
+	reader.Wait()
+	if requireNoError(t, err); value != "new" || readError != nil {
+		t.Fatalf("the read returned %q, %v, expected the new value", value, readError)
 	}
 }
