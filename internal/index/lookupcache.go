@@ -3,6 +3,7 @@ package index
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 )
 
 // maxIdleIterators bounds the blocks that idle iterators keep in memory, one per overlapping run each.
@@ -19,9 +20,27 @@ type lookupCache struct {
 	generation uint64
 	idle       []*Iterator
 	absentKeys map[string]struct{}
+	// ingestionCount is the number of ingestions in progress.
+	ingestionCount atomic.Int32
 }
 
-// invalidate follows an ingestion, which older iterators miss, and a compaction, whose inputs they keep on disk.
+// suspend keeps the cache empty during an ingestion. Pebble publishes a run before
+// Ingest returns, and a lookup must not miss what an earlier one has seen.
+func (c *lookupCache) suspend() (resume func()) {
+	c.ingestionCount.Add(1)
+	c.invalidate()
+	return func() {
+		c.invalidate()
+		c.ingestionCount.Add(-1)
+	}
+}
+
+// isCurrent reports whether a lookup that began in generation may be cached. The caller holds mutex.
+func (c *lookupCache) isCurrent(generation uint64) bool {
+	return generation == c.generation && c.ingestionCount.Load() == 0
+}
+
+// invalidate also follows a compaction, whose inputs idle iterators would keep on disk.
 func (c *lookupCache) invalidate() {
 	c.mutex.Lock()
 	idle := c.idle
@@ -44,7 +63,7 @@ func (c *lookupCache) findAbsent(key []byte) (generation uint64, isAbsent bool) 
 func (c *lookupCache) recordAbsent(key []byte, generation uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if generation != c.generation || len(key) > maxAbsentKeyBytes {
+	if !c.isCurrent(generation) || len(key) > maxAbsentKeyBytes {
 		return
 	}
 	if c.absentKeys == nil || len(c.absentKeys) == maxAbsentKeys {
@@ -61,7 +80,7 @@ type BorrowedIterator struct {
 }
 
 // BorrowIterator returns an iterator over the keys that start with VersionedPrefix.
-// It includes every run whose Commit has returned. Its position is undefined.
+// It reads what a new one would. Its position is undefined.
 func (d *DB) BorrowIterator() (borrowed BorrowedIterator, err error) {
 	cache := &d.lookups
 	cache.mutex.Lock()
@@ -81,7 +100,7 @@ func (d *DB) BorrowIterator() (borrowed BorrowedIterator, err error) {
 // Release returns the error of the last seek and the steps after it.
 func (b BorrowedIterator) Release() error {
 	b.cache.mutex.Lock()
-	isReusable := b.generation == b.cache.generation && len(b.cache.idle) < maxIdleIterators && b.Error() == nil
+	isReusable := b.cache.isCurrent(b.generation) && len(b.cache.idle) < maxIdleIterators && b.Error() == nil
 	if isReusable {
 		b.cache.idle = append(b.cache.idle, b.Iterator)
 	}

@@ -50,3 +50,49 @@ func TestLookupsSeeCommitsAndReleaseTables(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// removalHookFS calls hook before it removes the table of a run.
+type removalHookFS struct {
+	vfs.FS
+	hook func()
+}
+
+func (fs removalHookFS) Remove(name string) error {
+	if isRunTable(name) {
+		fs.hook()
+	}
+	return fs.FS.Remove(name)
+}
+
+func TestLookupsSeeRunBeforeItsCommitReturns(t *testing.T) {
+	key := []byte{VersionedPrefix, 'k', 0}
+	var db *DB
+	var foundCount int
+	checkLookups := func() {
+		fresh, freshError := db.NewIterator(key)
+		borrowed, borrowError := db.BorrowIterator()
+		value, getError := db.Get(key)
+		if err := errors.Join(freshError, borrowError, getError); err != nil {
+			t.Fatal(err)
+		}
+		expected, isFound := fresh.First(), borrowed.SeekPrefixGE(key)
+		if err := errors.Join(fresh.Close(), borrowed.Release()); err != nil || isFound != expected || (value != nil) != expected {
+			t.Errorf("found by a new iterator: %t, by a borrowed one: %t, by Get: %t (error %v)", expected, isFound, value != nil, err)
+		}
+		if expected {
+			foundCount++
+		}
+	}
+	// Pebble removes the table of a run after it has published it.
+	disk := removalHookFS{vfs.NewMem(), checkLookups}
+	db, err := Open(Options{FS: disk, Directory: "/", CacheBytes: 1 << 20, DisableCompactions: true, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkLookups()
+	run := db.NewRun("test")
+	run.Put(key, key)
+	if err := errors.Join(run.Commit(), db.Close()); err != nil || foundCount == 0 {
+		t.Fatalf("%d lookups saw the run during its commit (error %v), expected at least 1", foundCount, err)
+	}
+}

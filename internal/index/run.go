@@ -136,7 +136,7 @@ func (r *Run) ingest(paths []string) error {
 		}
 		compactions.recordRun(maxDepth)
 	}
-	defer r.db.lookups.invalidate()
+	defer r.db.lookups.suspend()()
 	return r.db.db.Ingest(context.Background(), paths)
 }
 
