@@ -15,6 +15,8 @@ import (
 const (
 	smallRoundCount = 3
 	smallSampleSize = 192
+	// resumedRoundCount more rounds are small after a cut. Full samples in both directions would fill each new connection.
+	resumedRoundCount = 8
 	// MaxSampleSize limits Step.Ask.
 	MaxSampleSize = 1024
 )
@@ -57,7 +59,7 @@ func (p *Plan) classify(window store.Range) (undecided []uint64, err error) {
 // descendants, and blocks further on, whose presence settles their ancestors.
 func (p *Plan) ask(undecided []uint64, windowEnd uint64) (Step, error) {
 	size := smallSampleSize
-	if p.roundCount++; p.roundCount > smallRoundCount {
+	if p.roundCount++; p.roundCount > smallRoundCount+p.extraSmallRounds {
 		size = MaxSampleSize
 	}
 	sample := undecided
@@ -183,7 +185,7 @@ func (p *Plan) SaveProgress() *Progress {
 
 // Resume starts a new plan for the same peer and log with the progress of an earlier one.
 func (p *Plan) Resume(progress *Progress) {
-	p.confirmed, p.roundCount = progress.confirmed, smallRoundCount
+	p.confirmed, p.roundCount, p.extraSmallRounds = progress.confirmed, smallRoundCount, resumedRoundCount
 	for positions := p.confirmed.Iterator(); positions.HasNext(); {
 		p.markStored(positions.Next())
 	}

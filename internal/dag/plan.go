@@ -68,9 +68,9 @@ type Plan struct {
 	unknownHave, unknownMissing []block.ID
 
 	// confirmed has the positions that the peer has answered "stored" for.
-	confirmed  *roaring64.Bitmap
-	asked      []uint64
-	roundCount int
+	confirmed                    *roaring64.Bitmap
+	asked                        []uint64
+	roundCount, extraSmallRounds int
 	// fork is the argument of SuggestFork until it has been asked about, or 0.
 	fork uint64
 }

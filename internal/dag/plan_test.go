@@ -274,7 +274,16 @@ func TestFindAncestorsEqualsTheClosure(t *testing.T) {
 
 // A connection here carries 1,500 questions, and the client ends up with more than twice as many heads.
 func TestInterruptedDiscoveryOfManyHeadsMakesProgress(t *testing.T) {
-	const questionsPerConnection = 1500
+	requireDiscoveryProgress(t, 1500)
+}
+
+// The peer's own discovery leaves less than one full sample.
+func TestDiscoveriesInBothDirectionsShareAConnection(t *testing.T) {
+	requireDiscoveryProgress(t, 900)
+}
+
+func requireDiscoveryProgress(t *testing.T, questionsPerConnection int) {
+	t.Helper()
 	g := &graph{}
 	g.add(t)
 	for range 4000 {
