@@ -43,6 +43,8 @@ type Link struct {
 	// confirmed means that the peer's hello has arrived, so both ends admitted the link.
 	confirmed bool
 	hello     hello
+	// wasConsidered means that chooseSource has seen the link.
+	wasConsidered bool
 	// status is the peer's latest report.
 	status status
 	// retired means that one end closes the link on purpose, which is no failure.

@@ -67,12 +67,16 @@ func sortRelayLinks(relays []*Link, now time.Time) {
 // chooseSource keeps the source until it is lost, or is leaving and has a replacement.
 func (o *Overlay) chooseSource(relays []*Link, now time.Time) {
 	sortRelayLinks(relays, now)
-	source := o.planner.source
+	source, hasOlderLink := o.planner.source, false
+	for _, link := range relays {
+		hasOlderLink = hasOlderLink || !link.wasConsidered && source != nil && link.sequence < source.sequence
+		link.wasConsidered = true
+	}
 	switch {
 	case len(relays) == 0:
 		o.planner.source = nil
-	case !slices.Contains(relays, source):
-		// Sync has already started on the oldest link.
+	case !slices.Contains(relays, source), hasOlderLink:
+		// Sync has already started on the oldest link, even if another hello arrived first.
 		o.planner.source = slices.MinFunc(relays, func(a, b *Link) int { return cmp.Compare(a.sequence, b.sequence) })
 	case source.isLeaving(now) && !relays[0].isLeaving(now):
 		o.planner.source = relays[0]

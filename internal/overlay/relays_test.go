@@ -51,3 +51,16 @@ func TestTabletDialsAnotherRelayWhenBothAreSilent(t *testing.T) {
 		return len(peers) == relayLinkTarget && slices.Contains(peers, spare.name)
 	})
 }
+
+func TestOldestLinkIsTheSourceThoughConfirmedLater(t *testing.T) {
+	tablet, now := new(Overlay), time.Unix(1000, 0)
+	older, newer := &Link{sequence: 1}, &Link{sequence: 2}
+	tablet.chooseSource([]*Link{newer}, now)
+	if tablet.chooseSource([]*Link{newer, older}, now); tablet.planner.source != older {
+		t.Fatal("the older link did not become the source")
+	}
+	tablet.planner.source = newer
+	if tablet.chooseSource([]*Link{newer, older}, now); tablet.planner.source != newer {
+		t.Error("a later change of source was undone")
+	}
+}
