@@ -88,9 +88,39 @@ once; on shared test machines it saturates every core.
 
 ## Void runs
 
-The last runs of `fleet-1000`, `no-relay-1000` and the storm were started on each machine as its previous run ended. Their nodes synced with
-those still running elsewhere. For the first, the checker reported 1.4 million violations; three of its unknown versions were looked up, and were
-acknowledged writes of the previous run. The other two held over 70,000 blocks before their load began. They were not repeated.
+Three large runs were once started on each machine as its previous run ended. Their nodes synced with those still running elsewhere.
+For the first, the checker reported 1.4 million violations; three of its unknown versions were looked up, and were acknowledged writes of the
+previous run. A refusal to start cannot see other machines, and a dataset per run costs 100 s. Each run now derives a CA of its own.
+
+## Silent connections
+
+In the simulator, convergence took up to 25.6 s when a standby that had been dropped silently was the only path between two trees.
+
+| Variant | Seeds that took over 10 s, of 1 to 2,500 |
+|---|---|
+| A keepalive every 10 s, and a timeout of 25 s | 8 |
+| **Also a ping after 3.5 s, if the standby may have missed an update or leads to another tree** | 4 |
+| Also a keepalive every 4 s, and a timeout of 9 s | 5 |
+
+Half of those seeds ended early, on an unrelated check. Shorter timeouts gained nothing, and would add to every idle tablet's traffic.
+Part of the tail was the simulator's own: a pause outlasted the end of the faults.
+
+The p99 of a failover from a silent relay, 7.9 s, was that of tablets whose standby was silent too. They waited for a timeout before they dialled.
+With the ping above, and a dial after 3.5 s of silence on both links, it was 6.0 and 6.1 s.
+
+## A tablet's CPU time
+
+A following tablet's profile is flat: 18% Go scheduler, 11% HTTP requests of the harness, 11% compressing live packs for its log, 8% fsync.
+Most of that is paid per wake-up, not per block. 73 nodes at 250 writes/s, one run of each variant on each of three machines, in rotating order:
+
+| Variant | Tablet that only follows, share of a core | Visible, p99 |
+|---|---|---|
+| Before | 1.3, 1.2, 1.3% | 342 to 355 ms |
+| No wake-up for a pacer without followers | 1.4, 1.1, 1.0% | 348 to 370 ms |
+| Also a push every 350 ms instead of 200 ms | 1.0, 0.9, 0.8% | 486 to 511 ms |
+
+The interval is now 300 ms. It costs more than latency: writes that do not see each other are concurrent, so a block of the simulated fleet has
+69 parents instead of 45, and every catch-up by blocks hashes them. Not built: storing live packs uncompressed, which would multiply the writes to flash.
 
 ## A tablet's memory
 
