@@ -73,7 +73,7 @@ the model's check of block times, because the block's own validation refuses it.
 
 I6 was at first only the size of a frame. Accessors for each queue would have missed the queue that nobody thought of, so the check walks a node's structures by
 reflection. Most limits, such as 64 Ki claims, are far above what a simulation reaches, so it also requires whatever has no listed limit to drain when idle.
-It found no leak, and did flag a new list within minutes of its commit. The pruning check asked for one holder of a snapshot's history,
+It found one leak, in the saved offers of standbys. The pruning check asked for one holder of a snapshot's history,
 so a relay that skipped the confirmation passed. It now asks for two, and that defect fails the first seed.
 
 A list of regression seeds was kept at first, and removed. Any new fault or message changes what every seed does, so they
