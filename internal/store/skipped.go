@@ -32,7 +32,7 @@ func (s *Store) retrySkippedValues() {
 	s.values.mutex.Lock()
 	defer s.values.mutex.Unlock()
 	if s.values.firstSkipped.CompareAndSwap(position, noSkippedPosition) {
-		s.values.end.Store(position)
+		s.values.end.Store(min(position, s.values.end.Load()))
 		s.values.pendingBytes.Store(int64(s.options.ValueRunBytes))
 		s.background.requestValueCopy()
 	}
@@ -53,13 +53,15 @@ func (s *Store) copyValuesBelow(end uint64) (more bool, err error) {
 	}
 }
 
-// truncateValues forgets the copies from end on, where the log was cut.
+// truncateValues starts the copy of an unpruned log again, if that was cut at end. The blocks
+// past the cut have removed the values that they superseded, and may never return.
 func (s *Store) truncateValues(end uint64) error {
 	if s.values.end.Load() <= end {
 		return nil
 	}
-	s.values.end.Store(min(end, s.values.firstSkipped.Swap(noSkippedPosition)))
+	s.values.end.Store(0)
+	s.values.firstSkipped.Store(noSkippedPosition)
 	run := s.index.NewRun("values")
-	run.Put([]byte(keyValueEnd), encodeValueEnd(s.values.end.Load(), noSkippedPosition))
+	run.Put([]byte(keyValueEnd), encodeValueEnd(0, noSkippedPosition))
 	return errors.Join(run.Commit(), s.index.Sync())
 }

@@ -22,7 +22,7 @@ type valueCopier struct {
 	mutex sync.Mutex
 	// end is the log position up to which values are copied.
 	end atomic.Uint64
-	// firstSkipped is the first log position below end that could not be read; see skipped.go.
+	// firstSkipped is the first log position that could not be read; see skipped.go. It is past end if that run then failed.
 	firstSkipped atomic.Uint64
 	// pendingBytes estimates the uncompressed size of the log from end on.
 	pendingBytes atomic.Int64
@@ -142,7 +142,7 @@ func (s *Store) collectValueChanges(start, end uint64) (position uint64, err err
 	for position = start; position < end && run.getSize() < s.options.ValueRunBytes; {
 		source, err := s.ReadPack(position, DepthPayload)
 		if damage, isDamage := errors.AsType[*DamageError](err); isDamage {
-			s.values.firstSkipped.CompareAndSwap(noSkippedPosition, position)
+			s.values.firstSkipped.Store(min(position, s.values.firstSkipped.Load()))
 			s.background.requestMaintenance()
 			position = min(end, damage.Positions.End)
 			continue
