@@ -117,12 +117,9 @@ func Open(options Options) (*Node, error) {
 	}
 	n.closing, n.startClose = context.WithCancelCause(context.Background())
 	n.closeOnce = sync.OnceValue(n.close)
-	restored, err := checkDirectoryIdentity(replicaStore, options.DataDirectory, credentials.Name)
-	if restored {
-		n.logger.Warn("this data directory is a copy; recovering before serving", "directory", options.DataDirectory)
-	}
-	if err == nil {
-		err = n.startRun(replicaStore, Counters{})
+	// Rebuild passes the directory's lock on only if it succeeds.
+	if err = n.startFirstRun(replicaStore); err != nil && replicaStore.HasDamagedIndex() {
+		err = replicaStore.Rebuild(n.closing, n.startFirstRun)
 	}
 	if err != nil {
 		return nil, errors.Join(err, replicaStore.Close())
@@ -132,6 +129,17 @@ func Open(options Options) (*Node, error) {
 	}
 	n.tasks.Go(n.runRebuilds)
 	return n, nil
+}
+
+func (n *Node) startFirstRun(replicaStore *store.Store) error {
+	restored, err := checkDirectoryIdentity(replicaStore, n.options.DataDirectory, n.credentials.Name)
+	if err != nil {
+		return err
+	}
+	if restored {
+		n.logger.Warn("this data directory is a copy; recovering before serving", "directory", n.options.DataDirectory)
+	}
+	return n.startRun(replicaStore, Counters{})
 }
 
 // Close disconnects the peers and releases the data directory. Calls in progress end with ErrClosed.

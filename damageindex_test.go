@@ -13,6 +13,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 // damageIndex applies damage to the content of each table of a closed node's index.
@@ -162,4 +163,23 @@ func TestPrunedTabletRebuildsItsIndexOnceARelayConnects(t *testing.T) {
 	requireValue(t, tablet, "damaged", string(value))
 	requireSameState(t, relay, tablet)
 	requireVerified(t, tablet)
+}
+
+func TestStartRebuildsAnIndexWhoseSettingsAreDamaged(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	putValue(t, relay, "key", "value")
+	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
+	replicaStore, err := store.Open(store.Options{Directory: fleet.options["tablet"].DataDirectory})
+	requireNoError(t, err)
+	// The marker shares a table block with the setting "identity", and the padding keeps store.Open from reading that block.
+	marker, padding := makeRandomBytes(1, 64), makeRandomBytes(2, 20_000)
+	requireNoError(t, errors.Join(replicaStore.PutSettings(
+		store.Setting{Name: "e", Value: padding}, store.Setting{Name: "f", Value: marker},
+		store.Setting{Name: "j", Value: padding}, store.Setting{Name: "k", Value: padding},
+	), replicaStore.Checkpoint(), replicaStore.Close()))
+	fleet.damageIndex("tablet", func(content []byte) []byte { return bytes.Replace(content, marker, padding[:len(marker)], 1) })
+
+	requireRecovering(t, fleet.open("tablet", identity.RoleTablet))
+	requireSameState(t, relay, fleet.openReady("tablet", identity.RoleTablet, relay))
 }

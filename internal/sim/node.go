@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -172,7 +173,13 @@ func (p *process) open() (err error) {
 			return err
 		}
 	}
-	return p.startReplica()
+	if err = p.startReplica(); err == nil || !p.store.HasDamagedIndex() {
+		return err
+	}
+	return p.store.Rebuild(context.Background(), func(rebuilt *store.Store) error {
+		p.store = rebuilt
+		return p.startReplica()
+	})
 }
 
 func (p *process) startReplica() (err error) {
