@@ -133,4 +133,5 @@ Of 84 MiB, 24 are pages of the executable, 25 live heap, and most of the rest is
 | 25 | 68 MiB | 6.6% |
 | 10 | 62 MiB | 2.4% |
 
-The CPU figures also depend on whether a compaction fell into the run. The default stays: a tablet has 256 MB, and CPU time costs battery.
+The CPU figures also depend on whether a compaction fell into the run. A lower `GOGC` was rejected, since CPU time costs battery. The
+executable and the live heap were made smaller instead.

@@ -10,7 +10,7 @@ Unless a section says otherwise, figures are from the overlay's own tests: one p
 traffic, a shared 32-core machine. Variants ran alternately, three times each, with a 15 s timeout. Times start when
 the last node has started or the fault is applied.
 
-    go test ./internal/overlay -v -run TestTabletsSpread -relays 60 -tablets 1000
+    go test ./internal/overlay -v -run TestTabletsSpread -relays 60 -tablets 1000   # See overload.md for a later delay in shedding.
     go test ./internal/overlay -v -run TestPeersFormBounded -tablets 1000
     go test ./internal/overlay -v -run TestPeersRejoin -tablets 500
 

@@ -34,6 +34,9 @@ The last row also has unrelated changes to the store and to the healing of parti
 
 Only now are 16 machines the limit: they are 2 to 14% idle. On them, about 190 tablets are still shed during the storm, and 160 fetch from a standby.
 
+The delay before shedding has a price. In `TestTabletsSpreadOverRelays`, 700 tablets with one seed are spread over 60 relays after 27 s, where
+1,000 took 9 s. With 1,000 that test no longer ends under a limit of 20,000 open files: handshakes time out, probably since all tablets now move at once.
+
 ## CPU starvation
 
 The 305 nodes of `overlapping-heads`, with 1,000 keys and 50 writes/s, on one machine with 8 cores. Busy loops run for 30 s, and leave
