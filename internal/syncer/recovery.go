@@ -3,6 +3,7 @@ package syncer
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -56,6 +57,9 @@ func (r *Replica) endSalvage(salvaged *store.Store, state store.Setting) error {
 func (r *Replica) maintainDisk(now time.Time) bool {
 	hasRepairs, repairError := r.maintainRepair(now)
 	hasOrphans, orphanError := r.maintainOrphans(now)
+	if !hasOrphans {
+		r.orphans.suspendsFetches.Store(false)
+	}
 	if err := errors.Join(repairError, orphanError, r.store.Scrub(now)); err != nil {
 		r.logger.Debug("disk maintenance failed and will be retried", "error", err)
 	}
@@ -72,6 +76,8 @@ type orphanState struct {
 	absent                 *pack.Pack
 	hasStaged, hasIngested bool
 	nextPass               time.Time
+	// suspendsFetches holds until the first pass ends or fails, since a fetch would bring the blocks that it restores.
+	suspendsFetches atomic.Bool
 
 	// Replica.mutex guards the rest. relay was asked about absent under the horizon that ends at horizonEnd.
 	relay      *Session
@@ -80,6 +86,14 @@ type orphanState struct {
 	// isSettled says that the last pass left only staged orphans.
 	isSettled bool
 	reachedAt time.Time
+}
+
+// startOrphanPass lets the first pass precede every fetch, unless it needs a relay's answers about a horizon.
+func (r *Replica) startOrphanPass() {
+	if r.store.HasOrphans() && r.store.View().Horizon.End == 0 {
+		r.orphans.suspendsFetches.Store(true)
+		r.requestMaintenance()
+	}
 }
 
 func (r *Replica) maintainOrphans(now time.Time) (more bool, err error) {

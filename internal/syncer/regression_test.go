@@ -255,3 +255,22 @@ func TestFailingConnectionsKeepOneOfferPerPeer(t *testing.T) {
 		t.Fatalf("the tablet keeps %d offers of one peer, expected 1", count)
 	}
 }
+
+func TestSalvagedBlocksAreNotFetchedAgain(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	for _, node := range []*testNode{relay, tablet} {
+		node.write("damaged", 100)
+		node.write("intact", 500)
+	}
+	tablet.close()
+	tablet.damageLog(1000)
+	tablet.open()
+	network.connect(tablet, relay)
+	network.runFor(time.Second)
+	network.runUntil(10*time.Second, "the tablet has every block", func() bool {
+		tablet.Maintain(t.Context(), network.now)
+		return tablet.hasKey("intact/499")
+	})
+	requireNoDuplicates(t, tablet, 100)
+}

@@ -171,6 +171,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		return nil, err
 	}
 	r.store.SetMergeHook(r.recordMerge)
+	r.startOrphanPass()
 	return r, nil
 }
 

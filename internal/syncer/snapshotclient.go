@@ -154,7 +154,7 @@ func (r *Replica) updateDownload(now time.Time) {
 			stopsFetches = stopsFetches || awaitsRelay
 		}
 	}
-	r.scheduler.isSuspended = c.step != stepNone || stopsFetches || r.isHorizonDue()
+	r.scheduler.isSuspended = c.step != stepNone || stopsFetches || r.isHorizonDue() || r.orphans.suspendsFetches.Load()
 	switch {
 	case c.step == stepNone && r.isHorizonDue() && r.scheduler.isDrained(now):
 		r.requestMaintenance()
