@@ -45,6 +45,7 @@ Each seed enables a random subset of the faults, since a fault that is always on
 | No progress on 50 kB connections, a fifth time | Both ends resumed a discovery with 1,024 questions, and together those filled each connection. A resumed one now starts with small rounds. |
 | A pruned tablet lost values, in 1 of 26,000 seeds | A value run skipped an unreadable pack and then met a full disk. The return to that pack moved the copier forwards, over values that were not saved. Reading on found that a cut log could lose the values that its lost blocks had superseded. |
 | A node did not start | Only the syncer's settings were in the damaged part of the index, so the store had opened without a rebuild. |
+| Writes failed until a restart | The reload after a failed fsync met a damaged record. It now requests a rebuild. A variant with mostly disk faults found it. |
 | One seed ran for minutes | On each checksum failure Pebble searches for the flipped bit. See [damage](damage.md). |
 
 In seed 4021 a source resent 18 blocks that a tablet had staged from another relay. The 31,000 seeds before that

@@ -228,8 +228,9 @@ func (s *Store) reloadAfterFailedSync() error {
 	s.checkpointMutex.Lock()
 	s.syncMutex.Lock()
 	loaded, err := s.load(s.syncedOffset.Load())
-	if err == nil && loaded.damage != nil {
-		err = fmt.Errorf("a restart of the node salvages the log: %w", loaded.damage)
+	isDamaged := err == nil && loaded.damage != nil
+	if isDamaged {
+		err = loaded.damage
 	}
 	if shown := s.View().End; err == nil && loaded.frontier.end < shown {
 		err = fmt.Errorf("the log has only %d of its %d blocks, since files have been deleted: restart the node", loaded.frontier.end, shown)
@@ -242,6 +243,10 @@ func (s *Store) reloadAfterFailedSync() error {
 	}
 	s.syncMutex.Unlock()
 	s.checkpointMutex.Unlock()
+	if isDamaged {
+		_, _ = s.readUncached(loaded.frontier.end, DepthPayload) // It adds the pack at the cut to the damaged set.
+		s.reportIndexDamage(err)
+	}
 	if err != nil {
 		return err
 	}

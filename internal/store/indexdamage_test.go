@@ -11,6 +11,35 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
+func TestFailedFsyncAboveADamagedRecordRequestsARebuild(t *testing.T) {
+	t.Parallel()
+	var failsSync atomic.Bool
+	s := openTestStore(t, makeTestOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData && failsSync.Swap(false) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), 1000))
+	h := generateChain(t, 20, 10)
+	s.deliver(h.blocks, 1)
+	s.damagePack(10, false)
+	failsSync.Store(true)
+	if s.Write(makePut("a", "unsynced")) == nil || s.Write(makePut("a", "refused")) == nil || !s.HasDamagedIndex() || s.CountDamaged() != 1 {
+		t.Fatalf("WriteError = %v with %d damaged blocks, expected two failed writes and a request for a rebuild", s.WriteError(), s.CountDamaged())
+	}
+	requireNoError(t, s.Rebuild(t.Context(), func(rebuilt *Store) error {
+		s.Store = rebuilt
+		return nil
+	}))
+	s.deliver(h.blocks[10:11], 1)
+	s.settle()
+	write := makePut("a", "accepted")
+	if requireNoError(t, s.Write(write)); write.Position < uint64(len(h.blocks)) {
+		t.Fatalf("the write has log position %d, expected it to follow all %d blocks", write.Position, len(h.blocks))
+	}
+	s.requireVerified()
+}
+
 func TestRebuildAfterABadSectorResumesOnAFullDisk(t *testing.T) {
 	runSeeds(t, 60, func(t *testing.T, random *rand.Rand) {
 		h, memory := generateHistory(t, random, 200), vfs.NewMem()
