@@ -102,6 +102,7 @@ func (s *Store) makeView(generation uint64) *View {
 		Genesis:       s.frontier.genesis,
 		StagedCount:   s.frontier.staging.blockCount,
 		MissingCount:  len(s.frontier.missing),
+		IsSweeping:    s.frontier.staging.cursor != noStagedPack,
 		Replication:   s.frontier.replication,
 		Horizon:       s.frontier.horizon,
 		SnapshotCount: s.snapshotCount,

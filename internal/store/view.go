@@ -35,6 +35,8 @@ type View struct {
 	MissingCount int
 	Replication  Replication
 	Horizon      Horizon
+	// IsSweeping says that staged blocks may be ready to merge.
+	IsSweeping bool
 	// SnapshotCount is the number of snapshots installed since Open. Each voids all earlier positions.
 	SnapshotCount uint64
 	// Generation changes when unsynced commits are discarded. Positions at or

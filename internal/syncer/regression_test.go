@@ -263,9 +263,13 @@ func TestSalvagedBlocksAreNotFetchedAgain(t *testing.T) {
 		node.write("damaged", 100)
 		node.write("intact", 500)
 	}
-	tablet.close()
 	tablet.damageLog(1000)
-	tablet.open()
+	// The first rebuild stages the intact blocks. After the second, they remain only as orphans.
+	for range 2 {
+		tablet.close()
+		requireNoError(t, fileutil.WriteFile(tablet.fs, "data/REBUILD", nil))
+		tablet.open()
+	}
 	network.connect(tablet, relay)
 	network.runFor(time.Second)
 	network.runUntil(10*time.Second, "the tablet has every block", func() bool {

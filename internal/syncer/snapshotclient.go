@@ -184,6 +184,9 @@ func (r *Replica) chooseSnapshotRelay(awaitsRelay bool) *Session {
 func (r *Replica) openDownload(now time.Time) {
 	c := &r.snapshotClient
 	if !c.isStarted.Load() {
+		if r.store.View().IsSweeping {
+			return // The snapshot would replace the staged blocks that are about to merge.
+		}
 		var err error
 		if c.proposedBase, err = r.proposeBase(); err != nil {
 			r.logger.Info("fetching blocks instead of a snapshot", "reason", err)

@@ -124,3 +124,28 @@ func TestBusyTreeDoesNotStarveAStandbyWithShortConnections(t *testing.T) {
 		link.close(errors.New("cut"))
 	}
 }
+
+func TestSnapshotWaitsForStagedBlocksThatCanMerge(t *testing.T) {
+	f := newSnapshotFleet(t, 0)
+	f.nodes = f.relays // The tablet's store does no maintenance for now.
+	stepTablet := func() {
+		requireNoError(t, f.tablet.store.Sync())
+		f.tablet.Tick(f.now)
+	}
+	f.tablet.snapshotClient.notBefore = f.now.Add(3 * time.Second)
+	f.runTabletUntil(2*time.Second, "a relay proposes a snapshot", func(Status) bool { stepTablet(); return f.tablet.snapshotClient.isWanted })
+	end := f.relays[0].store.View().End
+	f.tablet.copyBlocks(f.relays[0], store.Range{First: 2, End: end})
+	f.tablet.copyBlocks(f.relays[0], store.Range{First: 1, End: 2})
+	resumeAt := f.now.Add(10 * time.Second)
+	f.runTabletUntil(time.Minute, "the time passes", func(status Status) bool {
+		if stepTablet(); hasChunks(status) || isInstalled(status) {
+			t.Fatal("the tablet downloads a snapshot of blocks that it can merge")
+		}
+		return f.now.After(resumeAt)
+	})
+	f.nodes = append(f.nodes, f.tablet)
+	f.runTabletUntil(time.Minute, "the tablet is current", func(Status) bool { return f.tablet.store.View().End == end })
+	f.relays[0].write("live", 1)
+	f.runTabletUntil(10*time.Second, "a live write arrives", func(Status) bool { return f.tablet.hasKey("live/0") })
+}
