@@ -6,7 +6,6 @@ import (
 	"net"
 	"strconv"
 	"sync"
-	"syscall"
 )
 
 // Ports come from below every system's ephemeral range, so no outgoing
@@ -21,9 +20,6 @@ var allocatedPorts sync.Map
 
 // AllocateAddress returns a free loopback address that no earlier call returned.
 func AllocateAddress() (string, error) {
-	// A child that is forked during the probe would keep the port until its exec.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
 	for range maxPortAttempts {
 		port := minPort + rand.IntN(maxPort-minPort+1)
 		if _, isAllocated := allocatedPorts.LoadOrStore(port, true); isAllocated {
