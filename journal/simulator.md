@@ -62,7 +62,7 @@ With a limit of 60 s and histories this small, a slow path passes. Reading the t
 | 38 s | A repair resumed only at the next second of maintenance. | 2 s |
 | 14 s | The sweep of staged packs was quadratic in the number of gaps. | See [staging](staging.md). |
 
-Three other slow seeds, at 23 to 30 s, had a silently dropped standby connection, which takes 25 s to notice.
+Three other slow seeds, at 23 to 30 s, had a silently dropped standby connection, which then took 25 s to notice.
 
 ## Checks that could not fail
 
@@ -78,6 +78,9 @@ I6 was at first only the size of a frame. Accessors for each queue would have mi
 reflection. Most limits, such as 64 Ki claims, are far above what a simulation reaches, so it also requires whatever has no listed limit to drain when idle.
 It found one leak, in the saved offers of standbys. The pruning check asked for one holder of a snapshot's history,
 so a relay that skipped the confirmation passed. It now asks for two, and that defect fails the first seed.
+
+Two checks can raise a false alarm, seen only in variants with other fault weights. I8 fails when equal replicas with over 1,000 heads spend each 50 kB connection on
+discovery, with nothing to transfer. I2 failed once after a failed fsync, probably because it compared the unsynced horizon with the visible one.
 
 A list of regression seeds was kept at first, and removed. Any new fault or message changes what every seed does, so they
 no longer met their bugs. Scripted tests in `syncer` and `store` keep most of those cases.
