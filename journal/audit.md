@@ -15,8 +15,10 @@ promise, records what clients see while nodes fail under peak load, and [checks 
 | State is a gap-free history; a batch is atomic; a scan is one view | Guarantees, API | Each read against the dependencies of all that the node has shown |
 | A write never loses to a version that it saw | Concepts | Each write's version against the node's minimum state |
 | Reads never go backwards, also on an empty, restored or rolled-back disk | Guarantees | Each read against the earlier ones. `audit`, `audit-rollback` |
-| A normal restart serves without peers | Concepts | A ready disk never starts to recover |
+| A replaced disk waits for every relay, also for one that is down or cut off | Guarantees, Concepts | `audit-partitioned-disks`, `audit-random-disks` |
+| A normal restart serves without peers | Concepts | A ready disk never starts to recover, answers 503 or drops a request |
 | No refetch or remerge; a snapshot download resumes | Guarantees | Counters against the store's growth; downloaded bytes never shrink |
+| A snapshot keeps the staged blocks that it lacks | Snapshots | The same counters. `snapshot-staged` |
 | Convergence within 60 s; equal heads mean equal state | Guarantees, Concepts | Heads, and digests of the final scans |
 | A gap delays only its descendants, and costs no traffic | Architecture | `deep-gap-error`, `deep-gap-hang` |
 | Memory does not grow with depth; start-up scans no history | Architecture | `long-branch`, `long-branch-staged`, under a real cap |
@@ -27,7 +29,7 @@ promise, records what clients see while nodes fail under peak load, and [checks 
 | `If-Match` is atomic on one replica | API | Racing pairs of writes |
 | `?after=` shows that write, also behind a horizon | API | Reads on other nodes |
 | `?wait=relay` and `unreplicated_blocks` = 0 mean a second copy | API, Concepts | The disk is destroyed right after either |
-| Damage gives `damaged` and never a wrong value, and is repaired | Operations | `audit-damage`; `verify` on every node at the end |
+| Damage gives `damaged` and never a wrong value, and is repaired without a restart | Operations | `audit-damage`; `verify` on every node at the end |
 | Tablets sync without a relay, and fail over between relays | Membership | `audit-no-relay`; failover times in each report |
 
 ## Promises that other tests check
@@ -41,12 +43,12 @@ promise, records what clients see while nodes fail under peak load, and [checks 
 | Wrong clocks do no harm; a tablet prunes only what two relays hold | `TestSeeds` |
 | Only enrolled, unrevoked devices connect; revocations spread; certificates renew | `TestVerifyPeerRejectsInvalidChains`, `TestRevocationAppliesToResumedSessions`, `TestRevocationSpreadsAndPersists`, `TestRelayRenewsCertificate` |
 | The API needs its token; files are private | `TestEveryEndpointRequiresTheToken`, `TestDataDirectoryIsPrivate`, `TestSecretsHaveMode0600` |
-| A bad message costs only its connection | `TestBadMessageCostsOnlyItsConnection`, `FuzzSession` |
+| A bad message costs only its connection, and the node restarts normally after it | `TestBadMessageCostsOnlyItsConnection`, `FuzzSession` |
 | Later releases read earlier files, and earlier ones refuse later files unchanged | `TestFixtures`, `TestTranscripts`, `TestNewerFormatIsRefusedUnchanged` |
 | Nodes find each other from one seed, and tablets spread over relays | `TestRelaysFormMeshFromChainOfSeeds`, `TestTabletsSpreadOverRelays`, `TestMDNS` |
 | The README's commands run; the documented tests exist | `TestReadmeCommands`, `TestDocumentedTestsAndScenariosExist` |
 
-Not checked: power loss on any system but Linux, a torn 4 KiB sector on a real disk, and more than 1,000 real processes.
+Not checked: power loss on any system but Linux, a torn 4 KiB sector on a real disk, the end of the 5-minute wait for a relay on real processes, and more than 1,000 real processes.
 
 ## Findings
 
@@ -55,7 +57,7 @@ Not checked: power loss on any system but Linux, a torn 4 KiB sector on a real d
 | A scan failed across a prune or a switch to a snapshot | Fixed in 2fa697c |
 | A restored tablet became ready from a relay that was itself recovering | Fixed in 1825ea7 |
 | The check for a rollback ended too early at 300 ms round trip | Fixed in 0f8c3c5. A restart now waits up to 5 s for a peer that has answered and then stalls. |
-| A relay that was cut off served snapshots that no other relay could confirm | Fixed in c1e5abe. A fleet's only relay still does. |
+| A relay that was cut off served snapshots that no other relay could confirm | Fixed in c1e5abe, and for a fleet's only relay in 225071e |
 | The harness ignored some errors | Fixed in 0834e89 |
 | A pruned tablet with a damaged index answered `internal`, "history is pruned", 364 times in one run | Fixed in c76eb94: it answers `damaged` and names the remedy |
 | A tablet downloaded a snapshot that was a few blocks longer than its log, wrote meanwhile, and had to discard it | Fixed in 7a9d68f: a new download needs a margin |
@@ -64,13 +66,36 @@ Not checked: power loss on any system but Linux, a torn 4 KiB sector on a real d
 | Under CPU starvation relays lag, since each subscriber that is behind needs the token, and its time slice can end during discovery. With 300 subscribers the lag reached 59 s, and lasted 30 s longer than the starvation. | Open. No promise was violated. At 24cabfe, 30 s of 200 busy loops on 8 cores still gave a lag of 47 s. |
 | `verify` reported missing index entries while a prune was committed but not yet durable | Fixed in f434da6 |
 | In 2 of 12 runs without a relay, a peer that was wiped as a partition began returned older values. Every holder of the newer ones was on the other side. | Not fixable without refusing to serve during partitions: it is the stated limit of the third promise. Disk losses among equal peers now have a scenario without partitions. |
-| In one run of `audit`, a restored tablet returned older values for 4 s. A partition had ended 0.7 s earlier, and the relay that it caught up with did not yet have what it had shown from the other side. | Open: the same limit. The scenario is unchanged, so it can fail this way again. A relay that has just lost another could delay naming its heads, which would cover short partitions. |
-| In another, a tablet was restored as a partition began, and its side had missed its last write. It lacked that write for about 0.5 s. | Open: the same limit. Five relays on the other side held the write. |
-| A tablet seemed to receive 3,423 blocks again | They were staged blocks that a snapshot replaced, a stated limit of the fourth promise. The checker still counts them. |
+| In one run of `audit`, a restored tablet returned older values for 4 s. A partition had ended 0.7 s earlier, and the relay that it caught up with did not yet have what it had shown from the other side. | Fixed in 95879aa; see [Replaced disks](replaced-disks.md) |
+| In another, a tablet was restored as a partition began, and its side had missed its last write. It lacked that write for about 0.5 s. | The same fix |
+| A tablet seemed to receive 3,423 blocks again | A snapshot dropped all staged blocks. Since 220289c it keeps those that it lacks. The checker had also counted those that it contains, which are never sent again. |
 | A snapshot made a recovering tablet forget its other peers' heads | Fixed in ad5a812 |
-| A node with a damaged index accepted writes, but could not upload them until a restart | Open: the runbook asks for that restart, and the harness now makes it. A node could reopen its store by itself. |
+| A node with a damaged index accepted writes, but could not upload them until a restart | Fixed in 96ca713. The harness had made that restart, and no longer does. |
 | A snapshot seemed to be discarded | The checker was wrong: a sample fell between the switch and the removal of the download. |
 | One acknowledged write was lost in `audit-no-relay` | The scenario was wrong: it destroyed both copies within 60 ms. It now replaces disks 4 s apart. |
+| Five acknowledged writes were lost in `audit` | The harness was wrong in the same way: it replaced a tablet's disk 15 ms after that of the relay that had confirmed them. See [the checker](checker.md#replacing-a-disk). |
+| After a partition, relays received the other side's backlog two or three times: up to 1.17 copies over a run | Fixed in 71c3c28, 62c9337 and 477f44e: at most 1.04 with the same seeds |
+| A flipped bit in a table's footer made Pebble panic at every start | Fixed in 9f070ab |
+| A flipped bit in the last record before a kill passed for a torn write. The tablet served without 179 blocks that it had shown. | Fixed in 8caf1b8 |
+| A `Get` that raced with the switch to a snapshot answered `internal`, on an intact disk | Fixed in e84ae9d |
+| A watcher's scan got no response in 30 s, just after a rebuild of the index | Not explained. Three runs shared a slow machine at a load average of 70, and the node answered other requests meanwhile. |
+
+### Provoking the rare faults
+
+`audit` met the backwards read in 2 of about 25 runs, so passing runs said little about a fix. These scenarios fail on the old code, 9b81b6e:
+
+| Scenario | Result on 9b81b6e |
+|---|---|
+| `audit-partitioned-disks`: tablets spend a partition on one side and restart on the other | Over 2,000 violations in each of 3 runs |
+| `audit-random-disks`: 82 replacements during ten partitions | 22 violations, from 2 of those replacements |
+| `snapshot-staged` | 6,289 blocks received again |
+
+The first draft provoked nothing just before or just after a partition, since at 300 ms the relays were current before the tablets had
+restarted. With a round trip of 3 s in those phases, all five phases fail. The ten partitions also exposed the relays' duplicates,
+which `audit` dilutes with 200,000 imported blocks.
+
+Two other changes found faults. Half of the flipped bits now hit the first or last 64 bytes of a file. And runs that shared a slow
+machine met the race with a snapshot's switch five times, where runs on their own machines never had.
 
 ### Duplicates among equal peers
 
@@ -106,6 +131,10 @@ Every commit that removed or changed a line of a test, a scenario, the checker o
 | 7a3ff26 runs 24 seeds by default, down from 30 | CI runs hundreds, those six included. |
 | 9e9528d deleted a test of a lost peer's status | It still passes, and `TestLostPeerKeepsItsLastContact` covers the same. |
 | 3bdea68 removed the simulator's regression seeds | New faults had changed what each seed does. The default run has 48 seeds instead. |
+| 5f44525 no longer counts the staged blocks that a snapshot contains as duplicates | Right. With 220289c reverted, the refetched ones still count. |
+| 1845a93 keeps the harness from destroying both copies of a write | Right. The faults and limits are the same, and each replacement now follows a write. |
+| `snapshot-staged` takes the withholding relay offline for one step | Right: such a relay serves no snapshot, so the step had tested nothing when a tablet chose it. |
+| The simulator allows 5 minutes more for readiness if every relay was emptied | It is a stated limit of the fifth promise. The data must still converge in 60 s. |
 | 91b2b80 scans all keys on one node per machine in the fleets of 1,000, down from 12 | For time. Every node's heads and audit keys are still compared. |
 
 ## Runs

@@ -23,8 +23,26 @@ Three cases would give false alarms, and each has a unit test. A watch event can
 compared only with earlier events. A scan's own content binds that scan but not the reads that overlap it. A write without
 a response may take effect at any later time.
 
+## Replacing a disk
+
 A wiped disk destroys unreplicated writes. Excusing them would also excuse real losses, so the harness waits for
-`unreplicated_blocks` to reach 0 first and excuses nothing.
+`unreplicated_blocks` to reach 0 first and excuses nothing. That was not enough when the confirming peer lost its disk too.
+
+| Option | Result |
+|---|---|
+| Schedule the replacements seconds apart | A stalled link delayed one by 2 s, onto another. |
+| Wait until two peers hold the writes | Not built: it would no longer test that one confirmation means a durable copy. |
+| A listener's replacement excludes all others, and each node waits for the confirmation of a new write | Kept. The lock is per machine, so `audit` has its replaced nodes on one. |
+
+## What the checker missed
+
+| Gap | Effect | Now |
+|---|---|---|
+| Received blocks were compared with the store's growth, which includes local writes | It reported 4,302 of 6,289 refetched blocks | Local writes are subtracted |
+| An error without a status code was taken for a kill | A panic in a handler would have passed | It fails the run if that process was serving and the harness has not ended it |
+| Readiness was sampled once a second | A shorter recovery would have passed | So does a 503 |
+
+Only a node's last disk is sampled at rest, so on earlier disks a refetch counts only if the node reports it as a duplicate.
 
 ## Request options
 
