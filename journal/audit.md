@@ -74,10 +74,13 @@ Not checked: power loss on any system but Linux, a torn 4 KiB sector on a real d
 | A snapshot seemed to be discarded | The checker was wrong: a sample fell between the switch and the removal of the download. |
 | One acknowledged write was lost in `audit-no-relay` | The scenario was wrong: it destroyed both copies within 60 ms. It now replaces disks 4 s apart. |
 | Five acknowledged writes were lost in `audit` | The harness was wrong in the same way: it replaced a tablet's disk 15 ms after that of the relay that had confirmed them. See [the checker](checker.md#replacing-a-disk). |
-| After a partition, relays received the other side's backlog two or three times: up to 1.17 copies over a run | Fixed in 71c3c28, 62c9337 and 477f44e: at most 1.04 with the same seeds |
+| After a partition, relays received the other side's backlog two or three times: up to 1.17 copies over a run | Fixed in 71c3c28, 62c9337 and 477f44e: at most 1.03 with the same seeds |
 | A flipped bit in a table's footer made Pebble panic at every start | Fixed in 9f070ab |
 | A flipped bit in the last record before a kill passed for a torn write. The tablet served without 179 blocks that it had shown. | Fixed in 8caf1b8 |
 | A `Get` that raced with the switch to a snapshot answered `internal`, on an intact disk | Fixed in e84ae9d |
+| After a salvage, a relay fetched 13,130 blocks that it was also restoring from its own files | Fixed in 8029c34 |
+| After a rebuild, a tablet downloaded a snapshot for 115,000 staged blocks that were about to merge. It then asked about each, and converged after 76 s. | Fixed in b1ed945. One run with an ordinary filled gap did not provoke it. |
+| On a starved machine, where a write took 1 to 17 s to become visible at the median, tablets discarded downloads of up to 1.5 MB | Open: a stated limit of the fourth promise. The alternative is a tablet that fetches nothing until a relay continues its download. |
 | A watcher's scan got no response in 30 s, just after a rebuild of the index | Not explained. Three runs shared a slow machine at a load average of 70, and the node answered other requests meanwhile. |
 
 ### Provoking the rare faults
@@ -94,8 +97,8 @@ The first draft provoked nothing just before or just after a partition, since at
 restarted. With a round trip of 3 s in those phases, all five phases fail. The ten partitions also exposed the relays' duplicates,
 which `audit` dilutes with 200,000 imported blocks.
 
-Two other changes found faults. Half of the flipped bits now hit the first or last 64 bytes of a file. And runs that shared a slow
-machine met the race with a snapshot's switch five times, where runs on their own machines never had.
+Since the footer's panic, half of the flipped bits hit the first or last 64 bytes of a file. CPU starvation finds faults too: all five runs
+that met the race with a snapshot's switch shared their machine with other runs.
 
 ### Duplicates among equal peers
 
@@ -135,11 +138,12 @@ Every commit that removed or changed a line of a test, a scenario, the checker o
 | 1845a93 keeps the harness from destroying both copies of a write | Right. The faults and limits are the same, and each replacement now follows a write. |
 | `snapshot-staged` takes the withholding relay offline for one step | Right: such a relay serves no snapshot, so the step had tested nothing when a tablet chose it. |
 | The simulator allows 5 minutes more for readiness if every relay was emptied | It is a stated limit of the fifth promise. The data must still converge in 60 s. |
+| 731f3f4 removed simulator seed 4021 from CI | A direct test covers its case, and the seed still passes. |
 | 91b2b80 scans all keys on one node per machine in the fleets of 1,000, down from 12 | For time. Every node's heads and audit keys are still compared. |
 
 ## Runs
 
-On seven machines, each run of `audit` also had 10 to 20 power losses of a machine, and real partitions of 12 to 60 s.
+On seven machines, each run of `audit` also had 3 to 20 power losses of a machine, and real partitions of 12 to 60 s.
 Seeds 2 and 4 had slow disks, and seed 2 had packet loss.
 
 | Commits | Scenario | Runs | Failed |
@@ -153,5 +157,13 @@ Seeds 2 and 4 had slow disks, and seed 2 had packet loss.
 | a56f5c8 | `power-loss` on seven machines | 1 | 0; the build without fsync had 226,201 violations |
 | 0d0fd3f | `audit`: seeds 6 and 1 on seven machines, 21 to 23 on one | 5 | 2: seeds 22 and 23, at the stated limits |
 | 0d0fd3f | The other scenarios under [Measured](../docs/guarantees.md#measured) | 29 | 0; all five broken builds failed |
+| 2ee0833 | Every fault scenario; `audit` also on seven machines | 40 | 9: both copies destroyed, the footer, 4 by the relays' duplicates, and 3 of `snapshot-staged` before the harness read its counter |
+| After 5c95259 | Mostly `audit-damage` | 20 | 4: the scan's timeout, the step of `snapshot-staged`, and 2 miscounts by the checker after a rebuild |
+| 7f3a0ee | The same | 32 | 8: the last record, 3 by the `Get` race, and 4 by the relays' duplicates |
+| 9b81b6e, and 7f3a0ee from each node's first restart | Six fault scenarios, as a rolling upgrade | 6 | 1: a tablet that was wiped in a partition lacked its last write, while most relays ran the old code |
+| 8caf1b8 | The earlier failures, and new seeds | 22 | 2: the `Get` race |
+| 88bb688 | All under [Measured](../docs/guarantees.md#measured) | 55 | 3: the salvage, and 2 by discarded downloads |
+| 79c5d59 | `audit`, `audit-damage` and `snapshot-all-faults`, mostly with new seeds | 60 | 2: the snapshot for staged blocks |
+| b1ed945 | All under Measured; `audit` with seeds 6 and 21 to 25 | 63 | 2: discarded downloads; all five broken builds failed |
 
-A seed fixes the faults but not the timing, so seed 6's later pass does not show that its failure is fixed.
+A seed fixes the faults, but neither the timing nor the flipped bits. A later pass with the same seed is therefore weak evidence of a fix.
