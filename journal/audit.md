@@ -63,7 +63,7 @@ Not checked: power loss on any system but Linux, a torn 4 KiB sector on a real d
 | A tablet downloaded a snapshot that was a few blocks longer than its log, wrote meanwhile, and had to discard it | Fixed in 7a9d68f: a new download needs a margin |
 | A wiped peer without a relay became ready from its seeds after 2 s, just before it reached the neighbour that held its last write | Fixed in 6d6dcff: it waits 2.5 s, as a relay does |
 | Among equal peers, the root of the tree received up to 1.52 copies of each block | Reduced in 4a05f41 and ace906e; see below |
-| Under CPU starvation relays lag, since each subscriber that is behind needs the token, and its time slice can end during discovery. With 300 subscribers the lag reached 59 s, and lasted 30 s longer than the starvation. | Open. No promise was violated. At 24cabfe, 30 s of 200 busy loops on 8 cores still gave a lag of 47 s. |
+| Under CPU starvation, a relay with 300 subscribers lagged by up to 59 s, and for 30 s longer than the starvation | Reduced: see [overload.md](overload.md). The cause was a pack per subscriber and starved commits, not the token. |
 | `verify` reported missing index entries while a prune was committed but not yet durable | Fixed in f434da6 |
 | In 2 of 12 runs without a relay, a peer that was wiped as a partition began returned older values. Every holder of the newer ones was on the other side. | Not fixable without refusing to serve during partitions: it is the stated limit of the third promise. Disk losses among equal peers now have a scenario without partitions. |
 | In one run of `audit`, a restored tablet returned older values for 4 s. A partition had ended 0.7 s earlier, and the relay that it caught up with did not yet have what it had shown from the other side. | Fixed in 95879aa; see [Replaced disks](replaced-disks.md) |
