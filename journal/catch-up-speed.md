@@ -56,9 +56,6 @@ stood still for 50 ms per memtable. A CPU profile does not show that; merged blo
 | Memtables of 128k entries instead of 192k | 2.77 s (2.63 to 3.36) |
 | Credit every 40 KiB instead of 16 | 2.69 s (2.61 to 3.17); inside the range, and too coarse for the smallest window |
 
-Not tried: hashing several blocks at once with SIMD. A wide DAG allows it, and it is the largest remaining stage, but it needs
-assembly for each architecture, and no cellular link could show the gain.
-
 ## Total
 
 `compare --link loopback --idle`, the baseline and 9baa640 in alternation, with the state verified:
@@ -71,3 +68,23 @@ assembly for each architecture, and no cellular link could show the gain.
 
 Bytes written until idle fell from 1,550 to 1,368 MB on the chain, and from 1,769 to 1,055 MB on the fleet's history. The restart
 after a catch-up fell from 1.1 to 1.4 s to 0.06 to 0.3 s, and feeding 67 tablets from 16.1 to 11.0 s.
+
+## Hashing 16 blocks at once
+
+On the fleet's history, SHA-256 and the sorting of 40 parents were still 2.7 of 5.5 µs per block. Concurrent blocks do not contain each
+other's hashes, so 61664ce hashes one in each AVX-512 lane, and refills a lane as soon as its block ends. With under four busy lanes it uses the
+SHA instructions, so a chain loses nothing. It also ranks the parents by comparing all pairs of hash prefixes, which has no branches.
+
+| Thousands of writes/s, alternating | Without | With |
+|---|---|---|
+| 6 vCPUs, switched by `GODEBUG=cpu.avx512f=off`, four runs | 316 (292 to 332) | 421 (407 to 437) |
+| 32 vCPUs, against its parent, five runs | 378 (338 to 386) | 373 (352 to 390) |
+
+The second row looked like a refutation. Both kinds of machine report "AMD EPYC", but two later ones of that kind had no AVX-512. ARM tablets
+have none either, so the gain goes mostly to relays, which always catch up by blocks.
+
+The target of twice NATS is still missed, since NATS moves half as many writes. What remains is spread thinly; the largest part is the checkpoint, at a third
+of a chain's CPU time. A table writer of our own might save half of the tenth that Pebble's takes. It was not built.
+
+The [work on latency and memory](local-calls.md) cost the chain about 5%: 2.88 s (2.80 to 3.10) at b1ed945, against 2.74 s (2.51 to 2.75) at 9b81b6e.
+The same 20 million blocks took 39 s in one run and 76 to 79 s in three runs 40 minutes later, with a slightly newer build and the same virtual machine. Only alternating runs compare.

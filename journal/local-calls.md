@@ -43,9 +43,52 @@ The first guess was slow lookups. An execution trace showed the scheduler instea
 stages that wake each other hold both cores for whole time slices. `GOMAXPROCS=4` made it worse, 53 ms against 18 in one run.
 
 One traced run collapsed: the catch-up took 84 s, and `Get` had a median of 3 s. Thousands of lookups in flight kept the heap at its soft
-limit, which slowed each of them below the arrival rate. 1731d52 allows two per core. It costs a little throughput, and no later run collapsed.
+limit, which slowed each of them below the arrival rate. 1731d52 allows two per core. It costs a little throughput, and made a collapse rarer.
 
-`Get` still misses its target. The longest remaining stalls in a trace are the garbage collector's, whose mark phase covers a quarter of the catch-up.
+`Get` still missed its target. The longest stalls in a trace were the garbage collector's, whose mark phase covered a quarter of the catch-up.
 
 The WAN was assumed to be the easy case, since it leaves the cores mostly idle, and was measured last. It is worse: 7 to 200 ms in six runs.
-A soft limit of 80 MiB instead of 64 gave 4, 10 and 11 ms; its RSS was not measured. The next step is a smaller live heap, such as smaller memtables.
+A soft limit of 80 MiB instead of 64 gave 4, 10 and 11 ms; its RSS was not measured.
+
+### A smaller heap, and what it did not explain
+
+During a checkpoint the live heap was 42 to 46 MB against a goal of 47, since the next memtable was reserved in full. On one machine 9b81b6e still
+collapsed, with a p99 of 0.27, 16 and 4.1 s. The expectation was that less garbage collection would meet the target. On the WAN it nearly did. On loopback, a
+run with a limit of 900 MiB still had a p99 of 10 to 13 ms. Listing what held each processor in an execution trace found the rest.
+
+This is the p99 of `Get` in ms, each run listed, on hosts that stole up to 16% of the CPU time. Loopback runs alternated.
+
+| Commit | Change | Before | After |
+|---|---|---|---|
+| 88e4cfb | Paged memtables, reused iterators, fewer cached live packs | 20, 31, 39 | 14, 17, 29 |
+| e260205 | Shorter turns in a checkpoint; no clear gain | 14, 17, 29 | 15, 22, 18 |
+| ac254c0 | Yield in a walk of the log, which the upload of local writes makes | 17, 17 | 12, 8 |
+| | All of these and the limit of 68 MiB, on the WAN (another machine before) | 150, 33 | 4.5, 5.6 |
+| 15a5c4c | Size the hash tables at the first pack; a rehash held the lock for 8 ms | 12, 11, 14 | 9, 11, 11 |
+| 4116771 | Remember absent keys, and yield in compactions | 10, 11, 9 | 11, 10, 11 |
+| | The same on the WAN, with 15a5c4c | 4.5, 5.6 | 3.6, 2.9 |
+| e2bb268 | Allocate the hash tables outside the lock; their page faults took 10 ms | 13, 10, 10 | 8, 8, 11 |
+
+| What failed | Result |
+|---|---|
+| Sleep instead of yielding while local calls run, so that an idle processor steals them (f4ecb14) | At 0.3 ms: 9, 14, 17 against 9, 8, 17, and a catch-up 30% longer. At 1 ms: no better, and 70% longer. |
+| `GOMAXPROCS=3` | 20, 20 against 12, 8 |
+| Hand over the processor before each fsync, by `runtime.entersyscallblock` | `Get` unchanged; the median `Put` rose from 2 to 7 ms |
+
+What remains on loopback is in the runtime. A busy processor never takes another's goroutines or timers, so they wait for 3 to 7 ms
+whenever that one is in an fsync or ends a collection.
+
+### A following tablet's memory
+
+The target is 64 MiB of RSS. Four tablets with different builds followed the same 700 writes a second on 2 million keys, and served reads and scans. Single runs:
+
+| Design | Peak RSS, MiB | CPU time against 9b81b6e |
+|---|---|---|
+| 9b81b6e | 84 | |
+| 88e4cfb, and an executable 6 MB smaller (0b3e41e), which saves 3 MiB | 78 to 81 | 0.85 |
+| The same with `GOGC=50` | 71 | 0.89 |
+| A limit of 41 MiB that 24 quick collections raise (a549678); a checkpoint raised it | 81 | 1.02 |
+| Raised by large packs instead (05c62f9); live packs were large too | 85 | 0.93 |
+| **42 MiB, raised by 1 MiB/s of packs or 100 collections (766c152)** | 59 | 0.99 |
+
+Memtables in mapped memory were rejected on paper: they count toward RSS all the same, and scans and snapshots hold them for any length of time.

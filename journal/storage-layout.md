@@ -33,8 +33,19 @@ A heap profile of 64 writers showed 800 MB of blocks allocated in 2 s. The figur
 
 The first gain is within the noise. The change stays because it also spares compactions the work of building filters.
 
+## Reused iterators
+
+Each lookup built a Pebble iterator over every uncompacted run, 11 kB of garbage after an import. 88e4cfb keeps four, and drops them at each
+ingestion and compaction. Together with cd71d72, in which a watcher keeps its pack, a `watch` of 2 million events fell from 40 s to 19 and 20 s. The two were not timed apart.
+
+A sender that lacks its peer's heads looks them up at every step: 15% of a tablet's CPU time in one profile, whose relay had collected the heads of many runs.
+4116771 remembers absent keys for as long as the iterators.
+
+The first version dropped both only after an ingestion. A review found that Pebble publishes a run earlier, so a read could go back in time during a snapshot's
+switch. Since 88bb688 nothing is cached during an ingestion.
+
 ## Still slow
 
-- The first scan after a catch-up or import copies the values itself, and takes five times as long as a later one.
-- Each lookup builds a Pebble iterator over every uncompacted run, 11 kB of garbage after an import. That limits a `Watch` backlog.
-  Reusing iterators would help, but an idle one keeps obsolete tables on disk, so each compaction would have to invalidate them. Not built.
+The first scan after a catch-up or import copies the values itself. Its 24 s for 2 million keys were partly the benchmark's fault: it held 22 MiB, not the assumed 16,
+which kept the collector running. With the right allowance and a smaller live heap it takes 13 s, of which 7.6 s are the copy on one core. Copying on two
+would need a second buffer of 12 MiB.
