@@ -22,6 +22,17 @@ AMD EPYC virtual machine. Figures are median (range).
 
 The runs with 64 writers made 30,000 calls, which end before the first compaction. The longer run of `bench local` is slower.
 
+A lone writer misses its target on disks whose fsync takes 0.15 to 0.3 ms. In a profile, a `Put` spends about 27 µs of CPU time on its key's versions, 26 on the
+commit and 11 on waking readers. Under the memory cap, the lookup may also read the disk. These are shares of the fsync rate, in alternating runs:
+
+| Comparison | Before | After |
+|---|---|---|
+| The writer no longer wakes the fsync goroutine (part of a549678); a gain was expected | 48%, 57%, 43% | 47%, 45%, 41% |
+| 9b81b6e and b1ed945, with all the work on the heap below | 57%, 48%, 64% | 42%, 44%, 51% |
+
+The second row is probably a real loss, and its cause was not found. 64 writers made 30, 24 and 39 thousand calls a second before, and 24, 26 and 30 after.
+Smaller blocks would shorten the lookup, but Pebble would use them for the values too; see [the index's tables](storage-layout.md).
+
 ## Latency during a catch-up
 
 The benchmark was wrong twice, both times in the product's favour (1b81a0c). Its ticker dropped ticks during a stall, which hid 40% of
