@@ -15,9 +15,10 @@ func TestLookupsSeeCommitsAndReleaseTables(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const runCount = minCompactionThreshold + compactionThresholdSpread
+	// Pebble compacts at half of its random threshold, and the first run goes to the last level.
+	const runCount = (minCompactionThreshold+compactionThresholdSpread)/2 + 1
 	key := []byte{VersionedPrefix, 'k', 0}
-	for value := range byte(runCount / 2) {
+	for value := range byte(runCount) {
 		run := db.NewRun("test")
 		run.Put(key, []byte{value})
 		if err := run.Commit(); err != nil {
