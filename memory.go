@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/snapshot"
 )
 
 // TabletMemoryLimitBytes is the soft limit of the Go runtime that keeps a tablet under 96 MiB, with the
@@ -20,7 +21,7 @@ const (
 	// The low limit may cost one collection per collectionInterval, and maxCollectionBurst more for a checkpoint.
 	collectionInterval = time.Second
 	maxCollectionBurst = 100
-	// A catch-up receives this much uncompressed data between two collections, and also per second.
+	// A catch-up by blocks receives this much uncompressed data between two collections, and also per second.
 	minCatchUpBytes = 1 << 20
 	// Under the high limit, the heap grows up to it instead of to twice its live size.
 	lowGCPercent, highGCPercent = 100, 400
@@ -41,8 +42,8 @@ type memoryLimiter struct {
 	limitBytes     int64
 	lastCollection time.Time
 	// burst is a leaky bucket of collections.
-	burst         float64
-	receivedBytes uint64
+	burst                     float64
+	receivedBytes, chunkCount uint64
 }
 
 // awaitCollection needs no timer, since wake-ups are most of an idle tablet's CPU time.
@@ -52,18 +53,18 @@ func (l *memoryLimiter) awaitCollection() {
 
 func (l *memoryLimiter) handleCollection() {
 	if previous := l.limitBytes; readMemoryLimit() == previous {
-		if l.recordCollection(time.Now(), pack.CountReceivedBytes()); l.limitBytes != previous {
+		if l.recordCollection(time.Now(), pack.CountReceivedBytes(), snapshot.CountDecodedChunks()); l.limitBytes != previous {
 			l.applyLimit()
 		}
 		l.awaitCollection()
 	}
 }
 
-func (l *memoryLimiter) recordCollection(now time.Time, receivedBytes uint64) {
+func (l *memoryLimiter) recordCollection(now time.Time, receivedBytes, chunkCount uint64) {
 	elapsed := now.Sub(l.lastCollection)
 	l.burst += 1 - float64(elapsed)/float64(collectionInterval)
-	isCatchingUp := float64(receivedBytes-l.receivedBytes) >= minCatchUpBytes*max(1, elapsed.Seconds())
-	l.lastCollection, l.receivedBytes = now, receivedBytes
+	isCatchingUp := chunkCount > l.chunkCount || float64(receivedBytes-l.receivedBytes) >= minCatchUpBytes*max(1, elapsed.Seconds())
+	l.lastCollection, l.receivedBytes, l.chunkCount = now, receivedBytes, chunkCount
 	if isCatchingUp || l.burst >= maxCollectionBurst {
 		l.burst, l.limitBytes = maxCollectionBurst, TabletMemoryLimitBytes
 	} else if l.burst <= 0 {

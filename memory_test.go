@@ -24,10 +24,18 @@ func TestMemoryLimitFollowsCollectionRate(t *testing.T) {
 	} {
 		for range phase.collectionCount {
 			now = now.Add(phase.interval)
-			limiter.recordCollection(now, limiter.receivedBytes+phase.receivedBytes)
+			limiter.recordCollection(now, limiter.receivedBytes+phase.receivedBytes, 0)
 		}
 		if limiter.limitBytes != phase.expectedBytes {
 			t.Fatalf("after %s the limit is %d bytes, expected %d", phase.name, limiter.limitBytes, phase.expectedBytes)
 		}
+	}
+}
+
+func TestSnapshotRaisesTheMemoryLimit(t *testing.T) {
+	now := time.Now()
+	limiter := &memoryLimiter{limitBytes: lowMemoryLimitBytes, lastCollection: now}
+	if limiter.recordCollection(now.Add(time.Minute), 0, 1); limiter.limitBytes != TabletMemoryLimitBytes {
+		t.Fatalf("after a chunk the limit is %d bytes, expected %d", limiter.limitBytes, TabletMemoryLimitBytes)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -141,8 +142,14 @@ func cutDigest(encoded []byte) ([]byte, bool) {
 	return body, bytes.Equal(digest[:], encoded[len(body):])
 }
 
+var decodedChunkCount atomic.Uint64
+
+// CountDecodedChunks returns how many chunks the process has decoded, for downloads and installations.
+func CountDecodedChunks() uint64 { return decodedChunkCount.Load() }
+
 // DecodeChunk verifies and decodes a chunk. The result aliases encoded.
 func DecodeChunk(encoded []byte) (*Chunk, error) {
+	decodedChunkCount.Add(1)
 	body, isIntact := cutDigest(encoded)
 	if !isIntact {
 		return nil, fmt.Errorf("%w: snapshot chunk does not match its hash", codec.ErrMalformed)
