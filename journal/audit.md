@@ -165,5 +165,6 @@ Seeds 2 and 4 had slow disks, and seed 2 had packet loss.
 | 88bb688 | All under [Measured](../docs/guarantees.md#measured) | 55 | 3: the salvage, and 2 by discarded downloads |
 | 79c5d59 | `audit`, `audit-damage` and `snapshot-all-faults`, mostly with new seeds | 60 | 2: the snapshot for staged blocks |
 | b1ed945 | All under Measured; `audit` with seeds 6 and 21 to 25 | 63 | 2: discarded downloads; all five broken builds failed |
+| 6fe22fd | The same, on new machines | 61 | 0, although nothing was changed about discarded downloads; all five broken builds failed |
 
 A seed fixes the faults, but neither the timing nor the flipped bits. A later pass with the same seed is therefore weak evidence of a fix.

@@ -102,4 +102,14 @@ The target is 64 MiB of RSS. Four tablets with different builds followed the sam
 | Raised by large packs instead (05c62f9); live packs were large too | 85 | 0.93 |
 | **42 MiB, raised by 1 MiB/s of packs or 100 collections (766c152)** | 59 | 0.99 |
 
+That rule missed snapshots, whose chunks are not packs: 67 returning tablets on three cores took 139 s instead of 82. Any decoded chunk now raises
+the limit (6fe22fd), which takes such a tablet from 49 to 80 MiB. The 67 then took 85 s, and 194 s with a shorter history while three other benchmarks
+loaded the machine. Twelve tablets, with the three builds side by side on rotating cores:
+
+| Build | Until the last is current, s |
+|---|---|
+| 9b81b6e | 22.6, 22.9, 19.7 |
+| b1ed945 | 35.2, 28.0, 24.4 |
+| 6fe22fd | 21.7, 19.9, 22.3 |
+
 Memtables in mapped memory were rejected on paper: they count toward RSS all the same, and scans and snapshots hold them for any length of time.
