@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/norvane/dagkv/internal/history"
-	"github.com/norvane/dagkv/internal/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 )
 
 // currentCheckout is the repository, seen from bench/, where "go run" and "go test" start this program.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/norvane/dagkv/internal/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 )
 
 const (

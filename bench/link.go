@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/norvane/dagkv/internal/linkproxy"
+	"github.com/norvane/dagkv/internal/testkit/linkproxy"
 )
 
 // link is a named network case.

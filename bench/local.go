@@ -12,7 +12,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/fileutil"
-	"github.com/norvane/dagkv/internal/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 	"github.com/norvane/dagkv/internal/workload"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 
 	"github.com/norvane/dagkv/internal/history"
-	"github.com/norvane/dagkv/internal/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 	"github.com/norvane/dagkv/internal/workload"
 )
 

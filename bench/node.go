@@ -9,7 +9,7 @@ import (
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/client"
 	"github.com/norvane/dagkv/internal/history"
-	"github.com/norvane/dagkv/internal/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 	"github.com/norvane/dagkv/internal/workload"
 )
 

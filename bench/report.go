@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/history"
-	"github.com/norvane/dagkv/internal/linkproxy"
-	"github.com/norvane/dagkv/internal/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/linkproxy"
+	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 )
 
 const (

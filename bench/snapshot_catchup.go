@@ -12,7 +12,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/history"
-	"github.com/norvane/dagkv/internal/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 )
 
 // catchUpResult is one tablet's catch-up, from the start of its process.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv"
-	"github.com/norvane/dagkv/internal/linkproxy"
+	"github.com/norvane/dagkv/internal/testkit/linkproxy"
 )
 
 const diskRowCount = 10

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/nodeprocess"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 )
 
 // baselineDuration is how long live writes are timed before any snapshot is served.

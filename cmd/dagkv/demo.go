@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv"
-	"github.com/norvane/dagkv/internal/fleet/network"
+	"github.com/norvane/dagkv/internal/testkit/fleet/network"
 	"github.com/norvane/dagkv/internal/workload"
 )
 

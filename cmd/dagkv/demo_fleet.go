@@ -12,10 +12,10 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/client"
-	"github.com/norvane/dagkv/internal/fleet/network"
 	"github.com/norvane/dagkv/internal/identity"
-	"github.com/norvane/dagkv/internal/linkproxy"
-	"github.com/norvane/dagkv/internal/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/fleet/network"
+	"github.com/norvane/dagkv/internal/testkit/linkproxy"
+	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 	"github.com/norvane/dagkv/internal/workload"
 )
 

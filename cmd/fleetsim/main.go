@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/norvane/dagkv/internal/sim"
+	"github.com/norvane/dagkv/internal/testkit/sim"
 )
 
 func main() {

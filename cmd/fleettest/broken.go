@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/testkit/defect"
 )
 
 func newBuildBrokenCommand() *cobra.Command {

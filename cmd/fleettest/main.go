@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/norvane/dagkv/internal/fleet/checker"
-	"github.com/norvane/dagkv/internal/fleet/record"
-	"github.com/norvane/dagkv/internal/fleet/report"
+	"github.com/norvane/dagkv/internal/testkit/fleet/checker"
+	"github.com/norvane/dagkv/internal/testkit/fleet/record"
+	"github.com/norvane/dagkv/internal/testkit/fleet/report"
 )
 
 func main() {

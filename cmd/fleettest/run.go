@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/norvane/dagkv/internal/fleet"
-	"github.com/norvane/dagkv/internal/fleet/scenario"
-	"github.com/norvane/dagkv/internal/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/fleet"
+	"github.com/norvane/dagkv/internal/testkit/fleet/scenario"
+	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 )
 
 const binaryUsage = "dagkv executable (default: build it from the current module)"

@@ -1,0 +1,84 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/norvane/dagkv/internal/testkit/fleet/record"
+)
+
+func (n *node) damageDisk(ctx context.Context) error {
+	n.isDamaged.Store(true)
+	return n.replaceDisk(ctx, 0, func() error { return corruptRandomFile(n.process.Config.DataDirectory) })
+}
+
+// corruptRandomFile flips one bit of a random file of the merge log or the index.
+func corruptRandomFile(dataDirectory string) error {
+	logFiles, _ := filepath.Glob(filepath.Join(dataDirectory, "log", "*"))
+	indexFiles, _ := filepath.Glob(filepath.Join(dataDirectory, "index", "*"))
+	paths := [][]string{logFiles, indexFiles}[rand.IntN(2)]
+	for _, index := range rand.Perm(len(paths)) {
+		content, err := os.ReadFile(paths[index])
+		if err != nil {
+			return err
+		}
+		if len(content) > 0 {
+			content[chooseOffset(len(content))] ^= 1 << rand.IntN(8)
+			// Other nodes may share the file through a hard link.
+			return errors.Join(os.Remove(paths[index]), os.WriteFile(paths[index], content, 0o600))
+		}
+	}
+	return nil
+}
+
+// chooseOffset favours a file's header and footer, which a reader parses before it can test a checksum.
+func chooseOffset(fileSize int) int {
+	const headerBytes = 64
+	switch distance := rand.IntN(min(fileSize, headerBytes)); rand.IntN(4) {
+	case 0:
+		return distance
+	case 1:
+		return fileSize - 1 - distance
+	default:
+		return rand.IntN(fileSize)
+	}
+}
+
+// recordRebuild records the start or the end of a rebuild of the index as a new disk, as for a start that finds the
+// damage. On an intact disk the checker takes a rebuild for a violation. The caller holds sampleMutex.
+func (n *node) recordRebuild(status statusResponse) (isRecorded bool) {
+	hasStarted := status.IndexDamaged && status.State != "ready" && n.lastSample.State == "ready"
+	if !n.isDamaged.Load() || !hasStarted && status.Counters.IndexRebuilds == n.rebuildCount {
+		return false
+	}
+	if status.Counters.IndexRebuilds != n.rebuildCount {
+		n.runner.recorder.Append(record.Event{Kind: record.KindFault, Node: n.Name, Name: "damaged index", Start: record.Now()})
+	}
+	n.rebuildCount = status.Counters.IndexRebuilds
+	n.runner.recorder.Append(record.Event{Kind: record.KindDisk, Node: n.Name, Name: record.DiskRebuilt})
+	return true
+}
+
+// isDamageResponse reports whether err is a documented response of a node that the harness has damaged.
+func (n *node) isDamageResponse(err error) bool {
+	return n.isDamaged.Load() && (getStatusCode(err) == http.StatusInsufficientStorage || strings.Contains(err.Error(), `"damaged"`))
+}
+
+// repairDamage verifies the node, which finds the damage that no read has met, until the node has repaired it all.
+func (r *runner) repairDamage(ctx context.Context, n *node) {
+	var lastError error
+	err := waitUntil(ctx, settleTimeout, "the damage is repaired", func() bool {
+		lastError = n.api.verify(ctx)
+		// A node that has rebuilt its index is recovering without a restart.
+		status, _ := n.sample(ctx, false)
+		return lastError == nil && status.State == "ready" && status.Health.Code != "storage_error"
+	})
+	if err != nil {
+		r.recordFailure(ctx, n.Name, errors.Join(err, lastError))
+	}
+}

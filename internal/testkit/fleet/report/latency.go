@@ -1,0 +1,126 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/norvane/dagkv/internal/testkit/fleet/record"
+)
+
+// maxTraceInterval is the time without a trace write after which the fleet counts as idle.
+const maxTraceInterval = 2 * time.Second
+
+func isTrace(write *record.Event) bool {
+	return write != nil && strings.HasPrefix(write.Operations[0].Key, record.TracePrefix)
+}
+
+// hasFault reports whether a step's fault affected node between first and last.
+func (s *summary) hasFault(node string, first, last record.Time) bool {
+	overlaps := func(fault *record.Event) bool { return fault.Start <= last && first <= fault.End }
+	return slices.ContainsFunc(s.faultsByNode[node], overlaps) || slices.ContainsFunc(s.faultsByNode[""], overlaps)
+}
+
+// writeLatencies prints the time from sending a write to its watch event on another node.
+// It omits pairs in which either node was down, paused, offline or partitioned.
+func (s *summary) writeLatencies(table io.Writer) {
+	fmt.Fprintln(table, "\nphase\tlength\twrites/s\twrite p50\tp99\tvisible p50\tp99\tmax\ton every replica p50\tp99\tslowest replica (p99)\tpairs\tomitted")
+	for _, p := range s.phases {
+		if len(p.writeLatencies) == 0 {
+			continue
+		}
+		s.writeLatencyRow(table, p, p.name, nil)
+		if len(s.lossyNodes) > 0 && len(s.lossyNodes) < len(s.groupByNode) {
+			s.writeLatencyRow(table, p, "  sound links", s.lossyNodes)
+		}
+	}
+}
+
+// writeLatencyRow also omits the pairs that have an excluded node.
+func (s *summary) writeLatencyRow(table io.Writer, p *phase, label string, excluded map[string]bool) {
+	var latencies []time.Duration
+	maxByWrite := map[*record.Event]time.Duration{}
+	slowestNode, slowestLatency, omittedCount := "-", time.Duration(0), 0
+	for node, sightings := range s.sightingsByNode {
+		nodeStart := len(latencies)
+		for _, seen := range sightings {
+			switch sent := seen.write.End; {
+			case s.findPhase(sent) != p:
+			case excluded[node] || excluded[seen.write.Node] || s.hasFault(node, sent, seen.time) || s.hasFault(seen.write.Node, sent, seen.time):
+				omittedCount++
+			default:
+				latencies = append(latencies, seen.time.Sub(sent))
+				maxByWrite[seen.write] = max(maxByWrite[seen.write], seen.time.Sub(sent))
+			}
+		}
+		if latency := computeQuantile(latencies[nodeStart:], 0.99); latency > slowestLatency {
+			slowestNode, slowestLatency = node, latency
+		}
+	}
+	length := p.end.Sub(p.start)
+	fmt.Fprintf(table, "%s\t%s\t%.0f\t%s\t%s\t%s\t%s %s\t%d\t%d\n", label, length.Round(100*time.Millisecond),
+		float64(len(p.writeLatencies))/length.Seconds(), formatQuantiles(p.writeLatencies, 0.5, 0.99),
+		formatQuantiles(latencies, 0.5, 0.99, 1), formatQuantiles(slices.Collect(maps.Values(maxByWrite)), 0.5, 0.99),
+		slowestNode, slowestLatency.Round(time.Millisecond), len(latencies), omittedCount)
+}
+
+// addFailoverTimes measures, for each node whose source failed, the time until it shows a trace write sent after that.
+func (s *summary) addFailoverTimes() {
+	for node, samples := range s.samplesByNode {
+		for index, sample := range samples[:len(samples)-1] {
+			source := sample.Status.Source
+			for _, fault := range s.faultsByNode[source] {
+				if source != "" && sample.End <= fault.Start && fault.Start < samples[index+1].End {
+					s.addFailoverTime(node, fault)
+				}
+			}
+		}
+	}
+}
+
+func (s *summary) addFailoverTime(node string, fault *record.Event) {
+	sightings := s.sightingsByNode[node]
+	index := slices.IndexFunc(sightings, func(seen sighting) bool { return seen.write.End > fault.Start })
+	wasUnderLoad := slices.ContainsFunc(sightings, func(seen sighting) bool {
+		return fault.Start < seen.write.End && seen.write.End < min(fault.End, fault.Start.Add(maxTraceInterval))
+	})
+	if wasUnderLoad && !s.hasFault(node, fault.Start, sightings[index].time) {
+		name := "failover after " + fault.Name + " of the source"
+		if s.lossyNodes[node] {
+			name += ", lossy link"
+		}
+		s.durations[name] = append(s.durations[name], sightings[index].time.Sub(fault.Start))
+	}
+}
+
+// addUploadTimes measures, for each outage, the time from its end until another node shows the last trace written in it.
+func (s *summary) addUploadTimes() {
+	firstSightings := map[*record.Event]record.Time{}
+	for _, sightings := range s.sightingsByNode {
+		for _, seen := range sightings {
+			if first, isSet := firstSightings[seen.write]; !isSet || seen.time < first {
+				firstSightings[seen.write] = seen.time
+			}
+		}
+	}
+	for node, faults := range s.faultsByNode {
+		for _, fault := range faults {
+			if fault.Name != record.FaultOffline {
+				continue
+			}
+			var arrival record.Time
+			for write, seenTime := range firstSightings {
+				if write.Node == node && fault.Start < write.End && write.End < fault.End {
+					arrival = max(arrival, seenTime)
+				}
+			}
+			if arrival != 0 && !s.hasFault(node, fault.End+1, arrival) {
+				const name = "reconnect to own writes on a peer"
+				s.durations[name] = append(s.durations[name], arrival.Sub(fault.End))
+			}
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/testkit/fleet/network"
+)
+
+// Action is what a step does. docs/testing.md describes each.
+type Action string
+
+// The actions.
+const (
+	Phase             Action = "phase"
+	Sleep             Action = "sleep"
+	SetLoad           Action = "load"
+	SetLink           Action = "link"
+	Cut               Action = "cut"
+	Kill              Action = "kill"
+	Stop              Action = "stop"
+	Pause             Action = "pause"
+	Offline           Action = "offline"
+	Partition         Action = "partition"
+	Wipe              Action = "wipe"
+	Backup            Action = "backup"
+	Restore           Action = "restore"
+	Rollback          Action = "rollback"
+	Damage            Action = "damage"
+	Recover           Action = "recover"
+	Write             Action = "write"
+	Import            Action = "import"
+	Withhold          Action = "withhold"
+	Release           Action = "release"
+	KillDuringSync    Action = "kill_during_sync"
+	WaitConverged     Action = "wait_converged"
+	WaitVisible       Action = "wait_visible"
+	WaitStored        Action = "wait_stored"
+	WaitStaged        Action = "wait_staged"
+	WaitPruned        Action = "wait_pruned"
+	WaitSnapshot      Action = "wait_snapshot"
+	KillDuringInstall Action = "kill_during_install"
+	ExpectAbsent      Action = "expect_absent"
+)
+
+// Step is one element of a scenario's steps.
+type Step struct {
+	Action Action `yaml:"do"`
+	// Nodes holds node and group names, and Count the size of a random subset of them.
+	Nodes []string `yaml:"nodes"`
+	Count int      `yaml:"count"`
+	// Name is that of a phase, a write or a measurement.
+	Name string `yaml:"name"`
+	// Write refers to the Name of an earlier write or import step.
+	Write    string        `yaml:"write"`
+	Duration time.Duration `yaml:"for"`
+	// Repeat and Interval run the step that many times in the background.
+	Repeat          int                  `yaml:"repeat"`
+	Interval        time.Duration        `yaml:"every"`
+	Timeout         time.Duration        `yaml:"timeout"`
+	WritesPerSecond float64              `yaml:"writes_per_second"`
+	ReadsPerSecond  float64              `yaml:"reads_per_second"`
+	EditsPerSecond  float64              `yaml:"edits_per_second"`
+	Link            network.LinkSettings `yaml:"link"`
+	Blocks          uint64               `yaml:"blocks"`
+	Keys            uint64               `yaml:"keys"`
+	Bytes           uint64               `yaml:"bytes"`
+	Kills           int                  `yaml:"kills"`
+	RandomBytes     int                  `yaml:"random_bytes"`
+	Stall           bool                 `yaml:"stall"`
+}
+
+func (s *Scenario) validateStep(index int) error {
+	step := s.Steps[index]
+	nodes, err := s.FindNodes(step.Nodes)
+	if err != nil {
+		return err
+	}
+	if step.Count < 0 || step.Count > len(nodes) {
+		return fmt.Errorf("count %d is outside 0 to %d, the number of nodes", step.Count, len(nodes))
+	}
+	if (step.Repeat > 0) != (step.Interval > 0) {
+		return errors.New("repeat and every must both be positive, or both be absent")
+	}
+	isSingleNode := step.Count == 1 || len(nodes) == 1
+	switch step.Action {
+	case SetLoad, SetLink, Cut, Kill, Stop, Pause, Offline, Partition, Wipe, Damage, Backup, Recover, Release, WaitConverged:
+		return nil
+	case Phase:
+		return require(step.Name != "", "a name")
+	case Sleep:
+		return require(step.Duration > 0, "a positive for")
+	case Restore, Rollback:
+		return require(s.hasEarlierStep(index, func(earlier Step) bool { return earlier.Action == Backup }), "an earlier backup step")
+	case Write:
+		return require(step.Name != "" && isSingleNode, "a name and exactly one node")
+	case Import:
+		return require(step.Name != "" && isSingleNode && step.Blocks > 0, "a name, blocks and exactly one node")
+	case KillDuringSync:
+		return require(step.Blocks > 0 && step.Kills > 0, "blocks and kills")
+	case KillDuringInstall:
+		return require(step.Kills > 0, "kills")
+	case WaitSnapshot:
+		return require(step.Bytes > 0, "bytes")
+	case WaitStored, WaitStaged, WaitPruned:
+		return require(step.Blocks > 0, "blocks")
+	case Withhold, WaitVisible, ExpectAbsent:
+		return require(s.hasEarlierStep(index, func(earlier Step) bool {
+			return (earlier.Action == Write || earlier.Action == Import) && earlier.Name == step.Write
+		}), "write to be the name of an earlier write or import step")
+	}
+	return errors.New("unknown action")
+}
+
+func (s *Scenario) hasEarlierStep(index int, matches func(Step) bool) bool {
+	return slices.ContainsFunc(s.Steps[:index], matches)
+}
+
+func require(isMet bool, requirement string) error {
+	if !isMet {
+		return errors.New("the action needs " + requirement)
+	}
+	return nil
+}

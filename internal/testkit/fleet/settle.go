@@ -1,0 +1,154 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/norvane/dagkv/internal/testkit/fleet/checker"
+	"github.com/norvane/dagkv/internal/testkit/fleet/record"
+)
+
+const (
+	// settleTimeout exceeds the promise, so that the checker decides what is late.
+	settleTimeout = checker.ConvergenceTimeout + 5*time.Second
+	// finalScanTimeout bounds a scan of millions of keys.
+	finalScanTimeout = 10 * time.Minute
+)
+
+// settle ends all writes and faults, waits for convergence, and records the final states.
+func (r *runner) settle(ctx context.Context) {
+	r.load.setRates(ctx, nil, loadRates{})
+	r.faults.endAll()
+	forEachNode(r.nodes, func(n *node) {
+		r.network.GetLink(n.Index).EndFaults()
+		r.recordFailure(ctx, n.Name, n.setWithheld(ctx, new(faultsRequest)))
+	})
+	r.load.stop()
+	r.recorder.Append(record.Event{Kind: record.KindQuiet})
+	r.Logger.Info("writes and faults have ended")
+	r.beginPhase(ctx, "settle")
+	forEachNode(r.nodes, func(n *node) {
+		if n.isDamaged.Load() {
+			r.repairDamage(ctx, n)
+		}
+	})
+	var oldReads sync.WaitGroup
+	oldReads.Go(func() { r.load.readAfterOldestEdit(ctx) })
+	// The checker reports a node that has not converged.
+	if len(r.Machines) == 1 {
+		_ = r.waitUntilConverged(ctx, r.nodes, settleTimeout)
+	} else {
+		// This machine cannot tell when the others have converged, so it keeps sampling.
+		_ = waitUntil(ctx, settleTimeout, "the timeout", func() bool {
+			pollHeads(ctx, r.nodes)
+			return false
+		})
+	}
+	oldReads.Wait()
+	r.beginPhase(ctx, "final scans")
+	r.recordFinalStates(ctx)
+	forEachNode(r.nodes, func(n *node) { r.recordFailure(ctx, n.Name, n.stop()) })
+}
+
+// pollHeads samples nodes, and reports whether all are ready with equal heads.
+func pollHeads(ctx context.Context, nodes []*node) bool {
+	digests := make([]string, len(nodes))
+	var polls errgroup.Group
+	polls.SetLimit(runtime.GOMAXPROCS(0) * 4)
+	for index, n := range nodes {
+		polls.Go(func() error {
+			if status, err := n.sample(ctx, false); err == nil && status.State == "ready" {
+				digests[index] = status.HeadsDigest
+			}
+			return nil
+		})
+	}
+	_ = polls.Wait() // The polls return no error.
+	return !slices.ContainsFunc(digests, func(digest string) bool { return digest == "" || digest != digests[0] })
+}
+
+func (r *runner) waitUntilConverged(ctx context.Context, nodes []*node, timeout time.Duration) error {
+	return waitUntil(ctx, timeout, "the nodes are ready with equal heads", func() bool { return pollHeads(ctx, nodes) })
+}
+
+// recordFinalStates scans all keys on a sample of each group, and the audit keys on the other nodes.
+func (r *runner) recordFinalStates(ctx context.Context) {
+	nodes := slices.Clone(r.nodes)
+	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(a.Number, b.Number) })
+	var recordedDigests sync.Map
+	var scans errgroup.Group
+	scans.SetLimit(runtime.GOMAXPROCS(0) * 2)
+	for position, n := range nodes {
+		prefix := record.AuditPrefix
+		if position < r.Scenario.FullScanCount {
+			prefix = ""
+		}
+		scans.Go(func() error {
+			n.waitForWatcher(ctx)
+			event, err := n.scanFinalState(ctx, prefix)
+			if err != nil {
+				r.recordFailure(ctx, n.Name, fmt.Errorf("final scan: %w", err))
+				return nil
+			}
+			if _, event.Final.Repeated = recordedDigests.LoadOrStore(prefix+event.Final.Digest, true); event.Final.Repeated {
+				event.Entries, event.Final.Conflicts = nil, nil
+			}
+			r.recorder.Append(event)
+			if r.Scenario.Verify {
+				r.recordFailure(ctx, n.Name, n.api.verify(ctx))
+			}
+			_, _ = n.sample(ctx, true) // The last sample must be at rest, for the checks of the counters.
+			return nil
+		})
+	}
+	_ = scans.Wait() // The scans return no error.
+}
+
+// waitForWatcher lets the watcher drain its stream. The checker reports a watcher that stays behind.
+func (n *node) waitForWatcher(ctx context.Context) {
+	var entries []record.Entry
+	err := n.api.list(ctx, "/v1/kv", n.getWatchPrefix(), func(line wireRecord) { entries = append(entries, line.convertToEntry()) })
+	if err == nil {
+		_ = waitUntil(ctx, requestTimeout, "the watcher is current", func() bool { return n.watcher.matchesScan(entries) })
+	}
+}
+
+func (n *node) scanFinalState(ctx context.Context, prefix string) (record.Event, error) {
+	ctx, cancel := context.WithTimeout(ctx, finalScanTimeout)
+	defer cancel()
+	final := &record.Final{Conflicts: map[string][]string{}}
+	event := record.Event{Kind: record.KindFinal, Node: n.Name, Start: record.Now(), Prefix: prefix, Final: final}
+	digest := sha256.New()
+	err := n.api.list(ctx, "/v1/kv", prefix, func(line wireRecord) {
+		fmt.Fprintf(digest, "%s\x00%s\x00%d\x00%s%s", line.Key, line.Version, len(line.Value)+len(line.ValueBase64), line.Value, line.ValueBase64)
+		if entry := line.convertToEntry(); entry.WriteID == record.BulkWriteID {
+			final.BulkKeyCount++
+		} else {
+			event.Entries = append(event.Entries, entry)
+		}
+	})
+	var conflictKeys []string
+	if err == nil {
+		err = n.api.list(ctx, "/v1/conflicts", prefix, func(line wireRecord) { conflictKeys = append(conflictKeys, line.Key) })
+	}
+	if err != nil {
+		return event, err
+	}
+	for _, key := range conflictKeys {
+		if final.Conflicts[key], err = n.api.listVersions(ctx, key); err != nil {
+			return event, err
+		}
+		fmt.Fprintln(digest, key, final.Conflicts[key])
+	}
+	final.Digest = hex.EncodeToString(digest.Sum(nil))
+	return event, nil
+}

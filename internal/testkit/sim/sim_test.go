@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+)
+
+var (
+	seedRange   = flag.String("seeds", "", "the seeds that TestSeeds runs, as FIRST or FIRST-LAST")
+	printsTrace = flag.Bool("events", false, "print every event of the simulation")
+)
+
+// minCoveringSeedCount seeds must together reach every fault and event.
+const minCoveringSeedCount = 400
+
+func listSeeds(t *testing.T) (seeds []uint64) {
+	first, last := uint64(1), uint64(48)
+	if *seedRange != "" {
+		switch count, err := fmt.Sscanf(*seedRange, "%d-%d", &first, &last); count {
+		case 0:
+			t.Fatalf("-seeds=%q is not FIRST or FIRST-LAST: %v", *seedRange, err)
+		case 1:
+			last = first
+		}
+	} else if testing.Short() {
+		last = 3
+	}
+	for seed := first; seed <= last; seed++ {
+		seeds = append(seeds, seed)
+	}
+	return seeds
+}
+
+func runSeed(t *testing.T, seed uint64) Result {
+	var trace io.Writer
+	if *printsTrace {
+		trace = os.Stdout
+	}
+	result, err := Run(seed, trace)
+	if err != nil {
+		t.Errorf("seed %d: %v\n%s\nreplay: go test ./internal/testkit/sim -run TestSeeds -events -seeds %d", seed, err, result.Description, seed)
+	}
+	return result
+}
+
+func TestSeeds(t *testing.T) {
+	var mutex sync.Mutex
+	var times []time.Duration
+	total := Result{Counts: make(map[string]int)}
+	t.Cleanup(func() {
+		if slices.Sort(times); len(times) > 0 {
+			t.Logf("%d seeds, %d blocks, %d received, %d duplicates; convergence p50 %v, p99 %v, max %v", len(times), total.BlockCount,
+				total.BlocksReceived, total.BlocksDuplicate, times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
+		}
+		for _, name := range listCountNames() {
+			if t.Logf("%8d %s", total.Counts[name], name); total.Counts[name] == 0 && len(times) >= minCoveringSeedCount {
+				t.Errorf("none of %d seeds reached %q", len(times), name)
+			}
+		}
+	})
+	for _, seed := range listSeeds(t) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := runSeed(t, seed)
+			t.Logf("seed %d converged in %v with %d duplicates and trace digest %08x", seed, result.ConvergenceTime, result.BlocksDuplicate, result.TraceDigest)
+			mutex.Lock()
+			defer mutex.Unlock()
+			times = append(times, result.ConvergenceTime)
+			for name, count := range result.Counts {
+				total.Counts[name] += count
+			}
+			total.BlockCount += result.BlockCount
+			total.BlocksReceived += result.BlocksReceived
+			total.BlocksDuplicate += result.BlocksDuplicate
+		})
+	}
+}
+
+func TestSeedReplaysTheSameTrace(t *testing.T) {
+	seeds := listSeeds(t)
+	if *seedRange == "" {
+		seeds = seeds[:max(1, len(seeds)/8)]
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			first, _ := Run(seed, nil)
+			if second, _ := Run(seed, nil); !reflect.DeepEqual(first, second) || first.TraceDigest == 0 {
+				t.Errorf("the first run gave %+v, and the second %+v", first, second)
+			}
+		})
+	}
+}
