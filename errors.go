@@ -26,6 +26,8 @@ var (
 	ErrStorage = store.ErrStorage
 	// ErrDamaged is stored data that fails its checksum.
 	ErrDamaged = store.ErrDamaged
+	// ErrNotRelay is a call on a tablet that only a relay can answer.
+	ErrNotRelay = errors.New("only a relay knows the whole fleet, and this node is a tablet")
 	// ErrClosed is a call on a closed node.
 	ErrClosed = errors.New("node is closed")
 	// ErrDirectoryNotEmpty is Init or Restore on a directory that holds data, or Open on one that holds another program's.
