@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -195,7 +196,7 @@ func (n *Node) waitForPosition(ctx context.Context, run *replicaRun, hash block.
 		view, isAccepted := run.store.View(), false
 		err := n.useRun(run, func() error {
 			position, merged, err := n.store.FindPosition(hash.ID())
-			isAccepted = merged && accept(position, view)
+			isAccepted = merged && accept(position, view) || defect.IsEnabled(defect.NoWait)
 			return err
 		})
 		if err == nil && !isAccepted {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
@@ -85,7 +86,9 @@ func (s *Server) parseOperation(x *exchange) (dagkv.Operation, error) {
 	if !containsVersion(tags, current.Version) {
 		return operation, newVersionMismatchError(key, current.Version)
 	}
-	operation.IfVersion = current.Version
+	if !defect.IsEnabled(defect.RacyCondition) {
+		operation.IfVersion = current.Version
+	}
 	return operation, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 )
@@ -193,7 +194,10 @@ func (s *Store) syncThrough(target *View) error {
 		return err
 	}
 	// A failed fsync may have dropped its pages, so it is never retried.
-	if err = file.SyncData(); err == nil && fileutil.IsDeleted(file) {
+	if !defect.IsEnabled(defect.NoFsync) {
+		err = file.SyncData()
+	}
+	if err == nil && fileutil.IsDeleted(file) {
 		err = errors.New("its file has been deleted")
 	}
 	if err != nil {

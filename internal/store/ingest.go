@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 )
 
@@ -91,6 +92,9 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 	if staging != s.frontier.staging {
 		c.mutations = append(c.mutations, staging.makeMutation())
 	}
+	if defect.IsEnabled(defect.DropPacksDuringGap) && len(s.frontier.missing) > 0 && len(c.mutations) == 0 && !origin.local {
+		return result, nil
+	}
 	if result.Merged+result.Staged == 0 {
 		return result, nil
 	}
@@ -121,6 +125,9 @@ func (s *Store) classify(p *pack.Pack, mayBePruned bool) (*classification, error
 		var err error
 		if i < p.ExternalCount {
 			classes.states[i], classes.positions[i], err = s.locate(hash.ID(), true, 0)
+			if defect.IsEnabled(defect.MergeAboveGap) && classes.states[i] == stateAbsent && s.frontier.end > 0 {
+				classes.states[i], classes.positions[i] = stateMerged, s.frontier.end-1
+			}
 		} else if !mayBePruned || s.isAboveHorizon(classes, p, i) {
 			err = s.classifyBlock(classes, p, i)
 		}
@@ -155,7 +162,7 @@ func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex 
 		minPosition = max(minPosition, classes.positions[parent])
 	}
 	hash, state := p.Table[tableIndex], stateAbsent
-	if !isNew {
+	if !isNew && !(defect.IsEnabled(defect.NoDuplicateCheck) && mergeable && minPosition > 0) {
 		var err error
 		if state, classes.positions[tableIndex], err = s.locate(hash.ID(), mergeable, minPosition); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 )
 
@@ -135,7 +136,7 @@ func decodeRecord(record []byte, offset int64) (*commit, error) {
 		return nil, fmt.Errorf("%w: record header checksum mismatch", codec.ErrMalformed)
 	}
 	payload := record[headerEnd:]
-	if len(payload) > 0 && binary.LittleEndian.Uint32(record[16:]) != crc32.Checksum(payload, castagnoli) {
+	if len(payload) > 0 && binary.LittleEndian.Uint32(record[16:]) != crc32.Checksum(payload, castagnoli) && !defect.IsEnabled(defect.NoPayloadChecksum) {
 		return nil, fmt.Errorf("%w: record payload checksum mismatch", codec.ErrMalformed)
 	}
 	reader, c := codec.NewReader(record[recordPrefixBytes:headerEnd]), &commit{}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/fileutil"
 )
 
@@ -96,6 +97,9 @@ func (s *Store) loadCheckpoint() (*loadedState, error) {
 		}
 	}
 	for _, prefix := range []string{keyHorizon, keyReplication, keyStaging, string(prefixMissing), string(prefixStagedTip)} {
+		if defect.IsEnabled(defect.UnlistedMissingBlock) && prefix == string(prefixMissing) {
+			continue
+		}
 		err = errors.Join(err, s.index.Visit([]byte(prefix), func(key, value []byte) error {
 			f.applyMutation(mutation{string(key), append(present, value...)}) // An empty value must not be nil.
 			return nil

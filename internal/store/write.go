@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 )
 
@@ -136,6 +137,9 @@ func (s *Store) commitWrites(writes []*Write) {
 		err = group.joinHeads()
 	}
 	group.parents = ListHashes(s.frontier.heads)
+	if defect.IsEnabled(defect.LinkOneHead) {
+		group.parents = group.parents[max(0, len(group.parents)-1):]
+	}
 	for _, write := range writes {
 		if err == nil {
 			err = group.add(write)
@@ -204,13 +208,16 @@ func (g *writeGroup) makeBlock(write *Write) (*block.Block, error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(live) > 0 {
+		if len(live) > 0 && !defect.IsEnabled(defect.TrustClock) {
 			content.Time = max(content.Time, live[0].Version.Time+1)
 		}
 		if operation.Condition != nil && !operation.Condition(live) {
 			return nil, fmt.Errorf("%w for key %q", ErrConditionFailed, operation.Key)
 		}
 		content.Operations[i] = block.Operation{Key: operation.Key, Value: operation.Value, Deleted: operation.Deleted}
+		if defect.IsEnabled(defect.SupersedeWinnerOnly) {
+			live = live[:min(1, len(live))]
+		}
 		for _, entry := range slices.Backward(live) {
 			content.Operations[i].Supersedes = append(content.Operations[i].Supersedes, entry.Version)
 		}

@@ -1,85 +1,74 @@
+//go:build defects
+
 package sim
 
 import (
-	"bufio"
-	"context"
-	"flag"
-	"os/exec"
-	"path/filepath"
+	"maps"
 	"regexp"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
-	"github.com/norvane/dagkv/internal/testkit/defect"
+	"github.com/norvane/dagkv/internal/defect"
 )
 
-var buildsDefects = flag.Bool("defects", false, "run TestChecksDetectDefects")
-
 // violationByDefect has a pattern for the check that each defect must fail. Other checks may fail too.
-var violationByDefect = map[string]string{
-	"merge-above-gap":          `I1.* has merged \d+ blocks`,
-	"supersede-winner-only":    `I1: .* it has versions`,
-	"trust-clock":              `.* fails a write`,
-	"link-one-head":            `.* does not link all that was visible`,
-	"no-payload-checksum":      `I1: .* key`,
-	"unlisted-missing-block":   `I2: `,
-	"no-checkpoint":            `I3: `,
-	"no-fsync":                 `I4: .* has shown and then lost`,
-	"confirm-before-merge":     `I4: .* as replicated`,
-	"no-duplicate-check":       `I1(, I5)?: .* has (a )?merged`,
-	"refetch-after-cut":        `I5: `,
-	"unfragmented-pack":        `I6: .* sends a frame`,
-	"unbounded-pack-cache":     `I6: store.packCache`,
-	"unbounded-live-packs":     `I6: syncer.livePacks`,
-	"unbounded-window":         `I6: the data in flight`,
-	"leaked-send-times":        `I6: syncer.flowControl.inFlight`,
-	"drop-packs-during-gap":    `.*I7: `,
-	"restart-large-block":      `I8: `,
-	"snapshot-with-one-holder": `pruning: `,
-	"no-gap-retry":             `.*no convergence`,
-	"refetch-staged-heads":     `.*an idle link carries`,
-	"serve-without-contact":    `readiness: .* before it has caught up with a peer`,
-	"serve-after-one-peer":     `readiness: .* at first contact`,
-	"recover-after-restart":    `readiness: .* after a normal restart`,
-	"no-barrier":               `barrier: `,
-	"prune-with-one-holder":    `pruning: `,
+var violationByDefect = map[defect.Name]string{
+	defect.MergeAboveGap:         `I1.* has merged \d+ blocks`,
+	defect.SupersedeWinnerOnly:   `I1: .* it has versions`,
+	defect.TrustClock:            `.* fails a write`,
+	defect.LinkOneHead:           `.* does not link all that was visible`,
+	defect.NoPayloadChecksum:     `I1: .* key`,
+	defect.UnlistedMissingBlock:  `I2: `,
+	defect.NoCheckpoint:          `I3: `,
+	defect.NoFsync:               `I4: .* has shown and then lost`,
+	defect.ConfirmBeforeMerge:    `I4: .* as replicated`,
+	defect.NoDuplicateCheck:      `I1(, I5)?: .* has (a )?merged`,
+	defect.RefetchAfterCut:       `I5: `,
+	defect.UnfragmentedPack:      `I6: .* sends a frame`,
+	defect.UnboundedPackCache:    `I6: store.packCache`,
+	defect.UnboundedLivePacks:    `I6: syncer.livePacks`,
+	defect.UnboundedWindow:       `I6: the data in flight`,
+	defect.LeakedSendTimes:       `I6: syncer.flowControl.inFlight`,
+	defect.DropPacksDuringGap:    `.*I7: `,
+	defect.RestartLargeBlock:     `I8: `,
+	defect.SnapshotWithOneHolder: `pruning: `,
+	defect.NoGapRetry:            `.*no convergence`,
+	defect.RefetchStagedHeads:    `.*an idle link carries`,
+	defect.ServeWithoutContact:   `readiness: .* before it has caught up with a peer`,
+	defect.ServeAfterOnePeer:     `readiness: .* at first contact`,
+	defect.RecoverAfterRestart:   `readiness: .* after a normal restart`,
+	defect.NoBarrier:             `barrier: `,
+	defect.PruneWithOneHolder:    `pruning: `,
 }
 
 func TestChecksDetectDefects(t *testing.T) {
-	if !*buildsDefects {
-		t.Skip("needs -defects, since it compiles the simulator once per defect")
-	}
-	for name, pattern := range violationByDefect {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			binary := filepath.Join(t.TempDir(), "sim.test")
-			if err := defect.ByName[name].RunGo(t.Context(), "../../..", "test", "-c", "-vet=off", "-o", binary, "./internal/testkit/sim"); err != nil {
-				t.Fatal(err)
-			}
-			requireViolation(t, binary, regexp.MustCompile(`seed \d+: at \S+: `+pattern))
+	for _, name := range slices.Sorted(maps.Keys(violationByDefect)) {
+		t.Run(string(name), func(t *testing.T) {
+			defect.Enable(name)
+			defer defect.Enable("")
+			requireViolation(t, regexp.MustCompile(`^at \S+: `+violationByDefect[name]))
 		})
 	}
 }
 
-// requireViolation runs the seeds of CI in binary until one fails as expected.
-func requireViolation(t *testing.T, binary string, expected *regexp.Regexp) {
-	ctx, cancel := context.WithCancel(t.Context())
-	command := exec.CommandContext(ctx, binary, "-test.run", "^TestSeeds$", "-test.v", "-test.parallel", "1", "-seeds", "1-400")
-	output, err := command.StdoutPipe()
-	if err == nil {
-		err = command.Start()
+// requireViolation runs the seeds of CI on all cores, until one fails with an error that matches expected.
+func requireViolation(t *testing.T, expected *regexp.Regexp) {
+	var lastSeed atomic.Uint64
+	var isDetected atomic.Bool
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for seed := lastSeed.Add(1); seed <= minCoveringSeedCount && !isDetected.Load(); seed = lastSeed.Add(1) {
+				if _, err := Run(seed, nil); err != nil && expected.MatchString(err.Error()) && !isDetected.Swap(true) {
+					t.Logf("seed %d: %.200v", seed, err)
+				}
+			}
+		})
 	}
-	defer func() {
-		cancel()
-		_ = command.Wait() // It has failed or was killed.
-	}()
-	if err != nil {
-		t.Fatal(err)
+	if workers.Wait(); !isDetected.Load() {
+		t.Errorf("none of %d seeds failed with %q", minCoveringSeedCount, expected)
 	}
-	for lines := bufio.NewScanner(output); lines.Scan(); {
-		if expected.Match(lines.Bytes()) {
-			t.Logf("%.200s", lines.Bytes())
-			return
-		}
-	}
-	t.Errorf("no seed failed with %q", expected)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
@@ -106,6 +107,12 @@ func (n *node) openStore(disk vfs.FS) (*store.Store, error) {
 	options := n.storeOptions
 	options.FS, options.Directory, options.Manual, options.Logger = disk, dataDirectory, true, n.makeLogger()
 	options.Author, options.Now = n.name, func() time.Time { return n.world.getTime().Add(n.clockOffset) }
+	if defect.IsEnabled(defect.NoCheckpoint) {
+		options.MemtableEntries = 1 << 20
+	}
+	if defect.IsEnabled(defect.UnboundedPackCache) {
+		options.CacheBytes = 1 << 30
+	}
 	return store.Open(options)
 }
 
@@ -168,7 +175,7 @@ func (p *process) open() (err error) {
 	if p.store, err = n.openStore(p.disk); err != nil {
 		return err
 	}
-	if n.isCopy && p.store.View().End > 0 {
+	if (n.isCopy || defect.IsEnabled(defect.RecoverAfterRestart) && p.store.View().End > 1) && p.store.View().End > 0 {
 		if err := errors.Join(p.store.PutSettings(syncer.RecoveringSetting()), p.store.Sync()); err != nil {
 			return err
 		}
@@ -187,7 +194,9 @@ func (p *process) startReplica() (err error) {
 	p.replica, err = syncer.New(p.getTime(), syncer.Config{
 		Name: n.name, IsRelay: n.isRelay, Store: p.store, FS: p.disk, Directory: transferDirectory,
 		RunID: w.random.Uint64(), ExpectsInbound: n.isRelay, Synchronous: true, Logger: n.makeLogger(),
-		SnapshotMinBytes: n.snapshotMinBytes, RetentionBytes: n.retentionBytes, UnconfirmedSnapshots: n.world.hasUnconfirmedSnapshots(),
+		SnapshotMinBytes: n.snapshotMinBytes, RetentionBytes: n.retentionBytes,
+		UnconfirmedSnapshots: n.world.hasUnconfirmedSnapshots() || defect.IsEnabled(defect.SnapshotWithOneHolder),
+		ForceReady:           defect.IsEnabled(defect.ServeWithoutContact),
 	})
 	if err == nil {
 		p.replica.PreferSource(n.preferredSource)

@@ -1,0 +1,43 @@
+// Package defect names deliberate bugs, which show that the checks of the simulator and of the fleet tests can fail.
+//
+// Each has an injection point, a call of IsEnabled. Without the build tag "defects" that
+// call is the constant false, so the compiler removes the defect from the product.
+package defect
+
+// Name identifies a defect.
+type Name string
+
+// Each comment describes the wrong behaviour.
+const (
+	NoFsync              Name = "no-fsync"               // A commit is published without an fsync.
+	MergeAboveGap        Name = "merge-above-gap"        // An absent parent counts as merged.
+	NoDuplicateCheck     Name = "no-duplicate-check"     // A merged block is merged again.
+	DropPacksDuringGap   Name = "drop-packs-during-gap"  // Unrelated packs are dropped while a block is missing.
+	SupersedeWinnerOnly  Name = "supersede-winner-only"  // A write leaves the losing versions of its key live.
+	TrustClock           Name = "trust-clock"            // A write's time may precede that of the versions that it supersedes.
+	LinkOneHead          Name = "link-one-head"          // A write links only the newest head.
+	UnlistedMissingBlock Name = "unlisted-missing-block" // A restart forgets the missing blocks.
+	NoPayloadChecksum    Name = "no-payload-checksum"    // The payload of a log record is not verified.
+	NoCheckpoint         Name = "no-checkpoint"          // The memtable has no entry limit.
+	UnboundedPackCache   Name = "unbounded-pack-cache"   // The store's cache has no size limit.
+
+	RefetchAfterCut       Name = "refetch-after-cut"        // A fetch resumes 20 blocks before the last merged one.
+	RefetchStagedHeads    Name = "refetch-staged-heads"     // An announced head that is staged starts a fetch.
+	RestartLargeBlock     Name = "restart-large-block"      // A partly received block is sent from its first byte.
+	NoGapRetry            Name = "no-gap-retry"             // Peers are not asked for missing blocks.
+	ConfirmBeforeMerge    Name = "confirm-before-merge"     // A peer's write is confirmed before it is merged.
+	UnfragmentedPack      Name = "unfragmented-pack"        // A pack is sent as one frame.
+	UnboundedLivePacks    Name = "unbounded-live-packs"     // The cache of live packs evicts nothing.
+	UnboundedWindow       Name = "unbounded-window"         // The sender ignores the bytes in flight.
+	LeakedSendTimes       Name = "leaked-send-times"        // Flow control keeps the records of acknowledged sends.
+	PruneWithOneHolder    Name = "prune-with-one-holder"    // A tablet prunes history that only one relay has.
+	SnapshotWithOneHolder Name = "snapshot-with-one-holder" // A relay serves a snapshot of history that only it has.
+
+	ServeWithoutContact Name = "serve-without-contact" // An empty or restored disk is ready before it has caught up.
+	ServeAfterOnePeer   Name = "serve-after-one-peer"  // It is ready after it has caught up with any one peer.
+	NoBarrier           Name = "no-barrier"            // A relay names its heads without asking the other relays.
+	RecoverAfterRestart Name = "recover-after-restart" // Every restart starts a recovery.
+
+	NoWait        Name = "no-wait"        // ?after= and ?wait=relay return at once.
+	RacyCondition Name = "racy-condition" // If-Match is tested only before the commit lock is taken.
+)
