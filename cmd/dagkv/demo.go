@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -28,7 +30,11 @@ const (
 	// demoTimeout is the promised time to converge. It also bounds the start.
 	demoTimeout      = 60 * time.Second
 	demoPollInterval = 100 * time.Millisecond
+	// demoRequestTimeout keeps a paused node from blocking the load.
+	demoRequestTimeout = 2 * time.Second
 )
+
+var errDemoNotConverged = fmt.Errorf("the running nodes did not converge within %s", demoTimeout)
 
 func newDemoCommand() *cobra.Command {
 	var relayCount, tabletCount int
@@ -37,7 +43,8 @@ func newDemoCommand() *cobra.Command {
 		Use:   "demo [--relays N] [--tablets N]",
 		Short: "Run a local fleet with unreliable links and a work-order load",
 		Long: `Run a fleet of local processes in a temporary directory. The tablets' links delay, stall
-and cut, while a work-order load writes to them. Ctrl-C stops the fleet and removes its data.`,
+and cut, while a work-order load writes to them. A node that is killed stays down until
+"dagkv demo start" restarts it. Ctrl-C stops the fleet and removes its data.`,
 		Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
 			if relayCount < 1 || relayCount > maxDemoRelays || tabletCount < 1 || tabletCount > maxDemoTablets || duration < 0 {
@@ -51,6 +58,7 @@ and cut, while a work-order load writes to them. Ctrl-C stops the fleet and remo
 	command.Flags().IntVar(&relayCount, "relays", 3, "`count` of relays")
 	command.Flags().IntVar(&tabletCount, "tablets", 12, "`count` of tablets")
 	command.Flags().DurationVar(&duration, "duration", 0, "write for this long, wait for convergence and exit; 0 runs until Ctrl-C")
+	command.AddCommand(newDemoKillCommand(), newDemoStartCommand())
 	return command
 }
 
@@ -74,10 +82,14 @@ func runDemo(ctx context.Context, output io.Writer, relayCount, tabletCount int,
 	if duration > 0 {
 		return fleet.runRound(ctx, duration)
 	}
-	for err == nil {
-		err = fleet.runRound(ctx, demoRoundDuration)
+	for {
+		// The user may have killed the relays between two groups of nodes, or paused a node.
+		if err := fleet.runRound(ctx, demoRoundDuration); errors.Is(err, errDemoNotConverged) {
+			fmt.Fprintf(output, "Writing again: %s.\n\n", err)
+		} else if err != nil {
+			return err
+		}
 	}
-	return err
 }
 
 func (f *demoFleet) printInstructions() {
@@ -96,6 +108,10 @@ Try these in another terminal:
   dagkv conflicts --data "%[5]s" --limit 3
   dagkv status --data "%[5]s"
 
+Kill any relay or tablet, watch the status page, and restart it with its data:
+  dagkv demo kill "%[4]s"
+  dagkv demo start "%[4]s"
+
 `, relay.name, relay.client.StatusPageURL(), writer.Binary, writer.DataDirectory, reader.DataDirectory, workload.KeyPrefix)
 }
 
@@ -105,74 +121,127 @@ func (f *demoFleet) runRound(ctx context.Context, duration time.Duration) error 
 	defer progress.Stop()
 	defer writes.Stop()
 	for end := time.Now().Add(duration); time.Now().Before(end); {
-		var err error
 		select {
 		case <-ctx.Done():
-			err = ctx.Err()
+			return ctx.Err()
 		case <-writes.C:
-			err = f.writeWorkOrder(ctx)
+			f.writeWorkOrder(ctx)
 		case <-progress.C:
-			_, err = f.checkProgress(ctx, "writing", true)
-		}
-		if err != nil {
-			return err
+			if err := f.pollNodes(ctx); err != nil {
+				return err
+			}
+			f.printProgress("writing")
 		}
 	}
 	for start := time.Now(); time.Since(start) < demoTimeout; network.Sleep(ctx, demoPollInterval) {
-		mustPrint := false
-		select {
-		case <-progress.C:
-			mustPrint = true
-		default:
-		}
-		isConverged, err := f.checkProgress(ctx, "waiting", mustPrint)
-		if isConverged {
-			fmt.Fprintf(f.output, "Converged: all %d nodes have the same %d writes, %.1f s after the last one.\n\n",
-				len(f.nodes), f.writeCount, time.Since(start).Seconds())
-		}
-		if isConverged || err != nil {
+		if err := f.pollNodes(ctx); err != nil {
 			return err
 		}
+		if f.hasConverged() {
+			f.printConvergence(time.Since(start))
+			return nil
+		}
+		select {
+		case <-progress.C:
+			f.printProgress("waiting")
+		default:
+		}
 	}
-	return fmt.Errorf("the fleet did not converge within %s", demoTimeout)
+	return errDemoNotConverged
 }
 
-func (f *demoFleet) writeWorkOrder(ctx context.Context) error {
+// writeWorkOrder writes to a random tablet. After a failure, it skips that tablet until pollNodes finds it ready.
+func (f *demoFleet) writeWorkOrder(ctx context.Context) {
 	tablet := f.tablets[rand.IntN(len(f.tablets))]
+	if !tablet.isServing {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, demoRequestTimeout)
+	defer cancel()
 	key, value := f.generator.GenerateWrite()
 	if _, err := tablet.client.Put(ctx, key, value); err != nil {
-		return errors.Join(fmt.Errorf("write to %s: %w", tablet.name, err), tablet.CheckRunning())
+		tablet.isServing = false
+		return
 	}
 	f.writeCount++
-	return nil
 }
 
-// checkProgress reports whether all nodes have equal heads.
-func (f *demoFleet) checkProgress(ctx context.Context, activity string, mustPrint bool) (isConverged bool, err error) {
-	var leading, trailing dagkv.Status
-	var duplicateCount uint64
+// pollNodes kills and restarts nodes as requested, and updates their status.
+func (f *demoFleet) pollNodes(ctx context.Context) error {
+	if err := f.superviseNodes(); err != nil {
+		return err
+	}
+	requestContext, cancel := context.WithTimeout(ctx, demoRequestTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	for _, node := range f.nodes {
+		node.isServing = false
+		if node.isDown {
+			continue
+		}
+		requests.Go(func() {
+			if status, err := node.client.Status(requestContext); err == nil {
+				node.status, node.isServing = status, status.State == dagkv.StateReady
+			}
+		})
+	}
+	requests.Wait()
+	return ctx.Err()
+}
+
+// hasConverged reports whether all nodes that are not down serve the same heads.
+func (f *demoFleet) hasConverged() bool {
 	digests := map[string]bool{}
-	for index, node := range f.nodes {
-		status, err := node.client.Status(ctx)
-		if err != nil {
-			return false, errors.Join(fmt.Errorf("get the status of %s: %w", node.name, err), node.CheckRunning())
+	for _, node := range f.nodes {
+		if node.isServing {
+			digests[node.status.HeadsDigest] = true
+		} else if !node.isDown {
+			return false
 		}
-		if index == 0 || status.MergedBlocks > leading.MergedBlocks {
-			leading = status
-		}
-		if index == 0 || status.MergedBlocks < trailing.MergedBlocks {
-			trailing = status
-		}
-		digests[status.HeadsDigest] = true
-		duplicateCount += status.Counters.BlocksDuplicate
 	}
-	if mustPrint {
-		var cutCount int64
-		for _, proxy := range f.proxies {
-			cutCount += proxy.Statistics().CutCount
-		}
-		fmt.Fprintf(f.output, "%s  %6d writes  %4d connections cut  %3d duplicate blocks  largest lag %3d blocks (%s)\n",
-			activity, f.writeCount, cutCount, duplicateCount, leading.MergedBlocks-trailing.MergedBlocks, trailing.Name)
+	return len(digests) == 1
+}
+
+func (f *demoFleet) printConvergence(duration time.Duration) {
+	downNames := f.listNames(func(node *demoNode) bool { return node.isDown })
+	if len(downNames) == 0 {
+		fmt.Fprintf(f.output, "Converged: all %d nodes have the same %d writes, %.1f s after the last one.\n\n", len(f.nodes), f.writeCount, duration.Seconds())
+		return
 	}
-	return len(digests) == 1, nil
+	fmt.Fprintf(f.output, "Converged: %d of %d nodes have the same writes, %.1f s after the last one. Down: %s.\n\n",
+		len(f.nodes)-len(downNames), len(f.nodes), duration.Seconds(), strings.Join(downNames, ", "))
+}
+
+func (f *demoFleet) printProgress(activity string) {
+	var leadingBlockCount, duplicateCount uint64
+	var trailing *demoNode
+	for _, node := range f.nodes {
+		leadingBlockCount = max(leadingBlockCount, node.status.MergedBlocks)
+		duplicateCount += node.status.Counters.BlocksDuplicate
+		if node.isServing && (trailing == nil || node.status.MergedBlocks < trailing.status.MergedBlocks) {
+			trailing = node
+		}
+	}
+	var cutCount int64
+	for _, proxy := range f.proxies {
+		cutCount += proxy.Statistics().CutCount
+	}
+	line := fmt.Sprintf("%s  %6d writes  %4d connections cut  %3d duplicate blocks", activity, f.writeCount, cutCount, duplicateCount)
+	if trailing != nil {
+		line += fmt.Sprintf("  largest lag %3d blocks (%s)", leadingBlockCount-trailing.status.MergedBlocks, trailing.name)
+	}
+	if names := f.listNames(func(node *demoNode) bool { return !node.isServing }); len(names) > 0 {
+		line += "  not serving: " + strings.Join(names, ", ")
+	}
+	fmt.Fprintln(f.output, line)
+}
+
+func (f *demoFleet) listNames(isSelected func(*demoNode) bool) []string {
+	var names []string
+	for _, node := range f.nodes {
+		if isSelected(node) {
+			names = append(names, node.name)
+		}
+	}
+	return names
 }

@@ -26,6 +26,11 @@ type demoNode struct {
 	*nodeprocess.Node
 	name   string
 	client *client.Client
+	// status is the last one received. isServing is true if the last request found the node ready.
+	status    dagkv.Status
+	isServing bool
+	// isDown is true once superviseNodes has reported the exit of the process.
+	isDown bool
 }
 
 // demoFleet owns the demo's directory, processes and links.
@@ -77,6 +82,7 @@ func (f *demoFleet) start(ctx context.Context, relayCount, tabletCount int) erro
 		if err := node.WaitUntilReady(ctx); err != nil {
 			return err
 		}
+		node.isServing = true
 	}
 	return nil
 }
@@ -92,7 +98,7 @@ func (f *demoFleet) startNode(authority *identity.Fleet, role identity.Role, num
 		Binary:          binary,
 		DataDirectory:   filepath.Join(f.directory, name),
 		CredentialsFile: filepath.Join(f.directory, name+".pem"),
-		LogFile:         filepath.Join(f.directory, name+".log"),
+		LogFile:         filepath.Join(f.directory, name+demoLogSuffix),
 		Peers:           peers,
 		// Discovery would lead the tablets past their links.
 		DisableDiscovery: true,

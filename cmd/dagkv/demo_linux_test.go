@@ -3,34 +3,43 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
 )
 
+// findProcess returns a process with text on its command line.
+func findProcess(t *testing.T, text string) (pid int, isFound bool) {
+	t.Helper()
+	processes, err := procfs.AllProcs()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, process := range processes {
+		if arguments, _ := process.CmdLine(); strings.Contains(strings.Join(arguments, " "), text) {
+			return process.PID, true
+		}
+	}
+	return 0, false
+}
+
 // waitUntilNoNodeRuns fails if a process with directory on its command line keeps running.
 func waitUntilNoNodeRuns(t *testing.T, directory string) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		processes, err := procfs.AllProcs()
-		if err != nil {
-			t.Fatal(err)
-		}
-		orphan := ""
-		for _, process := range processes {
-			if arguments, _ := process.CmdLine(); strings.Contains(strings.Join(arguments, " "), directory) {
-				orphan = strings.Join(arguments, " ")
-			}
-		}
-		if orphan == "" {
+		pid, isFound := findProcess(t, directory)
+		if !isFound {
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("process %q outlived the demo", orphan)
+			t.Fatalf("process %d outlived the demo", pid)
 		}
 	}
 }
@@ -55,6 +64,57 @@ func TestDemo(t *testing.T) {
 		demo := newDemo(t, "--duration", "2s")
 		if output, err := demo.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("Converged: all 5 nodes")) {
 			t.Fatalf("the demo returned %v:\n%s", err, output)
+		}
+		waitUntilNoNodeRuns(t, demo.Dir)
+		checkRemoved(t, demo.Dir)
+	})
+	t.Run("survives killed nodes", func(t *testing.T) {
+		t.Parallel()
+		demo := newDemo(t)
+		output, err := demo.StdoutPipe()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := demo.Start(); err != nil {
+			t.Fatal(err)
+		}
+		defer time.AfterFunc(3*time.Minute, func() { _ = demo.Process.Kill() }).Stop()
+		lines := bufio.NewScanner(output)
+		waitForLine := func(text string) string {
+			t.Helper()
+			for lines.Scan() {
+				if t.Log(lines.Text()); strings.Contains(lines.Text(), text) {
+					return lines.Text()
+				}
+			}
+			t.Fatalf("the demo ended without printing %q: %v", text, demo.Wait())
+			return ""
+		}
+		runCommand := func(commandLine string) {
+			t.Helper()
+			if output, err := exec.CommandContext(t.Context(), "sh", "-c", commandLine).CombinedOutput(); err != nil {
+				t.Fatalf("%s returned %v: %s", commandLine, err, output)
+			}
+		}
+		_, directory, _ := strings.Cut(waitForLine("Starting"), " in ")
+		killCommand, startCommand := waitForLine("dagkv demo kill"), waitForLine("dagkv demo start")
+		if err := exec.CommandContext(t.Context(), binary, "demo", "kill", filepath.Join(directory, "tablet-9")).Run(); err == nil {
+			t.Error("dagkv demo kill accepted a node that does not exist")
+		}
+
+		runCommand(killCommand)
+		waitForLine("tablet-1 is down")
+		pid, isFound := findProcess(t, "--data "+filepath.Join(directory, "relay-1"))
+		if !isFound || syscall.Kill(pid, syscall.SIGKILL) != nil {
+			t.Fatal("relay-1 could not be killed")
+		}
+		_, relayStartCommand, _ := strings.Cut(waitForLine("relay-1 is down"), "To restart it: ")
+		waitForLine("not serving: relay-1, tablet-1")
+		runCommand(startCommand + " && " + relayStartCommand)
+		waitForLine("Converged: all 5 nodes")
+
+		if err := errors.Join(demo.Process.Signal(os.Interrupt), demo.Wait()); err != nil {
+			t.Fatal(err)
 		}
 		waitUntilNoNodeRuns(t, demo.Dir)
 		checkRemoved(t, demo.Dir)
