@@ -1,6 +1,10 @@
 package syncer
 
-import "time"
+import (
+	"time"
+
+	"github.com/norvane/dagkv/internal/defect"
+)
 
 // A replaced disk may have shown blocks from any relay. A relay therefore names its heads to a known
 // device only after a barrier: it asks every other relay for its heads, and waits until it has merged them.
@@ -31,7 +35,7 @@ type barrierSession struct {
 
 func (s *Session) handleHeadsRequest(now time.Time) {
 	r, b := s.replica, &s.replica.barrier
-	if !r.isKnownDevice(s.peer.Name) {
+	if !r.isKnownDevice(s.peer.Name) || defect.IsEnabled(defect.NoBarrier) {
 		s.sendHeads(kindHeads)
 		return
 	}

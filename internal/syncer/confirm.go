@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 )
 
 // confirmState tracks the acknowledgement of local writes. The writer names one
@@ -53,7 +54,7 @@ func (s *Session) answerConfirmation() {
 	if len(s.confirm.awaited) == 0 {
 		return
 	}
-	if _, merged, _ := s.replica.store.FindPosition(s.confirm.awaited[0]); merged {
+	if _, merged, _ := s.replica.store.FindPosition(s.confirm.awaited[0]); merged || defect.IsEnabled(defect.ConfirmBeforeMerge) {
 		s.confirm.awaited = nil
 		s.queue(&Message{kind: kindConfirmed})
 	}

@@ -3,6 +3,8 @@ package syncer
 import (
 	"fmt"
 	"time"
+
+	"github.com/norvane/dagkv/internal/defect"
 )
 
 // The send window keeps bulk data out of socket and modem buffers, where it
@@ -34,7 +36,12 @@ type sendTime struct {
 	at   time.Time
 }
 
-func (f *flowControl) getRoom() int { return int(f.window - min(f.window, f.sent-f.acked)) }
+func (f *flowControl) getRoom() int {
+	if defect.IsEnabled(defect.UnboundedWindow) {
+		return int(f.window)
+	}
+	return int(f.window - min(f.window, f.sent-f.acked))
+}
 
 func (f *flowControl) recordSend(now time.Time, size int) {
 	f.sent += uint64(size)
@@ -56,7 +63,7 @@ func (f *flowControl) recordCredit(now time.Time, size uint64, isLive bool) erro
 	}
 	wasLimiting := f.sent-f.acked >= f.window/2
 	f.acked += size
-	for f.inFlight[0].sent < f.acked {
+	for f.inFlight[0].sent < f.acked && !defect.IsEnabled(defect.LeakedSendTimes) {
 		f.inFlight = f.inFlight[1:]
 	}
 	queueDelay := targetQueueDelay

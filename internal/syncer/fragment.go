@@ -8,6 +8,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/snapshot"
 )
@@ -40,7 +41,7 @@ func newOutgoing(header, payload []byte, isRepeatable bool, partials []partialOf
 	out.prefix = codec.AppendUints([]byte{byte(kindPackStart)}, uint64(len(header)), uint64(len(payload)))
 	if out.prefix = codec.AppendBool(out.prefix, resumable); resumable {
 		digest, offset := digestPayload(payload), 0
-		if index := slices.IndexFunc(partials, func(offer partialOffer) bool { return offer.digest == digest }); index >= 0 {
+		if index := slices.IndexFunc(partials, func(offer partialOffer) bool { return offer.digest == digest }); index >= 0 && !defect.IsEnabled(defect.RestartLargeBlock) {
 			offset = min(partials[index].size, len(payload)-1)
 		}
 		out.prefix, out.payload = codec.AppendUints(append(out.prefix, digest[:]...), uint64(offset)), payload[offset:]
@@ -53,6 +54,9 @@ func (o *outgoingPack) isDone() bool { return len(o.header)+len(o.payload) == 0 
 func (o *outgoingPack) takeFrame() []byte {
 	headerSize := min(len(o.header), fragmentBytes)
 	payloadSize := min(len(o.payload), fragmentBytes-headerSize)
+	if defect.IsEnabled(defect.UnfragmentedPack) {
+		payloadSize = len(o.payload)
+	}
 	frame := slices.Concat(o.prefix, o.header[:headerSize], o.payload[:payloadSize])
 	o.prefix, o.header, o.payload = []byte{byte(kindFragment)}, o.header[headerSize:], o.payload[payloadSize:]
 	return frame

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 )
 
 // A retry of a gap costs no traffic. The receiver tells each peer which blocks
@@ -92,7 +93,7 @@ func (r *Replica) probeGaps() {
 		gaps = slices.Concat(gaps[r.probeOffset:], gaps[:r.probeOffset])[:maxGapCount]
 	}
 	for _, s := range r.sessions {
-		if s.fetch.phase != phaseCatchingUp && !slices.Equal(gaps, s.gaps.probed) {
+		if s.fetch.phase != phaseCatchingUp && !slices.Equal(gaps, s.gaps.probed) && !defect.IsEnabled(defect.NoGapRetry) {
 			s.gaps.probed = gaps
 			s.queue(&Message{kind: kindProbe, ids: gaps})
 		}

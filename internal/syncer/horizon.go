@@ -8,6 +8,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/dag"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -35,7 +36,7 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	hasDiskWork := r.maintainDisk(now)
 	r.mutex.Lock()
 	step, proposal := r.snapshotClient.step, r.pruning
-	isHeld := proposal != nil && len(proposal.holders.holders) >= minHolders && (!r.isHorizonDue() || r.scheduler.isSuspended && r.scheduler.isDrained(now))
+	isHeld := proposal != nil && (len(proposal.holders.holders) >= minHolders || defect.IsEnabled(defect.PruneWithOneHolder)) && (!r.isHorizonDue() || r.scheduler.isSuspended && r.scheduler.isDrained(now))
 	r.mutex.Unlock()
 	var err error
 	switch {

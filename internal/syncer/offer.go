@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 )
 
 // announceInterval is the shortest time between announcements. An unchanged one is not repeated.
@@ -150,6 +151,10 @@ func (s *Session) evaluateOffer(now time.Time) {
 
 func (s *Session) listNewHeads(a *announcement) []block.ID {
 	return slices.DeleteFunc(slices.Clone(a.heads), func(id block.ID) bool {
+		if defect.IsEnabled(defect.RefetchStagedHeads) {
+			_, isMerged, _ := s.replica.store.FindPosition(id)
+			return isMerged
+		}
 		return slices.Contains(s.gaps.reported, id) || s.replica.isStored(id) || s.isUnusable(id)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -153,7 +154,7 @@ func (l *livePacks) get(blocks *source, positions store.Range) *pack.Shared {
 	l.mutex.Lock()
 	index := slices.IndexFunc(l.entries, func(entry livePack) bool { return entry.positions == positions })
 	if index < 0 {
-		if len(l.entries) == livePackCount {
+		if len(l.entries) == livePackCount && !defect.IsEnabled(defect.UnboundedLivePacks) {
 			l.entries = slices.Delete(l.entries, 0, 1)
 		}
 		index, l.entries = len(l.entries), append(l.entries, livePack{positions, sync.OnceValue(func() *pack.Shared {

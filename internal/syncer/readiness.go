@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -222,7 +223,7 @@ func (r *Replica) hasReachedTargets(now time.Time) bool {
 	}
 	// Only a relay's heads follow a barrier.
 	awaitsRelay := r.needsRelay() && !reachedRelay && now.Sub(d.firstTargetAt) < barrierTimeout
-	if !reachedAny || !reachedAll || isInContact || awaitsRelay {
+	if !reachedAny || !reachedAll && !defect.IsEnabled(defect.ServeAfterOnePeer) || isInContact || awaitsRelay {
 		d.reachedAt = now
 		return false
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -46,6 +47,10 @@ func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 		request.Missing = append(request.Missing, missing.Hash.ID())
 	}
 	s.excludeUnusable(&request)
+	if defect.IsEnabled(defect.RefetchAfterCut) && r.store.View().End > 20 {
+		stale, _ := r.store.ReadHash(r.store.View().End - 21)
+		request.Have, request.Complete = []block.ID{stale.ID()}, true
+	}
 	s.queue(&Message{kind: kindFetch, fetch: request})
 	if !s.offer.hasAnnouncement || s.offer.latest.digest != r.store.View().Digest() {
 		r.walksStarted.Add(1)
