@@ -10,7 +10,6 @@ import (
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
-	"github.com/norvane/dagkv/internal/transport"
 )
 
 // Open gives the peers time to report that this disk was rolled back. How long
@@ -78,7 +77,7 @@ func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
 	defer cancel()
 	n.links.Store(link.PeerName(), link)
 	defer n.links.Delete(link.PeerName())
-	peer := syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay, LacksBarrier: link.Protocol() == transport.ProtocolWithoutBarrier}
+	peer := syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay}
 	last, err := run.replica.Serve(ctx, peer, link)
 	n.departedPeers.Add(link.PeerName(), describePeer(last, link))
 	select {

@@ -62,9 +62,6 @@ func (l *Link) PeerName() string { return l.conn.Peer.Name }
 // PeerRole returns the role in the peer's certificate.
 func (l *Link) PeerRole() identity.Role { return l.conn.Peer.Role }
 
-// Protocol returns the negotiated ALPN name.
-func (l *Link) Protocol() string { return l.conn.Protocol }
-
 // Outbound reports whether this node dialled the connection.
 func (l *Link) Outbound() bool { return l.entry != nil }
 

@@ -39,9 +39,7 @@ func (s *Session) handleHeadsRequest(now time.Time) {
 		s.sendHeads(kindHeads)
 		return
 	}
-	if !s.peer.LacksBarrier {
-		s.queue(&Message{kind: kindNeedsRelay})
-	}
+	s.queue(&Message{kind: kindNeedsRelay})
 	if waiter, found := b.waiters[s.peer.Name]; !found || waiter.runID != s.hello.runID {
 		b.waiters[s.peer.Name] = barrierWaiter{s.hello.runID, b.startedCount + 1, now}
 	}
@@ -49,24 +47,12 @@ func (s *Session) handleHeadsRequest(now time.Time) {
 	r.updateBarrier(now)
 }
 
-// handleHeads also takes the answer to a barrier from a relay that lacks its messages. Answers keep the order of the requests.
-func (s *Session) handleHeads(m *Message) error {
-	if s.peer.LacksBarrier && s.barrier.asked != nil {
-		return s.handleBarrierHeads(m)
-	}
-	return s.target.addHeads(m.ids, m.flag)
-}
-
 // requestBarrierHeads asks the peer for a new target of relay, unless it must first answer an earlier request.
 func (s *Session) requestBarrierHeads(relay *rosterRelay) {
-	kind, hasOpenRequest := kindBarrierRequest, s.barrier.asked != nil
-	if s.peer.LacksBarrier {
-		kind, hasOpenRequest = kindHeadsRequest, hasOpenRequest || s.target != nil && !s.target.isComplete
-	}
-	if !hasOpenRequest {
+	if s.barrier.asked == nil {
 		relay.target = &syncTarget{runID: s.hello.runID}
 		s.barrier.asked = relay.target
-		s.queue(&Message{kind: kind})
+		s.queue(&Message{kind: kindBarrierRequest})
 	}
 }
 

@@ -116,9 +116,6 @@ func (r *Replica) checkRoster(now time.Time) {
 // reportDevices sends one frame at most, so that a long list does not fill a short connection.
 // A tablet learns only of this relay, whose emptied disk may find nothing but tablets in reach.
 func (s *Session) reportDevices() {
-	if s.peer.LacksBarrier {
-		return
-	}
 	r := s.replica
 	var ids []block.ID
 	if s.peer.IsRelay {

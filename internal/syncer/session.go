@@ -22,8 +22,6 @@ const (
 type Peer struct {
 	Name    string
 	IsRelay bool
-	// LacksBarrier marks a release that ends the connection at kindDevices or any later kind.
-	LacksBarrier bool
 }
 
 // Driver connects a session to its connection. The functions must not block or call the replica.
@@ -232,7 +230,7 @@ func (s *Session) handleControl(now time.Time, m *Message) (changed bool, err er
 		s.handleHeadsRequest(now)
 		return s.barrier.isWaiting, nil
 	case kindHeads:
-		err = s.handleHeads(m)
+		err = s.target.addHeads(m.ids, m.flag)
 	case kindCounters:
 		s.replica.sharedCounters.add(m.ids, m.counters)
 	case kindNeedsRelay:

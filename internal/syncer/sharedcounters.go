@@ -49,7 +49,7 @@ func (r *Replica) shareCounters() {
 		m.counters = append(m.counters, c.byDevice[id])
 	}
 	for _, s := range r.sessions {
-		if len(m.ids) > 0 && s.peer.IsRelay && !s.peer.LacksBarrier {
+		if len(m.ids) > 0 && s.peer.IsRelay {
 			s.queue(m)
 		}
 	}

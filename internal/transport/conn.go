@@ -25,8 +25,6 @@ var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, wri
 type Conn struct {
 	// Peer is the verified identity of the other end.
 	Peer *identity.Device
-	// Protocol is the newest one that both ends support.
-	Protocol string
 
 	endpoint  *Endpoint
 	socket    *countingConn

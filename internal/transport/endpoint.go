@@ -15,13 +15,8 @@ import (
 	"github.com/norvane/dagkv/internal/identity"
 )
 
-// The ALPN names of the peer protocol. Anything that an earlier release would refuse on any lane
-// needs a new name, and must not be sent under an earlier one.
-const (
-	Protocol = "dagkv/2"
-	// ProtocolWithoutBarrier lacks the sync messages of the barrier for replaced disks.
-	ProtocolWithoutBarrier = "dagkv/1"
-)
+// Protocol is the ALPN name of the peer protocol.
+const Protocol = "dagkv/2"
 
 const (
 	// connectTimeout covers three SYNs. A new dial then beats the kernel's backoff.
@@ -39,7 +34,7 @@ const (
 // Errors that a retry alone does not resolve.
 var (
 	// ErrProtocolMismatch reports a peer without a common protocol version.
-	ErrProtocolMismatch = errors.New("peer does not support protocol " + ProtocolWithoutBarrier + " or " + Protocol + "; upgrade the older of the two nodes")
+	ErrProtocolMismatch = errors.New("peer does not support protocol " + Protocol + "; upgrade the older of the two nodes")
 	// ErrRejected reports that the peer refused this device's certificate.
 	ErrRejected = errors.New("peer rejected this device's certificate")
 )
@@ -75,7 +70,7 @@ func NewEndpoint(credentials *identity.Credentials, revocations *identity.Revoca
 		credentials: credentials,
 		revocations: revocations,
 		now:         now,
-		protocols:   []string{Protocol, ProtocolWithoutBarrier},
+		protocols:   []string{Protocol},
 		ticketKeys:  &tls.Config{MinVersion: tls.VersionTLS13},
 	}
 	endpoint.ClearSessions()
@@ -114,7 +109,7 @@ func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
 }
 
 // prepareConn returns a Conn without its TLS layer, and the settings that both
-// ends share. The handshake sets Conn.Peer and Conn.Protocol.
+// ends share. The handshake sets Conn.Peer.
 func (e *Endpoint) prepareConn(socket net.Conn) (*Conn, *tls.Config) {
 	conn := &Conn{endpoint: e, socket: &countingConn{Conn: socket, total: &e.total}}
 	return conn, &tls.Config{
@@ -130,7 +125,6 @@ func (e *Endpoint) prepareConn(socket net.Conn) (*Conn, *tls.Config) {
 		InsecureSkipVerify: true, //nolint:gosec // See above.
 		ClientAuth:         tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
-			conn.Protocol = state.NegotiatedProtocol
 			conn.Peer, err = e.verifyConnection(state)
 			return err
 		},
