@@ -15,8 +15,9 @@ import (
 	"github.com/norvane/dagkv/internal/identity"
 )
 
-// Protocol is the ALPN name of the peer protocol.
-const Protocol = "dagkv/2"
+// Protocol is the ALPN name of the peer protocol. A receiver skips unknown lanes, kinds
+// and fields, so additions keep the name.
+const Protocol = "dagkv/3"
 
 const (
 	// connectTimeout covers three SYNs. A new dial then beats the kernel's backoff.
