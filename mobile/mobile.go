@@ -30,7 +30,10 @@ type Options struct {
 	// MemoryLimitBytes is the soft limit of the Go runtime, unless it is 0. An app cannot set GOMEMLIMIT.
 	// With the default of NewOptions, the limit is lower outside a catch-up; see dagkv.LimitTabletMemory.
 	MemoryLimitBytes int64
-	peers            []string
+	// Logger receives the log, unless it is null. DebugLog adds the level DEBUG.
+	Logger   Logger
+	DebugLog bool
+	peers    []string
 }
 
 // NewOptions returns the options with which "dagkv serve" runs a tablet. It listens on
@@ -45,6 +48,9 @@ func (o *Options) AddPeer(address string) { o.peers = append(o.peers, address) }
 // Node is an open replica.
 type Node struct {
 	node *dagkv.Node
+	// closing is done once Close is called.
+	closing    context.Context
+	startClose context.CancelFunc
 }
 
 // Open opens a replica and starts syncing in the background.
@@ -61,11 +67,13 @@ func Open(options *Options) (*Node, error) {
 		DataDirectory: options.DataDirectory, CredentialsFile: options.CredentialsFile,
 		ListenAddress: options.ListenAddress, Peers: options.peers, RetentionBytes: options.RetentionBytes,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, ForceReady: options.ForceReady,
+		Logger: newLogger(options),
 	})
 	if err != nil {
 		return nil, prefixErrorCode(err)
 	}
-	return &Node{node: node}, nil
+	closing, startClose := context.WithCancel(context.Background())
+	return &Node{node: node, closing: closing, startClose: startClose}, nil
 }
 
 // Restore seeds an empty data directory from the file that "dagkv backup" wrote on any device of the fleet.
@@ -79,7 +87,10 @@ func Restore(dataDirectory, backupFile string) error {
 }
 
 // Close stops syncing, ends all subscriptions and releases the data directory.
-func (n *Node) Close() error { return prefixErrorCode(n.node.Close()) }
+func (n *Node) Close() error {
+	n.startClose()
+	return prefixErrorCode(n.node.Close())
+}
 
 // GetStatusJSON returns the body of GET /v1/status.
 func (n *Node) GetStatusJSON() (string, error) {

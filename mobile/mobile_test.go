@@ -30,10 +30,16 @@ func expectErrorCode(t *testing.T, err error, code string) {
 	}
 }
 
-func openNode(t *testing.T, createDataset bool) *Node {
+func newTestOptions(t *testing.T) *Options {
 	t.Helper()
 	options := NewOptions(t.TempDir(), identitytest.NewFleet(t).Enroll(t, "tablet", identity.RoleTablet))
 	options.ListenAddress, options.DisableDiscovery, options.DisableMDNS = "", true, true
+	return options
+}
+
+func openNode(t *testing.T, createDataset bool) *Node {
+	t.Helper()
+	options := newTestOptions(t)
 	if createDataset {
 		if err := dagkv.Init(options.DataDirectory, options.CredentialsFile); err != nil {
 			t.Fatal(err)
