@@ -37,6 +37,9 @@ const (
 	ServeAfterOnePeer   Name = "serve-after-one-peer"  // It is ready after it has caught up with any one peer.
 	NoBarrier           Name = "no-barrier"            // A relay names its heads without asking the other relays.
 	RecoverAfterRestart Name = "recover-after-restart" // Every restart starts a recovery.
+	NoRollbackCheck     Name = "no-rollback-check"     // A mark that is ahead of the disk starts no recovery.
+	BarrierTimeout      Name = "barrier-timeout"       // The wait for an absent relay ends after 5 minutes.
+	CurrentWhileBehind  Name = "current-while-behind"  // Every backlog counts as in flight.
 
 	NoWait        Name = "no-wait"        // ?after= and ?wait=relay return at once.
 	RacyCondition Name = "racy-condition" // If-Match is tested only before the commit lock is taken.
