@@ -25,6 +25,8 @@ var writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, wri
 type Conn struct {
 	// Peer is the verified identity of the other end.
 	Peer *identity.Device
+	// CongestionControl names the algorithm with which this end sends, or is empty if the system does not say.
+	CongestionControl string
 
 	endpoint  *Endpoint
 	socket    *countingConn

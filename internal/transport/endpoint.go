@@ -112,7 +112,7 @@ func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
 // prepareConn returns a Conn without its TLS layer, and the settings that both
 // ends share. The handshake sets Conn.Peer.
 func (e *Endpoint) prepareConn(socket net.Conn) (*Conn, *tls.Config) {
-	conn := &Conn{endpoint: e, socket: &countingConn{Conn: socket, total: &e.total}}
+	conn := &Conn{CongestionControl: tuneSocket(socket), endpoint: e, socket: &countingConn{Conn: socket, total: &e.total}}
 	return conn, &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		NextProtos:   e.protocols,
