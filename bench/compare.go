@@ -8,12 +8,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv/internal/history"
 	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/packetlink"
 )
 
 // system is one build or setting of a replicated store.
@@ -73,6 +75,10 @@ func (o *compareOptions) run(ctx context.Context, env *environment) error {
 	if o.repeatCount < 1 {
 		return fmt.Errorf("--repeats is %d, expected at least 1", o.repeatCount)
 	}
+	usesPackets := slices.ContainsFunc(o.linkNames, func(name string) bool { return links[name] == link{} })
+	if usesPackets && !packetlink.IsInNamespace() {
+		return env.rerunInNamespace(ctx)
+	}
 	systems, err := o.buildSystems(ctx, env)
 	if err != nil {
 		return err
@@ -130,7 +136,7 @@ func (o *compareOptions) runCase(ctx context.Context, env *environment, systems 
 	results := make([][]result, len(systems))
 	for range o.repeatCount {
 		for index, system := range systems {
-			run := result{System: system.getName(), Link: link.name, Spec: spec, FloorBytes: writes.FloorBytes, BitsPerSecond: link.settings.BitsPerSecond}
+			run := result{System: system.getName(), Link: link.name, Spec: spec, FloorBytes: writes.FloorBytes, BitsPerSecond: link.getBitsPerSecond()}
 			if err := o.measureCatchUp(ctx, env, system, link, &run); err != nil {
 				return fmt.Errorf("%s, %s, %s: %w", run.System, link.name, spec.Shape, err)
 			}
@@ -159,13 +165,13 @@ func (o *compareOptions) measureCatchUp(ctx context.Context, env *environment, s
 	if err != nil {
 		return err
 	}
-	proxy, err := link.startProxy(ctx, source.getAddress())
+	address, getStatistics, err := link.startPath(ctx, source.getAddress())
 	if err != nil {
 		return err
 	}
 	directory := filepath.Join(env.workDirectory, "receiver")
 	start := time.Now()
-	receiver, err := source.startReceiver(ctx, directory, proxy.Address())
+	receiver, err := source.startReceiver(ctx, directory, address)
 	if err != nil {
 		return err
 	}
@@ -177,7 +183,7 @@ func (o *compareOptions) measureCatchUp(ctx context.Context, env *environment, s
 	if err != nil {
 		return err
 	}
-	run.Seconds, run.Wire = time.Since(start).Seconds(), proxy.Statistics()
+	run.Seconds, run.Wire = time.Since(start).Seconds(), getStatistics()
 	receiverUsage, receiverError := receiver.readUsage()
 	sourceAfter, sourceError := source.readUsage()
 	run.Receiver, run.SourceCPUTime = receiverUsage, sourceAfter.CPUTime-sourceBefore.CPUTime

@@ -19,7 +19,8 @@ import (
 
 const (
 	// liveKeyPrefix is followed by the write's start time in Unix nanoseconds.
-	liveKeyPrefix     = "live/"
+	liveKeyPrefix = "live/"
+	// liveWriteInterval gives the fleet's peak rate.
 	liveWriteInterval = 4 * time.Millisecond
 	// maxConcurrentScans bounds the tablets that are verified at once.
 	maxConcurrentScans = 8
@@ -63,7 +64,7 @@ func runFanout(ctx context.Context, s *scenario, coldCount int) (err error) {
 		return err
 	}
 	var coldTimes []time.Duration
-	visibility, err := measureVisibility(ctx, tablets[0], tablets[1], func() (err error) {
+	visibility, err := measureVisibility(ctx, tablets[0], tablets[1], liveWriteInterval, func() (err error) {
 		coldTimes, err = catchUpTablets(ctx, tablets[2:])
 		return err
 	})
@@ -102,8 +103,8 @@ func catchUpTablets(ctx context.Context, tablets []*node) ([]time.Duration, erro
 	return times, group.Wait()
 }
 
-// measureVisibility writes at the fleet's peak rate while load runs, and returns once subscriber has seen every write.
-func measureVisibility(ctx context.Context, writer, subscriber *node, load func() error) (*latencies, error) {
+// measureVisibility writes once per interval while load runs, and returns once subscriber has seen every write.
+func measureVisibility(ctx context.Context, writer, subscriber *node, interval time.Duration, load func() error) (*latencies, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	events, err := subscriber.client.Watch(ctx, dagkv.WatchOptions{Prefix: liveKeyPrefix})
@@ -135,7 +136,7 @@ func measureVisibility(ctx context.Context, writer, subscriber *node, load func(
 		return load()
 	})
 	generator := workload.NewGenerator(1, 1<<20)
-	_, err = callAtInterval(writeContext, liveWriteInterval, func() func() error {
+	_, err = callAtInterval(writeContext, interval, func() func() error {
 		_, value := generator.GenerateWrite()
 		key := fmt.Sprint(liveKeyPrefix, time.Now().UnixNano())
 		pendingCount.Add(1)

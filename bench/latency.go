@@ -25,6 +25,14 @@ func (l *latencies) addSample(latency time.Duration) {
 	l.samples = append(l.samples, latency)
 }
 
+func (l *latencies) addAll(other *latencies) {
+	other.mutex.Lock()
+	defer other.mutex.Unlock()
+	for _, sample := range other.samples {
+		l.addSample(sample)
+	}
+}
+
 func (l *latencies) String() string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

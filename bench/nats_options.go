@@ -1,13 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
 	"github.com/nats-io/nats.go/jetstream"
 )
 
-// natsFastest holds the winners of the sweep in journal/benchmark-method.md, by link.
+// natsFastest holds the winners of the sweep in journal/benchmark-method.md, by link. A packet-level link takes those of "wan".
 var natsFastest = map[string]string{
 	"loopback":      "compression=s2_better,persist=async,gogc=400",
 	"loopback-cuts": "compression=s2_better,persist=async,gogc=400,reconnect=10ms",
@@ -30,7 +31,7 @@ func parseNATSOptions(setting string, link link) (natsOptions, error) {
 	case "default":
 		return options, nil
 	case "fastest":
-		setting = natsFastest[link.name]
+		setting = cmp.Or(natsFastest[link.name], natsFastest["wan"])
 	}
 	for option := range strings.SplitSeq(setting, ",") {
 		switch name, value, _ := strings.Cut(option, "="); {

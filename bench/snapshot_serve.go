@@ -129,13 +129,13 @@ func (h *longHistory) measureServing(ctx context.Context, absences []absence) (e
 	if _, err := source.catchUpAll(ctx, tablets[:2]); err != nil {
 		return err
 	}
-	baseline, err := measureVisibility(ctx, tablets[0], tablets[1], func() error { time.Sleep(baselineDuration); return nil })
+	baseline, err := measureVisibility(ctx, tablets[0], tablets[1], liveWriteInterval, func() error { time.Sleep(baselineDuration); return nil })
 	if err != nil {
 		return err
 	}
 	var snapshotCount uint64
 	start := time.Now()
-	visibility, err := measureVisibility(ctx, tablets[0], tablets[1], func() (err error) {
+	visibility, err := measureVisibility(ctx, tablets[0], tablets[1], liveWriteInterval, func() (err error) {
 		snapshotCount, err = source.catchUpAll(ctx, tablets[2:])
 		return err
 	})
