@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 )
@@ -89,9 +88,10 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, hand
 	}
 	conn, config := e.prepareConn(socket)
 	config.WrapSession, config.UnwrapSession = e.ticketKeys.EncryptTicket, e.ticketKeys.DecryptTicket
-	var holdsSlot, protocolMismatch bool
+	var holdsSlot bool
+	var protocolError error
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		protocolMismatch = !slices.ContainsFunc(hello.SupportedProtos, func(name string) bool { return slices.Contains(e.protocols, name) })
+		protocolError = e.checkOfferedProtocols(hello.SupportedProtos)
 		err := handshakes.acquire(ctx)
 		holdsSlot = err == nil
 		return nil, err
@@ -102,8 +102,8 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, hand
 	if holdsSlot {
 		handshakes.release()
 	}
-	if protocolMismatch {
-		return nil, nil, ErrProtocolMismatch
+	if protocolError != nil {
+		return nil, nil, protocolError
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("TLS handshake: %w", e.explainAlert(err))

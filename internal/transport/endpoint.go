@@ -17,7 +17,9 @@ import (
 
 // Protocol is the ALPN name of the peer protocol. A receiver skips unknown lanes, kinds
 // and fields, so additions keep the name.
-const Protocol = "dagkv/3"
+const Protocol = protocolPrefix + "3"
+
+const protocolPrefix = "dagkv/"
 
 const (
 	// connectTimeout covers three SYNs. A new dial then beats the kernel's backoff.
@@ -26,30 +28,7 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// sessionCacheSize is the number of addresses whose TLS session is kept.
 	sessionCacheSize = 64
-
-	// TLS alert codes, from RFC 8446.
-	alertBadCertificate        = 42
-	alertNoApplicationProtocol = 120
 )
-
-// Errors that a retry alone does not resolve.
-var (
-	// ErrProtocolMismatch reports a peer without a common protocol version.
-	ErrProtocolMismatch = errors.New("peer does not support protocol " + Protocol + "; upgrade the older of the two nodes")
-	// ErrRejected reports that the peer refused this device's certificate.
-	ErrRejected = errors.New("peer rejected this device's certificate")
-)
-
-// CertificateError reports that this device refused the peer's certificate.
-type CertificateError struct {
-	// PeerName is set only if the fleet CA signed it.
-	PeerName string
-	Err      error
-}
-
-func (e *CertificateError) Error() string { return e.Err.Error() }
-
-func (e *CertificateError) Unwrap() error { return e.Err }
 
 // Endpoint dials and accepts connections for one device.
 type Endpoint struct {
@@ -97,16 +76,32 @@ func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
 		return nil, err
 	}
 	conn, config := e.prepareConn(socket)
-	config.ClientSessionCache = *e.sessions.Load()
+	config.ClientSessionCache, config.NextProtos = addressSessionCache{*e.sessions.Load(), address}, slices.Concat(e.protocols, webProtocols)
+	// Firewalls and TLS routers select by SNI. crypto/tls leaves out an IP address.
+	config.ServerName, _, _ = net.SplitHostPort(address)
 	conn.secure = tls.Client(conn.socket, config)
 	conn.reader = bufio.NewReaderSize(conn.secure, readBufferBytes)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if err := conn.secure.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()
-		return nil, fmt.Errorf("TLS handshake: %w", e.explainAlert(err))
+		return nil, fmt.Errorf("TLS handshake: %w", e.explainDialFailure(err))
 	}
 	return conn, nil
+}
+
+// addressSessionCache keeps a session per address. crypto/tls would keep one per host name, which several nodes may share.
+type addressSessionCache struct {
+	cache   tls.ClientSessionCache
+	address string
+}
+
+func (c addressSessionCache) Get(string) (*tls.ClientSessionState, bool) {
+	return c.cache.Get(c.address)
+}
+
+func (c addressSessionCache) Put(_ string, session *tls.ClientSessionState) {
+	c.cache.Put(c.address, session)
 }
 
 // prepareConn returns a Conn without its TLS layer, and the settings that both
@@ -134,7 +129,7 @@ func (e *Endpoint) prepareConn(socket net.Conn) (*Conn, *tls.Config) {
 
 func (e *Endpoint) verifyConnection(state tls.ConnectionState) (*identity.Device, error) {
 	if !slices.Contains(e.protocols, state.NegotiatedProtocol) {
-		return nil, ErrProtocolMismatch
+		return nil, fmt.Errorf("%w: it is a TLS server with a certificate for %.100q", ErrNotDagkv, describeSubject(state.PeerCertificates[0]))
 	}
 	peer, err := e.credentials.VerifyPeer(state.PeerCertificates, e.revocations, e.now())
 	if errors.Is(err, identity.ErrRevoked) || errors.Is(err, identity.ErrExpired) {
@@ -144,26 +139,4 @@ func (e *Endpoint) verifyConnection(state tls.ConnectionState) (*identity.Device
 		return nil, &CertificateError{Err: err}
 	}
 	return peer, nil
-}
-
-// explainAlert replaces a TLS alert from the peer with its possible causes.
-func (e *Endpoint) explainAlert(err error) error {
-	var remote *net.OpError
-	if !errors.As(err, &remote) || remote.Op != "remote error" {
-		return err
-	}
-	// crypto/tls does not export the type of a received alert.
-	switch remote.Err.Error() {
-	case tls.AlertError(alertNoApplicationProtocol).Error():
-		return ErrProtocolMismatch
-	case tls.AlertError(alertBadCertificate).Error():
-		expiryTime := e.credentials.ExpiryTime()
-		if expiryTime.IsZero() {
-			return fmt.Errorf("%w: %q is revoked, or the peer belongs to another fleet", ErrRejected, e.credentials.Name)
-		}
-		return fmt.Errorf("%w: %q is revoked, or the peer's clock is past the expiry time %s (this device's clock reads %s), "+
-			"or the peer belongs to another fleet; the peer's status names the cause",
-			ErrRejected, e.credentials.Name, expiryTime.UTC().Format(time.RFC3339), e.now().UTC().Format(time.RFC3339))
-	}
-	return err
 }
