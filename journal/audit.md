@@ -4,7 +4,7 @@
 
 The tests of a component share its author's assumptions. This audit starts from the documents instead: it lists what they
 promise, records what clients see while nodes fail under peak load, and [checks that record](checker.md).
-[Guarantees](../docs/guarantees.md#measured) has the current figures.
+[The first release](first-release-figures.md#promises-under-faults) has the figures.
 
 ## Promises that the record checks
 
@@ -156,13 +156,13 @@ Seeds 2 and 4 had slow disks, and seed 2 had packet loss.
 | 24cabfe | `all-faults`, `snapshot-all-faults`, `audit-rollback`; `audit-no-relay-disks` | 7 each; 6 | 0 |
 | a56f5c8 | `power-loss` on seven machines | 1 | 0; the build without fsync had 226,201 violations |
 | 0d0fd3f | `audit`: seeds 6 and 1 on seven machines, 21 to 23 on one | 5 | 2: seeds 22 and 23, at the stated limits |
-| 0d0fd3f | The other scenarios under [Measured](../docs/guarantees.md#measured) | 29 | 0; all five broken builds failed |
+| 0d0fd3f | The other scenarios under [Measured](first-release-figures.md#promises-under-faults) | 29 | 0; all five broken builds failed |
 | 2ee0833 | Every fault scenario; `audit` also on seven machines | 40 | 9: both copies destroyed, the footer, 4 by the relays' duplicates, and 3 of `snapshot-staged` before the harness read its counter |
 | After 5c95259 | Mostly `audit-damage` | 20 | 4: the scan's timeout, the step of `snapshot-staged`, and 2 miscounts by the checker after a rebuild |
 | 7f3a0ee | The same | 32 | 8: the last record, 3 by the `Get` race, and 4 by the relays' duplicates |
 | 9b81b6e, and 7f3a0ee from each node's first restart | Six fault scenarios, as a rolling upgrade | 6 | 1: a tablet that was wiped in a partition lacked its last write, while most relays ran the old code |
 | 8caf1b8 | The earlier failures, and new seeds | 22 | 2: the `Get` race |
-| 88bb688 | All under [Measured](../docs/guarantees.md#measured) | 55 | 3: the salvage, and 2 by discarded downloads |
+| 88bb688 | All under [Measured](first-release-figures.md#promises-under-faults) | 55 | 3: the salvage, and 2 by discarded downloads |
 | 79c5d59 | `audit`, `audit-damage` and `snapshot-all-faults`, mostly with new seeds | 60 | 2: the snapshot for staged blocks |
 | b1ed945 | All under Measured; `audit` with seeds 6 and 21 to 25 | 63 | 2: discarded downloads; all five broken builds failed |
 | 6fe22fd | The same, on new machines | 61 | 0, although nothing was changed about discarded downloads; all five broken builds failed |

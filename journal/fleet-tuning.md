@@ -6,7 +6,7 @@ Scenarios that passed with 100 nodes failed with 1,000, or with 200 tablets on o
 
 Unless noted, figures are single runs of the committed scenarios on 16 virtual machines of 8 cores, with debug logs. A run
 takes 4 to 13 minutes on 128 cores, so changes were measured in the groups below, not one by one, and not three times each.
-The current figures are in [docs/fleet.md](../docs/fleet.md).
+The current figures are in [docs/performance.md](../docs/performance.md#a-live-fleet).
 
 ## Relay failures
 

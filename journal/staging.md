@@ -38,7 +38,7 @@ The log record of a commit carries its index mutations, so replay has no staging
 `missing` and the staged tips are held in memory, with limits of 16,384 and 65,536. They measure the width of the staging
 area. A pack that would exceed them is dropped before it is stored, and is fetched again when there is room.
 
-[Guarantees](../docs/guarantees.md#measured) has the measured times.
+[The first release](first-release-figures.md#promises-under-faults) has the measured times.
 
 ## Staged blocks under a snapshot
 
@@ -56,7 +56,7 @@ miscounted them; `staged_blocks_skipped` now reports them. Blocks above it did: 
 
 The result is one bit per block. The ingestion needs block IDs in sorted order, so it reads the staged packs once per 262,144 IDs
 rather than holding them all. That is quadratic, and needs no temporary file. It runs before the commit lock is taken, and not at all
-when the snapshot contains every staged block. [Snapshots](../docs/snapshots.md#staged-blocks) has the times.
+when the snapshot contains every staged block. [The first release](first-release-figures.md#staged-blocks) has the times.
 
 ## Staged blocks and the source's stream
 
