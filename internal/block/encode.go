@@ -84,9 +84,6 @@ func (e *Encoder) sortParents(table []Hash, parents []uint16) ([]uint64, error) 
 		order[0] = uint64(parents[0])
 		return order, nil
 	}
-	if hasVectorKernels && len(parents) >= minRankedParents && len(parents) <= maxRankedParents && rankParents(order, table, parents) {
-		return order, nil
-	}
 	var offsets [129]uint16
 	for _, parent := range parents {
 		offsets[table[parent][0]>>1+1]++
@@ -116,24 +113,6 @@ func (e *Encoder) sortParents(table []Hash, parents []uint16) ([]uint64, error) 
 		}
 	}
 	return order, nil
-}
-
-// rankParents takes this many parents.
-const minRankedParents, maxRankedParents = 4, 64
-
-// rankParents is sortParents without branches: it compares all pairs of 32-bit prefixes. It fails if two are equal.
-func rankParents(order []uint64, table []Hash, parents []uint16) bool {
-	var prefixes, ranks [maxRankedParents]uint32
-	for i, parent := range parents {
-		prefixes[i] = binary.BigEndian.Uint32(table[parent][:])
-	}
-	rankPrefixes(&ranks, &prefixes, len(parents))
-	rankSum := 0
-	for i, parent := range parents {
-		order[ranks[i]] = uint64(parent)
-		rankSum += int(ranks[i])
-	}
-	return rankSum == len(parents)*(len(parents)-1)/2
 }
 
 func appendOperation(out []byte, operation *Operation) []byte {

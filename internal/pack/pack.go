@@ -97,12 +97,13 @@ func (p *Pack) ComputeHashes(encoder *block.Encoder) error {
 		return err
 	}
 	for i := range p.Blocks {
-		if err := p.Blocks[i].Validate(); err != nil {
+		err := p.Blocks[i].Validate()
+		if err == nil {
+			p.Hashes()[i], err = encoder.Hash(&p.Blocks[i], p.Table, p.Parents(i))
+		}
+		if err != nil {
 			return fmt.Errorf("%w: block %d: %w", codec.ErrMalformed, i, err)
 		}
-	}
-	if err := encoder.HashAll(p.Blocks, p.Table, p.Parents); err != nil {
-		return fmt.Errorf("%w: %w", codec.ErrMalformed, err)
 	}
 	return p.checkDistinct()
 }
