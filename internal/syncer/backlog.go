@@ -7,6 +7,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -20,10 +21,9 @@ const (
 	minBacklogSizeLimit = pack.TargetBytes / 4
 
 	// A relay with minEchoSessions sessions does not cut a subscriber's own blocks out of a late push, or one of
-	// backlogAlignment blocks or more, while they are at most one in echoRatio of its stream. In a burst
+	// backlogAlignment blocks or more, while they are at most one in schedule.EchoRatio of its stream. In a burst
 	// every subscriber has some in each push, and a pack for each would take dozens of cores.
 	minEchoSessions = 64
-	echoRatio       = 64
 )
 
 // backlogPacks joins the small packs of a relay's recent log once for all peers.
@@ -60,7 +60,7 @@ func (b *backlogPacks) take(p *packer, sizeLimit int, isFollowing bool) *pack.Pa
 		return nil
 	}
 	// A large stored pack is cheaper still: it is sent as it is.
-	stored, err := p.source.store.FindPackRange(first)
+	stored, err := p.reader.store.FindPackRange(first)
 	isLarge := stored.Len() >= backlogAlignment
 	if err != nil || isLarge && stored.First == first && stored.End <= p.pending[0].End {
 		return nil
@@ -76,7 +76,7 @@ func (b *backlogPacks) take(p *packer, sizeLimit int, isFollowing bool) *pack.Pa
 		b.entries.Add(positions, entry)
 	}
 	b.mutex.Unlock()
-	entry.once.Do(func() { b.build(entry, p.source, positions) })
+	entry.once.Do(func() { b.build(entry, p.reader, positions) })
 	if entry.pack == nil || estimateWireBytes(entry.pack) > sizeLimit {
 		return nil
 	}
@@ -85,8 +85,8 @@ func (b *backlogPacks) take(p *packer, sizeLimit int, isFollowing bool) *pack.Pa
 }
 
 // build fills entry, and evicts the least recently used packs above maxBacklogBytes.
-func (b *backlogPacks) build(entry *backlogPack, blocks *source, positions store.Range) {
-	own := packer{source: blocks, pending: []store.Range{positions}}
+func (b *backlogPacks) build(entry *backlogPack, blocks *blockReader, positions store.Range) {
+	own := packer{reader: blocks, pending: []store.Range{positions}}
 	built, err := own.takePack(pack.TargetBytes)
 	end := positions.End
 	if len(own.pending) > 0 {
@@ -119,8 +119,8 @@ func (d *sender) toleratesEcho(positions store.Range, pending []store.Range, isL
 		echoCount -= lacking.Len()
 		budget.pushedCount += lacking.Len()
 	}
-	if !r.config.IsRelay || d.session == r.parent || len(r.sessions) < minEchoSessions || len(pending) == 0 ||
-		positions.Len() < backlogAlignment && !isLagging || echoCount*(echoRatio-1) > budget.pushedCount {
+	if !r.config.IsRelay || d.session == r.upstream || len(r.sessions) < minEchoSessions || len(pending) == 0 ||
+		positions.Len() < backlogAlignment && !isLagging || echoCount*(schedule.EchoRatio-1) > budget.pushedCount {
 		return false
 	}
 	budget.echoCount = echoCount

@@ -38,7 +38,7 @@ func TestBacklogPacksHoldExactlyThePendingPositions(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			take := func() (*pack.Pack, []store.Range) {
-				p := packer{source: &relay.source, pending: slices.Clone(test.pending)}
+				p := packer{reader: &relay.reader, pending: slices.Clone(test.pending)}
 				return relay.backlogPacks.take(&p, test.sizeLimit, test.isFollowing), p.pending
 			}
 			shared, pending := take()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // A replaced disk may have shown blocks from any relay. A relay therefore names its heads to a known
@@ -36,12 +37,12 @@ type barrierSession struct {
 func (s *Session) handleHeadsRequest(now time.Time) {
 	r, b := s.replica, &s.replica.barrier
 	if !r.isKnownDevice(s.peer.Name) || defect.IsEnabled(defect.NoBarrier) {
-		s.sendHeads(kindHeads)
+		s.sendHeads()
 		return
 	}
-	s.queue(&Message{kind: kindNeedsRelay})
-	if waiter, found := b.waiters[s.peer.Name]; !found || waiter.runID != s.hello.runID {
-		b.waiters[s.peer.Name] = barrierWaiter{s.hello.runID, b.startedCount + 1, now}
+	s.queue(&wire.NeedsRelay{})
+	if waiter, found := b.waiters[s.peer.Name]; !found || waiter.runID != s.hello.RunID {
+		b.waiters[s.peer.Name] = barrierWaiter{s.hello.RunID, b.startedCount + 1, now}
 	}
 	s.barrier.isWaiting = true
 	r.updateBarrier(now)
@@ -50,18 +51,18 @@ func (s *Session) handleHeadsRequest(now time.Time) {
 // requestBarrierHeads asks the peer for a new target of relay, unless it must first answer an earlier request.
 func (s *Session) requestBarrierHeads(relay *rosterRelay) {
 	if s.barrier.asked == nil {
-		relay.target = &syncTarget{runID: s.hello.runID}
+		relay.target = &syncTarget{runID: s.hello.RunID}
 		s.barrier.asked = relay.target
-		s.queue(&Message{kind: kindBarrierRequest})
+		s.queue(&wire.BarrierRequest{})
 	}
 }
 
-func (s *Session) handleBarrierHeads(m *Message) error {
+func (s *Session) handleBarrierHeads(m *wire.BarrierHeads) error {
 	asked := s.barrier.asked
-	if m.flag {
+	if m.IsLast {
 		s.barrier.asked = nil
 	}
-	return asked.addHeads(m.ids, m.flag)
+	return asked.addHeads(m.IDs, m.IsLast)
 }
 
 func (b *barrierState) isReleased(now time.Time, waiter barrierWaiter) bool {
@@ -93,7 +94,7 @@ func (r *Replica) updateBarrier(now time.Time) {
 	for _, s := range r.sessions {
 		if s.barrier.isWaiting && b.isReleased(now, b.waiters[s.peer.Name]) {
 			s.barrier.isWaiting = false
-			s.sendHeads(kindHeads)
+			s.sendHeads()
 		}
 	}
 }
@@ -107,7 +108,7 @@ func (r *Replica) collectRelayHeads() (isComplete bool) {
 			continue
 		}
 		isComplete = false
-		if s != nil && s.hasHello && (target == nil || !target.isComplete || target.runID != s.hello.runID) {
+		if s != nil && s.hasHello && (target == nil || !target.isComplete || target.runID != s.hello.RunID) {
 			s.requestBarrierHeads(relay)
 		}
 	}

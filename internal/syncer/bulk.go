@@ -3,6 +3,9 @@ package syncer
 import (
 	"sync"
 	"time"
+
+	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
@@ -16,8 +19,8 @@ const (
 // hasOfflineWrites reports whether a tablet that is far behind this relay has just begun to upload.
 func (s *Session) hasOfflineWrites(now time.Time) bool {
 	r, latest := s.replica, &s.offer.latest
-	return r.scheduler.isUpload(&s.fetch) && now.Sub(s.fetch.startedAt) < maxUploadWait &&
-		latest.unreplicatedBlocks > 0 && latest.end+maxSourceLagBlocks < r.store.View().End
+	return s.fetch.IsUpload() && now.Sub(s.fetch.StartedAt()) < maxUploadWait &&
+		latest.UnreplicatedBlocks > 0 && latest.End+maxUpstreamLagBlocks < r.store.View().End
 }
 
 // awaitsUpload reports whether the peer's request must wait. Uploads then have the
@@ -31,12 +34,12 @@ func (s *Session) awaitsUpload(now time.Time) bool {
 // turn to a standby, and the restarts would add to the load that has caused the delay.
 func (s *Session) reportDelay(now time.Time) {
 	control, end := &s.send, s.replica.getPacer(s).end
-	isBehind := s.fetch.isBetweenRelays && control.following && control.cursor < end && s.hasLiveBlocks(end)
+	isBehind := s.fetch.IsBetweenRelays() && control.following && control.cursor < end && s.hasLiveBlocks(end)
 	if !isBehind || control.cursor != control.checkedCursor {
 		control.checkedCursor, control.lastAdvance = control.cursor, now
 	}
-	if delay := now.Sub(control.lastAdvance); control.isDeferred || delay >= workingInterval && delay < stopTimeout {
-		s.queue(&Message{kind: kindWorking}) // This also wakes a deferred sender.
+	if delay := now.Sub(control.lastAdvance); control.isDeferred || delay >= workingInterval && delay < schedule.StopTimeout {
+		s.queue(&wire.Working{}) // This also wakes a deferred sender.
 	}
 }
 
@@ -69,7 +72,7 @@ func (d *sender) acquireBulkSlot() bool {
 	case slots <- struct{}{}:
 		return true
 	case <-time.After(workingInterval):
-		d.session.queueUnlocked(&Message{kind: kindWorking})
+		d.session.queueUnlocked(&wire.Working{})
 		return false
 	}
 }

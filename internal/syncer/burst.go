@@ -10,26 +10,26 @@ const (
 	burstUploadInterval  = time.Second
 )
 
-// rateSample is the log length in one announcement of the source.
+// rateSample is the log length in one announcement of the upstream.
 type rateSample struct {
-	sourceName string
-	at         time.Time
-	end        uint64
+	upstreamName string
+	at           time.Time
+	end          uint64
 }
 
-// adaptUploadInterval measures the source's log, since that of a lagging tablet grows slowly.
+// adaptUploadInterval measures the upstream's log, since that of a lagging tablet grows slowly.
 func (r *Replica) adaptUploadInterval(now time.Time) {
-	source, previous := r.parent, r.sourceSample
-	if r.config.IsRelay || source == nil || !source.peer.IsRelay || now.Sub(source.offer.receivedAt) > maxSourceSilence {
-		r.sourceSample, r.sourcePacer.interval = rateSample{}, sourcePushInterval
+	upstream, previous := r.upstream, r.upstreamSample
+	if r.config.IsRelay || upstream == nil || !upstream.peer.IsRelay || now.Sub(upstream.offer.receivedAt) > maxUpstreamSilence {
+		r.upstreamSample, r.upstreamPacer.interval = rateSample{}, upstreamPushInterval
 		return
 	}
-	current := rateSample{source.peer.Name, source.offer.receivedAt, source.offer.latest.end}
+	current := rateSample{upstream.peer.Name, upstream.offer.receivedAt, upstream.offer.latest.End}
 	if !current.at.After(previous.at) {
 		return
 	}
-	r.sourceSample, r.sourcePacer.interval = current, sourcePushInterval
-	if current.sourceName == previous.sourceName && float64(current.end) > float64(previous.end)+burstBlocksPerSecond*current.at.Sub(previous.at).Seconds() {
-		r.sourcePacer.interval = burstUploadInterval
+	r.upstreamSample, r.upstreamPacer.interval = current, upstreamPushInterval
+	if current.upstreamName == previous.upstreamName && float64(current.end) > float64(previous.end)+burstBlocksPerSecond*current.at.Sub(previous.at).Seconds() {
+		r.upstreamPacer.interval = burstUploadInterval
 	}
 }

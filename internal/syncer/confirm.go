@@ -5,6 +5,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // confirmState tracks the acknowledgement of local writes. The writer names one
@@ -26,7 +27,7 @@ func (s *Session) requestConfirmation() {
 	}
 	end := replication.FindLocalEnd(s.send.cursor)
 	// A peer with the same history starts no fetch, and an earlier confirmation may have been cut off.
-	if view := r.store.View(); len(replication.Unreplicated) > 0 && s.offer.latest.end == view.End && s.offer.latest.digest == view.Digest() {
+	if view := r.store.View(); len(replication.Unreplicated) > 0 && s.offer.latest.End == view.End && s.offer.latest.Digest == view.Digest() {
 		end = replication.FindLocalEnd(view.End)
 	}
 	isNeeded := end > replication.PeerEnd || s.peer.IsRelay && !r.config.IsRelay && end > replication.RelayEnd
@@ -41,12 +42,12 @@ func (s *Session) requestConfirmation() {
 			openCount++
 		}
 	}
-	if openCount >= maxOpenRequests && r.parent != s {
+	if openCount >= maxOpenRequests && r.upstream != s {
 		return
 	}
 	if hash, err := r.store.ReadHash(end - 1); err == nil {
 		s.confirm.requestedEnd = end
-		s.queue(&Message{kind: kindConfirm, ids: []block.ID{hash.ID()}})
+		s.queue(&wire.Confirm{IDs: []block.ID{hash.ID()}})
 	}
 }
 
@@ -56,7 +57,7 @@ func (s *Session) answerConfirmation() {
 	}
 	if _, merged, _ := s.replica.store.FindPosition(s.confirm.awaited[0]); merged || defect.IsEnabled(defect.ConfirmBeforeMerge) {
 		s.confirm.awaited = nil
-		s.queue(&Message{kind: kindConfirmed})
+		s.queue(&wire.Confirmed{})
 	}
 }
 

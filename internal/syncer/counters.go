@@ -8,6 +8,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
@@ -17,23 +18,20 @@ const (
 	counterSaveInterval = 5 * time.Second
 )
 
-// deviceCounter is a device's count of merged blocks, which only a restore lowers, in one run of its process.
-type deviceCounter struct{ runID, end uint64 }
-
 // counterSet remembers the counter of each peer, so that it can tell a device that its disk was rolled back.
 type counterSet struct {
 	mutex   sync.Mutex
-	unsaved map[string]deviceCounter
+	unsaved map[string]wire.DeviceCounter
 }
 
-func (c *counterSet) remember(peerName string, counter deviceCounter) {
+func (c *counterSet) remember(peerName string, counter wire.DeviceCounter) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.unsaved[peerName] = counter
 }
 
 // load returns the zero counter for an unknown device.
-func (c *counterSet) load(replicaStore *store.Store, peerName string) deviceCounter {
+func (c *counterSet) load(replicaStore *store.Store, peerName string) wire.DeviceCounter {
 	c.mutex.Lock()
 	counter, found := c.unsaved[peerName]
 	c.mutex.Unlock()
@@ -42,7 +40,7 @@ func (c *counterSet) load(replicaStore *store.Store, peerName string) deviceCoun
 	}
 	value, _ := replicaStore.GetSetting(counterSettingPrefix + peerName) // Other peers remember it too.
 	reader := codec.NewReader(value)
-	return deviceCounter{reader.Uint(), reader.Uint()}
+	return wire.DeviceCounter{RunID: reader.Uint(), End: reader.Uint()}
 }
 
 func (c *counterSet) save(replicaStore *store.Store) error {
@@ -54,13 +52,13 @@ func (c *counterSet) save(replicaStore *store.Store) error {
 	}
 	var settings []store.Setting
 	for _, name := range slices.Sorted(maps.Keys(saving)) {
-		settings = append(settings, store.Setting{Name: counterSettingPrefix + name, Value: codec.AppendUints(nil, saving[name].runID, saving[name].end)})
+		settings = append(settings, store.Setting{Name: counterSettingPrefix + name, Value: codec.AppendUints(nil, saving[name].RunID, saving[name].End)})
 	}
 	if err := replicaStore.PutSettings(settings...); err != nil {
 		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	maps.DeleteFunc(c.unsaved, func(name string, counter deviceCounter) bool { return saving[name] == counter })
+	maps.DeleteFunc(c.unsaved, func(name string, counter wire.DeviceCounter) bool { return saving[name] == counter })
 	return nil
 }

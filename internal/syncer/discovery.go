@@ -28,8 +28,8 @@ func (s *Session) saveDiscovery() {
 		progress = s.sender.discovery // The plan has ended, but none of its blocks may have arrived.
 	}
 	// Only a session that was aborted can have positions from before a snapshot or a failed fsync.
-	if progress != nil && !s.failed {
-		r.discoveries = append(r.discoveries[max(0, len(r.discoveries)+1-maxSavedDiscoveries):], savedDiscovery{s.peer.Name, s.hello.runID, progress})
+	if progress != nil && !s.hasFailed {
+		r.discoveries = append(r.discoveries[max(0, len(r.discoveries)+1-maxSavedDiscoveries):], savedDiscovery{s.peer.Name, s.hello.RunID, progress})
 	}
 }
 
@@ -39,7 +39,7 @@ func (s *Session) resumeDiscovery(plan *dag.Plan) {
 	defer r.mutex.Unlock()
 	r.abortStaleSessions(r.store.View())
 	if index := slices.IndexFunc(r.discoveries, func(saved savedDiscovery) bool {
-		return saved.peerName == s.peer.Name && saved.runID == s.hello.runID
+		return saved.peerName == s.peer.Name && saved.runID == s.hello.RunID
 	}); index >= 0 {
 		plan.Resume(r.discoveries[index].progress)
 		r.discoveries = slices.Delete(r.discoveries, index, index+1)

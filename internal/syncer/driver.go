@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // Connection is an ordered, authenticated stream of frames.
@@ -34,18 +35,18 @@ const (
 
 // getQueuedSize returns the share of maxQueuedPayloadBytes that m takes.
 func (m *Message) getQueuedSize() int64 {
-	switch {
-	case m.incoming != nil:
+	switch f := m.fragment; {
+	case f != nil && f.incoming != nil:
 		// Links take memory too, so a pack counts as full at least.
-		return int64(min(max(m.incoming.RawSize, pack.TargetBytes), maxQueuedPayloadBytes/2))
-	case m.hasPayload():
+		return int64(min(max(f.incoming.RawSize, pack.TargetBytes), maxQueuedPayloadBytes/2))
+	case f != nil && f.chunk != nil:
 		return maxQueuedPayloadBytes / 2
 	default:
 		return 0
 	}
 }
 
-const quietCheckInterval = time.Second
+const idleCheckInterval = time.Second
 
 // Run calls Tick and Maintain in real time until ctx ends.
 func (r *Replica) Run(ctx context.Context) {
@@ -56,7 +57,7 @@ func (r *Replica) Run(ctx context.Context) {
 	defer timer.Stop()
 	for {
 		view := r.store.View()
-		r.isResting.Store(false)
+		r.isTickDeferred.Store(false)
 		timer.Reset(time.Until(r.extendSleep(r.Tick(time.Now()))))
 		select {
 		case <-ctx.Done():
@@ -68,20 +69,20 @@ func (r *Replica) Run(ctx context.Context) {
 	}
 }
 
-// extendSleep postpones the periodic check of a quiet replica, since wake-ups are most of an idle tablet's CPU time.
+// extendSleep postpones the periodic check of an idle replica, since wake-ups are most of an idle tablet's CPU time.
 func (r *Replica) extendSleep(deadline time.Time) time.Time {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// A pacer's next push may be due just after the next check.
 	isPushPending := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.send.active && r.getPacer(s).end < r.store.View().End })
-	if isPushPending || !deadline.Equal(r.nextCheck) || !r.isQuiet() {
+	if isPushPending || !deadline.Equal(r.nextCheck) || !r.isIdle() {
 		return deadline
 	}
-	r.isResting.Store(true)
-	return deadline.Add(quietCheckInterval - checkInterval)
+	r.isTickDeferred.Store(true)
+	return deadline.Add(idleCheckInterval - checkInterval)
 }
 
-func signal(events chan<- struct{}) {
+func sendSignal(events chan<- struct{}) {
 	select {
 	case events <- struct{}{}:
 	default:
@@ -105,7 +106,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	wake := make(chan struct{}, 1)
-	s := r.AddSession(time.Now(), peer, Driver{Abort: abort, Wake: func() { signal(wake) }})
+	s := r.AddSession(time.Now(), peer, Driver{Abort: abort, Wake: func() { sendSignal(wake) }})
 	messages, queuedBytes := make(chan *Message, maxQueuedMessages), semaphore.NewWeighted(maxQueuedPayloadBytes)
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -127,7 +128,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 		}
 		queuedBytes.Release(m.getQueuedSize())
 		s.countQueuedFragment(m, -1)
-		if m.kind == kindPong {
+		if _, isPong := m.control.(*wire.Pong); isPong {
 			connection.SetRoundTrip(s.getRoundTrip())
 		}
 	}
@@ -139,8 +140,8 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 }
 
 func (s *Session) countQueuedFragment(m *Message, change int32) {
-	if isSnapshot := m.flag; m.kind == kindFragment && !isSnapshot {
-		s.fetch.queuedFragmentCount.Add(change)
+	if m.fragment != nil && !m.fragment.isSnapshot {
+		s.fetch.QueuedFragmentCount.Add(change)
 	}
 }
 
@@ -162,8 +163,8 @@ func (s *Session) readMessages(connection Connection, messages chan<- *Message, 
 		}
 		s.countQueuedFragment(m, 1)
 		_ = queuedBytes.Acquire(context.Background(), m.getQueuedSize()) // The handler drains every message.
-		if m.incoming != nil && m.incoming.RawSize >= minPipelinedBytes {
-			go m.incoming.Resolve() //nolint:errcheck // The handler gets the same result.
+		if f := m.fragment; f != nil && f.incoming != nil && f.incoming.RawSize >= minPipelinedBytes {
+			go f.incoming.Resolve() //nolint:errcheck // The handler gets the same result.
 		}
 		messages <- m
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -36,23 +37,23 @@ func (c *burstCounter) add(now time.Time, blockCount int) int {
 }
 
 // recordMerge is the store's merge hook. It notes which peers have the new blocks, or may have them.
-// source is the session that delivered them, or else they were staged or imported.
-func (r *Replica) recordMerge(merged *store.LogPack, source any) {
+// origin is the session that delivered them, or else they were staged or imported.
+func (r *Replica) recordMerge(merged *store.LogPack, origin any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	from, _ := source.(*Session)
+	from, _ := origin.(*Session)
 	if r.mayHaveOtherPaths(from, merged) {
 		for _, s := range r.sessions {
 			if s != from && !s.lacksBlocksFrom(from) {
-				s.send.suspectEnd = merged.Range().End
+				s.send.discoveryRequiredEnd = merged.Range().End
 			}
 		}
 	}
-	r.suspectGapReporters(merged, from)
+	r.requireDiscoveryOfGapReporters(merged, from)
 	if from != nil {
 		from.send.addEcho(merged.Range())
 	}
-	// While a writer changes its source, its blocks arrive here by another path. Should it
+	// While a writer changes its upstream, its blocks arrive here by another path. Should it
 	// have lost them, it finds them missing and fetches again, when they are no longer listed.
 	for i := range merged.Blocks {
 		author := r.sessionsByName[string(merged.Blocks[i].Author)]
@@ -62,14 +63,14 @@ func (r *Replica) recordMerge(merged *store.LogPack, source any) {
 	}
 }
 
-// suspectGapReporters keeps a block that fills a gap from being pushed to the other peers that have it and could not read it.
-func (r *Replica) suspectGapReporters(merged *store.LogPack, from *Session) {
+// requireDiscoveryOfGapReporters keeps a block that fills a gap from being pushed to the other peers that have it and could not read it.
+func (r *Replica) requireDiscoveryOfGapReporters(merged *store.LogPack, from *Session) {
 	if len(r.gapRecords) == 0 || !slices.ContainsFunc(merged.Hashes(), func(hash block.Hash) bool { return r.gapRecords[hash.ID()].attempts > 0 }) {
 		return
 	}
 	for _, s := range r.sessions {
 		if s != from && len(s.gaps.reported) > 0 {
-			s.send.suspectEnd = merged.Range().End
+			s.send.discoveryRequiredEnd = merged.Range().End
 		}
 	}
 }
@@ -81,49 +82,49 @@ func (r *Replica) mayHaveOtherPaths(from *Session, merged *store.LogPack) bool {
 		return true
 	case r.config.IsRelay:
 		// A relay passes on what a tree edge brings. One restart would cause the next, up to the root and down again.
-		return from.fetch.isBulk && from.fetch.relation == RelationStandby || from.deliversBacklog(merged)
+		return from.fetch.IsExclusive() && from.fetch.Relation == RelationStandby || from.deliversBacklog(merged)
 	default:
-		return from.fetch.isBulk || from.burst.add(from.getLastReceived(), merged.Len()) >= minBurstBlocks
+		return from.fetch.IsExclusive() || from.burst.add(from.getLastReceived(), merged.Len()) >= minBurstBlocks
 	}
 }
 
 // deliversBacklog counts the blocks of other authors in a catch-up, and reports whether they are the writes of another partition.
 // Several peers bring those, each to its own relay. A catch-up on an old connection between relays is only a restarted stream.
 func (s *Session) deliversBacklog(merged *store.LogPack) bool {
-	if s.fetch.phase != phaseCatchingUp || s.peer.IsRelay && s.getLastReceived().Sub(s.tree.connectedAt) > maxBacklogConnectionAge {
+	if s.fetch.Phase() != schedule.PhaseCatchingUp || s.peer.IsRelay && s.getLastReceived().Sub(s.tree.connectedAt) > maxBacklogConnectionAge {
 		return false
 	}
 	for i := range merged.Blocks {
 		if string(merged.Blocks[i].Author) != s.peer.Name {
-			s.fetch.foreignBlockCount++
+			s.foreignBlockCount++
 		}
 	}
-	return s.fetch.foreignBlockCount >= minBacklogBlocks
+	return s.foreignBlockCount >= minBacklogBlocks
 }
 
 // lacksBlocksFrom reports whether the peer cannot have what from delivers. A subscriber ends its stream itself before it fetches
-// from a standby. So it lacks what comes from the source, and a relay's tablet also lacks what comes from anywhere else.
+// from a standby. So it lacks what comes from the upstream, and a relay's tablet also lacks what comes from anywhere else.
 func (s *Session) lacksBlocksFrom(from *Session) bool {
-	if mayBeSender := from == nil && s.gaps.hasStaged; mayBeSender || s.fetch.relation != RelationSubscriber {
+	if mayBeSender := from == nil && s.gaps.hasStaged; mayBeSender || s.fetch.Relation != RelationSubscriber {
 		return false
 	}
-	return from != nil && from == s.replica.parent || s.replica.scheduler.isUpload(&s.fetch)
+	return from != nil && from == s.replica.upstream || s.fetch.IsUpload()
 }
 
 func (c *sendControl) addEcho(positions store.Range) {
 	if last := len(c.echo) - 1; last >= 0 && c.echo[last].End == positions.First {
 		c.echo[last].End = positions.End
 	} else if c.echo = append(c.echo, positions); len(c.echo) > maxEchoRanges {
-		c.suspectEnd, c.echo = max(c.suspectEnd, c.echo[0].End), c.echo[1:]
+		c.discoveryRequiredEnd, c.echo = max(c.discoveryRequiredEnd, c.echo[0].End), c.echo[1:]
 	}
 }
 
-// reportStagedToSource restarts a tablet's fetch from its source, with the current tips, after this peer has left
-// blocks staged. They cannot be pushed, so the source would get them by another path and send them here again.
-func (s *Session) reportStagedToSource() {
-	if r := s.replica; !r.config.IsRelay && s.gaps.hasUnreportedStaging && r.parent != nil && r.parent != s && r.store.View().StagedCount > 0 {
-		r.parent.fetch.predatesStaging = true
+// reportStagedToUpstream restarts a tablet's fetch from its upstream, with the current tips, after this peer has left
+// blocks staged. They cannot be pushed, so the upstream would get them by another path and send them here again.
+func (s *Session) reportStagedToUpstream() {
+	if r := s.replica; !r.config.IsRelay && s.gaps.hasUnreportedStaging && r.upstream != nil && r.upstream != s && r.store.View().StagedCount > 0 {
+		r.upstream.fetch.MarkOutdated()
 	}
-	// A restart after each empty fetch would hold the token whenever this peer's next claim arrives.
+	// A restart after each empty fetch would hold the lease whenever this peer's next claim arrives.
 	s.gaps.hasUnreportedStaging = false
 }

@@ -11,15 +11,13 @@ import (
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
-// A pack travels as its header and payload, cut into fragments between which
-// other messages can pass. The first frame is
-// {header size, payload size, resumable, [payload digest, payload offset], bytes}.
+// A pack travels as its header and payload, cut into fragments between which other messages can pass.
 const (
 	// fragmentBytes is also the payload size above which a single block is resumable.
-	fragmentBytes   = 8 << 10
-	maxPayloadBytes = pack.MaxRawBytes + 1<<10
+	fragmentBytes = 8 << 10
 	// partialSaveInterval bounds how much of a large block a crash can lose.
 	partialSaveInterval = time.Second
 )
@@ -28,25 +26,23 @@ func digestPayload(payload []byte) block.ID { return block.Hash(sha256.Sum256(pa
 
 // outgoingPack is the unsent remainder of a pack.
 type outgoingPack struct {
-	// prefix starts the next frame.
-	prefix          []byte
+	// start is nil once the first frame is taken.
+	start           *wire.PackStart
 	header, payload []byte
 }
 
 // newOutgoing starts a pack, or a snapshot chunk if header is empty. isRepeatable
 // says that the next connection would produce the same payload.
-func newOutgoing(header, payload []byte, isRepeatable bool, partials []partialOffer) *outgoingPack {
-	out := &outgoingPack{header: header, payload: payload}
-	resumable := isRepeatable && len(payload) > fragmentBytes
-	out.prefix = codec.AppendUints([]byte{byte(kindPackStart)}, uint64(len(header)), uint64(len(payload)))
-	if out.prefix = codec.AppendBool(out.prefix, resumable); resumable {
-		digest, offset := digestPayload(payload), 0
-		if index := slices.IndexFunc(partials, func(offer partialOffer) bool { return offer.digest == digest }); index >= 0 && !defect.IsEnabled(defect.RestartLargeBlock) {
-			offset = min(partials[index].size, len(payload)-1)
+func newOutgoing(header, payload []byte, isRepeatable bool, partials []wire.Partial) *outgoingPack {
+	start := &wire.PackStart{HeaderSize: len(header), PayloadSize: len(payload)}
+	if isRepeatable && len(payload) > fragmentBytes {
+		start.Digest = digestPayload(payload)
+		index := slices.IndexFunc(partials, func(partial wire.Partial) bool { return partial.Digest == start.Digest })
+		if index >= 0 && !defect.IsEnabled(defect.RestartLargeBlock) {
+			start.Offset = min(partials[index].Size, len(payload)-1)
 		}
-		out.prefix, out.payload = codec.AppendUints(append(out.prefix, digest[:]...), uint64(offset)), payload[offset:]
 	}
-	return out
+	return &outgoingPack{start, header, payload[start.Offset:]}
 }
 
 func (o *outgoingPack) isDone() bool { return len(o.header)+len(o.payload) == 0 }
@@ -57,9 +53,17 @@ func (o *outgoingPack) takeFrame() []byte {
 	if defect.IsEnabled(defect.UnfragmentedPack) {
 		payloadSize = len(o.payload)
 	}
-	frame := slices.Concat(o.prefix, o.header[:headerSize], o.payload[:payloadSize])
-	o.prefix, o.header, o.payload = []byte{byte(kindFragment)}, o.header[headerSize:], o.payload[payloadSize:]
-	return frame
+	data := o.payload[:payloadSize]
+	if headerSize > 0 {
+		data = slices.Concat(o.header[:headerSize], data)
+	}
+	start := o.start
+	o.start, o.header, o.payload = nil, o.header[headerSize:], o.payload[payloadSize:]
+	if start == nil {
+		return wire.Encode(&wire.Fragment{Data: data})
+	}
+	start.Data = data
+	return wire.Encode(start)
 }
 
 // assembly is a pack that has partly arrived.
@@ -77,40 +81,41 @@ type assembly struct {
 // run ahead of Handle, on one other goroutine. An error ends the session.
 func (s *Session) Decode(now time.Time, frame []byte) (*Message, error) {
 	s.recordReceived(now)
-	if len(frame) == 0 {
-		return nil, fmt.Errorf("%w: empty frame", codec.ErrMalformed)
+	decoded, err := wire.Decode(frame)
+	if err != nil {
+		return nil, err
 	}
-	kind, reader := messageKind(frame[0]), codec.NewReader(frame[1:])
-	if kind != kindPackStart && kind != kindFragment {
-		return decodeMessage(kind, reader)
-	}
-	if (kind == kindPackStart) != (s.assembly == nil) {
-		return nil, fmt.Errorf("%w: pack fragment out of sequence", codec.ErrMalformed)
-	}
-	if kind == kindPackStart {
-		if err := s.startAssembly(now, reader); err != nil {
-			return nil, err
+	var data []byte
+	switch m := decoded.(type) {
+	case *wire.PackStart:
+		data, err = m.Data, s.startAssembly(now, m)
+	case *wire.Fragment:
+		if data = m.Data; s.assembly == nil {
+			err = errOutOfSequence
 		}
+	default:
+		return &Message{control: m}, nil
 	}
-	a, m := s.assembly, &Message{kind: kindFragment, number: uint64(len(frame)), flag: s.assembly.headerSize == 0}
-	isComplete, err := s.addFragment(now, reader.Rest())
-	if isComplete && m.flag {
-		m.chunk, err = snapshot.DecodeChunk(a.payload)
+	if err != nil {
+		return nil, err
+	}
+	a, f := s.assembly, &fragment{frameSize: uint64(len(frame)), isSnapshot: s.assembly.headerSize == 0}
+	isComplete, err := s.addFragment(now, data)
+	if isComplete && f.isSnapshot {
+		f.chunk, err = snapshot.DecodeChunk(a.payload)
 	} else if isComplete {
-		m.incoming, err = s.decoder.Parse(a.header, a.payload)
+		f.incoming, err = s.decoder.Parse(a.header, a.payload)
 	}
-	return m, err
+	return &Message{fragment: f}, err
 }
 
-func (s *Session) startAssembly(now time.Time, reader *codec.Reader) (err error) {
-	a := &assembly{headerSize: reader.Count(pack.MaxStreamHeaderBytes), payloadSize: reader.Count(maxPayloadBytes), savedAt: now}
-	if a.resumable = reader.Bool(); a.resumable {
-		reader.Fill(a.digest[:])
-		a.savedSize = reader.Count(a.payloadSize)
+var errOutOfSequence = fmt.Errorf("%w: pack fragment out of sequence", codec.ErrMalformed)
+
+func (s *Session) startAssembly(now time.Time, m *wire.PackStart) (err error) {
+	if s.assembly != nil {
+		return errOutOfSequence
 	}
-	if err := reader.Err(); err != nil {
-		return err
-	}
+	a := &assembly{headerSize: m.HeaderSize, payloadSize: m.PayloadSize, resumable: m.Digest != block.ID{}, digest: m.Digest, savedSize: m.Offset, savedAt: now}
 	if a.savedSize > 0 {
 		if a.payload, err = s.replica.partials.load(a.digest, a.savedSize); err != nil {
 			return err

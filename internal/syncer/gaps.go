@@ -8,6 +8,8 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // A retry of a gap costs no traffic. The receiver tells each peer which blocks
@@ -27,7 +29,7 @@ type gapState struct {
 	probed, readable []block.ID
 	// hasStaged says that blocks from the peer were staged. When they merge, their sender is no longer known.
 	hasStaged bool
-	// hasUnreportedStaging is the same, until reportStagedToSource.
+	// hasUnreportedStaging is the same, until reportStagedToUpstream.
 	hasUnreportedStaging bool
 
 	// watched is the list that this node checks for the peer, next at nextCheck.
@@ -47,7 +49,7 @@ func (s *Session) recordGaps(now time.Time, ids []block.ID) {
 	records := s.replica.gapRecords
 	for _, id := range ids {
 		if !slices.Contains(s.gaps.reported, id) {
-			s.gaps.reported = append(s.gaps.reported[max(0, len(s.gaps.reported)+1-maxMissingCount):], id)
+			s.gaps.reported = append(s.gaps.reported[max(0, len(s.gaps.reported)+1-wire.MaxMissingCount):], id)
 		}
 		record, found := records[id]
 		if !found {
@@ -88,14 +90,14 @@ func (r *Replica) probeGaps() {
 	for _, id := range r.listPossiblyPruned() {
 		add(id)
 	}
-	if len(gaps) > maxGapCount {
-		r.probeOffset = (r.probeOffset + maxGapCount) % len(gaps)
-		gaps = slices.Concat(gaps[r.probeOffset:], gaps[:r.probeOffset])[:maxGapCount]
+	if len(gaps) > wire.MaxGapCount {
+		r.probeOffset = (r.probeOffset + wire.MaxGapCount) % len(gaps)
+		gaps = slices.Concat(gaps[r.probeOffset:], gaps[:r.probeOffset])[:wire.MaxGapCount]
 	}
 	for _, s := range r.sessions {
-		if s.fetch.phase != phaseCatchingUp && !slices.Equal(gaps, s.gaps.probed) && !defect.IsEnabled(defect.NoGapRetry) {
+		if s.fetch.Phase() != schedule.PhaseCatchingUp && !slices.Equal(gaps, s.gaps.probed) && !defect.IsEnabled(defect.NoGapRetry) {
 			s.gaps.probed = gaps
-			s.queue(&Message{kind: kindProbe, ids: gaps})
+			s.queue(&wire.Probe{IDs: gaps})
 		}
 	}
 }
@@ -123,24 +125,27 @@ func (s *Session) answerReadQueries(now time.Time) {
 	r.mutex.Unlock()
 
 	for _, ids := range queries {
-		answer := &Message{kind: kindAnswer, number: uint64(queryReadable)}
+		answer := &wire.Answer{Predicate: wire.PredicateReadable}
 		for _, id := range ids {
-			answer.answers = append(answer.answers, r.source.isReadable(id))
+			answer.Bits = append(answer.Bits, r.reader.isReadable(id))
 		}
 		s.queueUnlocked(answer)
 	}
-	s.reportWatched(kindPruned, watched, s.sender.isPruned)
-	s.reportWatched(kindReadable, watched, func(id block.ID) bool { return !s.sender.isPruned(id) && r.source.isReadable(id) })
+	if ids := s.takeWatched(watched, s.sender.isPruned); len(ids) > 0 {
+		s.queueUnlocked(&wire.Pruned{IDs: ids})
+	}
+	if ids := s.takeWatched(watched, func(id block.ID) bool { return !s.sender.isPruned(id) && r.reader.isReadable(id) }); len(ids) > 0 {
+		s.queueUnlocked(&wire.Readable{IDs: ids})
+	}
 }
 
-// reportWatched sends the blocks of watched that match, and stops watching them.
-func (s *Session) reportWatched(kind messageKind, watched []block.ID, matches func(block.ID) bool) {
+// takeWatched returns the blocks of watched that match, and stops watching them.
+func (s *Session) takeWatched(watched []block.ID, matches func(block.ID) bool) []block.ID {
 	matching := slices.DeleteFunc(slices.Clone(watched), func(id block.ID) bool { return !matches(id) })
-	if len(matching) == 0 {
-		return
+	if len(matching) > 0 {
+		s.replica.mutex.Lock()
+		defer s.replica.mutex.Unlock()
+		s.gaps.watched = slices.DeleteFunc(slices.Clone(s.gaps.watched), func(id block.ID) bool { return slices.Contains(matching, id) })
 	}
-	s.replica.mutex.Lock()
-	defer s.replica.mutex.Unlock()
-	s.gaps.watched = slices.DeleteFunc(slices.Clone(s.gaps.watched), func(id block.ID) bool { return slices.Contains(matching, id) })
-	s.queue(&Message{kind: kind, ids: matching})
+	return matching
 }

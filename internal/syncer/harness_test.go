@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const stepInterval = 10 * time.Millisecond
@@ -44,7 +45,7 @@ type testEnd struct {
 	peer *testEnd
 	// sent has the frames that are not yet delivered, and sentKinds counts all frames.
 	sent      [][]byte
-	sentKinds [kindCount]int
+	sentKinds [256]int
 	// bytesPerStep, if not 0, limits the delivery. A negative one stalls it.
 	bytesPerStep, credit int
 	// remainingBytes, if not 0, is how much more this end delivers before the connection is cut.
@@ -121,6 +122,9 @@ func (n *testNetwork) connect(client, server *testNode) *testEnd {
 	return serverEnd
 }
 
+// countSent returns how many messages of the type of m this end has sent.
+func (e *testEnd) countSent(m wire.Message) int { return e.sentKinds[wire.GetKind(m)] }
+
 func (e *testEnd) close(cause error) {
 	if e.isClosed {
 		return
@@ -144,9 +148,9 @@ func (e *testEnd) receiveFrame(frame []byte) {
 	}
 }
 
-func (e *testEnd) receive(messages ...*Message) {
+func (e *testEnd) receive(messages ...wire.Message) {
 	for _, m := range messages {
-		e.receiveFrame(m.encode())
+		e.receiveFrame(wire.Encode(m))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // holderRetryInterval spaces the questions to a relay that did not hold the heads yet.
@@ -36,12 +37,12 @@ func (r *Replica) askHolders(now time.Time, check *holderCheck) (hasCandidate bo
 	// Tree neighbours are the likeliest to have recent blocks.
 	for _, isNeighbour := range []bool{true, false} {
 		for _, s := range r.sessions {
-			if !s.peer.IsRelay || (s.fetch.relation != RelationStandby) != isNeighbour || slices.Contains(check.holders, s.peer.Name) {
+			if !s.peer.IsRelay || (s.fetch.Relation != RelationStandby) != isNeighbour || slices.Contains(check.holders, s.peer.Name) {
 				continue
 			}
 			if hasCandidate = true; isDue && s.holderCheck == nil && askedCount < maxAsked {
 				s.holderCheck, check.askedAt = check, now
-				s.queue(&Message{kind: kindQuery, number: uint64(queryMerged), ids: check.heads})
+				s.queue(&wire.Query{Predicate: wire.PredicateMerged, IDs: check.heads})
 				askedCount++
 			}
 		}
@@ -70,6 +71,6 @@ func (r *Replica) isRetained(id block.ID) bool {
 // lacksSecondRelay reports whether a snapshot needs another relay's confirmation, and none is connected. A tablet cannot
 // upload the history that a snapshot has replaced, so the loss of this disk would leave the fleet without it.
 func (r *Replica) lacksSecondRelay() bool {
-	isExempt := r.config.UnconfirmedSnapshots && r.counters.load(r.store, anyRelay).end == 0
+	isExempt := r.config.UnconfirmedSnapshots && r.counters.load(r.store, anyRelay).End == 0
 	return !isExempt && !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
@@ -36,7 +37,7 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	hasDiskWork := r.maintainDisk(now)
 	r.mutex.Lock()
 	step, proposal := r.snapshotClient.step, r.pruning
-	isHeld := proposal != nil && (len(proposal.holders.holders) >= minHolders || defect.IsEnabled(defect.PruneWithOneHolder)) && (!r.isHorizonDue() || r.scheduler.isSuspended && r.scheduler.isDrained(now))
+	isHeld := proposal != nil && (len(proposal.holders.holders) >= minHolders || defect.IsEnabled(defect.PruneWithOneHolder)) && (!r.isHorizonDue() || r.scheduler.IsSuspended && r.scheduler.IsDrained(now))
 	r.mutex.Unlock()
 	var err error
 	switch {
@@ -44,12 +45,12 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 		r.installSnapshot(ctx, now)
 		proposal = nil
 	case step == stepNone && r.snapshotClient.isStarted.Load():
-		r.discardUnwantedDownload()
+		r.discardUnrequestedDownload()
 	case r.config.IsRelay || r.config.RetentionBytes == 0 || step != stepNone:
 		// A download builds on the local log.
 	case proposal == nil:
 		var horizon store.Horizon
-		if horizon, err = r.store.ProposeHorizon(r.config.RetentionBytes); horizon.End > 0 && len(horizon.Heads) <= maxQueryCount {
+		if horizon, err = r.store.ProposeHorizon(r.config.RetentionBytes); horizon.End > 0 && len(horizon.Heads) <= wire.MaxQueryCount {
 			proposal = &pruning{horizon, newHolderCheck(horizon.Heads), time.Second}
 		}
 	case isHeld:
@@ -76,7 +77,7 @@ func (r *Replica) isHorizonDue() bool {
 // MaintenanceRequests signals that Maintain has work before its next second.
 func (r *Replica) MaintenanceRequests() <-chan struct{} { return r.maintenanceRequests }
 
-func (r *Replica) requestMaintenance() { signal(r.maintenanceRequests) }
+func (r *Replica) requestMaintenance() { sendSignal(r.maintenanceRequests) }
 
 // checkHorizon is the periodic part of pruning.
 func (r *Replica) checkHorizon(now time.Time) {
@@ -85,7 +86,9 @@ func (r *Replica) checkHorizon(now time.Time) {
 	}
 	r.checkUnusable(now)
 	for _, s := range r.sessions {
-		s.fetch.isOutdated = s.horizon.requestedEnd != r.store.View().Horizon.End || s.horizon.omitsUsableBlocks
+		if s.horizon.requestedEnd != r.store.View().Horizon.End || s.horizon.omitsUsableBlocks {
+			s.fetch.MarkOutdated()
+		}
 	}
 }
 
@@ -107,15 +110,15 @@ func (h horizonState) getVerifiedHorizon() uint64 {
 }
 
 // handlePruned takes the peer's word that it has verified the horizon, and that ids are behind it.
-func (s *Session) handlePruned(m *Message) error {
+func (s *Session) handlePruned(m *wire.Pruned) error {
 	r := s.replica
 	r.mutex.Lock()
-	s.horizon.isVerified = s.horizon.isVerified || m.flag
+	s.horizon.isVerified = s.horizon.isVerified || m.IsHorizonVerified
 	r.mutex.Unlock()
-	if len(m.ids) == 0 {
+	if len(m.IDs) == 0 {
 		return nil
 	}
-	return r.store.MarkPruned(m.ids)
+	return r.store.MarkPruned(m.IDs)
 }
 
 // resolveHorizon finds the blocks that the peer has pruned. A log that lacks
@@ -127,17 +130,18 @@ func (d *sender) resolveHorizon() (err error) {
 	if d.session.getAnnouncedEnd() < ownEnd {
 		return store.ErrPruned
 	}
-	if d.pruned, d.request.Pruned = nil, nil; d.request.horizonEnd == 0 {
+	d.pruned = nil
+	if d.request.HorizonEnd == 0 {
 		return nil
 	}
 	// What the peer has pruned since it learned of a block is introduced to it again.
 	d.encoder.Forget()
-	pruned, err := dag.FindAncestors(replicaStore, d.request.horizon)
+	pruned, err := dag.FindAncestors(replicaStore, d.request.Horizon)
 	switch {
 	case err == nil:
-		d.pruned, d.request.Pruned = pruned, pruned
-		d.session.queueUnlocked(&Message{kind: kindPruned, flag: true})
-	case errors.Is(err, dag.ErrUnknownBlock) && d.request.horizonEnd <= ownEnd:
+		d.pruned = pruned
+		d.session.queueUnlocked(&wire.Pruned{IsHorizonVerified: true})
+	case errors.Is(err, dag.ErrUnknownBlock) && d.request.HorizonEnd <= ownEnd:
 		return nil
 	}
 	return err
@@ -146,7 +150,7 @@ func (d *sender) resolveHorizon() (err error) {
 func (s *Session) getAnnouncedEnd() uint64 {
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
-	return s.offer.latest.end
+	return s.offer.latest.End
 }
 
 // isPruned reports whether a block is behind the peer's horizon.
@@ -170,7 +174,7 @@ func (d *sender) reportPrunedParents(p *pack.Pack) {
 			ids = append(ids, hash.ID())
 		}
 	}
-	for batch := range slices.Chunk(ids, maxGapCount) {
-		d.session.queueUnlocked(&Message{kind: kindPruned, ids: batch})
+	for batch := range slices.Chunk(ids, wire.MaxGapCount) {
+		d.session.queueUnlocked(&wire.Pruned{IDs: batch})
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // An idle connection sends one byte per interval. A tree edge carries the live
@@ -15,14 +18,14 @@ const (
 	// Bytes between relays are cheap, and a silent relay there stalls many tablets.
 	relayKeepaliveInterval = 500 * time.Millisecond
 	relaySilenceTimeout    = 3 * time.Second
-	// probeTimeout ends a standby that does not answer when it is needed as a source.
-	probeTimeout             = 2 * time.Second
+	// pingTimeout ends a standby that does not answer when it is needed as an upstream.
+	pingTimeout              = 2 * time.Second
 	standbyKeepaliveInterval = 10 * time.Second
 	standbySilenceTimeout    = 25 * time.Second
 	pingInterval             = 30 * time.Second
-	// A round trip above suspectRoundTrip may include a stall, so it is measured again after repingInterval.
-	suspectRoundTrip = 500 * time.Millisecond
-	repingInterval   = time.Second
+	// A round trip above maxTrustedRoundTrip may include a stall, so it is measured again after repingInterval.
+	maxTrustedRoundTrip = 500 * time.Millisecond
+	repingInterval      = time.Second
 )
 
 type keepaliveState struct {
@@ -42,20 +45,20 @@ type keepaliveState struct {
 // recordSample lets the estimate at most double. Every timeout adds a multiple
 // of it, so a ping that met one stall of 4 s would otherwise add 16 s to them.
 func (k *keepaliveState) recordSample(sample time.Duration) {
-	k.needsReping = sample > max(suspectRoundTrip, 2*k.roundTrip)
+	k.needsReping = sample > max(maxTrustedRoundTrip, 2*k.roundTrip)
 	k.roundTrip = min(sample, cmp.Or(2*k.roundTrip, sample))
 }
 
 func (s *Session) sendPing(now time.Time) {
 	s.keepalive.pingNumber++
 	s.keepalive.lastPing, s.keepalive.needsReping = now, false
-	s.queue(&Message{kind: kindPing, number: s.keepalive.pingNumber})
+	s.queue(&wire.Ping{Number: s.keepalive.pingNumber})
 }
 
 func (s *Session) handlePong(now time.Time, number uint64) {
 	if number == s.keepalive.pingNumber {
 		s.keepalive.recordSample(max(now.Sub(s.keepalive.lastPing), time.Microsecond))
-		s.fetch.roundTrip = s.keepalive.roundTrip
+		s.fetch.RoundTrip = s.keepalive.roundTrip
 		s.send.flow.recordRoundTrip(s.keepalive.roundTrip)
 		s.driver.Wake() // The round trip selects the pacer.
 	}
@@ -63,38 +66,38 @@ func (s *Session) handlePong(now time.Time, number uint64) {
 
 func (s *Session) checkKeepalive(now time.Time) {
 	interval, timeout := standbyKeepaliveInterval, standbySilenceTimeout
-	if s.fetch.relation != RelationStandby {
+	if s.fetch.Relation != RelationStandby {
 		interval, timeout = treeKeepaliveInterval, treeSilenceTimeout
 		if s.peer.IsRelay && s.replica.config.IsRelay {
 			interval, timeout = relayKeepaliveInterval, relaySilenceTimeout
 		}
 	}
-	if s.fetch.relation == RelationStandby && s.isInUse() && !s.isResponsive(now, treeSilenceTimeout-probeTimeout) {
+	if s.fetch.Relation == RelationStandby && s.isInUse() && !s.isResponsive(now, treeSilenceTimeout-pingTimeout) {
 		s.probeLiveness(now)
 	}
 	timeout += 2 * s.keepalive.roundTrip
 	switch {
 	case min(now.Sub(s.getLastReceived()), now.Sub(s.keepalive.relationSince)) > timeout:
 		s.abort(fmt.Errorf("peer was silent for %v: %w", timeout.Round(time.Millisecond), os.ErrDeadlineExceeded))
-	case s.isProbeOpen() && now.Sub(s.keepalive.probedAt) > probeTimeout+4*s.keepalive.roundTrip:
-		s.abort(fmt.Errorf("peer did not answer a ping within %v: %w", probeTimeout, os.ErrDeadlineExceeded))
+	case s.isProbeOpen() && now.Sub(s.keepalive.probedAt) > pingTimeout+4*s.keepalive.roundTrip:
+		s.abort(fmt.Errorf("peer did not answer a ping within %v: %w", pingTimeout, os.ErrDeadlineExceeded))
 	case now.Sub(s.keepalive.lastPing) >= pingInterval, s.keepalive.needsReping && now.Sub(s.keepalive.lastPing) >= repingInterval:
 		s.sendPing(now)
 	case now.Sub(s.keepalive.lastSent) >= interval && len(s.outbox) == 0:
-		s.queue(&Message{kind: kindKeepalive})
+		s.queue(&wire.Keepalive{})
 	}
 }
 
 // isInUse reports whether the loss of a standby must be noticed as soon as that of a tree edge:
 // it is sending a fetch or a snapshot, it leads to another tree, or it may have missed the latest announcement or route.
 func (s *Session) isInUse() bool {
-	return s.fetch.phase != phaseIdle || s.replica.snapshotClient.session == s || !s.fetch.sharesRoot ||
+	return s.fetch.Phase() != schedule.PhaseIdle || s.replica.snapshotClient.session == s || !s.fetch.SharesRoot ||
 		s.keepalive.lastUpdate.Add(s.keepalive.roundTrip).After(s.getLastReceived())
 }
 
 // isResponsive reports whether the peer has sent anything within maxSilence, plus two round trips.
 func (s *Session) isResponsive(now time.Time, maxSilence time.Duration) bool {
-	return !s.failed && now.Sub(s.getLastReceived()) <= maxSilence+2*s.keepalive.roundTrip
+	return !s.hasFailed && now.Sub(s.getLastReceived()) <= maxSilence+2*s.keepalive.roundTrip
 }
 
 func (s *Session) isProbeOpen() bool { return s.keepalive.probedAt.After(s.getLastReceived()) }

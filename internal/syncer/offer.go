@@ -6,6 +6,8 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // announceInterval is the shortest time between announcements. An unchanged one is not repeated.
@@ -13,16 +15,16 @@ const announceInterval = time.Second
 
 // offerState tracks whether a peer has something new. An announcement never starts a walk by itself.
 type offerState struct {
-	// isPruned says that the last fetch ended with endPruned.
+	// isPruned says that the last fetch ended with wire.EndPruned.
 	isPruned bool
-	sent     announcement
+	sent     wire.Announce
 	sentAt   time.Time
 
 	hasAnnouncement bool
-	latest          announcement
+	latest          wire.Announce
 	receivedAt      time.Time
 	// pending is the oldest announcement whose heads are not known to be stored, and pendingSince is its time.
-	pending      announcement
+	pending      wire.Announce
 	pendingSince time.Time
 	// fetchedDigest was the peer's digest when the last fetch from it started.
 	fetchedDigest block.ID
@@ -30,36 +32,36 @@ type offerState struct {
 	newIDs []block.ID
 }
 
-func (s *Session) announce(now time.Time) {
+func (s *Session) sendAnnouncement(now time.Time) {
 	r, view := s.replica, s.replica.store.View()
-	a := announcement{
-		digest: view.Digest(), state: r.State(), end: view.End,
-		unreplicatedBlocks: view.Replication.CountUnreplicated(), headCount: uint64(len(view.Heads)),
+	a := wire.Announce{
+		Digest: view.Digest(), State: r.State(), End: view.End,
+		UnreplicatedBlocks: view.Replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)),
 	}
-	if sent := &s.offer.sent; a.digest == sent.digest && a.state == sent.state && a.unreplicatedBlocks == sent.unreplicatedBlocks {
+	if sent := &s.offer.sent; a.Digest == sent.Digest && a.State == sent.State && a.UnreplicatedBlocks == sent.UnreplicatedBlocks {
 		return
 	}
 	// A branch that nothing has linked becomes the oldest head.
 	for i, head := range view.Heads {
-		if i < maxAnnouncedHeads/2 || i >= len(view.Heads)-maxAnnouncedHeads/2 {
-			a.heads = append(a.heads, head.Hash.ID())
+		if i < wire.MaxAnnouncedHeads/2 || i >= len(view.Heads)-wire.MaxAnnouncedHeads/2 {
+			a.Heads = append(a.Heads, head.Hash.ID())
 		}
 	}
 	s.offer.sent, s.offer.sentAt, s.keepalive.lastUpdate = a, now, now
-	s.queue(&Message{kind: kindAnnounce, announcement: a})
+	s.queue(&a)
 }
 
 // handleAnnouncement reports whether it is the session's first.
-func (s *Session) handleAnnouncement(now time.Time, a announcement) (isFirst bool) {
+func (s *Session) handleAnnouncement(now time.Time, a wire.Announce) (isFirst bool) {
 	isFirst = !s.offer.hasAnnouncement
 	s.offer.hasAnnouncement, s.offer.latest, s.offer.receivedAt = true, a, now
 	s.addToRoster(now, isFirst)
-	if a.state == StateReady {
+	if a.State == StateReady {
 		s.dropBarrierWaiter(now)
 		s.replica.sharedCounters.remove(s.peer.Name)
-		s.replica.counters.remember(s.peer.Name, deviceCounter{s.hello.runID, a.end})
+		s.replica.counters.remember(s.peer.Name, wire.DeviceCounter{RunID: s.hello.RunID, End: a.End})
 		if s.peer.IsRelay && s.replica.config.IsRelay {
-			s.replica.counters.remember(anyRelay, deviceCounter{s.hello.runID, a.end})
+			s.replica.counters.remember(anyRelay, wire.DeviceCounter{RunID: s.hello.RunID, End: a.End})
 		}
 	}
 	s.requestTarget(now)
@@ -77,10 +79,10 @@ func (s *Session) handleAnnouncement(now time.Time, a announcement) (isFirst boo
 const maxUnservedOffers = 256
 
 // unservedOffer is what a standby offered when its connection ended. Its age counts on
-// the next one, or else connections shorter than the repair delay would never deliver it.
+// the next one, or else connections shorter than the anti-entropy delay would never deliver it.
 type unservedOffer struct {
 	peerName string
-	pending  announcement
+	pending  wire.Announce
 	since    time.Time
 }
 
@@ -89,15 +91,15 @@ func (s *Session) saveOffer(now time.Time) {
 	if s.findUnservedOffer() >= 0 {
 		return
 	}
-	r, offer := s.replica, unservedOffer{s.peer.Name, s.offer.pending, s.offer.pendingSince.Add(-s.fetch.priorOfferAge)}
+	r, offer := s.replica, unservedOffer{s.peer.Name, s.offer.pending, s.offer.pendingSince.Add(-s.fetch.Offer.PriorAge)}
 	// A tree neighbour that was cut in a catch-up returns as a standby.
-	isInterrupted := s.fetch.isBulk || s.fetch.phase == phaseCatchingUp && s.fetch.byteCount > 0
-	if isInterrupted && s.fetch.relation == RelationStandby {
-		offer.since = now.Add(-busyTreeRepairDelay) // The tree has already failed to deliver these blocks.
+	isInterrupted := s.fetch.HasUnfinishedCatchUp()
+	if isInterrupted && s.fetch.Relation == RelationStandby {
+		offer.since = now.Add(-schedule.BusyTreeAntiEntropyDelay) // The tree has already failed to deliver these blocks.
 	} else if isInterrupted {
-		offer.since = now.Add(-crossRoleRepairDelay)
+		offer.since = now.Add(-schedule.CrossRoleAntiEntropyDelay)
 	}
-	if isInterrupted || s.fetch.relation == RelationStandby && s.fetch.hasOffer && !s.offer.pendingSince.IsZero() {
+	if isInterrupted || s.fetch.Relation == RelationStandby && s.fetch.Offer.HasNewBlocks && !s.offer.pendingSince.IsZero() {
 		r.unservedOffers = append(r.unservedOffers[max(0, len(r.unservedOffers)+1-maxUnservedOffers):], offer)
 	}
 }
@@ -109,10 +111,10 @@ func (s *Session) findUnservedOffer() int {
 func (s *Session) restoreOffer(now time.Time) {
 	r := s.replica
 	if index := s.findUnservedOffer(); index >= 0 {
-		// The source still gets asked first whether it has those blocks.
+		// The upstream still gets asked first whether it has those blocks.
 		offer := r.unservedOffers[index]
-		s.offer.pending, s.offer.pendingSince = offer.pending, now.Add(-min(now.Sub(offer.since), crossRoleRepairDelay))
-		s.fetch.priorOfferAge = s.offer.pendingSince.Sub(offer.since)
+		s.offer.pending, s.offer.pendingSince = offer.pending, now.Add(-min(now.Sub(offer.since), schedule.CrossRoleAntiEntropyDelay))
+		s.fetch.Offer.PriorAge = s.offer.pendingSince.Sub(offer.since)
 		r.unservedOffers = slices.Delete(r.unservedOffers, index, index+1)
 	}
 }
@@ -125,32 +127,33 @@ func (s *Session) evaluateOffer(now time.Time) {
 	}
 	offer.newIDs = nil
 	// The heads of a peer that is behind the horizon cannot be recognised, and it could not serve a fetch.
-	isNothingNew := offer.latest.digest == view.Digest() || offer.latest.end < view.Horizon.End
+	isNothingNew := offer.latest.Digest == view.Digest() || offer.latest.End < view.Horizon.End
 	if isNothingNew {
 		offer.pendingSince = time.Time{}
 	} else if !offer.pendingSince.IsZero() {
 		offer.newIDs = s.listNewHeads(&offer.pending)
 	}
-	if len(offer.newIDs) == 0 && !isNothingNew && (offer.pendingSince.IsZero() || offer.pending.digest != offer.latest.digest) {
-		offer.pending, offer.pendingSince, s.fetch.priorOfferAge = offer.latest, now, 0
+	if len(offer.newIDs) == 0 && !isNothingNew && (offer.pendingSince.IsZero() || offer.pending.Digest != offer.latest.Digest) {
+		offer.pending, offer.pendingSince, s.fetch.Offer.PriorAge = offer.latest, now, 0
 		offer.newIDs = s.listNewHeads(&offer.pending)
 	}
 	// The announced heads are a sample. If they are all stored and the digests
 	// still differ once the peer has stopped changing, only a fetch can tell.
-	isUnclear := !offer.pendingSince.IsZero() && offer.pending.headCount > uint64(len(offer.pending.heads)) &&
-		offer.pending.digest != offer.fetchedDigest && now.Sub(offer.pendingSince) >= repairDelay
+	isUnclear := !offer.pendingSince.IsZero() && offer.pending.HeadCount > uint64(len(offer.pending.Heads)) &&
+		offer.pending.Digest != offer.fetchedDigest && now.Sub(offer.pendingSince) >= schedule.AntiEntropyDelay
 	s.gaps.readable = slices.DeleteFunc(s.gaps.readable, func(id block.ID) bool { return r.isStored(id) || s.isUnusable(id) })
 	offer.newIDs = append(offer.newIDs, s.gaps.readable...)
 
-	s.fetch.hasOffer, s.fetch.fillsGap = len(offer.newIDs) > 0 || isUnclear, len(s.gaps.readable) > 0
-	if s.fetch.offerSince = offer.pendingSince; offer.pendingSince.IsZero() {
-		s.fetch.offerSince = now
+	s.fetch.Offer.HasNewBlocks, s.fetch.Offer.FillsGap = len(offer.newIDs) > 0 || isUnclear, len(s.gaps.readable) > 0
+	s.fetch.Offer.Since = offer.pendingSince
+	if offer.pendingSince.IsZero() {
+		s.fetch.Offer.Since = now
 	}
-	s.fetch.isFarAhead = len(offer.newIDs) > 0 && offer.latest.end > view.End+offer.latest.unreplicatedBlocks+maxQueryCount
+	s.fetch.Offer.IsFarAhead = len(offer.newIDs) > 0 && offer.latest.End > view.End+offer.latest.UnreplicatedBlocks+wire.MaxQueryCount
 }
 
-func (s *Session) listNewHeads(a *announcement) []block.ID {
-	return slices.DeleteFunc(slices.Clone(a.heads), func(id block.ID) bool {
+func (s *Session) listNewHeads(a *wire.Announce) []block.ID {
+	return slices.DeleteFunc(slices.Clone(a.Heads), func(id block.ID) bool {
 		if defect.IsEnabled(defect.RefetchStagedHeads) {
 			_, isMerged, _ := s.replica.store.FindPosition(id)
 			return isMerged

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 func TestOneStalledPingAtMostDoublesTheRoundTrip(t *testing.T) {
@@ -24,58 +27,19 @@ func TestOneStalledPingAtMostDoublesTheRoundTrip(t *testing.T) {
 	}
 }
 
-func TestUploadDoesNotHoldUpRelays(t *testing.T) {
-	now := time.Unix(1000, 0)
-	upload := &fetchState{owner: &Session{}, isEligible: true, hasOffer: true, offerSince: now.Add(-time.Minute)}
-	s := scheduler{isRelay: true}
-	if s.add(upload); len(s.decide(now)) != 1 || s.holder != upload {
-		t.Fatal("the tablet did not get the token")
-	}
-	source := &fetchState{owner: &Session{peer: Peer{IsRelay: true}}, relation: RelationSource, isEligible: true}
-	s.add(source)
-	if actions := s.decide(now); len(actions) != 1 || actions[0] != (action{kind: actionStartShared, peer: source}) {
-		t.Errorf("the actions are %+v, expected a shared fetch from the source", actions)
-	}
-	if !s.allowsClaims(source) || s.allowsClaims(&fetchState{owner: &Session{}}) {
-		t.Error("expected claims from the relay to be allowed, and from another tablet not")
-	}
-}
-
-func TestStandbyWaitsWhileTheTreeDelivers(t *testing.T) {
-	for deliveryTime, expectedDelay := range map[time.Duration]time.Duration{
-		time.Minute:     busyTreeRepairDelay,
-		6 * time.Second: 6*time.Second + treeProgressTimeout,
-	} {
-		start := time.Unix(1000, 0)
-		relay := &Session{peer: Peer{IsRelay: true}}
-		source := &fetchState{owner: relay, relation: RelationSource, isEligible: true, phase: phaseFollowing}
-		standby := &fetchState{owner: relay, isEligible: true, sharesRoot: true, hasOffer: true, offerSince: start}
-		s, delay := scheduler{peers: []*fetchState{source, standby}}, time.Duration(0)
-		for source.phase == phaseFollowing && delay < time.Minute {
-			if delay += time.Second; delay <= deliveryTime {
-				source.recordProgress(start.Add(delay), 100, 1, 0)
-			}
-			s.decide(start.Add(delay))
-		}
-		if delay != expectedDelay {
-			t.Errorf("a source that delivers for %v was interrupted after %v, expected %v", deliveryTime, delay, expectedDelay)
-		}
-	}
-}
-
 func TestTabletBatchesUploadsOnlyDuringABurst(t *testing.T) {
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	tabletEnd := network.connect(tablet, relay).peer
 	const writeCount = 40
 	countUploads := func(otherBlocksPerWrite int) int {
-		before := tabletEnd.sentKinds[kindPackStart]
+		before := tabletEnd.countSent(&wire.PackStart{})
 		for range writeCount {
 			relay.write(fmt.Sprint("other-", network.now.UnixMilli()), otherBlocksPerWrite)
 			tablet.write(fmt.Sprint("own-", network.now.UnixMilli()), 1)
 			network.runFor(100 * time.Millisecond)
 		}
-		return tabletEnd.sentKinds[kindPackStart] - before
+		return tabletEnd.countSent(&wire.PackStart{}) - before
 	}
 	for _, phase := range []struct{ otherBlocksPerWrite, expectedCount int }{{25, writeCount}, {150, 4}, {1, writeCount}} {
 		countUploads(phase.otherBlocksPerWrite)
@@ -93,13 +57,13 @@ func TestStallOfBothRelaysRepeatsOnePackAtMost(t *testing.T) {
 	second := network.ends[len(network.ends)-1]
 	first.bytesPerStep, second.bytesPerStep = -1, -1
 	network.runFor(2500 * time.Millisecond)
-	if second.sentKinds[kindPackStart] == 0 {
+	if second.countSent(&wire.PackStart{}) == 0 {
 		t.Fatal("the second relay did not take over")
 	}
 	first.bytesPerStep, second.bytesPerStep = 0, 0
 	network.runUntil(10*time.Second, "the catch-up ends", func() bool { return tablet.hasKey("history/19999") })
-	if count := tablet.blocksDuplicate.Load(); count > maxDuplicates {
-		t.Errorf("the tablet received %d duplicates, expected at most %d", count, maxDuplicates)
+	if count := tablet.blocksDuplicate.Load(); count > schedule.MaxDuplicates {
+		t.Errorf("the tablet received %d duplicates, expected at most %d", count, schedule.MaxDuplicates)
 	}
 }
 
@@ -132,39 +96,10 @@ func TestOfflineWritesGoUpAfterOneQuery(t *testing.T) {
 	network.step()
 	tabletEnd := network.connect(tablet, relay).peer
 	network.runUntil(5*time.Second, "the writes arrive", func() bool { return relay.hasKey("offline/499") })
-	if count := tabletEnd.sentKinds[kindQuery]; count != 1 {
+	if count := tabletEnd.countSent(&wire.Query{}); count != 1 {
 		t.Errorf("the tablet sent %d queries, expected 1", count)
 	}
 	requireNoDuplicates(t, relay, 500)
-}
-
-func TestTabletDoesNotRepeatItsRelaysBacklog(t *testing.T) {
-	start := time.Unix(1000, 0)
-	source := &fetchState{owner: &Session{peer: Peer{IsRelay: true}}, relation: RelationSource, phase: phaseFollowing, isBetweenRelays: true, isFarAhead: true}
-	tablet := &fetchState{owner: &Session{}, relation: RelationSubscriber, isEligible: true, hasOffer: true, isFarAhead: true, offerSince: start}
-	s, delay := scheduler{isRelay: true, peers: []*fetchState{source, tablet}}, time.Duration(0)
-	for s.holder == nil && delay < time.Minute {
-		delay += time.Second
-		source.recordProgress(start.Add(delay), 100, 1, 0)
-		if s.decide(start.Add(delay)); s.allowsClaims(tablet) {
-			t.Fatalf("the tablet may claim blocks after %v", delay)
-		}
-	}
-	if delay != busyTreeRepairDelay {
-		t.Errorf("the tablet got the token after %v, expected %v", delay, busyTreeRepairDelay)
-	}
-}
-
-func TestQueuedFragmentsCountAsProgress(t *testing.T) {
-	for queuedCount, expectedPhase := range []fetchPhase{phaseStopping, phaseFollowing} {
-		start := time.Unix(1000, 0)
-		subscriber := &fetchState{owner: &Session{}, relation: RelationSubscriber, phase: phaseFollowing, hasOffer: true, offerSince: start, lastProgress: start}
-		subscriber.queuedFragmentCount.Store(int32(queuedCount))
-		s := scheduler{isRelay: true, peers: []*fetchState{subscriber}}
-		if s.decide(start.Add(10 * time.Second)); subscriber.phase != expectedPhase {
-			t.Errorf("with %d queued fragments the phase is %d, expected %d", queuedCount, subscriber.phase, expectedPhase)
-		}
-	}
 }
 
 func TestUnansweredAnnouncementEndsASilentStandby(t *testing.T) {
@@ -175,8 +110,8 @@ func TestUnansweredAnnouncementEndsASilentStandby(t *testing.T) {
 	network.runFor(time.Second)
 	standbyEnd := network.connect(tablet, standby)
 	network.runFor(time.Minute)
-	if pingCount := standbyEnd.sentKinds[kindPing]; standbyEnd.fetch.relation != RelationStandby || pingCount > 4 {
-		t.Fatalf("the idle %v sent %d pings in a minute, expected a standby and at most 4", standbyEnd.fetch.relation, pingCount)
+	if pingCount := standbyEnd.countSent(&wire.Ping{}); standbyEnd.fetch.Relation != RelationStandby || pingCount > 4 {
+		t.Fatalf("the idle %v sent %d pings in a minute, expected a standby and at most 4", standbyEnd.fetch.Relation, pingCount)
 	}
 	standbyEnd.bytesPerStep, standbyEnd.peer.bytesPerStep = -1, -1
 	tablet.write("key", 1)

@@ -55,5 +55,5 @@ func (p *pacer) findSharedEnd(cursor uint64) (end uint64, isLagging bool) {
 // isCongested reports whether received packs queue up. Commits run one at a time, and each would otherwise
 // wake every sender and then wait behind all of them, so that an overloaded relay stores almost nothing.
 func (r *Replica) isCongested() bool {
-	return r.countSessions(func(s *Session) bool { return s.fetch.queuedFragmentCount.Load() > 0 }) >= minCongestedSessions
+	return r.countSessions(func(s *Session) bool { return s.fetch.QueuedFragmentCount.Load() > 0 }) >= minCongestedSessions
 }

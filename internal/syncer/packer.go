@@ -8,6 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 
 // packer turns log positions into packs.
 type packer struct {
-	source *source
+	reader *blockReader
 	// pending are the positions still to send, in log order.
 	pending []store.Range
 	// gaps are the latest blocks that could not be read.
@@ -47,7 +48,7 @@ func (p *packer) takePack(sizeLimit int) (*pack.Pack, error) {
 	var builder pack.Builder
 	for len(p.pending) > 0 {
 		position := p.pending[0].First
-		if horizonEnd := p.source.store.View().Horizon.End; position < horizonEnd {
+		if horizonEnd := p.reader.store.View().Horizon.End; position < horizonEnd {
 			p.skipTo(horizonEnd)
 			continue
 		}
@@ -72,7 +73,7 @@ func (p *packer) takePack(sizeLimit int) (*pack.Pack, error) {
 			break
 		}
 		p.skipTo(position + 1)
-		if id := stored.Hashes()[index].ID(); p.source.checkFaults(id) != nil {
+		if id := stored.Hashes()[index].ID(); p.reader.checkFaults(id) != nil {
 			p.addGap(id)
 			break
 		}
@@ -88,7 +89,7 @@ func (p *packer) load(position uint64) bool {
 	if p.current != nil && p.current.Range().Contains(position) {
 		return true
 	}
-	stored, positions, err := p.source.readPack(position, store.DepthPayload)
+	stored, positions, err := p.reader.readPack(position, store.DepthPayload)
 	if p.current = stored; err != nil {
 		p.skipGaps(positions)
 	}
@@ -104,7 +105,7 @@ func (p *packer) canSendStored(stored *store.LogPack, sizeLimit int, isFirst boo
 	isOnly := isFirst && len(p.pending) == 1 && next == stored.Range() && !stored.MayShrink()
 	fits := stored.Len() == 1 || estimateWireBytes(stored.Pack) <= sizeLimit/2
 	return fits && (isOnly || stored.RawSize() >= minStoredPackBytes) &&
-		(p.source.faults.Load() == nil || !slices.ContainsFunc(stored.Hashes(), p.source.isWithheld))
+		(p.reader.faults.Load() == nil || !slices.ContainsFunc(stored.Hashes(), p.reader.isWithheld))
 }
 
 // estimateWireBytes includes the header, which in a wide DAG can exceed the payload.
@@ -112,8 +113,8 @@ func estimateWireBytes(p *pack.Pack) int {
 	return len(p.Payload) + len(p.Links) + p.ExternalCount*pack.ExternalBytes
 }
 
-func (s *source) isWithheld(hash block.Hash) bool {
-	faults := s.faults.Load()
+func (b *blockReader) isWithheld(hash block.Hash) bool {
+	faults := b.faults.Load()
 	if faults == nil {
 		return false
 	}
@@ -123,7 +124,7 @@ func (s *source) isWithheld(hash block.Hash) bool {
 
 // skipGaps skips the pending blocks of an unreadable pack, and names them if their hashes can be read.
 func (p *packer) skipGaps(positions store.Range) {
-	links, _, err := p.source.readPack(positions.First, store.DepthLinks)
+	links, _, err := p.reader.readPack(positions.First, store.DepthLinks)
 	for len(p.pending) > 0 && p.pending[0].First < positions.End {
 		position := p.pending[0].First
 		if err == nil && links.Range().Contains(position) {
@@ -134,7 +135,7 @@ func (p *packer) skipGaps(positions store.Range) {
 }
 
 func (p *packer) addGap(id block.ID) {
-	p.gaps = append(p.gaps[max(0, len(p.gaps)+1-maxGapCount):], id)
+	p.gaps = append(p.gaps[max(0, len(p.gaps)+1-wire.MaxGapCount):], id)
 }
 
 // livePacks encodes each range of live blocks once for all subscribers.
@@ -150,7 +151,7 @@ type livePack struct {
 	build func() *pack.Shared
 }
 
-func (l *livePacks) get(blocks *source, positions store.Range) *pack.Shared {
+func (l *livePacks) get(blocks *blockReader, positions store.Range) *pack.Shared {
 	l.mutex.Lock()
 	index := slices.IndexFunc(l.entries, func(entry livePack) bool { return entry.positions == positions })
 	if index < 0 {
@@ -158,7 +159,7 @@ func (l *livePacks) get(blocks *source, positions store.Range) *pack.Shared {
 			l.entries = slices.Delete(l.entries, 0, 1)
 		}
 		index, l.entries = len(l.entries), append(l.entries, livePack{positions, sync.OnceValue(func() *pack.Shared {
-			own := packer{source: blocks, pending: []store.Range{positions}}
+			own := packer{reader: blocks, pending: []store.Range{positions}}
 			built, err := own.takePack(minStoredPackBytes * 2)
 			if err != nil || len(own.pending)+len(own.gaps) > 0 || built == nil || built.RawSize() > pack.TargetBytes {
 				return nil

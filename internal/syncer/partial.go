@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // maxPartialFiles limits the partly received blocks on disk. The least recently extended one goes first.
@@ -20,31 +20,8 @@ const maxPartialFiles = 64
 // ErrPartialLost ends a session that resumes a block whose saved prefix is gone or damaged. The next one starts it again.
 var ErrPartialLost = errors.New("the saved part of a block is lost")
 
-// partialOffer tells a sender that the first size bytes of a payload are already here.
-type partialOffer struct {
-	digest block.ID
-	size   int
-}
-
-func appendPartials(frame []byte, offers []partialOffer) []byte {
-	frame = codec.AppendUints(frame, uint64(len(offers)))
-	for _, offer := range offers {
-		frame = codec.AppendUints(append(frame, offer.digest[:]...), uint64(offer.size))
-	}
-	return frame
-}
-
-func readPartials(reader *codec.Reader) []partialOffer {
-	offers := make([]partialOffer, reader.Count(maxPartialCount))
-	for i := range offers {
-		reader.Fill(offers[i].digest[:])
-		offers[i].size = reader.Count(maxPayloadBytes)
-	}
-	return offers
-}
-
 type partialFile struct {
-	partialOffer
+	wire.Partial
 	// peerName is the last sender, or empty after a restart.
 	peerName string
 }
@@ -72,8 +49,8 @@ func openPartialSet(fs vfs.FS, directory string) (*partialSet, error) {
 	for _, name := range names {
 		digest, decodeError := hex.DecodeString(name)
 		info, statError := fs.Stat(fs.PathJoin(directory, name))
-		if decodeError == nil && statError == nil && len(digest) == len(block.ID{}) && info.Size() <= maxPayloadBytes {
-			set.files = append(set.files, partialFile{partialOffer: partialOffer{block.ID(digest), int(info.Size())}})
+		if decodeError == nil && statError == nil && len(digest) == len(block.ID{}) && info.Size() <= wire.MaxPayloadBytes {
+			set.files = append(set.files, partialFile{Partial: wire.Partial{Digest: block.ID(digest), Size: int(info.Size())}})
 		}
 	}
 	return set, nil
@@ -84,14 +61,14 @@ func (p *partialSet) getPath(digest block.ID) string {
 }
 
 // listOffers returns the newest prefixes, those from peerName first.
-func (p *partialSet) listOffers(peerName string) []partialOffer {
+func (p *partialSet) listOffers(peerName string) []wire.Partial {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var offers []partialOffer
+	var offers []wire.Partial
 	for _, fromPeer := range []bool{true, false} {
 		for _, file := range slices.Backward(p.files) {
-			if (file.peerName == peerName) == fromPeer && len(offers) < maxPartialCount {
-				offers = append(offers, file.partialOffer)
+			if (file.peerName == peerName) == fromPeer && len(offers) < wire.MaxPartialCount {
+				offers = append(offers, file.Partial)
 			}
 		}
 	}
@@ -125,9 +102,9 @@ func (p *partialSet) save(digest block.ID, peerName string, prefix []byte) error
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.files = append(p.files, partialFile{partialOffer{digest, max(savedSize, len(prefix))}, peerName})
+	p.files = append(p.files, partialFile{wire.Partial{Digest: digest, Size: max(savedSize, len(prefix))}, peerName})
 	if len(p.files) > maxPartialFiles {
-		_ = p.fs.Remove(p.getPath(p.files[0].digest)) // The next start lists what remains.
+		_ = p.fs.Remove(p.getPath(p.files[0].Digest)) // The next start lists what remains.
 		p.files = p.files[1:]
 	}
 	return nil
@@ -138,10 +115,10 @@ func (p *partialSet) take(digest block.ID) (size int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.files = slices.DeleteFunc(p.files, func(file partialFile) bool {
-		if file.digest == digest {
-			size = max(size, file.size)
+		if file.Digest == digest {
+			size = max(size, file.Size)
 		}
-		return file.digest == digest
+		return file.Digest == digest
 	})
 	return size
 }

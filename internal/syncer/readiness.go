@@ -8,20 +8,19 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // State says whether a replica may serve data.
-type State uint8
+type State = wire.State
 
 // An empty disk is joining and a restored one is recovering. Either becomes
 // ready when it has merged the heads that the peers in reach had at first contact.
 const (
-	StateJoining State = iota
-	StateRecovering
-	StateReady
+	StateJoining    = wire.StateJoining
+	StateRecovering = wire.StateRecovering
+	StateReady      = wire.StateReady
 )
-
-func (s State) String() string { return [...]string{"joining", "recovering", "ready"}[s] }
 
 const (
 	stateSetting = "state"
@@ -121,17 +120,17 @@ func (r *Replica) HasCheckedPeers() bool {
 }
 
 // checkRollback starts a recovery if a peer saw an earlier run further on than this disk is.
-func (r *Replica) checkRollback(now time.Time, remembered deviceCounter) {
+func (r *Replica) checkRollback(now time.Time, remembered wire.DeviceCounter) {
 	d := &r.readiness
-	if remembered.runID != r.config.RunID {
-		d.rememberedEnd = max(d.rememberedEnd, remembered.end)
+	if remembered.RunID != r.config.RunID {
+		d.rememberedEnd = max(d.rememberedEnd, remembered.End)
 	}
-	if r.State() != StateReady || d.force || d.hasRolledBack || remembered.runID == r.config.RunID || remembered.end <= d.endAtOpen ||
-		d.hasCaughtUp && remembered.end <= r.store.View().End {
+	if r.State() != StateReady || d.force || d.hasRolledBack || remembered.RunID == r.config.RunID || remembered.End <= d.endAtOpen ||
+		d.hasCaughtUp && remembered.End <= r.store.View().End {
 		return
 	}
 	r.logger.Warn("this data directory is older than a peer remembers; recovering before serving",
-		"merged_blocks", d.endAtOpen, "remembered_blocks", remembered.end)
+		"merged_blocks", d.endAtOpen, "remembered_blocks", remembered.End)
 	d.state.Store(uint32(StateRecovering))
 	d.timeline.Store(0)
 	d.ready, d.waitingSince, d.firstTargetAt, d.hasRolledBack = make(chan struct{}), now, time.Time{}, true
@@ -143,8 +142,8 @@ func (r *Replica) checkRollback(now time.Time, remembered deviceCounter) {
 // requestTarget asks for the peer's heads. A joining peer proves nothing. Recovering
 // ones count each other, so that a fleet restored as a whole opens, unless a ready one has been seen.
 func (s *Session) requestTarget(now time.Time) {
-	d, isReady := &s.replica.readiness, s.offer.latest.state == StateReady
-	if s.replica.State() == StateReady || s.offer.latest.state == StateJoining {
+	d, isReady := &s.replica.readiness, s.offer.latest.State == StateReady
+	if s.replica.State() == StateReady || s.offer.latest.State == StateJoining {
 		return
 	}
 	d.hasSeenReady = d.hasSeenReady || isReady
@@ -155,9 +154,9 @@ func (s *Session) requestTarget(now time.Time) {
 		}
 	}
 	target := s.target
-	if target.lastSeen = now; target.runID != s.hello.runID || isReady && !target.isFromReady && target.isComplete || isNew && !target.isComplete {
-		target.runID, target.isFromReady, target.isComplete, target.heads = s.hello.runID, isReady, false, nil
-		s.queue(&Message{kind: kindHeadsRequest})
+	if target.lastSeen = now; target.runID != s.hello.RunID || isReady && !target.isFromReady && target.isComplete || isNew && !target.isComplete {
+		target.runID, target.isFromReady, target.isComplete, target.heads = s.hello.RunID, isReady, false, nil
+		s.queue(&wire.HeadsRequest{})
 	}
 }
 
@@ -209,10 +208,10 @@ func (r *Replica) hasReachedTargets(now time.Time) bool {
 	waited := now.Sub(d.waitingSince)
 	// Without a relay, the neighbours that hold this device's last writes need not be its seeds.
 	expectsMorePeers := r.config.ExpectsInbound || !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay })
-	isInContact := waited < maxContactWait && !d.seedsTried || waited < inboundWait && expectsMorePeers
+	isAwaitingPeers := waited < maxContactWait && !d.seedsTried || waited < inboundWait && expectsMorePeers
 	for _, s := range r.sessions {
 		s.requestTarget(now)
-		isInContact = isInContact || !s.offer.hasAnnouncement && waited < maxContactWait
+		isAwaitingPeers = isAwaitingPeers || !s.offer.hasAnnouncement && waited < maxContactWait
 	}
 	reachedAny, reachedRelay, reachedAll := false, false, true
 	for _, target := range d.targets {
@@ -223,7 +222,7 @@ func (r *Replica) hasReachedTargets(now time.Time) bool {
 	}
 	// Only a relay's heads follow a barrier.
 	awaitsRelay := r.needsRelay() && !reachedRelay && now.Sub(d.firstTargetAt) < barrierTimeout
-	if !reachedAny || !reachedAll && !defect.IsEnabled(defect.ServeAfterOnePeer) || isInContact || awaitsRelay {
+	if !reachedAny || !reachedAll && !defect.IsEnabled(defect.ServeAfterOnePeer) || isAwaitingPeers || awaitsRelay {
 		d.reachedAt = now
 		return false
 	}
@@ -272,6 +271,6 @@ func (r *Replica) updateReadiness(now time.Time) {
 	close(d.ready)
 	for _, s := range r.sessions {
 		s.target = nil
-		s.announce(now)
+		s.sendAnnouncement(now)
 	}
 }

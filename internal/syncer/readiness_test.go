@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 func (n *testNode) restartInState(state State) {
@@ -26,9 +28,9 @@ func TestRecoveringPeerDoesNotReplaceALostReadyOne(t *testing.T) {
 
 	stale := tablet.addEnd(Peer{Name: "restored", IsRelay: true})
 	greeting := makeGreeting("restored", 1, false, tablet.store.View().Genesis.ID())
-	greeting[1].announcement.state = StateRecovering
+	greeting[1].(*wire.Announce).State = StateRecovering
 	stale.receive(greeting[:2]...)
-	stale.receive(&Message{kind: kindHeads, ids: greeting[1].announcement.heads, flag: true})
+	stale.receive(&wire.Heads{IDs: greeting[1].(*wire.Announce).Heads, IsLast: true})
 	network.runFor(2 * lostTargetTimeout)
 	if state := tablet.State(); state != StateRecovering {
 		t.Fatalf("state = %v with %d of 3001 blocks, expected recovering", state, tablet.store.View().End)
@@ -96,7 +98,7 @@ func TestForceReadyDoesNotHideARollback(t *testing.T) {
 	var err error
 	node.Replica, err = New(node.network.now, config)
 	requireNoError(t, err)
-	node.addEnd(Peer{Name: "relay", IsRelay: true}).receive(&Message{kind: kindHello, hello: hello{remembered: deviceCounter{runID: 1, end: 100}}})
+	node.addEnd(Peer{Name: "relay", IsRelay: true}).receive(&wire.Hello{Remembered: wire.DeviceCounter{RunID: 1, End: 100}})
 	if state := node.State(); state != StateRecovering {
 		t.Fatalf("state = %v, expected recovering", state)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
@@ -82,7 +83,7 @@ type orphanState struct {
 	// Replica.mutex guards the rest. relay was asked about absent under the horizon that ends at horizonEnd.
 	relay      *Session
 	horizonEnd uint64
-	answer     *Message
+	answer     *wire.Answer
 	// isSettled says that the last pass left only staged orphans.
 	isSettled bool
 	reachedAt time.Time
@@ -167,30 +168,30 @@ func (r *Replica) askAboutOrphans() (isOnRelay []bool, horizonEnd uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if answer := o.answer; answer != nil {
-		if o.relay, o.answer = nil, nil; len(answer.answers) == o.absent.Len() {
-			return answer.answers, o.horizonEnd
+		if o.relay, o.answer = nil, nil; len(answer.Bits) == o.absent.Len() {
+			return answer.Bits, o.horizonEnd
 		}
 	}
-	if o.relay != nil && !o.relay.failed {
+	if o.relay != nil && !o.relay.hasFailed {
 		return nil, 0
 	}
 	if o.relay, o.horizonEnd = nil, r.store.View().Horizon.End; o.horizonEnd == 0 {
 		return make([]bool, o.absent.Len()), 0
 	}
 	if index := slices.IndexFunc(r.sessions, func(s *Session) bool {
-		return s.peer.IsRelay && !s.failed && s.horizon.getVerifiedHorizon() == o.horizonEnd
+		return s.peer.IsRelay && !s.hasFailed && s.horizon.getVerifiedHorizon() == o.horizonEnd
 	}); index >= 0 {
 		ids := make([]block.ID, o.absent.Len())
 		for i, hash := range o.absent.Hashes() {
 			ids[i] = hash.ID()
 		}
 		o.relay = r.sessions[index]
-		o.relay.queue(&Message{kind: kindQuery, number: uint64(queryOrphans), ids: ids})
+		o.relay.queue(&wire.Query{Predicate: wire.PredicateOrphans, IDs: ids})
 	}
 	return nil, 0
 }
 
-func (s *Session) handleOrphanAnswer(m *Message) {
+func (s *Session) handleOrphanAnswer(m *wire.Answer) {
 	if r := s.replica; r.orphans.relay == s {
 		r.orphans.answer = m
 		r.requestMaintenance()

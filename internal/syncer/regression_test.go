@@ -14,6 +14,7 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 func TestRecoveryForgetsTheHeadsThatAPeerHasLost(t *testing.T) {
@@ -25,7 +26,7 @@ func TestRecoveryForgetsTheHeadsThatAPeerHasLost(t *testing.T) {
 	node.SetSeedsTried()
 	earlierRun := node.addEnd(Peer{Name: "peer", IsRelay: true})
 	earlierRun.receive(makeGreeting("peer", 2, false, block.ID{0xff})...)
-	earlierRun.receive(&Message{kind: kindHeads, ids: []block.ID{{0xff}}, flag: true})
+	earlierRun.receive(&wire.Heads{IDs: []block.ID{{0xff}}, IsLast: true})
 	if network.runFor(time.Second); node.State() != StateRecovering {
 		t.Fatalf("state = %v while a head is awaited, expected recovering", node.State())
 	}
@@ -58,7 +59,7 @@ func TestPackSizeLimitCoversOutsideParents(t *testing.T) {
 	for i := 0; i < len(siblings); i += 100 {
 		node.ingest(siblings[i:i+100], makeWriteBlock("child"))
 	}
-	children := packer{source: &node.source, pending: []store.Range{{First: first, End: node.store.View().End}}}
+	children := packer{reader: &node.reader, pending: []store.Range{{First: first, End: node.store.View().End}}}
 	built, err := children.takePack(firstPackBytes)
 	requireNoError(t, err)
 	if size := len(new(pack.StreamEncoder).AppendHeader(nil, built)) + len(built.Payload); size > 2*firstPackBytes {
@@ -152,9 +153,9 @@ func TestIdleSourceDoesNotPostponeAStandby(t *testing.T) {
 	network.runFor(time.Second)
 	network.connect(receiver, root)
 	// The root fetches nothing more, so only the standby can deliver its blocks.
-	root.scheduler.pausedUntil = network.now.Add(time.Hour)
+	root.scheduler.PauseUntil(network.now.Add(time.Hour))
 	for _, s := range root.sessions {
-		s.queue(&Message{kind: kindStop})
+		s.queue(&wire.Stop{})
 	}
 	network.runFor(time.Second)
 	standby.write("history", 20_000)

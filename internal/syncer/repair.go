@@ -9,6 +9,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // A repair reads a stream: the canonical bytes of the listed blocks, each after its
@@ -17,34 +18,15 @@ import (
 const (
 	// A connection's first reply is small enough to arrive before an early cut. The size then doubles.
 	minRepairBytes = 8 << 10
-	maxRepairBytes = 64 << 10
-	// maxRepairIDs is the most blocks that one request lists.
-	maxRepairIDs  = 128
-	repairTimeout = 10 * time.Second
+	repairTimeout  = 10 * time.Second
 	// repairRetryDelay follows a pack that no connected peer could serve.
 	repairRetryDelay = 2 * time.Second
 )
 
-// repairMessage is the body of kindRepairRequest and kindRepairData.
-type repairMessage struct {
-	offset, sizeLimit int
-	// data is empty if the peer cannot read the first block.
-	data []byte
-}
-
-func (m *repairMessage) append(frame []byte) []byte {
-	return append(codec.AppendUints(frame, uint64(m.offset), uint64(m.sizeLimit)), m.data...)
-}
-
-func (m *repairMessage) read(reader *codec.Reader) {
-	m.offset, m.sizeLimit = reader.Count(block.MaxEncodedBytes+binary.MaxVarintLen32), reader.Count(maxRepairBytes)
-	m.data = reader.Next(min(reader.Len(), m.sizeLimit))
-}
-
 // repairSession is the repair state of one session. Replica.mutex guards it.
 type repairSession struct {
 	// request is the peer's open request.
-	request *Message
+	request *wire.RepairRequest
 	// sentAt is the time of this node's open request, or zero.
 	sentAt     time.Time
 	sizeLimit  int
@@ -61,7 +43,7 @@ type repairClient struct {
 	retryAt      time.Time
 
 	peer  *Session
-	reply *Message
+	reply *wire.RepairData
 }
 
 // maintainRepair does one step of repairing the damaged packs, and reports whether there is more.
@@ -99,14 +81,14 @@ func (r *Replica) takeRepairReply(now time.Time) (isWaiting bool) {
 	c := &r.repair
 	r.mutex.Lock()
 	peer, reply := c.peer, c.reply
-	if isWaiting = peer != nil && reply == nil && !peer.failed && now.Sub(peer.repair.sentAt) < repairTimeout; !isWaiting {
+	if isWaiting = peer != nil && reply == nil && !peer.hasFailed && now.Sub(peer.repair.sentAt) < repairTimeout; !isWaiting {
 		c.peer, c.reply = nil, nil
 	}
 	r.mutex.Unlock()
 	if peer == nil || isWaiting {
 		return isWaiting
 	}
-	isUseful := reply != nil && len(reply.repair.data) > 0 && c.addData(reply.repair.data) == nil
+	isUseful := reply != nil && len(reply.Data) > 0 && c.addData(reply.Data) == nil
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	peer.repair.hasRefused, peer.repair.sizeLimit = !isUseful, 2*peer.repair.sizeLimit
@@ -134,15 +116,15 @@ func (r *Replica) requestRepair(now time.Time, damagedPackCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, s := range r.sessions {
-		if s.hasHello && !s.failed && !s.repair.hasRefused && s.repair.sentAt.IsZero() && (c.peer == nil || s.peer.IsRelay && !c.peer.peer.IsRelay) {
+		if s.hasHello && !s.hasFailed && !s.repair.hasRefused && s.repair.sentAt.IsZero() && (c.peer == nil || s.peer.IsRelay && !c.peer.peer.IsRelay) {
 			c.peer = s
 		}
 	}
 	if s := c.peer; s != nil {
-		s.repair.sentAt, s.repair.sizeLimit = now, min(max(s.repair.sizeLimit, minRepairBytes), maxRepairBytes)
-		s.queue(&Message{
-			kind: kindRepairRequest, ids: c.current.Needed[:min(len(c.current.Needed), maxRepairIDs)],
-			repair: repairMessage{offset: len(c.received), sizeLimit: s.repair.sizeLimit},
+		s.repair.sentAt, s.repair.sizeLimit = now, min(max(s.repair.sizeLimit, minRepairBytes), wire.MaxRepairBytes)
+		s.queue(&wire.RepairRequest{
+			IDs:    c.current.Needed[:min(len(c.current.Needed), wire.MaxRepairIDs)],
+			Offset: len(c.received), SizeLimit: s.repair.sizeLimit,
 		})
 		return
 	}
@@ -160,21 +142,24 @@ func (r *Replica) requestRepair(now time.Time, damagedPackCount int) {
 	}
 }
 
-func (s *Session) handleRepairMessage(m *Message) error {
-	switch r := s.replica; {
-	case m.kind == kindRepairRequest && s.repair.request != nil:
+func (s *Session) handleRepairRequest(m *wire.RepairRequest) error {
+	if s.repair.request != nil {
 		return errors.New("peer sent a repair request before the previous one was answered")
-	case m.kind == kindRepairRequest:
-		s.repair.request = m
-		s.driver.Wake()
-	case s.repair.sentAt.IsZero():
+	}
+	s.repair.request = m
+	s.driver.Wake()
+	return nil
+}
+
+func (s *Session) handleRepairData(m *wire.RepairData) error {
+	if s.repair.sentAt.IsZero() {
 		return errors.New("peer sent repair data that was not requested")
-	default:
-		// A reply after the timeout is dropped.
-		if s.repair.sentAt = (time.Time{}); r.repair.peer == s {
-			r.repair.reply = m
-			r.requestMaintenance()
-		}
+	}
+	s.repair.sentAt = time.Time{}
+	// A reply after the timeout is dropped.
+	if r := s.replica; r.repair.peer == s {
+		r.repair.reply = m
+		r.requestMaintenance()
 	}
 	return nil
 }
@@ -189,28 +174,27 @@ func (s *Session) answerRepairRequest() {
 	if request == nil {
 		return
 	}
-	reply := request.repair
-	reply.data = nil
+	reply := &wire.RepairData{Offset: request.Offset, SizeLimit: request.SizeLimit}
 	var encoder block.Encoder
-	offset := reply.offset
-	for i := 0; i < len(request.ids) && len(reply.data) < reply.sizeLimit; i++ {
-		canonical, err := r.source.readCanonical(request.ids[i], &encoder)
+	offset := reply.Offset
+	for i := 0; i < len(request.IDs) && len(reply.Data) < reply.SizeLimit; i++ {
+		canonical, err := r.reader.readCanonical(request.IDs[i], &encoder)
 		if err != nil {
 			break
 		}
 		entry := codec.AppendBytes(nil, canonical)
 		entry, offset = entry[min(offset, len(entry)):], 0
-		reply.data = append(reply.data, entry[:min(len(entry), reply.sizeLimit-len(reply.data))]...)
+		reply.Data = append(reply.Data, entry[:min(len(entry), reply.SizeLimit-len(reply.Data))]...)
 	}
-	s.queueUnlocked(&Message{kind: kindRepairData, repair: reply})
+	s.queueUnlocked(reply)
 }
 
-func (s *source) readCanonical(id block.ID, encoder *block.Encoder) ([]byte, error) {
-	position, found, err := s.store.FindPosition(id)
-	if err = errors.Join(err, s.checkFaults(id)); err != nil || !found {
+func (b *blockReader) readCanonical(id block.ID, encoder *block.Encoder) ([]byte, error) {
+	position, found, err := b.store.FindPosition(id)
+	if err = errors.Join(err, b.checkFaults(id)); err != nil || !found {
 		return nil, errors.Join(errors.New("block is not available"), err)
 	}
-	stored, _, err := s.readPack(position, store.DepthValues)
+	stored, _, err := b.readPack(position, store.DepthValues)
 	if err != nil {
 		return nil, err
 	}

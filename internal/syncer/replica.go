@@ -17,23 +17,25 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // Live blocks are pushed at once after a pause, and otherwise batched for an
 // interval, which shares the compression context, the TLS record and the fsync.
 const (
-	sourcePushInterval = 10 * time.Millisecond
-	relayPushInterval  = 40 * time.Millisecond
-	tabletPushInterval = 100 * time.Millisecond
+	upstreamPushInterval = 10 * time.Millisecond
+	relayPushInterval    = 40 * time.Millisecond
+	tabletPushInterval   = 100 * time.Millisecond
 	// distantPushInterval applies past distantRoundTrip, which means a cellular link. Fewer
 	// packs save a tablet wake-ups and fsyncs, and compress better.
 	distantPushInterval = 300 * time.Millisecond
 	distantRoundTrip    = 50 * time.Millisecond
 	// checkInterval paces timeouts, offers and scheduling.
-	checkInterval = 200 * time.Millisecond
-	probeInterval = time.Second
+	checkInterval           = 200 * time.Millisecond
+	gapSubscriptionInterval = time.Second
 )
 
 // Config configures a Replica.
@@ -68,7 +70,7 @@ type Replica struct {
 	logger    *slog.Logger
 	startedAt time.Time
 
-	source       source
+	reader       blockReader
 	livePacks    livePacks
 	backlogPacks *backlogPacks
 	partials     *partialSet
@@ -78,8 +80,8 @@ type Replica struct {
 
 	blocksReceived, blocksDuplicate, walksStarted, snapshotsInstalled, blocksSkipped atomic.Uint64
 
-	// isResting holds while Run sleeps past the next check.
-	isResting                         atomic.Bool
+	// isTickDeferred holds while Run sleeps past the next check.
+	isTickDeferred                    atomic.Bool
 	snapshotClient                    snapshotClient
 	maintenanceRequests, tickRequests chan struct{}
 
@@ -89,7 +91,7 @@ type Replica struct {
 	sessions []*Session
 	// sessionsByName has the newest session of each peer.
 	sessionsByName map[string]*Session
-	scheduler      scheduler
+	scheduler      *schedule.Scheduler
 	readiness      readiness
 	roster         roster
 	barrier        barrierState
@@ -98,9 +100,7 @@ type Replica struct {
 	orphans        orphanState
 	unservedOffers []unservedOffer
 	discoveries    []savedDiscovery
-	// claims maps blocks to the shared fetch that is delivering them.
-	claims     map[block.ID]*Session
-	gapRecords map[block.ID]gapRecord
+	gapRecords     map[block.ID]gapRecord
 	// gapSet has the gaps of the last probe.
 	gapSet      map[block.ID]bool
 	waiters     []*blockWaiter
@@ -112,16 +112,16 @@ type Replica struct {
 	pinCount       int
 	releasedCaches []*snapshot.Cache
 
-	parent *Session
-	rank   uint64
-	route  route
+	upstream *Session
+	rank     uint64
+	route    route
 	// rootSince is when the root of route last changed.
-	rootSince       time.Time
-	holdDown        holdDown
-	preferredSource string
+	rootSince         time.Time
+	holdDown          holdDown
+	preferredUpstream string
 
-	sourcePacer, relayPacer, tabletPacer, distantPacer pacer
-	sourceSample                                       rateSample
+	upstreamPacer, relayPacer, tabletPacer, distantPacer pacer
+	upstreamSample                                       rateSample
 	// lastWindow spares a reconnect the slow start.
 	lastWindow struct {
 		peerName string
@@ -137,18 +137,17 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r := &Replica{
 		config: config, store: config.Store, logger: config.Logger,
 		startedAt:           now,
-		scheduler:           scheduler{isRelay: config.IsRelay},
-		source:              source{store: config.Store, synchronous: config.Synchronous, hung: make(map[any]struct{})},
-		counters:            counterSet{unsaved: make(map[string]deviceCounter)},
+		scheduler:           schedule.New(config.IsRelay),
+		reader:              blockReader{store: config.Store, synchronous: config.Synchronous, hung: make(map[any]struct{})},
+		counters:            counterSet{unsaved: make(map[string]wire.DeviceCounter)},
 		bulkSlots:           make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		sessionsByName:      make(map[string]*Session),
 		roster:              roster{deviceSet: make(map[string]bool)},
 		barrier:             barrierState{waiters: make(map[string]barrierWaiter)},
-		sharedCounters:      sharedCounters{byDevice: make(map[block.ID]deviceCounter)},
+		sharedCounters:      sharedCounters{byDevice: make(map[block.ID]wire.DeviceCounter)},
 		backlogPacks:        newBacklogPacks(),
-		claims:              make(map[block.ID]*Session),
 		gapRecords:          make(map[block.ID]gapRecord),
-		sourcePacer:         pacer{interval: sourcePushInterval},
+		upstreamPacer:       pacer{interval: upstreamPushInterval},
 		relayPacer:          pacer{interval: relayPushInterval},
 		distantPacer:        pacer{interval: distantPushInterval},
 		tickRequests:        make(chan struct{}, 1),
@@ -178,7 +177,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 // Close releases the store. All sessions must be closed.
 func (r *Replica) Close() {
 	r.SetFaults(nil, false)
-	r.source.readers.Wait()
+	r.reader.readers.Wait()
 	for len(r.pins) > 0 {
 		r.releasePin(0)
 	}
@@ -200,8 +199,8 @@ func (r *Replica) countSessions(matches func(*Session) bool) (count int) {
 
 func (r *Replica) getPacer(s *Session) *pacer {
 	switch {
-	case s == r.parent:
-		return &r.sourcePacer
+	case s == r.upstream:
+		return &r.upstreamPacer
 	case s.peer.IsRelay:
 		return &r.relayPacer
 	case !r.config.IsRelay || s.send.flow.minRoundTrip < distantRoundTrip:
@@ -219,7 +218,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	isCheckDue, isSaveDue := !now.Before(r.nextCheck), !now.Before(r.nextCounterSave)
 	if isCheckDue {
 		r.nextCheck = now.Add(checkInterval)
-		r.check(now)
+		r.runPeriodicChecks(now)
 	}
 	if isSaveDue {
 		r.nextCounterSave = now.Add(counterSaveInterval)
@@ -238,10 +237,10 @@ func (r *Replica) Tick(now time.Time) time.Time {
 // pushLive wakes the sessions that have new blocks to send, and returns the next deadline.
 func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 	next := r.nextCheck
-	for _, p := range []*pacer{&r.sourcePacer, &r.relayPacer, &r.tabletPacer, &r.distantPacer} {
+	for _, p := range []*pacer{&r.upstreamPacer, &r.relayPacer, &r.tabletPacer, &r.distantPacer} {
 		switch {
 		case p.end >= view.End:
-		case !now.Before(p.next) && now.Sub(p.next) < maxPushDelay && p != &r.sourcePacer && r.isCongested():
+		case !now.Before(p.next) && now.Sub(p.next) < maxPushDelay && p != &r.upstreamPacer && r.isCongested():
 			p.isPostponed = true
 		case !now.Before(p.next):
 			p.releaseBlocks(now, view.End)
@@ -268,11 +267,11 @@ func (s *Session) hasLiveBlocks(end uint64) bool {
 	return s.send.active && !isEchoOnly
 }
 
-// isQuiet reports whether only keepalives and announcements are pending.
-func (r *Replica) isQuiet() bool {
+// isIdle reports whether only keepalives and announcements are pending.
+func (r *Replica) isIdle() bool {
 	return r.State() == StateReady && r.snapshotClient.step == stepNone && r.store.View().MissingCount == 0 && len(r.waiters) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
-			isSettled := s.fetch.phase == phaseFollowing || s.fetch.phase == phaseIdle && s.fetch.relation == RelationStandby
+			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && s.fetch.Relation == RelationStandby
 			return !isSettled || s.send.isDeferred || len(s.gaps.watched) > 0 || s.snapshot.isOpening || s.barrier.isWaiting
 		})
 }
@@ -288,18 +287,16 @@ func (r *Replica) abortStaleSessions(view *store.View) {
 	}
 }
 
-func (r *Replica) check(now time.Time) {
+func (r *Replica) runPeriodicChecks(now time.Time) {
+	r.scheduler.ExpireClaims(now)
 	for _, s := range r.sessions {
 		s.reportDelay(now)
 		s.checkKeepalive(now)
 		if now.Sub(s.offer.sentAt) >= announceInterval {
-			s.announce(now)
+			s.sendAnnouncement(now)
 		}
 		if err := s.checkDataset(); err != nil {
 			s.abort(err)
-		}
-		if s.fetch.hasClaims && now.Sub(s.fetch.lastProgress) > claimTimeout {
-			r.releaseClaims(s)
 		}
 		if len(s.gaps.watched) > 0 && !now.Before(s.gaps.nextCheck) {
 			s.driver.Wake()
@@ -308,7 +305,7 @@ func (r *Replica) check(now time.Time) {
 		s.requestConfirmation()
 	}
 	if !now.Before(r.nextProbe) {
-		r.nextProbe = now.Add(probeInterval)
+		r.nextProbe = now.Add(gapSubscriptionInterval)
 		r.probeGaps()
 		r.shareCounters()
 		r.askDistantRelay()
@@ -318,43 +315,51 @@ func (r *Replica) check(now time.Time) {
 	r.updateBarrier(now)
 	r.checkPins(now)
 	r.checkHorizon(now)
-	r.update(now)
+	r.updateSchedule(now)
 }
 
-// update brings the tree and the fetches in line with what is known.
-func (r *Replica) update(now time.Time) {
-	if r.isResting.CompareAndSwap(true, false) {
-		signal(r.tickRequests)
+// updateSchedule brings the tree and the fetches in line with what is known.
+func (r *Replica) updateSchedule(now time.Time) {
+	if r.isTickDeferred.CompareAndSwap(true, false) {
+		sendSignal(r.tickRequests)
 	}
-	previous := r.parent
-	if r.updateTree(now); r.parent != previous {
-		r.logSource()
+	previous := r.upstream
+	if r.updateTree(now); r.upstream != previous {
+		r.logUpstream()
 		// Their pacers have changed.
-		for _, s := range []*Session{previous, r.parent} {
-			if s != nil && !s.failed {
+		for _, s := range []*Session{previous, r.upstream} {
+			if s != nil && !s.hasFailed {
 				s.driver.Wake()
 			}
 		}
 	}
 	r.updateDownload(now)
-	for _, next := range r.scheduler.decide(now) {
-		s := next.peer.owner
-		if next.kind != actionCheckCover {
-			r.logger.Debug("fetch scheduled", "action", next.kind, "peer", s.peer.Name, "relation", s.fetch.relation)
+	for _, action := range r.scheduler.Decide(now) {
+		r.findSession(action.Peer).runAction(now, action)
+	}
+}
+
+func (r *Replica) findSession(peer *schedule.Peer) *Session {
+	return r.sessions[slices.IndexFunc(r.sessions, func(s *Session) bool { return s.fetch == peer })]
+}
+
+func (s *Session) runAction(now time.Time, action schedule.Action) {
+	r := s.replica
+	if action.Kind != schedule.ActionCompareOffer {
+		r.logger.Debug("fetch scheduled", "action", action.Kind, "peer", s.peer.Name, "relation", s.fetch.Relation)
+	}
+	switch action.Kind {
+	case schedule.ActionStartExclusive, schedule.ActionStartShared:
+		s.startFetch(now, action.Kind == schedule.ActionStartExclusive, s.fetch.Relation != RelationStandby)
+	case schedule.ActionStop:
+		s.queue(&wire.Stop{})
+	case schedule.ActionCompareOffer:
+		if ids := r.findSession(action.Subject).offer.newIDs; len(ids) > 0 {
+			s.queue(&wire.Query{Predicate: wire.PredicateReadable, IDs: ids})
+		} else {
+			s.fetch.RecordComparison(now, false)
 		}
-		switch next.kind {
-		case actionStartExclusive, actionStartShared:
-			s.startFetch(now, next.kind == actionStartExclusive, s.fetch.relation != RelationStandby)
-		case actionStop:
-			s.queue(&Message{kind: kindStop})
-		case actionCheckCover:
-			if ids := next.subject.owner.offer.newIDs; len(ids) > 0 {
-				s.queue(&Message{kind: kindQuery, number: uint64(queryReadable), ids: ids})
-			} else {
-				r.scheduler.recordCover(now, next.peer, false)
-			}
-		case actionAbort:
-			s.abort(errors.New("peer did not end its fetch when asked to"))
-		}
+	case schedule.ActionAbort:
+		s.abort(errors.New("peer did not end its fetch when asked to"))
 	}
 }

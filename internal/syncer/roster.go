@@ -7,6 +7,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
@@ -40,14 +41,14 @@ func makeKnownDeviceKey(id block.ID) string { return knownDevicePrefix + string(
 
 // isKnownDevice reports whether a device has served data in a fleet of several relays.
 func (r *Replica) isKnownDevice(name string) bool {
-	return len(r.roster.relays) > 0 && r.counters.load(r.store, name).end > 0 ||
-		r.counters.load(r.store, makeKnownDeviceKey(digestName(name))).end > 0
+	return len(r.roster.relays) > 0 && r.counters.load(r.store, name).End > 0 ||
+		r.counters.load(r.store, makeKnownDeviceKey(digestName(name))).End > 0
 }
 
 func (r *Replica) rememberDevices(ids []block.ID) {
 	for _, id := range ids {
-		if key := makeKnownDeviceKey(id); r.counters.load(r.store, key).end == 0 {
-			r.counters.remember(key, deviceCounter{end: 1})
+		if key := makeKnownDeviceKey(id); r.counters.load(r.store, key).End == 0 {
+			r.counters.remember(key, wire.DeviceCounter{End: 1})
 		}
 	}
 }
@@ -87,7 +88,7 @@ func (s *Session) addToRoster(now time.Time, isFirst bool) {
 	if !r.config.IsRelay {
 		return
 	}
-	if s.offer.latest.state == StateReady && !o.deviceSet[name] && len(o.devices) < maxRosterDevices {
+	if s.offer.latest.State == StateReady && !o.deviceSet[name] && len(o.devices) < maxRosterDevices {
 		o.devices, o.deviceSet[name] = append(o.devices, digestName(name)), true
 	}
 	if isFirst && s.peer.IsRelay && len(o.relays) < maxRosterRelays &&
@@ -120,11 +121,11 @@ func (s *Session) reportDevices() {
 	var ids []block.ID
 	if s.peer.IsRelay {
 		ids = r.roster.devices[s.reportedDeviceCount:]
-		ids = ids[:min(len(ids), maxDevicesPerFrame)]
+		ids = ids[:min(len(ids), wire.MaxDevicesPerFrame)]
 	} else if s.reportedDeviceCount == 0 && r.State() == StateReady {
 		ids = []block.ID{digestName(r.config.Name)}
 	}
 	if s.reportedDeviceCount += len(ids); len(ids) > 0 {
-		s.queue(&Message{kind: kindDevices, ids: ids})
+		s.queue(&wire.Devices{IDs: ids})
 	}
 }

@@ -7,14 +7,16 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // makeGreeting is how a ready peer with the given heads starts a session. It follows the receiver if isSubscriber.
-func makeGreeting(name string, end uint64, isSubscriber bool, heads ...block.ID) []*Message {
-	return []*Message{
-		{kind: kindHello, hello: hello{runID: 1}},
-		{kind: kindAnnounce, announcement: announcement{digest: digestPayload([]byte(name)), state: StateReady, end: end, headCount: uint64(len(heads)), heads: heads}},
-		{kind: kindRoute, route: route{path: []uint64{computeRank(name, false)}}, flag: isSubscriber},
+func makeGreeting(name string, end uint64, isSubscriber bool, heads ...block.ID) []wire.Message {
+	return []wire.Message{
+		&wire.Hello{RunID: 1},
+		&wire.Announce{Digest: digestPayload([]byte(name)), State: StateReady, End: end, HeadCount: uint64(len(heads)), Heads: heads},
+		&wire.Route{Path: []uint64{computeRank(name, false)}, IsSubscribed: isSubscriber},
 	}
 }
 
@@ -45,8 +47,8 @@ func TestOverlappingAnnouncementsStartOneFetch(t *testing.T) {
 			countFetches := func() (count int) {
 				for _, end := range ends {
 					// A subscriber's standing fetch is shared: it delivers only the blocks that it has claimed.
-					if !isSubscriber || end.fetch.isBulk {
-						count += end.sentKinds[kindFetch]
+					if !isSubscriber || end.fetch.IsExclusive() {
+						count += end.countSent(&wire.Fetch{})
 					}
 				}
 				return count
@@ -124,21 +126,21 @@ func TestUnservedHeadDoesNotDelayOthers(t *testing.T) {
 		// respond runs in each step after the fetch has arrived.
 		respond func(end *testEnd, stepIndex int)
 	}{
-		{"no reply", func(end *testEnd, _ int) { end.receive(&Message{kind: kindKeepalive}) }},
-		{"endless work", func(end *testEnd, _ int) { end.receive(&Message{kind: kindWorking}) }},
-		{"endless discovery", func(end *testEnd, _ int) { end.receive(&Message{kind: kindQuery, ids: []block.ID{{1}}}) }},
+		{"no reply", func(end *testEnd, _ int) { end.receive(&wire.Keepalive{}) }},
+		{"endless work", func(end *testEnd, _ int) { end.receive(&wire.Working{}) }},
+		{"endless discovery", func(end *testEnd, _ int) { end.receive(&wire.Query{IDs: []block.ID{{1}}}) }},
 		{"endless claims", func(end *testEnd, stepIndex int) {
-			end.receive(&Message{kind: kindQuery, number: uint64(queryClaim), ids: []block.ID{{2, byte(stepIndex)}}})
+			end.receive(&wire.Query{Predicate: wire.PredicateClaim, IDs: []block.ID{{2, byte(stepIndex)}}})
 		}},
 		{"endless pack", func(end *testEnd, stepIndex int) {
 			if stepIndex == 0 {
 				end.receiveFrame(makePackStart(100, 1<<20, 1))
 			}
-			end.receiveFrame([]byte{byte(kindFragment), 0})
+			end.receiveFrame(wire.Encode(&wire.Fragment{Data: []byte{0}}))
 		}},
 		{"empty fetches", func(end *testEnd, _ int) {
-			if end.fetch.phase != phaseIdle {
-				end.receive(&Message{kind: kindEnd})
+			if end.fetch.Phase() != schedule.PhaseIdle {
+				end.receive(&wire.End{})
 			}
 		}},
 	} {
@@ -150,7 +152,7 @@ func TestUnservedHeadDoesNotDelayOthers(t *testing.T) {
 				network.runFor(time.Second)
 				faulty := receiver.addEnd(Peer{Name: "faulty"})
 				faulty.receive(makeGreeting("faulty", end, true, block.ID{0xff})...)
-				network.runUntil(time.Second, "the head is requested", func() bool { return faulty.sentKinds[kindFetch] > 0 })
+				network.runUntil(time.Second, "the head is requested", func() bool { return faulty.countSent(&wire.Fetch{}) > 0 })
 				stepIndex := 0
 				waitForKey := func(timeout time.Duration, node *testNode, key string) {
 					t.Helper()
@@ -167,7 +169,7 @@ func TestUnservedHeadDoesNotDelayOthers(t *testing.T) {
 				// A catch-up that may overlap waits for one time slice and one drain.
 				late.write("bulk", 3000)
 				network.connect(receiver, late)
-				waitForKey(firstTrialDelay+drainTimeout+time.Second, receiver, "bulk/2999")
+				waitForKey(schedule.FirstTrialDelay+schedule.DrainTimeout+time.Second, receiver, "bulk/2999")
 			})
 		}
 	}
@@ -199,7 +201,7 @@ func TestShortConnectionsToAStandbyDeliverItsBranch(t *testing.T) {
 	isolated.write("branch", 10)
 	for range 4 {
 		end := network.connect(tablet, isolated)
-		network.runFor(crossRoleRepairDelay / 2)
+		network.runFor(schedule.CrossRoleAntiEntropyDelay / 2)
 		end.close(errors.New("cut"))
 	}
 	if !source.hasKey("branch/9") {

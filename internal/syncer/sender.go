@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
@@ -27,15 +28,15 @@ const (
 type sendControl struct {
 	// active holds from the peer's fetch request until this side has queued its end.
 	active  bool
-	request *fetchRequest
+	request *wire.Fetch
 	stop    bool
-	answer  *Message
+	answer  *wire.Answer
 	flow    flowControl
 	// echo lists blocks that the peer sent or wrote, which must not go back to it.
 	echo []store.Range
-	// suspectEnd follows the last block that came from a catch-up or from
+	// discoveryRequiredEnd follows the last block that came from a catch-up or from
 	// staging. The peer may have those, so a follow ends rather than pushes them.
-	suspectEnd uint64
+	discoveryRequiredEnd uint64
 	// following and cursor are published by the sender. The peer has or was sent everything below cursor.
 	following bool
 	cursor    uint64
@@ -53,7 +54,7 @@ type sender struct {
 	packer  packer
 	current *outgoingPack
 
-	request *fetchRequest
+	request *wire.Fetch
 	// plan is nil while following. heldPlan then keeps it for as long as the peer is ahead.
 	plan, heldPlan *dag.Plan
 	hasCaughtUp    bool
@@ -76,16 +77,16 @@ type sender struct {
 
 // sendState is a snapshot of the guarded inputs of one step.
 type sendState struct {
-	stop, toSource   bool
-	answer           *Message
-	sentBytes        uint64
-	liveEnd, suspect uint64
+	stop, toUpstream              bool
+	answer                        *wire.Answer
+	sentBytes                     uint64
+	liveEnd, discoveryRequiredEnd uint64
 	// isLagging says that a relay is late with this push.
 	isLagging bool
 }
 
 func (s sendState) getSizeLimit() int {
-	return int(min(max(firstPackBytes, s.sentBytes), 2*maxPayloadBytes))
+	return int(min(max(firstPackBytes, s.sentBytes), 2*wire.MaxPayloadBytes))
 }
 
 // step does a bounded amount of work. It reports false if the sender must wait.
@@ -100,23 +101,23 @@ func (d *sender) step(now time.Time) (bool, error) {
 		}
 		return true, d.applyAnswer(state.answer)
 	case state.stop:
-		d.end(endDone)
+		d.endFetch(wire.EndDone)
 	case len(d.packer.pending) > 0:
 		return true, d.startPack(state)
 	case len(d.unclaimed) > 0:
 		d.packer.pending, d.unclaimed = d.unclaimed, nil
-		return true, d.claim(state.toSource)
+		return true, d.claim(state.toUpstream)
 	case d.plan != nil || d.cursor == unplanned:
 		if err := d.advancePlan(now, state); errors.Is(err, store.ErrPruned) {
-			d.end(endPruned)
+			d.endFetch(wire.EndPruned)
 		} else if err != nil {
 			if !errors.Is(err, dag.ErrUnknownBlock) {
 				d.session.replica.logger.Warn("cannot serve a fetch", "peer", d.session.peer.Name, "error", err)
 			}
-			d.end(endFailed)
+			d.endFetch(wire.EndFailed)
 		}
-	case d.cursor < state.suspect:
-		d.end(endDone)
+	case d.cursor < state.discoveryRequiredEnd:
+		d.endFetch(wire.EndDone)
 	case d.cursor < state.liveEnd:
 		return true, d.follow(state.liveEnd, state.isLagging)
 	default:
@@ -158,8 +159,8 @@ func (d *sender) readControl(now time.Time) sendState {
 		control.following = d.plan == nil
 		s.requestConfirmation()
 	}
-	state := sendState{control.stop, r.parent == s, control.answer, control.flow.sent, r.getPacer(s).end, control.suspectEnd, false}
-	if r.config.IsRelay && !state.toSource {
+	state := sendState{control.stop, r.upstream == s, control.answer, control.flow.sent, r.getPacer(s).end, control.discoveryRequiredEnd, false}
+	if r.config.IsRelay && !state.toUpstream {
 		state.liveEnd, state.isLagging = r.getPacer(s).findSharedEnd(d.cursor)
 	}
 	control.answer = nil
@@ -171,7 +172,7 @@ func (d *sender) advancePlan(now time.Time, state sendState) (err error) {
 		if err := d.resolveHorizon(); err != nil {
 			return err
 		}
-		if d.plan, err = dag.NewPlan(d.session.replica.store, d.request.Request); err != nil {
+		if d.plan, err = dag.NewPlan(d.session.replica.store, dag.Request{Have: d.request.Have, Complete: d.request.IsComplete, Missing: d.request.Missing, Pruned: d.pruned}); err != nil {
 			return err
 		}
 		d.session.resumeDiscovery(d.plan)
@@ -189,28 +190,28 @@ func (d *sender) advancePlan(now time.Time, state sendState) (err error) {
 	case err != nil:
 		return err
 	case len(step.Ask) > 0:
-		d.ask(queryStored, step.Ask)
+		d.sendQuery(wire.PredicateStored, step.Ask)
 	case len(step.Send) > 0 && d.prefersSnapshot(step.Send[0].First):
-		d.end(endSnapshot)
+		d.endFetch(wire.EndSnapshot)
 	case len(step.Send) > 0:
 		d.discovery = d.plan.SaveProgress()
-		if d.queueRanges(step.Send, d.plan.Cursor(), false); !d.request.exclusive && !d.hasCaughtUp {
-			return d.claim(state.toSource)
+		if d.queueRanges(step.Send, d.plan.Cursor(), false); !d.request.IsExclusive && !d.hasCaughtUp {
+			return d.claim(state.toUpstream)
 		}
-	case step.Done && d.request.follow:
+	case step.Done && d.request.Follow:
 		if d.plan.IsPeerAhead() {
 			d.heldPlan = d.plan
 		}
 		if d.cursor, d.plan = d.plan.End(), nil; !d.hasCaughtUp {
-			d.hasCaughtUp, d.request.acceptsSnapshot = true, false
-			d.session.queueUnlocked(&Message{kind: kindCaughtUp})
+			d.hasCaughtUp, d.request.AcceptsSnapshot = true, false
+			d.session.queueUnlocked(&wire.CaughtUp{})
 		}
 	case step.Done:
 		d.cursor = d.plan.End()
-		d.end(endDone)
+		d.endFetch(wire.EndDone)
 	case now.Sub(d.lastWorking) >= workingInterval:
 		d.lastWorking = now
-		d.session.queueUnlocked(&Message{kind: kindWorking})
+		d.session.queueUnlocked(&wire.Working{})
 	}
 	return nil
 }
@@ -252,11 +253,11 @@ func subtractRanges(ranges, removed []store.Range) []store.Range {
 }
 
 // claim reserves the pending blocks at the peer, which is fetching from others too.
-// A node uploads to one source, so its own unreplicated writes need no claim there.
-func (d *sender) claim(toSource bool) error {
+// A node uploads to one upstream, so its own unreplicated writes need no claim there.
+func (d *sender) claim(toUpstream bool) error {
 	replicaStore := d.session.replica.store
 	unclaimed := d.packer.pending
-	if toSource {
+	if toUpstream {
 		unclaimed = subtractRanges(unclaimed, replicaStore.View().Replication.Unreplicated)
 	}
 	// The writes that precede every other block go first, since the claim may be refused.
@@ -266,8 +267,8 @@ func (d *sender) claim(toSource bool) error {
 		return nil
 	}
 	for _, positions := range unclaimed {
-		if uint64(len(d.claimed))+positions.Len() > maxQueryCount {
-			d.end(endDeferred)
+		if uint64(len(d.claimed))+positions.Len() > wire.MaxQueryCount {
+			d.endFetch(wire.EndDeferred)
 			return nil
 		}
 		for position := positions.First; position < positions.End; position++ {
@@ -282,31 +283,31 @@ func (d *sender) claim(toSource bool) error {
 		}
 	}
 	if len(ids) > 0 {
-		d.ask(queryClaim, ids)
+		d.sendQuery(wire.PredicateClaim, ids)
 	}
 	return nil
 }
 
-func (d *sender) ask(kind queryKind, ids []block.ID) {
+func (d *sender) sendQuery(predicate wire.Predicate, ids []block.ID) {
 	d.awaiting = true
-	d.session.queueUnlocked(&Message{kind: kindQuery, number: uint64(kind), ids: ids})
+	d.session.queueUnlocked(&wire.Query{Predicate: predicate, IDs: ids})
 }
 
-func (d *sender) applyAnswer(answer *Message) error {
+func (d *sender) applyAnswer(answer *wire.Answer) error {
 	claimed := d.claimed
 	d.awaiting, d.claimed = false, nil
 	switch {
 	case claimed == nil:
-		return d.plan.Answer(answer.answers)
-	case answer.flag:
-		d.end(endDeferred)
+		return d.plan.Answer(answer.Bits)
+	case answer.IsRefused:
+		d.endFetch(wire.EndDeferred)
 		return nil
-	case len(answer.answers) != len(claimed):
+	case len(answer.Bits) != len(claimed):
 		return errors.New("peer answered a claim for another number of blocks")
 	}
 	var stored []store.Range
 	for i, position := range claimed {
-		if answer.answers[i] {
+		if answer.Bits[i] {
 			stored = append(stored, store.Range{First: position, End: position + 1})
 		}
 	}
@@ -321,13 +322,13 @@ func (d *sender) startPack(state sendState) error {
 	isSmall := d.packer.pending[len(d.packer.pending)-1].End-positions.First <= maxSharedLiveBlocks
 	var built *pack.Shared
 	isBacklog := r.config.IsRelay && positions.Len() > backlogAlignment/2 && sizeLimit >= minBacklogSizeLimit
-	if d.plan == nil && isSmall && !isBacklog && len(d.packer.pending) == 1 && r.source.faults.Load() == nil {
-		if shared := r.livePacks.get(&r.source, positions); shared != nil && estimateWireBytes(shared.Pack) <= sizeLimit {
+	if d.plan == nil && isSmall && !isBacklog && len(d.packer.pending) == 1 && r.reader.faults.Load() == nil {
+		if shared := r.livePacks.get(&r.reader, positions); shared != nil && estimateWireBytes(shared.Pack) <= sizeLimit {
 			built = shared
 			d.packer.skipTo(positions.End)
 		}
 	}
-	sharesBacklog := r.config.IsRelay && r.source.faults.Load() == nil
+	sharesBacklog := r.config.IsRelay && r.reader.faults.Load() == nil
 	if built == nil && sharesBacklog {
 		if shared := r.backlogPacks.take(&d.packer, sizeLimit, d.plan == nil); shared != nil {
 			built = &pack.Shared{Pack: shared}
@@ -344,19 +345,19 @@ func (d *sender) startPack(state sendState) error {
 		}
 	}
 	if len(d.packer.gaps) > 0 {
-		d.session.queueUnlocked(&Message{kind: kindGaps, ids: d.packer.gaps})
+		d.session.queueUnlocked(&wire.Gaps{IDs: d.packer.gaps})
 		d.packer.gaps = nil
 	}
 	if built.Pack != nil {
 		d.reportPrunedParents(built.Pack)
 		header, payload := d.encoder.EncodeShared(built)
-		d.current = newOutgoing(header, payload, built.Len() == 1, d.request.partials)
+		d.current = newOutgoing(header, payload, built.Len() == 1, d.request.Partials)
 	}
 	return nil
 }
 
-// end queues the end of the fetch. Every pack has been handed over by then, so it follows them.
-func (d *sender) end(reason endReason) {
+// endFetch queues the end of the fetch. Every pack has been handed over by then, so it follows them.
+func (d *sender) endFetch(reason wire.EndReason) {
 	s := d.session
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
@@ -364,10 +365,10 @@ func (d *sender) end(reason endReason) {
 		s.send.cursor = d.cursor
 		s.requestConfirmation()
 	}
-	d.request, d.plan, d.claimed, d.packer = nil, nil, nil, packer{source: d.packer.source}
+	d.request, d.plan, d.claimed, d.packer = nil, nil, nil, packer{reader: d.packer.reader}
 	d.heldPlan, d.unclaimed, d.hasCaughtUp, d.echoBudget = nil, nil, false, echoBudget{}
 	s.send.active, s.send.stop, s.send.following = false, false, false
-	s.queue(&Message{kind: kindEnd, number: uint64(reason)})
+	s.queue(&wire.End{Reason: reason})
 }
 
 // takeFragments returns as much of the current pack as the window allows.

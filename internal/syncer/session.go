@@ -9,6 +9,9 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
@@ -51,22 +54,24 @@ type Session struct {
 	// Replica.mutex guards the rest.
 	outbox      [][]byte
 	outboxBytes int
-	failed      bool
+	hasFailed   bool
 	hasHello    bool
-	hello       hello
+	hello       wire.Hello
 	keepalive   keepaliveState
 	send        sendControl
-	fetch       fetchState
+	fetch       *schedule.Peer
 	offer       offerState
 	gaps        gapState
 	confirm     confirmState
 	burst       burstCounter
-	tree        treeState
-	target      *syncTarget
-	barrier     barrierSession
-	horizon     horizonState
-	snapshot    snapshotService
-	repair      repairSession
+	// foreignBlockCount counts the merged blocks of the current catch-up that the peer did not write.
+	foreignBlockCount int
+	tree              treeState
+	target            *syncTarget
+	barrier           barrierSession
+	horizon           horizonState
+	snapshot          snapshotService
+	repair            repairSession
 	// holderCheck is the check that this peer is being asked about.
 	holderCheck *holderCheck
 	// reportedDeviceCount is how many known devices the peer has been sent.
@@ -76,7 +81,7 @@ type Session struct {
 // AddSession starts the protocol on a new connection.
 func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s := &Session{replica: r, peer: peer, driver: driver, tree: treeState{connectedAt: now}}
-	s.sender = sender{session: s, packer: packer{source: &r.source}}
+	s.sender = sender{session: s, packer: packer{reader: &r.reader}}
 	s.recordReceived(now)
 	remembered := r.counters.load(r.store, peer.Name)
 
@@ -86,17 +91,16 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 		r.renewRank(now)
 	}
 	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
-	r.scheduler.add(&s.fetch)
-	s.fetch.owner, s.fetch.isBetweenRelays, s.keepalive.lastSent = s, peer.IsRelay && r.config.IsRelay, now
+	s.fetch, s.keepalive.lastSent = r.scheduler.AddPeer(peer.IsRelay), now
 	s.send.flow.window = initialWindowBytes
 	if r.lastWindow.peerName == peer.Name {
 		s.send.flow.window = r.lastWindow.size
 	}
-	s.queue(&Message{kind: kindHello, hello: hello{r.store.View().Genesis.ID(), r.config.RunID, r.sharedCounters.findGreater(peer.Name, remembered)}})
+	s.queue(&wire.Hello{Genesis: r.store.View().Genesis.ID(), RunID: r.config.RunID, Remembered: r.sharedCounters.findGreater(peer.Name, remembered)})
 	s.sendPing(now)
-	s.announce(now)
+	s.sendAnnouncement(now)
 	s.assumeRoute(now)
-	r.update(now)
+	r.updateSchedule(now)
 	return s
 }
 
@@ -116,19 +120,19 @@ func (s *Session) Close(now time.Time) {
 		r.lastWindow.peerName, r.lastWindow.size = s.peer.Name, s.send.flow.window
 	}
 	s.saveDiscovery()
-	s.failed = true
+	s.hasFailed = true
 	s.saveOffer(now)
 	s.queueLastCounter()
-	s.reportStagedToSource()
-	r.releaseClaims(s)
-	r.scheduler.remove(&s.fetch)
-	r.update(now)
+	s.reportStagedToUpstream()
+	r.scheduler.RemovePeer(s.fetch)
+	r.updateSchedule(now)
 }
 
 // queue adds a control message. Control messages overtake the fragments that are not yet sent.
-func (s *Session) queue(m *Message) {
-	frame := m.encode()
-	if s.outboxBytes += len(frame) + queuedFrameOverhead; s.outboxBytes > maxQueuedBytes {
+func (s *Session) queue(m wire.Message) {
+	frame := wire.Encode(m)
+	s.outboxBytes += len(frame) + queuedFrameOverhead
+	if s.outboxBytes > maxQueuedBytes {
 		s.abort(errors.New("peer does not read its replies"))
 		return
 	}
@@ -136,15 +140,15 @@ func (s *Session) queue(m *Message) {
 	s.driver.Wake()
 }
 
-func (s *Session) queueUnlocked(m *Message) {
+func (s *Session) queueUnlocked(m wire.Message) {
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
 	s.queue(m)
 }
 
 func (s *Session) abort(err error) {
-	if !s.failed {
-		s.failed = true
+	if !s.hasFailed {
+		s.hasFailed = true
 		s.driver.Abort(err)
 	}
 }
@@ -166,140 +170,145 @@ func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
 	frames = slices.Concat(s.outbox, fragments)
-	if s.outbox, s.outboxBytes = nil, 0; len(frames) > 0 {
+	s.outbox, s.outboxBytes = nil, 0
+	if len(frames) > 0 {
 		s.keepalive.lastSent = now
 	}
 	return frames, more, nil
 }
 
 // Handle acts on a decoded message. An error ends the session.
-func (s *Session) Handle(now time.Time, m *Message) error {
+func (s *Session) Handle(now time.Time, message *Message) error {
 	// Only Handle writes hasHello, so it needs no lock to read it.
-	if s.hasHello == (m.kind == kindHello) {
+	if _, isHello := message.control.(*wire.Hello); s.hasHello == isHello {
 		return errors.New("the first message, and only the first, must be a hello")
 	}
-	switch m.kind {
-	case kindFragment:
-		return s.handleFragment(now, m)
-	case kindQuery:
+	// These handlers use the disk, so they take the mutex themselves.
+	switch m := message.control.(type) {
+	case nil:
+		return s.handleFragment(now, message.fragment)
+	case *wire.Query:
 		return s.handleQuery(now, m)
-	case kindConfirmed:
+	case *wire.Confirmed:
 		return s.handleConfirmed()
-	case kindDevices:
-		s.replica.rememberDevices(m.ids)
+	case *wire.Devices:
+		s.replica.rememberDevices(m.IDs)
 		return nil
-	case kindPruned:
+	case *wire.Pruned:
 		return s.handlePruned(m)
-	case kindSnapshotTarget:
-		return s.handleSnapshotTarget(now, m.snapshot.target)
-	case kindAnswer:
-		if m.number == uint64(querySnapshot) {
-			return s.handleSnapshotAnswer(now, m.answers)
+	case *wire.SnapshotTarget:
+		return s.handleSnapshotTarget(now, snapshot.Target{Genesis: m.Genesis, Heads: m.Heads, BlockCount: m.BlockCount})
+	case *wire.Answer:
+		if m.Predicate == wire.PredicateSnapshot {
+			return s.handleSnapshotAnswer(now, m.Bits)
 		}
-	default:
 	}
 	r := s.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	changed, err := s.handleControl(now, m)
+	changed, err := s.handleControl(now, message.control)
 	if changed && err == nil {
-		r.update(now)
+		r.updateSchedule(now)
 	}
 	return err
 }
 
 // handleControl reports whether the message can change the tree or the schedule.
-func (s *Session) handleControl(now time.Time, m *Message) (changed bool, err error) {
-	switch m.kind {
-	case kindHello:
-		s.hasHello, s.hello = true, m.hello
+func (s *Session) handleControl(now time.Time, message wire.Message) (changed bool, err error) {
+	switch m := message.(type) {
+	case *wire.Hello:
+		s.hasHello, s.hello = true, *m
 		if err = s.checkDataset(); err == nil {
-			s.replica.checkRollback(now, m.hello.remembered)
+			s.replica.checkRollback(now, m.Remembered)
 		}
-	case kindAnnounce:
-		return s.handleAnnouncement(now, m.announcement), nil
-	case kindRoute:
-		s.handleRoute(now, m.route, m.flag)
+	case *wire.Announce:
+		return s.handleAnnouncement(now, *m), nil
+	case *wire.Route:
+		s.handleRoute(now, route{m.Path, m.Cost}, m.IsSubscribed)
 		return true, nil
-	case kindPing:
-		s.queue(&Message{kind: kindPong, number: m.number})
-	case kindPong:
-		s.handlePong(now, m.number)
+	case *wire.Ping:
+		s.queue(&wire.Pong{Number: m.Number})
+	case *wire.Pong:
+		s.handlePong(now, m.Number)
 		return true, nil
-	case kindHeadsRequest:
+	case *wire.HeadsRequest:
 		s.handleHeadsRequest(now)
 		return s.barrier.isWaiting, nil
-	case kindHeads:
-		err = s.target.addHeads(m.ids, m.flag)
-	case kindCounters:
-		s.replica.sharedCounters.add(m.ids, m.counters)
-	case kindNeedsRelay:
+	case *wire.Heads:
+		err = s.target.addHeads(m.IDs, m.IsLast)
+	case *wire.Counters:
+		s.replica.sharedCounters.add(m.IDs, m.Counters)
+	case *wire.NeedsRelay:
 		s.replica.readiness.isKnown = true
-	case kindBarrierRequest:
-		s.sendHeads(kindBarrierHeads)
-	case kindBarrierHeads:
+	case *wire.BarrierRequest:
+		for _, part := range s.splitHeads() {
+			s.queue(&wire.BarrierHeads{Heads: part})
+		}
+	case *wire.BarrierHeads:
 		err = s.handleBarrierHeads(m)
-	case kindFetch, kindStop, kindCredit:
+	case *wire.Fetch, *wire.Stop, *wire.Credit:
 		err = s.handleSendControl(now, m)
-	case kindRepairRequest, kindRepairData:
-		err = s.handleRepairMessage(m)
-	case kindSnapshotOpen, kindSnapshotRange:
+	case *wire.RepairRequest:
+		err = s.handleRepairRequest(m)
+	case *wire.RepairData:
+		err = s.handleRepairData(m)
+	case *wire.SnapshotOpen, *wire.SnapshotRange:
 		err = s.handleSnapshotRequest(m)
-	case kindAnswer:
+	case *wire.Answer:
 		return s.handleAnswer(now, m), nil
-	case kindWorking, kindCaughtUp, kindEnd, kindGaps:
-		return m.kind == kindCaughtUp || m.kind == kindEnd, s.handleFetchEvent(now, m)
-	case kindProbe:
-		s.gaps.watched, s.gaps.nextCheck = m.ids, now
+	case *wire.Working, *wire.Gaps:
+		err = s.handleFetchEvent(now, m)
+	case *wire.CaughtUp, *wire.End:
+		return true, s.handleFetchEvent(now, m)
+	case *wire.Probe:
+		s.gaps.watched, s.gaps.nextCheck = m.IDs, now
 		s.driver.Wake()
-	case kindReadable:
+	case *wire.Readable:
 		// The probe also lists blocks that are only awaited, which the tree will bring.
 		awaited := s.replica.listPossiblyPruned()
-		s.gaps.readable = slices.DeleteFunc(m.ids, func(id block.ID) bool { return slices.Contains(awaited, id) && !s.replica.gapSet[id] })
+		s.gaps.readable = slices.DeleteFunc(m.IDs, func(id block.ID) bool { return slices.Contains(awaited, id) && !s.replica.gapSet[id] })
 		s.evaluateOffer(now)
 		return true, nil
-	case kindConfirm:
-		s.confirm.awaited = m.ids
+	case *wire.Confirm:
+		s.confirm.awaited = m.IDs
 		s.answerConfirmation()
-	case kindRelayQuery:
+	case *wire.RelayQuery:
 		s.handleRelayQuery(m)
-	case kindRelayed:
+	case *wire.Relayed:
 		s.handleRelayed(m)
-	default:
 	}
 	return false, err
 }
 
-func (s *Session) handleSendControl(now time.Time, m *Message) error {
+func (s *Session) handleSendControl(now time.Time, message wire.Message) error {
 	defer s.driver.Wake()
-	switch {
-	case m.kind == kindCredit:
-		return s.send.flow.recordCredit(now, m.number, s.send.following)
-	case m.kind == kindStop:
+	switch m := message.(type) {
+	case *wire.Credit:
+		return s.send.flow.recordCredit(now, m.ByteCount, s.send.following)
+	case *wire.Stop:
 		s.send.stop = s.send.active
-	case s.send.active:
-		return errors.New("peer started a fetch before the previous one ended")
-	default:
-		s.send.active, s.send.request = true, &m.fetch
+	case *wire.Fetch:
+		if s.send.active {
+			return errors.New("peer started a fetch before the previous one ended")
+		}
+		s.send.active, s.send.request = true, m
 	}
 	return nil
 }
 
-func (s *Session) handleAnswer(now time.Time, m *Message) (changed bool) {
-	if queryKind(m.number) == queryReadable {
-		s.replica.scheduler.recordCover(now, &s.fetch, !slices.Contains(m.answers, false))
+func (s *Session) handleAnswer(now time.Time, m *wire.Answer) (changed bool) {
+	switch m.Predicate {
+	case wire.PredicateReadable:
+		s.fetch.RecordComparison(now, !slices.Contains(m.Bits, false))
 		return true
-	}
-	if queryKind(m.number) == queryMerged {
-		s.handleHolderAnswer(m.answers)
-		return false
-	}
-	if queryKind(m.number) == queryOrphans {
+	case wire.PredicateMerged:
+		s.handleHolderAnswer(m.Bits)
+	case wire.PredicateOrphans:
 		s.handleOrphanAnswer(m)
-		return false
+	default:
+		s.send.answer = m
+		s.driver.Wake()
 	}
-	s.send.answer = m
-	s.driver.Wake()
 	return false
 }
 
@@ -308,7 +317,7 @@ var ErrOtherDataset = errors.New("peer holds another dataset")
 
 func (s *Session) checkDataset() error {
 	genesis := s.replica.store.View().Genesis
-	if genesis != (block.Hash{}) && s.hello.genesis != (block.ID{}) && s.hello.genesis != genesis.ID() {
+	if genesis != (block.Hash{}) && s.hello.Genesis != (block.ID{}) && s.hello.Genesis != genesis.ID() {
 		return fmt.Errorf("%w than %s", ErrOtherDataset, genesis)
 	}
 	return nil

@@ -12,11 +12,11 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
-	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
-func makePackStart(headerSize, payloadSize uint64, data ...byte) []byte {
-	return append(codec.AppendBool(codec.AppendUints([]byte{byte(kindPackStart)}, headerSize, payloadSize), false), data...)
+func makePackStart(headerSize, payloadSize int, data ...byte) []byte {
+	return wire.Encode(&wire.PackStart{HeaderSize: headerSize, PayloadSize: payloadSize, Data: data})
 }
 
 // makePackFrame returns a pack of one block in one frame.
@@ -39,9 +39,9 @@ func makeWriteBlock(keys ...string) *block.Block {
 	return content
 }
 
-func encodeAll(messages ...*Message) (frames [][]byte) {
+func encodeAll(messages ...wire.Message) (frames [][]byte) {
 	for _, m := range messages {
-		frames = append(frames, m.encode())
+		frames = append(frames, wire.Encode(m))
 	}
 	return frames
 }
@@ -62,8 +62,8 @@ func addScriptedPeer(node *testNode) *testEnd {
 
 func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 	genesis := []block.Hash{newTestNetwork(t).addNode("any", true).store.View().Genesis}
-	valid, endMessage := makePackFrame(t, genesis, makeWriteBlock("bad")), &Message{kind: kindEnd}
-	fullFragment := append([]byte{byte(kindFragment)}, make([]byte, fragmentBytes)...)
+	valid, endMessage := makePackFrame(t, genesis, makeWriteBlock("bad")), &wire.End{}
+	fullFragment := wire.Encode(&wire.Fragment{Data: make([]byte, fragmentBytes)})
 	for _, test := range []struct {
 		name   string
 		frames [][]byte
@@ -73,32 +73,31 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 	}{
 		{"empty frame", [][]byte{{}}, nil, "empty frame"},
 		{"unknown kind", [][]byte{{0xee}}, nil, "unknown message kind"},
-		{"truncated message", [][]byte{{byte(kindAnnounce), 1}}, nil, "exceeds the remaining"},
-		{"trailing bytes", [][]byte{{byte(kindStop), 0}}, nil, "trailing bytes"},
-		{"second hello", encodeAll(&Message{kind: kindHello}), nil, "must be a hello"},
-		{"other protocol", [][]byte{{byte(kindHello), Protocol + 1}}, nil, "upgrade"},
-		{"empty route", encodeAll(&Message{kind: kindRoute}), nil, "route is empty"},
-		{"oversized list", [][]byte{codec.AppendUints([]byte{byte(kindGaps)}, 1<<40)}, nil, "exceeds limit"},
+		{"truncated message", [][]byte{{wire.GetKind(&wire.Announce{}), 1}}, nil, "exceeds the remaining"},
+		{"trailing bytes", [][]byte{{wire.GetKind(&wire.Stop{}), 0}}, nil, "trailing bytes"},
+		{"second hello", encodeAll(&wire.Hello{}), nil, "must be a hello"},
+		{"empty route", encodeAll(&wire.Route{}), nil, "route is empty"},
+		{"oversized list", [][]byte{codec.AppendUints([]byte{wire.GetKind(&wire.Gaps{})}, 1<<40)}, nil, "exceeds limit"},
 		{"oversized pack", [][]byte{makePackStart(10, 1<<40, 0)}, nil, "exceeds limit"},
 		{"fragment without a start", [][]byte{fullFragment}, nil, "out of sequence"},
 		{"garbage pack", [][]byte{makePackStart(2, 2, 9, 9, 9, 9)}, nil, "malformed"},
 		{"altered value", [][]byte{bytes.Replace(valid, []byte("value"), []byte("other"), 1)}, nil, "digest"},
 		{"repeated key", [][]byte{makePackFrame(t, genesis, makeWriteBlock("bad", "bad"))}, nil, "repeated"},
 		{"second genesis", [][]byte{makePackFrame(t, nil, makeWriteBlock("bad"))}, nil, "another dataset"},
-		{"unsolicited pack", [][]byte{endMessage.encode(), valid}, nil, "not requested"},
+		{"unsolicited pack", [][]byte{wire.Encode(endMessage), valid}, nil, "not requested"},
 		{"unsolicited end", encodeAll(endMessage, endMessage), nil, "not requested"},
 		{"unsolicited chunk", [][]byte{makePackStart(0, 100, 1)}, nil, "not requested"},
-		{"unsolicited target", encodeAll(&Message{kind: kindSnapshotTarget}), nil, "not requested"},
-		{"unsolicited credit", encodeAll(&Message{kind: kindCredit, number: 1 << 30}), nil, "in flight"},
-		{"unsolicited confirmation", encodeAll(&Message{kind: kindConfirmed}), nil, "not asked about"},
-		{"unsolicited pruned block", encodeAll(&Message{kind: kindPruned, ids: []block.ID{{1}}}), nil, "nothing is pruned"},
-		{"unknown query", encodeAll(&Message{kind: kindQuery, number: 99}), nil, "not requested"},
-		{"endless pack", [][]byte{makePackStart(100, maxPayloadBytes, 0)}, fullFragment, "does not fit"},
-		{"endless pings", nil, (&Message{kind: kindPing}).encode(), "does not read"},
-		{"endless heads requests", nil, (&Message{kind: kindHeadsRequest}).encode(), "does not read"},
-		{"endless fetches", nil, (&Message{kind: kindFetch}).encode(), "before the previous one ended"},
-		{"endless read queries", nil, (&Message{kind: kindQuery, number: uint64(queryReadable)}).encode(), "too many open queries"},
-		{"endless snapshot requests", nil, (&Message{kind: kindSnapshotOpen}).encode(), "before the previous one"},
+		{"unsolicited target", encodeAll(&wire.SnapshotTarget{}), nil, "not requested"},
+		{"unsolicited credit", encodeAll(&wire.Credit{ByteCount: 1 << 30}), nil, "in flight"},
+		{"unsolicited confirmation", encodeAll(&wire.Confirmed{}), nil, "not asked about"},
+		{"unsolicited pruned block", encodeAll(&wire.Pruned{IDs: []block.ID{{1}}}), nil, "nothing is pruned"},
+		{"unknown query", encodeAll(&wire.Query{Predicate: 99}), nil, "not requested"},
+		{"endless pack", [][]byte{makePackStart(100, wire.MaxPayloadBytes, 0)}, fullFragment, "does not fit"},
+		{"endless pings", nil, wire.Encode(&wire.Ping{}), "does not read"},
+		{"endless heads requests", nil, wire.Encode(&wire.HeadsRequest{}), "does not read"},
+		{"endless fetches", nil, wire.Encode(&wire.Fetch{}), "before the previous one ended"},
+		{"endless read queries", nil, wire.Encode(&wire.Query{Predicate: wire.PredicateReadable}), "too many open queries"},
+		{"endless snapshot requests", nil, wire.Encode(&wire.SnapshotOpen{}), "before the previous one"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			network := newTestNetwork(t)
@@ -115,7 +114,7 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 			if faulty.err == nil || !strings.Contains(faulty.err.Error(), test.expectedError) {
 				t.Fatalf("the session ended with %v, expected %q", faulty.err, test.expectedError)
 			}
-			const maxHeapGrowth = 2 * maxPayloadBytes
+			const maxHeapGrowth = 2 * wire.MaxPayloadBytes
 			if growth := measureHeapBytes() - heapBytes; growth > maxHeapGrowth {
 				t.Errorf("the session holds %d bytes, limit %d", growth, maxHeapGrowth)
 			}
@@ -138,25 +137,23 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 func TestEndlessListsStayBounded(t *testing.T) {
 	network := newTestNetwork(t)
 	relay := network.addNode("relay", true)
-	faulty, ids := addScriptedPeer(relay), make([]block.ID, maxGapCount)
+	faulty, ids := addScriptedPeer(relay), make([]block.ID, wire.MaxGapCount)
 	for round := range 300 {
 		for i := range ids {
 			binary.BigEndian.PutUint64(ids[i][:], uint64(round*len(ids)+i))
 		}
-		for _, kind := range []messageKind{kindGaps, kindProbe, kindReadable, kindHeads} {
-			faulty.receive(&Message{kind: kind, ids: ids})
-		}
-		faulty.receive(&Message{kind: kindQuery, number: uint64(queryClaim), ids: ids})
+		faulty.receive(&wire.Gaps{IDs: ids}, &wire.Probe{IDs: ids}, &wire.Readable{IDs: ids}, &wire.Heads{IDs: ids})
+		faulty.receive(&wire.Query{Predicate: wire.PredicateClaim, IDs: ids})
 		network.step()
 	}
 	requireNoError(t, faulty.err)
-	if len(faulty.gaps.reported) > maxMissingCount || len(relay.gapRecords) > maxGapRecords || len(relay.claims) > maxClaims+maxQueryCount {
-		t.Errorf("the node keeps %d gaps, %d gap records and %d claims", len(faulty.gaps.reported), len(relay.gapRecords), len(relay.claims))
+	if len(faulty.gaps.reported) > wire.MaxMissingCount || len(relay.gapRecords) > maxGapRecords {
+		t.Errorf("the node keeps %d gaps and %d gap records", len(faulty.gaps.reported), len(relay.gapRecords))
 	}
 }
 
 func TestOnlyAHelloStartsASession(t *testing.T) {
-	for _, m := range []*Message{{kind: kindPing}, {kind: kindQuery, number: uint64(queryMerged)}, {kind: kindHello, hello: hello{genesis: block.ID{1}}}} {
+	for _, m := range []wire.Message{&wire.Ping{}, &wire.Query{Predicate: wire.PredicateMerged}, &wire.Hello{Genesis: block.ID{1}}} {
 		end := newTestNetwork(t).addNode("relay", true).addEnd(Peer{Name: "script"})
 		if end.receive(m); end.err == nil {
 			t.Errorf("the session accepted %v first, expected only a hello of the same dataset", m)
@@ -168,16 +165,16 @@ func TestOnlyAHelloStartsASession(t *testing.T) {
 func FuzzSession(f *testing.F) {
 	genesis := newTestNetwork(f).addNode("any", true).store.View().Genesis
 	ids := []block.ID{genesis.ID(), {7}}
-	target := snapshotMessage{target: snapshot.Target{Genesis: genesis, Heads: []block.Hash{{9}}, BlockCount: 50}}
+	target := &wire.SnapshotTarget{Genesis: genesis, Heads: []block.Hash{{9}}, BlockCount: 50}
 	sequences := [][][]byte{
-		{makePackFrame(f, []block.Hash{genesis}, makeWriteBlock("a", "b")), (&Message{kind: kindCaughtUp}).encode()},
-		{makePackFrame(f, []block.Hash{{3}}, makeWriteBlock("staged")), makePackStart(3, 3, 1), {byte(kindFragment), 1, 2}},
-		encodeAll(&Message{kind: kindFetch, fetch: fetchRequest{follow: true}}, &Message{kind: kindAnswer, answers: make([]bool, 4)}, &Message{kind: kindStop}),
-		encodeAll(&Message{kind: kindSnapshotOpen, ids: ids[:1]}, &Message{kind: kindSnapshotRange}, &Message{kind: kindCredit, number: 1}),
-		encodeAll(&Message{kind: kindEnd, number: uint64(endSnapshot)}, &Message{kind: kindSnapshotTarget, snapshot: target}),
+		{makePackFrame(f, []block.Hash{genesis}, makeWriteBlock("a", "b")), wire.Encode(&wire.CaughtUp{})},
+		{makePackFrame(f, []block.Hash{{3}}, makeWriteBlock("staged")), makePackStart(3, 3, 1), {wire.GetKind(&wire.Fragment{}), 1, 2}},
+		encodeAll(&wire.Fetch{Follow: true}, &wire.Answer{Bits: make([]bool, 4)}, &wire.Stop{}),
+		encodeAll(&wire.SnapshotOpen{RequiredHeads: ids[:1]}, &wire.SnapshotRange{}, &wire.Credit{ByteCount: 1}),
+		encodeAll(&wire.End{Reason: wire.EndSnapshot}, target),
 	}
-	for kind := range kindCount {
-		sequences = append(sequences, encodeAll(&Message{kind: kind, number: 1, ids: ids, route: route{path: []uint64{1}}}))
+	for kind := range byte(40) {
+		sequences = append(sequences, [][]byte{{kind}}, [][]byte{append([]byte{kind}, wire.Encode(&wire.Gaps{IDs: ids})[1:]...)})
 	}
 	for _, frames := range sequences {
 		var input []byte
@@ -193,7 +190,7 @@ func FuzzSession(f *testing.F) {
 		node.write("key", 3)
 		end := node.addEnd(Peer{Name: "script", IsRelay: !isRelay})
 		end.receive(makeGreeting("script", 2, isRelay, block.ID{0xff})[:2]...)
-		end.receive(&Message{kind: kindRoute, route: route{path: []uint64{computeRank("script", !isRelay)}}, flag: isRelay})
+		end.receive(&wire.Route{Path: []uint64{computeRank("script", !isRelay)}, IsSubscribed: isRelay})
 		for reader := codec.NewReader(input); reader.Len() > 0 && !end.isClosed; network.step() {
 			end.receiveFrame(slices.Clone(reader.Bytes()))
 		}

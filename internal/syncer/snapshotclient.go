@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
@@ -27,7 +29,7 @@ const (
 	// Another relay has another view, which costs a pass over the finished keys.
 	relayReturnTimeout = 5 * time.Second
 	// maxAskedBlocks keeps one question within a short connection.
-	maxAskedBlocks = min(1024, maxQueryCount)
+	maxAskedBlocks = min(1024, wire.MaxQueryCount)
 )
 
 type downloadStep uint8
@@ -48,7 +50,7 @@ const (
 // fetched, so only local writes extend the log. Uploads go on.
 type snapshotClient struct {
 	// Replica.mutex guards these.
-	isWanted     bool
+	isRequested  bool
 	step         downloadStep
 	session      *Session
 	lastProgress time.Time
@@ -116,7 +118,7 @@ func (r *Replica) resumeDownload() error {
 		return download.Discard()
 	}
 	c := &r.snapshotClient
-	c.download, c.isWanted, c.required = download, true, download.ListRequiredHeads()
+	c.download, c.isRequested, c.required = download, true, download.ListRequiredHeads()
 	c.isStarted.Store(true)
 	c.savedBytes.Store(download.Size())
 	return nil
@@ -144,9 +146,9 @@ func (r *Replica) updateDownload(now time.Time) {
 		c.step = stepNone
 		if r.sessionsByName[c.relayName] == nil && now.Sub(c.relayHeardAt) >= relayReturnTimeout && c.savedBytes.Load() == 0 {
 			// Nothing has arrived, and the next relay makes its own estimate.
-			c.isWanted = false
+			c.isRequested = false
 		}
-		if c.isWanted && r.acceptsSnapshot(now) {
+		if c.isRequested && r.acceptsSnapshot(now) {
 			awaitsRelay := c.relayName != c.refusedBy && now.Sub(c.relayHeardAt) < relayReturnTimeout
 			if c.session = r.chooseSnapshotRelay(awaitsRelay); c.session != nil {
 				c.step = stepWaiting
@@ -154,19 +156,19 @@ func (r *Replica) updateDownload(now time.Time) {
 			stopsFetches = stopsFetches || awaitsRelay
 		}
 	}
-	r.scheduler.isSuspended = c.step != stepNone || stopsFetches || r.isHorizonDue() || r.orphans.suspendsFetches.Load()
+	r.scheduler.IsSuspended = c.step != stepNone || stopsFetches || r.isHorizonDue() || r.orphans.suspendsFetches.Load()
 	switch {
-	case c.step == stepNone && r.isHorizonDue() && r.scheduler.isDrained(now):
+	case c.step == stepNone && r.isHorizonDue() && r.scheduler.IsDrained(now):
 		r.requestMaintenance()
-	case c.step == stepWaiting && !now.Before(c.notBefore) && c.session.fetch.phase == phaseIdle && r.scheduler.isDrained(now):
+	case c.step == stepWaiting && !now.Before(c.notBefore) && c.session.fetch.Phase() == schedule.PhaseIdle && r.scheduler.IsDrained(now):
 		r.openDownload(now)
-	case c.step > stepWaiting && now.Sub(c.lastProgress) > stopTimeout:
+	case c.step > stepWaiting && now.Sub(c.lastProgress) > schedule.StopTimeout:
 		c.refusedBy = c.session.peer.Name
 		c.session.abort(errors.New("snapshot download made no progress"))
 	}
 }
 
-// chooseSnapshotRelay prefers the source, unless that has just refused. With awaitsRelay it takes only the last relay.
+// chooseSnapshotRelay prefers the upstream, unless that has just refused. With awaitsRelay it takes only the last relay.
 func (r *Replica) chooseSnapshotRelay(awaitsRelay bool) *Session {
 	var best *Session
 	refusedBy := r.snapshotClient.refusedBy
@@ -174,7 +176,7 @@ func (r *Replica) chooseSnapshotRelay(awaitsRelay bool) *Session {
 		if awaitsRelay && s.peer.Name != r.snapshotClient.relayName {
 			continue
 		}
-		if s.peer.IsRelay && !s.failed && (best == nil || best.peer.Name == refusedBy || s == r.parent && s.peer.Name != refusedBy) {
+		if s.peer.IsRelay && !s.hasFailed && (best == nil || best.peer.Name == refusedBy || s == r.upstream && s.peer.Name != refusedBy) {
 			best = s
 		}
 	}
@@ -196,7 +198,7 @@ func (r *Replica) openDownload(now time.Time) {
 		c.required = listIDs(c.proposedBase.Heads)
 	}
 	c.step, c.lastProgress = stepOpening, now
-	c.session.queue(&Message{kind: kindSnapshotOpen, ids: c.required, flag: c.isStarted.Load()})
+	c.session.queue(&wire.SnapshotOpen{RequiredHeads: c.required, IsResumed: c.isStarted.Load()})
 }
 
 // proposeBase returns a prefix of the log that the relay probably has, and an earlier one after each refusal.
@@ -218,6 +220,6 @@ func (r *Replica) proposeBase() (store.Horizon, error) {
 
 func (r *Replica) postponeSnapshot(now time.Time) {
 	c := &r.snapshotClient
-	c.isWanted, c.step, c.session, c.refusalCount, c.disabledUntil = c.isStarted.Load(), stepNone, nil, 0, now.Add(snapshotBackoff)
-	r.scheduler.isSuspended = false
+	c.isRequested, c.step, c.session, c.refusalCount, c.disabledUntil = c.isStarted.Load(), stepNone, nil, 0, now.Add(snapshotBackoff)
+	r.scheduler.IsSuspended = false
 }

@@ -98,7 +98,7 @@ func TestDownloadOutlastsRefusals(t *testing.T) {
 
 func TestCatchUpAsksForASnapshotAgainAfterTheBackoff(t *testing.T) {
 	f := newSnapshotFleet(t, 100)
-	f.runTabletUntil(time.Minute, "a relay proposes a snapshot", func(Status) bool { return f.tablet.snapshotClient.isWanted })
+	f.runTabletUntil(time.Minute, "a relay proposes a snapshot", func(Status) bool { return f.tablet.snapshotClient.isRequested })
 	f.setRefusing(true)
 	f.runTabletUntil(time.Minute, "blocks arrive instead", func(status Status) bool { return status.BlocksReceived > 0 })
 	f.setRefusing(false)

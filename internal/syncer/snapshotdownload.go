@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // withDownload runs advance if the download is at one of steps on this session.
@@ -62,14 +63,14 @@ func (r *Replica) discardDownload() {
 	}
 }
 
-// discardUnwantedDownload removes a download that ended before its first chunk.
-func (r *Replica) discardUnwantedDownload() {
+// discardUnrequestedDownload removes a download that ended before its first chunk.
+func (r *Replica) discardUnrequestedDownload() {
 	c := &r.snapshotClient
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !c.isWanted && c.step == stepNone {
+	if !c.isRequested && c.step == stepNone {
 		r.discardDownload()
 	}
 }
@@ -163,14 +164,14 @@ func (s *Session) continueDownload() (func(), error) {
 		if c.askedCount = len(ids); len(ids) > 0 || err != nil {
 			return func() {
 				c.step = stepAsking
-				s.queue(&Message{kind: kindQuery, number: uint64(querySnapshot), ids: ids})
+				s.queue(&wire.Query{Predicate: wire.PredicateSnapshot, IDs: ids})
 			}, err
 		}
 	}
 	if !isUnfinished {
 		return func() { c.step = stepInstalling; r.requestMaintenance() }, nil
 	}
-	m := &Message{kind: kindSnapshotRange, snapshot: snapshotMessage{request: request, partials: r.partials.listOffers(s.peer.Name)}}
+	m := &wire.SnapshotRange{After: request.After, Through: request.Through, Base: request.Base, Partials: r.partials.listOffers(s.peer.Name)}
 	return func() { c.step = stepStreaming; s.queue(m) }, c.download.Prepare(r.store, c.contains)
 }
 
@@ -247,7 +248,7 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	c.isWanted, c.step, c.session, c.refusalCount, c.notBefore = c.download != nil, stepNone, nil, 0, now.Add(refusalDelay)
+	c.isRequested, c.step, c.session, c.refusalCount, c.notBefore = c.download != nil, stepNone, nil, 0, now.Add(refusalDelay)
 	if err == nil {
 		r.readiness.reopenTargets()
 		// A session may have reconnected since Tick saw the new view, and must ask again too.

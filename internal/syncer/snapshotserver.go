@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
@@ -40,8 +41,8 @@ type pinnedView struct {
 
 // snapshotService is the relay's side of one session. Replica.mutex guards it.
 type snapshotService struct {
-	// request is the tablet's kindSnapshotOpen or kindSnapshotRange that the sender has not yet taken.
-	request   *Message
+	// request is the tablet's SnapshotOpen or SnapshotRange that the sender has not yet taken.
+	request   wire.Message
 	view      *pinnedView
 	isOpening bool
 	openedAt  time.Time
@@ -49,23 +50,23 @@ type snapshotService struct {
 
 func (r *Replica) canServeSnapshot() bool {
 	return r.config.IsRelay && r.config.SnapshotMinBytes > 0 && r.State() == StateReady &&
-		r.source.faults.Load() == nil && r.store.View().Horizon.End == 0
+		r.reader.faults.Load() == nil && r.store.View().Horizon.End == 0
 }
 
 // prefersSnapshot decides, once per fetch, when the peer lacks nearly all blocks from first on.
 func (d *sender) prefersSnapshot(first uint64) bool {
 	r, backlog := d.session.replica, store.Range{First: first, End: d.plan.End()}
-	if !d.request.acceptsSnapshot || !r.canServeSnapshot() || d.plan.CountStoredFrom(first) > backlog.Len()/10 {
+	if !d.request.AcceptsSnapshot || !r.canServeSnapshot() || d.plan.CountStoredFrom(first) > backlog.Len()/10 {
 		return false
 	}
-	d.request.acceptsSnapshot = false
+	d.request.AcceptsSnapshot = false
 	r.mutex.Lock()
 	lacksSecondRelay := r.lacksSecondRelay()
 	r.mutex.Unlock()
 	return !lacksSecondRelay && snapshot.IsCheaper(r.store, backlog, r.config.SnapshotMinBytes)
 }
 
-func (s *Session) handleSnapshotRequest(m *Message) error {
+func (s *Session) handleSnapshotRequest(m wire.Message) error {
 	if s.snapshot.request != nil {
 		return errors.New("peer sent a snapshot request before the previous one was served")
 	}
@@ -158,13 +159,13 @@ func (r *Replica) checkPins(now time.Time) {
 	}
 }
 
-// openSnapshot answers kindSnapshotOpen. The tablet will drop its history, so
+// openSnapshot answers SnapshotOpen. The tablet will drop its history, so
 // the view must be on a second relay first. The exception is Config.UnconfirmedSnapshots.
 func (s *Session) openSnapshot(now time.Time) {
 	r, service := s.replica, &s.snapshot
-	if service.request != nil && service.request.kind == kindSnapshotOpen {
+	if request, isOpen := service.request.(*wire.SnapshotOpen); isOpen {
 		if service.view = nil; r.canServeSnapshot() {
-			service.view = r.findPin(now, service.request.ids, service.request.flag)
+			service.view = r.findPin(now, request.RequiredHeads, request.IsResumed)
 		}
 		service.request, service.isOpening, service.openedAt = nil, true, now
 	}
@@ -177,9 +178,10 @@ func (s *Session) openSnapshot(now time.Time) {
 		}
 		service.view = nil
 	}
-	reply := &Message{kind: kindSnapshotTarget}
+	reply := &wire.SnapshotTarget{}
 	if service.isOpening = false; service.view != nil {
-		reply.snapshot.target = service.view.target
+		target := &service.view.target
+		reply.Genesis, reply.Heads, reply.BlockCount = target.Genesis, target.Heads, target.BlockCount
 	}
 	s.queue(reply)
 }
@@ -189,7 +191,8 @@ func (d *sender) stepSnapshot(now time.Time, sizeLimit int) bool {
 	s, r := d.session, d.session.replica
 	r.mutex.Lock()
 	s.openSnapshot(now)
-	request, view := s.snapshot.request, s.snapshot.view
+	request, _ := s.snapshot.request.(*wire.SnapshotRange)
+	view := s.snapshot.view
 	s.snapshot.request = nil
 	r.mutex.Unlock()
 	if request == nil && d.producer == nil {
@@ -202,23 +205,23 @@ func (d *sender) stepSnapshot(now time.Time, sizeLimit int) bool {
 	if err != nil {
 		r.logger.Info("cannot serve a snapshot", "peer", s.peer.Name, "error", err)
 		d.closeProducer()
-		s.queueUnlocked(&Message{kind: kindSnapshotTarget})
+		s.queueUnlocked(&wire.SnapshotTarget{})
 	}
 	return true
 }
 
-func (d *sender) startChunk(request *Message, view *pinnedView, sizeLimit int) error {
+func (d *sender) startChunk(request *wire.SnapshotRange, view *pinnedView, sizeLimit int) error {
 	r := d.session.replica
 	r.bulkSlots <- struct{}{}
 	defer func() { <-r.bulkSlots }()
-	var partials []partialOffer
+	var partials []wire.Partial
 	if request != nil {
 		d.closeProducer()
-		producer, err := snapshot.NewProducer(r.store, view.Pin, view.cache, request.snapshot.request)
+		producer, err := snapshot.NewProducer(r.store, view.Pin, view.cache, snapshot.Request{Interval: snapshot.Interval{After: request.After, Through: request.Through}, Base: request.Base})
 		if err != nil {
 			return err
 		}
-		d.producer, partials = producer, request.snapshot.partials
+		d.producer, partials = producer, request.Partials
 		// A request's first chunk is the same on every attempt, so a large value in it can resume.
 		sizeLimit = firstPackBytes
 	}

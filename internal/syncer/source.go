@@ -32,8 +32,8 @@ type faultSet struct {
 	cleared chan struct{}
 }
 
-// source reads blocks for peers, with a timeout on each read.
-type source struct {
+// blockReader reads blocks for peers, with a timeout on each read.
+type blockReader struct {
 	store *store.Store
 	// synchronous reads on the calling goroutine, where a stall can only be an error.
 	synchronous bool
@@ -55,31 +55,31 @@ func (r *Replica) SetFaults(withheld []block.Hash, stall bool) {
 			faults.withheld[hash.ID()] = struct{}{}
 		}
 	}
-	if previous := r.source.faults.Swap(faults); previous != nil {
+	if previous := r.reader.faults.Swap(faults); previous != nil {
 		close(previous.cleared)
 	}
 }
 
 // runWithTimeout returns the result of read, or errReadTimeout while read goes on.
-func runWithTimeout[T any](s *source, key any, read func() (T, error)) (value T, err error) {
-	if s.synchronous {
+func runWithTimeout[T any](b *blockReader, key any, read func() (T, error)) (value T, err error) {
+	if b.synchronous {
 		return read()
 	}
-	s.mutex.Lock()
-	_, isHung := s.hung[key]
-	hungCount := len(s.hung)
-	s.mutex.Unlock()
+	b.mutex.Lock()
+	_, isHung := b.hung[key]
+	hungCount := len(b.hung)
+	b.mutex.Unlock()
 	if isHung || hungCount >= maxHungReads {
 		return value, errReadTimeout
 	}
 	var result T
 	done := make(chan error, 1)
-	s.readers.Go(func() {
+	b.readers.Go(func() {
 		var err error
 		result, err = read()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.hung, key)
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		delete(b.hung, key)
 		done <- err
 	})
 	timer := time.NewTimer(readTimeout)
@@ -92,17 +92,17 @@ func runWithTimeout[T any](s *source, key any, read func() (T, error)) (value T,
 		return result, err
 	case <-timer.C:
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	if len(done) == 0 {
-		s.hung[key] = struct{}{}
+		b.hung[key] = struct{}{}
 	}
 	return value, errReadTimeout
 }
 
 // readPack returns the pack that contains position. On failure it returns the positions that are affected.
-func (s *source) readPack(position uint64, depth store.Depth) (*store.LogPack, store.Range, error) {
-	cached, positions, err := s.store.FindCachedPack(position)
+func (b *blockReader) readPack(position uint64, depth store.Depth) (*store.LogPack, store.Range, error) {
+	cached, positions, err := b.store.FindCachedPack(position)
 	if err != nil {
 		return nil, store.Range{First: position, End: position + 1}, err
 	}
@@ -113,21 +113,21 @@ func (s *source) readPack(position uint64, depth store.Depth) (*store.LogPack, s
 		first uint64
 		depth store.Depth
 	}
-	p, err := runWithTimeout(s, readKey{positions.First, depth}, func() (*store.LogPack, error) { return s.store.ReadPack(position, depth) })
+	p, err := runWithTimeout(b, readKey{positions.First, depth}, func() (*store.LogPack, error) { return b.store.ReadPack(position, depth) })
 	return p, positions, err
 }
 
 // checkFaults is the injected part of reading one block.
-func (s *source) checkFaults(id block.ID) error {
-	faults := s.faults.Load()
+func (b *blockReader) checkFaults(id block.ID) error {
+	faults := b.faults.Load()
 	if faults == nil {
 		return nil
 	}
 	if _, withheld := faults.withheld[id]; !withheld {
 		return nil
 	}
-	_, err := runWithTimeout(s, id, func() (struct{}, error) {
-		if faults.stall && !s.synchronous {
+	_, err := runWithTimeout(b, id, func() (struct{}, error) {
+		if faults.stall && !b.synchronous {
 			<-faults.cleared
 		}
 		return struct{}{}, errWithheld
@@ -136,11 +136,11 @@ func (s *source) checkFaults(id block.ID) error {
 }
 
 // isReadable reports whether a fetch would deliver the block now.
-func (s *source) isReadable(id block.ID) bool {
-	position, found, err := s.store.FindPosition(id)
-	if !found || err != nil || s.checkFaults(id) != nil {
+func (b *blockReader) isReadable(id block.ID) bool {
+	position, found, err := b.store.FindPosition(id)
+	if !found || err != nil || b.checkFaults(id) != nil {
 		return false
 	}
-	_, _, err = s.readPack(position, store.DepthPayload)
+	_, _, err = b.readPack(position, store.DepthPayload)
 	return err == nil
 }

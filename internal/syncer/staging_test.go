@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -53,12 +54,12 @@ func TestSourceDoesNotResendBlocksStagedFromAnotherPeer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			network := newTestNetwork(t)
 			source, tablet := network.addNode("source", true), network.addNode("tablet", false)
-			sourceFetch := &network.connect(tablet, source).peer.fetch
+			sourceFetch := network.connect(tablet, source).peer.fetch
 			network.runFor(time.Second) // The older relay is the root.
 			peer := network.addNode("peer", true)
 			if test.isStandby {
 				network.connect(peer, source)
-				source.sessionsByName["peer"].fetch.notBefore = network.now.Add(time.Hour)
+				source.sessionsByName["peer"].fetch.DelayUntil(network.now.Add(time.Hour))
 			}
 			network.runFor(time.Second)
 			peer.write("gap", 1)
@@ -66,13 +67,13 @@ func TestSourceDoesNotResendBlocksStagedFromAnotherPeer(t *testing.T) {
 			peer.write("above", aboveCount)
 			link := network.connect(tablet, peer)
 			link.bytesPerStep = 10
-			network.runUntil(time.Minute, "the tablet fetches from the peer", func() bool { return link.peer.fetch.phase == phaseCatchingUp })
+			network.runUntil(time.Minute, "the tablet fetches from the peer", func() bool { return link.peer.fetch.Phase() == schedule.PhaseCatchingUp })
 			link.bytesPerStep = -1
-			network.runUntil(time.Minute, "the tablet follows the source", func() bool { return sourceFetch.phase == phaseFollowing })
+			network.runUntil(time.Minute, "the tablet follows the source", func() bool { return sourceFetch.Phase() == schedule.PhaseFollowing })
 			link.bytesPerStep = 1000
 			network.runUntil(time.Minute, "the stalled blocks are staged", func() bool { return tablet.store.View().StagedCount > 0 })
-			if relation := link.peer.fetch.relation; sourceFetch.relation != RelationSource || (relation == RelationStandby) != test.isStandby {
-				t.Fatalf("the relations are %v and %v, expected a source and isStandby = %v", sourceFetch.relation, relation, test.isStandby)
+			if relation := link.peer.fetch.Relation; sourceFetch.Relation != RelationSource || (relation == RelationStandby) != test.isStandby {
+				t.Fatalf("the relations are %v and %v, expected a source and isStandby = %v", sourceFetch.Relation, relation, test.isStandby)
 			}
 			if test.isCut {
 				link.close(errors.New("cut"))
@@ -82,8 +83,8 @@ func TestSourceDoesNotResendBlocksStagedFromAnotherPeer(t *testing.T) {
 				network.runUntil(time.Minute, "all blocks are staged", func() bool { return tablet.store.View().StagedCount == aboveCount })
 				network.runFor(time.Second)
 				restartTime := network.now
-				link.peer.fetch.predatesStaging = true
-				if network.runFor(time.Second); link.peer.fetch.startedAt.Before(restartTime) || sourceFetch.startedAt.After(restartTime) {
+				link.peer.fetch.MarkOutdated()
+				if network.runFor(time.Second); link.peer.fetch.StartedAt().Before(restartTime) || sourceFetch.StartedAt().After(restartTime) {
 					t.Fatal("expected another fetch from the subscriber, which stages nothing and so does not restart the source")
 				}
 			}
@@ -100,7 +101,7 @@ func TestSourceDoesNotResendBlocksStagedFromAnotherPeer(t *testing.T) {
 	}
 }
 
-// The tree cannot deliver these blocks, and each connection to the standby is shorter than busyTreeRepairDelay.
+// The tree cannot deliver these blocks, and each connection to the standby is shorter than schedule.BusyTreeAntiEntropyDelay.
 func TestBusyTreeDoesNotStarveAStandbyWithShortConnections(t *testing.T) {
 	network := newTestNetwork(t)
 	source, tablet := network.addNode("source", true), network.addNode("tablet", false)
@@ -133,7 +134,7 @@ func TestSnapshotWaitsForStagedBlocksThatCanMerge(t *testing.T) {
 		f.tablet.Tick(f.now)
 	}
 	f.tablet.snapshotClient.notBefore = f.now.Add(3 * time.Second)
-	f.runTabletUntil(2*time.Second, "a relay proposes a snapshot", func(Status) bool { stepTablet(); return f.tablet.snapshotClient.isWanted })
+	f.runTabletUntil(2*time.Second, "a relay proposes a snapshot", func(Status) bool { stepTablet(); return f.tablet.snapshotClient.isRequested })
 	end := f.relays[0].store.View().End
 	f.tablet.copyBlocks(f.relays[0], store.Range{First: 2, End: end})
 	f.tablet.copyBlocks(f.relays[0], store.Range{First: 1, End: 2})

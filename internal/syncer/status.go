@@ -68,8 +68,8 @@ func (r *Replica) Status(maxMissing int) Status {
 	hasSupplier := false
 	for _, s := range r.sessions {
 		announced := &s.offer.latest
-		hasSupplier = hasSupplier || announced.end > view.End && !s.offer.isPruned && s.findUnusable() == nil
-		status.LagBlocks = max(status.LagBlocks, announced.end-min(announced.end, view.End))
+		hasSupplier = hasSupplier || announced.End > view.End && !s.offer.isPruned && s.findUnusable() == nil
+		status.LagBlocks = max(status.LagBlocks, announced.End-min(announced.End, view.End))
 		status.Peers = append(status.Peers, s.describePeer(view.End))
 	}
 	status.IsBehindHorizon = status.LagBlocks > 0 && !hasSupplier
@@ -86,7 +86,7 @@ func (r *Replica) Status(maxMissing int) Status {
 func (s *Session) describePeer(end uint64) PeerStatus {
 	announced := &s.offer.latest
 	return PeerStatus{
-		Peer: s.peer, HasAnnounced: s.offer.hasAnnouncement, Relation: s.fetch.relation, RoundTrip: s.keepalive.roundTrip, LastContact: s.getLastReceived(),
-		LagBlocks: end - min(announced.end, end), UnreplicatedBlocks: announced.unreplicatedBlocks,
+		Peer: s.peer, HasAnnounced: s.offer.hasAnnouncement, Relation: s.fetch.Relation, RoundTrip: s.keepalive.roundTrip, LastContact: s.getLastReceived(),
+		LagBlocks: end - min(announced.End, end), UnreplicatedBlocks: announced.UnreplicatedBlocks,
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const maxTargetHeads = 64 << 10
@@ -23,16 +24,19 @@ type syncTarget struct {
 	lastSeen    time.Time
 }
 
-func (s *Session) sendHeads(kind messageKind) {
-	m, heads := &Message{kind: kind}, s.replica.store.View().Heads
-	for i, head := range heads {
-		if m.ids = append(m.ids, head.Hash.ID()); len(m.ids) == maxHeadsPerFrame && i+1 < len(heads) {
-			s.queue(m)
-			m.ids = nil
-		}
+func (s *Session) sendHeads() {
+	for _, part := range s.splitHeads() {
+		s.queue(&part)
 	}
-	m.flag = true
-	s.queue(m)
+}
+
+// splitHeads returns all heads in at least one message.
+func (s *Session) splitHeads() (parts []wire.Heads) {
+	ids := listIDs(s.replica.store.View().Heads)
+	for ; len(ids) > wire.MaxHeadsPerFrame; ids = ids[wire.MaxHeadsPerFrame:] {
+		parts = append(parts, wire.Heads{IDs: ids[:wire.MaxHeadsPerFrame]})
+	}
+	return append(parts, wire.Heads{IDs: ids, IsLast: true})
 }
 
 // addHeads ignores heads that were not requested, for which t is nil or complete.

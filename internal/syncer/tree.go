@@ -6,10 +6,13 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // Live blocks flow along a spanning tree of the connections: each node follows
-// its source, and is followed by it. A tree has one path between two nodes, so
+// its upstream, and is followed by it. A tree has one path between two nodes, so
 // no block arrives twice or before its parents. The tree comes from a path-vector
 // protocol whose root is the node of lowest rank. The root is no leader: it
 // decides nothing, and announcements repair whatever a changing tree misses.
@@ -24,28 +27,26 @@ const (
 	rootSettleTime = 4 * time.Second
 	// rootRedialWait is the longest backoff between two dials.
 	rootRedialWait = 2 * time.Second
-	// maxCandidateSilence is the silence after which a standby must answer a ping to become the source.
+	// maxCandidateSilence is the silence after which a standby must answer a ping to become the upstream.
 	// Its route may be as old as standbySilenceTimeout. Under load it announces every second.
 	maxCandidateSilence = 1500 * time.Millisecond
-	// maxSourceSilence is the silence after which a tablet prefers a responsive standby to its source.
-	maxSourceSilence = 3500 * time.Millisecond
-	// maxSourceLagBlocks exceeds what a tenfold peak writes between two announcements.
-	maxSourceLagBlocks = 4096
+	// maxUpstreamSilence is the silence after which a tablet prefers a responsive standby to its upstream.
+	maxUpstreamSilence = 3500 * time.Millisecond
+	// maxUpstreamLagBlocks exceeds what a tenfold peak writes between two announcements.
+	maxUpstreamLagBlocks = 4096
 	// rankIdentityMask selects the bits of a relay's rank that do not depend on the time.
 	rankIdentityMask = 1<<63 | 1<<31 - 1
 )
 
 // Relation is the role of a connection in the spanning tree.
-type Relation uint8
+type Relation = schedule.Relation
 
-// The relations of a peer to this node.
+// The relations of a peer to this node. The API calls the upstream the source.
 const (
-	RelationStandby Relation = iota
-	RelationSource
-	RelationSubscriber
+	RelationStandby    = schedule.RelationStandby
+	RelationSource     = schedule.RelationUpstream
+	RelationSubscriber = schedule.RelationSubscriber
 )
-
-func (r Relation) String() string { return [...]string{"standby", "source", "subscriber"}[r] }
 
 // route leads from the root, path[0], to the node that advertises it.
 type route struct {
@@ -62,11 +63,11 @@ type treeState struct {
 	// route is empty until the peer has sent one. rootSince is when its root last changed.
 	route     route
 	rootSince time.Time
-	// followsUs says that this node is the peer's source.
-	followsUs bool
+	// isSubscribed says that this node is the peer's upstream.
+	isSubscribed bool
 
-	sentRoute    route
-	sentIsSource bool
+	sentRoute        route
+	sentIsSubscribed bool
 }
 
 type holdDown struct {
@@ -101,21 +102,21 @@ func (r *Replica) isOwnRank(rank uint64) bool {
 func (r *Replica) PreferSource(name string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.preferredSource = name
+	r.preferredUpstream = name
 }
 
-// assumeRoute lets a tablet without a source fetch from a relay in its first message, a round trip earlier.
+// assumeRoute lets a tablet without an upstream fetch from a relay in its first message, a round trip earlier.
 func (s *Session) assumeRoute(now time.Time) {
-	if s.peer.IsRelay && !s.replica.config.IsRelay && s.replica.parent == nil {
+	if s.peer.IsRelay && !s.replica.config.IsRelay && s.replica.upstream == nil {
 		s.handleRoute(now, route{path: []uint64{computeRank(s.peer.Name, true)}}, false)
 	}
 }
 
-func (s *Session) handleRoute(now time.Time, received route, followsUs bool) {
+func (s *Session) handleRoute(now time.Time, received route, isSubscribed bool) {
 	if len(s.tree.route.path) == 0 || s.tree.route.path[0] != received.path[0] {
 		s.tree.rootSince = now
 	}
-	s.tree.route, s.tree.followsUs = received, followsUs
+	s.tree.route, s.tree.isSubscribed = received, isSubscribed
 }
 
 func (r *Replica) getHopCost(s *Session) uint64 {
@@ -125,79 +126,79 @@ func (r *Replica) getHopCost(s *Session) uint64 {
 	return tabletHopCost
 }
 
-// updateTree chooses the source, and tells the peers what has changed.
+// updateTree chooses the upstream, and tells the peers what has changed.
 func (r *Replica) updateTree(now time.Time) {
-	if parent := r.parent; parent != nil && !now.Before(r.holdDown.until) && (parent.failed ||
-		parent.tree.route.path[0] > r.route.path[0] ||
-		parent.tree.route.path[0] == r.route.path[0] && parent.tree.route.cost+r.getHopCost(parent) > r.route.cost) {
+	if upstream := r.upstream; upstream != nil && !now.Before(r.holdDown.until) && (upstream.hasFailed ||
+		upstream.tree.route.path[0] > r.route.path[0] ||
+		upstream.tree.route.path[0] == r.route.path[0] && upstream.tree.route.cost+r.getHopCost(upstream) > r.route.cost) {
 		r.holdDown = holdDown{r.route.path[0], r.route.cost, now.Add(holdDownTime)}
 	}
-	r.parent = r.chooseSource(now)
+	r.upstream = r.chooseUpstream(now)
 	previous := r.route
 	r.route = route{path: []uint64{r.rank}}
-	if r.parent != nil {
-		r.route = route{append(slices.Clone(r.parent.tree.route.path), r.rank), r.parent.tree.route.cost + r.getHopCost(r.parent)}
+	if r.upstream != nil {
+		r.route = route{append(slices.Clone(r.upstream.tree.route.path), r.rank), r.upstream.tree.route.cost + r.getHopCost(r.upstream)}
 	}
 	if len(previous.path) == 0 || previous.path[0] != r.route.path[0] {
 		r.rootSince = now
 	}
 	for _, s := range r.sessions {
 		relation := RelationStandby
-		if s == r.parent {
+		if s == r.upstream {
 			relation = RelationSource
-		} else if s.tree.followsUs {
+		} else if s.tree.isSubscribed {
 			relation = RelationSubscriber
 		}
-		if relation != s.fetch.relation || s.keepalive.relationSince.IsZero() {
-			s.fetch.relation, s.keepalive.relationSince = relation, now
+		if relation != s.fetch.Relation || s.keepalive.relationSince.IsZero() {
+			s.fetch.Relation, s.keepalive.relationSince = relation, now
 		}
-		s.fetch.isEligible = len(s.tree.route.path) > 0 && !s.failed && !s.isFetchUseless()
-		s.fetch.cellularHopCount = 0
-		if s.fetch.sharesRoot = len(s.tree.route.path) > 0 && s.tree.route.path[0] == r.route.path[0]; s.fetch.sharesRoot {
-			s.fetch.cellularHopCount = (r.route.cost + s.tree.route.cost) / tabletHopCost
+		s.fetch.IsEligible = len(s.tree.route.path) > 0 && !s.hasFailed && !s.isFetchUseless()
+		s.fetch.CellularHopCount = 0
+		if s.fetch.SharesRoot = len(s.tree.route.path) > 0 && s.tree.route.path[0] == r.route.path[0]; s.fetch.SharesRoot {
+			s.fetch.CellularHopCount = (r.route.cost + s.tree.route.cost) / tabletHopCost
 		}
-		s.fetch.isSilent, s.fetch.isLost = !s.isResponsive(now, maxCandidateSilence), !s.isResponsive(now, maxSourceSilence)
-		if s.fetch.isSilent && s.fetch.hasOffer && relation == RelationStandby && (s.fetch.fillsGap || now.Sub(s.fetch.offerSince) >= repairDelay) {
+		s.fetch.IsSilent, s.fetch.IsLost = !s.isResponsive(now, maxCandidateSilence), !s.isResponsive(now, maxUpstreamSilence)
+		if s.fetch.IsSilent && s.fetch.Offer.HasNewBlocks && relation == RelationStandby && (s.fetch.Offer.FillsGap || now.Sub(s.fetch.Offer.Since) >= schedule.AntiEntropyDelay) {
 			s.probeLiveness(now)
 		}
-		if !s.tree.sentRoute.equals(r.route) || s.tree.sentIsSource != (s == r.parent) {
-			s.tree.sentRoute, s.tree.sentIsSource, s.keepalive.lastUpdate = r.route, s == r.parent, now
-			s.queue(&Message{kind: kindRoute, route: r.route, flag: s == r.parent})
+		if !s.tree.sentRoute.equals(r.route) || s.tree.sentIsSubscribed != (s == r.upstream) {
+			s.tree.sentRoute, s.tree.sentIsSubscribed, s.keepalive.lastUpdate = r.route, s == r.upstream, now
+			s.queue(&wire.Route{Path: r.route.path, Cost: r.route.cost, IsSubscribed: s == r.upstream})
 		}
 	}
 }
 
-func (r *Replica) chooseSource(now time.Time) *Session {
+func (r *Replica) chooseUpstream(now time.Time) *Session {
 	var best, bestSilent *Session
-	isSourceSilent := !r.config.IsRelay && r.parent != nil && !r.parent.isResponsive(now, maxSourceSilence)
+	isUpstreamSilent := !r.config.IsRelay && r.upstream != nil && !r.upstream.isResponsive(now, maxUpstreamSilence)
 	// A tablet stays with its relay while the relays elect a new root.
-	staysWithRelay := !r.config.IsRelay && r.parent != nil && r.parent.peer.IsRelay && r.isUsableSource(now, r.parent) && !isSourceSilent
+	staysWithRelay := !r.config.IsRelay && r.upstream != nil && r.upstream.peer.IsRelay && r.isUsableUpstream(now, r.upstream) && !isUpstreamSilent
 	// A route that was there before this node's root changed is probably about to change too.
-	hasSettled := now.Sub(r.rootSince) >= rootSettleTime && (r.parent == nil || r.parent.tree.route.path[0] == r.route.path[0] && !r.parent.failed)
+	hasSettled := now.Sub(r.rootSince) >= rootSettleTime && (r.upstream == nil || r.upstream.tree.route.path[0] == r.route.path[0] && !r.upstream.hasFailed)
 	for _, s := range r.sessions {
-		if !r.isUsableSource(now, s) || s == r.parent && isSourceSilent {
+		if !r.isUsableUpstream(now, s) || s == r.upstream && isUpstreamSilent {
 			continue
 		}
-		mustSettle := r.config.IsRelay && !s.peer.IsRelay || staysWithRelay && s.tree.route.path[0] != r.parent.tree.route.path[0]
-		if s != r.parent && mustSettle && (!hasSettled || now.Sub(s.tree.rootSince) < rootSettleTime) {
+		mustSettle := r.config.IsRelay && !s.peer.IsRelay || staysWithRelay && s.tree.route.path[0] != r.upstream.tree.route.path[0]
+		if s != r.upstream && mustSettle && (!hasSettled || now.Sub(s.tree.rootSince) < rootSettleTime) {
 			continue
 		}
 		if r.awaitsRoot(now, s) {
 			continue
 		}
 		slot := &best
-		if s != r.parent && !s.isResponsive(now, maxCandidateSilence) {
+		if s != r.upstream && !s.isResponsive(now, maxCandidateSilence) {
 			slot = &bestSilent
 		}
-		if *slot == nil || r.compareSources(s, *slot) < 0 {
+		if *slot == nil || r.compareUpstreams(s, *slot) < 0 {
 			*slot = s
 		}
 	}
-	if bestSilent != nil && (best == nil || r.compareSources(bestSilent, best) < 0) {
+	if bestSilent != nil && (best == nil || r.compareUpstreams(bestSilent, best) < 0) {
 		bestSilent.probeLiveness(now)
 	}
-	if best == nil && isSourceSilent && r.isUsableSource(now, r.parent) {
-		return r.parent
+	if best == nil && isUpstreamSilent && r.isUsableUpstream(now, r.upstream) {
+		return r.upstream
 	}
 	return best
 }
@@ -205,16 +206,16 @@ func (r *Replica) chooseSource(now time.Time) *Session {
 // awaitsRoot reports whether s is a new connection into a better tree, whose root may still connect itself. When a partition
 // ends, the relays of one side have the same backlog. If it entered that tree at two nodes, each would push it to the other.
 func (r *Replica) awaitsRoot(now time.Time, s *Session) bool {
-	return s.fetch.isBetweenRelays && s != r.parent && now.Sub(s.tree.connectedAt) < rootRedialWait &&
+	return s.fetch.IsBetweenRelays() && s != r.upstream && now.Sub(s.tree.connectedAt) < rootRedialWait &&
 		len(s.tree.route.path) > 1 && s.tree.route.path[0] != r.route.path[0] &&
 		slices.ContainsFunc(r.sessions, func(other *Session) bool {
-			return other.fetch.isBetweenRelays && other.fetch.relation != RelationStandby
+			return other.fetch.IsBetweenRelays() && other.fetch.Relation != RelationStandby
 		})
 }
 
-func (r *Replica) isUsableSource(now time.Time, s *Session) bool {
+func (r *Replica) isUsableUpstream(now time.Time, s *Session) bool {
 	path, cost := s.tree.route.path, s.tree.route.cost
-	if s.failed || len(path) == 0 || len(path) >= maxRouteLength || cost > (maxRouteLength-1)*tabletHopCost ||
+	if s.hasFailed || len(path) == 0 || len(path) >= wire.MaxRouteLength || cost > (wire.MaxRouteLength-1)*tabletHopCost ||
 		path[0] >= r.rank || slices.ContainsFunc(path, r.isOwnRank) {
 		return false
 	}
@@ -224,7 +225,7 @@ func (r *Replica) isUsableSource(now time.Time, s *Session) bool {
 	return true
 }
 
-func (r *Replica) compareSources(a, b *Session) int {
+func (r *Replica) compareUpstreams(a, b *Session) int {
 	preferIf := func(holds func(*Session) bool) int {
 		switch {
 		case holds(a) == holds(b):
@@ -243,20 +244,22 @@ func (r *Replica) compareSources(a, b *Session) int {
 		cmp.Compare(a.tree.route.path[0], b.tree.route.path[0]),
 		preferIf(func(s *Session) bool { return s.peer.IsRelay }),
 		byCost,
-		preferIf(func(s *Session) bool { return s.peer.Name == r.preferredSource && (s == r.parent || r.mayMoveTo(s)) }),
-		preferIf(func(s *Session) bool { return s == r.parent }),
+		preferIf(func(s *Session) bool {
+			return s.peer.Name == r.preferredUpstream && (s == r.upstream || r.mayMoveTo(s))
+		}),
+		preferIf(func(s *Session) bool { return s == r.upstream }),
 	)
 }
 
-// mayMoveTo postpones a voluntary change of source while this node or the new source is catching up.
+// mayMoveTo postpones a voluntary change of upstream while this node or the new upstream is catching up.
 func (r *Replica) mayMoveTo(s *Session) bool {
-	return (r.parent == nil || !r.parent.fetch.isBulk) && s.offer.latest.end+maxSourceLagBlocks >= r.store.View().End
+	return (r.upstream == nil || !r.upstream.fetch.IsExclusive()) && s.offer.latest.End+maxUpstreamLagBlocks >= r.store.View().End
 }
 
-func (r *Replica) logSource() {
+func (r *Replica) logUpstream() {
 	name := ""
-	if r.parent != nil {
-		name = r.parent.peer.Name
+	if r.upstream != nil {
+		name = r.upstream.peer.Name
 	}
 	r.logger.Debug("source changed", "source", name, "root_rank", r.route.path[0], "cost", r.route.cost)
 }

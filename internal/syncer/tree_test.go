@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // newRelayMesh returns fully connected relays, the root first.
@@ -40,8 +42,8 @@ func TestSilentStandbysDoNotBecomeSources(t *testing.T) {
 	}
 	// Each silent standby still has a route to the dead root, and a trial of it would cost a silence timeout.
 	network.runUntil(relaySilenceTimeout+holdDownTime+time.Second, "the live relays form a tree", func() bool {
-		return relays[4].parent != nil && relays[4].parent.peer.Name == relays[5].name ||
-			relays[5].parent != nil && relays[5].parent.peer.Name == relays[4].name
+		return relays[4].upstream != nil && relays[4].upstream.peer.Name == relays[5].name ||
+			relays[5].upstream != nil && relays[5].upstream.peer.Name == relays[4].name
 	})
 	for i := range 20 {
 		key := fmt.Sprint("live-", i)
@@ -74,27 +76,14 @@ func TestCatchUpDoesNotRestartSubscribers(t *testing.T) {
 	relay, tablet, late := network.addNode("relay", true), network.addNode("tablet", false), network.addNode("late", true)
 	tabletEnd := network.connect(tablet, relay).peer
 	network.runFor(2 * time.Second)
-	expectedCount := tabletEnd.sentKinds[kindFetch]
+	expectedCount := tabletEnd.countSent(&wire.Fetch{})
 	late.write("bulk", 3000)
 	network.connect(relay, late)
 	network.runUntil(5*time.Second, "the catch-up reaches the tablet", func() bool { return tablet.hasKey("bulk/2999") })
-	if count := tabletEnd.sentKinds[kindFetch]; count != expectedCount {
+	if count := tabletEnd.countSent(&wire.Fetch{}); count != expectedCount {
 		t.Errorf("the tablet sent %d fetches, expected %d", count, expectedCount)
 	}
 	requireNoDuplicates(t, tablet, 3000)
-}
-
-func TestSourceGetsTokenBeforeStandbys(t *testing.T) {
-	now := time.Unix(1000, 0)
-	s := scheduler{isRelay: true}
-	for range 70 {
-		s.add(&fetchState{owner: &Session{}, isEligible: true, hasOffer: true, offerSince: now.Add(-time.Minute)})
-	}
-	source := &fetchState{owner: &Session{peer: Peer{IsRelay: true}}, relation: RelationSource, isEligible: true, startedAt: now.Add(-time.Second)}
-	s.add(source)
-	if actions := s.decide(now); len(actions) != 1 || actions[0].peer != source {
-		t.Errorf("the actions are %+v, expected one fetch from the source", actions)
-	}
 }
 
 func TestBacklogOfAPartitionEntersTheOtherTreeOnce(t *testing.T) {

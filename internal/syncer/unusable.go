@@ -6,6 +6,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // A peer that has pruned further than this node cannot verify its horizon. A block from that peer is then
@@ -81,7 +82,7 @@ func (s *Session) recordUnusable(now time.Time, p *pack.Pack, horizon horizonSta
 	defer r.mutex.Unlock()
 	record := s.findUnusable()
 	if record == nil {
-		record = &unusableRecord{peerName: s.peer.Name, runID: s.hello.runID, horizonEnd: horizon.requestedEnd, dropped: make(map[block.ID]bool)}
+		record = &unusableRecord{peerName: s.peer.Name, runID: s.hello.RunID, horizonEnd: horizon.requestedEnd, dropped: make(map[block.ID]bool)}
 		r.unusable = append(r.unusable[max(0, len(r.unusable)+1-maxUnusablePeers):], record)
 	}
 	record.updatedAt = now
@@ -104,9 +105,9 @@ func (s *Session) recordUnusable(now time.Time, p *pack.Pack, horizon horizonSta
 }
 
 // excludeUnusable makes the peer ask about the blocks that this node lacks, before it sends them.
-func (s *Session) excludeUnusable(request *fetchRequest) {
+func (s *Session) excludeUnusable(request *wire.Fetch) {
 	if s.findUnusable() != nil {
-		request.Complete, request.Missing = false, slices.DeleteFunc(request.Missing, s.isUnusable)
+		request.IsComplete, request.Missing = false, slices.DeleteFunc(request.Missing, s.isUnusable)
 	}
 }
 
@@ -122,12 +123,12 @@ func (s *Session) answerUnusableAsStored(ids []block.ID, isStored []bool) {
 // checkUnusable removes the records whose blocks may have become usable, and restarts the fetches that omitted them.
 func (r *Replica) checkUnusable(now time.Time) {
 	r.unusable = slices.DeleteFunc(r.unusable, func(record *unusableRecord) bool {
-		if now.Sub(record.checkedAt) < probeInterval {
+		if now.Sub(record.checkedAt) < gapSubscriptionInterval {
 			return false
 		}
 		record.checkedAt = now
 		s := r.sessionsByName[record.peerName]
-		hasPeerChanged := s != nil && s.hasHello && (s.hello.runID != record.runID || s.horizon.isVerified)
+		hasPeerChanged := s != nil && s.hasHello && (s.hello.RunID != record.runID || s.horizon.isVerified)
 		isExpired := record.isFull() && now.Sub(record.updatedAt) >= unusableRetryDelay
 		isObsolete := hasPeerChanged || isExpired || record.horizonEnd != r.store.View().Horizon.End || slices.ContainsFunc(record.prerequisites, r.isStored)
 		if isObsolete && s != nil {

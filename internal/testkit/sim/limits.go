@@ -20,9 +20,9 @@ const (
 // lengthLimits holds at all times. A run of many seeds fails if it never finds one of these fields.
 var lengthLimits = map[string]int{
 	"dag.Plan.unknownHave":           256,
-	"dag.Request.Have":               256,
+	"wire.Fetch.Have":                256,
 	"dag.Plan.unknownMissing":        1024,
-	"dag.Request.Missing":            1024,
+	"wire.Fetch.Missing":             1024,
 	"pack.StreamEncoder.newest":      2048,
 	"pack.StreamEncoder.older":       2048,
 	"pack.window.hashes":             2048,

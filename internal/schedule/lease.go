@@ -1,0 +1,207 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+)
+
+// lease is the right to run an exclusive catch-up. It is free, awaited by successor, or owned.
+type lease struct {
+	// successor gets the lease next, if it still needs it.
+	owner, successor *Peer
+	// waitingSince is when a catch-up began to wait for claimed blocks or a stopping fetch, or zero.
+	waitingSince time.Time
+	// trialDelay is how long the owner runs before a peer of unknown rate is tried.
+	trialDelay time.Duration
+}
+
+func (l *lease) release(peer *Peer) {
+	if l.owner == peer {
+		l.owner = nil
+	}
+}
+
+// getOwnerOrWaiter returns nil if the lease is free.
+func (l *lease) getOwnerOrWaiter() *Peer {
+	if l.owner == nil && !l.waitingSince.IsZero() {
+		return l.successor
+	}
+	return l.owner
+}
+
+// requiresLease reports whether an idle peer's next fetch must be exclusive.
+func (s *Scheduler) requiresLease(peer *Peer) bool {
+	switch peer.Relation {
+	case RelationUpstream:
+		// The upstream is the likeliest to have much to send. It only shares with a subscriber or an upload.
+		owner := s.lease.getOwnerOrWaiter()
+		mayShare := owner != nil && (s.allowsClaims(peer) || owner == s.lease.owner && owner.Relation == RelationSubscriber)
+		return peer.fetch.needsLease || !mayShare
+	case RelationSubscriber:
+		return peer.fetch.needsLease || peer.Offer.IsFarAhead
+	default:
+		return peer.Offer.HasNewBlocks
+	}
+}
+
+// findTreeFetches returns the upstream if it is catching up or following, and whether any tree edge has a fetch.
+func (s *Scheduler) findTreeFetches() (upstream *Peer, isTreeActive bool) {
+	for _, peer := range s.peers {
+		if peer.Relation == RelationStandby || peer.phase == PhaseIdle {
+			continue
+		}
+		isTreeActive = true
+		if peer.Relation == RelationUpstream && !peer.phase.isStopping() {
+			upstream = peer
+		}
+	}
+	return upstream, isTreeActive
+}
+
+// grantLease starts the next exclusive catch-up, once nothing that may overlap with it is in flight.
+func (s *Scheduler) grantLease(now time.Time) {
+	l := &s.lease
+	upstream, isTreeActive := s.findTreeFetches()
+	if l.successor == nil || !l.successor.canStart(now) || !s.requiresLease(l.successor) {
+		l.successor = s.findByPriority(now, func(peer *Peer) bool {
+			return peer.Relation != RelationStandby || !isTreeActive || s.isAntiEntropyDue(now, peer, upstream)
+		})
+	}
+	next := l.successor
+	if next == nil {
+		l.waitingSince = time.Time{}
+		return
+	}
+	if l.waitingSince.IsZero() {
+		l.waitingSince = now
+	}
+	// A standby may have what the upstream is about to push.
+	if next.Relation == RelationStandby && upstream != nil && !next.isUpload {
+		s.stopFetch(now, upstream)
+	}
+	if slices.ContainsFunc(s.peers, func(peer *Peer) bool {
+		isInFlight := peer.isDraining(now) || peer.hasClaims && !peer.isStalled(now) && now.Sub(l.waitingSince) < DrainTimeout
+		return isInFlight && !mayOverlap(peer, next)
+	}) {
+		return
+	}
+	l.owner, l.successor, l.waitingSince = next, nil, time.Time{}
+	s.startFetch(now, next, ActionStartExclusive)
+	for _, peer := range s.peers {
+		peer.fetch.isPreempted = peer.phase.isStopping() && !mayOverlap(peer, next)
+		if peer.fetch.isPreempted && peer.phase == PhaseStoppingCatchUp {
+			next.fetch.isPreempting = true
+		}
+	}
+}
+
+// mayOverlap reports whether next starts without waiting for running. A few blocks that
+// a relay receives twice cost less than a cellular stall that holds up all of its tablets.
+func mayOverlap(running, next *Peer) bool {
+	return running.isUpload && !running.fetch.isExclusive && !next.isUpload
+}
+
+// findByPriority is findCandidate among the accepted peers of the lowest priority value.
+func (s *Scheduler) findByPriority(now time.Time, accept func(*Peer) bool) *Peer {
+	for priority := range priorityCount {
+		if found := s.findCandidate(now, func(peer *Peer) bool { return peer.getPriority() == priority && accept(peer) }); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// findCandidate returns the accepted peer that has waited longest for the lease, the upstream first among equals.
+func (s *Scheduler) findCandidate(now time.Time, accept func(*Peer) bool) *Peer {
+	var best *Peer
+	for _, peer := range s.peers {
+		if !peer.canStart(now) || !s.requiresLease(peer) || s.defersUpload(now, peer) {
+			continue
+		}
+		isBetter := best == nil || peer.fetch.startedAt.Before(best.fetch.startedAt) ||
+			peer.fetch.startedAt.Equal(best.fetch.startedAt) && peer.Relation == RelationUpstream
+		if isBetter && accept(peer) {
+			best = peer
+		}
+	}
+	return best
+}
+
+// considerPreemption takes the lease from an owner that has stalled, that keeps
+// another branch waiting, or that may be slower than a peer with the same history.
+func (s *Scheduler) considerPreemption(now time.Time) {
+	l, owner := &s.lease, s.lease.owner
+	if owner.phase != PhaseCatchingUp {
+		return
+	}
+	if owner.isStalled(now) {
+		l.successor = s.findByPriority(now, func(*Peer) bool { return true })
+		if l.successor != nil {
+			owner.DelayUntil(now.Add(failureDelay))
+			s.stopFetch(now, owner)
+			l.release(owner)
+		}
+		return
+	}
+	elapsed := now.Sub(owner.fetch.startedAt)
+	if elapsed < max(timeSlice, owner.extendedSlice) {
+		return
+	}
+	l.successor = s.findOtherBranch(now, elapsed)
+	isTrial := l.successor == nil
+	if isTrial {
+		l.successor = s.chooseTrial(now, elapsed)
+	}
+	if l.successor == nil {
+		return
+	}
+	owner.extendedSlice = 0
+	if owner.fetch.byteCount == 0 {
+		owner.extendedSlice = min(2*elapsed, maxTimeSlice)
+	}
+	s.stopFetch(now, owner)
+	if isTrial && owner.fetch.blockCount > 0 {
+		owner.fetch.drainDeadline = now.Add(StopTimeout)
+	}
+}
+
+// findOtherBranch returns a waiting peer with blocks that the lease's owner, which has run for elapsed, will not deliver.
+func (s *Scheduler) findOtherBranch(now time.Time, elapsed time.Duration) *Peer {
+	owner := s.lease.owner
+	// Time slices rotate among all peers, but after a standby the tree edges come first.
+	find := s.findCandidate
+	if owner.Relation == RelationStandby {
+		find = s.findByPriority
+	}
+	return find(now, func(peer *Peer) bool {
+		if peer.isUpload && owner.isBetweenRelays && elapsed < maxTimeSlice {
+			return false // A tablet's own writes need no lease.
+		}
+		if peer.Relation == RelationSubscriber && peer.fetch.needsLease && !peer.Offer.HasNewBlocks {
+			return true
+		}
+		// The upstream probably gets a standby's newest blocks before its catch-up ends.
+		isRecent := owner.Relation == RelationUpstream && peer.Relation == RelationStandby && !peer.Offer.FillsGap &&
+			now.Sub(peer.Offer.Since) < s.getAntiEntropyDelay(peer)
+		return peer.Offer.HasNewBlocks && !isRecent && !s.defersToTree(now, peer) && s.lacksOffer(now, owner, peer)
+	})
+}
+
+// chooseTrial returns a peer with the owner's history that was faster, or whose rate is unknown once trialDelay has passed.
+func (s *Scheduler) chooseTrial(now time.Time, elapsed time.Duration) *Peer {
+	const minSpeedup = 1.5
+	// A trial costs both relays a plan. In a reconnect storm all tablets would start one together.
+	const maxTrialRate = 64 << 10
+	owner, delay := s.lease.owner, max(s.lease.trialDelay, FirstTrialDelay)
+	rate := owner.computeRate(now)
+	isSlow := elapsed >= maxTimeSlice && rate < maxTrialRate
+	found := s.findCandidate(now, func(peer *Peer) bool {
+		isCellularDetour := peer.isUpload && !owner.isUpload
+		return peer.Offer.HasNewBlocks && !isCellularDetour && (isSlow || !s.defersToTree(now, peer)) &&
+			(peer.rate > minSpeedup*rate || peer.rate == 0 && elapsed >= delay)
+	})
+	if found != nil && found.rate == 0 {
+		s.lease.trialDelay = 2 * delay
+	}
+	return found
+}

@@ -1,0 +1,227 @@
+package schedule
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Relation is the role of a connection in the spanning tree.
+type Relation uint8
+
+// The relations of a peer to this node.
+const (
+	RelationStandby Relation = iota
+	RelationUpstream
+	RelationSubscriber
+)
+
+// String returns the name in the API, which calls the upstream the source.
+func (r Relation) String() string { return [...]string{"standby", "source", "subscriber"}[r] }
+
+// Phase is the state of the fetch from one peer.
+type Phase uint8
+
+// A stopping fetch drains the packs in flight, so that the next one starts from exact tips.
+const (
+	PhaseIdle Phase = iota
+	PhaseCatchingUp
+	PhaseFollowing
+	PhaseStoppingCatchUp
+	PhaseStoppingFollow
+)
+
+func (p Phase) String() string {
+	return [...]string{"idle", "catching up", "following", "stopping a catch-up", "stopping a follow"}[p]
+}
+
+func (p Phase) isStopping() bool { return p == PhaseStoppingCatchUp || p == PhaseStoppingFollow }
+
+// Link is what the tree and the liveness checks know of a connection.
+type Link struct {
+	Relation Relation
+	// IsEligible allows a fetch to start.
+	IsEligible bool
+	// SharesRoot says that the peer is in the same tree.
+	SharesRoot bool
+	// CellularHopCount bounds the tablet links on the tree's path to the peer.
+	CellularHopCount uint64
+	// IsSilent postpones a fetch from a standby: if it is dead, that fetch would interrupt the upstream for nothing.
+	IsSilent bool
+	// IsLost follows a longer silence. No other fetch then waits for the end of this peer's.
+	IsLost    bool
+	RoundTrip time.Duration
+}
+
+// Offer is what a peer has that this node lacks. Starting a fetch clears HasNewBlocks and FillsGap.
+type Offer struct {
+	// HasNewBlocks has been true since Since, and before that for PriorAge on earlier connections.
+	HasNewBlocks bool
+	Since        time.Time
+	PriorAge     time.Duration
+	// FillsGap says that the peer can read a missing block.
+	FillsGap bool
+	// IsFarAhead says that the new blocks are too many for one claim.
+	IsFarAhead bool
+}
+
+// Peer is the scheduler's record of one connection. The caller keeps its exported fields up to date.
+type Peer struct {
+	Link
+	Offer Offer
+	// QueuedFragmentCount counts the fragments that have arrived and are not yet stored. It needs no lock.
+	QueuedFragmentCount atomic.Int32
+
+	// isUpload says that the peer is a tablet and this node a relay.
+	isRelay, isUpload, isBetweenRelays bool
+
+	phase Phase
+	fetch fetch
+	// lastDelivery is the last progress that the peer itself made. Starting or stopping a fetch does not count.
+	lastDelivery time.Time
+	// notBefore delays the next fetch. retryDelay doubles with each fetch in a row that fails or brings only duplicates.
+	notBefore  time.Time
+	retryDelay time.Duration
+	// extendedSlice grows while the time slices end before the first block, so that a slow discovery can finish.
+	extendedSlice time.Duration
+	// rate is the bytes per second of the last full time slice, or 0.
+	rate float64
+
+	hasClaims bool
+	// comparisonSubject is the peer whose offer this one is being asked about, or nil.
+	comparisonSubject *Peer
+}
+
+// fetch is the running fetch, or in PhaseIdle the last one. Each start resets it.
+type fetch struct {
+	// isExclusive holds while the blocks of a catch-up under the lease arrive.
+	isExclusive             bool
+	startedAt, lastProgress time.Time
+	// drainDeadline ends the wait of other fetches for a stopping one.
+	drainDeadline              time.Time
+	byteCount                  uint64
+	blockCount, duplicateCount int
+	// isOutdated says that the request no longer describes what this node has.
+	isOutdated bool
+	// isPreempted says that an exclusive fetch has started while this one could still deliver blocks.
+	// isPreempting marks that other fetch, if this one was a catch-up.
+	isPreempted, isPreempting bool
+	// hasClaimConflict says that another fetch had claimed one of its blocks, and
+	// hasLeaseConflict that it claimed while another fetch owned the lease or waited for it.
+	hasClaimConflict, hasLeaseConflict bool
+	// needsLease says that the sender has deferred the rest to an exclusive fetch.
+	needsLease bool
+	// comparison is the last one of this peer's offer since the start.
+	comparison comparison
+}
+
+// comparison records whether the peer asked has the blocks of another peer's offer too.
+type comparison struct {
+	asked     *Peer
+	hasBlocks bool
+	at        time.Time
+}
+
+// Phase returns the state of the fetch.
+func (p *Peer) Phase() Phase { return p.phase }
+
+// IsExclusive reports whether the blocks of an exclusive catch-up are arriving.
+func (p *Peer) IsExclusive() bool { return p.fetch.isExclusive }
+
+// IsUpload reports whether the peer is a tablet and this node a relay.
+func (p *Peer) IsUpload() bool { return p.isUpload }
+
+// IsBetweenRelays reports whether the peer and this node are both relays.
+func (p *Peer) IsBetweenRelays() bool { return p.isBetweenRelays }
+
+// StartedAt returns when the last fetch started.
+func (p *Peer) StartedAt() time.Time { return p.fetch.startedAt }
+
+// HasUnfinishedCatchUp reports whether a cut now would interrupt a catch-up that is exclusive or has delivered data.
+func (p *Peer) HasUnfinishedCatchUp() bool {
+	return p.fetch.isExclusive || p.phase == PhaseCatchingUp && p.fetch.byteCount > 0
+}
+
+// DelayUntil starts no fetch from the peer before deadline.
+func (p *Peer) DelayUntil(deadline time.Time) { p.notBefore = deadline }
+
+// MarkOutdated restarts the running fetch once it follows, so that the peer gets a new request.
+func (p *Peer) MarkOutdated() { p.fetch.isOutdated = true }
+
+// RecordProgress counts a received fragment, and the new and the duplicate blocks of the pack that it completes.
+func (p *Peer) RecordProgress(now time.Time, byteCount uint64, blockCount, duplicateCount int) {
+	p.fetch.byteCount += byteCount
+	p.fetch.blockCount += blockCount
+	p.fetch.duplicateCount += duplicateCount
+	if !p.isOverlapping() {
+		p.RecordWorking(now)
+	}
+}
+
+// RecordWorking records that the sender is busy with the fetch, and has no pack yet.
+func (p *Peer) RecordWorking(now time.Time) { p.fetch.lastProgress, p.lastDelivery = now, now }
+
+// RecordGaps records that the sender has skipped blocks, which is progress but no delivery.
+func (p *Peer) RecordGaps(now time.Time) { p.fetch.lastProgress = now }
+
+// RecordQuery records a query of the sender. Each fetch from a standby restarts the upstream's,
+// so a query within stallTimeout of a start is no delivery: it would postpone the next standby.
+func (p *Peer) RecordQuery(now time.Time) {
+	p.fetch.lastProgress = now
+	if now.Sub(p.fetch.startedAt) >= stallTimeout {
+		p.lastDelivery = now
+	}
+}
+
+// IsRedundant reports whether the rest of the stream is what another fetch is delivering. Only
+// closing the connection keeps that from being sent. A preempted catch-up may be the only one
+// that has its blocks, so it goes on, and whichever of the two brings a duplicate is redundant.
+func (p *Peer) IsRedundant() bool {
+	f := &p.fetch
+	return f.isPreempted && p.phase == PhaseStoppingFollow || (f.isPreempted || f.isPreempting) && f.duplicateCount > 0
+}
+
+// isOverlapping reports whether the stream has more duplicates than EchoRatio explains.
+func (p *Peer) isOverlapping() bool {
+	limit := MaxDuplicates
+	if p.isBetweenRelays && p.phase == PhaseFollowing {
+		limit = maxRelayDuplicates
+	}
+	return p.fetch.duplicateCount >= limit+p.fetch.blockCount/(EchoRatio-1)
+}
+
+func (p *Peer) isStalled(now time.Time) bool {
+	return now.Sub(p.fetch.lastProgress) > stallTimeout+4*p.RoundTrip
+}
+
+// isDraining reports whether the next fetch should wait for the end of this one.
+func (p *Peer) isDraining(now time.Time) bool {
+	return p.phase.isStopping() && !p.IsLost && !p.isStalled(now) && now.Before(p.fetch.drainDeadline)
+}
+
+func (p *Peer) canStart(now time.Time) bool {
+	return p.phase == PhaseIdle && p.IsEligible && !now.Before(p.notBefore)
+}
+
+func (p *Peer) computeRate(now time.Time) float64 {
+	return float64(p.fetch.byteCount+1) / max(now.Sub(p.fetch.startedAt), time.Millisecond).Seconds()
+}
+
+// getPriority is lowest for the peer whose stream carries the most. While a tree edge waits for
+// the lease, every standby has an offer, so a tree edge that came after the standbys would starve.
+func (p *Peer) getPriority() int {
+	priority := 0
+	switch p.Relation {
+	case RelationUpstream:
+		return 0
+	case RelationSubscriber:
+		priority = 1
+	case RelationStandby:
+		priority = 3
+	}
+	if !p.isRelay {
+		priority++
+	}
+	return priority
+}
+
+const priorityCount = 5

@@ -1,0 +1,136 @@
+package schedule
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+const (
+	relay  = true
+	tablet = false
+)
+
+var start = time.Unix(1000, 0)
+
+func addEligiblePeer(s *Scheduler, isRelay bool, relation Relation, offer Offer) *Peer {
+	peer := s.AddPeer(isRelay)
+	peer.Link, peer.Offer = Link{Relation: relation, IsEligible: true}, offer
+	return peer
+}
+
+func expectActions(t *testing.T, actions []Action, expected ...Action) {
+	t.Helper()
+	if !slices.Equal(actions, expected) {
+		t.Fatalf("the actions are %v, expected %v", actions, expected)
+	}
+}
+
+var oldOffer = Offer{HasNewBlocks: true, Since: start.Add(-time.Minute)}
+
+func TestUploadDoesNotHoldUpRelays(t *testing.T) {
+	s := New(relay)
+	upload := addEligiblePeer(s, tablet, RelationStandby, oldOffer)
+	expectActions(t, s.Decide(start), Action{Kind: ActionStartExclusive, Peer: upload})
+	upstream := addEligiblePeer(s, relay, RelationUpstream, Offer{})
+	expectActions(t, s.Decide(start), Action{Kind: ActionStartShared, Peer: upstream})
+	if !s.CheckClaim(upstream, block.ID{1}) || s.CheckClaim(s.AddPeer(tablet), block.ID{1}) {
+		t.Error("expected claims from the relay to be allowed, and from another tablet not")
+	}
+}
+
+func TestUpstreamWaitsOnlyForClaimsOfRelays(t *testing.T) {
+	for _, isClaimantRelay := range []bool{tablet, relay} {
+		s := New(relay)
+		claimant := addEligiblePeer(s, isClaimantRelay, RelationSubscriber, Offer{})
+		expectActions(t, s.Decide(start), Action{Kind: ActionStartShared, Peer: claimant})
+		s.AddClaim(claimant, block.ID{1})
+		upstream := addEligiblePeer(s, relay, RelationUpstream, Offer{})
+		if isClaimantRelay {
+			expectActions(t, s.Decide(start))
+			s.RecordCaughtUp(start, claimant)
+		}
+		expectActions(t, s.Decide(start), Action{Kind: ActionStartExclusive, Peer: upstream})
+	}
+}
+
+func TestStandbyWaitsWhileTheTreeDelivers(t *testing.T) {
+	for deliveryTime, expectedDelay := range map[time.Duration]time.Duration{
+		time.Minute:     BusyTreeAntiEntropyDelay,
+		6 * time.Second: 6*time.Second + treeProgressTimeout,
+	} {
+		s, delay := New(tablet), time.Duration(0)
+		upstream := addEligiblePeer(s, relay, RelationUpstream, Offer{})
+		upstream.phase = PhaseFollowing
+		addEligiblePeer(s, relay, RelationStandby, Offer{HasNewBlocks: true, Since: start}).SharesRoot = true
+		for upstream.phase == PhaseFollowing && delay < time.Minute {
+			if delay += time.Second; delay <= deliveryTime {
+				upstream.RecordProgress(start.Add(delay), 100, 1, 0)
+			}
+			s.Decide(start.Add(delay))
+		}
+		if delay != expectedDelay {
+			t.Errorf("an upstream that delivers for %v was interrupted after %v, expected %v", deliveryTime, delay, expectedDelay)
+		}
+	}
+}
+
+func TestTabletDoesNotRepeatItsRelaysBacklog(t *testing.T) {
+	s, delay := New(relay), time.Duration(0)
+	upstream := addEligiblePeer(s, relay, RelationUpstream, Offer{IsFarAhead: true})
+	upstream.phase = PhaseFollowing
+	upload := addEligiblePeer(s, tablet, RelationSubscriber, Offer{HasNewBlocks: true, IsFarAhead: true, Since: start})
+	for s.lease.owner == nil && delay < time.Minute {
+		delay += time.Second
+		upstream.RecordProgress(start.Add(delay), 100, 1, 0)
+		if s.Decide(start.Add(delay)); s.allowsClaims(upload) {
+			t.Fatalf("the tablet may claim blocks after %v", delay)
+		}
+	}
+	if delay != BusyTreeAntiEntropyDelay {
+		t.Errorf("the tablet got the lease after %v, expected %v", delay, BusyTreeAntiEntropyDelay)
+	}
+}
+
+func TestQueuedFragmentsCountAsProgress(t *testing.T) {
+	for queuedCount, expectedPhase := range []Phase{PhaseStoppingFollow, PhaseFollowing} {
+		s := New(relay)
+		subscriber := addEligiblePeer(s, tablet, RelationSubscriber, Offer{HasNewBlocks: true, Since: start})
+		subscriber.phase, subscriber.fetch.lastProgress = PhaseFollowing, start
+		subscriber.QueuedFragmentCount.Store(int32(queuedCount))
+		if s.Decide(start.Add(10 * time.Second)); subscriber.phase != expectedPhase {
+			t.Errorf("with %d queued fragments the phase is %v, expected %v", queuedCount, subscriber.phase, expectedPhase)
+		}
+	}
+}
+
+func TestUpstreamGetsLeaseBeforeStandbys(t *testing.T) {
+	s := New(relay)
+	for range 70 {
+		addEligiblePeer(s, tablet, RelationStandby, oldOffer)
+	}
+	upstream := addEligiblePeer(s, relay, RelationUpstream, Offer{})
+	upstream.fetch.startedAt = start.Add(-time.Second)
+	expectActions(t, s.Decide(start), Action{Kind: ActionStartExclusive, Peer: upstream})
+}
+
+func TestClaimsAreBoundedAndExclusive(t *testing.T) {
+	s := New(relay)
+	first, second := s.AddPeer(tablet), s.AddPeer(tablet)
+	var id block.ID
+	for index := range uint64(2 * maxClaims) {
+		if binary.BigEndian.PutUint64(id[:], index); s.CheckClaim(first, id) {
+			s.AddClaim(first, id)
+		}
+	}
+	if len(s.claims) != maxClaims || s.CheckClaim(second, block.ID{}) {
+		t.Fatalf("%d blocks are claimed, expected %d and none for the second peer", len(s.claims), maxClaims)
+	}
+	if s.RecordEnd(start, first, wire.EndDone); !s.CheckClaim(second, block.ID{}) {
+		t.Error("the claims outlast their fetch")
+	}
+}

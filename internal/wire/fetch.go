@@ -1,0 +1,120 @@
+package wire
+
+import (
+	"fmt"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// Limits of the messages in this file.
+const (
+	MaxHaveCount    = 256
+	MaxMissingCount = 1024
+	MaxGapCount     = 256
+	MaxPartialCount = 4
+)
+
+// Fetch requests the blocks that its sender lacks. The peer replies with packs, Gaps and
+// queries, then CaughtUp and live packs if Follow is set, and last End. A connection has
+// at most one fetch in each direction, so those messages do not name it.
+type Fetch struct {
+	// IsExclusive says that no other catch-up is running, so blocks need no claim.
+	IsExclusive bool
+	Follow      bool
+	// Have are stored blocks. If IsComplete, every stored block is one of them or their ancestor.
+	IsComplete bool
+	Have       []block.ID
+	// Missing are the parents of stored blocks that are not stored.
+	Missing  []block.ID
+	Partials []Partial
+	// Horizon are the heads of the pruned history, which has HorizonEnd blocks.
+	Horizon         []block.ID
+	HorizonEnd      uint64
+	AcceptsSnapshot bool
+}
+
+func (m *Fetch) listFields() []field {
+	return []field{
+		{1, "exclusive", makeBool(&m.IsExclusive)},
+		{2, "follow", makeBool(&m.Follow)},
+		{3, "complete", makeBool(&m.IsComplete)},
+		{4, "have", makeIDs(&m.Have, MaxHaveCount)},
+		{5, "missing", makeIDs(&m.Missing, MaxMissingCount)},
+		{6, "partials", makeStructs(&m.Partials, MaxPartialCount)},
+		{7, "horizon", makeIDs(&m.Horizon, MaxSnapshotHeads)},
+		{8, "horizon-end", makeUint(&m.HorizonEnd)},
+		{9, "accepts-snapshot", makeBool(&m.AcceptsSnapshot)},
+	}
+}
+
+// Partial says that the first Size bytes of the payload with Digest have already arrived.
+type Partial struct {
+	Digest block.ID
+	Size   int
+}
+
+func (p *Partial) listFields() []field {
+	return []field{{1, "digest", hashValue(p.Digest[:])}, {2, "size", makeBoundedUint(&p.Size, MaxPayloadBytes)}}
+}
+
+// Stop asks the peer to send End after the current pack.
+type Stop struct{ noFields }
+
+// Credit reports that ByteCount more bytes of PackStart and Fragment frames have been consumed.
+type Credit struct{ ByteCount uint64 }
+
+func (m *Credit) listFields() []field { return []field{{1, "bytes", makeUint(&m.ByteCount)}} }
+
+// Gaps lists blocks that the fetch skips because they cannot be read.
+type Gaps struct{ IDs []block.ID }
+
+func (m *Gaps) listFields() []field { return []field{{1, "ids", makeIDs(&m.IDs, MaxGapCount)}} }
+
+// Working says that the fetch is delayed by its sender's work, and has not stalled.
+type Working struct{ noFields }
+
+// CaughtUp says that only live packs follow.
+type CaughtUp struct{ noFields }
+
+// EndReason says why a fetch ended. A receiver treats an unknown one as EndFailed.
+type EndReason uint8
+
+const (
+	// EndDone follows the last block, or Stop.
+	EndDone EndReason = iota
+	// EndDeferred means that the remaining blocks need an exclusive fetch or a claim.
+	EndDeferred
+	// EndFailed means that the sender could not read its index.
+	EndFailed
+	// EndSnapshot means that a snapshot costs less than the remaining blocks.
+	EndSnapshot
+	// EndPruned means that the sender has pruned blocks that the receiver lacks.
+	EndPruned
+)
+
+func (r EndReason) String() string {
+	return getEnumName(r, "done", "deferred", "failed", "snapshot", "pruned")
+}
+
+func getEnumName[T ~uint8](value T, names ...string) string {
+	if int(value) < len(names) {
+		return names[value]
+	}
+	return fmt.Sprint(uint8(value))
+}
+
+// End is the last message of a fetch.
+type End struct{ Reason EndReason }
+
+func (m *End) listFields() []field { return []field{{1, "reason", makeUint(&m.Reason)}} }
+
+// Pruned lists blocks that are behind the receiver's horizon.
+type Pruned struct {
+	// IsHorizonVerified says that the sender has the horizon of the fetch, and sends nothing from behind it.
+	IsHorizonVerified bool
+	IDs               []block.ID
+}
+
+func (m *Pruned) listFields() []field {
+	return []field{{1, "verified", makeBool(&m.IsHorizonVerified)}, {2, "ids", makeIDs(&m.IDs, MaxGapCount)}}
+}

@@ -1,0 +1,56 @@
+package wire
+
+import (
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/pack"
+)
+
+// MaxPayloadBytes limits the payload of a pack or a snapshot chunk.
+const MaxPayloadBytes = pack.MaxRawBytes + 1<<10
+
+// PackStart begins a pack, or a snapshot chunk if HeaderSize is 0. Data and that of the
+// following Fragments are the header, and then the payload from Offset on.
+type PackStart struct {
+	HeaderSize, PayloadSize int
+	// Digest is that of the payload, or zero if the receiver should not save a prefix of it.
+	Digest block.ID
+	Offset int
+	Data   []byte
+}
+
+func (m *PackStart) listFields() []field {
+	return []field{{1, "digest", hashValue(m.Digest[:])}, {2, "offset", makeBoundedUint(&m.Offset, m.PayloadSize)}}
+}
+
+func (m *PackStart) appendBody(frame []byte) []byte {
+	frame = codec.AppendBool(codec.AppendUints(frame, uint64(m.HeaderSize), uint64(m.PayloadSize)), m.Digest != block.ID{})
+	if m.Digest != (block.ID{}) {
+		frame = appendFields(frame, m.listFields())
+	}
+	return append(frame, m.Data...)
+}
+
+func (m *PackStart) parseBody(body []byte) error {
+	reader := codec.NewReader(body)
+	m.HeaderSize, m.PayloadSize = reader.Count(pack.MaxStreamHeaderBytes), reader.Count(MaxPayloadBytes)
+	if reader.Bool() {
+		reader.Fill(m.Digest[:])
+		m.Offset = reader.Count(m.PayloadSize)
+	}
+	m.Data = reader.Rest()
+	return reader.Err()
+}
+
+// Fragment continues a PackStart. Other messages may come between two fragments.
+type Fragment struct {
+	noFields
+	Data []byte
+}
+
+func (m *Fragment) appendBody(frame []byte) []byte { return append(frame, m.Data...) }
+
+func (m *Fragment) parseBody(body []byte) error {
+	m.Data = body
+	return nil
+}

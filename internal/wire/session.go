@@ -1,0 +1,107 @@
+package wire
+
+import (
+	"fmt"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// Limits of the messages in this file.
+const (
+	MaxAnnouncedHeads = 4
+	MaxRouteLength    = 32
+	// maxRouteCost keeps sums of costs far from an overflow.
+	maxRouteCost = 256
+)
+
+// Hello is the first message in each direction.
+type Hello struct {
+	RunID uint64
+	// Remembered is the last counter that the receiver announced to the sender.
+	Remembered DeviceCounter
+	// Genesis is zero if the sender has no blocks.
+	Genesis block.ID
+}
+
+func (m *Hello) listFields() []field {
+	return []field{
+		{0, "version", makeUint(new(uint64(1)))},
+		{1, "run", makeUint(&m.RunID)},
+		{2, "remembered-run", makeUint(&m.Remembered.RunID)},
+		{3, "remembered-end", makeUint(&m.Remembered.End)},
+		{4, "genesis", hashValue(m.Genesis[:])},
+	}
+}
+
+// Keepalive is sent on a connection that is otherwise idle.
+type Keepalive struct{ noFields }
+
+// Ping requests a Pong with the same Number.
+type Ping struct{ Number uint64 }
+
+func (m *Ping) listFields() []field { return []field{{1, "number", makeUint(&m.Number)}} }
+
+// Pong answers a Ping.
+type Pong struct{ Number uint64 }
+
+func (m *Pong) listFields() []field { return []field{{1, "number", makeUint(&m.Number)}} }
+
+// State says whether a replica may serve data.
+type State uint8
+
+// An empty disk is joining and a restored one is recovering, until it has caught up.
+const (
+	StateJoining State = iota
+	StateRecovering
+	StateReady
+)
+
+func (s State) String() string { return [...]string{"joining", "recovering", "ready"}[s] }
+
+// Announce summarizes the sender's durable merged history.
+type Announce struct {
+	// Digest covers all heads.
+	Digest block.ID
+	State  State
+	// End counts the merged blocks.
+	End, UnreplicatedBlocks uint64
+	HeadCount               uint64
+	// Heads are the oldest and the newest heads.
+	Heads []block.ID
+}
+
+func (m *Announce) listFields() []field {
+	return []field{
+		{1, "digest", hashValue(m.Digest[:])},
+		{2, "state", makeBoundedUint(&m.State, StateReady)},
+		{3, "end", makeUint(&m.End)},
+		{4, "unreplicated", makeUint(&m.UnreplicatedBlocks)},
+		{5, "head-count", makeUint(&m.HeadCount)},
+		{6, "heads", makeIDs(&m.Heads, MaxAnnouncedHeads)},
+	}
+}
+
+// Route is the sender's position in the spanning tree.
+type Route struct {
+	// IsSubscribed says that the receiver is the sender's upstream.
+	IsSubscribed bool
+	Cost         uint64
+	// Path has the ranks of the nodes from the root to the sender.
+	Path []uint64
+}
+
+func (m *Route) listFields() []field {
+	return []field{
+		{1, "subscribed", makeBool(&m.IsSubscribed)},
+		{2, "cost", makeBoundedUint(&m.Cost, maxRouteCost)},
+		{3, "path", makeUints(&m.Path, MaxRouteLength)},
+	}
+}
+
+func (m *Route) validate() error {
+	if len(m.Path) == 0 {
+		return fmt.Errorf("%w: route is empty", codec.ErrMalformed)
+	}
+	return nil
+}
