@@ -28,6 +28,8 @@ type testNetwork struct {
 	now   time.Time
 	nodes []*testNode
 	ends  []*testEnd
+	// onMessage, if set, is called after each message that a session has handled.
+	onMessage func(receiver *testEnd, m *Message)
 }
 
 type testNode struct {
@@ -142,6 +144,9 @@ func (e *testEnd) receiveFrame(frame []byte) {
 	m, err := e.Decode(e.node.network.now, frame)
 	if err == nil {
 		err = e.Handle(e.node.network.now, m)
+	}
+	if err == nil && e.node.network.onMessage != nil {
+		e.node.network.onMessage(e, m)
 	}
 	if err = errors.Join(err, e.err); err != nil {
 		e.close(err)

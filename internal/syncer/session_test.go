@@ -72,12 +72,10 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 		expectedError string
 	}{
 		{"empty frame", [][]byte{{}}, nil, "empty frame"},
-		{"unknown kind", [][]byte{{0xee}}, nil, "unknown message kind"},
-		{"truncated message", [][]byte{{wire.GetKind(&wire.Announce{}), 1}}, nil, "exceeds the remaining"},
-		{"trailing bytes", [][]byte{{wire.GetKind(&wire.Stop{}), 0}}, nil, "trailing bytes"},
+		{"truncated message", [][]byte{wire.Encode(&wire.Announce{Digest: block.ID{1}})[:5]}, nil, "malformed"},
 		{"second hello", encodeAll(&wire.Hello{}), nil, "must be a hello"},
 		{"empty route", encodeAll(&wire.Route{}), nil, "route is empty"},
-		{"oversized list", [][]byte{codec.AppendUints([]byte{wire.GetKind(&wire.Gaps{})}, 1<<40)}, nil, "exceeds limit"},
+		{"oversized list", encodeAll(&wire.Gaps{IDs: make([]block.ID, wire.MaxGapCount+1)}), nil, "exceeds limit"},
 		{"oversized pack", [][]byte{makePackStart(10, 1<<40, 0)}, nil, "exceeds limit"},
 		{"fragment without a start", [][]byte{fullFragment}, nil, "out of sequence"},
 		{"garbage pack", [][]byte{makePackStart(2, 2, 9, 9, 9, 9)}, nil, "malformed"},
@@ -149,6 +147,15 @@ func TestEndlessListsStayBounded(t *testing.T) {
 	requireNoError(t, faulty.err)
 	if len(faulty.gaps.reported) > wire.MaxMissingCount || len(relay.gapRecords) > maxGapRecords {
 		t.Errorf("the node keeps %d gaps and %d gap records", len(faulty.gaps.reported), len(relay.gapRecords))
+	}
+}
+
+func TestUnknownMessageIsIgnored(t *testing.T) {
+	end := addScriptedPeer(newTestNetwork(t).addNode("relay", true))
+	end.receiveFrame([]byte{0xee, 1, 2, 3})
+	end.receive(&wire.Ping{Number: 1})
+	if end.step(); end.err != nil || end.countSent(&wire.Pong{}) != 1 {
+		t.Errorf("the session's error is %v, expected none and an answer to the next message", end.err)
 	}
 }
 

@@ -1,14 +1,12 @@
 package syncer
 
 import (
-	"bytes"
-	"encoding/hex"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,43 +15,56 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-var regenerate = flag.Bool("regenerate", false, "rewrite the transcripts of the current protocol; never use it on a released protocol")
+var regenerate = flag.Bool("regenerate", false, "rewrite the transcripts in testdata")
 
-// A transcript has one line per frame: the sender, and the frame in hexadecimal.
-// Its last line has the digest of the heads that the tablet reached.
-type transcriptLine struct {
-	label string
-	data  []byte
+// transcript lists every message of a test network, so that a change that adds or repeats work shows in a diff.
+type transcript struct {
+	*testNetwork
+	text strings.Builder
+	// names maps a block to its first key, and any other ID to a number.
+	names        map[block.ID]string
+	unnamedCount int
 }
 
-func getTranscriptPath(name string) string {
-	return filepath.Join("testdata", "v1", name+".txt")
-}
-
-func writeTranscript(t *testing.T, name string, lines []transcriptLine) {
-	t.Helper()
-	var text []byte
-	for _, line := range lines {
-		text = fmt.Appendf(text, "%s %x\n", line.label, line.data)
+func startTranscript(t *testing.T) *transcript {
+	r := &transcript{testNetwork: newTestNetwork(t), names: make(map[block.ID]string)}
+	r.onMessage = func(receiver *testEnd, m *Message) {
+		fmt.Fprintf(&r.text, "%s > %s: %s\n", receiver.Session.peer.Name, receiver.node.name, m.describe(r.nameID))
 	}
-	requireNoError(t, os.MkdirAll(filepath.Dir(getTranscriptPath(name)), 0o700))
-	requireNoError(t, os.WriteFile(getTranscriptPath(name), text, 0o600))
+	return r
 }
 
-func readTranscript(t *testing.T, name string) (lines []transcriptLine) {
-	t.Helper()
-	text, err := os.ReadFile(getTranscriptPath(name))
-	requireNoError(t, err)
-	for line := range strings.Lines(string(text)) {
-		label, digits, _ := strings.Cut(strings.TrimSpace(line), " ")
-		data, err := hex.DecodeString(digits)
-		requireNoError(t, err)
-		lines = append(lines, transcriptLine{label, data})
+func (r *transcript) nameID(id block.ID) string {
+	if name, found := r.names[id]; found {
+		return name
 	}
-	return lines
+	for _, node := range r.nodes {
+		position, isMerged, _ := node.store.FindPosition(id)
+		if stored, err := node.store.ReadPack(position, store.DepthValues); isMerged && err == nil {
+			r.names[id] = "genesis"
+			if operations := stored.Blocks[position-stored.First].Operations; len(operations) > 0 {
+				r.names[id] = string(operations[0].Key)
+			} else if position > 0 {
+				r.names[id] = "join"
+			}
+			return r.names[id]
+		}
+	}
+	r.unnamedCount++
+	r.names[id] = fmt.Sprint("#", r.unnamedCount)
+	return r.names[id]
 }
 
-// stepWithMaintenance also runs the work of a snapshot.
+// runStep writes title, calls change, and runs the network with maintenance for duration.
+func (r *transcript) runStep(title string, duration time.Duration, change func()) {
+	fmt.Fprintf(&r.text, "\n== %s\n", title)
+	change()
+	for range duration / stepInterval {
+		r.stepWithMaintenance()
+	}
+}
+
+// stepWithMaintenance also runs the work of a snapshot or a repair.
 func (n *testNetwork) stepWithMaintenance() {
 	n.step()
 	for _, node := range n.nodes {
@@ -63,86 +74,71 @@ func (n *testNetwork) stepWithMaintenance() {
 	}
 }
 
-// recordTranscript records a catch-up, by blocks and then live writes, or one by a snapshot, which ends the session.
-func recordTranscript(t *testing.T, usesSnapshot bool) (lines []transcriptLine) {
-	t.Helper()
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	roundCount, liveCount := 2, 60
-	if usesSnapshot {
-		relay.config.SnapshotMinBytes, roundCount, liveCount = 1, 50, 0
-		relay.config.UnconfirmedSnapshots = true
-	}
-	for range roundCount {
-		relay.write("order", 100)
-	}
-	large := make([]byte, fragmentBytes+1)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(large)
-	requireNoError(t, relay.store.Write(&store.Write{Author: "relay", Now: network.now, Operations: []store.Operation{{Key: []byte("large"), Value: large}}}))
-	relayEnd, tabletEnd := relay.addEnd(Peer{Name: "tablet", IsRelay: false}), tablet.addEnd(Peer{Name: "relay", IsRelay: true})
-	synchronize := func() {
-		for start := network.now; tablet.store.View().Digest() != relay.store.View().Digest(); {
-			network.stepWithMaintenance()
-			for _, pair := range [][2]*testEnd{{relayEnd, tabletEnd}, {tabletEnd, relayEnd}} {
-				for _, frame := range pair[0].sent {
-					lines = append(lines, transcriptLine{pair[0].node.name, bytes.Clone(frame)})
-					pair[1].receiveFrame(frame)
-				}
-				pair[0].sent = nil
-			}
-			if network.now.Sub(start) > time.Minute {
-				t.Fatalf("the tablet did not catch up: %v, %v", relayEnd.err, tabletEnd.err)
-			}
-		}
-	}
-	synchronize()
-	// These are enough for the stream to get a dictionary.
-	for index := range liveCount {
-		var value []byte
-		for field := range 16 {
-			value = fmt.Appendf(value, `"field %d": "%x", `, field, digestPayload([]byte{byte(field)}))
-		}
-		operations := []store.Operation{{Key: fmt.Appendf(nil, "live/%d", index), Value: value}, {Key: []byte("order/7"), Deleted: true}}
-		requireNoError(t, relay.store.Write(&store.Write{Author: "relay", Now: network.now, Operations: operations}))
-		synchronize()
-	}
-	digest := tablet.store.View().Digest()
-	return append(lines, transcriptLine{"digest", digest[:]})
+// writeLarge commits one block with an incompressible value of size bytes.
+func (n *testNode) writeLarge(key string, size int) {
+	value := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It cannot fail.
+	requireNoError(n.network.t, n.store.Write(&store.Write{Author: "writer", Now: time.UnixMilli(2), Operations: []store.Operation{{Key: []byte(key), Value: value}}}))
 }
 
-// TestTranscripts plays the frames of a released relay to a tablet of this version.
+// transcriptScenarios each end with the same history on all nodes.
+var transcriptScenarios = map[string]func(r *transcript, relay, tablet *testNode){
+	"blocks": func(r *transcript, relay, tablet *testNode) {
+		relay.write("order", 200)
+		relay.writeLarge("large", 12<<10)
+		tablet.write("offline", 3)
+		r.runStep("both nodes catch up", time.Second, func() { r.connect(tablet, relay) })
+		r.runStep("the relay writes", time.Second, func() { relay.write("live", 2) })
+		r.runStep("the tablet writes", time.Second, func() { tablet.write("own", 1) })
+		r.runStep("nothing happens", 2*time.Second, func() {})
+	},
+	"resume": func(r *transcript, relay, tablet *testNode) {
+		relay.writeLarge("large", 40<<10)
+		r.runStep("a cut interrupts a large block", time.Second, func() { r.connect(tablet, relay).remainingBytes = 30 << 10 })
+		r.runStep("the next connection resumes it", time.Second, func() { r.connect(tablet, relay) })
+	},
+	"gap": func(r *transcript, relay, tablet *testNode) {
+		relay.write("withheld", 1)
+		relay.SetFaults(store.ListHashes(relay.store.View().Heads), false)
+		relay.write("above", 3)
+		r.runStep("the relay cannot read a block", 5*time.Second, func() { r.connect(tablet, relay) })
+		r.runStep("it can read it again", 2*time.Second, func() { relay.SetFaults(nil, false) })
+	},
+	"repair": func(r *transcript, relay, tablet *testNode) {
+		relay.writeLarge("large", 20<<10)
+		tablet.writeLarge("large", 20<<10)
+		tablet.close()
+		tablet.open()
+		tablet.damageLog(10 << 10)
+		if _, err := tablet.store.ReadPack(1, store.DepthValues); !errors.Is(err, store.ErrDamaged) {
+			r.t.Fatalf("ReadPack = %v, expected ErrDamaged", err)
+		}
+		r.runStep("the tablet replaces a damaged block", 3*time.Second, func() { r.connect(tablet, relay) })
+	},
+	"snapshot": func(r *transcript, relay, tablet *testNode) {
+		relay.config.SnapshotMinBytes, relay.config.UnconfirmedSnapshots = 1, true
+		for range 50 {
+			relay.write("order", 100)
+		}
+		r.runStep("a snapshot is cheaper than the blocks", 2*time.Second, func() { r.connect(tablet, relay) })
+	},
+}
+
 func TestTranscripts(t *testing.T) {
-	for name, snapshotCount := range map[string]uint64{"blocks": 0, "snapshot": 1} {
+	for name, runScenario := range transcriptScenarios {
 		t.Run(name, func(t *testing.T) {
+			r := startTranscript(t)
+			relay, tablet := r.addNode("relay", true), r.addNode("tablet", false)
+			runScenario(r, relay, tablet)
+			if tablet.store.View().Digest() != relay.store.View().Digest() || tablet.store.CountDamaged() > 0 {
+				t.Error("the tablet does not have the relay's history")
+			}
+			path, actual := filepath.Join("testdata", name+".txt"), r.text.String()[1:]
 			if *regenerate {
-				writeTranscript(t, name, recordTranscript(t, snapshotCount > 0))
+				requireNoError(t, os.WriteFile(path, []byte(actual), 0o600))
 			}
-			network, lines := newTestNetwork(t), readTranscript(t, name)
-			tablet := network.addNode("tablet", false)
-			end := tablet.addEnd(Peer{Name: "relay", IsRelay: true})
-			stepUntil := func(description string, holds func() bool) {
-				for start := network.now; !holds(); network.stepWithMaintenance() {
-					if network.now.Sub(start) > time.Minute {
-						t.Fatalf("expected %s; the session's error is %v", description, end.err)
-					}
-				}
-			}
-			var requestCounts [256]int
-			for number, line := range lines {
-				switch kind := line.data[0]; {
-				case line.label == "relay":
-					end.receiveFrame(line.data)
-					network.stepWithMaintenance()
-				case line.label == "digest":
-					stepUntil("the recorded heads", func() bool { return tablet.store.View().Digest() == block.ID(line.data) })
-				case slices.Contains([]byte{8, 10, 11, 24, 26}, kind):
-					// The relay's next frames reply to this one.
-					requestCounts[kind]++
-					stepUntil(fmt.Sprintf("the request of line %d", number+1), func() bool { return end.sentKinds[kind] >= requestCounts[kind] })
-				}
-			}
-			if count := tablet.Status(0).SnapshotsInstalled; count != snapshotCount || !tablet.hasKey("order/99") || !tablet.hasKey("large") {
-				t.Errorf("the tablet installed %d snapshots, expected %d, or lacks a key", count, snapshotCount)
+			if expected, err := os.ReadFile(path); err != nil || string(expected) != actual {
+				t.Errorf("the messages differ from %s (%v). Run with -regenerate, and check that the diff adds no redundant work.", path, err)
 			}
 		})
 	}

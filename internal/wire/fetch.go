@@ -54,7 +54,7 @@ type Partial struct {
 }
 
 func (p *Partial) listFields() []field {
-	return []field{{1, "digest", hashValue(p.Digest[:])}, {2, "size", makeBoundedUint(&p.Size, MaxPayloadBytes)}}
+	return []field{{1, "digest", makeID(&p.Digest)}, {2, "size", makeBoundedUint(&p.Size, MaxPayloadBytes)}}
 }
 
 // Stop asks the peer to send End after the current pack.

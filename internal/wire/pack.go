@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"errors"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
@@ -20,26 +22,22 @@ type PackStart struct {
 }
 
 func (m *PackStart) listFields() []field {
-	return []field{{1, "digest", hashValue(m.Digest[:])}, {2, "offset", makeBoundedUint(&m.Offset, m.PayloadSize)}}
+	return []field{{1, "digest", makeID(&m.Digest)}, {2, "offset", makeBoundedUint(&m.Offset, m.PayloadSize)}}
 }
 
+// appendBody gives the sizes no tags, so that a live pack has 5 bytes of framing.
 func (m *PackStart) appendBody(frame []byte) []byte {
-	frame = codec.AppendBool(codec.AppendUints(frame, uint64(m.HeaderSize), uint64(m.PayloadSize)), m.Digest != block.ID{})
-	if m.Digest != (block.ID{}) {
-		frame = appendFields(frame, m.listFields())
-	}
+	frame = codec.AppendUints(frame, uint64(m.HeaderSize), uint64(m.PayloadSize))
+	frame = codec.AppendBytes(frame, appendFields(nil, m.listFields()))
 	return append(frame, m.Data...)
 }
 
 func (m *PackStart) parseBody(body []byte) error {
 	reader := codec.NewReader(body)
 	m.HeaderSize, m.PayloadSize = reader.Count(pack.MaxStreamHeaderBytes), reader.Count(MaxPayloadBytes)
-	if reader.Bool() {
-		reader.Fill(m.Digest[:])
-		m.Offset = reader.Count(m.PayloadSize)
-	}
+	tagged := reader.Bytes()
 	m.Data = reader.Rest()
-	return reader.Err()
+	return errors.Join(reader.Err(), parseFields(tagged, m.listFields()))
 }
 
 // Fragment continues a PackStart. Other messages may come between two fragments.

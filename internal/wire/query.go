@@ -118,6 +118,6 @@ func (m *RepairData) listFields() []field {
 	return []field{
 		{1, "offset", makeBoundedUint(&m.Offset, block.MaxEncodedBytes+binary.MaxVarintLen32)},
 		{2, "size-limit", makeBoundedUint(&m.SizeLimit, MaxRepairBytes)},
-		{3, "data", restValue{bytesValue{&m.Data}}},
+		{3, "data", makeBytes(&m.Data)},
 	}
 }

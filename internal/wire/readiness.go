@@ -56,7 +56,7 @@ type Counters struct {
 }
 
 func (m *Counters) listFields() []field {
-	return []field{{1, "ids", makeIDs(&m.IDs, MaxDevicesPerFrame)}, {2, "counters", counterList{m}}}
+	return []field{{1, "ids", makeIDs(&m.IDs, MaxDevicesPerFrame)}, {2, "counters", makeStructs(&m.Counters, MaxDevicesPerFrame)}}
 }
 
 func (m *Counters) validate() error {

@@ -26,11 +26,10 @@ type Hello struct {
 
 func (m *Hello) listFields() []field {
 	return []field{
-		{0, "version", makeUint(new(uint64(1)))},
 		{1, "run", makeUint(&m.RunID)},
 		{2, "remembered-run", makeUint(&m.Remembered.RunID)},
 		{3, "remembered-end", makeUint(&m.Remembered.End)},
-		{4, "genesis", hashValue(m.Genesis[:])},
+		{4, "genesis", makeID(&m.Genesis)},
 	}
 }
 
@@ -73,7 +72,7 @@ type Announce struct {
 
 func (m *Announce) listFields() []field {
 	return []field{
-		{1, "digest", hashValue(m.Digest[:])},
+		{1, "digest", makeID(&m.Digest)},
 		{2, "state", makeBoundedUint(&m.State, StateReady)},
 		{3, "end", makeUint(&m.End)},
 		{4, "unreplicated", makeUint(&m.UnreplicatedBlocks)},
@@ -95,7 +94,7 @@ func (m *Route) listFields() []field {
 	return []field{
 		{1, "subscribed", makeBool(&m.IsSubscribed)},
 		{2, "cost", makeBoundedUint(&m.Cost, maxRouteCost)},
-		{3, "path", makeUints(&m.Path, MaxRouteLength)},
+		{3, "path", makeList(&m.Path, MaxRouteLength, makeUint[uint64])},
 	}
 }
 

@@ -29,9 +29,9 @@ type SnapshotTarget struct {
 
 func (m *SnapshotTarget) listFields() []field {
 	return []field{
-		{1, "genesis", hashValue(m.Genesis[:])},
+		{1, "genesis", makeHash(&m.Genesis)},
 		{2, "blocks", makeUint(&m.BlockCount)},
-		{3, "heads", makeHashes(&m.Heads, MaxSnapshotHeads)},
+		{3, "heads", makeList(&m.Heads, MaxSnapshotHeads, makeHash)},
 	}
 }
 

@@ -1,7 +1,8 @@
 // Package wire defines the sync messages and their encoding.
 //
-// A frame is one byte for the kind of message, and then its fields. To add a message, declare
-// its struct and listFields, and give it an unused kind in messageTypes.
+// A frame is one byte for the kind of message, and then tagged fields. A receiver skips
+// unknown kinds and fields. To add a message, declare its struct and listFields, give it an unused
+// kind in messageTypes, and run the tests with -regenerate.
 package wire
 
 import (
@@ -101,7 +102,7 @@ func Decode(frame []byte) (Message, error) {
 	}
 	m := newMessage(frame[0])
 	if m == nil {
-		return nil, fmt.Errorf("%w: unknown message kind %d", codec.ErrMalformed, frame[0])
+		return &Unknown{Kind: frame[0]}, nil
 	}
 	var err error
 	if custom, isCustom := m.(customEncoding); isCustom {
@@ -117,6 +118,11 @@ func Decode(frame []byte) (Message, error) {
 	}
 	return m, nil
 }
+
+// Unknown stands for a message of a later release. Its receiver ignores it, and it cannot be encoded.
+type Unknown struct{ Kind byte }
+
+func (m *Unknown) listFields() []field { return []field{{1, "kind", makeUint(&m.Kind)}} }
 
 // customEncoding is implemented by the messages that carry packs, whose framing is too frequent for tags.
 type customEncoding interface {

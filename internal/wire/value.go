@@ -1,0 +1,197 @@
+package wire
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// varint and delimited are embedded in a value to give its wire type.
+type (
+	varint    struct{}
+	delimited struct{}
+)
+
+func (varint) getType() protowire.Type    { return protowire.VarintType }
+func (delimited) getType() protowire.Type { return protowire.BytesType }
+
+type integer interface{ ~uint8 | ~uint64 | ~int }
+
+type uintValue[T integer] struct {
+	varint
+	target *T
+	limit  T
+}
+
+func makeUint[T ~uint8 | ~uint64](target *T) value { return makeBoundedUint(target, ^T(0)) }
+
+func makeBoundedUint[T integer](target *T, limit T) value {
+	return uintValue[T]{target: target, limit: limit}
+}
+
+func (v uintValue[T]) isZero() bool            { return *v.target == 0 }
+func (v uintValue[T]) describe(IDNamer) string { return fmt.Sprint(*v.target) }
+
+func (v uintValue[T]) appendContent(buffer []byte) []byte {
+	return codec.AppendUints(buffer, uint64(*v.target))
+}
+
+func (v uintValue[T]) readContent(reader *codec.Reader) {
+	if number := reader.Uint(); number > uint64(v.limit) {
+		reader.Failf("number %d exceeds limit %d", number, uint64(v.limit))
+	} else {
+		*v.target = T(number)
+	}
+}
+
+type boolValue struct {
+	varint
+	target *bool
+}
+
+func makeBool(target *bool) value { return boolValue{target: target} }
+
+func (v boolValue) isZero() bool                       { return !*v.target }
+func (v boolValue) appendContent(buffer []byte) []byte { return codec.AppendBool(buffer, *v.target) }
+func (v boolValue) readContent(reader *codec.Reader)   { *v.target = reader.Bool() }
+func (v boolValue) describe(IDNamer) string            { return fmt.Sprint(*v.target) }
+
+// hashValue is a block.ID or a block.Hash.
+type hashValue struct {
+	delimited
+	target []byte
+}
+
+func makeID(target *block.ID) value     { return hashValue{target: target[:]} }
+func makeHash(target *block.Hash) value { return hashValue{target: target[:]} }
+
+func (v hashValue) isZero() bool                       { return slices.Max(v.target) == 0 }
+func (v hashValue) appendContent(buffer []byte) []byte { return append(buffer, v.target...) }
+func (v hashValue) readContent(reader *codec.Reader)   { reader.Fill(v.target) }
+func (v hashValue) describe(nameID IDNamer) string     { return nameID(block.ID(v.target)) }
+
+type bytesValue struct {
+	delimited
+	target *[]byte
+}
+
+func makeBytes(target *[]byte) value { return bytesValue{target: target} }
+
+func (v bytesValue) isZero() bool                       { return len(*v.target) == 0 }
+func (v bytesValue) appendContent(buffer []byte) []byte { return append(buffer, *v.target...) }
+func (v bytesValue) readContent(reader *codec.Reader)   { *v.target = reader.Rest() }
+func (v bytesValue) describe(IDNamer) string            { return fmt.Sprintf("%.32q", *v.target) }
+
+// structValue is an element of a list: a length, and then tagged fields.
+type structValue struct {
+	delimited
+	fields []field
+}
+
+func (v structValue) isZero() bool { return false }
+
+func (v structValue) appendContent(buffer []byte) []byte {
+	return codec.AppendBytes(buffer, appendFields(nil, v.fields))
+}
+
+func (v structValue) readContent(reader *codec.Reader) {
+	if err := parseFields(reader.Bytes(), v.fields); err != nil {
+		reader.Failf("list element: %v", err)
+	}
+}
+
+func (v structValue) describe(nameID IDNamer) string {
+	return "{" + describeFields(v.fields, nameID) + "}"
+}
+
+// listValue is packed: the contents of its elements follow each other in one field.
+type listValue[T any] struct {
+	delimited
+	target      *[]T
+	limit       int
+	makeElement func(*T) value
+}
+
+func makeList[T any](target *[]T, limit int, makeElement func(*T) value) value {
+	return listValue[T]{target: target, limit: limit, makeElement: makeElement}
+}
+
+func makeIDs(target *[]block.ID, limit int) value { return makeList(target, limit, makeID) }
+
+// makeStructs is makeList for a struct whose pointer has listFields.
+func makeStructs[T any, P interface {
+	*T
+	Message
+}](target *[]T, limit int) value {
+	return makeList(target, limit, func(element *T) value { return structValue{fields: P(element).listFields()} })
+}
+
+func (v listValue[T]) isZero() bool { return len(*v.target) == 0 }
+
+func (v listValue[T]) appendContent(buffer []byte) []byte {
+	var current T
+	element := v.makeElement(&current)
+	for _, current = range *v.target {
+		buffer = element.appendContent(buffer)
+	}
+	return buffer
+}
+
+func (v listValue[T]) readContent(reader *codec.Reader) {
+	var current, zero T
+	for element := v.makeElement(&current); reader.Len() > 0; current = zero {
+		if len(*v.target) == v.limit {
+			reader.Failf("list exceeds limit %d", v.limit)
+			return
+		}
+		element.readContent(reader)
+		*v.target = append(*v.target, current)
+	}
+}
+
+func (v listValue[T]) describe(nameID IDNamer) string {
+	return describeList(*v.target, func(element T) string { return v.makeElement(&element).describe(nameID) })
+}
+
+// bitsValue is a count and a bitmap, lowest bit first.
+type bitsValue struct {
+	delimited
+	target *[]bool
+	limit  int
+}
+
+func makeBits(target *[]bool, limit int) value { return bitsValue{target: target, limit: limit} }
+
+func (v bitsValue) isZero() bool { return len(*v.target) == 0 }
+
+func (v bitsValue) appendContent(buffer []byte) []byte {
+	bitmap := make([]byte, (len(*v.target)+7)/8)
+	for i, isSet := range *v.target {
+		if isSet {
+			bitmap[i/8] |= 1 << (i % 8)
+		}
+	}
+	return append(codec.AppendUints(buffer, uint64(len(*v.target))), bitmap...)
+}
+
+func (v bitsValue) readContent(reader *codec.Reader) {
+	count := reader.Count(v.limit)
+	bitmap := reader.Next((count + 7) / 8)
+	*v.target = nil
+	for i := 0; i < count && bitmap != nil; i++ {
+		*v.target = append(*v.target, bitmap[i/8]>>(i%8)&1 == 1)
+	}
+}
+
+func (v bitsValue) describe(IDNamer) string {
+	return describeList(*v.target, func(isSet bool) string {
+		if isSet {
+			return "1"
+		}
+		return "0"
+	})
+}
