@@ -7,6 +7,9 @@ import (
 )
 
 const (
+	// connectTimeout covers three SYNs. A new dial then beats the kernel's backoff.
+	connectTimeout = 5 * time.Second
+
 	firstRedialDelay = 50 * time.Millisecond
 	maxRedialDelay   = 2 * time.Second
 	// An address that has failed for longOutage is retried at slowRedialDelay,
@@ -105,7 +108,7 @@ func (o *Overlay) startDial(entry *addressEntry, now time.Time, initial bool) {
 // connectEntry dials entry. It returns the link to the node at that address, if
 // there is one, and whether that link is the new connection.
 func (o *Overlay) connectEntry(entry *addressEntry) (link *Link, admitted bool) {
-	conn, err := o.endpoint.Dial(o.ctx, entry.address)
+	conn, err := o.endpoint.Dial(o.ctx, entry.address, connectTimeout)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	entry.dialing = false

@@ -20,6 +20,12 @@ const (
 	// not finished. At a round trip of 100 ms it admits 1,280 per second. A
 	// socket that sends nothing takes no slot.
 	maxConcurrentHandshakes = 128
+	// handshakeTimeout bounds the TLS handshake and the client's first frame. It covers
+	// retransmissions on a link with a round trip of many seconds.
+	handshakeTimeout = 160 * time.Second
+	// busyHandshakeTimeout replaces it once half of maxPendingConnections are in use, so that
+	// silent sockets cannot hold them all. It also bounds how long a client holds a handshake slot.
+	busyHandshakeTimeout = 10 * time.Second
 	// acceptRetryDelay applies when Accept fails, for example without free descriptors.
 	acceptRetryDelay = 100 * time.Millisecond
 	// drainTimeout is how long a refused client has to read the TLS alert.
@@ -64,10 +70,14 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
+		timeout := handshakeTimeout
+		if len(pending) > maxPendingConnections/2 {
+			timeout = busyHandshakeTimeout
+		}
 		group.Go(func() {
 			defer func() { _ = socket.Close() }()
 			defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-			conn, firstFrame, err := e.authenticateClient(ctx, socket, handshakes)
+			conn, firstFrame, err := e.authenticateClient(ctx, socket, handshakes, timeout)
 			if err != nil {
 				handler.Fail(socket.RemoteAddr().String(), err)
 				drainSocket(socket)
@@ -80,26 +90,28 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 	}
 }
 
-func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, handshakes semaphore) (*Conn, []byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, handshakes semaphore, timeout time.Duration) (*Conn, []byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+	if err := socket.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return nil, nil, err
 	}
 	conn, config := e.prepareConn(socket)
 	config.WrapSession, config.UnwrapSession = e.ticketKeys.EncryptTicket, e.ticketKeys.DecryptTicket
-	var holdsSlot bool
+	var slotTimer *time.Timer
 	var protocolError error
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		protocolError = e.checkOfferedProtocols(hello.SupportedProtos)
 		err := handshakes.acquire(ctx)
-		holdsSlot = err == nil
+		if err == nil {
+			slotTimer = time.AfterFunc(busyHandshakeTimeout, handshakes.release)
+		}
 		return nil, err
 	}
 	conn.secure = tls.Server(conn.socket, config)
 	conn.reader = bufio.NewReaderSize(conn.secure, readBufferBytes)
 	err := conn.secure.HandshakeContext(ctx)
-	if holdsSlot {
+	if slotTimer != nil && slotTimer.Stop() {
 		handshakes.release()
 	}
 	if protocolError != nil {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
 )
@@ -42,8 +43,18 @@ func (c *Conn) Receive() (Lane, []byte, error) {
 		// In TLS 1.3 a client learns of its rejection only at its first read.
 		return 0, nil, c.endpoint.explainAlert(err)
 	}
+	c.socket.isMidFrame.Store(false)
 	return lane, payload, nil
 }
+
+// GetLastRead returns when bytes last arrived, and whether Receive has returned no frame since.
+// On a slow link that is many seconds before a TLS record, and so a frame, is complete.
+func (c *Conn) GetLastRead() (at time.Time, isMidFrame bool) {
+	return c.socket.createdAt.Add(time.Duration(c.socket.lastReadOffset.Load())), c.socket.isMidFrame.Load()
+}
+
+// GetHandshakeRoundTrip returns the time from this end's first TLS flight to the first byte of the peer's reply.
+func (c *Conn) GetHandshakeRoundTrip() time.Duration { return c.socket.handshakeRoundTrip }
 
 // Send writes the frames contiguously. Up to writeBufferBytes they share one
 // TLS write, and so the 22 bytes of overhead of a record. If a frame is too
@@ -86,16 +97,34 @@ type countingConn struct {
 	net.Conn
 	own   byteCounters
 	total *byteCounters
+
+	createdAt time.Time
+	// lastReadOffset is the time from createdAt to the last read of at least one byte.
+	lastReadOffset atomic.Int64
+	isMidFrame     atomic.Bool
+	// The handshake sets firstWriteTime and handshakeRoundTrip. They are constant afterwards.
+	firstWriteTime     time.Time
+	handshakeRoundTrip time.Duration
 }
 
 func (c *countingConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
+	if count > 0 {
+		c.lastReadOffset.Store(int64(time.Since(c.createdAt)))
+		c.isMidFrame.Store(true)
+		if c.handshakeRoundTrip == 0 && !c.firstWriteTime.IsZero() {
+			c.handshakeRoundTrip = max(time.Since(c.firstWriteTime), time.Microsecond)
+		}
+	}
 	c.own.received.Add(uint64(count))
 	c.total.received.Add(uint64(count))
 	return count, err
 }
 
 func (c *countingConn) Write(buffer []byte) (int, error) {
+	if c.firstWriteTime.IsZero() {
+		c.firstWriteTime = time.Now()
+	}
 	count, err := c.Conn.Write(buffer)
 	c.own.sent.Add(uint64(count))
 	c.total.sent.Add(uint64(count))

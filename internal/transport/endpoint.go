@@ -22,10 +22,6 @@ const Protocol = protocolPrefix + "3"
 const protocolPrefix = "dagkv/"
 
 const (
-	// connectTimeout covers three SYNs. A new dial then beats the kernel's backoff.
-	connectTimeout = 5 * time.Second
-	// handshakeTimeout bounds the TLS handshake and the client's first frame.
-	handshakeTimeout = 10 * time.Second
 	// sessionCacheSize is the number of addresses whose TLS session is kept.
 	sessionCacheSize = 64
 )
@@ -41,6 +37,7 @@ type Endpoint struct {
 	ticketKeys *tls.Config
 	sessions   atomic.Pointer[tls.ClientSessionCache]
 	total      byteCounters
+	resolver   *net.Resolver
 }
 
 // NewEndpoint returns an endpoint that checks each peer against revocations,
@@ -52,6 +49,7 @@ func NewEndpoint(credentials *identity.Credentials, revocations *identity.Revoca
 		now:         now,
 		protocols:   []string{Protocol},
 		ticketKeys:  &tls.Config{MinVersion: tls.VersionTLS13},
+		resolver:    net.DefaultResolver,
 	}
 	endpoint.ClearSessions()
 	return endpoint
@@ -68,10 +66,10 @@ func (e *Endpoint) ClearSessions() {
 func (e *Endpoint) ByteCounts() (received, sent uint64) { return e.total.load() }
 
 // Dial connects to address and authenticates the peer, in two round trips. The
-// server waits for a first frame before it accepts the connection.
-func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1} // The sync layer sends keepalives.
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+// server waits for a first frame before it accepts the connection. The TLS
+// handshake has twice connectTimeout, and name resolution has its own timeout.
+func (e *Endpoint) Dial(ctx context.Context, address string, connectTimeout time.Duration) (*Conn, error) {
+	socket, err := e.dialTCP(ctx, address, connectTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +79,7 @@ func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
 	config.ServerName, _, _ = net.SplitHostPort(address)
 	conn.secure = tls.Client(conn.socket, config)
 	conn.reader = bufio.NewReaderSize(conn.secure, readBufferBytes)
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*connectTimeout)
 	defer cancel()
 	if err := conn.secure.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()
@@ -107,7 +105,7 @@ func (c addressSessionCache) Put(_ string, session *tls.ClientSessionState) {
 // prepareConn returns a Conn without its TLS layer, and the settings that both
 // ends share. The handshake sets Conn.Peer.
 func (e *Endpoint) prepareConn(socket net.Conn) (*Conn, *tls.Config) {
-	conn := &Conn{CongestionControl: tuneSocket(socket), endpoint: e, socket: &countingConn{Conn: socket, total: &e.total}}
+	conn := &Conn{CongestionControl: tuneSocket(socket), endpoint: e, socket: &countingConn{Conn: socket, total: &e.total, createdAt: time.Now()}}
 	return conn, &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		NextProtos:   e.protocols,

@@ -46,7 +46,7 @@ func startEchoServer(t *testing.T, endpoint *Endpoint) (string, <-chan error) {
 
 func exchangeFrame(t *testing.T, client *Endpoint, address string) (*Conn, error) {
 	t.Helper()
-	conn, err := client.Dial(t.Context(), address)
+	conn, err := client.Dial(t.Context(), address, time.Minute)
 	if err != nil {
 		return nil, err
 	}
