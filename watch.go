@@ -151,7 +151,7 @@ func (w *watcher) readWinner(key []byte) (record Record, err error) {
 
 // readContent prefers the current pack, which has the values of the next events too.
 func (w *watcher) readContent(key []byte, entry store.Entry) (store.Content, error) {
-	if content, found := w.source.FindContent(entry); found {
+	if content, found := store.FindContent(w.source, entry); found {
 		return content, nil
 	}
 	return w.node.store.ReadContent(key, entry)

@@ -1,18 +1,15 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
-	"github.com/norvane/dagkv/internal/codec"
-	"github.com/norvane/dagkv/internal/defect"
-	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
 // maxCachedCommitBytes is the largest pack that a commit puts in the cache.
-// Subscribers and watchers read live packs at once; catch-up packs would only evict them, and may be borrowed.
+// Subscribers and watchers read live packs at once; catch-up packs would only evict them.
 const maxCachedCommitBytes = pack.SmallBytes
 
 // withCommitLock runs change against the latest state.
@@ -36,79 +33,56 @@ func (s *Store) reportFailure(cause error) error {
 	return err
 }
 
-// commit writes c to the log and then applies it, so a failed write changes nothing.
+// commit writes record to the log and then applies it, so a failed write changes nothing.
 // source goes to the merge hook. The caller holds commitMutex.
-func (s *Store) commit(c *commit, source any) error {
+func (s *Store) commit(record *mergelog.Record, source any) error {
 	if err := s.prepareLog(); err != nil {
 		return s.reportFailure(err)
 	}
-	at, err := s.log.write(c, s.syncedOffset.Load())
+	at, err := s.writer.Write(record, s.syncedOffset.Load())
 	if err != nil {
 		return s.reportFailure(err)
 	}
-	if c.merged != nil {
-		if !c.local {
-			if s.remoteEnd = at.positions.End; s.mergeHook != nil {
-				s.mergeHook(c.merged, source)
+	if record.Merged != nil {
+		if !record.IsLocal {
+			s.remoteEnd = at.Positions.End
+			if s.mergeHook != nil {
+				s.mergeHook(record.Merged, source)
 			}
 		}
-		if at.rawSize <= maxCachedCommitBytes && c.merged.HasValues() {
-			s.cache.add(at, c.merged, s.options.LiveCacheBytes)
+		if at.RawSize <= maxCachedCommitBytes && record.Merged.HasValues() {
+			s.log.AddToCache(at, record.Merged, s.options.LiveCacheBytes)
 		}
-		if c.merged.Len() >= minCatchUpPackBlocks {
-			s.active.reserveSlots(&s.mutex)
-		}
-		s.mergedCount.Add(at.positions.Len())
-		s.values.pendingBytes.Add(int64(at.rawSize))
+		s.state.Reserve(record.Merged)
+		s.mergedCount.Add(at.Positions.Len())
 	}
 	s.mutex.Lock()
-	applyCommit(s.frontier, s.active, c, at)
-	s.log.offset += int64(at.size)
+	s.state.Apply(record, at, s.frontier.Apply(record))
+	s.writer.Advance(at)
 	s.latest = s.makeView(s.latest.Generation)
 	s.mutex.Unlock()
 	if !s.isSyncImminent {
 		s.background.requestSync()
 	}
-	if s.frontier.staging.cursor != noStagedPack {
+	if s.frontier.Staging.IsSweepDue() {
 		s.background.requestMaintenance()
 	}
 	return nil
 }
 
-// applyCommit is the only code that changes a frontier or a memtable, for new commits and for replay.
-func applyCommit(f *frontier, table *memtable, c *commit, at location) {
-	if c.merged != nil {
-		f.applyMerge(c.merged, c.local)
-		table.applyMerge(c.merged, at)
-		if interval := f.end / prefixHeadsInterval; interval > c.merged.First/prefixHeadsInterval {
-			value := codec.AppendUints(nil, f.end, uint64(len(f.heads)))
-			for _, head := range f.heads {
-				value = codec.AppendUints(value, f.end-head.Position)
-			}
-			table.applyMutation(mutation{makeNumberKey(prefixPrefixHeads, interval), value})
-		}
-	}
-	for _, change := range c.mutations {
-		f.applyMutation(change)
-		table.applyMutation(mutation{change.key, bytes.Clone(change.value)})
-	}
-	table.recordCount++
-	table.logBytes += at.size
-}
-
 func (s *Store) makeView(generation uint64) *View {
 	view := &View{
-		End:           s.frontier.end,
-		Heads:         s.frontier.heads,
-		Genesis:       s.frontier.genesis,
-		StagedCount:   s.frontier.staging.blockCount,
-		MissingCount:  len(s.frontier.missing),
-		IsSweeping:    s.frontier.staging.cursor != noStagedPack,
-		Replication:   s.frontier.replication,
-		Horizon:       s.frontier.horizon,
+		End:           s.frontier.End,
+		Heads:         s.frontier.Heads,
+		Genesis:       s.frontier.Genesis,
+		StagedCount:   s.frontier.Staging.CountBlocks(),
+		MissingCount:  s.frontier.Staging.CountMissing(),
+		IsSweeping:    s.frontier.Staging.IsSweepDue(),
+		Replication:   s.frontier.Replication,
+		Horizon:       s.frontier.Horizon,
 		SnapshotCount: s.snapshotCount,
 		Generation:    generation,
-		logOffset:     s.log.offset,
+		logOffset:     s.writer.Offset(),
 		superseded:    make(chan struct{}),
 	}
 	if s.latest != nil {
@@ -119,7 +93,8 @@ func (s *Store) makeView(generation uint64) *View {
 
 // prepareLog freezes a full memtable and opens a segment if none is open.
 func (s *Store) prepareLog() error {
-	isDue := s.active.isFull(s.options.MemtableEntries) || s.active.isDueEarly(s.options.MemtableEntries, s.background.jitter)
+	active := s.state.GetActive()
+	isDue := active.IsFull(s.options.MemtableEntries) || active.IsDueEarly(s.options.MemtableEntries, s.background.jitter)
 	if isDue && !s.mayOverfill() {
 		// Waiting for the previous checkpoint is the back pressure that bounds memory.
 		if err := s.checkpointFrozen(); err != nil {
@@ -129,14 +104,14 @@ func (s *Store) prepareLog() error {
 			return err
 		}
 	}
-	if s.log.file != nil {
+	if s.writer.IsOpen() {
 		return nil
 	}
-	// A replay finds this segment from the checkpoint in memory, and maybe not from an earlier one.
+	// A replay from an older checkpoint might not reach the new segment, so the latest one must be durable first.
 	if err := s.syncIndex(); err != nil {
 		return err
 	}
-	writer, err := s.createLogFile(s.log.id, s.log.offset)
+	writer, err := s.files.CreateFile(s.writer.ID(), s.writer.Offset())
 	if err != nil {
 		return err
 	}
@@ -144,8 +119,8 @@ func (s *Store) prepareLog() error {
 	defer s.syncMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.log = writer
-	s.syncedOffset.Store(writer.offset)
+	s.writer = writer
+	s.syncedOffset.Store(writer.Offset())
 	return nil
 }
 
@@ -154,16 +129,14 @@ func (s *Store) freezeActive() error {
 	if err := s.Sync(); err != nil {
 		return err
 	}
-	next := newMemtable(s.frontier.end, 0)
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
-	closed := s.log
-	_ = closed.close() // Its records are durable. Readers do not wait for this system call either.
+	closed := s.writer
+	_ = closed.Close() // Its records are durable. Readers do not wait for this system call either.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.log, next.firstSegment = closed, closed.id.number
-	s.active.freeze(s.frontier, next.firstSegment)
-	s.frozen, s.active = s.active, next
+	s.writer = closed
+	s.state.Freeze(s.frontier.AppendCheckpoint(nil), closed.ID().Number)
 	s.background.requestMaintenance()
 	return nil
 }
@@ -188,19 +161,12 @@ func (s *Store) syncThrough(target *View) error {
 		return nil
 	}
 	s.mutex.RLock()
-	latest, file, err := s.latest, s.log.file, s.syncError
+	latest, syncer, err := s.latest, s.writer.GetSyncer(), s.syncError
 	s.mutex.RUnlock()
 	if err != nil {
 		return err
 	}
-	// A failed fsync may have dropped its pages, so it is never retried.
-	if !defect.IsEnabled(defect.NoFsync) {
-		err = file.SyncData()
-	}
-	if err == nil && fileutil.IsDeleted(file) {
-		err = errors.New("its file has been deleted")
-	}
-	if err != nil {
+	if err := syncer.Sync(); err != nil {
 		err = s.reportFailure(fmt.Errorf("fsync the merge log: %w", err))
 		s.mutex.Lock()
 		s.syncError = err
@@ -233,23 +199,23 @@ func (s *Store) reloadAfterFailedSync() error {
 	s.checkpointMutex.Lock()
 	s.syncMutex.Lock()
 	loaded, err := s.load(s.syncedOffset.Load())
-	isDamaged := err == nil && loaded.damage != nil
+	isDamaged := err == nil && loaded.Damage != nil
 	if isDamaged {
-		err = loaded.damage
+		err = loaded.Damage
 	}
-	if shown := s.View().End; err == nil && loaded.frontier.end < shown {
-		err = fmt.Errorf("the log has only %d of its %d blocks, since files have been deleted: restart the node", loaded.frontier.end, shown)
+	if shown := s.View().End; err == nil && loaded.frontier.End < shown {
+		err = fmt.Errorf("the log has only %d of its %d blocks, since files have been deleted: restart the node", loaded.frontier.End, shown)
 	}
 	if err == nil {
 		s.mutex.Lock()
-		_ = s.log.close() // Its unsynced records are being discarded.
+		_ = s.writer.Close() // Its unsynced records are being discarded.
 		s.install(loaded, s.latest.Generation+1)
 		s.mutex.Unlock()
 	}
 	s.syncMutex.Unlock()
 	s.checkpointMutex.Unlock()
 	if isDamaged {
-		_, _ = s.readUncached(loaded.frontier.end, DepthPayload) // It adds the pack at the cut to the damaged set.
+		_, _, _ = s.log.ReadUncached(loaded.frontier.End, mergelog.DecodePayload) // It adds the pack at the cut to the damaged set.
 		s.reportIndexDamage(err)
 	}
 	if err != nil {

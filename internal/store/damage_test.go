@@ -16,18 +16,21 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
 // damagePack flips a byte of the header or the payload of the pack at position.
-func (s *testStore) damagePack(position uint64, inHeader bool) location {
+func (s *testStore) damagePack(position uint64, inHeader bool) mergelog.Location {
 	s.t.Helper()
 	at, err := s.findLocation(position)
 	requireNoError(s.t, err)
-	offset := at.offset + int64(at.size) - 1
+	offset := at.Offset + int64(at.Size) - 1
 	if inHeader {
-		offset = at.offset + int64(at.headerEnd) - 1
+		offset = at.Offset + int64(at.HeaderEnd) - 1
 	}
-	flipByte(s.t, s.fs, s.getLogPath(at.file), offset)
+	flipByte(s.t, s.options.FS, s.files.GetPath(at.File), offset)
 	return at
 }
 
@@ -63,13 +66,13 @@ func TestDamagedPackBlocksNothingAndIsRepaired(t *testing.T) {
 		s.deliver(h.blocks[200:], 1+random.IntN(20))
 		s.settle()
 		s.reopen()
-		if !slices.Equal(s.ListDamage(), []Range{at.positions}) || s.isSalvaged() || s.values.end.Load() < 300 {
-			t.Fatalf("damage = %v with values copied to %d, expected %v and a copier that went on", s.ListDamage(), s.values.end.Load(), at.positions)
+		if !slices.Equal(s.ListDamage(), []Range{at.Positions}) || s.isSalvaged() || s.state.GetCopiedEnd() < 300 {
+			t.Fatalf("damage = %v with values copied to %d, expected %v and a copier that went on", s.ListDamage(), s.state.GetCopiedEnd(), at.Positions)
 		}
-		if result, err := s.Verify(t.Context()); err != nil || result.DamagedCount != at.positions.Len() {
-			t.Fatalf("Verify = %+v, %v, expected %d damaged blocks", result, err, at.positions.Len())
+		if result, err := s.Verify(t.Context()); err != nil || result.DamagedCount != at.Positions.Len() {
+			t.Fatalf("Verify = %+v, %v, expected %d damaged blocks", result, err, at.Positions.Len())
 		}
-		horizon := Horizon{s.View().End, s.View().Heads}
+		horizon := Horizon{End: s.View().End, Heads: s.View().Heads}
 		if _, err := s.Prune(horizon); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("Prune above values that were never copied = %v, expected ErrDamaged", err)
 		}
@@ -84,7 +87,7 @@ func TestDamagedPackBlocksNothingAndIsRepaired(t *testing.T) {
 		s.requireVerified()
 		s.pruneAll()
 		s.requireState(h.mergeBlocks(makeSet(h.blocks)))
-		if names, _ := s.fs.List(s.getLogDirectory()); len(names) > 0 || s.CountDamaged() > 0 {
+		if names, _ := s.files.List(); len(names) > 0 || s.CountDamaged() > 0 {
 			t.Fatalf("files %v and damage %v remain", names, s.ListDamage())
 		}
 	})
@@ -94,7 +97,7 @@ func (s *testStore) pruneAll() {
 	s.t.Helper()
 	for more := true; more; {
 		var err error
-		more, err = s.Prune(Horizon{s.View().End, s.View().Heads})
+		more, err = s.Prune(Horizon{End: s.View().End, Heads: s.View().Heads})
 		requireNoError(s.t, err)
 	}
 }
@@ -106,7 +109,7 @@ func TestTransientReadFailureLeavesTheDamagedSet(t *testing.T) {
 	s.deliver(h.blocks, 10)
 	s.reopen()
 	disk.failIf(func(operation errorfs.Op) bool { return strings.HasPrefix(operation.Path, "/data/log") })
-	if _, err := s.ReadPack(15, DepthValues); !errors.Is(err, ErrDamaged) || s.CountDamaged() != 10 {
+	if _, err := s.ReadPack(15, mergelog.DecodeValues); !errors.Is(err, ErrDamaged) || s.CountDamaged() != 10 {
 		t.Fatalf("ReadPack = %v with %d damaged blocks, expected ErrDamaged and 10", err, s.CountDamaged())
 	}
 	disk.intercept.Store(nil)
@@ -126,7 +129,7 @@ func TestScrubResumesWithinItsBudget(t *testing.T) {
 		before := disk.readBytes.Load()
 		now = now.Add(delay)
 		requireNoError(t, s.Scrub(now))
-		if readBytes = disk.readBytes.Load() - before; readBytes > scrubBytesPerStep*3/2 {
+		if readBytes = disk.readBytes.Load() - before; readBytes > recovery.ScrubBytesPerStep*3/2 {
 			t.Fatalf("one step read %d bytes", readBytes)
 		}
 		return readBytes
@@ -135,23 +138,23 @@ func TestScrubResumesWithinItsBudget(t *testing.T) {
 	for step := 0; s.CountDamaged() == 0; step++ {
 		s.reopen()
 		scrubAfter(0)
-		if scrubAfter(2*scrubSaveInterval) == 0 || scrubAfter(time.Millisecond) > 0 || step > 10 {
+		if scrubAfter(2*recovery.ScrubSaveInterval) == 0 || scrubAfter(time.Millisecond) > 0 || step > 10 {
 			t.Fatalf("step %d is missing, or is not paced", step)
 		}
 	}
-	if !slices.Equal(s.ListDamage(), []Range{at.positions}) || scrubAfter(time.Hour) > 0 || scrubAfter(scrubPassInterval) == 0 {
-		t.Fatalf("damage = %v, expected %v and one pass a day", s.ListDamage(), at.positions)
+	if !slices.Equal(s.ListDamage(), []Range{at.Positions}) || scrubAfter(time.Hour) > 0 || scrubAfter(recovery.ScrubPassInterval) == 0 {
+		t.Fatalf("damage = %v, expected %v and one pass a day", s.ListDamage(), at.Positions)
 	}
 }
 
 // writeTail leaves blocks after the checkpoint in three segments, and returns the locations of their packs.
-func (s *testStore) writeTail(blocks []*testBlock) (locations []location) {
+func (s *testStore) writeTail(blocks []*testBlock) (locations []mergelog.Location) {
 	for chunk := range slices.Chunk(blocks, (len(blocks)+2)/3) {
 		s.deliver(chunk, 5)
 		s.settle()
 		s.reopen()
 	}
-	return s.active.locations
+	return s.state.GetActive().ListLocations()
 }
 
 func TestDamagedTailLosesOnlyItsOwnBlocks(t *testing.T) {
@@ -162,17 +165,17 @@ func TestDamagedTailLosesOnlyItsOwnBlocks(t *testing.T) {
 		requireNoError(t, s.Checkpoint())
 		locations := s.writeTail(h.blocks[60:])
 		at := locations[random.IntN(len(locations))]
-		path, lost := s.getLogPath(at.file), at.positions
+		path, lost := s.files.GetPath(at.File), at.Positions
 		s.close()
 		switch random.IntN(5) {
 		case 0:
-			flipByte(t, disk, path, random.Int64N(segmentHeaderBytes))
+			flipByte(t, disk, path, random.Int64N(mergelog.FileHeaderBytes))
 			lost = Range{}
 		case 1:
-			requireNoError(t, disk.Remove("/data/log/"+locations[6].file.getName()))
-			lost = Range{90, 120}
+			requireNoError(t, disk.Remove("/data/log/"+locations[6].File.GetName()))
+			lost = Range{First: 90, End: 120}
 		default:
-			flipByte(t, disk, path, at.offset+random.Int64N(int64(at.size)))
+			flipByte(t, disk, path, at.Offset+random.Int64N(int64(at.Size)))
 		}
 
 		// The recovery itself loses power at a random operation.
@@ -212,13 +215,13 @@ func TestUnreadableSectorInTheTailIsSalvaged(t *testing.T) {
 	at := s.writeTail(h.blocks)[8]
 	s.close()
 	disk.intercept.Store(new(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && operation.Offset == at.offset && strings.HasSuffix(operation.Path, at.file.getName()) {
+		if operation.Kind == errorfs.OpFileReadAt && operation.Offset == at.Offset && strings.HasSuffix(operation.Path, at.File.GetName()) {
 			return syscall.EIO
 		}
 		return nil
 	}))
 	s.open()
-	s.requireStored(h, makeSet(slices.Concat(h.blocks[:at.positions.First], h.blocks[at.positions.End:])))
+	s.requireStored(h, makeSet(slices.Concat(h.blocks[:at.Positions.First], h.blocks[at.Positions.End:])))
 }
 
 func findLargestTable(t *testing.T, disk vfs.FS) (path string, size int64) {
@@ -241,7 +244,7 @@ func TestCorruptIndexIsRebuiltFromTheLog(t *testing.T) {
 		s.settle()
 		// The rebuild must take this pack from its repair file.
 		s.damagePack(30, true)
-		_, _ = s.readUncached(30, DepthLinks)
+		_, _, _ = s.log.ReadUncached(30, mergelog.DecodeLinks)
 		s.repairFrom(h)
 		s.close()
 		table, _ := findLargestTable(t, disk)
@@ -312,17 +315,17 @@ func TestVerifyFindsAnIndexThatDisagreesWithTheLog(t *testing.T) {
 	h := generateChain(t, 20, 10)
 	b := h.blocks[7]
 	key, version := b.Operations[0].Key, block.NewVersion(b.Time, &b.hash)
-	for expected, change := range map[string]mutation{
-		"does not have block":  {makeIDKey(prefixPosition, b.hash.ID()), []byte{8}},
-		"neither this version": {string(appendVersionKey(nil, prefixState, key, version)), nil},
-		"has the entry":        {string(appendVersionKey(nil, prefixState, key, version)), Entry{Position: 8}.appendValue(nil)},
-		"another value":        {string(appendVersionKey(nil, prefixValue, key, version)), []byte("\x00other")},
+	for expected, change := range map[string]mergelog.Mutation{
+		"does not have block":  {Key: keyspace.MakeIDKey(keyspace.Position, b.hash.ID()), Value: []byte{8}},
+		"neither this version": {Key: string(keyspace.AppendVersionKey(nil, keyspace.State, key, version)), Value: nil},
+		"has the entry":        {Key: string(keyspace.AppendVersionKey(nil, keyspace.State, key, version)), Value: Entry{Position: 8}.AppendValue(nil)},
+		"another value":        {Key: string(keyspace.AppendVersionKey(nil, keyspace.Value, key, version)), Value: []byte("\x00other")},
 	} {
 		s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
 		s.deliver(h.blocks, 5)
 		requireNoError(t, s.flushToIndex())
 		run := s.index.NewRun("test")
-		run.Put([]byte(change.key), change.value)
+		run.Put([]byte(change.Key), change.Value)
 		requireNoError(t, run.Commit())
 		if result, err := s.Verify(t.Context()); err != nil || result.ProblemCount != 1 || !strings.Contains(result.Problems[0], expected) {
 			t.Errorf("Verify = %+v, %v, expected one problem with %q", result, err, expected)

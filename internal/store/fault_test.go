@@ -19,6 +19,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 // faultyDisk fails the operations numbered first up to but excluding end.
@@ -279,7 +280,7 @@ func TestStartReadsNoHistory(t *testing.T) {
 
 func TestUnknownFormatIsRefused(t *testing.T) {
 	t.Parallel()
-	for text, expected := range map[string]string{"dagkv store 2\n": `"dagkv store 2"`, restoringFormat: "restore again"} {
+	for text, expected := range map[string]string{"dagkv store 2\n": `"dagkv store 2"`, layout.RestoringFormat: "restore again"} {
 		s := openTestStore(t, makeTestOptions(vfs.NewMem(), 100))
 		s.deliver(newHistory(t).blocks, 1)
 		s.close()
@@ -287,7 +288,7 @@ func TestUnknownFormatIsRefused(t *testing.T) {
 		if _, err := Open(s.options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Fatalf("Open = %v, expected an error with %s", err, expected)
 		}
-		requireNoError(t, fileutil.WriteFile(s.options.FS, "/data/FORMAT", makeFormatText()))
+		requireNoError(t, fileutil.WriteFile(s.options.FS, "/data/FORMAT", layout.MakeFormatText()))
 		if s.open(); s.View().End != 1 {
 			t.Fatal("the refused Open changed the store")
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
 var testTime = time.UnixMilli(1_700_000_000_000)
@@ -224,7 +225,7 @@ func makePut(key, value string) *Write {
 // copyLog adds the blocks of the log from position first on to h.
 func (s *testStore) copyLog(h *history, first uint64) (added []*testBlock) {
 	s.t.Helper()
-	requireNoError(s.t, s.visitLog(Range{first, s.View().End}, DepthValues, func(source *LogPack, index int) error {
+	requireNoError(s.t, s.visitLog(Range{First: first, End: s.View().End}, mergelog.DecodeValues, func(source *LogPack, index int) error {
 		var parents []block.Hash
 		for _, parent := range source.Parents(index) {
 			parents = append(parents, source.Table[parent])

@@ -7,6 +7,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
 // IngestResult counts what became of the blocks of a pack. Blocks that are in
@@ -49,7 +50,7 @@ func (s *Store) IngestAbove(verifiedEnd uint64, p *pack.Pack, source any, now ti
 	s.waitForMemtable()
 	p.YieldIfLarge()
 	err = s.withCommitLock(func() error {
-		result, err = s.ingest(p, ingestOrigin{source: source, mayBePruned: verifiedEnd != s.frontier.horizon.End}, now)
+		result, err = s.ingest(p, ingestOrigin{source: source, mayBePruned: verifiedEnd != s.frontier.Horizon.End}, now)
 		return err
 	})
 	return result, err
@@ -76,57 +77,40 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 		return result, err
 	}
 	result.Duplicates = p.Len()
-	c, staging := &commit{local: origin.local}, s.frontier.staging
+	record := &mergelog.Record{IsLocal: origin.local}
+	change := s.frontier.Staging.StartChange(record)
 	if toMerge != nil {
-		c.merged = &LogPack{Pack: toMerge, First: s.frontier.end, ExternalPositions: selectExternals(p, toMerge, classes.positions)}
-		staging.cursor = min(staging.cursor, s.resolveMissing(c, toMerge))
+		record.Merged = &LogPack{Pack: toMerge, First: s.frontier.End, ExternalPositions: mergelog.SelectExternals(p, toMerge, classes.positions)}
+		change.Merge(toMerge)
 		result.Merged = toMerge.Len()
 		result.Duplicates -= toMerge.Len()
 	}
 	if toStage != nil {
 		result.Duplicates -= toStage.Len()
-		if s.stage(c, &staging, toStage, selectExternals(p, toStage, classes.states), now) {
+		externalStates := mergelog.SelectExternals(p, toStage, classes.states)
+		if change.Stage(toStage, func(i int) bool { return externalStates[i] == stateAbsent }, now) {
 			result.Staged = toStage.Len()
 		}
 	}
-	if staging != s.frontier.staging {
-		c.mutations = append(c.mutations, staging.makeMutation())
-	}
-	if defect.IsEnabled(defect.DropPacksDuringGap) && len(s.frontier.missing) > 0 && len(c.mutations) == 0 && !origin.local {
+	change.Finish()
+	if defect.IsEnabled(defect.DropPacksDuringGap) && s.frontier.Staging.CountMissing() > 0 && len(record.Mutations) == 0 && !origin.local {
 		return result, nil
 	}
 	if result.Merged+result.Staged == 0 {
 		return result, nil
 	}
-	return result, s.commit(c, origin.source)
-}
-
-// selectExternals maps attributes, indexed like the table of whole, to the externals of a subset of it.
-func selectExternals[T any](whole, subset *pack.Pack, attributes []T) []T {
-	selected := make([]T, subset.ExternalCount)
-	if subset == whole {
-		copy(selected, attributes)
-		return selected
-	}
-	indexes := make(map[block.Hash]int, len(whole.Table))
-	for i, hash := range whole.Table {
-		indexes[hash] = i
-	}
-	for i, hash := range subset.Externals() {
-		selected[i] = attributes[indexes[hash]]
-	}
-	return selected
+	return result, s.commit(record, origin.source)
 }
 
 func (s *Store) classify(p *pack.Pack, mayBePruned bool) (*classification, error) {
 	classes := &classification{make([]blockState, len(p.Table)), make([]uint64, len(p.Table)), make([]bool, len(p.Table)), true}
-	nextPosition := s.frontier.end
+	nextPosition := s.frontier.End
 	for i, hash := range p.Table {
 		var err error
 		if i < p.ExternalCount {
 			classes.states[i], classes.positions[i], err = s.locate(hash.ID(), true, 0)
-			if defect.IsEnabled(defect.MergeAboveGap) && classes.states[i] == stateAbsent && s.frontier.end > 0 {
-				classes.states[i], classes.positions[i] = stateMerged, s.frontier.end-1
+			if defect.IsEnabled(defect.MergeAboveGap) && classes.states[i] == stateAbsent && s.frontier.End > 0 {
+				classes.states[i], classes.positions[i] = stateMerged, s.frontier.End-1
 			}
 		} else if !mayBePruned || s.isAboveHorizon(classes, p, i) {
 			err = s.classifyBlock(classes, p, i)
@@ -162,15 +146,15 @@ func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex 
 		minPosition = max(minPosition, classes.positions[parent])
 	}
 	hash, state := p.Table[tableIndex], stateAbsent
-	if !isNew && !(defect.IsEnabled(defect.NoDuplicateCheck) && mergeable && minPosition > 0) {
+	if !isNew && (!defect.IsEnabled(defect.NoDuplicateCheck) || !mergeable || minPosition == 0) {
 		var err error
-		if state, classes.positions[tableIndex], err = s.locate(hash.ID(), mergeable, minPosition); err != nil {
+		state, classes.positions[tableIndex], err = s.locate(hash.ID(), mergeable, minPosition)
+		if err != nil {
 			return err
 		}
 	}
 	if state == stateAbsent {
-		_, wasMissing := s.frontier.missing[hash]
-		classes.childless[tableIndex] = !wasMissing
+		classes.childless[tableIndex] = !s.frontier.Staging.IsMissing(hash)
 		if state = stateToStage; mergeable {
 			state = stateToMerge
 		}

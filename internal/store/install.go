@@ -6,8 +6,11 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/frontier"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/state"
 )
 
 // MaxSnapshotTail limits the local blocks after a snapshot's base, which the installation holds in memory.
@@ -77,10 +80,12 @@ func (s *Store) StartInstallation(snapshot Snapshot) (_ *Installation, err error
 	if err := in.readTail(); err != nil {
 		return nil, err
 	}
-	if in.scanner, err = s.NewScanner(nil, nil); err != nil {
+	in.scanner, err = s.NewScanner(nil, nil)
+	if err != nil {
 		return nil, err
 	}
-	if in.localKey, in.local, err = in.scanner.Next(); err != nil {
+	in.localKey, in.local, err = in.scanner.Next()
+	if err != nil {
 		in.Discard()
 		return nil, err
 	}
@@ -114,10 +119,10 @@ type InstallResult struct {
 // blocks that it lacks are renumbered to follow them, and the staged blocks that it lacks stay staged.
 func (in *Installation) Commit(coverage *StagedCoverage) (InstallResult, error) {
 	defer in.Discard()
-	if !coverage.isComplete() || !coverage.isCurrent() {
+	if !coverage.IsComplete() || !coverage.isCurrent() {
 		return InstallResult{}, ErrSnapshotOutdated
 	}
-	s, next := in.store, newFrontier()
+	s, next := in.store, frontier.New()
 	if err := errors.Join(in.rewriteStaging(next, coverage), s.flushToIndex()); err != nil {
 		return InstallResult{}, err
 	}
@@ -129,12 +134,12 @@ func (in *Installation) Commit(coverage *StagedCoverage) (InstallResult, error) 
 	if !coverage.isCurrent() {
 		return InstallResult{}, ErrSnapshotOutdated
 	}
-	previousEnd := s.frontier.end
+	previousEnd := s.frontier.End
 	if err := in.switchOver(next); err != nil {
 		return InstallResult{}, err
 	}
 	s.background.requestMaintenance() // Staged blocks may have become ready.
-	return InstallResult{next.end - previousEnd, coverage.containedCount}, nil
+	return InstallResult{next.End - previousEnd, coverage.CountContained()}, nil
 }
 
 // flushToIndex does most of the work that the final step needs, without blocking writers.
@@ -154,9 +159,9 @@ func (in *Installation) containsPosition(position uint64) bool {
 }
 
 // visitLog calls visit for each block in positions.
-func (s *Store) visitLog(positions Range, depth Depth, visit func(source *LogPack, index int) error) error {
+func (s *Store) visitLog(positions Range, level mergelog.DecodeLevel, visit func(source *LogPack, index int) error) error {
 	for position := positions.First; position < positions.End; {
-		source, err := s.ReadPack(position, depth)
+		source, err := s.ReadPack(position, level)
 		for ; err == nil && position < min(positions.End, source.Range().End); position++ {
 			err = visit(source, int(position-source.First))
 		}
@@ -172,7 +177,7 @@ func (in *Installation) readTail() error {
 	if in.BaseEnd < view.Horizon.End || in.getAnsweredEnd() > view.End || view.End > 0 && view.Genesis != in.Genesis {
 		return ErrSnapshotObsolete
 	}
-	return in.store.visitLog(Range{in.BaseEnd, in.getAnsweredEnd()}, DepthKeys, func(source *LogPack, index int) error {
+	return in.store.visitLog(Range{First: in.BaseEnd, End: in.getAnsweredEnd()}, mergelog.DecodeKeys, func(source *LogPack, index int) error {
 		in.tail[block.NewVersion(source.Blocks[index].Time, &source.Hashes()[index])] = in.containsPosition(source.First + uint64(index))
 		return nil
 	})
@@ -181,7 +186,8 @@ func (in *Installation) readTail() error {
 // Add takes the next key that changed since the base. Keys must ascend.
 func (in *Installation) Add(state KeyState) (err error) {
 	for in.localKey != nil && bytes.Compare(in.localKey, state.Key) < 0 {
-		if in.localKey, in.local, err = in.scanner.Next(); err != nil {
+		in.localKey, in.local, err = in.scanner.Next()
+		if err != nil {
 			return err
 		}
 	}
@@ -190,16 +196,16 @@ func (in *Installation) Add(state KeyState) (err error) {
 		current = in.local
 	}
 	for _, change := range in.listChanges(state.Versions, current) {
-		in.key = appendVersionKey(in.key[:0], prefixState, state.Key, change.Version)
+		in.key = keyspace.AppendVersionKey(in.key[:0], keyspace.State, state.Key, change.Version)
 		if change.Content == nil {
 			in.states.Put(in.key, nil)
-			in.key[0] = prefixValue
+			in.key[0] = keyspace.Value
 			in.values.Put(in.key, nil)
 			continue
 		}
-		in.value = Entry{Position: prunedPosition, Deleted: change.Deleted}.appendValue(in.value[:0])
+		in.value = Entry{Position: prunedPosition, Deleted: change.Deleted}.AppendValue(in.value[:0])
 		in.states.Put(in.key, in.value)
-		in.key[0], in.value = prefixValue, change.Content.append(in.value[:0])
+		in.key[0], in.value = keyspace.Value, change.Content.AppendValue(in.value[:0])
 		in.values.Put(in.key, in.value)
 	}
 	return nil
@@ -227,65 +233,64 @@ func (in *Installation) listChanges(versions []SnapshotVersion, current []Entry)
 }
 
 // switchOver is the final step. The caller holds commitMutex, and everything is in the index.
-func (in *Installation) switchOver(next *frontier) error {
+func (in *Installation) switchOver(next *frontier.Frontier) error {
 	s := in.store
-	if s.frontier.end >= in.BlockCount || s.frontier.end-in.BaseEnd > 2*MaxSnapshotTail || in.BaseEnd < s.frontier.horizon.End {
+	if s.frontier.End >= in.BlockCount || s.frontier.End-in.BaseEnd > 2*MaxSnapshotTail || in.BaseEnd < s.frontier.Horizon.End {
 		return ErrSnapshotObsolete
 	}
-	table, err := in.rewriteTail(next)
+	hashes, locations, err := in.rewriteTail(next)
 	if err != nil {
 		return err
 	}
-	s.values.mutex.Lock()
-	defer s.values.mutex.Unlock()
-	nextSegment := table.firstSegment + 1
+	nextSegment := s.writer.ID().Number + 1
 	run := s.index.NewRun("snapshot")
 	run.ChangesReads = true
-	run.Put([]byte(keyCheckpoint), next.appendCheckpoint(codec.AppendUints(nil, nextSegment, nextSegment)))
-	for _, change := range []mutation{next.horizon.makeMutation(), next.replication.makeMutation(), next.staging.makeMutation()} {
-		run.Put([]byte(change.key), change.value)
+	state.Checkpoint{FirstSegment: nextSegment, FirstObsolete: nextSegment, Frontier: next.AppendCheckpoint(nil)}.PutInto(run)
+	for _, change := range []mergelog.Mutation{next.Horizon.MakeMutation(), next.Replication.MakeMutation(), next.Staging.GetCounters().MakeMutation()} {
+		run.Put([]byte(change.Key), change.Value)
 	}
 	// A range deletion does not cover the keys of its own ingestion.
-	run.DeleteRange([]byte{prefixPosition}, []byte{prefixPosition + 1})
-	writePositions(run, table)
-	run.DeleteRange([]byte{prefixLocation}, []byte{prefixLocation + 1})
-	writeLocations(run, table.locations)
-	in.values.Put([]byte(keyValueEnd), encodeValueEnd(next.end, noSkippedPosition))
-	s.switchMutex.Lock()
-	if err := run.Commit(in.listRuns()...); err != nil {
-		s.switchMutex.Unlock()
+	run.DeleteRange([]byte{keyspace.Position}, []byte{keyspace.Position + 1})
+	state.WritePositions(run, in.BlockCount, hashes)
+	run.DeleteRange([]byte{keyspace.Location}, []byte{keyspace.Location + 1})
+	state.WriteLocations(run, locations)
+	if err := s.state.InstallValues(in.values, next.End, func() error {
+		s.switchMutex.Lock()
+		defer s.switchMutex.Unlock()
+		if err := run.Commit(in.listRuns()...); err != nil {
+			return err
+		}
+		s.syncMutex.Lock()
+		defer s.syncMutex.Unlock()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.state.SetCopiedEnd(next.End)
+		s.snapshotCount++
+		s.install(s.newLoadedState(next, nextSegment), s.latest.Generation)
+		return nil
+	}); err != nil {
 		return s.reportFailure(err)
 	}
-	s.syncMutex.Lock()
-	s.mutex.Lock()
-	s.values.end.Store(next.end)
-	s.snapshotCount++
-	s.install(&loadedState{frontier: next, active: newMemtable(next.end, nextSegment), log: logWriter{id: fileID{number: nextSegment}}}, s.latest.Generation)
-	s.mutex.Unlock()
-	s.syncMutex.Unlock()
-	s.switchMutex.Unlock()
 	_ = s.syncIndex()               // Maintenance tries again.
 	_ = s.removeUnreferencedFiles() // The next prune tries again.
 	return nil
 }
 
 // rewriteTail writes the local blocks that the snapshot lacks at their new
-// positions. It completes next, and returns a memtable with their hashes and locations.
-func (in *Installation) rewriteTail(next *frontier) (*memtable, error) {
+// positions. It completes next, and returns their hashes and locations.
+func (in *Installation) rewriteTail(next *frontier.Frontier) (hashes []block.Hash, locations []mergelog.Location, err error) {
 	s, old := in.store, in.store.frontier
-	next.genesis, next.end = in.Genesis, in.BlockCount
+	next.Genesis, next.End = in.Genesis, in.BlockCount
 	positions := make(map[block.Hash]uint64)
 	for i, hash := range in.Heads {
 		positions[hash] = in.BlockCount - uint64(len(in.Heads)-i)
-		next.heads = append(next.heads, Head{positions[hash], hash})
+		next.Heads = append(next.Heads, Head{Position: positions[hash], Hash: hash})
 	}
-	next.applyMutation(Horizon{in.BlockCount, next.heads}.makeMutation())
-	next.replication.PeerEnd, next.replication.RelayEnd = in.BlockCount, in.BlockCount
+	next.ApplyMutation(Horizon{End: in.BlockCount, Heads: next.Heads}.MakeMutation())
+	next.Replication.PeerEnd, next.Replication.RelayEnd = in.BlockCount, in.BlockCount
 
-	table := newMemtable(in.BlockCount, s.log.id.number)
-	var err error
-	table.locations, err = s.writePackFile(fileID{table.firstSegment, packFile}, func(joiner *packJoiner) error {
-		return s.visitLog(Range{in.BaseEnd, old.end}, DepthValues, func(source *LogPack, index int) error {
+	locations, err = s.files.WritePackFile(mergelog.FileID{Number: s.writer.ID().Number, Kind: mergelog.PackFile}, func(joiner *mergelog.Joiner) error {
+		return s.visitLog(Range{First: in.BaseEnd, End: old.End}, mergelog.DecodeValues, func(source *LogPack, index int) error {
 			position := source.First + uint64(index)
 			// Another replica can create the same join block.
 			if position >= in.getAnsweredEnd() && (position < s.remoteEnd || source.Blocks[index].IsJoin()) {
@@ -298,21 +303,21 @@ func (in *Installation) rewriteTail(next *frontier) (*memtable, error) {
 			if err != nil {
 				return err
 			}
-			moved := &LogPack{Pack: single, First: next.end}
+			moved := &LogPack{Pack: single, First: next.End}
 			for _, parent := range single.Externals() {
 				moved.ExternalPositions = append(moved.ExternalPositions, positions[parent])
 			}
-			positions[single.Hashes()[0]] = next.end
-			table.hashes.appendElement(single.Hashes()[0])
-			next.applyMerge(moved, old.replication.IsUnreplicated(position))
-			if position < old.replication.PeerEnd {
-				next.replication.PeerEnd = next.end
+			positions[single.Hashes()[0]] = next.End
+			hashes = append(hashes, single.Hashes()[0])
+			next.Apply(&mergelog.Record{Merged: moved, IsLocal: old.Replication.IsUnreplicated(position)})
+			if position < old.Replication.PeerEnd {
+				next.Replication.PeerEnd = next.End
 			}
-			if position < old.replication.RelayEnd {
-				next.replication.RelayEnd = next.end
+			if position < old.Replication.RelayEnd {
+				next.Replication.RelayEnd = next.End
 			}
-			return joiner.add(moved)
+			return joiner.Add(moved)
 		})
 	})
-	return table, err
+	return hashes, locations, err
 }

@@ -52,7 +52,7 @@ func (s *Store) Maintain() (bool, error) {
 	if worked || err != nil || !s.isValueCopyDue() {
 		return worked, err
 	}
-	return true, s.copyValues()
+	return true, s.state.CopyValues()
 }
 
 // maintainLog recovers from a failed fsync, checkpoints, sweeps one staged pack, and records damage.
@@ -98,17 +98,19 @@ func (s *Store) startBackground() {
 			return false, nil
 		}
 		if !isCopying {
-			lastPendingBytes = s.values.pendingBytes.Load()
+			lastPendingBytes = s.state.GetPendingBytes()
 			sleep(ctx, maintenanceInterval)
 		}
-		pendingBytes := s.values.pendingBytes.Load()
+		pendingBytes := s.state.GetPendingBytes()
 		isCopying = pendingBytes-lastPendingBytes <= catchUpBytesPerInterval && ctx.Err() == nil
 		if lastPendingBytes = pendingBytes; !isCopying {
 			return true, nil
 		}
-		return true, s.copyValues()
+		return true, s.state.CopyValues()
 	})
 }
+
+func (s *Store) isValueCopyDue() bool { return s.state.IsCopyDue(s.background.jitter) }
 
 func sleep(ctx context.Context, duration time.Duration) {
 	select {

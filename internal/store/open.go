@@ -4,20 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 
-	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
+	"github.com/norvane/dagkv/internal/store/state"
 )
 
 // Open opens the store in options.Directory, and creates an empty one if there is none.
 func Open(options Options) (_ *Store, err error) {
 	options.applyDefaults()
 	s := newStore(options)
-	if err := fileutil.MakeDirectory(s.fs, options.Directory); err != nil {
+	if err := s.directory.Create(); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
-	if s.lock, err = lockDirectory(s.fs, options.Directory); err != nil {
+	s.lock, err = s.directory.Lock()
+	if err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -25,10 +28,10 @@ func Open(options Options) (_ *Store, err error) {
 			err = errors.Join(err, s.lock.Close())
 		}
 	}()
-	if err := s.checkFormat(); err != nil {
+	if err := s.directory.CheckFormat(); err != nil {
 		return nil, err
 	}
-	_ = s.fs.RemoveAll(s.getPath(backupDirectoryName)) // The links of an interrupted backup only take space.
+	_ = s.directory.GetChild(layout.BackupDirectoryName).RemoveAll() // The links of an interrupted backup only take space.
 	if err := s.start(context.Background()); err != nil {
 		return nil, err
 	}
@@ -36,10 +39,8 @@ func Open(options Options) (_ *Store, err error) {
 }
 
 func newStore(options Options) *Store {
-	s := &Store{options: options, fs: options.FS, cache: newPackCache(max(options.CacheBytes/3, options.LiveCacheBytes)), scanners: make(map[*Scanner]struct{})}
-	s.readSlots = make(chan struct{}, readSlotsPerCore*max(2, runtime.GOMAXPROCS(0)))
-	s.indexDamaged = make(chan struct{})
-	return s
+	directory := layout.Directory{FS: options.FS, Path: options.Directory}
+	return &Store{options: options, directory: directory, files: mergelog.Files{Directory: directory.GetChild(layout.LogDirectoryName)}, indexDamaged: make(chan struct{})}
 }
 
 func (s *Store) start(ctx context.Context) error {
@@ -50,43 +51,34 @@ func (s *Store) start(ctx context.Context) error {
 	return err
 }
 
-// Rebuild closes the files of s, rebuilds the index from the log, and passes the new store to accept. Like Close, it
-// must be the only user of s. After a success, the new store holds the directory's lock, and s must not be closed.
-// After a failure, s keeps the lock until Close, WriteError has the cause, and another Rebuild resumes.
-func (s *Store) Rebuild(ctx context.Context, accept func(*Store) error) (err error) {
-	defer func() {
-		if err != nil {
-			failure := fmt.Errorf("rebuild the damaged index: %w", err)
-			s.indexDamage.Store(&failure)
-		}
-	}()
-	if !s.hasClosedFiles {
-		if err := s.markForRebuild(); err != nil {
-			return err
-		}
-		_ = s.closeFiles() // It reports the damage again. Acknowledged commits are durable.
+func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
+	indexDirectory := s.directory.GetChild(layout.IndexDirectoryName)
+	logNames, err := s.files.List()
+	if err = errors.Join(err, s.files.Create(), indexDirectory.Create()); err != nil {
+		return err
 	}
-	next := newStore(s.options)
-	next.lock = s.lock
-	if err = next.start(ctx); err == nil {
-		next.mergedCount.Store(0) // s has counted those blocks.
-		if err = accept(next); err != nil {
-			err = errors.Join(err, next.closeFiles())
-		}
+	s.index, err = index.Open(index.Options{
+		FS: recovery.MonitorReads(s.options.FS, s.reportIndexDamage), Directory: indexDirectory.Path, CacheBytes: int64(s.options.CacheBytes),
+		DisableCompactions: s.options.Manual, MustExist: len(logNames) > 0, OnCorruption: s.reportIndexDamage, Logger: s.options.Logger,
+	})
+	if err != nil {
+		return err
 	}
-	return next.ClassifyError(err)
-}
-
-func (s *Store) makeIndexOptions() index.Options {
-	return index.Options{
-		FS: indexFS{s.fs, s.reportIndexDamage}, Directory: s.getPath(indexDirectoryName), CacheBytes: int64(s.options.CacheBytes),
-		DisableCompactions: s.options.Manual, Logger: s.options.Logger,
+	s.log = mergelog.NewReader(s.files, max(s.options.CacheBytes/3, s.options.LiveCacheBytes), s.findLocation, s.addDamage)
+	s.state = state.New(s.index, s.log, state.Options{
+		GetVisibleEnd: func() uint64 { return s.View().End }, OnSkip: s.background.requestMaintenance,
+		ValueRunBytes: s.options.ValueRunBytes, IsSequential: s.options.Manual,
+	})
+	loaded, err := s.load(0)
+	if err == nil {
+		s.install(loaded, 0)
+		err = errors.Join(s.state.LoadCopiedEnd(), s.loadDamage())
 	}
-}
-
-// install replaces the in-memory state. The caller holds every lock, or is Open.
-func (s *Store) install(loaded *loadedState, generation uint64) {
-	s.frontier, s.active, s.frozen, s.log, s.syncError = loaded.frontier, loaded.active, loaded.frozen, loaded.log, nil
-	s.latest = s.makeView(generation)
-	s.publish(s.latest)
+	if err == nil {
+		err = s.recoverLog(ctx, loaded.Damage)
+	}
+	if err != nil {
+		return errors.Join(err, s.writer.Close(), s.index.Close())
+	}
+	return nil
 }

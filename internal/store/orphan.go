@@ -4,8 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
 // An orphan is a salvaged block that could not be merged and that no relay may have: one
@@ -24,34 +25,34 @@ type orphanWriter struct {
 	builder pack.Builder
 	// next is the log position that the blocks in builder would continue at.
 	next   uint64
-	writer logWriter
+	writer mergelog.Writer
 }
 
-// add keeps the orphans among the blocks of c.
-func (w *orphanWriter) add(c *commit, isRecent bool) error {
+// add keeps the orphans among the blocks of record.
+func (w *orphanWriter) add(record *mergelog.Record, isRecent bool) error {
 	// A pack must list its blocks in topological order, which only consecutive records guarantee.
-	if c.merged.First != w.next {
+	if record.Merged.First != w.next {
 		if err := w.flush(); err != nil {
 			return err
 		}
 	}
-	w.next = c.merged.Range().End
-	for i, hash := range c.merged.Hashes() {
-		if content := &c.merged.Blocks[i]; !isRecent && !c.local && !content.IsJoin() && string(content.Author) != w.store.options.Author {
+	w.next = record.Merged.Range().End
+	for i, hash := range record.Merged.Hashes() {
+		if content := &record.Merged.Blocks[i]; !isRecent && !record.IsLocal && !content.IsJoin() && string(content.Author) != w.store.options.Author {
 			continue
 		}
 		_, isMerged, err := w.store.findMerged(hash.ID(), 0)
 		if isMerged {
 			continue
 		}
-		if err = errors.Join(err, c.merged.Decode()); err == nil &&
-			(w.builder.Len() == MaxOrphanBatch || !w.builder.HasRoom(&c.merged.Blocks[i], pack.TargetBytes)) {
+		if err = errors.Join(err, record.Merged.Decode()); err == nil &&
+			(w.builder.Len() == MaxOrphanBatch || !w.builder.HasRoom(&record.Merged.Blocks[i], pack.TargetBytes)) {
 			err = w.flush()
 		}
 		if err != nil {
 			return err
 		}
-		w.builder.AddFrom(c.merged.Pack, i)
+		w.builder.AddFrom(record.Merged.Pack, i)
 	}
 	return nil
 }
@@ -62,30 +63,29 @@ func (w *orphanWriter) flush() error {
 	}
 	s := w.store
 	built, err := w.builder.Build()
-	if err == nil && w.writer.file == nil {
-		names, listError := listIfPresent(s.fs, s.getPath(orphanDirectoryName))
-		id := fileID{kind: orphanFile}
-		for slices.Contains(names, id.getName()) {
-			id.number++
+	if err == nil && !w.writer.IsOpen() {
+		names, listError := s.getOrphanFiles().List()
+		id := mergelog.FileID{Kind: mergelog.OrphanFile}
+		for slices.Contains(names, id.GetName()) {
+			id.Number++
 		}
-		if err = errors.Join(listError, fileutil.MakeDirectory(s.fs, s.getPath(orphanDirectoryName))); err == nil {
-			w.writer, err = s.createLogFile(id, 0)
+		if err = errors.Join(listError, s.getOrphanFiles().Create()); err == nil {
+			w.writer, err = s.getOrphanFiles().CreateFile(id, 0)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	at, err := w.writer.write(&commit{merged: &LogPack{Pack: built, ExternalPositions: make([]uint64, built.ExternalCount)}}, 0)
-	w.writer.offset += int64(at.size)
+	_, err = w.writer.Append(&mergelog.Record{Merged: &LogPack{Pack: built, ExternalPositions: make([]uint64, built.ExternalCount)}})
 	return err
 }
 
 func (w *orphanWriter) close() error {
-	err := w.flush()
-	if w.writer.file != nil {
-		err = errors.Join(err, w.writer.file.Sync(), w.writer.close())
-	}
-	return err
+	return errors.Join(w.flush(), w.writer.Finish())
+}
+
+func (s *Store) getOrphanFiles() mergelog.Files {
+	return mergelog.Files{Directory: s.directory.GetChild(layout.OrphanDirectoryName)}
 }
 
 // HasOrphans reports whether there are orphans. Only Open adds any.
@@ -99,18 +99,20 @@ type OrphanCursor struct {
 
 // ReadOrphans returns the next orphans and advances cursor, or returns nil at the end.
 func (s *Store) ReadOrphans(cursor *OrphanCursor) (*pack.Pack, error) {
-	names, err := listIfPresent(s.fs, s.getPath(orphanDirectoryName))
+	names, err := s.getOrphanFiles().List()
 	for ; err == nil && cursor.fileIndex < len(names); *cursor = (OrphanCursor{fileIndex: cursor.fileIndex + 1}) {
-		file, size, err := s.openLogFile(s.getPath(orphanDirectoryName, names[cursor.fileIndex]))
+		records, err := s.getOrphanFiles().NewScanner(names[cursor.fileIndex])
 		if err != nil {
 			return nil, err
 		}
-		c, _, err := findCommit(file, &cursor.offset, size)
-		if err = errors.Join(err, file.Close()); err != nil {
+		records.Offset = cursor.offset
+		record, err := records.Next()
+		cursor.offset = records.Offset
+		if err = errors.Join(err, records.Close()); err != nil {
 			return nil, err
 		}
-		if c != nil && c.merged != nil {
-			return c.merged.Pack, nil
+		if record != nil && record.Merged != nil {
+			return record.Merged.Pack, nil
 		}
 	}
 	return nil, err
@@ -121,7 +123,7 @@ func (s *Store) RemoveOrphans() error {
 	return s.withCommitLock(func() error {
 		err := s.Sync()
 		if err == nil {
-			err = s.fs.RemoveAll(s.getPath(orphanDirectoryName))
+			err = s.getOrphanFiles().RemoveAll()
 		}
 		s.hasOrphans.Store(err != nil)
 		return err

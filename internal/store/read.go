@@ -1,23 +1,13 @@
 package store
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/codec"
-	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/frontier"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/state"
 )
-
-// readSlotsPerCore limits concurrent lookups. Each allocates blocks, so hundreds of them keep a
-// tablet's collector running, which slows them until they never catch up with their callers.
-const readSlotsPerCore = 2
-
-// acquireReadSlot waits for a slot. The caller must not wait for commitMutex until releaseReadSlot.
-func (s *Store) acquireReadSlot() { s.readSlots <- struct{}{} }
-
-func (s *Store) releaseReadSlot() { <-s.readSlots }
 
 // LockPositions postpones the switch to a snapshot, which replaces the index before the view and renumbers
 // the log. A read of several steps holds it, without nesting it or waiting for commitMutex.
@@ -27,102 +17,90 @@ func (s *Store) LockPositions() { s.switchMutex.RLock() }
 func (s *Store) UnlockPositions() { s.switchMutex.RUnlock() }
 
 // FindVersions returns the live versions of key in the newest view, the winner first.
-func (s *Store) FindVersions(key []byte) ([]Entry, error) {
-	s.acquireReadSlot()
-	defer s.releaseReadSlot()
-	return s.findVersions(key, func() uint64 { return s.View().End })
-}
-
-// findVersions reads the state at log position getEnd(). The position, the
-// memtables and the index iterator are taken under one lock, so the index is
-// neither ahead of that position nor behind the memtables.
-func (s *Store) findVersions(key []byte, getEnd func() uint64) ([]Entry, error) {
-	var changes keyChanges
-	name := appendKeyName(make([]byte, 0, len(key)+2), prefixState, key)
-	s.mutex.RLock()
-	changes.collectFromTables([2]*memtable{s.active, s.frozen}, key, getEnd())
-	iterator, err := s.index.BorrowIterator()
-	s.mutex.RUnlock()
-	if err != nil {
-		return nil, err
-	}
-	changes.added = appendIndexedVersions(changes.added, iterator.Iterator, name)
-	if err := iterator.Release(); err != nil {
-		return nil, fmt.Errorf("%w: read the versions of key %q: %w", ErrDamaged, key, err)
-	}
-	return changes.resolve(), nil
-}
-
-func (c *keyChanges) collectFromTables(tables [2]*memtable, key []byte, end uint64) {
-	keyHash := hashKey(key)
-	for _, table := range tables {
-		if table != nil {
-			table.collectChanges(c, table.state.findKey(key, keyHash), end)
-		}
-	}
-}
-
-// appendIndexedVersions appends the versions under name, a result of appendKeyName.
-func appendIndexedVersions(entries []Entry, iterator *index.Iterator, name []byte) []Entry {
-	for valid := iterator.SeekPrefixGE(name); valid; valid = iterator.Next() {
-		entries = append(entries, decodeEntry(iterator.Key(), iterator.Value()))
-	}
-	return entries
-}
-
-// Content is what a version wrote. Its slices must not be modified.
-type Content struct {
-	Author, Value []byte
-}
-
-func (c Content) append(buffer []byte) []byte {
-	return append(codec.AppendBytes(buffer, c.Author), c.Value...)
-}
-
-func decodeContent(encoded []byte) Content {
-	reader := codec.NewReader(encoded)
-	return Content{reader.Bytes(), reader.Rest()}
-}
+func (s *Store) FindVersions(key []byte) ([]Entry, error) { return s.state.FindVersions(key) }
 
 // ReadContent returns the author and value of a version of key.
 func (s *Store) ReadContent(key []byte, entry Entry) (Content, error) {
-	s.acquireReadSlot()
-	defer s.releaseReadSlot()
-	var indexError error
-	if entry.Position < s.values.end.Load() {
-		var encoded []byte
-		if encoded, indexError = s.index.Get(appendVersionKey(nil, prefixValue, key, entry.Version)); encoded != nil {
-			return decodeContent(encoded), nil
+	return s.state.ReadContent(key, entry)
+}
+
+// NewScanner starts a scan of the keys that begin with prefix and are greater than startAfter.
+func (s *Store) NewScanner(prefix, startAfter []byte) (*Scanner, error) {
+	s.LockPositions()
+	defer s.UnlockPositions()
+	return s.state.NewScanner(prefix, startAfter)
+}
+
+// Pin keeps the state of View readable.
+type Pin struct {
+	*state.Pin
+	View *View
+}
+
+// NewPin pins the newest view. The caller closes the pin before the store.
+func (s *Store) NewPin() (*Pin, error) {
+	var view *View
+	pin, err := s.state.NewPin(func() uint64 {
+		view = s.View()
+		return view.End
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Pin{pin, view}, nil
+}
+
+// ReadPack returns the pack of the merge log that contains position. The caller
+// may decode it further, and must not modify it.
+func (s *Store) ReadPack(position uint64, level mergelog.DecodeLevel) (*LogPack, error) {
+	return s.log.ReadPack(position, level)
+}
+
+// ReadHash returns the hash of the block at position.
+func (s *Store) ReadHash(position uint64) (block.Hash, error) {
+	if hash, found := s.state.FindRecentHash(position); found {
+		return hash, nil
+	}
+	for _, head := range s.View().Horizon.Heads {
+		if head.Position == position {
+			return head.Hash, nil
 		}
 	}
-	content, err := s.readLoggedContent(key, entry)
+	source, err := s.ReadPack(position, mergelog.DecodeLinks)
 	if err != nil {
-		return Content{}, errors.Join(err, indexError)
+		return block.Hash{}, err
 	}
-	return content, nil
+	return source.Hashes()[position-source.First], nil
 }
 
-func (s *Store) readLoggedContent(key []byte, entry Entry) (Content, error) {
-	source, err := s.ReadPack(entry.Position, DepthValues)
-	if err != nil {
-		return Content{}, err
+// ReadPrefixHeads returns the heads of a prefix of the log that ends near
+// position, as log positions. The end is 0 if none is recorded there.
+func (s *Store) ReadPrefixHeads(position uint64) (end uint64, heads []uint64, err error) {
+	value, err := s.state.GetLatest(frontier.MakePrefixHeadsKey(position))
+	if value == nil || err != nil {
+		return 0, nil, err
 	}
-	content, found := source.FindContent(entry)
-	if !found || !bytes.Equal(source.Blocks[entry.Position-source.First].Operations[entry.Operation].Key, key) {
-		return Content{}, fmt.Errorf("%w: the block at log position %d does not write that version of key %q", ErrDamaged, entry.Position, key)
-	}
-	return content, nil
+	return frontier.DecodePrefixHeads(value)
 }
 
-// FindContent returns the content of a version if p wrote it. It decodes the values of p if necessary.
-func (p *LogPack) FindContent(entry Entry) (Content, bool) {
-	if !p.Range().Contains(entry.Position) || p.DecodeValues() != nil {
-		return Content{}, false
+func (s *Store) findLocation(position uint64) (mergelog.Location, error) {
+	if end := s.View().Horizon.End; position < end {
+		return mergelog.Location{}, fmt.Errorf("%w: log position %d is below %d", ErrPruned, position, end)
 	}
-	// A snapshot renumbers positions, so the version has to match too.
-	written, hash := &p.Blocks[entry.Position-p.First], &p.Hashes()[entry.Position-p.First]
-	if block.NewVersion(written.Time, hash) != entry.Version || int(entry.Operation) >= len(written.Operations) {
-		return Content{}, false
+	return s.state.FindLocation(position)
+}
+
+// FindPackRange returns the log positions of the pack that contains position.
+func (s *Store) FindPackRange(position uint64) (Range, error) {
+	at, err := s.findLocation(position)
+	return at.Positions, err
+}
+
+// FindCachedPack is FindPackRange, and also returns the decoded pack if it is in the cache.
+func (s *Store) FindCachedPack(position uint64) (*LogPack, Range, error) {
+	at, err := s.findLocation(position)
+	if err != nil {
+		return nil, Range{}, err
 	}
-	return Content{written.Author, written.Operations[entry.Operation].Value}, true
+	return s.log.GetCached(at), at.Positions, nil
 }

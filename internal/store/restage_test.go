@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/staging"
 )
 
 // completeCoverage returns the coverage for a snapshot on top of the genesis block, and its number of queries.
@@ -48,7 +50,7 @@ func (s *testStore) prepareSnapshot(h *history, blockCount, querySize int) (*Ins
 	for _, key := range slices.Sorted(maps.Keys(state)) {
 		added := KeyState{Key: []byte(key)}
 		for _, v := range slices.Backward(state[key]) {
-			added.Versions = append(added.Versions, SnapshotVersion{v.version, v.deleted, &Content{[]byte(v.author), []byte(v.value)}})
+			added.Versions = append(added.Versions, SnapshotVersion{v.version, v.deleted, &Content{Author: []byte(v.author), Value: []byte(v.value)}})
 		}
 		requireNoError(s.t, installation.Add(added))
 	}
@@ -110,7 +112,7 @@ func TestInstallKeepsStagedBlocksAboveTheSnapshot(t *testing.T) {
 		s.requireFrontier(h, makeSet(h.blocks))
 		s.requireVerified()
 		requireNoError(t, s.Checkpoint())
-		for _, prefix := range []byte{prefixMissing, prefixStagedTip, prefixStagedState, prefixStagedPack, prefixStagedBlock} {
+		for _, prefix := range []byte{keyspace.Missing, keyspace.StagedTip, keyspace.StagedState, keyspace.StagedPack, keyspace.StagedBlock} {
 			requireNoError(t, s.index.Visit([]byte{prefix}, func(key, _ []byte) error { return fmt.Errorf("the index still has the staging key %q", key) }))
 		}
 	})
@@ -162,7 +164,7 @@ func (s *testStore) stageChain(blockCount, containedCount int) (_ Snapshot, isCo
 
 func TestCoverageOfALongChainTakesFewQueries(t *testing.T) {
 	t.Parallel()
-	const blockCount, containedCount = 3 * coverageWindowEntries, 3*coverageWindowEntries/2 + 1
+	const blockCount, containedCount = 3 * staging.CoverageWindowEntries, 3*staging.CoverageWindowEntries/2 + 1
 	s := openTestStore(t, Options{FS: vfs.NewMem(), Directory: "/data", Manual: true})
 	snapshot, isContained := s.stageChain(blockCount, containedCount)
 	coverage, queryCount := s.completeCoverage(1024, isContained)
@@ -174,25 +176,6 @@ func TestCoverageOfALongChainTakesFewQueries(t *testing.T) {
 	}
 	if s.settle(); s.View().End != 2+blockCount || s.View().StagedCount != 0 {
 		t.Fatalf("%d blocks are merged and %d staged, expected %d and 0", s.View().End, s.View().StagedCount, 2+blockCount)
-	}
-}
-
-func TestVisitSortedIDsEqualsOneSort(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	for count := range 200 {
-		var ids, visited []block.ID
-		for range count {
-			ids = append(ids, block.ID{byte(random.IntN(100))})
-		}
-		requireNoError(t, visitSortedIDs(1+random.IntN(20), func(add func(block.ID)) error {
-			for _, id := range ids {
-				add(id)
-			}
-			return nil
-		}, func(id block.ID) { visited = append(visited, id) }))
-		if slices.SortFunc(ids, compareIDs); !slices.Equal(visited, slices.Compact(slices.Clone(ids))) {
-			t.Fatalf("visited %x, expected each of %x once", visited, ids)
-		}
 	}
 }
 

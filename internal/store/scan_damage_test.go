@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store/keyspace"
 )
 
 func TestUnreadableValueOfAConflictIsNotEmpty(t *testing.T) {
@@ -25,12 +27,14 @@ func TestUnreadableValueOfAConflictIsNotEmpty(t *testing.T) {
 	requireNoError(t, err)
 	key, entries, run := []byte("key"), []Entry{{Version: block.Version{Time: 1}}, {Version: block.Version{Time: 2}}}, s.index.NewRun("conflict")
 	for _, entry := range entries {
-		run.Put(appendVersionKey(nil, prefixValue, key, entry.Version), Content{Value: []byte("a value")}.append(nil))
+		run.Put(keyspace.AppendVersionKey(nil, keyspace.Value, key, entry.Version), Content{Value: []byte("a value")}.AppendValue(nil))
 	}
-	requireNoError(t, errors.Join(s.Write(&Write{Author: "writer"}), s.flushToIndex(), run.Commit()))
+	requireNoError(t, errors.Join(s.Write(&Write{Author: "writer"}, makePut("key", "a value")), s.flushToIndex(), run.Commit()))
 	scanner, err := s.NewScanner(nil, nil)
 	requireNoError(t, err)
-	scanner.key = key
+	if next, _, err := scanner.Next(); err != nil || !bytes.Equal(next, key) {
+		t.Fatalf("Next = %q, %v, expected %q", next, err, key)
+	}
 	_, err = scanner.ReadContent(entries[0])
 	requireNoError(t, err)
 

@@ -29,14 +29,14 @@ func TestFailedValueRunWithASkippedPackLosesNoValue(t *testing.T) {
 		isFull.Store(true)
 		for _, position := range skippedPositions {
 			at := s.damagePack(position, false)
-			if s.copyValues() == nil || s.CountDamaged() == 0 {
+			if s.state.CopyValues() == nil || s.CountDamaged() == 0 {
 				t.Fatal("expected copyValues to skip a pack and then fail")
 			}
 			s.damagePack(position, false) // The second flip repairs it.
-			s.removeDamage(at.positions)
+			s.removeDamage(at.Positions)
 		}
 		isFull.Store(false)
-		s.retrySkippedValues()
+		s.state.RetrySkipped(s.ListDamage())
 		requireNoError(t, s.Checkpoint())
 		s.pruneAll()
 		s.requireVerified()
@@ -51,7 +51,7 @@ func TestValueSupersededByALostBlockSurvivesPruning(t *testing.T) {
 	for _, write := range []*Write{makePut("a", "kept"), lost} {
 		requireNoError(t, s.Write(write))
 	}
-	requireNoError(t, s.copyValues())
+	requireNoError(t, s.state.CopyValues())
 	s.damagePack(lost.Position, false)
 	if s.reopen(); s.View().End != lost.Position {
 		t.Fatalf("the log has %d blocks, expected a cut at %d", s.View().End, lost.Position)

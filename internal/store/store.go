@@ -7,6 +7,10 @@
 //
 // Committers see the latest commit. Everyone else sees the View that is
 // published after the fsync.
+//
+// This package orders commits, fsyncs and checkpoints. Its subpackages hold the parts: mergelog the files,
+// state the memtables and reads, frontier and staging the sync position, recovery the handling of damage,
+// archive the backups, and layout and keyspace the names on disk.
 package store
 
 import (
@@ -22,25 +26,19 @@ import (
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
-)
-
-// Errors that callers tell apart.
-var (
-	// ErrStorage is a failed write or fsync. Nothing acknowledged is lost, and a later write may succeed.
-	ErrStorage = errors.New("storage failure")
-	// ErrDamaged is stored data that fails its checksum or cannot be read.
-	ErrDamaged = errors.New("stored data is damaged")
-	// ErrForeignDataset is a block that belongs to another dataset.
-	ErrForeignDataset = errors.New("block belongs to another dataset")
-	// ErrConditionFailed is a write whose condition does not hold.
-	ErrConditionFailed = errors.New("condition failed")
+	"github.com/norvane/dagkv/internal/store/frontier"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
+	"github.com/norvane/dagkv/internal/store/staging"
+	"github.com/norvane/dagkv/internal/store/state"
 )
 
 // Options configures a Store. Zero limits take defaults that suit a tablet.
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// Author is the name under which this device writes. A recovery takes extra care of its blocks.
+	// Author is the name under which this device writes. A salvage keeps its unmerged blocks as orphans.
 	Author string
 	// Manual starts no goroutines. The caller then calls Sync and Maintain.
 	Manual bool
@@ -81,22 +79,22 @@ func (o *Options) applyDefaults() {
 	}
 }
 
-// MergeHook learns of blocks from peers just before they can appear in a View.
+// MergeHook receives blocks from peers just before they can appear in a View.
 // source is the argument of Ingest, or nil for blocks that merged from staging.
 // It runs under the commit lock and must not call the store or keep merged.
 type MergeHook func(merged *LogPack, source any)
 
 // Store is one replica. Its methods are safe for concurrent use, except Close.
 type Store struct {
-	options Options
-	fs      vfs.FS
-	lock    io.Closer
-	index   *index.DB
-	cache   *packCache
-	// readSlots is a semaphore; see readSlotsPerCore.
-	readSlots chan struct{}
+	options   Options
+	directory layout.Directory
+	lock      io.Closer
+	files     mergelog.Files
+	log       *mergelog.Reader
+	index     *index.DB
+	state     *state.DB
 
-	// The lock order is commitMutex, checkpointMutex, switchMutex, syncMutex, mutex.
+	// The lock order is commitMutex, checkpointMutex, switchMutex, syncMutex, mutex, and then the lock of state.
 	commitMutex     sync.Mutex
 	checkpointMutex sync.Mutex
 	switchMutex     sync.RWMutex
@@ -104,24 +102,20 @@ type Store struct {
 	mutex           sync.RWMutex
 
 	// These change under both commitMutex and mutex, so either suffices to read them.
-	frontier  *frontier
-	active    *memtable
+	frontier  *frontier.Frontier
 	latest    *View
-	log       logWriter
+	writer    mergelog.Writer
 	mergeHook MergeHook
 	// remoteEnd follows the last block from a peer. snapshotCount is View.SnapshotCount.
 	remoteEnd, snapshotCount uint64
 
 	// These are guarded by commitMutex.
-	sweepHint sweepHint
+	sweeper staging.Sweeper
 	// isSyncImminent says that the committer calls fsync itself, which spares it a handoff to the background goroutine.
 	isSyncImminent bool
 
-	// These are guarded by mutex.
-	frozen *memtable
-	// syncError is a failed fsync. It blocks commits until reload has discarded the unsynced ones.
+	// syncError is a failed fsync. It blocks commits until reload has discarded the unsynced ones. mutex guards it.
 	syncError error
-	scanners  map[*Scanner]struct{}
 
 	view atomic.Pointer[View]
 	// syncedOffset is the durable length of the open segment.
@@ -139,11 +133,10 @@ type Store struct {
 	// hasClosedFiles is set by Close and Rebuild.
 	hasClosedFiles bool
 	hasOrphans     atomic.Bool
-	damage         damageSet
-	scrub          scrubState
+	damage         recovery.DamageSet
+	scrubber       recovery.Scrubber
 
 	writes     writeQueue
-	values     valueCopier
 	background background
 }
 
@@ -187,8 +180,5 @@ func (s *Store) closeFiles() error {
 	_ = s.maintainDamage() // Otherwise the next run finds the damage again.
 	err := s.Sync()
 	s.sealLog()
-	for scanner := range s.scanners {
-		err = errors.Join(err, scanner.Close())
-	}
-	return errors.Join(err, s.log.close(), s.index.Close())
+	return errors.Join(err, s.state.CloseScanners(), s.writer.Close(), s.index.Close())
 }

@@ -8,11 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
 func TestLastRecordBeforeACrashIsTornOrDamaged(t *testing.T) {
 	t.Parallel()
-	disk, value := vfs.NewCrashableMem(), make([]byte, 3*atomicWriteBytes)
+	disk, value := vfs.NewCrashableMem(), make([]byte, 3*mergelog.AtomicWriteBytes)
 	s := openTestStore(t, makeTestOptions(disk, 1000))
 	s.deliver(generateChain(t, 20, 10).blocks, 1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It cannot fail.
@@ -20,7 +21,7 @@ func TestLastRecordBeforeACrashIsTornOrDamaged(t *testing.T) {
 	requireNoError(t, s.Write(write))
 	at, err := s.findLocation(write.Position)
 	requireNoError(t, err)
-	path, start, end := s.getLogPath(at.file), int(at.offset), int(at.offset)+at.size
+	path, start, end := s.files.GetPath(at.File), int(at.Offset), int(at.Offset)+at.Size
 	original, err := fileutil.ReadFile(disk, path)
 	requireNoError(t, err)
 
@@ -36,16 +37,16 @@ func TestLastRecordBeforeACrashIsTornOrDamaged(t *testing.T) {
 		reopened.close()
 	}
 	for offset := start; offset < end; offset++ {
-		if offset < start+recordPrefixBytes || offset%50 == 0 || offset == end-1 {
+		if offset < start+mergelog.RecordPrefixBytes || offset%50 == 0 || offset == end-1 {
 			requireSalvage("a flipped bit", offset, true, func(content []byte) []byte {
 				content[offset] ^= 1 << (offset % 8)
 				return content
 			})
 			requireSalvage("the file's end", offset, false, func(content []byte) []byte { return content[:offset] })
 		}
-		if offset == start || offset%atomicWriteBytes == 0 {
+		if offset == start || offset%mergelog.AtomicWriteBytes == 0 {
 			requireSalvage("an unwritten sector", offset, false, func(content []byte) []byte {
-				clear(content[offset:min(end, (offset/atomicWriteBytes+1)*atomicWriteBytes)])
+				clear(content[offset:min(end, (offset/mergelog.AtomicWriteBytes+1)*mergelog.AtomicWriteBytes)])
 				return content
 			})
 		}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
 func TestVerifyAcceptsAHorizonThatIsNotYetDurable(t *testing.T) {
@@ -11,7 +13,9 @@ func TestVerifyAcceptsAHorizonThatIsNotYetDurable(t *testing.T) {
 	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
 	s.deliver(h.blocks, 10)
 	requireNoError(t, s.Checkpoint())
-	horizon := Horizon{s.View().End, s.View().Heads}
-	requireNoError(t, s.withCommitLock(func() error { return s.commit(&commit{mutations: []mutation{horizon.makeMutation()}}, nil) }))
+	horizon := Horizon{End: s.View().End, Heads: s.View().Heads}
+	requireNoError(t, s.withCommitLock(func() error {
+		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{horizon.MakeMutation()}}, nil)
+	}))
 	s.requireVerified()
 }

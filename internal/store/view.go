@@ -1,27 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
 )
-
-// Head is a merged block without a merged child.
-type Head struct {
-	Position uint64
-	Hash     block.Hash
-}
-
-// Range is the log positions from First up to but excluding End.
-type Range struct{ First, End uint64 }
-
-// Len returns the number of positions in r.
-func (r Range) Len() uint64 { return r.End - r.First }
-
-// Contains reports whether position is in r.
-func (r Range) Contains(position uint64) bool { return r.First <= position && position < r.End }
 
 // View is the immutable summary of a replica after one commit.
 type View struct {
@@ -65,11 +51,23 @@ func (v *View) Digest() block.ID {
 	return v.digest
 }
 
-// ListHashes returns the hash of each head.
-func ListHashes(heads []Head) []block.Hash {
-	hashes := make([]block.Hash, len(heads))
-	for i, head := range heads {
-		hashes[i] = head.Hash
-	}
-	return hashes
+// Tips describes the stored blocks exactly: they are the ancestors of Heads and
+// Staged, not passing through Missing. It includes commits that are not yet durable.
+type Tips struct {
+	Heads  []Head
+	Staged []block.Hash
+	// Missing is ordered oldest first.
+	Missing []MissingBlock
+}
+
+// Tips returns the sync position of the replica.
+func (s *Store) Tips() Tips {
+	s.mutex.RLock()
+	tips := Tips{s.frontier.Heads, s.frontier.Staging.ListTips(), s.frontier.Staging.ListMissing()}
+	s.mutex.RUnlock()
+	slices.SortFunc(tips.Staged, block.CompareHashes)
+	slices.SortFunc(tips.Missing, func(a, b MissingBlock) int {
+		return cmp.Or(a.Since.Compare(b.Since), block.CompareHashes(a.Hash, b.Hash))
+	})
+	return tips
 }

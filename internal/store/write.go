@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/state"
 )
 
 // maxClockMillis, in the year 10889, leaves room above any clock for superseding writes.
@@ -23,7 +24,7 @@ type Operation struct {
 	// Condition, if set, must accept the key's live versions, the winner first.
 	Condition func(live []Entry) bool
 
-	prefetched prefetchedKey
+	lookup state.Lookup
 }
 
 // Write is a request to write one block. Store.Write sets the result fields.
@@ -90,6 +91,19 @@ func (s *Store) Write(writes ...*Write) error {
 	return nil
 }
 
+// PrefetchVersions is the first step of Write, which a caller may run while its previous Write commits.
+func (s *Store) PrefetchVersions(writes []*Write) {
+	var lookups []*state.Lookup
+	for _, write := range writes {
+		for i := range write.Operations {
+			operation := &write.Operations[i]
+			operation.lookup.Key = operation.Key
+			lookups = append(lookups, &operation.lookup)
+		}
+	}
+	s.state.Prefetch(lookups)
+}
+
 func (s *Store) commitBatch(batch *writeBatch) {
 	defer close(batch.done)
 	s.commitMutex.Lock()
@@ -136,7 +150,7 @@ func (s *Store) commitWrites(writes []*Write) {
 	if err == nil {
 		err = group.joinHeads()
 	}
-	group.parents = ListHashes(s.frontier.heads)
+	group.parents = ListHashes(s.frontier.Heads)
 	if defect.IsEnabled(defect.LinkOneHead) {
 		group.parents = group.parents[max(0, len(group.parents)-1):]
 	}
@@ -157,8 +171,8 @@ func (s *Store) commitWrites(writes []*Write) {
 // joinHeads commits join blocks until one block can link all heads. Joins depend
 // only on the set of heads, so replicas with equal heads create the same ones.
 func (g *writeGroup) joinHeads() error {
-	for len(g.store.frontier.heads) > block.MaxParents {
-		heads := ListHashes(g.store.frontier.heads)
+	for len(g.store.frontier.Heads) > block.MaxParents {
+		heads := ListHashes(g.store.frontier.Heads)
 		slices.SortFunc(heads, block.CompareHashes)
 		for g.parents = range slices.Chunk(heads, block.MaxParents) {
 			if len(g.parents) == 1 {
@@ -182,7 +196,8 @@ func (g *writeGroup) add(write *Write) error {
 		write.Err = err
 		return nil //nolint:nilerr // The error concerns this write alone.
 	}
-	if write.Hash, err = g.appendBlock(content); err != nil {
+	write.Hash, err = g.appendBlock(content)
+	if err != nil {
 		return err
 	}
 	write.Version = block.NewVersion(content.Time, &write.Hash)
@@ -230,7 +245,7 @@ func (g *writeGroup) findVersions(operation *Operation) ([]Entry, error) {
 	if entry, found := g.written[string(operation.Key)]; found {
 		return []Entry{entry}, nil
 	}
-	return g.store.findLatestVersions(operation)
+	return g.store.state.FindLatestVersions(&operation.lookup)
 }
 
 func (g *writeGroup) appendBlock(content *block.Block) (block.Hash, error) {
@@ -258,7 +273,7 @@ func (g *writeGroup) flush() error {
 		var result IngestResult
 		result, err = g.store.ingest(built, ingestOrigin{local: true}, g.now)
 		if err == nil && result.Merged == built.Len() {
-			g.store.markOverwritten(g.written)
+			g.store.state.MarkOverwritten(g.written)
 		}
 		// A peer may have sent the same block, which then waits in the ready queue.
 		for due := result.Merged < built.Len(); due && err == nil; {
@@ -266,7 +281,8 @@ func (g *writeGroup) flush() error {
 		}
 	}
 	for _, write := range g.pending {
-		if write.Err = err; err == nil {
+		write.Err = err
+		if err == nil {
 			write.Position, _, write.Err = g.store.findMerged(write.Hash.ID(), 0)
 		}
 	}

@@ -19,19 +19,19 @@ const (
 
 // lengthLimits holds at all times. A run of many seeds fails if it never finds one of these fields.
 var lengthLimits = map[string]int{
-	"dag.Plan.unknownHave":           256,
-	"wire.Fetch.Have":                256,
-	"dag.Plan.unknownMissing":        1024,
-	"wire.Fetch.Missing":             1024,
-	"pack.StreamEncoder.newest":      2048,
-	"pack.StreamEncoder.older":       2048,
-	"pack.window.hashes":             2048,
-	"store.Replication.Unreplicated": 4096,
-	"syncer.backlogPacks.entries":    2048,
-	"syncer.livePacks.entries":       32,
-	"syncer.pacer.boundaries":        1024,
-	"store.logWriter.buffer":         1 << 20,
-	"syncer.sendControl.echo":        1024,
+	"dag.Plan.unknownHave":              256,
+	"wire.Fetch.Have":                   256,
+	"dag.Plan.unknownMissing":           1024,
+	"wire.Fetch.Missing":                1024,
+	"pack.StreamEncoder.newest":         2048,
+	"pack.StreamEncoder.older":          2048,
+	"pack.window.hashes":                2048,
+	"frontier.Replication.Unreplicated": 4096,
+	"syncer.backlogPacks.entries":       2048,
+	"syncer.livePacks.entries":          32,
+	"syncer.pacer.boundaries":           1024,
+	"mergelog.Writer.buffer":            1 << 20,
+	"syncer.sendControl.echo":           1024,
 }
 
 type limitChecker struct {
@@ -97,19 +97,19 @@ func (c *limitChecker) checkLength(container reflect.Value, name string) {
 func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 	options, structType := &c.node.storeOptions, value.Type()
 	switch typeName := structType.String(); {
-	case typeName == "store.memtable":
+	case typeName == "state.Memtable":
 		// Small commits may overfill it by a quarter, and the last commit is a pack of any size.
 		c.checkSize(typeName, int(value.FieldByName("hashes").FieldByName("length").Int()), options.MemtableEntries*5/4+pack.MaxBlocks)
-	case typeName == "store.valueRun":
+	case typeName == "state.valueRun":
 		c.checkSize(typeName, value.FieldByName("data").Len(), options.ValueRunBytes+pack.MaxRawBytes)
-	case typeName == "store.packCache":
+	case typeName == "mergelog.packCache":
 		// One pack stays, whatever its size.
 		if value.FieldByName("entries").Elem().FieldByName("items").Len() > 1 {
 			c.checkSize(typeName, int(value.FieldByName("size").Int()), options.CacheBytes)
 		}
 	case strings.HasPrefix(typeName, "simplelru.LRU"):
 		c.checkLength(value.FieldByName("items"), name)
-	case typeName == "pack.Pack", typeName == "store.LogPack", typeName == "index.DB", !strings.Contains(structType.PkgPath(), "/dagkv/"):
+	case typeName == "pack.Pack", typeName == "mergelog.Pack", typeName == "index.DB", !strings.Contains(structType.PkgPath(), "/dagkv/"):
 		// The decoder limits a pack, and Pebble has its own goroutines.
 	default:
 		for i := range structType.NumField() {

@@ -1,0 +1,124 @@
+package archive
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"math/rand/v2"
+	"path"
+	"time"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/layout"
+)
+
+// Backup is hard links to the files of a store at one commit. It does not use the store.
+type Backup struct {
+	source, links layout.Directory
+	// openSegment is still growing, and ends here at openLength.
+	openSegment string
+	openLength  int64
+}
+
+// NewBackup returns a backup of the store in source that has no files yet.
+func NewBackup(source layout.Directory) *Backup {
+	name := fmt.Sprintf("%x", rand.Uint64()) //nolint:gosec // It only has to differ between concurrent backups.
+	return &Backup{source: source, links: source.GetChild(layout.BackupDirectoryName).GetChild(name)}
+}
+
+// SetOpenSegment limits the log file name to its first length bytes.
+func (b *Backup) SetOpenSegment(name string, length int64) {
+	b.openSegment, b.openLength = path.Join(layout.LogDirectoryName, name), length
+}
+
+// LinkFiles adds files of one subdirectory of the store.
+func (b *Backup) LinkFiles(directoryName string, names []string) error {
+	source, target := b.source.GetChild(directoryName), b.links.GetChild(directoryName)
+	err := target.FS.MkdirAll(target.Path, 0o700)
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = fileutil.LinkOrCopy(target.FS, source.Join(names[i]), target.Join(names[i]))
+	}
+	return err
+}
+
+// LinkIndex adds the files of the index.
+func (b *Backup) LinkIndex(indexDB *index.DB) error {
+	return indexDB.Link(b.links.Join(layout.IndexDirectoryName))
+}
+
+// Attach adds a file that Restore puts in layout.NetworkDirectoryName.
+func (b *Backup) Attach(name string, content []byte) error {
+	directory := b.links.GetChild(layout.NetworkDirectoryName)
+	if err := directory.FS.MkdirAll(directory.Path, 0o700); err != nil {
+		return err
+	}
+	return fileutil.WriteFile(directory.FS, directory.Join(name), content)
+}
+
+// Close removes the links.
+func (b *Backup) Close() error { return b.links.RemoveAll() }
+
+// WriteArchive writes the backup to output.
+func (b *Backup) WriteArchive(output io.Writer) error {
+	buffered := bufio.NewWriterSize(output, bufferBytes)
+	archive := tarWriter{tar.NewWriter(buffered), sha256.New()}
+	if err := archive.addBytes(layout.FormatFileName, layout.MakeFormatText()); err != nil {
+		return err
+	}
+	for _, directory := range archivedDirectories {
+		names, err := b.links.GetChild(directory).List()
+		for i := 0; i < len(names) && err == nil; i++ {
+			if archivedFileName.MatchString(names[i]) {
+				err = b.addFile(archive, directory, names[i])
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("write backup: %w", err)
+		}
+	}
+	if err := archive.addBytes(digestName, fmt.Appendf(nil, "%x\n", archive.digest.Sum(nil))); err != nil {
+		return err
+	}
+	return errors.Join(archive.writer.Close(), buffered.Flush())
+}
+
+func (b *Backup) addFile(archive tarWriter, directory, name string) error {
+	file, err := b.links.FS.Open(b.links.GetChild(directory).Join(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	size := info.Size()
+	if name = path.Join(directory, name); name == b.openSegment {
+		size = b.openLength
+	}
+	return archive.add(name, file, size)
+}
+
+type tarWriter struct {
+	writer *tar.Writer
+	digest hash.Hash
+}
+
+func (a tarWriter) addBytes(name string, content []byte) error {
+	return a.add(name, bytes.NewReader(content), int64(len(content)))
+}
+
+func (a tarWriter) add(name string, content io.Reader, size int64) error {
+	header := &tar.Header{Name: name, Size: size, Mode: 0o600, ModTime: time.Now()}
+	if err := a.writer.WriteHeader(header); err != nil {
+		return err
+	}
+	_, err := io.CopyN(a.writer, teeEntry(header, content, a.digest), size)
+	return err
+}

@@ -1,0 +1,117 @@
+package archive
+
+import (
+	"archive/tar"
+	"bufio"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store/layout"
+)
+
+// ErrNotEmpty is a restore into a directory that holds files.
+var ErrNotEmpty = errors.New("directory is not empty")
+
+// Restore unpacks an archive into an absent or empty directory. Errors in the archive match codec.ErrMalformed.
+func Restore(directory layout.Directory, input io.Reader) (err error) {
+	if err := directory.Create(); err != nil {
+		return err
+	}
+	names, err := directory.List()
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
+		return ErrNotEmpty
+	}
+	lock, err := directory.Lock()
+	if err != nil {
+		return err
+	}
+	if err = directory.WriteFormat([]byte(layout.RestoringFormat)); err == nil {
+		err = extractArchive(directory, tar.NewReader(bufio.NewReaderSize(input, bufferBytes)))
+	}
+	if err == nil {
+		err = directory.WriteFormat(layout.MakeFormatText())
+	}
+	if err = errors.Join(err, lock.Close()); err != nil {
+		for _, name := range append(slices.Clone(archivedDirectories), layout.FormatFileName+".tmp", layout.FormatFileName, layout.LockFileName) {
+			err = errors.Join(err, directory.GetChild(name).RemoveAll())
+		}
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, tar.ErrHeader) {
+		err = fmt.Errorf("%w: the input is truncated, or is not a dagkv backup: %w", codec.ErrMalformed, err)
+	}
+	return err
+}
+
+func extractArchive(directory layout.Directory, archive *tar.Reader) error {
+	for _, name := range archivedDirectories {
+		if err := directory.GetChild(name).Create(); err != nil {
+			return err
+		}
+	}
+	digest := sha256.New()
+	for isFirst := true; ; isFirst = false {
+		header, err := archive.Next()
+		if err != nil {
+			return err
+		}
+		subdirectory, name := path.Split(header.Name)
+		subdirectory = subdirectory[:max(0, len(subdirectory)-1)]
+		switch {
+		case header.Typeflag != tar.TypeReg:
+			err = fmt.Errorf("%w: archive entry %.120q is not a regular file", codec.ErrMalformed, header.Name)
+		case isFirst && header.Name == layout.FormatFileName:
+			err = checkFormatEntry(teeEntry(header, archive, digest))
+		case !isFirst && header.Name == digestName:
+			text, err := io.ReadAll(io.LimitReader(archive, maxTextBytes))
+			if err == nil && string(text) != fmt.Sprintf("%x\n", digest.Sum(nil)) {
+				err = fmt.Errorf("%w: the backup does not match its SHA-256", codec.ErrMalformed)
+			}
+			for _, name := range archivedDirectories {
+				err = errors.Join(err, directory.GetChild(name).Sync())
+			}
+			return err
+		case !isFirst && slices.Contains(archivedDirectories, subdirectory) && archivedFileName.MatchString(name):
+			err = extractFile(directory.FS, directory.GetChild(subdirectory).Join(name), teeEntry(header, archive, digest))
+		default:
+			err = fmt.Errorf("%w: archive entry %.120q does not belong in a dagkv backup", codec.ErrMalformed, header.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func extractFile(fileSystem vfs.FS, path string, content io.Reader) error {
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(file, content); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// maxTextBytes limits the entries that are read into memory.
+const maxTextBytes = 256
+
+func checkFormatEntry(entry io.Reader) error {
+	text, err := io.ReadAll(io.LimitReader(entry, maxTextBytes))
+	if err != nil {
+		return err
+	}
+	if err := layout.CheckFormatText("the backup", text); err != nil {
+		return fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+	}
+	return nil
+}

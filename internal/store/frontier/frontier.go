@@ -1,0 +1,177 @@
+// Package frontier derives a replica's sync position from the records of its log: heads, staged tips, missing blocks and confirmations.
+package frontier
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/staging"
+)
+
+// PrefixHeadsInterval is the spacing of the recorded heads of log prefixes,
+// which end a walk. A walk scans up to this many blocks more than it must.
+const PrefixHeadsInterval = 256
+
+// Head is a merged block without a merged child.
+type Head struct {
+	Position uint64
+	Hash     block.Hash
+}
+
+// ListHashes returns the hash of each head.
+func ListHashes(heads []Head) []block.Hash {
+	hashes := make([]block.Hash, len(heads))
+	for i, head := range heads {
+		hashes[i] = head.Hash
+	}
+	return hashes
+}
+
+// Frontier is a replica's whole sync position. Its size follows the width of the DAG. It has no lock.
+//
+// Stored blocks are the ancestors of Heads and of the tips of Staging, not passing through a missing block.
+type Frontier struct {
+	// End is the number of merged blocks.
+	End     uint64
+	Genesis block.Hash
+	// Heads are in log order. The slice is replaced, never modified, since views share it.
+	Heads       []Head
+	Replication Replication
+	Horizon     Horizon
+	Staging     *staging.Area
+	// horizonPositions indexes Horizon.Heads.
+	horizonPositions map[block.ID]uint64
+}
+
+// New returns the frontier of an empty store.
+func New() *Frontier { return &Frontier{Staging: staging.NewArea()} }
+
+// Apply advances f by one record, and returns the mutations that the index needs besides those of the record.
+func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) {
+	if record.Merged != nil {
+		f.applyMerge(record.Merged, record.IsLocal)
+		if f.End/PrefixHeadsInterval > record.Merged.First/PrefixHeadsInterval {
+			value := codec.AppendUints(nil, f.End, uint64(len(f.Heads)))
+			for _, head := range f.Heads {
+				value = codec.AppendUints(value, f.End-head.Position)
+			}
+			derived = append(derived, mergelog.Mutation{Key: MakePrefixHeadsKey(f.End), Value: value})
+		}
+	}
+	for _, change := range record.Mutations {
+		f.ApplyMutation(change)
+	}
+	return derived
+}
+
+// MakePrefixHeadsKey returns the index key of the heads of the log prefix that ends near position.
+func MakePrefixHeadsKey(position uint64) string {
+	return keyspace.MakeNumberKey(keyspace.PrefixHeads, position/PrefixHeadsInterval)
+}
+
+// DecodePrefixHeads returns the end and the heads, as log positions, in the value of a result of MakePrefixHeadsKey.
+func DecodePrefixHeads(value []byte) (end uint64, heads []uint64, err error) {
+	reader := codec.NewReader(value)
+	end = reader.Uint()
+	heads = make([]uint64, reader.Count(reader.Len()))
+	for i := range heads {
+		heads[i] = end - reader.Uint()
+	}
+	return end, heads, reader.Finish()
+}
+
+func (f *Frontier) applyMerge(merged *mergelog.Pack, isLocal bool) {
+	if f.End == 0 {
+		f.Genesis = merged.Hashes()[0]
+	}
+	parents := slices.Sorted(slices.Values(merged.ExternalPositions))
+	heads := make([]Head, 0, len(f.Heads)+1)
+	for _, head := range f.Heads {
+		if _, isParent := slices.BinarySearch(parents, head.Position); !isParent {
+			heads = append(heads, head)
+		}
+	}
+	for i, hash := range merged.Hashes() {
+		if !merged.HasChild[merged.ExternalCount+i] {
+			heads = append(heads, Head{Position: merged.First + uint64(i), Hash: hash})
+		}
+	}
+	f.Heads, f.End = heads, merged.Range().End
+	if isLocal {
+		f.Replication.addLocal(merged.Range())
+	}
+}
+
+// ApplyMutation mirrors the index keys that the frontier holds in memory.
+func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
+	reader := codec.NewReader(m.Value)
+	switch m.Key {
+	case keyspace.Horizon:
+		f.setHorizon(reader)
+	case keyspace.Replication:
+		f.Replication.confirm(reader.Uint(), reader.Uint())
+	default:
+		f.Staging.Apply(m)
+	}
+}
+
+// AppendCheckpoint appends the fields that no mutation carries.
+func (f *Frontier) AppendCheckpoint(buffer []byte) []byte {
+	buffer = codec.AppendUints(append(buffer, f.Genesis[:]...), f.End)
+	buffer = codec.AppendUints(appendHeads(buffer, f.Heads), uint64(len(f.Replication.Unreplicated)))
+	for _, positions := range f.Replication.Unreplicated {
+		buffer = codec.AppendUints(buffer, positions.First, positions.End)
+	}
+	return buffer
+}
+
+// Load returns the frontier of a result of AppendCheckpoint, which is nil for an empty store, and of the keys in indexDB.
+func Load(checkpoint []byte, indexDB *index.DB) (f *Frontier, err error) {
+	f = New()
+	if checkpoint != nil {
+		reader := codec.NewReader(checkpoint)
+		f.readCheckpoint(reader)
+		err = reader.Finish()
+	}
+	for _, prefix := range []string{keyspace.Horizon, keyspace.Replication, keyspace.Staging, string(keyspace.Missing), string(keyspace.StagedTip)} {
+		if defect.IsEnabled(defect.UnlistedMissingBlock) && prefix == string(keyspace.Missing) {
+			continue
+		}
+		err = errors.Join(err, indexDB.Visit([]byte(prefix), func(key, value []byte) error {
+			f.ApplyMutation(mergelog.Mutation{Key: string(key), Value: append([]byte{}, value...)}) // An empty value must not be nil.
+			return nil
+		}))
+	}
+	return f, err
+}
+
+func (f *Frontier) readCheckpoint(reader *codec.Reader) {
+	reader.Fill(f.Genesis[:])
+	f.End, f.Heads = reader.Uint(), readHeads(reader)
+	for range reader.Count(reader.Len()) {
+		f.Replication.Unreplicated = append(f.Replication.Unreplicated, mergelog.Range{First: reader.Uint(), End: reader.Uint()})
+	}
+}
+
+func appendHeads(buffer []byte, heads []Head) []byte {
+	buffer = codec.AppendUints(buffer, uint64(len(heads)))
+	for _, head := range heads {
+		buffer = append(codec.AppendUints(buffer, head.Position), head.Hash[:]...)
+	}
+	return buffer
+}
+
+func readHeads(reader *codec.Reader) []Head {
+	heads := make([]Head, reader.Count(reader.Len()))
+	for i := range heads {
+		heads[i].Position = reader.Uint()
+		reader.Fill(heads[i].Hash[:])
+	}
+	return heads
+}

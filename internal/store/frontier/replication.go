@@ -1,0 +1,89 @@
+package frontier
+
+import (
+	"slices"
+
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// maxUnreplicatedRanges limits Replication.Unreplicated. Past it the oldest two
+// ranges are joined, which overstates the count and never understates it.
+const maxUnreplicatedRanges = 4096
+
+// Replication says how far peers have confirmed local writes. A local write
+// links all heads, so a peer that merged one holds the whole log up to it.
+type Replication struct {
+	// PeerEnd follows the last local write that some peer has merged durably.
+	PeerEnd uint64
+	// RelayEnd follows the last local write that a relay has merged durably.
+	RelayEnd uint64
+	// Unreplicated lists the local writes from PeerEnd on, in log order.
+	Unreplicated []mergelog.Range
+}
+
+// CountUnreplicated returns the number of local writes that no peer is known to hold.
+func (r *Replication) CountUnreplicated() uint64 {
+	var count uint64
+	for _, positions := range r.Unreplicated {
+		count += positions.Len()
+	}
+	return count
+}
+
+// IsUnreplicated reports whether position holds a local write that no peer is known to hold.
+func (r *Replication) IsUnreplicated(position uint64) bool {
+	index := r.countRangesBefore(position + 1)
+	return index > 0 && r.Unreplicated[index-1].Contains(position)
+}
+
+// FindLocalEnd returns the position after the last local write below end that
+// is unreplicated, or else the position after the last replicated one, or 0.
+func (r *Replication) FindLocalEnd(end uint64) uint64 {
+	if index := r.countRangesBefore(end); index > 0 {
+		return min(end, r.Unreplicated[index-1].End)
+	}
+	if r.PeerEnd <= end {
+		return r.PeerEnd
+	}
+	return 0
+}
+
+func (r *Replication) countRangesBefore(end uint64) int {
+	index, _ := slices.BinarySearchFunc(r.Unreplicated, end, func(positions mergelog.Range, end uint64) int {
+		if positions.First < end {
+			return -1
+		}
+		return 1
+	})
+	return index
+}
+
+// addLocal copies the ranges, since earlier views share them.
+func (r *Replication) addLocal(positions mergelog.Range) {
+	ranges := slices.Clone(r.Unreplicated)
+	if last := len(ranges) - 1; last >= 0 && ranges[last].End == positions.First {
+		ranges[last].End = positions.End
+	} else {
+		ranges = append(ranges, positions)
+	}
+	if len(ranges) > maxUnreplicatedRanges {
+		ranges[1].First = ranges[0].First
+		ranges = ranges[1:]
+	}
+	r.Unreplicated = ranges
+}
+
+// MakeMutation returns the mutation that stores both ends.
+func (r *Replication) MakeMutation() mergelog.Mutation {
+	return mergelog.Mutation{Key: keyspace.Replication, Value: codec.AppendUints(nil, r.PeerEnd, r.RelayEnd)}
+}
+
+func (r *Replication) confirm(peerEnd, relayEnd uint64) {
+	r.PeerEnd, r.RelayEnd = peerEnd, relayEnd
+	r.Unreplicated = slices.DeleteFunc(slices.Clone(r.Unreplicated), func(positions mergelog.Range) bool { return positions.End <= peerEnd })
+	if len(r.Unreplicated) > 0 {
+		r.Unreplicated[0].First = max(r.Unreplicated[0].First, peerEnd)
+	}
+}

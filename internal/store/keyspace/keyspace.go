@@ -1,0 +1,80 @@
+// Package keyspace defines the keys of the index.
+package keyspace
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/index"
+)
+
+// The key spaces of the index. Commits change those up to StagedBlock as
+// mutations; a checkpoint derives the next three; the value copier writes the rest.
+const (
+	Checkpoint  = "ac" // frontier and first unreplayed segment
+	Horizon     = "ah" // Horizon
+	Replication = "ar" // the log prefixes that peers have confirmed
+	Staging     = "as" // staging counters
+	Setting     = "az" // + name: an opaque value of the caller
+
+	PrunedBlock = 'b' // + block ID: a block that is known to be behind the horizon
+	Missing     = 'c' // + hash: the first staged pack that waits for it
+	PrefixHeads = 'd' // + interval number: the heads of a log prefix
+	StagedTip   = 'e' // + hash
+	StagedState = 'f' // + staged pack number: which of its blocks are merged
+	StagedPack  = 'g' // + staged pack number: the pack
+	StagedBlock = 'h' // + block ID
+
+	Position = 'i'                   // + block ID: log position
+	Location = 'p'                   // + last position of a pack: location
+	State    = index.VersionedPrefix // + key + version: Entry
+	Value    = index.ValuePrefix     // + key + version: author and value
+
+	ValueEnd = "w" // log position up to which values are copied
+)
+
+// Present is the value of a key that carries no data. A nil value is a deletion.
+var Present = []byte{}
+
+// MakeBytesKey returns prefix followed by suffix.
+func MakeBytesKey(prefix byte, suffix []byte) string { return string(prefix) + string(suffix) }
+
+// MakeIDKey returns prefix followed by a block ID.
+func MakeIDKey(prefix byte, id block.ID) string { return MakeBytesKey(prefix, id[:]) }
+
+// MakeNumberKey returns prefix followed by number, in numeric order.
+func MakeNumberKey(prefix byte, number uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte{prefix}, number))
+}
+
+// AppendKeyPrefix adds one to each byte of key, which frees 0x00 as a terminator
+// and keeps the order. UTF-8 never contains 0xff; a bound that does saturates.
+func AppendKeyPrefix(buffer []byte, prefix byte, key []byte) []byte {
+	buffer = append(buffer, prefix)
+	for _, character := range key {
+		buffer = append(buffer, min(character, 0xfe)+1)
+	}
+	return buffer
+}
+
+// AppendKeyName appends the common prefix of all versions of key.
+func AppendKeyName(buffer []byte, prefix byte, key []byte) []byte {
+	return append(AppendKeyPrefix(buffer, prefix, key), 0)
+}
+
+// AppendVersionKey appends the index key of one version of key.
+func AppendVersionKey(buffer []byte, prefix byte, key []byte, version block.Version) []byte {
+	return version.Append(AppendKeyName(buffer, prefix, key))
+}
+
+// AppendUserKey appends the key that AppendVersionKey encoded.
+func AppendUserKey(buffer, versionKey []byte) []byte {
+	for _, character := range versionKey[1 : len(versionKey)-block.VersionBytes-1] {
+		buffer = append(buffer, character-1)
+	}
+	return buffer
+}
+
+// CompareIDs gives the order of the results of MakeIDKey.
+func CompareIDs(a, b block.ID) int { return bytes.Compare(a[:], b[:]) }

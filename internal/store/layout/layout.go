@@ -1,0 +1,131 @@
+// Package layout names the entries of a store's directory, and checks its format and its lock.
+package layout
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+)
+
+// Format is the version of the directory layout, the log records and the index keys.
+const Format = 1
+
+// RestoringFormat is the content of the format file until a restore is complete.
+const RestoringFormat = "incomplete restore\n"
+
+// The entries of a store's directory.
+const (
+	FormatFileName       = "FORMAT"
+	LockFileName         = "LOCK"
+	IndexDirectoryName   = "index"
+	LogDirectoryName     = "log"
+	OrphanDirectoryName  = "orphans"
+	SalvageDirectoryName = "salvage"
+	// BackupDirectoryName holds the hard links of the backups in progress. Opening a store removes it,
+	// so its name must not be one under which an operator would keep archives.
+	BackupDirectoryName = "links.tmp"
+	// NetworkDirectoryName belongs to the store's caller. A backup has only the files that are attached to it.
+	NetworkDirectoryName = "network"
+)
+
+// ListDirectoryNames returns the subdirectories whose content a store may change or remove.
+func ListDirectoryNames() []string {
+	return []string{IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, SalvageDirectoryName, BackupDirectoryName, NetworkDirectoryName}
+}
+
+// Directory is a directory on a real or simulated file system. It need not exist.
+type Directory struct {
+	FS   vfs.FS
+	Path string
+}
+
+// Join returns the path of the entry name.
+func (d Directory) Join(name string) string { return d.FS.PathJoin(d.Path, name) }
+
+// GetChild returns the subdirectory name.
+func (d Directory) GetChild(name string) Directory { return Directory{d.FS, d.Join(name)} }
+
+// Create durably creates the directory and its parents.
+func (d Directory) Create() error { return fileutil.MakeDirectory(d.FS, d.Path) }
+
+// Sync makes the creation, renaming and removal of entries durable.
+func (d Directory) Sync() error { return fileutil.SyncDirectory(d.FS, d.Path) }
+
+// RemoveAll removes the directory and its content.
+func (d Directory) RemoveAll() error { return d.FS.RemoveAll(d.Path) }
+
+// List returns the sorted names of the entries, or none if the directory does not exist.
+func (d Directory) List() ([]string, error) {
+	names, err := d.FS.List(d.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+// Contains reports whether the entry name exists.
+func (d Directory) Contains(name string) (bool, error) {
+	_, err := d.FS.Stat(d.Join(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Lock excludes other users of the directory, in this process too. A POSIX lock
+// belongs to the process, and vfs tells its own apart by path, so the path must be canonical.
+func (d Directory) Lock() (lock io.Closer, err error) {
+	canonical := d.Path
+	if d.FS == fileutil.Disk {
+		if canonical, err = filepath.Abs(d.Path); err == nil {
+			canonical, err = filepath.EvalSymlinks(canonical)
+		}
+	}
+	if err == nil {
+		lock, err = d.FS.Lock(d.FS.PathJoin(canonical, LockFileName))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("lock %s, which another process may have open: %w", d.Path, err)
+	}
+	return lock, nil
+}
+
+// MakeFormatText returns the content of the format file.
+func MakeFormatText() []byte { return fmt.Appendf(nil, "dagkv store %d\n", Format) }
+
+// CheckFormatText returns an error that names subject unless this release reads the format that text names.
+func CheckFormatText(subject string, text []byte) error {
+	if bytes.Equal(text, MakeFormatText()) {
+		return nil
+	}
+	return fmt.Errorf("%s has format %.40q, and this release reads only %q: upgrade dagkv", subject, bytes.TrimSpace(text), bytes.TrimSpace(MakeFormatText()))
+}
+
+// WriteFormat atomically replaces the content of the format file.
+func (d Directory) WriteFormat(text []byte) error {
+	return fileutil.WriteFile(d.FS, d.Join(FormatFileName), text)
+}
+
+// CheckFormat refuses a format that this release cannot read, and creates the format file if there is none.
+func (d Directory) CheckFormat() error {
+	text, err := fileutil.ReadFile(d.FS, d.Join(FormatFileName))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return d.WriteFormat(MakeFormatText())
+	case err != nil:
+		return err
+	case string(text) == RestoringFormat:
+		return fmt.Errorf("%s holds an interrupted restore: delete the directory and restore again", d.Path)
+	default:
+		return CheckFormatText(d.Path, text)
+	}
+}

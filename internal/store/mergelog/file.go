@@ -1,0 +1,132 @@
+package mergelog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store/layout"
+)
+
+// FileKind says what wrote a log file.
+type FileKind uint8
+
+// The kinds of log files.
+const (
+	// SegmentFile receives new records.
+	SegmentFile FileKind = iota
+	// PackFile replaces the segments of a checkpoint, and has the number of the first.
+	PackFile
+	// RepairFile replaces one damaged pack, and has its first log position as the number.
+	RepairFile
+	// OrphanFile holds salvaged blocks outside the log.
+	OrphanFile
+)
+
+// FileID names a file of records.
+type FileID struct {
+	Number uint64
+	Kind   FileKind
+}
+
+// GetName gives a repair file a name that sorts first, since it is always older than the checkpoint.
+func (id FileID) GetName() string {
+	return fmt.Sprintf([...]string{"%010d.log", "%010d.pack", "0-%015d.pack", "%010d.pack"}[id.Kind], id.Number)
+}
+
+// A log file is a header, then records. The header of a segment gives the valid length of the previous
+// one, so a torn or failed tail is never truncated in place, and each run of the process starts a new segment.
+const (
+	fileMagic = "dagkvlog"
+	// FileHeaderBytes covers the magic, the previous length and a CRC-32C.
+	FileHeaderBytes = 8 + 8 + 4
+)
+
+// Files is a directory of log files.
+type Files struct{ layout.Directory }
+
+// GetPath returns the path of the file id.
+func (f Files) GetPath(id FileID) string { return f.Join(id.GetName()) }
+
+func (f Files) open(name string) (file vfs.File, size int64, err error) {
+	if file, err = f.FS.Open(f.Join(name)); err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, info.Size(), nil
+}
+
+// CreateFile returns a writer of a durable, empty log file.
+func (f Files) CreateFile(id FileID, previousLength int64) (Writer, error) {
+	file, err := f.FS.Create(f.GetPath(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return Writer{}, err
+	}
+	header := binary.LittleEndian.AppendUint64([]byte(fileMagic), uint64(previousLength))
+	header = binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
+	if _, err = file.Write(header); err == nil {
+		err = file.Sync()
+	}
+	if err == nil {
+		err = f.Sync()
+	}
+	if err != nil {
+		return Writer{}, errors.Join(err, file.Close())
+	}
+	return Writer{id: id, file: file, offset: FileHeaderBytes}, nil
+}
+
+// readSegmentHeader returns the valid length of the previous segment.
+func readSegmentHeader(file io.ReaderAt) (int64, error) {
+	header := make([]byte, FileHeaderBytes)
+	if _, err := file.ReadAt(header, 0); err != nil {
+		return 0, err
+	}
+	if string(header[:8]) != fileMagic || binary.LittleEndian.Uint32(header[16:]) != crc32.Checksum(header[:16], castagnoli) {
+		return 0, fmt.Errorf("%w: invalid segment header", codec.ErrMalformed)
+	}
+	return int64(binary.LittleEndian.Uint64(header[8:])), nil
+}
+
+// ListSegments returns the numbers of the segments from first on, in ascending order.
+func (f Files) ListSegments(first uint64) (numbers []uint64, err error) {
+	names, err := f.List()
+	for _, name := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(name, "%d.log", &number); err == nil && number >= first && name == (FileID{Number: number}).GetName() {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+// RecordScanner finds the valid records of one file, and skips damaged bytes.
+type RecordScanner struct {
+	// Offset is where Next starts to search.
+	Offset int64
+	file   vfs.File
+	size   int64
+}
+
+// NewScanner opens the file name at its first record.
+func (f Files) NewScanner(name string) (*RecordScanner, error) {
+	file, size, err := f.open(name)
+	return &RecordScanner{FileHeaderBytes, file, size}, err
+}
+
+// Next returns the next valid record with its links and keys decoded, or nil at the end of the file.
+func (s *RecordScanner) Next() (*Record, error) {
+	record, _, err := findRecord(s.file, &s.Offset, s.size)
+	return record, err
+}
+
+// Close closes the file.
+func (s *RecordScanner) Close() error { return s.file.Close() }

@@ -1,0 +1,140 @@
+package mergelog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"runtime"
+
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/pack"
+)
+
+// maxPrivatePackBytes is the uncompressed size above which DecodeSharedIfLarge decodes the values.
+const maxPrivatePackBytes = 1 << 20
+
+// DecodeLevel says how much of a pack a reader needs.
+type DecodeLevel uint8
+
+// Each level includes those before it.
+const (
+	// DecodeLinks is the hashes and decoded links.
+	DecodeLinks DecodeLevel = iota
+	// DecodePayload adds the payload, checksummed and still compressed.
+	DecodePayload
+	// DecodeKeys adds the decoded blocks without their values.
+	DecodeKeys
+	// DecodeSharedIfLarge is DecodeKeys, or DecodeValues above maxPrivatePackBytes, so that readers share a large pack through the cache.
+	DecodeSharedIfLarge
+	// DecodeValues is the completely decoded pack.
+	DecodeValues
+)
+
+// Reader reads packs by log position, through a cache. It is safe for concurrent use.
+type Reader struct {
+	files        Files
+	cache        *packCache
+	findLocation func(position uint64) (Location, error)
+	onDamage     func(*DamageError)
+}
+
+// NewReader returns a reader whose cache holds up to cacheBytes. It calls onDamage for each pack that it cannot read.
+func NewReader(files Files, cacheBytes int, findLocation func(position uint64) (Location, error), onDamage func(*DamageError)) *Reader {
+	return &Reader{files, newPackCache(cacheBytes), findLocation, onDamage}
+}
+
+// FindLocation returns the location of the pack that contains position.
+func (r *Reader) FindLocation(position uint64) (Location, error) { return r.findLocation(position) }
+
+// GetCached returns the completely decoded pack at a location, or nil if it is not in the cache.
+func (r *Reader) GetCached(at Location) *Pack { return r.cache.get(at) }
+
+// AddToCache caches a completely decoded pack, and grows the cache up to capacityBytes for it.
+func (r *Reader) AddToCache(at Location, p *Pack, capacityBytes int) {
+	r.cache.add(at, p, capacityBytes)
+}
+
+// ReadPack returns the pack that contains position. The caller may decode it further, and must not modify it.
+func (r *Reader) ReadPack(position uint64, level DecodeLevel) (*Pack, error) {
+	result, _, err := r.readPosition(position, level, r.readCached)
+	return result, err
+}
+
+// ReadUncached is ReadPack from the disk. It also returns the location with a DamageError.
+func (r *Reader) ReadUncached(position uint64, level DecodeLevel) (*Pack, Location, error) {
+	return r.readPosition(position, level, r.files.ReadPack)
+}
+
+// ReportDamage passes a damaged pack to onDamage, and returns the error for its reader.
+func (r *Reader) ReportDamage(positions Range, cause error) error {
+	err := &DamageError{positions, cause}
+	r.onDamage(err)
+	return err
+}
+
+func (r *Reader) readPosition(position uint64, level DecodeLevel, read func(Location, DecodeLevel) (*Pack, error)) (*Pack, Location, error) {
+	var previous Location
+	for {
+		at, err := r.findLocation(position)
+		if err != nil {
+			return nil, at, err
+		}
+		result, err := read(at, level)
+		if err == nil {
+			return result, at, nil
+		}
+		// A checkpoint may have repacked the segment since findLocation.
+		if !errors.Is(err, fs.ErrNotExist) || at == previous {
+			return nil, at, r.ReportDamage(at.Positions, err)
+		}
+		previous = at
+	}
+}
+
+func (r *Reader) readCached(at Location, level DecodeLevel) (*Pack, error) {
+	if cached := r.cache.get(at); cached != nil {
+		return cached, nil
+	}
+	result, err := r.files.ReadPack(at, level)
+	if err != nil {
+		return nil, err
+	}
+	if result.HasValues() {
+		r.cache.add(at, result, r.cache.maxSize)
+	}
+	return result, nil
+}
+
+// ReadPack reads and decodes the pack at a location.
+func (f Files) ReadPack(at Location, level DecodeLevel) (*Pack, error) {
+	file, err := f.FS.Open(f.GetPath(at.File))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size := at.Size
+	if level == DecodeLinks {
+		size = at.HeaderEnd
+	}
+	encoded := make([]byte, size)
+	if _, err := file.ReadAt(encoded, at.Offset); err != nil {
+		return nil, err
+	}
+	record, err := decodeRecord(encoded, at.Offset)
+	if err != nil {
+		return nil, err
+	}
+	if record.Merged == nil || record.Merged.Range() != at.Positions {
+		return nil, fmt.Errorf("%w: the record holds other blocks", codec.ErrMalformed)
+	}
+	if level <= DecodePayload && at.Size > pack.SmallBytes/4 {
+		runtime.Gosched() // Such a reader walks the log, and would delay lookups on its core for 10 ms at a time.
+	}
+	needsValues := level == DecodeValues || level == DecodeSharedIfLarge && record.Merged.RawSize() > maxPrivatePackBytes
+	if err = record.Merged.DecodeLinks(); err == nil && needsValues {
+		err = record.Merged.DecodeValues()
+	} else if err == nil && level >= DecodeKeys {
+		err = record.Merged.DecodeKeys()
+	}
+	return record.Merged, err
+}

@@ -1,0 +1,212 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/frontier"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/state"
+)
+
+// maxListedProblems limits Verification.Problems.
+const maxListedProblems = 100
+
+// ErrOutOfDescriptors replaces ErrDamaged for a file that the process could not open.
+var ErrOutOfDescriptors = fmt.Errorf("%w: raise the open file limit of the process, or close API connections", syscall.EMFILE)
+
+// Verification is the result of Verify.
+type Verification struct {
+	BlockCount, KeyCount, DamagedCount, ProblemCount uint64
+	Problems                                         []string
+	isOutOfDescriptors                               bool
+}
+
+// VerifySource is a store at one view. Later commits and prunes may run during Verify.
+type VerifySource struct {
+	Log   *mergelog.Reader
+	State *state.DB
+	Index *index.DB
+	// End, Heads and Horizon are those of the view.
+	End     uint64
+	Heads   []frontier.Head
+	Horizon frontier.Horizon
+	// GetHorizonEnd returns the end of the latest horizon, durable or not.
+	GetHorizonEnd func() uint64
+	FindMerged    func(id block.ID, minPosition uint64) (position uint64, found bool, err error)
+	NewScanner    func(prefix, startAfter []byte) (*state.Scanner, error)
+}
+
+type verifier struct {
+	Verification
+	source  VerifySource
+	encoder block.Encoder
+	// heads are the heads of the log so far, or nil after a pack that could not be read.
+	heads *roaring64.Bitmap
+}
+
+// Verify checks the log as of the call, and the index against it. Each check stays true under later commits.
+func Verify(ctx context.Context, source VerifySource) (Verification, error) {
+	v := &verifier{source: source, heads: roaring64.New()}
+	for _, head := range v.source.Horizon.Heads {
+		v.heads.Add(head.Position)
+	}
+	for position := v.source.Horizon.End; position < v.source.End && ctx.Err() == nil; {
+		position = v.checkPackAt(position)
+	}
+	if v.heads != nil && ctx.Err() == nil && !slices.EqualFunc(v.heads.ToArray(), v.source.Heads, func(position uint64, head frontier.Head) bool { return position == head.Position }) {
+		v.AddProblem(errors.New("the recorded heads are not the blocks without a child"))
+	}
+	v.AddProblem(v.checkState(ctx))
+	for prefix := keyspace.Checkpoint[0]; prefix <= keyspace.Value && ctx.Err() == nil; prefix++ {
+		if err := source.Index.Visit([]byte{prefix}, func(_, _ []byte) error { return ctx.Err() }); err != nil && ctx.Err() == nil {
+			v.AddProblem(fmt.Errorf("read the index: %w", err))
+		}
+	}
+	if v.isOutOfDescriptors {
+		return Verification{}, ErrOutOfDescriptors
+	}
+	return v.Verification, context.Cause(ctx)
+}
+
+// AddProblem records err, unless it is nil.
+func (v *Verification) AddProblem(err error) {
+	if err == nil {
+		return
+	}
+	v.isOutOfDescriptors = v.isOutOfDescriptors || fileutil.IsOutOfDescriptors(err)
+	v.ProblemCount++
+	if len(v.Problems) < maxListedProblems {
+		v.Problems = append(v.Problems, err.Error())
+	}
+}
+
+// checkPackAt returns the position after the pack.
+func (v *verifier) checkPackAt(position uint64) uint64 {
+	source, _, err := v.source.Log.ReadUncached(position, mergelog.DecodeValues)
+	if err != nil {
+		v.heads = nil
+		if horizonEnd := v.source.GetHorizonEnd(); horizonEnd > position {
+			return horizonEnd
+		}
+		v.AddProblem(err)
+		if damage, isDamage := errors.AsType[*mergelog.DamageError](err); isDamage {
+			v.DamagedCount += damage.Positions.End - position
+			return damage.Positions.End
+		}
+		return v.source.End
+	}
+	end := min(source.Range().End, v.source.End)
+	recomputed := *source.Pack
+	recomputed.Table = slices.Clone(source.Table)
+	if err := checkHashes(&recomputed, source.Hashes(), &v.encoder); err != nil {
+		v.AddProblem(v.source.Log.ReportDamage(source.Range(), err))
+		v.DamagedCount += end - position
+	}
+	for i, hash := range source.Table {
+		v.AddProblem(v.checkPosition(hash, source.GetPosition(uint16(i))))
+	}
+	for ; position < end; position++ {
+		index := int(position - source.First)
+		v.BlockCount++
+		if v.heads != nil {
+			for _, parent := range source.Parents(index) {
+				v.heads.Remove(source.GetPosition(parent))
+			}
+			v.heads.Add(position)
+		}
+		content := &source.Blocks[index]
+		for i := range content.Operations {
+			written := state.Entry{Version: block.NewVersion(content.Time, &source.Hashes()[index]), Position: position, Operation: uint16(i), Deleted: content.Operations[i].Deleted}
+			if err := v.checkOperation(content, written); err != nil {
+				v.AddProblem(fmt.Errorf("key %.64q of block %s: %w", content.Operations[i].Key, source.Hashes()[index], err))
+			}
+		}
+	}
+	return end
+}
+
+func checkHashes(p *pack.Pack, expected []block.Hash, encoder *block.Encoder) error {
+	if err := p.ComputeHashes(encoder); err != nil || slices.Equal(p.Hashes(), expected) {
+		return err
+	}
+	return errors.New("the blocks do not match their recorded hashes")
+}
+
+func (v *verifier) checkPosition(hash block.Hash, expected uint64) error {
+	position, found, err := v.source.FindMerged(hash.ID(), 0)
+	if err != nil || found && position == expected {
+		return err
+	}
+	if expected < v.source.GetHorizonEnd() {
+		return nil
+	}
+	return fmt.Errorf("the index does not have block %s at log position %d", hash, expected)
+}
+
+func (v *verifier) checkOperation(content *block.Block, written state.Entry) error {
+	operation := &content.Operations[written.Operation]
+	live, err := v.source.State.FindVersions(operation.Key)
+	if err != nil {
+		return err
+	}
+	if len(live) == 0 || live[0].Version.Compare(written.Version) < 0 {
+		return errors.New("the state has neither this version nor a later one")
+	}
+	for _, entry := range live {
+		if slices.Contains(operation.Supersedes, entry.Version) {
+			return fmt.Errorf("the state has the superseded version %s", entry.Version)
+		}
+		if entry.Version != written.Version {
+			continue
+		}
+		// A version from before a snapshot keeps its old position, and its value is in the index.
+		if entry != written && entry.Position >= v.source.GetHorizonEnd() {
+			return fmt.Errorf("the state has the entry %+v, expected %+v", entry, written)
+		}
+		copied, err := v.source.Index.Get(keyspace.AppendVersionKey(nil, keyspace.Value, operation.Key, entry.Version))
+		if copied != nil && !bytes.Equal(copied, state.Content{Author: content.Author, Value: operation.Value}.AppendValue(nil)) {
+			return errors.New("the index has another value")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkState counts the keys, and reads the values that the log no longer has.
+func (v *verifier) checkState(ctx context.Context) error {
+	scanner, err := v.source.NewScanner(nil, nil)
+	if err != nil {
+		return err
+	}
+	defer scanner.Close()
+	for ctx.Err() == nil {
+		key, live, err := scanner.Next()
+		if key == nil || err != nil {
+			return err
+		}
+		v.KeyCount++
+		for _, entry := range slices.Backward(live) {
+			if entry.Position >= v.source.Horizon.End {
+				continue
+			}
+			if _, err := scanner.ReadContent(entry); err != nil {
+				v.AddProblem(fmt.Errorf("version %s of key %.64q has no value: %w", entry.Version, key, err))
+			}
+		}
+	}
+	return nil
+}

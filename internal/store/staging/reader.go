@@ -1,0 +1,74 @@
+package staging
+
+import (
+	"errors"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+)
+
+// Reader reads staged packs, including those that are not yet durable.
+type Reader struct {
+	// GetValue returns the latest value of an index key, or nil.
+	GetValue func(key string) ([]byte, error)
+	// FindMerged returns the log position of a block, which is at least minPosition.
+	FindMerged func(id block.ID, minPosition uint64) (position uint64, found bool, err error)
+}
+
+// Contains reports whether a block is staged.
+func (r Reader) Contains(id block.ID) (bool, error) {
+	value, err := r.GetValue(keyspace.MakeIDKey(keyspace.StagedBlock, id))
+	return value != nil, err
+}
+
+// packState is what changes about a staged pack.
+type packState struct {
+	// firstWaiter is the lowest earlier pack that waits for one of these blocks, or noPack.
+	firstWaiter uint64
+	// merged has one byte per block, or is empty if none is merged.
+	merged []byte
+}
+
+func (s packState) encode() []byte {
+	return append(codec.AppendUints(nil, s.firstWaiter), s.merged...)
+}
+
+// ReadNext returns the unmerged blocks of the first staged pack numbered *cursor or
+// higher, decoded, and advances the cursor. It returns nil at the end.
+func (r Reader) ReadNext(counters Counters, cursor *uint64) (*pack.Pack, error) {
+	for *cursor < counters.nextPack {
+		p, state, err := r.readPack(*cursor)
+		*cursor++
+		if p != nil && err == nil {
+			p, err = p.Select(func(i int) bool { return state.merged[i] == 0 })
+		}
+		if err != nil {
+			return nil, err
+		}
+		if p != nil {
+			return p, p.DecodeValues()
+		}
+	}
+	return nil, nil
+}
+
+// readPack returns a nil pack if all its blocks have merged.
+func (r Reader) readPack(number uint64) (*pack.Pack, packState, error) {
+	encodedState, err := r.GetValue(keyspace.MakeNumberKey(keyspace.StagedState, number))
+	if encodedState == nil || err != nil {
+		return nil, packState{}, err
+	}
+	encodedPack, err := r.GetValue(keyspace.MakeNumberKey(keyspace.StagedPack, number))
+	// A concurrent sweep may delete the pack between the two lookups.
+	if encodedPack == nil || err != nil {
+		return nil, packState{}, err
+	}
+	packReader, stateReader := codec.NewReader(encodedPack), codec.NewReader(encodedState)
+	p := pack.ReadHeader(packReader)
+	p.Payload = packReader.Rest()
+	state := packState{firstWaiter: stateReader.Uint(), merged: make([]byte, p.Len())}
+	copy(state.merged, stateReader.Rest())
+	return p, state, errors.Join(packReader.Err(), stateReader.Err(), p.DecodeLinks())
+}

@@ -1,0 +1,94 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// readSlotsPerCore limits concurrent lookups. Each allocates blocks, so hundreds of them keep a
+// tablet's collector running, which slows them until they never catch up with their callers.
+const readSlotsPerCore = 2
+
+// acquireReadSlot waits for a slot. The caller must not wait for a commit until releaseReadSlot.
+func (d *DB) acquireReadSlot() { d.readSlots <- struct{}{} }
+
+func (d *DB) releaseReadSlot() { <-d.readSlots }
+
+// FindVersions returns the live versions of key at the visible end, the winner first.
+func (d *DB) FindVersions(key []byte) ([]Entry, error) {
+	d.acquireReadSlot()
+	defer d.releaseReadSlot()
+	return d.findVersions(key, d.options.GetVisibleEnd)
+}
+
+// findVersions reads the state at log position getEnd(). The position, the
+// memtables and the index iterator are taken under one lock, so the index is
+// neither ahead of that position nor behind the memtables.
+func (d *DB) findVersions(key []byte, getEnd func() uint64) ([]Entry, error) {
+	var changes keyChanges
+	name := keyspace.AppendKeyName(make([]byte, 0, len(key)+2), keyspace.State, key)
+	d.mutex.RLock()
+	changes.collectFromTables([2]*Memtable{d.active, d.frozen}, key, getEnd())
+	iterator, err := d.index.BorrowIterator()
+	d.mutex.RUnlock()
+	if err != nil {
+		return nil, err
+	}
+	changes.added = appendIndexedVersions(changes.added, iterator.Iterator, name)
+	if err := iterator.Release(); err != nil {
+		return nil, fmt.Errorf("%w: read the versions of key %q: %w", mergelog.ErrDamaged, key, err)
+	}
+	return changes.resolve(), nil
+}
+
+func (c *keyChanges) collectFromTables(tables [2]*Memtable, key []byte, end uint64) {
+	keyHash := hashKey(key)
+	for _, table := range tables {
+		if table != nil {
+			table.collectChanges(c, table.state.findKey(key, keyHash), end)
+		}
+	}
+}
+
+// appendIndexedVersions appends the versions under name, a result of keyspace.AppendKeyName.
+func appendIndexedVersions(entries []Entry, iterator *index.Iterator, name []byte) []Entry {
+	for valid := iterator.SeekPrefixGE(name); valid; valid = iterator.Next() {
+		entries = append(entries, decodeEntry(iterator.Key(), iterator.Value()))
+	}
+	return entries
+}
+
+// ReadContent returns the author and value of a version of key.
+func (d *DB) ReadContent(key []byte, entry Entry) (Content, error) {
+	d.acquireReadSlot()
+	defer d.releaseReadSlot()
+	var indexError error
+	if entry.Position < d.values.end.Load() {
+		var encoded []byte
+		if encoded, indexError = d.index.Get(keyspace.AppendVersionKey(nil, keyspace.Value, key, entry.Version)); encoded != nil {
+			return decodeContent(encoded), nil
+		}
+	}
+	content, err := d.readLoggedContent(key, entry)
+	if err != nil {
+		return Content{}, errors.Join(err, indexError)
+	}
+	return content, nil
+}
+
+func (d *DB) readLoggedContent(key []byte, entry Entry) (Content, error) {
+	source, err := d.log.ReadPack(entry.Position, mergelog.DecodeValues)
+	if err != nil {
+		return Content{}, err
+	}
+	content, found := FindContent(source, entry)
+	if !found || !bytes.Equal(source.Blocks[entry.Position-source.First].Operations[entry.Operation].Key, key) {
+		return Content{}, fmt.Errorf("%w: the block at log position %d does not write that version of key %q", mergelog.ErrDamaged, entry.Position, key)
+	}
+	return content, nil
+}

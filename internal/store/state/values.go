@@ -1,0 +1,182 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// valueCopier copies values from the log into the index, in key order.
+//
+// A merge records only where a value is in the log, which keeps values off the
+// catch-up path. The copy follows later, and makes scans sequential.
+type valueCopier struct {
+	mutex sync.Mutex
+	// end is the log position up to which values are copied.
+	end atomic.Uint64
+	// firstSkipped is the first log position that could not be read; see skipped.go. It is past end if that run then failed.
+	firstSkipped atomic.Uint64
+	// pendingBytes estimates the uncompressed size of the log from end on.
+	pendingBytes atomic.Int64
+	// run keeps its buffers until the backlog is copied.
+	run valueRun
+}
+
+// valueRun is the changes of one run, in log order.
+type valueRun struct {
+	changes []valueChange
+	// data holds each change's key, followed by its encoded Content.
+	data []byte
+}
+
+// valueChange writes a version's content, or removes it if contentSize is 0.
+type valueChange struct {
+	version                      block.Version
+	offset, keySize, contentSize uint32
+}
+
+// bytesPerValueChange is the memory of a valueChange and of its sort elements.
+const bytesPerValueChange = 52
+
+func (r *valueRun) getSize() int { return len(r.data) + len(r.changes)*bytesPerValueChange }
+
+func (r *valueRun) getKey(index uint32) []byte {
+	return r.data[r.changes[index].offset:][:r.changes[index].keySize]
+}
+
+func (r *valueRun) addBlock(content *block.Block, version block.Version) {
+	for i := range content.Operations {
+		operation, offset := &content.Operations[i], len(r.data)
+		r.data = Content{Author: content.Author, Value: operation.Value}.AppendValue(append(r.data, operation.Key...))
+		keySize := uint32(len(operation.Key))
+		r.changes = append(r.changes, valueChange{version, uint32(offset), keySize, uint32(len(r.data)-offset) - keySize})
+		for _, superseded := range operation.Supersedes {
+			r.changes = append(r.changes, valueChange{superseded, uint32(offset), keySize, 0})
+		}
+	}
+}
+
+func (r *valueRun) writeTo(run *index.Run) {
+	var key []byte
+	var changes []valueChange
+	for order := sortByKey(0, len(r.changes), r.getKey); len(order) > 0; {
+		userKey := r.getKey(order[0])
+		for changes = changes[:0]; len(order) > 0 && bytes.Equal(r.getKey(order[0]), userKey); order = order[1:] {
+			changes = append(changes, r.changes[order[0]])
+		}
+		// The removal of a version sorts before its write, and cancels it.
+		slices.SortFunc(changes, func(a, b valueChange) int {
+			return cmp.Or(a.version.Compare(b.version), cmp.Compare(a.contentSize, b.contentSize))
+		})
+		for rest := changes; len(rest) > 0; {
+			first, count := rest[0], 1
+			for count < len(rest) && rest[count].version == first.version {
+				count++
+			}
+			key = keyspace.AppendVersionKey(key[:0], keyspace.Value, userKey, first.version)
+			if first.contentSize > 0 {
+				run.Put(key, r.data[first.offset+first.keySize:][:first.contentSize])
+			} else if rest[count-1].contentSize == 0 {
+				run.Put(key, nil)
+			}
+			rest = rest[count:]
+		}
+	}
+}
+
+// IsCopyDue leaves at most a third of a run uncopied. jitter, in [0, 1), lowers that threshold.
+func (d *DB) IsCopyDue(jitter float64) bool {
+	return d.values.end.Load() < d.options.GetVisibleEnd() && d.values.pendingBytes.Load() >= int64(float64(d.options.ValueRunBytes/3)*(1-jitter/3))
+}
+
+// GetCopiedEnd returns the log position up to which values are copied.
+func (d *DB) GetCopiedEnd() uint64 { return d.values.end.Load() }
+
+// GetPendingBytes estimates the uncompressed size of the log from GetCopiedEnd on.
+func (d *DB) GetPendingBytes() int64 { return d.values.pendingBytes.Load() }
+
+// InstallValues adds to run that all values below end are in the index, and calls commit, which commits run, while the copier waits.
+func (d *DB) InstallValues(run *index.Run, end uint64, commit func() error) error {
+	d.values.mutex.Lock()
+	defer d.values.mutex.Unlock()
+	run.Put([]byte(keyspace.ValueEnd), encodeValueEnd(end, noSkippedPosition))
+	return commit()
+}
+
+// SetCopiedEnd is the step of the commit function of InstallValues that follows the commit of its run.
+func (d *DB) SetCopiedEnd(end uint64) { d.values.end.Store(end) }
+
+// LoadCopiedEnd reads the position of the value copier from the index.
+func (d *DB) LoadCopiedEnd() error {
+	value, err := d.index.Get([]byte(keyspace.ValueEnd))
+	reader := codec.NewReader(value)
+	d.values.end.Store(reader.Uint())
+	d.values.firstSkipped.Store(reader.Uint() - 1)
+	// The size of the backlog is unknown, so one run finds out.
+	d.values.pendingBytes.Store(int64(d.options.ValueRunBytes))
+	return err
+}
+
+// CopyValues copies one run of values.
+func (d *DB) CopyValues() error {
+	d.values.mutex.Lock()
+	defer d.values.mutex.Unlock()
+	start, viewEnd := d.values.end.Load(), d.options.GetVisibleEnd()
+	end := d.findCopyLimit(start)
+	if start >= end {
+		return nil
+	}
+	position, err := d.collectValueChanges(start, end)
+	if err != nil {
+		return fmt.Errorf("copy values from log position %d: %w", start, err)
+	}
+	run := d.index.NewRun("values")
+	d.values.run.writeTo(run)
+	run.Put([]byte(keyspace.ValueEnd), encodeValueEnd(position, d.values.firstSkipped.Load()))
+	if err := run.Commit(); err != nil {
+		return err
+	}
+	d.setValueEnd(position)
+	if position >= viewEnd {
+		d.values.pendingBytes.Store(0)
+		d.values.run = valueRun{}
+	}
+	return nil
+}
+
+// collectValueChanges reads packs from start until the run is full, and returns the position that it reached.
+func (d *DB) collectValueChanges(start, end uint64) (position uint64, err error) {
+	const typicalBlockBytes = 400
+	run, expectedBytes := &d.values.run, int(min((end-start)*typicalBlockBytes, uint64(d.options.ValueRunBytes)))
+	run.changes, run.data = slices.Grow(run.changes[:0], expectedBytes/typicalBlockBytes), slices.Grow(run.data[:0], expectedBytes)
+	for position = start; position < end && run.getSize() < d.options.ValueRunBytes; {
+		source, err := d.log.ReadPack(position, mergelog.DecodePayload)
+		if damage, isDamage := errors.AsType[*mergelog.DamageError](err); isDamage {
+			d.values.firstSkipped.Store(min(position, d.values.firstSkipped.Load()))
+			d.options.OnSkip()
+			position = min(end, damage.Positions.End)
+			continue
+		}
+		if err == nil {
+			err = source.Decode()
+		}
+		if err != nil {
+			return 0, err
+		}
+		for ; position < min(end, source.Range().End); position++ {
+			content := &source.Blocks[position-source.First]
+			run.addBlock(content, block.NewVersion(content.Time, &source.Hashes()[position-source.First]))
+		}
+	}
+	return position, nil
+}

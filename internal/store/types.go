@@ -1,0 +1,83 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store/archive"
+	"github.com/norvane/dagkv/internal/store/frontier"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
+	"github.com/norvane/dagkv/internal/store/staging"
+	"github.com/norvane/dagkv/internal/store/state"
+)
+
+// These types and values of the subpackages are part of the store's interface.
+type (
+	// Range is a range of log positions.
+	Range = mergelog.Range
+	// LogPack is a pack with its position in the merge log.
+	LogPack = mergelog.Pack
+	// Depth says how much of a pack a reader needs.
+	Depth = mergelog.DecodeLevel
+	// DamageError reports log positions that cannot be read.
+	DamageError = mergelog.DamageError
+	// Entry is one live version of a key.
+	Entry = state.Entry
+	// Content is what a version wrote.
+	Content = state.Content
+	// Scanner iterates in key order over the state of one view.
+	Scanner = state.Scanner
+	// Head is a merged block without a merged child.
+	Head = frontier.Head
+	// Horizon is the pruned prefix of the merge log.
+	Horizon = frontier.Horizon
+	// Replication says how far peers have confirmed local writes.
+	Replication = frontier.Replication
+	// MissingBlock is a parent of a staged block that is not stored.
+	MissingBlock = staging.MissingBlock
+	// Verification is the result of Verify.
+	Verification = recovery.Verification
+	// Backup is the files of a store at one commit.
+	Backup = archive.Backup
+)
+
+// The values of Depth.
+const (
+	DepthLinks         = mergelog.DecodeLinks
+	DepthPayload       = mergelog.DecodePayload
+	DepthKeys          = mergelog.DecodeKeys
+	DepthSharedIfLarge = mergelog.DecodeSharedIfLarge
+	DepthValues        = mergelog.DecodeValues
+)
+
+// The format of a store's directory, and the entries that its caller needs.
+const (
+	Format               = layout.Format
+	FormatFileName       = layout.FormatFileName
+	LockFileName         = layout.LockFileName
+	NetworkDirectoryName = layout.NetworkDirectoryName
+)
+
+// Errors that callers tell apart.
+var (
+	ErrStorage          = mergelog.ErrStorage
+	ErrDamaged          = mergelog.ErrDamaged
+	ErrPruned           = mergelog.ErrPruned
+	ErrNotEmpty         = archive.ErrNotEmpty
+	ErrOutOfDescriptors = recovery.ErrOutOfDescriptors
+	// ErrForeignDataset is a block that belongs to another dataset.
+	ErrForeignDataset = errors.New("block belongs to another dataset")
+	// ErrConditionFailed is a write whose condition does not hold.
+	ErrConditionFailed = errors.New("condition failed")
+)
+
+// ListDirectoryNames returns the subdirectories whose content a store may change or remove.
+func ListDirectoryNames() []string { return layout.ListDirectoryNames() }
+
+// ListHashes returns the hash of each head.
+func ListHashes(heads []Head) []block.Hash { return frontier.ListHashes(heads) }
+
+// FindContent returns the content of a version if p wrote it.
+func FindContent(p *LogPack, entry Entry) (Content, bool) { return state.FindContent(p, entry) }
