@@ -117,7 +117,7 @@ func (im *historyImporter) importFile(ctx context.Context, input io.Reader) erro
 func (im *historyImporter) addBlock(ctx context.Context, hash block.Hash, canonical []byte) error {
 	content, parents, err := block.Decode(canonical)
 	if err != nil {
-		return err
+		return fmt.Errorf("it is not a block that this release of dagkv reads; the file may be from another program: %w", err)
 	}
 	// A pack names each hash once.
 	if im.referenced[hash] || !im.builder.HasRoom(content, pack.TargetBytes) {

@@ -1,11 +1,9 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -15,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/norvane/dagkv/internal/fileutil"
-	"github.com/norvane/dagkv/internal/httpapi/protocol"
 	"github.com/norvane/dagkv/internal/identity"
 )
 
@@ -155,29 +152,6 @@ func warnOfEnrolledNames(fleet *identity.Fleet, enrollments []enrollment) error 
 		}
 	}
 	return nil
-}
-
-func readNamesFile(ctx context.Context, path string) (names []string, err error) {
-	err = readInput(ctx, path, func(input io.Reader, _ int64) error {
-		scanner := bufio.NewScanner(protocol.DecodeText(input))
-		scanner.Split(protocol.NewLineSplitter())
-		for line := 1; scanner.Scan(); line++ {
-			name := strings.TrimSpace(scanner.Text())
-			if name == "" || strings.HasPrefix(name, "#") {
-				continue
-			}
-			err := identity.ValidateName(name)
-			if strings.ContainsAny(name, ",;\"") {
-				err = fmt.Errorf("%q looks like a CSV row; expected one name per line", name)
-			}
-			if err != nil {
-				return fmt.Errorf("%s, line %d: %w", path, line, err)
-			}
-			names = append(names, name)
-		}
-		return scanner.Err()
-	})
-	return names, err
 }
 
 func writeCredentials(ctx context.Context, fleet *identity.Fleet, enrollments []enrollment) error {

@@ -1,24 +1,16 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
-
-// importHints name the remedy for a file that is not JSON Lines, by its extension.
-var importHints = map[string]string{
-	".car":  "a history export needs --format car",
-	".tar":  `a backup is read by "dagkv restore"`,
-	".gz":   "decompress the file first",
-	".json": `convert an array with jq -c '.[]', or pass {"operations": [...]} to "dagkv batch"`,
-}
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -38,20 +30,27 @@ With --format car, FILE is the output of "dagkv export --format car".`,
 	format := addFormatFlag(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		path, importedCount, unit := getArgument(session.arguments, 0, standardStream), 0, "operations"
+		hint := ""
 		err := readInputWithProgress(ctx, path, "importing", func(input io.Reader) (err error) {
 			if *format == formatCAR {
 				unit = "blocks"
 				importedCount, err = session.ImportHistory(ctx, input)
 			} else {
-				importedCount, err = session.Import(ctx, input, *batchSize)
+				buffered := bufio.NewReader(input)
+				if _, err := buffered.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+					return err
+				}
+				prefix, _ := buffered.Peek(buffered.Buffered()) // Waiting for more would delay a slow pipe.
+				hint = findImportHint(prefix)
+				importedCount, err = session.Import(ctx, buffered, *batchSize)
 			}
 			return err
 		})
 		if isOutcomeUnknown(err) {
 			return fmt.Errorf("%w; an unknown number of %s were saved, and the import can be repeated", err, unit)
 		}
-		if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Line == 1 && importHints[filepath.Ext(path)] != "" {
-			return fmt.Errorf("%w; %s", err, importHints[filepath.Ext(path)])
+		if failure, ok := errors.AsType[*protocol.Error](err); ok && failure.Line > 0 && failure.Imported != nil && *failure.Imported == 0 && hint != "" {
+			return fmt.Errorf("%w; %s", err, hint)
 		}
 		if err != nil {
 			return err

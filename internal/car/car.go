@@ -62,8 +62,10 @@ func NewReader(source io.Reader) (*Reader, error) {
 	if !hasPrefix || !hasSuffix {
 		return nil, fmt.Errorf("%w: the file does not start with a CAR version 1 header", codec.ErrMalformed)
 	}
-	r.Roots, err = block.DecodeLinks(links)
-	return r, err
+	if r.Roots, err = block.DecodeLinks(links); err != nil {
+		return nil, fmt.Errorf("%w: the CAR file is not a dagkv history: its roots are not DAG-CBOR blocks with SHA-256 CIDs", codec.ErrMalformed)
+	}
+	return r, nil
 }
 
 // Next returns the next block, checked against its CID and valid until the next call, or io.EOF.

@@ -108,3 +108,17 @@ func TestExportRoundTripsThroughImport(t *testing.T) {
 		expectEqual(t, string(record.Value), value)
 	}
 }
+
+func TestImportRefusesRecordsWhoseDataIsElsewhere(t *testing.T) {
+	api := startAPI(t, httpapitest.Config{})
+	for line, expected := range map[string]string{
+		`{"id":"a","key":"a","value":{"rev":"1"},"doc":{"task":"x"}}`:        "(.doc | tojson)",
+		`{"id":"a","key":"a","value":"{\"rev\":\"1\"}","doc":{"task":"x"}}`:  "(.doc | tojson)",
+		`{"key":"YQ==","create_revision":2,"mod_revision":2,"value":"eA=="}`: "@base64d",
+	} {
+		api.expectStatus(400, "POST /v1/import", line).expectSubstrings("line 1:", expected)
+	}
+	api.expectStatus(400, "POST /v1/history", "\x3a\xa2\x65roots\x81\xd8\x2a\x58\x25\x00\x01\x55\x12\x20"+strings.Repeat("x", 32)+"\x67version\x01").
+		expectSubstrings("not a dagkv history")
+	expectEqual(t, api.expectStatus(200, "GET /v1/kv", "").body, "")
+}

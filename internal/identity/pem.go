@@ -9,6 +9,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -23,7 +26,7 @@ const (
 // decodePEM returns the contents of all blocks of blockType, in order.
 func decodePEM(data []byte, blockType string) [][]byte {
 	var contents [][]byte
-	rest := bytes.TrimPrefix(data, []byte("\ufeff"))
+	rest := normalizeLines(data)
 	for {
 		var block *pem.Block
 		if block, rest = pem.Decode(rest); block == nil {
@@ -33,6 +36,15 @@ func decodePEM(data []byte, blockType string) [][]byte {
 			contents = append(contents, block.Bytes)
 		}
 	}
+}
+
+// normalizeLines undoes what editors and configuration tools do to a text file: UTF-16, other line endings and indentation.
+func normalizeLines(data []byte) (normalized []byte) {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), data) // Its decoders replace invalid input.
+	for line := range bytes.FieldsFuncSeq(text, func(character rune) bool { return character == '\r' || character == '\n' }) {
+		normalized = append(append(normalized, bytes.TrimSpace(line)...), '\n')
+	}
+	return normalized
 }
 
 func encodePEM(blockType string, contents ...[]byte) []byte {
@@ -67,6 +79,9 @@ func readKeyFile(path string) (ed25519.PrivateKey, []*x509.Certificate, error) {
 		return nil, nil, fmt.Errorf("file is larger than %d bytes", maxKeyFileBytes)
 	}
 	keys := decodePEM(data, pemPrivateKey)
+	if len(keys) == 0 && bytes.Contains(data, []byte("BEGIN "+pemPrivateKey)) {
+		return nil, nil, errors.New("the PEM private key is truncated, or its line breaks or characters were altered; copy the file again")
+	}
 	if len(keys) != 1 {
 		return nil, nil, fmt.Errorf("found %d PEM private keys; expected 1", len(keys))
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type object struct {
 	record           dagkv.Record
 	failure          jsontext.Value
 	hasKey, hasValue bool
+	// valueError is reported after the whole object, since a later field may show that it has a foreignFormat.
+	valueError, foreignFormat error
 }
 
 // LineDecoder decodes one JSON object per call, reusing its buffers. Invalid
@@ -46,6 +49,9 @@ func (d *LineDecoder) DecodeRecord(line []byte) (dagkv.Record, error) {
 	decoded, err := d.decodeLine(line)
 	if err != nil {
 		return dagkv.Record{}, err
+	}
+	if decoded.valueError != nil {
+		return dagkv.Record{}, decoded.valueError
 	}
 	if !decoded.hasKey {
 		failure := &Error{}
@@ -89,6 +95,8 @@ func (o *object) buildOperation() (dagkv.Operation, error) {
 	// The record of a tombstone, as a watch or a staged export has it, is a delete.
 	o.operation.Delete = o.operation.Delete || o.record.Deleted && o.record.Version != "" && len(o.operation.Value) == 0
 	switch {
+	case o.foreignFormat != nil || o.valueError != nil:
+		return o.operation, cmp.Or(o.foreignFormat, o.valueError)
 	case !o.hasKey:
 		return o.operation, errMissingKey
 	case o.record.Deleted && !o.operation.Delete:
@@ -176,6 +184,13 @@ func (o *object) setField(name []byte, value jsontext.Value) (err error) {
 		_ = decodeBoolean(value, &o.record.Deleted)
 	case "conflicts":
 		o.record.ConflictCount, _ = strconv.Atoi(string(value))
+	// Other unknown fields are ignored. With these, "key" and "value" are not the user's data.
+	case "doc":
+		if value.Kind() == '{' {
+			o.foreignFormat = errCouchDBRow
+		}
+	case "mod_revision":
+		o.foreignFormat = errEtcdRecord
 	case "error":
 		o.failure = value.Clone()
 	default:
@@ -193,11 +208,22 @@ func resemblesCondition(name []byte) bool {
 	return len(name) > 2 && bytes.EqualFold(name[:2], []byte("if")) && conditionPattern.MatchString(string(name)) //nolint:mirror // Match would move the caller's buffer to the heap.
 }
 
-var errNotString = errors.New("must be a JSON string")
+// CouchDBRowFilter is the jq filter that converts a CouchDB row with its document to an operation.
+const CouchDBRowFilter = `{key: .id, value: (.doc | tojson)}`
+
+var (
+	errNotString = errors.New("must be a JSON string")
+
+	errValueNotString error = Errorf(dagkv.ErrInvalid, `field "value" or "value_base64" must be a JSON string (jq -c '.value |= tojson' converts other JSON to one)`)
+	errCouchDBRow     error = Errorf(dagkv.ErrInvalid, `field "doc" would be dropped; convert CouchDB rows with jq -c '%s', or remove the field`, CouchDBRowFilter)
+	errEtcdRecord     error = Errorf(dagkv.ErrInvalid,
+		`field "mod_revision" marks an etcd record, whose key and value are base64; convert it with jq -c '{key: (.key | @base64d), value_base64: (.value // "")}'`)
+)
 
 func (o *object) setValue(quoted jsontext.Value, isBase64 bool) error {
 	if quoted.Kind() != '"' {
-		return fmt.Errorf("%w (jq -c '.value |= tojson' converts other JSON to one)", errNotString)
+		o.valueError = errValueNotString
+		return nil
 	}
 	value, err := jsontext.AppendUnquote(nil, quoted)
 	if err == nil && isBase64 {
