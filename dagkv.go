@@ -46,8 +46,7 @@ type Node struct {
 	links sync.Map
 	// departedPeers has the status of each peer at the end of its last connection.
 	departedPeers *lru.Cache[string, PeerStatus]
-	// watchSlots has an element for each watcher that is using a pack.
-	watchSlots chan struct{}
+	readBudget    *readBudget
 
 	// closing is done once Close is called. storeGate is held for reading by
 	// each call into the store, and for writing as a run starts or stops.
@@ -98,7 +97,7 @@ func Open(options Options) (*Node, error) {
 	if err := claimSubdirectories(options.DataDirectory); err != nil {
 		return nil, err
 	}
-	n := &Node{credentials: credentials, logger: options.Logger, watchSlots: make(chan struct{}, maxReadingWatchers)}
+	n := &Node{credentials: credentials, logger: options.Logger, readBudget: newReadBudget(credentials.Role == identity.RoleRelay)}
 	n.options, n.endedSessions = options, make(chan syncer.PeerStatus)
 	n.departedPeers, _ = lru.New[string, PeerStatus](maxDepartedPeers) // It fails only for a size below 1.
 	if n.logger == nil {

@@ -15,7 +15,7 @@ var (
 	ErrNotReady = errors.New("node is not ready")
 	// ErrInvalid is an argument that can never be accepted.
 	ErrInvalid = errors.New("invalid argument")
-	// ErrTooLarge is a key, value or batch past its limit.
+	// ErrTooLarge is a key, value, batch or result past its limit.
 	ErrTooLarge = errors.New("input is too large")
 	// ErrConditionFailed is a conditional write whose condition does not hold on this replica.
 	ErrConditionFailed = store.ErrConditionFailed
@@ -28,6 +28,8 @@ var (
 	ErrDamaged = store.ErrDamaged
 	// ErrNotRelay is a call on a tablet that only a relay can answer.
 	ErrNotRelay = errors.New("only a relay knows the whole fleet, and this node is a tablet")
+	// ErrBusy is a call that the node refused or ended to stay within its memory budget. It can be repeated.
+	ErrBusy = errors.New("node is busy")
 	// ErrClosed is a call on a closed node.
 	ErrClosed = errors.New("node is closed")
 	// ErrDirectoryNotEmpty is Init or Restore on a directory that holds data, or Open on one that holds another program's.

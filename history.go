@@ -25,6 +25,11 @@ func (n *Node) ExportHistory(ctx context.Context, output io.Writer) error {
 	if err := n.useData(ctx, n.checkUnpruned); err != nil {
 		return err
 	}
+	release, err := n.readBudget.acquirePackReader()
+	if err != nil {
+		return err
+	}
+	defer release()
 	var encoder block.Encoder
 	buffer := car.AppendHeader(nil, store.ListHashes(view.Heads))
 	var source *store.LogPack

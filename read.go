@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
-	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
@@ -25,26 +23,6 @@ func (n *Node) Get(ctx context.Context, key string) (record Record, err error) {
 		err = ErrNotFound
 	}
 	return record, err
-}
-
-// Versions returns the live versions of key, the winner first. More than one is
-// a conflict, which the next write of the key resolves.
-func (n *Node) Versions(ctx context.Context, key string) (versions []KeyVersion, err error) {
-	err = n.useVersions(ctx, key, func(live []store.Entry) error {
-		versions = nil
-		for _, entry := range live {
-			content, err := n.store.ReadContent([]byte(key), entry)
-			if err != nil {
-				return err
-			}
-			versions = append(versions, KeyVersion{
-				Version: Version(entry.Version.String()), Value: copyValue(entry, content), Deleted: entry.Deleted,
-				Author: string(content.Author), Time: time.UnixMilli(int64(entry.Version.Time)).UTC(),
-			})
-		}
-		return nil
-	})
-	return versions, err
 }
 
 func (n *Node) useVersions(ctx context.Context, key string, use func([]store.Entry) error) error {
@@ -97,63 +75,6 @@ func copyValue(entry store.Entry, content store.Content) []byte {
 		return nil
 	}
 	return append([]byte{}, content.Value...)
-}
-
-// Scan yields the keys that have a value, in key order, from one consistent view. An error ends it.
-func (n *Node) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
-	return n.scan(ctx, options, func(live []store.Entry) bool { return !live[0].Deleted })
-}
-
-// Conflicts is like Scan for the keys that have more than one live version. Their winner may be a tombstone.
-func (n *Node) Conflicts(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
-	return n.scan(ctx, options, func(live []store.Entry) bool { return len(live) > 1 })
-}
-
-func (n *Node) scan(ctx context.Context, options ScanOptions, include func([]store.Entry) bool) iter.Seq2[Record, error] {
-	return func(yield func(Record, error) bool) {
-		var scanner *store.Scanner
-		var run *replicaRun
-		err := n.useData(ctx, func() (err error) {
-			if options.Limit < 0 {
-				return fmt.Errorf("%w: limit %d is negative", ErrInvalid, options.Limit)
-			}
-			run = n.replicaRun
-			scanner, err = n.store.NewScanner([]byte(options.Prefix), []byte(options.StartAfter))
-			return err
-		})
-		if err == nil {
-			// After the run, the store has closed the scanner.
-			defer func() { _ = n.useRun(run, scanner.Close) }()
-		}
-		// The store is not in use while yield runs, so the loop body may call any method, Close included.
-		for count := 0; err == nil && (options.Limit == 0 || count < options.Limit); count++ {
-			var record Record
-			err = n.useRun(run, func() (err error) {
-				record, err = readNextRecord(ctx, scanner, include)
-				return err
-			})
-			if err == nil && (record.Key == "" || !yield(record, nil)) {
-				return
-			}
-		}
-		if err != nil {
-			yield(Record{}, err)
-		}
-	}
-}
-
-// readNextRecord returns the zero Record at the end.
-func readNextRecord(ctx context.Context, scanner *store.Scanner, include func([]store.Entry) bool) (Record, error) {
-	for ctx.Err() == nil {
-		key, live, err := scanner.Next()
-		if key == nil || err != nil {
-			return Record{}, err
-		}
-		if include(live) {
-			return makeRecord(key, live, scanner.ReadContent)
-		}
-	}
-	return Record{}, ctx.Err()
 }
 
 // WaitForBlock returns once the block is merged on this replica, so that later reads reflect it.

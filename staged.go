@@ -14,6 +14,12 @@ import (
 // block is lost for good. It works in every state of the node.
 func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
+		release, err := n.readBudget.acquirePackReader()
+		if err != nil {
+			yield(Record{}, err)
+			return
+		}
+		defer release()
 		for cursor := uint64(0); ; {
 			var staged *pack.Pack
 			if err := n.useStore(func() (err error) {

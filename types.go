@@ -103,6 +103,11 @@ type WatchOptions struct {
 	Cursor string
 	// OnStart, if set, gets the cursor of the start before Watch returns, to resume a watch that ends before its first event.
 	OnStart func(cursor string)
+	// OnProgress, if set, gets a cursor when the watch has passed changes that it does not report, at most once a second and before
+	// its final error. Resuming from it misses nothing, and keeps a quiet watch ahead of pruning. It runs on the goroutine that iterates.
+	OnProgress func(cursor string)
+	// Conflicts also reports an unchanged winner when its key gains a version that loses to it.
+	Conflicts bool
 }
 
 // Event reports the current winner of a key that changed.

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
+	"time"
+	"weak"
 
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -20,15 +23,15 @@ type watchCursor struct {
 
 const (
 	watchCursorFormat = "%x-%d-%d"
-	// maxReadingWatchers bounds the decoded packs, of up to 8 MiB each, that watchers read at once.
-	maxReadingWatchers = 2
+	// watchProgressInterval is the least time between two calls of WatchOptions.OnProgress.
+	watchProgressInterval = time.Second
 )
 
 func (c watchCursor) String() string {
 	return fmt.Sprintf(watchCursorFormat, c.timeline, c.position, c.operation)
 }
 
-// Watch yields the current winner of each key that changes after Watch returns,
+// Watch yields the current winner of each key whose winner changes after Watch returns,
 // or after options.Cursor. It never yields an older version of a key after a
 // newer one, and quick changes to one key may coalesce. A slow consumer delays
 // nothing else. The sequence ends with an error when ctx ends or the node closes.
@@ -46,7 +49,8 @@ func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event
 		options.OnStart(start.String())
 	}
 	return func(yield func(Event, error) bool) {
-		w := &watcher{node: n, run: run, prefix: []byte(options.Prefix), cursor: start}
+		w := &watcher{node: n, run: run, options: options, prefix: []byte(options.Prefix), cursor: start, reported: start}
+		w.progressTime = time.Now().Add(watchProgressInterval)
 		for {
 			event, err := w.waitForEvent(ctx)
 			if !yield(event, err) || err != nil {
@@ -74,33 +78,71 @@ func (n *Node) resolveCursor(text string) (watchCursor, error) {
 
 // watcher reads the merge log as a list of changed keys.
 type watcher struct {
-	node   *Node
-	run    *replicaRun
-	prefix []byte
-	cursor watchCursor
-	// source is the pack that was last read. An idle watcher holds none.
-	source *store.LogPack
+	node    *Node
+	run     *replicaRun
+	options WatchOptions
+	prefix  []byte
+	// reported is the last cursor that the consumer got.
+	cursor, reported watchCursor
+	// progressTime is when OnProgress may be called next.
+	progressTime time.Time
+	// source is the pack that was last read. It is weak so that a stalled consumer retains none. sourceRange outlives it.
+	source      weak.Pointer[store.LogPack]
+	sourceRange store.Range
 }
 
 func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
 	for event.Key == "" && err == nil {
+		if w.hasUnreportedProgress() && !time.Now().Before(w.progressTime) {
+			w.reportProgress()
+		}
 		if view := w.run.store.View(); w.cursor.position >= view.End {
-			w.source = nil
-			err = w.run.waitFor(ctx, view.Superseded())
+			err = w.waitForView(ctx, view)
 		} else {
+			before := w.cursor
 			err = w.node.useData(ctx, func() (err error) {
 				event, err = w.readEvent(view.End)
 				return err
 			})
+			if err != nil {
+				w.cursor = before // It may have passed the operation that failed.
+			}
 		}
 	}
+	if err != nil && w.hasUnreportedProgress() {
+		w.reportProgress()
+	}
+	w.reported = w.cursor
 	return event, err
+}
+
+func (w *watcher) hasUnreportedProgress() bool {
+	return w.options.OnProgress != nil && w.cursor != w.reported
+}
+
+func (w *watcher) reportProgress() {
+	w.reported, w.progressTime = w.cursor, time.Now().Add(watchProgressInterval)
+	w.options.OnProgress(w.cursor.String())
+}
+
+// waitForView returns once view is superseded, or a progress report is due.
+func (w *watcher) waitForView(ctx context.Context, view *store.View) error {
+	if !w.hasUnreportedProgress() {
+		return w.run.waitFor(ctx, view.Superseded())
+	}
+	waitContext, cancel := context.WithDeadline(ctx, w.progressTime)
+	defer cancel()
+	err := w.run.waitFor(waitContext, view.Superseded())
+	if errors.Is(err, context.DeadlineExceeded) {
+		return ctx.Err()
+	}
+	return err
 }
 
 // readEvent advances through the pack at the cursor, up to position end. It returns the zero Event if it finds none there.
 func (w *watcher) readEvent(end uint64) (Event, error) {
-	w.node.watchSlots <- struct{}{}
-	defer func() { <-w.node.watchSlots }()
+	w.node.readBudget.watchSlots <- struct{}{}
+	defer func() { <-w.node.readBudget.watchSlots }()
 	w.node.store.LockPositions()
 	defer w.node.store.UnlockPositions()
 	if w.cursor.timeline != w.node.replica.Timeline() || w.cursor.position < w.node.store.View().Horizon.End {
@@ -117,7 +159,7 @@ func (w *watcher) readEvent(end uint64) (Event, error) {
 			if !bytes.HasPrefix(key, w.prefix) {
 				continue
 			}
-			if record, err := w.readWinner(key); record.Key != "" || err != nil {
+			if record, err := w.readWinner(source, key); record.Key != "" || err != nil {
 				return Event{record, w.cursor.String()}, err
 			}
 		}
@@ -127,32 +169,49 @@ func (w *watcher) readEvent(end uint64) (Event, error) {
 
 // loadPack returns the pack at the cursor.
 func (w *watcher) loadPack() (*store.LogPack, error) {
-	if w.source != nil && w.source.Range().Contains(w.cursor.position) {
-		return w.source, nil
+	depth := store.DepthSharedIfLarge
+	if w.sourceRange.Contains(w.cursor.position) {
+		if source := w.source.Value(); source != nil {
+			return source, nil
+		}
+		depth = store.DepthValues // The collector has freed it, so use the shared cache this time.
 	}
-	source, err := w.node.store.ReadPack(w.cursor.position, store.DepthSharedIfLarge)
+	source, err := w.node.store.ReadPack(w.cursor.position, depth)
 	if errors.Is(err, store.ErrPruned) {
 		err = ErrCursorExpired
 	}
-	w.source = source
-	return source, err
+	if err != nil {
+		return nil, err
+	}
+	w.source, w.sourceRange = weak.Make(source), source.Range()
+	return source, nil
 }
 
-// readWinner returns the zero Record for a winner that is later in the log, which is reported when the cursor reaches it.
-func (w *watcher) readWinner(key []byte) (record Record, err error) {
+// readWinner returns the zero Record unless the block at the cursor is to be reported for key.
+func (w *watcher) readWinner(source *store.LogPack, key []byte) (record Record, err error) {
 	err = w.node.readVersions(key, func(live []store.Entry) (err error) {
-		if record = (Record{}); live[0].Position <= w.cursor.position {
-			record, err = makeRecord(key, live, func(entry store.Entry) (store.Content, error) { return w.readContent(key, entry) })
+		record = Record{}
+		if !w.isReported(live) {
+			return nil
 		}
+		record, err = makeRecord(key, live, func(entry store.Entry) (store.Content, error) {
+			// The current pack has the values of the next events too.
+			if content, found := store.FindContent(source, entry); found {
+				return content, nil
+			}
+			return w.node.store.ReadContent(key, entry)
+		})
 		return err
 	})
+	if errors.Is(err, ErrNotFound) {
+		return Record{}, nil
+	}
 	return record, err
 }
 
-// readContent prefers the current pack, which has the values of the next events too.
-func (w *watcher) readContent(key []byte, entry store.Entry) (store.Content, error) {
-	if content, found := store.FindContent(w.source, entry); found {
-		return content, nil
-	}
-	return w.node.store.ReadContent(key, entry)
+// isReported relies on a version being greater than all that it supersedes, so that a winner changes only
+// to a version that is merged at that moment. One that is later in the log is reported when the cursor reaches it.
+func (w *watcher) isReported(live []store.Entry) bool {
+	isAtCursor := func(entry store.Entry) bool { return entry.Position == w.cursor.position }
+	return isAtCursor(live[0]) || w.options.Conflicts && live[0].Position < w.cursor.position && slices.ContainsFunc(live, isAtCursor)
 }

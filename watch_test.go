@@ -1,16 +1,12 @@
 package dagkv_test
 
 import (
-	"crypto/rand"
 	"fmt"
 	"iter"
-	"path/filepath"
 	"runtime"
 	"testing"
 
 	"github.com/norvane/dagkv"
-	"github.com/norvane/dagkv/internal/identity"
-	"github.com/norvane/dagkv/internal/identity/identitytest"
 )
 
 func measureLiveHeap() int64 {
@@ -22,15 +18,7 @@ func measureLiveHeap() int64 {
 
 // The test is not parallel, since it measures the heap of the whole process.
 func TestPausedWatchersRetainNoPack(t *testing.T) {
-	options := dagkv.Options{
-		DataDirectory: filepath.Join(t.TempDir(), "data"), DisableMDNS: true,
-		CredentialsFile: identitytest.NewFleet(t).Enroll(t, "tablet", identity.RoleTablet),
-	}
-	requireNoError(t, dagkv.Init(options.DataDirectory, options.CredentialsFile))
-	node, err := dagkv.Open(options)
-	requireNoError(t, err)
-	defer node.Close()
-
+	node := openSerialTablet(t)
 	const watcherCount, largeValueCount = 100, 3
 	var readers []func() (dagkv.Event, error, bool)
 	for range watcherCount {
@@ -42,11 +30,9 @@ func TestPausedWatchersRetainNoPack(t *testing.T) {
 	}
 	operations := []dagkv.Operation{{Key: "small/1", Value: []byte("1")}, {Key: "small/2", Value: []byte("2")}}
 	for i := range largeValueCount {
-		value := make([]byte, dagkv.MaxValueBytes)
-		_, _ = rand.Read(value)
-		operations = append(operations, dagkv.Operation{Key: fmt.Sprint("large/", i), Value: value})
+		operations = append(operations, dagkv.Operation{Key: fmt.Sprint("large/", i), Value: makeRandomValue(dagkv.MaxValueBytes)})
 	}
-	_, err = node.Apply(t.Context(), operations)
+	_, err := node.Apply(t.Context(), operations)
 	requireNoError(t, err)
 
 	initialBytes := measureLiveHeap()

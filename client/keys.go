@@ -39,11 +39,14 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (dagkv.
 
 // Versions returns the live versions of key, the winner first.
 func (c *Client) Versions(ctx context.Context, key string, options ...Option) ([]dagkv.KeyVersion, error) {
-	var response protocol.VersionsResponse
-	if err := c.exchangeJSON(ctx, call{path: "/v1/versions/" + url.PathEscape(key), options: options}, &response); err != nil {
-		return nil, err
+	var versions []dagkv.KeyVersion
+	for version, err := range c.StreamVersions(ctx, key, dagkv.VersionOptions{}, options...) {
+		if err != nil {
+			return nil, err
+		}
+		versions = append(versions, version)
 	}
-	return protocol.DecodeVersions(response), nil
+	return versions, nil
 }
 
 // Put writes value under key. It returns once the write is on the node's stable storage.

@@ -26,6 +26,22 @@ func (c *Client) Conflicts(ctx context.Context, selection dagkv.ScanOptions, opt
 	return c.readRecords(ctx, buildScanCall("/v1/conflicts", selection, options))
 }
 
+// StreamVersions yields the live versions of key, the winner first, and holds one at a time. A list that is cut short ends with an error.
+func (c *Client) StreamVersions(ctx context.Context, key string, selection dagkv.VersionOptions, options ...Option) iter.Seq2[dagkv.KeyVersion, error] {
+	return func(yield func(dagkv.KeyVersion, error) bool) {
+		page := dagkv.ScanOptions{StartAfter: string(selection.StartAfter), Limit: selection.Limit}
+		body, err := c.open(ctx, buildScanCall("/v1/versions/"+url.PathEscape(key), page, options))
+		if err != nil {
+			yield(dagkv.KeyVersion{}, err)
+			return
+		}
+		defer body.Close()
+		if err := protocol.DecodeVersionList(body, func(version dagkv.KeyVersion) bool { return yield(version, nil) }); err != nil {
+			yield(dagkv.KeyVersion{}, fmt.Errorf("the versions of key %q are incomplete: %w", key, err))
+		}
+	}
+}
+
 // Export writes a scan to output as JSON Lines, which Import reads. After an error, output is incomplete.
 func (c *Client) Export(ctx context.Context, selection dagkv.ScanOptions, output io.Writer, options ...Option) error {
 	return c.download(ctx, buildScanCall("/v1/kv", selection, options), output)
@@ -87,6 +103,9 @@ func (c *Client) Watch(ctx context.Context, selection dagkv.WatchOptions, option
 	query := url.Values{}
 	withParameter("prefix", selection.Prefix)(query)
 	withParameter("cursor", selection.Cursor)(query)
+	if selection.Conflicts {
+		query.Set("conflicts", "true")
+	}
 	body, err := c.open(ctx, call{path: "/v1/watch", query: query, options: options, onHeader: func(header http.Header) {
 		if selection.OnStart != nil {
 			selection.OnStart(header.Get(protocol.CursorHeader))
@@ -97,21 +116,26 @@ func (c *Client) Watch(ctx context.Context, selection dagkv.WatchOptions, option
 	}
 	return func(yield func(dagkv.Event, error) bool) {
 		defer body.Close()
-		if err := readEvents(body, yield); err != nil {
+		if err := readEvents(body, selection.OnProgress, yield); err != nil {
 			yield(dagkv.Event{}, fmt.Errorf("the watch ended: %w", cmp.Or(ctx.Err(), err)))
 		}
 	}, nil
 }
 
 // readEvents returns nil when yield stops the iteration.
-func readEvents(body io.Reader, yield func(dagkv.Event, error) bool) error {
+func readEvents(body io.Reader, onProgress func(cursor string), yield func(dagkv.Event, error) bool) error {
 	var decoder protocol.LineDecoder
 	var cursor string
+	hasOnlyCursor := false
 	scanner := newLineScanner(body)
 	for scanner.Scan() {
 		if id, ok := bytes.CutPrefix(scanner.Bytes(), []byte("id: ")); ok {
-			cursor = string(id)
+			cursor, hasOnlyCursor = string(id), true
+		} else if len(scanner.Bytes()) == 0 && hasOnlyCursor && onProgress != nil {
+			hasOnlyCursor = false
+			onProgress(cursor)
 		} else if data, ok := bytes.CutPrefix(scanner.Bytes(), []byte("data: ")); ok {
+			hasOnlyCursor = false
 			record, err := decoder.DecodeRecord(data)
 			if err != nil {
 				return cmp.Or(scanner.Err(), err)

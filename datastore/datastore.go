@@ -69,7 +69,8 @@ func (d *Datastore) Sync(context.Context, ds.Key) error { return nil }
 // Close closes the node.
 func (d *Datastore) Close() error { return d.node.Close() }
 
-// Query streams from one consistent view in key order. Any other order sorts in memory.
+// Query streams from one consistent view in key order. Any other order sorts in memory, and
+// fails with dagkv.ErrTooLarge if the entries up to its limit exceed dagkv.Node.MaxResultBytes.
 func (d *Datastore) Query(ctx context.Context, request query.Query) (query.Results, error) {
 	prefix := ds.NewKey(request.Prefix).String()
 	if prefix != "/" {
@@ -92,10 +93,20 @@ func (d *Datastore) Query(ctx context.Context, request query.Query) (query.Resul
 	})
 	remaining := request
 	remaining.Prefix = ""
-	if len(request.Orders) > 0 && request.Orders[0] == (query.OrderByKey{}) {
-		remaining.Orders = nil
+	remaining.Orders = nil
+	if len(request.Orders) == 0 || request.Orders[0] == (query.OrderByKey{}) {
+		return query.NaiveQueryApply(remaining, results), nil
 	}
-	return query.NaiveQueryApply(remaining, results), nil
+	keepCount := 0
+	if request.Limit > 0 {
+		keepCount = request.Offset + request.Limit
+	}
+	entries, err := sortResults(query.NaiveQueryApply(query.Query{Filters: request.Filters}, results), request.Orders, keepCount, d.node.MaxResultBytes())
+	if err != nil {
+		return nil, err
+	}
+	remaining.Filters = nil
+	return query.NaiveQueryApply(remaining, query.ResultsWithEntries(request, entries)), nil
 }
 
 // Batch returns an empty batch. Its Commit is atomic on every replica if the

@@ -71,11 +71,13 @@ paths:
       operationId: listVersions
       summary: List the live versions of a key, the winner first
       parameters:
+        - {name: start_after, in: query, description: Select the versions that follow this one in the list., schema: {type: string}}
+        - {name: limit, in: query, description: The maximum version count. 0 is unlimited., schema: {type: integer, minimum: 0}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
-          description: The versions.
+          description: The versions. A failure in mid-stream aborts the response.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Versions"}}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -163,12 +165,13 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Prefix"
         - {name: cursor, in: query, description: The id of the event after which to resume., schema: {type: string}}
+        - {name: conflicts, in: query, description: Also report an unchanged winner when its key gains a losing version., schema: {type: boolean}}
         - {name: Last-Event-ID, in: header, description: Overrides cursor., schema: {type: string}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
-          description: Server-sent events. Each id is a cursor, and each data is a Record.
+          description: Server-sent events. Each id is a cursor, and each data is a Record. An id without data reports progress.
           headers:
             Dagkv-Cursor: {description: The cursor of the start., schema: {type: string}}
           content:
@@ -424,7 +427,7 @@ components:
             code:
               type: string
               enum: [invalid, unauthorized, not_found, unknown_path, method_not_allowed, cursor_expired, condition_failed,
-                     too_large, internal, damaged, not_ready, closed, timeout, storage]
+                     too_large, internal, damaged, not_ready, busy, closed, timeout, storage]
             message: {type: string}
             line: {type: integer, description: The line at which an import stopped.}
             imported: {type: integer, description: What a failed import saved.}
@@ -479,10 +482,11 @@ components:
           type: array
           items:
             type: object
-            required: [key, authors, time]
+            required: [key, authors, version_count, time]
             properties:
               key: {type: string}
-              authors: {type: array, description: The winner first., items: {type: string}}
+              authors: {type: array, description: "Those of the first 20 versions, the winner first.", items: {type: string}}
+              version_count: {type: integer}
               time: {type: string, format: date-time}
     Status:
       type: object

@@ -9,7 +9,7 @@ import (
 	"github.com/norvane/dagkv"
 )
 
-// The limits of one page of Scan or ListConflicts.
+// The limits of one page of Scan, ListConflicts or ListVersionPage.
 const (
 	MaxPageRecords = 1000
 	MaxPageBytes   = 4 << 20
@@ -23,7 +23,7 @@ type Record struct {
 	// Exists is false for a key that is deleted or was never written.
 	Exists        bool
 	ConflictCount int
-	// Author and UnixMilliseconds are set by ListVersions only.
+	// Author and UnixMilliseconds are set by ListVersions and ListVersionPage only.
 	Author           string
 	UnixMilliseconds int64
 }
@@ -34,7 +34,7 @@ func convertRecord(record dagkv.Record) *Record {
 
 // RecordList is a list of records, since gomobile binds no slices but bytes.
 type RecordList struct {
-	// HasMore says that another page follows the last key of this one.
+	// HasMore says that another page follows the last record of this one.
 	HasMore bool
 	records []*Record
 }
@@ -62,7 +62,7 @@ func (n *Node) Get(key string) (*Record, error) {
 	return convertRecord(record), nil
 }
 
-// ListVersions returns the live versions of key, the winner first.
+// ListVersions returns the live versions of key, the winner first. Above 16 MiB it fails with too_large; ListVersionPage has no such limit.
 func (n *Node) ListVersions(key string) (*RecordList, error) {
 	versions, err := n.node.Versions(context.Background(), key)
 	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
@@ -70,26 +70,41 @@ func (n *Node) ListVersions(key string) (*RecordList, error) {
 	}
 	list := &RecordList{}
 	for _, version := range versions {
-		list.records = append(list.records, &Record{
-			Key: key, Value: version.Value, Version: string(version.Version), Exists: !version.Deleted,
-			ConflictCount: len(versions) - 1, Author: version.Author, UnixMilliseconds: version.Time.UnixMilli(),
-		})
+		list.records = append(list.records, convertVersion(key, version, len(versions)-1))
 	}
 	return list, nil
+}
+
+func convertVersion(key string, version dagkv.KeyVersion, conflictCount int) *Record {
+	return &Record{
+		Key: key, Value: version.Value, Version: string(version.Version), Exists: !version.Deleted,
+		ConflictCount: conflictCount, Author: version.Author, UnixMilliseconds: version.Time.UnixMilli(),
+	}
+}
+
+// ListVersionPage returns one page of the live versions of key that follow the version
+// startAfter, or from the winner on if that is empty. A limit of 0 selects MaxPageRecords.
+func (n *Node) ListVersionPage(key, startAfter string, limit int) (*RecordList, error) {
+	winner, err := n.Get(key)
+	if err != nil || winner.Version == "" {
+		return &RecordList{}, err
+	}
+	versions := n.node.StreamVersions(context.Background(), key, dagkv.VersionOptions{StartAfter: dagkv.Version(startAfter)})
+	return collectPage(versions, limit, func(version dagkv.KeyVersion) *Record { return convertVersion(key, version, winner.ConflictCount) })
 }
 
 // Scan returns one page of the records with prefix that follow startAfter, in
 // key order. A limit of 0 selects MaxPageRecords.
 func (n *Node) Scan(prefix, startAfter string, limit int) (*RecordList, error) {
-	return collectPage(n.node.Scan(context.Background(), dagkv.ScanOptions{Prefix: prefix, StartAfter: startAfter}), limit)
+	return collectPage(n.node.Scan(context.Background(), dagkv.ScanOptions{Prefix: prefix, StartAfter: startAfter}), limit, convertRecord)
 }
 
 // ListConflicts is Scan for the keys that have more than one live version.
 func (n *Node) ListConflicts(prefix, startAfter string, limit int) (*RecordList, error) {
-	return collectPage(n.node.Conflicts(context.Background(), dagkv.ScanOptions{Prefix: prefix, StartAfter: startAfter}), limit)
+	return collectPage(n.node.Conflicts(context.Background(), dagkv.ScanOptions{Prefix: prefix, StartAfter: startAfter}), limit, convertRecord)
 }
 
-func collectPage(records iter.Seq2[dagkv.Record, error], limit int) (*RecordList, error) {
+func collectPage[Element any](elements iter.Seq2[Element, error], limit int, convert func(Element) *Record) (*RecordList, error) {
 	if limit < 0 || limit > MaxPageRecords {
 		return nil, prefixErrorCode(fmt.Errorf("%w: limit %d is not between 0 and %d", dagkv.ErrInvalid, limit, MaxPageRecords))
 	}
@@ -97,15 +112,16 @@ func collectPage(records iter.Seq2[dagkv.Record, error], limit int) (*RecordList
 		limit = MaxPageRecords
 	}
 	page, pageBytes := &RecordList{}, 0
-	for record, err := range records {
+	for element, err := range elements {
 		if err != nil {
 			return nil, prefixErrorCode(err)
 		}
+		record := convert(element)
 		if pageBytes += len(record.Value); len(page.records) == limit || pageBytes > MaxPageBytes {
 			page.HasMore = true
 			break
 		}
-		page.records = append(page.records, convertRecord(record))
+		page.records = append(page.records, record)
 	}
 	return page, nil
 }
@@ -116,6 +132,12 @@ type Listener interface {
 	OnChange(record *Record, cursor string)
 	// OnError reports why the subscription ended, unless it was canceled.
 	OnError(message string)
+}
+
+// ProgressListener receives cursors between events, on the thread of the Listener.
+type ProgressListener interface {
+	// OnProgress reports a cursor past changes to other keys. Save it like that of an event, or a quiet watch expires at the next prune.
+	OnProgress(cursor string)
 }
 
 // Subscription is a running Watch.
@@ -130,12 +152,26 @@ func (s *Subscription) Cancel() { s.cancel() }
 
 // Watch reports changes to the keys with prefix after cursor, or after the present if cursor is empty.
 func (n *Node) Watch(prefix, cursor string, listener Listener) (*Subscription, error) {
+	return n.WatchWithProgress(prefix, cursor, false, listener, nil)
+}
+
+// WatchWithProgress is Watch with a listener for progress, which may be null. With conflicts
+// set, it also reports an unchanged winner when its key gains a version that loses to it.
+func (n *Node) WatchWithProgress(prefix, cursor string, conflicts bool, listener Listener, progress ProgressListener) (*Subscription, error) {
 	if listener == nil {
 		return nil, prefixErrorCode(fmt.Errorf("%w: listener is null", dagkv.ErrInvalid))
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	subscription := &Subscription{cancel: cancel}
-	events, err := n.node.Watch(ctx, dagkv.WatchOptions{Prefix: prefix, Cursor: cursor, OnStart: func(start string) { subscription.StartCursor = start }})
+	options := dagkv.WatchOptions{Prefix: prefix, Cursor: cursor, Conflicts: conflicts, OnStart: func(start string) { subscription.StartCursor = start }}
+	if progress != nil {
+		options.OnProgress = func(cursor string) {
+			if ctx.Err() == nil {
+				progress.OnProgress(cursor)
+			}
+		}
+	}
+	events, err := n.node.Watch(ctx, options)
 	if err != nil {
 		cancel()
 		return nil, prefixErrorCode(err)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -54,22 +53,30 @@ of a conflict: --conflicts saves those versions, and --format car the whole hist
 
 // exportConflicts writes each key's winner last, so that an import of the output keeps that value.
 func exportConflicts(ctx context.Context, session *session, selection dagkv.ScanOptions, output io.Writer, options []client.Option) error {
-	var line []byte
-	for winner, err := range session.Conflicts(ctx, selection, options...) {
+	for conflict, err := range session.Conflicts(ctx, selection, options...) {
+		if err == nil {
+			err = exportVersions(ctx, session, conflict.Key, output)
+		}
 		if err != nil {
 			return err
-		}
-		versions, err := session.Versions(ctx, winner.Key)
-		if err != nil {
-			return err
-		}
-		for _, version := range slices.Backward(versions) {
-			record := dagkv.Record{Key: winner.Key, Value: version.Value, Version: version.Version, Deleted: version.Deleted}
-			line = append(protocol.AppendRecord(line[:0], record), '\n')
-			if _, err := output.Write(line); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
+}
+
+func exportVersions(ctx context.Context, session *session, key string, output io.Writer) error {
+	var winnerLine []byte
+	for version, err := range session.StreamVersions(ctx, key, dagkv.VersionOptions{}) {
+		if err != nil {
+			return err
+		}
+		record := dagkv.Record{Key: key, Value: version.Value, Version: version.Version, Deleted: version.Deleted}
+		if line := append(protocol.AppendRecord(nil, record), '\n'); winnerLine == nil {
+			winnerLine = line
+		} else if _, err := output.Write(line); err != nil {
+			return err
+		}
+	}
+	_, err := output.Write(winnerLine)
+	return err
 }

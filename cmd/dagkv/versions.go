@@ -7,27 +7,42 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
 func newVersionsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "versions KEY", Short: "List the live versions of a key, the winner first", Args: requireArguments(1, 1)}
+	startAfter := command.Flags().String("start-after", "", "list the versions that follow this `version`")
+	limit := command.Flags().Int("limit", 0, "maximum `count` of versions; 0 is unlimited")
 	buildOptions := addReadFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
-		versions, err := session.Versions(ctx, session.arguments[0], buildOptions()...)
-		if err != nil {
-			return err
-		}
-		if session.output.asJSON {
-			return session.output.printJSON(protocol.EncodeVersions(versions))
-		}
-		for _, version := range versions {
-			value := escapeText(string(version.Value))
-			if version.Deleted {
-				value = "(deleted)"
+		var list protocol.VersionListEncoder
+		output, selection := session.output, dagkv.VersionOptions{StartAfter: dagkv.Version(*startAfter), Limit: *limit}
+		for version, err := range session.StreamVersions(ctx, session.arguments[0], selection, buildOptions()...) {
+			switch {
+			case err != nil:
+			case output.asJSON:
+				err = output.printJSONLine(list.AppendVersion(nil, version, protocol.KeepBuffer))
+			default:
+				err = printVersion(output, version)
 			}
-			fmt.Fprintf(session.output, "%s\t%s\t%s\t%s\n", version.Version, version.Time.Format(time.RFC3339), escapeText(version.Author), value)
+			if err != nil {
+				return err
+			}
+		}
+		if output.asJSON {
+			return output.printJSONLine(list.AppendEnd(nil))
 		}
 		return nil
 	})
+}
+
+func printVersion(output *printer, version dagkv.KeyVersion) error {
+	value := escapeText(string(version.Value))
+	if version.Deleted {
+		value = "(deleted)"
+	}
+	_, err := fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", version.Version, version.Time.Format(time.RFC3339), escapeText(version.Author), value)
+	return err
 }

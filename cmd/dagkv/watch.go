@@ -26,6 +26,7 @@ func newWatchCommand() *cobra.Command {
 	command.Flags().StringVar(&watcher.selection.Prefix, "prefix", "", "watch the keys that start with this `prefix`")
 	command.Flags().StringVar(&watcher.selection.Cursor, "cursor", "", "resume after the event with this `cursor`")
 	command.Flags().IntVar(&watcher.limit, "limit", 0, "exit after this `count` of events; 0 is unlimited")
+	command.Flags().BoolVar(&watcher.selection.Conflicts, "conflicts", false, "also print an unchanged value when an edit loses to it")
 	buildOptions := addReadFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		watcher.session = session
@@ -39,13 +40,14 @@ func newWatchCommand() *cobra.Command {
 
 type watcher struct {
 	session *session
-	// selection.Cursor follows the last printed event.
+	// selection.Cursor follows the last printed event, or later progress.
 	selection         dagkv.WatchOptions
 	limit, eventCount int
 }
 
 func (w *watcher) run(ctx context.Context, options []client.Option) error {
 	w.selection.OnStart = func(cursor string) { w.selection.Cursor = cursor }
+	w.selection.OnProgress = w.selection.OnStart
 	events, err := w.session.Watch(ctx, w.selection, options...)
 	for err == nil {
 		var streamError error
@@ -98,7 +100,7 @@ func (w *watcher) reconnect(ctx context.Context) (iter.Seq2[dagkv.Event, error],
 		events, err := node.Watch(ctx, w.selection)
 		node.Close()
 		_, isResponse := errors.AsType[*client.Error](err)
-		if err == nil || isResponse && !errors.Is(err, dagkv.ErrNotReady) && !errors.Is(err, dagkv.ErrClosed) {
+		if err == nil || isResponse && !errors.Is(err, dagkv.ErrNotReady) && !errors.Is(err, dagkv.ErrClosed) && !errors.Is(err, dagkv.ErrBusy) {
 			return events, err
 		}
 	}

@@ -2,64 +2,143 @@ package httpapi
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/budget"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
 const (
 	// unbudgetedBodyBytes is the size up to which a body skips the budgets, so that
 	// ordinary requests never queue behind large ones. The connection limit bounds their sum.
 	unbudgetedBodyBytes = 8 << 10
-	// versionCopyCount is how often a value is in memory while it is sent as JSON: as bytes, as a string and encoded.
-	versionCopyCount = 3
+	// streamReservationBytes covers the current value of a stream and its buffer of JSON.
+	streamReservationBytes = dagkv.MaxValueBytes + 512<<10
+
+	// While a request waits for a budget, a client that holds part of it is
+	// disconnected once it has fallen stallTimeout behind minBytesPerSecond.
+	stallTimeout      = time.Second
+	minBytesPerSecond = 32 << 10
+	// Imports and backups are costly to repeat, and their other end may be a slow pipeline.
+	bulkStallTimeout      = 10 * time.Second
+	minBulkBytesPerSecond = 4 << 10
 )
 
-// computeReservation returns the share of a budget that a body of sizeBytes takes.
-func (s *Server) computeReservation(sizeBytes int64) int64 {
-	if sizeBytes <= unbudgetedBodyBytes {
-		return 0
-	}
-	return min(sizeBytes, s.limits.bodyBudgetBytes)
+// limits bound the memory of concurrent requests. See journal/read-budget.md.
+type limits struct {
+	connectionCount int
+	// waitingCount bounds the watches and the requests that wait. It leaves connections for all other requests.
+	waitingCount int64
+	importCount  int64
+	// maintenanceCount bounds verifications, backups, history exports, staged listings and profiles together.
+	maintenanceCount int64
+	// readCount bounds the reads of single keys whose size is not yet known.
+	readCount int64
+	// streamCount bounds scans and long lists of versions.
+	streamCount int64
+	// bodyBudgetBytes is shared by the bodies of puts and batches. Responses with values have a second budget of that size.
+	bodyBudgetBytes int64
 }
 
-func measureRecord(record dagkv.Record) int { return len(record.Value) }
+var (
+	tabletLimits = limits{connectionCount: 1024, waitingCount: 768, importCount: 2, maintenanceCount: 2, readCount: 4, streamCount: 12, bodyBudgetBytes: 8 << 20}
+	relayLimits  = limits{connectionCount: 16384, waitingCount: 15360, importCount: 16, maintenanceCount: 4, readCount: 64, streamCount: 256, bodyBudgetBytes: 128 << 20}
+)
 
-func measureVersions(versions []dagkv.KeyVersion) (sizeBytes int) {
-	for _, version := range versions {
-		sizeBytes += versionCopyCount * len(version.Value)
-	}
-	return sizeBytes
+// budgets enforce limits. A request never waits for one pool while it holds a lease of another.
+type budgets struct {
+	requestBudget, responseBudget, streamBudget, importSlots, maintenanceSlots *budget.Pool
+	evictionCount                                                              atomic.Int64
+	waitingSlots, readSlots                                                    *semaphore.Weighted
 }
 
-type keyReader[Result any] func(ctx context.Context, key string) (Result, error)
+func newBudgets(limits limits) *budgets {
+	newPool := func(capacity int64) *budget.Pool {
+		return budget.NewPool(budget.Config{Capacity: capacity, StallTimeout: stallTimeout, MinBytesPerSecond: minBytesPerSecond})
+	}
+	newBulkPool := func(capacity int64) *budget.Pool {
+		return budget.NewPool(budget.Config{Capacity: capacity, StallTimeout: bulkStallTimeout, MinBytesPerSecond: minBulkBytesPerSecond})
+	}
+	return &budgets{
+		requestBudget: newPool(limits.bodyBudgetBytes), responseBudget: newPool(limits.bodyBudgetBytes),
+		streamBudget: newPool(limits.streamCount * streamReservationBytes),
+		importSlots:  newBulkPool(limits.importCount), maintenanceSlots: newBulkPool(limits.maintenanceCount),
+		waitingSlots: semaphore.NewWeighted(limits.waitingCount), readSlots: semaphore.NewWeighted(limits.readCount),
+	}
+}
 
-// readWithSlot also returns the share of the response budget that the result needs.
-func readWithSlot[Result any](ctx context.Context, s *Server, key string, read keyReader[Result], measure func(Result) int) (result Result, reservation int64, err error) {
+// admitWait must precede every wait without a short bound. The request keeps its slot until it ends.
+func (x *exchange) admitWait() error {
+	if !x.hasWaitingSlot && !x.budgets.waitingSlots.TryAcquire(1) {
+		x.Header().Set("Connection", "close")
+		return protocol.Errorf(dagkv.ErrBusy, "the node has reached its limit of watches and waiting requests; retry later")
+	}
+	x.hasWaitingSlot = true
+	return nil
+}
+
+func (x *exchange) releaseWaitingSlot() {
+	if x.hasWaitingSlot {
+		x.budgets.waitingSlots.Release(1)
+	}
+}
+
+// reserve waits for a lease, which the caller releases before the handler returns.
+func (x *exchange) reserve(pool *budget.Pool, size int64) (*budget.Lease, error) {
+	if lease := pool.TryAcquire(size, &x.client); lease != nil {
+		return lease, nil
+	}
+	if err := x.admitWait(); err != nil {
+		return nil, err
+	}
+	return pool.Acquire(x.request.Context(), size, &x.client)
+}
+
+// reserveBody returns a nil lease for a body whose decoded form takes at most unbudgetedBodyBytes.
+func (s *Server) reserveBody(x *exchange, decodedBytes int64) (*budget.Lease, error) {
+	if decodedBytes <= unbudgetedBodyBytes {
+		return nil, nil //nolint:nilnil // A nil lease can be released.
+	}
+	return x.reserve(s.requestBudget, decodedBytes)
+}
+
+// withLease runs handler with size of pool.
+func withLease(pool *budget.Pool, size int64, handler handlerFunc) handlerFunc {
+	return func(x *exchange) error {
+		lease, err := x.reserve(pool, size)
+		if err != nil {
+			return err
+		}
+		defer lease.Release()
+		return handler(x)
+	}
+}
+
+func (s *Server) getWithSlot(ctx context.Context, key string) (dagkv.Record, error) {
 	if err := s.readSlots.Acquire(ctx, 1); err != nil {
-		return result, 0, err
+		return dagkv.Record{}, err
 	}
 	defer s.readSlots.Release(1)
-	result, err = read(ctx, key)
-	return result, s.computeReservation(int64(measure(result))), err
+	return s.node.Get(ctx, key)
 }
 
-// readWithinBudget reads key, and reserves the size of the result until release
-// is called. The size is known only after the read. When the budget is
-// exhausted, the result is dropped and read again, so that a waiting request
-// holds neither a value nor a read slot.
-func readWithinBudget[Result any](x *exchange, s *Server, key string, read keyReader[Result], measure func(Result) int) (result Result, release func(), err error) {
-	ctx := x.request.Context()
-	result, reservation, err := readWithSlot(ctx, s, key, read, measure)
-	if reservation == 0 {
-		return result, func() {}, err
+// reserveValue returns a lease for *record, of the size that measure gives for the length of its value. When the budget is
+// exhausted, it drops the value, waits, and replaces *record by the key's current winner, so that a waiting request holds no value.
+func (s *Server) reserveValue(x *exchange, record *dagkv.Record, measure func(valueBytes int) int64) (*budget.Lease, error) {
+	if lease := s.responseBudget.TryAcquire(measure(len(record.Value)), &x.client); lease != nil {
+		return lease, nil
 	}
-	x.writeTimeout = bodyIdleTimeout
-	if !s.responseBudget.TryAcquire(reservation) {
-		result = *new(Result)
-		if err := s.responseBudget.Acquire(ctx, reservation); err != nil {
-			return result, func() {}, err
-		}
-		result, err = read(ctx, key)
+	record.Value = nil
+	lease, err := x.reserve(s.responseBudget, measure(dagkv.MaxValueBytes))
+	if err != nil {
+		*record = dagkv.Record{}
+		return nil, err
 	}
-	return result, func() { s.responseBudget.Release(reservation) }, err
+	*record, err = s.getWithSlot(x.request.Context(), record.Key)
+	lease.Resize(measure(len(record.Value)))
+	return lease, err
 }

@@ -1,15 +1,19 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/budget"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
@@ -19,6 +23,11 @@ const (
 	contentTypeEvents    = "text/event-stream"
 	contentTypeBinary    = "application/octet-stream"
 )
+
+// writePieceBytes is how much of a response is written at once, so that a budget sees a slow client's progress.
+const writePieceBytes = 128 << 10
+
+var errEvicted = protocol.Errorf(dagkv.ErrBusy, "the request body arrived too slowly while other requests were waiting for its memory")
 
 // exchange is one request and its response. As a ResponseWriter it applies writeTimeout to each write.
 type exchange struct {
@@ -35,9 +44,15 @@ type exchange struct {
 	bodyConsumed bool
 	// afterError runs between the error response and the draining of the request body.
 	afterError func()
+
+	client budget.Client
+	// isEvicted says that a budget has revoked a lease of this request.
+	isEvicted      atomic.Bool
+	budgets        *budgets
+	hasWaitingSlot bool
 }
 
-func newExchange(writer http.ResponseWriter, request *http.Request, parameter string) *exchange {
+func newExchange(writer http.ResponseWriter, request *http.Request, parameter string, budgets *budgets) *exchange {
 	header := writer.Header()
 	header["Cache-Control"] = []string{"no-store"}
 	header["X-Content-Type-Options"] = []string{"nosniff"}
@@ -48,7 +63,9 @@ func newExchange(writer http.ResponseWriter, request *http.Request, parameter st
 		parameter:      parameter,
 		writeTimeout:   streamIdleTimeout,
 		bodyConsumed:   request.ContentLength == 0,
+		budgets:        budgets,
 	}
+	x.client.Revoke = x.evict
 	if !x.bodyConsumed {
 		// net/http discards a body that no handler reads, without a deadline of its own.
 		_ = x.controller.SetReadDeadline(time.Now().Add(bodyIdleTimeout))
@@ -64,13 +81,44 @@ func (x *exchange) WriteHeader(statusCode int) {
 	x.ResponseWriter.WriteHeader(statusCode)
 }
 
-func (x *exchange) Write(data []byte) (int, error) {
+// evict interrupts the transfer in which the client has stalled: that of the body if there is one, so that it still gets the error.
+func (x *exchange) evict() {
+	if !x.isEvicted.Swap(true) {
+		x.budgets.evictionCount.Add(1)
+	}
+	if x.request.ContentLength != 0 {
+		_ = x.controller.SetReadDeadline(time.Now())
+	}
+	if x.request.Method == http.MethodGet {
+		_ = x.controller.SetWriteDeadline(time.Now())
+	}
+}
+
+func (x *exchange) Write(data []byte) (writtenBytes int, err error) {
 	if x.statusCode == 0 {
 		x.statusCode = http.StatusOK
 	}
-	// A failure to set a deadline means a closed connection, which the write reports.
-	_ = x.controller.SetWriteDeadline(time.Now().Add(x.writeTimeout))
-	return x.ResponseWriter.Write(data)
+	x.client.BlockedCount.Add(1)
+	defer x.client.BlockedCount.Add(-1)
+	for piece := range slices.Chunk(data, writePieceBytes) {
+		// A failure to set a deadline means a closed connection, which the write reports.
+		_ = x.controller.SetWriteDeadline(time.Now().Add(x.writeTimeout))
+		if x.isEvicted.Load() {
+			x.evict() // Restore its deadline.
+		}
+		count, err := x.ResponseWriter.Write(piece)
+		x.client.ProgressBytes.Add(int64(count))
+		if writtenBytes += count; err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}
+
+func (x *exchange) flush() error {
+	x.client.BlockedCount.Add(1)
+	defer x.client.BlockedCount.Add(-1)
+	return x.controller.Flush()
 }
 
 func (x *exchange) writeBody(statusCode int, contentType string, body []byte) {
@@ -150,11 +198,21 @@ type bodyReader struct {
 func (b *bodyReader) Read(buffer []byte) (int, error) {
 	x := b.exchange
 	// After the body, net/http reads the socket to detect a disconnect. A deadline would cancel the request.
-	if !x.bodyConsumed {
+	// A small body has one deadline in all, since no budget would evict a client that trickles it.
+	if length := x.request.ContentLength; !x.bodyConsumed && (b.readBytes == 0 || length < 0 || length > unbudgetedBodyBytes) {
 		_ = x.controller.SetReadDeadline(time.Now().Add(b.idleTimeout))
 	}
+	if x.isEvicted.Load() {
+		return 0, errEvicted
+	}
+	x.client.BlockedCount.Add(1)
 	count, err := x.request.Body.Read(buffer)
+	x.client.BlockedCount.Add(-1)
+	x.client.ProgressBytes.Add(int64(count))
 	b.readBytes += int64(count)
+	if x.isEvicted.Load() {
+		return 0, errEvicted
+	}
 	x.bodyConsumed = err != nil
 	switch {
 	case b.readBytes > b.maxBytes:
@@ -176,6 +234,14 @@ func (x *exchange) parseInteger(name string, defaultValue, minimum, maximum int)
 	}
 	if value > maximum {
 		return 0, protocol.Errorf(dagkv.ErrTooLarge, "%s=%d exceeds %d", name, value, maximum)
+	}
+	return value, nil
+}
+
+func (x *exchange) parseBoolean(name string) (bool, error) {
+	value, err := strconv.ParseBool(cmp.Or(x.query.Get(name), "false"))
+	if err != nil {
+		return false, protocol.Errorf(dagkv.ErrInvalid, "%s=%.40q is neither true nor false", name, x.query.Get(name))
 	}
 	return value, nil
 }

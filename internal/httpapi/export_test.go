@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/budget"
 )
 
 // ListEndpoints returns "METHOD pattern" for every handler.
@@ -33,12 +34,25 @@ func (s *Server) ReplaceScan(scan func(context.Context, dagkv.ScanOptions) iter.
 
 // ExhaustBudgets takes all of the request and response budgets, and returns the function that releases them.
 func (s *Server) ExhaustBudgets(ctx context.Context) func() {
-	size := s.limits.bodyBudgetBytes
-	if s.requestBudget.Acquire(ctx, size) != nil || s.responseBudget.Acquire(ctx, size) != nil {
+	requests, requestError := s.requestBudget.Acquire(ctx, s.limits.bodyBudgetBytes, &budget.Client{})
+	responses, responseError := s.responseBudget.Acquire(ctx, s.limits.bodyBudgetBytes, &budget.Client{})
+	if requestError != nil || responseError != nil {
 		panic("a finished request still holds part of a budget")
 	}
 	return func() {
-		s.requestBudget.Release(size)
-		s.responseBudget.Release(size)
+		requests.Release()
+		responses.Release()
 	}
 }
+
+// ExhaustWaitingSlots takes the free waiting slots, and returns the function that releases them.
+func (s *Server) ExhaustWaitingSlots() func() {
+	var count int64
+	for s.waitingSlots.TryAcquire(1) {
+		count++
+	}
+	return func() { s.waitingSlots.Release(count) }
+}
+
+// CountEvictions returns how many requests have lost a lease.
+func (s *Server) CountEvictions() int64 { return s.evictionCount.Load() }

@@ -33,10 +33,11 @@ func (s *Server) handleImport(x *exchange) error {
 	}
 	ctx, cancel := context.WithCancel(x.request.Context())
 	defer cancel()
-	if err := s.importSlots.Acquire(ctx, 1); err != nil {
+	lease, err := x.reserve(s.importSlots, 1)
+	if err != nil {
 		return err
 	}
-	defer s.importSlots.Release(1)
+	defer lease.Release()
 
 	parser := &importParser{body: body, groups: make(chan []numberedOperation, importQueueLength), canceled: ctx.Done()}
 	go parser.run()

@@ -14,13 +14,7 @@ const (
 
 // withMaintenanceSlot limits the handlers that read the whole replica.
 func (s *Server) withMaintenanceSlot(handler handlerFunc) handlerFunc {
-	return func(x *exchange) error {
-		if err := s.maintenanceSlots.Acquire(x.request.Context(), 1); err != nil {
-			return err
-		}
-		defer s.maintenanceSlots.Release(1)
-		return handler(x)
-	}
+	return withLease(s.maintenanceSlots, 1, handler)
 }
 
 func (s *Server) handleVerify(x *exchange) error {
@@ -38,7 +32,7 @@ func newDownloadHandler(contentType string, produce func(context.Context, io.Wri
 	return func(x *exchange) error {
 		x.Header().Set("Content-Type", contentType)
 		err := produce(x.request.Context(), x)
-		if err != nil && x.request.Context().Err() != nil {
+		if err != nil && (x.request.Context().Err() != nil || x.isEvicted.Load()) {
 			return newDisconnectError(err)
 		}
 		return err
@@ -50,10 +44,11 @@ func (s *Server) handleImportHistory(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := s.importSlots.Acquire(x.request.Context(), 1); err != nil {
+	lease, err := x.reserve(s.importSlots, 1)
+	if err != nil {
 		return err
 	}
-	defer s.importSlots.Release(1)
+	defer lease.Release()
 	savedCount, err := s.node.ImportHistory(x.request.Context(), body)
 	if err != nil {
 		failure := protocol.Errorf(err, "%s (%d blocks were saved)", err, savedCount)

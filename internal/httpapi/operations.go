@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"io"
 	"net/http"
 	"net/http/pprof"
 
@@ -30,19 +29,27 @@ func (s *Server) handleReadiness(x *exchange) error {
 	return handleLiveness(x)
 }
 
-func (x *exchange) readControlBody() ([]byte, error) {
-	body, err := x.openBody(maxControlBodyBytes, bodyIdleTimeout)
-	if err != nil {
-		return nil, err
+// withControlBody passes the whole body to handler, within the request budget.
+func (s *Server) withControlBody(handler func(x *exchange, body []byte) error) handlerFunc {
+	return func(x *exchange) error {
+		reader, err := x.openBody(maxControlBodyBytes, bodyIdleTimeout)
+		if err != nil {
+			return err
+		}
+		lease, err := s.reserveBody(x, x.estimateBodyBytes(maxControlBodyBytes))
+		if err != nil {
+			return err
+		}
+		defer lease.Release()
+		body, err := readValue(reader, x.request.ContentLength)
+		if err != nil {
+			return err
+		}
+		return handler(x, body)
 	}
-	return io.ReadAll(body)
 }
 
-func (s *Server) handleAddRevocation(x *exchange) error {
-	body, err := x.readControlBody()
-	if err != nil {
-		return err
-	}
+func (s *Server) handleAddRevocation(x *exchange, body []byte) error {
 	if err := s.node.AddRevocation(body); err != nil {
 		return err
 	}
@@ -53,11 +60,7 @@ func (s *Server) handleListRevocations(x *exchange) error {
 	return x.writeJSON(protocol.RevocationsResponse{Revocations: s.node.ListRevocations()})
 }
 
-func (s *Server) handleFaults(x *exchange) error {
-	body, err := x.readControlBody()
-	if err != nil {
-		return err
-	}
+func (s *Server) handleFaults(x *exchange, body []byte) error {
 	request := protocol.FaultsRequest{}
 	if err := json.Unmarshal(body, &request, json.RejectUnknownMembers(true)); err != nil {
 		return protocol.Errorf(dagkv.ErrInvalid, "decode faults: %s", err)

@@ -12,12 +12,13 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/budget"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
 const (
 	defaultAfterTimeout = 10 * time.Second
-	// streamChunkBytes is how much of a scan or watch is buffered before a write.
+	// streamChunkBytes is how much of a scan is buffered before a write.
 	streamChunkBytes = 64 << 10
 )
 
@@ -42,6 +43,9 @@ func (s *Server) waitForBlock(x *exchange, block dagkv.BlockID) error {
 	if err := s.requireReady(); err != nil {
 		return err
 	}
+	if err := x.admitWait(); err != nil {
+		return err
+	}
 	err = s.waitWithTimeout(x, timeout, s.node.WaitForBlock, block)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return protocol.Errorf(err, "block %s was not merged here within %s", block, timeout)
@@ -62,8 +66,13 @@ func (s *Server) handleGet(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	record, release, err := readWithinBudget(x, s, key, s.node.Get, measureRecord)
-	defer release()
+	record, err := s.getWithSlot(x.request.Context(), key)
+	if len(record.Value) > unbudgetedBodyBytes {
+		var lease *budget.Lease
+		x.writeTimeout = bodyIdleTimeout
+		lease, err = s.reserveValue(x, &record, func(valueBytes int) int64 { return int64(valueBytes) })
+		defer lease.Release()
+	}
 	if record.Version != "" {
 		x.Header().Set("ETag", `"`+string(record.Version)+`"`)
 		x.Header().Set(protocol.ConflictsHeader, strconv.Itoa(record.ConflictCount))
@@ -74,7 +83,7 @@ func (s *Server) handleGet(x *exchange) error {
 	if tags := parseEntityTags(x.request, "If-Match"); tags != nil && !slices.Contains(tags, "*") && !containsVersion(tags, record.Version) {
 		return newVersionMismatchError(key, record.Version)
 	}
-	if tags := parseEntityTags(x.request, "If-None-Match"); slices.Contains(tags, "*") || containsVersion(tags, record.Version) {
+	if tags := parseEntityTags(x.request, "If-None-Match"); slices.Contains(tags, "*") || containsVersion(removeWeakPrefixes(tags), record.Version) {
 		x.WriteHeader(http.StatusNotModified)
 		return nil
 	}
@@ -93,6 +102,14 @@ func parseEntityTags(request *http.Request, header string) []string {
 	return tags
 }
 
+// removeWeakPrefixes gives the weak comparison that RFC 9110 requires of If-None-Match. A proxy that compresses weakens an ETag.
+func removeWeakPrefixes(tags []string) []string {
+	for i, tag := range tags {
+		tags[i] = strings.TrimPrefix(tag, "W/")
+	}
+	return tags
+}
+
 // containsVersion also accepts a tag whose quotes a shell has removed.
 func containsVersion(tags []string, version dagkv.Version) bool {
 	return version != "" && slices.ContainsFunc(tags, func(tag string) bool { return strings.Trim(tag, `"`) == string(version) })
@@ -105,17 +122,8 @@ func newVersionMismatchError(key string, current dagkv.Version) error {
 	return protocol.Errorf(dagkv.ErrConditionFailed, "If-Match failed: key %q is at version %s", key, current)
 }
 
-func (s *Server) handleVersions(x *exchange) error {
-	key, err := x.parseKey()
-	if err != nil {
-		return err
-	}
-	versions, release, err := readWithinBudget(x, s, key, s.node.Versions, measureVersions)
-	defer release()
-	if err != nil {
-		return err
-	}
-	return x.writeJSON(protocol.EncodeVersions(versions))
+func (s *Server) withStreamLease(handler handlerFunc) handlerFunc {
+	return withLease(s.streamBudget, streamReservationBytes, handler)
 }
 
 func (s *Server) handleScan(x *exchange) error { return streamScan(x, s.node.Scan) }
@@ -135,32 +143,44 @@ func streamScan(x *exchange, scan func(context.Context, dagkv.ScanOptions) iter.
 	return streamRecords(x, scan(x.request.Context(), options))
 }
 
-// streamRecords starts the response only with the first chunk, so that an early error has its own status code.
 func streamRecords(x *exchange, records iter.Seq2[dagkv.Record, error]) error {
 	x.Header().Set("Content-Type", contentTypeJSONLines)
-	var chunk []byte
-	var writeError error
-	flush := func(buffer []byte) []byte {
-		if _, err := x.Write(buffer); err != nil {
-			writeError = newDisconnectError(err)
-		}
-		return buffer[:0]
-	}
+	writer := &chunkWriter{exchange: x}
+	flush := writer.flush
 	for record, err := range records {
 		if err != nil {
 			return err
 		}
-		chunk = append(protocol.StreamRecord(chunk, record, flush), '\n')
-		// A record that is partly sent is finished at once, so that a later error starts on its own line.
-		if len(chunk) >= streamChunkBytes || len(record.Value) > protocol.ValuePieceBytes {
-			chunk = flush(chunk)
-		}
-		if writeError != nil {
-			return writeError
+		if writer.endElement(append(protocol.StreamRecord(writer.chunk, record, flush), '\n'), len(record.Value)); writer.failure != nil {
+			return writer.failure
 		}
 	}
-	flush(chunk)
-	return writeError
+	flush(writer.chunk)
+	return writer.failure
+}
+
+// chunkWriter starts the response only with the first chunk, so that an early error has its own status code.
+type chunkWriter struct {
+	exchange *exchange
+	chunk    []byte
+	failure  error
+}
+
+// flush is a protocol.FlushFunc.
+func (w *chunkWriter) flush(buffer []byte) []byte {
+	if _, err := w.exchange.Write(buffer); err != nil {
+		w.failure = newDisconnectError(err)
+	}
+	return buffer[:0]
+}
+
+// endElement takes w.chunk with one more element, whose value has valueBytes.
+// An element that is partly sent is finished at once, so that a later error starts on its own line.
+func (w *chunkWriter) endElement(chunk []byte, valueBytes int) {
+	w.chunk = chunk
+	if len(chunk) >= streamChunkBytes || valueBytes > protocol.ValuePieceBytes {
+		w.chunk = w.flush(chunk)
+	}
 }
 
 // newDisconnectError classifies a failed write of the response, which is not a failure of the node.

@@ -52,27 +52,27 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 	writeParameters, scanParameters := []string{"wait"}, []string{"prefix", "start_after", "limit"}
 	routes := []route{
 		{"/v1/kv/{key}", accessFull, methods{get: s.handleGet, put: s.handlePut, http.MethodDelete: s.handleDelete}, writeParameters},
-		{"/v1/kv", accessFull, methods{get: s.handleScan}, scanParameters},
-		{"/v1/versions/{key}", accessFull, methods{get: s.handleVersions}, nil},
-		{"/v1/conflicts", accessFull, methods{get: s.handleConflicts}, scanParameters},
-		{"/v1/staged", accessFull, methods{get: s.handleStaged}, nil},
+		{"/v1/kv", accessFull, methods{get: s.withStreamLease(s.handleScan)}, scanParameters},
+		{"/v1/versions/{key}", accessFull, methods{get: s.handleVersions}, []string{"start_after", "limit"}},
+		{"/v1/conflicts", accessFull, methods{get: s.withStreamLease(s.handleConflicts)}, scanParameters},
+		{"/v1/staged", accessFull, methods{get: s.withMaintenanceSlot(s.handleStaged)}, nil},
 		{"/v1/batch", accessFull, methods{post: s.handleBatch}, writeParameters},
 		{"/v1/import", accessFull, methods{post: s.handleImport}, []string{"batch_size", "wait"}},
-		{"/v1/watch", accessFull, methods{get: s.handleWatch}, []string{"prefix", "cursor"}},
+		{"/v1/watch", accessFull, methods{get: s.handleWatch}, []string{"prefix", "cursor", "conflicts"}},
 		{"/v1/status", accessView, methods{get: s.handleStatus}, nil},
 		{"/v1/status/conflicts", accessView, methods{get: s.handleConflictSummary}, nil},
 		{"/v1/verify", accessFull, methods{post: s.withMaintenanceSlot(s.handleVerify)}, nil},
 		{"/v1/backup", accessFull, methods{get: download(contentTypeTar, s.node.Backup)}, nil},
 		{"/v1/history", accessFull, methods{get: download(contentTypeCAR, s.node.ExportHistory), post: s.handleImportHistory}, nil},
-		{"/v1/revocations", accessFull, methods{get: s.handleListRevocations, post: s.handleAddRevocation}, nil},
+		{"/v1/revocations", accessFull, methods{get: s.handleListRevocations, post: s.withControlBody(s.handleAddRevocation)}, nil},
 		{"/healthz", accessPublic, methods{get: handleLiveness}, nil},
 		{"/readyz", accessPublic, methods{get: s.handleReadiness}, nil},
 		{"/metrics", accessFull, methods{get: s.metrics.handleScrape}, nil},
 		{"/", accessView, methods{get: handleStatusPage}, nil},
-		{"/debug/pprof/{profile}", accessFull, methods{get: handleProfile}, nil},
+		{"/debug/pprof/{profile}", accessFull, methods{get: s.withMaintenanceSlot(handleProfile)}, nil},
 	}
 	if faultInjection {
-		routes = append(routes, route{"/debug/faults", accessFull, methods{put: s.handleFaults}, nil})
+		routes = append(routes, route{"/debug/faults", accessFull, methods{put: s.withControlBody(s.handleFaults)}, nil})
 	}
 	return routes
 }
@@ -94,11 +94,15 @@ func (s *Server) matchRoute(path string) (matched *route, parameter string) {
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
 	matched, parameter := s.matchRoute(request.URL.Path)
-	x := newExchange(writer, request, parameter)
+	x := newExchange(writer, request, parameter, s.budgets)
+	defer x.releaseWaitingSlot()
 	defer func() { s.metrics.observeRequest(matched.pattern, request.Method, x.statusCode, time.Since(startTime)) }()
 	err := s.dispatch(x, matched)
 	if err == nil {
 		return
+	}
+	if x.isEvicted.Load() {
+		s.logger.Warn("disconnected a stalled API client, since other requests were waiting for its memory", "route", matched.pattern, "total", s.evictionCount.Load())
 	}
 	failure := s.describeError(err)
 	if failure.Code == "internal" || failure.Code == "damaged" {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
@@ -23,7 +22,7 @@ import (
 const (
 	readHeaderTimeout = 30 * time.Second
 	keepAliveTimeout  = 2 * time.Minute
-	// bodyIdleTimeout is short because a stalled body holds part of limits.bodyBudgetBytes.
+	// bodyIdleTimeout is short because a stalled body holds a connection that admitWait does not count.
 	bodyIdleTimeout = 30 * time.Second
 	// streamIdleTimeout is long because the other end may be a slow pipeline or a pager.
 	streamIdleTimeout = 10 * time.Minute
@@ -31,23 +30,6 @@ const (
 	drainTimeout    = 10 * time.Second
 	shutdownTimeout = 3 * time.Second
 	maxHeaderBytes  = 32 << 10
-)
-
-// limits bound the memory of concurrent requests. Work past a limit waits.
-type limits struct {
-	connectionCount int
-	importCount     int64
-	// maintenanceCount bounds verifications, backups and history exports together.
-	maintenanceCount int64
-	// readCount bounds the reads of single keys whose size is not yet known.
-	readCount int64
-	// bodyBudgetBytes is shared by the bodies of puts and batches. Responses with values have a second budget of that size.
-	bodyBudgetBytes int64
-}
-
-var (
-	tabletLimits = limits{connectionCount: 1024, importCount: 2, maintenanceCount: 2, readCount: 4, bodyBudgetBytes: 8 << 20}
-	relayLimits  = limits{connectionCount: 16384, importCount: 16, maintenanceCount: 4, readCount: 64, bodyBudgetBytes: 128 << 20}
 )
 
 // Options configures a Server.
@@ -73,10 +55,9 @@ type Server struct {
 	// Tokens are compared by digest, so that the time reveals neither content nor length.
 	tokenDigest, viewTokenDigest [sha256.Size]byte
 
-	requestBudget, responseBudget            *semaphore.Weighted
-	importSlots, maintenanceSlots, readSlots *semaphore.Weighted
-	metrics                                  *metrics
-	conflictCache                            conflictCache
+	*budgets
+	metrics       *metrics
+	conflictCache conflictCache
 
 	// stopping is canceled when a shutdown starts. It ends watches and waits, while writes finish.
 	stopping context.Context
@@ -102,11 +83,7 @@ func NewServer(node *dagkv.Node, options Options) (*Server, error) {
 	if node.Status().Role == "relay" {
 		server.limits = relayLimits
 	}
-	server.requestBudget = semaphore.NewWeighted(server.limits.bodyBudgetBytes)
-	server.responseBudget = semaphore.NewWeighted(server.limits.bodyBudgetBytes)
-	server.maintenanceSlots = semaphore.NewWeighted(server.limits.maintenanceCount)
-	server.readSlots = semaphore.NewWeighted(server.limits.readCount)
-	server.importSlots = semaphore.NewWeighted(server.limits.importCount)
+	server.budgets = newBudgets(server.limits)
 	server.stopping, server.stop = context.WithCancel(context.Background())
 	server.metrics = newMetrics(node.Status)
 	server.routes = server.buildRoutes(options.FaultInjection)
@@ -124,7 +101,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
 	serveResult := make(chan error, 1)
-	go func() { serveResult <- httpServer.Serve(netutil.LimitListener(listener, s.limits.connectionCount)) }()
+	go func() {
+		serveResult <- httpServer.Serve(netutil.LimitListener(shortQueueListener{listener}, s.limits.connectionCount))
+	}()
 	defer s.stop()
 	select {
 	case err := <-serveResult:

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	_ "embed" // The status page is part of the binary.
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
 var (
@@ -47,6 +49,7 @@ func handleStatusPage(x *exchange) error {
 
 const (
 	maxSummaryConflicts = 50
+	maxSummaryAuthors   = 20
 	// conflictScanIdleFactor limits the scans for open status pages to 2% of a core.
 	conflictScanIdleFactor = 50
 )
@@ -59,53 +62,59 @@ type conflictSummary struct {
 }
 
 type conflictEntry struct {
-	Key     string    `json:"key"`
-	Authors []string  `json:"authors"`
-	Time    time.Time `json:"time"`
+	Key string `json:"key"`
+	// Authors has those of the first maxSummaryAuthors versions.
+	Authors      []string  `json:"authors"`
+	VersionCount int       `json:"version_count"`
+	Time         time.Time `json:"time"`
 }
 
 type conflictCache struct {
-	mutex   sync.Mutex
-	summary conflictSummary
-	expiry  time.Time
+	mutex  sync.Mutex
+	body   []byte
+	expiry time.Time
 }
 
 func (s *Server) handleConflictSummary(x *exchange) error {
-	summary, err := s.getConflictSummary(x.request.Context())
-	if err != nil {
-		return err
+	body, err := s.getConflictSummary(x.request.Context())
+	if err == nil {
+		x.writeBody(http.StatusOK, contentTypeJSON, body)
 	}
-	return x.writeJSON(summary)
+	return err
 }
 
-func (s *Server) getConflictSummary(ctx context.Context) (conflictSummary, error) {
+// getConflictSummary returns JSON that all requests share until it expires.
+func (s *Server) getConflictSummary(ctx context.Context) ([]byte, error) {
 	cache := &s.conflictCache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if time.Now().Before(cache.expiry) {
-		return cache.summary, nil
+		return cache.body, nil
 	}
 	summary := conflictSummary{Time: time.Now()}
 	for record, err := range s.node.Conflicts(ctx, dagkv.ScanOptions{Limit: maxSummaryConflicts + 1}) {
 		if err != nil {
-			return summary, err
+			return nil, err
 		}
 		if summary.Truncated = len(summary.Conflicts) == maxSummaryConflicts; summary.Truncated {
 			break
 		}
-		versions, err := s.node.Versions(ctx, record.Key)
-		if err != nil {
-			return summary, err
+		entry := conflictEntry{Key: record.Key}
+		for version, err := range s.node.StreamVersions(ctx, record.Key, dagkv.VersionOptions{Limit: maxSummaryAuthors}) {
+			if err != nil {
+				return nil, err
+			}
+			entry.Time, entry.Authors = cmp.Or(entry.Time, version.Time), append(entry.Authors, version.Author)
 		}
-		if len(versions) < 2 {
-			continue // Resolved since the scan started.
+		entry.VersionCount = max(record.ConflictCount+1, len(entry.Authors))
+		// Otherwise it was resolved since the scan started.
+		if len(entry.Authors) > 1 {
+			summary.Conflicts = append(summary.Conflicts, entry)
 		}
-		entry := conflictEntry{Key: record.Key, Time: versions[0].Time}
-		for _, version := range versions {
-			entry.Authors = append(entry.Authors, version.Author)
-		}
-		summary.Conflicts = append(summary.Conflicts, entry)
 	}
-	cache.summary, cache.expiry = summary, time.Now().Add(conflictScanIdleFactor*time.Since(summary.Time))
-	return summary, nil
+	body, err := protocol.Marshal(summary)
+	if err == nil {
+		cache.body, cache.expiry = body, time.Now().Add(conflictScanIdleFactor*time.Since(summary.Time))
+	}
+	return body, err
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"sync"
@@ -12,17 +13,28 @@ import (
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
-// heartbeatInterval keeps proxies and NAT mappings from closing an idle watch.
-const heartbeatInterval = 15 * time.Second
+const (
+	// heartbeatInterval keeps proxies and NAT mappings from closing an idle watch.
+	heartbeatInterval = 15 * time.Second
+	// A watch buffers watchChunkBytes and one value of up to unbudgetedEventBytes without a lease.
+	watchChunkBytes, unbudgetedEventBytes = 8 << 10, 4 << 10
+)
 
 func (s *Server) handleWatch(x *exchange) error {
+	reportsConflicts, err := x.parseBoolean("conflicts")
+	if err = cmp.Or(err, x.admitWait()); err != nil {
+		return err
+	}
 	ctx, cancel := s.newWaitContext(x.request.Context())
 	defer cancel()
 	// EventSource reconnects with the original URL, so the header is the newer position.
 	cursor := cmp.Or(x.request.Header.Get("Last-Event-ID"), x.query.Get("cursor"))
-	events, err := s.node.Watch(ctx, dagkv.WatchOptions{Prefix: x.query.Get("prefix"), Cursor: cursor, OnStart: func(start string) {
-		x.Header().Set(protocol.CursorHeader, start)
-	}})
+	stream := &eventStream{exchange: x, cancel: cancel, hasPending: make(chan struct{}, 1)}
+	events, err := s.node.Watch(ctx, dagkv.WatchOptions{
+		Prefix: x.query.Get("prefix"), Cursor: cursor, Conflicts: reportsConflicts,
+		OnStart:    func(start string) { x.Header().Set(protocol.CursorHeader, start) },
+		OnProgress: func(progress string) { stream.flush(makeCursorEvent(progress)) },
+	})
 	if err != nil {
 		return err
 	}
@@ -33,17 +45,18 @@ func (s *Server) handleWatch(x *exchange) error {
 	if x.request.Method == http.MethodHead {
 		return nil
 	}
-	stream := &eventStream{exchange: x, cancel: cancel, hasPending: make(chan struct{}, 1)}
 	stream.flush(makeStartEvent(x))
 	var flusher sync.WaitGroup
 	flusher.Go(func() { stream.flushUntilDone(ctx) })
 	for event, eventError := range events {
-		if err = eventError; err != nil {
+		if err = eventError; err == nil {
+			err = s.sendEvent(stream, &event)
+		}
+		if err != nil {
 			break
 		}
-		stream.appendEvent(event)
 	}
-	isCanceled := ctx.Err() != nil
+	isCanceled := ctx.Err() != nil && !x.isEvicted.Load()
 	cancel()
 	flusher.Wait()
 	stream.flush("")
@@ -59,7 +72,33 @@ func makeStartEvent(x *exchange) string {
 	if !strings.Contains(x.request.Header.Get("Accept"), contentTypeEvents) {
 		return ""
 	}
-	return "id: " + x.Header().Get(protocol.CursorHeader) + "\n\n"
+	return makeCursorEvent(x.Header().Get(protocol.CursorHeader))
+}
+
+func makeCursorEvent(cursor string) string { return "id: " + cursor + "\n\n" }
+
+// sendEvent holds a lease for a large value until it is written.
+func (s *Server) sendEvent(stream *eventStream, event *dagkv.Event) error {
+	if len(event.Value) <= unbudgetedEventBytes {
+		stream.appendEvent(*event)
+		return nil
+	}
+	version := event.Version
+	lease, err := s.reserveValue(stream.exchange, &event.Record, measureEvent)
+	defer lease.Release()
+	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
+		return err
+	}
+	// A winner that has replaced it during the wait has its own event later.
+	if event.Version == version {
+		stream.appendEvent(*event)
+		stream.flush("")
+	}
+	return nil
+}
+
+func measureEvent(valueBytes int) int64 {
+	return int64(valueBytes + protocol.MaxEscapeFactor*min(valueBytes, protocol.ValuePieceBytes))
 }
 
 // eventStream sends each event at once, and shares one write among the events of a burst.
@@ -77,7 +116,7 @@ func (e *eventStream) appendEvent(event dagkv.Event) {
 	e.mutex.Lock()
 	e.pending = append(append(append(e.pending, "id: "...), event.Cursor...), "\ndata: "...)
 	e.pending = append(protocol.StreamRecord(e.pending, event.Record, e.sendBuffer), "\n\n"...)
-	isFull := len(e.pending) >= streamChunkBytes
+	isFull := len(e.pending) >= watchChunkBytes
 	e.mutex.Unlock()
 	if isFull {
 		e.flush("")
@@ -106,7 +145,7 @@ func (e *eventStream) flushUntilDone(ctx context.Context) {
 
 // sendBuffer returns buffer emptied. A failure cancels the watch. The caller holds the mutex.
 func (e *eventStream) sendBuffer(buffer []byte) []byte {
-	if _, err := e.exchange.Write(buffer); err != nil || e.exchange.controller.Flush() != nil {
+	if _, err := e.exchange.Write(buffer); err != nil || e.exchange.flush() != nil {
 		e.cancel()
 	}
 	return buffer[:0]
@@ -117,7 +156,7 @@ func (e *eventStream) flush(suffix string) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.pending = e.sendBuffer(append(e.pending, suffix...))
-	if cap(e.pending) > 2*streamChunkBytes {
+	if cap(e.pending) > 2*watchChunkBytes {
 		e.pending = nil // An idle watch must not retain the buffer of a large value.
 	}
 }

@@ -16,12 +16,20 @@ func (s *Server) handlePut(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	return s.serveWrite(x, dagkv.MaxValueBytes, func(body io.Reader) ([]dagkv.Operation, error) {
+	return s.serveWrite(x, dagkv.MaxValueBytes, x.estimateBodyBytes(dagkv.MaxValueBytes), func(body io.Reader) ([]dagkv.Operation, error) {
 		value, err := readValue(body, x.request.ContentLength)
 		operation := operation
 		operation.Value = value
 		return []dagkv.Operation{operation}, err
 	})
+}
+
+// estimateBodyBytes returns maxBytes for a body whose length is unknown.
+func (x *exchange) estimateBodyBytes(maxBytes int64) int64 {
+	if x.request.ContentLength < 0 {
+		return maxBytes
+	}
+	return min(x.request.ContentLength, maxBytes)
 }
 
 func readValue(body io.Reader, contentLength int64) ([]byte, error) {
@@ -39,7 +47,7 @@ func (s *Server) handleDelete(x *exchange) error {
 		return err
 	}
 	operation.Delete = true
-	return s.serveWrite(x, dagkv.MaxValueBytes, func(body io.Reader) ([]dagkv.Operation, error) {
+	return s.serveWrite(x, dagkv.MaxValueBytes, x.estimateBodyBytes(dagkv.MaxValueBytes), func(body io.Reader) ([]dagkv.Operation, error) {
 		_, err := io.Copy(io.Discard, body)
 		return []dagkv.Operation{operation}, err
 	})
@@ -49,7 +57,11 @@ func (s *Server) handleBatch(x *exchange) error {
 	if err := rejectConditionalHeaders(x); err != nil {
 		return err
 	}
-	return s.serveWrite(x, protocol.MaxBatchBodyBytes, func(body io.Reader) ([]dagkv.Operation, error) {
+	// A short operation takes far more memory than its JSON.
+	const minOperationJSONBytes, operationOverheadBytes = 22, 512
+	bodyBytes := x.estimateBodyBytes(protocol.MaxBatchBodyBytes)
+	decodedBytes := bodyBytes + min(bodyBytes/minOperationJSONBytes, dagkv.MaxBatchOperations)*operationOverheadBytes
+	return s.serveWrite(x, protocol.MaxBatchBodyBytes, decodedBytes, func(body io.Reader) ([]dagkv.Operation, error) {
 		return protocol.DecodeBatch(protocol.DecodeText(body))
 	})
 }
@@ -79,7 +91,7 @@ func (s *Server) parseOperation(x *exchange) (dagkv.Operation, error) {
 		return operation, nil
 	}
 	// This read only selects one of the tags. The node checks it again under its commit lock.
-	current, _, err := readWithSlot(x.request.Context(), s, key, s.node.Get, measureRecord)
+	current, err := s.getWithSlot(x.request.Context(), key)
 	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
 		return operation, err
 	}
@@ -95,7 +107,7 @@ func (s *Server) parseOperation(x *exchange) (dagkv.Operation, error) {
 type operationDecoder func(body io.Reader) ([]dagkv.Operation, error)
 
 // serveWrite validates the parameters before it writes, so that a 400 means that nothing was saved.
-func (s *Server) serveWrite(x *exchange, maxBodyBytes int64, decode operationDecoder) error {
+func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decode operationDecoder) error {
 	wait := x.query.Get("wait")
 	if wait != "" && wait != "relay" {
 		return protocol.Errorf(dagkv.ErrInvalid, "wait=%.40q is not supported; the only value is relay", wait)
@@ -104,7 +116,12 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes int64, decode operationDec
 	if err != nil {
 		return err
 	}
-	result, err := s.applyBody(x, maxBodyBytes, decode)
+	if wait != "" {
+		if err := x.admitWait(); err != nil {
+			return err
+		}
+	}
+	result, err := s.applyBody(x, maxBodyBytes, decodedBytes, decode)
 	if err != nil {
 		return err
 	}
@@ -120,22 +137,16 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes int64, decode operationDec
 }
 
 // applyBody holds a share of the body budget from the first read until the commit.
-func (s *Server) applyBody(x *exchange, maxBodyBytes int64, decode operationDecoder) (dagkv.WriteResult, error) {
+func (s *Server) applyBody(x *exchange, maxBodyBytes, decodedBytes int64, decode operationDecoder) (dagkv.WriteResult, error) {
 	body, err := x.openBody(maxBodyBytes, bodyIdleTimeout)
 	if err != nil {
 		return dagkv.WriteResult{}, err
 	}
-	reservedBytes := x.request.ContentLength
-	if reservedBytes < 0 {
-		reservedBytes = maxBodyBytes
+	lease, err := s.reserveBody(x, decodedBytes)
+	if err != nil {
+		return dagkv.WriteResult{}, err
 	}
-	reservedBytes = s.computeReservation(reservedBytes)
-	if reservedBytes > 0 {
-		if err := s.requestBudget.Acquire(x.request.Context(), reservedBytes); err != nil {
-			return dagkv.WriteResult{}, err
-		}
-		defer s.requestBudget.Release(reservedBytes)
-	}
+	defer lease.Release()
 	operations, err := decode(body)
 	if err != nil {
 		return dagkv.WriteResult{}, err

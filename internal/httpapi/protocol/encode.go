@@ -17,11 +17,12 @@ const ValuePieceBytes = 48 << 10
 // FlushFunc may send buffer. It returns the buffer to go on with.
 type FlushFunc func(buffer []byte) []byte
 
-func keepBuffer(buffer []byte) []byte { return buffer }
+// KeepBuffer is the FlushFunc that sends nothing.
+func KeepBuffer(buffer []byte) []byte { return buffer }
 
 // AppendRecord appends the JSON form of record, without a newline.
 func AppendRecord(buffer []byte, record dagkv.Record) []byte {
-	return StreamRecord(buffer, record, keepBuffer)
+	return StreamRecord(buffer, record, KeepBuffer)
 }
 
 // StreamRecord is like AppendRecord, and calls flush within a large value, whose JSON form has up to six times its size.
@@ -51,7 +52,7 @@ func AppendOperation(buffer []byte, operation dagkv.Operation) []byte {
 	if operation.Delete {
 		buffer = append(buffer, `,"delete":true`...)
 	} else {
-		buffer = appendValue(buffer, operation.Value, keepBuffer)
+		buffer = appendValue(buffer, operation.Value, KeepBuffer)
 	}
 	if operation.IfVersion != "" {
 		buffer = appendString(append(buffer, `,"if_version":`...), operation.IfVersion)

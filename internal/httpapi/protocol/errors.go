@@ -28,6 +28,7 @@ var errorClasses = []struct {
 	{dagkv.ErrConditionFailed, "condition_failed", http.StatusPreconditionFailed},
 	{dagkv.ErrCursorExpired, "cursor_expired", http.StatusGone},
 	{dagkv.ErrNotReady, "not_ready", http.StatusServiceUnavailable},
+	{dagkv.ErrBusy, "busy", http.StatusServiceUnavailable},
 	{dagkv.ErrClosed, "closed", http.StatusServiceUnavailable},
 	{dagkv.ErrDamaged, "damaged", http.StatusInternalServerError},
 	{dagkv.ErrStorage, "storage", http.StatusInsufficientStorage},

@@ -6,8 +6,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
-	"time"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -16,14 +14,14 @@ import (
 )
 
 const (
-	// maxEscapeFactor is the length of \u0000, the longest JSON form of one byte.
-	maxEscapeFactor = 6
+	// MaxEscapeFactor is the length of \u0000, the longest JSON form of one byte.
+	MaxEscapeFactor = 6
 	// maxVersionListBytes bounds if_versions, with room for a version from each device of a fleet.
 	maxVersionListBytes = 256 << 10
 	// MaxLineBytes bounds the JSON form of one operation or record.
-	MaxLineBytes = maxEscapeFactor*(dagkv.MaxKeyBytes+dagkv.MaxValueBytes) + maxVersionListBytes + 4096
+	MaxLineBytes = MaxEscapeFactor*(dagkv.MaxKeyBytes+dagkv.MaxValueBytes) + maxVersionListBytes + 4096
 	// MaxBatchBodyBytes bounds the JSON form of a batch.
-	MaxBatchBodyBytes = maxEscapeFactor*dagkv.MaxBatchBytes + 256*dagkv.MaxBatchOperations
+	MaxBatchBodyBytes = MaxEscapeFactor*dagkv.MaxBatchBytes + 256*dagkv.MaxBatchOperations
 
 	// ConflictsHeader carries Record.ConflictCount.
 	ConflictsHeader = "Dagkv-Conflicts"
@@ -75,46 +73,3 @@ const (
 	FaultModeError = "error"
 	FaultModeStall = "stall"
 )
-
-// VersionsResponse is the body of GET /v1/versions/{key}.
-type VersionsResponse struct {
-	Versions []KeyVersion `json:"versions"`
-}
-
-// KeyVersion is the JSON form of dagkv.KeyVersion.
-type KeyVersion struct {
-	Version     dagkv.Version `json:"version"`
-	Value       *string       `json:"value,omitzero"`
-	ValueBase64 []byte        `json:"value_base64,omitzero"`
-	Deleted     bool          `json:"deleted"`
-	Author      string        `json:"author"`
-	Time        time.Time     `json:"time"`
-}
-
-// EncodeVersions converts versions to their JSON form.
-func EncodeVersions(versions []dagkv.KeyVersion) VersionsResponse {
-	encoded := make([]KeyVersion, len(versions))
-	for i, version := range versions {
-		encoded[i] = KeyVersion{Version: version.Version, Deleted: version.Deleted, Author: version.Author, Time: version.Time.UTC()}
-		switch {
-		case version.Deleted:
-		case utf8.Valid(version.Value):
-			encoded[i].Value = new(string(version.Value))
-		default:
-			encoded[i].ValueBase64 = version.Value
-		}
-	}
-	return VersionsResponse{Versions: encoded}
-}
-
-// DecodeVersions is the inverse of EncodeVersions.
-func DecodeVersions(response VersionsResponse) []dagkv.KeyVersion {
-	decoded := make([]dagkv.KeyVersion, len(response.Versions))
-	for i, version := range response.Versions {
-		decoded[i] = dagkv.KeyVersion{Version: version.Version, Value: version.ValueBase64, Deleted: version.Deleted, Author: version.Author, Time: version.Time}
-		if version.Value != nil {
-			decoded[i].Value = []byte(*version.Value)
-		}
-	}
-	return decoded
-}

@@ -1,0 +1,91 @@
+package protocol
+
+import (
+	"errors"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/norvane/dagkv"
+)
+
+const versionListStart = `{"versions":[`
+
+// VersionListEncoder writes the body of GET /v1/versions/{key}, one version at a time.
+type VersionListEncoder struct{ isStarted bool }
+
+// AppendVersion calls flush within a large value, as StreamRecord does.
+func (e *VersionListEncoder) AppendVersion(buffer []byte, version dagkv.KeyVersion, flush FlushFunc) []byte {
+	separator := ","
+	if !e.isStarted {
+		separator, e.isStarted = versionListStart, true
+	}
+	buffer = appendString(append(append(buffer, separator...), `{"version":`...), version.Version)
+	if !version.Deleted {
+		buffer = appendValue(buffer, version.Value, flush)
+	}
+	buffer = strconv.AppendBool(append(buffer, `,"deleted":`...), version.Deleted)
+	buffer = appendString(append(buffer, `,"author":`...), version.Author)
+	return append(version.Time.UTC().AppendFormat(append(buffer, `,"time":"`...), time.RFC3339Nano), `"}`...)
+}
+
+// AppendEnd completes the body.
+func (e *VersionListEncoder) AppendEnd(buffer []byte) []byte {
+	if !e.isStarted {
+		buffer = append(buffer, versionListStart...)
+	}
+	return append(buffer, "]}\n"...)
+}
+
+// DecodeVersionList passes each version in body to yield, until that returns false. A truncated body is an error.
+func DecodeVersionList(body io.Reader, yield func(dagkv.KeyVersion) bool) error {
+	decoder := jsontext.NewDecoder(body)
+	if err := readDelimiter(decoder, '{'); err != nil {
+		return err
+	}
+	for {
+		name, err := decoder.ReadToken()
+		switch {
+		case err != nil:
+			return err
+		case name.Kind() == '}':
+			return errors.New(`field "versions" is missing`)
+		case name.String() == "versions":
+			return decodeVersionArray(decoder, body, yield)
+		}
+		if err := decoder.SkipValue(); err != nil {
+			return err
+		}
+	}
+}
+
+func decodeVersionArray(decoder *jsontext.Decoder, body io.Reader, yield func(dagkv.KeyVersion) bool) error {
+	if err := readDelimiter(decoder, '['); err != nil {
+		return err
+	}
+	for decoder.PeekKind() != ']' {
+		var decoded struct {
+			Version     dagkv.Version `json:"version"`
+			Value       *string       `json:"value"`
+			ValueBase64 []byte        `json:"value_base64"`
+			Deleted     bool          `json:"deleted"`
+			Author      string        `json:"author"`
+			Time        time.Time     `json:"time"`
+		}
+		if err := json.UnmarshalDecode(decoder, &decoded); err != nil {
+			return err
+		}
+		version := dagkv.KeyVersion{Version: decoded.Version, Value: decoded.ValueBase64, Deleted: decoded.Deleted, Author: decoded.Author, Time: decoded.Time}
+		if decoded.Value != nil {
+			version.Value = []byte(*decoded.Value)
+		}
+		if !yield(version) {
+			return nil
+		}
+	}
+	_, err := io.Copy(io.Discard, body) // The connection is reused only after the whole body.
+	return err
+}

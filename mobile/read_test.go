@@ -1,0 +1,54 @@
+package mobile
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/testkit/conflicttest"
+)
+
+func TestLargeConflictIsListedInPages(t *testing.T) {
+	node := openNode(t, true)
+	values := make([][]byte, 18)
+	for i := range values {
+		values[i] = make([]byte, dagkv.MaxValueBytes)
+	}
+	conflicttest.ImportVersions(t, node.node, "hot", 1000, values...)
+	_, err := node.ListVersions("hot")
+	expectErrorCode(t, err, "too_large")
+	remainingCount := len(values)
+	for startAfter, hasMore := "", true; hasMore; {
+		page := mustSucceed(node.ListVersionPage("hot", startAfter, 0))
+		if hasMore = page.HasMore; page.Size() > MaxPageBytes/dagkv.MaxValueBytes {
+			t.Fatalf("a page has %d versions", page.Size())
+		}
+		for _, record := range page.records {
+			remainingCount, startAfter = remainingCount-1, record.Version
+			if record.Author != fmt.Sprint("author-", remainingCount) || record.ConflictCount != len(values)-1 {
+				t.Fatalf("version %d has author %s and %d conflicts", remainingCount, record.Author, record.ConflictCount)
+			}
+		}
+	}
+	if remainingCount != 0 || mustSucceed(node.ListVersionPage("absent", "", 0)).Size() != 0 {
+		t.Errorf("%d versions were not listed, or an absent key has versions", remainingCount)
+	}
+}
+
+type progressRecorder chan string
+
+func (progressRecorder) OnChange(*Record, string)   {}
+func (progressRecorder) OnError(string)             {}
+func (r progressRecorder) OnProgress(cursor string) { r <- cursor }
+
+func TestQuietSubscriptionReportsProgress(t *testing.T) {
+	node, recorder := openNode(t, true), make(progressRecorder, 4)
+	subscription := mustSucceed(node.WatchWithProgress("mine/", "", false, recorder, recorder))
+	defer subscription.Cancel()
+	mustSucceed(node.Put("other", nil))
+	present := mustSucceed(node.Watch("", "", recorder))
+	present.Cancel()
+	if cursor := <-recorder; cursor != present.StartCursor {
+		t.Errorf("the progress cursor is %q, expected %q", cursor, present.StartCursor)
+	}
+}

@@ -1,0 +1,76 @@
+package dagkv
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/norvane/dagkv/internal/budget"
+)
+
+// readLimits bound the memory that a node holds for its readers. See journal/read-budget.md.
+type readLimits struct {
+	// resultBytes bounds a result that is returned whole.
+	resultBytes int
+	// iteratorBytes bounds the index blocks of all scans that are not suspended.
+	iteratorBytes int64
+	// memtableCount bounds the distinct active memtables that open scans pin.
+	memtableCount int64
+	// packReaderCount bounds the history exports and staged listings, which hold a decoded pack throughout.
+	packReaderCount int64
+	// watcherCount bounds the decoded packs, of up to 8 MiB each, that watchers read at once.
+	watcherCount int
+}
+
+var (
+	tabletReadLimits = readLimits{resultBytes: 16 << 20, iteratorBytes: 16 << 20, memtableCount: 3, packReaderCount: 4, watcherCount: 2}
+	relayReadLimits  = readLimits{resultBytes: 1 << 30, iteratorBytes: 512 << 20, memtableCount: 32, packReaderCount: 32, watcherCount: 2}
+)
+
+const (
+	// scanTimeSlice is how long a scan keeps its index blocks while another waits. A suspension costs one seek.
+	scanTimeSlice = 20 * time.Millisecond
+	// Scans that pin an old memtable and read less than minScanBytesPerSecond end once a new scan has waited for scanStallTimeout.
+	scanStallTimeout      = 5 * time.Second
+	minScanBytesPerSecond = 1 << 10
+)
+
+type readBudget struct {
+	readLimits
+	iterators, memtables *budget.Pool
+	packReaders          *semaphore.Weighted
+	// watchSlots has an element for each watcher that is using a pack.
+	watchSlots chan struct{}
+
+	// mutex guards scanGroups and the members of each group.
+	mutex      sync.Mutex
+	scanGroups map[any]*scanGroup
+}
+
+func newReadBudget(isRelay bool) *readBudget {
+	limits := tabletReadLimits
+	if isRelay {
+		limits = relayReadLimits
+	}
+	return &readBudget{
+		readLimits:  limits,
+		iterators:   budget.NewPool(budget.Config{Capacity: limits.iteratorBytes, StallTimeout: scanTimeSlice}),
+		memtables:   budget.NewPool(budget.Config{Capacity: limits.memtableCount, StallTimeout: scanStallTimeout, MinBytesPerSecond: minScanBytesPerSecond}),
+		packReaders: semaphore.NewWeighted(limits.packReaderCount),
+		watchSlots:  make(chan struct{}, limits.watcherCount),
+		scanGroups:  make(map[any]*scanGroup),
+	}
+}
+
+// acquirePackReader refuses rather than waits, since a holder that is blocked in its caller's code cannot be interrupted.
+func (b *readBudget) acquirePackReader() (release func(), err error) {
+	if !b.packReaders.TryAcquire(1) {
+		return nil, fmt.Errorf("%w: %d history exports and listings of staged writes are open, which is the limit", ErrBusy, b.packReaderCount)
+	}
+	return func() { b.packReaders.Release(1) }, nil
+}
+
+// MaxResultBytes returns the limit of a result that is returned whole, such as that of Versions: 16 MiB on a tablet, 1 GiB on a relay.
+func (n *Node) MaxResultBytes() int { return n.readBudget.resultBytes }

@@ -1,0 +1,237 @@
+package dagkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/norvane/dagkv/internal/budget"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// indexBlockBytes is the memory of a scan per index level, besides one large value: a block of the state and one of values.
+const indexBlockBytes = 64 << 10
+
+var errScanEvicted = fmt.Errorf("%w: the scan was stalled on an old view while newer scans waited for its memory; continue with StartAfter", ErrBusy)
+
+// Scan yields the keys that have a value, in key order, from one consistent view. An error ends it.
+// It ends with ErrBusy if its consumer stalls while newer scans need the memory of that view.
+func (n *Node) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
+	return n.scan(ctx, options, func(live []store.Entry) bool { return !live[0].Deleted })
+}
+
+// Conflicts is like Scan for the keys that have more than one live version. Their winner may be a tombstone.
+func (n *Node) Conflicts(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
+	return n.scan(ctx, options, func(live []store.Entry) bool { return len(live) > 1 })
+}
+
+func (n *Node) scan(ctx context.Context, options ScanOptions, include func([]store.Entry) bool) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		scan := &openScan{node: n, reservedBytes: indexBlockBytes}
+		// A paused consumer and a busy one both get a time slice.
+		scan.client.BlockedCount.Store(1)
+		scan.client.Revoke = func() { go scan.suspend() }
+		defer scan.close()
+		err := scan.open(ctx, options)
+		// The store is not in use while yield runs, so the loop body may call any method, Close included.
+		for count := 0; err == nil && (options.Limit == 0 || count < options.Limit); count++ {
+			var record Record
+			record, err = scan.readRecord(ctx, include)
+			if err == nil && (record.Key == "" || !yield(record, nil)) {
+				return
+			}
+		}
+		if err != nil {
+			yield(Record{}, err)
+		}
+	}
+}
+
+// openScan keeps a store.Scanner within the read budget. Other goroutines suspend or evict it between two records.
+type openScan struct {
+	node   *Node
+	client budget.Client
+
+	mutex   sync.Mutex
+	run     *replicaRun
+	scanner *store.Scanner
+	group   *scanGroup
+	// lease covers the scanner's index blocks. It is nil while the scanner is suspended.
+	lease                            *budget.Lease
+	reservedBytes, largestValueBytes int64
+	// failure is the result of the next read, after an eviction or a failed suspension.
+	failure error
+}
+
+// scanGroup is the open scans that pin one memtable, and share one lease for it.
+type scanGroup struct {
+	memtableID any
+	client     budget.Client
+	lease      *budget.Lease
+	members    map[*openScan]struct{}
+}
+
+func (s *openScan) open(ctx context.Context, options ScanOptions) (err error) {
+	if options.Limit < 0 {
+		return fmt.Errorf("%w: limit %d is negative", ErrInvalid, options.Limit)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pools := s.node.readBudget
+	spare := pools.newScanGroup()
+	for {
+		if s.lease, err = pools.iterators.Acquire(ctx, s.reservedBytes, &s.client); err == nil {
+			err = s.node.useData(ctx, func() (err error) {
+				s.run = s.node.replicaRun
+				s.scanner, err = s.node.store.NewScanner([]byte(options.Prefix), []byte(options.StartAfter))
+				return err
+			})
+		}
+		if err == nil {
+			s.group = pools.joinScanGroup(s, spare)
+		}
+		if s.group != spare {
+			spare.lease.Release()
+		}
+		if err != nil || s.group != nil {
+			return err
+		}
+		// A waiting scan pins no view. The second attempt has a lease for any memtable.
+		s.closeScanner()
+		if spare.lease, err = pools.memtables.Acquire(ctx, 1, &spare.client); err != nil {
+			return err
+		}
+	}
+}
+
+// readRecord returns the zero Record at the end.
+func (s *openScan) readRecord(ctx context.Context, include func([]store.Entry) bool) (record Record, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure != nil {
+		return Record{}, s.failure
+	}
+	s.group.client.BlockedCount.Add(-1)
+	defer s.group.client.BlockedCount.Add(1)
+	wasSuspended := s.lease == nil
+	if wasSuspended {
+		if s.lease, err = s.node.readBudget.iterators.Acquire(ctx, s.reservedBytes, &s.client); err != nil {
+			return Record{}, err
+		}
+	}
+	fitsLease := true
+	err = s.node.useRun(s.run, func() (err error) {
+		if wasSuspended {
+			s.scanner.Resume()
+		}
+		record, err = readNextRecord(ctx, s.scanner, include)
+		if valueBytes := int64(len(record.Value)); err == nil && (s.largestValueBytes == 0 || valueBytes > s.largestValueBytes) {
+			s.largestValueBytes = max(valueBytes, 1)
+			s.reservedBytes = int64(s.scanner.CountOpenBlocks()) * (indexBlockBytes + valueBytes)
+			fitsLease = s.lease.Resize(s.reservedBytes)
+		}
+		return err
+	})
+	if !fitsLease {
+		s.suspendLocked()
+	}
+	s.group.client.ProgressBytes.Add(int64(len(record.Key) + len(record.Value)))
+	return record, err
+}
+
+// readNextRecord returns the zero Record at the end.
+func readNextRecord(ctx context.Context, scanner *store.Scanner, include func([]store.Entry) bool) (Record, error) {
+	for ctx.Err() == nil {
+		key, live, err := scanner.Next()
+		if key == nil || err != nil {
+			return Record{}, err
+		}
+		if include(live) {
+			return makeRecord(key, live, scanner.ReadContent)
+		}
+	}
+	return Record{}, ctx.Err()
+}
+
+func (s *openScan) suspend() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.suspendLocked()
+}
+
+func (s *openScan) suspendLocked() {
+	if s.scanner != nil && s.lease != nil {
+		s.failure = errors.Join(s.failure, s.node.useRun(s.run, s.scanner.Suspend))
+	}
+	s.lease.Release()
+	s.lease = nil
+}
+
+func (s *openScan) closeScanner() {
+	if s.scanner != nil {
+		_ = s.node.useRun(s.run, s.scanner.Close) // After the run, the store has closed the scanner.
+	}
+	s.lease.Release()
+	s.scanner, s.lease = nil, nil
+}
+
+// close is idempotent. A scan that is read afterwards was evicted.
+func (s *openScan) close() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closeScanner()
+	if s.group != nil {
+		s.node.readBudget.leaveScanGroup(s)
+	}
+	s.group, s.failure = nil, errScanEvicted
+}
+
+func (b *readBudget) newScanGroup() *scanGroup {
+	group := &scanGroup{members: make(map[*openScan]struct{})}
+	group.client.BlockedCount.Store(1) // Each member subtracts 1 while it reads.
+	group.client.Revoke = func() { go b.evictScanGroup(group) }
+	return group
+}
+
+// joinScanGroup adds scan to the group of its memtable, which becomes spare if there is none. It returns nil if that needs a wait.
+func (b *readBudget) joinScanGroup(scan *openScan, spare *scanGroup) *scanGroup {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	id := scan.scanner.MemtableID()
+	group := b.scanGroups[id]
+	if group == nil {
+		if spare.lease == nil {
+			spare.lease = b.memtables.TryAcquire(1, &spare.client)
+		}
+		if spare.lease == nil {
+			return nil
+		}
+		group, spare.memtableID, b.scanGroups[id] = spare, id, spare
+	}
+	group.members[scan] = struct{}{}
+	return group
+}
+
+func (b *readBudget) leaveScanGroup(scan *openScan) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	group := scan.group
+	delete(group.members, scan)
+	if len(group.members) == 0 {
+		delete(b.scanGroups, group.memtableID)
+		group.lease.Release()
+	}
+}
+
+func (b *readBudget) evictScanGroup(group *scanGroup) {
+	b.mutex.Lock()
+	members := slices.Collect(maps.Keys(group.members))
+	b.mutex.Unlock()
+	for _, scan := range members {
+		scan.close()
+	}
+}
