@@ -18,6 +18,7 @@ const (
 	unbudgetedBodyBytes = 8 << 10
 	// streamReservationBytes covers the current value of a stream and its buffer of JSON.
 	streamReservationBytes = dagkv.MaxValueBytes + 512<<10
+	profileCount           = 2
 
 	// While a request waits for a budget, a client that holds part of it is
 	// disconnected once it has fallen stallTimeout behind minBytesPerSecond.
@@ -34,7 +35,7 @@ type limits struct {
 	// waitingCount bounds the watches and the requests that wait. It leaves connections for all other requests.
 	waitingCount int64
 	importCount  int64
-	// maintenanceCount bounds verifications, backups, history exports, staged listings and profiles together.
+	// maintenanceCount bounds verifications, backups, history exports and staged listings together.
 	maintenanceCount int64
 	// readCount bounds the reads of single keys whose size is not yet known.
 	readCount int64
@@ -52,8 +53,10 @@ var (
 // budgets enforce limits. A request never waits for one pool while it holds a lease of another.
 type budgets struct {
 	requestBudget, responseBudget, streamBudget, importSlots, maintenanceSlots *budget.Pool
-	evictionCount                                                              atomic.Int64
-	waitingSlots, readSlots                                                    *semaphore.Weighted
+	// profileSlots is separate so that an overloaded node can be profiled.
+	profileSlots            *budget.Pool
+	evictionCount           atomic.Int64
+	waitingSlots, readSlots *semaphore.Weighted
 }
 
 func newBudgets(limits limits) *budgets {
@@ -66,7 +69,7 @@ func newBudgets(limits limits) *budgets {
 	return &budgets{
 		requestBudget: newPool(limits.bodyBudgetBytes), responseBudget: newPool(limits.bodyBudgetBytes),
 		streamBudget: newPool(limits.streamCount * streamReservationBytes),
-		importSlots:  newBulkPool(limits.importCount), maintenanceSlots: newBulkPool(limits.maintenanceCount),
+		importSlots:  newBulkPool(limits.importCount), maintenanceSlots: newBulkPool(limits.maintenanceCount), profileSlots: newPool(profileCount),
 		waitingSlots: semaphore.NewWeighted(limits.waitingCount), readSlots: semaphore.NewWeighted(limits.readCount),
 	}
 }

@@ -69,7 +69,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/readyz", accessPublic, methods{get: s.handleReadiness}, nil},
 		{"/metrics", accessFull, methods{get: s.metrics.handleScrape}, nil},
 		{"/", accessView, methods{get: handleStatusPage}, nil},
-		{"/debug/pprof/{profile}", accessFull, methods{get: s.withMaintenanceSlot(handleProfile)}, nil},
+		{"/debug/pprof/{profile}", accessFull, methods{get: withLease(s.profileSlots, 1, handleProfile)}, nil},
 	}
 	if faultInjection {
 		routes = append(routes, route{"/debug/faults", accessFull, methods{put: s.withControlBody(s.handleFaults)}, nil})
