@@ -72,6 +72,21 @@ fell from 739 to 29 B/s, so most of that had come from the harness's slow accept
 - An idle seed was taken to have no work left. Each start draws its compaction threshold, so most of 305 clones compacted
   the seed's runs, at 2 to 4 s of CPU each, and starved 8 cores for 160 s. `prepare` now restarts a large seed 12 times.
 
+## A replaced disk without a relay
+
+Without a relay no node knows every holder of a value, so a wiped peer catches up only with those in reach.
+
+| Option | Verdict |
+|---|---|
+| Require all that the old disk showed | 2 of 12 runs of `audit-no-relay` failed on values that only the other side of a partition held. |
+| Replace disks only while no other fault is active | Passed, and left the combination untested. |
+| Forget all that the old disk showed | It would accept a node that serves before it has caught up with anyone. |
+| **Excuse a write only if every node that had shown it was unreachable** | Kept. |
+
+The holders are known from the record alone: their reads, watch events and own writes before the new process started, closed under
+dependencies. The retained writes are an intersection of two gap-free histories, so the model stays gap-free. The node's later writes
+no longer depend on the excused ones. An excused write must still reach every replica in the end. A fleet with a relay has no excuse.
+
 ## Does the checker fail?
 
 | Defect | Reported as |

@@ -191,16 +191,14 @@ func (r *runner) injectOffline(ctx context.Context, description *scenario.Node, 
 }
 
 func (r *runner) injectPartition(side []*scenario.Node, deadline time.Time) {
-	start := record.Now()
-	r.faults.inject(faultSlot{isNetwork: true}, deadline, func() {
-		indexes := make([]int, len(side))
-		for position, n := range side {
-			indexes[position] = n.Index
-		}
-		r.network.SetPartition(indexes)
-	}, func() {
+	event := record.Event{Kind: record.KindFault, Name: string(scenario.Partition), Start: record.Now()}
+	var indexes []int
+	for _, n := range side {
+		indexes, event.Side = append(indexes, n.Index), append(event.Side, n.Name)
+	}
+	r.faults.inject(faultSlot{isNetwork: true}, deadline, func() { r.network.SetPartition(indexes) }, func() {
 		r.network.SetPartition(nil)
-		r.recorder.Append(record.Event{Kind: record.KindFault, Name: string(scenario.Partition), Start: start})
+		r.recorder.Append(event)
 	})
 }
 

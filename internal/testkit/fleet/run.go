@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -207,6 +208,7 @@ func (r *runner) recordRun() {
 	run := &record.Run{
 		Scenario: r.Scenario.Name, MachineIndex: r.MachineIndex, MachineCount: len(r.Machines),
 		SeedKeys: r.manifest.KeyCount, SeedBlocks: r.manifest.BlockCount,
+		HasNoRelay: !slices.ContainsFunc(r.Scenario.Groups, func(group *scenario.Group) bool { return group.Role == "relay" }),
 	}
 	for _, n := range r.nodes {
 		run.Nodes = append(run.Nodes, record.Node{Name: n.Name, Group: n.Group.Name, MaxCopies: n.Group.MaxCopies, IsLossy: r.Scenario.IsLossy(n.Node)})

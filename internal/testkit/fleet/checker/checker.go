@@ -57,6 +57,8 @@ type Result struct {
 	ConvergenceTime time.Duration
 	// Copies is, for each node, the blocks that it received per distinct block.
 	Copies map[string]float64
+	// ExcusedWriteCount sums, over the replaced disks of a fleet without a relay, the writes whose holders were all unreachable.
+	ExcusedWriteCount int
 
 	mutex sync.Mutex
 }

@@ -119,6 +119,20 @@ func (b *builder) writeOffline() {
 	b.add(record.Event{Kind: record.KindFault, Node: "a", Name: record.FaultOffline, Start: start})
 }
 
+// wipeAfterWrite has a write v1 of k on a, which b shows. The disk of a is then replaced, under the
+// given fault, and a returns k as absent and writes v2 of k2.
+func (b *builder) wipeAfterWrite(hasNoRelay bool, fault record.Event) {
+	b.events[0].Run.HasNoRelay = hasNoRelay
+	b.write("a", "v1", "k")
+	b.read(get, "b", "k=v1")
+	fault.Kind, fault.Start = record.KindFault, b.now
+	b.add(record.Event{Kind: record.KindDisk, Node: "a"})
+	b.sample("a", record.Status{ProcessStart: b.now})
+	b.read(get, "a", "k")
+	b.write("a", "v2", "k2")
+	b.add(fault)
+}
+
 const (
 	get, scan, watch = record.KindGet, record.KindScan, record.KindWatch
 	noViolation      = Promise("")
@@ -136,6 +150,33 @@ var testCases = []struct {
 		b.read(scan, "b", "k=v1")
 		b.read(scan, "b", "k=v2", "k2=v2")
 		b.finish(nil, "k=v2", "k2=v2")
+	}},
+	{"a wiped peer lacks a write whose holder is across a partition", noViolation, func(b *builder) {
+		b.wipeAfterWrite(true, record.Event{Side: []string{"b"}})
+		b.read(scan, "c", "k2=v2") // v2 does not depend on v1.
+		b.finish(nil, "k=v1", "k2=v2")
+	}},
+	{"a wiped peer lacks a write whose holder is down", noViolation, func(b *builder) {
+		b.wipeAfterWrite(true, record.Event{Node: "b", Name: "kill"})
+		b.finish(nil, "k=v1", "k2=v2")
+	}},
+	{"a wiped peer loses an excused write again", MonotonicReads, func(b *builder) {
+		b.wipeAfterWrite(true, record.Event{Side: []string{"b"}})
+		b.read(get, "a", "k=v1")
+		b.read(get, "a", "k")
+		b.finish(nil, "k=v1", "k2=v2")
+	}},
+	{"an excused write never returns", WritesSurvive, func(b *builder) {
+		b.wipeAfterWrite(true, record.Event{Side: []string{"b"}})
+		b.finish(nil, "k2=v2")
+	}},
+	{"a wiped peer lacks a write whose holder is on its side", WritesSurvive, func(b *builder) {
+		b.wipeAfterWrite(true, record.Event{Side: []string{"a", "b"}})
+		b.finish(nil, "k=v1", "k2=v2")
+	}},
+	{"a fleet with a relay has no excuse", WritesSurvive, func(b *builder) {
+		b.wipeAfterWrite(false, record.Event{Side: []string{"b"}})
+		b.finish(nil, "k=v1", "k2=v2")
 	}},
 	{"independent writes arrive in either order", noViolation, func(b *builder) {
 		b.write("a", "v1", "k1")

@@ -21,7 +21,8 @@ type write struct {
 	version    string
 	rank       rank
 	operations []operation
-	// dependencyCount says that the write depends on node.known[:dependencyCount].
+	// The write depends on dependencies.writes[:dependencyCount].
+	dependencies    *knownWrites
 	dependencyCount int
 	// ifVersion is the version of the If-Match header, if there was one.
 	ifVersion                    string
@@ -61,7 +62,6 @@ type read struct {
 
 type node struct {
 	record.Node
-	index  int
 	writes []*write
 	reads  []read
 	// statusEvents holds the node's status and disk events.
@@ -70,8 +70,10 @@ type node struct {
 	expiryIndexes  []int
 	offlinePeriods []*record.Event
 	final          *record.Event
-	// known lists the writes that the node acknowledged or showed, in that order.
-	known []*write
+	known          *knownWrites
+	unlinkedSteps  []step
+	// replacements lists the new disks that have excused writes.
+	replacements []*replacement
 }
 
 // history is a record indexed for checking.
@@ -90,6 +92,9 @@ type history struct {
 	// bulkKeyCount and bulkBlockCount cover the initial dataset and all imports.
 	bulkKeyCount, bulkBlockCount uint64
 	quietTime                    record.Time
+	faults                       []*record.Event
+	hasNoRelay                   bool
+	knownListCount               int
 }
 
 func buildHistory(events []*record.Event, result *Result) *history {
@@ -118,10 +123,10 @@ func (h *history) addMachines(events []*record.Event) {
 			continue
 		}
 		seenMachines[event.Run.MachineIndex] = true
-		machineCount = event.Run.MachineCount
+		machineCount, h.hasNoRelay = event.Run.MachineCount, event.Run.HasNoRelay
 		h.bulkKeyCount, h.bulkBlockCount = event.Run.SeedKeys, event.Run.SeedBlocks
 		for _, description := range event.Run.Nodes {
-			n := &node{Node: description, index: len(h.nodes)}
+			n := &node{Node: description}
 			h.nodes = append(h.nodes, n)
 			h.nodeByName[n.Name] = n
 		}
@@ -159,6 +164,7 @@ func (h *history) addEvent(event *record.Event) {
 	case record.KindWatchExpired:
 		n.expiryIndexes = append(n.expiryIndexes, len(n.statusEvents))
 	case record.KindFault:
+		h.faults = append(h.faults, event)
 		if event.Name == record.FaultOffline {
 			n.offlinePeriods = append(n.offlinePeriods, event)
 		}

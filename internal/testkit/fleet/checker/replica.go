@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"slices"
 
@@ -43,25 +44,44 @@ func (n *node) listSteps() []step {
 	return steps
 }
 
-// linkDependencies fills n.known and the dependencyCount of n's writes.
-func (n *node) linkDependencies() {
-	isKnown := map[*write]bool{nil: true}
-	addKnown := func(w *write) {
-		if !isKnown[w] {
-			isKnown[w] = true
-			n.known = append(n.known, w)
-		}
+// knownWrites lists the writes that a node acknowledged or showed, in that order. A replaced disk with excused writes starts a new list.
+type knownWrites struct {
+	index    int
+	writes   []*write
+	isListed map[*write]bool
+}
+
+func (h *history) newKnownWrites(writes []*write) *knownWrites {
+	known := &knownWrites{index: h.knownListCount, isListed: map[*write]bool{nil: true}}
+	h.knownListCount++
+	for _, w := range writes {
+		known.add(w)
 	}
-	for _, s := range n.listSteps() {
-		switch {
+	return known
+}
+
+func (k *knownWrites) add(w *write) {
+	if !k.isListed[w] {
+		k.isListed[w] = true
+		k.writes = append(k.writes, w)
+	}
+}
+
+// linkDependencies fills n.known, and sets the dependencies of n's writes, for the unlinked steps before end.
+func (n *node) linkDependencies(end record.Time) {
+	if n.unlinkedSteps == nil {
+		n.unlinkedSteps = n.listSteps()
+	}
+	for ; len(n.unlinkedSteps) > 0 && n.unlinkedSteps[0].time < end; n.unlinkedSteps = n.unlinkedSteps[1:] {
+		switch s := n.unlinkedSteps[0]; {
 		case s.write != nil && s.isEnd:
-			addKnown(s.write)
+			n.known.add(s.write)
 		case s.write != nil:
-			s.write.dependencyCount = len(n.known)
+			s.write.dependencies, s.write.dependencyCount = n.known, len(n.known.writes)
 		case s.isEnd:
-			addKnown(s.read.after)
+			n.known.add(s.read.after)
 			for _, o := range s.read.observations {
-				addKnown(o.write)
+				n.known.add(o.write)
 			}
 		}
 	}
@@ -82,19 +102,30 @@ func (h *history) forEachNode(visit func(*node)) {
 // checkReplicas replays each node's requests against the least state that the node must have had.
 func (h *history) checkReplicas() {
 	h.findLiveWrites()
-	h.forEachNode((*node).linkDependencies)
+	for _, n := range h.nodes {
+		n.known = h.newKnownWrites(nil)
+	}
+	for _, r := range h.listReplacements() {
+		h.forEachNode(func(n *node) { n.linkDependencies(r.start) })
+		h.excuseUnreachableWrites(r)
+	}
 	h.forEachNode(func(n *node) {
-		r := &replica{
-			history:       h,
-			node:          n,
-			isMerged:      make([]bool, len(h.writes)),
-			mergedCounts:  make([]int, len(h.nodes)),
-			minimums:      make([]minimum, len(h.keyByName)),
-			watchedRanks:  map[*key]rank{},
-			watcherMirror: map[*key]observation{},
-		}
-		r.replay()
+		n.linkDependencies(math.MaxInt64)
+		n.unlinkedSteps, n.known.isListed = nil, nil
 	})
+	h.forEachNode(func(n *node) { h.newReplica(n).replay() })
+}
+
+func (h *history) newReplica(n *node) *replica {
+	return &replica{
+		history:       h,
+		node:          n,
+		isMerged:      make([]bool, len(h.writes)),
+		mergedCounts:  make([]int, h.knownListCount),
+		minimums:      make([]minimum, len(h.keyByName)),
+		watchedRanks:  map[*key]rank{},
+		watcherMirror: map[*key]observation{},
+	}
 }
 
 // evidence is the reason for which a replica must hold a version.
@@ -122,7 +153,7 @@ type replica struct {
 	*history
 	node     *node
 	isMerged []bool
-	// mergedCounts[i] says that nodes[i].known[:mergedCounts[i]] is merged.
+	// mergedCounts[i] is the length of the merged prefix of the knownWrites with index i.
 	mergedCounts []int
 	minimums     []minimum
 	// undoLog is non-nil during a tentative merge.
@@ -136,8 +167,11 @@ type replica struct {
 }
 
 func (r *replica) replay() {
-	checkCount := 0
+	checkCount, replacements := 0, r.node.replacements
 	for _, s := range r.node.listSteps() {
+		for ; len(replacements) > 0 && replacements[0].start <= s.time; replacements = replacements[1:] {
+			r.forgetExcusedWrites(replacements[0])
+		}
 		switch {
 		case s.write != nil && s.isEnd:
 			r.merge(s.write)
@@ -175,16 +209,17 @@ func (r *replica) merge(first *write) {
 			continue
 		}
 		r.isMerged[w.index] = true
-		previousCount := r.mergedCounts[w.node.index]
+		known := cmp.Or(w.dependencies, w.node.known) // A write that is not linked yet has a dependencyCount of 0.
+		previousCount := r.mergedCounts[known.index]
 		if r.undoLog != nil {
-			r.undoLog = append(r.undoLog, func() { r.isMerged[w.index], r.mergedCounts[w.node.index] = false, previousCount })
+			r.undoLog = append(r.undoLog, func() { r.isMerged[w.index], r.mergedCounts[known.index] = false, previousCount })
 		}
 		for _, op := range w.operations {
 			r.raiseMinimum(op.key, minimum{w.rank, byDependency})
 		}
 		if w.dependencyCount > previousCount {
-			r.pending = append(r.pending, w.node.known[previousCount:w.dependencyCount]...)
-			r.mergedCounts[w.node.index] = w.dependencyCount
+			r.pending = append(r.pending, known.writes[previousCount:w.dependencyCount]...)
+			r.mergedCounts[known.index] = w.dependencyCount
 		}
 	}
 }

@@ -46,7 +46,7 @@ const (
 	KindWatchExpired Kind = "watch_expired" // The node refused the cursor of its watcher with a 410.
 	KindDisk         Kind = "disk"          // The data directory was replaced by one with at least Count merged blocks.
 	KindStatus       Kind = "status"        // Status; Name is the current phase.
-	KindFault        Kind = "fault"         // Name is the fault that affected Node, or else all nodes, from Start to End.
+	KindFault        Kind = "fault"         // Name is the fault that affected Node, or else all nodes, from Start to End; Side.
 	KindPhase        Kind = "phase"         // The phase Name began.
 	KindDuration     Kind = "duration"      // The measurement Name lasted from Start to End.
 	KindFailure      Kind = "failure"       // Message: a process exited by itself, or a step failed.
@@ -88,6 +88,8 @@ type Event struct {
 	Run            *Run        `json:"run,omitempty"`
 	Status         *Status     `json:"status,omitempty"`
 	Final          *Final      `json:"final,omitempty"`
+	// Side names the nodes on one side of a partition.
+	Side []string `json:"side,omitempty"`
 	// IsOnRelay says that ?wait=relay succeeded on a tablet, and IsConditionFailed that the response was a 412.
 	IsOnRelay         bool `json:"on_relay,omitempty"`
 	IsConditionFailed bool `json:"condition_failed,omitempty"`
@@ -102,6 +104,8 @@ type Run struct {
 	SeedKeys   uint64 `json:"seed_keys"`
 	SeedBlocks uint64 `json:"seed_blocks"`
 	Nodes      []Node `json:"nodes"`
+	// HasNoRelay covers the nodes of all machines.
+	HasNoRelay bool `json:"no_relay,omitempty"`
 }
 
 // Node describes a node of this machine.

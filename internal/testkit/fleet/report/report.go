@@ -144,6 +144,9 @@ func writeVerdicts(table io.Writer, result *checker.Result) {
 	for _, promise := range checker.Promises {
 		fmt.Fprintf(table, "%s\t%d\t%d\n", promise, result.Verdicts[promise].CheckCount, result.Verdicts[promise].ViolationCount)
 	}
+	if result.ExcusedWriteCount > 0 {
+		fmt.Fprintf(table, "Replaced disks were excused for %d writes whose holders were all unreachable.\n", result.ExcusedWriteCount)
+	}
 	for _, promise := range checker.Promises {
 		for _, example := range result.Verdicts[promise].Examples {
 			fmt.Fprintf(table, "VIOLATION (%s): %s\n", promise, example)
