@@ -138,6 +138,8 @@ Every commit that removed or changed a line of a test, a scenario, the checker o
 | 1845a93 keeps the harness from destroying both copies of a write | Right. The faults and limits are the same, and each replacement now follows a write. |
 | `snapshot-staged` takes the withholding relay offline for one step | Right: such a relay serves no snapshot, so the step had tested nothing when a tablet chose it. |
 | The simulator allows 5 minutes more for readiness if every relay was emptied | It is a stated limit of the fifth promise. The data must still converge in 60 s. |
+| dfb3715 moved the disk losses of `audit-no-relay` to a scenario without partitions, kills or stalls, after 2 of 12 runs had failed | Weakened, and at first missing from this list. The combination is back. The checker excuses only the writes whose holders were all unreachable; see [the checker](checker.md#a-replaced-disk-without-a-relay). |
+| Twelve scenarios allowed a relay two copies of each block | Too loose to detect anything. In 17 runs of the nine that fit one machine, the worst relay had 1.0043, and they now allow 1.02. The three with 1,000 nodes allow 1.03; `reconnect-storm-1000` had measured 1.01, and none was run again. |
 | 731f3f4 removed simulator seed 4021 from CI | A direct test covers its case, and the seed still passes. |
 | 91b2b80 scans all keys on one node per machine in the fleets of 1,000, down from 12 | For time. Every node's heads and audit keys are still compared. |
 

@@ -1,7 +1,7 @@
 # 100 nodes at 250 writes/s, without link delay.
 dataset_keys: 100000
 groups:
-  - {name: relay, role: relay, count: 3, peers: [relay], max_copies: 2}
+  - {name: relay, role: relay, count: 3, peers: [relay], max_copies: 1.02}
   - {name: tablet, role: tablet, count: 97, peers: [relay], peer_count: 2, max_copies: 1.02}
 steps:
   - {do: sleep, for: 3s}

@@ -4,7 +4,7 @@ status_interval: 5s
 traces_per_second: 4
 full_scan_count: 1
 groups:
-  - {name: relay, role: relay, count: 15, peers: [relay], peer_count: 3, max_copies: 2, link: {round_trip: 10ms}}
+  - {name: relay, role: relay, count: 15, peers: [relay], peer_count: 3, max_copies: 1.03, link: {round_trip: 10ms}}
   - {name: tablet, role: tablet, count: 828, peers: [relay], peer_count: 2, max_copies: 1.02, link: {round_trip: 100ms, mbit_per_second: 20}}
   - {name: observer, role: tablet, count: 10, peers: [relay], peer_count: 2, max_copies: 1.02, observer: true, link: {round_trip: 100ms, mbit_per_second: 20}}
   - {name: slow, role: tablet, count: 49, peers: [relay], peer_count: 2, max_copies: 1.02, link: {round_trip: 300ms, mbit_per_second: 1}}

@@ -1,8 +1,8 @@
 # Every fault at once, with limits so low that tablets keep taking snapshots and pruning.
 dataset_keys: 5000
 groups:
-  - {name: relay, role: relay, count: 3, peers: [relay, importer], observer: true, max_copies: 2, arguments: [--snapshot-min-bytes=50000], link: {round_trip: 10ms, cut_every: 30s}}
-  - {name: importer, role: relay, peers: [relay], observer: true, max_copies: 2, arguments: [--snapshot-min-bytes=50000]}
+  - {name: relay, role: relay, count: 3, peers: [relay, importer], observer: true, max_copies: 1.02, arguments: [--snapshot-min-bytes=50000], link: {round_trip: 10ms, cut_every: 30s}}
+  - {name: importer, role: relay, peers: [relay], observer: true, max_copies: 1.02, arguments: [--snapshot-min-bytes=50000]}
   - {name: tablet, role: tablet, count: 6, peers: [relay], observer: true, max_copies: 1.02, arguments: [--retention-bytes=500000], link: {round_trip: 100ms, mbit_per_second: 20, stall_every: 30s, stall_for: 4s, cut_every: 20s, drop_every: 60s}}
   - {name: replaced, role: tablet, count: 4, peers: [relay], observer: true, max_copies: 1.02, arguments: [--retention-bytes=500000], link: {round_trip: 100ms, mbit_per_second: 20, stall_every: 30s, stall_for: 4s, cut_every: 20s, drop_every: 60s}}
 steps:

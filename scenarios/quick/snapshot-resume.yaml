@@ -1,6 +1,6 @@
 # A tablet that keeps writing takes a snapshot through 50 kB connections, a kill and a change of relay.
 groups:
-  - {name: relay, role: relay, count: 2, peers: [relay], max_copies: 2, arguments: [--snapshot-min-bytes=200000]}
+  - {name: relay, role: relay, count: 2, peers: [relay], max_copies: 1.02, arguments: [--snapshot-min-bytes=200000]}
   - {name: tablet, role: tablet, peers: [relay], observer: true, link: {round_trip: 20ms, mbit_per_second: 2, bytes_per_connection: 50000}}
 steps:
   - {do: wait_converged}
