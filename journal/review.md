@@ -1,9 +1,9 @@
-# Review by a newcomer
+# Faults found by use and by reading
 
-A model that had written none of the code used the binary and the packages from the README and docs/ alone, and then read
-the code against the source of what it relies on.
+The fault tests cover the protocol, and not the platform or a user's mistakes. Those faults were found by using the binary and the
+packages from the README and docs/ alone, and by reading the code against the source of its libraries. Each is fixed, with a test.
 
-## Faults, each fixed with a test
+## Platform and operations
 
 | Fault | Found by | Fix |
 |---|---|---|
@@ -20,13 +20,13 @@ the code against the source of what it relies on.
 | A node whose peers had all pruned what it lacked reported only its lag, with no action. | Wiping a fleet's only relay | The fetch ends with its own reason, and health is `behind_horizon`. |
 | A gzipped backup was "not a dagkv backup". | Use | `restore` reads it. |
 
-## Second pass
+## Users' mistakes
 
-Another model repeated the review, with the mistakes that users make: misspellings, unset variables, symbolic links, the wrong backup and a mixed fleet.
+These came from misspellings, unset variables, symbolic links, the wrong backup and a mixed fleet.
 
 | Fault | Found by | Fix |
 |---|---|---|
-| A node of the first release dropped an upgraded relay every second, at the barrier's new message kinds. The fixtures passed, since they check only what a new node reads. | Running both binaries | ALPN `dagkv/2` enables those kinds. A barrier asks an older relay with `headsRequest`. A field in `hello` was no option: the old decoder refuses trailing bytes. |
+| A node of an earlier commit dropped an upgraded relay every second, at the barrier's new message kinds. The fixtures passed, since they check only what a new node reads. | Running both binaries | ALPN `dagkv/2` enables those kinds. A barrier asks an older relay with `headsRequest`. A field in `hello` was no option: the old decoder refuses trailing bytes. |
 | `DELETE /v1/kv/a?b` deleted `a`. A condition in the query, at the top of a batch or as `ifVersion` was ignored. A PUT with `Content-Range` stored the fragment. | Use | Each gets 400. |
 | `{"value": "", "deleted": true}` was imported as an empty value. | Use | With a version it is a delete, and otherwise an error. |
 | A failed backup through a symbolic link truncated the earlier one, and no output file's rename was synced. `enroll --force` could replace the CA key. | Reading | One `fileutil.Publish` for outputs and secrets; a CA key is never an output. |
@@ -63,6 +63,5 @@ Another model repeated the review, with the mistakes that users make: misspellin
 
 ## Design
 
-`duplicates` found only import lists, constant blocks and the entry points of two modules. `deadcode` found one unused method, now removed.
 The imports already pointed one way; a test now reads the layers from docs/architecture.md. The fixtures are listed in docs/formats.md.
 The store rebuilds an index that it cannot read, so a fixture that merely opens proves little: a test also requires that nothing was salvaged.
