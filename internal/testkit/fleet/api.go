@@ -71,8 +71,8 @@ func classifyWrite(err error) record.Outcome {
 	return record.OutcomeUnknown
 }
 
-// call passes a 200 response to consume.
-func (c *apiClient) call(ctx context.Context, method, path string, header http.Header, body io.Reader, consume func(*http.Response) error) error {
+// sendRequest passes a 200 response to consume.
+func (c *apiClient) sendRequest(ctx context.Context, method, path string, header http.Header, body io.Reader, consume func(*http.Response) error) error {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.address+path, body)
 	if err != nil {
 		return err
@@ -91,8 +91,8 @@ func (c *apiClient) call(ctx context.Context, method, path string, header http.H
 	return consume(response)
 }
 
-func (c *apiClient) callJSON(ctx context.Context, method, path string, body io.Reader, result any) error {
-	return c.call(ctx, method, path, nil, body, func(response *http.Response) error { return decodeJSON(response.Body, result) })
+func (c *apiClient) sendJSONRequest(ctx context.Context, method, path string, body io.Reader, result any) error {
+	return c.sendRequest(ctx, method, path, nil, body, func(response *http.Response) error { return decodeJSON(response.Body, result) })
 }
 
 func decodeJSON(body io.Reader, result any) error {
@@ -160,7 +160,7 @@ func (c *apiClient) write(ctx context.Context, operations []wireRecord, options 
 	if options.waitForRelay {
 		path += "?wait=relay&timeout=" + waitTimeout.String()
 	}
-	err = c.call(ctx, method, path, header, bytes.NewReader(body), func(response *http.Response) error { return decodeJSON(response.Body, &result) })
+	err = c.sendRequest(ctx, method, path, header, bytes.NewReader(body), func(response *http.Response) error { return decodeJSON(response.Body, &result) })
 	result.isOnRelay = options.waitForRelay && err == nil
 	if failure, ok := errors.AsType[*statusError](err); ok && options.waitForRelay && failure.statusCode == http.StatusGatewayTimeout {
 		if json.Unmarshal([]byte(failure.body), &struct{ Error *writeResponse }{&result}) == nil && result.Version != "" {
@@ -176,7 +176,7 @@ func (c *apiClient) get(ctx context.Context, key, afterBlock string) (record.Ent
 	if afterBlock != "" {
 		path += "?" + url.Values{"after": {afterBlock}, "timeout": {waitTimeout.String()}}.Encode()
 	}
-	err := c.call(ctx, http.MethodGet, path, nil, nil, func(response *http.Response) error {
+	err := c.sendRequest(ctx, http.MethodGet, path, nil, nil, func(response *http.Response) error {
 		value, err := io.ReadAll(response.Body)
 		entry.Version, entry.WriteID = strings.Trim(response.Header.Get("ETag"), `"`), record.DecodeWriteID(key, value)
 		return err
@@ -187,9 +187,9 @@ func (c *apiClient) get(ctx context.Context, key, afterBlock string) (record.Ent
 	return entry, err
 }
 
-// list visits the JSON Lines of path, which is /v1/kv or /v1/conflicts.
-func (c *apiClient) list(ctx context.Context, path, prefix string, visit func(wireRecord)) error {
-	return c.call(ctx, http.MethodGet, path+"?prefix="+url.QueryEscape(prefix), nil, nil, func(response *http.Response) error {
+// listRecords visits the JSON Lines of path, which is /v1/kv or /v1/conflicts.
+func (c *apiClient) listRecords(ctx context.Context, path, prefix string, visit func(wireRecord)) error {
+	return c.sendRequest(ctx, http.MethodGet, path+"?prefix="+url.QueryEscape(prefix), nil, nil, func(response *http.Response) error {
 		for decoder := json.NewDecoder(response.Body); ; {
 			var line struct {
 				wireRecord
@@ -212,7 +212,7 @@ func (c *apiClient) list(ctx context.Context, path, prefix string, visit func(wi
 
 func (c *apiClient) listVersions(ctx context.Context, key string) ([]string, error) {
 	var response struct{ Versions []wireRecord }
-	err := c.callJSON(ctx, http.MethodGet, "/v1/versions/"+url.PathEscape(key), nil, &response)
+	err := c.sendJSONRequest(ctx, http.MethodGet, "/v1/versions/"+url.PathEscape(key), nil, &response)
 	versions := make([]string, len(response.Versions))
 	for index, version := range response.Versions {
 		versions[index] = version.Version
@@ -223,7 +223,7 @@ func (c *apiClient) listVersions(ctx context.Context, key string) ([]string, err
 // watch calls onOpen once the start position is fixed, and then visit for each complete event.
 func (c *apiClient) watch(ctx context.Context, prefix, cursor string, onOpen func() error, visit func(entry record.Entry, cursor string)) error {
 	path := "/v1/watch?" + url.Values{"prefix": {prefix}, "cursor": {cursor}}.Encode()
-	return c.call(ctx, http.MethodGet, path, nil, nil, func(response *http.Response) error {
+	return c.sendRequest(ctx, http.MethodGet, path, nil, nil, func(response *http.Response) error {
 		if err := onOpen(); err != nil {
 			return err
 		}
@@ -295,7 +295,7 @@ func (s *statusResponse) findSource() string {
 }
 
 func (c *apiClient) getStatus(ctx context.Context) (status statusResponse, err error) {
-	err = c.callJSON(ctx, http.MethodGet, "/v1/status", nil, &status)
+	err = c.sendJSONRequest(ctx, http.MethodGet, "/v1/status", nil, &status)
 	return status, err
 }
 
@@ -305,7 +305,7 @@ func (c *apiClient) verify(ctx context.Context) error {
 		OK       bool
 		Problems []json.RawMessage
 	}
-	if err := c.callJSON(ctx, http.MethodPost, "/v1/verify", nil, &report); err != nil || report.OK {
+	if err := c.sendJSONRequest(ctx, http.MethodPost, "/v1/verify", nil, &report); err != nil || report.OK {
 		return err
 	}
 	return fmt.Errorf("verify found problems: %s", report.Problems)
@@ -322,5 +322,5 @@ func (c *apiClient) setFaults(ctx context.Context, faults *faultsRequest) error 
 	if err != nil {
 		return err
 	}
-	return c.callJSON(ctx, http.MethodPut, "/debug/faults", bytes.NewReader(body), nil)
+	return c.sendJSONRequest(ctx, http.MethodPut, "/debug/faults", bytes.NewReader(body), nil)
 }

@@ -72,10 +72,10 @@ func (n *node) isDamageResponse(err error) bool {
 // repairDamage verifies the node, which finds the damage that no read has met, until the node has repaired it all.
 func (r *runner) repairDamage(ctx context.Context, n *node) {
 	var lastError error
-	err := waitUntil(ctx, settleTimeout, "the damage is repaired", func() bool {
+	err := waitUntil(ctx, convergenceWaitTimeout, "the damage is repaired", func() bool {
 		lastError = n.api.verify(ctx)
 		// A node that has rebuilt its index is recovering without a restart.
-		status, _ := n.sample(ctx, false)
+		status, _ := n.sampleStatus(ctx, false)
 		return lastError == nil && status.State == "ready" && status.Health.Code != "storage_error"
 	})
 	if err != nil {

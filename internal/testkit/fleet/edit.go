@@ -57,7 +57,7 @@ func (l *load) readAfterOldestEdit(ctx context.Context) {
 		return
 	}
 	forEachNode(l.runner.nodes, func(n *node) {
-		l.runner.recordFailure(ctx, n.Name, waitUntil(ctx, settleTimeout, "a read with ?after= of write "+edits[0].id+" succeeds", func() bool {
+		l.runner.recordFailure(ctx, n.Name, waitUntil(ctx, convergenceWaitTimeout, "a read with ?after= of write "+edits[0].id+" succeeds", func() bool {
 			_, err := n.getAfter(ctx, edits[0])
 			return err == nil
 		}))

@@ -33,9 +33,9 @@ type faultTable struct {
 	active map[faultSlot]activeFault
 }
 
-// inject calls begin, and calls end in the background at deadline or on request.
+// injectFault calls begin, and calls end in the background at deadline or on request.
 // A zero deadline means on request only. It does nothing if slot already has a fault.
-func (t *faultTable) inject(slot faultSlot, deadline time.Time, begin, end func()) {
+func (t *faultTable) injectFault(slot faultSlot, deadline time.Time, begin, end func()) {
 	endContext, requestEnd := context.WithCancel(context.Background())
 	fault := activeFault{requestEnd, make(chan struct{})}
 	t.mutex.Lock()
@@ -64,8 +64,8 @@ func (t *faultTable) inject(slot faultSlot, deadline time.Time, begin, end func(
 	}()
 }
 
-// end ends the faults in the slots that isSelected accepts, and waits for that.
-func (t *faultTable) end(isSelected func(faultSlot) bool) {
+// endFaults ends the faults in the slots that isSelected accepts, and waits for that.
+func (t *faultTable) endFaults(isSelected func(faultSlot) bool) {
 	t.mutex.Lock()
 	selected := maps.Clone(t.active)
 	t.mutex.Unlock()
@@ -76,13 +76,13 @@ func (t *faultTable) end(isSelected func(faultSlot) bool) {
 	})
 }
 
-func (t *faultTable) endAll() { t.end(func(faultSlot) bool { return true }) }
+func (t *faultTable) endAll() { t.endFaults(func(faultSlot) bool { return true }) }
 
 // injectProcessFault calls begin, which ends or pauses the process of n, and later starts or resumes it.
 func (r *runner) injectProcessFault(ctx context.Context, n *node, name string, deadline time.Time, begin func() error) {
 	var start record.Time
-	r.faults.inject(faultSlot{nodeName: n.Name}, deadline, func() {
-		n.observe(ctx)
+	r.faults.injectFault(faultSlot{nodeName: n.Name}, deadline, func() {
+		n.recordState(ctx)
 		start = record.Now()
 		r.recordFailure(ctx, n.Name, begin())
 	}, func() {
@@ -109,7 +109,7 @@ func (n *node) beginProcessFault(ctx context.Context, action scenario.Action) er
 		n.isUp.Store(false)
 		return n.process.Process().Pause()
 	case scenario.Backup:
-		status, _ := n.sample(ctx, true) // Zero is a valid lower bound too.
+		status, _ := n.sampleStatus(ctx, true) // Zero is a valid lower bound too.
 		n.backupBlocks = status.MergedBlocks
 		return errors.Join(n.stop(), nodeprocess.CloneDirectory(dataDirectory, backupDirectory, true))
 	case scenario.Wipe:
@@ -149,7 +149,7 @@ func (n *node) replaceDisk(ctx context.Context, mergedBlocks uint64, replace fun
 	if err := n.waitUntilReplicated(ctx); err != nil {
 		return err
 	}
-	n.observe(ctx)
+	n.recordState(ctx)
 	n.kill()
 	n.sampleMutex.Lock()
 	defer n.sampleMutex.Unlock()
@@ -175,7 +175,7 @@ func (n *node) waitUntilReplicated(ctx context.Context) error {
 // injectOffline runs on every machine, since each proxies its own nodes' connections to the offline node.
 func (r *runner) injectOffline(ctx context.Context, description *scenario.Node, deadline time.Time) {
 	var start record.Time
-	r.faults.inject(faultSlot{nodeName: description.Name, isNetwork: true}, deadline, func() {
+	r.faults.injectFault(faultSlot{nodeName: description.Name, isNetwork: true}, deadline, func() {
 		r.network.SetOffline(description.Index, true)
 		start = record.Now()
 	}, func() {
@@ -196,7 +196,7 @@ func (r *runner) injectPartition(side []*scenario.Node, deadline time.Time) {
 	for _, n := range side {
 		indexes, event.Side = append(indexes, n.Index), append(event.Side, n.Name)
 	}
-	r.faults.inject(faultSlot{isNetwork: true}, deadline, func() { r.network.SetPartition(indexes) }, func() {
+	r.faults.injectFault(faultSlot{isNetwork: true}, deadline, func() { r.network.SetPartition(indexes) }, func() {
 		r.network.SetPartition(nil)
 		r.recorder.Append(event)
 	})

@@ -152,7 +152,7 @@ func (n *node) reportUnexpectedExit(ctx context.Context, process *nodeprocess.Pr
 	}
 }
 
-// readWhenReady makes a data request the first thing that a process answers, since an old disk would show there.
+// readWhenReady scans until process serves data. Its first answer is therefore recorded, and reveals a stale disk.
 func (n *node) readWhenReady(ctx context.Context, process *nodeprocess.Process, measurement string, startTime record.Time) {
 	const noTimeout = 24 * time.Hour
 	isServed := false
@@ -195,14 +195,14 @@ func (n *node) stop() error {
 	return n.process.Stop()
 }
 
-// observe records the node's state and counters, as the bound for what follows a fault.
-func (n *node) observe(ctx context.Context) {
+// recordState records a scan and a status sample before a fault. They are the lower bound for reads after it.
+func (n *node) recordState(ctx context.Context) {
 	_, _ = n.scan(ctx, record.KindScan, record.ContendedPrefix) // A node that is not ready refuses.
-	_, _ = n.sample(ctx, true)
+	_, _ = n.sampleStatus(ctx, true)
 }
 
-// sample fetches the status. It is recorded if mustRecord is set, or if the heads, the state or a snapshot download have changed.
-func (n *node) sample(ctx context.Context, mustRecord bool) (statusResponse, error) {
+// sampleStatus fetches the status. It is recorded if mustRecord is set, or if the heads, the state or a snapshot download have changed.
+func (n *node) sampleStatus(ctx context.Context, mustRecord bool) (statusResponse, error) {
 	if !n.isUp.Load() {
 		return statusResponse{}, errors.New("the node is down")
 	}
@@ -240,11 +240,11 @@ func (n *node) sample(ctx context.Context, mustRecord bool) (statusResponse, err
 	return status, nil
 }
 
-func (n *node) sampleRegularly(ctx context.Context) {
+func (n *node) sampleStatusPeriodically(ctx context.Context) {
 	interval := n.runner.Scenario.StatusInterval
 	offset := interval * time.Duration(n.Index) / time.Duration(len(n.runner.Scenario.Nodes))
 	for delay := offset; network.Sleep(ctx, delay); delay = interval {
-		_, _ = n.sample(ctx, true) // A node that is down has no sample.
+		_, _ = n.sampleStatus(ctx, true) // A node that is down has no sample.
 	}
 }
 
@@ -252,7 +252,7 @@ func (n *node) sampleRegularly(ctx context.Context) {
 func (n *node) waitForStatus(ctx context.Context, timeout time.Duration, condition string, isMet func(statusResponse) bool) error {
 	var last statusResponse
 	err := waitUntil(ctx, timeout, condition, func() bool {
-		status, err := n.sample(ctx, false)
+		status, err := n.sampleStatus(ctx, false)
 		if err == nil {
 			last = status
 		}
@@ -290,7 +290,7 @@ func (n *node) scan(ctx context.Context, kind record.Kind, prefix string) ([]rec
 	ctx, cancel := context.WithTimeoutCause(ctx, requestTimeout, errRequestTimeout)
 	defer cancel()
 	event := record.Event{Kind: kind, Node: n.Name, Start: record.Now(), Prefix: prefix}
-	err := n.api.list(ctx, "/v1/kv", prefix, func(line wireRecord) { event.Entries = append(event.Entries, line.convertToEntry()) })
+	err := n.api.listRecords(ctx, "/v1/kv", prefix, func(line wireRecord) { event.Entries = append(event.Entries, line.convertToEntry()) })
 	if err == nil {
 		n.runner.recorder.Append(event)
 	}

@@ -143,7 +143,7 @@ func (c *apiClient) importKeys(ctx context.Context, firstKeyIndex, keyCount, bat
 		writer.CloseWithError(errors.Join(err, buffered.Flush()))
 	}()
 	var response struct{ Imported int }
-	err := c.callJSON(ctx, http.MethodPost, fmt.Sprintf("/v1/import?batch_size=%d", batchSize), reader, &response)
+	err := c.sendJSONRequest(ctx, http.MethodPost, fmt.Sprintf("/v1/import?batch_size=%d", batchSize), reader, &response)
 	if err == nil && response.Imported != keyCount {
 		return fmt.Errorf("the node imported %d keys, expected %d", response.Imported, keyCount)
 	}

@@ -139,7 +139,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	r.runSteps(runContext)
 	if ctx.Err() == nil {
-		r.settle(runContext)
+		r.finishRun(runContext)
 	}
 	return ctx.Err()
 }
@@ -235,7 +235,7 @@ func (r *runner) startNodes(ctx context.Context, interruptionTime record.Time) e
 	for _, n := range r.nodes {
 		r.network.GetLink(n.Index).Configure(n.Group.Link)
 		r.observers.Go(func() { n.watchChanges(ctx) })
-		r.observers.Go(func() { n.sampleRegularly(ctx) })
+		r.observers.Go(func() { n.sampleStatusPeriodically(ctx) })
 		if n.Group.Stopped {
 			r.injectProcessFault(ctx, n, string(scenario.Stop), time.Time{}, func() error { return nil })
 			continue
@@ -261,7 +261,7 @@ func (r *runner) startNodes(ctx context.Context, interruptionTime record.Time) e
 	})
 }
 
-// recordFailure records err, if any, as a failure of the run. Errors after cancellation are noise.
+// recordFailure records err, if any, as a failure of the run. It ignores errors once ctx has ended, since cancellation causes them.
 func (r *runner) recordFailure(ctx context.Context, nodeName string, err error) {
 	if err != nil && ctx.Err() == nil {
 		r.Logger.Error("failure", "node", nodeName, "error", err)

@@ -100,7 +100,7 @@ func (r *runner) runStep(ctx context.Context, index, repetition int, scheduledTi
 	case scenario.Partition:
 		r.injectPartition(s.selected, s.getDeadline())
 	case scenario.Recover:
-		r.faults.end(func(slot faultSlot) bool {
+		r.faults.endFaults(func(slot faultSlot) bool {
 			return len(s.Nodes) == 0 || slices.ContainsFunc(s.selected, func(n *scenario.Node) bool { return n.Name == slot.nodeName })
 		})
 	case scenario.WaitConverged:
@@ -189,7 +189,7 @@ func (r *runner) runStepOnNode(ctx context.Context, s stepRun, n *node) error {
 
 // beginPhase samples every node first, so that the report can divide resource use at this point.
 func (r *runner) beginPhase(ctx context.Context, name string) {
-	forEachNode(r.nodes, func(n *node) { _, _ = n.sample(ctx, true) })
+	forEachNode(r.nodes, func(n *node) { _, _ = n.sampleStatus(ctx, true) })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.phase = name
@@ -263,7 +263,7 @@ func (r *runner) withholdBlock(ctx context.Context, s stepRun, n *node) error {
 // killDuringSync kills and restarts n at s.Kills random points of its next s.Blocks blocks.
 // A node with staged blocks is measured by its merges, and any other by what it stores.
 func (r *runner) killDuringSync(ctx context.Context, s stepRun, n *node) error {
-	initial, err := n.sample(ctx, true)
+	initial, err := n.sampleStatus(ctx, true)
 	if err != nil {
 		return err
 	}
@@ -293,13 +293,13 @@ func (r *runner) killDuringSync(ctx context.Context, s stepRun, n *node) error {
 
 func (r *runner) killAndRestart(ctx context.Context, n *node) {
 	r.injectProcessFault(ctx, n, string(scenario.Kill), time.Time{}, func() error { return n.beginProcessFault(ctx, scenario.Kill) })
-	r.faults.end(func(slot faultSlot) bool { return slot == faultSlot{nodeName: n.Name} })
+	r.faults.endFaults(func(slot faultSlot) bool { return slot == faultSlot{nodeName: n.Name} })
 }
 
 // killDuringInstall kills n when it has started to install a snapshot, each time s.Duration
 // later than before, so that the kills advance through the installation until one follows the switch.
 func (r *runner) killDuringInstall(ctx context.Context, s stepRun, n *node) error {
-	initial, err := n.sample(ctx, true)
+	initial, err := n.sampleStatus(ctx, true)
 	for kill, isInstalled := 0, false; kill < s.Kills && err == nil && !isInstalled; kill++ {
 		err = n.waitForStatus(ctx, s.Timeout, "a snapshot is being installed", func(status statusResponse) bool {
 			isInstalled = status.PrunedBlocks > initial.PrunedBlocks

@@ -78,7 +78,7 @@ func (n *node) watchChanges(ctx context.Context) {
 		})
 		if getStatusCode(err) == http.StatusGone {
 			cursor = ""
-			_, _ = n.sample(ctx, true) // The checker looks for the cause in this sample, or else in the next.
+			_, _ = n.sampleStatus(ctx, true) // The checker looks for the cause in this sample, or else in the next.
 			n.runner.recorder.Append(record.Event{Kind: record.KindWatchExpired, Node: n.Name})
 		} else if getStatusCode(err) != 0 { // A stream also ends when its cursor expires.
 			n.checkResponse(ctx, start, err)

@@ -36,7 +36,7 @@ var Promises = []Promise{RunCompleted, ValuesAuthentic, WritesSurvive, CausallyC
 const ConvergenceTimeout = 60 * time.Second
 
 const (
-	// clockTolerance bounds the difference between machines' clocks. It only ever weakens a check.
+	// clockTolerance bounds the difference between machines' clocks. It is applied so that a check passes in case of doubt.
 	clockTolerance = time.Second
 	// maxExamples bounds the violations that are described per promise.
 	maxExamples = 10

@@ -96,7 +96,7 @@ func (b *builder) sample(node string, status record.Status) {
 
 // finish ends the run with equal states, and returns its events by node and kind.
 func (b *builder) finish(conflicts map[string][]string, entries ...string) map[string]*record.Event {
-	b.add(record.Event{Kind: record.KindQuiet})
+	b.add(record.Event{Kind: record.KindFaultsEnded})
 	first := len(b.events)
 	for _, node := range nodeNames {
 		b.sample(node, record.Status{ProcessStart: 9, HeadsDigest: "final", MergedBlocks: uint64(b.writeCount)})

@@ -91,7 +91,7 @@ type history struct {
 	rankByVersion map[string]rank
 	// bulkKeyCount and bulkBlockCount cover the initial dataset and all imports.
 	bulkKeyCount, bulkBlockCount uint64
-	quietTime                    record.Time
+	faultsEndTime                record.Time
 	faults                       []*record.Event
 	hasNoRelay                   bool
 	knownListCount               int
@@ -170,8 +170,8 @@ func (h *history) addEvent(event *record.Event) {
 		}
 	case record.KindFinal:
 		n.final = event
-	case record.KindQuiet:
-		h.quietTime = event.End
+	case record.KindFaultsEnded:
+		h.faultsEndTime = event.End
 	case record.KindFailure:
 		h.result.addViolation(RunCompleted, "%s %s: %s", formatTime(event.End), event.Node, event.Message)
 	case record.KindRun:

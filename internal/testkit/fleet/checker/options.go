@@ -15,7 +15,7 @@ func (r *replica) checkAfter(get *read) {
 	o := get.observations[0]
 	previous := r.minimums[o.key.index].rank
 	r.undoLog = []func(){}
-	r.merge(get.after)
+	r.mergeWrite(get.after)
 	if required := r.minimums[o.key.index].rank; o.rank < required && previous < required {
 		r.result.addViolation(OptionsHold, "%s %s returned key %q at version %q with ?after= of write %s, expected at least version %s",
 			formatTime(get.event.End), r.node.Name, o.key.name, r.versions[o.rank], get.after.id, r.versions[required])

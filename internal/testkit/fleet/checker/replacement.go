@@ -72,7 +72,7 @@ func (h *history) excuseUnreachableWrites(r *replacement) {
 func (h *history) findAncestors(writes []*write) []bool {
 	r := h.newReplica(nil)
 	for _, w := range writes {
-		r.merge(w)
+		r.mergeWrite(w)
 	}
 	return r.isMerged
 }
@@ -92,7 +92,7 @@ func (h *history) isReachable(a, b *node, first, last record.Time) bool {
 func (r *replica) forgetExcusedWrites(replaced *replacement) {
 	retained := r.newReplica(r.node)
 	for _, w := range replaced.retained {
-		retained.merge(w)
+		retained.mergeWrite(w)
 	}
 	r.isMerged, r.mergedCounts = retained.isMerged, retained.mergedCounts
 	for _, w := range replaced.excused {

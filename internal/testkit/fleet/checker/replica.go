@@ -113,7 +113,7 @@ func (h *history) checkReplicas() {
 		n.linkDependencies(math.MaxInt64)
 		n.unlinkedSteps, n.known.isListed = nil, nil
 	})
-	h.forEachNode(func(n *node) { h.newReplica(n).replay() })
+	h.forEachNode(func(n *node) { h.newReplica(n).replayRequests() })
 }
 
 func (h *history) newReplica(n *node) *replica {
@@ -166,7 +166,7 @@ type replica struct {
 	watchPrefix   string
 }
 
-func (r *replica) replay() {
+func (r *replica) replayRequests() {
 	checkCount, replacements := 0, r.node.replacements
 	for _, s := range r.node.listSteps() {
 		for ; len(replacements) > 0 && replacements[0].start <= s.time; replacements = replacements[1:] {
@@ -174,7 +174,7 @@ func (r *replica) replay() {
 		}
 		switch {
 		case s.write != nil && s.isEnd:
-			r.merge(s.write)
+			r.mergeWrite(s.write)
 			for _, op := range s.write.operations {
 				r.raiseMinimum(op.key, minimum{s.write.rank, byAcknowledgement})
 			}
@@ -196,8 +196,8 @@ func (r *replica) replay() {
 	r.checkWatcherMirror()
 }
 
-// merge adds first, with everything that it depends on.
-func (r *replica) merge(first *write) {
+// mergeWrite adds first, with everything that it depends on.
+func (r *replica) mergeWrite(first *write) {
 	if first == nil {
 		return
 	}
@@ -268,7 +268,7 @@ func (r *replica) checkScan(scan *read) {
 	r.undoLog = []func(){}
 	isListed := make(map[*key]bool, len(scan.observations))
 	for _, o := range scan.observations {
-		r.merge(o.write)
+		r.mergeWrite(o.write)
 		isListed[o.key] = true
 	}
 	for _, o := range scan.observations {
@@ -295,9 +295,9 @@ func (r *replica) applyRead(completed *read) {
 		r.watchPrefix = event.Prefix
 		clear(r.watcherMirror)
 	}
-	r.merge(completed.after)
+	r.mergeWrite(completed.after)
 	for _, o := range completed.observations {
-		r.merge(o.write)
+		r.mergeWrite(o.write)
 		r.raiseMinimum(o.key, minimum{o.rank, byRead})
 		if event.Kind == record.KindWatch {
 			if previous := r.watchedRanks[o.key]; o.rank < previous {

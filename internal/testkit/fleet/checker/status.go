@@ -6,15 +6,15 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/fleet/record"
 )
 
-// diskUse accumulates the status samples of one data directory, across restarts.
-type diskUse struct {
+// diskCounters accumulates the status samples of one data directory, across restarts.
+type diskCounters struct {
 	start         record.Time
 	initialBlocks uint64
 	// lastByProcess holds the last sample of each process.
 	lastByProcess map[record.Time]*record.Status
 	last          *record.Status
-	// inherited is the first sample after a rebuild without a restart, whose counters include the previous disk's.
-	inherited record.Status
+	// baseline is the first sample after a rebuild without a restart, whose counters include the previous disk's.
+	baseline  record.Status
 	isRebuilt bool
 }
 
@@ -22,10 +22,10 @@ type diskUse struct {
 // A killed process counted at least what its last sample shows, so the sums are lower bounds.
 func (h *history) checkRepeatedWork() {
 	for _, n := range h.nodes {
-		var disks []*diskUse
+		var disks []*diskCounters
 		for _, event := range n.statusEvents {
 			if event.Kind == record.KindDisk {
-				disks = append(disks, &diskUse{start: event.End, initialBlocks: event.Count, isRebuilt: event.Name == record.DiskRebuilt, lastByProcess: map[record.Time]*record.Status{}})
+				disks = append(disks, &diskCounters{start: event.End, initialBlocks: event.Count, isRebuilt: event.Name == record.DiskRebuilt, lastByProcess: map[record.Time]*record.Status{}})
 				continue
 			}
 			disk, status := disks[len(disks)-1], event.Status
@@ -34,7 +34,7 @@ func (h *history) checkRepeatedWork() {
 					formatTime(event.End), n.Name, disk.last.MergedBlocks, status.MergedBlocks)
 			}
 			if disk.last == nil && disk.isRebuilt {
-				disk.inherited = *status
+				disk.baseline = *status
 			}
 			disk.last, disk.lastByProcess[status.ProcessStart] = status, status
 		}
@@ -62,7 +62,7 @@ func (n *node) discardLastCounters() {
 	samples[len(samples)-1] = &event
 }
 
-func (h *history) checkCounters(n *node, disks []*diskUse) {
+func (h *history) checkCounters(n *node, disks []*diskCounters) {
 	var receivedCount, duplicateCount uint64
 	for _, disk := range disks {
 		var diskReceived, diskDuplicate, diskMerged, diskSkipped, diskStagedSkipped uint64
@@ -73,14 +73,14 @@ func (h *history) checkCounters(n *node, disks []*diskUse) {
 			diskSkipped += status.BlocksSkipped
 			diskStagedSkipped += min(status.StagedBlocksSkipped, status.BlocksSkipped)
 		}
-		diskReceived -= min(diskReceived, disk.inherited.BlocksReceived)
-		diskDuplicate -= disk.inherited.BlocksDuplicate
-		diskMerged -= min(diskMerged, disk.inherited.BlocksMerged)
-		diskSkipped -= disk.inherited.BlocksSkipped
-		diskStagedSkipped -= min(diskStagedSkipped, disk.inherited.StagedBlocksSkipped)
-		// Only the final disk was sampled at rest, when counters and counts must agree.
+		diskReceived -= min(diskReceived, disk.baseline.BlocksReceived)
+		diskDuplicate -= disk.baseline.BlocksDuplicate
+		diskMerged -= min(diskMerged, disk.baseline.BlocksMerged)
+		diskSkipped -= disk.baseline.BlocksSkipped
+		diskStagedSkipped -= min(diskStagedSkipped, disk.baseline.StagedBlocksSkipped)
+		// Only the final disk has a sample with no transfer in progress, in which counters and block counts must agree.
 		if disk == disks[len(disks)-1] && disk.last != nil && n.final != nil {
-			// The blocks that a snapshot stood in for must not excuse as many repeats.
+			// addedCount excludes diskSkipped: blocks that a snapshot covered were neither received nor merged.
 			addedCount := disk.last.MergedBlocks - min(disk.last.MergedBlocks, disk.initialBlocks+diskSkipped)
 			if diskMerged > addedCount {
 				h.result.addViolation(NoRepeatedWork, "%s merged %d times, but gained only %d merged blocks", n.Name, diskMerged, addedCount)
@@ -116,7 +116,7 @@ func (n *node) countWritesSince(start record.Time) (writeCount uint64) {
 
 // checkConvergence requires equal heads within ConvergenceTimeout, and equal final scans.
 func (h *history) checkConvergence() {
-	if h.quietTime == 0 {
+	if h.faultsEndTime == 0 {
 		h.result.addViolation(RunCompleted, "the record ends before writes and faults did")
 		return
 	}
@@ -134,7 +134,7 @@ func (h *history) checkConvergence() {
 				n.Name, last.State, last.MergedBlocks, reference.MergedBlocks, last.StagedBlocks, last.MissingBlocks, n.final != nil)
 			continue
 		}
-		elapsed := samples[index].End.Sub(h.quietTime)
+		elapsed := samples[index].End.Sub(h.faultsEndTime)
 		h.result.ConvergenceTime = max(h.result.ConvergenceTime, elapsed)
 		if elapsed > ConvergenceTimeout {
 			h.result.addViolation(Convergence, "%s converged after %s", n.Name, elapsed)

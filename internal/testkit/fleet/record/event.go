@@ -50,7 +50,7 @@ const (
 	KindPhase        Kind = "phase"         // The phase Name began.
 	KindDuration     Kind = "duration"      // The measurement Name lasted from Start to End.
 	KindFailure      Kind = "failure"       // Message: a process exited by itself, or a step failed.
-	KindQuiet        Kind = "quiet"         // This machine's writes and faults ended.
+	KindFaultsEnded  Kind = "faults_ended"  // This machine's writes and faults ended.
 	KindFinal        Kind = "final"         // Prefix, Final, Entries.
 )
 

@@ -19,7 +19,7 @@ func TestReadReturnsFlushedEventsOfAnUnclosedSegment(t *testing.T) {
 	if err := writer.Flush(); err != nil {
 		t.Fatal(err)
 	}
-	writer.Append(Event{Kind: KindQuiet})
+	writer.Append(Event{Kind: KindFaultsEnded})
 
 	events, err := Read(directory)
 	if err != nil || len(events) != eventCount {

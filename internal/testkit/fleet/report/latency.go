@@ -34,7 +34,7 @@ func (s *summary) writeLatencies(table io.Writer) {
 		}
 		s.writeLatencyRow(table, p, p.name, nil)
 		if len(s.lossyNodes) > 0 && len(s.lossyNodes) < len(s.groupByNode) {
-			s.writeLatencyRow(table, p, "  sound links", s.lossyNodes)
+			s.writeLatencyRow(table, p, "  fault-free links", s.lossyNodes)
 		}
 	}
 }
@@ -44,16 +44,16 @@ func (s *summary) writeLatencyRow(table io.Writer, p *phase, label string, exclu
 	var latencies []time.Duration
 	maxByWrite := map[*record.Event]time.Duration{}
 	slowestNode, slowestLatency, omittedCount := "-", time.Duration(0), 0
-	for node, sightings := range s.sightingsByNode {
+	for node, arrivals := range s.arrivalsByNode {
 		nodeStart := len(latencies)
-		for _, seen := range sightings {
-			switch sent := seen.write.End; {
+		for _, arrival := range arrivals {
+			switch sent := arrival.write.End; {
 			case s.findPhase(sent) != p:
-			case excluded[node] || excluded[seen.write.Node] || s.hasFault(node, sent, seen.time) || s.hasFault(seen.write.Node, sent, seen.time):
+			case excluded[node] || excluded[arrival.write.Node] || s.hasFault(node, sent, arrival.time) || s.hasFault(arrival.write.Node, sent, arrival.time):
 				omittedCount++
 			default:
-				latencies = append(latencies, seen.time.Sub(sent))
-				maxByWrite[seen.write] = max(maxByWrite[seen.write], seen.time.Sub(sent))
+				latencies = append(latencies, arrival.time.Sub(sent))
+				maxByWrite[arrival.write] = max(maxByWrite[arrival.write], arrival.time.Sub(sent))
 			}
 		}
 		if latency := computeQuantile(latencies[nodeStart:], 0.99); latency > slowestLatency {
@@ -82,27 +82,27 @@ func (s *summary) addFailoverTimes() {
 }
 
 func (s *summary) addFailoverTime(node string, fault *record.Event) {
-	sightings := s.sightingsByNode[node]
-	index := slices.IndexFunc(sightings, func(seen sighting) bool { return seen.write.End > fault.Start })
-	wasUnderLoad := slices.ContainsFunc(sightings, func(seen sighting) bool {
-		return fault.Start < seen.write.End && seen.write.End < min(fault.End, fault.Start.Add(maxTraceInterval))
+	arrivals := s.arrivalsByNode[node]
+	index := slices.IndexFunc(arrivals, func(arrival traceArrival) bool { return arrival.write.End > fault.Start })
+	wasUnderLoad := slices.ContainsFunc(arrivals, func(arrival traceArrival) bool {
+		return fault.Start < arrival.write.End && arrival.write.End < min(fault.End, fault.Start.Add(maxTraceInterval))
 	})
-	if wasUnderLoad && !s.hasFault(node, fault.Start, sightings[index].time) {
+	if wasUnderLoad && !s.hasFault(node, fault.Start, arrivals[index].time) {
 		name := "failover after " + fault.Name + " of the source"
 		if s.lossyNodes[node] {
 			name += ", lossy link"
 		}
-		s.durations[name] = append(s.durations[name], sightings[index].time.Sub(fault.Start))
+		s.durations[name] = append(s.durations[name], arrivals[index].time.Sub(fault.Start))
 	}
 }
 
 // addUploadTimes measures, for each outage, the time from its end until another node shows the last trace written in it.
 func (s *summary) addUploadTimes() {
-	firstSightings := map[*record.Event]record.Time{}
-	for _, sightings := range s.sightingsByNode {
-		for _, seen := range sightings {
-			if first, isSet := firstSightings[seen.write]; !isSet || seen.time < first {
-				firstSightings[seen.write] = seen.time
+	firstArrivalTimes := map[*record.Event]record.Time{}
+	for _, arrivals := range s.arrivalsByNode {
+		for _, arrival := range arrivals {
+			if first, isSet := firstArrivalTimes[arrival.write]; !isSet || arrival.time < first {
+				firstArrivalTimes[arrival.write] = arrival.time
 			}
 		}
 	}
@@ -112,9 +112,9 @@ func (s *summary) addUploadTimes() {
 				continue
 			}
 			var arrival record.Time
-			for write, seenTime := range firstSightings {
+			for write, arrivalTime := range firstArrivalTimes {
 				if write.Node == node && fault.Start < write.End && write.End < fault.End {
-					arrival = max(arrival, seenTime)
+					arrival = max(arrival, arrivalTime)
 				}
 			}
 			if arrival != 0 && !s.hasFault(node, fault.End+1, arrival) {

@@ -25,10 +25,10 @@ type summary struct {
 	// faultsByNode holds faults of the whole fleet under the empty name.
 	faultsByNode  map[string][]*record.Event
 	samplesByNode map[string][]*record.Event
-	// sightingsByNode holds, in order, the first watch event for each trace key.
-	sightingsByNode map[string][]sighting
-	durations       map[string][]time.Duration
-	outcomeCounts   map[record.Outcome]int
+	// arrivalsByNode holds, in order, the first watch event for each trace key.
+	arrivalsByNode map[string][]traceArrival
+	durations      map[string][]time.Duration
+	outcomeCounts  map[record.Outcome]int
 }
 
 type phase struct {
@@ -37,7 +37,7 @@ type phase struct {
 	writeLatencies []time.Duration
 }
 
-type sighting struct {
+type traceArrival struct {
 	write *record.Event
 	time  record.Time
 }
@@ -45,7 +45,7 @@ type sighting struct {
 // Write prints the report on events, which must be ordered by End, and on the checker's result for them.
 func Write(output io.Writer, events []*record.Event, result *checker.Result) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	if s := summarize(events); s.run != nil {
+	if s := summarizeEvents(events); s.run != nil {
 		fmt.Fprintf(table, "scenario %s: %d nodes on %d machines, %d initial keys; writes: %d acknowledged, %d refused, %d unknown\n",
 			s.run.Scenario, len(s.groupByNode), s.run.MachineCount, s.run.SeedKeys,
 			s.outcomeCounts[record.OutcomeAcknowledged], s.outcomeCounts[record.OutcomeRefused], s.outcomeCounts[record.OutcomeUnknown])
@@ -67,15 +67,15 @@ func Write(output io.Writer, events []*record.Event, result *checker.Result) err
 	return table.Flush()
 }
 
-func summarize(events []*record.Event) *summary {
+func summarizeEvents(events []*record.Event) *summary {
 	s := &summary{
-		groupByNode:     map[string]string{},
-		lossyNodes:      map[string]bool{},
-		faultsByNode:    map[string][]*record.Event{},
-		samplesByNode:   map[string][]*record.Event{},
-		sightingsByNode: map[string][]sighting{},
-		durations:       map[string][]time.Duration{},
-		outcomeCounts:   map[record.Outcome]int{},
+		groupByNode:    map[string]string{},
+		lossyNodes:     map[string]bool{},
+		faultsByNode:   map[string][]*record.Event{},
+		samplesByNode:  map[string][]*record.Event{},
+		arrivalsByNode: map[string][]traceArrival{},
+		durations:      map[string][]time.Duration{},
+		outcomeCounts:  map[record.Outcome]int{},
 	}
 	writeByID := map[string]*record.Event{}
 	type nodeAndWrite struct {
@@ -102,7 +102,7 @@ func summarize(events []*record.Event) *summary {
 			write := writeByID[event.Entries[0].WriteID]
 			if pair := (nodeAndWrite{event.Node, write}); isTrace(write) && write.Node != event.Node && !isSighted[pair] {
 				isSighted[pair] = true
-				s.sightingsByNode[event.Node] = append(s.sightingsByNode[event.Node], sighting{write, event.End})
+				s.arrivalsByNode[event.Node] = append(s.arrivalsByNode[event.Node], traceArrival{write, event.End})
 			}
 		case record.KindFault:
 			s.faultsByNode[event.Node] = append(s.faultsByNode[event.Node], event)

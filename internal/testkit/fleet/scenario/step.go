@@ -89,25 +89,25 @@ func (s *Scenario) validateStep(index int) error {
 	case SetLoad, SetLink, Cut, Kill, Stop, Pause, Offline, Partition, Wipe, Damage, Backup, Recover, Release, WaitConverged:
 		return nil
 	case Phase:
-		return require(step.Name != "", "a name")
+		return checkRequirement(step.Name != "", "a name")
 	case Sleep:
-		return require(step.Duration > 0, "a positive for")
+		return checkRequirement(step.Duration > 0, "a positive for")
 	case Restore, Rollback:
-		return require(s.hasEarlierStep(index, func(earlier Step) bool { return earlier.Action == Backup }), "an earlier backup step")
+		return checkRequirement(s.hasEarlierStep(index, func(earlier Step) bool { return earlier.Action == Backup }), "an earlier backup step")
 	case Write:
-		return require(step.Name != "" && isSingleNode, "a name and exactly one node")
+		return checkRequirement(step.Name != "" && isSingleNode, "a name and exactly one node")
 	case Import:
-		return require(step.Name != "" && isSingleNode && step.Blocks > 0, "a name, blocks and exactly one node")
+		return checkRequirement(step.Name != "" && isSingleNode && step.Blocks > 0, "a name, blocks and exactly one node")
 	case KillDuringSync:
-		return require(step.Blocks > 0 && step.Kills > 0, "blocks and kills")
+		return checkRequirement(step.Blocks > 0 && step.Kills > 0, "blocks and kills")
 	case KillDuringInstall:
-		return require(step.Kills > 0, "kills")
+		return checkRequirement(step.Kills > 0, "kills")
 	case WaitSnapshot:
-		return require(step.Bytes > 0, "bytes")
+		return checkRequirement(step.Bytes > 0, "bytes")
 	case WaitStored, WaitStaged, WaitPruned:
-		return require(step.Blocks > 0, "blocks")
+		return checkRequirement(step.Blocks > 0, "blocks")
 	case Withhold, WaitVisible, ExpectAbsent:
-		return require(s.hasEarlierStep(index, func(earlier Step) bool {
+		return checkRequirement(s.hasEarlierStep(index, func(earlier Step) bool {
 			return (earlier.Action == Write || earlier.Action == Import) && earlier.Name == step.Write
 		}), "write to be the name of an earlier write or import step")
 	}
@@ -118,7 +118,7 @@ func (s *Scenario) hasEarlierStep(index int, matches func(Step) bool) bool {
 	return slices.ContainsFunc(s.Steps[:index], matches)
 }
 
-func require(isMet bool, requirement string) error {
+func checkRequirement(isMet bool, requirement string) error {
 	if !isMet {
 		return errors.New("the action needs " + requirement)
 	}

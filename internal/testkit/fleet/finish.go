@@ -18,14 +18,14 @@ import (
 )
 
 const (
-	// settleTimeout exceeds the promise, so that the checker decides what is late.
-	settleTimeout = checker.ConvergenceTimeout + 5*time.Second
+	// convergenceWaitTimeout exceeds checker.ConvergenceTimeout, so that the checker, and not the harness, reports a late node.
+	convergenceWaitTimeout = checker.ConvergenceTimeout + 5*time.Second
 	// finalScanTimeout bounds a scan of millions of keys.
 	finalScanTimeout = 10 * time.Minute
 )
 
-// settle ends all writes and faults, waits for convergence, and records the final states.
-func (r *runner) settle(ctx context.Context) {
+// finishRun ends all writes and faults, waits for convergence, and records the final states.
+func (r *runner) finishRun(ctx context.Context) {
 	r.load.setRates(ctx, nil, loadRates{})
 	r.faults.endAll()
 	forEachNode(r.nodes, func(n *node) {
@@ -33,9 +33,9 @@ func (r *runner) settle(ctx context.Context) {
 		r.recordFailure(ctx, n.Name, n.setWithheld(ctx, new(faultsRequest)))
 	})
 	r.load.stop()
-	r.recorder.Append(record.Event{Kind: record.KindQuiet})
+	r.recorder.Append(record.Event{Kind: record.KindFaultsEnded})
 	r.Logger.Info("writes and faults have ended")
-	r.beginPhase(ctx, "settle")
+	r.beginPhase(ctx, "convergence")
 	forEachNode(r.nodes, func(n *node) {
 		if n.isDamaged.Load() {
 			r.repairDamage(ctx, n)
@@ -45,10 +45,10 @@ func (r *runner) settle(ctx context.Context) {
 	oldReads.Go(func() { r.load.readAfterOldestEdit(ctx) })
 	// The checker reports a node that has not converged.
 	if len(r.Machines) == 1 {
-		_ = r.waitUntilConverged(ctx, r.nodes, settleTimeout)
+		_ = r.waitUntilConverged(ctx, r.nodes, convergenceWaitTimeout)
 	} else {
 		// This machine cannot tell when the others have converged, so it keeps sampling.
-		_ = waitUntil(ctx, settleTimeout, "the timeout", func() bool {
+		_ = waitUntil(ctx, convergenceWaitTimeout, "the timeout", func() bool {
 			pollHeads(ctx, r.nodes)
 			return false
 		})
@@ -66,7 +66,7 @@ func pollHeads(ctx context.Context, nodes []*node) bool {
 	polls.SetLimit(runtime.GOMAXPROCS(0) * 4)
 	for index, n := range nodes {
 		polls.Go(func() error {
-			if status, err := n.sample(ctx, false); err == nil && status.State == "ready" {
+			if status, err := n.sampleStatus(ctx, false); err == nil && status.State == "ready" {
 				digests[index] = status.HeadsDigest
 			}
 			return nil
@@ -106,7 +106,7 @@ func (r *runner) recordFinalStates(ctx context.Context) {
 			if r.Scenario.Verify {
 				r.recordFailure(ctx, n.Name, n.api.verify(ctx))
 			}
-			_, _ = n.sample(ctx, true) // The last sample must be at rest, for the checks of the counters.
+			_, _ = n.sampleStatus(ctx, true) // The checks of the counters need a last sample with no transfer in progress.
 			return nil
 		})
 	}
@@ -116,7 +116,7 @@ func (r *runner) recordFinalStates(ctx context.Context) {
 // waitForWatcher lets the watcher drain its stream. The checker reports a watcher that stays behind.
 func (n *node) waitForWatcher(ctx context.Context) {
 	var entries []record.Entry
-	err := n.api.list(ctx, "/v1/kv", n.getWatchPrefix(), func(line wireRecord) { entries = append(entries, line.convertToEntry()) })
+	err := n.api.listRecords(ctx, "/v1/kv", n.getWatchPrefix(), func(line wireRecord) { entries = append(entries, line.convertToEntry()) })
 	if err == nil {
 		_ = waitUntil(ctx, requestTimeout, "the watcher is current", func() bool { return n.watcher.matchesScan(entries) })
 	}
@@ -128,7 +128,7 @@ func (n *node) scanFinalState(ctx context.Context, prefix string) (record.Event,
 	final := &record.Final{Conflicts: map[string][]string{}}
 	event := record.Event{Kind: record.KindFinal, Node: n.Name, Start: record.Now(), Prefix: prefix, Final: final}
 	digest := sha256.New()
-	err := n.api.list(ctx, "/v1/kv", prefix, func(line wireRecord) {
+	err := n.api.listRecords(ctx, "/v1/kv", prefix, func(line wireRecord) {
 		fmt.Fprintf(digest, "%s\x00%s\x00%d\x00%s%s", line.Key, line.Version, len(line.Value)+len(line.ValueBase64), line.Value, line.ValueBase64)
 		if entry := line.convertToEntry(); entry.WriteID == record.BulkWriteID {
 			final.BulkKeyCount++
@@ -138,7 +138,7 @@ func (n *node) scanFinalState(ctx context.Context, prefix string) (record.Event,
 	})
 	var conflictKeys []string
 	if err == nil {
-		err = n.api.list(ctx, "/v1/conflicts", prefix, func(line wireRecord) { conflictKeys = append(conflictKeys, line.Key) })
+		err = n.api.listRecords(ctx, "/v1/conflicts", prefix, func(line wireRecord) { conflictKeys = append(conflictKeys, line.Key) })
 	}
 	if err != nil {
 		return event, err
