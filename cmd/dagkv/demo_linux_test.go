@@ -44,77 +44,30 @@ func waitUntilNoNodeRuns(t *testing.T, directory string) {
 	}
 }
 
-func TestDemo(t *testing.T) {
-	const binary = "dagkv" // TestMain puts it on the PATH.
-	newDemo := func(t *testing.T, arguments ...string) *exec.Cmd {
-		demo := exec.CommandContext(t.Context(), binary, append([]string{"demo", "--relays", "2", "--tablets", "3"}, arguments...)...)
-		demo.Dir = t.TempDir()
-		// A node that inherited DAGKV_LOG_LEVEL would refuse to start.
-		demo.Env = append(os.Environ(), "TMPDIR="+demo.Dir, "DAGKV_LOG_LEVEL=invalid")
-		return demo
-	}
-	checkRemoved := func(t *testing.T, directory string) {
-		if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
-			t.Errorf("the demo left %v behind, error %v", entries, err)
-		}
-	}
+// demoBinary is put on the PATH by TestMain.
+const demoBinary = "dagkv"
 
+func newDemo(t *testing.T, arguments ...string) *exec.Cmd {
+	demo := exec.CommandContext(t.Context(), demoBinary, append([]string{"demo", "--relays", "2", "--tablets", "3"}, arguments...)...)
+	demo.Dir = t.TempDir()
+	// A node that inherited DAGKV_LOG_LEVEL would refuse to start.
+	demo.Env = append(os.Environ(), "TMPDIR="+demo.Dir, "DAGKV_LOG_LEVEL=invalid")
+	return demo
+}
+
+func checkRemoved(t *testing.T, directory string) {
+	t.Helper()
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
+		t.Errorf("the demo left %v behind, error %v", entries, err)
+	}
+}
+
+func TestDemo(t *testing.T) {
 	t.Run("converges", func(t *testing.T) {
 		t.Parallel()
 		demo := newDemo(t, "--duration", "2s")
 		if output, err := demo.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("Converged: all 5 nodes")) {
 			t.Fatalf("the demo returned %v:\n%s", err, output)
-		}
-		waitUntilNoNodeRuns(t, demo.Dir)
-		checkRemoved(t, demo.Dir)
-	})
-	t.Run("survives killed nodes", func(t *testing.T) {
-		t.Parallel()
-		demo := newDemo(t)
-		output, err := demo.StdoutPipe()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err := demo.Start(); err != nil {
-			t.Fatal(err)
-		}
-		defer time.AfterFunc(3*time.Minute, func() { _ = demo.Process.Kill() }).Stop()
-		lines := bufio.NewScanner(output)
-		waitForLine := func(text string) string {
-			t.Helper()
-			for lines.Scan() {
-				if t.Log(lines.Text()); strings.Contains(lines.Text(), text) {
-					return lines.Text()
-				}
-			}
-			t.Fatalf("the demo ended without printing %q: %v", text, demo.Wait())
-			return ""
-		}
-		runCommand := func(commandLine string) {
-			t.Helper()
-			if output, err := exec.CommandContext(t.Context(), "sh", "-c", commandLine).CombinedOutput(); err != nil {
-				t.Fatalf("%s returned %v: %s", commandLine, err, output)
-			}
-		}
-		_, directory, _ := strings.Cut(waitForLine("Starting"), " in ")
-		killCommand, startCommand := waitForLine("dagkv demo kill"), waitForLine("dagkv demo start")
-		if err := exec.CommandContext(t.Context(), binary, "demo", "kill", filepath.Join(directory, "tablet-9")).Run(); err == nil {
-			t.Error("dagkv demo kill accepted a node that does not exist")
-		}
-
-		runCommand(killCommand)
-		waitForLine("tablet-1 is down")
-		pid, isFound := findProcess(t, "--data "+filepath.Join(directory, "relay-1"))
-		if !isFound || syscall.Kill(pid, syscall.SIGKILL) != nil {
-			t.Fatal("relay-1 could not be killed")
-		}
-		_, relayStartCommand, _ := strings.Cut(waitForLine("relay-1 is down"), "To restart it: ")
-		waitForLine("not serving: relay-1, tablet-1")
-		runCommand(startCommand + " && " + relayStartCommand)
-		waitForLine("Converged: all 5 nodes")
-
-		if err := errors.Join(demo.Process.Signal(os.Interrupt), demo.Wait()); err != nil {
-			t.Fatal(err)
 		}
 		waitUntilNoNodeRuns(t, demo.Dir)
 		checkRemoved(t, demo.Dir)
@@ -145,4 +98,56 @@ func TestDemo(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDemoSurvivesKilledNodes(t *testing.T) {
+	t.Parallel()
+	demo := newDemo(t)
+	output, err := demo.StdoutPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := demo.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer time.AfterFunc(3*time.Minute, func() { _ = demo.Process.Kill() }).Stop()
+	lines := bufio.NewScanner(output)
+	waitForLine := func(text string) string {
+		t.Helper()
+		for lines.Scan() {
+			if t.Log(lines.Text()); strings.Contains(lines.Text(), text) {
+				return lines.Text()
+			}
+		}
+		t.Fatalf("the demo ended without printing %q: %v", text, demo.Wait())
+		return ""
+	}
+	runCommand := func(commandLine string) {
+		t.Helper()
+		if output, err := exec.CommandContext(t.Context(), "sh", "-c", commandLine).CombinedOutput(); err != nil {
+			t.Fatalf("%s returned %v: %s", commandLine, err, output)
+		}
+	}
+	_, directory, _ := strings.Cut(waitForLine("Starting"), " in ")
+	killCommand, startCommand := waitForLine("dagkv demo kill"), waitForLine("dagkv demo start")
+	if err := exec.CommandContext(t.Context(), demoBinary, "demo", "kill", filepath.Join(directory, "tablet-9")).Run(); err == nil {
+		t.Error("dagkv demo kill accepted a node that does not exist")
+	}
+
+	runCommand(killCommand)
+	waitForLine("tablet-1 is down")
+	pid, isFound := findProcess(t, "--data "+filepath.Join(directory, "relay-1"))
+	if !isFound || syscall.Kill(pid, syscall.SIGKILL) != nil {
+		t.Fatal("relay-1 could not be killed")
+	}
+	_, relayStartCommand, _ := strings.Cut(waitForLine("relay-1 is down"), "To restart it: ")
+	waitForLine("not serving: relay-1, tablet-1")
+	runCommand(startCommand + " && " + relayStartCommand)
+	waitForLine("Converged: all 5 nodes")
+
+	if err := errors.Join(demo.Process.Signal(os.Interrupt), demo.Wait()); err != nil {
+		t.Fatal(err)
+	}
+	waitUntilNoNodeRuns(t, demo.Dir)
+	checkRemoved(t, demo.Dir)
 }
