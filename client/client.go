@@ -112,7 +112,7 @@ func NewFromDirectory(dataDirectory string) (*Client, error) {
 func (c *Client) Close() { c.HTTPClient.CloseIdleConnections() }
 
 // StatusPageURL returns a link to the status page. It grants access to the
-// status and to the names of conflicting keys, but to no value and no write.
+// status, the fleet's devices and the names of conflicting keys, but to no value and no write.
 func (c *Client) StatusPageURL() string {
 	return c.baseURL + "/?" + protocol.ViewTokenParameter + "=" + protocol.DeriveViewToken(c.token)
 }

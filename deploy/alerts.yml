@@ -5,7 +5,7 @@
 #       authorization: {credentials_file: /etc/prometheus/dagkv-token}
 #       static_configs: [{targets: ["127.0.0.1:7421"]}]
 #
-# Tablets are offline routinely, so no alert fires for the absence of one.
+# Tablets are offline routinely, so no alert fires for a short absence of one.
 groups:
   - name: dagkv
     rules:
@@ -83,3 +83,37 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "API requests fail on {{ $labels.instance }}. Its log has the errors."
+
+  # Every relay reports the whole fleet. The median gives one alert, and ignores a relay that is cut off.
+  - name: dagkv-fleet
+    rules:
+      - alert: DagkvFleetRelayOffline
+        expr: quantile by (job) (0.5, dagkv_fleet_devices{condition="relay_offline"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Relays that are offline: {{ $value }}. dagkv fleet status names them."
+
+      - alert: DagkvFleetNeedsAttention
+        expr: quantile by (job, condition) (0.5, dagkv_fleet_devices{condition=~"fault|long_silent|far_behind"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Devices in the condition {{ $labels.condition }}: {{ $value }}. The status page says what to do."
+
+      - alert: DagkvFleetOnlyCopy
+        expr: quantile by (job) (0.5, dagkv_fleet_offline_unreplicated_blocks) > 0
+        for: 4h
+        labels: {severity: warning}
+        annotations:
+          summary: "Offline devices hold the only copy of {{ $value }} writes. Connect them, and do not reset them."
+
+      # The comparison with a recent peak ignores tablets that are switched off one by one in the evening.
+      - alert: DagkvFleetOutage
+        expr: >-
+          quantile by (job) (0.5, dagkv_fleet_devices{condition="current"})
+          < 0.5 * quantile by (job) (0.5, max_over_time(dagkv_fleet_devices{condition="current"}[15m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value }} devices are up to date, under half as many as a few minutes ago."

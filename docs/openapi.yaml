@@ -208,6 +208,40 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/status/fleet:
+    get:
+      operationId: getFleetSummary
+      summary: A verdict on the fleet, the devices that need attention first, and the chart of the status page
+      security: *viewSecurity
+      parameters:
+        - {name: name, in: query, description: "Select the devices whose name contains this, in any case.", schema: {type: string}}
+        - {name: limit, in: query, description: Maximum number of devices. 0 is unlimited., schema: {type: integer, minimum: 0, default: 100}}
+        - {name: window, in: query, description: "The period of the history, which is kept for 24h.", schema: {type: string, default: 1h}}
+      responses:
+        "200":
+          description: The summary.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/FleetSummary"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/fleet:
+    get:
+      operationId: listFleetDevices
+      summary: List every device that any relay has seen, by name. A tablet answers not_relay.
+      security: *viewSecurity
+      parameters:
+        - {name: stale, in: query, description: "Select the disconnected devices that have been silent for at least this duration, such as 12h.", schema: {type: string}}
+      responses:
+        "200":
+          description: One device per line.
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/FleetDevice"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/verify:
     post:
       operationId: verifyReplica
@@ -306,7 +340,11 @@ paths:
       security: *viewSecurity
       responses:
         "200": {description: The page., content: {text/html: {schema: {type: string}}}}
-        "401": {$ref: "#/components/responses/Unauthorized"}
+        "401":
+          description: The token is missing or incorrect. A request that accepts text/html gets a page.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Error"}}
+            text/html: {schema: {type: string}}
 
   /healthz:
     get:
@@ -426,7 +464,7 @@ components:
           properties:
             code:
               type: string
-              enum: [invalid, unauthorized, not_found, unknown_path, method_not_allowed, cursor_expired, condition_failed,
+              enum: [invalid, not_relay, unauthorized, not_found, unknown_path, method_not_allowed, cursor_expired, condition_failed,
                      too_large, internal, damaged, not_ready, busy, closed, timeout, storage]
             message: {type: string}
             line: {type: integer, description: The line at which an import stopped.}
@@ -472,6 +510,55 @@ components:
               deleted: {type: boolean}
               author: {type: string}
               time: {type: string, format: date-time}
+    FleetDevice:
+      type: object
+      required: [name, role, version, is_connected, relay, last_contact, lag_blocks, unreplicated_blocks, health]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [relay, tablet]}
+        version: {type: string, description: The device's release of dagkv.}
+        is_connected: {type: boolean, description: The device has a connection to some relay.}
+        relay: {type: string, description: "The relay that reports the device, or did so last."}
+        last_contact: {type: string, format: date-time}
+        lag_blocks: {type: integer, description: Keeps growing while the device is disconnected.}
+        unreplicated_blocks: {type: integer, description: The writes whose only copy was on the device at last_contact.}
+        health: {type: string, description: A health code.}
+    FleetCounts:
+      type: object
+      required: [current, updating, offline, attention]
+      properties: {current: {type: integer}, updating: {type: integer}, offline: {type: integer}, attention: {type: integer}}
+    FleetSummary:
+      type: object
+      required: [verdict, devices, match_count, history]
+      properties:
+        verdict:
+          type: object
+          required: [severity, headline, detail, counts]
+          properties:
+            severity: {type: string, enum: [ok, info, warning, error]}
+            headline: {type: string}
+            detail: {type: string}
+            counts: {$ref: "#/components/schemas/FleetCounts"}
+        devices:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/FleetDevice"
+              - type: object
+                required: [condition, severity, label]
+                properties:
+                  condition: {type: string, enum: [relay_offline, fault, only_copy, long_silent, far_behind, offline, updating, reconnecting, current, revoked]}
+                  severity: {type: string, enum: [ok, info, warning, error]}
+                  label: {type: string}
+                  action: {type: string}
+        match_count: {type: integer, description: "The devices that match name, also past the limit."}
+        history:
+          type: array
+          description: Oldest first. The last sample is the present.
+          items:
+            allOf:
+              - $ref: "#/components/schemas/FleetCounts"
+              - {type: object, required: [time], properties: {time: {type: string, format: date-time}}}
     ConflictSummary:
       type: object
       required: [conflicts, truncated, time]

@@ -107,12 +107,13 @@ Try these in another terminal:
   dagkv scan --data "%[5]s" --prefix %[6]s --limit 3
   dagkv conflicts --data "%[5]s" --limit 3
   dagkv status --data "%[5]s"
+  dagkv fleet status --data "%[7]s"
 
 Kill any relay or tablet, watch the status page, and restart it with its data:
   dagkv demo kill "%[4]s"
   dagkv demo start "%[4]s"
 
-`, relay.name, relay.client.StatusPageURL(), writer.Binary, writer.DataDirectory, reader.DataDirectory, workload.KeyPrefix)
+`, relay.name, relay.client.StatusPageURL(), writer.Binary, writer.DataDirectory, reader.DataDirectory, workload.KeyPrefix, relay.Config.DataDirectory)
 }
 
 // runRound writes for duration, and then waits for convergence with the links still unreliable.

@@ -14,11 +14,11 @@ import (
 func newFleetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fleet",
-		Short: "Create the fleet CA, and enroll and revoke devices",
+		Short: "Create the fleet CA, and enroll, revoke and list devices",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newFleetInitCommand(), newFleetEnrollCommand(), newFleetRevokeCommand())
+	command.AddCommand(newFleetInitCommand(), newFleetEnrollCommand(), newFleetRevokeCommand(), newFleetStatusCommand())
 	return command
 }
 

@@ -94,13 +94,7 @@ func formatHealthLine(status dagkv.Status) string {
 
 func printStatusDetails(output io.Writer, status dagkv.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	printRow := func(cells ...any) {
-		texts := make([]string, len(cells))
-		for i, cell := range cells {
-			texts[i] = escapeText(fmt.Sprint(cell))
-		}
-		fmt.Fprintln(table, strings.Join(texts, "\t"))
-	}
+	printRow := func(cells ...any) { printTableRow(table, cells...) }
 	printRow()
 	printRow("Node", status.Role+", "+string(status.State))
 	if !status.CertificateExpiryTime.IsZero() {
@@ -126,4 +120,12 @@ func printStatusDetails(output io.Writer, status dagkv.Status) error {
 		printRow(missing.Block, time.Since(missing.Since).Round(time.Second), missing.Attempts, missing.AnnouncedBy, missing.LastError)
 	}
 	return table.Flush()
+}
+
+func printTableRow(table *tabwriter.Writer, cells ...any) {
+	texts := make([]string, len(cells))
+	for i, cell := range cells {
+		texts[i] = escapeText(fmt.Sprint(cell))
+	}
+	fmt.Fprintln(table, strings.Join(texts, "\t"))
 }

@@ -246,9 +246,13 @@ func (x *exchange) parseBoolean(name string) (bool, error) {
 	return value, nil
 }
 
-// parseTimeout accepts a Go duration or a number of seconds.
 func (x *exchange) parseTimeout(defaultValue time.Duration) (time.Duration, error) {
-	text := x.query.Get("timeout")
+	return x.parseDuration("timeout", defaultValue)
+}
+
+// parseDuration accepts a Go duration or a number of seconds.
+func (x *exchange) parseDuration(name string, defaultValue time.Duration) (time.Duration, error) {
+	text := x.query.Get(name)
 	if text == "" {
 		return defaultValue, nil
 	}
@@ -256,11 +260,11 @@ func (x *exchange) parseTimeout(defaultValue time.Duration) (time.Duration, erro
 	if _, err := strconv.ParseFloat(text, 64); err == nil {
 		duration += "s"
 	}
-	timeout, err := time.ParseDuration(duration)
-	if err != nil || timeout < 0 {
-		return 0, protocol.Errorf(dagkv.ErrInvalid, "timeout=%.40q is not a duration such as 500ms or 30s", text)
+	value, err := time.ParseDuration(duration)
+	if err != nil || value < 0 {
+		return 0, protocol.Errorf(dagkv.ErrInvalid, "%s=%.40q is not a duration such as 500ms, 30s or 12h", name, text)
 	}
-	return timeout, nil
+	return value, nil
 }
 
 func (x *exchange) parseKey() (string, error) {

@@ -56,3 +56,6 @@ func (s *Server) ExhaustWaitingSlots() func() {
 
 // CountEvictions returns how many requests have lost a lease.
 func (s *Server) CountEvictions() int64 { return s.evictionCount.Load() }
+
+// ReplaceFleet makes the server read its device table from getFleet. Call it before Serve.
+func (s *Server) ReplaceFleet(getFleet func() ([]dagkv.FleetDevice, error)) { s.getFleet = getFleet }

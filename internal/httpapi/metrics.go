@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/fleetview"
 )
 
 type metrics struct {
@@ -22,7 +23,7 @@ type metrics struct {
 	getHandler func() http.Handler
 }
 
-func newMetrics(getStatus func() dagkv.Status) *metrics {
+func newMetrics(collector statusCollector) *metrics {
 	m := &metrics{
 		requestCount: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "dagkv_http_requests_total", Help: "API requests by route, method and status code.",
@@ -34,7 +35,7 @@ func newMetrics(getStatus func() dagkv.Status) *metrics {
 	}
 	m.getHandler = sync.OnceValue(func() http.Handler {
 		registry := prometheus.NewRegistry()
-		registry.MustRegister(m.requestCount, m.requestDuration, statusCollector(getStatus),
+		registry.MustRegister(m.requestCount, m.requestDuration, collector,
 			collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 		// A gzip writer costs a tablet more memory than the response.
 		return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
@@ -57,13 +58,18 @@ func (m *metrics) handleScrape(x *exchange) error {
 	return nil
 }
 
-// statusCollector exports one Status per scrape.
-type statusCollector func() dagkv.Status
+// statusCollector exports one Status per scrape, and on a relay one assessment of the fleet.
+type statusCollector struct {
+	getStatus   func() dagkv.Status
+	assessFleet func() ([]fleetview.Device, error)
+}
+
+type emitFunc func(name, help string, value float64, labels prometheus.Labels)
 
 // Describe sends nothing, which registers the collector as unchecked.
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
-func (getStatus statusCollector) Collect(output chan<- prometheus.Metric) {
+func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	emit := func(name, help string, value float64, labels prometheus.Labels) {
 		valueType := prometheus.GaugeValue
 		if strings.HasSuffix(name, "_total") {
@@ -76,7 +82,10 @@ func (getStatus statusCollector) Collect(output chan<- prometheus.Metric) {
 		}
 		output <- metric
 	}
-	status := getStatus()
+	if devices, err := c.assessFleet(); err == nil {
+		emitFleetMetrics(emit, devices)
+	}
+	status := c.getStatus()
 	emit("info", "Identity of the node.", 1, prometheus.Labels{"name": status.Name, "role": status.Role, "dataset": string(status.Dataset)})
 	emit("health", "The current health code.", 1, prometheus.Labels{"code": string(status.Health.Code), "severity": string(status.Health.Severity)})
 	emit("ready", "1 when the node serves data.", convertBoolean(status.State == dagkv.StateReady), nil)

@@ -61,6 +61,8 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/watch", accessFull, methods{get: s.handleWatch}, []string{"prefix", "cursor", "conflicts"}},
 		{"/v1/status", accessView, methods{get: s.handleStatus}, nil},
 		{"/v1/status/conflicts", accessView, methods{get: s.handleConflictSummary}, nil},
+		{"/v1/status/fleet", accessView, methods{get: s.withStreamLease(s.handleFleetSummary)}, []string{"name", "limit", "window"}},
+		{"/v1/fleet", accessView, methods{get: s.withStreamLease(s.handleFleet)}, []string{"stale"}},
 		{"/v1/verify", accessFull, methods{post: s.withMaintenanceSlot(s.handleVerify)}, nil},
 		{"/v1/backup", accessFull, methods{get: download(contentTypeTar, s.node.Backup)}, nil},
 		{"/v1/history", accessFull, methods{get: download(contentTypeCAR, s.node.ExportHistory), post: s.handleImportHistory}, nil},
@@ -107,6 +109,10 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	failure := s.describeError(err)
 	if failure.Code == "internal" || failure.Code == "damaged" {
 		s.logger.Error("API request failed", "route", matched.pattern, "error", err)
+	}
+	if isPageRequest(request, matched) {
+		x.writePage(failure.StatusCode, buildPages().badLink)
+		return
 	}
 	x.finishWithError(failure)
 }

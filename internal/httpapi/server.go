@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/fleetview"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
@@ -58,6 +59,9 @@ type Server struct {
 	*budgets
 	metrics       *metrics
 	conflictCache conflictCache
+	// getFleet is node.Fleet, except in tests of large fleets.
+	getFleet     func() ([]dagkv.FleetDevice, error)
+	fleetHistory fleetview.History
 
 	// stopping is canceled when a shutdown starts. It ends watches and waits, while writes finish.
 	stopping context.Context
@@ -71,6 +75,7 @@ func NewServer(node *dagkv.Node, options Options) (*Server, error) {
 	}
 	server := &Server{
 		node:            node,
+		getFleet:        node.Fleet,
 		directoryID:     options.DirectoryID,
 		logger:          options.Logger,
 		limits:          tabletLimits,
@@ -85,7 +90,7 @@ func NewServer(node *dagkv.Node, options Options) (*Server, error) {
 	}
 	server.budgets = newBudgets(server.limits)
 	server.stopping, server.stop = context.WithCancel(context.Background())
-	server.metrics = newMetrics(node.Status)
+	server.metrics = newMetrics(statusCollector{node.Status, server.assessFleet})
 	server.routes = server.buildRoutes(options.FaultInjection)
 	return server, nil
 }
@@ -105,6 +110,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		serveResult <- httpServer.Serve(netutil.LimitListener(shortQueueListener{listener}, s.limits.connectionCount))
 	}()
 	defer s.stop()
+	go s.recordFleetHistory(s.stopping)
 	select {
 	case err := <-serveResult:
 		return errors.Join(err, httpServer.Close())

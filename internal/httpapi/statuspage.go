@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	_ "embed" // The status page is part of the binary.
+	"embed"
 	"encoding/base64"
 	"net/http"
 	"strings"
@@ -15,23 +15,38 @@ import (
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
-var (
-	//go:embed statuspage/index.html
-	pageTemplate string
-	//go:embed statuspage/style.css
-	pageStyle string
-	//go:embed statuspage/script.js
-	pageScript string
-)
+//go:embed statuspage
+var pageFiles embed.FS
 
-// buildStatusPage inlines the style and the script, because a browser would
-// request separate files without the token. The page itself contains no data.
-var buildStatusPage = sync.OnceValues(func() (page []byte, contentSecurityPolicy string) {
+// readPageFiles concatenates files of the directory statuspage.
+func readPageFiles(names ...string) string {
+	var content []byte
+	for _, name := range names {
+		file, err := pageFiles.ReadFile("statuspage/" + name)
+		if err != nil {
+			panic(err)
+		}
+		content = append(content, file...)
+	}
 	// Browsers normalize CRLF, which a Windows checkout introduces, before they hash.
-	style, script := strings.ReplaceAll(pageStyle, "\r", ""), strings.ReplaceAll(pageScript, "\r", "")
-	page = []byte(strings.NewReplacer("/*STYLE*/", style, "/*SCRIPT*/", script).Replace(pageTemplate))
-	return page, "default-src 'none'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
-		"require-trusted-types-for 'script'; style-src " + formatHashSource(style) + "; script-src " + formatHashSource(script)
+	return strings.ReplaceAll(string(content), "\r", "")
+}
+
+type pages struct {
+	status, badLink       []byte
+	contentSecurityPolicy string
+}
+
+// buildPages inlines the style and the script, because a browser would
+// request separate files without the token. The pages themselves contain no data.
+var buildPages = sync.OnceValue(func() pages {
+	style, script := readPageFiles("style.css"), readPageFiles("common.js", "node.js", "fleet.js", "main.js")
+	replacer := strings.NewReplacer("/*STYLE*/", style, "/*SCRIPT*/", script)
+	return pages{
+		status: []byte(replacer.Replace(readPageFiles("index.html"))), badLink: []byte(replacer.Replace(readPageFiles("bad_link.html"))),
+		contentSecurityPolicy: "default-src 'none'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
+			"require-trusted-types-for 'script'; style-src " + formatHashSource(style) + "; script-src " + formatHashSource(script),
+	}
 })
 
 func formatHashSource(content string) string {
@@ -40,11 +55,20 @@ func formatHashSource(content string) string {
 }
 
 func handleStatusPage(x *exchange) error {
-	page, policy := buildStatusPage()
-	x.Header().Set("Content-Security-Policy", policy)
-	x.Header().Set("Referrer-Policy", "no-referrer")
-	x.writeBody(http.StatusOK, "text/html; charset=utf-8", page)
+	x.writePage(http.StatusOK, buildPages().status)
 	return nil
+}
+
+func (x *exchange) writePage(statusCode int, page []byte) {
+	x.Header().Set("Content-Security-Policy", buildPages().contentSecurityPolicy)
+	x.Header().Set("Referrer-Policy", "no-referrer")
+	x.writeBody(statusCode, "text/html; charset=utf-8", page)
+}
+
+// isPageRequest reports a browser that opens the status page, or a mistyped link to it. Its errors are HTML.
+func isPageRequest(request *http.Request, matched *route) bool {
+	return request.Method == http.MethodGet && strings.Contains(request.Header.Get("Accept"), "text/html") &&
+		(matched.pattern == "/" || matched == &unknownRoute && !strings.HasPrefix(request.URL.Path, apiPrefix))
 }
 
 const (

@@ -2,9 +2,14 @@ package httpapi_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,19 +42,28 @@ func startBrowser(t *testing.T) context.Context {
 
 func waitForText(browser context.Context, t *testing.T, selector, text string) {
 	t.Helper()
-	expression := fmt.Sprintf("document.querySelector(%q).innerText.includes(%q)", selector, text)
+	waitUntilScriptIsTrue(browser, t, fmt.Sprintf("document.querySelector(%q)?.innerText.includes(%q)", selector, text))
+}
+
+func waitUntilScriptIsTrue(browser context.Context, t *testing.T, expression string) {
+	t.Helper()
 	_, err := chromedp.Run(browser, chromedp.Poll[bool](expression, chromedp.WithPollingInterval(50*time.Millisecond), chromedp.WithPollingTimeout(time.Minute)))
 	if err != nil {
 		content, _ := chromedp.Run(browser, chromedp.Evaluate[string]("document.body.innerText"))
-		t.Fatalf("%s never showed %q: %v\n%s", selector, text, err, content)
+		t.Fatalf("%s never became true: %v\n%.3000s", expression, err, content)
 	}
+}
+
+func evaluateScript[Result any](browser context.Context, t *testing.T, expression string) Result {
+	t.Helper()
+	result, err := chromedp.Run(browser, chromedp.Evaluate[Result](expression))
+	requireNoError(t, err)
+	return result
 }
 
 func countElements(browser context.Context, t *testing.T, selector string) int {
 	t.Helper()
-	count, err := chromedp.Run(browser, chromedp.Evaluate[int](fmt.Sprintf("document.querySelectorAll(%q).length", selector)))
-	requireNoError(t, err)
-	return count
+	return evaluateScript[int](browser, t, fmt.Sprintf("document.querySelectorAll(%q).length", selector))
 }
 
 func TestStatusPageShowsMarkupAsText(t *testing.T) {
@@ -60,16 +74,16 @@ func TestStatusPageShowsMarkupAsText(t *testing.T) {
 
 	requireNoError(t, chromedp.Do(browser, chromedp.Navigate(relay.Client.StatusPageURL())))
 	waitForText(browser, t, "h1", relayName)
-	waitForText(browser, t, "#health", "Current")
-	waitForText(browser, t, "#peers", "Fleet")
+	waitForText(browser, t, "#health", "Up to date")
+	waitForText(browser, t, "#verdict", "All 2 devices are up to date")
+	waitForText(browser, t, "#devices table", tabletName)
+	waitUntilScriptIsTrue(browser, t, `document.querySelector("#chart polygon.band-current").getBBox().width > 0`)
 	waitForText(browser, t, "#peers table", tabletName)
 	waitForText(browser, t, "#conflicts table", key)
 	waitForText(browser, t, "#conflicts table", tabletName)
 	expectEqual(t, countElements(browser, t, "i, b, img, marquee"), 0)
 	// A style that the Content-Security-Policy rejects has no sheet.
-	styleSheetCount, err := chromedp.Run(browser, chromedp.Evaluate[int]("document.styleSheets.length"))
-	requireNoError(t, err)
-	expectEqual(t, styleSheetCount, 1)
+	expectEqual(t, evaluateScript[int](browser, t, "document.styleSheets.length"), 1)
 
 	tablet.Stop()
 	withheld, err := relay.Node.Put(t.Context(), "withheld", nil)
@@ -86,9 +100,89 @@ func TestStatusPageShowsMarkupAsText(t *testing.T) {
 	waitForText(browser, t, "#catch-up", "blocks/s")
 	expectEqual(t, countElements(browser, t, "i, b, img, marquee"), 0)
 	requireNoError(t, relay.Client.SetFaults(t.Context(), dagkv.Faults{}))
-	waitForText(browser, t, "#health", "Current")
+	waitForText(browser, t, "#health", "Up to date")
 	expectEqual(t, countElements(browser, t, "#plots svg"), 3)
 
 	tablet.Stop()
-	waitForText(browser, t, "#health", "Unreachable")
+	waitForText(browser, t, "#stale", tabletName+" is not answering")
+	expectEqual(t, countElements(browser, t, "#fleet[hidden]"), 1)
+}
+
+func TestStatusPageShowsALargeFleet(t *testing.T) {
+	relay := startLargeFleetAPI(t, nil)
+	browser := startBrowser(t)
+	requireNoError(t, chromedp.Do(browser, chromedp.EmulateViewport(360, 740), chromedp.Navigate(relay.Client.StatusPageURL())))
+	waitForText(browser, t, "#verdict[data-severity=warning]", "4,056 of 4,060 devices are up to date")
+	waitForText(browser, t, "#chart", "3 needing attention")
+	for index, expected := range []string{"tablet-4000", "tablet-3999", "tablet-3998", "tablet-3997", "depot-01"} {
+		waitForText(browser, t, fmt.Sprintf("#devices tbody tr:nth-child(%d)", index+1), expected)
+	}
+	waitForText(browser, t, "#devices tbody td:nth-child(5)", "17")
+	expectEqual(t, countElements(browser, t, "#devices tbody tr"), 100)
+	// On a phone, no cell needs horizontal scrolling.
+	expectEqual(t, evaluateScript[float64](browser, t, `Math.max(360, ...[...document.querySelectorAll("td, .card")].map((cell) => cell.getBoundingClientRect().right))`), 360)
+
+	evaluateScript[bool](browser, t, `getSelection().selectAllChildren(document.querySelector("#devices td")), document.querySelector("#show-all").click(), true`)
+	waitForText(browser, t, "#devices .summary", "4,060, the most urgent first")
+	waitUntilScriptIsTrue(browser, t, `getComputedStyle(document.querySelector("#devices"), "::after").content.includes("Paused")`)
+	expectEqual(t, evaluateScript[string](browser, t, "getSelection().toString()"), "tablet-4000")
+	evaluateScript[bool](browser, t, "getSelection().removeAllRanges(), true")
+	waitUntilScriptIsTrue(browser, t, `document.querySelectorAll("#devices:not(.paused) tbody tr").length === 4060`)
+
+	// 66 tablets show this name in another column.
+	evaluateScript[bool](browser, t, `document.querySelector("#device-filter").focus(), true`)
+	requireNoError(t, chromedp.Do(browser, chromedp.KeyEvent("Depot-07")))
+	waitUntilScriptIsTrue(browser, t, `document.querySelectorAll("#devices tbody tr").length === 1`)
+	waitForText(browser, t, "#devices tbody td", "depot-07")
+}
+
+func TestStatusPageKeepsTheUnsentWritesOfADisconnectedPeer(t *testing.T) {
+	status := dagkv.Status{Name: "depot", Role: "tablet", Health: dagkv.Health{Code: dagkv.HealthOffline}, Missing: []dagkv.MissingBlock{}}
+	status.Peers = []dagkv.PeerStatus{{Name: "van", UnreplicatedBlocks: 4321, LastContact: time.Now()}}
+	relay := startLargeFleetAPI(t, func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/v1/status" {
+				next.ServeHTTP(writer, request)
+			} else if err := json.NewEncoder(writer).Encode(status); err != nil {
+				t.Log(err)
+			}
+		})
+	})
+	browser := startBrowser(t)
+	requireNoError(t, chromedp.Do(browser, chromedp.Navigate(relay.Client.StatusPageURL())))
+	waitForText(browser, t, "#peers table", "4,321")
+}
+
+func TestStatusPageExplainsFailures(t *testing.T) {
+	var hang sync.RWMutex
+	var hasNewToken atomic.Bool
+	relay := startLargeFleetAPI(t, func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			hang.RLock()
+			defer hang.RUnlock()
+			if hasNewToken.Load() {
+				request.Header.Set("Authorization", "Bearer expired")
+			}
+			next.ServeHTTP(writer, request)
+		})
+	})
+	browser := startBrowser(t)
+	link := relay.Client.StatusPageURL()
+	for _, badLink := range []string{link[:len(link)-1], "http://" + relay.Address, strings.Replace(link, "/?", "/status?", 1)} {
+		requireNoError(t, chromedp.Do(browser, chromedp.Navigate(badLink)))
+		waitForText(browser, t, "main", "This link does not open the status page")
+	}
+
+	requireNoError(t, chromedp.Do(browser, chromedp.Navigate(link)))
+	waitForText(browser, t, "#verdict", "up to date")
+	// Without its timeout a request never fails, so only the check of pending requests can show the banner.
+	evaluateScript[bool](browser, t, "AbortSignal.timeout = () => new AbortController().signal, true")
+	func() {
+		hang.Lock()
+		defer hang.Unlock()
+		waitUntilScriptIsTrue(browser, t, `/depot-01 is not answering The figures below are \d+ s old/.test(document.querySelector("#stale:not([hidden])")?.innerText)`)
+	}()
+	waitUntilScriptIsTrue(browser, t, `document.querySelector("#stale").hidden`)
+	hasNewToken.Store(true)
+	waitForText(browser, t, "#stale", "This link is no longer valid")
 }

@@ -24,6 +24,7 @@ var errorClasses = []struct {
 }{
 	{dagkv.ErrTooLarge, "too_large", http.StatusRequestEntityTooLarge},
 	{dagkv.ErrInvalid, "invalid", http.StatusBadRequest},
+	{dagkv.ErrNotRelay, "not_relay", http.StatusBadRequest},
 	{dagkv.ErrNotFound, "not_found", http.StatusNotFound},
 	{dagkv.ErrConditionFailed, "condition_failed", http.StatusPreconditionFailed},
 	{dagkv.ErrCursorExpired, "cursor_expired", http.StatusGone},

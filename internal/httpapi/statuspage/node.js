@@ -1,5 +1,5 @@
 // @ts-check
-// All text from the node reaches the page through textContent. The Content-Security-Policy forbids innerHTML.
+// The sections about the node that serves the page.
 
 /**
  * @typedef {{name: string, role: string, address: string, direction: string, connected: boolean, relation?: string,
@@ -11,72 +11,22 @@
  *   heads_digest: string, merged_blocks: number, staged_blocks: number, missing_blocks: number, lag_blocks: number,
  *   unreplicated_blocks: number, pruned_blocks: number, snapshot_bytes: number, snapshot_installing: boolean, counters: Record<string, number>,
  *   peers: Peer[], missing: MissingBlock[]}} Status
- * @typedef {{key: string, authors: string[], time: string}} Conflict
+ * @typedef {{key: string, authors: string[], version_count: number, time: string}} Conflict
  * @typedef {{time: number, counters: Record<string, number>, lag: number, unreplicated: number}} Sample
  * @typedef {{name: string, getValue: (index: number) => number}} Series
  */
-/**
- * @template Row
- * @typedef {{title: string, className?: string, format: (row: Row) => string, getSeverity?: (row: Row) => string}} Column
- */
 
 const STATUS_INTERVAL_MS = 1000;
-const CONFLICT_INTERVAL_MS = 3000;
-const REQUEST_TIMEOUT_MS = 15000;
 const PLOT_WINDOW_MS = 120000;
 const RATE_SAMPLE_COUNT = 10;
-const LAGGING_PEER_BLOCKS = 500;
-const viewToken = new URLSearchParams(location.search).get("view");
+/** @type {Record<string, string>} The health codes whose own words are not plain. */
+const HEALTH_LABELS = {
+  current: "Up to date", catching_up: "Updating", uploading: "Sending changes", storage_error: "Disk full or failing",
+  damaged_blocks: "Damaged data", missing_blocks: "Stuck on a missing change",
+};
 
 /** @type {Sample[]} */
 let samples = [];
-/** @type {Status | undefined} */
-let latestStatus;
-/** The node's clock minus the browser's, so that ages are right when the clocks differ. */
-let clockOffsetMs = 0;
-
-/** @param {string} selector @returns {HTMLElement} */
-const findElement = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
-
-/** @param {string} selector @param {string} text */
-function setText(selector, text) {
-  const element = findElement(selector);
-  if (element.textContent !== text) element.textContent = text;
-}
-
-/** @param {string} tag @param {string} className @param {...(Node | string)} children @returns {HTMLElement} */
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children);
-  return element;
-}
-
-/** @param {string} tag @param {Record<string, string>} attributes @returns {SVGElement} */
-function createShape(tag, attributes) {
-  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
-  return shape;
-}
-
-/** @param {number} count @returns {string} */
-const formatCount = (count) => Math.round(count).toLocaleString("en-US");
-
-/** @param {number} bytes @returns {string} */
-function formatBytes(bytes) {
-  const exponent = Math.min(4, Math.floor(Math.log10(Math.max(bytes, 1)) / 3));
-  return `${(bytes / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
-}
-
-/** @param {number} seconds @returns {string} */
-function formatDuration(seconds) {
-  if (seconds < 120) return `${Math.round(seconds)} s`;
-  if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
-  return seconds < 172800 ? `${Math.round(seconds / 3600)} h` : `${Math.round(seconds / 86400)} days`;
-}
-
-/** @param {string} time @returns {string} */
-const formatAge = (time) => formatDuration(Math.max(0, Date.now() + clockOffsetMs - Date.parse(time)) / 1000);
 
 /** @param {string} text @returns {string} */
 const abbreviateIdentifier = (text) => (text.length > 20 ? `${text.slice(0, 8)}…${text.slice(-8)}` : text || "none");
@@ -85,21 +35,6 @@ const abbreviateIdentifier = (text) => (text.length > 20 ? `${text.slice(0, 8)}�
 function computeRate(counter, index, sampleCount = 1) {
   const first = samples[Math.max(0, index - sampleCount)], last = samples[index];
   return first === last ? 0 : (last.counters[counter] - first.counters[counter]) * 1000 / (last.time - first.time);
-}
-
-/** @template Row @param {string} section @param {Column<Row>[]} columns @param {Row[]} rows */
-function renderTable(section, columns, rows) {
-  const table = findElement(`${section} table`);
-  // Replacing the rows would discard text that the operator is selecting.
-  const selection = getSelection();
-  if (selection && !selection.isCollapsed && table.contains(selection.anchorNode)) return;
-  table.hidden = rows.length === 0;
-  const heading = createElement("tr", "", ...columns.map((column) => createElement("th", column.className === "number" ? "number" : "", column.title)));
-  table.replaceChildren(heading, ...rows.map((row) => createElement("tr", "", ...columns.map((column) => {
-    const cell = createElement("td", column.className ?? "", column.format(row));
-    if (column.getSeverity) cell.dataset.severity = column.getSeverity(row);
-    return cell;
-  }))));
 }
 
 /** @param {string} title @param {(value: number) => string} format @param {Series[]} seriesList @returns {HTMLElement} */
@@ -139,7 +74,7 @@ function renderPlots() {
 /** @param {Health} health */
 function renderHealth(health) {
   findElement("#health").dataset.severity = health.severity;
-  setText("#health-code", health.code[0].toUpperCase() + health.code.slice(1).replaceAll("_", " "));
+  setText("#health-code", HEALTH_LABELS[health.code] ?? health.code[0].toUpperCase() + health.code.slice(1).replaceAll("_", " "));
   setText("#health-message", health.message);
   setText("#health-action", health.action ?? "");
 }
@@ -169,30 +104,22 @@ function renderCatchUp(status) {
 
 /** @param {Status} status */
 function renderPeers(status) {
-  const filter = /** @type {HTMLInputElement} */ (findElement("#peer-filter")).value.toLowerCase();
-  /** @param {Peer} peer @returns {string} */
-  const getSeverity = (peer) => (!peer.connected ? "error" : peer.lag_blocks > LAGGING_PEER_BLOCKS ? "warning" : "ok");
-  /** @param {Peer} peer @returns {number} */
-  const getRank = (peer) => ["error", "warning", "ok"].indexOf(getSeverity(peer));
-  const peers = status.peers
-    .filter((peer) => `${peer.name} ${peer.address}`.toLowerCase().includes(filter))
-    .sort((a, b) => getRank(a) - getRank(b) || a.name.localeCompare(b.name, "en", { numeric: true }));
-  setText("#peers h2", status.role === "relay" ? "Fleet" : "Peers");
-  setText("#peers .summary", `${status.peers.filter((peer) => peer.connected).length} of ${status.peers.length} connected`);
-  // The figures of a disconnected peer are unknown, not zero.
+  const peers = [...status.peers].sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
+  setText("#peers .summary", `${formatCount(peers.filter((peer) => peer.connected).length)} open`);
+  // A peer that has disconnected keeps its last figures. Those of a peer that never connected are unknown, not zero.
   /** @param {(peer: Peer) => string} format @returns {(peer: Peer) => string} */
-  const ifConnected = (format) => (peer) => (peer.connected ? format(peer) : "–");
+  const formatIfKnown = (format) => (peer) => (peer.last_contact ? format(peer) : "–");
   renderTable("#peers", [
-    { title: "Device", format: (peer) => peer.name || "unknown", getSeverity },
+    { title: "Device", format: (peer) => peer.name || "unknown", getSeverity: (peer) => (peer.connected ? "ok" : "inactive") },
     { title: "Role", format: (peer) => peer.role },
     { title: "Link", className: "muted", format: (peer) => (peer.connected ? [peer.direction, peer.relation].filter(Boolean).join(", ") : "disconnected") },
     { title: "Address", className: "identifier muted", format: (peer) => peer.address },
-    { title: "Round trip", className: "number", format: ifConnected((peer) => `${formatCount(peer.round_trip_ms)} ms`) },
-    { title: "Lag", className: "number", format: ifConnected((peer) => formatCount(peer.lag_blocks)) },
-    { title: "Unreplicated", className: "number", format: ifConnected((peer) => formatCount(peer.unreplicated_blocks)) },
-    { title: "Received", className: "number", format: ifConnected((peer) => formatBytes(peer.bytes_received)) },
-    { title: "Sent", className: "number", format: ifConnected((peer) => formatBytes(peer.bytes_sent)) },
-    { title: "Last contact", className: "number", format: (peer) => (peer.last_contact ? `${formatAge(peer.last_contact)} ago` : "–") },
+    { title: "Round trip", className: "number", format: formatIfKnown((peer) => `${formatCount(peer.round_trip_ms)} ms`) },
+    { title: "Behind", className: "number", format: (peer) => (peer.connected ? formatCount(peer.lag_blocks) : "–") },
+    { title: "Unsent", className: "number", format: formatIfKnown((peer) => formatCount(peer.unreplicated_blocks)) },
+    { title: "Received", className: "number", format: formatIfKnown((peer) => formatBytes(peer.bytes_received)) },
+    { title: "Sent", className: "number", format: formatIfKnown((peer) => formatBytes(peer.bytes_sent)) },
+    { title: "Last heard", className: "number", format: (peer) => (peer.last_contact ? `${formatAge(peer.last_contact)} ago` : "–") },
     { title: "Last error", className: "wrap muted", format: (peer) => peer.last_error },
   ], peers);
 }
@@ -217,12 +144,11 @@ function renderStatus(status) {
   const hasRestarted = previous && Object.entries(status.counters).some(([name, value]) => value < previous.counters[name]);
   samples = hasRestarted ? [] : samples.filter((sample) => time - sample.time <= PLOT_WINDOW_MS + STATUS_INTERVAL_MS);
   samples.push({ time, counters: status.counters, lag: status.lag_blocks, unreplicated: status.unreplicated_blocks });
-  latestStatus = status;
 
   document.title = `${status.name} · dagkv`;
-  document.body.classList.remove("stale");
   setText("#node-name", status.name);
-  setText("#node-role", `${status.role} · ${status.state}`);
+  setText("#node-role", status.role);
+  setText("#health h2", `This ${status.role}`);
   setText("#dataset", abbreviateIdentifier(status.dataset));
   setText("#heads-digest", abbreviateIdentifier(status.heads_digest));
   findElement("#totals").replaceChildren(...Object.entries({
@@ -236,42 +162,20 @@ function renderStatus(status) {
   renderMissingBlocks(status);
 }
 
+/** @param {Conflict} conflict @returns {string} */
+function formatOtherAuthors({ authors, version_count: versionCount }) {
+  return authors.slice(1).join(", ") + (versionCount > authors.length ? ` and ${formatCount(versionCount - authors.length)} more` : "");
+}
+
 /** @param {{conflicts: Conflict[], truncated: boolean}} summary */
 function renderConflicts(summary) {
   const count = summary.conflicts.length;
   setText("#conflicts .summary", count === 0 ? "none"
-    : `${summary.truncated ? "more than " : ""}${count} ${count === 1 ? "key has" : "keys have"} concurrent versions; a new write resolves them`);
+    : `${summary.truncated ? "more than " : ""}${count} ${count === 1 ? "record was" : "records were"} edited on several devices at once; saving a record again settles it`);
   renderTable("#conflicts", [
-    { title: "Key", className: "identifier wrap", format: (conflict) => conflict.key },
-    { title: "Winning author", format: (conflict) => conflict.authors[0] },
-    { title: "Other authors", className: "wrap", format: (conflict) => conflict.authors.slice(1).join(", ") },
-    { title: "Written", className: "number", format: (conflict) => `${formatAge(conflict.time)} ago` },
+    { title: "Record", className: "identifier wrap", format: (conflict) => conflict.key },
+    { title: "Version shown", format: (conflict) => conflict.authors[0] },
+    { title: "Also edited on", className: "wrap", format: formatOtherAuthors },
+    { title: "Edited", className: "number", format: (conflict) => `${formatAge(conflict.time)} ago` },
   ], summary.conflicts);
 }
-
-/** @param {string} path @param {number} intervalMs @param {(body: any) => void} render @param {(message: string) => void} renderFailure */
-async function pollEndpoint(path, intervalMs, render, renderFailure) {
-  for (;;) {
-    try {
-      // Without a view token, a proxy that added the Authorization header for the page adds it here too.
-      const headers = new Headers(viewToken ? { Authorization: `Bearer ${viewToken}` } : {});
-      const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-      const body = await response.json();
-      if (!response.ok) throw new Error(body.error.message);
-      // The Date header has a resolution of one second.
-      const offsetMs = Date.parse(response.headers.get("Date") ?? "") - Date.now();
-      clockOffsetMs = Math.abs(offsetMs) > 3000 ? offsetMs : 0;
-      render(body);
-    } catch (error) {
-      renderFailure(/** @type {Error} */ (error).message);
-    }
-    await new Promise((resolve) => setTimeout(resolve, intervalMs));
-  }
-}
-
-findElement("#peer-filter").addEventListener("input", () => latestStatus && renderPeers(latestStatus));
-pollEndpoint("v1/status", STATUS_INTERVAL_MS, renderStatus, (message) => {
-  document.body.classList.add("stale");
-  renderHealth({ code: "unreachable", severity: "error", message, action: "The figures below are out of date. Check that the node is running." });
-});
-pollEndpoint("v1/status/conflicts", CONFLICT_INTERVAL_MS, renderConflicts, () => setText("#conflicts .summary", "unavailable"));

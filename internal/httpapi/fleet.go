@@ -1,0 +1,129 @@
+package httpapi
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/fleetview"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+const (
+	defaultSummaryDevices = 100
+	defaultChartWindow    = time.Hour
+)
+
+func (s *Server) handleFleet(x *exchange) error {
+	minSilence, err := x.parseDuration("stale", 0)
+	if err != nil {
+		return err
+	}
+	devices, err := s.getFleet()
+	if err != nil {
+		return err
+	}
+	if x.query.Get("stale") != "" {
+		now := time.Now()
+		devices = slices.DeleteFunc(devices, func(device dagkv.FleetDevice) bool {
+			return device.IsConnected || now.Sub(device.LastContact) < minSilence
+		})
+	}
+	x.Header().Set("Content-Type", contentTypeJSONLines)
+	x.WriteHeader(http.StatusOK)
+	for _, device := range devices {
+		line, err := protocol.Marshal(device)
+		if err != nil {
+			return err
+		}
+		if _, err := x.Write(line); err != nil {
+			return newDisconnectError(err)
+		}
+	}
+	return nil
+}
+
+// fleetSummary is what the status page polls. The relay sorts and filters, so that a poll's size does not grow with the fleet.
+type fleetSummary struct {
+	Verdict fleetview.Verdict  `json:"verdict"`
+	Devices []fleetview.Device `json:"devices"`
+	// MatchCount counts the devices that match the name filter, also past the limit.
+	MatchCount int                `json:"match_count"`
+	History    []fleetview.Sample `json:"history"`
+}
+
+func (s *Server) handleFleetSummary(x *exchange) error {
+	limit, err := x.parseInteger("limit", defaultSummaryDevices, 0, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	window, err := x.parseDuration("window", defaultChartWindow)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	devices, err := s.assessFleet()
+	if err != nil {
+		return err
+	}
+	verdict := fleetview.DeriveVerdict(devices)
+	name := strings.ToLower(x.query.Get("name"))
+	devices = slices.DeleteFunc(devices, func(device fleetview.Device) bool { return !strings.Contains(strings.ToLower(device.Name), name) })
+	summary := fleetSummary{
+		Verdict: verdict, Devices: devices, MatchCount: len(devices),
+		History: append(s.fleetHistory.List(now, window), fleetview.Sample{Time: now, Counts: verdict.Counts}),
+	}
+	if limit > 0 {
+		summary.Devices = devices[:min(limit, len(devices))]
+	}
+	return x.writeJSON(summary)
+}
+
+func (s *Server) assessFleet() ([]fleetview.Device, error) {
+	devices, err := s.getFleet()
+	return fleetview.AssessDevices(devices, time.Now()), err
+}
+
+// recordFleetHistory samples the fleet until ctx ends or the node closes. On a tablet it returns at once.
+func (s *Server) recordFleetHistory(ctx context.Context) {
+	ticker := time.NewTicker(fleetview.SampleInterval)
+	defer ticker.Stop()
+	for {
+		devices, err := s.assessFleet()
+		if err != nil {
+			return
+		}
+		s.fleetHistory.Add(fleetview.Sample{Time: time.Now(), Counts: fleetview.DeriveVerdict(devices).Counts})
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// emitFleetMetrics aggregates, because a series per device and relay would be 240,000 series in a full fleet.
+func emitFleetMetrics(emit emitFunc, devices []fleetview.Device) {
+	counts := map[fleetview.Condition]float64{}
+	var maxLagBlocks, offlineUnreplicatedBlocks uint64
+	for i := range devices {
+		device := &devices[i]
+		counts[device.Condition]++
+		switch {
+		case device.Condition == fleetview.ConditionRevoked || device.Condition == fleetview.ConditionReconnecting:
+		case device.IsConnected:
+			maxLagBlocks = max(maxLagBlocks, device.LagBlocks)
+		default:
+			offlineUnreplicatedBlocks += device.UnreplicatedBlocks
+		}
+	}
+	for _, condition := range fleetview.Conditions {
+		emit("fleet_devices", "Devices of the whole fleet, by condition.", counts[condition], map[string]string{"condition": string(condition)})
+	}
+	emit("fleet_max_lag_blocks", "Greatest lag of a connected device in the fleet.", float64(maxLagBlocks), nil)
+	emit("fleet_offline_unreplicated_blocks", "Writes whose only copy is on an offline device.", float64(offlineUnreplicatedBlocks), nil)
+}

@@ -1,0 +1,106 @@
+package fleetview
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv"
+)
+
+var testTime = time.Date(2027, 1, 8, 12, 0, 0, 0, time.UTC)
+
+func newConnectedTablet(name string, health dagkv.HealthCode, lagBlocks uint64) dagkv.FleetDevice {
+	return dagkv.FleetDevice{Name: name, Role: "tablet", IsConnected: true, LastContact: testTime, LagBlocks: lagBlocks, Health: health}
+}
+
+func newSilentDevice(name, role string, silence time.Duration, unreplicatedBlocks uint64) dagkv.FleetDevice {
+	return dagkv.FleetDevice{
+		Name: name, Role: role, LastContact: testTime.Add(-silence), LagBlocks: uint64(250 * silence.Seconds()),
+		UnreplicatedBlocks: unreplicatedBlocks, Health: dagkv.HealthOffline,
+	}
+}
+
+func TestAssessDevicesOrdersByUrgency(t *testing.T) {
+	revoked := newSilentDevice("revoked", "tablet", 48*time.Hour, 3)
+	revoked.Health = "revoked"
+	expected := []struct {
+		device    dagkv.FleetDevice
+		condition Condition
+	}{
+		{newSilentDevice("relay", "relay", time.Minute, 0), ConditionRelayOffline},
+		{newConnectedTablet("unknown code", "later_code", 0), ConditionFault},
+		{newSilentDevice("many writes", "tablet", time.Minute, 9), ConditionOnlyCopy},
+		{newSilentDevice("one write", "tablet", 48*time.Hour, 1), ConditionOnlyCopy},
+		{newSilentDevice("a week", "tablet", 168*time.Hour, 0), ConditionLongSilent},
+		{newSilentDevice("a day", "tablet", 24*time.Hour, 0), ConditionLongSilent},
+		{newConnectedTablet("far behind", dagkv.HealthCatchingUp, 15001), ConditionFarBehind},
+		{newSilentDevice("a night", "tablet", 14*time.Hour, 0), ConditionOffline},
+		{newConnectedTablet("behind", dagkv.HealthCatchingUp, 15000), ConditionUpdating},
+		{newSilentDevice("a second", "relay", time.Second, 5), ConditionReconnecting},
+		{newConnectedTablet("tablet-2", dagkv.HealthCurrent, 100), ConditionCurrent},
+		{newConnectedTablet("tablet-10", dagkv.HealthCurrent, 0), ConditionCurrent},
+		{revoked, ConditionRevoked},
+	}
+	var devices []dagkv.FleetDevice
+	for _, row := range slices.Backward(expected) {
+		devices = append(devices, row.device)
+	}
+	for i, device := range AssessDevices(devices, testTime) {
+		if device.Name != expected[i].device.Name || device.Condition != expected[i].condition || device.Label == "" {
+			t.Errorf("row %d is %+v, expected %q with condition %s", i, device, expected[i].device.Name, expected[i].condition)
+		}
+	}
+}
+
+func TestDeriveVerdict(t *testing.T) {
+	offline := newSilentDevice("", "tablet", time.Minute, 0)
+	for _, test := range []struct {
+		name                     string
+		currentCount, otherCount int
+		other                    dagkv.FleetDevice
+		severity                 dagkv.Severity
+		text                     string
+	}{
+		{"one device", 1, 0, offline, dagkv.SeverityOK, "The only device is up to date. "},
+		{"revoked devices", 4060, 9, newConnectedTablet("", "revoked", 0), dagkv.SeverityOK, "All 4,060 devices are up to date. "},
+		{"a few offline", 4000, 60, offline, dagkv.SeverityOK, "4,000 of 4,060 devices are up to date. 60 are offline."},
+		{"a third offline", 10, 5, offline, dagkv.SeverityWarning, "10 of 15 devices are up to date. 5 are offline."},
+		{"most offline", 1, 19, offline, dagkv.SeverityError, "1 of 20 devices is up to date. 19 are offline."},
+		{
+			"a drop of a second", 1, 19, newSilentDevice("", "tablet", time.Second, 2), dagkv.SeverityInfo,
+			"1 of 20 devices is up to date. 19 are updating or reconnecting.",
+		},
+		{"an only copy", 99, 1, newSilentDevice("", "tablet", time.Minute, 2), dagkv.SeverityWarning, "99 of 100 devices are up to date. 1 needs attention."},
+		{"a relay offline", 99, 1, newSilentDevice("", "relay", time.Minute, 0), dagkv.SeverityError, "99 of 100 devices are up to date. 1 needs attention."},
+	} {
+		devices := slices.Repeat([]dagkv.FleetDevice{newConnectedTablet("", dagkv.HealthCurrent, 0)}, test.currentCount)
+		devices = append(devices, slices.Repeat([]dagkv.FleetDevice{test.other}, test.otherCount)...)
+		verdict := DeriveVerdict(AssessDevices(devices, testTime))
+		if verdict.Severity != test.severity || verdict.Headline+". "+verdict.Detail != test.text {
+			t.Errorf("%s: got %+v, expected %s %q", test.name, verdict, test.severity, test.text)
+		}
+	}
+}
+
+func TestHistoryIsBoundedAndKeepsAShortOutage(t *testing.T) {
+	var history History
+	outageTime := testTime.Add(-3*time.Hour - SampleInterval)
+	for sampleTime := testTime.Add(-2 * HistoryDuration); !sampleTime.After(testTime); sampleTime = sampleTime.Add(SampleInterval) {
+		counts := Counts{Current: 20}
+		if sampleTime.Equal(outageTime) {
+			counts = Counts{Current: 1, Offline: 19}
+		}
+		history.Add(Sample{sampleTime, counts})
+	}
+	if count, expected := len(history.samples), int(HistoryDuration/SampleInterval)+1; count != expected {
+		t.Errorf("the history has %d samples, expected %d", count, expected)
+	}
+	for window, expectsOutage := range map[time.Duration]bool{10 * time.Minute: false, time.Hour: false, HistoryDuration: true} {
+		samples := history.List(testTime, window)
+		hasOutage := slices.ContainsFunc(samples, func(sample Sample) bool { return sample.Offline == 19 })
+		if len(samples) < 100 || len(samples) > maxChartSamples+1 || hasOutage != expectsOutage {
+			t.Errorf("window %s has %d samples, and the outage: %t", window, len(samples), hasOutage)
+		}
+	}
+}

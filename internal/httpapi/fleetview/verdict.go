@@ -1,0 +1,101 @@
+package fleetview
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/norvane/dagkv"
+)
+
+// healthyPercent is the share of current devices from which a fleet is ok. Under load some always are updating.
+const healthyPercent = 95
+
+// Counts partitions the devices that are not revoked.
+type Counts struct {
+	Current int `json:"current"`
+	// Updating includes the devices that are reconnecting.
+	Updating  int `json:"updating"`
+	Offline   int `json:"offline"`
+	Attention int `json:"attention"`
+}
+
+func (c Counts) getTotal() int { return c.Current + c.Updating + c.Offline + c.Attention }
+
+// Verdict says in two sentences whether the fleet is current.
+type Verdict struct {
+	Severity dagkv.Severity `json:"severity"`
+	Headline string         `json:"headline"`
+	// Detail is empty when every device is current.
+	Detail string `json:"detail"`
+	Counts Counts `json:"counts"`
+}
+
+// DeriveVerdict summarizes the result of AssessDevices.
+func DeriveVerdict(devices []Device) Verdict {
+	var counts Counts
+	hasError, disconnectedCount := false, 0
+	for i := range devices {
+		device := &devices[i]
+		switch device.Condition {
+		case ConditionRevoked:
+			continue
+		case ConditionCurrent:
+			counts.Current++
+			continue
+		case ConditionUpdating, ConditionReconnecting:
+			counts.Updating++
+			continue
+		case ConditionOffline:
+			counts.Offline++
+		default:
+			counts.Attention++
+		}
+		hasError = hasError || device.Severity == dagkv.SeverityError
+		if !device.IsConnected {
+			disconnectedCount++
+		}
+	}
+	verdict := Verdict{Severity: dagkv.SeverityOK, Headline: formatHeadline(counts), Detail: formatDetail(counts), Counts: counts}
+	switch total := counts.getTotal(); {
+	case hasError || 2*disconnectedCount > total:
+		verdict.Severity = dagkv.SeverityError
+	case counts.Attention > 0 || 4*disconnectedCount > total:
+		verdict.Severity = dagkv.SeverityWarning
+	case 100*counts.Current < healthyPercent*total:
+		verdict.Severity = dagkv.SeverityInfo
+	}
+	return verdict
+}
+
+func formatHeadline(counts Counts) string {
+	total := counts.getTotal()
+	switch {
+	case total == 1 && counts.Current == 1:
+		return "The only device is up to date"
+	case counts.Current == total:
+		return "All " + humanize.Comma(int64(total)) + " devices are up to date"
+	}
+	return fmt.Sprintf("%s of %s %s up to date", humanize.Comma(int64(counts.Current)),
+		formatCount(total, "device", "devices"), english.PluralWord(counts.Current, "is", "are"))
+}
+
+func formatDetail(counts Counts) string {
+	var sentences []string
+	if counts.Attention > 0 {
+		sentences = append(sentences, formatCount(counts.Attention, "needs attention.", "need attention."))
+	}
+	if counts.Offline > 0 {
+		sentences = append(sentences, formatCount(counts.Offline, "is offline.", "are offline."))
+	}
+	if counts.Updating > 0 {
+		sentences = append(sentences, formatCount(counts.Updating, "is updating or reconnecting.", "are updating or reconnecting."))
+	}
+	return strings.Join(sentences, " ")
+}
+
+func formatCount(count int, singular, plural string) string {
+	return humanize.Comma(int64(count)) + " " + english.PluralWord(count, singular, plural)
+}

@@ -1,0 +1,75 @@
+// @ts-check
+// The sections about the whole fleet, which only a relay has.
+
+/**
+ * @typedef {{current: number, updating: number, offline: number, attention: number}} Counts
+ * @typedef {Counts & {time: string}} FleetSample
+ * @typedef {{name: string, role: string, version: string, is_connected: boolean, relay: string, last_contact: string, lag_blocks: number,
+ *   unreplicated_blocks: number, condition: string, severity: string, label: string, action?: string}} Device
+ * @typedef {{verdict: {severity: string, headline: string, detail: string, counts: Counts}, devices: Device[], match_count: number,
+ *   history: FleetSample[]}} FleetSummary
+ */
+
+const MIN_CHART_WINDOW_MS = 60000;
+/** @type {[keyof Counts, string][]} The chart's bands, from the bottom. */
+const CHART_BANDS = [["current", "up to date"], ["updating", "updating"], ["offline", "offline"], ["attention", "needing attention"]];
+
+const deviceFilter = /** @type {HTMLInputElement} */ (findElement("#device-filter"));
+const chartWindow = /** @type {HTMLSelectElement} */ (findElement("#chart-window"));
+let showsAllDevices = false;
+
+/** @returns {string} */
+function buildFleetPath() {
+  const query = new URLSearchParams({ name: deviceFilter.value.trim(), window: chartWindow.value });
+  if (showsAllDevices) query.set("limit", "0");
+  return `v1/status/fleet?${query}`;
+}
+
+/** @param {FleetSample[]} history At least one sample; the last is the present. */
+function renderFleetChart(history) {
+  const latest = history[history.length - 1], endTime = Date.parse(latest.time);
+  const windowMs = Math.max(MIN_CHART_WINDOW_MS, endTime - Date.parse(history[0].time));
+  const positions = history.map((sample) => 100 - (endTime - Date.parse(sample.time)) * 100 / windowMs);
+  // stacks[i][n] is the number of devices in the n lowest bands of sample i.
+  const stacks = history.map((sample) => CHART_BANDS.reduce((sums, [band], index) => [...sums, sums[index] + sample[band]], [0]));
+  const maximum = Math.max(1, ...stacks.map((sums) => sums[CHART_BANDS.length]));
+  /** @param {number} level @returns {string[]} */
+  const listPoints = (level) => stacks.map((sums, index) => `${positions[index]},${100 - sums[level] * 100 / maximum}`);
+  findElement("#chart svg").replaceChildren(...CHART_BANDS.map(([band], level) =>
+    createShape("polygon", { class: `band-${band}`, points: [...listPoints(level + 1), ...listPoints(level).reverse()].join(" ") })));
+  findElement("#chart .legend").replaceChildren(...CHART_BANDS.map(([band, label]) =>
+    createElement("span", `band-${band}`, `${formatCount(latest[band])} ${label}`)));
+  setText("#chart-maximum", formatCount(maximum));
+  setText("#chart-start", `${formatDuration(windowMs / 1000)} ago`);
+}
+
+/** @param {Device} device @returns {string} */
+const getMarkerSeverity = (device) => (["offline", "revoked"].includes(device.condition) ? "inactive" : device.severity);
+
+/** @param {FleetSummary} summary */
+function renderDevices({ devices, match_count: matchCount }) {
+  const isTruncated = devices.length < matchCount;
+  setText("#devices .summary", matchCount === 0 ? "none has that name"
+    : `${isTruncated ? `${formatCount(devices.length)} of ` : ""}${formatCount(matchCount)}, the most urgent first`);
+  findElement("#show-all").hidden = !isTruncated;
+  renderTable("#devices", [
+    { title: "Device", className: "name", format: (device) => device.name },
+    { title: "Status", className: "status", format: (device) => device.label, getSeverity: getMarkerSeverity },
+    { title: "Last heard", className: "number", format: (device) => (device.is_connected ? "now" : `${formatAge(device.last_contact)} ago`) },
+    { title: "Changes behind", className: "number", format: (device) => formatCount(device.lag_blocks) },
+    { title: "Unsent changes", className: "number", format: (device) => formatCount(device.unreplicated_blocks) },
+    { title: "Through", className: "muted", format: (device) => (device.role === "relay" ? "is a relay" : device.relay) },
+    { title: "Version", className: "muted version", format: (device) => device.version },
+    { title: "What to do", className: "wrap", format: (device) => device.action ?? "" },
+  ], devices);
+}
+
+/** @param {FleetSummary} summary */
+function renderFleet(summary) {
+  findElement("#fleet").hidden = false;
+  findElement("#verdict").dataset.severity = summary.verdict.severity;
+  setText("#verdict strong", summary.verdict.headline);
+  setText("#verdict span", summary.verdict.detail);
+  renderFleetChart(summary.history);
+  renderDevices(summary);
+}
