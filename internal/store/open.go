@@ -12,6 +12,9 @@ import (
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
+// cacheBytesPerLogRead scales the concurrent reads of the log with the memory of the node: 3 on a tablet, 16 on a relay.
+const cacheBytesPerLogRead = 2 << 20
+
 // Open opens the store in options.Directory, and creates an empty one if there is none.
 func Open(options Options) (_ *Store, err error) {
 	options.applyDefaults()
@@ -68,6 +71,7 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 	s.state = state.New(s.index, s.log, state.Options{
 		GetVisibleEnd: func() uint64 { return s.View().End }, OnSkip: s.background.requestMaintenance,
 		ValueRunBytes: s.options.ValueRunBytes, IsSequential: s.options.Manual,
+		LogReadCount: s.options.CacheBytes / cacheBytesPerLogRead,
 	})
 	loaded, err := s.load(0)
 	if err == nil {

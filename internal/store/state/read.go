@@ -82,7 +82,9 @@ func (d *DB) ReadContent(key []byte, entry Entry) (Content, error) {
 }
 
 func (d *DB) readLoggedContent(key []byte, entry Entry) (Content, error) {
+	d.logReadSlots <- struct{}{}
 	source, err := d.log.ReadPack(entry.Position, mergelog.DecodeValues)
+	<-d.logReadSlots
 	if err != nil {
 		return Content{}, err
 	}

@@ -22,6 +22,8 @@ type Options struct {
 	OnSkip func()
 	// ValueRunBytes is the amount of values that one run copies from the log to the index.
 	ValueRunBytes int
+	// LogReadCount limits the concurrent reads of values from the log, each of which may decode a pack of 8 MiB.
+	LogReadCount int
 	// IsSequential keeps the order of file operations repeatable.
 	IsSequential bool
 }
@@ -34,6 +36,8 @@ type DB struct {
 	log     *mergelog.Reader
 	// readSlots is a semaphore; see readSlotsPerCore.
 	readSlots chan struct{}
+	// logReadSlots is a semaphore of Options.LogReadCount. Its holder takes no read slot.
+	logReadSlots chan struct{}
 	// values.mutex precedes mutex in the lock order.
 	values valueCopier
 
@@ -48,7 +52,8 @@ type DB struct {
 func New(indexDB *index.DB, log *mergelog.Reader, options Options) *DB {
 	return &DB{
 		options: options, index: indexDB, log: log, scanners: make(map[*Scanner]struct{}),
-		readSlots: make(chan struct{}, readSlotsPerCore*max(2, runtime.GOMAXPROCS(0))),
+		readSlots:    make(chan struct{}, readSlotsPerCore*max(2, runtime.GOMAXPROCS(0))),
+		logReadSlots: make(chan struct{}, max(1, options.LogReadCount)),
 	}
 }
 
