@@ -46,7 +46,7 @@ type limits struct {
 }
 
 var (
-	tabletLimits = limits{connectionCount: 1024, waitingCount: 768, importCount: 2, maintenanceCount: 2, readCount: 4, streamCount: 12, bodyBudgetBytes: 8 << 20}
+	tabletLimits = limits{connectionCount: 1024, waitingCount: 768, importCount: 1, maintenanceCount: 1, readCount: 4, streamCount: 12, bodyBudgetBytes: 8 << 20}
 	relayLimits  = limits{connectionCount: 16384, waitingCount: 15360, importCount: 16, maintenanceCount: 4, readCount: 64, streamCount: 256, bodyBudgetBytes: 128 << 20}
 )
 

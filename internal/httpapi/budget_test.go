@@ -50,7 +50,7 @@ func TestStalledClientsDoNotStarveOthers(t *testing.T) {
 	}{
 		{"GET /v1/kv", "", 14}, {"GET /v1/versions/hot", "", 14}, {"GET /v1/kv/hot", "", 10},
 		{"PUT /v1/kv/new", stalledBody, 10}, {"POST /v1/batch", stalledBody, 3}, {"POST /v1/revocations", stalledBody, 10},
-		{"POST /v1/import", stalledBody, 3}, {"GET /v1/history", "", 3},
+		{"POST /v1/import", stalledBody, 2}, {"GET /v1/history", "", 2},
 	} {
 		t.Run(test.request, func(t *testing.T) {
 			t.Parallel()

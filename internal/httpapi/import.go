@@ -16,7 +16,7 @@ const (
 	// importReadBytes is the size of one read of the body, and so of one group of parsed operations.
 	importReadBytes = 256 << 10
 	// importQueueLength is the number of groups that the parser may be ahead of the store.
-	importQueueLength = 4
+	importQueueLength = 2
 )
 
 func (s *Server) handleImport(x *exchange) error {

@@ -21,7 +21,7 @@ func tuneSocket(socket net.Conn) (congestionControl string) {
 	_ = SetCongestionControl(socket, preferredCongestionControl)
 	_ = controlSocket(socket, func(descriptor uintptr) error {
 		congestionControl = getCongestionControl(descriptor)
-		return limitUnsentBytes(descriptor)
+		return limitUnsentBytes(descriptor, maxUnsentBytes)
 	})
 	return congestionControl
 }
@@ -29,6 +29,11 @@ func tuneSocket(socket net.Conn) (congestionControl string) {
 // SetCongestionControl selects the algorithm with which a TCP socket sends. It needs Linux.
 func SetCongestionControl(socket net.Conn, name string) error {
 	return controlSocket(socket, func(descriptor uintptr) error { return setCongestionControl(descriptor, name) })
+}
+
+// LimitUnsentBytes makes a write to a TCP socket block while sizeBytes are waiting to be sent. It needs Linux or Darwin.
+func LimitUnsentBytes(socket net.Conn, sizeBytes int) error {
+	return controlSocket(socket, func(descriptor uintptr) error { return limitUnsentBytes(descriptor, sizeBytes) })
 }
 
 func controlSocket(socket net.Conn, control func(descriptor uintptr) error) error {

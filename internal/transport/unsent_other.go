@@ -4,4 +4,4 @@ package transport
 
 import "errors"
 
-func limitUnsentBytes(uintptr) error { return errors.ErrUnsupported }
+func limitUnsentBytes(uintptr, int) error { return errors.ErrUnsupported }
