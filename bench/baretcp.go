@@ -94,3 +94,32 @@ func (t *otherTraffic) startProbes(ctx context.Context, client, server net.Conn)
 		}
 	}()
 }
+
+// startSplittingProxy forwards connections to target until ctx ends. Like nginx, it leaves its sockets' buffers to the kernel.
+func startSplittingProxy(ctx context.Context, target string) (address string, err error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	forward := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source)
+		_, _ = destination.Close(), source.Close()
+	}
+	go func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			server, err := net.Dial("tcp", target)
+			if err != nil {
+				_ = client.Close()
+				continue
+			}
+			go forward(client, server)
+			go forward(server, client)
+		}
+	}()
+	return listener.Addr().String(), nil
+}

@@ -33,15 +33,29 @@ func (l *latencies) addAll(other *latencies) {
 	}
 }
 
+// findPercentile returns milliseconds. The caller holds mutex, and there are samples.
+func (l *latencies) findPercentile(percent int) float64 {
+	slices.Sort(l.samples)
+	return l.samples[(len(l.samples)*percent+99)/100-1].Seconds() * 1000
+}
+
 func (l *latencies) String() string {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.samples) == 0 {
 		return "no samples"
 	}
-	slices.Sort(l.samples)
-	getPercentile := func(percent int) float64 { return l.samples[(len(l.samples)*percent+99)/100-1].Seconds() * 1000 }
-	return fmt.Sprintf("p50 %.3f ms, p99 %.3f ms, max %.1f ms, %d samples", getPercentile(50), getPercentile(99), getPercentile(100), len(l.samples))
+	return fmt.Sprintf("p50 %.3f ms, p99 %.3f ms, max %.1f ms, %d samples", l.findPercentile(50), l.findPercentile(99), l.findPercentile(100), len(l.samples))
+}
+
+// formatBriefly suits a table cell.
+func (l *latencies) formatBriefly() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.samples) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("p50 %.0f, p99 %.0f", l.findPercentile(50), l.findPercentile(99))
 }
 
 // callAtInterval starts the call that prepare returns at each interval, until

@@ -15,9 +15,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/norvane/dagkv"
-	"github.com/norvane/dagkv/internal/testkit/linkproxy"
+	"github.com/norvane/dagkv/client"
 	"github.com/norvane/dagkv/internal/testkit/packetlink"
 	"github.com/norvane/dagkv/internal/workload"
 )
@@ -26,7 +27,8 @@ const (
 	// lastKey ends the backlog. Its block descends from all the others.
 	lastKey = "last"
 	// ownWriteInterval spaces the receiver's own writes during a catch-up.
-	ownWriteInterval = 100 * time.Millisecond
+	ownWriteInterval       = 100 * time.Millisecond
+	confirmedWriteInterval = 500 * time.Millisecond
 )
 
 type linksOptions struct {
@@ -40,10 +42,10 @@ type linksOptions struct {
 
 // transferRuns collects the runs of one system on one link.
 type transferRuns struct {
-	name                              string
-	seconds, competitorRates          []float64
-	ownWriteLatencies, probeLatencies latencies
-	byteCount, connectionCount        int64
+	name                                                  string
+	seconds, competitorRates                              []float64
+	ownWriteLatencies, confirmedLatencies, probeLatencies latencies
+	byteCount, connectionCount                            int64
 }
 
 func newLinksCommand() *cobra.Command {
@@ -109,14 +111,14 @@ func (o *linksOptions) run(ctx context.Context, env *environment) error {
 func (o *linksOptions) timeTransfer(ctx context.Context, path *packetPath, settings packetlink.Settings, runs *transferRuns, transfer func() error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	client, server, err := path.connectEnds(ctx)
+	probeClient, probeServer, err := path.connectEnds(ctx)
 	if err != nil {
 		return err
 	}
 	var other otherTraffic
 	path.SetSettings(settings)
 	before, start := path.Statistics(), time.Now()
-	other.startProbes(ctx, client, server)
+	other.startProbes(ctx, probeClient, probeServer)
 	if o.hasCompetitor {
 		go func() { _ = path.transferBytes(ctx, o.getDirection(), "cubic", math.MaxInt64, &other.competitorBytes) }()
 		before.ConnectionCount++
@@ -179,19 +181,22 @@ func (o *linksOptions) measureCatchUp(ctx context.Context, b *build, settings pa
 		return err
 	}
 	path.SetTargetBlocked(path.id, false)
-	var visibility *latencies
-	transferred := make(chan struct{})
-	measured := make(chan error, 1)
+	writeContext, stopWriting := context.WithCancel(ctx)
+	var writers errgroup.Group
 	err = o.timeTransfer(ctx, path, settings, runs, func() error {
-		defer close(transferred)
 		if err := errors.Join(tablet.Start(), tablet.WaitUntilReady(ctx)); err != nil {
 			return err
 		}
-		go func() {
-			var err error
-			visibility, err = measureVisibility(ctx, receiver, sender, ownWriteInterval, func() error { <-transferred; return nil })
-			measured <- err
-		}()
+		writers.Go(func() error {
+			visibility, err := measureVisibility(ctx, receiver, sender, ownWriteInterval, func() error { <-writeContext.Done(); return nil })
+			if err == nil {
+				runs.ownWriteLatencies.addAll(visibility)
+			}
+			return err
+		})
+		if !o.isUpload {
+			writers.Go(func() error { return timeConfirmedWrites(ctx, writeContext, tablet, &runs.confirmedLatencies) })
+		}
 		return waitUntil(ctx, func() (bool, error) {
 			_, err := receiver.client.Get(ctx, lastKey)
 			if errors.Is(err, dagkv.ErrNotFound) {
@@ -200,25 +205,33 @@ func (o *linksOptions) measureCatchUp(ctx context.Context, b *build, settings pa
 			return true, err
 		})
 	})
-	if err == nil {
-		err = <-measured
-	}
-	if err != nil {
+	stopWriting()
+	if err := errors.Join(err, writers.Wait()); err != nil {
 		return err
 	}
-	runs.ownWriteLatencies.addAll(visibility)
 	return verifyTablets(ctx, relay, []*node{tablet, relay.node})
+}
+
+// timeConfirmedWrites starts writes until writeContext ends. Each waits for the relay's reply, which queues behind the backlog.
+func timeConfirmedWrites(ctx, writeContext context.Context, tablet *node, result *latencies) error {
+	samples, err := callAtInterval(writeContext, confirmedWriteInterval, func() func() error {
+		return func() error {
+			_, err := tablet.client.Put(ctx, fmt.Sprint("confirmed/", time.Now().UnixNano()), nil, client.WithRelayWait(), client.WithTimeout(time.Minute))
+			return err
+		}
+	})
+	result.addAll(samples)
+	return err
 }
 
 // startTablet returns a ready tablet that reaches relay over path.
 func (o *linksOptions) startTablet(ctx context.Context, relay *relay, path *packetPath) (*node, error) {
 	target := relay.Config.ListenAddress
 	if o.hasSplittingProxy {
-		proxy, err := link{settings: linkproxy.Settings{}}.startProxy(ctx, target)
-		if err != nil {
+		var err error
+		if target, err = startSplittingProxy(ctx, target); err != nil {
 			return nil, err
 		}
-		target = proxy.Address()
 	}
 	address, err := path.mapAddress(target)
 	if err != nil {
@@ -266,11 +279,11 @@ func findMedian(values []float64) float64 { return slices.Sorted(slices.Values(v
 
 func (o *linksOptions) printRuns(output io.Writer, linkName string, runs []transferRuns) {
 	fmt.Fprintf(output, "\n%s: %d writes, %.1f MB, %d runs each\n\n", linkName, o.writeCount, float64(runs[0].byteCount)/megabyte, o.repeatCount)
-	fmt.Fprintln(output, "| System | Time, s (min to max) | Over bare TCP | Connections | Receiver's own write to visible | Another app's request | Competitor, Mbit/s |")
-	fmt.Fprintln(output, "|---|---|---|---|---|---|---|")
+	fmt.Fprintln(output, "| System | Time, s (min to max) | Over bare TCP | Connections | Receiver's own write to visible, ms | To confirmed, ms | Another app's request, ms | Competitor, Mbit/s |")
+	fmt.Fprintln(output, "|---|---|---|---|---|---|---|---|")
 	for index := range runs {
 		run := &runs[index]
-		fmt.Fprintf(output, "| %s | %s | %.2f | %d | %v | %v | %.1f |\n", run.name, formatSpread(run.seconds), findMedian(run.seconds)/findMedian(runs[len(runs)-1].seconds),
-			run.connectionCount, &run.ownWriteLatencies, &run.probeLatencies, findMedian(run.competitorRates))
+		fmt.Fprintf(output, "| %s | %s | %.2f | %d | %s | %s | %s | %.1f |\n", run.name, formatSpread(run.seconds), findMedian(run.seconds)/findMedian(runs[len(runs)-1].seconds),
+			run.connectionCount, run.ownWriteLatencies.formatBriefly(), run.confirmedLatencies.formatBriefly(), run.probeLatencies.formatBriefly(), findMedian(run.competitorRates))
 	}
 }
