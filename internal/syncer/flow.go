@@ -7,22 +7,23 @@ import (
 	"github.com/norvane/dagkv/internal/defect"
 )
 
-// The send window keeps bulk data out of socket and modem buffers, where it
-// would delay every other message and be lost with the connection.
+// TCP sets the rate. The send window only limits what can wait in the receiver's memory, and in
+// the buffers of a proxy or a modem, where it delays every other message. See journal/real-links.md.
 const (
 	// creditBytes is how much a receiver consumes before it reports that.
 	creditBytes        = 16 << 10
 	minWindowBytes     = 3 * creditBytes
 	initialWindowBytes = 128 << 10
 	maxWindowBytes     = 4 << 20
-	// targetQueueDelay, plus half the round trip, is the queueing that the window aims for.
-	targetQueueDelay = 60 * time.Millisecond
-	// liveQueueDelay applies to a live stream. In a burst both ends are busy, and
-	// a window that shrinks with their processing time falls below the write rate.
-	liveQueueDelay = 600 * time.Millisecond
+	// The window shrinks at a queueing of maxQueueDelay, or of recoveryRoundTrips if that is longer. This
+	// exceeds what retransmissions, jitter and a busy receiver add, or the window would idle the link.
+	maxQueueDelay      = 600 * time.Millisecond
+	recoveryRoundTrips = 3
+	// sendsPerWindow bounds the share of the window, and so the time, for which one write delays control messages.
+	sendsPerWindow = 16
 )
 
-// flowControl is a delay-based window on the pack bytes that the peer has not yet consumed.
+// flowControl is a window on the pack bytes that the peer has not yet consumed.
 type flowControl struct {
 	window       uint64
 	sent, acked  uint64
@@ -43,6 +44,9 @@ func (f *flowControl) getRoom() int {
 	return int(f.window - min(f.window, f.sent-f.acked))
 }
 
+// getSendLimit returns the bytes after which one write takes no further fragment.
+func (f *flowControl) getSendLimit() int { return min(f.getRoom(), int(f.window/sendsPerWindow)) }
+
 func (f *flowControl) recordSend(now time.Time, size int) {
 	f.sent += uint64(size)
 	if last := len(f.inFlight) - 1; last > 0 && f.sent-f.inFlight[last-1].sent < creditBytes {
@@ -57,7 +61,7 @@ func (f *flowControl) recordRoundTrip(sample time.Duration) {
 	}
 }
 
-func (f *flowControl) recordCredit(now time.Time, size uint64, isLive bool) error {
+func (f *flowControl) recordCredit(now time.Time, size uint64, _ bool) error {
 	if size == 0 || size > f.sent-f.acked {
 		return fmt.Errorf("peer reports %d bytes consumed of %d in flight", size, f.sent-f.acked)
 	}
@@ -66,11 +70,7 @@ func (f *flowControl) recordCredit(now time.Time, size uint64, isLive bool) erro
 	for f.inFlight[0].sent < f.acked && !defect.IsEnabled(defect.LeakedSendTimes) {
 		f.inFlight = f.inFlight[1:]
 	}
-	queueDelay := targetQueueDelay
-	if isLive {
-		queueDelay = liveQueueDelay
-	}
-	if now.Sub(f.inFlight[0].at) > f.minRoundTrip*3/2+queueDelay {
+	if now.Sub(f.inFlight[0].at) > f.minRoundTrip+max(maxQueueDelay, recoveryRoundTrips*f.minRoundTrip) {
 		f.window = max(f.window-min(f.window, size/2), minWindowBytes)
 	} else if wasLimiting {
 		f.window = min(f.window+size, maxWindowBytes)

@@ -17,8 +17,6 @@ const (
 	// firstPackBytes is the size limit of a connection's first pack. The limit then
 	// grows with the bytes sent, so that a cut loses at most half of a connection's work.
 	firstPackBytes = 8 << 10
-	// maxBytesPerSend bounds how long control messages wait for one write.
-	maxBytesPerSend = 128 << 10
 	// maxSharedLiveBlocks is the longest range that is treated as live rather than bulk.
 	maxSharedLiveBlocks = 1024
 	workingInterval     = 500 * time.Millisecond
@@ -375,7 +373,7 @@ func (d *sender) endFetch(reason wire.EndReason) {
 func (d *sender) takeFragments(now time.Time) [][]byte {
 	r, flow := d.session.replica, &d.session.send.flow
 	r.mutex.Lock()
-	room := min(flow.getRoom(), maxBytesPerSend)
+	room := flow.getSendLimit()
 	r.mutex.Unlock()
 	var frames [][]byte
 	for size := 0; size < room && d.current != nil; {
