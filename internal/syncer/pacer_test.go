@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"fmt"
 	"math/bits"
 	"testing"
 	"time"
@@ -40,6 +41,30 @@ func TestFollowerBetweenBoundariesJoinsTheNext(t *testing.T) {
 	for cursor, expectedEnd := range map[uint64]uint64{3: 10, 15: 20, 25: 30, 30: 30, unplanned: 30} {
 		if end, _ := p.findSharedEnd(cursor); end != expectedEnd {
 			t.Errorf("the push from %d ends at %d, expected %d", cursor, end, expectedEnd)
+		}
+	}
+}
+
+func TestRelayPostponesPushesWhileUploadsWait(t *testing.T) {
+	for waitingCount, expectedDelay := range map[int]time.Duration{minCongestedSessions - 1: 0, minCongestedSessions: maxPushDelay} {
+		network := newTestNetwork(t)
+		relay, follower := network.addNode("relay", true), network.addNode("follower", false)
+		network.connect(follower, relay)
+		var uploads []*testEnd
+		for index := range waitingCount {
+			uploads = append(uploads, network.connect(network.addNode(fmt.Sprint("uploader-", index), false), relay))
+		}
+		network.runFor(time.Second)
+		relay.write("first", 1)
+		network.runUntil(time.Second, "the follower has the first write", func() bool { return follower.hasKey("first/0") })
+		for _, upload := range uploads {
+			upload.fetch.QueuedFragmentCount.Store(1)
+		}
+		start := network.now
+		relay.write("second", 1)
+		network.runUntil(expectedDelay+500*time.Millisecond, "the follower has the second write", func() bool { return follower.hasKey("second/0") })
+		if delay := network.now.Sub(start); delay < expectedDelay {
+			t.Errorf("with %d waiting uploads the push took %v, expected at least %v", waitingCount, delay, expectedDelay)
 		}
 	}
 }
