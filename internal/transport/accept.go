@@ -57,6 +57,7 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 		<-ctx.Done()
 		_ = listener.Close()
 	})
+	_, isWebSocket := listener.(webSocketListener)
 	pending := make(semaphore, maxPendingConnections)
 	handshakes := make(semaphore, maxConcurrentHandshakes)
 	for pending.acquire(ctx) == nil {
@@ -77,7 +78,7 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 		group.Go(func() {
 			defer func() { _ = socket.Close() }()
 			defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-			conn, firstFrame, err := e.authenticateClient(ctx, socket, handshakes, timeout)
+			conn, firstFrame, err := e.authenticateClient(ctx, socket, isWebSocket, handshakes, timeout)
 			if err != nil {
 				handler.Fail(socket.RemoteAddr().String(), err)
 				drainSocket(socket)
@@ -90,13 +91,20 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 	}
 }
 
-func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, handshakes semaphore, timeout time.Duration) (*Conn, []byte, error) {
+func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWebSocket bool, handshakes semaphore, timeout time.Duration) (_ *Conn, firstFrame []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := socket.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return nil, nil, err
 	}
 	conn, config := e.prepareConn(socket)
+	var stream net.Conn = conn.socket
+	if isWebSocket {
+		if stream, err = acceptWebSocket(stream); err != nil {
+			return nil, nil, err
+		}
+		conn.remoteAddress = "ws://" + conn.remoteAddress
+	}
 	config.WrapSession, config.UnwrapSession = e.ticketKeys.EncryptTicket, e.ticketKeys.DecryptTicket
 	var slotTimer *time.Timer
 	var protocolError error
@@ -108,9 +116,9 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, hand
 		}
 		return nil, err
 	}
-	conn.secure = tls.Server(conn.socket, config)
+	conn.secure = tls.Server(stream, config)
 	conn.reader = bufio.NewReaderSize(conn.secure, readBufferBytes)
-	err := conn.secure.HandshakeContext(ctx)
+	err = conn.secure.Handshake() // The socket has the deadline. Closing a WebSocket would wait for the client.
 	if slotTimer != nil && slotTimer.Stop() {
 		handshakes.release()
 	}
@@ -120,7 +128,7 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, hand
 	if err != nil {
 		return nil, nil, fmt.Errorf("TLS handshake: %w", e.explainAlert(err))
 	}
-	_, firstFrame, err := conn.Receive()
+	_, firstFrame, err = conn.Receive()
 	return conn, firstFrame, errors.Join(err, socket.SetDeadline(time.Time{}))
 }
 

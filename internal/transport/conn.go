@@ -29,11 +29,12 @@ type Conn struct {
 	// CongestionControl names the algorithm with which this end sends, or is empty if the system does not say.
 	CongestionControl string
 
-	endpoint  *Endpoint
-	socket    *countingConn
-	secure    *tls.Conn
-	reader    *bufio.Reader
-	sendMutex sync.Mutex
+	endpoint      *Endpoint
+	remoteAddress string
+	socket        *countingConn
+	secure        *tls.Conn
+	reader        *bufio.Reader
+	sendMutex     sync.Mutex
 }
 
 // Receive returns the next frame. The caller owns the payload.
@@ -82,8 +83,9 @@ func (c *Conn) Send(lane Lane, frames ...[]byte) error {
 // block on a stalled link; frames already reveal truncation.
 func (c *Conn) Close() error { return c.socket.Close() }
 
-// RemoteAddress returns the peer's host:port as this end sees it.
-func (c *Conn) RemoteAddress() string { return c.socket.RemoteAddr().String() }
+// RemoteAddress returns the peer's IP address and port. If a proxy or Route.Dial hides those, it returns the
+// dialed address, and for an accepted WebSocket that of the reverse proxy after "ws://".
+func (c *Conn) RemoteAddress() string { return c.remoteAddress }
 
 // ByteCounts returns the TCP payload bytes of this connection, handshake included.
 func (c *Conn) ByteCounts() (received, sent uint64) { return c.socket.own.load() }

@@ -3,11 +3,14 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,6 +41,11 @@ type Endpoint struct {
 	sessions   atomic.Pointer[tls.ClientSessionCache]
 	total      byteCounters
 	resolver   *net.Resolver
+	route      Route
+	// findProxy is nil until SetRoute.
+	findProxy func(*url.URL) (*url.URL, error)
+	// webRoots verifies proxies. Nil selects the system's roots. Tests replace it.
+	webRoots *x509.CertPool
 }
 
 // NewEndpoint returns an endpoint that checks each peer against revocations,
@@ -65,27 +73,76 @@ func (e *Endpoint) ClearSessions() {
 // ByteCounts returns the TCP payload bytes of all connections, failed ones included.
 func (e *Endpoint) ByteCounts() (received, sent uint64) { return e.total.load() }
 
-// Dial connects to address and authenticates the peer, in two round trips. The
-// server waits for a first frame before it accepts the connection. The TLS
-// handshake has twice connectTimeout, and name resolution has its own timeout.
+// Dial connects to address, which is host:port or a wss:// URL, and authenticates the peer. A direct connection
+// takes two round trips. The server waits for a first frame before it accepts the connection. The TLS
+// handshake, a proxy and a WebSocket each have twice connectTimeout, and name resolution has its own timeout.
 func (e *Endpoint) Dial(ctx context.Context, address string, connectTimeout time.Duration) (*Conn, error) {
-	socket, err := e.dialTCP(ctx, address, connectTimeout)
+	target, err := parseAddress(address)
 	if err != nil {
 		return nil, err
 	}
+	proxy, err := e.selectProxy(address, target)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := e.openSocket(ctx, getHostPort(cmp.Or(proxy, target)), connectTimeout)
+	if err != nil {
+		return nil, describeProxyError(proxy, err)
+	}
 	conn, config := e.prepareConn(socket)
-	config.ClientSessionCache, config.NextProtos = addressSessionCache{*e.sessions.Load(), address}, slices.Concat(e.protocols, webProtocols)
-	// Firewalls and TLS routers select by SNI. crypto/tls leaves out an IP address.
-	config.ServerName, _, _ = net.SplitHostPort(address)
-	conn.secure = tls.Client(conn.socket, config)
-	conn.reader = bufio.NewReaderSize(conn.secure, readBufferBytes)
-	ctx, cancel := context.WithTimeout(ctx, 2*connectTimeout)
+	timeout := 2 * connectTimeout
+	for _, isUsed := range []bool{proxy != nil, target.Scheme == webSocketScheme} {
+		if isUsed {
+			conn.remoteAddress, timeout = address, timeout+2*connectTimeout
+		}
+	}
+	if e.route.Dial != nil {
+		conn.remoteAddress = address
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := conn.secure.HandshakeContext(ctx); err != nil {
+	stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	err = e.authenticateServer(ctx, conn, config, proxy, target)
+	if !stopClosing() {
+		return nil, fmt.Errorf("TLS handshake: %w", ctx.Err())
+	}
+	if err != nil {
 		_ = socket.Close()
-		return nil, fmt.Errorf("TLS handshake: %w", e.explainDialFailure(err))
+		return nil, err
 	}
 	return conn, nil
+}
+
+func (e *Endpoint) openSocket(ctx context.Context, hostPort string, connectTimeout time.Duration) (net.Conn, error) {
+	if e.route.Dial == nil {
+		return e.dialTCP(ctx, hostPort, connectTimeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout+connectTimeout)
+	defer cancel()
+	return e.route.Dial(ctx, "tcp", hostPort)
+}
+
+func (e *Endpoint) authenticateServer(ctx context.Context, conn *Conn, config *tls.Config, proxy, target *url.URL) (err error) {
+	var stream net.Conn = conn.socket
+	if proxy != nil {
+		if stream, err = e.openTunnel(stream, proxy, getHostPort(target)); err != nil {
+			return describeProxyError(proxy, err)
+		}
+	}
+	if target.Scheme == webSocketScheme {
+		if stream, err = e.openWebSocket(ctx, stream, target); err != nil {
+			return err
+		}
+	}
+	config.ClientSessionCache, config.NextProtos = addressSessionCache{*e.sessions.Load(), target.String()}, slices.Concat(e.protocols, webProtocols)
+	// Firewalls and TLS routers select by SNI. crypto/tls leaves out an IP address.
+	config.ServerName = target.Hostname()
+	conn.secure = tls.Client(stream, config)
+	conn.reader = bufio.NewReaderSize(conn.secure, readBufferBytes)
+	if err := conn.secure.Handshake(); err != nil {
+		return fmt.Errorf("TLS handshake: %w", e.explainDialFailure(err))
+	}
+	return nil
 }
 
 // addressSessionCache keeps a session per address. crypto/tls would keep one per host name, which several nodes may share.
@@ -106,6 +163,7 @@ func (c addressSessionCache) Put(_ string, session *tls.ClientSessionState) {
 // ends share. The handshake sets Conn.Peer.
 func (e *Endpoint) prepareConn(socket net.Conn) (*Conn, *tls.Config) {
 	conn := &Conn{CongestionControl: tuneSocket(socket), endpoint: e, socket: &countingConn{Conn: socket, total: &e.total, createdAt: time.Now()}}
+	conn.remoteAddress = fmt.Sprint(socket.RemoteAddr())
 	return conn, &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		NextProtos:   e.protocols,

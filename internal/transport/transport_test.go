@@ -28,6 +28,11 @@ func startEchoServer(t *testing.T, endpoint *Endpoint) (string, <-chan error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return listener.Addr().String(), serveEcho(t, endpoint, listener)
+}
+
+func serveEcho(t *testing.T, endpoint *Endpoint, listener net.Listener) <-chan error {
+	t.Helper()
 	failures := make(chan error, maxPendingConnections)
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
@@ -41,7 +46,7 @@ func startEchoServer(t *testing.T, endpoint *Endpoint) (string, <-chan error) {
 			Fail: func(_ string, err error) { failures <- err },
 		})
 	})
-	return listener.Addr().String(), failures
+	return failures
 }
 
 func exchangeFrame(t *testing.T, client *Endpoint, address string) (*Conn, error) {
