@@ -32,9 +32,10 @@ const (
 // limits bound the memory of concurrent requests. See journal/read-budget.md.
 type limits struct {
 	connectionCount int
-	// waitingCount bounds the watches and the requests that wait. It leaves connections for all other requests.
-	waitingCount int64
-	importCount  int64
+	// waitingCount bounds the watches and the requests that wait for a block or a budget. queuedCount more may wait for
+	// a budget, so that watches, which never end, cannot exclude them. The sum leaves connections for all other requests.
+	waitingCount, queuedCount int64
+	importCount               int64
 	// maintenanceCount bounds verifications, backups, history exports and staged listings together.
 	maintenanceCount int64
 	// readCount bounds the reads of single keys whose size is not yet known.
@@ -46,17 +47,17 @@ type limits struct {
 }
 
 var (
-	tabletLimits = limits{connectionCount: 1024, waitingCount: 768, importCount: 1, maintenanceCount: 1, readCount: 4, streamCount: 12, bodyBudgetBytes: 8 << 20}
-	relayLimits  = limits{connectionCount: 16384, waitingCount: 15360, importCount: 16, maintenanceCount: 4, readCount: 64, streamCount: 256, bodyBudgetBytes: 128 << 20}
+	tabletLimits = limits{connectionCount: 1024, waitingCount: 640, queuedCount: 256, importCount: 1, maintenanceCount: 1, readCount: 4, streamCount: 12, bodyBudgetBytes: 8 << 20}
+	relayLimits  = limits{connectionCount: 16384, waitingCount: 12288, queuedCount: 3072, importCount: 16, maintenanceCount: 4, readCount: 64, streamCount: 256, bodyBudgetBytes: 128 << 20}
 )
 
 // budgets enforce limits. A request never waits for one pool while it holds a lease of another.
 type budgets struct {
 	requestBudget, responseBudget, streamBudget, importSlots, maintenanceSlots *budget.Pool
 	// profileSlots is separate so that an overloaded node can be profiled.
-	profileSlots            *budget.Pool
-	evictionCount           atomic.Int64
-	waitingSlots, readSlots *semaphore.Weighted
+	profileSlots                        *budget.Pool
+	evictionCount                       atomic.Int64
+	waitingSlots, queueSlots, readSlots *semaphore.Weighted
 }
 
 func newBudgets(limits limits) *budgets {
@@ -70,7 +71,8 @@ func newBudgets(limits limits) *budgets {
 		requestBudget: newPool(limits.bodyBudgetBytes), responseBudget: newPool(limits.bodyBudgetBytes),
 		streamBudget: newPool(limits.streamCount * streamReservationBytes),
 		importSlots:  newBulkPool(limits.importCount), maintenanceSlots: newBulkPool(limits.maintenanceCount), profileSlots: newPool(profileCount),
-		waitingSlots: semaphore.NewWeighted(limits.waitingCount), readSlots: semaphore.NewWeighted(limits.readCount),
+		waitingSlots: semaphore.NewWeighted(limits.waitingCount), queueSlots: semaphore.NewWeighted(limits.queuedCount),
+		readSlots: semaphore.NewWeighted(limits.readCount),
 	}
 }
 
@@ -95,7 +97,9 @@ func (x *exchange) reserve(pool *budget.Pool, size int64) (*budget.Lease, error)
 	if lease := pool.TryAcquire(size, &x.client); lease != nil {
 		return lease, nil
 	}
-	if err := x.admitWait(); err != nil {
+	if !x.hasWaitingSlot && x.budgets.queueSlots.TryAcquire(1) {
+		defer x.budgets.queueSlots.Release(1)
+	} else if err := x.admitWait(); err != nil {
 		return nil, err
 	}
 	return pool.Acquire(x.request.Context(), size, &x.client)

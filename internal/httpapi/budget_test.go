@@ -17,6 +17,9 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/conflicttest"
 )
 
+// stalledBody announces a body that is never sent. The response starts once the handler reads it.
+const stalledBody = "Expect: 100-continue\r\nContent-Length: 1048576\r\n"
+
 // openStalledRequest returns once the response has started, and reads no further.
 func (a testAPI) openStalledRequest(request, headers string) {
 	a.t.Helper()
@@ -42,7 +45,6 @@ func (a testAPI) requireEviction() {
 
 // Each case opens more stalled requests than its budget admits. The last one starts only if an earlier one is evicted.
 func TestStalledClientsDoNotStarveOthers(t *testing.T) {
-	const stalledBody = "Expect: 100-continue\r\nContent-Length: 1048576\r\n"
 	value := make([]byte, dagkv.MaxValueBytes)
 	for _, test := range []struct {
 		request, headers string
@@ -103,7 +105,12 @@ func TestWaitsPastTheLimitAreRefused(t *testing.T) {
 		expectEqual(t, api.expectStatus(503, request, "").getField("code"), "busy")
 	}
 	api.expectStatus(404, "GET /v1/kv/a", "")
-	api.expectStatus(200, "PUT /v1/kv/a", "1")
+	block := api.expectStatus(200, "PUT /v1/kv/a", "1").getField("block")
+	api.expectStatus(200, "GET /v1/kv/a?after="+block, "")
+	// A request can still wait for a budget.
+	api.openStalledRequest("POST /v1/batch", stalledBody)
+	api.expectStatus(200, "POST /v1/batch", `{"operations":[{"key":"a","value":"`+strings.Repeat("v", dagkv.MaxValueBytes)+`"}]}`)
+	api.requireEviction()
 	release()
 	api.openWatch("")
 }

@@ -44,6 +44,9 @@ func (s *Server) waitForBlock(x *exchange, block dagkv.BlockID) error {
 		return err
 	}
 	if err := x.admitWait(); err != nil {
+		if s.waitWithTimeout(x, 0, s.node.WaitForBlock, block) == nil {
+			return nil // A block that is merged needs no wait.
+		}
 		return err
 	}
 	err = s.waitWithTimeout(x, timeout, s.node.WaitForBlock, block)

@@ -30,7 +30,7 @@ const (
 	// drainTimeout bounds the discarding of a request body after an error response.
 	drainTimeout    = 10 * time.Second
 	shutdownTimeout = 3 * time.Second
-	maxHeaderBytes  = 32 << 10
+	maxHeaderBytes  = 16 << 10
 )
 
 // Options configures a Server.
