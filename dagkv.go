@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -42,6 +43,8 @@ type Node struct {
 	credentials *identity.Credentials
 	logger      *slog.Logger
 	overlay     *overlay.Overlay
+	// startedOverlay is overlay for the replica, which runs before the network starts.
+	startedOverlay atomic.Pointer[overlay.Overlay]
 	// links maps the name of each connected peer to its *overlay.Link.
 	links sync.Map
 	// departedPeers has the status of each peer at the end of its last connection.

@@ -152,6 +152,8 @@ func TestPrunedTabletRebuildsItsIndexOnceARelayConnects(t *testing.T) {
 	requireNoError(t, emptyRelay.Close())
 
 	relay = fleet.openReady("relay", identity.RoleRelay, tablet)
+	// The rebuilt tablet waits for every relay that it has met and that is not revoked.
+	requireNoError(t, relay.AddRevocation(fleet.authority.Revoke(t, "empty")))
 	waitUntil(t, "the tablet serves from a new index", func() bool {
 		isRebuilt := tablet.Status().Counters.IndexRebuilds == 1
 		record, err := tablet.Get(t.Context(), "own")

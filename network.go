@@ -3,6 +3,7 @@ package dagkv
 import (
 	"context"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -32,6 +33,7 @@ func (n *Node) startNetwork(options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	n.startedOverlay.Store(n.overlay)
 	// A later run waits its full time for the peers to reconnect.
 	run := n.getRun()
 	n.tasks.Go(func() {
@@ -55,6 +57,11 @@ func (n *Node) waitForRollbackCheck() {
 			return
 		}
 	}
+}
+
+func (n *Node) isRevoked(name string) bool {
+	started := n.startedOverlay.Load()
+	return started != nil && slices.ContainsFunc(started.ListRevocations(), func(revocation identity.Revocation) bool { return revocation.Name == name })
 }
 
 func (n *Node) preferSource(name string) {

@@ -2,10 +2,15 @@ package syncer
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/readiness"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // splitFleet has two relays that have just lost each other. The tablet has shown a write that only far holds.
@@ -19,7 +24,7 @@ func newSplitFleet(t *testing.T, isSilent bool) splitFleet {
 	f := splitFleet{network, network.addNode("near", true), network.addNode("far depot", true), network.addNode("tablet", false)}
 	backbone := f.connect(f.near, f.far)
 	f.connect(f.tablet, f.far)
-	if f.runFor(counterSaveInterval + time.Second); isSilent {
+	if f.runFor(deviceSaveInterval + time.Second); isSilent {
 		backbone.bytesPerStep, backbone.peer.bytesPerStep = -1, -1
 	} else {
 		backbone.close(errors.New("cut"))
@@ -33,8 +38,9 @@ func newSplitFleet(t *testing.T, isSilent bool) splitFleet {
 func (n *testNode) replaceDisk(state State) {
 	n.close()
 	n.fs = vfs.NewMem()
-	n.open()
-	n.restartInState(state)
+	n.network.now = n.network.now.Add(time.Millisecond)
+	n.open(makeStateSetting(readiness.Durable{State: state}, 0))
+	n.SetSeedsTried()
 }
 
 func (n *testNode) expectNotReadyFor(duration time.Duration) {
@@ -111,14 +117,49 @@ func TestNewDeviceDoesNotWaitForALostRelay(t *testing.T) {
 	added.expectReadyWithKey("history/0")
 }
 
-func TestRelayThatNeverReturnsDelaysOnlyUntilTheTimeout(t *testing.T) {
+func TestOnlyARevocationEndsTheWaitForARelayThatNeverReturns(t *testing.T) {
 	f := newSplitFleet(t, false)
 	f.near.write("history", 1)
-	f.runFor(barrierTimeout / 2)
 	f.tablet.replaceDisk(StateJoining)
 	f.connect(f.tablet, f.near)
-	f.tablet.expectNotReadyFor(barrierTimeout/2 - 5*time.Second)
+	f.tablet.expectNotReadyFor(11 * time.Minute)
+	if awaited := f.tablet.Status(0).AwaitedDevices; !slices.Equal(awaited, []string{f.far.name}) {
+		t.Fatalf("awaited devices = %q, expected only %q", awaited, f.far.name)
+	}
+	f.revoked = []string{f.far.name}
 	f.tablet.expectReadyWithKey("history/0")
+}
+
+func TestBarrierCrossesRelaysAndTablets(t *testing.T) {
+	network := newTestNetwork(t)
+	chain := []*testNode{network.addNode("tablet", false), network.addNode("gateway", false), network.addNode("near", true), network.addNode("middle", true), network.addNode("far", true)}
+	var last *testEnd
+	for i := range chain[1:] {
+		last = network.connect(chain[i], chain[i+1])
+	}
+	network.runFor(10 * time.Second)
+	last.close(errors.New("cut"))
+	chain[4].write("remote", 1)
+	chain[0].replaceDisk(StateJoining)
+	network.connect(chain[0], chain[1])
+	chain[0].expectNotReadyFor(time.Minute)
+	network.connect(chain[3], chain[4])
+	chain[0].expectReadyWithKey("remote/0")
+}
+
+func TestTargetOfSeveralFramesIsReachedWhole(t *testing.T) {
+	var targets targetSet
+	ids := make([]block.ID, wire.MaxHeadsPerFrame+1)
+	first := &wire.Heads{HeadCount: len(ids), IDs: ids[:wire.MaxHeadsPerFrame], Digest: block.ID{1}}
+	last := wire.Heads{HeadCount: len(ids), IDs: ids[wire.MaxHeadsPerFrame:], Offset: wire.MaxHeadsPerFrame, Digest: block.ID{1}}
+	other, answer := last, readiness.Answer{Name: "relay"}
+	other.Digest = block.ID{2}
+	if targets.addPart(answer, &last) || targets.addPart(answer, first) || targets.addPart(answer, &other) {
+		t.Fatal("the answer is complete without both of its parts")
+	}
+	if !targets.addPart(answer, &last) || targets.countHeads() != len(ids) {
+		t.Fatalf("the target has %d heads, expected %d", targets.countHeads(), len(ids))
+	}
 }
 
 func TestBarrierThatStartedEarlierDoesNotReleaseADevice(t *testing.T) {

@@ -27,18 +27,18 @@ func (s *Session) requestConfirmation() {
 	}
 	end := replication.FindLocalEnd(s.send.cursor)
 	// A peer with the same history starts no fetch, and an earlier confirmation may have been cut off.
-	if view := r.store.View(); len(replication.Unreplicated) > 0 && s.offer.latest.End == view.End && s.offer.latest.Digest == view.Digest() {
+	if view := r.store.View(); (len(replication.Unreplicated) > 0 || replication.RelayEnd < replication.PeerEnd) && s.offer.latest.End == view.End && s.offer.latest.Digest == view.Digest() {
 		end = replication.FindLocalEnd(view.End)
 	}
-	isNeeded := end > replication.PeerEnd || s.peer.IsRelay && !r.config.IsRelay && end > replication.RelayEnd
+	isNeeded := end > replication.PeerEnd || s.peer.IsRelay && end > replication.RelayEnd
 	if !isNeeded || end <= s.confirm.confirmedEnd {
 		return
 	}
-	// A relay with hundreds of subscribers needs the reply of one.
+	// A relay with hundreds of subscribers needs the reply of one peer in each role.
 	const maxOpenRequests = 3
 	openCount := 0
 	for _, other := range r.sessions {
-		if other.confirm.requestedEnd != 0 {
+		if other.confirm.requestedEnd != 0 && other.peer.IsRelay == s.peer.IsRelay {
 			openCount++
 		}
 	}

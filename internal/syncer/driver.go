@@ -136,7 +136,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 	s.Close(time.Now())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return s.describePeer(r.store.View().End), cmp.Or(err, context.Cause(ctx))
+	return s.describePeer(r.store.View()), cmp.Or(err, context.Cause(ctx))
 }
 
 func (s *Session) countQueuedFragment(m *Message, change int32) {

@@ -28,6 +28,8 @@ type testNetwork struct {
 	now   time.Time
 	nodes []*testNode
 	ends  []*testEnd
+	// revoked names the devices that every node regards as revoked.
+	revoked []string
 	// onMessage, if set, is called after each message that a session has handled.
 	onMessage func(receiver *testEnd, m *Message)
 }
@@ -69,15 +71,19 @@ func (n *testNetwork) addNode(name string, isRelay bool) *testNode {
 	return node
 }
 
-func (n *testNode) open() {
+func (n *testNode) open(settings ...store.Setting) {
 	t := n.network.t
 	replicaStore, err := store.Open(store.Options{FS: n.fs, Directory: "data", Manual: true})
 	if requireNoError(t, err); replicaStore.View().End == 0 {
 		requireNoError(t, CreateDataset(replicaStore, "founder", time.UnixMilli(1)))
 	}
+	if len(settings) > 0 {
+		requireNoError(t, replicaStore.PutSettings(settings...))
+	}
 	n.Replica, err = New(n.network.now, Config{
 		Name: n.name, IsRelay: n.isRelay, Store: replicaStore, FS: n.fs, Directory: "transfers",
 		RunID: uint64(n.network.now.UnixNano()), Synchronous: true, SnapshotMinBytes: 1 << 40,
+		IsRevoked: func(name string) bool { return slices.Contains(n.network.revoked, name) },
 	})
 	requireNoError(t, err)
 }

@@ -71,6 +71,6 @@ func (r *Replica) isRetained(id block.ID) bool {
 // lacksSecondRelay reports whether a snapshot needs another relay's confirmation, and none is connected. A tablet cannot
 // upload the history that a snapshot has replaced, so the loss of this disk would leave the fleet without it.
 func (r *Replica) lacksSecondRelay() bool {
-	isExempt := r.config.UnconfirmedSnapshots && r.counters.load(r.store, anyRelay).End == 0
+	isExempt := r.config.UnconfirmedSnapshots && len(r.devices.table.ListRelays()) == 0
 	return !isExempt && !slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay })
 }

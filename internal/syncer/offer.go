@@ -35,10 +35,14 @@ type offerState struct {
 func (s *Session) sendAnnouncement(now time.Time) {
 	r, view := s.replica, s.replica.store.View()
 	a := wire.Announce{
-		Digest: view.Digest(), State: r.State(), End: view.End,
+		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.End,
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)),
 	}
-	if sent := &s.offer.sent; a.Digest == sent.Digest && a.State == sent.State && a.UnreplicatedBlocks == sent.UnreplicatedBlocks {
+	if s.peer.IsRelay {
+		a.Health = r.devices.health
+	}
+	sent := &s.offer.sent
+	if a.Digest == sent.Digest && a.State == sent.State && a.Epoch == sent.Epoch && a.UnreplicatedBlocks == sent.UnreplicatedBlocks && a.Health == sent.Health {
 		return
 	}
 	// A branch that nothing has linked becomes the oldest head.
@@ -55,17 +59,10 @@ func (s *Session) sendAnnouncement(now time.Time) {
 func (s *Session) handleAnnouncement(now time.Time, a wire.Announce) (isFirst bool) {
 	isFirst = !s.offer.hasAnnouncement
 	s.offer.hasAnnouncement, s.offer.latest, s.offer.receivedAt = true, a, now
-	s.addToRoster(now, isFirst)
-	if a.State == StateReady {
-		s.dropBarrierWaiter(now)
-		s.replica.sharedCounters.remove(s.peer.Name)
-		s.replica.counters.remember(s.peer.Name, wire.DeviceCounter{RunID: s.hello.RunID, End: a.End})
-		if s.peer.IsRelay && s.replica.config.IsRelay {
-			s.replica.counters.remember(anyRelay, wire.DeviceCounter{RunID: s.hello.RunID, End: a.End})
-		}
-	}
-	s.requestTarget(now)
+	s.recordLag(now)
+	s.recordDevice(now, isFirst)
 	if isFirst {
+		s.replica.advanceReadiness(now)
 		s.restoreOffer(now)
 		s.evaluateOffer(now)
 		if s.replica.store.CountDamaged() > 0 {

@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
 func (n *testNode) restartInState(state State) {
-	requireNoError(n.network.t, n.store.PutSettings(makeStateSetting(state, 0)))
+	requireNoError(n.network.t, n.store.PutSettings(makeStateSetting(readiness.Durable{State: state, Epoch: n.readiness.machine.GetCurrent().Epoch}, 0)))
 	n.close()
 	n.network.now = n.network.now.Add(time.Millisecond)
 	n.open()
@@ -30,8 +31,14 @@ func TestRecoveringPeerDoesNotReplaceALostReadyOne(t *testing.T) {
 	greeting := makeGreeting("restored", 1, false, tablet.store.View().Genesis.ID())
 	greeting[1].(*wire.Announce).State = StateRecovering
 	stale.receive(greeting[:2]...)
-	stale.receive(&wire.Heads{IDs: greeting[1].(*wire.Announce).Heads, IsLast: true})
-	network.runFor(2 * lostTargetTimeout)
+	stale.receive(&wire.Heads{
+		RequestID: tablet.readiness.machine.GetRequestID(), Name: "restored", IsRelay: true, RunID: stale.hello.RunID,
+		State: StateRecovering, HeadCount: 1, IDs: greeting[1].(*wire.Announce).Heads,
+	})
+	if target := tablet.readiness.targets.complete["restored"]; target == nil {
+		t.Fatal("the tablet has refused the heads of the recovering peer")
+	}
+	network.runFor(time.Minute)
 	if state := tablet.State(); state != StateRecovering {
 		t.Fatalf("state = %v with %d of 3001 blocks, expected recovering", state, tablet.store.View().End)
 	}
@@ -76,7 +83,7 @@ func TestSnapshotDoesNotEndTheWaitForAnotherPeer(t *testing.T) {
 	other.write("newer", 1)
 	f.tablet.restartInState(StateRecovering)
 	f.now = f.now.Truncate(time.Second).Add(time.Second)
-	f.runTabletUntil(maxContactWait, "a chunk arrives", hasChunks)
+	f.runTabletUntil(5*time.Second, "a chunk arrives", hasChunks)
 	f.connect(f.tablet, other)
 	f.runTabletUntil(time.Minute, "the snapshot is installed", isInstalled)
 	if f.runTabletFor(1500 * time.Millisecond); f.tablet.State() == StateReady {
@@ -98,7 +105,7 @@ func TestForceReadyDoesNotHideARollback(t *testing.T) {
 	var err error
 	node.Replica, err = New(node.network.now, config)
 	requireNoError(t, err)
-	node.addEnd(Peer{Name: "relay", IsRelay: true}).receive(&wire.Hello{Remembered: wire.DeviceCounter{RunID: 1, End: 100}})
+	node.addEnd(Peer{Name: "relay", IsRelay: true}).receive(&wire.Hello{Mark: wire.Mark{Mark: readiness.Mark{RunID: 1, MergedCount: 100}}})
 	if state := node.State(); state != StateRecovering {
 		t.Fatalf("state = %v, expected recovering", state)
 	}

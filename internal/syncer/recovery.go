@@ -15,9 +15,6 @@ import (
 const (
 	// A pass over the orphans is repeated at the first interval while the node recovers, and then at the second.
 	orphanPassInterval, readyOrphanPassInterval = time.Second, 30 * time.Second
-	// orphanWait is how long a node that has reached its targets waits for the parents of
-	// staged orphans. No peer in reach has them then, and they may be lost for good.
-	orphanWait = 15 * time.Second
 )
 
 // acceptSalvage makes the replica recovering if Open has salvaged its store: reads must not go backwards.
@@ -37,13 +34,13 @@ func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 	})
 }
 
-// TransferReadiness makes the next replica on rebuilt ready at once, if the closed replica r was ready and no block was lost.
-// A relay with other relays has also lost its roster, which it needs for barriers, so it recovers from them.
+// TransferReadiness copies the device table of the closed replica r to rebuilt. The next
+// replica on rebuilt is ready at once if r was ready and no block was lost.
 func (r *Replica) TransferReadiness(rebuilt *store.Store) error {
-	if r.State() != StateReady || len(r.roster.relays) > 0 || rebuilt.View().Digest() != r.store.View().Digest() {
-		return nil
+	if err := r.saveDevices(rebuilt); err != nil || r.State() != StateReady || rebuilt.View().Digest() != r.store.View().Digest() {
+		return err
 	}
-	return r.endSalvage(rebuilt, makeStateSetting(StateReady, r.Timeline()+1))
+	return r.endSalvage(rebuilt, makeStateSetting(r.readiness.machine.GetCurrent(), r.Timeline()+1))
 }
 
 func (r *Replica) endSalvage(salvaged *store.Store, state store.Setting) error {
@@ -86,7 +83,6 @@ type orphanState struct {
 	answer     *wire.Answer
 	// isSettled says that the last pass left only staged orphans.
 	isSettled bool
-	reachedAt time.Time
 }
 
 // startOrphanPass lets the first pass precede every fetch, unless it needs a relay's answers about a horizon.
@@ -198,11 +194,8 @@ func (s *Session) handleOrphanAnswer(m *wire.Answer) {
 	}
 }
 
-// isWaitingForOrphans keeps a node that has reached its targets recovering until it shows its own writes again.
-func (r *Replica) isWaitingForOrphans(now time.Time) bool {
-	o := &r.orphans
-	if o.reachedAt.IsZero() {
-		o.reachedAt = now
-	}
-	return r.store.HasOrphans() && (!o.isSettled || now.Sub(o.reachedAt) < orphanWait)
+// isRestoringOrphans reports whether a salvaged local write may be merged without another block from a peer. Once
+// a pass has found every orphan staged, and the sweep has ended, each remaining one has a parent that no target contains.
+func (r *Replica) isRestoringOrphans() bool {
+	return r.store.HasOrphans() && (!r.orphans.isSettled || r.store.View().IsSweeping)
 }

@@ -25,8 +25,10 @@ func TestRecoveryForgetsTheHeadsThatAPeerHasLost(t *testing.T) {
 	node.open()
 	node.SetSeedsTried()
 	earlierRun := node.addEnd(Peer{Name: "peer", IsRelay: true})
-	earlierRun.receive(makeGreeting("peer", 2, false, block.ID{0xff})...)
-	earlierRun.receive(&wire.Heads{IDs: []block.ID{{0xff}}, IsLast: true})
+	earlierRun.receive(makeGreeting("peer", 1, false, block.ID{0xff})...)
+	earlierRun.receive(&wire.Heads{
+		RequestID: node.readiness.machine.GetRequestID(), Name: "peer", IsRelay: true, RunID: 1, State: StateReady, IDs: []block.ID{{0xff}}, HeadCount: 1,
+	})
 	if network.runFor(time.Second); node.State() != StateRecovering {
 		t.Fatalf("state = %v while a head is awaited, expected recovering", node.State())
 	}

@@ -52,6 +52,12 @@ type Config struct {
 	ExpectsInbound bool
 	// ForceReady skips the wait of a joining or recovering node.
 	ForceReady bool
+	// IsRevoked and GetHealth may be nil. IsRevoked must not block or call the replica.
+	IsRevoked func(name string) bool
+	// GetHealth returns the health code that the relays report for this node, or "" if it is current.
+	GetHealth func() string
+	// Release is the version of dagkv that they report.
+	Release string
 	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot. At 0 a node neither offers nor takes one.
 	SnapshotMinBytes int64
 	// UnconfirmedSnapshots lets a relay that has never met another serve snapshots.
@@ -74,7 +80,6 @@ type Replica struct {
 	livePacks    livePacks
 	backlogPacks *backlogPacks
 	partials     *partialSet
-	counters     counterSet
 	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
 	bulkSlots chan struct{}
 
@@ -92,10 +97,8 @@ type Replica struct {
 	// sessionsByName has the newest session of each peer.
 	sessionsByName map[string]*Session
 	scheduler      *schedule.Scheduler
-	readiness      readiness
-	roster         roster
-	barrier        barrierState
-	sharedCounters sharedCounters
+	readiness      readinessDriver
+	devices        deviceDriver
 	repair         repairClient
 	orphans        orphanState
 	unservedOffers []unservedOffer
@@ -128,8 +131,8 @@ type Replica struct {
 		size     uint64
 	}
 	// generation and snapshotCount are those of the view that the sessions' positions refer to.
-	generation, snapshotCount             uint64
-	nextCheck, nextProbe, nextCounterSave time.Time
+	generation, snapshotCount uint64
+	nextCheck, nextProbe      time.Time
 }
 
 // New returns the replica of config.Store. Tick must then be called as it asks.
@@ -139,12 +142,8 @@ func New(now time.Time, config Config) (*Replica, error) {
 		startedAt:           now,
 		scheduler:           schedule.New(config.IsRelay),
 		reader:              blockReader{store: config.Store, synchronous: config.Synchronous, hung: make(map[any]struct{})},
-		counters:            counterSet{unsaved: make(map[string]wire.DeviceCounter)},
 		bulkSlots:           make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		sessionsByName:      make(map[string]*Session),
-		roster:              roster{deviceSet: make(map[string]bool)},
-		barrier:             barrierState{waiters: make(map[string]barrierWaiter)},
-		sharedCounters:      sharedCounters{byDevice: make(map[block.ID]wire.DeviceCounter)},
 		backlogPacks:        newBacklogPacks(),
 		gapRecords:          make(map[block.ID]gapRecord),
 		upstreamPacer:       pacer{interval: upstreamPushInterval},
@@ -166,7 +165,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := r.acceptSalvage(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.loadRoster(now), r.loadReadiness(now), r.resumeDownload()); err != nil {
+	if err := errors.Join(r.loadDevices(), r.loadReadiness(), r.resumeDownload()); err != nil {
 		return nil, err
 	}
 	r.store.SetMergeHook(r.recordMerge)
@@ -185,7 +184,7 @@ func (r *Replica) Close() {
 	if download := r.snapshotClient.download; download != nil {
 		_ = download.Close() // It resumes from the last successful save.
 	}
-	_ = r.counters.save(r.store) // Other peers remember the counters too.
+	_ = r.saveDevices(r.store) // Other devices have the records too.
 }
 
 func (r *Replica) countSessions(matches func(*Session) bool) (count int) {
@@ -215,21 +214,17 @@ func (r *Replica) getPacer(s *Session) *pacer {
 func (r *Replica) Tick(now time.Time) time.Time {
 	view := r.store.View()
 	r.mutex.Lock()
-	isCheckDue, isSaveDue := !now.Before(r.nextCheck), !now.Before(r.nextCounterSave)
+	isCheckDue := !now.Before(r.nextCheck)
 	if isCheckDue {
 		r.nextCheck = now.Add(checkInterval)
 		r.runPeriodicChecks(now)
-	}
-	if isSaveDue {
-		r.nextCounterSave = now.Add(counterSaveInterval)
 	}
 	next := r.pushLive(now, view)
 	r.mutex.Unlock()
 
 	r.updateReadiness(now)
-	if isSaveDue {
-		_ = r.counters.save(r.store) // The next save tries again.
-		r.saveRoster()
+	if isCheckDue {
+		r.updateDevices(now)
 	}
 	return next
 }
@@ -272,7 +267,7 @@ func (r *Replica) isIdle() bool {
 	return r.State() == StateReady && r.snapshotClient.step == stepNone && r.store.View().MissingCount == 0 && len(r.waiters) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
 			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && s.fetch.Relation == RelationStandby
-			return !isSettled || s.send.isDeferred || len(s.gaps.watched) > 0 || s.snapshot.isOpening || s.barrier.isWaiting
+			return !isSettled || s.send.isDeferred || len(s.gaps.watched) > 0 || s.snapshot.isOpening || len(s.device.pendingSlots) > 0
 		})
 }
 
@@ -302,17 +297,15 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 			s.driver.Wake()
 		}
 		s.evaluateOffer(now)
+		s.updateLag()
 		s.requestConfirmation()
 	}
 	if !now.Before(r.nextProbe) {
 		r.nextProbe = now.Add(gapSubscriptionInterval)
 		r.probeGaps()
-		r.shareCounters()
 		r.askDistantRelay()
 	}
 	r.adaptUploadInterval(now)
-	r.checkRoster(now)
-	r.updateBarrier(now)
 	r.checkPins(now)
 	r.checkHorizon(now)
 	r.updateSchedule(now)

@@ -67,15 +67,13 @@ type Session struct {
 	// foreignBlockCount counts the merged blocks of the current catch-up that the peer did not write.
 	foreignBlockCount int
 	tree              treeState
-	target            *syncTarget
-	barrier           barrierSession
+	device            deviceSession
+	lag               lagState
 	horizon           horizonState
 	snapshot          snapshotService
 	repair            repairSession
 	// holderCheck is the check that this peer is being asked about.
 	holderCheck *holderCheck
-	// reportedDeviceCount is how many known devices the peer has been sent.
-	reportedDeviceCount int
 }
 
 // AddSession starts the protocol on a new connection.
@@ -83,7 +81,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s := &Session{replica: r, peer: peer, driver: driver, tree: treeState{connectedAt: now}}
 	s.sender = sender{session: s, packer: packer{reader: &r.reader}}
 	s.recordReceived(now)
-	remembered := r.counters.load(r.store, peer.Name)
+	version1Mark := r.readVersion1Mark(peer.Name)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -96,7 +94,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	if r.lastWindow.peerName == peer.Name {
 		s.send.flow.window = r.lastWindow.size
 	}
-	s.queue(&wire.Hello{Genesis: r.store.View().Genesis.ID(), RunID: r.config.RunID, Remembered: r.sharedCounters.findGreater(peer.Name, remembered)})
+	s.queue(s.makeHello(version1Mark))
 	s.sendPing(now)
 	s.sendAnnouncement(now)
 	s.assumeRoute(now)
@@ -112,6 +110,7 @@ func (s *Session) Close(now time.Time) {
 	r := s.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	s.recordDisconnect(now)
 	r.sessions = slices.DeleteFunc(r.sessions, func(other *Session) bool { return other == s })
 	if r.sessionsByName[s.peer.Name] == s {
 		delete(r.sessionsByName, s.peer.Name)
@@ -122,7 +121,6 @@ func (s *Session) Close(now time.Time) {
 	s.saveDiscovery()
 	s.hasFailed = true
 	s.saveOffer(now)
-	s.queueLastCounter()
 	s.reportStagedToUpstream()
 	r.scheduler.RemovePeer(s.fetch)
 	r.updateSchedule(now)
@@ -191,9 +189,6 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 		return s.handleQuery(now, m)
 	case *wire.Confirmed:
 		return s.handleConfirmed()
-	case *wire.Devices:
-		s.replica.rememberDevices(m.IDs)
-		return nil
 	case *wire.Pruned:
 		return s.handlePruned(m)
 	case *wire.SnapshotTarget:
@@ -219,7 +214,7 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 	case *wire.Hello:
 		s.hasHello, s.hello = true, *m
 		if err = s.checkDataset(); err == nil {
-			s.replica.checkRollback(now, m.Remembered)
+			s.handleMark(m.Mark.Mark)
 		}
 	case *wire.Announce:
 		return s.handleAnnouncement(now, *m), nil
@@ -232,20 +227,17 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		s.handlePong(now, m.Number)
 		return true, nil
 	case *wire.HeadsRequest:
-		s.handleHeadsRequest(now)
-		return s.barrier.isWaiting, nil
+		s.handleHeadsRequest(m)
 	case *wire.Heads:
-		err = s.target.addHeads(m.IDs, m.IsLast)
-	case *wire.Counters:
-		s.replica.sharedCounters.add(m.IDs, m.Counters)
-	case *wire.NeedsRelay:
-		s.replica.readiness.isKnown = true
-	case *wire.BarrierRequest:
-		for _, part := range s.splitHeads() {
-			s.queue(&wire.BarrierHeads{Heads: part})
-		}
-	case *wire.BarrierHeads:
-		err = s.handleBarrierHeads(m)
+		s.handleHeads(m)
+	case *wire.Mark:
+		s.handleMark(m.Mark)
+	case *wire.OtherRelay:
+		s.replica.devices.table.AddRelay(m.Name)
+	case *wire.Devices:
+		err = s.handleDevices(now, m)
+	case *wire.DeviceSummary:
+		err = s.handleDeviceSummary(m)
 	case *wire.Fetch, *wire.Stop, *wire.Credit:
 		err = s.handleSendControl(now, m)
 	case *wire.RepairRequest:

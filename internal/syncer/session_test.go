@@ -92,7 +92,7 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 		{"unknown query", encodeAll(&wire.Query{Predicate: 99}), nil, "not requested"},
 		{"endless pack", [][]byte{makePackStart(100, wire.MaxPayloadBytes, 0)}, fullFragment, "does not fit"},
 		{"endless pings", nil, wire.Encode(&wire.Ping{}), "does not read"},
-		{"endless heads requests", nil, wire.Encode(&wire.HeadsRequest{}), "does not read"},
+		{"endless heads requests", nil, wire.Encode(&wire.HeadsRequest{Devices: []wire.RequestedDevice{{Name: "relay"}}}), "does not read"},
 		{"endless fetches", nil, wire.Encode(&wire.Fetch{}), "before the previous one ended"},
 		{"endless read queries", nil, wire.Encode(&wire.Query{Predicate: wire.PredicateReadable}), "too many open queries"},
 		{"endless snapshot requests", nil, wire.Encode(&wire.SnapshotOpen{}), "before the previous one"},
@@ -140,7 +140,7 @@ func TestEndlessListsStayBounded(t *testing.T) {
 		for i := range ids {
 			binary.BigEndian.PutUint64(ids[i][:], uint64(round*len(ids)+i))
 		}
-		faulty.receive(&wire.Gaps{IDs: ids}, &wire.Probe{IDs: ids}, &wire.Readable{IDs: ids}, &wire.Heads{IDs: ids})
+		faulty.receive(&wire.Gaps{IDs: ids}, &wire.Probe{IDs: ids}, &wire.Readable{IDs: ids}, &wire.Heads{IDs: ids, HeadCount: wire.MaxTargetHeads})
 		faulty.receive(&wire.Query{Predicate: wire.PredicateClaim, IDs: ids})
 		network.step()
 	}

@@ -250,11 +250,8 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	defer r.mutex.Unlock()
 	c.isRequested, c.step, c.session, c.refusalCount, c.notBefore = c.download != nil, stepNone, nil, 0, now.Add(refusalDelay)
 	if err == nil {
-		r.readiness.reopenTargets()
-		// A session may have reconnected since Tick saw the new view, and must ask again too.
-		for _, s := range r.sessions {
-			s.target = nil
-		}
+		r.resetTargets()
+		r.orphans.isSettled = false // The snapshot may have dropped staged orphans.
 		r.abortStaleSessions(r.store.View())
 	}
 }

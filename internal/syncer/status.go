@@ -1,9 +1,11 @@
 package syncer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 // Counters are totals since New.
@@ -25,14 +27,17 @@ type Status struct {
 	// SnapshotBytes is the durable size of the snapshot download in progress.
 	SnapshotBytes        int64
 	IsInstallingSnapshot bool
-	// LagBlocks is how many more blocks the furthest peer has merged.
+	// LagBlocks estimates the most blocks that a peer has and this node lacks.
 	LagBlocks uint64
 	// IsBehindHorizon says that every peer that is ahead, of at least one, has pruned blocks that this node lacks.
 	IsBehindHorizon bool
-	// IsWaitingForRelays says that a replaced disk waits for a relay that may hold what it has shown.
+	// AwaitedDevices may hold what a replaced disk has shown, and delay its readiness. IsWaitingForRelays says that one is a relay.
+	AwaitedDevices     []string
 	IsWaitingForRelays bool
-	Peers              []PeerStatus
-	Missing            []MissingStatus
+	// BlocksBelowMark is how many fewer blocks a replaced disk has than it had shown and shared.
+	BlocksBelowMark uint64
+	Peers           []PeerStatus
+	Missing         []MissingStatus
 }
 
 // PeerStatus describes one session.
@@ -43,9 +48,9 @@ type PeerStatus struct {
 	Relation     Relation
 	RoundTrip    time.Duration
 	LastContact  time.Time
-	// LagBlocks is how many fewer blocks the peer had merged than this node, at its last announcement.
-	LagBlocks          uint64
-	UnreplicatedBlocks uint64
+	// Of this node's merged blocks, the peer had SharedCount and lacked LagBlocks at its last announcement. Both are estimates.
+	SharedCount, LagBlocks uint64
+	UnreplicatedBlocks     uint64
 }
 
 // MissingStatus describes a missing block.
@@ -64,15 +69,17 @@ func (r *Replica) Status(maxMissing int) Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	status.IsInstallingSnapshot = r.snapshotClient.step == stepInstalling
-	status.IsWaitingForRelays = r.isWaitingForRelays()
-	hasSupplier := false
+	status.AwaitedDevices, status.BlocksBelowMark = r.readiness.machine.ListAwaited(), r.readiness.machine.CountBelowMark(view.End)
+	status.IsWaitingForRelays = slices.ContainsFunc(status.AwaitedDevices, r.devices.table.IsRelay)
+	status.LagBlocks = r.countLagBlocks(view)
+	isBehind, hasSupplier := false, false
 	for _, s := range r.sessions {
 		announced := &s.offer.latest
 		hasSupplier = hasSupplier || announced.End > view.End && !s.offer.isPruned && s.findUnusable() == nil
-		status.LagBlocks = max(status.LagBlocks, announced.End-min(announced.End, view.End))
-		status.Peers = append(status.Peers, s.describePeer(view.End))
+		isBehind = isBehind || announced.End > view.End
+		status.Peers = append(status.Peers, s.describePeer(view))
 	}
-	status.IsBehindHorizon = status.LagBlocks > 0 && !hasSupplier
+	status.IsBehindHorizon = isBehind && !hasSupplier
 	if view.MissingCount > 0 {
 		missing := r.store.Tips().Missing
 		for _, entry := range missing[:min(len(missing), maxMissing)] {
@@ -83,10 +90,10 @@ func (r *Replica) Status(maxMissing int) Status {
 	return status
 }
 
-func (s *Session) describePeer(end uint64) PeerStatus {
-	announced := &s.offer.latest
+func (s *Session) describePeer(view *store.View) PeerStatus {
+	sharedCount := s.countSharedBlocks(view)
 	return PeerStatus{
 		Peer: s.peer, HasAnnounced: s.offer.hasAnnouncement, Relation: s.fetch.Relation, RoundTrip: s.keepalive.roundTrip, LastContact: s.getLastReceived(),
-		LagBlocks: end - min(announced.End, end), UnreplicatedBlocks: announced.UnreplicatedBlocks,
+		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: s.offer.latest.UnreplicatedBlocks,
 	}
 }

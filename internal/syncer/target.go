@@ -1,68 +1,227 @@
 package syncer
 
 import (
-	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-const maxTargetHeads = 64 << 10
+// A replica that is not ready asks devices for their heads, and tells the readiness machine when it has merged
+// them. A request for a device that is not connected travels along the spanning tree, and the answer returns by
+// the same path. The devices on that path keep no state: the origin repeats a request that gets no answer.
+const (
+	// gapSettleTime is how long a peer must fail to read a block before its target is unreachable. It covers several retries.
+	gapSettleTime = 3 * time.Second
+	// maxPendingHeads limits the unmerged heads of all targets. Past it a routed answer is dropped.
+	maxPendingHeads = 4 * wire.MaxTargetHeads
+)
 
-// syncTarget is the heads of one peer at first contact, or in a barrier. It is frozen, so live writes cannot outrun it.
-type syncTarget struct {
-	peer Peer
-	// runID is the peer's run. A later one may have another disk, without those heads.
-	runID uint64
-	// heads are those not yet merged.
-	heads      []block.ID
-	isComplete bool
-	// isFromReady says that the peer was ready. A recovering one may be as old as this node.
-	isFromReady bool
-	lastSeen    time.Time
+type targetSet struct {
+	// complete has the answers that the machine has accepted, and partial those that lack parts.
+	complete map[string]*targetHeads
+	partial  map[readiness.Answer]*targetHeads
+	// routedCount counts the routed requests.
+	routedCount int
 }
 
-func (s *Session) sendHeads() {
-	for _, part := range s.splitHeads() {
+type targetHeads struct {
+	runID  uint64
+	digest block.ID
+	// unmerged loses its first element when that is merged.
+	unmerged []block.ID
+}
+
+// resetTargets asks for every target again, when the heads of the earlier ones can no longer be looked up.
+func (r *Replica) resetTargets() {
+	r.readiness.targets = targetSet{}
+	r.readiness.machine.ResetTargets()
+}
+
+// listTargetHeads returns at most limit unmerged heads of each target.
+func (r *Replica) listTargetHeads(limit int) (ids []block.ID) {
+	targets := r.readiness.targets.complete
+	for _, name := range slices.Sorted(maps.Keys(targets)) {
+		ids = append(ids, targets[name].unmerged[:min(len(targets[name].unmerged), limit)]...)
+	}
+	return ids
+}
+
+func (r *Replica) isMerged(id block.ID) bool {
+	_, isMerged, _ := r.store.FindPosition(id) // A failed lookup only prolongs a wait.
+	return isMerged
+}
+
+func (r *Replica) reportTargetProgress(now time.Time) {
+	targets := r.readiness.targets.complete
+	for _, name := range slices.Sorted(maps.Keys(targets)) {
+		target := targets[name]
+		for len(target.unmerged) > 0 && r.isMerged(target.unmerged[0]) {
+			target.unmerged = target.unmerged[1:]
+		}
+		progress := readiness.ProgressFetching
+		if len(target.unmerged) == 0 {
+			progress, target.unmerged = readiness.ProgressReached, nil
+		} else if s := r.sessionsByName[name]; s != nil && s.isBlockedByGap(now, target.unmerged) {
+			progress = readiness.ProgressUnreachable
+		}
+		r.readiness.machine.RecordProgress(name, progress)
+	}
+}
+
+// isBlockedByGap reports whether only blocks that peers cannot read keep heads from being merged: each
+// is stored or is such a block itself, no peer has offered a missing block, and none is new enough to be retried.
+func (s *Session) isBlockedByGap(now time.Time, heads []block.ID) bool {
+	r := s.replica
+	if len(r.gapRecords) == 0 || r.store.View().IsSweeping || slices.ContainsFunc(r.sessions, func(other *Session) bool { return len(other.gaps.readable) > 0 }) {
+		return false
+	}
+	hasSettledGap := false
+	for _, record := range r.gapRecords {
+		hasSettledGap = hasSettledGap || now.Sub(record.since) >= gapSettleTime
+	}
+	return hasSettledGap && !slices.ContainsFunc(heads, func(id block.ID) bool {
+		_, isGap := r.gapRecords[id]
+		return !isGap && !r.isStored(id)
+	})
+}
+
+func (r *Replica) requestTargets(requests readiness.Requests) {
+	d := &r.readiness
+	request := wire.HeadsRequest{RequestID: d.machine.GetRequestID(), RelayDigest: r.devices.table.GetRelayDigest()}
+	for _, name := range requests.Direct {
+		request.Devices = []wire.RequestedDevice{{Name: name}}
+		r.sessionsByName[name].queue(&request)
+	}
+	if len(requests.Routed) == 0 {
+		return
+	}
+	request.Devices, request.CrossesTablets = nil, requests.CrossesTablets
+	for _, name := range requests.Routed[:min(len(requests.Routed), wire.MaxRequestedNames)] {
+		device := wire.RequestedDevice{Name: name}
+		if target := d.targets.complete[name]; target != nil {
+			device.AnsweredRunID = target.runID
+		}
+		request.Devices = append(request.Devices, device)
+	}
+	// A peer outside the tree may be the only path to another tree, so each repetition also tries one peer in turn.
+	extra := r.sessions[d.targets.routedCount%len(r.sessions)]
+	for _, s := range r.sessions {
+		if s.carriesHeadsRequest(&request) || s == extra && d.targets.routedCount > 0 {
+			s.queue(&request)
+		}
+	}
+	d.targets.routedCount++
+}
+
+// carriesHeadsRequest reports whether the session is a tree edge behind which the requested devices may be.
+func (s *Session) carriesHeadsRequest(request *wire.HeadsRequest) bool {
+	return s == s.replica.upstream || s.fetch.Relation == RelationSubscriber && (s.peer.IsRelay || request.CrossesTablets || !s.replica.config.IsRelay)
+}
+
+func (s *Session) handleHeadsRequest(m *wire.HeadsRequest) {
+	r := s.replica
+	forwarded := *m
+	forwarded.Path = append(slices.Clone(m.Path), s.peer.Name)
+	if slices.Contains(m.Path, r.config.Name) || len(forwarded.Path) > wire.MaxRouteLength {
+		return // The tree has a loop while it changes.
+	}
+	var remaining []wire.RequestedDevice
+	for _, device := range m.Devices {
+		switch next := r.sessionsByName[device.Name]; {
+		case device.Name == r.config.Name:
+			if device.AnsweredRunID == 0 || device.AnsweredRunID != r.config.RunID {
+				s.sendHeads(m)
+			}
+		case next != nil && next.offer.hasAnnouncement:
+			forwarded.Devices = []wire.RequestedDevice{device}
+			next.queueForwarded(&forwarded)
+		default:
+			remaining = append(remaining, device)
+		}
+	}
+	forwarded.Devices = remaining
+	for _, next := range r.sessions {
+		if len(remaining) > 0 && next != s && next.carriesHeadsRequest(m) {
+			next.queueForwarded(&forwarded)
+		}
+	}
+}
+
+// queueForwarded drops m if the peer is slow to read, so that another device's messages cannot end this session.
+func (s *Session) queueForwarded(m wire.Message) {
+	if s.outboxBytes < maxQueuedBytes/2 {
+		s.queue(m)
+	}
+}
+
+func (s *Session) sendHeads(request *wire.HeadsRequest) {
+	r, view := s.replica, s.replica.store.View()
+	table, ids := r.devices.table, listIDs(view.Heads)
+	part := wire.Heads{
+		RequestID: request.RequestID, Path: request.Path, Name: r.config.Name, IsRelay: r.config.IsRelay,
+		RunID: r.config.RunID, State: r.State(), HeadCount: len(ids),
+	}
+	for ; len(ids)-part.Offset > wire.MaxHeadsPerFrame; part.Offset += wire.MaxHeadsPerFrame {
+		part.Digest, part.IDs = view.Digest(), ids[part.Offset:][:wire.MaxHeadsPerFrame]
 		s.queue(&part)
 	}
+	if request.RelayDigest != table.GetRelayDigest() {
+		part.Relays = table.ListRelays()
+	}
+	tablets, isComplete := table.ListTablets(readiness.MaxPolledTablets)
+	part.IDs, part.Tablets, part.HasUnnamedTablets = ids[part.Offset:], tablets, !isComplete
+	s.queue(&part)
 }
 
-// splitHeads returns all heads in at least one message.
-func (s *Session) splitHeads() (parts []wire.Heads) {
-	ids := listIDs(s.replica.store.View().Heads)
-	for ; len(ids) > wire.MaxHeadsPerFrame; ids = ids[wire.MaxHeadsPerFrame:] {
-		parts = append(parts, wire.Heads{IDs: ids[:wire.MaxHeadsPerFrame]})
-	}
-	return append(parts, wire.Heads{IDs: ids, IsLast: true})
-}
-
-// addHeads ignores heads that were not requested, for which t is nil or complete.
-func (t *syncTarget) addHeads(ids []block.ID, isLast bool) error {
-	if t == nil || t.isComplete {
-		return nil
-	}
-	if t.heads, t.isComplete = append(t.heads, ids...), isLast; len(t.heads) > maxTargetHeads {
-		return errors.New("peer sent too many heads")
-	}
-	return nil
-}
-
-// isReached drops the merged heads, and reports whether the peer has named all and none is left. t may be nil.
-func (t *syncTarget) isReached(replicaStore *store.Store) bool {
-	for t != nil && len(t.heads) > 0 {
-		if _, merged, _ := replicaStore.FindPosition(t.heads[0]); !merged {
-			return false
+func (s *Session) handleHeads(m *wire.Heads) {
+	r, d := s.replica, &s.replica.readiness
+	if last := len(m.Path) - 1; last >= 0 {
+		if next := r.sessionsByName[m.Path[last]]; next != nil {
+			m.Path = m.Path[:last]
+			next.queueForwarded(m)
 		}
-		t.heads = t.heads[1:]
+		return
 	}
-	return t != nil && t.isComplete
+	answer := readiness.Answer{Name: m.Name, IsRelay: m.IsRelay, RunID: m.RunID, State: m.State, IsDirect: m.Name == s.peer.Name}
+	if m.RequestID != d.machine.GetRequestID() || !d.machine.AcceptsAnswer(answer) || !answer.IsDirect && d.targets.countHeads() > maxPendingHeads {
+		return
+	}
+	if d.targets.addPart(answer, m) {
+		d.machine.RecordAnswer(answer)
+		d.machine.RecordMembers(m.Relays, m.Tablets, m.HasUnnamedTablets)
+		sendSignal(r.tickRequests)
+	}
 }
 
-// isLost reports whether the wait for the peer is over. One that left before it named its heads gets only the time to redial.
-func (t *syncTarget) isLost(now time.Time) bool {
-	absence := now.Sub(t.lastSeen)
-	return absence >= lostTargetTimeout || !t.isComplete && absence >= inboundWait
+func (t *targetSet) countHeads() (count int) {
+	for _, target := range t.complete {
+		count += len(target.unmerged)
+	}
+	return count
+}
+
+// addPart reports whether m has completed the answer. It ignores a part that does not follow the previous one.
+func (t *targetSet) addPart(answer readiness.Answer, m *wire.Heads) bool {
+	if t.complete == nil {
+		t.complete, t.partial = make(map[string]*targetHeads), make(map[readiness.Answer]*targetHeads)
+	}
+	key := readiness.Answer{Name: answer.Name, IsDirect: answer.IsDirect}
+	if m.Offset == 0 {
+		t.partial[key] = &targetHeads{runID: m.RunID, digest: m.Digest}
+	}
+	target := t.partial[key]
+	if target == nil || target.digest != m.Digest || len(target.unmerged) != m.Offset {
+		return false
+	}
+	target.unmerged = append(target.unmerged, m.IDs...)
+	if len(target.unmerged) < m.HeadCount {
+		return false
+	}
+	delete(t.partial, key)
+	t.complete[answer.Name] = target
+	return true
 }

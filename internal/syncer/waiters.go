@@ -45,9 +45,7 @@ func (r *Replica) listPossiblyPruned() (ids []block.ID) {
 	for _, s := range r.sessions {
 		addIDs(s.confirm.awaited...)
 	}
-	for _, target := range r.readiness.targets {
-		addIDs(target.heads[:min(len(target.heads), maxAwaitedBlocks)]...)
-	}
+	addIDs(r.listTargetHeads(maxAwaitedBlocks)...)
 	for _, waiter := range r.waiters {
 		addIDs(waiter.id)
 	}

@@ -5,63 +5,134 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/readiness"
 )
 
 // Limits of the messages in this file.
 const (
 	MaxHeadsPerFrame   = 2048
-	MaxDevicesPerFrame = 128
+	MaxTargetHeads     = 64 << 10
+	MaxDevicesPerFrame = 256
+	maxRecordBytes     = 500
+	MaxRequestedNames  = readiness.MaxRelayCount + readiness.MaxPolledTablets
 )
 
-// DeviceCounter is a device's count of merged blocks, which only a restore lowers, in one run of its process.
-type DeviceCounter struct{ RunID, End uint64 }
-
-func (c *DeviceCounter) listFields() []field {
-	return []field{{1, "run", makeUint(&c.RunID)}, {2, "end", makeUint(&c.End)}}
+// RequestedDevice is a device whose heads are requested.
+type RequestedDevice struct {
+	Name string
+	// AnsweredRunID is the run whose answer the origin already has, or 0. That run does not answer again.
+	AnsweredRunID uint64
 }
 
-// HeadsRequest asks for all heads. A relay answers a known device only after a barrier.
-type HeadsRequest struct{ noFields }
+func (d *RequestedDevice) listFields() []field {
+	return []field{{1, "name", makeText(&d.Name)}, {2, "answered-run", makeUint(&d.AnsweredRunID)}}
+}
 
-// Heads is a part of the answer to HeadsRequest.
+// HeadsRequest asks Devices for all their heads. The receiver answers for itself, and forwards the rest.
+type HeadsRequest struct {
+	RequestID uint64
+	Devices   []RequestedDevice
+	// Path has the devices before the sender, starting with the origin.
+	Path []string
+	// RelayDigest covers the relays that the origin knows.
+	RelayDigest uint64
+	// CrossesTablets also forwards the request to the tablets that subscribe to the receiver.
+	CrossesTablets bool
+}
+
+func (m *HeadsRequest) listFields() []field {
+	return []field{
+		{1, "request", makeUint(&m.RequestID)},
+		{2, "devices", makeStructs(&m.Devices, MaxRequestedNames)},
+		{3, "path", makeTexts(&m.Path, MaxRouteLength)},
+		{4, "relay-digest", makeUint(&m.RelayDigest)},
+		{5, "crosses-tablets", makeBool(&m.CrossesTablets)},
+	}
+}
+
+// Heads is a part of one device's answer to HeadsRequest.
 type Heads struct {
-	IsLast bool
-	IDs    []block.ID
+	RequestID uint64
+	// Path has the devices after the receiver, starting with the origin of the request.
+	Path    []string
+	Name    string
+	IsRelay bool
+	RunID   uint64
+	State   readiness.State
+	// IDs start at Offset among the HeadCount heads. Digest identifies those if they take several parts.
+	IDs               []block.ID
+	HeadCount, Offset int
+	Digest            block.ID
+	// The last part names the devices that Name knows. Relays is empty if RelayDigest matched.
+	Relays, Tablets   []string
+	HasUnnamedTablets bool
 }
 
 func (m *Heads) listFields() []field {
-	return []field{{1, "last", makeBool(&m.IsLast)}, {2, "ids", makeIDs(&m.IDs, MaxHeadsPerFrame)}}
+	return []field{
+		{1, "request", makeUint(&m.RequestID)},
+		{2, "path", makeTexts(&m.Path, MaxRouteLength)},
+		{3, "name", makeText(&m.Name)},
+		{4, "relay", makeBool(&m.IsRelay)},
+		{5, "run", makeUint(&m.RunID)},
+		{6, "state", makeBoundedUint(&m.State, readiness.StateReady)},
+		{7, "ids", makeIDs(&m.IDs, MaxHeadsPerFrame)},
+		{8, "offset", makeBoundedUint(&m.Offset, MaxTargetHeads)},
+		{9, "head-count", makeBoundedUint(&m.HeadCount, MaxTargetHeads)},
+		{10, "digest", makeID(&m.Digest)},
+		{11, "relays", makeTexts(&m.Relays, readiness.MaxRelayCount)},
+		{12, "tablets", makeTexts(&m.Tablets, readiness.MaxPolledTablets)},
+		{13, "unnamed-tablets", makeBool(&m.HasUnnamedTablets)},
+	}
 }
 
-// BarrierRequest asks another relay for all heads, at once.
-type BarrierRequest struct{ noFields }
+func (m *Heads) validate() error {
+	if m.Offset+len(m.IDs) > m.HeadCount {
+		return fmt.Errorf("%w: %d heads at offset %d exceed the count %d", codec.ErrMalformed, len(m.IDs), m.Offset, m.HeadCount)
+	}
+	return nil
+}
 
-// BarrierHeads is a part of the answer to BarrierRequest.
-type BarrierHeads struct{ Heads }
+// Mark tells the receiver of a mark of an earlier run that the sender has learned since its Hello.
+type Mark struct{ readiness.Mark }
 
-// NeedsRelay tells the receiver that it has served data in a fleet of several relays.
-type NeedsRelay struct{ noFields }
+func (m *Mark) listFields() []field {
+	return []field{
+		{1, "epoch", makeUint(&m.Epoch)},
+		{2, "merged", makeUint(&m.MergedCount)},
+		{3, "replicated", makeUint(&m.ReplicatedCount)},
+		{4, "run", makeUint(&m.RunID)},
+	}
+}
 
-// Devices has the digests of the names of devices that have served data.
-type Devices struct{ IDs []block.ID }
+// OtherRelay names one of the sender's fellow relays to a tablet. If the sender loses
+// its disk and then reaches only tablets, they tell it of that relay, which knows the rest.
+type OtherRelay struct{ Name string }
+
+func (m *OtherRelay) listFields() []field { return []field{{1, "name", makeText(&m.Name)}} }
+
+// Devices has records of the device table, as readiness.Device encodes them. Only relays exchange them.
+type Devices struct{ Records [][]byte }
 
 func (m *Devices) listFields() []field {
-	return []field{{1, "ids", makeIDs(&m.IDs, MaxDevicesPerFrame)}}
+	makeRecord := func(record *[]byte) value { return sizedValue[[]byte]{target: record, limit: maxRecordBytes} }
+	return []field{{1, "records", makeList(&m.Records, MaxDevicesPerFrame, makeRecord)}}
 }
 
-// Counters has the digests of the names of tablets that have disconnected, and the last counter of each.
-type Counters struct {
-	IDs      []block.ID
-	Counters []DeviceCounter
+// DeviceSummary asks another relay for the records in each bucket whose digest differs.
+type DeviceSummary struct {
+	Digests []uint64
+	// IsReply says that the summary answers the receiver's, and needs none in return.
+	IsReply bool
 }
 
-func (m *Counters) listFields() []field {
-	return []field{{1, "ids", makeIDs(&m.IDs, MaxDevicesPerFrame)}, {2, "counters", makeStructs(&m.Counters, MaxDevicesPerFrame)}}
+func (m *DeviceSummary) listFields() []field {
+	return []field{{1, "digests", makeList(&m.Digests, readiness.MaxBucketCount, makeUint[uint64])}, {2, "reply", makeBool(&m.IsReply)}}
 }
 
-func (m *Counters) validate() error {
-	if len(m.IDs) != len(m.Counters) {
-		return fmt.Errorf("%w: %d counters for %d devices", codec.ErrMalformed, len(m.Counters), len(m.IDs))
+func (m *DeviceSummary) validate() error {
+	if len(m.Digests) == 0 {
+		return fmt.Errorf("%w: device summary is empty", codec.ErrMalformed)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/readiness"
 )
 
 // Limits of the messages in this file.
@@ -18,8 +19,12 @@ const (
 // Hello is the first message in each direction.
 type Hello struct {
 	RunID uint64
-	// Remembered is the last counter that the receiver announced to the sender.
-	Remembered DeviceCounter
+	// StartCount is the number of blocks that the sender had merged when RunID started.
+	StartCount uint64
+	// Mark is the sender's mark of the receiver.
+	Mark Mark
+	// Release is the sender's version of dagkv. Only a relay is told.
+	Release string
 	// Genesis is zero if the sender has no blocks.
 	Genesis block.ID
 }
@@ -27,9 +32,10 @@ type Hello struct {
 func (m *Hello) listFields() []field {
 	return []field{
 		{1, "run", makeUint(&m.RunID)},
-		{2, "remembered-run", makeUint(&m.Remembered.RunID)},
-		{3, "remembered-end", makeUint(&m.Remembered.End)},
+		{2, "start-count", makeUint(&m.StartCount)},
+		{3, "mark", structValue{fields: m.Mark.listFields()}},
 		{4, "genesis", makeID(&m.Genesis)},
+		{5, "release", makeText(&m.Release)},
 	}
 }
 
@@ -46,38 +52,35 @@ type Pong struct{ Number uint64 }
 
 func (m *Pong) listFields() []field { return []field{{1, "number", makeUint(&m.Number)}} }
 
-// State says whether a replica may serve data.
-type State uint8
-
-// An empty disk is joining and a restored one is recovering, until it has caught up.
-const (
-	StateJoining State = iota
-	StateRecovering
-	StateReady
-)
-
-func (s State) String() string { return [...]string{"joining", "recovering", "ready"}[s] }
-
 // Announce summarizes the sender's durable merged history.
 type Announce struct {
 	// Digest covers all heads.
 	Digest block.ID
-	State  State
+	State  readiness.State
+	// Epoch is as in readiness.Mark.
+	Epoch uint64
 	// End counts the merged blocks.
 	End, UnreplicatedBlocks uint64
 	HeadCount               uint64
 	// Heads are the oldest and the newest heads.
 	Heads []block.ID
+	// MergedBytes is the size of the blocks that the sender has merged in this run.
+	MergedBytes uint64
+	// Health is the sender's health code, or empty if it is current. Only a relay is told.
+	Health string
 }
 
 func (m *Announce) listFields() []field {
 	return []field{
 		{1, "digest", makeID(&m.Digest)},
-		{2, "state", makeBoundedUint(&m.State, StateReady)},
+		{2, "state", makeBoundedUint(&m.State, readiness.StateReady)},
 		{3, "end", makeUint(&m.End)},
 		{4, "unreplicated", makeUint(&m.UnreplicatedBlocks)},
 		{5, "head-count", makeUint(&m.HeadCount)},
 		{6, "heads", makeIDs(&m.Heads, MaxAnnouncedHeads)},
+		{7, "epoch", makeUint(&m.Epoch)},
+		{8, "merged-bytes", makeUint(&m.MergedBytes)},
+		{9, "health", makeText(&m.Health)},
 	}
 }
 

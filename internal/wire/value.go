@@ -8,6 +8,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/readiness"
 )
 
 // varint and delimited are embedded in a value to give its wire type.
@@ -85,6 +86,29 @@ func (v bytesValue) isZero() bool                       { return len(*v.target) 
 func (v bytesValue) appendContent(buffer []byte) []byte { return append(buffer, *v.target...) }
 func (v bytesValue) readContent(reader *codec.Reader)   { *v.target = reader.Rest() }
 func (v bytesValue) describe(IDNamer) string            { return fmt.Sprintf("%.32q", *v.target) }
+
+// sizedValue is a string or a byte slice with its own length, so that it can be an element of a list.
+type sizedValue[T ~string | ~[]byte] struct {
+	delimited
+	target *T
+	limit  int
+}
+
+// makeText is for a device name or another short string.
+func makeText(target *string) value {
+	return sizedValue[string]{target: target, limit: readiness.MaxTextBytes}
+}
+
+func makeTexts(target *[]string, limit int) value { return makeList(target, limit, makeText) }
+
+func (v sizedValue[T]) isZero() bool { return len(*v.target) == 0 }
+func (v sizedValue[T]) appendContent(buffer []byte) []byte {
+	return codec.AppendBytes(buffer, []byte(*v.target))
+}
+func (v sizedValue[T]) readContent(reader *codec.Reader) {
+	*v.target = T(reader.Next(reader.Count(v.limit)))
+}
+func (v sizedValue[T]) describe(IDNamer) string { return fmt.Sprintf("%.32q", *v.target) }
 
 // structValue is an element of a list: a length, and then tagged fields.
 type structValue struct {

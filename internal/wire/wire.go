@@ -51,11 +51,10 @@ var messageTypes = [256]Message{
 	28: new(RepairData),
 	29: new(RelayQuery),
 	30: new(Relayed),
-	31: new(Devices),
-	32: new(NeedsRelay),
-	33: new(BarrierRequest),
-	34: new(BarrierHeads),
-	35: new(Counters),
+	40: new(Mark),
+	41: new(Devices),
+	42: new(DeviceSummary),
+	43: new(OtherRelay),
 }
 
 var kindsByType = func() map[reflect.Type]byte {

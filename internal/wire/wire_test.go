@@ -16,6 +16,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/readiness"
 )
 
 var regenerate = flag.Bool("regenerate", false, "rewrite testdata/messages.txt")
@@ -122,7 +123,7 @@ func TestMalformedFramesAreRefused(t *testing.T) {
 		"wire type 2, expected 0":       {GetKind(&Ping{}), 1<<3 | 2, 0},
 		"exceeds the remaining 1":       {GetKind(&Gaps{}), 1<<3 | 2, 1, 0},
 		"list exceeds limit 256":        slices.Concat(fullGaps, fullGaps[1:]),
-		"number 3 exceeds limit 2":      Encode(&Announce{State: StateReady + 1}),
+		"number 3 exceeds limit 2":      Encode(&Announce{State: readiness.StateReady + 1}),
 		"number 11 exceeds limit 10":    Encode(&PackStart{PayloadSize: 10, Digest: block.ID{1}, Offset: 11}),
 		"1073741824 exceeds limit":      Encode(&PackStart{PayloadSize: 1 << 30}),
 		"field partials":                Encode(&Fetch{Partials: []Partial{{Size: MaxPayloadBytes + 1}}}),

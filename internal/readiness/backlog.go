@@ -1,0 +1,87 @@
+package readiness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/defect"
+)
+
+// The bounds of a backlog that counts as in flight (I12). Under load a backlog is never empty.
+const (
+	// MaxInFlightBlocks is two seconds of the fleet's peak write rate.
+	MaxInFlightBlocks = 500
+	MaxInFlightBytes  = 1 << 20
+	// MaxInFlightAge outlasts a cellular stall of 4 s.
+	MaxInFlightAge = 5 * time.Second
+)
+
+// UnknownByteCount is the ByteCount of a backlog that predates the connection or the process that would measure it.
+const UnknownByteCount = -1
+
+// Backlog is what has yet to move in one direction between a node and its peers.
+type Backlog struct {
+	BlockCount uint64
+	// ByteCount is an upper bound, or UnknownByteCount.
+	ByteCount int64
+	// Age is how long the oldest part has waited.
+	Age time.Duration
+}
+
+// IsInFlight reports whether the backlog is within all three bounds.
+func (b Backlog) IsInFlight() bool {
+	return b.BlockCount <= MaxInFlightBlocks && b.ByteCount != UnknownByteCount && b.ByteCount <= MaxInFlightBytes && b.Age <= MaxInFlightAge ||
+		defect.IsEnabled(defect.CurrentWhileBehind)
+}
+
+// Combine returns the maximum of each measure. An unknown ByteCount is the greatest.
+func (b Backlog) Combine(other Backlog) Backlog {
+	combined := Backlog{max(b.BlockCount, other.BlockCount), max(b.ByteCount, other.ByteCount), max(b.Age, other.Age)}
+	if min(b.ByteCount, other.ByteCount) == UnknownByteCount {
+		combined.ByteCount = UnknownByteCount
+	}
+	return combined
+}
+
+// maxUploadSamples limits UploadMeter.samples. The last sample absorbs later writes, which overstates their age.
+const maxUploadSamples = 32
+
+// UploadMeter measures the size and age of the local writes that no peer has confirmed.
+type UploadMeter struct{ samples []uploadSample }
+
+// uploadSample is the local writes below the log position end that follow the previous sample.
+type uploadSample struct {
+	end       uint64
+	byteCount int64
+	since     time.Time
+}
+
+// RecordWrites adds the local writes below the log position end. byteCount may be UnknownByteCount.
+func (m *UploadMeter) RecordWrites(now time.Time, end uint64, byteCount int64) {
+	if len(m.samples) < maxUploadSamples {
+		m.samples = append(m.samples, uploadSample{end, byteCount, now})
+		return
+	}
+	last := &m.samples[len(m.samples)-1]
+	last.end, last.byteCount = end, last.byteCount+byteCount
+}
+
+// IsEmpty reports whether every recorded write is confirmed.
+func (m *UploadMeter) IsEmpty() bool { return len(m.samples) == 0 }
+
+// RecordConfirmed drops the writes below the log position end.
+func (m *UploadMeter) RecordConfirmed(end uint64) {
+	m.samples = slices.DeleteFunc(m.samples, func(sample uploadSample) bool { return sample.end <= end })
+}
+
+// GetBacklog returns the backlog of the blockCount unconfirmed writes.
+func (m *UploadMeter) GetBacklog(now time.Time, blockCount uint64) Backlog {
+	backlog := Backlog{BlockCount: blockCount}
+	for _, sample := range m.samples {
+		backlog.ByteCount += sample.byteCount
+	}
+	if len(m.samples) > 0 {
+		backlog = backlog.Combine(Backlog{ByteCount: m.samples[0].byteCount, Age: now.Sub(m.samples[0].since)})
+	}
+	return backlog
+}

@@ -1,0 +1,89 @@
+package readiness
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// MaxTextBytes limits each string of a Device.
+const MaxTextBytes = 64
+
+// Device is one record of the table.
+type Device struct {
+	Name    string
+	IsRelay bool
+	Mark    Mark
+	Report  Report
+}
+
+// Report is a relay's observation of a device. Of two reports, the greater Revision and then Reporter wins.
+type Report struct {
+	// Revision is at least the Unix time in milliseconds at which Reporter took the device over.
+	Revision uint64
+	// Reporter is the relay that keeps the report up to date. A relay reports itself.
+	Reporter    string
+	IsConnected bool
+	Condition
+}
+
+// Condition is the state of a device at LastContact.
+type Condition struct {
+	// Health is the device's own health code, or empty if it is current.
+	Version, Health string
+	LastContact     time.Time
+	// SharedCount is the number of blocks that both the device and the observing relay had merged.
+	SharedCount, LagBlocks, UnreplicatedBlocks uint64
+}
+
+func (r *Report) supersedes(other *Report) bool {
+	return cmp.Or(cmp.Compare(r.Revision, other.Revision), cmp.Compare(r.Reporter, other.Reporter)) > 0
+}
+
+// AppendMark appends the encoding of mark.
+func AppendMark(buffer []byte, mark Mark) []byte {
+	return codec.AppendUints(buffer, mark.Epoch, mark.MergedCount, mark.MergedCount-mark.ReplicatedCount, mark.RunID)
+}
+
+// ReadMark reads what AppendMark wrote.
+func ReadMark(reader *codec.Reader) Mark {
+	mark := Mark{Epoch: reader.Uint(), MergedCount: reader.Uint()}
+	mark.ReplicatedCount = mark.MergedCount - min(mark.MergedCount, reader.Uint())
+	mark.RunID = reader.Uint()
+	return mark
+}
+
+// Encode returns the form of d on disk and on the wire. Later releases may append fields.
+func (d *Device) Encode() []byte {
+	report := &d.Report
+	var data []byte
+	for _, text := range []string{d.Name, report.Reporter, report.Version, report.Health} {
+		data = codec.AppendBytes(data, []byte(text))
+	}
+	data = AppendMark(codec.AppendBool(codec.AppendBool(data, d.IsRelay), report.IsConnected), d.Mark)
+	return codec.AppendUints(data, report.Revision, getUnixMilliseconds(report.LastContact), report.SharedCount, report.LagBlocks, report.UnreplicatedBlocks)
+}
+
+// DecodeDevice parses the result of Device.Encode.
+func DecodeDevice(data []byte) (Device, error) {
+	// maxUnixMilliseconds is in the year 9999, the last that JSON can represent.
+	const maxUnixMilliseconds = 253402300799000
+	var device Device
+	reader, report := codec.NewReader(data), &device.Report
+	for _, text := range []*string{&device.Name, &report.Reporter, &report.Version, &report.Health} {
+		*text = string(reader.Next(reader.Count(MaxTextBytes)))
+	}
+	device.IsRelay, report.IsConnected, device.Mark, report.Revision = reader.Bool(), reader.Bool(), ReadMark(reader), reader.Uint()
+	if milliseconds := reader.Uint(); milliseconds > 0 {
+		report.LastContact = time.UnixMilli(int64(min(milliseconds, maxUnixMilliseconds)))
+	}
+	report.SharedCount, report.LagBlocks, report.UnreplicatedBlocks = reader.Uint(), reader.Uint(), reader.Uint()
+	if device.Name == "" {
+		reader.Failf("device name is empty")
+	}
+	return device, reader.Err()
+}
+
+// getUnixMilliseconds returns 0 for the zero time and any other time before 1970.
+func getUnixMilliseconds(t time.Time) uint64 { return uint64(max(0, t.UnixMilli())) }

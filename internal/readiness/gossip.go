@@ -1,0 +1,234 @@
+package readiness
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// Each device has one reporter among the relays, which sends its changes to the relays that it is connected to.
+// Relays also compare digests of buckets of records, which repairs whatever those updates have missed.
+const (
+	// Counts that change while a device stays connected are published once per refreshIntervalPerDevice times
+	// the record count. A relay therefore receives at most 67 such records a second, whatever the size of the fleet.
+	refreshIntervalPerDevice = 15 * time.Millisecond
+	// refreshesPerSave thins out the disk writes for a device that is connected elsewhere, whose reporter can send its counts again.
+	refreshesPerSave = 10
+	// A relay that is not connected to all others publishes its own record once per heartbeatInterval.
+	// Those others regard it, and the devices that it reports, as connected for heartbeatTimeout.
+	heartbeatInterval = 30 * time.Second
+	heartbeatTimeout  = 75 * time.Second
+	// takeoverDelay limits how often two relays that both regard a tablet as their subscriber replace each other's report.
+	takeoverDelay = 2 * time.Second
+	// MaxBucketCount limits the result of Summarize, which has about recordsPerBucket records in each bucket.
+	MaxBucketCount   = 256
+	recordsPerBucket = 8
+)
+
+// Observe records the condition of this relay, or of a device that is connected to it. isSubscriber says that the device follows this relay.
+func (t *Table) Observe(now time.Time, name string, condition Condition, isSubscriber bool) {
+	e := t.byName[name]
+	if e == nil {
+		return
+	}
+	e.direct = &condition
+	report := &e.Report
+	switch isOwn := report.Reporter == t.owner.Name && report.IsConnected; {
+	case e.IsRelay && name != t.owner.Name:
+	case isOwn && report.Health == condition.Health && report.Version == condition.Version:
+		previous := report.Condition
+		report.Condition, previous.LastContact = condition, condition.LastContact
+		if previous != condition {
+			e.needsRefresh = true
+			t.recordChange(e)
+		}
+	case isOwn || name == t.owner.Name || !t.isReportedConnected(now, e) || isSubscriber && now.Sub(e.receivedAt) >= takeoverDelay:
+		report.Reporter, report.IsConnected, report.Condition = t.owner.Name, true, condition
+		t.publish(now, e)
+	}
+}
+
+// RecordDisconnect records that this relay's connection to a device has ended.
+func (t *Table) RecordDisconnect(name string) {
+	e := t.byName[name]
+	if e == nil || e.direct == nil {
+		return
+	}
+	// Every neighbour of a lost relay makes the same change, so none publishes it. A live relay refutes it.
+	if e.IsRelay && e.Report.IsConnected {
+		e.Report.Revision++
+		e.Report.IsConnected, e.Report.Condition = false, *e.direct
+		t.recordChange(e)
+	}
+	e.direct = nil
+	t.retractStaleReport(e)
+}
+
+// retractStaleReport corrects this relay's report of a connection that it does not have.
+// The revision rises by 1 only, so that the report of a relay that has taken the device over still wins.
+func (t *Table) retractStaleReport(e *entry) {
+	if e.Report.Reporter == t.owner.Name && e.Report.IsConnected && e.direct == nil {
+		e.Report.Revision++
+		e.Report.IsConnected = false
+		t.recordChange(e)
+		t.markUnpublished(e)
+	}
+}
+
+func (t *Table) publish(now time.Time, e *entry) {
+	e.Report.Revision = max(e.Report.Revision+1, getUnixMilliseconds(now))
+	t.recordChange(e)
+	t.markUnpublished(e)
+}
+
+func (t *Table) markUnpublished(e *entry) {
+	if t.owner.IsRelay && !e.isUnpublished {
+		e.isUnpublished, t.unpublished = true, append(t.unpublished, e)
+	}
+}
+
+func (t *Table) getRefreshInterval() time.Duration {
+	return time.Duration(len(t.entries)) * refreshIntervalPerDevice
+}
+
+// TakeUpdates returns the records to send to every connected relay.
+func (t *Table) TakeUpdates(now time.Time) (devices []Device) {
+	if !now.Before(t.nextRefresh) {
+		t.nextRefresh = now.Add(t.getRefreshInterval())
+		for _, e := range t.entries {
+			if e.needsRefresh && e.direct != nil && e.Report.Reporter == t.owner.Name {
+				t.publish(now, e)
+			}
+		}
+	}
+	if !now.Before(t.nextHeartbeat) {
+		t.nextHeartbeat = now.Add(heartbeatInterval)
+		if slices.ContainsFunc(t.relays, func(e *entry) bool { return e.direct == nil && !t.isRevoked(e.Name) }) {
+			t.publish(now, t.byName[t.owner.Name])
+		}
+	}
+	for _, e := range t.unpublished {
+		e.isUnpublished, e.needsRefresh, devices = false, false, append(devices, e.Device)
+	}
+	t.unpublished = nil
+	return devices
+}
+
+// Merge adds a record from another relay.
+func (t *Table) Merge(now time.Time, device *Device) {
+	e := t.addEntry(device.Name, device.IsRelay, device.IsRelay)
+	if e == nil {
+		return
+	}
+	isChanged := t.mergeMark(e, device.Mark)
+	if device.Report.supersedes(&e.Report) {
+		if e.Report.Revision == 0 || e.Report.IsConnected != device.Report.IsConnected {
+			t.recordChange(e)
+		}
+		e.Report, e.receivedAt, isChanged = device.Report, now, true
+		if e.direct == nil && e.Name != t.owner.Name {
+			t.setRole(e, device.IsRelay)
+		}
+		t.retractStaleReport(e)
+	}
+	isSaveDue := e.Report.Revision-e.savedRevision >= uint64(refreshesPerSave*t.getRefreshInterval().Milliseconds())
+	if isChanged && (!e.Report.IsConnected || isSaveDue) {
+		t.recordChange(e)
+	}
+	t.updateDigest(e)
+}
+
+// updateDigest covers the fields that are equal on all relays once the updates in flight have arrived.
+func (t *Table) updateDigest(e *entry) {
+	count := e.Mark.MergedCount
+	if e.Report.IsConnected {
+		count = min(count, 1)
+	}
+	fields := codec.AppendUints(codec.AppendBytes(nil, []byte(e.Name)), e.Mark.Epoch, count, e.Report.Revision)
+	digest := computeDigest(append(fields, e.Report.Reporter...))
+	t.digest, e.digest = t.digest-e.digest+digest, digest
+}
+
+func computeDigest(data []byte) uint64 {
+	sum := sha256.Sum256(data)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// GetDigest changes whenever Summarize does.
+func (t *Table) GetDigest() uint64 { return t.digest }
+
+// GetRelayDigest is equal in two tables that have the same relays.
+func (t *Table) GetRelayDigest() (digest uint64) {
+	for _, e := range t.relays {
+		digest += e.nameDigest
+	}
+	return digest
+}
+
+// Summarize returns a 32-bit digest of each bucket of records.
+func (t *Table) Summarize() []uint64 {
+	return t.digestBuckets(min(1+len(t.entries)/recordsPerBucket, MaxBucketCount))
+}
+
+func (t *Table) digestBuckets(count int) []uint64 {
+	buckets := make([]uint64, count)
+	for _, e := range t.entries {
+		buckets[e.nameDigest%uint64(count)] ^= uint64(uint32(e.digest))
+	}
+	return buckets
+}
+
+// MatchesSummary reports whether another table's summary, which is not empty, describes this one too.
+func (t *Table) MatchesSummary(summary []uint64) bool {
+	return slices.Equal(t.digestBuckets(len(summary)), summary)
+}
+
+// ListDifferences returns the slots of the records in the buckets that differ from another table's summary, which is not empty.
+func (t *Table) ListDifferences(summary []uint64) (slots []int) {
+	own := t.digestBuckets(len(summary))
+	for _, e := range t.entries {
+		if bucket := e.nameDigest % uint64(len(summary)); own[bucket] != summary[bucket] {
+			slots = append(slots, e.slot)
+		}
+	}
+	return slots
+}
+
+// GetDevice returns the record in slot.
+func (t *Table) GetDevice(slot int) Device { return t.entries[slot].Device }
+
+// isReportedConnected reports whether the report of e says that it is connected, and its reporter is alive.
+func (t *Table) isReportedConnected(now time.Time, e *entry) bool {
+	reporter := t.byName[e.Report.Reporter]
+	return e.Report.IsConnected && reporter != nil &&
+		(reporter.direct != nil || reporter.Report.IsConnected && !reporter.receivedAt.IsZero() && now.Sub(reporter.receivedAt) < heartbeatTimeout)
+}
+
+// ListFleet returns each device as this relay sees it at now, sorted by name. The lag of a
+// disconnected device is relative to fleetCount, the most blocks that any device is known to have merged.
+func (t *Table) ListFleet(now time.Time, fleetCount uint64) []Device {
+	devices := make([]Device, len(t.entries))
+	for i, e := range t.entries {
+		devices[i] = e.Device
+		report := &devices[i].Report
+		report.IsConnected = e.direct != nil || t.isReportedConnected(now, e)
+		switch reporter := t.byName[report.Reporter]; {
+		case e.direct != nil:
+			report.Condition = *e.direct
+		case !report.IsConnected:
+			report.LagBlocks = max(report.LagBlocks, fleetCount-min(fleetCount, report.SharedCount))
+		case reporter.direct != nil && reporter.direct.LastContact.After(report.LastContact):
+			// The reporter had not lost the device when it last sent anything.
+			report.LastContact = reporter.direct.LastContact
+		}
+		if e.IsRelay {
+			report.Reporter = e.Name
+		}
+	}
+	slices.SortFunc(devices, func(a, b Device) int { return strings.Compare(a.Name, b.Name) })
+	return devices
+}

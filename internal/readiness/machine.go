@@ -1,0 +1,236 @@
+package readiness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/defect"
+)
+
+// These timeouts bound only the wait for optional peers: those that are not known to hold anything that this device
+// has shown. The waits for required devices and for the remembered block count have no timeout (I13).
+const (
+	// inboundTimeout is how long peers get to dial a node that was down.
+	inboundTimeout = 2500 * time.Millisecond
+	// contactTimeout ends the wait for a seed that neither connects nor fails, and then freezes the set of contacts.
+	contactTimeout = 5 * time.Second
+	// absentPeerTimeout drops the target of an optional peer that has disconnected.
+	absentPeerTimeout = 15 * time.Second
+)
+
+const (
+	// A request through other devices may be lost, so it is repeated at an interval that doubles between these.
+	minRequestInterval, maxRequestInterval = time.Second, 8 * time.Second
+	// MaxPolledTablets is the most tablets that a device asks before it concludes that blocks are lost for good.
+	MaxPolledTablets = 32
+)
+
+// Durable is the part of a Machine that survives a restart.
+type Durable struct {
+	State State
+	Epoch uint64
+}
+
+// Config configures a Machine.
+type Config struct {
+	Durable
+	RunID uint64
+	// StartCount is the number of merged blocks at the start of this run.
+	StartCount uint64
+	// ExpectsInbound makes the machine wait for peers that dial this node.
+	ExpectsInbound bool
+	// ForceReady skips every wait, unless State is StateReady: an option that was left set must not hide a later rollback.
+	ForceReady bool
+}
+
+// Input is what the replica knows at one moment.
+type Input struct {
+	Now         time.Time
+	Peers       []Peer
+	MergedCount uint64
+	// HasTriedSeeds says that each address known at the start has connected or failed.
+	HasTriedSeeds bool
+	// IsRestoringWrites says that salvaged local writes may yet be merged without further blocks from peers.
+	IsRestoringWrites bool
+}
+
+// Requests lists the devices to ask for their targets.
+type Requests struct {
+	// Direct are connected, and Routed are not.
+	Direct, Routed []string
+	// CrossesTablets says that the request for Routed must also reach the tablets that are connected to no relay.
+	CrossesTablets bool
+}
+
+// Machine decides when a joining or recovering replica may serve data.
+type Machine struct {
+	config Config
+	table  *Table
+	phase  Phase
+	// current has the state that peers and clients see, and saved the one on disk.
+	current, saved Durable
+	// remembered is the highest mark of an earlier run.
+	remembered Mark
+	// generation increases whenever the answers to earlier requests become void.
+	generation uint64
+	recovery
+}
+
+// recovery is the state of one catch-up.
+type recovery struct {
+	targets       []*target
+	targetsByName map[string]*target
+	// Update sets startedAt if it is zero. firstContactAt is zero without a contact.
+	startedAt, firstContactAt time.Time
+	// hasSeenReadyPeer makes the targets of recovering peers insufficient.
+	hasSeenReadyPeer bool
+	// tablets are those that peers have named. hasUnnamedTablets says that there are more than MaxPolledTablets.
+	tablets           []string
+	hasUnnamedTablets bool
+	nextRequest       time.Time
+	requestInterval   time.Duration
+	// awaited is the result of ListAwaited.
+	awaited []string
+}
+
+// NewMachine returns the machine of the device that owns table.
+func NewMachine(config Config, table *Table) *Machine {
+	if config.StartCount == 0 {
+		config.State = StateJoining
+	}
+	config.ForceReady = config.ForceReady && config.State != StateReady
+	m := &Machine{config: config, table: table, current: config.Durable, saved: config.Durable}
+	if config.State == StateReady {
+		m.phase = PhaseReady
+	}
+	m.ObserveMark(table.GetMark(table.owner.Name))
+	return m
+}
+
+// GetPhase returns the result of the last Update.
+func (m *Machine) GetPhase() Phase { return m.phase }
+
+// GetCurrent returns the state and the epoch to announce.
+func (m *Machine) GetCurrent() Durable { return m.current }
+
+// GetRequestID identifies the requests whose answers are valid. An answer to another run may predate the loss of the disk.
+func (m *Machine) GetRequestID() uint64 { return m.config.RunID + m.generation }
+
+// ObserveMark takes a peer's mark of this device. If that proves a rollback, a ready machine starts to recover.
+func (m *Machine) ObserveMark(mark Mark) {
+	if mark.RunID == m.config.RunID || !mark.exceeds(m.remembered) {
+		return
+	}
+	m.remembered = mark
+	if own := m.table.byName[m.table.owner.Name]; m.table.mergeMark(own, mark) {
+		m.table.recordChange(own)
+	}
+	if m.phase == PhaseReady && m.isRolledBack() && !m.config.ForceReady && !defect.IsEnabled(defect.NoRollbackCheck) {
+		m.phase, m.current.State = PhaseContacting, StateRecovering
+		m.generation++
+	}
+}
+
+func (m *Machine) isRolledBack() bool {
+	return m.remembered.ProvesRollback(Mark{Epoch: m.current.Epoch, MergedCount: m.config.StartCount, RunID: m.config.RunID})
+}
+
+// GetUnsaved returns the state to make durable, and whether RecordSaved must be called with it.
+func (m *Machine) GetUnsaved() (Durable, bool) {
+	next := m.current
+	if m.phase == PhaseSaving || m.phase == PhaseReady && m.config.ForceReady && m.isRolledBack() {
+		next = Durable{StateReady, max(m.current.Epoch, m.remembered.Epoch) + 1}
+	}
+	return next, next != m.saved || m.phase == PhaseSaving
+}
+
+// RecordSaved reports that a result of GetUnsaved is durable. It takes effect unless that result has changed since.
+func (m *Machine) RecordSaved(saved Durable) {
+	m.saved = saved
+	if next, _ := m.GetUnsaved(); next == saved && saved.State == StateReady {
+		m.phase, m.current, m.recovery = PhaseReady, saved, recovery{}
+	}
+}
+
+// AcceptsAnswer reports whether answer would become the target of its device.
+func (m *Machine) AcceptsAnswer(answer Answer) bool {
+	t := m.targetsByName[answer.Name]
+	return t != nil && t.isReplacedBy(answer)
+}
+
+// RecordAnswer makes an answer that AcceptsAnswer the target of its device.
+func (m *Machine) RecordAnswer(answer Answer) {
+	t := m.targetsByName[answer.Name]
+	t.Answer, t.progress = answer, ProgressFetching
+	if !answer.IsRelay {
+		m.RecordMembers(nil, []string{answer.Name}, false)
+	}
+}
+
+// RecordMembers takes the devices that a peer has named with its target.
+func (m *Machine) RecordMembers(relays, tablets []string, hasUnnamedTablets bool) {
+	for _, name := range relays {
+		m.table.AddRelay(name)
+	}
+	for _, name := range tablets {
+		if name != m.table.owner.Name && !slices.Contains(m.tablets, name) {
+			m.tablets = append(m.tablets, name)
+		}
+	}
+	if hasUnnamedTablets || m.hasUnnamedTablets || len(m.tablets) > MaxPolledTablets {
+		m.tablets, m.hasUnnamedTablets = nil, true
+	}
+}
+
+// RecordProgress reports the progress of the target that name has answered with.
+func (m *Machine) RecordProgress(name string, progress Progress) {
+	if t := m.targetsByName[name]; t != nil && t.progress != ProgressUnanswered {
+		t.progress = progress
+	}
+}
+
+// ResetTargets discards every answer. The contacts stay, and get the time to reconnect again.
+func (m *Machine) ResetTargets() {
+	m.generation++
+	m.firstContactAt, m.nextRequest, m.requestInterval = time.Time{}, time.Time{}, 0
+	for _, t := range m.targets {
+		t.progress, t.lastSeen, t.asked = ProgressUnanswered, time.Time{}, Peer{}
+	}
+}
+
+// ListAwaited returns the required devices that delay readiness, sorted.
+func (m *Machine) ListAwaited() []string { return slices.Clone(m.awaited) }
+
+// CountBelowMark returns how many fewer blocks than mergedCount the replica is known to have shown and shared.
+func (m *Machine) CountBelowMark(mergedCount uint64) uint64 {
+	if m.phase == PhaseReady {
+		return 0
+	}
+	return m.remembered.ReplicatedCount - min(m.remembered.ReplicatedCount, mergedCount)
+}
+
+// Update advances the machine, and returns the requests to send.
+func (m *Machine) Update(input Input) Requests {
+	if m.phase == PhaseReady {
+		return Requests{}
+	}
+	m.updateContacts(input)
+	required := m.listRequired(input)
+	m.phase = m.computePhase(input, required)
+	// While the contacts deliver, the targets that are being fetched delay nothing.
+	m.awaited = nil
+	for _, t := range required {
+		if t.progress != ProgressReached && (t.progress != ProgressFetching || m.phase > PhaseCatchingUp) {
+			m.awaited = append(m.awaited, t.Name)
+		}
+	}
+	if m.phase == PhaseBelowMark && !m.hasUnnamedTablets {
+		for _, name := range m.tablets {
+			if t := m.addTarget(name, false); t.progress != ProgressReached && !m.table.isRevoked(name) {
+				required, m.awaited = append(required, t), append(m.awaited, name)
+			}
+		}
+	}
+	slices.Sort(m.awaited)
+	return m.takeRequests(input, required)
+}

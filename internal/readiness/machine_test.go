@@ -1,0 +1,237 @@
+package readiness
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+var startTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// testDevice steps a machine. The devices in answers reply to every request, with a target of that progress.
+type testDevice struct {
+	*Machine
+	t       *testing.T
+	input   Input
+	revoked []string
+	answers map[string]Progress
+	// requestCounts counts the requests for each device.
+	requestCounts map[string]int
+}
+
+var servedMark = Mark{Epoch: 1, MergedCount: 100, ReplicatedCount: 90, RunID: 7}
+
+func newTestDevice(t *testing.T, isRelay bool, config Config) *testDevice {
+	d := &testDevice{t: t, answers: map[string]Progress{}, requestCounts: map[string]int{}}
+	d.input = Input{Now: startTime, MergedCount: 100, HasTriedSeeds: true}
+	config.RunID = 1
+	d.Machine = NewMachine(config, NewTable(Identity{"device", isRelay, func(name string) bool { return slices.Contains(d.revoked, name) }}, nil))
+	return d
+}
+
+func (d *testDevice) connect(peer Peer, progress Progress) {
+	peer.HasAnnounced, peer.ConnectionID = true, uint64(d.input.Now.UnixNano())
+	d.input.Peers, d.answers[peer.Name] = append(d.input.Peers, peer), progress
+	d.table.AddPeer(d.input.Now, peer.Name, peer.IsRelay)
+}
+
+func (d *testDevice) connectRelay(name string, progress Progress) {
+	d.connect(Peer{Name: name, IsRelay: true, State: StateReady}, progress)
+}
+
+func (d *testDevice) disconnect(name string) {
+	d.input.Peers = slices.DeleteFunc(d.input.Peers, func(peer Peer) bool { return peer.Name == name })
+	delete(d.answers, name)
+}
+
+func (d *testDevice) step() {
+	requests := d.Update(d.input)
+	for _, name := range slices.Concat(requests.Direct, requests.Routed) {
+		d.requestCounts[name]++
+		answer := Answer{Name: name, IsRelay: slices.Contains(d.table.ListRelays(), name), State: StateReady}
+		if index := slices.IndexFunc(d.input.Peers, func(peer Peer) bool { return peer.Name == name }); index >= 0 {
+			answer = d.input.Peers[index].makeAnswer()
+		}
+		if d.answers[name] != ProgressUnanswered && d.AcceptsAnswer(answer) {
+			d.RecordAnswer(answer)
+		}
+	}
+	for name, progress := range d.answers {
+		d.RecordProgress(name, progress)
+	}
+	if next, isUnsaved := d.GetUnsaved(); isUnsaved {
+		d.RecordSaved(next)
+	}
+	d.input.Now = d.input.Now.Add(time.Second)
+}
+
+func (d *testDevice) expectAfter(duration time.Duration, phase Phase, awaited ...string) {
+	d.t.Helper()
+	for range duration / time.Second {
+		d.step()
+	}
+	if d.GetPhase() != phase || !slices.Equal(d.ListAwaited(), awaited) {
+		d.t.Fatalf("after %v: phase %v, awaited %v; expected %v, %v", duration, d.GetPhase(), d.ListAwaited(), phase, awaited)
+	}
+}
+
+func newDeviceWithLostRelay(t *testing.T) *testDevice {
+	d := newTestDevice(t, false, Config{})
+	d.ObserveMark(servedMark)
+	d.connectRelay("near", ProgressReached)
+	d.RecordMembers([]string{"near", "far"}, nil, false)
+	d.expectAfter(24*time.Hour, PhaseBarrier, "far")
+	return d
+}
+
+func TestBarrierEndsOnlyWithAnAnswerOrARevocation(t *testing.T) {
+	d := newDeviceWithLostRelay(t)
+	if limit := int(24*time.Hour/maxRequestInterval) + 5; d.requestCounts["far"] > limit || d.requestCounts["near"] != 1 {
+		t.Errorf("request counts = %v, expected 1 for near and at most %d for far", d.requestCounts, limit)
+	}
+	d.answers["far"] = ProgressUnreachable
+	d.expectAfter(time.Hour, PhaseBarrier, "far")
+	d.answers["far"] = ProgressReached
+	d.expectAfter(2*time.Second, PhaseReady)
+	if current := d.GetCurrent(); current != (Durable{StateReady, servedMark.Epoch + 1}) {
+		t.Errorf("current = %+v, expected ready in the next epoch", current)
+	}
+
+	d = newDeviceWithLostRelay(t)
+	d.revoked = []string{"far"}
+	d.expectAfter(time.Second, PhaseReady)
+}
+
+func TestNewDeviceWaitsNeitherForLostRelaysNorForGaps(t *testing.T) {
+	d := newTestDevice(t, false, Config{})
+	d.RecordMembers([]string{"far"}, nil, false)
+	d.connectRelay("near", ProgressFetching)
+	d.expectAfter(time.Minute, PhaseCatchingUp)
+	d.answers["near"] = ProgressUnreachable
+	d.expectAfter(2*time.Second, PhaseReady)
+}
+
+func TestRestoredDiskWithoutAMarkDoesNotAcceptAGap(t *testing.T) {
+	d := newTestDevice(t, false, Config{Durable: Durable{State: StateRecovering}, StartCount: 10})
+	d.connectRelay("near", ProgressUnreachable)
+	d.expectAfter(time.Hour, PhaseCatchingUp)
+}
+
+func TestOnlyATabletRequiresALostTabletThatRemembersIt(t *testing.T) {
+	for _, isRelay := range []bool{false, true} {
+		d := newTestDevice(t, isRelay, Config{})
+		d.ObserveMark(servedMark)
+		d.connect(Peer{Name: "present", State: StateReady}, ProgressReached)
+		d.connect(Peer{Name: "lost", State: StateReady, HasMark: true}, ProgressFetching)
+		d.expectAfter(time.Minute, PhaseCatchingUp)
+		d.disconnect("lost")
+		if isRelay {
+			d.expectAfter(absentPeerTimeout, PhaseReady)
+		} else {
+			d.expectAfter(time.Hour, PhaseBarrier, "lost")
+		}
+	}
+}
+
+func TestWaitBelowTheMarkEndsWithTheBlocksOrWithEveryTarget(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasUnnamedTablets bool
+		endWait           func(*testDevice)
+	}{
+		"the blocks arrive":       {false, func(d *testDevice) { d.input.MergedCount = servedMark.ReplicatedCount }},
+		"the last tablet answers": {false, func(d *testDevice) { d.answers["absent"] = ProgressReached }},
+		"it is revoked":           {false, func(d *testDevice) { d.revoked = []string{"absent"} }},
+		"large fleet":             {true, func(d *testDevice) { d.input.MergedCount = servedMark.ReplicatedCount }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newTestDevice(t, true, Config{})
+			d.ObserveMark(servedMark)
+			d.input.MergedCount = servedMark.ReplicatedCount - 1
+			d.connect(Peer{Name: "present", State: StateReady}, ProgressReached)
+			d.RecordMembers(nil, []string{"absent"}, test.hasUnnamedTablets)
+			if test.hasUnnamedTablets {
+				d.expectAfter(time.Hour, PhaseBelowMark)
+			} else {
+				d.expectAfter(time.Hour, PhaseBelowMark, "absent")
+			}
+			test.endWait(d)
+			d.expectAfter(maxRequestInterval+2*time.Second, PhaseReady)
+		})
+	}
+}
+
+func TestSalvagedWritesDelayReadiness(t *testing.T) {
+	d := newTestDevice(t, false, Config{Durable: Durable{State: StateRecovering}, StartCount: 10})
+	d.input.IsRestoringWrites = true
+	d.connectRelay("near", ProgressReached)
+	d.expectAfter(time.Hour, PhaseRestoringWrites)
+	d.input.IsRestoringWrites = false
+	d.expectAfter(time.Second, PhaseReady)
+}
+
+func TestMarkProvesARollback(t *testing.T) {
+	for name, test := range map[string]struct {
+		mark     Mark
+		expected State
+	}{
+		"normal restart": {Mark{Epoch: 2, MergedCount: 50, RunID: 7}, StateReady},
+		"this run":       {Mark{Epoch: 2, MergedCount: 60, RunID: 1}, StateReady},
+		"earlier epoch":  {Mark{Epoch: 1, MergedCount: 60, RunID: 7}, StateReady},
+		"more blocks":    {Mark{Epoch: 2, MergedCount: 51, RunID: 7}, StateRecovering},
+		"later epoch":    {Mark{Epoch: 3, MergedCount: 40, RunID: 7}, StateRecovering},
+	} {
+		d := newTestDevice(t, false, Config{Durable: Durable{StateReady, 2}, StartCount: 50, ForceReady: true})
+		if d.ObserveMark(test.mark); d.GetCurrent().State != test.expected {
+			t.Errorf("%s: state = %v, expected %v", name, d.GetCurrent().State, test.expected)
+		}
+	}
+}
+
+func TestForcedRunSupersedesTheMarksThatItLearns(t *testing.T) {
+	d := newTestDevice(t, false, Config{ForceReady: true})
+	d.expectAfter(time.Second, PhaseReady)
+	d.ObserveMark(Mark{Epoch: 5, MergedCount: 1000, RunID: 7})
+	if d.expectAfter(time.Second, PhaseReady); d.GetCurrent().Epoch != 6 {
+		t.Errorf("epoch = %d, expected 6", d.GetCurrent().Epoch)
+	}
+}
+
+func TestMarkThatArrivesDuringTheSaveKeepsTheDeviceUnready(t *testing.T) {
+	d := newTestDevice(t, false, Config{})
+	d.RecordMembers([]string{"far"}, nil, false)
+	d.connectRelay("near", ProgressReached)
+	d.step()
+	d.Update(d.input)
+	next, _ := d.GetUnsaved()
+	if next.State != StateReady {
+		t.Fatalf("unsaved state = %v, expected ready", next.State)
+	}
+	d.ObserveMark(servedMark)
+	d.RecordSaved(next)
+	if d.expectAfter(time.Minute, PhaseBarrier, "far"); d.saved.State != StateJoining {
+		t.Errorf("saved state = %v, expected joining", d.saved.State)
+	}
+}
+
+func TestPhaseThatChangesDuringTheSaveStillEndsReady(t *testing.T) {
+	d := newTestDevice(t, false, Config{})
+	d.connectRelay("near", ProgressReached)
+	d.step()
+	d.Update(d.input)
+	next, _ := d.GetUnsaved()
+	d.input.IsRestoringWrites = true
+	d.Update(d.input)
+	d.RecordSaved(next)
+	d.input.IsRestoringWrites = false
+	d.expectAfter(time.Second, PhaseReady)
+}
+
+func TestResetVoidsTheAnswers(t *testing.T) {
+	d := newDeviceWithLostRelay(t)
+	requestID := d.GetRequestID()
+	d.ResetTargets()
+	d.answers["near"], d.answers["far"] = ProgressUnanswered, ProgressReached
+	if d.expectAfter(time.Minute, PhaseCatchingUp, "near"); d.GetRequestID() == requestID || d.requestCounts["near"] != 2 {
+		t.Errorf("request ID %d and %d requests to near, expected a new ID and 2 requests", d.GetRequestID(), d.requestCounts["near"])
+	}
+}

@@ -1,0 +1,83 @@
+package readiness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/defect"
+)
+
+// Phase is the first condition of readiness that does not hold. Update may return to an earlier one.
+type Phase uint8
+
+// The phases, in order.
+const (
+	// PhaseContacting waits for the peers in reach to connect and announce themselves.
+	PhaseContacting Phase = iota
+	// PhaseCatchingUp waits for the targets of those contacts.
+	PhaseCatchingUp
+	// PhaseBarrier waits, on a device that has served data, for the target of every relay and every contact that remembers it.
+	PhaseBarrier
+	// PhaseBelowMark waits until the replica has as many blocks as its mark says were replicated, or has every device's target.
+	PhaseBelowMark
+	// PhaseRestoringWrites waits for the device's own salvaged writes to be merged again.
+	PhaseRestoringWrites
+	// PhaseSaving waits for the ready state and the new epoch to be durable.
+	PhaseSaving
+	PhaseReady
+)
+
+func (p Phase) String() string {
+	return [...]string{"contacting", "catching up", "barrier", "below mark", "restoring writes", "saving", "ready"}[p]
+}
+
+func (m *Machine) computePhase(input Input, required []*target) Phase {
+	switch {
+	case m.config.ForceReady && input.MergedCount > 0:
+		return PhaseSaving
+	case m.isContacting(input):
+		return PhaseContacting
+	case input.MergedCount == 0 || !m.hasCaughtUp(input.Now):
+		return PhaseCatchingUp
+	case slices.ContainsFunc(required, func(t *target) bool { return t.progress != ProgressReached }):
+		return PhaseBarrier
+	case m.CountBelowMark(input.MergedCount) > 0 && !m.hasReachedAllTablets():
+		return PhaseBelowMark
+	case input.IsRestoringWrites:
+		return PhaseRestoringWrites
+	}
+	return PhaseSaving
+}
+
+func (m *Machine) isContacting(input Input) bool {
+	elapsed := input.Now.Sub(m.startedAt)
+	// Without a relay, the neighbours that hold this device's last writes need not be its seeds.
+	expectsInbound := m.config.ExpectsInbound || !slices.ContainsFunc(input.Peers, func(peer Peer) bool { return peer.IsRelay })
+	isConnecting := !input.HasTriedSeeds || slices.ContainsFunc(input.Peers, func(peer Peer) bool { return !peer.HasAnnounced })
+	return elapsed < contactTimeout && isConnecting || elapsed < inboundTimeout && expectsInbound
+}
+
+// hasCaughtUp reports whether the replica has the target of one contact, and of every other one that is present.
+// Recovering contacts suffice, so that a fleet that was restored as a whole opens, unless a ready peer has been seen.
+func (m *Machine) hasCaughtUp(now time.Time) bool {
+	// A restored disk that nobody remembers has no mark to tell how much it needs.
+	acceptsGap := m.current.State == StateJoining || !m.remembered.IsZero()
+	hasOne, hasAll := false, true
+	for _, t := range m.targets {
+		if t.isContact {
+			isDone := t.progress == ProgressReached || t.progress == ProgressUnreachable && acceptsGap
+			isCurrent := !t.asked.HasAnnounced || !t.isReplacedBy(t.asked.makeAnswer())
+			hasOne = hasOne || isDone && (t.State == StateReady || t.State == StateRecovering && !m.hasSeenReadyPeer)
+			hasAll = hasAll && (isDone && isCurrent || t.isAbsent(now))
+		}
+	}
+	return hasOne && (hasAll || defect.IsEnabled(defect.ServeAfterOnePeer))
+}
+
+// hasReachedAllTablets proves, after the barrier, that the blocks below the mark are on no device of the fleet.
+func (m *Machine) hasReachedAllTablets() bool {
+	return !m.hasUnnamedTablets && !slices.ContainsFunc(m.tablets, func(name string) bool {
+		t := m.targetsByName[name]
+		return !m.table.isRevoked(name) && (t == nil || t.progress != ProgressReached)
+	})
+}

@@ -1,0 +1,267 @@
+package readiness
+
+import (
+	"slices"
+	"time"
+)
+
+// Limits of a table. A full table refuses the records of other relays, and evicts for a device that connects.
+const (
+	MaxRelayCount = 1024
+	// RelayCapacity is the record count of a relay's table, which covers the fleet.
+	RelayCapacity = 64 << 10
+	// TabletCapacity is that of a tablet's table, which has the relays and the peers that it has met.
+	TabletCapacity = MaxRelayCount + 256
+)
+
+// Identity describes the node that owns a table.
+type Identity struct {
+	Name    string
+	IsRelay bool
+	// IsRevoked reports whether the fleet has revoked a device. Nothing waits for a revoked device. It may be nil.
+	IsRevoked func(name string) bool
+}
+
+// Table has one record for each known device, this one included.
+type Table struct {
+	owner  Identity
+	byName map[string]*entry
+	// entries are in the order of their slots on disk.
+	entries []*entry
+	relays  []*entry
+	// unsaved and unpublished list the entries with that flag.
+	unsaved, unpublished []*entry
+	// hasNewFact says that a device, a first mark or an epoch has been added since TakeUnsaved.
+	hasNewFact bool
+	// digest is the sum of the digests of the entries.
+	digest                     uint64
+	nextRefresh, nextHeartbeat time.Time
+}
+
+type entry struct {
+	Device
+	slot               int
+	nameDigest, digest uint64
+	// direct is the latest observation on this node's own connection to the device, or nil without one.
+	direct *Condition
+	// receivedAt is when Report last arrived from another relay in this run.
+	receivedAt               time.Time
+	savedRevision            uint64
+	isUnsaved, isUnpublished bool
+	// needsRefresh says that Report has changed in a way that can wait for the next refresh.
+	needsRefresh bool
+}
+
+// SavedDevice is the encoded record in one slot. Slots are numbered from 0, without holes.
+type SavedDevice struct {
+	Slot int
+	Data []byte
+}
+
+// NewTable returns a table with the records of saved, which is in the order of the slots.
+// It drops those that are malformed or past its capacity: the disk may be a copy of a relay's.
+func NewTable(owner Identity, saved [][]byte) *Table {
+	t := &Table{owner: owner, byName: make(map[string]*entry)}
+	for _, data := range saved {
+		device, err := DecodeDevice(data)
+		if err != nil {
+			continue
+		}
+		if e := t.addEntry(device.Name, device.IsRelay, device.IsRelay || device.Name == owner.Name); e != nil {
+			e.Mark, e.Report = device.Mark, device.Report
+			t.updateDigest(e)
+		}
+	}
+	if len(t.entries) == len(saved) {
+		t.TakeUnsaved()
+	}
+	t.setRole(t.addEntry(owner.Name, owner.IsRelay, true), owner.IsRelay)
+	for _, e := range t.entries {
+		t.retractStaleReport(e)
+	}
+	return t
+}
+
+// Len returns the number of records, and of slots.
+func (t *Table) Len() int { return len(t.entries) }
+
+func (t *Table) getCapacity() int {
+	if t.owner.IsRelay {
+		return RelayCapacity
+	}
+	return TabletCapacity
+}
+
+// addEntry returns the entry of name, or nil if it is new and does not fit.
+func (t *Table) addEntry(name string, isRelay, mayEvict bool) *entry {
+	if e := t.byName[name]; e != nil {
+		return e
+	}
+	isFull := len(t.entries) >= t.getCapacity()
+	if isFull && !mayEvict || isRelay && len(t.relays) >= MaxRelayCount && name != t.owner.Name {
+		return nil
+	}
+	var e *entry
+	if isFull {
+		e = t.findOldestTablet()
+		delete(t.byName, e.Name)
+		e.direct, e.needsRefresh = nil, false
+	} else {
+		e = &entry{slot: len(t.entries)}
+		t.entries = append(t.entries, e)
+	}
+	e.Device, t.byName[name], t.hasNewFact = Device{Name: name, IsRelay: isRelay}, e, true
+	e.nameDigest = computeDigest([]byte(name))
+	if isRelay {
+		t.relays = append(t.relays, e)
+	}
+	t.recordChange(e)
+	return e
+}
+
+// findOldestTablet returns the tablet with the earliest LastContact. The capacity exceeds MaxRelayCount, so one exists.
+func (t *Table) findOldestTablet() (oldest *entry) {
+	for _, e := range t.entries {
+		if !e.IsRelay && e.Name != t.owner.Name && (oldest == nil || e.Report.LastContact.Before(oldest.Report.LastContact)) {
+			oldest = e
+		}
+	}
+	return oldest
+}
+
+// setRole follows a device that was enrolled again in the other role.
+func (t *Table) setRole(e *entry, isRelay bool) {
+	if e.IsRelay == isRelay || isRelay && len(t.relays) >= MaxRelayCount {
+		return
+	}
+	e.IsRelay = isRelay
+	t.relays = slices.DeleteFunc(t.relays, func(relay *entry) bool { return relay == e })
+	if isRelay {
+		t.relays = append(t.relays, e)
+	}
+	t.recordChange(e)
+}
+
+func (t *Table) recordChange(e *entry) {
+	t.updateDigest(e)
+	if !e.isUnsaved {
+		e.isUnsaved, t.unsaved = true, append(t.unsaved, e)
+	}
+}
+
+// AddPeer records a device that has connected to this node.
+func (t *Table) AddPeer(now time.Time, name string, isRelay bool) {
+	e := t.addEntry(name, isRelay, true)
+	if e == nil {
+		return
+	}
+	t.setRole(e, isRelay)
+	if e.Report.Revision == 0 {
+		e.Report.LastContact = now
+	}
+	if isRelay && t.owner.IsRelay {
+		t.publish(now, t.byName[t.owner.Name])
+	}
+}
+
+// AddRelay records a relay that a peer has named.
+func (t *Table) AddRelay(name string) {
+	if name != "" {
+		t.addEntry(name, true, true)
+	}
+}
+
+// IsRelay reports whether name is a known relay.
+func (t *Table) IsRelay(name string) bool {
+	e := t.byName[name]
+	return e != nil && e.IsRelay
+}
+
+// GetMark returns the zero Mark for an unknown device.
+func (t *Table) GetMark(name string) Mark {
+	if e := t.byName[name]; e != nil {
+		return e.Mark
+	}
+	return Mark{}
+}
+
+// RaiseMark records the mark that a known device has announced, in a run that started with startCount blocks.
+// It ignores a run that the stored mark proves to be rolled back: the device has yet to learn that.
+func (t *Table) RaiseMark(name string, mark Mark, startCount uint64) {
+	e := t.byName[name]
+	if e != nil && !e.Mark.ProvesRollback(Mark{Epoch: mark.Epoch, MergedCount: startCount, RunID: mark.RunID}) && t.mergeMark(e, mark) {
+		e.needsRefresh = true
+		t.recordChange(e)
+	}
+}
+
+// mergeMark reports whether mark was higher than that of e.
+func (t *Table) mergeMark(e *entry, mark Mark) bool {
+	if !mark.exceeds(e.Mark) {
+		return false
+	}
+	isNewFact := e.Mark.IsZero() || e.Mark.Epoch != mark.Epoch
+	e.Mark = mark
+	if isNewFact {
+		t.hasNewFact = true
+		t.recordChange(e)
+		if e.Report.Reporter == t.owner.Name {
+			t.markUnpublished(e)
+		}
+	}
+	return true
+}
+
+func (t *Table) isRevoked(name string) bool {
+	return t.owner.IsRevoked != nil && t.owner.IsRevoked(name)
+}
+
+// ListRelays returns the other relays that are not revoked, sorted.
+func (t *Table) ListRelays() []string { return t.listNames(t.relays, true) }
+
+// FindOtherRelay returns one of ListRelays.
+func (t *Table) FindOtherRelay() (name string, found bool) {
+	for _, e := range t.relays {
+		if e.Name != t.owner.Name && !t.isRevoked(e.Name) {
+			return e.Name, true
+		}
+	}
+	return "", false
+}
+
+// ListTablets returns the other tablets that are not revoked, sorted, unless the table has more than limit tablets.
+func (t *Table) ListTablets(limit int) (names []string, isComplete bool) {
+	if len(t.entries)-len(t.relays) > limit {
+		return nil, false
+	}
+	return t.listNames(t.entries, false), true
+}
+
+func (t *Table) listNames(entries []*entry, isRelay bool) (names []string) {
+	for _, e := range entries {
+		if e.IsRelay == isRelay && e.Name != t.owner.Name && !t.isRevoked(e.Name) {
+			names = append(names, e.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// HasNewFact reports whether a change that readiness depends on is unsaved. Other changes can wait.
+func (t *Table) HasNewFact() bool { return t.hasNewFact }
+
+// TakeUnsaved returns the records that have changed since the last call.
+func (t *Table) TakeUnsaved() (devices []SavedDevice) {
+	for _, e := range t.unsaved {
+		e.isUnsaved, e.savedRevision, devices = false, e.Report.Revision, append(devices, SavedDevice{e.slot, e.Encode()})
+	}
+	t.unsaved, t.hasNewFact = nil, false
+	return devices
+}
+
+// MarkAllUnsaved makes the next TakeUnsaved return every record, as after a failed save.
+func (t *Table) MarkAllUnsaved() {
+	for _, e := range t.entries {
+		t.recordChange(e)
+	}
+}

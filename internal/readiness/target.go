@@ -1,0 +1,174 @@
+package readiness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/defect"
+)
+
+// Progress says how much of a peer's target this replica has merged. A target is the peer's
+// history at the moment of its answer. It is frozen, so that live writes cannot outrun it.
+type Progress uint8
+
+// The stages of a target.
+const (
+	ProgressUnanswered Progress = iota
+	ProgressFetching
+	// ProgressUnreachable means that the peer has sent all that it can read, and that this was not enough.
+	ProgressUnreachable
+	ProgressReached
+)
+
+// Peer describes a connection.
+type Peer struct {
+	Name    string
+	IsRelay bool
+	// ConnectionID differs for each connection of this run, and is not 0.
+	ConnectionID uint64
+	// HasAnnounced says that the remaining fields are set.
+	HasAnnounced bool
+	RunID, Epoch uint64
+	State        State
+	// HasMark says that the peer remembers an earlier run of this device.
+	HasMark bool
+}
+
+// Answer identifies the device that has named a target.
+type Answer struct {
+	Name    string
+	IsRelay bool
+	RunID   uint64
+	State   State
+	// IsDirect says that the request passed through no other device.
+	IsDirect bool
+}
+
+type target struct {
+	Answer
+	progress Progress
+	// isContact says that the peer was connected in time for the replica to wait for it. hasMark is as in Peer.
+	isContact, hasMark bool
+	// lastSeen is when the peer was last connected. Update sets it if it is zero.
+	lastSeen time.Time
+	// asked is the peer at its last Update. If that called for a better target, a direct request has been sent.
+	asked Peer
+	// isRouted says that the device has been asked through other devices.
+	isRouted bool
+}
+
+// makeAnswer returns the answer that the peer would give.
+func (p Peer) makeAnswer() Answer { return Answer{p.Name, p.IsRelay, p.RunID, p.State, true} }
+
+// isReplacedBy reports whether answer names a better target. Each condition holds
+// only once per run of the peer. A new run may have another disk, without the old target.
+func (t *target) isReplacedBy(answer Answer) bool {
+	return t.progress == ProgressUnanswered || answer.RunID != t.RunID || answer.State > t.State || answer.IsDirect && !t.IsDirect
+}
+
+// isAbsent reports whether the peer has been disconnected for longer than a redial takes.
+func (t *target) isAbsent(now time.Time) bool {
+	absence := now.Sub(t.lastSeen)
+	return absence >= absentPeerTimeout || t.progress == ProgressUnanswered && absence >= inboundTimeout
+}
+
+func (m *Machine) addTarget(name string, isRelay bool) *target {
+	t := m.targetsByName[name]
+	if t == nil {
+		t = &target{Answer: Answer{Name: name, IsRelay: isRelay}}
+		m.targets, m.targetsByName[name] = append(m.targets, t), t
+	}
+	return t
+}
+
+// updateContacts adds the peers that have data. A joining peer may have any part of the history, so it is no contact.
+func (m *Machine) updateContacts(input Input) {
+	now := input.Now
+	if m.startedAt.IsZero() {
+		m.startedAt, m.targetsByName = now, make(map[string]*target)
+		tablets, isComplete := m.table.ListTablets(MaxPolledTablets)
+		m.RecordMembers(nil, tablets, !isComplete)
+	}
+	for _, t := range m.targets {
+		if t.lastSeen.IsZero() {
+			t.lastSeen = now
+		}
+	}
+	for _, peer := range input.Peers {
+		if !peer.HasAnnounced || peer.State == StateJoining {
+			continue
+		}
+		m.hasSeenReadyPeer = m.hasSeenReadyPeer || peer.State == StateReady
+		if m.firstContactAt.IsZero() {
+			m.firstContactAt = now
+		}
+		if t := m.targetsByName[peer.Name]; t != nil && t.isContact || m.acceptsContact(now, peer) {
+			t = m.addTarget(peer.Name, peer.IsRelay)
+			t.isContact, t.hasMark, t.lastSeen = true, t.hasMark || peer.HasMark, now
+		}
+	}
+}
+
+// acceptsContact freezes the contacts after contactTimeout, or new peers would postpone readiness for ever.
+// A later peer still counts while no ready contact is present, and a relay while no ready relay is.
+func (m *Machine) acceptsContact(now time.Time, peer Peer) bool {
+	return now.Sub(m.firstContactAt) <= contactTimeout || !slices.ContainsFunc(m.targets, func(t *target) bool {
+		isReady := t.State == StateReady || t.asked.State == StateReady
+		return t.isContact && isReady && !t.isAbsent(now) && (t.IsRelay || !peer.IsRelay)
+	})
+}
+
+// listRequired returns the targets of the devices that may hold what this one has shown. A relay does not require its tablets:
+// one of hundreds is always leaving with unsent writes, and one with a lost block must not block it (I11).
+func (m *Machine) listRequired(input Input) (required []*target) {
+	if m.remembered.IsZero() || defect.IsEnabled(defect.NoBarrier) ||
+		defect.IsEnabled(defect.BarrierTimeout) && input.Now.Sub(m.startedAt) > 5*time.Minute {
+		return nil
+	}
+	for _, name := range m.table.ListRelays() {
+		required = append(required, m.addTarget(name, true))
+	}
+	for _, t := range m.targets {
+		if t.hasMark && !t.IsRelay && !m.table.owner.IsRelay && !m.table.isRevoked(t.Name) {
+			required = append(required, t)
+		}
+	}
+	return required
+}
+
+// takeRequests asks each connected contact or required device once per connection and state. The other
+// required devices are asked periodically, also after an answer: one that has lost its disk since names a new target.
+func (m *Machine) takeRequests(input Input, required []*target) (requests Requests) {
+	isConnected := make(map[*target]bool)
+	for _, peer := range input.Peers {
+		t := m.targetsByName[peer.Name]
+		if t == nil || !peer.HasAnnounced || !t.isContact && !slices.Contains(required, t) {
+			continue
+		}
+		isConnected[t] = true
+		if t.isReplacedBy(peer.makeAnswer()) && t.asked != peer {
+			requests.Direct = append(requests.Direct, peer.Name)
+		}
+		t.asked = peer
+	}
+	for _, t := range required {
+		if !isConnected[t] && t.progress != ProgressReached {
+			requests.Routed = append(requests.Routed, t.Name)
+			requests.CrossesTablets = requests.CrossesTablets || !t.IsRelay && (!m.hasUnnamedTablets || len(m.table.relays) == 0)
+		}
+	}
+	isNew := slices.ContainsFunc(required, func(t *target) bool { return !isConnected[t] && !t.isRouted })
+	switch {
+	case len(requests.Routed) == 0 || len(isConnected) == 0 || !isNew && len(requests.Direct) == 0 && input.Now.Before(m.nextRequest):
+		return Requests{Direct: requests.Direct}
+	case isNew:
+		m.requestInterval = minRequestInterval
+	default:
+		m.requestInterval = min(max(2*m.requestInterval, minRequestInterval), maxRequestInterval)
+	}
+	m.nextRequest = input.Now.Add(m.requestInterval)
+	for _, t := range required {
+		t.isRouted = t.isRouted || !isConnected[t]
+	}
+	return requests
+}

@@ -1,0 +1,339 @@
+package syncer
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/readiness"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+const (
+	// deviceCountSetting has the number of slots of the device table. Each is a setting of its own.
+	deviceCountSetting  = "devices"
+	deviceSettingPrefix = "device/"
+	// A version 1 store has the relays' names, one per line, and each peer's run ID and merged count.
+	version1RelaysSetting, version1CounterPrefix = "relays", "counter/"
+
+	// deviceSaveInterval and gossipInterval do not delay a new device, a first mark or a new epoch.
+	deviceSaveInterval = 5 * time.Second
+	gossipInterval     = time.Second
+)
+
+// deviceDriver connects the device table to the store and the sessions. Replica.mutex guards it.
+type deviceDriver struct {
+	table *readiness.Table
+	// health is the last result of Config.GetHealth.
+	health               string
+	connectionCount      uint64
+	nextSave, nextGossip time.Time
+	// savedGeneration is the store's at the last save. A change means that commits were discarded.
+	savedGeneration uint64
+	// summaryIndex is the session after the one that was last sent a summary.
+	summaryIndex int
+}
+
+type deviceSession struct {
+	connectionID uint64
+	// sentMark is the last mark of the peer that it was told. hasOwnMark says that it has told one of this device.
+	sentMark   readiness.Mark
+	hasOwnMark bool
+	// hasSentRelay says that the peer, a tablet, has been sent a wire.OtherRelay.
+	hasSentRelay bool
+	// summarizedDigest is the table's digest at the last summary to the peer.
+	summarizedDigest uint64
+	// pendingSlots are the records that the peer's summary lacks and that are not yet sent.
+	pendingSlots []int
+}
+
+func (r *Replica) loadDevices() error {
+	value, err := r.store.GetSetting(deviceCountSetting)
+	saved := make([][]byte, codec.NewReader(value).Count(readiness.RelayCapacity))
+	for slot := 0; slot < len(saved) && err == nil; slot++ {
+		saved[slot], err = r.store.GetSetting(deviceSettingPrefix + strconv.Itoa(slot))
+	}
+	r.devices.table = readiness.NewTable(readiness.Identity{Name: r.config.Name, IsRelay: r.config.IsRelay, IsRevoked: r.config.IsRevoked}, saved)
+	if value == nil && err == nil {
+		value, err = r.store.GetSetting(version1RelaysSetting)
+		for line := range strings.Lines(string(value)) {
+			r.devices.table.AddRelay(strings.TrimSuffix(line, "\n"))
+		}
+	}
+	return err
+}
+
+// readVersion1Mark returns the zero mark if the store has none. Other peers remember the device too.
+func (r *Replica) readVersion1Mark(name string) readiness.Mark {
+	value, _ := r.store.GetSetting(version1CounterPrefix + name)
+	reader := codec.NewReader(value)
+	return readiness.Mark{RunID: reader.Uint(), MergedCount: reader.Uint()}
+}
+
+// saveDevices writes the changed records to destination. It takes the mutex itself.
+func (r *Replica) saveDevices(destination *store.Store) error {
+	d := &r.devices
+	r.mutex.Lock()
+	if generation := destination.View().Generation; destination != r.store || generation != d.savedGeneration {
+		d.savedGeneration = generation
+		d.table.MarkAllUnsaved()
+	}
+	settings := []store.Setting{{Name: deviceCountSetting, Value: codec.AppendUints(nil, uint64(d.table.Len()))}}
+	for _, device := range d.table.TakeUnsaved() {
+		settings = append(settings, store.Setting{Name: deviceSettingPrefix + strconv.Itoa(device.Slot), Value: device.Data})
+	}
+	r.mutex.Unlock()
+	if len(settings) == 1 {
+		return nil
+	}
+	err := destination.PutSettings(settings...)
+	if err != nil {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		d.table.MarkAllUnsaved()
+	}
+	return err
+}
+
+// makeMark returns the mark of a ready device with these counts.
+func makeMark(runID, epoch, mergedCount, unreplicatedCount uint64) readiness.Mark {
+	return readiness.Mark{RunID: runID, Epoch: epoch, MergedCount: mergedCount, ReplicatedCount: mergedCount - min(mergedCount, unreplicatedCount)}
+}
+
+// raiseOwnMark makes the disk itself remember that this device has served data.
+func (r *Replica) raiseOwnMark() {
+	if view := r.store.View(); r.State() == StateReady {
+		mark := makeMark(r.config.RunID, r.readiness.machine.GetCurrent().Epoch, view.End, view.Replication.CountUnreplicated())
+		r.devices.table.RaiseMark(r.config.Name, mark, r.readiness.startCount)
+	}
+}
+
+// makeHello takes the result of readVersion1Mark.
+func (s *Session) makeHello(version1Mark readiness.Mark) *wire.Hello {
+	r := s.replica
+	r.devices.connectionCount++
+	s.device = deviceSession{connectionID: r.devices.connectionCount, sentMark: r.devices.table.GetMark(s.peer.Name)}
+	if s.device.sentMark.IsZero() {
+		s.device.sentMark = version1Mark
+	}
+	hello := &wire.Hello{Genesis: r.store.View().Genesis.ID(), RunID: r.config.RunID, StartCount: r.readiness.startCount, Mark: wire.Mark{Mark: s.device.sentMark}}
+	if s.peer.IsRelay {
+		hello.Release = r.config.Release
+	}
+	return hello
+}
+
+func (s *Session) handleMark(mark readiness.Mark) {
+	s.device.hasOwnMark = s.device.hasOwnMark || !mark.IsZero()
+	s.replica.observeOwnMark(mark)
+}
+
+// recordDevice enters the peer's latest announcement in the table.
+func (s *Session) recordDevice(now time.Time, isFirst bool) {
+	table, latest := s.replica.devices.table, &s.offer.latest
+	if isFirst {
+		table.AddPeer(now, s.peer.Name, s.peer.IsRelay)
+		table.RaiseMark(s.peer.Name, s.device.sentMark, s.device.sentMark.MergedCount)
+	}
+	if latest.State == StateReady {
+		table.RaiseMark(s.peer.Name, makeMark(s.hello.RunID, latest.Epoch, latest.End, latest.UnreplicatedBlocks), s.hello.StartCount)
+	}
+	if isFirst {
+		s.observeDevice(now)
+	}
+}
+
+func (s *Session) observeDevice(now time.Time) {
+	r, latest := s.replica, &s.offer.latest
+	if !r.config.IsRelay || !s.offer.hasAnnouncement || r.sessionsByName[s.peer.Name] != s {
+		return
+	}
+	view := r.store.View()
+	sharedCount := s.countSharedBlocks(view)
+	r.devices.table.Observe(now, s.peer.Name, readiness.Condition{
+		Version: s.hello.Release, Health: latest.Health, LastContact: s.getLastReceived(),
+		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: latest.UnreplicatedBlocks,
+	}, s.fetch.Relation == RelationSubscriber)
+}
+
+// recordDisconnect runs before the session is removed.
+func (s *Session) recordDisconnect(now time.Time) {
+	if r := s.replica; r.sessionsByName[s.peer.Name] == s {
+		s.observeDevice(now)
+		r.devices.table.RecordDisconnect(s.peer.Name)
+	}
+}
+
+// observeDevices enters this relay and its peers in the table, and returns the most blocks that any of them has.
+func (r *Replica) observeDevices(now time.Time) uint64 {
+	view := r.store.View()
+	lagBlocks := r.countLagBlocks(view)
+	r.raiseOwnMark()
+	r.devices.table.Observe(now, r.config.Name, readiness.Condition{
+		Version: r.config.Release, Health: r.devices.health, LastContact: now,
+		SharedCount: view.End, LagBlocks: lagBlocks, UnreplicatedBlocks: view.Replication.CountUnreplicated(),
+	}, false)
+	for _, s := range r.sessions {
+		s.observeDevice(now)
+	}
+	return view.End + lagBlocks
+}
+
+// ListFleet returns every device that this relay knows, sorted by name.
+func (r *Replica) ListFleet(now time.Time) []readiness.Device {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.devices.table.ListFleet(now, r.observeDevices(now))
+}
+
+// HasOtherRelay reports whether this node knows of a relay, besides itself, that is not revoked.
+func (r *Replica) HasOtherRelay() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	_, found := r.devices.table.FindOtherRelay()
+	return found
+}
+
+// exchangesDevices reports whether both ends are relays of the same dataset.
+func (s *Session) exchangesDevices() bool {
+	return s.replica.config.IsRelay && s.peer.IsRelay && s.offer.hasAnnouncement
+}
+
+// checkDevices runs on a relay. It sends its table's changes to the other relays, and to each peer a mark that they have supplied.
+func (r *Replica) checkDevices(now time.Time, isGossipDue bool) {
+	if isGossipDue || r.devices.table.HasNewFact() {
+		r.observeDevices(now)
+		for updates := range slices.Chunk(r.devices.table.TakeUpdates(now), wire.MaxDevicesPerFrame) {
+			m := encodeDevices(updates)
+			for _, s := range r.sessions {
+				if s.exchangesDevices() {
+					s.queueForwarded(m)
+				}
+			}
+		}
+	}
+	if isGossipDue {
+		r.sendNextSummary()
+	}
+	otherRelay, hasOtherRelay := r.devices.table.FindOtherRelay()
+	for _, s := range r.sessions {
+		s.sendPendingDevices()
+		if !s.peer.IsRelay && s.offer.hasAnnouncement && !s.device.hasSentRelay && hasOtherRelay {
+			s.device.hasSentRelay = true
+			s.queue(&wire.OtherRelay{Name: otherRelay})
+		}
+		if mark := r.devices.table.GetMark(s.peer.Name); s.hasHello && !mark.IsZero() && mark.RunID != s.hello.RunID && mark != s.device.sentMark {
+			s.device.sentMark = mark
+			s.queue(&wire.Mark{Mark: mark})
+		}
+	}
+}
+
+func encodeDevices(devices []readiness.Device) *wire.Devices {
+	m := new(wire.Devices)
+	for i := range devices {
+		m.Records = append(m.Records, devices[i].Encode())
+	}
+	return m
+}
+
+// sendNextSummary compares the table with the next relay that has not seen its current digest. An idle fleet sends none.
+func (r *Replica) sendNextSummary() {
+	d := &r.devices
+	for range r.sessions {
+		d.summaryIndex = (d.summaryIndex + 1) % len(r.sessions)
+		if s := r.sessions[d.summaryIndex]; s.exchangesDevices() && s.device.summarizedDigest != d.table.GetDigest() {
+			s.sendSummary(false)
+			return
+		}
+	}
+}
+
+func (s *Session) sendSummary(isReply bool) {
+	table := s.replica.devices.table
+	s.device.summarizedDigest = table.GetDigest()
+	s.queue(&wire.DeviceSummary{Digests: table.Summarize(), IsReply: isReply})
+}
+
+var errDevicesFromTablet = errors.New("peer sent a part of the device table, which only relays exchange")
+
+func (s *Session) handleDeviceSummary(m *wire.DeviceSummary) error {
+	if !s.exchangesDevices() {
+		return errDevicesFromTablet
+	}
+	// A transfer in progress ends first, or else a slow link would restart it for ever. A later summary finds the rest.
+	if len(s.device.pendingSlots) > 0 {
+		s.device.summarizedDigest = 0
+		return nil
+	}
+	table := s.replica.devices.table
+	s.device.pendingSlots = table.ListDifferences(m.Digests)
+	if !m.IsReply && !table.MatchesSummary(m.Digests) {
+		s.sendSummary(true)
+	}
+	s.sendPendingDevices()
+	return nil
+}
+
+// sendPendingDevices sends one frame at most, and only after the previous one has left.
+func (s *Session) sendPendingDevices() {
+	const maxOutboxBytes = 4 << 10
+	slots := s.device.pendingSlots[:min(len(s.device.pendingSlots), wire.MaxDevicesPerFrame)]
+	if len(slots) == 0 || s.outboxBytes > maxOutboxBytes {
+		return
+	}
+	devices := make([]readiness.Device, len(slots))
+	for i, slot := range slots {
+		devices[i] = s.replica.devices.table.GetDevice(slot)
+	}
+	s.device.pendingSlots = s.device.pendingSlots[len(slots):]
+	s.queue(encodeDevices(devices))
+}
+
+func (s *Session) handleDevices(now time.Time, m *wire.Devices) error {
+	r := s.replica
+	if !s.exchangesDevices() {
+		return errDevicesFromTablet
+	}
+	for _, record := range m.Records {
+		device, err := readiness.DecodeDevice(record)
+		if err != nil {
+			return err
+		}
+		if device.Name == r.config.Name {
+			r.observeOwnMark(device.Mark)
+		}
+		r.devices.table.Merge(now, &device)
+	}
+	return nil
+}
+
+// updateDevices does the periodic work of the device table. It takes the mutex itself, since Config.GetHealth calls the replica.
+func (r *Replica) updateDevices(now time.Time) {
+	d := &r.devices
+	// Only Tick uses nextGossip and nextSave.
+	isGossipDue, health := !now.Before(d.nextGossip), ""
+	if isGossipDue {
+		d.nextGossip = now.Add(gossipInterval)
+		if r.config.GetHealth != nil {
+			health = r.config.GetHealth()
+		}
+	}
+	r.mutex.Lock()
+	if isGossipDue {
+		d.health = health
+	}
+	if r.config.IsRelay {
+		r.checkDevices(now, isGossipDue)
+	}
+	isSaveDue := !now.Before(d.nextSave) || d.table.HasNewFact()
+	r.mutex.Unlock()
+	if isSaveDue {
+		d.nextSave = now.Add(deviceSaveInterval)
+		_ = r.saveDevices(r.store) // The next save tries again.
+	}
+}

@@ -1,0 +1,87 @@
+package syncer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// maxUnmergedAnnouncements limits lagState.unmerged. Past it, the last one takes the content of later ones and keeps its time.
+const maxUnmergedAnnouncements = 8
+
+// lagState measures how far this node is behind one peer's announcements (I12).
+type lagState struct {
+	// unmerged are the announcements with heads that are not merged here, oldest first.
+	unmerged []receivedAnnouncement
+	// baselineBytes is the MergedBytes of the newest merged announcement, if hasBaseline.
+	baselineBytes uint64
+	hasBaseline   bool
+}
+
+type receivedAnnouncement struct {
+	wire.Announce
+	receivedAt time.Time
+}
+
+// recordLag adds the latest announcement.
+func (s *Session) recordLag(now time.Time) {
+	if lag := &s.lag; len(lag.unmerged) == maxUnmergedAnnouncements {
+		lag.unmerged[len(lag.unmerged)-1].Announce = s.offer.latest
+	} else {
+		lag.unmerged = append(lag.unmerged, receivedAnnouncement{s.offer.latest, now})
+	}
+	s.updateLag()
+}
+
+// updateLag drops the merged announcements. It reads the index.
+func (s *Session) updateLag() {
+	r, lag, view := s.replica, &s.lag, s.replica.store.View()
+	isMerged := func(index int) bool {
+		a := &lag.unmerged[index]
+		// The heads of a peer that is behind the horizon cannot be looked up.
+		return a.Digest == view.Digest() || a.End < view.Horizon.End && a.UnreplicatedBlocks == 0 ||
+			a.End <= view.End && !slices.ContainsFunc(a.Heads, func(id block.ID) bool { return !r.isMerged(id) })
+	}
+	count := len(lag.unmerged)
+	if count > 0 && !isMerged(count-1) {
+		for count = 0; count < len(lag.unmerged)-1 && isMerged(count); {
+			count++
+		}
+	}
+	if count > 0 {
+		lag.baselineBytes, lag.hasBaseline = lag.unmerged[count-1].MergedBytes, true
+		lag.unmerged = slices.Delete(lag.unmerged, 0, count)
+	}
+}
+
+func (s *Session) hasMergedLatest(view *store.View) bool {
+	return len(s.lag.unmerged) == 0 || s.offer.latest.Digest == view.Digest()
+}
+
+// countSharedBlocks estimates the blocks that both the peer and view have. The peer's unreplicated writes do not offset those that it lacks.
+func (s *Session) countSharedBlocks(view *store.View) uint64 {
+	count := s.offer.latest.End
+	if !s.hasMergedLatest(view) {
+		count -= min(count, s.offer.latest.UnreplicatedBlocks)
+	}
+	return min(count, view.End)
+}
+
+// countLagBlocks estimates the most blocks that a peer has and view lacks. Local writes that no peer has been sent do not offset them.
+func (r *Replica) countLagBlocks(view *store.View) uint64 {
+	var sentEnd, peerCount uint64
+	for _, s := range r.sessions {
+		sentEnd = max(sentEnd, s.send.cursor)
+		if !s.hasMergedLatest(view) {
+			peerCount = max(peerCount, s.offer.latest.End)
+		}
+	}
+	sharedCount := view.End
+	for _, positions := range view.Replication.Unreplicated {
+		sharedCount -= positions.End - min(positions.End, max(positions.First, sentEnd))
+	}
+	return peerCount - min(peerCount, sharedCount)
+}
