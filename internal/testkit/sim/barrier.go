@@ -8,8 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// introductionTime lets the relays tell each other of every device, and save that.
-const introductionTime = 10 * time.Second
+const (
+	// introductionTime lets the relays tell each other of every device, and save that.
+	introductionTime = 10 * time.Second
+	// longPartitionTime exceeds every timeout of the protocol.
+	longPartitionTime = 20 * time.Minute
+)
 
 // introduceDevices runs the fleet without faults until every relay knows every device.
 func (s *scenario) introduceDevices() {
@@ -18,6 +22,9 @@ func (s *scenario) introduceDevices() {
 	}
 	s.runUntil(convergenceTimeout, s.compareReplicas)
 	s.runFor(introductionTime)
+	for _, n := range s.nodes {
+		n.isIntroduced = true
+	}
 	if slices.ContainsFunc(s.faults, func(f fault) bool { return !f.isClean }) {
 		s.schedule(s.drawDuration(0, 4*time.Second), s.moveAcrossPartition)
 	}
@@ -67,6 +74,18 @@ func (s *scenario) moveAcrossPartition() {
 		if !s.isHealed && s.replaceDisk(n, vfs.NewCrashableMem()) {
 			setBlocked(false, n.links...)
 			setBlocked(true, holder.links...)
+			s.isolated = n
 		}
 	})
+}
+
+// extendPartition checks I13: while the holder of what a wiped disk had shown is unreachable, no timeout lets that disk serve.
+func (s *scenario) extendPartition() {
+	if s.isolated == nil || !s.isolated.observed.isCatchingUp {
+		return
+	}
+	s.counts[countLongPartition]++
+	for end := s.now + longPartitionTime; s.now < end && s.isolated.observed.isCatchingUp && s.err == nil; {
+		s.runFor(time.Second)
+	}
 }

@@ -31,6 +31,10 @@ type observation struct {
 	// contacts are those of the latest process that was not ready at its start.
 	isCatchingUp bool
 	contacts     []*contact
+	// rollback is set from an undetectable restore until the node recovers.
+	rollback *rollback
+	// historyByWitness has what this disk has announced to each peer process.
+	historyByWitness map[*process]*bitset.BitSet
 	// wasReady says that the disk has served data, so that it must serve at once after a restart.
 	wasReady bool
 	// forbidsDuplicates is set where no fault can make two fetches overlap.
@@ -157,7 +161,8 @@ func (n *node) checkStart() {
 	if n.acceptSalvage(); n.observed.wasReady && !n.isReady() {
 		n.world.failf("readiness: %s is %v after a normal restart, expected ready", n.name, p.replica.State())
 	}
-	if !n.isReady() {
+	p.initialBlockCount = p.store.View().End
+	if !n.isReady() || n.observed.rollback != nil {
 		n.observed.contacts = nil
 	}
 	p.schedule(0, n.checkAll)

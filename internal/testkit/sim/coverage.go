@@ -22,6 +22,8 @@ const (
 	countRelayDiskLoss      = "replaced relay disk"
 	countHolderDiskLoss     = "replaced relay disk after pruning"
 	countRollback           = "rollback"
+	countDetectedRollback   = "recovery from a rollback"
+	countLongPartition      = "wiped disk in a long partition"
 	countExhaustion         = "connection cut at 50 kB"
 	countStaging            = "staging"
 	countPrune              = "prune"
@@ -32,7 +34,7 @@ const (
 func listCountNames() []string {
 	names := []string{
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
-		countRelayDiskLoss, countHolderDiskLoss, countRollback, countExhaustion, countStaging, countPrune, countSnapshot,
+		countRelayDiskLoss, countHolderDiskLoss, countRollback, countLongPartition, countDetectedRollback, countExhaustion, countStaging, countPrune, countSnapshot,
 		countDownloadCorruption, countReadError, countRebuild,
 	}
 	for _, f := range faults {

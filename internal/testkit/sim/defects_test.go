@@ -41,6 +41,8 @@ var violationByDefect = map[defect.Name]string{
 	defect.ServeAfterOnePeer:     `readiness: .* at first contact`,
 	defect.RecoverAfterRestart:   `readiness: .* after a normal restart`,
 	defect.NoBarrier:             `barrier: `,
+	defect.BarrierTimeout:        `barrier: `,
+	defect.NoRollbackCheck:       `rollback: `,
 	defect.PruneWithOneHolder:    `pruning: `,
 }
 

@@ -49,6 +49,7 @@ var faults = []fault{
 	{name: "read errors", maxCount: 3, inject: (*scenario).failReads},
 	{name: "wiped disk", maxCount: 2, inject: func(s *scenario) { s.replaceDisk(s.drawNode(), vfs.NewCrashableMem()) }},
 	{name: "restored disk", maxCount: 2, inject: (*scenario).backUpAndRestore},
+	{name: "disk image", maxCount: 1, inject: (*scenario).rollBack},
 }
 
 func (s *scenario) drawNode() *node { return drawElement(s.world, s.nodes...) }
@@ -161,6 +162,9 @@ func (s *scenario) withholdBlocks() {
 
 func (n *node) setWithheld(hashes []block.Hash) {
 	n.world.logf("%s: withholds %d blocks", n.name, len(hashes))
+	for _, hash := range hashes {
+		n.everWithheld.Set(n.world.model.byHash[hash].index)
+	}
 	if n.withheld = hashes; n.process != nil {
 		n.process.replica.SetFaults(hashes, false)
 	}
@@ -207,23 +211,6 @@ func (s *scenario) failDisk() {
 	s.undoLater(func() { n.diskErrorRate = 0 })
 }
 
-func (s *scenario) backUpAndRestore() {
-	n := s.drawNode()
-	backup, err := takeCrashImage(n.disk, crashPowerLoss, s.random.Uint64())
-	if err != nil {
-		s.failf("back up %s: %w", n.name, err)
-	}
-	s.schedule(s.drawFaultDuration(), func() {
-		if !s.isHealed && s.replaceDisk(n, backup) {
-			// A rollback below the file system leaves no trace on the disk, so only peers can report it.
-			n.isCopy = s.drawBool(0.6)
-			if n.observed.isCatchingUp = n.isCopy; !n.isCopy {
-				s.counts[countRollback]++
-			}
-		}
-	})
-}
-
 // replaceDisk loses what only n has. It refuses unless a neighbour can serve, as an empty fleet cannot open by itself.
 func (s *scenario) replaceDisk(n *node, disk *vfs.MemFS) bool {
 	if s.damaged != nil || !slices.ContainsFunc(n.links, func(l *link) bool { return l.ends[1-l.getSide(n)].observed.wasReady }) {
@@ -252,6 +239,7 @@ func (s *scenario) replaceDisk(n *node, disk *vfs.MemFS) bool {
 		s.counts[countRelayDiskLoss]++
 	}
 	n.disk, n.isCopy, s.hasLostDisk = disk, false, true
+	n.diskNumber++
 	n.observed = observation{visible: &bitset.BitSet{}, pruned: &bitset.BitSet{}, everVisible: n.observed.everVisible, isCatchingUp: true}
 	return true
 }

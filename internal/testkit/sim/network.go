@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/transport"
 )
@@ -40,6 +42,8 @@ type link struct {
 	isDown       bool
 	isBlocked    [2]bool
 	failureCount int
+	// losesNextReply[i] makes the next connection deliver nothing to ends[i], and end after a round trip.
+	losesNextReply [2]bool
 
 	// progress is that of both ends at the start of the latest connection. wasExhausted says that it carried minConnectionBytes.
 	progress        [2]progress
@@ -58,6 +62,8 @@ type connection struct {
 type arrival struct {
 	at    time.Duration
 	frame []byte
+	// announced is a history that the sender had announced before this frame.
+	announced *bitset.BitSet
 }
 
 // endpoint drives one session as syncer.Replica.Serve does.
@@ -68,9 +74,11 @@ type endpoint struct {
 	process *process
 	session *syncer.Session
 	peer    *endpoint
-	// contact is set if the node was catching up when it connected. hasAnnouncement is tracked only then.
-	contact         *contact
-	hasAnnouncement bool
+	// contact is set if the node was catching up when it connected.
+	contact       *contact
+	announcements announcementBounds
+	// dropsFrames discards the frames that arrive.
+	dropsFrames bool
 
 	inbox      []arrival
 	inboxBytes int
@@ -126,16 +134,21 @@ func (l *link) connect() {
 	}
 	w.logf("%v: connected", l)
 	shared := &connection{}
-	if l.lifetime > 0 {
-		w.schedule(l.lifetime, func() {
+	lifetime := l.lifetime
+	if l.losesNextReply != [2]bool{} {
+		lifetime = 2*l.delay + 10*time.Millisecond
+	}
+	if lifetime > 0 {
+		w.schedule(lifetime, func() {
 			if e := l.endpoints[0]; e != nil && e.connection == shared {
 				l.cut(false)
 			}
 		})
 	}
 	for side, n := range l.ends {
-		l.endpoints[side] = &endpoint{connection: shared, link: l, side: side, process: n.process}
+		l.endpoints[side] = &endpoint{connection: shared, link: l, side: side, process: n.process, dropsFrames: l.losesNextReply[side]}
 	}
+	l.losesNextReply = [2]bool{}
 	for side, e := range l.endpoints {
 		peer := l.ends[1-side]
 		e.peer = l.endpoints[1-side]
@@ -144,6 +157,7 @@ func (l *link) connect() {
 			Abort: func(err error) { e.process.schedule(0, func() { e.close(err) }) },
 		})
 		e.contact = e.recordContact()
+		e.startAnnouncements()
 	}
 	if w.model != nil {
 		l.checkProgress()
@@ -226,7 +240,7 @@ func (e *endpoint) transmit(frame []byte, wireBytes int) {
 	}
 	receiver := &e.peer.process.node.usage
 	receiver.bytesReceived, receiver.framesReceived = receiver.bytesReceived+uint64(wireBytes), receiver.framesReceived+1
-	e.peer.enqueue(arrival{e.busyUntil + l.delay, bytes.Clone(frame)})
+	e.peer.enqueue(arrival{e.busyUntil + l.delay, bytes.Clone(frame), e.getAnnouncedHistory()})
 }
 
 func (e *endpoint) enqueue(next arrival) {
@@ -236,6 +250,9 @@ func (e *endpoint) enqueue(next arrival) {
 			e.isCut = true
 			e.peer.enqueue(arrival{at: next.at + e.link.delay})
 		}
+		return
+	}
+	if e.dropsFrames && next.frame != nil {
 		return
 	}
 	if len(e.inbox) > 0 {
@@ -252,7 +269,7 @@ func (e *endpoint) receive() {
 	if e.isClosed || e.link.isBlocked[e.side] || !isDue() {
 		return
 	}
-	frame := e.inbox[0].frame
+	frame, announced := e.inbox[0].frame, e.inbox[0].announced
 	e.inbox[0] = arrival{}
 	if e.inbox, e.inboxBytes = e.inbox[1:], e.inboxBytes-len(frame); isDue() {
 		e.process.schedule(0, e.receive)
@@ -263,13 +280,13 @@ func (e *endpoint) receive() {
 	}
 	if frame == nil {
 		e.close(io.EOF)
-	} else if err := e.handle(frame); err != nil && !e.process.hasCrashed {
+	} else if err := e.handle(frame, announced); err != nil && !e.process.hasCrashed {
 		e.process.node.checkSessionError(err)
 		e.close(err)
 	}
 }
 
-func (e *endpoint) handle(frame []byte) error {
+func (e *endpoint) handle(frame []byte, announced *bitset.BitSet) error {
 	w := e.link.world
 	message, err := e.session.Decode(e.process.getTime(), frame)
 	if err != nil {
@@ -281,7 +298,10 @@ func (e *endpoint) handle(frame []byte) error {
 		w.logf("%s <- %s: %v", e.process.node.name, e.peer.process.node.name, message)
 	}
 	e.process.collectCounters(before)
-	e.recordAnnouncement()
+	if w.model != nil && err == nil && !e.process.hasCrashed {
+		e.recordAnnouncement(announced)
+		e.checkRollback()
+	}
 	return err
 }
 

@@ -31,7 +31,9 @@ type node struct {
 	// preferredSource is the relay that the overlay would choose.
 	preferredSource string
 
-	disk         *vfs.MemFS
+	disk *vfs.MemFS
+	// diskNumber counts the replacements of disk.
+	diskNumber   int
 	storeOptions store.Options
 	// snapshotMinBytes and retentionBytes are as in syncer.Config.
 	snapshotMinBytes, retentionBytes int64
@@ -46,6 +48,10 @@ type node struct {
 	clockOffset                  time.Duration
 	pausedUntil                  time.Duration
 	withheld                     []block.Hash
+	// everWithheld has the blocks that have been in withheld.
+	everWithheld bitset.BitSet
+	// isIntroduced says that the node's peers have seen it ready.
+	isIntroduced bool
 	// isCopy says that the disk is a restored copy, which the next start detects.
 	isCopy bool
 	// startCrashCountdown, if set, makes the next process crash while it starts or soon after.
@@ -70,7 +76,10 @@ type process struct {
 	node   *node
 	faults diskFaults
 	// disk is the node's disk behind faults.
-	disk vfs.FS
+	disk       vfs.FS
+	diskNumber int
+	// initialBlockCount is the number of merged blocks at the start.
+	initialBlockCount uint64
 	// clockOffset stays as it was at the start, like the monotonic clock.
 	clockOffset   time.Duration
 	store         *store.Store
@@ -140,7 +149,7 @@ func (n *node) start() {
 		return
 	}
 	w.logf("%s: starts", n.name)
-	p := &process{node: n, clockOffset: n.clockOffset}
+	p := &process{node: n, diskNumber: n.diskNumber, clockOffset: n.clockOffset}
 	p.faults = diskFaults{process: p, crashCountdown: n.startCrashCountdown, crashKind: crashPowerLoss}
 	p.disk = errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.faults.intercept))
 	n.process, n.startCrashCountdown = p, 0

@@ -12,22 +12,6 @@ import (
 // contactWindow is how long after its first contact a node that catches up must also wait for other peers.
 const contactWindow = 5 * time.Second
 
-// lostRelayTimeout is the documented wait for a relay that may hold more, plus the time for readiness to spread.
-const lostRelayTimeout = 5*time.Minute + 30*time.Second
-
-// awaitsLostRelays reports whether n is a relay that is not ready, and whose relay peers are all joining. It cannot know that no other relay exists.
-func (n *node) awaitsLostRelays() bool {
-	relayCount := 0
-	for _, l := range n.links {
-		if peer := l.ends[1-l.getSide(n)]; peer.isRelay {
-			if relayCount++; peer.process.replica.State() != syncer.StateJoining {
-				return false
-			}
-		}
-	}
-	return n.isRelay && !n.isReady() && relayCount > 0
-}
-
 // contact is the history of a ready or recovering peer process when a node that catches up could first learn of it.
 type contact struct {
 	peer    *process
@@ -43,7 +27,7 @@ type contact struct {
 func (e *endpoint) recordContact() *contact {
 	observed, peer := &e.process.node.observed, e.peer.process
 	state := peer.replica.State()
-	if !observed.isCatchingUp || state == syncer.StateJoining {
+	if !observed.isCatchingUp && observed.rollback == nil || state == syncer.StateJoining {
 		return nil
 	}
 	added := &contact{peer: peer, at: e.link.world.now, history: peer.node.observed.visible, isReady: state == syncer.StateReady}
@@ -56,21 +40,9 @@ func (e *endpoint) recordContact() *contact {
 	return added
 }
 
-// recordAnnouncement runs after each message. The first announcement has the peer's state at the start of the connection.
-func (e *endpoint) recordAnnouncement() {
-	if e.contact == nil || e.hasAnnouncement {
-		return
-	}
-	e.hasAnnouncement = slices.ContainsFunc(e.process.replica.Status(0).Peers, func(peer syncer.PeerStatus) bool {
-		return peer.Name == e.peer.process.node.name && peer.HasAnnounced
-	})
-	if e.hasAnnouncement && !e.contact.wasAnnounced {
-		e.contact.wasAnnounced, e.contact.announcedAt = true, e.link.world.now
-	}
-}
-
 // checkReadiness runs after each tick, which is when a replica can become ready.
 func (n *node) checkReadiness() {
+	n.observeRecovery()
 	observed, wasReady := &n.observed, n.observed.wasReady
 	if observed.wasReady = n.isReady() && !n.isCopy; !observed.wasReady || wasReady {
 		return
@@ -79,7 +51,9 @@ func (n *node) checkReadiness() {
 		n.checkContacts()
 		n.checkShownBlocks()
 	}
-	observed.isCatchingUp, observed.contacts, n.shownByHolder = false, nil, nil
+	if observed.rollback == nil {
+		observed.isCatchingUp, observed.contacts, n.shownByHolder = false, nil, nil
+	}
 	for _, l := range n.links {
 		if e := l.endpoints[1-l.getSide(n)]; e != nil && e.peer.process == n.process {
 			e.recordContact()
@@ -87,21 +61,41 @@ func (n *node) checkReadiness() {
 	}
 }
 
+// getRequiredHistory returns the part of a contact's history that n needs before it serves. That is all of it if the
+// peer knows that n has served, unless n is a relay and the peer a tablet (I11). Otherwise it ends at the peer's gaps.
+func (n *node) getRequiredHistory(c *contact) *bitset.BitSet {
+	peer := c.peer.node
+	isKnown := n.isIntroduced && peer.diskNumber == 0 && !peer.observed.isDamaged
+	if isKnown && (peer.isRelay || !n.isRelay) {
+		return c.history
+	}
+	required := c.history.Clone()
+	for _, b := range n.world.model.blocks {
+		// The model does not know which blocks a damaged disk cannot read.
+		if b.history.IntersectionCardinality(&peer.everWithheld) > 0 || peer.observed.isDamaged && b.index > 0 {
+			required.Clear(b.index)
+		}
+	}
+	return required
+}
+
 // checkContacts checks that an empty, restored or salvaged disk serves only after it has caught up with a ready
 // peer, or with a recovering one if no ready peer has announced itself, and with every ready peer that is in reach.
 func (n *node) checkContacts() {
 	w, visible, contacts := n.world, n.observed.visible, n.observed.contacts
 	needsReady := slices.ContainsFunc(contacts, func(c *contact) bool { return c.isReady && c.wasAnnounced })
-	if !slices.ContainsFunc(contacts, func(c *contact) bool { return (c.isReady || !needsReady) && visible.IsSuperSet(c.history) }) {
+	if !slices.ContainsFunc(contacts, func(c *contact) bool {
+		return (c.isReady || !needsReady) && visible.IsSuperSet(n.getRequiredHistory(c))
+	}) {
 		w.failf("readiness: %s serves before it has caught up with a peer; %d contacts, needs a ready one: %v", n.name, len(contacts), needsReady)
 		return
 	}
 	for _, l := range n.links {
 		e := l.endpoints[l.getSide(n)]
-		if e == nil || !e.hasAnnouncement || !e.contact.isReady || e.contact.announcedAt > contacts[0].at+contactWindow {
+		if e == nil || e.contact == nil || !e.announcements.hasReceived || !e.contact.isReady || e.contact.announcedAt > contacts[0].at+contactWindow {
 			continue
 		}
-		if lacking := w.model.describeDifference(e.contact.history, visible); lacking != "" {
+		if lacking := w.model.describeDifference(n.getRequiredHistory(e.contact), visible); lacking != "" {
 			w.failf("readiness: %s serves, and lacks what %s had at first contact: %s", n.name, e.peer.process.node.name, lacking)
 		}
 	}

@@ -45,8 +45,8 @@ type scenario struct {
 	faults   []fault
 	undos    []func()
 	keyCount int
-	// hasWaitedForRelays ends the exception of awaitsLostRelays.
-	hasWaitedForRelays bool
+	// isolated is a node with a wiped disk that moveAcrossPartition has separated from a holder of its blocks, or nil.
+	isolated *node
 	// damaged is the node whose files get corrupted, or nil.
 	damaged *node
 	// permanentByteLimit and connectionLifetime stay on some links after the faults end.
@@ -204,6 +204,7 @@ func (s *scenario) runFaults() {
 func (s *scenario) heal() time.Duration {
 	s.logf("the faults end")
 	s.isHealed = true
+	s.extendPartition()
 	for _, undo := range s.undos {
 		undo()
 	}
@@ -226,8 +227,6 @@ func (s *scenario) heal() time.Duration {
 		n.setWithheld(nil)
 	}
 	elapsed = max(elapsed, s.runUntil(convergenceTimeout, s.compareReplicas))
-	s.hasWaitedForRelays = true
-	s.runUntil(lostRelayTimeout, s.compareReplicas)
 	s.checkIdleTraffic()
 	s.runUntil(0, s.compareReplicas)
 	s.checkLimits(true)
@@ -280,7 +279,7 @@ func (s *scenario) compareReplicas() error {
 			}
 		}
 		switch view := n.process.view; {
-		case !n.isReady() && (s.hasWaitedForRelays || !slices.ContainsFunc(s.nodes, (*node).awaitsLostRelays)):
+		case !n.isReady():
 			return fmt.Errorf("%s has every block and is still %v", n.name, n.process.replica.State())
 		case view.Replication.CountUnreplicated() > 0:
 			return fmt.Errorf("%s still counts %d writes as unreplicated", n.name, view.Replication.CountUnreplicated())

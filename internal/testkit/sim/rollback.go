@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"maps"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+)
+
+// rollback is the state of a node whose disk went back to an earlier image, until the node starts to recover.
+type rollback struct {
+	// historyByWitness has what the replaced disk had announced to each peer process.
+	historyByWitness map[*process]*bitset.BitSet
+}
+
+// recordWitnessedHistory records that p has received an announcement of history from sender.
+func (p *process) recordWitnessedHistory(sender *process, history *bitset.BitSet) {
+	if n := sender.node; sender.diskNumber == n.diskNumber && n.observed.rollback == nil {
+		if n.observed.historyByWitness == nil {
+			n.observed.historyByWitness = make(map[*process]*bitset.BitSet)
+		}
+		n.observed.historyByWitness[p] = history
+	}
+}
+
+// backUpAndRestore copies a disk, and later puts the copy back.
+func (s *scenario) backUpAndRestore() { s.scheduleRestore(s.drawNode(), s.drawFaultDuration(), 0.6) }
+
+// rollBack restores an image that is old enough for the peers to know of later blocks. In half
+// of the cases the first connections then deliver only what the node sends, and are cut.
+func (s *scenario) rollBack() {
+	n := s.drawNode()
+	delay := s.drawDuration(2*maxAnnouncementDelay, 4*maxAnnouncementDelay)
+	s.scheduleRestore(n, delay, 0)
+	s.write(n, 1, 100)
+	if s.drawBool(0.5) {
+		s.schedule(delay, func() {
+			for _, l := range n.links {
+				l.losesNextReply[l.getSide(n)] = !s.isHealed
+			}
+		})
+	}
+}
+
+// scheduleRestore copies the disk of n now, and restores it after delay. With copyProbability the file system
+// shows that it is a copy. Otherwise it is a rollback, which only a peer can detect.
+func (s *scenario) scheduleRestore(n *node, delay time.Duration, copyProbability float64) {
+	backup, err := takeCrashImage(n.disk, crashPowerLoss, s.random.Uint64())
+	if err != nil {
+		s.failf("back up %s: %w", n.name, err)
+	}
+	s.schedule(delay, func() {
+		witnessed := maps.Clone(n.observed.historyByWitness)
+		if s.isHealed || !s.replaceDisk(n, backup) {
+			return
+		}
+		n.isCopy = s.drawBool(copyProbability)
+		n.observed.isCatchingUp = n.isCopy
+		if !n.isCopy {
+			n.observed.rollback = &rollback{witnessed}
+			s.counts[countRollback]++
+		}
+	})
+}
+
+// checkRollback runs after each received frame. A node that started with fewer blocks than it had
+// announced to the peer must stop serving before it accepts that peer's first announcement.
+func (e *endpoint) checkRollback() {
+	n, peer := e.process.node, e.peer.process
+	if n.observeRecovery(); n.observed.rollback == nil || !e.announcements.hasReceived {
+		return
+	}
+	witnessed := n.observed.rollback.historyByWitness[peer]
+	if witnessed == nil || uint64(witnessed.Count()) <= e.process.initialBlockCount || peer.node.observed.isDamaged {
+		return
+	}
+	if lacking := n.world.model.describeDifference(witnessed, n.observed.visible); lacking != "" {
+		n.world.failf("rollback: %s is ready in contact with %s, and lacks what it had announced to that peer: %s", n.name, peer.node.name, lacking)
+	}
+}
+
+// observeRecovery holds a rolled-back node that has stopped serving to the checks of a restored one.
+func (n *node) observeRecovery() {
+	if observed := &n.observed; observed.rollback != nil && !n.isReady() {
+		observed.rollback, observed.isCatchingUp, observed.wasReady = nil, true, false
+		n.world.counts[countDetectedRollback]++
+	}
+}
