@@ -118,22 +118,11 @@ Kill any relay or tablet, watch the status page, and restart it with its data:
 
 // runRound writes for duration, and then waits for convergence with the links still unreliable.
 func (f *demoFleet) runRound(ctx context.Context, duration time.Duration) error {
-	progress, writes := time.NewTicker(time.Second), time.NewTicker(demoWriteInterval)
-	defer progress.Stop()
-	defer writes.Stop()
-	for end := time.Now().Add(duration); time.Now().Before(end); {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-writes.C:
-			f.writeWorkOrder(ctx)
-		case <-progress.C:
-			if err := f.pollNodes(ctx); err != nil {
-				return err
-			}
-			f.printProgress("writing")
-		}
+	if err := f.runLoad(ctx, duration); err != nil {
+		return err
 	}
+	progress := time.NewTicker(time.Second)
+	defer progress.Stop()
 	for start := time.Now(); time.Since(start) < demoTimeout; network.Sleep(ctx, demoPollInterval) {
 		if err := f.pollNodes(ctx); err != nil {
 			return err
@@ -151,20 +140,44 @@ func (f *demoFleet) runRound(ctx context.Context, duration time.Duration) error 
 	return errDemoNotConverged
 }
 
+// runLoad writes for duration, and prints the progress every second. The writes do not wait for a node that delays pollNodes.
+func (f *demoFleet) runLoad(ctx context.Context, duration time.Duration) error {
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writing, stopWriting := context.WithTimeout(ctx, duration)
+	defer stopWriting()
+	writer.Go(func() {
+		for ticks := time.Tick(demoWriteInterval); writing.Err() == nil; <-ticks {
+			f.writeWorkOrder(ctx)
+		}
+	})
+	for ticks := time.Tick(time.Second); ; {
+		select {
+		case <-writing.Done():
+			return ctx.Err()
+		case <-ticks:
+			if err := f.pollNodes(ctx); err != nil {
+				return err
+			}
+			f.printProgress("writing")
+		}
+	}
+}
+
 // writeWorkOrder writes to a random tablet. After a failure, it skips that tablet until pollNodes finds it ready.
 func (f *demoFleet) writeWorkOrder(ctx context.Context) {
 	tablet := f.tablets[rand.IntN(len(f.tablets))]
-	if !tablet.isServing {
+	if !tablet.isServing.Load() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, demoRequestTimeout)
 	defer cancel()
 	key, value := f.generator.GenerateWrite()
 	if _, err := tablet.client.Put(ctx, key, value); err != nil {
-		tablet.isServing = false
+		tablet.isServing.Store(false)
 		return
 	}
-	f.writeCount++
+	f.writeCount.Add(1)
 }
 
 // pollNodes kills and restarts nodes as requested, and updates their status.
@@ -176,14 +189,16 @@ func (f *demoFleet) pollNodes(ctx context.Context) error {
 	defer cancel()
 	var requests sync.WaitGroup
 	for _, node := range f.nodes {
-		node.isServing = false
 		if node.isDown {
+			node.isServing.Store(false)
 			continue
 		}
 		requests.Go(func() {
-			if status, err := node.client.Status(requestContext); err == nil {
-				node.status, node.isServing = status, status.State == dagkv.StateReady
+			status, err := node.client.Status(requestContext)
+			if err == nil {
+				node.status = status
 			}
+			node.isServing.Store(err == nil && status.State == dagkv.StateReady)
 		})
 	}
 	requests.Wait()
@@ -194,7 +209,7 @@ func (f *demoFleet) pollNodes(ctx context.Context) error {
 func (f *demoFleet) hasConverged() bool {
 	digests := map[string]bool{}
 	for _, node := range f.nodes {
-		if node.isServing {
+		if node.isServing.Load() {
 			digests[node.status.HeadsDigest] = true
 		} else if !node.isDown {
 			return false
@@ -206,7 +221,7 @@ func (f *demoFleet) hasConverged() bool {
 func (f *demoFleet) printConvergence(duration time.Duration) {
 	downNames := f.listNames(func(node *demoNode) bool { return node.isDown })
 	if len(downNames) == 0 {
-		fmt.Fprintf(f.output, "Converged: all %d nodes have the same %d writes, %.1f s after the last one.\n\n", len(f.nodes), f.writeCount, duration.Seconds())
+		fmt.Fprintf(f.output, "Converged: all %d nodes have the same %d writes, %.1f s after the last one.\n\n", len(f.nodes), f.writeCount.Load(), duration.Seconds())
 		return
 	}
 	fmt.Fprintf(f.output, "Converged: %d of %d nodes have the same writes, %.1f s after the last one. Down: %s.\n\n",
@@ -219,7 +234,7 @@ func (f *demoFleet) printProgress(activity string) {
 	for _, node := range f.nodes {
 		leadingBlockCount = max(leadingBlockCount, node.status.MergedBlocks)
 		duplicateCount += node.status.Counters.BlocksDuplicate
-		if node.isServing && (trailing == nil || node.status.MergedBlocks < trailing.status.MergedBlocks) {
+		if node.isServing.Load() && (trailing == nil || node.status.MergedBlocks < trailing.status.MergedBlocks) {
 			trailing = node
 		}
 	}
@@ -227,11 +242,11 @@ func (f *demoFleet) printProgress(activity string) {
 	for _, proxy := range f.proxies {
 		cutCount += proxy.Statistics().CutCount
 	}
-	line := fmt.Sprintf("%s  %6d writes  %4d connections cut  %3d duplicate blocks", activity, f.writeCount, cutCount, duplicateCount)
+	line := fmt.Sprintf("%s  %6d writes  %4d connections cut  %3d duplicate blocks", activity, f.writeCount.Load(), cutCount, duplicateCount)
 	if trailing != nil {
 		line += fmt.Sprintf("  largest lag %3d blocks (%s)", leadingBlockCount-trailing.status.MergedBlocks, trailing.name)
 	}
-	if names := f.listNames(func(node *demoNode) bool { return !node.isServing }); len(names) > 0 {
+	if names := f.listNames(func(node *demoNode) bool { return !node.isServing.Load() }); len(names) > 0 {
 		line += "  not serving: " + strings.Join(names, ", ")
 	}
 	fmt.Fprintln(f.output, line)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv"
@@ -28,7 +29,7 @@ type demoNode struct {
 	client *client.Client
 	// status is the last one received. isServing is true if the last request found the node ready.
 	status    dagkv.Status
-	isServing bool
+	isServing atomic.Bool
 	// isDown is true once superviseNodes has reported the exit of the process.
 	isDown bool
 }
@@ -42,7 +43,7 @@ type demoFleet struct {
 	proxies        []*linkproxy.Proxy
 	links          []*network.Link
 	generator      *workload.Generator
-	writeCount     int
+	writeCount     atomic.Int64
 }
 
 func (f *demoFleet) start(ctx context.Context, relayCount, tabletCount int) error {
@@ -82,7 +83,7 @@ func (f *demoFleet) start(ctx context.Context, relayCount, tabletCount int) erro
 		if err := node.WaitUntilReady(ctx); err != nil {
 			return err
 		}
-		node.isServing = true
+		node.isServing.Store(true)
 	}
 	return nil
 }
