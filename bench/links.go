@@ -27,7 +27,9 @@ const (
 	// lastKey ends the backlog. Its block descends from all the others.
 	lastKey = "last"
 	// ownWriteInterval spaces the receiver's own writes during a catch-up.
-	ownWriteInterval       = 100 * time.Millisecond
+	ownWriteInterval = 100 * time.Millisecond
+	// competitorWarmUp lets the competitor fill the queue, so that a shorter handshake gains nothing.
+	competitorWarmUp       = 3 * time.Second
 	confirmedWriteInterval = 500 * time.Millisecond
 )
 
@@ -117,16 +119,16 @@ func (o *linksOptions) timeTransfer(ctx context.Context, path *packetPath, setti
 	}
 	var other otherTraffic
 	path.SetSettings(settings)
-	before, start := path.Statistics(), time.Now()
-	other.startProbes(ctx, probeClient, probeServer)
 	if o.hasCompetitor {
 		go func() { _ = path.transferBytes(ctx, o.getDirection(), "cubic", math.MaxInt64, &other.competitorBytes) }()
-		before.ConnectionCount++
+		time.Sleep(competitorWarmUp)
 	}
+	before, start, warmUpBytes := path.Statistics(), time.Now(), other.competitorBytes.Load()
+	other.startProbes(ctx, probeClient, probeServer)
 	if err := transfer(); err != nil {
 		return err
 	}
-	seconds, after, competitorBytes := time.Since(start).Seconds(), path.Statistics(), other.competitorBytes.Load()
+	seconds, after, competitorBytes := time.Since(start).Seconds(), path.Statistics(), other.competitorBytes.Load()-warmUpBytes
 	runs.seconds, runs.competitorRates = append(runs.seconds, seconds), append(runs.competitorRates, 8*float64(competitorBytes)/megabyte/seconds)
 	runs.byteCount = after.PayloadBytes[o.getDirection()] - before.PayloadBytes[o.getDirection()] - competitorBytes - other.probeBytes.Load()
 	runs.connectionCount = max(runs.connectionCount, after.ConnectionCount-before.ConnectionCount)
