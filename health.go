@@ -114,6 +114,8 @@ var refusalActions = map[Refusal]string{
 	RefusalOwnCertificate:  "Check this device's credentials: enrol it again if they have expired, and under a new name if it is revoked.",
 	RefusalPeerCertificate: "Check that the peer's credentials are valid and from the same fleet as this device's, and check this device's clock.",
 	RefusalProtocol:        "Upgrade the older of the two nodes.",
+	RefusalNotDagkv:        "If this network has a captive portal, sign in. Otherwise check the --peer address, which must be wss://HOST/PATH behind an HTTPS reverse proxy.",
+	RefusalProxy:           "Check the proxy's credentials, and that it allows CONNECT to the peer's port. If it allows only port 443, use a wss:// peer.",
 	RefusalDataset:         "dagkv init must run on one node only. On the node that should join, export what must be kept, and start with an empty directory.",
 }
 

@@ -3,7 +3,12 @@ package dagkv_test
 import (
 	"context"
 	"errors"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -49,5 +54,22 @@ func TestReplicatedBlocksEndAtTheOldestUnreplicatedWrite(t *testing.T) {
 			t.Fatalf("%d of %d blocks are replicated, expected 2", status.ReplicatedBlocks, status.MergedBlocks)
 		}
 		putValue(t, tablet, "offline", "1")
+	}
+}
+
+func TestCaptivePortalIsNotTakenForAnOlderNode(t *testing.T) {
+	portal := httptest.NewUnstartedServer(http.NotFoundHandler())
+	portal.Config.ErrorLog = log.New(io.Discard, "", 0)
+	portal.StartTLS()
+	defer portal.Close()
+	tablet, err := dagkv.Open(dagkv.Options{
+		DataDirectory: t.TempDir(), CredentialsFile: newTestFleet(t).authority.Enroll(t, "tablet", identity.RoleTablet),
+		Peers: []string{portal.Listener.Addr().String()}, DisableDiscovery: true,
+	})
+	requireNoError(t, err)
+	defer tablet.Close()
+	waitUntil(t, "the dial has failed", func() bool { return len(tablet.Status().Peers) > 0 })
+	if status := tablet.Status(); status.Peers[0].Refusal != dagkv.RefusalNotDagkv || !strings.Contains(status.Health.Action, "captive portal") {
+		t.Errorf("status = %+v, expected the refusal not_dagkv and advice about a portal", status)
 	}
 }

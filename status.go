@@ -120,6 +120,10 @@ func classifyRefusal(err error) Refusal {
 		return RefusalOwnCertificate
 	case errors.Is(err, transport.ErrProtocolMismatch):
 		return RefusalProtocol
+	case errors.Is(err, transport.ErrNotDagkv):
+		return RefusalNotDagkv
+	case errors.Is(err, transport.ErrProxyRefused):
+		return RefusalProxy
 	case errors.Is(err, syncer.ErrOtherDataset):
 		return RefusalDataset
 	}

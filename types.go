@@ -224,6 +224,10 @@ const (
 	RefusalPeerCertificate Refusal = "peer_certificate"
 	RefusalProtocol        Refusal = "protocol"
 	RefusalDataset         Refusal = "dataset"
+	// RefusalNotDagkv means that another program answers at the address, such as a captive portal.
+	RefusalNotDagkv Refusal = "not_dagkv"
+	// RefusalProxy means that the HTTPS proxy does not allow the connection.
+	RefusalProxy Refusal = "proxy"
 )
 
 // MissingBlock describes a block that is known to exist and could not be fetched.

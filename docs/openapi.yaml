@@ -636,7 +636,7 @@ components:
         bytes_sent: {type: integer}
         last_contact: {type: string, format: date-time}
         last_error: {type: string}
-        refusal: {type: string, enum: [own_certificate, peer_certificate, protocol, dataset], description: Why a retry alone cannot succeed.}
+        refusal: {type: string, enum: [own_certificate, peer_certificate, protocol, dataset, not_dagkv, proxy], description: Why a retry alone cannot succeed.}
     MissingBlock:
       type: object
       required: [block, since, attempts, last_error, announced_by]
