@@ -37,7 +37,6 @@ type linksOptions struct {
 	builds                           buildFlags
 	linkNames                        []string
 	writeCount, repeatCount          int
-	stripeCount                      int
 	seed                             uint64
 	isUpload, isCubicOnly            bool
 	hasCompetitor, hasSplittingProxy bool
@@ -64,7 +63,6 @@ func newLinksCommand() *cobra.Command {
 	flags.BoolVar(&options.isCubicOnly, "no-bbr", false, "keep dagkv's sockets on CUBIC, as on a system without BBR")
 	flags.BoolVar(&options.hasCompetitor, "competitor", false, "run another app's endless CUBIC transfer in the same direction")
 	flags.BoolVar(&options.hasSplittingProxy, "split", false, "end the link's TCP connection at a proxy in front of the relay, which uses CUBIC and its own buffers")
-	flags.IntVar(&options.stripeCount, "stripes", 0, "carry each of dagkv's connections over this many parallel CUBIC connections")
 	return command
 }
 
@@ -238,9 +236,6 @@ func (o *linksOptions) startTablet(ctx context.Context, relay *relay, path *pack
 		}
 	}
 	address, err := path.mapAddress(target)
-	if o.stripeCount > 0 {
-		address, err = startStripingProxy(ctx, path, target, o.stripeCount)
-	}
 	if err != nil {
 		return nil, err
 	}
