@@ -60,6 +60,12 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 	s.state.Apply(record, at, s.frontier.Apply(record))
 	s.writer.Advance(at)
 	s.latest = s.makeView(s.latest.Generation)
+	if record.Merged != nil {
+		s.latest.MergedBytes += uint64(at.RawSize)
+		if record.IsLocal {
+			s.latest.LocalBytes += uint64(at.RawSize)
+		}
+	}
 	s.mutex.Unlock()
 	if !s.isSyncImminent {
 		s.background.requestSync()
@@ -87,6 +93,7 @@ func (s *Store) makeView(generation uint64) *View {
 	}
 	if s.latest != nil {
 		view.sequence = s.latest.sequence + 1
+		view.MergedBytes, view.LocalBytes = s.latest.MergedBytes, s.latest.LocalBytes
 	}
 	return view
 }

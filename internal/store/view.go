@@ -21,6 +21,8 @@ type View struct {
 	MissingCount int
 	Replication  Replication
 	Horizon      Horizon
+	// MergedBytes is the uncompressed size of the blocks merged since Open. LocalBytes is the part that was written here.
+	MergedBytes, LocalBytes uint64
 	// IsSweeping says that staged blocks may be ready to merge.
 	IsSweeping bool
 	// SnapshotCount is the number of snapshots installed since Open. Each voids all earlier positions.
