@@ -89,7 +89,8 @@ func (n *Node) WaitForBlock(ctx context.Context, id BlockID) error {
 	})
 }
 
-// WaitForRelay returns once a relay has saved the block, which this node must have written.
+// WaitForRelay returns once a relay has saved the block, which this node must have written. On a
+// relay it waits for a second copy: on another relay, or on any peer if the fleet has no other.
 func (n *Node) WaitForRelay(ctx context.Context, id BlockID) error {
 	hash, err := parseBlockID(id)
 	if err != nil {
@@ -104,7 +105,10 @@ func (n *Node) waitForRelayCopy(ctx context.Context, run *replicaRun, hash block
 	defer cancel(nil)
 	defer run.replica.AwaitBlock(hash.ID(), func() { cancel(errRelayed) })()
 	err := n.waitForPosition(ctx, run, hash, func(position uint64, view *store.View) bool {
-		return n.credentials.Role == identity.RoleRelay || position < max(view.Replication.RelayEnd, view.Horizon.End)
+		if n.credentials.Role != identity.RoleRelay {
+			return position < max(view.Replication.RelayEnd, view.Horizon.End)
+		}
+		return position < view.Replication.RelayEnd || position < view.Replication.PeerEnd && !run.replica.HasOtherRelay()
 	})
 	if errors.Is(context.Cause(ctx), errRelayed) {
 		return nil
