@@ -15,7 +15,10 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 )
 
-const binaryUsage = "dagkv executable (default: build it from the current module)"
+const (
+	binaryUsage         = "dagkv executable (default: build it from the current module)"
+	releasedBinaryUsage = "dagkv executable of an earlier release, for a scenario with an upgrade step"
+)
 
 func newPrepareCommand() *cobra.Command {
 	var options fleet.Options
@@ -33,6 +36,7 @@ func newPrepareCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&options.Binary, "binary", "", binaryUsage)
+	command.Flags().StringVar(&options.ReleasedBinary, "released-binary", "", releasedBinaryUsage)
 	return command
 }
 
@@ -55,6 +59,7 @@ func newRunCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Binary, "binary", "", binaryUsage)
+	flags.StringVar(&options.ReleasedBinary, "released-binary", "", releasedBinaryUsage)
 	flags.StringVar(&options.PreparedDirectory, "prepared", "", "directory of the initial dataset, filled if needed (default: temporary)")
 	flags.StringVar(&options.DataDirectory, "data", "", "empty directory for the nodes' data (default: temporary)")
 	flags.StringVar(&options.RecordDirectory, "record", "", "directory for the record and the logs (default: temporary, kept after a failure)")
@@ -71,6 +76,9 @@ func prepareRun(command *cobra.Command, scenarioFile, scratchDirectory string, o
 	if options.Scenario, err = scenario.Load(scenarioFile); err != nil {
 		return err
 	}
+	if options.Scenario.HasUpgrade() && options.ReleasedBinary == "" {
+		return errors.New("the scenario has an upgrade step, which needs --released-binary")
+	}
 	if options.Binary == "" {
 		options.Binary = filepath.Join(scratchDirectory, "dagkv")
 		if err := nodeprocess.BuildBinary(command.Context(), options.Binary); err != nil {
@@ -80,7 +88,7 @@ func prepareRun(command *cobra.Command, scenarioFile, scratchDirectory string, o
 	if len(options.Machines) > 1 {
 		return nil // Each machine would create a dataset of its own.
 	}
-	return fleet.Prepare(command.Context(), options.Scenario, options.Binary, options.PreparedDirectory)
+	return fleet.Prepare(command.Context(), options.Scenario, options.GetInitialBinary(), options.PreparedDirectory)
 }
 
 func runScenario(command *cobra.Command, scenarioFile string, options fleet.Options) (err error) {

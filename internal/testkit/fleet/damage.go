@@ -1,8 +1,10 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -17,6 +19,32 @@ func (n *node) damageDisk(ctx context.Context) error {
 	return n.replaceDisk(ctx, 0, func() error { return corruptRandomFile(n.process.Config.DataDirectory) })
 }
 
+// damageWrite kills n, and flips one bit of one copy of a named write. It does not wait for a peer to hold that write.
+func (n *node) damageWrite(name string) error {
+	n.runner.mutex.Lock()
+	marker := n.runner.markerByWrite[name]
+	n.runner.mutex.Unlock()
+	n.isDamaged.Store(true)
+	n.kill()
+	paths, _ := filepath.Glob(filepath.Join(n.process.Config.DataDirectory, "log", "*"))
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if offset := bytes.Index(content, marker); offset >= 0 && len(marker) > 0 {
+			return flipBit(path, content, offset)
+		}
+	}
+	return fmt.Errorf("no log file contains the random bytes of write %s", name)
+}
+
+// flipBit replaces the file at path, since other nodes may share it through a hard link.
+func flipBit(path string, content []byte, offset int) error {
+	content[offset] ^= 1 << rand.IntN(8)
+	return errors.Join(os.Remove(path), os.WriteFile(path, content, 0o600))
+}
+
 // corruptRandomFile flips one bit of a random file of the merge log or the index.
 func corruptRandomFile(dataDirectory string) error {
 	logFiles, _ := filepath.Glob(filepath.Join(dataDirectory, "log", "*"))
@@ -28,9 +56,7 @@ func corruptRandomFile(dataDirectory string) error {
 			return err
 		}
 		if len(content) > 0 {
-			content[chooseOffset(len(content))] ^= 1 << rand.IntN(8)
-			// Other nodes may share the file through a hard link.
-			return errors.Join(os.Remove(paths[index]), os.WriteFile(paths[index], content, 0o600))
+			return flipBit(paths[index], content, chooseOffset(len(content)))
 		}
 	}
 	return nil

@@ -18,8 +18,8 @@ import (
 // faultSlot names something that has at most one fault at a time.
 type faultSlot struct {
 	// nodeName is empty for the partition.
-	nodeName  string
-	isNetwork bool
+	nodeName          string
+	isNetwork, isDisk bool
 }
 
 type activeFault struct {
@@ -111,13 +111,17 @@ func (n *node) beginProcessFault(ctx context.Context, action scenario.Action) er
 	case scenario.Backup:
 		status, _ := n.sampleStatus(ctx, true) // Zero is a valid lower bound too.
 		n.backupBlocks = status.MergedBlocks
-		return errors.Join(n.stop(), nodeprocess.CloneDirectory(dataDirectory, backupDirectory, true))
+		return errors.Join(n.stop(), nodeprocess.CloneDirectory(dataDirectory, backupDirectory, n.Group.DiskMB == 0))
 	case scenario.Wipe:
 		return n.replaceDisk(ctx, 0, func() error { return os.RemoveAll(dataDirectory) })
 	case scenario.Restore:
-		return n.replaceDisk(ctx, n.backupBlocks, func() error { return nodeprocess.CloneDirectory(backupDirectory, dataDirectory, true) })
+		return n.replaceDisk(ctx, n.backupBlocks, func() error { return nodeprocess.CloneDirectory(backupDirectory, dataDirectory, n.Group.DiskMB == 0) })
 	case scenario.Rollback:
 		return n.replaceDisk(ctx, n.backupBlocks, func() error { return rollBackDirectory(backupDirectory, dataDirectory) })
+	case scenario.Upgrade:
+		n.kill()
+		n.process.Config.Binary = n.runner.Binary
+		return nil
 	case scenario.Damage:
 		return n.damageDisk(ctx)
 	default:

@@ -76,7 +76,7 @@ type servingProcess struct {
 func newNode(r *runner, description *scenario.Node, endpoints []network.Endpoint, apiAddress string) *node {
 	group := description.Group
 	config := nodeprocess.Config{
-		Binary:           r.Binary,
+		Binary:           r.GetInitialBinary(),
 		DataDirectory:    filepath.Join(r.DataDirectory, description.Name),
 		CredentialsFile:  getCredentialsFile(r.credentialsDirectory, description.Name),
 		ListenAddress:    endpoints[description.Index].ListenAddress,
@@ -88,6 +88,9 @@ func newNode(r *runner, description *scenario.Node, endpoints []network.Endpoint
 		Environment:      []string{fmt.Sprintf("GOMAXPROCS=%d", group.Cores)},
 		LogFile:          filepath.Join(r.RecordDirectory, logDirectoryName, description.Name+".log"),
 		Limits:           nodeprocess.Limits{MemoryBytes: group.MemoryMB * 1e6},
+	}
+	if group.DiskMB > 0 {
+		config.DataDirectory = filepath.Join(config.DataDirectory, "data")
 	}
 	for _, peer := range description.Peers {
 		config.Peers = append(config.Peers, endpoints[peer.Index].AdvertiseAddress)
@@ -303,7 +306,7 @@ func (n *node) checkResponse(ctx context.Context, start record.Time, err error) 
 	if errors.Is(err, errRequestTimeout) && n.isUp.Load() && record.Now().Sub(record.Time(n.resumeTime.Load())) > requestTimeout {
 		n.runner.recordFailure(context.WithoutCancel(ctx), n.Name, err)
 	}
-	if statusCode := getStatusCode(err); statusCode != 0 && statusCode != http.StatusServiceUnavailable && !n.isDamageResponse(err) {
+	if statusCode := getStatusCode(err); statusCode != 0 && statusCode != http.StatusServiceUnavailable && !n.isDamageResponse(err) && !n.isFullDiskResponse(err) {
 		n.runner.recordFailure(ctx, n.Name, err)
 	}
 	// A panic in a handler only closes the connection. A 503 shows a recovery that falls between two status samples.

@@ -42,6 +42,8 @@ type Options struct {
 	Scenario *scenario.Scenario
 	// Binary is the dagkv executable.
 	Binary string
+	// ReleasedBinary is the executable of an earlier release, for a scenario with an upgrade step.
+	ReleasedBinary string
 	// PreparedDirectory was filled by Prepare.
 	PreparedDirectory string
 	// DataDirectory receives the nodes' data directories.
@@ -56,6 +58,14 @@ type Options struct {
 	StartTime time.Time
 	BasePort  int
 	Logger    *slog.Logger
+}
+
+// GetInitialBinary returns the executable that creates the dataset, and that each node runs until its upgrade step.
+func (o *Options) GetInitialBinary() string {
+	if o.Scenario.HasUpgrade() {
+		return o.ReleasedBinary
+	}
+	return o.Binary
 }
 
 type runner struct {
@@ -81,12 +91,14 @@ type runner struct {
 	phase string
 	// blockByWrite maps the names of write and import steps to their blocks.
 	blockByWrite map[string]string
+	// markerByWrite has random bytes of the value of each write step with random_bytes.
+	markerByWrite map[string][]byte
 }
 
 // Run runs this machine's share of a scenario. What the nodes did wrong goes into the
 // record, for the checker; the returned error means that the harness itself failed.
 func Run(ctx context.Context, options Options) (err error) {
-	r := &runner{Options: options, phase: "start", blockByWrite: map[string]string{}}
+	r := &runner{Options: options, phase: "start", blockByWrite: map[string]string{}, markerByWrite: map[string][]byte{}}
 	if err := network.CheckSupport(); err != nil {
 		return err
 	}
@@ -110,6 +122,14 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer r.network.Close()
 	if err := enrollLocalNodes(r.Options, r.credentialsDirectory); err != nil {
 		return fmt.Errorf("create the credentials of this run: %w", err)
+	}
+	if entries, _ := os.ReadDir(r.DataDirectory); len(entries) > 0 && r.segmentIndex == 0 {
+		return fmt.Errorf("data directory %s is not empty, and %s holds no record to resume", r.DataDirectory, r.RecordDirectory)
+	}
+	unmount, err := r.mountDisks(ctx)
+	defer func() { err = errors.Join(err, unmount()) }()
+	if err != nil {
+		return err
 	}
 	if err := r.createDisks(); err != nil {
 		return err
@@ -186,9 +206,6 @@ func (r *runner) createDisks() error {
 	if r.segmentIndex > 0 {
 		return nil
 	}
-	if entries, _ := os.ReadDir(r.DataDirectory); len(entries) > 0 {
-		return fmt.Errorf("data directory %s is not empty, and %s holds no record to resume", r.DataDirectory, r.RecordDirectory)
-	}
 	// Hard links need a copy on the file system of the data directories.
 	seedDirectory := filepath.Join(r.DataDirectory, seedDirectoryName)
 	if err := nodeprocess.CloneDirectory(filepath.Join(r.PreparedDirectory, seedDirectoryName), seedDirectory, false); err != nil {
@@ -198,7 +215,9 @@ func (r *runner) createDisks() error {
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, n := range r.nodes {
 		if !n.Group.EmptyDisk {
-			workers.Go(func() error { return nodeprocess.CloneDirectory(seedDirectory, n.process.Config.DataDirectory, true) })
+			workers.Go(func() error {
+				return nodeprocess.CloneDirectory(seedDirectory, n.process.Config.DataDirectory, n.Group.DiskMB == 0)
+			})
 		}
 	}
 	return workers.Wait()

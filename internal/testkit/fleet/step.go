@@ -19,6 +19,8 @@ const (
 	defaultStepTimeout = 60 * time.Second
 	// markersPerImport recorded writes divide an import, so that the checker sees how much of it is visible.
 	markersPerImport = 10
+	// markerBytes random bytes identify a value in the log.
+	markerBytes = 16
 	// maxDocumentBytes leaves room for the write ID within the limit on a value.
 	maxDocumentBytes = 1<<20 - 1024
 )
@@ -152,6 +154,10 @@ func (r *runner) runStepOnNode(ctx context.Context, s stepRun, n *node) error {
 		return r.importChain(ctx, s, n)
 	case scenario.Withhold:
 		return r.withholdBlock(ctx, s, n)
+	case scenario.FillDisk:
+		r.injectFullDisk(ctx, n, s.getDeadline())
+	case scenario.DamageWrite:
+		r.injectProcessFault(ctx, n, string(s.Action), s.getDeadline(), func() error { return n.damageWrite(s.Write) })
 	case scenario.Release:
 		return n.setWithheld(ctx, new(faultsRequest))
 	case scenario.KillDuringSync:
@@ -211,6 +217,10 @@ func (r *runner) writeNamed(ctx context.Context, n *node, name string, randomByt
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.blockByWrite[name] = response.Block
+	if len(operations) > 1 {
+		document := operations[1].document
+		r.markerByWrite[name] = document[len(document)/2:][:min(markerBytes, len(document)/2)]
+	}
 	return err
 }
 

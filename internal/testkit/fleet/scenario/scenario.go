@@ -54,6 +54,7 @@ type Group struct {
 	Observer  bool                 `yaml:"observer"`
 	Cores     int                  `yaml:"cores"`
 	MemoryMB  int64                `yaml:"memory_mb"`
+	DiskMB    int64                `yaml:"disk_mb"`
 	MaxCopies float64              `yaml:"max_copies"`
 	Machines  []int                `yaml:"machines"`
 	Arguments []string             `yaml:"arguments"`

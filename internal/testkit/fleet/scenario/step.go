@@ -29,6 +29,9 @@ const (
 	Restore           Action = "restore"
 	Rollback          Action = "rollback"
 	Damage            Action = "damage"
+	DamageWrite       Action = "damage_write"
+	FillDisk          Action = "fill_disk"
+	Upgrade           Action = "upgrade"
 	Recover           Action = "recover"
 	Write             Action = "write"
 	Import            Action = "import"
@@ -86,12 +89,18 @@ func (s *Scenario) validateStep(index int) error {
 	}
 	isSingleNode := step.Count == 1 || len(nodes) == 1
 	switch step.Action {
-	case SetLoad, SetLink, Cut, Kill, Stop, Pause, Offline, Partition, Wipe, Damage, Backup, Recover, Release, WaitConverged:
+	case SetLoad, SetLink, Cut, Kill, Stop, Pause, Offline, Partition, Wipe, Damage, Upgrade, Backup, Recover, Release, WaitConverged:
 		return nil
 	case Phase:
 		return checkRequirement(step.Name != "", "a name")
 	case Sleep:
 		return checkRequirement(step.Duration > 0, "a positive for")
+	case FillDisk:
+		return checkRequirement(!slices.ContainsFunc(nodes, func(n *Node) bool { return n.Group.DiskMB == 0 }), "nodes with disk_mb")
+	case DamageWrite:
+		return checkRequirement(s.hasEarlierStep(index, func(earlier Step) bool {
+			return earlier.Action == Write && earlier.Name == step.Write && earlier.RandomBytes > 0
+		}), "write to be the name of an earlier write step with random_bytes")
 	case Restore, Rollback:
 		return checkRequirement(s.hasEarlierStep(index, func(earlier Step) bool { return earlier.Action == Backup }), "an earlier backup step")
 	case Write:
@@ -112,6 +121,11 @@ func (s *Scenario) validateStep(index int) error {
 		}), "write to be the name of an earlier write or import step")
 	}
 	return errors.New("unknown action")
+}
+
+// HasUpgrade reports whether the nodes start with the executable of an earlier release.
+func (s *Scenario) HasUpgrade() bool {
+	return slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Action == Upgrade })
 }
 
 func (s *Scenario) hasEarlierStep(index int, matches func(Step) bool) bool {
