@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -26,7 +27,7 @@ func TestCatchUpWaitsForItsUploadOnlyInAStorm(t *testing.T) {
 		start := network.now
 		ends[0].receive(&wire.Fetch{IsExclusive: true})
 		network.runUntil(expectedDelay+2*checkInterval, "the catch-up starts", func() bool { return ends[0].countSent(&wire.Query{}) > 0 })
-		if delay, count := network.now.Sub(start), ends[0].countSent(&wire.Working{}); delay < expectedDelay || count < int(expectedDelay/workingInterval) {
+		if delay, count := network.now.Sub(start), ends[0].countSent(&wire.Working{}); delay < expectedDelay || count < int(expectedDelay/transfer.WorkingInterval) {
 			t.Errorf("with %d tablets the catch-up waited %v with %d reports, expected %v", tabletCount, delay, count, expectedDelay)
 		}
 	}
@@ -51,22 +52,6 @@ func TestRelayReportsOnlyAStreamThatItDelays(t *testing.T) {
 	}
 	if network.runFor(time.Second); end.countSent(&wire.Working{}) == 0 || !other.hasKey("late/0") || end.isClosed {
 		t.Errorf("the delayed stream sent %d reports, and its error is %v", end.countSent(&wire.Working{}), end.err)
-	}
-}
-
-func TestHungBulkStepFreesItsSlot(t *testing.T) {
-	relay := newTestNetwork(t).addNode("relay", true)
-	relay.bulkSlots = make(chan struct{}, 1)
-	first, second := relay.addEnd(Peer{Name: "first"}), relay.addEnd(Peer{Name: "second"})
-	hasRun := false
-	requireNoError(t, first.sender.runThrottled(maxSharedLiveBlocks+1, func() (err error) {
-		for attempt := 0; attempt < 60 && !hasRun && err == nil; attempt++ {
-			err = second.sender.runThrottled(maxSharedLiveBlocks+1, func() error { hasRun = true; return nil })
-		}
-		return err
-	}))
-	if !hasRun || len(relay.bulkSlots) != 0 {
-		t.Errorf("hasRun is %t, and %d slots are still taken", hasRun, len(relay.bulkSlots))
 	}
 }
 

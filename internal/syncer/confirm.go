@@ -25,7 +25,7 @@ func (s *Session) requestConfirmation() {
 	if s.confirm.requestedEnd != 0 {
 		return
 	}
-	end := replication.FindLocalEnd(s.send.cursor)
+	end := replication.FindLocalEnd(s.sender.Status().Cursor)
 	// A peer with the same history starts no fetch, and an earlier confirmation may have been cut off.
 	if view := r.store.View(); (len(replication.Unreplicated) > 0 || replication.RelayEnd < replication.PeerEnd) && s.offer.latest.End == view.End && s.offer.latest.Digest == view.Digest() {
 		end = replication.FindLocalEnd(view.End)

@@ -21,20 +21,15 @@ type savedDiscovery struct {
 // saveDiscovery runs in Close, under Replica.mutex.
 func (s *Session) saveDiscovery() {
 	r := s.replica
-	var progress *dag.Progress
-	if s.sender.plan != nil {
-		progress = s.sender.plan.SaveProgress()
-	} else if s.send.flow.acked == 0 {
-		progress = s.sender.discovery // The plan has ended, but none of its blocks may have arrived.
-	}
+	progress := s.sender.SaveDiscovery()
 	// Only a session that was aborted can have positions from before a snapshot or a failed fsync.
 	if progress != nil && !s.hasFailed {
 		r.discoveries = append(r.discoveries[max(0, len(r.discoveries)+1-maxSavedDiscoveries):], savedDiscovery{s.peer.Name, s.hello.RunID, progress})
 	}
 }
 
-func (s *Session) resumeDiscovery(plan *dag.Plan) {
-	r := s.replica
+func (h senderHost) ResumePlan(plan *dag.Plan) {
+	s, r := h.Session, h.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.abortStaleSessions(r.store.View())

@@ -36,10 +36,10 @@ const (
 // getQueuedSize returns the share of maxQueuedPayloadBytes that m takes.
 func (m *Message) getQueuedSize() int64 {
 	switch f := m.fragment; {
-	case f != nil && f.incoming != nil:
+	case f != nil && f.Pack != nil:
 		// Links take memory too, so a pack counts as full at least.
-		return int64(min(max(f.incoming.RawSize, pack.TargetBytes), maxQueuedPayloadBytes/2))
-	case f != nil && f.chunk != nil:
+		return int64(min(max(f.Pack.RawSize, pack.TargetBytes), maxQueuedPayloadBytes/2))
+	case m.chunk != nil:
 		return maxQueuedPayloadBytes / 2
 	default:
 		return 0
@@ -74,7 +74,7 @@ func (r *Replica) extendSleep(deadline time.Time) time.Time {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// A pacer's next push may be due just after the next check.
-	isPushPending := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.send.active && r.getPacer(s).end < r.store.View().End })
+	isPushPending := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.sender.Status().IsActive && r.getPacer(s).end < r.store.View().End })
 	if isPushPending || !deadline.Equal(r.nextCheck) || !r.isIdle() {
 		return deadline
 	}
@@ -140,7 +140,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 }
 
 func (s *Session) countQueuedFragment(m *Message, change int32) {
-	if m.fragment != nil && !m.fragment.isSnapshot {
+	if m.fragment != nil && !m.fragment.IsSnapshot {
 		s.fetch.QueuedFragmentCount.Add(change)
 	}
 }
@@ -163,8 +163,8 @@ func (s *Session) readMessages(connection Connection, messages chan<- *Message, 
 		}
 		s.countQueuedFragment(m, 1)
 		_ = queuedBytes.Acquire(context.Background(), m.getQueuedSize()) // The handler drains every message.
-		if f := m.fragment; f != nil && f.incoming != nil && f.incoming.RawSize >= minPipelinedBytes {
-			go f.incoming.Resolve() //nolint:errcheck // The handler gets the same result.
+		if f := m.fragment; f != nil && f.Pack != nil && f.Pack.RawSize >= minPipelinedBytes {
+			go f.Pack.Resolve() //nolint:errcheck // The handler gets the same result.
 		}
 		messages <- m
 	}

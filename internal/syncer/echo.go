@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// maxEchoRanges limits sendControl.echo.
-	maxEchoRanges = 1024
 	// minBurstBlocks is twice a live pack at peak load. Among equal peers, such a backlog
 	// follows a stall or a partition, and often enters the tree at several nodes at once.
 	minBurstBlocks = 48
@@ -45,20 +43,20 @@ func (r *Replica) recordMerge(merged *store.LogPack, origin any) {
 	if r.mayHaveOtherPaths(from, merged) {
 		for _, s := range r.sessions {
 			if s != from && !s.lacksBlocksFrom(from) {
-				s.send.discoveryRequiredEnd = merged.Range().End
+				s.sender.RequireDiscovery(merged.Range().End)
 			}
 		}
 	}
 	r.requireDiscoveryOfGapReporters(merged, from)
 	if from != nil {
-		from.send.addEcho(merged.Range())
+		from.sender.AddEcho(merged.Range())
 	}
 	// While a writer changes its upstream, its blocks arrive here by another path. Should it
 	// have lost them, it finds them missing and fetches again, when they are no longer listed.
 	for i := range merged.Blocks {
 		author := r.sessionsByName[string(merged.Blocks[i].Author)]
 		if author != nil && author != from {
-			author.send.addEcho(store.Range{First: merged.First + uint64(i), End: merged.First + uint64(i) + 1})
+			author.sender.AddEcho(store.Range{First: merged.First + uint64(i), End: merged.First + uint64(i) + 1})
 		}
 	}
 }
@@ -70,7 +68,7 @@ func (r *Replica) requireDiscoveryOfGapReporters(merged *store.LogPack, from *Se
 	}
 	for _, s := range r.sessions {
 		if s != from && len(s.gaps.reported) > 0 {
-			s.send.discoveryRequiredEnd = merged.Range().End
+			s.sender.RequireDiscovery(merged.Range().End)
 		}
 	}
 }
@@ -109,14 +107,6 @@ func (s *Session) lacksBlocksFrom(from *Session) bool {
 		return false
 	}
 	return from != nil && from == s.replica.upstream || s.fetch.IsUpload()
-}
-
-func (c *sendControl) addEcho(positions store.Range) {
-	if last := len(c.echo) - 1; last >= 0 && c.echo[last].End == positions.First {
-		c.echo[last].End = positions.End
-	} else if c.echo = append(c.echo, positions); len(c.echo) > maxEchoRanges {
-		c.discoveryRequiredEnd, c.echo = max(c.discoveryRequiredEnd, c.echo[0].End), c.echo[1:]
-	}
 }
 
 // reportStagedToUpstream restarts a tablet's fetch from its upstream, with the current tips, after this peer has left

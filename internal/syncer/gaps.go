@@ -127,14 +127,14 @@ func (s *Session) answerReadQueries(now time.Time) {
 	for _, ids := range queries {
 		answer := &wire.Answer{Predicate: wire.PredicateReadable}
 		for _, id := range ids {
-			answer.Bits = append(answer.Bits, r.reader.isReadable(id))
+			answer.Bits = append(answer.Bits, r.server.IsReadable(id))
 		}
 		s.queueUnlocked(answer)
 	}
-	if ids := s.takeWatched(watched, s.sender.isPruned); len(ids) > 0 {
+	if ids := s.takeWatched(watched, s.sender.IsPruned); len(ids) > 0 {
 		s.queueUnlocked(&wire.Pruned{IDs: ids})
 	}
-	if ids := s.takeWatched(watched, func(id block.ID) bool { return !s.sender.isPruned(id) && r.reader.isReadable(id) }); len(ids) > 0 {
+	if ids := s.takeWatched(watched, func(id block.ID) bool { return !s.sender.IsPruned(id) && r.server.IsReadable(id) }); len(ids) > 0 {
 		s.queueUnlocked(&wire.Readable{IDs: ids})
 	}
 }

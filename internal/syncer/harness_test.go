@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -220,3 +222,5 @@ func (n *testNetwork) runUntil(timeout time.Duration, description string, holds 
 		}
 	}
 }
+
+func digestPayload(payload []byte) block.ID { return block.Hash(sha256.Sum256(payload)).ID() }

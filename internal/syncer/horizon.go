@@ -2,14 +2,9 @@ package syncer
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"time"
 
-	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/dag"
 	"github.com/norvane/dagkv/internal/defect"
-	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -119,62 +114,4 @@ func (s *Session) handlePruned(m *wire.Pruned) error {
 		return nil
 	}
 	return r.store.MarkPruned(m.IDs)
-}
-
-// resolveHorizon finds the blocks that the peer has pruned. A log that lacks
-// that horizon can serve the peer only if it has pruned further itself.
-func (d *sender) resolveHorizon() (err error) {
-	replicaStore := d.session.replica.store
-	ownEnd := replicaStore.View().Horizon.End
-	// What is left of this log descends from history that such a peer lacks, and could only be staged or dropped.
-	if d.session.getAnnouncedEnd() < ownEnd {
-		return store.ErrPruned
-	}
-	d.pruned = nil
-	if d.request.HorizonEnd == 0 {
-		return nil
-	}
-	// What the peer has pruned since it learned of a block is introduced to it again.
-	d.encoder.Forget()
-	pruned, err := dag.FindAncestors(replicaStore, d.request.Horizon)
-	switch {
-	case err == nil:
-		d.pruned = pruned
-		d.session.queueUnlocked(&wire.Pruned{IsHorizonVerified: true})
-	case errors.Is(err, dag.ErrUnknownBlock) && d.request.HorizonEnd <= ownEnd:
-		return nil
-	}
-	return err
-}
-
-func (s *Session) getAnnouncedEnd() uint64 {
-	s.replica.mutex.Lock()
-	defer s.replica.mutex.Unlock()
-	return s.offer.latest.End
-}
-
-// isPruned reports whether a block is behind the peer's horizon.
-func (d *sender) isPruned(id block.ID) bool {
-	if d.pruned == nil {
-		return false
-	}
-	replicaStore := d.session.replica.store
-	position, found, _ := replicaStore.FindPosition(id)
-	return found && position >= replicaStore.View().Horizon.End && d.pruned.Contains(position)
-}
-
-// reportPrunedParents precedes a pack whose parents the peer would otherwise take for missing.
-func (d *sender) reportPrunedParents(p *pack.Pack) {
-	if d.pruned == nil {
-		return
-	}
-	var ids []block.ID
-	for _, hash := range p.Externals() {
-		if !d.encoder.Knows(hash) && d.isPruned(hash.ID()) {
-			ids = append(ids, hash.ID())
-		}
-	}
-	for batch := range slices.Chunk(ids, wire.MaxGapCount) {
-		d.session.queueUnlocked(&wire.Pruned{IDs: batch})
-	}
 }

@@ -59,7 +59,7 @@ func (s *Session) handlePong(now time.Time, number uint64) {
 	if number == s.keepalive.pingNumber {
 		s.keepalive.recordSample(max(now.Sub(s.keepalive.lastPing), time.Microsecond))
 		s.fetch.RoundTrip = s.keepalive.roundTrip
-		s.send.flow.recordRoundTrip(s.keepalive.roundTrip)
+		s.sender.RecordRoundTrip(s.keepalive.roundTrip)
 		s.driver.Wake() // The round trip selects the pacer.
 	}
 }

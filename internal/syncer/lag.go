@@ -74,7 +74,7 @@ func (s *Session) countSharedBlocks(view *store.View) uint64 {
 func (r *Replica) countLagBlocks(view *store.View) uint64 {
 	var sentEnd, peerCount uint64
 	for _, s := range r.sessions {
-		sentEnd = max(sentEnd, s.send.cursor)
+		sentEnd = max(sentEnd, s.sender.Status().Cursor)
 		if !s.hasMergedLatest(view) {
 			peerCount = max(peerCount, s.offer.latest.End)
 		}

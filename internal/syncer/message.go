@@ -2,11 +2,12 @@ package syncer
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/dag"
-	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -19,17 +20,22 @@ const (
 // Message is a decoded frame: a control message, or else a fragment.
 type Message struct {
 	control  wire.Message
-	fragment *fragment
+	fragment *transfer.Fragment
+	// chunk is the decoded fragment.Chunk. hashes are the blocks of fragment.Pack, once Handle has computed them.
+	chunk  *snapshot.Chunk
+	hashes []block.Hash
 }
 
-// fragment is a received part of a pack or of a snapshot chunk. The last part carries the whole.
-type fragment struct {
-	frameSize  uint64
-	isSnapshot bool
-	incoming   *pack.Incoming
-	// hashes are the blocks of incoming, once Handle has computed them.
-	hashes []block.Hash
-	chunk  *snapshot.Chunk
+// Decode parses a frame, and decompresses the pack that it completes. It may
+// run ahead of Handle, on one other goroutine. An error ends the session.
+func (s *Session) Decode(now time.Time, frame []byte) (m *Message, err error) {
+	s.recordReceived(now)
+	m = new(Message)
+	m.control, m.fragment, err = s.receiver.Decode(now, frame)
+	if err == nil && m.fragment != nil && m.fragment.Chunk != nil {
+		m.chunk, err = snapshot.DecodeChunk(m.fragment.Chunk)
+	}
+	return m, err
 }
 
 // String describes the message for a trace. It names the blocks of a pack only after Handle.
@@ -39,13 +45,13 @@ func (m *Message) describe(nameID wire.IDNamer) string {
 	switch f := m.fragment; {
 	case f == nil:
 		return wire.Describe(m.control, nameID)
-	case f.chunk != nil:
-		return fmt.Sprintf("Chunk keys=%d", len(f.chunk.Keys))
-	case f.incoming == nil:
+	case m.chunk != nil:
+		return fmt.Sprintf("Chunk keys=%d", len(m.chunk.Keys))
+	case f.Pack == nil:
 		return "Fragment"
 	default:
-		ids := make([]block.ID, len(f.hashes))
-		for i, hash := range f.hashes {
+		ids := make([]block.ID, len(m.hashes))
+		for i, hash := range m.hashes {
 			ids[i] = hash.ID()
 		}
 		return "Pack blocks=" + wire.DescribeIDs(ids, nameID)

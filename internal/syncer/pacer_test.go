@@ -38,7 +38,7 @@ func TestFollowerBetweenBoundariesJoinsTheNext(t *testing.T) {
 	for _, end := range []uint64{10, 20, 30} {
 		p.releaseBlocks(time.Time{}, end)
 	}
-	for cursor, expectedEnd := range map[uint64]uint64{3: 10, 15: 20, 25: 30, 30: 30, unplanned: 30} {
+	for cursor, expectedEnd := range map[uint64]uint64{3: 10, 15: 20, 25: 30, 30: 30, 40: 30} {
 		if end, _ := p.findSharedEnd(cursor); end != expectedEnd {
 			t.Errorf("the push from %d ends at %d, expected %d", cursor, end, expectedEnd)
 		}

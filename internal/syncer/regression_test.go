@@ -51,24 +51,6 @@ func (n *testNode) ingest(parents []block.Hash, content *block.Block) block.Hash
 	return hash
 }
 
-func TestPackSizeLimitCoversOutsideParents(t *testing.T) {
-	node := newTestNetwork(t).addNode("node", true)
-	var siblings []block.Hash
-	for i := range 2000 {
-		siblings = append(siblings, node.ingest([]block.Hash{node.store.View().Genesis}, makeWriteBlock(fmt.Sprint(i))))
-	}
-	first := node.store.View().End
-	for i := 0; i < len(siblings); i += 100 {
-		node.ingest(siblings[i:i+100], makeWriteBlock("child"))
-	}
-	children := packer{reader: &node.reader, pending: []store.Range{{First: first, End: node.store.View().End}}}
-	built, err := children.takePack(firstPackBytes)
-	requireNoError(t, err)
-	if size := len(new(pack.StreamEncoder).AppendHeader(nil, built)) + len(built.Payload); size > 2*firstPackBytes {
-		t.Errorf("the pack takes %d bytes under a limit of %d", size, firstPackBytes)
-	}
-}
-
 func (n *testNode) addHeads(count int) {
 	for i := range count {
 		n.ingest([]block.Hash{n.store.View().Genesis}, makeWriteBlock(fmt.Sprint(i)))

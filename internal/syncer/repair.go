@@ -178,7 +178,7 @@ func (s *Session) answerRepairRequest() {
 	var encoder block.Encoder
 	offset := reply.Offset
 	for i := 0; i < len(request.IDs) && len(reply.Data) < reply.SizeLimit; i++ {
-		canonical, err := r.reader.readCanonical(request.IDs[i], &encoder)
+		canonical, err := r.server.ReadCanonical(request.IDs[i], &encoder)
 		if err != nil {
 			break
 		}
@@ -187,17 +187,4 @@ func (s *Session) answerRepairRequest() {
 		reply.Data = append(reply.Data, entry[:min(len(entry), reply.SizeLimit-len(reply.Data))]...)
 	}
 	s.queueUnlocked(reply)
-}
-
-func (b *blockReader) readCanonical(id block.ID, encoder *block.Encoder) ([]byte, error) {
-	position, found, err := b.store.FindPosition(id)
-	if err = errors.Join(err, b.checkFaults(id)); err != nil || !found {
-		return nil, errors.Join(errors.New("block is not available"), err)
-	}
-	stored, _, err := b.readPack(position, store.DepthValues)
-	if err != nil {
-		return nil, err
-	}
-	index := int(position - stored.First)
-	return encoder.Encode(&stored.Blocks[index], stored.Table, stored.Parents(index))
 }

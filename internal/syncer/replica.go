@@ -8,7 +8,6 @@ package syncer
 import (
 	"errors"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +19,7 @@ import (
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -76,12 +76,8 @@ type Replica struct {
 	logger    *slog.Logger
 	startedAt time.Time
 
-	reader       blockReader
-	livePacks    livePacks
-	backlogPacks *backlogPacks
-	partials     *partialSet
-	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
-	bulkSlots chan struct{}
+	server   *transfer.Server
+	partials *transfer.PartialSet
 
 	blocksReceived, blocksDuplicate, walksStarted, snapshotsInstalled, blocksSkipped atomic.Uint64
 
@@ -141,10 +137,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 		config: config, store: config.Store, logger: config.Logger,
 		startedAt:           now,
 		scheduler:           schedule.New(config.IsRelay),
-		reader:              blockReader{store: config.Store, synchronous: config.Synchronous, hung: make(map[any]struct{})},
-		bulkSlots:           make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 		sessionsByName:      make(map[string]*Session),
-		backlogPacks:        newBacklogPacks(),
 		gapRecords:          make(map[block.ID]gapRecord),
 		upstreamPacer:       pacer{interval: upstreamPushInterval},
 		relayPacer:          pacer{interval: relayPushInterval},
@@ -158,8 +151,9 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if r.logger == nil {
 		r.logger = slog.New(slog.DiscardHandler)
 	}
+	r.server = transfer.NewServer(transfer.Config{Store: r.store, IsRelay: config.IsRelay, Synchronous: config.Synchronous, Logger: r.logger})
 	var err error
-	if r.partials, err = openPartialSet(config.FS, config.FS.PathJoin(config.Directory, "blocks")); err != nil {
+	if r.partials, err = transfer.OpenPartialSet(config.FS, config.FS.PathJoin(config.Directory, "blocks")); err != nil {
 		return nil, err
 	}
 	if err := r.acceptSalvage(); err != nil {
@@ -173,10 +167,15 @@ func New(now time.Time, config Config) (*Replica, error) {
 	return r, nil
 }
 
+// ErrPartialLost ends a session that resumes a block whose saved prefix is gone or damaged.
+var ErrPartialLost = transfer.ErrPartialLost
+
+// SetFaults makes reads of the withheld blocks for peers fail, or hang if stall is set. It replaces earlier faults.
+func (r *Replica) SetFaults(withheld []block.Hash, stall bool) { r.server.SetFaults(withheld, stall) }
+
 // Close releases the store. All sessions must be closed.
 func (r *Replica) Close() {
-	r.SetFaults(nil, false)
-	r.reader.readers.Wait()
+	r.server.Close()
 	for len(r.pins) > 0 {
 		r.releasePin(0)
 	}
@@ -202,7 +201,7 @@ func (r *Replica) getPacer(s *Session) *pacer {
 		return &r.upstreamPacer
 	case s.peer.IsRelay:
 		return &r.relayPacer
-	case !r.config.IsRelay || s.send.flow.minRoundTrip < distantRoundTrip:
+	case !r.config.IsRelay || s.sender.MinRoundTrip() < distantRoundTrip:
 		return &r.tabletPacer
 	default:
 		return &r.distantPacer
@@ -240,11 +239,11 @@ func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 		case !now.Before(p.next):
 			p.releaseBlocks(now, view.End)
 			for _, s := range r.sessions {
-				if r.getPacer(s) == p && s.hasLiveBlocks(view.End) {
+				if r.getPacer(s) == p && s.sender.HasLiveBlocks(view.End) {
 					s.driver.Wake()
 				}
 			}
-		case p.next.Before(next) && slices.ContainsFunc(r.sessions, func(s *Session) bool { return r.getPacer(s) == p && s.send.active }):
+		case p.next.Before(next) && slices.ContainsFunc(r.sessions, func(s *Session) bool { return r.getPacer(s) == p && s.sender.Status().IsActive }):
 			next = p.next
 		}
 	}
@@ -255,19 +254,12 @@ func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
 	return next
 }
 
-// hasLiveBlocks reports whether the sender may have blocks below end to push, besides those that came from the peer.
-func (s *Session) hasLiveBlocks(end uint64) bool {
-	echo := s.send.echo
-	isEchoOnly := s.send.following && len(echo) == 1 && echo[0].First <= s.send.cursor && echo[0].End >= end
-	return s.send.active && !isEchoOnly
-}
-
 // isIdle reports whether only keepalives and announcements are pending.
 func (r *Replica) isIdle() bool {
 	return r.State() == StateReady && r.snapshotClient.step == stepNone && r.store.View().MissingCount == 0 && len(r.waiters) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
 			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && s.fetch.Relation == RelationStandby
-			return !isSettled || s.send.isDeferred || len(s.gaps.watched) > 0 || s.snapshot.isOpening || len(s.device.pendingSlots) > 0
+			return !isSettled || s.delay.isDeferred || len(s.gaps.watched) > 0 || s.snapshot.isOpening || len(s.device.pendingSlots) > 0
 		})
 }
 

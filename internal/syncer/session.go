@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -44,12 +44,11 @@ type Session struct {
 	peer    Peer
 	driver  Driver
 
-	// Decode owns assembly and decoder, Handle owns consumedBytes, and Next owns sender.
-	assembly      *assembly
-	decoder       pack.StreamDecoder
-	consumedBytes uint64
-	sender        sender
-	lastReceived  atomic.Int64
+	// Next owns sender and producer.
+	sender       *transfer.Sender
+	producer     *snapshot.Producer
+	receiver     *transfer.Receiver
+	lastReceived atomic.Int64
 
 	// Replica.mutex guards the rest.
 	outbox      [][]byte
@@ -58,7 +57,7 @@ type Session struct {
 	hasHello    bool
 	hello       wire.Hello
 	keepalive   keepaliveState
-	send        sendControl
+	delay       sendDelay
 	fetch       *schedule.Peer
 	offer       offerState
 	gaps        gapState
@@ -79,7 +78,7 @@ type Session struct {
 // AddSession starts the protocol on a new connection.
 func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s := &Session{replica: r, peer: peer, driver: driver, tree: treeState{connectedAt: now}}
-	s.sender = sender{session: s, packer: packer{reader: &r.reader}}
+	s.sender, s.receiver = r.server.NewSender(senderHost{s}, peer.Name, peer.IsRelay), transfer.NewReceiver(r.partials, peer.Name, r.logger)
 	s.recordReceived(now)
 	version1Mark := r.readVersion1Mark(peer.Name)
 
@@ -90,9 +89,8 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	}
 	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
 	s.fetch, s.keepalive.lastSent = r.scheduler.AddPeer(peer.IsRelay), now
-	s.send.flow.window = initialWindowBytes
 	if r.lastWindow.peerName == peer.Name {
-		s.send.flow.window = r.lastWindow.size
+		s.sender.SetWindow(r.lastWindow.size)
 	}
 	s.queue(s.makeHello(version1Mark))
 	s.sendPing(now)
@@ -104,9 +102,9 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 
 // Close ends the session, and saves a partly received block.
 func (s *Session) Close(now time.Time) {
-	s.savePartial()
+	s.receiver.SavePartial()
 	s.saveDownload()
-	s.sender.closeProducer()
+	s.closeProducer()
 	r := s.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -115,8 +113,8 @@ func (s *Session) Close(now time.Time) {
 	if r.sessionsByName[s.peer.Name] == s {
 		delete(r.sessionsByName, s.peer.Name)
 	}
-	if s.send.flow.window != initialWindowBytes {
-		r.lastWindow.peerName, r.lastWindow.size = s.peer.Name, s.send.flow.window
+	if s.sender.Window() != transfer.InitialWindowBytes {
+		r.lastWindow.peerName, r.lastWindow.size = s.peer.Name, s.sender.Window()
 	}
 	s.saveDiscovery()
 	s.hasFailed = true
@@ -155,14 +153,17 @@ func (s *Session) abort(err error) {
 func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
 	s.answerReadQueries(now)
 	s.answerRepairRequest()
-	if s.sender.current == nil {
-		if more, err = s.sender.step(now); err != nil {
+	if !s.sender.IsSending() {
+		if more, err = s.sender.Step(now); err != nil {
 			return nil, false, err
+		}
+		if !more && s.sender.Phase() == transfer.PhaseIdle {
+			more = s.stepSnapshot(now)
 		}
 	}
 	var fragments [][]byte
-	if s.sender.current != nil {
-		fragments = s.sender.takeFragments(now)
+	if s.sender.IsSending() {
+		fragments = s.sender.TakeFragments(now)
 		more = len(fragments) > 0
 	}
 	s.replica.mutex.Lock()
@@ -184,7 +185,7 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 	// These handlers use the disk, so they take the mutex themselves.
 	switch m := message.control.(type) {
 	case nil:
-		return s.handleFragment(now, message.fragment)
+		return s.handleFragment(now, message)
 	case *wire.Query:
 		return s.handleQuery(now, m)
 	case *wire.Confirmed:
@@ -276,14 +277,11 @@ func (s *Session) handleSendControl(now time.Time, message wire.Message) error {
 	defer s.driver.Wake()
 	switch m := message.(type) {
 	case *wire.Credit:
-		return s.send.flow.recordCredit(now, m.ByteCount, s.send.following)
+		return s.sender.HandleCredit(now, m)
 	case *wire.Stop:
-		s.send.stop = s.send.active
+		s.sender.HandleStop()
 	case *wire.Fetch:
-		if s.send.active {
-			return errors.New("peer started a fetch before the previous one ended")
-		}
-		s.send.active, s.send.request = true, m
+		return s.sender.HandleFetch(m)
 	}
 	return nil
 }
@@ -298,7 +296,7 @@ func (s *Session) handleAnswer(now time.Time, m *wire.Answer) (changed bool) {
 	case wire.PredicateOrphans:
 		s.handleOrphanAnswer(m)
 	default:
-		s.send.answer = m
+		s.sender.HandleAnswer(m)
 		s.driver.Wake()
 	}
 	return false

@@ -12,6 +12,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -28,7 +29,8 @@ func makePackFrame(t testing.TB, parents []block.Hash, content *block.Block) []b
 	builder.Add(hash, parents, content)
 	built, err := builder.Build()
 	requireNoError(t, err)
-	return newOutgoing(new(pack.StreamEncoder).AppendHeader(nil, built), built.Payload, false, nil).takeFrame()
+	header := new(pack.StreamEncoder).AppendHeader(nil, built)
+	return makePackStart(len(header), len(built.Payload), slices.Concat(header, built.Payload)...)
 }
 
 func makeWriteBlock(keys ...string) *block.Block {
@@ -63,7 +65,7 @@ func addScriptedPeer(node *testNode) *testEnd {
 func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 	genesis := []block.Hash{newTestNetwork(t).addNode("any", true).store.View().Genesis}
 	valid, endMessage := makePackFrame(t, genesis, makeWriteBlock("bad")), &wire.End{}
-	fullFragment := wire.Encode(&wire.Fragment{Data: make([]byte, fragmentBytes)})
+	fullFragment := wire.Encode(&wire.Fragment{Data: make([]byte, transfer.FragmentBytes)})
 	for _, test := range []struct {
 		name   string
 		frames [][]byte

@@ -171,7 +171,7 @@ func (s *Session) continueDownload() (func(), error) {
 	if !isUnfinished {
 		return func() { c.step = stepInstalling; r.requestMaintenance() }, nil
 	}
-	m := &wire.SnapshotRange{After: request.After, Through: request.Through, Base: request.Base, Partials: r.partials.listOffers(s.peer.Name)}
+	m := &wire.SnapshotRange{After: request.After, Through: request.Through, Base: request.Base, Partials: r.partials.List(s.peer.Name)}
 	return func() { c.step = stepStreaming; s.queue(m) }, c.download.Prepare(r.store, c.contains)
 }
 

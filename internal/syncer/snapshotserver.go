@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -50,20 +51,18 @@ type snapshotService struct {
 
 func (r *Replica) canServeSnapshot() bool {
 	return r.config.IsRelay && r.config.SnapshotMinBytes > 0 && r.State() == StateReady &&
-		r.reader.faults.Load() == nil && r.store.View().Horizon.End == 0
+		!r.server.HasFaults() && r.store.View().Horizon.End == 0
 }
 
-// prefersSnapshot decides, once per fetch, when the peer lacks nearly all blocks from first on.
-func (d *sender) prefersSnapshot(first uint64) bool {
-	r, backlog := d.session.replica, store.Range{First: first, End: d.plan.End()}
-	if !d.request.AcceptsSnapshot || !r.canServeSnapshot() || d.plan.CountStoredFrom(first) > backlog.Len()/10 {
-		return false
+func (h senderHost) PrefersSnapshot(backlog store.Range) (prefers, isFinal bool) {
+	r := h.replica
+	if !r.canServeSnapshot() {
+		return false, false
 	}
-	d.request.AcceptsSnapshot = false
 	r.mutex.Lock()
 	lacksSecondRelay := r.lacksSecondRelay()
 	r.mutex.Unlock()
-	return !lacksSecondRelay && snapshot.IsCheaper(r.store, backlog, r.config.SnapshotMinBytes)
+	return !lacksSecondRelay && snapshot.IsCheaper(r.store, backlog, r.config.SnapshotMinBytes), true
 }
 
 func (s *Session) handleSnapshotRequest(m wire.Message) error {
@@ -152,7 +151,7 @@ func (r *Replica) checkPins(now time.Time) {
 	for _, s := range r.sessions {
 		if s.snapshot.isOpening {
 			s.driver.Wake()
-		} else if s.send.active {
+		} else if s.sender.Status().IsActive {
 			// The tablet has gone back to blocks.
 			s.snapshot.view = nil
 		}
@@ -187,62 +186,61 @@ func (s *Session) openSnapshot(now time.Time) {
 }
 
 // stepSnapshot starts the next chunk, if the tablet has asked for any.
-func (d *sender) stepSnapshot(now time.Time, sizeLimit int) bool {
-	s, r := d.session, d.session.replica
+func (s *Session) stepSnapshot(now time.Time) bool {
+	r := s.replica
 	r.mutex.Lock()
 	s.openSnapshot(now)
 	request, _ := s.snapshot.request.(*wire.SnapshotRange)
 	view := s.snapshot.view
 	s.snapshot.request = nil
 	r.mutex.Unlock()
-	if request == nil && d.producer == nil {
+	if request == nil && s.producer == nil {
 		return false
 	}
 	err := errors.New("no snapshot is open")
 	if view != nil && r.canServeSnapshot() {
-		err = d.startChunk(request, view, sizeLimit)
+		err = s.startChunk(request, view)
 	}
 	if err != nil {
 		r.logger.Info("cannot serve a snapshot", "peer", s.peer.Name, "error", err)
-		d.closeProducer()
+		s.closeProducer()
 		s.queueUnlocked(&wire.SnapshotTarget{})
 	}
 	return true
 }
 
-func (d *sender) startChunk(request *wire.SnapshotRange, view *pinnedView, sizeLimit int) error {
-	r := d.session.replica
-	r.bulkSlots <- struct{}{}
-	defer func() { <-r.bulkSlots }()
+func (s *Session) startChunk(request *wire.SnapshotRange, view *pinnedView) error {
+	r, sizeLimit := s.replica, s.sender.GetSizeLimit()
+	defer r.server.AcquireBulkSlot()()
 	var partials []wire.Partial
 	if request != nil {
-		d.closeProducer()
+		s.closeProducer()
 		producer, err := snapshot.NewProducer(r.store, view.Pin, view.cache, snapshot.Request{Interval: snapshot.Interval{After: request.After, Through: request.Through}, Base: request.Base})
 		if err != nil {
 			return err
 		}
-		d.producer, partials = producer, request.Partials
+		s.producer, partials = producer, request.Partials
 		// A request's first chunk is the same on every attempt, so a large value in it can resume.
-		sizeLimit = firstPackBytes
+		sizeLimit = transfer.FirstPackBytes
 	}
 	readAheadCount := 0
-	if sizeLimit >= minReadAheadBytes && 2*len(r.bulkSlots) <= cap(r.bulkSlots) {
+	if sizeLimit >= minReadAheadBytes && r.server.HasIdleCores() {
 		readAheadCount = readAheadChunks
 	}
-	chunk, isLast, err := d.producer.Next(sizeLimit, readAheadCount)
+	chunk, isLast, err := s.producer.Next(sizeLimit, readAheadCount)
 	if err != nil {
 		return err
 	}
-	if d.current = newOutgoing(nil, chunk, request != nil, partials); isLast {
-		d.closeProducer()
+	if s.sender.StartChunk(chunk, request != nil, partials); isLast {
+		s.closeProducer()
 	}
 	return nil
 }
 
-func (d *sender) closeProducer() {
-	if d.producer != nil {
-		d.producer.Close()
-		d.producer = nil
+func (s *Session) closeProducer() {
+	if s.producer != nil {
+		s.producer.Close()
+		s.producer = nil
 	}
 }
 

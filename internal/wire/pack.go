@@ -21,6 +21,9 @@ type PackStart struct {
 	Data   []byte
 }
 
+// IsResumable reports whether the receiver should save a prefix of the payload.
+func (m *PackStart) IsResumable() bool { return m.Digest != block.ID{} }
+
 func (m *PackStart) listFields() []field {
 	return []field{{1, "digest", makeID(&m.Digest)}, {2, "offset", makeBoundedUint(&m.Offset, m.PayloadSize)}}
 }

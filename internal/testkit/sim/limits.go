@@ -27,11 +27,11 @@ var lengthLimits = map[string]int{
 	"pack.StreamEncoder.older":          2048,
 	"pack.window.hashes":                2048,
 	"frontier.Replication.Unreplicated": 4096,
-	"syncer.backlogPacks.entries":       2048,
-	"syncer.livePacks.entries":          32,
+	"transfer.backlogPacks.entries":     2048,
+	"transfer.livePacks.entries":        32,
 	"syncer.pacer.boundaries":           1024,
 	"mergelog.Writer.buffer":            1 << 20,
-	"syncer.sendControl.echo":           1024,
+	"transfer.control.echo":             1024,
 }
 
 type limitChecker struct {
@@ -120,7 +120,7 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 
 // checkWindow runs after each send. The last fragment may end past the window, and a window may shrink below what is in flight.
 func (e *endpoint) checkWindow() {
-	flow := reflect.ValueOf(e.session).Elem().FieldByName("send").FieldByName("flow")
+	flow := reflect.ValueOf(e.session).Elem().FieldByName("sender").Elem().FieldByName("flow")
 	sentBytes, previous := flow.FieldByName("sent").Uint(), e.packBytes
 	if e.packBytes = sentBytes; sentBytes > previous {
 		checker := limitChecker{node: e.process.node}

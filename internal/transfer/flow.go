@@ -1,4 +1,4 @@
-package syncer
+package transfer
 
 import (
 	"fmt"
@@ -11,9 +11,10 @@ import (
 // the buffers of a proxy or a modem, where it delays every other message. See journal/real-links.md.
 const (
 	// creditBytes is how much a receiver consumes before it reports that.
-	creditBytes        = 16 << 10
-	minWindowBytes     = 3 * creditBytes
-	initialWindowBytes = 128 << 10
+	creditBytes    = 16 << 10
+	minWindowBytes = 3 * creditBytes
+	// InitialWindowBytes is the window of a first connection.
+	InitialWindowBytes = 128 << 10
 	maxWindowBytes     = 4 << 20
 	// The window shrinks at a queueing of maxQueueDelay, or of recoveryRoundTrips if that is longer. This
 	// exceeds what retransmissions, jitter and a busy receiver add, or the window would idle the link.
@@ -61,7 +62,7 @@ func (f *flowControl) recordRoundTrip(sample time.Duration) {
 	}
 }
 
-func (f *flowControl) recordCredit(now time.Time, size uint64, _ bool) error {
+func (f *flowControl) recordCredit(now time.Time, size uint64) error {
 	if size == 0 || size > f.sent-f.acked {
 		return fmt.Errorf("peer reports %d bytes consumed of %d in flight", size, f.sent-f.acked)
 	}

@@ -1,4 +1,4 @@
-package syncer
+package transfer
 
 import (
 	"errors"
@@ -47,7 +47,7 @@ type blockReader struct {
 }
 
 // SetFaults makes reads of the withheld blocks for peers fail, or hang if stall is set. It replaces earlier faults.
-func (r *Replica) SetFaults(withheld []block.Hash, stall bool) {
+func (s *Server) SetFaults(withheld []block.Hash, stall bool) {
 	var faults *faultSet
 	if len(withheld) > 0 {
 		faults = &faultSet{make(map[block.ID]struct{}), stall, make(chan struct{})}
@@ -55,7 +55,7 @@ func (r *Replica) SetFaults(withheld []block.Hash, stall bool) {
 			faults.withheld[hash.ID()] = struct{}{}
 		}
 	}
-	if previous := r.reader.faults.Swap(faults); previous != nil {
+	if previous := s.reader.faults.Swap(faults); previous != nil {
 		close(previous.cleared)
 	}
 }
@@ -135,12 +135,31 @@ func (b *blockReader) checkFaults(id block.ID) error {
 	return err
 }
 
-// isReadable reports whether a fetch would deliver the block now.
-func (b *blockReader) isReadable(id block.ID) bool {
+// HasFaults reports whether any block is withheld.
+func (s *Server) HasFaults() bool { return s.reader.faults.Load() != nil }
+
+// IsReadable reports whether a fetch would deliver the block now.
+func (s *Server) IsReadable(id block.ID) bool {
+	b := &s.reader
 	position, found, err := b.store.FindPosition(id)
 	if !found || err != nil || b.checkFaults(id) != nil {
 		return false
 	}
 	_, _, err = b.readPack(position, store.DepthPayload)
 	return err == nil
+}
+
+// ReadCanonical returns the canonical bytes of a merged block.
+func (s *Server) ReadCanonical(id block.ID, encoder *block.Encoder) ([]byte, error) {
+	b := &s.reader
+	position, found, err := b.store.FindPosition(id)
+	if err = errors.Join(err, b.checkFaults(id)); err != nil || !found {
+		return nil, errors.Join(errors.New("block is not available"), err)
+	}
+	stored, _, err := b.readPack(position, store.DepthValues)
+	if err != nil {
+		return nil, err
+	}
+	index := int(position - stored.First)
+	return encoder.Encode(&stored.Blocks[index], stored.Table, stored.Parents(index))
 }

@@ -22,7 +22,7 @@ var errNoFetch = errors.New("peer sent part of a fetch that was not requested")
 func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 	r := s.replica
 	tips := r.store.Tips()
-	request := &wire.Fetch{IsExclusive: exclusive, Follow: follow, Partials: r.partials.listOffers(s.peer.Name)}
+	request := &wire.Fetch{IsExclusive: exclusive, Follow: follow, Partials: r.partials.List(s.peer.Name)}
 	horizon := r.store.View().Horizon
 	request.Horizon, request.HorizonEnd, request.AcceptsSnapshot = listIDs(horizon.Heads), horizon.End, s.peer.IsRelay && r.acceptsSnapshot(now)
 	s.horizon, s.foreignBlockCount = horizonState{requestedEnd: horizon.End}, 0
@@ -76,11 +76,11 @@ func (r *Replica) isStored(id block.ID) bool {
 	return stored
 }
 
-func (s *Session) handleFragment(now time.Time, m *fragment) error {
+func (s *Session) handleFragment(now time.Time, m *Message) error {
 	r := s.replica
 	r.mutex.Lock()
-	isExpected, horizon, isRedundant := s.fetch.Phase() != schedule.PhaseIdle, s.horizon, !m.isSnapshot && s.fetch.IsRedundant()
-	if c := &r.snapshotClient; m.isSnapshot {
+	isExpected, horizon, isRedundant := s.fetch.Phase() != schedule.PhaseIdle, s.horizon, !m.fragment.IsSnapshot && s.fetch.IsRedundant()
+	if c := &r.snapshotClient; m.fragment.IsSnapshot {
 		if isExpected = c.session == s && c.step == stepStreaming; isExpected {
 			c.lastProgress = now
 			c.preferRelay(now, s.peer.Name)
@@ -99,8 +99,8 @@ func (s *Session) handleFragment(now time.Time, m *fragment) error {
 		}
 	}
 	var result store.IngestResult
-	if m.incoming != nil {
-		p, err := m.incoming.Resolve()
+	if m.fragment.Pack != nil {
+		p, err := m.fragment.Pack.Resolve()
 		if err != nil {
 			return err
 		}
@@ -118,15 +118,13 @@ func (s *Session) handleFragment(now time.Time, m *fragment) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s.consumedBytes += m.frameSize
-	if s.consumedBytes >= creditBytes {
-		s.queue(&wire.Credit{ByteCount: s.consumedBytes})
-		s.consumedBytes = 0
+	if credit := s.receiver.Consume(m.fragment); credit != nil {
+		s.queue(credit)
 	}
 	if result.Staged > 0 {
 		s.gaps.hasStaged, s.gaps.hasUnreportedStaging = true, true
 	}
-	s.fetch.RecordProgress(now, m.frameSize, result.Merged+result.Staged, result.Duplicates)
+	s.fetch.RecordProgress(now, m.fragment.FrameSize, result.Merged+result.Staged, result.Duplicates)
 	return nil
 }
 

@@ -1,4 +1,4 @@
-package syncer
+package transfer
 
 import (
 	"testing"
@@ -16,13 +16,13 @@ type pathModel struct {
 // run sends for 600 round trips. It returns the fraction of the path's capacity that was used, and the longest wait in its buffers.
 func (p pathModel) run(t *testing.T) (utilization float64, maxQueueDelay time.Duration) {
 	roundTrip, duration := p.roundTrip, 600*p.roundTrip
-	flow := flowControl{window: initialWindowBytes}
+	flow := flowControl{window: InitialWindowBytes}
 	flow.recordRoundTrip(roundTrip)
 	var creditTimes []time.Duration
 	var busyUntil time.Duration
 	for now := time.Duration(0); now < duration; now += time.Millisecond {
 		for ; len(creditTimes) > 0 && creditTimes[0] <= now && now%(10*roundTrip) >= p.holdDuration; creditTimes = creditTimes[1:] {
-			requireNoError(t, flow.recordCredit(time.Time{}.Add(now), creditBytes, false))
+			requireNoError(t, flow.recordCredit(time.Time{}.Add(now), creditBytes))
 		}
 		for flow.getRoom() > 0 {
 			flow.recordSend(time.Time{}.Add(now), creditBytes)

@@ -1,4 +1,4 @@
-package syncer
+package transfer
 
 import (
 	"slices"
@@ -7,7 +7,6 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/norvane/dagkv/internal/pack"
-	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -19,11 +18,6 @@ const (
 	maxBacklogPackCount = 2048
 	// minBacklogSizeLimit is about the wire size of a full pack. A connection starts with smaller ones.
 	minBacklogSizeLimit = pack.TargetBytes / 4
-
-	// A relay with minEchoSessions sessions does not cut a subscriber's own blocks out of a late push, or one of
-	// backlogAlignment blocks or more, while they are at most one in schedule.EchoRatio of its stream. In a burst
-	// every subscriber has some in each push, and a pack for each would take dozens of cores.
-	minEchoSessions = 64
 )
 
 // backlogPacks joins the small packs of a relay's recent log once for all peers.
@@ -108,21 +102,22 @@ func (b *backlogPacks) build(entry *backlogPack, blocks *blockReader, positions 
 	}
 }
 
-// echoBudget counts the new blocks that a follow has pushed, and those that the peer had sent itself.
-type echoBudget struct{ pushedCount, echoCount uint64 }
-
-// toleratesEcho reports whether the peer gets all of positions, although it lacks only pending.
-func (d *sender) toleratesEcho(positions store.Range, pending []store.Range, isLagging bool) bool {
-	r, budget := d.session.replica, &d.echoBudget
-	echoCount := budget.echoCount + positions.Len()
-	for _, lacking := range pending {
-		echoCount -= lacking.Len()
-		budget.pushedCount += lacking.Len()
+// takeSharedPack consumes the next positions of p if other senders can use the same pack. Otherwise it returns nil.
+func (s *Server) takeSharedPack(p *packer, sizeLimit int, isFollowing bool) *pack.Shared {
+	positions := p.pending[0]
+	isBacklog := s.config.IsRelay && positions.Len() > backlogAlignment/2 && sizeLimit >= minBacklogSizeLimit
+	if isFollowing && len(p.pending) == 1 && positions.Len() <= maxSharedLiveBlocks && !isBacklog && !s.HasFaults() {
+		if shared := s.livePacks.get(&s.reader, positions); shared != nil && estimateWireBytes(shared.Pack) <= sizeLimit {
+			p.skipTo(positions.End)
+			return shared
+		}
 	}
-	if !r.config.IsRelay || d.session == r.upstream || len(r.sessions) < minEchoSessions || len(pending) == 0 ||
-		positions.Len() < backlogAlignment && !isLagging || echoCount*(schedule.EchoRatio-1) > budget.pushedCount {
-		return false
+	sharesBacklog := s.config.IsRelay && !s.HasFaults()
+	p.stopsAtBacklog = sharesBacklog && sizeLimit >= minBacklogSizeLimit
+	if sharesBacklog {
+		if shared := s.backlogPacks.take(p, sizeLimit, isFollowing); shared != nil {
+			return &pack.Shared{Pack: shared}
+		}
 	}
-	budget.echoCount = echoCount
-	return true
+	return nil
 }

@@ -1,4 +1,4 @@
-package syncer
+package transfer
 
 import (
 	"encoding/hex"
@@ -26,9 +26,9 @@ type partialFile struct {
 	peerName string
 }
 
-// partialSet keeps the received prefixes of large blocks, one file per payload
+// PartialSet keeps the received prefixes of large blocks, one file per payload
 // digest. A file has no checksum of its own: the digest covers the finished payload.
-type partialSet struct {
+type PartialSet struct {
 	fs        vfs.FS
 	directory string
 	mutex     sync.Mutex
@@ -36,7 +36,8 @@ type partialSet struct {
 	files []partialFile
 }
 
-func openPartialSet(fs vfs.FS, directory string) (*partialSet, error) {
+// OpenPartialSet lists the prefixes in directory.
+func OpenPartialSet(fs vfs.FS, directory string) (*PartialSet, error) {
 	if err := fileutil.MakeDirectory(fs, directory); err != nil {
 		return nil, err
 	}
@@ -45,7 +46,7 @@ func openPartialSet(fs vfs.FS, directory string) (*partialSet, error) {
 		return nil, err
 	}
 	slices.Sort(names)
-	set := &partialSet{fs: fs, directory: directory}
+	set := &PartialSet{fs: fs, directory: directory}
 	for _, name := range names {
 		digest, decodeError := hex.DecodeString(name)
 		info, statError := fs.Stat(fs.PathJoin(directory, name))
@@ -56,12 +57,12 @@ func openPartialSet(fs vfs.FS, directory string) (*partialSet, error) {
 	return set, nil
 }
 
-func (p *partialSet) getPath(digest block.ID) string {
+func (p *PartialSet) getPath(digest block.ID) string {
 	return p.fs.PathJoin(p.directory, hex.EncodeToString(digest[:]))
 }
 
-// listOffers returns the newest prefixes, those from peerName first.
-func (p *partialSet) listOffers(peerName string) []wire.Partial {
+// List returns the newest prefixes, those from peerName first.
+func (p *PartialSet) List(peerName string) []wire.Partial {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var offers []wire.Partial
@@ -75,7 +76,7 @@ func (p *partialSet) listOffers(peerName string) []wire.Partial {
 	return offers
 }
 
-func (p *partialSet) load(digest block.ID, size int) ([]byte, error) {
+func (p *PartialSet) load(digest block.ID, size int) ([]byte, error) {
 	content, err := fileutil.ReadFile(p.fs, p.getPath(digest))
 	if err == nil && len(content) < size {
 		err = fmt.Errorf("only %d bytes are saved", len(content))
@@ -88,7 +89,7 @@ func (p *partialSet) load(digest block.ID, size int) ([]byte, error) {
 }
 
 // save extends the file of digest to prefix.
-func (p *partialSet) save(digest block.ID, peerName string, prefix []byte) error {
+func (p *PartialSet) save(digest block.ID, peerName string, prefix []byte) error {
 	savedSize := p.take(digest)
 	if savedSize < len(prefix) {
 		file, err := p.fs.OpenReadWrite(p.getPath(digest), vfs.WriteCategoryUnspecified)
@@ -111,7 +112,7 @@ func (p *partialSet) save(digest block.ID, peerName string, prefix []byte) error
 }
 
 // take unlists digest and returns its saved size.
-func (p *partialSet) take(digest block.ID) (size int) {
+func (p *PartialSet) take(digest block.ID) (size int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.files = slices.DeleteFunc(p.files, func(file partialFile) bool {
@@ -123,7 +124,7 @@ func (p *partialSet) take(digest block.ID) (size int) {
 	return size
 }
 
-func (p *partialSet) remove(digest block.ID) {
+func (p *PartialSet) remove(digest block.ID) {
 	if p.take(digest) > 0 {
 		_ = p.fs.Remove(p.getPath(digest)) // The next start lists what remains.
 	}

@@ -1,0 +1,44 @@
+package syncer
+
+import (
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/transfer"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// minEchoSessions is the session count from which a relay shares a pack at the price of a few duplicates.
+const minEchoSessions = 64
+
+// senderHost is the transfer.Host of a session. Each method takes Replica.mutex.
+type senderHost struct{ *Session }
+
+func (h senderHost) Queue(m wire.Message) { h.queueUnlocked(m) }
+
+func (h senderHost) SendQuery(predicate wire.Predicate, ids []block.ID) {
+	h.queueUnlocked(&wire.Query{Predicate: predicate, IDs: ids})
+}
+
+func (h senderHost) GetConditions(now time.Time, phase transfer.Phase, cursor uint64) transfer.Conditions {
+	s, r := h.Session, h.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	s.delay.isDeferred = phase == transfer.PhaseIdle && s.awaitsUpload(now)
+	if phase > transfer.PhaseStarting {
+		s.requestConfirmation()
+	}
+	pacer := r.getPacer(s)
+	conditions := transfer.Conditions{DefersRequest: s.delay.isDeferred, IsUpstream: r.upstream == s, AnnouncedEnd: s.offer.latest.End, LiveEnd: pacer.end}
+	if r.config.IsRelay && !conditions.IsUpstream {
+		conditions.LiveEnd, conditions.IsLagging = pacer.findSharedEnd(cursor)
+		conditions.MayEcho = len(r.sessions) >= minEchoSessions
+	}
+	return conditions
+}
+
+func (h senderHost) ReportCursor() {
+	h.replica.mutex.Lock()
+	defer h.replica.mutex.Unlock()
+	h.requestConfirmation()
+}

@@ -1,0 +1,66 @@
+package transfer
+
+import (
+	"errors"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// claimPending reserves the pending blocks at the peer, which is fetching from others too.
+// A node uploads to one upstream, so its own unreplicated writes need no claim there.
+func (d *Sender) claimPending(isUpstream bool) {
+	f, log := &d.fetch, d.server.config.Store
+	unclaimed := f.packer.pending
+	if isUpstream {
+		unclaimed = subtractRanges(unclaimed, log.View().Replication.Unreplicated)
+	}
+	if len(unclaimed) == 0 {
+		return
+	}
+	// The writes that precede every other block go first, since the claim may be refused.
+	if pending := f.packer.pending; pending[0].First < unclaimed[0].First {
+		f.unclaimed = subtractRanges(pending, []store.Range{{End: unclaimed[0].First}})
+		f.packer.pending = subtractRanges(pending, f.unclaimed)
+		return
+	}
+	for _, positions := range unclaimed {
+		if uint64(len(f.claimed))+positions.Len() > wire.MaxQueryCount {
+			d.endFetch(wire.EndDeferred)
+			return
+		}
+		for position := positions.First; position < positions.End; position++ {
+			f.claimed = append(f.claimed, position)
+		}
+	}
+	ids := make([]block.ID, len(f.claimed))
+	for i, position := range f.claimed {
+		// An unreadable block keeps the zero ID, and becomes a gap.
+		if hash, err := log.ReadHash(position); err == nil {
+			ids[i] = hash.ID()
+		}
+	}
+	d.phase = PhaseAwaitingClaim
+	d.host.SendQuery(wire.PredicateClaim, ids)
+}
+
+// applyClaimAnswer drops the claimed blocks that the peer has stored.
+func (d *Sender) applyClaimAnswer(answer *wire.Answer) error {
+	f := &d.fetch
+	if answer.IsRefused {
+		d.endFetch(wire.EndDeferred)
+		return nil
+	}
+	if len(answer.Bits) != len(f.claimed) {
+		return errors.New("peer answered a claim for another number of blocks")
+	}
+	var stored []store.Range
+	for i, position := range f.claimed {
+		if answer.Bits[i] {
+			stored = append(stored, store.Range{First: position, End: position + 1})
+		}
+	}
+	f.packer.pending, f.claimed = subtractRanges(f.packer.pending, stored), nil
+	return nil
+}

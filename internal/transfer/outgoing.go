@@ -1,0 +1,121 @@
+package transfer
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// A pack travels as its header and payload, cut into fragments between which other messages can pass.
+const (
+	// FragmentBytes is also the payload size above which a single block is resumable.
+	FragmentBytes = 8 << 10
+	// FirstPackBytes is the size limit of a connection's first pack.
+	FirstPackBytes = 8 << 10
+	// maxSharedLiveBlocks is the longest range that is treated as live rather than bulk.
+	maxSharedLiveBlocks = 1024
+)
+
+func digestPayload(payload []byte) block.ID { return block.Hash(sha256.Sum256(payload)).ID() }
+
+// outgoingPack is the unsent remainder of a pack.
+type outgoingPack struct {
+	// start is nil once the first frame is taken.
+	start           *wire.PackStart
+	header, payload []byte
+}
+
+// newOutgoing starts a pack, or a snapshot chunk if header is empty. isRepeatable
+// says that the next connection would produce the same payload.
+func newOutgoing(header, payload []byte, isRepeatable bool, partials []wire.Partial) *outgoingPack {
+	start := &wire.PackStart{HeaderSize: len(header), PayloadSize: len(payload)}
+	if isRepeatable && len(payload) > FragmentBytes {
+		start.Digest = digestPayload(payload)
+		index := slices.IndexFunc(partials, func(partial wire.Partial) bool { return partial.Digest == start.Digest })
+		if index >= 0 && !defect.IsEnabled(defect.RestartLargeBlock) {
+			start.Offset = min(partials[index].Size, len(payload)-1)
+		}
+	}
+	return &outgoingPack{start, header, payload[start.Offset:]}
+}
+
+func (o *outgoingPack) isDone() bool { return len(o.header)+len(o.payload) == 0 }
+
+func (o *outgoingPack) takeFrame() []byte {
+	headerSize := min(len(o.header), FragmentBytes)
+	payloadSize := min(len(o.payload), FragmentBytes-headerSize)
+	if defect.IsEnabled(defect.UnfragmentedPack) {
+		payloadSize = len(o.payload)
+	}
+	data := o.payload[:payloadSize]
+	if headerSize > 0 {
+		data = slices.Concat(o.header[:headerSize], data)
+	}
+	start := o.start
+	o.start, o.header, o.payload = nil, o.header[headerSize:], o.payload[payloadSize:]
+	if start == nil {
+		return wire.Encode(&wire.Fragment{Data: data})
+	}
+	start.Data = data
+	return wire.Encode(start)
+}
+
+// startPack consumes the next pending positions, and reports those that cannot be read.
+func (d *Sender) startPack() (err error) {
+	p, sizeLimit := &d.fetch.packer, d.GetSizeLimit()
+	built := d.server.takeSharedPack(p, sizeLimit, d.phase == PhaseFollowing)
+	if built == nil {
+		built = new(pack.Shared)
+		d.runThrottled(d.server.config.Store.View().End-p.pending[0].First, func() { built.Pack, err = p.takePack(sizeLimit) })
+		if err != nil {
+			return err
+		}
+	}
+	if len(p.gaps) > 0 {
+		d.host.Queue(&wire.Gaps{IDs: p.gaps})
+		p.gaps = nil
+	}
+	if built.Pack != nil {
+		d.current = d.encodePack(built, d.fetch.request.Partials)
+	}
+	return nil
+}
+
+func (d *Sender) encodePack(built *pack.Shared, partials []wire.Partial) *outgoingPack {
+	d.reportPrunedParents(built.Pack)
+	header, payload := d.encoder.EncodeShared(built)
+	return newOutgoing(header, payload, built.Len() == 1, partials)
+}
+
+// StartChunk starts a snapshot chunk, while IsSending is false. isRepeatable says that the next connection would produce the same.
+func (d *Sender) StartChunk(chunk []byte, isRepeatable bool, partials []wire.Partial) {
+	d.current = newOutgoing(nil, chunk, isRepeatable, partials)
+}
+
+// IsSending reports whether a pack or a chunk has fragments left.
+func (d *Sender) IsSending() bool { return d.current != nil }
+
+// TakeFragments returns as much of the current pack as the window allows.
+func (d *Sender) TakeFragments(now time.Time) (frames [][]byte) {
+	d.mutex.Lock()
+	room := d.flow.getSendLimit()
+	d.mutex.Unlock()
+	for size := 0; size < room && d.current != nil; {
+		frame := d.current.takeFrame()
+		frames, size = append(frames, frame), size+len(frame)
+		if d.current.isDone() {
+			d.current = nil
+		}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, frame := range frames {
+		d.flow.recordSend(now, len(frame))
+	}
+	return frames
+}

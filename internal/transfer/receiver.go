@@ -1,0 +1,147 @@
+package transfer
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// partialSaveInterval bounds how much of a large block a crash can lose.
+const partialSaveInterval = time.Second
+
+var errOutOfSequence = fmt.Errorf("%w: pack fragment out of sequence", codec.ErrMalformed)
+
+// Fragment is a received part of a pack or of a snapshot chunk. The last part carries the whole.
+type Fragment struct {
+	FrameSize  uint64
+	IsSnapshot bool
+	// Pack is decompressed, and not yet hashed. The packs of a connection must all be resolved, in order.
+	Pack *pack.Incoming
+	// Chunk is still encoded.
+	Chunk []byte
+}
+
+// Receiver joins the fragments of one connection.
+type Receiver struct {
+	partials *PartialSet
+	peerName string
+	logger   *slog.Logger
+
+	// Decode owns assembly, which is nil between packs, and decoder. Consume owns consumedBytes.
+	assembly      *assembly
+	decoder       pack.StreamDecoder
+	consumedBytes uint64
+}
+
+// assembly is a pack that has partly arrived.
+type assembly struct {
+	// start has no Data.
+	start           wire.PackStart
+	header, payload []byte
+	// savedSize is how much of payload was in the PartialSet at savedAt.
+	savedSize int
+	savedAt   time.Time
+}
+
+// NewReceiver returns the receiver of a new connection.
+func NewReceiver(partials *PartialSet, peerName string, logger *slog.Logger) *Receiver {
+	return &Receiver{partials: partials, peerName: peerName, logger: logger}
+}
+
+// Decode parses a frame into a control message or a fragment. It may run ahead of Consume, on one other goroutine.
+func (r *Receiver) Decode(now time.Time, frame []byte) (wire.Message, *Fragment, error) {
+	message, err := wire.Decode(frame)
+	var data []byte
+	switch m := message.(type) {
+	case *wire.PackStart:
+		data, err = m.Data, r.startAssembly(now, *m)
+	case *wire.Fragment:
+		if data = m.Data; r.assembly == nil {
+			err = errOutOfSequence
+		}
+	default:
+		return message, nil, err
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	a := r.assembly
+	fragment := &Fragment{FrameSize: uint64(len(frame)), IsSnapshot: a.start.HeaderSize == 0}
+	isComplete, err := r.addData(now, data)
+	if isComplete && fragment.IsSnapshot {
+		fragment.Chunk = a.payload
+	} else if isComplete {
+		fragment.Pack, err = r.decoder.Parse(a.header, a.payload)
+	}
+	return nil, fragment, err
+}
+
+func (r *Receiver) startAssembly(now time.Time, start wire.PackStart) (err error) {
+	if r.assembly != nil {
+		return errOutOfSequence
+	}
+	start.Data = nil
+	a := &assembly{start: start, savedSize: start.Offset, savedAt: now}
+	if start.Offset > 0 {
+		if a.payload, err = r.partials.load(start.Digest, start.Offset); err != nil {
+			return err
+		}
+	}
+	// Past one ordinary pack, memory grows only with the bytes that really arrive.
+	a.payload = slices.Grow(a.payload, min(start.PayloadSize-start.Offset, pack.TargetBytes))
+	r.assembly = a
+	return nil
+}
+
+func (r *Receiver) addData(now time.Time, data []byte) (isComplete bool, err error) {
+	a, start := r.assembly, &r.assembly.start
+	headerPart := min(len(data), start.HeaderSize-len(a.header))
+	if len(data) == 0 || len(data)-headerPart > start.PayloadSize-len(a.payload) {
+		return false, fmt.Errorf("%w: pack fragment of %d bytes does not fit the declared size", codec.ErrMalformed, len(data))
+	}
+	a.header, a.payload = append(a.header, data[:headerPart]...), append(a.payload, data[headerPart:]...)
+	if len(a.header) < start.HeaderSize || len(a.payload) < start.PayloadSize {
+		if now.Sub(a.savedAt) >= partialSaveInterval {
+			a.savedAt = now
+			r.SavePartial()
+		}
+		return false, nil
+	}
+	r.assembly = nil
+	if start.IsResumable() {
+		r.partials.remove(start.Digest)
+	}
+	if a.savedSize > 0 && digestPayload(a.payload) != start.Digest {
+		return false, fmt.Errorf("%w: the resumed payload does not match its digest", ErrPartialLost)
+	}
+	return true, nil
+}
+
+// SavePartial makes the received part of a large block durable. Decode must not be running.
+func (r *Receiver) SavePartial() {
+	a := r.assembly
+	if a == nil || !a.start.IsResumable() || len(a.payload) == a.savedSize {
+		return
+	}
+	if err := r.partials.save(a.start.Digest, r.peerName, a.payload); err != nil {
+		r.logger.Debug("could not save a partial block", "error", err)
+		return
+	}
+	a.savedSize = len(a.payload)
+}
+
+// Consume counts a fragment that has been handled, and returns the credit to send, or nil.
+func (r *Receiver) Consume(fragment *Fragment) *wire.Credit {
+	r.consumedBytes += fragment.FrameSize
+	if r.consumedBytes < creditBytes {
+		return nil
+	}
+	credit := &wire.Credit{ByteCount: r.consumedBytes}
+	r.consumedBytes = 0
+	return credit
+}

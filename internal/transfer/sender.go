@@ -1,0 +1,317 @@
+package transfer
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/dag"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// WorkingInterval spaces the Working messages of a fetch that has nothing else to send yet.
+const WorkingInterval = 500 * time.Millisecond
+
+// Host is what a Sender needs of its session. Only Step calls it.
+type Host interface {
+	// Queue sends a control message ahead of the fragments that are not yet taken.
+	Queue(m wire.Message)
+	// SendQuery asks the peer about ids. The answer goes to Sender.HandleAnswer.
+	SendQuery(predicate wire.Predicate, ids []block.ID)
+	// GetConditions precedes each step. cursor follows the last block that the fetch has queued.
+	GetConditions(now time.Time, phase Phase, cursor uint64) Conditions
+	// ReportCursor is called when a fetch ends with a new Status.Cursor.
+	ReportCursor()
+	// ResumePlan gives a new plan the discovery that the peer's last connection left, if any.
+	ResumePlan(plan *dag.Plan)
+	// PrefersSnapshot reports whether a snapshot should replace the blocks of backlog. isFinal is false if it may be asked again.
+	PrefersSnapshot(backlog store.Range) (prefers, isFinal bool)
+}
+
+// Conditions are the Host's inputs to one step.
+type Conditions struct {
+	// DefersRequest leaves a new request waiting.
+	DefersRequest bool
+	// IsUpstream says that the peer is this node's upstream.
+	IsUpstream bool
+	// AnnouncedEnd is the peer's count of merged blocks.
+	AnnouncedEnd uint64
+	// LiveEnd is where the next push ends. IsLagging says that it is late.
+	LiveEnd   uint64
+	IsLagging bool
+	// MayEcho allows a push to include a few of the peer's own blocks, so that it shares its pack.
+	MayEcho bool
+}
+
+// Phase is the state of a Sender.
+type Phase uint8
+
+// In each phase from PhasePlanning on, the queued blocks are sent before the phase's own work.
+const (
+	// PhaseIdle has no fetch.
+	PhaseIdle Phase = iota
+	// PhaseStarting has a request and no plan yet.
+	PhaseStarting
+	// PhasePlanning takes the next blocks or question from the plan.
+	PhasePlanning
+	// PhaseAwaitingDiscovery waits for the answer to the plan's question.
+	PhaseAwaitingDiscovery
+	// PhaseAwaitingClaim waits for the peer to grant the queued blocks.
+	PhaseAwaitingClaim
+	// PhaseFollowing pushes new blocks as the log grows.
+	PhaseFollowing
+)
+
+// Sender serves the peer's fetches, one at a time. Except for the methods
+// in control.go, only the goroutine that writes to the connection uses it.
+type Sender struct {
+	control
+	server *Server
+	host   Host
+	logger *slog.Logger
+	// isThrottled says that the peer is a tablet.
+	isThrottled bool
+
+	encoder pack.StreamEncoder
+	// current is the pack whose fragments are being sent, or nil.
+	current *outgoingPack
+	// lastDiscovery led to the blocks that a plan queued last. It is nil after a short one.
+	lastDiscovery *dag.Progress
+	// pruned is the history behind the peer's horizon, or nil.
+	pruned *dag.Ancestors
+
+	phase Phase
+	fetch servedFetch
+}
+
+// servedFetch is the state of one fetch. It is zero in PhaseIdle.
+type servedFetch struct {
+	request *wire.Fetch
+	// plan remains in PhaseFollowing only while the peer has blocks that this node lacks.
+	plan *dag.Plan
+	// hasCaughtUp says that CaughtUp has been sent. A later PhasePlanning needs no claims.
+	hasCaughtUp bool
+	// cursor follows the last position that was given to packer or skipped.
+	cursor uint64
+	packer packer
+	// claimed lists the positions of the open claim.
+	claimed []uint64
+	// unclaimed follows the node's own writes in packer, and is claimed once those are sent.
+	unclaimed   []store.Range
+	echoBudget  echoBudget
+	lastWorking time.Time
+}
+
+// NewSender returns the sender of a new connection to the named relay or tablet.
+func (s *Server) NewSender(host Host, peerName string, isPeerRelay bool) *Sender {
+	d := &Sender{server: s, host: host, logger: s.config.Logger.With("peer", peerName), isThrottled: !isPeerRelay}
+	d.flow.window = InitialWindowBytes
+	return d
+}
+
+// Phase returns the state after the last Step.
+func (d *Sender) Phase() Phase { return d.phase }
+
+// Step does a bounded amount of work, while IsSending is false. It reports false if the sender must wait.
+func (d *Sender) Step(now time.Time) (more bool, err error) {
+	f := &d.fetch
+	if d.phase > PhaseStarting {
+		d.publishCursor(f.findFirstUnsent(), d.phase == PhaseFollowing)
+	}
+	// The conditions come first: discoveryRequiredEnd then covers every block below their LiveEnd.
+	conditions := d.host.GetConditions(now, d.phase, f.cursor)
+	taken := d.takeInputs(!conditions.DefersRequest)
+	if taken.request != nil {
+		d.phase, d.fetch = PhaseStarting, servedFetch{request: taken.request, packer: packer{reader: &d.server.reader}}
+	}
+	switch {
+	case d.phase == PhaseIdle:
+		return false, nil
+	case d.phase == PhaseAwaitingDiscovery || d.phase == PhaseAwaitingClaim:
+		if taken.answer == nil {
+			return false, nil
+		}
+		return true, d.applyAnswer(taken.answer)
+	case taken.isStopRequested:
+		d.endFetch(wire.EndDone)
+	case len(f.packer.pending) > 0:
+		return true, d.startPack()
+	case len(f.unclaimed) > 0:
+		f.packer.pending, f.unclaimed = f.unclaimed, nil
+		d.claimPending(conditions.IsUpstream)
+	case d.phase != PhaseFollowing:
+		if err := d.advancePlan(now, conditions); err != nil {
+			d.failFetch(err)
+		}
+	case f.cursor < taken.discoveryRequiredEnd:
+		d.endFetch(wire.EndDone)
+	case f.cursor < conditions.LiveEnd:
+		return true, d.pushLive(conditions)
+	default:
+		return false, nil
+	}
+	return true, nil
+}
+
+func (f *servedFetch) findFirstUnsent() uint64 {
+	switch {
+	case len(f.packer.pending) > 0:
+		return f.packer.pending[0].First
+	case len(f.unclaimed) > 0:
+		return f.unclaimed[0].First
+	default:
+		return f.cursor
+	}
+}
+
+// pushLive queues the blocks up to conditions.LiveEnd. If the peer had blocks that this
+// node lacked, they may be among these, so the plan goes on to find out.
+func (d *Sender) pushLive(conditions Conditions) error {
+	f := &d.fetch
+	all := store.Range{First: f.cursor, End: conditions.LiveEnd}
+	lacking := d.subtractEcho([]store.Range{all}, all.End)
+	if f.plan != nil && len(lacking) > 0 {
+		d.phase, f.cursor = PhasePlanning, lacking[0].First
+		return f.plan.Extend(f.cursor, subtractRanges([]store.Range{{First: f.cursor, End: all.End}}, lacking))
+	}
+	if f.plan == nil && f.echoBudget.spend(all, lacking, conditions) {
+		lacking = []store.Range{all}
+	}
+	f.packer.pending, f.cursor = lacking, all.End
+	return nil
+}
+
+func (d *Sender) startPlan(now time.Time, announcedEnd uint64) (err error) {
+	f, log := &d.fetch, d.server.config.Store
+	if err := d.resolveHorizon(announcedEnd); err != nil {
+		return err
+	}
+	f.plan, err = dag.NewPlan(log, dag.Request{Have: f.request.Have, Complete: f.request.IsComplete, Missing: f.request.Missing, Pruned: d.pruned})
+	if err != nil {
+		return err
+	}
+	d.host.ResumePlan(f.plan)
+	if unreplicated := log.View().Replication.Unreplicated; len(unreplicated) > 0 {
+		f.plan.SuggestFork(unreplicated[0].First)
+	}
+	d.phase, f.lastWorking = PhasePlanning, now
+	return nil
+}
+
+func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
+	f := &d.fetch
+	if d.phase == PhaseStarting {
+		if err := d.startPlan(now, conditions.AnnouncedEnd); err != nil {
+			return err
+		}
+	}
+	var step dag.Step
+	d.runThrottled(f.plan.End()-f.plan.Cursor(), func() { step, err = f.plan.Next() })
+	switch {
+	case err != nil:
+		return err
+	case len(step.Ask) > 0:
+		d.phase = PhaseAwaitingDiscovery
+		d.host.SendQuery(wire.PredicateStored, step.Ask)
+	case len(step.Send) > 0 && d.prefersSnapshot(step.Send[0].First):
+		d.endFetch(wire.EndSnapshot)
+	case len(step.Send) > 0:
+		d.lastDiscovery, f.cursor = f.plan.SaveProgress(), f.plan.Cursor()
+		f.packer.pending = d.subtractEcho(step.Send, f.cursor)
+		if !f.request.IsExclusive && !f.hasCaughtUp {
+			d.claimPending(conditions.IsUpstream)
+		}
+	case step.Done:
+		d.finishPlan()
+	case now.Sub(f.lastWorking) >= WorkingInterval:
+		f.lastWorking = now
+		d.host.Queue(&wire.Working{})
+	}
+	return nil
+}
+
+func (d *Sender) finishPlan() {
+	f := &d.fetch
+	f.cursor = f.plan.End()
+	if !f.request.Follow {
+		d.endFetch(wire.EndDone)
+		return
+	}
+	d.phase = PhaseFollowing
+	if !f.plan.IsPeerAhead() {
+		f.plan = nil
+	}
+	if !f.hasCaughtUp {
+		f.hasCaughtUp, f.request.AcceptsSnapshot = true, false
+		d.host.Queue(&wire.CaughtUp{})
+	}
+}
+
+// prefersSnapshot asks the host if the peer lacks nearly all blocks from first on.
+func (d *Sender) prefersSnapshot(first uint64) bool {
+	f, backlog := &d.fetch, store.Range{First: first, End: d.fetch.plan.End()}
+	if !f.request.AcceptsSnapshot || f.plan.CountStoredFrom(first) > backlog.Len()/10 {
+		return false
+	}
+	prefers, isFinal := d.host.PrefersSnapshot(backlog)
+	f.request.AcceptsSnapshot = !isFinal
+	return prefers
+}
+
+func (d *Sender) applyAnswer(answer *wire.Answer) error {
+	wasClaim := d.phase == PhaseAwaitingClaim
+	d.phase = PhasePlanning
+	if wasClaim {
+		return d.applyClaimAnswer(answer)
+	}
+	return d.fetch.plan.Answer(answer.Bits)
+}
+
+func (d *Sender) failFetch(cause error) {
+	if errors.Is(cause, store.ErrPruned) {
+		d.endFetch(wire.EndPruned)
+		return
+	}
+	if !errors.Is(cause, dag.ErrUnknownBlock) {
+		d.logger.Warn("cannot serve a fetch", "error", cause)
+	}
+	d.endFetch(wire.EndFailed)
+}
+
+// endFetch queues End. Every fragment has been taken by then, so it follows them.
+func (d *Sender) endFetch(reason wire.EndReason) {
+	if f := &d.fetch; d.phase > PhaseStarting && len(f.packer.pending)+len(f.unclaimed) == 0 {
+		d.publishCursor(f.cursor, false)
+		d.host.ReportCursor()
+	}
+	d.phase, d.fetch = PhaseIdle, servedFetch{}
+	d.publishEnd()
+	d.host.Queue(&wire.End{Reason: reason})
+}
+
+// SaveDiscovery returns what the next connection can reuse of this one's questions, or nil.
+func (d *Sender) SaveDiscovery() *dag.Progress {
+	switch {
+	case d.phase > PhaseStarting && d.phase != PhaseFollowing:
+		return d.fetch.plan.SaveProgress()
+	case d.flow.acked == 0:
+		return d.lastDiscovery // The plan has ended, but none of its blocks may have arrived.
+	default:
+		return nil
+	}
+}
+
+// runThrottled runs step, which is part of the work on blockCount blocks, unless it must be tried again.
+//
+// Bulk work for tablets shares a few slots. The run queue then stays short for handshakes, uploads,
+// live packs and the streams to relays, which carry the live traffic of all their tablets.
+func (d *Sender) runThrottled(blockCount uint64, step func()) {
+	if blockCount <= maxSharedLiveBlocks || !d.isThrottled {
+		step()
+	} else if !d.server.runInBulkSlot(step) {
+		d.host.Queue(&wire.Working{}) // The peer would otherwise turn to a standby.
+	}
+}

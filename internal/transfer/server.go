@@ -1,0 +1,76 @@
+// Package transfer moves packs over one connection. A Sender serves the peer's fetch from
+// the log, and a Receiver joins the fragments that arrive. Neither does network I/O, and
+// a Sender reaches the rest of the node only through its Host.
+package transfer
+
+import (
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// bulkLeaseDuration frees the slot of a step that waits for the disk, so that a hung read delays no other peer.
+const bulkLeaseDuration = 200 * time.Millisecond
+
+// Config configures a Server.
+type Config struct {
+	Store   *store.Store
+	IsRelay bool
+	// Synchronous reads blocks without goroutines or timeouts, for simulation.
+	Synchronous bool
+	Logger      *slog.Logger
+}
+
+// Server has what the senders of one node share. It is safe for concurrent use.
+type Server struct {
+	config       Config
+	reader       blockReader
+	livePacks    livePacks
+	backlogPacks *backlogPacks
+	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
+	bulkSlots chan struct{}
+}
+
+// NewServer returns a server of config.Store.
+func NewServer(config Config) *Server {
+	return &Server{
+		config:       config,
+		reader:       blockReader{store: config.Store, synchronous: config.Synchronous, hung: make(map[any]struct{})},
+		backlogPacks: newBacklogPacks(),
+		bulkSlots:    make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+	}
+}
+
+// Close waits for the reads that are past their timeout. No sender may be running.
+func (s *Server) Close() {
+	s.SetFaults(nil, false)
+	s.reader.readers.Wait()
+}
+
+// AcquireBulkSlot waits for one of the slots that limit the parallel bulk work.
+func (s *Server) AcquireBulkSlot() (release func()) {
+	s.bulkSlots <- struct{}{}
+	return s.releaseBulkSlot
+}
+
+func (s *Server) releaseBulkSlot() { <-s.bulkSlots }
+
+// HasIdleCores reports whether at most half of the bulk slots are taken.
+func (s *Server) HasIdleCores() bool { return 2*len(s.bulkSlots) <= cap(s.bulkSlots) }
+
+// runInBulkSlot reports false, without running step, if no slot is free within WorkingInterval.
+func (s *Server) runInBulkSlot(step func()) bool {
+	select {
+	case s.bulkSlots <- struct{}{}:
+	case <-time.After(WorkingInterval):
+		return false
+	}
+	release := sync.OnceFunc(s.releaseBulkSlot)
+	defer release()
+	defer time.AfterFunc(bulkLeaseDuration, release).Stop()
+	step()
+	return true
+}

@@ -1,0 +1,140 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// testServer is the server of a relay whose store starts with a genesis block.
+type testServer struct {
+	*Server
+	t     *testing.T
+	store *store.Store
+}
+
+func newTestServer(t *testing.T) *testServer {
+	log, err := store.Open(store.Options{FS: vfs.NewMem(), Directory: "data", Manual: true})
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(log.Write(&store.Write{Author: "founder", Now: time.UnixMilli(1)}), log.Sync()))
+	s := &testServer{NewServer(Config{Store: log, IsRelay: true, Synchronous: true, Logger: slog.New(slog.DiscardHandler)}), t, log}
+	t.Cleanup(func() {
+		s.Close()
+		requireNoError(t, log.Close())
+	})
+	return s
+}
+
+// writeSmallPacks commits count blocks one by one, as live traffic does.
+func (s *testServer) writeSmallPacks(count int) {
+	for i := range count {
+		requireNoError(s.t, s.store.Write(&store.Write{Author: "writer", Now: time.UnixMilli(2), Operations: []store.Operation{{Key: fmt.Append(nil, i), Value: []byte("value")}}}))
+	}
+	requireNoError(s.t, s.store.Sync())
+}
+
+// ingestBlock commits a block of another writer.
+func (s *testServer) ingestBlock(parents []block.Hash, key string) block.Hash {
+	content := &block.Block{Time: 5, Operations: []block.Operation{{Key: []byte(key), Value: []byte("value")}}}
+	hash, err := new(block.Encoder).HashWithParents(content, parents)
+	requireNoError(s.t, err)
+	var builder pack.Builder
+	builder.Add(hash, parents, content)
+	built, err := builder.Build()
+	requireNoError(s.t, err)
+	_, err = s.store.Ingest(built, nil, time.Time{})
+	requireNoError(s.t, errors.Join(err, s.store.Sync()))
+	return hash
+}
+
+func TestBacklogPacksHoldExactlyThePendingPositions(t *testing.T) {
+	relay := newTestServer(t)
+	relay.writeSmallPacks(3 * backlogAlignment)
+	for _, test := range []struct {
+		name        string
+		pending     []store.Range
+		sizeLimit   int
+		isFollowing bool
+		// expectedEnd is 0 if no pack is shared.
+		expectedEnd uint64
+	}{
+		{"unaligned start", []store.Range{{First: 10, End: 600}}, pack.TargetBytes, false, 256},
+		{"aligned start", []store.Range{{First: 256, End: 600}}, pack.TargetBytes, false, 512},
+		{"tail of a catch-up", []store.Range{{First: 512, End: 600}}, pack.TargetBytes, false, 0},
+		{"tail of a push", []store.Range{{First: 512, End: 600}}, pack.TargetBytes, true, 600},
+		{"hole", []store.Range{{First: 256, End: 300}, {First: 301, End: 600}}, pack.TargetBytes, true, 0},
+		{"new connection", []store.Range{{First: 256, End: 600}}, FirstPackBytes, false, 0},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			take := func() (*pack.Pack, []store.Range) {
+				p := packer{reader: &relay.reader, pending: slices.Clone(test.pending)}
+				return relay.backlogPacks.take(&p, test.sizeLimit, test.isFollowing), p.pending
+			}
+			shared, pending := take()
+			first := test.pending[0].First
+			if expected := subtractRanges(test.pending, []store.Range{{End: test.expectedEnd}}); !slices.Equal(pending, expected) {
+				t.Fatalf("pending is %v, expected %v", pending, expected)
+			}
+			if (shared == nil) != (test.expectedEnd == 0) {
+				t.Fatalf("shared is %v, expected the positions up to %d", shared, test.expectedEnd)
+			}
+			for position := first; position < test.expectedEnd; position++ {
+				expected, err := relay.store.ReadHash(position)
+				if requireNoError(t, err); shared.Hashes()[position-first] != expected {
+					t.Fatalf("the pack has another block at position %d", position)
+				}
+			}
+			if again, _ := take(); again != shared {
+				t.Error("a second peer got a pack of its own")
+			}
+		})
+	}
+}
+
+func TestPackSizeLimitCoversOutsideParents(t *testing.T) {
+	node := newTestServer(t)
+	var siblings []block.Hash
+	for i := range 2000 {
+		siblings = append(siblings, node.ingestBlock([]block.Hash{node.store.View().Genesis}, fmt.Sprint(i)))
+	}
+	first := node.store.View().End
+	for i := 0; i < len(siblings); i += 100 {
+		node.ingestBlock(siblings[i:i+100], "child")
+	}
+	children := packer{reader: &node.reader, pending: []store.Range{{First: first, End: node.store.View().End}}}
+	built, err := children.takePack(FirstPackBytes)
+	requireNoError(t, err)
+	if size := len(new(pack.StreamEncoder).AppendHeader(nil, built)) + len(built.Payload); size > 2*FirstPackBytes {
+		t.Errorf("the pack takes %d bytes under a limit of %d", size, FirstPackBytes)
+	}
+}
+
+func TestHungBulkStepFreesItsSlot(t *testing.T) {
+	relay := newTestServer(t)
+	relay.bulkSlots = make(chan struct{}, 1)
+	hasRun := false
+	relay.runInBulkSlot(func() {
+		for attempt := 0; attempt < 60 && !hasRun; attempt++ {
+			relay.runInBulkSlot(func() { hasRun = true })
+		}
+	})
+	if !hasRun || len(relay.bulkSlots) != 0 {
+		t.Errorf("hasRun is %t, and %d slots are still taken", hasRun, len(relay.bulkSlots))
+	}
+}
