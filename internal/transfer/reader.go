@@ -3,7 +3,6 @@ package transfer
 import (
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -13,96 +12,27 @@ import (
 const (
 	// readTimeout turns a block that the disk does not deliver into a gap. A false gap only costs staging.
 	readTimeout = time.Second
-	// hungReadTimeout applies while another read is hung, so that many bad blocks do not add up.
-	hungReadTimeout = 100 * time.Millisecond
 	// maxHungReads limits the goroutines that wait for reads past their timeout.
 	maxHungReads = 4096
 )
 
-var (
-	errReadTimeout = errors.New("read timed out")
-	errWithheld    = errors.New("block is withheld by fault injection")
-)
+var errReadTimeout = errors.New("read timed out")
 
-// faultSet makes reads of blocks for peers fail.
-type faultSet struct {
-	withheld map[block.ID]struct{}
-	stall    bool
-	// cleared releases the stalled reads.
-	cleared chan struct{}
+// blockReader is the only source of the block contents that are sent to peers.
+type blockReader interface {
+	// readPack returns the stored pack that contains position. The range, which contains
+	// position too, is the part of the pack that may be sent, or that the error applies to.
+	readPack(position uint64, depth store.Depth) (*store.LogPack, store.Range, error)
 }
 
-// blockReader reads blocks for peers, with a timeout on each read.
-type blockReader struct {
-	store *store.Store
-	// synchronous reads on the calling goroutine, where a stall can only be an error.
-	synchronous bool
-	faults      atomic.Pointer[faultSet]
-	// readers counts the goroutines that use the store.
-	readers sync.WaitGroup
-
-	mutex sync.Mutex
-	// hung has the keys of the reads that are past their timeout. Another read of one fails at once.
-	hung map[any]struct{}
+// storeReader reads from the store, with a timeout.
+type storeReader struct {
+	store  *store.Store
+	runner *timeoutRunner
 }
 
-// SetFaults makes reads of the withheld blocks for peers fail, or hang if stall is set. It replaces earlier faults.
-func (s *Server) SetFaults(withheld []block.Hash, stall bool) {
-	var faults *faultSet
-	if len(withheld) > 0 {
-		faults = &faultSet{make(map[block.ID]struct{}), stall, make(chan struct{})}
-		for _, hash := range withheld {
-			faults.withheld[hash.ID()] = struct{}{}
-		}
-	}
-	if previous := s.reader.faults.Swap(faults); previous != nil {
-		close(previous.cleared)
-	}
-}
-
-// runWithTimeout returns the result of read, or errReadTimeout while read goes on.
-func runWithTimeout[T any](b *blockReader, key any, read func() (T, error)) (value T, err error) {
-	if b.synchronous {
-		return read()
-	}
-	b.mutex.Lock()
-	_, isHung := b.hung[key]
-	hungCount := len(b.hung)
-	b.mutex.Unlock()
-	if isHung || hungCount >= maxHungReads {
-		return value, errReadTimeout
-	}
-	var result T
-	done := make(chan error, 1)
-	b.readers.Go(func() {
-		var err error
-		result, err = read()
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		delete(b.hung, key)
-		done <- err
-	})
-	timer := time.NewTimer(readTimeout)
-	if _, isBlock := key.(block.ID); isBlock && hungCount > 0 {
-		timer.Reset(hungReadTimeout)
-	}
-	defer timer.Stop()
-	select {
-	case err := <-done:
-		return result, err
-	case <-timer.C:
-	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if len(done) == 0 {
-		b.hung[key] = struct{}{}
-	}
-	return value, errReadTimeout
-}
-
-// readPack returns the pack that contains position. On failure it returns the positions that are affected.
-func (b *blockReader) readPack(position uint64, depth store.Depth) (*store.LogPack, store.Range, error) {
-	cached, positions, err := b.store.FindCachedPack(position)
+func (r *storeReader) readPack(position uint64, depth store.Depth) (*store.LogPack, store.Range, error) {
+	cached, positions, err := r.store.FindCachedPack(position)
 	if err != nil {
 		return nil, store.Range{First: position, End: position + 1}, err
 	}
@@ -113,53 +43,96 @@ func (b *blockReader) readPack(position uint64, depth store.Depth) (*store.LogPa
 		first uint64
 		depth store.Depth
 	}
-	p, err := runWithTimeout(b, readKey{positions.First, depth}, func() (*store.LogPack, error) { return b.store.ReadPack(position, depth) })
+	p, err := r.runner.runRead(readKey{positions.First, depth}, readTimeout, func() (*store.LogPack, error) { return r.store.ReadPack(position, depth) })
+	if err == nil {
+		positions = p.Range() // The log may have been repacked since the lookup.
+	}
 	return p, positions, err
 }
 
-// checkFaults is the injected part of reading one block.
-func (b *blockReader) checkFaults(id block.ID) error {
-	faults := b.faults.Load()
-	if faults == nil {
-		return nil
-	}
-	if _, withheld := faults.withheld[id]; !withheld {
-		return nil
-	}
-	_, err := runWithTimeout(b, id, func() (struct{}, error) {
-		if faults.stall && !b.synchronous {
-			<-faults.cleared
-		}
-		return struct{}{}, errWithheld
-	})
-	return err
+// timeoutRunner abandons the reads that hang.
+type timeoutRunner struct {
+	// isSynchronous reads on the calling goroutine, without a timeout.
+	isSynchronous bool
+	// reads counts the goroutines that use the store.
+	reads sync.WaitGroup
+
+	mutex sync.Mutex
+	// hung has the keys of the reads that are past their timeout. Another read of one fails at once.
+	hung map[any]struct{}
 }
 
-// HasFaults reports whether any block is withheld.
-func (s *Server) HasFaults() bool { return s.reader.faults.Load() != nil }
+func (t *timeoutRunner) countHung() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.hung)
+}
+
+// runRead returns the result of read, or errReadTimeout while read goes on.
+func (t *timeoutRunner) runRead(key any, timeout time.Duration, read func() (*store.LogPack, error)) (*store.LogPack, error) {
+	if t.isSynchronous {
+		return read()
+	}
+	t.mutex.Lock()
+	_, isHung := t.hung[key]
+	isFull := len(t.hung) >= maxHungReads
+	t.mutex.Unlock()
+	if isHung || isFull {
+		return nil, errReadTimeout
+	}
+	var result *store.LogPack
+	done := make(chan error, 1)
+	t.reads.Go(func() {
+		var err error
+		result, err = read()
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.hung, key)
+		done <- err
+	})
+	select {
+	case err := <-done:
+		return result, err
+	case <-time.After(timeout):
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(done) == 0 {
+		t.hung[key] = struct{}{}
+	}
+	return nil, errReadTimeout
+}
+
+func (s *Server) getReader() blockReader {
+	if faults := s.faults.Load(); faults != nil {
+		return faults
+	}
+	return &s.reader
+}
+
+// readBlock returns the stored pack of a merged block, and the block's index in it.
+func (s *Server) readBlock(id block.ID, depth store.Depth) (stored *store.LogPack, index int, err error) {
+	position, isMerged, err := s.config.Store.FindPosition(id)
+	if err != nil || !isMerged {
+		return nil, 0, errors.Join(errors.New("block is not available"), err)
+	}
+	if stored, _, err = s.getReader().readPack(position, depth); err != nil {
+		return nil, 0, err
+	}
+	return stored, int(position - stored.First), nil
+}
 
 // IsReadable reports whether a fetch would deliver the block now.
 func (s *Server) IsReadable(id block.ID) bool {
-	b := &s.reader
-	position, found, err := b.store.FindPosition(id)
-	if !found || err != nil || b.checkFaults(id) != nil {
-		return false
-	}
-	_, _, err = b.readPack(position, store.DepthPayload)
+	_, _, err := s.readBlock(id, store.DepthPayload)
 	return err == nil
 }
 
 // ReadCanonical returns the canonical bytes of a merged block.
 func (s *Server) ReadCanonical(id block.ID, encoder *block.Encoder) ([]byte, error) {
-	b := &s.reader
-	position, found, err := b.store.FindPosition(id)
-	if err = errors.Join(err, b.checkFaults(id)); err != nil || !found {
-		return nil, errors.Join(errors.New("block is not available"), err)
-	}
-	stored, _, err := b.readPack(position, store.DepthValues)
+	stored, index, err := s.readBlock(id, store.DepthValues)
 	if err != nil {
 		return nil, err
 	}
-	index := int(position - stored.First)
 	return encoder.Encode(&stored.Blocks[index], stored.Table, stored.Parents(index))
 }

@@ -125,7 +125,7 @@ func (d *Sender) Step(now time.Time) (more bool, err error) {
 	conditions := d.host.GetConditions(now, d.phase, f.cursor)
 	taken := d.takeInputs(!conditions.DefersRequest)
 	if taken.request != nil {
-		d.phase, d.fetch = PhaseStarting, servedFetch{request: taken.request, packer: packer{reader: &d.server.reader}}
+		d.phase, d.fetch = PhaseStarting, servedFetch{request: taken.request, packer: packer{server: d.server}}
 	}
 	switch {
 	case d.phase == PhaseIdle:

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/store"
@@ -26,10 +27,11 @@ type Config struct {
 
 // Server has what the senders of one node share. It is safe for concurrent use.
 type Server struct {
-	config       Config
-	reader       blockReader
-	livePacks    livePacks
-	backlogPacks *backlogPacks
+	config Config
+	reader storeReader
+	// faults wraps reader, or is nil.
+	faults atomic.Pointer[faultReader]
+	cache  *packCache
 	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
 	bulkSlots chan struct{}
 }
@@ -37,17 +39,17 @@ type Server struct {
 // NewServer returns a server of config.Store.
 func NewServer(config Config) *Server {
 	return &Server{
-		config:       config,
-		reader:       blockReader{store: config.Store, synchronous: config.Synchronous, hung: make(map[any]struct{})},
-		backlogPacks: newBacklogPacks(),
-		bulkSlots:    make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		config:    config,
+		reader:    storeReader{config.Store, &timeoutRunner{isSynchronous: config.Synchronous, hung: make(map[any]struct{})}},
+		cache:     newPackCache(config.IsRelay),
+		bulkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
 
 // Close waits for the reads that are past their timeout. No sender may be running.
 func (s *Server) Close() {
 	s.SetFaults(nil, false)
-	s.reader.readers.Wait()
+	s.reader.runner.reads.Wait()
 }
 
 // AcquireBulkSlot waits for one of the slots that limit the parallel bulk work.

@@ -63,7 +63,7 @@ func (s *testServer) ingestBlock(parents []block.Hash, key string) block.Hash {
 	return hash
 }
 
-func TestBacklogPacksHoldExactlyThePendingPositions(t *testing.T) {
+func TestSharedPacksHoldExactlyThePendingPositions(t *testing.T) {
 	relay := newTestServer(t)
 	relay.writeSmallPacks(3 * backlogAlignment)
 	for _, test := range []struct {
@@ -82,9 +82,9 @@ func TestBacklogPacksHoldExactlyThePendingPositions(t *testing.T) {
 		{"new connection", []store.Range{{First: 256, End: 600}}, FirstPackBytes, false, 0},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			take := func() (*pack.Pack, []store.Range) {
-				p := packer{reader: &relay.reader, pending: slices.Clone(test.pending)}
-				return relay.backlogPacks.take(&p, test.sizeLimit, test.isFollowing), p.pending
+			take := func() (*pack.Shared, []store.Range) {
+				p := packer{server: relay.Server, pending: slices.Clone(test.pending)}
+				return relay.takeSharedPack(&p, test.sizeLimit, test.isFollowing), p.pending
 			}
 			shared, pending := take()
 			first := test.pending[0].First
@@ -117,11 +117,52 @@ func TestPackSizeLimitCoversOutsideParents(t *testing.T) {
 	for i := 0; i < len(siblings); i += 100 {
 		node.ingestBlock(siblings[i:i+100], "child")
 	}
-	children := packer{reader: &node.reader, pending: []store.Range{{First: first, End: node.store.View().End}}}
+	children := packer{server: node.Server, pending: []store.Range{{First: first, End: node.store.View().End}}}
 	built, err := children.takePack(FirstPackBytes)
 	requireNoError(t, err)
 	if size := len(new(pack.StreamEncoder).AppendHeader(nil, built)) + len(built.Payload); size > 2*FirstPackBytes {
 		t.Errorf("the pack takes %d bytes under a limit of %d", size, FirstPackBytes)
+	}
+}
+
+func TestWithheldBlockLeavesOtherPacksShared(t *testing.T) {
+	relay := newTestServer(t)
+	relay.writeSmallPacks(20)
+	before, after := store.Range{First: 1, End: 10}, store.Range{First: 10, End: 20}
+	takeShared := func(positions store.Range) *pack.Shared {
+		return relay.takeSharedPack(&packer{server: relay.Server, pending: []store.Range{positions}}, pack.TargetBytes, true)
+	}
+	if takeShared(before) == nil {
+		t.Fatal("a push is not shared")
+	}
+	withheld, err := relay.store.ReadHash(5)
+	requireNoError(t, err)
+	relay.SetFaults([]block.Hash{withheld}, false)
+	if first := takeShared(after); first == nil || takeShared(after) != first || takeShared(before) != nil {
+		t.Error("expected the push without the withheld block to be shared, and the cached one with it not")
+	}
+}
+
+func TestWithheldBlockIsCutOutOfItsStoredPack(t *testing.T) {
+	relay := newTestServer(t)
+	writes := make([]*store.Write, 9)
+	for i := range writes {
+		writes[i] = &store.Write{Author: "writer", Now: time.UnixMilli(2), Operations: []store.Operation{{Key: []byte{byte(i)}, Value: make([]byte, minStoredPackBytes/8)}}}
+	}
+	requireNoError(t, errors.Join(relay.store.Write(writes...), relay.store.Sync()))
+	withheld, err := relay.store.ReadHash(5)
+	requireNoError(t, err)
+	relay.SetFaults([]block.Hash{withheld}, false)
+	var sent []block.Hash
+	p := packer{server: relay.Server, pending: []store.Range{{First: 1, End: 10}}}
+	for len(p.pending) > 0 {
+		built, err := p.takePack(pack.TargetBytes)
+		if requireNoError(t, err); built != nil {
+			sent = append(sent, built.Hashes()...)
+		}
+	}
+	if len(sent) != 8 || slices.Contains(sent, withheld) || !slices.Equal(p.gaps, []block.ID{withheld.ID()}) {
+		t.Errorf("%d blocks were sent and %d reported as gaps, expected 8 and only the withheld one", len(sent), len(p.gaps))
 	}
 }
 

@@ -29,7 +29,7 @@ var violationByDefect = map[defect.Name]string{
 	defect.RefetchAfterCut:       `I5: `,
 	defect.UnfragmentedPack:      `I6: .* sends a frame`,
 	defect.UnboundedPackCache:    `I6: store.packCache`,
-	defect.UnboundedLivePacks:    `I6: transfer.livePacks`,
+	defect.UnboundedLivePacks:    `I6: transfer.packCache`,
 	defect.UnboundedWindow:       `I6: the data in flight`,
 	defect.LeakedSendTimes:       `I6: transfer.flowControl.inFlight`,
 	defect.DropPacksDuringGap:    `.*I7: `,

@@ -14,7 +14,8 @@ const (
 	maxIdleElements = 64
 	maxIdleBytes    = 64 << 10
 	// maxFragmentBytes is 8 KiB of a pack, and the header of its first fragment.
-	maxFragmentBytes = 9 << 10
+	maxFragmentBytes     = 9 << 10
+	maxTabletCachedPacks = 32
 )
 
 // lengthLimits holds at all times. A run of many seeds fails if it never finds one of these fields.
@@ -27,8 +28,7 @@ var lengthLimits = map[string]int{
 	"pack.StreamEncoder.older":          2048,
 	"pack.window.hashes":                2048,
 	"frontier.Replication.Unreplicated": 4096,
-	"transfer.backlogPacks.entries":     2048,
-	"transfer.livePacks.entries":        32,
+	"transfer.packCache.entries":        2048,
 	"syncer.pacer.boundaries":           1024,
 	"mergelog.Writer.buffer":            1 << 20,
 	"transfer.control.echo":             1024,
@@ -102,6 +102,8 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 		c.checkSize(typeName, int(value.FieldByName("hashes").FieldByName("length").Int()), options.MemtableEntries*5/4+pack.MaxBlocks)
 	case typeName == "state.valueRun":
 		c.checkSize(typeName, value.FieldByName("data").Len(), options.ValueRunBytes+pack.MaxRawBytes)
+	case typeName == "transfer.packCache" && !c.node.isRelay:
+		c.checkSize(typeName, value.FieldByName("entries").Elem().FieldByName("items").Len(), maxTabletCachedPacks)
 	case typeName == "mergelog.packCache":
 		// One pack stays, whatever its size.
 		if value.FieldByName("entries").Elem().FieldByName("items").Len() > 1 {

@@ -1,0 +1,150 @@
+package transfer
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const (
+	// backlogAlignment makes senders that start at different positions reach the same pack boundaries.
+	backlogAlignment = 256
+	// minBacklogSizeLimit is about the wire size of a full pack. A connection starts with smaller ones.
+	minBacklogSizeLimit = pack.TargetBytes / 4
+	// maxCacheBytes holds about a minute of a tenfold burst.
+	maxCacheBytes = 32 << 20
+	// A relay also shares its backlog. A tablet shares only its latest pushes.
+	maxRelayPackCount  = 2048
+	maxTabletPackCount = 32
+)
+
+// packCache encodes a range of the log once for all peers: a push for its
+// subscribers, or the backlog that dozens of tablets need together after an outage.
+type packCache struct {
+	sampler pack.Sampler
+
+	mutex   sync.Mutex
+	entries *simplelru.LRU[store.Range, *cachedPack]
+	size    int
+}
+
+// cachedPack has the first positions of its range. shared is nil if one of them is unreadable.
+type cachedPack struct {
+	once   sync.Once
+	shared *pack.Shared
+	size   int
+}
+
+func newPackCache(isRelay bool) *packCache {
+	c, maxCount := new(packCache), maxTabletPackCount
+	if isRelay || defect.IsEnabled(defect.UnboundedLivePacks) {
+		maxCount = maxRelayPackCount
+	}
+	// NewLRU fails only for a size below 1.
+	c.entries, _ = simplelru.NewLRU(maxCount, func(_ store.Range, evicted *cachedPack) { c.size -= evicted.size })
+	return c
+}
+
+func (c *packCache) getEntry(positions store.Range) *cachedPack {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry, found := c.entries.Get(positions)
+	if !found {
+		entry = new(cachedPack)
+		c.entries.Add(positions, entry)
+	}
+	return entry
+}
+
+// addSize counts an entry that has been built, and evicts the least recently used ones above maxCacheBytes.
+func (c *packCache) addSize(positions store.Range, entry *cachedPack, size int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if current, _ := c.entries.Peek(positions); current != entry {
+		return
+	}
+	entry.size = size
+	c.size += size
+	for c.size > maxCacheBytes {
+		c.entries.RemoveOldest()
+	}
+}
+
+func (c *packCache) clear() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries.Purge()
+}
+
+// takeSharedPack consumes the next positions of p if other senders can use the same pack. Otherwise it returns nil.
+func (s *Server) takeSharedPack(p *packer, sizeLimit int, isFollowing bool) *pack.Shared {
+	positions, isPush := p.pending[0], isFollowing && len(p.pending) == 1
+	p.stopsAtBacklog = s.config.IsRelay && sizeLimit >= minBacklogSizeLimit
+	isBacklog := p.stopsAtBacklog && positions.Len() > backlogAlignment/2
+	isLive := isPush && positions.Len() <= maxSharedLiveBlocks && !isBacklog
+	if !isLive {
+		if !p.stopsAtBacklog {
+			return nil
+		}
+		positions = s.alignBacklog(positions, isPush)
+	}
+	if positions.Len() == 0 {
+		return nil
+	}
+	entry := s.cache.getEntry(positions)
+	entry.once.Do(func() { s.buildSharedPack(entry, positions, isLive) })
+	if entry.shared == nil || estimateWireBytes(entry.shared.Pack) > sizeLimit {
+		return nil
+	}
+	p.skipTo(positions.First + uint64(entry.shared.Len()))
+	return entry.shared
+}
+
+// alignBacklog returns the start of pending up to a boundary that other senders reach too, or an
+// empty range. Pushes end at common positions, so they also share the pack at the end of pending.
+func (s *Server) alignBacklog(pending store.Range, isPush bool) store.Range {
+	boundary := (pending.First/backlogAlignment + 1) * backlogAlignment
+	if isPush {
+		boundary = min(boundary, pending.End)
+	}
+	if pending.End < boundary {
+		return store.Range{}
+	}
+	// A large stored pack is cheaper still: it is sent as it is.
+	stored, err := s.config.Store.FindPackRange(pending.First)
+	isLarge := stored.Len() >= backlogAlignment
+	if err != nil || isLarge && stored.First == pending.First && stored.End <= pending.End {
+		return store.Range{}
+	}
+	if isLarge {
+		boundary = min(boundary, stored.End)
+	}
+	return store.Range{First: pending.First, End: boundary}
+}
+
+// buildSharedPack fills entry. A live pack is also compressed against the node's dictionary.
+func (s *Server) buildSharedPack(entry *cachedPack, positions store.Range, isLive bool) {
+	own := packer{server: s, pending: []store.Range{positions}}
+	built, err := own.takePack(pack.TargetBytes)
+	end := positions.End
+	if len(own.pending) > 0 {
+		end = own.pending[0].First
+	}
+	// Each sender reports its own gaps, so only a pack that skips no position can be shared.
+	if err != nil || built == nil || built.RawSize() > pack.TargetBytes || positions.First+uint64(built.Len()) != end {
+		return
+	}
+	shared, size := &pack.Shared{}, estimateWireBytes(built)+built.Len()*pack.ExternalBytes
+	if isLive {
+		shared, size = s.cache.sampler.Share(built, positions.First), size+len(built.Payload)
+	}
+	// The decoded blocks are several times the size of what a stream needs.
+	shared.Pack = &pack.Pack{Table: built.Table, ExternalCount: built.ExternalCount, Links: built.Links, Payload: slices.Clone(built.Payload), HasChild: built.HasChild}
+	entry.shared = shared
+	s.cache.addSize(positions, entry, size)
+}
