@@ -26,7 +26,7 @@ func TestCatchUpWaitsForItsUploadOnlyInAStorm(t *testing.T) {
 		// The uploads never arrive.
 		start := network.now
 		ends[0].receive(&wire.Fetch{IsExclusive: true})
-		network.runUntil(expectedDelay+2*checkInterval, "the catch-up starts", func() bool { return ends[0].countSent(&wire.Query{}) > 0 })
+		network.runUntil(expectedDelay+2*checkInterval, "the catch-up starts", func() bool { return ends[0].sentPredicates[wire.PredicateStored] > 0 })
 		if delay, count := network.now.Sub(start), ends[0].countSent(&wire.Working{}); delay < expectedDelay || count < int(expectedDelay/transfer.WorkingInterval) {
 			t.Errorf("with %d tablets the catch-up waited %v with %d reports, expected %v", tabletCount, delay, count, expectedDelay)
 		}

@@ -1,7 +1,8 @@
 package syncer
 
 import (
-	"errors"
+	"slices"
+	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
@@ -13,10 +14,8 @@ import (
 type confirmState struct {
 	// requestedEnd follows the block of the open request, or is 0. confirmedEnd follows that of the last reply.
 	requestedEnd, confirmedEnd uint64
-	// awaited is the block of the peer's open request.
-	awaited []block.ID
-	// hasRelayQuery says that a relay query of the peer has been forwarded.
-	hasRelayQuery bool
+	// awaited is the peer's open request, or nil.
+	awaited *wire.Query
 }
 
 // requestConfirmation asks about the newest local write that the peer has been sent.
@@ -47,35 +46,66 @@ func (s *Session) requestConfirmation() {
 	}
 	if hash, err := r.store.ReadHash(end - 1); err == nil {
 		s.confirm.requestedEnd = end
-		s.queue(&wire.Confirm{IDs: []block.ID{hash.ID()}})
+		s.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, IDs: []block.ID{hash.ID()}, Wait: true}, func(_ time.Time, answer *wire.Answer) error {
+			if answer.HoldsForAll() {
+				s.recordConfirmation(end)
+			}
+			return nil
+		})
 	}
+}
+
+// awaitMerge takes the peer's request, and the mutex.
+func (s *Session) awaitMerge(query *wire.Query) {
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	s.confirm.awaited = query
+	s.answerConfirmation()
 }
 
 func (s *Session) answerConfirmation() {
-	if len(s.confirm.awaited) == 0 {
-		return
-	}
-	if _, merged, _ := s.replica.store.FindPosition(s.confirm.awaited[0]); merged || defect.IsEnabled(defect.ConfirmBeforeMerge) {
+	if query := s.confirm.awaited; query != nil && (s.replica.isMerged(query.IDs[0]) || defect.IsEnabled(defect.ConfirmBeforeMerge)) {
 		s.confirm.awaited = nil
-		s.queue(&wire.Confirmed{})
+		s.queue(&wire.Answer{RequestID: query.RequestID, Bits: []bool{true}})
 	}
 }
 
-func (s *Session) handleConfirmed() error {
+// recordConfirmation saves that the peer has the local writes below end. It takes the mutex itself.
+func (s *Session) recordConfirmation(end uint64) {
 	r := s.replica
-	r.mutex.Lock()
-	end := s.confirm.requestedEnd
-	r.mutex.Unlock()
-	if end == 0 {
-		return errors.New("peer confirmed a block that it was not asked about")
-	}
 	err := r.store.ConfirmReplicated(end, s.peer.IsRelay)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	s.confirm.requestedEnd = 0
 	// After a storage failure, the next periodic check asks again.
-	if s.confirm.requestedEnd = 0; err == nil {
+	if err == nil {
 		s.confirm.confirmedEnd = end
 		s.requestConfirmation()
 	}
-	return nil
+}
+
+// queryDistantRelay confirms writes for a tablet that reaches a relay only through other tablets.
+// It runs once a second while a writer waits. Nothing is saved, so a refusal costs one second.
+func (r *Replica) queryDistantRelay() {
+	if r.upstream == nil || r.upstream.peer.IsRelay || len(r.upstream.queries.open) >= maxOpenQueries {
+		return
+	}
+	var ids []block.ID
+	for _, waiter := range r.waiters {
+		if waiter.onRelayed != nil && len(ids) < wire.MaxGapCount {
+			ids = append(ids, waiter.id)
+		}
+	}
+	if len(ids) == 0 {
+		return
+	}
+	query := &wire.Query{Predicate: wire.PredicateOnRelay, IDs: ids, HopLimit: wire.MaxRouteLength}
+	r.upstream.sendQuery(query, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
+		saved := answer.SelectIDs(ids)
+		for _, waiter := range r.waiters {
+			if waiter.onRelayed != nil && slices.Contains(saved, waiter.id) {
+				waiter.onRelayed()
+			}
+		}
+	}))
 }

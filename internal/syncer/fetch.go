@@ -38,7 +38,9 @@ func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 	// The blocks that this peer can read go first, in case the list is cut short.
 	request.Missing = slices.DeleteFunc(slices.Clone(s.gaps.readable), r.isStored)
 	for _, missing := range tips.Missing[:min(len(tips.Missing), wire.MaxMissingCount-len(request.Missing))] {
-		request.Missing = append(request.Missing, missing.Hash.ID())
+		if id := missing.Hash.ID(); !slices.Contains(s.gaps.readable, id) {
+			request.Missing = append(request.Missing, id)
+		}
 	}
 	s.excludeUnusable(request)
 	if defect.IsEnabled(defect.RefetchAfterCut) && r.store.View().End > 20 {
@@ -68,12 +70,6 @@ func (r *Replica) listHints() []block.ID {
 		hints = append(hints, stored.Table[parent].ID())
 	}
 	return hints
-}
-
-// isStored treats a block that cannot be looked up as absent, which at worst repeats a transfer.
-func (r *Replica) isStored(id block.ID) bool {
-	stored, _ := r.store.IsStored(id)
-	return stored
 }
 
 func (s *Session) handleFragment(now time.Time, m *Message) error {
@@ -163,7 +159,7 @@ func (s *Session) handleFetchEvent(now time.Time, message wire.Message) error {
 		}
 	}
 	s.reportStagedToUpstream()
-	s.gaps.probed = nil
+	s.gaps.subscribed = nil
 	for _, other := range r.sessions {
 		if other == s || other.fetch.Offer.HasNewBlocks && !isSharedUpload {
 			other.evaluateOffer(now)
@@ -172,57 +168,46 @@ func (s *Session) handleFetchEvent(now time.Time, message wire.Message) error {
 	return nil
 }
 
-func (s *Session) handleQuery(now time.Time, m *wire.Query) error {
-	r := s.replica
-	answer := &wire.Answer{Predicate: m.Predicate, Bits: make([]bool, len(m.IDs))}
-	switch m.Predicate {
-	case wire.PredicateReadable:
-		return s.queueReadQuery(m.IDs)
-	case wire.PredicateStored:
-		for i, id := range m.IDs {
-			answer.Bits[i] = r.isStored(id)
-		}
-	case wire.PredicateMerged, wire.PredicateOrphans:
-		for i, id := range m.IDs {
-			answer.Bits[i] = r.isRetained(id)
-		}
-		s.queueUnlocked(answer)
-		return nil
-	case wire.PredicateSnapshot:
-		err := s.answerSnapshotQuery(m.IDs, answer.Bits)
-		if err == nil {
-			s.queueUnlocked(answer)
-		}
-		return err
-	case wire.PredicateClaim:
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if s.fetch.Phase() == schedule.PhaseIdle || m.Predicate > wire.PredicateReadable {
+func (s *Session) answerDiscovery(now time.Time, query *wire.Query) error {
+	answer := query.Evaluate(s.replica.isStored)
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	if s.fetch.Phase() == schedule.PhaseIdle {
 		return errNoFetch
 	}
-	if m.Predicate == wire.PredicateClaim {
-		answer.IsRefused = !s.grantClaim(m.IDs, answer.Bits)
-	}
-	s.answerUnusableAsStored(m.IDs, answer.Bits)
+	s.answerUnusableAsStored(query.IDs, answer.Bits)
 	s.fetch.RecordQuery(now)
 	s.queue(answer)
 	return nil
 }
 
-// grantClaim reserves all of ids that are not stored, or none if another fetch may deliver one.
-func (s *Session) grantClaim(ids []block.ID, stored []bool) bool {
-	r := s.replica
-	for i, id := range ids {
-		stored[i] = r.isStored(id)
-		if !stored[i] && !r.scheduler.CheckClaim(s.fetch, id) {
-			return false
-		}
+// answerClaim looks the blocks up under the mutex: another fetch could otherwise store one and release its claim in between.
+func (s *Session) answerClaim(now time.Time, query *wire.Query) error {
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	if s.fetch.Phase() == schedule.PhaseIdle {
+		return errNoFetch
 	}
-	for i, id := range ids {
-		if !stored[i] {
+	s.fetch.RecordQuery(now)
+	s.queue(s.grantClaim(query))
+	return nil
+}
+
+// grantClaim reserves all blocks of query that are not stored, or none if another fetch may deliver one.
+func (s *Session) grantClaim(query *wire.Query) *wire.Answer {
+	r, answer := s.replica, &wire.Answer{RequestID: query.RequestID}
+	for _, id := range query.IDs {
+		isStored := r.isStored(id)
+		if !isStored && !r.scheduler.CheckClaim(s.fetch, id) {
+			return query.Refuse()
+		}
+		answer.Bits = append(answer.Bits, isStored)
+	}
+	for i, id := range query.IDs {
+		if !answer.Bits[i] {
 			r.scheduler.AddClaim(s.fetch, id)
 		}
 	}
-	return true
+	s.answerUnusableAsStored(query.IDs, answer.Bits)
+	return answer
 }

@@ -25,17 +25,19 @@ const (
 type gapState struct {
 	// reported are blocks that the peer has merged and could not read.
 	reported []block.ID
-	// probed is the list that the peer is checking, and readable is its reply.
-	probed, readable []block.ID
+	// subscribed is the list that the peer is checking, and readable is its reply.
+	subscribed, readable []block.ID
 	// hasStaged says that blocks from the peer were staged. When they merge, their sender is no longer known.
 	hasStaged bool
 	// hasUnreportedStaging is the same, until reportStagedToUpstream.
 	hasUnreportedStaging bool
 
-	// watched is the list that this node checks for the peer, next at nextCheck.
-	watched   []block.ID
-	nextCheck time.Time
-	queries   [][]block.ID
+	// watched are the blocks of the peer's subscription that are not yet reported. They are checked at nextCheck.
+	subscription *wire.Query
+	watched      []block.ID
+	nextCheck    time.Time
+	// queries wait for Next.
+	queries []*wire.Query
 }
 
 // gapRecord is the history of one gap, for operators.
@@ -61,8 +63,8 @@ func (s *Session) recordGaps(now time.Time, ids []block.ID) {
 	}
 }
 
-// probeGaps tells each peer the current gaps, if they have changed since it was last told.
-func (r *Replica) probeGaps() {
+// subscribeToGaps tells each peer the current gaps, if they have changed since it was last told.
+func (r *Replica) subscribeToGaps() {
 	var gaps []block.ID
 	listed := make(map[block.ID]bool)
 	add := func(id block.ID) {
@@ -91,25 +93,44 @@ func (r *Replica) probeGaps() {
 		add(id)
 	}
 	if len(gaps) > wire.MaxGapCount {
-		r.probeOffset = (r.probeOffset + wire.MaxGapCount) % len(gaps)
-		gaps = slices.Concat(gaps[r.probeOffset:], gaps[:r.probeOffset])[:wire.MaxGapCount]
+		r.gapOffset = (r.gapOffset + wire.MaxGapCount) % len(gaps)
+		gaps = slices.Concat(gaps[r.gapOffset:], gaps[:r.gapOffset])[:wire.MaxGapCount]
 	}
 	for _, s := range r.sessions {
-		if s.fetch.Phase() != schedule.PhaseCatchingUp && !slices.Equal(gaps, s.gaps.probed) && !defect.IsEnabled(defect.NoGapRetry) {
-			s.gaps.probed = gaps
-			s.queue(&wire.Probe{IDs: gaps})
+		if s.fetch.Phase() != schedule.PhaseCatchingUp && !slices.Equal(gaps, s.gaps.subscribed) && !defect.IsEnabled(defect.NoGapRetry) {
+			s.gaps.subscribed = gaps
+			s.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, IDs: gaps, Wait: true}, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
+				s.recordReadable(now, answer.SelectIDs(gaps))
+			}))
 		}
 	}
 }
 
+func (s *Session) recordReadable(now time.Time, ids []block.ID) {
+	r := s.replica
+	// The subscription also lists blocks that are only awaited, which the tree will bring.
+	awaited := r.listPossiblyPruned()
+	s.gaps.readable = slices.DeleteFunc(ids, func(id block.ID) bool { return slices.Contains(awaited, id) && !r.gapSet[id] })
+	s.evaluateOffer(now)
+	r.updateSchedule(now)
+}
+
+// watchGaps replaces the peer's subscription. It takes the mutex itself.
+func (s *Session) watchGaps(now time.Time, query *wire.Query) {
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	s.gaps.subscription, s.gaps.watched, s.gaps.nextCheck = query, slices.Clone(query.IDs), now
+	s.driver.Wake()
+}
+
 // queueReadQuery defers a query to Next, where a slow read does not delay received blocks.
-func (s *Session) queueReadQuery(ids []block.ID) error {
+func (s *Session) queueReadQuery(query *wire.Query) error {
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
 	if len(s.gaps.queries) >= maxReadQueries {
 		return errors.New("peer has too many open queries")
 	}
-	s.gaps.queries = append(s.gaps.queries, ids)
+	s.gaps.queries = append(s.gaps.queries, query)
 	s.driver.Wake()
 	return nil
 }
@@ -119,33 +140,37 @@ func (s *Session) answerReadQueries(now time.Time) {
 	r.mutex.Lock()
 	queries := s.gaps.queries
 	var watched []block.ID
-	if s.gaps.queries = nil; !now.Before(s.gaps.nextCheck) {
+	s.gaps.queries = nil
+	if !now.Before(s.gaps.nextCheck) {
 		watched, s.gaps.nextCheck = slices.Clone(s.gaps.watched), now.Add(gapCheckInterval)
 	}
 	r.mutex.Unlock()
 
-	for _, ids := range queries {
-		answer := &wire.Answer{Predicate: wire.PredicateReadable}
-		for _, id := range ids {
-			answer.Bits = append(answer.Bits, r.server.IsReadable(id))
+	for _, query := range queries {
+		s.queueUnlocked(query.Evaluate(r.server.IsReadable))
+	}
+	var pruned, readable []block.ID
+	for _, id := range watched {
+		if s.sender.IsPruned(id) {
+			pruned = append(pruned, id)
+		} else if r.server.IsReadable(id) {
+			readable = append(readable, id)
 		}
-		s.queueUnlocked(answer)
 	}
-	if ids := s.takeWatched(watched, s.sender.IsPruned); len(ids) > 0 {
-		s.queueUnlocked(&wire.Pruned{IDs: ids})
-	}
-	if ids := s.takeWatched(watched, func(id block.ID) bool { return !s.sender.IsPruned(id) && r.server.IsReadable(id) }); len(ids) > 0 {
-		s.queueUnlocked(&wire.Readable{IDs: ids})
+	if len(pruned)+len(readable) > 0 {
+		s.reportWatched(pruned, readable)
 	}
 }
 
-// takeWatched returns the blocks of watched that match, and stops watching them.
-func (s *Session) takeWatched(watched []block.ID, matches func(block.ID) bool) []block.ID {
-	matching := slices.DeleteFunc(slices.Clone(watched), func(id block.ID) bool { return !matches(id) })
-	if len(matching) > 0 {
-		s.replica.mutex.Lock()
-		defer s.replica.mutex.Unlock()
-		s.gaps.watched = slices.DeleteFunc(slices.Clone(s.gaps.watched), func(id block.ID) bool { return slices.Contains(matching, id) })
+// reportWatched sends the results of a check, and stops watching those blocks. It takes the mutex itself.
+func (s *Session) reportWatched(pruned, readable []block.ID) {
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	s.gaps.watched = slices.DeleteFunc(s.gaps.watched, func(id block.ID) bool { return slices.Contains(pruned, id) || slices.Contains(readable, id) })
+	if len(pruned) > 0 {
+		s.queue(&wire.Pruned{IDs: pruned})
 	}
-	return matching
+	if answer := s.gaps.subscription.Evaluate(func(id block.ID) bool { return slices.Contains(readable, id) }); slices.Contains(answer.Bits, true) {
+		s.queue(answer)
+	}
 }

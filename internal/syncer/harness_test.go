@@ -52,6 +52,8 @@ type testEnd struct {
 	// sent has the frames that are not yet delivered, and sentKinds counts all frames.
 	sent      [][]byte
 	sentKinds [256]int
+	// sentPredicates counts the queries.
+	sentPredicates [256]int
 	// bytesPerStep, if not 0, limits the delivery. A negative one stalls it.
 	bytesPerStep, credit int
 	// remainingBytes, if not 0, is how much more this end delivers before the connection is cut.
@@ -174,6 +176,11 @@ func (e *testEnd) step() {
 		for _, frame := range frames {
 			e.sent = append(e.sent, frame)
 			e.sentKinds[frame[0]]++
+			m, err := wire.Decode(frame)
+			requireNoError(e.node.network.t, err)
+			if query, isQuery := m.(*wire.Query); isQuery {
+				e.sentPredicates[query.Predicate]++
+			}
 		}
 	}
 	if e.err != nil {

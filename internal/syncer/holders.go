@@ -42,7 +42,7 @@ func (r *Replica) askHolders(now time.Time, check *holderCheck) (hasCandidate bo
 			}
 			if hasCandidate = true; isDue && s.holderCheck == nil && askedCount < maxAsked {
 				s.holderCheck, check.askedAt = check, now
-				s.queue(&wire.Query{Predicate: wire.PredicateMerged, IDs: check.heads})
+				s.sendQuery(&wire.Query{Predicate: wire.PredicateOnRelay, IDs: check.heads}, r.makeLockedHandler(s.handleHolderAnswer))
 				askedCount++
 			}
 		}
@@ -50,8 +50,8 @@ func (r *Replica) askHolders(now time.Time, check *holderCheck) (hasCandidate bo
 	return hasCandidate
 }
 
-func (s *Session) handleHolderAnswer(answers []bool) {
-	if check := s.holderCheck; check != nil && len(answers) == len(check.heads) && !slices.Contains(answers, false) {
+func (s *Session) handleHolderAnswer(_ time.Time, answer *wire.Answer) {
+	if check := s.holderCheck; answer.HoldsForAll() {
 		check.holders = append(check.holders, s.peer.Name)
 	}
 	s.holderCheck = nil
@@ -64,8 +64,7 @@ func (s *Session) handleHolderAnswer(answers []bool) {
 
 // isRetained reports whether a block is durably merged here, with all of its ancestors.
 func (r *Replica) isRetained(id block.ID) bool {
-	_, merged, _ := r.store.FindPosition(id)
-	return merged && r.store.View().Horizon.End == 0
+	return r.isMerged(id) && r.store.View().Horizon.End == 0
 }
 
 // lacksSecondRelay reports whether a snapshot needs another relay's confirmation, and none is connected. A tablet cannot

@@ -17,7 +17,13 @@ type senderHost struct{ *Session }
 func (h senderHost) Queue(m wire.Message) { h.queueUnlocked(m) }
 
 func (h senderHost) SendQuery(predicate wire.Predicate, ids []block.ID) {
-	h.queueUnlocked(&wire.Query{Predicate: predicate, IDs: ids})
+	h.replica.mutex.Lock()
+	defer h.replica.mutex.Unlock()
+	h.sendQuery(&wire.Query{Predicate: predicate, IDs: ids}, func(_ time.Time, answer *wire.Answer) error {
+		h.sender.HandleAnswer(answer)
+		h.driver.Wake()
+		return nil
+	})
 }
 
 func (h senderHost) GetConditions(now time.Time, phase transfer.Phase, cursor uint64) transfer.Conditions {

@@ -96,7 +96,7 @@ func TestOfflineWritesGoUpAfterOneQuery(t *testing.T) {
 	network.step()
 	tabletEnd := network.connect(tablet, relay).peer
 	network.runUntil(5*time.Second, "the writes arrive", func() bool { return relay.hasKey("offline/499") })
-	if count := tabletEnd.countSent(&wire.Query{}); count != 1 {
+	if count := tabletEnd.sentPredicates[wire.PredicateStored] + tabletEnd.sentPredicates[wire.PredicateClaim]; count != 1 {
 		t.Errorf("the tablet sent %d queries, expected 1", count)
 	}
 	requireNoDuplicates(t, relay, 500)

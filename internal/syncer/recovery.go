@@ -182,12 +182,12 @@ func (r *Replica) askAboutOrphans() (isOnRelay []bool, horizonEnd uint64) {
 			ids[i] = hash.ID()
 		}
 		o.relay = r.sessions[index]
-		o.relay.queue(&wire.Query{Predicate: wire.PredicateOrphans, IDs: ids})
+		o.relay.sendQuery(&wire.Query{Predicate: wire.PredicateOnRelay, IDs: ids}, r.makeLockedHandler(o.relay.handleOrphanAnswer))
 	}
 	return nil, 0
 }
 
-func (s *Session) handleOrphanAnswer(m *wire.Answer) {
+func (s *Session) handleOrphanAnswer(_ time.Time, m *wire.Answer) {
 	if r := s.replica; r.orphans.relay == s {
 		r.orphans.answer = m
 		r.requestMaintenance()

@@ -100,13 +100,13 @@ type Replica struct {
 	unservedOffers []unservedOffer
 	discoveries    []savedDiscovery
 	gapRecords     map[block.ID]gapRecord
-	// gapSet has the gaps of the last probe.
-	gapSet      map[block.ID]bool
-	waiters     []*blockWaiter
-	probeOffset int
-	pins        []*pinnedView
-	pruning     *pruning
-	unusable    []*unusableRecord
+	// gapSet has the gaps of the last subscription.
+	gapSet    map[block.ID]bool
+	waiters   []*blockWaiter
+	gapOffset int
+	pins      []*pinnedView
+	pruning   *pruning
+	unusable  []*unusableRecord
 	// pinCount numbers the cache files. releasedCaches wait for Maintain.
 	pinCount       int
 	releasedCaches []*snapshot.Cache
@@ -127,8 +127,8 @@ type Replica struct {
 		size     uint64
 	}
 	// generation and snapshotCount are those of the view that the sessions' positions refer to.
-	generation, snapshotCount uint64
-	nextCheck, nextProbe      time.Time
+	generation, snapshotCount      uint64
+	nextCheck, nextGapSubscription time.Time
 }
 
 // New returns the replica of config.Store. Tick must then be called as it asks.
@@ -292,10 +292,10 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 		s.updateLag()
 		s.requestConfirmation()
 	}
-	if !now.Before(r.nextProbe) {
-		r.nextProbe = now.Add(gapSubscriptionInterval)
-		r.probeGaps()
-		r.askDistantRelay()
+	if !now.Before(r.nextGapSubscription) {
+		r.nextGapSubscription = now.Add(gapSubscriptionInterval)
+		r.subscribeToGaps()
+		r.queryDistantRelay()
 	}
 	r.adaptUploadInterval(now)
 	r.checkPins(now)
@@ -340,7 +340,10 @@ func (s *Session) runAction(now time.Time, action schedule.Action) {
 		s.queue(&wire.Stop{})
 	case schedule.ActionCompareOffer:
 		if ids := r.findSession(action.Subject).offer.newIDs; len(ids) > 0 {
-			s.queue(&wire.Query{Predicate: wire.PredicateReadable, IDs: ids})
+			s.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, IDs: ids}, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
+				s.fetch.RecordComparison(now, answer.HoldsForAll())
+				r.updateSchedule(now)
+			}))
 		} else {
 			s.fetch.RecordComparison(now, false)
 		}

@@ -128,7 +128,9 @@ func TestUnservedHeadDoesNotDelayOthers(t *testing.T) {
 	}{
 		{"no reply", func(end *testEnd, _ int) { end.receive(&wire.Keepalive{}) }},
 		{"endless work", func(end *testEnd, _ int) { end.receive(&wire.Working{}) }},
-		{"endless discovery", func(end *testEnd, _ int) { end.receive(&wire.Query{IDs: []block.ID{{1}}}) }},
+		{"endless discovery", func(end *testEnd, _ int) {
+			end.receive(&wire.Query{Predicate: wire.PredicateStored, IDs: []block.ID{{1}}})
+		}},
 		{"endless claims", func(end *testEnd, stepIndex int) {
 			end.receive(&wire.Query{Predicate: wire.PredicateClaim, IDs: []block.ID{{2, byte(stepIndex)}}})
 		}},

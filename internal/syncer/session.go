@@ -60,6 +60,7 @@ type Session struct {
 	delay       sendDelay
 	fetch       *schedule.Peer
 	offer       offerState
+	queries     queryTable
 	gaps        gapState
 	confirm     confirmState
 	burst       burstCounter
@@ -118,6 +119,7 @@ func (s *Session) Close(now time.Time) {
 	}
 	s.saveDiscovery()
 	s.hasFailed = true
+	s.queries.close()
 	s.saveOffer(now)
 	s.reportStagedToUpstream()
 	r.scheduler.RemovePeer(s.fetch)
@@ -188,16 +190,12 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 		return s.handleFragment(now, message)
 	case *wire.Query:
 		return s.handleQuery(now, m)
-	case *wire.Confirmed:
-		return s.handleConfirmed()
 	case *wire.Pruned:
 		return s.handlePruned(m)
 	case *wire.SnapshotTarget:
 		return s.handleSnapshotTarget(now, snapshot.Target{Genesis: m.Genesis, Heads: m.Heads, BlockCount: m.BlockCount})
 	case *wire.Answer:
-		if m.Predicate == wire.PredicateSnapshot {
-			return s.handleSnapshotAnswer(now, m.Bits)
-		}
+		return s.handleAnswer(now, m)
 	}
 	r := s.replica
 	r.mutex.Lock()
@@ -247,28 +245,10 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		err = s.handleRepairData(m)
 	case *wire.SnapshotOpen, *wire.SnapshotRange:
 		err = s.handleSnapshotRequest(m)
-	case *wire.Answer:
-		return s.handleAnswer(now, m), nil
 	case *wire.Working, *wire.Gaps:
 		err = s.handleFetchEvent(now, m)
 	case *wire.CaughtUp, *wire.End:
 		return true, s.handleFetchEvent(now, m)
-	case *wire.Probe:
-		s.gaps.watched, s.gaps.nextCheck = m.IDs, now
-		s.driver.Wake()
-	case *wire.Readable:
-		// The probe also lists blocks that are only awaited, which the tree will bring.
-		awaited := s.replica.listPossiblyPruned()
-		s.gaps.readable = slices.DeleteFunc(m.IDs, func(id block.ID) bool { return slices.Contains(awaited, id) && !s.replica.gapSet[id] })
-		s.evaluateOffer(now)
-		return true, nil
-	case *wire.Confirm:
-		s.confirm.awaited = m.IDs
-		s.answerConfirmation()
-	case *wire.RelayQuery:
-		s.handleRelayQuery(m)
-	case *wire.Relayed:
-		s.handleRelayed(m)
 	}
 	return false, err
 }
@@ -284,22 +264,6 @@ func (s *Session) handleSendControl(now time.Time, message wire.Message) error {
 		return s.sender.HandleFetch(m)
 	}
 	return nil
-}
-
-func (s *Session) handleAnswer(now time.Time, m *wire.Answer) (changed bool) {
-	switch m.Predicate {
-	case wire.PredicateReadable:
-		s.fetch.RecordComparison(now, !slices.Contains(m.Bits, false))
-		return true
-	case wire.PredicateMerged:
-		s.handleHolderAnswer(m.Bits)
-	case wire.PredicateOrphans:
-		s.handleOrphanAnswer(m)
-	default:
-		s.sender.HandleAnswer(m)
-		s.driver.Wake()
-	}
-	return false
 }
 
 // ErrOtherDataset ends a session with a peer that has another genesis block.

@@ -89,9 +89,8 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 		{"unsolicited chunk", [][]byte{makePackStart(0, 100, 1)}, nil, "not requested"},
 		{"unsolicited target", encodeAll(&wire.SnapshotTarget{}), nil, "not requested"},
 		{"unsolicited credit", encodeAll(&wire.Credit{ByteCount: 1 << 30}), nil, "in flight"},
-		{"unsolicited confirmation", encodeAll(&wire.Confirmed{}), nil, "not asked about"},
+		{"unsolicited answer", encodeAll(&wire.Answer{RequestID: 99}), nil, "was not sent"},
 		{"unsolicited pruned block", encodeAll(&wire.Pruned{IDs: []block.ID{{1}}}), nil, "nothing is pruned"},
-		{"unknown query", encodeAll(&wire.Query{Predicate: 99}), nil, "not requested"},
 		{"endless pack", [][]byte{makePackStart(100, wire.MaxPayloadBytes, 0)}, fullFragment, "does not fit"},
 		{"endless pings", nil, wire.Encode(&wire.Ping{}), "does not read"},
 		{"endless heads requests", nil, wire.Encode(&wire.HeadsRequest{Devices: []wire.RequestedDevice{{Name: "relay"}}}), "does not read"},
@@ -142,7 +141,7 @@ func TestEndlessListsStayBounded(t *testing.T) {
 		for i := range ids {
 			binary.BigEndian.PutUint64(ids[i][:], uint64(round*len(ids)+i))
 		}
-		faulty.receive(&wire.Gaps{IDs: ids}, &wire.Probe{IDs: ids}, &wire.Readable{IDs: ids}, &wire.Heads{IDs: ids, HeadCount: wire.MaxTargetHeads})
+		faulty.receive(&wire.Gaps{IDs: ids}, &wire.Query{Predicate: wire.PredicateReadable, IDs: ids, Wait: true}, &wire.Heads{IDs: ids, HeadCount: wire.MaxTargetHeads})
 		faulty.receive(&wire.Query{Predicate: wire.PredicateClaim, IDs: ids})
 		network.step()
 	}

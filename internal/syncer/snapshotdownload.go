@@ -164,7 +164,7 @@ func (s *Session) continueDownload() (func(), error) {
 		if c.askedCount = len(ids); len(ids) > 0 || err != nil {
 			return func() {
 				c.step = stepAsking
-				s.queue(&wire.Query{Predicate: wire.PredicateSnapshot, IDs: ids})
+				s.sendQuery(&wire.Query{Predicate: wire.PredicateInSnapshot, IDs: ids}, s.handleSnapshotAnswer)
 			}, err
 		}
 	}
@@ -196,8 +196,8 @@ func (r *Replica) listUnansweredBlocks() (ids []block.ID, err error) {
 	return ids, nil
 }
 
-func (s *Session) handleSnapshotAnswer(now time.Time, answers []bool) error {
-	c := &s.replica.snapshotClient
+func (s *Session) handleSnapshotAnswer(now time.Time, answer *wire.Answer) error {
+	c, answers := &s.replica.snapshotClient, answer.Bits
 	return s.withDownload(now, func() (func(), error) {
 		if len(answers) != c.askedCount {
 			return nil, fmt.Errorf("%w: peer answered for %d blocks, expected %d", codec.ErrMalformed, len(answers), c.askedCount)

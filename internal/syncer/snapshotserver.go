@@ -244,16 +244,22 @@ func (s *Session) closeProducer() {
 	}
 }
 
-// answerSnapshotQuery tells which of ids the open snapshot contains.
-func (s *Session) answerSnapshotQuery(ids []block.ID, answers []bool) (err error) {
+// answerSnapshotQuery tells which blocks the open snapshot contains.
+func (s *Session) answerSnapshotQuery(query *wire.Query) (err error) {
 	s.replica.mutex.Lock()
 	view := s.snapshot.view
 	s.replica.mutex.Unlock()
 	if view == nil {
 		return errors.New("peer asked about a snapshot that is not open")
 	}
-	for i := 0; i < len(ids) && err == nil; i++ {
-		answers[i], err = snapshot.Contains(s.replica.store, view.Pin, ids[i])
+	answer := query.Evaluate(func(id block.ID) (isContained bool) {
+		if err == nil {
+			isContained, err = snapshot.Contains(s.replica.store, view.Pin, id)
+		}
+		return isContained
+	})
+	if err == nil {
+		s.queueUnlocked(answer)
 	}
 	return err
 }

@@ -50,11 +50,6 @@ func (r *Replica) listTargetHeads(limit int) (ids []block.ID) {
 	return ids
 }
 
-func (r *Replica) isMerged(id block.ID) bool {
-	_, isMerged, _ := r.store.FindPosition(id) // A failed lookup only prolongs a wait.
-	return isMerged
-}
-
 func (r *Replica) reportTargetProgress(now time.Time) {
 	targets := r.readiness.targets.complete
 	for _, name := range slices.Sorted(maps.Keys(targets)) {

@@ -43,7 +43,9 @@ func (r *Replica) listPossiblyPruned() (ids []block.ID) {
 		}
 	}
 	for _, s := range r.sessions {
-		addIDs(s.confirm.awaited...)
+		if query := s.confirm.awaited; query != nil {
+			addIDs(query.IDs...)
+		}
 	}
 	addIDs(r.listTargetHeads(maxAwaitedBlocks)...)
 	for _, waiter := range r.waiters {

@@ -1,8 +1,6 @@
 package transfer
 
 import (
-	"errors"
-
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
@@ -46,14 +44,11 @@ func (d *Sender) claimPending(isUpstream bool) {
 }
 
 // applyClaimAnswer drops the claimed blocks that the peer has stored.
-func (d *Sender) applyClaimAnswer(answer *wire.Answer) error {
+func (d *Sender) applyClaimAnswer(answer *wire.Answer) {
 	f := &d.fetch
 	if answer.IsRefused {
 		d.endFetch(wire.EndDeferred)
-		return nil
-	}
-	if len(answer.Bits) != len(f.claimed) {
-		return errors.New("peer answered a claim for another number of blocks")
+		return
 	}
 	var stored []store.Range
 	for i, position := range f.claimed {
@@ -62,5 +57,4 @@ func (d *Sender) applyClaimAnswer(answer *wire.Answer) error {
 		}
 	}
 	f.packer.pending, f.claimed = subtractRanges(f.packer.pending, stored), nil
-	return nil
 }

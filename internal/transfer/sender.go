@@ -19,7 +19,7 @@ const WorkingInterval = 500 * time.Millisecond
 type Host interface {
 	// Queue sends a control message ahead of the fragments that are not yet taken.
 	Queue(m wire.Message)
-	// SendQuery asks the peer about ids. The answer goes to Sender.HandleAnswer.
+	// SendQuery asks the peer about ids. The answer, a refusal or a bit for each, goes to Sender.HandleAnswer.
 	SendQuery(predicate wire.Predicate, ids []block.ID)
 	// GetConditions precedes each step. cursor follows the last block that the fetch has queued.
 	GetConditions(now time.Time, phase Phase, cursor uint64) Conditions
@@ -265,7 +265,8 @@ func (d *Sender) applyAnswer(answer *wire.Answer) error {
 	wasClaim := d.phase == PhaseAwaitingClaim
 	d.phase = PhasePlanning
 	if wasClaim {
-		return d.applyClaimAnswer(answer)
+		d.applyClaimAnswer(answer)
+		return nil
 	}
 	return d.fetch.plan.Answer(answer.Bits)
 }

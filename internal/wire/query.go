@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 )
@@ -13,85 +14,84 @@ const (
 	MaxRepairBytes = 64 << 10
 )
 
-// Predicate says what a Query asks of each block.
+// Predicate says what a Query asks of each block. An unknown one is refused.
 type Predicate uint8
 
 const (
-	// PredicateStored is discovery, asked by the sender of a fetch.
-	PredicateStored Predicate = iota
-	// PredicateClaim also reserves the blocks that are not stored for that sender.
+	// PredicateStored holds for a merged or staged block. The sender of a fetch asks it.
+	PredicateStored Predicate = iota + 1
+	// PredicateClaim is PredicateStored, and reserves the other blocks for that sender.
 	PredicateClaim
-	// PredicateReadable is asked by a receiver, to learn whether two peers offer the same history.
+	// PredicateReadable holds if a fetch would deliver the block now.
 	PredicateReadable
-	// PredicateMerged asks a relay whether it has durably merged the blocks.
+	// PredicateMerged holds for a block that is merged and durable.
 	PredicateMerged
-	// PredicateSnapshot asks whether the open snapshot contains them.
-	PredicateSnapshot
-	// PredicateOrphans is PredicateMerged, asked about salvaged blocks.
-	PredicateOrphans
+	// PredicateOnRelay holds if a relay has the block and all of its ancestors. A tablet forwards it.
+	PredicateOnRelay
+	// PredicateInSnapshot holds if the open snapshot contains the block.
+	PredicateInSnapshot
 )
 
 func (p Predicate) String() string {
-	return getEnumName(p, "stored", "claim", "readable", "merged", "snapshot", "orphans")
+	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot")
 }
 
 // Query asks whether Predicate holds for each of IDs.
 type Query struct {
+	RequestID uint64
 	Predicate Predicate
 	IDs       []block.ID
+	// Wait asks for an Answer whenever Predicate has come to hold for more of IDs, instead of one at once.
+	// The query stands until the next one that waits for the same Predicate.
+	Wait bool
+	// HopLimit is how many more times the query may be forwarded upstream.
+	HopLimit uint64
 }
 
 func (m *Query) listFields() []field {
-	return []field{{1, "predicate", makeUint(&m.Predicate)}, {2, "ids", makeIDs(&m.IDs, MaxQueryCount)}}
+	return []field{
+		{1, "request", makeUint(&m.RequestID)},
+		{2, "predicate", makeUint(&m.Predicate)},
+		{3, "ids", makeIDs(&m.IDs, MaxQueryCount)},
+		{4, "wait", makeBool(&m.Wait)},
+		{5, "hop-limit", makeBoundedUint(&m.HopLimit, MaxRouteLength)},
+	}
 }
 
-// Answer has one of Bits for each ID of a Query, unless IsRefused.
+// Evaluate returns the answer that has the result of holds for each ID.
+func (m *Query) Evaluate(holds func(block.ID) bool) *Answer {
+	answer := &Answer{RequestID: m.RequestID, Bits: make([]bool, len(m.IDs))}
+	for i, id := range m.IDs {
+		answer.Bits[i] = holds(id)
+	}
+	return answer
+}
+
+// Refuse returns the answer that says nothing about the IDs.
+func (m *Query) Refuse() *Answer { return &Answer{RequestID: m.RequestID, IsRefused: true} }
+
+// Answer has one of Bits for each ID of a Query, or none if IsRefused.
 type Answer struct {
-	Predicate Predicate
+	RequestID uint64
 	IsRefused bool
 	Bits      []bool
 }
 
 func (m *Answer) listFields() []field {
-	return []field{{1, "predicate", makeUint(&m.Predicate)}, {2, "refused", makeBool(&m.IsRefused)}, {3, "bits", makeBits(&m.Bits, MaxQueryCount)}}
+	return []field{{1, "request", makeUint(&m.RequestID)}, {2, "refused", makeBool(&m.IsRefused)}, {3, "bits", makeBits(&m.Bits, MaxQueryCount)}}
 }
 
-// Probe lists the blocks that the sender waits for. It replaces the previous list.
-type Probe struct{ IDs []block.ID }
+// HoldsForAll reports whether the predicate holds for every ID.
+func (m *Answer) HoldsForAll() bool { return !m.IsRefused && !slices.Contains(m.Bits, false) }
 
-func (m *Probe) listFields() []field { return []field{{1, "ids", makeIDs(&m.IDs, MaxGapCount)}} }
-
-// Readable lists the blocks of a Probe that the sender can now read.
-type Readable struct{ IDs []block.ID }
-
-func (m *Readable) listFields() []field { return []field{{1, "ids", makeIDs(&m.IDs, MaxGapCount)}} }
-
-// Confirm requests Confirmed once the receiver has durably merged the one block of IDs.
-type Confirm struct{ IDs []block.ID }
-
-func (m *Confirm) listFields() []field { return []field{{1, "ids", makeIDs(&m.IDs, 1)}} }
-
-// Confirmed answers Confirm.
-type Confirmed struct{ noFields }
-
-// RelayQuery is forwarded upstream to the first relay.
-type RelayQuery struct {
-	HopCount uint64
-	IDs      []block.ID
-}
-
-func (m *RelayQuery) listFields() []field {
-	return []field{{1, "hops", makeUint(&m.HopCount)}, {2, "ids", makeIDs(&m.IDs, MaxGapCount)}}
-}
-
-// Relayed lists the blocks of a RelayQuery that the relay has saved.
-type Relayed struct {
-	HopCount uint64
-	IDs      []block.ID
-}
-
-func (m *Relayed) listFields() []field {
-	return []field{{1, "hops", makeUint(&m.HopCount)}, {2, "ids", makeIDs(&m.IDs, MaxGapCount)}}
+// SelectIDs returns those of the query's ids for which the predicate holds.
+func (m *Answer) SelectIDs(ids []block.ID) (selected []block.ID) {
+	for i, holds := range m.Bits {
+		if holds {
+			selected = append(selected, ids[i])
+		}
+	}
+	return selected
 }
 
 // RepairRequest asks for SizeLimit bytes from Offset of the canonical encodings of IDs.

@@ -1,0 +1,149 @@
+package syncer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// maxOpenQueries limits the forwarded queries on one session. Every other purpose has at most one open.
+const maxOpenQueries = 48
+
+// queryTable has the queries that this node has sent on a session. Replica.mutex guards it.
+type queryTable struct {
+	lastRequestID uint64
+	open          []openQuery
+}
+
+type openQuery struct {
+	*wire.Query
+	// onAnswer runs without Replica.mutex. The answer is a refusal, or has a bit for each ID.
+	onAnswer answerHandler
+	// onClose, if set, runs under Replica.mutex if the session ends first.
+	onClose func()
+}
+
+type answerHandler func(now time.Time, answer *wire.Answer) error
+
+// sendQuery gives query a request ID. The result is valid until the mutex is released.
+func (s *Session) sendQuery(query *wire.Query, onAnswer answerHandler) *openQuery {
+	t := &s.queries
+	if query.Wait {
+		t.open = slices.DeleteFunc(t.open, func(other openQuery) bool { return other.Wait && other.Predicate == query.Predicate })
+	}
+	t.lastRequestID++
+	query.RequestID, t.open = t.lastRequestID, append(t.open, openQuery{Query: query, onAnswer: onAnswer})
+	s.queue(query)
+	return &t.open[len(t.open)-1]
+}
+
+// makeLockedHandler returns a handler that runs handle under Replica.mutex.
+func (r *Replica) makeLockedHandler(handle func(now time.Time, answer *wire.Answer)) answerHandler {
+	return func(now time.Time, answer *wire.Answer) error {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		handle(now, answer)
+		return nil
+	}
+}
+
+// takeHandler returns nil for the answer to a waiting query that has been replaced since.
+func (t *queryTable) takeHandler(answer *wire.Answer) (answerHandler, error) {
+	index := slices.IndexFunc(t.open, func(query openQuery) bool { return query.RequestID == answer.RequestID })
+	if index < 0 {
+		if answer.RequestID > t.lastRequestID {
+			return nil, fmt.Errorf("peer answered query %d, which was not sent", answer.RequestID)
+		}
+		return nil, nil //nolint:nilnil // See the comment.
+	}
+	query, expectedCount := t.open[index], len(t.open[index].IDs)
+	if answer.IsRefused {
+		expectedCount = 0
+	}
+	if len(answer.Bits) != expectedCount {
+		return nil, fmt.Errorf("peer answered for %d blocks, expected %d", len(answer.Bits), expectedCount)
+	}
+	if !query.Wait {
+		t.open = slices.Delete(t.open, index, index+1)
+	}
+	return query.onAnswer, nil
+}
+
+func (t *queryTable) close() {
+	for _, query := range t.open {
+		if query.onClose != nil {
+			query.onClose()
+		}
+	}
+	t.open = nil
+}
+
+func (s *Session) handleAnswer(now time.Time, answer *wire.Answer) error {
+	s.replica.mutex.Lock()
+	onAnswer, err := s.queries.takeHandler(answer)
+	s.replica.mutex.Unlock()
+	if onAnswer == nil {
+		return err
+	}
+	return onAnswer(now, answer)
+}
+
+// handleQuery runs without Replica.mutex, since a query may need a lookup for each of 1,024 blocks.
+func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
+	switch r := s.replica; {
+	case query.Wait && query.Predicate == wire.PredicateMerged && len(query.IDs) == 1:
+		s.awaitMerge(query)
+	case query.Wait && query.Predicate == wire.PredicateReadable && len(query.IDs) <= wire.MaxGapCount:
+		s.watchGaps(now, query)
+	case query.Wait:
+		s.queueUnlocked(query.Refuse())
+	case query.Predicate == wire.PredicateStored:
+		return s.answerDiscovery(now, query)
+	case query.Predicate == wire.PredicateClaim:
+		return s.answerClaim(now, query)
+	case query.Predicate == wire.PredicateReadable:
+		return s.queueReadQuery(query)
+	case query.Predicate == wire.PredicateMerged:
+		s.queueUnlocked(query.Evaluate(r.isMerged))
+	case query.Predicate == wire.PredicateOnRelay && r.config.IsRelay:
+		s.queueUnlocked(query.Evaluate(r.isRetained))
+	case query.Predicate == wire.PredicateOnRelay:
+		s.forwardQuery(query)
+	case query.Predicate == wire.PredicateInSnapshot:
+		return s.answerSnapshotQuery(query)
+	default:
+		s.queueUnlocked(query.Refuse())
+	}
+	return nil
+}
+
+// forwardQuery asks the upstream, and returns its answer or else a refusal. HopLimit ends a loop of a changing tree.
+func (s *Session) forwardQuery(query *wire.Query) {
+	r := s.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	refusal := query.Refuse()
+	if r.upstream == nil || query.HopLimit == 0 || len(r.upstream.queries.open) >= maxOpenQueries {
+		s.queue(refusal)
+		return
+	}
+	forwarded := &wire.Query{Predicate: query.Predicate, IDs: query.IDs, HopLimit: query.HopLimit - 1}
+	r.upstream.sendQuery(forwarded, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
+		s.queue(&wire.Answer{RequestID: query.RequestID, IsRefused: answer.IsRefused, Bits: answer.Bits})
+	})).onClose = func() { s.queue(refusal) }
+}
+
+// isStored treats a block that cannot be looked up as absent, which at worst repeats a transfer.
+func (r *Replica) isStored(id block.ID) bool {
+	isStored, _ := r.store.IsStored(id)
+	return isStored
+}
+
+// isMerged reports whether a block is known to be merged and durable.
+func (r *Replica) isMerged(id block.ID) bool {
+	_, isMerged, _ := r.store.FindPosition(id)
+	return isMerged
+}

@@ -1,0 +1,97 @@
+package syncer
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// takeAnswers returns the answers that a session has sent to its script.
+func (e *testEnd) takeAnswers() (answers []wire.Answer) {
+	for _, frame := range e.sent {
+		m, err := wire.Decode(frame)
+		requireNoError(e.node.network.t, err)
+		if answer, isAnswer := m.(*wire.Answer); isAnswer {
+			answers = append(answers, *answer)
+		}
+	}
+	e.sent = nil
+	return answers
+}
+
+func expectAnswers(t *testing.T, end *testEnd, expected ...wire.Answer) {
+	t.Helper()
+	end.node.network.runFor(time.Second)
+	if answers := end.takeAnswers(); !reflect.DeepEqual(answers, expected) || end.err != nil {
+		t.Fatalf("the answers are %+v and the error is %v, expected %+v", answers, end.err, expected)
+	}
+}
+
+func TestUnknownQueryIsRefused(t *testing.T) {
+	end := addScriptedPeer(newTestNetwork(t).addNode("relay", true))
+	end.receive(&wire.Query{RequestID: 7, Predicate: 99}, &wire.Query{RequestID: 8, Predicate: wire.PredicateStored, Wait: true})
+	expectAnswers(t, end, wire.Answer{RequestID: 7, IsRefused: true}, wire.Answer{RequestID: 8, IsRefused: true})
+}
+
+func TestWaitingQueryIsAnsweredOncePerBlock(t *testing.T) {
+	relay := newTestNetwork(t).addNode("relay", true)
+	relay.write("key", 1)
+	requireNoError(t, relay.store.Sync())
+	genesis, withheld := relay.store.View().Genesis, relay.store.View().Heads[0].Hash
+	relay.SetFaults([]block.Hash{withheld}, false)
+	end := addScriptedPeer(relay)
+	end.receive(&wire.Query{RequestID: 1, Predicate: wire.PredicateReadable, IDs: []block.ID{genesis.ID(), withheld.ID()}, Wait: true})
+	expectAnswers(t, end, wire.Answer{RequestID: 1, Bits: []bool{true, false}})
+	expectAnswers(t, end)
+	relay.SetFaults(nil, false)
+	expectAnswers(t, end, wire.Answer{RequestID: 1, Bits: []bool{false, true}})
+}
+
+func TestAnswerMustMatchItsQuery(t *testing.T) {
+	end := addScriptedPeer(newTestNetwork(t).addNode("relay", true))
+	var answeredIDs []uint64
+	sendWaitingQuery := func() uint64 {
+		return end.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, IDs: []block.ID{{1}}, Wait: true}, func(_ time.Time, answer *wire.Answer) error {
+			answeredIDs = append(answeredIDs, answer.RequestID)
+			return nil
+		}).RequestID
+	}
+	replaced, current := sendWaitingQuery(), sendWaitingQuery()
+	end.receive(&wire.Answer{RequestID: replaced, Bits: []bool{true}}, &wire.Answer{RequestID: current, Bits: []bool{true}})
+	if end.err != nil || !slices.Equal(answeredIDs, []uint64{current}) {
+		t.Fatalf("the answered queries are %v and the error is %v, expected only %d", answeredIDs, end.err, current)
+	}
+	if end.receive(&wire.Answer{RequestID: current, Bits: []bool{true, true}}); end.err == nil {
+		t.Error("an answer for another number of blocks was accepted")
+	}
+}
+
+func TestForwardedQueryIsAlwaysAnswered(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relayEnd := network.connect(tablet, relay)
+	network.runFor(time.Second)
+	end := tablet.addEnd(Peer{Name: "script"})
+	end.receive(makeGreeting("script", 1, true)...)
+	ids := []block.ID{relay.store.View().Genesis.ID(), {1}}
+	end.receive(&wire.Query{RequestID: 1, Predicate: wire.PredicateOnRelay, IDs: ids}, &wire.Query{RequestID: 2, Predicate: wire.PredicateOnRelay, IDs: ids, HopLimit: 1})
+	expectAnswers(t, end, wire.Answer{RequestID: 1, IsRefused: true}, wire.Answer{RequestID: 2, Bits: []bool{true, false}})
+
+	const queryCount = 2 * maxOpenQueries
+	relayEnd.bytesPerStep = -1
+	for index := range uint64(queryCount) {
+		end.receive(&wire.Query{RequestID: 3 + index, Predicate: wire.PredicateOnRelay, IDs: ids, HopLimit: 1})
+	}
+	if openCount := len(relayEnd.peer.queries.open); openCount != maxOpenQueries {
+		t.Errorf("%d queries are open, expected %d", openCount, maxOpenQueries)
+	}
+	relayEnd.close(errors.New("cut"))
+	if network.step(); len(end.takeAnswers()) != queryCount {
+		t.Error("a query that was open when the upstream disconnected has no answer")
+	}
+}
