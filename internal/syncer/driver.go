@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -140,7 +141,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 }
 
 func (s *Session) countQueuedFragment(m *Message, change int32) {
-	if m.fragment != nil && !m.fragment.IsSnapshot {
+	if m.fragment != nil && m.fragment.Purpose == transfer.PurposeFetch {
 		s.fetch.QueuedFragmentCount.Add(change)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -72,54 +73,59 @@ func (r *Replica) listHints() []block.ID {
 	return hints
 }
 
-func (s *Session) handleFragment(now time.Time, m *Message) error {
+// handleFetchFragment stores the pack that m completes, if any. It takes the mutex itself.
+func (s *Session) handleFetchFragment(now time.Time, m *Message) (result store.IngestResult, err error) {
 	r := s.replica
 	r.mutex.Lock()
-	isExpected, horizon, isRedundant := s.fetch.Phase() != schedule.PhaseIdle, s.horizon, !m.fragment.IsSnapshot && s.fetch.IsRedundant()
-	if c := &r.snapshotClient; m.fragment.IsSnapshot {
-		if isExpected = c.session == s && c.step == stepStreaming; isExpected {
-			c.lastProgress = now
-			c.preferRelay(now, s.peer.Name)
-		}
-	}
+	phase, horizon, isRedundant := s.fetch.Phase(), s.horizon, s.fetch.IsRedundant()
 	r.mutex.Unlock()
-	if !isExpected {
-		return errNoFetch
+	switch {
+	case phase == schedule.PhaseIdle:
+		return result, errNoFetch
+	case isRedundant:
+		return result, ErrOvertaken
+	case m.fragment.Pack == nil:
+		return result, nil
 	}
-	if isRedundant {
-		return ErrOvertaken
+	p, err := m.resolvePack()
+	if err != nil {
+		return result, err
 	}
-	if m.chunk != nil {
-		if err := s.handleChunk(now, m.chunk); err != nil {
-			return err
-		}
+	defer p.Release()
+	if result, err = r.store.IngestAbove(horizon.getVerifiedHorizon(), p, s, now); err != nil {
+		r.recordIngestFailure(now, err)
+		return result, fmt.Errorf("store received blocks: %w", err)
 	}
+	r.blocksReceived.Add(uint64(p.Len()))
+	r.blocksDuplicate.Add(uint64(result.Duplicates))
+	if result.Duplicates > 0 {
+		s.recordUnusable(now, p, horizon)
+	}
+	return result, nil
+}
+
+func (s *Session) handleFragment(now time.Time, m *Message) (err error) {
 	var result store.IngestResult
-	if m.fragment.Pack != nil {
-		p, err := m.fragment.Pack.Resolve()
-		if err != nil {
-			return err
-		}
-		defer p.Release()
-		m.hashes = p.Hashes()
-		if result, err = r.store.IngestAbove(horizon.getVerifiedHorizon(), p, s, now); err != nil {
-			r.recordIngestFailure(now, err)
-			return fmt.Errorf("store received blocks: %w", err)
-		}
-		r.blocksReceived.Add(uint64(p.Len()))
-		r.blocksDuplicate.Add(uint64(result.Duplicates))
-		if result.Duplicates > 0 {
-			s.recordUnusable(now, p, horizon)
-		}
+	switch m.fragment.Purpose {
+	case transfer.PurposeFetch:
+		result, err = s.handleFetchFragment(now, m)
+	case transfer.PurposeRepair:
+		err = s.handleRepairFragment(now, m)
+	case transfer.PurposeSnapshot:
+		err = s.handleSnapshotFragment(now, m.chunk)
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
 	if credit := s.receiver.Consume(m.fragment); credit != nil {
 		s.queue(credit)
 	}
 	if result.Staged > 0 {
 		s.gaps.hasStaged, s.gaps.hasUnreportedStaging = true, true
 	}
+	// A fetch whose packs are behind these fragments has not stalled either.
 	s.fetch.RecordProgress(now, m.fragment.FrameSize, result.Merged+result.Staged, result.Duplicates)
 	return nil
 }

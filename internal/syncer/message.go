@@ -6,6 +6,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/dag"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/wire"
@@ -36,6 +37,15 @@ func (s *Session) Decode(now time.Time, frame []byte) (m *Message, err error) {
 		m.chunk, err = snapshot.DecodeChunk(m.fragment.Chunk)
 	}
 	return m, err
+}
+
+// resolvePack returns the blocks of the pack that m completes, with their hashes.
+func (m *Message) resolvePack() (*pack.Pack, error) {
+	p, err := m.fragment.Pack.Resolve()
+	if err == nil {
+		m.hashes = p.Hashes()
+	}
+	return p, err
 }
 
 // String describes the message for a trace. It names the blocks of a pack only after Handle.

@@ -1,49 +1,49 @@
 package syncer
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-// A repair reads a stream: the canonical bytes of the listed blocks, each after its
-// length. Every peer produces the same stream, so it resumes at any offset from any
-// of them. One request is open at a time, which is the repair's whole share of the link.
+// A repair fetches the blocks of a damaged pack by ID, from any peer, one request at a time.
 const (
-	// A connection's first reply is small enough to arrive before an early cut. The size then doubles.
-	minRepairBytes = 8 << 10
-	repairTimeout  = 10 * time.Second
+	// repairTimeout is the silence after which another peer is asked. A later reply is still used.
+	repairTimeout = 10 * time.Second
 	// repairRetryDelay follows a pack that no connected peer could serve.
 	repairRetryDelay = 2 * time.Second
 )
 
+var errNoRepair = errors.New("peer sent a repair that was not requested")
+
 // repairSession is the repair state of one session. Replica.mutex guards it.
 type repairSession struct {
 	// request is the peer's open request.
-	request *wire.RepairRequest
-	// sentAt is the time of this node's open request, or zero.
-	sentAt     time.Time
-	sizeLimit  int
-	hasRefused bool
+	request *wire.Repair
+	// lastProgress is the time of this node's open request or its latest fragment, or zero.
+	lastProgress time.Time
+	hasRefused   bool
 }
 
-// repairClient belongs to Maintain, except for peer and reply, which Replica.mutex guards.
+// repairClient belongs to Maintain, except for asked and reply, which Replica.mutex guards.
 type repairClient struct {
 	current *store.Repair
-	// received is the start of the stream of current.Needed.
-	received []byte
 	// nextPosition rotates through the damaged packs, so that one that is lost for good delays no other.
 	nextPosition uint64
 	retryAt      time.Time
 
-	peer  *Session
-	reply *wire.RepairData
+	asked *Session
+	reply *repairReply
+}
+
+// repairReply has the canonical bytes of blocks, or none for a refusal.
+type repairReply struct {
+	sender *Session
+	blocks [][]byte
 }
 
 // maintainRepair does one step of repairing the damaged packs, and reports whether there is more.
@@ -61,7 +61,7 @@ func (r *Replica) maintainRepair(now time.Time) (more bool, err error) {
 		return false, nil
 	case c.current == nil:
 		next := damage[max(0, slices.IndexFunc(damage, func(positions store.Range) bool { return positions.First >= c.nextPosition }))]
-		c.nextPosition, c.received = next.End, nil
+		c.nextPosition = next.End
 		c.current, err = r.store.StartRepair(next)
 	case len(c.current.Needed) == 0:
 		err = r.store.FinishRepair(c.current)
@@ -76,38 +76,28 @@ func (r *Replica) maintainRepair(now time.Time) (more bool, err error) {
 	return err == nil, err
 }
 
-// takeRepairReply adds the reply to the open request, and reports whether that is still awaited.
+// takeRepairReply adds the blocks that have arrived, and reports whether the open request is still awaited.
 func (r *Replica) takeRepairReply(now time.Time) (isWaiting bool) {
 	c := &r.repair
 	r.mutex.Lock()
-	peer, reply := c.peer, c.reply
-	if isWaiting = peer != nil && reply == nil && !peer.hasFailed && now.Sub(peer.repair.sentAt) < repairTimeout; !isWaiting {
-		c.peer, c.reply = nil, nil
+	reply := c.reply
+	isWaiting = c.asked != nil && !c.asked.hasFailed && !c.asked.repair.lastProgress.IsZero() && now.Sub(c.asked.repair.lastProgress) < repairTimeout
+	if !isWaiting {
+		c.asked = nil
 	}
+	c.reply = nil
 	r.mutex.Unlock()
-	if peer == nil || isWaiting {
+	if reply == nil || c.current == nil {
 		return isWaiting
 	}
-	isUseful := reply != nil && len(reply.Data) > 0 && c.addData(reply.Data) == nil
+	addedCount := 0
+	for addedCount < len(reply.blocks) && c.current.AddBlock(reply.blocks[addedCount]) == nil {
+		addedCount++
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	peer.repair.hasRefused, peer.repair.sizeLimit = !isUseful, 2*peer.repair.sizeLimit
-	return false
-}
-
-func (c *repairClient) addData(data []byte) (err error) {
-	for c.received = append(c.received, data...); len(c.received) > 0 && err == nil; {
-		size, prefixSize := binary.Uvarint(c.received)
-		if prefixSize < 0 || size > uint64(block.MaxEncodedBytes) {
-			err = errors.New("repair stream has an invalid block length")
-		} else if end := prefixSize + int(size); prefixSize > 0 && end <= len(c.received) {
-			err, c.received = c.current.AddBlock(c.received[prefixSize:end]), c.received[end:]
-		} else {
-			return nil
-		}
-	}
-	c.received = nil
-	return err
+	reply.sender.repair.hasRefused = addedCount == 0
+	return isWaiting
 }
 
 // requestRepair asks a peer that has not refused this pack, and a relay if it can.
@@ -116,33 +106,72 @@ func (r *Replica) requestRepair(now time.Time, damagedPackCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, s := range r.sessions {
-		if s.hasHello && !s.hasFailed && !s.repair.hasRefused && s.repair.sentAt.IsZero() && (c.peer == nil || s.peer.IsRelay && !c.peer.peer.IsRelay) {
-			c.peer = s
+		isAvailable := s.hasHello && !s.hasFailed && !s.repair.hasRefused && s.repair.lastProgress.IsZero()
+		if isAvailable && (c.asked == nil || s.peer.IsRelay && !c.asked.peer.IsRelay) {
+			c.asked = s
 		}
 	}
-	if s := c.peer; s != nil {
-		s.repair.sentAt, s.repair.sizeLimit = now, min(max(s.repair.sizeLimit, minRepairBytes), wire.MaxRepairBytes)
-		s.queue(&wire.RepairRequest{
-			IDs:    c.current.Needed[:min(len(c.current.Needed), wire.MaxRepairIDs)],
-			Offset: len(c.received), SizeLimit: s.repair.sizeLimit,
-		})
+	if s := c.asked; s != nil {
+		s.repair.lastProgress = now
+		s.queue(&wire.Repair{IDs: c.current.Needed[:min(len(c.current.Needed), wire.MaxRepairIDs)], Partials: r.partials.List(s.peer.Name)})
 		return
 	}
-	// What has arrived is kept across a reconnect. A repair without any starts over, which also rereads the disk.
-	hasData := len(c.received) > 0 || uint64(len(c.current.Needed)) < c.current.Positions.Len()
+	// The blocks that have arrived are kept across a reconnect. A repair without any starts over, which also rereads the disk.
+	hasBlocks := uint64(len(c.current.Needed)) < c.current.Positions.Len()
 	isRefused := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.repair.hasRefused })
-	if !hasData || isRefused && damagedPackCount > 1 {
+	if !hasBlocks || isRefused && damagedPackCount > 1 {
 		c.current = nil
 	}
 	for _, s := range r.sessions {
 		s.repair.hasRefused = false
 	}
-	if isRefused || !hasData {
+	if isRefused {
 		c.retryAt = now.Add(repairRetryDelay)
 	}
 }
 
-func (s *Session) handleRepairRequest(m *wire.RepairRequest) error {
+// handleRepairFragment takes the mutex itself.
+func (s *Session) handleRepairFragment(now time.Time, m *Message) error {
+	var blocks [][]byte
+	if m.fragment.Pack != nil {
+		p, err := m.resolvePack()
+		if err != nil {
+			return err
+		}
+		defer p.Release()
+		if err := p.DecodeValues(); err != nil {
+			return err
+		}
+		for index := range p.Blocks {
+			canonical, err := new(block.Encoder).Encode(&p.Blocks[index], p.Table, p.Parents(index))
+			if err != nil {
+				return err
+			}
+			blocks = append(blocks, canonical)
+		}
+	}
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	if m.fragment.Pack != nil {
+		return s.recordRepairReply(blocks)
+	}
+	if s.repair.lastProgress.IsZero() {
+		return errNoRepair
+	}
+	s.repair.lastProgress = now
+	return nil
+}
+
+func (s *Session) recordRepairReply(blocks [][]byte) error {
+	if s.repair.lastProgress.IsZero() {
+		return errNoRepair
+	}
+	s.repair.lastProgress, s.replica.repair.reply = time.Time{}, &repairReply{s, blocks}
+	s.replica.requestMaintenance()
+	return nil
+}
+
+func (s *Session) handleRepairRequest(m *wire.Repair) error {
 	if s.repair.request != nil {
 		return errors.New("peer sent a repair request before the previous one was answered")
 	}
@@ -151,40 +180,13 @@ func (s *Session) handleRepairRequest(m *wire.RepairRequest) error {
 	return nil
 }
 
-func (s *Session) handleRepairData(m *wire.RepairData) error {
-	if s.repair.sentAt.IsZero() {
-		return errors.New("peer sent repair data that was not requested")
-	}
-	s.repair.sentAt = time.Time{}
-	// A reply after the timeout is dropped.
-	if r := s.replica; r.repair.peer == s {
-		r.repair.reply = m
-		r.requestMaintenance()
-	}
-	return nil
-}
-
-// answerRepairRequest runs in Next, where a slow read does not delay received blocks.
+// answerRepairRequest runs in Next, between two packs.
 func (s *Session) answerRepairRequest() {
-	r := s.replica
-	r.mutex.Lock()
+	s.replica.mutex.Lock()
 	request := s.repair.request
 	s.repair.request = nil
-	r.mutex.Unlock()
-	if request == nil {
-		return
+	s.replica.mutex.Unlock()
+	if request != nil {
+		s.sender.StartRepair(request)
 	}
-	reply := &wire.RepairData{Offset: request.Offset, SizeLimit: request.SizeLimit}
-	var encoder block.Encoder
-	offset := reply.Offset
-	for i := 0; i < len(request.IDs) && len(reply.Data) < reply.SizeLimit; i++ {
-		canonical, err := r.server.ReadCanonical(request.IDs[i], &encoder)
-		if err != nil {
-			break
-		}
-		entry := codec.AppendBytes(nil, canonical)
-		entry, offset = entry[min(offset, len(entry)):], 0
-		reply.Data = append(reply.Data, entry[:min(len(entry), reply.SizeLimit-len(reply.Data))]...)
-	}
-	s.queueUnlocked(reply)
 }

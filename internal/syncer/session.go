@@ -154,7 +154,9 @@ func (s *Session) abort(err error) {
 // Next returns the frames to send. more says to call it again without waiting for Wake.
 func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
 	s.answerReadQueries(now)
-	s.answerRepairRequest()
+	if !s.sender.IsSending() {
+		s.answerRepairRequest()
+	}
 	if !s.sender.IsSending() {
 		if more, err = s.sender.Step(now); err != nil {
 			return nil, false, err
@@ -239,10 +241,10 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		err = s.handleDeviceSummary(m)
 	case *wire.Fetch, *wire.Stop, *wire.Credit:
 		err = s.handleSendControl(now, m)
-	case *wire.RepairRequest:
+	case *wire.Repair:
 		err = s.handleRepairRequest(m)
-	case *wire.RepairData:
-		err = s.handleRepairData(m)
+	case *wire.RepairRefused:
+		err = s.recordRepairReply(nil)
 	case *wire.SnapshotOpen, *wire.SnapshotRange:
 		err = s.handleSnapshotRequest(m)
 	case *wire.Working, *wire.Gaps:

@@ -87,6 +87,8 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 		{"unsolicited pack", [][]byte{wire.Encode(endMessage), valid}, nil, "not requested"},
 		{"unsolicited end", encodeAll(endMessage, endMessage), nil, "not requested"},
 		{"unsolicited chunk", [][]byte{makePackStart(0, 100, 1)}, nil, "not requested"},
+		{"unsolicited repair", encodeAll(&wire.PackStart{HeaderSize: 9, PayloadSize: 9, IsRepair: true, Data: []byte{1}}), nil, "not requested"},
+		{"unsolicited refusal", encodeAll(&wire.RepairRefused{}), nil, "not requested"},
 		{"unsolicited target", encodeAll(&wire.SnapshotTarget{}), nil, "not requested"},
 		{"unsolicited credit", encodeAll(&wire.Credit{ByteCount: 1 << 30}), nil, "in flight"},
 		{"unsolicited answer", encodeAll(&wire.Answer{RequestID: 99}), nil, "was not sent"},
@@ -178,6 +180,7 @@ func FuzzSession(f *testing.F) {
 		{makePackFrame(f, []block.Hash{genesis}, makeWriteBlock("a", "b")), wire.Encode(&wire.CaughtUp{})},
 		{makePackFrame(f, []block.Hash{{3}}, makeWriteBlock("staged")), makePackStart(3, 3, 1), {wire.GetKind(&wire.Fragment{}), 1, 2}},
 		encodeAll(&wire.Fetch{Follow: true}, &wire.Answer{Bits: make([]bool, 4)}, &wire.Stop{}),
+		encodeAll(&wire.Repair{IDs: []block.ID{genesis.ID(), genesis.ID()}}, &wire.Query{Predicate: wire.PredicateReadable, IDs: ids, Wait: true}),
 		encodeAll(&wire.SnapshotOpen{RequiredHeads: ids[:1]}, &wire.SnapshotRange{}, &wire.Credit{ByteCount: 1}),
 		encodeAll(&wire.End{Reason: wire.EndSnapshot}, target),
 	}

@@ -133,6 +133,26 @@ func (s *Session) handleSnapshotRefusal(now time.Time) error {
 	}, stepOpening, stepStreaming)
 }
 
+// handleSnapshotFragment takes a nil chunk for each fragment but the last.
+func (s *Session) handleSnapshotFragment(now time.Time, chunk *snapshot.Chunk) error {
+	r, c := s.replica, &s.replica.snapshotClient
+	r.mutex.Lock()
+	isExpected := c.session == s && c.step == stepStreaming
+	if isExpected {
+		c.lastProgress = now
+		c.preferRelay(now, s.peer.Name)
+	}
+	r.mutex.Unlock()
+	switch {
+	case !isExpected:
+		return errNoFetch
+	case chunk == nil:
+		return nil
+	default:
+		return s.handleChunk(now, chunk)
+	}
+}
+
 func (s *Session) handleChunk(now time.Time, chunk *snapshot.Chunk) error {
 	c := &s.replica.snapshotClient
 	return s.withDownload(now, func() (func(), error) {

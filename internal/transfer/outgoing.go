@@ -8,6 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -17,6 +18,8 @@ const (
 	FragmentBytes = 8 << 10
 	// FirstPackBytes is the size limit of a connection's first pack.
 	FirstPackBytes = 8 << 10
+	// maxRepairBytes, per round trip, is a repair's share of the link, unless one block is larger.
+	maxRepairBytes = 64 << 10
 	// maxSharedLiveBlocks is the longest range that is treated as live rather than bulk.
 	maxSharedLiveBlocks = 1024
 )
@@ -90,6 +93,26 @@ func (d *Sender) encodePack(built *pack.Shared, partials []wire.Partial) *outgoi
 	d.reportPrunedParents(built.Pack)
 	header, payload := d.encoder.EncodeShared(built)
 	return newOutgoing(header, payload, built.Len() == 1, partials)
+}
+
+// StartRepair starts the pack that answers request, while IsSending is false. It refuses if the first block cannot be read.
+func (d *Sender) StartRepair(request *wire.Repair) {
+	var builder pack.Builder
+	for _, id := range request.IDs {
+		stored, index, err := d.server.readBlock(id, store.DepthValues)
+		if err != nil || !builder.HasRoom(&stored.Blocks[index], min(d.GetSizeLimit(), maxRepairBytes)-builder.CountExternals()*pack.ExternalBytes) {
+			break
+		}
+		builder.AddFrom(stored.Pack, index)
+	}
+	if builder.Len() > 0 {
+		if built, err := builder.Build(); err == nil {
+			d.current = d.encodePack(&pack.Shared{Pack: built}, request.Partials)
+			d.current.start.IsRepair = true
+			return
+		}
+	}
+	d.host.Queue(&wire.RepairRefused{})
 }
 
 // StartChunk starts a snapshot chunk, while IsSending is false. isRepeatable says that the next connection would produce the same.

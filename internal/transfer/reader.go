@@ -127,12 +127,3 @@ func (s *Server) IsReadable(id block.ID) bool {
 	_, _, err := s.readBlock(id, store.DepthPayload)
 	return err == nil
 }
-
-// ReadCanonical returns the canonical bytes of a merged block.
-func (s *Server) ReadCanonical(id block.ID, encoder *block.Encoder) ([]byte, error) {
-	stored, index, err := s.readBlock(id, store.DepthValues)
-	if err != nil {
-		return nil, err
-	}
-	return encoder.Encode(&stored.Blocks[index], stored.Table, stored.Parents(index))
-}

@@ -16,10 +16,31 @@ const partialSaveInterval = time.Second
 
 var errOutOfSequence = fmt.Errorf("%w: pack fragment out of sequence", codec.ErrMalformed)
 
+// Purpose says which request a pack or a chunk answers.
+type Purpose uint8
+
+// The purposes of a Fragment.
+const (
+	PurposeFetch Purpose = iota
+	PurposeRepair
+	PurposeSnapshot
+)
+
+func getPurpose(start *wire.PackStart) Purpose {
+	switch {
+	case start.HeaderSize == 0:
+		return PurposeSnapshot
+	case start.IsRepair:
+		return PurposeRepair
+	default:
+		return PurposeFetch
+	}
+}
+
 // Fragment is a received part of a pack or of a snapshot chunk. The last part carries the whole.
 type Fragment struct {
-	FrameSize  uint64
-	IsSnapshot bool
+	FrameSize uint64
+	Purpose   Purpose
 	// Pack is decompressed, and not yet hashed. The packs of a connection must all be resolved, in order.
 	Pack *pack.Incoming
 	// Chunk is still encoded.
@@ -71,9 +92,9 @@ func (r *Receiver) Decode(now time.Time, frame []byte) (wire.Message, *Fragment,
 		return nil, nil, err
 	}
 	a := r.assembly
-	fragment := &Fragment{FrameSize: uint64(len(frame)), IsSnapshot: a.start.HeaderSize == 0}
+	fragment := &Fragment{FrameSize: uint64(len(frame)), Purpose: getPurpose(&a.start)}
 	isComplete, err := r.addData(now, data)
-	if isComplete && fragment.IsSnapshot {
+	if isComplete && fragment.Purpose == PurposeSnapshot {
 		fragment.Chunk = a.payload
 	} else if isComplete {
 		fragment.Pack, err = r.decoder.Parse(a.header, a.payload)

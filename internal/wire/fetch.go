@@ -12,6 +12,7 @@ const (
 	MaxMissingCount = 1024
 	MaxGapCount     = 256
 	MaxPartialCount = 4
+	MaxRepairIDs    = 128
 )
 
 // Fetch requests the blocks that its sender lacks. The peer replies with packs, Gaps and
@@ -118,3 +119,17 @@ type Pruned struct {
 func (m *Pruned) listFields() []field {
 	return []field{{1, "verified", makeBool(&m.IsHorizonVerified)}, {2, "ids", makeIDs(&m.IDs, MaxGapCount)}}
 }
+
+// Repair is a fetch by ID, of blocks that the sender has merged and cannot read. IDs are in topological
+// order. The peer replies with one pack of the first of them, marked IsRepair, or else with RepairRefused.
+type Repair struct {
+	IDs      []block.ID
+	Partials []Partial
+}
+
+func (m *Repair) listFields() []field {
+	return []field{{1, "ids", makeIDs(&m.IDs, MaxRepairIDs)}, {2, "partials", makeStructs(&m.Partials, MaxPartialCount)}}
+}
+
+// RepairRefused says that the first block of a Repair cannot be read.
+type RepairRefused struct{ noFields }

@@ -18,14 +18,16 @@ type PackStart struct {
 	// Digest is that of the payload, or zero if the receiver should not save a prefix of it.
 	Digest block.ID
 	Offset int
-	Data   []byte
+	// IsRepair marks the reply to Repair, which is not part of a fetch.
+	IsRepair bool
+	Data     []byte
 }
 
 // IsResumable reports whether the receiver should save a prefix of the payload.
 func (m *PackStart) IsResumable() bool { return m.Digest != block.ID{} }
 
 func (m *PackStart) listFields() []field {
-	return []field{{1, "digest", makeID(&m.Digest)}, {2, "offset", makeBoundedUint(&m.Offset, m.PayloadSize)}}
+	return []field{{1, "digest", makeID(&m.Digest)}, {2, "offset", makeBoundedUint(&m.Offset, m.PayloadSize)}, {3, "repair", makeBool(&m.IsRepair)}}
 }
 
 // appendBody gives the sizes no tags, so that a live pack has 5 bytes of framing.

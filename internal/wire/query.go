@@ -1,18 +1,13 @@
 package wire
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 )
 
-// Limits of the messages in this file.
-const (
-	MaxQueryCount  = 1024
-	MaxRepairIDs   = 128
-	MaxRepairBytes = 64 << 10
-)
+// MaxQueryCount limits the IDs of a Query.
+const MaxQueryCount = 1024
 
 // Predicate says what a Query asks of each block. An unknown one is refused.
 type Predicate uint8
@@ -92,32 +87,4 @@ func (m *Answer) SelectIDs(ids []block.ID) (selected []block.ID) {
 		}
 	}
 	return selected
-}
-
-// RepairRequest asks for SizeLimit bytes from Offset of the canonical encodings of IDs.
-type RepairRequest struct {
-	IDs               []block.ID
-	Offset, SizeLimit int
-}
-
-func (m *RepairRequest) listFields() []field {
-	return []field{
-		{1, "ids", makeIDs(&m.IDs, MaxRepairIDs)},
-		{2, "offset", makeBoundedUint(&m.Offset, block.MaxEncodedBytes+binary.MaxVarintLen32)},
-		{3, "size-limit", makeBoundedUint(&m.SizeLimit, MaxRepairBytes)},
-	}
-}
-
-// RepairData answers RepairRequest. Data is empty if the first block cannot be read.
-type RepairData struct {
-	Offset, SizeLimit int
-	Data              []byte
-}
-
-func (m *RepairData) listFields() []field {
-	return []field{
-		{1, "offset", makeBoundedUint(&m.Offset, block.MaxEncodedBytes+binary.MaxVarintLen32)},
-		{2, "size-limit", makeBoundedUint(&m.SizeLimit, MaxRepairBytes)},
-		{3, "data", makeBytes(&m.Data)},
-	}
 }
