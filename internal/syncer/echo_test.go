@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -33,4 +34,21 @@ func TestRelayEchoesOnlyASmallShareOfABurst(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Two relays get the writes of another partition at the same time, each from a tablet of its own.
+func TestRelayAsksBeforeItForwardsATabletsBacklog(t *testing.T) {
+	network := newTestNetwork(t)
+	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
+	root, relay := relays[0], relays[1]
+	rootEnd := network.ends[slices.IndexFunc(network.ends, func(end *testEnd) bool { return end.node == root })]
+	rootEnd.bytesPerStep = -1
+	root.write("backlog", minBacklogBlocks)
+	tablet.write("backlog", minBacklogBlocks)
+	network.connect(tablet, relay)
+	network.runUntil(time.Second, "the relay has the backlog", func() bool { return relay.hasKey("backlog/0") })
+	network.runFor(time.Second)
+	rootEnd.bytesPerStep = 0
+	network.runFor(5 * time.Second)
+	requireNoDuplicates(t, root, 0)
 }

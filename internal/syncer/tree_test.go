@@ -103,3 +103,23 @@ func TestBacklogOfAPartitionEntersTheOtherTreeOnce(t *testing.T) {
 		requireNoDuplicates(t, relay, 900)
 	}
 }
+
+// A relay that joined the other tree at the first node to connect would send it the backlog that the root also gets.
+func TestRelayWaitsForTheRootOfABetterTree(t *testing.T) {
+	for _, isRootReachable := range []bool{true, false} {
+		network := newTestNetwork(t)
+		older := newRelayMesh(network, 2)
+		first, second := network.addNode("first", true), network.addNode("second", true)
+		network.connect(first, second)
+		network.runFor(10 * time.Second)
+		early := network.connect(first, older[1]).peer
+		if network.runFor(rootRedialWait / 2); early.fetch.Relation != RelationStandby {
+			t.Fatalf("the relay of the other tree is the %v before its root could connect", early.fetch.Relation)
+		}
+		expected := early
+		if isRootReachable {
+			expected = network.connect(first, older[0]).peer
+		}
+		network.runUntil(rootRedialWait, "the trees join", func() bool { return expected.fetch.Relation == RelationSource })
+	}
+}
