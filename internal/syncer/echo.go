@@ -20,6 +20,13 @@ const (
 	burstWindow = tabletPushInterval / 2
 )
 
+// deliveryCounters estimate whether a peer's blocks have also reached other peers.
+type deliveryCounters struct {
+	burst burstCounter
+	// foreignBlockCount counts the merged blocks of the current catch-up that the peer did not write.
+	foreignBlockCount int
+}
+
 // burstCounter counts the blocks that a peer has delivered since start.
 type burstCounter struct {
 	start      time.Time
@@ -51,8 +58,8 @@ func (r *Replica) recordMerge(merged *store.LogPack, origin any) {
 	if from != nil {
 		from.sender.AddEcho(merged.Range())
 	}
-	// While a writer changes its upstream, its blocks arrive here by another path. Should it
-	// have lost them, it finds them missing and fetches again, when they are no longer listed.
+	// While a writer changes its upstream, its blocks arrive here by another path, and are echo too.
+	// A writer that has lost them gets them with its next fetch, since the echo is dropped once it is skipped.
 	for i := range merged.Blocks {
 		author := r.sessionsByName[string(merged.Blocks[i].Author)]
 		if author != nil && author != from {
@@ -63,7 +70,7 @@ func (r *Replica) recordMerge(merged *store.LogPack, origin any) {
 
 // requireDiscoveryOfGapReporters keeps a block that fills a gap from being pushed to the other peers that have it and could not read it.
 func (r *Replica) requireDiscoveryOfGapReporters(merged *store.LogPack, from *Session) {
-	if len(r.gapRecords) == 0 || !slices.ContainsFunc(merged.Hashes(), func(hash block.Hash) bool { return r.gapRecords[hash.ID()].attempts > 0 }) {
+	if len(r.gaps.records) == 0 || !slices.ContainsFunc(merged.Hashes(), func(hash block.Hash) bool { return r.gaps.records[hash.ID()].attempts > 0 }) {
 		return
 	}
 	for _, s := range r.sessions {
@@ -79,10 +86,11 @@ func (r *Replica) mayHaveOtherPaths(from *Session, merged *store.LogPack) bool {
 	case from == nil:
 		return true
 	case r.config.IsRelay:
-		// A relay passes on what a tree edge brings. One restart would cause the next, up to the root and down again.
+		// A relay pushes a tree edge's catch-up without discovery. Each stream that it ended would
+		// cause a catch-up at its peer, which would end more streams, up to the root and down again.
 		return from.fetch.IsExclusive() && from.fetch.Relation == RelationStandby || from.deliversBacklog(merged)
 	default:
-		return from.fetch.IsExclusive() || from.burst.add(from.getLastReceived(), merged.Len()) >= minBurstBlocks
+		return from.fetch.IsExclusive() || from.deliveries.burst.add(from.getLastReceived(), merged.Len()) >= minBurstBlocks
 	}
 }
 
@@ -94,10 +102,10 @@ func (s *Session) deliversBacklog(merged *store.LogPack) bool {
 	}
 	for i := range merged.Blocks {
 		if string(merged.Blocks[i].Author) != s.peer.Name {
-			s.foreignBlockCount++
+			s.deliveries.foreignBlockCount++
 		}
 	}
-	return s.foreignBlockCount >= minBacklogBlocks
+	return s.deliveries.foreignBlockCount >= minBacklogBlocks
 }
 
 // lacksBlocksFrom reports whether the peer cannot have what from delivers. A subscriber ends its stream itself before it fetches

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/store"
 )
 
 func TestRelayEchoesOnlyASmallShareOfABurst(t *testing.T) {
@@ -29,7 +31,7 @@ func TestRelayEchoesOnlyASmallShareOfABurst(t *testing.T) {
 			relayEnd.peer.step()
 			relay.write("other", test.otherCount)
 			network.runUntil(5*time.Second, "the heads are equal", func() bool { return tablet.store.View().Digest() == relay.store.View().Digest() })
-			if count := tablet.blocksDuplicate.Load(); count != uint64(test.expectedDuplicates) {
+			if count := tablet.totals.blocksDuplicate.Load(); count != uint64(test.expectedDuplicates) {
 				t.Errorf("the tablet received %d duplicates, expected %d", count, test.expectedDuplicates)
 			}
 		})
@@ -51,4 +53,34 @@ func TestRelayAsksBeforeItForwardsATabletsBacklog(t *testing.T) {
 	rootEnd.bytesPerStep = 0
 	network.runFor(5 * time.Second)
 	requireNoDuplicates(t, root, 0)
+}
+
+func TestTabletAsksBeforeItForwardsABurst(t *testing.T) {
+	network := newTestNetwork(t)
+	root, middle, leaf := network.addNode("root", true), network.addNode("middle", false), network.addNode("leaf", false)
+	network.connect(middle, root)
+	network.connect(leaf, middle)
+	network.runFor(10 * time.Second)
+	leaf.write("burst", 2*minBurstBlocks)
+	network.runUntil(time.Second, "the burst arrives", func() bool { return middle.hasKey("burst/0") })
+	// The burst reaches the root by another path too.
+	burst, err := leaf.store.ReadPack(1, store.DepthValues)
+	requireNoError(t, err)
+	_, err = root.store.Ingest(burst.Pack, nil, network.now)
+	requireNoError(t, err)
+
+	network.runFor(10 * time.Second)
+	if duplicateCount := root.Status(0).BlocksDuplicate; duplicateCount > 0 || !middle.hasKey("burst/0") {
+		t.Fatalf("the root received %d duplicates, expected 0 and the burst on every node", duplicateCount)
+	}
+}
+
+func TestBurstCounterJoinsOnlyPacksThatArriveTogether(t *testing.T) {
+	var counter burstCounter
+	start := time.Now()
+	counter.add(start, 25)
+	together, next := counter.add(start.Add(time.Millisecond), 25), counter.add(start.Add(tabletPushInterval), 25)
+	if together != 50 || next != 25 {
+		t.Fatalf("counts = %d and %d, expected 50 and 25", together, next)
+	}
 }

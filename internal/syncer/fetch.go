@@ -19,6 +19,34 @@ var ErrOvertaken = errors.New("another peer has delivered the blocks that this c
 
 var errNoFetch = errors.New("peer sent part of a fetch that was not requested")
 
+func (r *Replica) findSession(peer *schedule.Peer) *Session {
+	return r.sessions[slices.IndexFunc(r.sessions, func(s *Session) bool { return s.fetch == peer })]
+}
+
+func (s *Session) runAction(now time.Time, action schedule.Action) {
+	r := s.replica
+	if action.Kind != schedule.ActionCompareOffer {
+		r.logger.Debug("fetch scheduled", "action", action.Kind, "peer", s.peer.Name, "relation", s.fetch.Relation)
+	}
+	switch action.Kind {
+	case schedule.ActionStartExclusive, schedule.ActionStartShared:
+		s.startFetch(now, action.Kind == schedule.ActionStartExclusive, s.fetch.Relation != RelationStandby)
+	case schedule.ActionStop:
+		s.queue(&wire.Stop{})
+	case schedule.ActionCompareOffer:
+		if ids := r.findSession(action.Subject).offer.newIDs; len(ids) > 0 {
+			s.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, IDs: ids}, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
+				s.fetch.RecordComparison(now, answer.HoldsForAll())
+				r.updateSchedule(now)
+			}))
+		} else {
+			s.fetch.RecordComparison(now, false)
+		}
+	case schedule.ActionAbort:
+		s.abort(errors.New("peer did not end its fetch when asked to"))
+	}
+}
+
 // startFetch sends the replica's sync position, from which any peer can resume exactly.
 func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 	r := s.replica
@@ -26,7 +54,7 @@ func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 	request := &wire.Fetch{IsExclusive: exclusive, Follow: follow, Partials: r.partials.List(s.peer.Name)}
 	horizon := r.store.View().Horizon
 	request.Horizon, request.HorizonEnd, request.AcceptsSnapshot = listIDs(horizon.Heads), horizon.End, s.peer.IsRelay && r.acceptsSnapshot(now)
-	s.horizon, s.foreignBlockCount = horizonState{requestedEnd: horizon.End}, 0
+	s.horizon, s.deliveries.foreignBlockCount = horizonState{requestedEnd: horizon.End}, 0
 	for _, hash := range tips.Staged {
 		request.Have = append(request.Have, hash.ID())
 	}
@@ -50,7 +78,7 @@ func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 	}
 	s.queue(request)
 	if !s.offer.hasAnnouncement || s.offer.latest.Digest != r.store.View().Digest() {
-		r.walksStarted.Add(1)
+		r.totals.walksStarted.Add(1)
 	}
 	s.offer.fetchedDigest, s.offer.pendingSince, s.gaps.readable = s.offer.latest.Digest, time.Time{}, nil
 }
@@ -96,8 +124,8 @@ func (s *Session) handleFetchFragment(now time.Time, m *Message) (result store.I
 		r.recordIngestFailure(now, err)
 		return result, fmt.Errorf("store received blocks: %w", err)
 	}
-	r.blocksReceived.Add(uint64(p.Len()))
-	r.blocksDuplicate.Add(uint64(result.Duplicates))
+	r.totals.blocksReceived.Add(uint64(p.Len()))
+	r.totals.blocksDuplicate.Add(uint64(result.Duplicates))
 	if result.Duplicates > 0 {
 		s.recordUnusable(now, p, horizon)
 	}

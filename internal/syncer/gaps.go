@@ -15,17 +15,28 @@ import (
 // A retry of a gap costs no traffic. The receiver tells each peer which blocks
 // it is waiting for; the peer checks them locally, and replies once it can read one.
 const (
-	gapCheckInterval = 500 * time.Millisecond
+	gapSubscriptionInterval = time.Second
+	gapCheckInterval        = 500 * time.Millisecond
 	// maxGapRecords limits the diagnostic records of gaps.
 	maxGapRecords = 4096
 	// maxReadQueries limits the open queries that need a disk read.
 	maxReadQueries = 8
 )
 
+// gapTracker has the gaps of the replica. Replica.mutex guards it.
+type gapTracker struct {
+	records map[block.ID]gapRecord
+	// current has the gaps of the last subscription. offset rotates through them if they exceed one message.
+	current          map[block.ID]bool
+	offset           int
+	nextSubscription time.Time
+}
+
+// gapState has the subscriptions of one session, in both directions. Replica.mutex guards it.
 type gapState struct {
 	// reported are blocks that the peer has merged and could not read.
 	reported []block.ID
-	// subscribed is the list that the peer is checking, and readable is its reply.
+	// subscribed is the list that the peer is checking, and readable is its last answer.
 	subscribed, readable []block.ID
 	// hasStaged says that blocks from the peer were staged. When they merge, their sender is no longer known.
 	hasStaged bool
@@ -48,7 +59,7 @@ type gapRecord struct {
 }
 
 func (s *Session) recordGaps(now time.Time, ids []block.ID) {
-	records := s.replica.gapRecords
+	records := s.replica.gaps.records
 	for _, id := range ids {
 		if !slices.Contains(s.gaps.reported, id) {
 			s.gaps.reported = append(s.gaps.reported[max(0, len(s.gaps.reported)+1-wire.MaxMissingCount):], id)
@@ -83,18 +94,18 @@ func (r *Replica) subscribeToGaps() {
 			add(id)
 		}
 	}
-	for id := range r.gapRecords {
+	for id := range r.gaps.records {
 		if !listed[id] {
-			delete(r.gapRecords, id)
+			delete(r.gaps.records, id)
 		}
 	}
-	r.gapSet = maps.Clone(listed)
+	r.gaps.current = maps.Clone(listed)
 	for _, id := range r.listPossiblyPruned() {
 		add(id)
 	}
 	if len(gaps) > wire.MaxGapCount {
-		r.gapOffset = (r.gapOffset + wire.MaxGapCount) % len(gaps)
-		gaps = slices.Concat(gaps[r.gapOffset:], gaps[:r.gapOffset])[:wire.MaxGapCount]
+		r.gaps.offset = (r.gaps.offset + wire.MaxGapCount) % len(gaps)
+		gaps = slices.Concat(gaps[r.gaps.offset:], gaps[:r.gaps.offset])[:wire.MaxGapCount]
 	}
 	for _, s := range r.sessions {
 		if s.fetch.Phase() != schedule.PhaseCatchingUp && !slices.Equal(gaps, s.gaps.subscribed) && !defect.IsEnabled(defect.NoGapRetry) {
@@ -110,7 +121,7 @@ func (s *Session) recordReadable(now time.Time, ids []block.ID) {
 	r := s.replica
 	// The subscription also lists blocks that are only awaited, which the tree will bring.
 	awaited := r.listPossiblyPruned()
-	s.gaps.readable = slices.DeleteFunc(ids, func(id block.ID) bool { return slices.Contains(awaited, id) && !r.gapSet[id] })
+	s.gaps.readable = slices.DeleteFunc(ids, func(id block.ID) bool { return slices.Contains(awaited, id) && !r.gaps.current[id] })
 	s.evaluateOffer(now)
 	r.updateSchedule(now)
 }

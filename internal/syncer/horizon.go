@@ -104,7 +104,7 @@ func (h horizonState) getVerifiedHorizon() uint64 {
 	return 0
 }
 
-// handlePruned takes the peer's word that it has verified the horizon, and that ids are behind it.
+// handlePruned records that the peer has verified the horizon, and that m.IDs are behind it. This node cannot check either.
 func (s *Session) handlePruned(m *wire.Pruned) error {
 	r := s.replica
 	r.mutex.Lock()

@@ -34,7 +34,7 @@ type keepaliveState struct {
 	lastUpdate time.Time
 	// relationSince restarts the silence timeout, since the peer learns of a new relation later.
 	relationSince time.Time
-	// probedAt is when the peer was last asked for a sign of life.
+	// probedAt is when the peer was last pinged by probeLiveness.
 	probedAt   time.Time
 	pingNumber uint64
 	roundTrip  time.Duration

@@ -72,50 +72,6 @@ func (s *Session) handleAnnouncement(now time.Time, a wire.Announce) (isFirst bo
 	return isFirst
 }
 
-// maxUnservedOffers limits Replica.unservedOffers. The oldest goes first.
-const maxUnservedOffers = 256
-
-// unservedOffer is what a standby offered when its connection ended. Its age counts on
-// the next one, or else connections shorter than the anti-entropy delay would never deliver it.
-type unservedOffer struct {
-	peerName string
-	pending  wire.Announce
-	since    time.Time
-}
-
-func (s *Session) saveOffer(now time.Time) {
-	// A connection that ends before its first announcement leaves the older offer in place.
-	if s.findUnservedOffer() >= 0 {
-		return
-	}
-	r, offer := s.replica, unservedOffer{s.peer.Name, s.offer.pending, s.offer.pendingSince.Add(-s.fetch.Offer.PriorAge)}
-	// A tree neighbour that was cut in a catch-up returns as a standby.
-	isInterrupted := s.fetch.HasUnfinishedCatchUp()
-	if isInterrupted && s.fetch.Relation == RelationStandby {
-		offer.since = now.Add(-schedule.BusyTreeAntiEntropyDelay) // The tree has already failed to deliver these blocks.
-	} else if isInterrupted {
-		offer.since = now.Add(-schedule.CrossRoleAntiEntropyDelay)
-	}
-	if isInterrupted || s.fetch.Relation == RelationStandby && s.fetch.Offer.HasNewBlocks && !s.offer.pendingSince.IsZero() {
-		r.unservedOffers = append(r.unservedOffers[max(0, len(r.unservedOffers)+1-maxUnservedOffers):], offer)
-	}
-}
-
-func (s *Session) findUnservedOffer() int {
-	return slices.IndexFunc(s.replica.unservedOffers, func(offer unservedOffer) bool { return offer.peerName == s.peer.Name })
-}
-
-func (s *Session) restoreOffer(now time.Time) {
-	r := s.replica
-	if index := s.findUnservedOffer(); index >= 0 {
-		// The upstream still gets asked first whether it has those blocks.
-		offer := r.unservedOffers[index]
-		s.offer.pending, s.offer.pendingSince = offer.pending, now.Add(-min(now.Sub(offer.since), schedule.CrossRoleAntiEntropyDelay))
-		s.fetch.Offer.PriorAge = s.offer.pendingSince.Sub(offer.since)
-		r.unservedOffers = slices.Delete(r.unservedOffers, index, index+1)
-	}
-}
-
 // evaluateOffer updates the scheduler's view of what the peer has.
 func (s *Session) evaluateOffer(now time.Time) {
 	r, offer, view := s.replica, &s.offer, s.replica.store.View()

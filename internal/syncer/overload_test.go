@@ -62,7 +62,7 @@ func TestStallOfBothRelaysRepeatsOnePackAtMost(t *testing.T) {
 	}
 	first.bytesPerStep, second.bytesPerStep = 0, 0
 	network.runUntil(10*time.Second, "the catch-up ends", func() bool { return tablet.hasKey("history/19999") })
-	if count := tablet.blocksDuplicate.Load(); count > schedule.MaxDuplicates {
+	if count := tablet.totals.blocksDuplicate.Load(); count > schedule.MaxDuplicates {
 		t.Errorf("the tablet received %d duplicates, expected at most %d", count, schedule.MaxDuplicates)
 	}
 }
@@ -78,7 +78,7 @@ func TestQuietReplicaDoesNotSleepPastAPush(t *testing.T) {
 	for i := range 2 * checkInterval / stepInterval {
 		relay.write(fmt.Sprint("key-", i), 1)
 		network.step()
-		if sleep := relay.extendSleep(relay.Tick(network.now)).Sub(network.now); relay.tabletPacer.end < relay.store.View().End && sleep > tabletPushInterval {
+		if sleep := relay.extendSleep(relay.Tick(network.now)).Sub(network.now); relay.pacers.tablet.end < relay.store.View().End && sleep > tabletPushInterval {
 			t.Fatalf("the relay sleeps for %v with a block to push", sleep)
 		}
 	}

@@ -4,6 +4,20 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// Live blocks are pushed at once after a pause, and otherwise batched for an
+// interval, which shares the compression context, the TLS record and the fsync.
+const (
+	upstreamPushInterval = 10 * time.Millisecond
+	relayPushInterval    = 40 * time.Millisecond
+	tabletPushInterval   = 100 * time.Millisecond
+	// distantPushInterval applies past distantRoundTrip, which means a cellular link. Fewer
+	// packs save a tablet wake-ups and fsyncs, and compress better.
+	distantPushInterval = 300 * time.Millisecond
+	distantRoundTrip    = 50 * time.Millisecond
 )
 
 const (
@@ -13,6 +27,19 @@ const (
 	minCongestedSessions = 8
 	maxPushDelay         = 2 * time.Second
 )
+
+// pacerSet has a pacer for each class of peers. Replica.mutex guards it.
+type pacerSet struct {
+	upstream, relay, tablet, distant pacer
+	upstreamSample                   rateSample
+}
+
+func makePacerSet() pacerSet {
+	return pacerSet{
+		upstream: pacer{interval: upstreamPushInterval}, relay: pacer{interval: relayPushInterval},
+		tablet: pacer{interval: tabletPushInterval}, distant: pacer{interval: distantPushInterval},
+	}
+}
 
 // pacer releases live blocks to a class of peers at common boundaries, so that they can share packs.
 type pacer struct {
@@ -29,7 +56,8 @@ type pacer struct {
 func (p *pacer) releaseBlocks(now time.Time, end uint64) {
 	p.end, p.next = end, now.Add(p.interval)
 	p.isPostponed, p.wasPostponed = false, p.isPostponed
-	if p.boundaries = append(p.boundaries, end); len(p.boundaries) > maxPacerBoundaries {
+	p.boundaries = append(p.boundaries, end)
+	if len(p.boundaries) > maxPacerBoundaries {
 		p.boundaries, p.droppedCount = p.boundaries[1:], p.droppedCount+1
 	}
 }
@@ -56,4 +84,39 @@ func (p *pacer) findSharedEnd(cursor uint64) (end uint64, isLagging bool) {
 // wake every sender and then wait behind all of them, so that an overloaded relay stores almost nothing.
 func (r *Replica) isCongested() bool {
 	return r.countSessions(func(s *Session) bool { return s.fetch.QueuedFragmentCount.Load() > 0 }) >= minCongestedSessions
+}
+
+func (r *Replica) getPacer(s *Session) *pacer {
+	switch {
+	case s == r.upstream:
+		return &r.pacers.upstream
+	case s.peer.IsRelay:
+		return &r.pacers.relay
+	case !r.config.IsRelay || s.sender.MinRoundTrip() < distantRoundTrip:
+		return &r.pacers.tablet
+	default:
+		return &r.pacers.distant
+	}
+}
+
+// pushLive wakes the sessions that have new blocks to send, and returns the next deadline.
+func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
+	next := r.nextCheck
+	for _, p := range []*pacer{&r.pacers.upstream, &r.pacers.relay, &r.pacers.tablet, &r.pacers.distant} {
+		switch {
+		case p.end >= view.End:
+		case !now.Before(p.next) && now.Sub(p.next) < maxPushDelay && p != &r.pacers.upstream && r.isCongested():
+			p.isPostponed = true
+		case !now.Before(p.next):
+			p.releaseBlocks(now, view.End)
+			for _, s := range r.sessions {
+				if r.getPacer(s) == p && s.sender.HasLiveBlocks(view.End) {
+					s.driver.Wake()
+				}
+			}
+		case p.next.Before(next) && slices.ContainsFunc(r.sessions, func(s *Session) bool { return r.getPacer(s) == p && s.sender.Status().IsActive }):
+			next = p.next
+		}
+	}
+	return next
 }

@@ -129,7 +129,8 @@ func (r *Replica) endOrphanPass(now time.Time) (err error) {
 	if !o.hasStaged && !o.hasIngested {
 		err = r.store.RemoveOrphans()
 	}
-	if o.nextPass = now.Add(orphanPassInterval); r.State() == StateReady {
+	o.nextPass = now.Add(orphanPassInterval)
+	if r.State() == StateReady {
 		o.nextPass = now.Add(readyOrphanPassInterval)
 	}
 	r.mutex.Lock()

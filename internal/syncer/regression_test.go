@@ -236,7 +236,7 @@ func TestFailingConnectionsKeepOneOfferPerPeer(t *testing.T) {
 	for range 10 {
 		tablet.addEnd(Peer{Name: "relay", IsRelay: true}).close(nil)
 	}
-	if count := len(tablet.unservedOffers); count != 1 {
+	if count := len(tablet.carryover.unservedOffers); count != 1 {
 		t.Fatalf("the tablet keeps %d offers of one peer, expected 1", count)
 	}
 }

@@ -17,26 +17,12 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
-	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/transfer"
-	"github.com/norvane/dagkv/internal/wire"
 )
 
-// Live blocks are pushed at once after a pause, and otherwise batched for an
-// interval, which shares the compression context, the TLS record and the fsync.
-const (
-	upstreamPushInterval = 10 * time.Millisecond
-	relayPushInterval    = 40 * time.Millisecond
-	tabletPushInterval   = 100 * time.Millisecond
-	// distantPushInterval applies past distantRoundTrip, which means a cellular link. Fewer
-	// packs save a tablet wake-ups and fsyncs, and compress better.
-	distantPushInterval = 300 * time.Millisecond
-	distantRoundTrip    = 50 * time.Millisecond
-	// checkInterval paces timeouts, offers and scheduling.
-	checkInterval           = 200 * time.Millisecond
-	gapSubscriptionInterval = time.Second
-)
+// checkInterval paces timeouts, offers and scheduling.
+const checkInterval = 200 * time.Millisecond
 
 // Config configures a Replica.
 type Config struct {
@@ -79,7 +65,7 @@ type Replica struct {
 	server   *transfer.Server
 	partials *transfer.PartialSet
 
-	blocksReceived, blocksDuplicate, walksStarted, snapshotsInstalled, blocksSkipped atomic.Uint64
+	totals totals
 
 	// isTickDeferred holds while Run sleeps past the next check.
 	isTickDeferred                    atomic.Bool
@@ -97,19 +83,13 @@ type Replica struct {
 	devices        deviceDriver
 	repair         repairClient
 	orphans        orphanState
-	unservedOffers []unservedOffer
-	discoveries    []savedDiscovery
-	gapRecords     map[block.ID]gapRecord
-	// gapSet has the gaps of the last subscription.
-	gapSet    map[block.ID]bool
-	waiters   []*blockWaiter
-	gapOffset int
-	pins      []*pinnedView
-	pruning   *pruning
-	unusable  []*unusableRecord
-	// pinCount numbers the cache files. releasedCaches wait for Maintain.
-	pinCount       int
-	releasedCaches []*snapshot.Cache
+	carryover      carryover
+	gaps           gapTracker
+	waiters        []*blockWaiter
+	snapshotServer snapshotServer
+	pruning        *pruning
+	unusable       []*unusableRecord
+	pacers         pacerSet
 
 	upstream *Session
 	rank     uint64
@@ -119,16 +99,9 @@ type Replica struct {
 	holdDown          holdDown
 	preferredUpstream string
 
-	upstreamPacer, relayPacer, tabletPacer, distantPacer pacer
-	upstreamSample                                       rateSample
-	// lastWindow spares a reconnect the slow start.
-	lastWindow struct {
-		peerName string
-		size     uint64
-	}
 	// generation and snapshotCount are those of the view that the sessions' positions refer to.
-	generation, snapshotCount      uint64
-	nextCheck, nextGapSubscription time.Time
+	generation, snapshotCount uint64
+	nextCheck                 time.Time
 }
 
 // New returns the replica of config.Store. Tick must then be called as it asks.
@@ -138,12 +111,9 @@ func New(now time.Time, config Config) (*Replica, error) {
 		startedAt:           now,
 		scheduler:           schedule.New(config.IsRelay),
 		sessionsByName:      make(map[string]*Session),
-		gapRecords:          make(map[block.ID]gapRecord),
-		upstreamPacer:       pacer{interval: upstreamPushInterval},
-		relayPacer:          pacer{interval: relayPushInterval},
-		distantPacer:        pacer{interval: distantPushInterval},
+		gaps:                gapTracker{records: make(map[block.ID]gapRecord)},
 		tickRequests:        make(chan struct{}, 1),
-		tabletPacer:         pacer{interval: tabletPushInterval},
+		pacers:              makePacerSet(),
 		generation:          config.Store.View().Generation,
 		maintenanceRequests: make(chan struct{}, 1),
 	}
@@ -176,7 +146,7 @@ func (r *Replica) SetFaults(withheld []block.Hash, stall bool) { r.server.SetFau
 // Close releases the store. All sessions must be closed.
 func (r *Replica) Close() {
 	r.server.Close()
-	for len(r.pins) > 0 {
+	for len(r.snapshotServer.pins) > 0 {
 		r.releasePin(0)
 	}
 	r.removeReleasedCaches()
@@ -195,19 +165,6 @@ func (r *Replica) countSessions(matches func(*Session) bool) (count int) {
 	return count
 }
 
-func (r *Replica) getPacer(s *Session) *pacer {
-	switch {
-	case s == r.upstream:
-		return &r.upstreamPacer
-	case s.peer.IsRelay:
-		return &r.relayPacer
-	case !r.config.IsRelay || s.sender.MinRoundTrip() < distantRoundTrip:
-		return &r.tabletPacer
-	default:
-		return &r.distantPacer
-	}
-}
-
 // Tick does the work that is due. One goroutine calls it, whenever the store
 // has a new view, and at the latest at the time that it returns.
 func (r *Replica) Tick(now time.Time) time.Time {
@@ -219,37 +176,15 @@ func (r *Replica) Tick(now time.Time) time.Time {
 		r.runPeriodicChecks(now)
 	}
 	next := r.pushLive(now, view)
+	r.abortStaleSessions(view)
+	for _, s := range r.sessions {
+		s.answerConfirmation()
+	}
 	r.mutex.Unlock()
 
 	r.updateReadiness(now)
 	if isCheckDue {
 		r.updateDevices(now)
-	}
-	return next
-}
-
-// pushLive wakes the sessions that have new blocks to send, and returns the next deadline.
-func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
-	next := r.nextCheck
-	for _, p := range []*pacer{&r.upstreamPacer, &r.relayPacer, &r.tabletPacer, &r.distantPacer} {
-		switch {
-		case p.end >= view.End:
-		case !now.Before(p.next) && now.Sub(p.next) < maxPushDelay && p != &r.upstreamPacer && r.isCongested():
-			p.isPostponed = true
-		case !now.Before(p.next):
-			p.releaseBlocks(now, view.End)
-			for _, s := range r.sessions {
-				if r.getPacer(s) == p && s.sender.HasLiveBlocks(view.End) {
-					s.driver.Wake()
-				}
-			}
-		case p.next.Before(next) && slices.ContainsFunc(r.sessions, func(s *Session) bool { return r.getPacer(s) == p && s.sender.Status().IsActive }):
-			next = p.next
-		}
-	}
-	r.abortStaleSessions(view)
-	for _, s := range r.sessions {
-		s.answerConfirmation()
 	}
 	return next
 }
@@ -268,7 +203,7 @@ func (r *Replica) abortStaleSessions(view *store.View) {
 	if view.Generation <= r.generation && view.SnapshotCount <= r.snapshotCount {
 		return
 	}
-	r.generation, r.snapshotCount, r.discoveries = view.Generation, view.SnapshotCount, nil
+	r.generation, r.snapshotCount, r.carryover.discoveries = view.Generation, view.SnapshotCount, nil
 	for _, s := range r.sessions {
 		s.abort(errors.New("reconnecting after a snapshot or a failed fsync"))
 	}
@@ -292,8 +227,8 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 		s.updateLag()
 		s.requestConfirmation()
 	}
-	if !now.Before(r.nextGapSubscription) {
-		r.nextGapSubscription = now.Add(gapSubscriptionInterval)
+	if !now.Before(r.gaps.nextSubscription) {
+		r.gaps.nextSubscription = now.Add(gapSubscriptionInterval)
 		r.subscribeToGaps()
 		r.queryDistantRelay()
 	}
@@ -321,33 +256,5 @@ func (r *Replica) updateSchedule(now time.Time) {
 	r.updateDownload(now)
 	for _, action := range r.scheduler.Decide(now) {
 		r.findSession(action.Peer).runAction(now, action)
-	}
-}
-
-func (r *Replica) findSession(peer *schedule.Peer) *Session {
-	return r.sessions[slices.IndexFunc(r.sessions, func(s *Session) bool { return s.fetch == peer })]
-}
-
-func (s *Session) runAction(now time.Time, action schedule.Action) {
-	r := s.replica
-	if action.Kind != schedule.ActionCompareOffer {
-		r.logger.Debug("fetch scheduled", "action", action.Kind, "peer", s.peer.Name, "relation", s.fetch.Relation)
-	}
-	switch action.Kind {
-	case schedule.ActionStartExclusive, schedule.ActionStartShared:
-		s.startFetch(now, action.Kind == schedule.ActionStartExclusive, s.fetch.Relation != RelationStandby)
-	case schedule.ActionStop:
-		s.queue(&wire.Stop{})
-	case schedule.ActionCompareOffer:
-		if ids := r.findSession(action.Subject).offer.newIDs; len(ids) > 0 {
-			s.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, IDs: ids}, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
-				s.fetch.RecordComparison(now, answer.HoldsForAll())
-				r.updateSchedule(now)
-			}))
-		} else {
-			s.fetch.RecordComparison(now, false)
-		}
-	case schedule.ActionAbort:
-		s.abort(errors.New("peer did not end its fetch when asked to"))
 	}
 }

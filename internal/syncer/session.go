@@ -63,15 +63,13 @@ type Session struct {
 	queries     queryTable
 	gaps        gapState
 	confirm     confirmState
-	burst       burstCounter
-	// foreignBlockCount counts the merged blocks of the current catch-up that the peer did not write.
-	foreignBlockCount int
-	tree              treeState
-	device            deviceSession
-	lag               lagState
-	horizon           horizonState
-	snapshot          snapshotService
-	repair            repairSession
+	deliveries  deliveryCounters
+	tree        treeState
+	device      deviceSession
+	lag         lagState
+	horizon     horizonState
+	snapshot    snapshotService
+	repair      repairSession
 	// holderCheck is the check that this peer is being asked about.
 	holderCheck *holderCheck
 }
@@ -90,9 +88,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	}
 	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
 	s.fetch, s.keepalive.lastSent = r.scheduler.AddPeer(peer.IsRelay), now
-	if r.lastWindow.peerName == peer.Name {
-		s.sender.SetWindow(r.lastWindow.size)
-	}
+	s.restoreWindow()
 	s.queue(s.makeHello(version1Mark))
 	s.sendPing(now)
 	s.sendAnnouncement(now)
@@ -114,9 +110,7 @@ func (s *Session) Close(now time.Time) {
 	if r.sessionsByName[s.peer.Name] == s {
 		delete(r.sessionsByName, s.peer.Name)
 	}
-	if s.sender.Window() != transfer.InitialWindowBytes {
-		r.lastWindow.peerName, r.lastWindow.size = s.peer.Name, s.sender.Window()
-	}
+	s.saveWindow()
 	s.saveDiscovery()
 	s.hasFailed = true
 	s.queries.close()

@@ -148,8 +148,8 @@ func TestEndlessListsStayBounded(t *testing.T) {
 		network.step()
 	}
 	requireNoError(t, faulty.err)
-	if len(faulty.gaps.reported) > wire.MaxMissingCount || len(relay.gapRecords) > maxGapRecords {
-		t.Errorf("the node keeps %d gaps and %d gap records", len(faulty.gaps.reported), len(relay.gapRecords))
+	if len(faulty.gaps.reported) > wire.MaxMissingCount || len(relay.gaps.records) > maxGapRecords {
+		t.Errorf("the node keeps %d gaps and %d gap records", len(faulty.gaps.reported), len(relay.gaps.records))
 	}
 }
 

@@ -150,7 +150,8 @@ func (r *Replica) updateDownload(now time.Time) {
 		}
 		if c.isRequested && r.acceptsSnapshot(now) {
 			awaitsRelay := c.relayName != c.refusedBy && now.Sub(c.relayHeardAt) < relayReturnTimeout
-			if c.session = r.chooseSnapshotRelay(awaitsRelay); c.session != nil {
+			c.session = r.chooseSnapshotRelay(awaitsRelay)
+			if c.session != nil {
 				c.step = stepWaiting
 			}
 			stopsFetches = stopsFetches || awaitsRelay

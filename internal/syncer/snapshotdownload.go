@@ -157,7 +157,8 @@ func (s *Session) handleChunk(now time.Time, chunk *snapshot.Chunk) error {
 	c := &s.replica.snapshotClient
 	return s.withDownload(now, func() (func(), error) {
 		isLast, err := c.download.Add(chunk)
-		if c.wasPostponed = false; err == nil && (isLast || now.Sub(c.savedAt) >= downloadSaveInterval) {
+		c.wasPostponed = false
+		if err == nil && (isLast || now.Sub(c.savedAt) >= downloadSaveInterval) {
 			err = c.save(now)
 		}
 		next := func() {}
@@ -181,7 +182,8 @@ func (s *Session) continueDownload() (func(), error) {
 			}
 			ids, err = c.coverage.NextQuery(maxAskedBlocks)
 		}
-		if c.askedCount = len(ids); len(ids) > 0 || err != nil {
+		c.askedCount = len(ids)
+		if len(ids) > 0 || err != nil {
 			return func() {
 				c.step = stepAsking
 				s.sendQuery(&wire.Query{Predicate: wire.PredicateInSnapshot, IDs: ids}, s.handleSnapshotAnswer)
@@ -257,8 +259,8 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	switch {
 	case err == nil:
 		r.logger.Info("installed a snapshot", "merged_blocks", r.store.View().End, "downloaded_bytes", c.download.Size())
-		r.snapshotsInstalled.Add(1)
-		r.blocksSkipped.Add(result.SkippedCount)
+		r.totals.snapshotsInstalled.Add(1)
+		r.totals.blocksSkipped.Add(result.SkippedCount)
 		c.stagedBlocksSkipped.Add(result.StagedSkippedCount)
 		r.discardDownload()
 	case errors.Is(err, store.ErrSnapshotObsolete) || errors.Is(err, codec.ErrMalformed):

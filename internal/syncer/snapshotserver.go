@@ -40,6 +40,14 @@ type pinnedView struct {
 	lastUsed time.Time
 }
 
+// snapshotServer has the views that a relay offers. Replica.mutex guards it.
+type snapshotServer struct {
+	pins []*pinnedView
+	// pinCount numbers the cache files. releasedCaches wait for Maintain.
+	pinCount       int
+	releasedCaches []*snapshot.Cache
+}
+
 // snapshotService is the relay's side of one session. Replica.mutex guards it.
 type snapshotService struct {
 	// request is the tablet's SnapshotOpen or SnapshotRange that the sender has not yet taken.
@@ -78,7 +86,7 @@ func (s *Session) handleSnapshotRequest(m wire.Message) error {
 // the view whose heads they are, if it is still pinned, and then just goes on.
 func (r *Replica) findPin(now time.Time, required []block.ID, isResumed bool) *pinnedView {
 	var newest *pinnedView
-	for _, view := range r.pins {
+	for _, view := range r.snapshotServer.pins {
 		isSame := slices.Equal(view.target.ListHeadIDs(), required)
 		if isSame && isResumed {
 			return view
@@ -96,8 +104,8 @@ func (r *Replica) findPin(now time.Time, required []block.ID, isResumed bool) *p
 	if newest != nil && r.store.View().End-newest.View.End <= min(maxSharedPinLag, (newest.View.End-requiredEnd)/32) {
 		return newest
 	}
-	idleIndex := slices.IndexFunc(r.pins, func(view *pinnedView) bool { return !r.isPinInUse(view) })
-	if len(r.pins) == maxPins && idleIndex < 0 {
+	idleIndex := slices.IndexFunc(r.snapshotServer.pins, func(view *pinnedView) bool { return !r.isPinInUse(view) })
+	if len(r.snapshotServer.pins) == maxPins && idleIndex < 0 {
 		return newest
 	}
 	pin, err := r.store.NewPin()
@@ -108,14 +116,14 @@ func (r *Replica) findPin(now time.Time, required []block.ID, isResumed bool) *p
 		_ = pin.Close() // It was never read.
 		return newest
 	}
-	if len(r.pins) == maxPins {
+	if len(r.snapshotServer.pins) == maxPins {
 		r.releasePin(idleIndex)
 	}
-	r.pinCount++
-	cache := snapshot.NewCache(r.config.FS, r.config.FS.PathJoin(r.getDownloadDirectory(), fmt.Sprint("cache-", r.pinCount)), pack.TargetBytes)
+	r.snapshotServer.pinCount++
+	cache := snapshot.NewCache(r.config.FS, r.config.FS.PathJoin(r.getDownloadDirectory(), fmt.Sprint("cache-", r.snapshotServer.pinCount)), pack.TargetBytes)
 	view := &pinnedView{Pin: pin, cache: cache, holders: newHolderCheck(pin.View.Heads), lastUsed: now}
 	view.target = snapshot.Target{Genesis: pin.View.Genesis, Heads: store.ListHashes(pin.View.Heads), BlockCount: pin.View.End}
-	r.pins = append(r.pins, view)
+	r.snapshotServer.pins = append(r.snapshotServer.pins, view)
 	return view
 }
 
@@ -124,16 +132,16 @@ func (r *Replica) isPinInUse(view *pinnedView) bool {
 }
 
 func (r *Replica) releasePin(index int) {
-	_ = r.pins[index].Close() // A pin only reads.
-	r.releasedCaches = append(r.releasedCaches, r.pins[index].cache)
-	r.pins = slices.Delete(r.pins, index, index+1)
+	_ = r.snapshotServer.pins[index].Close() // A pin only reads.
+	r.snapshotServer.releasedCaches = append(r.snapshotServer.releasedCaches, r.snapshotServer.pins[index].cache)
+	r.snapshotServer.pins = slices.Delete(r.snapshotServer.pins, index, index+1)
 }
 
 // removeReleasedCaches does not hold the mutex while the disk deletes large files.
 func (r *Replica) removeReleasedCaches() {
 	r.mutex.Lock()
-	caches := r.releasedCaches
-	r.releasedCaches = nil
+	caches := r.snapshotServer.releasedCaches
+	r.snapshotServer.releasedCaches = nil
 	r.mutex.Unlock()
 	for _, cache := range caches {
 		_ = cache.Close() // The next start removes what remains.
@@ -141,7 +149,7 @@ func (r *Replica) removeReleasedCaches() {
 }
 
 func (r *Replica) checkPins(now time.Time) {
-	for index, view := range slices.Backward(r.pins) {
+	for index, view := range slices.Backward(r.snapshotServer.pins) {
 		if r.isPinInUse(view) {
 			view.lastUsed = now
 		} else if now.Sub(view.lastUsed) > pinIdleTimeout {
@@ -163,7 +171,8 @@ func (r *Replica) checkPins(now time.Time) {
 func (s *Session) openSnapshot(now time.Time) {
 	r, service := s.replica, &s.snapshot
 	if request, isOpen := service.request.(*wire.SnapshotOpen); isOpen {
-		if service.view = nil; r.canServeSnapshot() {
+		service.view = nil
+		if r.canServeSnapshot() {
 			service.view = r.findPin(now, request.RequiredHeads, request.IsResumed)
 		}
 		service.request, service.isOpening, service.openedAt = nil, true, now
@@ -178,7 +187,8 @@ func (s *Session) openSnapshot(now time.Time) {
 		service.view = nil
 	}
 	reply := &wire.SnapshotTarget{}
-	if service.isOpening = false; service.view != nil {
+	service.isOpening = false
+	if service.view != nil {
 		target := &service.view.target
 		reply.Genesis, reply.Heads, reply.BlockCount = target.Genesis, target.Heads, target.BlockCount
 	}

@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -13,11 +14,16 @@ type Counters struct {
 	BlocksReceived, BlocksDuplicate, WalksStarted, SnapshotsInstalled, BlocksSkipped, StagedBlocksSkipped uint64
 }
 
+// totals are the atomic sources of Counters.
+type totals struct {
+	blocksReceived, blocksDuplicate, walksStarted, snapshotsInstalled, blocksSkipped atomic.Uint64
+}
+
 // Counters returns the totals, without taking a lock.
 func (r *Replica) Counters() Counters {
 	return Counters{
-		r.blocksReceived.Load(), r.blocksDuplicate.Load(), r.walksStarted.Load(),
-		r.snapshotsInstalled.Load(), r.blocksSkipped.Load(), r.snapshotClient.stagedBlocksSkipped.Load(),
+		r.totals.blocksReceived.Load(), r.totals.blocksDuplicate.Load(), r.totals.walksStarted.Load(),
+		r.totals.snapshotsInstalled.Load(), r.totals.blocksSkipped.Load(), r.snapshotClient.stagedBlocksSkipped.Load(),
 	}
 }
 
@@ -83,7 +89,7 @@ func (r *Replica) Status(maxMissing int) Status {
 	if view.MissingCount > 0 {
 		missing := r.store.Tips().Missing
 		for _, entry := range missing[:min(len(missing), maxMissing)] {
-			record := r.gapRecords[entry.Hash.ID()]
+			record := r.gaps.records[entry.Hash.ID()]
 			status.Missing = append(status.Missing, MissingStatus{entry.Hash, entry.Since, record.attempts, record.reportedBy})
 		}
 	}

@@ -71,15 +71,15 @@ func (r *Replica) reportTargetProgress(now time.Time) {
 // is stored or is such a block itself, no peer has offered a missing block, and none is new enough to be retried.
 func (s *Session) isBlockedByGap(now time.Time, heads []block.ID) bool {
 	r := s.replica
-	if len(r.gapRecords) == 0 || r.store.View().IsSweeping || slices.ContainsFunc(r.sessions, func(other *Session) bool { return len(other.gaps.readable) > 0 }) {
+	if len(r.gaps.records) == 0 || r.store.View().IsSweeping || slices.ContainsFunc(r.sessions, func(other *Session) bool { return len(other.gaps.readable) > 0 }) {
 		return false
 	}
 	hasSettledGap := false
-	for _, record := range r.gapRecords {
+	for _, record := range r.gaps.records {
 		hasSettledGap = hasSettledGap || now.Sub(record.since) >= gapSettleTime
 	}
 	return hasSettledGap && !slices.ContainsFunc(heads, func(id block.ID) bool {
-		_, isGap := r.gapRecords[id]
+		_, isGap := r.gaps.records[id]
 		return !isGap && !r.isStored(id)
 	})
 }

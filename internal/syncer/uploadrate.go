@@ -19,17 +19,17 @@ type rateSample struct {
 
 // adaptUploadInterval measures the upstream's log, since that of a lagging tablet grows slowly.
 func (r *Replica) adaptUploadInterval(now time.Time) {
-	upstream, previous := r.upstream, r.upstreamSample
+	upstream, previous := r.upstream, r.pacers.upstreamSample
 	if r.config.IsRelay || upstream == nil || !upstream.peer.IsRelay || now.Sub(upstream.offer.receivedAt) > maxUpstreamSilence {
-		r.upstreamSample, r.upstreamPacer.interval = rateSample{}, upstreamPushInterval
+		r.pacers.upstreamSample, r.pacers.upstream.interval = rateSample{}, upstreamPushInterval
 		return
 	}
 	current := rateSample{upstream.peer.Name, upstream.offer.receivedAt, upstream.offer.latest.End}
 	if !current.at.After(previous.at) {
 		return
 	}
-	r.upstreamSample, r.upstreamPacer.interval = current, upstreamPushInterval
+	r.pacers.upstreamSample, r.pacers.upstream.interval = current, upstreamPushInterval
 	if current.upstreamName == previous.upstreamName && float64(current.end) > float64(previous.end)+burstBlocksPerSecond*current.at.Sub(previous.at).Seconds() {
-		r.upstreamPacer.interval = burstUploadInterval
+		r.pacers.upstream.interval = burstUploadInterval
 	}
 }
