@@ -71,6 +71,6 @@ func (e *endpoint) recordAnnouncement(announced *bitset.BitSet) {
 	}
 	if announced != nil {
 		bounds.received = announced
-		e.process.recordWitnessedHistory(e.peer.process, announced)
+		e.process.recordReceivedHistory(e.peer.process, announced)
 	}
 }

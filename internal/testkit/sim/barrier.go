@@ -9,46 +9,46 @@ import (
 )
 
 const (
-	// introductionTime lets the relays tell each other of every device, and save that.
-	introductionTime = 10 * time.Second
+	// registrationTime lets the relays tell each other of every device, and save that.
+	registrationTime = 10 * time.Second
 	// longPartitionTime exceeds every timeout of the protocol.
 	longPartitionTime = 20 * time.Minute
 )
 
-// introduceDevices runs the fleet without faults until every relay knows every device.
-func (s *scenario) introduceDevices() {
+// registerDevices runs the fleet without faults until every relay knows every device.
+func (s *scenario) registerDevices() {
 	for _, n := range s.nodes {
 		n.start()
 	}
 	s.runUntil(convergenceTimeout, s.compareReplicas)
-	s.runFor(introductionTime)
+	s.runFor(registrationTime)
 	for _, n := range s.nodes {
-		n.isIntroduced = true
+		n.isRegistered = true
 	}
-	if slices.ContainsFunc(s.faults, func(f fault) bool { return !f.isClean }) {
+	if slices.ContainsFunc(s.faults, func(f fault) bool { return !f.isStallFree }) {
 		s.schedule(s.drawDuration(0, 4*time.Second), s.moveAcrossPartition)
 	}
 }
 
-// recordShownBlocks runs before the disk of n is replaced, and records what it has shown that each other relay holds.
-func (s *scenario) recordShownBlocks(n *node) {
+// recordPreviousHistory runs before the disk of n is replaced, and records what it has shown that each other relay holds.
+func (s *scenario) recordPreviousHistory(n *node) {
 	// A tablet that reaches only a neighbour may serve what that one has.
-	isCovered := s.hasIntroduction && (n.isRelay || !slices.ContainsFunc(n.links, func(l *link) bool { return !l.ends[1-l.getSide(n)].isRelay }))
-	if n.shownByHolder == nil {
-		n.shownByHolder = make(map[*node]*bitset.BitSet)
+	isCovered := s.registersDevices && (n.isRelay || !slices.ContainsFunc(n.links, func(l *link) bool { return !l.ends[1-l.getSide(n)].isRelay }))
+	if n.previousHistoryByHolder == nil {
+		n.previousHistoryByHolder = make(map[*node]*bitset.BitSet)
 	}
 	for _, other := range s.nodes {
-		if delete(other.shownByHolder, n); isCovered && other.isRelay && other != n && n.observed.wasReady {
-			n.shownByHolder[other] = n.observed.visible.Intersection(other.observed.visible)
+		if delete(other.previousHistoryByHolder, n); isCovered && other.isRelay && other != n && n.observed.wasReady {
+			n.previousHistoryByHolder[other] = n.observed.visible.Intersection(other.observed.visible)
 		}
 	}
 }
 
-// checkShownBlocks checks that a replaced disk serves all that it had shown, unless every relay with it has lost it too.
-func (n *node) checkShownBlocks() {
+// checkPreviousHistory checks that a replaced disk serves all that it had shown, unless every relay with it has lost it too.
+func (n *node) checkPreviousHistory() {
 	w := n.world
 	for _, holder := range w.nodes {
-		if shown := n.shownByHolder[holder]; shown != nil && !holder.observed.isDamaged {
+		if shown := n.previousHistoryByHolder[holder]; shown != nil && !holder.observed.isDamaged {
 			if lacking := w.model.describeDifference(shown, n.observed.visible); lacking != "" {
 				w.failf("barrier: %s serves without what its old disk showed and %s holds: %s", n.name, holder.name, lacking)
 			}
@@ -71,7 +71,7 @@ func (s *scenario) moveAcrossPartition() {
 	setBlocked(false, shared)
 	s.undos = append(s.undos, func() { setBlocked(false, links...) })
 	s.schedule(s.drawDuration(0, 5*time.Second), func() {
-		if !s.isHealed && s.replaceDisk(n, vfs.NewCrashableMem()) {
+		if !s.hasEndedFaults && s.replaceDisk(n, vfs.NewCrashableMem()) {
 			setBlocked(false, n.links...)
 			setBlocked(true, holder.links...)
 			s.isolated = n

@@ -33,14 +33,14 @@ type observation struct {
 	contacts     []*contact
 	// rollback is set from an undetectable restore until the node recovers.
 	rollback *rollback
-	// historyByWitness has what this disk has announced to each peer process.
-	historyByWitness map[*process]*bitset.BitSet
+	// historyByReceiver has what this disk has announced to each peer process.
+	historyByReceiver map[*process]*bitset.BitSet
 	// wasReady says that the disk has served data, so that it must serve at once after a restart.
 	wasReady bool
 	// forbidsDuplicates is set where no fault can make two fetches overlap.
 	forbidsDuplicates bool
-	// transitUntil is a little after the node last had a subscriber. Until then it is not a leaf of the tree.
-	transitUntil time.Duration
+	// interiorUntil is the last time at which the node had a subscriber, plus a grace time. Until then it counts as an interior node of the tree.
+	interiorUntil time.Duration
 	// isDamaged says that a file has been corrupted.
 	isDamaged bool
 	// everVisible is the union of all views, including those of replaced disks.
@@ -204,7 +204,7 @@ func (n *node) compareTips() error {
 	m, replicaStore := n.world.model, n.process.store
 	tips := replicaStore.Tips()
 	if !slices.Equal(tips.Heads, n.process.view.Heads) {
-		return nil // The model learns of a write when it is durable.
+		return nil // Tips includes commits that are not durable, which the model lacks.
 	}
 	stored, isReached := n.observed.visible.Clone(), make(map[block.Hash]bool)
 	for _, missing := range tips.Missing {
@@ -244,7 +244,7 @@ func (n *node) compareTips() error {
 // checkDuplicates runs after each message, and checks I5 where it is exact. Elsewhere a stalled
 // stream may overlap with its replacement, and a changing tree may have a cycle for a round trip.
 func (n *node) checkDuplicates(count uint64) {
-	const transitGraceTime = 2 * time.Second
+	const interiorGraceTime = 2 * time.Second
 	w, observed := n.world, &n.observed
 	if count > 0 {
 		w.logf("%s: %d duplicates", n.name, count)
@@ -253,9 +253,9 @@ func (n *node) checkDuplicates(count uint64) {
 		return
 	}
 	if slices.ContainsFunc(n.process.replica.Status(0).Peers, func(peer syncer.PeerStatus) bool { return peer.Relation == syncer.RelationSubscriber }) {
-		observed.transitUntil = w.now + transitGraceTime
+		observed.interiorUntil = w.now + interiorGraceTime
 	}
-	if count > 0 && w.now >= observed.transitUntil {
+	if count > 0 && w.now >= observed.interiorUntil {
 		w.failf("I5: %s received %d blocks that it had stored", n.name, count)
 	}
 }

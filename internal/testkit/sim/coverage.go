@@ -24,7 +24,7 @@ const (
 	countRollback           = "rollback"
 	countDetectedRollback   = "recovery from a rollback"
 	countLongPartition      = "wiped disk in a long partition"
-	countExhaustion         = "connection cut at 50 kB"
+	countByteLimitCut       = "connection cut at 50 kB"
 	countStaging            = "staging"
 	countPrune              = "prune"
 	countSnapshot           = "snapshot"
@@ -34,7 +34,7 @@ const (
 func listCountNames() []string {
 	names := []string{
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
-		countRelayDiskLoss, countHolderDiskLoss, countRollback, countLongPartition, countDetectedRollback, countExhaustion, countStaging, countPrune, countSnapshot,
+		countRelayDiskLoss, countHolderDiskLoss, countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
 		countDownloadCorruption, countReadError, countRebuild,
 	}
 	for _, f := range faults {

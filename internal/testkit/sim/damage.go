@@ -44,7 +44,7 @@ func (s *scenario) corruptLog() {
 	p, name := n.process, path.Join(logDirectory, drawElement(s.world, drawElement(s.world, names...), names[len(names)-1]))
 	p.execute(func() {
 		info, err := n.disk.Stat(name)
-		// A damaged last record with a sector of zeros looks like a torn write, so one more follows.
+		// A damaged last record with a sector of zeros looks like a torn write, so PutSettings appends another record.
 		if errors.Join(err, p.store.Sync(), p.store.PutSettings(store.Setting{Name: "sim"}), p.store.Sync()) == nil && !p.hasCrashed && info.Size() > 0 {
 			s.corruptStore(n, name, s.random.Int64N(info.Size()))
 		}
@@ -68,7 +68,7 @@ func (s *scenario) corruptIndex() {
 // corruptDownload changes one byte of the next partial block or snapshot file that a node saves.
 func (s *scenario) corruptDownload() {
 	const pollInterval = 20 * time.Millisecond
-	if s.isHealed {
+	if s.hasEndedFaults {
 		return
 	}
 	for _, index := range s.random.Perm(len(s.nodes)) {

@@ -46,8 +46,8 @@ type diskFaults struct {
 	isChecking bool
 }
 
-// intercept ignores the reads and removals in the index, which Pebble also issues from its own goroutines.
-func (d *diskFaults) intercept(operation errorfs.Op) error {
+// interceptOperation ignores the reads and removals in the index, which Pebble also issues from its own goroutines.
+func (d *diskFaults) interceptOperation(operation errorfs.Op) error {
 	isRead := operation.Kind.ReadOrWrite() == errorfs.OpIsRead
 	if strings.HasPrefix(operation.Path, indexDirectory) && (isRead || operation.Kind == errorfs.OpRemove) {
 		return nil

@@ -16,24 +16,24 @@ const day = 24 * time.Hour
 type fault struct {
 	name   string
 	inject func(*scenario)
-	// isClean says that the fault never makes a replica give up on a stream that is still open.
-	isClean bool
+	// isStallFree says that the fault never stalls an open stream, so no fetch overlaps with its replacement.
+	isStallFree bool
 	// maxCount, if set, limits the injections in one simulation.
 	maxCount int
 }
 
 var faults = []fault{
-	{name: "cut", isClean: true, inject: func(s *scenario) { s.drawLink().cut(false) }},
-	{name: "link down", isClean: true, inject: (*scenario).takeLinkDown},
-	{name: "offline", isClean: true, maxCount: 3, inject: (*scenario).takeOffline},
-	{name: "byte limit", isClean: true, inject: (*scenario).limitBytes},
-	{name: "relay change", isClean: true, inject: (*scenario).changeRelay},
-	{name: "kill", isClean: true, inject: func(s *scenario) { s.crashNode(crashKill) }},
-	{name: "power loss", isClean: true, inject: func(s *scenario) { s.crashNode(crashPowerLoss) }},
-	{name: "wrong clock", isClean: true, inject: (*scenario).shiftClock},
-	{name: "burst", isClean: true, maxCount: 3, inject: func(s *scenario) { s.write(s.drawNode(), drawElement(s.world, 100, 400, 1500), 100) }},
-	{name: "large block", isClean: true, maxCount: 3, inject: func(s *scenario) { s.write(s.drawNode(), 1, drawElement(s.world, 20<<10, 200<<10)) }},
-	{name: "withheld block", isClean: true, inject: (*scenario).withholdBlocks},
+	{name: "cut", isStallFree: true, inject: func(s *scenario) { s.drawLink().cut(false) }},
+	{name: "link down", isStallFree: true, inject: (*scenario).takeLinkDown},
+	{name: "offline", isStallFree: true, maxCount: 3, inject: (*scenario).takeOffline},
+	{name: "byte limit", isStallFree: true, inject: (*scenario).limitBytes},
+	{name: "relay change", isStallFree: true, inject: (*scenario).changeRelay},
+	{name: "kill", isStallFree: true, inject: func(s *scenario) { s.crashNode(crashKill) }},
+	{name: "power loss", isStallFree: true, inject: func(s *scenario) { s.crashNode(crashPowerLoss) }},
+	{name: "wrong clock", isStallFree: true, inject: (*scenario).shiftClock},
+	{name: "burst", isStallFree: true, maxCount: 3, inject: func(s *scenario) { s.writeBlocks(s.drawNode(), drawElement(s.world, 100, 400, 1500), 100) }},
+	{name: "large block", isStallFree: true, maxCount: 3, inject: func(s *scenario) { s.writeBlocks(s.drawNode(), 1, drawElement(s.world, 20<<10, 200<<10)) }},
+	{name: "withheld block", isStallFree: true, inject: (*scenario).withholdBlocks},
 	{name: "many heads", maxCount: 2, inject: func(s *scenario) { s.addSiblings(s.drawNode()) }},
 	{name: "silent cut", inject: func(s *scenario) { s.drawLink().cut(true) }},
 	{name: "one-way partition", inject: (*scenario).blockOneWay},
@@ -91,8 +91,8 @@ func (s *scenario) takeOffline() {
 	}
 	setDown(true)
 	n.clockOffset = -21 * day
-	s.write(n, s.drawInt(1, 20), 100)
-	s.write(s.drawNode(), 600, 20)
+	s.writeBlocks(n, s.drawInt(1, 20), 100)
+	s.writeBlocks(s.drawNode(), 600, 20)
 	s.undos = append(s.undos, func() { setDown(false) })
 	s.schedule(s.drawDuration(3*time.Second, 20*time.Second), func() { setDown(false) })
 }
@@ -127,7 +127,7 @@ func (s *scenario) crashNode(kind crashKind) {
 		n.crashNow(kind)
 	} else {
 		p.faults.crashKind, p.faults.crashCountdown = kind, s.drawInt(1, drawElement(s.world, 4, 30, 100))
-		// Rare multi-file steps get their share of the crashes.
+		// crashTrigger directs some crashes into the rare steps that change several files.
 		p.faults.crashTrigger = drawElement(s.world, "", "", "", "checkpoint", ".pack", "transfers/", "snapshot-state", "prune")
 	}
 }
@@ -195,7 +195,7 @@ func (s *scenario) slowLink() {
 	if rate, delay := l.bytesPerSecond, l.delay; rate != slowBytesPerSecond {
 		l.bytesPerSecond, l.delay = slowBytesPerSecond, s.drawDuration(delay, time.Second)
 		s.undoLater(func() {
-			// The backlog leaves at the old rate, which a real link would not do for long.
+			// Queued frames keep the arrival times of the slow link, so a connection with over a second of them is cut.
 			if l.bytesPerSecond, l.delay = rate, delay; slices.ContainsFunc(l.endpoints[:], func(e *endpoint) bool {
 				return e != nil && e.busyUntil > s.now+time.Second
 			}) {
@@ -211,7 +211,7 @@ func (s *scenario) failDisk() {
 	s.undoLater(func() { n.diskErrorRate = 0 })
 }
 
-// replaceDisk loses what only n has. It refuses unless a neighbour can serve, as an empty fleet cannot open by itself.
+// replaceDisk destroys the blocks that only n has. It returns false unless a neighbour is ready, since a fleet of empty disks never becomes ready.
 func (s *scenario) replaceDisk(n *node, disk *vfs.MemFS) bool {
 	if s.damaged != nil || !slices.ContainsFunc(n.links, func(l *link) bool { return l.ends[1-l.getSide(n)].observed.wasReady }) {
 		return false
@@ -229,7 +229,7 @@ func (s *scenario) replaceDisk(n *node, disk *vfs.MemFS) bool {
 		n.crashNow(crashPowerLoss)
 	}
 	s.logf("%s: its disk is replaced", n.name)
-	s.recordShownBlocks(n)
+	s.recordPreviousHistory(n)
 	switch {
 	case !n.isRelay:
 		s.counts[countTabletDiskLoss]++

@@ -21,8 +21,8 @@ const (
 	relayBytesPerSecond            = 1_000_000_000 / 8
 	fleetKeyCount                  = 2_000_000
 	fleetSyncDelay                 = 4 * time.Millisecond
-	// fleetSettleTime lets the spanning tree form, and fleetWarmUpTime lets the DAG reach its steady width.
-	fleetSettleTime, fleetWarmUpTime = 6 * time.Second, 2 * time.Second
+	// treeFormationTime lets the spanning tree form, and fleetWarmUpTime lets the DAG reach its steady width.
+	treeFormationTime, fleetWarmUpTime = 6 * time.Second, 2 * time.Second
 )
 
 // FleetConfig describes a fleet in which relays form a full mesh and each tablet connects to two of them.
@@ -79,9 +79,9 @@ func RunFleet(config FleetConfig) (FleetReport, error) {
 	f := &fleet{world: newWorld(config.Seed, nil), config: config, generator: workload.NewGenerator(config.Seed, fleetKeyCount)}
 	defer f.close()
 	f.onView = f.recordLatencies
-	f.build()
+	f.buildTopology()
 	f.runUntil(convergenceTimeout, f.compareDigests)
-	f.runFor(fleetSettleTime)
+	f.runFor(treeFormationTime)
 	f.isWriting = true
 	f.runWriters()
 	f.runFor(fleetWarmUpTime)
@@ -112,7 +112,7 @@ func sortBusiestFirst(nodes []*node) []*node {
 	return slices.SortedStableFunc(slices.Values(nodes), func(a, b *node) int { return cmp.Compare(b.usage.bytesSent, a.usage.bytesSent) })
 }
 
-func (f *fleet) build() {
+func (f *fleet) buildTopology() {
 	relayCount := f.config.RelayCount
 	for index := range relayCount + f.config.TabletCount + f.config.ReaderCount {
 		n := f.addNode(index < relayCount, vfs.NewMem())

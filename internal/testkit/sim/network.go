@@ -42,13 +42,13 @@ type link struct {
 	isDown       bool
 	isBlocked    [2]bool
 	failureCount int
-	// losesNextReply[i] makes the next connection deliver nothing to ends[i], and end after a round trip.
-	losesNextReply [2]bool
+	// dropsNextReplies[i] makes the next connection deliver nothing to ends[i], and end after a round trip.
+	dropsNextReplies [2]bool
 
-	// progress is that of both ends at the start of the latest connection. wasExhausted says that it carried minConnectionBytes.
-	progress        [2]progress
-	wasExhausted    bool
-	noProgressCount int
+	// progress is that of both ends at the start of the latest connection. hasReachedByteLimit says that it carried minConnectionBytes.
+	progress            [2]progress
+	hasReachedByteLimit bool
+	noProgressCount     int
 }
 
 // connection is what the two endpoints share.
@@ -86,8 +86,8 @@ type endpoint struct {
 	packBytes uint64
 	// busyUntil is when the last frame sent will have left.
 	busyUntil time.Duration
-	// isAwake says that a call of Next is scheduled, or waits for room in the peer's inbox if isStalled.
-	isAwake, isStalled, isClosed bool
+	// isSendScheduled says that a call of Next is scheduled, or waits for room in the peer's inbox if isStalled.
+	isSendScheduled, isStalled, isClosed bool
 }
 
 func (w *world) addLink(dialer, acceptor *node, delay time.Duration, bytesPerSecond int) *link {
@@ -135,7 +135,7 @@ func (l *link) connect() {
 	w.logf("%v: connected", l)
 	shared := &connection{}
 	lifetime := l.lifetime
-	if l.losesNextReply != [2]bool{} {
+	if l.dropsNextReplies != [2]bool{} {
 		lifetime = 2*l.delay + 10*time.Millisecond
 	}
 	if lifetime > 0 {
@@ -146,14 +146,14 @@ func (l *link) connect() {
 		})
 	}
 	for side, n := range l.ends {
-		l.endpoints[side] = &endpoint{connection: shared, link: l, side: side, process: n.process, dropsFrames: l.losesNextReply[side]}
+		l.endpoints[side] = &endpoint{connection: shared, link: l, side: side, process: n.process, dropsFrames: l.dropsNextReplies[side]}
 	}
-	l.losesNextReply = [2]bool{}
+	l.dropsNextReplies = [2]bool{}
 	for side, e := range l.endpoints {
 		peer := l.ends[1-side]
 		e.peer = l.endpoints[1-side]
 		e.session = e.process.replica.AddSession(e.process.getTime(), syncer.Peer{Name: peer.name, IsRelay: peer.isRelay}, syncer.Driver{
-			Wake:  e.wake,
+			Wake:  e.scheduleSend,
 			Abort: func(err error) { e.process.schedule(0, func() { e.close(err) }) },
 		})
 		e.contact = e.recordContact()
@@ -172,7 +172,7 @@ func (l *link) cut(isSilent bool) {
 		}
 		e.isCut, e.inbox, e.inboxBytes = true, nil, 0
 		if !isSilent {
-			e.enqueue(arrival{at: l.world.now + l.world.drawDuration(0, 2*l.delay)})
+			e.enqueueArrival(arrival{at: l.world.now + l.world.drawDuration(0, 2*l.delay)})
 		}
 	}
 }
@@ -180,23 +180,23 @@ func (l *link) cut(isSilent bool) {
 func (l *link) setBlocked(side int, isBlocked bool) {
 	l.isBlocked[side] = isBlocked
 	if e := l.endpoints[side]; e != nil && !isBlocked {
-		e.process.schedule(0, e.receive)
+		e.process.schedule(0, e.receiveFrame)
 	}
 }
 
-func (e *endpoint) wake() {
-	if !e.isAwake {
-		e.isAwake = true
-		e.process.schedule(0, e.send)
+func (e *endpoint) scheduleSend() {
+	if !e.isSendScheduled {
+		e.isSendScheduled = true
+		e.process.schedule(0, e.sendFrames)
 	}
 }
 
-// send calls Next only after a Wake or a result of more, so that a lost wake-up stalls the simulation too.
-func (e *endpoint) send() {
+// sendFrames calls Next only after a Wake or a result of more, so that a lost wake-up stalls the simulation too.
+func (e *endpoint) sendFrames() {
 	if e.isStalled = e.peer.inboxBytes > socketBufferBytes; e.isClosed || e.isStalled {
 		return
 	}
-	e.isAwake = false
+	e.isSendScheduled = false
 	frames, more, err := e.session.Next(e.process.getTime())
 	if e.process.hasCrashed {
 		return
@@ -207,18 +207,18 @@ func (e *endpoint) send() {
 	}
 	overhead := sendOverheadBytes
 	for _, frame := range frames {
-		e.transmit(frame, overhead+frameHeaderBytes+len(frame))
+		e.transmitFrame(frame, overhead+frameHeaderBytes+len(frame))
 		overhead = 0
 	}
 	if len(frames) > 0 && e.link.world.model != nil {
 		e.checkWindow()
 	}
 	if more {
-		e.wake()
+		e.scheduleSend()
 	}
 }
 
-func (e *endpoint) transmit(frame []byte, wireBytes int) {
+func (e *endpoint) transmitFrame(frame []byte, wireBytes int) {
 	l, w, sender := e.link, e.link.world, e.process.node
 	if len(frame) > transport.MaxFrameBytes {
 		w.failf("I6: %s sends a frame of %d bytes, limit %d", sender.name, len(frame), transport.MaxFrameBytes)
@@ -230,25 +230,25 @@ func (e *endpoint) transmit(frame []byte, wireBytes int) {
 	}
 	e.busyUntil = max(e.busyUntil, w.now) + time.Duration(wireBytes)*time.Second/time.Duration(l.bytesPerSecond)
 	if e.byteCount += wireBytes; l.byteLimit > 0 && e.byteCount > l.byteLimit {
-		if l.wasExhausted = e.byteCount > minConnectionBytes; l.wasExhausted {
-			w.counts[countExhaustion]++
+		if l.hasReachedByteLimit = e.byteCount > minConnectionBytes; l.hasReachedByteLimit {
+			w.counts[countByteLimitCut]++
 		}
 		e.isCut = true
-		e.peer.enqueue(arrival{at: e.busyUntil + l.delay})
-		e.enqueue(arrival{at: e.busyUntil + l.delay})
+		e.peer.enqueueArrival(arrival{at: e.busyUntil + l.delay})
+		e.enqueueArrival(arrival{at: e.busyUntil + l.delay})
 		return
 	}
 	receiver := &e.peer.process.node.usage
 	receiver.bytesReceived, receiver.framesReceived = receiver.bytesReceived+uint64(wireBytes), receiver.framesReceived+1
-	e.peer.enqueue(arrival{e.busyUntil + l.delay, bytes.Clone(frame), e.getAnnouncedHistory()})
+	e.peer.enqueueArrival(arrival{e.busyUntil + l.delay, bytes.Clone(frame), e.getAnnouncedHistory()})
 }
 
-func (e *endpoint) enqueue(next arrival) {
+func (e *endpoint) enqueueArrival(next arrival) {
 	if e.isClosed {
 		// A host that is up answers with a reset.
 		if e.process.node.process != nil && next.frame != nil && !e.link.isBlocked[e.side] {
 			e.isCut = true
-			e.peer.enqueue(arrival{at: next.at + e.link.delay})
+			e.peer.enqueueArrival(arrival{at: next.at + e.link.delay})
 		}
 		return
 	}
@@ -259,11 +259,11 @@ func (e *endpoint) enqueue(next arrival) {
 		next.at = max(next.at, e.inbox[len(e.inbox)-1].at)
 	}
 	e.inbox, e.inboxBytes = append(e.inbox, next), e.inboxBytes+len(next.frame)
-	e.process.schedule(next.at-e.link.world.now, e.receive)
+	e.process.schedule(next.at-e.link.world.now, e.receiveFrame)
 }
 
-// receive handles one frame, so that other work can run between two frames.
-func (e *endpoint) receive() {
+// receiveFrame handles one frame, so that other work can run between two frames.
+func (e *endpoint) receiveFrame() {
 	w := e.link.world
 	isDue := func() bool { return len(e.inbox) > 0 && e.inbox[0].at <= w.now }
 	if e.isClosed || e.link.isBlocked[e.side] || !isDue() {
@@ -272,21 +272,21 @@ func (e *endpoint) receive() {
 	frame, announced := e.inbox[0].frame, e.inbox[0].announced
 	e.inbox[0] = arrival{}
 	if e.inbox, e.inboxBytes = e.inbox[1:], e.inboxBytes-len(frame); isDue() {
-		e.process.schedule(0, e.receive)
+		e.process.schedule(0, e.receiveFrame)
 	}
 	if e.peer.isStalled {
 		e.peer.isStalled = false
-		e.peer.process.schedule(0, e.peer.send)
+		e.peer.process.schedule(0, e.peer.sendFrames)
 	}
 	if frame == nil {
 		e.close(io.EOF)
-	} else if err := e.handle(frame, announced); err != nil && !e.process.hasCrashed {
+	} else if err := e.handleFrame(frame, announced); err != nil && !e.process.hasCrashed {
 		e.process.node.checkSessionError(err)
 		e.close(err)
 	}
 }
 
-func (e *endpoint) handle(frame []byte, announced *bitset.BitSet) error {
+func (e *endpoint) handleFrame(frame []byte, announced *bitset.BitSet) error {
 	w := e.link.world
 	message, err := e.session.Decode(e.process.getTime(), frame)
 	if err != nil {
@@ -311,16 +311,16 @@ func (e *endpoint) close(cause error) {
 	}
 	w := e.link.world
 	w.logf("%s: closes its connection to %s: %v", e.process.node.name, e.peer.process.node.name, cause)
-	e.abandon(true)
+	e.closeSocket(true)
 	if e.session.Close(e.process.getTime()); e.side == 0 {
 		e.link.scheduleRedial(e.process)
 	}
 }
 
-// abandon closes the socket. Unless the host has lost power, the peer then reads the end of the stream.
-func (e *endpoint) abandon(notifiesPeer bool) {
+// closeSocket closes the socket. Unless the host has lost power, the peer then reads the end of the stream.
+func (e *endpoint) closeSocket(notifiesPeer bool) {
 	e.isClosed, e.inbox, e.inboxBytes, e.link.endpoints[e.side] = true, nil, 0, nil
 	if notifiesPeer && !e.isCut {
-		e.peer.enqueue(arrival{at: e.link.world.now + e.link.delay})
+		e.peer.enqueueArrival(arrival{at: e.link.world.now + e.link.delay})
 	}
 }

@@ -21,7 +21,7 @@ import (
 // maintenanceRetryDelay is the interval of the store's own background loop.
 const maintenanceRetryDelay = 500 * time.Millisecond
 
-// node is a device: what outlives its processes.
+// node is the state of a device that persists across its processes.
 type node struct {
 	world   *world
 	index   int
@@ -50,17 +50,17 @@ type node struct {
 	withheld                     []block.Hash
 	// everWithheld has the blocks that have been in withheld.
 	everWithheld bitset.BitSet
-	// isIntroduced says that the node's peers have seen it ready.
-	isIntroduced bool
+	// isRegistered says that the node's peers have seen it ready.
+	isRegistered bool
 	// isCopy says that the disk is a restored copy, which the next start detects.
 	isCopy bool
 	// startCrashCountdown, if set, makes the next process crash while it starts or soon after.
 	startCrashCountdown int
 
 	observed observation
-	// shownByHolder has, for each relay, the blocks of the replaced disk that it held.
-	shownByHolder map[*node]*bitset.BitSet
-	usage         usage
+	// previousHistoryByHolder has, for each relay, the blocks of the replaced disk that it held.
+	previousHistoryByHolder map[*node]*bitset.BitSet
+	usage                   usage
 }
 
 // usage counts what a node has done, over all its processes.
@@ -151,12 +151,12 @@ func (n *node) start() {
 	w.logf("%s: starts", n.name)
 	p := &process{node: n, diskNumber: n.diskNumber, clockOffset: n.clockOffset}
 	p.faults = diskFaults{process: p, crashCountdown: n.startCrashCountdown, crashKind: crashPowerLoss}
-	p.disk = errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.faults.intercept))
+	p.disk = errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.faults.interceptOperation))
 	n.process, n.startCrashCountdown = p, 0
 	p.execute(func() {
-		if err := p.open(); err != nil {
+		if err := p.openReplica(); err != nil {
 			w.failf("%s does not start: %w", n.name, err)
-			p.release()
+			p.closeStore()
 			n.process = nil
 		} else if w.model != nil && !p.hasCrashed {
 			n.isCopy = false
@@ -179,7 +179,7 @@ func (n *node) start() {
 	}
 }
 
-func (p *process) open() (err error) {
+func (p *process) openReplica() (err error) {
 	n := p.node
 	if p.store, err = n.openStore(p.disk); err != nil {
 		return err
@@ -253,7 +253,7 @@ func (p *process) execute(action func()) {
 		return
 	}
 	if p.hasCrashed {
-		p.end()
+		p.handleCrash()
 		return
 	}
 	if view := p.store.View(); view != p.view && !p.isSwitchUnsaved() {
@@ -353,27 +353,27 @@ func (n *node) crashNow(kind crashKind) {
 	p.execute(func() { p.crash(kind) })
 }
 
-// end drops the connections of a crashed process, and schedules the restart.
-func (p *process) end() {
+// handleCrash drops the connections of a crashed process, and schedules the restart.
+func (p *process) handleCrash() {
 	n := p.node
 	n.process = nil
 	for _, l := range n.links {
 		if e := l.endpoints[l.getSide(n)]; e != nil {
-			e.abandon(p.faults.crashKind == crashKill)
+			e.closeSocket(p.faults.crashKind == crashKill)
 		}
 	}
-	p.release()
+	p.closeStore()
 	n.world.schedule(n.restartDelay, n.start)
 }
 
-func (p *process) release() {
+func (p *process) closeStore() {
 	p.hasCrashed = true
 	p.node.world.recordLog(p.node)
 	if p.replica != nil {
 		p.replica.Close()
 	}
 	if p.store != nil {
-		_ = p.store.Close() // Its disk is no longer the node's.
+		_ = p.store.Close() // After a crash, the store writes to a discarded disk.
 	}
 }
 

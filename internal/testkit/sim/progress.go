@@ -33,10 +33,10 @@ func (l *link) checkProgress() {
 	l.progress = [2]progress{l.ends[0].process.measureProgress(), l.ends[1].process.measureProgress()}
 	if l.progress != previous || l.ends[0].isExemptFromProgress(l.ends[1]) || l.ends[1].isExemptFromProgress(l.ends[0]) {
 		l.noProgressCount = 0
-	} else if l.wasExhausted {
+	} else if l.hasReachedByteLimit {
 		l.noProgressCount++
 	}
-	if l.wasExhausted = false; l.noProgressCount > maxConnectionsWithoutProgress {
+	if l.hasReachedByteLimit = false; l.noProgressCount > maxConnectionsWithoutProgress {
 		l.world.failf("I8: %d connections of %v in a row carried %d bytes each and left no durable progress", l.noProgressCount, l, minConnectionBytes)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // contactWindow is how long after its first contact a node that catches up must also wait for other peers.
 const contactWindow = 5 * time.Second
 
-// contact is the history of a ready or recovering peer process when a node that catches up could first learn of it.
+// contact is the history that a ready or recovering peer process had when it connected to a node that catches up, or became ready.
 type contact struct {
 	peer    *process
 	at      time.Duration
@@ -49,10 +49,10 @@ func (n *node) checkReadiness() {
 	}
 	if observed.isCatchingUp {
 		n.checkContacts()
-		n.checkShownBlocks()
+		n.checkPreviousHistory()
 	}
 	if observed.rollback == nil {
-		observed.isCatchingUp, observed.contacts, n.shownByHolder = false, nil, nil
+		observed.isCatchingUp, observed.contacts, n.previousHistoryByHolder = false, nil, nil
 	}
 	for _, l := range n.links {
 		if e := l.endpoints[1-l.getSide(n)]; e != nil && e.peer.process == n.process {
@@ -65,7 +65,7 @@ func (n *node) checkReadiness() {
 // peer knows that n has served, unless n is a relay and the peer a tablet (I11). Otherwise it ends at the peer's gaps.
 func (n *node) getRequiredHistory(c *contact) *bitset.BitSet {
 	peer := c.peer.node
-	isKnown := n.isIntroduced && peer.diskNumber == 0 && !peer.observed.isDamaged
+	isKnown := n.isRegistered && peer.diskNumber == 0 && !peer.observed.isDamaged
 	if isKnown && (peer.isRelay || !n.isRelay) {
 		return c.history
 	}

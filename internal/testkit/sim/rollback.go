@@ -9,17 +9,17 @@ import (
 
 // rollback is the state of a node whose disk went back to an earlier image, until the node starts to recover.
 type rollback struct {
-	// historyByWitness has what the replaced disk had announced to each peer process.
-	historyByWitness map[*process]*bitset.BitSet
+	// historyByReceiver has what the replaced disk had announced to each peer process.
+	historyByReceiver map[*process]*bitset.BitSet
 }
 
-// recordWitnessedHistory records that p has received an announcement of history from sender.
-func (p *process) recordWitnessedHistory(sender *process, history *bitset.BitSet) {
+// recordReceivedHistory records that p has received an announcement of history from sender.
+func (p *process) recordReceivedHistory(sender *process, history *bitset.BitSet) {
 	if n := sender.node; sender.diskNumber == n.diskNumber && n.observed.rollback == nil {
-		if n.observed.historyByWitness == nil {
-			n.observed.historyByWitness = make(map[*process]*bitset.BitSet)
+		if n.observed.historyByReceiver == nil {
+			n.observed.historyByReceiver = make(map[*process]*bitset.BitSet)
 		}
-		n.observed.historyByWitness[p] = history
+		n.observed.historyByReceiver[p] = history
 	}
 }
 
@@ -32,11 +32,11 @@ func (s *scenario) rollBack() {
 	n := s.drawNode()
 	delay := s.drawDuration(2*maxAnnouncementDelay, 4*maxAnnouncementDelay)
 	s.scheduleRestore(n, delay, 0)
-	s.write(n, 1, 100)
+	s.writeBlocks(n, 1, 100)
 	if s.drawBool(0.5) {
 		s.schedule(delay, func() {
 			for _, l := range n.links {
-				l.losesNextReply[l.getSide(n)] = !s.isHealed
+				l.dropsNextReplies[l.getSide(n)] = !s.hasEndedFaults
 			}
 		})
 	}
@@ -50,14 +50,14 @@ func (s *scenario) scheduleRestore(n *node, delay time.Duration, copyProbability
 		s.failf("back up %s: %w", n.name, err)
 	}
 	s.schedule(delay, func() {
-		witnessed := maps.Clone(n.observed.historyByWitness)
-		if s.isHealed || !s.replaceDisk(n, backup) {
+		announced := maps.Clone(n.observed.historyByReceiver)
+		if s.hasEndedFaults || !s.replaceDisk(n, backup) {
 			return
 		}
 		n.isCopy = s.drawBool(copyProbability)
 		n.observed.isCatchingUp = n.isCopy
 		if !n.isCopy {
-			n.observed.rollback = &rollback{witnessed}
+			n.observed.rollback = &rollback{announced}
 			s.counts[countRollback]++
 		}
 	})
@@ -70,11 +70,11 @@ func (e *endpoint) checkRollback() {
 	if n.observeRecovery(); n.observed.rollback == nil || !e.announcements.hasReceived {
 		return
 	}
-	witnessed := n.observed.rollback.historyByWitness[peer]
-	if witnessed == nil || uint64(witnessed.Count()) <= e.process.initialBlockCount || peer.node.observed.isDamaged {
+	announced := n.observed.rollback.historyByReceiver[peer]
+	if announced == nil || uint64(announced.Count()) <= e.process.initialBlockCount || peer.node.observed.isDamaged {
 		return
 	}
-	if lacking := n.world.model.describeDifference(witnessed, n.observed.visible); lacking != "" {
+	if lacking := n.world.model.describeDifference(announced, n.observed.visible); lacking != "" {
 		n.world.failf("rollback: %s is ready in contact with %s, and lacks what it had announced to that peer: %s", n.name, peer.node.name, lacking)
 	}
 }

@@ -50,11 +50,11 @@ type scenario struct {
 	// damaged is the node whose files get corrupted, or nil.
 	damaged *node
 	// permanentByteLimit and connectionLifetime stay on some links after the faults end.
-	connectionLifetime                  time.Duration
-	permanentByteLimit                  int
-	isHealed, hasLostDisk, hasSnapshots bool
-	// hasIntroduction says that the faults start only when every relay knows every device.
-	hasIntroduction bool
+	connectionLifetime                        time.Duration
+	permanentByteLimit                        int
+	hasEndedFaults, hasLostDisk, hasSnapshots bool
+	// registersDevices says that the faults start only when every relay knows every device.
+	registersDevices bool
 }
 
 // Run simulates one seed and returns the first violation. If trace is not nil, every event is written to it.
@@ -66,10 +66,10 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 			err = fmt.Errorf("at %v: panic: %v\n%s", s.now, cause, debug.Stack())
 		}
 	}()
-	result.Description = s.configure(seed)
+	result.Description = s.drawConfiguration(seed)
 	s.logf("%s", result.Description)
 	s.runFaults()
-	result.ConvergenceTime = s.heal()
+	result.ConvergenceTime = s.endFaults()
 	s.close()
 	result.TraceDigest, result.BlockCount, result.Counts = s.traceDigest, len(s.model.blocks), s.counts
 	for _, n := range s.nodes {
@@ -79,16 +79,16 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	return result, s.err
 }
 
-func (s *scenario) configure(seed uint64) (description string) {
-	isClean, faultRate := s.drawBool(0.35), drawElement(s.world, 0.2, 0.5, 0.9)
+func (s *scenario) drawConfiguration(seed uint64) (description string) {
+	isStallFree, faultRate := s.drawBool(0.35), drawElement(s.world, 0.2, 0.5, 0.9)
 	var names []string
 	for _, candidate := range faults {
-		if (candidate.isClean || !isClean) && s.drawBool(faultRate) {
+		if (candidate.isStallFree || !isStallFree) && s.drawBool(faultRate) {
 			s.faults, names = append(s.faults, candidate), append(names, candidate.name)
 		}
 	}
 	if len(s.faults) > 0 {
-		// One fault is frequent, so that it also meets its own recovery.
+		// One fault is drawn more often, so that it recurs during the recovery from itself.
 		frequent := drawElement(s.world, s.faults...)
 		frequent.maxCount *= 3
 		s.faults = append(s.faults, slices.Repeat([]fault{frequent}, len(s.faults)/2)...)
@@ -100,17 +100,17 @@ func (s *scenario) configure(seed uint64) (description string) {
 		s.connectionLifetime = 3 * time.Second
 	}
 	topology := s.buildTopology()
-	s.hasIntroduction = topology == "depots" && seed%3 == 0
+	s.registersDevices = topology == "depots" && seed%3 == 0
 	for _, n := range s.nodes {
 		isLeaf := !n.isRelay && !slices.ContainsFunc(n.links, func(l *link) bool { return !l.ends[1-l.getSide(n)].isRelay })
-		n.observed.forbidsDuplicates = isClean && isLeaf
+		n.observed.forbidsDuplicates = isStallFree && isLeaf
 	}
 	// A pruned tablet cannot serve an empty one, so pruning needs a relay in reach of every tablet.
 	if s.hasSnapshots = topology == "depots" && s.drawBool(0.6); s.hasSnapshots {
 		s.enableSnapshots()
 	}
-	return fmt.Sprintf("%s of %d nodes, clean=%v, snapshots=%v, byte limit %d, lifetime %v, faults %q",
-		topology, len(s.nodes), isClean, s.hasSnapshots, s.permanentByteLimit, s.connectionLifetime, names)
+	return fmt.Sprintf("%s of %d nodes, stall-free=%v, snapshots=%v, byte limit %d, lifetime %v, faults %q",
+		topology, len(s.nodes), isStallFree, s.hasSnapshots, s.permanentByteLimit, s.connectionLifetime, names)
 }
 
 func (s *scenario) enableSnapshots() {
@@ -172,10 +172,10 @@ func (s *scenario) runFaults() {
 	first.createDataset()
 	first.start()
 	if historyLength := drawElement(s.world, 0, 0, 0, 0, 50, 50, 50, 1500, 1500, 10_000); historyLength > 0 {
-		s.write(first, historyLength, 40)
+		s.writeBlocks(first, historyLength, 40)
 	}
-	if s.hasIntroduction {
-		s.introduceDevices()
+	if s.registersDevices {
+		s.registerDevices()
 	}
 	for _, n := range s.nodes[1:] {
 		s.schedule(s.drawDuration(0, drawElement(s.world, 0, time.Second, 10*time.Second)), n.start)
@@ -200,15 +200,15 @@ func (s *scenario) runFaults() {
 	}
 }
 
-// heal ends the faults, last of all the withheld blocks, and returns the longest time that convergence took.
-func (s *scenario) heal() time.Duration {
+// endFaults ends the faults, last of all the withheld blocks, and returns the longest time that convergence took.
+func (s *scenario) endFaults() time.Duration {
 	s.logf("the faults end")
-	s.isHealed = true
+	s.hasEndedFaults = true
 	s.extendPartition()
 	for _, undo := range s.undos {
 		undo()
 	}
-	s.killDamagedNode() // Its cache may hide damage.
+	s.killDamagedNode() // A restart empties the pack cache, which may hold intact copies of damaged packs.
 	var withheld []block.Hash
 	for _, n := range s.nodes {
 		n.startCrashCountdown, withheld = 0, append(withheld, n.withheld...)
@@ -238,20 +238,20 @@ func (s *scenario) heal() time.Duration {
 	return elapsed
 }
 
-// findSurvivors returns the blocks that some node shows. They include every acknowledged write whose disk was kept.
-func (s *scenario) findSurvivors() *bitset.BitSet {
-	survivors := &bitset.BitSet{}
+// findSurvivingBlocks returns the blocks that some node shows. They include every acknowledged write whose disk was kept.
+func (s *scenario) findSurvivingBlocks() *bitset.BitSet {
+	surviving := &bitset.BitSet{}
 	for _, n := range s.nodes {
-		if survivors.InPlaceUnion(n.observed.visible); !s.hasLostDisk {
-			survivors.InPlaceUnion(n.observed.everVisible)
+		if surviving.InPlaceUnion(n.observed.visible); !s.hasLostDisk {
+			surviving.InPlaceUnion(n.observed.everVisible)
 		}
 	}
-	return survivors
+	return surviving
 }
 
 // compareUnaffected checks I7: every node gets each block that does not descend from a withheld one.
 func (s *scenario) compareUnaffected(withheld []block.Hash) error {
-	expected := s.findSurvivors()
+	expected := s.findSurvivingBlocks()
 	for _, candidate := range s.model.blocks {
 		if slices.ContainsFunc(withheld, func(hash block.Hash) bool { return candidate.history.Test(s.model.byHash[hash].index) }) {
 			expected.Clear(candidate.index)
@@ -266,7 +266,7 @@ func (s *scenario) compareUnaffected(withheld []block.Hash) error {
 }
 
 func (s *scenario) compareReplicas() error {
-	expected := s.findSurvivors()
+	expected := s.findSurvivingBlocks()
 	for _, n := range s.nodes {
 		if lacking := s.model.describeDifference(expected, n.observed.visible); lacking != "" {
 			return fmt.Errorf("no convergence: %s lacks %s", n.name, lacking)

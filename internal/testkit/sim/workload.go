@@ -11,7 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// drawOperations returns one to three operations on distinct keys. Low keys are the busy ones.
+// drawOperations returns one to three operations on distinct keys. Keys with low numbers are drawn most often.
 func (s *scenario) drawOperations(valueBytes int) []store.Operation {
 	var operations []store.Operation
 	for range drawElement(s.world, 1, 1, 1, 2, 3) {
@@ -31,8 +31,8 @@ func (s *scenario) drawOperations(valueBytes int) []store.Operation {
 	return operations
 }
 
-// write submits a chain of blocks to a node that serves data, and checks the acknowledgement.
-func (s *scenario) write(n *node, blockCount, valueBytes int) {
+// writeBlocks submits a chain of blocks to a node that serves data, and checks the acknowledgement.
+func (s *scenario) writeBlocks(n *node, blockCount, valueBytes int) {
 	if !n.isReady() || s.now < n.pausedUntil {
 		return
 	}
@@ -97,10 +97,10 @@ func (s *scenario) addSiblings(n *node) {
 // runWriters submits writes at random times while faults run.
 func (s *scenario) runWriters(meanInterval time.Duration) {
 	s.schedule(s.drawDuration(0, 2*meanInterval), func() {
-		if s.isHealed {
+		if s.hasEndedFaults {
 			return
 		}
-		s.write(drawElement(s.world, s.nodes...), drawElement(s.world, 1, 1, 1, 1, 2, 5), 200)
+		s.writeBlocks(drawElement(s.world, s.nodes...), drawElement(s.world, 1, 1, 1, 1, 2, 5), 200)
 		s.runWriters(meanInterval)
 	})
 }

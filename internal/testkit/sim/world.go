@@ -101,7 +101,7 @@ func (w *world) runUntil(timeout time.Duration, check func() error) time.Duratio
 func (w *world) close() {
 	for _, n := range w.nodes {
 		if n.process != nil {
-			n.process.release()
+			n.process.closeStore()
 		}
 	}
 }
