@@ -3,22 +3,28 @@
 package main
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/norvane/dagkv/internal/history"
+	"github.com/norvane/dagkv/internal/testkit/packetlink"
 )
 
 // TestCommands runs each benchmark on a small history. A command fails if a final state is wrong.
 func TestCommands(t *testing.T) {
-	cacheDirectory := t.TempDir()
-	for arguments, expectedOutput := range map[string]string{
+	runCommands(t, map[string]string{
 		"compare --link loopback --writes 3000 --repeats 1":    "| nats fastest | ",
 		"resume --link wan-cuts --shape fleet --writes 100000": "identical: 50000 keys",
 		"fanout --writes 3000 --tablets 3":                     "identical on 5 tablets",
 		"local --writes 3000 --duration 100ms":                 "durable Put, concurrency 64",
-	} {
+	})
+}
+
+func runCommands(t *testing.T, expectedOutputs map[string]string) {
+	cacheDirectory := t.TempDir()
+	for arguments, expectedOutput := range expectedOutputs {
 		t.Run(strings.Fields(arguments)[0], func(t *testing.T) {
 			var output strings.Builder
 			command := newRootCommand()
@@ -31,6 +37,22 @@ func TestCommands(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TestPacketLinkCommands runs the benchmarks that need a network namespace.
+func TestPacketLinkCommands(t *testing.T) {
+	if available, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_available_congestion_control"); !strings.Contains(string(available), "bbr") {
+		t.Skip("the kernel has not loaded BBR")
+	}
+	if !packetlink.EnterTestNamespace(t) {
+		return
+	}
+	const common = " --link loss=1%+rtt=4ms --writes 3000 --repeats 1"
+	runCommands(t, map[string]string{
+		"links --split" + common:                     "| bare TCP with BBR | ",
+		"links --upload --no-bbr" + common:           "| bare TCP with BBR | ",
+		"compare --shape fleet --nats none" + common: "| dagkv | ",
+	})
 }
 
 func TestCacheFollowsFingerprint(t *testing.T) {

@@ -57,9 +57,10 @@ func applyPacketLinkOption(settings *packetlink.Settings, option string) (err er
 		if hasOffset {
 			offset, err = time.ParseDuration(offsetText)
 		}
-		down, downError := packetlink.ReadTrace(path+".down", offset)
-		up, upError := packetlink.ReadTrace(path+".up", offset)
-		settings.Down, settings.Up, err = down, up, errors.Join(err, downError, upError)
+		var recording packetlink.Recording
+		if err = errors.Join(err, recording.UnmarshalText([]byte(path))); err == nil {
+			settings.Down, settings.Up = recording.Down.StartAt(offset), recording.Up.StartAt(offset)
+		}
 	default:
 		err = errors.New("expected mbit=N, rtt=DURATION, jitter=DURATION, loss=PERCENT, burst=PACKETS, queue=BYTES or trace=PATH[@OFFSET]")
 	}

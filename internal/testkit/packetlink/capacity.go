@@ -32,13 +32,13 @@ type Trace struct {
 }
 
 // ReadTrace reads a file in Mahimahi's format: each line is a millisecond at which the link can deliver
-// 1,500 bytes. The replay starts at offset.
-func ReadTrace(file string, offset time.Duration) (*Trace, error) {
+// 1,500 bytes.
+func ReadTrace(file string) (*Trace, error) {
 	text, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err
 	}
-	trace := &Trace{offset: offset}
+	trace := &Trace{}
 	for field := range strings.FieldsSeq(string(text)) {
 		milliseconds, err := strconv.ParseUint(field, 10, 32)
 		if err != nil {
@@ -49,10 +49,23 @@ func ReadTrace(file string, offset time.Duration) (*Trace, error) {
 	if len(trace.times) == 0 || !slices.IsSorted(trace.times) || trace.getPeriod() == 0 {
 		return nil, fmt.Errorf("trace %s must list ascending milliseconds and end above 0", file)
 	}
-	if offset < 0 {
-		return nil, fmt.Errorf("trace %s: offset %v is negative", file, offset)
-	}
 	return trace, nil
+}
+
+// StartAt returns the trace with its replay starting at offset, which may be negative or past the end.
+func (t *Trace) StartAt(offset time.Duration) *Trace {
+	return &Trace{t.times, (offset%t.getPeriod() + t.getPeriod()) % t.getPeriod()}
+}
+
+// Recording is a trace of each direction.
+type Recording struct{ Down, Up *Trace }
+
+// UnmarshalText reads the files PATH.down and PATH.up.
+func (r *Recording) UnmarshalText(path []byte) (err error) {
+	if r.Down, err = ReadTrace(string(path) + ".down"); err == nil {
+		r.Up, err = ReadTrace(string(path) + ".up")
+	}
+	return err
 }
 
 func (t *Trace) getPeriod() time.Duration { return t.times[len(t.times)-1] }

@@ -26,7 +26,7 @@ func IsInNamespace() bool { return os.Getenv(namespaceVariable) != "" }
 // without a route to any other, and waits for it. The end of ctx sends it SIGTERM.
 func RunInNamespace(ctx context.Context, arguments []string, output, errorOutput io.Writer) error {
 	command := exec.CommandContext(ctx, "/proc/self/exe", arguments...)
-	command.Env, command.Stdout, command.Stderr = append(os.Environ(), namespaceVariable+"=1"), output, errorOutput
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), namespaceVariable+"=1", "NO_PROXY=*"), output, errorOutput
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	if err := command.Start(); err != nil {

@@ -47,15 +47,15 @@ func writeTrace(t *testing.T, text string) string {
 }
 
 func TestTraceRepeatsAndLosesUnusedCapacity(t *testing.T) {
-	trace, err := ReadTrace(writeTrace(t, "10\n30\n30\n100\n"), 20*time.Millisecond)
+	trace, err := ReadTrace(writeTrace(t, "10\n30\n30\n100\n"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if actual, expected := listArrivals(newTestQueue(Settings{Down: trace}), 0, 0, 0, 0, 300), []int64{10, 10, 80, 90, 310}; !slices.Equal(actual, expected) {
+	if actual, expected := listArrivals(newTestQueue(Settings{Down: trace.StartAt(20 * time.Millisecond)}), 0, 0, 0, 0, 300), []int64{10, 10, 80, 90, 310}; !slices.Equal(actual, expected) {
 		t.Errorf("arrivals are %v, expected %v", actual, expected)
 	}
 	for _, text := range []string{"", "0\n", "2\n1\n", "1\nx\n", "-1\n5\n"} {
-		if _, err := ReadTrace(writeTrace(t, text), 0); err == nil {
+		if _, err := ReadTrace(writeTrace(t, text)); err == nil {
 			t.Errorf("trace %q was accepted", text)
 		}
 	}

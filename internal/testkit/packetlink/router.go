@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/netip"
 	"slices"
+	"sync"
 )
 
 // The addresses are in 198.18.0.0/15, which RFC 2544 reserves for benchmarks. A client
@@ -37,16 +38,16 @@ func MapAddress(id uint16, target string) (string, error) {
 }
 
 // LinkSelector returns the link of a new connection from client to dialed, an address
-// that MapAddress returned for id. Nil discards the packet.
+// that MapAddress returned for id. Nil discards the packet. Calls may block and overlap.
 type LinkSelector func(id uint16, client, dialed netip.AddrPort) *Link
 
 // Router carries the packets of all links. A network namespace can have one at a time.
 type Router struct {
 	selectLink LinkSelector
 	device     io.ReadWriteCloser
-	// Only routePackets uses connections. An entry stays until its ports are reused.
-	connections map[connectionKey]*connection
-	done        chan struct{}
+	// connections maps each connectionKey to its latest *connection.
+	connections sync.Map
+	tasks       sync.WaitGroup
 }
 
 // StartRouter creates the device and its route, on which CUBIC is the default. See RunInNamespace.
@@ -55,20 +56,19 @@ func StartRouter(selectLink LinkSelector) (*Router, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start the packet router: %w", err)
 	}
-	router := &Router{selectLink: selectLink, device: device, connections: map[connectionKey]*connection{}, done: make(chan struct{})}
-	go router.routePackets()
+	router := &Router{selectLink: selectLink, device: device}
+	router.tasks.Go(router.routePackets)
 	return router, nil
 }
 
 // Close removes the device.
 func (r *Router) Close() error {
 	err := r.device.Close()
-	<-r.done
+	r.tasks.Wait()
 	return err
 }
 
 func (r *Router) routePackets() {
-	defer close(r.done)
 	buffer := make(packet, mtuBytes)
 	for {
 		size, err := r.device.Read(buffer)
@@ -88,17 +88,20 @@ func (r *Router) routePacket(p packet) {
 	if address[1] == clientPrefix {
 		direction, key.clientPort, key.targetPort = Down, key.targetPort, key.clientPort
 	}
-	c := r.connections[key]
+	value, _ := r.connections.Load(key)
+	c, _ := value.(*connection)
 	if direction == Up && p.hasFlag(flagSYN) && (c == nil || c.initialSequence != p.getSequence()) {
-		link := r.selectLink(key.targetID, source, destination)
-		if link == nil {
-			return
-		}
-		c = &connection{key: key, link: link, device: r.device, initialSequence: p.getSequence()}
-		r.connections[key] = c
-		link.addConnection(c)
-	}
-	if c != nil {
+		r.tasks.Go(func() { r.openConnection(key, p) })
+	} else if c != nil {
 		c.link.forwardPacket(c, direction, p)
+	}
+}
+
+func (r *Router) openConnection(key connectionKey, syn packet) {
+	if link := r.selectLink(key.targetID, syn.getSource(), syn.getDestination()); link != nil {
+		c := &connection{key: key, link: link, device: r.device, initialSequence: syn.getSequence()}
+		r.connections.Store(key, c)
+		link.addConnection(c)
+		link.forwardPacket(c, Up, syn)
 	}
 }
