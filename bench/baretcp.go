@@ -76,8 +76,6 @@ func (p *packetPath) transferBytes(ctx context.Context, direction packetlink.Dir
 type otherTraffic struct {
 	probeLatencies  latencies
 	competitorBytes atomic.Int64
-	// probeBytes is the payload of the probes in each direction.
-	probeBytes atomic.Int64
 }
 
 // startProbes sends requests on an open connection, each after the previous reply, until ctx ends.
@@ -89,7 +87,6 @@ func (t *otherTraffic) startProbes(ctx context.Context, client, server net.Conn)
 			_, _ = client.Write(buffer) // The read fails too.
 			if _, err := io.ReadFull(client, buffer); err == nil {
 				t.probeLatencies.addSample(time.Since(start))
-				t.probeBytes.Add(probeBytes)
 			}
 		}
 	}()

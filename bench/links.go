@@ -130,7 +130,6 @@ func (o *linksOptions) timeTransfer(ctx context.Context, path *packetPath, setti
 	}
 	seconds, after, competitorBytes := time.Since(start).Seconds(), path.Statistics(), other.competitorBytes.Load()-warmUpBytes
 	runs.seconds, runs.competitorRates = append(runs.seconds, seconds), append(runs.competitorRates, 8*float64(competitorBytes)/megabyte/seconds)
-	runs.byteCount = after.PayloadBytes[o.getDirection()] - before.PayloadBytes[o.getDirection()] - competitorBytes - other.probeBytes.Load()
 	runs.connectionCount = max(runs.connectionCount, after.ConnectionCount-before.ConnectionCount)
 	runs.probeLatencies.addAll(&other.probeLatencies)
 	return nil
@@ -208,9 +207,11 @@ func (o *linksOptions) measureCatchUp(ctx context.Context, b *build, settings pa
 		})
 	})
 	stopWriting()
-	if err := errors.Join(err, writers.Wait()); err != nil {
+	status, statusError := tablet.readStatus(ctx)
+	if err := errors.Join(err, statusError, writers.Wait()); err != nil {
 		return err
 	}
+	runs.byteCount = int64([]uint64{packetlink.Up: status.Counters.BytesSent, packetlink.Down: status.Counters.BytesReceived}[o.getDirection()])
 	return verifyTablets(ctx, relay, []*node{tablet, relay.node})
 }
 
