@@ -8,25 +8,28 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/norvane/dagkv/internal/budget"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 // readLimits bound the memory that a node holds for its readers. See journal/read-budget.md.
 type readLimits struct {
 	// resultBytes bounds a result that is returned whole.
 	resultBytes int
+	// resultCount bounds the results above versionPageBytes that are being read.
+	resultCount int
 	// iteratorBytes bounds the index blocks of all scans that are not suspended.
 	iteratorBytes int64
 	// memtableCount bounds the distinct active memtables that open scans pin.
 	memtableCount int64
-	// packReaderCount bounds the history exports and staged listings, which hold a decoded pack throughout.
+	// packReaderCount bounds the verifications, history exports and staged listings, which hold a decoded pack throughout.
 	packReaderCount int64
 	// watcherCount bounds the decoded packs, of up to 8 MiB each, that watchers read at once.
 	watcherCount int
 }
 
 var (
-	tabletReadLimits = readLimits{resultBytes: 16 << 20, iteratorBytes: 16 << 20, memtableCount: 3, packReaderCount: 4, watcherCount: 2}
-	relayReadLimits  = readLimits{resultBytes: 1 << 30, iteratorBytes: 512 << 20, memtableCount: 32, packReaderCount: 32, watcherCount: 2}
+	tabletReadLimits = readLimits{resultBytes: 16 << 20, resultCount: 2, iteratorBytes: 16 << 20, memtableCount: 3, packReaderCount: 4, watcherCount: 2}
+	relayReadLimits  = readLimits{resultBytes: 1 << 30, resultCount: 16, iteratorBytes: 512 << 20, memtableCount: 32, packReaderCount: 32, watcherCount: 2}
 )
 
 const (
@@ -41,8 +44,10 @@ type readBudget struct {
 	readLimits
 	iterators, memtables *budget.Pool
 	packReaders          *semaphore.Weighted
-	// watchSlots has an element for each watcher that is using a pack.
-	watchSlots chan struct{}
+	// watchSlots has an element for each free slot: the pack that was last read in it. Watchers refer to
+	// packs weakly, so this is what keeps the collector from freeing one between two events.
+	watchSlots  chan *store.LogPack
+	resultSlots chan struct{}
 
 	// mutex guards scanGroups and the members of each group.
 	mutex      sync.Mutex
@@ -54,12 +59,17 @@ func newReadBudget(isRelay bool) *readBudget {
 	if isRelay {
 		limits = relayReadLimits
 	}
+	watchSlots := make(chan *store.LogPack, limits.watcherCount)
+	for range limits.watcherCount {
+		watchSlots <- nil
+	}
 	return &readBudget{
 		readLimits:  limits,
 		iterators:   budget.NewPool(budget.Config{Capacity: limits.iteratorBytes, StallTimeout: scanTimeSlice}),
 		memtables:   budget.NewPool(budget.Config{Capacity: limits.memtableCount, StallTimeout: scanStallTimeout, MinBytesPerSecond: minScanBytesPerSecond}),
 		packReaders: semaphore.NewWeighted(limits.packReaderCount),
-		watchSlots:  make(chan struct{}, limits.watcherCount),
+		watchSlots:  watchSlots,
+		resultSlots: make(chan struct{}, limits.resultCount),
 		scanGroups:  make(map[any]*scanGroup),
 	}
 }
@@ -67,7 +77,7 @@ func newReadBudget(isRelay bool) *readBudget {
 // acquirePackReader refuses rather than waits, since a holder that is blocked in its caller's code cannot be interrupted.
 func (b *readBudget) acquirePackReader() (release func(), err error) {
 	if !b.packReaders.TryAcquire(1) {
-		return nil, fmt.Errorf("%w: %d history exports and listings of staged writes are open, which is the limit", ErrBusy, b.packReaderCount)
+		return nil, fmt.Errorf("%w: %d verifications, history exports and listings of staged writes are open, which is the limit", ErrBusy, b.packReaderCount)
 	}
 	return func() { b.packReaders.Release(1) }, nil
 }

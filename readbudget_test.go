@@ -74,6 +74,7 @@ func TestVersionsAboveTheResultLimitAreStreamed(t *testing.T) {
 	}
 }
 
+// With cgo, Pebble keeps its blocks outside the Go heap, so .ci/run repeats this test without it.
 func TestPausedScansKeepTheirViewWithinTheBudget(t *testing.T) {
 	node := openSerialTablet(t)
 	const keyCount, scanCount = 96, 96

@@ -24,6 +24,11 @@ type VerifyReport struct {
 // checksum, recomputes every hash, and checks the links, the heads and the state
 // against the blocks. What it finds is in the report; an error means that it did not finish.
 func (n *Node) Verify(ctx context.Context) (report VerifyReport, err error) {
+	release, err := n.readBudget.acquirePackReader()
+	if err != nil {
+		return report, err
+	}
+	defer release()
 	err = n.useStore(func() error {
 		ctx, cancel := n.deriveContext(ctx)
 		defer cancel()

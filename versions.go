@@ -33,6 +33,12 @@ type VersionOptions struct {
 // the next write of the key resolves. Above MaxResultBytes it returns ErrTooLarge; StreamVersions has no limit.
 func (n *Node) Versions(ctx context.Context, key string) (versions []KeyVersion, err error) {
 	err = n.useVersions(ctx, key, func(live []store.Entry) (err error) {
+		if versions, err = n.readVersionPage(key, live, versionPageBytes); err != nil || len(versions) == len(live) {
+			return err
+		}
+		versions = nil
+		n.readBudget.resultSlots <- struct{}{}
+		defer func() { <-n.readBudget.resultSlots }()
 		if versions, err = n.readVersionPage(key, live, n.MaxResultBytes()); err == nil && len(versions) < len(live) {
 			return fmt.Errorf("%w: the %d versions of key %.64q exceed %d bytes; read them as a stream or in pages", ErrTooLarge, len(live), key, n.MaxResultBytes())
 		}

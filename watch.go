@@ -141,8 +141,8 @@ func (w *watcher) waitForView(ctx context.Context, view *store.View) error {
 
 // readEvent advances through the pack at the cursor, up to position end. It returns the zero Event if it finds none there.
 func (w *watcher) readEvent(end uint64) (Event, error) {
-	w.node.readBudget.watchSlots <- struct{}{}
-	defer func() { <-w.node.readBudget.watchSlots }()
+	source := <-w.node.readBudget.watchSlots
+	defer func() { w.node.readBudget.watchSlots <- source }()
 	w.node.store.LockPositions()
 	defer w.node.store.UnlockPositions()
 	if w.cursor.timeline != w.node.replica.Timeline() || w.cursor.position < w.node.store.View().Horizon.End {
