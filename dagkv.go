@@ -48,7 +48,7 @@ type Node struct {
 	// links maps the name of each connected peer to its *overlay.Link.
 	links sync.Map
 	// departedPeers has the status of each peer at the end of its last connection.
-	departedPeers *lru.Cache[string, PeerStatus]
+	departedPeers *lru.Cache[string, departedPeer]
 	readBudget    *readBudget
 
 	// closing is done once Close is called. storeGate is held for reading by
@@ -102,7 +102,7 @@ func Open(options Options) (*Node, error) {
 	}
 	n := &Node{credentials: credentials, logger: options.Logger, readBudget: newReadBudget(credentials.Role == identity.RoleRelay)}
 	n.options, n.endedSessions = options, make(chan syncer.PeerStatus)
-	n.departedPeers, _ = lru.New[string, PeerStatus](maxDepartedPeers) // It fails only for a size below 1.
+	n.departedPeers, _ = lru.New[string, departedPeer](maxDepartedPeers) // It fails only for a size below 1.
 	if n.logger == nil {
 		n.logger = slog.New(slog.DiscardHandler)
 	}

@@ -1,12 +1,16 @@
 package dagkv
 
 import (
-	"cmp"
+	"reflect"
+	"runtime/debug"
 	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/readiness"
 )
+
+const unknownRelease = "(devel)"
 
 // FleetDevice is what the relays know of one device. Its JSON form is a line of GET /v1/fleet.
 type FleetDevice struct {
@@ -26,7 +30,7 @@ type FleetDevice struct {
 	Health             HealthCode `json:"health"`
 }
 
-// Fleet returns the devices that this relay knows, itself included, sorted by name.
+// Fleet returns every device that any relay has seen, this one included, sorted by name.
 // It answers in every state, and reads nothing from disk. On a tablet it returns ErrNotRelay.
 func (n *Node) Fleet() ([]FleetDevice, error) {
 	if n.credentials.Role != identity.RoleRelay {
@@ -35,26 +39,71 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 	if n.closing.Err() != nil {
 		return nil, ErrClosed
 	}
-	status := n.Status()
-	devices := []FleetDevice{{
-		Name: status.Name, Role: status.Role, IsConnected: true, Relay: status.Name, LastContact: time.Now().UTC(),
-		LagBlocks: status.LagBlocks, UnreplicatedBlocks: status.UnreplicatedBlocks, Health: status.Health.Code,
-	}}
-	for _, peer := range status.Peers {
-		if peer.Role == "" {
-			continue
+	now := time.Now()
+	records := n.getRun().replica.ListFleet(now)
+	devices := make([]FleetDevice, len(records))
+	for i := range records {
+		record, report := &records[i], &records[i].Report
+		devices[i] = FleetDevice{
+			Name: record.Name, Role: string(identity.RoleTablet), Version: report.Version, IsConnected: report.IsConnected, Relay: report.Reporter,
+			LastContact: report.LastContact.UTC(), LagBlocks: report.LagBlocks, UnreplicatedBlocks: report.UnreplicatedBlocks,
+			Health: deriveDeviceHealth(report, now),
 		}
-		health := HealthCurrent
-		if !peer.Connected {
-			health = HealthOffline
-		} else if peer.LagBlocks > inFlightBlockLimit {
-			health = HealthCatchingUp
+		if record.IsRelay {
+			devices[i].Role = string(identity.RoleRelay)
 		}
-		devices = append(devices, FleetDevice{
-			Name: peer.Name, Role: peer.Role, IsConnected: peer.Connected, Relay: status.Name, LastContact: peer.LastContact,
-			LagBlocks: peer.LagBlocks, UnreplicatedBlocks: peer.UnreplicatedBlocks, Health: health,
-		})
+		if record.Name == n.credentials.Name {
+			devices[i].Health = n.Status().Health.Code
+		} else if n.isRevoked(record.Name) {
+			devices[i].Health, devices[i].IsConnected = HealthRevoked, false
+		}
 	}
-	slices.SortFunc(devices, func(a, b FleetDevice) int { return cmp.Compare(a.Name, b.Name) })
 	return devices, nil
+}
+
+// deriveDeviceHealth combines a device's own health code with what its relay has observed, by the ranks of DeriveHealth.
+func deriveDeviceHealth(report *readiness.Report, now time.Time) HealthCode {
+	own := HealthCode(report.Health)
+	switch {
+	case slices.Contains([]HealthCode{HealthStorageError, HealthJoining, HealthRecovering, HealthDamagedBlocks}, own):
+		return own
+	case !report.IsConnected && now.Sub(report.LastContact) < healthGracePeriod:
+		return HealthReconnecting
+	case !report.IsConnected:
+		return HealthOffline
+	case own != "":
+		return own
+	case report.LagBlocks > readiness.MaxInFlightBlocks:
+		return HealthCatchingUp
+	case report.UnreplicatedBlocks > readiness.MaxInFlightBlocks:
+		return HealthUploading
+	}
+	return HealthCurrent
+}
+
+// getReportedHealth returns the code that this node announces to its relays. They
+// observe the connection themselves, so the codes that describe it count as current.
+func (n *Node) getReportedHealth() string {
+	if n.startedOverlay.Load() == nil {
+		return ""
+	}
+	code := n.Status().Health.Code
+	if code == HealthCurrent || code == HealthOffline || code == HealthReconnecting {
+		return ""
+	}
+	return string(code)
+}
+
+// GetRelease returns the version of the dagkv module in this program, or "(devel)" if the build does not record it.
+func GetRelease() string {
+	info, found := debug.ReadBuildInfo()
+	if !found {
+		return unknownRelease
+	}
+	for _, module := range append(info.Deps, &info.Main) {
+		if module.Path == reflect.TypeFor[Node]().PkgPath() && module.Version != "" {
+			return module.Version[:min(len(module.Version), readiness.MaxTextBytes)]
+		}
+	}
+	return unknownRelease
 }

@@ -3,9 +3,11 @@ package dagkv
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/readiness"
 )
 
 // HealthCode is a stable name for the condition of a node.
@@ -14,6 +16,7 @@ type HealthCode string
 // The health codes, from the highest rank to the lowest. A node reports the
 // first one that applies, so that a root cause hides its consequences.
 const (
+	HealthRevoked       HealthCode = "revoked"
 	HealthStorageError  HealthCode = "storage_error"
 	HealthJoining       HealthCode = "joining"
 	HealthRecovering    HealthCode = "recovering"
@@ -38,13 +41,8 @@ const (
 	SeverityError   Severity = "error"
 )
 
-const (
-	// healthGracePeriod keeps routine cellular drops below SeverityWarning.
-	healthGracePeriod = 30 * time.Second
-	// inFlightBlockLimit is the lag that still counts as current: two seconds
-	// of the fleet's peak write rate. Under load the lag is never zero.
-	inFlightBlockLimit = 500
-)
+// healthGracePeriod keeps routine cellular drops below SeverityWarning.
+const healthGracePeriod = 30 * time.Second
 
 // Health says whether a node is current and, if not, why and what to do.
 // Programs match Code; the wording of Message and Action may change.
@@ -59,7 +57,12 @@ type Health struct {
 // DeriveHealth computes the Health of status at the time now. It ignores status.Health.
 func DeriveHealth(status Status, now time.Time) Health {
 	peers := summarizePeers(status.Peers)
+	download := makeBacklog(status.LagBlocks, status.LagBytes, status.LagSeconds)
+	upload := makeBacklog(status.UnreplicatedBlocks, status.UnreplicatedBytes, status.UnreplicatedSeconds)
 	switch {
+	case status.Revoked:
+		return Health{HealthRevoked, SeverityError, "the fleet has revoked this device, so its peers refuse it",
+			"Wipe its data. To use it again, enrol it under a new name."}
 	case status.IndexDamaged:
 		action := "Check the disk, and replace it if this repeats."
 		if status.PrunedBlocks > 0 {
@@ -83,11 +86,11 @@ func DeriveHealth(status Status, now time.Time) Health {
 		return Health{HealthBehindHorizon, SeverityWarning, behindHorizonMessage, behindHorizonAction}
 	case status.SnapshotBytes > 0:
 		return Health{HealthCatchingUp, SeverityInfo, describeSnapshot(status), ""}
-	case status.LagBlocks > inFlightBlockLimit || status.MissingBlocks > 0 || status.StagedBlocks > 0:
-		return Health{HealthCatchingUp, SeverityInfo, fmt.Sprintf("about %s behind, %d staged, %d missing",
-			formatCount(status.LagBlocks, "block"), status.StagedBlocks, status.MissingBlocks), ""}
-	case status.UnreplicatedBlocks > inFlightBlockLimit:
-		return Health{HealthUploading, SeverityInfo, describeUnreplicatedBlocks(status), ""}
+	case !download.IsInFlight() || status.MissingBlocks > 0 || status.StagedBlocks > 0:
+		return Health{HealthCatchingUp, SeverityInfo, fmt.Sprintf("about %s behind%s, %d staged, %d missing",
+			formatCount(status.LagBlocks, "block"), describeBacklog(download), status.StagedBlocks, status.MissingBlocks), ""}
+	case !upload.IsInFlight():
+		return Health{HealthUploading, SeverityInfo, describeUnreplicatedBlocks(status) + describeBacklog(upload), ""}
 	}
 	message := "in sync with " + formatCount(peers.connectedCount, "peer")
 	if inFlightCount := status.LagBlocks + status.UnreplicatedBlocks; inFlightCount > 0 {
@@ -106,6 +109,8 @@ const (
 		"If no copy is left, dagkv export --staged saves the writes that wait for it."
 	behindHorizonMessage = "the peers in reach have pruned history that this node lacks"
 	behindHorizonAction  = "Connect a relay that has the whole history, or restore a relay's backup here."
+	replacedDiskAction   = "Reconnect those devices, or revoke the ones that are gone for good (dagkv fleet revoke). " + newDeviceAction
+	newDeviceAction      = "Or else enrol this device under a new name, or restart it with --force-ready to serve possibly older data."
 	connectivityAction   = "Check the network and the --peer addresses."
 )
 
@@ -160,23 +165,57 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 	case peers.connectedCount == 0:
 		health.Message += "no peer is connected" + peers.errorSuffix
 		health.Action = cmp.Or(peers.refusalAction, offlineAction)
+		if len(status.AwaitedDevices) > 0 {
+			health.Message += "; " + describeAwaitedDevices(status)
+		}
 	case hasStalledBlock(status, now):
 		health.Message += describeOldestMissingBlock(status, now)
 		health.Action = missingBlockAction
+		if len(status.AwaitedDevices) > 0 {
+			health.Message += "; " + describeAwaitedDevices(status)
+			health.Action += " " + replacedDiskAction
+		}
 	case status.BehindHorizon:
 		health.Message += behindHorizonMessage
 		health.Action = behindHorizonAction
 	case status.SnapshotBytes > 0:
 		health.Severity = SeverityInfo
 		health.Message += describeSnapshot(status)
-	case status.WaitingForRelays:
-		health.Message += "this device has served data before, and waits for every relay that may hold it"
-		health.Action = "Reconnect the relays that are down or cut off, or wait up to 5 minutes. To serve possibly older data, restart with --force-ready."
+	case len(status.AwaitedDevices) > 0:
+		health.Message += describeAwaitedDevices(status)
+		health.Action = replacedDiskAction
+	case status.UnrecoveredBlocks > 0 && makeBacklog(status.LagBlocks, status.LagBytes, status.LagSeconds) == readiness.Backlog{}:
+		health.Message += "it lacks " + formatCount(status.UnrecoveredBlocks, "block") + " that this device had shown, and no peer in reach has more"
+		health.Action = "Reconnect the devices that it last synced with. " + newDeviceAction
 	default:
 		health.Severity = SeverityInfo
 		health.Message += "about " + formatCount(status.LagBlocks, "block") + " behind"
 	}
 	return health
+}
+
+func describeAwaitedDevices(status Status) string {
+	const maxNameCount = 10
+	names := strings.Join(status.AwaitedDevices[:min(len(status.AwaitedDevices), maxNameCount)], ", ")
+	if count := len(status.AwaitedDevices) - maxNameCount; count > 0 {
+		names += fmt.Sprintf(" and %d more", count)
+	}
+	return "this device has served data before, and waits for " + names + ", which may hold what it has shown"
+}
+
+func makeBacklog(blockCount uint64, byteCount int64, seconds float64) readiness.Backlog {
+	return readiness.Backlog{BlockCount: blockCount, ByteCount: byteCount, Age: time.Duration(seconds * float64(time.Second))}
+}
+
+// describeBacklog names the size and the age of backlog, each only if it is past its bound.
+func describeBacklog(backlog readiness.Backlog) (text string) {
+	if backlog.ByteCount > readiness.MaxInFlightBytes {
+		text += fmt.Sprintf(" (up to %.1f MB)", float64(backlog.ByteCount)/1e6)
+	}
+	if backlog.Age > readiness.MaxInFlightAge {
+		text += " for " + backlog.Age.Round(time.Second).String()
+	}
+	return text
 }
 
 func deriveOfflineHealth(status Status, peers peerSummary, now time.Time) Health {

@@ -86,7 +86,9 @@ func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
 	defer n.links.Delete(link.PeerName())
 	peer := syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay}
 	last, err := run.replica.Serve(ctx, peer, link)
-	n.departedPeers.Add(link.PeerName(), describePeer(last, link))
+	if last.HasAnnounced {
+		n.departedPeers.Add(link.PeerName(), departedPeer{describePeer(last, link), last.SharedCount})
+	}
 	select {
 	case n.endedSessions <- last:
 	default:

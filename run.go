@@ -34,7 +34,8 @@ type replicaRun struct {
 func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) error {
 	options, isRelay := &n.options, n.credentials.Role == identity.RoleRelay
 	replica, err := syncer.New(time.Now(), syncer.Config{
-		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore, IsRevoked: n.isRevoked,
+		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore,
+		IsRevoked: n.isRevoked, GetHealth: n.getReportedHealth, Release: GetRelease(),
 		FS: fileutil.Disk, Directory: filepath.Join(options.DataDirectory, partialDirectoryName),
 		RunID:          rand.Uint64(), //nolint:gosec // It only has to differ between runs.
 		ExpectsInbound: options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),

@@ -19,6 +19,12 @@ const (
 	maxDepartedPeers  = 4096
 )
 
+// departedPeer is a peer at the end of its last connection. sharedCount is how many of this node's blocks it had.
+type departedPeer struct {
+	status      PeerStatus
+	sharedCount uint64
+}
+
 // Status describes the node. It answers in every state, and reads nothing from disk.
 func (n *Node) Status() Status {
 	run := n.getRun()
@@ -35,10 +41,16 @@ func (n *Node) Status() Status {
 		DamagedBlocks:    run.store.CountDamaged(), PrunedBlocks: view.Horizon.End, BehindHorizon: sync.IsBehindHorizon,
 		SnapshotBytes: sync.SnapshotBytes, SnapshotInstalling: sync.IsInstallingSnapshot,
 		Counters: counters,
-		Peers:    n.describePeers(sync.Peers), Missing: []MissingBlock{},
+		Peers:    n.describePeers(sync.Peers, view.End), Missing: []MissingBlock{},
 	}
+	download, upload := run.replica.GetBacklogs(time.Now())
+	status.LagBytes, status.LagSeconds = download.ByteCount, download.Age.Round(time.Millisecond).Seconds()
+	status.UnreplicatedBytes, status.UnreplicatedSeconds = upload.ByteCount, upload.Age.Round(time.Millisecond).Seconds()
+	status.AwaitedDevices, status.UnrecoveredBlocks = append([]string{}, sync.AwaitedDevices...), sync.BlocksBelowMark
+	status.Revoked = n.isRevoked(n.credentials.Name)
 	status.Counters.BytesReceived, status.Counters.BytesSent = n.overlay.ByteCounts()
-	if status.ReplicatedBlocks = view.End; len(view.Replication.Unreplicated) > 0 {
+	status.ReplicatedBlocks = view.End
+	if len(view.Replication.Unreplicated) > 0 {
 		status.ReplicatedBlocks = view.Replication.Unreplicated[0].First
 	}
 	if errors.Is(context.Cause(run.running), errRebuilding) {
@@ -78,7 +90,7 @@ func (run *replicaRun) getCounters() Counters {
 	return total
 }
 
-func (n *Node) describePeers(sessions []syncer.PeerStatus) []PeerStatus {
+func (n *Node) describePeers(sessions []syncer.PeerStatus, mergedCount uint64) []PeerStatus {
 	peers := []PeerStatus{}
 	for _, session := range sessions {
 		value, _ := n.links.Load(session.Name)
@@ -90,7 +102,11 @@ func (n *Node) describePeers(sessions []syncer.PeerStatus) []PeerStatus {
 		}
 	}
 	for _, failure := range n.overlay.Failures() {
-		peer, _ := n.departedPeers.Peek(failure.Name)
+		departed, hasDeparted := n.departedPeers.Peek(failure.Name)
+		peer := departed.status
+		if hasDeparted {
+			peer.LagBlocks = mergedCount - min(mergedCount, departed.sharedCount)
+		}
 		peer.Name, peer.Address, peer.Direction = failure.Name, failure.Address, describeDirection(!failure.Inbound)
 		peer.LastError, peer.Refusal = failure.Error.Error(), classifyRefusal(failure.Error)
 		peers = append(peers, peer)

@@ -151,16 +151,29 @@ type Status struct {
 	BehindHorizon bool `json:"behind_horizon"`
 	// WaitingForRelays says that this device's disk was replaced, and that a relay that may hold what it had shown has not answered.
 	WaitingForRelays bool `json:"waiting_for_relays"`
+	// AwaitedDevices names those relays, and any tablet that the node waits for in the same way. No timeout ends that wait.
+	AwaitedDevices []string `json:"awaited_devices"`
+	// UnrecoveredBlocks is how many fewer blocks a replaced disk has than this device had shown and its peers held.
+	UnrecoveredBlocks uint64 `json:"unrecovered_blocks"`
+	// Revoked says that a peer has shown this device its revocation, signed by the fleet CA.
+	Revoked bool `json:"revoked"`
 	// SnapshotBytes is how much of a snapshot is on stable storage, or 0 if none is being downloaded.
 	SnapshotBytes int64 `json:"snapshot_bytes"`
 	// SnapshotInstalling says that the download is complete and is being joined with the local state.
 	SnapshotInstalling bool `json:"snapshot_installing"`
 	// UnreplicatedBlocks counts local writes that no peer is known to hold.
 	UnreplicatedBlocks uint64 `json:"unreplicated_blocks"`
+	// UnreplicatedBytes bounds their size, or is -1 if some predate this start. The oldest has waited UnreplicatedSeconds in this run.
+	UnreplicatedBytes   int64   `json:"unreplicated_bytes"`
+	UnreplicatedSeconds float64 `json:"unreplicated_seconds"`
 	// ReplicatedBlocks counts the blocks that were merged before the oldest of those writes, or all merged blocks if there is none.
 	ReplicatedBlocks uint64 `json:"replicated_blocks"`
 	// LagBlocks estimates how many blocks the connected peers have and this node lacks.
 	LagBlocks uint64 `json:"lag_blocks"`
+	// LagBytes bounds their size, or is -1 until the node has caught up once on the connection that delivers them.
+	// LagSeconds is the age of the oldest announcement of a peer that the node has not merged.
+	LagBytes   int64   `json:"lag_bytes"`
+	LagSeconds float64 `json:"lag_seconds"`
 	// IndexDamaged holds from a failed checksum of the index until the end of its rebuild.
 	IndexDamaged bool `json:"index_damaged,omitempty"`
 	// StorageError is the disk failure that currently blocks writes, if any.
@@ -202,7 +215,7 @@ type PeerStatus struct {
 	// Relation is "source" (this node follows it), "subscriber" (it follows this node) or "standby".
 	Relation              string  `json:"relation,omitempty"`
 	RoundTripMilliseconds float64 `json:"round_trip_ms"`
-	// LagBlocks is how many fewer blocks the peer has merged than this node.
+	// LagBlocks estimates how many of this node's blocks the peer lacks. It keeps growing after a disconnect.
 	LagBlocks          uint64    `json:"lag_blocks"`
 	UnreplicatedBlocks uint64    `json:"unreplicated_blocks"`
 	BytesReceived      uint64    `json:"bytes_received"`

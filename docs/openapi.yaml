@@ -590,7 +590,7 @@ components:
           properties:
             code:
               type: string
-              enum: [storage_error, joining, recovering, damaged_blocks, offline, reconnecting, missing_blocks, behind_horizon, catching_up, uploading, current]
+              enum: [revoked, storage_error, joining, recovering, damaged_blocks, offline, reconnecting, missing_blocks, behind_horizon, catching_up, uploading, current]
             severity: {type: string, enum: [ok, info, warning, error]}
             message: {type: string}
             action: {type: string}
@@ -604,11 +604,18 @@ components:
         pruned_blocks: {type: integer, description: Merged blocks that were pruned or replaced by a snapshot.}
         behind_horizon: {type: boolean, description: The peers in reach have pruned history that this node lacks.}
         waiting_for_relays: {type: boolean, description: "This device's disk was replaced, and a relay that may hold what it had shown has not answered."}
+        awaited_devices: {type: array, items: {type: string}, description: "Those relays, and any tablet that the node waits for in the same way."}
+        unrecovered_blocks: {type: integer, description: How many fewer blocks a replaced disk has than this device had shown and its peers held.}
+        revoked: {type: boolean, description: A peer has shown this device its signed revocation.}
         snapshot_bytes: {type: integer, description: "Received bytes of the snapshot in progress, or 0."}
         snapshot_installing: {type: boolean, description: The download is complete and is being installed.}
         unreplicated_blocks: {type: integer, description: Local writes that no peer is known to hold.}
+        unreplicated_bytes: {type: integer, description: "An upper bound on their size, or -1 if some predate this start."}
+        unreplicated_seconds: {type: number, description: How long the oldest has waited in this run.}
         replicated_blocks: {type: integer, description: "The blocks merged before the oldest of those writes, or all if there is none."}
         lag_blocks: {type: integer, description: An estimate of the blocks that peers have and this node lacks.}
+        lag_bytes: {type: integer, description: "An upper bound on their size, or -1 until the node has caught up once on the connection."}
+        lag_seconds: {type: number, description: The age of the oldest announcement of a peer that is not merged.}
         index_damaged: {type: boolean}
         storage_error: {type: string}
         certificate_expiry_time: {type: string, format: date-time, description: Absent on a relay.}
@@ -630,7 +637,7 @@ components:
         connected: {type: boolean}
         relation: {type: string}
         round_trip_ms: {type: number}
-        lag_blocks: {type: integer, description: How many fewer blocks the peer has merged than this node.}
+        lag_blocks: {type: integer, description: An estimate of this node's blocks that the peer lacks. It keeps growing after a disconnect.}
         unreplicated_blocks: {type: integer}
         bytes_received: {type: integer}
         bytes_sent: {type: integer}

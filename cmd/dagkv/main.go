@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -52,7 +51,7 @@ func newRootCommand() *cobra.Command {
 		Long: `dagkv is a peer-to-peer replicated key-value store for devices on unreliable links.
 
 Every flag is also an environment variable: --fault-injection is DAGKV_FAULT_INJECTION.`,
-		Version:           getBuildVersion(),
+		Version:           dagkv.GetRelease(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applyEnvironment(command.Flags()) },
@@ -93,11 +92,4 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 		command.GroupID = title
 		root.AddCommand(command)
 	}
-}
-
-func getBuildVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

@@ -182,7 +182,7 @@ func serveAPI(ctx context.Context, node *dagkv.Node, listener net.Listener, data
 
 	status := node.Status()
 	options.Logger.Info("serving", "name", status.Name, "role", status.Role, "state", status.State,
-		"listen", node.Address(), "api", boundAddress.String(), "version", getBuildVersion())
+		"listen", node.Address(), "api", boundAddress.String(), "version", dagkv.GetRelease())
 	return server.Serve(ctx, listener)
 }
 

@@ -153,9 +153,12 @@ func (s *Session) observeDevice(now time.Time) {
 		return
 	}
 	view := r.store.View()
-	sharedCount := s.countSharedBlocks(view)
+	sharedCount, health := s.countSharedBlocks(view), latest.Health
+	if health == "" && latest.State != StateReady {
+		health = latest.State.String() // The first announcement of a run precedes its first health code.
+	}
 	r.devices.table.Observe(now, s.peer.Name, readiness.Condition{
-		Version: s.hello.Release, Health: latest.Health, LastContact: s.getLastReceived(),
+		Version: s.hello.Release, Health: health, LastContact: s.getLastReceived(),
 		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: latest.UnreplicatedBlocks,
 	}, s.fetch.Relation == RelationSubscriber)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -24,6 +25,13 @@ type lagState struct {
 type receivedAnnouncement struct {
 	wire.Announce
 	receivedAt time.Time
+}
+
+// uploadState is guarded by Replica.mutex.
+type uploadState struct {
+	meter readiness.UploadMeter
+	// recordedBytes is the View.LocalBytes that meter includes.
+	recordedBytes uint64
 }
 
 // recordLag adds the latest announcement.
@@ -84,4 +92,43 @@ func (r *Replica) countLagBlocks(view *store.View) uint64 {
 		sharedCount -= positions.End - min(positions.End, max(positions.First, sentEnd))
 	}
 	return peerCount - min(peerCount, sharedCount)
+}
+
+// updateUploadMeter enters the local writes and the confirmations of view.
+func (r *Replica) updateUploadMeter(now time.Time, view *store.View) {
+	u, replication := &r.upload, &view.Replication
+	end := replication.FindLocalEnd(view.End)
+	if view.LocalBytes > u.recordedBytes {
+		u.meter.RecordWrites(now, end, int64(view.LocalBytes-u.recordedBytes))
+		u.recordedBytes = view.LocalBytes
+	}
+	u.meter.RecordConfirmed(replication.PeerEnd)
+	if len(replication.Unreplicated) == 0 {
+		u.meter = readiness.UploadMeter{}
+	} else if u.meter.IsEmpty() {
+		u.meter.RecordWrites(now, end, readiness.UnknownByteCount)
+	}
+}
+
+// GetBacklogs returns what the connected peers have announced and this node lacks, and the local writes that no peer has confirmed.
+func (r *Replica) GetBacklogs(now time.Time) (download, upload readiness.Backlog) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	view := r.store.View()
+	download.BlockCount = r.countLagBlocks(view)
+	for _, s := range r.sessions {
+		if s.hasMergedLatest(view) {
+			continue
+		}
+		backlog, latest := readiness.Backlog{Age: now.Sub(s.lag.unmerged[0].receivedAt)}, &s.offer.latest
+		if s.lag.hasBaseline {
+			backlog.ByteCount = int64(latest.MergedBytes - min(latest.MergedBytes, s.lag.baselineBytes))
+		} else if s == s.replica.upstream || latest.UnreplicatedBlocks > 0 {
+			// The blocks of any other peer come through the upstream, whose own announcements measure them.
+			backlog.ByteCount = readiness.UnknownByteCount
+		}
+		download = download.Combine(backlog)
+	}
+	r.updateUploadMeter(now, view)
+	return download, r.upload.meter.GetBacklog(now, view.Replication.CountUnreplicated())
 }

@@ -35,7 +35,7 @@ type offerState struct {
 func (s *Session) sendAnnouncement(now time.Time) {
 	r, view := s.replica, s.replica.store.View()
 	a := wire.Announce{
-		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.End,
+		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.End, MergedBytes: view.MergedBytes,
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)),
 	}
 	if s.peer.IsRelay {

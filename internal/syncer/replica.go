@@ -81,6 +81,7 @@ type Replica struct {
 	scheduler      *schedule.Scheduler
 	readiness      readinessDriver
 	devices        deviceDriver
+	upload         uploadState
 	repair         repairClient
 	orphans        orphanState
 	carryover      carryover
@@ -132,6 +133,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := errors.Join(r.loadDevices(), r.loadReadiness(), r.resumeDownload()); err != nil {
 		return nil, err
 	}
+	r.updateUploadMeter(now, r.store.View())
 	r.store.SetMergeHook(r.recordMerge)
 	r.startOrphanPass()
 	return r, nil
@@ -175,6 +177,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 		r.nextCheck = now.Add(checkInterval)
 		r.runPeriodicChecks(now)
 	}
+	r.updateUploadMeter(now, r.store.View())
 	next := r.pushLive(now, view)
 	r.abortStaleSessions(view)
 	for _, s := range r.sessions {

@@ -92,7 +92,7 @@ func AssessDevices(devices []dagkv.FleetDevice, now time.Time) []Device {
 func classifyDevice(device dagkv.FleetDevice, now time.Time) Condition {
 	isUpdating := false
 	switch device.Health {
-	case "revoked":
+	case dagkv.HealthRevoked:
 		return ConditionRevoked
 	case dagkv.HealthJoining, dagkv.HealthRecovering, dagkv.HealthCatchingUp, dagkv.HealthUploading:
 		isUpdating = true

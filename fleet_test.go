@@ -1,0 +1,76 @@
+package dagkv_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+// waitForDevice waits until relay lists a device of that name for which matches holds.
+func waitForDevice(t *testing.T, relay *dagkv.Node, name, description string, matches func(dagkv.FleetDevice) bool) {
+	t.Helper()
+	waitUntil(t, name+" "+description, func() bool {
+		devices, err := relay.Fleet()
+		requireNoError(t, err)
+		return slices.ContainsFunc(devices, func(device dagkv.FleetDevice) bool { return device.Name == name && matches(device) })
+	})
+}
+
+func TestAnyRelayAnswersForTheWholeFleet(t *testing.T) {
+	fleet := newTestFleet(t)
+	first := fleet.openReady("first", identity.RoleRelay)
+	second, tablet := fleet.openReady("second", identity.RoleRelay, first), fleet.openReady("tablet", identity.RoleTablet, first)
+	if _, err := tablet.Fleet(); !errors.Is(err, dagkv.ErrNotRelay) {
+		t.Errorf("Fleet on a tablet = %v, expected ErrNotRelay", err)
+	}
+	waitForDevice(t, second, "tablet", "is current", func(device dagkv.FleetDevice) bool {
+		return device.IsConnected && device.Relay == "first" && device.Role == "tablet" && device.Version == dagkv.GetRelease() && device.Health == dagkv.HealthCurrent
+	})
+	requireNoError(t, tablet.Close())
+	importChain(t, first, "later", 700)
+	isBehind := func(device dagkv.FleetDevice) bool {
+		return !device.IsConnected && device.LagBlocks == 700 && device.Relay == "first" && device.Health != dagkv.HealthCurrent
+	}
+	waitForDevice(t, second, "tablet", "is behind", isBehind)
+	waitUntil(t, "the status of its relay shows the lag too", func() bool {
+		return slices.ContainsFunc(first.Status().Peers, func(peer dagkv.PeerStatus) bool { return peer.Name == "tablet" && peer.LagBlocks == 700 })
+	})
+
+	requireNoError(t, errors.Join(first.Close(), second.Close()))
+	second = fleet.openReady("second", identity.RoleRelay)
+	waitForDevice(t, second, "tablet", "is listed after a restart", isBehind)
+	waitForDevice(t, second, "first", "is disconnected", func(device dagkv.FleetDevice) bool { return !device.IsConnected && device.Role == "relay" })
+	requireNoError(t, second.AddRevocation(fleet.authority.Revoke(t, "tablet")))
+	waitForDevice(t, second, "tablet", "is revoked", func(device dagkv.FleetDevice) bool { return device.Health == dagkv.HealthRevoked })
+}
+
+func TestWipedDeviceNamesTheRelayThatItWaitsFor(t *testing.T) {
+	fleet := newTestFleet(t)
+	near := fleet.openReady("near", identity.RoleRelay)
+	far := fleet.openReady("far", identity.RoleRelay, near)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, near)
+	waitForDevice(t, near, "tablet", "is current", func(device dagkv.FleetDevice) bool { return device.Health == dagkv.HealthCurrent })
+	requireNoError(t, errors.Join(far.Close(), tablet.Close()))
+	options := fleet.options["tablet"]
+	options.DataDirectory = t.TempDir()
+	fleet.options["tablet"] = options
+
+	tablet = fleet.open("tablet", identity.RoleTablet, near)
+	var status dagkv.Status
+	waitUntil(t, "the tablet waits for the lost relay", func() bool {
+		status = tablet.Status()
+		return status.WaitingForRelays && slices.Equal(status.AwaitedDevices, []string{"far"})
+	})
+	for _, expected := range []string{"waits for far", "Reconnect", "revoke", "new name", "--force-ready"} {
+		if text := status.Health.Message + status.Health.Action; !strings.Contains(text, expected) {
+			t.Errorf("the health %q lacks %q", text, expected)
+		}
+	}
+	waitForDevice(t, near, "tablet", "is joining", func(device dagkv.FleetDevice) bool { return device.Health == dagkv.HealthJoining })
+	requireNoError(t, near.AddRevocation(fleet.authority.Revoke(t, "far")))
+	requireNoError(t, tablet.WaitUntilReady(newTestContext(t)))
+}
