@@ -21,20 +21,24 @@ func makeRandomBytes(seed byte, size int) []byte {
 	return value
 }
 
-// damageLog zeroes size bytes that end where marker starts in a node's log.
+// damageLog zeroes size bytes that end where marker starts in a node's log, in the record and in its second copy.
 func (f *testFleet) damageLog(name string, marker []byte, size int) {
 	f.t.Helper()
 	paths, err := filepath.Glob(filepath.Join(f.options[name].DataDirectory, "log", "*"))
 	requireNoError(f.t, err)
 	for _, path := range paths {
 		content, _ := os.ReadFile(path)
-		if end := bytes.Index(content, marker); end >= 0 {
-			file, err := os.OpenFile(path, os.O_WRONLY, 0)
-			requireNoError(f.t, err)
-			_, err = file.WriteAt(make([]byte, min(size, end)), int64(max(0, end-size)))
-			requireNoError(f.t, errors.Join(err, file.Close()))
-			return
+		if !bytes.Contains(content, marker) {
+			continue
 		}
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		requireNoError(f.t, err)
+		for _, end := range []int{bytes.Index(content, marker), bytes.LastIndex(content, marker)} {
+			_, err = file.WriteAt(make([]byte, min(size, end)), int64(max(0, end-size)))
+			requireNoError(f.t, err)
+		}
+		requireNoError(f.t, file.Close())
+		return
 	}
 	f.t.Fatalf("the log of %s does not contain the marker", name)
 }

@@ -74,6 +74,10 @@ func (s *Store) checkpointFrozen() error {
 	if err := s.state.WriteCheckpoint(locations, firstObsolete); err != nil {
 		return err
 	}
+	// The segments have the only second copies until then. A failure must not block writes, so maintenance retries it.
+	if s.maintainCopies() != nil {
+		s.background.requestMaintenance()
+	}
 	s.removeSegments(firstObsolete, endSegment)
 	return nil
 }

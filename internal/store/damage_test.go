@@ -21,16 +21,25 @@ import (
 	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
-// damagePack flips a byte of the header or the payload of the pack at position.
+// damageRecord flips the byte at distance from the start of the record at a location, and of its copy in the same file.
+func damageRecord(t testing.TB, disk vfs.FS, path string, at mergelog.Location, distance int64) {
+	t.Helper()
+	flipByte(t, disk, path, at.Offset+distance)
+	if at.CopyOffset > 0 {
+		flipByte(t, disk, path, at.CopyOffset+distance)
+	}
+}
+
+// damagePack flips a byte of the header or the payload of the pack at position, and of its copy in the same file.
 func (s *testStore) damagePack(position uint64, inHeader bool) mergelog.Location {
 	s.t.Helper()
 	at, err := s.findLocation(position)
 	requireNoError(s.t, err)
-	offset := at.Offset + int64(at.Size) - 1
+	distance := at.Size - 1
 	if inHeader {
-		offset = at.Offset + int64(at.HeaderEnd) - 1
+		distance = at.HeaderEnd - 1
 	}
-	flipByte(s.t, s.options.FS, s.files.GetPath(at.File), offset)
+	damageRecord(s.t, s.options.FS, s.files.GetPath(at.File), at, int64(distance))
 	return at
 }
 
@@ -147,6 +156,9 @@ func TestScrubResumesWithinItsBudget(t *testing.T) {
 	}
 }
 
+// These offsets in a segment are part of the format.
+const fileHeaderBytes, headerCopyOffset = 20, 4096 + 50
+
 // writeTail leaves blocks after the checkpoint in three segments, and returns the locations of their packs.
 func (s *testStore) writeTail(blocks []*testBlock) (locations []mergelog.Location) {
 	for chunk := range slices.Chunk(blocks, (len(blocks)+2)/3) {
@@ -169,13 +181,14 @@ func TestDamagedTailLosesOnlyItsOwnBlocks(t *testing.T) {
 		s.close()
 		switch random.IntN(5) {
 		case 0:
-			flipByte(t, disk, path, random.Int64N(mergelog.FileHeaderBytes))
+			flipByte(t, disk, path, random.Int64N(fileHeaderBytes))
+			flipByte(t, disk, path, headerCopyOffset)
 			lost = Range{}
 		case 1:
 			requireNoError(t, disk.Remove("/data/log/"+locations[6].File.GetName()))
 			lost = Range{First: 90, End: 120}
 		default:
-			flipByte(t, disk, path, at.Offset+random.Int64N(int64(at.Size)))
+			damageRecord(t, disk, path, at, random.Int64N(int64(at.Size)))
 		}
 
 		// The recovery itself loses power at a random operation.
@@ -215,7 +228,7 @@ func TestUnreadableSectorInTheTailIsSalvaged(t *testing.T) {
 	at := s.writeTail(h.blocks)[8]
 	s.close()
 	disk.intercept.Store(new(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && operation.Offset == at.Offset && strings.HasSuffix(operation.Path, at.File.GetName()) {
+		if operation.Kind == errorfs.OpFileReadAt && (operation.Offset == at.Offset || operation.Offset == at.CopyOffset) && strings.HasSuffix(operation.Path, at.File.GetName()) {
 			return syscall.EIO
 		}
 		return nil

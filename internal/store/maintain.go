@@ -55,7 +55,7 @@ func (s *Store) Maintain() (bool, error) {
 	return true, s.state.CopyValues()
 }
 
-// maintainLog recovers from a failed fsync, checkpoints, sweeps one staged pack, and records damage.
+// maintainLog recovers from a failed fsync, checkpoints, sweeps one staged pack, records damage, and updates the copy files.
 func (s *Store) maintainLog() (swept bool, err error) {
 	if err := s.checkpointFrozen(); err != nil {
 		return false, err
@@ -64,7 +64,10 @@ func (s *Store) maintainLog() (swept bool, err error) {
 		swept, err = s.sweepStaging()
 		return err
 	})
-	return swept, errors.Join(err, s.maintainDamage(), s.index.Sync())
+	err = errors.Join(err, s.maintainDamage(), s.index.Sync())
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	return swept, errors.Join(err, s.maintainCopies())
 }
 
 func (s *Store) startBackground() {

@@ -67,7 +67,11 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	s.log = mergelog.NewReader(s.files, max(s.options.CacheBytes/3, s.options.LiveCacheBytes), s.findLocation, s.addDamage)
+	s.copies = copyState{files: mergelog.CopyFiles{Directory: s.directory.GetChild(layout.CopyDirectoryName)}}
+	s.log = mergelog.NewReader(mergelog.ReaderOptions{
+		Files: s.files, Copies: s.copies.files, CacheBytes: max(s.options.CacheBytes/3, s.options.LiveCacheBytes),
+		FindLocation: s.findLocation, OnDamage: s.addDamage, Logger: s.options.Logger,
+	})
 	s.state = state.New(s.index, s.log, state.Options{
 		GetVisibleEnd: func() uint64 { return s.View().End }, OnSkip: s.background.requestMaintenance,
 		ValueRunBytes: s.options.ValueRunBytes, IsSequential: s.options.Manual,

@@ -101,7 +101,7 @@ func (s *Store) cleanBehindHorizon() (more bool, err error) {
 			break
 		}
 		// The entries of an unreadable pack stay, and lookups ignore them.
-		if source, err := s.files.ReadPack(at, mergelog.DecodeLinks); err == nil {
+		if source, err := s.log.ReadAt(at, mergelog.DecodeLinks); err == nil {
 			for _, hash := range source.Hashes() {
 				ids = append(ids, hash.ID())
 			}

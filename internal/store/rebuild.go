@@ -152,7 +152,7 @@ func (s *Store) ingestFile(ctx context.Context, records *mergelog.RecordScanner,
 			for isDue := true; isDue && err == nil; {
 				isDue, err = s.sweepStaging()
 			}
-			if err != nil || result.Merged == record.Merged.Len() {
+			if err != nil || result.Merged == record.Merged.Len() || records.IsCopyFile && result.Duplicates == record.Merged.Len() {
 				return err
 			}
 			return orphans.add(record, records.Offset > recentOffset)

@@ -51,6 +51,9 @@ func (s *Store) load(lastLength int64) (*loadedState, error) {
 	s.removeSegments(checkpoint.FirstObsolete, checkpoint.FirstSegment)
 	loaded := s.newLoadedState(f, checkpoint.FirstSegment)
 	loaded.ReplayResult, err = s.files.Replay(checkpoint.FirstSegment, lastLength, loaded)
+	if loaded.RestoredCount > 0 {
+		s.options.Logger.Warn("torn or damaged records were restored from their second copies", "count", loaded.RestoredCount)
+	}
 	return loaded, err
 }
 
@@ -61,7 +64,7 @@ func (s *Store) install(loaded *loadedState, generation uint64) {
 	s.state.Replace(loaded.active, loaded.frozen, func() { s.publish(s.latest) })
 }
 
-// sealLog appends an empty record, which proves that the durable ones before it are not a torn tail.
+// sealLog appends an empty record, which proves that the durable ones before it are not a torn tail, even if their copies are damaged too.
 func (s *Store) sealLog() {
 	if s.writer.IsOpen() && s.syncError == nil {
 		_, _ = s.writer.Write(&mergelog.Record{}, s.syncedOffset.Load()) // The log is complete without it.

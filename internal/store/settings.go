@@ -36,6 +36,9 @@ func (s *Store) ConfirmReplicated(end uint64, byRelay bool) error {
 		if peerEnd == current.PeerEnd && relayEnd == current.RelayEnd {
 			return nil
 		}
+		if s.hasCopyFiles.Load() {
+			defer s.background.requestMaintenance()
+		}
 		confirmed := Replication{PeerEnd: peerEnd, RelayEnd: relayEnd}
 		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{confirmed.MakeMutation()}}, nil)
 	})

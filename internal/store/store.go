@@ -133,6 +133,8 @@ type Store struct {
 	// hasClosedFiles is set by Close and Rebuild.
 	hasClosedFiles bool
 	hasOrphans     atomic.Bool
+	copies         copyState
+	hasCopyFiles   atomic.Bool
 	damage         recovery.DamageSet
 	scrubber       recovery.Scrubber
 

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -146,18 +147,26 @@ func TestIdleSourceDoesNotPostponeAStandby(t *testing.T) {
 	network.runWithCutsUntil(receiver, standby, 15*time.Second, "the receiver catches up", func() bool { return receiver.hasKey("history/19999") })
 }
 
-// damageLog changes a byte of the newest log file.
-func (n *testNode) damageLog(offset int) {
+// damageLog flips a byte of the pack at position, and of its second copy in the same file.
+func (n *testNode) damageLog(position uint64) {
 	t := n.network.t
+	source, err := n.store.ReadPack(position, store.DepthPayload)
+	requireNoError(t, err)
 	names, err := n.fs.List("data/log")
 	requireNoError(t, err)
 	name := "data/log/" + slices.Max(names)
 	content, err := fileutil.ReadFile(n.fs, name)
 	requireNoError(t, err)
+	if !bytes.Contains(content, source.Payload) {
+		t.Fatalf("%s does not contain the pack at log position %d", name, position)
+	}
 	file, err := n.fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
 	requireNoError(t, err)
-	_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
-	requireNoError(t, errors.Join(err, file.Close()))
+	for _, offset := range []int{bytes.Index(content, source.Payload), bytes.LastIndex(content, source.Payload)} {
+		_, err = file.WriteAt([]byte{^content[offset]}, int64(offset))
+		requireNoError(t, err)
+	}
+	requireNoError(t, file.Close())
 }
 
 func TestRepairResumesWithEachConnection(t *testing.T) {
@@ -168,7 +177,7 @@ func TestRepairResumesWithEachConnection(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content.Operations[0].Value) // It cannot fail.
 	relay.ingest([]block.Hash{relay.store.View().Genesis}, content)
 	tablet.ingest([]block.Hash{relay.store.View().Genesis}, content)
-	tablet.damageLog(1 << 19)
+	tablet.damageLog(1)
 	if _, err := tablet.store.ReadPack(1, store.DepthValues); !errors.Is(err, store.ErrDamaged) {
 		t.Fatalf("ReadPack = %v, expected ErrDamaged", err)
 	}
@@ -189,7 +198,7 @@ func TestRepairResumesWithEachConnection(t *testing.T) {
 func TestDamagedLogEndsASnapshotDownload(t *testing.T) {
 	f := newSnapshotFleet(t, 0)
 	f.tablet.write("own", 2000)
-	f.tablet.damageLog(1000)
+	f.tablet.damageLog(f.tablet.store.View().End - 2000)
 	f.runUntil(10*time.Second, "the blocks arrive without a repair", func() bool {
 		if f.links[0] == nil || f.links[0].isClosed {
 			f.links[0] = f.connect(f.tablet, f.relays[0])
@@ -248,7 +257,7 @@ func TestSalvagedBlocksAreNotFetchedAgain(t *testing.T) {
 		node.write("damaged", 100)
 		node.write("intact", 500)
 	}
-	tablet.damageLog(1000)
+	tablet.damageLog(1)
 	// The first rebuild stages the intact blocks. After the second, they remain only as orphans.
 	for range 2 {
 		tablet.close()

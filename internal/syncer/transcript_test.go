@@ -109,7 +109,7 @@ var transcriptScenarios = map[string]func(r *transcript, relay, tablet *testNode
 		tablet.writeLarge("large", 20<<10)
 		tablet.close()
 		tablet.open()
-		tablet.damageLog(10 << 10)
+		tablet.damageLog(1)
 		if _, err := tablet.store.ReadPack(1, store.DepthValues); !errors.Is(err, store.ErrDamaged) {
 			r.t.Fatalf("ReadPack = %v, expected ErrDamaged", err)
 		}

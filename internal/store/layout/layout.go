@@ -16,7 +16,8 @@ import (
 )
 
 // Format is the version of the directory layout, the log records and the index keys.
-const Format = 1
+// Format 2 only adds to format 1, whose files stay as they are.
+const Format = 2
 
 // RestoringFormat is the content of the format file until a restore is complete.
 const RestoringFormat = "incomplete restore\n"
@@ -28,6 +29,7 @@ const (
 	IndexDirectoryName   = "index"
 	LogDirectoryName     = "log"
 	OrphanDirectoryName  = "orphans"
+	CopyDirectoryName    = "copies"
 	SalvageDirectoryName = "salvage"
 	// BackupDirectoryName holds the hard links of the backups in progress. Opening a store removes it,
 	// so its name must not be one under which an operator would keep archives.
@@ -38,7 +40,7 @@ const (
 
 // ListDirectoryNames returns the subdirectories whose content a store may change or remove.
 func ListDirectoryNames() []string {
-	return []string{IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, SalvageDirectoryName, BackupDirectoryName, NetworkDirectoryName}
+	return []string{IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, CopyDirectoryName, SalvageDirectoryName, BackupDirectoryName, NetworkDirectoryName}
 }
 
 // Directory is a directory on a real or simulated file system. It need not exist.
@@ -100,14 +102,16 @@ func (d Directory) Lock() (lock io.Closer, err error) {
 }
 
 // MakeFormatText returns the content of the format file.
-func MakeFormatText() []byte { return fmt.Appendf(nil, "dagkv store %d\n", Format) }
+func MakeFormatText() []byte { return formatVersion(Format) }
+
+func formatVersion(version int) []byte { return fmt.Appendf(nil, "dagkv store %d\n", version) }
 
 // CheckFormatText returns an error that names subject unless this release reads the format that text names.
 func CheckFormatText(subject string, text []byte) error {
-	if bytes.Equal(text, MakeFormatText()) {
+	if bytes.Equal(text, MakeFormatText()) || bytes.Equal(text, formatVersion(1)) {
 		return nil
 	}
-	return fmt.Errorf("%s has format %.40q, and this release reads only %q: upgrade dagkv", subject, bytes.TrimSpace(text), bytes.TrimSpace(MakeFormatText()))
+	return fmt.Errorf("%s has format %.40q, and this release reads up to %q: upgrade dagkv", subject, bytes.TrimSpace(text), bytes.TrimSpace(MakeFormatText()))
 }
 
 // WriteFormat atomically replaces the content of the format file.
@@ -115,7 +119,7 @@ func (d Directory) WriteFormat(text []byte) error {
 	return fileutil.WriteFile(d.FS, d.Join(FormatFileName), text)
 }
 
-// CheckFormat refuses a format that this release cannot read, and creates the format file if there is none.
+// CheckFormat refuses a format that this release cannot read, and otherwise makes the format file name Format.
 func (d Directory) CheckFormat() error {
 	text, err := fileutil.ReadFile(d.FS, d.Join(FormatFileName))
 	switch {
@@ -125,7 +129,19 @@ func (d Directory) CheckFormat() error {
 		return err
 	case string(text) == RestoringFormat:
 		return fmt.Errorf("%s holds an interrupted restore: delete the directory and restore again", d.Path)
-	default:
-		return CheckFormatText(d.Path, text)
+	case bytes.Equal(text, MakeFormatText()):
+		return nil
 	}
+	if err := CheckFormatText(d.Path, text); err != nil {
+		return err
+	}
+	// The texts have the same length, so this is atomic and also succeeds on a full disk.
+	file, err := d.FS.OpenReadWrite(d.Join(FormatFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(MakeFormatText(), 0); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
 }

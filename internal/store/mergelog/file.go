@@ -39,12 +39,12 @@ func (id FileID) GetName() string {
 	return fmt.Sprintf([...]string{"%010d.log", "%010d.pack", "0-%015d.pack", "%010d.pack"}[id.Kind], id.Number)
 }
 
-// A log file is a header, then records. The header of a segment gives the valid length of the previous
+// A log file is a header, then frames. The header of a segment gives the valid length of the previous
 // one, so a torn or failed tail is never truncated in place, and each run of the process starts a new segment.
 const (
 	fileMagic = "dagkvlog"
-	// FileHeaderBytes covers the magic, the previous length and a CRC-32C.
-	FileHeaderBytes = 8 + 8 + 4
+	// fileHeaderBytes covers the magic, the previous length and a CRC-32C.
+	fileHeaderBytes = 8 + 8 + 4
 )
 
 // Files is a directory of log files.
@@ -66,13 +66,22 @@ func (f Files) open(name string) (file vfs.File, size int64, err error) {
 
 // CreateFile returns a writer of a durable, empty log file.
 func (f Files) CreateFile(id FileID, previousLength int64) (Writer, error) {
-	file, err := f.FS.Create(f.GetPath(id), vfs.WriteCategoryUnspecified)
+	writer, err := f.createFile(id.GetName(), previousLength)
+	writer.id = id
+	return writer, err
+}
+
+func encodeFileHeader(previousLength int64) []byte {
+	header := binary.LittleEndian.AppendUint64([]byte(fileMagic), uint64(previousLength))
+	return binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
+}
+
+func (f Files) createFile(name string, previousLength int64) (Writer, error) {
+	file, err := f.FS.Create(f.Join(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return Writer{}, err
 	}
-	header := binary.LittleEndian.AppendUint64([]byte(fileMagic), uint64(previousLength))
-	header = binary.LittleEndian.AppendUint32(header, crc32.Checksum(header, castagnoli))
-	if _, err = file.Write(header); err == nil {
+	if _, err = file.Write(encodeFileHeader(previousLength)); err == nil {
 		err = file.Sync()
 	}
 	if err == nil {
@@ -81,16 +90,36 @@ func (f Files) CreateFile(id FileID, previousLength int64) (Writer, error) {
 	if err != nil {
 		return Writer{}, errors.Join(err, file.Close())
 	}
-	return Writer{id: id, file: file, offset: FileHeaderBytes}, nil
+	return Writer{file: file, previousLength: previousLength, offset: fileHeaderBytes, next: fileHeaderBytes, sealedEnd: new(int64)}, nil
 }
 
-// readSegmentHeader returns the valid length of the previous segment.
-func readSegmentHeader(file io.ReaderAt) (int64, error) {
-	header := make([]byte, FileHeaderBytes)
-	if _, err := file.ReadAt(header, 0); err != nil {
-		return 0, err
+// readSegmentHeader returns the valid length of the previous segment, from the header or else from its copy.
+func readSegmentHeader(file io.ReaderAt) (previousLength int64, isFromCopy bool, err error) {
+	header := make([]byte, fileHeaderBytes)
+	if _, err = file.ReadAt(header, 0); err == nil {
+		previousLength, err = decodeFileHeader(header)
 	}
-	if string(header[:8]) != fileMagic || binary.LittleEndian.Uint32(header[16:]) != crc32.Checksum(header[:16], castagnoli) {
+	if !isDamage(err) {
+		return previousLength, false, err
+	}
+	header, copyError := readCopy(file, headerCopyOffset, 0)
+	if copyError != nil {
+		return 0, false, selectError(err, copyError)
+	}
+	previousLength, err = decodeFileHeader(header)
+	return previousLength, true, err
+}
+
+// selectError returns the damage of an original, unless the read of its copy failed for a reason that may pass.
+func selectError(damage, copyError error) error {
+	if isDamage(copyError) {
+		return damage
+	}
+	return copyError
+}
+
+func decodeFileHeader(header []byte) (int64, error) {
+	if len(header) != fileHeaderBytes || string(header[:8]) != fileMagic || binary.LittleEndian.Uint32(header[16:]) != crc32.Checksum(header[:16], castagnoli) {
 		return 0, fmt.Errorf("%w: invalid segment header", codec.ErrMalformed)
 	}
 	return int64(binary.LittleEndian.Uint64(header[8:])), nil
@@ -107,26 +136,3 @@ func (f Files) ListSegments(first uint64) (numbers []uint64, err error) {
 	}
 	return numbers, err
 }
-
-// RecordScanner finds the valid records of one file, and skips damaged bytes.
-type RecordScanner struct {
-	// Offset is where Next starts to search.
-	Offset int64
-	file   vfs.File
-	size   int64
-}
-
-// NewScanner opens the file name at its first record.
-func (f Files) NewScanner(name string) (*RecordScanner, error) {
-	file, size, err := f.open(name)
-	return &RecordScanner{FileHeaderBytes, file, size}, err
-}
-
-// Next returns the next valid record with its links and keys decoded, or nil at the end of the file.
-func (s *RecordScanner) Next() (*Record, error) {
-	record, _, err := findRecord(s.file, &s.Offset, s.size)
-	return record, err
-}
-
-// Close closes the file.
-func (s *RecordScanner) Close() error { return s.file.Close() }

@@ -2,11 +2,10 @@ package mergelog
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
+	"log/slog"
 	"runtime"
 
-	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
 )
 
@@ -33,14 +32,29 @@ const (
 // Reader reads packs by log position, through a cache. It is safe for concurrent use.
 type Reader struct {
 	files        Files
+	copies       CopyFiles
+	logger       *slog.Logger
 	cache        *packCache
 	findLocation func(position uint64) (Location, error)
 	onDamage     func(*DamageError)
 }
 
-// NewReader returns a reader whose cache holds up to cacheBytes. It calls onDamage for each pack that it cannot read.
-func NewReader(files Files, cacheBytes int, findLocation func(position uint64) (Location, error), onDamage func(*DamageError)) *Reader {
-	return &Reader{files, newPackCache(cacheBytes), findLocation, onDamage}
+// ReaderOptions configures a Reader.
+type ReaderOptions struct {
+	Files  Files
+	Copies CopyFiles
+	// CacheBytes limits the cache of decoded packs.
+	CacheBytes int
+	// FindLocation returns the location of the pack that contains a log position.
+	FindLocation func(position uint64) (Location, error)
+	// OnDamage is called for each pack that can be read neither from its location nor from a copy.
+	OnDamage func(*DamageError)
+	Logger   *slog.Logger
+}
+
+// NewReader returns a reader with an empty cache.
+func NewReader(o ReaderOptions) *Reader {
+	return &Reader{files: o.Files, copies: o.Copies, logger: o.Logger, cache: newPackCache(o.CacheBytes), findLocation: o.FindLocation, onDamage: o.OnDamage}
 }
 
 // FindLocation returns the location of the pack that contains position.
@@ -62,7 +76,7 @@ func (r *Reader) ReadPack(position uint64, level DecodeLevel) (*Pack, error) {
 
 // ReadUncached is ReadPack from the disk. It also returns the location with a DamageError.
 func (r *Reader) ReadUncached(position uint64, level DecodeLevel) (*Pack, Location, error) {
-	return r.readPosition(position, level, r.files.ReadPack)
+	return r.readPosition(position, level, r.ReadAt)
 }
 
 // ReportDamage passes a damaged pack to onDamage, and returns the error for its reader.
@@ -95,7 +109,7 @@ func (r *Reader) readCached(at Location, level DecodeLevel) (*Pack, error) {
 	if cached := r.cache.get(at); cached != nil {
 		return cached, nil
 	}
-	result, err := r.files.ReadPack(at, level)
+	result, err := r.ReadAt(at, level)
 	if err != nil {
 		return nil, err
 	}
@@ -105,36 +119,58 @@ func (r *Reader) readCached(at Location, level DecodeLevel) (*Pack, error) {
 	return result, nil
 }
 
-// ReadPack reads and decodes the pack at a location.
-func (f Files) ReadPack(at Location, level DecodeLevel) (*Pack, error) {
+func (f Files) readAt(at Location, size int) (frame, error) {
 	file, err := f.FS.Open(f.GetPath(at.File))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	encoded := make(frame, size)
+	if _, err := file.ReadAt(encoded, at.Offset); err != nil {
+		return nil, err
+	}
+	return encoded, encoded.check(at.Offset)
+}
+
+// readChecked reads at least size bytes of the record at a location. It restores a damaged one from its copy, if there is one.
+func (r *Reader) readChecked(at Location, size int) (frame, error) {
+	encoded, err := r.files.readAt(at, size)
+	if !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+		return encoded, err
+	}
+	original := r.findCopy(at)
+	if original == nil {
+		return nil, err
+	}
+	if isDamage(err) {
+		r.logger.Warn("a stored record is damaged, and was read from its second copy", "file", at.File.GetName(), "offset", at.Offset,
+			"error", errors.Join(err, r.files.restore(at, original)))
+	}
+	return original, nil
+}
+
+// ReadAt reads and decodes the pack at a location, without the cache and without a call of OnDamage.
+func (r *Reader) ReadAt(at Location, level DecodeLevel) (*Pack, error) {
 	size := at.Size
 	if level == DecodeLinks {
 		size = at.HeaderEnd
 	}
-	encoded := make([]byte, size)
-	if _, err := file.ReadAt(encoded, at.Offset); err != nil {
-		return nil, err
-	}
-	record, err := decodeRecord(encoded, at.Offset)
+	encoded, err := r.readChecked(at, size)
 	if err != nil {
 		return nil, err
 	}
-	if record.Merged == nil || record.Merged.Range() != at.Positions {
-		return nil, fmt.Errorf("%w: the record holds other blocks", codec.ErrMalformed)
+	result, err := decodePackAt(encoded, at)
+	if err != nil {
+		return nil, err
 	}
 	if level <= DecodePayload && at.Size > pack.SmallBytes/4 {
 		runtime.Gosched() // Such a reader walks the log, and would delay lookups on its core for 10 ms at a time.
 	}
-	needsValues := level == DecodeValues || level == DecodeSharedIfLarge && record.Merged.RawSize() > maxPrivatePackBytes
-	if err = record.Merged.DecodeLinks(); err == nil && needsValues {
-		err = record.Merged.DecodeValues()
+	needsValues := level == DecodeValues || level == DecodeSharedIfLarge && result.RawSize() > maxPrivatePackBytes
+	if err = result.DecodeLinks(); err == nil && needsValues {
+		err = result.DecodeValues()
 	} else if err == nil && level >= DecodeKeys {
-		err = record.Merged.DecodeKeys()
+		err = result.DecodeKeys()
 	}
-	return record.Merged, err
+	return result, err
 }

@@ -1,45 +1,16 @@
 package mergelog
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
 
 	"github.com/norvane/dagkv/internal/codec"
-	"github.com/norvane/dagkv/internal/defect"
-	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 )
 
-// A record is a fixed prefix, a header and a pack payload. The header has its
-// own checksum, so that hashes and links are readable without the payload.
-//
-//	 0  magic
-//	 4  CRC-32C of bytes 8 to the end of the header, seeded with the record's offset
-//	 8  header size
-//	12  payload size
-//	16  CRC-32C of the payload
-//	20  length of the file that was durable when the record was written
-const (
-	recordMagic       = 0x31c6dad4
-	RecordPrefixBytes = 24
-	maxRecordBytes    = 4 * pack.MaxRawBytes
-)
-
-const (
-	// sectorBytes is the step of the search for a record, and so what one unreadable sector costs.
-	sectorBytes     = 4096
-	maxReadAttempts = 3
-)
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// encodeRecord returns the encoding of record for the given file offset, and the size of its prefix and header.
-func encodeRecord(buffer []byte, record *Record, offset, syncedOffset int64) (encoded []byte, headerEnd int) {
-	encoded = codec.AppendBool(append(buffer[:0], make([]byte, RecordPrefixBytes)...), record.Merged != nil)
+// encodeRecord returns the encoding of record for the given file offset.
+func encodeRecord(buffer []byte, record *Record, offset, syncedOffset int64) frame {
+	encoded := codec.AppendBool(append(buffer[:0], make([]byte, framePrefixBytes)...), record.Merged != nil)
 	var payload []byte
 	if record.Merged != nil {
 		payload = record.Merged.Payload
@@ -53,59 +24,16 @@ func encodeRecord(buffer []byte, record *Record, offset, syncedOffset int64) (en
 		encoded = codec.AppendBytes(encoded, []byte(change.Key))
 		encoded = codec.AppendBytes(codec.AppendBool(encoded, change.Value != nil), change.Value)
 	}
-	binary.LittleEndian.PutUint32(encoded, recordMagic)
-	binary.LittleEndian.PutUint32(encoded[8:], uint32(len(encoded)-RecordPrefixBytes))
-	binary.LittleEndian.PutUint32(encoded[12:], uint32(len(payload)))
-	binary.LittleEndian.PutUint32(encoded[16:], crc32.Checksum(payload, castagnoli))
-	binary.LittleEndian.PutUint32(encoded[20:], uint32(syncedOffset))
-	binary.LittleEndian.PutUint32(encoded[4:], crc32.Update(uint32(offset), castagnoli, encoded[8:]))
-	return append(encoded, payload...), len(encoded)
+	return finishFrame(encoded, payload, offset, syncedOffset)
 }
 
-// recordPrefix is the fixed part of a record. Nothing in it is trusted until decodeRecord succeeds.
-type recordPrefix []byte
-
-func (p recordPrefix) getHeaderEnd() int64 {
-	return RecordPrefixBytes + int64(binary.LittleEndian.Uint32(p[8:]))
-}
-
-func (p recordPrefix) getSize() int64 {
-	return p.getHeaderEnd() + int64(binary.LittleEndian.Uint32(p[12:]))
-}
-
-func (p recordPrefix) getSyncedOffset() int64 { return int64(binary.LittleEndian.Uint32(p[20:])) }
-
-// readEncoded reads the bytes of the record at offset, which must end by limit.
-func readEncoded(file io.ReaderAt, offset, limit int64) ([]byte, error) {
-	prefix := make(recordPrefix, RecordPrefixBytes)
-	if limit-offset < RecordPrefixBytes {
-		return nil, fmt.Errorf("%w: truncated record", codec.ErrMalformed)
+// decodeRecord decodes a checked frame. The result aliases encoded.
+func decodeRecord(encoded frame) (*Record, error) {
+	headerEnd, payload := encoded.getHeaderEnd(), encoded.getPayload()
+	if headerEnd == framePrefixBytes || encoded.getKind() != kindRecord {
+		return nil, fmt.Errorf("%w: the frame is not a record", codec.ErrMalformed)
 	}
-	if _, err := file.ReadAt(prefix, offset); err != nil {
-		return nil, err
-	}
-	if binary.LittleEndian.Uint32(prefix) != recordMagic || prefix.getSize() > min(limit-offset, maxRecordBytes) {
-		return nil, fmt.Errorf("%w: invalid record prefix", codec.ErrMalformed)
-	}
-	encoded := make([]byte, prefix.getSize())
-	_, err := file.ReadAt(encoded, offset)
-	return encoded, err
-}
-
-// decodeRecord decodes a whole record, or one that is cut off after its header. The result aliases encoded.
-func decodeRecord(encoded []byte, offset int64) (*Record, error) {
-	if len(encoded) < RecordPrefixBytes || recordPrefix(encoded).getHeaderEnd() > int64(len(encoded)) {
-		return nil, fmt.Errorf("%w: truncated record header", codec.ErrMalformed)
-	}
-	headerEnd := recordPrefix(encoded).getHeaderEnd()
-	if binary.LittleEndian.Uint32(encoded[4:]) != crc32.Update(uint32(offset), castagnoli, encoded[8:headerEnd]) {
-		return nil, fmt.Errorf("%w: record header checksum mismatch", codec.ErrMalformed)
-	}
-	payload := encoded[headerEnd:]
-	if len(payload) > 0 && binary.LittleEndian.Uint32(encoded[16:]) != crc32.Checksum(payload, castagnoli) && !defect.IsEnabled(defect.NoPayloadChecksum) {
-		return nil, fmt.Errorf("%w: record payload checksum mismatch", codec.ErrMalformed)
-	}
-	reader, record := codec.NewReader(encoded[RecordPrefixBytes:headerEnd]), &Record{}
+	reader, record := codec.NewReader(encoded[framePrefixBytes:headerEnd]), &Record{}
 	if reader.Bool() {
 		record.IsLocal = reader.Bool()
 		record.Merged = &Pack{First: reader.Uint()}
@@ -128,55 +56,23 @@ func decodeRecord(encoded []byte, offset int64) (*Record, error) {
 	return record, reader.Finish()
 }
 
-// readRecord reads a record and decodes its links and keys.
-func readRecord(file io.ReaderAt, offset, limit int64) (*Record, recordPrefix, error) {
-	encoded, err := readEncoded(file, offset, limit)
-	// Recovery gives up on an unreadable record for good, so one failed read must not decide that.
-	for attempt := 1; attempt < maxReadAttempts && fileutil.IsUnreadable(err); attempt++ {
-		encoded, err = readEncoded(file, offset, limit)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	record, err := decodeRecord(encoded, offset)
+// decodeForMerge is decodeRecord, and also decodes the links and keys of the merged pack.
+func decodeForMerge(encoded frame) (*Record, error) {
+	record, err := decodeRecord(encoded)
 	if err == nil && record.Merged != nil {
 		err = errors.Join(record.Merged.DecodeLinks(), record.Merged.DecodeKeys())
 	}
-	return record, encoded, err
+	return record, err
 }
 
-// findRecord returns the first valid record from *offset on and advances past it, or returns nil at limit.
-func findRecord(file io.ReaderAt, offset *int64, limit int64) (*Record, recordPrefix, error) {
-	magic, sector := binary.LittleEndian.AppendUint32(nil, recordMagic), make([]byte, sectorBytes)
-	for *offset < limit {
-		record, encoded, err := readRecord(file, *offset, limit)
-		if err == nil {
-			*offset += int64(len(encoded))
-			return record, encoded, nil
-		}
-		if !isDamage(err) {
-			return nil, nil, err
-		}
-		*offset++
-		window := sector[:sectorBytes-*offset%sectorBytes]
-		size, err := file.ReadAt(window, *offset)
-		if err != nil && !isDamage(err) {
-			return nil, nil, err
-		}
-		// The magic may straddle the end of the window.
-		distance := 0
-		for distance < size && !bytes.HasPrefix(magic, window[distance:min(size, distance+len(magic))]) {
-			distance++
-		}
-		if distance == size {
-			distance = len(window)
-		}
-		*offset += int64(distance)
+// decodePackAt returns the pack of a checked frame, which must have the log positions of at.
+func decodePackAt(encoded frame, at Location) (*Pack, error) {
+	record, err := decodeRecord(encoded)
+	if err != nil {
+		return nil, err
 	}
-	return nil, nil, nil
-}
-
-// isDamage distinguishes lost bytes from a failure that leaves them intact, such as too many open files.
-func isDamage(err error) bool {
-	return errors.Is(err, codec.ErrMalformed) || errors.Is(err, io.EOF) || fileutil.IsUnreadable(err)
+	if record.Merged == nil || record.Merged.Range() != at.Positions {
+		return nil, fmt.Errorf("%w: the record holds other blocks", codec.ErrMalformed)
+	}
+	return record.Merged, nil
 }

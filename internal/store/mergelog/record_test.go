@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"reflect"
 	"testing"
 
@@ -28,18 +29,26 @@ func makeTestRecord(t testing.TB) []byte {
 	if err != nil {
 		t.Fatal(err)
 	}
-	encoded, _ := encodeRecord(nil, &Record{
+	encoded := encodeRecord(nil, &Record{
 		Merged:    &Pack{Pack: built, First: 5, ExternalPositions: make([]uint64, built.ExternalCount)},
 		Mutations: []Mutation{{"as", []byte{1, 2, 3}}, {"azname", nil}, {"azempty", []byte{}}},
 	}, 0, 0)
 	return encoded
 }
 
+func readRecord(file io.ReaderAt, offset, limit int64) (*Record, error) {
+	found, err := readFrame(file, offset, limit)
+	if err != nil {
+		return nil, err
+	}
+	return decodeForMerge(found)
+}
+
 func TestEveryDamagedOrMissingByteOfARecordIsDetected(t *testing.T) {
 	t.Parallel()
 	record := makeTestRecord(t)
 	isValid := func(data []byte, offset int64) bool {
-		_, _, err := readRecord(bytes.NewReader(data), offset, int64(len(data)))
+		_, err := readRecord(bytes.NewReader(data), offset, int64(len(data)))
 		return !isDamage(err)
 	}
 	if !isValid(record, 0) || isValid(append([]byte{0}, record...), 1) {
@@ -57,26 +66,26 @@ func TestEveryDamagedOrMissingByteOfARecordIsDetected(t *testing.T) {
 // The fuzzer cannot guess checksums, so they are set for it.
 func FuzzReadRecord(f *testing.F) {
 	record := makeTestRecord(f)
-	headerEnd := recordPrefix(record).getHeaderEnd()
-	f.Add(record[RecordPrefixBytes:headerEnd], record[headerEnd:])
+	headerEnd := frame(record).getHeaderEnd()
+	f.Add(record[framePrefixBytes:headerEnd], record[headerEnd:])
 	f.Add([]byte{0, 1, 0, 1, 0}, []byte{})
 	f.Fuzz(func(t *testing.T, header, payload []byte) {
 		var record []byte
-		for _, field := range []uint32{recordMagic, 0, uint32(len(header)), uint32(len(payload)), crc32.Checksum(payload, castagnoli), 0} {
+		for _, field := range []uint32{frameMagic, 0, uint32(len(header)), uint32(len(payload)), crc32.Checksum(payload, castagnoli), 0} {
 			record = binary.LittleEndian.AppendUint32(record, field)
 		}
 		record = append(record, header...)
 		binary.LittleEndian.PutUint32(record[4:], crc32.Checksum(record[8:], castagnoli))
 		record = append(record, payload...)
-		c, _, err := readRecord(bytes.NewReader(record), 0, int64(len(record)))
+		c, err := readRecord(bytes.NewReader(record), 0, int64(len(record)))
 		if err != nil {
 			if !isDamage(err) {
 				t.Fatalf("error %v does not count as damage", err)
 			}
 			return
 		}
-		encoded, _ := encodeRecord(nil, c, 0, 0)
-		if again, _, err := readRecord(bytes.NewReader(encoded), 0, int64(len(encoded))); err != nil || !reflect.DeepEqual(again, c) {
+		encoded := encodeRecord(nil, c, 0, 0)
+		if again, err := readRecord(bytes.NewReader(encoded), 0, int64(len(encoded))); err != nil || !reflect.DeepEqual(again, c) {
 			t.Fatalf("the record changes in a round trip, with error %v", err)
 		}
 	})

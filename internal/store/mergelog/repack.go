@@ -11,13 +11,16 @@ import (
 // minKeptPackBytes is the uncompressed size below which a pack is worth joining with its neighbours.
 const minKeptPackBytes = pack.TargetBytes / 4
 
-// ShouldRepack reports whether over a quarter of segmentBytes, which hold the packs at locations, is
-// small packs, which compress badly, or mutations, which the index now holds.
+// ShouldRepack reports whether over a quarter of the segments with the packs at locations is small packs, which
+// compress badly, mutations, which the index now holds, or copies. segmentBytes is the size of their records.
 func ShouldRepack(locations []Location, segmentBytes int) bool {
 	keptBytes := 0
 	for _, at := range locations {
 		if at.RawSize >= minKeptPackBytes || at.Positions.Len() >= pack.MaxBlocks/4 {
 			keptBytes += at.Size
+			if at.CopyOffset > 0 {
+				segmentBytes += at.Size
+			}
 		}
 	}
 	return keptBytes < segmentBytes*3/4

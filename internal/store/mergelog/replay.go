@@ -6,8 +6,6 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/norvane/dagkv/internal/fileutil"
 )
 
 // Replayer receives the records that follow a checkpoint.
@@ -25,6 +23,8 @@ type ReplayResult struct {
 	Writer Writer
 	// Damage ended the replay early. Records that were durable may follow it.
 	Damage error
+	// RestoredCount is the number of damaged or torn frames and headers that were taken from their copies.
+	RestoredCount int
 }
 
 // Replay passes the records from firstSegment on to target. A lastLength above 0 is the known durable length of the last segment.
@@ -38,7 +38,7 @@ func (f Files) Replay(firstSegment uint64, lastLength int64, target Replayer) (R
 	var previousLengths []int64
 	for i := range numbers {
 		id := FileID{Number: firstSegment + uint64(i)}
-		previousLength, isEmpty, err := f.inspectSegment(id)
+		previousLength, isEmpty, err := f.inspectSegment(id, &result)
 		if err == nil {
 			previousLengths = append(previousLengths, previousLength)
 			continue
@@ -59,7 +59,7 @@ func (f Files) Replay(firstSegment uint64, lastLength int64, target Replayer) (R
 		}
 		id := result.Writer.id
 		target.StartSegment(id.Number)
-		err := f.replaySegment(&result.Writer, length, target)
+		err := f.replaySegment(&result, length, target)
 		result.Writer.id.Number++
 		if err == nil {
 			continue
@@ -75,53 +75,46 @@ func (f Files) Replay(firstSegment uint64, lastLength int64, target Replayer) (R
 }
 
 // inspectSegment reads a segment's header. isEmpty says that the file has no room for a record.
-func (f Files) inspectSegment(id FileID) (previousLength int64, isEmpty bool, err error) {
+func (f Files) inspectSegment(id FileID, result *ReplayResult) (previousLength int64, isEmpty bool, err error) {
 	file, size, err := f.open(id.GetName())
 	if err != nil {
 		return 0, false, err
 	}
 	defer file.Close()
-	previousLength, err = readSegmentHeader(file)
-	return previousLength, size <= FileHeaderBytes, err
+	previousLength, isFromCopy, err := readSegmentHeader(file)
+	if err == nil && isFromCopy {
+		result.RestoredCount++
+		_ = f.restore(Location{File: id}, encodeFileHeader(previousLength)) // The copy stays readable.
+	}
+	return previousLength, size <= fileHeaderBytes, err
 }
 
-// replaySegment applies the records of segment writer.id, and sets writer.offset to their
-// end. If length is 0 the segment may have a torn tail, and ends at its first invalid record.
-func (f Files) replaySegment(writer *Writer, length int64, target Replayer) error {
+// replaySegment applies the records of segment result.Writer.id, and sets result.Writer.offset
+// to their end. If length is 0 the segment may have a torn tail, and ends at its first invalid record.
+func (f Files) replaySegment(result *ReplayResult, length int64, target Replayer) error {
 	// Windows flushes only a file that is open for writing.
-	file, err := f.FS.OpenReadWrite(f.GetPath(writer.id), vfs.WriteCategoryUnspecified)
+	file, err := f.FS.OpenReadWrite(f.GetPath(result.Writer.id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	limit := length
-	if length == 0 {
+	s := segmentReplay{result: result, file: file, limit: length, mayBeTorn: length == 0}
+	if s.mayBeTorn {
 		// A killed process leaves records in the page cache. They are about to become visible.
 		info, err := file.Stat()
 		if err = errors.Join(err, file.SyncData(), f.Sync()); err != nil {
 			return fmt.Errorf("%w: %w", ErrStorage, err)
 		}
-		limit = info.Size()
+		s.limit = info.Size()
 	}
-	for writer.offset = FileHeaderBytes; writer.offset < limit; {
-		offset := writer.offset
-		record, encoded, err := readRecord(file, offset, limit)
-		if err != nil && !isDamage(err) {
-			return err
-		}
-		if err != nil && length == 0 && !fileutil.IsUnreadable(err) {
-			if isTorn, err := isTornTail(file, offset, limit); isTorn || err != nil {
-				return err
-			}
-		}
-		if err == nil && record.Merged != nil && record.Merged.First != target.GetEnd() {
-			err = fmt.Errorf("its log position is %d, expected %d", record.Merged.First, target.GetEnd())
-		}
-		if err != nil {
-			return fmt.Errorf("%w: record at offset %d: %w", ErrDamaged, offset, err)
-		}
-		target.Apply(record, makeLocation(record, writer.id, offset, int(encoded.getHeaderEnd()), len(encoded)))
-		writer.offset += int64(len(encoded))
+	if err := s.applyRecords(target); err != nil {
+		return err
+	}
+	if s.mayBeTorn {
+		s.completeLastSync()
+	}
+	if s.hasWritten {
+		_ = file.SyncData() // Each record has one durable instance without it.
 	}
 	return nil
 }

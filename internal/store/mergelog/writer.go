@@ -24,7 +24,17 @@ type Writer struct {
 	// file is nil until the first record. offset is then the valid length of the previous segment.
 	file   vfs.File
 	offset int64
-	buffer []byte
+	// previousLength is the content of the file's header.
+	previousLength int64
+	// uncopiedEnd follows the last record without a copy. *sealedEnd is the durable seal, and belongs to the Syncer.
+	uncopiedEnd int64
+	sealedEnd   *int64
+
+	// Write changes only the fields below. next is the offset of the next record, which an extent may separate from offset.
+	next int64
+	// The next copy goes to copyOffset, if it ends by extentEnd. copiedBytes is the size of all copies.
+	copyOffset, extentEnd, copiedBytes int64
+	buffer, copyBuffer                 []byte
 	// paddedEnd follows the zeros that were written ahead of the records.
 	paddedEnd int64
 	// smallRecordBytes counts from the last large pack from a peer, since the next one would overwrite the zeros.
@@ -44,7 +54,16 @@ func (w *Writer) Offset() int64 { return w.offset }
 func (w *Writer) IsOpen() bool { return w.file != nil }
 
 // Advance adds the record that Write returned at to the valid length.
-func (w *Writer) Advance(at Location) { w.offset += int64(at.Size) }
+func (w *Writer) Advance(at Location) {
+	w.offset = at.Offset + int64(at.Size)
+	w.next = w.offset
+	if at.CopyOffset == 0 {
+		w.uncopiedEnd = w.offset
+	} else {
+		w.copyOffset = at.CopyOffset + markerBytes + int64(at.Size)
+		w.copiedBytes += markerBytes + int64(at.Size)
+	}
+}
 
 // Append is Write and Advance for a file that is synced once, when it is complete.
 func (w *Writer) Append(record *Record) (Location, error) {
@@ -56,24 +75,81 @@ func (w *Writer) Append(record *Record) (Location, error) {
 // Write writes record at the end of the valid data, without advancing
 // it: after a failure, the next record overwrites the partial one.
 func (w *Writer) Write(record *Record, syncedOffset int64) (Location, error) {
-	encoded, headerEnd := encodeRecord(w.buffer, record, w.offset, syncedOffset)
-	if cap(encoded) <= maxRetainedBufferBytes {
-		w.buffer = encoded
+	encoded := encodeRecord(w.buffer, record, w.next, syncedOffset)
+	isSegment := w.id.Kind == SegmentFile
+	var copyBytes int64
+	if isSegment && needsCopy(record, len(encoded)) {
+		copyBytes = markerBytes + int64(len(encoded))
 	}
-	if w.id.Kind == SegmentFile && len(encoded) <= maxPaddedRecordBytes {
+	if isSegment && (w.extentEnd == 0 || w.copyOffset+copyBytes > w.extentEnd) {
+		if err := w.reserveExtent(copyBytes); err != nil {
+			return Location{}, err
+		}
+		encoded.moveTo(w.next)
+	}
+	at := makeLocation(record, w.id, w.next, encoded)
+	var copied frame
+	if copyBytes > 0 {
+		at.CopyOffset, copied = w.copyOffset, encodeMarker(w.copyBuffer, kindCopy, encoded, w.copyOffset, w.next)
+	}
+	w.buffer, w.copyBuffer = selectBuffer(w.buffer, encoded), selectBuffer(w.copyBuffer, copied)
+	if isSegment && len(encoded) <= maxPaddedRecordBytes {
 		w.writePadding(int64(len(encoded)))
 	} else if !record.IsLocal {
 		w.smallRecordBytes = 0
 	}
-	_, err := w.file.WriteAt(encoded, w.offset)
-	return makeLocation(record, w.id, w.offset, headerEnd, len(encoded)), err
+	// The copy follows the record, so a failure never leaves a valid copy of a record that is then overwritten.
+	_, err := w.file.WriteAt(encoded, at.Offset)
+	if err == nil && copied != nil {
+		_, err = w.file.WriteAt(copied, at.CopyOffset)
+	}
+	return at, err
+}
+
+// selectBuffer returns the buffer to keep for the next record.
+func selectBuffer(previous, used []byte) []byte {
+	if cap(used) > cap(previous) && cap(used) <= maxRetainedBufferBytes {
+		return used
+	}
+	return previous
+}
+
+// reserveExtent writes an extent frame at w.next, for an extent with room for a copy frame of copyBytes.
+func (w *Writer) reserveExtent(copyBytes int64) error {
+	offset, start, firstCopy := w.next, getExtentStart(w.next), getFirstRecordCopy(w.next)
+	end := alignToSector(max(firstCopy+copyBytes, start+min(w.copiedBytes, maxSharedExtentBytes)))
+	// As with the padding, zeros spare later fsyncs the allocation of disk blocks. A single large copy needs none.
+	data := make([]byte, firstCopy-offset)
+	if end-start <= maxSharedExtentBytes {
+		data = make([]byte, end-offset)
+	}
+	extent := encodeMarker(nil, kindExtent, nil, offset, end)
+	copy(data, extent)
+	copy(data[start-offset:], encodeMarker(nil, kindCopy, extent, start, offset))
+	if offset == fileHeaderBytes {
+		copy(data[headerCopyOffset-offset:], encodeMarker(nil, kindCopy, encodeFileHeader(w.previousLength), headerCopyOffset, 0))
+	}
+	if _, err := w.file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	w.next, w.copyOffset, w.extentEnd = end, firstCopy, end
+	return nil
+}
+
+// appendCopy appends a copy frame for the bytes that another file has at originalOffset.
+func (w *Writer) appendCopy(original []byte, originalOffset int64) error {
+	copied := encodeMarker(w.copyBuffer, kindCopy, original, w.next, originalOffset)
+	w.copyBuffer = selectBuffer(w.copyBuffer, copied)
+	size, err := w.file.WriteAt(copied, w.next)
+	w.next += int64(size)
+	return err
 }
 
 func (w *Writer) writePadding(recordSize int64) {
 	w.smallRecordBytes += recordSize
-	if w.offset+recordSize > w.paddedEnd {
-		w.paddedEnd = w.offset + min(w.smallRecordBytes, paddingBytes)
-		_, _ = w.file.WriteAt(make([]byte, w.paddedEnd-w.offset), w.offset) // Without the zeros, the record extends the file.
+	if w.next+recordSize > w.paddedEnd {
+		w.paddedEnd = w.next + min(w.smallRecordBytes, paddingBytes)
+		_, _ = w.file.WriteAt(make([]byte, w.paddedEnd-w.next), w.next) // Without the zeros, the record extends the file.
 	}
 }
 
@@ -96,11 +172,15 @@ func (w *Writer) Finish() error {
 	return errors.Join(w.file.Sync(), w.Close())
 }
 
-// Syncer makes the records of one segment durable. It may be used concurrently with Writer.Write.
-type Syncer struct{ file vfs.File }
+// Syncer makes the records of one segment durable. It may be used concurrently with Writer.Write, but not with another Syncer.
+type Syncer struct {
+	file             vfs.File
+	end, uncopiedEnd int64
+	sealedEnd        *int64
+}
 
-// GetSyncer returns the Syncer of the open file. It is valid until Close.
-func (w *Writer) GetSyncer() Syncer { return Syncer{w.file} }
+// GetSyncer returns the Syncer of the records so far. It is valid until Close.
+func (w *Writer) GetSyncer() Syncer { return Syncer{w.file, w.offset, w.uncopiedEnd, w.sealedEnd} }
 
 // Sync must not be retried after a failure, since a failed fsync may have dropped its pages.
 func (s Syncer) Sync() error {
@@ -108,6 +188,12 @@ func (s Syncer) Sync() error {
 		return nil
 	}
 	err := s.file.SyncData()
+	if err == nil && s.uncopiedEnd > *s.sealedEnd {
+		if err = writeSeal(s.file, s.end); err == nil {
+			err = s.file.SyncData()
+		}
+		*s.sealedEnd = s.end
+	}
 	if err == nil && fileutil.IsDeleted(s.file) {
 		return errors.New("its file has been deleted")
 	}

@@ -40,7 +40,15 @@ func (s Salvage) IsPending() (bool, error) { return s.root.Contains(layout.Salva
 func (s Salvage) DiscardIndex() error {
 	names, err := s.log.List()
 	if err = errors.Join(err, s.MarkIndexCorrupt()); err == nil {
-		err = s.moveFiles(names, "")
+		err = s.moveFiles(s.log.Directory, names, "")
+	}
+	// The log positions that name the copy files are about to change.
+	copies := s.root.GetChild(layout.CopyDirectoryName)
+	if err == nil {
+		names, err = copies.List()
+	}
+	if err == nil && len(names) > 0 {
+		err = s.moveFiles(copies, names, "")
 	}
 	if err == nil {
 		err = errors.Join(s.root.GetChild(layout.IndexDirectoryName).RemoveAll(), s.root.Sync())
@@ -65,11 +73,11 @@ func (s Salvage) CutLog(replayed *mergelog.Writer) error {
 	if replayed.Offset() > 0 {
 		cutName = mergelog.FileID{Number: replayed.ID().Number - 1}.GetName()
 	}
-	return s.moveFiles(names, cutName)
+	return s.moveFiles(s.log.Directory, names, cutName)
 }
 
-// moveFiles moves log files to the salvage directory, and copies one there unless copiedName is empty.
-func (s Salvage) moveFiles(names []string, copiedName string) error {
+// moveFiles moves files of source to the salvage directory, and copies one there unless copiedName is empty.
+func (s Salvage) moveFiles(source layout.Directory, names []string, copiedName string) error {
 	existing, err := s.salvaged.List()
 	if err = errors.Join(err, s.salvaged.Create()); err != nil {
 		return err
@@ -82,10 +90,10 @@ func (s Salvage) moveFiles(names []string, copiedName string) error {
 		return s.salvaged.Join(name)
 	}
 	if copiedName != "" {
-		err = fileutil.LinkOrCopy(s.root.FS, s.log.Join(copiedName), getTarget(copiedName))
+		err = fileutil.LinkOrCopy(s.root.FS, source.Join(copiedName), getTarget(copiedName))
 	}
 	for i := len(names) - 1; i >= 0 && err == nil; i-- {
-		err = s.root.FS.Rename(s.log.Join(names[i]), getTarget(names[i]))
+		err = s.root.FS.Rename(source.Join(names[i]), getTarget(names[i]))
 	}
 	if err == nil {
 		err = s.salvaged.Sync()
@@ -93,11 +101,11 @@ func (s Salvage) moveFiles(names []string, copiedName string) error {
 	if err != nil {
 		return err
 	}
-	return s.log.Sync()
+	return source.Sync()
 }
 
 // Drain passes each salvaged file to ingest, oldest first, and then removes it. ingest must make its
-// commits durable. remainingBytes is the size of that file and of those after it.
+// commits durable. remainingBytes is the size of that file and of those after it, without the copy files.
 func (s Salvage) Drain(ingest func(records *mergelog.RecordScanner, remainingBytes int64) error) error {
 	names, err := s.salvaged.List()
 	if err != nil {
@@ -109,7 +117,10 @@ func (s Salvage) Drain(ingest func(records *mergelog.RecordScanner, remainingByt
 		if err != nil {
 			return err
 		}
-		remainingBytes[i] = remainingBytes[i+1] + info.Size()
+		remainingBytes[i] = remainingBytes[i+1]
+		if !mergelog.IsCopyFile(name) {
+			remainingBytes[i] += info.Size()
+		}
 	}
 	for i, name := range names {
 		records, err := s.salvaged.NewScanner(name)

@@ -30,6 +30,7 @@ var lengthLimits = map[string]int{
 	"frontier.Replication.Unreplicated": 4096,
 	"transfer.packCache.entries":        2048,
 	"syncer.pacer.boundaries":           1024,
+	"mergelog.Writer.copyBuffer":        1 << 20,
 	"mergelog.Writer.buffer":            1 << 20,
 	"transfer.control.echo":             1024,
 }

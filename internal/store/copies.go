@@ -1,0 +1,78 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// copyState keeps a second copy of each checkpointed pack with a local write that no peer is known to hold.
+// A segment has its own copies, and a pack that has left its segment gets one in a copy file. checkpointMutex guards it.
+type copyState struct {
+	files mergelog.CopyFiles
+	// ranges are the log positions of the files, once isLoaded.
+	ranges   []Range
+	isLoaded bool
+	// end is the log position below which no further pack needs a copy.
+	end uint64
+}
+
+// maintainCopies writes the copy files that are due, and removes those whose blocks a peer has. The caller holds checkpointMutex.
+func (s *Store) maintainCopies() error {
+	s.mutex.RLock()
+	replication, horizonEnd := s.frontier.Replication, s.frontier.Horizon.End
+	s.mutex.RUnlock()
+	c := &s.copies
+	locations, end, err := s.listUncopied(replication.Unreplicated, horizonEnd)
+	for len(locations) > 0 && err == nil {
+		var count int
+		count, err = s.log.WriteCopies(locations)
+		locations, c.isLoaded = locations[count:], false
+	}
+	if err == nil {
+		c.end, err = end, c.load()
+	}
+	for err == nil && len(c.ranges) > 0 && (len(replication.Unreplicated) == 0 || c.ranges[0].End <= replication.Unreplicated[0].First) {
+		if err = c.files.Remove(c.ranges[0]); err == nil {
+			c.ranges = c.ranges[1:]
+		}
+	}
+	s.hasCopyFiles.Store(len(c.ranges) > 0)
+	if err != nil {
+		return fmt.Errorf("keep a second copy of the unreplicated writes: %w", err)
+	}
+	return nil
+}
+
+func (c *copyState) load() (err error) {
+	if c.isLoaded {
+		return nil
+	}
+	c.ranges, err = c.files.ListRanges()
+	for _, positions := range c.ranges {
+		c.end = max(c.end, positions.End)
+	}
+	c.isLoaded = err == nil
+	return err
+}
+
+// listUncopied returns the packs below the checkpoint, which is at end, that hold a position of unreplicated and have no copy.
+func (s *Store) listUncopied(unreplicated []Range, horizonEnd uint64) (locations []mergelog.Location, end uint64, err error) {
+	if err := s.copies.load(); err != nil {
+		return nil, 0, err
+	}
+	position, end := max(s.copies.end, horizonEnd), s.state.GetCheckpointEnd()
+	for _, positions := range unreplicated {
+		for position = max(position, positions.First); position < min(positions.End, end); {
+			at, err := s.state.FindLocation(position)
+			if err != nil {
+				return nil, 0, err
+			}
+			if at.CopyOffset == 0 {
+				locations = append(locations, at)
+			}
+			position = at.Positions.End
+		}
+	}
+	return locations, end, nil
+}

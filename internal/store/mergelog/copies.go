@@ -1,0 +1,136 @@
+package mergelog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/store/layout"
+)
+
+// maxCopyFileBytes ends a copy file, which bounds the search for one copy.
+const maxCopyFileBytes = 32 << 20
+
+// CopyFiles is a directory with copies of records that have none in their own file. The name of each file is a range of log positions.
+type CopyFiles struct{ layout.Directory }
+
+// The name of a copy file sorts after that of every log file, so a salvage reaches it last.
+const (
+	copyFilePrefix = "copy-"
+	copyFileFormat = copyFilePrefix + "%015d-%015d"
+)
+
+// IsCopyFile reports whether name is that of a copy file.
+func IsCopyFile(name string) bool { return strings.HasPrefix(name, copyFilePrefix) }
+
+func getCopyFileName(positions Range) string {
+	return fmt.Sprintf(copyFileFormat, positions.First, positions.End)
+}
+
+// ListRanges returns the log positions of each file, in log order.
+func (c CopyFiles) ListRanges() (ranges []Range, err error) {
+	names, err := c.List()
+	for _, name := range names {
+		var positions Range
+		if _, err := fmt.Sscanf(name, copyFileFormat, &positions.First, &positions.End); err == nil {
+			ranges = append(ranges, positions)
+		}
+	}
+	return ranges, err
+}
+
+// Remove removes the file of a result of ListRanges.
+func (c CopyFiles) Remove(positions Range) error {
+	if err := c.FS.Remove(c.Join(getCopyFileName(positions))); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// WriteCopies durably copies the first packs of locations, which are in log order, to one new
+// copy file. It returns their count, which is at least one, and skips those that are damaged.
+func (r *Reader) WriteCopies(locations []Location) (count int, err error) {
+	const temporaryName = "incomplete"
+	copies := r.copies
+	if err := copies.Create(); err != nil {
+		return 0, err
+	}
+	writer, err := Files(copies).createFile(temporaryName, 0)
+	if err != nil {
+		return 0, err
+	}
+	for ; count < len(locations) && writer.next < maxCopyFileBytes && err == nil; count++ {
+		at := locations[count]
+		encoded, readError := r.readChecked(at, at.Size)
+		if isDamage(readError) || errors.Is(readError, fs.ErrNotExist) {
+			_ = r.ReportDamage(at.Positions, readError) // Only a peer can repair it.
+		} else if err = readError; err == nil {
+			err = writer.appendCopy(encoded, at.Offset)
+		}
+	}
+	if err = errors.Join(err, writer.Finish()); err == nil {
+		name := getCopyFileName(Range{locations[0].Positions.First, locations[count-1].Positions.End})
+		err = copies.FS.Rename(copies.Join(temporaryName), copies.Join(name))
+	}
+	if err != nil {
+		_ = copies.FS.Remove(copies.Join(temporaryName)) // It only takes space, and a retry replaces it.
+		return 0, err
+	}
+	return count, copies.Sync()
+}
+
+// findCopy returns a valid copy of the record at a location, or nil.
+func (r *Reader) findCopy(at Location) frame {
+	if at.CopyOffset > 0 {
+		file, _, err := r.files.open(at.File.GetName())
+		if err != nil {
+			return nil
+		}
+		defer file.Close()
+		original, _ := readCopy(file, at.CopyOffset, at.Offset) // The caller reports the failure of the original.
+		return original
+	}
+	ranges, _ := r.copies.ListRanges()
+	for _, positions := range ranges {
+		if positions.Contains(at.Positions.First) {
+			return r.copies.findInFile(getCopyFileName(positions), at)
+		}
+	}
+	return nil
+}
+
+func (c CopyFiles) findInFile(name string, at Location) frame {
+	file, size, err := Files(c).open(name)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	for offset := int64(fileHeaderBytes); ; {
+		found, _ := findFrame(file, &offset, size)
+		if found == nil {
+			return nil
+		}
+		if original := frame(found.getPayload()); found.getKind() == kindCopy && len(original) == at.Size && original.check(at.Offset) == nil {
+			if _, err := decodePackAt(original, at); err == nil {
+				return original
+			}
+		}
+	}
+}
+
+// restore overwrites the damaged record at a location with its copy.
+func (f Files) restore(at Location, original frame) error {
+	file, err := f.FS.OpenReadWrite(f.GetPath(at.File), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// A vfs.File may modify the slice that it is given.
+	if _, err = file.WriteAt(bytes.Clone(original), at.Offset); err == nil {
+		err = file.SyncData()
+	}
+	return errors.Join(err, file.Close())
+}

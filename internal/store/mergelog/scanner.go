@@ -1,0 +1,87 @@
+package mergelog
+
+import (
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// RecordScanner finds the records of one file. It skips damaged bytes, and takes a record from its copy if it must.
+type RecordScanner struct {
+	// Offset is where Next starts to search.
+	Offset int64
+	// IsCopyFile says that the records repeat those of another file.
+	IsCopyFile bool
+	file       vfs.File
+	size       int64
+	// copies are the copy frames before Offset whose originals have not been reached, in file order.
+	copies []copyReference
+}
+
+type copyReference struct{ copyOffset, originalOffset int64 }
+
+// NewScanner opens the file name at its first record.
+func (f Files) NewScanner(name string) (*RecordScanner, error) {
+	file, size, err := f.open(name)
+	return &RecordScanner{Offset: fileHeaderBytes, IsCopyFile: IsCopyFile(name), file: file, size: size}, err
+}
+
+// Next returns the next valid record with its links and keys decoded, or nil at the end of the file.
+func (s *RecordScanner) Next() (*Record, error) {
+	for {
+		found, err := s.findRecordFrame()
+		if found == nil && err == nil {
+			return nil, nil
+		}
+		var record *Record
+		if err == nil {
+			record, err = decodeForMerge(found)
+		}
+		if !isDamage(err) {
+			return record, err
+		}
+	}
+}
+
+func (s *RecordScanner) findRecordFrame() (frame, error) {
+	for {
+		found, err := findFrame(s.file, &s.Offset, s.size)
+		start := s.Offset - int64(len(found))
+		switch {
+		case err != nil:
+			return nil, err
+		case found == nil:
+			return s.takeCopyBefore(math.MaxInt64)
+		case found.getKind() == kindCopy:
+			s.copies = append(s.copies, copyReference{start, found.getOffsetField()})
+		case found.getKind() == kindRecord:
+			if copied, err := s.takeCopyBefore(start); copied != nil || err != nil {
+				s.Offset = start
+				return copied, err
+			}
+			if len(s.copies) > 0 && s.copies[0].originalOffset == start {
+				s.copies = s.copies[1:]
+			}
+			return found, nil
+		}
+	}
+}
+
+// takeCopyBefore returns the next copy of a record that the scan has passed, or nil if there is none below end.
+func (s *RecordScanner) takeCopyBefore(end int64) (frame, error) {
+	for len(s.copies) > 0 && s.copies[0].originalOffset < end {
+		reference := s.copies[0]
+		s.copies = s.copies[1:]
+		original, err := readCopy(s.file, reference.copyOffset, reference.originalOffset)
+		if err != nil {
+			return nil, err
+		}
+		if copied := frame(original); copied.check(reference.originalOffset) == nil && copied.getKind() == kindRecord {
+			return copied, nil
+		}
+	}
+	return nil, nil
+}
+
+// Close closes the file.
+func (s *RecordScanner) Close() error { return s.file.Close() }

@@ -1,0 +1,121 @@
+package mergelog
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+)
+
+// segmentReplay reads the records of one segment in order. Its writes only restore redundancy, so it ignores their failures.
+type segmentReplay struct {
+	result    *ReplayResult
+	file      vfs.File
+	limit     int64
+	mayBeTorn bool
+	// copyOffset is where the next record has its copy, if it needs one. It is 0 in a segment of format 1.
+	copyOffset  int64
+	uncopiedEnd int64
+	// unsynced are the records with a copy whose fsync no later record confirms.
+	unsynced   []Location
+	hasWritten bool
+}
+
+func (s *segmentReplay) applyRecords(target Replayer) error {
+	writer := &s.result.Writer
+	writer.offset = fileHeaderBytes
+	// The valid length never ends with an extent, since a crash may have left the file shorter than that.
+	for offset := writer.offset; offset < s.limit; {
+		found, err := s.readFrame(offset)
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		if err != nil && s.mayBeTorn && !fileutil.IsUnreadable(err) {
+			if isTorn, err := isTornTail(s.file, offset, s.limit); isTorn || err != nil {
+				return err
+			}
+		}
+		if err == nil && found.getKind() == kindExtent && found.getOffsetField() > offset {
+			s.copyOffset, offset = getFirstRecordCopy(offset), found.getOffsetField()
+			continue
+		}
+		if err == nil {
+			err = s.applyRecord(target, found, offset)
+		}
+		if err != nil {
+			return fmt.Errorf("%w: record at offset %d: %w", ErrDamaged, offset, err)
+		}
+		offset += int64(len(found))
+		writer.offset = offset
+	}
+	return nil
+}
+
+func (s *segmentReplay) applyRecord(target Replayer, found frame, offset int64) error {
+	record, err := decodeForMerge(found)
+	if err != nil {
+		return err
+	}
+	if record.Merged != nil && record.Merged.First != target.GetEnd() {
+		return fmt.Errorf("its log position is %d, expected %d", record.Merged.First, target.GetEnd())
+	}
+	at := makeLocation(record, s.result.Writer.id, offset, found)
+	for len(s.unsynced) > 0 && s.unsynced[0].Offset < found.getOffsetField() {
+		s.unsynced = s.unsynced[1:]
+	}
+	if s.copyOffset > 0 && needsCopy(record, at.Size) {
+		at.CopyOffset = s.copyOffset
+		s.copyOffset += markerBytes + int64(at.Size)
+		s.unsynced = append(s.unsynced, at)
+	} else if s.copyOffset > 0 {
+		s.uncopiedEnd = offset + int64(at.Size)
+	}
+	target.Apply(record, at)
+	return nil
+}
+
+// readFrame returns the frame at offset. It restores an invalid one from the copy of a record or of an extent frame.
+func (s *segmentReplay) readFrame(offset int64) (frame, error) {
+	found, damage := readFrame(s.file, offset, s.limit)
+	if !isDamage(damage) {
+		return found, damage
+	}
+	for _, copyOffset := range []int64{s.copyOffset, getExtentStart(offset)} {
+		original, err := readCopy(s.file, copyOffset, offset)
+		if err != nil && !isDamage(err) {
+			return nil, err
+		}
+		if err == nil && frame(original).check(offset) == nil {
+			s.result.RestoredCount++
+			s.write(bytes.Clone(original), offset)
+			return original, nil
+		}
+	}
+	return nil, damage
+}
+
+// completeLastSync writes the copies and the seal that a crash has interrupted, since their records now become visible.
+func (s *segmentReplay) completeLastSync() {
+	for _, at := range s.unsynced {
+		if _, err := readCopy(s.file, at.CopyOffset, at.Offset); !isDamage(err) {
+			continue
+		}
+		if original, err := readFrame(s.file, at.Offset, s.limit); err == nil {
+			s.write(encodeMarker(nil, kindCopy, original, at.CopyOffset, at.Offset), at.CopyOffset)
+		}
+	}
+	if s.uncopiedEnd == 0 {
+		return
+	}
+	if sealedEnd, _ := readSeal(s.file); sealedEnd < s.uncopiedEnd {
+		s.hasWritten = true
+		_ = writeSeal(s.file, s.result.Writer.offset)
+	}
+}
+
+func (s *segmentReplay) write(data []byte, offset int64) {
+	s.hasWritten = true
+	_, _ = s.file.WriteAt(data, offset)
+}
