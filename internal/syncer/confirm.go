@@ -24,10 +24,16 @@ func (s *Session) requestConfirmation() {
 	if s.confirm.requestedEnd != 0 {
 		return
 	}
-	end := replication.FindLocalEnd(s.sender.Status().Cursor)
+	view, sender := r.store.View(), s.sender.Status()
+	end := replication.FindLocalEnd(sender.Cursor)
+	hasSameHistory := s.offer.latest.End == view.End && s.offer.latest.Digest == view.Digest()
 	// A peer with the same history starts no fetch, and an earlier confirmation may have been cut off.
-	if view := r.store.View(); (len(replication.Unreplicated) > 0 || replication.RelayEnd < replication.PeerEnd) && s.offer.latest.End == view.End && s.offer.latest.Digest == view.Digest() {
+	if len(replication.Unreplicated) > 0 && hasSameHistory {
 		end = replication.FindLocalEnd(view.End)
+	}
+	// The positions of the writes below PeerEnd are forgotten, so a relay that trails another peer is asked about the last of them.
+	if s.peer.IsRelay && (sender.IsActive || hasSameHistory) {
+		end = max(end, replication.PeerEnd)
 	}
 	isNeeded := end > replication.PeerEnd || s.peer.IsRelay && end > replication.RelayEnd
 	if !isNeeded || end <= s.confirm.confirmedEnd {

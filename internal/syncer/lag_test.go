@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -13,7 +14,7 @@ import (
 
 // writeRandom commits count blocks whose values are incompressible.
 func (n *testNode) writeRandom(count, valueBytes int) {
-	random := rand.NewChaCha8([32]byte{})
+	random := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, n.store.View().End)))
 	for i := range count {
 		value := make([]byte, valueBytes)
 		_, _ = random.Read(value)
@@ -93,5 +94,23 @@ func TestUnsentWritesDoNotHideTheOwnLag(t *testing.T) {
 	downlink.bytesPerStep, downlink.peer.bytesPerStep = 5, -1
 	if network.runFor(time.Second); tablet.Status(0).LagBlocks != 920 {
 		t.Errorf("lag = %d blocks, expected 920", tablet.Status(0).LagBlocks)
+	}
+}
+
+func TestRelayThatTrailsATabletStillConfirms(t *testing.T) {
+	network, relay, _, _ := newConnectedPair(t)
+	link := network.connect(network.addNode("other", true), relay)
+	network.runFor(2 * time.Second)
+	// The other relay stays 2 MB behind, so it has never been sent the write that the tablet confirmed last.
+	link.bytesPerStep = 2000
+	relay.writeRandom(100, 20_000)
+	network.runFor(time.Second)
+	backlogEnd := relay.store.View().End
+	for range 300 {
+		relay.writeRandom(1, 20_000)
+		network.runFor(100 * time.Millisecond)
+	}
+	if end := relay.store.View().Replication.RelayEnd; end < backlogEnd {
+		t.Errorf("RelayEnd = %d, expected at least the %d blocks of the backlog", end, backlogEnd)
 	}
 }
