@@ -1,6 +1,10 @@
 package schedule
 
-import "time"
+import (
+	"time"
+
+	"github.com/norvane/dagkv/internal/tree"
+)
 
 // getAntiEntropyDelay returns how long the tree may take to deliver what standby has.
 func (s *Scheduler) getAntiEntropyDelay(standby *Peer) time.Duration {
@@ -12,7 +16,7 @@ func (s *Scheduler) getAntiEntropyDelay(standby *Peer) time.Duration {
 
 // defersToTree reports whether peer is a standby whose offer the tree will probably still deliver.
 func (s *Scheduler) defersToTree(now time.Time, peer *Peer) bool {
-	return peer.Relation == RelationStandby && peer.SharesRoot && !peer.Offer.FillsGap && now.Sub(s.lastTreeProgress) < treeProgressTimeout &&
+	return peer.Relation == tree.RelationStandby && peer.SharesRoot && !peer.Offer.FillsGap && now.Sub(s.lastTreeProgress) < treeProgressTimeout &&
 		min(now.Sub(peer.Offer.Since)+peer.Offer.PriorAge, now.Sub(s.nextAntiEntropy)) < BusyTreeAntiEntropyDelay
 }
 

@@ -3,6 +3,8 @@ package schedule
 import (
 	"slices"
 	"time"
+
+	"github.com/norvane/dagkv/internal/tree"
 )
 
 // lease is the right to run an exclusive catch-up. It is free, awaited by successor, or owned.
@@ -32,12 +34,12 @@ func (l *lease) getOwnerOrWaiter() *Peer {
 // requiresLease reports whether an idle peer's next fetch must be exclusive.
 func (s *Scheduler) requiresLease(peer *Peer) bool {
 	switch peer.Relation {
-	case RelationUpstream:
+	case tree.RelationUpstream:
 		// The upstream is the likeliest to have much to send. It only shares with a subscriber or an upload.
 		owner := s.lease.getOwnerOrWaiter()
-		mayShare := owner != nil && (s.allowsClaims(peer) || owner == s.lease.owner && owner.Relation == RelationSubscriber)
+		mayShare := owner != nil && (s.allowsClaims(peer) || owner == s.lease.owner && owner.Relation == tree.RelationSubscriber)
 		return peer.fetch.needsLease || !mayShare
-	case RelationSubscriber:
+	case tree.RelationSubscriber:
 		return peer.fetch.needsLease || peer.Offer.IsFarAhead
 	default:
 		return peer.Offer.HasNewBlocks
@@ -47,11 +49,11 @@ func (s *Scheduler) requiresLease(peer *Peer) bool {
 // findTreeFetches returns the upstream if it is catching up or following, and whether any tree edge has a fetch.
 func (s *Scheduler) findTreeFetches() (upstream *Peer, isTreeActive bool) {
 	for _, peer := range s.peers {
-		if peer.Relation == RelationStandby || peer.phase == PhaseIdle {
+		if peer.Relation == tree.RelationStandby || peer.phase == PhaseIdle {
 			continue
 		}
 		isTreeActive = true
-		if peer.Relation == RelationUpstream && !peer.phase.isStopping() {
+		if peer.Relation == tree.RelationUpstream && !peer.phase.isStopping() {
 			upstream = peer
 		}
 	}
@@ -64,7 +66,7 @@ func (s *Scheduler) grantLease(now time.Time) {
 	upstream, isTreeActive := s.findTreeFetches()
 	if l.successor == nil || !l.successor.canStart(now) || !s.requiresLease(l.successor) {
 		l.successor = s.findByPriority(now, func(peer *Peer) bool {
-			return peer.Relation != RelationStandby || !isTreeActive || s.isAntiEntropyDue(now, peer, upstream)
+			return peer.Relation != tree.RelationStandby || !isTreeActive || s.isAntiEntropyDue(now, peer, upstream)
 		})
 	}
 	next := l.successor
@@ -76,7 +78,7 @@ func (s *Scheduler) grantLease(now time.Time) {
 		l.waitingSince = now
 	}
 	// A standby may have what the upstream is about to push.
-	if next.Relation == RelationStandby && upstream != nil && !next.isUpload {
+	if next.Relation == tree.RelationStandby && upstream != nil && !next.isUpload {
 		s.stopFetch(now, upstream)
 	}
 	if slices.ContainsFunc(s.peers, func(peer *Peer) bool {
@@ -119,7 +121,7 @@ func (s *Scheduler) findCandidate(now time.Time, accept func(*Peer) bool) *Peer 
 			continue
 		}
 		isBetter := best == nil || peer.fetch.startedAt.Before(best.fetch.startedAt) ||
-			peer.fetch.startedAt.Equal(best.fetch.startedAt) && peer.Relation == RelationUpstream
+			peer.fetch.startedAt.Equal(best.fetch.startedAt) && peer.Relation == tree.RelationUpstream
 		if isBetter && accept(peer) {
 			best = peer
 		}
@@ -170,18 +172,18 @@ func (s *Scheduler) findOtherBranch(now time.Time, elapsed time.Duration) *Peer 
 	owner := s.lease.owner
 	// Time slices rotate among all peers, but after a standby the tree edges come first.
 	find := s.findCandidate
-	if owner.Relation == RelationStandby {
+	if owner.Relation == tree.RelationStandby {
 		find = s.findByPriority
 	}
 	return find(now, func(peer *Peer) bool {
 		if peer.isUpload && owner.isBetweenRelays && elapsed < maxTimeSlice {
 			return false // A tablet's own writes need no lease.
 		}
-		if peer.Relation == RelationSubscriber && peer.fetch.needsLease && !peer.Offer.HasNewBlocks {
+		if peer.Relation == tree.RelationSubscriber && peer.fetch.needsLease && !peer.Offer.HasNewBlocks {
 			return true
 		}
 		// The upstream probably gets a standby's newest blocks before its catch-up ends.
-		isRecent := owner.Relation == RelationUpstream && peer.Relation == RelationStandby && !peer.Offer.FillsGap &&
+		isRecent := owner.Relation == tree.RelationUpstream && peer.Relation == tree.RelationStandby && !peer.Offer.FillsGap &&
 			now.Sub(peer.Offer.Since) < s.getAntiEntropyDelay(peer)
 		return peer.Offer.HasNewBlocks && !isRecent && !s.defersToTree(now, peer) && s.lacksOffer(now, owner, peer)
 	})

@@ -3,20 +3,9 @@ package schedule
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/norvane/dagkv/internal/tree"
 )
-
-// Relation is the role of a connection in the spanning tree.
-type Relation uint8
-
-// The relations of a peer to this node.
-const (
-	RelationStandby Relation = iota
-	RelationUpstream
-	RelationSubscriber
-)
-
-// String returns the name in the API, which calls the upstream the source.
-func (r Relation) String() string { return [...]string{"standby", "source", "subscriber"}[r] }
 
 // Phase is the state of the fetch from one peer.
 type Phase uint8
@@ -38,7 +27,7 @@ func (p Phase) isStopping() bool { return p == PhaseStoppingCatchUp || p == Phas
 
 // Link is what the tree and the liveness checks know of a connection.
 type Link struct {
-	Relation Relation
+	Relation tree.Relation
 	// IsEligible allows a fetch to start.
 	IsEligible bool
 	// SharesRoot says that the peer is in the same tree.
@@ -211,11 +200,11 @@ func (p *Peer) computeRate(now time.Time) float64 {
 func (p *Peer) getPriority() int {
 	priority := 0
 	switch p.Relation {
-	case RelationUpstream:
+	case tree.RelationUpstream:
 		return 0
-	case RelationSubscriber:
+	case tree.RelationSubscriber:
 		priority = 1
-	case RelationStandby:
+	case tree.RelationStandby:
 		priority = 3
 	}
 	if !p.isRelay {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -133,7 +134,7 @@ func (s *Scheduler) finishCatchUp(now time.Time, peer *Peer, isComplete bool) {
 	if f.isExclusive && now.Sub(f.startedAt) >= timeSlice {
 		peer.rate = peer.computeRate(now)
 	}
-	if f.isExclusive && peer.Relation == RelationStandby {
+	if f.isExclusive && peer.Relation == tree.RelationStandby {
 		s.nextAntiEntropy = now.Add(AntiEntropyDelay)
 	}
 	if f.isExclusive && isComplete {
@@ -169,7 +170,7 @@ func (s *Scheduler) Decide(now time.Time) []Action {
 		s.grantLease(now)
 	}
 	for _, peer := range s.peers {
-		if peer.Relation != RelationStandby && peer.canStart(now) && !s.requiresLease(peer) {
+		if peer.Relation != tree.RelationStandby && peer.canStart(now) && !s.requiresLease(peer) {
 			s.startFetch(now, peer, ActionStartShared)
 		}
 	}
@@ -177,7 +178,7 @@ func (s *Scheduler) Decide(now time.Time) []Action {
 }
 
 func (s *Scheduler) measureTreeProgress(now time.Time, peer *Peer) {
-	if peer.Relation == RelationStandby || peer.isUpload {
+	if peer.Relation == tree.RelationStandby || peer.isUpload {
 		return
 	}
 	if peer.lastDelivery.After(s.lastTreeProgress) {
@@ -196,7 +197,7 @@ func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
 		// If an offer remains while the stream is idle, the stream has skipped those blocks.
 		isIdle := peer.isStalled(now) && (!peer.isBetweenRelays || silence > treeProgressTimeout)
 		isIncomplete := peer.Offer.FillsGap || peer.Offer.HasNewBlocks && now.Sub(peer.Offer.Since) > AntiEntropyDelay && isIdle
-		if peer.Relation == RelationStandby || isIncomplete || peer.fetch.isOutdated || s.IsSuspended || peer.isOverlapping() {
+		if peer.Relation == tree.RelationStandby || isIncomplete || peer.fetch.isOutdated || s.IsSuspended || peer.isOverlapping() {
 			s.stopFetch(now, peer)
 		}
 	case PhaseCatchingUp:

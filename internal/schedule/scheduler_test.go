@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -17,7 +18,7 @@ const (
 
 var start = time.Unix(1000, 0)
 
-func addEligiblePeer(s *Scheduler, isRelay bool, relation Relation, offer Offer) *Peer {
+func addEligiblePeer(s *Scheduler, isRelay bool, relation tree.Relation, offer Offer) *Peer {
 	peer := s.AddPeer(isRelay)
 	peer.Link, peer.Offer = Link{Relation: relation, IsEligible: true}, offer
 	return peer
@@ -34,9 +35,9 @@ var oldOffer = Offer{HasNewBlocks: true, Since: start.Add(-time.Minute)}
 
 func TestUploadDoesNotHoldUpRelays(t *testing.T) {
 	s := New(relay)
-	upload := addEligiblePeer(s, tablet, RelationStandby, oldOffer)
+	upload := addEligiblePeer(s, tablet, tree.RelationStandby, oldOffer)
 	expectActions(t, s.Decide(start), Action{Kind: ActionStartExclusive, Peer: upload})
-	upstream := addEligiblePeer(s, relay, RelationUpstream, Offer{})
+	upstream := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})
 	expectActions(t, s.Decide(start), Action{Kind: ActionStartShared, Peer: upstream})
 	if !s.CheckClaim(upstream, block.ID{1}) || s.CheckClaim(s.AddPeer(tablet), block.ID{1}) {
 		t.Error("expected claims from the relay to be allowed, and from another tablet not")
@@ -46,10 +47,10 @@ func TestUploadDoesNotHoldUpRelays(t *testing.T) {
 func TestUpstreamWaitsOnlyForClaimsOfRelays(t *testing.T) {
 	for _, isClaimantRelay := range []bool{tablet, relay} {
 		s := New(relay)
-		claimant := addEligiblePeer(s, isClaimantRelay, RelationSubscriber, Offer{})
+		claimant := addEligiblePeer(s, isClaimantRelay, tree.RelationSubscriber, Offer{})
 		expectActions(t, s.Decide(start), Action{Kind: ActionStartShared, Peer: claimant})
 		s.AddClaim(claimant, block.ID{1})
-		upstream := addEligiblePeer(s, relay, RelationUpstream, Offer{})
+		upstream := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})
 		if isClaimantRelay {
 			expectActions(t, s.Decide(start))
 			s.RecordCaughtUp(start, claimant)
@@ -64,9 +65,9 @@ func TestStandbyWaitsWhileTheTreeDelivers(t *testing.T) {
 		6 * time.Second: 6*time.Second + treeProgressTimeout,
 	} {
 		s, delay := New(tablet), time.Duration(0)
-		upstream := addEligiblePeer(s, relay, RelationUpstream, Offer{})
+		upstream := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})
 		upstream.phase = PhaseFollowing
-		addEligiblePeer(s, relay, RelationStandby, Offer{HasNewBlocks: true, Since: start}).SharesRoot = true
+		addEligiblePeer(s, relay, tree.RelationStandby, Offer{HasNewBlocks: true, Since: start}).SharesRoot = true
 		for upstream.phase == PhaseFollowing && delay < time.Minute {
 			if delay += time.Second; delay <= deliveryTime {
 				upstream.RecordProgress(start.Add(delay), 100, 1, 0)
@@ -81,9 +82,9 @@ func TestStandbyWaitsWhileTheTreeDelivers(t *testing.T) {
 
 func TestTabletDoesNotRepeatItsRelaysBacklog(t *testing.T) {
 	s, delay := New(relay), time.Duration(0)
-	upstream := addEligiblePeer(s, relay, RelationUpstream, Offer{IsFarAhead: true})
+	upstream := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{IsFarAhead: true})
 	upstream.phase = PhaseFollowing
-	upload := addEligiblePeer(s, tablet, RelationSubscriber, Offer{HasNewBlocks: true, IsFarAhead: true, Since: start})
+	upload := addEligiblePeer(s, tablet, tree.RelationSubscriber, Offer{HasNewBlocks: true, IsFarAhead: true, Since: start})
 	for s.lease.owner == nil && delay < time.Minute {
 		delay += time.Second
 		upstream.RecordProgress(start.Add(delay), 100, 1, 0)
@@ -99,7 +100,7 @@ func TestTabletDoesNotRepeatItsRelaysBacklog(t *testing.T) {
 func TestQueuedFragmentsCountAsProgress(t *testing.T) {
 	for queuedCount, expectedPhase := range []Phase{PhaseStoppingFollow, PhaseFollowing} {
 		s := New(relay)
-		subscriber := addEligiblePeer(s, tablet, RelationSubscriber, Offer{HasNewBlocks: true, Since: start})
+		subscriber := addEligiblePeer(s, tablet, tree.RelationSubscriber, Offer{HasNewBlocks: true, Since: start})
 		subscriber.phase, subscriber.fetch.lastProgress = PhaseFollowing, start
 		subscriber.QueuedFragmentCount.Store(int32(queuedCount))
 		if s.Decide(start.Add(10 * time.Second)); subscriber.phase != expectedPhase {
@@ -111,9 +112,9 @@ func TestQueuedFragmentsCountAsProgress(t *testing.T) {
 func TestUpstreamGetsLeaseBeforeStandbys(t *testing.T) {
 	s := New(relay)
 	for range 70 {
-		addEligiblePeer(s, tablet, RelationStandby, oldOffer)
+		addEligiblePeer(s, tablet, tree.RelationStandby, oldOffer)
 	}
-	upstream := addEligiblePeer(s, relay, RelationUpstream, Offer{})
+	upstream := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})
 	upstream.fetch.startedAt = start.Add(-time.Second)
 	expectActions(t, s.Decide(start), Action{Kind: ActionStartExclusive, Peer: upstream})
 }

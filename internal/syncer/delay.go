@@ -24,7 +24,7 @@ func (s *Session) hasOfflineWrites(now time.Time) bool {
 // awaitsUpload reports whether the peer's request must wait. Uploads then have the
 // CPU to themselves, and a plan that knows the tablet's heads needs no discovery.
 func (s *Session) awaitsUpload(now time.Time) bool {
-	return s.sender.Status().IsActive && now.Sub(s.keepalive.relationSince) < maxUploadWait && s.hasOfflineWrites(now) &&
+	return s.sender.Status().IsActive && now.Sub(s.edge.GetRelationTime()) < maxUploadWait && s.hasOfflineWrites(now) &&
 		s.replica.countSessions(func(other *Session) bool { return other.hasOfflineWrites(now) }) >= minStormSessions
 }
 

@@ -20,7 +20,7 @@ func TestCatchUpWaitsForItsUploadOnlyInAStorm(t *testing.T) {
 			end := relay.addEnd(Peer{Name: fmt.Sprint("tablet-", i)})
 			end.receive(&wire.Hello{},
 				&wire.Announce{State: StateReady, End: 11, UnreplicatedBlocks: 10},
-				&wire.Route{Path: []uint64{relay.rank, 1 << 63}, Cost: tabletHopCost, IsSubscribed: true})
+				&wire.Route{Path: []uint64{relay.tree.GetRoute().Path[0], 1 << 63}, Cost: 8, IsSubscribed: true})
 			ends = append(ends, end)
 		}
 		// The uploads never arrive.

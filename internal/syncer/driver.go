@@ -149,7 +149,7 @@ func (s *Session) countQueuedFragment(m *Message, change int32) {
 func (s *Session) getRoundTrip() time.Duration {
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
-	return s.keepalive.roundTrip
+	return s.edge.GetRoundTrip()
 }
 
 func (s *Session) readMessages(connection Connection, messages chan<- *Message, queuedBytes *semaphore.Weighted) error {

@@ -97,7 +97,7 @@ func (r *Replica) mayHaveOtherPaths(from *Session, merged *store.LogPack) bool {
 // deliversBacklog counts the blocks of other authors in a catch-up, and reports whether they are the writes of another partition.
 // Several peers bring those, each to its own relay. A catch-up on an old connection between relays is only a restarted stream.
 func (s *Session) deliversBacklog(merged *store.LogPack) bool {
-	if s.fetch.Phase() != schedule.PhaseCatchingUp || s.peer.IsRelay && s.getLastReceived().Sub(s.tree.connectedAt) > maxBacklogConnectionAge {
+	if s.fetch.Phase() != schedule.PhaseCatchingUp || s.peer.IsRelay && s.getLastReceived().Sub(s.edge.GetConnectTime()) > maxBacklogConnectionAge {
 		return false
 	}
 	for i := range merged.Blocks {

@@ -51,7 +51,8 @@ func (s *Session) sendAnnouncement(now time.Time) {
 			a.Heads = append(a.Heads, head.Hash.ID())
 		}
 	}
-	s.offer.sent, s.offer.sentAt, s.keepalive.lastUpdate = a, now, now
+	s.offer.sent, s.offer.sentAt = a, now
+	s.edge.RecordUpdate(now)
 	s.queue(&a)
 }
 

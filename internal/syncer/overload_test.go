@@ -6,26 +6,9 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
 )
-
-func TestOneStalledPingAtMostDoublesTheRoundTrip(t *testing.T) {
-	var state keepaliveState
-	for _, step := range []struct {
-		sample, expected time.Duration
-		needsReping      bool
-	}{
-		{4 * time.Second, 4 * time.Second, true},
-		{100 * time.Millisecond, 100 * time.Millisecond, false},
-		{4 * time.Second, 200 * time.Millisecond, true},
-		{700 * time.Millisecond, 400 * time.Millisecond, true},
-		{700 * time.Millisecond, 700 * time.Millisecond, false},
-	} {
-		if state.recordSample(step.sample); state.roundTrip != step.expected || state.needsReping != step.needsReping {
-			t.Fatalf("roundTrip is %v and needsReping %t, expected %+v", state.roundTrip, state.needsReping, step)
-		}
-	}
-}
 
 func TestTabletBatchesUploadsOnlyDuringABurst(t *testing.T) {
 	network := newTestNetwork(t)
@@ -115,5 +98,5 @@ func TestUnansweredAnnouncementEndsASilentStandby(t *testing.T) {
 	}
 	standbyEnd.bytesPerStep, standbyEnd.peer.bytesPerStep = -1, -1
 	tablet.write("key", 1)
-	network.runUntil(treeSilenceTimeout+time.Second, "the standby connection is closed", func() bool { return standbyEnd.isClosed })
+	network.runUntil(tree.SilenceTimeout+time.Second, "the standby connection is closed", func() bool { return standbyEnd.isClosed })
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/transfer"
+	"github.com/norvane/dagkv/internal/tree"
 )
 
 // checkInterval paces timeouts, offers and scheduling.
@@ -92,12 +93,9 @@ type Replica struct {
 	unusable       []*unusableRecord
 	pacers         pacerSet
 
-	upstream *Session
-	rank     uint64
-	route    route
-	// rootSince is when the root of route last changed.
-	rootSince         time.Time
-	holdDown          holdDown
+	tree *tree.Tree
+	// upstream is the session of the tree's upstream edge, or nil.
+	upstream          *Session
 	preferredUpstream string
 
 	// generation and snapshotCount are those of the view that the sessions' positions refer to.
@@ -115,10 +113,10 @@ func New(now time.Time, config Config) (*Replica, error) {
 		gaps:                gapTracker{records: make(map[block.ID]gapRecord)},
 		tickRequests:        make(chan struct{}, 1),
 		pacers:              makePacerSet(),
+		tree:                tree.New(now, config.Name, config.IsRelay),
 		generation:          config.Store.View().Generation,
 		maintenanceRequests: make(chan struct{}, 1),
 	}
-	r.renewRank(now)
 	if r.logger == nil {
 		r.logger = slog.New(slog.DiscardHandler)
 	}
@@ -216,7 +214,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 	r.scheduler.ExpireClaims(now)
 	for _, s := range r.sessions {
 		s.reportDelay(now)
-		s.checkKeepalive(now)
+		s.checkLiveness(now)
 		if now.Sub(s.offer.sentAt) >= announceInterval {
 			s.sendAnnouncement(now)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -16,7 +17,7 @@ func makeGreeting(name string, end uint64, isSubscriber bool, heads ...block.ID)
 	return []wire.Message{
 		&wire.Hello{RunID: 1},
 		&wire.Announce{Digest: digestPayload([]byte(name)), State: StateReady, End: end, HeadCount: uint64(len(heads)), Heads: heads},
-		&wire.Route{Path: []uint64{computeRank(name, false)}, IsSubscribed: isSubscriber},
+		&wire.Route{Path: []uint64{tree.ComputeRank(name, false)}, IsSubscribed: isSubscriber},
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/transfer"
+	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -56,7 +57,7 @@ type Session struct {
 	hasFailed   bool
 	hasHello    bool
 	hello       wire.Hello
-	keepalive   keepaliveState
+	edge        *tree.Edge
 	delay       sendDelay
 	fetch       *schedule.Peer
 	offer       offerState
@@ -64,7 +65,6 @@ type Session struct {
 	gaps        gapState
 	confirm     confirmState
 	deliveries  deliveryCounters
-	tree        treeState
 	device      deviceSession
 	lag         lagState
 	horizon     horizonState
@@ -76,23 +76,21 @@ type Session struct {
 
 // AddSession starts the protocol on a new connection.
 func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
-	s := &Session{replica: r, peer: peer, driver: driver, tree: treeState{connectedAt: now}}
+	s := &Session{replica: r, peer: peer, driver: driver}
 	s.sender, s.receiver = r.server.NewSender(senderHost{s}, peer.Name, peer.IsRelay), transfer.NewReceiver(r.partials, peer.Name, r.logger)
 	s.recordReceived(now)
 	version1Mark := r.readVersion1Mark(peer.Name)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if peer.IsRelay && !slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.peer.IsRelay && other.isResponsive(now, standbySilenceTimeout) }) {
-		r.renewRank(now)
-	}
+	r.setEdgeInputs()
+	s.edge = r.tree.AddEdge(now, peer.Name, peer.IsRelay)
 	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
-	s.fetch, s.keepalive.lastSent = r.scheduler.AddPeer(peer.IsRelay), now
+	s.fetch = r.scheduler.AddPeer(peer.IsRelay)
 	s.restoreWindow()
 	s.queue(s.makeHello(version1Mark))
-	s.sendPing(now)
+	s.queueEdgeMessages()
 	s.sendAnnouncement(now)
-	s.assumeRoute(now)
 	r.updateSchedule(now)
 	return s
 }
@@ -117,6 +115,7 @@ func (s *Session) Close(now time.Time) {
 	s.saveOffer(now)
 	s.reportStagedToUpstream()
 	r.scheduler.RemovePeer(s.fetch)
+	r.tree.RemoveEdge(s.edge)
 	r.updateSchedule(now)
 }
 
@@ -169,7 +168,7 @@ func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
 	frames = slices.Concat(s.outbox, fragments)
 	s.outbox, s.outboxBytes = nil, 0
 	if len(frames) > 0 {
-		s.keepalive.lastSent = now
+		s.edge.RecordSent(now)
 	}
 	return frames, more, nil
 }
@@ -214,12 +213,13 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 	case *wire.Announce:
 		return s.handleAnnouncement(now, *m), nil
 	case *wire.Route:
-		s.handleRoute(now, route{m.Path, m.Cost}, m.IsSubscribed)
+		s.edge.HandleRoute(now, m)
 		return true, nil
 	case *wire.Ping:
-		s.queue(&wire.Pong{Number: m.Number})
+		s.edge.HandlePing(m)
+		s.queueEdgeMessages()
 	case *wire.Pong:
-		s.handlePong(now, m.Number)
+		s.handlePong(now, m)
 		return true, nil
 	case *wire.HeadsRequest:
 		s.handleHeadsRequest(m)

@@ -13,6 +13,7 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/transfer"
+	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -201,7 +202,7 @@ func FuzzSession(f *testing.F) {
 		node.write("key", 3)
 		end := node.addEnd(Peer{Name: "script", IsRelay: !isRelay})
 		end.receive(makeGreeting("script", 2, isRelay, block.ID{0xff})[:2]...)
-		end.receive(&wire.Route{Path: []uint64{computeRank("script", !isRelay)}, IsSubscribed: isRelay})
+		end.receive(&wire.Route{Path: []uint64{tree.ComputeRank("script", !isRelay)}, IsSubscribed: isRelay})
 		for reader := codec.NewReader(input); reader.Len() > 0 && !end.isClosed; network.step() {
 			end.receiveFrame(slices.Clone(reader.Bytes()))
 		}

@@ -99,7 +99,7 @@ func (r *Replica) Status(maxMissing int) Status {
 func (s *Session) describePeer(view *store.View) PeerStatus {
 	sharedCount := s.countSharedBlocks(view)
 	return PeerStatus{
-		Peer: s.peer, HasAnnounced: s.offer.hasAnnouncement, Relation: s.fetch.Relation, RoundTrip: s.keepalive.roundTrip, LastContact: s.getLastReceived(),
+		Peer: s.peer, HasAnnounced: s.offer.hasAnnouncement, Relation: s.fetch.Relation, RoundTrip: s.edge.GetRoundTrip(), LastContact: s.getLastReceived(),
 		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: s.offer.latest.UnreplicatedBlocks,
 	}
 }

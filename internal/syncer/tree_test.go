@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -21,7 +22,7 @@ func newRelayMesh(network *testNetwork, relayCount int) []*testNode {
 		relays = append(relays, relay)
 	}
 	network.runFor(2 * time.Second)
-	slices.SortFunc(relays, func(a, b *testNode) int { return len(a.route.path) - len(b.route.path) })
+	slices.SortFunc(relays, func(a, b *testNode) int { return len(a.tree.GetRoute().Path) - len(b.tree.GetRoute().Path) })
 	return relays
 }
 
@@ -41,7 +42,7 @@ func TestSilentStandbysDoNotBecomeSources(t *testing.T) {
 		relay.silence()
 	}
 	// Each silent standby still has a route to the dead root, and a trial of it would cost a silence timeout.
-	network.runUntil(relaySilenceTimeout+holdDownTime+time.Second, "the live relays form a tree", func() bool {
+	network.runUntil(tree.SilenceTimeout, "the live relays form a tree", func() bool {
 		return relays[4].upstream != nil && relays[4].upstream.peer.Name == relays[5].name ||
 			relays[5].upstream != nil && relays[5].upstream.peer.Name == relays[4].name
 	})
@@ -58,14 +59,14 @@ func TestReturningRelayDoesNotBecomeRoot(t *testing.T) {
 	relays := newRelayMesh(network, 3)
 	relays[0].close()
 	network.runFor(5 * time.Second)
-	expectedRoot := relays[1].route.path[0]
+	expectedRoot := relays[1].tree.GetRoute().Path[0]
 	relays[0].open()
 	for _, other := range relays[1:] {
 		network.connect(relays[0], other)
 	}
 	network.runFor(5 * time.Second)
 	for _, relay := range relays {
-		if root := relay.route.path[0]; root != expectedRoot {
+		if root := relay.tree.GetRoute().Path[0]; root != expectedRoot {
 			t.Errorf("%s has root %d, expected %d", relay.name, root, expectedRoot)
 		}
 	}

@@ -1,6 +1,10 @@
 package syncer
 
-import "time"
+import (
+	"time"
+
+	"github.com/norvane/dagkv/internal/tree"
+)
 
 // In a burst a tablet uploads its writes as one chain per interval. Only a chain's last block
 // becomes a head, and every writer links every head, so this divides the parent links of the
@@ -20,7 +24,7 @@ type rateSample struct {
 // adaptUploadInterval measures the upstream's log, since that of a lagging tablet grows slowly.
 func (r *Replica) adaptUploadInterval(now time.Time) {
 	upstream, previous := r.upstream, r.pacers.upstreamSample
-	if r.config.IsRelay || upstream == nil || !upstream.peer.IsRelay || now.Sub(upstream.offer.receivedAt) > maxUpstreamSilence {
+	if r.config.IsRelay || upstream == nil || !upstream.peer.IsRelay || now.Sub(upstream.offer.receivedAt) > tree.FailoverTimeout {
 		r.pacers.upstreamSample, r.pacers.upstream.interval = rateSample{}, upstreamPushInterval
 		return
 	}

@@ -1,0 +1,148 @@
+package tree
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// A tree edge carries the live traffic, so its silence must be noticed soon; standbys are kept cheap.
+// Each timeout also allows for the connection's round trip.
+const (
+	keepaliveInterval = 2 * time.Second
+	// maxCandidateSilence is the silence after which a standby must answer a ping to become the
+	// upstream, since its route may be stale. Under load it announces every second.
+	maxCandidateSilence = 1500 * time.Millisecond
+	// FailoverTimeout is the silence after which a tablet prefers a responsive standby to its upstream.
+	FailoverTimeout = keepaliveInterval + maxCandidateSilence
+	// probeTimeout closes a standby that does not answer a ping when it is needed.
+	probeTimeout = keepaliveInterval
+	// SilenceTimeout closes a tree edge.
+	SilenceTimeout = FailoverTimeout + probeTimeout
+	// Bytes between relays are cheap, and a silent relay there stalls many tablets.
+	relayKeepaliveInterval   = keepaliveInterval / 4
+	relaySilenceTimeout      = 6 * relayKeepaliveInterval
+	standbyKeepaliveInterval = 5 * keepaliveInterval
+	standbySilenceTimeout    = standbyKeepaliveInterval * 5 / 2
+	pingInterval             = 3 * standbyKeepaliveInterval
+	// A round trip above maxTrustedRoundTrip may include a stall, so it is measured again after twice that time.
+	maxTrustedRoundTrip = 500 * time.Millisecond
+)
+
+// Liveness is the state of the silence detector. Any received byte makes a peer responsive again.
+type Liveness uint8
+
+const (
+	// LivenessResponsive has sent something within maxCandidateSilence.
+	LivenessResponsive Liveness = iota
+	// LivenessSilent stays the upstream, but must answer a ping to become it.
+	LivenessSilent
+	// LivenessSuspect has been silent for FailoverTimeout. Other connections take over, and this one stays open until Check fails.
+	LivenessSuspect
+)
+
+type liveness struct {
+	lastSent, lastPing time.Time
+	// lastUpdate is when an announcement or a route was last queued.
+	lastUpdate time.Time
+	// probedAt is the time of the last ping that the peer had to answer within probeTimeout.
+	probedAt   time.Time
+	pingNumber uint64
+	roundTrip  time.Duration
+	// needsReping says that the last sample was long, and that no earlier one confirms it.
+	needsReping bool
+}
+
+// GetLiveness returns the peer's state at now.
+func (e *Edge) GetLiveness(now time.Time) Liveness {
+	switch {
+	case e.hasReceivedWithin(now, maxCandidateSilence):
+		return LivenessResponsive
+	case e.hasReceivedWithin(now, FailoverTimeout):
+		return LivenessSilent
+	default:
+		return LivenessSuspect
+	}
+}
+
+func (e *Edge) hasReceivedWithin(now time.Time, maxSilence time.Duration) bool {
+	return !e.HasFailed && now.Sub(e.LastReceived) <= maxSilence+2*e.liveness.roundTrip
+}
+
+// GetRoundTrip returns the current estimate, or 0.
+func (e *Edge) GetRoundTrip() time.Duration { return e.liveness.roundTrip }
+
+// RecordSent records that frames of any kind have been passed to the connection.
+func (e *Edge) RecordSent(now time.Time) { e.liveness.lastSent = now }
+
+// RecordUpdate records a queued message whose loss must be noticed soon, also on a standby.
+func (e *Edge) RecordUpdate(now time.Time) { e.liveness.lastUpdate = now }
+
+func (e *Edge) sendPing(now time.Time) {
+	l := &e.liveness
+	l.pingNumber++
+	l.lastPing, l.needsReping = now, false
+	e.outbox = append(e.outbox, &wire.Ping{Number: l.pingNumber})
+}
+
+// HandlePing queues the answer to m.
+func (e *Edge) HandlePing(m *wire.Ping) { e.outbox = append(e.outbox, &wire.Pong{Number: m.Number}) }
+
+// HandlePong reports whether m has given a sample of the round trip. A sample at most doubles the estimate:
+// every timeout adds a multiple of it, so a ping that met one stall of 4 s would otherwise add 16 s to them.
+func (e *Edge) HandlePong(now time.Time, m *wire.Pong) bool {
+	l := &e.liveness
+	if m.Number != l.pingNumber {
+		return false
+	}
+	sample := max(now.Sub(l.lastPing), time.Microsecond)
+	l.needsReping = sample > max(maxTrustedRoundTrip, 2*l.roundTrip)
+	l.roundTrip = min(sample, cmp.Or(2*l.roundTrip, sample))
+	return true
+}
+
+// Probe pings the peer, and makes Check fail unless something arrives within probeTimeout.
+func (e *Edge) Probe(now time.Time) {
+	if !e.isProbeOpen() {
+		e.liveness.probedAt = now
+		e.sendPing(now)
+	}
+}
+
+func (e *Edge) isProbeOpen() bool { return e.liveness.probedAt.After(e.LastReceived) }
+
+// Check queues the ping or keepalive that is due. An error, which wraps os.ErrDeadlineExceeded, ends the connection.
+func (e *Edge) Check(now time.Time) error {
+	l := &e.liveness
+	interval, timeout := keepaliveInterval, SilenceTimeout
+	if e.relation == RelationStandby {
+		interval, timeout = standbyKeepaliveInterval, standbySilenceTimeout
+		if e.isInUse() && e.GetLiveness(now) == LivenessSuspect {
+			e.Probe(now)
+		}
+	} else if e.isBetweenRelays() {
+		interval, timeout = relayKeepaliveInterval, relaySilenceTimeout
+	}
+	timeout += 2 * l.roundTrip
+	switch {
+	// A new relation restarts the timeout, since the peer learns of it later.
+	case min(now.Sub(e.LastReceived), now.Sub(e.relationSince)) > timeout:
+		return fmt.Errorf("peer was silent for %v: %w", timeout.Round(time.Millisecond), os.ErrDeadlineExceeded)
+	case e.isProbeOpen() && now.Sub(l.probedAt) > probeTimeout+4*l.roundTrip:
+		return fmt.Errorf("peer did not answer a ping within %v: %w", probeTimeout, os.ErrDeadlineExceeded)
+	case now.Sub(l.lastPing) >= pingInterval, l.needsReping && now.Sub(l.lastPing) >= 2*maxTrustedRoundTrip:
+		e.sendPing(now)
+	case now.Sub(l.lastSent) >= interval && !e.HasQueuedMessages && len(e.outbox) == 0:
+		e.outbox = append(e.outbox, &wire.Keepalive{})
+	}
+	return nil
+}
+
+// isInUse reports whether the loss of a standby must be noticed as soon as that of a tree edge:
+// it is sending a fetch or a snapshot, it leads to another tree, or it may have missed the latest update.
+func (e *Edge) isInUse() bool {
+	return e.IsFetching || !e.SharesRoot() || e.liveness.lastUpdate.Add(e.liveness.roundTrip).After(e.LastReceived)
+}

@@ -1,0 +1,247 @@
+// Package tree decides what each connection carries, and whether its peer is alive.
+//
+// Live blocks flow along a spanning tree of the connections: each node follows
+// its upstream, and is followed by it. A tree has one path between two nodes, so
+// no block arrives twice or before its parents. The tree comes from a path-vector
+// protocol whose root is the node of lowest rank. The root is no leader: it
+// decides nothing, and announcements repair whatever a changing tree misses.
+//
+// A Tree is a state machine without I/O. The caller sets each Edge's Input,
+// passes in messages and the time, and sends what TakeMessages returns.
+package tree
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+const (
+	// tabletHopCost steers relays away from routes over cellular links.
+	tabletHopCost = 8
+	// rankIdentityMask selects the bits of a relay's rank that do not depend on the time.
+	rankIdentityMask = 1<<63 | 1<<31 - 1
+)
+
+// Relation is the role of a connection in the spanning tree.
+type Relation uint8
+
+// The relations of a peer to this node.
+const (
+	RelationStandby Relation = iota
+	RelationUpstream
+	RelationSubscriber
+)
+
+// String returns the name in the API, which calls the upstream the source.
+func (r Relation) String() string { return [...]string{"standby", "source", "subscriber"}[r] }
+
+// Route leads from the root, Path[0], to the node that advertises it.
+type Route struct {
+	Path []uint64
+	Cost uint64
+}
+
+func (r Route) equals(other Route) bool {
+	return r.Cost == other.Cost && slices.Equal(r.Path, other.Path)
+}
+
+func (r Route) hasRoot(root uint64) bool { return len(r.Path) > 0 && r.Path[0] == root }
+
+// Tree is one node's part of the spanning tree.
+type Tree struct {
+	name    string
+	isRelay bool
+	edges   []*Edge
+
+	rank     uint64
+	upstream *Edge
+	// route leads through upstream to this node. rootSince is when its root last changed.
+	route     Route
+	rootSince time.Time
+	holdDown  holdDown
+}
+
+// Input is what the caller knows of a connection. It must be current at each call of Update and Check.
+type Input struct {
+	// LastReceived is when the peer's last bytes arrived, or when the connection was opened.
+	LastReceived time.Time
+	HasFailed    bool
+	// IsFetching says that this node has a fetch or a snapshot download open on the connection.
+	IsFetching bool
+	// IsCatchingUp says that the fetch is an exclusive catch-up, which a change of upstream would interrupt.
+	IsCatchingUp bool
+	// IsBehind says that the peer lacks so many of this node's blocks that it is catching up itself.
+	IsBehind bool
+	// HasQueuedMessages makes a keepalive unnecessary.
+	HasQueuedMessages bool
+	IsPreferred       bool
+}
+
+// Edge is the tree's record of one connection.
+type Edge struct {
+	Input
+
+	tree        *Tree
+	isRelay     bool
+	connectedAt time.Time
+	// route is empty until the peer has sent one. rootSince is when its root last changed.
+	route     Route
+	rootSince time.Time
+	// isSubscribed says that this node is the peer's upstream.
+	isSubscribed  bool
+	relation      Relation
+	relationSince time.Time
+
+	sentRoute        Route
+	sentIsSubscribed bool
+	liveness         liveness
+	outbox           []wire.Message
+}
+
+// New returns the tree of a node without connections.
+func New(now time.Time, name string, isRelay bool) *Tree {
+	t := &Tree{name: name, isRelay: isRelay}
+	t.renewRank(now)
+	t.route = Route{Path: []uint64{t.rank}}
+	t.rootSince = now
+	return t
+}
+
+// AddEdge records a new connection, and queues its first ping.
+func (t *Tree) AddEdge(now time.Time, peerName string, isRelay bool) *Edge {
+	if isRelay && !slices.ContainsFunc(t.edges, func(other *Edge) bool { return other.isRelay && other.hasReceivedWithin(now, standbySilenceTimeout) }) {
+		t.renewRank(now)
+	}
+	e := &Edge{Input: Input{LastReceived: now}, tree: t, isRelay: isRelay, connectedAt: now, relationSince: now, liveness: liveness{lastSent: now}}
+	t.edges = append(t.edges, e)
+	e.sendPing(now)
+	// Assuming the relay's route lets a tablet without an upstream fetch in its first message, a round trip earlier.
+	if isRelay && !t.isRelay && t.upstream == nil {
+		e.HandleRoute(now, &wire.Route{Path: []uint64{ComputeRank(peerName, true)}})
+	}
+	return e
+}
+
+// RemoveEdge forgets a connection that has ended. Update must follow.
+func (t *Tree) RemoveEdge(e *Edge) {
+	e.HasFailed = true
+	t.edges = slices.DeleteFunc(t.edges, func(other *Edge) bool { return other == e })
+}
+
+// GetRoute returns this node's route. Its last rank is the node's own.
+func (t *Tree) GetRoute() Route { return t.route }
+
+// ComputeRank orders every relay before every tablet.
+func ComputeRank(name string, isRelay bool) uint64 {
+	hash := sha256.Sum256([]byte(name))
+	rank := binary.BigEndian.Uint64(hash[:]) >> 1
+	if !isRelay {
+		rank |= 1 << 63
+	}
+	return rank
+}
+
+// renewRank puts a relay that starts, or that reconnects to the other relays, behind
+// all of them. It lacks their recent blocks, and as the root it would stall the fleet.
+func (t *Tree) renewRank(now time.Time) {
+	t.rank = ComputeRank(t.name, t.isRelay)
+	if t.isRelay {
+		t.rank = t.rank&rankIdentityMask | uint64(uint32(now.Unix()))<<31
+	}
+}
+
+// isOwnRank reports whether rank is this node's, also from before renewRank.
+func (t *Tree) isOwnRank(rank uint64) bool {
+	return rank == t.rank || t.isRelay && (rank^t.rank)&rankIdentityMask == 0
+}
+
+// Update chooses the upstream and sets the relations. If a silent standby would be
+// a better upstream, Update probes it and returns it. QueueRoute must follow for each edge.
+func (t *Tree) Update(now time.Time) (probed *Edge) {
+	t.startHoldDown(now)
+	t.upstream, probed = t.chooseUpstream(now)
+	if probed != nil {
+		probed.Probe(now)
+	}
+	previous := t.route
+	t.route = Route{Path: []uint64{t.rank}}
+	if t.upstream != nil {
+		t.route = Route{append(slices.Clone(t.upstream.route.Path), t.rank), t.upstream.getCost()}
+	}
+	if !previous.hasRoot(t.route.Path[0]) {
+		t.rootSince = now
+	}
+	for _, e := range t.edges {
+		relation := RelationStandby
+		if e == t.upstream {
+			relation = RelationUpstream
+		} else if e.isSubscribed {
+			relation = RelationSubscriber
+		}
+		if relation != e.relation {
+			e.relation, e.relationSince = relation, now
+		}
+	}
+	return probed
+}
+
+// QueueRoute tells the peer if this node's route, or its choice of the peer as upstream, has changed.
+func (e *Edge) QueueRoute(now time.Time) {
+	route, isUpstream := e.tree.route, e.relation == RelationUpstream
+	if !e.sentRoute.equals(route) || e.sentIsSubscribed != isUpstream {
+		e.sentRoute, e.sentIsSubscribed = route, isUpstream
+		e.RecordUpdate(now)
+		e.outbox = append(e.outbox, &wire.Route{Path: route.Path, Cost: route.Cost, IsSubscribed: isUpstream})
+	}
+}
+
+// HandleRoute records the peer's route. Update must follow.
+func (e *Edge) HandleRoute(now time.Time, m *wire.Route) {
+	if !e.route.hasRoot(m.Path[0]) {
+		e.rootSince = now
+	}
+	e.route, e.isSubscribed = Route{m.Path, m.Cost}, m.IsSubscribed
+}
+
+// TakeMessages returns the messages that are queued for the peer.
+func (e *Edge) TakeMessages() (messages []wire.Message) {
+	messages, e.outbox = e.outbox, nil
+	return messages
+}
+
+// GetRelation returns the result of the last Update.
+func (e *Edge) GetRelation() Relation { return e.relation }
+
+// GetRelationTime returns when the relation last changed.
+func (e *Edge) GetRelationTime() time.Time { return e.relationSince }
+
+// GetConnectTime returns the time of AddEdge.
+func (e *Edge) GetConnectTime() time.Time { return e.connectedAt }
+
+// HasRoute reports whether the peer's route is known.
+func (e *Edge) HasRoute() bool { return len(e.route.Path) > 0 }
+
+// SharesRoot reports whether the peer is in this node's tree.
+func (e *Edge) SharesRoot() bool { return e.route.hasRoot(e.tree.route.Path[0]) }
+
+// CountCellularHops bounds the tablet links on the tree's path to the peer. It is 0 for another tree.
+func (e *Edge) CountCellularHops() uint64 {
+	if !e.SharesRoot() {
+		return 0
+	}
+	return (e.tree.route.Cost + e.route.Cost) / tabletHopCost
+}
+
+func (e *Edge) isBetweenRelays() bool { return e.isRelay && e.tree.isRelay }
+
+// getCost returns the cost of this node's route through e.
+func (e *Edge) getCost() uint64 {
+	if e.isBetweenRelays() {
+		return e.route.Cost + 1
+	}
+	return e.route.Cost + tabletHopCost
+}
