@@ -39,6 +39,8 @@ type Link struct {
 	// IsLost follows a longer silence. No other fetch then waits for the end of this peer's.
 	IsLost    bool
 	RoundTrip time.Duration
+	// ReplyDelay extends StopTimeout by the time that a request and its reply may spend in queues.
+	ReplyDelay time.Duration
 }
 
 // Offer is what a peer has that this node lacks. Starting a fetch clears HasNewBlocks and FillsGap.

@@ -201,14 +201,14 @@ func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
 			s.stopFetch(now, peer)
 		}
 	case PhaseCatchingUp:
-		if s.IsSuspended || peer.isOverlapping() || silence > StopTimeout {
+		if s.IsSuspended || peer.isOverlapping() || silence > StopTimeout+peer.ReplyDelay {
 			s.stopFetch(now, peer)
 		}
 	case PhaseStoppingCatchUp, PhaseStoppingFollow:
 		if !peer.isDraining(now) {
 			s.lease.release(peer)
 		}
-		if silence > StopTimeout {
+		if silence > StopTimeout+peer.ReplyDelay {
 			s.actions = append(s.actions, Action{Kind: ActionAbort, Peer: peer})
 		}
 	case PhaseIdle:

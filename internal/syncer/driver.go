@@ -16,6 +16,7 @@ import (
 
 // Connection is an ordered, authenticated stream of frames.
 type Connection interface {
+	Link
 	// Receive returns the next frame, which the caller owns.
 	Receive() ([]byte, error)
 	Send(frames ...[]byte) error
@@ -107,7 +108,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	wake := make(chan struct{}, 1)
-	s := r.AddSession(time.Now(), peer, Driver{Abort: abort, Wake: func() { sendSignal(wake) }})
+	s := r.AddSession(time.Now(), peer, Driver{Link: connection, Abort: abort, Wake: func() { sendSignal(wake) }})
 	messages, queuedBytes := make(chan *Message, maxQueuedMessages), semaphore.NewWeighted(maxQueuedPayloadBytes)
 	var group sync.WaitGroup
 	group.Go(func() {

@@ -34,6 +34,8 @@ type Driver struct {
 	Wake func()
 	// Abort asks to close the connection.
 	Abort func(error)
+	// Link is optional. The default is FrameLink.
+	Link Link
 }
 
 // Session is the sync protocol on one connection, in both directions. It does no
@@ -58,24 +60,29 @@ type Session struct {
 	hasHello    bool
 	hello       wire.Hello
 	edge        *tree.Edge
-	delay       sendDelay
-	fetch       *schedule.Peer
-	offer       offerState
-	queries     queryTable
-	gaps        gapState
-	confirm     confirmState
-	deliveries  deliveryCounters
-	device      deviceSession
-	lag         lagState
-	horizon     horizonState
-	snapshot    snapshotService
-	repair      repairSession
+	// lastPartialRead is the last read that recordPartialFrame has counted.
+	lastPartialRead time.Time
+	delay           sendDelay
+	fetch           *schedule.Peer
+	offer           offerState
+	queries         queryTable
+	gaps            gapState
+	confirm         confirmState
+	deliveries      deliveryCounters
+	device          deviceSession
+	lag             lagState
+	horizon         horizonState
+	snapshot        snapshotService
+	repair          repairSession
 	// holderCheck is the check that this peer is being asked about.
 	holderCheck *holderCheck
 }
 
 // AddSession starts the protocol on a new connection.
 func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
+	if driver.Link == nil {
+		driver.Link = FrameLink{}
+	}
 	s := &Session{replica: r, peer: peer, driver: driver}
 	s.sender, s.receiver = r.server.NewSender(senderHost{s}, peer.Name, peer.IsRelay), transfer.NewReceiver(r.partials, peer.Name, r.logger)
 	s.recordReceived(now)
@@ -84,7 +91,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.setEdgeInputs()
-	s.edge = r.tree.AddEdge(now, peer.Name, peer.IsRelay)
+	s.edge = r.tree.AddEdge(now, peer.Name, peer.IsRelay, driver.Link.GetHandshakeRoundTrip())
 	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
 	s.fetch = r.scheduler.AddPeer(peer.IsRelay)
 	s.restoreWindow()

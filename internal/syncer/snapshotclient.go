@@ -163,7 +163,7 @@ func (r *Replica) updateDownload(now time.Time) {
 		r.requestMaintenance()
 	case c.step == stepWaiting && !now.Before(c.notBefore) && c.session.fetch.Phase() == schedule.PhaseIdle && r.scheduler.IsDrained(now):
 		r.openDownload(now)
-	case c.step > stepWaiting && now.Sub(c.lastProgress) > schedule.StopTimeout:
+	case c.step > stepWaiting && now.Sub(c.lastProgress) > schedule.StopTimeout+c.session.edge.GetReplyDelay(now):
 		c.refusedBy = c.session.peer.Name
 		c.session.abort(errors.New("snapshot download made no progress"))
 	}

@@ -22,6 +22,23 @@ const (
 	RelationSubscriber = tree.RelationSubscriber
 )
 
+// Link is what the layers below a session know of its connection. Its methods are called under Replica.mutex.
+type Link interface {
+	// GetLastRead returns when bytes last arrived, and whether they belong to a frame that is not yet complete.
+	GetLastRead() (at time.Time, isMidFrame bool)
+	// GetHandshakeRoundTrip returns 0 if the round trip is unknown.
+	GetHandshakeRoundTrip() time.Duration
+}
+
+// FrameLink is the Link of a connection that delivers whole frames and measures nothing.
+type FrameLink struct{}
+
+// GetLastRead leaves liveness to the frames.
+func (FrameLink) GetLastRead() (time.Time, bool) { return time.Time{}, false }
+
+// GetHandshakeRoundTrip returns 0.
+func (FrameLink) GetHandshakeRoundTrip() time.Duration { return 0 }
+
 // PreferSource names the relay that a tablet should follow when it has a choice.
 func (r *Replica) PreferSource(name string) {
 	r.mutex.Lock()
@@ -32,8 +49,9 @@ func (r *Replica) PreferSource(name string) {
 // setEdgeInput gives the tree the current state of the session.
 func (s *Session) setEdgeInput() {
 	r := s.replica
+	_, isMidFrame := s.driver.Link.GetLastRead()
 	s.edge.Input = tree.Input{
-		LastReceived: s.getLastReceived(), HasFailed: s.hasFailed, HasQueuedMessages: len(s.outbox) > 0,
+		LastReceived: s.getLastReceived(), IsMidFrame: isMidFrame, HasFailed: s.hasFailed, HasQueuedMessages: len(s.outbox) > 0,
 		IsFetching: s.fetch.Phase() != schedule.PhaseIdle || r.snapshotClient.session == s, IsCatchingUp: s.fetch.IsExclusive(),
 		IsBehind:    s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().End,
 		IsPreferred: s.peer.Name == r.preferredUpstream,
@@ -66,7 +84,8 @@ func (r *Replica) updateTree(now time.Time) {
 		}
 		s.fetch.Link = schedule.Link{
 			Relation: edge.GetRelation(), IsEligible: edge.HasRoute() && !s.hasFailed && !s.isFetchUseless(),
-			SharesRoot: edge.SharesRoot(), CellularHopCount: edge.CountCellularHops(), RoundTrip: edge.GetRoundTrip(),
+			SharesRoot: edge.SharesRoot(), CellularHopCount: edge.CountCellularHops(),
+			RoundTrip: edge.GetRoundTrip(), ReplyDelay: edge.GetReplyDelay(now),
 			IsSilent: liveness != tree.LivenessResponsive, IsLost: liveness == tree.LivenessSuspect,
 		}
 		// The scheduler fetches the offer of a standby only once that is responsive.
@@ -88,11 +107,32 @@ func (r *Replica) logUpstream() {
 }
 
 func (s *Session) checkLiveness(now time.Time) {
+	// The reader may be waiting for this node's store, and then reads nothing.
+	if s.fetch.QueuedFragmentCount.Load() > 0 {
+		s.recordReceived(now)
+	}
+	s.recordPartialFrame(now)
 	s.setEdgeInput()
 	err := s.edge.Check(now)
 	s.queueEdgeMessages()
 	if err != nil {
 		s.abort(err)
+	}
+}
+
+// recordPartialFrame counts new bytes of an incomplete frame as progress of the session's transfers.
+// On a slow link one frame takes longer than their timeouts.
+func (s *Session) recordPartialFrame(now time.Time) {
+	readAt, isMidFrame := s.driver.Link.GetLastRead()
+	if !isMidFrame || !readAt.After(s.lastPartialRead) {
+		return
+	}
+	s.lastPartialRead = readAt
+	if s.fetch.Phase() != schedule.PhaseIdle {
+		s.fetch.RecordWorking(now)
+	}
+	if client := &s.replica.snapshotClient; client.session == s {
+		client.lastProgress = now
 	}
 }
 
@@ -108,6 +148,11 @@ func (s *Session) recordReceived(now time.Time) {
 	s.lastReceived.Store(int64(now.Sub(s.replica.startedAt)))
 }
 
+// getLastReceived returns the time of the last frame, or of any later bytes.
 func (s *Session) getLastReceived() time.Time {
-	return s.replica.startedAt.Add(time.Duration(s.lastReceived.Load()))
+	frameAt := s.replica.startedAt.Add(time.Duration(s.lastReceived.Load()))
+	if readAt, _ := s.driver.Link.GetLastRead(); readAt.After(frameAt) {
+		return readAt
+	}
+	return frameAt
 }

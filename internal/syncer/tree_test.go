@@ -114,13 +114,13 @@ func TestRelayWaitsForTheRootOfABetterTree(t *testing.T) {
 		network.connect(first, second)
 		network.runFor(10 * time.Second)
 		early := network.connect(first, older[1]).peer
-		if network.runFor(rootRedialWait / 2); early.fetch.Relation != RelationStandby {
+		if network.runFor(tree.MaxRedialDelay / 2); early.fetch.Relation != RelationStandby {
 			t.Fatalf("the relay of the other tree is the %v before its root could connect", early.fetch.Relation)
 		}
 		expected := early
 		if isRootReachable {
 			expected = network.connect(first, older[0]).peer
 		}
-		network.runUntil(rootRedialWait, "the trees join", func() bool { return expected.fetch.Relation == RelationSource })
+		network.runUntil(tree.MaxRedialDelay, "the trees join", func() bool { return expected.fetch.Relation == RelationSource })
 	}
 }

@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"time"
@@ -51,7 +50,11 @@ type liveness struct {
 	// probedAt is the time of the last ping that the peer had to answer within probeTimeout.
 	probedAt   time.Time
 	pingNumber uint64
-	roundTrip  time.Duration
+	// timedPing is the number of the oldest unanswered ping, or 0. It was queued at timedPingAt.
+	timedPing   uint64
+	timedPingAt time.Time
+	// roundTrip is the handshake's until minRoundTrip has its first sample.
+	roundTrip, minRoundTrip, lastSample time.Duration
 	// needsReping says that the last sample was long, and that no earlier one confirms it.
 	needsReping bool
 }
@@ -75,6 +78,17 @@ func (e *Edge) hasReceivedWithin(now time.Time, maxSilence time.Duration) bool {
 // GetRoundTrip returns the current estimate, or 0.
 func (e *Edge) GetRoundTrip() time.Duration { return e.liveness.roundTrip }
 
+// GetReplyDelay returns what a caller adds to its own timeout for a reply. It includes the wait of the latest ping,
+// answered or not: on a slow link a request waits behind this node's upload, while keepalives still arrive.
+func (e *Edge) GetReplyDelay(now time.Time) time.Duration {
+	l := &e.liveness
+	wait := l.lastSample
+	if l.timedPing != 0 {
+		wait = max(wait, now.Sub(l.timedPingAt))
+	}
+	return 4*l.roundTrip + min(wait, SilenceTimeout<<maxTimeoutDoublings*2)
+}
+
 // RecordSent records that frames of any kind have been passed to the connection.
 func (e *Edge) RecordSent(now time.Time) { e.liveness.lastSent = now }
 
@@ -85,22 +99,33 @@ func (e *Edge) sendPing(now time.Time) {
 	l := &e.liveness
 	l.pingNumber++
 	l.lastPing, l.needsReping = now, false
-	e.outbox = append(e.outbox, &wire.Ping{Number: l.pingNumber})
+	if l.timedPing == 0 {
+		l.timedPing, l.timedPingAt = l.pingNumber, now
+	}
+	e.outbox = append(e.outbox, &wire.Ping{Number: l.pingNumber, TimeoutDoublings: uint8(e.backoff.own)})
 }
 
 // HandlePing queues the answer to m.
-func (e *Edge) HandlePing(m *wire.Ping) { e.outbox = append(e.outbox, &wire.Pong{Number: m.Number}) }
+func (e *Edge) HandlePing(m *wire.Ping) {
+	e.backoff.peer = min(int(m.TimeoutDoublings), maxTimeoutDoublings)
+	e.outbox = append(e.outbox, &wire.Pong{Number: m.Number})
+}
 
 // HandlePong reports whether m has given a sample of the round trip. A sample at most doubles the estimate:
 // every timeout adds a multiple of it, so a ping that met one stall of 4 s would otherwise add 16 s to them.
 func (e *Edge) HandlePong(now time.Time, m *wire.Pong) bool {
 	l := &e.liveness
-	if m.Number != l.pingNumber {
+	if l.timedPing == 0 || m.Number != l.timedPing {
 		return false
 	}
-	sample := max(now.Sub(l.lastPing), time.Microsecond)
-	l.needsReping = sample > max(maxTrustedRoundTrip, 2*l.roundTrip)
-	l.roundTrip = min(sample, cmp.Or(2*l.roundTrip, sample))
+	sample := max(now.Sub(l.timedPingAt), time.Microsecond)
+	if l.minRoundTrip == 0 {
+		l.roundTrip, l.minRoundTrip, l.needsReping = sample, sample, sample > maxTrustedRoundTrip
+	} else {
+		l.needsReping = sample > max(maxTrustedRoundTrip, 2*l.roundTrip)
+		l.roundTrip, l.minRoundTrip = min(sample, 2*l.roundTrip), min(sample, l.minRoundTrip)
+	}
+	l.timedPing, l.lastSample = 0, sample
 	return true
 }
 
@@ -126,13 +151,22 @@ func (e *Edge) Check(now time.Time) error {
 	} else if e.isBetweenRelays() {
 		interval, timeout = relayKeepaliveInterval, relaySilenceTimeout
 	}
-	timeout += 2 * l.roundTrip
-	switch {
+	// The sender of a transfer hears nothing else, and its own pings wait behind the data.
+	if e.IsFetching || e.IsMidFrame {
+		interval = min(interval, keepaliveInterval)
+	}
 	// A new relation restarts the timeout, since the peer learns of it later.
-	case min(now.Sub(e.LastReceived), now.Sub(e.relationSince)) > timeout:
-		return fmt.Errorf("peer was silent for %v: %w", timeout.Round(time.Millisecond), os.ErrDeadlineExceeded)
-	case e.isProbeOpen() && now.Sub(l.probedAt) > probeTimeout+4*l.roundTrip:
-		return fmt.Errorf("peer did not answer a ping within %v: %w", probeTimeout, os.ErrDeadlineExceeded)
+	silence, probeAge := min(now.Sub(e.LastReceived), now.Sub(e.relationSince)), time.Duration(0)
+	if e.isProbeOpen() {
+		probeAge = now.Sub(l.probedAt)
+	}
+	timeout += 2 * l.roundTrip
+	maxProbeAge := probeTimeout + 4*l.roundTrip
+	e.updateBackoff(now, silence > timeout || probeAge > maxProbeAge)
+	switch {
+	case silence > e.backoff.extendTimeout(timeout), probeAge > e.backoff.extendTimeout(maxProbeAge):
+		e.recordTimeout(now)
+		return fmt.Errorf("peer was silent for %v: %w", now.Sub(e.LastReceived).Round(100*time.Millisecond), os.ErrDeadlineExceeded)
 	case now.Sub(l.lastPing) >= pingInterval, l.needsReping && now.Sub(l.lastPing) >= 2*maxTrustedRoundTrip:
 		e.sendPing(now)
 	case now.Sub(l.lastSent) >= interval && !e.HasQueuedMessages && len(e.outbox) == 0:

@@ -63,6 +63,8 @@ type Tree struct {
 	route     Route
 	rootSince time.Time
 	holdDown  holdDown
+	// backoffs has the peers whose last connection timed out, by Edge.backoffKey.
+	backoffs map[string]timeoutBackoff
 }
 
 // Input is what the caller knows of a connection. It must be current at each call of Update and Check.
@@ -70,6 +72,8 @@ type Input struct {
 	// LastReceived is when the peer's last bytes arrived, or when the connection was opened.
 	LastReceived time.Time
 	HasFailed    bool
+	// IsMidFrame says that those bytes belong to a frame that is not yet complete.
+	IsMidFrame bool
 	// IsFetching says that this node has a fetch or a snapshot download open on the connection.
 	IsFetching bool
 	// IsCatchingUp says that the fetch is an exclusive catch-up, which a change of upstream would interrupt.
@@ -99,24 +103,28 @@ type Edge struct {
 	sentRoute        Route
 	sentIsSubscribed bool
 	liveness         liveness
+	backoff          edgeBackoff
 	outbox           []wire.Message
 }
 
 // New returns the tree of a node without connections.
 func New(now time.Time, name string, isRelay bool) *Tree {
-	t := &Tree{name: name, isRelay: isRelay}
+	t := &Tree{name: name, isRelay: isRelay, backoffs: map[string]timeoutBackoff{}}
 	t.renewRank(now)
 	t.route = Route{Path: []uint64{t.rank}}
 	t.rootSince = now
 	return t
 }
 
-// AddEdge records a new connection, and queues its first ping.
-func (t *Tree) AddEdge(now time.Time, peerName string, isRelay bool) *Edge {
+// AddEdge records a new connection, and queues its first ping. handshakeRoundTrip, if
+// not 0, is the estimate of the round trip until that ping is answered.
+func (t *Tree) AddEdge(now time.Time, peerName string, isRelay bool, handshakeRoundTrip time.Duration) *Edge {
 	if isRelay && !slices.ContainsFunc(t.edges, func(other *Edge) bool { return other.isRelay && other.hasReceivedWithin(now, standbySilenceTimeout) }) {
 		t.renewRank(now)
 	}
-	e := &Edge{Input: Input{LastReceived: now}, tree: t, isRelay: isRelay, connectedAt: now, relationSince: now, liveness: liveness{lastSent: now}}
+	e := &Edge{Input: Input{LastReceived: now}, tree: t, isRelay: isRelay, connectedAt: now, relationSince: now}
+	e.liveness = liveness{lastSent: now, roundTrip: handshakeRoundTrip}
+	e.loadBackoff(now, peerName)
 	t.edges = append(t.edges, e)
 	e.sendPing(now)
 	// Assuming the relay's route lets a tablet without an upstream fetch in its first message, a round trip earlier.

@@ -43,9 +43,18 @@ func (m *Hello) listFields() []field {
 type Keepalive struct{ noFields }
 
 // Ping requests a Pong with the same Number.
-type Ping struct{ Number uint64 }
+type Ping struct {
+	Number uint64
+	// TimeoutDoublings is how often the sender has doubled its silence timeouts. The receiver does the same.
+	TimeoutDoublings uint8
+}
 
-func (m *Ping) listFields() []field { return []field{{1, "number", makeUint(&m.Number)}} }
+func (m *Ping) listFields() []field {
+	return []field{
+		{1, "number", makeUint(&m.Number)},
+		{2, "timeout-doublings", makeUint(&m.TimeoutDoublings)},
+	}
+}
 
 // Pong answers a Ping.
 type Pong struct{ Number uint64 }
