@@ -33,9 +33,7 @@ const relayCacheBytes = 32 << 20
 type Node struct {
 	// replicaRun changes under both storeGate and runMutex, so either suffices to read it.
 	*replicaRun
-	// runMutex also guards preferredSource, which each run inherits.
-	runMutex        sync.Mutex
-	preferredSource string
+	runMutex sync.Mutex
 	// endedSessions passes the last status of a session to a rebuild that is waiting for a peer.
 	endedSessions chan syncer.PeerStatus
 

@@ -3,7 +3,6 @@ package dagkv
 import (
 	"context"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -28,7 +27,7 @@ func (n *Node) startNetwork(options Options) (err error) {
 		StateDirectory: filepath.Join(options.DataDirectory, store.NetworkDirectoryName),
 		ListenAddress:  options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, Logger: n.logger,
-		Serve: n.serveLink, PreferSource: n.preferSource,
+		Serve: n.serveLink,
 	})
 	if err != nil {
 		return err
@@ -61,14 +60,7 @@ func (n *Node) waitForRollbackCheck() {
 
 func (n *Node) isRevoked(name string) bool {
 	started := n.startedOverlay.Load()
-	return started != nil && slices.ContainsFunc(started.ListRevocations(), func(revocation identity.Revocation) bool { return revocation.Name == name })
-}
-
-func (n *Node) preferSource(name string) {
-	n.runMutex.Lock()
-	defer n.runMutex.Unlock()
-	n.preferredSource = name
-	n.replica.PreferSource(name)
+	return started != nil && started.IsRevoked(name)
 }
 
 func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {

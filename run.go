@@ -55,7 +55,6 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	defer n.storeGate.Unlock()
 	n.runMutex.Lock()
 	defer n.runMutex.Unlock()
-	replica.PreferSource(n.preferredSource)
 	n.replicaRun = run
 	return nil
 }

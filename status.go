@@ -101,13 +101,13 @@ func (n *Node) describePeers(sessions []syncer.PeerStatus, mergedCount uint64) [
 			peers = append(peers, peer)
 		}
 	}
-	for _, failure := range n.overlay.Failures() {
+	for _, failure := range n.overlay.ListFailures() {
 		departed, hasDeparted := n.departedPeers.Peek(failure.Name)
 		peer := departed.status
 		if hasDeparted {
 			peer.LagBlocks = mergedCount - min(mergedCount, departed.sharedCount)
 		}
-		peer.Name, peer.Address, peer.Direction = failure.Name, failure.Address, describeDirection(!failure.Inbound)
+		peer.Name, peer.Address, peer.Direction = failure.Name, failure.Address, describeDirection(!failure.IsInbound)
 		peer.LastError, peer.Refusal = failure.Error.Error(), classifyRefusal(failure.Error)
 		peers = append(peers, peer)
 	}
@@ -119,7 +119,7 @@ func (n *Node) describePeers(sessions []syncer.PeerStatus, mergedCount uint64) [
 
 func describePeer(session syncer.PeerStatus, link *overlay.Link) PeerStatus {
 	peer := PeerStatus{
-		Name: session.Name, Role: string(link.PeerRole()), Address: link.Address(), Direction: describeDirection(link.Outbound()),
+		Name: session.Name, Role: string(link.PeerRole()), Address: link.Address(), Direction: describeDirection(link.IsOutbound()),
 		RoundTripMilliseconds: float64(session.RoundTrip.Microseconds()) / 1000,
 		LagBlocks:             session.LagBlocks, UnreplicatedBlocks: session.UnreplicatedBlocks, LastContact: session.LastContact.UTC(),
 	}

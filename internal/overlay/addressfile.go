@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/topology"
 )
 
 const (
@@ -20,15 +21,8 @@ const (
 )
 
 type addressFile struct {
-	Format int            `json:"format"`
-	Peers  []savedAddress `json:"peers"`
-}
-
-type savedAddress struct {
-	Address   string        `json:"address"`
-	Name      string        `json:"name"`
-	Role      identity.Role `json:"role"`
-	Neighbour bool          `json:"neighbour,omitempty"`
+	Format int                     `json:"format"`
+	Peers  []topology.SavedAddress `json:"peers"`
 }
 
 func (o *Overlay) getStatePath(name string) string {
@@ -44,12 +38,7 @@ func (o *Overlay) loadAddresses() {
 		}
 		return
 	}
-	for _, saved := range file.Peers {
-		if entry := o.learnMember(member{name: saved.Name, role: saved.Role, address: saved.Address}); entry != nil {
-			entry.keep = entry.keep || saved.Neighbour
-		}
-	}
-	o.book.changed = false
+	o.planner.LoadAddresses(file.Peers)
 }
 
 func readAddressFile(path string) (addressFile, error) {
@@ -68,44 +57,39 @@ func readAddressFile(path string) (addressFile, error) {
 }
 
 func (o *Overlay) runAddressSaver() {
-	failing := false
-	for open := true; open; {
+	isFailing := false
+	for isOpen := true; isOpen; {
 		select {
 		case <-o.saveSignal:
 		case <-o.ctx.Done():
-			open = false
+			isOpen = false
 		}
 		err := o.saveAddresses()
-		if err != nil && !failing {
+		if err != nil && !isFailing {
 			o.logger.Warn("cannot save peer addresses", "error", err)
 		}
-		failing = err != nil
-		o.sleep(addressSaveInterval)
+		isFailing = err != nil
+		sleep(o.ctx, addressSaveInterval)
 	}
 }
 
 func (o *Overlay) saveAddresses() error {
-	file := addressFile{Format: addressFileFormat}
 	o.mutex.Lock()
-	changed := o.book.changed
-	o.book.changed = false
-	for _, entry := range o.book.entries {
-		if entry.role != "" {
-			file.Peers = append(file.Peers, savedAddress{Address: entry.address, Name: entry.name, Role: entry.role, Neighbour: entry.keep})
-		}
-	}
+	file, version := addressFile{Format: addressFileFormat, Peers: o.planner.ListAddresses()}, o.planner.GetAddressVersion()
+	isSaved := version == o.savedAddressVersion
 	o.mutex.Unlock()
-	if !changed {
+	if isSaved {
 		return nil
 	}
 	data, err := json.Marshal(file)
-	if err == nil {
-		err = identity.WriteSecret(o.getStatePath(addressFileName), data)
-	}
 	if err != nil {
-		o.mutex.Lock()
-		o.book.changed = true
-		o.mutex.Unlock()
+		return err
 	}
-	return err
+	if err := identity.WriteSecret(o.getStatePath(addressFileName), data); err != nil {
+		return err
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.savedAddressVersion = version
+	return nil
 }

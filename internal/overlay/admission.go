@@ -7,30 +7,75 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/topology"
 	"github.com/norvane/dagkv/internal/transport"
 )
 
-// maxLinks bounds the connections of one node. One relay can hold a whole fleet.
-const maxLinks = 8192
+// startDial is topology.Config.StartDial.
+func (o *Overlay) startDial(dial *topology.Dial) func() {
+	ctx, cancel := context.WithCancel(o.ctx)
+	o.group.Go(func() {
+		conn, err := o.endpoint.Dial(ctx, dial.Address, dial.ConnectTimeout)
+		cancel()
+		link, isNew := o.finishDial(dial, conn, err)
+		if dial.IsInitial {
+			o.group.Go(func() { o.markTried(link) })
+		}
+		if isNew {
+			o.serveLink(link)
+		}
+	})
+	return cancel
+}
 
-var (
-	errSelfDial  = errors.New("the peer has this device's own name")
-	errDuplicate = errors.New("another connection to the peer exists")
-)
+// finishDial returns the link to the node at the dialled address, if there is one, and whether that link is conn.
+func (o *Overlay) finishDial(dial *topology.Dial, conn *transport.Conn, err error) (link *Link, isNew bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if err != nil {
+		o.planner.FailDial(time.Now(), dial, err)
+		return nil, false
+	}
+	link = o.newLink(conn)
+	if err = o.checkRevocation(link); err != nil {
+		o.planner.FailDial(time.Now(), dial, err)
+	} else {
+		link.planned, err = o.planner.AddOutbound(time.Now(), dial, link.describePeer(), link.makeDriver())
+	}
+	if err == nil {
+		o.addLink(link)
+		return link, true
+	}
+	link.closeSocket()
+	if errors.Is(err, topology.ErrDuplicate) {
+		return o.links[link.PeerName()], false
+	}
+	return nil, false
+}
+
+// markTried counts an initial dial, once the link that it has found, if any, has reached Serve.
+func (o *Overlay) markTried(link *Link) {
+	if link != nil {
+		<-link.served
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.untriedCount--; o.untriedCount == 0 {
+		close(o.seedsTried)
+	}
+}
 
 // serveInbound admits and serves a connection whose first frame has arrived.
 func (o *Overlay) serveInbound(conn *transport.Conn, firstFrame []byte) {
-	first, err := decodeMessage(firstFrame)
-	if err != nil || first.kind != kindHello {
-		o.recordRefusal(conn.RemoteAddress(), errors.Join(errors.New("the first frame is not a hello"), err))
-		return
-	}
-	link := o.newLink(conn, nil)
+	link := o.newLink(conn)
 	defer link.cancel()
-	link.hello = first.hello
 	o.mutex.Lock()
-	if err = o.admitLink(link); err == nil {
-		o.confirmLink(link, first)
+	err := o.checkRevocation(link)
+	if err == nil {
+		link.planned, err = o.planner.AddInbound(time.Now(), link.describePeer(), firstFrame, link.makeDriver())
+	}
+	if err == nil {
+		o.addLink(link)
 	}
 	o.mutex.Unlock()
 	if err != nil {
@@ -40,120 +85,105 @@ func (o *Overlay) serveInbound(conn *transport.Conn, firstFrame []byte) {
 	o.serveLink(link)
 }
 
-// admitLink makes link the connection to its peer, or says why not.
-func (o *Overlay) admitLink(link *Link) error {
-	name := link.PeerName()
-	if name == o.config.Credentials.Name {
-		return errSelfDial
+func (o *Overlay) recordRefusal(address string, err error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.planner.RecordRefusal(time.Now(), address, err)
+}
+
+// checkRevocation covers a revocation that arrived after the handshake's check, and found no link to close.
+func (o *Overlay) checkRevocation(link *Link) error {
+	if o.IsRevoked(link.PeerName()) {
+		return fmt.Errorf("device %q is %w", link.PeerName(), identity.ErrRevoked)
 	}
-	// A revocation that arrived after the handshake's check found no link to close.
-	if _, revoked := o.revocations.Get(name); revoked {
-		return fmt.Errorf("device %q is %w", name, identity.ErrRevoked)
-	}
-	existing := o.links[name]
-	switch {
-	case existing == nil && len(o.links) >= maxLinks:
-		return fmt.Errorf("the node is at its limit of %d connections", maxLinks)
-	case existing == nil:
-	case existing.isOpen() && !o.shouldReplace(existing, link):
-		return errDuplicate
-	default:
-		o.reportSharedName(existing, link)
-		existing.retired = true
-		_ = existing.Close()
-		link.predecessorDone = existing.done
-	}
-	o.linkSequence++
-	link.sequence = o.linkSequence
-	o.links[name] = link
 	return nil
 }
 
-// reportSharedName warns when a process returns after another of its name replaced it, which no restart explains.
-func (o *Overlay) reportSharedName(existing, candidate *Link) {
-	if candidate.Outbound() || !existing.confirmed || candidate.hello.incarnation == existing.hello.incarnation {
-		return
+// addLink records a link that the planner has admitted. The planner has closed the one that it replaces.
+func (o *Overlay) addLink(link *Link) {
+	if predecessor := o.links[link.PeerName()]; predecessor != nil {
+		link.predecessorDone = predecessor.done
 	}
-	candidate.replacedIncarnation = existing.hello.incarnation
-	if candidate.hello.incarnation == existing.replacedIncarnation && time.Since(o.failures.lastWarningTime) >= warningInterval {
-		o.failures.lastWarningTime = time.Now()
-		o.logger.Warn("two running devices share a name and keep disconnecting each other; enrol one under a new name",
-			"device", candidate.PeerName(), "address", candidate.conn.RemoteAddress(), "other_address", existing.conn.RemoteAddress())
+	o.links[link.PeerName()] = link
+	o.enqueueCredentials(link, kindRevocationDigest)
+	if o.isRelay() && link.PeerRole() != identity.RoleRelay {
+		o.enqueueCredentials(link, kindRenewal)
 	}
-}
-
-// shouldReplace decides between two connections to one peer, such that both
-// ends keep the same one.
-//
-// A dialler that already has a link drops the new connection before it sends a
-// hello. So a hello proves that its sender had no other link at that moment,
-// and the link that the peer admitted last is the one that it still holds.
-func (o *Overlay) shouldReplace(existing, candidate *Link) bool {
-	switch {
-	case candidate.Outbound():
-		return false
-	case !existing.confirmed: // Simultaneous dials: the lower name's dial wins.
-		return candidate.PeerName() < o.config.Credentials.Name
-	default:
-		return candidate.hello.incarnation != existing.hello.incarnation || candidate.hello.sequence > existing.hello.sequence
-	}
-}
-
-// confirmLink handles the peer's hello.
-func (o *Overlay) confirmLink(link *Link, first message) {
-	link.confirmed, link.hello, link.status = true, first.hello, first.status
-	link.hello.address = resolveAddress(first.hello.address, link.conn.RemoteAddress())
-	delete(o.failures.inbound, link.PeerName())
-	if link.Outbound() {
-		o.book.setKeep(link.entry, true)
-	}
-	if first.hello.revocationDigest != o.revocations.Digest() {
-		o.enqueueMessage(link, kindRevocationSummary)
-	}
-	if o.isRelay() && !link.isRelay() {
-		o.enqueueMessage(link, kindRenewal)
-	}
-	if !o.config.DisableDiscovery {
-		o.learnMember(describeLink(link))
-		// Between a tablet and a relay the list is too costly for every reconnect.
-		if link.isRelay() == o.isRelay() {
-			o.enqueueMessage(link, kindMemberRequest)
-		}
-	}
-	sendSignal(o.planSignal)
 }
 
 // serveLink runs an admitted link to its end. Serve starts without waiting for
 // the peer's hello, so the overlay adds no round trip.
 func (o *Overlay) serveLink(link *Link) {
-	defer context.AfterFunc(link.ctx, func() { _ = link.Close() })()
+	defer context.AfterFunc(link.ctx, link.closeSocket)()
 	err := o.sendHello(link)
 	if link.predecessorDone != nil {
 		<-link.predecessorDone
 	}
 	if err == nil {
-		o.logger.Debug("peer connected", "peer", link.PeerName(), "address", link.Address(), "outbound", link.Outbound())
+		o.logger.Debug("peer connected", "peer", link.PeerName(), "address", link.Address(), "outbound", link.IsOutbound())
 		err = o.config.Serve(link.ctx, link)
 	}
-	_ = link.Close()
+	link.closeSocket()
 	link.markServed()
 	close(link.done)
 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	link.canFlush = false
 	if o.links[link.PeerName()] == link {
 		delete(o.links, link.PeerName())
 	}
-	if _, revoked := o.revocations.Get(link.PeerName()); revoked {
-		err = fmt.Errorf("device %q is %w", link.PeerName(), identity.ErrRevoked)
-	} else if link.retired {
-		err = nil
+	if revokedError := o.checkRevocation(link); revokedError != nil {
+		err = revokedError
 	}
-	o.logger.Debug("peer disconnected", "peer", link.PeerName(), "error", err)
-	if link.Outbound() {
-		o.scheduleRedial(link, err, time.Now())
-	} else if err != nil {
-		o.recordInboundFailure(link.PeerName(), link.Address(), err)
+	o.planner.RemoveLink(time.Now(), link.planned, link.syncByteCount.Load(), err)
+}
+
+func (o *Overlay) sendHello(link *Link) error {
+	o.mutex.Lock()
+	hello := o.planner.TakeFrame(time.Now(), link.planned)
+	o.mutex.Unlock()
+	if err := link.conn.Send(transport.LaneControl, hello); err != nil {
+		return err
 	}
-	sendSignal(o.planSignal)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	link.canFlush = true
+	o.startFlush(link)
+	return nil
+}
+
+// startFlush may add to o.group during Close: while canFlush is set, serveLink runs in the group.
+func (o *Overlay) startFlush(link *Link) {
+	if link.canFlush && !link.isFlushing {
+		link.isFlushing = true
+		o.group.Go(func() { o.flushLink(link) })
+	}
+}
+
+// flushLink sends the pending credential and control messages. It leaves a
+// write error to the sync layer, which first reads what has arrived.
+func (o *Overlay) flushLink(link *Link) {
+	for {
+		o.mutex.Lock()
+		kind, bucket, hasCredentials := link.credentials.takeMessage()
+		var frame []byte
+		if !hasCredentials {
+			frame = o.planner.TakeFrame(time.Now(), link.planned)
+		}
+		link.isFlushing = hasCredentials || frame != nil
+		o.mutex.Unlock()
+		var err error
+		switch {
+		case hasCredentials:
+			err = link.conn.Send(transport.LaneCredentials, o.buildCredentialFrames(link, kind, bucket)...)
+		case frame != nil:
+			err = link.conn.Send(transport.LaneControl, frame)
+		default:
+			return
+		}
+		if err != nil {
+			return
+		}
+	}
 }

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
 )
@@ -15,8 +15,8 @@ const (
 	// RevocationFileName is the file in Config.StateDirectory that holds the revocations, as PEM.
 	RevocationFileName = "revocations.pem"
 	renewalFileName    = "renewal.pem"
-	// maxRevocationsPerMessage keeps a frame under 18 KiB.
-	maxRevocationsPerMessage = 128
+	// renewalCheckInterval applies to links that stay open; each new link is checked too.
+	renewalCheckInterval = 24 * time.Hour
 )
 
 // ErrInvalidRevocation reports data that is not a revocation of this fleet's CA.
@@ -38,6 +38,12 @@ func (o *Overlay) AddRevocation(data []byte) error {
 		return fmt.Errorf("%w: %w", ErrInvalidRevocation, err)
 	}
 	return errors.Join(o.enforceRevocations(revocations, nil), o.saveRevocations())
+}
+
+// IsRevoked reports whether a revocation of the device name is known. It does not take Overlay.mutex.
+func (o *Overlay) IsRevoked(name string) bool {
+	_, isRevoked := o.revocations.Get(name)
+	return isRevoked
 }
 
 // ListRevocations returns the known revocations, newest first.
@@ -75,7 +81,7 @@ func (o *Overlay) enforceRevocations(revocations []identity.Revocation, origin *
 		o.logger.Info("device revoked", "device", revocation.Name)
 		buckets |= 1 << identity.GetRevocationBucket(revocation.Name)
 		if link := o.links[revocation.Name]; link != nil {
-			_ = link.Close()
+			link.closeSocket()
 		}
 	}
 	for _, link := range o.links {
@@ -88,17 +94,9 @@ func (o *Overlay) enforceRevocations(revocations []identity.Revocation, origin *
 
 func (o *Overlay) enqueueRevocations(link *Link, buckets uint64) {
 	if buckets != 0 {
-		link.outbox.pendingBuckets |= buckets
-		o.enqueueMessage(link, kindRevocations)
+		link.credentials.pendingBuckets |= buckets
+		o.enqueueCredentials(link, kindRevocations)
 	}
-}
-
-func (o *Overlay) encodeRevocationBucket(bucket int) [][]byte {
-	var frames [][]byte
-	for chunk := range slices.Chunk(o.revocations.ListBucket(bucket), maxRevocationsPerMessage) {
-		frames = append(frames, encodeMessage(message{kind: kindRevocations, revocations: chunk}))
-	}
-	return frames
 }
 
 func (o *Overlay) saveRevocations() error {
@@ -137,6 +135,18 @@ func (o *Overlay) loadRevocations() error {
 	}
 	o.secretFiles.savedDigest = o.revocations.Digest()
 	return nil
+}
+
+func (o *Overlay) runRenewalChecks() {
+	for sleep(o.ctx, renewalCheckInterval) {
+		o.mutex.Lock()
+		for _, link := range o.links {
+			if link.PeerRole() != identity.RoleRelay {
+				o.enqueueCredentials(link, kindRenewal)
+			}
+		}
+		o.mutex.Unlock()
+	}
 }
 
 // issueRenewal returns a renewal if the link's tablet is due for one. The

@@ -15,11 +15,13 @@ import (
 
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/identity/identitytest"
+	"github.com/norvane/dagkv/internal/tree"
 )
 
 const (
-	testTimeout    = 90 * time.Second
-	keepaliveFrame = "keepalive"
+	testTimeout = 90 * time.Second
+	// These are the degrees that docs/membership.md states.
+	relayLinkTarget, outboundPeerTarget, maxDegree = 2, 3, 10
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -45,8 +47,8 @@ type testNode struct {
 	settings Config
 	// proxy is the node's advertised address. It outlives restarts.
 	proxy *testProxy
-	// isSilent stops the keepalives of a relay.
-	isSilent atomic.Bool
+	// suspects holds the names of the peers that the sync layer reports as silent.
+	suspects sync.Map
 
 	stateMutex sync.Mutex
 	served     map[string]*Link
@@ -85,11 +87,6 @@ func (f testFleet) prepareNode(name string, role identity.Role, seeds ...*testNo
 		AdvertiseAddress: node.proxy.address,
 		DisableMDNS:      true,
 		Serve:            func(_ context.Context, link *Link) error { return node.serveLink(f.t, link) },
-		PreferSource: func(name string) {
-			node.stateMutex.Lock()
-			defer node.stateMutex.Unlock()
-			node.source = name
-		},
 	}
 	for _, seed := range seeds {
 		node.settings.Seeds = append(node.settings.Seeds, seed.proxy.address)
@@ -155,33 +152,39 @@ func (n *testNode) serveLink(t testing.TB, link *Link) error {
 	n.served[link.PeerName()] = link
 	n.serveCount++
 	n.stateMutex.Unlock()
-	if link.overlay.isRelay() {
-		go n.sendKeepalives(link)
+	if !link.overlay.isRelay() && link.PeerRole() == identity.RoleRelay {
+		go n.sendReports(link)
 	}
 	for {
 		frame, err := link.Receive()
 		n.stateMutex.Lock()
 		if err != nil {
 			delete(n.served, link.PeerName())
+			if n.source == link.PeerName() {
+				n.source = ""
+			}
 			n.stateMutex.Unlock()
 			return err
 		}
-		if string(frame) != keepaliveFrame {
-			n.frames = append(n.frames, string(frame))
-		}
+		n.frames = append(n.frames, string(frame))
 		n.stateMutex.Unlock()
 	}
 }
 
-func (n *testNode) sendKeepalives(link *Link) {
-	for {
-		select {
-		case <-link.ctx.Done():
-			return
-		case <-time.After(time.Second):
+// sendReports stands in for the tree: a tablet follows its first relay until that is lost or has tree.LoadExcess.
+func (n *testNode) sendReports(link *Link) {
+	var sent tree.Report
+	for isOpen := true; isOpen; isOpen = sleep(link.ctx, 50*time.Millisecond) {
+		n.stateMutex.Lock()
+		source := n.served[n.source]
+		if n.served[link.PeerName()] == link && (source == nil || source.GetLoad() == tree.LoadExcess && link.GetLoad() != tree.LoadExcess) {
+			n.source = link.PeerName()
 		}
-		if !n.isSilent.Load() {
-			_ = link.Send([]byte(keepaliveFrame))
+		report := tree.Report{IsUpstream: n.source == link.PeerName()}
+		n.stateMutex.Unlock()
+		if _, report.IsSuspect = n.suspects.Load(link.PeerName()); report != sent {
+			sent = report
+			link.SetReport(report)
 		}
 	}
 }
@@ -213,7 +216,7 @@ func (n *testNode) getServeCount() int {
 func (n *testNode) countAddresses() int {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return len(n.book.entries)
+	return len(n.planner.ListAddresses())
 }
 
 func waitForPeers(t testing.TB, node *testNode, expected ...string) {

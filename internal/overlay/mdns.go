@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/ipv4"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/topology"
 )
 
 const (
@@ -28,9 +29,6 @@ const (
 	maxMDNSInterval   = 15 * time.Second
 	// maxMDNSAnswers bounds the answers to one query.
 	maxMDNSAnswers = 256
-	// maxMDNSDials is how many new addresses a query adds as neighbours whatever
-	// the degree, which joins two groups that meet at one site.
-	maxMDNSDials = 2
 )
 
 // localNetwork is an IPv4 network that the listener accepts connections from.
@@ -55,9 +53,9 @@ func (o *Overlay) runMDNS(listener *net.TCPAddr) {
 	defer stopServers()
 	queryCount := 0
 	var nextQueryTime time.Time
-	for o.sleep(planInterval) {
+	for sleep(o.ctx, firstMDNSInterval) {
 		o.mutex.Lock()
-		withoutRelay := time.Since(o.planner.lastRelayTime) >= relayGracePeriod
+		withoutRelay := o.planner.IsWithoutRelay(time.Now())
 		o.mutex.Unlock()
 		var current []localNetwork
 		if withoutRelay {
@@ -72,7 +70,7 @@ func (o *Overlay) runMDNS(listener *net.TCPAddr) {
 			for _, network := range networks {
 				o.discoverMDNS(network)
 			}
-			nextQueryTime = time.Now().Add(computeBackoff(firstMDNSInterval, maxMDNSInterval, queryCount))
+			nextQueryTime = time.Now().Add(min(firstMDNSInterval<<min(queryCount, 10), maxMDNSInterval))
 			queryCount++
 		}
 	}
@@ -142,26 +140,14 @@ func (o *Overlay) discoverMDNS(network localNetwork) {
 	if err != nil {
 		o.logger.Debug("mDNS query failed", "network", network.prefix, "error", err)
 	}
-	shuffleSlice(found)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	dialCount := 0
-	for _, listed := range found {
-		if known := o.book.entries[listed.address]; known != nil {
-			if known.failureCount > 0 { // The node is back, so its backoff ends.
-				known.nextDialTime = time.Time{}
-			}
-		} else if entry := o.learnMember(listed); entry != nil && dialCount < maxMDNSDials {
-			o.dialEntry(entry, time.Now())
-			dialCount++
-		}
-	}
-	sendSignal(o.planSignal)
+	o.planner.AddDiscovered(time.Now(), found)
 }
 
 // queryMDNS sends a one-shot query (RFC 6762, section 5.1). It replaces
 // mdns.Query, which fails without a default route, as at a site with no uplink.
-func (o *Overlay) queryMDNS(network localNetwork) ([]member, error) {
+func (o *Overlay) queryMDNS(network localNetwork) ([]topology.Member, error) {
 	device, err := net.InterfaceByIndex(network.interfaceIndex)
 	if err != nil {
 		return nil, err
@@ -184,7 +170,7 @@ func (o *Overlay) queryMDNS(network localNetwork) ([]member, error) {
 	if _, err := socket.WriteToUDPAddrPort(query, netip.MustParseAddrPort(mdnsGroupAddress)); err != nil {
 		return nil, err
 	}
-	var found []member
+	var found []topology.Member
 	packet := make([]byte, maxMDNSPacketBytes)
 	for len(found) < maxMDNSAnswers {
 		length, sender, err := socket.ReadFromUDPAddrPort(packet)
@@ -200,25 +186,25 @@ func (o *Overlay) queryMDNS(network localNetwork) ([]member, error) {
 
 // parseMDNSAnswer accepts other nodes of this fleet. Answers are unauthenticated,
 // so one can only name its own sender, inside network.
-func (o *Overlay) parseMDNSAnswer(packet []byte, sender netip.Addr, network localNetwork) (member, bool) {
+func (o *Overlay) parseMDNSAnswer(packet []byte, sender netip.Addr, network localNetwork) (topology.Member, bool) {
 	var answer dns.Msg
 	if !network.prefix.Contains(sender) || answer.Unpack(packet) != nil {
-		return member{}, false
+		return topology.Member{}, false
 	}
-	var found member
+	var found topology.Member
 	for _, record := range answer.Answer {
 		switch record := record.(type) {
 		case *dns.SRV:
 			if record.Target != o.buildMDNSInstance(network)+".local." {
-				found.address = netip.AddrPortFrom(sender, record.Port).String()
+				found.Address = netip.AddrPortFrom(sender, record.Port).String()
 			}
 		case *dns.TXT:
 			for _, role := range []identity.Role{identity.RoleTablet, identity.RoleRelay} {
 				if slices.Equal(record.Txt, o.buildMDNSText(role)) {
-					found.role = role
+					found.Role = role
 				}
 			}
 		}
 	}
-	return found, found.address != "" && found.role != ""
+	return found, found.Address != "" && found.Role != ""
 }

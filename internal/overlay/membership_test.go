@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/tree"
 )
 
 var (
@@ -36,7 +37,7 @@ func waitForMesh(t *testing.T, relays []*testNode) {
 func waitForBalance(t *testing.T, relays, tablets []*testNode) {
 	t.Helper()
 	startTime := time.Now()
-	limit := int(overloadFactor*float64(len(tablets))/float64(len(relays)) + overloadMargin)
+	limit := int(1.2*float64(len(tablets))/float64(len(relays)) + 2)
 	var followers, standbys map[string]int
 	defer func() {
 		serveCount := 0
@@ -116,9 +117,8 @@ func TestTabletKeepsSeedWhenOtherRelaysAreUnreachable(t *testing.T) {
 	tablets := fleet.startNodes(12, identity.RoleTablet, seed)
 	waitUntil(t, "a tablet is asked to move", func() bool {
 		return slices.ContainsFunc(tablets, func(tablet *testNode) bool {
-			tablet.mutex.Lock()
-			defer tablet.mutex.Unlock()
-			return tablet.planner.source != nil && tablet.planner.source.isLeaving(time.Now()) && tablet.planner.relayDialCount > 2
+			link := tablet.getLink(seed.name)
+			return link != nil && link.GetLoad() == tree.LoadExcess && len(tablet.ListFailures()) == len(others)
 		})
 	})
 	for _, tablet := range tablets {
@@ -127,18 +127,6 @@ func TestTabletKeepsSeedWhenOtherRelaysAreUnreachable(t *testing.T) {
 			t.Errorf("%s opened %d links; expected 1", tablet.name, count)
 		}
 	}
-}
-
-func TestTabletFollowsNearerRelay(t *testing.T) {
-	t.Parallel()
-	fleet := newTestFleet(t)
-	far := fleet.startNode("far", identity.RoleRelay)
-	waitForMesh(t, []*testNode{far, fleet.startNode("near", identity.RoleRelay, far)})
-	tablet := fleet.startNode("tablet", identity.RoleTablet, far)
-	waitForPeers(t, tablet, "far", "near")
-	tablet.getLink("far").SetRoundTrip(200 * time.Millisecond)
-	tablet.getLink("near").SetRoundTrip(20 * time.Millisecond)
-	waitUntil(t, "the nearer relay is the source", func() bool { return tablet.getSource() == "near" })
 }
 
 func TestRestartedTabletRemembersRelays(t *testing.T) {
@@ -179,7 +167,7 @@ func TestDisabledDiscoveryDialsExactlyTheSeeds(t *testing.T) {
 	tablet.settings.DisableDiscovery = true
 	waitForPeers(t, tablet.start(t), seeds[0].name, seeds[1].name, seeds[2].name)
 	seeds[0].stop(t)
-	waitUntil(t, "the seed is redialled", func() bool { return len(tablet.Failures()) == 1 })
+	waitUntil(t, "the seed is redialled", func() bool { return len(tablet.ListFailures()) == 1 })
 	seeds[0].start(t)
 	waitForPeers(t, tablet, seeds[0].name, seeds[1].name, seeds[2].name)
 	if count := tablet.countAddresses(); count != len(seeds) {

@@ -1,6 +1,6 @@
-// Package overlay decides which peer connections exist. It dials, accepts and
-// deduplicates them, learns and remembers addresses, and spreads revocations
-// and certificate renewals. The sync layer decides what the connections carry.
+// Package overlay runs a node's peer connections. It does the I/O for package
+// topology, which decides which of them exist: it dials, listens, queries mDNS
+// and saves addresses. It also spreads revocations and certificate renewals.
 //
 // One mutex guards all state. Nothing blocks on the network or the disk, or
 // calls the sync layer, while it is held.
@@ -13,12 +13,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"os"
 	"sync"
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/topology"
 	"github.com/norvane/dagkv/internal/transport"
 )
 
@@ -46,9 +46,6 @@ type Config struct {
 	// closes when Serve returns. It must keep calling Link.Receive, and return
 	// when ctx ends. Calls for one peer name never overlap.
 	Serve func(ctx context.Context, link *Link) error
-	// PreferSource, if set, names the connected relay that this tablet should
-	// follow, or "" when there is none. Calls are sequential and must not block.
-	PreferSource func(name string)
 
 	// now is the wall clock for certificates. Tests replace it.
 	now func() time.Time
@@ -60,10 +57,8 @@ type Overlay struct {
 	logger      *slog.Logger
 	endpoint    *transport.Endpoint
 	revocations identity.RevocationSet
-	// listenAddress and advertiseAddress are empty when the node accepts nothing.
-	listenAddress, advertiseAddress string
-	// incarnation tells this process from earlier ones with the same name.
-	incarnation uint32
+	// listenAddress is empty when the node accepts nothing.
+	listenAddress string
 
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -73,17 +68,14 @@ type Overlay struct {
 	seedsTried  chan struct{}
 	secretFiles secretFiles
 
-	mutex sync.Mutex
-	// links holds at most one connection per peer name.
+	mutex   sync.Mutex
+	planner *topology.Planner
+	// links holds the newest connection of each peer name.
 	links map[string]*Link
-	book  addressBook
-	// linkSequence counts admitted links.
-	linkSequence uint32
-	// untriedCount is the number of start-up dials that seedsTried waits for.
+	// untriedCount is the number of initial dials that seedsTried waits for.
 	untriedCount int
-	dialCount    int
-	planner      plannerState
-	failures     failureState
+	// savedAddressVersion is the planner's address version in the file.
+	savedAddressVersion uint64
 }
 
 // Start opens the listener and begins to dial. Serve may run before it returns.
@@ -95,17 +87,12 @@ func Start(config Config) (*Overlay, error) {
 		config.now = time.Now
 	}
 	o := &Overlay{
-		config:           config,
-		logger:           cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		advertiseAddress: config.AdvertiseAddress,
-		incarnation:      rand.Uint32(),
-		planSignal:       make(chan struct{}, 1),
-		saveSignal:       make(chan struct{}, 1),
-		seedsTried:       make(chan struct{}),
-		links:            map[string]*Link{},
-		book:             newAddressBook(config.Seeds),
-		planner:          newPlannerState(time.Now()),
-		failures:         failureState{inbound: map[string]Failure{}, lastLinkTime: time.Now()},
+		config:     config,
+		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		planSignal: make(chan struct{}, 1),
+		saveSignal: make(chan struct{}, 1),
+		seedsTried: make(chan struct{}),
+		links:      map[string]*Link{},
 	}
 	o.endpoint = transport.NewEndpoint(config.Credentials, &o.revocations, config.now)
 	if err := os.MkdirAll(config.StateDirectory, 0o700); err != nil {
@@ -116,22 +103,15 @@ func Start(config Config) (*Overlay, error) {
 	}
 	o.loadRenewal()
 	o.ctx, o.cancel = context.WithCancel(context.Background())
-	if !config.DisableDiscovery {
-		o.loadAddresses()
-	}
 
-	// Inbound connections wait for the mutex, so the start-up dials come first.
+	// Inbound connections wait for the mutex, so the initial dials come first.
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if err := o.startListener(); err != nil {
 		o.cancel()
 		return nil, err
 	}
-	o.dialInitialAddresses(time.Now())
-	o.group.Go(o.runPlanner)
-	if !config.DisableDiscovery {
-		o.group.Go(o.runAddressSaver)
-	}
+	o.startPlanner()
 	return o, nil
 }
 
@@ -140,37 +120,63 @@ func validateConfig(config Config) error {
 		return errors.New("overlay.Config needs Credentials, StateDirectory and Serve")
 	}
 	for _, seed := range config.Seeds {
-		if err := validateAddress(seed); err != nil {
+		if err := topology.ValidateAddress(seed); err != nil {
 			return fmt.Errorf("peer %w", err)
 		}
 	}
 	if config.AdvertiseAddress != "" {
-		if err := validateAddress(config.AdvertiseAddress); err != nil {
+		if err := topology.ValidateAddress(config.AdvertiseAddress); err != nil {
 			return fmt.Errorf("advertise %w", err)
 		}
 	}
 	return nil
 }
 
-func (o *Overlay) startListener() error {
-	if o.config.ListenAddress == "" {
-		o.advertiseAddress = ""
-		return nil
+func (o *Overlay) startPlanner() {
+	config := topology.Config{
+		Name: o.config.Credentials.Name, Role: o.config.Credentials.Role, Seeds: o.config.Seeds, IsStatic: o.config.DisableDiscovery,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: o.logger,
+		StartDial: o.startDial, Wake: func() { sendSignal(o.planSignal) },
 	}
-	listener, err := transport.Listen(o.ctx, o.config.ListenAddress)
-	if err != nil {
-		return fmt.Errorf("listen for peers: %w", err)
+	if o.listenAddress != "" {
+		config.AdvertiseAddress = cmp.Or(o.config.AdvertiseAddress, o.listenAddress)
 	}
-	bound := listener.Addr().(*net.TCPAddr)
-	o.listenAddress = bound.String()
-	o.advertiseAddress = cmp.Or(o.advertiseAddress, o.listenAddress)
-	o.group.Go(func() {
-		o.endpoint.Accept(o.ctx, listener, transport.Handler{Serve: o.serveInbound, Fail: o.recordRefusal})
-	})
-	if !o.config.DisableDiscovery && !o.config.DisableMDNS && !bound.IP.IsLoopback() {
-		o.group.Go(func() { o.runMDNS(bound) })
+	o.planner = topology.New(time.Now(), config)
+	if !o.config.DisableDiscovery {
+		o.loadAddresses()
+		o.group.Go(o.runAddressSaver)
 	}
-	return nil
+	o.untriedCount = o.planner.Start(time.Now())
+	if o.untriedCount == 0 {
+		close(o.seedsTried)
+	}
+	o.group.Go(o.runPlanner)
+	if o.isRelay() {
+		o.group.Go(o.runRenewalChecks)
+	}
+}
+
+// runPlanner calls Plan after every event, and when it is due.
+func (o *Overlay) runPlanner() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-o.planSignal:
+		case <-timer.C:
+		case <-o.ctx.Done():
+		}
+		if o.ctx.Err() != nil {
+			return
+		}
+		o.mutex.Lock()
+		now := time.Now()
+		timer.Reset(time.Until(o.planner.Plan(now)))
+		if o.planner.GetAddressVersion() != o.savedAddressVersion {
+			sendSignal(o.saveSignal)
+		}
+		o.mutex.Unlock()
+	}
 }
 
 // Address returns the bound listener address, or "" without a listener.
@@ -183,6 +189,13 @@ func (o *Overlay) ByteCounts() (received, sent uint64) { return o.endpoint.ByteC
 // start has failed once or reached Serve. A link has reached Serve when Serve
 // first calls Send or Receive on it.
 func (o *Overlay) SeedsTried() <-chan struct{} { return o.seedsTried }
+
+// ListFailures lists the peers whose last dial or connection failed, and that are not connected now.
+func (o *Overlay) ListFailures() []topology.Failure {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.planner.ListFailures()
+}
 
 // Close closes all connections and waits for every Serve call to return.
 func (o *Overlay) Close() error {
@@ -201,20 +214,12 @@ func sendSignal(channel chan struct{}) {
 	}
 }
 
-// sleep waits for duration and reports whether the overlay is still open.
-func (o *Overlay) sleep(duration time.Duration) bool {
+// sleep waits for duration and reports whether ctx is still live.
+func sleep(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
-		return true
-	case <-o.ctx.Done():
+		return ctx.Err() == nil
+	case <-ctx.Done():
 		return false
 	}
-}
-
-// addJitter returns a random duration from half of duration up to duration.
-func addJitter(duration time.Duration) time.Duration { return duration/2 + rand.N(duration/2) }
-
-// computeBackoff returns first, doubled attemptCount times, capped at limit, with jitter.
-func computeBackoff(first, limit time.Duration, attemptCount int) time.Duration {
-	return addJitter(min(first<<min(attemptCount, 20), limit))
 }

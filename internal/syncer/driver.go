@@ -11,7 +11,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/transfer"
-	"github.com/norvane/dagkv/internal/wire"
 )
 
 // Connection is an ordered, authenticated stream of frames.
@@ -22,7 +21,6 @@ type Connection interface {
 	Send(frames ...[]byte) error
 	// Close unblocks Receive and Send.
 	Close() error
-	SetRoundTrip(time.Duration)
 }
 
 // The reader decompresses a pack while another goroutine hashes the previous one
@@ -130,9 +128,6 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 		}
 		queuedBytes.Release(m.getQueuedSize())
 		s.countQueuedFragment(m, -1)
-		if _, isPong := m.control.(*wire.Pong); isPong {
-			connection.SetRoundTrip(s.getRoundTrip())
-		}
 	}
 	group.Wait()
 	s.Close(time.Now())
@@ -145,12 +140,6 @@ func (s *Session) countQueuedFragment(m *Message, change int32) {
 	if m.fragment != nil && m.fragment.Purpose == transfer.PurposeFetch {
 		s.fetch.QueuedFragmentCount.Add(change)
 	}
-}
-
-func (s *Session) getRoundTrip() time.Duration {
-	s.replica.mutex.Lock()
-	defer s.replica.mutex.Unlock()
-	return s.edge.GetRoundTrip()
 }
 
 func (s *Session) readMessages(connection Connection, messages chan<- *Message, queuedBytes *semaphore.Weighted) error {

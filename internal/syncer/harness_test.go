@@ -12,6 +12,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -42,6 +43,21 @@ type testNode struct {
 	name    string
 	isRelay bool
 	fs      vfs.FS
+	// preferredRelay, if set, gives all other peers tree.LoadExcess.
+	preferredRelay string
+}
+
+type testLink struct {
+	FrameLink
+	node     *testNode
+	peerName string
+}
+
+func (l testLink) GetLoad() tree.Load {
+	if l.node.preferredRelay != "" && l.node.preferredRelay != l.peerName {
+		return tree.LoadExcess
+	}
+	return tree.LoadUnknown
 }
 
 // testEnd is one session. It sends to peer, or to a script that reads sent if peer is nil.
@@ -122,7 +138,7 @@ func (n *testNode) hasKey(key string) bool {
 // addEnd opens a session whose peer is a script.
 func (n *testNode) addEnd(peer Peer) *testEnd {
 	end := &testEnd{node: n}
-	end.Session = n.AddSession(n.network.now, peer, Driver{Wake: func() {}, Abort: func(err error) { end.err = err }})
+	end.Session = n.AddSession(n.network.now, peer, Driver{Link: testLink{node: n, peerName: peer.Name}, Wake: func() {}, Abort: func(err error) { end.err = err }})
 	n.network.ends = append(n.network.ends, end)
 	return end
 }

@@ -95,8 +95,7 @@ type Replica struct {
 
 	tree *tree.Tree
 	// upstream is the session of the tree's upstream edge, or nil.
-	upstream          *Session
-	preferredUpstream string
+	upstream *Session
 
 	// generation and snapshotCount are those of the view that the sessions' positions refer to.
 	generation, snapshotCount uint64

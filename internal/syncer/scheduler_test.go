@@ -79,7 +79,7 @@ func startCatchUp(t *testing.T, blockCount, bytesPerStep int) (*testNetwork, *te
 	second.write("history", blockCount)
 	network.connect(first, second)
 	network.runFor(time.Second)
-	tablet.PreferSource("first")
+	tablet.preferredRelay = "first"
 	end := network.connect(tablet, first)
 	end.bytesPerStep = bytesPerStep
 	network.runUntil(5*time.Second, "the catch-up starts", func() bool { return tablet.hasKey("history/0") })
@@ -182,13 +182,13 @@ func TestOwnWritesDoNotComeBack(t *testing.T) {
 	network := newTestNetwork(t)
 	tablet, first, second := network.addNode("writer", false), network.addNode("first", true), network.addNode("second", true)
 	network.connect(first, second)
-	tablet.PreferSource("first")
+	tablet.preferredRelay = "first"
 	toFirst := network.connect(tablet, first).peer
 	network.connect(tablet, second)
 	network.runFor(5 * time.Second)
 	// The first relay goes on pushing, since it does not hear of the change.
 	toFirst.bytesPerStep = -1
-	tablet.PreferSource("second")
+	tablet.preferredRelay = "second"
 	tablet.write("own", 5)
 	network.runUntil(time.Second, "the writes reach the first relay", func() bool { return first.hasKey("own/4") })
 	network.runFor(500 * time.Millisecond)

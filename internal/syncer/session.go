@@ -60,6 +60,7 @@ type Session struct {
 	hasHello    bool
 	hello       wire.Hello
 	edge        *tree.Edge
+	sentReport  tree.Report
 	// lastPartialRead is the last read that recordPartialFrame has counted.
 	lastPartialRead time.Time
 	delay           sendDelay

@@ -28,6 +28,9 @@ type Link interface {
 	GetLastRead() (at time.Time, isMidFrame bool)
 	// GetHandshakeRoundTrip returns 0 if the round trip is unknown.
 	GetHandshakeRoundTrip() time.Duration
+	GetLoad() tree.Load
+	// SetReport is called whenever the report changes.
+	SetReport(tree.Report)
 }
 
 // FrameLink is the Link of a connection that delivers whole frames and measures nothing.
@@ -39,12 +42,11 @@ func (FrameLink) GetLastRead() (time.Time, bool) { return time.Time{}, false }
 // GetHandshakeRoundTrip returns 0.
 func (FrameLink) GetHandshakeRoundTrip() time.Duration { return 0 }
 
-// PreferSource names the relay that a tablet should follow when it has a choice.
-func (r *Replica) PreferSource(name string) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.preferredUpstream = name
-}
+// GetLoad returns tree.LoadUnknown.
+func (FrameLink) GetLoad() tree.Load { return tree.LoadUnknown }
+
+// SetReport does nothing.
+func (FrameLink) SetReport(tree.Report) {}
 
 // setEdgeInput gives the tree the current state of the session.
 func (s *Session) setEdgeInput() {
@@ -53,8 +55,8 @@ func (s *Session) setEdgeInput() {
 	s.edge.Input = tree.Input{
 		LastReceived: s.getLastReceived(), IsMidFrame: isMidFrame, HasFailed: s.hasFailed, HasQueuedMessages: len(s.outbox) > 0,
 		IsFetching: s.fetch.Phase() != schedule.PhaseIdle || r.snapshotClient.session == s, IsCatchingUp: s.fetch.IsExclusive(),
-		IsBehind:    s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().End,
-		IsPreferred: s.peer.Name == r.preferredUpstream,
+		IsBehind: s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().End,
+		Load:     s.driver.Link.GetLoad(),
 	}
 }
 
@@ -95,6 +97,10 @@ func (r *Replica) updateTree(now time.Time) {
 		}
 		edge.QueueRoute(now)
 		s.queueEdgeMessages()
+		if report := edge.GetReport(now); report != s.sentReport {
+			s.sentReport = report
+			s.driver.Link.SetReport(report)
+		}
 	}
 }
 

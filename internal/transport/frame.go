@@ -18,6 +18,7 @@ type Lane uint8
 const (
 	LaneSync Lane = iota
 	LaneControl
+	LaneCredentials
 )
 
 // A frame is uvarint(length<<laneBits | lane) and then the payload, so a

@@ -82,7 +82,7 @@ type Input struct {
 	IsBehind bool
 	// HasQueuedMessages makes a keepalive unnecessary.
 	HasQueuedMessages bool
-	IsPreferred       bool
+	Load              Load
 }
 
 // Edge is the tree's record of one connection.
@@ -219,6 +219,11 @@ func (e *Edge) HandleRoute(now time.Time, m *wire.Route) {
 func (e *Edge) TakeMessages() (messages []wire.Message) {
 	messages, e.outbox = e.outbox, nil
 	return messages
+}
+
+// GetReport returns what the overlay needs to know of the connection.
+func (e *Edge) GetReport(now time.Time) Report {
+	return Report{IsUpstream: e.relation == RelationUpstream, IsSuspect: e.GetLiveness(now) == LivenessSuspect, MinRoundTrip: e.liveness.minRoundTrip}
 }
 
 // GetRelation returns the result of the last Update.

@@ -112,9 +112,16 @@ func (t *Tree) compareCandidates(a, b *Edge) int {
 		cmp.Compare(a.route.Path[0], b.route.Path[0]),
 		preferIf(func(e *Edge) bool { return e.isRelay }),
 		byCost,
-		preferIf(func(e *Edge) bool { return e.IsPreferred && (e == t.upstream || t.mayMoveTo(e)) }),
+		preferIf(func(e *Edge) bool { return e.Load != LoadExcess && (e == t.upstream || t.mayMoveTo(e)) }),
+		preferIf(func(e *Edge) bool { return e.Load == LoadLow && t.isMuchNearer(e) && t.mayMoveTo(e) }),
 		preferIf(func(e *Edge) bool { return e == t.upstream }),
 	)
+}
+
+// isMuchNearer reports whether the round trip of e is well under that of the upstream.
+func (t *Tree) isMuchNearer(e *Edge) bool {
+	roundTrip := e.liveness.minRoundTrip
+	return t.upstream != nil && roundTrip > 0 && roundTrip*3/2+RoundTripMargin/2 < t.upstream.liveness.minRoundTrip
 }
 
 // mayMoveTo postpones a voluntary change of upstream while this node or the new upstream is catching up.

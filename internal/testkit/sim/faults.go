@@ -106,9 +106,7 @@ func (s *scenario) limitBytes() {
 func (s *scenario) changeRelay() {
 	l := s.drawLink()
 	if n := l.ends[0]; !n.isRelay {
-		if n.preferredSource = l.ends[1].name; n.process != nil {
-			n.process.replica.PreferSource(n.preferredSource)
-		}
+		n.preferredSource = l.ends[1].name
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/transport"
+	"github.com/norvane/dagkv/internal/tree"
 )
 
 const (
@@ -69,6 +70,7 @@ type arrival struct {
 // endpoint drives one session as syncer.Replica.Serve does.
 type endpoint struct {
 	*connection
+	syncer.FrameLink
 	link    *link
 	side    int
 	process *process
@@ -153,6 +155,7 @@ func (l *link) connect() {
 		peer := l.ends[1-side]
 		e.peer = l.endpoints[1-side]
 		e.session = e.process.replica.AddSession(e.process.getTime(), syncer.Peer{Name: peer.name, IsRelay: peer.isRelay}, syncer.Driver{
+			Link:  e,
 			Wake:  e.scheduleSend,
 			Abort: func(err error) { e.process.schedule(0, func() { e.close(err) }) },
 		})
@@ -182,6 +185,14 @@ func (l *link) setBlocked(side int, isBlocked bool) {
 	if e := l.endpoints[side]; e != nil && !isBlocked {
 		e.process.schedule(0, e.receiveFrame)
 	}
+}
+
+// GetLoad steers a tablet to its preferredSource, as a request to rebalance from every other relay would.
+func (e *endpoint) GetLoad() tree.Load {
+	if preferred := e.process.node.preferredSource; preferred != "" && preferred != e.link.ends[1-e.side].name {
+		return tree.LoadExcess
+	}
+	return tree.LoadUnknown
 }
 
 func (e *endpoint) scheduleSend() {

@@ -208,7 +208,6 @@ func (p *process) startReplica() (err error) {
 		ForceReady:           defect.IsEnabled(defect.ServeWithoutContact),
 	})
 	if err == nil {
-		p.replica.PreferSource(n.preferredSource)
 		p.replica.SetFaults(n.withheld, false)
 	}
 	return err

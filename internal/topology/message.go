@@ -1,4 +1,4 @@
-package overlay
+package topology
 
 import (
 	"errors"
@@ -17,12 +17,8 @@ type messageKind uint8
 const (
 	// kindHello is the first frame in each direction.
 	kindHello messageKind = iota
-	// kindRevocationSummary answers a hello with a different revocation digest.
-	kindRevocationSummary
-	// kindRevocations carries revocations of one bucket.
-	kindRevocations
-	// kindRenewal carries a renewed certificate from a relay to a tablet.
-	kindRenewal
+	// kindAlias gives another relay a host name of the sender.
+	kindAlias
 	// kindStatus reports a changed status.
 	kindStatus
 	// kindMemberRequest asks for kindMembers.
@@ -31,21 +27,22 @@ const (
 	kindMembers
 	// kindRebalance asks a tablet to replace this relay with a less loaded one.
 	kindRebalance
-	// kindGoodbye asks the peer to close the link and not to redial it.
-	kindGoodbye
+	// kindDisconnect asks the peer to close the link and not to redial it.
+	kindDisconnect
 )
 
-// maxMembers bounds a member list. With the longest names and addresses it still fits a frame.
-const maxMembers = maxAddressesPerRole + peerSampleSize
+// maxMembers bounds a member list. With the longest names, addresses and aliases it still fits a frame.
+const maxMembers = maxListedRelays + peerSampleSize
 
 type hello struct {
 	// incarnation and sequence order the links that the sender has admitted.
 	incarnation, sequence uint32
-	revocationDigest      identity.RevocationDigest
-	// static means that the sender has discovery off and cannot replace the link.
-	static bool
+	// isStatic means that the sender has discovery off and cannot replace the link.
+	isStatic bool
 	// address is where the sender accepts connections, or empty.
 	address string
+	// dialledAlias is the host name and port of the seed that the sender has dialled, or empty.
+	dialledAlias string
 }
 
 type status struct {
@@ -53,26 +50,17 @@ type status struct {
 	tabletCount, followerCount uint16
 	// hasRelay means that the sender has a link to a relay.
 	hasRelay bool
-	// following means that the receiver is the sender's source.
-	following bool
-}
-
-type member struct {
-	name    string
-	role    identity.Role
-	address string
-	status  status
+	// isFollowing means that the sender is a tablet, and the receiver its upstream relay.
+	isFollowing bool
 }
 
 // message is a decoded control frame. Its kind says which fields apply.
 type message struct {
-	kind        messageKind
-	hello       hello
-	status      status
-	members     []member
-	summary     identity.RevocationSummary
-	revocations [][]byte
-	renewal     []byte
+	kind    messageKind
+	hello   hello
+	status  status
+	members []Member
+	alias   string
 }
 
 func encodeMessage(m message) []byte {
@@ -82,9 +70,9 @@ func encodeMessage(m message) []byte {
 	case kindHello:
 		builder.AddUint32(m.hello.incarnation)
 		builder.AddUint32(m.hello.sequence)
-		builder.AddBytes(m.hello.revocationDigest[:])
-		builder.AddUint8(encodeFlag(m.hello.static))
+		builder.AddUint8(encodeFlag(m.hello.isStatic))
 		addString(&builder, m.hello.address)
+		addString(&builder, m.hello.dialledAlias)
 		addStatus(&builder, m.status)
 	case kindStatus:
 		addStatus(&builder, m.status)
@@ -92,24 +80,17 @@ func encodeMessage(m message) []byte {
 		addStatus(&builder, m.status)
 		builder.AddUint16(uint16(len(m.members)))
 		for _, member := range m.members {
-			builder.AddUint8(encodeFlag(member.role == identity.RoleRelay))
-			addString(&builder, member.name)
-			addString(&builder, member.address)
+			builder.AddUint8(encodeFlag(member.Role == identity.RoleRelay))
+			addString(&builder, member.Name)
+			addString(&builder, member.Address)
+			addString(&builder, member.alias)
 			addStatus(&builder, member.status)
 		}
-	case kindRevocationSummary:
-		for _, digest := range m.summary {
-			builder.AddBytes(digest[:])
-		}
-	case kindRevocations:
-		for _, raw := range m.revocations {
-			addString(&builder, string(raw))
-		}
-	case kindRenewal:
-		builder.AddBytes(m.renewal)
-	case kindMemberRequest, kindRebalance, kindGoodbye:
+	case kindAlias:
+		addString(&builder, m.alias)
+	case kindMemberRequest, kindRebalance, kindDisconnect:
 	}
-	return builder.BytesOrPanic() // Names, addresses and revocations are validated to fit 255 bytes.
+	return builder.BytesOrPanic() // Names and addresses are validated to fit 255 bytes.
 }
 
 func decodeMessage(frame []byte) (message, error) {
@@ -122,25 +103,15 @@ func decodeMessage(frame []byte) (message, error) {
 	switch m.kind {
 	case kindHello:
 		valid = input.ReadUint32(&m.hello.incarnation) && input.ReadUint32(&m.hello.sequence) &&
-			input.CopyBytes(m.hello.revocationDigest[:]) && readFlag(&input, &m.hello.static) &&
-			readString(&input, &m.hello.address) && readStatus(&input, &m.status)
+			readFlag(&input, &m.hello.isStatic) &&
+			readString(&input, &m.hello.address) && readString(&input, &m.hello.dialledAlias) && readStatus(&input, &m.status)
 	case kindStatus:
 		valid = readStatus(&input, &m.status)
 	case kindMembers:
 		valid = readStatus(&input, &m.status) && readMembers(&input, &m.members)
-	case kindRevocationSummary:
-		for index := range m.summary {
-			valid = valid && input.CopyBytes(m.summary[index][:])
-		}
-	case kindRevocations:
-		for valid && !input.Empty() {
-			var raw cryptobyte.String
-			valid = input.ReadUint8LengthPrefixed(&raw) && len(m.revocations) < maxRevocationsPerMessage
-			m.revocations = append(m.revocations, raw)
-		}
-	case kindRenewal:
-		m.renewal = input
-	case kindMemberRequest, kindRebalance, kindGoodbye:
+	case kindAlias:
+		valid = readString(&input, &m.alias)
+	case kindMemberRequest, kindRebalance, kindDisconnect:
 	}
 	if !valid {
 		return message{}, fmt.Errorf("control frame of kind %d and %d bytes is malformed", m.kind, len(frame))
@@ -148,19 +119,20 @@ func decodeMessage(frame []byte) (message, error) {
 	return m, nil
 }
 
-func readMembers(input *cryptobyte.String, members *[]member) bool {
+func readMembers(input *cryptobyte.String, members *[]Member) bool {
 	var count uint16
 	if !input.ReadUint16(&count) || count > maxMembers {
 		return false
 	}
 	for range count {
-		next := member{role: identity.RoleTablet}
+		next := Member{Role: identity.RoleTablet}
 		var isRelay bool
-		if !readFlag(input, &isRelay) || !readString(input, &next.name) || !readString(input, &next.address) || !readStatus(input, &next.status) {
+		if !readFlag(input, &isRelay) || !readString(input, &next.Name) || !readString(input, &next.Address) ||
+			!readString(input, &next.alias) || !readStatus(input, &next.status) {
 			return false
 		}
 		if isRelay {
-			next.role = identity.RoleRelay
+			next.Role = identity.RoleRelay
 		}
 		*members = append(*members, next)
 	}
@@ -170,13 +142,13 @@ func readMembers(input *cryptobyte.String, members *[]member) bool {
 func addStatus(builder *cryptobyte.Builder, s status) {
 	builder.AddUint16(s.tabletCount)
 	builder.AddUint16(s.followerCount)
-	builder.AddUint8(encodeFlag(s.hasRelay) | encodeFlag(s.following)<<1)
+	builder.AddUint8(encodeFlag(s.hasRelay) | encodeFlag(s.isFollowing)<<1)
 }
 
 func readStatus(input *cryptobyte.String, s *status) bool {
 	var flags uint8
 	valid := input.ReadUint16(&s.tabletCount) && input.ReadUint16(&s.followerCount) && input.ReadUint8(&flags)
-	s.hasRelay, s.following = flags&1 != 0, flags&2 != 0
+	s.hasRelay, s.isFollowing = flags&1 != 0, flags&2 != 0
 	return valid
 }
 

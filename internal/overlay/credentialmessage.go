@@ -1,0 +1,157 @@
+package overlay
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+// maxRevocationsPerMessage keeps a frame under 18 KiB.
+const maxRevocationsPerMessage = 128
+
+// credentialKind is the first byte of a frame on transport.LaneCredentials. Receivers ignore
+// unknown kinds. Pending messages are sent in the order of these values.
+type credentialKind uint8
+
+const (
+	// kindRevocationDigest follows the hello in each direction.
+	kindRevocationDigest credentialKind = iota
+	// kindRevocationSummary answers a different digest.
+	kindRevocationSummary
+	// kindRevocations carries revocations of one bucket.
+	kindRevocations
+	// kindRenewal carries a renewed certificate from a relay to a tablet.
+	kindRenewal
+)
+
+// credentialOutbox records which messages a link owes its peer. Their content is
+// built when they are sent, so a stalled peer costs constant memory.
+type credentialOutbox struct {
+	// pendingKinds has one bit per credentialKind, pendingBuckets one per revocation bucket.
+	pendingKinds   uint8
+	pendingBuckets uint64
+}
+
+// takeMessage removes the next pending message. bucket applies to kindRevocations.
+func (b *credentialOutbox) takeMessage() (kind credentialKind, bucket int, isPending bool) {
+	if b.pendingKinds == 0 {
+		return 0, 0, false
+	}
+	kind, bucket = credentialKind(bits.TrailingZeros8(b.pendingKinds)), bits.TrailingZeros64(b.pendingBuckets)
+	if kind == kindRevocations {
+		b.pendingBuckets &^= 1 << bucket
+	}
+	if kind != kindRevocations || b.pendingBuckets == 0 {
+		b.pendingKinds &^= 1 << kind
+	}
+	return kind, bucket, true
+}
+
+func (o *Overlay) enqueueCredentials(link *Link, kind credentialKind) {
+	link.credentials.pendingKinds |= 1 << kind
+	o.startFlush(link)
+}
+
+// credentialMessage is a decoded frame. Its kind says which field applies.
+type credentialMessage struct {
+	kind        credentialKind
+	digest      identity.RevocationDigest
+	summary     identity.RevocationSummary
+	revocations [][]byte
+	renewal     []byte
+}
+
+// buildCredentialFrames runs without Overlay.mutex. It returns no frame for a renewal that is not due.
+func (o *Overlay) buildCredentialFrames(link *Link, kind credentialKind, bucket int) (frames [][]byte) {
+	m := credentialMessage{kind: kind}
+	switch kind {
+	case kindRevocationDigest:
+		m.digest = o.revocations.Digest()
+	case kindRevocationSummary:
+		m.summary = o.revocations.Summary()
+	case kindRevocations:
+		for m.revocations = range slices.Chunk(o.revocations.ListBucket(bucket), maxRevocationsPerMessage) {
+			frames = append(frames, encodeCredentials(m))
+		}
+		return frames
+	case kindRenewal:
+		m.renewal = o.issueRenewal(link)
+		if m.renewal == nil {
+			return nil
+		}
+	}
+	return [][]byte{encodeCredentials(m)}
+}
+
+// handleCredentialFrame runs on the goroutine that calls Link.Receive.
+func (o *Overlay) handleCredentialFrame(link *Link, frame []byte) error {
+	m, err := decodeCredentials(frame)
+	if err != nil {
+		return err
+	}
+	switch m.kind {
+	case kindRevocationDigest:
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		if m.digest != o.revocations.Digest() {
+			o.enqueueCredentials(link, kindRevocationSummary)
+		}
+	case kindRevocationSummary:
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		o.enqueueRevocations(link, o.revocations.Summary().Diff(m.summary))
+	case kindRevocations:
+		return o.receiveRevocations(link, m.revocations)
+	case kindRenewal:
+		o.receiveRenewal(link, m.renewal)
+	}
+	return nil
+}
+
+func encodeCredentials(m credentialMessage) []byte {
+	frame := []byte{byte(m.kind)}
+	switch m.kind {
+	case kindRevocationDigest:
+		frame = append(frame, m.digest[:]...)
+	case kindRevocationSummary:
+		for _, digest := range m.summary {
+			frame = append(frame, digest[:]...)
+		}
+	case kindRevocations:
+		for _, raw := range m.revocations { // A verified revocation has at most 255 bytes.
+			frame = append(append(frame, byte(len(raw))), raw...)
+		}
+	case kindRenewal:
+		frame = append(frame, m.renewal...)
+	}
+	return frame
+}
+
+func decodeCredentials(frame []byte) (m credentialMessage, err error) {
+	input := cryptobyte.String(frame)
+	isValid := input.ReadUint8((*uint8)(&m.kind))
+	switch m.kind {
+	case kindRevocationDigest:
+		isValid = isValid && input.CopyBytes(m.digest[:])
+	case kindRevocationSummary:
+		for index := range m.summary {
+			isValid = isValid && input.CopyBytes(m.summary[index][:])
+		}
+	case kindRevocations:
+		for isValid && !input.Empty() {
+			var raw cryptobyte.String
+			isValid = input.ReadUint8LengthPrefixed(&raw) && len(m.revocations) < maxRevocationsPerMessage
+			m.revocations = append(m.revocations, raw)
+		}
+	case kindRenewal:
+		m.renewal = input
+	}
+	if !isValid {
+		return credentialMessage{}, fmt.Errorf("credential frame of kind %d and %d bytes is malformed", m.kind, len(frame))
+	}
+	return m, nil
+}

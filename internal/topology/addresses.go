@@ -1,0 +1,232 @@
+package topology
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+const (
+	// maxListedRelays bounds the relays in a member list.
+	maxListedRelays = 256
+	// maxAddressesPerRole bounds the known tablet addresses, and the known relay addresses, of which each relay may have two.
+	maxAddressesPerRole = 2 * maxListedRelays
+	maxAddressBytes     = 255
+	maxAliasBytes       = 128
+	// addressRetention is how long a learned address may fail before it is forgotten.
+	addressRetention = 7 * 24 * time.Hour
+)
+
+// addressEntry is what a node knows about one address. A peer may have several.
+type addressEntry struct {
+	address string
+	isSeed  bool
+	// name and role are hints until a handshake confirms them, and empty for a new seed.
+	name string
+	role identity.Role
+	// isNeighbour marks a chosen peer: a cut link to it is redialled. A disconnect message clears it.
+	isNeighbour bool
+	// sequence orders the entries by when they were learned.
+	sequence uint64
+	// status and roundTrip are the latest known values, zero if unknown.
+	status    status
+	roundTrip time.Duration
+
+	// hasTimedOut says that the last link went silent, so a redial is not expected to succeed.
+	hasTimedOut bool
+	isConnected bool
+	// dial and extendedDial are the running dials, or nil.
+	dial, extendedDial *Dial
+	// timeoutDoublings gives the connect timeout of the next extended dial.
+	timeoutDoublings           int
+	lastDialTime, nextDialTime time.Time
+	// failureCount counts the attempts since firstFailureTime, none of which worked.
+	failureCount     int
+	firstFailureTime time.Time
+	lastError        error
+	lastErrorTime    time.Time
+}
+
+func (e *addressEntry) isRelay() bool { return e.role == identity.RoleRelay }
+
+func (e *addressEntry) isRemovable() bool {
+	return !e.isSeed && e.dial == nil && e.extendedDial == nil && !e.isConnected
+}
+
+// getSlot returns the field that holds dial while it runs.
+func (e *addressEntry) getSlot(dial *Dial) **Dial {
+	if dial.isExtended() {
+		return &e.extendedDial
+	}
+	return &e.dial
+}
+
+func (e *addressEntry) clearFailure() { e.failureCount, e.lastError = 0, nil }
+
+type addressBook struct {
+	// entries is ordered by sequence. entriesByAddress indexes it.
+	entries          []*addressEntry
+	entriesByAddress map[string]*addressEntry
+	seeds            []*addressEntry
+	// insertCount is the sequence of the newest entry.
+	insertCount uint64
+	// version counts the changes of the fields of a SavedAddress.
+	version uint64
+}
+
+// SavedAddress is the part of an address entry that outlasts a restart.
+type SavedAddress struct {
+	Address     string        `json:"address"`
+	Name        string        `json:"name"`
+	Role        identity.Role `json:"role"`
+	IsNeighbour bool          `json:"neighbour,omitempty"`
+}
+
+// LoadAddresses adds the addresses of an earlier run. It precedes Start.
+func (p *Planner) LoadAddresses(addresses []SavedAddress) {
+	for _, saved := range addresses {
+		if entry := p.learnMember(Member{Name: saved.Name, Role: saved.Role, Address: saved.Address}); entry != nil {
+			entry.isNeighbour = entry.isNeighbour || saved.IsNeighbour
+		}
+	}
+	p.book.version = 0
+}
+
+// GetAddressVersion returns a number that changes with the result of ListAddresses. It is 0 after LoadAddresses.
+func (p *Planner) GetAddressVersion() uint64 { return p.book.version }
+
+// ListAddresses returns the addresses to save.
+func (p *Planner) ListAddresses() (addresses []SavedAddress) {
+	for _, entry := range p.book.entries {
+		if entry.role != "" {
+			addresses = append(addresses, SavedAddress{entry.address, entry.name, entry.role, entry.isNeighbour})
+		}
+	}
+	return addresses
+}
+
+func newAddressBook(seeds []string) addressBook {
+	book := addressBook{entriesByAddress: map[string]*addressEntry{}}
+	for _, address := range seeds {
+		if book.entriesByAddress[address] == nil {
+			book.entriesByAddress[address] = &addressEntry{address: address, isSeed: true, isNeighbour: true}
+			book.seeds = append(book.seeds, book.entriesByAddress[address])
+		}
+	}
+	book.entries = slices.Clone(book.seeds)
+	return book
+}
+
+// insertAddress returns the entry for address, which it creates if necessary. A
+// full book evicts an entry of the same role, a failing one first. The result
+// is nil if none can be evicted.
+func (b *addressBook) insertAddress(address string, role identity.Role) *addressEntry {
+	if entry := b.entriesByAddress[address]; entry != nil {
+		return entry
+	}
+	var evicted *addressEntry
+	count := 0
+	for _, entry := range b.entries {
+		if entry.role != role {
+			continue
+		}
+		count++
+		if entry.isRemovable() && (evicted == nil || rankEviction(entry) > rankEviction(evicted)) {
+			evicted = entry
+		}
+	}
+	if count >= maxAddressesPerRole {
+		if evicted == nil {
+			return nil
+		}
+		b.removeMatching(func(entry *addressEntry) bool { return entry == evicted })
+	}
+	b.insertCount++
+	entry := &addressEntry{address: address, role: role, sequence: b.insertCount}
+	b.entries, b.entriesByAddress[address] = append(b.entries, entry), entry
+	b.version++
+	return entry
+}
+
+// rankEviction spares lost neighbours, whose addresses heal a partition.
+func rankEviction(entry *addressEntry) int {
+	switch {
+	case entry.isNeighbour:
+		return 0
+	case entry.failureCount == 0:
+		return 1
+	default:
+		return 2
+	}
+}
+
+func (b *addressBook) setIdentity(entry *addressEntry, name string, role identity.Role) {
+	if entry.name != name || entry.role != role {
+		entry.name, entry.role = name, role
+		b.version++
+	}
+}
+
+func (b *addressBook) setNeighbour(entry *addressEntry, isNeighbour bool) {
+	if entry.isNeighbour != isNeighbour {
+		entry.isNeighbour = isNeighbour
+		b.version++
+	}
+}
+
+func (b *addressBook) removeExpired(now time.Time) {
+	b.removeMatching(func(entry *addressEntry) bool {
+		return entry.isRemovable() && entry.failureCount > 0 && now.Sub(entry.firstFailureTime) > addressRetention
+	})
+}
+
+func (b *addressBook) removeMatching(match func(*addressEntry) bool) {
+	b.entries = slices.DeleteFunc(b.entries, func(entry *addressEntry) bool {
+		if !match(entry) {
+			return false
+		}
+		delete(b.entriesByAddress, entry.address)
+		b.version++
+		return true
+	})
+}
+
+// isAlias reports whether the host of address is a name that can resolve on other networks: it has a dot, and is no IP literal.
+func isAlias(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	_, err := netip.ParseAddr(host)
+	return err != nil && strings.Contains(host, ".") && len(address) <= maxAliasBytes && ValidateAddress(address) == nil
+}
+
+// ValidateAddress returns an error unless address can be dialled and passed to peers.
+func ValidateAddress(address string) error {
+	_, port, err := net.SplitHostPort(address)
+	number, portError := strconv.ParseUint(port, 10, 16)
+	invalidCharacter := strings.ContainsFunc(address, func(r rune) bool { return r <= ' ' || r > '~' || r == '/' })
+	if err != nil || portError != nil || number == 0 || invalidCharacter || len(address) > maxAddressBytes {
+		return fmt.Errorf("address %.300q is not host:port with a port from 1 to 65535", address)
+	}
+	return nil
+}
+
+// resolveAddress translates an address from the view of the peer at
+// remoteAddress to this node's: an unspecified or loopback host means the
+// peer's own machine. It returns "" for an invalid address.
+func resolveAddress(address, remoteAddress string) string {
+	remote, err := netip.ParseAddrPort(remoteAddress)
+	if err != nil || ValidateAddress(address) != nil {
+		return ""
+	}
+	host, port, _ := net.SplitHostPort(address)
+	ip, _ := netip.ParseAddr(host) // A host name gives the zero value.
+	if host == "" || ip.IsUnspecified() || ip.IsLoopback() && !remote.Addr().IsLoopback() {
+		return net.JoinHostPort(remote.Addr().String(), port)
+	}
+	return address
+}

@@ -1,0 +1,206 @@
+package topology
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/transport"
+	"github.com/norvane/dagkv/internal/tree"
+)
+
+const (
+	// ConnectTimeout covers three SYNs. A new dial then beats the kernel's backoff.
+	ConnectTimeout = 5 * time.Second
+	// maxConnectTimeoutDoublings limits the connect timeout of an extended dial to 80 s.
+	maxConnectTimeoutDoublings = 4
+
+	// The delay between two dials of an address doubles from firstRedialDelay to maxRedialDelay.
+	maxRedialDelay   = tree.MaxRedialDelay
+	firstRedialDelay = maxRedialDelay / 40
+	// An address that has failed for longOutage is retried at slowRedialDelay,
+	// provided that it is no seed and that the node has another link.
+	longOutage      = 5 * time.Minute
+	slowRedialDelay = 30 * time.Second
+
+	// A link has worked if it lasted maxRedialDelay/2 or carried workingBytes. A
+	// peer that accepts and then refuses, say for its dataset, reaches neither.
+	workingBytes = 8 << 10
+
+	// maxConcurrentDials bounds the dials after Start, and maxExtendedDials the extended ones among them.
+	maxConcurrentDials = 64
+	maxExtendedDials   = 4
+	// seedFailureLimit is the number of failures of a seed after which its node's
+	// other addresses are tried. The operator's choice of route comes first.
+	seedFailureLimit = 3
+)
+
+// Dial is one attempt to connect to an address.
+//
+// After a timeout the next dial is extended: its ConnectTimeout doubles each time, so that a link with
+// a round trip of many seconds connects. Ordinary dials go on beside it, since the kernel's backoff
+// would otherwise delay the reconnect after an outage. An address has at most one dial of each kind.
+type Dial struct {
+	Address        string
+	ConnectTimeout time.Duration
+	// IsInitial marks the dials of Planner.Start.
+	IsInitial bool
+
+	entry       *addressEntry
+	startTime   time.Time
+	cancel      func()
+	isCancelled bool
+}
+
+func (d *Dial) isExtended() bool { return d.ConnectTimeout > ConnectTimeout }
+
+func (p *Planner) canDial(entry *addressEntry, now time.Time) bool {
+	if p.isPaused || entry.dial != nil || entry.isConnected || p.linksByName[entry.name] != nil || p.isDeferredOffline(entry, now) ||
+		!p.isDue(entry.nextDialTime, now) {
+		return false
+	}
+	if entry.extendedDial != nil && !p.isDue(entry.extendedDial.startTime.Add(ConnectTimeout), now) {
+		return false
+	}
+	if entry.isSeed || entry.name == "" {
+		return true
+	}
+	return entry.name != p.config.Name && !slices.ContainsFunc(p.book.seeds, func(seed *addressEntry) bool {
+		return seed.name == entry.name && seed.failureCount < seedFailureLimit
+	})
+}
+
+// listDialable returns the matching entries that may be dialled now, in random order.
+func (p *Planner) listDialable(now time.Time, match func(*addressEntry) bool) []*addressEntry {
+	entries := filterSlice(p.book.entries, func(entry *addressEntry) bool { return match(entry) && p.canDial(entry, now) })
+	shuffleSlice(p.config.Random, entries)
+	return entries
+}
+
+func (p *Planner) dialMatching(now time.Time, match func(*addressEntry) bool) {
+	for _, entry := range p.listDialable(now, match) {
+		p.dialEntry(entry, now)
+	}
+}
+
+// dialEntry requires canDial.
+func (p *Planner) dialEntry(entry *addressEntry, now time.Time) {
+	if len(p.dials) >= maxConcurrentDials {
+		return
+	}
+	dial := &Dial{Address: entry.address, ConnectTimeout: ConnectTimeout, entry: entry}
+	if entry.extendedDial == nil && countMatching(p.dials, (*Dial).isExtended) < maxExtendedDials {
+		dial.ConnectTimeout <<= entry.timeoutDoublings
+	}
+	p.startDial(dial, now)
+	p.isDue(now.Add(ConnectTimeout), now)
+}
+
+func (p *Planner) startDial(dial *Dial, now time.Time) {
+	dial.startTime, dial.entry.lastDialTime = now, now
+	*dial.entry.getSlot(dial) = dial
+	p.dials = append(p.dials, dial)
+	dial.cancel = p.config.StartDial(dial)
+}
+
+func (p *Planner) removeDial(dial *Dial) {
+	*dial.entry.getSlot(dial) = nil
+	p.dials = slices.DeleteFunc(p.dials, func(other *Dial) bool { return other == dial })
+	p.config.Wake()
+}
+
+// FailDial ends a dial that has not produced an authenticated connection.
+func (p *Planner) FailDial(now time.Time, dial *Dial, err error) {
+	p.removeDial(dial)
+	entry := dial.entry
+	if dial.isCancelled || entry.isConnected {
+		return
+	}
+	if transport.IsTimeout(err) && dial.ConnectTimeout == ConnectTimeout<<entry.timeoutDoublings {
+		entry.timeoutDoublings = min(entry.timeoutDoublings+1, maxConnectTimeoutDoublings)
+	}
+	p.recordDialFailure(entry, err, now)
+	p.delayDial(entry, now)
+}
+
+// AddOutbound ends a dial with its authenticated connection. After an error the driver closes
+// that connection. With ErrDuplicate the result is the link that the node has to peer already.
+func (p *Planner) AddOutbound(now time.Time, dial *Dial, peer Peer, driver Driver) (*Link, error) {
+	p.removeDial(dial)
+	if dial.isCancelled {
+		return nil, errCancelled
+	}
+	entry := dial.entry
+	entry.timeoutDoublings = 0
+	if !entry.isConnected {
+		p.book.setIdentity(entry, peer.Name, peer.Role)
+	}
+	link := &Link{peer: peer, driver: driver, entry: entry, startTime: now}
+	err := p.admitLink(link, now)
+	switch {
+	case err == nil:
+		entry.isConnected = true
+		for _, other := range []*Dial{entry.dial, entry.extendedDial} {
+			if other != nil {
+				other.isCancelled = true
+				other.cancel()
+			}
+		}
+		return link, nil
+	case errors.Is(err, ErrDuplicate):
+		entry.clearFailure()
+		return p.linksByName[peer.Name], err
+	case errors.Is(err, errSelfDial): // Relays may all be given the same seed list.
+		entry.clearFailure()
+		entry.nextDialTime = now.Add(slowRedialDelay)
+	default:
+		p.recordDialFailure(entry, err, now)
+		p.delayDial(entry, now)
+	}
+	return nil, err
+}
+
+// scheduleRedial updates the entry of an outbound link that has ended with err.
+func (p *Planner) scheduleRedial(link *Link, syncByteCount uint64, err error, now time.Time) {
+	entry := link.entry
+	entry.isConnected, entry.hasTimedOut = false, transport.IsTimeout(err)
+	if link.report.MinRoundTrip > 0 {
+		entry.roundTrip = link.report.MinRoundTrip
+	}
+	hasWorked := link.hasHello && (now.Sub(link.startTime) >= maxRedialDelay/2 || syncByteCount >= workingBytes)
+	if hasWorked || link.state == linkDisconnecting {
+		entry.clearFailure()
+	} else {
+		p.delayDial(entry, now)
+	}
+	if hasWorked && entry.isRelay() {
+		p.relays.dialCount = 0
+	}
+	if err != nil {
+		p.recordDialFailure(entry, err, now)
+	}
+}
+
+// delayDial counts a failed attempt and sets the time of the next one. The backoff counts
+// from lastDialTime, so a dial that has timed out is repeated at once.
+func (p *Planner) delayDial(entry *addressEntry, now time.Time) {
+	if entry.failureCount == 0 {
+		entry.firstFailureTime = now
+	}
+	limit := maxRedialDelay
+	if !entry.isSeed && len(p.links) > 0 && now.Sub(entry.firstFailureTime) > longOutage {
+		limit = slowRedialDelay
+	}
+	entry.nextDialTime = entry.lastDialTime.Add(p.computeBackoff(firstRedialDelay, limit, entry.failureCount))
+	entry.failureCount++
+}
+
+// countPendingDials counts the dials of matching addresses that will probably give a link soon: they started
+// less than maxRedialDelay/2 ago, and either await only the peer's hello or follow no failure.
+func (p *Planner) countPendingDials(now time.Time, match func(*addressEntry) bool) int {
+	return countMatching(p.book.entries, func(entry *addressEntry) bool {
+		link := p.linksByName[entry.name]
+		isPending := entry.isConnected && link != nil && !link.hasHello || entry.dial != nil && entry.failureCount == 0 && !entry.hasTimedOut
+		return isPending && match(entry) && !p.isDue(entry.lastDialTime.Add(maxRedialDelay/2), now)
+	})
+}

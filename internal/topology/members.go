@@ -1,0 +1,178 @@
+package topology
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+const (
+	// peerSampleSize is the number of tablet addresses in a member list.
+	peerSampleSize = 16
+	// The interval between member requests doubles from planInterval to maxRefreshInterval, or to slowRedialDelay
+	// on a relay or without one. A list of 60 relays is about 2 kB, or 3 B/s for an idle tablet.
+	maxRefreshInterval = 15 * time.Minute
+	// A tablet that has its relays skips to the limit after this many requests.
+	// Further doubling would cost more than its keepalives for several minutes.
+	startupRefreshCount = 3
+	// maxDiscoveryDials is how many new addresses of one discovery are dialled whatever
+	// the degree, which joins two groups that meet at one site.
+	maxDiscoveryDials = 2
+)
+
+// Member is a hint that a node accepts connections at Address. Only a handshake confirms Name and Role.
+type Member struct {
+	// Name is empty if it is unknown.
+	Name    string
+	Role    identity.Role
+	Address string
+
+	// alias is a host name for a relay whose Address is an IP literal, which an IPv6-only carrier may not route.
+	alias  string
+	status status
+}
+
+type refreshSchedule struct {
+	requestCount int
+	nextTime     time.Time
+}
+
+func describeLink(link *Link) Member {
+	return Member{Name: link.peer.Name, Role: link.peer.Role, Address: link.hello.address, alias: link.alias, status: link.status}
+}
+
+// updateAlias lets a relay that advertises an IP address adopt the host name by which link's peer
+// has dialled it, and tells the other relays. An alias stays while any link still uses it.
+func (p *Planner) updateAlias(link *Link) {
+	if !p.isRelay() || isAlias(p.config.AdvertiseAddress) {
+		return
+	}
+	if alias := link.hello.dialledAlias; isAlias(alias) && alias != p.alias &&
+		(p.alias == "" || !slices.ContainsFunc(p.links, func(other *Link) bool { return other.hello.dialledAlias == p.alias })) {
+		p.alias = alias
+		for _, relay := range p.listOpenLinks().relays {
+			p.enqueueMessage(relay, kindAlias)
+		}
+	}
+	if p.alias != "" && link.isRelay() {
+		p.enqueueMessage(link, kindAlias)
+	}
+}
+
+// listMembers names only relays that are connected now. A decommissioned relay thus
+// leaves the gossip by itself, without timestamps or tombstones.
+func (p *Planner) listMembers(receiver *Link) []Member {
+	var members []Member
+	for _, link := range p.listOpenLinks().relays {
+		if link != receiver && link.hello.address != "" && len(members) < maxListedRelays {
+			members = append(members, describeLink(link))
+		}
+	}
+	if p.isRelay() || receiver.isRelay() {
+		return members
+	}
+	tablets := filterSlice(p.book.entries, func(entry *addressEntry) bool {
+		return entry.role == identity.RoleTablet && entry.name != "" && entry.name != receiver.peer.Name && entry.failureCount == 0
+	})
+	shuffleSlice(p.config.Random, tablets)
+	for _, entry := range tablets[:min(len(tablets), peerSampleSize)] {
+		members = append(members, Member{Name: entry.name, Role: entry.role, Address: entry.address})
+	}
+	return members
+}
+
+func (p *Planner) handleMembers(sender *Link, members []Member) {
+	if p.config.IsStatic {
+		return
+	}
+	for _, listed := range members {
+		listed.Address = resolveAddress(listed.Address, sender.peer.RemoteAddress)
+		p.learnMember(listed)
+		if p.isRelay() {
+			continue
+		}
+		if isAlias(listed.alias) {
+			listed.Address = listed.alias
+			p.learnMember(listed)
+		}
+		if link := p.linksByName[listed.Name]; link != nil && link.isRelay() {
+			link.status = listed.status
+		}
+	}
+	if p.isFollowing(sender) {
+		p.updateCapacities(sender, members)
+	}
+}
+
+// learnMember records an address as a hint, and returns its entry if the node
+// has a use for it. Relays never dial the tablets that they hear of.
+func (p *Planner) learnMember(listed Member) *addressEntry {
+	isUsable := listed.Role == identity.RoleRelay || listed.Role == identity.RoleTablet && !p.isRelay()
+	if !isUsable || listed.Name == p.config.Name || ValidateAddress(listed.Address) != nil {
+		return nil
+	}
+	if listed.Name != "" && identity.ValidateName(listed.Name) != nil {
+		return nil
+	}
+	entry := p.book.insertAddress(listed.Address, listed.Role)
+	if entry == nil {
+		return nil
+	}
+	if !entry.isConnected && listed.Name != "" {
+		p.book.setIdentity(entry, listed.Name, listed.Role)
+	}
+	entry.status = listed.status
+	for _, seed := range p.book.seeds {
+		if seed.name == listed.Name {
+			seed.status = listed.status
+		}
+	}
+	return entry
+}
+
+// AddDiscovered takes the nodes that have just answered on the local network.
+func (p *Planner) AddDiscovered(now time.Time, found []Member) {
+	found = slices.Clone(found)
+	shuffleSlice(p.config.Random, found)
+	dialCount := 0
+	for _, listed := range found {
+		if known := p.book.entriesByAddress[listed.Address]; known != nil {
+			if known.failureCount > 0 { // The node is back, so its backoff ends.
+				known.nextDialTime, p.offline.nextRoundTime = time.Time{}, time.Time{}
+			}
+		} else if entry := p.learnMember(listed); entry != nil && dialCount < maxDiscoveryDials && p.IsWithoutRelay(now) && p.canDial(entry, now) {
+			p.dialEntry(entry, now)
+			dialCount++
+		}
+	}
+	p.config.Wake()
+}
+
+// refreshMembers asks one peer for its member list when that is due.
+func (p *Planner) refreshMembers(links linkSet, now time.Time) {
+	schedule, candidates := &p.refresh, links.relays
+	if upstream := p.findUpstreamRelay(); upstream != nil {
+		candidates = []*Link{upstream}
+	} else if len(candidates) == 0 {
+		candidates = links.tablets
+	}
+	// A long interval chosen while relays were up must not outlast them.
+	if latest := now.Add(slowRedialDelay); p.IsWithoutRelay(now) && schedule.nextTime.After(latest) {
+		schedule.nextTime = latest
+	}
+	if len(candidates) == 0 || now.Before(schedule.nextTime) {
+		return
+	}
+	p.enqueueMessage(candidates[p.config.Random.IntN(len(candidates))], kindMemberRequest)
+	limit := maxRefreshInterval
+	if p.isRelay() || len(links.relays) == 0 {
+		limit = slowRedialDelay
+	}
+	interval := p.computeBackoff(planInterval, limit, schedule.requestCount)
+	if !p.isRelay() && len(links.relays) >= relayLinkTarget && schedule.requestCount >= startupRefreshCount {
+		interval = p.addJitter(limit)
+	}
+	schedule.nextTime = now.Add(interval)
+	schedule.requestCount++
+}

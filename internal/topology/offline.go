@@ -1,0 +1,37 @@
+package topology
+
+import "time"
+
+// A tablet that has been offline for long dials in rounds, between which its radio can sleep.
+const (
+	// offlineBackoffDelay is how long a tablet dials at the full rate.
+	offlineBackoffDelay = 2 * time.Minute
+	// MaxOfflineInterval is the longest time between two rounds. It leaves a quarter of
+	// the promised 60 s for the catch-up of a tablet whose app does not report network changes.
+	MaxOfflineInterval = 45 * time.Second
+	// offlineIntervalDivisor makes the interval a share of the time offline.
+	offlineIntervalDivisor = 8
+)
+
+// offlineSchedule holds the current round, which lasts for maxRedialDelay/2.
+type offlineSchedule struct{ roundEndTime, nextRoundTime time.Time }
+
+func (p *Planner) updateOfflineSchedule(now time.Time) {
+	offlineDuration := now.Sub(p.lastRelayTime)
+	if offlineDuration < offlineBackoffDelay {
+		p.offline = offlineSchedule{}
+	} else if p.isDue(p.offline.nextRoundTime, now) {
+		interval := min(offlineDuration/offlineIntervalDivisor, MaxOfflineInterval)
+		p.offline = offlineSchedule{now.Add(maxRedialDelay / 2), now.Add(interval/2 + p.addJitter(interval/2))}
+	}
+}
+
+// isDeferredOffline reports whether entry, which has failed, waits for the next round. The
+// address of a tablet does so only while this node has no link at all.
+func (p *Planner) isDeferredOffline(entry *addressEntry, now time.Time) bool {
+	since := p.lastLinkTime
+	if entry.isRelay() {
+		since = p.lastRelayTime
+	}
+	return !p.isRelay() && entry.failureCount > 0 && now.Sub(since) >= offlineBackoffDelay && !now.Before(p.offline.roundEndTime)
+}

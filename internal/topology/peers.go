@@ -1,0 +1,120 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Without a relay, each tablet dials a few random peers. A random graph with
+// three edges out of each node is connected with high probability and has a
+// logarithmic diameter.
+const (
+	outboundPeerTarget = 3
+	// A tablet stops dialling at sufficientDegree and disconnects links above maxDegree.
+	sufficientDegree = 7
+	maxDegree        = 10
+	// minRemainingDegree spares a peer that has too few other links. The degree
+	// exceeds maxDegree rather than cut off a peer that can reach nobody else.
+	minRemainingDegree = 3
+
+	// relayGracePeriod is how long a tablet waits for a relay before it seeks peers.
+	relayGracePeriod = maxRedialDelay
+	// randomEdgeInterval spaces the extra dials that join components which formed
+	// without any failed link between them.
+	randomEdgeInterval = time.Minute
+	// The first mixingEdgeCount of them are a walk: each goes to an address that the previous one
+	// brought, whatever the degree. Otherwise a fleet whose seeds form a chain keeps a chain's diameter.
+	mixingEdgeCount = 8
+	mixingInterval  = randomEdgeInterval / 30
+	// minMixingAddresses spares the walk to a site so small that any graph has few hops.
+	minMixingAddresses = 4
+)
+
+type peerSchedule struct {
+	nextDialTime, nextRandomEdgeTime time.Time
+	randomEdgeCount                  int
+}
+
+// planPeerLinks manages a tablet's links to other tablets.
+func (p *Planner) planPeerLinks(links linkSet, now time.Time) {
+	schedule := &p.peers
+	isPeer := func(entry *addressEntry) bool { return !entry.isRelay() }
+	if len(links.relays) > 0 {
+		// A seed may have no route to a relay but through this tablet.
+		p.dialMatching(now, func(entry *addressEntry) bool { return entry.isSeed && entry.isNeighbour && isPeer(entry) })
+		for _, entry := range p.book.entries {
+			if isPeer(entry) && entry.isRemovable() {
+				p.book.setNeighbour(entry, false)
+			}
+		}
+		links.tablets = slices.DeleteFunc(slices.Clone(links.tablets), func(link *Link) bool {
+			// A link to a seed stays: the two tablets' relays may be cut off from each other.
+			isRedundant := link.status.hasRelay && link.IsOutbound() && !link.isSeed()
+			if isRedundant {
+				p.disconnectLink(link, now)
+			}
+			return isRedundant
+		})
+		p.limitDegree(links.tablets, now)
+		return
+	}
+	// Lost neighbours are redialled whatever the degree. That heals a partition
+	// after each side has replaced its links to the other.
+	p.dialMatching(now, func(entry *addressEntry) bool {
+		return isPeer(entry) && (entry.isNeighbour || entry.isSeed && len(links.tablets) == 0)
+	})
+	p.limitDegree(links.tablets, now)
+	if slices.ContainsFunc(p.book.entries, (*addressEntry).isRelay) && !p.isDue(p.lastRelayTime.Add(relayGracePeriod), now) {
+		return
+	}
+
+	pendingCount := p.countPendingDials(now, isPeer)
+	needsLink := countMatching(links.tablets, (*Link).IsOutbound)+pendingCount < outboundPeerTarget &&
+		len(links.tablets)+pendingCount < sufficientDegree
+	isMixing := schedule.randomEdgeCount < mixingEdgeCount
+	if !needsLink && (len(links.tablets) > sufficientDegree && !isMixing || now.Before(schedule.nextRandomEdgeTime)) {
+		return
+	}
+	candidates := p.listDialable(now, isPeer)
+	if len(candidates) == 0 || !p.isDue(schedule.nextDialTime, now) {
+		return
+	}
+	if !now.Before(schedule.nextRandomEdgeTime) {
+		schedule.randomEdgeCount++
+		interval := randomEdgeInterval
+		if schedule.randomEdgeCount < mixingEdgeCount {
+			interval = mixingInterval
+		}
+		schedule.nextRandomEdgeTime = now.Add(p.addJitter(interval))
+		if isMixing && !needsLink && len(candidates) < minMixingAddresses {
+			return
+		}
+	}
+	entry := slices.MinFunc(candidates, func(a, b *addressEntry) int {
+		if isMixing && a.failureCount == b.failureCount {
+			return cmp.Compare(b.sequence, a.sequence)
+		}
+		return cmp.Compare(a.failureCount, b.failureCount)
+	})
+	p.dialEntry(entry, now)
+	// Once every known address has failed, the search slows down.
+	schedule.nextDialTime = now.Add(p.computeBackoff(relayDialInterval/2, maxRedialDelay/4, entry.failureCount))
+	p.isDue(schedule.nextDialTime, now)
+}
+
+// limitDegree disconnects random links above maxDegree, but none to this node's seeds.
+func (p *Planner) limitDegree(tablets []*Link, now time.Time) {
+	excessCount := len(tablets) - maxDegree
+	if excessCount <= 0 {
+		return
+	}
+	candidates := slices.DeleteFunc(slices.Clone(tablets), func(link *Link) bool {
+		hasAlternatives := link.status.hasRelay || link.status.tabletCount >= minRemainingDegree
+		return !hasAlternatives || link.hello.isStatic || link.isSeed()
+	})
+	shuffleSlice(p.config.Random, candidates)
+	for _, link := range candidates[:min(excessCount, len(candidates))] {
+		p.disconnectLink(link, now)
+	}
+}

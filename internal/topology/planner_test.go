@@ -1,0 +1,309 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/tree"
+)
+
+const stepInterval = 50 * time.Millisecond
+
+var (
+	startTime  = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+	errRefused = errors.New("connection refused")
+)
+
+// testNetwork steps planners in simulated time. A frame arrives in the step in which it is sent.
+type testNetwork struct {
+	t     *testing.T
+	now   time.Time
+	nodes []*testNode
+	ends  []*testEnd
+	// byAddress routes dials. Any other address refuses them.
+	byAddress map[string]*testNode
+	// connectDuration is how long a dial that starts now takes.
+	connectDuration time.Duration
+}
+
+type testNode struct {
+	*Planner
+	running   []*testDial
+	dialTimes []time.Time
+}
+
+type testDial struct {
+	*Dial
+	duration time.Duration
+}
+
+type testEnd struct {
+	node     *testNode
+	link     *Link
+	peer     *testEnd
+	load     tree.Load
+	isClosed bool
+}
+
+func newTestNetwork(t *testing.T) *testNetwork {
+	t.Parallel()
+	return &testNetwork{t: t, now: startTime, byAddress: map[string]*testNode{}}
+}
+
+// addNode starts a node. An address makes it a relay.
+func (n *testNetwork) addNode(name, address string, seeds ...string) *testNode {
+	node := &testNode{}
+	config := Config{
+		Name: name, Role: identity.RoleTablet, Seeds: seeds, AdvertiseAddress: address, Random: rand.New(rand.NewPCG(1, uint64(len(n.nodes)))), Wake: func() {},
+		StartDial: func(dial *Dial) func() {
+			running := &testDial{dial, n.connectDuration}
+			node.running, node.dialTimes = append(node.running, running), append(node.dialTimes, n.now)
+			return func() { running.duration = 0 }
+		},
+	}
+	if address != "" {
+		config.Role, n.byAddress[address] = identity.RoleRelay, node
+	}
+	node.Planner = New(n.now, config)
+	node.Start(n.now)
+	n.nodes = append(n.nodes, node)
+	return node
+}
+
+func (e *testEnd) makeDriver() Driver {
+	return Driver{Wake: func() {}, Close: func() { e.isClosed = true }, SetLoad: func(load tree.Load) { e.load = load }}
+}
+
+func (n *testNode) describe() Peer { return Peer{n.config.Name, n.config.Role, "192.0.2.1:1"} }
+
+func (n *testNode) listPeers() (names []string) {
+	for _, link := range n.links {
+		names = append(names, link.peer.Name)
+	}
+	return names
+}
+
+// finishDial reports whether dial has ended.
+func (n *testNetwork) finishDial(node *testNode, dial *testDial) bool {
+	target, age := n.byAddress[dial.Address], n.now.Sub(dial.startTime)
+	switch {
+	case age < min(dial.duration, dial.ConnectTimeout):
+		return false
+	case dial.duration > dial.ConnectTimeout:
+		node.FailDial(n.now, dial.Dial, os.ErrDeadlineExceeded)
+	case target == nil:
+		node.FailDial(n.now, dial.Dial, errRefused)
+	default:
+		client, server := &testEnd{node: node}, &testEnd{node: target}
+		client.peer, server.peer = server, client
+		var err error
+		if client.link, err = node.AddOutbound(n.now, dial.Dial, target.describe(), client.makeDriver()); err != nil {
+			break
+		}
+		if server.link, err = target.AddInbound(n.now, node.describe(), node.TakeFrame(n.now, client.link), server.makeDriver()); err != nil {
+			node.RemoveLink(n.now, client.link, 0, err)
+			break
+		}
+		n.ends = append(n.ends, client, server)
+	}
+	return true
+}
+
+func (n *testNetwork) step() {
+	n.now = n.now.Add(stepInterval)
+	for _, node := range n.nodes {
+		node.running = slices.DeleteFunc(node.running, func(dial *testDial) bool { return n.finishDial(node, dial) })
+	}
+	n.ends = slices.DeleteFunc(n.ends, func(e *testEnd) bool {
+		if e.isClosed || e.peer.isClosed {
+			e.isClosed = true
+			e.node.RemoveLink(n.now, e.link, 0, errors.New("closed"))
+		}
+		return e.isClosed
+	})
+	for _, e := range n.ends {
+		for frame := e.node.TakeFrame(n.now, e.link); frame != nil; frame = e.node.TakeFrame(n.now, e.link) {
+			if err := e.peer.node.HandleFrame(n.now, e.peer.link, frame); err != nil {
+				n.t.Fatal(err)
+			}
+		}
+	}
+	for _, node := range n.nodes {
+		node.Plan(n.now)
+	}
+}
+
+func (n *testNetwork) runFor(duration time.Duration) {
+	for range duration / stepInterval {
+		n.step()
+	}
+}
+
+// requirePeers fails the test unless node has exactly the expected peers, oldest first, within timeout.
+func (n *testNetwork) requirePeers(node *testNode, timeout time.Duration, expected ...string) {
+	n.t.Helper()
+	for deadline := n.now.Add(timeout); !slices.Equal(node.listPeers(), expected); n.step() {
+		if !n.now.Before(deadline) {
+			n.t.Fatalf("%s has peers %q after %v, expected %q", node.config.Name, node.listPeers(), timeout, expected)
+		}
+	}
+}
+
+func TestExtendedDialConnectsOverALongRoundTrip(t *testing.T) {
+	network := newTestNetwork(t)
+	network.connectDuration = 3 * ConnectTimeout
+	network.addNode("relay", "relay:1")
+	network.requirePeers(network.addNode("tablet", "", "relay:1"), 8*ConnectTimeout, "relay")
+}
+
+func TestExtendedDialDoesNotDelayTheReconnectAfterAnOutage(t *testing.T) {
+	network := newTestNetwork(t)
+	network.connectDuration = time.Hour
+	network.addNode("relay", "relay:1")
+	tablet := network.addNode("tablet", "", "relay:1")
+	network.runFor(90 * time.Second)
+	if !slices.ContainsFunc(tablet.dials, func(dial *Dial) bool { return dial.ConnectTimeout == ConnectTimeout<<maxConnectTimeoutDoublings }) {
+		t.Fatal("no dial has the longest timeout")
+	}
+	network.connectDuration = 0
+	network.requirePeers(tablet, ConnectTimeout+time.Second, "relay")
+}
+
+func TestOfflineTabletDialsInRounds(t *testing.T) {
+	network := newTestNetwork(t)
+	tablet := network.addNode("tablet", "", "relay:1")
+	network.runFor(10 * time.Minute)
+	tablet.dialTimes = nil
+	network.runFor(10 * time.Minute)
+	if count := len(tablet.dialTimes); count > 20 {
+		t.Errorf("the tablet dialled %d times in 10 minutes, expected at most 20", count)
+	}
+	network.addNode("relay", "relay:1")
+	network.requirePeers(tablet, MaxOfflineInterval+time.Second, "relay")
+}
+
+func TestReconnectEndsTheOfflineBackoffAndReplacesLinks(t *testing.T) {
+	network := newTestNetwork(t)
+	network.connectDuration = time.Hour
+	network.addNode("relay", "relay:1")
+	tablet := network.addNode("tablet", "", "relay:1")
+	network.runFor(10 * time.Minute)
+	network.connectDuration = 0
+	tablet.Reconnect(network.now)
+	network.requirePeers(tablet, 2*stepInterval, "relay")
+	network.runFor(time.Second / 10)
+	old := tablet.links[0]
+	tablet.Reconnect(network.now)
+	network.runFor(2 * stepInterval)
+	if len(tablet.links) != 1 || tablet.links[0] == old || len(tablet.ListFailures()) > 0 {
+		t.Errorf("the links are %v and the failures %v, expected one new link", tablet.links, tablet.ListFailures())
+	}
+}
+
+func TestPausedNodeNeitherDialsNorAccepts(t *testing.T) {
+	network := newTestNetwork(t)
+	network.addNode("first", "first:1", "second:1")
+	second := network.addNode("second", "second:1", "first:1")
+	network.requirePeers(second, time.Second, "first")
+	second.SetPaused(network.now, true)
+	second.dialTimes = nil
+	if network.runFor(time.Minute); len(second.dialTimes)+len(second.links) > 0 {
+		t.Fatalf("the paused node has dialled at %v and has peers %q", second.dialTimes, second.listPeers())
+	}
+	second.SetPaused(network.now, false)
+	network.requirePeers(second, 2*stepInterval, "first")
+}
+
+// The tablet's network routes no IP literal, and only another node has ever been given the second relay's name.
+func TestTabletLearnsTheHostNameOfARelay(t *testing.T) {
+	network := newTestNetwork(t)
+	first, second := network.addNode("first", "192.0.2.1:1"), network.addNode("second", "192.0.2.2:1", "192.0.2.1:1")
+	network.byAddress["first.test:1"], network.byAddress["second.test:1"] = first, second
+	network.requirePeers(network.addNode("other", "", "second.test:1"), 5*time.Second, "second", "first")
+	delete(network.byAddress, "192.0.2.1:1")
+	delete(network.byAddress, "192.0.2.2:1")
+	network.requirePeers(network.addNode("tablet", "", "first.test:1"), 5*time.Second, "first", "second")
+}
+
+func TestRelayBelowTheMeanLoadIsOfferedToTheTree(t *testing.T) {
+	network := newTestNetwork(t)
+	network.addNode("first", "first:1")
+	network.addNode("second", "second:1", "first:1")
+	tablet := network.addNode("tablet", "", "first:1")
+	network.requirePeers(tablet, 5*time.Second, "first", "second")
+	tablet.SetReport(tablet.links[0], tree.Report{IsUpstream: true})
+	network.runFor(10 * time.Second)
+	if !slices.ContainsFunc(network.ends, func(e *testEnd) bool { return e.link == tablet.links[1] && e.load == tree.LoadLow }) {
+		t.Error("the idle standby does not have tree.LoadLow")
+	}
+}
+
+func TestTieBreakAgreesAtBothEnds(t *testing.T) {
+	network := newTestNetwork(t)
+	first, second := network.addNode("a", "a:1"), network.addNode("b", "b:1")
+	fromSecond, fromFirst := &Link{peer: second.describe()}, &Link{peer: first.describe()}
+	if first.shouldReplace(&Link{}, fromSecond) || !second.shouldReplace(&Link{}, fromFirst) {
+		t.Error("simultaneous dials must keep the dial of the lower name")
+	}
+	existing := &Link{hasHello: true, hello: hello{incarnation: 1, sequence: 5}}
+	for candidate, expected := range map[hello]bool{{incarnation: 1, sequence: 4}: false, {incarnation: 1, sequence: 6}: true, {incarnation: 2, sequence: 1}: true} {
+		if fromSecond.hello = candidate; first.shouldReplace(existing, fromSecond) != expected {
+			t.Errorf("shouldReplace for %+v is %v", candidate, !expected)
+		}
+	}
+}
+
+func TestRedialDelay(t *testing.T) {
+	now := startTime
+	p, entry := newTestNetwork(t).addNode("tablet", ""), &addressEntry{isSeed: true, lastDialTime: now}
+	for range 100 {
+		p.scheduleRedial(&Link{entry: entry, hasHello: true, startTime: now}, 0, nil, now)
+		if delay := entry.nextDialTime.Sub(now); delay <= 0 || delay > maxRedialDelay {
+			t.Fatalf("delay after %d refused links is %v", entry.failureCount, delay)
+		}
+	}
+	if delay := entry.nextDialTime.Sub(now); delay < maxRedialDelay/2 {
+		t.Errorf("delay after 100 refused links is only %v", delay)
+	}
+	now = now.Add(maxRedialDelay)
+	if p.delayDial(entry, now); entry.nextDialTime.After(now) {
+		t.Errorf("a dial that timed out is repeated after %v", entry.nextDialTime.Sub(now))
+	}
+	for byteCount, age := range map[uint64]time.Duration{workingBytes: 0, 0: time.Second} {
+		p.delayDial(entry, now)
+		p.scheduleRedial(&Link{entry: entry, hasHello: true, startTime: now.Add(-age)}, byteCount, nil, now)
+		if entry.nextDialTime.After(now) || entry.failureCount != 0 {
+			t.Errorf("a link that worked is redialled after %v", entry.nextDialTime.Sub(now))
+		}
+	}
+}
+
+func TestRelayShedsOnlyALastingExcess(t *testing.T) {
+	const tabletCount, lowMean = 100, 60
+	tablets := make([]*Link, tabletCount)
+	for i := range tablets {
+		tablets[i] = &Link{peer: Peer{Name: fmt.Sprint(i)}, driver: new(testEnd).makeDriver()}
+	}
+	relay := newTestNetwork(t).addNode("relay", "relay:1")
+	for _, step := range []struct {
+		elapsed       time.Duration
+		mean          float64
+		expectedCount int
+	}{
+		{0, lowMean, 0},
+		{time.Second, tabletCount, 0},
+		{time.Minute, lowMean, 0},
+		{time.Minute + minExcessDuration, lowMean, tabletCount - lowMean - 1},
+	} {
+		relay.shedExcess(tablets, step.mean, &relay.relays.followerExcessTime, startTime.Add(step.elapsed))
+		if count := countMatching(tablets, func(link *Link) bool { return !link.rebalanceTime.IsZero() }); count != step.expectedCount {
+			t.Fatalf("%d tablets were asked to move, expected %+v", count, step)
+		}
+	}
+}

@@ -1,0 +1,24 @@
+package tree
+
+import "time"
+
+// Load is the overlay's cost of following a relay.
+type Load uint8
+
+// The loads of a relay.
+const (
+	LoadUnknown Load = iota
+	// LoadLow is at most the mean number of followers. A tablet moves to such a relay if it is much nearer.
+	LoadLow
+	// LoadExcess means that the relay has asked this tablet to follow another.
+	LoadExcess
+)
+
+// Report is what the tree tells the overlay about one connection.
+type Report struct {
+	IsUpstream bool
+	// IsSuspect means that the peer has been silent for the failover timeout.
+	IsSuspect bool
+	// MinRoundTrip excludes the queueing delay of bulk transfers. It is 0 before the first sample.
+	MinRoundTrip time.Duration
+}

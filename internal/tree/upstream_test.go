@@ -1,0 +1,44 @@
+package tree
+
+import (
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// addRelay connects a relay under the root 1, and answers the first ping after roundTrip.
+func addRelay(tablet *Tree, name string, roundTrip time.Duration) *Edge {
+	e := tablet.AddEdge(startTime, name, true, 0)
+	e.HandleRoute(startTime, &wire.Route{Path: []uint64{1, ComputeRank(name, true)}, Cost: 1})
+	e.HandlePong(startTime.Add(roundTrip), &wire.Pong{Number: 1})
+	tablet.Update(startTime)
+	return e
+}
+
+func TestTabletChoosesItsRelay(t *testing.T) {
+	const near, far = 20 * time.Millisecond, 200 * time.Millisecond
+	for name, test := range map[string]struct {
+		first, second   Input
+		secondRoundTrip time.Duration
+		movesToSecond   bool
+	}{
+		"nearer, with capacity":     {Input{}, Input{Load: LoadLow}, near, true},
+		"nearer, load unknown":      {Input{}, Input{}, near, false},
+		"equally far":               {Input{}, Input{Load: LoadLow}, far, false},
+		"asked to move":             {Input{Load: LoadExcess}, Input{}, far, true},
+		"both overloaded":           {Input{Load: LoadExcess}, Input{Load: LoadExcess}, near, false},
+		"the tablet is catching up": {Input{Load: LoadExcess, IsCatchingUp: true}, Input{Load: LoadLow}, near, false},
+		"the standby is behind":     {Input{Load: LoadExcess}, Input{Load: LoadLow, IsBehind: true}, near, false},
+	} {
+		tablet := New(startTime, "tablet", false)
+		first, second := addRelay(tablet, "first", far), addRelay(tablet, "second", test.secondRoundTrip)
+		first.Input, second.Input = test.first, test.second
+		first.LastReceived, second.LastReceived = startTime, startTime
+		for range 2 { // The second Update must not undo the first.
+			if tablet.Update(startTime); second.GetReport(startTime).IsUpstream != test.movesToSecond {
+				t.Errorf("%s: the second relay is the %v", name, second.GetRelation())
+			}
+		}
+	}
+}
