@@ -49,12 +49,20 @@ type testNode struct {
 
 type testLink struct {
 	FrameLink
-	node     *testNode
+	end      *testEnd
 	peerName string
 }
 
+// GetLastRead reports bytes for as long as the sender's last frame occupies the link.
+func (l testLink) GetLastRead() (time.Time, bool) {
+	if sender := l.end.peer; sender != nil && sender.reportsPartialFrames && sender.credit < 0 {
+		return sender.node.network.now, true
+	}
+	return time.Time{}, false
+}
+
 func (l testLink) GetLoad() tree.Load {
-	if l.node.preferredRelay != "" && l.node.preferredRelay != l.peerName {
+	if l.end.node.preferredRelay != "" && l.end.node.preferredRelay != l.peerName {
 		return tree.LoadExcess
 	}
 	return tree.LoadUnknown
@@ -72,6 +80,8 @@ type testEnd struct {
 	sentPredicates [256]int
 	// bytesPerStep, if not 0, limits the delivery. A negative one stalls it.
 	bytesPerStep, credit int
+	// reportsPartialFrames makes the peer see the bytes that bytesPerStep delays.
+	reportsPartialFrames bool
 	// remainingBytes, if not 0, is how much more this end delivers before the connection is cut.
 	remainingBytes int
 	err            error
@@ -138,7 +148,7 @@ func (n *testNode) hasKey(key string) bool {
 // addEnd opens a session whose peer is a script.
 func (n *testNode) addEnd(peer Peer) *testEnd {
 	end := &testEnd{node: n}
-	end.Session = n.AddSession(n.network.now, peer, Driver{Link: testLink{node: n, peerName: peer.Name}, Wake: func() {}, Abort: func(err error) { end.err = err }})
+	end.Session = n.AddSession(n.network.now, peer, Driver{Link: testLink{end: end, peerName: peer.Name}, Wake: func() {}, Abort: func(err error) { end.err = err }})
 	n.network.ends = append(n.network.ends, end)
 	return end
 }
