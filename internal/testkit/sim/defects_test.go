@@ -64,7 +64,9 @@ func requireViolation(t *testing.T, expected *regexp.Regexp) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for seed := lastSeed.Add(1); seed <= minCoveringSeedCount && !isDetected.Load(); seed = lastSeed.Add(1) {
-				if _, err := Run(seed, nil); err != nil && expected.MatchString(err.Error()) && !isDetected.Swap(true) {
+				w := newWorld(seed, nil)
+				w.isCanceled = isDetected.Load // A defect can make another seed loop for minutes.
+				if _, err := runScenario(w, seed); err != nil && expected.MatchString(err.Error()) && !isDetected.Swap(true) {
 					t.Logf("seed %d: %.200v", seed, err)
 				}
 			}

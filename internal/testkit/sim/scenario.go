@@ -58,8 +58,12 @@ type scenario struct {
 }
 
 // Run simulates one seed and returns the first violation. If trace is not nil, every event is written to it.
-func Run(seed uint64, trace io.Writer) (result Result, err error) {
-	s := &scenario{world: newWorld(seed, trace)}
+func Run(seed uint64, trace io.Writer) (Result, error) {
+	return runScenario(newWorld(seed, trace), seed)
+}
+
+func runScenario(w *world, seed uint64) (result Result, err error) {
+	s := &scenario{world: w}
 	s.model, s.onView = newModel(), (*node).checkView
 	defer func() {
 		if cause := recover(); cause != nil {

@@ -36,6 +36,8 @@ type world struct {
 	// traceDigest covers the time, sender and content of every frame, and each node's log as a process ends. trace, if set, gets the readable form.
 	traceDigest uint32
 	trace       io.Writer
+	// isCanceled, if set, ends the simulation once it returns true.
+	isCanceled func() bool
 	// err is the first violation, which ends the simulation.
 	err error
 }
@@ -72,6 +74,9 @@ func (w *world) recordLog(n *node) {
 func (w *world) runFor(duration time.Duration) {
 	deadline, instant, eventCount := w.now+duration, w.now, 0
 	for w.err == nil && w.runNext(deadline) {
+		if w.isCanceled != nil && w.isCanceled() {
+			w.failf("canceled")
+		}
 		if eventCount++; w.now != instant {
 			instant, eventCount = w.now, 0
 		} else if eventCount > maxEventsPerNodeInstant*len(w.nodes) {
