@@ -28,6 +28,8 @@ type announcementBounds struct {
 	hasReceived bool
 	// received is a history that the peer has announced, while it was ready, on this connection.
 	received *bitset.BitSet
+	// receivedSamples has the value of received at each recent health check.
+	receivedSamples []historySample
 }
 
 func (n *node) sampleHistory() historySample {

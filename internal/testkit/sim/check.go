@@ -35,6 +35,8 @@ type observation struct {
 	rollback *rollback
 	// historyByReceiver has what this disk has announced to each peer process.
 	historyByReceiver map[*process]*bitset.BitSet
+	// unreplicatedWrites are the acknowledged writes that no other node had made durable at the last health check.
+	unreplicatedWrites []acknowledgedWrite
 	// wasReady says that the disk has served data, so that it must serve at once after a restart.
 	wasReady bool
 	// forbidsDuplicates is set where no fault can make two fetches overlap.

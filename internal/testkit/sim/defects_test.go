@@ -42,6 +42,7 @@ var violationByDefect = map[defect.Name]string{
 	defect.RecoverAfterRestart:   `readiness: .* after a normal restart`,
 	defect.NoBarrier:             `barrier: `,
 	defect.BarrierTimeout:        `barrier: `,
+	defect.CurrentWhileBehind:    `I12: .* lacks what`,
 	defect.NoRollbackCheck:       `rollback: `,
 	defect.PruneWithOneHolder:    `pruning: `,
 }

@@ -72,6 +72,7 @@ func runScenario(w *world, seed uint64) (result Result, err error) {
 	}()
 	result.Description = s.drawConfiguration(seed)
 	s.logf("%s", result.Description)
+	s.runHealthChecks()
 	s.runFaults()
 	result.ConvergenceTime = s.endFaults()
 	s.close()
