@@ -14,8 +14,8 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-// ErrOvertaken ends a session whose stalled stream resumes after another peer has taken over.
-var ErrOvertaken = errors.New("another peer has delivered the blocks that this connection delayed")
+// ErrPreempted ends a session whose stalled stream resumes after another peer has taken over.
+var ErrPreempted = errors.New("another peer has delivered the blocks that this connection delayed")
 
 var errNoFetch = errors.New("peer sent part of a fetch that was not requested")
 
@@ -111,7 +111,7 @@ func (s *Session) handleFetchFragment(now time.Time, m *Message) (result store.I
 	case phase == schedule.PhaseIdle:
 		return result, errNoFetch
 	case isRedundant:
-		return result, ErrOvertaken
+		return result, ErrPreempted
 	case m.fragment.Pack == nil:
 		return result, nil
 	}

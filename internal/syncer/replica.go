@@ -136,9 +136,6 @@ func New(now time.Time, config Config) (*Replica, error) {
 	return r, nil
 }
 
-// ErrPartialLost ends a session that resumes a block whose saved prefix is gone or damaged.
-var ErrPartialLost = transfer.ErrPartialLost
-
 // SetFaults makes reads of the withheld blocks for peers fail, or hang if stall is set. It replaces earlier faults.
 func (r *Replica) SetFaults(withheld []block.Hash, stall bool) { r.server.SetFaults(withheld, stall) }
 

@@ -96,8 +96,8 @@ func TestStalledPeerIsLeft(t *testing.T) {
 	backlog := len(stalled.sent)
 	stalled.bytesPerStep = 0
 	network.step()
-	if !errors.Is(stalled.peer.err, ErrOvertaken) {
-		t.Errorf("the stream that resumed with %d frames ended with %v, expected ErrOvertaken", backlog, stalled.peer.err)
+	if !errors.Is(stalled.peer.err, ErrPreempted) {
+		t.Errorf("the stream that resumed with %d frames ended with %v, expected ErrPreempted", backlog, stalled.peer.err)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
+	"github.com/norvane/dagkv/internal/transfer"
 )
 
 // maxKeysPerViewCheck bounds the reads after each view. checkAll reads every key.
@@ -264,7 +265,7 @@ func (n *node) checkDuplicates(count uint64) {
 
 // checkSessionError fails the simulation if a correct peer's message is refused for any reason but a disk fault.
 func (n *node) checkSessionError(err error) {
-	if !n.isExpectedDamage(err) && !slices.ContainsFunc([]error{syscall.ENOSPC, index.ErrNotDurable, store.ErrStorage, store.ErrSnapshotObsolete, syncer.ErrPartialLost, syncer.ErrOvertaken}, func(expected error) bool {
+	if !n.isExpectedDamage(err) && !slices.ContainsFunc([]error{syscall.ENOSPC, index.ErrNotDurable, store.ErrStorage, store.ErrSnapshotObsolete, transfer.ErrPartialLost, syncer.ErrPreempted}, func(expected error) bool {
 		return errors.Is(err, expected)
 	}) {
 		n.world.failf("%s refuses a message: %w", n.name, err)
