@@ -28,7 +28,7 @@ var violationByDefect = map[defect.Name]string{
 	defect.NoDuplicateCheck:      `I1(, I5)?: .* has (a )?merged`,
 	defect.RefetchAfterCut:       `I5: `,
 	defect.UnfragmentedPack:      `I6: .* sends a frame`,
-	defect.UnboundedPackCache:    `I6: store.packCache`,
+	defect.UnboundedPackCache:    `I6: mergelog.packCache`,
 	defect.UnboundedLivePacks:    `I6: transfer.packCache`,
 	defect.UnboundedWindow:       `I6: the data in flight`,
 	defect.LeakedSendTimes:       `I6: transfer.flowControl.inFlight`,
