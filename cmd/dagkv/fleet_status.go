@@ -58,11 +58,7 @@ func printFleetTable(output io.Writer, devices []dagkv.FleetDevice, isFiltered b
 	}
 	for i := range assessed {
 		device := &assessed[i]
-		lastHeard := "now"
-		if !device.IsConnected {
-			lastHeard = humanize.RelTime(device.LastContact, now, "ago", "from now")
-		}
-		printTableRow(table, device.Name, device.Role, device.Label, lastHeard, device.LagBlocks, device.UnreplicatedBlocks, device.Relay, device.Version)
+		printTableRow(table, device.Name, device.Role, device.Label, formatLastContact(device.FleetDevice, now), device.LagBlocks, device.UnreplicatedBlocks, device.Relay, device.Version)
 	}
 	if !isFiltered {
 		verdict := fleetview.DeriveVerdict(assessed)
@@ -71,4 +67,14 @@ func printFleetTable(output io.Writer, devices []dagkv.FleetDevice, isFiltered b
 		fmt.Fprintln(table, "No device has been silent for that long.")
 	}
 	return table.Flush()
+}
+
+func formatLastContact(device dagkv.FleetDevice, now time.Time) string {
+	switch {
+	case device.IsConnected:
+		return "now"
+	case device.LastContact.IsZero():
+		return "unknown"
+	}
+	return humanize.RelTime(device.LastContact, now, "ago", "from now")
 }

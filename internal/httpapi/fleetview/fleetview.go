@@ -60,7 +60,7 @@ var descriptions = map[Condition]struct {
 }{
 	ConditionRelayOffline: {dagkv.SeverityError, "Relay offline", "Check its power and its network."},
 	ConditionFault:        {dagkv.SeverityError, "Reports a fault", "Run dagkv status on the device."},
-	ConditionOnlyCopy:     {dagkv.SeverityWarning, "Offline with unsent changes", "It has the only copy. Connect it, and do not reset it."},
+	ConditionOnlyCopy:     {dagkv.SeverityWarning, "Offline with unsent changes", "It may have the only copy. Connect it; do not reset it."},
 	ConditionLongSilent:   {dagkv.SeverityWarning, "Silent for over a day", "Connect it, or revoke it if it is lost."},
 	ConditionFarBehind:    {dagkv.SeverityWarning, "Far behind", "Keep it connected, on a faster network if possible."},
 	ConditionOffline:      {dagkv.SeverityInfo, "Offline", ""},

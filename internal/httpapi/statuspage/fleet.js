@@ -46,6 +46,13 @@ function renderFleetChart(history) {
 /** @param {Device} device @returns {string} */
 const getMarkerSeverity = (device) => (["offline", "revoked"].includes(device.condition) ? "inactive" : device.severity);
 
+/** @param {Device} device @returns {string} */
+function formatLastContact(device) {
+  if (device.is_connected) return "now";
+  // A device that is known only by name has Go's zero time.
+  return Date.parse(device.last_contact) > 0 ? `${formatAge(device.last_contact)} ago` : "unknown";
+}
+
 /** @param {FleetSummary} summary */
 function renderDevices({ devices, match_count: matchCount }) {
   const isTruncated = devices.length < matchCount;
@@ -55,7 +62,7 @@ function renderDevices({ devices, match_count: matchCount }) {
   renderTable("#devices", [
     { title: "Device", className: "name", format: (device) => device.name },
     { title: "Status", className: "status", format: (device) => device.label, getSeverity: getMarkerSeverity },
-    { title: "Last heard", className: "number", format: (device) => (device.is_connected ? "now" : `${formatAge(device.last_contact)} ago`) },
+    { title: "Last heard", className: "number", format: formatLastContact },
     { title: "Changes behind", className: "number", format: (device) => formatCount(device.lag_blocks) },
     { title: "Unsent changes", className: "number", format: (device) => formatCount(device.unreplicated_blocks) },
     { title: "Through", className: "muted", format: (device) => (device.role === "relay" ? "is a relay" : device.relay) },
