@@ -2,7 +2,6 @@ package dagkv_test
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -25,10 +24,7 @@ func TestRevokedDeviceIsCutOffAndItsEarlierWritesStay(t *testing.T) {
 		t.Errorf("AddRevocation of unsigned data returned %v", err)
 	}
 	requireNoError(t, first.AddRevocation(fleet.authority.Revoke(t, "stolen")))
-	waitUntil(t, "the revoked tablet reports its rejection", func() bool {
-		health := stolen.Status().Health
-		return strings.Contains(health.Message, "is revoked") && strings.Contains(health.Action, "credentials")
-	})
+	waitUntil(t, "the revoked tablet has the proof", func() bool { return stolen.Status().Health.Code == dagkv.HealthRevoked })
 	if expiryTime := stolen.Status().CertificateExpiryTime; !expiryTime.Equal(stolen.CertificateExpiryTime()) {
 		t.Errorf("the status has the expiry time %v, expected %v", expiryTime, stolen.CertificateExpiryTime())
 	}
@@ -44,5 +40,9 @@ func TestRevokedDeviceIsCutOffAndItsEarlierWritesStay(t *testing.T) {
 	}
 	if records := scanAll(t, second, dagkv.ScanOptions{}); len(records) != 1 || records[0].Key != "before" {
 		t.Errorf("records are %v; expected only the key before", records)
+	}
+	requireNoError(t, stolen.Close())
+	if health := fleet.open("stolen", identity.RoleTablet).Status().Health; health.Code != dagkv.HealthRevoked {
+		t.Errorf("health after a restart without peers = %+v, expected revoked", health)
 	}
 }

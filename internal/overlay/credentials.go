@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/transport"
 )
 
 const (
@@ -61,7 +63,16 @@ func (o *Overlay) receiveRevocations(link *Link, encoded [][]byte) error {
 	if err := errors.Join(o.enforceRevocations(revocations, link), o.saveRevocations()); err != nil {
 		o.logger.Error("cannot save revocations", "error", err)
 	}
+	name := o.config.Credentials.Name
+	if slices.ContainsFunc(revocations, func(revocation identity.Revocation) bool { return revocation.Name == name }) {
+		return fmt.Errorf("%w: %q is revoked", transport.ErrRejected, name)
+	}
 	return nil
+}
+
+// sendRevocation proves to a refused device that it is revoked. If that fails, the device dials again.
+func sendRevocation(conn *transport.Conn, revocation identity.Revocation) {
+	_ = conn.Send(transport.LaneCredentials, encodeCredentials(credentialMessage{kind: kindRevocations, revocations: [][]byte{revocation.Raw}}))
 }
 
 // enforceRevocations applies revocations and floods the new ones to every link but origin.

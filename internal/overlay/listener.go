@@ -18,7 +18,7 @@ func (o *Overlay) startListener() error {
 	bound := listener.Addr().(*net.TCPAddr)
 	o.listenAddress = bound.String()
 	o.group.Go(func() {
-		o.endpoint.Accept(o.ctx, listener, transport.Handler{Serve: o.serveInbound, Fail: o.recordRefusal})
+		o.endpoint.Accept(o.ctx, listener, transport.Handler{Serve: o.serveInbound, Fail: o.recordRefusal, Refuse: sendRevocation})
 	})
 	if !o.config.DisableDiscovery && !o.config.DisableMDNS && !bound.IP.IsLoopback() {
 		o.group.Go(func() { o.runMDNS(bound) })

@@ -10,6 +10,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/norvane/dagkv/internal/identity"
 )
 
 const (
@@ -40,6 +42,8 @@ type Handler struct {
 	Serve func(conn *Conn, firstFrame []byte)
 	// Fail gets the reason why a connection did not reach Serve.
 	Fail func(remoteAddress string, err error)
+	// Refuse, if set, may send one short message to a client that has authenticated as a revoked device. Fail follows.
+	Refuse func(conn *Conn, revocation identity.Revocation)
 }
 
 // Listen opens a TCP listener for Endpoint.Accept.
@@ -79,6 +83,9 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 			defer func() { _ = socket.Close() }()
 			defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 			conn, firstFrame, err := e.authenticateClient(ctx, socket, isWebSocket, handshakes, timeout)
+			if revoked, isRevoked := errors.AsType[*revokedClientError](err); isRevoked && handler.Refuse != nil {
+				handler.Refuse(conn, revoked.revocation)
+			}
 			if err != nil {
 				handler.Fail(socket.RemoteAddr().String(), err)
 				drainSocket(socket)
@@ -116,6 +123,21 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWe
 		}
 		return nil, err
 	}
+	// A revoked client completes the handshake, so that it can be shown the proof. Nothing that it sends is read.
+	var revokedError *revokedClientError
+	verifyConnection := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		err := verifyConnection(state)
+		if !errors.Is(err, identity.ErrRevoked) {
+			return err
+		}
+		revocation, isRevoked := e.revocations.Get(state.PeerCertificates[0].Subject.CommonName)
+		if !isRevoked {
+			return err
+		}
+		revokedError = &revokedClientError{err, revocation}
+		return nil
+	}
 	conn.secure = tls.Server(stream, config)
 	conn.reader = bufio.NewReaderSize(conn.secure, readBufferBytes)
 	err = conn.secure.Handshake() // The socket has the deadline. Closing a WebSocket would wait for the client.
@@ -128,9 +150,20 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWe
 	if err != nil {
 		return nil, nil, fmt.Errorf("TLS handshake: %w", e.explainAlert(err))
 	}
+	if revokedError != nil {
+		return conn, nil, revokedError
+	}
 	_, firstFrame, err = conn.Receive()
 	return conn, firstFrame, errors.Join(err, socket.SetDeadline(time.Time{}))
 }
+
+// revokedClientError ends a completed handshake with a revoked device.
+type revokedClientError struct {
+	error
+	revocation identity.Revocation
+}
+
+func (e *revokedClientError) Unwrap() error { return e.error }
 
 // drainSocket waits for the client to close first. Closing with unread input
 // would reset the connection, and the client would report that instead of the alert.
