@@ -8,8 +8,11 @@ import (
 	"unicode/utf8"
 )
 
-// Format is the version of the canonical encoding.
-const Format = 1
+// Versions of the canonical encoding. A block has LegacyFormat exactly if it has no dot.
+const (
+	Format       = 2
+	LegacyFormat = 1
+)
 
 // Limits of one block.
 const (
@@ -32,13 +35,16 @@ type Operation struct {
 	Key     []byte
 	Value   []byte
 	Deleted bool
+	// Time is 0 for the block's time, or else a later time, which a superseded version from a wrong clock has forced.
+	Time uint64
 	// Supersedes lists, in ascending order, the live versions of Key that the writer held.
 	Supersedes []Version
 }
 
-// Block is the content of a block apart from its parents. A join block is the zero value.
+// Block is the content of a block apart from its parents. A join block has only a dot.
 type Block struct {
-	// Time is in Unix milliseconds, and exceeds the time of every superseded version.
+	Dot Dot
+	// Time is in Unix milliseconds. The time of each operation exceeds that of every version that it supersedes.
 	Time   uint64
 	Author []byte
 	// Operations are in ascending key order, one per key.
@@ -47,6 +53,11 @@ type Block struct {
 
 // IsJoin reports whether the block only links its parents.
 func (b *Block) IsJoin() bool { return b.Time == 0 && len(b.Author) == 0 && len(b.Operations) == 0 }
+
+// GetVersion returns the version that operation index of the block with hash gives to its key.
+func (b *Block) GetVersion(index int, hash *Hash) Version {
+	return NewVersion(max(b.Time, b.Operations[index].Time), hash)
+}
 
 // Size returns the sum of key and value sizes.
 func (b *Block) Size() int {
@@ -60,6 +71,8 @@ func (b *Block) Size() int {
 // Validate checks the limits and the canonical order of b.
 func (b *Block) Validate() error {
 	switch {
+	case !b.Dot.IsValid():
+		return fmt.Errorf("block dot %s is invalid", b.Dot)
 	case b.Time > MaxTime:
 		return fmt.Errorf("block time %d exceeds %d", b.Time, uint64(MaxTime))
 	case len(b.Author) > MaxAuthorBytes || !utf8.Valid(b.Author):
@@ -75,7 +88,7 @@ func (b *Block) Validate() error {
 		if i > 0 && bytes.Compare(b.Operations[i-1].Key, operation.Key) >= 0 {
 			return fmt.Errorf("key %q is repeated or out of order", operation.Key)
 		}
-		if err := operation.validate(b.Time); err != nil {
+		if err := operation.validate(b); err != nil {
 			return fmt.Errorf("operation %d: %w", i, err)
 		}
 		supersedesCount += len(operation.Supersedes)
@@ -86,8 +99,11 @@ func (b *Block) Validate() error {
 	return nil
 }
 
-func (o *Operation) validate(time uint64) error {
+func (o *Operation) validate(b *Block) error {
+	time := max(b.Time, o.Time)
 	switch {
+	case o.Time != 0 && (o.Time <= b.Time || o.Time > MaxTime || b.Dot.IsLegacy()):
+		return fmt.Errorf("time %d is not valid in a block with time %d and dot %s", o.Time, b.Time, b.Dot)
 	case len(o.Key) == 0 || len(o.Key) > MaxKeyBytes || !utf8.Valid(o.Key):
 		return fmt.Errorf("key is not UTF-8 of 1 to %d bytes", MaxKeyBytes)
 	case len(o.Value) > MaxValueBytes:
@@ -97,7 +113,7 @@ func (o *Operation) validate(time uint64) error {
 	}
 	for i, version := range o.Supersedes {
 		if version.Time >= time || i > 0 && o.Supersedes[i-1].Compare(version) >= 0 {
-			return fmt.Errorf("superseded version %s is out of order or not older than block time %d", version, time)
+			return fmt.Errorf("superseded version %s is out of order or not older than time %d", version, time)
 		}
 	}
 	return nil

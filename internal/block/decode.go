@@ -2,19 +2,20 @@ package block
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/norvane/dagkv/internal/codec"
 )
 
 // MaxEncodedBytes bounds the canonical bytes of a valid block.
-const MaxEncodedBytes = MaxBytes + MaxOperations*40 + MaxSupersedes*(VersionBytes+1) + MaxParents*linkBytes + 1<<10
+const MaxEncodedBytes = MaxBytes + MaxOperations*56 + MaxSupersedes*(VersionBytes+1) + MaxParents*linkBytes + 1<<10
 
 // Decode parses the canonical bytes of a valid block, and rejects every other
 // input. The block aliases canonical. Errors match codec.ErrMalformed.
 func Decode(canonical []byte) (*Block, []Hash, error) {
 	d, b := decoder{codec.NewReader(canonical)}, &Block{}
-	isJoin := d.readHead(majorMap, 5) == 2
+	isJoin := d.readHead(majorMap, 7) <= 4
 	if !isJoin {
 		d.expectText("\x64time")
 		b.Time = d.readHead(majorUint, MaxTime)
@@ -22,11 +23,23 @@ func Decode(canonical []byte) (*Block, []Hash, error) {
 		b.Author = d.readString(majorText, MaxAuthorBytes)
 	}
 	d.expectText("\x66format")
-	if format := d.readHead(majorUint, MaxTime); format != Format {
-		d.Failf("block format %d is not supported, expected %d", format, Format)
+	format := d.readHead(majorUint, MaxTime)
+	switch format {
+	case LegacyFormat:
+	case Format:
+		var writer [8]byte
+		d.expectText(writerField)
+		d.Fill(writer[:])
+		b.Dot.Writer = Writer(binary.BigEndian.Uint64(writer[:]))
+	default:
+		d.Failf("block format %d is not supported, expected %d or %d", format, LegacyFormat, Format)
 	}
 	d.expectText("\x67parents")
 	parents := d.readLinks(MaxParents)
+	if format == Format {
+		d.expectText("\x68sequence")
+		b.Dot.Sequence = d.readHead(majorUint, MaxSequence)
+	}
 	if !isJoin {
 		d.expectText("\x6aoperations")
 		b.Operations = make([]Operation, d.readHead(majorArray, uint64(min(MaxOperations, d.Len()))))
@@ -119,8 +132,13 @@ func (d decoder) readString(major byte, limit uint64) []byte {
 }
 
 func (d decoder) readOperation(operation *Operation) {
-	d.expectText("\xa3\x63key")
+	hasTime := d.readHead(majorMap, 4) == 4
+	d.expectText("\x63key")
 	operation.Key = d.readString(majorText, MaxKeyBytes)
+	if hasTime {
+		d.expectText("\x64time")
+		operation.Time = d.readHead(majorUint, MaxTime)
+	}
 	d.expectText("\x65value")
 	initial := d.readByte()
 	if operation.Deleted = initial == 0xf6; !operation.Deleted {

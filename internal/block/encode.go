@@ -21,6 +21,9 @@ const (
 // linkPrefix is tag 42, a byte string of 37 bytes, the identity multibase prefix and the CID prefix.
 const linkPrefix = "\xd8\x2a\x58\x25\x00" + cidPrefix
 
+// writerField is the key "writer" and the head of a byte string of 8 bytes.
+const writerField = "\x66writer\x48"
+
 const linkBytes = len(linkPrefix) + len(Hash{})
 
 // Encoder produces canonical bytes in a reused buffer. The zero value is ready to use.
@@ -51,13 +54,20 @@ func (e *Encoder) appendCanonical(out []byte, b *Block, table []Hash, parents []
 		return nil, err
 	}
 	// DAG-CBOR orders map keys by length, then bytewise.
+	fieldCount, format := byte(2), uint64(LegacyFormat)
+	if !b.Dot.IsLegacy() {
+		fieldCount, format = 4, Format
+	}
 	if b.IsJoin() {
-		out = append(out, majorMap|2)
+		out = append(out, majorMap|fieldCount)
 	} else {
-		out = appendHead(append(out, "\xa5\x64time"...), majorUint, b.Time)
+		out = appendHead(append(append(out, majorMap|(fieldCount+3)), "\x64time"...), majorUint, b.Time)
 		out = appendString(append(out, "\x66author"...), majorText, b.Author)
 	}
-	out = appendHead(append(out, "\x66format"...), majorUint, Format)
+	out = appendHead(append(out, "\x66format"...), majorUint, format)
+	if format == Format {
+		out = binary.BigEndian.AppendUint64(append(out, writerField...), uint64(b.Dot.Writer))
+	}
 	out = appendHead(append(out, "\x67parents"...), majorArray, uint64(len(order)))
 	start := len(out)
 	out = slices.Grow(out, len(order)*linkBytes)[:start+len(order)*linkBytes]
@@ -65,6 +75,9 @@ func (e *Encoder) appendCanonical(out []byte, b *Block, table []Hash, parents []
 		link := (*[linkBytes]byte)(out[start+i*linkBytes:])
 		copy(link[:], linkPrefix)
 		*(*Hash)(link[len(linkPrefix):]) = table[uint16(entry)]
+	}
+	if format == Format {
+		out = appendHead(append(out, "\x68sequence"...), majorUint, b.Dot.Sequence)
 	}
 	if !b.IsJoin() {
 		out = appendHead(append(out, "\x6aoperations"...), majorArray, uint64(len(b.Operations)))
@@ -116,7 +129,12 @@ func (e *Encoder) sortParents(table []Hash, parents []uint16) ([]uint64, error) 
 }
 
 func appendOperation(out []byte, operation *Operation) []byte {
-	out = appendString(append(out, "\xa3\x63key"...), majorText, operation.Key)
+	if operation.Time == 0 {
+		out = appendString(append(out, "\xa3\x63key"...), majorText, operation.Key)
+	} else {
+		out = appendString(append(out, "\xa4\x63key"...), majorText, operation.Key)
+		out = appendHead(append(out, "\x64time"...), majorUint, operation.Time)
+	}
 	out = append(out, "\x65value"...)
 	if operation.Deleted {
 		out = append(out, 0xf6) // null
@@ -150,10 +168,10 @@ func appendHead(out []byte, major byte, value uint64) []byte {
 }
 
 // HashWithParents returns the hash of b with the given parents, in any order.
-func (e *Encoder) HashWithParents(b *Block, parents []Hash) (Hash, error) {
-	indexes := make([]uint16, len(parents))
-	for i := range indexes {
-		indexes[i] = uint16(i)
+func (e *Encoder) HashWithParents(b *Block, parents []Link) (Hash, error) {
+	table, indexes := make([]Hash, len(parents)), make([]uint16, len(parents))
+	for i, parent := range parents {
+		table[i], indexes[i] = parent.Hash, uint16(i)
 	}
-	return e.Hash(b, parents, indexes)
+	return e.Hash(b, table, indexes)
 }

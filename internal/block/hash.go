@@ -55,13 +55,13 @@ func HashFromCID(identifier cid.Cid) (Hash, error) {
 // VersionBytes is the size of an encoded Version.
 const VersionBytes = 16
 
-// Version names one write of a key: the block's time, then a prefix of its hash.
+// Version names one write of a key: the operation's time, then a prefix of its block's hash.
 type Version struct {
 	Time       uint64
 	HashPrefix uint64
 }
 
-// NewVersion returns the version that a block gives to the keys that it writes.
+// NewVersion returns the version of an operation with the given time in the block with hash.
 func NewVersion(time uint64, hash *Hash) Version {
 	return Version{time, binary.BigEndian.Uint64(hash[:])}
 }

@@ -78,23 +78,28 @@ func (p *Plan) ask(undecided []uint64, windowEnd uint64) (Step, error) {
 		slices.Sort(sample)
 		sample = slices.Compact(sample)
 	}
-	var ids []block.ID
+	return p.askExactly(sample)
+}
+
+// askExactly asks about the undecided blocks of sample, which ascends.
+func (p *Plan) askExactly(sample []uint64) (Step, error) {
+	var refs []block.Ref
 	p.asked = p.asked[:0]
-	hashes := hashReader{log: p.log}
+	links := linkReader{log: p.log}
 	for i, position := range sample {
 		if position < p.cursor || p.stored.Contains(position) || p.isLacking(position) {
 			continue
 		}
-		hash, err := hashes.read(sample[i:])
-		if errors.Is(err, store.ErrDamaged) {
+		link, err := links.read(sample[i:])
+		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrPruned) {
 			continue
 		}
 		if err != nil {
 			return Step{}, err
 		}
-		ids, p.asked = append(ids, hash.ID()), append(p.asked, position)
+		refs, p.asked = append(refs, link.Ref()), append(p.asked, position)
 	}
-	return Step{Ask: ids}, nil
+	return Step{Ask: refs}, nil
 }
 
 // SuggestFork names the block at which the peer probably stopped having this log, such as the
@@ -119,27 +124,27 @@ func (p *Plan) takeFork() []uint64 {
 	return slices.DeleteFunc(sample, func(position uint64) bool { return p.isSettled(position) || p.isLacking(position) })
 }
 
-// hashReader reads the hashes of ascending positions. Log.ReadHash alone would decode a joined pack for each of them.
-type hashReader struct {
+// linkReader reads the links of ascending positions. Log.ReadLink alone would decode a joined pack for each of them.
+type linkReader struct {
 	log     Log
 	current *store.LogPack
 }
 
-// read returns the hash of sample[0].
-func (r *hashReader) read(sample []uint64) (block.Hash, error) {
+// read returns the link of sample[0].
+func (r *linkReader) read(sample []uint64) (block.Link, error) {
 	// The hashes of recent packs are in memory, so only a dense sample is worth reading the pack.
 	const minSamplesPerPack = 8
 	position := sample[0]
 	if r.current == nil || !r.current.Range().Contains(position) {
 		positions, err := r.log.FindPackRange(position)
 		if err != nil || len(sample) < minSamplesPerPack || !positions.Contains(sample[minSamplesPerPack-1]) {
-			return r.log.ReadHash(position)
+			return r.log.ReadLink(position)
 		}
 		if r.current, err = r.log.ReadPack(position, store.DepthLinks); err != nil {
-			return r.log.ReadHash(position)
+			return r.log.ReadLink(position)
 		}
 	}
-	return r.current.Hashes()[position-r.current.First], nil
+	return r.current.GetBlockLink(int(position - r.current.First)), nil
 }
 
 // sampleAhead spreads count positions between first and the next block known to be absent.

@@ -6,9 +6,14 @@
 // A stored block's parents are stored or missing. So the ancestors of a stored
 // block are stored, and the descendants of an absent one are absent, in both
 // cases not passing through a missing block.
+//
+// The log may have holes: merged blocks that it does not store. A plan passes a hole
+// whose heads the peer has, and otherwise only state can bring the peer up to date.
 package dag
 
 import (
+	"errors"
+
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -19,13 +24,16 @@ import (
 // the time to the first block does not depend on how far behind the peer is.
 const windowBlocks = 8192
 
+// ErrNeedsState means that the peer lacks blocks that are in a hole of the log.
+var ErrNeedsState = errors.New("the peer lacks history that is not stored here")
+
 // Log is the part of a store that a plan reads.
 type Log interface {
 	View() *store.View
 	FindPosition(id block.ID) (position uint64, found bool, err error)
 	FindPackRange(position uint64) (store.Range, error)
 	ReadPack(position uint64, depth store.Depth) (*store.LogPack, error)
-	ReadHash(position uint64) (block.Hash, error)
+	ReadLink(position uint64) (block.Link, error)
 	ReadPrefixHeads(position uint64) (end uint64, heads []uint64, err error)
 }
 
@@ -36,14 +44,14 @@ type Request struct {
 	Complete bool
 	// Missing are the parents of stored blocks that are not stored.
 	Missing []block.ID
-	// Pruned, if set, are merged blocks that the peer can no longer recognise. They are never sent or asked about.
+	// Pruned, if set, include the format 1 blocks that the peer has merged and can no longer recognise. They are never sent or asked about.
 	Pruned *Ancestors
 }
 
 // Step is the next thing to do. If all fields are empty, call Next again.
 type Step struct {
 	// Ask lists blocks to ask the peer about. Answer must precede the next call of Next.
-	Ask []block.ID
+	Ask []block.Ref
 	// Send lists the next blocks that the peer lacks, in log order.
 	Send []store.Range
 	Done bool
@@ -73,6 +81,8 @@ type Plan struct {
 	roundCount, extraSmallRounds int
 	// fork is the argument of SuggestFork until it has been asked about, or 0.
 	fork uint64
+	// hasAskedHeads says that the question that usually settles all holes has been asked.
+	hasAskedHeads bool
 }
 
 // NewPlan starts a plan for the current view of log.
@@ -81,8 +91,8 @@ func NewPlan(log Log, request Request) (*Plan, error) {
 		log: log, view: log.View(), exact: request.Complete, isComplete: request.Complete, unknownHave: request.Have, unknownMissing: request.Missing,
 		stored: roaring64.New(), unvisited: roaring64.New(), absent: roaring64.New(), missing: roaring64.New(), confirmed: roaring64.New(),
 	}
-	if p.cursor = p.view.Horizon.End; request.Pruned != nil {
-		p.cursor, p.stored = max(p.cursor, request.Pruned.floor), request.Pruned.others.Clone()
+	if request.Pruned != nil {
+		p.cursor, p.stored = request.Pruned.floor, request.Pruned.others.Clone()
 	}
 	return p, p.resolveRequest()
 }
@@ -164,14 +174,16 @@ func (p *Plan) Next() (Step, error) {
 	if done, err := p.walk(); !done || err != nil {
 		return Step{}, err
 	}
-	for p.cursor < p.view.End && p.stored.Contains(p.cursor) {
-		p.cursor++
-	}
+	hole := p.skipStored()
 	if p.cursor >= p.view.End {
 		return Step{Done: true}, nil
 	}
-	window := store.Range{First: p.cursor, End: p.alignWindow(min(p.cursor+windowBlocks, p.view.End))}
-	if p.exact {
+	if hole.Contains(p.cursor) {
+		return p.askAboutHole(hole)
+	}
+	window := store.Range{First: p.cursor, End: min(hole.First, p.alignWindow(min(p.cursor+windowBlocks, p.view.End)))}
+	// The walk cannot follow links through a hole, so the blocks before one have to be asked about.
+	if p.exact && hole.First >= p.view.End {
 		p.cursor = window.End
 		return Step{Send: listRanges(window, func(position uint64) bool { return !p.stored.Contains(position) })}, nil
 	}

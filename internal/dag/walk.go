@@ -19,8 +19,6 @@ func (p *Plan) markStored(position uint64) {
 // walk marks the ancestors of the stored blocks, newest first. It stops early at
 // a log prefix whose heads are all stored, so its cost follows the divergence, not the depth.
 func (p *Plan) walk() (done bool, err error) {
-	// Pruning may have passed the cursor.
-	p.cursor = max(p.cursor, p.log.View().Horizon.End)
 	p.unvisited.RemoveRange(0, p.cursor)
 	if !p.unvisited.IsEmpty() && !slices.ContainsFunc(p.view.Heads, func(head store.Head) bool { return !p.isSettled(head.Position) }) {
 		p.skipStoredPrefix(p.view.End)
@@ -29,7 +27,15 @@ func (p *Plan) walk() (done bool, err error) {
 		if p.unvisited.IsEmpty() {
 			return true, nil
 		}
-		source, err := p.log.ReadPack(p.unvisited.Maximum(), store.DepthLinks)
+		newest := p.unvisited.Maximum()
+		if hole, _ := p.log.View().FindNextHole(newest); hole.Contains(newest) {
+			p.unvisited.RemoveRange(hole.First, hole.End)
+			if horizon := &p.view.Horizon; horizon.End == hole.End && len(p.listUnsettled(horizon.Heads)) == 0 {
+				p.skipStoredPrefix(horizon.End)
+			}
+			continue
+		}
+		source, err := p.log.ReadPack(newest, store.DepthLinks)
 		if damage, ok := errors.AsType[*store.DamageError](err); ok {
 			// The ancestors behind unreadable links stay unmarked, and have to be asked about.
 			p.unvisited.RemoveRange(damage.Positions.First, damage.Positions.End)

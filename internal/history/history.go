@@ -68,7 +68,7 @@ type Summary struct {
 // Entry is one generated block. Parents is valid until the next Entry.
 type Entry struct {
 	Hash    block.Hash
-	Parents []block.Hash
+	Parents []block.Link
 	Block   block.Block
 }
 
@@ -83,6 +83,7 @@ const (
 // recentBlock is what later writers need to know about a block.
 type recentBlock struct {
 	origin
+	dot        block.Dot
 	keyIndex   int
 	written    liveVersion
 	supersedes []block.Version
@@ -107,16 +108,16 @@ type generator struct {
 	settled [][]liveVersion
 
 	parentSlots []uint16
-	parents     []block.Hash
+	parents     []block.Link
 }
 
 // Generate calls emit for each block of spec after genesis, in topological order.
-func Generate(spec Spec, genesis block.Hash, emit func(*Entry) error) (Summary, error) {
+func Generate(spec Spec, genesis block.Link, emit func(*Entry) error) (Summary, error) {
 	if err := spec.Validate(); err != nil {
 		return Summary{}, err
 	}
 	g := &generator{network: newNetwork(spec), settled: make([][]liveVersion, spec.KeyCount)}
-	g.hashes[0], g.blocks[0].keyIndex = genesis, -1
+	g.hashes[0], g.blocks[0] = genesis.Hash, recentBlock{dot: genesis.Dot, keyIndex: -1}
 	var summary Summary
 	position := 1
 	for write := range spec.GenerateWrites() {
@@ -145,6 +146,8 @@ func Generate(spec Spec, genesis block.Hash, emit func(*Entry) error) (Summary, 
 
 func (g *generator) appendBlock(position int, write *workload.Write) (Entry, error) {
 	next := recentBlock{origin: g.network.chooseOrigin(), keyIndex: write.KeyIndex}
+	next.author.lastDot.Sequence++
+	next.dot = next.author.lastDot
 	held := g.linkHeads(position, &next)
 
 	time := next.readClock()
@@ -154,7 +157,7 @@ func (g *generator) appendBlock(position int, write *workload.Write) (Entry, err
 	}
 	slices.SortFunc(next.supersedes, block.Version.Compare)
 	content := block.Block{
-		Time: time, Author: next.author.name,
+		Dot: next.dot, Time: time, Author: next.author.name,
 		Operations: []block.Operation{{Key: []byte(write.Key), Value: write.Value, Supersedes: next.supersedes}},
 	}
 	hash, err := g.encoder.Hash(&content, g.hashes[:], g.parentSlots)
@@ -186,7 +189,7 @@ func (g *generator) linkHeads(position int, next *recentBlock) []liveVersion {
 	g.parents = g.parents[:0]
 	for _, slot := range g.parentSlots {
 		next.parents[slot/64] |= 1 << (slot % 64)
-		g.parents = append(g.parents, g.hashes[slot])
+		g.parents = append(g.parents, block.Link{Hash: g.hashes[slot], Dot: g.blocks[slot].dot})
 	}
 	return held
 }

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/workload"
 )
 
@@ -25,6 +27,7 @@ const (
 
 type author struct {
 	name        []byte
+	lastDot     block.Dot
 	relay       int
 	accessDelay float64
 	clockOffset float64
@@ -67,8 +70,10 @@ func newNetwork(spec Spec) *network {
 	if spec.Shape == Chain {
 		n.authors = n.authors[:1]
 	}
+	writerRandom := rand.New(rand.NewPCG(spec.Seed, 2))
 	for index := range n.authors {
 		n.authors[index] = author{
+			lastDot:     block.Dot{Writer: block.NewWriter(time.UnixMilli(workload.StartUnixMilliseconds), writerRandom.Uint64())},
 			name:        fmt.Appendf(nil, "tablet-%04d", index),
 			relay:       index % relayCount,
 			accessDelay: minAccessDelay + n.random.Float64()*(maxAccessDelay-minAccessDelay),

@@ -54,14 +54,14 @@ type seeder struct {
 	ingest  errgroup.Group
 }
 
-func (s *seeder) readGenesis() (genesis block.Hash, err error) {
+func (s *seeder) readGenesis() (genesis block.Link, err error) {
 	if s.target, err = store.Open(s.options); err != nil {
 		return genesis, err
 	}
 	if blockCount := s.target.LatestEnd(); blockCount != 1 {
 		return genesis, fmt.Errorf(`%s has %d blocks, expected only the genesis block of "dagkv init"`, s.options.Directory, blockCount)
 	}
-	return s.target.ReadHash(0)
+	return s.target.ReadLink(0)
 }
 
 func (s *seeder) startIngest() (err error) {

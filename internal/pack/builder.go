@@ -11,13 +11,13 @@ import (
 type Builder struct {
 	// A reference is a block index plus one, or minus an external index minus one.
 	references map[block.Hash]int32
-	externals  []block.Hash
-	hashes     []block.Hash
+	externals  []block.Link
+	blocks     []block.Link
 	parents    []int32
 	parentEnds []uint32
 	columns    columns
 
-	operationCount, supersedesCount, rawBytes int
+	supersedesCount, rawBytes int
 
 	// sourceReferences caches the reference of each table index of source, or 0.
 	source           *Pack
@@ -25,7 +25,7 @@ type Builder struct {
 }
 
 // Len returns the number of blocks added.
-func (b *Builder) Len() int { return len(b.hashes) }
+func (b *Builder) Len() int { return len(b.blocks) }
 
 // CountExternals returns the number of their parents that are outside the pack.
 func (b *Builder) CountExternals() int { return len(b.externals) }
@@ -41,14 +41,14 @@ func (b *Builder) HasRoom(next *block.Block, targetBytes int) bool {
 	return b.Len() == 0 || b.Len() < MaxBlocks &&
 		len(b.externals)+b.Len()+block.MaxParents < MaxTableSize &&
 		len(b.parents)+block.MaxParents <= MaxLinks &&
-		b.operationCount+len(next.Operations) <= MaxOperations &&
+		b.columns.operationCount+len(next.Operations) <= MaxOperations &&
 		b.supersedesCount+countSupersedes(next) <= block.MaxSupersedes &&
 		b.rawBytes+next.Size() <= min(targetBytes, block.MaxBytes/2)
 }
 
 // Add appends a block with the given hash and parents. Links encode smallest
 // when parents are listed oldest first.
-func (b *Builder) Add(hash block.Hash, parents []block.Hash, content *block.Block) {
+func (b *Builder) Add(hash block.Hash, parents []block.Link, content *block.Block) {
 	for _, parent := range parents {
 		b.parents = append(b.parents, b.resolveParent(parent))
 	}
@@ -63,7 +63,7 @@ func (b *Builder) AddFrom(source *Pack, index int) {
 	}
 	for _, parent := range slices.Backward(source.Parents(index)) {
 		if b.sourceReferences[parent] == 0 {
-			b.sourceReferences[parent] = b.resolveParent(source.Table[parent])
+			b.sourceReferences[parent] = b.resolveParent(source.GetLink(int(parent)))
 		}
 		b.parents = append(b.parents, b.sourceReferences[parent])
 	}
@@ -71,12 +71,12 @@ func (b *Builder) AddFrom(source *Pack, index int) {
 	b.sourceReferences[source.ExternalCount+index] = int32(b.Len())
 }
 
-func (b *Builder) resolveParent(hash block.Hash) int32 {
-	reference, found := b.references[hash]
+func (b *Builder) resolveParent(parent block.Link) int32 {
+	reference, found := b.references[parent.Hash]
 	if !found {
-		b.externals = append(b.externals, hash)
+		b.externals = append(b.externals, parent)
 		reference = -int32(len(b.externals))
-		b.setReference(hash, reference)
+		b.setReference(parent.Hash, reference)
 	}
 	return reference
 }
@@ -89,11 +89,10 @@ func (b *Builder) setReference(hash block.Hash, reference int32) {
 }
 
 func (b *Builder) appendBlock(hash block.Hash, content *block.Block) {
-	b.hashes = append(b.hashes, hash)
+	b.blocks = append(b.blocks, block.Link{Hash: hash, Dot: content.Dot})
 	b.setReference(hash, int32(b.Len()))
 	b.parentEnds = append(b.parentEnds, uint32(len(b.parents)))
 	b.columns.appendBlock(content)
-	b.operationCount += len(content.Operations)
 	b.supersedesCount += countSupersedes(content)
 	b.rawBytes += content.Size()
 }
@@ -129,10 +128,14 @@ func (p *Pack) MayShrink() bool {
 func (b *Builder) build(appendPayloadSection func(buffer, raw []byte) []byte) (*Pack, error) {
 	defer func() { *b = Builder{} }()
 	p := &Pack{
-		Table:         slices.Concat(b.externals, b.hashes),
+		Table:         make([]block.Hash, len(b.externals)+b.Len()),
+		Dots:          make([]block.Dot, len(b.externals)+b.Len()),
 		ExternalCount: len(b.externals),
 		parents:       make([]uint16, len(b.parents)),
 		parentEnds:    append([]uint32{0}, b.parentEnds...),
+	}
+	for i, link := range slices.Concat(b.externals, b.blocks) {
+		p.Table[i], p.Dots[i] = link.Hash, link.Dot
 	}
 	for i, reference := range b.parents {
 		if reference < 0 {
@@ -146,7 +149,7 @@ func (b *Builder) build(appendPayloadSection func(buffer, raw []byte) []byte) (*
 		slices.Reverse(p.Parents(index))
 	}
 	p.Links, p.HasChild = p.encodeLinks(), markChildren(len(p.Table), p.parents)
-	return p, b.columns.encodeInto(p, b.operationCount, appendPayloadSection)
+	return p, b.columns.encodeInto(p, appendPayloadSection)
 }
 
 // Select returns the blocks of p for which include is true, or nil if there is

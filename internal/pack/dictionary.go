@@ -151,6 +151,6 @@ func (d *StreamDecoder) applyDictionary(header *codec.Reader, p *Pack) (err erro
 	if d.dictionary == nil || p.RawSize() > maxDictionaryPackBytes {
 		return fmt.Errorf("%w: a pack of %d bytes cannot use a dictionary here", codec.ErrMalformed, p.RawSize())
 	}
-	p.Payload, err = p.recompress(func(s section) ([]byte, error) { return s.decode(d.dictionary, new([]byte)) }, appendSection)
+	p.Payload, err = p.recompress(func(s section) ([]byte, error) { return s.decode(d.dictionary) }, appendSection)
 	return err
 }

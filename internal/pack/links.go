@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -58,14 +57,13 @@ func (p *Pack) DecodeLinks() error {
 	if err := outer.Finish(); err != nil {
 		return err
 	}
-	buffers := cmp.Or(p.borrowedKeys, &keyBuffers{})
-	raw, err := links.decompressInto(&buffers.links)
+	raw, err := links.decompress()
 	if err != nil {
 		return err
 	}
 	reader := codec.NewReader(raw)
 	// The runs are collected first, so that parents is allocated at its size.
-	runs, linkCount := resetBuffer(&buffers.runs, len(raw)/2)[:0], 0
+	runs, linkCount := make([]linkRun, 0, len(raw)/2), 0
 	ends := make([]uint32, 1, p.Len()+1)
 	for index := range p.Len() {
 		previous, remaining := p.ExternalCount+index, min(block.MaxParents, MaxLinks-linkCount)
@@ -80,7 +78,7 @@ func (p *Pack) DecodeLinks() error {
 		}
 		ends = append(ends, uint32(linkCount))
 	}
-	parents, hasChild := resetBuffer(&buffers.parents, linkCount)[:0], make([]bool, len(p.Table))
+	parents, hasChild := make([]uint16, 0, linkCount), make([]bool, len(p.Table))
 	for _, run := range runs {
 		parents = append(parents, descendingIndexes[MaxTableSize-1-run.top:][:run.length]...)
 		copy(hasChild[run.top+1-run.length:run.top+1], allTrue)

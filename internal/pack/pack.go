@@ -3,7 +3,7 @@
 // A pack numbers its table: first the parents outside the pack, then its own
 // blocks. Links are runs of table indexes, so the links and payload sections
 // mean the same on every replica and travel from disk to wire to disk without
-// re-encoding. Only the table is encoded differently on disk and on the wire.
+// re-encoding. Only the table, with its dots, is encoded differently on disk and on the wire.
 package pack
 
 import (
@@ -17,8 +17,8 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 )
 
-// Format is the version of the pack encoding.
-const Format = 1
+// Format is the version of the pack encoding. A disk header of legacyFormat has no dots.
+const Format, legacyFormat = 2, 1
 
 // Limits of one pack. Any valid block fits in a pack by itself.
 const (
@@ -43,7 +43,9 @@ const (
 // idempotent; a pack may be shared between goroutines once they have returned.
 type Pack struct {
 	// Table holds the hashes of the external parents, then those of the blocks.
-	Table         []block.Hash
+	Table []block.Hash
+	// Dots is indexed like Table.
+	Dots          []block.Dot
 	ExternalCount int
 	// Links and Payload are the encoded sections.
 	Links, Payload []byte
@@ -56,10 +58,8 @@ type Pack struct {
 	parents    []uint16
 	parentEnds []uint32
 	// valueSizes has one entry per operation.
-	valueSizes     []uint32
-	hasValues      bool
-	borrowedKeys   *keyBuffers
-	borrowedValues *valueBuffer
+	valueSizes []uint32
+	hasValues  bool
 }
 
 // Len returns the number of blocks.
@@ -70,6 +70,14 @@ func (p *Pack) Hashes() []block.Hash { return p.Table[p.ExternalCount:] }
 
 // Externals returns the hashes of the parents outside the pack.
 func (p *Pack) Externals() []block.Hash { return p.Table[:p.ExternalCount] }
+
+// GetLink returns the hash and the dot at a table index.
+func (p *Pack) GetLink(tableIndex int) block.Link {
+	return block.Link{Hash: p.Table[tableIndex], Dot: p.Dots[tableIndex]}
+}
+
+// GetBlockLink returns the hash and the dot of block index.
+func (p *Pack) GetBlockLink(index int) block.Link { return p.GetLink(p.ExternalCount + index) }
 
 // HasValues reports whether the pack is completely decoded.
 func (p *Pack) HasValues() bool { return p.hasValues && p.HasChild != nil }
@@ -91,12 +99,13 @@ func (p *Pack) Decode() error {
 }
 
 // ComputeHashes validates every block and derives its hash from its content.
-// The external hashes must be set.
+// The external hashes and all dots must be set.
 func (p *Pack) ComputeHashes(encoder *block.Encoder) error {
 	if err := p.Decode(); err != nil {
 		return err
 	}
 	for i := range p.Blocks {
+		p.Blocks[i].Dot = p.Dots[p.ExternalCount+i]
 		err := p.Blocks[i].Validate()
 		if err == nil {
 			p.Hashes()[i], err = encoder.Hash(&p.Blocks[i], p.Table, p.Parents(i))
@@ -142,14 +151,17 @@ func (p *Pack) AppendHeader(buffer []byte) []byte {
 	for i := range p.Table {
 		buffer = append(buffer, p.Table[i][:]...)
 	}
-	return codec.AppendBytes(buffer, p.Links)
+	return codec.AppendBytes(new(dotEncoder).appendDots(buffer, p.Dots), p.Links)
 }
 
 // ReadHeader reads what AppendHeader wrote. Errors are recorded in reader.
 func ReadHeader(reader *codec.Reader) *Pack {
-	p := readCounts(reader)
+	p, format := readCounts(reader)
 	for i := range p.Table {
 		reader.Fill(p.Table[i][:])
+	}
+	if format != legacyFormat {
+		new(dotDecoder).readDots(reader, p.Dots)
 	}
 	p.Links = reader.Bytes()
 	return p
@@ -159,14 +171,16 @@ func (p *Pack) appendCounts(buffer []byte) []byte {
 	return codec.AppendUints(buffer, Format, uint64(p.ExternalCount), uint64(p.Len()))
 }
 
-func readCounts(reader *codec.Reader) *Pack {
-	if format := reader.Uint(); format != Format {
-		reader.Failf("pack format %d is not supported, expected %d", format, Format)
+func readCounts(reader *codec.Reader) (p *Pack, format uint64) {
+	format = reader.Uint()
+	if format != Format && format != legacyFormat {
+		reader.Failf("pack format %d is not supported, expected %d or %d", format, legacyFormat, Format)
 	}
 	externalCount := reader.Count(MaxTableSize)
 	blockCount := reader.Count(min(MaxBlocks, MaxTableSize-externalCount))
 	if blockCount == 0 {
 		reader.Failf("pack has no blocks")
 	}
-	return &Pack{Table: make([]block.Hash, externalCount+blockCount), ExternalCount: externalCount}
+	size := externalCount + blockCount
+	return &Pack{Table: make([]block.Hash, size), Dots: make([]block.Dot, size), ExternalCount: externalCount}, format
 }

@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -25,7 +24,9 @@ const (
 	columnKeySize                // per operation
 	columnValueSize              // per operation: 0 is a tombstone, else size + 1
 	columnSupersedesCount        // per operation
-	columnSupersededAge          // per superseded version: block time minus its time
+	columnSupersededAge          // per superseded version: the operation's time minus its time
+	// columnOperationTime is omitted if it is empty. Per operation with its own time: its index in the pack, and that time.
+	columnOperationTime
 	columnCount
 )
 
@@ -33,6 +34,7 @@ const (
 type columns struct {
 	numbers                         [columnCount][]byte
 	authors, keys, values, prefixes []byte
+	operationCount                  int
 	lastTime                        uint64
 	lastAuthor                      []byte
 }
@@ -65,23 +67,29 @@ func (c *columns) appendBlock(b *block.Block) {
 			}
 			c.values = append(c.values, operation.Value...)
 		}
+		if operation.Time != 0 {
+			c.numbers[columnOperationTime] = codec.AppendUints(c.numbers[columnOperationTime], uint64(c.operationCount), operation.Time)
+		}
+		c.operationCount++
 		c.appendNumber(columnSupersedesCount, len(operation.Supersedes))
 		for _, version := range operation.Supersedes {
-			c.numbers[columnSupersededAge] = binary.AppendUvarint(c.numbers[columnSupersededAge], b.Time-version.Time)
+			c.numbers[columnSupersededAge] = binary.AppendUvarint(c.numbers[columnSupersededAge], max(b.Time, operation.Time)-version.Time)
 			c.prefixes = binary.BigEndian.AppendUint64(c.prefixes, version.HashPrefix)
 		}
 	}
 }
 
 // encodeInto sets the payload and the decoded blocks of p, which takes over the buffers of c.
-func (c *columns) encodeInto(p *Pack, operationCount int, appendSection func(buffer, raw []byte) []byte) error {
-	numbers := codec.AppendUints(nil, uint64(operationCount), uint64(len(c.authors)))
-	for _, column := range c.numbers {
-		numbers = codec.AppendBytes(numbers, column)
+func (c *columns) encodeInto(p *Pack, appendSection func(buffer, raw []byte) []byte) error {
+	numbers := codec.AppendUints(nil, uint64(c.operationCount), uint64(len(c.authors)))
+	for i, column := range c.numbers {
+		if i < columnOperationTime || len(column) > 0 {
+			numbers = codec.AppendBytes(numbers, column)
+		}
 	}
 	names := append(c.authors, c.keys...) //nolint:gocritic // c is not used again.
 	p.Payload = codec.AppendBytes(appendSection(appendSection(appendSection(nil, numbers), names), c.values), c.prefixes)
-	if err := p.parseKeys(&keyBuffers{}, numbers, names, c.prefixes); err != nil {
+	if err := p.parseKeys(numbers, names, c.prefixes); err != nil {
 		return err
 	}
 	return p.parseValues(c.values)
@@ -117,35 +125,42 @@ func (p *Pack) DecodeKeys() error {
 	if err != nil {
 		return err
 	}
-	buffers := cmp.Or(p.borrowedKeys, &keyBuffers{})
-	numbers, err := s.numbers.decompressInto(&buffers.numbers)
+	numbers, err := s.numbers.decompress()
 	if err != nil {
 		return err
 	}
-	names, err := s.names.decompressInto(&buffers.names)
+	names, err := s.names.decompress()
 	if err != nil {
 		return err
 	}
-	return p.parseKeys(buffers, numbers, names, s.prefixes)
+	return p.parseKeys(numbers, names, s.prefixes)
 }
 
-func (p *Pack) parseKeys(buffers *keyBuffers, numbers, names, prefixes []byte) error {
+func (p *Pack) parseKeys(numbers, names, prefixes []byte) error {
 	header, keys := codec.NewReader(numbers), codec.NewReader(names)
-	operations := resetBuffer(&buffers.operations, header.Count(MaxOperations))
+	operations := make([]block.Operation, header.Count(MaxOperations))
 	authors := codec.NewReader(keys.Next(header.Count(len(names))))
 	var column [columnCount]codec.Reader
 	for i := range column {
-		column[i] = *codec.NewReader(header.Bytes())
+		if i < columnOperationTime || header.Len() > 0 {
+			column[i] = *codec.NewReader(header.Bytes())
+		}
+	}
+	for times := &column[columnOperationTime]; times.Len() > 0; {
+		if index, time := times.Count(len(operations)-1), times.Uint(); times.Err() == nil {
+			operations[index].Time = time
+		}
 	}
 	if len(prefixes)%8 != 0 || len(prefixes)/8 > block.MaxSupersedes {
 		header.Failf("superseded versions take %d bytes", len(prefixes))
 		return header.Err()
 	}
-	versions := resetBuffer(&buffers.versions, len(prefixes)/8)
-	blocks, valueSizes := resetBuffer(&buffers.blocks, p.Len()), resetBuffer(&buffers.valueSizes, len(operations))[:0]
+	versions := make([]block.Version, len(prefixes)/8)
+	blocks, valueSizes := make([]block.Block, p.Len()), make([]uint32, 0, len(operations))
 	var previous block.Block
 	for index := range blocks {
 		b := &blocks[index]
+		b.Dot = p.Dots[p.ExternalCount+index]
 		b.Time, b.Author = previous.Time+uint64(column[columnTime].Int()), previous.Author
 		if size := column[columnAuthorSize].Count(block.MaxAuthorBytes + 1); size > 0 {
 			b.Author = authors.Next(size - 1)
@@ -162,7 +177,7 @@ func (p *Pack) parseKeys(buffers *keyBuffers, numbers, names, prefixes []byte) e
 			operation.Supersedes, versions = versions[:count:count], versions[count:]
 			for j := range operation.Supersedes {
 				operation.Supersedes[j] = block.Version{
-					Time:       b.Time - column[columnSupersededAge].Uint(),
+					Time:       max(b.Time, operation.Time) - column[columnSupersededAge].Uint(),
 					HashPrefix: binary.BigEndian.Uint64(prefixes),
 				}
 				prefixes = prefixes[8:]
@@ -184,9 +199,7 @@ func (p *Pack) parseKeys(buffers *keyBuffers, numbers, names, prefixes []byte) e
 }
 
 // DecodeValues decodes the blocks completely.
-func (p *Pack) DecodeValues() error { return p.decodeValuesInto(new([]byte)) }
-
-func (p *Pack) decodeValuesInto(buffer *[]byte) error {
+func (p *Pack) DecodeValues() error {
 	if p.hasValues {
 		return nil
 	}
@@ -194,7 +207,7 @@ func (p *Pack) decodeValuesInto(buffer *[]byte) error {
 		return err
 	}
 	s, _ := p.splitPayload() // DecodeKeys has checked the framing.
-	values, err := s.values.decompressInto(buffer)
+	values, err := s.values.decompress()
 	if err != nil {
 		return err
 	}

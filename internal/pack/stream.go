@@ -3,8 +3,8 @@ package pack
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -21,15 +21,15 @@ const MaxStreamHeaderBytes = MaxTableSize*ExternalBytes + MaxLinkBytes + diction
 // window numbers every hash that a stream has introduced or carried. The last
 // WindowSize of them can be named by that number.
 type window struct {
-	hashes []block.Hash
-	count  uint64
+	links []block.Link
+	count uint64
 }
 
-func (w *window) push(hash block.Hash) {
-	if len(w.hashes) < WindowSize {
-		w.hashes = append(w.hashes, hash)
+func (w *window) push(link block.Link) {
+	if len(w.links) < WindowSize {
+		w.links = append(w.links, link)
 	} else {
-		w.hashes[w.count%WindowSize] = hash
+		w.links[w.count%WindowSize] = link
 	}
 	w.count++
 }
@@ -37,8 +37,10 @@ func (w *window) push(hash block.Hash) {
 // StreamEncoder writes pack headers for one ordered stream. A header omits the
 // hashes of the blocks, which the receiver computes, and names external parents
 // as runs in the window: a token 0 and a full hash, or (distance, length - 1).
+// The dots of those full hashes and of the blocks come last.
 type StreamEncoder struct {
 	window window
+	dots   dotEncoder
 	// The window is indexed by hash chains, newest first, which need no removal. A link is
 	// a number plus one: newest holds the first of each bucket, and older the next of each window entry.
 	newest, older []uint64
@@ -57,9 +59,9 @@ func (e *StreamEncoder) findNumber(hash *block.Hash) (uint64, bool) {
 	if e.newest == nil {
 		return 0, false
 	}
-	oldest := max(e.forgotten, e.window.count-uint64(len(e.window.hashes)))
+	oldest := max(e.forgotten, e.window.count-uint64(len(e.window.links)))
 	for link := e.newest[selectBucket(hash)]; link > oldest; link = e.older[(link-1)%WindowSize] {
-		if e.window.hashes[(link-1)%WindowSize] == *hash {
+		if e.window.links[(link-1)%WindowSize].Hash == *hash {
 			return link - 1, true
 		}
 	}
@@ -74,25 +76,37 @@ func (e *StreamEncoder) AppendHeader(buffer []byte, p *Pack) []byte {
 func (e *StreamEncoder) appendHeader(buffer []byte, p *Pack, mode []byte) []byte {
 	digest := p.computeDigest()
 	buffer = append(codec.AppendBytes(append(p.appendCounts(buffer), digest[:]...), p.Links), mode...)
-	var introduced []block.Hash
+	var introduced []int
 	for externals := p.Externals(); len(externals) > 0; {
 		number, found := e.findNumber(&externals[0])
 		length := 1
 		if found {
 			for length < len(externals) && number+uint64(length) < e.window.count &&
-				e.window.hashes[(number+uint64(length))%WindowSize] == externals[length] {
+				e.window.links[(number+uint64(length))%WindowSize].Hash == externals[length] {
 				length++
 			}
 			buffer = codec.AppendUints(buffer, e.window.count-number, uint64(length-1))
 		} else {
 			buffer = append(binary.AppendUvarint(buffer, 0), externals[0][:]...)
-			introduced = append(introduced, externals[0])
+			introduced = append(introduced, p.ExternalCount-len(externals))
 		}
 		externals = externals[length:]
 	}
-	e.push(introduced)
-	e.push(p.Hashes())
-	return buffer
+	dots := make([]block.Dot, 0, len(introduced)+p.Len())
+	for _, tableIndex := range p.appendBlockIndexes(introduced) {
+		e.push(p.GetLink(tableIndex))
+		dots = append(dots, p.Dots[tableIndex])
+	}
+	return e.dots.appendDots(buffer, dots)
+}
+
+// appendBlockIndexes appends the table index of each block.
+func (p *Pack) appendBlockIndexes(tableIndexes []int) []int {
+	tableIndexes = slices.Grow(tableIndexes, p.Len())
+	for index := range p.Len() {
+		tableIndexes = append(tableIndexes, p.ExternalCount+index)
+	}
+	return tableIndexes
 }
 
 // Knows reports whether the stream has recently carried or introduced hash.
@@ -104,23 +118,22 @@ func (e *StreamEncoder) Knows(hash block.Hash) bool {
 // Forget makes later packs introduce their external parents again.
 func (e *StreamEncoder) Forget() { e.forgotten = e.window.count }
 
-func (e *StreamEncoder) push(hashes []block.Hash) {
+func (e *StreamEncoder) push(link block.Link) {
 	if e.newest == nil {
 		e.newest, e.older = make([]uint64, WindowSize), make([]uint64, WindowSize)
 	}
-	for i := range hashes {
-		newest := &e.newest[selectBucket(&hashes[i])]
-		e.older[e.window.count%WindowSize], *newest = *newest, e.window.count+1
-		e.window.push(hashes[i])
-	}
+	newest := &e.newest[selectBucket(&link.Hash)]
+	e.older[e.window.count%WindowSize], *newest = *newest, e.window.count+1
+	e.window.push(link)
 }
 
 // StreamDecoder mirrors a StreamEncoder.
 type StreamDecoder struct {
 	dictionary *zstd.Decoder
-	// resolveLast resolves the last parsed pack, and before it every earlier one. It alone uses window.
+	// resolveLast resolves the last parsed pack, and before it every earlier one. It alone uses window and dots.
 	resolveLast func() error
 	window      window
+	dots        dotDecoder
 }
 
 // Incoming is a decompressed pack whose hashes are not yet known.
@@ -132,7 +145,7 @@ type Incoming struct {
 }
 
 // Resolve computes the hashes of the pack and checks its digest, once. It is safe for
-// concurrent use, also with Parse. The result has its links and keys decoded, until its Release.
+// concurrent use, also with Parse. The result is completely decoded.
 func (i *Incoming) Resolve() (*Pack, error) {
 	if err := i.resolve(); err != nil {
 		return nil, err
@@ -140,29 +153,22 @@ func (i *Incoming) Resolve() (*Pack, error) {
 	return i.pack, nil
 }
 
-var receivedBytes atomic.Uint64
-
-// CountReceivedBytes returns the uncompressed size of all packs that the process has received.
-func CountReceivedBytes() uint64 { return receivedBytes.Load() }
-
 // Parse decompresses the stream's next pack.
 func (d *StreamDecoder) Parse(header, payload []byte) (*Incoming, error) {
 	reader := codec.NewReader(header)
-	p := readCounts(reader)
+	p, _ := readCounts(reader)
 	var digest block.ID
 	reader.Fill(digest[:])
 	p.Links, p.Payload = reader.Bytes(), payload
 	if err := d.applyDictionary(reader, p); err != nil {
 		return nil, err
 	}
-	receivedBytes.Add(uint64(p.RawSize()))
 	p.YieldIfLarge()
-	if err := p.Borrow(); err != nil {
+	if err := p.Decode(); err != nil {
 		return nil, err
 	}
 	resolvePrevious := d.resolveLast
 	d.resolveLast = sync.OnceValue(func() error {
-		defer p.releaseValues()
 		if resolvePrevious != nil && resolvePrevious() != nil {
 			return resolvePrevious()
 		}
@@ -173,19 +179,26 @@ func (d *StreamDecoder) Parse(header, payload []byte) (*Incoming, error) {
 
 // resolve reads the externals of p from reader.
 func (d *StreamDecoder) resolve(p *Pack, reader *codec.Reader, digest block.ID) error {
-	var introduced []block.Hash
-	for externals := p.Externals(); len(externals) > 0 && reader.Err() == nil; {
-		distance := reader.Count(len(d.window.hashes))
+	var introduced []int
+	for index := 0; index < p.ExternalCount && reader.Err() == nil; {
+		distance := reader.Count(len(d.window.links))
 		if distance == 0 {
-			reader.Fill(externals[0][:])
-			introduced, externals = append(introduced, externals[0]), externals[1:]
+			reader.Fill(p.Table[index][:])
+			introduced = append(introduced, index)
+			index++
 			continue
 		}
-		length := 1 + reader.Count(min(distance, len(externals))-1)
-		for i := range length {
-			externals[i] = d.window.hashes[(d.window.count-uint64(distance-i))%WindowSize]
+		for i := range 1 + reader.Count(min(distance, p.ExternalCount-index)-1) {
+			link := &d.window.links[(d.window.count-uint64(distance-i))%WindowSize]
+			p.Table[index], p.Dots[index] = link.Hash, link.Dot
+			index++
 		}
-		externals = externals[length:]
+	}
+	introduced = p.appendBlockIndexes(introduced)
+	dots := make([]block.Dot, len(introduced))
+	d.dots.readDots(reader, dots)
+	for i, tableIndex := range introduced {
+		p.Dots[tableIndex] = dots[i]
 	}
 	if err := reader.Finish(); err != nil {
 		return err
@@ -197,13 +210,11 @@ func (d *StreamDecoder) resolve(p *Pack, reader *codec.Reader, digest block.ID) 
 	if p.computeDigest() != digest {
 		return fmt.Errorf("%w: the blocks do not match the pack's digest", codec.ErrMalformed)
 	}
-	for _, hashes := range [][]block.Hash{introduced, p.Hashes()} {
-		for _, hash := range hashes {
-			d.window.push(hash)
-		}
+	for _, tableIndex := range introduced {
+		d.window.push(p.GetLink(tableIndex))
 	}
 	return nil
 }
 
 // ExternalBytes is the most that one parent outside a pack adds to its stream header.
-const ExternalBytes = len(block.Hash{}) + 1
+const ExternalBytes = len(block.Hash{}) + 1 + maxDotBytes

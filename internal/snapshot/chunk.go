@@ -1,10 +1,9 @@
-// Package snapshot moves the state at a set of heads from a relay to a tablet.
+// Package snapshot merges the state of any replica into any other.
 //
-// A relay builds nothing in advance. It pins a view and streams, in key order,
-// the keys that changed since a base that the tablet names. The tablet records
-// which heads each key range has reached. If it has to go on with another view,
-// on any relay, it fetches the remaining ranges and then only what has changed
-// in the finished ones, so a download never starts over.
+// The sender builds nothing in advance. It pins a view, the target, and streams first the context entries and
+// then the keys that changed since a base that the receiver names. The receiver records which target each key range
+// has reached. If it has to go on with another target, from any sender, it fetches the remaining ranges and then only
+// what differs in the finished ones, so a download never starts over.
 package snapshot
 
 import (
@@ -14,8 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -25,19 +22,28 @@ import (
 )
 
 // Format is the version of the chunk encoding and of a download's directory.
-const Format = 1
+const Format = 2
 
-// Limits of one chunk. All versions of a key are in the same chunk.
+// Limits of one chunk.
 const (
 	maxChunkRawBytes = pack.MaxRawBytes - 64<<10
 	maxChunkVersions = 32 << 10
 )
 
-// The columns of a chunk. Each is compressed by itself.
+// The kinds of chunk.
+const (
+	kindKeys = iota
+	// kindPartialKeys ends within the versions of its last key.
+	kindPartialKeys
+	kindContext
+	kindTarget
+)
+
+// The columns of a chunk of keys. Each is compressed by itself.
 const (
 	columnKeySize     = iota // per key: size of the prefix shared with the previous key, then of the rest
 	columnKey                // per key: the rest
-	columnVersionInfo        // per key: version count; per version: flags
+	columnVersionInfo        // per version: flags
 	columnTime               // per version: difference to the previous version
 	columnHashPrefix         // per version
 	columnAuthor             // per version with content
@@ -49,37 +55,47 @@ const (
 const (
 	flagDeleted = 1 << iota
 	flagHasContent
+	// flagSameKey continues the previous key.
+	flagSameKey
 )
 
 // Interval is the keys greater than After, up to and including Through. An empty Through has no bound.
 type Interval struct{ After, Through []byte }
 
-// Chunk has every changed key of an interval. Its encoding ends with its SHA-256.
+func (i *Interval) contains(key []byte) bool {
+	return bytes.Compare(key, i.After) > 0 && (len(i.Through) == 0 || bytes.Compare(key, i.Through) <= 0)
+}
+
+// limitTo ends the interval at through, unless it ends earlier.
+func (i *Interval) limitTo(through []byte) {
+	if i.contains(through) {
+		i.Through = through
+	}
+}
+
+// Chunk is one part of a snapshot: its target, some of its context, or some of its keys. Its encoding ends with its SHA-256.
 type Chunk struct {
+	// Target is set if the chunk is the answer to an opening.
+	Target  *Target
+	context *contextChunk
+
+	// A chunk of keys has every changed key of Interval. If isPartial, the first versions of one more key
+	// follow those, and Through, which may then equal After, is the key before it.
 	Interval
-	Keys    []store.KeyState
-	encoded []byte
+	isPartial bool
+	Versions  []store.SnapshotVersion
+	encoded   []byte
 }
 
 type chunkBuilder struct {
-	interval               Interval
-	columns                [columnCount][]byte
-	lastKey                []byte
-	lastTime               uint64
-	keyCount, versionCount int
-	// origins has the log position and the size of each version with content. It stays on the relay.
+	interval  Interval
+	isPartial bool
+	columns   [columnCount][]byte
+	dots      []block.Dot
+	lastKey   []byte
+	last      block.Version
+	// origins has the log position and the size of each version with content. It stays on the sender.
 	origins []byte
-}
-
-var chunkBuilders = sync.Pool{New: func() any { return &chunkBuilder{} }}
-
-func newChunkBuilder(interval Interval) *chunkBuilder {
-	b, _ := chunkBuilders.Get().(*chunkBuilder)
-	for i := range b.columns {
-		b.columns[i] = b.columns[i][:0]
-	}
-	*b = chunkBuilder{interval: interval, columns: b.columns, origins: b.origins[:0]}
-	return b
 }
 
 func (b *chunkBuilder) computeSize() (size int) {
@@ -89,21 +105,23 @@ func (b *chunkBuilder) computeSize() (size int) {
 	return size
 }
 
-func (b *chunkBuilder) addKey(key []byte, versionCount int) {
-	shared := 0
-	for shared < min(len(key), len(b.lastKey)) && key[shared] == b.lastKey[shared] {
-		shared++
-	}
-	b.columns[columnKeySize] = codec.AppendUints(b.columns[columnKeySize], uint64(shared), uint64(len(key)-shared))
-	b.columns[columnKey] = append(b.columns[columnKey], key[shared:]...)
-	b.columns[columnVersionInfo] = codec.AppendUints(b.columns[columnVersionInfo], uint64(versionCount))
-	b.lastKey = append(b.lastKey[:0], key...)
-	b.keyCount++
-	b.versionCount += versionCount
+func (b *chunkBuilder) isFull(sizeLimit int) bool {
+	return b.computeSize() >= sizeLimit || len(b.dots) >= maxChunkVersions/4
 }
 
 func (b *chunkBuilder) addVersion(version store.SnapshotVersion) {
 	var flags byte
+	if key := version.Key; bytes.Equal(key, b.lastKey) {
+		flags |= flagSameKey
+	} else {
+		shared := 0
+		for shared < min(len(key), len(b.lastKey)) && key[shared] == b.lastKey[shared] {
+			shared++
+		}
+		b.columns[columnKeySize] = codec.AppendUints(b.columns[columnKeySize], uint64(shared), uint64(len(key)-shared))
+		b.columns[columnKey] = append(b.columns[columnKey], key[shared:]...)
+		b.lastKey = append(b.lastKey[:0], key...)
+	}
 	if version.Deleted {
 		flags |= flagDeleted
 	}
@@ -114,20 +132,24 @@ func (b *chunkBuilder) addVersion(version store.SnapshotVersion) {
 		b.columns[columnValue] = append(b.columns[columnValue], content.Value...)
 	}
 	b.columns[columnVersionInfo] = append(b.columns[columnVersionInfo], flags)
-	b.columns[columnTime] = binary.AppendVarint(b.columns[columnTime], int64(version.Version.Time-b.lastTime))
+	b.columns[columnTime] = binary.AppendVarint(b.columns[columnTime], int64(version.Version.Time-b.last.Time))
 	b.columns[columnHashPrefix] = binary.BigEndian.AppendUint64(b.columns[columnHashPrefix], version.Version.HashPrefix)
-	b.lastTime = version.Version.Time
+	b.last, b.dots = version.Version, append(b.dots, version.Dot)
 }
 
 func (b *chunkBuilder) encode() []byte { return appendDigest(b.appendBody(nil)) }
 
 func (b *chunkBuilder) appendBody(encoded []byte) []byte {
-	encoded = codec.AppendUints(encoded, Format, uint64(b.keyCount), uint64(b.versionCount))
+	kind := uint64(kindKeys)
+	if b.isPartial {
+		kind = kindPartialKeys
+	}
+	encoded = codec.AppendUints(encoded, Format, kind, uint64(len(b.dots)))
 	encoded = codec.AppendBytes(codec.AppendBytes(encoded, b.interval.After), b.interval.Through)
 	for _, column := range b.columns {
 		encoded = pack.AppendCompressed(encoded, column)
 	}
-	return encoded
+	return pack.AppendDots(encoded, b.dots)
 }
 
 func appendDigest(body []byte) []byte {
@@ -142,86 +164,101 @@ func cutDigest(encoded []byte) ([]byte, bool) {
 	return body, bytes.Equal(digest[:], encoded[len(body):])
 }
 
-var decodedChunkCount atomic.Uint64
-
-// CountDecodedChunks returns how many chunks the process has decoded, for downloads and installations.
-func CountDecodedChunks() uint64 { return decodedChunkCount.Load() }
-
 // DecodeChunk verifies and decodes a chunk. The result aliases encoded.
 func DecodeChunk(encoded []byte) (*Chunk, error) {
-	decodedChunkCount.Add(1)
 	body, isIntact := cutDigest(encoded)
 	if !isIntact {
 		return nil, fmt.Errorf("%w: snapshot chunk does not match its hash", codec.ErrMalformed)
 	}
-	reader := codec.NewReader(body)
+	reader, chunk := codec.NewReader(body), &Chunk{encoded: encoded}
 	if format := reader.Uint(); format != Format {
 		reader.Failf("snapshot format %d is not supported, expected %d", format, Format)
 	}
-	chunk := &Chunk{Keys: make([]store.KeyState, reader.Count(maxChunkVersions)), encoded: encoded}
-	versions := make([]store.SnapshotVersion, reader.Count(maxChunkVersions))
-	chunk.After, chunk.Through = reader.Bytes(), reader.Bytes()
+	var err error
+	switch kind := reader.Count(kindTarget); kind {
+	case kindTarget:
+		chunk.Target = readTarget(reader)
+	case kindContext:
+		chunk.context = readContextChunk(reader)
+	default:
+		chunk.isPartial = kind == kindPartialKeys
+		err = chunk.readKeys(reader)
+	}
+	if err = errors.Join(err, reader.Finish()); err != nil {
+		return nil, err
+	}
+	return chunk, nil
+}
+
+func (c *Chunk) readKeys(reader *codec.Reader) (err error) {
+	c.Versions = make([]store.SnapshotVersion, reader.Count(maxChunkVersions))
+	c.After, c.Through = readKey(reader), readKey(reader)
 	var columns [columnCount]codec.Reader
 	remaining := maxChunkRawBytes
 	for i := range columns {
 		raw := pack.ReadCompressed(reader, remaining)
 		columns[i], remaining = *codec.NewReader(raw), remaining-len(raw)
 	}
-	if len(chunk.After) > block.MaxKeyBytes || len(chunk.Through) > block.MaxKeyBytes || !chunk.contains(chunk.Through) && len(chunk.Through) > 0 {
-		reader.Failf("chunk has an invalid key interval")
+	dots := make([]block.Dot, len(c.Versions))
+	pack.ReadDots(reader, dots)
+	if reader.Err() != nil {
+		return nil // The caller reports it.
 	}
-	if err := reader.Err(); err != nil {
-		return nil, err
+	if err := c.readVersions(&columns, dots); err != nil {
+		return err
 	}
-	err := chunk.readKeys(&columns, versions, reader.Rest())
 	for i := range columns {
 		err = errors.Join(err, columns[i].Finish())
 	}
-	return chunk, err
+	return errors.Join(err, c.checkInterval())
 }
 
-func (i *Interval) contains(key []byte) bool {
-	return bytes.Compare(key, i.After) > 0 && (len(i.Through) == 0 || bytes.Compare(key, i.Through) <= 0)
-}
+func readKey(reader *codec.Reader) []byte { return reader.Next(reader.Count(block.MaxKeyBytes)) }
 
-// limitTo ends the interval at through, unless it ends earlier.
-func (i *Interval) limitTo(through []byte) {
-	if i.contains(through) {
-		i.Through = through
+func (c *Chunk) readVersions(columns *[columnCount]codec.Reader, dots []block.Dot) error {
+	contents := make([]store.Content, len(c.Versions))
+	previous := store.SnapshotVersion{}
+	for i := range c.Versions {
+		flags := columns[columnVersionInfo].Count(flagDeleted | flagHasContent | flagSameKey)
+		version := store.SnapshotVersion{Key: previous.Key, Dot: dots[i], Deleted: flags&flagDeleted != 0}
+		if flags&flagSameKey == 0 {
+			shared := columns[columnKeySize].Count(len(previous.Key))
+			version.Key = slices.Concat(previous.Key[:shared], columns[columnKey].Next(columns[columnKeySize].Count(block.MaxKeyBytes-shared)))
+		}
+		var prefix [8]byte
+		columns[columnHashPrefix].Fill(prefix[:])
+		version.Version = block.Version{Time: previous.Version.Time + uint64(columns[columnTime].Int()), HashPrefix: binary.BigEndian.Uint64(prefix[:])}
+		if flags&flagHasContent != 0 {
+			valueSize := columns[columnValueSize].Count(block.MaxValueBytes)
+			contents[i] = store.Content{Author: columns[columnAuthor].Bytes(), Value: columns[columnValue].Next(valueSize)}
+			version.Content = &contents[i]
+		}
+		if version.Version.Time > block.MaxTime || compareVersions(version, previous) <= 0 || bytes.Compare(version.Key, c.After) <= 0 || !utf8.Valid(version.Key) {
+			return fmt.Errorf("%w: version %s of key %q is invalid or out of order", codec.ErrMalformed, version.Version, version.Key)
+		}
+		c.Versions[i], previous = version, version
 	}
+	return nil
 }
 
-// readKeys drops the contents whose bit is set in inBase.
-func (c *Chunk) readKeys(columns *[columnCount]codec.Reader, versions []store.SnapshotVersion, inBase []byte) error {
-	contents := make([]store.Content, 0, len(versions))
-	var previousKey []byte
-	var time uint64
-	for i := range c.Keys {
-		shared := columns[columnKeySize].Count(len(previousKey))
-		key := slices.Concat(previousKey[:shared], columns[columnKey].Next(columns[columnKeySize].Count(block.MaxKeyBytes-shared)))
-		count := columns[columnVersionInfo].Count(len(versions))
-		if count == 0 || !c.contains(key) || bytes.Compare(key, previousKey) <= 0 || !utf8.Valid(key) {
-			return fmt.Errorf("%w: key %q of a chunk is invalid, out of order or without versions", codec.ErrMalformed, key)
-		}
-		c.Keys[i], versions, previousKey = store.KeyState{Key: key, Versions: versions[:count:count]}, versions[count:], key
-		for j := range count {
-			flags := columns[columnVersionInfo].Count(flagDeleted | flagHasContent)
-			var prefix [8]byte
-			columns[columnHashPrefix].Fill(prefix[:])
-			time += uint64(columns[columnTime].Int())
-			version := store.SnapshotVersion{Version: block.Version{Time: time, HashPrefix: binary.BigEndian.Uint64(prefix[:])}, Deleted: flags&flagDeleted != 0}
-			if flags&flagHasContent != 0 {
-				index, valueSize := len(contents), columns[columnValueSize].Count(block.MaxValueBytes)
-				contents = append(contents, store.Content{Author: columns[columnAuthor].Bytes(), Value: columns[columnValue].Next(valueSize)})
-				if index/8 >= len(inBase) || inBase[index/8]>>(index%8)&1 == 0 {
-					version.Content = &contents[index]
-				}
-			}
-			if time > block.MaxTime || j > 0 && version.Version.Compare(c.Keys[i].Versions[j-1].Version) <= 0 {
-				return fmt.Errorf("%w: version %s of key %q is invalid or out of order", codec.ErrMalformed, version.Version, key)
-			}
-			c.Keys[i].Versions[j] = version
-		}
+func compareVersions(a, b store.SnapshotVersion) int {
+	if comparison := bytes.Compare(a.Key, b.Key); comparison != 0 {
+		return comparison
+	}
+	return a.Version.Compare(b.Version)
+}
+
+func (c *Chunk) checkInterval() error {
+	var lastKey []byte
+	if len(c.Versions) > 0 {
+		lastKey = c.Versions[len(c.Versions)-1].Key
+	}
+	isValid := len(c.Through) == 0 || c.contains(c.Through) && bytes.Compare(lastKey, c.Through) <= 0
+	if c.isPartial {
+		isValid = bytes.Compare(c.Through, c.After) >= 0 && bytes.Compare(lastKey, c.Through) > 0
+	}
+	if !isValid {
+		return fmt.Errorf("%w: a chunk's keys do not fit its interval after %q", codec.ErrMalformed, c.After)
 	}
 	return nil
 }

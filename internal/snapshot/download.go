@@ -2,225 +2,387 @@ package snapshot
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store"
 )
 
-const (
-	// MaxHeads limits the heads of a target or a base.
-	MaxHeads = 1024
-	// maxLayers bounds the memory of the final merge, which holds one chunk per layer.
-	maxLayers = 48
+const progressFileName = "progress"
 
-	progressFileName = "progress"
-	chunksFileName   = "chunks"
-)
+// ErrDamaged means that the files of a download fail their checksums. The caller discards the download.
+var ErrDamaged = errors.New("the saved snapshot download is damaged")
 
-// ErrTooManyPasses ends a download whose target changed too often for it ever to finish.
-var ErrTooManyPasses = errors.New("snapshot download made too many passes over the keys")
-
-// Target is the history whose state a snapshot has.
-type Target struct {
-	Genesis    block.Hash
-	Heads      []block.Hash
-	BlockCount uint64
-}
-
-// ListHeadIDs returns the heads in a canonical order.
-func (t *Target) ListHeadIDs() []block.ID {
-	var ids []block.ID
-	for _, hash := range slices.SortedFunc(slices.Values(t.Heads), block.CompareHashes) {
-		ids = append(ids, hash.ID())
-	}
-	return ids
-}
+func isEnd(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) }
 
 // progress is the durable description of a download.
 type progress struct {
 	Format int
-	// BaseEnd is the prefix of the local log that the download started from.
-	BaseEnd uint64
-	Target  Target
-	// Ranges partition the keys. Each has the state at its Base, and is finished when that is the target.
-	Ranges []Request
-	// Layers are the sizes of the runs of chunks, each in ascending key order, in the chunks file.
-	// A later layer overrides an earlier one.
-	Layers []int64
-	// Cursor is the end of the last chunk. It is empty after the last key.
-	Cursor []byte
+	// Forks are those under which the chunks were requested.
+	Forks store.Forks
+	// Passes are the current target, last, and the earlier ones that are still referred to.
+	Passes []*pass
+	// Ranges partition the keys.
+	Ranges []keyRange
+	layers
+	// CheckedThrough is the last key that is known not to be stale; see findStaleKeys.
+	NeedsCheck, NeedsLegacyCheck bool
+	CheckedThrough               []byte
+	// LastNumber numbers passes and files.
+	LastNumber int
 }
 
+// keyRange has the state of the target of pass number Pass. At 0 it has only the local state.
+type keyRange struct {
+	Interval
+	Pass int
+}
+
+// pass is what the download knows about one target.
+type pass struct {
+	Number int
+	Target Target
+	// Contains says, for each earlier pass that was asked about, whether Target includes its target.
+	Contains map[int]bool
+
+	// Base are the heads of the local log prefix of BaseEnd blocks, which Target includes if HasBase.
+	// It never advances within a download, so every earlier target includes it too.
+	HasBase bool
+	BaseEnd uint64
+	Base    []block.Ref
+
+	// The file ContextFile has the ContextCount entries up to ContextThrough that differ from
+	// the context of pass number ContextBase, or from that of Base if that is 0.
+	ContextFile, ContextBase int
+	ContextCount             int64
+	ContextThrough           block.Writer
+	// IsExact says that the sender could tell the ancestors of the context's base.
+	IsExact bool
+}
+
+func (p *pass) hasContext() bool { return p.ContextThrough == lastWriter && p.ContextBase == 0 }
+
 // Download is a snapshot that has partly arrived. It is not safe for concurrent use.
+//
+// Its driver opens a snapshot at a peer, and passes each chunk to Add, the first of which is the
+// target. After that, after each last chunk and after each Answer, it calls Next and does that step.
 type Download struct {
-	fs        vfs.FS
-	directory string
-	chunks    vfs.File
-	progress  progress
-	isSaved   bool
+	fs          vfs.FS
+	directory   string
+	destination *store.Store
+	progress    progress
+	isSaved     bool
+	// files are open, by number.
+	files    map[int]vfs.File
+	contexts map[int]*contextFile
+
+	inquiry
+	// request is being answered, unless it is nil.
+	request *Request
+	// staleKeys, up to staleThrough, are still to be requested.
+	staleKeys    [][]byte
+	staleThrough []byte
+	// filterLimit halves with each request that brings no chunk, so that one fits into a short connection.
+	filterLimit int
 	// installation, if set, has been given every chunk.
 	installation *store.Installation
 }
 
-// Start begins a download on top of the local log prefix with the given length and heads.
-func Start(fileSystem vfs.FS, directory string, baseEnd uint64, base []block.ID) (*Download, error) {
+func newDownload(fileSystem vfs.FS, directory string, destination *store.Store) *Download {
+	return &Download{
+		fs: fileSystem, directory: directory, destination: destination, filterLimit: maxFilterWriters,
+		files: make(map[int]vfs.File), contexts: make(map[int]*contextFile),
+	}
+}
+
+// Start begins a download into destination.
+func Start(fileSystem vfs.FS, directory string, destination *store.Store) (*Download, error) {
 	if err := errors.Join(fileSystem.RemoveAll(directory), fileutil.MakeDirectory(fileSystem, directory)); err != nil {
 		return nil, err
 	}
-	return open(fileSystem, directory, progress{Format: Format, BaseEnd: baseEnd, Ranges: []Request{{Base: base}}})
+	d := newDownload(fileSystem, directory, destination)
+	d.reset()
+	return d, nil
+}
+
+// reset forgets all chunks.
+func (d *Download) reset() {
+	d.discardInstallation()
+	d.progress = progress{Format: Format, Forks: d.destination.View().Forks, Ranges: []keyRange{{}}, LastNumber: d.progress.LastNumber}
+	d.progress.ChunksFile, d.isSaved = d.allocateNumber(), false
+}
+
+func (d *Download) allocateNumber() int {
+	d.progress.LastNumber++
+	return d.progress.LastNumber
 }
 
 // Resume opens the download in directory. Its error matches fs.ErrNotExist if there is none.
-func Resume(fileSystem vfs.FS, directory string) (*Download, error) {
+// The caller removes the directory whenever destination's log has been salvaged, which changes its positions.
+func Resume(fileSystem vfs.FS, directory string, destination *store.Store) (*Download, error) {
 	content, err := fileutil.ReadFile(fileSystem, fileSystem.PathJoin(directory, progressFileName))
 	if err != nil {
 		return nil, err
 	}
-	var saved progress
-	if body, isIntact := cutDigest(content); !isIntact || json.Unmarshal(body, &saved) != nil || saved.Format != Format {
+	d := newDownload(fileSystem, directory, destination)
+	if body, isIntact := cutDigest(content); !isIntact || json.Unmarshal(body, &d.progress) != nil || d.progress.Format != Format {
 		return nil, fmt.Errorf("%w: the saved download is damaged or has another format", fs.ErrNotExist)
 	}
-	return open(fileSystem, directory, saved)
-}
-
-func open(fileSystem vfs.FS, directory string, saved progress) (*Download, error) {
-	chunks, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, chunksFileName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
+	// A crash can come between the installation and the removal of the download.
+	if isObsolete, err := d.IsObsolete(); isObsolete || err != nil {
+		return nil, errors.Join(err, fmt.Errorf("%w: the saved download is already merged", fs.ErrNotExist))
 	}
-	return &Download{fs: fileSystem, directory: directory, chunks: chunks, progress: saved, isSaved: true}, nil
+	d.isSaved = true
+	return d, nil
 }
 
-// BaseEnd returns the length of the local log prefix that the download builds on.
-func (d *Download) BaseEnd() uint64 { return d.progress.BaseEnd }
-
-// Target returns the current target. Its BlockCount is 0 before SetTarget.
-func (d *Download) Target() Target { return d.progress.Target }
-
-// ListRequiredHeads returns the heads that the next target must contain.
-func (d *Download) ListRequiredHeads() []block.ID {
-	if d.progress.Target.BlockCount == 0 {
-		return d.progress.Ranges[0].Base
-	}
-	return d.progress.Target.ListHeadIDs()
-}
-
-// SetTarget changes the target to one that contains ListRequiredHeads, and reports whether it is another one.
-func (d *Download) SetTarget(target Target) (isChanged bool) {
-	if isChanged = !slices.Equal(target.ListHeadIDs(), d.progress.Target.ListHeadIDs()); isChanged {
-		d.discardInstallation()
-		d.progress.Target, d.isSaved = target, false
-	}
-	return isChanged
-}
-
-// NextRequest returns the next unfinished range after the cursor, wrapping around, or false if all are finished.
-func (d *Download) NextRequest() (Request, bool) {
-	target := d.progress.Target.ListHeadIDs()
-	var wrapped []Request
-	for _, request := range d.progress.Ranges {
-		if slices.Equal(request.Base, target) {
-			continue
+// IsObsolete reports whether the destination has merged all that the download's chunks could add.
+func (d *Download) IsObsolete() (bool, error) {
+	for _, p := range d.progress.Passes {
+		if isMerged, err := d.destination.AreMerged(block.ListRefs(p.Target.Heads)); !isMerged {
+			return false, err
 		}
-		if bytes.Compare(request.After, d.progress.Cursor) >= 0 {
-			return request, true
-		}
-		wrapped = append(wrapped, request)
 	}
-	if len(wrapped) == 0 {
-		return Request{}, false
-	}
-	return wrapped[0], true
+	return len(d.progress.Passes) > 0, nil
 }
 
-// Add stores the chunk that continues NextRequest, and reports whether it ends that request.
-func (d *Download) Add(chunk *Chunk) (isLast bool, err error) {
+func (d *Download) getPass() *pass { return d.progress.Passes[len(d.progress.Passes)-1] }
+
+func (d *Download) findPass(number int) *pass {
+	return d.progress.Passes[slices.IndexFunc(d.progress.Passes, func(p *pass) bool { return p.Number == number })]
+}
+
+// GetTarget returns the current target. Its BlockCount is 0 before the first one.
+// A download is cheapest to continue with the same target, and otherwise with one that includes its heads.
+func (d *Download) GetTarget() Target {
+	if len(d.progress.Passes) == 0 {
+		return Target{}
+	}
+	return d.getPass().Target
+}
+
+func (d *Download) setTarget(target *Target) error {
+	if genesis := d.destination.View().Genesis; genesis != (block.Hash{}) && genesis != target.Genesis {
+		return fmt.Errorf("%w: a snapshot has the genesis block %s", store.ErrForeignDataset, target.Genesis)
+	}
+	if d.request != nil && d.request.Filter != nil {
+		d.filterLimit /= 2
+	}
+	d.request, d.onAnswer = nil, nil
+	// The base may include blocks that a peer has sent and that are not yet durable.
+	if err := errors.Join(d.destination.MarkForks(target.Forks), d.destination.Sync()); err != nil {
+		return err
+	}
+	// A fork changes which versions this replica has, so the chunks may omit some that it needs.
+	if !d.progress.Forks.Includes(d.destination.View().Forks) {
+		d.reset()
+	}
+	if current := d.GetTarget(); current.Digest == target.Digest && current.Forks.Includes(target.Forks) {
+		return nil
+	}
+	d.discardInstallation()
 	p := &d.progress
-	request, found := d.NextRequest()
-	isLast = bytes.Equal(chunk.Through, request.Through)
-	if !found || !bytes.Equal(chunk.After, request.After) || !isLast && !request.contains(chunk.Through) {
-		return false, fmt.Errorf("%w: snapshot chunk after key %q was not requested", codec.ErrMalformed, chunk.After)
+	next := &pass{Number: d.allocateNumber(), Target: *target, Contains: make(map[int]bool), ContextFile: d.allocateNumber(), BaseEnd: d.destination.View().End}
+	if len(p.Passes) > 0 && (d.getPass().HasBase || len(p.Passes) > 1) {
+		next.BaseEnd = d.getPass().BaseEnd
 	}
-	startsLayer := len(p.Cursor) == 0 || bytes.Compare(chunk.After, p.Cursor) < 0
-	if startsLayer && len(p.Layers) == maxLayers {
-		return false, ErrTooManyPasses
+	// A pass that no range refers to is of use only as the base of the next context.
+	newest := -1
+	for i, earlier := range p.Passes {
+		if earlier.hasContext() {
+			newest = i
+		}
 	}
-	record := append(binary.LittleEndian.AppendUint32(nil, uint32(len(chunk.encoded))), chunk.encoded...)
-	if _, err := d.chunks.WriteAt(record, d.Size()); err != nil {
+	var kept []*pass
+	for i, earlier := range p.Passes {
+		if i == newest || slices.ContainsFunc(p.Ranges, func(r keyRange) bool { return r.Pass == earlier.Number }) {
+			kept = append(kept, earlier)
+		}
+	}
+	p.Passes, p.Partial, p.CheckedThrough = append(kept, next), partialKey{}, nil
+	d.inquiry, d.staleKeys, d.staleThrough, d.isSaved = inquiry{}, nil, nil, false
+	return nil
+}
+
+// Add stores the next chunk, and reports whether it is the last one of its request. A target may come at any time.
+func (d *Download) Add(chunk *Chunk) (isLast bool, err error) {
+	switch request := d.request; {
+	case chunk.Target != nil:
+		return true, d.setTarget(chunk.Target)
+	case request == nil || request.IsContext != (chunk.context != nil):
+		return false, errUnrequested
+	case request.IsContext:
+		isLast, err = d.addContext(chunk.context)
+	default:
+		isLast, err = d.addKeys(chunk)
+	}
+	if err == nil {
+		d.isSaved, d.request.Filter = false, nil
+	}
+	if isLast || err != nil {
+		d.request = nil
+	}
+	return isLast, err
+}
+
+func (d *Download) addContext(chunk *contextChunk) (isLast bool, err error) {
+	p := d.getPass()
+	if chunk.after != p.ContextThrough {
+		return false, errUnrequested
+	}
+	file, err := d.openContext(p)
+	if err == nil {
+		err = file.append(chunk.entries)
+	}
+	if err != nil {
 		return false, err
 	}
-	if startsLayer {
-		p.Layers = append(p.Layers, 0)
+	p.ContextCount, p.ContextThrough, p.IsExact = file.count, chunk.through, chunk.isExact
+	return chunk.through == lastWriter, nil
+}
+
+func (d *Download) addKeys(chunk *Chunk) (isLast bool, err error) {
+	request, p := d.request, &d.progress
+	isLast = !chunk.isPartial && bytes.Equal(chunk.Through, request.Through)
+	isInside := isLast || chunk.isPartial && request.contains(chunk.Versions[len(chunk.Versions)-1].Key) || !chunk.isPartial && request.contains(chunk.Through)
+	continuesKey := p.Partial.Size == 0 || len(chunk.Versions) > 0 && bytes.Equal(chunk.Versions[0].Key, p.Partial.Key) && chunk.Versions[0].Version.Compare(p.Partial.Version) > 0
+	if !bytes.Equal(chunk.After, request.After) || !isInside || !continuesKey {
+		return false, errUnrequested
 	}
-	p.Layers[len(p.Layers)-1] += int64(len(record))
-	p.Cursor, d.isSaved = bytes.Clone(chunk.Through), false
-	d.finishInterval(Interval{request.After, p.Cursor}, isLast)
-	d.joinChunk(chunk)
+	finished, err := d.appendChunk(chunk)
+	if err != nil {
+		return false, err
+	}
+	request.After = bytes.Clone(chunk.Through)
+	switch {
+	case chunk.isPartial:
+	case request.Keys != nil:
+		d.staleKeys = slices.DeleteFunc(d.staleKeys, finished.contains)
+	default:
+		d.finishInterval(finished)
+	}
+	d.mergeChunk(chunk)
 	return isLast, nil
 }
 
-// finishInterval moves the start of a range to the target, and joins neighbours with equal bases.
-func (d *Download) finishInterval(finished Interval, isWholeRange bool) {
-	var ranges []Request
-	add := func(next Request) {
-		if last := len(ranges) - 1; last >= 0 && slices.Equal(ranges[last].Base, next.Base) {
+// finishInterval moves the start of a range to the current pass, and joins neighbours of one pass.
+func (d *Download) finishInterval(finished Interval) {
+	var ranges []keyRange
+	add := func(next keyRange) {
+		if last := len(ranges) - 1; last >= 0 && ranges[last].Pass == next.Pass {
 			ranges[last].Through = next.Through
 		} else {
 			ranges = append(ranges, next)
 		}
 	}
-	for _, request := range d.progress.Ranges {
-		if bytes.Equal(request.After, finished.After) {
-			if add(Request{finished, d.progress.Target.ListHeadIDs()}); isWholeRange {
+	for _, r := range d.progress.Ranges {
+		if bytes.Equal(r.After, finished.After) {
+			add(keyRange{finished, d.getPass().Number})
+			if bytes.Equal(r.Through, finished.Through) {
 				continue
 			}
-			request.After = finished.Through
+			r.After = finished.Through
 		}
-		add(request)
+		add(r)
 	}
 	d.progress.Ranges = ranges
 }
 
-// Size returns the number of bytes downloaded.
-func (d *Download) Size() (size int64) {
-	for _, layer := range d.progress.Layers {
-		size += layer
+// Size returns the number of bytes that the download holds.
+func (d *Download) Size() int64 {
+	size := d.progress.getCompleteSize() + d.progress.Partial.Size
+	for _, p := range d.progress.Passes {
+		size += p.ContextCount * contextEntryWireBytes
 	}
 	return size
 }
 
-// Save makes the chunks so far durable.
+func (d *Download) getPath(number int) string {
+	return d.fs.PathJoin(d.directory, fmt.Sprint("part-", number))
+}
+
+func (d *Download) openFile(number int) (file vfs.File, err error) {
+	if file = d.files[number]; file == nil {
+		if file, err = d.fs.OpenReadWrite(d.getPath(number), vfs.WriteCategoryUnspecified); err == nil {
+			d.files[number] = file
+		}
+	}
+	return file, err
+}
+
+func (d *Download) openContext(p *pass) (*contextFile, error) {
+	if d.contexts[p.ContextFile] == nil {
+		file, err := d.openFile(p.ContextFile)
+		if err != nil {
+			return nil, err
+		}
+		d.contexts[p.ContextFile] = &contextFile{file: file, count: p.ContextCount}
+	}
+	return d.contexts[p.ContextFile], nil
+}
+
+// Save makes the chunks so far durable, and then removes the files that the download no longer needs.
 func (d *Download) Save() error {
 	if d.isSaved {
 		return nil
 	}
 	body, err := json.Marshal(&d.progress)
-	if err = errors.Join(err, d.chunks.SyncData()); err != nil {
+	numbers := []int{d.progress.ChunksFile}
+	for _, p := range d.progress.Passes {
+		numbers = append(numbers, p.ContextFile)
+	}
+	isNeeded := map[string]bool{progressFileName: true}
+	for _, number := range numbers {
+		isNeeded[d.fs.PathBase(d.getPath(number))] = true
+		if file := d.files[number]; file != nil {
+			err = errors.Join(err, file.SyncData())
+		}
+	}
+	if err == nil {
+		err = fileutil.WriteFile(d.fs, d.fs.PathJoin(d.directory, progressFileName), appendDigest(body))
+	}
+	if err != nil {
 		return err
 	}
-	err = fileutil.WriteFile(d.fs, d.fs.PathJoin(d.directory, progressFileName), appendDigest(body))
-	d.isSaved = err == nil
+	d.isSaved = true
+	_ = d.closeFiles(numbers)          // Their content is not needed.
+	names, _ := d.fs.List(d.directory) // The next save, or Discard, removes what this one misses.
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if !isNeeded[name] {
+			_ = d.fs.Remove(d.fs.PathJoin(d.directory, name))
+		}
+	}
+	return nil
+}
+
+func (d *Download) closeFiles(except []int) (err error) {
+	for _, number := range slices.Sorted(maps.Keys(d.files)) {
+		if !slices.Contains(except, number) {
+			err = errors.Join(err, d.files[number].Close())
+			delete(d.files, number)
+			delete(d.contexts, number)
+		}
+	}
 	return err
 }
 
 // Close saves the download for Resume.
 func (d *Download) Close() error {
 	d.discardInstallation()
-	return errors.Join(d.Save(), d.chunks.Close())
+	return errors.Join(d.Save(), d.closeFiles(nil))
 }
 
 // Discard deletes the download.
 func (d *Download) Discard() error {
 	d.discardInstallation()
-	return errors.Join(d.chunks.Close(), d.fs.RemoveAll(d.directory))
+	return errors.Join(d.closeFiles(nil), d.fs.RemoveAll(d.directory))
 }

@@ -3,7 +3,6 @@ package snapshot
 import (
 	"slices"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -15,48 +14,34 @@ const (
 	maxLiveFraction = 0.7
 	samplePackCount = 48
 	samplesPerPack  = 4
-	// minBacklogBlocks spares a routine reconnect the sampling.
-	minBacklogBlocks = 16
 )
 
 // IsCheaper reports whether a snapshot costs fewer bytes than the blocks at
 // backlog. A snapshot carries only the versions that are still live, so it
-// samples which fraction of the backlog's bytes those are.
+// samples, evenly by bytes, which fraction of the backlog those are.
 func IsCheaper(source *store.Store, backlog store.Range, minBytes int64) bool {
-	if backlog.Len() < minBacklogBlocks {
+	var totalBytes, passedBytes int64
+	if source.VisitPackSizes(backlog, func(_ store.Range, size int) { totalBytes += int64(size) }) != nil || totalBytes < minBytes {
 		return false
 	}
-	var sampled []*store.LogPack
-	var bytesPerBlock float64
-	for i := range uint64(samplePackCount) {
-		p, err := source.ReadPack(backlog.First+(2*i+1)*backlog.Len()/(2*samplePackCount), store.DepthKeys)
-		if err != nil {
-			return false
+	var positions []uint64
+	if source.VisitPackSizes(backlog, func(packPositions store.Range, size int) {
+		for passedBytes += int64(size); int64(2*len(positions)+1)*totalBytes < 2*samplePackCount*passedBytes; {
+			positions = append(positions, packPositions.First)
 		}
-		sampled = append(sampled, p)
-		bytesPerBlock += computeBytesPerBlock(p)
-		// A backlog that is far too small shows in the first samples.
-		if i == 3 && bytesPerBlock*float64(backlog.Len()) < float64(minBytes) {
-			return false
-		}
-	}
-	if bytesPerBlock/samplePackCount*float64(backlog.Len()) < float64(minBytes) {
+	}) != nil {
 		return false
 	}
-	var liveBytesPerBlock float64
-	for i, p := range sampled {
+	liveCount := 0
+	for i, position := range positions {
+		p, err := source.ReadPack(position, store.DepthKeys)
 		for j := range samplesPerPack {
-			sample := i*samplesPerPack + j
-			if isLive(source, p, (j*p.Len()/samplesPerPack+i)%p.Len(), sample) {
-				liveBytesPerBlock += computeBytesPerBlock(p) / samplesPerPack
+			if err != nil || isLive(source, p, (j*p.Len()/samplesPerPack+i)%p.Len(), i*samplesPerPack+j) {
+				liveCount++
 			}
 		}
 	}
-	return liveBytesPerBlock < maxLiveFraction*bytesPerBlock
-}
-
-func computeBytesPerBlock(p *store.LogPack) float64 {
-	return float64(len(p.Payload)+len(p.Links)) / float64(p.Len())
+	return float64(liveCount) < maxLiveFraction*float64(len(positions)*samplesPerPack)
 }
 
 // isLive checks one operation of a block, chosen by sample.
@@ -66,7 +51,8 @@ func isLive(source *store.Store, p *store.LogPack, index, sample int) bool {
 		return false
 	}
 	const stride = 7919 // A prime spreads the samples over a batch.
-	live, err := source.FindVersions(content.Operations[sample*stride%len(content.Operations)].Key)
-	version := block.NewVersion(content.Time, &p.Hashes()[index])
+	operation := sample * stride % len(content.Operations)
+	live, err := source.FindVersions(content.Operations[operation].Key)
+	version := content.GetVersion(operation, &p.Hashes()[index])
 	return err != nil || slices.ContainsFunc(live, func(entry store.Entry) bool { return entry.Version == version })
 }

@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -12,21 +11,16 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// maxScannedKeys ends a chunk where few keys have changed, so that each takes bounded time.
+// maxScannedKeys ends a chunk where few keys or writers have changed, so that each takes bounded time.
 const maxScannedKeys = 64 << 10
 
-// Request asks for the keys of an interval that changed since Base.
-type Request struct {
-	Interval
-	// Base are the heads whose state the tablet has for this interval.
-	Base []block.ID
-}
-
-// Producer streams one request from a pinned view of an unpruned store.
+// Producer streams one request from a pinned view. A version that it cannot read
+// fails the request, since the receiver would take its absence for its removal.
 type Producer struct {
-	pin       *store.Pin
-	base      *dag.Ancestors
-	remaining Interval
+	pin  *store.Pin
+	base *dag.Ancestors
+	// remaining is the request without the chunks that have been started.
+	remaining Request
 	// scanner, if set, has passed the keys up to scannedKey.
 	scanner    *store.Scanner
 	scannedKey []byte
@@ -46,58 +40,78 @@ type pendingChunk func() ([]byte, error)
 
 // NewProducer requires that the pinned view contains request.Base. cache belongs to pin.
 func NewProducer(source *store.Store, pin *store.Pin, cache *Cache, request Request) (*Producer, error) {
-	if !ContainsAll(source, pin, request.Base) {
-		return nil, dag.ErrUnknownBlock
-	}
 	base, err := dag.FindAncestors(source, request.Base)
-	return &Producer{pin: pin, cache: cache, base: base, remaining: request.Interval}, err
-}
-
-// Contains reports whether a block is part of the pinned history.
-func Contains(source *store.Store, pin *store.Pin, id block.ID) (bool, error) {
-	position, found, err := source.FindPosition(id)
-	return found && position < pin.View.End, err
-}
-
-// ContainsAll reports whether all of ids are known to be part of the pinned history.
-func ContainsAll(source *store.Store, pin *store.Pin, ids []block.ID) bool {
-	return !slices.ContainsFunc(ids, func(id block.ID) bool {
-		contained, _ := Contains(source, pin, id)
-		return !contained
-	})
+	return &Producer{pin: pin, cache: cache, base: base, remaining: request}, err
 }
 
 // Next returns the next chunk, of about sizeLimit uncompressed bytes, and whether
 // it is the last. It scans readAheadCount chunks more, which other goroutines compress.
 func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast bool, err error) {
+	sizeLimit = min(sizeLimit, p.cache.chunkBytes)
+	if p.remaining.IsContext {
+		return p.scanContext(sizeLimit)
+	}
 	for !p.isScanned && len(p.queue) <= readAheadCount {
-		interval, chunk, err := p.startChunk(sizeLimit)
+		start := p.startOwnChunk
+		if r := &p.remaining; sizeLimit == p.cache.chunkBytes && r.Filter == nil && r.Keys == nil && r.SkipThrough == (block.Version{}) {
+			start = p.startSharedChunk
+		}
+		interval, chunk, err := start(p.remaining.Interval, sizeLimit)
 		if err != nil {
 			return nil, false, err
 		}
-		p.queue = append(p.queue, chunk)
-		p.isScanned, p.remaining.After = bytes.Equal(interval.Through, p.remaining.Through), interval.Through
+		p.queue, p.remaining.After = append(p.queue, chunk), interval.Through
+		p.isScanned = bytes.Equal(interval.Through, p.remaining.Through) && p.remaining.SkipThrough == block.Version{}
 	}
 	encoded, err = p.queue[0]()
 	p.queue = slices.Delete(p.queue, 0, 1)
 	return encoded, p.isScanned && len(p.queue) == 0, err
 }
 
-// startChunk returns the chunk at the start of the remaining keys, and its interval.
-func (p *Producer) startChunk(sizeLimit int) (Interval, pendingChunk, error) {
-	if sizeLimit < p.cache.chunkBytes {
-		return p.startOwnChunk(p.remaining, sizeLimit)
-	}
-	return p.startSharedChunk()
+func (p *Producer) scanContext(sizeLimit int) (encoded []byte, isLast bool, err error) {
+	chunk := contextChunk{after: p.remaining.AfterWriter, through: lastWriter, isExact: p.base.IsExact}
+	scannedCount := 0
+	err = p.pin.VisitContext(chunk.after+1, func(entry store.ContextEntry) bool {
+		if !p.base.Contains(entry.Position) {
+			chunk.entries = append(chunk.entries, entry)
+		}
+		if scannedCount++; len(chunk.entries)*contextEntryWireBytes >= sizeLimit || scannedCount >= 16*maxScannedKeys {
+			chunk.through = entry.Writer
+		}
+		return chunk.through == lastWriter
+	})
+	p.remaining.AfterWriter = chunk.through
+	return chunk.encode(), chunk.through == lastWriter, err
 }
 
+func (p *Producer) isInBase(entry store.Entry) bool {
+	return p.remaining.Keys == nil &&
+		(p.base.Contains(entry.Position) || p.remaining.Filter.covers(p.pin.View.Forks.Resolve(entry.Dot, entry.Version.HashPrefix)))
+}
+
+// startOwnChunk returns the chunk at the start of interval, and the interval of its complete keys.
 func (p *Producer) startOwnChunk(interval Interval, sizeLimit int) (Interval, pendingChunk, error) {
-	builder, err := p.scanChunk(interval, sizeLimit, p.base.Contains)
+	builder, err := p.scanChunk(interval, sizeLimit, p.isInBase)
 	if err != nil {
 		return interval, nil, err
 	}
+	p.remaining.SkipThrough = block.Version{}
+	if builder.isPartial {
+		p.remaining.SkipThrough = builder.last
+	}
 	interval, wait := startEncoding(builder, builder.encode)
 	return interval, func() ([]byte, error) { return wait(), nil }, nil
+}
+
+var chunkBuilders = sync.Pool{New: func() any { return &chunkBuilder{} }}
+
+func newChunkBuilder(interval Interval) *chunkBuilder {
+	b, _ := chunkBuilders.Get().(*chunkBuilder)
+	for i := range b.columns {
+		b.columns[i] = b.columns[i][:0]
+	}
+	*b = chunkBuilder{interval: interval, columns: b.columns, dots: b.dots[:0], origins: b.origins[:0]}
+	return b
 }
 
 // startEncoding runs encode on another goroutine, and then recycles builder. It does no I/O, so a simulation stays repeatable.
@@ -113,13 +127,14 @@ func startEncoding(builder *chunkBuilder, encode func() []byte) (interval Interv
 func (p *Producer) seekScanner(after []byte) (err error) {
 	if p.scanner == nil || !bytes.Equal(p.scannedKey, after) {
 		p.closeScanner()
+		p.scannedKey = append(p.scannedKey[:0], after...)
 		p.scanner, err = p.pin.NewScanner(after)
 	}
 	return err
 }
 
 // scanChunk collects the changed keys at the start of interval.
-func (p *Producer) scanChunk(interval Interval, sizeLimit int, isInBase func(position uint64) bool) (*chunkBuilder, error) {
+func (p *Producer) scanChunk(interval Interval, sizeLimit int, isInBase func(store.Entry) bool) (*chunkBuilder, error) {
 	if err := p.seekScanner(interval.After); err != nil {
 		return nil, err
 	}
@@ -127,30 +142,62 @@ func (p *Producer) scanChunk(interval Interval, sizeLimit int, isInBase func(pos
 	for scanned := 1; ; scanned++ {
 		key, live, err := p.scanner.Next()
 		if err != nil || key == nil || !interval.contains(key) {
+			p.addAbsentKeys(builder, nil)
 			p.closeScanner()
 			return builder, err
 		}
 		isFull := scanned >= maxScannedKeys
 		// Superseding a version writes a new one, so a key with none outside the base is unchanged.
-		if slices.ContainsFunc(live, func(entry store.Entry) bool { return !isInBase(entry.Position) }) {
-			if err := p.addKey(builder, key, live, isInBase); err != nil {
+		if p.addAbsentKeys(builder, key) && slices.ContainsFunc(live, func(entry store.Entry) bool { return !isInBase(entry) }) {
+			if err := p.addKey(builder, key, live, sizeLimit, isInBase); err != nil {
 				return nil, err
 			}
-			isFull = isFull || builder.computeSize() >= sizeLimit || builder.versionCount >= maxChunkVersions/4
+			// A chunk that continues a key ends with it, since the receiver keeps the parts of a key only together.
+			isFull = isFull || builder.isFull(sizeLimit) || p.remaining.SkipThrough != block.Version{}
 		}
+		if builder.isPartial {
+			builder.interval.Through = bytes.Clone(p.scannedKey)
+			p.closeScanner()
+			return builder, nil
+		}
+		p.scannedKey = append(p.scannedKey[:0], key...)
 		if isFull || bytes.Equal(key, interval.Through) {
-			p.scannedKey = bytes.Clone(key)
-			builder.interval.Through = p.scannedKey
+			builder.interval.Through = bytes.Clone(key)
 			return builder, nil
 		}
 	}
 }
 
-func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry, isInBase func(position uint64) bool) error {
-	builder.addKey(key, len(live))
+// addAbsentKeys adds the listed keys before key, or all if that is nil, without versions. It reports whether key may be sent.
+func (p *Producer) addAbsentKeys(builder *chunkBuilder, key []byte) bool {
+	listed := p.remaining.Keys
+	first, found := slices.BinarySearchFunc(listed, p.scannedKey, bytes.Compare)
+	if found {
+		first++
+	}
+	for _, listedKey := range listed[first:] {
+		if comparison := bytes.Compare(listedKey, key); key != nil && comparison >= 0 {
+			return comparison == 0
+		}
+		builder.addVersion(store.SnapshotVersion{Key: listedKey})
+		p.scannedKey = append(p.scannedKey[:0], listedKey...)
+	}
+	return listed == nil
+}
+
+// addKey makes the chunk partial if the versions of key alone fill it.
+func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry, sizeLimit int, isInBase func(store.Entry) bool) error {
+	startSize, startCount := builder.computeSize(), len(builder.dots)
 	for _, entry := range slices.Backward(live) {
-		version := store.SnapshotVersion{Version: entry.Version, Deleted: entry.Deleted}
-		if !isInBase(entry.Position) {
+		if entry.Version.Compare(p.remaining.SkipThrough) <= 0 {
+			continue
+		}
+		if builder.computeSize()-startSize >= sizeLimit || len(builder.dots)-startCount >= maxChunkVersions/2 {
+			builder.isPartial = true
+			return nil
+		}
+		version := store.SnapshotVersion{Key: key, Version: entry.Version, Dot: entry.Dot, Deleted: entry.Deleted}
+		if !isInBase(entry) {
 			content, err := p.scanner.ReadContent(entry)
 			if err != nil {
 				return err
@@ -158,9 +205,7 @@ func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry,
 			version.Content = &content
 			builder.origins = codec.AppendUints(builder.origins, entry.Position, uint64(block.VersionBytes+len(content.Value)))
 		}
-		if builder.addVersion(version); builder.computeSize() > maxChunkRawBytes || builder.versionCount > maxChunkVersions {
-			return fmt.Errorf("the %d conflicting versions of key %q do not fit in a snapshot chunk", len(live), key)
-		}
+		builder.addVersion(version)
 	}
 	return nil
 }

@@ -5,16 +5,16 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 // A request leaves a series once more than maxExcessFraction of the bytes are versions
 // that its base has. Block counts cannot predict that, since one block may be a large batch.
 const maxExcessFraction = 0.3
 
-// startSharedChunk is startChunk through the cache. Where a cached chunk overlaps the
+// startSharedChunk is startOwnChunk through the cache. Where a cached chunk overlaps the
 // start or the end of the remaining keys, the request builds that part for itself.
-func (p *Producer) startSharedChunk() (Interval, pendingChunk, error) {
-	interval, sizeLimit := p.remaining, p.cache.chunkBytes
+func (p *Producer) startSharedChunk(interval Interval, sizeLimit int) (Interval, pendingChunk, error) {
 	isUsable, hasRoom := p.cache.getState()
 	if p.chooseSeries(); p.series == nil || !isUsable {
 		return p.startOwnChunk(interval, sizeLimit)
@@ -28,15 +28,18 @@ func (p *Producer) startSharedChunk() (Interval, pendingChunk, error) {
 		if isCached = bytes.Compare(next.After, interval.After) <= 0; !isCached {
 			interval.limitTo(next.After)
 		} else if interval.limitTo(next.Through); bytes.Equal(interval.After, next.After) && bytes.Equal(interval.Through, next.Through) {
-			return interval, p.adaptChunk(next), nil
+			return interval, p.loadChunk(next), nil
 		}
 	}
 	if isCached || !hasRoom {
 		return p.startOwnChunk(interval, sizeLimit)
 	}
-	builder, err := p.scanChunk(interval, sizeLimit, func(position uint64) bool { return position < s.floor })
+	builder, err := p.scanChunk(interval, sizeLimit, func(entry store.Entry) bool { return entry.Position < s.floor })
+	if err == nil && builder.isPartial {
+		return p.startOwnChunk(interval, sizeLimit)
+	}
 	if err != nil {
-		// The version that is unreadable or too large may be one that this request does not need.
+		// The version that is unreadable may be one that this request does not need.
 		p.series = nil
 		p.closeScanner()
 		return p.startOwnChunk(interval, sizeLimit)
@@ -46,7 +49,7 @@ func (p *Producer) startSharedChunk() (Interval, pendingChunk, error) {
 		return builder.appendBody(codec.AppendBytes(nil, builder.origins))
 	})
 	s.chunks = slices.Insert(s.chunks, index, chunk)
-	return chunk.Interval, p.adaptChunk(chunk), nil
+	return chunk.Interval, p.loadChunk(chunk), nil
 }
 
 // chooseSeries tries a similar base first, then the request's own floor, and then no series.
@@ -64,24 +67,21 @@ func (p *Producer) chooseSeries() {
 	}
 }
 
-// adaptChunk marks the contents that the request's base has. The tablet must
-// ignore those, since a local write may have superseded them.
-func (p *Producer) adaptChunk(chunk *cachedChunk) pendingChunk {
+// loadChunk also counts the contents that the request's base has, which the receiver ignores.
+func (p *Producer) loadChunk(chunk *cachedChunk) pendingChunk {
 	return func() ([]byte, error) {
 		record, err := p.cache.loadRecord(chunk)
 		if err != nil {
 			return nil, err
 		}
 		reader := codec.NewReader(record)
-		var inBase []byte
-		for index, origins := 0, codec.NewReader(reader.Bytes()); origins.Len() > 0; index++ {
+		for origins := codec.NewReader(reader.Bytes()); origins.Len() > 0; {
 			position, size := origins.Uint(), int(origins.Uint())
-			if p.sharedBytes += size; p.base.Contains(position) {
-				inBase = append(inBase, make([]byte, index/8+1-len(inBase))...)
-				inBase[index/8] |= 1 << (index % 8)
+			p.sharedBytes += size
+			if p.base.Contains(position) {
 				p.excessBytes += size
 			}
 		}
-		return appendDigest(slices.Concat(reader.Rest(), inBase)), nil
+		return appendDigest(slices.Clone(reader.Rest())), nil
 	}
 }

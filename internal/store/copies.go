@@ -20,10 +20,10 @@ type copyState struct {
 // maintainCopies writes the copy files that are due, and removes those whose blocks a peer has. The caller holds checkpointMutex.
 func (s *Store) maintainCopies() error {
 	s.mutex.RLock()
-	replication, horizonEnd := s.frontier.Replication, s.frontier.Horizon.End
+	replication, prunedEnd := s.frontier.Replication, s.frontier.GetPrunedEnd()
 	s.mutex.RUnlock()
 	c := &s.copies
-	locations, end, err := s.listUncopied(replication.Unreplicated, horizonEnd)
+	locations, end, err := s.listUncopied(replication.Unreplicated, prunedEnd)
 	for len(locations) > 0 && err == nil {
 		var count int
 		count, err = s.log.WriteCopies(locations)
@@ -57,13 +57,18 @@ func (c *copyState) load() (err error) {
 }
 
 // listUncopied returns the packs below the checkpoint, which is at end, that hold a position of unreplicated and have no copy.
-func (s *Store) listUncopied(unreplicated []Range, horizonEnd uint64) (locations []mergelog.Location, end uint64, err error) {
+func (s *Store) listUncopied(unreplicated []Range, prunedEnd uint64) (locations []mergelog.Location, end uint64, err error) {
 	if err := s.copies.load(); err != nil {
 		return nil, 0, err
 	}
-	position, end := max(s.copies.end, horizonEnd), s.state.GetCheckpointEnd()
+	position, end := max(s.copies.end, prunedEnd), s.state.GetCheckpointEnd()
 	for _, positions := range unreplicated {
 		for position = max(position, positions.First); position < min(positions.End, end); {
+			// Joined ranges may include a hole.
+			if hole, _ := s.View().FindNextHole(position); hole.Contains(position) {
+				position = hole.End
+				continue
+			}
 			at, err := s.state.FindLocation(position)
 			if err != nil {
 				return nil, 0, err

@@ -66,7 +66,7 @@ func (s *Store) Scrub(now time.Time) error {
 		}
 		return err
 	}
-	progress, err := s.scrubber.Step(s.log, Range{First: view.Horizon.End, End: view.End}, now)
+	progress, err := s.scrubber.Step(s.log, Range{First: view.GetPrunedEnd(), End: view.End}, now)
 	if progress == nil {
 		return err
 	}
@@ -77,12 +77,12 @@ func (s *Store) Scrub(now time.Time) error {
 func (s *Store) Verify(ctx context.Context) (Verification, error) {
 	view := s.View()
 	result, err := recovery.Verify(ctx, recovery.VerifySource{
-		Log: s.log, State: s.state, Index: s.index, End: view.End, Heads: view.Heads, Horizon: view.Horizon,
-		FindMerged: s.findMerged, NewScanner: s.NewScanner,
-		GetHorizonEnd: func() uint64 {
+		Log: s.log, State: s.state, Index: s.index, End: view.End, Heads: view.Heads, History: view.History,
+		FindPosition: s.findPosition, NewScanner: s.NewScanner,
+		IsInHole: func(position uint64) bool {
 			s.mutex.RLock()
 			defer s.mutex.RUnlock()
-			return s.frontier.Horizon.End
+			return s.frontier.IsInHole(position)
 		},
 	})
 	s.LockPositions() // An installation in progress may have caused some of the problems.

@@ -8,12 +8,15 @@ import (
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/staging"
 )
 
 // IngestResult counts what became of the blocks of a pack. Blocks that are in
 // none of the counts were dropped because the staging area is at its limits.
 type IngestResult struct {
 	Merged, Staged, Duplicates int
+	// Unplaced are format 1 blocks that were dropped since they may be below the legacy horizon.
+	Unplaced int
 }
 
 // blockState classifies one table entry of a pack that is being ingested.
@@ -34,7 +37,8 @@ type classification struct {
 	// childless marks blocks that are new here and were not missing, so that no stored block has them as a parent.
 	childless []bool
 	// allMerged holds while every entry so far is merged or will be.
-	allMerged bool
+	allMerged     bool
+	unplacedCount int
 }
 
 // Ingest stores the new blocks of p in one commit: it merges those whose parents
@@ -44,26 +48,51 @@ func (s *Store) Ingest(p *pack.Pack, source any, now time.Time) (IngestResult, e
 	return s.IngestAbove(0, p, source, now)
 }
 
-// IngestAbove is Ingest for a pack that has no block behind the horizon that ended
-// at verifiedEnd. Under any other horizon, blocks that may be pruned ones count as duplicates.
+// IngestAbove is Ingest for a pack that has no format 1 block below the legacy horizon that ended at verifiedEnd.
 func (s *Store) IngestAbove(verifiedEnd uint64, p *pack.Pack, source any, now time.Time) (result IngestResult, err error) {
 	s.waitForMemtable()
 	p.YieldIfLarge()
 	err = s.withCommitLock(func() error {
-		result, err = s.ingest(p, ingestOrigin{source: source, mayBePruned: verifiedEnd != s.frontier.Horizon.End}, now)
+		result, err = s.ingest(p, ingestOrigin{source: source, verifiedEnd: verifiedEnd}, now)
 		return err
 	})
 	return result, err
 }
 
 type ingestOrigin struct {
-	source             any
-	local, mayBePruned bool
+	source      any
+	local       bool
+	verifiedEnd uint64
 }
 
 func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (IngestResult, error) {
+	record := &mergelog.Record{IsLocal: origin.local}
+	change := s.frontier.Staging.StartChange(record)
+	result, err := s.prepareIngest(record, &change, p, origin.verifiedEnd, now)
+	if err != nil || result.Merged+result.Staged == 0 {
+		return result, err
+	}
+	change.Finish()
+	if defect.IsEnabled(defect.DropPacksDuringGap) && s.frontier.Staging.CountMissing() > 0 && len(record.Mutations) == 0 && !origin.local {
+		return result, nil
+	}
+	return result, s.commitMerge(record, origin.source)
+}
+
+// commitMerge is commit for a record that may merge blocks.
+func (s *Store) commitMerge(record *mergelog.Record, source any) error {
+	if record.Merged != nil {
+		if err := s.markForksOf(record.Merged.Pack); err != nil {
+			return err
+		}
+	}
+	return s.commit(record, source)
+}
+
+// prepareIngest adds the merging and staging of the new blocks of p to record and change.
+func (s *Store) prepareIngest(record *mergelog.Record, change *staging.Change, p *pack.Pack, verifiedEnd uint64, now time.Time) (IngestResult, error) {
 	var result IngestResult
-	classes, err := s.classify(p, origin.mayBePruned)
+	classes, err := s.classify(p, verifiedEnd != s.frontier.LegacyHorizon.End)
 	if err != nil {
 		return result, err
 	}
@@ -76,9 +105,7 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 	if err != nil {
 		return result, err
 	}
-	result.Duplicates = p.Len()
-	record := &mergelog.Record{IsLocal: origin.local}
-	change := s.frontier.Staging.StartChange(record)
+	result.Unplaced, result.Duplicates = classes.unplacedCount, p.Len()-classes.unplacedCount
 	if toMerge != nil {
 		record.Merged = &LogPack{Pack: toMerge, First: s.frontier.End, ExternalPositions: mergelog.SelectExternals(p, toMerge, classes.positions)}
 		change.Merge(toMerge)
@@ -92,28 +119,20 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 			result.Staged = toStage.Len()
 		}
 	}
-	change.Finish()
-	if defect.IsEnabled(defect.DropPacksDuringGap) && s.frontier.Staging.CountMissing() > 0 && len(record.Mutations) == 0 && !origin.local {
-		return result, nil
-	}
-	if result.Merged+result.Staged == 0 {
-		return result, nil
-	}
-	return result, s.commit(record, origin.source)
+	return result, nil
 }
 
-func (s *Store) classify(p *pack.Pack, mayBePruned bool) (*classification, error) {
-	classes := &classification{make([]blockState, len(p.Table)), make([]uint64, len(p.Table)), make([]bool, len(p.Table)), true}
+func (s *Store) classify(p *pack.Pack, isUnverified bool) (*classification, error) {
+	classes := &classification{
+		states: make([]blockState, len(p.Table)), positions: make([]uint64, len(p.Table)), childless: make([]bool, len(p.Table)), allMerged: true,
+	}
 	nextPosition := s.frontier.End
 	for i, hash := range p.Table {
 		var err error
 		if i < p.ExternalCount {
-			classes.states[i], classes.positions[i], err = s.locate(hash.ID(), true, 0)
-			if defect.IsEnabled(defect.MergeAboveGap) && classes.states[i] == stateAbsent && s.frontier.End > 0 {
-				classes.states[i], classes.positions[i] = stateMerged, s.frontier.End-1
-			}
-		} else if !mayBePruned || s.isAboveHorizon(classes, p, i) {
-			err = s.classifyBlock(classes, p, i)
+			err = s.classifyExternal(classes, p, i)
+		} else {
+			err = s.classifyBlock(classes, p, i, isUnverified)
 		}
 		if err != nil {
 			return nil, err
@@ -133,45 +152,71 @@ func (s *Store) classify(p *pack.Pack, mayBePruned bool) (*classification, error
 	return classes, nil
 }
 
+func (s *Store) classifyExternal(classes *classification, p *pack.Pack, tableIndex int) error {
+	ref := p.GetLink(tableIndex).Ref()
+	position, isMerged, err := s.findParent(ref)
+	if err != nil {
+		return err
+	}
+	classes.positions[tableIndex] = position
+	classes.states[tableIndex], err = s.findState(ref.ID, isMerged)
+	if defect.IsEnabled(defect.MergeAboveGap) && classes.states[tableIndex] == stateAbsent && s.frontier.End > 0 {
+		classes.states[tableIndex], classes.positions[tableIndex] = stateMerged, s.frontier.End-1
+	}
+	return err
+}
+
+func (s *Store) findState(id block.ID, isMerged bool) (blockState, error) {
+	if isMerged {
+		return stateMerged, nil
+	}
+	if isStaged, err := s.isStaged(id); !isStaged {
+		return stateAbsent, err
+	}
+	return stateStaged, nil
+}
+
 // classifyBlock is the exact duplicate check that blind merges need. It reads
 // the index only for a block without a new or recent parent.
-func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex int) error {
+func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex int, isUnverified bool) error {
 	mergeable, isNew, minPosition := true, false, uint64(0)
+	// A pruned block with an ambiguous dot may merge again, and its children then only look new.
+	canInfer := len(s.frontier.Forks) == 0 || len(s.frontier.Holes) == 0
 	for _, parent := range p.Parents(tableIndex - p.ExternalCount) {
-		if isNew = isNew || classes.childless[parent]; isNew && classes.allMerged {
+		if isNew = isNew || classes.childless[parent] && canInfer; isNew && classes.allMerged {
 			break
 		}
 		state := classes.states[parent]
 		mergeable = mergeable && (state == stateMerged || state == stateToMerge)
-		minPosition = max(minPosition, classes.positions[parent])
+		if canInfer {
+			minPosition = max(minPosition, classes.positions[parent])
+		}
 	}
-	hash, state := p.Table[tableIndex], stateAbsent
+	ref, state := p.GetLink(tableIndex).Ref(), stateAbsent
 	if !isNew && (!defect.IsEnabled(defect.NoDuplicateCheck) || !mergeable || minPosition == 0) {
+		var isMerged bool
 		var err error
-		state, classes.positions[tableIndex], err = s.locate(hash.ID(), mergeable, minPosition)
+		// A parent in a hole may look absent, if it has no dot.
+		if mergeable || len(s.frontier.Holes) > 0 {
+			classes.positions[tableIndex], isMerged, err = s.findMerged(ref, minPosition)
+		}
+		if err == nil {
+			state, err = s.findState(ref.ID, isMerged)
+		}
 		if err != nil {
 			return err
 		}
 	}
-	if state == stateAbsent {
-		classes.childless[tableIndex] = !s.frontier.Staging.IsMissing(hash)
-		if state = stateToStage; mergeable {
-			state = stateToMerge
-		}
+	switch {
+	case state != stateAbsent:
+	case isUnverified && ref.Dot.IsLegacy() && !s.isAboveLegacyHorizon(classes, p, tableIndex):
+		classes.unplacedCount++
+	case mergeable:
+		state = stateToMerge
+	default:
+		state = stateToStage
 	}
-	classes.states[tableIndex] = state
+	isAdded := state == stateToMerge || state == stateToStage
+	classes.states[tableIndex], classes.childless[tableIndex] = state, isAdded && !s.frontier.Staging.IsMissing(p.Table[tableIndex])
 	return nil
-}
-
-// locate finds a block in the log at or above minPosition, if it may be merged, or else in staging.
-func (s *Store) locate(id block.ID, mayBeMerged bool, minPosition uint64) (blockState, uint64, error) {
-	if mayBeMerged {
-		if position, found, err := s.findMerged(id, minPosition); found || err != nil {
-			return stateMerged, position, err
-		}
-	}
-	if staged, err := s.isStaged(id); staged || err != nil {
-		return stateStaged, 0, err
-	}
-	return stateAbsent, 0, nil
 }

@@ -1,263 +1,251 @@
 package store
 
 import (
-	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
-// MaxSnapshotTail limits the local blocks after a snapshot's base, which the installation holds in memory.
-const MaxSnapshotTail = 128 << 10
+// ErrSnapshotOutdated means that a peer's block or a fork arrived after StartInstallation. The caller starts another.
+var ErrSnapshotOutdated = errors.New("blocks arrived during the installation of a snapshot")
 
-var (
-	// ErrSnapshotObsolete is a snapshot that can no longer be joined with the local history.
-	ErrSnapshotObsolete = errors.New("snapshot does not fit the local history")
-	// ErrSnapshotOutdated means that the snapshot may contain a stored block that neither Snapshot.Contains nor the StagedCoverage describes.
-	ErrSnapshotOutdated = errors.New("blocks arrived during the installation of a snapshot")
-)
-
-// KeyState is all live versions of a key in a snapshot, in ascending order.
-type KeyState struct {
-	Key      []byte
-	Versions []SnapshotVersion
-}
-
-// SnapshotVersion is one live version. Content is nil if its block is in the snapshot's base.
-type SnapshotVersion struct {
-	Version block.Version
-	Deleted bool
-	Content *Content
-}
-
-// Snapshot describes the state at a set of heads, as its difference to a prefix of the local log.
+// Snapshot describes a peer's history. The versions of its state go to Installation.Add.
 type Snapshot struct {
 	Genesis    block.Hash
-	Heads      []block.Hash
+	Heads      []block.Link
 	BlockCount uint64
-	// BaseEnd is the length of that prefix. Every block of it is an ancestor of Heads.
+	Legacy     Legacy
+	// BaseEnd is the length of a prefix of the local log that the peer has merged.
 	BaseEnd uint64
-	// Contains says, for each local block from BaseEnd on, whether it is an ancestor of Heads.
-	// Any later block must be a local write that is newer than the snapshot.
-	Contains []bool
+	// Context has every entry of the peer's context that counts a block outside that prefix.
+	Context SnapshotContext
+	// CoveredWitness is a local Legacy.Witness that the peer has merged, or nil.
+	CoveredWitness []block.Ref
+	// CoveredLegacy are the ascending log positions, from BaseEnd on, of other format 1 blocks that the peer is known to have merged.
+	CoveredLegacy []uint64
 }
 
-// Installation joins a snapshot with the local state. It is not safe for concurrent use.
+// SnapshotContext is a part of a peer's context. Its positions are unused.
+type SnapshotContext interface {
+	// Find returns an entry with a Count of 0 if there is none.
+	Find(writer block.Writer) (ContextEntry, error)
+	// Visit calls visit in ascending order of writers.
+	Visit(visit func(ContextEntry) error) error
+}
+
+// Installation merges a peer's state into the local one. It is not safe for concurrent use.
 //
-// The join needs no replay. It adds versions that this replica has never seen,
-// and removes those that the snapshot's history has seen and superseded. Both
-// commute with local writes, so reads and writes go on until the end of Commit.
+// Of each key it keeps the versions that both sides have, and those whose block the other side has not merged.
+// The result is the merge of the union of both histories. Local writes commute with that, so they go on until the end of Commit.
 type Installation struct {
 	Snapshot
 	store *Store
-	// tail maps the version of each local block after the base to whether the snapshot contains it.
-	tail map[block.Version]bool
-
-	// scanner is at localKey, the first local key that Add has not passed. It is nil after Discard.
-	scanner  *Scanner
-	localKey []byte
-	local    []Entry
-
-	states, values, stagedStates, stagedPacks *index.Run
-
-	changes    []SnapshotVersion
-	key, value []byte
+	// start is the view that the installation was prepared against.
+	start *View
+	// hasAllLegacy says that this replica has all format 1 blocks of the peer, and peerHasAllLegacy the reverse.
+	hasAllLegacy, peerHasAllLegacy bool
+	keys                           keyMerger
 }
 
 // StartInstallation begins an installation. A store has one at a time, and the caller ends it with Commit or Discard.
-func (s *Store) StartInstallation(snapshot Snapshot) (_ *Installation, err error) {
-	in := &Installation{
-		Snapshot: snapshot, store: s, tail: make(map[block.Version]bool),
-		states: s.index.NewRun("snapshot-state"), values: s.index.NewRun("snapshot-values"),
-		stagedStates: s.index.NewRun("snapshot-staged-states"), stagedPacks: s.index.NewRun("snapshot-staged-packs"),
-	}
-	if err := in.readTail(); err != nil {
+// The peer's forks must be marked here, and the peer must have marked the local ones.
+func (s *Store) StartInstallation(snapshot Snapshot) (*Installation, error) {
+	if err := s.Sync(); err != nil {
 		return nil, err
 	}
-	in.scanner, err = s.NewScanner(nil, nil)
+	in := &Installation{Snapshot: snapshot, store: s, start: s.View()}
+	if in.start.End > 0 && in.start.Genesis != in.Genesis {
+		return nil, fmt.Errorf("%w: a snapshot has the genesis block %s", ErrForeignDataset, in.Genesis)
+	}
+	var err error
+	in.hasAllLegacy, err = s.AreMerged(snapshot.Legacy.Witness)
 	if err != nil {
 		return nil, err
 	}
-	in.localKey, in.local, err = in.scanner.Next()
-	if err != nil {
+	in.peerHasAllLegacy = slices.Equal(in.start.Legacy.Witness, snapshot.CoveredWitness)
+	if err := in.startKeys(); err != nil {
 		in.Discard()
 		return nil, err
 	}
 	return in, nil
 }
 
+// AreMerged reports whether IsMerged holds for all refs.
+func (s *Store) AreMerged(refs []block.Ref) (bool, error) {
+	for _, ref := range refs {
+		if isMerged, err := s.IsMerged(ref); !isMerged {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // Discard releases the installation. It is idempotent.
-func (in *Installation) Discard() {
-	if in.scanner != nil {
-		_ = in.scanner.Close() // Add has reported a failed read.
-		in.scanner = nil
+func (in *Installation) Discard() { in.keys.discard() }
+
+// isMergedByPeer reports whether the peer has merged a local block. If isStamp, position is the Stamp of its hole.
+func (in *Installation) isMergedByPeer(dot block.Dot, hashPrefix, position uint64, isStamp bool) (bool, error) {
+	switch {
+	case position < in.BaseEnd:
+		return true, nil
+	case dot.IsLegacy():
+		_, isCovered := slices.BinarySearch(in.CoveredLegacy, position)
+		return in.peerHasAllLegacy || isCovered && !isStamp, nil
 	}
-	for _, run := range in.listRuns() {
-		run.Discard()
-	}
+	dot = in.start.Forks.Resolve(dot, hashPrefix)
+	entry, err := in.Context.Find(dot.Writer)
+	return entry.Covers(dot, hashPrefix), err
 }
 
-func (in *Installation) listRuns() []*index.Run {
-	return []*index.Run{in.states, in.values, in.stagedStates, in.stagedPacks}
-}
-
-// InstallResult counts the blocks that a snapshot stood in for.
-type InstallResult struct {
-	SkippedCount uint64
-	// StagedSkippedCount of them were staged.
-	StagedSkippedCount uint64
-}
-
-// Commit makes the state the merge of the snapshot's history and the local one,
-// in one atomic ingestion. The snapshot's heads become the horizon, the local
-// blocks that it lacks are renumbered to follow them, and the staged blocks that it lacks stay staged.
-func (in *Installation) Commit(coverage *StagedCoverage) (InstallResult, error) {
+// Commit switches to the merged state in one atomic ingestion, and returns the number of blocks that it stood in for.
+// Those form a hole at the end of the log. The staged blocks are then ingested again by the sweep.
+func (in *Installation) Commit() (skippedCount uint64, err error) {
+	s := in.store
+	merged, unstored := s.index.NewRun("snapshot-context"), s.index.NewRun("snapshot-unstored")
+	defer merged.Discard()
+	defer unstored.Discard()
 	defer in.Discard()
-	if !coverage.IsComplete() || !coverage.isCurrent() {
-		return InstallResult{}, ErrSnapshotOutdated
+	if err := in.finishKey(); err != nil {
+		return 0, err
 	}
-	s, next := in.store, frontier.New()
-	if err := errors.Join(in.rewriteStaging(next, coverage), s.flushToIndex()); err != nil {
-		return InstallResult{}, err
+	gainedCount, err := in.writeContext(merged, unstored)
+	// This does most of the work that the final step needs, without blocking writers.
+	if err = errors.Join(err, s.Checkpoint(), s.copyAllValues()); err != nil {
+		return 0, err
 	}
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	if err := errors.Join(s.reloadAfterFailedSync(), s.checkpointActive(), s.copyAllValues()); err != nil {
-		return InstallResult{}, err
+		return 0, err
 	}
-	if !coverage.isCurrent() {
-		return InstallResult{}, ErrSnapshotOutdated
+	if s.remoteEnd > in.start.End || !in.start.Forks.Includes(s.frontier.Forks) {
+		return 0, ErrSnapshotOutdated
 	}
-	previousEnd := s.frontier.End
-	if err := in.switchOver(next); err != nil {
-		return InstallResult{}, err
+	next, err := in.makeFrontier(gainedCount)
+	if next == nil {
+		return 0, err
 	}
-	s.background.requestMaintenance() // Staged blocks may have become ready.
-	return InstallResult{next.End - previousEnd, coverage.CountContained()}, nil
+	skippedCount = next.End - s.frontier.End
+	if err := s.switchTo(next, in.keys.values, merged, unstored, in.keys.states); err != nil {
+		return 0, s.reportFailure(err)
+	}
+	s.background.requestMaintenance()
+	return skippedCount, nil
 }
 
-// flushToIndex does most of the work that the final step needs, without blocking writers.
-func (s *Store) flushToIndex() error { return errors.Join(s.Checkpoint(), s.copyAllValues()) }
-
-func (s *Store) copyAllValues() (err error) {
-	for end, more := s.View().End, true; more && err == nil; {
-		more, err = s.copyValuesBelow(end)
-	}
-	return err
-}
-
-func (in *Installation) getAnsweredEnd() uint64 { return in.BaseEnd + uint64(len(in.Contains)) }
-
-func (in *Installation) containsPosition(position uint64) bool {
-	return position < in.getAnsweredEnd() && in.Contains[position-in.BaseEnd]
-}
-
-// visitLog calls visit for each block in positions.
-func (s *Store) visitLog(positions Range, level mergelog.DecodeLevel, visit func(source *LogPack, index int) error) error {
-	for position := positions.First; position < positions.End; {
-		source, err := s.ReadPack(position, level)
-		for ; err == nil && position < min(positions.End, source.Range().End); position++ {
-			err = visit(source, int(position-source.First))
-		}
-		if err != nil {
+func (s *Store) copyAllValues() error {
+	for end := s.View().End; s.state.GetCopiedEnd() < end; {
+		if err := s.state.CopyValues(); err != nil {
 			return err
 		}
 	}
-	return nil
+	return s.syncIndex()
 }
 
-func (in *Installation) readTail() error {
-	view := in.store.View()
-	if in.BaseEnd < view.Horizon.End || in.getAnsweredEnd() > view.End || view.End > 0 && view.Genesis != in.Genesis {
-		return ErrSnapshotObsolete
-	}
-	return in.store.visitLog(Range{First: in.BaseEnd, End: in.getAnsweredEnd()}, mergelog.DecodeKeys, func(source *LogPack, index int) error {
-		in.tail[block.NewVersion(source.Blocks[index].Time, &source.Hashes()[index])] = in.containsPosition(source.First + uint64(index))
+// writeContext adds the entries in which the peer is ahead to both runs, and returns the number of blocks that they gain.
+func (in *Installation) writeContext(merged, unstored *index.Run) (gainedCount uint64, err error) {
+	err = in.Context.Visit(func(theirs ContextEntry) error {
+		var mine ContextEntry
+		if in.start.End > 0 {
+			if mine, err = in.store.FindContextEntry(theirs.Writer); err != nil || mine.Count >= theirs.Count {
+				return err
+			}
+		}
+		limit := in.start.Forks.FindLimit(theirs.Writer)
+		gainedCount += min(theirs.Count, limit) - min(mine.Count, limit)
+		theirs.Position = in.start.End
+		putMutations(merged, causal.Merged.MakeMutation(theirs))
+		putMutations(unstored, causal.Unstored.MakeMutation(theirs))
 		return nil
 	})
+	return gainedCount, err
 }
 
-// Add takes the next key that changed since the base. Keys must ascend.
-func (in *Installation) Add(state KeyState) (err error) {
-	for in.localKey != nil && bytes.Compare(in.localKey, state.Key) < 0 {
-		in.localKey, in.local, err = in.scanner.Next()
-		if err != nil {
-			return err
-		}
-	}
-	var current []Entry
-	if bytes.Equal(in.localKey, state.Key) {
-		current = in.local
-	}
-	for _, change := range in.listChanges(state.Versions, current) {
-		in.key = keyspace.AppendVersionKey(in.key[:0], keyspace.State, state.Key, change.Version)
-		if change.Content == nil {
-			in.states.Put(in.key, nil)
-			in.key[0] = keyspace.Value
-			in.values.Put(in.key, nil)
-			continue
-		}
-		in.value = Entry{Position: prunedPosition, Deleted: change.Deleted}.AppendValue(in.value[:0])
-		in.states.Put(in.key, in.value)
-		in.key[0], in.value = keyspace.Value, change.Content.AppendValue(in.value[:0])
-		in.values.Put(in.key, in.value)
-	}
-	return nil
-}
-
-// listChanges returns the versions to add, and those to remove without content, in ascending order.
-func (in *Installation) listChanges(versions []SnapshotVersion, current []Entry) []SnapshotVersion {
-	changes := in.changes[:0]
-	for _, version := range versions {
-		if _, isLocal := in.tail[version.Version]; version.Content != nil && !isLocal {
-			changes = append(changes, version)
-		}
-	}
-	compare := func(a, b SnapshotVersion) int { return a.Version.Compare(b.Version) }
-	for _, entry := range current {
-		isContained, isTail := in.tail[entry.Version]
-		isUnseen := entry.Position >= in.getAnsweredEnd() || isTail && !isContained
-		if _, isLive := slices.BinarySearchFunc(versions, SnapshotVersion{Version: entry.Version}, compare); !isLive && !isUnseen {
-			changes = append(changes, SnapshotVersion{Version: entry.Version})
-		}
-	}
-	slices.SortFunc(changes, compare)
-	in.changes = changes
-	return changes
-}
-
-// switchOver is the final step. The caller holds commitMutex, and everything is in the index.
-func (in *Installation) switchOver(next *frontier.Frontier) error {
-	s := in.store
-	if s.frontier.End >= in.BlockCount || s.frontier.End-in.BaseEnd > 2*MaxSnapshotTail || in.BaseEnd < s.frontier.Horizon.End {
-		return ErrSnapshotObsolete
-	}
-	hashes, locations, err := in.rewriteTail(next)
-	if err != nil {
-		return err
-	}
-	nextSegment := s.writer.ID().Number + 1
-	run := s.index.NewRun("snapshot")
-	run.ChangesReads = true
-	state.Checkpoint{FirstSegment: nextSegment, FirstObsolete: nextSegment, Frontier: next.AppendCheckpoint(nil)}.PutInto(run)
-	for _, change := range []mergelog.Mutation{next.Horizon.MakeMutation(), next.Replication.MakeMutation(), next.Staging.GetCounters().MakeMutation()} {
+func putMutations(run *index.Run, changes ...mergelog.Mutation) {
+	for _, change := range changes {
 		run.Put([]byte(change.Key), change.Value)
 	}
-	// A range deletion does not cover the keys of its own ingestion.
-	run.DeleteRange([]byte{keyspace.Position}, []byte{keyspace.Position + 1})
-	state.WritePositions(run, in.BlockCount, hashes)
-	run.DeleteRange([]byte{keyspace.Location}, []byte{keyspace.Location + 1})
-	state.WriteLocations(run, locations)
-	if err := s.state.InstallValues(in.values, next.End, func() error {
+}
+
+// mergeHeads returns the local heads that stay, and the peer's heads that are new.
+func (in *Installation) mergeHeads() (kept, added []Head, err error) {
+	isPeerHead := make(map[block.Hash]bool, len(in.Heads))
+	for _, link := range in.Heads {
+		isPeerHead[link.Hash] = true
+		_, isMerged, err := in.store.findMerged(link.Ref(), 0)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !isMerged && (!link.Dot.IsLegacy() || !in.hasAllLegacy) {
+			added = append(added, Head{Link: link})
+		}
+	}
+	for _, head := range in.store.frontier.Heads {
+		isMerged, err := in.isMergedByPeer(head.Dot, head.Hash.ID().HashPrefix(), head.Position, false)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !isMerged || isPeerHead[head.Hash] {
+			kept = append(kept, head)
+		}
+	}
+	return kept, added, nil
+}
+
+// makeFrontier returns the frontier after the merge, or nil if the peer has nothing new. The caller holds commitMutex.
+func (in *Installation) makeFrontier(gainedCount uint64) (*frontier.Frontier, error) {
+	kept, added, err := in.mergeHeads()
+	if len(added) == 0 {
+		return nil, err
+	}
+	next := *in.store.frontier
+	if !in.hasAllLegacy {
+		next.Legacy.BlockCount = max(next.Legacy.BlockCount, in.Legacy.BlockCount)
+		gainedCount += next.Legacy.BlockCount - in.start.Legacy.BlockCount
+	}
+	// The sum is exact, unless the two sides have forks or different format 1 blocks.
+	hole := Hole{Stamp: in.start.End, Heads: added}
+	hole.First, hole.End = next.End, max(next.End+max(gainedCount, uint64(len(added))), in.BlockCount)
+	for i := range added {
+		added[i].Position = hole.End - uint64(len(added)-i)
+	}
+	next.Genesis, next.End, next.Heads = in.Genesis, hole.End, slices.Concat(kept, added)
+	history := next.History
+	history.Holes, history.Horizon = append(slices.Clone(history.Holes), hole), Prefix{End: next.End, Heads: next.Heads}
+	if !in.hasAllLegacy {
+		history.LegacyHorizon, next.Legacy.Witness = history.Horizon, in.Legacy.Witness
+		if !in.peerHasAllLegacy {
+			next.Legacy.Witness = ListRefs(next.Heads)
+		}
+	}
+	next.ApplyMutation(history.MakeMutation())
+	next.Staging = next.Staging.StartRestaging()
+	return &next, nil
+}
+
+// switchTo commits next with the prepared runs. The caller holds commitMutex, and everything is in the index.
+func (s *Store) switchTo(next *frontier.Frontier, values *index.Run, others ...*index.Run) error {
+	nextSegment := s.writer.ID().Number + 1
+	run, blocks := s.index.NewRun("snapshot"), s.index.NewRun("snapshot-blocks")
+	run.ChangesReads = true
+	state.Checkpoint{FirstSegment: nextSegment, FirstObsolete: nextSegment, Frontier: next.AppendCheckpoint(nil)}.PutInto(run)
+	putMutations(run, next.History.MakeMutation(), next.Staging.GetCounters().MakeMutation())
+	for _, prefix := range []byte{keyspace.Missing, keyspace.StagedTip} {
+		blocks.DeleteRange([]byte{prefix}, []byte{prefix + 1})
+	}
+	putLegacyPositions(blocks, next.Holes[len(next.Holes)-1].Heads)
+	err := s.state.InstallValues(values, next.End, func() error {
 		s.switchMutex.Lock()
 		defer s.switchMutex.Unlock()
-		if err := run.Commit(in.listRuns()...); err != nil {
+		if err := run.Commit(append(others, blocks, values)...); err != nil {
 			return err
 		}
 		s.syncMutex.Lock()
@@ -268,56 +256,9 @@ func (in *Installation) switchOver(next *frontier.Frontier) error {
 		s.snapshotCount++
 		s.install(s.newLoadedState(next, nextSegment), s.latest.Generation)
 		return nil
-	}); err != nil {
-		return s.reportFailure(err)
-	}
-	_ = s.syncIndex()               // Maintenance tries again.
-	_ = s.removeUnreferencedFiles() // The next prune tries again.
-	return nil
-}
-
-// rewriteTail writes the local blocks that the snapshot lacks at their new
-// positions. It completes next, and returns their hashes and locations.
-func (in *Installation) rewriteTail(next *frontier.Frontier) (hashes []block.Hash, locations []mergelog.Location, err error) {
-	s, old := in.store, in.store.frontier
-	next.Genesis, next.End = in.Genesis, in.BlockCount
-	positions := make(map[block.Hash]uint64)
-	for i, hash := range in.Heads {
-		positions[hash] = in.BlockCount - uint64(len(in.Heads)-i)
-		next.Heads = append(next.Heads, Head{Position: positions[hash], Hash: hash})
-	}
-	next.ApplyMutation(Horizon{End: in.BlockCount, Heads: next.Heads}.MakeMutation())
-	next.Replication.PeerEnd, next.Replication.RelayEnd = in.BlockCount, in.BlockCount
-
-	locations, err = s.files.WritePackFile(mergelog.FileID{Number: s.writer.ID().Number, Kind: mergelog.PackFile}, func(joiner *mergelog.Joiner) error {
-		return s.visitLog(Range{First: in.BaseEnd, End: old.End}, mergelog.DecodeValues, func(source *LogPack, index int) error {
-			position := source.First + uint64(index)
-			// Another replica can create the same join block.
-			if position >= in.getAnsweredEnd() && (position < s.remoteEnd || source.Blocks[index].IsJoin()) {
-				return ErrSnapshotOutdated
-			}
-			if in.containsPosition(position) {
-				return nil
-			}
-			single, err := source.Select(func(i int) bool { return i == index })
-			if err != nil {
-				return err
-			}
-			moved := &LogPack{Pack: single, First: next.End}
-			for _, parent := range single.Externals() {
-				moved.ExternalPositions = append(moved.ExternalPositions, positions[parent])
-			}
-			positions[single.Hashes()[0]] = next.End
-			hashes = append(hashes, single.Hashes()[0])
-			next.Apply(&mergelog.Record{Merged: moved, IsLocal: old.Replication.IsUnreplicated(position)})
-			if position < old.Replication.PeerEnd {
-				next.Replication.PeerEnd = next.End
-			}
-			if position < old.Replication.RelayEnd {
-				next.Replication.RelayEnd = next.End
-			}
-			return joiner.Add(moved)
-		})
 	})
-	return hashes, locations, err
+	if err == nil {
+		_ = s.syncIndex() // Maintenance tries again.
+	}
+	return err
 }

@@ -2,40 +2,87 @@ package store
 
 import (
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store/causal"
+	"github.com/norvane/dagkv/internal/store/keyspace"
 )
 
-// findMerged returns the log position of a block, including commits that are not yet durable. It cannot be below minPosition.
-func (s *Store) findMerged(id block.ID, minPosition uint64) (position uint64, found bool, err error) {
-	position, found, isIndexed, err := s.state.FindPosition(id, minPosition)
-	if isIndexed && err == nil {
-		return s.findBehindHorizon(id, position, found)
+// unknownPosition stands for a merged block that is neither stored nor a head of a hole.
+const unknownPosition = 0
+
+// findPosition returns the log position of a block that is known by hash, including commits that are not yet durable.
+// It cannot be below minPosition.
+func (s *Store) findPosition(id block.ID, minPosition uint64) (position uint64, found bool, err error) {
+	position, found, err = s.state.FindPosition(id, minPosition)
+	if found || err != nil {
+		return position, found, err
 	}
-	return position, found, err
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	position, found = s.frontier.FindHoleHead(id)
+	return position, found, nil
 }
 
-// FindPosition returns the log position of a block that is merged and durable.
+// findMerged is findPosition, and also finds the blocks of holes, at unknownPosition.
+func (s *Store) findMerged(ref block.Ref, minPosition uint64) (position uint64, found bool, err error) {
+	// Pruning adds to the unstored context as it removes hashes, so this order cannot miss a block.
+	position, found, err = s.findPosition(ref.ID, minPosition)
+	s.mutex.RLock()
+	horizonEnd, forks := s.frontier.Horizon.End, s.frontier.Forks
+	s.mutex.RUnlock()
+	if found || err != nil || minPosition >= horizonEnd {
+		return position, found, err
+	}
+	if ref.Dot.IsLegacy() {
+		value, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.PrunedBlock, ref.ID))
+		return unknownPosition, value != nil, err
+	}
+	found, err = s.isCounted(causal.Unstored, forks.Resolve(ref.Dot, ref.ID.HashPrefix()), ref.ID.HashPrefix())
+	return unknownPosition, found, err
+}
+
+// findParent is findMerged for a parent. An ambiguous block that was pruned before its fork was
+// known has no name of its own. It counts as merged, since its children would wait for ever.
+func (s *Store) findParent(ref block.Ref) (position uint64, found bool, err error) {
+	position, found, err = s.findMerged(ref, 0)
+	if found || err != nil || !s.frontier.Forks.IsAmbiguous(ref.Dot) {
+		return position, found, err
+	}
+	if isStaged, err := s.isStaged(ref.ID); isStaged || err != nil {
+		return unknownPosition, false, err
+	}
+	found, err = s.isCounted(causal.Unstored, ref.Dot, ref.ID.HashPrefix())
+	return unknownPosition, found, err
+}
+
+// FindPosition returns the log position of a block that is merged, durable and known by hash. It may be in a hole.
 func (s *Store) FindPosition(id block.ID) (position uint64, found bool, err error) {
 	end := s.View().End
-	position, found, err = s.findMerged(id, 0)
+	position, found, err = s.findPosition(id, 0)
 	return position, found && position < end, err
 }
 
+// IsMerged reports whether a block is merged and durable, whether or not it is still stored.
+func (s *Store) IsMerged(ref block.Ref) (bool, error) {
+	s.LockPositions()
+	defer s.UnlockPositions()
+	end := s.View().End
+	position, found, err := s.findMerged(ref, 0)
+	return found && position < end, err
+}
+
 // IsStored reports whether a block is merged or staged, durably or not.
-func (s *Store) IsStored(id block.ID) (bool, error) {
+func (s *Store) IsStored(ref block.Ref) (bool, error) {
 	// Blocks only move from staging to the log, so this order cannot miss one.
-	if staged, err := s.isStaged(id); staged || err != nil {
+	if staged, err := s.isStaged(ref.ID); staged || err != nil {
 		return staged, err
 	}
-	_, merged, err := s.findMerged(id, 0)
+	_, merged, err := s.findMerged(ref, 0)
 	return merged, err
 }
 
 func (s *Store) isStaged(id block.ID) (bool, error) {
 	s.mutex.RLock()
-	stagedCount := s.frontier.Staging.CountBlocks()
+	counters := s.frontier.Staging.GetCounters()
 	s.mutex.RUnlock()
-	if stagedCount == 0 {
-		return false, nil
-	}
-	return s.getStagingReader().Contains(id)
+	return s.getStagingReader().Contains(counters, id)
 }

@@ -85,6 +85,9 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 	if err == nil {
 		err = s.recoverLog(ctx, loaded.Damage)
 	}
+	if err == nil {
+		err = s.migrateHorizon()
+	}
 	if err != nil {
 		return errors.Join(err, s.writer.Close(), s.index.Close())
 	}

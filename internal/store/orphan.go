@@ -37,11 +37,11 @@ func (w *orphanWriter) add(record *mergelog.Record, isRecent bool) error {
 		}
 	}
 	w.next = record.Merged.Range().End
-	for i, hash := range record.Merged.Hashes() {
+	for i := range record.Merged.Len() {
 		if content := &record.Merged.Blocks[i]; !isRecent && !record.IsLocal && !content.IsJoin() && string(content.Author) != w.store.options.Author {
 			continue
 		}
-		_, isMerged, err := w.store.findMerged(hash.ID(), 0)
+		_, isMerged, err := w.store.findMerged(record.Merged.GetBlockLink(i).Ref(), 0)
 		if isMerged {
 			continue
 		}

@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -13,40 +15,55 @@ import (
 // maxCleanupBlocks bounds the memory of one cleanup run.
 const maxCleanupBlocks = 256 << 10
 
-// ReadPrefix returns a prefix of the log that ends at or a little below position,
-// or the horizon if there is none above it.
-func (s *Store) ReadPrefix(position uint64) (Horizon, error) {
+// ReadPrefix returns a prefix of the log that ends at or a little below position. Its End is 0 if there is none.
+func (s *Store) ReadPrefix(position uint64) (Prefix, error) {
 	view := s.View()
 	if position >= view.End {
-		return Horizon{End: view.End, Heads: view.Heads}, nil
+		return Prefix{End: view.End, Heads: view.Heads}, nil
 	}
-	for probe := position; probe > view.Horizon.End; probe -= min(probe, frontier.PrefixHeadsInterval) {
+	var fallback Prefix
+	if position >= view.Horizon.End {
+		fallback = view.Horizon
+	} else if prunedEnd := view.GetPrunedEnd(); position >= prunedEnd && prunedEnd > 0 {
+		fallback = Prefix{End: prunedEnd, Heads: view.Holes[0].Heads}
+	}
+	for probe := position; probe > max(fallback.End, view.GetPrunedEnd()); probe -= min(probe, frontier.PrefixHeadsInterval) {
+		if hole, found := view.FindNextHole(probe); found {
+			probe = min(probe, hole.Stamp)
+		}
 		end, positions, err := s.ReadPrefixHeads(probe)
 		if err != nil {
-			return Horizon{}, err
+			return Prefix{}, err
 		}
-		if end <= view.Horizon.End || end > position {
+		if end <= fallback.End || end > position || !view.IsUsablePrefixEnd(end) {
 			continue
 		}
-		prefix := Horizon{End: end}
-		for _, headPosition := range positions {
-			hash, err := s.ReadHash(headPosition)
-			if err != nil {
-				return Horizon{}, err
-			}
-			prefix.Heads = append(prefix.Heads, Head{Position: headPosition, Hash: hash})
+		prefix, err := s.readHeads(end, positions)
+		if _, isSkipped := mergelog.FindUnreadable(err); !isSkipped {
+			return prefix, err
 		}
-		return prefix, nil
 	}
-	return view.Horizon, nil
+	return fallback, nil
 }
 
-// ProposeHorizon returns the prefix whose removal brings the log back to three
+func (s *Store) readHeads(end uint64, positions []uint64) (Prefix, error) {
+	prefix := Prefix{End: end}
+	for _, position := range positions {
+		link, err := s.ReadLink(position)
+		if err != nil {
+			return Prefix{}, err
+		}
+		prefix.Heads = append(prefix.Heads, Head{Position: position, Link: link})
+	}
+	return prefix, nil
+}
+
+// ProposePrune returns the prefix whose removal brings the log back to three
 // quarters of budgetBytes. Its End is 0 if the log is within the budget.
-func (s *Store) ProposeHorizon(budgetBytes int64) (Horizon, error) {
+func (s *Store) ProposePrune(budgetBytes int64) (Prefix, error) {
 	names, err := s.files.List()
 	if err != nil {
-		return Horizon{}, err
+		return Prefix{}, err
 	}
 	var size int64
 	for _, name := range names {
@@ -55,55 +72,72 @@ func (s *Store) ProposeHorizon(budgetBytes int64) (Horizon, error) {
 		}
 	}
 	view := s.View()
-	// A staged pack may name any merged block as a parent.
-	if size <= budgetBytes || view.StagedCount > 0 {
-		return Horizon{}, nil
+	if size <= budgetBytes {
+		return Prefix{}, nil
 	}
-	keptBlocks := uint64(float64(view.End-view.Horizon.End) * 0.75 * float64(budgetBytes) / float64(size))
-	horizon, err := s.ReadPrefix(min(view.End-keptBlocks, s.state.GetCheckpointEnd()))
-	if err != nil || horizon.End <= view.Horizon.End {
-		return Horizon{}, err
+	// The files also hold headers and records without blocks, so the packs count in proportion.
+	stored := Range{First: view.GetPrunedEnd(), End: view.End}
+	var packBytes, removedBytes float64
+	if err := s.VisitPackSizes(stored, func(_ Range, size int) { packBytes += float64(size) }); err != nil {
+		return Prefix{}, err
 	}
-	return horizon, nil
+	var end uint64
+	if err := s.VisitPackSizes(stored, func(positions Range, packSize int) {
+		if removedBytes < packBytes*(1-0.75*float64(budgetBytes)/float64(size)) {
+			end, removedBytes = positions.End, removedBytes+float64(packSize)
+		}
+	}); err != nil {
+		return Prefix{}, err
+	}
+	prefix, err := s.ReadPrefix(min(end, s.state.GetCheckpointEnd()))
+	if err != nil || prefix.End <= view.GetPrunedEnd() {
+		return Prefix{}, err
+	}
+	return prefix, nil
 }
 
-// Prune does one step of removing the history below horizon, a result of
-// ProposeHorizon that relays hold. It reports whether it must be called again.
-func (s *Store) Prune(horizon Horizon) (more bool, err error) {
-	if more, err := s.copyValuesBelow(horizon.End); more || err != nil {
+// Prune does one step of removing the blocks of prefix, a result of ProposePrune or
+// ReadPrefix. The state keeps their effects. It reports whether it must be called again.
+func (s *Store) Prune(prefix Prefix) (more bool, err error) {
+	if more, err := s.copyValuesBelow(prefix.End); more || err != nil {
 		return more, err
 	}
 	err = s.withCommitLock(func() error {
-		if horizon.End <= s.frontier.Horizon.End || s.frontier.Staging.CountBlocks() > 0 {
+		if prefix.End <= s.frontier.GetPrunedEnd() || !s.frontier.IsUsablePrefixEnd(prefix.End) {
 			return nil
 		}
-		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{horizon.MakeMutation()}}, nil)
+		history := s.frontier.Prune(prefix)
+		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{history.MakeMutation()}}, nil)
 	})
-	// Damage to the log must not be able to take back a horizon whose files are gone.
+	// Damage to the log must not be able to take back a hole whose files are gone.
 	if err = errors.Join(err, s.Checkpoint(), s.syncIndex()); err != nil {
 		return false, err
 	}
-	return s.cleanBehindHorizon()
+	return s.cleanPruned()
 }
 
-// cleanBehindHorizon deletes some of the index entries and files of pruned blocks. It is idempotent.
-func (s *Store) cleanBehindHorizon() (more bool, err error) {
-	horizonEnd := s.View().Horizon.End
+// cleanPruned deletes some of the index entries and files of pruned blocks. It is idempotent.
+func (s *Store) cleanPruned() (more bool, err error) {
+	view := s.View()
 	iterator, err := s.index.NewIterator([]byte{keyspace.Location})
 	if err != nil {
 		return false, err
 	}
 	var ids []block.ID
 	var end uint64
+	unstored := make(map[block.Writer]ContextEntry)
 	for valid := iterator.First(); valid && !more; valid = iterator.Next() {
 		at, err := mergelog.DecodeLocation(iterator.Value())
-		if err != nil || at.Positions.End > horizonEnd {
+		if err != nil || at.Positions.End > view.GetPrunedEnd() {
 			break
 		}
-		// The entries of an unreadable pack stay, and lookups ignore them.
+		// The entries of an unreadable pack stay, and so do those of format 1 blocks, which no context counts.
 		if source, err := s.log.ReadAt(at, mergelog.DecodeLinks); err == nil {
-			for _, hash := range source.Hashes() {
-				ids = append(ids, hash.ID())
+			for i := range source.Len() {
+				if ref := source.GetBlockLink(i).Ref(); !ref.Dot.IsLegacy() {
+					dot := view.Forks.Resolve(ref.Dot, ref.ID.HashPrefix())
+					ids, unstored[dot.Writer] = append(ids, ref.ID), causal.NewEntry(dot, ref.ID.HashPrefix(), unknownPosition)
+				}
 			}
 		}
 		end, more = at.Positions.End, len(ids) >= maxCleanupBlocks
@@ -114,6 +148,15 @@ func (s *Store) cleanBehindHorizon() (more bool, err error) {
 	if end > 0 {
 		slices.SortFunc(ids, keyspace.CompareIDs)
 		run := s.index.NewRun("prune")
+		defer run.Discard()
+		for _, writer := range slices.Sorted(maps.Keys(unstored)) {
+			// A state merge may have counted later blocks already.
+			if previous, err := s.findEntry(causal.Unstored, writer); err != nil {
+				return false, err
+			} else if previous.Count < unstored[writer].Count {
+				putMutations(run, causal.Unstored.MakeMutation(unstored[writer]))
+			}
+		}
 		run.DeleteRange([]byte{keyspace.PrefixHeads}, []byte(frontier.MakePrefixHeadsKey(end)))
 		for _, id := range ids {
 			run.Put([]byte(keyspace.MakeIDKey(keyspace.Position, id)), nil)

@@ -1,16 +1,13 @@
 package store
 
 import (
-	"fmt"
-
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/mergelog"
-	"github.com/norvane/dagkv/internal/store/state"
 )
 
-// LockPositions postpones the switch to a snapshot, which replaces the index before the view and renumbers
-// the log. A read of several steps holds it, without nesting it or waiting for commitMutex.
+// LockPositions postpones the switch to a snapshot, which replaces the index before the view.
+// A read of several steps holds it, without nesting it or waiting for commitMutex.
 func (s *Store) LockPositions() { s.switchMutex.RLock() }
 
 // UnlockPositions ends LockPositions.
@@ -31,46 +28,28 @@ func (s *Store) NewScanner(prefix, startAfter []byte) (*Scanner, error) {
 	return s.state.NewScanner(prefix, startAfter)
 }
 
-// Pin keeps the state of View readable.
-type Pin struct {
-	*state.Pin
-	View *View
-}
-
-// NewPin pins the newest view. The caller closes the pin before the store.
-func (s *Store) NewPin() (*Pin, error) {
-	var view *View
-	pin, err := s.state.NewPin(func() uint64 {
-		view = s.View()
-		return view.End
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &Pin{pin, view}, nil
-}
-
 // ReadPack returns the pack of the merge log that contains position. The caller
 // may decode it further, and must not modify it.
 func (s *Store) ReadPack(position uint64, level mergelog.DecodeLevel) (*LogPack, error) {
 	return s.log.ReadPack(position, level)
 }
 
-// ReadHash returns the hash of the block at position.
-func (s *Store) ReadHash(position uint64) (block.Hash, error) {
-	if hash, found := s.state.FindRecentHash(position); found {
-		return hash, nil
+// ReadLink returns the hash and the dot of the block at position, which is stored or is a head of a hole.
+func (s *Store) ReadLink(position uint64) (block.Link, error) {
+	if link, found := s.state.FindRecentLink(position); found {
+		return link, nil
 	}
-	for _, head := range s.View().Horizon.Heads {
+	hole, _ := s.View().FindNextHole(position)
+	for _, head := range hole.Heads {
 		if head.Position == position {
-			return head.Hash, nil
+			return head.Link, nil
 		}
 	}
 	source, err := s.ReadPack(position, mergelog.DecodeLinks)
 	if err != nil {
-		return block.Hash{}, err
+		return block.Link{}, err
 	}
-	return source.Hashes()[position-source.First], nil
+	return source.GetBlockLink(int(position - source.First)), nil
 }
 
 // ReadPrefixHeads returns the heads of a prefix of the log that ends near
@@ -84,8 +63,8 @@ func (s *Store) ReadPrefixHeads(position uint64) (end uint64, heads []uint64, er
 }
 
 func (s *Store) findLocation(position uint64) (mergelog.Location, error) {
-	if end := s.View().Horizon.End; position < end {
-		return mergelog.Location{}, fmt.Errorf("%w: log position %d is below %d", ErrPruned, position, end)
+	if hole, _ := s.View().FindNextHole(position); hole.Contains(position) {
+		return mergelog.Location{}, &mergelog.HoleError{Positions: hole.Range}
 	}
 	return s.state.FindLocation(position)
 }
@@ -103,4 +82,9 @@ func (s *Store) FindCachedPack(position uint64) (*LogPack, Range, error) {
 		return nil, Range{}, err
 	}
 	return s.log.GetCached(at), at.Positions, nil
+}
+
+// VisitPackSizes calls visit, in log order, with the positions and the size on disk of each stored pack that overlaps positions.
+func (s *Store) VisitPackSizes(positions Range, visit func(positions Range, size int)) error {
+	return s.state.VisitLocations(positions, func(at mergelog.Location) { visit(at.Positions, at.Size-at.HeaderEnd) })
 }

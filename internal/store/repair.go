@@ -10,17 +10,15 @@ import (
 // Repair collects the blocks of one damaged pack.
 type Repair struct {
 	recovery.Repair
-	snapshotCount uint64
 }
 
 // StartRepair returns the repair of a pack of ListDamage. If the pack is readable
 // again or no longer stored, it leaves the damaged set, and the result is nil.
 func (s *Store) StartRepair(positions Range) (*Repair, error) {
-	view := s.View()
 	if isDamaged, err := s.recheckDamage(positions); !isDamaged {
 		return nil, err
 	}
-	repair := &Repair{recovery.Repair{Positions: positions}, view.SnapshotCount}
+	repair := &Repair{recovery.Repair{Positions: positions}}
 	// A checkpoint puts the pack's location and the IDs of its blocks in the index.
 	if positions.End > s.state.GetCheckpointEnd() {
 		if err := s.Checkpoint(); err != nil {
@@ -40,7 +38,7 @@ func (s *Store) StartRepair(positions Range) (*Repair, error) {
 }
 
 func (s *Store) recheckDamage(positions Range) (isDamaged bool, err error) {
-	if positions.End > s.View().Horizon.End && positions.End <= s.LatestEnd() {
+	if positions.End > s.View().GetPrunedEnd() && positions.End <= s.LatestEnd() {
 		isDamaged, err = recovery.IsStillDamaged(s.log, positions)
 	}
 	if !isDamaged && err == nil {
@@ -51,19 +49,23 @@ func (s *Store) recheckDamage(positions Range) (isDamaged bool, err error) {
 
 // FinishRepair writes the pack of a repair that needs no more blocks to a file of its own, and points the index at it.
 func (s *Store) FinishRepair(repair *Repair) error {
-	repaired, err := repair.BuildPack(func(id block.ID) (uint64, error) {
-		// A parent that is not found is behind the horizon, and gets prunedPosition.
-		position, _, err := s.findMerged(id, 0)
-		return position, err
+	repaired, err := repair.BuildPack(func(id block.ID) (uint64, block.Dot, error) {
+		// A parent that is not found is in a hole, and gets unknownPosition.
+		position, found, err := s.findPosition(id, 0)
+		if !found {
+			return unknownPosition, block.Dot{}, err
+		}
+		link, _ := s.ReadLink(position)
+		return position, link.Dot, nil
 	})
 	if err != nil {
 		return err
 	}
-	// The locks keep a snapshot from renumbering the log, and a prune from removing the new file.
+	// The locks keep a prune from removing the new file.
 	return s.withCommitLock(func() error {
 		s.checkpointMutex.Lock()
 		defer s.checkpointMutex.Unlock()
-		if s.snapshotCount != repair.snapshotCount || repair.Positions.End <= s.frontier.Horizon.End {
+		if repair.Positions.End <= s.frontier.GetPrunedEnd() {
 			return nil
 		}
 		locations, err := s.files.WritePackFile(mergelog.FileID{Number: repaired.First, Kind: mergelog.RepairFile}, func(joiner *mergelog.Joiner) error { return joiner.AddUnchanged(repaired) })

@@ -60,6 +60,7 @@ func (s *Store) load(lastLength int64) (*loadedState, error) {
 // install replaces the in-memory state. The caller holds every lock, or is Open.
 func (s *Store) install(loaded *loadedState, generation uint64) {
 	s.frontier, s.writer, s.syncError = loaded.frontier, loaded.Writer, nil
+	s.remoteEnd = min(s.remoteEnd, s.frontier.End)
 	s.latest = s.makeView(generation)
 	s.state.Replace(loaded.active, loaded.frozen, func() { s.publish(s.latest) })
 }

@@ -9,7 +9,7 @@
 // published after the fsync.
 //
 // This package orders commits, fsyncs and checkpoints. Its subpackages hold the parts: mergelog the files,
-// state the memtables and reads, frontier and staging the sync position, recovery the handling of damage,
+// state the memtables and reads, frontier, causal and staging the sync position, recovery the handling of damage,
 // archive the backups, and layout and keyspace the names on disk.
 package store
 
@@ -18,12 +18,14 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/frontier"
@@ -51,8 +53,10 @@ type Options struct {
 	// LiveCacheBytes is the size up to which commits, as opposed to reads, grow the pack cache.
 	LiveCacheBytes int
 	Logger         *slog.Logger
-	// Now dates the blocks that a salvage finds missing.
+	// Now dates the blocks that a salvage or a snapshot finds missing.
 	Now func() time.Time
+	// Random supplies the random part of each new writer.
+	Random func() uint64
 }
 
 func (o *Options) applyDefaults() {
@@ -73,6 +77,9 @@ func (o *Options) applyDefaults() {
 	}
 	if o.Now == nil {
 		o.Now = time.Now
+	}
+	if o.Random == nil {
+		o.Random = rand.Uint64
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
@@ -111,6 +118,8 @@ type Store struct {
 
 	// These are guarded by commitMutex.
 	sweeper staging.Sweeper
+	// lastLocal is the last block that this run has built, whether or not it was committed.
+	lastLocal block.Link
 	// isSyncImminent says that the committer calls fsync itself, which spares it a handoff to the background goroutine.
 	isSyncImminent bool
 
@@ -121,8 +130,10 @@ type Store struct {
 	// syncedOffset is the durable length of the open segment.
 	syncedOffset atomic.Int64
 	// writeError is the last storage failure, until a commit succeeds.
-	writeError  atomic.Pointer[error]
-	mergedCount atomic.Uint64
+	writeError                      atomic.Pointer[error]
+	mergedCount, stagedSkippedCount atomic.Uint64
+	// localWriter is the writer of lastLocal.
+	localWriter atomic.Uint64
 
 	// obsoleteSegments await their removal. checkpointMutex guards them.
 	obsoleteSegments []uint64

@@ -5,6 +5,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/archive"
+	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -31,8 +32,18 @@ type (
 	Scanner = state.Scanner
 	// Head is a merged block without a merged child.
 	Head = frontier.Head
-	// Horizon is the pruned prefix of the merge log.
-	Horizon = frontier.Horizon
+	// Prefix is the start of the merge log.
+	Prefix = frontier.Prefix
+	// Hole is log positions whose blocks are merged and not stored.
+	Hole = frontier.Hole
+	// History says which merged blocks the log does not store.
+	History = frontier.History
+	// Legacy summarises the merged blocks of format 1.
+	Legacy = frontier.Legacy
+	// ContextEntry counts the merged blocks of one writer.
+	ContextEntry = causal.Entry
+	// Forks lists the writers that have given one dot to two blocks.
+	Forks = causal.Forks
 	// Replication says how far peers have confirmed local writes.
 	Replication = frontier.Replication
 	// MissingBlock is a parent of a staged block that is not stored.
@@ -78,6 +89,15 @@ func ListDirectoryNames() []string { return layout.ListDirectoryNames() }
 
 // ListHashes returns the hash of each head.
 func ListHashes(heads []Head) []block.Hash { return frontier.ListHashes(heads) }
+
+// ListLinks returns the hash and the dot of each head.
+func ListLinks(heads []Head) []block.Link { return frontier.ListLinks(heads) }
+
+// ListRefs returns the ID and the dot of each head.
+func ListRefs(heads []Head) []block.Ref { return frontier.ListRefs(heads) }
+
+// FindUnreadable returns the log positions of a hole or a damaged pack, if err is the failure to read one.
+func FindUnreadable(err error) (Range, bool) { return mergelog.FindUnreadable(err) }
 
 // FindContent returns the content of a version if p wrote it.
 func FindContent(p *LogPack, entry Entry) (Content, bool) { return state.FindContent(p, entry) }

@@ -20,12 +20,14 @@ type View struct {
 	StagedCount  uint64
 	MissingCount int
 	Replication  Replication
-	Horizon      Horizon
+	History
+	Forks  Forks
+	Legacy Legacy
 	// MergedBytes is the uncompressed size of the blocks merged since Open. LocalBytes is the part that was written here.
 	MergedBytes, LocalBytes uint64
 	// IsSweeping says that staged blocks may be ready to merge.
 	IsSweeping bool
-	// SnapshotCount is the number of snapshots installed since Open. Each voids all earlier positions.
+	// SnapshotCount is the number of snapshots installed since Open. Each has added a hole.
 	SnapshotCount uint64
 	// Generation changes when unsynced commits are discarded. Positions at or
 	// above End that were learned under an earlier generation are void.
@@ -57,7 +59,7 @@ func (v *View) Digest() block.ID {
 // Staged, not passing through Missing. It includes commits that are not yet durable.
 type Tips struct {
 	Heads  []Head
-	Staged []block.Hash
+	Staged []block.Link
 	// Missing is ordered oldest first.
 	Missing []MissingBlock
 }
@@ -67,7 +69,7 @@ func (s *Store) Tips() Tips {
 	s.mutex.RLock()
 	tips := Tips{s.frontier.Heads, s.frontier.Staging.ListTips(), s.frontier.Staging.ListMissing()}
 	s.mutex.RUnlock()
-	slices.SortFunc(tips.Staged, block.CompareHashes)
+	slices.SortFunc(tips.Staged, func(a, b block.Link) int { return block.CompareHashes(a.Hash, b.Hash) })
 	slices.SortFunc(tips.Missing, func(a, b MissingBlock) int {
 		return cmp.Or(a.Since.Compare(b.Since), block.CompareHashes(a.Hash, b.Hash))
 	})

@@ -17,12 +17,19 @@ import (
 // maxClockMillis, in the year 10889, leaves room above any clock for superseding writes.
 const maxClockMillis = 1 << 48
 
+// maxBlockLeadMillis is how far a superseded version moves the time of a whole block past the clock. A later
+// one moves only its operation, so that a wrong clock does not spread to the other keys of a batch.
+const maxBlockLeadMillis = 60_000
+
 // Operation is a local write of one key.
 type Operation struct {
 	Key, Value []byte
 	Deleted    bool
 	// Condition, if set, must accept the key's live versions, the winner first.
 	Condition func(live []Entry) bool
+
+	// Version is set by Store.Write.
+	Version block.Version
 
 	lookup state.Lookup
 }
@@ -33,7 +40,8 @@ type Write struct {
 	Now        time.Time
 	Operations []Operation
 
-	Hash    block.Hash
+	block.Link
+	// Version is that of each operation, except for one that supersedes a version from a wrong clock.
 	Version block.Version
 	// Position is the block's position in the merge log.
 	Position uint64
@@ -133,7 +141,7 @@ type writeGroup struct {
 	now     time.Time
 	builder pack.Builder
 	encoder block.Encoder
-	parents []block.Hash
+	parents []block.Link
 	// written holds the only live version of each key that builder writes.
 	written map[string]Entry
 	pending []*Write
@@ -148,9 +156,12 @@ func (s *Store) commitWrites(writes []*Write) {
 	}
 	err := s.reloadAfterFailedSync()
 	if err == nil {
+		err = s.chooseWriter(group.now)
+	}
+	if err == nil {
 		err = group.joinHeads()
 	}
-	group.parents = ListHashes(s.frontier.Heads)
+	group.parents = ListLinks(s.frontier.Heads)
 	if defect.IsEnabled(defect.LinkOneHead) {
 		group.parents = group.parents[max(0, len(group.parents)-1):]
 	}
@@ -168,25 +179,37 @@ func (s *Store) commitWrites(writes []*Write) {
 	}
 }
 
-// joinHeads commits join blocks until one block can link all heads. Joins depend
-// only on the set of heads, so replicas with equal heads create the same ones.
+// chooseWriter draws a new writer unless the last block of this run is the last one of its writer here. So a dot
+// is repeated neither after a restart, a restore or a discarded commit, nor once a clone's blocks have arrived.
+func (s *Store) chooseWriter(now time.Time) error {
+	last := s.lastLocal
+	entry, err := s.FindContextEntry(last.Dot.Writer)
+	if err != nil {
+		return err
+	}
+	isLast := entry.Count == last.Dot.Sequence && entry.Covers(last.Dot, last.Hash.ID().HashPrefix())
+	if !isLast || last.Dot.Sequence >= s.frontier.Forks.FindLimit(last.Dot.Writer) {
+		s.lastLocal = block.Link{Dot: block.Dot{Writer: block.NewWriter(now, s.options.Random())}}
+		s.localWriter.Store(uint64(s.lastLocal.Dot.Writer))
+	}
+	return nil
+}
+
+// joinHeads commits join blocks until one block can link all heads. Each also links its writer's previous block.
 func (g *writeGroup) joinHeads() error {
-	for len(g.store.frontier.Heads) > block.MaxParents {
-		heads := ListHashes(g.store.frontier.Heads)
-		slices.SortFunc(heads, block.CompareHashes)
-		for g.parents = range slices.Chunk(heads, block.MaxParents) {
-			if len(g.parents) == 1 {
-				continue
-			}
-			if _, err := g.appendBlock(&block.Block{}); err != nil {
-				return err
-			}
+	if len(g.store.frontier.Heads) <= block.MaxParents {
+		return nil
+	}
+	for heads := range slices.Chunk(ListLinks(g.store.frontier.Heads[block.MaxParents-1:]), block.MaxParents-1) {
+		g.parents = heads
+		if last := g.store.lastLocal; last.Dot.Sequence > 0 && !slices.Contains(heads, last) {
+			g.parents = append(g.parents, last)
 		}
-		if err := g.flush(); err != nil {
+		if _, err := g.appendBlock(&block.Block{}); err != nil {
 			return err
 		}
 	}
-	return nil
+	return g.flush()
 }
 
 // add returns an error only if it also fails the writes that follow.
@@ -196,15 +219,21 @@ func (g *writeGroup) add(write *Write) error {
 		write.Err = err
 		return nil //nolint:nilerr // The error concerns this write alone.
 	}
-	write.Hash, err = g.appendBlock(content)
+	write.Link, err = g.appendBlock(content)
 	if err != nil {
 		return err
 	}
 	write.Version = block.NewVersion(content.Time, &write.Hash)
 	for i := range content.Operations {
-		g.written[string(content.Operations[i].Key)] = Entry{Version: write.Version, Deleted: content.Operations[i].Deleted}
+		g.written[string(content.Operations[i].Key)] = Entry{Version: content.GetVersion(i, &write.Hash), Deleted: content.Operations[i].Deleted}
 	}
-	g.parents, g.pending = []block.Hash{write.Hash}, append(g.pending, write)
+	for i := range write.Operations {
+		write.Operations[i].Version = g.written[string(write.Operations[i].Key)].Version
+	}
+	if len(write.Operations) == 1 {
+		write.Version = write.Operations[0].Version
+	}
+	g.parents, g.pending = []block.Link{write.Link}, append(g.pending, write)
 	return nil
 }
 
@@ -212,8 +241,9 @@ func (g *writeGroup) makeBlock(write *Write) (*block.Block, error) {
 	if (len(g.parents) == 0) != (len(write.Operations) == 0) {
 		return nil, errors.New("the first block, and only the first, must have no operations")
 	}
+	clock := uint64(min(max(write.Now.UnixMilli(), 1), maxClockMillis))
 	content := &block.Block{
-		Time:       uint64(min(max(write.Now.UnixMilli(), 1), maxClockMillis)),
+		Time:       clock,
 		Author:     []byte(write.Author),
 		Operations: make([]block.Operation, len(write.Operations)),
 	}
@@ -223,13 +253,18 @@ func (g *writeGroup) makeBlock(write *Write) (*block.Block, error) {
 		if err != nil {
 			return nil, err
 		}
+		var ownTime uint64
 		if len(live) > 0 && !defect.IsEnabled(defect.TrustClock) {
-			content.Time = max(content.Time, live[0].Version.Time+1)
+			if time := live[0].Version.Time + 1; time <= clock+maxBlockLeadMillis {
+				content.Time = max(content.Time, time)
+			} else {
+				ownTime = time
+			}
 		}
 		if operation.Condition != nil && !operation.Condition(live) {
 			return nil, fmt.Errorf("%w for key %q", ErrConditionFailed, operation.Key)
 		}
-		content.Operations[i] = block.Operation{Key: operation.Key, Value: operation.Value, Deleted: operation.Deleted}
+		content.Operations[i] = block.Operation{Key: operation.Key, Value: operation.Value, Deleted: operation.Deleted, Time: ownTime}
 		if defect.IsEnabled(defect.SupersedeWinnerOnly) {
 			live = live[:min(1, len(live))]
 		}
@@ -238,6 +273,7 @@ func (g *writeGroup) makeBlock(write *Write) (*block.Block, error) {
 		}
 	}
 	slices.SortFunc(content.Operations, func(a, b block.Operation) int { return bytes.Compare(a.Key, b.Key) })
+	content.Dot = g.getNextDot()
 	return content, content.Validate()
 }
 
@@ -248,20 +284,28 @@ func (g *writeGroup) findVersions(operation *Operation) ([]Entry, error) {
 	return g.store.state.FindLatestVersions(&operation.lookup)
 }
 
-func (g *writeGroup) appendBlock(content *block.Block) (block.Hash, error) {
+func (g *writeGroup) getNextDot() block.Dot {
+	last := g.store.lastLocal.Dot
+	return block.Dot{Writer: last.Writer, Sequence: last.Sequence + 1}
+}
+
+func (g *writeGroup) appendBlock(content *block.Block) (block.Link, error) {
 	if !g.builder.HasRoom(content, pack.TargetBytes) {
 		if err := g.flush(); err != nil {
-			return block.Hash{}, err
+			return block.Link{}, err
 		}
 	}
 	if g.builder.Len() == 0 {
 		g.builder.ReserveValues(min(g.valueBytes, pack.TargetBytes))
 	}
+	content.Dot = g.getNextDot()
 	hash, err := g.encoder.HashWithParents(content, g.parents)
-	if err == nil {
-		g.builder.Add(hash, g.parents, content)
+	if err != nil {
+		return block.Link{}, err
 	}
-	return hash, err
+	g.builder.Add(hash, g.parents, content)
+	g.store.lastLocal = block.Link{Hash: hash, Dot: content.Dot}
+	return g.store.lastLocal, nil
 }
 
 func (g *writeGroup) flush() error {
@@ -275,7 +319,7 @@ func (g *writeGroup) flush() error {
 		if err == nil && result.Merged == built.Len() {
 			g.store.state.MarkOverwritten(g.written)
 		}
-		// A peer may have sent the same block, which then waits in the ready queue.
+		// A clone of this process may have sent the same block, which then waits in the ready queue.
 		for due := result.Merged < built.Len(); due && err == nil; {
 			due, err = g.store.sweepStaging()
 		}
@@ -283,7 +327,7 @@ func (g *writeGroup) flush() error {
 	for _, write := range g.pending {
 		write.Err = err
 		if err == nil {
-			write.Position, _, write.Err = g.store.findMerged(write.Hash.ID(), 0)
+			write.Position, _, write.Err = g.store.findPosition(write.Hash.ID(), 0)
 		}
 	}
 	g.pending = nil

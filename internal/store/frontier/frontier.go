@@ -9,6 +9,7 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/staging"
@@ -17,21 +18,6 @@ import (
 // PrefixHeadsInterval is the spacing of the recorded heads of log prefixes,
 // which end a walk. A walk scans up to this many blocks more than it must.
 const PrefixHeadsInterval = 256
-
-// Head is a merged block without a merged child.
-type Head struct {
-	Position uint64
-	Hash     block.Hash
-}
-
-// ListHashes returns the hash of each head.
-func ListHashes(heads []Head) []block.Hash {
-	hashes := make([]block.Hash, len(heads))
-	for i, head := range heads {
-		hashes[i] = head.Hash
-	}
-	return hashes
-}
 
 // Frontier is a replica's whole sync position. Its size follows the width of the DAG. It has no lock.
 //
@@ -43,10 +29,14 @@ type Frontier struct {
 	// Heads are in log order. The slice is replaced, never modified, since views share it.
 	Heads       []Head
 	Replication Replication
-	Horizon     Horizon
-	Staging     *staging.Area
-	// horizonPositions indexes Horizon.Heads.
-	horizonPositions map[block.ID]uint64
+	History
+	Forks   causal.Forks
+	Legacy  Legacy
+	Staging *staging.Area
+	// HasVersion1Horizon says that History was last stored by version 1 of the store.
+	HasVersion1Horizon bool
+	// holeHeads has the position of each head of a hole.
+	holeHeads map[block.ID]uint64
 }
 
 // New returns the frontier of an empty store.
@@ -56,6 +46,7 @@ func New() *Frontier { return &Frontier{Staging: staging.NewArea()} }
 func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) {
 	if record.Merged != nil {
 		f.applyMerge(record.Merged, record.IsLocal)
+		derived = causal.ListChanges(record.Merged, f.Forks)
 		if f.End/PrefixHeadsInterval > record.Merged.First/PrefixHeadsInterval {
 			value := codec.AppendUints(nil, f.End, uint64(len(f.Heads)))
 			for _, head := range f.Heads {
@@ -97,12 +88,13 @@ func (f *Frontier) applyMerge(merged *mergelog.Pack, isLocal bool) {
 			heads = append(heads, head)
 		}
 	}
-	for i, hash := range merged.Hashes() {
+	for i := range merged.Len() {
 		if !merged.HasChild[merged.ExternalCount+i] {
-			heads = append(heads, Head{Position: merged.First + uint64(i), Hash: hash})
+			heads = append(heads, Head{Position: merged.First + uint64(i), Link: merged.GetBlockLink(i)})
 		}
 	}
 	f.Heads, f.End = heads, merged.Range().End
+	f.Legacy.applyMerge(merged, heads)
 	if isLocal {
 		f.Replication.addLocal(merged.Range())
 	}
@@ -112,8 +104,10 @@ func (f *Frontier) applyMerge(merged *mergelog.Pack, isLocal bool) {
 func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 	reader := codec.NewReader(m.Value)
 	switch m.Key {
-	case keyspace.Horizon:
-		f.setHorizon(reader)
+	case keyspace.History:
+		f.readHistory(reader)
+	case keyspace.Forks:
+		f.Forks = causal.ReadForks(reader)
 	case keyspace.Replication:
 		f.Replication.confirm(reader.Uint(), reader.Uint())
 	default:
@@ -124,11 +118,11 @@ func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 // AppendCheckpoint appends the fields that no mutation carries.
 func (f *Frontier) AppendCheckpoint(buffer []byte) []byte {
 	buffer = codec.AppendUints(append(buffer, f.Genesis[:]...), f.End)
-	buffer = codec.AppendUints(appendHeads(buffer, f.Heads), uint64(len(f.Replication.Unreplicated)))
+	buffer = codec.AppendUints(appendHeadHashes(buffer, f.Heads), uint64(len(f.Replication.Unreplicated)))
 	for _, positions := range f.Replication.Unreplicated {
 		buffer = codec.AppendUints(buffer, positions.First, positions.End)
 	}
-	return buffer
+	return f.Legacy.append(appendHeadDots(buffer, f.Heads))
 }
 
 // Load returns the frontier of a result of AppendCheckpoint, which is nil for an empty store, and of the keys in indexDB.
@@ -139,7 +133,7 @@ func Load(checkpoint []byte, indexDB *index.DB) (f *Frontier, err error) {
 		f.readCheckpoint(reader)
 		err = reader.Finish()
 	}
-	for _, prefix := range []string{keyspace.Horizon, keyspace.Replication, keyspace.Staging, string(keyspace.Missing), string(keyspace.StagedTip)} {
+	for _, prefix := range []string{keyspace.Forks, keyspace.History, keyspace.Replication, keyspace.Staging, string(keyspace.Missing), string(keyspace.StagedTip)} {
 		if defect.IsEnabled(defect.UnlistedMissingBlock) && prefix == string(keyspace.Missing) {
 			continue
 		}
@@ -153,25 +147,14 @@ func Load(checkpoint []byte, indexDB *index.DB) (f *Frontier, err error) {
 
 func (f *Frontier) readCheckpoint(reader *codec.Reader) {
 	reader.Fill(f.Genesis[:])
-	f.End, f.Heads = reader.Uint(), readHeads(reader)
+	f.End, f.Heads = reader.Uint(), readHeadHashes(reader)
 	for range reader.Count(reader.Len()) {
 		f.Replication.Unreplicated = append(f.Replication.Unreplicated, mergelog.Range{First: reader.Uint(), End: reader.Uint()})
 	}
-}
-
-func appendHeads(buffer []byte, heads []Head) []byte {
-	buffer = codec.AppendUints(buffer, uint64(len(heads)))
-	for _, head := range heads {
-		buffer = append(codec.AppendUints(buffer, head.Position), head.Hash[:]...)
+	if reader.Len() == 0 { // Version 1 ends here, and all its blocks have format 1.
+		f.Legacy = Legacy{f.End, ListRefs(f.Heads)}
+		return
 	}
-	return buffer
-}
-
-func readHeads(reader *codec.Reader) []Head {
-	heads := make([]Head, reader.Count(reader.Len()))
-	for i := range heads {
-		heads[i].Position = reader.Uint()
-		reader.Fill(heads[i].Hash[:])
-	}
-	return heads
+	readHeadDots(reader, f.Heads)
+	f.Legacy = readLegacy(reader)
 }

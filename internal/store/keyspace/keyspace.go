@@ -12,19 +12,22 @@ import (
 // The key spaces of the index. Commits change those up to StagedBlock as
 // mutations; a checkpoint derives the next three; the value copier writes the rest.
 const (
-	Checkpoint  = "ac" // frontier and first unreplayed segment
-	Horizon     = "ah" // Horizon
-	Replication = "ar" // the log prefixes that peers have confirmed
-	Staging     = "as" // staging counters
-	Setting     = "az" // + name: an opaque value of the caller
+	Checkpoint      = "ac" // frontier and first unreplayed segment
+	Forks           = "af" // the forked writers
+	History         = "ah" // the holes of the log
+	Replication     = "ar" // the log prefixes that peers have confirmed
+	Staging         = "as" // staging counters
+	Context         = "ax" // + writer: its merged blocks
+	UnstoredContext = "ay" // + writer: its merged blocks that are not known by hash
+	Setting         = "az" // + name: an opaque value of the caller
 
-	PrunedBlock = 'b' // + block ID: a block that is known to be behind the horizon
+	PrunedBlock = 'b' // + block ID: a format 1 block that is known to be below the legacy horizon
 	Missing     = 'c' // + hash: the first staged pack that waits for it
 	PrefixHeads = 'd' // + interval number: the heads of a log prefix
 	StagedTip   = 'e' // + hash
 	StagedState = 'f' // + staged pack number: which of its blocks are merged
 	StagedPack  = 'g' // + staged pack number: the pack
-	StagedBlock = 'h' // + block ID
+	StagedBlock = 'h' // + block ID: its staged pack
 
 	Position = 'i'                   // + block ID: log position
 	Location = 'p'                   // + last position of a pack: location

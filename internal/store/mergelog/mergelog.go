@@ -32,6 +32,27 @@ func (e *DamageError) Error() string {
 // Unwrap returns ErrDamaged and the cause.
 func (e *DamageError) Unwrap() []error { return []error{ErrDamaged, e.Cause} }
 
+// HoleError reports log positions whose blocks are merged and not stored. It matches ErrPruned.
+type HoleError struct{ Positions Range }
+
+func (e *HoleError) Error() string {
+	return fmt.Sprintf("%v: log positions %d to %d", ErrPruned, e.Positions.First, e.Positions.End-1)
+}
+
+// Unwrap returns ErrPruned.
+func (e *HoleError) Unwrap() error { return ErrPruned }
+
+// FindUnreadable returns the positions of a HoleError or a DamageError.
+func FindUnreadable(err error) (Range, bool) {
+	if hole, isHole := errors.AsType[*HoleError](err); isHole {
+		return hole.Positions, true
+	}
+	if damage, isDamage := errors.AsType[*DamageError](err); isDamage {
+		return damage.Positions, true
+	}
+	return Range{}, false
+}
+
 // Range is the log positions from First up to but excluding End.
 type Range struct{ First, End uint64 }
 

@@ -66,24 +66,29 @@ func (r *Repair) AddBlock(canonical []byte) error {
 	content, parents, err := block.Decode(canonical)
 	if err == nil {
 		// These blocks have been one pack, so they fit in one.
-		r.builder.Add(hash, parents, content)
+		links := make([]block.Link, len(parents))
+		for i := range parents {
+			links[i].Hash = parents[i]
+		}
+		r.builder.Add(hash, links, content)
 		r.Needed = r.Needed[1:]
 	}
 	return err
 }
 
 // BuildPack returns the pack of a repair that needs no more blocks. findPosition returns the log position of a parent.
-func (r *Repair) BuildPack(findPosition func(block.ID) (uint64, error)) (*mergelog.Pack, error) {
+func (r *Repair) BuildPack(findPosition func(block.ID) (uint64, block.Dot, error)) (*mergelog.Pack, error) {
 	built, err := r.builder.Build()
 	if err != nil {
 		return nil, err
 	}
 	repaired := &mergelog.Pack{Pack: built, First: r.Positions.First}
-	for _, hash := range built.Externals() {
-		position, err := findPosition(hash.ID())
+	for i, hash := range built.Externals() {
+		position, dot, err := findPosition(hash.ID())
 		if err != nil {
 			return nil, err
 		}
+		built.Dots[i] = dot
 		repaired.ExternalPositions = append(repaired.ExternalPositions, position)
 	}
 	return repaired, nil

@@ -56,6 +56,10 @@ func (c *Scrubber) Step(log *mergelog.Reader, retained mergelog.Range, now time.
 	c.cursor = max(c.cursor, retained.First)
 	for size := 0; size < ScrubBytesPerStep && c.cursor < retained.End; {
 		_, last, err := log.ReadUncached(c.cursor, mergelog.DecodePayload)
+		if hole, isHole := errors.AsType[*mergelog.HoleError](err); isHole {
+			c.cursor = hole.Positions.End
+			continue
+		}
 		if _, isDamage := errors.AsType[*mergelog.DamageError](err); err != nil && !isDamage {
 			return nil, err
 		}

@@ -38,14 +38,14 @@ type VerifySource struct {
 	Log   *mergelog.Reader
 	State *state.DB
 	Index *index.DB
-	// End, Heads and Horizon are those of the view.
+	// End, Heads and History are those of the view.
 	End     uint64
 	Heads   []frontier.Head
-	Horizon frontier.Horizon
-	// GetHorizonEnd returns the end of the latest horizon, durable or not.
-	GetHorizonEnd func() uint64
-	FindMerged    func(id block.ID, minPosition uint64) (position uint64, found bool, err error)
-	NewScanner    func(prefix, startAfter []byte) (*state.Scanner, error)
+	History frontier.History
+	// IsInHole uses the latest holes, durable or not.
+	IsInHole     func(position uint64) bool
+	FindPosition func(id block.ID, minPosition uint64) (position uint64, found bool, err error)
+	NewScanner   func(prefix, startAfter []byte) (*state.Scanner, error)
 }
 
 type verifier struct {
@@ -58,11 +58,16 @@ type verifier struct {
 
 // Verify checks the log as of the call, and the index against it. Each check stays true under later commits.
 func Verify(ctx context.Context, source VerifySource) (Verification, error) {
-	v := &verifier{source: source, heads: roaring64.New()}
-	for _, head := range v.source.Horizon.Heads {
+	v, horizon := &verifier{source: source}, source.History.Horizon
+	// Links into holes have no positions, so the heads can be followed only from the last hole on.
+	for position := uint64(0); position < horizon.End && ctx.Err() == nil; {
+		position = v.checkPackAt(position)
+	}
+	v.heads = roaring64.New()
+	for _, head := range horizon.Heads {
 		v.heads.Add(head.Position)
 	}
-	for position := v.source.Horizon.End; position < v.source.End && ctx.Err() == nil; {
+	for position := horizon.End; position < v.source.End && ctx.Err() == nil; {
 		position = v.checkPackAt(position)
 	}
 	if v.heads != nil && ctx.Err() == nil && !slices.EqualFunc(v.heads.ToArray(), v.source.Heads, func(position uint64, head frontier.Head) bool { return position == head.Position }) {
@@ -97,8 +102,8 @@ func (v *verifier) checkPackAt(position uint64) uint64 {
 	source, _, err := v.source.Log.ReadUncached(position, mergelog.DecodeValues)
 	if err != nil {
 		v.heads = nil
-		if horizonEnd := v.source.GetHorizonEnd(); horizonEnd > position {
-			return horizonEnd
+		if unreadable, found := mergelog.FindUnreadable(err); found && v.source.IsInHole(position) {
+			return unreadable.End
 		}
 		v.AddProblem(err)
 		if damage, isDamage := errors.AsType[*mergelog.DamageError](err); isDamage {
@@ -128,7 +133,7 @@ func (v *verifier) checkPackAt(position uint64) uint64 {
 		}
 		content := &source.Blocks[index]
 		for i := range content.Operations {
-			written := state.Entry{Version: block.NewVersion(content.Time, &source.Hashes()[index]), Position: position, Operation: uint16(i), Deleted: content.Operations[i].Deleted}
+			written := state.Entry{Version: content.GetVersion(i, &source.Hashes()[index]), Dot: content.Dot, Position: position, Operation: uint16(i), Deleted: content.Operations[i].Deleted}
 			if err := v.checkOperation(content, written); err != nil {
 				v.AddProblem(fmt.Errorf("key %.64q of block %s: %w", content.Operations[i].Key, source.Hashes()[index], err))
 			}
@@ -145,11 +150,12 @@ func checkHashes(p *pack.Pack, expected []block.Hash, encoder *block.Encoder) er
 }
 
 func (v *verifier) checkPosition(hash block.Hash, expected uint64) error {
-	position, found, err := v.source.FindMerged(hash.ID(), 0)
+	position, found, err := v.source.FindPosition(hash.ID(), 0)
 	if err != nil || found && position == expected {
 		return err
 	}
-	if expected < v.source.GetHorizonEnd() {
+	// A link to a block that was already in a hole has position 0.
+	if v.source.IsInHole(expected) || expected == 0 && len(v.source.History.Holes) > 0 {
 		return nil
 	}
 	return fmt.Errorf("the index does not have block %s at log position %d", hash, expected)
@@ -171,8 +177,7 @@ func (v *verifier) checkOperation(content *block.Block, written state.Entry) err
 		if entry.Version != written.Version {
 			continue
 		}
-		// A version from before a snapshot keeps its old position, and its value is in the index.
-		if entry != written && entry.Position >= v.source.GetHorizonEnd() {
+		if entry != written {
 			return fmt.Errorf("the state has the entry %+v, expected %+v", entry, written)
 		}
 		copied, err := v.source.Index.Get(keyspace.AppendVersionKey(nil, keyspace.Value, operation.Key, entry.Version))
@@ -200,7 +205,7 @@ func (v *verifier) checkState(ctx context.Context) error {
 		}
 		v.KeyCount++
 		for _, entry := range slices.Backward(live) {
-			if entry.Position >= v.source.Horizon.End {
+			if !entry.IsInstalled() && !v.source.History.IsInHole(entry.Position) {
 				continue
 			}
 			if _, err := scanner.ReadContent(entry); err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -52,23 +53,24 @@ func (c *Change) resolveMissing(arrived *pack.Pack) uint64 {
 func (c *Change) Stage(p *pack.Pack, isAbsent func(tableIndex int) bool, now time.Time) bool {
 	number, missingCount, tipCount := c.counters.nextPack, len(c.area.missing), len(c.area.tips)
 	var mutations []mergelog.Mutation
+	encodedNumber := codec.AppendUints(nil, number)
 	for i, hash := range p.Table {
 		_, isMissing := c.area.missing[hash]
 		_, isTip := c.area.tips[hash]
 		switch {
 		case i >= p.ExternalCount:
-			mutations = append(mutations, mergelog.Mutation{Key: keyspace.MakeIDKey(keyspace.StagedBlock, hash.ID()), Value: keyspace.Present})
+			mutations = append(mutations, mergelog.Mutation{Key: keyspace.MakeIDKey(keyspace.StagedBlock, hash.ID()), Value: encodedNumber})
 			if isMissing {
 				missingCount--
 			} else if !p.HasChild[i] {
-				mutations = append(mutations, mergelog.Mutation{Key: keyspace.MakeBytesKey(keyspace.StagedTip, hash[:]), Value: keyspace.Present})
+				mutations = append(mutations, mergelog.Mutation{Key: keyspace.MakeBytesKey(keyspace.StagedTip, hash[:]), Value: p.Dots[i].Append(nil)})
 				tipCount++
 			}
 		case isTip:
 			mutations = append(mutations, mergelog.Mutation{Key: keyspace.MakeBytesKey(keyspace.StagedTip, hash[:]), Value: nil})
 			tipCount--
 		case isAbsent(i) && !isMissing:
-			entry := missingEntry{number, uint64(max(now.UnixMilli(), 0))}.encode()
+			entry := missingEntry{number, uint64(max(now.UnixMilli(), 0)), p.Dots[i]}.encode()
 			mutations = append(mutations, mergelog.Mutation{Key: keyspace.MakeBytesKey(keyspace.Missing, hash[:]), Value: entry})
 			missingCount++
 		}

@@ -13,14 +13,17 @@ import (
 type Reader struct {
 	// GetValue returns the latest value of an index key, or nil.
 	GetValue func(key string) ([]byte, error)
-	// FindMerged returns the log position of a block, which is at least minPosition.
-	FindMerged func(id block.ID, minPosition uint64) (position uint64, found bool, err error)
+	// FindParent returns the log position of a merged block.
+	FindParent func(ref block.Ref) (position uint64, found bool, err error)
 }
 
-// Contains reports whether a block is staged.
-func (r Reader) Contains(id block.ID) (bool, error) {
+// Contains reports whether a block is staged, other than in a pack from before a state merge.
+func (r Reader) Contains(counters Counters, id block.ID) (bool, error) {
+	if counters.blockCount == 0 {
+		return false, nil
+	}
 	value, err := r.GetValue(keyspace.MakeIDKey(keyspace.StagedBlock, id))
-	return value != nil, err
+	return value != nil && codec.NewReader(value).Uint() >= counters.firstPack, err
 }
 
 // packState is what changes about a staged pack.
@@ -39,11 +42,8 @@ func (s packState) encode() []byte {
 // higher, decoded, and advances the cursor. It returns nil at the end.
 func (r Reader) ReadNext(counters Counters, cursor *uint64) (*pack.Pack, error) {
 	for *cursor < counters.nextPack {
-		p, state, err := r.readPack(*cursor)
+		p, err := r.readUnmerged(*cursor)
 		*cursor++
-		if p != nil && err == nil {
-			p, err = p.Select(func(i int) bool { return state.merged[i] == 0 })
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -52,6 +52,15 @@ func (r Reader) ReadNext(counters Counters, cursor *uint64) (*pack.Pack, error) 
 		}
 	}
 	return nil, nil
+}
+
+// readUnmerged returns the unmerged blocks of a staged pack, or nil if there are none.
+func (r Reader) readUnmerged(number uint64) (*pack.Pack, error) {
+	p, state, err := r.readPack(number)
+	if p == nil || err != nil {
+		return nil, err
+	}
+	return p.Select(func(i int) bool { return state.merged[i] == 0 })
 }
 
 // readPack returns a nil pack if all its blocks have merged.

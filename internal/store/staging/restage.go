@@ -1,144 +1,64 @@
 package staging
 
 import (
-	"bytes"
-	"errors"
-	"maps"
-	"slices"
-
-	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
-// maxSortedIDs is how many block IDs one pass over the staged packs yields. It holds twice as many in memory.
-const maxSortedIDs = 256 << 10
+// A state merge may cover any staged block or missing parent. So it starts an empty area, and the sweep
+// ingests the old packs again, as if a peer had sent them: merged blocks drop out, and the others merge or are staged anew.
 
-// Clone returns a copy of a.
-func (a *Area) Clone() *Area { return &Area{maps.Clone(a.tips), maps.Clone(a.missing), a.counters} }
+// maxSkippedNumbers limits the lookups of one step among the numbers of packs that are gone.
+const maxSkippedNumbers = 1024
 
-// Rewrite adds the key spaces from keyspace.PrunedBlock to keyspace.StagedBlock to the runs states and packs, and changes
-// a to match. The staged blocks that the snapshot contains count as merged, and all others stay staged.
-func (a *Area) Rewrite(states, packs *index.Run, coverage *Coverage) error {
-	if coverage.containedCount == coverage.staging.blockCount {
-		states.DeleteRange([]byte{keyspace.PrunedBlock}, []byte{keyspace.Position})
-		*a = *NewArea()
-		return nil
+// StartRestaging returns an area without tips and missing blocks, in which all packs of a wait to be ingested again.
+func (a *Area) StartRestaging() *Area {
+	next := NewArea()
+	next.counters.nextPack, next.counters.firstPack = a.counters.nextPack, a.counters.nextPack
+	next.counters.restageCursor, next.counters.restageCount = a.counters.restageCursor, a.CountBlocks()
+	if next.counters.restageCount == 0 {
+		next.counters.restageCursor = a.counters.nextPack
 	}
-	a.counters = Counters{coverage.staging.blockCount - coverage.containedCount, coverage.staging.nextPack, coverage.firstPack}
-	if err := coverage.visitPacks(func(p *coveredPack) {
-		for i, hash := range p.Table {
-			if p.isContained[i] {
-				delete(a.missing, hash)
-				delete(a.tips, hash)
-			}
-		}
-		if p.encodeNextState() == nil {
-			packs.Put([]byte(keyspace.MakeNumberKey(keyspace.StagedPack, p.number)), nil)
-		}
-	}); err != nil {
-		return err
-	}
-	return errors.Join(
-		coverage.putIDs(packs, keyspace.StagedBlock, nil, (*coveredPack).visitContainedBlocks),
-		writeStagedStates(states, a, coverage))
+	return next
 }
 
-// writeStagedStates writes the key spaces from keyspace.PrunedBlock to keyspace.StagedState.
-func writeStagedStates(run *index.Run, a *Area, coverage *Coverage) error {
-	run.DeleteRange([]byte{keyspace.PrunedBlock}, []byte{keyspace.StagedState})
-	if err := coverage.putIDs(run, keyspace.PrunedBlock, keyspace.Present, (*coveredPack).visitContainedParents); err != nil {
-		return err
-	}
-	for _, hash := range slices.SortedFunc(maps.Keys(a.missing), block.CompareHashes) {
-		run.Put([]byte(keyspace.MakeBytesKey(keyspace.Missing, hash[:])), a.missing[hash].encode())
-	}
-	for _, hash := range slices.SortedFunc(maps.Keys(a.tips), block.CompareHashes) {
-		run.Put([]byte(keyspace.MakeBytesKey(keyspace.StagedTip, hash[:])), keyspace.Present)
-	}
-	return coverage.visitPacks(func(p *coveredPack) {
-		run.Put([]byte(keyspace.MakeNumberKey(keyspace.StagedState, p.number)), p.encodeNextState())
-	})
-}
+// IsRestaging reports whether packs from before a state merge remain.
+func (a *Area) IsRestaging() bool { return a.counters.restageCursor < a.counters.firstPack }
 
-func (p *coveredPack) staysStaged(index int) bool {
-	return p.state.merged[index] == 0 && !p.isContained[p.ExternalCount+index]
-}
-
-// encodeNextState returns nil if no block stays staged.
-func (p *coveredPack) encodeNextState() []byte {
-	next := packState{p.state.firstWaiter, make([]byte, p.Len())}
-	for index := range next.merged {
-		if !p.staysStaged(index) {
-			next.merged[index] = 1
+// TakeOldPack removes the next pack from before a state merge, and returns its unmerged blocks, or nil.
+func (c *Change) TakeOldPack(reader Reader) (*pack.Pack, error) {
+	for range maxSkippedNumbers {
+		if c.counters.restageCount == 0 || c.counters.restageCursor >= c.counters.firstPack {
+			c.counters.restageCursor, c.counters.restageCount = c.counters.firstPack, 0
+			break
+		}
+		number := c.counters.restageCursor
+		c.counters.restageCursor++
+		p, err := reader.readUnmerged(number)
+		if err != nil {
+			return nil, err
+		}
+		if p != nil {
+			return p, c.removeOldPack(reader, number, p)
 		}
 	}
-	if !slices.Contains(next.merged, 0) {
-		return nil
-	}
-	return next.encode()
+	return nil, nil //nolint:nilnil // The caller commits the cursor alone.
 }
 
-// visitContainedBlocks visits the blocks that leave staging.
-func (p *coveredPack) visitContainedBlocks(visit func(block.ID)) {
-	for index, hash := range p.Hashes() {
-		if p.state.merged[index] == 0 && !p.staysStaged(index) {
-			visit(hash.ID())
-		}
-	}
-}
-
-// visitContainedParents visits the blocks behind the new horizon that have a child that stays staged.
-func (p *coveredPack) visitContainedParents(visit func(block.ID)) {
-	isVisited := make([]bool, len(p.Table))
-	for index := range p.Len() {
-		if !p.staysStaged(index) {
-			continue
-		}
-		for _, parent := range p.Parents(index) {
-			if p.isContained[parent] && !isVisited[parent] {
-				isVisited[parent] = true
-				visit(p.Table[parent].ID())
-			}
-		}
-	}
-}
-
-// putIDs sets the key of each block that selectIDs visits in any staged pack to value.
-func (c *Coverage) putIDs(run *index.Run, prefix byte, value []byte, selectIDs func(*coveredPack, func(block.ID))) error {
-	return visitSortedIDs(maxSortedIDs,
-		func(add func(block.ID)) error { return c.visitPacks(func(p *coveredPack) { selectIDs(p, add) }) },
-		func(id block.ID) { run.Put([]byte(keyspace.MakeIDKey(prefix, id)), value) })
-}
-
-// visitSortedIDs visits the distinct IDs that scan adds, in ascending order. It calls scan once per batchSize of them.
-func visitSortedIDs(batchSize int, scan func(add func(block.ID)) error, visit func(block.ID)) error {
-	var batch []block.ID
-	// A pass takes the IDs between these exclusive bounds. nil is no bound.
-	var lower, upper []byte
-	truncateBatch := func() {
-		slices.SortFunc(batch, keyspace.CompareIDs)
-		if batch = slices.Compact(batch); len(batch) > batchSize {
-			batch, upper = batch[:batchSize], bytes.Clone(batch[batchSize][:])
-		}
-	}
-	for {
-		if err := scan(func(id block.ID) {
-			if bytes.Compare(id[:], lower) > 0 && (upper == nil || bytes.Compare(id[:], upper) < 0) {
-				if batch = append(batch, id); len(batch) == 2*batchSize {
-					truncateBatch()
-				}
-			}
-		}); err != nil {
+func (c *Change) removeOldPack(reader Reader, number uint64, p *pack.Pack) error {
+	keys := []string{keyspace.MakeNumberKey(keyspace.StagedState, number), keyspace.MakeNumberKey(keyspace.StagedPack, number)}
+	for _, hash := range p.Hashes() {
+		// A peer may have sent the block again since the state merge.
+		if isStaged, err := reader.Contains(c.counters, hash.ID()); err != nil {
 			return err
+		} else if !isStaged {
+			keys = append(keys, keyspace.MakeIDKey(keyspace.StagedBlock, hash.ID()))
 		}
-		truncateBatch()
-		for _, id := range batch {
-			visit(id)
-		}
-		if upper == nil {
-			return nil
-		}
-		batch, lower, upper = batch[:0], bytes.Clone(batch[batchSize-1][:]), nil
 	}
+	for _, key := range keys {
+		c.record.Mutations = append(c.record.Mutations, mergelog.Mutation{Key: key})
+	}
+	c.counters.restageCount -= uint64(p.Len())
+	return nil
 }

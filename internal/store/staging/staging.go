@@ -4,9 +4,7 @@
 package staging
 
 import (
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -28,7 +26,7 @@ const noPack = math.MaxUint64
 // Area is the in-memory summary of the staged blocks. It changes only through Apply and SkipPack, and has no lock.
 type Area struct {
 	// tips are the staged blocks without a stored child.
-	tips map[block.Hash]struct{}
+	tips map[block.Hash]block.Dot
 	// missing are the parents of staged blocks that are not stored.
 	missing  map[block.Hash]missingEntry
 	counters Counters
@@ -38,9 +36,12 @@ type missingEntry struct {
 	// firstWaiter is the lowest staged pack that has the block as a parent.
 	firstWaiter uint64
 	sinceMillis uint64
+	dot         block.Dot
 }
 
-func (e missingEntry) encode() []byte { return codec.AppendUints(nil, e.firstWaiter, e.sinceMillis) }
+func (e missingEntry) encode() []byte {
+	return e.dot.Append(codec.AppendUints(nil, e.firstWaiter, e.sinceMillis))
+}
 
 // Counters is the value of keyspace.Staging.
 type Counters struct {
@@ -48,16 +49,19 @@ type Counters struct {
 	nextPack   uint64
 	// cursor is the ready queue: no staged pack below it has a block whose parents are all merged.
 	cursor uint64
+	// The packs below firstPack are from before a state merge, and blockCount omits them.
+	// Those from restageCursor on, with restageCount blocks, are still to be ingested again.
+	firstPack, restageCursor, restageCount uint64
 }
 
 // MakeMutation returns the mutation that stores s.
 func (s Counters) MakeMutation() mergelog.Mutation {
-	return mergelog.Mutation{Key: keyspace.Staging, Value: codec.AppendUints(nil, s.blockCount, s.nextPack, s.cursor)}
+	return mergelog.Mutation{Key: keyspace.Staging, Value: codec.AppendUints(nil, s.blockCount, s.nextPack, s.cursor, s.firstPack, s.restageCursor, s.restageCount)}
 }
 
 // NewArea returns an empty area.
 func NewArea() *Area {
-	return &Area{make(map[block.Hash]struct{}), make(map[block.Hash]missingEntry), Counters{cursor: noPack}}
+	return &Area{make(map[block.Hash]block.Dot), make(map[block.Hash]missingEntry), Counters{cursor: noPack}}
 }
 
 // Apply mirrors a mutation of keyspace.Staging, keyspace.Missing or keyspace.StagedTip, and ignores any other.
@@ -67,15 +71,15 @@ func (a *Area) Apply(m mergelog.Mutation) {
 	copy(hash[:], m.Key[1:])
 	switch {
 	case m.Key == keyspace.Staging:
-		a.counters = Counters{reader.Uint(), reader.Uint(), reader.Uint()}
+		a.counters = Counters{reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint(), reader.Uint()} // Version 1 has three, and the rest read as 0.
 	case m.Key[0] == keyspace.Missing && m.Value == nil:
 		delete(a.missing, hash)
 	case m.Key[0] == keyspace.Missing:
-		a.missing[hash] = missingEntry{reader.Uint(), reader.Uint()}
+		a.missing[hash] = missingEntry{reader.Uint(), reader.Uint(), block.ReadDot(reader)}
 	case m.Key[0] == keyspace.StagedTip && m.Value == nil:
 		delete(a.tips, hash)
 	case m.Key[0] == keyspace.StagedTip:
-		a.tips[hash] = struct{}{}
+		a.tips[hash] = block.ReadDot(reader)
 	}
 }
 
@@ -83,7 +87,7 @@ func (a *Area) Apply(m mergelog.Mutation) {
 func (a *Area) GetCounters() Counters { return a.counters }
 
 // CountBlocks returns the number of staged blocks.
-func (a *Area) CountBlocks() uint64 { return a.counters.blockCount }
+func (a *Area) CountBlocks() uint64 { return a.counters.blockCount + a.counters.restageCount }
 
 // CountMissing returns the number of missing blocks.
 func (a *Area) CountMissing() int { return len(a.missing) }
@@ -95,21 +99,26 @@ func (a *Area) IsMissing(hash block.Hash) bool {
 }
 
 // IsSweepDue reports whether staged blocks may be ready to merge.
-func (a *Area) IsSweepDue() bool { return a.counters.cursor != noPack }
+func (a *Area) IsSweepDue() bool { return a.counters.cursor != noPack || a.IsRestaging() }
 
 // MissingBlock is a parent of a staged block that is not stored.
 type MissingBlock struct {
-	Hash  block.Hash
+	block.Link
 	Since time.Time
 }
 
 // ListTips returns the staged blocks without a stored child, in no order.
-func (a *Area) ListTips() []block.Hash { return slices.Collect(maps.Keys(a.tips)) }
+func (a *Area) ListTips() (tips []block.Link) {
+	for hash, dot := range a.tips {
+		tips = append(tips, block.Link{Hash: hash, Dot: dot})
+	}
+	return tips
+}
 
 // ListMissing returns the missing blocks, in no order.
 func (a *Area) ListMissing() (missing []MissingBlock) {
 	for hash, entry := range a.missing {
-		missing = append(missing, MissingBlock{hash, time.UnixMilli(int64(entry.sinceMillis))})
+		missing = append(missing, MissingBlock{block.Link{Hash: hash, Dot: entry.dot}, time.UnixMilli(int64(entry.sinceMillis))})
 	}
 	return missing
 }

@@ -52,10 +52,10 @@ func (s *Sweeper) promote(a *Area, reader Reader, number, end uint64, counters *
 	}
 	positions, isMerged := make([]uint64, len(p.Table)), make([]bool, len(p.Table))
 	ready, nextPosition := make([]bool, p.Len()), end
-	for i, hash := range p.Table {
+	for i := range p.Table {
 		index := i - p.ExternalCount
 		if index < 0 || state.merged[index] == 1 {
-			if positions[i], isMerged[i], err = reader.FindMerged(hash.ID(), 0); err != nil {
+			if positions[i], isMerged[i], err = reader.FindParent(p.GetLink(i).Ref()); err != nil {
 				return nil, err
 			}
 		} else if !slices.ContainsFunc(p.Parents(index), func(parent uint16) bool { return !isMerged[parent] }) {

@@ -65,15 +65,6 @@ func (d *DB) WriteCheckpoint(locations []mergelog.Location, firstObsolete uint64
 	return nil
 }
 
-// WritePositions adds the log positions of hashes, which start at first, to run.
-func WritePositions(run *index.Run, first uint64, hashes []block.Hash) {
-	table := NewMemtable(first, 0)
-	for _, hash := range hashes {
-		table.hashes.appendElement(hash)
-	}
-	writePositions(run, table)
-}
-
 // WriteLocations adds locations, which are in log order, to run.
 func WriteLocations(run *index.Run, locations []mergelog.Location) {
 	for _, at := range locations {

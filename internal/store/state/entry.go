@@ -1,18 +1,27 @@
 package state
 
 import (
+	"math"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
+// InstalledOperation is the Entry.Operation of a version that a state merge installed. No block has that many operations.
+const InstalledOperation = math.MaxUint16
+
 // Entry is one live version of a key, and the operation that wrote it.
 type Entry struct {
 	Version   block.Version
+	Dot       block.Dot
 	Position  uint64
 	Operation uint16
 	Deleted   bool
 }
+
+// IsInstalled reports whether a state merge brought the version. Its content is then only in the index, and Position is the Stamp of a hole.
+func (e Entry) IsInstalled() bool { return e.Operation == InstalledOperation }
 
 // AppendValue appends the value of the version's key in keyspace.State.
 func (e Entry) AppendValue(buffer []byte) []byte {
@@ -20,14 +29,18 @@ func (e Entry) AppendValue(buffer []byte) []byte {
 	if e.Deleted {
 		operation |= 1
 	}
-	return codec.AppendUints(buffer, e.Position, operation)
+	buffer = codec.AppendUints(buffer, e.Position, operation)
+	if e.Dot.IsLegacy() {
+		return buffer
+	}
+	return e.Dot.Append(buffer)
 }
 
 func decodeEntry(versionKey, value []byte) Entry {
 	reader := codec.NewReader(value)
 	position, operation := reader.Uint(), reader.Uint()
 	version := block.DecodeVersion(versionKey[len(versionKey)-block.VersionBytes:])
-	return Entry{version, position, uint16(operation >> 1), operation&1 == 1}
+	return Entry{version, block.ReadDot(reader), position, uint16(operation >> 1), operation&1 == 1}
 }
 
 // Content is what a version wrote. Its slices must not be modified.
@@ -50,9 +63,8 @@ func FindContent(p *mergelog.Pack, entry Entry) (Content, bool) {
 	if !p.Range().Contains(entry.Position) || p.DecodeValues() != nil {
 		return Content{}, false
 	}
-	// A snapshot renumbers positions, so the version has to match too.
 	written, hash := &p.Blocks[entry.Position-p.First], &p.Hashes()[entry.Position-p.First]
-	if block.NewVersion(written.Time, hash) != entry.Version || int(entry.Operation) >= len(written.Operations) {
+	if int(entry.Operation) >= len(written.Operations) || written.GetVersion(int(entry.Operation), hash) != entry.Version {
 		return Content{}, false
 	}
 	return Content{Author: written.Author, Value: written.Operations[entry.Operation].Value}, true

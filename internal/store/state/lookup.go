@@ -13,8 +13,8 @@ import (
 
 // FindPosition returns the log position of a block, including records that are not yet durable. The caller knows
 // that it cannot be below minPosition, which saves the index read whenever the memtables reach back that far.
-// isIndexed says that the result comes from the index, which may still list a pruned block.
-func (d *DB) FindPosition(id block.ID, minPosition uint64) (position uint64, found, isIndexed bool, err error) {
+// The index may still list a pruned block.
+func (d *DB) FindPosition(id block.ID, minPosition uint64) (position uint64, found bool, err error) {
 	d.mutex.RLock()
 	base := d.active.base
 	if position, found = d.active.findPosition(id); !found && d.frozen != nil {
@@ -23,22 +23,23 @@ func (d *DB) FindPosition(id block.ID, minPosition uint64) (position uint64, fou
 	}
 	d.mutex.RUnlock()
 	if found || minPosition >= base {
-		return position, found, false, nil
+		return position, found, nil
 	}
 	value, err := d.index.Get([]byte(keyspace.MakeIDKey(keyspace.Position, id)))
-	return codec.NewReader(value).Uint(), value != nil, true, err
+	return codec.NewReader(value).Uint(), value != nil, err
 }
 
-// FindRecentHash returns the hash of the block at position, if a memtable has it.
-func (d *DB) FindRecentHash(position uint64) (block.Hash, bool) {
+// FindRecentLink returns the hash and the dot of the block at position, if a memtable has it.
+func (d *DB) FindRecentLink(position uint64) (block.Link, bool) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	for _, table := range []*Memtable{d.active, d.frozen} {
 		if table.contains(position) {
-			return *table.getHash(int(position - table.base)), true
+			offset := uint32(position - table.base)
+			return block.Link{Hash: *table.hashes.getElement(offset), Dot: *table.dots.getElement(offset)}, true
 		}
 	}
-	return block.Hash{}, false
+	return block.Link{}, false
 }
 
 // FindLocation returns the location of the pack that contains position.
@@ -64,6 +65,41 @@ func (d *DB) FindLocation(position uint64) (mergelog.Location, error) {
 		err = fmt.Errorf("log position %d is not stored", position)
 	}
 	return at, err
+}
+
+// VisitLocations calls visit, in log order, for each pack that overlaps positions.
+func (d *DB) VisitLocations(positions mergelog.Range, visit func(mergelog.Location)) error {
+	d.mutex.RLock()
+	indexedEnd, recent := d.active.base, [2][]mergelog.Location{nil, d.active.locations}
+	if d.frozen != nil {
+		indexedEnd, recent[0] = d.frozen.base, d.frozen.locations
+	}
+	d.mutex.RUnlock()
+	if positions.First < indexedEnd {
+		iterator, err := d.index.NewIterator([]byte{keyspace.Location})
+		if err != nil {
+			return err
+		}
+		for valid := iterator.SeekGE([]byte(keyspace.MakeNumberKey(keyspace.Location, positions.First))); valid; valid = iterator.Next() {
+			var at mergelog.Location
+			if at, err = mergelog.DecodeLocation(iterator.Value()); err != nil || at.Positions.First >= min(indexedEnd, positions.End) {
+				break
+			}
+			visit(at)
+		}
+		if err = errors.Join(err, iterator.Close()); err != nil {
+			return err
+		}
+	}
+	for _, locations := range recent {
+		first := sort.Search(len(locations), func(i int) bool { return locations[i].Positions.End > positions.First })
+		for _, at := range locations[first:] {
+			if at.Positions.First < positions.End {
+				visit(at)
+			}
+		}
+	}
+	return nil
 }
 
 // GetLatest returns the latest value of a key that mutations write, or nil.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"runtime"
-	"slices"
 	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -17,7 +16,8 @@ const (
 	maxMemtableLogBytes = 32 << 20
 	maxMemtableBytes    = 6 << 20 // keys and mutations
 	// A record costs about as much to replay as this many entries.
-	entriesPerRecord = 8
+	entriesPerRecord   = 8
+	maxFreedValueBytes = 32
 )
 
 // A pack of minCatchUpPackBlocks predicts a full memtable, whose blocks and keys fit catchUpSlotCapacity.
@@ -26,9 +26,10 @@ const minCatchUpPackBlocks, catchUpSlotCapacity = 512, 128 << 10
 // Memtable holds the effects of the commits since a checkpoint. It only grows,
 // so a reader can use it at any earlier log position.
 type Memtable struct {
-	// Element i of hashes is the block at log position base + i.
+	// Element i of hashes and dots is the block at log position base + i.
 	base      uint64
 	hashes    pagedList[block.Hash]
+	dots      pagedList[block.Dot]
 	hashSlots slotTable
 	state     stateTable
 	locations []mergelog.Location
@@ -99,12 +100,23 @@ func (m *Memtable) Apply(record *mergelog.Record, at mergelog.Location, derived 
 	if record.Merged != nil {
 		m.applyMerge(record.Merged, at)
 	}
-	for _, change := range slices.Concat(derived, record.Mutations) {
-		m.mutations[change.Key] = bytes.Clone(change.Value)
-		m.mutationBytes += len(change.Key) + len(change.Value)
+	for _, change := range derived {
+		m.applyMutation(change.Key, change.Value)
+	}
+	for _, change := range record.Mutations {
+		m.applyMutation(change.Key, bytes.Clone(change.Value))
 	}
 	m.recordCount++
 	m.logBytes += at.Size
+}
+
+func (m *Memtable) applyMutation(key string, value []byte) {
+	count := len(m.mutations)
+	m.mutations[key] = value
+	// An overwritten value is freed, unless it is large and so also costs replay time.
+	if len(m.mutations) > count || len(value) > maxFreedValueBytes {
+		m.mutationBytes += len(key) + len(value)
+	}
 }
 
 // contains reports whether m, which may be nil, has the block at position.
@@ -115,18 +127,19 @@ func (m *Memtable) contains(position uint64) bool {
 func (m *Memtable) applyMerge(merged *mergelog.Pack, at mergelog.Location) {
 	m.locations = append(m.locations, at)
 	first := m.hashes.length
-	for _, hash := range merged.Hashes() {
+	for i, hash := range merged.Hashes() {
 		m.hashes.appendElement(hash)
+		m.dots.appendElement(merged.Dots[merged.ExternalCount+i])
 	}
 	m.hashSlots.insertAll(first, m.hashes.length, m.hashBlock)
 	keyHashes := m.state.hashKeys(merged.Blocks)
 	for i := range merged.Blocks {
 		content, offset := &merged.Blocks[i], first+i
-		version := block.NewVersion(content.Time, m.getHash(offset))
 		isRecent := func(prefix uint64) bool {
 			return m.hashSlots.find(prefix, func(index int) bool { return index <= offset && m.hashBlock(index) == prefix }) >= 0
 		}
 		for j := range content.Operations {
+			version := content.GetVersion(j, m.getHash(offset))
 			m.state.apply(&content.Operations[j], keyHashes[j], memtableEntry{version: version, offset: uint32(offset), operation: uint16(j)}, isRecent)
 		}
 		keyHashes = keyHashes[len(content.Operations):]

@@ -1,16 +1,21 @@
 package state
 
 import (
+	"cmp"
 	"errors"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 )
 
-// Pin keeps the state of one view readable. It copies nothing: it references
+// Pin keeps the state of one view readable. It references
 // the memtables and index files of that moment.
 type Pin struct {
 	db     *DB
@@ -18,22 +23,74 @@ type Pin struct {
 	tables []*Memtable
 	mutex  sync.Mutex
 	// state is nil once the pin is closed. values spares a late scan the log reads for versions superseded since.
-	state, values *index.Iterator
+	state, values, context *index.Iterator
+	// recentContext has the entries of the memtables, which override those of context, in ascending order.
+	recentContext []causal.Entry
 }
 
-// NewPin pins the state at log position getEnd(), which must be the visible end. The caller closes the pin before the index.
-func (d *DB) NewPin(getEnd func() uint64) (*Pin, error) {
+// NewPin pins the latest commit, which ends at log position end. The caller excludes commits, and closes the pin before the index.
+func (d *DB) NewPin(end uint64) (*Pin, error) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	state, err := d.index.NewIterator([]byte{keyspace.State})
-	if err != nil {
-		return nil, err
+	p := &Pin{db: d, end: end, tables: []*Memtable{d.active, d.frozen}}
+	var stateError, valuesError, contextError error
+	p.state, stateError = d.index.NewIterator([]byte{keyspace.State})
+	p.values, valuesError = d.index.NewIterator([]byte{keyspace.Value})
+	p.context, contextError = d.index.NewIterator([]byte(causal.Merged))
+	if err := errors.Join(stateError, valuesError, contextError); err != nil {
+		return nil, errors.Join(err, p.Close())
 	}
-	values, err := d.index.NewIterator([]byte{keyspace.Value})
-	if err != nil {
-		return nil, errors.Join(err, state.Close())
+	for _, table := range p.tables {
+		if table == nil {
+			continue
+		}
+		for key, value := range table.mutations {
+			if strings.HasPrefix(key, string(causal.Merged)) {
+				p.recentContext = append(p.recentContext, causal.DecodeEntry(causal.ParseWriter([]byte(key)), value))
+			}
+		}
 	}
-	return &Pin{db: d, end: getEnd(), tables: []*Memtable{d.active, d.frozen}, state: state, values: values}, nil
+	slices.SortStableFunc(p.recentContext, compareWriters)
+	p.recentContext = slices.CompactFunc(p.recentContext, func(a, b causal.Entry) bool { return a.Writer == b.Writer })
+	return p, nil
+}
+
+func compareWriters(a, b causal.Entry) int { return cmp.Compare(a.Writer, b.Writer) }
+
+var errReleased = errors.New("the pinned view has been released")
+
+func (p *Pin) cloneContext() (*index.Iterator, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.state == nil {
+		return nil, errReleased
+	}
+	return p.context.Clone(pebble.CloneOptions{})
+}
+
+// VisitContext calls visit for the pinned context's entries from writer first on, in ascending order, until it returns false.
+func (p *Pin) VisitContext(first block.Writer, visit func(causal.Entry) bool) error {
+	iterator, err := p.cloneContext()
+	if err != nil {
+		return err
+	}
+	start, _ := slices.BinarySearchFunc(p.recentContext, causal.Entry{Writer: first}, compareWriters)
+	recent, valid := p.recentContext[start:], iterator.SeekGE([]byte(causal.Merged.MakeKey(first)))
+	// A failed read must not look like the end of the index's entries.
+	for (valid || len(recent) > 0) && iterator.Error() == nil {
+		var entry causal.Entry
+		if valid && (len(recent) == 0 || causal.ParseWriter(iterator.Key()) <= recent[0].Writer) {
+			entry = causal.DecodeEntry(causal.ParseWriter(iterator.Key()), iterator.Value())
+			valid = iterator.Next()
+		}
+		if len(recent) > 0 && (entry.Writer == 0 || entry.Writer == recent[0].Writer) {
+			entry, recent = recent[0], recent[1:]
+		}
+		if !visit(entry) {
+			break
+		}
+	}
+	return iterator.Close()
 }
 
 // NewScanner starts a scan of the pinned keys that are greater than startAfter. It outlives the pin.
@@ -41,7 +98,7 @@ func (p *Pin) NewScanner(startAfter []byte) (*Scanner, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.state == nil {
-		return nil, errors.New("the pinned view has been released")
+		return nil, errReleased
 	}
 	scanner, err := p.db.openScanner(nil, startAfter, func() (uint64, []*Memtable, *index.Iterator, error) {
 		state, err := p.state.Clone(pebble.CloneOptions{})
@@ -61,10 +118,12 @@ func (p *Pin) NewScanner(startAfter []byte) (*Scanner, error) {
 func (p *Pin) Close() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.state == nil {
-		return nil
+	var err error
+	for _, iterator := range []*index.Iterator{p.state, p.values, p.context} {
+		if iterator != nil {
+			err = errors.Join(err, iterator.Close())
+		}
 	}
-	state := p.state
-	p.state = nil
-	return errors.Join(state.Close(), p.values.Close())
+	p.state, p.values, p.context = nil, nil, nil
+	return err
 }

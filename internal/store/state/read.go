@@ -68,7 +68,7 @@ func (d *DB) ReadContent(key []byte, entry Entry) (Content, error) {
 	d.acquireReadSlot()
 	defer d.releaseReadSlot()
 	var indexError error
-	if entry.Position < d.values.end.Load() {
+	if entry.IsInstalled() || entry.Position < d.values.end.Load() {
 		var encoded []byte
 		if encoded, indexError = d.index.Get(keyspace.AppendVersionKey(nil, keyspace.Value, key, entry.Version)); encoded != nil {
 			return decodeContent(encoded), nil
@@ -82,6 +82,9 @@ func (d *DB) ReadContent(key []byte, entry Entry) (Content, error) {
 }
 
 func (d *DB) readLoggedContent(key []byte, entry Entry) (Content, error) {
+	if entry.IsInstalled() {
+		return Content{}, fmt.Errorf("%w: version %s of key %q came with a snapshot", mergelog.ErrPruned, entry.Version, key)
+	}
 	d.logReadSlots <- struct{}{}
 	source, err := d.log.ReadPack(entry.Position, mergelog.DecodeValues)
 	<-d.logReadSlots

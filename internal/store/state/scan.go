@@ -148,19 +148,20 @@ func (c *Scanner) collectVersions() []Entry {
 // ReadContent returns the content of a version of the current key, valid until the next call.
 // Calls must be in ascending order of key and version.
 func (c *Scanner) ReadContent(entry Entry) (Content, error) {
-	if entry.Position >= c.valueEnd {
+	isIndexed := entry.IsInstalled() || entry.Position < c.valueEnd
+	if !isIndexed {
 		if err := c.advanceValues(entry.Position); err != nil {
 			return Content{}, err
 		}
 	}
-	if entry.Position < c.valueEnd {
+	if isIndexed || entry.Position < c.valueEnd {
 		if encoded := c.readIndexedValue(entry.Version); len(encoded) > 0 {
 			return decodeContent(encoded), nil
 		}
 	}
 	content, err := c.db.readLoggedContent(c.key, entry)
 	// Only copied values are pruned, so the copier has passed the position since advanceValues.
-	if errors.Is(err, mergelog.ErrPruned) && entry.Position >= c.valueEnd && entry.Position < c.db.values.end.Load() {
+	if errors.Is(err, mergelog.ErrPruned) && !isIndexed && entry.Position >= c.valueEnd && entry.Position < c.db.values.end.Load() {
 		return c.ReadContent(entry)
 	}
 	if err != nil {

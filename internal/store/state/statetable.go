@@ -135,7 +135,7 @@ func (m *Memtable) collectEntry(changes *keyChanges, entry *memtableEntry) {
 	if entry.removal {
 		changes.removed = append(changes.removed, entry.version)
 	} else {
-		changes.added = append(changes.added, Entry{entry.version, m.base + uint64(entry.offset), entry.operation, entry.deleted})
+		changes.added = append(changes.added, Entry{entry.version, *m.dots.getElement(entry.offset), m.base + uint64(entry.offset), entry.operation, entry.deleted})
 	}
 }
 

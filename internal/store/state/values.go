@@ -54,12 +54,12 @@ func (r *valueRun) getKey(index uint32) []byte {
 	return r.data[r.changes[index].offset:][:r.changes[index].keySize]
 }
 
-func (r *valueRun) addBlock(content *block.Block, version block.Version) {
+func (r *valueRun) addBlock(content *block.Block, hash *block.Hash) {
 	for i := range content.Operations {
 		operation, offset := &content.Operations[i], len(r.data)
 		r.data = Content{Author: content.Author, Value: operation.Value}.AppendValue(append(r.data, operation.Key...))
 		keySize := uint32(len(operation.Key))
-		r.changes = append(r.changes, valueChange{version, uint32(offset), keySize, uint32(len(r.data)-offset) - keySize})
+		r.changes = append(r.changes, valueChange{content.GetVersion(i, hash), uint32(offset), keySize, uint32(len(r.data)-offset) - keySize})
 		for _, superseded := range operation.Supersedes {
 			r.changes = append(r.changes, valueChange{superseded, uint32(offset), keySize, 0})
 		}
@@ -109,7 +109,7 @@ func (d *DB) GetPendingBytes() int64 { return d.values.pendingBytes.Load() }
 func (d *DB) InstallValues(run *index.Run, end uint64, commit func() error) error {
 	d.values.mutex.Lock()
 	defer d.values.mutex.Unlock()
-	run.Put([]byte(keyspace.ValueEnd), encodeValueEnd(end, noSkippedPosition))
+	run.Put([]byte(keyspace.ValueEnd), encodeValueEnd(end, d.values.firstSkipped.Load()))
 	return commit()
 }
 
@@ -161,6 +161,10 @@ func (d *DB) collectValueChanges(start, end uint64) (position uint64, err error)
 	run.changes, run.data = slices.Grow(run.changes[:0], expectedBytes/typicalBlockBytes), slices.Grow(run.data[:0], expectedBytes)
 	for position = start; position < end && run.getSize() < d.options.ValueRunBytes; {
 		source, err := d.log.ReadPack(position, mergelog.DecodePayload)
+		if hole, isHole := errors.AsType[*mergelog.HoleError](err); isHole {
+			position = hole.Positions.End
+			continue
+		}
 		if damage, isDamage := errors.AsType[*mergelog.DamageError](err); isDamage {
 			d.values.firstSkipped.Store(min(position, d.values.firstSkipped.Load()))
 			d.options.OnSkip()
@@ -175,7 +179,7 @@ func (d *DB) collectValueChanges(start, end uint64) (position uint64, err error)
 		}
 		for ; position < min(end, source.Range().End); position++ {
 			content := &source.Blocks[position-source.First]
-			run.addBlock(content, block.NewVersion(content.Time, &source.Hashes()[position-source.First]))
+			run.addBlock(content, &source.Hashes()[position-source.First])
 		}
 	}
 	return position, nil

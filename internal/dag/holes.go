@@ -1,0 +1,56 @@
+package dag
+
+import (
+	"slices"
+
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// skipStored moves the cursor past the blocks and the holes that the peer is known to have.
+// It returns the first hole that ends after the cursor, or an empty one at the end of the plan.
+func (p *Plan) skipStored() store.Hole {
+	for {
+		// The newest view includes what has been pruned since the plan began.
+		hole, found := p.log.View().FindNextHole(p.cursor)
+		if !found {
+			hole.Range = store.Range{First: p.view.End, End: p.view.End}
+		}
+		for p.cursor < min(hole.First, p.view.End) && p.stored.Contains(p.cursor) {
+			p.cursor++
+		}
+		if !hole.Contains(p.cursor) || len(p.listUnsettled(hole.Heads)) > 0 {
+			return hole
+		}
+		p.cursor = hole.End
+	}
+}
+
+func (p *Plan) listUnsettled(heads []store.Head) (positions []uint64) {
+	for _, head := range heads {
+		if !p.isSettled(head.Position) {
+			positions = append(positions, head.Position)
+		}
+	}
+	return positions
+}
+
+// askAboutHole finds out whether the peer has the heads of the hole at the cursor.
+func (p *Plan) askAboutHole(hole store.Hole) (Step, error) {
+	unsettled := p.listUnsettled(hole.Heads)
+	if slices.ContainsFunc(unsettled, p.isLacking) {
+		return Step{}, ErrNeedsState
+	}
+	// A peer that is not far behind has the newest blocks, or those before the first offline write.
+	// Those settle the whole log below them, so a usual reconnect needs no question about holes.
+	if !p.hasAskedHeads && !p.exact {
+		p.hasAskedHeads = true
+		sample := append(p.takeFork(), p.listUnsettled(p.view.Heads[max(0, len(p.view.Heads)-smallSampleSize/2):])...)
+		slices.Sort(sample)
+		return p.askExactly(slices.Compact(sample))
+	}
+	step, err := p.askExactly(unsettled[:min(len(unsettled), smallSampleSize)])
+	if err == nil && len(step.Ask) == 0 {
+		err = ErrNeedsState
+	}
+	return step, err
+}

@@ -1,0 +1,119 @@
+package pack
+
+import (
+	"encoding/binary"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// Dots are coded against a table of the writers seen so far, each with its last sequence number.
+// A stream keeps one table for all its packs, so a dot usually takes one or two bytes.
+//
+// A dot is a token, whose low bit says that a zigzag difference to the expected sequence number follows. Its other
+// bits are tokenLegacy, tokenNewWriter with the writer's 8 bytes before the difference, or firstWriterToken plus an index.
+const (
+	tokenLegacy = iota
+	tokenNewWriter
+	firstWriterToken
+
+	// maxTableWriters keeps a token within two bytes. A full table is emptied before the next new writer.
+	maxTableWriters = 1<<13 - firstWriterToken
+	maxDotBytes     = 1 + 8 + 6
+	// minCompressedDots is the count from which a list of dots is compressed. A live pack has fewer,
+	// and a relay encodes its dots once per subscriber.
+	minCompressedDots = 256
+)
+
+type dotEncoder struct {
+	indexes       map[block.Writer]uint16
+	lastSequences []uint64
+}
+
+// appendDots appends dots as a section.
+func (e *dotEncoder) appendDots(buffer []byte, dots []block.Dot) []byte {
+	raw := make([]byte, 0, 2*len(dots))
+	for _, dot := range dots {
+		raw = e.appendDot(raw, dot)
+	}
+	if len(dots) < minCompressedDots {
+		return section{len(raw), raw}.append(buffer)
+	}
+	return appendSection(buffer, raw)
+}
+
+func (e *dotEncoder) appendDot(raw []byte, dot block.Dot) []byte {
+	if dot.IsLegacy() {
+		return append(raw, tokenLegacy)
+	}
+	index, isKnown := e.indexes[dot.Writer]
+	token := firstWriterToken + uint64(index)
+	if !isKnown {
+		if e.indexes == nil || len(e.lastSequences) == maxTableWriters {
+			e.indexes, e.lastSequences = make(map[block.Writer]uint16), e.lastSequences[:0]
+		}
+		index, token = uint16(len(e.lastSequences)), tokenNewWriter
+		e.indexes[dot.Writer], e.lastSequences = index, append(e.lastSequences, 0)
+	}
+	difference := int64(dot.Sequence - e.lastSequences[index] - 1)
+	e.lastSequences[index] = dot.Sequence
+	token <<= 1
+	if difference != 0 {
+		token |= 1
+	}
+	raw = binary.AppendUvarint(raw, token)
+	if !isKnown {
+		raw = binary.BigEndian.AppendUint64(raw, uint64(dot.Writer))
+	}
+	if difference != 0 {
+		raw = binary.AppendVarint(raw, difference)
+	}
+	return raw
+}
+
+// dotDecoder mirrors a dotEncoder.
+type dotDecoder struct{ lastDots []block.Dot }
+
+// readDots fills dots from a section. Errors are recorded in outer.
+func (d *dotDecoder) readDots(outer *codec.Reader, dots []block.Dot) {
+	reader := codec.NewReader(ReadCompressed(outer, len(dots)*maxDotBytes))
+	for i := 0; i < len(dots) && reader.Err() == nil; i++ {
+		dots[i] = d.readDot(reader)
+	}
+	if err := reader.Finish(); err != nil {
+		outer.Failf("dots: %v", err)
+	}
+}
+
+func (d *dotDecoder) readDot(reader *codec.Reader) block.Dot {
+	token := reader.Count(2*(firstWriterToken+len(d.lastDots)) - 1)
+	index := token>>1 - firstWriterToken
+	switch token >> 1 {
+	case tokenLegacy:
+		return block.Dot{}
+	case tokenNewWriter:
+		var writer [8]byte
+		reader.Fill(writer[:])
+		if len(d.lastDots) == maxTableWriters {
+			d.lastDots = d.lastDots[:0]
+		}
+		index, d.lastDots = len(d.lastDots), append(d.lastDots, block.Dot{Writer: block.Writer(binary.BigEndian.Uint64(writer[:]))})
+	}
+	dot := &d.lastDots[index]
+	dot.Sequence++
+	if token&1 == 1 {
+		dot.Sequence += uint64(reader.Int())
+	}
+	if dot.IsLegacy() || !dot.IsValid() {
+		reader.Failf("dot %s is invalid", dot)
+	}
+	return *dot
+}
+
+// AppendDots appends a self-contained list of dots, for other formats that hold them.
+func AppendDots(buffer []byte, dots []block.Dot) []byte {
+	return new(dotEncoder).appendDots(buffer, dots)
+}
+
+// ReadDots fills dots from what AppendDots wrote. Errors are recorded in reader.
+func ReadDots(reader *codec.Reader, dots []block.Dot) { new(dotDecoder).readDots(reader, dots) }

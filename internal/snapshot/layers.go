@@ -1,0 +1,252 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// maxLayers bounds the memory of a merge, which holds one chunk per layer. More layers are first merged into one.
+const maxLayers = 12
+
+// layers describes the file of downloaded chunks of keys.
+type layers struct {
+	ChunksFile int
+	// Layers are the sizes of the runs of chunks, each in ascending key order. A later layer overrides a key of an earlier one.
+	Layers []int64
+	// Cursor is the end of the last complete chunk. It is empty after the last key.
+	Cursor  []byte
+	Partial partialKey
+}
+
+// partialKey describes the chunks after the last layer that end within the versions of Key. They join a layer with its last version.
+type partialKey struct {
+	Size int64
+	// After starts the first of the chunks, and Previous is the key before Key.
+	After, Previous, Key []byte
+	Version              block.Version
+}
+
+func (l *layers) getCompleteSize() (size int64) {
+	for _, layer := range l.Layers {
+		size += layer
+	}
+	return size
+}
+
+func makeRecord(encoded []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
+}
+
+// appendChunk writes a chunk of keys. Unless that is partial, it returns the interval that is now complete.
+func (d *Download) appendChunk(chunk *Chunk) (finished Interval, err error) {
+	l := &d.progress.layers
+	finished = Interval{bytes.Clone(chunk.After), bytes.Clone(chunk.Through)}
+	if l.Partial.Size > 0 {
+		finished.After = l.Partial.After
+	}
+	startsLayer := len(l.Cursor) == 0 || bytes.Compare(finished.After, l.Cursor) < 0
+	if startsLayer && len(l.Layers) >= maxLayers && l.Partial.Size == 0 {
+		if err := d.compactLayers(); err != nil {
+			return finished, err
+		}
+	}
+	record := makeRecord(chunk.encoded)
+	file, err := d.openFile(l.ChunksFile)
+	if err == nil {
+		_, err = file.WriteAt(record, l.getCompleteSize()+l.Partial.Size)
+	}
+	if err != nil {
+		return finished, err
+	}
+	size := l.Partial.Size + int64(len(record))
+	if chunk.isPartial {
+		last := chunk.Versions[len(chunk.Versions)-1]
+		l.Partial = partialKey{size, finished.After, finished.Through, last.Key, last.Version}
+		return finished, nil
+	}
+	if startsLayer {
+		l.Layers = append(l.Layers, 0)
+	}
+	l.Layers[len(l.Layers)-1] += size
+	l.Cursor, l.Partial = finished.Through, partialKey{}
+	return finished, nil
+}
+
+// compactLayers merges all layers into a new file.
+func (d *Download) compactLayers() error {
+	number, size, builder := d.allocateNumber(), int64(0), &chunkBuilder{}
+	file, err := d.openFile(number)
+	if err != nil {
+		return err
+	}
+	flush := func() error {
+		count, err := file.WriteAt(makeRecord(builder.encode()), size)
+		size, builder = size+int64(count), &chunkBuilder{}
+		return err
+	}
+	if err = d.visitVersions(context.Background(), func(version store.SnapshotVersion) (bool, error) {
+		builder.addVersion(version)
+		if builder.isFull(pack.TargetBytes) {
+			return true, flush()
+		}
+		return true, nil
+	}); err == nil {
+		err = flush()
+	}
+	if err == nil {
+		d.progress.ChunksFile, d.progress.Layers = number, []int64{size}
+	}
+	return err
+}
+
+// layerReader iterates over the versions of one layer.
+type layerReader struct {
+	file     *io.SectionReader
+	offset   int64
+	versions []store.SnapshotVersion
+}
+
+// fill leaves versions empty only at the end of the layer.
+func (l *layerReader) fill() error {
+	for len(l.versions) == 0 && l.offset < l.file.Size() {
+		var size [4]byte
+		_, err := io.ReadFull(l.file, size[:])
+		encoded := make([]byte, min(binary.LittleEndian.Uint32(size[:]), 2*maxChunkRawBytes))
+		if err == nil {
+			_, err = io.ReadFull(l.file, encoded)
+		}
+		if err != nil && !isEnd(err) {
+			return err
+		}
+		chunk, err := DecodeChunk(encoded)
+		if err != nil {
+			return fmt.Errorf("%w: %v", ErrDamaged, err) //nolint:errorlint // The cause must not pass for a peer's malformed message.
+		}
+		l.offset, l.versions = l.offset+int64(len(size)+len(encoded)), chunk.Versions
+	}
+	return nil
+}
+
+// skipBelow drops the versions that precede bound, and returns the next one, or nil.
+func (l *layerReader) skipBelow(bound store.SnapshotVersion) (*store.SnapshotVersion, error) {
+	for {
+		if err := l.fill(); err != nil || len(l.versions) == 0 {
+			return nil, err
+		}
+		if compareVersions(l.versions[0], bound) >= 0 {
+			return &l.versions[0], nil
+		}
+		l.versions = l.versions[1:]
+	}
+}
+
+// visitVersions calls visit for each key's versions in the newest layer that has the key, until it returns false.
+// A version's content comes from any layer that has it.
+func (d *Download) visitVersions(ctx context.Context, visit func(store.SnapshotVersion) (bool, error)) error {
+	file, err := d.openFile(d.progress.ChunksFile)
+	if err != nil {
+		return err
+	}
+	readers, offset := make([]layerReader, len(d.progress.Layers)), int64(0)
+	for i, size := range d.progress.Layers {
+		readers[i].file, offset = io.NewSectionReader(file, offset, size), offset+size
+	}
+	// bound follows every version of the last key that was visited.
+	for bound := (store.SnapshotVersion{}); ctx.Err() == nil; bound.Version.Time = block.MaxTime + 1 {
+		newest := -1
+		var key []byte
+		for i := range readers {
+			next, err := readers[i].skipBelow(bound)
+			if err != nil {
+				return err
+			}
+			if next != nil && (key == nil || bytes.Compare(next.Key, key) <= 0) {
+				newest, key = i, next.Key
+			}
+		}
+		if key == nil {
+			return nil
+		}
+		if more, err := visitKey(readers[:newest+1], key, visit); !more || err != nil {
+			return err
+		}
+		bound.Key = key
+	}
+	return ctx.Err()
+}
+
+// visitKey visits the versions of key in the last of readers.
+func visitKey(readers []layerReader, key []byte, visit func(store.SnapshotVersion) (bool, error)) (more bool, err error) {
+	newest, older := &readers[len(readers)-1], readers[:len(readers)-1]
+	for more = true; more && err == nil && len(newest.versions) > 0 && bytes.Equal(newest.versions[0].Key, key); {
+		version := newest.versions[0]
+		for i := 0; i < len(older) && version.Content == nil; i++ {
+			next, err := older[i].skipBelow(version)
+			if err != nil {
+				return false, err
+			}
+			if next != nil && compareVersions(*next, version) == 0 {
+				version.Content = next.Content
+			}
+		}
+		newest.versions = newest.versions[1:]
+		if more, err = visit(version); err == nil {
+			err = newest.fill()
+		}
+	}
+	return more, err
+}
+
+// maxStaleBytes limits the keys that one findStaleKeys returns.
+const maxStaleBytes = 2 << 20
+
+// findStaleKeys returns the next keys after CheckedThrough whose stored versions are not those of the current target.
+//
+// A key that the target did not send has no version outside an earlier target. If the target also contains every stored
+// version of it, both have the same live versions. Otherwise the key is stale, as is one that lacks a content that is needed.
+func (d *Download) findStaleKeys(ctx context.Context) (keys [][]byte, err error) {
+	p, forks, size := d.getPass(), d.destination.View().Forks, 0
+	file, err := d.openContext(p)
+	if err != nil {
+		return nil, err
+	}
+	hasLegacy, err := d.destination.AreMerged(p.Target.Legacy.Witness)
+	if err != nil {
+		return nil, err
+	}
+	isStale := func(version store.SnapshotVersion) (bool, error) {
+		if version.Dot.IsLegacy() {
+			return d.progress.NeedsLegacyCheck || version.Version == block.Version{} || version.Content == nil && !hasLegacy, nil
+		}
+		dot, hashPrefix := forks.Resolve(version.Dot, version.Version.HashPrefix), version.Version.HashPrefix
+		entry, err := file.Find(dot.Writer)
+		if err != nil || entry.Count > 0 && !entry.Covers(dot, hashPrefix) {
+			return true, err
+		}
+		if entry.Count > 0 && version.Content != nil {
+			return false, nil
+		}
+		// A writer that is absent from the target's entries has no block there outside the base.
+		mine, err := d.destination.FindContextEntry(dot.Writer)
+		return !mine.Covers(dot, hashPrefix) || entry.Count == 0 && mine.Position >= p.BaseEnd, err
+	}
+	err = d.visitVersions(ctx, func(version store.SnapshotVersion) (bool, error) {
+		if bytes.Compare(version.Key, d.progress.CheckedThrough) <= 0 || len(keys) > 0 && bytes.Equal(version.Key, keys[len(keys)-1]) {
+			return true, nil
+		}
+		isStale, err := isStale(version)
+		if isStale {
+			keys, size = append(keys, slices.Clone(version.Key)), size+len(version.Key)+32
+		}
+		return size < maxStaleBytes, err
+	})
+	return keys, err
+}

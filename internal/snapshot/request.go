@@ -1,0 +1,92 @@
+package snapshot
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+)
+
+// These limits keep a request within one message.
+const (
+	// maxBaseHeads leaves room for a chunk in a 50 kB connection.
+	maxBaseHeads     = 384
+	maxFilterWriters = 8192
+	maxListedBytes   = 8 << 10
+)
+
+// Request asks for the part of a target that is not in the history of Base: its context, or its keys in Interval.
+type Request struct {
+	Base []block.Ref
+
+	// IsContext asks for the context entries after AfterWriter.
+	IsContext   bool
+	AfterWriter block.Writer
+
+	Interval
+	// SkipThrough, unless it is zero, is the last version of the first key that the receiver has.
+	SkipThrough block.Version
+	// Filter, if set, adds to Base.
+	Filter *Filter
+	// Keys, if any, are the only keys to send, in ascending order. They are sent whole, changed or not.
+	Keys [][]byte
+}
+
+// Filter describes a history by its difference to the target's context. It serves
+// where heads do not: the sender has pruned them, or lacks some.
+type Filter struct {
+	// Behind has the history's count of each writer below End in which it is behind the target.
+	Behind []block.Dot
+	// Of the writers from End on, nothing is known.
+	End       block.Writer
+	HasLegacy bool
+}
+
+// covers takes a dot of the target, resolved by its forks.
+func (f *Filter) covers(dot block.Dot) bool {
+	if f == nil {
+		return false
+	}
+	if dot.IsLegacy() {
+		return f.HasLegacy
+	}
+	index, _ := slices.BinarySearchFunc(f.Behind, block.Dot{Writer: dot.Writer}, block.Dot.Compare)
+	return dot.Writer < f.End && (index == len(f.Behind) || f.Behind[index].Writer != dot.Writer || dot.Sequence <= f.Behind[index].Sequence)
+}
+
+// Encode returns the wire form of r.
+func (r *Request) Encode() []byte {
+	encoded := codec.AppendUints(codec.AppendBool(appendRefs(nil, r.Base), r.IsContext), uint64(r.AfterWriter))
+	encoded = r.SkipThrough.Append(codec.AppendBytes(codec.AppendBytes(encoded, r.After), r.Through))
+	if encoded = codec.AppendBool(encoded, r.Filter != nil); r.Filter != nil {
+		encoded = codec.AppendBool(codec.AppendUints(appendDots(encoded, r.Filter.Behind), uint64(r.Filter.End)), r.Filter.HasLegacy)
+	}
+	for _, key := range r.Keys {
+		encoded = codec.AppendBytes(encoded, key)
+	}
+	return encoded
+}
+
+// DecodeRequest parses a result of Request.Encode. The result aliases encoded.
+func DecodeRequest(encoded []byte) (Request, error) {
+	reader := codec.NewReader(encoded)
+	r := Request{Base: readRefs(reader), IsContext: reader.Bool(), AfterWriter: block.Writer(reader.Uint()), Interval: Interval{readKey(reader), readKey(reader)}}
+	var version [block.VersionBytes]byte
+	reader.Fill(version[:])
+	r.SkipThrough = block.DecodeVersion(version[:])
+	if reader.Bool() {
+		r.Filter = &Filter{readDots(reader), block.Writer(reader.Uint()), reader.Bool()}
+	}
+	for previous := r.After; reader.Len() > 0; {
+		key := readKey(reader)
+		if !r.contains(key) || bytes.Compare(key, previous) <= 0 {
+			reader.Failf("listed key %q is out of order", key)
+		}
+		r.Keys, previous = append(r.Keys, key), key
+	}
+	if len(r.Through) > 0 && !r.contains(r.Through) {
+		reader.Failf("the interval after key %q is empty", r.After)
+	}
+	return r, reader.Finish()
+}

@@ -1,0 +1,412 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const (
+	// MaxAskedBlocks keeps one question within a short connection.
+	MaxAskedBlocks = 512
+	// maxLegacyTail limits the format 1 blocks after the base that the sender is asked about.
+	maxLegacyTail = 128 << 10
+	// maxUnfilteredTail is how many blocks after the base, besides unreplicated writes, a request may leave undescribed.
+	maxUnfilteredTail = 4096
+)
+
+var errUnrequested = fmt.Errorf("%w: a snapshot chunk was not requested", codec.ErrMalformed)
+
+// Step is what the driver of a Download does next. One field is set.
+type Step struct {
+	// Ask lists blocks. The driver asks whether the sender's pinned view contains each, and calls Answer.
+	Ask []block.Ref
+	// Request goes to the sender, and its chunks to Add.
+	Request *Request
+	// NeedsReopening says that this replica knows forks that the target lacks. The driver sends them, and opens a snapshot again.
+	NeedsReopening bool
+	// IsComplete says that Install is next.
+	IsComplete bool
+}
+
+// inquiry is the questions about the current target. They are cheap, so a restart repeats those that progress does not record.
+type inquiry struct {
+	askedCount int
+	onAnswer   func(isContained []bool)
+	// confirmedCount of the refs of the current askAll are contained.
+	confirmedCount int
+	// rejectedBaseCount is the number of log prefixes that the target does not include.
+	rejectedBaseCount int
+	hasAskedWitnesses map[int]bool
+	// unverified is nil until the contexts have been compared.
+	unverified []block.Ref
+	forks      store.Forks
+
+	askedWitness, coveredWitness []block.Ref
+	legacyEnd                    uint64
+	coveredLegacy                []uint64
+}
+
+// Next returns the next step for the current target. If the caller lets no peer's block merge until the
+// installation, isExclusive lets a new download merge its chunks as they arrive.
+func (d *Download) Next(ctx context.Context, isExclusive bool) (Step, error) {
+	if len(d.progress.Passes) == 0 {
+		return Step{NeedsReopening: true}, nil
+	}
+	d.request, d.onAnswer = nil, nil
+	for _, findStep := range []func() (*Step, error){
+		d.checkForks, d.askAboutEarlierTargets, d.findBase, d.fetchContext, d.compareContexts, d.checkForks, d.askAboutLegacy,
+		func() (*Step, error) { return d.fetchRanges(isExclusive) }, func() (*Step, error) { return d.fetchStaleKeys(ctx) },
+	} {
+		step, err := findStep()
+		if err != nil {
+			return Step{}, err
+		}
+		if step != nil {
+			if step.Request != nil {
+				request := *step.Request
+				d.request = &request
+			}
+			return *step, nil
+		}
+	}
+	return Step{IsComplete: true}, nil
+}
+
+// Answer records, for each block of the last Step.Ask, whether the target contains it.
+func (d *Download) Answer(isContained []bool) error {
+	if d.onAnswer == nil || len(isContained) != d.askedCount {
+		return fmt.Errorf("%w: peer answered for %d blocks of a snapshot, which were not asked about", codec.ErrMalformed, len(isContained))
+	}
+	d.onAnswer(isContained)
+	d.onAnswer, d.isSaved = nil, false
+	return nil
+}
+
+func (d *Download) ask(refs []block.Ref, onAnswer func(isContained []bool)) *Step {
+	d.askedCount, d.onAnswer = len(refs), onAnswer
+	return &Step{Ask: refs}
+}
+
+// askAll asks about the next of refs, which is not empty, and calls onResult once it is known whether the target contains them all.
+func (d *Download) askAll(refs []block.Ref, onResult func(containsAll bool)) *Step {
+	first := min(d.confirmedCount, len(refs)-1)
+	return d.ask(refs[first:min(first+MaxAskedBlocks, len(refs))], func(isContained []bool) {
+		d.confirmedCount = first + len(isContained)
+		if containsAll := !slices.Contains(isContained, false); !containsAll || d.confirmedCount == len(refs) {
+			d.confirmedCount = 0
+			onResult(containsAll)
+		}
+	})
+}
+
+func (d *Download) checkForks() (*Step, error) {
+	if err := errors.Join(d.destination.MarkForks(d.forks), d.destination.Sync()); err != nil {
+		return nil, err
+	}
+	if !d.getPass().Target.Forks.Includes(d.destination.View().Forks) {
+		return &Step{NeedsReopening: true}, nil
+	}
+	return nil, nil
+}
+
+// askAboutEarlierTargets finds out which finished ranges may hold versions that the target lacks.
+func (d *Download) askAboutEarlierTargets() (*Step, error) {
+	current, p := d.getPass(), &d.progress
+	for _, earlier := range p.Passes[:len(p.Passes)-1] {
+		isContained, isKnown := current.Contains[earlier.Number]
+		if !isKnown {
+			return d.askAll(block.ListRefs(earlier.Target.Heads), func(containsAll bool) {
+				current.Contains[earlier.Number], p.NeedsCheck = containsAll, p.NeedsCheck || !containsAll && len(p.Layers) > 0
+			}), nil
+		}
+		if witness := earlier.Target.Legacy.Witness; !isContained && len(witness) > 0 && !d.hasAskedWitnesses[earlier.Number] {
+			return d.askAll(witness, func(containsAll bool) {
+				if d.hasAskedWitnesses == nil {
+					d.hasAskedWitnesses = make(map[int]bool)
+				}
+				d.hasAskedWitnesses[earlier.Number], p.NeedsLegacyCheck = true, p.NeedsLegacyCheck || !containsAll
+			}), nil
+		}
+	}
+	return nil, nil
+}
+
+// findBase proposes shorter and shorter prefixes of the local log, down to the empty one.
+func (d *Download) findBase() (*Step, error) {
+	p := d.getPass()
+	for !p.HasBase {
+		prefix, err := d.destination.ReadPrefix(p.BaseEnd)
+		if err != nil {
+			return nil, err
+		}
+		p.BaseEnd, p.Base, p.HasBase = prefix.End, store.ListRefs(prefix.Heads), prefix.End == 0
+		if p.HasBase {
+			break
+		}
+		if len(p.Base) <= maxBaseHeads {
+			return d.askAll(p.Base, func(containsAll bool) {
+				if p.HasBase = containsAll; !containsAll {
+					d.shortenBase()
+				}
+			}), nil
+		}
+		d.shortenBase()
+	}
+	return nil, nil
+}
+
+func (d *Download) shortenBase() {
+	p, unreplicated := d.getPass(), d.destination.View().Replication.Unreplicated
+	if len(unreplicated) > 0 && unreplicated[0].First < p.BaseEnd {
+		p.BaseEnd = unreplicated[0].First
+		return
+	}
+	p.BaseEnd -= min(p.BaseEnd, 1<<min(8+2*d.rejectedBaseCount, 62))
+	d.rejectedBaseCount++
+}
+
+// isUsableAsBase reports whether a request may name the heads of an earlier pass.
+func (d *Download) isUsableAsBase(earlier *pass) bool {
+	return d.getPass().Contains[earlier.Number] && len(earlier.Target.Heads) <= maxBaseHeads
+}
+
+func (d *Download) fetchContext() (*Step, error) {
+	p := d.getPass()
+	if p.ContextThrough == 0 {
+		for _, earlier := range d.progress.Passes {
+			if earlier.hasContext() && earlier.BaseEnd == p.BaseEnd && d.isUsableAsBase(earlier) {
+				p.ContextBase = earlier.Number
+			}
+		}
+	}
+	if p.ContextThrough != lastWriter {
+		request := &Request{Base: p.Base, IsContext: true, AfterWriter: p.ContextThrough}
+		if p.ContextBase != 0 {
+			request.Base = block.ListRefs(d.findPass(p.ContextBase).Target.Heads)
+		}
+		return &Step{Request: request}, nil
+	}
+	if p.ContextBase == 0 {
+		return nil, nil
+	}
+	combined := *p
+	combined.ContextFile, combined.ContextBase, combined.ContextCount = d.allocateNumber(), 0, 0
+	older, olderError := d.openContext(d.findPass(p.ContextBase))
+	newer, newerError := d.openContext(p)
+	file, err := d.openContext(&combined)
+	if err = errors.Join(err, olderError, newerError); err == nil {
+		err = file.appendOverlay(older, newer)
+	}
+	if err == nil {
+		combined.ContextCount = file.count
+		*p, d.isSaved = combined, false
+	}
+	return nil, err
+}
+
+// compareContexts looks for forks, under which a dot would not mean the same block on both sides.
+func (d *Download) compareContexts() (*Step, error) {
+	p := d.getPass()
+	if d.unverified == nil && d.destination.View().End > 0 {
+		comparison := store.ContextComparison{Unverified: []block.Ref{}}
+		file, err := d.openContext(p)
+		if err == nil {
+			err = file.Visit(func(entry store.ContextEntry) error {
+				return d.destination.Compare(&comparison, entry, p.BaseEnd, maxFilterWriters)
+			})
+		}
+		if err = errors.Join(err, d.destination.CompareHeads(&comparison, p.Target.Heads)); err != nil {
+			return nil, err
+		}
+		d.unverified, d.forks = comparison.Unverified, comparison.Forks
+	}
+	if len(d.unverified) == 0 {
+		return nil, nil
+	}
+	return d.ask(d.unverified[:min(len(d.unverified), MaxAskedBlocks)], func(isContained []bool) {
+		for i, ref := range d.unverified[:len(isContained)] {
+			if !isContained[i] {
+				d.forks = d.forks.Add(block.Dot{Writer: ref.Dot.Writer})
+			}
+		}
+		d.unverified = d.unverified[len(isContained):]
+	}), nil
+}
+
+// askAboutLegacy finds out which local format 1 blocks the target has: usually all.
+func (d *Download) askAboutLegacy() (*Step, error) {
+	view, baseEnd := d.destination.View(), d.getPass().BaseEnd
+	witness := view.Legacy.Witness
+	// An installation that has begun keeps its answers. If it turns out to be outdated, they are brought up to date.
+	if slices.Equal(witness, d.coveredWitness) || d.installation != nil {
+		return nil, nil
+	}
+	if d.askedWitness == nil || d.coveredWitness != nil {
+		return d.askAll(witness, func(containsAll bool) {
+			d.askedWitness, d.coveredWitness = witness, nil
+			if containsAll {
+				d.coveredWitness = witness
+			}
+		}), nil
+	}
+	var refs []block.Ref
+	var positions []uint64
+	position, end := max(d.legacyEnd, baseEnd), min(view.End, max(baseEnd, view.GetPrunedEnd())+maxLegacyTail)
+	for position < end && len(refs) < MaxAskedBlocks {
+		source, err := d.destination.ReadPack(position, store.DepthLinks)
+		if unreadable, isSkipped := store.FindUnreadable(err); isSkipped {
+			position = unreadable.End
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		for ; position < min(end, source.Range().End) && len(refs) < MaxAskedBlocks; position++ {
+			if link := source.GetBlockLink(int(position - source.First)); link.Dot.IsLegacy() {
+				refs, positions = append(refs, link.Ref()), append(positions, position)
+			}
+		}
+	}
+	if len(refs) == 0 {
+		d.legacyEnd = position
+		return nil, nil
+	}
+	return d.ask(refs, func(isContained []bool) {
+		for i := range positions {
+			if isContained[i] {
+				d.coveredLegacy = append(d.coveredLegacy, positions[i])
+			}
+		}
+		d.legacyEnd = position
+	}), nil
+}
+
+// findUnfinishedRange returns the next range after the last chunk that is not at the current pass, wrapping around.
+func (d *Download) findUnfinishedRange() (keyRange, bool) {
+	unfinished := slices.DeleteFunc(slices.Clone(d.progress.Ranges), func(r keyRange) bool { return r.Pass == d.getPass().Number })
+	if len(unfinished) == 0 {
+		return keyRange{}, false
+	}
+	return unfinished[max(0, slices.IndexFunc(unfinished, func(r keyRange) bool { return bytes.Compare(r.After, d.progress.Cursor) >= 0 }))], true
+}
+
+func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
+	next, found := d.findUnfinishedRange()
+	if !found {
+		return nil, nil
+	}
+	p, view := d.getPass(), d.destination.View()
+	request := &Request{Base: p.Base, Interval: next.Interval}
+	needsFilter := view.End > p.BaseEnd+view.Replication.CountUnreplicated()+maxUnfilteredTail
+	findEntry, covers := d.destination.FindContextEntry, d.destination.AreMerged
+	if next.Pass != 0 {
+		// The range must be refreshed against exactly its old target. A key that it lists would otherwise lack a version that only this replica had.
+		earlier := d.findPass(next.Pass)
+		file, err := d.openContext(earlier)
+		if err != nil {
+			return nil, err
+		}
+		findEntry, covers = file.Find, func(refs []block.Ref) (bool, error) { return d.isInTarget(earlier, refs) }
+		if needsFilter = !d.isUsableAsBase(earlier); !needsFilter {
+			request.Base = block.ListRefs(earlier.Target.Heads)
+		}
+	}
+	var err error
+	if (needsFilter || !p.IsExact) && (view.End > 0 || next.Pass != 0) {
+		request.Filter, err = d.makeFilter(findEntry, covers)
+	}
+	if err == nil && isExclusive && d.installation == nil && len(d.progress.Layers) == 0 && d.progress.Partial.Size == 0 {
+		d.installation, err = d.startInstallation()
+	}
+	d.continuePartialKey(request)
+	return &Step{Request: request}, err
+}
+
+// isInTarget reports whether the target of an earlier pass is known to contain refs.
+func (d *Download) isInTarget(earlier *pass, refs []block.Ref) (bool, error) {
+	file, err := d.openContext(earlier)
+	for i := 0; i < len(refs) && err == nil; i++ {
+		var entry store.ContextEntry
+		entry, err = file.Find(refs[i].Dot.Writer)
+		if !entry.Covers(refs[i].Dot, refs[i].ID.HashPrefix()) && !slices.Contains(earlier.Target.Legacy.Witness, refs[i]) {
+			position, found, err := d.destination.FindPosition(refs[i].ID)
+			if !found || position >= earlier.BaseEnd {
+				return false, err
+			}
+		}
+	}
+	return err == nil, err
+}
+
+// makeFilter describes the history whose context and coverage the two functions give.
+func (d *Download) makeFilter(findEntry func(block.Writer) (store.ContextEntry, error), covers func([]block.Ref) (bool, error)) (*Filter, error) {
+	p, errFull := d.getPass(), errors.New("the filter is full")
+	hasLegacy, coverError := covers(p.Target.Legacy.Witness)
+	file, err := d.openContext(p)
+	if err = errors.Join(err, coverError); err != nil {
+		return nil, err
+	}
+	filter := &Filter{End: lastWriter, HasLegacy: hasLegacy}
+	err = file.Visit(func(theirs store.ContextEntry) error {
+		mine, err := findEntry(theirs.Writer)
+		if err != nil || mine.Count >= theirs.Count {
+			return err
+		}
+		if len(filter.Behind) >= d.filterLimit {
+			filter.End = theirs.Writer
+			return errFull
+		}
+		filter.Behind = append(filter.Behind, block.Dot{Writer: theirs.Writer, Sequence: mine.Count})
+		return nil
+	})
+	if errors.Is(err, errFull) {
+		err = nil
+	}
+	return filter, err
+}
+
+func (d *Download) continuePartialKey(request *Request) {
+	if partial := &d.progress.Partial; partial.Size > 0 {
+		request.After, request.SkipThrough = partial.Previous, partial.Version
+		request.Keys = slices.DeleteFunc(request.Keys, func(key []byte) bool { return !request.contains(key) })
+	}
+}
+
+// fetchStaleKeys requests the keys whose chunks came from a target that the current one does not include, where that matters.
+func (d *Download) fetchStaleKeys(ctx context.Context) (*Step, error) {
+	p := &d.progress
+	if p.NeedsCheck && len(d.staleKeys) == 0 {
+		if d.staleThrough != nil {
+			p.CheckedThrough = d.staleThrough
+		}
+		p.Partial = partialKey{}
+		var err error
+		if d.staleKeys, err = d.findStaleKeys(ctx); err != nil {
+			return nil, err
+		}
+		if len(d.staleKeys) == 0 {
+			p.NeedsCheck, p.NeedsLegacyCheck, d.isSaved = false, false, false
+		} else {
+			d.staleThrough = d.staleKeys[len(d.staleKeys)-1]
+		}
+	}
+	if len(d.staleKeys) == 0 {
+		return nil, nil
+	}
+	request, size := &Request{Interval: Interval{After: p.CheckedThrough}}, 0
+	if bytes.Compare(p.Cursor, request.After) > 0 && bytes.Compare(p.Cursor, d.staleKeys[0]) < 0 {
+		request.After = p.Cursor // The same layer goes on.
+	}
+	for i := 0; i < len(d.staleKeys) && size < maxListedBytes; i++ {
+		request.Keys, request.Through, size = append(request.Keys, d.staleKeys[i]), d.staleKeys[i], size+len(d.staleKeys[i])+1
+	}
+	d.continuePartialKey(request)
+	return &Step{Request: request}, nil
+}

@@ -1,0 +1,90 @@
+package snapshot
+
+import (
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// Target is the history whose state a snapshot has.
+type Target struct {
+	// Digest is store.View.Digest. It names the target.
+	Digest     block.ID
+	Genesis    block.Hash
+	Heads      []block.Link
+	BlockCount uint64
+	Legacy     store.Legacy
+	Forks      store.Forks
+}
+
+// NewTarget returns the target of a pinned view.
+func NewTarget(view *store.View) Target {
+	return Target{view.Digest(), view.Genesis, store.ListLinks(view.Heads), view.End, view.Legacy, view.Forks}
+}
+
+// EncodeChunk returns t as a chunk, since any number of heads must get through a short connection.
+func (t *Target) EncodeChunk() []byte {
+	encoded := append(append(codec.AppendUints(nil, Format, kindTarget), t.Digest[:]...), t.Genesis[:]...)
+	encoded = codec.AppendUints(encoded, t.BlockCount, t.Legacy.BlockCount, uint64(len(t.Heads)))
+	for _, head := range t.Heads {
+		encoded = head.Dot.Append(append(encoded, head.Hash[:]...))
+	}
+	return appendDigest(appendDots(appendRefs(encoded, t.Legacy.Witness), t.Forks))
+}
+
+func readTarget(reader *codec.Reader) *Target {
+	t := &Target{}
+	reader.Fill(t.Digest[:])
+	reader.Fill(t.Genesis[:])
+	t.BlockCount, t.Legacy.BlockCount = reader.Uint(), reader.Uint()
+	t.Heads = make([]block.Link, reader.Count(reader.Len()/len(block.Hash{})))
+	for i := range t.Heads {
+		reader.Fill(t.Heads[i].Hash[:])
+		t.Heads[i].Dot = block.ReadDot(reader)
+	}
+	t.Legacy.Witness, t.Forks = readRefs(reader), readDots(reader)
+	if len(t.Heads) == 0 || t.BlockCount < uint64(len(t.Heads)) || t.BlockCount > block.MaxTime {
+		reader.Failf("a target of %d blocks has %d heads", t.BlockCount, len(t.Heads))
+	}
+	return t
+}
+
+func appendRefs(buffer []byte, refs []block.Ref) []byte {
+	buffer = codec.AppendUints(buffer, uint64(len(refs)))
+	for _, ref := range refs {
+		buffer = ref.Dot.Append(append(buffer, ref.ID[:]...))
+	}
+	return buffer
+}
+
+func readRefs(reader *codec.Reader) []block.Ref {
+	refs := make([]block.Ref, reader.Count(reader.Len()/len(block.ID{})))
+	for i := range refs {
+		reader.Fill(refs[i].ID[:])
+		refs[i].Dot = block.ReadDot(reader)
+	}
+	return refs
+}
+
+// appendDots appends dots whose writers ascend, each writer as its difference to the previous one.
+func appendDots(buffer []byte, dots []block.Dot) []byte {
+	buffer = codec.AppendUints(buffer, uint64(len(dots)))
+	var previous block.Writer
+	for _, dot := range dots {
+		buffer, previous = codec.AppendUints(buffer, uint64(dot.Writer-previous), dot.Sequence), dot.Writer
+	}
+	return buffer
+}
+
+func readDots(reader *codec.Reader) []block.Dot {
+	dots := make([]block.Dot, reader.Count(reader.Len()/2))
+	var previous block.Writer
+	for i := range dots {
+		dots[i] = block.Dot{Writer: previous + block.Writer(reader.Uint()), Sequence: reader.Uint()}
+		if dots[i].Writer <= previous || dots[i].Sequence > block.MaxSequence {
+			reader.Failf("dot %s is invalid or out of order", dots[i])
+		}
+		previous = dots[i].Writer
+	}
+	return dots
+}

@@ -1,0 +1,122 @@
+package frontier
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// Prefix is the first End blocks of the merge log, which are closed under ancestors.
+type Prefix struct {
+	End uint64
+	// Heads are in log order.
+	Heads []Head
+}
+
+// Hole is log positions whose blocks are merged and not stored: they were pruned, or a state merge stood in for them.
+type Hole struct {
+	mergelog.Range
+	// Heads are in the hole, in log order. Every other block of the hole is an ancestor of one.
+	Heads []Head
+	// Stamp, at most First, is the log position of the versions and context entries that a state merge installed.
+	// A prefix that ends after Stamp and before End would seem to include them, so no such prefix is ever used.
+	Stamp uint64
+}
+
+// History says which merged blocks the log does not store. Views share it, so it is replaced, never modified.
+type History struct {
+	// Holes ascend. Only the first may start at position 0.
+	Holes []Hole
+	// Horizon is the prefix that ends with the last hole.
+	Horizon Prefix
+	// LegacyHorizon is the prefix whose format 1 blocks may be unknown by hash. They have no dot either.
+	LegacyHorizon Prefix
+}
+
+// FindNextHole returns the first hole that ends after position.
+func (h *History) FindNextHole(position uint64) (Hole, bool) {
+	index := sort.Search(len(h.Holes), func(i int) bool { return h.Holes[i].End > position })
+	if index == len(h.Holes) {
+		return Hole{}, false
+	}
+	return h.Holes[index], true
+}
+
+// IsInHole reports whether the block at position is merged and not stored.
+func (h *History) IsInHole(position uint64) bool {
+	hole, _ := h.FindNextHole(position)
+	return hole.Contains(position)
+}
+
+// GetPrunedEnd returns the end of the hole that starts the log, or 0.
+func (h *History) GetPrunedEnd() uint64 {
+	if hole, _ := h.FindNextHole(0); hole.First == 0 {
+		return hole.End
+	}
+	return 0
+}
+
+// CountUnstored returns the number of blocks in all holes.
+func (h *History) CountUnstored() (count uint64) {
+	for _, hole := range h.Holes {
+		count += hole.Len()
+	}
+	return count
+}
+
+// IsUsablePrefixEnd reports whether the positions below end are exactly those of a prefix's blocks and versions.
+func (h *History) IsUsablePrefixEnd(end uint64) bool {
+	hole, found := h.FindNextHole(end)
+	return !found || end <= hole.Stamp
+}
+
+// Prune returns the history without the blocks of prefix.
+func (h History) Prune(prefix Prefix) History {
+	later := slices.DeleteFunc(slices.Clone(h.Holes), func(hole Hole) bool { return hole.End <= prefix.End })
+	h.Holes = append([]Hole{{Range: mergelog.Range{End: prefix.End}, Heads: prefix.Heads}}, later...)
+	if len(later) == 0 {
+		h.Horizon = prefix
+	}
+	return h
+}
+
+// MakeMutation returns the mutation that stores h. Version 1 of the value ends after the hashes of the horizon.
+func (h *History) MakeMutation() mergelog.Mutation {
+	value := appendHeadDots(appendHeadHashes(codec.AppendUints(nil, h.Horizon.End), h.Horizon.Heads), h.Horizon.Heads)
+	value = codec.AppendUints(appendHeads(codec.AppendUints(value, h.LegacyHorizon.End), h.LegacyHorizon.Heads), uint64(len(h.Holes)))
+	for _, hole := range h.Holes {
+		value = appendHeads(codec.AppendUints(value, hole.Stamp, hole.First, hole.End), hole.Heads)
+	}
+	return mergelog.Mutation{Key: keyspace.History, Value: value}
+}
+
+func (f *Frontier) readHistory(reader *codec.Reader) {
+	h := History{Horizon: Prefix{reader.Uint(), readHeadHashes(reader)}}
+	f.HasVersion1Horizon = reader.Len() == 0
+	if f.HasVersion1Horizon {
+		h = h.Prune(h.Horizon)
+		h.LegacyHorizon = h.Horizon
+	} else {
+		readHeadDots(reader, h.Horizon.Heads)
+		h.LegacyHorizon = Prefix{reader.Uint(), readHeads(reader)}
+		for range reader.Count(reader.Len()) {
+			h.Holes = append(h.Holes, Hole{Stamp: reader.Uint(), Range: mergelog.Range{First: reader.Uint(), End: reader.Uint()}, Heads: readHeads(reader)})
+		}
+	}
+	f.History, f.holeHeads = h, make(map[block.ID]uint64)
+	for _, hole := range h.Holes {
+		for _, head := range hole.Heads {
+			f.holeHeads[head.Hash.ID()] = head.Position
+		}
+	}
+}
+
+// FindHoleHead returns the log position of a head of a hole.
+func (f *Frontier) FindHoleHead(id block.ID) (position uint64, found bool) {
+	position, found = f.holeHeads[id]
+	return position, found
+}

@@ -1,0 +1,122 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// A format 1 block has no dot, so only its hash tells whether it is merged. Pruning therefore keeps those hashes.
+// They are unknown only below History.LegacyHorizon: where a version 1 store had pruned, or a state merge brought such blocks.
+
+// MarkPruned records format 1 blocks that a peer has found below the legacy horizon, so that they count as merged parents.
+func (s *Store) MarkPruned(ids []block.ID) error {
+	return s.withCommitLock(func() error {
+		if s.frontier.LegacyHorizon.End == 0 {
+			return errors.New("peer reports pruned format 1 blocks, and none are pruned here")
+		}
+		record, marked := &mergelog.Record{}, make(map[block.ID]bool)
+		for _, id := range ids {
+			if _, found, err := s.findMerged(block.Ref{ID: id}, 0); err != nil {
+				return err
+			} else if !found {
+				record.Mutations, marked[id] = append(record.Mutations, mergelog.Mutation{Key: keyspace.MakeIDKey(keyspace.PrunedBlock, id), Value: keyspace.Present}), true
+			}
+		}
+		if len(marked) == 0 {
+			return nil
+		}
+		record.Mutations = append(record.Mutations, s.frontier.Staging.ResolvePruned(marked)...)
+		return s.commit(record, nil)
+	})
+}
+
+// isAboveLegacyHorizon reports whether a block is certainly not below the legacy horizon, where nothing could detect
+// its second merge. That prefix is closed under ancestors, so this holds for a child of one of its heads or of any block outside it.
+func (s *Store) isAboveLegacyHorizon(classes *classification, p *pack.Pack, tableIndex int) bool {
+	horizon := &s.frontier.LegacyHorizon
+	return slices.ContainsFunc(p.Parents(tableIndex-p.ExternalCount), func(parent uint16) bool {
+		switch classes.states[parent] {
+		case stateAbsent:
+			return !p.Dots[parent].IsLegacy()
+		case stateMerged:
+			return classes.positions[parent] >= horizon.End || slices.ContainsFunc(horizon.Heads, func(head Head) bool { return head.Hash == p.Table[parent] })
+		default:
+			return true
+		}
+	})
+}
+
+// putLegacyPositions adds the positions of the format 1 blocks among heads to run, so that they stay known after their hole is gone.
+func putLegacyPositions(run *index.Run, heads []Head) {
+	for _, head := range slices.SortedFunc(slices.Values(heads), func(a, b Head) int { return block.CompareHashes(a.Hash, b.Hash) }) {
+		if head.Dot.IsLegacy() {
+			run.Put([]byte(keyspace.MakeIDKey(keyspace.Position, head.Hash.ID())), codec.AppendUints(nil, head.Position))
+		}
+	}
+}
+
+// migrateHorizon upgrades a store that version 1 has pruned. Each step can be repeated, and the last one ends the migration.
+func (s *Store) migrateHorizon() error {
+	if !s.frontier.HasVersion1Horizon {
+		return nil
+	}
+	entries, err := s.findMisplacedVersions()
+	if err != nil {
+		return err
+	}
+	run := s.index.NewRun("migration")
+	putLegacyPositions(run, s.frontier.Horizon.Heads)
+	for _, key := range slices.Sorted(maps.Keys(entries)) {
+		run.Put([]byte(key), entries[key].AppendValue(nil))
+	}
+	if err := run.Commit(); err != nil {
+		return err
+	}
+	if err := s.syncIndex(); err != nil {
+		return err
+	}
+	return errors.Join(s.withCommitLock(func() error {
+		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{s.frontier.History.MakeMutation()}}, nil)
+	}), s.Sync())
+}
+
+// findMisplacedVersions returns corrected entries by index key. A version 1 snapshot moved the local blocks that it
+// lacked to the start of the stored log, and left their versions with old positions, which lie below the horizon.
+func (s *Store) findMisplacedVersions() (map[string]Entry, error) {
+	entries := make(map[string]Entry)
+	for position := s.frontier.Horizon.End; position < s.state.GetCheckpointEnd(); position++ {
+		source, err := s.ReadPack(position, mergelog.DecodeValues)
+		if unreadable, isSkipped := mergelog.FindUnreadable(err); isSkipped {
+			position = unreadable.End - 1
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		content, hash := &source.Blocks[position-source.First], &source.Hashes()[position-source.First]
+		for i, operation := range content.Operations {
+			live, err := s.FindVersions(operation.Key)
+			if err != nil {
+				return nil, err
+			}
+			index := slices.IndexFunc(live, func(entry Entry) bool { return entry.Version == content.GetVersion(i, hash) })
+			if index < 0 {
+				continue
+			}
+			if live[index].Position == position {
+				return entries, nil // The moved blocks end before this one.
+			}
+			live[index].Position = position
+			entries[string(keyspace.AppendVersionKey(nil, keyspace.State, operation.Key, live[index].Version))] = live[index]
+		}
+	}
+	return entries, nil
+}
