@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -64,40 +65,34 @@ func openRecordedTablet(t *testing.T, random *rand.Rand, writeCount int) (relay,
 
 func requireState(t *testing.T, imageIndex int, actual *replica, expected []string) {
 	t.Helper()
-	if !slices.Equal(actual.describe(), expected) {
-		t.Fatalf("image %d: the state of %s is %q, expected %q", imageIndex, actual.name, actual.describe(), expected)
-	}
+	requireEqualLines(t, fmt.Sprint("image ", imageIndex), actual.describe(), expected)
 }
 
 func TestPowerLossDuringInstall(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	relay, tablet, recorder := openRecordedTablet(t, random, 300)
-	base := Target{Heads: store.ListHashes(tablet.View().Heads), BlockCount: tablet.View().End}
+	baseEnd := tablet.View().End
 	relay.writeRandom(random, 100, 300)
 	// The snapshot contains the first local writes, and not the others.
 	tablet.writeRandom(random, 100, 10)
 	relay.pull(tablet)
 	tablet.writeRandom(random, 100, 10)
-	pin, err := relay.NewPin()
-	requireNoError(t, err)
-	defer pin.Close()
+	sender := relay.openSender()
+	pin := sender.pin
 	relay.pull(tablet)
 	before, after := tablet.describe(), relay.describe()
 	// It also contains the first staged blocks. The others wait for the block at gap.
 	gap := relay.View().End
 	relay.writeRandom(random, 100, 21)
-	tablet.pullRange(relay, store.Range{First: base.BlockCount + 200, End: pin.View.End})
+	tablet.pullRange(relay, store.Range{First: baseEnd + 200, End: pin.View.End})
 	tablet.pullRange(relay, store.Range{First: gap + 1, End: relay.View().End})
 	final := relay.describe()
 
-	d, err := Start(tablet.fs, "download", base.BlockCount, base.ListHeadIDs())
-	requireNoError(t, err)
-	download(t, d, relay, pin, 1000)
-	requireNoError(t, d.Save())
-	contains := listContained(t, tablet, base.BlockCount, relay, pin)
+	d := tablet.startDownload()
+	requireNoError(t, errors.Join(sender.connect(d).run(), d.Save()))
 	images := recorder.record(func() {
-		_, err := d.Install(t.Context(), tablet.Store, contains, completeCoverage(t, tablet, base.BlockCount, relay, pin))
+		_, err := d.Install(t.Context())
 		requireNoError(t, err)
 	})
 
@@ -110,28 +105,28 @@ func TestPowerLossDuringInstall(t *testing.T) {
 			if requireState(t, index, restarted, before); index == len(images)-1 {
 				t.Fatal("the installation was lost after it had returned")
 			}
-			resumed, err := Resume(image, "download")
+			resumed, err := Resume(image, downloadDirectory, restarted.Store)
 			requireNoError(t, err)
-			_, err = resumed.Install(t.Context(), restarted.Store, contains, completeCoverage(t, restarted, base.BlockCount, relay, pin))
-			requireNoError(t, errors.Join(err, resumed.Discard()))
+			c := sender.connect(resumed)
+			c.remainingChunks = 0
+			requireNoError(t, c.run())
+			restarted.install(resumed)
 		}
+		restarted.finishMaintenance()
 		requireState(t, index, restarted, after)
-		// The renumbered local writes must still be readable for their upload.
-		for position := pin.View.End; position < restarted.View().End; position++ {
+		// The local writes must still be readable for their upload.
+		for position := baseEnd; position < baseEnd+20; position++ {
 			_, err := restarted.ReadPack(position, store.DepthValues)
 			requireNoError(t, err)
 		}
-		if count := restarted.View().Replication.CountUnreplicated(); count != 10 {
-			t.Fatalf("image %d: %d blocks are unreplicated, expected 10", index, count)
+		if count := restarted.View().Replication.CountUnreplicated(); count != 20 {
+			t.Fatalf("image %d: %d blocks are unreplicated, expected 20", index, count)
 		}
 		if view := restarted.View(); view.StagedCount != 20 || view.MissingCount != 1 {
 			t.Fatalf("image %d: %d blocks are staged and %d missing, expected 20 and 1", index, view.StagedCount, view.MissingCount)
 		}
 		restarted.pullRange(relay, store.Range{First: gap, End: gap + 1})
-		for more := true; more; {
-			more, err = restarted.Maintain()
-			requireNoError(t, errors.Join(err, restarted.Sync()))
-		}
+		restarted.finishMaintenance()
 		requireState(t, index, restarted, final)
 	}
 	if t.Logf("%d of %d images have the snapshot", installedCount, len(images)); installedCount == len(images) {
@@ -139,27 +134,18 @@ func TestPowerLossDuringInstall(t *testing.T) {
 	}
 }
 
-func pruneTo(t *testing.T, tablet *replica, horizon store.Horizon) {
-	t.Helper()
-	for more := true; more; {
-		var err error
-		more, err = tablet.Prune(horizon)
-		requireNoError(t, err)
-	}
-}
-
 func TestPowerLossDuringPrune(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(2, 0))
 	relay, tablet, recorder := openRecordedTablet(t, random, 1000)
-	horizon, err := tablet.ProposeHorizon(25 << 10)
+	horizon, err := tablet.ProposePrune(25 << 10)
 	if requireNoError(t, err); horizon.End == 0 {
 		t.Fatal("the log is within the budget")
 	}
 	filesBefore, err := tablet.fs.List("data/log")
 	requireNoError(t, err)
 	expected := tablet.describe()
-	images := recorder.record(func() { pruneTo(t, tablet, horizon) })
+	images := recorder.record(func() { tablet.prune(horizon) })
 	relay.writeRandom(random, 100, 5)
 	expectedLater := relay.describe()
 
@@ -175,7 +161,7 @@ func TestPowerLossDuringPrune(t *testing.T) {
 			requireNoError(t, err)
 			position = retained.Range().End
 		}
-		pruneTo(t, restarted, horizon)
+		restarted.prune(horizon)
 		if files, err := image.List("data/log"); err != nil || slices.Contains(files, slices.Min(filesBefore)) {
 			t.Fatalf("image %d: the log has the files %q and the error %v, expected the oldest to be removed", index, files, err)
 		}

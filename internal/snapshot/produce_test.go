@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/workload"
@@ -20,10 +21,10 @@ func BenchmarkProduceChanges(b *testing.B) {
 		source, err := store.Open(store.Options{FS: vfs.NewMem(), Directory: "data", Manual: true, ValueRunBytes: runBytes})
 		requireNoError(b, err)
 		generator, order := workload.NewGenerator(1, keyCount), rand.New(rand.NewPCG(1, 0)).Perm(keyCount)
-		bases := make(map[int]Target)
+		bases := make(map[int][]block.Ref)
 		requireNoError(b, source.Write(&store.Write{Author: "writer"}))
 		for percent := range 100 {
-			bases[100-percent] = Target{Heads: store.ListHashes(source.View().Heads)}
+			bases[100-percent] = store.ListRefs(source.View().Heads)
 			write := &store.Write{Author: "writer", Now: time.UnixMilli(1)}
 			for _, index := range order[percent*keyCount/100:][:keyCount/100] {
 				write.Operations = append(write.Operations, store.Operation{Key: []byte(workload.FormatKey(index)), Value: generator.GenerateValue(index)})
@@ -38,7 +39,7 @@ func BenchmarkProduceChanges(b *testing.B) {
 			base := bases[percent]
 			b.Run(fmt.Sprintf("run=%dMiB/changed=%d%%", runBytes>>20, percent), func(b *testing.B) {
 				for b.Loop() {
-					producer, err := NewProducer(source, pin, NewCache(vfs.NewMem(), "cache", pack.TargetBytes), Request{Base: base.ListHeadIDs()})
+					producer, err := NewProducer(source, pin, NewCache(vfs.NewMem(), "cache", pack.TargetBytes), Request{Base: base})
 					for isLast := false; !isLast && err == nil; {
 						_, isLast, err = producer.Next(pack.TargetBytes, 0)
 					}

@@ -15,17 +15,15 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-const testChunkBytes = 400
-
 // pinnedRelay has a history of two writers, and the heads that one of them had along the way.
 type pinnedRelay struct {
 	*replica
 	pin   *store.Pin
-	bases [][]block.ID
+	bases [][]block.Ref
 }
 
 func (r *pinnedRelay) addBase(source *replica) {
-	r.bases = append(r.bases, (&Target{Heads: store.ListHashes(source.View().Heads)}).ListHeadIDs())
+	r.bases = append(r.bases, store.ListRefs(source.View().Heads))
 }
 
 // newPinnedRelay starts the history with a batch of batchSize keys, which every base but the first has.
@@ -81,14 +79,20 @@ func (r *pinnedRelay) stream(cache *Cache, request Request, getSizeLimit func() 
 		if !bytes.Equal(chunk.After, cursor) || isLast != bytes.Equal(chunk.Through, request.Through) {
 			return nil, 0, fmt.Errorf("chunk %q does not continue request %q after %q", chunk.Interval, request.Interval, cursor)
 		}
-		for _, state := range chunk.Keys {
-			if !slices.ContainsFunc(state.Versions, func(version store.SnapshotVersion) bool { return version.Content != nil }) {
+		for _, version := range chunk.Versions {
+			live, err := r.FindVersions(version.Key)
+			if err != nil {
+				return nil, 0, err
+			}
+			index := slices.IndexFunc(live, func(entry store.Entry) bool { return entry.Version == version.Version })
+			if !slices.ContainsFunc(live, func(entry store.Entry) bool { return !producer.base.Contains(entry.Position) }) {
 				excessCount++
 				continue
 			}
-			for _, version := range state.Versions {
-				changes = append(changes, fmt.Sprint(string(state.Key), version.Version, version.Deleted, version.Content))
+			if producer.base.Contains(live[index].Position) {
+				version.Content = nil // The receiver ignores it.
 			}
+			changes = append(changes, fmt.Sprint(string(version.Key), version.Version, version.Dot, version.Deleted, version.Content))
 		}
 		if cursor = chunk.Through; isLast {
 			return changes, excessCount, nil

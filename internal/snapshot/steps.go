@@ -17,8 +17,9 @@ const (
 	MaxAskedBlocks = 512
 	// maxLegacyTail limits the format 1 blocks after the base that the sender is asked about.
 	maxLegacyTail = 128 << 10
-	// maxUnfilteredTail is how many blocks after the base, besides unreplicated writes, a request may leave undescribed.
-	maxUnfilteredTail = 4096
+	// maxUnfilteredBytes is how much of the log after the base a request may leave undescribed, and so may be
+	// sent again. A request without a filter shares the sender's cache.
+	maxUnfilteredBytes = 1 << 20
 )
 
 var errUnrequested = fmt.Errorf("%w: a snapshot chunk was not requested", codec.ErrMalformed)
@@ -304,7 +305,11 @@ func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
 	}
 	p, view := d.getPass(), d.destination.View()
 	request := &Request{Base: p.Base, Interval: next.Interval}
-	needsFilter := view.End > p.BaseEnd+view.Replication.CountUnreplicated()+maxUnfilteredTail
+	var tailBytes int
+	if err := d.destination.VisitPackSizes(store.Range{First: p.BaseEnd, End: view.End}, func(_ store.Range, size int) { tailBytes += size }); err != nil {
+		return nil, err
+	}
+	needsFilter := tailBytes > maxUnfilteredBytes || view.Horizon.End > p.BaseEnd
 	findEntry, covers := d.destination.FindContextEntry, d.destination.AreMerged
 	if next.Pass != 0 {
 		// The range must be refreshed against exactly its old target. A key that it lists would otherwise lack a version that only this replica had.

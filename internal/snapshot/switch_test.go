@@ -49,17 +49,11 @@ func TestReadDoesNotSpanTheSwitch(t *testing.T) {
 	requireNoError(t, relay.Write(&store.Write{Author: "relay"}))
 	writeValue("old")
 	tablet.pull(relay)
-	base := Target{Heads: store.ListHashes(tablet.View().Heads), BlockCount: tablet.View().End}
 	writeValue("new")
-	pin, err := relay.NewPin()
-	requireNoError(t, err)
-	defer pin.Close()
 
-	d, err := Start(tablet.fs, "download", base.BlockCount, base.ListHeadIDs())
-	requireNoError(t, err)
-	download(t, d, relay, pin, 1000)
-	requireNoError(t, d.Save())
-	_, err = d.Install(t.Context(), tablet.Store, nil, completeCoverage(t, tablet, base.BlockCount, relay, pin))
+	d := tablet.startDownload()
+	requireNoError(t, relay.openSender().connect(d).run())
+	_, err := d.Install(t.Context())
 	close(installed)
 	reader.Wait()
 	if requireNoError(t, err); value != "new" || readError != nil {

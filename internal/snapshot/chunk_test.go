@@ -1,0 +1,95 @@
+package snapshot
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// makeChunks returns one encoded chunk of each kind.
+func makeChunks() (chunks [][]byte) {
+	dot := block.Dot{Writer: 1 << 50, Sequence: 7}
+	for _, through := range []string{"z", "b"} {
+		builder := chunkBuilder{interval: Interval{After: []byte("a"), Through: []byte(through)}, isPartial: through == "b"}
+		builder.addVersion(store.SnapshotVersion{Key: []byte("key"), Version: block.Version{Time: 1, HashPrefix: 2}})
+		builder.addVersion(store.SnapshotVersion{Key: []byte("key"), Version: block.Version{Time: 3}, Dot: dot, Content: &store.Content{Author: []byte("a"), Value: make([]byte, 500)}})
+		chunks = append(chunks, builder.encode())
+	}
+	context := contextChunk{through: lastWriter, entries: []store.ContextEntry{{Writer: dot.Writer, Count: 7, Check: 9}}}
+	target := Target{Heads: []block.Link{{Dot: dot}}, BlockCount: 9, Legacy: store.Legacy{BlockCount: 2, Witness: []block.Ref{{}}}, Forks: store.Forks{dot}}
+	return append(chunks, context.encode(), target.EncodeChunk())
+}
+
+func TestDecodeChunkRejectsEveryChangedByte(t *testing.T) {
+	for _, encoded := range makeChunks() {
+		_, err := DecodeChunk(encoded)
+		requireNoError(t, err)
+		for i := range encoded {
+			changed := bytes.Clone(encoded)
+			changed[i] ^= 1
+			if _, err := DecodeChunk(changed); !errors.Is(err, codec.ErrMalformed) {
+				t.Fatalf("DecodeChunk with byte %d changed = %v, expected ErrMalformed", i, err)
+			}
+		}
+	}
+}
+
+func FuzzDecodeChunk(f *testing.F) {
+	for _, encoded := range makeChunks() {
+		f.Add(encoded[:len(encoded)-sha256.Size])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		chunk, err := DecodeChunk(appendDigest(bytes.Clone(body)))
+		if err != nil {
+			return
+		}
+		for i, version := range chunk.Versions {
+			isLastKey := bytes.Equal(version.Key, chunk.Versions[len(chunk.Versions)-1].Key)
+			if !chunk.contains(version.Key) && !chunk.isPartial || chunk.isPartial && isLastKey && bytes.Compare(version.Key, chunk.Through) <= 0 {
+				t.Fatalf("accepted key %q in interval %q", version.Key, chunk.Interval)
+			}
+			if !version.Dot.IsValid() || i > 0 && compareVersions(chunk.Versions[i-1], version) >= 0 {
+				t.Fatalf("accepted version %s with dot %s at index %d", version.Version, version.Dot, i)
+			}
+		}
+		if chunk.isPartial && len(chunk.Versions) == 0 {
+			t.Fatal("accepted a partial chunk without versions")
+		}
+		if chunk.Target != nil {
+			if again, err := DecodeChunk(chunk.Target.EncodeChunk()); err != nil || !reflect.DeepEqual(again.Target, chunk.Target) {
+				t.Fatalf("target %v does not survive its encoding: %v", chunk.Target, err)
+			}
+		}
+	})
+}
+
+func FuzzDecodeRequest(f *testing.F) {
+	dot := block.Dot{Writer: 1 << 50, Sequence: 7}
+	for _, request := range []Request{
+		{Base: []block.Ref{{Dot: dot}}, IsContext: true, AfterWriter: 3},
+		{Interval: Interval{[]byte("a"), []byte("z")}, SkipThrough: block.Version{Time: 1}, Keys: [][]byte{[]byte("b"), []byte("c")}},
+		{Filter: &Filter{Behind: []block.Dot{dot}, End: lastWriter, HasLegacy: true}},
+	} {
+		f.Add(request.Encode())
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		request, err := DecodeRequest(encoded)
+		if err != nil {
+			return
+		}
+		if again, err := DecodeRequest(request.Encode()); err != nil || !reflect.DeepEqual(again, request) {
+			t.Fatalf("request %v is %v, %v after its encoding", request, again, err)
+		}
+		for _, key := range request.Keys {
+			if !request.contains(key) {
+				t.Fatalf("accepted key %q in interval %q", key, request.Interval)
+			}
+		}
+	})
+}
