@@ -133,16 +133,19 @@ func (p *Pack) checkDistinct() error {
 	return nil
 }
 
-// computeDigest covers the hashes of the blocks without a child in the pack,
-// which in turn cover every other block and link.
+// computeDigest covers the hashes of the blocks without a child in the pack, which in turn cover
+// every other block and link. No hash in the pack covers the dots of the external parents, so it adds those.
 func (p *Pack) computeDigest() block.ID {
-	var leaves []byte
+	covered := make([]byte, 0, p.ExternalCount*maxDotBytes+len(block.Hash{}))
+	for _, dot := range p.Dots[:p.ExternalCount] {
+		covered = dot.Append(covered)
+	}
 	for i := p.ExternalCount; i < len(p.Table); i++ {
 		if !p.HasChild[i] {
-			leaves = append(leaves, p.Table[i][:]...)
+			covered = append(covered, p.Table[i][:]...)
 		}
 	}
-	return block.Hash(sha256.Sum256(leaves)).ID()
+	return block.Hash(sha256.Sum256(covered)).ID()
 }
 
 // AppendHeader appends the self-contained disk form of all but the payload.
