@@ -21,6 +21,13 @@ func makeHashes(random *rand.Rand, count int) []Hash {
 	return hashes
 }
 
+func listLinks(hashes []Hash) (links []Link) {
+	for _, hash := range hashes {
+		links = append(links, Link{Hash: hash})
+	}
+	return links
+}
+
 func listIndexes(count int) []uint16 {
 	indexes := make([]uint16, count)
 	for i := range indexes {
@@ -54,7 +61,7 @@ func TestCanonicalBytesAndCID(t *testing.T) {
 		if err != nil || hex.EncodeToString(canonical) != test.hexBytes {
 			t.Errorf("%s encodes as %x (%v), expected %s", test.name, canonical, err, test.hexBytes)
 		}
-		hash, err := encoder.HashWithParents(&test.block, parents)
+		hash, err := encoder.HashWithParents(&test.block, listLinks(parents))
 		if err != nil || hash.String() != test.cid {
 			t.Errorf("%s has CID %s (%v), expected %s", test.name, hash, err, test.cid)
 		}
@@ -87,7 +94,7 @@ func TestParentsAreSorted(t *testing.T) {
 func TestInvalidParentsAreRefused(t *testing.T) {
 	hashes := makeHashes(rand.New(rand.NewPCG(1, 2)), MaxParents+1)
 	for name, parents := range map[string][]Hash{"too many": hashes, "repeated": {hashes[0], hashes[1], hashes[0]}} {
-		if _, err := new(Encoder).HashWithParents(&Block{}, parents); err == nil {
+		if _, err := new(Encoder).HashWithParents(&Block{}, listLinks(parents)); err == nil {
 			t.Errorf("%s parents were accepted", name)
 		}
 	}

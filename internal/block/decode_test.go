@@ -38,7 +38,7 @@ func TestDecodeAcceptsCanonicalBytesOnly(t *testing.T) {
 	invalid := map[string][]byte{
 		"trailing byte":    append(slices.Clone(join), 0),
 		"long integer":     bytes.Replace(join, []byte("format\x01"), []byte("format\x18\x01"), 1),
-		"newer format":     bytes.Replace(join, []byte("format\x01"), []byte("format\x02"), 1),
+		"newer format":     bytes.Replace(join, []byte("format\x01"), []byte("format\x03"), 1),
 		"unsorted parents": slices.Concat(join[:firstLink], join[firstLink+linkBytes:], join[firstLink:firstLink+linkBytes]),
 		"unsorted keys":    bytes.Replace(examples[2], []byte("empty"), []byte("aaaaa"), 1),
 	}

@@ -1,7 +1,6 @@
 package dag_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -20,7 +19,9 @@ import (
 type graph struct {
 	hashes  []block.Hash
 	parents [][]int
+	dots    []block.Dot
 	indexes map[block.ID]int
+	counts  map[block.Writer]uint64
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -30,23 +31,36 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func makeContent(index int) *block.Block { return &block.Block{Time: uint64(index + 1)} }
-
-func (g *graph) listHashes(indexes []int) (hashes []block.Hash) {
-	for _, index := range indexes {
-		hashes = append(hashes, g.hashes[index])
-	}
-	return hashes
+func (g *graph) makeContent(index int) *block.Block {
+	return &block.Block{Dot: g.dots[index], Time: uint64(index + 1)}
 }
 
+func (g *graph) getLink(index int) block.Link {
+	return block.Link{Hash: g.hashes[index], Dot: g.dots[index]}
+}
+
+func (g *graph) listLinks(indexes []int) (links []block.Link) {
+	for _, index := range indexes {
+		links = append(links, g.getLink(index))
+	}
+	return links
+}
+
+// add continues the writer of the first parent that is its writer's last block, or starts a new one.
 func (g *graph) add(t *testing.T, parents ...int) int {
 	t.Helper()
-	parents = slices.Compact(slices.Sorted(slices.Values(parents)))
-	hash, err := new(block.Encoder).HashWithParents(makeContent(len(g.hashes)), g.listHashes(parents))
-	requireNoError(t, err)
 	if g.indexes == nil {
-		g.indexes = make(map[block.ID]int)
+		g.indexes, g.counts = make(map[block.ID]int), make(map[block.Writer]uint64)
 	}
+	writer := block.Writer(1 + len(g.counts))
+	if i := slices.IndexFunc(parents, func(parent int) bool { return g.counts[g.dots[parent].Writer] == g.dots[parent].Sequence }); i >= 0 {
+		writer = g.dots[parents[i]].Writer
+	}
+	g.counts[writer]++
+	g.dots = append(g.dots, block.Dot{Writer: writer, Sequence: g.counts[writer]})
+	parents = slices.Compact(slices.Sorted(slices.Values(parents)))
+	hash, err := new(block.Encoder).HashWithParents(g.makeContent(len(g.hashes)), g.listLinks(parents))
+	requireNoError(t, err)
 	g.indexes[hash.ID()], g.hashes, g.parents = len(g.hashes), append(g.hashes, hash), append(g.parents, parents)
 	return len(g.hashes) - 1
 }
@@ -121,7 +135,7 @@ func openServer(t *testing.T, random *rand.Rand, g *graph, members []bool) *serv
 	for batch := range slices.Chunk(s.order, 1+len(s.order)/200+random.IntN(100)) {
 		var builder pack.Builder
 		for _, index := range batch {
-			builder.Add(g.hashes[index], g.listHashes(g.parents[index]), makeContent(index))
+			builder.Add(g.hashes[index], g.listLinks(g.parents[index]), g.makeContent(index))
 		}
 		built, err := builder.Build()
 		requireNoError(t, err)
@@ -258,7 +272,7 @@ func TestFindAncestorsEqualsTheClosure(t *testing.T) {
 		g := generateGraph(t, random, 1000)
 		s := openServer(t, random, g, slices.Repeat([]bool{true}, len(g.hashes)))
 		first, second := random.IntN(1000), random.IntN(1000)
-		ancestors, err := dag.FindAncestors(s, []block.ID{g.hashes[first].ID(), g.hashes[second].ID()})
+		ancestors, err := dag.FindAncestors(s, block.ListRefs(g.listLinks([]int{first, second})))
 		requireNoError(t, err)
 		expected := g.findAncestors(first, second)
 		for position, index := range s.order {
@@ -266,8 +280,8 @@ func TestFindAncestorsEqualsTheClosure(t *testing.T) {
 				t.Fatalf("seed %d: Contains(%d) = %v, expected the opposite", seed, position, !expected[index])
 			}
 		}
-		if _, err := dag.FindAncestors(s, []block.ID{{1}}); !errors.Is(err, dag.ErrUnknownBlock) {
-			t.Fatalf("FindAncestors of an unknown block = %v, expected ErrUnknownBlock", err)
+		if unknown, err := dag.FindAncestors(s, []block.Ref{{ID: block.ID{1}}}); err != nil || unknown.IsExact || !ancestors.IsExact {
+			t.Fatalf("FindAncestors = %+v, %v for an unknown block and %+v for known ones, expected only the latter to be exact", unknown, err, ancestors)
 		}
 	}
 }
@@ -320,10 +334,10 @@ func requireDiscoveryProgress(t *testing.T, questionsPerConnection int) {
 	}
 }
 
-func (g *graph) answer(ids []block.ID, stored []bool) []bool {
-	answers := make([]bool, len(ids))
-	for i, id := range ids {
-		answers[i] = stored[g.indexes[id]]
+func (g *graph) answer(refs []block.Ref, stored []bool) []bool {
+	answers := make([]bool, len(refs))
+	for i, ref := range refs {
+		answers[i] = stored[g.indexes[ref.ID]]
 	}
 	return answers
 }

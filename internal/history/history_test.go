@@ -17,20 +17,25 @@ func TestBlocksMatchTheirAncestors(t *testing.T) {
 	}
 	genesis := block.Hash{1}
 	positions, ancestors := map[block.Hash]int{genesis: 0}, []*big.Int{{}}
-	writesByKey := map[string][]write{}
+	writesByKey, dotPositions := map[string][]write{}, map[block.Dot]int{}
 	spec := Spec{Shape: Fleet, WriteCount: 5000, KeyCount: 500, Seed: 1}
-	summary, err := Generate(spec, genesis, func(entry *Entry) error {
+	summary, err := Generate(spec, block.Link{Hash: genesis}, func(entry *Entry) error {
 		held := new(big.Int)
 		for _, parent := range entry.Parents {
-			held.Or(held, ancestors[positions[parent]])
+			held.Or(held, ancestors[positions[parent.Hash]])
 		}
 		for _, parent := range entry.Parents {
-			position, exists := positions[parent]
+			position, exists := positions[parent.Hash]
 			if !exists || held.Bit(position) == 1 {
-				t.Fatalf("parent %s of block %d is unknown or not a head", parent, len(ancestors))
+				t.Fatalf("parent %s of block %d is unknown or not a head", parent.Hash, len(ancestors))
 			}
 			held.SetBit(held, position, 1)
 		}
+		dot := entry.Block.Dot
+		if previous, exists := dotPositions[block.Dot{Writer: dot.Writer, Sequence: dot.Sequence - 1}]; dot.Sequence > 1 && (!exists || held.Bit(previous) == 0) || dotPositions[dot] > 0 {
+			t.Fatalf("block %d with dot %s repeats it, or does not descend from its writer's previous block", len(ancestors), dot)
+		}
+		dotPositions[dot] = len(ancestors)
 		operation := entry.Block.Operations[0]
 		key := string(operation.Key)
 		var expected []block.Version
@@ -59,14 +64,14 @@ func TestBlocksMatchTheirAncestors(t *testing.T) {
 }
 
 func TestChainHasOneParentAndNoConflict(t *testing.T) {
-	summary, err := Generate(Spec{Shape: Chain, WriteCount: 2000, KeyCount: 100}, block.Hash{1}, func(*Entry) error { return nil })
+	summary, err := Generate(Spec{Shape: Chain, WriteCount: 2000, KeyCount: 100}, block.Link{Hash: block.Hash{1}}, func(*Entry) error { return nil })
 	if err != nil || summary.LinkCount != 2000 || summary.ConflictCount != 0 || summary.State.KeyCount != 100 {
 		t.Fatalf("summary = %+v, %v, expected 2000 links, no conflict and 100 keys", summary, err)
 	}
 }
 
 func BenchmarkGenerate(b *testing.B) {
-	if _, err := Generate(Spec{Shape: Fleet, WriteCount: b.N, KeyCount: (b.N + 1) / 2}, block.Hash{1}, func(*Entry) error { return nil }); err != nil {
+	if _, err := Generate(Spec{Shape: Fleet, WriteCount: b.N, KeyCount: (b.N + 1) / 2}, block.Link{Hash: block.Hash{1}}, func(*Entry) error { return nil }); err != nil {
 		b.Fatal(err)
 	}
 }

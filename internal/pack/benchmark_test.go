@@ -29,7 +29,7 @@ func BenchmarkStages(b *testing.B) {
 			headers = append(headers, encoder.AppendHeader(nil, p))
 		}
 		copyPack := func(p *pack.Pack) *pack.Pack {
-			return &pack.Pack{Table: p.Table, ExternalCount: p.ExternalCount, Links: p.Links, Payload: p.Payload}
+			return &pack.Pack{Table: p.Table, Dots: p.Dots, ExternalCount: p.ExternalCount, Links: p.Links, Payload: p.Payload}
 		}
 		measureStage(b, string(shape)+"/Build", func(b *testing.B) { buildFullPacks(b, entries) })
 		measureStage(b, string(shape)+"/Send", func(b *testing.B) {
@@ -42,17 +42,14 @@ func BenchmarkStages(b *testing.B) {
 		})
 		measureStage(b, string(shape)+"/Decompress", func(b *testing.B) {
 			for _, p := range packs {
-				p = copyPack(p)
-				requireNoError(b, p.Borrow())
-				p.Release()
+				requireNoError(b, copyPack(p).Decode())
 			}
 		})
 		measureStage(b, string(shape)+"/Receive", func(b *testing.B) {
 			var decoder pack.StreamDecoder
 			for i, p := range packs {
-				received, err := receivePack(&decoder, headers[i], p.Payload)
+				_, err := receivePack(&decoder, headers[i], p.Payload)
 				requireNoError(b, err)
-				received.Release()
 			}
 		})
 	}

@@ -22,7 +22,7 @@ func requireNoError(t testing.TB, err error) {
 // generateHistory returns blocks of the reference workload.
 func generateHistory(t testing.TB, shape history.Shape, count int) (entries []history.Entry) {
 	t.Helper()
-	_, err := history.Generate(history.Spec{Shape: shape, WriteCount: count, KeyCount: count / 2, Seed: 1}, block.Hash{1}, func(entry *history.Entry) error {
+	_, err := history.Generate(history.Spec{Shape: shape, WriteCount: count, KeyCount: count / 2, Seed: 1}, block.Link{Hash: block.Hash{1}}, func(entry *history.Entry) error {
 		entries = append(entries, history.Entry{Hash: entry.Hash, Parents: slices.Clone(entry.Parents), Block: entry.Block})
 		return nil
 	})
@@ -34,16 +34,18 @@ func generateHistory(t testing.TB, shape history.Shape, count int) (entries []hi
 func generateRandomDAG(t testing.TB, random *rand.Rand, count int) (entries []history.Entry) {
 	t.Helper()
 	var encoder block.Encoder
+	lastSequences := make(map[block.Writer]uint64)
 	for seen := map[block.Hash]bool{}; len(entries) < count; {
 		var entry history.Entry
 		for range min(len(entries), 1+random.IntN(1<<random.IntN(9))) {
 			distance := random.IntN(min(len(entries), 2<<random.IntN(12)))
-			if parent := entries[len(entries)-1-distance].Hash; !slices.Contains(entry.Parents, parent) {
+			if parent := getLink(&entries[len(entries)-1-distance]); !slices.Contains(entry.Parents, parent) {
 				entry.Parents = append(entry.Parents, parent)
 			}
 		}
-		if random.IntN(20) > 0 {
-			entry.Block = generateRandomBlock(random)
+		dot := generateDot(random, lastSequences)
+		if entry.Block.Dot = dot; random.IntN(20) > 0 {
+			entry.Block = generateRandomBlock(random, dot)
 		}
 		var err error
 		entry.Hash, err = encoder.HashWithParents(&entry.Block, entry.Parents)
@@ -55,12 +57,32 @@ func generateRandomDAG(t testing.TB, random *rand.Rand, count int) (entries []hi
 	return entries
 }
 
-func generateRandomBlock(random *rand.Rand) block.Block {
-	content := block.Block{Time: 10 + random.Uint64N(block.MaxTime-10), Author: []byte([]string{"", "a", "tablet-é"}[random.IntN(3)])}
+func getLink(entry *history.Entry) block.Link {
+	return block.Link{Hash: entry.Hash, Dot: entry.Block.Dot}
+}
+
+// generateDot mostly continues a writer. A pack does not rely on that, so some sequence numbers are arbitrary.
+func generateDot(random *rand.Rand, lastSequences map[block.Writer]uint64) block.Dot {
+	writer := block.Writer(random.Uint64N(1 << random.IntN(64)))
+	switch {
+	case writer == 0:
+	case random.IntN(10) == 0:
+		lastSequences[writer] = []uint64{1, block.MaxSequence, 1 + random.Uint64N(block.MaxSequence)}[random.IntN(3)]
+	default:
+		lastSequences[writer] = lastSequences[writer]%block.MaxSequence + 1
+	}
+	return block.Dot{Writer: writer, Sequence: lastSequences[writer]}
+}
+
+func generateRandomBlock(random *rand.Rand, dot block.Dot) block.Block {
+	content := block.Block{Dot: dot, Time: 10 + random.Uint64N(block.MaxTime-10), Author: []byte([]string{"", "a", "tablet-é"}[random.IntN(3)])}
 	for i := range random.IntN(5) {
 		operation := block.Operation{Key: fmt.Appendf(nil, "%d/%d", i, random.IntN(100)), Deleted: random.IntN(5) == 0}
 		if !operation.Deleted {
 			operation.Value = bytes.Repeat(fmt.Append(nil, random.Uint64()), random.IntN(1<<random.IntN(8)))
+		}
+		if !dot.IsLegacy() && random.IntN(8) == 0 {
+			operation.Time = content.Time + 1 + random.Uint64N(block.MaxTime-content.Time)
 		}
 		for time := range random.Uint64N(4) {
 			operation.Supersedes = append(operation.Supersedes, block.Version{Time: time, HashPrefix: random.Uint64()})
@@ -107,6 +129,11 @@ func expectBlocks(t testing.TB, p *pack.Pack, entries []history.Entry) []history
 		computed, err := encoder.Hash(&p.Blocks[i], p.Table, p.Parents(i))
 		if err != nil || stored != entries[i].Hash || computed != entries[i].Hash {
 			t.Fatalf("block %d is named %s and hashes to %s (%v), expected %s", i, stored, computed, err, entries[i].Hash)
+		}
+		for _, parent := range p.Parents(i) {
+			if link := p.GetLink(int(parent)); entries[i].Parents != nil && !slices.Contains(entries[i].Parents, link) {
+				t.Fatalf("block %d has the parent %v, expected one of %v", i, link, entries[i].Parents)
+			}
 		}
 	}
 	return entries[p.Len():]

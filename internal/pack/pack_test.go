@@ -58,29 +58,6 @@ func TestRandomDAGsRoundTrip(t *testing.T) {
 	}
 }
 
-// A store selects from a pack when it has some of its blocks, and may cache the selection.
-func TestReleaseLeavesSelectionsAndLaterPacksIntact(t *testing.T) {
-	entries := generateRandomDAG(t, rand.New(rand.NewPCG(2, 0)), 5000)
-	var encoder pack.StreamEncoder
-	var decoder pack.StreamDecoder
-	var released, selections []*pack.Pack
-	for _, sent := range buildFullPacks(t, entries) {
-		p, err := receivePack(&decoder, encoder.AppendHeader(nil, sent), sent.Payload)
-		requireNoError(t, err)
-		selection, err := p.Select(func(index int) bool { return index < p.Len()/2 })
-		requireNoError(t, err)
-		p.Release()
-		released, selections = append(released, p), append(selections, selection)
-	}
-	if released[0].Blocks != nil {
-		t.Fatal("the first pack was not borrowed")
-	}
-	for i, p := range released {
-		expectBlocks(t, selections[i], entries)
-		entries = expectBlocks(t, p, entries)
-	}
-}
-
 func TestSelectKeepsBlocksAndLinks(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	entries := generateRandomDAG(t, random, 2000)
@@ -101,18 +78,19 @@ func TestSelectKeepsBlocksAndLinks(t *testing.T) {
 
 func TestLargestBlockFitsAPack(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{})
-	entry := history.Entry{Block: block.Block{Time: block.MaxTime, Author: bytes.Repeat([]byte("a"), block.MaxAuthorBytes)}}
+	entry := history.Entry{Block: block.Block{Dot: block.Dot{Writer: 1, Sequence: block.MaxSequence}, Time: block.MaxTime - 1, Author: bytes.Repeat([]byte("a"), block.MaxAuthorBytes)}}
 	for i := range block.MaxOperations {
-		operation := block.Operation{Key: fmt.Appendf(nil, "%05d", i), Value: make([]byte, block.MaxBytes/block.MaxOperations-5)}
+		operation := block.Operation{Key: fmt.Appendf(nil, "%05d", i), Value: make([]byte, block.MaxBytes/block.MaxOperations-5), Time: block.MaxTime}
 		_, _ = random.Read(operation.Value)
 		for time := range uint64(block.MaxSupersedes / block.MaxOperations) {
 			operation.Supersedes = append(operation.Supersedes, block.Version{Time: time, HashPrefix: random.Uint64()})
 		}
 		entry.Block.Operations = append(entry.Block.Operations, operation)
 	}
-	entry.Parents = make([]block.Hash, block.MaxParents)
+	entry.Parents = make([]block.Link, block.MaxParents)
 	for i := range entry.Parents {
-		_, _ = random.Read(entry.Parents[i][:])
+		_, _ = random.Read(entry.Parents[i].Hash[:])
+		entry.Parents[i].Dot = block.Dot{Writer: block.Writer(1 + random.Uint64()>>2), Sequence: block.MaxSequence}
 	}
 	var err error
 	entry.Hash, err = new(block.Encoder).HashWithParents(&entry.Block, entry.Parents)
@@ -125,11 +103,11 @@ func TestBuilderStaysWithinTheLimits(t *testing.T) {
 	for _, parentCount := range []int{1, block.MaxParents} {
 		var encoder block.Encoder
 		var entries []history.Entry
-		hashes := []block.Hash{{1}}
+		links := []block.Link{{Hash: block.Hash{1}}}
 		for range pack.MaxBlocks + 1 {
-			entry := history.Entry{Parents: hashes[max(0, len(hashes)-parentCount):]}
+			entry := history.Entry{Parents: links[max(0, len(links)-parentCount):]}
 			entry.Hash, _ = encoder.HashWithParents(&entry.Block, entry.Parents)
-			entries, hashes = append(entries, entry), append(hashes, entry.Hash)
+			entries, links = append(entries, entry), append(links, getLink(&entry))
 		}
 		expectRoundTrip(t, buildFullPacks(t, entries), entries)
 	}
@@ -188,7 +166,7 @@ func TestDecompressionBombsAreRefused(t *testing.T) {
 			"numbers": {valid.Links, slices.Concat(bomb, empty, empty, []byte{0})},
 			"names":   {valid.Links, slices.Concat(empty, bomb, empty, []byte{0})},
 		} {
-			p := &pack.Pack{Table: valid.Table, ExternalCount: valid.ExternalCount, Links: sections[0], Payload: sections[1]}
+			p := &pack.Pack{Table: valid.Table, Dots: valid.Dots, ExternalCount: valid.ExternalCount, Links: sections[0], Payload: sections[1]}
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
 			err := p.Decode()
@@ -205,7 +183,7 @@ func TestDictionaryShrinksLivePacks(t *testing.T) {
 	var sampler pack.Sampler
 	// The second stream joins late, and skips packs as a tablet does with its own writes.
 	var streams [2]struct {
-		encoder               pack.StreamEncoder
+		encoder, plainEncoder pack.StreamEncoder
 		decoder               pack.StreamDecoder
 		sentBytes, plainBytes int
 	}
@@ -221,7 +199,7 @@ func TestDictionaryShrinksLivePacks(t *testing.T) {
 			if stream.sentBytes == 0 && !bytes.Equal(payload, p.Payload) {
 				t.Fatalf("stream %d starts with a dictionary", i)
 			}
-			stream.sentBytes, stream.plainBytes = stream.sentBytes+len(header)+len(payload), stream.plainBytes+len(p.Payload)
+			stream.sentBytes, stream.plainBytes = stream.sentBytes+len(header)+len(payload), stream.plainBytes+len(stream.plainEncoder.AppendHeader(nil, p))+len(p.Payload)
 			received, err := receivePack(&stream.decoder, header, payload)
 			requireNoError(t, err)
 			stored, err := readDiskForm(received.AppendHeader(nil), received.Payload)
@@ -231,8 +209,8 @@ func TestDictionaryShrinksLivePacks(t *testing.T) {
 		position += p.Len()
 	}
 	for i := range streams {
-		if stream := &streams[i]; stream.sentBytes > stream.plainBytes*9/10 {
-			t.Errorf("stream %d took %d bytes for payloads of %d", i, stream.sentBytes, stream.plainBytes)
+		if stream := &streams[i]; stream.sentBytes > stream.plainBytes*5/6 {
+			t.Errorf("stream %d took %d bytes, and %d without a dictionary", i, stream.sentBytes, stream.plainBytes)
 		}
 	}
 }

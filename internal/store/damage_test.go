@@ -81,7 +81,7 @@ func TestDamagedPackBlocksNothingAndIsRepaired(t *testing.T) {
 		if result, err := s.Verify(t.Context()); err != nil || result.DamagedCount != at.Positions.Len() {
 			t.Fatalf("Verify = %+v, %v, expected %d damaged blocks", result, err, at.Positions.Len())
 		}
-		horizon := Horizon{End: s.View().End, Heads: s.View().Heads}
+		horizon := Prefix{End: s.View().End, Heads: s.View().Heads}
 		if _, err := s.Prune(horizon); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("Prune above values that were never copied = %v, expected ErrDamaged", err)
 		}
@@ -106,7 +106,7 @@ func (s *testStore) pruneAll() {
 	s.t.Helper()
 	for more := true; more; {
 		var err error
-		more, err = s.Prune(Horizon{End: s.View().End, Heads: s.View().Heads})
+		more, err = s.Prune(Prefix{End: s.View().End, Heads: s.View().Heads})
 		requireNoError(s.t, err)
 	}
 }

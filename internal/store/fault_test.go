@@ -95,7 +95,7 @@ func requireRecovery(t *testing.T, source *history, image vfs.FS, acknowledged b
 	s := openTestStore(t, makeTestOptions(image, 90))
 	defer s.close()
 	for hash := range acknowledged {
-		if isStored, err := s.IsStored(hash.ID()); !isStored || s.isSalvaged() {
+		if isStored, err := s.IsStored(block.Ref{ID: hash.ID()}); !isStored || s.isSalvaged() {
 			t.Fatalf("acknowledged block %s: stored = %v, salvaged = %v, error = %v", hash, isStored, s.isSalvaged(), err)
 		}
 	}

@@ -35,35 +35,73 @@ type testBlock struct {
 	block.Block
 	hash    block.Hash
 	parents []block.Hash
+	links   []block.Link
 }
+
+func (b *testBlock) getLink() block.Link { return block.Link{Hash: b.hash, Dot: b.Dot} }
+
+func (b *testBlock) getRef() block.Ref { return b.getLink().Ref() }
 
 // history is a DAG in topological order, and the model of the merge.
 type history struct {
 	blocks []*testBlock
 	byHash map[block.Hash]*testBlock
+	// lastBlocks has the last block of each writer, from writer 1 on.
+	lastBlocks []*testBlock
+	// legacyCount is the number of first blocks that have format 1.
+	legacyCount int
 }
 
 type blockSet = map[block.Hash]bool
 
-func newHistory(t testing.TB) *history {
-	h := &history{byHash: make(map[block.Hash]*testBlock)}
+func newHistory(t testing.TB) *history { return newMixedHistory(t, 0) }
+
+func newMixedHistory(t testing.TB, legacyCount int) *history {
+	h := &history{byHash: make(map[block.Hash]*testBlock), legacyCount: legacyCount}
 	h.add(t, block.Block{Time: 1, Author: []byte("founder")})
 	return h
 }
 
+// add continues the writer of a parent, or starts a new one.
 func (h *history) add(t testing.TB, content block.Block, parents ...block.Hash) *testBlock {
-	hash, err := new(block.Encoder).HashWithParents(&content, parents)
+	return h.addByWriter(t, content, parents, slices.IndexFunc(h.lastBlocks, func(last *testBlock) bool { return slices.Contains(parents, last.hash) }))
+}
+
+// addByWriter continues lastBlocks[writerIndex], or starts a new writer if writerIndex is negative.
+func (h *history) addByWriter(t testing.TB, content block.Block, parents []block.Hash, writerIndex int) *testBlock {
+	if len(h.blocks) < h.legacyCount {
+		return h.addUnchanged(t, content, parents...)
+	}
+	if writerIndex < 0 {
+		writerIndex, h.lastBlocks = len(h.lastBlocks), append(h.lastBlocks, &testBlock{})
+	}
+	content.Dot = block.Dot{Writer: block.Writer(1 + writerIndex), Sequence: h.lastBlocks[writerIndex].Dot.Sequence + 1}
+	h.lastBlocks[writerIndex] = h.addUnchanged(t, content, parents...)
+	return h.lastBlocks[writerIndex]
+}
+
+// addUnchanged keeps the dot of content.
+func (h *history) addUnchanged(t testing.TB, content block.Block, parents ...block.Hash) *testBlock {
+	links := make([]block.Link, len(parents))
+	for i, parent := range parents {
+		links[i] = h.byHash[parent].getLink()
+	}
+	hash, err := new(block.Encoder).HashWithParents(&content, links)
 	requireNoError(t, errors.Join(err, content.Validate()))
 	if h.byHash[hash] == nil {
-		h.byHash[hash] = &testBlock{content, hash, parents}
+		h.byHash[hash] = &testBlock{content, hash, parents, links}
 		h.blocks = append(h.blocks, h.byHash[hash])
 	}
 	return h.byHash[hash]
 }
 
-// generateHistory makes each block supersede exactly the versions that are live among its ancestors.
+// generateHistory starts one history in four with blocks of format 1.
 func generateHistory(t testing.TB, random *rand.Rand, count int) *history {
-	h := newHistory(t)
+	return newMixedHistory(t, max(0, random.IntN(4*count)-3*count)).extend(t, random, count)
+}
+
+// extend makes each new block supersede exactly the versions that are live among its ancestors.
+func (h *history) extend(t testing.TB, random *rand.Rand, count int) *history {
 	for len(h.blocks) < count {
 		parents := make(blockSet)
 		for range 1 + random.IntN(3) {
@@ -92,7 +130,11 @@ func generateHistory(t testing.TB, random *rand.Rand, count int) *history {
 			}
 			content.Operations = append(content.Operations, operation)
 		}
-		h.add(t, content, slices.SortedFunc(maps.Keys(parents), block.CompareHashes)...)
+		writerIndex := random.IntN(len(h.lastBlocks) + 1)
+		if writerIndex == len(h.lastBlocks) || !ancestors[h.lastBlocks[writerIndex].hash] {
+			writerIndex = -1
+		}
+		h.addByWriter(t, content, slices.SortedFunc(maps.Keys(parents), block.CompareHashes), writerIndex)
 	}
 	return h
 }
@@ -109,10 +151,10 @@ type modelState map[string][]modelVersion
 func (h *history) mergeBlocks(merged blockSet) modelState {
 	state := make(modelState)
 	for _, b := range h.blocks {
-		for _, operation := range b.Operations {
+		for i, operation := range b.Operations {
 			if key := string(operation.Key); merged[b.hash] {
 				live := slices.DeleteFunc(state[key], func(v modelVersion) bool { return slices.Contains(operation.Supersedes, v.version) })
-				state[key] = append(live, modelVersion{block.NewVersion(b.Time, &b.hash), operation.Deleted, string(b.Author), string(operation.Value)})
+				state[key] = append(live, modelVersion{b.GetVersion(i, &b.hash), operation.Deleted, string(b.Author), string(operation.Value)})
 				slices.SortFunc(state[key], func(a, b modelVersion) int { return b.version.Compare(a.version) })
 			}
 		}
@@ -152,7 +194,7 @@ func makeSet(blocks []*testBlock) blockSet {
 func buildPack(t testing.TB, blocks []*testBlock) *pack.Pack {
 	var builder pack.Builder
 	for _, b := range blocks {
-		builder.Add(b.hash, b.parents, &b.Block)
+		builder.Add(b.hash, b.links, &b.Block)
 	}
 	built, err := builder.Build()
 	requireNoError(t, err)
@@ -218,6 +260,9 @@ func (s *testStore) settle() {
 	}
 }
 
+// flushToIndex moves every commit and every value into the index.
+func (s *Store) flushToIndex() error { return errors.Join(s.Checkpoint(), s.copyAllValues()) }
+
 func makePut(key, value string) *Write {
 	return &Write{Author: "local", Now: testTime, Operations: []Operation{{Key: []byte(key), Value: []byte(value)}}}
 }
@@ -225,14 +270,16 @@ func makePut(key, value string) *Write {
 // copyLog adds the blocks of the log from position first on to h.
 func (s *testStore) copyLog(h *history, first uint64) (added []*testBlock) {
 	s.t.Helper()
-	requireNoError(s.t, s.visitLog(Range{First: first, End: s.View().End}, mergelog.DecodeValues, func(source *LogPack, index int) error {
+	for position := first; position < s.View().End; position++ {
+		source, err := s.ReadPack(position, mergelog.DecodeValues)
+		requireNoError(s.t, err)
+		index := int(position - source.First)
 		var parents []block.Hash
 		for _, parent := range source.Parents(index) {
 			parents = append(parents, source.Table[parent])
 		}
-		added = append(added, h.add(s.t, source.Blocks[index], parents...))
-		return nil
-	}))
+		added = append(added, h.addUnchanged(s.t, source.Blocks[index], parents...))
+	}
 	return added
 }
 
@@ -321,12 +368,15 @@ func (s *testStore) requireFrontier(h *history, stored blockSet) {
 	if view.End != uint64(len(merged)) || view.StagedCount != uint64(len(stored)-len(merged)) {
 		s.t.Fatalf("%d blocks are merged and %d staged, expected %d and %d", view.End, view.StagedCount, len(merged), len(stored)-len(merged))
 	}
-	var missingHashes []block.Hash
+	var missingHashes, stagedHashes []block.Hash
+	for _, link := range tips.Staged {
+		stagedHashes = append(stagedHashes, link.Hash)
+	}
 	for _, entry := range tips.Missing {
 		missingHashes = append(missingHashes, entry.Hash)
 	}
 	requireSet(s.t, "heads", ListHashes(view.Heads), h.findTips(merged))
-	requireSet(s.t, "staged tips", tips.Staged, stagedTips)
+	requireSet(s.t, "staged tips", stagedHashes, stagedTips)
 	requireSet(s.t, "missing blocks", missingHashes, missing)
 	s.requireState(h.mergeBlocks(merged))
 }

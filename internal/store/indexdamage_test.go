@@ -61,6 +61,7 @@ func TestRebuildAfterABadSectorResumesOnAFullDisk(t *testing.T) {
 				return nil
 			}
 		}))
+		s.options.CacheBytes = 1 // Otherwise Open may cache the whole table.
 		s.open()
 		hasBadSector.Store(true)
 		if result, err := s.Verify(t.Context()); err != nil || result.ProblemCount == 0 || !s.HasDamagedIndex() {

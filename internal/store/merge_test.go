@@ -113,28 +113,24 @@ func TestScanKeepsItsViewWhileWritesGoOn(t *testing.T) {
 
 func TestWriteJoinsMoreHeadsThanOneBlockCanLink(t *testing.T) {
 	t.Parallel()
-	for _, headCount := range []int{block.MaxParents, block.MaxParents + 1, 3 * block.MaxParents} {
+	for _, headCount := range []int{block.MaxParents, block.MaxParents + 1, 3 * block.MaxParents, 5000} {
 		h := newHistory(t)
 		for i := range headCount {
 			h.add(t, block.Block{Time: uint64(2 + i), Operations: []block.Operation{{Key: []byte("a")}}}, h.blocks[0].hash)
 		}
 		reversed := slices.Clone(h.blocks)
 		slices.Reverse(reversed[1:])
-		var digests []block.ID
 		for _, blocks := range [][]*testBlock{slices.Clone(h.blocks), reversed} {
 			s := openTestStore(t, makeTestOptions(vfs.NewMem(), 500))
 			s.deliver(blocks, 100)
 			requireNoError(t, s.Write(makePut("a", "resolved")))
-			s.copyLog(h, 0)
+			written := s.copyLog(h, 0)
 			s.reopen()
-			s.requireStored(h, makeSet(h.blocks))
+			s.requireStored(h, makeSet(written))
 			if live, _ := s.FindVersions([]byte("a")); len(s.View().Heads) != 1 || len(live) != 1 {
 				t.Fatalf("%d heads and %d versions after a write on %d heads, expected one of each", len(s.View().Heads), len(live), headCount)
 			}
-			digests = append(digests, s.View().Digest())
-		}
-		if digests[0] != digests[1] {
-			t.Fatalf("the same %d heads in another order gave other join blocks", headCount)
+			s.requireWriterChains(written)
 		}
 	}
 }
@@ -179,4 +175,23 @@ func TestConcurrentWritesReadsAndBackups(t *testing.T) {
 	s.reopen()
 	h := &history{byHash: make(map[block.Hash]*testBlock)}
 	s.requireStored(h, makeSet(s.copyLog(h, 0)))
+}
+
+// requireWriterChains checks that no dot among blocks is repeated, and that each descends from its writer's previous one.
+func (s *testStore) requireWriterChains(blocks []*testBlock) {
+	s.t.Helper()
+	// counts has, for each block, the highest sequence number of each writer among itself and its ancestors.
+	counts, dots := make(map[block.Hash]map[block.Writer]uint64), make(map[block.Dot]bool)
+	for _, b := range blocks {
+		own := make(map[block.Writer]uint64)
+		for _, parent := range b.parents {
+			for writer, count := range counts[parent] {
+				own[writer] = max(own[writer], count)
+			}
+		}
+		if dots[b.Dot] || own[b.Dot.Writer]+1 != b.Dot.Sequence || len(s.View().Forks) > 0 {
+			s.t.Fatalf("dot %s is repeated or follows sequence number %d, with the forks %v", b.Dot, own[b.Dot.Writer], s.View().Forks)
+		}
+		own[b.Dot.Writer], counts[b.hash], dots[b.Dot] = b.Dot.Sequence, own, true
+	}
 }

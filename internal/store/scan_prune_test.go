@@ -32,7 +32,7 @@ func TestScanOutlivesThePruningOfItsValues(t *testing.T) {
 	writeAll("new")
 	check(s.Checkpoint())
 	for more := true; more; {
-		more, err = s.Prune(Horizon{End: s.View().End, Heads: s.View().Heads})
+		more, err = s.Prune(Prefix{End: s.View().End, Heads: s.View().Heads})
 		check(err)
 	}
 	if s.View().Horizon.End != s.View().End {

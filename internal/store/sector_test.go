@@ -239,7 +239,7 @@ func TestStartCompletesTheCopyAndTheSealOfAKilledWrite(t *testing.T) {
 	flipByte(t, f.disk, f.store.files.GetPath(at.File), at.CopyOffset+500)
 	openTestStore(t, makeTestOptions(f.disk, 1000))
 	f.visitFaults(func(s *testStore, fault string) {
-		if isStored, err := s.IsStored(f.history.blocks[2].hash.ID()); !isStored || s.View().End < 3 && !s.isSalvaged() {
+		if isStored, err := s.IsStored(f.history.blocks[2].getRef()); !isStored || s.View().End < 3 && !s.isSalvaged() {
 			t.Fatalf("%s: %d blocks remain, salvaged = %v, last block stored = %v, %v", fault, s.View().End, s.isSalvaged(), isStored, err)
 		}
 	})

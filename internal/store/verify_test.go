@@ -13,7 +13,7 @@ func TestVerifyAcceptsAHorizonThatIsNotYetDurable(t *testing.T) {
 	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
 	s.deliver(h.blocks, 10)
 	requireNoError(t, s.Checkpoint())
-	horizon := Horizon{End: s.View().End, Heads: s.View().Heads}
+	horizon := s.View().Prune(Prefix{End: s.View().End, Heads: s.View().Heads})
 	requireNoError(t, s.withCommitLock(func() error {
 		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{horizon.MakeMutation()}}, nil)
 	}))

@@ -15,15 +15,15 @@ import (
 
 func makeTestRecord(t testing.TB) []byte {
 	var builder pack.Builder
-	parents := []block.Hash{{1}}
+	parents := []block.Link{{Hash: block.Hash{1}}}
 	for i := range 7 {
-		content := &block.Block{Time: uint64(2 + i), Author: []byte("writer"), Operations: []block.Operation{{Key: fmt.Append(nil, "key", i), Value: []byte("value")}}}
+		content := &block.Block{Dot: block.Dot{Writer: 1, Sequence: uint64(1 + i)}, Time: uint64(2 + i), Author: []byte("writer"), Operations: []block.Operation{{Key: fmt.Append(nil, "key", i), Value: []byte("value")}}}
 		hash, err := new(block.Encoder).HashWithParents(content, parents)
 		if err != nil {
 			t.Fatal(err)
 		}
 		builder.Add(hash, parents, content)
-		parents = []block.Hash{hash}
+		parents = []block.Link{{Hash: hash, Dot: content.Dot}}
 	}
 	built, err := builder.Build()
 	if err != nil {
