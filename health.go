@@ -82,8 +82,6 @@ func DeriveHealth(status Status, now time.Time) Health {
 		return deriveOfflineHealth(status, peers, now)
 	case hasStalledBlock(status, now):
 		return Health{HealthMissingBlocks, SeverityWarning, describeOldestMissingBlock(status, now), missingBlockAction}
-	case status.BehindHorizon:
-		return Health{HealthBehindHorizon, SeverityWarning, behindHorizonMessage, behindHorizonAction}
 	case status.SnapshotBytes > 0:
 		return Health{HealthCatchingUp, SeverityInfo, describeSnapshot(status), ""}
 	case !download.IsInFlight() || status.MissingBlocks > 0 || status.StagedBlocks > 0:
@@ -107,11 +105,9 @@ func DeriveHealth(status Status, now time.Time) Health {
 const (
 	missingBlockAction = "Connect a peer that holds the block, or run dagkv verify on the peer that announced it. " +
 		"If no copy is left, dagkv export --staged saves the writes that wait for it."
-	behindHorizonMessage = "the peers in reach have pruned history that this node lacks"
-	behindHorizonAction  = "Connect a relay that has the whole history, or restore a relay's backup here."
-	replacedDiskAction   = "Reconnect those devices, or revoke the ones that are gone for good (dagkv fleet revoke). " + newDeviceAction
-	newDeviceAction      = "Or else enrol this device under a new name, or restart it with --force-ready to serve possibly older data."
-	connectivityAction   = "Check the network and the --peer addresses."
+	replacedDiskAction = "Reconnect those devices, or revoke the ones that are gone for good (dagkv fleet revoke). " + newDeviceAction
+	newDeviceAction    = "Or else enrol this device under a new name, or restart it with --force-ready to serve possibly older data."
+	connectivityAction = "Check the network and the --peer addresses."
 )
 
 // refusalActions replace connectivityAction when a dialled peer was reached and the connection was refused.
@@ -175,9 +171,6 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 			health.Message += "; " + describeAwaitedDevices(status)
 			health.Action += " " + replacedDiskAction
 		}
-	case status.BehindHorizon:
-		health.Message += behindHorizonMessage
-		health.Action = behindHorizonAction
 	case status.SnapshotBytes > 0:
 		health.Severity = SeverityInfo
 		health.Message += describeSnapshot(status)

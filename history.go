@@ -87,8 +87,8 @@ func (n *Node) ImportHistory(ctx context.Context, input io.Reader) (int, error) 
 type historyImporter struct {
 	node    *Node
 	builder pack.Builder
-	// referenced holds the blocks in builder and their parents.
-	referenced map[block.Hash]bool
+	// referenced holds the dots of the blocks in builder and their parents.
+	referenced map[block.Hash]block.Dot
 	savedCount int
 }
 
@@ -100,7 +100,7 @@ func (im *historyImporter) importFile(ctx context.Context, input io.Reader) erro
 	if err != nil {
 		return err
 	}
-	im.referenced = make(map[block.Hash]bool)
+	im.referenced = make(map[block.Hash]block.Dot)
 	for number := 1; ; number++ {
 		hash, canonical, err := reader.Next()
 		if errors.Is(err, io.EOF) {
@@ -125,17 +125,34 @@ func (im *historyImporter) addBlock(ctx context.Context, hash block.Hash, canoni
 		return fmt.Errorf("it is not a block that this release of dagkv reads; the file may be from another program: %w", err)
 	}
 	// A pack names each hash once.
-	if im.referenced[hash] || !im.builder.HasRoom(content, pack.TargetBytes) {
+	if _, isNamed := im.referenced[hash]; isNamed || !im.builder.HasRoom(content, pack.TargetBytes) {
 		if err := im.saveBlocks(ctx); err != nil {
 			return err
 		}
 	}
-	im.builder.Add(hash, parents, content)
-	im.referenced[hash] = true
-	for _, parent := range parents {
-		im.referenced[parent] = true
+	links := make([]block.Link, len(parents))
+	for i, parent := range parents {
+		dot, isKnown := im.referenced[parent]
+		if !isKnown {
+			if err := im.node.useStore(func() (err error) { dot, err = im.findDot(parent); return err }); err != nil {
+				return err
+			}
+		}
+		links[i], im.referenced[parent] = block.Link{Hash: parent, Dot: dot}, dot
 	}
+	im.builder.Add(hash, links, content)
+	im.referenced[hash] = content.Dot
 	return nil
+}
+
+// findDot returns the zero dot for a block that is not merged. A CAR file names parents by hash alone.
+func (im *historyImporter) findDot(hash block.Hash) (block.Dot, error) {
+	position, found, err := im.node.store.FindPosition(hash.ID())
+	if !found {
+		return block.Dot{}, err
+	}
+	link, err := im.node.store.ReadLink(position)
+	return link.Dot, err
 }
 
 func (im *historyImporter) saveBlocks(ctx context.Context) error {
@@ -162,7 +179,7 @@ func (im *historyImporter) saveBlocks(ctx context.Context) error {
 
 func (im *historyImporter) checkStored(hashes []block.Hash, format string) error {
 	for _, hash := range hashes {
-		if isStored, err := im.node.store.IsStored(hash.ID()); err != nil {
+		if isStored, err := im.node.store.IsStored(block.Ref{ID: hash.ID()}); err != nil {
 			return err
 		} else if !isStored {
 			return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, hash))

@@ -7,8 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/norvane/dagkv/internal/pack"
-	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/syncer"
 )
 
 // TabletMemoryLimitBytes is the soft limit of the Go runtime that keeps a tablet under 96 MiB, with the
@@ -53,7 +52,8 @@ func (l *memoryLimiter) awaitCollection() {
 
 func (l *memoryLimiter) handleCollection() {
 	if previous := l.limitBytes; readMemoryLimit() == previous {
-		if l.recordCollection(time.Now(), pack.CountReceivedBytes(), snapshot.CountDecodedChunks()); l.limitBytes != previous {
+		receivedBytes, chunkCount := syncer.CountReceived()
+		if l.recordCollection(time.Now(), receivedBytes, chunkCount); l.limitBytes != previous {
 			l.applyLimit()
 		}
 		l.awaitCollection()

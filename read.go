@@ -84,7 +84,7 @@ func (n *Node) WaitForBlock(ctx context.Context, id BlockID) error {
 		return err
 	}
 	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
-		defer run.replica.AwaitBlock(hash.ID(), nil)()
+		defer run.replica.AwaitBlock(block.Ref{ID: hash.ID()}, nil)()
 		return n.waitForPosition(ctx, run, hash, func(uint64, *store.View) bool { return true })
 	})
 }
@@ -103,10 +103,10 @@ func (n *Node) waitForRelayCopy(ctx context.Context, run *replicaRun, hash block
 	errRelayed := errors.New("a relay beyond other tablets has saved the block")
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer run.replica.AwaitBlock(hash.ID(), func() { cancel(errRelayed) })()
+	defer run.replica.AwaitBlock(block.Ref{ID: hash.ID()}, func() { cancel(errRelayed) })()
 	err := n.waitForPosition(ctx, run, hash, func(position uint64, view *store.View) bool {
 		if n.credentials.Role != identity.RoleRelay {
-			return position < max(view.Replication.RelayEnd, view.Horizon.End)
+			return position < view.Replication.RelayEnd
 		}
 		return position < view.Replication.RelayEnd || position < view.Replication.PeerEnd && !run.replica.HasOtherRelay()
 	})

@@ -41,8 +41,8 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 		ExpectsInbound: options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),
 		// The operator has accepted the state at Open, not what a later rebuild leaves.
 		ForceReady: options.ForceReady && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
-		SnapshotMinBytes: max(0, cmp.Or(options.SnapshotMinBytes, snapshot.DefaultMinBytes)), UnconfirmedSnapshots: options.UnconfirmedSnapshots,
-		RetentionBytes: max(0, cmp.Or(options.RetentionBytes, syncer.DefaultRetentionBytes)),
+		SnapshotMinBytes: max(0, cmp.Or(options.SnapshotMinBytes, snapshot.DefaultMinBytes)),
+		RetentionBytes:   max(0, cmp.Or(options.RetentionBytes, syncer.DefaultRetentionBytes)),
 	})
 	if err != nil {
 		return err

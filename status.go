@@ -38,7 +38,7 @@ func (n *Node) Status() Status {
 		MergedBlocks: view.End, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
 		WaitingForRelays: sync.IsWaitingForRelays,
-		DamagedBlocks:    run.store.CountDamaged(), PrunedBlocks: view.Horizon.End, BehindHorizon: sync.IsBehindHorizon,
+		DamagedBlocks:    run.store.CountDamaged(), PrunedBlocks: view.CountUnstored(),
 		SnapshotBytes: sync.SnapshotBytes, SnapshotInstalling: sync.IsInstallingSnapshot,
 		Counters: counters,
 		Peers:    n.describePeers(sync.Peers, view.End), Missing: []MissingBlock{},

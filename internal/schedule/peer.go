@@ -127,6 +127,9 @@ func (p *Peer) IsBetweenRelays() bool { return p.isBetweenRelays }
 // StartedAt returns when the last fetch started.
 func (p *Peer) StartedAt() time.Time { return p.fetch.startedAt }
 
+// GetLastDelivery returns the time of the last progress that the peer itself made.
+func (p *Peer) GetLastDelivery() time.Time { return p.lastDelivery }
+
 // HasUnfinishedCatchUp reports whether a cut now would interrupt a catch-up that is exclusive or has delivered data.
 func (p *Peer) HasUnfinishedCatchUp() bool {
 	return p.fetch.isExclusive || p.phase == PhaseCatchingUp && p.fetch.byteCount > 0

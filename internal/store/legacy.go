@@ -16,11 +16,11 @@ import (
 // A format 1 block has no dot, so only its hash tells whether it is merged. Pruning therefore keeps those hashes.
 // They are unknown only below History.LegacyHorizon: where a version 1 store had pruned, or a state merge brought such blocks.
 
-// MarkPruned records format 1 blocks that a peer has found below the legacy horizon, so that they count as merged parents.
+// MarkPruned records the IDs of blocks that are in a hole, so that they count as merged even without a dot.
 func (s *Store) MarkPruned(ids []block.ID) error {
 	return s.withCommitLock(func() error {
-		if s.frontier.LegacyHorizon.End == 0 {
-			return errors.New("peer reports pruned format 1 blocks, and none are pruned here")
+		if s.frontier.Horizon.End == 0 {
+			return errors.New("peer reports pruned blocks, and none are pruned here")
 		}
 		record, marked := &mergelog.Record{}, make(map[block.ID]bool)
 		for _, id := range ids {

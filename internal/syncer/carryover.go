@@ -47,7 +47,7 @@ type savedDiscovery struct {
 func (s *Session) saveDiscovery() {
 	r := s.replica
 	progress := s.sender.SaveDiscovery()
-	// Only a session that was aborted can have positions from before a snapshot or a failed fsync.
+	// Only a session that was aborted can have positions from before a failed fsync.
 	if progress != nil && !s.hasFailed {
 		r.carryover.discoveries = append(r.carryover.discoveries[max(0, len(r.carryover.discoveries)+1-maxSavedDiscoveries):], savedDiscovery{s.peer.Name, s.hello.RunID, progress})
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -50,15 +51,31 @@ func (s *Session) requestConfirmation() {
 	if openCount >= maxOpenRequests && r.upstream != s {
 		return
 	}
-	if hash, err := r.store.ReadHash(end - 1); err == nil {
-		s.confirm.requestedEnd = end
-		s.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, IDs: []block.ID{hash.ID()}, Wait: true}, func(_ time.Time, answer *wire.Answer) error {
-			if answer.HoldsForAll() {
-				s.recordConfirmation(end)
-			}
-			return nil
-		})
+	refs, end := r.findWitness(end)
+	if len(refs) == 0 {
+		return
 	}
+	s.confirm.requestedEnd = end
+	s.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs, Wait: true}, func(_ time.Time, answer *wire.Answer) error {
+		if answer.HoldsForAll() {
+			s.recordConfirmation(end)
+		}
+		return nil
+	})
+}
+
+// findWitness returns blocks that only a peer with all local writes below witnessedEnd can have merged:
+// the write before end, or the heads of its hole. It returns none if they cannot be read.
+func (r *Replica) findWitness(end uint64) (refs []block.Ref, witnessedEnd uint64) {
+	view := r.store.View()
+	if hole, _ := view.FindNextHole(end - 1); hole.Contains(end-1) && len(hole.Heads) <= wire.MaxQueryCount {
+		return store.ListRefs(hole.Heads), max(end, view.Replication.FindLocalEnd(hole.End))
+	}
+	link, err := r.store.ReadLink(end - 1)
+	if err != nil {
+		return nil, end
+	}
+	return []block.Ref{link.Ref()}, end
 }
 
 // awaitMerge takes the peer's request, and the mutex.
@@ -70,9 +87,9 @@ func (s *Session) awaitMerge(query *wire.Query) {
 }
 
 func (s *Session) answerConfirmation() {
-	if query := s.confirm.awaited; query != nil && (s.replica.isMerged(query.IDs[0]) || defect.IsEnabled(defect.ConfirmBeforeMerge)) {
+	if query := s.confirm.awaited; query != nil && (s.replica.areMerged(query.Refs) || defect.IsEnabled(defect.ConfirmBeforeMerge)) {
 		s.confirm.awaited = nil
-		s.queue(&wire.Answer{RequestID: query.RequestID, Bits: []bool{true}})
+		s.queue(&wire.Answer{RequestID: query.RequestID, Bits: slices.Repeat([]bool{true}, len(query.Refs))})
 	}
 }
 
@@ -96,20 +113,20 @@ func (r *Replica) queryDistantRelay() {
 	if r.upstream == nil || r.upstream.peer.IsRelay || len(r.upstream.queries.open) >= maxOpenQueries {
 		return
 	}
-	var ids []block.ID
+	var refs []block.Ref
 	for _, waiter := range r.waiters {
-		if waiter.onRelayed != nil && len(ids) < wire.MaxGapCount {
-			ids = append(ids, waiter.id)
+		if waiter.onRelayed != nil && len(refs) < wire.MaxGapCount {
+			refs = append(refs, waiter.ref)
 		}
 	}
-	if len(ids) == 0 {
+	if len(refs) == 0 {
 		return
 	}
-	query := &wire.Query{Predicate: wire.PredicateOnRelay, IDs: ids, HopLimit: wire.MaxRouteLength}
+	query := &wire.Query{Predicate: wire.PredicateOnRelay, Refs: refs, HopLimit: wire.MaxRouteLength}
 	r.upstream.sendQuery(query, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
-		saved := answer.SelectIDs(ids)
+		saved := answer.SelectRefs(refs)
 		for _, waiter := range r.waiters {
-			if waiter.onRelayed != nil && slices.Contains(saved, waiter.id) {
+			if waiter.onRelayed != nil && slices.Contains(saved, waiter.ref) {
 				waiter.onRelayed()
 			}
 		}

@@ -1,10 +1,8 @@
 package syncer
 
 import (
-	"slices"
 	"time"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -70,7 +68,11 @@ func (r *Replica) recordMerge(merged *store.LogPack, origin any) {
 
 // requireDiscoveryOfGapReporters keeps a block that fills a gap from being pushed to the other peers that have it and could not read it.
 func (r *Replica) requireDiscoveryOfGapReporters(merged *store.LogPack, from *Session) {
-	if len(r.gaps.records) == 0 || !slices.ContainsFunc(merged.Hashes(), func(hash block.Hash) bool { return r.gaps.records[hash.ID()].attempts > 0 }) {
+	fillsGap := false
+	for i := 0; i < merged.Len() && len(r.gaps.records) > 0; i++ {
+		fillsGap = fillsGap || r.gaps.records[merged.GetBlockLink(i).Ref()].attempts > 0
+	}
+	if !fillsGap {
 		return
 	}
 	for _, s := range r.sessions {

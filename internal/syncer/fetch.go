@@ -34,8 +34,8 @@ func (s *Session) runAction(now time.Time, action schedule.Action) {
 	case schedule.ActionStop:
 		s.queue(&wire.Stop{})
 	case schedule.ActionCompareOffer:
-		if ids := r.findSession(action.Subject).offer.newIDs; len(ids) > 0 {
-			s.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, IDs: ids}, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
+		if refs := r.findSession(action.Subject).offer.newRefs; len(refs) > 0 {
+			s.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, Refs: refs}, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
 				s.fetch.RecordComparison(now, answer.HoldsForAll())
 				r.updateSchedule(now)
 			}))
@@ -52,11 +52,10 @@ func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 	r := s.replica
 	tips := r.store.Tips()
 	request := &wire.Fetch{IsExclusive: exclusive, Follow: follow, Partials: r.partials.List(s.peer.Name)}
-	horizon := r.store.View().Horizon
-	request.Horizon, request.HorizonEnd, request.AcceptsSnapshot = listIDs(horizon.Heads), horizon.End, s.peer.IsRelay && r.acceptsSnapshot(now)
-	s.horizon, s.deliveries.foreignBlockCount = horizonState{requestedEnd: horizon.End}, 0
-	for _, hash := range tips.Staged {
-		request.Have = append(request.Have, hash.ID())
+	request.AcceptsSnapshot, s.deliveries.foreignBlockCount = s.acceptsSnapshot(now), 0
+	s.describeLegacyHorizon(request)
+	for _, link := range tips.Staged {
+		request.Have = append(request.Have, link.Hash.ID())
 	}
 	for _, head := range slices.Backward(tips.Heads) {
 		request.Have = append(request.Have, head.Hash.ID())
@@ -65,16 +64,19 @@ func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 	request.Have = append(request.Have, r.listHints()...)
 	request.Have = request.Have[:min(len(request.Have), wire.MaxHaveCount)]
 	// The blocks that this peer can read go first, in case the list is cut short.
-	request.Missing = slices.DeleteFunc(slices.Clone(s.gaps.readable), r.isStored)
-	for _, missing := range tips.Missing[:min(len(tips.Missing), wire.MaxMissingCount-len(request.Missing))] {
-		if id := missing.Hash.ID(); !slices.Contains(s.gaps.readable, id) {
-			request.Missing = append(request.Missing, id)
+	for _, ref := range s.gaps.readable {
+		if !r.isStored(ref) {
+			request.Missing = append(request.Missing, ref.ID)
 		}
 	}
-	s.excludeUnusable(request)
+	for _, missing := range tips.Missing[:min(len(tips.Missing), wire.MaxMissingCount-len(request.Missing))] {
+		if !slices.Contains(s.gaps.readable, missing.Ref()) {
+			request.Missing = append(request.Missing, missing.Hash.ID())
+		}
+	}
 	if defect.IsEnabled(defect.RefetchAfterCut) && r.store.View().End > 20 {
-		stale, _ := r.store.ReadHash(r.store.View().End - 21)
-		request.Have, request.IsComplete = []block.ID{stale.ID()}, true
+		stale, _ := r.store.ReadLink(r.store.View().End - 21)
+		request.Have, request.IsComplete = []block.ID{stale.Hash.ID()}, true
 	}
 	s.queue(request)
 	if !s.offer.hasAnnouncement || s.offer.latest.Digest != r.store.View().Digest() {
@@ -105,7 +107,7 @@ func (r *Replica) listHints() []block.ID {
 func (s *Session) handleFetchFragment(now time.Time, m *Message) (result store.IngestResult, err error) {
 	r := s.replica
 	r.mutex.Lock()
-	phase, horizon, isRedundant := s.fetch.Phase(), s.horizon, s.fetch.IsRedundant()
+	phase, verifiedEnd, isRedundant := s.fetch.Phase(), s.legacy.getVerifiedEnd(), s.fetch.IsRedundant()
 	r.mutex.Unlock()
 	switch {
 	case phase == schedule.PhaseIdle:
@@ -119,16 +121,12 @@ func (s *Session) handleFetchFragment(now time.Time, m *Message) (result store.I
 	if err != nil {
 		return result, err
 	}
-	defer p.Release()
-	if result, err = r.store.IngestAbove(horizon.getVerifiedHorizon(), p, s, now); err != nil {
+	if result, err = r.store.IngestAbove(verifiedEnd, p, s, now); err != nil {
 		r.recordIngestFailure(now, err)
 		return result, fmt.Errorf("store received blocks: %w", err)
 	}
 	r.totals.blocksReceived.Add(uint64(p.Len()))
 	r.totals.blocksDuplicate.Add(uint64(result.Duplicates))
-	if result.Duplicates > 0 {
-		s.recordUnusable(now, p, horizon)
-	}
 	return result, nil
 }
 
@@ -153,8 +151,11 @@ func (s *Session) handleFragment(now time.Time, m *Message) (err error) {
 	if result.Staged > 0 {
 		s.gaps.hasStaged, s.gaps.hasUnreportedStaging = true, true
 	}
+	if result.Unplaced > 0 {
+		s.legacy.hasUnplaced = true
+	}
 	// A fetch whose packs are behind these fragments has not stalled either.
-	s.fetch.RecordProgress(now, m.fragment.FrameSize, result.Merged+result.Staged, result.Duplicates)
+	s.fetch.RecordProgress(now, m.fragment.FrameSize, result.Merged+result.Staged, result.Duplicates+result.Unplaced)
 	return nil
 }
 
@@ -179,17 +180,16 @@ func (s *Session) handleFetchEvent(now time.Time, message wire.Message) error {
 		return nil
 	case *wire.Gaps:
 		s.fetch.RecordGaps(now)
-		s.recordGaps(now, m.IDs)
+		s.recordGaps(now, m.Refs)
 		return nil
 	case *wire.CaughtUp:
 		r.scheduler.RecordCaughtUp(now, s.fetch)
-		s.offer.isPruned = false
+		s.recordFetchResult(now, wire.EndDone)
 	case *wire.End:
+		isStopped := s.fetch.Phase() != schedule.PhaseCatchingUp && m.Reason == wire.EndDone && !s.legacy.hasUnplaced
 		r.scheduler.RecordEnd(now, s.fetch, m.Reason)
-		s.offer.isPruned = m.Reason == wire.EndPruned
-		if m.Reason == wire.EndSnapshot && r.acceptsSnapshot(now) {
-			r.snapshotClient.isRequested = true
-			r.snapshotClient.preferRelay(now, s.peer.Name)
+		if !isStopped {
+			s.recordFetchResult(now, m.Reason)
 		}
 	}
 	s.reportStagedToUpstream()
@@ -209,7 +209,6 @@ func (s *Session) answerDiscovery(now time.Time, query *wire.Query) error {
 	if s.fetch.Phase() == schedule.PhaseIdle {
 		return errNoFetch
 	}
-	s.answerUnusableAsStored(query.IDs, answer.Bits)
 	s.fetch.RecordQuery(now)
 	s.queue(answer)
 	return nil
@@ -230,18 +229,17 @@ func (s *Session) answerClaim(now time.Time, query *wire.Query) error {
 // grantClaim reserves all blocks of query that are not stored, or none if another fetch may deliver one.
 func (s *Session) grantClaim(query *wire.Query) *wire.Answer {
 	r, answer := s.replica, &wire.Answer{RequestID: query.RequestID}
-	for _, id := range query.IDs {
-		isStored := r.isStored(id)
-		if !isStored && !r.scheduler.CheckClaim(s.fetch, id) {
+	for _, ref := range query.Refs {
+		isStored := r.isStored(ref)
+		if !isStored && !r.scheduler.CheckClaim(s.fetch, ref.ID) {
 			return query.Refuse()
 		}
 		answer.Bits = append(answer.Bits, isStored)
 	}
-	for i, id := range query.IDs {
+	for i, ref := range query.Refs {
 		if !answer.Bits[i] {
-			r.scheduler.AddClaim(s.fetch, id)
+			r.scheduler.AddClaim(s.fetch, ref.ID)
 		}
 	}
-	s.answerUnusableAsStored(query.IDs, answer.Bits)
 	return answer
 }

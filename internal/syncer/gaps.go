@@ -25,9 +25,9 @@ const (
 
 // gapTracker has the gaps of the replica. Replica.mutex guards it.
 type gapTracker struct {
-	records map[block.ID]gapRecord
+	records map[block.Ref]gapRecord
 	// current has the gaps of the last subscription. offset rotates through them if they exceed one message.
-	current          map[block.ID]bool
+	current          map[block.Ref]bool
 	offset           int
 	nextSubscription time.Time
 }
@@ -35,9 +35,11 @@ type gapTracker struct {
 // gapState has the subscriptions of one session, in both directions. Replica.mutex guards it.
 type gapState struct {
 	// reported are blocks that the peer has merged and could not read.
-	reported []block.ID
+	reported []block.Ref
 	// subscribed is the list that the peer is checking, and readable is its last answer.
-	subscribed, readable []block.ID
+	subscribed, readable []block.Ref
+	// crossing is the last question whether the peer has missing blocks in a hole.
+	crossing crossingQuestion
 	// hasStaged says that blocks from the peer were staged. When they merge, their sender is no longer known.
 	hasStaged bool
 	// hasUnreportedStaging is the same, until reportStagedToUpstream.
@@ -45,7 +47,7 @@ type gapState struct {
 
 	// watched are the blocks of the peer's subscription that are not yet reported. They are checked at nextCheck.
 	subscription *wire.Query
-	watched      []block.ID
+	watched      []block.Ref
 	nextCheck    time.Time
 	// queries wait for Next.
 	queries []*wire.Query
@@ -58,50 +60,50 @@ type gapRecord struct {
 	reportedBy string
 }
 
-func (s *Session) recordGaps(now time.Time, ids []block.ID) {
+func (s *Session) recordGaps(now time.Time, refs []block.Ref) {
 	records := s.replica.gaps.records
-	for _, id := range ids {
-		if !slices.Contains(s.gaps.reported, id) {
-			s.gaps.reported = append(s.gaps.reported[max(0, len(s.gaps.reported)+1-wire.MaxMissingCount):], id)
+	for _, ref := range refs {
+		if !slices.Contains(s.gaps.reported, ref) {
+			s.gaps.reported = append(s.gaps.reported[max(0, len(s.gaps.reported)+1-wire.MaxMissingCount):], ref)
 		}
-		record, found := records[id]
+		record, found := records[ref]
 		if !found {
 			record.since = now
 		}
 		if found || len(records) < maxGapRecords {
-			records[id] = gapRecord{record.since, record.attempts + 1, s.peer.Name}
+			records[ref] = gapRecord{record.since, record.attempts + 1, s.peer.Name}
 		}
 	}
 }
 
 // subscribeToGaps tells each peer the current gaps, if they have changed since it was last told.
 func (r *Replica) subscribeToGaps() {
-	var gaps []block.ID
-	listed := make(map[block.ID]bool)
-	add := func(id block.ID) {
-		if !listed[id] {
-			gaps, listed[id] = append(gaps, id), true
+	var gaps []block.Ref
+	listed := make(map[block.Ref]bool)
+	add := func(ref block.Ref) {
+		if !listed[ref] {
+			gaps, listed[ref] = append(gaps, ref), true
 		}
 	}
 	if r.store.View().MissingCount > 0 {
 		for _, missing := range r.store.Tips().Missing {
-			add(missing.Hash.ID())
+			add(missing.Ref())
 		}
 	}
 	for _, s := range r.sessions {
 		s.gaps.reported = slices.DeleteFunc(s.gaps.reported, r.isStored)
-		for _, id := range s.gaps.reported {
-			add(id)
+		for _, ref := range s.gaps.reported {
+			add(ref)
 		}
 	}
-	for id := range r.gaps.records {
-		if !listed[id] {
-			delete(r.gaps.records, id)
+	for ref := range r.gaps.records {
+		if !listed[ref] {
+			delete(r.gaps.records, ref)
 		}
 	}
 	r.gaps.current = maps.Clone(listed)
-	for _, id := range r.listPossiblyPruned() {
-		add(id)
+	for _, ref := range r.listUnidentified() {
+		add(ref)
 	}
 	if len(gaps) > wire.MaxGapCount {
 		r.gaps.offset = (r.gaps.offset + wire.MaxGapCount) % len(gaps)
@@ -110,18 +112,18 @@ func (r *Replica) subscribeToGaps() {
 	for _, s := range r.sessions {
 		if s.fetch.Phase() != schedule.PhaseCatchingUp && !slices.Equal(gaps, s.gaps.subscribed) && !defect.IsEnabled(defect.NoGapRetry) {
 			s.gaps.subscribed = gaps
-			s.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, IDs: gaps, Wait: true}, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
-				s.recordReadable(now, answer.SelectIDs(gaps))
+			s.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, Refs: gaps, Wait: true}, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
+				s.recordReadable(now, answer.SelectRefs(gaps))
 			}))
 		}
 	}
 }
 
-func (s *Session) recordReadable(now time.Time, ids []block.ID) {
+func (s *Session) recordReadable(now time.Time, refs []block.Ref) {
 	r := s.replica
 	// The subscription also lists blocks that are only awaited, which the tree will bring.
-	awaited := r.listPossiblyPruned()
-	s.gaps.readable = slices.DeleteFunc(ids, func(id block.ID) bool { return slices.Contains(awaited, id) && !r.gaps.current[id] })
+	awaited := r.listUnidentified()
+	s.gaps.readable = slices.DeleteFunc(refs, func(ref block.Ref) bool { return slices.Contains(awaited, ref) && !r.gaps.current[ref] })
 	s.evaluateOffer(now)
 	r.updateSchedule(now)
 }
@@ -130,7 +132,7 @@ func (s *Session) recordReadable(now time.Time, ids []block.ID) {
 func (s *Session) watchGaps(now time.Time, query *wire.Query) {
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
-	s.gaps.subscription, s.gaps.watched, s.gaps.nextCheck = query, slices.Clone(query.IDs), now
+	s.gaps.subscription, s.gaps.watched, s.gaps.nextCheck = query, slices.Clone(query.Refs), now
 	s.driver.Wake()
 }
 
@@ -150,7 +152,7 @@ func (s *Session) answerReadQueries(now time.Time) {
 	r := s.replica
 	r.mutex.Lock()
 	queries := s.gaps.queries
-	var watched []block.ID
+	var watched []block.Ref
 	s.gaps.queries = nil
 	if !now.Before(s.gaps.nextCheck) {
 		watched, s.gaps.nextCheck = slices.Clone(s.gaps.watched), now.Add(gapCheckInterval)
@@ -158,14 +160,23 @@ func (s *Session) answerReadQueries(now time.Time) {
 	r.mutex.Unlock()
 
 	for _, query := range queries {
-		s.queueUnlocked(query.Evaluate(r.server.IsReadable))
+		if query.Predicate == wire.PredicateInSnapshot {
+			s.queueUnlocked(s.answerSnapshotQuery(query))
+		} else {
+			s.queueUnlocked(query.Evaluate(func(ref block.Ref) bool { return r.server.IsReadable(ref.ID) }))
+		}
 	}
-	var pruned, readable []block.ID
-	for _, id := range watched {
-		if s.sender.IsPruned(id) {
-			pruned = append(pruned, id)
-		} else if r.server.IsReadable(id) {
-			readable = append(readable, id)
+	var pruned, readable []block.Ref
+	for _, ref := range watched {
+		if ref.Dot.IsLegacy() {
+			if identified, found := s.sender.Identify(ref.ID); found {
+				if pruned = append(pruned, identified); identified.Dot.IsLegacy() {
+					continue
+				}
+			}
+		}
+		if r.server.IsReadable(ref.ID) {
+			readable = append(readable, ref)
 		}
 	}
 	if len(pruned)+len(readable) > 0 {
@@ -174,14 +185,16 @@ func (s *Session) answerReadQueries(now time.Time) {
 }
 
 // reportWatched sends the results of a check, and stops watching those blocks. It takes the mutex itself.
-func (s *Session) reportWatched(pruned, readable []block.ID) {
+func (s *Session) reportWatched(pruned, readable []block.Ref) {
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
-	s.gaps.watched = slices.DeleteFunc(s.gaps.watched, func(id block.ID) bool { return slices.Contains(pruned, id) || slices.Contains(readable, id) })
+	s.gaps.watched = slices.DeleteFunc(s.gaps.watched, func(ref block.Ref) bool {
+		return slices.Contains(readable, ref) || slices.ContainsFunc(pruned, func(identified block.Ref) bool { return identified.ID == ref.ID })
+	})
 	if len(pruned) > 0 {
-		s.queue(&wire.Pruned{IDs: pruned})
+		s.queue(&wire.Pruned{Refs: pruned})
 	}
-	if answer := s.gaps.subscription.Evaluate(func(id block.ID) bool { return slices.Contains(readable, id) }); slices.Contains(answer.Bits, true) {
+	if answer := s.gaps.subscription.Evaluate(func(ref block.Ref) bool { return slices.Contains(readable, ref) }); slices.Contains(answer.Bits, true) {
 		s.queue(answer)
 	}
 }

@@ -16,10 +16,10 @@ type senderHost struct{ *Session }
 
 func (h senderHost) Queue(m wire.Message) { h.queueUnlocked(m) }
 
-func (h senderHost) SendQuery(predicate wire.Predicate, ids []block.ID) {
+func (h senderHost) SendQuery(predicate wire.Predicate, refs []block.Ref) {
 	h.replica.mutex.Lock()
 	defer h.replica.mutex.Unlock()
-	h.sendQuery(&wire.Query{Predicate: predicate, IDs: ids}, func(_ time.Time, answer *wire.Answer) error {
+	h.sendQuery(&wire.Query{Predicate: predicate, Refs: refs}, func(_ time.Time, answer *wire.Answer) error {
 		h.sender.HandleAnswer(answer)
 		h.driver.Wake()
 		return nil
@@ -32,10 +32,11 @@ func (h senderHost) GetConditions(now time.Time, phase transfer.Phase, cursor ui
 	defer r.mutex.Unlock()
 	s.delay.isDeferred = phase == transfer.PhaseIdle && s.awaitsUpload(now)
 	if phase > transfer.PhaseStarting {
+		s.sendForks()
 		s.requestConfirmation()
 	}
 	pacer := r.getPacer(s)
-	conditions := transfer.Conditions{DefersRequest: s.delay.isDeferred, IsUpstream: r.upstream == s, AnnouncedEnd: s.offer.latest.End, LiveEnd: pacer.end}
+	conditions := transfer.Conditions{DefersRequest: s.delay.isDeferred, IsUpstream: r.upstream == s, LiveEnd: pacer.end}
 	if r.config.IsRelay && !conditions.IsUpstream {
 		conditions.LiveEnd, conditions.IsLagging = pacer.findSharedEnd(cursor)
 		conditions.MayEcho = len(r.sessions) >= minEchoSessions

@@ -49,9 +49,9 @@ func (s *Session) updateLag() {
 	r, lag, view := s.replica, &s.lag, s.replica.store.View()
 	isMerged := func(index int) bool {
 		a := &lag.unmerged[index]
-		// The heads of a peer that is behind the horizon cannot be looked up.
-		return a.Digest == view.Digest() || a.End < view.Horizon.End && a.UnreplicatedBlocks == 0 ||
-			a.End <= view.End && !slices.ContainsFunc(a.Heads, func(id block.ID) bool { return !r.isMerged(id) })
+		return a.Digest == view.Digest() || a.End <= view.End && !slices.ContainsFunc(a.Heads, func(ref block.Ref) bool {
+			return !r.isMerged(ref) && (a.UnreplicatedBlocks > 0 || !r.isProbablyBehindLegacyHorizon(&a.Announce, ref))
+		})
 	}
 	count := len(lag.unmerged)
 	if count > 0 && !isMerged(count-1) {

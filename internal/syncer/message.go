@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -15,8 +16,16 @@ import (
 // These do not compile if a list that the other packages build can exceed its message's limit.
 const (
 	_ = uint(wire.MaxQueryCount - dag.MaxSampleSize)
-	_ = uint(wire.MaxSnapshotHeads - snapshot.MaxHeads)
+	_ = uint(wire.MaxQueryCount - snapshot.MaxAskedBlocks)
 )
+
+var receivedPackBytes, receivedChunkCount atomic.Uint64
+
+// CountReceived returns the uncompressed size of the packs, and the number of snapshot chunks,
+// that all replicas of the process have received. They tell its memory limit that a catch-up is running.
+func CountReceived() (packBytes, chunkCount uint64) {
+	return receivedPackBytes.Load(), receivedChunkCount.Load()
+}
 
 // Message is a decoded frame: a control message, or else a fragment.
 type Message struct {
@@ -35,6 +44,9 @@ func (s *Session) Decode(now time.Time, frame []byte) (m *Message, err error) {
 	m.control, m.fragment, err = s.receiver.Decode(now, frame)
 	if err == nil && m.fragment != nil && m.fragment.Chunk != nil {
 		m.chunk, err = snapshot.DecodeChunk(m.fragment.Chunk)
+		receivedChunkCount.Add(1)
+	} else if err == nil && m.fragment != nil && m.fragment.Pack != nil {
+		receivedPackBytes.Add(uint64(m.fragment.Pack.RawSize))
 	}
 	return m, err
 }
@@ -55,8 +67,10 @@ func (m *Message) describe(nameID wire.IDNamer) string {
 	switch f := m.fragment; {
 	case f == nil:
 		return wire.Describe(m.control, nameID)
+	case m.chunk != nil && m.chunk.Target != nil:
+		return fmt.Sprintf("Target blocks=%d", m.chunk.Target.BlockCount)
 	case m.chunk != nil:
-		return fmt.Sprintf("Chunk keys=%d", len(m.chunk.Keys))
+		return fmt.Sprintf("Chunk versions=%d", len(m.chunk.Versions))
 	case f.Pack == nil:
 		return "Fragment"
 	default:

@@ -15,10 +15,8 @@ const announceInterval = time.Second
 
 // offerState tracks whether a peer has something new. An announcement never starts a walk by itself.
 type offerState struct {
-	// isPruned says that the last fetch ended with wire.EndPruned.
-	isPruned bool
-	sent     wire.Announce
-	sentAt   time.Time
+	sent   wire.Announce
+	sentAt time.Time
 
 	hasAnnouncement bool
 	latest          wire.Announce
@@ -28,27 +26,27 @@ type offerState struct {
 	pendingSince time.Time
 	// fetchedDigest was the peer's digest when the last fetch from it started.
 	fetchedDigest block.ID
-	// newIDs are blocks that the peer has and this node lacks.
-	newIDs []block.ID
+	// newRefs are blocks that the peer has and this node lacks.
+	newRefs []block.Ref
 }
 
 func (s *Session) sendAnnouncement(now time.Time) {
 	r, view := s.replica, s.replica.store.View()
 	a := wire.Announce{
 		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.End, MergedBytes: view.MergedBytes,
-		UnreplicatedBlocks: view.Replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)),
+		UnreplicatedBlocks: view.Replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)), UnstoredBlocks: view.CountUnstored(),
 	}
 	if s.peer.IsRelay {
 		a.Health = r.devices.health
 	}
 	sent := &s.offer.sent
-	if a.Digest == sent.Digest && a.State == sent.State && a.Epoch == sent.Epoch && a.UnreplicatedBlocks == sent.UnreplicatedBlocks && a.Health == sent.Health {
+	if a.Digest == sent.Digest && a.State == sent.State && a.Epoch == sent.Epoch && a.UnreplicatedBlocks == sent.UnreplicatedBlocks && a.Health == sent.Health && a.UnstoredBlocks == sent.UnstoredBlocks {
 		return
 	}
 	// A branch that nothing has linked becomes the oldest head.
 	for i, head := range view.Heads {
 		if i < wire.MaxAnnouncedHeads/2 || i >= len(view.Heads)-wire.MaxAnnouncedHeads/2 {
-			a.Heads = append(a.Heads, head.Hash.ID())
+			a.Heads = append(a.Heads, head.Ref())
 		}
 	}
 	s.offer.sent, s.offer.sentAt = a, now
@@ -79,39 +77,38 @@ func (s *Session) evaluateOffer(now time.Time) {
 	if !offer.hasAnnouncement {
 		return
 	}
-	offer.newIDs = nil
-	// The heads of a peer that is behind the horizon cannot be recognised, and it could not serve a fetch.
-	isNothingNew := offer.latest.Digest == view.Digest() || offer.latest.End < view.Horizon.End
+	offer.newRefs = nil
+	isNothingNew := offer.latest.Digest == view.Digest()
 	if isNothingNew {
 		offer.pendingSince = time.Time{}
 	} else if !offer.pendingSince.IsZero() {
-		offer.newIDs = s.listNewHeads(&offer.pending)
+		offer.newRefs = s.listNewHeads(&offer.pending)
 	}
-	if len(offer.newIDs) == 0 && !isNothingNew && (offer.pendingSince.IsZero() || offer.pending.Digest != offer.latest.Digest) {
+	if len(offer.newRefs) == 0 && !isNothingNew && (offer.pendingSince.IsZero() || offer.pending.Digest != offer.latest.Digest) {
 		offer.pending, offer.pendingSince, s.fetch.Offer.PriorAge = offer.latest, now, 0
-		offer.newIDs = s.listNewHeads(&offer.pending)
+		offer.newRefs = s.listNewHeads(&offer.pending)
 	}
 	// The announced heads are a sample. If they are all stored and the digests
 	// still differ once the peer has stopped changing, only a fetch can tell.
 	isUnclear := !offer.pendingSince.IsZero() && offer.pending.HeadCount > uint64(len(offer.pending.Heads)) &&
 		offer.pending.Digest != offer.fetchedDigest && now.Sub(offer.pendingSince) >= schedule.AntiEntropyDelay
-	s.gaps.readable = slices.DeleteFunc(s.gaps.readable, func(id block.ID) bool { return r.isStored(id) || s.isUnusable(id) })
-	offer.newIDs = append(offer.newIDs, s.gaps.readable...)
+	s.gaps.readable = slices.DeleteFunc(s.gaps.readable, r.isStored)
+	offer.newRefs = append(offer.newRefs, s.gaps.readable...)
 
-	s.fetch.Offer.HasNewBlocks, s.fetch.Offer.FillsGap = len(offer.newIDs) > 0 || isUnclear, len(s.gaps.readable) > 0
+	s.fetch.Offer.HasNewBlocks, s.fetch.Offer.FillsGap = len(offer.newRefs) > 0 || isUnclear, len(s.gaps.readable) > 0
 	s.fetch.Offer.Since = offer.pendingSince
 	if offer.pendingSince.IsZero() {
 		s.fetch.Offer.Since = now
 	}
-	s.fetch.Offer.IsFarAhead = len(offer.newIDs) > 0 && offer.latest.End > view.End+offer.latest.UnreplicatedBlocks+wire.MaxQueryCount
+	s.fetch.Offer.IsFarAhead = len(offer.newRefs) > 0 && offer.latest.End > view.End+offer.latest.UnreplicatedBlocks+wire.MaxQueryCount
 }
 
-func (s *Session) listNewHeads(a *wire.Announce) []block.ID {
-	return slices.DeleteFunc(slices.Clone(a.Heads), func(id block.ID) bool {
+func (s *Session) listNewHeads(a *wire.Announce) []block.Ref {
+	r := s.replica
+	return slices.DeleteFunc(slices.Clone(a.Heads), func(ref block.Ref) bool {
 		if defect.IsEnabled(defect.RefetchStagedHeads) {
-			_, isMerged, _ := s.replica.store.FindPosition(id)
-			return isMerged
+			return r.isMerged(ref)
 		}
-		return slices.Contains(s.gaps.reported, id) || s.replica.isStored(id) || s.isUnusable(id)
+		return slices.Contains(s.gaps.reported, ref) || r.isStored(ref) || r.isProbablyBehindLegacyHorizon(a, ref)
 	})
 }

@@ -20,7 +20,7 @@ type queryTable struct {
 
 type openQuery struct {
 	*wire.Query
-	// onAnswer runs without Replica.mutex. The answer is a refusal, or has a bit for each ID.
+	// onAnswer runs without Replica.mutex. The answer is a refusal, or has a bit for each block.
 	onAnswer answerHandler
 	// onClose, if set, runs under Replica.mutex if the session ends first.
 	onClose func()
@@ -59,7 +59,7 @@ func (t *queryTable) takeHandler(answer *wire.Answer) (answerHandler, error) {
 		}
 		return nil, nil //nolint:nilnil // See the comment.
 	}
-	query, expectedCount := t.open[index], len(t.open[index].IDs)
+	query, expectedCount := t.open[index], len(t.open[index].Refs)
 	if answer.IsRefused {
 		expectedCount = 0
 	}
@@ -94,9 +94,9 @@ func (s *Session) handleAnswer(now time.Time, answer *wire.Answer) error {
 // handleQuery runs without Replica.mutex, since a query may need a lookup for each of 1,024 blocks.
 func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 	switch r := s.replica; {
-	case query.Wait && query.Predicate == wire.PredicateMerged && len(query.IDs) == 1:
+	case query.Wait && query.Predicate == wire.PredicateMerged:
 		s.awaitMerge(query)
-	case query.Wait && query.Predicate == wire.PredicateReadable && len(query.IDs) <= wire.MaxGapCount:
+	case query.Wait && query.Predicate == wire.PredicateReadable && len(query.Refs) <= wire.MaxGapCount:
 		s.watchGaps(now, query)
 	case query.Wait:
 		s.queueUnlocked(query.Refuse())
@@ -104,16 +104,14 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 		return s.answerDiscovery(now, query)
 	case query.Predicate == wire.PredicateClaim:
 		return s.answerClaim(now, query)
-	case query.Predicate == wire.PredicateReadable:
+	case query.Predicate == wire.PredicateReadable, query.Predicate == wire.PredicateInSnapshot:
 		return s.queueReadQuery(query)
-	case query.Predicate == wire.PredicateMerged:
+	case query.Predicate == wire.PredicateMerged, query.Predicate == wire.PredicateOnRelay && r.config.IsRelay:
 		s.queueUnlocked(query.Evaluate(r.isMerged))
-	case query.Predicate == wire.PredicateOnRelay && r.config.IsRelay:
-		s.queueUnlocked(query.Evaluate(r.isRetained))
+	case query.Predicate == wire.PredicateInHole:
+		s.queueUnlocked(query.Evaluate(r.isInHole))
 	case query.Predicate == wire.PredicateOnRelay:
 		s.forwardQuery(query)
-	case query.Predicate == wire.PredicateInSnapshot:
-		return s.answerSnapshotQuery(query)
 	default:
 		s.queueUnlocked(query.Refuse())
 	}
@@ -130,20 +128,33 @@ func (s *Session) forwardQuery(query *wire.Query) {
 		s.queue(refusal)
 		return
 	}
-	forwarded := &wire.Query{Predicate: query.Predicate, IDs: query.IDs, HopLimit: query.HopLimit - 1}
+	forwarded := &wire.Query{Predicate: query.Predicate, Refs: query.Refs, HopLimit: query.HopLimit - 1}
 	r.upstream.sendQuery(forwarded, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
 		s.queue(&wire.Answer{RequestID: query.RequestID, IsRefused: answer.IsRefused, Bits: answer.Bits})
 	})).onClose = func() { s.queue(refusal) }
 }
 
 // isStored treats a block that cannot be looked up as absent, which at worst repeats a transfer.
-func (r *Replica) isStored(id block.ID) bool {
-	isStored, _ := r.store.IsStored(id)
+func (r *Replica) isStored(ref block.Ref) bool {
+	isStored, _ := r.store.IsStored(ref)
 	return isStored
 }
 
 // isMerged reports whether a block is known to be merged and durable.
-func (r *Replica) isMerged(id block.ID) bool {
-	_, isMerged, _ := r.store.FindPosition(id)
+func (r *Replica) isMerged(ref block.Ref) bool {
+	isMerged, _ := r.store.IsMerged(ref)
 	return isMerged
+}
+
+func (r *Replica) areMerged(refs []block.Ref) bool {
+	areMerged, _ := r.store.AreMerged(refs)
+	return areMerged
+}
+
+func (r *Replica) isInHole(ref block.Ref) bool {
+	if !r.isMerged(ref) {
+		return false
+	}
+	position, found, err := r.store.FindPosition(ref.ID)
+	return err == nil && (!found || r.store.View().IsInHole(position))
 }

@@ -30,7 +30,7 @@ func (r *Replica) acceptSalvage() error {
 func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 	peers, view := slices.Concat(r.Status(0).Peers, recentPeers), r.store.View()
 	return view.Horizon.End+r.store.CountDamaged() == 0 || slices.ContainsFunc(peers, func(peer PeerStatus) bool {
-		return peer.HasAnnounced && (view.Horizon.End == 0 || peer.IsRelay && peer.LagBlocks <= view.End-view.Horizon.End)
+		return peer.HasAnnounced && (view.Horizon.End == 0 || peer.LagBlocks <= view.End-view.Horizon.End)
 	})
 }
 
@@ -66,7 +66,7 @@ func (r *Replica) maintainDisk(now time.Time) bool {
 
 // orphanState follows the store's orphans until each is merged here or on a relay.
 //
-// An orphan that a snapshot has dropped from staging may be behind the horizon, where
+// A format 1 orphan that a snapshot has dropped from staging may be behind the legacy horizon, where
 // a second merge could not be detected. It is not if a relay with that horizon lacks it.
 type orphanState struct {
 	// These belong to Maintain. hasStaged and hasIngested describe the current pass.
@@ -87,7 +87,7 @@ type orphanState struct {
 
 // startOrphanPass lets the first pass precede every fetch, unless it needs a relay's answers about a horizon.
 func (r *Replica) startOrphanPass() {
-	if r.store.HasOrphans() && r.store.View().Horizon.End == 0 {
+	if r.store.HasOrphans() && r.store.View().LegacyHorizon.End == 0 {
 		r.orphans.suspendsFetches.Store(true)
 		r.requestMaintenance()
 	}
@@ -110,11 +110,11 @@ func (r *Replica) maintainOrphans(now time.Time) (more bool, err error) {
 		return false, r.endOrphanPass(now)
 	}
 	o.absent, err = orphans.Select(func(i int) bool {
-		id := orphans.Hashes()[i].ID()
-		if _, isMerged, _ := r.store.FindPosition(id); isMerged {
+		ref := orphans.GetBlockLink(i).Ref()
+		if r.isMerged(ref) {
 			return false
 		}
-		isStaged := r.isStored(id)
+		isStaged := r.isStored(ref)
 		o.hasStaged = o.hasStaged || isStaged
 		return !isStaged
 	})
@@ -172,18 +172,19 @@ func (r *Replica) askAboutOrphans() (isOnRelay []bool, horizonEnd uint64) {
 	if o.relay != nil && !o.relay.hasFailed {
 		return nil, 0
 	}
-	if o.relay, o.horizonEnd = nil, r.store.View().Horizon.End; o.horizonEnd == 0 {
+	o.relay, o.horizonEnd = nil, r.store.View().LegacyHorizon.End
+	if o.horizonEnd == 0 || !slices.ContainsFunc(o.absent.Dots[o.absent.ExternalCount:], block.Dot.IsLegacy) {
 		return make([]bool, o.absent.Len()), 0
 	}
 	if index := slices.IndexFunc(r.sessions, func(s *Session) bool {
-		return s.peer.IsRelay && !s.hasFailed && s.horizon.getVerifiedHorizon() == o.horizonEnd
+		return s.peer.IsRelay && !s.hasFailed && s.legacy.getVerifiedEnd() == o.horizonEnd
 	}); index >= 0 {
-		ids := make([]block.ID, o.absent.Len())
-		for i, hash := range o.absent.Hashes() {
-			ids[i] = hash.ID()
+		refs := make([]block.Ref, o.absent.Len())
+		for i := range refs {
+			refs[i] = o.absent.GetBlockLink(i).Ref()
 		}
 		o.relay = r.sessions[index]
-		o.relay.sendQuery(&wire.Query{Predicate: wire.PredicateOnRelay, IDs: ids}, r.makeLockedHandler(o.relay.handleOrphanAnswer))
+		o.relay.sendQuery(&wire.Query{Predicate: wire.PredicateOnRelay, Refs: refs}, r.makeLockedHandler(o.relay.handleOrphanAnswer))
 	}
 	return nil, 0
 }

@@ -138,7 +138,6 @@ func (s *Session) handleRepairFragment(now time.Time, m *Message) error {
 		if err != nil {
 			return err
 		}
-		defer p.Release()
 		if err := p.DecodeValues(); err != nil {
 			return err
 		}

@@ -45,10 +45,9 @@ type Config struct {
 	GetHealth func() string
 	// Release is the version of dagkv that they report.
 	Release string
-	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot. At 0 a node neither offers nor takes one.
+	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot instead of blocks that it has.
+	// At 0 a node neither offers nor accepts that. It still exchanges state where no peer has the blocks.
 	SnapshotMinBytes int64
-	// UnconfirmedSnapshots lets a relay that has never met another serve snapshots.
-	UnconfirmedSnapshots bool
 	// RetentionBytes is the size to which a tablet prunes its log. At 0 it never prunes.
 	RetentionBytes int64
 	// Synchronous reads blocks without goroutines or timeouts, for simulation.
@@ -71,6 +70,7 @@ type Replica struct {
 	// isTickDeferred holds while Run sleeps past the next check.
 	isTickDeferred                    atomic.Bool
 	snapshotClient                    snapshotClient
+	snapshotServer                    snapshotServer
 	maintenanceRequests, tickRequests chan struct{}
 
 	// mutex guards the fields below and the control state of every session. The
@@ -88,18 +88,17 @@ type Replica struct {
 	carryover      carryover
 	gaps           gapTracker
 	waiters        []*blockWaiter
-	snapshotServer snapshotServer
-	pruning        *pruning
-	unusable       []*unusableRecord
+	pruning        pruning
+	stateNeeds     stateNeeds
 	pacers         pacerSet
 
 	tree *tree.Tree
 	// upstream is the session of the tree's upstream edge, or nil.
 	upstream *Session
 
-	// generation and snapshotCount are those of the view that the sessions' positions refer to.
-	generation, snapshotCount uint64
-	nextCheck                 time.Time
+	// generation is that of the view that the sessions' positions refer to.
+	generation uint64
+	nextCheck  time.Time
 }
 
 // New returns the replica of config.Store. Tick must then be called as it asks.
@@ -109,7 +108,8 @@ func New(now time.Time, config Config) (*Replica, error) {
 		startedAt:           now,
 		scheduler:           schedule.New(config.IsRelay),
 		sessionsByName:      make(map[string]*Session),
-		gaps:                gapTracker{records: make(map[block.ID]gapRecord)},
+		gaps:                gapTracker{records: make(map[block.Ref]gapRecord)},
+		stateNeeds:          make(stateNeeds),
 		tickRequests:        make(chan struct{}, 1),
 		pacers:              makePacerSet(),
 		tree:                tree.New(now, config.Name, config.IsRelay),
@@ -127,7 +127,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := r.acceptSalvage(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.loadDevices(), r.loadReadiness(), r.resumeDownload()); err != nil {
+	if err := errors.Join(r.loadDevices(), r.loadReadiness(), r.resumeDownload(now), config.FS.RemoveAll(r.getCacheDirectory())); err != nil {
 		return nil, err
 	}
 	r.updateUploadMeter(now, r.store.View())
@@ -142,10 +142,7 @@ func (r *Replica) SetFaults(withheld []block.Hash, stall bool) { r.server.SetFau
 // Close releases the store. All sessions must be closed.
 func (r *Replica) Close() {
 	r.server.Close()
-	for len(r.snapshotServer.pins) > 0 {
-		r.releasePin(0)
-	}
-	r.removeReleasedCaches()
+	r.closePins(func(*pinnedView) bool { return true })
 	if download := r.snapshotClient.download; download != nil {
 		_ = download.Close() // It resumes from the last successful save.
 	}
@@ -175,6 +172,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	next := r.pushLive(now, view)
 	r.abortStaleSessions(view)
 	for _, s := range r.sessions {
+		s.sendForks()
 		s.answerConfirmation()
 	}
 	r.mutex.Unlock()
@@ -191,18 +189,18 @@ func (r *Replica) isIdle() bool {
 	return r.State() == StateReady && r.snapshotClient.step == stepNone && r.store.View().MissingCount == 0 && len(r.waiters) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
 			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && s.fetch.Relation == RelationStandby
-			return !isSettled || s.delay.isDeferred || len(s.gaps.watched) > 0 || s.snapshot.isOpening || len(s.device.pendingSlots) > 0
+			return !isSettled || s.delay.isDeferred || len(s.gaps.watched) > 0 || s.snapshot.request != nil || len(s.device.pendingSlots) > 0
 		})
 }
 
 // abortStaleSessions ends the sessions once their log positions are void. They reconnect at once.
 func (r *Replica) abortStaleSessions(view *store.View) {
-	if view.Generation <= r.generation && view.SnapshotCount <= r.snapshotCount {
+	if view.Generation <= r.generation {
 		return
 	}
-	r.generation, r.snapshotCount, r.carryover.discoveries = view.Generation, view.SnapshotCount, nil
+	r.generation, r.carryover.discoveries = view.Generation, nil
 	for _, s := range r.sessions {
-		s.abort(errors.New("reconnecting after a snapshot or a failed fsync"))
+		s.abort(errors.New("reconnecting after a failed fsync"))
 	}
 }
 
@@ -217,21 +215,22 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 		if err := s.checkDataset(); err != nil {
 			s.abort(err)
 		}
-		if len(s.gaps.watched) > 0 && !now.Before(s.gaps.nextCheck) {
+		if len(s.gaps.watched) > 0 && !now.Before(s.gaps.nextCheck) || s.snapshot.request != nil {
 			s.driver.Wake()
 		}
 		s.evaluateOffer(now)
 		s.updateLag()
 		s.requestConfirmation()
+		s.checkLegacyHorizon()
 	}
 	if !now.Before(r.gaps.nextSubscription) {
 		r.gaps.nextSubscription = now.Add(gapSubscriptionInterval)
 		r.subscribeToGaps()
 		r.queryDistantRelay()
+		r.crossGaps(now)
 	}
 	r.adaptUploadInterval(now)
-	r.checkPins(now)
-	r.checkHorizon(now)
+	r.askAboutPruning(now)
 	r.updateSchedule(now)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
@@ -47,8 +48,9 @@ type Session struct {
 	peer    Peer
 	driver  Driver
 
-	// Next owns sender and producer.
+	// Next owns sender, openView and producer. A chunk is sent whenever sender has nothing to do.
 	sender       *transfer.Sender
+	openView     *pinnedView
 	producer     *snapshot.Producer
 	receiver     *transfer.Receiver
 	lastReceived atomic.Int64
@@ -72,11 +74,11 @@ type Session struct {
 	deliveries      deliveryCounters
 	device          deviceSession
 	lag             lagState
-	horizon         horizonState
-	snapshot        snapshotService
+	legacy          legacyHorizonState
+	snapshot        snapshotSession
 	repair          repairSession
-	// holderCheck is the check that this peer is being asked about.
-	holderCheck *holderCheck
+	// sentForks are the forks that the peer has been told.
+	sentForks store.Forks
 }
 
 // AddSession starts the protocol on a new connection.
@@ -97,6 +99,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s.fetch = r.scheduler.AddPeer(peer.IsRelay)
 	s.restoreWindow()
 	s.queue(s.makeHello(version1Mark))
+	s.sendForks()
 	s.queueEdgeMessages()
 	s.sendAnnouncement(now)
 	r.updateSchedule(now)
@@ -107,7 +110,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 func (s *Session) Close(now time.Time) {
 	s.receiver.SavePartial()
 	s.saveDownload()
-	s.closeProducer()
+	s.closeSnapshot(now)
 	r := s.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -162,7 +165,7 @@ func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
 		if more, err = s.sender.Step(now); err != nil {
 			return nil, false, err
 		}
-		if !more && s.sender.Phase() == transfer.PhaseIdle {
+		if !more && !s.sender.IsSending() {
 			more = s.stepSnapshot(now)
 		}
 	}
@@ -195,8 +198,10 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 		return s.handleQuery(now, m)
 	case *wire.Pruned:
 		return s.handlePruned(m)
-	case *wire.SnapshotTarget:
-		return s.handleSnapshotTarget(now, snapshot.Target{Genesis: m.Genesis, Heads: m.Heads, BlockCount: m.BlockCount})
+	case *wire.SnapshotResumed:
+		return s.handleSnapshotResumed(now)
+	case *wire.Forks:
+		return s.handleForks(m)
 	case *wire.Answer:
 		return s.handleAnswer(now, m)
 	}
@@ -247,8 +252,10 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		err = s.handleRepairRequest(m)
 	case *wire.RepairRefused:
 		err = s.recordRepairReply(nil)
-	case *wire.SnapshotOpen, *wire.SnapshotRange:
-		err = s.handleSnapshotRequest(m)
+	case *wire.SnapshotOpen, *wire.SnapshotRequest, *wire.SnapshotClose:
+		s.handleSnapshotRequest(now, m)
+	case *wire.SnapshotRefused:
+		return true, s.handleSnapshotRefusal(now)
 	case *wire.Working, *wire.Gaps:
 		err = s.handleFetchEvent(now, m)
 	case *wire.CaughtUp, *wire.End:

@@ -3,7 +3,7 @@ package syncer
 import (
 	"context"
 	"errors"
-	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -14,232 +14,207 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-// withDownload runs advance if the download is at one of steps on this session.
-// advance holds only the client's mutex, and returns what to do under the replica's.
-func (s *Session) withDownload(now time.Time, advance func() (func(), error), steps ...downloadStep) error {
-	r, c := s.replica, &s.replica.snapshotClient
-	r.mutex.Lock()
-	isExpected := c.session == s && slices.Contains(steps, c.step)
-	r.mutex.Unlock()
-	if !isExpected {
-		return errors.New("peer sent part of a snapshot that was not requested")
+const (
+	// downloadSaveInterval bounds what a crash loses. A cut loses no complete chunk.
+	downloadSaveInterval = time.Second
+	// abandonedDownloadTimeout frees the disk space of a download that no peer has continued, once the node is current without it.
+	abandonedDownloadTimeout = time.Hour
+)
+
+var errUnrequestedSnapshot = errors.New("peer sent part of a snapshot that was not requested")
+
+// transition is the part of a step that runs under Replica.mutex.
+type transition func()
+
+func (r *Replica) getDownloadDirectory() string {
+	return r.config.FS.PathJoin(r.config.Directory, "snapshot")
+}
+
+func (r *Replica) resumeDownload(now time.Time) error {
+	download, err := snapshot.Resume(r.config.FS, r.getDownloadDirectory(), r.store)
+	if errors.Is(err, fs.ErrNotExist) {
+		return r.config.FS.RemoveAll(r.getDownloadDirectory())
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	apply, err := advance()
-	// A malformed message costs only its connection. A damaged local record is malformed too.
-	if err != nil && (!errors.Is(err, codec.ErrMalformed) || errors.Is(err, store.ErrDamaged)) {
-		r.abandonDownload(now, err)
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if c.download != nil {
-		c.required = c.download.ListRequiredHeads()
-	}
-	if err == nil && c.session == s {
-		c.lastProgress = now
-		c.preferRelay(now, s.peer.Name)
-		apply()
+	if err == nil {
+		c := &r.snapshotClient
+		c.download, c.senderHeardAt = download, now
+		c.savedBytes.Store(download.Size())
+		c.describeTarget()
 	}
 	return err
 }
 
-// abandonDownload deletes the download. The caller holds the client's mutex.
-func (r *Replica) abandonDownload(now time.Time, cause error) {
-	r.logger.Info("abandoning the snapshot download", "reason", cause)
-	r.discardDownload()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.postponeSnapshot(now)
+// describeTarget needs both mutexes.
+func (c *snapshotClient) describeTarget() {
+	if c.download == nil {
+		c.resume = wire.SnapshotOpen{}
+	} else if target := c.download.GetTarget(); target.Digest != c.resume.Digest {
+		c.resume = wire.SnapshotOpen{Digest: target.Digest, Heads: block.ListRefs(target.Heads[max(0, len(target.Heads)-wire.MaxPreferredHeads):])}
+	}
 }
 
-func (r *Replica) discardDownload() {
-	if c := &r.snapshotClient; c.download != nil {
+func (c *snapshotClient) save(now time.Time) error {
+	err := c.download.Save()
+	if err == nil {
+		c.savedAt = now
+		c.savedBytes.Store(c.download.Size())
+	}
+	return err
+}
+
+func (c *snapshotClient) discard() {
+	if c.download != nil {
 		_ = c.download.Discard() // The next start removes what remains.
 		c.download = nil
-		c.isStarted.Store(false)
 		c.savedBytes.Store(0)
-		c.forgetAnswers()
 	}
 }
 
-// discardUnrequestedDownload removes a download that ended before its first chunk.
-func (r *Replica) discardUnrequestedDownload() {
-	c := &r.snapshotClient
+// advanceDownload runs work, under the client's mutex alone, if this session's download is at expectedStep.
+// An error ends the session, since more chunks may be in flight. Only damage to the saved chunks discards them.
+func (s *Session) advanceDownload(now time.Time, expectedStep downloadStep, work func(isExclusive bool) (transition, error)) error {
+	r, c := s.replica, &s.replica.snapshotClient
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	r.mutex.Lock()
+	isExpected, isExclusive := c.session == s && c.step == expectedStep, c.isExclusive
+	if isExpected {
+		c.step = stepWorking
+	}
+	r.mutex.Unlock()
+	if !isExpected {
+		return errUnrequestedSnapshot
+	}
+	next, err := work(isExclusive)
+	if errors.Is(err, snapshot.ErrDamaged) {
+		c.discard()
+	}
+	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !c.isRequested && c.step == stepNone {
-		r.discardDownload()
+	c.describeTarget()
+	if err != nil {
+		r.recordDownloadFailure(now, err)
+		return err
 	}
+	next()
+	// The work may have taken any time, so the timeout starts at the next check.
+	c.lastProgress = time.Time{}
+	if c.step != stepNone {
+		c.senderName, c.senderHeardAt = s.peer.Name, now
+	}
+	if c.step == stepNone || c.step == stepDraining {
+		r.updateSchedule(now)
+	}
+	return nil
 }
 
-func (s *Session) handleSnapshotTarget(now time.Time, target snapshot.Target) error {
-	r, c := s.replica, &s.replica.snapshotClient
-	if len(target.Heads) == 0 {
-		return s.handleSnapshotRefusal(now)
+func (r *Replica) recordDownloadFailure(now time.Time, cause error) {
+	if !errors.Is(cause, codec.ErrMalformed) && !errors.Is(cause, context.Canceled) {
+		r.logger.Warn("cannot merge a peer's state yet", "error", cause)
 	}
-	err := s.withDownload(now, func() (_ func(), err error) {
-		if c.download == nil {
-			if c.download, err = snapshot.Start(r.config.FS, r.getDownloadDirectory(), c.proposedBase.End, listIDs(c.proposedBase.Heads)); err != nil {
-				return nil, err
-			}
-			c.isStarted.Store(true)
-			r.logger.Info("downloading a snapshot", "peer", s.peer.Name, "blocks_replaced", target.BlockCount-c.proposedBase.End)
-		}
-		if isObsolete(c.download, target, r.store.View().End) {
-			return nil, store.ErrSnapshotObsolete
-		}
-		if c.download.SetTarget(target) {
-			c.forgetAnswers()
-		}
-		return s.continueDownload()
-	}, stepOpening)
-	if errors.Is(err, store.ErrSnapshotObsolete) {
-		return nil // Nothing is in flight, so the connection can carry the blocks.
-	}
-	return err
-}
-
-// isObsolete reports whether a log of end blocks cannot install target, which must be longer than that log.
-// Local writes go on during a download, so a new one needs a margin.
-func isObsolete(download *snapshot.Download, target snapshot.Target, end uint64) bool {
-	const marginDivisor = 8
-	tailCount := end - download.BaseEnd()
-	if download.Size() == 0 {
-		end += tailCount / marginDivisor
-	}
-	return tailCount > store.MaxSnapshotTail || end >= target.BlockCount
-}
-
-func (s *Session) handleSnapshotRefusal(now time.Time) error {
-	r, c := s.replica, &s.replica.snapshotClient
-	return s.withDownload(now, func() (func(), error) {
-		// No relay may have the target any more, and a download that is kept prevents pruning.
-		if c.download != nil && (c.download.Size() == 0 || c.wasPostponed) {
-			r.discardDownload()
-		}
-		return func() {
-			c.step, c.refusedBy, c.notBefore = stepWaiting, s.peer.Name, now.Add(refusalDelay)
-			if c.refusalCount++; c.refusalCount == 1 {
-				c.refusedSince = now
-			}
-			if c.refusalCount >= maxRefusals && c.download == nil || now.Sub(c.refusedSince) > refusalTimeout {
-				r.postponeSnapshot(now)
-				c.wasPostponed = true
-			}
-		}, nil
-	}, stepOpening, stepStreaming)
+	r.snapshotClient.backoff.recordFailure(now)
+	r.leaveSender()
 }
 
 // handleSnapshotFragment takes a nil chunk for each fragment but the last.
 func (s *Session) handleSnapshotFragment(now time.Time, chunk *snapshot.Chunk) error {
 	r, c := s.replica, &s.replica.snapshotClient
-	r.mutex.Lock()
-	isExpected := c.session == s && c.step == stepStreaming
-	if isExpected {
-		c.lastProgress = now
-		c.preferRelay(now, s.peer.Name)
-	}
-	r.mutex.Unlock()
 	switch {
-	case !isExpected:
-		return errNoFetch
 	case chunk == nil:
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if c.session != s || c.step != stepOpening && c.step != stepStreaming {
+			return errUnrequestedSnapshot
+		}
+		c.senderName, c.senderHeardAt, c.lastProgress = s.peer.Name, now, now
 		return nil
+	case chunk.Target != nil:
+		return s.advanceDownload(now, stepOpening, func(isExclusive bool) (transition, error) { return s.addTarget(now, chunk, isExclusive) })
 	default:
-		return s.handleChunk(now, chunk)
+		return s.advanceDownload(now, stepStreaming, func(isExclusive bool) (transition, error) { return s.addChunk(now, chunk, isExclusive) })
 	}
 }
 
-func (s *Session) handleChunk(now time.Time, chunk *snapshot.Chunk) error {
-	c := &s.replica.snapshotClient
-	return s.withDownload(now, func() (func(), error) {
-		isLast, err := c.download.Add(chunk)
-		c.wasPostponed = false
-		if err == nil && (isLast || now.Sub(c.savedAt) >= downloadSaveInterval) {
-			err = c.save(now)
-		}
-		next := func() {}
-		if err == nil && isLast {
-			next, err = s.continueDownload()
-		}
-		return func() { c.refusalCount, c.refusedBy = 0, ""; next() }, err
-	}, stepStreaming)
-}
-
-// continueDownload requests the next range, or else starts the installation. The
-// answers about local blocks are needed for that, and let a new download install as it arrives.
-func (s *Session) continueDownload() (func(), error) {
+func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bool) (next transition, err error) {
 	r, c := s.replica, &s.replica.snapshotClient
-	request, isUnfinished := c.download.NextRequest()
-	if !isUnfinished || c.download.Size() == 0 {
-		ids, err := r.listUnansweredBlocks()
-		if len(ids) == 0 && err == nil && !isUnfinished {
-			if c.coverage == nil {
-				c.coverage = r.store.NewStagedCoverage(c.download.BaseEnd())
-			}
-			ids, err = c.coverage.NextQuery(maxAskedBlocks)
-		}
-		c.askedCount = len(ids)
-		if len(ids) > 0 || err != nil {
-			return func() {
-				c.step = stepAsking
-				s.sendQuery(&wire.Query{Predicate: wire.PredicateInSnapshot, IDs: ids}, s.handleSnapshotAnswer)
-			}, err
-		}
+	if r.areMerged(block.ListRefs(chunk.Target.Heads)) {
+		// The blocks have arrived meanwhile, or the sender has no room for a newer view.
+		return func() { s.snapshot.refusals.recordFailure(now); r.leaveSender() }, nil
 	}
-	if !isUnfinished {
-		return func() { c.step = stepInstalling; r.requestMaintenance() }, nil
+	if c.download == nil {
+		if c.download, err = snapshot.Start(r.config.FS, r.getDownloadDirectory(), r.store); err != nil {
+			return nil, err
+		}
+		r.logger.Info("downloading a snapshot", "peer", s.peer.Name, "merged_blocks", r.store.View().End, "peer_blocks", chunk.Target.BlockCount)
 	}
-	m := &wire.SnapshotRange{After: request.After, Through: request.Through, Base: request.Base, Partials: r.partials.List(s.peer.Name)}
-	return func() { c.step = stepStreaming; s.queue(m) }, c.download.Prepare(r.store, c.contains)
+	if _, err := c.download.Add(chunk); err != nil {
+		return nil, err
+	}
+	return s.continueDownload(now, isExclusive)
 }
 
-// listUnansweredBlocks returns the next local blocks that the target may contain.
-func (r *Replica) listUnansweredBlocks() (ids []block.ID, err error) {
-	c := &r.snapshotClient
-	if !c.hasAsked {
-		if err := r.store.Sync(); err != nil {
-			return nil, err
+func (s *Session) handleSnapshotResumed(now time.Time) error {
+	c := &s.replica.snapshotClient
+	return s.advanceDownload(now, stepOpening, func(isExclusive bool) (transition, error) {
+		if c.download == nil {
+			return nil, errUnrequestedSnapshot
 		}
-		// Later local writes cannot be in the target.
-		c.askedEnd, c.hasAsked = r.store.View().End, true
+		return s.continueDownload(now, isExclusive)
+	})
+}
+
+func (s *Session) addChunk(now time.Time, chunk *snapshot.Chunk, isExclusive bool) (transition, error) {
+	c := &s.replica.snapshotClient
+	isLast, err := c.download.Add(chunk)
+	if err == nil && (isLast || now.Sub(c.savedAt) >= downloadSaveInterval) {
+		err = c.save(now)
 	}
-	first := c.download.BaseEnd() + uint64(len(c.contains))
-	for position := first; position < min(c.askedEnd, first+maxAskedBlocks); position++ {
-		hash, err := r.store.ReadHash(position)
-		if err != nil {
-			return nil, err
+	if err != nil || !isLast {
+		return func() { c.step = stepStreaming }, err
+	}
+	return s.continueDownload(now, isExclusive)
+}
+
+// continueDownload takes the download's next step.
+func (s *Session) continueDownload(now time.Time, isExclusive bool) (transition, error) {
+	r, c := s.replica, &s.replica.snapshotClient
+	step, err := c.download.Next(context.Background(), isExclusive)
+	return func() {
+		switch {
+		case step.IsComplete:
+			c.step = stepDraining
+		case step.NeedsReopening:
+			s.openSnapshot(now, true)
+		case step.Request != nil:
+			c.step = stepStreaming
+			s.queue(&wire.SnapshotRequest{Request: step.Request.Encode(), Partials: r.partials.List(s.peer.Name)})
+		default:
+			c.step = stepAsking
+			s.sendQuery(&wire.Query{Predicate: wire.PredicateInSnapshot, Refs: step.Ask}, s.handleSnapshotAnswer)
 		}
-		ids = append(ids, hash.ID())
-	}
-	return ids, nil
+	}, err
 }
 
 func (s *Session) handleSnapshotAnswer(now time.Time, answer *wire.Answer) error {
-	c, answers := &s.replica.snapshotClient, answer.Bits
-	return s.withDownload(now, func() (func(), error) {
-		if len(answers) != c.askedCount {
-			return nil, fmt.Errorf("%w: peer answered for %d blocks, expected %d", codec.ErrMalformed, len(answers), c.askedCount)
+	r := s.replica
+	return s.advanceDownload(now, stepAsking, func(isExclusive bool) (transition, error) {
+		if answer.IsRefused {
+			return func() { s.snapshot.refusals.recordFailure(now); r.leaveSender() }, nil
 		}
-		if c.coverage != nil {
-			c.coverage.Answer(answers)
-		} else {
-			c.contains = append(c.contains, answers...)
+		if err := r.snapshotClient.download.Answer(answer.Bits); err != nil {
+			return nil, err
 		}
-		return s.continueDownload()
-	}, stepAsking)
+		return s.continueDownload(now, isExclusive)
+	})
 }
 
 // saveDownload makes the chunks of a connection that has ended durable.
 func (s *Session) saveDownload() {
 	r, c := s.replica, &s.replica.snapshotClient
 	r.mutex.Lock()
-	isStreaming := c.session == s && c.step == stepStreaming
+	isDownloading := c.step < stepDraining && (c.session == s || c.senderName == s.peer.Name && c.session == nil)
 	r.mutex.Unlock()
-	if !isStreaming {
+	if !isDownloading {
 		return
 	}
 	c.mutex.Lock()
@@ -249,31 +224,70 @@ func (s *Session) saveDownload() {
 	}
 }
 
-// installSnapshot joins a finished download with the local state.
+// installSnapshot merges a complete download.
 func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	c := &r.snapshotClient
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	result, err := c.download.Install(ctx, r.store, c.contains, c.coverage)
-	c.forgetAnswers()
-	switch {
-	case err == nil:
+	skippedCount, err := c.download.Install(ctx)
+	if err == nil {
 		r.logger.Info("installed a snapshot", "merged_blocks", r.store.View().End, "downloaded_bytes", c.download.Size())
 		r.totals.snapshotsInstalled.Add(1)
-		r.totals.blocksSkipped.Add(result.SkippedCount)
-		c.stagedBlocksSkipped.Add(result.StagedSkippedCount)
-		r.discardDownload()
-	case errors.Is(err, store.ErrSnapshotObsolete) || errors.Is(err, codec.ErrMalformed):
-		r.abandonDownload(now, err)
-	case ctx.Err() == nil && !errors.Is(err, store.ErrSnapshotOutdated):
-		r.logger.Warn("cannot install the snapshot yet", "error", err)
+		r.totals.blocksSkipped.Add(skippedCount)
+	}
+	if err == nil || errors.Is(err, snapshot.ErrDamaged) || errors.Is(err, codec.ErrMalformed) || errors.Is(err, store.ErrMissingContent) {
+		c.discard()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	c.isRequested, c.step, c.session, c.refusalCount, c.notBefore = c.download != nil, stepNone, nil, 0, now.Add(refusalDelay)
-	if err == nil {
+	defer sendSignal(r.tickRequests)
+	c.describeTarget()
+	switch {
+	case err == nil:
+		r.finishDownload(now)
+	case errors.Is(err, store.ErrSnapshotOutdated):
+		c.step, c.session, c.senderHeardAt = stepNone, nil, now
+	default:
+		r.recordDownloadFailure(now, err)
+	}
+	r.nextCheck = time.Time{}
+}
+
+func (r *Replica) finishDownload(now time.Time) {
+	r.leaveSender()
+	r.snapshotClient.backoff = backoff{}
+	clear(r.stateNeeds)
+	if r.store.View().LegacyHorizon.End > 0 {
 		r.resetTargets()
-		r.orphans.isSettled = false // The snapshot may have dropped staged orphans.
-		r.abortStaleSessions(r.store.View())
+	}
+	r.orphans.isSettled = false
+	for _, s := range r.sessions {
+		s.snapshot.refusals, s.gaps.crossing.isInHole = backoff{}, false
+		s.gaps.reported = slices.DeleteFunc(s.gaps.reported, r.isStored)
+		// Fetches that ended at a hole can go on at once, and each follower must be asked about the new hole.
+		s.fetch.DelayUntil(now)
+		s.driver.Wake()
+	}
+}
+
+// discardUnneededDownload removes a download whose target has arrived as blocks, or that is abandoned.
+func (r *Replica) discardUnneededDownload(now time.Time) {
+	c := &r.snapshotClient
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.download == nil {
+		return
+	}
+	isObsolete, _ := c.download.IsObsolete()
+	r.mutex.Lock()
+	view := r.store.View()
+	isAbandoned := now.Sub(c.senderHeardAt) > abandonedDownloadTimeout && r.upstream != nil && r.upstream.offer.hasAnnouncement && r.upstream.hasMergedLatest(view)
+	isUnneeded := c.step == stepNone && (isObsolete || isAbandoned)
+	if isUnneeded {
+		c.resume, c.senderName = wire.SnapshotOpen{}, ""
+	}
+	r.mutex.Unlock()
+	if isUnneeded {
+		c.discard()
 	}
 }

@@ -23,7 +23,7 @@ type totals struct {
 func (r *Replica) Counters() Counters {
 	return Counters{
 		r.totals.blocksReceived.Load(), r.totals.blocksDuplicate.Load(), r.totals.walksStarted.Load(),
-		r.totals.snapshotsInstalled.Load(), r.totals.blocksSkipped.Load(), r.snapshotClient.stagedBlocksSkipped.Load(),
+		r.totals.snapshotsInstalled.Load(), r.totals.blocksSkipped.Load(), r.store.CountStagedSkipped(),
 	}
 }
 
@@ -35,8 +35,6 @@ type Status struct {
 	IsInstallingSnapshot bool
 	// LagBlocks estimates the most blocks that a peer has and this node lacks.
 	LagBlocks uint64
-	// IsBehindHorizon says that every peer that is ahead, of at least one, has pruned blocks that this node lacks.
-	IsBehindHorizon bool
 	// AwaitedDevices may hold what a replaced disk has shown, and delay its readiness. IsWaitingForRelays says that one is a relay.
 	AwaitedDevices     []string
 	IsWaitingForRelays bool
@@ -78,18 +76,13 @@ func (r *Replica) Status(maxMissing int) Status {
 	status.AwaitedDevices, status.BlocksBelowMark = r.readiness.machine.ListAwaited(), r.readiness.machine.CountBelowMark(view.End)
 	status.IsWaitingForRelays = slices.ContainsFunc(status.AwaitedDevices, r.devices.table.IsRelay)
 	status.LagBlocks = r.countLagBlocks(view)
-	isBehind, hasSupplier := false, false
 	for _, s := range r.sessions {
-		announced := &s.offer.latest
-		hasSupplier = hasSupplier || announced.End > view.End && !s.offer.isPruned && s.findUnusable() == nil
-		isBehind = isBehind || announced.End > view.End
 		status.Peers = append(status.Peers, s.describePeer(view))
 	}
-	status.IsBehindHorizon = isBehind && !hasSupplier
 	if view.MissingCount > 0 {
 		missing := r.store.Tips().Missing
 		for _, entry := range missing[:min(len(missing), maxMissing)] {
-			record := r.gaps.records[entry.Hash.ID()]
+			record := r.gaps.records[entry.Ref()]
 			status.Missing = append(status.Missing, MissingStatus{entry.Hash, entry.Since, record.attempts, record.reportedBy})
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/readiness"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -32,22 +33,22 @@ type targetHeads struct {
 	runID  uint64
 	digest block.ID
 	// unmerged loses its first element when that is merged.
-	unmerged []block.ID
+	unmerged []block.Ref
 }
 
-// resetTargets asks for every target again, when the heads of the earlier ones can no longer be looked up.
+// resetTargets asks for every target again, when format 1 heads of the earlier ones can no longer be looked up.
 func (r *Replica) resetTargets() {
 	r.readiness.targets = targetSet{}
 	r.readiness.machine.ResetTargets()
 }
 
 // listTargetHeads returns at most limit unmerged heads of each target.
-func (r *Replica) listTargetHeads(limit int) (ids []block.ID) {
+func (r *Replica) listTargetHeads(limit int) (refs []block.Ref) {
 	targets := r.readiness.targets.complete
 	for _, name := range slices.Sorted(maps.Keys(targets)) {
-		ids = append(ids, targets[name].unmerged[:min(len(targets[name].unmerged), limit)]...)
+		refs = append(refs, targets[name].unmerged[:min(len(targets[name].unmerged), limit)]...)
 	}
-	return ids
+	return refs
 }
 
 func (r *Replica) reportTargetProgress(now time.Time) {
@@ -69,7 +70,7 @@ func (r *Replica) reportTargetProgress(now time.Time) {
 
 // isBlockedByGap reports whether only blocks that peers cannot read keep heads from being merged: each
 // is stored or is such a block itself, no peer has offered a missing block, and none is new enough to be retried.
-func (s *Session) isBlockedByGap(now time.Time, heads []block.ID) bool {
+func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref) bool {
 	r := s.replica
 	if len(r.gaps.records) == 0 || r.store.View().IsSweeping || slices.ContainsFunc(r.sessions, func(other *Session) bool { return len(other.gaps.readable) > 0 }) {
 		return false
@@ -78,9 +79,9 @@ func (s *Session) isBlockedByGap(now time.Time, heads []block.ID) bool {
 	for _, record := range r.gaps.records {
 		hasSettledGap = hasSettledGap || now.Sub(record.since) >= gapSettleTime
 	}
-	return hasSettledGap && !slices.ContainsFunc(heads, func(id block.ID) bool {
-		_, isGap := r.gaps.records[id]
-		return !isGap && !r.isStored(id)
+	return hasSettledGap && !slices.ContainsFunc(heads, func(ref block.Ref) bool {
+		_, isGap := r.gaps.records[ref]
+		return !isGap && !r.isStored(ref)
 	})
 }
 
@@ -155,20 +156,20 @@ func (s *Session) queueForwarded(m wire.Message) {
 
 func (s *Session) sendHeads(request *wire.HeadsRequest) {
 	r, view := s.replica, s.replica.store.View()
-	table, ids := r.devices.table, listIDs(view.Heads)
+	table, refs := r.devices.table, store.ListRefs(view.Heads)
 	part := wire.Heads{
 		RequestID: request.RequestID, Path: request.Path, Name: r.config.Name, IsRelay: r.config.IsRelay,
-		RunID: r.config.RunID, State: r.State(), HeadCount: len(ids),
+		RunID: r.config.RunID, State: r.State(), HeadCount: len(refs),
 	}
-	for ; len(ids)-part.Offset > wire.MaxHeadsPerFrame; part.Offset += wire.MaxHeadsPerFrame {
-		part.Digest, part.IDs = view.Digest(), ids[part.Offset:][:wire.MaxHeadsPerFrame]
+	for ; len(refs)-part.Offset > wire.MaxHeadsPerFrame; part.Offset += wire.MaxHeadsPerFrame {
+		part.Digest, part.Refs = view.Digest(), refs[part.Offset:][:wire.MaxHeadsPerFrame]
 		s.queue(&part)
 	}
 	if request.RelayDigest != table.GetRelayDigest() {
 		part.Relays = table.ListRelays()
 	}
 	tablets, isComplete := table.ListTablets(readiness.MaxPolledTablets)
-	part.IDs, part.Tablets, part.HasUnnamedTablets = ids[part.Offset:], tablets, !isComplete
+	part.Refs, part.Tablets, part.HasUnnamedTablets = refs[part.Offset:], tablets, !isComplete
 	s.queue(&part)
 }
 
@@ -212,7 +213,7 @@ func (t *targetSet) addPart(answer readiness.Answer, m *wire.Heads) bool {
 	if target == nil || target.digest != m.Digest || len(target.unmerged) != m.Offset {
 		return false
 	}
-	target.unmerged = append(target.unmerged, m.IDs...)
+	target.unmerged = append(target.unmerged, m.Refs...)
 	if len(target.unmerged) < m.HeadCount {
 		return false
 	}

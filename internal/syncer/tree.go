@@ -85,7 +85,7 @@ func (r *Replica) updateTree(now time.Time) {
 			r.upstream = s
 		}
 		s.fetch.Link = schedule.Link{
-			Relation: edge.GetRelation(), IsEligible: edge.HasRoute() && !s.hasFailed && !s.isFetchUseless(),
+			Relation: edge.GetRelation(), IsEligible: edge.HasRoute() && !s.hasFailed,
 			SharesRoot: edge.SharesRoot(), CellularHopCount: edge.CountCellularHops(),
 			RoundTrip: edge.GetRoundTrip(), ReplyDelay: edge.GetReplyDelay(now),
 			IsSilent: liveness != tree.LivenessResponsive, IsLost: liveness == tree.LivenessSuspect,

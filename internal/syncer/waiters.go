@@ -6,19 +6,19 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 )
 
-// maxAwaitedBlocks limits the blocks that are checked against the horizon at one time.
+// maxAwaitedBlocks limits the blocks that are identified by peers at one time.
 const maxAwaitedBlocks = 64
 
 // blockWaiter is a local call that waits for a block to be merged here, or saved by a relay.
 type blockWaiter struct {
-	id        block.ID
+	ref       block.Ref
 	onRelayed func()
 }
 
-// AwaitBlock has the peers check whether a block is behind the horizon, where this replica cannot look it up. Unless it
+// AwaitBlock has the peers identify a block without a dot, which this replica cannot look up if it is in a hole. Unless it
 // is nil, onRelayed is called when a relay beyond other tablets reports the block, and must not block. cancel ends both.
-func (r *Replica) AwaitBlock(id block.ID, onRelayed func()) (cancel func()) {
-	waiter := &blockWaiter{id, onRelayed}
+func (r *Replica) AwaitBlock(ref block.Ref, onRelayed func()) (cancel func()) {
+	waiter := &blockWaiter{ref, onRelayed}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.waiters = append(r.waiters, waiter)
@@ -29,27 +29,27 @@ func (r *Replica) AwaitBlock(id block.ID, onRelayed func()) (cancel func()) {
 	}
 }
 
-// listPossiblyPruned returns blocks that something waits for, and that may be behind the horizon.
+// listUnidentified returns blocks without a dot that something waits for, and that may be in a hole.
 // Local calls come last, since they may name any number of blocks that do not exist.
-func (r *Replica) listPossiblyPruned() (ids []block.ID) {
+func (r *Replica) listUnidentified() (refs []block.Ref) {
 	if r.store.View().Horizon.End == 0 {
 		return nil
 	}
-	addIDs := func(candidates ...block.ID) {
-		for _, id := range candidates {
-			if len(ids) < maxAwaitedBlocks && !slices.Contains(ids, id) && !r.isStored(id) {
-				ids = append(ids, id)
+	addRefs := func(candidates ...block.Ref) {
+		for _, ref := range candidates {
+			if ref.Dot.IsLegacy() && len(refs) < maxAwaitedBlocks && !slices.Contains(refs, ref) && !r.isStored(ref) {
+				refs = append(refs, ref)
 			}
 		}
 	}
 	for _, s := range r.sessions {
 		if query := s.confirm.awaited; query != nil {
-			addIDs(query.IDs...)
+			addRefs(query.Refs...)
 		}
 	}
-	addIDs(r.listTargetHeads(maxAwaitedBlocks)...)
+	addRefs(r.listTargetHeads(maxAwaitedBlocks)...)
 	for _, waiter := range r.waiters {
-		addIDs(waiter.id)
+		addRefs(waiter.ref)
 	}
-	return ids
+	return refs
 }

@@ -18,6 +18,8 @@ const (
 	minBacklogSizeLimit = pack.TargetBytes / 4
 	// maxCacheBytes holds about a minute of a tenfold burst.
 	maxCacheBytes = 32 << 20
+	// tableEntryBytes is the memory of a hash and a dot.
+	tableEntryBytes = 48
 	// A relay also shares its backlog. A tablet shares only its latest pushes.
 	maxRelayPackCount  = 2048
 	maxTabletPackCount = 32
@@ -139,12 +141,12 @@ func (s *Server) buildSharedPack(entry *cachedPack, positions store.Range, isLiv
 	if err != nil || built == nil || built.RawSize() > pack.TargetBytes || positions.First+uint64(built.Len()) != end {
 		return
 	}
-	shared, size := &pack.Shared{}, estimateWireBytes(built)+built.Len()*pack.ExternalBytes
+	shared, size := &pack.Shared{}, estimateWireBytes(built)+built.Len()*tableEntryBytes
 	if isLive {
 		shared, size = s.cache.sampler.Share(built, positions.First), size+len(built.Payload)
 	}
 	// The decoded blocks are several times the size of what a stream needs.
-	shared.Pack = &pack.Pack{Table: built.Table, ExternalCount: built.ExternalCount, Links: built.Links, Payload: slices.Clone(built.Payload), HasChild: built.HasChild}
+	shared.Pack = &pack.Pack{Table: built.Table, Dots: built.Dots, ExternalCount: built.ExternalCount, Links: built.Links, Payload: slices.Clone(built.Payload), HasChild: built.HasChild}
 	entry.shared = shared
 	s.cache.addSize(positions, entry, size)
 }

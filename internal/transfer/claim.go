@@ -32,15 +32,15 @@ func (d *Sender) claimPending(isUpstream bool) {
 			f.claimed = append(f.claimed, position)
 		}
 	}
-	ids := make([]block.ID, len(f.claimed))
+	refs := make([]block.Ref, len(f.claimed))
 	for i, position := range f.claimed {
 		// An unreadable block keeps the zero ID, and becomes a gap.
-		if hash, err := log.ReadHash(position); err == nil {
-			ids[i] = hash.ID()
+		if link, err := log.ReadLink(position); err == nil {
+			refs[i] = link.Ref()
 		}
 	}
 	d.phase = PhaseAwaitingClaim
-	d.host.SendQuery(wire.PredicateClaim, ids)
+	d.host.SendQuery(wire.PredicateClaim, refs)
 }
 
 // applyClaimAnswer drops the claimed blocks that the peer has stored.

@@ -80,7 +80,7 @@ func (d *Sender) startPack() (err error) {
 		}
 	}
 	if len(p.gaps) > 0 {
-		d.host.Queue(&wire.Gaps{IDs: p.gaps})
+		d.host.Queue(&wire.Gaps{Refs: p.gaps})
 		p.gaps = nil
 	}
 	if built.Pack != nil {

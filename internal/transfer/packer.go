@@ -16,7 +16,7 @@ type packer struct {
 	// pending are the positions still to send, in log order.
 	pending []store.Range
 	// gaps are the latest blocks that could not be read.
-	gaps []block.ID
+	gaps []block.Ref
 	// current is the stored pack that reader returned last, of which the positions readable may be sent.
 	current  *store.LogPack
 	readable store.Range
@@ -36,15 +36,19 @@ func (p *packer) skipTo(position uint64) {
 	}
 }
 
+// isAtHole reports whether the next position has been pruned since it was planned.
+func (p *packer) isAtHole() bool {
+	return p.server.config.Store.View().IsInHole(p.pending[0].First)
+}
+
 // takePack consumes positions for one pack of about sizeLimit bytes, or one
-// larger block. It returns nil if the positions that it consumed were gaps.
+// larger block. It stops at a hole, and returns nil if the positions that it consumed were gaps.
 func (p *packer) takePack(sizeLimit int) (*pack.Pack, error) {
 	var builder pack.Builder
 	for len(p.pending) > 0 {
 		position := p.pending[0].First
-		if horizonEnd := p.server.config.Store.View().Horizon.End; position < horizonEnd {
-			p.skipTo(horizonEnd)
-			continue
+		if p.isAtHole() {
+			break
 		}
 		isAtBacklog := position%backlogAlignment == 0 && p.pending[0].Len() >= backlogAlignment
 		if p.stopsAtBacklog && isAtBacklog && builder.Len() > 0 || !p.loadPack(position) {
@@ -83,7 +87,7 @@ func (p *packer) loadPack(position uint64) bool {
 	}
 	stored, positions, err := reader.readPack(position, store.DepthPayload)
 	p.current, p.readable, p.reader = stored, positions, reader
-	if err != nil {
+	if err != nil && !p.isAtHole() {
 		p.skipGaps(positions)
 	}
 	return err == nil
@@ -111,12 +115,12 @@ func (p *packer) skipGaps(positions store.Range) {
 	for len(p.pending) > 0 && p.pending[0].First < positions.End {
 		position := p.pending[0].First
 		if err == nil && links.Range().Contains(position) {
-			p.addGap(links.Hashes()[position-links.First].ID())
+			p.addGap(links.GetBlockLink(int(position - links.First)).Ref())
 		}
 		p.skipTo(position + 1)
 	}
 }
 
-func (p *packer) addGap(id block.ID) {
-	p.gaps = append(p.gaps[max(0, len(p.gaps)+1-wire.MaxGapCount):], id)
+func (p *packer) addGap(ref block.Ref) {
+	p.gaps = append(p.gaps[max(0, len(p.gaps)+1-wire.MaxGapCount):], ref)
 }

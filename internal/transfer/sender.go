@@ -19,8 +19,8 @@ const WorkingInterval = 500 * time.Millisecond
 type Host interface {
 	// Queue sends a control message ahead of the fragments that are not yet taken.
 	Queue(m wire.Message)
-	// SendQuery asks the peer about ids. The answer, a refusal or a bit for each, goes to Sender.HandleAnswer.
-	SendQuery(predicate wire.Predicate, ids []block.ID)
+	// SendQuery asks the peer about refs. The answer, a refusal or a bit for each, goes to Sender.HandleAnswer.
+	SendQuery(predicate wire.Predicate, refs []block.Ref)
 	// GetConditions precedes each step. cursor follows the last block that the fetch has queued.
 	GetConditions(now time.Time, phase Phase, cursor uint64) Conditions
 	// ReportCursor is called when a fetch ends with a new Status.Cursor.
@@ -37,8 +37,6 @@ type Conditions struct {
 	DefersRequest bool
 	// IsUpstream says that the peer is this node's upstream.
 	IsUpstream bool
-	// AnnouncedEnd is the peer's count of merged blocks.
-	AnnouncedEnd uint64
 	// LiveEnd is where the next push ends. IsLagging says that it is late.
 	LiveEnd   uint64
 	IsLagging bool
@@ -80,8 +78,8 @@ type Sender struct {
 	current *outgoingPack
 	// lastDiscovery led to the blocks that a plan queued last. It is nil after a short one.
 	lastDiscovery *dag.Progress
-	// pruned is the history behind the peer's horizon, or nil.
-	pruned *dag.Ancestors
+	// legacyPruned is the history behind the peer's legacy horizon, or nil.
+	legacyPruned *dag.Ancestors
 
 	phase Phase
 	fetch servedFetch
@@ -135,7 +133,7 @@ func (d *Sender) Step(now time.Time) (more bool, err error) {
 			return false, nil
 		}
 		return true, d.applyAnswer(taken.answer)
-	case taken.isStopRequested:
+	case taken.isStopRequested, len(f.packer.pending) > 0 && f.packer.isAtHole():
 		d.endFetch(wire.EndDone)
 	case len(f.packer.pending) > 0:
 		return true, d.startPack()
@@ -146,7 +144,8 @@ func (d *Sender) Step(now time.Time) (more bool, err error) {
 		if err := d.advancePlan(now, conditions); err != nil {
 			d.failFetch(err)
 		}
-	case f.cursor < taken.discoveryRequiredEnd:
+	case f.cursor < max(taken.discoveryRequiredEnd, d.server.config.Store.View().Horizon.End):
+		// The next plan finds out whether the peer has those blocks.
 		d.endFetch(wire.EndDone)
 	case f.cursor < conditions.LiveEnd:
 		return true, d.pushLive(conditions)
@@ -184,12 +183,12 @@ func (d *Sender) pushLive(conditions Conditions) error {
 	return nil
 }
 
-func (d *Sender) startPlan(now time.Time, announcedEnd uint64) (err error) {
+func (d *Sender) startPlan(now time.Time) (err error) {
 	f, log := &d.fetch, d.server.config.Store
-	if err := d.resolveHorizon(announcedEnd); err != nil {
+	if err := d.resolveLegacyHorizon(); err != nil {
 		return err
 	}
-	f.plan, err = dag.NewPlan(log, dag.Request{Have: f.request.Have, Complete: f.request.IsComplete, Missing: f.request.Missing, Pruned: d.pruned})
+	f.plan, err = dag.NewPlan(log, dag.Request{Have: f.request.Have, Complete: f.request.IsComplete, Missing: f.request.Missing, Pruned: d.legacyPruned})
 	if err != nil {
 		return err
 	}
@@ -204,7 +203,7 @@ func (d *Sender) startPlan(now time.Time, announcedEnd uint64) (err error) {
 func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 	f := &d.fetch
 	if d.phase == PhaseStarting {
-		if err := d.startPlan(now, conditions.AnnouncedEnd); err != nil {
+		if err := d.startPlan(now); err != nil {
 			return err
 		}
 	}
@@ -272,14 +271,16 @@ func (d *Sender) applyAnswer(answer *wire.Answer) error {
 }
 
 func (d *Sender) failFetch(cause error) {
-	if errors.Is(cause, store.ErrPruned) {
-		d.endFetch(wire.EndPruned)
-		return
-	}
-	if !errors.Is(cause, dag.ErrUnknownBlock) {
+	reason := wire.EndFailed
+	switch {
+	case errors.Is(cause, dag.ErrNeedsState):
+		reason = wire.EndPruned
+	case errors.Is(cause, store.ErrPruned):
+		reason = wire.EndDone // The log was pruned under the plan, and the next one sees the hole.
+	case !errors.Is(cause, errBehindLegacyHorizon):
 		d.logger.Warn("cannot serve a fetch", "error", cause)
 	}
-	d.endFetch(wire.EndFailed)
+	d.endFetch(reason)
 }
 
 // endFetch queues End. Every fragment has been taken by then, so it follows them.

@@ -13,6 +13,7 @@ const (
 	MaxGapCount     = 256
 	MaxPartialCount = 4
 	MaxRepairIDs    = 128
+	MaxHorizonHeads = 1024
 )
 
 // Fetch requests the blocks that its sender lacks. The peer replies with packs, Gaps and
@@ -28,9 +29,10 @@ type Fetch struct {
 	// Missing are the parents of stored blocks that are not stored.
 	Missing  []block.ID
 	Partials []Partial
-	// Horizon are the heads of the pruned history, which has HorizonEnd blocks.
-	Horizon         []block.ID
-	HorizonEnd      uint64
+	// LegacyHorizon are the heads of the history, of LegacyHorizonEnd blocks, whose format 1 blocks the sender cannot recognise.
+	LegacyHorizon    []block.Ref
+	LegacyHorizonEnd uint64
+	// AcceptsSnapshot allows EndSnapshot.
 	AcceptsSnapshot bool
 }
 
@@ -42,8 +44,8 @@ func (m *Fetch) listFields() []field {
 		{4, "have", makeIDs(&m.Have, MaxHaveCount)},
 		{5, "missing", makeIDs(&m.Missing, MaxMissingCount)},
 		{6, "partials", makeStructs(&m.Partials, MaxPartialCount)},
-		{7, "horizon", makeIDs(&m.Horizon, MaxSnapshotHeads)},
-		{8, "horizon-end", makeUint(&m.HorizonEnd)},
+		{7, "legacy-horizon", makeRefs(&m.LegacyHorizon, MaxHorizonHeads)},
+		{8, "legacy-horizon-end", makeUint(&m.LegacyHorizonEnd)},
 		{9, "accepts-snapshot", makeBool(&m.AcceptsSnapshot)},
 	}
 }
@@ -67,9 +69,9 @@ type Credit struct{ ByteCount uint64 }
 func (m *Credit) listFields() []field { return []field{{1, "bytes", makeUint(&m.ByteCount)}} }
 
 // Gaps lists blocks that the fetch skips because they cannot be read.
-type Gaps struct{ IDs []block.ID }
+type Gaps struct{ Refs []block.Ref }
 
-func (m *Gaps) listFields() []field { return []field{{1, "ids", makeIDs(&m.IDs, MaxGapCount)}} }
+func (m *Gaps) listFields() []field { return []field{{1, "refs", makeRefs(&m.Refs, MaxGapCount)}} }
 
 // Working says that the fetch is delayed by its sender's work, and has not stalled.
 type Working struct{ noFields }
@@ -89,7 +91,7 @@ const (
 	EndFailed
 	// EndSnapshot means that a snapshot costs less than the remaining blocks.
 	EndSnapshot
-	// EndPruned means that the sender has pruned blocks that the receiver lacks.
+	// EndPruned means that the receiver lacks blocks which the sender has only as state.
 	EndPruned
 )
 
@@ -109,15 +111,16 @@ type End struct{ Reason EndReason }
 
 func (m *End) listFields() []field { return []field{{1, "reason", makeUint(&m.Reason)}} }
 
-// Pruned lists blocks that are behind the receiver's horizon.
+// Pruned tells the receiver about blocks that it knows without a dot, and cannot look up if they are in a hole.
 type Pruned struct {
-	// IsHorizonVerified says that the sender has the horizon of the fetch, and sends nothing from behind it.
+	// IsHorizonVerified says that the sender has the legacy horizon of the fetch, and sends nothing from behind it.
 	IsHorizonVerified bool
-	IDs               []block.ID
+	// Refs are format 1 blocks behind that horizon, and format 2 blocks that the receiver has asked about by ID alone.
+	Refs []block.Ref
 }
 
 func (m *Pruned) listFields() []field {
-	return []field{{1, "verified", makeBool(&m.IsHorizonVerified)}, {2, "ids", makeIDs(&m.IDs, MaxGapCount)}}
+	return []field{{1, "verified", makeBool(&m.IsHorizonVerified)}, {2, "refs", makeRefs(&m.Refs, MaxGapCount)}}
 }
 
 // Repair is a fetch by ID, of blocks that the sender has merged and cannot read. IDs are in topological

@@ -6,7 +6,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 )
 
-// MaxQueryCount limits the IDs of a Query.
+// MaxQueryCount limits the Refs of a Query.
 const MaxQueryCount = 1024
 
 // Predicate says what a Query asks of each block. An unknown one is refused.
@@ -21,22 +21,24 @@ const (
 	PredicateReadable
 	// PredicateMerged holds for a block that is merged and durable.
 	PredicateMerged
-	// PredicateOnRelay holds if a relay has the block and all of its ancestors. A tablet forwards it.
+	// PredicateOnRelay holds if a relay has merged the block. A tablet forwards it.
 	PredicateOnRelay
 	// PredicateInSnapshot holds if the open snapshot contains the block.
 	PredicateInSnapshot
+	// PredicateInHole holds for a block that is merged and not stored.
+	PredicateInHole
 )
 
 func (p Predicate) String() string {
-	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot")
+	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot", "in-hole")
 }
 
-// Query asks whether Predicate holds for each of IDs.
+// Query asks whether Predicate holds for each of Refs.
 type Query struct {
 	RequestID uint64
 	Predicate Predicate
-	IDs       []block.ID
-	// Wait asks for an Answer whenever Predicate has come to hold for more of IDs, instead of one at once.
+	Refs      []block.Ref
+	// Wait asks for an Answer whenever Predicate has come to hold for more of Refs, instead of one at once.
 	// The query stands until the next one that waits for the same Predicate.
 	Wait bool
 	// HopLimit is how many more times the query may be forwarded upstream.
@@ -47,25 +49,25 @@ func (m *Query) listFields() []field {
 	return []field{
 		{1, "request", makeUint(&m.RequestID)},
 		{2, "predicate", makeUint(&m.Predicate)},
-		{3, "ids", makeIDs(&m.IDs, MaxQueryCount)},
+		{3, "refs", makeRefs(&m.Refs, MaxQueryCount)},
 		{4, "wait", makeBool(&m.Wait)},
 		{5, "hop-limit", makeBoundedUint(&m.HopLimit, MaxRouteLength)},
 	}
 }
 
-// Evaluate returns the answer that has the result of holds for each ID.
-func (m *Query) Evaluate(holds func(block.ID) bool) *Answer {
-	answer := &Answer{RequestID: m.RequestID, Bits: make([]bool, len(m.IDs))}
-	for i, id := range m.IDs {
-		answer.Bits[i] = holds(id)
+// Evaluate returns the answer that has the result of holds for each block.
+func (m *Query) Evaluate(holds func(block.Ref) bool) *Answer {
+	answer := &Answer{RequestID: m.RequestID, Bits: make([]bool, len(m.Refs))}
+	for i, ref := range m.Refs {
+		answer.Bits[i] = holds(ref)
 	}
 	return answer
 }
 
-// Refuse returns the answer that says nothing about the IDs.
+// Refuse returns the answer that says nothing about the Refs.
 func (m *Query) Refuse() *Answer { return &Answer{RequestID: m.RequestID, IsRefused: true} }
 
-// Answer has one of Bits for each ID of a Query, or none if IsRefused.
+// Answer has one of Bits for each block of a Query, or none if IsRefused.
 type Answer struct {
 	RequestID uint64
 	IsRefused bool
@@ -76,14 +78,14 @@ func (m *Answer) listFields() []field {
 	return []field{{1, "request", makeUint(&m.RequestID)}, {2, "refused", makeBool(&m.IsRefused)}, {3, "bits", makeBits(&m.Bits, MaxQueryCount)}}
 }
 
-// HoldsForAll reports whether the predicate holds for every ID.
+// HoldsForAll reports whether the predicate holds for every block.
 func (m *Answer) HoldsForAll() bool { return !m.IsRefused && !slices.Contains(m.Bits, false) }
 
-// SelectIDs returns those of the query's ids for which the predicate holds.
-func (m *Answer) SelectIDs(ids []block.ID) (selected []block.ID) {
+// SelectRefs returns those of the query's refs for which the predicate holds.
+func (m *Answer) SelectRefs(refs []block.Ref) (selected []block.Ref) {
 	for i, holds := range m.Bits {
 		if holds {
-			selected = append(selected, ids[i])
+			selected = append(selected, refs[i])
 		}
 	}
 	return selected

@@ -59,8 +59,8 @@ type Heads struct {
 	IsRelay bool
 	RunID   uint64
 	State   readiness.State
-	// IDs start at Offset among the HeadCount heads. Digest identifies those if they take several parts.
-	IDs               []block.ID
+	// Refs start at Offset among the HeadCount heads. Digest identifies those if they take several parts.
+	Refs              []block.Ref
 	HeadCount, Offset int
 	Digest            block.ID
 	// The last part names the devices that Name knows. Relays is empty if RelayDigest matched.
@@ -76,7 +76,7 @@ func (m *Heads) listFields() []field {
 		{4, "relay", makeBool(&m.IsRelay)},
 		{5, "run", makeUint(&m.RunID)},
 		{6, "state", makeBoundedUint(&m.State, readiness.StateReady)},
-		{7, "ids", makeIDs(&m.IDs, MaxHeadsPerFrame)},
+		{7, "refs", makeRefs(&m.Refs, MaxHeadsPerFrame)},
 		{8, "offset", makeBoundedUint(&m.Offset, MaxTargetHeads)},
 		{9, "head-count", makeBoundedUint(&m.HeadCount, MaxTargetHeads)},
 		{10, "digest", makeID(&m.Digest)},
@@ -87,8 +87,8 @@ func (m *Heads) listFields() []field {
 }
 
 func (m *Heads) validate() error {
-	if m.Offset+len(m.IDs) > m.HeadCount {
-		return fmt.Errorf("%w: %d heads at offset %d exceed the count %d", codec.ErrMalformed, len(m.IDs), m.Offset, m.HeadCount)
+	if m.Offset+len(m.Refs) > m.HeadCount {
+		return fmt.Errorf("%w: %d heads at offset %d exceed the count %d", codec.ErrMalformed, len(m.Refs), m.Offset, m.HeadCount)
 	}
 	return nil
 }

@@ -72,7 +72,9 @@ type Announce struct {
 	End, UnreplicatedBlocks uint64
 	HeadCount               uint64
 	// Heads are the oldest and the newest heads.
-	Heads []block.ID
+	Heads []block.Ref
+	// UnstoredBlocks counts the merged blocks that the sender has only as state.
+	UnstoredBlocks uint64
 	// MergedBytes is the size of the blocks that the sender has merged in this run.
 	MergedBytes uint64
 	// Health is the sender's health code, or empty if it is current. Only a relay is told.
@@ -86,10 +88,11 @@ func (m *Announce) listFields() []field {
 		{3, "end", makeUint(&m.End)},
 		{4, "unreplicated", makeUint(&m.UnreplicatedBlocks)},
 		{5, "head-count", makeUint(&m.HeadCount)},
-		{6, "heads", makeIDs(&m.Heads, MaxAnnouncedHeads)},
+		{6, "heads", makeRefs(&m.Heads, MaxAnnouncedHeads)},
 		{7, "epoch", makeUint(&m.Epoch)},
 		{8, "merged-bytes", makeUint(&m.MergedBytes)},
 		{9, "health", makeText(&m.Health)},
+		{20, "unstored", makeUint(&m.UnstoredBlocks)},
 	}
 }
 

@@ -1,59 +1,59 @@
 package wire
 
-import (
-	"fmt"
+import "github.com/norvane/dagkv/internal/block"
 
-	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/codec"
+// Limits of the messages in this file.
+const (
+	MaxPreferredHeads = 32
+	MaxForksPerFrame  = 4096
 )
 
-// MaxSnapshotHeads limits the heads of a snapshot, its base and a horizon.
-const MaxSnapshotHeads = 1024
-
-// SnapshotOpen follows a fetch that ended with EndSnapshot. It requests a SnapshotTarget that contains RequiredHeads.
+// SnapshotOpen asks the peer to pin a view. The reply is a chunk that describes it, the target, or else SnapshotResumed or SnapshotRefused.
 type SnapshotOpen struct {
-	IsResumed     bool
-	RequiredHeads []block.ID
+	// End counts the sender's merged blocks.
+	End uint64
+	// Digest names the target of the sender's unfinished download, and Heads are some heads of that target.
+	// The download is cheapest to continue with the same view, and otherwise with one that contains it.
+	Digest   block.ID
+	Heads    []block.Ref
+	Partials []Partial
+	// NeedsTarget asks for the target even if it is the one that Digest names.
+	NeedsTarget bool
 }
 
 func (m *SnapshotOpen) listFields() []field {
-	return []field{{1, "resumed", makeBool(&m.IsResumed)}, {2, "required", makeIDs(&m.RequiredHeads, MaxQueryCount)}}
-}
-
-// SnapshotTarget describes the open snapshot. Without Heads it is a refusal.
-type SnapshotTarget struct {
-	Genesis    block.Hash
-	BlockCount uint64
-	Heads      []block.Hash
-}
-
-func (m *SnapshotTarget) listFields() []field {
 	return []field{
-		{1, "genesis", makeHash(&m.Genesis)},
-		{2, "blocks", makeUint(&m.BlockCount)},
-		{3, "heads", makeList(&m.Heads, MaxSnapshotHeads, makeHash)},
-	}
-}
-
-func (m *SnapshotTarget) validate() error {
-	if uint64(len(m.Heads)) > m.BlockCount {
-		return fmt.Errorf("%w: %d heads of %d blocks", codec.ErrMalformed, len(m.Heads), m.BlockCount)
-	}
-	return nil
-}
-
-// SnapshotRange requests the chunks of the keys in (After, Through], as a difference to the state at the heads Base.
-type SnapshotRange struct {
-	After, Through []byte
-	Base           []block.ID
-	Partials       []Partial
-}
-
-func (m *SnapshotRange) listFields() []field {
-	return []field{
-		{1, "after", makeBytes(&m.After)},
-		{2, "through", makeBytes(&m.Through)},
-		{3, "base", makeIDs(&m.Base, MaxSnapshotHeads)},
+		{1, "end", makeUint(&m.End)},
+		{2, "digest", makeID(&m.Digest)},
+		{3, "heads", makeRefs(&m.Heads, MaxPreferredHeads)},
 		{4, "partials", makeStructs(&m.Partials, MaxPartialCount)},
+		{5, "needs-target", makeBool(&m.NeedsTarget)},
 	}
+}
+
+// SnapshotRequest asks for chunks of the open snapshot. Request is a result of snapshot.Request.Encode.
+type SnapshotRequest struct {
+	Request  []byte
+	Partials []Partial
+}
+
+func (m *SnapshotRequest) listFields() []field {
+	return []field{{1, "request", makeBytes(&m.Request)}, {2, "partials", makeStructs(&m.Partials, MaxPartialCount)}}
+}
+
+// SnapshotResumed says that the open snapshot is the one that SnapshotOpen named.
+type SnapshotResumed struct{ noFields }
+
+// SnapshotRefused replaces the target or the remaining chunks of a request. No snapshot is open afterwards.
+type SnapshotRefused struct{ noFields }
+
+// SnapshotClose releases the open snapshot.
+type SnapshotClose struct{ noFields }
+
+// Forks lists writers that have repeated a dot, each with its last unambiguous sequence number.
+// It precedes the packs and the snapshot messages that are sent after the sender has learned of them.
+type Forks struct{ Dots []block.Dot }
+
+func (m *Forks) listFields() []field {
+	return []field{{1, "dots", makeList(&m.Dots, MaxForksPerFrame, makeDot)}}
 }

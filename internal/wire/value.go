@@ -61,19 +61,61 @@ func (v boolValue) appendContent(buffer []byte) []byte { return codec.AppendBool
 func (v boolValue) readContent(reader *codec.Reader)   { *v.target = reader.Bool() }
 func (v boolValue) describe(IDNamer) string            { return fmt.Sprint(*v.target) }
 
-// hashValue is a block.ID or a block.Hash.
-type hashValue struct {
+type idValue struct {
 	delimited
 	target []byte
 }
 
-func makeID(target *block.ID) value     { return hashValue{target: target[:]} }
-func makeHash(target *block.Hash) value { return hashValue{target: target[:]} }
+func makeID(target *block.ID) value { return idValue{target: target[:]} }
 
-func (v hashValue) isZero() bool                       { return slices.Max(v.target) == 0 }
-func (v hashValue) appendContent(buffer []byte) []byte { return append(buffer, v.target...) }
-func (v hashValue) readContent(reader *codec.Reader)   { reader.Fill(v.target) }
-func (v hashValue) describe(nameID IDNamer) string     { return nameID(block.ID(v.target)) }
+func (v idValue) isZero() bool                       { return slices.Max(v.target) == 0 }
+func (v idValue) appendContent(buffer []byte) []byte { return append(buffer, v.target...) }
+func (v idValue) readContent(reader *codec.Reader)   { reader.Fill(v.target) }
+func (v idValue) describe(nameID IDNamer) string     { return nameID(block.ID(v.target)) }
+
+// refValue is an element of a list: an ID and a dot.
+type refValue struct {
+	delimited
+	target *block.Ref
+}
+
+func makeRefs(target *[]block.Ref, limit int) value {
+	return makeList(target, limit, func(ref *block.Ref) value { return refValue{target: ref} })
+}
+
+func (v refValue) isZero() bool                   { return false }
+func (v refValue) describe(nameID IDNamer) string { return nameID(v.target.ID) }
+
+func (v refValue) appendContent(buffer []byte) []byte {
+	return v.target.Dot.Append(append(buffer, v.target.ID[:]...))
+}
+
+func (v refValue) readContent(reader *codec.Reader) {
+	reader.Fill(v.target.ID[:])
+	dotValue{target: &v.target.Dot}.readContent(reader)
+}
+
+// dotValue is an element of a list.
+type dotValue struct {
+	delimited
+	target *block.Dot
+}
+
+func makeDot(target *block.Dot) value { return dotValue{target: target} }
+
+func (v dotValue) isZero() bool                       { return false }
+func (v dotValue) appendContent(buffer []byte) []byte { return v.target.Append(buffer) }
+func (v dotValue) describe(IDNamer) string            { return v.target.String() }
+
+func (v dotValue) readContent(reader *codec.Reader) {
+	if reader.Len() == 0 {
+		reader.Failf("a dot is missing")
+	}
+	*v.target = block.ReadDot(reader)
+	if v.target.Writer.IsSingle() || v.target.Sequence > block.MaxSequence {
+		reader.Failf("dot %s is invalid", v.target)
+	}
+}
 
 type bytesValue struct {
 	delimited

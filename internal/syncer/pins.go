@@ -1,0 +1,149 @@
+package syncer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/snapshot"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+const (
+	// Each pinned view holds up to two memtables, a cache file, and index files that compaction has replaced.
+	maxRelayPins, maxTabletPins = 4, 2
+	// The idle timeouts are how long a receiver can be away and still resume with the same view.
+	relayPinIdleTimeout, tabletPinIdleTimeout = 15 * time.Minute, 2 * time.Minute
+	// maxSharedPinLag is how many blocks a view may be behind and still serve a new download.
+	maxSharedPinLag = 32 << 10
+)
+
+var errNoPin = errors.New("every pinned view is in use, and none suits the request")
+
+// pinnedView is a snapshot that this node offers.
+type pinnedView struct {
+	*store.Pin
+	// targetChunk describes it.
+	targetChunk []byte
+	cache       *snapshot.Cache
+	// snapshotServer.mutex guards these.
+	userCount int
+	lastUsed  time.Time
+}
+
+// snapshotServer has the pinned views, oldest first. Its mutex is held during I/O, and never together with Replica.mutex.
+type snapshotServer struct {
+	mutex sync.Mutex
+	pins  []*pinnedView
+	// pinCount numbers the cache files.
+	pinCount int
+}
+
+func (r *Replica) getCacheDirectory() string {
+	return r.config.FS.PathJoin(r.config.Directory, "snapshot-cache")
+}
+
+func (v *pinnedView) containsAll(refs []block.Ref) bool {
+	return !slices.ContainsFunc(refs, func(ref block.Ref) bool {
+		isContained, _ := v.Contains(ref)
+		return !isContained
+	})
+}
+
+// acquirePin returns a view for request. The caller passes it to releasePin.
+func (r *Replica) acquirePin(request *wire.SnapshotOpen) (view *pinnedView, err error) {
+	r.snapshotServer.mutex.Lock()
+	defer r.snapshotServer.mutex.Unlock()
+	view, isSuitable := r.findPin(request)
+	if !isSuitable {
+		if added, err := r.addPin(); err == nil {
+			view = added
+		} else if view == nil {
+			return nil, err
+		}
+	}
+	view.userCount++
+	return view, nil
+}
+
+func (r *Replica) releasePin(now time.Time, view *pinnedView) {
+	r.snapshotServer.mutex.Lock()
+	defer r.snapshotServer.mutex.Unlock()
+	view.userCount, view.lastUsed = view.userCount-1, now
+}
+
+// findPin returns the request's own view, or else the newest, or nil. isSuitable is false if a new one would be better.
+func (r *Replica) findPin(request *wire.SnapshotOpen) (found *pinnedView, isSuitable bool) {
+	current := r.store.View()
+	for _, view := range r.snapshotServer.pins {
+		// A receiver that knows a fork cannot use a view from before it.
+		if !view.View.Forks.Includes(current.Forks) {
+			continue
+		}
+		if found = view; view.View.Digest() == request.Digest {
+			return view, true
+		}
+	}
+	if found == nil || found.View.End == current.End {
+		return found, found != nil
+	}
+	// A shared view must cover every hole, and nearly all that the receiver lacks.
+	end := found.View.End
+	return found, end >= current.Horizon.End && current.End-end <= min(maxSharedPinLag, (end-min(end, request.End))/32) && found.containsAll(request.Heads)
+}
+
+func (r *Replica) addPin() (*pinnedView, error) {
+	server, maxPins := &r.snapshotServer, maxTabletPins
+	if r.config.IsRelay {
+		maxPins = maxRelayPins
+	}
+	if len(server.pins) == maxPins {
+		index := slices.IndexFunc(server.pins, func(view *pinnedView) bool { return view.userCount == 0 })
+		if index < 0 {
+			return nil, errNoPin
+		}
+		server.pins[index].close()
+		server.pins = slices.Delete(server.pins, index, index+1)
+	}
+	pin, err := r.store.NewPin()
+	if err != nil {
+		return nil, err
+	}
+	server.pinCount++
+	target := snapshot.NewTarget(pin.View)
+	cache := snapshot.NewCache(r.config.FS, r.config.FS.PathJoin(r.getCacheDirectory(), fmt.Sprint(server.pinCount)), pack.TargetBytes)
+	view := &pinnedView{Pin: pin, targetChunk: target.EncodeChunk(), cache: cache}
+	server.pins = append(server.pins, view)
+	return view, nil
+}
+
+func (v *pinnedView) close() {
+	_ = v.Close()       // A pin only reads.
+	_ = v.cache.Close() // The next start removes what remains.
+}
+
+func (r *Replica) releaseIdlePins(now time.Time) {
+	timeout := tabletPinIdleTimeout
+	if r.config.IsRelay {
+		timeout = relayPinIdleTimeout
+	}
+	r.closePins(func(view *pinnedView) bool { return now.Sub(view.lastUsed) > timeout })
+}
+
+// closePins closes the unused views that match.
+func (r *Replica) closePins(matches func(*pinnedView) bool) {
+	r.snapshotServer.mutex.Lock()
+	defer r.snapshotServer.mutex.Unlock()
+	r.snapshotServer.pins = slices.DeleteFunc(r.snapshotServer.pins, func(view *pinnedView) bool {
+		isClosed := view.userCount == 0 && matches(view)
+		if isClosed {
+			view.close()
+		}
+		return isClosed
+	})
+}

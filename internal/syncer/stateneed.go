@@ -1,0 +1,115 @@
+package syncer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// A node needs a peer's state if it lacks blocks that the peer has merged and cannot send. The merge leaves
+// a hole, for which this node's own peers then need state. So it first gives other peers time to deliver the blocks.
+const (
+	// blockGracePeriod outlasts a failover in the tree.
+	blockGracePeriod = 5 * time.Second
+	// unreadableGracePeriod is longer, since the peer may be repairing the block.
+	unreadableGracePeriod = time.Minute
+	// stateNeedLifetime forgets a need that no fetch has confirmed.
+	stateNeedLifetime = 10 * time.Minute
+)
+
+// stateNeeds has, by peer name, the fetches in a row that ended at a hole. It outlives a session. Replica.mutex guards it.
+type stateNeeds map[string]stateNeed
+
+type stateNeed struct{ firstAt, lastAt time.Time }
+
+// recordFetchResult takes the end of a catch-up.
+func (s *Session) recordFetchResult(now time.Time, reason wire.EndReason) {
+	r := s.replica
+	switch {
+	case reason == wire.EndSnapshot && s.acceptsSnapshot(now):
+		r.snapshotClient.request(now, s.peer.Name)
+	case reason == wire.EndPruned || s.legacy.hasUnplaced:
+		maps.DeleteFunc(r.stateNeeds, func(_ string, need stateNeed) bool { return now.Sub(need.lastAt) > stateNeedLifetime })
+		need, found := r.stateNeeds[s.peer.Name]
+		if !found {
+			need.firstAt = now
+		}
+		r.stateNeeds[s.peer.Name] = stateNeed{need.firstAt, now}
+		if !s.expectsBlocksElsewhere(now, now.Sub(need.firstAt)) {
+			r.snapshotClient.request(now, s.peer.Name)
+		}
+	case reason == wire.EndDone:
+		delete(r.stateNeeds, s.peer.Name)
+	}
+}
+
+// expectsBlocksElsewhere reports whether another peer may yet deliver the blocks that this one has had only as state for age.
+func (s *Session) expectsBlocksElsewhere(now time.Time, age time.Duration) bool {
+	r, view := s.replica, s.replica.store.View()
+	keepsHistory := r.config.IsRelay || r.config.SnapshotMinBytes == 0
+	return age < blockGracePeriod && keepsHistory || slices.ContainsFunc(r.sessions, func(other *Session) bool {
+		if _, isNeeded := r.stateNeeds[other.peer.Name]; isNeeded || other == s || other.hasFailed {
+			return false
+		}
+		if age < blockGracePeriod {
+			return other.peer.IsRelay || !other.offer.hasAnnouncement || !other.hasMergedLatest(view)
+		}
+		lastDelivery := max(other.fetch.GetLastDelivery().Sub(now), other.edge.GetConnectTime().Sub(now))
+		return other.offer.latest.End > view.End+maxUpstreamLagBlocks && -lastDelivery < schedule.StopTimeout
+	})
+}
+
+// crossingQuestion identifies a question about missing blocks. The answer can change only with one of its fields.
+type crossingQuestion struct {
+	refs          []block.Ref
+	unstoredCount uint64
+	isOpen        bool
+	// isInHole is the answer: the peer has one of refs in a hole.
+	isInHole bool
+}
+
+// crossGaps requests state from a peer that has merged a block which staged blocks wait for, and cannot send it.
+// A fetch does not reveal that need, since the staged blocks hide the peer's hole from its plan.
+func (r *Replica) crossGaps(now time.Time) {
+	var overdue []block.Ref
+	if view := r.store.View(); view.MissingCount > 0 && !view.IsSweeping {
+		for _, missing := range r.store.Tips().Missing {
+			if now.Sub(missing.Since).Abs() >= blockGracePeriod && len(overdue) < wire.MaxGapCount {
+				overdue = append(overdue, missing.Ref())
+			}
+		}
+	}
+	if slices.ContainsFunc(r.sessions, func(s *Session) bool { return len(s.gaps.readable) > 0 }) {
+		return
+	}
+	for _, s := range r.sessions {
+		isUnreadable := slices.ContainsFunc(s.gaps.reported, func(ref block.Ref) bool {
+			record, found := r.gaps.records[ref]
+			return found && now.Sub(record.since) >= unreadableGracePeriod
+		})
+		if (s.hasInHole(overdue) || isUnreadable) && !s.expectsBlocksElsewhere(now, blockGracePeriod) {
+			r.snapshotClient.request(now, s.peer.Name)
+		}
+	}
+}
+
+// hasInHole reports whether the peer is known to have one of refs in a hole, and asks it if that is unknown.
+func (s *Session) hasInHole(refs []block.Ref) bool {
+	question, unstoredCount := &s.gaps.crossing, s.offer.latest.UnstoredBlocks
+	if len(refs) == 0 || unstoredCount == 0 || question.isOpen {
+		return false
+	}
+	if question.unstoredCount == unstoredCount && slices.Equal(question.refs, refs) {
+		return question.isInHole
+	}
+	*question = crossingQuestion{refs: refs, unstoredCount: unstoredCount, isOpen: true}
+	s.sendQuery(&wire.Query{Predicate: wire.PredicateInHole, Refs: refs}, s.replica.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
+		question.isOpen, question.isInHole = false, slices.Contains(answer.Bits, true)
+		s.replica.crossGaps(now)
+	}))
+	return false
+}

@@ -1,0 +1,71 @@
+package transfer
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/dag"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// A format 1 block has no dot, so a peer cannot recognise one behind its legacy horizon. The sender tells it which those are.
+
+var errBehindLegacyHorizon = errors.New("this node lacks the peer's legacy horizon, and has fewer blocks than that")
+
+// resolveLegacyHorizon finds the blocks behind the peer's legacy horizon. If this log cannot tell
+// them, the fetch goes on unverified, and the peer takes state if it then cannot place a block.
+func (d *Sender) resolveLegacyHorizon() error {
+	log, request := d.server.config.Store, d.fetch.request
+	d.legacyPruned = nil
+	if len(request.LegacyHorizon) == 0 {
+		return nil
+	}
+	// What the peer has replaced with state since it learned of a block is introduced to it again.
+	d.encoder.Forget()
+	isMerged, err := log.AreMerged(request.LegacyHorizon)
+	if err != nil || !isMerged {
+		if err == nil && log.View().End < request.LegacyHorizonEnd {
+			return errBehindLegacyHorizon
+		}
+		return err
+	}
+	pruned, err := dag.FindAncestors(log, request.LegacyHorizon)
+	if err == nil && pruned.IsExact {
+		d.legacyPruned = pruned
+		d.host.Queue(&wire.Pruned{IsHorizonVerified: true})
+	}
+	return err
+}
+
+// Identify takes a block that the peer knows without a dot. It returns the entry for a wire.Pruned, if there is one.
+func (d *Sender) Identify(id block.ID) (ref block.Ref, found bool) {
+	log := d.server.config.Store
+	position, found, _ := log.FindPosition(id)
+	if !found {
+		return ref, false
+	}
+	if link, err := log.ReadLink(position); err == nil && !link.Dot.IsLegacy() {
+		return link.Ref(), true
+	}
+	return block.Ref{ID: id}, d.legacyPruned != nil && d.legacyPruned.Contains(position)
+}
+
+// reportPrunedParents precedes a pack whose format 1 parents the peer would otherwise take for missing.
+func (d *Sender) reportPrunedParents(p *pack.Pack) {
+	if d.legacyPruned == nil {
+		return
+	}
+	var refs []block.Ref
+	for i, hash := range p.Externals() {
+		if p.Dots[i].IsLegacy() && !d.encoder.Knows(hash) {
+			if ref, found := d.Identify(hash.ID()); found {
+				refs = append(refs, ref)
+			}
+		}
+	}
+	for batch := range slices.Chunk(refs, wire.MaxGapCount) {
+		d.host.Queue(&wire.Pruned{Refs: batch})
+	}
+}
