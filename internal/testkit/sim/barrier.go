@@ -71,7 +71,7 @@ func (s *scenario) moveAcrossPartition() {
 	setBlocked(false, shared)
 	s.undos = append(s.undos, func() { setBlocked(false, links...) })
 	s.schedule(s.drawDuration(0, 5*time.Second), func() {
-		if !s.hasEndedFaults && s.replaceDisk(n, vfs.NewCrashableMem()) {
+		if s.replaceDisk(n, vfs.NewCrashableMem()) {
 			setBlocked(false, n.links...)
 			setBlocked(true, holder.links...)
 			s.isolated = n

@@ -24,8 +24,6 @@ const maxKeysPerViewCheck = 4
 type observation struct {
 	// visible is the history of the last view. Only the replacement of the disk lowers it.
 	visible *bitset.BitSet
-	// pruned is the history behind the horizon.
-	pruned *bitset.BitSet
 	// confirmedEnd is the last Replication.PeerEnd that was checked.
 	confirmedEnd uint64
 	// isCatchingUp holds from the replacement or salvage of the disk until the node serves.
@@ -61,7 +59,7 @@ func (n *node) checkView() {
 	if lost := w.model.describeDifference(observed.visible, history); lost != "" {
 		w.failf("I4: %s has shown and then lost %s", n.name, lost)
 	}
-	if uint64(history.Count()) != view.End {
+	if uint64(history.Count()) != view.End && w.model.hasExactCounts() {
 		w.failf("I1, I5: %s has merged %d blocks, and its heads have a history of %d", n.name, view.End, history.Count())
 	}
 	added := history.Difference(observed.visible).AsSlice(make([]uint, history.DifferenceCardinality(observed.visible)))
@@ -75,33 +73,17 @@ func (n *node) checkView() {
 			n.checkKey(drawElement(w, operations...).Key)
 		}
 	}
-	n.checkHorizon(view)
+	n.checkPruning(view)
+	n.checkStagingSurvives(view)
 	n.checkConfirmation(view)
 }
 
-// checkHorizon checks that a tablet drops only history that two relays hold, or one for an unconfirmed snapshot.
-func (n *node) checkHorizon(view *store.View) {
-	w, observed := n.world, &n.observed
-	if view.Horizon.End == uint64(observed.pruned.Count()) {
-		return
+// checkPruning checks that a node keeps each of its writes as a block until another node has it.
+func (n *node) checkPruning(view *store.View) {
+	n.dropReplicatedWrites()
+	if writes := n.observed.unreplicatedWrites; len(writes) > 0 && view.IsInHole(writes[0].position) && !n.observed.isDamaged {
+		n.world.failf("pruning: %s drops block %v, which no other node has", n.name, writes[0].block)
 	}
-	w.logf("%s: its horizon is at %d", n.name, view.Horizon.End)
-	pruned, err := w.model.findHistory(n.process.store, view.Horizon.Heads)
-	if err != nil || uint64(pruned.Count()) != view.Horizon.End || !observed.visible.IsSuperSet(pruned) {
-		w.failf("I1: the horizon of %s is not a merged history of %d blocks: %w", n.name, view.Horizon.End, err)
-		return
-	}
-	holderCount := 0
-	for _, other := range w.nodes {
-		if other.isRelay && other.observed.everVisible.IsSuperSet(pruned) {
-			holderCount++
-		}
-	}
-	// A new process cannot tell which of the two its predecessor did last.
-	if isPruning := view.SnapshotCount == 0 && n.process.hasShownView; holderCount == 0 || holderCount < 2 && (isPruning || !w.hasUnconfirmedSnapshots()) {
-		w.failf("pruning: %s drops history that %d relays hold", n.name, holderCount)
-	}
-	observed.pruned = pruned
 }
 
 func (n *node) checkKey(key []byte) {
@@ -117,12 +99,13 @@ func (n *node) checkKey(key []byte) {
 
 func (n *node) compareVersions(key string, entries []store.Entry, readContent func(store.Entry) (store.Content, error)) error {
 	expected := n.world.model.findLiveWrites(key, n.observed.visible)
+	entries = n.dropPermittedConflicts(key, entries, expected)
 	if len(entries) != len(expected) {
 		return fmt.Errorf("it has versions %v, expected those of blocks %v", entries, expected)
 	}
 	for i, entry := range slices.Backward(entries) {
 		operation := expected[i].findOperation(key)
-		if entry.Version != expected[i].getVersion() || entry.Deleted != operation.Deleted {
+		if entry.Version != operation.Version || entry.Deleted != operation.Deleted {
 			return fmt.Errorf("version %d is %+v, expected that of block %v", i, entry, expected[i])
 		}
 		content, err := readContent(entry)
@@ -136,18 +119,36 @@ func (n *node) compareVersions(key string, entries []store.Entry, readContent fu
 	return nil
 }
 
+// dropPermittedConflicts removes the superseded versions that a replica may still show as conflicts: those
+// of blocks that no context names exactly, because they have format 1 or their writer was cloned.
+func (n *node) dropPermittedConflicts(key string, entries []store.Entry, expected []*modelBlock) []store.Entry {
+	m := n.world.model
+	if len(entries) <= len(expected) {
+		return entries
+	}
+	return slices.DeleteFunc(slices.Clone(entries), func(entry store.Entry) bool {
+		isPermitted := slices.ContainsFunc(m.writers[key], func(b *modelBlock) bool {
+			return b.findOperation(key).Version == entry.Version && m.isAmbiguous(b) && n.observed.visible.Test(b.index) && !slices.Contains(expected, b)
+		})
+		if isPermitted {
+			n.world.counts[countSupersededConflict] = 1
+		}
+		return isPermitted
+	})
+}
+
 // checkConfirmation checks that a write counts as replicated only after another node has made it durable.
 func (n *node) checkConfirmation(view *store.View) {
 	w, end := n.world, view.Replication.PeerEnd
-	if end <= max(n.observed.confirmedEnd, view.Horizon.End) {
+	if end <= n.observed.confirmedEnd {
 		return
 	}
 	n.observed.confirmedEnd = end
-	hash, err := n.process.store.ReadHash(end - 1)
+	link, err := n.process.store.ReadLink(end - 1)
 	if err != nil {
 		return // Damage and pruning have their own checks.
 	}
-	confirmed := w.model.byHash[hash]
+	confirmed := w.model.byHash[link.Hash]
 	if !slices.ContainsFunc(w.nodes, func(other *node) bool { return other != n && other.observed.everVisible.Test(confirmed.index) }) {
 		w.failf("I4: %s counts block %v as replicated, and no other node has made it durable", n.name, confirmed)
 	}
@@ -182,6 +183,22 @@ func (n *node) checkAll() {
 	if err := n.compareTips(); err != nil && !n.isExpectedDamage(err) {
 		n.world.failf("I2: %s: %w", n.name, err)
 	}
+	if err := n.compareContext(); err != nil && !n.isExpectedDamage(err) {
+		n.world.failf("I10: %s: %w", n.name, err)
+	}
+}
+
+// compareContext checks that the store knows exactly which blocks it has merged, also those that it does not store.
+func (n *node) compareContext() error {
+	m, view := n.world.model, n.process.view
+	for _, b := range m.sampleBlocks() {
+		isMerged, err := n.process.store.IsMerged(b.Ref())
+		isExact := !m.isAmbiguous(b) || len(view.Holes) == 0 || b.Dot.IsLegacy() && isMerged
+		if err != nil || isExact && isMerged != n.observed.visible.Test(b.index) {
+			return errors.Join(err, fmt.Errorf("block %v with dot %v has merged=%v, and the heads imply the opposite", b, b.Dot, isMerged))
+		}
+	}
+	return nil
 }
 
 func (n *node) compareScan() error {
@@ -214,16 +231,16 @@ func (n *node) compareTips() error {
 		isReached[missing.Hash] = false
 	}
 	for pending := slices.Clone(tips.Staged); len(pending) > 0; pending = pending[1:] {
-		next := m.byHash[pending[0]]
+		next := m.byHash[pending[0].Hash]
 		if next == nil && n.observed.isDamaged {
 			return nil // A salvage has staged a write that was never visible.
 		}
-		if _, isMissing := isReached[next.hash]; isMissing {
-			isReached[next.hash] = true
+		if _, isMissing := isReached[next.Hash]; isMissing {
+			isReached[next.Hash] = true
 		} else if !stored.Test(next.index) {
 			stored.Set(next.index)
 			for _, parent := range next.parents {
-				pending = append(pending, parent.hash)
+				pending = append(pending, parent.Link)
 			}
 		}
 	}
@@ -232,13 +249,12 @@ func (n *node) compareTips() error {
 			return fmt.Errorf("block %v is listed as missing, and no stored block has it as a parent", m.byHash[missing.Hash])
 		}
 	}
-	// Every block is checked in a short history, and about 256 in a long one.
-	for i := len(m.blocks) - 1; i >= 0; i -= 1 + len(m.blocks)/256 {
-		if n.observed.pruned.Test(uint(i)) {
+	for _, b := range m.sampleBlocks() {
+		if m.isAmbiguous(b) && len(n.process.view.Holes) > 0 {
 			continue
 		}
-		if isStored, err := replicaStore.IsStored(m.blocks[i].hash.ID()); err != nil || isStored != stored.Test(uint(i)) {
-			return errors.Join(err, fmt.Errorf("block %v has stored=%v, and the tips imply the opposite", m.blocks[i], isStored))
+		if isStored, err := replicaStore.IsStored(b.Ref()); err != nil || isStored != stored.Test(b.index) {
+			return errors.Join(err, fmt.Errorf("block %v has stored=%v, and the tips imply the opposite", b, isStored))
 		}
 	}
 	return nil
@@ -265,7 +281,7 @@ func (n *node) checkDuplicates(count uint64) {
 
 // checkSessionError fails the simulation if a correct peer's message is refused for any reason but a disk fault.
 func (n *node) checkSessionError(err error) {
-	if !n.isExpectedDamage(err) && !slices.ContainsFunc([]error{syscall.ENOSPC, index.ErrNotDurable, store.ErrStorage, store.ErrSnapshotObsolete, transfer.ErrPartialLost, syncer.ErrPreempted}, func(expected error) bool {
+	if !n.isExpectedDamage(err) && !slices.ContainsFunc([]error{syscall.ENOSPC, index.ErrNotDurable, store.ErrStorage, transfer.ErrPartialLost, syncer.ErrPreempted}, func(expected error) bool {
 		return errors.Is(err, expected)
 	}) {
 		n.world.failf("%s refuses a message: %w", n.name, err)

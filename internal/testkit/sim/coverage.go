@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -20,7 +21,11 @@ const (
 	countSalvage            = "salvage"
 	countTabletDiskLoss     = "replaced tablet disk"
 	countRelayDiskLoss      = "replaced relay disk"
-	countHolderDiskLoss     = "replaced relay disk after pruning"
+	countAllRelayDisksLoss  = "all relay disks replaced at once"
+	countRevertedMachine    = "machine reverted with its memory"
+	countClonedMachine      = "machine cloned with its memory"
+	countFork               = "fork detected"
+	countLostBlock          = "withheld block that never returns"
 	countRollback           = "rollback"
 	countDetectedRollback   = "recovery from a rollback"
 	countLongPartition      = "wiped disk in a long partition"
@@ -30,12 +35,26 @@ const (
 	countSnapshot           = "snapshot"
 )
 
+// countSupersededConflict counts the seeds in which a superseded version showed as a conflict. No seed needs to reach it.
+const countSupersededConflict = "superseded version as a conflict"
+
+// countPairFormat takes the nodeKinds of a dialer and an acceptor that have converged without the rest of the fleet.
+const countPairFormat = "pair of %s and %s"
+
+var nodeKinds = []string{"tablet", "pruned tablet", "relay", "pruned relay"}
+
 // listCountNames returns every key of Result.Counts.
 func listCountNames() []string {
 	names := []string{
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
-		countRelayDiskLoss, countHolderDiskLoss, countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
+		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countFork, countLostBlock,
+		countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
 		countDownloadCorruption, countReadError, countRebuild,
+	}
+	for _, dialer := range nodeKinds {
+		for _, acceptor := range nodeKinds {
+			names = append(names, fmt.Sprintf(countPairFormat, dialer, acceptor))
+		}
 	}
 	for _, f := range faults {
 		names = append(names, f.name)
@@ -49,7 +68,9 @@ func (w *world) countChanges(previous, view *store.View) {
 	case previous == nil:
 	case view.SnapshotCount > previous.SnapshotCount:
 		w.counts[countSnapshot]++
-	case view.Horizon.End > previous.Horizon.End:
+	case len(view.Forks) > len(previous.Forks):
+		w.counts[countFork]++
+	case view.GetPrunedEnd() > previous.GetPrunedEnd():
 		w.counts[countPrune]++
 	case view.StagedCount > 0 && previous.StagedCount == 0:
 		w.counts[countStaging]++

@@ -15,20 +15,32 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// chooseDamagedNode returns a running node whose damage can be repaired, or nil. A simulation
-// damages one node, replaces no disk, and needs a ready, unpruned neighbour with all of that node's blocks.
+// chooseDamagedNode returns a running node, or nil. A simulation damages one node and replaces no disk,
+// so each block has an intact copy: on another node, or the second copy of an unreplicated write.
 func (s *scenario) chooseDamagedNode() *node {
 	if s.damaged == nil && !s.hasLostDisk {
 		s.damaged = s.drawNode()
 	}
 	n := s.damaged
-	if n == nil || n.process == nil || s.now < n.pausedUntil || !slices.ContainsFunc(n.links, func(l *link) bool {
-		neighbour := l.ends[1-l.getSide(n)]
-		return (neighbour.isRelay || !s.hasSnapshots) && neighbour.observed.wasReady && neighbour.observed.visible.IsSuperSet(n.observed.visible)
-	}) {
+	if n == nil || n.process == nil || s.now < n.pausedUntil || !s.hasSecondCopy(n) {
 		return nil
 	}
 	return n
+}
+
+// hasSecondCopy reports whether another node is ready, and each block of n is its own write or on another node.
+func (s *scenario) hasSecondCopy(n *node) bool {
+	unique, hasReadyPeer := n.observed.visible.Clone(), false
+	for _, write := range n.observed.unreplicatedWrites {
+		unique.Clear(write.block.index)
+	}
+	for _, other := range s.nodes {
+		if other != n {
+			unique.InPlaceDifference(other.observed.visible)
+			hasReadyPeer = hasReadyPeer || other.observed.wasReady
+		}
+	}
+	return hasReadyPeer && unique.None()
 }
 
 // corruptLog changes one byte of a log file under a running node.
@@ -119,7 +131,7 @@ func (s *scenario) flipByte(n *node, name string, offset int64) (isFlipped bool)
 // acceptSalvage lets a damaged node that starts as recovering show less than before. It must show all of it again in the end.
 func (n *node) acceptSalvage() {
 	if observed := &n.observed; observed.isDamaged && !n.isReady() {
-		observed.visible, observed.pruned, observed.confirmedEnd, observed.wasReady = &bitset.BitSet{}, &bitset.BitSet{}, 0, false
+		observed.visible, observed.confirmedEnd, observed.wasReady = &bitset.BitSet{}, 0, false
 		observed.isCatchingUp = true
 		n.world.counts[countSalvage]++
 	}

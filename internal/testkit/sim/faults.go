@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bits-and-blooms/bitset"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -50,6 +49,9 @@ var faults = []fault{
 	{name: "wiped disk", maxCount: 2, inject: func(s *scenario) { s.replaceDisk(s.drawNode(), vfs.NewCrashableMem()) }},
 	{name: "restored disk", maxCount: 2, inject: (*scenario).backUpAndRestore},
 	{name: "disk image", maxCount: 1, inject: (*scenario).rollBack},
+	{name: "all relay disks", maxCount: 1, inject: (*scenario).replaceAllRelays},
+	{name: "machine snapshot", maxCount: 1, inject: (*scenario).revertMachine},
+	{name: "machine clone", maxCount: 1, inject: (*scenario).cloneMachine},
 }
 
 func (s *scenario) drawNode() *node { return drawElement(s.world, s.nodes...) }
@@ -140,7 +142,7 @@ func (s *scenario) withholdBlocks() {
 	var hashes []block.Hash
 	for range drawElement(s.world, 1, 1, 2, 20) {
 		age := s.random.IntN(min(len(blocks), drawElement(s.world, 1, 10, len(blocks))))
-		hashes = append(hashes, blocks[len(blocks)-1-age].hash)
+		hashes = append(hashes, blocks[len(blocks)-1-age].Hash)
 	}
 	nodes := s.nodes
 	if s.drawBool(0.5) {
@@ -207,37 +209,4 @@ func (s *scenario) failDisk() {
 	n := s.drawNode()
 	n.diskErrorRate = drawElement(s.world, 0.02, 0.2, 1)
 	s.undoLater(func() { n.diskErrorRate = 0 })
-}
-
-// replaceDisk destroys the blocks that only n has. It returns false unless a neighbour is ready, since a fleet of empty disks never becomes ready.
-func (s *scenario) replaceDisk(n *node, disk *vfs.MemFS) bool {
-	if s.damaged != nil || !slices.ContainsFunc(n.links, func(l *link) bool { return l.ends[1-l.getSide(n)].observed.wasReady }) {
-		return false
-	}
-	// Tablets with snapshots rely on the relays for history, so one other relay must have what they dropped.
-	if s.hasSnapshots && n.isRelay && !slices.ContainsFunc(s.nodes, func(other *node) bool {
-		return other != n && other.isRelay && other.observed.wasReady && !slices.ContainsFunc(s.nodes, func(tablet *node) bool {
-			return !other.observed.visible.IsSuperSet(tablet.observed.pruned)
-		})
-	}) {
-		return false
-	}
-	if n.process != nil {
-		n.restartDelay = s.drawFaultDuration()
-		n.crashNow(crashPowerLoss)
-	}
-	s.logf("%s: its disk is replaced", n.name)
-	s.recordPreviousHistory(n)
-	switch {
-	case !n.isRelay:
-		s.counts[countTabletDiskLoss]++
-	case slices.ContainsFunc(s.nodes, func(other *node) bool { return other.observed.pruned.Any() }):
-		s.counts[countHolderDiskLoss]++
-	default:
-		s.counts[countRelayDiskLoss]++
-	}
-	n.disk, n.isCopy, s.hasLostDisk = disk, false, true
-	n.diskNumber++
-	n.observed = observation{visible: &bitset.BitSet{}, pruned: &bitset.BitSet{}, everVisible: n.observed.everVisible, isCatchingUp: true}
-	return true
 }

@@ -166,11 +166,11 @@ func (f *fleet) runWriters() {
 
 func (f *fleet) recordLatencies(n *node) {
 	for end := &f.seenEnds[n.index]; *end < n.process.view.End; *end++ {
-		hash, err := n.process.store.ReadHash(*end)
+		link, err := n.process.store.ReadLink(*end)
 		if err != nil {
 			f.failf("%s reads log position %d: %w", n.name, *end, err)
 		}
-		if at, isMeasured := f.writtenAt[hash]; isMeasured {
+		if at, isMeasured := f.writtenAt[link.Hash]; isMeasured {
 			bucket := int((f.now - at) / time.Millisecond)
 			f.latencyCounts = append(f.latencyCounts, make([]uint64, max(0, bucket+1-len(f.latencyCounts)))...)
 			f.latencyCounts[bucket]++

@@ -71,15 +71,21 @@ func (e *endpoint) checkDownloadLag(overdue *bitset.BitSet) {
 
 // acknowledgedWrite is a block that a client wrote on a node's present disk.
 type acknowledgedWrite struct {
-	block *modelBlock
-	at    time.Duration
+	block    *modelBlock
+	position uint64
+	at       time.Duration
 }
 
-func (n *node) checkUploadLag() {
+func (n *node) dropReplicatedWrites() {
 	w, observed := n.world, &n.observed
 	observed.unreplicatedWrites = slices.DeleteFunc(observed.unreplicatedWrites, func(write acknowledgedWrite) bool {
 		return slices.ContainsFunc(w.nodes, func(other *node) bool { return other != n && other.observed.everVisible.Test(write.block.index) })
 	})
+}
+
+func (n *node) checkUploadLag() {
+	w, observed := n.world, &n.observed
+	n.dropReplicatedWrites()
 	if writes := observed.unreplicatedWrites; len(writes) > maxCurrentLagBlocks || len(writes) > 0 && w.now-writes[0].at > maxCurrentLagAge+healthCheckInterval {
 		w.failf("I12: %s is current, and no other node has %d of its writes, the oldest from %v ago", n.name, len(writes), w.now-writes[0].at)
 	}

@@ -2,42 +2,34 @@ package sim
 
 import (
 	"context"
-	"slices"
 
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// maintainReplica runs Replica.Maintain, and checks a snapshot that it installs.
+// maintainReplica runs Replica.Maintain, and records the staged tips if it installs a snapshot.
 func (p *process) maintainReplica() (more bool) {
-	snapshotCount, before := p.store.View().SnapshotCount, p.store.Tips()
+	snapshotCount, staged := p.store.View().SnapshotCount, p.store.Tips().Staged
 	more = p.replica.Maintain(context.Background(), p.getTime())
-	if p.store.View().SnapshotCount > snapshotCount && !p.hasCrashed && p.node.world.model != nil {
-		p.checkStagingSurvives(before)
+	if p.store.View().SnapshotCount > snapshotCount {
+		p.stagedBeforeSnapshot = append(p.stagedBeforeSnapshot, staged...)
 	}
 	return more
 }
 
-// checkStagingSurvives checks I5 across a snapshot, which may remove from staging only the blocks that it contains.
-func (p *process) checkStagingSurvives(before store.Tips) {
-	n, w, after := p.node, p.node.world, p.store.Tips()
-	contained, err := w.model.findHistory(p.store, p.store.View().Horizon.Heads)
-	if err != nil {
-		return // checkHorizon reports it.
+// checkStagingSurvives checks I5 across a snapshot: once the sweep has ended, each block that was staged is merged or still staged.
+func (n *node) checkStagingSurvives(view *store.View) {
+	p := n.process
+	if view.IsSweeping {
+		return
 	}
-	w.logf("%s: a snapshot keeps %d of %d staged tips", n.name, len(after.Staged), len(before.Staged))
-	for _, hash := range before.Staged {
-		if tip := w.model.byHash[hash]; tip != nil && contained.Test(tip.index) == slices.Contains(after.Staged, hash) {
-			w.failf("I5: after a snapshot on %s, block %v has both contained and staged = %v", n.name, tip, contained.Test(tip.index))
+	for _, tip := range p.stagedBeforeSnapshot {
+		known := n.world.model.byHash[tip.Hash]
+		if known == nil || n.observed.visible.Test(known.index) || n.observed.isDamaged {
+			continue
+		}
+		if isStored, err := p.store.IsStored(tip.Ref()); !isStored && err == nil {
+			n.world.failf("I5: a snapshot on %s drops the staged block %v", n.name, known)
 		}
 	}
-	for _, missing := range after.Missing {
-		if !slices.Contains(before.Missing, missing) {
-			w.failf("I5: a snapshot on %s drops the staged block %v", n.name, w.model.byHash[missing.Hash])
-		}
-	}
-}
-
-// hasUnconfirmedSnapshots sets that option in two of three fleets with one relay.
-func (w *world) hasUnconfirmedSnapshots() bool {
-	return w.nodes[0].snapshotMinBytes == 1 && !slices.ContainsFunc(w.nodes[1:], func(n *node) bool { return n.isRelay })
+	p.stagedBeforeSnapshot = nil
 }

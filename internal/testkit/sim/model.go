@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,9 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
+
+// maxClockLeadMillis is how far the other keys of a batch may move the time of an operation past the clock.
+const maxClockLeadMillis = 60_001
 
 // model is the whole history of a simulation. It shares no merge code with the
 // store and ignores Supersedes: a write is live in a set of blocks if no other
@@ -24,19 +28,23 @@ type model struct {
 	writers map[string][]*modelBlock
 	// submitted has what clients asked to write, by the hash that the store gave it.
 	submitted map[block.Hash]submission
+	byDot     map[block.Dot]*modelBlock
+	// clonedWriters may have repeated a dot.
+	clonedWriters map[block.Writer]bool
 }
 
 type submission struct {
-	author     string
+	author string
+	// operations have the versions that the store chose.
 	operations []store.Operation
-	// time is the block time that the store chose.
-	time uint64
+	// clockMillis is the time of the writer's clock.
+	clockMillis uint64
 }
 
 type modelBlock struct {
 	submission
+	block.Link
 	index   uint
-	hash    block.Hash
 	parents []*modelBlock
 	// history is the block and its ancestors.
 	history *bitset.BitSet
@@ -45,14 +53,11 @@ type modelBlock struct {
 func newModel() *model {
 	return &model{
 		byHash: make(map[block.Hash]*modelBlock), writers: make(map[string][]*modelBlock), submitted: make(map[block.Hash]submission),
+		byDot: make(map[block.Dot]*modelBlock), clonedWriters: make(map[block.Writer]bool),
 	}
 }
 
-func (b *modelBlock) String() string { return fmt.Sprintf("%x", b.hash[:3]) }
-
-func (b *modelBlock) getVersion() block.Version {
-	return block.Version{Time: b.time, HashPrefix: binary.BigEndian.Uint64(b.hash[:])}
-}
+func (b *modelBlock) String() string { return fmt.Sprintf("%x", b.Hash[:3]) }
 
 func (b *modelBlock) findOperation(key string) store.Operation {
 	return b.operations[slices.IndexFunc(b.operations, func(operation store.Operation) bool { return string(operation.Key) == key })]
@@ -83,7 +88,7 @@ func (m *model) addFromLog(log *store.Store, source *store.LogPack, index int) e
 	if m.byHash[hash] != nil {
 		return nil
 	}
-	added := &modelBlock{submission: m.submitted[hash], hash: hash, history: &bitset.BitSet{}}
+	added := &modelBlock{submission: m.submitted[hash], Link: source.GetBlockLink(index), history: &bitset.BitSet{}}
 	if len(added.operations) != len(source.Blocks[index].Operations) {
 		return fmt.Errorf("block %v has %d operations, and a client submitted %d", added, len(source.Blocks[index].Operations), len(added.operations))
 	}
@@ -95,17 +100,93 @@ func (m *model) addFromLog(log *store.Store, source *store.LogPack, index int) e
 		added.parents = append(added.parents, parent)
 		added.history.InPlaceUnion(parent.history)
 	}
-	for _, operation := range added.operations {
-		key := string(operation.Key)
-		if seen := m.findLiveWrites(key, added.history); len(seen) > 0 && seen[0].time >= added.time {
-			return fmt.Errorf("block %v overwrites key %q at time %d, which is not after %d", added, key, added.time, seen[0].time)
-		}
-		m.writers[key] = append(m.writers[key], added)
+	if err := errors.Join(m.checkTimes(added), m.checkDot(added)); err != nil {
+		return err
 	}
+	for _, operation := range added.operations {
+		m.writers[string(operation.Key)] = append(m.writers[string(operation.Key)], added)
+	}
+	m.byDot[added.Dot] = added
 	added.index = uint(len(m.blocks))
 	added.history.Set(added.index)
 	m.blocks, m.byHash[hash] = append(m.blocks, added), added
 	return nil
+}
+
+// checkTimes requires that each operation is later than the versions that it supersedes, and that one key's wrong time does not spread to another.
+func (m *model) checkTimes(added *modelBlock) error {
+	for _, operation := range added.operations {
+		minTime := uint64(0)
+		if seen := m.findLiveWrites(string(operation.Key), added.history); len(seen) > 0 {
+			minTime = seen[0].findOperation(string(operation.Key)).Version.Time + 1
+		}
+		maxTime := max(minTime, added.clockMillis+maxClockLeadMillis)
+		if time := operation.Version.Time; time < minTime || time > maxTime && !added.Dot.IsLegacy() {
+			return fmt.Errorf("block %v writes key %q at time %d, expected %d to %d", added, operation.Key, time, minTime, maxTime)
+		}
+	}
+	return nil
+}
+
+// checkDot requires what makes a context exact (I10): a dot names one block, which descends from its writer's previous one.
+func (m *model) checkDot(added *modelBlock) error {
+	if m.isAmbiguous(added) {
+		return nil
+	}
+	if other := m.byDot[added.Dot]; other != nil {
+		return fmt.Errorf("I10: blocks %v and %v both have dot %v", other, added, added.Dot)
+	}
+	previous := m.byDot[block.Dot{Writer: added.Dot.Writer, Sequence: added.Dot.Sequence - 1}]
+	if added.Dot.Sequence > 1 && (previous == nil || !added.history.Test(previous.index)) {
+		return fmt.Errorf("I10: block %v with dot %v does not descend from its writer's previous block", added, added.Dot)
+	}
+	return nil
+}
+
+// isAmbiguous reports whether the dot of b may not name it.
+func (m *model) isAmbiguous(b *modelBlock) bool {
+	return b.Dot.IsLegacy() || m.clonedWriters[b.Dot.Writer]
+}
+
+// hasExactCounts reports whether every block has a dot of its own, so that a state merge can count the blocks that it replaces.
+func (m *model) hasExactCounts() bool {
+	return len(m.clonedWriters) == 0 && !m.blocks[0].Dot.IsLegacy()
+}
+
+// sampleBlocks returns every block of a short history, and about 256 of a long one.
+func (m *model) sampleBlocks() (sample []*modelBlock) {
+	for i := len(m.blocks) - 1; i >= 0; i -= 1 + len(m.blocks)/256 {
+		sample = append(sample, m.blocks[i])
+	}
+	return sample
+}
+
+// submitContent records a block that the simulator has built, or that the released version wrote.
+func (m *model) submitContent(hash block.Hash, content *block.Block) {
+	added := submission{author: string(content.Author), clockMillis: content.Time}
+	for _, operation := range content.Operations {
+		added.operations = append(added.operations, store.Operation{
+			Key: slices.Clone(operation.Key), Value: slices.Clone(operation.Value), Deleted: operation.Deleted,
+			Version: block.Version{Time: content.Time, HashPrefix: binary.BigEndian.Uint64(hash[:])},
+		})
+	}
+	m.submitted[hash] = added
+}
+
+// importLog adds all blocks of an unpruned store that no client of this simulation wrote.
+func (m *model) importLog(log *store.Store) error {
+	for position := uint64(0); position < log.View().End; {
+		source, err := log.ReadPack(position, store.DepthValues)
+		if err != nil {
+			return err
+		}
+		for index, hash := range source.Hashes() {
+			m.submitContent(hash, &source.Blocks[index])
+		}
+		position = source.Range().End
+	}
+	_, err := m.findHistory(log, log.View().Heads)
+	return err
 }
 
 // findHistory returns heads and their ancestors.
@@ -116,7 +197,7 @@ func (m *model) findHistory(log *store.Store, heads []store.Head) (*bitset.BitSe
 		if err != nil {
 			return nil, err
 		}
-		if history.Test(known.index) {
+		if history.Test(known.index) && !m.isAmbiguous(known) {
 			return nil, fmt.Errorf("head %v has a merged descendant", known)
 		}
 		history.InPlaceUnion(known.history)
@@ -133,7 +214,7 @@ func (m *model) findLiveWrites(key string, history *bitset.BitSet) []*modelBlock
 		}
 	}
 	slices.SortFunc(live, func(a, b *modelBlock) int {
-		return cmp.Or(cmp.Compare(b.time, a.time), block.CompareHashes(b.hash, a.hash))
+		return cmp.Or(cmp.Compare(b.findOperation(key).Version.Time, a.findOperation(key).Version.Time), block.CompareHashes(b.Hash, a.Hash))
 	})
 	return live
 }

@@ -21,6 +21,15 @@ import (
 // maintenanceRetryDelay is the interval of the store's own background loop.
 const maintenanceRetryDelay = 500 * time.Millisecond
 
+// settings is the configuration of a node.
+type settings struct {
+	storeOptions store.Options
+	// snapshotMinBytes and retentionBytes are as in syncer.Config.
+	snapshotMinBytes, retentionBytes int64
+	// syncDelay and maintenanceDelay are the longest times until the store's background work runs.
+	syncDelay, maintenanceDelay time.Duration
+}
+
 // node is the state of a device that persists across its processes.
 type node struct {
 	world   *world
@@ -33,12 +42,8 @@ type node struct {
 
 	disk *vfs.MemFS
 	// diskNumber counts the replacements of disk.
-	diskNumber   int
-	storeOptions store.Options
-	// snapshotMinBytes and retentionBytes are as in syncer.Config.
-	snapshotMinBytes, retentionBytes int64
-	// syncDelay and maintenanceDelay are the longest times until the store's background work runs.
-	syncDelay, maintenanceDelay time.Duration
+	diskNumber int
+	settings
 	// process is nil while the node is down. After a crash it restarts in restartDelay.
 	process      *process
 	restartDelay time.Duration
@@ -54,6 +59,8 @@ type node struct {
 	isRegistered bool
 	// isCopy says that the disk is a restored copy, which the next start detects.
 	isCopy bool
+	// resumedBlock, if set, is the last block of the writer that the next process continues.
+	resumedBlock *block.Link
 	// startCrashCountdown, if set, makes the next process crash while it starts or soon after.
 	startCrashCountdown int
 
@@ -86,6 +93,8 @@ type process struct {
 	replica       *syncer.Replica
 	view          *store.View
 	verifiedStore *store.Store
+	// stagedBeforeSnapshot has the staged tips from before the last installation, until its sweep has ended.
+	stagedBeforeSnapshot []block.Link
 	// untriedSeedCount is the number of links that the node dials and has not yet tried.
 	untriedSeedCount int
 
@@ -115,6 +124,7 @@ func (n *node) isReady() bool {
 func (n *node) openStore(disk vfs.FS) (*store.Store, error) {
 	options := n.storeOptions
 	options.FS, options.Directory, options.Manual, options.Logger = disk, dataDirectory, true, n.makeLogger()
+	options.Random = n.world.random.Uint64
 	options.Author, options.Now = n.name, func() time.Time { return n.world.getTime().Add(n.clockOffset) }
 	if defect.IsEnabled(defect.NoCheckpoint) {
 		options.MemtableEntries = 1 << 20
@@ -184,6 +194,7 @@ func (p *process) openReplica() (err error) {
 	if p.store, err = n.openStore(p.disk); err != nil {
 		return err
 	}
+	p.resumeWriter()
 	if (n.isCopy || defect.IsEnabled(defect.RecoverAfterRestart) && p.store.View().End > 1) && p.store.View().End > 0 {
 		if err := errors.Join(p.store.PutSettings(syncer.RecoveringSetting()), p.store.Sync()); err != nil {
 			return err
@@ -204,8 +215,7 @@ func (p *process) startReplica() (err error) {
 		Name: n.name, IsRelay: n.isRelay, Store: p.store, FS: p.disk, Directory: transferDirectory,
 		RunID: w.random.Uint64(), ExpectsInbound: n.isRelay, Synchronous: true, Logger: n.makeLogger(),
 		SnapshotMinBytes: n.snapshotMinBytes, RetentionBytes: n.retentionBytes,
-		UnconfirmedSnapshots: n.world.hasUnconfirmedSnapshots() || defect.IsEnabled(defect.SnapshotWithOneHolder),
-		ForceReady:           defect.IsEnabled(defect.ServeWithoutContact),
+		ForceReady: defect.IsEnabled(defect.ServeWithoutContact),
 	})
 	if err == nil {
 		p.replica.SetFaults(n.withheld, false)

@@ -21,17 +21,16 @@ func (p *process) measureProgress() progress {
 	return measured
 }
 
-// isExemptFromProgress reports whether I8 does not cover what n receives from peer. The repair of a pack resumes from memory,
-// a damaged index awaits its rebuild, and a tablet's blocks are of no use to a peer that lacks what it has pruned.
-func (n *node) isExemptFromProgress(peer *node) bool {
-	return n.process.store.CountDamaged() > 0 || n.process.store.HasDamagedIndex() || !n.observed.visible.IsSuperSet(peer.observed.pruned)
+// isExemptFromProgress reports whether I8 does not cover n. The repair of a pack resumes from memory, and a damaged index awaits its rebuild.
+func (n *node) isExemptFromProgress() bool {
+	return n.process.store.CountDamaged() > 0 || n.process.store.HasDamagedIndex()
 }
 
 // checkProgress checks I8 for the previous connection, when the next one starts.
 func (l *link) checkProgress() {
 	previous := l.progress
 	l.progress = [2]progress{l.ends[0].process.measureProgress(), l.ends[1].process.measureProgress()}
-	if l.progress != previous || l.ends[0].isExemptFromProgress(l.ends[1]) || l.ends[1].isExemptFromProgress(l.ends[0]) {
+	if l.progress != previous || l.ends[0].isExemptFromProgress() || l.ends[1].isExemptFromProgress() {
 		l.noProgressCount = 0
 	} else if l.hasReachedByteLimit {
 		l.noProgressCount++

@@ -1,9 +1,6 @@
 package sim
 
 import (
-	"maps"
-	"time"
-
 	"github.com/bits-and-blooms/bitset"
 )
 
@@ -21,46 +18,6 @@ func (p *process) recordReceivedHistory(sender *process, history *bitset.BitSet)
 		}
 		n.observed.historyByReceiver[p] = history
 	}
-}
-
-// backUpAndRestore copies a disk, and later puts the copy back.
-func (s *scenario) backUpAndRestore() { s.scheduleRestore(s.drawNode(), s.drawFaultDuration(), 0.6) }
-
-// rollBack restores an image that is old enough for the peers to know of later blocks. In half
-// of the cases the first connections then deliver only what the node sends, and are cut.
-func (s *scenario) rollBack() {
-	n := s.drawNode()
-	delay := s.drawDuration(2*maxAnnouncementDelay, 4*maxAnnouncementDelay)
-	s.scheduleRestore(n, delay, 0)
-	s.writeBlocks(n, 1, 100)
-	if s.drawBool(0.5) {
-		s.schedule(delay, func() {
-			for _, l := range n.links {
-				l.dropsNextReplies[l.getSide(n)] = !s.hasEndedFaults
-			}
-		})
-	}
-}
-
-// scheduleRestore copies the disk of n now, and restores it after delay. With copyProbability the file system
-// shows that it is a copy. Otherwise it is a rollback, which only a peer can detect.
-func (s *scenario) scheduleRestore(n *node, delay time.Duration, copyProbability float64) {
-	backup, err := takeCrashImage(n.disk, crashPowerLoss, s.random.Uint64())
-	if err != nil {
-		s.failf("back up %s: %w", n.name, err)
-	}
-	s.schedule(delay, func() {
-		announced := maps.Clone(n.observed.historyByReceiver)
-		if s.hasEndedFaults || !s.replaceDisk(n, backup) {
-			return
-		}
-		n.isCopy = s.drawBool(copyProbability)
-		n.observed.isCatchingUp = n.isCopy
-		if !n.isCopy {
-			n.observed.rollback = &rollback{announced}
-			s.counts[countRollback]++
-		}
-	})
 }
 
 // checkRollback runs after each received frame. A node that started with fewer blocks than it had

@@ -10,19 +10,11 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
-const (
-	// convergenceTimeout is the promise, counted from the end of the faults.
-	convergenceTimeout = 60 * time.Second
-	// minConnectionBytes is the smallest connection on which I8 promises progress.
-	minConnectionBytes = 50_000
-	// maxIdleBytesPerSecond limits the traffic on each link once nothing is left to send, also while a block is withheld.
-	maxIdleBytesPerSecond = 500
-	idleMeasurementTime   = 10 * time.Second
-)
+// minConnectionBytes is the smallest connection on which I8 promises progress.
+const minConnectionBytes = 50_000
 
 // Result summarizes a simulation.
 type Result struct {
@@ -50,9 +42,11 @@ type scenario struct {
 	// damaged is the node whose files get corrupted, or nil.
 	damaged *node
 	// permanentByteLimit and connectionLifetime stay on some links after the faults end.
-	connectionLifetime                        time.Duration
-	permanentByteLimit                        int
-	hasEndedFaults, hasLostDisk, hasSnapshots bool
+	connectionLifetime          time.Duration
+	permanentByteLimit          int
+	hasEndedFaults, hasLostDisk bool
+	// isLegacy says that the fleet starts from format 1 data, and hasLostBlocks that some staged blocks have a parent that no node has.
+	isLegacy, hasLostBlocks bool
 	// registersDevices says that the faults start only when every relay knows every device.
 	registersDevices bool
 }
@@ -110,25 +104,31 @@ func (s *scenario) drawConfiguration(seed uint64) (description string) {
 		isLeaf := !n.isRelay && !slices.ContainsFunc(n.links, func(l *link) bool { return !l.ends[1-l.getSide(n)].isRelay })
 		n.observed.forbidsDuplicates = isStallFree && isLeaf
 	}
-	// A pruned tablet cannot serve an empty one, so pruning needs a relay in reach of every tablet.
-	if s.hasSnapshots = topology == "depots" && s.drawBool(0.6); s.hasSnapshots {
-		s.enableSnapshots()
+	hasPruning := s.drawBool(0.7)
+	if hasPruning {
+		s.enablePruning()
 	}
-	return fmt.Sprintf("%s of %d nodes, stall-free=%v, snapshots=%v, byte limit %d, lifetime %v, faults %q",
-		topology, len(s.nodes), isStallFree, s.hasSnapshots, s.permanentByteLimit, s.connectionLifetime, names)
+	s.isLegacy = s.drawBool(0.15)
+	return fmt.Sprintf("%s of %d nodes, stall-free=%v, pruning=%v, format 1=%v, byte limit %d, lifetime %v, faults %q",
+		topology, len(s.nodes), isStallFree, hasPruning, s.isLegacy, s.permanentByteLimit, s.connectionLifetime, names)
 }
 
-func (s *scenario) enableSnapshots() {
+// enablePruning draws each node's retention, and the backlog from which it prefers state to blocks, whatever its role.
+func (s *scenario) enablePruning() {
 	for _, n := range s.nodes {
-		n.snapshotMinBytes, n.retentionBytes = drawElement[int64](s.world, 1, 1, 10_000), drawElement[int64](s.world, 0, 1, 20_000)
+		n.snapshotMinBytes, n.retentionBytes = drawElement[int64](s.world, 1, 1, 10_000, -1), drawElement[int64](s.world, 0, 1, 20_000)
 	}
 }
 
 func (s *scenario) buildTopology() string {
-	topology := drawElement(s.world, "depots", "depots", "depots", "line", "mesh")
+	topology := drawElement(s.world, "depots", "depots", "depots", "line", "mesh", "pair")
 	relayCount, tabletCount := s.drawInt(1, 3), s.drawInt(1, 5)
-	if topology != "depots" {
-		relayCount, tabletCount = s.drawInt(0, 2), s.drawInt(2, 6)
+	switch topology {
+	case "line", "mesh":
+		relayCount, tabletCount = s.drawInt(0, 3), s.drawInt(2, 5)
+	case "pair":
+		relayCount = s.drawInt(0, 2)
+		tabletCount = 2 - relayCount
 	}
 	for index := range relayCount + tabletCount {
 		n := s.addNode(index < relayCount, vfs.NewCrashableMem())
@@ -139,13 +139,13 @@ func (s *scenario) buildTopology() string {
 		}
 		n.syncDelay = drawElement(s.world, time.Millisecond, 5*time.Millisecond, 60*time.Millisecond)
 		n.maintenanceDelay = drawElement(s.world, time.Millisecond, 300*time.Millisecond)
-		n.observed = observation{visible: &bitset.BitSet{}, pruned: &bitset.BitSet{}, everVisible: &bitset.BitSet{}, isCatchingUp: index > 0}
+		n.observed = newObservation(&bitset.BitSet{})
 	}
 	order := s.random.Perm(len(s.nodes))
 	for index, n := range s.nodes {
 		var peers []int
 		switch {
-		case topology == "line" && index > 0:
+		case (topology == "line" || topology == "pair") && index > 0:
 			n, peers = s.nodes[order[index]], order[index-1:index]
 		case topology == "mesh":
 			peers = s.random.Perm(index)[:min(index, s.drawInt(1, 3))]
@@ -158,23 +158,33 @@ func (s *scenario) buildTopology() string {
 			}
 		}
 		for _, peer := range peers {
-			delay := drawElement(s.world, 100*time.Microsecond, 10*time.Millisecond, 50*time.Millisecond, 150*time.Millisecond)
-			rate := drawElement(s.world, 250_000, 2_500_000, 100_000_000)
-			if s.permanentByteLimit > 0 {
-				delay = min(delay, 10*time.Millisecond) // Otherwise the handshakes alone could outlast the timeout.
-			}
-			l := s.addLink(n, s.nodes[peer], delay, rate)
-			if s.drawBool(0.6) {
-				l.byteLimit, l.lifetime = s.permanentByteLimit, s.connectionLifetime
-			}
+			s.addRandomLink(n, s.nodes[peer])
 		}
 	}
 	return topology
 }
 
+func (s *scenario) addRandomLink(dialer, acceptor *node) {
+	delay := drawElement(s.world, 100*time.Microsecond, 10*time.Millisecond, 50*time.Millisecond, 150*time.Millisecond)
+	rate := drawElement(s.world, 250_000, 2_500_000, 100_000_000)
+	if s.permanentByteLimit > 0 {
+		delay = min(delay, 10*time.Millisecond) // Otherwise the handshakes alone could outlast the timeout.
+	}
+	l := s.addLink(dialer, acceptor, delay, rate)
+	if s.drawBool(0.6) {
+		l.byteLimit, l.lifetime = s.permanentByteLimit, s.connectionLifetime
+	}
+}
+
 func (s *scenario) runFaults() {
 	first := s.nodes[0]
-	first.createDataset()
+	first.observed.isCatchingUp = false
+	if !s.isLegacy {
+		first.createDataset()
+	} else if err := s.createLegacyFleet(); err != nil {
+		s.failf("create the format 1 disks: %w", err)
+		return
+	}
 	first.start()
 	if historyLength := drawElement(s.world, 0, 0, 0, 0, 50, 50, 50, 1500, 1500, 10_000); historyLength > 0 {
 		s.writeBlocks(first, historyLength, 40)
@@ -203,112 +213,4 @@ func (s *scenario) runFaults() {
 			next.inject(s)
 		}
 	}
-}
-
-// endFaults ends the faults, last of all the withheld blocks, and returns the longest time that convergence took.
-func (s *scenario) endFaults() time.Duration {
-	s.logf("the faults end")
-	s.hasEndedFaults = true
-	s.extendPartition()
-	for _, undo := range s.undos {
-		undo()
-	}
-	s.killDamagedNode() // A restart empties the pack cache, which may hold intact copies of damaged packs.
-	var withheld []block.Hash
-	for _, n := range s.nodes {
-		n.startCrashCountdown, withheld = 0, append(withheld, n.withheld...)
-		n.setPause(0)
-		if n.start(); n.process != nil {
-			n.process.faults.crashCountdown = 0
-		}
-	}
-	var elapsed time.Duration
-	// A withheld block can also hold up a repair, and with it the blocks in the same pack.
-	if len(withheld) > 0 && s.damaged == nil {
-		elapsed = s.runUntil(convergenceTimeout, func() error { return s.compareUnaffected(withheld) })
-		s.checkIdleTraffic()
-	}
-	for _, n := range s.nodes {
-		n.setWithheld(nil)
-	}
-	elapsed = max(elapsed, s.runUntil(convergenceTimeout, s.compareReplicas))
-	s.checkIdleTraffic()
-	s.runUntil(0, s.compareReplicas)
-	s.checkLimits(true)
-	for _, n := range s.nodes {
-		if n.observed.isDamaged = false; s.err == nil {
-			n.checkAll()
-		}
-	}
-	return elapsed
-}
-
-// findSurvivingBlocks returns the blocks that some node shows. They include every acknowledged write whose disk was kept.
-func (s *scenario) findSurvivingBlocks() *bitset.BitSet {
-	surviving := &bitset.BitSet{}
-	for _, n := range s.nodes {
-		if surviving.InPlaceUnion(n.observed.visible); !s.hasLostDisk {
-			surviving.InPlaceUnion(n.observed.everVisible)
-		}
-	}
-	return surviving
-}
-
-// compareUnaffected checks I7: every node gets each block that does not descend from a withheld one.
-func (s *scenario) compareUnaffected(withheld []block.Hash) error {
-	expected := s.findSurvivingBlocks()
-	for _, candidate := range s.model.blocks {
-		if slices.ContainsFunc(withheld, func(hash block.Hash) bool { return candidate.history.Test(s.model.byHash[hash].index) }) {
-			expected.Clear(candidate.index)
-		}
-	}
-	for _, n := range s.nodes {
-		if lacking := s.model.describeDifference(expected, n.observed.visible); lacking != "" {
-			return fmt.Errorf("I7: while blocks are withheld, %s lacks unrelated ones: %s", n.name, lacking)
-		}
-	}
-	return nil
-}
-
-func (s *scenario) compareReplicas() error {
-	expected := s.findSurvivingBlocks()
-	for _, n := range s.nodes {
-		if lacking := s.model.describeDifference(expected, n.observed.visible); lacking != "" {
-			return fmt.Errorf("no convergence: %s lacks %s", n.name, lacking)
-		}
-	}
-	for _, n := range s.nodes {
-		if n.observed.isDamaged {
-			if err := n.verifyStore(); err != nil {
-				return err
-			}
-		}
-		switch view := n.process.view; {
-		case !n.isReady():
-			return fmt.Errorf("%s has every block and is still %v", n.name, n.process.replica.State())
-		case view.Replication.CountUnreplicated() > 0:
-			return fmt.Errorf("%s still counts %d writes as unreplicated", n.name, view.Replication.CountUnreplicated())
-		case view.StagedCount+uint64(view.MissingCount) > 0 && !s.hasLostDisk:
-			return fmt.Errorf("%s has every block, and still %d staged and %d missing", n.name, view.StagedCount, view.MissingCount)
-		}
-	}
-	return nil
-}
-
-// checkIdleTraffic detects a retry loop: once the transfers have ended, only keepalives and probes may remain.
-func (s *scenario) checkIdleTraffic() {
-	countBytes := func() (total uint64) {
-		for _, n := range s.nodes {
-			total += n.usage.bytesSent
-		}
-		return total
-	}
-	s.runUntil(convergenceTimeout, func() error {
-		before := countBytes()
-		s.runFor(idleMeasurementTime)
-		if rate := float64(countBytes()-before) / idleMeasurementTime.Seconds() / float64(len(s.links)); rate > maxIdleBytesPerSecond && s.connectionLifetime == 0 {
-			return fmt.Errorf("an idle link carries %.0f B/s, limit %d", rate, maxIdleBytesPerSecond)
-		}
-		return nil
-	})
 }

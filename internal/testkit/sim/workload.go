@@ -46,7 +46,7 @@ func (s *scenario) writeBlocks(n *node, blockCount, valueBytes int) {
 		err = p.store.Write(writes...)
 		// A write that fails or is not acknowledged may still take effect.
 		for _, write := range writes {
-			s.model.submitted[write.Hash] = submission{n.name, write.Operations, write.Version.Time}
+			s.model.submitted[write.Hash] = submission{n.name, write.Operations, uint64(max(0, write.Now.UnixMilli()))}
 		}
 		s.logf("%s: writes %d blocks up to %x: %v", n.name, blockCount, writes[blockCount-1].Hash[:3], err)
 	})
@@ -61,7 +61,7 @@ func (s *scenario) writeBlocks(n *node, blockCount, valueBytes int) {
 		if write.Err == nil && (written == nil || !n.observed.visible.Test(written.index) || !written.history.IsSuperSet(seen)) {
 			s.failf("%s acknowledged block %x, which is not visible or does not link all that was visible", n.name, write.Hash[:3])
 		} else if write.Err == nil {
-			n.observed.unreplicatedWrites = append(n.observed.unreplicatedWrites, acknowledgedWrite{written, s.now})
+			n.observed.unreplicatedWrites = append(n.observed.unreplicatedWrites, acknowledgedWrite{written, write.Position, s.now})
 		}
 	}
 }
@@ -73,10 +73,11 @@ func (s *scenario) addSiblings(n *node) {
 	}
 	var builder pack.Builder
 	var encoder block.Encoder
-	parents := []block.Hash{drawElement(s.world, n.process.view.Heads...).Hash}
+	parents := []block.Link{drawElement(s.world, n.process.view.Heads...).Link}
 	for i := range s.drawInt(block.MaxParents+1, 3*block.MaxParents) {
 		key, value := fmt.Appendf(nil, "sibling/%d/%d", s.sequence, i), []byte("offline")
 		content := &block.Block{Time: uint64(s.getTime().UnixMilli()), Author: []byte("sibling"), Operations: []block.Operation{{Key: key, Value: value}}}
+		content.Dot = block.Dot{Writer: block.NewWriter(s.getTime(), s.random.Uint64()), Sequence: 1}
 		hash, err := encoder.HashWithParents(content, parents)
 		if err != nil {
 			s.failf("hash a sibling: %w", err)
@@ -84,7 +85,7 @@ func (s *scenario) addSiblings(n *node) {
 		}
 		builder.Add(hash, parents, content)
 		s.siblingCount++
-		s.model.submitted[hash] = submission{"sibling", []store.Operation{{Key: key, Value: value}}, content.Time}
+		s.model.submitContent(hash, content)
 	}
 	p := n.process
 	p.execute(func() {

@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+const (
+	// convergenceTimeout is the promise, counted from the end of the faults.
+	convergenceTimeout = 60 * time.Second
+	// lostBlockTimeout adds the documented time for which a block must be unreadable before a state merge replaces it.
+	lostBlockTimeout = 5*time.Minute + convergenceTimeout
+	// maxIdleBytesPerSecond limits the traffic on each link once nothing is left to send, also while a block is withheld.
+	maxIdleBytesPerSecond = 500
+	idleMeasurementTime   = 10 * time.Second
+)
+
+// endFaults ends the faults in stages, checks the fleet after each, and returns the longest time that convergence took.
+func (s *scenario) endFaults() (elapsed time.Duration) {
+	s.logf("the faults end")
+	s.hasEndedFaults = true
+	s.extendPartition()
+	for _, undo := range s.undos {
+		undo()
+	}
+	s.killDamagedNode() // A restart empties the pack cache, which may hold intact copies of damaged packs.
+	var withheld []block.Hash
+	for _, n := range s.nodes {
+		n.startCrashCountdown, withheld = 0, append(withheld, n.withheld...)
+		n.setPause(0)
+		if n.start(); n.process != nil {
+			n.process.faults.crashCountdown = 0
+		}
+	}
+	// A repair may need a peer that is cut off, or a withheld block in the same pack.
+	if s.damaged == nil {
+		affected := s.model.findDescendants(withheld)
+		if s.drawBool(0.4) {
+			elapsed = s.convergePairs(affected)
+		}
+		if len(withheld) > 0 {
+			elapsed = max(elapsed, s.convergeAroundGaps(affected))
+		}
+	}
+	for _, n := range s.nodes {
+		n.setWithheld(nil)
+	}
+	elapsed = max(elapsed, s.runUntil(convergenceTimeout, s.compareReplicas))
+	s.checkIdleTraffic()
+	s.runUntil(0, s.compareReplicas)
+	s.runUntil(convergenceTimeout, s.compareRetention)
+	s.checkLimits(true)
+	for _, n := range s.nodes {
+		if n.observed.isDamaged = false; s.err == nil {
+			n.checkAll()
+		}
+	}
+	return elapsed
+}
+
+// convergePairs checks I9: while a random half of the links is down, the two ends of each other link converge without
+// the rest of the fleet. The descendants of withheld blocks, affected, are exempt.
+func (s *scenario) convergePairs(affected *bitset.BitSet) time.Duration {
+	for _, l := range s.links {
+		if l.isDown = s.drawBool(0.5); l.isDown {
+			s.logf("%v: stays down", l)
+			l.cut(false)
+		}
+	}
+	elapsed := s.runUntil(convergenceTimeout, func() error {
+		for _, l := range s.links {
+			for side, n := range l.ends {
+				peer := l.ends[1-side]
+				if lacking := s.model.describeDifference(peer.observed.visible.Difference(affected), n.observed.visible); lacking != "" && !l.isDown {
+					return fmt.Errorf("I9: %s is connected to %s, and lacks %s", n.name, peer.name, lacking)
+				}
+			}
+		}
+		return nil
+	})
+	for _, l := range s.links {
+		if !l.isDown && s.err == nil {
+			s.counts[fmt.Sprintf(countPairFormat, l.ends[0].describeKind(), l.ends[1].describeKind())]++
+			l.ends[0].checkAll()
+			l.ends[1].checkAll()
+		}
+		l.isDown = false
+	}
+	return elapsed
+}
+
+// describeKind returns the role of n, and whether it lacks blocks that it has merged.
+func (n *node) describeKind() string {
+	kind := map[bool]int{false: 0, true: 2}[n.isRelay]
+	if len(n.process.view.Holes) > 0 {
+		kind++
+	}
+	return nodeKinds[kind]
+}
+
+// convergeAroundGaps checks I7 and I11 while blocks are withheld. In some seeds they never return, and state must cross the gaps.
+func (s *scenario) convergeAroundGaps(affected *bitset.BitSet) time.Duration {
+	elapsed := s.runUntil(convergenceTimeout, func() error { return s.compareUnaffected(affected) })
+	s.checkIdleTraffic()
+	s.runUntil(convergenceTimeout, s.compareRetention)
+	if s.drawBool(0.3) {
+		s.logf("the withheld blocks are lost")
+		s.counts[countLostBlock]++
+		s.runUntil(lostBlockTimeout, func() error {
+			if err := s.compareReplicas(); err != nil {
+				return fmt.Errorf("I9: while blocks are lost: %w", err)
+			}
+			return nil
+		})
+	}
+	return elapsed
+}
+
+// findSurvivingBlocks returns the blocks that some node shows. They include every acknowledged write whose disk was kept.
+func (s *scenario) findSurvivingBlocks() *bitset.BitSet {
+	surviving := &bitset.BitSet{}
+	for _, n := range s.nodes {
+		if surviving.InPlaceUnion(n.observed.visible); !s.hasLostDisk {
+			surviving.InPlaceUnion(n.observed.everVisible)
+		}
+	}
+	return surviving
+}
+
+// compareUnaffected requires that every node gets each block outside affected, and that a new device is ready with those.
+func (s *scenario) compareUnaffected(affected *bitset.BitSet) error {
+	expected := s.findSurvivingBlocks().Difference(affected)
+	for _, n := range s.nodes {
+		if lacking := s.model.describeDifference(expected, n.observed.visible); lacking != "" {
+			return fmt.Errorf("I7: while blocks are withheld, %s lacks unrelated ones: %s", n.name, lacking)
+		}
+	}
+	for _, n := range s.nodes {
+		// A replaced disk may have shown a withheld block, and a new device may have only that one as a neighbour.
+		if !n.isReady() && !s.hasLostDisk && expected.Any() {
+			return fmt.Errorf("I11: while blocks are withheld, the new device %s is %v", n.name, n.process.replica.State())
+		}
+	}
+	return nil
+}
+
+func (s *scenario) compareReplicas() error {
+	expected := s.findSurvivingBlocks()
+	for _, n := range s.nodes {
+		if lacking := s.model.describeDifference(expected, n.observed.visible); lacking != "" {
+			return fmt.Errorf("no convergence: %s lacks %s", n.name, lacking)
+		}
+	}
+	for _, n := range s.nodes {
+		if n.observed.isDamaged {
+			if err := n.verifyStore(); err != nil {
+				return err
+			}
+		}
+		switch view := n.process.view; {
+		case !n.isReady():
+			return fmt.Errorf("%s has every block and is still %v", n.name, n.process.replica.State())
+		case view.Replication.CountUnreplicated() > 0:
+			return fmt.Errorf("%s still counts %d writes as unreplicated", n.name, view.Replication.CountUnreplicated())
+		case view.StagedCount+uint64(view.MissingCount) > 0 && !s.hasLostDisk && !s.hasLostBlocks:
+			return fmt.Errorf("%s has every block, and still %d staged and %d missing", n.name, view.StagedCount, view.MissingCount)
+		}
+	}
+	return nil
+}
+
+// compareRetention checks I11 for pruning: whatever its peers have or lack, a node keeps no more blocks than fit its budget.
+func (s *scenario) compareRetention() error {
+	// A block takes at least minBlockBytes. A prefix ends before the last checkpoint, at a pack's end, and near a multiple of 256.
+	const minBlockBytes, maxRoundingBlocks = 10, 2048
+	for _, n := range s.nodes {
+		view := n.process.view
+		limit := uint64(n.retentionBytes/minBlockBytes) + uint64(n.storeOptions.MemtableEntries) + maxRoundingBlocks
+		unconfirmedCount := view.End - n.findFirstUnconfirmed()
+		if storedCount := view.End - view.CountUnstored(); n.retentionBytes > 0 && storedCount > limit+unconfirmedCount {
+			return fmt.Errorf("I11: %s stores %d blocks with a retention of %d bytes, limit %d", n.name, storedCount, n.retentionBytes, limit+unconfirmedCount)
+		}
+	}
+	return nil
+}
+
+// findFirstUnconfirmed returns the log position of the first local write that no peer has confirmed, or the end of the log.
+func (n *node) findFirstUnconfirmed() uint64 {
+	view := n.process.view
+	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 {
+		return unreplicated[0].First
+	}
+	return view.End
+}
+
+// checkIdleTraffic detects a retry loop: once the transfers have ended, only keepalives and probes may remain.
+func (s *scenario) checkIdleTraffic() {
+	countBytes := func() (total uint64) {
+		for _, n := range s.nodes {
+			total += n.usage.bytesSent
+		}
+		return total
+	}
+	s.runUntil(convergenceTimeout, func() error {
+		before := countBytes()
+		s.runFor(idleMeasurementTime)
+		if rate := float64(countBytes()-before) / idleMeasurementTime.Seconds() / float64(len(s.links)); rate > maxIdleBytesPerSecond && s.connectionLifetime == 0 {
+			return fmt.Errorf("an idle link carries %.0f B/s, limit %d", rate, maxIdleBytesPerSecond)
+		}
+		return nil
+	})
+}
+
+// findDescendants returns the blocks with the given hashes, and their descendants.
+func (m *model) findDescendants(hashes []block.Hash) *bitset.BitSet {
+	descendants := &bitset.BitSet{}
+	for _, hash := range hashes {
+		descendants.Set(m.byHash[hash].index)
+	}
+	for _, candidate := range m.blocks {
+		if slices.ContainsFunc(candidate.parents, func(parent *modelBlock) bool { return descendants.Test(parent.index) }) {
+			descendants.Set(candidate.index)
+		}
+	}
+	return descendants
+}
