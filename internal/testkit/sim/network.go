@@ -55,6 +55,7 @@ type link struct {
 // connection is what the two endpoints share.
 type connection struct {
 	byteCount int
+	startedAt time.Duration
 	// isCut drops whatever is sent.
 	isCut bool
 }
@@ -135,7 +136,7 @@ func (l *link) connect() {
 		}
 	}
 	w.logf("%v: connected", l)
-	shared := &connection{}
+	shared := &connection{startedAt: w.now}
 	lifetime := l.lifetime
 	if l.dropsNextReplies != [2]bool{} {
 		lifetime = 2*l.delay + 10*time.Millisecond
@@ -241,7 +242,10 @@ func (e *endpoint) transmitFrame(frame []byte, wireBytes int) {
 	}
 	e.busyUntil = max(e.busyUntil, w.now) + time.Duration(wireBytes)*time.Second/time.Duration(l.bytesPerSecond)
 	if e.byteCount += wireBytes; l.byteLimit > 0 && e.byteCount > l.byteLimit {
-		if l.hasReachedByteLimit = e.byteCount > minConnectionBytes; l.hasReachedByteLimit {
+		// Keepalives alone reach the limit after minutes, with nothing to make progress on.
+		isIdle := float64(e.byteCount) <= maxIdleBytesPerSecond*(w.now-e.startedAt).Seconds()
+		l.hasReachedByteLimit = e.byteCount > minConnectionBytes && !isIdle
+		if l.hasReachedByteLimit {
 			w.counts[countByteLimitCut]++
 		}
 		e.isCut = true
