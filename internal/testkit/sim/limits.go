@@ -26,7 +26,7 @@ var lengthLimits = map[string]int{
 	"wire.Fetch.Missing":                1024,
 	"pack.StreamEncoder.newest":         2048,
 	"pack.StreamEncoder.older":          2048,
-	"pack.window.hashes":                2048,
+	"pack.window.links":                 2048,
 	"frontier.Replication.Unreplicated": 4096,
 	"transfer.packCache.entries":        2048,
 	"syncer.pacer.boundaries":           1024,
