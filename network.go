@@ -101,7 +101,11 @@ func (n *Node) SetFaults(faults Faults) error {
 		}
 	}
 	return n.useStore(func() error {
-		n.replica.SetFaults(withheld, faults.Stall)
+		if faults.ServeState {
+			n.replica.SetLostBlocks(withheld)
+		} else {
+			n.replica.SetFaults(withheld, faults.Stall)
+		}
 		return nil
 	})
 }

@@ -257,4 +257,6 @@ type Faults struct {
 	Withhold []BlockID
 	// Stall makes those reads hang instead of returning an error.
 	Stall bool
+	// ServeState lets peers take the node's state, which has the effects of those blocks, as if they were lost. It excludes Stall.
+	ServeState bool
 }

@@ -20,7 +20,9 @@ func (c *Client) Status(ctx context.Context) (dagkv.Status, error) {
 // SetFaults replaces the injected faults of a node that runs with --fault-injection.
 func (c *Client) SetFaults(ctx context.Context, faults dagkv.Faults) error {
 	request := protocol.FaultsRequest{Withhold: faults.Withhold, Mode: protocol.FaultModeError}
-	if faults.Stall {
+	if faults.ServeState {
+		request.Mode = protocol.FaultModeLost
+	} else if faults.Stall {
 		request.Mode = protocol.FaultModeStall
 	}
 	body, err := protocol.Marshal(request)

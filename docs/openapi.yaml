@@ -384,7 +384,7 @@ paths:
               additionalProperties: false
               properties:
                 withhold: {type: array, items: {type: string}}
-                mode: {type: string, enum: [error, stall], default: error}
+                mode: {type: string, enum: [error, stall, lost], default: error}
       responses:
         "200": {description: The faults now in effect., content: *faultsContent}
         "400": {$ref: "#/components/responses/Invalid"}

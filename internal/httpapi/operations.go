@@ -68,10 +68,11 @@ func (s *Server) handleFaults(x *exchange, body []byte) error {
 	if request.Mode == "" {
 		request.Mode = protocol.FaultModeError
 	}
-	if request.Mode != protocol.FaultModeError && request.Mode != protocol.FaultModeStall {
-		return protocol.Errorf(dagkv.ErrInvalid, `mode %.40q is neither "error" nor "stall"`, request.Mode)
+	if request.Mode != protocol.FaultModeError && request.Mode != protocol.FaultModeStall && request.Mode != protocol.FaultModeLost {
+		return protocol.Errorf(dagkv.ErrInvalid, `mode %.40q is not "error", "stall" or "lost"`, request.Mode)
 	}
-	if err := s.node.SetFaults(dagkv.Faults{Withhold: request.Withhold, Stall: request.Mode == protocol.FaultModeStall}); err != nil {
+	faults := dagkv.Faults{Withhold: request.Withhold, Stall: request.Mode == protocol.FaultModeStall, ServeState: request.Mode == protocol.FaultModeLost}
+	if err := s.node.SetFaults(faults); err != nil {
 		return err
 	}
 	return x.writeJSON(request)

@@ -66,6 +66,8 @@ type Replica struct {
 	partials *transfer.PartialSet
 
 	totals totals
+	// withholdsState is set by SetFaults.
+	withholdsState atomic.Bool
 
 	// isTickDeferred holds while Run sleeps past the next check.
 	isTickDeferred                    atomic.Bool
@@ -137,7 +139,17 @@ func New(now time.Time, config Config) (*Replica, error) {
 }
 
 // SetFaults makes reads of the withheld blocks for peers fail, or hang if stall is set. It replaces earlier faults.
-func (r *Replica) SetFaults(withheld []block.Hash, stall bool) { r.server.SetFaults(withheld, stall) }
+// The node serves no state meanwhile, which would have the effects of those blocks.
+func (r *Replica) SetFaults(withheld []block.Hash, stall bool) {
+	r.withholdsState.Store(len(withheld) > 0)
+	r.server.SetFaults(withheld, stall)
+}
+
+// SetLostBlocks is SetFaults for a node that goes on serving state, as after damage that no peer can repair.
+func (r *Replica) SetLostBlocks(lost []block.Hash) {
+	r.server.SetFaults(lost, false)
+	r.withholdsState.Store(false)
+}
 
 // Close releases the store. All sessions must be closed.
 func (r *Replica) Close() {

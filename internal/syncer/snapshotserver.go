@@ -32,7 +32,7 @@ type snapshotSession struct {
 // PrefersSnapshot holds only at a relay: a tablet's blocks may be the only ones, and the relays need them.
 func (h senderHost) PrefersSnapshot(backlog store.Range) (prefers, isFinal bool) {
 	r := h.replica
-	if !r.config.IsRelay || r.config.SnapshotMinBytes == 0 || r.State() != StateReady || r.server.HasFaults() {
+	if !r.config.IsRelay || r.config.SnapshotMinBytes == 0 || r.State() != StateReady || r.withholdsState.Load() {
 		return false, false
 	}
 	return snapshot.IsCheaper(r.store, backlog, r.config.SnapshotMinBytes), true
@@ -84,7 +84,7 @@ func (s *Session) stepSnapshot(now time.Time) bool {
 
 func (s *Session) startTarget(request *wire.SnapshotOpen) error {
 	r := s.replica
-	if r.server.HasFaults() || r.store.View().End == 0 {
+	if r.withholdsState.Load() || r.store.View().End == 0 {
 		return errors.New("the node has no blocks, or withholds some by fault injection")
 	}
 	view, err := r.acquirePin(request)

@@ -40,9 +40,6 @@ func (s *Server) SetFaults(withheld []block.Hash, stall bool) {
 	s.cache.clear()
 }
 
-// HasFaults reports whether any block is withheld.
-func (s *Server) HasFaults() bool { return s.faults.Load() != nil }
-
 func (f *faultReader) readPack(position uint64, depth store.Depth) (*store.LogPack, store.Range, error) {
 	stored, positions, err := f.inner.readPack(position, depth)
 	if err != nil || depth == store.DepthLinks {

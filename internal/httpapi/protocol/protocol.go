@@ -72,4 +72,5 @@ type FaultsRequest struct {
 const (
 	FaultModeError = "error"
 	FaultModeStall = "stall"
+	FaultModeLost  = "lost"
 )
