@@ -21,17 +21,15 @@ const (
 	NoCheckpoint         Name = "no-checkpoint"          // The memtable has no entry limit.
 	UnboundedPackCache   Name = "unbounded-pack-cache"   // The store's cache has no size limit.
 
-	RefetchAfterCut       Name = "refetch-after-cut"        // A fetch resumes 20 blocks before the last merged one.
-	RefetchStagedHeads    Name = "refetch-staged-heads"     // An announced head that is staged starts a fetch.
-	RestartLargeBlock     Name = "restart-large-block"      // A partly received block is sent from its first byte.
-	NoGapRetry            Name = "no-gap-retry"             // Peers are not asked for missing blocks.
-	ConfirmBeforeMerge    Name = "confirm-before-merge"     // A peer's write is confirmed before it is merged.
-	UnfragmentedPack      Name = "unfragmented-pack"        // A pack is sent as one frame.
-	UnboundedLivePacks    Name = "unbounded-live-packs"     // The cache of live packs evicts nothing.
-	UnboundedWindow       Name = "unbounded-window"         // The sender ignores the bytes in flight.
-	LeakedSendTimes       Name = "leaked-send-times"        // Flow control keeps the records of acknowledged sends.
-	PruneWithOneHolder    Name = "prune-with-one-holder"    // A tablet prunes history that only one relay has.
-	SnapshotWithOneHolder Name = "snapshot-with-one-holder" // A relay serves a snapshot of history that only it has.
+	RefetchAfterCut    Name = "refetch-after-cut"    // A fetch resumes 20 blocks before the last merged one.
+	RefetchStagedHeads Name = "refetch-staged-heads" // An announced head that is staged starts a fetch.
+	RestartLargeBlock  Name = "restart-large-block"  // A partly received block is sent from its first byte.
+	NoGapRetry         Name = "no-gap-retry"         // Peers are not asked for missing blocks.
+	ConfirmBeforeMerge Name = "confirm-before-merge" // A peer's write is confirmed before it is merged.
+	UnfragmentedPack   Name = "unfragmented-pack"    // A pack is sent as one frame.
+	UnboundedLivePacks Name = "unbounded-live-packs" // The cache of live packs evicts nothing.
+	UnboundedWindow    Name = "unbounded-window"     // The sender ignores the bytes in flight.
+	LeakedSendTimes    Name = "leaked-send-times"    // Flow control keeps the records of acknowledged sends.
 
 	ServeWithoutContact Name = "serve-without-contact" // An empty or restored disk is ready before it has caught up.
 	ServeAfterOnePeer   Name = "serve-after-one-peer"  // It is ready after it has caught up with any one peer.
@@ -40,6 +38,12 @@ const (
 	NoRollbackCheck     Name = "no-rollback-check"     // A mark that is ahead of the disk starts no recovery.
 	BarrierTimeout      Name = "barrier-timeout"       // The wait for an absent relay ends after 5 minutes.
 	CurrentWhileBehind  Name = "current-while-behind"  // Every backlog counts as in flight.
+
+	PruneUnreplicated    Name = "prune-unreplicated"      // A node prunes writes that no peer has.
+	NoPruningWhileStaged Name = "no-pruning-while-staged" // A staged block stops pruning.
+	NoStateFromTablets   Name = "no-state-from-tablets"   // Only a relay serves its state.
+	NoGapCrossing        Name = "no-gap-crossing"         // A node waits for ever for a block that its peer cannot read.
+	ReuseWriter          Name = "reuse-writer"            // Each process of a node draws the same writer.
 
 	NoWait        Name = "no-wait"        // ?after= and ?wait=relay return at once.
 	RacyCondition Name = "racy-condition" // If-Match is tested only before the commit lock is taken.
