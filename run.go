@@ -33,6 +33,10 @@ type replicaRun struct {
 // startRun starts a syncer on replicaStore, and makes both the current run.
 func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) error {
 	options, isRelay := &n.options, n.credentials.Role == identity.RoleRelay
+	retentionBytes := options.RetentionBytes
+	if retentionBytes == 0 && !isRelay {
+		retentionBytes = syncer.DefaultRetentionBytes
+	}
 	replica, err := syncer.New(time.Now(), syncer.Config{
 		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore,
 		IsRevoked: n.isRevoked, GetHealth: n.getReportedHealth, Release: GetRelease(),
@@ -42,7 +46,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 		// The operator has accepted the state at Open, not what a later rebuild leaves.
 		ForceReady: options.ForceReady && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
 		SnapshotMinBytes: max(0, cmp.Or(options.SnapshotMinBytes, snapshot.DefaultMinBytes)),
-		RetentionBytes:   max(0, cmp.Or(options.RetentionBytes, syncer.DefaultRetentionBytes)),
+		RetentionBytes:   max(0, retentionBytes),
 	})
 	if err != nil {
 		return err

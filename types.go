@@ -24,8 +24,8 @@ type Options struct {
 	// ForceReady ends the joining or recovering state without waiting for
 	// peers. Reads may then return older values than this device once did.
 	ForceReady bool
-	// RetentionBytes is how much history a tablet keeps on disk once two relays
-	// hold it. Zero means 512 MiB, and a negative value keeps everything. Relays keep everything.
+	// RetentionBytes is how much history the node keeps on disk. A tablet keeps up to twice that while no relay has it.
+	// A negative value keeps everything. Zero means 512 MiB on a tablet, and everything on a relay.
 	RetentionBytes int64
 	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot
 	// instead of blocks. Zero means 16 MiB. With a negative value the node neither offers nor takes snapshots.

@@ -59,7 +59,7 @@ free port; DIR/` + protocol.EndpointFile + ` has the bound addresses while the n
 	set.BoolVar(&flags.mdns, "mdns", true, "find peers on the local network by multicast DNS")
 	set.BoolVar(&flags.options.ForceReady, "force-ready", false, "serve data without catching up first; reads may return older values than before")
 	set.Int64Var(&flags.options.RetentionBytes, "retention-bytes", 0,
-		"`bytes` of history that a tablet keeps once two relays hold it; -1 keeps everything (default 512 MiB)")
+		"`bytes` of history to keep; -1 keeps everything (default 512 MiB on a tablet, everything on a relay)")
 	set.Int64Var(&flags.options.SnapshotMinBytes, "snapshot-min-bytes", 0,
 		"least backlog in `bytes` for which a relay offers a snapshot; -1 turns snapshots off (default 16 MiB)")
 	set.BoolVar(&flags.options.UnconfirmedSnapshots, "unconfirmed-snapshots", false,

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -34,7 +35,7 @@ func (r *Replica) maintainLog() (more bool, err error) {
 	r.mutex.Unlock()
 	var next pruning
 	switch {
-	case r.config.IsRelay || r.config.RetentionBytes == 0:
+	case r.config.RetentionBytes == 0, defect.IsEnabled(defect.NoPruningWhileStaged) && r.store.View().StagedCount > 0:
 		return false, nil
 	case current.isApproved:
 		if more, err = r.store.Prune(current.prefix); more && err == nil {
@@ -42,6 +43,7 @@ func (r *Replica) maintainLog() (more bool, err error) {
 		}
 	case current.prefix.End == 0:
 		next.prefix, err = r.store.ProposePrune(r.config.RetentionBytes)
+		next.isApproved = r.config.IsRelay && next.prefix.End > 0
 	default:
 		if next.prefix, err = r.store.ProposePrune(unconfirmedBudgetFactor * r.config.RetentionBytes); next.prefix.End == 0 {
 			return false, err

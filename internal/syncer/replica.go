@@ -48,7 +48,7 @@ type Config struct {
 	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot instead of blocks that it has.
 	// At 0 a node neither offers nor accepts that. It still exchanges state where no peer has the blocks.
 	SnapshotMinBytes int64
-	// RetentionBytes is the size to which a tablet prunes its log. At 0 it never prunes.
+	// RetentionBytes is the size to which the node prunes its log. At 0 it never prunes.
 	RetentionBytes int64
 	// Synchronous reads blocks without goroutines or timeouts, for simulation.
 	Synchronous bool
