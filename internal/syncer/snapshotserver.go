@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/transfer"
@@ -84,7 +85,7 @@ func (s *Session) stepSnapshot(now time.Time) bool {
 
 func (s *Session) startTarget(request *wire.SnapshotOpen) error {
 	r := s.replica
-	if r.withholdsState.Load() || r.store.View().End == 0 {
+	if r.withholdsState.Load() || r.store.View().End == 0 || defect.IsEnabled(defect.NoStateFromTablets) && !r.config.IsRelay {
 		return errors.New("the node has no blocks, or withholds some by fault injection")
 	}
 	view, err := r.acquirePin(request)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -89,7 +90,7 @@ func (r *Replica) crossGaps(now time.Time) {
 	for _, s := range r.sessions {
 		isUnreadable := slices.ContainsFunc(s.gaps.reported, func(ref block.Ref) bool {
 			record, found := r.gaps.records[ref]
-			return found && now.Sub(record.since) >= unreadableGracePeriod
+			return found && now.Sub(record.since) >= unreadableGracePeriod && !defect.IsEnabled(defect.NoGapCrossing)
 		})
 		if (s.hasInHole(overdue) || isUnreadable) && !s.expectsBlocksElsewhere(now, blockGracePeriod) {
 			r.snapshotClient.request(now, s.peer.Name)

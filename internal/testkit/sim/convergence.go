@@ -14,7 +14,7 @@ const (
 	// convergenceTimeout is the promise, counted from the end of the faults.
 	convergenceTimeout = 60 * time.Second
 	// lostBlockTimeout adds the documented time for which a block must be unreadable before a state merge replaces it.
-	lostBlockTimeout = 5*time.Minute + convergenceTimeout
+	lostBlockTimeout = time.Minute + convergenceTimeout
 	// maxIdleBytesPerSecond limits the traffic on each link once nothing is left to send, also while a block is withheld.
 	maxIdleBytesPerSecond = 500
 	idleMeasurementTime   = 10 * time.Second

@@ -166,7 +166,7 @@ func (n *node) setWithheld(hashes []block.Hash) {
 		n.everWithheld.Set(n.world.model.byHash[hash].index)
 	}
 	if n.withheld = hashes; n.process != nil {
-		n.process.replica.SetFaults(hashes, false)
+		n.process.replica.SetLostBlocks(hashes)
 	}
 }
 

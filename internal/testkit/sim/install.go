@@ -24,7 +24,8 @@ func (n *node) checkStagingSurvives(view *store.View) {
 	}
 	for _, tip := range p.stagedBeforeSnapshot {
 		known := n.world.model.byHash[tip.Hash]
-		if known == nil || n.observed.visible.Test(known.index) || n.observed.isDamaged {
+		// A format 1 block may be among those that the snapshot replaced, and a store that cannot tell drops it.
+		if known == nil || tip.Dot.IsLegacy() || n.observed.visible.Test(known.index) || n.observed.isDamaged {
 			continue
 		}
 		if isStored, err := p.store.IsStored(tip.Ref()); !isStored && err == nil {

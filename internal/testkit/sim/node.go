@@ -125,6 +125,9 @@ func (n *node) openStore(disk vfs.FS) (*store.Store, error) {
 	options := n.storeOptions
 	options.FS, options.Directory, options.Manual, options.Logger = disk, dataDirectory, true, n.makeLogger()
 	options.Random = n.world.random.Uint64
+	if defect.IsEnabled(defect.ReuseWriter) {
+		options.Random = func() uint64 { return uint64(n.index) }
+	}
 	options.Author, options.Now = n.name, func() time.Time { return n.world.getTime().Add(n.clockOffset) }
 	if defect.IsEnabled(defect.NoCheckpoint) {
 		options.MemtableEntries = 1 << 20
@@ -218,7 +221,7 @@ func (p *process) startReplica() (err error) {
 		ForceReady: defect.IsEnabled(defect.ServeWithoutContact),
 	})
 	if err == nil {
-		p.replica.SetFaults(n.withheld, false)
+		p.replica.SetLostBlocks(n.withheld)
 	}
 	return err
 }
