@@ -92,7 +92,7 @@ type fetch struct {
 	byteCount                  uint64
 	blockCount, duplicateCount int
 	// isOutdated says that the request no longer describes what this node has.
-	isOutdated bool
+	isOutdated, isRestartRequested bool
 	// isPreempted says that an exclusive fetch has started while this one could still deliver blocks.
 	// isPreempting marks that other fetch, if this one was a catch-up.
 	isPreempted, isPreempting bool
@@ -140,6 +140,9 @@ func (p *Peer) DelayUntil(deadline time.Time) { p.notBefore = deadline }
 
 // MarkOutdated restarts the running fetch once it follows, so that the peer gets a new request.
 func (p *Peer) MarkOutdated() { p.fetch.isOutdated = true }
+
+// RestartCatchUp stops the running fetch if it is still catching up, so that the peer gets a new request.
+func (p *Peer) RestartCatchUp() { p.fetch.isRestartRequested = true }
 
 // RecordProgress counts a received fragment, and the new and the duplicate blocks of the pack that it completes.
 func (p *Peer) RecordProgress(now time.Time, byteCount uint64, blockCount, duplicateCount int) {

@@ -201,7 +201,7 @@ func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
 			s.stopFetch(now, peer)
 		}
 	case PhaseCatchingUp:
-		if s.IsSuspended || peer.isOverlapping() || silence > StopTimeout+peer.ReplyDelay {
+		if s.IsSuspended || peer.fetch.isRestartRequested || peer.isOverlapping() || silence > StopTimeout+peer.ReplyDelay {
 			s.stopFetch(now, peer)
 		}
 	case PhaseStoppingCatchUp, PhaseStoppingFollow:

@@ -149,9 +149,9 @@ func TestBarrierCrossesRelaysAndTablets(t *testing.T) {
 
 func TestTargetOfSeveralFramesIsReachedWhole(t *testing.T) {
 	var targets targetSet
-	ids := make([]block.ID, wire.MaxHeadsPerFrame+1)
-	first := &wire.Heads{HeadCount: len(ids), IDs: ids[:wire.MaxHeadsPerFrame], Digest: block.ID{1}}
-	last := wire.Heads{HeadCount: len(ids), IDs: ids[wire.MaxHeadsPerFrame:], Offset: wire.MaxHeadsPerFrame, Digest: block.ID{1}}
+	ids := make([]block.Ref, wire.MaxHeadsPerFrame+1)
+	first := &wire.Heads{HeadCount: len(ids), Refs: ids[:wire.MaxHeadsPerFrame], Digest: block.ID{1}}
+	last := wire.Heads{HeadCount: len(ids), Refs: ids[wire.MaxHeadsPerFrame:], Offset: wire.MaxHeadsPerFrame, Digest: block.ID{1}}
 	other, answer := last, readiness.Answer{Name: "relay"}
 	other.Digest = block.ID{2}
 	if targets.addPart(answer, &last) || targets.addPart(answer, first) || targets.addPart(answer, &other) {

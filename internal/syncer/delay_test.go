@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -66,7 +65,7 @@ func TestOwnWritesPrecedeARefusedClaim(t *testing.T) {
 	network.runUntil(time.Second, "the tablet has its neighbour's writes", func() bool { return tablet.hasKey("carried/9") })
 	neighbourEnd.close(nil)
 	leaseOwner := relay.addEnd(Peer{Name: "other", IsRelay: true})
-	leaseOwner.receive(makeGreeting("other", 100_000, true, block.ID{0xff})...)
+	leaseOwner.receive(makeGreeting("other", 100_000, true, makeUnknownRef(0xff))...)
 	if !leaseOwner.fetch.IsExclusive() {
 		t.Fatal("the other relay did not get the lease")
 	}

@@ -152,8 +152,7 @@ func TestNewDeviceServesTheHistoryBelowAGap(t *testing.T) {
 			network.connect(tablet, relay)
 			network.runFor(3 * time.Second)
 		}
-		withheld, err := relay.store.ReadHash(8)
-		requireNoError(t, err)
+		withheld := relay.readLink(8).Hash
 		relay.SetFaults([]block.Hash{withheld}, false)
 		tablet.replaceDisk(StateJoining)
 		network.connect(tablet, relay)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -27,10 +28,11 @@ func requireNoError(t testing.TB, err error) {
 
 // testNetwork steps real replicas in simulated time. Unlike package sim, it can script single messages.
 type testNetwork struct {
-	t     testing.TB
-	now   time.Time
-	nodes []*testNode
-	ends  []*testEnd
+	t      testing.TB
+	now    time.Time
+	random *rand.Rand
+	nodes  []*testNode
+	ends   []*testEnd
 	// revoked names the devices that every node regards as revoked.
 	revoked []string
 	// onMessage, if set, is called after each message that a session has handled.
@@ -89,7 +91,7 @@ type testEnd struct {
 }
 
 func newTestNetwork(t testing.TB) *testNetwork {
-	return &testNetwork{t: t, now: time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)}
+	return &testNetwork{t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)}
 }
 
 // addNode returns a ready node that holds the genesis block, which is the same on all of them.
@@ -103,10 +105,16 @@ func (n *testNetwork) addNode(name string, isRelay bool) *testNode {
 
 func (n *testNode) open(settings ...store.Setting) {
 	t := n.network.t
-	replicaStore, err := store.Open(store.Options{FS: n.fs, Directory: "data", Manual: true})
+	// Every node creates the same genesis block, and then draws writers of its own.
+	options := store.Options{FS: n.fs, Directory: "data", Manual: true, Random: func() uint64 { return 1 }}
+	replicaStore, err := store.Open(options)
 	if requireNoError(t, err); replicaStore.View().End == 0 {
 		requireNoError(t, CreateDataset(replicaStore, "founder", time.UnixMilli(1)))
 	}
+	requireNoError(t, replicaStore.Close())
+	options.Now, options.Random = func() time.Time { return n.network.now }, n.network.random.Uint64
+	replicaStore, err = store.Open(options)
+	requireNoError(t, err)
 	if len(settings) > 0 {
 		requireNoError(t, replicaStore.PutSettings(settings...))
 	}
@@ -128,7 +136,7 @@ func (n *testNode) close() {
 	requireNoError(n.network.t, n.store.Close())
 }
 
-// write commits a chain of blocks with values of 32 hexadecimal digits. Equal arguments on equal heads give equal blocks.
+// write commits a chain of blocks with values of 32 hexadecimal digits.
 func (n *testNode) write(prefix string, count int) {
 	writes := make([]*store.Write, count)
 	for i := range writes {
@@ -257,3 +265,20 @@ func (n *testNetwork) runUntil(timeout time.Duration, description string, holds 
 }
 
 func digestPayload(payload []byte) block.ID { return block.Hash(sha256.Sum256(payload)).ID() }
+
+// makeUnknownRef names a block that no node has.
+func makeUnknownRef(number uint64) block.Ref {
+	return block.Ref{ID: digestPayload(fmt.Append(nil, number)), Dot: block.Dot{Writer: 1 << 50, Sequence: number + 1}}
+}
+
+func (n *testNode) readLink(position uint64) block.Link {
+	link, err := n.store.ReadLink(position)
+	requireNoError(n.network.t, err)
+	return link
+}
+
+// copyLog ingests every block of source that this node lacks, without a session.
+func (n *testNode) copyLog(source *testNode) {
+	requireNoError(n.network.t, source.store.Sync())
+	n.copyBlocks(source, store.Range{First: source.store.View().Horizon.End, End: source.store.View().End})
+}

@@ -1,6 +1,8 @@
 package syncer
 
 import (
+	"errors"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
@@ -54,7 +56,10 @@ func (s *Session) handlePruned(m *wire.Pruned) error {
 	r.mutex.Unlock()
 	var ids []block.ID
 	for _, ref := range m.Refs {
-		if ref.Dot.IsLegacy() && r.store.View().LegacyHorizon.End > 0 || r.isInHole(ref) {
+		if ref.Dot.IsLegacy() && r.store.View().LegacyHorizon.End == 0 {
+			return errors.New("peer reports a pruned format 1 block, and nothing is pruned here")
+		}
+		if ref.Dot.IsLegacy() || r.isInHole(ref) {
 			ids = append(ids, ref.ID)
 		}
 	}

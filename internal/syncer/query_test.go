@@ -42,10 +42,10 @@ func TestWaitingQueryIsAnsweredOncePerBlock(t *testing.T) {
 	relay := newTestNetwork(t).addNode("relay", true)
 	relay.write("key", 1)
 	requireNoError(t, relay.store.Sync())
-	genesis, withheld := relay.store.View().Genesis, relay.store.View().Heads[0].Hash
-	relay.SetFaults([]block.Hash{withheld}, false)
+	genesis, withheld := relay.readLink(0), relay.readLink(1)
+	relay.SetFaults([]block.Hash{withheld.Hash}, false)
 	end := addScriptedPeer(relay)
-	end.receive(&wire.Query{RequestID: 1, Predicate: wire.PredicateReadable, IDs: []block.ID{genesis.ID(), withheld.ID()}, Wait: true})
+	end.receive(&wire.Query{RequestID: 1, Predicate: wire.PredicateReadable, Refs: []block.Ref{genesis.Ref(), withheld.Ref()}, Wait: true})
 	expectAnswers(t, end, wire.Answer{RequestID: 1, Bits: []bool{true, false}})
 	expectAnswers(t, end)
 	relay.SetFaults(nil, false)
@@ -56,7 +56,7 @@ func TestAnswerMustMatchItsQuery(t *testing.T) {
 	end := addScriptedPeer(newTestNetwork(t).addNode("relay", true))
 	var answeredIDs []uint64
 	sendWaitingQuery := func() uint64 {
-		return end.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, IDs: []block.ID{{1}}, Wait: true}, func(_ time.Time, answer *wire.Answer) error {
+		return end.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, Refs: []block.Ref{makeUnknownRef(1)}, Wait: true}, func(_ time.Time, answer *wire.Answer) error {
 			answeredIDs = append(answeredIDs, answer.RequestID)
 			return nil
 		}).RequestID
@@ -78,14 +78,14 @@ func TestForwardedQueryIsAlwaysAnswered(t *testing.T) {
 	network.runFor(time.Second)
 	end := tablet.addEnd(Peer{Name: "script"})
 	end.receive(makeGreeting("script", 1, true)...)
-	ids := []block.ID{relay.store.View().Genesis.ID(), {1}}
-	end.receive(&wire.Query{RequestID: 1, Predicate: wire.PredicateOnRelay, IDs: ids}, &wire.Query{RequestID: 2, Predicate: wire.PredicateOnRelay, IDs: ids, HopLimit: 1})
+	ids := []block.Ref{relay.readLink(0).Ref(), makeUnknownRef(1)}
+	end.receive(&wire.Query{RequestID: 1, Predicate: wire.PredicateOnRelay, Refs: ids}, &wire.Query{RequestID: 2, Predicate: wire.PredicateOnRelay, Refs: ids, HopLimit: 1})
 	expectAnswers(t, end, wire.Answer{RequestID: 1, IsRefused: true}, wire.Answer{RequestID: 2, Bits: []bool{true, false}})
 
 	const queryCount = 2 * maxOpenQueries
 	relayEnd.bytesPerStep = -1
 	for index := range uint64(queryCount) {
-		end.receive(&wire.Query{RequestID: 3 + index, Predicate: wire.PredicateOnRelay, IDs: ids, HopLimit: 1})
+		end.receive(&wire.Query{RequestID: 3 + index, Predicate: wire.PredicateOnRelay, Refs: ids, HopLimit: 1})
 	}
 	if openCount := len(relayEnd.peer.queries.open); openCount != maxOpenQueries {
 		t.Errorf("%d queries are open, expected %d", openCount, maxOpenQueries)

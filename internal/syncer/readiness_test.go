@@ -29,12 +29,12 @@ func TestRecoveringPeerDoesNotReplaceALostReadyOne(t *testing.T) {
 	first.close(errors.New("cut"))
 
 	stale := tablet.addEnd(Peer{Name: "restored", IsRelay: true})
-	greeting := makeGreeting("restored", 1, false, tablet.store.View().Genesis.ID())
+	greeting := makeGreeting("restored", 1, false, tablet.readLink(0).Ref())
 	greeting[1].(*wire.Announce).State = StateRecovering
 	stale.receive(greeting[:2]...)
 	stale.receive(&wire.Heads{
 		RequestID: tablet.readiness.machine.GetRequestID(), Name: "restored", IsRelay: true, RunID: stale.hello.RunID,
-		State: StateRecovering, HeadCount: 1, IDs: greeting[1].(*wire.Announce).Heads,
+		State: StateRecovering, HeadCount: 1, Refs: greeting[1].(*wire.Announce).Heads,
 	})
 	if target := tablet.readiness.targets.complete["restored"]; target == nil {
 		t.Fatal("the tablet has refused the heads of the recovering peer")

@@ -26,9 +26,9 @@ func TestRecoveryForgetsTheHeadsThatAPeerHasLost(t *testing.T) {
 	node.open()
 	node.SetSeedsTried()
 	earlierRun := node.addEnd(Peer{Name: "peer", IsRelay: true})
-	earlierRun.receive(makeGreeting("peer", 1, false, block.ID{0xff})...)
+	earlierRun.receive(makeGreeting("peer", 1, false, makeUnknownRef(0xff))...)
 	earlierRun.receive(&wire.Heads{
-		RequestID: node.readiness.machine.GetRequestID(), Name: "peer", IsRelay: true, RunID: 1, State: StateReady, IDs: []block.ID{{0xff}}, HeadCount: 1,
+		RequestID: node.readiness.machine.GetRequestID(), Name: "peer", IsRelay: true, RunID: 1, State: StateReady, Refs: []block.Ref{makeUnknownRef(0xff)}, HeadCount: 1,
 	})
 	if network.runFor(time.Second); node.State() != StateRecovering {
 		t.Fatalf("state = %v while a head is awaited, expected recovering", node.State())
@@ -39,7 +39,7 @@ func TestRecoveryForgetsTheHeadsThatAPeerHasLost(t *testing.T) {
 }
 
 // ingest commits a block of another writer.
-func (n *testNode) ingest(parents []block.Hash, content *block.Block) block.Hash {
+func (n *testNode) ingest(parents []block.Link, content *block.Block) block.Hash {
 	t := n.network.t
 	hash, err := new(block.Encoder).HashWithParents(content, parents)
 	requireNoError(t, err)
@@ -54,7 +54,7 @@ func (n *testNode) ingest(parents []block.Hash, content *block.Block) block.Hash
 
 func (n *testNode) addHeads(count int) {
 	for i := range count {
-		n.ingest([]block.Hash{n.store.View().Genesis}, makeWriteBlock(fmt.Sprint(i)))
+		n.ingest([]block.Link{n.readLink(0)}, makeWriteBlock(fmt.Sprint(i)))
 	}
 }
 
@@ -175,8 +175,8 @@ func TestRepairResumesWithEachConnection(t *testing.T) {
 	content := makeWriteBlock("large")
 	content.Operations[0].Value = make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content.Operations[0].Value) // It cannot fail.
-	relay.ingest([]block.Hash{relay.store.View().Genesis}, content)
-	tablet.ingest([]block.Hash{relay.store.View().Genesis}, content)
+	relay.ingest([]block.Link{relay.readLink(0)}, content)
+	tablet.ingest([]block.Link{relay.readLink(0)}, content)
 	tablet.damageLog(1)
 	if _, err := tablet.store.ReadPack(1, store.DepthValues); !errors.Is(err, store.ErrDamaged) {
 		t.Fatalf("ReadPack = %v, expected ErrDamaged", err)

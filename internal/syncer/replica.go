@@ -234,6 +234,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 		s.updateLag()
 		s.requestConfirmation()
 		s.checkLegacyHorizon()
+		s.endRefusalBackoff(now)
 	}
 	if !now.Before(r.gaps.nextSubscription) {
 		r.gaps.nextSubscription = now.Add(gapSubscriptionInterval)

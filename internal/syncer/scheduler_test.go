@@ -13,7 +13,7 @@ import (
 )
 
 // makeGreeting is how a ready peer with the given heads starts a session. It follows the receiver if isSubscriber.
-func makeGreeting(name string, end uint64, isSubscriber bool, heads ...block.ID) []wire.Message {
+func makeGreeting(name string, end uint64, isSubscriber bool, heads ...block.Ref) []wire.Message {
 	return []wire.Message{
 		&wire.Hello{RunID: 1},
 		&wire.Announce{Digest: digestPayload([]byte(name)), State: StateReady, End: end, HeadCount: uint64(len(heads)), Heads: heads},
@@ -39,11 +39,10 @@ func TestOverlappingAnnouncementsStartOneFetch(t *testing.T) {
 			network.runUntil(time.Second, "the catch-up starts", func() bool { return client.hasKey("history/0") })
 			var ends []*testEnd
 			for i := range peerCount {
-				head, err := server.store.ReadHash(blockCount - uint64(i))
-				requireNoError(t, err)
+				head := server.readLink(blockCount - uint64(i))
 				name := fmt.Sprint("peer-", i)
 				ends = append(ends, client.addEnd(Peer{Name: name}))
-				ends[i].receive(makeGreeting(name, blockCount-uint64(i), isSubscriber, head.ID())...)
+				ends[i].receive(makeGreeting(name, blockCount-uint64(i), isSubscriber, head.Ref())...)
 			}
 			countFetches := func() (count int) {
 				for _, end := range ends {
@@ -130,10 +129,10 @@ func TestUnservedHeadDoesNotDelayOthers(t *testing.T) {
 		{"no reply", func(end *testEnd, _ int) { end.receive(&wire.Keepalive{}) }},
 		{"endless work", func(end *testEnd, _ int) { end.receive(&wire.Working{}) }},
 		{"endless discovery", func(end *testEnd, _ int) {
-			end.receive(&wire.Query{Predicate: wire.PredicateStored, IDs: []block.ID{{1}}})
+			end.receive(&wire.Query{Predicate: wire.PredicateStored, Refs: []block.Ref{makeUnknownRef(1)}})
 		}},
 		{"endless claims", func(end *testEnd, stepIndex int) {
-			end.receive(&wire.Query{Predicate: wire.PredicateClaim, IDs: []block.ID{{2, byte(stepIndex)}}})
+			end.receive(&wire.Query{Predicate: wire.PredicateClaim, Refs: []block.Ref{makeUnknownRef(2 + uint64(stepIndex%256))}})
 		}},
 		{"endless pack", func(end *testEnd, stepIndex int) {
 			if stepIndex == 0 {
@@ -154,7 +153,7 @@ func TestUnservedHeadDoesNotDelayOthers(t *testing.T) {
 				network.connect(follower, receiver)
 				network.runFor(time.Second)
 				faulty := receiver.addEnd(Peer{Name: "faulty"})
-				faulty.receive(makeGreeting("faulty", end, true, block.ID{0xff})...)
+				faulty.receive(makeGreeting("faulty", end, true, makeUnknownRef(0xff))...)
 				network.runUntil(time.Second, "the head is requested", func() bool { return faulty.countSent(&wire.Fetch{}) > 0 })
 				stepIndex := 0
 				waitForKey := func(timeout time.Duration, node *testNode, key string) {

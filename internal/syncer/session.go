@@ -253,7 +253,7 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 	case *wire.RepairRefused:
 		err = s.recordRepairReply(nil)
 	case *wire.SnapshotOpen, *wire.SnapshotRequest, *wire.SnapshotClose:
-		s.handleSnapshotRequest(now, m)
+		err = s.handleSnapshotRequest(now, m)
 	case *wire.SnapshotRefused:
 		return true, s.handleSnapshotRefusal(now)
 	case *wire.Working, *wire.Gaps:

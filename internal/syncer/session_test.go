@@ -12,6 +12,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
@@ -22,7 +23,7 @@ func makePackStart(headerSize, payloadSize int, data ...byte) []byte {
 }
 
 // makePackFrame returns a pack of one block in one frame.
-func makePackFrame(t testing.TB, parents []block.Hash, content *block.Block) []byte {
+func makePackFrame(t testing.TB, parents []block.Link, content *block.Block) []byte {
 	t.Helper()
 	hash, err := new(block.Encoder).HashWithParents(content, parents)
 	requireNoError(t, err)
@@ -59,12 +60,12 @@ func measureHeapBytes() int64 {
 // addScriptedPeer returns a session in which node is fetching from a script.
 func addScriptedPeer(node *testNode) *testEnd {
 	end := node.addEnd(Peer{Name: "script"})
-	end.receive(makeGreeting("script", 2, true, block.ID{0xff})...)
+	end.receive(makeGreeting("script", 2, true, makeUnknownRef(0xff))...)
 	return end
 }
 
 func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
-	genesis := []block.Hash{newTestNetwork(t).addNode("any", true).store.View().Genesis}
+	genesis := []block.Link{newTestNetwork(t).addNode("any", true).readLink(0)}
 	valid, endMessage := makePackFrame(t, genesis, makeWriteBlock("bad")), &wire.End{}
 	fullFragment := wire.Encode(&wire.Fragment{Data: make([]byte, transfer.FragmentBytes)})
 	for _, test := range []struct {
@@ -78,7 +79,7 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 		{"truncated message", [][]byte{wire.Encode(&wire.Announce{Digest: block.ID{1}})[:5]}, nil, "malformed"},
 		{"second hello", encodeAll(&wire.Hello{}), nil, "must be a hello"},
 		{"empty route", encodeAll(&wire.Route{}), nil, "route is empty"},
-		{"oversized list", encodeAll(&wire.Gaps{IDs: make([]block.ID, wire.MaxGapCount+1)}), nil, "exceeds limit"},
+		{"oversized list", encodeAll(&wire.Gaps{Refs: make([]block.Ref, wire.MaxGapCount+1)}), nil, "exceeds limit"},
 		{"oversized pack", [][]byte{makePackStart(10, 1<<40, 0)}, nil, "exceeds limit"},
 		{"fragment without a start", [][]byte{fullFragment}, nil, "out of sequence"},
 		{"garbage pack", [][]byte{makePackStart(2, 2, 9, 9, 9, 9)}, nil, "malformed"},
@@ -90,10 +91,11 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 		{"unsolicited chunk", [][]byte{makePackStart(0, 100, 1)}, nil, "not requested"},
 		{"unsolicited repair", encodeAll(&wire.PackStart{HeaderSize: 9, PayloadSize: 9, IsRepair: true, Data: []byte{1}}), nil, "not requested"},
 		{"unsolicited refusal", encodeAll(&wire.RepairRefused{}), nil, "not requested"},
-		{"unsolicited target", encodeAll(&wire.SnapshotTarget{}), nil, "not requested"},
+		{"unsolicited snapshot refusal", encodeAll(&wire.SnapshotRefused{}), nil, "not requested"},
+		{"unsolicited resumption", encodeAll(&wire.SnapshotResumed{}), nil, "not requested"},
 		{"unsolicited credit", encodeAll(&wire.Credit{ByteCount: 1 << 30}), nil, "in flight"},
 		{"unsolicited answer", encodeAll(&wire.Answer{RequestID: 99}), nil, "was not sent"},
-		{"unsolicited pruned block", encodeAll(&wire.Pruned{IDs: []block.ID{{1}}}), nil, "nothing is pruned"},
+		{"unsolicited pruned block", encodeAll(&wire.Pruned{Refs: []block.Ref{{ID: block.ID{1}}}}), nil, "nothing is pruned"},
 		{"endless pack", [][]byte{makePackStart(100, wire.MaxPayloadBytes, 0)}, fullFragment, "does not fit"},
 		{"endless pings", nil, wire.Encode(&wire.Ping{}), "does not read"},
 		{"endless heads requests", nil, wire.Encode(&wire.HeadsRequest{Devices: []wire.RequestedDevice{{Name: "relay"}}}), "does not read"},
@@ -139,13 +141,13 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 func TestEndlessListsStayBounded(t *testing.T) {
 	network := newTestNetwork(t)
 	relay := network.addNode("relay", true)
-	faulty, ids := addScriptedPeer(relay), make([]block.ID, wire.MaxGapCount)
+	faulty, ids := addScriptedPeer(relay), make([]block.Ref, wire.MaxGapCount)
 	for round := range 300 {
 		for i := range ids {
-			binary.BigEndian.PutUint64(ids[i][:], uint64(round*len(ids)+i))
+			binary.BigEndian.PutUint64(ids[i].ID[:], uint64(round*len(ids)+i))
 		}
-		faulty.receive(&wire.Gaps{IDs: ids}, &wire.Query{Predicate: wire.PredicateReadable, IDs: ids, Wait: true}, &wire.Heads{IDs: ids, HeadCount: wire.MaxTargetHeads})
-		faulty.receive(&wire.Query{Predicate: wire.PredicateClaim, IDs: ids})
+		faulty.receive(&wire.Gaps{Refs: ids}, &wire.Query{Predicate: wire.PredicateReadable, Refs: ids, Wait: true}, &wire.Heads{Refs: ids, HeadCount: wire.MaxTargetHeads})
+		faulty.receive(&wire.Query{Predicate: wire.PredicateClaim, Refs: ids})
 		network.step()
 	}
 	requireNoError(t, faulty.err)
@@ -174,19 +176,20 @@ func TestOnlyAHelloStartsASession(t *testing.T) {
 
 // FuzzSession feeds length-prefixed frames to a relay or a tablet. It must not panic, and must serve another peer afterwards.
 func FuzzSession(f *testing.F) {
-	genesis := newTestNetwork(f).addNode("any", true).store.View().Genesis
-	ids := []block.ID{genesis.ID(), {7}}
-	target := &wire.SnapshotTarget{Genesis: genesis, Heads: []block.Hash{{9}}, BlockCount: 50}
+	genesis := newTestNetwork(f).addNode("any", true).readLink(0)
+	ids := []block.Ref{genesis.Ref(), makeUnknownRef(7)}
+	target := (&snapshot.Target{Genesis: genesis.Hash, Heads: []block.Link{{Hash: block.Hash{9}}}, BlockCount: 50}).EncodeChunk()
 	sequences := [][][]byte{
-		{makePackFrame(f, []block.Hash{genesis}, makeWriteBlock("a", "b")), wire.Encode(&wire.CaughtUp{})},
-		{makePackFrame(f, []block.Hash{{3}}, makeWriteBlock("staged")), makePackStart(3, 3, 1), {wire.GetKind(&wire.Fragment{}), 1, 2}},
+		{makePackFrame(f, []block.Link{genesis}, makeWriteBlock("a", "b")), wire.Encode(&wire.CaughtUp{})},
+		{makePackFrame(f, []block.Link{{Hash: block.Hash{3}}}, makeWriteBlock("staged")), makePackStart(3, 3, 1), {wire.GetKind(&wire.Fragment{}), 1, 2}},
 		encodeAll(&wire.Fetch{Follow: true}, &wire.Answer{Bits: make([]bool, 4)}, &wire.Stop{}),
-		encodeAll(&wire.Repair{IDs: []block.ID{genesis.ID(), genesis.ID()}}, &wire.Query{Predicate: wire.PredicateReadable, IDs: ids, Wait: true}),
-		encodeAll(&wire.SnapshotOpen{RequiredHeads: ids[:1]}, &wire.SnapshotRange{}, &wire.Credit{ByteCount: 1}),
-		encodeAll(&wire.End{Reason: wire.EndSnapshot}, target),
+		encodeAll(&wire.Repair{IDs: []block.ID{genesis.Hash.ID(), genesis.Hash.ID()}}, &wire.Query{Predicate: wire.PredicateReadable, Refs: ids, Wait: true}),
+		encodeAll(&wire.SnapshotOpen{Heads: ids[:1]}, &wire.SnapshotRequest{Request: new(snapshot.Request).Encode()}, &wire.Credit{ByteCount: 1}),
+		{wire.Encode(&wire.End{Reason: wire.EndPruned}), makePackStart(0, len(target), target...)},
+		encodeAll(&wire.Forks{Dots: []block.Dot{{Writer: genesis.Dot.Writer}}}),
 	}
 	for kind := range byte(40) {
-		sequences = append(sequences, [][]byte{{kind}}, [][]byte{append([]byte{kind}, wire.Encode(&wire.Gaps{IDs: ids})[1:]...)})
+		sequences = append(sequences, [][]byte{{kind}}, [][]byte{append([]byte{kind}, wire.Encode(&wire.Gaps{Refs: ids})[1:]...)})
 	}
 	for _, frames := range sequences {
 		var input []byte
@@ -201,7 +204,7 @@ func FuzzSession(f *testing.F) {
 		node := network.addNode("node", isRelay)
 		node.write("key", 3)
 		end := node.addEnd(Peer{Name: "script", IsRelay: !isRelay})
-		end.receive(makeGreeting("script", 2, isRelay, block.ID{0xff})[:2]...)
+		end.receive(makeGreeting("script", 2, isRelay, makeUnknownRef(0xff))[:2]...)
 		end.receive(&wire.Route{Path: []uint64{tree.ComputeRank("script", !isRelay)}, IsSubscribed: isRelay})
 		for reader := codec.NewReader(input); reader.Len() > 0 && !end.isClosed; network.step() {
 			end.receiveFrame(slices.Clone(reader.Bytes()))

@@ -93,6 +93,14 @@ func (s *Session) canSendSnapshot(now time.Time) bool {
 	return !s.hasFailed && !now.Before(s.snapshot.refusals.notBefore) && !now.Before(s.replica.snapshotClient.backoff.notBefore)
 }
 
+// endRefusalBackoff restarts a catch-up that began during the backoff, since only its request can accept a snapshot.
+func (s *Session) endRefusalBackoff(now time.Time) {
+	if refusals := &s.snapshot.refusals; !refusals.notBefore.IsZero() && s.acceptsSnapshot(now) {
+		refusals.notBefore = time.Time{}
+		s.fetch.RestartCatchUp()
+	}
+}
+
 // updateDownload advances the steps that wait for other parts of the replica, and suspends the scheduler as they need.
 func (r *Replica) updateDownload(now time.Time) {
 	c := &r.snapshotClient

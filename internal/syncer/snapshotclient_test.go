@@ -70,12 +70,12 @@ func isInstalled(status Status) bool { return status.SnapshotsInstalled > 0 }
 func TestDownloadStaysWithItsRelayThroughCuts(t *testing.T) {
 	f := newSnapshotFleet(t, 500)
 	f.runTabletUntil(time.Minute, "a chunk arrives", hasChunks)
-	relayName := f.tablet.snapshotClient.relayName
+	senderName := f.tablet.snapshotClient.senderName
 	for cut := range 3 {
 		f.relays[0].write(fmt.Sprint("live-", cut), 1)
 		f.tablet.snapshotClient.session.abort(errors.New("cut"))
-		if f.runTabletFor(1500 * time.Millisecond); f.tablet.snapshotClient.relayName != relayName {
-			t.Fatalf("the download moved from %s to %s", relayName, f.tablet.snapshotClient.relayName)
+		if f.runTabletFor(1500 * time.Millisecond); f.tablet.snapshotClient.senderName != senderName {
+			t.Fatalf("the download moved from %s to %s", senderName, f.tablet.snapshotClient.senderName)
 		}
 	}
 	f.runTabletUntil(time.Minute, "the snapshot is installed", isInstalled)
@@ -86,7 +86,7 @@ func TestDownloadOutlastsRefusals(t *testing.T) {
 	f.runTabletUntil(time.Minute, "a chunk arrives", hasChunks)
 	for range 2 {
 		f.setRefusing(true)
-		f.runTabletFor(refusalTimeout * 2 / 3)
+		f.runTabletFor(10 * time.Second)
 		f.setRefusing(false)
 		before := f.tablet.Status(0)
 		f.runTabletUntil(time.Minute, "the download goes on", func(status Status) bool { return status.SnapshotBytes != before.SnapshotBytes })
@@ -98,18 +98,18 @@ func TestDownloadOutlastsRefusals(t *testing.T) {
 
 func TestCatchUpAsksForASnapshotAgainAfterTheBackoff(t *testing.T) {
 	f := newSnapshotFleet(t, 100)
-	f.runTabletUntil(time.Minute, "a relay proposes a snapshot", func(Status) bool { return f.tablet.snapshotClient.isRequested })
+	f.runTabletUntil(time.Minute, "a relay proposes a snapshot", func(Status) bool { return f.tablet.snapshotClient.senderName != "" })
 	f.setRefusing(true)
 	f.runTabletUntil(time.Minute, "blocks arrive instead", func(status Status) bool { return status.BlocksReceived > 0 })
 	f.setRefusing(false)
-	f.runTabletUntil(2*snapshotBackoff, "a chunk arrives", hasChunks)
+	f.runTabletUntil(2*maxSnapshotRetryDelay, "a chunk arrives", hasChunks)
 }
 
 func TestDownloadThatNoRelayResumesIsDiscarded(t *testing.T) {
 	f := newSnapshotFleet(t, 500)
 	f.runTabletUntil(time.Minute, "a chunk arrives", hasChunks)
 	f.setRefusing(true)
-	f.runTabletUntil(3*snapshotBackoff, "the tablet is current, without a download", func(status Status) bool {
+	f.runTabletUntil(3*maxSnapshotRetryDelay, "the tablet is current, without a download", func(status Status) bool {
 		return !hasChunks(status) && f.tablet.store.View().End == f.relays[0].store.View().End
 	})
 }
@@ -118,7 +118,7 @@ func TestDownloadThatNoRelayResumesIsDiscarded(t *testing.T) {
 func TestDownloadDoesNotResumeOnACutOffRelay(t *testing.T) {
 	f := newSnapshotFleet(t, 500)
 	f.runTabletUntil(time.Minute, "a chunk arrives", hasChunks)
-	if f.relays[0].name == f.tablet.snapshotClient.relayName {
+	if f.relays[0].name == f.tablet.snapshotClient.senderName {
 		slices.Reverse(f.relays)
 		slices.Reverse(f.links)
 	}

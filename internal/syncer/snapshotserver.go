@@ -39,10 +39,14 @@ func (h senderHost) PrefersSnapshot(backlog store.Range) (prefers, isFinal bool)
 	return snapshot.IsCheaper(r.store, backlog, r.config.SnapshotMinBytes), true
 }
 
-// handleSnapshotRequest replaces a message that Next has not taken. A correct peer does that only to a SnapshotClose.
-func (s *Session) handleSnapshotRequest(now time.Time, m wire.Message) {
+// handleSnapshotRequest may replace a SnapshotClose that Next has not taken: that one has no reply to wait for.
+func (s *Session) handleSnapshotRequest(now time.Time, m wire.Message) error {
+	if _, isClose := s.snapshot.request.(*wire.SnapshotClose); s.snapshot.request != nil && !isClose {
+		return errors.New("peer sent a snapshot request before the previous one was served")
+	}
 	s.snapshot.request, s.snapshot.requestedAt = m, now
 	s.driver.Wake()
+	return nil
 }
 
 // takeSnapshotRequest returns nil if there is none, or it must wait. It takes the mutex itself.

@@ -92,8 +92,7 @@ func TestSourceDoesNotResendBlocksStagedFromAnotherPeer(t *testing.T) {
 			writer := network.addNode("writer", false)
 			network.connect(writer, source)
 			network.runFor(time.Second / 2)
-			writer.write("gap", 1)
-			writer.write("above", aboveCount)
+			writer.copyLog(peer)
 			network.runUntil(time.Minute, "the tablet merges all blocks", func() bool { return tablet.store.View().End == 2+aboveCount })
 			network.runFor(time.Second)
 			requireNoDuplicates(t, tablet, 1+aboveCount)
@@ -133,8 +132,7 @@ func TestSnapshotWaitsForStagedBlocksThatCanMerge(t *testing.T) {
 		requireNoError(t, f.tablet.store.Sync())
 		f.tablet.Tick(f.now)
 	}
-	f.tablet.snapshotClient.notBefore = f.now.Add(3 * time.Second)
-	f.runTabletUntil(2*time.Second, "a relay proposes a snapshot", func(Status) bool { stepTablet(); return f.tablet.snapshotClient.isRequested })
+	f.tablet.snapshotClient.request(f.now, f.relays[0].name)
 	end := f.relays[0].store.View().End
 	f.tablet.copyBlocks(f.relays[0], store.Range{First: 2, End: end})
 	f.tablet.copyBlocks(f.relays[0], store.Range{First: 1, End: 2})

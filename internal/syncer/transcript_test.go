@@ -106,7 +106,7 @@ var transcriptScenarios = map[string]func(r *transcript, relay, tablet *testNode
 	},
 	"repair": func(r *transcript, relay, tablet *testNode) {
 		relay.writeLarge("large", 20<<10)
-		tablet.writeLarge("large", 20<<10)
+		tablet.copyLog(relay)
 		tablet.close()
 		tablet.open()
 		tablet.damageLog(1)
@@ -116,7 +116,7 @@ var transcriptScenarios = map[string]func(r *transcript, relay, tablet *testNode
 		r.runStep("the tablet replaces a damaged block", 3*time.Second, func() { r.connect(tablet, relay) })
 	},
 	"snapshot": func(r *transcript, relay, tablet *testNode) {
-		relay.config.SnapshotMinBytes, relay.config.UnconfirmedSnapshots = 1, true
+		relay.config.SnapshotMinBytes = 1
 		for range 50 {
 			relay.write("order", 100)
 		}

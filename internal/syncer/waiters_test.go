@@ -11,16 +11,16 @@ import (
 func TestOtherWaitersDoNotKeepABlockFromTheHorizonCheck(t *testing.T) {
 	f := newSnapshotFleet(t, 0)
 	f.runTabletUntil(time.Minute, "the tablet has a horizon", func(Status) bool { return f.tablet.store.View().Horizon.End > 0 })
-	stored, repeated, last := f.tablet.store.View().Heads[0].Hash.ID(), block.ID{1}, block.ID{2}
+	stored, repeated, last := block.Ref{ID: f.tablet.store.View().Heads[0].Hash.ID()}, block.Ref{ID: block.ID{1}}, block.Ref{ID: block.ID{2}}
 	for range maxAwaitedBlocks {
 		t.Cleanup(f.tablet.AwaitBlock(stored, nil))
 		t.Cleanup(f.tablet.AwaitBlock(repeated, nil))
 	}
 	cancel := f.tablet.AwaitBlock(last, nil)
-	if ids := f.tablet.listPossiblyPruned(); !slices.Contains(ids, last) {
+	if ids := f.tablet.listUnidentified(); !slices.Contains(ids, last) {
 		t.Fatalf("the %d listed blocks lack the last awaited one", len(ids))
 	}
-	if cancel(); slices.Contains(f.tablet.listPossiblyPruned(), last) {
+	if cancel(); slices.Contains(f.tablet.listUnidentified(), last) {
 		t.Fatal("a canceled wait is still listed")
 	}
 }

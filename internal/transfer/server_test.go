@@ -50,8 +50,8 @@ func (s *testServer) writeSmallPacks(count int) {
 }
 
 // ingestBlock commits a block of another writer.
-func (s *testServer) ingestBlock(parents []block.Hash, key string) block.Hash {
-	content := &block.Block{Time: 5, Operations: []block.Operation{{Key: []byte(key), Value: []byte("value")}}}
+func (s *testServer) ingestBlock(parents []block.Link, key string) block.Link {
+	content := &block.Block{Time: 5, Dot: block.Dot{Writer: block.Writer(s.store.View().End), Sequence: 1}, Operations: []block.Operation{{Key: []byte(key), Value: []byte("value")}}}
 	hash, err := new(block.Encoder).HashWithParents(content, parents)
 	requireNoError(s.t, err)
 	var builder pack.Builder
@@ -60,7 +60,7 @@ func (s *testServer) ingestBlock(parents []block.Hash, key string) block.Hash {
 	requireNoError(s.t, err)
 	_, err = s.store.Ingest(built, nil, time.Time{})
 	requireNoError(s.t, errors.Join(err, s.store.Sync()))
-	return hash
+	return block.Link{Hash: hash, Dot: content.Dot}
 }
 
 func TestSharedPacksHoldExactlyThePendingPositions(t *testing.T) {
@@ -95,8 +95,8 @@ func TestSharedPacksHoldExactlyThePendingPositions(t *testing.T) {
 				t.Fatalf("shared is %v, expected the positions up to %d", shared, test.expectedEnd)
 			}
 			for position := first; position < test.expectedEnd; position++ {
-				expected, err := relay.store.ReadHash(position)
-				if requireNoError(t, err); shared.Hashes()[position-first] != expected {
+				expected, err := relay.store.ReadLink(position)
+				if requireNoError(t, err); shared.Hashes()[position-first] != expected.Hash {
 					t.Fatalf("the pack has another block at position %d", position)
 				}
 			}
@@ -109,9 +109,10 @@ func TestSharedPacksHoldExactlyThePendingPositions(t *testing.T) {
 
 func TestPackSizeLimitCoversOutsideParents(t *testing.T) {
 	node := newTestServer(t)
-	var siblings []block.Hash
+	genesis := store.ListLinks(node.store.View().Heads)
+	var siblings []block.Link
 	for i := range 2000 {
-		siblings = append(siblings, node.ingestBlock([]block.Hash{node.store.View().Genesis}, fmt.Sprint(i)))
+		siblings = append(siblings, node.ingestBlock(genesis, fmt.Sprint(i)))
 	}
 	first := node.store.View().End
 	for i := 0; i < len(siblings); i += 100 {
@@ -135,9 +136,9 @@ func TestWithheldBlockLeavesOtherPacksShared(t *testing.T) {
 	if takeShared(before) == nil {
 		t.Fatal("a push is not shared")
 	}
-	withheld, err := relay.store.ReadHash(5)
+	withheld, err := relay.store.ReadLink(5)
 	requireNoError(t, err)
-	relay.SetFaults([]block.Hash{withheld}, false)
+	relay.SetFaults([]block.Hash{withheld.Hash}, false)
 	if first := takeShared(after); first == nil || takeShared(after) != first || takeShared(before) != nil {
 		t.Error("expected the push without the withheld block to be shared, and the cached one with it not")
 	}
@@ -150,9 +151,9 @@ func TestWithheldBlockIsCutOutOfItsStoredPack(t *testing.T) {
 		writes[i] = &store.Write{Author: "writer", Now: time.UnixMilli(2), Operations: []store.Operation{{Key: []byte{byte(i)}, Value: make([]byte, minStoredPackBytes/8)}}}
 	}
 	requireNoError(t, errors.Join(relay.store.Write(writes...), relay.store.Sync()))
-	withheld, err := relay.store.ReadHash(5)
+	withheld, err := relay.store.ReadLink(5)
 	requireNoError(t, err)
-	relay.SetFaults([]block.Hash{withheld}, false)
+	relay.SetFaults([]block.Hash{withheld.Hash}, false)
 	var sent []block.Hash
 	p := packer{server: relay.Server, pending: []store.Range{{First: 1, End: 10}}}
 	for len(p.pending) > 0 {
@@ -161,7 +162,7 @@ func TestWithheldBlockIsCutOutOfItsStoredPack(t *testing.T) {
 			sent = append(sent, built.Hashes()...)
 		}
 	}
-	if len(sent) != 8 || slices.Contains(sent, withheld) || !slices.Equal(p.gaps, []block.ID{withheld.ID()}) {
+	if len(sent) != 8 || slices.Contains(sent, withheld.Hash) || !slices.Equal(p.gaps, []block.Ref{withheld.Ref()}) {
 		t.Errorf("%d blocks were sent and %d reported as gaps, expected 8 and only the withheld one", len(sent), len(p.gaps))
 	}
 }
