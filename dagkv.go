@@ -24,6 +24,7 @@ import (
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
+	"github.com/norvane/dagkv/internal/watermark"
 )
 
 // relayCacheBytes sizes each cache of a relay, which serves hundreds of subscribers from it.
@@ -34,6 +35,8 @@ type Node struct {
 	// replicaRun changes under both storeGate and runMutex, so either suffices to read it.
 	*replicaRun
 	runMutex sync.Mutex
+	// watermark belongs to the current run.
+	watermark *watermark.Tracker
 	// endedSessions passes the last status of a session to a rebuild that is waiting for a peer.
 	endedSessions chan syncer.PeerStatus
 
@@ -79,7 +82,7 @@ func Init(dataDirectory, credentialsFile string) (err error) {
 	if view := replicaStore.View(); view.End+view.StagedCount > 0 {
 		return fmt.Errorf("%w: %s", ErrDirectoryNotEmpty, dataDirectory)
 	}
-	if _, err := checkDirectoryIdentity(replicaStore, dataDirectory, credentials.Name); err != nil {
+	if err := watermark.NewTracker(dataDirectory, credentials.Name).Record(0); err != nil {
 		return err
 	}
 	return syncer.CreateDataset(replicaStore, credentials.Name, time.Now())
@@ -101,6 +104,7 @@ func Open(options Options) (*Node, error) {
 	n := &Node{credentials: credentials, logger: options.Logger, readBudget: newReadBudget(credentials.Role == identity.RoleRelay)}
 	n.options, n.endedSessions = options, make(chan syncer.PeerStatus)
 	n.departedPeers, _ = lru.New[string, departedPeer](maxDepartedPeers) // It fails only for a size below 1.
+	n.watermark = watermark.NewTracker(options.DataDirectory, credentials.Name)
 	if n.logger == nil {
 		n.logger = slog.New(slog.DiscardHandler)
 	}
@@ -132,12 +136,12 @@ func Open(options Options) (*Node, error) {
 }
 
 func (n *Node) startFirstRun(replicaStore *store.Store) error {
-	restored, err := checkDirectoryIdentity(replicaStore, n.options.DataDirectory, n.credentials.Name)
+	isStale, err := n.checkWatermark(replicaStore)
 	if err != nil {
 		return err
 	}
-	if restored {
-		n.logger.Warn("this data directory is a copy; recovering before serving", "directory", n.options.DataDirectory)
+	if isStale {
+		n.logger.Warn("this data directory is a copy or has been rolled back; recovering before serving", "directory", n.options.DataDirectory)
 	}
 	return n.startRun(replicaStore, Counters{})
 }

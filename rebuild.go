@@ -71,8 +71,8 @@ func (n *Node) runRebuilds() {
 // rebuildIndex starts the run that follows stopped.
 func (n *Node) rebuildIndex(stopped *replicaRun) error {
 	return stopped.store.Rebuild(n.closing, func(rebuilt *store.Store) error {
-		// The record of the directory's identity was in the index.
-		if _, err := checkDirectoryIdentity(rebuilt, n.options.DataDirectory, n.credentials.Name); err != nil {
+		// The rebuilt log may be shorter than the watermark.
+		if _, err := n.checkWatermark(rebuilt); err != nil {
 			return err
 		}
 		if err := stopped.replica.TransferReadiness(rebuilt); err != nil {

@@ -25,7 +25,7 @@ type replicaRun struct {
 	running  context.Context
 	cancel   context.CancelCauseFunc
 	replaced chan struct{}
-	// syncTasks counts the goroutines that drive replica.
+	// syncTasks counts the goroutines that drive replica and the watermark.
 	syncTasks sync.WaitGroup
 	stopOnce  sync.Once
 }
@@ -51,6 +51,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	run.running, run.cancel = context.WithCancelCause(n.closing)
 	replica.Tick(time.Now())
 	run.syncTasks.Go(func() { replica.Run(run.running) })
+	run.syncTasks.Go(func() { n.trackWatermark(run) })
 	n.storeGate.Lock()
 	defer n.storeGate.Unlock()
 	n.runMutex.Lock()
@@ -67,6 +68,7 @@ func (n *Node) stopRun(run *replicaRun, cause error) {
 		n.storeGate.Unlock() //nolint:staticcheck // It waits for the calls in progress.
 		run.syncTasks.Wait()
 		run.replica.Close()
+		_ = n.watermark.Record(run.store.View().End) // A lower watermark is still valid.
 	})
 }
 

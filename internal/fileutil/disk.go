@@ -13,7 +13,7 @@ import (
 // Disk is the operating system's file system. Unlike vfs.Default, it gives new files mode 0600.
 var Disk vfs.FS = privateFS{vfs.Default}
 
-// IdentityFileName is an empty file in a data directory, whose ReadIdentity tells that directory from its copies.
+// IdentityFileName is an empty file in a data directory, whose ReadIdentity tells clients that directory from its copies.
 const IdentityFileName = "IDENTITY"
 
 type privateFS struct{ vfs.FS }

@@ -13,6 +13,7 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/fleet/record"
 	"github.com/norvane/dagkv/internal/testkit/fleet/scenario"
 	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
+	"github.com/norvane/dagkv/internal/watermark"
 )
 
 // faultSlot names something that has at most one fault at a time.
@@ -117,7 +118,7 @@ func (n *node) beginProcessFault(ctx context.Context, action scenario.Action) er
 	case scenario.Restore:
 		return n.replaceDisk(ctx, n.backupBlocks, func() error { return nodeprocess.CloneDirectory(backupDirectory, dataDirectory, n.Group.DiskMB == 0) })
 	case scenario.Rollback:
-		return n.replaceDisk(ctx, n.backupBlocks, func() error { return rollBackDirectory(backupDirectory, dataDirectory) })
+		return n.replaceDisk(ctx, n.backupBlocks, func() error { return rollBackDirectory(backupDirectory, dataDirectory, n.Name) })
 	case scenario.Upgrade:
 		n.kill()
 		n.process.Config.Binary = n.runner.Binary
@@ -129,13 +130,12 @@ func (n *node) beginProcessFault(ctx context.Context, action scenario.Action) er
 	}
 }
 
-// rollBackDirectory restores a backup as a disk image would: the file by which a node detects a copy keeps its inode.
-func rollBackDirectory(backupDirectory, dataDirectory string) error {
-	identityFile, savedFile := filepath.Join(dataDirectory, "IDENTITY"), backupDirectory+".identity"
-	if err := os.Rename(identityFile, savedFile); err != nil {
+// rollBackDirectory restores a backup as a disk image would: the node finds a watermark that matches its files.
+func rollBackDirectory(backupDirectory, dataDirectory, deviceName string) error {
+	if err := nodeprocess.CloneDirectory(backupDirectory, dataDirectory, true); err != nil {
 		return err
 	}
-	return errors.Join(nodeprocess.CloneDirectory(backupDirectory, dataDirectory, true), os.Rename(savedFile, identityFile))
+	return watermark.NewTracker(dataDirectory, deviceName).Record(0)
 }
 
 // replaceDisk first waits until the node reports that a peer holds each of its writes.

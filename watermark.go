@@ -1,0 +1,72 @@
+package dagkv
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/syncer"
+	"github.com/norvane/dagkv/internal/watermark"
+)
+
+const (
+	// watermarkInterval is the least time between two watermarks of a running node, each of which costs two fsyncs.
+	watermarkInterval = 2 * time.Second
+	// identitySetting is what format 1 has in place of a watermark: the identity of fileutil.IdentityFileName, and the device's name.
+	identitySetting = "identity"
+)
+
+// checkWatermark makes replicaStore recovering if its directory is a copy, has been rolled back, or was another device's.
+func (n *Node) checkWatermark(replicaStore *store.Store) (isStale bool, err error) {
+	end := replicaStore.View().End
+	verdict, highestEnd, err := n.watermark.Check(end)
+	if err != nil {
+		return false, err
+	}
+	identityPath := filepath.Join(n.options.DataDirectory, fileutil.IdentityFileName)
+	fileIdentity, err := fileutil.ReadIdentity(identityPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fileutil.WriteFile(fileutil.Disk, identityPath, nil)
+	}
+	recorded, settingError := replicaStore.GetSetting(identitySetting)
+	if err = errors.Join(err, settingError); err != nil {
+		return false, err
+	}
+	matchesFormat1 := string(recorded) == fmt.Sprintf("%s %s", fileIdentity, n.credentials.Name)
+	isCurrent := verdict == watermark.Current || verdict == watermark.Absent && matchesFormat1
+	if isStale = !isCurrent && max(end, highestEnd) > 0; isStale {
+		if err := errors.Join(replicaStore.PutSettings(syncer.RecoveringSetting()), replicaStore.Sync()); err != nil {
+			return false, err
+		}
+	}
+	// A full disk must not prevent a start. trackWatermark tries again.
+	if n.watermark.Record(end) == nil && matchesFormat1 {
+		// A new identity keeps a rollback to the files of format 1 from matching again.
+		_ = fileutil.WriteFile(fileutil.Disk, identityPath, nil)
+	}
+	return isStale, nil
+}
+
+// trackWatermark records the length of the durable log until run ends. It has no timer while that length stays the same.
+func (n *Node) trackWatermark(run *replicaRun) {
+	for isFailing := false; ; {
+		view := run.store.View()
+		err := n.watermark.Record(view.End)
+		if err != nil && !isFailing {
+			n.logger.Warn("a rollback to this state cannot be detected without a peer until the disk recovers", "error", err)
+		}
+		isFailing = err != nil
+		select {
+		case <-run.running.Done():
+			return
+		case <-time.After(watermarkInterval):
+		}
+		if !isFailing && run.waitFor(n.closing, view.Superseded()) != nil {
+			return
+		}
+	}
+}
