@@ -3,22 +3,12 @@ package dagkv
 import (
 	"context"
 	"path/filepath"
-	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
-)
-
-// Open gives the peers time to report that this disk was rolled back. How long
-// depends on how far a connection has got, so that a start without a network stays quick.
-const (
-	// unconnectedCheckTimeout is used in full only by a network that neither connects nor fails.
-	unconnectedCheckTimeout = 700 * time.Millisecond
-	connectedCheckTimeout   = 2 * time.Second
-	answeredCheckTimeout    = 5 * time.Second
 )
 
 func (n *Node) startNetwork(options Options) (err error) {
@@ -42,20 +32,6 @@ func (n *Node) startNetwork(options Options) (err error) {
 	})
 	n.waitForRollbackCheck()
 	return nil
-}
-
-func (n *Node) waitForRollbackCheck() {
-	for start := time.Now(); n.replica.State() == syncer.StateReady && !n.replica.HasCheckedPeers(); time.Sleep(time.Millisecond) {
-		timeout := unconnectedCheckTimeout
-		if received, sent := n.overlay.ByteCounts(); received > 0 {
-			timeout = answeredCheckTimeout
-		} else if sent > 0 {
-			timeout = connectedCheckTimeout
-		}
-		if time.Since(start) >= timeout {
-			return
-		}
-	}
 }
 
 func (n *Node) isRevoked(name string) bool {
