@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// deviceCountSetting has the number of slots of the device table. Each is a setting of its own.
-	deviceCountSetting  = "devices"
+	// deviceTableSetting has the table's number of slots, and the name of its owner. Each slot is a setting of its own.
+	deviceTableSetting  = "devices"
 	deviceSettingPrefix = "device/"
 	// A version 1 store has the relays' names, one per line, and each peer's run ID and merged count.
 	version1RelaysSetting, version1CounterPrefix = "relays", "counter/"
@@ -51,14 +51,21 @@ type deviceSession struct {
 	pendingSlots []int
 }
 
+// loadDevices drops the relays of a table that another device saved. The directory may have been
+// prepared by relays that are not in this fleet, and peers name the ones that are.
 func (r *Replica) loadDevices() error {
-	value, err := r.store.GetSetting(deviceCountSetting)
-	saved := make([][]byte, codec.NewReader(value).Count(readiness.RelayCapacity))
+	value, err := r.store.GetSetting(deviceTableSetting)
+	reader := codec.NewReader(value)
+	saved := make([][]byte, reader.Count(readiness.RelayCapacity))
+	isOwn := string(reader.Rest()) == r.config.Name
 	for slot := 0; slot < len(saved) && err == nil; slot++ {
 		saved[slot], err = r.store.GetSetting(deviceSettingPrefix + strconv.Itoa(slot))
+		if device, _ := readiness.DecodeDevice(saved[slot]); !isOwn && device.IsRelay && device.Name != r.config.Name {
+			saved[slot] = nil
+		}
 	}
 	r.devices.table = readiness.NewTable(readiness.Identity{Name: r.config.Name, IsRelay: r.config.IsRelay, IsRevoked: r.config.IsRevoked}, saved)
-	if value == nil && err == nil {
+	if value == nil && err == nil && r.config.IsRelay {
 		value, err = r.store.GetSetting(version1RelaysSetting)
 		for line := range strings.Lines(string(value)) {
 			r.devices.table.AddRelay(strings.TrimSuffix(line, "\n"))
@@ -82,7 +89,7 @@ func (r *Replica) saveDevices(destination *store.Store) error {
 		d.savedGeneration = generation
 		d.table.MarkAllUnsaved()
 	}
-	settings := []store.Setting{{Name: deviceCountSetting, Value: codec.AppendUints(nil, uint64(d.table.Len()))}}
+	settings := []store.Setting{{Name: deviceTableSetting, Value: append(codec.AppendUints(nil, uint64(d.table.Len())), r.config.Name...)}}
 	for _, device := range d.table.TakeUnsaved() {
 		settings = append(settings, store.Setting{Name: deviceSettingPrefix + strconv.Itoa(device.Slot), Value: device.Data})
 	}

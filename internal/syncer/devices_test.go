@@ -84,6 +84,19 @@ func TestVersion1CounterReportsARollback(t *testing.T) {
 	network.runUntil(time.Second, "the tablet recovers", func() bool { return tablet.State() == StateRecovering })
 }
 
+func TestRelayThatPreparedADirectoryIsNotAwaited(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("preparer", true), network.addNode("tablet", false)
+	relay.write("history", 1)
+	relay.name = "relay"
+	relay.restartInState(StateReady)
+	network.connect(tablet, relay)
+	network.runFor(3 * time.Second)
+	tablet.replaceDisk(StateJoining)
+	network.connect(tablet, relay)
+	tablet.expectReadyWithKey("history/0")
+}
+
 func TestOnlyRelaysExchangeDevices(t *testing.T) {
 	for _, isRelay := range []bool{false, true} {
 		node := newTestNetwork(t).addNode("node", isRelay)
