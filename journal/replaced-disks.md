@@ -9,39 +9,75 @@ returned older values than before: it had shown blocks from one side of a partit
 The disk remembers nothing, and the device may have been connected to any relay. No rule is both exact and available: one that
 waits for every relay lets one closed depot stop all restores.
 
-## Options
+## The first design, in commit fbfa372
 
-Only the last was built.
-
-| Option | Verdict |
+| Option | Verdict then |
 |---|---|
-| Wait for as many blocks as peers remember the device having | It was in place. The peers that know the number are on the other side too, and a count says nothing once both sides have written. |
+| Wait for as many blocks as peers remember the device having | Not enough alone. The peers that know the number are on the other side too, and a count says nothing once both sides have written. |
 | Wait only for the relays that the device was last connected to | A tablet fails over during the partition, where this side cannot see it. |
 | Delay only while a relay is known to be lost | A silent loss takes up to 25 s to notice, and a slow link is no loss at all. |
 | A barrier for every node that is not ready | A new tablet has shown nothing, and would wait whenever any of 60 relays had just failed. |
-| A barrier for known devices, with a timeout | Kept. No backwards read in `audit-partitioned-disks` or `audit-random-disks`. |
-
-## The barrier
-
-A relay names its heads to a known device only after it has asked every other relay for theirs and merged them. Without a
-fault, that costs a round trip between relays and the time for those heads to arrive.
-
-- Relays tell each other which devices they have served, and save that. Each also saves the names of its relay peers, since it may restart within the partition.
-- A barrier releases only the devices that asked before it started. The release outlives the connection, which can be shorter than a barrier.
-- The device is told that it needs a relay. Otherwise it would take a neighbour's heads when its link to the relay drops.
-- An emptied relay may reach only tablets, so they remember that it belongs to a fleet of several relays.
-- The timeout is 5 minutes from the loss, which covers a reboot or a network change. That is a judgement, not a measurement. If each of 60 relays has
-  one longer outage a day, about a fifth of all restores wait, for half of that time on average.
+| A barrier in the relay for known devices, for at most 5 minutes | Built. No backwards read in `audit-partitioned-disks` or `audit-random-disks`. |
 
 A first version never became ready from a relay that it reached late: the set of peers to wait for froze 5 s after the first
 contact, even if that was a tablet. The simulator's check also found nothing in a build without the barrier, in 400 seeds. A tablet's
 standby carries its blocks across nearly every random partition, so the simulator now cuts both together, and that build fails.
 
-## Rolled-back images
+The timeout was wrong: a wiped tablet served a value older than one that it had acknowledged, and no scenario lasted long enough to see it. Three tables also
+recorded what a device had announced, each with its own merge rule. A lost `hello` lowered a counter, a quick reconnect broadcast a zero, and one table had no limit.
 
-Only a relay that had met the tablet could report its rollback, and a restarted tablet draws two of 60. Relays now share a
-tablet's counter when its session ends, which every rollback includes. Asking all relays at each connection would be exact, but would
-add a round trip between relays to every normal restart.
+## One table
+
+A mark is (epoch, merged count, run). It merges by maximum, and only a finished recovery raises the epoch. The maximum alone is not enough: a rolled-back
+tablet that writes offline passes its old count. So `hello` carries the count at the start of the run, and a peer ignores a run that its mark proves to be rolled back.
+
+Asking all relays for the mark at each connection would be exact, but would add a round trip between relays to every normal restart. Relays share it when a session ends.
+
+## Who runs the barrier
+
+| Option | Verdict |
+|---|---|
+| The relay, as before, without the timeout | Not built. It waits for ever for a relay that it is not connected to, as with `--discovery=false`. It keeps a waiter per device, and the device cannot name what it waits for. |
+| The device asks each relay, through the tree | Kept. Nobody else keeps state, and it works behind other tablets. It costs the device one answer per relay. |
+
+## The timeouts
+
+| Was | Now |
+|---|---|
+| 5 minutes for a lost relay, in three places | Until it answers or is revoked. |
+| 10 s for the remembered block count | Until the count is reached, or every device has answered. The mark excludes unreplicated writes, which never return. Above 32 tablets only the count ends it. |
+| 15 s for the parents of salvaged writes | Until a pass finds all of them staged and the sweep has ended. The targets then contain every parent that exists. |
+| 15 s for a peer that has left | None on a tablet if that peer remembers it. It stays on a relay: one of its tablets is always leaving with unsent writes, and the count still guards it. |
+| 2.5 s and 5 s for peers to connect | Kept. They wait for peers that nobody has named. |
+| 0.7 to 5 s at a normal start, for a peer to report a disk image | Kept, since a tablet must start offline. |
+
+The last row is why a restart can take more than 2 s. From SIGKILL to the first read, three runs each on a shared machine, with two relays as seeds:
+
+| Links | Before | After |
+|---|---|---|
+| Both sound | 0.04 to 0.08 s | 0.08 s |
+| Both accept and stay silent | 2.03 s | 2.03 s |
+| One sound, one silent | 5.03 s | 2.02 s: the sound one's bytes no longer count as an answer of the other |
+| Both stall in the handshake | 5.03 s | 5.03 s |
+
+A shorter wait would serve a rolled-back image while a peer is in reach. Skipping it when the machine has not rebooted would miss a restored volume.
+
+## Sharing the table
+
+Each relay sending all of its records to all others on each connection would cost an emptied relay 59 copies of 200 kB. Flooding along the tree would repeat the table at each
+change of root. Instead the reporter sends changes to its neighbours, and each relay compares bucket digests with one neighbour a second, and only after a change.
+Counts that change while a device stays connected are sent once per 15 ms times the fleet's size.
+
+With 60 tables, 4,000 connected tablets and 250 writes/s, a relay receives 5.8 kB/s of records and digests, without framing (`TestFullFleetCostsARelayFewBytes`).
+An idle mesh sends nothing. Listing 4,060 devices takes 2.3 ms on a shared machine.
+
+## Wrong guesses
+
+- A relay republished the record of a tablet that had left it whenever it learned a higher mark, and so overwrote the new relay's report. A seeded test of the tables found it.
+- The machine skipped its last step if the phase changed during the fsync of the ready state. A third of twelve parallel runs of one test hung.
+- A relay that had prepared a directory stayed in the table of every copy, and no wiped device became ready. The relays of another device's table are now dropped.
+- An emptied relay that reaches only tablets must learn that other relays exist, so each relay names one to its tablets.
+- `?wait=relay` on a relay starved while the other relay trailed a tablet, since only the writes that no peer had confirmed were asked about.
 
 ## Duplicates after a partition
 
