@@ -152,8 +152,8 @@ func TestFixturesOpenWithoutSalvage(t *testing.T) {
 			directory := copyDirectory(t, filepath.Join("testdata", "v"+strconv.Itoa(format), name))
 			replicaStore, err := store.Open(store.Options{Directory: directory, Manual: true})
 			requireNoError(t, err)
-			salvaged, err := replicaStore.GetSetting(store.SalvagedSetting)
-			if requireNoError(t, errors.Join(err, replicaStore.Close())); salvaged != nil {
+			isRebuilt := replicaStore.IsRebuilt()
+			if requireNoError(t, replicaStore.Close()); isRebuilt {
 				t.Errorf("%s of format %d was salvaged", name, format)
 			}
 		}

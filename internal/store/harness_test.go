@@ -346,11 +346,7 @@ func (s *testStore) requireVerified() {
 	}
 }
 
-func (s *testStore) isSalvaged() bool {
-	value, err := s.GetSetting(SalvagedSetting)
-	requireNoError(s.t, err)
-	return value != nil
-}
+func (s *testStore) isSalvaged() bool { return s.IsRebuilt() }
 
 // flipByte damages the byte at offset, which counts from the end of the file if it is negative.
 func flipByte(t testing.TB, fs vfs.FS, path string, offset int64) {

@@ -43,7 +43,7 @@ func Open(options Options) (_ *Store, err error) {
 
 func newStore(options Options) *Store {
 	directory := layout.Directory{FS: options.FS, Path: options.Directory}
-	return &Store{options: options, directory: directory, files: mergelog.Files{Directory: directory.GetChild(layout.LogDirectoryName)}, indexDamaged: make(chan struct{})}
+	return &Store{options: options, directory: directory, files: mergelog.Files{Directory: directory.GetChild(layout.LogDirectoryName)}, rebuild: recovery.NewRebuild(directory)}
 }
 
 func (s *Store) start(ctx context.Context) error {

@@ -7,38 +7,46 @@ import (
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
-	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
-// SalvagedSetting is set when Open or Rebuild has salvaged the log. Log positions have then
-// changed, and blocks that were visible may be gone. Whoever acts on it deletes it.
-const SalvagedSetting = "salvaged"
+// salvagedSetting is what format 1 has in place of recovery.PhaseUnacknowledged.
+const salvagedSetting = "salvaged"
+
+// IsRebuilt reports whether Open or Rebuild has rebuilt all or part of the store since the last AcknowledgeRebuild.
+// Log positions have then changed, and blocks that were visible may be gone.
+func (s *Store) IsRebuilt() bool { return s.rebuild.HasChangedLog() }
+
+// AcknowledgeRebuild makes settings durable, which record the consequences of IsRebuilt, and then ends that.
+func (s *Store) AcknowledgeRebuild(settings ...Setting) error {
+	if err := errors.Join(s.PutSettings(settings...), s.Sync()); err != nil {
+		return err
+	}
+	return s.rebuild.Acknowledge()
+}
 
 // reportIndexDamage asks the store's owner for a Rebuild.
 func (s *Store) reportIndexDamage(cause error) {
-	err := fmt.Errorf("%w: a part of the index is unreadable, and the node will rebuild it: %w", ErrDamaged, cause)
-	if s.indexDamage.CompareAndSwap(nil, &err) {
+	s.rebuild.ReportDamage(fmt.Errorf("%w: a part of the index is unreadable, and the node will rebuild it: %w", ErrDamaged, cause), func() {
 		s.options.Logger.Error("the index is corrupt and will be rebuilt", "error", cause)
 		// The next Open may be offline, and must not discard the state behind a horizon then.
 		if view := s.View(); view != nil && view.Horizon.End == 0 {
-			_ = recovery.NewSalvage(s.directory).MarkIndexCorrupt() // Otherwise the next run finds the damage again.
+			_ = s.rebuild.Require(recovery.PhaseDiscard) // Otherwise the next run finds the damage again.
 		}
-		close(s.indexDamaged)
-	}
+	})
 }
 
 // IndexDamaged returns a channel that is closed once the store needs a Rebuild.
-func (s *Store) IndexDamaged() <-chan struct{} { return s.indexDamaged }
+func (s *Store) IndexDamaged() <-chan struct{} { return s.rebuild.Needed() }
 
 // HasDamagedIndex reports whether the store needs a Rebuild.
-func (s *Store) HasDamagedIndex() bool { return s.indexDamage.Load() != nil }
+func (s *Store) HasDamagedIndex() bool { return s.rebuild.GetCause() != nil }
 
 // ClassifyError returns the ErrDamaged that names the remedy if a damaged index caused err, and otherwise err.
 func (s *Store) ClassifyError(err error) error {
-	if damage := s.indexDamage.Load(); damage != nil && (index.IsCorruption(err) || fileutil.IsUnreadable(err)) {
-		return *damage
+	if damage := s.rebuild.GetCause(); damage != nil && (index.IsCorruption(err) || fileutil.IsUnreadable(err)) {
+		return damage
 	}
 	return err
 }
@@ -49,12 +57,11 @@ func (s *Store) ClassifyError(err error) error {
 func (s *Store) Rebuild(ctx context.Context, accept func(*Store) error) (err error) {
 	defer func() {
 		if err != nil {
-			failure := fmt.Errorf("rebuild the damaged index: %w", err)
-			s.indexDamage.Store(&failure)
+			s.rebuild.ReportFailure(fmt.Errorf("rebuild the damaged index: %w", err))
 		}
 	}()
 	if !s.hasClosedFiles {
-		if err := recovery.NewSalvage(s.directory).MarkIndexCorrupt(); err != nil {
+		if err := s.rebuild.Require(recovery.PhaseDiscard); err != nil {
 			return err
 		}
 		_ = s.closeFiles() // It reports the damage again. Acknowledged commits are durable.
@@ -70,32 +77,29 @@ func (s *Store) Rebuild(ctx context.Context, accept func(*Store) error) (err err
 	return next.ClassifyError(err)
 }
 
-// openFiles opens the index, replays the log, and recovers from damage to either.
+// openFiles opens the index and replays the log. It is the only code that runs the phases of a rebuild.
+// If the store cannot open at all, it starts one without asking its owner, since nothing could be served from that index.
 func (s *Store) openFiles(ctx context.Context) error {
-	salvage := recovery.NewSalvage(s.directory)
-	isCorrupt, err := salvage.IsIndexCorrupt()
-	if err == nil && !isCorrupt {
-		err = s.openIndexAndLog(ctx)
-		isCorrupt = errors.Is(err, index.ErrCorrupt) || err != nil && s.HasDamagedIndex()
-	}
-	if !isCorrupt {
+	if err := s.rebuild.LoadPhase(); err != nil {
 		return err
 	}
-	if err != nil {
+	if s.rebuild.GetPhase() != recovery.PhaseDiscard {
+		err := s.openIndexAndLog(ctx)
+		if err == nil || !errors.Is(err, index.ErrCorrupt) && !s.HasDamagedIndex() {
+			return err
+		}
 		s.reportIndexDamage(err)
 	}
 	s.options.Logger.Warn("rebuilding the index from the log")
-	if err := salvage.DiscardIndex(); err != nil {
+	if err := s.rebuild.DiscardIndex(); err != nil {
 		return fmt.Errorf("discard the corrupt index: %w", err)
 	}
-	s.indexDamage.Store(nil)
-	s.indexDamaged, s.obsoleteSegments = make(chan struct{}), nil
+	s.obsoleteSegments = nil
 	return s.openIndexAndLog(ctx)
 }
 
 // recoverLog cuts the log at its damage, if any, and ingests the salvage directory, if any.
 func (s *Store) recoverLog(ctx context.Context, damage error) error {
-	salvage := recovery.NewSalvage(s.directory)
 	if damage == nil && s.state.GetCopiedEnd() > s.frontier.End {
 		damage = fmt.Errorf("%w: the log ends at position %d, and had reached %d", ErrDamaged, s.frontier.End, s.state.GetCopiedEnd())
 	}
@@ -105,7 +109,7 @@ func (s *Store) recoverLog(ctx context.Context, damage error) error {
 	}
 	if damage != nil {
 		s.options.Logger.Error("the end of the log is damaged; salvaging its valid records", "error", damage)
-		err := salvage.CutLog(&s.writer)
+		err := s.rebuild.CutLog(&s.writer)
 		if err == nil {
 			err = s.state.TruncateValues(s.frontier.End)
 		}
@@ -113,24 +117,28 @@ func (s *Store) recoverLog(ctx context.Context, damage error) error {
 			return fmt.Errorf("cut the damaged log: %w", err)
 		}
 	}
-	if isPending, err := salvage.IsPending(); isPending {
-		if err := s.ingestSalvage(ctx, salvage); err != nil {
-			return fmt.Errorf("salvage the log: %w", err)
-		}
-	} else if err != nil {
-		return err
+	if err := s.ingestSalvage(ctx); err != nil {
+		return fmt.Errorf("salvage the log: %w", err)
 	}
 	orphanNames, err := s.getOrphanFiles().List()
 	s.hasOrphans.Store(len(orphanNames) > 0)
 	return err
 }
 
-func (s *Store) ingestSalvage(ctx context.Context, salvage recovery.Salvage) error {
-	// This commit starts a segment, whose header excludes the damage from later replays.
-	if err := errors.Join(s.PutSettings(Setting{SalvagedSetting, keyspace.Present}), s.Sync()); err != nil {
+// ingestSalvage runs recovery.PhaseIngest if it is due.
+func (s *Store) ingestSalvage(ctx context.Context) error {
+	unacknowledged, err := s.GetSetting(salvagedSetting)
+	if unacknowledged != nil {
+		err = s.rebuild.Require(recovery.PhaseIngest)
+	}
+	if err != nil || !s.rebuild.HasChangedLog() || s.rebuild.GetPhase() == recovery.PhaseUnacknowledged {
 		return err
 	}
-	return salvage.Drain(func(records *mergelog.RecordScanner, remainingBytes int64) error {
+	// This commit starts a segment, whose header excludes the damage from later replays.
+	if err := errors.Join(s.PutSettings(Setting{Name: salvagedSetting}), s.Sync()); err != nil {
+		return err
+	}
+	return s.rebuild.Drain(func(records *mergelog.RecordScanner, remainingBytes int64) error {
 		return errors.Join(s.ingestFile(ctx, records, remainingBytes-recentLogBytes), s.Sync())
 	})
 }

@@ -14,7 +14,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -126,10 +125,7 @@ type Store struct {
 
 	// obsoleteSegments await their removal. checkpointMutex guards them.
 	obsoleteSegments []uint64
-	// indexDamage is the first corruption of the index in this run.
-	indexDamage atomic.Pointer[error]
-	// indexDamaged is closed when indexDamage is set.
-	indexDamaged chan struct{}
+	rebuild          *recovery.Rebuild
 	// hasClosedFiles is set by Close and Rebuild.
 	hasClosedFiles bool
 	hasOrphans     atomic.Bool
@@ -164,7 +160,10 @@ func (s *Store) MergedCount() uint64 { return s.mergedCount.Load() }
 
 // WriteError returns the failure of the last commit or fsync, or damage to the index, or nil.
 func (s *Store) WriteError() error {
-	if err := cmp.Or(s.indexDamage.Load(), s.writeError.Load()); err != nil {
+	if cause := s.rebuild.GetCause(); cause != nil {
+		return cause
+	}
+	if err := s.writeError.Load(); err != nil {
 		return *err
 	}
 	return nil

@@ -19,8 +19,8 @@ const (
 
 // acceptSalvage makes the replica recovering if Open has salvaged its store: reads must not go backwards.
 func (r *Replica) acceptSalvage() error {
-	if value, err := r.store.GetSetting(store.SalvagedSetting); value == nil {
-		return err
+	if !r.store.IsRebuilt() {
+		return nil
 	}
 	return r.endSalvage(r.store, RecoveringSetting())
 }
@@ -48,7 +48,7 @@ func (r *Replica) endSalvage(salvaged *store.Store, state store.Setting) error {
 	if err := r.config.FS.RemoveAll(r.getDownloadDirectory()); err != nil {
 		return err
 	}
-	return errors.Join(salvaged.PutSettings(state, store.Setting{Name: store.SalvagedSetting}), salvaged.Sync())
+	return salvaged.AcknowledgeRebuild(state)
 }
 
 // maintainDisk does one step of the work that damage causes, and reports whether there is more.

@@ -9,60 +9,35 @@ import (
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
-// rebuildFileName marks the index as corrupt until it has been removed.
-const rebuildFileName = "REBUILD"
-
-// Salvage holds the log files that the replay cannot use, until their valid packs have been ingested as if a peer
-// had sent them: those above a lost block stay staged until it returns. Damage after the checkpoint moves the
-// segments from there on; a corrupt index moves every file. Each step can be repeated.
-type Salvage struct {
-	root          layout.Directory
-	log, salvaged mergelog.Files
-}
-
-// NewSalvage returns the salvage of the store in root.
-func NewSalvage(root layout.Directory) Salvage {
-	return Salvage{root, mergelog.Files{Directory: root.GetChild(layout.LogDirectoryName)}, mergelog.Files{Directory: root.GetChild(layout.SalvageDirectoryName)}}
-}
-
-// MarkIndexCorrupt makes IsIndexCorrupt true until DiscardIndex succeeds.
-func (s Salvage) MarkIndexCorrupt() error {
-	return fileutil.WriteFile(s.root.FS, s.root.Join(rebuildFileName), nil)
-}
-
-// IsIndexCorrupt reports whether DiscardIndex is due.
-func (s Salvage) IsIndexCorrupt() (bool, error) { return s.root.Contains(rebuildFileName) }
-
-// IsPending reports whether Drain is due.
-func (s Salvage) IsPending() (bool, error) { return s.root.Contains(layout.SalvageDirectoryName) }
-
-// DiscardIndex moves the whole log to the salvage, and removes the index, which must be closed.
-func (s Salvage) DiscardIndex() error {
-	names, err := s.log.List()
-	if err = errors.Join(err, s.MarkIndexCorrupt()); err == nil {
-		err = s.moveFiles(s.log.Directory, names, "")
+// DiscardIndex runs PhaseDiscard, and clears the cause. The index must be closed, and nothing else may use r.
+func (r *Rebuild) DiscardIndex() error {
+	names, err := r.log.List()
+	if err = errors.Join(err, r.Require(PhaseDiscard)); err == nil {
+		err = r.moveFiles(r.log.Directory, names, "")
 	}
 	// The log positions that name the copy files are about to change.
-	copies := s.root.GetChild(layout.CopyDirectoryName)
+	copies := r.root.GetChild(layout.CopyDirectoryName)
 	if err == nil {
 		names, err = copies.List()
 	}
 	if err == nil && len(names) > 0 {
-		err = s.moveFiles(copies, names, "")
+		err = r.moveFiles(copies, names, "")
 	}
 	if err == nil {
-		err = errors.Join(s.root.GetChild(layout.IndexDirectoryName).RemoveAll(), s.root.Sync())
+		err = errors.Join(r.root.GetChild(layout.IndexDirectoryName).RemoveAll(), r.root.Sync())
 	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.root.FS.Remove(s.root.Join(rebuildFileName)), s.root.Sync())
+	r.cause.Store(nil)
+	r.needed = make(chan struct{})
+	return r.advance(PhaseDiscard, PhaseIngest)
 }
 
-// CutLog moves the segments that follow a damaged replay to the salvage, and copies the one in which it ended.
-func (s Salvage) CutLog(replayed *mergelog.Writer) error {
-	numbers, err := s.log.ListSegments(replayed.ID().Number)
-	if err != nil {
+// CutLog starts PhaseIngest for the segments that follow a damaged replay, and for a copy of the one in which it ended.
+func (r *Rebuild) CutLog(replayed *mergelog.Writer) error {
+	numbers, err := r.log.ListSegments(replayed.ID().Number)
+	if err = errors.Join(err, r.Require(PhaseIngest)); err != nil {
 		return err
 	}
 	var names []string
@@ -73,13 +48,13 @@ func (s Salvage) CutLog(replayed *mergelog.Writer) error {
 	if replayed.Offset() > 0 {
 		cutName = mergelog.FileID{Number: replayed.ID().Number - 1}.GetName()
 	}
-	return s.moveFiles(s.log.Directory, names, cutName)
+	return r.moveFiles(r.log.Directory, names, cutName)
 }
 
 // moveFiles moves files of source to the salvage directory, and copies one there unless copiedName is empty.
-func (s Salvage) moveFiles(source layout.Directory, names []string, copiedName string) error {
-	existing, err := s.salvaged.List()
-	if err = errors.Join(err, s.salvaged.Create()); err != nil {
+func (r *Rebuild) moveFiles(source layout.Directory, names []string, copiedName string) error {
+	existing, err := r.salvaged.List()
+	if err = errors.Join(err, r.salvaged.Create()); err != nil {
 		return err
 	}
 	// An interrupted recovery may have left other files of the same names.
@@ -87,16 +62,16 @@ func (s Salvage) moveFiles(source layout.Directory, names []string, copiedName s
 		for slices.Contains(existing, name) {
 			name += "+"
 		}
-		return s.salvaged.Join(name)
+		return r.salvaged.Join(name)
 	}
 	if copiedName != "" {
-		err = fileutil.LinkOrCopy(s.root.FS, source.Join(copiedName), getTarget(copiedName))
+		err = fileutil.LinkOrCopy(r.root.FS, source.Join(copiedName), getTarget(copiedName))
 	}
 	for i := len(names) - 1; i >= 0 && err == nil; i-- {
-		err = s.root.FS.Rename(source.Join(names[i]), getTarget(names[i]))
+		err = r.root.FS.Rename(source.Join(names[i]), getTarget(names[i]))
 	}
 	if err == nil {
-		err = s.salvaged.Sync()
+		err = r.salvaged.Sync()
 	}
 	if err != nil {
 		return err
@@ -104,16 +79,16 @@ func (s Salvage) moveFiles(source layout.Directory, names []string, copiedName s
 	return source.Sync()
 }
 
-// Drain passes each salvaged file to ingest, oldest first, and then removes it. ingest must make its
-// commits durable. remainingBytes is the size of that file and of those after it, without the copy files.
-func (s Salvage) Drain(ingest func(records *mergelog.RecordScanner, remainingBytes int64) error) error {
-	names, err := s.salvaged.List()
+// Drain runs PhaseIngest. It passes each salvaged file to ingest, oldest first, and then removes it. ingest
+// must make its commits durable. remainingBytes is the size of that file and of those after it, without the copy files.
+func (r *Rebuild) Drain(ingest func(records *mergelog.RecordScanner, remainingBytes int64) error) error {
+	names, err := r.salvaged.List()
 	if err != nil {
 		return err
 	}
 	remainingBytes := make([]int64, len(names)+1)
 	for i, name := range slices.Backward(names) {
-		info, err := s.root.FS.Stat(s.salvaged.Join(name))
+		info, err := r.root.FS.Stat(r.salvaged.Join(name))
 		if err != nil {
 			return err
 		}
@@ -123,7 +98,7 @@ func (s Salvage) Drain(ingest func(records *mergelog.RecordScanner, remainingByt
 		}
 	}
 	for i, name := range names {
-		records, err := s.salvaged.NewScanner(name)
+		records, err := r.salvaged.NewScanner(name)
 		if err != nil {
 			return err
 		}
@@ -131,9 +106,12 @@ func (s Salvage) Drain(ingest func(records *mergelog.RecordScanner, remainingByt
 			return err
 		}
 		// Removing each file in turn needs little more space than the log had.
-		if err := s.root.FS.Remove(s.salvaged.Join(name)); err != nil {
+		if err := r.root.FS.Remove(r.salvaged.Join(name)); err != nil {
 			return err
 		}
 	}
-	return errors.Join(s.salvaged.RemoveAll(), s.root.Sync())
+	if err := errors.Join(r.salvaged.RemoveAll(), r.root.Sync()); err != nil {
+		return err
+	}
+	return r.advance(PhaseIngest, PhaseUnacknowledged)
 }
