@@ -138,7 +138,7 @@ func TestSalvagedDeviceShowsItsOwnWritesBeforeItServes(t *testing.T) {
 			relay.write("damaged", 100)
 			tablet.write("damaged", 100)
 			tablet.write("own", 500)
-			tablet.damageLog(1000)
+			tablet.damageLog(1)
 			// The first rebuild stages the own writes. After the second, they remain only as orphans.
 			for range 2 {
 				tablet.close()
