@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/fleet"
 	"github.com/norvane/dagkv/internal/testkit/fleet/scenario"
 	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/packetlink"
 )
 
 const (
@@ -102,6 +104,11 @@ func runScenario(command *cobra.Command, scenarioFile string, options fleet.Opti
 	options.DataDirectory = cmp.Or(options.DataDirectory, filepath.Join(scratchDirectory, "data"))
 	if err := prepareRun(command, scenarioFile, scratchDirectory, &options); err != nil {
 		return err
+	}
+	if options.Scenario.NeedsPackets() && !packetlink.IsInNamespace() {
+		// The namespace has no route to a module proxy, so the build and the dataset come from here.
+		arguments := slices.Concat(os.Args[1:], []string{"--binary", options.Binary, "--prepared", options.PreparedDirectory})
+		return packetlink.RunInNamespace(command.Context(), arguments, command.OutOrStdout(), command.ErrOrStderr())
 	}
 	if command.Flags().Changed("seed") {
 		options.Scenario.Seed, _ = command.Flags().GetUint64("seed") // newRunCommand defines the flag.

@@ -15,6 +15,7 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/fleet/report"
 	"github.com/norvane/dagkv/internal/testkit/fleet/scenario"
 	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/packetlink"
 )
 
 func prepareOptions(t *testing.T, binary string, s *scenario.Scenario) Options {
@@ -79,6 +80,27 @@ func TestQuickScenarios(t *testing.T) {
 		t.Parallel()
 		checkResumedRun(t, binary)
 	})
+}
+
+func TestScenarioOnPacketLinks(t *testing.T) {
+	t.Parallel()
+	if !packetlink.EnterTestNamespace(t) {
+		return
+	}
+	binary := filepath.Join(t.TempDir(), "dagkv")
+	s, err := scenario.Parse([]byte(`
+groups:
+  - {name: relay, role: relay, count: 2, peers: [relay], max_copies: 1.1}
+  - {name: tablet, role: tablet, count: 2, peers: [relay], max_copies: 1.1, link: {round_trip: 20ms, loss_percent: 2, jitter: 10ms, cut_every: 2s}}
+steps:
+  - {do: load, nodes: [tablet], writes_per_second: 100}
+  - {do: sleep, for: 1s}
+  - {do: offline, nodes: [tablet-0], for: 1s}
+  - {do: sleep, for: 3s}`))
+	if err = errors.Join(err, nodeprocess.BuildBinary(t.Context(), binary)); err != nil {
+		t.Fatal(err)
+	}
+	runAndCheck(t, prepareOptions(t, binary, s))
 }
 
 // checkResumedRun interrupts a run, which kills all nodes under load, and runs it again on the same directories.

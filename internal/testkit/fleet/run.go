@@ -26,6 +26,7 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/fleet/record"
 	"github.com/norvane/dagkv/internal/testkit/fleet/scenario"
 	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
+	"github.com/norvane/dagkv/internal/testkit/packetlink"
 )
 
 const (
@@ -168,7 +169,13 @@ func (r *runner) createNodes() (err error) {
 	// Alone, a run takes its own loopback address, so that concurrent runs can use the same ports.
 	// Otherwise it advertises a host name, since a peer on another machine rewrites a loopback address.
 	localHost, advertisedHost := "127.0.0.1", "localhost"
-	if len(r.Machines) == 0 {
+	needsPackets := r.Scenario.NeedsPackets()
+	if needsPackets {
+		if len(r.Machines) > 0 {
+			return errors.New("packet-level links run on one machine, without a list of machines")
+		}
+		r.Machines = []string{localHost} // The run has a network namespace to itself.
+	} else if len(r.Machines) == 0 {
 		localHost = fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(256), 1+rand.IntN(250))
 		r.Machines, advertisedHost = []string{localHost}, localHost
 	}
@@ -185,6 +192,11 @@ func (r *runner) createNodes() (err error) {
 		if n.Group.Listen {
 			endpoints[index].ListenAddress = formatAddress(r.Machines[machine], n, 0)
 			endpoints[index].AdvertiseAddress = formatAddress(advertisedHost, n, 1)
+			if needsPackets {
+				if endpoints[index].AdvertiseAddress, err = packetlink.MapAddress(uint16(index), endpoints[index].ListenAddress); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	r.nodeByIndex = make([]*node, len(endpoints))
@@ -197,7 +209,11 @@ func (r *runner) createNodes() (err error) {
 	if err := os.MkdirAll(filepath.Join(r.RecordDirectory, logDirectoryName), 0o750); err != nil {
 		return err
 	}
-	r.network, err = network.Start(endpoints, r.Scenario.Seed)
+	start := network.Start
+	if needsPackets {
+		start = network.StartPackets
+	}
+	r.network, err = start(endpoints, r.Scenario.Seed)
 	return err
 }
 

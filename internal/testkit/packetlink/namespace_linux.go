@@ -25,7 +25,11 @@ func IsInNamespace() bool { return os.Getenv(namespaceVariable) != "" }
 // RunInNamespace runs this program again with arguments, in a new network namespace
 // without a route to any other, and waits for it. The end of ctx sends it SIGTERM.
 func RunInNamespace(ctx context.Context, arguments []string, output, errorOutput io.Writer) error {
-	command := exec.CommandContext(ctx, "/proc/self/exe", arguments...)
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	command := exec.CommandContext(ctx, "sh", append([]string{"-c", `ip link set lo up && exec "$0" "$@"`, executable}, arguments...)...)
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), namespaceVariable+"=1", "NO_PROXY=*"), output, errorOutput
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
@@ -62,8 +66,7 @@ func openDevice() (io.ReadWriteCloser, error) {
 func configureDevice() error {
 	// A namespace's default is limited to the host's tcp_allowed_congestion_control, and a route's is not.
 	command := exec.Command("ip", "-batch", "-")
-	command.Stdin = strings.NewReader(fmt.Sprintf(`link set lo up
-address add %[2]v/32 dev %[1]s
+	command.Stdin = strings.NewReader(fmt.Sprintf(`address add %[2]v/32 dev %[1]s
 link set %[1]s mtu %[3]d txqueuelen 10000 up
 route add 198.18.0.0/15 dev %[1]s congctl cubic
 route add %[4]v/17 dev %[1]s congctl lock cubic

@@ -21,7 +21,7 @@ func EnterTestNamespace(t *testing.T) bool {
 		t.Skipf("a packet-level link needs a TUN device and iproute2: %v", err)
 	}
 	var output bytes.Buffer
-	err := RunInNamespace(t.Context(), []string{"-test.run=^" + t.Name() + "$", "-test.v"}, &output, &output)
+	err := RunInNamespace(t.Context(), []string{"-test.run=^" + t.Name() + "$", "-test.v", "-test.timeout=9m"}, &output, &output)
 	switch {
 	case errors.Is(err, os.ErrPermission), errors.Is(err, errors.ErrUnsupported):
 		t.Skip(err)

@@ -28,14 +28,11 @@ const (
 	Password = "secret"
 )
 
-// StartConnectProxy returns the address of a proxy that allows CONNECT only to the ports of targets.
-func StartConnectProxy(t *testing.T, targets ...string) string {
+// StartConnectProxy returns the address of a proxy that allows CONNECT only to the port of target.
+func StartConnectProxy(t *testing.T, target string) string {
 	t.Helper()
 	address := allocateAddress(t)
-	configuration := fmt.Sprintf("Listen 127.0.0.1\nPort %s\nTimeout 600\nMaxClients 64\nBasicAuth %s %s\n", GetPort(address), User, Password)
-	for _, target := range targets {
-		configuration += "ConnectPort " + GetPort(target) + "\n"
-	}
+	configuration := fmt.Sprintf("Listen 127.0.0.1\nPort %s\nTimeout 600\nMaxClients 64\nBasicAuth %s %s\nConnectPort %s\n", GetPort(address), User, Password, GetPort(target))
 	startServer(t, address, "tinyproxy", "-d", "-c", writeFile(t, "tinyproxy.conf", configuration))
 	return address
 }

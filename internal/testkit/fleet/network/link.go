@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/testkit/linkproxy"
+	"github.com/norvane/dagkv/internal/testkit/packetlink"
 )
 
 // LinkSettings describes the connections that a node dials. Intervals are means of exponential distributions.
@@ -18,11 +19,23 @@ type LinkSettings struct {
 	CutInterval        time.Duration `yaml:"cut_every"`
 	DropInterval       time.Duration `yaml:"drop_every"`
 	BytesPerConnection int64         `yaml:"bytes_per_connection"`
+
+	// The rest needs packet-level links. See packetlink.Settings.
+	LossPercent float64              `yaml:"loss_percent"`
+	LossBurst   float64              `yaml:"loss_burst"`
+	Jitter      time.Duration        `yaml:"jitter"`
+	QueueBytes  int                  `yaml:"queue_bytes"`
+	Trace       packetlink.Recording `yaml:"trace"`
 }
 
-// Link is a proxy with random stalls, cuts and drops. Its methods are safe for concurrent use.
+// NeedsPackets reports whether a proxy cannot emulate the link.
+func (s *LinkSettings) NeedsPackets() bool {
+	return s.LossPercent != 0 || s.LossBurst != 0 || s.Jitter != 0 || s.QueueBytes != 0 || s.Trace.Down != nil
+}
+
+// Link is a proxy or a packet-level link, with random stalls, cuts and drops. Its methods are safe for concurrent use.
 type Link struct {
-	proxy *linkproxy.Proxy
+	carrier carrier
 
 	mutex       sync.Mutex
 	random      *rand.Rand
@@ -33,7 +46,11 @@ type Link struct {
 
 // NewLink takes ownership of proxy. The link has no delay or fault until Configure.
 func NewLink(proxy *linkproxy.Proxy, source rand.Source) *Link {
-	return &Link{proxy: proxy, random: rand.New(source), stopFaults: func() {}}
+	return newLink(proxyCarrier{proxy}, source)
+}
+
+func newLink(carrier carrier, source rand.Source) *Link {
+	return &Link{carrier: carrier, random: rand.New(source), stopFaults: func() {}}
 }
 
 // Configure replaces the link's delay, rate and random faults.
@@ -43,24 +60,12 @@ func (l *Link) Configure(description LinkSettings) {
 	l.stopFaults()
 	l.faultLoops.Wait()
 	l.description = description
-	l.proxy.SetSettings(linkproxy.Settings{
-		Delay:         description.RoundTrip / 2,
-		BitsPerSecond: int64(description.MegabitsPerSecond * 1e6),
-		CutAfterBytes: description.BytesPerConnection,
-	})
+	l.carrier.applySettings(description)
 	ctx, cancel := context.WithCancel(context.Background())
 	l.stopFaults = cancel
 	l.repeatFault(ctx, description.CutInterval, l.Cut)
-	l.repeatFault(ctx, description.DropInterval, func() {
-		// Open connections stay silent after a blackhole, and new ones work.
-		l.proxy.UpdateSettings(func(settings *linkproxy.Settings) { settings.Blackhole = true })
-		l.proxy.UpdateSettings(func(settings *linkproxy.Settings) { settings.Blackhole = false })
-	})
-	l.repeatFault(ctx, description.StallInterval, func() {
-		l.proxy.UpdateSettings(func(settings *linkproxy.Settings) { settings.Stall = true })
-		Sleep(ctx, description.StallDuration)
-		l.proxy.UpdateSettings(func(settings *linkproxy.Settings) { settings.Stall = false })
-	})
+	l.repeatFault(ctx, description.DropInterval, l.carrier.drop)
+	l.repeatFault(ctx, description.StallInterval, func() { l.carrier.stall(ctx, description.StallDuration) })
 }
 
 // EndFaults keeps only the link's delay and rate.
@@ -72,12 +77,12 @@ func (l *Link) EndFaults() {
 }
 
 // Cut resets the link's open connections.
-func (l *Link) Cut() { l.proxy.Cut() }
+func (l *Link) Cut() { l.carrier.cut() }
 
 // Close ends the link's faults and connections.
 func (l *Link) Close() {
 	l.EndFaults()
-	_ = l.proxy.Close() // Only closing a listener twice fails.
+	l.carrier.close()
 }
 
 func (l *Link) repeatFault(ctx context.Context, meanInterval time.Duration, inject func()) {

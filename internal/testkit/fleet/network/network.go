@@ -4,6 +4,7 @@
 // runs a proxy. A connection therefore starts at a proxy on the dialer's own
 // machine, which finds the dialing process and applies that node's link. This
 // holds for addresses that nodes discover, and needs no privileges.
+// StartPackets instead applies the link to the packets of the nodes' own sockets.
 package network
 
 import (
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/testkit/linkproxy"
+	"github.com/norvane/dagkv/internal/testkit/packetlink"
 )
 
 // acceptRetryInterval paces Accept while the process is out of file descriptors.
@@ -34,6 +36,8 @@ type Network struct {
 	links     []*Link
 	owners    *ownerTable
 	listeners []net.Listener
+	// router replaces the listeners on packet-level links.
+	router    *packetlink.Router
 	waitGroup sync.WaitGroup
 
 	mutex     sync.Mutex
@@ -42,15 +46,19 @@ type Network struct {
 	isSeparated []bool
 }
 
-// Start listens on the advertised address of every endpoint.
-func Start(endpoints []Endpoint, seed uint64) (*Network, error) {
-	n := &Network{
+func newNetwork(endpoints []Endpoint) *Network {
+	return &Network{
 		endpoints:   endpoints,
 		links:       make([]*Link, len(endpoints)),
 		owners:      newOwnerTable(len(endpoints)),
 		isOffline:   make([]bool, len(endpoints)),
 		isSeparated: make([]bool, len(endpoints)),
 	}
+}
+
+// Start listens on the advertised address of every endpoint.
+func Start(endpoints []Endpoint, seed uint64) (*Network, error) {
+	n := newNetwork(endpoints)
 	for index, endpoint := range endpoints {
 		if endpoint.IsLocal {
 			n.links[index] = NewLink(linkproxy.New(linkproxy.Settings{}), rand.NewPCG(seed, uint64(index)))
@@ -80,6 +88,9 @@ func (n *Network) Close() {
 		if link != nil {
 			link.Close()
 		}
+	}
+	if n.router != nil {
+		_ = n.router.Close()
 	}
 	n.waitGroup.Wait()
 }
@@ -120,7 +131,7 @@ func (n *Network) SetPartition(nodeIndexes []int) {
 
 func (n *Network) updateRoute(source, target int) {
 	if link, address := n.links[source], n.endpoints[target].ListenAddress; link != nil && address != "" {
-		link.proxy.SetTargetBlackhole(address, n.isOffline[source] || n.isOffline[target] || n.isSeparated[source] != n.isSeparated[target])
+		link.carrier.setTargetBlocked(target, address, n.isOffline[source] || n.isOffline[target] || n.isSeparated[source] != n.isSeparated[target])
 	}
 }
 
@@ -135,12 +146,12 @@ func (n *Network) acceptConnections(listener net.Listener, target int) {
 			continue
 		}
 		n.waitGroup.Go(func() {
-			source, err := n.owners.findOwner(client.(*net.TCPConn))
+			source, err := n.owners.findOwner(client.RemoteAddr().(*net.TCPAddr), client.LocalAddr().(*net.TCPAddr))
 			if err != nil {
 				_ = client.Close() // The dialer has closed its socket or exited.
 				return
 			}
-			n.links[source].proxy.Forward(client.(*net.TCPConn), n.endpoints[target].ListenAddress)
+			n.links[source].carrier.(proxyCarrier).Forward(client.(*net.TCPConn), n.endpoints[target].ListenAddress)
 			n.owners.markLostConnection(source)
 		})
 	}

@@ -52,9 +52,8 @@ func (t *ownerTable) markLostConnection(nodeIndex int) {
 
 // findOwner searches the likely processes first. It skips those that were indexed
 // after the connection arrived, so a backlog of connections shares one full search.
-func (t *ownerTable) findOwner(accepted *net.TCPConn) (nodeIndex int, err error) {
+func (t *ownerTable) findOwner(source, destination *net.TCPAddr) (nodeIndex int, err error) {
 	arrivalTime := time.Now()
-	source, destination := accepted.RemoteAddr().(*net.TCPAddr), accepted.LocalAddr().(*net.TCPAddr)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.nodeBySocket) > maxCachedSockets {

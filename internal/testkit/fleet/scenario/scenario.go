@@ -169,6 +169,12 @@ func (s *Scenario) assignPeers(group *Group) error {
 	return nil
 }
 
+// NeedsPackets reports whether any link needs the packet level. All links then run on it.
+func (s *Scenario) NeedsPackets() bool {
+	return slices.ContainsFunc(s.Groups, func(group *Group) bool { return group.Link.NeedsPackets() }) ||
+		slices.ContainsFunc(s.Steps, func(step Step) bool { return step.Link.NeedsPackets() })
+}
+
 // IsLossy reports whether the link of n, or one that a step may give it, interrupts traffic.
 func (s *Scenario) IsLossy(n *Node) bool {
 	interrupts := func(link network.LinkSettings) bool {
