@@ -45,7 +45,7 @@ func (s *Session) sendAnnouncement(now time.Time) {
 	if a.Digest == sent.Digest && a.State == sent.State && a.Epoch == sent.Epoch && a.UnreplicatedBlocks == sent.UnreplicatedBlocks && a.Health == sent.Health {
 		return
 	}
-	// A branch that nothing has linked becomes the oldest head.
+	// The sample includes the oldest heads, or else newer ones would hide a head that no write links.
 	for i, head := range view.Heads {
 		if i < wire.MaxAnnouncedHeads/2 || i >= len(view.Heads)-wire.MaxAnnouncedHeads/2 {
 			a.Heads = append(a.Heads, head.Hash.ID())
@@ -91,8 +91,8 @@ func (s *Session) evaluateOffer(now time.Time) {
 		offer.pending, offer.pendingSince, s.fetch.Offer.PriorAge = offer.latest, now, 0
 		offer.newIDs = s.listNewHeads(&offer.pending)
 	}
-	// The announced heads are a sample. If they are all stored and the digests
-	// still differ once the peer has stopped changing, only a fetch can tell.
+	// pending.Heads is a sample. If all of it is stored and pending.Digest has differed from
+	// fetchedDigest for the anti-entropy delay, only a fetch can find the other heads.
 	isUnclear := !offer.pendingSince.IsZero() && offer.pending.HeadCount > uint64(len(offer.pending.Heads)) &&
 		offer.pending.Digest != offer.fetchedDigest && now.Sub(offer.pendingSince) >= schedule.AntiEntropyDelay
 	s.gaps.readable = slices.DeleteFunc(s.gaps.readable, func(id block.ID) bool { return r.isStored(id) || s.isUnusable(id) })
