@@ -65,6 +65,7 @@ A bad last record looks like a torn write. Each record says how much of the file
 covers that was wrong: in a fleet run a tablet was killed 40 ms after a commit, a bit of that record flipped, and it served without those 179 blocks. A crash leaves
 whole sectors unwritten, so a last record now counts as damaged if none of its 512-byte sectors is zeros or absent, or if one bit of its prefix repairs it. Zeroed sectors in that
 record still pass for a torn write. A marker after each fsync would tell those too, but not after a power loss, and it adds a write to every commit; it was not built.
+[Second copies](second-copies.md) replaced this guess in format 2.
 
 ## Damage to the index of a running node: rebuild in process
 
@@ -93,6 +94,17 @@ Three kinds of damage needed a wrapper around Pebble's files:
 | A bad sector | Passes `EIO` to the reader without calling it corruption, so no restart rebuilt the index. | It counts as damage. |
 | A bit in the footer's version, which has no checksum | Panics in a background goroutine, at every start. A fleet run found it. | The last 12 bytes are checked as a table opens. A test flips every bit of a table. |
 | A bit in a large block | Searches for that bit on every read, with up to 327,680 checksums of the block. One simulation with a block of 175 kB ran for minutes. | Only the first read pays for that. |
+
+## One owner for a rebuild
+
+Its progress was a marker file, a directory, a setting in the index and two fields of the store. It is now `recovery.Rebuild`, and the phase is
+the name of one empty file, since a rename is atomic and works on a full disk. A first version derived "the log has changed" from the phase alone.
+That was wrong: further damage returns the phase to its start, and the node would have served the changed log meanwhile.
+
+Folding the value copier's `firstSkipped` into the damaged set was designed and not built. The copier saves that position atomically with its own, in
+one index run, while the set is saved through the log. The copier would have to wait until a skipped pack is durably in the set. Saving it there takes the
+commit lock, which an installation holds while it waits for the copier. The set would also need a flag per pack, or a pack that was damaged after its values
+were copied would block pruning.
 
 ## Operating systems
 

@@ -1,0 +1,44 @@
+# The only copy of a write
+
+## The problem
+
+A power loss leaves sectors of the last fsync unwritten, so a replay dropped a last record with a sector of zeros. A zeroed sector in an acknowledged
+record looks the same: the node served the older value and reported `current`. Elsewhere, one flipped bit in an unreplicated block lost that write, hid the
+device's later ones, and kept a replaced relay from becoming ready.
+
+## Options
+
+These are medians of 6,000 interleaved calls in six runs, on ext4, on a shared machine.
+
+| Option | One write | Result |
+|---|---|---|
+| One instance, as before | 265 to 322 µs | |
+| A second file | 469 to 627 µs | The simplest, but it needs two fsyncs. |
+| A copy in another sector of the same file | 285 to 334 µs | Built for local records, and for all up to 16 KiB. |
+| A marker under the same fsync as its record | | Rejected: a crash can save the marker alone, and an ordinary power loss would then pass for damage. |
+| A marker after the fsync, not synced | | Rejected: a power loss takes it back. |
+| A marker under a second fsync | | Built for larger records from peers, whose copies would double the writes of a catch-up. Its cost there is not measured. |
+
+A copy right after its record would need 4 KiB of padding per write. So copies fill extents that the segment reserves ahead of their records. Their offsets follow from the
+records' sizes, and a replay finds one without a search. A start writes the copy or the seal that a crash interrupted.
+
+A repack drops the extents. Keeping the old segments instead would cost three times the data on a node without peers, so the unreplicated packs
+are written once more, to `copies/`. That rule also covers a store of format 1 and a restored backup.
+
+## Cost
+
+| Three alternating runs | Before | After |
+|---|---|---|
+| A lone `Put` among 200,000 keys, as a share of the fsync rate | 72%, 62%, 64% | 58%, 59%, 64% |
+| An offline import of 20,000 values of 16 KiB that do not compress | 2.3 s, 2.0 s, 1.9 s | 3.0 s, 3.0 s, 3.6 s |
+
+The target for `Put` is 70%, and is missed. The `fstat` after each fsync was a suspect, and takes 2 to 3 µs. Of a `Put`'s CPU time, the lookup of the key's versions takes
+about 48 µs and the commit 80. The lookup cannot overlap the fsync, since the block lists the versions that it supersedes.
+
+An offline import writes its data four times: twice to the segment, to the pack file, and to the copy file. The first two are removed at the checkpoint.
+
+## Limits
+
+- The scrub does not read copies. A damaged one is noticed only if its original fails too.
+- A rebuild does not know which repacked or staged blocks were local, so they lose their copies.
+- A damaged large record from a peer still needs that peer. Until then the local writes above it are staged.
