@@ -17,6 +17,7 @@ func (n *Node) startNetwork(options Options) (err error) {
 		StateDirectory: filepath.Join(options.DataDirectory, store.NetworkDirectoryName),
 		ListenAddress:  options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, Logger: n.logger,
+		WebSocketListenAddress: options.WebSocketListenAddress, Dial: options.Dial, ProxyURL: options.ProxyURL,
 		Serve: n.serveLink,
 	})
 	if err != nil {
@@ -66,6 +67,9 @@ func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
 
 // Address returns the address on which the node accepts peers, or "" if it accepts none.
 func (n *Node) Address() string { return n.overlay.Address() }
+
+// WebSocketAddress returns the address on which the node accepts WebSockets, or "" if it accepts none.
+func (n *Node) WebSocketAddress() string { return n.overlay.WebSocketAddress() }
 
 // SetFaults replaces the injected faults. The zero Faults clears them, and so does a rebuild of the index.
 func (n *Node) SetFaults(faults Faults) error {

@@ -123,6 +123,7 @@ func describePeer(session syncer.PeerStatus, link *overlay.Link) PeerStatus {
 		RoundTripMilliseconds: float64(session.RoundTrip.Microseconds()) / 1000,
 		LagBlocks:             session.LagBlocks, UnreplicatedBlocks: session.UnreplicatedBlocks, LastContact: session.LastContact.UTC(),
 	}
+	peer.CongestionControl = link.CongestionControl()
 	peer.BytesReceived, peer.BytesSent = link.ByteCounts()
 	return peer
 }

@@ -1,7 +1,9 @@
 package dagkv
 
 import (
+	"context"
 	"log/slog"
+	"net"
 	"time"
 )
 
@@ -13,10 +15,19 @@ type Options struct {
 	CredentialsFile string
 	// ListenAddress accepts peer connections. Empty accepts none.
 	ListenAddress string
-	// AdvertiseAddress is the address that peers learn. Empty derives it from ListenAddress.
+	// WebSocketListenAddress accepts peers that dial a wss:// address, from the reverse proxy that
+	// ends their HTTPS. It takes any path. The fleet's mutual TLS runs inside. Empty accepts none.
+	WebSocketListenAddress string
+	// AdvertiseAddress is the address that peers learn, which may be a wss:// URL. Empty derives it from ListenAddress.
 	AdvertiseAddress string
-	// Peers lists seed addresses as host:port.
+	// Peers lists seed addresses as host:port or wss://HOST[:PORT]/PATH.
 	Peers []string
+	// ProxyURL is the HTTP CONNECT proxy of outbound connections, as http://[USER:PASSWORD@]HOST[:PORT] or with https. Empty
+	// uses HTTPS_PROXY. The hosts in NO_PROXY, loopback addresses, and private IP addresses that are not in Peers bypass it.
+	ProxyURL string
+	// Dial, if set, opens every outbound connection, to a peer or to the proxy. network is "tcp", and
+	// address is an unresolved host:port. Only a result that implements syscall.Conn is switched to BBR.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// DisableDiscovery limits the node to Peers and inbound connections.
 	DisableDiscovery bool
 	// DisableMDNS turns off multicast discovery only.
@@ -215,6 +226,9 @@ type PeerStatus struct {
 	// Relation is "source" (this node follows it), "subscriber" (it follows this node) or "standby".
 	Relation              string  `json:"relation,omitempty"`
 	RoundTripMilliseconds float64 `json:"round_trip_ms"`
+	// CongestionControl is the TCP algorithm with which this node sends to the peer: "bbr" where
+	// the kernel offers it. It is empty if the system does not say, as any but Linux and Android.
+	CongestionControl string `json:"congestion_control,omitempty"`
 	// LagBlocks estimates how many of this node's blocks the peer lacks. It keeps growing after a disconnect.
 	LagBlocks          uint64    `json:"lag_blocks"`
 	UnreplicatedBlocks uint64    `json:"unreplicated_blocks"`

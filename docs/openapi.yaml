@@ -637,6 +637,7 @@ components:
         connected: {type: boolean}
         relation: {type: string}
         round_trip_ms: {type: number}
+        congestion_control: {type: string, description: "The TCP algorithm with which this node sends to the peer, such as bbr or cubic. Only on Linux and Android."}
         lag_blocks: {type: integer, description: An estimate of this node's blocks that the peer lacks. It keeps growing after a disconnect.}
         unreplicated_blocks: {type: integer}
         bytes_received: {type: integer}

@@ -30,6 +30,10 @@ type Options struct {
 	// MemoryLimitBytes is the soft limit of the Go runtime, unless it is 0. An app cannot set GOMEMLIMIT.
 	// With the default of NewOptions, the limit is lower outside a catch-up; see dagkv.LimitTabletMemory.
 	MemoryLimitBytes int64
+	// ProxyURL is an HTTP CONNECT proxy, as http://[USER:PASSWORD@]HOST:PORT. Empty uses HTTPS_PROXY.
+	ProxyURL string
+	// Dialer opens the outbound connections, unless it is null.
+	Dialer Dialer
 	// Logger receives the log, unless it is null. DebugLog adds the level DEBUG.
 	Logger   Logger
 	DebugLog bool
@@ -42,7 +46,7 @@ func NewOptions(dataDirectory, credentialsFile string) *Options {
 	return &Options{DataDirectory: dataDirectory, CredentialsFile: credentialsFile, ListenAddress: ":0", MemoryLimitBytes: dagkv.TabletMemoryLimitBytes}
 }
 
-// AddPeer adds a seed address as host:port.
+// AddPeer adds a seed address as host:port or wss://HOST/PATH.
 func (o *Options) AddPeer(address string) { o.peers = append(o.peers, address) }
 
 // Node is an open replica.
@@ -67,7 +71,7 @@ func Open(options *Options) (*Node, error) {
 		DataDirectory: options.DataDirectory, CredentialsFile: options.CredentialsFile,
 		ListenAddress: options.ListenAddress, Peers: options.peers, RetentionBytes: options.RetentionBytes,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, ForceReady: options.ForceReady,
-		Logger: newLogger(options),
+		ProxyURL: options.ProxyURL, Dial: newDialFunction(options.Dialer), Logger: newLogger(options),
 	})
 	if err != nil {
 		return nil, prefixErrorCode(err)

@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,6 +18,7 @@ import (
 	"github.com/norvane/dagkv/internal/httpapi"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/topology"
 )
 
 const (
@@ -42,7 +42,8 @@ func newServeCommand() *cobra.Command {
 		Long: `Run a node until SIGINT or SIGTERM.
 
 The API token is DAGKV_TOKEN, or else a random one in DIR/` + protocol.TokenFile + `. Port 0 selects a
-free port; DIR/` + protocol.EndpointFile + ` has the bound addresses while the node runs.`,
+free port; DIR/` + protocol.EndpointFile + ` has the bound addresses while the node runs.
+Connections to peers go through the HTTP CONNECT proxy in HTTPS_PROXY, except as NO_PROXY says.`,
 		Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
 			return runNode(command.Context(), flags, command.Flags().Changed("listen"))
@@ -52,8 +53,9 @@ free port; DIR/` + protocol.EndpointFile + ` has the bound addresses while the n
 	set := command.Flags()
 	set.StringVar(&flags.options.ListenAddress, "listen", "",
 		"`address` for peer connections; empty accepts none (default "+defaultRelayListenAddress+" on a relay, "+defaultTabletListenAddress+" on a tablet)")
+	set.StringVar(&flags.options.WebSocketListenAddress, "listen-websocket", "", "`address` on which an HTTPS reverse proxy passes the connections of wss:// peers")
 	set.StringVar(&flags.apiAddress, "api", protocol.DefaultAPIAddress, "`address` of the HTTP API")
-	set.StringSliceVar(&flags.options.Peers, "peer", nil, "`host:port` of a peer; repeat it, or separate addresses with commas")
+	set.StringSliceVar(&flags.options.Peers, "peer", nil, "`address` of a peer, as host:port or wss://HOST/PATH; repeat it, or separate addresses with commas")
 	set.StringVar(&flags.options.AdvertiseAddress, "advertise", "", "`address` that peers learn (default from --listen)")
 	set.BoolVar(&flags.discovery, "discovery", true, "connect to peers besides those of --peer")
 	set.BoolVar(&flags.mdns, "mdns", true, "find peers on the local network by multicast DNS")
@@ -126,9 +128,8 @@ func normalizePeerAddresses(addresses []string) ([]string, error) {
 		if address = strings.TrimSpace(address); address == "" {
 			continue
 		}
-		_, port, _ := net.SplitHostPort(address) // An error leaves port empty.
-		if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
-			return nil, fmt.Errorf("--peer %q is not host:port", address)
+		if err := topology.ValidateAddress(address); err != nil {
+			return nil, fmt.Errorf("--peer: %w", err)
 		}
 		normalized = append(normalized, address)
 	}
@@ -170,7 +171,7 @@ func serveAPI(ctx context.Context, node *dagkv.Node, listener net.Listener, data
 		boundAddress.IP = net.IPv4(127, 0, 0, 1)
 	}
 	endpointFile := filepath.Join(dataDirectory, protocol.EndpointFile)
-	content, err := protocol.Marshal(protocol.Endpoint{APIAddress: boundAddress.String(), PeerAddress: node.Address(), Token: options.Token})
+	content, err := protocol.Marshal(protocol.Endpoint{APIAddress: boundAddress.String(), PeerAddress: node.Address(), WebSocketAddress: node.WebSocketAddress(), Token: options.Token})
 	if err != nil {
 		return err
 	}

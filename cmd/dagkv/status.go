@@ -106,11 +106,11 @@ func printStatusDetails(output io.Writer, status dagkv.Status) error {
 		status.MergedBlocks, status.PrunedBlocks, status.StagedBlocks, status.MissingBlocks, status.DamagedBlocks, status.UnreplicatedBlocks))
 	if len(status.Peers) > 0 {
 		printRow()
-		printRow("PEER", "ADDRESS", "DIRECTION", "CONNECTED", "ROUND TRIP", "LAG", "LAST ERROR")
+		printRow("PEER", "ADDRESS", "DIRECTION", "CONNECTED", "ROUND TRIP", "TCP", "LAG", "LAST ERROR")
 	}
 	for i := range status.Peers {
 		peer := &status.Peers[i]
-		printRow(peer.Name, peer.Address, peer.Direction, peer.Connected, fmt.Sprintf("%.0f ms", peer.RoundTripMilliseconds), peer.LagBlocks, peer.LastError)
+		printRow(peer.Name, peer.Address, peer.Direction, peer.Connected, fmt.Sprintf("%.0f ms", peer.RoundTripMilliseconds), peer.CongestionControl, peer.LagBlocks, peer.LastError)
 	}
 	if len(status.Missing) > 0 {
 		printRow()

@@ -71,6 +71,9 @@ func (l *Link) IsOutbound() bool { return l.planned.IsOutbound() }
 // Address returns the dialled address, or the remote address of an inbound link.
 func (l *Link) Address() string { return l.planned.Address() }
 
+// CongestionControl names the algorithm with which this end sends, or is empty if that is unknown.
+func (l *Link) CongestionControl() string { return l.conn.CongestionControl }
+
 // ByteCounts returns this connection's traffic, TLS overhead included.
 func (l *Link) ByteCounts() (received, sent uint64) { return l.conn.ByteCounts() }
 

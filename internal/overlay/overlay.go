@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"sync"
 	"time"
@@ -31,10 +32,15 @@ type Config struct {
 	StateDirectory string
 	// ListenAddress accepts connections. Empty accepts none.
 	ListenAddress string
+	// WebSocketListenAddress accepts WebSockets from a reverse proxy. Empty accepts none.
+	WebSocketListenAddress string
+	// Dial and ProxyURL are those of transport.Route.
+	Dial     func(ctx context.Context, network, address string) (net.Conn, error)
+	ProxyURL string
 	// AdvertiseAddress is the address that peers learn. Empty uses the listener's;
 	// peers replace an unspecified host with the one that they observe.
 	AdvertiseAddress string
-	// Seeds are host:port addresses. They are never forgotten.
+	// Seeds are host:port addresses or wss:// URLs. They are never forgotten.
 	Seeds []string
 	// DisableDiscovery keeps a connection to every seed and dials nothing else.
 	DisableDiscovery bool
@@ -57,8 +63,8 @@ type Overlay struct {
 	logger      *slog.Logger
 	endpoint    *transport.Endpoint
 	revocations identity.RevocationSet
-	// listenAddress is empty when the node accepts nothing.
-	listenAddress string
+	// listenAddress and webSocketAddress are empty without their listeners.
+	listenAddress, webSocketAddress string
 
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -95,6 +101,9 @@ func Start(config Config) (*Overlay, error) {
 		links:      map[string]*Link{},
 	}
 	o.endpoint = transport.NewEndpoint(config.Credentials, &o.revocations, config.now)
+	if err := o.endpoint.SetRoute(transport.Route{Dial: config.Dial, ProxyURL: config.ProxyURL, Seeds: config.Seeds}); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(config.StateDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("create state directory: %w", err)
 	}
@@ -107,7 +116,7 @@ func Start(config Config) (*Overlay, error) {
 	// Inbound connections wait for the mutex, so the initial dials come first.
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if err := o.startListener(); err != nil {
+	if err := errors.Join(o.startListener(), o.startWebSocketListener()); err != nil {
 		o.cancel()
 		return nil, err
 	}
@@ -138,7 +147,7 @@ func (o *Overlay) startPlanner() {
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: o.logger,
 		StartDial: o.startDial, Wake: func() { sendSignal(o.planSignal) },
 	}
-	if o.listenAddress != "" {
+	if o.listenAddress != "" || o.webSocketAddress != "" {
 		config.AdvertiseAddress = cmp.Or(o.config.AdvertiseAddress, o.listenAddress)
 	}
 	o.planner = topology.New(time.Now(), config)
@@ -181,6 +190,9 @@ func (o *Overlay) runPlanner() {
 
 // Address returns the bound listener address, or "" without a listener.
 func (o *Overlay) Address() string { return o.listenAddress }
+
+// WebSocketAddress returns the bound address of the WebSocket listener, or "" without one.
+func (o *Overlay) WebSocketAddress() string { return o.webSocketAddress }
 
 // ByteCounts returns all peer traffic since Start, TLS overhead included.
 func (o *Overlay) ByteCounts() (received, sent uint64) { return o.endpoint.ByteCounts() }

@@ -1,9 +1,11 @@
 package topology
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +15,7 @@ import (
 )
 
 const (
+	webSocketPrefix = "wss://"
 	// maxListedRelays bounds the relays in a member list.
 	maxListedRelays = 256
 	// maxAddressesPerRole bounds the known tablet addresses, and the known relay addresses, of which each relay may have two.
@@ -206,26 +209,38 @@ func isAlias(address string) bool {
 
 // ValidateAddress returns an error unless address can be dialled and passed to peers.
 func ValidateAddress(address string) error {
-	_, port, err := net.SplitHostPort(address)
+	hostPort, isValid := address, len(address) <= maxAddressBytes && !strings.ContainsFunc(address, func(r rune) bool { return r <= ' ' || r > '~' })
+	if strings.HasPrefix(address, webSocketPrefix) {
+		parsed, err := url.Parse(address)
+		if err != nil || parsed.Hostname() == "" || parsed.User != nil || parsed.Fragment != "" {
+			return fmt.Errorf("address %.300q is not wss://HOST[:PORT]/PATH", address)
+		}
+		hostPort = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "443"))
+	}
+	_, port, err := net.SplitHostPort(hostPort)
 	number, portError := strconv.ParseUint(port, 10, 16)
-	invalidCharacter := strings.ContainsFunc(address, func(r rune) bool { return r <= ' ' || r > '~' || r == '/' })
-	if err != nil || portError != nil || number == 0 || invalidCharacter || len(address) > maxAddressBytes {
-		return fmt.Errorf("address %.300q is not host:port with a port from 1 to 65535", address)
+	if err != nil || portError != nil || number == 0 || !isValid || strings.Contains(hostPort, "/") {
+		return fmt.Errorf("address %.300q is not host:port with a port from 1 to 65535, or wss://HOST[:PORT]/PATH", address)
 	}
 	return nil
 }
 
-// resolveAddress translates an address from the view of the peer at
-// remoteAddress to this node's: an unspecified or loopback host means the
-// peer's own machine. It returns "" for an invalid address.
+// resolveAddress translates an address from the view of the peer at remoteAddress to this node's: an unspecified or
+// loopback host means the peer's own machine. It returns "" if a proxy hides that machine, and for an invalid address.
 func resolveAddress(address, remoteAddress string) string {
-	remote, err := netip.ParseAddrPort(remoteAddress)
-	if err != nil || ValidateAddress(address) != nil {
+	if ValidateAddress(address) != nil {
 		return ""
 	}
+	if strings.HasPrefix(address, webSocketPrefix) {
+		return address
+	}
+	remote, _ := netip.ParseAddrPort(remoteAddress)
 	host, port, _ := net.SplitHostPort(address)
 	ip, _ := netip.ParseAddr(host) // A host name gives the zero value.
 	if host == "" || ip.IsUnspecified() || ip.IsLoopback() && !remote.Addr().IsLoopback() {
+		if !remote.IsValid() {
+			return ""
+		}
 		return net.JoinHostPort(remote.Addr().String(), port)
 	}
 	return address

@@ -16,6 +16,15 @@ func TestResolveAddress(t *testing.T) {
 		{"127.0.0.2:7", "127.0.0.1:9", "127.0.0.2:7"},
 		{"relay.example:7", "192.0.2.1:9", "relay.example:7"},
 		{"\x1b[0m:7", "192.0.2.1:9", ""},
+		{":7", "wss://relay.example/sync", ""},
+		{"127.0.0.1:7", "ws://127.0.0.1:9", ""},
+		{"192.0.2.2:7", "ws://127.0.0.1:9", "192.0.2.2:7"},
+		{"wss://relay.example/sync?a=b", "192.0.2.1:9", "wss://relay.example/sync?a=b"},
+		{"wss://[2001:db8::1]:8443", "192.0.2.1:9", "wss://[2001:db8::1]:8443"},
+		{"wss://relay.example:0/", "192.0.2.1:9", ""},
+		{"wss://user:password@relay.example/", "192.0.2.1:9", ""},
+		{"wss:///sync", "192.0.2.1:9", ""},
+		{"ws://relay.example:80", "192.0.2.1:9", ""},
 		{"", "192.0.2.1:9", ""},
 	} {
 		if actual := resolveAddress(test.address, test.remote); actual != test.expected {

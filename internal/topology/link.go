@@ -24,7 +24,7 @@ var (
 type Peer struct {
 	Name string
 	Role identity.Role
-	// RemoteAddress is the peer's IP address and port, as this end sees them.
+	// RemoteAddress is the peer's IP address and port, as this end sees them, or other text if a proxy hides them.
 	RemoteAddress string
 }
 

@@ -19,9 +19,10 @@ const DefaultAPIAddress = "127.0.0.1:7421"
 
 // Endpoint tells local clients how to reach a running node.
 type Endpoint struct {
-	APIAddress  string `json:"api_address"`
-	PeerAddress string `json:"peer_address"`
-	Token       string `json:"token"`
+	APIAddress       string `json:"api_address"`
+	PeerAddress      string `json:"peer_address"`
+	WebSocketAddress string `json:"websocket_address,omitempty"`
+	Token            string `json:"token"`
 }
 
 // DirectoryHeader has the ReadDirectoryID of the data directory in which a client found its Endpoint.
