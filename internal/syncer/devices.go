@@ -126,6 +126,7 @@ func (s *Session) makeHello(version1Mark readiness.Mark) *wire.Hello {
 		s.device.sentMark = version1Mark
 	}
 	hello := &wire.Hello{Genesis: r.store.View().Genesis.ID(), RunID: r.config.RunID, StartCount: r.readiness.startCount, Mark: wire.Mark{Mark: s.device.sentMark}}
+	hello.IsUploadOnly = r.isUploadOnly
 	if s.peer.IsRelay {
 		hello.Release = r.config.Release
 	}

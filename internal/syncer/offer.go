@@ -42,7 +42,8 @@ func (s *Session) sendAnnouncement(now time.Time) {
 		a.Health = r.devices.health
 	}
 	sent := &s.offer.sent
-	if a.Digest == sent.Digest && a.State == sent.State && a.Epoch == sent.Epoch && a.UnreplicatedBlocks == sent.UnreplicatedBlocks && a.Health == sent.Health {
+	hasNews := a.Digest != sent.Digest || a.UnreplicatedBlocks != sent.UnreplicatedBlocks
+	if (!hasNews || s.hello.IsUploadOnly) && a.State == sent.State && a.Epoch == sent.Epoch && a.Health == sent.Health {
 		return
 	}
 	// The sample includes the oldest heads, or else newer ones would hide a head that no write links.

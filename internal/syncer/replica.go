@@ -93,7 +93,8 @@ type Replica struct {
 	unusable       []*unusableRecord
 	pacers         pacerSet
 
-	tree *tree.Tree
+	tree         *tree.Tree
+	isUploadOnly bool
 	// upstream is the session of the tree's upstream edge, or nil.
 	upstream *Session
 
@@ -190,7 +191,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 func (r *Replica) isIdle() bool {
 	return r.State() == StateReady && r.snapshotClient.step == stepNone && r.store.View().MissingCount == 0 && len(r.waiters) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
-			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && s.fetch.Relation == RelationStandby
+			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && (s.fetch.Relation == RelationStandby || r.isUploadOnly)
 			return !isSettled || s.delay.isDeferred || len(s.gaps.watched) > 0 || s.snapshot.isOpening || len(s.device.pendingSlots) > 0
 		})
 }
@@ -208,9 +209,9 @@ func (r *Replica) abortStaleSessions(view *store.View) {
 
 func (r *Replica) runPeriodicChecks(now time.Time) {
 	r.scheduler.ExpireClaims(now)
+	r.checkLiveness(now)
 	for _, s := range r.sessions {
 		s.reportDelay(now)
-		s.checkLiveness(now)
 		if now.Sub(s.offer.sentAt) >= announceInterval {
 			s.sendAnnouncement(now)
 		}

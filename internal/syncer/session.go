@@ -48,10 +48,11 @@ type Session struct {
 	driver  Driver
 
 	// Next owns sender and producer.
-	sender       *transfer.Sender
-	producer     *snapshot.Producer
-	receiver     *transfer.Receiver
-	lastReceived atomic.Int64
+	sender   *transfer.Sender
+	producer *snapshot.Producer
+	receiver *transfer.Receiver
+	// lastReceived and lastActivity are offsets from Replica.startedAt, so that a change of the wall clock cannot end a session.
+	lastReceived, lastActivity atomic.Int64
 
 	// Replica.mutex guards the rest.
 	outbox      [][]byte
@@ -63,18 +64,20 @@ type Session struct {
 	sentReport  tree.Report
 	// lastPartialRead is the last read that recordPartialFrame has counted.
 	lastPartialRead time.Time
-	delay           sendDelay
-	fetch           *schedule.Peer
-	offer           offerState
-	queries         queryTable
-	gaps            gapState
-	confirm         confirmState
-	deliveries      deliveryCounters
-	device          deviceSession
-	lag             lagState
-	horizon         horizonState
-	snapshot        snapshotService
-	repair          repairSession
+	// hasQueuedActivity says that outbox has a message that ends the connection's idle state.
+	hasQueuedActivity bool
+	delay             sendDelay
+	fetch             *schedule.Peer
+	offer             offerState
+	queries           queryTable
+	gaps              gapState
+	confirm           confirmState
+	deliveries        deliveryCounters
+	device            deviceSession
+	lag               lagState
+	horizon           horizonState
+	snapshot          snapshotService
+	repair            repairSession
 	// holderCheck is the check that this peer is being asked about.
 	holderCheck *holderCheck
 }
@@ -87,6 +90,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s := &Session{replica: r, peer: peer, driver: driver}
 	s.sender, s.receiver = r.server.NewSender(senderHost{s}, peer.Name, peer.IsRelay), transfer.NewReceiver(r.partials, peer.Name, r.logger)
 	s.recordReceived(now)
+	s.recordActivity(now)
 	version1Mark := r.readVersion1Mark(peer.Name)
 
 	r.mutex.Lock()
@@ -123,7 +127,8 @@ func (s *Session) Close(now time.Time) {
 	s.saveOffer(now)
 	s.reportStagedToUpstream()
 	r.scheduler.RemovePeer(s.fetch)
-	r.tree.RemoveEdge(s.edge)
+	s.setEdgeInput()
+	r.tree.RemoveEdge(now, s.edge)
 	r.updateSchedule(now)
 }
 
@@ -135,7 +140,7 @@ func (s *Session) queue(m wire.Message) {
 		s.abort(errors.New("peer does not read its replies"))
 		return
 	}
-	s.outbox = append(s.outbox, frame)
+	s.outbox, s.hasQueuedActivity = append(s.outbox, frame), s.hasQueuedActivity || isActivity(m)
 	s.driver.Wake()
 }
 
@@ -174,7 +179,10 @@ func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
 	frames = slices.Concat(s.outbox, fragments)
-	s.outbox, s.outboxBytes = nil, 0
+	if s.hasQueuedActivity || len(fragments) > 0 {
+		s.recordActivity(now)
+	}
+	s.outbox, s.outboxBytes, s.hasQueuedActivity = nil, 0, false
 	if len(frames) > 0 {
 		s.edge.RecordSent(now)
 	}
@@ -186,6 +194,9 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 	// Only Handle writes hasHello, so it needs no lock to read it.
 	if _, isHello := message.control.(*wire.Hello); s.hasHello == isHello {
 		return errors.New("the first message, and only the first, must be a hello")
+	}
+	if isActivity(message.control) {
+		s.recordActivity(now)
 	}
 	// These handlers use the disk, so they take the mutex themselves.
 	switch m := message.control.(type) {
@@ -224,7 +235,7 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		s.edge.HandleRoute(now, m)
 		return true, nil
 	case *wire.Ping:
-		s.edge.HandlePing(m)
+		s.edge.HandlePing(now, m)
 		s.queueEdgeMessages()
 	case *wire.Pong:
 		s.handlePong(now, m)

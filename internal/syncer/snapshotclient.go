@@ -125,7 +125,7 @@ func (r *Replica) resumeDownload() error {
 }
 
 func (r *Replica) acceptsSnapshot(now time.Time) bool {
-	return !r.config.IsRelay && r.config.SnapshotMinBytes > 0 && !now.Before(r.snapshotClient.disabledUntil)
+	return !r.config.IsRelay && !r.isUploadOnly && r.config.SnapshotMinBytes > 0 && !now.Before(r.snapshotClient.disabledUntil)
 }
 
 // updateDownload chooses the relay to download from, and suspends the scheduler while there is one.

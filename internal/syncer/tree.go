@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -54,6 +55,7 @@ func (s *Session) setEdgeInput() {
 	_, isMidFrame := s.driver.Link.GetLastRead()
 	s.edge.Input = tree.Input{
 		LastReceived: s.getLastReceived(), IsMidFrame: isMidFrame, HasFailed: s.hasFailed, HasQueuedMessages: len(s.outbox) > 0,
+		LastActivity: r.startedAt.Add(time.Duration(s.lastActivity.Load())), IsUploadOnly: s.hello.IsUploadOnly,
 		IsFetching: s.fetch.Phase() != schedule.PhaseIdle || r.snapshotClient.session == s, IsCatchingUp: s.fetch.IsExclusive(),
 		IsBehind: s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().End,
 		Load:     s.driver.Link.GetLoad(),
@@ -85,14 +87,15 @@ func (r *Replica) updateTree(now time.Time) {
 			r.upstream = s
 		}
 		s.fetch.Link = schedule.Link{
-			Relation: edge.GetRelation(), IsEligible: edge.HasRoute() && !s.hasFailed && !s.isFetchUseless(),
+			Relation: edge.GetRelation(), IsEligible: edge.HasRoute() && !s.hasFailed && !r.isUploadOnly && !s.isFetchUseless(),
 			SharesRoot: edge.SharesRoot(), CellularHopCount: edge.CountCellularHops(),
 			RoundTrip: edge.GetRoundTrip(), ReplyDelay: edge.GetReplyDelay(now),
 			IsSilent: liveness != tree.LivenessResponsive, IsLost: liveness == tree.LivenessSuspect,
 		}
 		// The scheduler fetches the offer of a standby only once that is responsive.
 		offer := &s.fetch.Offer
-		if s.fetch.IsSilent && s.fetch.Relation == RelationStandby && offer.HasNewBlocks && (offer.FillsGap || now.Sub(offer.Since) >= schedule.AntiEntropyDelay) {
+		if s.fetch.IsSilent && !r.isUploadOnly && s.fetch.Relation == RelationStandby && offer.HasNewBlocks &&
+			(offer.FillsGap || now.Sub(offer.Since) >= schedule.AntiEntropyDelay) {
 			edge.Probe(now)
 		}
 		edge.QueueRoute(now)
@@ -112,18 +115,45 @@ func (r *Replica) logUpstream() {
 	r.logger.Debug("source changed", "source", name, "root_rank", route.Path[0], "cost", route.Cost)
 }
 
-func (s *Session) checkLiveness(now time.Time) {
-	// The reader may be waiting for this node's store, and then reads nothing.
-	if s.fetch.QueuedFragmentCount.Load() > 0 {
-		s.recordReceived(now)
+// checkLiveness sends the pings and keepalives that are due, and ends the sessions that have timed out.
+func (r *Replica) checkLiveness(now time.Time) {
+	for _, s := range r.sessions {
+		// The reader may be waiting for this node's store, and then reads nothing.
+		if s.fetch.QueuedFragmentCount.Load() > 0 {
+			s.recordReceived(now)
+		}
+		s.recordPartialFrame(now)
+		s.setEdgeInput()
 	}
-	s.recordPartialFrame(now)
-	s.setEdgeInput()
-	err := s.edge.Check(now)
-	s.queueEdgeMessages()
-	if err != nil {
-		s.abort(err)
+	r.tree.CheckIdle(now)
+	for _, s := range r.sessions {
+		err := s.edge.Check(now)
+		s.queueEdgeMessages()
+		if err != nil {
+			s.abort(err)
+		}
 	}
+}
+
+// SetUploadOnly stops or resumes all fetches. The mode is part of the hello, so a change ends every session.
+func (r *Replica) SetUploadOnly(isUploadOnly bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isUploadOnly == r.isUploadOnly {
+		return
+	}
+	r.isUploadOnly = isUploadOnly
+	r.tree.SetUploadOnly(isUploadOnly)
+	for _, s := range r.sessions {
+		s.abort(errors.New("reconnecting in another sync mode"))
+	}
+}
+
+// ForgetNetwork discards the timeouts that the node has learned on its previous network.
+func (r *Replica) ForgetNetwork() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.tree.ForgetNetwork()
 }
 
 // recordPartialFrame counts new bytes of an incomplete frame as progress of the session's transfers.
@@ -149,7 +179,20 @@ func (s *Session) handlePong(now time.Time, m *wire.Pong) {
 	}
 }
 
-// recordReceived stores an offset rather than a wall time, so that a clock change cannot end a session.
+// isActivity reports whether m is anything but a liveness message. A fragment is nil.
+func isActivity(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Ping, *wire.Pong, *wire.Keepalive:
+		return false
+	default:
+		return true
+	}
+}
+
+func (s *Session) recordActivity(now time.Time) {
+	s.lastActivity.Store(int64(now.Sub(s.replica.startedAt)))
+}
+
 func (s *Session) recordReceived(now time.Time) {
 	s.lastReceived.Store(int64(now.Sub(s.replica.startedAt)))
 }

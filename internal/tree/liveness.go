@@ -64,7 +64,7 @@ func (e *Edge) GetLiveness(now time.Time) Liveness {
 	switch {
 	case e.hasReceivedWithin(now, maxCandidateSilence):
 		return LivenessResponsive
-	case e.hasReceivedWithin(now, FailoverTimeout):
+	case !e.HasFailed && e.getSilence(now) <= FailoverTimeout+2*e.liveness.roundTrip:
 		return LivenessSilent
 	default:
 		return LivenessSuspect
@@ -102,11 +102,16 @@ func (e *Edge) sendPing(now time.Time) {
 	if l.timedPing == 0 {
 		l.timedPing, l.timedPingAt = l.pingNumber, now
 	}
-	e.outbox = append(e.outbox, &wire.Ping{Number: l.pingNumber, TimeoutDoublings: uint8(e.backoff.own)})
+	ping := &wire.Ping{Number: l.pingNumber, TimeoutDoublings: uint8(e.backoff.own)}
+	if e.idle.sendsPings {
+		ping.IdleSeconds = uint64(e.idle.interval / time.Second)
+	}
+	e.outbox = append(e.outbox, ping)
 }
 
 // HandlePing queues the answer to m.
-func (e *Edge) HandlePing(m *wire.Ping) {
+func (e *Edge) HandlePing(now time.Time, m *wire.Ping) {
+	e.handleIdleInterval(now, time.Duration(min(m.IdleSeconds, uint64(maxUploadOnlyInterval/time.Second)))*time.Second)
 	e.backoff.peer = min(int(m.TimeoutDoublings), maxTimeoutDoublings)
 	e.outbox = append(e.outbox, &wire.Pong{Number: m.Number})
 }
@@ -142,8 +147,11 @@ func (e *Edge) isProbeOpen() bool { return e.liveness.probedAt.After(e.LastRecei
 // Check queues the ping or keepalive that is due. An error, which wraps os.ErrDeadlineExceeded, ends the connection.
 func (e *Edge) Check(now time.Time) error {
 	l := &e.liveness
+	e.wakeIfActive(now)
 	interval, timeout := keepaliveInterval, SilenceTimeout
-	if e.relation == RelationStandby {
+	if e.isIdle() && !e.idle.sendsPings {
+		timeout = standbySilenceTimeout // A tablet that sleeps pings late.
+	} else if e.relation == RelationStandby && !e.isIdle() {
 		interval, timeout = standbyKeepaliveInterval, standbySilenceTimeout
 		if e.isInUse() && e.GetLiveness(now) == LivenessSuspect {
 			e.Probe(now)
@@ -156,7 +164,7 @@ func (e *Edge) Check(now time.Time) error {
 		interval = min(interval, keepaliveInterval)
 	}
 	// A new relation restarts the timeout, since the peer learns of it later.
-	silence, probeAge := min(now.Sub(e.LastReceived), now.Sub(e.relationSince)), time.Duration(0)
+	silence, probeAge := min(e.getSilence(now), now.Sub(e.relationSince)), time.Duration(0)
 	if e.isProbeOpen() {
 		probeAge = now.Sub(l.probedAt)
 	}
@@ -167,6 +175,7 @@ func (e *Edge) Check(now time.Time) error {
 	case silence > e.backoff.extendTimeout(timeout), probeAge > e.backoff.extendTimeout(maxProbeAge):
 		e.recordTimeout(now)
 		return fmt.Errorf("peer was silent for %v: %w", now.Sub(e.LastReceived).Round(100*time.Millisecond), os.ErrDeadlineExceeded)
+	case e.isIdle() && !e.IsMidFrame:
 	case now.Sub(l.lastPing) >= pingInterval, l.needsReping && now.Sub(l.lastPing) >= 2*maxTrustedRoundTrip:
 		e.sendPing(now)
 	case now.Sub(l.lastSent) >= interval && !e.HasQueuedMessages && len(e.outbox) == 0:

@@ -61,7 +61,7 @@ func measureTimeout(t *testing.T, tablet *Tree, now *time.Time, handshakeRoundTr
 	if *now, err = runUntilTimeout(e, silentSince, time.Hour, nil); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("an hour of silence ended with %v", err)
 	}
-	tablet.RemoveEdge(e)
+	tablet.RemoveEdge(*now, e)
 	tablet.Update(*now)
 	return now.Sub(silentSince) - 100*time.Millisecond
 }
@@ -96,7 +96,7 @@ func TestPeerAdoptsDoubledTimeout(t *testing.T) {
 	e := New(startTime, "relay", true).AddEdge(startTime, "tablet", false, 0)
 	e.HandleRoute(startTime, &wire.Route{Path: []uint64{1 << 63}, IsSubscribed: true})
 	e.tree.Update(startTime)
-	e.HandlePing(&wire.Ping{Number: 1, TimeoutDoublings: 2})
+	e.HandlePing(startTime, &wire.Ping{Number: 1, TimeoutDoublings: 2})
 	if end, _ := runUntilTimeout(e, startTime, time.Hour, nil); end.Sub(startTime).Truncate(time.Second) != 4*SilenceTimeout {
 		t.Errorf("the relay closed the connection after %v, expected %v", end.Sub(startTime), 4*SilenceTimeout)
 	}

@@ -64,7 +64,9 @@ type Tree struct {
 	rootSince time.Time
 	holdDown  holdDown
 	// backoffs has the peers whose last connection timed out, by Edge.backoffKey.
-	backoffs map[string]timeoutBackoff
+	backoffs     map[string]timeoutBackoff
+	idle         idleSchedule
+	isUploadOnly bool
 }
 
 // Input is what the caller knows of a connection. It must be current at each call of Update and Check.
@@ -72,6 +74,10 @@ type Input struct {
 	// LastReceived is when the peer's last bytes arrived, or when the connection was opened.
 	LastReceived time.Time
 	HasFailed    bool
+	// LastActivity is when a message other than a ping, pong or keepalive was last sent or received.
+	LastActivity time.Time
+	// IsUploadOnly says that the peer downloads nothing, so it cannot be an upstream.
+	IsUploadOnly bool
 	// IsMidFrame says that those bytes belong to a frame that is not yet complete.
 	IsMidFrame bool
 	// IsFetching says that this node has a fetch or a snapshot download open on the connection.
@@ -104,6 +110,7 @@ type Edge struct {
 	sentIsSubscribed bool
 	liveness         liveness
 	backoff          edgeBackoff
+	idle             edgeIdleState
 	outbox           []wire.Message
 }
 
@@ -122,8 +129,9 @@ func (t *Tree) AddEdge(now time.Time, peerName string, isRelay bool, handshakeRo
 	if isRelay && !slices.ContainsFunc(t.edges, func(other *Edge) bool { return other.isRelay && other.hasReceivedWithin(now, standbySilenceTimeout) }) {
 		t.renewRank(now)
 	}
-	e := &Edge{Input: Input{LastReceived: now}, tree: t, isRelay: isRelay, connectedAt: now, relationSince: now}
+	e := &Edge{Input: Input{LastReceived: now, LastActivity: now}, tree: t, isRelay: isRelay, connectedAt: now, relationSince: now}
 	e.liveness = liveness{lastSent: now, roundTrip: handshakeRoundTrip}
+	e.idle = edgeIdleState{sendsPings: !t.isRelay && (isRelay || t.name < peerName), since: now}
 	e.loadBackoff(now, peerName)
 	t.edges = append(t.edges, e)
 	e.sendPing(now)
@@ -135,7 +143,8 @@ func (t *Tree) AddEdge(now time.Time, peerName string, isRelay bool, handshakeRo
 }
 
 // RemoveEdge forgets a connection that has ended. Update must follow.
-func (t *Tree) RemoveEdge(e *Edge) {
+func (t *Tree) RemoveEdge(now time.Time, e *Edge) {
+	e.learnNATLimit(now)
 	e.HasFailed = true
 	t.edges = slices.DeleteFunc(t.edges, func(other *Edge) bool { return other == e })
 }

@@ -25,6 +25,8 @@ type Hello struct {
 	Mark Mark
 	// Release is the sender's version of dagkv. Only a relay is told.
 	Release string
+	// IsUploadOnly says that the sender fetches nothing on this connection, and needs no announcement of new blocks.
+	IsUploadOnly bool
 	// Genesis is zero if the sender has no blocks.
 	Genesis block.ID
 }
@@ -36,6 +38,7 @@ func (m *Hello) listFields() []field {
 		{3, "mark", structValue{fields: m.Mark.listFields()}},
 		{4, "genesis", makeID(&m.Genesis)},
 		{5, "release", makeText(&m.Release)},
+		{10, "upload-only", makeBool(&m.IsUploadOnly)},
 	}
 }
 
@@ -47,12 +50,15 @@ type Ping struct {
 	Number uint64
 	// TimeoutDoublings is how often the sender has doubled its silence timeouts. The receiver does the same.
 	TimeoutDoublings uint8
+	// IdleSeconds, if not 0, is the time until the sender's next Ping. Neither end sends a Keepalive until then.
+	IdleSeconds uint64
 }
 
 func (m *Ping) listFields() []field {
 	return []field{
 		{1, "number", makeUint(&m.Number)},
 		{2, "timeout-doublings", makeUint(&m.TimeoutDoublings)},
+		{3, "idle-seconds", makeUint(&m.IdleSeconds)},
 	}
 }
 

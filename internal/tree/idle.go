@@ -1,0 +1,137 @@
+package tree
+
+import "time"
+
+// Keepalives every few seconds keep a cellular radio awake. Once a tablet has exchanged nothing else for idleDelay,
+// it makes its connections idle: it pings them all together at growing intervals, and their peers only answer. Any
+// other message wakes a connection, and restarts its timeouts. Between two tablets the one with the lower name pings.
+const (
+	idleDelay = 2 * standbyKeepaliveInterval
+	// The interval doubles from standbyKeepaliveInterval. A dead connection is noticed within maxIdleInterval
+	// plus SilenceTimeout, which leaves time to catch up within the promised 60 s.
+	maxIdleInterval = 4 * standbyKeepaliveInterval
+	// maxUploadOnlyInterval applies instead to a tablet that downloads nothing. Its next write wakes the connection.
+	maxUploadOnlyInterval = 8 * maxIdleInterval
+	// natLimitLifetime is how long a failed interval is avoided. An outage looks like a NAT's timeout, so the limit must expire.
+	natLimitLifetime = time.Hour
+)
+
+// idleSchedule is a tablet's sequence of idle pings.
+type idleSchedule struct {
+	// lastActivity is the latest Input.LastActivity of any edge.
+	lastActivity time.Time
+	// interval is the time from the last idle ping to nextPing, or 0 while the tablet is active.
+	interval time.Duration
+	nextPing time.Time
+	// natLimit bounds interval until natLimitEnd. It is half of an interval after which a connection was lost.
+	natLimit    time.Duration
+	natLimitEnd time.Time
+}
+
+type edgeIdleState struct {
+	// sendsPings says that this end makes the connection idle.
+	sendsPings bool
+	// interval is the time until the next idle ping, or 0 while the connection is active.
+	interval time.Duration
+	// since is when the connection last became idle or active.
+	since time.Time
+	// pingedAt is the time of the oldest idle ping that may be unanswered. testedInterval preceded it.
+	pingedAt       time.Time
+	testedInterval time.Duration
+}
+
+// SetUploadOnly says whether this node downloads nothing.
+func (t *Tree) SetUploadOnly(isUploadOnly bool) { t.isUploadOnly = isUploadOnly }
+
+// ForgetNetwork discards what the tree has learned about the node's link: its NAT's timeout, and doubled timeouts.
+func (t *Tree) ForgetNetwork() {
+	t.idle.natLimitEnd = time.Time{}
+	clear(t.backoffs)
+}
+
+// CheckIdle queues a tablet's idle pings when they are due. It precedes the calls of Edge.Check.
+func (t *Tree) CheckIdle(now time.Time) {
+	if t.isRelay {
+		return
+	}
+	s := &t.idle
+	for _, e := range t.edges {
+		if e.LastActivity.After(s.lastActivity) {
+			s.lastActivity = e.LastActivity
+		}
+	}
+	if now.Sub(s.lastActivity) < idleDelay {
+		s.interval, s.nextPing = 0, time.Time{}
+		return
+	}
+	if now.Before(s.nextPing) {
+		return
+	}
+	limit := maxIdleInterval
+	if t.isUploadOnly {
+		limit = maxUploadOnlyInterval
+	}
+	if now.Before(s.natLimitEnd) {
+		limit = min(limit, s.natLimit)
+	}
+	s.interval = min(max(2*s.interval, standbyKeepaliveInterval), limit)
+	s.nextPing = now.Add(s.interval)
+	for _, e := range t.edges {
+		if e.idle.sendsPings {
+			e.sendIdlePing(now)
+		}
+	}
+}
+
+func (e *Edge) sendIdlePing(now time.Time) {
+	if !e.awaitsIdlePong() {
+		e.idle.pingedAt, e.idle.testedInterval = now, e.idle.interval
+	}
+	e.idle.interval, e.idle.since = e.tree.idle.interval, now
+	e.sendPing(now)
+}
+
+func (e *Edge) isIdle() bool { return e.idle.interval > 0 }
+
+func (e *Edge) awaitsIdlePong() bool { return e.isIdle() && e.idle.pingedAt.After(e.LastReceived) }
+
+// handleIdleInterval applies the interval in a peer's ping. 0 means that the peer is active.
+func (e *Edge) handleIdleInterval(now time.Time, interval time.Duration) {
+	switch {
+	case !e.idle.sendsPings && !e.isBetweenRelays() && (interval > 0 || e.isIdle()):
+		e.idle.interval, e.idle.since = interval, now
+	case e.idle.sendsPings && e.isIdle():
+		e.tree.idle.lastActivity = now
+	}
+}
+
+// wakeIfActive ends the idle state after any activity. On a tablet that includes the other edges:
+// an announcement from a standby is the only sign that an idle upstream may be dead.
+func (e *Edge) wakeIfActive(now time.Time) {
+	if e.isIdle() && (e.LastActivity.After(e.idle.since) || e.tree.idle.lastActivity.After(e.idle.since)) {
+		e.idle.interval, e.idle.since = 0, now
+		e.sendPing(now)
+	}
+}
+
+// getSilence returns how long the peer has been silent while it was due to send.
+func (e *Edge) getSilence(now time.Time) time.Duration {
+	switch {
+	case !e.isIdle():
+		return min(now.Sub(e.LastReceived), now.Sub(e.idle.since))
+	case e.awaitsIdlePong():
+		return now.Sub(e.idle.pingedAt)
+	case e.idle.sendsPings:
+		return 0
+	default:
+		return now.Sub(e.LastReceived) - e.idle.interval - keepaliveInterval
+	}
+}
+
+// learnNATLimit halves the interval if e has been lost at the ping that ended it.
+func (e *Edge) learnNATLimit(now time.Time) {
+	if e.awaitsIdlePong() && e.idle.testedInterval > 0 {
+		s := &e.tree.idle
+		s.natLimit, s.natLimitEnd = max(e.idle.testedInterval/2, standbyKeepaliveInterval/2), now.Add(natLimitLifetime)
+	}
+}
