@@ -78,8 +78,13 @@ func (r *Replica) extendSleep(deadline time.Time) time.Time {
 	if isPushPending || !deadline.Equal(r.nextCheck) || !r.isIdle() {
 		return deadline
 	}
+	r.setEdgeInputs()
+	extended := r.tree.GetCheckDeadline(deadline, deadline.Add(idleCheckInterval-checkInterval))
+	if !extended.After(deadline) {
+		return deadline
+	}
 	r.isTickDeferred.Store(true)
-	return deadline.Add(idleCheckInterval - checkInterval)
+	return extended
 }
 
 func sendSignal(events chan<- struct{}) {

@@ -125,7 +125,7 @@ func (r *Replica) checkLiveness(now time.Time) {
 		s.recordPartialFrame(now)
 		s.setEdgeInput()
 	}
-	r.tree.CheckIdle(now)
+	r.tree.Check(now)
 	for _, s := range r.sessions {
 		err := s.edge.Check(now)
 		s.queueEdgeMessages()

@@ -244,6 +244,22 @@ func TestRelayBelowTheMeanLoadIsOfferedToTheTree(t *testing.T) {
 	}
 }
 
+func TestTabletDialsOneSpareRelayWhenBothAreOverdue(t *testing.T) {
+	network := newTestNetwork(t)
+	for index := range 5 {
+		network.addNode(fmt.Sprint("relay-", index), fmt.Sprintf("relay-%d:1", index), "relay-0:1")
+	}
+	tablet := network.addNode("tablet", "", "relay-0:1")
+	network.runFor(5 * time.Second)
+	network.connectDuration = 4 * time.Second
+	for expectedCount, link := range tablet.links {
+		tablet.SetReport(link, tree.Report{IsOverdue: true})
+		if network.runFor(3 * time.Second); len(tablet.dials) != expectedCount {
+			t.Fatalf("with %d overdue relays the tablet has %d dials, expected %d", expectedCount+1, len(tablet.dials), expectedCount)
+		}
+	}
+}
+
 func TestTieBreakAgreesAtBothEnds(t *testing.T) {
 	network := newTestNetwork(t)
 	first, second := network.addNode("a", "a:1"), network.addNode("b", "b:1")

@@ -72,6 +72,9 @@ func (p *Planner) planRelayLinks(relays []*Link, now time.Time) {
 		p.dialRelays(0, max(1, relayLinkTarget-stayingCount), now)
 		return
 	}
+	if len(relays) <= relayLinkTarget && !slices.ContainsFunc(relays, func(link *Link) bool { return !link.report.IsOverdue && !link.report.IsSuspect }) {
+		p.dialSpareRelay(now)
+	}
 	if stayingCount < relayLinkTarget {
 		p.dialRelays(len(relays), relayLinkTarget-stayingCount, now)
 		return
@@ -81,7 +84,7 @@ func (p *Planner) planRelayLinks(relays []*Link, now time.Time) {
 		return cmp.Or(
 			cmp.Compare(encodeFlag(a.isLeaving(now)), encodeFlag(b.isLeaving(now))),
 			cmp.Compare(encodeFlag(b.report.IsUpstream), encodeFlag(a.report.IsUpstream)),
-			cmp.Compare(encodeFlag(a.report.IsSuspect), encodeFlag(b.report.IsSuspect)),
+			cmp.Compare(encodeFlag(a.report.IsSuspect || a.report.IsOverdue), encodeFlag(b.report.IsSuspect || b.report.IsOverdue)),
 			cmp.Compare(computeCost(a.status, a.report.MinRoundTrip), computeCost(b.status, b.report.MinRoundTrip)),
 		)
 	})
@@ -116,6 +119,18 @@ func (p *Planner) dialRelays(linkCount, missingCount int, now time.Time) {
 		schedule.dialCount++
 		schedule.lastDialTime = now
 		p.isDue(now.Add(interval), now)
+	}
+}
+
+// dialSpareRelay dials one relay, unless a dial is under way. The link may only have stalled.
+func (p *Planner) dialSpareRelay(now time.Time) {
+	if slices.ContainsFunc(p.dials, func(dial *Dial) bool { return dial.entry.failureCount == 0 }) ||
+		slices.ContainsFunc(p.links, func(link *Link) bool { return link.state == linkAwaitingHello }) {
+		return
+	}
+	if candidates := p.listDialable(now, (*addressEntry).isRelay); len(candidates) > 0 && p.isDue(p.relays.lastDialTime.Add(relayDialInterval), now) {
+		p.dialEntry(p.chooseRelay(candidates), now)
+		p.relays.lastDialTime = now
 	}
 }
 

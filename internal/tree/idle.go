@@ -49,11 +49,15 @@ func (t *Tree) ForgetNetwork() {
 	clear(t.backoffs)
 }
 
-// CheckIdle queues a tablet's idle pings when they are due. It precedes the calls of Edge.Check.
-func (t *Tree) CheckIdle(now time.Time) {
-	if t.isRelay {
-		return
+// Check queues the pings that a tablet sends on several edges together. It precedes the calls of Edge.Check.
+func (t *Tree) Check(now time.Time) {
+	if !t.isRelay {
+		t.checkStreamPause(now)
+		t.checkIdle(now)
 	}
+}
+
+func (t *Tree) checkIdle(now time.Time) {
 	s := &t.idle
 	for _, e := range t.edges {
 		if e.LastActivity.After(s.lastActivity) {

@@ -39,7 +39,7 @@ const (
 	LivenessResponsive Liveness = iota
 	// LivenessSilent stays the upstream, but must answer a ping to become it.
 	LivenessSilent
-	// LivenessSuspect has been silent for FailoverTimeout. Other connections take over, and this one stays open until Check fails.
+	// LivenessSuspect has been silent for FailoverTimeout, or is superseded. Other connections take over, and this one stays open until Check fails.
 	LivenessSuspect
 )
 
@@ -48,8 +48,10 @@ type liveness struct {
 	// lastUpdate is when an announcement or a route was last queued.
 	lastUpdate time.Time
 	// probedAt is the time of the last ping that the peer had to answer within probeTimeout.
-	probedAt   time.Time
-	pingNumber uint64
+	probedAt time.Time
+	// pausePingAt is the time of the last ping that followed a pause of the upstream's stream.
+	pausePingAt time.Time
+	pingNumber  uint64
 	// timedPing is the number of the oldest unanswered ping, or 0. It was queued at timedPingAt.
 	timedPing   uint64
 	timedPingAt time.Time
@@ -62,6 +64,8 @@ type liveness struct {
 // GetLiveness returns the peer's state at now.
 func (e *Edge) GetLiveness(now time.Time) Liveness {
 	switch {
+	case e.isSuperseded(now):
+		return LivenessSuspect
 	case e.hasReceivedWithin(now, maxCandidateSilence):
 		return LivenessResponsive
 	case !e.HasFailed && e.getSilence(now) <= FailoverTimeout+2*e.liveness.roundTrip:

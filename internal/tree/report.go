@@ -19,6 +19,8 @@ type Report struct {
 	IsUpstream bool
 	// IsSuspect means that the peer has been silent for the failover timeout.
 	IsSuspect bool
+	// IsOverdue means that the live stream has paused, and that the peer has not answered the ping that followed.
+	IsOverdue bool
 	// MinRoundTrip excludes the queueing delay of bulk transfers. It is 0 before the first sample.
 	MinRoundTrip time.Duration
 }

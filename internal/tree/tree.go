@@ -232,7 +232,10 @@ func (e *Edge) TakeMessages() (messages []wire.Message) {
 
 // GetReport returns what the overlay needs to know of the connection.
 func (e *Edge) GetReport(now time.Time) Report {
-	return Report{IsUpstream: e.relation == RelationUpstream, IsSuspect: e.GetLiveness(now) == LivenessSuspect, MinRoundTrip: e.liveness.minRoundTrip}
+	return Report{
+		IsUpstream: e.relation == RelationUpstream, IsSuspect: e.GetLiveness(now) == LivenessSuspect,
+		IsOverdue: e.isOverdue(now), MinRoundTrip: e.liveness.minRoundTrip,
+	}
 }
 
 // GetRelation returns the result of the last Update.

@@ -42,3 +42,31 @@ func TestTabletChoosesItsRelay(t *testing.T) {
 		}
 	}
 }
+
+func TestPausedStreamFailsOverOnlyToANewerConnection(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	tablet := New(startTime, "tablet", false)
+	upstream, standby := addRelay(tablet, "first", roundTrip), addRelay(tablet, "second", roundTrip)
+	now := startTime.Add(time.Second)
+	upstream.LastReceived, upstream.LastActivity = now, now
+	if deadline := tablet.GetCheckDeadline(now, now.Add(time.Hour)); deadline != now.Add(maxStreamPause) {
+		t.Fatalf("the next check is due in %v, expected %v", deadline.Sub(now), maxStreamPause)
+	}
+	tablet.Check(now.Add(maxStreamPause))
+	now = now.Add(time.Second)
+	if !upstream.GetReport(now).IsOverdue || !standby.GetReport(now).IsOverdue {
+		t.Fatal("a relay that has not answered the ping is not overdue")
+	}
+	standby.LastReceived = now
+	if tablet.Update(now); upstream.GetRelation() != RelationUpstream {
+		t.Fatal("the standby took over before FailoverTimeout")
+	}
+	standby.HasFailed = true
+	spare := tablet.AddEdge(now, "third", true, 0)
+	now = now.Add(roundTrip)
+	spare.LastReceived = now
+	spare.HandleRoute(now, &wire.Route{Path: []uint64{1}})
+	if tablet.Update(now); spare.GetRelation() != RelationUpstream {
+		t.Error("the new connection did not take over")
+	}
+}
