@@ -3,7 +3,6 @@ package dagkv
 import (
 	"context"
 	"path/filepath"
-	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/identity"
@@ -12,21 +11,13 @@ import (
 	"github.com/norvane/dagkv/internal/syncer"
 )
 
-// Open gives the peers time to report that this disk was rolled back. How long
-// depends on how far a connection has got, so that a start without a network stays quick.
-const (
-	// unconnectedCheckTimeout is used in full only by a network that neither connects nor fails.
-	unconnectedCheckTimeout = 700 * time.Millisecond
-	connectedCheckTimeout   = 2 * time.Second
-	answeredCheckTimeout    = 5 * time.Second
-)
-
 func (n *Node) startNetwork(options Options) (err error) {
 	n.overlay, err = overlay.Start(overlay.Config{
 		Credentials: n.credentials, CredentialsFile: options.CredentialsFile,
 		StateDirectory: filepath.Join(options.DataDirectory, store.NetworkDirectoryName),
 		ListenAddress:  options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, Logger: n.logger,
+		WebSocketListenAddress: options.WebSocketListenAddress, Dial: options.Dial, ProxyURL: options.ProxyURL,
 		Serve: n.serveLink,
 	})
 	if err != nil {
@@ -42,20 +33,6 @@ func (n *Node) startNetwork(options Options) (err error) {
 	})
 	n.waitForRollbackCheck()
 	return nil
-}
-
-func (n *Node) waitForRollbackCheck() {
-	for start := time.Now(); n.replica.State() == syncer.StateReady && !n.replica.HasCheckedPeers(); time.Sleep(time.Millisecond) {
-		timeout := unconnectedCheckTimeout
-		if received, sent := n.overlay.ByteCounts(); received > 0 {
-			timeout = answeredCheckTimeout
-		} else if sent > 0 {
-			timeout = connectedCheckTimeout
-		}
-		if time.Since(start) >= timeout {
-			return
-		}
-	}
 }
 
 func (n *Node) isRevoked(name string) bool {
@@ -90,6 +67,9 @@ func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
 
 // Address returns the address on which the node accepts peers, or "" if it accepts none.
 func (n *Node) Address() string { return n.overlay.Address() }
+
+// WebSocketAddress returns the address on which the node accepts WebSockets, or "" if it accepts none.
+func (n *Node) WebSocketAddress() string { return n.overlay.WebSocketAddress() }
 
 // SetFaults replaces the injected faults. The zero Faults clears them, and so does a rebuild of the index.
 func (n *Node) SetFaults(faults Faults) error {

@@ -94,7 +94,8 @@ type Replica struct {
 	stateNeeds     stateNeeds
 	pacers         pacerSet
 
-	tree *tree.Tree
+	tree         *tree.Tree
+	isUploadOnly bool
 	// upstream is the session of the tree's upstream edge, or nil.
 	upstream *Session
 
@@ -200,7 +201,7 @@ func (r *Replica) Tick(now time.Time) time.Time {
 func (r *Replica) isIdle() bool {
 	return r.State() == StateReady && r.snapshotClient.step == stepNone && r.store.View().MissingCount == 0 && len(r.waiters) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
-			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && s.fetch.Relation == RelationStandby
+			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && (s.fetch.Relation == RelationStandby || r.isUploadOnly)
 			return !isSettled || s.delay.isDeferred || len(s.gaps.watched) > 0 || s.snapshot.request != nil || len(s.device.pendingSlots) > 0
 		})
 }
@@ -218,9 +219,9 @@ func (r *Replica) abortStaleSessions(view *store.View) {
 
 func (r *Replica) runPeriodicChecks(now time.Time) {
 	r.scheduler.ExpireClaims(now)
+	r.checkLiveness(now)
 	for _, s := range r.sessions {
 		s.reportDelay(now)
-		s.checkLiveness(now)
 		if now.Sub(s.offer.sentAt) >= announceInterval {
 			s.sendAnnouncement(now)
 		}

@@ -90,7 +90,7 @@ func (s *Session) acceptsSnapshot(now time.Time) bool {
 }
 
 func (s *Session) canSendSnapshot(now time.Time) bool {
-	return !s.hasFailed && !now.Before(s.snapshot.refusals.notBefore) && !now.Before(s.replica.snapshotClient.backoff.notBefore)
+	return !s.hasFailed && !s.replica.isUploadOnly && !now.Before(s.snapshot.refusals.notBefore) && !now.Before(s.replica.snapshotClient.backoff.notBefore)
 }
 
 // endRefusalBackoff restarts a catch-up that began during the backoff, since only its request can accept a snapshot.
