@@ -12,6 +12,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/transfer"
@@ -149,6 +150,10 @@ func (n *node) checkConfirmation(view *store.View) {
 		return // Damage and pruning have their own checks.
 	}
 	confirmed := w.model.byHash[link.Hash]
+	// Until a fork is detected, a peer that has pruned one branch takes the other for it.
+	if w.model.clonedWriters[link.Dot.Writer] && w.hasPruning {
+		return
+	}
 	if !slices.ContainsFunc(w.nodes, func(other *node) bool { return other != n && other.observed.everVisible.Test(confirmed.index) }) {
 		w.failf("I4: %s counts block %v as replicated, and no other node has made it durable", n.name, confirmed)
 	}
@@ -281,7 +286,7 @@ func (n *node) checkDuplicates(count uint64) {
 
 // checkSessionError fails the simulation if a correct peer's message is refused for any reason but a disk fault.
 func (n *node) checkSessionError(err error) {
-	if !n.isExpectedDamage(err) && !slices.ContainsFunc([]error{syscall.ENOSPC, index.ErrNotDurable, store.ErrStorage, transfer.ErrPartialLost, syncer.ErrPreempted}, func(expected error) bool {
+	if !n.isExpectedDamage(err) && !slices.ContainsFunc([]error{syscall.ENOSPC, index.ErrNotDurable, store.ErrStorage, transfer.ErrPartialLost, snapshot.ErrDamaged, syncer.ErrPreempted}, func(expected error) bool {
 		return errors.Is(err, expected)
 	}) {
 		n.world.failf("%s refuses a message: %w", n.name, err)

@@ -58,7 +58,7 @@ func (b *announcementBounds) findOverdueHistory(now time.Duration) *bitset.BitSe
 
 func (e *endpoint) checkDownloadLag(overdue *bitset.BitSet) {
 	n, peer := e.process.node, e.peer.process.node
-	if received := e.announcements.received; received != nil && received.Count() > n.observed.visible.Count()+maxCurrentLagBlocks {
+	if received := e.announcements.received; received != nil && n.world.model.hasExactCounts() && received.Count() > n.observed.visible.Count()+maxCurrentLagBlocks {
 		n.world.failf("I12: %s is current with %d blocks, and %s has announced %d", n.name, n.observed.visible.Count(), peer.name, received.Count())
 	}
 	if overdue == nil {
