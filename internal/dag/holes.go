@@ -18,11 +18,30 @@ func (p *Plan) skipStored() store.Hole {
 		for p.cursor < min(hole.First, p.view.End) && p.stored.Contains(p.cursor) {
 			p.cursor++
 		}
-		if !hole.Contains(p.cursor) || len(p.listUnsettled(hole.Heads)) > 0 {
+		if !hole.Contains(p.cursor) || len(p.listUnsettled(hole.Heads)) > 0 || p.hasMissing(hole) {
 			return hole
 		}
 		p.cursor = hole.End
 	}
+}
+
+// markMissingInHole records a missing block of the peer that has no position here. The last one of the last hole stands for it.
+func (p *Plan) markMissingInHole() {
+	if end := p.log.View().Horizon.End; end > p.cursor {
+		p.stored.Remove(end - 1)
+		p.missing.Add(end - 1)
+	}
+}
+
+// hasMissing reports whether a missing block of the peer is in hole. The heads that the peer has are then only staged.
+func (p *Plan) hasMissing(hole store.Hole) bool {
+	positions := p.missing.Iterator()
+	for positions.AdvanceIfNeeded(max(p.cursor, hole.First)); positions.HasNext() && positions.PeekNext() < hole.End; {
+		if p.isLacking(positions.Next()) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *Plan) listUnsettled(heads []store.Head) (positions []uint64) {
@@ -37,7 +56,7 @@ func (p *Plan) listUnsettled(heads []store.Head) (positions []uint64) {
 // askAboutHole finds out whether the peer has the heads of the hole at the cursor.
 func (p *Plan) askAboutHole(hole store.Hole) (Step, error) {
 	unsettled := p.listUnsettled(hole.Heads)
-	if slices.ContainsFunc(unsettled, p.isLacking) {
+	if p.hasMissing(hole) || slices.ContainsFunc(unsettled, p.isLacking) {
 		return Step{}, ErrNeedsState
 	}
 	// A peer that is not far behind has the newest blocks, or those before the first offline write.

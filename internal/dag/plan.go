@@ -31,6 +31,7 @@ var ErrNeedsState = errors.New("the peer lacks history that is not stored here")
 type Log interface {
 	View() *store.View
 	FindPosition(id block.ID) (position uint64, found bool, err error)
+	IsMerged(ref block.Ref) (bool, error)
 	FindPackRange(position uint64) (store.Range, error)
 	ReadPack(position uint64, depth store.Depth) (*store.LogPack, error)
 	ReadLink(position uint64) (block.Link, error)
@@ -43,7 +44,7 @@ type Request struct {
 	Have     []block.ID
 	Complete bool
 	// Missing are the parents of stored blocks that are not stored.
-	Missing []block.ID
+	Missing []block.Ref
 	// Pruned, if set, include the format 1 blocks that the peer has merged and can no longer recognise. They are never sent or asked about.
 	Pruned *Ancestors
 }
@@ -73,7 +74,8 @@ type Plan struct {
 	absent, missing   *roaring64.Bitmap
 
 	// unknownHave and unknownMissing are the blocks of the request that are not in the log yet.
-	unknownHave, unknownMissing []block.ID
+	unknownHave    []block.ID
+	unknownMissing []block.Ref
 
 	// confirmed has the positions that the peer has answered "stored" for.
 	confirmed                    *roaring64.Bitmap
@@ -99,32 +101,49 @@ func NewPlan(log Log, request Request) (*Plan, error) {
 
 // resolveRequest marks the blocks of the request that have become known.
 func (p *Plan) resolveRequest() (err error) {
-	if p.unknownHave, err = p.resolveIDs(p.unknownHave, p.markStored); err != nil {
+	if p.unknownHave, err = listUnresolved(p.unknownHave, p.resolveHave); err != nil {
 		return err
 	}
 	// Missing is resolved second, so that it covers every ancestor of Have even as the log grows.
-	p.unknownMissing, err = p.resolveIDs(p.unknownMissing, func(position uint64) {
-		if !p.isSettled(position) {
-			p.missing.Add(position)
-		}
-	})
+	p.unknownMissing, err = listUnresolved(p.unknownMissing, p.resolveMissing)
 	p.exact = p.exact && len(p.unknownHave) == 0
 	return err
 }
 
-func (p *Plan) resolveIDs(ids []block.ID, mark func(position uint64)) (unknown []block.ID, err error) {
-	for _, id := range ids {
-		position, found, err := p.log.FindPosition(id)
-		switch {
-		case err != nil:
+func listUnresolved[T any](names []T, resolve func(T) (bool, error)) (unknown []T, err error) {
+	for _, name := range names {
+		if found, err := resolve(name); err != nil {
 			return nil, err
-		case found:
-			mark(position)
-		default:
-			unknown = append(unknown, id)
+		} else if !found {
+			unknown = append(unknown, name)
 		}
 	}
 	return unknown, nil
+}
+
+func (p *Plan) resolveHave(id block.ID) (bool, error) {
+	position, found, err := p.log.FindPosition(id)
+	if found && err == nil {
+		p.markStored(position)
+	}
+	return found, err
+}
+
+func (p *Plan) resolveMissing(ref block.Ref) (bool, error) {
+	// IsMerged comes first, so that a block that merges between the two does not seem to be in a hole.
+	if isMerged, err := p.log.IsMerged(ref); !isMerged || err != nil {
+		return false, err
+	}
+	position, found, err := p.log.FindPosition(ref.ID)
+	switch {
+	case err != nil:
+		return false, err
+	case !found && !ref.Dot.IsLegacy():
+		p.markMissingInHole()
+	case found && !p.isSettled(position):
+		p.missing.Add(position)
+	}
+	return true, nil
 }
 
 // IsPeerAhead reports whether the peer has blocks that may still enter the log

@@ -159,7 +159,7 @@ func (g *graph) describeClient(stored []bool, maxHaveCount int) dag.Request {
 		if stored[index] && !hasChild[index] {
 			request.Have = append(request.Have, hash.ID())
 		} else if !stored[index] && hasChild[index] {
-			request.Missing = append(request.Missing, hash.ID())
+			request.Missing = append(request.Missing, g.getLink(index).Ref())
 		}
 	}
 	request.Complete = len(request.Have) <= maxHaveCount

@@ -66,12 +66,12 @@ func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 	// The blocks that this peer can read go first, in case the list is cut short.
 	for _, ref := range s.gaps.readable {
 		if !r.isStored(ref) {
-			request.Missing = append(request.Missing, ref.ID)
+			request.Missing = append(request.Missing, ref)
 		}
 	}
 	for _, missing := range tips.Missing[:min(len(tips.Missing), wire.MaxMissingCount-len(request.Missing))] {
 		if !slices.Contains(s.gaps.readable, missing.Ref()) {
-			request.Missing = append(request.Missing, missing.Hash.ID())
+			request.Missing = append(request.Missing, missing.Ref())
 		}
 	}
 	if defect.IsEnabled(defect.RefetchAfterCut) && r.store.View().End > 20 {

@@ -27,7 +27,7 @@ type Fetch struct {
 	IsComplete bool
 	Have       []block.ID
 	// Missing are the parents of stored blocks that are not stored.
-	Missing  []block.ID
+	Missing  []block.Ref
 	Partials []Partial
 	// LegacyHorizon are the heads of the history, of LegacyHorizonEnd blocks, whose format 1 blocks the sender cannot recognise.
 	LegacyHorizon    []block.Ref
@@ -42,7 +42,7 @@ func (m *Fetch) listFields() []field {
 		{2, "follow", makeBool(&m.Follow)},
 		{3, "complete", makeBool(&m.IsComplete)},
 		{4, "have", makeIDs(&m.Have, MaxHaveCount)},
-		{5, "missing", makeIDs(&m.Missing, MaxMissingCount)},
+		{5, "missing", makeRefs(&m.Missing, MaxMissingCount)},
 		{6, "partials", makeStructs(&m.Partials, MaxPartialCount)},
 		{7, "legacy-horizon", makeRefs(&m.LegacyHorizon, MaxHorizonHeads)},
 		{8, "legacy-horizon-end", makeUint(&m.LegacyHorizonEnd)},
