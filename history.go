@@ -134,7 +134,8 @@ func (im *historyImporter) addBlock(ctx context.Context, hash block.Hash, canoni
 	for i, parent := range parents {
 		dot, isKnown := im.referenced[parent]
 		if !isKnown {
-			if err := im.node.useStore(func() (err error) { dot, err = im.findDot(parent); return err }); err != nil {
+			// A CAR file names parents by hash alone. saveBlocks refuses one that is not stored.
+			if err := im.node.useStore(func() (err error) { dot, _, err = im.node.store.FindStoredDot(parent.ID()); return err }); err != nil {
 				return err
 			}
 		}
@@ -143,16 +144,6 @@ func (im *historyImporter) addBlock(ctx context.Context, hash block.Hash, canoni
 	im.builder.Add(hash, links, content)
 	im.referenced[hash] = content.Dot
 	return nil
-}
-
-// findDot returns the zero dot for a block that is not merged. A CAR file names parents by hash alone.
-func (im *historyImporter) findDot(hash block.Hash) (block.Dot, error) {
-	position, found, err := im.node.store.FindPosition(hash.ID())
-	if !found {
-		return block.Dot{}, err
-	}
-	link, err := im.node.store.ReadLink(position)
-	return link.Dot, err
 }
 
 func (im *historyImporter) saveBlocks(ctx context.Context) error {

@@ -77,20 +77,19 @@ func (e *StreamEncoder) appendHeader(buffer []byte, p *Pack, mode []byte) []byte
 	digest := p.computeDigest()
 	buffer = append(codec.AppendBytes(append(p.appendCounts(buffer), digest[:]...), p.Links), mode...)
 	var introduced []int
-	for externals := p.Externals(); len(externals) > 0; {
-		number, found := e.findNumber(&externals[0])
-		length := 1
-		if found {
-			for length < len(externals) && number+uint64(length) < e.window.count &&
-				e.window.links[(number+uint64(length))%WindowSize].Hash == externals[length] {
-				length++
-			}
+	for index := 0; index < p.ExternalCount; {
+		number, found := e.findNumber(&p.Table[index])
+		length := 0
+		for found && index+length < p.ExternalCount && number+uint64(length) < e.window.count &&
+			e.window.links[(number+uint64(length))%WindowSize] == p.GetLink(index+length) {
+			length++
+		}
+		if length > 0 {
 			buffer = codec.AppendUints(buffer, e.window.count-number, uint64(length-1))
 		} else {
-			buffer = append(binary.AppendUvarint(buffer, 0), externals[0][:]...)
-			introduced = append(introduced, p.ExternalCount-len(externals))
+			buffer, introduced = append(binary.AppendUvarint(buffer, 0), p.Table[index][:]...), append(introduced, index)
 		}
-		externals = externals[length:]
+		index += max(length, 1)
 	}
 	dots := make([]block.Dot, 0, len(introduced)+p.Len())
 	for _, tableIndex := range p.appendBlockIndexes(introduced) {

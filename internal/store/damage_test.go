@@ -53,12 +53,10 @@ func (s *testStore) repairFrom(h *history) {
 		}
 		for len(repair.Needed) > 0 {
 			b := h.blocks[slices.IndexFunc(h.blocks, func(b *testBlock) bool { return b.hash.ID() == repair.Needed[0] })]
-			single := buildPack(s.t, []*testBlock{b})
-			canonical, err := new(block.Encoder).Encode(&b.Block, single.Table, single.Parents(0))
-			if repair.AddBlock(canonical[1:]) == nil {
-				s.t.Fatal("AddBlock accepted other bytes")
+			if repair.AddBlock(buildPack(s.t, []*testBlock{{}}), 0) == nil {
+				s.t.Fatal("AddBlock accepted another block")
 			}
-			requireNoError(s.t, errors.Join(err, repair.AddBlock(canonical)))
+			requireNoError(s.t, repair.AddBlock(buildPack(s.t, []*testBlock{b}), 0))
 		}
 		requireNoError(s.t, s.FinishRepair(repair))
 	}
@@ -349,5 +347,23 @@ func TestVerifyFindsAnIndexThatDisagreesWithTheLog(t *testing.T) {
 	s.deliver(h.blocks, 5)
 	if result, err := s.Verify(t.Context()); err != nil || result.DamagedCount != 5 {
 		t.Errorf("Verify = %+v, %v, expected the 5 blocks of the pack with a wrong hash", result, err)
+	}
+}
+
+func TestRepairedPackKeepsTheDotsOfPrunedParents(t *testing.T) {
+	t.Parallel()
+	h := generateChain(t, 40, 10)
+	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
+	s.deliver(h.blocks[:20], 10)
+	s.pruneAll()
+	late := h.add(t, block.Block{Time: 3}, h.blocks[5].hash)
+	s.deliver([]*testBlock{late}, 1)
+	requireNoError(t, s.flushToIndex())
+	s.damagePack(20, true)
+	_, _, _ = s.log.ReadUncached(20, mergelog.DecodeLinks)
+	s.repairFrom(h)
+	repaired, _, err := s.log.ReadUncached(20, mergelog.DecodeLinks)
+	if requireNoError(t, err); repaired.GetLink(0) != h.blocks[5].getLink() {
+		t.Fatalf("the parent is %v, expected %v", repaired.GetLink(0), h.blocks[5].getLink())
 	}
 }

@@ -80,6 +80,19 @@ func (s *Store) IsStored(ref block.Ref) (bool, error) {
 	return merged, err
 }
 
+// FindStoredDot returns the dot of a block that is staged, or merged and known by hash, durably or not.
+func (s *Store) FindStoredDot(id block.ID) (dot block.Dot, found bool, err error) {
+	if dot, found, err = s.getStagingReader().FindDot(id); found || err != nil {
+		return dot, found, err
+	}
+	position, found, err := s.findPosition(id, 0)
+	if !found || err != nil {
+		return dot, false, err
+	}
+	link, err := s.ReadLink(position)
+	return link.Dot, err == nil, err
+}
+
 func (s *Store) isStaged(id block.ID) (bool, error) {
 	s.mutex.RLock()
 	counters := s.frontier.Staging.GetCounters()

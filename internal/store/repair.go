@@ -49,14 +49,12 @@ func (s *Store) recheckDamage(positions Range) (isDamaged bool, err error) {
 
 // FinishRepair writes the pack of a repair that needs no more blocks to a file of its own, and points the index at it.
 func (s *Store) FinishRepair(repair *Repair) error {
-	repaired, err := repair.BuildPack(func(id block.ID) (uint64, block.Dot, error) {
-		// A parent that is not found is in a hole, and gets unknownPosition.
+	repaired, err := repair.BuildPack(func(id block.ID) (uint64, error) {
 		position, found, err := s.findPosition(id, 0)
 		if !found {
-			return unknownPosition, block.Dot{}, err
+			position = unknownPosition // The parent is in a hole.
 		}
-		link, _ := s.ReadLink(position)
-		return position, link.Dot, nil
+		return position, err
 	})
 	if err != nil {
 		return err

@@ -34,3 +34,15 @@ func TestSweepOfManyGapsIsLinear(t *testing.T) {
 	}
 	s.requireStored(h, makeSet(h.blocks))
 }
+
+func TestFindStoredDotCoversStagedBlocks(t *testing.T) {
+	h := generateChain(t, 12, 10)
+	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 0))
+	s.deliver(h.blocks[:4], 3)
+	s.deliver(h.blocks[5:], 3)
+	for i, b := range h.blocks {
+		if dot, found, err := s.FindStoredDot(b.hash.ID()); err != nil || found != (i != 4) || found && dot != b.Dot {
+			t.Errorf("FindStoredDot of block %d = %s, %t, %v, expected %s", i, dot, found, err, b.Dot)
+		}
+	}
+}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -40,10 +40,10 @@ type repairClient struct {
 	reply *repairReply
 }
 
-// repairReply has the canonical bytes of blocks, or none for a refusal.
+// repairReply has the decoded blocks, or nil for a refusal.
 type repairReply struct {
 	sender *Session
-	blocks [][]byte
+	blocks *pack.Pack
 }
 
 // maintainRepair does one step of repairing the damaged packs, and reports whether there is more.
@@ -91,7 +91,7 @@ func (r *Replica) takeRepairReply(now time.Time) (isWaiting bool) {
 		return isWaiting
 	}
 	addedCount := 0
-	for addedCount < len(reply.blocks) && c.current.AddBlock(reply.blocks[addedCount]) == nil {
+	for reply.blocks != nil && addedCount < reply.blocks.Len() && c.current.AddBlock(reply.blocks, addedCount) == nil {
 		addedCount++
 	}
 	r.mutex.Lock()
@@ -131,22 +131,11 @@ func (r *Replica) requestRepair(now time.Time, damagedPackCount int) {
 }
 
 // handleRepairFragment takes the mutex itself.
-func (s *Session) handleRepairFragment(now time.Time, m *Message) error {
-	var blocks [][]byte
+func (s *Session) handleRepairFragment(now time.Time, m *Message) (err error) {
+	var blocks *pack.Pack
 	if m.fragment.Pack != nil {
-		p, err := m.resolvePack()
-		if err != nil {
+		if blocks, err = m.resolvePack(); err != nil {
 			return err
-		}
-		if err := p.DecodeValues(); err != nil {
-			return err
-		}
-		for index := range p.Blocks {
-			canonical, err := new(block.Encoder).Encode(&p.Blocks[index], p.Table, p.Parents(index))
-			if err != nil {
-				return err
-			}
-			blocks = append(blocks, canonical)
 		}
 	}
 	s.replica.mutex.Lock()
@@ -161,7 +150,7 @@ func (s *Session) handleRepairFragment(now time.Time, m *Message) error {
 	return nil
 }
 
-func (s *Session) recordRepairReply(blocks [][]byte) error {
+func (s *Session) recordRepairReply(blocks *pack.Pack) error {
 	if s.repair.lastProgress.IsZero() {
 		return errNoRepair
 	}

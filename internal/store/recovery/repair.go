@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,38 +56,29 @@ func (d *DamageSet) FindIndexedIDs(indexDB *index.DB, positions mergelog.Range, 
 	return found[positions], nil
 }
 
-// AddBlock takes the canonical bytes of the first needed block.
-func (r *Repair) AddBlock(canonical []byte) error {
-	hash := block.Hash(sha256.Sum256(canonical))
-	if len(r.Needed) == 0 || hash.ID() != r.Needed[0] {
+// AddBlock takes the first needed block, which is block index of source. source has verified hashes and is decoded.
+// Canonical bytes would not do: they lack the dots of the parents, which may be pruned here.
+func (r *Repair) AddBlock(source *pack.Pack, index int) error {
+	if hash := source.Hashes()[index]; len(r.Needed) == 0 || hash.ID() != r.Needed[0] {
 		return fmt.Errorf("%w: block %s is not the one that was requested", codec.ErrMalformed, hash)
 	}
-	content, parents, err := block.Decode(canonical)
-	if err == nil {
-		// These blocks have been one pack, so they fit in one.
-		links := make([]block.Link, len(parents))
-		for i := range parents {
-			links[i].Hash = parents[i]
-		}
-		r.builder.Add(hash, links, content)
-		r.Needed = r.Needed[1:]
-	}
-	return err
+	r.builder.AddFrom(source, index) // These blocks have been one pack, so they fit in one.
+	r.Needed = r.Needed[1:]
+	return nil
 }
 
 // BuildPack returns the pack of a repair that needs no more blocks. findPosition returns the log position of a parent.
-func (r *Repair) BuildPack(findPosition func(block.ID) (uint64, block.Dot, error)) (*mergelog.Pack, error) {
+func (r *Repair) BuildPack(findPosition func(block.ID) (uint64, error)) (*mergelog.Pack, error) {
 	built, err := r.builder.Build()
 	if err != nil {
 		return nil, err
 	}
 	repaired := &mergelog.Pack{Pack: built, First: r.Positions.First}
-	for i, hash := range built.Externals() {
-		position, dot, err := findPosition(hash.ID())
+	for _, hash := range built.Externals() {
+		position, err := findPosition(hash.ID())
 		if err != nil {
 			return nil, err
 		}
-		built.Dots[i] = dot
 		repaired.ExternalPositions = append(repaired.ExternalPositions, position)
 	}
 	return repaired, nil

@@ -2,6 +2,7 @@ package staging
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -24,6 +25,24 @@ func (r Reader) Contains(counters Counters, id block.ID) (bool, error) {
 	}
 	value, err := r.GetValue(keyspace.MakeIDKey(keyspace.StagedBlock, id))
 	return value != nil && codec.NewReader(value).Uint() >= counters.firstPack, err
+}
+
+// FindDot returns the dot of a staged block.
+func (r Reader) FindDot(id block.ID) (dot block.Dot, found bool, err error) {
+	number, err := r.GetValue(keyspace.MakeIDKey(keyspace.StagedBlock, id))
+	// Version 1 of the store has an empty value, and only blocks without a dot.
+	if len(number) == 0 || err != nil {
+		return dot, number != nil, err
+	}
+	p, _, err := r.readPack(codec.NewReader(number).Uint())
+	if p == nil || err != nil {
+		return dot, false, err
+	}
+	index := slices.IndexFunc(p.Hashes(), func(hash block.Hash) bool { return hash.ID() == id })
+	if index < 0 {
+		return dot, false, nil
+	}
+	return p.GetBlockLink(index).Dot, true, nil
 }
 
 // packState is what changes about a staged pack.
