@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -102,7 +101,10 @@ func (s *Store) markFork(fork block.Dot) error {
 			return link.Dot.Sequence > fork.Sequence+1 && len(record.Mutations) <= maxNamedBlocks
 		})
 	}
-	if err = cmp.Or(err, s.commit(record, nil)); err == nil {
+	if err != nil {
+		return err
+	}
+	if err = s.commit(record, nil); err == nil {
 		s.options.Logger.Warn("two blocks have the same writer and sequence number: a running node was cloned or reverted",
 			"writer", fork.String())
 	}

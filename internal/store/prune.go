@@ -146,27 +146,34 @@ func (s *Store) cleanPruned() (more bool, err error) {
 		return false, err
 	}
 	if end > 0 {
-		slices.SortFunc(ids, keyspace.CompareIDs)
-		run := s.index.NewRun("prune")
-		defer run.Discard()
-		for _, writer := range slices.Sorted(maps.Keys(unstored)) {
-			// A state merge may have counted later blocks already.
-			if previous, err := s.findEntry(causal.Unstored, writer); err != nil {
-				return false, err
-			} else if previous.Count < unstored[writer].Count {
-				putMutations(run, causal.Unstored.MakeMutation(unstored[writer]))
-			}
-		}
-		run.DeleteRange([]byte{keyspace.PrefixHeads}, []byte(frontier.MakePrefixHeadsKey(end)))
-		for _, id := range ids {
-			run.Put([]byte(keyspace.MakeIDKey(keyspace.Position, id)), nil)
-		}
-		run.DeleteRange([]byte{keyspace.Location}, []byte(keyspace.MakeNumberKey(keyspace.Location, end)))
-		if err := run.Commit(); err != nil {
+		if err := s.forgetHashes(end, ids, unstored); err != nil {
 			return false, err
 		}
 	}
 	return more, s.removeUnreferencedFiles()
+}
+
+// forgetHashes atomically replaces the positions of ids with the entries of unstored, and removes the locations below end.
+func (s *Store) forgetHashes(end uint64, ids []block.ID, unstored map[block.Writer]ContextEntry) error {
+	// A state merge may have counted later blocks already, and must not do so between the read and the commit.
+	s.LockPositions()
+	defer s.UnlockPositions()
+	run := s.index.NewRun("prune")
+	defer run.Discard()
+	for _, writer := range slices.Sorted(maps.Keys(unstored)) {
+		if previous, err := s.findEntry(causal.Unstored, writer); err != nil {
+			return err
+		} else if previous.Count < unstored[writer].Count {
+			putMutations(run, causal.Unstored.MakeMutation(unstored[writer]))
+		}
+	}
+	run.DeleteRange([]byte{keyspace.PrefixHeads}, []byte(frontier.MakePrefixHeadsKey(end)))
+	slices.SortFunc(ids, keyspace.CompareIDs)
+	for _, id := range ids {
+		run.Put([]byte(keyspace.MakeIDKey(keyspace.Position, id)), nil)
+	}
+	run.DeleteRange([]byte{keyspace.Location}, []byte(keyspace.MakeNumberKey(keyspace.Location, end)))
+	return run.Commit()
 }
 
 // removeUnreferencedFiles removes the checkpointed log files that hold no retained pack.

@@ -14,10 +14,11 @@
 package store
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,11 +79,18 @@ func (o *Options) applyDefaults() {
 		o.Now = time.Now
 	}
 	if o.Random == nil {
-		o.Random = rand.Uint64
+		o.Random = drawRandom
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
+}
+
+// drawRandom asks the kernel, which reseeds in a cloned virtual machine. A generator in the process would repeat itself there.
+func drawRandom() uint64 {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It cannot fail.
+	return binary.LittleEndian.Uint64(random[:])
 }
 
 // MergeHook receives blocks from peers just before they can appear in a View.
