@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/keyspace"
@@ -59,7 +60,7 @@ func (s *Store) readHeads(end uint64, positions []uint64) (Prefix, error) {
 }
 
 // ProposePrune returns the prefix whose removal brings the log back to three
-// quarters of budgetBytes. Its End is 0 if the log is within the budget.
+// quarters of budgetBytes. It ends before the first unreplicated write. Its End is 0 if the log is within the budget.
 func (s *Store) ProposePrune(budgetBytes int64) (Prefix, error) {
 	names, err := s.files.List()
 	if err != nil {
@@ -88,6 +89,10 @@ func (s *Store) ProposePrune(budgetBytes int64) (Prefix, error) {
 		}
 	}); err != nil {
 		return Prefix{}, err
+	}
+	// The state is one copy, which a rebuild of the index discards. An unreplicated write must keep both of its own.
+	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 && !defect.IsEnabled(defect.PruneUnreplicated) {
+		end = min(end, unreplicated[0].First)
 	}
 	prefix, err := s.ReadPrefix(min(end, s.state.GetCheckpointEnd()))
 	if err != nil || prefix.End <= view.GetPrunedEnd() {
