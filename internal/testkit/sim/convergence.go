@@ -70,6 +70,9 @@ func (s *scenario) convergePairs(affected *bitset.BitSet) time.Duration {
 		if l.isDown = s.drawBool(0.5); l.isDown {
 			s.logf("%v: stays down", l)
 			l.cut(false)
+		} else if s.err == nil {
+			first, second := l.ends[0].getKindIndex(), l.ends[1].getKindIndex()
+			s.counts[fmt.Sprintf(countPairFormat, nodeKinds[min(first, second)], nodeKinds[max(first, second)])]++
 		}
 	}
 	elapsed := s.runUntil(convergenceTimeout, func() error {
@@ -85,7 +88,6 @@ func (s *scenario) convergePairs(affected *bitset.BitSet) time.Duration {
 	})
 	for _, l := range s.links {
 		if !l.isDown && s.err == nil {
-			s.counts[fmt.Sprintf(countPairFormat, l.ends[0].describeKind(), l.ends[1].describeKind())]++
 			l.ends[0].checkAll()
 			l.ends[1].checkAll()
 		}
@@ -94,13 +96,15 @@ func (s *scenario) convergePairs(affected *bitset.BitSet) time.Duration {
 	return elapsed
 }
 
-// describeKind returns the role of n, and whether it lacks blocks that it has merged.
-func (n *node) describeKind() string {
-	kind := map[bool]int{false: 0, true: 2}[n.isRelay]
-	if len(n.process.view.Holes) > 0 {
-		kind++
+// getKindIndex returns the index in nodeKinds of the role of n, and of whether it lacks blocks that it has merged.
+func (n *node) getKindIndex() (index int) {
+	if n.isRelay {
+		index = 2
 	}
-	return nodeKinds[kind]
+	if len(n.process.store.View().Holes) > 0 {
+		index++
+	}
+	return index
 }
 
 // convergeAroundGaps checks I7 and I11 while blocks are withheld. In some seeds they never return, and state must cross the gaps.

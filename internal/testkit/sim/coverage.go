@@ -38,7 +38,7 @@ const (
 // countSupersededConflict counts the seeds in which a superseded version showed as a conflict. No seed needs to reach it.
 const countSupersededConflict = "superseded version as a conflict"
 
-// countPairFormat takes the nodeKinds of a dialer and an acceptor that have converged without the rest of the fleet.
+// countPairFormat takes the nodeKinds of two neighbours that must converge without the rest of the fleet.
 const countPairFormat = "pair of %s and %s"
 
 var nodeKinds = []string{"tablet", "pruned tablet", "relay", "pruned relay"}
@@ -51,9 +51,9 @@ func listCountNames() []string {
 		countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
 		countDownloadCorruption, countReadError, countRebuild,
 	}
-	for _, dialer := range nodeKinds {
-		for _, acceptor := range nodeKinds {
-			names = append(names, fmt.Sprintf(countPairFormat, dialer, acceptor))
+	for index, first := range nodeKinds {
+		for _, second := range nodeKinds[index:] {
+			names = append(names, fmt.Sprintf(countPairFormat, first, second))
 		}
 	}
 	for _, f := range faults {
