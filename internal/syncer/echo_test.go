@@ -46,7 +46,7 @@ func TestRelayAsksBeforeItForwardsATabletsBacklog(t *testing.T) {
 	rootEnd := network.ends[slices.IndexFunc(network.ends, func(end *testEnd) bool { return end.node == root })]
 	rootEnd.bytesPerStep = -1
 	root.write("backlog", minBacklogBlocks)
-	tablet.write("backlog", minBacklogBlocks)
+	tablet.copyLog(root)
 	network.connect(tablet, relay)
 	network.runUntil(time.Second, "the relay has the backlog", func() bool { return relay.hasKey("backlog/0") })
 	network.runFor(time.Second)

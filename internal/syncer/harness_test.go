@@ -57,8 +57,8 @@ type testLink struct {
 
 // GetLastRead reports bytes for as long as the sender's last frame occupies the link.
 func (l testLink) GetLastRead() (time.Time, bool) {
-	if sender := l.end.peer; sender != nil && sender.reportsPartialFrames && sender.credit < 0 {
-		return sender.node.network.now, true
+	if sender := l.end.peer; sender != nil && sender.reportsPartialFrames {
+		return sender.lastBusyAt, sender.credit < 0
 	}
 	return time.Time{}, false
 }
@@ -84,6 +84,7 @@ type testEnd struct {
 	bytesPerStep, credit int
 	// reportsPartialFrames makes the peer see the bytes that bytesPerStep delays.
 	reportsPartialFrames bool
+	lastBusyAt           time.Time
 	// remainingBytes, if not 0, is how much more this end delivers before the connection is cut.
 	remainingBytes int
 	err            error
@@ -228,6 +229,9 @@ func (e *testEnd) step() {
 		}
 		e.peer.receiveFrame(e.sent[0])
 		e.credit -= len(e.sent[0])
+	}
+	if e.credit < 0 {
+		e.lastBusyAt = e.node.network.now
 	}
 }
 

@@ -136,7 +136,7 @@ func TestSalvagedDeviceShowsItsOwnWritesBeforeItServes(t *testing.T) {
 			network := newTestNetwork(t)
 			relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 			relay.write("damaged", 100)
-			tablet.write("damaged", 100)
+			tablet.copyLog(relay)
 			tablet.write("own", 500)
 			tablet.damageLog(1)
 			// The first rebuild stages the own writes. After the second, they remain only as orphans.

@@ -195,16 +195,11 @@ func TestRepairResumesWithEachConnection(t *testing.T) {
 	})
 }
 
-func TestDamagedLogEndsASnapshotDownload(t *testing.T) {
+func TestDamagedLogDoesNotBlockASnapshot(t *testing.T) {
 	f := newSnapshotFleet(t, 0)
 	f.tablet.write("own", 2000)
 	f.tablet.damageLog(f.tablet.store.View().End - 2000)
-	f.runUntil(10*time.Second, "the blocks arrive without a repair", func() bool {
-		if f.links[0] == nil || f.links[0].isClosed {
-			f.links[0] = f.connect(f.tablet, f.relays[0])
-		}
-		return f.tablet.hasKey("key/23999")
-	})
+	f.runTabletUntil(10*time.Second, "the keys arrive without a repair", func(Status) bool { return f.tablet.hasKey("key/23999") })
 }
 
 func TestStagedUploadDoesNotReturnToItsTablet(t *testing.T) {
@@ -229,8 +224,9 @@ func TestFilledGapIsNotPushedToAPeerThatReportedIt(t *testing.T) {
 		network.connect(tablet, relay)
 	}
 	network.runFor(time.Second)
+	first.write("gap", 1)
+	second.copyLog(first)
 	for _, tablet := range []*testNode{first, second} {
-		tablet.write("gap", 1)
 		tablet.SetFaults([]block.Hash{tablet.store.View().Heads[0].Hash}, false)
 	}
 	network.runFor(5 * time.Second)
@@ -253,10 +249,9 @@ func TestFailingConnectionsKeepOneOfferPerPeer(t *testing.T) {
 func TestSalvagedBlocksAreNotFetchedAgain(t *testing.T) {
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	for _, node := range []*testNode{relay, tablet} {
-		node.write("damaged", 100)
-		node.write("intact", 500)
-	}
+	tablet.write("damaged", 100)
+	tablet.write("intact", 500)
+	relay.copyLog(tablet)
 	tablet.damageLog(1)
 	// The first rebuild stages the intact blocks. After the second, they remain only as orphans.
 	for range 2 {

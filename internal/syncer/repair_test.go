@@ -13,9 +13,9 @@ func TestRepairResumesAfterARestartFromAnotherPeer(t *testing.T) {
 	const valueBytes, firstBytes = 400 << 10, 300 << 10
 	network := newTestNetwork(t)
 	first, second, tablet := network.addNode("first", true), network.addNode("second", true), network.addNode("tablet", false)
-	for _, node := range network.nodes {
-		node.writeLarge("large", valueBytes)
-	}
+	first.writeLarge("large", valueBytes)
+	second.copyLog(first)
+	tablet.copyLog(first)
 	restartAndFindDamage := func(damage func()) {
 		tablet.close()
 		tablet.open()

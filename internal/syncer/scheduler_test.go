@@ -75,7 +75,7 @@ func startCatchUp(t *testing.T, blockCount, bytesPerStep int) (*testNetwork, *te
 	network := newTestNetwork(t)
 	tablet, first, second := network.addNode("tablet", false), network.addNode("first", true), network.addNode("second", true)
 	first.write("history", blockCount)
-	second.write("history", blockCount)
+	second.copyLog(first)
 	network.connect(first, second)
 	network.runFor(time.Second)
 	tablet.preferredRelay = "first"

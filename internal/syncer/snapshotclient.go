@@ -16,8 +16,10 @@ const (
 	// senderReturnTimeout is how long a download waits for its sender after a cut.
 	// Another sender has another view, which costs a pass over the finished keys.
 	senderReturnTimeout = 5 * time.Second
-	// The delay after a sender's refusal, or a failure of the local disk, doubles between these. Blocks are fetched meanwhile.
-	minSnapshotRetryDelay, maxSnapshotRetryDelay = time.Second, time.Minute
+	// The delay after a sender's refusal, or a failure of the local disk, doubles between these.
+	minSnapshotRetryDelay, maxSnapshotRetryDelay = 400 * time.Millisecond, time.Minute
+	// refusalTimeout is how long a tablet with chunks waits out refusals. It then fetches blocks, which repeat those chunks.
+	refusalTimeout = 15 * time.Second
 	// minResumeBlocks is how far ahead another peer must be to continue a download without having asked for one.
 	minResumeBlocks = 1024
 )
@@ -52,6 +54,8 @@ type snapshotClient struct {
 	// senderName is the peer whose state is needed, or empty. It was last heard from at senderHeardAt.
 	senderName    string
 	senderHeardAt time.Time
+	// refusedSince is the time of the first refusal since the last chunk, or zero.
+	refusedSince time.Time
 	// resume describes the download's target for the next sender.
 	resume  wire.SnapshotOpen
 	backoff backoff
@@ -157,7 +161,7 @@ func (r *Replica) chooseSender(now time.Time) (best *Session, isAwaited bool) {
 			best = s
 		}
 	}
-	return best, false
+	return best, best == nil && !r.config.IsRelay && now.Sub(c.refusedSince) < refusalTimeout
 }
 
 func (s *Session) openSnapshot(now time.Time, needsTarget bool) {
@@ -179,8 +183,12 @@ func (r *Replica) leaveSender() {
 }
 
 func (s *Session) handleSnapshotRefusal(now time.Time) error {
-	if c := &s.replica.snapshotClient; c.session != s || c.step < stepOpening || c.step > stepAsking {
+	c := &s.replica.snapshotClient
+	if c.session != s || c.step < stepOpening || c.step > stepAsking {
 		return errUnrequestedSnapshot
+	}
+	if c.refusedSince.IsZero() {
+		c.refusedSince = now
 	}
 	s.snapshot.refusals.recordFailure(now)
 	s.replica.leaveSender()

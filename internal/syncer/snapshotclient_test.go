@@ -45,7 +45,9 @@ func (f *snapshotFleet) runTabletUntil(timeout time.Duration, description string
 				f.links[i].bytesPerStep = f.bytesPerStep
 			}
 		}
-		f.tablet.Maintain(f.t.Context(), f.now)
+		for _, node := range append(slices.Clone(f.relays), f.tablet) {
+			node.Maintain(f.t.Context(), f.now)
+		}
 		return holds(f.tablet.Status(0))
 	})
 }
@@ -114,8 +116,8 @@ func TestDownloadThatNoRelayResumesIsDiscarded(t *testing.T) {
 	})
 }
 
-// The installation would leave ancestors of the tablet's later writes on that relay's disk alone.
-func TestDownloadDoesNotResumeOnACutOffRelay(t *testing.T) {
+// The installation leaves ancestors of the tablet's later writes, as blocks, on that relay's disk alone.
+func TestWritesAboveACutOffRelaysSnapshotReachAnotherRelay(t *testing.T) {
 	f := newSnapshotFleet(t, 500)
 	f.runTabletUntil(time.Minute, "a chunk arrives", hasChunks)
 	if f.relays[0].name == f.tablet.snapshotClient.senderName {
@@ -141,15 +143,13 @@ func TestDownloadDoesNotResumeOnACutOffRelay(t *testing.T) {
 	})
 }
 
-func TestNoDownloadStartsThatLocalWritesWouldOvertake(t *testing.T) {
+func TestLocalWritesDoNotMakeADownloadObsolete(t *testing.T) {
 	f := newSnapshotFleet(t, 500)
-	f.tablet.write("offline", int(f.relays[0].store.View().End)-100)
-	f.runTabletUntil(time.Minute, "blocks arrive", func(status Status) bool {
-		if hasChunks(status) {
-			t.Fatal("the tablet downloads a snapshot that a few local writes make obsolete")
-		}
-		return status.BlocksReceived > 0
-	})
+	f.runTabletUntil(time.Minute, "a chunk arrives", hasChunks)
+	f.tablet.write("local", int(f.relays[0].store.View().End)+100)
+	f.runTabletUntil(time.Minute, "the snapshot is installed", isInstalled)
+	f.runTabletUntil(time.Minute, "the tablet is current", func(Status) bool { return f.tablet.store.View().Digest() == f.relays[0].store.View().Digest() })
+	requireNoDuplicates(t, f.tablet, 0)
 }
 
 func TestTabletRefillsTheOnlyRelay(t *testing.T) {

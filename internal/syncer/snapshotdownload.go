@@ -102,7 +102,7 @@ func (s *Session) advanceDownload(now time.Time, expectedStep downloadStep, work
 	if c.step != stepNone {
 		c.senderName, c.senderHeardAt = s.peer.Name, now
 	}
-	if c.step == stepNone || c.step == stepDraining {
+	if c.step <= stepWaiting || c.step == stepDraining {
 		r.updateSchedule(now)
 	}
 	return nil
@@ -169,10 +169,17 @@ func (s *Session) addChunk(now time.Time, chunk *snapshot.Chunk, isExclusive boo
 	if err == nil && (isLast || now.Sub(c.savedAt) >= downloadSaveInterval) {
 		err = c.save(now)
 	}
-	if err != nil || !isLast {
-		return func() { c.step = stepStreaming }, err
+	next := func() { c.step = stepStreaming }
+	if err == nil && isLast {
+		next, err = s.continueDownload(now, isExclusive)
 	}
-	return s.continueDownload(now, isExclusive)
+	return func() {
+		// Only keys count as progress: a sender that cannot read a value still sends its context.
+		if len(chunk.Versions) > 0 {
+			c.refusedSince, s.snapshot.refusals = time.Time{}, backoff{}
+		}
+		next()
+	}, err
 }
 
 // continueDownload takes the download's next step.
@@ -181,6 +188,9 @@ func (s *Session) continueDownload(now time.Time, isExclusive bool) (transition,
 	step, err := c.download.Next(context.Background(), isExclusive)
 	return func() {
 		switch {
+		case step.IsComplete && !isExclusive:
+			// The blocks that have merged meanwhile are compared with the target once no more can.
+			c.step, c.isExclusive = stepWaiting, true
 		case step.IsComplete:
 			c.step = stepDraining
 		case step.NeedsReopening:

@@ -87,10 +87,17 @@ func (s *Session) stepSnapshot(now time.Time) bool {
 	return true
 }
 
-func (s *Session) startTarget(request *wire.SnapshotOpen) error {
-	r := s.replica
+func (r *Replica) checkStateIsServable() error {
 	if r.withholdsState.Load() || r.store.View().End == 0 || defect.IsEnabled(defect.NoStateFromTablets) && !r.config.IsRelay {
 		return errors.New("the node has no blocks, or withholds some by fault injection")
+	}
+	return nil
+}
+
+func (s *Session) startTarget(request *wire.SnapshotOpen) error {
+	r := s.replica
+	if err := r.checkStateIsServable(); err != nil {
+		return err
 	}
 	view, err := r.acquirePin(request)
 	if err != nil {
@@ -130,6 +137,9 @@ func (s *Session) startRequest(m *wire.SnapshotRequest) error {
 // startChunk takes the request for its first chunk, and nil for the others.
 func (s *Session) startChunk(request *wire.SnapshotRequest) error {
 	r, sizeLimit, readAheadCount := s.replica, s.sender.GetSizeLimit(), 0
+	if err := r.checkStateIsServable(); err != nil {
+		return err
+	}
 	defer r.server.AcquireBulkSlot()()
 	var partials []wire.Partial
 	if request != nil {
