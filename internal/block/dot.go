@@ -16,14 +16,15 @@ import (
 type Writer uint64
 
 const (
-	writerRandomBits = 40
+	// WriterRandomBits is the size of the random part of a Writer.
+	WriterRandomBits = 40
 	singleWriterBit  = 1 << 63
 )
 
 // NewWriter returns a writer that is created at now.
 func NewWriter(now time.Time, random uint64) Writer {
-	hour := min(max(now.Unix()/3600, 1), singleWriterBit>>writerRandomBits-1)
-	return Writer(hour)<<writerRandomBits | Writer(random&(1<<writerRandomBits-1))
+	hour := min(max(now.Unix()/3600, 1), singleWriterBit>>WriterRandomBits-1)
+	return Writer(hour)<<WriterRandomBits | Writer(random&(1<<WriterRandomBits-1))
 }
 
 // NewSingleWriter returns the writer under which a context counts one block of a forked writer, whose dot is ambiguous.

@@ -57,7 +57,7 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 		s.mergedCount.Add(at.Positions.Len())
 	}
 	s.mutex.Lock()
-	s.state.Apply(record, at, s.frontier.Apply(record))
+	s.state.Apply(record, at, s.frontier.Forks, s.frontier.Apply(record))
 	s.writer.Advance(at)
 	s.latest = s.makeView(s.latest.Generation)
 	if record.Merged != nil {

@@ -14,10 +14,13 @@ const maxNamedBlocks = 128 << 10
 
 // FindContextEntry returns how many blocks of writer are merged, durably or not.
 func (s *Store) FindContextEntry(writer block.Writer) (ContextEntry, error) {
-	return s.findEntry(causal.Merged, writer)
+	return s.state.FindContextEntry(writer)
 }
 
 func (s *Store) findEntry(space causal.Space, writer block.Writer) (ContextEntry, error) {
+	if space == causal.Merged {
+		return s.state.FindContextEntry(writer)
+	}
 	value, err := s.state.GetLatest(space.MakeKey(writer))
 	return causal.DecodeEntry(writer, value), err
 }
@@ -53,25 +56,26 @@ func (s *Store) MarkForks(forks Forks) error {
 
 // markForksOf marks each writer whose block in p, which is about to merge, does not continue its count. The caller holds commitMutex.
 func (s *Store) markForksOf(p *pack.Pack) error {
-	counts := make(map[block.Writer]uint64)
+	var writers block.WriterIndex
+	writers.Grow(p.Len() / 2)
+	counts := make([]uint64, 0, p.Len())
 	for _, dot := range p.Dots[p.ExternalCount:] {
 		if dot.IsLegacy() || s.frontier.Forks.IsAmbiguous(dot) {
 			continue
 		}
-		count, found := counts[dot.Writer]
-		if !found {
-			entry, err := s.FindContextEntry(dot.Writer)
+		index, isNew := writers.Add(dot.Writer)
+		if isNew {
+			count, err := s.state.FindCount(dot.Writer)
 			if err != nil {
 				return err
 			}
-			count = entry.Count
+			counts = append(counts, count)
 		}
-		if dot.Sequence == count+1 {
-			count++
-		} else if err := s.markFork(block.Dot{Writer: dot.Writer, Sequence: min(count, dot.Sequence-1)}); err != nil {
+		if dot.Sequence == counts[index]+1 {
+			counts[index]++
+		} else if err := s.markFork(block.Dot{Writer: dot.Writer, Sequence: min(counts[index], dot.Sequence-1)}); err != nil {
 			return err
 		}
-		counts[dot.Writer] = count
 	}
 	return nil
 }

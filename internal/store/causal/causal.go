@@ -123,17 +123,3 @@ func ReadForks(reader *codec.Reader) (forks Forks) {
 	}
 	return forks
 }
-
-// ListChanges returns the mutations of Merged that follow from merging a pack. They need no read.
-func ListChanges(merged *mergelog.Pack, forks Forks) []mergelog.Mutation {
-	var changes []mergelog.Mutation
-	dots := merged.Dots[merged.ExternalCount:]
-	for i, hash := range merged.Hashes() {
-		dot, hashPrefix := dots[i], hash.ID().HashPrefix()
-		isOverwritten := i+1 < len(dots) && dots[i+1].Writer == dot.Writer && !forks.IsAmbiguous(dots[i+1])
-		if !dot.IsLegacy() && (!isOverwritten || forks.IsAmbiguous(dot)) {
-			changes = append(changes, Merged.MakeMutation(NewEntry(forks.Resolve(dot, hashPrefix), hashPrefix, merged.First+uint64(i))))
-		}
-	}
-	return changes
-}

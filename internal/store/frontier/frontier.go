@@ -46,7 +46,6 @@ func New() *Frontier { return &Frontier{Staging: staging.NewArea()} }
 func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) {
 	if record.Merged != nil {
 		f.applyMerge(record.Merged, record.IsLocal)
-		derived = causal.ListChanges(record.Merged, f.Forks)
 		if f.End/PrefixHeadsInterval > record.Merged.First/PrefixHeadsInterval {
 			value := codec.AppendUints(nil, f.End, uint64(len(f.Heads)))
 			for _, head := range f.Heads {

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -50,9 +49,7 @@ func (d *DB) WriteCheckpoint(locations []mergelog.Location, firstObsolete uint64
 		group.Wait()
 	}
 	Checkpoint{table.endSegment, firstObsolete, table.frontier}.PutInto(run)
-	for _, key := range slices.Sorted(maps.Keys(table.mutations)) {
-		run.Put([]byte(key), table.mutations[key])
-	}
+	writeMutations(run, table)
 	writePositions(run, table)
 	WriteLocations(run, locations)
 	group.Wait()

@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"runtime"
+	"strings"
 	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -33,7 +35,10 @@ type Memtable struct {
 	hashSlots slotTable
 	state     stateTable
 	locations []mergelog.Location
+	// mutations omits the keys of causal.Merged, which are in context.
 	mutations map[string][]byte
+	// previousContext is that of the previous memtable. It outlasts that one's checkpoint, which spares each active writer a read of the index.
+	context, previousContext contextTable
 
 	firstSegment, endSegment uint64
 	recordCount              int
@@ -73,7 +78,7 @@ func (m *Memtable) IsDueEarly(maxEntries int, jitter float64) bool {
 
 // GetUsage returns the fraction of its tightest limit that m has reached.
 func (m *Memtable) GetUsage(maxEntries int) float64 {
-	entryCount := m.hashes.length + m.state.entries.length + 2*len(m.mutations) + entriesPerRecord*m.recordCount
+	entryCount := m.hashes.length + m.state.entries.length + 2*(len(m.mutations)+len(m.context.entries)) + entriesPerRecord*m.recordCount
 	return max(float64(entryCount)/float64(maxEntries), float64(m.logBytes)/maxMemtableLogBytes,
 		float64(m.state.keys.size+m.mutationBytes)/maxMemtableBytes)
 }
@@ -95,10 +100,11 @@ func (m *Memtable) GetLogBytes() int { return m.logBytes }
 // IsEmpty reports whether m has no record.
 func (m *Memtable) IsEmpty() bool { return m.recordCount == 0 }
 
-// Apply adds a record, and the mutations that are derived from it. For the memtable of a DB, use DB.Apply.
-func (m *Memtable) Apply(record *mergelog.Record, at mergelog.Location, derived []mergelog.Mutation) {
+// Apply adds a record under the known forks, and the mutations that are derived from it. For the memtable of a DB, use DB.Apply.
+func (m *Memtable) Apply(record *mergelog.Record, at mergelog.Location, forks causal.Forks, derived []mergelog.Mutation) {
 	if record.Merged != nil {
 		m.applyMerge(record.Merged, at)
+		m.countBlocks(record.Merged, forks)
 	}
 	for _, change := range derived {
 		m.applyMutation(change.Key, change.Value)
@@ -111,6 +117,10 @@ func (m *Memtable) Apply(record *mergelog.Record, at mergelog.Location, derived 
 }
 
 func (m *Memtable) applyMutation(key string, value []byte) {
+	if strings.HasPrefix(key, string(causal.Merged)) {
+		m.context.put(causal.DecodeEntry(causal.ParseWriter([]byte(key)), value))
+		return
+	}
 	count := len(m.mutations)
 	m.mutations[key] = value
 	// An overwritten value is freed, unless it is large and so also costs replay time.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -41,13 +40,8 @@ func (d *DB) NewPin(end uint64) (*Pin, error) {
 		return nil, errors.Join(err, p.Close())
 	}
 	for _, table := range p.tables {
-		if table == nil {
-			continue
-		}
-		for key, value := range table.mutations {
-			if strings.HasPrefix(key, string(causal.Merged)) {
-				p.recentContext = append(p.recentContext, causal.DecodeEntry(causal.ParseWriter([]byte(key)), value))
-			}
+		if table != nil {
+			p.recentContext = append(p.recentContext, table.context.entries...)
 		}
 	}
 	slices.SortStableFunc(p.recentContext, compareWriters)

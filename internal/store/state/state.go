@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -62,6 +63,9 @@ func (d *DB) Replace(active, frozen *Memtable, publish func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.active, d.frozen = active, frozen
+	if frozen != nil {
+		active.previousContext = frozen.context
+	}
 	publish()
 }
 
@@ -73,16 +77,17 @@ func (d *DB) Reserve(merged *mergelog.Pack) {
 }
 
 // Apply is Memtable.Apply for the active memtable.
-func (d *DB) Apply(record *mergelog.Record, at mergelog.Location, derived []mergelog.Mutation) {
+func (d *DB) Apply(record *mergelog.Record, at mergelog.Location, forks causal.Forks, derived []mergelog.Mutation) {
 	d.values.pendingBytes.Add(int64(at.RawSize))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.active.Apply(record, at, derived)
+	d.active.Apply(record, at, forks, derived)
 }
 
 // Freeze hands the active memtable to the next checkpoint, and starts another at nextSegment. No memtable may be frozen.
 func (d *DB) Freeze(frontier []byte, nextSegment uint64) {
 	next := NewMemtable(d.active.base+uint64(d.active.hashes.length), nextSegment)
+	next.previousContext = d.active.context
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.active.Freeze(frontier, nextSegment)

@@ -1,0 +1,90 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/causal"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// contextTable is the entries of causal.Merged that a memtable has changed.
+type contextTable struct {
+	writers block.WriterIndex
+	entries []causal.Entry
+}
+
+func (t *contextTable) put(entry causal.Entry) {
+	if index, isNew := t.writers.Add(entry.Writer); isNew {
+		t.entries = append(t.entries, entry)
+	} else {
+		t.entries[index] = entry
+	}
+}
+
+// countBlocks adds the blocks of merged to the context. That needs no read, since each is its writer's last.
+func (m *Memtable) countBlocks(merged *mergelog.Pack, forks causal.Forks) {
+	dots := merged.Dots[merged.ExternalCount:]
+	for i, dot := range dots {
+		isOverwritten := len(forks) == 0 && i+1 < len(dots) && dots[i+1].Writer == dot.Writer
+		if !dot.IsLegacy() && !isOverwritten {
+			hashPrefix := merged.Hashes()[i].ID().HashPrefix()
+			dot = forks.Resolve(dot, hashPrefix)
+			m.context.put(causal.NewEntry(dot, hashPrefix, merged.First+uint64(i)))
+		}
+	}
+}
+
+// findRecentEntry returns nil if only the index can have writer. The caller holds mutex, or is the caller of Apply.
+func (m *Memtable) findRecentEntry(writer block.Writer) *causal.Entry {
+	if index, found := m.context.writers.Find(writer); found {
+		return &m.context.entries[index]
+	}
+	if index, found := m.previousContext.writers.Find(writer); found {
+		return &m.previousContext.entries[index]
+	}
+	return nil
+}
+
+func (d *DB) readContextEntry(writer block.Writer) (causal.Entry, error) {
+	value, err := d.index.Get([]byte(causal.Merged.MakeKey(writer)))
+	return causal.DecodeEntry(writer, value), err
+}
+
+// FindContextEntry returns the latest entry of writer in causal.Merged.
+func (d *DB) FindContextEntry(writer block.Writer) (causal.Entry, error) {
+	d.mutex.RLock()
+	if entry := d.active.findRecentEntry(writer); entry != nil {
+		defer d.mutex.RUnlock()
+		return *entry, nil
+	}
+	d.mutex.RUnlock()
+	return d.readContextEntry(writer)
+}
+
+// FindCount is the Count of FindContextEntry for the caller of Apply, who needs no lock.
+func (d *DB) FindCount(writer block.Writer) (uint64, error) {
+	if entry := d.active.findRecentEntry(writer); entry != nil {
+		return entry.Count, nil
+	}
+	entry, err := d.readContextEntry(writer)
+	return entry.Count, err
+}
+
+// writeMutations adds the mutations and the context of table to run, in key order.
+func writeMutations(run *index.Run, table *Memtable) {
+	keys := slices.Sorted(maps.Keys(table.mutations))
+	contextIndex, _ := slices.BinarySearch(keys, string(causal.Merged))
+	for _, key := range keys[:contextIndex] {
+		run.Put([]byte(key), table.mutations[key])
+	}
+	for _, entry := range slices.SortedFunc(slices.Values(table.context.entries), compareWriters) {
+		change := causal.Merged.MakeMutation(entry)
+		run.Put([]byte(change.Key), change.Value)
+	}
+	for _, key := range keys[contextIndex:] {
+		run.Put([]byte(key), table.mutations[key])
+	}
+}
