@@ -79,9 +79,8 @@ func TestAnyTwoPrunedReplicasConverge(t *testing.T) {
 			network.converge(time.Second, "live/0")
 			requireNoError(t, link.err)
 			for _, node := range network.nodes {
-				if count := node.store.View().Replication.CountUnreplicated(); node == second && count > 0 || node.Counters().SnapshotsInstalled > 1 {
-					t.Errorf("%s has %d unreplicated blocks and counters %+v, expected none and one snapshot at most", node.name, count, node.Counters())
-				}
+				network.maintainUntil(3*time.Second, node.name+" has no unreplicated blocks", func() bool { return node.store.View().Replication.CountUnreplicated() == 0 })
+				requireSnapshotCount(t, node, 1)
 			}
 		})
 	}
@@ -90,7 +89,8 @@ func TestAnyTwoPrunedReplicasConverge(t *testing.T) {
 func TestLateBlockWithAPrunedParentNeedsNoState(t *testing.T) {
 	network := newTestNetwork(t)
 	sender, receiver := network.addNode("sender", false), network.addNode("receiver", false)
-	late := newTestNetwork(t).addNode("late", false)
+	late := network.addNode("late", false)
+	network.nodes = network.nodes[:2]
 	late.write("late", 1)
 	sender.write("pruned", 10)
 	receiver.copyLog(sender)
