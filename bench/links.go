@@ -27,19 +27,18 @@ const (
 	// lastKey ends the backlog. Its block descends from all the others.
 	lastKey = "last"
 	// ownWriteInterval spaces the receiver's own writes during a catch-up.
-	ownWriteInterval = 100 * time.Millisecond
-	// competitorWarmUp lets the competitor fill the queue, so that a shorter handshake gains nothing.
-	competitorWarmUp       = 3 * time.Second
+	ownWriteInterval       = 100 * time.Millisecond
 	confirmedWriteInterval = 500 * time.Millisecond
 )
 
 type linksOptions struct {
-	builds                           buildFlags
-	linkNames                        []string
-	writeCount, repeatCount          int
-	seed                             uint64
-	isUpload, isCubicOnly            bool
-	hasCompetitor, hasSplittingProxy bool
+	builds                         buildFlags
+	linkNames                      []string
+	writeCount, repeatCount        int
+	seed                           uint64
+	isUpload, isCubicOnly, isAlone bool
+	hasSplittingProxy              bool
+	competitorLead                 time.Duration
 }
 
 // transferRuns collects the runs of one system on one link.
@@ -61,8 +60,9 @@ func newLinksCommand() *cobra.Command {
 	flags.IntVar(&options.repeatCount, "repeats", 3, "runs of each system, in alternation")
 	flags.BoolVar(&options.isUpload, "upload", false, "the tablet has the backlog instead of the relay")
 	flags.BoolVar(&options.isCubicOnly, "no-bbr", false, "keep dagkv's sockets on CUBIC, as on a system without BBR")
-	flags.BoolVar(&options.hasCompetitor, "competitor", false, "run another app's endless CUBIC transfer in the same direction")
+	flags.DurationVar(&options.competitorLead, "competitor", 0, "start another app's endless CUBIC transfer in the same direction this long before")
 	flags.BoolVar(&options.hasSplittingProxy, "split", false, "end the link's TCP connection at a proxy in front of the relay, which uses CUBIC and its own buffers")
+	flags.BoolVar(&options.isAlone, "alone", false, "leave out the own writes and the other app's requests, which would fill a very slow link")
 	return command
 }
 
@@ -119,12 +119,14 @@ func (o *linksOptions) timeTransfer(ctx context.Context, path *packetPath, setti
 	}
 	var other otherTraffic
 	path.SetSettings(settings)
-	if o.hasCompetitor {
+	if o.competitorLead > 0 {
 		go func() { _ = path.transferBytes(ctx, o.getDirection(), "cubic", math.MaxInt64, &other.competitorBytes) }()
-		time.Sleep(competitorWarmUp)
+		time.Sleep(o.competitorLead)
 	}
 	before, start, warmUpBytes := path.Statistics(), time.Now(), other.competitorBytes.Load()
-	other.startProbes(ctx, probeClient, probeServer)
+	if !o.isAlone {
+		other.startProbes(ctx, probeClient, probeServer)
+	}
 	if err := transfer(); err != nil {
 		return err
 	}
@@ -188,14 +190,16 @@ func (o *linksOptions) measureCatchUp(ctx context.Context, b *build, settings pa
 		if err := errors.Join(tablet.Start(), tablet.WaitUntilReady(ctx)); err != nil {
 			return err
 		}
-		writers.Go(func() error {
-			visibility, err := measureVisibility(ctx, receiver, sender, ownWriteInterval, func() error { <-writeContext.Done(); return nil })
-			if err == nil {
-				runs.ownWriteLatencies.addAll(visibility)
-			}
-			return err
-		})
-		if !o.isUpload {
+		if !o.isAlone {
+			writers.Go(func() error {
+				visibility, err := measureVisibility(ctx, receiver, sender, ownWriteInterval, func() error { <-writeContext.Done(); return nil })
+				if err == nil {
+					runs.ownWriteLatencies.addAll(visibility)
+				}
+				return err
+			})
+		}
+		if !o.isAlone && !o.isUpload {
 			writers.Go(func() error { return timeConfirmedWrites(ctx, writeContext, tablet, &runs.confirmedLatencies) })
 		}
 		return waitUntil(ctx, func() (bool, error) {
