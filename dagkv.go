@@ -9,6 +9,7 @@
 package dagkv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,9 @@ const relayCacheBytes = 32 << 20
 type Node struct {
 	// replicaRun changes under both storeGate and runMutex, so either suffices to read it.
 	*replicaRun
+	// runMutex also guards syncMode, which each run inherits.
 	runMutex sync.Mutex
+	syncMode SyncMode
 	// watermark belongs to the current run.
 	watermark *watermark.Tracker
 	// endedSessions passes the last status of a session to a rebuild that is waiting for a peer.
@@ -98,11 +101,16 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	options.SyncMode = cmp.Or(options.SyncMode, SyncFull)
+	if err := validateSyncMode(options.SyncMode, credentials.Role); err != nil {
+		return nil, err
+	}
 	if err := claimSubdirectories(options.DataDirectory); err != nil {
 		return nil, err
 	}
 	n := &Node{credentials: credentials, logger: options.Logger, readBudget: newReadBudget(credentials.Role == identity.RoleRelay)}
 	n.options, n.endedSessions = options, make(chan syncer.PeerStatus)
+	n.syncMode = options.SyncMode
 	n.departedPeers, _ = lru.New[string, departedPeer](maxDepartedPeers) // It fails only for a size below 1.
 	n.watermark = watermark.NewTracker(options.DataDirectory, credentials.Name)
 	if n.logger == nil {

@@ -88,7 +88,7 @@ func (n *Node) getReportedHealth() string {
 		return ""
 	}
 	code := n.Status().Health.Code
-	if code == HealthCurrent || code == HealthOffline || code == HealthReconnecting {
+	if code == HealthCurrent || code == HealthOffline || code == HealthReconnecting || code == HealthSyncOff {
 		return ""
 	}
 	return string(code)

@@ -21,8 +21,10 @@ const (
 	HealthJoining       HealthCode = "joining"
 	HealthRecovering    HealthCode = "recovering"
 	HealthDamagedBlocks HealthCode = "damaged_blocks"
+	HealthSyncOff       HealthCode = "sync_off"
 	HealthOffline       HealthCode = "offline"
 	HealthReconnecting  HealthCode = "reconnecting"
+	HealthUploadOnly    HealthCode = "upload_only"
 	HealthMissingBlocks HealthCode = "missing_blocks"
 	HealthBehindHorizon HealthCode = "behind_horizon"
 	HealthCatchingUp    HealthCode = "catching_up"
@@ -78,8 +80,12 @@ func DeriveHealth(status Status, now time.Time) Health {
 		return Health{HealthDamagedBlocks, SeverityWarning,
 			formatCount(status.DamagedBlocks, "stored block") + " failed a checksum and will be fetched again",
 			"Keep a peer connected, and check the disk."}
+	case status.SyncMode == SyncOff:
+		return Health{HealthSyncOff, SeverityInfo, "sync is off, so reads may be stale" + describeWaitingWrites(status), ""}
 	case peers.connectedCount == 0:
 		return deriveOfflineHealth(status, peers, now)
+	case status.SyncMode == SyncUploadOnly:
+		return Health{HealthUploadOnly, SeverityInfo, "downloads are off, so reads may be stale" + describeWaitingWrites(status), ""}
 	case hasStalledBlock(status, now):
 		return Health{HealthMissingBlocks, SeverityWarning, describeOldestMissingBlock(status, now), missingBlockAction}
 	case status.BehindHorizon:
@@ -162,6 +168,9 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 		offlineAction = connectivityAction + " To serve possibly older data, restart with --force-ready."
 	}
 	switch {
+	case status.SyncMode == SyncOff || status.SyncMode == SyncUploadOnly:
+		health.Message += "the sync mode is " + string(status.SyncMode) + ", which downloads nothing"
+		health.Action = "Set the sync mode to full."
 	case peers.connectedCount == 0:
 		health.Message += "no peer is connected" + peers.errorSuffix
 		health.Action = cmp.Or(peers.refusalAction, offlineAction)
@@ -219,10 +228,7 @@ func describeBacklog(backlog readiness.Backlog) (text string) {
 }
 
 func deriveOfflineHealth(status Status, peers peerSummary, now time.Time) Health {
-	message := "no peer is connected" + peers.errorSuffix + ", so reads may be stale"
-	if status.UnreplicatedBlocks > 0 {
-		message += "; " + describeUnreplicatedBlocks(status)
-	}
+	message := "no peer is connected" + peers.errorSuffix + ", so reads may be stale" + describeWaitingWrites(status)
 	if peers.refusalAction == "" && now.Sub(peers.lastContact) < healthGracePeriod {
 		return Health{HealthReconnecting, SeverityInfo, message, ""}
 	}
@@ -245,6 +251,14 @@ func describeSnapshot(status Status) string {
 		return fmt.Sprintf("installing a snapshot of %.1f MB", megabytes)
 	}
 	return fmt.Sprintf("downloading a snapshot instead of about %s, %.1f MB received", formatCount(status.LagBlocks, "block"), megabytes)
+}
+
+// describeWaitingWrites returns the end of a message, or "" without unreplicated writes.
+func describeWaitingWrites(status Status) string {
+	if status.UnreplicatedBlocks == 0 {
+		return ""
+	}
+	return "; " + describeUnreplicatedBlocks(status)
 }
 
 func describeUnreplicatedBlocks(status Status) string {

@@ -18,7 +18,7 @@ func (n *Node) startNetwork(options Options) (err error) {
 		ListenAddress:  options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, Logger: n.logger,
 		WebSocketListenAddress: options.WebSocketListenAddress, Dial: options.Dial, ProxyURL: options.ProxyURL,
-		Serve: n.serveLink,
+		Serve: n.serveLink, IsPaused: options.SyncMode == SyncOff,
 	})
 	if err != nil {
 		return err

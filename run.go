@@ -56,6 +56,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	defer n.storeGate.Unlock()
 	n.runMutex.Lock()
 	defer n.runMutex.Unlock()
+	replica.SetUploadOnly(n.syncMode == SyncUploadOnly)
 	n.replicaRun = run
 	return nil
 }

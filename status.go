@@ -48,6 +48,7 @@ func (n *Node) Status() Status {
 	status.UnreplicatedBytes, status.UnreplicatedSeconds = upload.ByteCount, upload.Age.Round(time.Millisecond).Seconds()
 	status.AwaitedDevices, status.UnrecoveredBlocks = append([]string{}, sync.AwaitedDevices...), sync.BlocksBelowMark
 	status.Revoked = n.isRevoked(n.credentials.Name)
+	status.SyncMode, status.PacketsPerMinute = n.GetSyncMode(), n.overlay.CountRecentPackets()
 	status.Counters.BytesReceived, status.Counters.BytesSent = n.overlay.ByteCounts()
 	status.ReplicatedBlocks = view.End
 	if len(view.Replication.Unreplicated) > 0 {

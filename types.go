@@ -32,6 +32,8 @@ type Options struct {
 	DisableDiscovery bool
 	// DisableMDNS turns off multicast discovery only.
 	DisableMDNS bool
+	// SyncMode is the mode until Node.SetSyncMode. Empty means SyncFull.
+	SyncMode SyncMode
 	// ForceReady ends the joining or recovering state without waiting for
 	// peers. Reads may then return older values than this device once did.
 	ForceReady bool
@@ -144,7 +146,10 @@ type Status struct {
 	Role  string `json:"role"`
 	State State  `json:"state"`
 	// Health summarizes the other fields; see DeriveHealth.
-	Health Health `json:"health"`
+	Health   Health   `json:"health"`
+	SyncMode SyncMode `json:"sync_mode"`
+	// PacketsPerMinute estimates the dials and the packets with data, in both directions, of the last minute.
+	PacketsPerMinute uint64 `json:"packets_per_minute"`
 	// CertificateExpiryTime is zero for a relay; see Node.CertificateExpiryTime.
 	CertificateExpiryTime time.Time `json:"certificate_expiry_time,omitzero"`
 	// Dataset is the CID of the genesis block. It is empty until the node has one.

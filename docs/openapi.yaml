@@ -333,6 +333,33 @@ paths:
         "401": {$ref: "#/components/responses/Unauthorized"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/sync-mode:
+    get:
+      operationId: getSyncMode
+      summary: Get the sync mode
+      responses:
+        "200": {description: The mode., content: {application/json: {schema: {$ref: "#/components/schemas/SyncMode"}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+    put:
+      operationId: setSyncMode
+      summary: Allow all traffic, only the upload of a tablet's writes, or none, until the node stops
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SyncMode"}}}
+      responses:
+        "200": {description: The new mode., content: {application/json: {schema: {$ref: "#/components/schemas/SyncMode"}}}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/network-changed:
+    post:
+      operationId: notifyNetworkChanged
+      summary: Replace the peer connections at once, and end all backoff
+      responses:
+        "200": {description: The node is reconnecting., content: {application/json: {schema: {type: object}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+
   /:
     get:
       operationId: getStatusPage
@@ -454,6 +481,11 @@ components:
     Failure: {description: "A failure of the node: 507 for the disk, else 500.", content: *errorContent}
 
   schemas:
+    SyncMode:
+      type: object
+      required: [mode]
+      properties:
+        mode: {type: string, enum: [full, upload_only, "off"]}
     Error:
       type: object
       required: [error]
@@ -590,7 +622,7 @@ components:
           properties:
             code:
               type: string
-              enum: [revoked, storage_error, joining, recovering, damaged_blocks, offline, reconnecting, missing_blocks, behind_horizon, catching_up, uploading, current]
+              enum: [revoked, storage_error, joining, recovering, damaged_blocks, sync_off, offline, reconnecting, upload_only, missing_blocks, behind_horizon, catching_up, uploading, current]
             severity: {type: string, enum: [ok, info, warning, error]}
             message: {type: string}
             action: {type: string}
@@ -616,6 +648,8 @@ components:
         lag_blocks: {type: integer, description: An estimate of the blocks that peers have and this node lacks.}
         lag_bytes: {type: integer, description: "An upper bound on their size, or -1 until the node has caught up once on the connection."}
         lag_seconds: {type: number, description: The age of the oldest announcement of a peer that is not merged.}
+        sync_mode: {type: string, enum: [full, upload_only, "off"]}
+        packets_per_minute: {type: integer, description: "An estimate of the dials and the packets with data, in both directions, of the last minute."}
         index_damaged: {type: boolean}
         storage_error: {type: string}
         certificate_expiry_time: {type: string, format: date-time, description: Absent on a relay.}

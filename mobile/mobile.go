@@ -1,6 +1,6 @@
 // Package mobile wraps dagkv in the types that gomobile can bind for Android
 // and iOS. Calls block, so keep them off the UI thread. They are safe for
-// concurrent use, except on Options and Batch.
+// concurrent use, except on Options, Batch and LocalNetworks.
 //
 // Each error message starts with one of the HTTP API's error codes and a
 // colon, such as "not_ready: " or "condition_failed: ".
@@ -27,6 +27,8 @@ type Options struct {
 	DisableMDNS      bool
 	ForceReady       bool
 	RetentionBytes   int64
+	// SyncMode is the mode until SetSyncMode. Empty means SyncFull.
+	SyncMode string
 	// MemoryLimitBytes is the soft limit of the Go runtime, unless it is 0. An app cannot set GOMEMLIMIT.
 	// With the default of NewOptions, the limit is lower outside a catch-up; see dagkv.LimitTabletMemory.
 	MemoryLimitBytes int64
@@ -72,6 +74,7 @@ func Open(options *Options) (*Node, error) {
 		ListenAddress: options.ListenAddress, Peers: options.peers, RetentionBytes: options.RetentionBytes,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, ForceReady: options.ForceReady,
 		ProxyURL: options.ProxyURL, Dial: newDialFunction(options.Dialer), Logger: newLogger(options),
+		SyncMode: dagkv.SyncMode(options.SyncMode),
 	})
 	if err != nil {
 		return nil, prefixErrorCode(err)

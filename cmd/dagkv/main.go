@@ -77,6 +77,8 @@ Every flag is also an environment variable: --fault-injection is DAGKV_FAULT_INJ
 	)
 	addCommandGroup(root, "Operate a node:",
 		newStatusCommand(),
+		newSyncModeCommand(),
+		newNetworkChangedCommand(),
 		newImportCommand(),
 		newExportCommand(),
 		newVerifyCommand(),

@@ -67,6 +67,8 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/backup", accessFull, methods{get: download(contentTypeTar, s.node.Backup)}, nil},
 		{"/v1/history", accessFull, methods{get: download(contentTypeCAR, s.node.ExportHistory), post: s.handleImportHistory}, nil},
 		{"/v1/revocations", accessFull, methods{get: s.handleListRevocations, post: s.withControlBody(s.handleAddRevocation)}, nil},
+		{"/v1/sync-mode", accessFull, methods{get: s.handleGetSyncMode, put: s.withControlBody(s.handleSetSyncMode)}, nil},
+		{"/v1/network-changed", accessFull, methods{post: s.handleNetworkChanged}, nil},
 		{"/healthz", accessPublic, methods{get: handleLiveness}, nil},
 		{"/readyz", accessPublic, methods{get: s.handleReadiness}, nil},
 		{"/metrics", accessFull, methods{get: s.metrics.handleScrape}, nil},

@@ -1,12 +1,20 @@
 package overlay
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
+	"syscall"
+	"time"
 
 	"github.com/norvane/dagkv/internal/transport"
 )
 
+// listenRetryDelay follows a failure to bind a listener's address again.
+const listenRetryDelay = time.Second
+
+// startListener binds the listener. A paused node does so too, and closes it at once, which fixes its port.
 func (o *Overlay) startListener() error {
 	if o.config.ListenAddress == "" {
 		return nil
@@ -17,9 +25,13 @@ func (o *Overlay) startListener() error {
 	}
 	bound := listener.Addr().(*net.TCPAddr)
 	o.listenAddress = bound.String()
-	o.startAccepting(listener)
+	o.group.Go(func() { o.runListener(listener, transport.Listen) })
 	if !o.config.DisableDiscovery && !o.config.DisableMDNS && !bound.IP.IsLoopback() {
-		o.group.Go(func() { o.runMDNS(bound) })
+		o.group.Go(func() {
+			for ctx := o.waitForNetwork(); ctx != nil; ctx = o.waitForNetwork() {
+				o.runMDNS(ctx, bound)
+			}
+		})
 	}
 	return nil
 }
@@ -33,12 +45,39 @@ func (o *Overlay) startWebSocketListener() error {
 		return fmt.Errorf("listen for WebSockets: %w", err)
 	}
 	o.webSocketAddress = listener.Addr().String()
-	o.startAccepting(listener)
+	o.group.Go(func() { o.runListener(listener, transport.ListenWebSocket) })
 	return nil
 }
 
-func (o *Overlay) startAccepting(listener net.Listener) {
-	o.group.Go(func() {
-		o.endpoint.Accept(o.ctx, listener, transport.Handler{Serve: o.serveInbound, Fail: o.recordRefusal, Refuse: sendRevocation})
-	})
+// runListener serves listener, and binds its address again in each network period, or when the system has reclaimed the socket.
+func (o *Overlay) runListener(listener net.Listener, listen func(context.Context, string) (net.Listener, error)) {
+	address := listener.Addr().String()
+	o.mutex.Lock()
+	ctx := o.network.ctx
+	o.mutex.Unlock()
+	o.acceptConnections(ctx, listener)
+	isFailing := false
+	for ctx := o.waitForNetwork(); ctx != nil; ctx = o.waitForNetwork() {
+		listener, err := listen(ctx, address)
+		if err != nil && !isFailing && ctx.Err() == nil {
+			o.logger.Warn("cannot listen for peers again; retrying", "address", address, "error", err)
+		}
+		if isFailing = err != nil; isFailing {
+			sleep(ctx, listenRetryDelay)
+		} else {
+			o.acceptConnections(ctx, listener)
+		}
+	}
+}
+
+// acceptConnections returns, with listener closed, when ctx ends or the socket no longer listens.
+func (o *Overlay) acceptConnections(ctx context.Context, listener net.Listener) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	o.endpoint.Accept(ctx, listener, transport.Handler{Serve: o.serveInbound, Refuse: sendRevocation, Fail: func(address string, err error) {
+		if address == "" && (errors.Is(err, syscall.EBADF) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ENOTCONN)) {
+			cancel()
+		}
+		o.recordRefusal(address, err)
+	}})
 }

@@ -4,10 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hashicorp/mdns"
@@ -26,62 +26,86 @@ const (
 	mdnsQueryTimeout = 500 * time.Millisecond
 	// The interval between queries doubles from the first value to the limit.
 	firstMDNSInterval = time.Second
-	maxMDNSInterval   = 15 * time.Second
+	maxMDNSInterval   = topology.MaxOfflineInterval
 	// maxMDNSAnswers bounds the answers to one query.
 	maxMDNSAnswers = 256
 )
 
-// localNetwork is an IPv4 network that the listener accepts connections from.
-type localNetwork struct {
-	interfaceIndex int
-	// prefix holds this node's address and the network's length.
-	prefix netip.Prefix
+// LocalNetwork is a network that the listener may accept connections from.
+type LocalNetwork struct {
+	InterfaceIndex int
+	// Prefix holds this node's address and the network's length.
+	Prefix netip.Prefix
 }
 
-// runMDNS answers and sends multicast queries while the node has no relay link.
-// A relay that is cut off from all others takes part too, so that the tablets
-// at its depot find it.
-func (o *Overlay) runMDNS(listener *net.TCPAddr) {
-	var networks []localNetwork
-	var servers []*mdns.Server
-	stopServers := func() {
-		for _, server := range servers {
-			_ = server.Shutdown() // It returns no error.
-		}
-		servers = nil
+// getInterface does not ask the system, which may refuse. The socket options need only the index.
+func (n LocalNetwork) getInterface() *net.Interface { return &net.Interface{Index: n.InterfaceIndex} }
+
+// SetLocalNetworks replaces the system's interfaces for mDNS, unless networks is nil.
+func (o *Overlay) SetLocalNetworks(networks []LocalNetwork) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.suppliedNetworks = networks
+}
+
+// runMDNS answers and sends multicast queries while the node has no relay link, until ctx ends, the networks change or
+// a socket fails. A relay that is cut off from all others takes part too, so that the tablets at its depot find it.
+func (o *Overlay) runMDNS(ctx context.Context, listener *net.TCPAddr) {
+	if !sleep(ctx, firstMDNSInterval) {
+		return
 	}
-	defer stopServers()
-	queryCount := 0
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	networks := o.listMDNSNetworks(listener.IP)
+	for _, network := range networks {
+		socket, err := listenMDNS(ctx, network)
+		if err != nil {
+			o.logger.Warn("cannot answer mDNS queries", "network", network.Prefix, "error", err)
+			continue
+		}
+		group.Go(func() {
+			defer cancel()
+			o.answerMDNS(socket, network, listener.Port)
+		})
+	}
 	var nextQueryTime time.Time
-	for sleep(o.ctx, firstMDNSInterval) {
-		o.mutex.Lock()
-		withoutRelay := o.planner.IsWithoutRelay(time.Now())
-		o.mutex.Unlock()
-		var current []localNetwork
-		if withoutRelay {
-			current = o.listLocalNetworks(listener.IP)
-		}
-		if !slices.Equal(current, networks) {
-			stopServers()
-			networks, queryCount, nextQueryTime = current, 0, time.Time{}
-			servers = o.startMDNSServers(networks, listener.Port)
-		}
+	for interval := firstMDNSInterval; ; {
 		if time.Now().After(nextQueryTime) {
 			for _, network := range networks {
-				o.discoverMDNS(network)
+				o.discoverMDNS(ctx, network)
 			}
-			nextQueryTime = time.Now().Add(min(firstMDNSInterval<<min(queryCount, 10), maxMDNSInterval))
-			queryCount++
+			nextQueryTime, interval = time.Now().Add(interval), min(2*interval, maxMDNSInterval)
+		}
+		if len(networks) == 0 || !sleep(ctx, firstMDNSInterval) || !slices.Equal(o.listMDNSNetworks(listener.IP), networks) {
+			return
 		}
 	}
 }
 
-func (o *Overlay) listLocalNetworks(listenerIP net.IP) []localNetwork {
+// listMDNSNetworks returns the IPv4 networks that listenerIP covers, or none while the node has a relay.
+func (o *Overlay) listMDNSNetworks(listenerIP net.IP) []LocalNetwork {
+	o.mutex.Lock()
+	networks, isWithoutRelay := slices.Clone(o.suppliedNetworks), o.planner.IsWithoutRelay(time.Now())
+	o.mutex.Unlock()
+	if !isWithoutRelay {
+		return nil
+	}
+	if networks == nil {
+		networks = o.listSystemNetworks()
+	}
+	return slices.DeleteFunc(networks, func(network LocalNetwork) bool {
+		address := network.Prefix.Addr()
+		return !address.Is4() || !listenerIP.IsUnspecified() && !listenerIP.Equal(address.AsSlice())
+	})
+}
+
+func (o *Overlay) listSystemNetworks() (networks []LocalNetwork) {
 	interfaces, err := net.Interfaces()
 	if err != nil {
-		o.logger.Debug("cannot list network interfaces for mDNS", "error", err)
+		o.logger.Debug("cannot list network interfaces for mDNS; the app must call SetLocalNetworks", "error", err)
 	}
-	var networks []localNetwork
 	for _, device := range interfaces {
 		const required, excluded = net.FlagUp | net.FlagMulticast, net.FlagLoopback | net.FlagPointToPoint
 		if device.Flags&(required|excluded) != required {
@@ -89,9 +113,8 @@ func (o *Overlay) listLocalNetworks(listenerIP net.IP) []localNetwork {
 		}
 		addresses, _ := device.Addrs() // An interface that has just vanished has none.
 		for _, address := range addresses {
-			prefix, err := netip.ParsePrefix(address.String())
-			if err == nil && prefix.Addr().Is4() && (listenerIP.IsUnspecified() || listenerIP.Equal(prefix.Addr().AsSlice())) {
-				networks = append(networks, localNetwork{interfaceIndex: device.Index, prefix: prefix})
+			if prefix, err := netip.ParsePrefix(address.String()); err == nil {
+				networks = append(networks, LocalNetwork{device.Index, prefix})
 			}
 		}
 	}
@@ -99,8 +122,8 @@ func (o *Overlay) listLocalNetworks(listenerIP net.IP) []localNetwork {
 }
 
 // buildMDNSInstance returns a DNS label that does not reveal the device name.
-func (o *Overlay) buildMDNSInstance(network localNetwork) string {
-	digest := sha256.Sum256([]byte(o.config.Credentials.FleetID() + o.config.Credentials.Name + network.prefix.String()))
+func (o *Overlay) buildMDNSInstance(network LocalNetwork) string {
+	digest := sha256.Sum256([]byte(o.config.Credentials.FleetID() + o.config.Credentials.Name + network.Prefix.String()))
 	return fmt.Sprintf("%x", digest[:8])
 }
 
@@ -108,37 +131,55 @@ func (o *Overlay) buildMDNSText(role identity.Role) []string {
 	return []string{"fleet=" + o.config.Credentials.FleetID(), "role=" + string(role)}
 }
 
-func (o *Overlay) startMDNSServers(networks []localNetwork, port int) []*mdns.Server {
-	var servers []*mdns.Server
-	for _, network := range networks {
-		if server, err := o.startMDNSServer(network, port); err != nil {
-			o.logger.Warn("cannot answer mDNS queries", "network", network.prefix, "error", err)
-		} else {
-			servers = append(servers, server)
-		}
+// listenMDNS returns a socket of the mDNS group on network, which closes when ctx ends.
+func listenMDNS(ctx context.Context, network LocalNetwork) (*net.UDPConn, error) {
+	group := net.UDPAddrFromAddrPort(netip.MustParseAddrPort(mdnsGroupAddress))
+	socket, err := net.ListenUDP("udp4", group) // For a multicast address it binds the wildcard, and shares the port.
+	if err != nil {
+		return nil, err
 	}
-	return servers
+	if err := ipv4.NewPacketConn(socket).JoinGroup(network.getInterface(), group); err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	return socket, nil
 }
 
-func (o *Overlay) startMDNSServer(network localNetwork, port int) (*mdns.Server, error) {
-	device, err := net.InterfaceByIndex(network.interfaceIndex)
-	if err != nil {
-		return nil, err
-	}
+// answerMDNS answers the queries from network until a read fails. It replaces mdns.Server,
+// which retries a failed read for ever, and so spins on a socket that the system has reclaimed.
+func (o *Overlay) answerMDNS(socket *net.UDPConn, network LocalNetwork, port int) {
 	instance := o.buildMDNSInstance(network)
-	service, err := mdns.NewMDNSService(instance, mdnsService, "", instance+".local.", port,
-		[]net.IP{network.prefix.Addr().AsSlice()}, o.buildMDNSText(o.config.Credentials.Role))
-	if err != nil {
-		return nil, err
+	// The arguments are valid, which is all that NewMDNSService checks.
+	service, _ := mdns.NewMDNSService(instance, mdnsService, "", instance+".local.", port,
+		[]net.IP{network.Prefix.Addr().AsSlice()}, o.buildMDNSText(o.config.Credentials.Role))
+	for packet := make([]byte, maxMDNSPacketBytes); ; {
+		length, sender, err := socket.ReadFromUDPAddrPort(packet)
+		if err != nil {
+			return
+		}
+		var query dns.Msg
+		if !network.Prefix.Contains(sender.Addr()) || query.Unpack(packet[:length]) != nil || query.Response || query.Opcode != dns.OpcodeQuery {
+			continue
+		}
+		answer := dns.Msg{MsgHdr: dns.MsgHdr{Id: query.Id, Response: true, Authoritative: true}, Compress: true}
+		for _, question := range query.Question {
+			if len(answer.Answer) == 0 { // One answer has every record, and repeated questions must not multiply it.
+				answer.Answer = service.Records(question)
+			}
+		}
+		if reply, err := answer.Pack(); err == nil && len(answer.Answer) > 0 {
+			_, _ = socket.WriteToUDPAddrPort(reply, sender) // The sender asks again.
+			o.mdnsPacketCount.Add(2)
+		}
 	}
-	return mdns.NewServer(&mdns.Config{Zone: service, Iface: device, Logger: slog.NewLogLogger(o.logger.Handler(), slog.LevelDebug)})
 }
 
 // discoverMDNS learns and dials the nodes that answer one query on network.
-func (o *Overlay) discoverMDNS(network localNetwork) {
-	found, err := o.queryMDNS(network)
+func (o *Overlay) discoverMDNS(ctx context.Context, network LocalNetwork) {
+	found, err := o.queryMDNS(ctx, network)
 	if err != nil {
-		o.logger.Debug("mDNS query failed", "network", network.prefix, "error", err)
+		o.logger.Debug("mDNS query failed", "network", network.Prefix, "error", err)
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -147,20 +188,19 @@ func (o *Overlay) discoverMDNS(network localNetwork) {
 
 // queryMDNS sends a one-shot query (RFC 6762, section 5.1). It replaces
 // mdns.Query, which fails without a default route, as at a site with no uplink.
-func (o *Overlay) queryMDNS(network localNetwork) ([]topology.Member, error) {
-	device, err := net.InterfaceByIndex(network.interfaceIndex)
-	if err != nil {
+func (o *Overlay) queryMDNS(ctx context.Context, network LocalNetwork) ([]topology.Member, error) {
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: network.prefix.Addr().AsSlice()})
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: network.Prefix.Addr().AsSlice()})
 	if err != nil {
 		return nil, err
 	}
 	// Closing the socket ends the read loop.
-	ctx, cancel := context.WithTimeout(o.ctx, mdnsQueryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, mdnsQueryTimeout)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	if err := ipv4.NewPacketConn(socket).SetMulticastInterface(device); err != nil {
+	if err := ipv4.NewPacketConn(socket).SetMulticastInterface(network.getInterface()); err != nil {
 		return nil, err
 	}
 	query, err := (&dns.Msg{Question: []dns.Question{{Name: mdnsService + ".local.", Qtype: dns.TypePTR, Qclass: dns.ClassINET}}}).Pack()
@@ -170,6 +210,7 @@ func (o *Overlay) queryMDNS(network localNetwork) ([]topology.Member, error) {
 	if _, err := socket.WriteToUDPAddrPort(query, netip.MustParseAddrPort(mdnsGroupAddress)); err != nil {
 		return nil, err
 	}
+	o.mdnsPacketCount.Add(1)
 	var found []topology.Member
 	packet := make([]byte, maxMDNSPacketBytes)
 	for len(found) < maxMDNSAnswers {
@@ -177,6 +218,7 @@ func (o *Overlay) queryMDNS(network localNetwork) ([]topology.Member, error) {
 		if err != nil {
 			break
 		}
+		o.mdnsPacketCount.Add(1)
 		if listed, valid := o.parseMDNSAnswer(packet[:length], sender.Addr(), network); valid {
 			found = append(found, listed)
 		}
@@ -186,9 +228,9 @@ func (o *Overlay) queryMDNS(network localNetwork) ([]topology.Member, error) {
 
 // parseMDNSAnswer accepts other nodes of this fleet. Answers are unauthenticated,
 // so one can only name its own sender, inside network.
-func (o *Overlay) parseMDNSAnswer(packet []byte, sender netip.Addr, network localNetwork) (topology.Member, bool) {
+func (o *Overlay) parseMDNSAnswer(packet []byte, sender netip.Addr, network LocalNetwork) (topology.Member, bool) {
 	var answer dns.Msg
-	if !network.prefix.Contains(sender) || answer.Unpack(packet) != nil {
+	if !network.Prefix.Contains(sender) || answer.Unpack(packet) != nil {
 		return topology.Member{}, false
 	}
 	var found topology.Member

@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"strings"
@@ -58,9 +60,26 @@ func checkMDNS(t *testing.T) {
 	first, second := startNode(fleet, "first", identity.RoleTablet), startNode(fleet, "second", identity.RoleTablet)
 	waitForDelivery(t, first, second, "frame")
 
+	// Without the flag the system's list omits the interface, as Android omits all of them.
+	device, err := net.InterfaceByName("site")
+	requireNoError(t, err)
+	requireNoError(t, exec.CommandContext(t.Context(), "ip", "link", "set", "site", "multicast", "off").Run())
+	third := startNode(fleet, "third", identity.RoleTablet)
+	for _, node := range []*testNode{first, third} {
+		node.SetLocalNetworks([]LocalNetwork{{device.Index, netip.MustParsePrefix("192.0.2.1/24")}})
+	}
+	waitForDelivery(t, third, first, "supplied")
+	requireNoError(t, exec.CommandContext(t.Context(), "ip", "link", "set", "site", "multicast", "on").Run())
+
+	third.SetPaused(true)
+	waitForPeers(t, third)
+	packetCount := third.countPackets()
 	startNode(fleet, "relay", identity.RoleRelay)
 	waitForPeers(t, first, "relay")
 	waitForPeers(t, second, "relay")
+	if count := third.countPackets() - packetCount; count > 0 {
+		t.Errorf("the paused node exchanged %d packets", count)
+	}
 	if received, _ := foreign.ByteCounts(); received > 0 || foreign.countAddresses() > 0 {
 		t.Error("nodes of different fleets discovered each other")
 	}

@@ -16,6 +16,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
@@ -46,6 +47,8 @@ type Config struct {
 	DisableDiscovery bool
 	// DisableMDNS turns off multicast discovery only.
 	DisableMDNS bool
+	// IsPaused starts the overlay as after SetPaused(true).
+	IsPaused bool
 	// Logger receives structured logs. Nil discards them.
 	Logger *slog.Logger
 	// Serve runs in its own goroutine for each authenticated connection, which
@@ -66,13 +69,14 @@ type Overlay struct {
 	// listenAddress and webSocketAddress are empty without their listeners.
 	listenAddress, webSocketAddress string
 
-	ctx         context.Context
-	cancel      context.CancelFunc
-	group       sync.WaitGroup
-	planSignal  chan struct{}
-	saveSignal  chan struct{}
-	seedsTried  chan struct{}
-	secretFiles secretFiles
+	ctx             context.Context
+	cancel          context.CancelFunc
+	group           sync.WaitGroup
+	planSignal      chan struct{}
+	saveSignal      chan struct{}
+	seedsTried      chan struct{}
+	secretFiles     secretFiles
+	mdnsPacketCount atomic.Uint64
 
 	mutex   sync.Mutex
 	planner *topology.Planner
@@ -82,6 +86,11 @@ type Overlay struct {
 	untriedCount int
 	// savedAddressVersion is the planner's address version in the file.
 	savedAddressVersion uint64
+	network             networkPeriod
+	// suppliedNetworks, unless nil, replaces the system's interfaces for mDNS.
+	suppliedNetworks []LocalNetwork
+	// packetSamples is never empty.
+	packetSamples []packetSample
 }
 
 // Start opens the listener and begins to dial. Serve may run before it returns.
@@ -116,6 +125,8 @@ func Start(config Config) (*Overlay, error) {
 	// Inbound connections wait for the mutex, so the initial dials come first.
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	o.startPeriod(config.IsPaused)
+	o.samplePackets(time.Now())
 	if err := errors.Join(o.startListener(), o.startWebSocketListener()); err != nil {
 		o.cancel()
 		return nil, err
@@ -155,6 +166,7 @@ func (o *Overlay) startPlanner() {
 		o.loadAddresses()
 		o.group.Go(o.runAddressSaver)
 	}
+	o.planner.SetPaused(time.Now(), o.config.IsPaused)
 	o.untriedCount = o.planner.Start(time.Now())
 	if o.untriedCount == 0 {
 		close(o.seedsTried)
@@ -169,7 +181,7 @@ func (o *Overlay) startPlanner() {
 func (o *Overlay) runPlanner() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
+	for lastPlanTime := time.Now(); ; lastPlanTime = time.Now() {
 		select {
 		case <-o.planSignal:
 		case <-timer.C:
@@ -178,8 +190,10 @@ func (o *Overlay) runPlanner() {
 		if o.ctx.Err() != nil {
 			return
 		}
+		o.reconnectAfterSuspension(lastPlanTime, time.Now())
 		o.mutex.Lock()
 		now := time.Now()
+		o.samplePackets(now)
 		timer.Reset(time.Until(o.planner.Plan(now)))
 		if o.planner.GetAddressVersion() != o.savedAddressVersion {
 			sendSignal(o.saveSignal)

@@ -90,7 +90,13 @@ func (c *Conn) RemoteAddress() string { return c.remoteAddress }
 // ByteCounts returns the TCP payload bytes of this connection, handshake included.
 func (c *Conn) ByteCounts() (received, sent uint64) { return c.socket.own.load() }
 
-type byteCounters struct{ received, sent atomic.Uint64 }
+type byteCounters struct{ received, sent, packets atomic.Uint64 }
+
+// addPackets counts the segments of one read or write, at the usual MTU.
+func (b *byteCounters) addPackets(byteCount int) {
+	const segmentBytes = 1448
+	b.packets.Add(uint64((byteCount + segmentBytes - 1) / segmentBytes))
+}
 
 func (b *byteCounters) load() (received, sent uint64) { return b.received.Load(), b.sent.Load() }
 
@@ -118,6 +124,7 @@ func (c *countingConn) Read(buffer []byte) (int, error) {
 			c.handshakeRoundTrip = max(time.Since(c.firstWriteTime), time.Microsecond)
 		}
 	}
+	c.total.addPackets(count)
 	c.own.received.Add(uint64(count))
 	c.total.received.Add(uint64(count))
 	return count, err
@@ -128,6 +135,7 @@ func (c *countingConn) Write(buffer []byte) (int, error) {
 		c.firstWriteTime = time.Now()
 	}
 	count, err := c.Conn.Write(buffer)
+	c.total.addPackets(count)
 	c.own.sent.Add(uint64(count))
 	c.total.sent.Add(uint64(count))
 	return count, err

@@ -57,7 +57,7 @@ func NewEndpoint(credentials *identity.Credentials, revocations *identity.Revoca
 		now:         now,
 		protocols:   []string{Protocol},
 		ticketKeys:  &tls.Config{MinVersion: tls.VersionTLS13},
-		resolver:    net.DefaultResolver,
+		resolver:    defaultResolver,
 	}
 	endpoint.ClearSessions()
 	return endpoint
@@ -73,10 +73,15 @@ func (e *Endpoint) ClearSessions() {
 // ByteCounts returns the TCP payload bytes of all connections, failed ones included.
 func (e *Endpoint) ByteCounts() (received, sent uint64) { return e.total.load() }
 
+// CountPackets estimates the packets of all connections: one per dial, and those that carry
+// data in either direction. It cannot see acknowledgements, retransmissions or DNS queries.
+func (e *Endpoint) CountPackets() uint64 { return e.total.packets.Load() }
+
 // Dial connects to address, which is host:port or a wss:// URL, and authenticates the peer. A direct connection
 // takes two round trips. The server waits for a first frame before it accepts the connection. The TLS
 // handshake, a proxy and a WebSocket each have twice connectTimeout, and name resolution has its own timeout.
 func (e *Endpoint) Dial(ctx context.Context, address string, connectTimeout time.Duration) (*Conn, error) {
+	e.total.packets.Add(1)
 	target, err := parseAddress(address)
 	if err != nil {
 		return nil, err

@@ -94,7 +94,7 @@ func classifyDevice(device dagkv.FleetDevice, now time.Time) Condition {
 	switch device.Health {
 	case dagkv.HealthRevoked:
 		return ConditionRevoked
-	case dagkv.HealthJoining, dagkv.HealthRecovering, dagkv.HealthCatchingUp, dagkv.HealthUploading:
+	case dagkv.HealthJoining, dagkv.HealthRecovering, dagkv.HealthCatchingUp, dagkv.HealthUploading, dagkv.HealthUploadOnly:
 		isUpdating = true
 	case dagkv.HealthCurrent, dagkv.HealthReconnecting, dagkv.HealthOffline:
 	default:

@@ -62,6 +62,11 @@ type RevocationsResponse struct {
 	Revocations []dagkv.Revocation `json:"revocations"`
 }
 
+// SyncModeBody is the request and the response of /v1/sync-mode.
+type SyncModeBody struct {
+	Mode dagkv.SyncMode `json:"mode"`
+}
+
 // FaultsRequest is the body of PUT /debug/faults.
 type FaultsRequest struct {
 	Withhold []dagkv.BlockID `json:"withhold"`

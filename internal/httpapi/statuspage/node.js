@@ -21,6 +21,7 @@ const PLOT_WINDOW_MS = 120000;
 const RATE_SAMPLE_COUNT = 10;
 /** @type {Record<string, string>} The health codes whose own words are not plain. */
 const HEALTH_LABELS = {
+  sync_off: "Sync is off", upload_only: "Only sending changes",
   current: "Up to date", catching_up: "Updating", uploading: "Sending changes", storage_error: "Disk full or failing",
   damaged_blocks: "Damaged data", missing_blocks: "Stuck on a missing change",
 };

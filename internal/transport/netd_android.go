@@ -1,0 +1,5 @@
+//go:build !cgo
+
+package transport
+
+func init() { defaultResolver = newNetdResolver("/dev/socket/dnsproxyd") }

@@ -1,0 +1,89 @@
+package dagkv
+
+import (
+	"fmt"
+	"net/netip"
+
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/overlay"
+)
+
+// SyncMode says which traffic a node allows. Local reads and writes work in every mode.
+type SyncMode string
+
+// The sync modes.
+const (
+	SyncFull SyncMode = "full"
+	// SyncUploadOnly sends a tablet's writes and downloads no others, for a metered link or an app in the background.
+	SyncUploadOnly SyncMode = "upload_only"
+	// SyncOff closes every socket of the peer protocol and of mDNS, and then sends no packet.
+	SyncOff SyncMode = "off"
+)
+
+func validateSyncMode(mode SyncMode, role identity.Role) error {
+	if mode != SyncFull && mode != SyncUploadOnly && mode != SyncOff {
+		return fmt.Errorf("%w: sync mode %.40q is not %q, %q or %q", ErrInvalid, mode, SyncFull, SyncUploadOnly, SyncOff)
+	}
+	if mode == SyncUploadOnly && role == identity.RoleRelay {
+		return fmt.Errorf("%w: a relay cannot use the sync mode %q, since it would accept no tablet's writes", ErrInvalid, mode)
+	}
+	return nil
+}
+
+// SetSyncMode applies mode until the next call or Close. A change of mode replaces the node's
+// connections, and keeps what has been received. Options.SyncMode is the mode at Open.
+func (n *Node) SetSyncMode(mode SyncMode) error {
+	if err := validateSyncMode(mode, n.credentials.Role); err != nil {
+		return err
+	}
+	if n.closing.Err() != nil {
+		return ErrClosed
+	}
+	n.runMutex.Lock()
+	defer n.runMutex.Unlock()
+	if mode != n.syncMode {
+		n.syncMode = mode
+		n.overlay.SetPaused(true)
+		n.replica.SetUploadOnly(mode == SyncUploadOnly)
+		n.overlay.SetPaused(mode == SyncOff)
+	}
+	return nil
+}
+
+// GetSyncMode returns the current mode.
+func (n *Node) GetSyncMode() SyncMode {
+	n.runMutex.Lock()
+	defer n.runMutex.Unlock()
+	return n.syncMode
+}
+
+// NotifyNetworkChanged tells the node that the device has changed networks, or has one again. The node
+// replaces its connections at once, instead of waiting for their timeouts or for its next attempt.
+func (n *Node) NotifyNetworkChanged() {
+	n.getRun().replica.ForgetNetwork()
+	n.overlay.Reconnect()
+}
+
+// LocalNetwork is a network on which mDNS looks for the tablets of a site.
+type LocalNetwork struct {
+	InterfaceIndex int
+	// Prefix has this device's address and the network's length, as in 192.168.1.23/24. mDNS ignores IPv6.
+	Prefix netip.Prefix
+}
+
+// SetLocalNetworks replaces the system's list of interfaces, which Android 11 and later refuse to a Go
+// program. An empty list that is not nil means no network, and nil returns to the system's list.
+func (n *Node) SetLocalNetworks(networks []LocalNetwork) error {
+	var converted []overlay.LocalNetwork
+	if networks != nil {
+		converted = []overlay.LocalNetwork{}
+	}
+	for _, network := range networks {
+		if network.InterfaceIndex <= 0 || !network.Prefix.IsValid() {
+			return fmt.Errorf("%w: local network %v needs a valid prefix and an interface index above 0", ErrInvalid, network)
+		}
+		converted = append(converted, overlay.LocalNetwork(network))
+	}
+	n.overlay.SetLocalNetworks(converted)
+	return nil
+}

@@ -1,0 +1,80 @@
+package dagkv_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/testkit/linkproxy"
+)
+
+func waitForHealthCode(t *testing.T, node *dagkv.Node, expected dagkv.HealthCode) {
+	t.Helper()
+	waitUntil(t, "the health is "+string(expected), func() bool { return node.Status().Health.Code == expected })
+}
+
+func TestSyncModes(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	if err := errors.Join(relay.SetSyncMode(dagkv.SyncUploadOnly), tablet.SetSyncMode("")); !errors.Is(err, dagkv.ErrInvalid) ||
+		relay.GetSyncMode() != dagkv.SyncFull || tablet.GetSyncMode() != dagkv.SyncFull {
+		t.Fatalf("invalid modes returned %v, and left %q and %q", err, relay.GetSyncMode(), tablet.GetSyncMode())
+	}
+
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncOff))
+	waitForHealthCode(t, tablet, dagkv.HealthSyncOff)
+	waitForHealthCode(t, relay, dagkv.HealthReconnecting)
+	before := tablet.Status().Counters
+	putValue(t, relay, "down", "1")
+	upload := putValue(t, tablet, "up", "1")
+	tablet.NotifyNetworkChanged()
+	time.Sleep(500 * time.Millisecond) // A node that is not off redials at once.
+	if after := tablet.Status().Counters; after.BytesSent != before.BytesSent || after.BytesReceived != before.BytesReceived {
+		t.Fatalf("with sync off the counters went from %+v to %+v", before, after)
+	}
+
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncUploadOnly))
+	requireNoError(t, tablet.WaitForRelay(newTestContext(t), upload.Block))
+	waitForHealthCode(t, tablet, dagkv.HealthUploadOnly)
+	if status := tablet.Status(); status.Counters.BlocksReceived != before.BlocksReceived || status.PacketsPerMinute == 0 {
+		t.Fatalf("the status is %+v, expected packets but no received block", status)
+	}
+
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncFull))
+	waitForConvergence(t, relay, tablet)
+	// The tablet listens on its old port again.
+	waitForConvergence(t, tablet, fleet.openReady("neighbour", identity.RoleTablet, tablet))
+}
+
+func TestNodeOpenedWithSyncOffDialsNothing(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	fleet.configure = func(options *dagkv.Options) { options.SyncMode = dagkv.SyncOff }
+	tablet := fleet.open("tablet", identity.RoleTablet, relay)
+	time.Sleep(500 * time.Millisecond)
+	if status := tablet.Status(); status.PacketsPerMinute > 0 || status.Health.Action != "Set the sync mode to full." {
+		t.Fatalf("the status is %+v, expected no packet and the advice to change the mode", status)
+	}
+	requireNoError(t, tablet.SetSyncMode(dagkv.SyncFull))
+	requireNoError(t, tablet.WaitUntilReady(newTestContext(t)))
+}
+
+// The connection stays sound, so only the notification can replace it.
+func TestNetworkChangeReplacesTheConnection(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	proxy, err := linkproxy.Listen("127.0.0.1:0", relay.Address(), linkproxy.Settings{})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, proxy.Close()) })
+	fleet.configure = func(options *dagkv.Options) { options.Peers = []string{proxy.Address()} }
+	tablet := fleet.openReady("tablet", identity.RoleTablet)
+	count := proxy.Statistics().ConnectionCount
+	tablet.NotifyNetworkChanged()
+	requireNoError(t, tablet.WaitForRelay(newTestContext(t), putValue(t, tablet, "key", "1").Block))
+	if proxy.Statistics().ConnectionCount == count {
+		t.Error("the write used the old connection")
+	}
+}
