@@ -142,7 +142,7 @@ func TestPrunedTabletRebuildsItsIndexOnceARelayConnects(t *testing.T) {
 		t.Fatalf("Get = %v and Scan = %v, expected ErrDamaged", getError, scanError)
 	}
 	emptyRelay := fleet.open("empty", identity.RoleRelay, tablet)
-	waitUntil(t, "the empty relay has met the tablet", func() bool { return emptyRelay.Status().BehindHorizon })
+	waitUntil(t, "the empty relay has met the tablet", func() bool { return emptyRelay.Status().LagBlocks > 0 })
 	time.Sleep(time.Second) // A wrong rebuild would start by now.
 	putValue(t, tablet, "own", "unreplicated")
 	requireValue(t, tablet, "whole", "intact")

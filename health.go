@@ -26,11 +26,15 @@ const (
 	HealthReconnecting  HealthCode = "reconnecting"
 	HealthUploadOnly    HealthCode = "upload_only"
 	HealthMissingBlocks HealthCode = "missing_blocks"
-	HealthBehindHorizon HealthCode = "behind_horizon"
 	HealthCatchingUp    HealthCode = "catching_up"
 	HealthUploading     HealthCode = "uploading"
 	HealthCurrent       HealthCode = "current"
 )
+
+// HealthBehindHorizon is never reported.
+//
+// Deprecated: A node catches up from any peer, whatever that has pruned.
+const HealthBehindHorizon HealthCode = "behind_horizon"
 
 // Severity says whether a health code needs an operator.
 type Severity string
@@ -68,7 +72,7 @@ func DeriveHealth(status Status, now time.Time) Health {
 	case status.IndexDamaged:
 		action := "Check the disk, and replace it if this repeats."
 		if status.PrunedBlocks > 0 {
-			action = "Connect a relay, which a pruned node needs for the rebuild. " + action
+			action = "Connect a peer that has caught up, which a pruned node needs for the rebuild. " + action
 		}
 		return Health{HealthStorageError, SeverityError, status.StorageError, action}
 	case status.StorageError != "":
@@ -101,9 +105,7 @@ func DeriveHealth(status Status, now time.Time) Health {
 		message += ", except for " + formatCount(inFlightCount, "block") + " in flight"
 	}
 	if status.Role == string(identity.RoleRelay) && status.PrunedBlocks > 0 {
-		return Health{HealthCurrent, SeverityWarning,
-			message + ", but this relay has a tablet's data without " + formatCount(status.PrunedBlocks, "block") + " of history, so no device can join through it",
-			"Start it on an empty directory, or on a relay's backup."}
+		message += "; this relay has every value, but its history lacks " + formatCount(status.PrunedBlocks, "block")
 	}
 	return Health{HealthCurrent, SeverityOK, message, ""}
 }

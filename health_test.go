@@ -23,7 +23,7 @@ func TestDeriveHealthReportsRootCause(t *testing.T) {
 	}{
 		{Status{State: StateReady, Peers: connected, LagBlocks: 30, UnreplicatedBlocks: 2}, HealthCurrent, SeverityOK, "1 peer, except for 32 blocks in flight"},
 		{Status{State: StateReady, Peers: connected, Role: "tablet", PrunedBlocks: 9}, HealthCurrent, SeverityOK, "1 peer"},
-		{Status{State: StateReady, Peers: connected, Role: "relay", PrunedBlocks: 9}, HealthCurrent, SeverityWarning, "9 blocks of history"},
+		{Status{State: StateReady, Peers: connected, Role: "relay", PrunedBlocks: 9}, HealthCurrent, SeverityOK, "history lacks 9 blocks"},
 		{Status{State: StateReady, Peers: connected, UnreplicatedBlocks: 20, UnreplicatedBytes: 20e6}, HealthUploading, SeverityInfo, "20.0 MB"},
 		{Status{State: StateReady, Peers: connected, UnreplicatedBlocks: 1, UnreplicatedBytes: -1}, HealthUploading, SeverityInfo, "1 local write"},
 		{Status{State: StateReady, Peers: connected, UnreplicatedBlocks: 1, UnreplicatedSeconds: 60}, HealthUploading, SeverityInfo, "for 1m0s"},

@@ -3,12 +3,8 @@ package dagkv
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
-	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/defect"
-	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -75,68 +71,4 @@ func copyValue(entry store.Entry, content store.Content) []byte {
 		return nil
 	}
 	return append([]byte{}, content.Value...)
-}
-
-// WaitForBlock returns once the block is merged on this replica, so that later reads reflect it.
-func (n *Node) WaitForBlock(ctx context.Context, id BlockID) error {
-	hash, err := parseBlockID(id)
-	if err != nil {
-		return err
-	}
-	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
-		defer run.replica.AwaitBlock(block.Ref{ID: hash.ID()}, nil)()
-		return n.waitForPosition(ctx, run, hash, func(uint64, *store.View) bool { return true })
-	})
-}
-
-// WaitForRelay returns once a relay has saved the block, which this node must have written. On a
-// relay it waits for a second copy: on another relay, or on any peer if the fleet has no other.
-func (n *Node) WaitForRelay(ctx context.Context, id BlockID) error {
-	hash, err := parseBlockID(id)
-	if err != nil {
-		return err
-	}
-	return n.waitAcrossRuns(ctx, func(run *replicaRun) error { return n.waitForRelayCopy(ctx, run, hash) })
-}
-
-func (n *Node) waitForRelayCopy(ctx context.Context, run *replicaRun, hash block.Hash) error {
-	errRelayed := errors.New("a relay beyond other tablets has saved the block")
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer run.replica.AwaitBlock(block.Ref{ID: hash.ID()}, func() { cancel(errRelayed) })()
-	err := n.waitForPosition(ctx, run, hash, func(position uint64, view *store.View) bool {
-		if n.credentials.Role != identity.RoleRelay {
-			return position < view.Replication.RelayEnd
-		}
-		return position < view.Replication.RelayEnd || position < view.Replication.PeerEnd && !run.replica.HasOtherRelay()
-	})
-	if errors.Is(context.Cause(ctx), errRelayed) {
-		return nil
-	}
-	return err
-}
-
-func (n *Node) waitForPosition(ctx context.Context, run *replicaRun, hash block.Hash, accept func(position uint64, view *store.View) bool) error {
-	for {
-		view, isAccepted := run.store.View(), false
-		err := n.useRun(run, func() error {
-			position, merged, err := n.store.FindPosition(hash.ID())
-			isAccepted = merged && accept(position, view) || defect.IsEnabled(defect.NoWait)
-			return err
-		})
-		if err == nil && !isAccepted {
-			err = run.waitFor(ctx, view.Superseded())
-		}
-		if err != nil || isAccepted {
-			return err
-		}
-	}
-}
-
-func parseBlockID(id BlockID) (block.Hash, error) {
-	hash, err := block.ParseHash(string(id))
-	if err != nil {
-		return hash, fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	return hash, nil
 }

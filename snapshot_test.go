@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
@@ -42,10 +44,7 @@ func requireSameState(t *testing.T, reference, node *dagkv.Node) {
 	}
 }
 
-// enableSmallSnapshots also lets a fleet's only relay serve them.
-func enableSmallSnapshots(options *dagkv.Options) {
-	options.SnapshotMinBytes, options.UnconfirmedSnapshots = 100<<10, true
-}
+func enableSmallSnapshots(options *dagkv.Options) { options.SnapshotMinBytes = 100 << 10 }
 
 func TestSnapshotReplacesOverwrittenHistory(t *testing.T) {
 	fleet := newTestFleet(t)
@@ -121,22 +120,98 @@ func TestOldOfflineWriteReachesPrunedTablet(t *testing.T) {
 	requireSameState(t, relay, fleet.open("tablet", identity.RoleTablet))
 }
 
-func TestCutOffRelayServesBlocksInsteadOfASnapshot(t *testing.T) {
+func TestSnapshotFromACutOffRelayReachesTheOtherRelay(t *testing.T) {
 	fleet := newTestFleet(t)
 	fleet.configure = enableSmallSnapshots
 	relay := fleet.openReady("relay-1", identity.RoleRelay)
-	second := fleet.openReady("relay-2", identity.RoleRelay, relay)
-	requireNoError(t, relay.WaitForBlock(newTestContext(t), putValue(t, second, "key", "1").Block))
-	waitUntil(t, "the second relay has announced its write", func() bool {
-		peers := relay.Status().Peers
-		return len(peers) == 1 && peers[0].LagBlocks == 0
-	})
-	requireNoError(t, errors.Join(second.Close(), relay.Close()))
-
-	relay = fleet.open("relay-1", identity.RoleRelay)
+	requireNoError(t, fleet.openReady("relay-2", identity.RoleRelay, relay).Close())
 	overwriteKeys(t, relay, 1, 100, 5000)
 	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
-	if requireSameState(t, relay, tablet); tablet.Status().PrunedBlocks != 0 {
-		t.Fatal("the tablet took a snapshot of history that only one relay holds")
+	if requireSameState(t, relay, tablet); !tablet.Status().HistoryIncomplete || relay.Status().HistoryIncomplete {
+		t.Fatal("expected incomplete history on the tablet only")
 	}
+	requireNoError(t, relay.Close())
+
+	second := fleet.open("relay-2", identity.RoleRelay, tablet)
+	putValue(t, tablet, "own", "1")
+	requireSameState(t, tablet, second)
+	waitUntil(t, "the relay is current", func() bool { return second.Status().Health.Code == dagkv.HealthCurrent })
+	if status := second.Status(); !status.HistoryIncomplete || !strings.Contains(status.Health.Message, "history lacks") {
+		t.Fatalf("status = %+v, expected incomplete history", status)
+	}
+}
+
+func TestOpenWatchExpiresAtASnapshot(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = enableSmallSnapshots
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
+	putValue(t, relay, "watched", "in the snapshot")
+	overwriteKeys(t, relay, 1, 100, 5000)
+	requireNoError(t, relay.Close())
+
+	tablet := fleet.open("tablet", identity.RoleTablet)
+	events, err := tablet.Watch(newTestContext(t), dagkv.WatchOptions{Prefix: "watched"})
+	requireNoError(t, err)
+	relay = fleet.open("relay", identity.RoleRelay, tablet)
+	for event, err := range events {
+		if !errors.Is(err, dagkv.ErrCursorExpired) {
+			t.Fatalf("the watch gave %+v, %v, expected ErrCursorExpired", event, err)
+		}
+	}
+
+	// A new watch reports neither the snapshot's versions nor less than the later writes.
+	events, err = tablet.Watch(newTestContext(t), dagkv.WatchOptions{Conflicts: true})
+	requireNoError(t, err)
+	requireValue(t, tablet, "watched", "in the snapshot")
+	written := putValue(t, relay, "watched", "later")
+	for event, err := range events {
+		if err != nil || event.Version != written.Version {
+			t.Fatalf("the watch gave %+v, %v, expected version %s", event, err, written.Version)
+		}
+		break
+	}
+}
+
+// overwriteLargeValues writes count incompressible values of 64 KiB over 4 keys.
+func overwriteLargeValues(t *testing.T, node *dagkv.Node, count int) {
+	t.Helper()
+	for i := range count {
+		putValue(t, node, fmt.Sprint("large/", i%4), string(makeRandomValue(64<<10)))
+	}
+}
+
+func requireJoinWithin(t *testing.T, fleet *testFleet, relay *dagkv.Node, maxBytes uint64) *dagkv.Node {
+	t.Helper()
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	if requireSameState(t, relay, tablet); tablet.Status().Counters.BytesReceived > maxBytes {
+		t.Fatalf("counters = %+v, expected at most %d received bytes", tablet.Status().Counters, maxBytes)
+	}
+	return tablet
+}
+
+func TestSnapshotCarriesAConflictLargerThanAChunk(t *testing.T) {
+	const versionCount = 7
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	overwriteLargeValues(t, relay, 400)
+	parent := putValue(t, relay, "anchor", "1").Block
+	for range versionCount {
+		file, _ := encodeLegacyChain(t, parent, time.Now(), makeRandomValue(dagkv.MaxValueBytes), "photo")
+		importHistory(t, relay, file, 1)
+	}
+	tablet := requireJoinWithin(t, fleet, relay, (versionCount+1)<<20)
+	expected, relayError := relay.Versions(t.Context(), "photo")
+	actual, err := tablet.Versions(t.Context(), "photo")
+	if requireNoError(t, errors.Join(relayError, err)); len(actual) != versionCount || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("the tablet has %d versions, expected the relay's %d", len(actual), versionCount)
+	}
+}
+
+func TestSnapshotReplacesFewLargeBlocksAmongManySmallOnes(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	overwriteKeys(t, relay, 1, 200, 1000)
+	overwriteLargeValues(t, relay, 400)
+	requireJoinWithin(t, fleet, relay, 1<<20)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -40,8 +39,8 @@ func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 
 func yieldWrites(source *pack.Pack, yield func(Record, error) bool) bool {
 	for i, hash := range source.Hashes() {
-		version := Version(block.NewVersion(source.Blocks[i].Time, &hash).String())
-		for _, operation := range source.Blocks[i].Operations {
+		for index, operation := range source.Blocks[i].Operations {
+			version := Version(source.Blocks[i].GetVersion(index, &hash).String())
 			value := copyValue(store.Entry{Deleted: operation.Deleted}, store.Content{Value: operation.Value})
 			if !yield(Record{Key: string(operation.Key), Value: value, Version: version, Deleted: operation.Deleted}, nil) {
 				return false

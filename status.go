@@ -39,6 +39,7 @@ func (n *Node) Status() Status {
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
 		WaitingForRelays: sync.IsWaitingForRelays,
 		DamagedBlocks:    run.store.CountDamaged(), PrunedBlocks: view.CountUnstored(),
+		HistoryIncomplete: len(view.Holes) > 0, ForkedWriters: len(view.Forks),
 		SnapshotBytes: sync.SnapshotBytes, SnapshotInstalling: sync.IsInstallingSnapshot,
 		Counters: counters,
 		Peers:    n.describePeers(sync.Peers, view.End), Missing: []MissingBlock{},

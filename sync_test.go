@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"reflect"
-	"strings"
 	"testing"
 	"time"
 
@@ -173,16 +172,19 @@ func TestWaitForRelayThroughOtherTablets(t *testing.T) {
 	requireValue(t, relay, "order", "done")
 }
 
-func TestHealthNamesHistoryThatPeersHavePruned(t *testing.T) {
+func TestEmptyTabletJoinsThroughAPrunedOne(t *testing.T) {
 	fleet := newTestFleet(t)
 	fleet.configure = enableSmallSnapshots
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	overwriteKeys(t, relay, 1, 200, 10_000)
 	pruned := fleet.openReady("pruned", identity.RoleTablet, relay)
-	empty := fleet.open("empty", identity.RoleTablet, pruned)
-	waitUntil(t, "the health asks for a relay", func() bool { return strings.Contains(empty.Status().Health.Action, "Connect a relay") })
-	requireNoError(t, empty.Close())
-
-	empty = fleet.openReady("empty", identity.RoleTablet, pruned, relay)
+	if requireNoError(t, relay.Close()); !pruned.Status().HistoryIncomplete {
+		t.Fatal("the tablet took no snapshot")
+	}
+	// A negative value turns off only the snapshots that blocks could replace.
+	fleet.configure = func(options *dagkv.Options) { options.SnapshotMinBytes = -1 }
+	empty := fleet.openReady("empty", identity.RoleTablet, pruned)
+	putValue(t, empty, "own", "1")
+	requireSameState(t, pruned, empty)
 	waitUntil(t, "the node is current", func() bool { return empty.Status().Health.Code == dagkv.HealthCurrent })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"strings"
 	"time"
 )
 
@@ -40,12 +41,12 @@ type Options struct {
 	// RetentionBytes is how much history the node keeps on disk. A tablet keeps up to twice that while no relay has it.
 	// A negative value keeps everything. Zero means 512 MiB on a tablet, and everything on a relay.
 	RetentionBytes int64
-	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot
-	// instead of blocks. Zero means 16 MiB. With a negative value the node neither offers nor takes snapshots.
+	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot instead of blocks. Zero
+	// means 16 MiB. With a negative value the node exchanges a snapshot only where no peer has the blocks.
 	SnapshotMinBytes int64
-	// UnconfirmedSnapshots lets a fleet's only relay serve snapshots, which spares tablets the overwritten
-	// history. It is off because those tablets cannot refill the relay if its disk is lost. Turn it on
-	// if that disk is replicated or the data is disposable. See journal/snapshots.md.
+	// UnconfirmedSnapshots has no effect.
+	//
+	// Deprecated: Any node serves snapshots, and any node can refill a relay.
 	UnconfirmedSnapshots bool
 	// Logger receives structured logs. Nil discards them.
 	Logger *slog.Logger
@@ -57,6 +58,29 @@ type Version string
 
 // BlockID is the CID of a block.
 type BlockID string
+
+// Position is an opaque name of a write. Unlike a BlockID, any replica can tell offline whether it has merged it.
+type Position string
+
+// VersionList is a list of versions. It is a string, so that a WriteResult is comparable.
+type VersionList string
+
+// JoinVersions returns the list of versions.
+func JoinVersions(versions []Version) VersionList {
+	texts := make([]string, len(versions))
+	for i, version := range versions {
+		texts[i] = string(version)
+	}
+	return VersionList(strings.Join(texts, " "))
+}
+
+// Split returns the versions in the list.
+func (l VersionList) Split() (versions []Version) {
+	for text := range strings.FieldsSeq(string(l)) {
+		versions = append(versions, Version(text))
+	}
+	return versions
+}
 
 // Record is the winning version of a key.
 type Record struct {
@@ -97,8 +121,14 @@ type Operation struct {
 
 // WriteResult identifies a write that is on stable storage.
 type WriteResult struct {
+	// Version is the version of each written key, except for a key of a batch whose previous
+	// version is dated over a minute ahead of the clock. Versions has no such exception.
 	Version Version
 	Block   BlockID
+	// Position names the write for WaitForPosition on any replica.
+	Position Position
+	// Versions has the version of each operation, in the order of the batch.
+	Versions VersionList
 }
 
 // ScanOptions selects keys. The zero value selects all of them.
@@ -163,7 +193,13 @@ type Status struct {
 	DamagedBlocks uint64 `json:"damaged_blocks"`
 	// PrunedBlocks counts the merged blocks that were pruned, or that a snapshot stood in for.
 	PrunedBlocks uint64 `json:"pruned_blocks"`
-	// BehindHorizon says that the peers in reach have pruned history that this node lacks.
+	// HistoryIncomplete says that there are such blocks. The state is complete nonetheless, but ExportHistory fails.
+	HistoryIncomplete bool `json:"history_incomplete"`
+	// ForkedWriters counts the times that a running node of the fleet was found to be cloned, or reverted with its memory.
+	ForkedWriters int `json:"forked_writers"`
+	// BehindHorizon is always false.
+	//
+	// Deprecated: A node catches up from any peer, whatever that has pruned.
 	BehindHorizon bool `json:"behind_horizon"`
 	// WaitingForRelays says that this device's disk was replaced, and that a relay that may hold what it had shown has not answered.
 	WaitingForRelays bool `json:"waiting_for_relays"`

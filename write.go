@@ -30,7 +30,14 @@ func (n *Node) Apply(ctx context.Context, operations []Operation) (WriteResult, 
 	if err := n.useData(ctx, func() error { return n.store.Write(write) }); err != nil {
 		return WriteResult{}, err
 	}
-	return WriteResult{Version(write.Version.String()), BlockID(write.Hash.String())}, nil
+	versions := make([]Version, len(operations))
+	for i := range versions {
+		versions[i] = Version(write.Operations[i].Version.String())
+	}
+	return WriteResult{
+		Version: Version(write.Version.String()), Block: BlockID(write.Hash.String()),
+		Position: formatPosition(write.Ref()), Versions: JoinVersions(versions),
+	}, nil
 }
 
 // ValidateOperation checks one operation against the limits.

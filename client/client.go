@@ -129,6 +129,9 @@ func WithAfter(block dagkv.BlockID) Option {
 	}
 }
 
+// WithAfterPosition is WithAfter for a position, which a node recognizes offline, whatever it has pruned.
+func WithAfterPosition(position dagkv.Position) Option { return WithAfter(dagkv.BlockID(position)) }
+
 // WithRelayWait makes a write wait until a relay has saved it.
 func WithRelayWait() Option { return withParameter("wait", "relay") }
 

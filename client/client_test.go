@@ -72,6 +72,25 @@ func TestClientAgreesWithTheNode(t *testing.T) {
 	}
 }
 
+func TestWriteResultHasPositionAndVersions(t *testing.T) {
+	server, ctx := httpapitest.StartServer(t, httpapitest.Config{}), httpapitest.NewContext(t)
+	for _, operations := range [][]dagkv.Operation{{{Key: "a"}}, {{Key: "b"}, {Key: "a"}}} {
+		// The second result arrives in the error of its wait.
+		for _, options := range [][]client.Option{nil, {client.WithRelayWait(), client.WithTimeout(0)}} {
+			result, err := server.Client.Apply(ctx, operations, options...)
+			if errors.Is(err, context.DeadlineExceeded) != (options != nil) || len(result.Versions.Split()) != len(operations) {
+				t.Fatalf("Apply = %+v, %v, expected %d versions", result, err, len(operations))
+			}
+			requireNoError(t, server.Node.WaitForPosition(ctx, result.Position))
+			for i, version := range result.Versions.Split() {
+				if record, err := server.Client.Get(ctx, operations[i].Key, client.WithAfterPosition(result.Position)); err != nil || record.Version != version {
+					t.Errorf("Get(%q) = %+v, %v, expected version %s", operations[i].Key, record, err, version)
+				}
+			}
+		}
+	}
+}
+
 func TestErrorsMatchSentinels(t *testing.T) {
 	server, ctx := httpapitest.StartServer(t, httpapitest.Config{Role: identity.RoleTablet}), httpapitest.NewContext(t)
 	saved, err := server.Client.Put(ctx, "a", []byte("1"), client.WithRelayWait(), client.WithTimeout(time.Millisecond))

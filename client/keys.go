@@ -70,9 +70,9 @@ func (c *Client) Apply(ctx context.Context, operations []dagkv.Operation, option
 	var response protocol.WriteResponse
 	err = c.exchangeJSON(ctx, request, &response)
 	if failure, ok := errors.AsType[*Error](err); ok {
-		return dagkv.WriteResult{Version: failure.Version, Block: failure.Block}, err
+		response = failure.GetWrite()
 	}
-	return dagkv.WriteResult(response), err
+	return response.ToResult(), err
 }
 
 // buildWriteCall sends one unconditional operation without JSON, which saves escaping its value.

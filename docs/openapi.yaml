@@ -280,7 +280,7 @@ paths:
   /v1/history:
     get:
       operationId: exportHistory
-      summary: Stream the merged blocks as a CARv1 file; a pruned replica answers 400
+      summary: Stream the merged blocks as a CARv1 file; a replica with incomplete history answers 400
       parameters: *downloadParameters
       responses:
         "200":
@@ -293,7 +293,7 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
     post:
       operationId: importHistory
-      summary: Merge the blocks of a CARv1 file, also on a joining node
+      summary: Merge the blocks of a CARv1 file, also on a joining or a pruned node
       requestBody: {required: true, content: *historyContent}
       responses:
         "200": {$ref: "#/components/responses/Imported"}
@@ -438,7 +438,7 @@ components:
   parameters:
     Key: {name: key, in: path, required: true, description: "1 to 1,024 bytes of UTF-8. No path cleaning applies.", schema: {type: string}}
     Prefix: {name: prefix, in: query, description: Select the keys that start with this., schema: {type: string}}
-    After: {name: after, in: query, description: Wait until the block with this CID is merged here., schema: {type: string}}
+    After: {name: after, in: query, description: Wait until the write with this position or CID is merged here., schema: {type: string}}
     Wait: {name: wait, in: query, description: Also wait until a relay has saved the write., schema: {type: string, enum: [relay]}}
     Timeout:
       name: timeout
@@ -457,10 +457,12 @@ components:
         application/json:
           schema:
             type: object
-            required: [version, block]
+            required: [version, block, position]
             properties:
               version: {type: string}
               block: {type: string, description: The CID of the block.}
+              position: {type: string, description: "An opaque name of the write for after, which any replica recognizes offline."}
+              versions: {type: array, items: {type: string}, description: "Of a batch: the version of each operation, in the order of the request."}
     Imported:
       description: All of the input is on stable storage.
       content:
@@ -503,6 +505,8 @@ components:
             imported: {type: integer, description: What a failed import saved.}
             version: {type: string, description: The saved write whose wait for a relay failed.}
             block: {type: string, description: The block of that write.}
+            position: {type: string, description: Its position.}
+            versions: {type: array, items: {type: string}, description: "Its versions, if it is a batch."}
     Record:
       type: object
       required: [key, version]
@@ -622,7 +626,7 @@ components:
           properties:
             code:
               type: string
-              enum: [revoked, storage_error, joining, recovering, damaged_blocks, sync_off, offline, reconnecting, upload_only, missing_blocks, behind_horizon, catching_up, uploading, current]
+              enum: [revoked, storage_error, joining, recovering, damaged_blocks, sync_off, offline, reconnecting, upload_only, missing_blocks, catching_up, uploading, current]
             severity: {type: string, enum: [ok, info, warning, error]}
             message: {type: string}
             action: {type: string}
@@ -634,7 +638,9 @@ components:
         missing_blocks: {type: integer}
         damaged_blocks: {type: integer}
         pruned_blocks: {type: integer, description: Merged blocks that were pruned or replaced by a snapshot.}
-        behind_horizon: {type: boolean, description: The peers in reach have pruned history that this node lacks.}
+        history_incomplete: {type: boolean, description: There are such blocks. The state is complete nonetheless.}
+        forked_writers: {type: integer, description: "How often a running node of the fleet was found to be cloned, or reverted with its memory."}
+        behind_horizon: {type: boolean, deprecated: true, description: Always false.}
         waiting_for_relays: {type: boolean, description: "This device's disk was replaced, and a relay that may hold what it had shown has not answered."}
         awaited_devices: {type: array, items: {type: string}, description: "Those relays, and any tablet that the node waits for in the same way."}
         unrecovered_blocks: {type: integer, description: How many fewer blocks a replaced disk has than this device had shown and its peers held.}

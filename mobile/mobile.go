@@ -110,7 +110,12 @@ func (n *Node) WaitUntilReady(timeoutMilliseconds int64) error {
 	return callWithTimeout(timeoutMilliseconds, n.node.WaitUntilReady)
 }
 
-// WaitForBlock waits until the block of a WriteResult from any device is merged here.
+// WaitForPosition waits until the write with the position of a WriteResult from any device is merged here. It works offline.
+func (n *Node) WaitForPosition(position string, timeoutMilliseconds int64) error {
+	return callWithTimeout(timeoutMilliseconds, func(ctx context.Context) error { return n.node.WaitForPosition(ctx, dagkv.Position(position)) })
+}
+
+// WaitForBlock is WaitForPosition for the block of a WriteResult. It needs a peer for another device's block that is not stored here.
 func (n *Node) WaitForBlock(block string, timeoutMilliseconds int64) error {
 	return callWithTimeout(timeoutMilliseconds, func(ctx context.Context) error { return n.node.WaitForBlock(ctx, dagkv.BlockID(block)) })
 }

@@ -53,8 +53,11 @@ func openNode(t *testing.T, createDataset bool) *Node {
 func TestWriteReadAndDelete(t *testing.T) {
 	node := openNode(t, true)
 	written := mustSucceed(node.Put("key", []byte("one")))
-	if err := node.WaitForBlock(written.Block, math.MaxInt64); err != nil {
+	if err := errors.Join(node.WaitForBlock(written.Block, math.MaxInt64), node.WaitForPosition(written.Position, math.MaxInt64)); err != nil {
 		t.Fatal(err)
+	}
+	if first, second := written.GetOperationVersion(0), written.GetOperationVersion(1); first != written.Version || second != "" {
+		t.Fatalf("the operation versions are %q and %q, expected only %q", first, second, written.Version)
 	}
 	batch, value := NewBatch(), []byte("two")
 	batch.PutIfVersion("key", value, written.Version)

@@ -10,8 +10,17 @@ import (
 
 // WriteResult identifies a write that is on stable storage.
 type WriteResult struct {
-	Version string
-	Block   string
+	// Version, Block and Position are those of dagkv.WriteResult.
+	Version, Block, Position string
+	versions                 []dagkv.Version
+}
+
+// GetOperationVersion returns the version of the operation at index in the batch, or "" if there is none.
+func (r *WriteResult) GetOperationVersion(index int) string {
+	if index < 0 || index >= len(r.versions) {
+		return ""
+	}
+	return string(r.versions[index])
 }
 
 // Batch collects the operations of one atomic write, each on a different key.
@@ -80,7 +89,7 @@ func (n *Node) Apply(batch *Batch) (*WriteResult, error) {
 	if err != nil {
 		return nil, prefixErrorCode(err)
 	}
-	return &WriteResult{Version: string(result.Version), Block: string(result.Block)}, nil
+	return &WriteResult{Version: string(result.Version), Block: string(result.Block), Position: string(result.Position), versions: result.Versions.Split()}, nil
 }
 
 // Put writes value under key. It needs no network.

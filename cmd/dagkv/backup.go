@@ -22,7 +22,7 @@ func newBackupCommand() *cobra.Command {
 			return err
 		}
 		if status.PrunedBlocks+status.DamagedBlocks > 0 {
-			printWarning("this backup lacks %d pruned and %d damaged blocks, so it cannot refill a relay by itself", status.PrunedBlocks, status.DamagedBlocks)
+			printWarning("the history in this backup lacks %d pruned and %d damaged blocks", status.PrunedBlocks, status.DamagedBlocks)
 		}
 		return saveOutput(session.output, getArgument(session.arguments, 0, *outputFile), func(output io.Writer) error {
 			return session.Backup(ctx, output, buildOptions()...)

@@ -133,7 +133,7 @@ func readTokenVariable() string { return strings.TrimSpace(os.Getenv(tokenVariab
 
 // addReadFlags adds --after and --timeout, and returns a function that builds their options.
 func addReadFlags(command *cobra.Command) func() []client.Option {
-	after := command.Flags().String("after", "", "wait until the block with this `CID` is merged on the node")
+	after := command.Flags().String("after", "", "wait until the write with this `position` or CID is merged on the node")
 	timeout := command.Flags().Duration("timeout", 10*time.Second, "limit on the wait of --after")
 	return func() []client.Option {
 		if *after == "" {
@@ -166,10 +166,11 @@ func getArgument(arguments []string, index int, defaultValue string) string {
 type writeFlags struct {
 	wait    string
 	timeout time.Duration
+	isBatch bool
 }
 
 func addWriteFlags(command *cobra.Command) *writeFlags {
-	flags := &writeFlags{}
+	flags := &writeFlags{isBatch: command.Name() == "batch"}
 	command.Flags().StringVar(&flags.wait, "wait", "", "with the value `relay`, also wait until a relay has saved the write")
 	command.Flags().DurationVar(&flags.timeout, "timeout", 0, "limit on the wait of --wait; 0 is unlimited")
 	return flags
@@ -194,7 +195,7 @@ func (f *writeFlags) applyOperations(ctx context.Context, session *session, oper
 	if err != nil {
 		return err
 	}
-	return session.output.printResult(protocol.WriteResponse(result), "version %s\nblock   %s", result.Version, result.Block)
+	return session.output.printResult(protocol.NewWriteResponse(result, f.isBatch), "version %s\nblock   %s\nposition %s", result.Version, result.Block, result.Position)
 }
 
 // isOutcomeUnknown reports a request that got no response.

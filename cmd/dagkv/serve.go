@@ -64,9 +64,9 @@ Connections to peers go through the HTTP CONNECT proxy in HTTPS_PROXY, except as
 	set.Int64Var(&flags.options.RetentionBytes, "retention-bytes", 0,
 		"`bytes` of history to keep; -1 keeps everything (default 512 MiB on a tablet, everything on a relay)")
 	set.Int64Var(&flags.options.SnapshotMinBytes, "snapshot-min-bytes", 0,
-		"least backlog in `bytes` for which a relay offers a snapshot; -1 turns snapshots off (default 16 MiB)")
-	set.BoolVar(&flags.options.UnconfirmedSnapshots, "unconfirmed-snapshots", false,
-		"let a fleet's only relay serve snapshots; tablets that take one cannot refill its disk")
+		"least backlog in `bytes` for which a relay offers a snapshot; with -1, snapshots are sent only where no peer has the blocks (default 16 MiB)")
+	set.Bool("unconfirmed-snapshots", false, "has no effect")
+	set.Lookup("unconfirmed-snapshots").Hidden = true
 	set.BoolVar(&flags.faultInjection, "fault-injection", false, "enable PUT /debug/faults, for tests")
 	set.StringVar(&flags.logLevel, "log-level", "info", "`level` of logs: debug, info, warn or error")
 	set.StringVar(&flags.logFormat, "log-format", "text", "`format` of logs: text or json")

@@ -22,20 +22,21 @@ const (
 	streamChunkBytes = 64 << 10
 )
 
-// waitForAfterBlocks returns once the blocks in the after parameter are merged.
-func (s *Server) waitForAfterBlocks(x *exchange) error {
-	for _, block := range x.query["after"] {
-		if block == "" {
+// waitForAfterWrites returns once the writes in the after parameter are merged.
+func (s *Server) waitForAfterWrites(x *exchange) error {
+	for _, positionOrBlock := range x.query["after"] {
+		if positionOrBlock == "" {
 			continue
 		}
-		if err := s.waitForBlock(x, dagkv.BlockID(block)); err != nil {
+		if err := s.waitForWrite(x, positionOrBlock); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Server) waitForBlock(x *exchange, block dagkv.BlockID) error {
+func (s *Server) waitForWrite(x *exchange, positionOrBlock string) error {
+	wait := func(ctx context.Context) error { return s.node.WaitForWrite(ctx, positionOrBlock, x.parameter) }
 	timeout, err := x.parseTimeout(defaultAfterTimeout)
 	if err != nil {
 		return err
@@ -44,24 +45,24 @@ func (s *Server) waitForBlock(x *exchange, block dagkv.BlockID) error {
 		return err
 	}
 	if err := x.admitWait(); err != nil {
-		if s.waitWithTimeout(x, 0, s.node.WaitForBlock, block) == nil {
+		if s.waitWithTimeout(x, 0, wait) == nil {
 			return nil // A block that is merged needs no wait.
 		}
 		return err
 	}
-	err = s.waitWithTimeout(x, timeout, s.node.WaitForBlock, block)
+	err = s.waitWithTimeout(x, timeout, wait)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return protocol.Errorf(err, "block %s was not merged here within %s", block, timeout)
+		return protocol.Errorf(err, "write %s was not known to be merged here within %s", positionOrBlock, timeout)
 	}
 	return err
 }
 
-func (s *Server) waitWithTimeout(x *exchange, timeout time.Duration, wait func(context.Context, dagkv.BlockID) error, block dagkv.BlockID) error {
+func (s *Server) waitWithTimeout(x *exchange, timeout time.Duration, wait func(context.Context) error) error {
 	ctx, cancelWait := s.newWaitContext(x.request.Context())
 	defer cancelWait()
 	ctx, cancelTimeout := context.WithTimeout(ctx, timeout)
 	defer cancelTimeout()
-	return wait(ctx, block)
+	return wait(ctx)
 }
 
 func (s *Server) handleGet(x *exchange) error {

@@ -162,7 +162,7 @@ func (s *Server) dispatch(x *exchange, matched *route) error {
 		if err := matched.checkParameters(x.query); err != nil {
 			return err
 		}
-		if err := s.waitForAfterBlocks(x); err != nil {
+		if err := s.waitForAfterWrites(x); err != nil {
 			return err
 		}
 	}

@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"io"
 	"math"
+	"net/http"
 	"slices"
 
 	"github.com/norvane/dagkv"
@@ -125,15 +127,16 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decod
 	if err != nil {
 		return err
 	}
+	response := protocol.NewWriteResponse(result, x.request.Method == http.MethodPost)
 	if wait != "" {
-		if err := s.waitWithTimeout(x, timeout, s.node.WaitForRelay, result.Block); err != nil {
+		if err := s.waitWithTimeout(x, timeout, func(ctx context.Context) error { return s.node.WaitForRelay(ctx, result.Block) }); err != nil {
 			failure := protocol.Errorf(err, "block %s is saved here and will replicate, but no relay has confirmed it: %s", result.Block, err)
-			failure.Version, failure.Block = result.Version, result.Block
+			failure.SetWrite(response)
 			return failure
 		}
 	}
 	x.Header().Set("ETag", `"`+string(result.Version)+`"`)
-	return x.writeJSON(protocol.WriteResponse(result))
+	return x.writeJSON(response)
 }
 
 // applyBody holds a share of the body budget from the first read until the commit.

@@ -38,6 +38,16 @@ func (s *Store) MarkPruned(ids []block.ID) error {
 	})
 }
 
+// IsInPrefix reports whether a block is known to be among the first end blocks of the log, which are durable.
+func (s *Store) IsInPrefix(id block.ID, end uint64) (bool, error) {
+	if position, found, err := s.FindPosition(id); found || err != nil {
+		return found && position < end, err
+	}
+	// A block that MarkPruned has named may be in any hole.
+	value, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.PrunedBlock, id))
+	return value != nil && s.View().Horizon.End <= end, err
+}
+
 // isAboveLegacyHorizon reports whether a block is certainly not below the legacy horizon, where nothing could detect
 // its second merge. That prefix is closed under ancestors, so this holds for a child of one of its heads or of any block outside it.
 func (s *Store) isAboveLegacyHorizon(classes *classification, p *pack.Pack, tableIndex int) bool {

@@ -54,9 +54,21 @@ type Error struct {
 	Line int `json:"line,omitzero"`
 	// Imported counts what a failed import saved.
 	Imported *int `json:"imported,omitzero"`
-	// Version and Block identify a write that is saved locally, although the wait for a relay failed.
-	Version dagkv.Version `json:"version,omitzero"`
-	Block   dagkv.BlockID `json:"block,omitzero"`
+	// The remaining fields are the WriteResponse of a write that is saved locally, although the wait for a relay failed.
+	Version  dagkv.Version   `json:"version,omitzero"`
+	Block    dagkv.BlockID   `json:"block,omitzero"`
+	Position dagkv.Position  `json:"position,omitzero"`
+	Versions []dagkv.Version `json:"versions,omitzero"`
+}
+
+// GetWrite returns the write that is saved despite e, or the zero value.
+func (e *Error) GetWrite() WriteResponse {
+	return WriteResponse{e.Version, e.Block, e.Position, e.Versions}
+}
+
+// SetWrite records that write is saved despite e.
+func (e *Error) SetWrite(write WriteResponse) {
+	e.Version, e.Block, e.Position, e.Versions = write.Version, write.Block, write.Position, write.Versions
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -91,7 +103,7 @@ func ConvertError(err error) *Error {
 	converted := Errorf(err, "%s", err)
 	if detailed, ok := errors.AsType[*Error](err); ok {
 		converted.Line, converted.Imported = detailed.Line, detailed.Imported
-		converted.Version, converted.Block = detailed.Version, detailed.Block
+		converted.SetWrite(detailed.GetWrite())
 	}
 	return converted
 }

@@ -48,8 +48,29 @@ func Marshal(body any) ([]byte, error) {
 
 // WriteResponse is the body of a successful write.
 type WriteResponse struct {
-	Version dagkv.Version `json:"version"`
-	Block   dagkv.BlockID `json:"block"`
+	Version  dagkv.Version  `json:"version"`
+	Block    dagkv.BlockID  `json:"block"`
+	Position dagkv.Position `json:"position"`
+	// Versions has the version of each operation of a batch. A PUT or DELETE omits it.
+	Versions []dagkv.Version `json:"versions,omitzero"`
+}
+
+// NewWriteResponse returns the body for result.
+func NewWriteResponse(result dagkv.WriteResult, isBatch bool) WriteResponse {
+	response := WriteResponse{Version: result.Version, Block: result.Block, Position: result.Position}
+	if isBatch {
+		response.Versions = result.Versions.Split()
+	}
+	return response
+}
+
+// ToResult is the inverse of NewWriteResponse.
+func (r WriteResponse) ToResult() dagkv.WriteResult {
+	result := dagkv.WriteResult{Version: r.Version, Block: r.Block, Position: r.Position, Versions: dagkv.VersionList(r.Version)}
+	if r.Versions != nil {
+		result.Versions = dagkv.JoinVersions(r.Versions)
+	}
+	return result
 }
 
 // ImportResponse is the body of a successful import.

@@ -1,0 +1,95 @@
+package dagkv_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+func requireTimeout(t *testing.T, wait func(context.Context) error) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if err := wait(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the wait returned %v, expected a timeout", err)
+	}
+}
+
+func TestWaitsWorkOfflineAfterASnapshot(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = enableSmallSnapshots
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	own := putValue(t, tablet, "own", "1")
+	requireNoError(t, errors.Join(tablet.WaitForRelay(newTestContext(t), own.Block), tablet.Close()))
+	superseded, live := putValue(t, relay, "other", "1"), putValue(t, relay, "other", "2")
+	overwriteKeys(t, relay, 1, 100, 5000)
+	tablet = fleet.open("tablet", identity.RoleTablet, relay)
+	if requireSameState(t, relay, tablet); !tablet.Status().HistoryIncomplete {
+		t.Fatal("the tablet took no snapshot")
+	}
+	requireNoError(t, tablet.Close())
+	later := putValue(t, relay, "other", "3")
+
+	tablet = fleet.open("tablet", identity.RoleTablet)
+	for _, written := range []dagkv.WriteResult{own, superseded, live} {
+		requireNoError(t, tablet.WaitForPosition(newTestContext(t), written.Position))
+	}
+	requireNoError(t, tablet.WaitForBlock(newTestContext(t), own.Block))
+	requireNoError(t, tablet.WaitForRelay(newTestContext(t), own.Block))
+	requireNoError(t, tablet.WaitForWrite(newTestContext(t), string(live.Block), "other"))
+	for _, name := range []string{string(later.Position), string(later.Block)} {
+		requireTimeout(t, func(ctx context.Context) error { return tablet.WaitForWrite(ctx, name, "other") })
+	}
+	requireNoError(t, tablet.Close())
+
+	// A peer identifies any other block, and the tablet remembers that.
+	tablet = fleet.open("tablet", identity.RoleTablet, relay)
+	requireNoError(t, errors.Join(tablet.WaitForBlock(newTestContext(t), superseded.Block), tablet.Close()))
+	requireNoError(t, fleet.open("tablet", identity.RoleTablet).WaitForBlock(newTestContext(t), superseded.Block))
+}
+
+func TestPrunedWriteWaitsForARelayOnlyIfUnconfirmed(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	fleet.configure = func(options *dagkv.Options) { options.RetentionBytes = 1 << 20 }
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	confirmed := putValue(t, tablet, "order", "1")
+	requireNoError(t, errors.Join(tablet.WaitForRelay(newTestContext(t), confirmed.Block), tablet.Close()))
+
+	tablet = fleet.open("tablet", identity.RoleTablet)
+	unconfirmed := putValue(t, tablet, "order", "2")
+	putValue(t, tablet, "order", "3")
+	overwriteKeys(t, tablet, 1, 100, 100_000)
+	waitUntil(t, "the tablet has pruned", func() bool { return tablet.Status().PrunedBlocks > 10 })
+	requireNoError(t, tablet.Close())
+
+	tablet = fleet.open("tablet", identity.RoleTablet)
+	for _, written := range []dagkv.WriteResult{confirmed, unconfirmed} {
+		requireNoError(t, tablet.WaitForBlock(newTestContext(t), written.Block))
+		requireNoError(t, tablet.WaitForPosition(newTestContext(t), written.Position))
+	}
+	requireNoError(t, tablet.WaitForRelay(newTestContext(t), confirmed.Block))
+	requireRelayWaitTimesOut(t, tablet, unconfirmed.Block)
+	requireVerified(t, tablet)
+	requireNoError(t, tablet.Close())
+
+	tablet = fleet.open("tablet", identity.RoleTablet, relay)
+	requireNoError(t, tablet.WaitForRelay(newTestContext(t), unconfirmed.Block))
+	requireValue(t, relay, "order", "3")
+}
+
+func TestMalformedPositionsAreInvalid(t *testing.T) {
+	relay := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	written := putValue(t, relay, "key", "1")
+	valid := written.Position
+	for _, position := range []dagkv.Position{"", "p1", valid[2:], valid[:len(valid)-2], valid + "aa", valid + "\n", "p1!", dagkv.Position(written.Block)} {
+		if err := relay.WaitForPosition(newTestContext(t), position); !errors.Is(err, dagkv.ErrInvalid) {
+			t.Errorf("WaitForPosition(%q) = %v, expected ErrInvalid", position, err)
+		}
+	}
+}
