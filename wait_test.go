@@ -64,7 +64,7 @@ func TestPrunedWriteWaitsForARelayOnlyIfUnconfirmed(t *testing.T) {
 	tablet = fleet.open("tablet", identity.RoleTablet)
 	unconfirmed := putValue(t, tablet, "order", "2")
 	putValue(t, tablet, "order", "3")
-	overwriteKeys(t, tablet, 1, 100, 100_000)
+	overwriteKeys(t, tablet, 1, 100, 250_000) // Pruning stops at the last checkpoint.
 	waitUntil(t, "the tablet has pruned", func() bool { return tablet.Status().PrunedBlocks > 10 })
 	requireNoError(t, tablet.Close())
 

@@ -137,11 +137,15 @@ func (s *Store) cleanPruned() (more bool, err error) {
 			break
 		}
 		// The entries of an unreadable pack stay, and so do those of format 1 blocks, which no context counts.
-		if source, err := s.log.ReadAt(at, mergelog.DecodeLinks); err == nil {
+		if source, err := s.log.ReadAt(at, mergelog.DecodeKeys); err == nil {
 			for i := range source.Len() {
 				if ref := source.GetBlockLink(i).Ref(); !ref.Dot.IsLegacy() {
 					dot := view.Forks.Resolve(ref.Dot, ref.ID.HashPrefix())
-					ids, unstored[dot.Writer] = append(ids, ref.ID), causal.NewEntry(dot, ref.ID.HashPrefix(), unknownPosition)
+					unstored[dot.Writer] = causal.NewEntry(dot, ref.ID.HashPrefix(), unknownPosition)
+					// The device's own entries stay too, so that it can wait for its writes by CID offline.
+					if author := source.Blocks[i].Author; len(author) == 0 || string(author) != s.options.Author {
+						ids = append(ids, ref.ID)
+					}
 				}
 			}
 		}

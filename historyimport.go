@@ -1,0 +1,208 @@
+package dagkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/car"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// importDotRunLength keeps the dots of an import within 8 MiB of memory.
+const importDotRunLength = 64 << 10
+
+var errUnplacedBlocks = fmt.Errorf("%w: the file has format 1 blocks that this node may have merged and pruned: import it on a node with complete history", ErrInvalid)
+
+// ImportHistory merges the blocks of a CARv1 file in which each block follows those of its parents that this
+// replica does not store. It also works on a joining or a pruned node. It returns the number of new blocks on stable
+// storage, also after an error. A malformed file, another dataset, or a block that cannot be placed gives ErrInvalid.
+func (n *Node) ImportHistory(ctx context.Context, input io.Reader) (int, error) {
+	im := &historyImporter{
+		node: n, dots: car.NewDotTable(n.options.DataDirectory, importDotRunLength),
+		table: make(map[block.Hash]tableEntry), unplacedTips: make(map[block.Hash]bool),
+	}
+	defer im.dots.Close()
+	err := im.importFile(ctx, input)
+	if errors.Is(err, codec.ErrMalformed) && !errors.Is(err, ErrDamaged) || errors.Is(err, store.ErrForeignDataset) {
+		err = fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return im.savedCount, err
+}
+
+type tableEntry struct {
+	dot         block.Dot
+	isInBuilder bool
+}
+
+type historyImporter struct {
+	node    *Node
+	builder pack.Builder
+	// dots has each earlier block of the file.
+	dots *car.DotTable
+	// table has the blocks in builder and their parents.
+	table map[block.Hash]tableEntry
+	// unplacedTips are the skipped format 1 blocks without a child so far. They may be below the
+	// legacy horizon, where the store knows no hashes. A merged descendant proves that they are.
+	unplacedTips map[block.Hash]bool
+	savedCount   int
+}
+
+func (im *historyImporter) importFile(ctx context.Context, input io.Reader) error {
+	reader, err := car.NewReader(input)
+	if err != nil {
+		return err
+	}
+	for number := 1; ; number++ {
+		hash, canonical, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err == nil {
+			err = im.addBlock(ctx, hash, canonical)
+		}
+		if err != nil {
+			return errors.Join(fmt.Errorf("at block %d of the file: %w", number, err), im.saveBlocks(ctx))
+		}
+	}
+	if err := im.saveBlocks(ctx); err != nil {
+		return err
+	}
+	if len(im.unplacedTips) > 0 {
+		return errUnplacedBlocks
+	}
+	return im.node.useStore(func() error { return im.checkRoots(reader.Roots) })
+}
+
+func (im *historyImporter) checkRoots(roots []block.Hash) error {
+	for _, root := range roots {
+		if _, isStored, err := im.findStored(root); err != nil {
+			return err
+		} else if !isStored {
+			return fmt.Errorf("%w: the file is truncated: its root %s is absent", ErrInvalid, root)
+		}
+	}
+	return nil
+}
+
+func (im *historyImporter) addBlock(ctx context.Context, hash block.Hash, canonical []byte) error {
+	content, parents, err := block.Decode(canonical)
+	if err != nil {
+		return fmt.Errorf("it is not a block that this release of dagkv reads; the file may be from another program: %w", err)
+	}
+	// A pack names each hash once.
+	if _, isNamed := im.table[hash]; isNamed || !im.builder.HasRoom(content, pack.TargetBytes) {
+		if err := im.saveBlocks(ctx); err != nil {
+			return err
+		}
+	}
+	link := block.Link{Hash: hash, Dot: content.Dot}
+	for _, parent := range parents {
+		delete(im.unplacedTips, parent)
+	}
+	if err := errors.Join(ctx.Err(), im.node.useStore(func() error { return im.placeBlock(link, parents, content) })); err != nil {
+		return err
+	}
+	return im.dots.Add(link.Ref())
+}
+
+// placeBlock adds a block to builder, unless it is merged or may be so.
+func (im *historyImporter) placeBlock(link block.Link, parents []block.Hash, content *block.Block) error {
+	if view := im.node.store.View(); len(view.Holes) > 0 {
+		if isMerged, err := im.node.store.IsMerged(link.Ref()); isMerged || err != nil || link.Hash == view.Genesis {
+			return err
+		}
+		if link.Dot.IsLegacy() && view.LegacyHorizon.End > 0 && len(parents) > 0 {
+			if isAbove, err := im.isAboveHorizon(parents, view.LegacyHorizon); !isAbove {
+				im.unplacedTips[link.Hash] = true
+				return err
+			}
+		}
+	}
+	links := make([]block.Link, len(parents))
+	for i, parent := range parents {
+		dot, isStored, err := im.findStored(parent)
+		if err != nil {
+			return err
+		}
+		// Staging the block would keep those of another dataset forever.
+		if !isStored {
+			return im.describeAbsentParent(parent)
+		}
+		links[i], im.table[parent] = block.Link{Hash: parent, Dot: dot}, tableEntry{dot, im.table[parent].isInBuilder}
+	}
+	im.builder.Add(link.Hash, links, content)
+	im.table[link.Hash] = tableEntry{link.Dot, true}
+	return nil
+}
+
+// isAboveHorizon reports whether a child of parents is certainly outside horizon, which is closed under ancestors.
+func (im *historyImporter) isAboveHorizon(parents []block.Hash, horizon store.Prefix) (bool, error) {
+	for _, parent := range parents {
+		position, found, err := im.node.store.FindPosition(parent.ID())
+		if err != nil {
+			return false, err
+		}
+		if im.table[parent].isInBuilder || found && position >= horizon.End || slices.Contains(store.ListHashes(horizon.Heads), parent) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// findStored returns the dot of a block that is in builder, staged or merged.
+func (im *historyImporter) findStored(hash block.Hash) (dot block.Dot, isStored bool, err error) {
+	if entry, found := im.table[hash]; found {
+		return entry.dot, true, nil
+	}
+	dot, isInFile, err := im.dots.Find(hash.ID())
+	if err != nil {
+		return dot, false, err
+	}
+	if isInFile {
+		isStored, err = im.node.store.IsStored(block.Ref{ID: hash.ID(), Dot: dot})
+		return dot, isStored, err
+	}
+	if dot, isStored, err = im.node.store.FindStoredDot(hash.ID()); errors.Is(err, store.ErrPruned) {
+		return dot, false, nil
+	}
+	return dot, isStored, err
+}
+
+func (im *historyImporter) describeAbsentParent(parent block.Hash) error {
+	if _, isInFile, _ := im.dots.Find(parent.ID()); isInFile && im.node.store.View().LegacyHorizon.End > 0 {
+		return errUnplacedBlocks
+	}
+	err := fmt.Errorf("%w: parent %s is neither stored nor earlier in the file", ErrInvalid, parent)
+	if len(im.node.store.View().Holes) > 0 {
+		return fmt.Errorf("%w; this node's history is incomplete, so the file must also have the parents that it has pruned", err)
+	}
+	return err
+}
+
+func (im *historyImporter) saveBlocks(ctx context.Context) error {
+	if im.builder.Len() == 0 {
+		return nil
+	}
+	clear(im.table)
+	built, err := im.builder.Build()
+	if err = errors.Join(err, ctx.Err()); err != nil {
+		return err
+	}
+	return im.node.useStore(func() error {
+		result, err := im.node.store.Ingest(built, nil, time.Now())
+		if err = errors.Join(err, im.node.store.Sync()); err != nil {
+			return err
+		}
+		if im.savedCount += result.Merged + result.Staged; result.Unplaced > 0 {
+			return errUnplacedBlocks // A snapshot has moved the legacy horizon meanwhile.
+		}
+		return nil
+	})
+}
