@@ -34,6 +34,8 @@ type pinnedView struct {
 	// snapshotServer.mutex guards these.
 	userCount int
 	lastUsed  time.Time
+	// isUnreadable says that the view needs a value which the log has pruned since. No later request gets it.
+	isUnreadable bool
 }
 
 // snapshotServer has the pinned views, oldest first. Its mutex is held during I/O, and never together with Replica.mutex.
@@ -77,12 +79,18 @@ func (r *Replica) releasePin(now time.Time, view *pinnedView) {
 	view.userCount, view.lastUsed = view.userCount-1, now
 }
 
+func (r *Replica) markPinUnreadable(view *pinnedView) {
+	r.snapshotServer.mutex.Lock()
+	defer r.snapshotServer.mutex.Unlock()
+	view.isUnreadable = true
+}
+
 // findPin returns the request's own view, or else the newest, or nil. isSuitable is false if a new one would be better.
 func (r *Replica) findPin(request *wire.SnapshotOpen) (found *pinnedView, isSuitable bool) {
 	current := r.store.View()
 	for _, view := range r.snapshotServer.pins {
 		// A receiver that knows a fork cannot use a view from before it.
-		if !view.View.Forks.Includes(current.Forks) {
+		if view.isUnreadable || !view.View.Forks.Includes(current.Forks) {
 			continue
 		}
 		if found = view; view.View.Digest() == request.Digest {
@@ -132,7 +140,7 @@ func (r *Replica) releaseIdlePins(now time.Time) {
 	if r.config.IsRelay {
 		timeout = relayPinIdleTimeout
 	}
-	r.closePins(func(view *pinnedView) bool { return now.Sub(view.lastUsed) > timeout })
+	r.closePins(func(view *pinnedView) bool { return view.isUnreadable || now.Sub(view.lastUsed) > timeout })
 }
 
 // closePins closes the unused views that match.

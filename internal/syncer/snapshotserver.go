@@ -81,6 +81,9 @@ func (s *Session) stepSnapshot(now time.Time) bool {
 	}
 	if err != nil {
 		s.replica.logger.Info("cannot serve a snapshot", "peer", s.peer.Name, "error", err)
+		if errors.Is(err, store.ErrPruned) && s.openView != nil {
+			s.replica.markPinUnreadable(s.openView)
+		}
 		s.closeSnapshot(now)
 		s.queueUnlocked(&wire.SnapshotRefused{})
 	}
