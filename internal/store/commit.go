@@ -84,6 +84,7 @@ func (s *Store) makeView(generation uint64) *View {
 		StagedCount:   s.frontier.Staging.CountBlocks(),
 		MissingCount:  s.frontier.Staging.CountMissing(),
 		IsSweeping:    s.frontier.Staging.IsSweepDue(),
+		IsRestaging:   s.frontier.Staging.IsRestaging(),
 		Replication:   s.frontier.Replication,
 		History:       s.frontier.History,
 		Forks:         s.frontier.Forks,

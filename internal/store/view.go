@@ -27,6 +27,8 @@ type View struct {
 	MergedBytes, LocalBytes uint64
 	// IsSweeping says that staged blocks may be ready to merge.
 	IsSweeping bool
+	// IsRestaging says that the sweep has yet to ingest blocks that were staged before a state merge. Tips omits them.
+	IsRestaging bool
 	// SnapshotCount is the number of snapshots installed since Open. Each has added a hole.
 	SnapshotCount uint64
 	// Generation changes when unsynced commits are discarded. Positions at or

@@ -117,7 +117,8 @@ func (r *Replica) updateDownload(now time.Time) {
 			c.step, c.isExclusive = stepWaiting, !r.config.IsRelay || r.State() != StateReady
 		}
 	}
-	r.scheduler.IsSuspended = c.step != stepNone && c.isExclusive || c.step >= stepDraining || awaitsSender || r.orphans.suspendsFetches.Load()
+	r.scheduler.IsSuspended = c.step != stepNone && c.isExclusive || c.step >= stepDraining || awaitsSender || r.orphans.suspendsFetches.Load() ||
+		r.store.View().IsRestaging
 	// The sweep would merge staged blocks under an installation.
 	isDrained := func() bool { return r.scheduler.IsDrained(now) && !r.store.View().IsSweeping }
 	switch c.step {
