@@ -48,6 +48,16 @@ func (s *Session) recordFetchResult(now time.Time, reason wire.EndReason) {
 	}
 }
 
+// requestOverdueState requests state as soon as a need has outlasted the wait for other peers. The next fetch would find that seconds later, on each hop.
+func (r *Replica) requestOverdueState(now time.Time) {
+	for _, s := range r.sessions {
+		need, found := r.stateNeeds[s.peer.Name]
+		if found && len(s.offer.newRefs) > 0 && now.Sub(need.lastAt) < 2*blockGracePeriod && !s.expectsBlocksElsewhere(now, now.Sub(need.firstAt)) {
+			r.snapshotClient.request(now, s.peer.Name)
+		}
+	}
+}
+
 // expectsBlocksElsewhere reports whether another peer may yet deliver the blocks that this one has had only as state for age.
 func (s *Session) expectsBlocksElsewhere(now time.Time, age time.Duration) bool {
 	r, view := s.replica, s.replica.store.View()
@@ -76,6 +86,7 @@ type crossingQuestion struct {
 // crossGaps requests state from a peer that has merged a block which staged blocks wait for, and cannot send it.
 // A fetch does not reveal that need, since the staged blocks hide the peer's hole from its plan.
 func (r *Replica) crossGaps(now time.Time) {
+	r.requestOverdueState(now)
 	var overdue []block.Ref
 	if view := r.store.View(); view.MissingCount > 0 && !view.IsSweeping {
 		for _, missing := range r.store.Tips().Missing {
