@@ -11,8 +11,9 @@ import (
 
 const (
 	// A container that lengthLimits does not list must drain to these lengths once the fleet is idle.
-	maxIdleElements = 64
-	maxIdleBytes    = 64 << 10
+	maxIdleElements  = 64
+	maxIdleBytes     = 64 << 10
+	maxStreamWriters = 1 << 13
 	// maxFragmentBytes is 8 KiB of a pack, and the header of its first fragment.
 	maxFragmentBytes     = 9 << 10
 	maxTabletCachedPacks = 32
@@ -29,6 +30,9 @@ var lengthLimits = map[string]int{
 	"pack.window.links":                 2048,
 	"frontier.Replication.Unreplicated": 4096,
 	"transfer.packCache.entries":        2048,
+	"wire.Query.Refs":                   1024,
+	"pack.dotEncoder.lastSequences":     maxStreamWriters,
+	"pack.dotDecoder.lastDots":          maxStreamWriters,
 	"syncer.pacer.boundaries":           1024,
 	"mergelog.Writer.copyBuffer":        1 << 20,
 	"mergelog.Writer.buffer":            1 << 20,
@@ -101,6 +105,13 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 	case typeName == "state.Memtable":
 		// Small commits may overfill it by a quarter, and the last commit is a pack of any size.
 		c.checkSize(typeName, int(value.FieldByName("hashes").FieldByName("length").Int()), options.MemtableEntries*5/4+pack.MaxBlocks)
+	case typeName == "block.WriterIndex":
+		// A stream's table. That of a memtable is limited with the memtable.
+		c.checkSize(typeName, value.FieldByName("writers").Len(), maxStreamWriters)
+	case typeName == "state.Pin":
+		// It has the context entries of two memtables.
+		c.checkSize(typeName, value.FieldByName("recentContext").Len(), 2*(options.MemtableEntries*5/4+pack.MaxBlocks))
+		c.visitValue(value.FieldByName("tables"), name)
 	case typeName == "state.valueRun":
 		c.checkSize(typeName, value.FieldByName("data").Len(), options.ValueRunBytes+pack.MaxRawBytes)
 	case typeName == "transfer.packCache" && !c.node.isRelay:
