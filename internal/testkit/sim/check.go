@@ -75,6 +75,7 @@ func (n *node) checkView() {
 		}
 	}
 	n.checkPruning(view)
+	n.reportHiddenForks(view)
 	n.checkStagingSurvives(view)
 	n.checkConfirmation(view)
 }
@@ -150,10 +151,6 @@ func (n *node) checkConfirmation(view *store.View) {
 		return // Damage and pruning have their own checks.
 	}
 	confirmed := w.model.byHash[link.Hash]
-	// Until a fork is detected, a peer that has pruned one branch takes the other for it.
-	if w.model.clonedWriters[link.Dot.Writer] && w.hasPruning {
-		return
-	}
 	if !slices.ContainsFunc(w.nodes, func(other *node) bool { return other != n && other.observed.everVisible.Test(confirmed.index) }) {
 		w.failf("I4: %s counts block %v as replicated, and no other node has made it durable", n.name, confirmed)
 	}

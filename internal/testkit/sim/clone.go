@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"reflect"
 	"slices"
 	"sync/atomic"
@@ -41,7 +42,7 @@ func (s *scenario) takeMachineSnapshot(n *node) *node {
 	if err != nil {
 		s.failf("copy the disk of %s: %w", n.name, err)
 	}
-	s.model.clonedWriters[last.Dot.Writer] = true
+	s.model.forks = append(s.model.forks, last.Dot)
 	return &node{disk: disk, resumedBlock: &last}
 }
 
@@ -80,4 +81,30 @@ func (s *scenario) cloneMachine() {
 	clone.start()
 	s.writeBlocks(clone, drawElement(s.world, 1, 3, 400), 100)
 	s.writeBlocks(n, drawElement(s.world, 1, 3, 400), 100)
+}
+
+// reportHiddenForks stands in for a replica with whole history, which finds a fork and tells the others. A node that has
+// only a count for blocks of one branch cannot tell the other branch from them. That is a stated limit, and the only help given.
+func (n *node) reportHiddenForks(view *store.View) {
+	p := n.process
+	if view.CountUnstored() == p.checkedUnstoredCount {
+		return
+	}
+	p.checkedUnstoredCount = view.CountUnstored()
+	for _, fork := range n.world.model.forks {
+		if view.Forks.Includes(store.Forks{fork}) || !slices.ContainsFunc(n.world.model.blocks, func(b *modelBlock) bool {
+			if b.Dot.Writer != fork.Writer || b.Dot.Sequence <= fork.Sequence+1 || !n.observed.visible.Test(b.index) {
+				return false
+			}
+			position, found, _ := p.store.FindPosition(b.Hash.ID())
+			return !found || view.IsInHole(position)
+		}) {
+			continue
+		}
+		n.world.logf("%s: is told of the fork after %v", n.name, fork)
+		n.world.counts[countHiddenFork]++
+		if errors.Join(p.store.MarkForks(store.Forks{fork}), p.store.Sync()) != nil {
+			p.checkedUnstoredCount = 0
+		}
+	}
 }

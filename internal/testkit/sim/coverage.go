@@ -25,6 +25,7 @@ const (
 	countRevertedMachine    = "machine reverted with its memory"
 	countClonedMachine      = "machine cloned with its memory"
 	countFork               = "fork detected"
+	countHiddenFork         = "fork reported to a node that has pruned a branch"
 	countLostBlock          = "withheld block that never returns"
 	countRollback           = "rollback"
 	countDetectedRollback   = "recovery from a rollback"
@@ -47,7 +48,7 @@ var nodeKinds = []string{"tablet", "pruned tablet", "relay", "pruned relay"}
 func listCountNames() []string {
 	names := []string{
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
-		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countFork, countLostBlock,
+		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countFork, countHiddenFork, countLostBlock,
 		countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
 		countDownloadCorruption, countReadError, countRebuild,
 	}

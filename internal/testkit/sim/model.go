@@ -29,8 +29,8 @@ type model struct {
 	// submitted has what clients asked to write, by the hash that the store gave it.
 	submitted map[block.Hash]submission
 	byDot     map[block.Dot]*modelBlock
-	// clonedWriters may have repeated a dot.
-	clonedWriters map[block.Writer]bool
+	// forks has the last dot before each machine snapshot. Later ones of that writer may repeat.
+	forks []block.Dot
 }
 
 type submission struct {
@@ -53,7 +53,7 @@ type modelBlock struct {
 func newModel() *model {
 	return &model{
 		byHash: make(map[block.Hash]*modelBlock), writers: make(map[string][]*modelBlock), submitted: make(map[block.Hash]submission),
-		byDot: make(map[block.Dot]*modelBlock), clonedWriters: make(map[block.Writer]bool),
+		byDot: make(map[block.Dot]*modelBlock),
 	}
 }
 
@@ -145,12 +145,12 @@ func (m *model) checkDot(added *modelBlock) error {
 
 // isAmbiguous reports whether the dot of b may not name it.
 func (m *model) isAmbiguous(b *modelBlock) bool {
-	return b.Dot.IsLegacy() || m.clonedWriters[b.Dot.Writer]
+	return b.Dot.IsLegacy() || slices.ContainsFunc(m.forks, func(fork block.Dot) bool { return fork.Writer == b.Dot.Writer })
 }
 
 // hasExactCounts reports whether every block has a dot of its own, so that a state merge can count the blocks that it replaces.
 func (m *model) hasExactCounts() bool {
-	return len(m.clonedWriters) == 0 && !m.blocks[0].Dot.IsLegacy()
+	return len(m.forks) == 0 && !m.blocks[0].Dot.IsLegacy()
 }
 
 // sampleBlocks returns every block of a short history, and about 256 of a long one.

@@ -87,6 +87,8 @@ type process struct {
 	diskNumber int
 	// initialBlockCount is the number of merged blocks at the start.
 	initialBlockCount uint64
+	// checkedUnstoredCount is View.CountUnstored at the last search for hidden forks.
+	checkedUnstoredCount uint64
 	// clockOffset stays as it was at the start, like the monotonic clock.
 	clockOffset   time.Duration
 	store         *store.Store

@@ -70,7 +70,7 @@ func runScenario(w *world, seed uint64) (result Result, err error) {
 	s.runFaults()
 	result.ConvergenceTime = s.endFaults()
 	s.close()
-	result.Description += fmt.Sprintf(", forked=%v, damaged=%v, replaced=%v", len(s.model.clonedWriters) > 0, s.damaged != nil, s.hasLostDisk)
+	result.Description += fmt.Sprintf(", forked=%v, damaged=%v, replaced=%v", len(s.model.forks) > 0, s.damaged != nil, s.hasLostDisk)
 	result.TraceDigest, result.BlockCount, result.Counts = s.traceDigest, len(s.model.blocks), s.counts
 	for _, n := range s.nodes {
 		result.BlocksReceived += n.usage.blocksReceived
@@ -105,13 +105,13 @@ func (s *scenario) drawConfiguration(seed uint64) (description string) {
 		isLeaf := !n.isRelay && !slices.ContainsFunc(n.links, func(l *link) bool { return !l.ends[1-l.getSide(n)].isRelay })
 		n.observed.forbidsDuplicates = isStallFree && isLeaf
 	}
-	s.hasPruning = s.drawBool(0.7)
-	if s.hasPruning {
+	hasPruning := s.drawBool(0.7)
+	if hasPruning {
 		s.enablePruning()
 	}
 	s.isLegacy = s.drawBool(0.15)
 	return fmt.Sprintf("%s of %d nodes, stall-free=%v, pruning=%v, format 1=%v, byte limit %d, lifetime %v, faults %q",
-		topology, len(s.nodes), isStallFree, s.hasPruning, s.isLegacy, s.permanentByteLimit, s.connectionLifetime, names)
+		topology, len(s.nodes), isStallFree, hasPruning, s.isLegacy, s.permanentByteLimit, s.connectionLifetime, names)
 }
 
 // enablePruning draws each node's retention, and the backlog from which it prefers state to blocks, whatever its role.

@@ -30,8 +30,6 @@ type world struct {
 	onView func(*node)
 	// siblingCount is the number of concurrent blocks that addSiblings has made.
 	siblingCount int
-	// hasPruning says that nodes have a retention, or prefer state to blocks.
-	hasPruning bool
 	// counts becomes Result.Counts.
 	counts map[string]int
 
