@@ -1,0 +1,140 @@
+package store
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+)
+
+// runVersion1Fixtures calls test with a function that returns a new disk with a directory of version 1, and with its content.
+func runVersion1Fixtures(t *testing.T, test func(t *testing.T, loadDisk func() *vfs.MemFS, expected replicaContent)) {
+	t.Parallel()
+	for _, name := range []string{"relay", "pruned", "snapshot"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			disk, source := vfs.NewCrashableMem(), os.DirFS("../compatibility/testdata/v1/"+name)
+			requireNoError(t, fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
+				if err != nil || entry.IsDir() {
+					return fileutil.MakeDirectory(disk, path.Join("/data", name))
+				}
+				content, err := fs.ReadFile(source, name)
+				requireNoError(t, err)
+				return fileutil.WriteFile(disk, path.Join("/data", name), content)
+			}))
+			loadDisk := func() *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
+			// The tests of package compatibility compare this with what version 1 has reported.
+			test(t, loadDisk, openTestStore(t, makeTestOptions(loadDisk(), 1000)).readContent())
+		})
+	}
+}
+
+// replicaContent is what a migration must keep.
+type replicaContent struct {
+	state modelState
+	view  *View
+}
+
+func (s *testStore) readContent() replicaContent {
+	s.t.Helper()
+	scanner, err := s.NewScanner(nil, nil)
+	requireNoError(s.t, err)
+	content := replicaContent{state: make(modelState), view: s.View()}
+	scanKeys(s.t, scanner, content.state, 1000)
+	requireNoError(s.t, scanner.Close())
+	return content
+}
+
+// requireContent allows for one later write, of the key "new".
+func (s *testStore) requireContent(expected replicaContent) (hasWrite bool) {
+	s.t.Helper()
+	actual := s.readContent()
+	_, hasWrite = actual.state["new"]
+	maps.DeleteFunc(actual.state, func(key string, _ []modelVersion) bool { return key == "new" })
+	requireEqualStates(s.t, actual.state, expected.state)
+	writeCount := actual.view.End - expected.view.End
+	if s.IsRebuilt() || hasWrite != (writeCount == 1) || !hasWrite && !slices.Equal(actual.view.Heads, expected.view.Heads) ||
+		actual.view.StagedCount != expected.view.StagedCount || actual.view.Legacy.BlockCount != expected.view.End ||
+		actual.view.Replication.CountUnreplicated() != expected.view.Replication.CountUnreplicated()+writeCount {
+		s.t.Fatalf("view = %+v with IsRebuilt = %t, expected %+v", actual.view, s.IsRebuilt(), expected.view)
+	}
+	return hasWrite
+}
+
+func TestMigrationSurvivesAFailureAtEveryOperation(t *testing.T) {
+	runVersion1Fixtures(t, func(t *testing.T, loadDisk func() *vfs.MemFS, expected replicaContent) {
+		for _, failureCount := range []int64{1, 1 << 30} {
+			for first := int64(0); ; first++ {
+				disk, isAcknowledged := &faultyDisk{memory: loadDisk(), first: first, end: first + failureCount}, false
+				if s, err := Open(makeTestOptions(disk.wrap(false), 1000)); err == nil {
+					isAcknowledged = s.Write(makePut("new", "value")) == nil
+					_, _ = s.Checkpoint(), s.Close()
+				}
+				if disk.image.Load() == nil {
+					t.Logf("the migration has %d operations", first)
+					break
+				}
+				// A killed process leaves its unsynced writes, and a power loss does not.
+				for _, image := range []*vfs.MemFS{disk.losePower(), cloneDurably(t, disk.memory)} {
+					s := openTestStore(t, makeTestOptions(image, 1000))
+					if hasWrite := s.requireContent(expected); isAcknowledged && !hasWrite {
+						t.Fatalf("a failure at operation %d loses an acknowledged write", first)
+					}
+					s.requireVerified()
+					s.close()
+				}
+			}
+		}
+	})
+}
+
+func TestVersion1OpensOnAFullDisk(t *testing.T) {
+	runVersion1Fixtures(t, func(t *testing.T, loadDisk func() *vfs.MemFS, expected replicaContent) {
+		disk := newSwitchedDisk(loadDisk())
+		disk.failIf(func(operation errorfs.Op) bool {
+			return (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) && !strings.HasSuffix(operation.Path, FormatFileName)
+		})
+		s := openTestStore(t, makeTestOptions(disk, 1000))
+		s.requireContent(expected)
+		s.requireVerified()
+		if s.Write(makePut("new", "refused")) == nil {
+			t.Fatal("a write succeeds on a full disk")
+		}
+		disk.intercept.Store(nil)
+		pin, err := s.NewPin()
+		requireNoError(t, err)
+		requireNoError(t, pin.Close())
+		requireNoError(t, s.Write(makePut("new", "value")))
+		s.reopen()
+		s.requireContent(expected)
+		s.requireVerified()
+	})
+}
+
+// Version 1 removed the hashes of pruned blocks, and format 1 has no dots, so a migrated store must keep every later one.
+func TestPruningAfterAMigrationKeepsTheBlocksKnown(t *testing.T) {
+	runVersion1Fixtures(t, func(t *testing.T, loadDisk func() *vfs.MemFS, expected replicaContent) {
+		s := openTestStore(t, makeTestOptions(loadDisk(), 1000))
+		known := ListRefs(s.View().Horizon.Heads)
+		for position := s.View().Horizon.End; position < s.View().End; position++ {
+			link, err := s.ReadLink(position)
+			requireNoError(t, err)
+			known = append(known, link.Ref())
+		}
+		requireNoError(t, s.Write(makePut("new", "value")))
+		s.pruneAll()
+		s.reopen()
+		if areMerged, err := s.AreMerged(known); err != nil || !areMerged || s.View().GetPrunedEnd() != expected.view.End+1 {
+			t.Fatalf("AreMerged = %t, %v with %d pruned blocks, expected true and %d", areMerged, err, s.View().GetPrunedEnd(), expected.view.End+1)
+		}
+		s.requireVerified()
+	})
+}
