@@ -59,14 +59,16 @@ func TestPrunedWriteWaitsForARelayOnlyIfUnconfirmed(t *testing.T) {
 	fleet.configure = func(options *dagkv.Options) { options.RetentionBytes = 1 << 20 }
 	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
 	confirmed := putValue(t, tablet, "order", "1")
-	requireNoError(t, errors.Join(tablet.WaitForRelay(newTestContext(t), confirmed.Block), tablet.Close()))
+	requireNoError(t, tablet.WaitForRelay(newTestContext(t), confirmed.Block))
+	neighbour := fleet.openReady("neighbour", identity.RoleTablet, tablet)
+	requireNoError(t, relay.Close())
 
-	tablet = fleet.open("tablet", identity.RoleTablet)
+	// A tablet prunes its writes once any peer has them.
 	unconfirmed := putValue(t, tablet, "order", "2")
 	putValue(t, tablet, "order", "3")
 	overwriteKeys(t, tablet, 1, 100, 250_000) // Pruning stops at the last checkpoint.
 	waitUntil(t, "the tablet has pruned", func() bool { return tablet.Status().PrunedBlocks > 10 })
-	requireNoError(t, tablet.Close())
+	requireNoError(t, errors.Join(neighbour.Close(), tablet.Close()))
 
 	tablet = fleet.open("tablet", identity.RoleTablet)
 	for _, written := range []dagkv.WriteResult{confirmed, unconfirmed} {
@@ -76,9 +78,9 @@ func TestPrunedWriteWaitsForARelayOnlyIfUnconfirmed(t *testing.T) {
 	requireNoError(t, tablet.WaitForRelay(newTestContext(t), confirmed.Block))
 	requireRelayWaitTimesOut(t, tablet, unconfirmed.Block)
 	requireVerified(t, tablet)
-	requireNoError(t, tablet.Close())
 
-	tablet = fleet.open("tablet", identity.RoleTablet, relay)
+	fleet.configure = nil
+	relay = fleet.open("relay", identity.RoleRelay, tablet)
 	requireNoError(t, tablet.WaitForRelay(newTestContext(t), unconfirmed.Block))
 	requireValue(t, relay, "order", "3")
 }
