@@ -29,6 +29,8 @@ func listCanonicalExamples(t testing.TB) [][]byte {
 			{Key: []byte("empty")},
 			{Key: []byte("long"), Value: make([]byte, 300)},
 		}}, parents[:2]),
+		encodeBlock(t, &Block{Dot: Dot{1, 1}}, parents[:2]),
+		encodeBlock(t, makeExampleWrite(), parents[:1]),
 	}
 }
 
