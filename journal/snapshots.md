@@ -151,7 +151,7 @@ reads everything again, and it drops the history that the tablet could give to a
 ## A relay that is cut off
 
 A download could resume unconfirmed on a relay that reached no other, so that the loss of one relay in two would not discard it.
-But the new view has blocks that only this relay holds. `TestDownloadDoesNotResumeOnACutOffRelay` then removes that relay, and the tablet's writes never reached
+But the new view has blocks that only this relay holds. A test then removed that relay, and the tablet's writes never reached
 the other one. The exception is gone, and such a tablet now fetches blocks.
 
 ## A fleet's only relay
