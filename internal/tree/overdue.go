@@ -16,14 +16,15 @@ const (
 	overdueMargin = maxStreamPause / 3
 )
 
-// getPauseDeadline returns when a tablet pings its relays if its upstream sends nothing more. That happens once after each activity.
+// getPauseDeadline returns when a tablet pings its relays if its upstream sends nothing more. That happens once after each
+// activity, and at most once per keepaliveInterval, so that sparse writes do not cost a ping each.
 func (t *Tree) getPauseDeadline() (deadline time.Time, isPending bool) {
 	e := t.upstream
 	if t.isRelay || e == nil || !e.isRelay || e.isIdle() || e.isPausePingOpen() ||
 		!e.LastActivity.After(e.liveness.pausePingAt) || !e.LastReceived.After(e.idle.since) {
 		return time.Time{}, false
 	}
-	return e.LastReceived.Add(maxStreamPause), true
+	return slices.MaxFunc([]time.Time{e.LastReceived.Add(maxStreamPause), e.liveness.pausePingAt.Add(keepaliveInterval)}, time.Time.Compare), true
 }
 
 // GetCheckDeadline returns limit, or an earlier time by which Check must run to notice a paused stream.
