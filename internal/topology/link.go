@@ -17,7 +17,7 @@ var (
 	// ErrDuplicate refuses a connection in favour of the existing one to the same peer.
 	ErrDuplicate = errors.New("another connection to the peer exists")
 	errSelfDial  = errors.New("the peer has this device's own name")
-	errCancelled = errors.New("the network has changed, or sync is off")
+	errCancelled = errors.New("closed for a change of network or sync mode")
 )
 
 // Peer is the authenticated other end of a connection.
@@ -60,6 +60,8 @@ type Link struct {
 	// sequence is the value of Planner.linkSequence that admitted the link.
 	sequence uint32
 	state    linkState
+	// isCancelled says that Reconnect has closed the link. ListFailures names its peer until that is connected again.
+	isCancelled bool
 	// closeTime is when a link in linkDisconnecting is closed from this end.
 	closeTime time.Time
 
@@ -183,7 +185,9 @@ func (p *Planner) reportSharedName(existing, candidate *Link, now time.Time) {
 // RemoveLink forgets a link whose connection has ended with err, after syncByteCount bytes of sync messages.
 func (p *Planner) RemoveLink(now time.Time, link *Link, syncByteCount uint64, err error) {
 	p.unlistLink(link)
-	if link.state == linkDisconnecting && !errors.Is(err, identity.ErrRevoked) {
+	if link.isCancelled {
+		err = errCancelled
+	} else if link.state == linkDisconnecting && !errors.Is(err, identity.ErrRevoked) {
 		err = nil
 	}
 	p.logger.Debug("peer disconnected", "peer", link.peer.Name, "error", err)

@@ -1,6 +1,10 @@
 package topology
 
-import "time"
+import (
+	"errors"
+	"syscall"
+	"time"
+)
 
 // A tablet that has been offline for long dials in rounds, between which its radio can sleep.
 const (
@@ -27,8 +31,12 @@ func (p *Planner) updateOfflineSchedule(now time.Time) {
 }
 
 // isDeferredOffline reports whether entry, which has failed, waits for the next round. The
-// address of a tablet does so only while this node has no link at all.
+// address of a tablet does so only while this node has no link at all. A dial without
+// a route sends no packet, so seeds and neighbours are not deferred for it.
 func (p *Planner) isDeferredOffline(entry *addressEntry, now time.Time) bool {
+	if (entry.isSeed || entry.isNeighbour) && errors.Is(entry.lastError, syscall.ENETUNREACH) {
+		return false
+	}
 	since := p.lastLinkTime
 	if entry.isRelay() {
 		since = p.lastRelayTime

@@ -111,6 +111,7 @@ func (p *Planner) Reconnect(now time.Time) {
 	}
 	for _, link := range p.links {
 		if link.IsOutbound() || !p.isRelay() || p.isPaused {
+			link.isCancelled = true
 			link.closeOnPurpose()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ type testNetwork struct {
 	byAddress map[string]*testNode
 	// connectDuration is how long a dial that starts now takes.
 	connectDuration time.Duration
+	// dialError, if set, fails every dial.
+	dialError error
 }
 
 type testNode struct {
@@ -97,6 +100,8 @@ func (n *testNetwork) finishDial(node *testNode, dial *testDial) bool {
 		return false
 	case dial.duration > dial.ConnectTimeout:
 		node.FailDial(n.now, dial.Dial, os.ErrDeadlineExceeded)
+	case n.dialError != nil:
+		node.FailDial(n.now, dial.Dial, n.dialError)
 	case target == nil:
 		node.FailDial(n.now, dial.Dial, errRefused)
 	default:
@@ -188,6 +193,20 @@ func TestOfflineTabletDialsInRounds(t *testing.T) {
 	network.requirePeers(tablet, MaxOfflineInterval+time.Second, "relay")
 }
 
+func TestTabletWithoutARouteReconnectsPromptly(t *testing.T) {
+	network := newTestNetwork(t)
+	network.addNode("relay", "relay:1")
+	network.dialError = syscall.ENETUNREACH
+	tablet := network.addNode("tablet", "", "relay:1")
+	network.runFor(10 * time.Minute)
+	tablet.dialTimes = nil
+	if network.runFor(time.Minute); len(tablet.dialTimes) < 25 {
+		t.Fatalf("the tablet dialled %d times in a minute, expected a dial at least every %v", len(tablet.dialTimes), maxRedialDelay)
+	}
+	network.dialError = nil
+	network.requirePeers(tablet, maxRedialDelay+2*stepInterval, "relay")
+}
+
 func TestReconnectEndsTheOfflineBackoffAndReplacesLinks(t *testing.T) {
 	network := newTestNetwork(t)
 	network.connectDuration = time.Hour
@@ -200,7 +219,10 @@ func TestReconnectEndsTheOfflineBackoffAndReplacesLinks(t *testing.T) {
 	network.runFor(time.Second / 10)
 	old := tablet.links[0]
 	tablet.Reconnect(network.now)
-	network.runFor(2 * stepInterval)
+	if network.step(); len(tablet.ListFailures()) != 1 {
+		t.Error("the relay is not listed while the tablet reconnects")
+	}
+	network.step()
 	if len(tablet.links) != 1 || tablet.links[0] == old || len(tablet.ListFailures()) > 0 {
 		t.Errorf("the links are %v and the failures %v, expected one new link", tablet.links, tablet.ListFailures())
 	}

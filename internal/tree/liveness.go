@@ -153,14 +153,15 @@ func (e *Edge) Check(now time.Time) error {
 	l := &e.liveness
 	e.wakeIfActive(now)
 	interval, timeout := keepaliveInterval, SilenceTimeout
-	if e.isIdle() && !e.idle.sendsPings {
+	switch {
+	case e.isIdle() && !e.idle.sendsPings:
 		timeout = standbySilenceTimeout // A tablet that sleeps pings late.
-	} else if e.relation == RelationStandby && !e.isIdle() {
+	case e.relation == RelationStandby && !e.isIdle():
 		interval, timeout = standbyKeepaliveInterval, standbySilenceTimeout
 		if e.isInUse() && e.GetLiveness(now) == LivenessSuspect {
 			e.Probe(now)
 		}
-	} else if e.isBetweenRelays() {
+	case e.isBetweenRelays():
 		interval, timeout = relayKeepaliveInterval, relaySilenceTimeout
 	}
 	// The sender of a transfer hears nothing else, and its own pings wait behind the data.
