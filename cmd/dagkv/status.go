@@ -104,6 +104,7 @@ func printStatusDetails(output io.Writer, status dagkv.Status) error {
 	printRow("Heads", fmt.Sprintf("%d, digest %s", status.HeadCount, status.HeadsDigest))
 	printRow("Blocks", fmt.Sprintf("%d merged, %d pruned, %d staged, %d missing, %d damaged, %d unreplicated",
 		status.MergedBlocks, status.PrunedBlocks, status.StagedBlocks, status.MissingBlocks, status.DamagedBlocks, status.UnreplicatedBlocks))
+	printRow("Sync", fmt.Sprintf("%s, about %d packets in the last minute", status.SyncMode, status.PacketsPerMinute))
 	if len(status.Peers) > 0 {
 		printRow()
 		printRow("PEER", "ADDRESS", "DIRECTION", "CONNECTED", "ROUND TRIP", "TCP", "LAG", "LAST ERROR")
