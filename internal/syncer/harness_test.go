@@ -55,8 +55,8 @@ type testLink struct {
 
 // GetLastRead reports bytes for as long as the sender's last frame occupies the link.
 func (l testLink) GetLastRead() (time.Time, bool) {
-	if sender := l.end.peer; sender != nil && sender.reportsPartialFrames && sender.credit < 0 {
-		return sender.node.network.now, true
+	if sender := l.end.peer; sender != nil && sender.reportsPartialFrames {
+		return sender.lastByteAt, sender.credit < 0
 	}
 	return time.Time{}, false
 }
@@ -82,6 +82,7 @@ type testEnd struct {
 	bytesPerStep, credit int
 	// reportsPartialFrames makes the peer see the bytes that bytesPerStep delays.
 	reportsPartialFrames bool
+	lastByteAt           time.Time
 	// remainingBytes, if not 0, is how much more this end delivers before the connection is cut.
 	remainingBytes int
 	err            error
@@ -211,6 +212,9 @@ func (e *testEnd) step() {
 	}
 	if e.err != nil {
 		e.close(e.err)
+	}
+	if e.credit < 0 {
+		e.lastByteAt = e.node.network.now
 	}
 	for e.credit = min(e.credit, 0) + e.bytesPerStep; e.peer != nil && len(e.sent) > 0 && (e.bytesPerStep == 0 || e.credit > 0); e.sent = e.sent[1:] {
 		if e.remainingBytes > 0 {

@@ -35,3 +35,19 @@ func TestOneSlowConnectionCarriesALargeValue(t *testing.T) {
 		}
 	}
 }
+
+// The relay's Stop waits for minutes behind its own packs, while the tablet's keepalives arrive.
+func TestRequestWaitsBehindASlowTransfer(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	end := network.connect(tablet, relay)
+	network.runFor(time.Second)
+	end.bytesPerStep, end.reportsPartialFrames = 1, true
+	relay.write("down", 1000)
+	network.runFor(time.Second)
+	end.fetch.MarkOutdated() // The relay stops its fetch from the tablet.
+	network.runUntil(20*time.Minute, "the writes arrive or the connection ends", func() bool { return end.isClosed || tablet.hasKey("down/999") })
+	if end.countSent(&wire.Stop{}) == 0 || end.isClosed {
+		t.Errorf("the relay sent %d stops, and the connection has the errors %v and %v; expected a stop and none", end.countSent(&wire.Stop{}), end.err, end.peer.err)
+	}
+}

@@ -53,12 +53,14 @@ func (FrameLink) SetReport(tree.Report) {}
 func (s *Session) setEdgeInput() {
 	r := s.replica
 	_, isMidFrame := s.driver.Link.GetLastRead()
+	phase, isDownloading := s.fetch.Phase(), r.snapshotClient.session == s
 	s.edge.Input = tree.Input{
 		LastReceived: s.getLastReceived(), IsMidFrame: isMidFrame, HasFailed: s.hasFailed, HasQueuedMessages: len(s.outbox) > 0,
 		LastActivity: r.startedAt.Add(time.Duration(s.lastActivity.Load())), IsUploadOnly: s.hello.IsUploadOnly,
-		IsFetching: s.fetch.Phase() != schedule.PhaseIdle || r.snapshotClient.session == s, IsCatchingUp: s.fetch.IsExclusive(),
-		IsBehind: s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().End,
-		Load:     s.driver.Link.GetLoad(),
+		IsFetching: phase != schedule.PhaseIdle || isDownloading, IsCatchingUp: s.fetch.IsExclusive(),
+		AwaitsReply: phase != schedule.PhaseIdle && phase != schedule.PhaseFollowing || isDownloading,
+		IsBehind:    s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().End,
+		Load:        s.driver.Link.GetLoad(),
 	}
 }
 

@@ -112,3 +112,16 @@ func TestLaterPingDoesNotVoidTheSample(t *testing.T) {
 		t.Errorf("the round trip is %v, expected 1m", e.GetRoundTrip())
 	}
 }
+
+func TestStandbyThatSendsATransferGetsFrequentKeepalives(t *testing.T) {
+	for _, input := range []Input{{}, {IsFetching: true}, {IsMidFrame: true}} {
+		e := New(startTime, "relay", true).AddEdge(startTime, "tablet", false, 0)
+		e.TakeMessages()
+		now := startTime.Add(keepaliveInterval)
+		e.Input = input
+		e.LastReceived = now
+		if err := e.Check(now); err != nil || (len(e.TakeMessages()) > 0) != (input != Input{}) {
+			t.Errorf("with %+v Check returned %v, and the keepalive was wrongly sent or omitted", input, err)
+		}
+	}
+}

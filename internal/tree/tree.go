@@ -82,6 +82,8 @@ type Input struct {
 	IsMidFrame bool
 	// IsFetching says that this node has a fetch or a snapshot download open on the connection.
 	IsFetching bool
+	// AwaitsReply says that a caller's timeout, of twice standbyKeepaliveInterval or more, depends on GetReplyDelay.
+	AwaitsReply bool
 	// IsCatchingUp says that the fetch is an exclusive catch-up, which a change of upstream would interrupt.
 	IsCatchingUp bool
 	// IsBehind says that the peer lacks so many of this node's blocks that it is catching up itself.
