@@ -107,6 +107,7 @@ func printStatusDetails(output io.Writer, status dagkv.Status) error {
 	if status.ForkedWriters > 0 {
 		printRow("Forked writers", fmt.Sprintf("%d; a running node was cloned or reverted", status.ForkedWriters))
 	}
+	printRow("Sync", fmt.Sprintf("%s, about %d packets in the last minute", status.SyncMode, status.PacketsPerMinute))
 	if len(status.Peers) > 0 {
 		printRow()
 		printRow("PEER", "ADDRESS", "DIRECTION", "CONNECTED", "ROUND TRIP", "TCP", "LAG", "LAST ERROR")

@@ -153,14 +153,15 @@ func (e *Edge) Check(now time.Time) error {
 	l := &e.liveness
 	e.wakeIfActive(now)
 	interval, timeout := keepaliveInterval, SilenceTimeout
-	if e.isIdle() && !e.idle.sendsPings {
+	switch {
+	case e.isIdle() && !e.idle.sendsPings:
 		timeout = standbySilenceTimeout // A tablet that sleeps pings late.
-	} else if e.relation == RelationStandby && !e.isIdle() {
+	case e.relation == RelationStandby && !e.isIdle():
 		interval, timeout = standbyKeepaliveInterval, standbySilenceTimeout
 		if e.isInUse() && e.GetLiveness(now) == LivenessSuspect {
 			e.Probe(now)
 		}
-	} else if e.isBetweenRelays() {
+	case e.isBetweenRelays():
 		interval, timeout = relayKeepaliveInterval, relaySilenceTimeout
 	}
 	// The sender of a transfer hears nothing else, and its own pings wait behind the data.
@@ -179,6 +180,8 @@ func (e *Edge) Check(now time.Time) error {
 	case silence > e.backoff.extendTimeout(timeout), probeAge > e.backoff.extendTimeout(maxProbeAge):
 		e.recordTimeout(now)
 		return fmt.Errorf("peer was silent for %v: %w", now.Sub(e.LastReceived).Round(100*time.Millisecond), os.ErrDeadlineExceeded)
+	case e.AwaitsReply && now.Sub(l.lastPing) >= standbyKeepaliveInterval:
+		e.sendPing(now)
 	case e.isIdle() && !e.IsMidFrame:
 	case now.Sub(l.lastPing) >= pingInterval, l.needsReping && now.Sub(l.lastPing) >= 2*maxTrustedRoundTrip:
 		e.sendPing(now)
