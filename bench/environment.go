@@ -43,7 +43,7 @@ func newBenchmarkCommand(name, description string, run func(context.Context, *en
 	flags.IntSliceVar(&env.receiverCPUs, "cpus", nil, "cores of the receiver (default: the last two)")
 	flags.Int64Var(&env.memoryLimitBytes, "memory-limit", nodeprocess.TabletMemoryBytes, "memory cap of a dagkv tablet in bytes, 0 for none")
 	flags.DurationVar(&env.timeout, "timeout", 10*time.Minute, "limit of one catch-up")
-	flags.BoolVar(&env.allowSnapshots, "snapshots", false, "let relays send a snapshot instead of blocks, as they do by default in a fleet with two relays")
+	flags.BoolVar(&env.allowSnapshots, "snapshots", false, "let relays send a snapshot instead of blocks, as they do by default")
 	command.RunE = func(*cobra.Command, []string) error {
 		env.output, env.progress = command.OutOrStdout(), command.ErrOrStderr()
 		if err := env.prepare(); err != nil {

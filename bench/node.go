@@ -65,7 +65,7 @@ func (d *dataset) startRelayIn(ctx context.Context, directory string, cpus []int
 		// A snapshot skips the overwritten blocks, so it would hide the speed of block transfer. See journal/baseline.md.
 		config.ExtraArguments = append(config.ExtraArguments, "--snapshot-min-bytes=-1")
 	}
-	// The benchmarks have one relay. Unlike a flag, the variable also suits a build without this option.
+	// A build of the first release needs this to send a snapshot from its only relay. Later builds ignore it.
 	config.Environment = append(config.Environment, "DAGKV_UNCONFIRMED_SNAPSHOTS=true")
 	node, err := d.newNode(ctx, filepath.Base(directory), "relay", config)
 	if err != nil {

@@ -35,7 +35,7 @@ func (h *longHistory) printRelayGrowth() {
 	printFigure(output, "the same for a day at peak rate", "%.2f GB", (logGrowth+indexGrowth)*peakWritesPerSecond*(24*time.Hour).Seconds()/1e9)
 }
 
-// measureTabletDisk sends every overwrite as a block to a tablet that has the keys. Its two relays let it prune.
+// measureTabletDisk sends every overwrite as a block to a tablet that has the keys.
 func (h *longHistory) measureTabletDisk(ctx context.Context, megabits, retentionBytes int64) (err error) {
 	env, away, l := h.build.env, &h.absences[len(h.absences)-2], link{settings: linkproxy.Settings{BitsPerSecond: megabits * 1e6}}
 	tablet, err := h.newAbsentTablet(ctx, away, "tablet", env.receiverCPUs)

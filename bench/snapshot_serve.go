@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 )
@@ -92,14 +91,8 @@ func copyNextPack(source, tablet *store.Store) error {
 	if err != nil {
 		return err
 	}
-	horizonEnd := tablet.View().Horizon.End
-	for index, position := range blocks.ExternalPositions {
-		if position < horizonEnd {
-			err = errors.Join(err, tablet.MarkPruned([]block.ID{blocks.Externals()[index].ID()}))
-		}
-	}
-	_, ingestError := tablet.IngestAbove(horizonEnd, blocks.Pack, nil, time.Now())
-	return errors.Join(err, ingestError, expectEqual("merged blocks", tablet.LatestEnd(), blocks.Range().End))
+	_, err = tablet.Ingest(blocks.Pack, nil, time.Now())
+	return errors.Join(err, expectEqual("merged blocks", tablet.LatestEnd(), blocks.Range().End))
 }
 
 func (h *longHistory) measureServing(ctx context.Context, absences []absence) (err error) {
