@@ -72,7 +72,7 @@ func FuzzDecodeChunk(f *testing.F) {
 func FuzzDecodeRequest(f *testing.F) {
 	dot := block.Dot{Writer: 1 << 50, Sequence: 7}
 	for _, request := range []Request{
-		{Base: []block.Ref{{Dot: dot}}, IsContext: true, AfterWriter: 3},
+		{Base: []block.Ref{{Dot: dot}}, IsContext: true, AfterWriter: 3, ThroughWriter: 9},
 		{Interval: Interval{[]byte("a"), []byte("z")}, SkipThrough: block.Version{Time: 1}, Keys: [][]byte{[]byte("b"), []byte("c")}},
 		{Filter: &Filter{Behind: []block.Dot{dot}, End: lastWriter, HasLegacy: true}},
 	} {

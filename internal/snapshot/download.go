@@ -34,9 +34,15 @@ type progress struct {
 	// Ranges partition the keys.
 	Ranges []keyRange
 	layers
-	// CheckedThrough is the last key that is known not to be stale; see findStaleKeys.
+	// NeedsCheck says that chunks may be stale, and NeedsLegacyCheck that any format 1 version may be; see findStaleKeys.
 	NeedsCheck, NeedsLegacyCheck bool
-	CheckedThrough               []byte
+	// HasListedSuspects says that findSuspectKeys has reached the last key for the current target.
+	HasListedSuspects bool
+	// ListedThrough is the last key that the current one of those two searches is done with.
+	ListedThrough []byte
+	// HasInexactTarget says that one of the targets so far was inexact.
+	HasInexactTarget bool
+	ReceivedBytes    int64
 	// LastNumber numbers passes and files.
 	LastNumber int
 }
@@ -65,11 +71,17 @@ type pass struct {
 	ContextFile, ContextBase int
 	ContextCount             int64
 	ContextThrough           block.Writer
-	// IsExact says that the sender could tell the ancestors of the context's base.
-	IsExact bool
+	// NeedsFilter says that the sender could not tell all ancestors of a base.
+	NeedsFilter bool
 }
 
-func (p *pass) hasContext() bool { return p.ContextThrough == lastWriter && p.ContextBase == 0 }
+// getContextEnd returns the writer up to which the context file has every entry that differs from that of Base.
+func (p *pass) getContextEnd() block.Writer {
+	if p.ContextBase != 0 {
+		return 0
+	}
+	return p.ContextThrough
+}
 
 // Download is a snapshot that has partly arrived. It is not safe for concurrent use.
 //
@@ -88,9 +100,8 @@ type Download struct {
 	inquiry
 	// request is being answered, unless it is nil.
 	request *Request
-	// staleKeys, up to staleThrough, are still to be requested.
-	staleKeys    [][]byte
-	staleThrough []byte
+	// listedKeys are still to be requested whole.
+	listedKeys [][]byte
 	// filterLimit halves with each request that brings no chunk, so that one fits into a short connection.
 	filterLimit int
 	// installation, if set, has been given every chunk.
@@ -146,7 +157,11 @@ func Resume(fileSystem vfs.FS, directory string, destination *store.Store) (*Dow
 }
 
 // IsObsolete reports whether the destination has merged all that the download's chunks could add.
+// An inexact destination can use them to remove versions too.
 func (d *Download) IsObsolete() (bool, error) {
+	if d.destination.View().IsInexact {
+		return false, nil
+	}
 	for _, p := range d.progress.Passes {
 		if isMerged, err := d.destination.AreMerged(block.ListRefs(p.Target.Heads)); !isMerged {
 			return false, err
@@ -174,10 +189,7 @@ func (d *Download) setTarget(target *Target) error {
 	if genesis := d.destination.View().Genesis; genesis != (block.Hash{}) && genesis != target.Genesis {
 		return fmt.Errorf("%w: a snapshot has the genesis block %s", store.ErrForeignDataset, target.Genesis)
 	}
-	if d.request != nil && d.request.Filter != nil {
-		d.filterLimit /= 2
-	}
-	d.request, d.onAnswer = nil, nil
+	d.abandonStep()
 	// The base may include blocks that a peer has sent and that are not yet durable.
 	if err := errors.Join(d.destination.MarkForks(target.Forks), d.destination.Sync()); err != nil {
 		return err
@@ -186,31 +198,40 @@ func (d *Download) setTarget(target *Target) error {
 	if !d.progress.Forks.Includes(d.destination.View().Forks) {
 		d.reset()
 	}
-	if current := d.GetTarget(); current.Digest == target.Digest && current.Forks.Includes(target.Forks) {
+	if len(d.progress.Passes) > 0 && d.GetTarget().Digest == target.Digest {
 		return nil
 	}
 	d.discardInstallation()
 	p := &d.progress
 	next := &pass{Number: d.allocateNumber(), Target: *target, Contains: make(map[int]bool), ContextFile: d.allocateNumber(), BaseEnd: d.destination.View().End}
 	if len(p.Passes) > 0 && (d.getPass().HasBase || len(p.Passes) > 1) {
-		next.BaseEnd = d.getPass().BaseEnd
+		next.BaseEnd, next.Base = d.getPass().BaseEnd, d.getPass().Base
 	}
 	// A pass that no range refers to is of use only as the base of the next context.
-	newest := -1
+	longest, contextEnd := -1, block.Writer(1)
 	for i, earlier := range p.Passes {
-		if earlier.hasContext() {
-			newest = i
+		if earlier.getContextEnd() >= contextEnd {
+			longest, contextEnd = i, earlier.getContextEnd()
 		}
 	}
 	var kept []*pass
 	for i, earlier := range p.Passes {
-		if i == newest || slices.ContainsFunc(p.Ranges, func(r keyRange) bool { return r.Pass == earlier.Number }) {
+		if i == longest || slices.ContainsFunc(p.Ranges, func(r keyRange) bool { return r.Pass == earlier.Number }) {
 			kept = append(kept, earlier)
 		}
 	}
-	p.Passes, p.Partial, p.CheckedThrough = append(kept, next), partialKey{}, nil
-	d.inquiry, d.staleKeys, d.staleThrough, d.isSaved = inquiry{}, nil, nil, false
+	p.Passes, p.Partial, p.ListedThrough, p.HasListedSuspects = append(kept, next), partialKey{}, nil, false
+	p.HasInexactTarget = p.HasInexactTarget && len(p.Layers) > 0 || target.IsInexact
+	d.inquiry, d.listedKeys, d.isSaved = inquiry{}, nil, false
 	return nil
+}
+
+// abandonStep forgets a step that a connection has left unfinished.
+func (d *Download) abandonStep() {
+	if d.request != nil && d.request.Filter != nil {
+		d.filterLimit = max(d.filterLimit/2, minFilterWriters)
+	}
+	d.request, d.onAnswer = nil, nil
 }
 
 // Add stores the next chunk, and reports whether it is the last one of its request. A target may come at any time.
@@ -227,6 +248,7 @@ func (d *Download) Add(chunk *Chunk) (isLast bool, err error) {
 	}
 	if err == nil {
 		d.isSaved, d.request.Filter = false, nil
+		d.progress.ReceivedBytes += int64(len(chunk.encoded))
 	}
 	if isLast || err != nil {
 		d.request = nil
@@ -236,7 +258,7 @@ func (d *Download) Add(chunk *Chunk) (isLast bool, err error) {
 
 func (d *Download) addContext(chunk *contextChunk) (isLast bool, err error) {
 	p := d.getPass()
-	if chunk.after != p.ContextThrough {
+	if chunk.after != p.ContextThrough || chunk.through > d.request.ThroughWriter {
 		return false, errUnrequested
 	}
 	file, err := d.openContext(p)
@@ -246,8 +268,8 @@ func (d *Download) addContext(chunk *contextChunk) (isLast bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	p.ContextCount, p.ContextThrough, p.IsExact = file.count, chunk.through, chunk.isExact
-	return chunk.through == lastWriter, nil
+	p.ContextCount, p.ContextThrough, p.NeedsFilter = file.count, chunk.through, p.NeedsFilter || !chunk.isExact
+	return chunk.through == d.request.ThroughWriter, nil
 }
 
 func (d *Download) addKeys(chunk *Chunk) (isLast bool, err error) {
@@ -256,6 +278,7 @@ func (d *Download) addKeys(chunk *Chunk) (isLast bool, err error) {
 	isInside := isLast || chunk.isPartial && request.contains(chunk.Versions[len(chunk.Versions)-1].Key) || !chunk.isPartial && request.contains(chunk.Through)
 	continuesKey := p.Partial.Size == 0 || len(chunk.Versions) > 0 && bytes.Equal(chunk.Versions[0].Key, p.Partial.Key) && chunk.Versions[0].Version.Compare(p.Partial.Version) > 0
 	if !bytes.Equal(chunk.After, request.After) || !isInside || !continuesKey {
+		p.Partial = partialKey{} // Two inexact senders of one target may have different versions of the key.
 		return false, errUnrequested
 	}
 	finished, err := d.appendChunk(chunk)
@@ -266,7 +289,7 @@ func (d *Download) addKeys(chunk *Chunk) (isLast bool, err error) {
 	switch {
 	case chunk.isPartial:
 	case request.Keys != nil:
-		d.staleKeys = slices.DeleteFunc(d.staleKeys, finished.contains)
+		d.listedKeys, p.ListedThrough = slices.DeleteFunc(d.listedKeys, finished.contains), finished.Through
 	default:
 		d.finishInterval(finished)
 	}
@@ -297,14 +320,8 @@ func (d *Download) finishInterval(finished Interval) {
 	d.progress.Ranges = ranges
 }
 
-// Size returns the number of bytes that the download holds.
-func (d *Download) Size() int64 {
-	size := d.progress.getCompleteSize() + d.progress.Partial.Size
-	for _, p := range d.progress.Passes {
-		size += p.ContextCount * contextEntryWireBytes
-	}
-	return size
-}
+// Size returns the total size of the chunks that the download has stored.
+func (d *Download) Size() int64 { return d.progress.ReceivedBytes }
 
 func (d *Download) getPath(number int) string {
 	return d.fs.PathJoin(d.directory, fmt.Sprint("part-", number))

@@ -192,6 +192,7 @@ type connection struct {
 	*sender
 	download    *Download
 	isExclusive bool
+	chunkBytes  int
 	// remainingChunks is how many more chunks, besides the target, arrive before the connection ends.
 	remainingChunks int
 	// onMessage and onChunk, if set, see the size of each question or request, and each chunk. An error ends the connection.
@@ -200,7 +201,7 @@ type connection struct {
 }
 
 func (s *sender) connect(d *Download) *connection {
-	return &connection{sender: s, download: d, remainingChunks: math.MaxInt}
+	return &connection{sender: s, download: d, chunkBytes: s.cache.chunkBytes, remainingChunks: math.MaxInt}
 }
 
 // run sends the target, and returns nil once the download is complete.
@@ -261,7 +262,7 @@ func (c *connection) serveRequest(encoded []byte) error {
 	}
 	defer producer.Close()
 	for ; c.remainingChunks > 0; c.remainingChunks-- {
-		encoded, isLastSent, err := producer.Next(c.cache.chunkBytes, c.remainingChunks%3)
+		encoded, isLastSent, err := producer.Next(c.chunkBytes, c.remainingChunks%3)
 		if err != nil {
 			return err
 		}

@@ -14,7 +14,8 @@ func (d *Download) startInstallation() (*store.Installation, error) {
 	}
 	return d.destination.StartInstallation(store.Snapshot{
 		Genesis: p.Target.Genesis, Heads: p.Target.Heads, BlockCount: p.Target.BlockCount, Legacy: p.Target.Legacy,
-		BaseEnd: p.BaseEnd, Context: file, CoveredWitness: d.coveredWitness, CoveredLegacy: d.coveredLegacy,
+		IsInexact: d.progress.HasInexactTarget,
+		BaseEnd:   p.BaseEnd, Context: file, CoveredWitness: d.coveredWitness, CoveredLegacy: d.coveredLegacy, ContainsStaged: d.containsStaged,
 	})
 }
 
@@ -35,7 +36,8 @@ func (d *Download) discardInstallation() {
 }
 
 // Install merges a complete download into the destination, and returns the number of blocks that it stood in for.
-// No peer's block may merge meanwhile. After store.ErrSnapshotOutdated or a storage failure, the download goes on with Next.
+// No peer's block may have merged since the exclusive Next that completed it.
+// After store.ErrSnapshotOutdated or a storage failure, the download goes on with Next.
 func (d *Download) Install(ctx context.Context) (skippedCount uint64, err error) {
 	defer d.discardInstallation()
 	if d.installation == nil {
@@ -43,6 +45,9 @@ func (d *Download) Install(ctx context.Context) (skippedCount uint64, err error)
 			return 0, store.ErrSnapshotOutdated
 		}
 		d.installation, err = d.startInstallation()
+		if err == nil && d.destination.HasMergedRemoteFrom(d.comparedEnd) {
+			err = store.ErrSnapshotOutdated
+		}
 		if err == nil {
 			err = d.visitVersions(ctx, func(version store.SnapshotVersion) (bool, error) { return true, d.installation.Add(version) })
 		}

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
@@ -203,50 +202,4 @@ func visitKey(readers []layerReader, key []byte, visit func(store.SnapshotVersio
 		}
 	}
 	return more, err
-}
-
-// maxStaleBytes limits the keys that one findStaleKeys returns.
-const maxStaleBytes = 2 << 20
-
-// findStaleKeys returns the next keys after CheckedThrough whose stored versions are not those of the current target.
-//
-// A key that the target did not send has no version outside an earlier target. If the target also contains every stored
-// version of it, both have the same live versions. Otherwise the key is stale, as is one that lacks a content that is needed.
-func (d *Download) findStaleKeys(ctx context.Context) (keys [][]byte, err error) {
-	p, forks, size := d.getPass(), d.destination.View().Forks, 0
-	file, err := d.openContext(p)
-	if err != nil {
-		return nil, err
-	}
-	hasLegacy, err := d.destination.AreMerged(p.Target.Legacy.Witness)
-	if err != nil {
-		return nil, err
-	}
-	isStale := func(version store.SnapshotVersion) (bool, error) {
-		if version.Dot.IsLegacy() {
-			return d.progress.NeedsLegacyCheck || version.Version == block.Version{} || version.Content == nil && !hasLegacy, nil
-		}
-		dot, hashPrefix := forks.Resolve(version.Dot, version.Version.HashPrefix), version.Version.HashPrefix
-		entry, err := file.Find(dot.Writer)
-		if err != nil || entry.Count > 0 && !entry.Covers(dot, hashPrefix) {
-			return true, err
-		}
-		if entry.Count > 0 && version.Content != nil {
-			return false, nil
-		}
-		// A writer that is absent from the target's entries has no block there outside the base.
-		mine, err := d.destination.FindContextEntry(dot.Writer)
-		return !mine.Covers(dot, hashPrefix) || entry.Count == 0 && mine.Position >= p.BaseEnd, err
-	}
-	err = d.visitVersions(ctx, func(version store.SnapshotVersion) (bool, error) {
-		if bytes.Compare(version.Key, d.progress.CheckedThrough) <= 0 || len(keys) > 0 && bytes.Equal(version.Key, keys[len(keys)-1]) {
-			return true, nil
-		}
-		isStale, err := isStale(version)
-		if isStale {
-			keys, size = append(keys, slices.Clone(version.Key)), size+len(version.Key)+32
-		}
-		return size < maxStaleBytes, err
-	})
-	return keys, err
 }

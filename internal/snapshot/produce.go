@@ -69,24 +69,26 @@ func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast b
 }
 
 func (p *Producer) scanContext(sizeLimit int) (encoded []byte, isLast bool, err error) {
-	chunk := contextChunk{after: p.remaining.AfterWriter, through: lastWriter, isExact: p.base.IsExact}
+	through := p.remaining.ThroughWriter
+	chunk := contextChunk{after: p.remaining.AfterWriter, through: through, isExact: p.base.IsExact}
 	scannedCount := 0
 	err = p.pin.VisitContext(chunk.after+1, func(entry store.ContextEntry) bool {
-		if !p.base.Contains(entry.Position) {
+		if entry.Writer <= through && !p.base.Contains(entry.Position) {
 			chunk.entries = append(chunk.entries, entry)
 		}
 		if scannedCount++; len(chunk.entries)*contextEntryWireBytes >= sizeLimit || scannedCount >= 16*maxScannedKeys {
-			chunk.through = entry.Writer
+			chunk.through = min(through, entry.Writer)
 		}
-		return chunk.through == lastWriter
+		return entry.Writer < chunk.through
 	})
 	p.remaining.AfterWriter = chunk.through
-	return chunk.encode(), chunk.through == lastWriter, err
+	return chunk.encode(), chunk.through == through, err
 }
 
 func (p *Producer) isInBase(entry store.Entry) bool {
+	// A filter follows from the target's context, which may not name an ambiguous block.
 	return p.remaining.Keys == nil &&
-		(p.base.Contains(entry.Position) || p.remaining.Filter.covers(p.pin.View.Forks.Resolve(entry.Dot, entry.Version.HashPrefix)))
+		(p.base.Contains(entry.Position) || !p.pin.View.Forks.IsAmbiguous(entry.Dot) && p.remaining.Filter.covers(entry.Dot))
 }
 
 // startOwnChunk returns the chunk at the start of interval, and the interval of its complete keys.
@@ -146,14 +148,14 @@ func (p *Producer) scanChunk(interval Interval, sizeLimit int, isInBase func(sto
 			p.closeScanner()
 			return builder, err
 		}
-		isFull := scanned >= maxScannedKeys
+		isFull, continuesKey := scanned >= maxScannedKeys, p.remaining.SkipThrough != block.Version{}
 		// Superseding a version writes a new one, so a key with none outside the base is unchanged.
-		if p.addAbsentKeys(builder, key) && slices.ContainsFunc(live, func(entry store.Entry) bool { return !isInBase(entry) }) {
+		if p.addAbsentKeys(builder, key) && (continuesKey || slices.ContainsFunc(live, func(entry store.Entry) bool { return !isInBase(entry) })) {
 			if err := p.addKey(builder, key, live, sizeLimit, isInBase); err != nil {
 				return nil, err
 			}
 			// A chunk that continues a key ends with it, since the receiver keeps the parts of a key only together.
-			isFull = isFull || builder.isFull(sizeLimit) || p.remaining.SkipThrough != block.Version{}
+			isFull = isFull || builder.isFull(sizeLimit) || continuesKey
 		}
 		if builder.isPartial {
 			builder.interval.Through = bytes.Clone(p.scannedKey)

@@ -11,18 +11,18 @@ import (
 // These limits keep a request within one message.
 const (
 	// maxBaseHeads leaves room for a chunk in a 50 kB connection.
-	maxBaseHeads     = 384
-	maxFilterWriters = 8192
-	maxListedBytes   = 8 << 10
+	maxBaseHeads                       = 384
+	minFilterWriters, maxFilterWriters = 1024, 8192
+	maxListedBytes                     = 8 << 10
 )
 
 // Request asks for the part of a target that is not in the history of Base: its context, or its keys in Interval.
 type Request struct {
 	Base []block.Ref
 
-	// IsContext asks for the context entries after AfterWriter.
-	IsContext   bool
-	AfterWriter block.Writer
+	// IsContext asks for the context entries after AfterWriter, up to and including ThroughWriter.
+	IsContext                  bool
+	AfterWriter, ThroughWriter block.Writer
 
 	Interval
 	// SkipThrough, unless it is zero, is the last version of the first key that the receiver has.
@@ -43,7 +43,7 @@ type Filter struct {
 	HasLegacy bool
 }
 
-// covers takes a dot of the target, resolved by its forks.
+// covers takes a dot of the target that is not ambiguous.
 func (f *Filter) covers(dot block.Dot) bool {
 	if f == nil {
 		return false
@@ -57,7 +57,7 @@ func (f *Filter) covers(dot block.Dot) bool {
 
 // Encode returns the wire form of r.
 func (r *Request) Encode() []byte {
-	encoded := codec.AppendUints(codec.AppendBool(appendRefs(nil, r.Base), r.IsContext), uint64(r.AfterWriter))
+	encoded := codec.AppendUints(codec.AppendBool(appendRefs(nil, r.Base), r.IsContext), uint64(r.AfterWriter), uint64(r.ThroughWriter))
 	encoded = r.SkipThrough.Append(codec.AppendBytes(codec.AppendBytes(encoded, r.After), r.Through))
 	if encoded = codec.AppendBool(encoded, r.Filter != nil); r.Filter != nil {
 		encoded = codec.AppendBool(codec.AppendUints(appendDots(encoded, r.Filter.Behind), uint64(r.Filter.End)), r.Filter.HasLegacy)
@@ -71,7 +71,8 @@ func (r *Request) Encode() []byte {
 // DecodeRequest parses a result of Request.Encode. The result aliases encoded.
 func DecodeRequest(encoded []byte) (Request, error) {
 	reader := codec.NewReader(encoded)
-	r := Request{Base: readRefs(reader), IsContext: reader.Bool(), AfterWriter: block.Writer(reader.Uint()), Interval: Interval{readKey(reader), readKey(reader)}}
+	r := Request{Base: readRefs(reader), IsContext: reader.Bool(), AfterWriter: block.Writer(reader.Uint()), ThroughWriter: block.Writer(reader.Uint())}
+	r.Interval = Interval{readKey(reader), readKey(reader)}
 	var version [block.VersionBytes]byte
 	reader.Fill(version[:])
 	r.SkipThrough = block.DecodeVersion(version[:])
@@ -87,6 +88,9 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	}
 	if len(r.Through) > 0 && !r.contains(r.Through) {
 		reader.Failf("the interval after key %q is empty", r.After)
+	}
+	if r.IsContext && r.ThroughWriter <= r.AfterWriter {
+		reader.Failf("the interval after writer %x is empty", r.AfterWriter)
 	}
 	return r, reader.Finish()
 }

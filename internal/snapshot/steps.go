@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 const (
 	// MaxAskedBlocks keeps one question within a short connection.
 	MaxAskedBlocks = 512
-	// maxLegacyTail limits the format 1 blocks after the base that the sender is asked about.
+	// maxLegacyTail limits the format 1 blocks after the base that the sender is asked about, and likewise the staged ones.
 	maxLegacyTail = 128 << 10
 	// maxUnfilteredBytes is how much of the log after the base a request may leave undescribed, and so may be
 	// sent again. A request without a filter shares the sender's cache.
@@ -40,42 +41,59 @@ type Step struct {
 type inquiry struct {
 	askedCount int
 	onAnswer   func(isContained []bool)
-	// confirmedCount of the refs of the current askAll are contained.
+	// The first confirmedCount of confirming, the refs of the last askAll, are contained.
+	confirming     []block.Ref
 	confirmedCount int
 	// rejectedBaseCount is the number of log prefixes that the target does not include.
 	rejectedBaseCount int
 	hasAskedWitnesses map[int]bool
-	// unverified is nil until the contexts have been compared.
-	unverified []block.Ref
-	forks      store.Forks
+	// The local context has been compared up to log position comparedEnd, if isCompared. unverified are the questions that remain.
+	isCompared  bool
+	comparedEnd uint64
+	unverified  []block.Ref
+	forks       store.Forks
 
 	askedWitness, coveredWitness []block.Ref
 	legacyEnd                    uint64
 	coveredLegacy                []uint64
+
+	// stagedCursor follows the staged packs that have been read, and unaskedStaged has the rest of their format 1 blocks.
+	stagedCursor   uint64
+	unaskedStaged  []block.Ref
+	containsStaged map[block.ID]bool
 }
 
-// Next returns the next step for the current target. If the caller lets no peer's block merge until the
-// installation, isExclusive lets a new download merge its chunks as they arrive.
+// Next returns the next step for the current target. isExclusive says that the caller lets no peer's block merge until the
+// installation. It lets a new download merge its chunks as they arrive, and it must hold for the Next that precedes Install.
 func (d *Download) Next(ctx context.Context, isExclusive bool) (Step, error) {
 	if len(d.progress.Passes) == 0 {
 		return Step{NeedsReopening: true}, nil
 	}
-	d.request, d.onAnswer = nil, nil
+	d.abandonStep()
+	generation := d.destination.View().Generation
 	for _, findStep := range []func() (*Step, error){
-		d.checkForks, d.askAboutEarlierTargets, d.findBase, d.fetchContext, d.compareContexts, d.checkForks, d.askAboutLegacy,
-		func() (*Step, error) { return d.fetchRanges(isExclusive) }, func() (*Step, error) { return d.fetchStaleKeys(ctx) },
+		d.checkForks, d.askAboutEarlierTargets, d.findBase, d.fetchContext,
+		func() (*Step, error) { return d.compareContexts(isExclusive) }, d.checkForks, d.askAboutLegacy,
+		func() (*Step, error) { return d.askAboutStaged(isExclusive) },
+		func() (*Step, error) { return d.fetchRanges(isExclusive) }, func() (*Step, error) { return d.fetchListedKeys(ctx) },
 	} {
 		step, err := findStep()
 		if err != nil {
 			return Step{}, err
 		}
-		if step != nil {
-			if step.Request != nil {
-				request := *step.Request
-				d.request = &request
-			}
+		if step == nil {
+			continue
+		}
+		if step.Request == nil {
 			return *step, nil
 		}
+		// A filter counts blocks that may not be durable yet, and the chunks will omit their versions.
+		if err := d.destination.Sync(); err != nil || d.destination.View().Generation != generation {
+			return Step{}, cmp.Or(err, fmt.Errorf("%w: an fsync failed while a snapshot was requested", store.ErrStorage))
+		}
+		request := *step.Request
+		d.request = &request
+		return *step, nil
 	}
 	return Step{IsComplete: true}, nil
 }
@@ -97,7 +115,10 @@ func (d *Download) ask(refs []block.Ref, onAnswer func(isContained []bool)) *Ste
 
 // askAll asks about the next of refs, which is not empty, and calls onResult once it is known whether the target contains them all.
 func (d *Download) askAll(refs []block.Ref, onResult func(containsAll bool)) *Step {
-	first := min(d.confirmedCount, len(refs)-1)
+	if !slices.Equal(refs, d.confirming) {
+		d.confirming, d.confirmedCount = refs, 0
+	}
+	first := d.confirmedCount
 	return d.ask(refs[first:min(first+MaxAskedBlocks, len(refs))], func(isContained []bool) {
 		d.confirmedCount = first + len(isContained)
 		if containsAll := !slices.Contains(isContained, false); !containsAll || d.confirmedCount == len(refs) {
@@ -143,13 +164,14 @@ func (d *Download) askAboutEarlierTargets() (*Step, error) {
 func (d *Download) findBase() (*Step, error) {
 	p := d.getPass()
 	for !p.HasBase {
-		prefix, err := d.destination.ReadPrefix(p.BaseEnd)
-		if err != nil {
-			return nil, err
-		}
-		p.BaseEnd, p.Base, p.HasBase = prefix.End, store.ListRefs(prefix.Heads), prefix.End == 0
-		if p.HasBase {
-			break
+		// The base of an earlier pass stays usable after the log is pruned past it.
+		if len(p.Base) == 0 {
+			prefix, err := d.destination.ReadPrefix(p.BaseEnd)
+			if err != nil {
+				return nil, err
+			}
+			p.BaseEnd, p.Base, p.HasBase = prefix.End, store.ListRefs(prefix.Heads), prefix.End == 0
+			continue
 		}
 		if len(p.Base) <= maxBaseHeads {
 			return d.askAll(p.Base, func(containsAll bool) {
@@ -165,6 +187,7 @@ func (d *Download) findBase() (*Step, error) {
 
 func (d *Download) shortenBase() {
 	p, unreplicated := d.getPass(), d.destination.View().Replication.Unreplicated
+	p.Base = nil
 	if len(unreplicated) > 0 && unreplicated[0].First < p.BaseEnd {
 		p.BaseEnd = unreplicated[0].First
 		return
@@ -178,25 +201,35 @@ func (d *Download) isUsableAsBase(earlier *pass) bool {
 	return d.getPass().Contains[earlier.Number] && len(earlier.Target.Heads) <= maxBaseHeads
 }
 
+// fetchContext first brings the entries that an earlier pass has received up to date, and then requests the rest.
 func (d *Download) fetchContext() (*Step, error) {
 	p := d.getPass()
 	if p.ContextThrough == 0 {
+		var end block.Writer
 		for _, earlier := range d.progress.Passes {
-			if earlier.hasContext() && earlier.BaseEnd == p.BaseEnd && d.isUsableAsBase(earlier) {
-				p.ContextBase = earlier.Number
+			if earlier.getContextEnd() >= max(end, 1) && earlier.BaseEnd == p.BaseEnd && d.isUsableAsBase(earlier) {
+				p.ContextBase, end = earlier.Number, earlier.getContextEnd()
 			}
 		}
 	}
-	if p.ContextThrough != lastWriter {
-		request := &Request{Base: p.Base, IsContext: true, AfterWriter: p.ContextThrough}
-		if p.ContextBase != 0 {
-			request.Base = block.ListRefs(d.findPass(p.ContextBase).Target.Heads)
+	request := &Request{Base: p.Base, IsContext: true, AfterWriter: p.ContextThrough, ThroughWriter: lastWriter}
+	if p.ContextBase != 0 {
+		// The last request always names Base, to learn whether the sender can tell its ancestors.
+		earlier := d.findPass(p.ContextBase)
+		if through := min(earlier.ContextThrough, lastWriter-1); p.ContextThrough < through {
+			request.Base, request.ThroughWriter = block.ListRefs(earlier.Target.Heads), through
+		} else if err := d.combineContexts(); err != nil {
+			return nil, err
 		}
-		return &Step{Request: request}, nil
 	}
-	if p.ContextBase == 0 {
+	if p.ContextThrough == lastWriter {
 		return nil, nil
 	}
+	return &Step{Request: request}, nil
+}
+
+func (d *Download) combineContexts() error {
+	p := d.getPass()
 	combined := *p
 	combined.ContextFile, combined.ContextBase, combined.ContextCount = d.allocateNumber(), 0, 0
 	older, olderError := d.openContext(d.findPass(p.ContextBase))
@@ -209,24 +242,24 @@ func (d *Download) fetchContext() (*Step, error) {
 		combined.ContextCount = file.count
 		*p, d.isSaved = combined, false
 	}
-	return nil, err
+	return err
 }
 
 // compareContexts looks for forks, under which a dot would not mean the same block on both sides.
-func (d *Download) compareContexts() (*Step, error) {
-	p := d.getPass()
-	if d.unverified == nil && d.destination.View().End > 0 {
-		comparison := store.ContextComparison{Unverified: []block.Ref{}}
+func (d *Download) compareContexts(isExclusive bool) (*Step, error) {
+	if p := d.getPass(); !d.isCompared || isExclusive && d.destination.HasMergedRemoteFrom(d.comparedEnd) {
+		d.discardInstallation()
+		end, comparison := d.destination.View().End, store.ContextComparison{Forks: d.forks, Unverified: d.unverified, First: max(p.BaseEnd, d.comparedEnd)}
 		file, err := d.openContext(p)
-		if err == nil {
+		if err == nil && end > 0 {
 			err = file.Visit(func(entry store.ContextEntry) error {
-				return d.destination.Compare(&comparison, entry, p.BaseEnd, maxFilterWriters)
+				return d.destination.Compare(&comparison, entry, maxFilterWriters)
 			})
 		}
-		if err = errors.Join(err, d.destination.CompareHeads(&comparison, p.Target.Heads)); err != nil {
+		if err != nil {
 			return nil, err
 		}
-		d.unverified, d.forks = comparison.Unverified, comparison.Forks
+		d.isCompared, d.comparedEnd, d.unverified, d.forks = true, end, comparison.Unverified, comparison.Forks
 	}
 	if len(d.unverified) == 0 {
 		return nil, nil
@@ -289,6 +322,42 @@ func (d *Download) askAboutLegacy() (*Step, error) {
 	}), nil
 }
 
+// askAboutStaged finds out which staged format 1 blocks the target has. The installation would otherwise drop them all.
+func (d *Download) askAboutStaged(isExclusive bool) (*Step, error) {
+	view := d.destination.View()
+	target := &d.getPass().Target
+	for isExclusive && target.Legacy.BlockCount+view.Legacy.BlockCount > 0 && view.StagedCount > 0 && len(d.unaskedStaged) < MaxAskedBlocks && len(d.containsStaged) < maxLegacyTail {
+		cursor := d.stagedCursor
+		staged, err := d.destination.ReadStaged(&cursor)
+		if err != nil {
+			return nil, err
+		}
+		if d.stagedCursor = cursor; staged == nil {
+			break
+		}
+		for i := range staged.Table {
+			if link := staged.GetLink(i); link.Dot.IsLegacy() {
+				d.unaskedStaged = append(d.unaskedStaged, link.Ref())
+			}
+		}
+	}
+	if len(d.unaskedStaged) == 0 {
+		return nil, nil
+	}
+	d.discardInstallation()
+	return d.ask(d.unaskedStaged[:min(len(d.unaskedStaged), MaxAskedBlocks)], func(isContained []bool) {
+		if d.containsStaged == nil {
+			d.containsStaged = make(map[block.ID]bool)
+		}
+		for i, ref := range d.unaskedStaged[:len(isContained)] {
+			if isContained[i] || !target.HasLegacyHorizon {
+				d.containsStaged[ref.ID] = isContained[i]
+			}
+		}
+		d.unaskedStaged = d.unaskedStaged[len(isContained):]
+	}), nil
+}
+
 // findUnfinishedRange returns the next range after the last chunk that is not at the current pass, wrapping around.
 func (d *Download) findUnfinishedRange() (keyRange, bool) {
 	unfinished := slices.DeleteFunc(slices.Clone(d.progress.Ranges), func(r keyRange) bool { return r.Pass == d.getPass().Number })
@@ -314,40 +383,55 @@ func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
 	if next.Pass != 0 {
 		// The range must be refreshed against exactly its old target. A key that it lists would otherwise lack a version that only this replica had.
 		earlier := d.findPass(next.Pass)
-		file, err := d.openContext(earlier)
-		if err != nil {
-			return nil, err
-		}
-		findEntry, covers = file.Find, func(refs []block.Ref) (bool, error) { return d.isInTarget(earlier, refs) }
+		findEntry = func(writer block.Writer) (store.ContextEntry, error) { return d.findTargetEntry(earlier, writer) }
+		covers = func(refs []block.Ref) (bool, error) { return d.isInTarget(earlier, refs) }
 		if needsFilter = !d.isUsableAsBase(earlier); !needsFilter {
 			request.Base = block.ListRefs(earlier.Target.Heads)
 		}
 	}
 	var err error
-	if (needsFilter || !p.IsExact) && (view.End > 0 || next.Pass != 0) {
+	if (needsFilter || p.NeedsFilter) && (view.End > 0 || next.Pass != 0) {
 		request.Filter, err = d.makeFilter(findEntry, covers)
 	}
-	if err == nil && isExclusive && d.installation == nil && len(d.progress.Layers) == 0 && d.progress.Partial.Size == 0 {
+	if err == nil && isExclusive && d.installation == nil && len(d.progress.Layers) == 0 && d.progress.Partial.Size == 0 && !view.IsInexact {
 		d.installation, err = d.startInstallation()
 	}
 	d.continuePartialKey(request)
 	return &Step{Request: request}, err
 }
 
+// findTargetEntry returns the entry of writer in the context of a pass's target. Its Count is 0 if that is unknown.
+func (d *Download) findTargetEntry(p *pass, writer block.Writer) (store.ContextEntry, error) {
+	file, err := d.openContext(p)
+	if err != nil {
+		return store.ContextEntry{}, err
+	}
+	entry, err := file.Find(writer)
+	if entry.Count > 0 || err != nil {
+		return entry, err
+	}
+	// The target has no block of writer outside the base.
+	if mine, err := d.destination.FindContextEntry(writer); mine.Position < p.BaseEnd || err != nil {
+		return mine, err
+	}
+	return entry, nil
+}
+
 // isInTarget reports whether the target of an earlier pass is known to contain refs.
 func (d *Download) isInTarget(earlier *pass, refs []block.Ref) (bool, error) {
-	file, err := d.openContext(earlier)
-	for i := 0; i < len(refs) && err == nil; i++ {
-		var entry store.ContextEntry
-		entry, err = file.Find(refs[i].Dot.Writer)
-		if !entry.Covers(refs[i].Dot, refs[i].ID.HashPrefix()) && !slices.Contains(earlier.Target.Legacy.Witness, refs[i]) {
-			position, found, err := d.destination.FindPosition(refs[i].ID)
-			if !found || position >= earlier.BaseEnd {
+	for _, ref := range refs {
+		dot := earlier.Target.Forks.Resolve(ref.Dot, ref.ID.HashPrefix())
+		entry, err := d.findTargetEntry(earlier, dot.Writer)
+		if err != nil {
+			return false, err
+		}
+		if !entry.Covers(dot, ref.ID.HashPrefix()) && !slices.Contains(earlier.Target.Legacy.Witness, ref) {
+			if position, found, err := d.destination.FindPosition(ref.ID); !found || position >= earlier.BaseEnd {
 				return false, err
 			}
 		}
 	}
-	return err == nil, err
+	return true, nil
 }
 
 // makeFilter describes the history whose context and coverage the two functions give.
@@ -380,38 +464,5 @@ func (d *Download) makeFilter(findEntry func(block.Writer) (store.ContextEntry, 
 func (d *Download) continuePartialKey(request *Request) {
 	if partial := &d.progress.Partial; partial.Size > 0 {
 		request.After, request.SkipThrough = partial.Previous, partial.Version
-		request.Keys = slices.DeleteFunc(request.Keys, func(key []byte) bool { return !request.contains(key) })
 	}
-}
-
-// fetchStaleKeys requests the keys whose chunks came from a target that the current one does not include, where that matters.
-func (d *Download) fetchStaleKeys(ctx context.Context) (*Step, error) {
-	p := &d.progress
-	if p.NeedsCheck && len(d.staleKeys) == 0 {
-		if d.staleThrough != nil {
-			p.CheckedThrough = d.staleThrough
-		}
-		p.Partial = partialKey{}
-		var err error
-		if d.staleKeys, err = d.findStaleKeys(ctx); err != nil {
-			return nil, err
-		}
-		if len(d.staleKeys) == 0 {
-			p.NeedsCheck, p.NeedsLegacyCheck, d.isSaved = false, false, false
-		} else {
-			d.staleThrough = d.staleKeys[len(d.staleKeys)-1]
-		}
-	}
-	if len(d.staleKeys) == 0 {
-		return nil, nil
-	}
-	request, size := &Request{Interval: Interval{After: p.CheckedThrough}}, 0
-	if bytes.Compare(p.Cursor, request.After) > 0 && bytes.Compare(p.Cursor, d.staleKeys[0]) < 0 {
-		request.After = p.Cursor // The same layer goes on.
-	}
-	for i := 0; i < len(d.staleKeys) && size < maxListedBytes; i++ {
-		request.Keys, request.Through, size = append(request.Keys, d.staleKeys[i]), d.staleKeys[i], size+len(d.staleKeys[i])+1
-	}
-	d.continuePartialKey(request)
-	return &Step{Request: request}, nil
 }

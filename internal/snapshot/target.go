@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"crypto/sha256"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/store"
@@ -8,18 +10,31 @@ import (
 
 // Target is the history whose state a snapshot has.
 type Target struct {
-	// Digest is store.View.Digest. It names the target.
+	// Digest names the target. It covers Heads and the last three fields.
 	Digest     block.ID
 	Genesis    block.Hash
 	Heads      []block.Link
 	BlockCount uint64
 	Legacy     store.Legacy
 	Forks      store.Forks
+	IsInexact  bool
+	// HasLegacyHorizon says that the sender may deny a format 1 block that it has merged.
+	HasLegacyHorizon bool
 }
 
 // NewTarget returns the target of a pinned view.
 func NewTarget(view *store.View) Target {
-	return Target{view.Digest(), view.Genesis, store.ListLinks(view.Heads), view.End, view.Legacy, view.Forks}
+	t := Target{
+		Genesis: view.Genesis, Heads: store.ListLinks(view.Heads), BlockCount: view.End, Legacy: view.Legacy,
+		Forks: view.Forks, IsInexact: view.IsInexact, HasLegacyHorizon: view.LegacyHorizon.End > 0,
+	}
+	headsDigest := view.Digest()
+	t.Digest = block.Hash(sha256.Sum256(t.appendLastFields(headsDigest[:]))).ID()
+	return t
+}
+
+func (t *Target) appendLastFields(buffer []byte) []byte {
+	return codec.AppendBool(codec.AppendBool(appendDots(buffer, t.Forks), t.IsInexact), t.HasLegacyHorizon)
 }
 
 // EncodeChunk returns t as a chunk, since any number of heads must get through a short connection.
@@ -29,7 +44,7 @@ func (t *Target) EncodeChunk() []byte {
 	for _, head := range t.Heads {
 		encoded = head.Dot.Append(append(encoded, head.Hash[:]...))
 	}
-	return appendDigest(appendDots(appendRefs(encoded, t.Legacy.Witness), t.Forks))
+	return appendDigest(t.appendLastFields(appendRefs(encoded, t.Legacy.Witness)))
 }
 
 func readTarget(reader *codec.Reader) *Target {
@@ -42,7 +57,7 @@ func readTarget(reader *codec.Reader) *Target {
 		reader.Fill(t.Heads[i].Hash[:])
 		t.Heads[i].Dot = block.ReadDot(reader)
 	}
-	t.Legacy.Witness, t.Forks = readRefs(reader), readDots(reader)
+	t.Legacy.Witness, t.Forks, t.IsInexact, t.HasLegacyHorizon = readRefs(reader), readDots(reader), reader.Bool(), reader.Bool()
 	if len(t.Heads) == 0 || t.BlockCount < uint64(len(t.Heads)) || t.BlockCount > block.MaxTime {
 		reader.Failf("a target of %d blocks has %d heads", t.BlockCount, len(t.Heads))
 	}

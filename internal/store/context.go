@@ -1,16 +1,15 @@
 package store
 
 import (
-	"errors"
-
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
-// maxNamedBlocks limits the blocks of a forked writer that one commit adds to the context by hash.
-const maxNamedBlocks = 128 << 10
+// A fork's commit names up to maxNamedBlocks blocks in the context, among the last maxNamingScan up to the
+// writer's last block. Writes wait for it. An unnamed block costs only a state merge that is inexact at first.
+const maxNamedBlocks, maxNamingScan = 128 << 10, 1 << 20
 
 // FindContextEntry returns how many blocks of writer are merged, durably or not.
 func (s *Store) FindContextEntry(writer block.Writer) (ContextEntry, error) {
@@ -93,7 +92,8 @@ func (s *Store) markFork(fork block.Dot) error {
 	forks := s.frontier.Forks.Add(fork)
 	record := &mergelog.Record{Mutations: []mergelog.Mutation{forks.MakeMutation()}}
 	if entry.Count > fork.Sequence {
-		err = s.visitLogBackward(Range{End: min(entry.Position+1, s.frontier.End)}, mergelog.DecodeLinks, func(source *LogPack, index int) bool {
+		end := min(entry.Position+1, s.frontier.End)
+		err = s.visitLogBackward(Range{First: end - min(end, maxNamingScan), End: end}, mergelog.DecodeLinks, func(source *LogPack, index int) bool {
 			link := source.GetBlockLink(index)
 			if link.Dot.Writer != fork.Writer {
 				return true
@@ -130,48 +130,6 @@ func (s *Store) visitLogBackward(positions Range, level mergelog.DecodeLevel, vi
 			if !visit(source, int(end-1-source.First)) {
 				return nil
 			}
-		}
-	}
-	return nil
-}
-
-// ContextComparison finds forks between this replica's context and a peer's, before a state merge relies on their dots.
-type ContextComparison struct {
-	Forks Forks
-	// Unverified are blocks after the common base that the peer's context counts. If the peer lacks one, its writer has forked.
-	Unverified []block.Ref
-}
-
-// Compare adds an entry of the peer's context to c. The peer has the first baseEnd blocks of the log.
-func (s *Store) Compare(c *ContextComparison, theirs ContextEntry, baseEnd uint64, maxUnverified int) error {
-	mine, err := s.FindContextEntry(theirs.Writer)
-	if err != nil || mine.Count == 0 || theirs.Writer.IsSingle() || s.View().Forks.FindLimit(theirs.Writer) < mine.Count {
-		return err
-	}
-	switch {
-	case theirs.Count == mine.Count && theirs.Check != mine.Check, theirs.Count > mine.Count && theirs.Writer == block.Writer(s.localWriter.Load()):
-		c.Forks = c.Forks.Add(block.Dot{Writer: theirs.Writer}) // Where the branches part is not known.
-	case theirs.Count > mine.Count && mine.Position >= baseEnd && len(c.Unverified) < maxUnverified:
-		link, err := s.ReadLink(mine.Position)
-		if err == nil && link.Dot.Writer == theirs.Writer {
-			c.Unverified = append(c.Unverified, link.Ref())
-		} else if _, isSkipped := mergelog.FindUnreadable(err); !isSkipped {
-			return err
-		}
-	}
-	return nil
-}
-
-// CompareHeads adds the heads of a peer to c.
-func (s *Store) CompareHeads(c *ContextComparison, heads []block.Link) error {
-	for _, head := range heads {
-		isCounted, countError := s.CoversDot(head.Dot, head.Hash.ID().HashPrefix())
-		_, isMerged, err := s.findMerged(head.Ref(), 0)
-		if err = errors.Join(countError, err); err != nil {
-			return err
-		}
-		if isCounted && !isMerged {
-			c.Forks = c.Forks.Add(block.Dot{Writer: head.Dot.Writer})
 		}
 	}
 	return nil

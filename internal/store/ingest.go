@@ -15,7 +15,7 @@ import (
 // none of the counts were dropped because the staging area is at its limits.
 type IngestResult struct {
 	Merged, Staged, Duplicates int
-	// Unplaced are format 1 blocks that were dropped since they may be below the legacy horizon.
+	// Unplaced were dropped since they may be in a hole: format 1 blocks, and those of a forked writer.
 	Unplaced int
 }
 
@@ -154,7 +154,7 @@ func (s *Store) classify(p *pack.Pack, isUnverified bool) (*classification, erro
 
 func (s *Store) classifyExternal(classes *classification, p *pack.Pack, tableIndex int) error {
 	ref := p.GetLink(tableIndex).Ref()
-	position, isMerged, err := s.findParent(ref)
+	position, isMerged, err := s.findMerged(ref, 0)
 	if err != nil {
 		return err
 	}
@@ -180,19 +180,15 @@ func (s *Store) findState(id block.ID, isMerged bool) (blockState, error) {
 // the index only for a block without a new or recent parent.
 func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex int, isUnverified bool) error {
 	mergeable, isNew, minPosition := true, false, uint64(0)
-	// A pruned block with an ambiguous dot may merge again, and its children then only look new.
-	canInfer := len(s.frontier.Forks) == 0 || len(s.frontier.Holes) == 0
 	for _, parent := range p.Parents(tableIndex - p.ExternalCount) {
-		if isNew = isNew || classes.childless[parent] && canInfer; isNew && classes.allMerged {
+		if isNew = isNew || classes.childless[parent]; isNew && classes.allMerged {
 			break
 		}
 		state := classes.states[parent]
 		mergeable = mergeable && (state == stateMerged || state == stateToMerge)
-		if canInfer {
-			minPosition = max(minPosition, classes.positions[parent])
-		}
+		minPosition = max(minPosition, classes.positions[parent])
 	}
-	ref, state := p.GetLink(tableIndex).Ref(), stateAbsent
+	ref, state, isUnplaced := p.GetLink(tableIndex).Ref(), stateAbsent, false
 	if !isNew && (!defect.IsEnabled(defect.NoDuplicateCheck) || !mergeable || minPosition == 0) {
 		var isMerged bool
 		var err error
@@ -203,13 +199,16 @@ func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex 
 		if err == nil {
 			state, err = s.findState(ref.ID, isMerged)
 		}
+		if err == nil && state == stateAbsent {
+			isUnplaced, err = s.isUnplaced(ref, minPosition, isUnverified && ref.Dot.IsLegacy() && !s.isAboveLegacyHorizon(classes, p, tableIndex))
+		}
 		if err != nil {
 			return err
 		}
 	}
 	switch {
 	case state != stateAbsent:
-	case isUnverified && ref.Dot.IsLegacy() && !s.isAboveLegacyHorizon(classes, p, tableIndex):
+	case isUnplaced:
 		classes.unplacedCount++
 	case mergeable:
 		state = stateToMerge

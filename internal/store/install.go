@@ -14,7 +14,7 @@ import (
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
-// ErrSnapshotOutdated means that a peer's block or a fork arrived after StartInstallation. The caller starts another.
+// ErrSnapshotOutdated means that a peer's block or a fork arrived after the installation was prepared. The caller starts another.
 var ErrSnapshotOutdated = errors.New("blocks arrived during the installation of a snapshot")
 
 // Snapshot describes a peer's history. The versions of its state go to Installation.Add.
@@ -23,6 +23,8 @@ type Snapshot struct {
 	Heads      []block.Link
 	BlockCount uint64
 	Legacy     Legacy
+	// IsInexact is History.IsInexact of any peer whose versions the snapshot has.
+	IsInexact bool
 	// BaseEnd is the length of a prefix of the local log that the peer has merged.
 	BaseEnd uint64
 	// Context has every entry of the peer's context that counts a block outside that prefix.
@@ -31,6 +33,9 @@ type Snapshot struct {
 	CoveredWitness []block.Ref
 	// CoveredLegacy are the ascending log positions, from BaseEnd on, of other format 1 blocks that the peer is known to have merged.
 	CoveredLegacy []uint64
+	// ContainsStaged says whether the peer has merged a format 1 block that is staged here, or is a parent of one.
+	// The restaging drops those that it does not list, unless their parents prove them new.
+	ContainsStaged map[block.ID]bool
 }
 
 // SnapshotContext is a part of a peer's context. Its positions are unused.
@@ -52,7 +57,11 @@ type Installation struct {
 	start *View
 	// hasAllLegacy says that this replica has all format 1 blocks of the peer, and peerHasAllLegacy the reverse.
 	hasAllLegacy, peerHasAllLegacy bool
-	keys                           keyMerger
+	// addedHeads are the peer's heads that are not known to be merged here.
+	addedHeads []Head
+	// isInexact is History.IsInexact after the merge, for the keys so far.
+	isInexact bool
+	keys      keyMerger
 }
 
 // StartInstallation begins an installation. A store has one at a time, and the caller ends it with Commit or Discard.
@@ -70,6 +79,13 @@ func (s *Store) StartInstallation(snapshot Snapshot) (*Installation, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, link := range in.Heads {
+		if isMerged, err := s.IsMerged(link.Ref()); err != nil {
+			return nil, err
+		} else if !isMerged && (!link.Dot.IsLegacy() || !in.hasAllLegacy) {
+			in.addedHeads = append(in.addedHeads, Head{Link: link})
+		}
+	}
 	in.peerHasAllLegacy = slices.Equal(in.start.Legacy.Witness, snapshot.CoveredWitness)
 	if err := in.startKeys(); err != nil {
 		in.Discard()
@@ -86,6 +102,13 @@ func (s *Store) AreMerged(refs []block.Ref) (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// HasMergedRemoteFrom reports whether a peer's block has merged at position or later since Open.
+func (s *Store) HasMergedRemoteFrom(position uint64) bool {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	return s.remoteEnd > position
 }
 
 // Discard releases the installation. It is idempotent.
@@ -106,14 +129,14 @@ func (in *Installation) isMergedByPeer(dot block.Dot, hashPrefix, position uint6
 }
 
 // Commit switches to the merged state in one atomic ingestion, and returns the number of blocks that it stood in for.
-// Those form a hole at the end of the log. The staged blocks are then ingested again by the sweep.
+// Those, if any, form a hole at the end of the log. The staged blocks are then ingested again by the sweep.
 func (in *Installation) Commit() (skippedCount uint64, err error) {
 	s := in.store
 	merged, unstored := s.index.NewRun("snapshot-context"), s.index.NewRun("snapshot-unstored")
 	defer merged.Discard()
 	defer unstored.Discard()
 	defer in.Discard()
-	if err := in.finishKey(); err != nil {
+	if err := in.finishKeys(); err != nil {
 		return 0, err
 	}
 	gainedCount, err := in.writeContext(merged, unstored)
@@ -134,7 +157,7 @@ func (in *Installation) Commit() (skippedCount uint64, err error) {
 		return 0, err
 	}
 	skippedCount = next.End - s.frontier.End
-	if err := s.switchTo(next, in.keys.values, merged, unstored, in.keys.states); err != nil {
+	if err := in.switchTo(next, merged, unstored); err != nil {
 		return 0, s.reportFailure(err)
 	}
 	s.background.requestMaintenance()
@@ -175,77 +198,88 @@ func putMutations(run *index.Run, changes ...mergelog.Mutation) {
 	}
 }
 
-// mergeHeads returns the local heads that stay, and the peer's heads that are new.
-func (in *Installation) mergeHeads() (kept, added []Head, err error) {
-	isPeerHead := make(map[block.Hash]bool, len(in.Heads))
+// mergeHeads returns the local heads that stay, and whether they and the added ones may include a block that has a child.
+func (in *Installation) mergeHeads() (kept []Head, isUncertain bool, err error) {
+	isPeerHead, result := make(map[block.Hash]bool, len(in.Heads)), mergedSet{hasPeerOnly: len(in.addedHeads) > 0}
 	for _, link := range in.Heads {
 		isPeerHead[link.Hash] = true
-		_, isMerged, err := in.store.findMerged(link.Ref(), 0)
-		if err != nil {
-			return nil, nil, err
-		}
-		if !isMerged && (!link.Dot.IsLegacy() || !in.hasAllLegacy) {
-			added = append(added, Head{Link: link})
-		}
 	}
 	for _, head := range in.store.frontier.Heads {
 		isMerged, err := in.isMergedByPeer(head.Dot, head.Hash.ID().HashPrefix(), head.Position, false)
 		if err != nil {
-			return nil, nil, err
+			return nil, false, err
 		}
 		if !isMerged || isPeerHead[head.Hash] {
-			kept = append(kept, head)
+			kept, result.hasLocalOnly = append(kept, head), result.hasLocalOnly || !isPeerHead[head.Hash]
 		}
 	}
-	return kept, added, nil
+	heads := slices.Concat(kept, in.addedHeads)
+	result.hasSuspect = len(heads) > 1 && slices.ContainsFunc(heads, func(head Head) bool { return in.start.IsSuspect(head.Dot) })
+	return kept, in.isUncertain(result), nil
 }
 
-// makeFrontier returns the frontier after the merge, or nil if the peer has nothing new. The caller holds commitMutex.
+// makeFrontier returns the frontier after the merge, or nil if that changes nothing. The caller holds commitMutex.
 func (in *Installation) makeFrontier(gainedCount uint64) (*frontier.Frontier, error) {
-	kept, added, err := in.mergeHeads()
-	if len(added) == 0 {
+	next := *in.store.frontier
+	kept, hasUncertainHeads, err := in.mergeHeads()
+	isInexact := in.isInexact || hasUncertainHeads
+	if err != nil || len(in.addedHeads) == 0 && isInexact == next.IsInexact && len(kept) == len(next.Heads) && !in.keys.hasRemovals {
 		return nil, err
 	}
-	next := *in.store.frontier
+	next.Heads, next.IsInexact = kept, isInexact
+	if len(in.addedHeads) > 0 {
+		in.appendHole(&next, gainedCount)
+		// A head that has been added again would make its format 1 children look new.
+		if !in.hasAllLegacy || hasUncertainHeads && next.LegacyHorizon.End > 0 {
+			next.LegacyHorizon, next.HasStaleLegacyHorizon = next.Horizon, hasUncertainHeads
+		}
+	}
+	next.ApplyMutation(next.History.MakeMutation())
+	next.Staging = next.Staging.StartRestaging()
+	return &next, nil
+}
+
+func (in *Installation) appendHole(next *frontier.Frontier, gainedCount uint64) {
 	if !in.hasAllLegacy {
 		next.Legacy.BlockCount = max(next.Legacy.BlockCount, in.Legacy.BlockCount)
 		gainedCount += next.Legacy.BlockCount - in.start.Legacy.BlockCount
 	}
 	// The sum is exact, unless the two sides have forks or different format 1 blocks.
+	added := in.addedHeads
 	hole := Hole{Stamp: in.start.End, Heads: added}
 	hole.First, hole.End = next.End, max(next.End+max(gainedCount, uint64(len(added))), in.BlockCount)
 	for i := range added {
 		added[i].Position = hole.End - uint64(len(added)-i)
 	}
-	next.Genesis, next.End, next.Heads = in.Genesis, hole.End, slices.Concat(kept, added)
-	history := next.History
-	history.Holes, history.Horizon = append(slices.Clone(history.Holes), hole), Prefix{End: next.End, Heads: next.Heads}
+	next.Genesis, next.End, next.Heads = in.Genesis, hole.End, slices.Concat(next.Heads, added)
+	next.Holes, next.Horizon = append(slices.Clone(next.Holes), hole), Prefix{End: next.End, Heads: next.Heads}
 	if !in.hasAllLegacy {
-		history.LegacyHorizon, next.Legacy.Witness = history.Horizon, in.Legacy.Witness
+		next.Legacy.Witness = in.Legacy.Witness
 		if !in.peerHasAllLegacy {
 			next.Legacy.Witness = ListRefs(next.Heads)
 		}
 	}
-	next.ApplyMutation(history.MakeMutation())
-	next.Staging = next.Staging.StartRestaging()
-	return &next, nil
 }
 
 // switchTo commits next with the prepared runs. The caller holds commitMutex, and everything is in the index.
-func (s *Store) switchTo(next *frontier.Frontier, values *index.Run, others ...*index.Run) error {
+func (in *Installation) switchTo(next *frontier.Frontier, contexts ...*index.Run) error {
+	s, values := in.store, in.keys.values
 	nextSegment := s.writer.ID().Number + 1
 	run, blocks := s.index.NewRun("snapshot"), s.index.NewRun("snapshot-blocks")
 	run.ChangesReads = true
 	state.Checkpoint{FirstSegment: nextSegment, FirstObsolete: nextSegment, Frontier: next.AppendCheckpoint(nil)}.PutInto(run)
 	putMutations(run, next.History.MakeMutation(), next.Staging.GetCounters().MakeMutation())
+	in.putStagedAnswers(blocks, keyspace.PrunedBlock, true)
 	for _, prefix := range []byte{keyspace.Missing, keyspace.StagedTip} {
 		blocks.DeleteRange([]byte{prefix}, []byte{prefix + 1})
 	}
-	putLegacyPositions(blocks, next.Holes[len(next.Holes)-1].Heads)
+	putLegacyPositions(blocks, in.addedHeads)
+	blocks.DeleteRange([]byte{keyspace.UnmergedBlock}, []byte{keyspace.UnmergedBlock + 1})
+	in.putStagedAnswers(blocks, keyspace.UnmergedBlock, false)
 	err := s.state.InstallValues(values, next.End, func() error {
 		s.switchMutex.Lock()
 		defer s.switchMutex.Unlock()
-		if err := run.Commit(append(others, blocks, values)...); err != nil {
+		if err := run.Commit(append(contexts, blocks, in.keys.states, values)...); err != nil {
 			return err
 		}
 		s.syncMutex.Lock()

@@ -40,6 +40,11 @@ type keyMerger struct {
 	// key is the current key. local has its local versions that the peer's have not passed, the lowest last.
 	key   []byte
 	local []Entry
+	// result describes the versions of key that are live after the merge, so far. isLastSuspect describes the highest.
+	result        mergedSet
+	isLastSuspect bool
+	// hasRemovals says that a local version of some key is superseded.
+	hasRemovals bool
 	// superseded has sorted hashes of the versions that local blocks after the base supersede. It
 	// stands in for the context where a version has no dot, or one that the context may not count.
 	superseded []uint64
@@ -101,6 +106,7 @@ func (in *Installation) Add(theirs SnapshotVersion) error {
 	}
 	if last := len(m.local) - 1; last >= 0 && m.local[last].Version == theirs.Version {
 		m.local = m.local[:last]
+		in.recordLiveVersion(theirs.Dot)
 		return nil
 	}
 	if isNew, err := in.isNew(theirs); !isNew {
@@ -109,6 +115,8 @@ func (in *Installation) Add(theirs SnapshotVersion) error {
 	if theirs.Content == nil {
 		return fmt.Errorf("%w: version %s of key %.64q", ErrMissingContent, theirs.Version, theirs.Key)
 	}
+	in.recordLiveVersion(theirs.Dot)
+	m.result.hasPeerOnly = true
 	m.indexKey = keyspace.AppendVersionKey(m.indexKey[:0], keyspace.State, m.key, theirs.Version)
 	m.buffer = Entry{Dot: theirs.Dot, Position: in.start.End, Operation: state.InstalledOperation, Deleted: theirs.Deleted}.AppendValue(m.buffer[:0])
 	m.states.Put(m.indexKey, m.buffer)
@@ -117,16 +125,22 @@ func (in *Installation) Add(theirs SnapshotVersion) error {
 	return nil
 }
 
+// recordLiveVersion takes the next version of the result. A superseded version is never the winner, since its successor is later.
+func (in *Installation) recordLiveVersion(dot block.Dot) {
+	m := &in.keys
+	m.result.hasSuspect, m.isLastSuspect = m.result.hasSuspect || m.isLastSuspect, in.start.IsSuspect(dot)
+}
+
 // isNew reports whether a version that is not live here has never been merged here.
 func (in *Installation) isNew(theirs SnapshotVersion) (bool, error) {
 	m := &in.keys
-	if theirs.Version == (block.Version{}) {
+	if theirs.Version == (block.Version{}) || len(in.addedHeads) == 0 {
 		return false, nil
 	}
 	if in.start.End == 0 {
 		return true, nil
 	}
-	if theirs.Dot.IsLegacy() || in.start.Forks.IsAmbiguous(theirs.Dot) {
+	if in.start.IsSuspect(theirs.Dot) {
 		_, isSuperseded := slices.BinarySearch(m.superseded, m.hashVersion(m.key, theirs.Version))
 		if isSuperseded || theirs.Content == nil || theirs.Dot.IsLegacy() && in.hasAllLegacy {
 			return false, nil
@@ -145,19 +159,37 @@ func (in *Installation) startKey(key []byte) (err error) {
 	for m.nextKey != nil && bytes.Compare(m.nextKey, key) <= 0 && err == nil {
 		if bytes.Equal(m.nextKey, key) {
 			m.local = append(m.local, m.nextVersions...)
+		} else {
+			in.passUnlistedKey()
 		}
 		m.nextKey, m.nextVersions, err = m.scanner.Next()
 	}
 	return err
 }
 
+func (in *Installation) passUnlistedKey() {
+	in.isInexact = in.isInexact || in.start.IsInexact && in.start.HasSuspectConflict(in.keys.nextVersions)
+}
+
 func (in *Installation) finishKey() error {
-	for len(in.keys.local) > 0 {
+	m := &in.keys
+	for len(m.local) > 0 {
 		if err := in.passLocalVersion(); err != nil {
 			return err
 		}
 	}
+	in.isInexact = in.isInexact || in.isUncertain(m.result)
+	m.result, m.isLastSuspect = mergedSet{}, false
 	return nil
+}
+
+func (in *Installation) finishKeys() error {
+	m, err := &in.keys, in.finishKey()
+	for err == nil && m.nextKey != nil && in.start.IsInexact && !in.isInexact {
+		in.passUnlistedKey()
+		m.nextKey, m.nextVersions, err = m.scanner.Next()
+	}
+	return err
 }
 
 // passLocalVersion takes a version that the peer does not have. If the peer has merged its block, it is superseded.
@@ -166,11 +198,14 @@ func (in *Installation) passLocalVersion() error {
 	entry := m.local[len(m.local)-1]
 	m.local = m.local[:len(m.local)-1]
 	isSuperseded, err := in.isMergedByPeer(entry.Dot, entry.Version.HashPrefix, entry.Position, entry.IsInstalled())
-	if isSuperseded {
-		m.indexKey = keyspace.AppendVersionKey(m.indexKey[:0], keyspace.State, m.key, entry.Version)
-		m.states.Put(m.indexKey, nil)
-		m.indexKey[0] = keyspace.Value
-		m.values.Put(m.indexKey, nil)
+	if !isSuperseded {
+		in.recordLiveVersion(entry.Dot)
+		m.result.hasLocalOnly = true
+		return err
 	}
+	m.indexKey, m.hasRemovals = keyspace.AppendVersionKey(m.indexKey[:0], keyspace.State, m.key, entry.Version), true
+	m.states.Put(m.indexKey, nil)
+	m.indexKey[0] = keyspace.Value
+	m.values.Put(m.indexKey, nil)
 	return err
 }

@@ -55,9 +55,10 @@ func (s *Store) isAboveLegacyHorizon(classes *classification, p *pack.Pack, tabl
 	return slices.ContainsFunc(p.Parents(tableIndex-p.ExternalCount), func(parent uint16) bool {
 		switch classes.states[parent] {
 		case stateAbsent:
-			return !p.Dots[parent].IsLegacy()
+			return !s.latest.IsSuspect(p.Dots[parent])
 		case stateMerged:
-			return classes.positions[parent] >= horizon.End || slices.ContainsFunc(horizon.Heads, func(head Head) bool { return head.Hash == p.Table[parent] })
+			return classes.positions[parent] >= horizon.End ||
+				!s.frontier.HasStaleLegacyHorizon && slices.ContainsFunc(horizon.Heads, func(head Head) bool { return head.Hash == p.Table[parent] })
 		default:
 			return true
 		}
@@ -69,6 +70,15 @@ func putLegacyPositions(run *index.Run, heads []Head) {
 	for _, head := range slices.SortedFunc(slices.Values(heads), func(a, b Head) int { return block.CompareHashes(a.Hash, b.Hash) }) {
 		if head.Dot.IsLegacy() {
 			run.Put([]byte(keyspace.MakeIDKey(keyspace.Position, head.Hash.ID())), codec.AppendUints(nil, head.Position))
+		}
+	}
+}
+
+// putStagedAnswers adds a key with prefix to run for each block of Snapshot.ContainsStaged that has the answer isContained.
+func (in *Installation) putStagedAnswers(run *index.Run, prefix byte, isContained bool) {
+	for _, id := range slices.SortedFunc(maps.Keys(in.ContainsStaged), keyspace.CompareIDs) {
+		if in.ContainsStaged[id] == isContained {
+			run.Put([]byte(keyspace.MakeIDKey(prefix, id)), keyspace.Present)
 		}
 	}
 }

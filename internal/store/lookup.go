@@ -40,18 +40,18 @@ func (s *Store) findMerged(ref block.Ref, minPosition uint64) (position uint64, 
 	return unknownPosition, found, err
 }
 
-// findParent is findMerged for a parent. An ambiguous block that was pruned before its fork was
-// known has no name of its own. It counts as merged, since its children would wait for ever.
-func (s *Store) findParent(ref block.Ref) (position uint64, found bool, err error) {
-	position, found, err = s.findMerged(ref, 0)
-	if found || err != nil || !s.frontier.Forks.IsAmbiguous(ref.Dot) {
-		return position, found, err
+// isUnplaced reports whether a block that findMerged has not found must be dropped, since it may be in a hole all the same. The caller holds commitMutex.
+func (s *Store) isUnplaced(ref block.Ref, minPosition uint64, mayBeBelowLegacyHorizon bool) (bool, error) {
+	if mayBeBelowLegacyHorizon {
+		value, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.UnmergedBlock, ref.ID))
+		return value == nil, err
 	}
-	if isStaged, err := s.isStaged(ref.ID); isStaged || err != nil {
-		return unknownPosition, false, err
+	if minPosition >= s.frontier.Horizon.End || !s.frontier.Forks.IsAmbiguous(ref.Dot) {
+		return false, nil
 	}
-	found, err = s.isCounted(causal.Unstored, ref.Dot, ref.ID.HashPrefix())
-	return unknownPosition, found, err
+	// An ambiguous block has no name if it entered a hole before its fork was known.
+	unstored, err := s.findEntry(causal.Unstored, ref.Dot.Writer)
+	return ref.Dot.Sequence <= unstored.Count, err
 }
 
 // FindPosition returns the log position of a block that is merged, durable and known by hash. It may be in a hole.

@@ -35,6 +35,9 @@ func (s *Store) NewPin() (*Pin, error) {
 // Contains reports whether a block is part of the pinned history.
 func (p *Pin) Contains(ref block.Ref) (bool, error) {
 	position, found, err := p.store.findMerged(ref, 0)
+	if entry, isShort := parseShortRef(ref); isShort && !found && err == nil {
+		position, found, err = p.store.findLastBlock(entry)
+	}
 	switch {
 	case !found || err != nil || position >= p.View.End:
 		return false, err

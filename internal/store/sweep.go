@@ -3,13 +3,14 @@ package store
 import (
 	"fmt"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/staging"
 )
 
 func (s *Store) getStagingReader() staging.Reader {
-	return staging.Reader{GetValue: s.state.GetLatest, FindParent: s.findParent}
+	return staging.Reader{GetValue: s.state.GetLatest, FindParent: func(ref block.Ref) (uint64, bool, error) { return s.findMerged(ref, 0) }}
 }
 
 // sweepStaging examines one staged pack, and merges its ready blocks. It reports false if no sweep is due. The caller holds commitMutex.

@@ -28,7 +28,8 @@ var errNoPin = errors.New("every pinned view is in use, and none suits the reque
 // pinnedView is a snapshot that this node offers.
 type pinnedView struct {
 	*store.Pin
-	// targetChunk describes it.
+	// digest is that of its target, which targetChunk describes.
+	digest      block.ID
 	targetChunk []byte
 	cache       *snapshot.Cache
 	// snapshotServer.mutex guards these.
@@ -93,12 +94,12 @@ func (r *Replica) findPin(request *wire.SnapshotOpen) (found *pinnedView, isSuit
 		if view.isUnreadable || !view.View.Forks.Includes(current.Forks) {
 			continue
 		}
-		if found = view; view.View.Digest() == request.Digest {
+		if found = view; view.digest == request.Digest {
 			return view, true
 		}
 	}
-	if found == nil || found.View.End == current.End {
-		return found, found != nil
+	if found == nil || found.View.SnapshotCount != current.SnapshotCount || found.View.End == current.End {
+		return found, found != nil && found.View.SnapshotCount == current.SnapshotCount
 	}
 	// A shared view must cover every hole, and nearly all that the receiver lacks.
 	end := found.View.End
@@ -125,7 +126,7 @@ func (r *Replica) addPin() (*pinnedView, error) {
 	server.pinCount++
 	target := snapshot.NewTarget(pin.View)
 	cache := snapshot.NewCache(r.config.FS, r.config.FS.PathJoin(r.getCacheDirectory(), fmt.Sprint(server.pinCount)), pack.TargetBytes)
-	view := &pinnedView{Pin: pin, targetChunk: target.EncodeChunk(), cache: cache}
+	view := &pinnedView{Pin: pin, digest: target.Digest, targetChunk: target.EncodeChunk(), cache: cache}
 	server.pins = append(server.pins, view)
 	return view, nil
 }

@@ -107,7 +107,7 @@ func (s *Session) startTarget(request *wire.SnapshotOpen) error {
 		return err
 	}
 	s.openView = view
-	if request.NeedsTarget || request.Digest != view.View.Digest() {
+	if request.NeedsTarget || request.Digest != view.digest {
 		s.sender.StartChunk(view.targetChunk, true, request.Partials)
 		return nil
 	}

@@ -35,6 +35,11 @@ type History struct {
 	Horizon Prefix
 	// LegacyHorizon is the prefix whose format 1 blocks may be unknown by hash. They have no dot either.
 	LegacyHorizon Prefix
+	// HasStaleLegacyHorizon says that a head of LegacyHorizon may have a child in that prefix.
+	HasStaleLegacyHorizon bool
+	// IsInexact says that a state merge could not tell whether one side had merged a block, of format 1 or of a forked writer.
+	// A superseded version of such a block may show as a conflict, and the block as a head, until a state merge from an exact peer.
+	IsInexact bool
 }
 
 // FindNextHole returns the first hole that ends after position.
@@ -91,6 +96,7 @@ func (h *History) MakeMutation() mergelog.Mutation {
 	for _, hole := range h.Holes {
 		value = appendHeads(codec.AppendUints(value, hole.Stamp, hole.First, hole.End), hole.Heads)
 	}
+	value = codec.AppendBool(codec.AppendBool(value, h.HasStaleLegacyHorizon), h.IsInexact)
 	return mergelog.Mutation{Key: keyspace.History, Value: value}
 }
 
@@ -106,6 +112,7 @@ func (f *Frontier) readHistory(reader *codec.Reader) {
 		for range reader.Count(reader.Len()) {
 			h.Holes = append(h.Holes, Hole{Stamp: reader.Uint(), Range: mergelog.Range{First: reader.Uint(), End: reader.Uint()}, Heads: readHeads(reader)})
 		}
+		h.HasStaleLegacyHorizon, h.IsInexact = reader.Bool(), reader.Bool()
 	}
 	f.History, f.holeHeads = h, make(map[block.ID]uint64)
 	for _, hole := range h.Holes {

@@ -10,7 +10,7 @@ import (
 )
 
 // The key spaces of the index. Commits change those up to StagedBlock as
-// mutations; a checkpoint derives the next three; the value copier writes the rest.
+// mutations; a checkpoint derives Position, Location and State; the value copier writes Value.
 const (
 	Checkpoint      = "ac" // frontier and first unreplayed segment
 	Forks           = "af" // the forked writers
@@ -29,10 +29,11 @@ const (
 	StagedPack  = 'g' // + staged pack number: the pack
 	StagedBlock = 'h' // + block ID: its staged pack
 
-	Position = 'i'                   // + block ID: log position
-	Location = 'p'                   // + last position of a pack: location
-	State    = index.VersionedPrefix // + key + version: Entry
-	Value    = index.ValuePrefix     // + key + version: author and value
+	Position      = 'i'                   // + block ID: log position
+	UnmergedBlock = 'k'                   // + block ID: a staged format 1 block that is known not to be below the legacy horizon
+	Location      = 'p'                   // + last position of a pack: location
+	State         = index.VersionedPrefix // + key + version: Entry
+	Value         = index.ValuePrefix     // + key + version: author and value
 
 	ValueEnd = "w" // log position up to which values are copied
 )

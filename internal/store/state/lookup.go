@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sort"
@@ -27,6 +28,27 @@ func (d *DB) FindPosition(id block.ID, minPosition uint64) (position uint64, fou
 	}
 	value, err := d.index.Get([]byte(keyspace.MakeIDKey(keyspace.Position, id)))
 	return codec.NewReader(value).Uint(), value != nil, err
+}
+
+// FindPositionsByCheck is FindPosition for all blocks whose hashes start with check.
+func (d *DB) FindPositionsByCheck(check uint32) (positions []uint64, err error) {
+	d.mutex.RLock()
+	for _, table := range []*Memtable{d.active, d.frozen} {
+		if table != nil {
+			table.hashSlots.find(hashCheck(uint64(check)<<32), func(index int) bool {
+				if uint32(table.hashBlock(index)>>32) == check {
+					positions = append(positions, table.base+uint64(index))
+				}
+				return false
+			})
+		}
+	}
+	d.mutex.RUnlock()
+	err = d.index.Visit(binary.BigEndian.AppendUint32([]byte{keyspace.Position}, check), func(_, value []byte) error {
+		positions = append(positions, codec.NewReader(value).Uint())
+		return nil
+	})
+	return positions, err
 }
 
 // FindRecentLink returns the hash and the dot of the block at position, if a memtable has it.

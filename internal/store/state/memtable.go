@@ -59,7 +59,7 @@ func (m *Memtable) reserveSlots(lock sync.Locker) {
 		return
 	}
 	hashSlots, keySlots := m.hashSlots, m.state.slots
-	hashSlots.reserve(m.hashes.length, catchUpSlotCapacity, m.hashBlock)
+	hashSlots.reserve(m.hashes.length, catchUpSlotCapacity, m.hashSlot)
 	runtime.Gosched()
 	keySlots.reserve(m.state.chains.length, catchUpSlotCapacity, m.state.hashKeyAt)
 	lock.Lock()
@@ -141,12 +141,12 @@ func (m *Memtable) applyMerge(merged *mergelog.Pack, at mergelog.Location) {
 		m.hashes.appendElement(hash)
 		m.dots.appendElement(merged.Dots[merged.ExternalCount+i])
 	}
-	m.hashSlots.insertAll(first, m.hashes.length, m.hashBlock)
+	m.hashSlots.insertAll(first, m.hashes.length, m.hashSlot)
 	keyHashes := m.state.hashKeys(merged.Blocks)
 	for i := range merged.Blocks {
 		content, offset := &merged.Blocks[i], first+i
 		isRecent := func(prefix uint64) bool {
-			return m.hashSlots.find(prefix, func(index int) bool { return index <= offset && m.hashBlock(index) == prefix }) >= 0
+			return m.hashSlots.find(hashCheck(prefix), func(index int) bool { return index <= offset && m.hashBlock(index) == prefix }) >= 0
 		}
 		for j := range content.Operations {
 			version := content.GetVersion(j, m.getHash(offset))
@@ -160,12 +160,17 @@ func (m *Memtable) getHash(index int) *block.Hash { return m.hashes.getElement(u
 
 func (m *Memtable) hashBlock(index int) uint64 { return binary.BigEndian.Uint64(m.getHash(index)[:]) }
 
+func (m *Memtable) hashSlot(index int) uint64 { return hashCheck(m.hashBlock(index)) }
+
+// hashCheck uses only the first 4 bytes of hashPrefix, so that the check of a context entry finds its block too.
+func hashCheck(hashPrefix uint64) uint64 { return hashPrefix>>32<<32 | hashPrefix>>32 }
+
 // findPosition returns the log position of a block. m may be nil.
 func (m *Memtable) findPosition(id block.ID) (uint64, bool) {
 	if m == nil {
 		return 0, false
 	}
-	index := m.hashSlots.find(binary.BigEndian.Uint64(id[:]), func(index int) bool { return m.getHash(index).ID() == id })
+	index := m.hashSlots.find(hashCheck(id.HashPrefix()), func(index int) bool { return m.getHash(index).ID() == id })
 	return m.base + uint64(index), index >= 0
 }
 

@@ -1,0 +1,107 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// fetchListedKeys requests, whole, the keys that a difference cannot bring up to date: first the stale ones, and then the suspect ones.
+func (d *Download) fetchListedKeys(ctx context.Context) (_ *Step, err error) {
+	p := &d.progress
+	if len(d.listedKeys) == 0 && p.NeedsCheck {
+		if d.listedKeys, err = d.findStaleKeys(ctx); err == nil && len(d.listedKeys) == 0 {
+			p.NeedsCheck, p.NeedsLegacyCheck, p.ListedThrough, d.isSaved = false, false, nil, false
+		}
+	}
+	if len(d.listedKeys) == 0 && err == nil && !p.HasListedSuspects && d.destination.View().IsInexact {
+		d.listedKeys, err = d.findSuspectKeys(ctx)
+		p.HasListedSuspects = err == nil && len(d.listedKeys) == 0
+	}
+	if err != nil {
+		d.listedKeys = nil
+	}
+	if len(d.listedKeys) == 0 {
+		return nil, err
+	}
+	// A restart repeats the search, which may no longer find the partial key.
+	first, isListed := slices.BinarySearchFunc(d.listedKeys, p.Partial.Key, bytes.Compare)
+	if !isListed {
+		first, p.Partial = 0, partialKey{}
+	}
+	request, size := &Request{Interval: Interval{After: p.ListedThrough}}, 0
+	for i := first; i < len(d.listedKeys) && size < maxListedBytes; i++ {
+		request.Keys, request.Through, size = append(request.Keys, d.listedKeys[i]), d.listedKeys[i], size+len(d.listedKeys[i])+1
+	}
+	d.continuePartialKey(request)
+	return &Step{Request: request}, nil
+}
+
+// maxFoundBytes limits the keys that one search returns.
+const maxFoundBytes, keyOverheadBytes = 2 << 20, 32
+
+// findStaleKeys returns the next keys after ListedThrough whose stored versions are not those of the current target.
+//
+// A key that the target did not send has no version outside an earlier target. If the target also contains every stored
+// version of it, both have the same live versions. Otherwise the key is stale, as is one that lacks a content that is needed.
+func (d *Download) findStaleKeys(ctx context.Context) (keys [][]byte, err error) {
+	p, forks, size := d.getPass(), d.destination.View().Forks, 0
+	file, err := d.openContext(p)
+	if err != nil {
+		return nil, err
+	}
+	hasLegacy, err := d.destination.AreMerged(p.Target.Legacy.Witness)
+	if err != nil {
+		return nil, err
+	}
+	isStale := func(version store.SnapshotVersion) (bool, error) {
+		if version.Dot.IsLegacy() {
+			return d.progress.NeedsLegacyCheck || version.Version == block.Version{} || version.Content == nil && !hasLegacy, nil
+		}
+		dot, hashPrefix := forks.Resolve(version.Dot, version.Version.HashPrefix), version.Version.HashPrefix
+		entry, err := file.Find(dot.Writer)
+		if err != nil || entry.Count > 0 && !entry.Covers(dot, hashPrefix) {
+			return true, err
+		}
+		if entry.Count > 0 && version.Content != nil {
+			return false, nil
+		}
+		// A writer that is absent from the target's entries has no block there outside the base.
+		mine, err := d.destination.FindContextEntry(dot.Writer)
+		return !mine.Covers(dot, hashPrefix) || entry.Count == 0 && mine.Position >= p.BaseEnd, err
+	}
+	err = d.visitVersions(ctx, func(version store.SnapshotVersion) (bool, error) {
+		if bytes.Compare(version.Key, d.progress.ListedThrough) <= 0 || len(keys) > 0 && bytes.Equal(version.Key, keys[len(keys)-1]) {
+			return true, nil
+		}
+		isStale, err := isStale(version)
+		if isStale {
+			keys, size = append(keys, slices.Clone(version.Key)), size+len(version.Key)+keyOverheadBytes
+		}
+		return size < maxFoundBytes, err
+	})
+	return keys, err
+}
+
+// findSuspectKeys returns the next local keys after ListedThrough that may have a superseded version; see store.View.IsSuspect.
+func (d *Download) findSuspectKeys(ctx context.Context) (keys [][]byte, err error) {
+	view := d.destination.View()
+	scanner, err := d.destination.NewScanner(nil, d.progress.ListedThrough)
+	if err != nil {
+		return nil, err
+	}
+	defer scanner.Close()
+	for size := 0; size < maxFoundBytes && ctx.Err() == nil; {
+		key, live, err := scanner.Next()
+		if key == nil {
+			return keys, err
+		}
+		if view.HasSuspectConflict(live) {
+			keys, size = append(keys, slices.Clone(key)), size+len(key)+keyOverheadBytes
+		}
+	}
+	return keys, ctx.Err()
+}

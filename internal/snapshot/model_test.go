@@ -1,0 +1,410 @@
+package snapshot
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestModel")
+	seedCount = flag.Uint64("seeds", 48, "the number of seeds of TestModel")
+)
+
+// TestModel is the executable model of format 2. It applies random steps to real stores, and compares each with an oracle that has the whole DAG.
+func TestModel(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, seed)
+			defer m.close()
+			for range 120 {
+				m.runStep()
+			}
+			m.converge()
+		})
+	}
+}
+
+type model struct {
+	oracle
+	random   *rand.Rand
+	members  []*member
+	keyCount int
+	// Without both, every replica must equal the oracle at all times.
+	hasLegacy, hasClones bool
+	// sharesChunks lets requests use the sender's cache, which may send more than they need.
+	sharesChunks bool
+	// steps is the trace that a failure prints.
+	steps []string
+}
+
+// member is one device of the model. Its store changes with each restart.
+type member struct {
+	*replica
+	disk *faultyDisk
+	// merged is the history that the store was last seen to have. delivered has every block that it was given.
+	merged, delivered *blockSet
+	// installing, if set, is a target that the next check may find merged, as a whole.
+	installing *blockSet
+	// lastLocal is the last block that this process has written. isCloned says that it is the last one of the process that this one is a clone of.
+	lastLocal *oracleBlock
+	isCloned  bool
+	backup    *diskImage
+	// senders are the open pins of the store.
+	senders  []*sender
+	transfer *transfer
+}
+
+type diskImage struct {
+	fs                *vfs.MemFS
+	merged, delivered *blockSet
+}
+
+// faultyDisk counts down the write operations until the disk is full or loses power.
+type faultyDisk struct {
+	memory                     *vfs.MemFS
+	untilFull, untilPowerLoss  atomic.Int64
+	isFull                     atomic.Bool
+	image                      atomic.Pointer[vfs.MemFS]
+	unsyncedPercent, imageSeed atomic.Int64
+}
+
+func (d *faultyDisk) takeImage() *vfs.MemFS {
+	return d.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(d.unsyncedPercent.Load()), RNG: rand.New(rand.NewPCG(uint64(d.imageSeed.Load()), 0))})
+}
+
+func (d *faultyDisk) intercept(operation errorfs.Op) error {
+	if operation.Kind.ReadOrWrite() != errorfs.OpIsWrite || operation.Kind == errorfs.OpRemove || operation.Kind == errorfs.OpRemoveAll {
+		return nil
+	}
+	if d.untilPowerLoss.Add(-1) == 0 {
+		d.image.Store(d.takeImage())
+	}
+	if d.untilFull.Add(-1) == 0 {
+		d.isFull.Store(true)
+	}
+	if d.isFull.Load() {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func newModel(t *testing.T, seed uint64) *model {
+	random := rand.New(rand.NewPCG(seed, 0))
+	m := &model{
+		oracle: oracle{t: t, byHash: make(map[block.Hash]*oracleBlock)}, random: random, keyCount: 4 << random.IntN(5),
+		hasLegacy: seed&1 != 0, hasClones: seed&2 != 0, sharesChunks: seed&4 != 0,
+	}
+	for index := range 3 + random.IntN(2) {
+		m.members = append(m.members, &member{replica: &replica{t: t, name: fmt.Sprint("replica-", index)}})
+		m.restart(m.members[index], &diskImage{vfs.NewCrashableMem(), &blockSet{}, &blockSet{}})
+	}
+	founder := m.members[0]
+	if !m.hasLegacy {
+		m.writeLocally(founder, &store.Write{Author: founder.name})
+		return m
+	}
+	// The replicas have diverged before their upgrade.
+	genesis := m.add(block.Block{Time: 1, Author: []byte(founder.name)}, nil)
+	for _, r := range m.members[:len(m.members)-1] {
+		m.deliver(r, []*oracleBlock{genesis})
+	}
+	for range random.IntN(40) {
+		if r, peer := m.choosePair(); random.IntN(3) == 0 {
+			m.sendBlocks(r, peer, 0)
+		} else {
+			m.writeLegacy(r)
+		}
+	}
+	return m
+}
+
+func (m *model) close() {
+	if m.t.Failed() {
+		m.t.Log("steps:\n" + strings.Join(m.steps, "\n"))
+		for _, r := range m.members {
+			if r.Store != nil {
+				view := r.View()
+				m.t.Logf("%s: %d blocks, forks %v, heads %s, isInexact %v", r.name, view.End, view.Forks, formatHeads(view.Heads), view.IsInexact)
+				for _, hole := range view.Holes {
+					m.t.Logf("  hole %v, stamp %d, heads %s", hole.Range, hole.Stamp, formatHeads(hole.Heads))
+				}
+			}
+		}
+	}
+	for _, r := range m.members {
+		m.stop(r)
+	}
+}
+
+func formatHeads(heads []store.Head) (text string) {
+	for _, head := range heads[:min(len(heads), 8)] {
+		text += fmt.Sprintf("%s@%d ", head.Dot, head.Position)
+	}
+	return text
+}
+
+func (m *model) logf(format string, arguments ...any) {
+	m.steps = append(m.steps, fmt.Sprintf(format, arguments...))
+}
+
+func (m *model) choosePair() (r, peer *member) {
+	order := m.random.Perm(len(m.members))
+	return m.members[order[0]], m.members[order[1]]
+}
+
+func (m *model) runStep() {
+	r, peer := m.choosePair()
+	switch choice := m.random.IntN(100); {
+	case choice < 30:
+		m.write(r, 1+m.random.IntN(4))
+	case choice < 31:
+		m.write(r, 300) // Past frontier.PrefixHeadsInterval, so that the log has prefixes besides the whole.
+	case choice < 32 && m.random.IntN(4) == 0:
+		m.addManyHeads(r)
+	case choice < 35 && m.hasLegacy:
+		m.writeLegacy(r)
+	case choice < 52:
+		m.sendBlocks(r, peer, []int{0, 0, 10, 50}[m.random.IntN(4)])
+	case choice < 82:
+		m.advanceTransfer(r, peer)
+	case choice < 87:
+		m.prune(r)
+	case choice < 90:
+		m.logf("%s loses power", r.name)
+		m.restart(r, m.takeImage(r))
+	case choice < 92:
+		m.logf("%s restarts", r.name)
+		m.stop(r)
+		m.restart(r, m.takeImage(r))
+	case choice < 94:
+		m.logf("%s is backed up", r.name)
+		r.backup = m.takeImage(r)
+	case choice < 96 && r.backup != nil:
+		m.logf("%s is restored", r.name)
+		m.restart(r, &diskImage{r.backup.fs.CrashClone(vfs.CrashCloneCfg{}), r.backup.merged, r.backup.delivered})
+	case choice < 97:
+		m.logf("%s gets an empty disk", r.name)
+		m.restart(r, &diskImage{vfs.NewCrashableMem(), &blockSet{}, &blockSet{}})
+	case m.hasClones && peer.lastLocal != nil:
+		m.logf("%s becomes a clone of the running %s at %s", r.name, peer.name, peer.lastLocal.Dot)
+		m.restart(r, m.takeImage(peer))
+		r.lastLocal, r.isCloned = peer.lastLocal, true
+	}
+}
+
+func (m *model) takeImage(r *member) *diskImage {
+	return &diskImage{r.disk.takeImage(), r.merged, r.delivered}
+}
+
+func (m *model) stop(r *member) {
+	if r.Store == nil {
+		return
+	}
+	var err error
+	if r.transfer != nil {
+		err = r.transfer.download.Close()
+	}
+	for _, s := range r.senders {
+		err = errors.Join(err, s.close())
+	}
+	err = errors.Join(err, r.Close())
+	r.Store, r.senders, r.transfer, r.lastLocal, r.isCloned = nil, nil, nil, nil, false
+	requireNoError(m.t, err)
+}
+
+func (m *model) restart(r *member, image *diskImage) {
+	m.stop(r)
+	r.disk, r.fs, r.merged, r.delivered = &faultyDisk{memory: image.fs}, image.fs, image.merged, image.delivered
+	r.disk.unsyncedPercent.Store(50 * m.random.Int64N(3))
+	r.disk.imageSeed.Store(m.random.Int64())
+	var err error
+	r.Store, err = store.Open(store.Options{
+		FS: r.getFS(), Directory: "data", Manual: true, MemtableEntries: 100 << m.random.IntN(6), ValueRunBytes: 8 << 10, CacheBytes: 1 << 20, Random: m.random.Uint64,
+	})
+	requireNoError(m.t, err)
+	m.resumeTransfer(r)
+	m.check(r)
+}
+
+func (r *member) getFS() vfs.FS { return errorfs.Wrap(r.fs, errorfs.InjectorFunc(r.disk.intercept)) }
+
+func (m *model) makeWrite(r *member) *store.Write {
+	write := &store.Write{Author: r.name, Now: time.UnixMilli(1 + m.random.Int64N(1000))}
+	if m.random.IntN(50) == 0 {
+		write.Now = write.Now.Add(time.Hour) // Later writes of its keys have a time of their own.
+	}
+	for _, index := range m.random.Perm(m.keyCount)[:1+max(0, m.random.IntN(12)-8)] {
+		operation := store.Operation{Key: fmt.Appendf(nil, "key/%02d", index), Deleted: m.random.IntN(5) == 0}
+		if !operation.Deleted {
+			// A large value fills a chunk, so that the versions of its key span several.
+			operation.Value = fmt.Appendf(nil, "%0*x", []int{8, 8, 40, testChunkBytes}[m.random.IntN(4)], m.random.Uint32())
+		}
+		write.Operations = append(write.Operations, operation)
+	}
+	return write
+}
+
+func (m *model) write(r *member, count int) {
+	if r.View().End == 0 {
+		return
+	}
+	m.logf("%s writes %d blocks", r.name, count)
+	for ; count > 0 && m.canWriteAsClone(r); count -= 1 + count/8 {
+		r.lastLocal = m.makeBlock(r.merged, block.Dot{Writer: r.lastLocal.Dot.Writer, Sequence: r.lastLocal.Dot.Sequence + 1}, m.makeWrite(r))
+		m.deliver(r, []*oracleBlock{r.lastLocal})
+	}
+	var writes []*store.Write
+	for range count {
+		writes = append(writes, m.makeWrite(r))
+	}
+	if count > 0 {
+		m.writeLocally(r, writes...)
+	}
+}
+
+// canWriteAsClone is the condition under which a store keeps its writer. The memory of a store cannot be copied, so the oracle builds a clone's blocks.
+func (m *model) canWriteAsClone(r *member) bool {
+	if !r.isCloned || len(r.View().Heads) > block.MaxParents {
+		return false
+	}
+	last := r.lastLocal.Dot
+	return m.countWriters(r.merged)[last.Writer] == last.Sequence && last.Sequence < r.View().Forks.FindLimit(last.Writer)
+}
+
+func (m *model) writeLocally(r *member, writes ...*store.Write) {
+	end := r.View().End
+	requireNoError(m.t, r.Write(writes...))
+	written := m.readLog(r.Store, end)
+	r.lastLocal, r.isCloned, r.delivered = written[len(written)-1], false, r.delivered.unite(makeSet(written))
+	if !r.lastLocal.history.includes(r.merged) {
+		m.t.Fatalf("a write of %s does not link all its heads", r.name)
+	}
+	m.check(r)
+}
+
+// writeLegacy adds a format 1 block, as before the upgrade or by an import.
+func (m *model) writeLegacy(r *member) {
+	if view := r.View(); view.End > 0 && len(view.Heads) <= block.MaxParents {
+		m.logf("%s writes a format 1 block", r.name)
+		m.deliver(r, []*oracleBlock{m.makeBlock(r.merged, block.Dot{}, m.makeWrite(r))})
+	}
+}
+
+// addManyHeads adds concurrent blocks of new writers: more than one block links, and at times more than a request names.
+func (m *model) addManyHeads(r *member) {
+	if view := r.View(); view.End == 0 || len(view.Heads) > 8 {
+		return
+	}
+	m.logf("%s receives many heads", r.name)
+	first := m.makeBlock(r.merged, block.Dot{Writer: block.NewWriter(time.Time{}, m.random.Uint64()), Sequence: 1}, m.makeWrite(r))
+	blocks := []*oracleBlock{first}
+	for range block.MaxParents + m.random.IntN(2*block.MaxParents) {
+		content := block.Block{Dot: block.Dot{Writer: block.NewWriter(time.Time{}, m.random.Uint64()), Sequence: 1}}
+		if m.random.IntN(32) == 0 {
+			content.Time, content.Author, content.Operations = first.Time, first.Author, first.Operations
+		}
+		blocks = append(blocks, m.add(content, first.parents))
+	}
+	m.deliver(r, blocks)
+}
+
+// sendBlocks delivers some of the blocks in the log of peer, among them some that r has.
+func (m *model) sendBlocks(r, peer *member, lossPercent int) {
+	blocks := slices.DeleteFunc(m.readLog(peer.Store, 0), func(b *oracleBlock) bool {
+		return m.random.IntN(100) < lossPercent || r.merged.contains(b) && m.random.IntN(10) > 0
+	})
+	m.logf("%s receives %d blocks from %s", r.name, len(blocks), peer.name)
+	requireNoError(m.t, errors.Join(r.MarkForks(peer.View().Forks), r.Sync()))
+	m.deliver(r, blocks)
+}
+
+func (m *model) deliver(r *member, blocks []*oracleBlock) {
+	r.delivered = r.delivered.unite(makeSet(blocks))
+	m.markUnprovableForks(r, r.merged.unite(r.delivered), m.countUnstored(r))
+	for part := range slices.Chunk(blocks, 1+len(blocks)/8+m.random.IntN(8)) {
+		_, err := r.Ingest(buildPack(m.t, part), nil, time.Time{})
+		requireNoError(m.t, err)
+	}
+	m.check(r)
+}
+
+func (m *model) prune(r *member) {
+	position := m.random.Uint64N(2*r.View().End + 1)
+	m.logf("%s prunes below %d", r.name, position)
+	m.markUnprovableForks(r, r.merged.unite(r.delivered), m.countWriters(r.merged))
+	r.pruneBelow(position)
+	m.check(r)
+}
+
+// countUnstored returns the highest sequence number of each writer in the holes of r.
+func (m *model) countUnstored(r *member) map[block.Writer]uint64 {
+	if !m.hasClones {
+		return nil
+	}
+	return m.countWriters(r.merged.subtract(makeSet(m.readLog(r.Store, 0))))
+}
+
+// markUnprovableForks stands in for a third replica that has found a fork. Two replicas cannot find one from counts: of the
+// blocks of a writer that hiddenCounts covers, only the last has a known hash. docs/snapshots.md states that limit.
+func (m *model) markUnprovableForks(r *member, blocks *blockSet, hiddenCounts map[block.Writer]uint64) {
+	if !m.hasClones {
+		return
+	}
+	for _, fork := range m.findForks(blocks) {
+		if hiddenCounts[fork.Writer] > fork.Sequence+1 && !r.View().Forks.Includes(store.Forks{fork}) {
+			m.logf("%s is told of the fork after %s", r.name, fork)
+			requireNoError(m.t, errors.Join(r.MarkForks(store.Forks{fork}), r.Sync()))
+		}
+	}
+}
+
+// converge syncs the neighbours of a chain, without any further write, until all have one state.
+func (m *model) converge() {
+	m.logf("the replicas converge")
+	for range 3 * len(m.members) {
+		for index := 1; index < len(m.members); index++ {
+			m.sync(m.members[index], m.members[index-1])
+			m.sync(m.members[index-1], m.members[index])
+		}
+		if m.hasConverged() {
+			return
+		}
+	}
+	for _, r := range m.members[1:] {
+		requireEqualLines(m.t, r.name+", compared with the first replica,", r.listVersions(), m.members[0].listVersions())
+	}
+	m.t.Fatal("the replicas have equal states, and differ in their heads or in View.IsInexact")
+}
+
+// hasConverged also requires that one exact replica has made all others exact.
+func (m *model) hasConverged() bool {
+	first := m.members[0]
+	return !slices.ContainsFunc(m.members[1:], func(r *member) bool {
+		return r.View().Digest() != first.View().Digest() || r.View().IsInexact != first.View().IsInexact || !slices.Equal(r.listVersions(), first.listVersions())
+	})
+}
+
+// sync follows the syncer: blocks first, and state only if a head of peer is still not merged, or if r is inexact.
+func (m *model) sync(r, peer *member) {
+	m.sendBlocks(r, peer, 0)
+	hasHeads, err := r.AreMerged(store.ListRefs(peer.View().Heads))
+	if requireNoError(m.t, err); peer.View().End > 0 && (!hasHeads || r.View().IsInexact) {
+		m.finishTransfer(r, peer)
+	}
+}

@@ -1,0 +1,214 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// transfer is a member's download.
+type transfer struct {
+	download *Download
+	// sender, a pin of peer, served the last connection.
+	peer   *member
+	sender *sender
+	// received has the versions of each key that every target has contained since they arrived.
+	received map[string][]store.SnapshotVersion
+}
+
+func (m *model) resumeTransfer(r *member) {
+	d, err := Resume(r.getFS(), downloadDirectory, r.Store)
+	if !errors.Is(err, fs.ErrNotExist) {
+		requireNoError(m.t, err)
+		r.transfer = &transfer{download: d, received: make(map[string][]store.SnapshotVersion)}
+	}
+}
+
+// advanceTransfer runs one short connection, at times with a full disk or a power loss.
+func (m *model) advanceTransfer(r, peer *member) {
+	if peer.View().End == 0 {
+		return
+	}
+	c := m.connect(r, peer, m.random.IntN(2) == 0)
+	c.remainingChunks = []int{1, 3, 10, math.MaxInt}[m.random.IntN(4)]
+	messageCount := m.random.IntN(40)
+	c.onMessage = func(int) error {
+		if messageCount--; messageCount < 0 {
+			return errDisconnected
+		}
+		return nil
+	}
+	switch fault := m.random.IntN(12); fault {
+	case 0:
+		m.logf("the disk of %s fills up", r.name)
+		r.disk.untilFull.Store(1 + m.random.Int64N(80))
+	case 1:
+		m.logf("%s will lose power", r.name)
+		r.disk.untilPowerLoss.Store(1 + m.random.Int64N(80))
+	}
+	before := diskImage{merged: r.merged, delivered: r.delivered}
+	m.runConnection(r, c)
+	if before.fs = r.disk.image.Load(); before.fs != nil {
+		r.installing = m.findViewHistory(c.pin.View)
+		m.restart(r, &before)
+	}
+}
+
+func (m *model) finishTransfer(r, peer *member) {
+	// Each side may know a fork that the other lacks, and their contexts may show another.
+	for range 4 {
+		if m.runConnection(r, m.connect(r, peer, false)) {
+			return
+		}
+	}
+	m.t.Fatalf("%s cannot finish a download from %s", r.name, peer.name)
+}
+
+func (m *model) connect(r, peer *member, prefersLastSender bool) *connection {
+	if r.transfer == nil {
+		d, err := Start(r.getFS(), downloadDirectory, r.Store)
+		requireNoError(m.t, err)
+		r.transfer = &transfer{download: d, received: make(map[string][]store.SnapshotVersion)}
+	}
+	t := r.transfer
+	isReused := prefersLastSender && t.peer != nil && slices.Contains(t.peer.senders, t.sender)
+	if isReused {
+		peer = t.peer
+	}
+	m.markForksOfTransfer(r, peer)
+	if !isReused || !t.sender.pin.View.Forks.Includes(r.View().Forks) {
+		requireNoError(m.t, errors.Join(peer.MarkForks(r.View().Forks), peer.Sync()))
+		pin, err := peer.NewPin()
+		requireNoError(m.t, err)
+		t.peer, t.sender = peer, &sender{peer.Store, pin, NewCache(vfs.NewMem(), "cache", testChunkBytes)}
+		peer.senders = append(peer.senders, t.sender)
+	}
+	c := t.sender.connect(t.download)
+	c.isExclusive, c.onChunk = m.random.IntN(2) == 0, func(chunk *Chunk) error { return m.checkChunk(t, chunk) }
+	if !m.sharesChunks {
+		c.chunkBytes--
+	}
+	m.logf("%s takes state from %s: isReused %v, isExclusive %v", r.name, peer.name, isReused, c.isExclusive)
+	return c
+}
+
+// markForksOfTransfer is markUnprovableForks for a state merge. Only two merged histories are compared, and neither staged blocks nor earlier targets.
+func (m *model) markForksOfTransfer(r, peer *member) {
+	if !m.hasClones {
+		return
+	}
+	m.markUnprovableForks(r, r.merged.unite(peer.merged), m.countUnstored(r))
+	m.markUnprovableForks(r, r.merged.unite(peer.merged), m.countUnstored(peer))
+	uncompared := r.delivered.subtract(r.merged)
+	for _, p := range r.transfer.download.progress.Passes {
+		for _, head := range p.Target.Heads {
+			uncompared = uncompared.unite(m.byHash[head.Hash].history)
+		}
+	}
+	all := uncompared.unite(r.merged, peer.merged)
+	hiddenCounts := make(map[block.Writer]uint64)
+	for _, other := range []*blockSet{r.merged, peer.merged} {
+		for _, fork := range m.findForks(uncompared.unite(other)) {
+			hiddenCounts[fork.Writer] = block.MaxSequence
+		}
+	}
+	m.markUnprovableForks(r, all, hiddenCounts)
+}
+
+// runConnection reports whether it has installed the download.
+func (m *model) runConnection(r *member, c *connection) bool {
+	target := m.findViewHistory(c.pin.View)
+	maps.DeleteFunc(r.transfer.received, func(_ string, versions []store.SnapshotVersion) bool {
+		return slices.ContainsFunc(versions, func(version store.SnapshotVersion) bool {
+			return !slices.ContainsFunc(m.blocks, func(b *oracleBlock) bool { return b.Dot == version.Dot && target.contains(b) })
+		})
+	})
+	err := c.run()
+	if err == nil && m.random.IntN(4) == 0 && c.remainingChunks < 100 {
+		err = errDisconnected
+	}
+	if err == nil {
+		c.isExclusive = true
+		err = c.runSteps()
+	}
+	if err == nil {
+		r.installing = target
+		_, err = c.download.Install(context.Background())
+	} else if m.random.IntN(4) > 0 {
+		err = errors.Join(err, c.download.Save())
+	}
+	m.logf("the connection ends with: %v", err)
+	for _, p := range c.download.progress.Passes {
+		m.logf("  pass %d has %d blocks, the base %d, and %d context entries", p.Number, p.Target.BlockCount, p.BaseEnd, p.ContextCount)
+	}
+	r.disk.untilFull.Store(0)
+	r.disk.untilPowerLoss.Store(0)
+	wasFull := r.disk.isFull.Swap(false)
+	if wasFull {
+		_, _ = r.Maintain() // It saves the index only after a sweep that needs that.
+	}
+	// An old pin fails once a version that it shows is both superseded and pruned.
+	if errors.Is(err, store.ErrPruned) && c.pin.View.GetPrunedEnd() < c.source.View().GetPrunedEnd() {
+		r.transfer.sender, err = nil, errDisconnected
+	}
+	if err != nil && !errors.Is(err, errDisconnected) && !errors.Is(err, errReopen) && !errors.Is(err, store.ErrSnapshotOutdated) && (!wasFull || !errors.Is(err, syscall.ENOSPC)) {
+		m.t.Fatal(err)
+	}
+	if err == nil {
+		requireNoError(m.t, c.download.Discard())
+		r.transfer = nil
+	} else if wasFull {
+		clear(r.transfer.received) // The last chunk may not have been stored.
+	}
+	m.check(r)
+	if err == nil && !r.merged.includes(target) {
+		m.t.Fatalf("%s lacks blocks of the target that it has installed", r.name)
+	}
+	return err == nil
+}
+
+// checkChunk requires that no key arrives twice with the same versions, unless it is listed.
+func (m *model) checkChunk(t *transfer, chunk *Chunk) error {
+	if m.sharesChunks || m.hasLegacy || m.hasClones || chunk.Target != nil || t.download.request.Keys != nil {
+		return nil
+	}
+	keys := make(map[string][]store.SnapshotVersion)
+	for _, version := range chunk.Versions {
+		version.Content = nil
+		keys[string(version.Key)] = append(keys[string(version.Key)], version)
+	}
+	// A new target discards the chunks of an unfinished key.
+	if chunk.isPartial || t.download.progress.Partial.Size > 0 {
+		maps.DeleteFunc(t.received, func(key string, _ []store.SnapshotVersion) bool { return keys[key] != nil })
+		return nil
+	}
+	for key, versions := range keys {
+		if slices.EqualFunc(versions, t.received[key], func(a, b store.SnapshotVersion) bool { return a.Version == b.Version }) && !t.isUndescribed(versions) {
+			return fmt.Errorf("key %q arrived again without a change, for the request %+v", key, t.download.request)
+		}
+	}
+	maps.Copy(t.received, keys)
+	return nil
+}
+
+// isUndescribed reports whether a filter cannot cover one of versions. An earlier target's count
+// is unknown for a writer that has new blocks only here, and the sender may have pruned the base.
+func (t *transfer) isUndescribed(versions []store.SnapshotVersion) bool {
+	d := t.download
+	return d.request.Filter != nil && slices.ContainsFunc(versions, func(version store.SnapshotVersion) bool {
+		return slices.Contains(d.request.Filter.Behind, block.Dot{Writer: version.Dot.Writer}) && slices.ContainsFunc(d.progress.Passes, func(p *pass) bool {
+			mine, _ := d.destination.FindContextEntry(version.Dot.Writer)
+			return mine.Count >= version.Dot.Sequence && mine.Position >= p.BaseEnd
+		})
+	})
+}
