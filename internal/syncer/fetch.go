@@ -151,8 +151,10 @@ func (s *Session) handleFragment(now time.Time, m *Message) (err error) {
 	if result.Staged > 0 {
 		s.gaps.hasStaged, s.gaps.hasUnreportedStaging = true, true
 	}
+	// A short connection never reaches the end of the fetch, and the next one would carry the same blocks.
 	if result.Unplaced > 0 {
 		s.legacy.hasUnplaced = true
+		s.replica.snapshotClient.request(now, s.peer.Name)
 	}
 	// A fetch whose packs are behind these fragments has not stalled either.
 	s.fetch.RecordProgress(now, m.fragment.FrameSize, result.Merged+result.Staged, result.Duplicates+result.Unplaced)
