@@ -75,7 +75,8 @@ func (s *scenario) cloneMachine() {
 	clone.observed.isCatchingUp = false
 	for _, peer := range slices.Compact([]*node{drawElement(s.world, s.nodes[:clone.index]...), drawElement(s.world, s.nodes[:clone.index]...)}) {
 		s.addRandomLink(clone, peer)
-		peer.observed.forbidsDuplicates = false
+		// The peer is no longer a leaf, and the clone may not know that it has served data.
+		peer.observed.forbidsDuplicates, peer.previousHistoryByHolder = false, nil
 	}
 	s.counts[countClonedMachine]++
 	clone.start()
