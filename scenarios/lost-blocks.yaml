@@ -20,8 +20,8 @@ steps:
   - {do: phase, name: unreadable block}
   - {do: offline, nodes: [relay-0]}
   - {do: write, nodes: [relay-0], name: unreadable}
-  - {do: withhold, nodes: [relay-0], write: unreadable}
+  - {do: withhold, nodes: [relay-0], write: unreadable, lost: true}
   - {do: write, nodes: [relay-0], name: above}
   - {do: recover, nodes: [relay-0, late]}
   - {do: write, nodes: [late], name: from-late}
-  - {do: wait_visible, name: across the gap, write: above, timeout: 10m}
+  - {do: wait_visible, name: across the gap, write: above, timeout: 2m}

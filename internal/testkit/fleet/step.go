@@ -266,6 +266,8 @@ func (r *runner) withholdBlock(ctx context.Context, s stepRun, n *node) error {
 	faults := &faultsRequest{Withhold: []string{block}, Mode: "error"}
 	if s.Stall {
 		faults.Mode = "stall"
+	} else if s.Lost {
+		faults.Mode = "lost"
 	}
 	return n.setWithheld(ctx, faults)
 }

@@ -73,6 +73,7 @@ type Step struct {
 	Kills           int                  `yaml:"kills"`
 	RandomBytes     int                  `yaml:"random_bytes"`
 	Stall           bool                 `yaml:"stall"`
+	Lost            bool                 `yaml:"lost"`
 }
 
 func (s *Scenario) validateStep(index int) error {
