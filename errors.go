@@ -24,6 +24,8 @@ var (
 	// ErrStorage is a failed disk write or fsync. The write may or may not have
 	// been saved; everything acknowledged earlier is intact.
 	ErrStorage = store.ErrStorage
+	// ErrDiskFull is an ErrStorage for a write that was refused for lack of space, and is not saved. Deletions are still accepted.
+	ErrDiskFull = store.ErrDiskFull
 	// ErrDamaged is stored data that fails its checksum.
 	ErrDamaged = store.ErrDamaged
 	// ErrNotRelay is a call on a tablet that only a relay can answer.

@@ -78,6 +78,10 @@ func DeriveHealth(status Status, now time.Time) Health {
 	case status.StorageError != "":
 		return Health{HealthStorageError, SeverityError, "writes fail: " + status.StorageError,
 			"Free space in the data directory, or replace the disk."}
+	case status.DiskFull:
+		return Health{HealthStorageError, SeverityError,
+			fmt.Sprintf("the disk is nearly full (%.1f MB free) and nothing more can be pruned, so this node fetches no blocks", float64(status.DiskAvailableBytes)/1e6),
+			"Free space on the disk, delete keys that are not needed, or set --retention-bytes on a node that keeps all history. The node then resumes by itself."}
 	case status.State != StateReady:
 		return deriveStartupHealth(status, peers, now)
 	case status.DamagedBlocks > 0:

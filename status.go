@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/overlay"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/transport"
 )
@@ -57,6 +58,10 @@ func (n *Node) Status() Status {
 	}
 	if errors.Is(context.Cause(run.running), errRebuilding) {
 		status.State = StateRecovering
+	}
+	status.DiskFull, status.DiskAvailableBytes = sync.IsDiskFull, run.store.GetSpace().AvailableBytes
+	if status.DiskAvailableBytes == store.UnlimitedBytes {
+		status.DiskAvailableBytes = -1
 	}
 	status.IndexDamaged = run.store.HasDamagedIndex()
 	if view.End > 0 {

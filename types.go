@@ -228,6 +228,10 @@ type Status struct {
 	LagSeconds float64 `json:"lag_seconds"`
 	// IndexDamaged holds from a failed checksum of the index until the end of its rebuild.
 	IndexDamaged bool `json:"index_damaged,omitempty"`
+	// DiskAvailableBytes is the free space of the data directory's file system, or -1 if that reports none.
+	DiskAvailableBytes int64 `json:"disk_available_bytes"`
+	// DiskFull says that the node fetches no blocks, since its disk is nearly full and it can prune nothing more.
+	DiskFull bool `json:"disk_full"`
 	// StorageError is the disk failure that currently blocks writes, if any.
 	StorageError string       `json:"storage_error,omitempty"`
 	Counters     Counters     `json:"counters"`

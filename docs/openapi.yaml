@@ -657,6 +657,8 @@ components:
         sync_mode: {type: string, enum: [full, upload_only, "off"]}
         packets_per_minute: {type: integer, description: "An estimate of the dials and the packets with data, in both directions, of the last minute."}
         index_damaged: {type: boolean}
+        disk_available_bytes: {type: integer, description: "-1 if the file system reports no free space"}
+        disk_full: {type: boolean}
         storage_error: {type: string}
         certificate_expiry_time: {type: string, format: date-time, description: Absent on a relay.}
         counters:

@@ -63,7 +63,7 @@ func (s *Store) checkpointFrozen() error {
 	}
 	firstSegment, endSegment := table.GetSegments()
 	locations, firstObsolete := table.ListLocations(), endSegment
-	if mergelog.ShouldRepack(locations, table.GetLogBytes()) {
+	if mergelog.ShouldRepack(locations, table.GetLogBytes()) && s.MeasureSpace().Subtract(int64(table.GetLogBytes())).GetLevel() < SpaceExhausted {
 		// Segments with a damaged record are kept as they are, and the record is repaired later.
 		if repacked, err := s.log.Repack(firstSegment, locations); err == nil {
 			locations, firstObsolete = repacked, firstSegment

@@ -67,6 +67,7 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 		}
 	}
 	s.mutex.Unlock()
+	s.recordCommitSpace(record, at.Size)
 	if !s.isSyncImminent {
 		s.background.requestSync()
 	}

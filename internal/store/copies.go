@@ -17,7 +17,7 @@ type copyState struct {
 	end uint64
 }
 
-// maintainCopies writes the copy files that are due, and removes those whose blocks a peer has. The caller holds checkpointMutex.
+// maintainCopies writes the copy files that are due, and removes those whose blocks are replicated or pruned. The caller holds checkpointMutex.
 func (s *Store) maintainCopies() error {
 	s.mutex.RLock()
 	replication, prunedEnd := s.frontier.Replication, s.frontier.GetPrunedEnd()
@@ -32,7 +32,7 @@ func (s *Store) maintainCopies() error {
 	if err == nil {
 		c.end, err = end, c.load()
 	}
-	for err == nil && len(c.ranges) > 0 && (len(replication.Unreplicated) == 0 || c.ranges[0].End <= replication.Unreplicated[0].First) {
+	for err == nil && len(c.ranges) > 0 && (len(replication.Unreplicated) == 0 || c.ranges[0].End <= max(replication.Unreplicated[0].First, prunedEnd)) {
 		if err = c.files.Remove(c.ranges[0]); err == nil {
 			c.ranges = c.ranges[1:]
 		}

@@ -109,11 +109,14 @@ func (s *Store) startBackground() {
 		if lastPendingBytes = pendingBytes; !isCopying {
 			return true, nil
 		}
+		defer s.MeasureSpace()
 		return true, s.state.CopyValues()
 	})
 }
 
-func (s *Store) isValueCopyDue() bool { return s.state.IsCopyDue(s.background.jitter) }
+func (s *Store) isValueCopyDue() bool {
+	return s.state.IsCopyDue(s.background.jitter) && s.GetSpace().GetLevel() < SpaceCritical
+}
 
 func sleep(ctx context.Context, duration time.Duration) {
 	select {

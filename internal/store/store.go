@@ -152,6 +152,7 @@ type Store struct {
 	hasCopyFiles   atomic.Bool
 	damage         recovery.DamageSet
 	scrubber       recovery.Scrubber
+	space          spaceState
 
 	writes     writeQueue
 	background background

@@ -147,6 +147,8 @@ type writeGroup struct {
 	pending []*Write
 	// valueBytes is the size of the values that are not yet in builder.
 	valueBytes int
+	// builtBytes is the size of those that are.
+	builtBytes int
 }
 
 func (s *Store) commitWrites(writes []*Write) {
@@ -215,6 +217,9 @@ func (g *writeGroup) joinHeads() error {
 // add returns an error only if it also fails the writes that follow.
 func (g *writeGroup) add(write *Write) error {
 	content, err := g.makeBlock(write)
+	if err == nil {
+		err = g.store.requireSpaceFor(write, g.builtBytes)
+	}
 	if err != nil {
 		write.Err = err
 		return nil //nolint:nilerr // The error concerns this write alone.
@@ -223,6 +228,7 @@ func (g *writeGroup) add(write *Write) error {
 	if err != nil {
 		return err
 	}
+	g.builtBytes += write.countValueBytes()
 	write.Version = block.NewVersion(content.Time, &write.Hash)
 	for i := range content.Operations {
 		g.written[string(content.Operations[i].Key)] = Entry{Version: content.GetVersion(i, &write.Hash), Deleted: content.Operations[i].Deleted}
@@ -330,7 +336,7 @@ func (g *writeGroup) flush() error {
 			write.Position, _, write.Err = g.store.findPosition(write.Hash.ID(), 0)
 		}
 	}
-	g.pending = nil
+	g.pending, g.builtBytes = nil, 0
 	clear(g.written)
 	return err
 }

@@ -20,11 +20,7 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	if step == stepNone {
 		r.discardUnneededDownload(now)
 	}
-	more, err := r.maintainLog()
-	if err != nil {
-		r.logger.Debug("cannot prune", "error", err)
-	}
-	return more || hasDiskWork
+	return r.maintainSpace(ctx, now) || hasDiskWork
 }
 
 // MaintenanceRequests signals that Maintain has work before its next second.

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ type pruning struct {
 	// prefix has End 0 if there is none.
 	prefix     store.Prefix
 	isApproved bool
+	// confirmedCount is how many of its first heads a relay has. One question names at most wire.MaxQueryCount.
+	confirmedCount int
 	// askDelay doubles while no relay has the heads, since each question repeats all of them.
 	askDelay time.Duration
 	askedAt  time.Time
@@ -38,28 +41,67 @@ func (r *Replica) maintainLog() (more bool, err error) {
 	case r.config.RetentionBytes == 0, defect.IsEnabled(defect.NoPruningWhileStaged) && r.store.View().StagedCount > 0:
 		return false, nil
 	case current.isApproved:
-		if more, err = r.store.Prune(current.prefix); more && err == nil {
-			return true, nil
+		if more, err = r.prune(current.prefix); more || err != nil {
+			return err == nil, err
 		}
 	case current.prefix.End == 0:
-		next.prefix, err = r.store.ProposePrune(r.config.RetentionBytes)
-		next.isApproved = r.config.IsRelay && next.prefix.End > 0
+		next, err = r.proposePruning()
 	default:
-		if next.prefix, err = r.store.ProposePrune(unconfirmedBudgetFactor * r.config.RetentionBytes); next.prefix.End == 0 {
+		if next, err = r.proposeUnconfirmed(); !next.isApproved {
 			return false, err
 		}
-		next.isApproved = true
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.pruning = next
-	return next.isApproved, err
+	return next.prefix.End > 0 || current.isApproved && r.space.level >= store.SpaceLow, err
+}
+
+func (r *Replica) prune(prefix store.Prefix) (more bool, err error) {
+	more, err = r.store.Prune(prefix)
+	if err != nil && r.store.MeasureSpace().GetLevel() == store.SpaceExhausted && r.store.ReleaseOldestFile(prefix) == nil {
+		return r.store.Prune(prefix)
+	}
+	return more, err
+}
+
+// proposePruning returns the prefix that exceeds the budget or the free space. A tablet must ask a relay about it.
+func (r *Replica) proposePruning() (next pruning, err error) {
+	if r.getSpace().GetLevel() >= store.SpaceLow {
+		next.prefix, err = r.proposeForSpace()
+	}
+	if next.prefix.End == 0 && err == nil {
+		next.prefix, err = r.store.ProposePrune(r.config.RetentionBytes)
+	}
+	next.isApproved = r.config.IsRelay && next.prefix.End > 0
+	return next, err
+}
+
+// proposeUnconfirmed returns the prefix that cannot wait for a relay's answer.
+func (r *Replica) proposeUnconfirmed() (next pruning, err error) {
+	if r.getSpace().GetLevel() >= store.SpaceFull {
+		next.prefix, err = r.proposeForSpace()
+	}
+	if next.prefix.End == 0 && err == nil {
+		next.prefix, err = r.store.ProposePrune(unconfirmedBudgetFactor * r.config.RetentionBytes)
+	}
+	next.isApproved = next.prefix.End > 0
+	return next, err
+}
+
+// proposeForSpace keeps the unreplicated writes until local writes are about to fail, since the index has only one copy of them.
+func (r *Replica) proposeForSpace() (store.Prefix, error) {
+	view := r.store.View()
+	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 && r.store.GetSpace().GetLevel() < store.SpaceCritical {
+		return r.store.ProposeOldestFiles(unreplicated[0].First)
+	}
+	return r.store.ProposeOldestFiles(math.MaxUint64)
 }
 
 // askAboutPruning asks a relay whether it has the proposed prefix. A tablet upstream forwards the question.
 func (r *Replica) askAboutPruning(now time.Time) {
 	p, asked := &r.pruning, r.upstream
-	if p.prefix.End == 0 || p.isApproved || now.Sub(p.askedAt) < p.askDelay || len(p.prefix.Heads) > wire.MaxQueryCount {
+	if p.prefix.End == 0 || p.isApproved || now.Sub(p.askedAt) < p.askDelay {
 		return
 	}
 	if index := slices.IndexFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay }); index >= 0 && (asked == nil || !asked.peer.IsRelay) {
@@ -68,12 +110,16 @@ func (r *Replica) askAboutPruning(now time.Time) {
 	if asked == nil || len(asked.queries.open) >= maxOpenQueries {
 		return
 	}
-	end := p.prefix.End
+	end, first := p.prefix.End, p.confirmedCount
+	heads := p.prefix.Heads[first:min(len(p.prefix.Heads), first+wire.MaxQueryCount)]
 	p.askedAt, p.askDelay = now, min(max(2*p.askDelay, time.Second), maxPruningAskDelay)
-	query := &wire.Query{Predicate: wire.PredicateOnRelay, Refs: store.ListRefs(p.prefix.Heads), HopLimit: wire.MaxRouteLength}
+	query := &wire.Query{Predicate: wire.PredicateOnRelay, Refs: store.ListRefs(heads), HopLimit: wire.MaxRouteLength}
 	asked.sendQuery(query, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
-		if answer.HoldsForAll() && p.prefix.End == end {
-			p.isApproved = true
+		if !answer.HoldsForAll() || p.prefix.End != end || p.confirmedCount != first || p.isApproved {
+			return
+		}
+		p.confirmedCount, p.askDelay = first+len(heads), 0
+		if p.isApproved = p.confirmedCount == len(p.prefix.Heads); p.isApproved {
 			r.requestMaintenance()
 		}
 	}))

@@ -91,6 +91,7 @@ type Replica struct {
 	gaps           gapTracker
 	waiters        []*blockWaiter
 	pruning        pruning
+	space          spaceState
 	stateNeeds     stateNeeds
 	pacers         pacerSet
 
@@ -177,6 +178,9 @@ func (r *Replica) Tick(now time.Time) time.Time {
 	view := r.store.View()
 	r.mutex.Lock()
 	isCheckDue := !now.Before(r.nextCheck)
+	if r.updateSpace(now) && !isCheckDue {
+		r.updateSchedule(now)
+	}
 	if isCheckDue {
 		r.nextCheck = now.Add(checkInterval)
 		r.runPeriodicChecks(now)

@@ -117,7 +117,7 @@ func (r *Replica) updateDownload(now time.Time) {
 			c.step, c.isExclusive = stepWaiting, !r.config.IsRelay || r.State() != StateReady
 		}
 	}
-	r.scheduler.IsSuspended = c.step != stepNone && c.isExclusive || c.step >= stepDraining || awaitsSender || r.orphans.suspendsFetches.Load() ||
+	r.scheduler.IsSuspended = c.step != stepNone && c.isExclusive || c.step >= stepDraining || awaitsSender || r.space.suspendsFetches || r.orphans.suspendsFetches.Load() ||
 		r.store.View().IsRestaging
 	// The sweep would merge staged blocks under an installation.
 	isDrained := func() bool { return r.scheduler.IsDrained(now) && !r.store.View().IsSweeping }
@@ -169,6 +169,7 @@ func (s *Session) openSnapshot(now time.Time, needsTarget bool) {
 	r, c := s.replica, &s.replica.snapshotClient
 	request := c.resume
 	request.End, request.Partials, request.NeedsTarget = r.store.View().End, r.partials.List(s.peer.Name), needsTarget
+	request.MaxBytes = r.limitState()
 	c.step, c.lastProgress = stepOpening, now
 	s.sendForks()
 	s.queue(&request)

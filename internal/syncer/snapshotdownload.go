@@ -165,6 +165,9 @@ func (s *Session) handleSnapshotResumed(now time.Time) error {
 
 func (s *Session) addChunk(now time.Time, chunk *snapshot.Chunk, isExclusive bool) (transition, error) {
 	c := &s.replica.snapshotClient
+	if err := s.replica.requireSpaceForChunk(); err != nil {
+		return nil, err
+	}
 	isLast, err := c.download.Add(chunk)
 	if err == nil && (isLast || now.Sub(c.savedAt) >= downloadSaveInterval) {
 		err = c.save(now)

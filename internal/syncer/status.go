@@ -33,6 +33,8 @@ type Status struct {
 	// SnapshotBytes is the durable size of the snapshot download in progress.
 	SnapshotBytes        int64
 	IsInstallingSnapshot bool
+	// IsDiskFull says that fetching is paused for lack of space, and that nothing can be pruned.
+	IsDiskFull bool
 	// LagBlocks estimates the most blocks that a peer has and this node lacks.
 	LagBlocks uint64
 	// AwaitedDevices may hold what a replaced disk has shown, and delay its readiness. IsWaitingForRelays says that one is a relay.
@@ -75,6 +77,7 @@ func (r *Replica) Status(maxMissing int) Status {
 	status.IsInstallingSnapshot = r.snapshotClient.step == stepInstalling
 	status.AwaitedDevices, status.BlocksBelowMark = r.readiness.machine.ListAwaited(), r.readiness.machine.CountBelowMark(view.End)
 	status.IsWaitingForRelays = slices.ContainsFunc(status.AwaitedDevices, r.devices.table.IsRelay)
+	status.IsDiskFull = r.space.isFull
 	status.LagBlocks = r.countLagBlocks(view)
 	for _, s := range r.sessions {
 		status.Peers = append(status.Peers, s.describePeer(view))

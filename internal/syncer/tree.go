@@ -56,7 +56,7 @@ func (s *Session) setEdgeInput() {
 	phase, isDownloading := s.fetch.Phase(), r.snapshotClient.session == s
 	s.edge.Input = tree.Input{
 		LastReceived: s.getLastReceived(), IsMidFrame: isMidFrame, HasFailed: s.hasFailed, HasQueuedMessages: len(s.outbox) > 0,
-		LastActivity: r.startedAt.Add(time.Duration(s.lastActivity.Load())), IsUploadOnly: s.hello.IsUploadOnly,
+		LastActivity: r.startedAt.Add(time.Duration(s.lastActivity.Load())), IsUploadOnly: s.hello.IsUploadOnly, IsFull: s.offer.latest.IsFull,
 		IsFetching: phase != schedule.PhaseIdle || isDownloading, IsCatchingUp: s.fetch.IsExclusive(),
 		AwaitsReply: phase != schedule.PhaseIdle && phase != schedule.PhaseFollowing || isDownloading,
 		IsBehind:    s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().End,

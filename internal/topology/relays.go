@@ -49,7 +49,9 @@ func computeCost(load status, roundTrip time.Duration) float64 {
 }
 
 // isLeaving reports whether the tablet is trying to replace this relay link.
-func (l *Link) isLeaving(now time.Time) bool { return now.Sub(l.rebalanceTime) < rebalanceInterval }
+func (l *Link) isLeaving(now time.Time) bool {
+	return l.report.IsFull || now.Sub(l.rebalanceTime) < rebalanceInterval
+}
 
 func (l *Link) getLoad(now time.Time) tree.Load {
 	switch {

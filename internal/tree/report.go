@@ -21,6 +21,8 @@ type Report struct {
 	IsSuspect bool
 	// IsOverdue means that the live stream has paused, and that the peer has not answered the ping that followed.
 	IsOverdue bool
+	// IsFull means that the peer's disk has no room for this node's writes.
+	IsFull bool
 	// MinRoundTrip excludes the queueing delay of bulk transfers. It is 0 before the first sample.
 	MinRoundTrip time.Duration
 }

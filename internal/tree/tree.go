@@ -78,6 +78,8 @@ type Input struct {
 	LastActivity time.Time
 	// IsUploadOnly says that the peer downloads nothing, so it cannot be an upstream.
 	IsUploadOnly bool
+	// IsFull says the same of a peer whose disk is full.
+	IsFull bool
 	// IsMidFrame says that those bytes belong to a frame that is not yet complete.
 	IsMidFrame bool
 	// IsFetching says that this node has a fetch or a snapshot download open on the connection.
@@ -119,7 +121,7 @@ type Edge struct {
 // New returns the tree of a node without connections.
 func New(now time.Time, name string, isRelay bool) *Tree {
 	t := &Tree{name: name, isRelay: isRelay, backoffs: map[string]timeoutBackoff{}}
-	t.renewRank(now)
+	t.RenewRank(now)
 	t.route = Route{Path: []uint64{t.rank}}
 	t.rootSince = now
 	return t
@@ -129,7 +131,7 @@ func New(now time.Time, name string, isRelay bool) *Tree {
 // not 0, is the estimate of the round trip until that ping is answered.
 func (t *Tree) AddEdge(now time.Time, peerName string, isRelay bool, handshakeRoundTrip time.Duration) *Edge {
 	if isRelay && !slices.ContainsFunc(t.edges, func(other *Edge) bool { return other.isRelay && other.hasReceivedWithin(now, standbySilenceTimeout) }) {
-		t.renewRank(now)
+		t.RenewRank(now)
 	}
 	e := &Edge{Input: Input{LastReceived: now, LastActivity: now}, tree: t, isRelay: isRelay, connectedAt: now, relationSince: now}
 	e.liveness = liveness{lastSent: now, roundTrip: handshakeRoundTrip}
@@ -164,16 +166,16 @@ func ComputeRank(name string, isRelay bool) uint64 {
 	return rank
 }
 
-// renewRank puts a relay that starts, or that reconnects to the other relays, behind
+// RenewRank puts a relay that starts, resumes fetching or reconnects to the other relays behind
 // all of them. It lacks their recent blocks, and as the root it would stall the fleet.
-func (t *Tree) renewRank(now time.Time) {
+func (t *Tree) RenewRank(now time.Time) {
 	t.rank = ComputeRank(t.name, t.isRelay)
 	if t.isRelay {
 		t.rank = t.rank&rankIdentityMask | uint64(uint32(now.Unix()))<<31
 	}
 }
 
-// isOwnRank reports whether rank is this node's, also from before renewRank.
+// isOwnRank reports whether rank is this node's, also from before RenewRank.
 func (t *Tree) isOwnRank(rank uint64) bool {
 	return rank == t.rank || t.isRelay && (rank^t.rank)&rankIdentityMask == 0
 }
@@ -236,7 +238,7 @@ func (e *Edge) TakeMessages() (messages []wire.Message) {
 func (e *Edge) GetReport(now time.Time) Report {
 	return Report{
 		IsUpstream: e.relation == RelationUpstream, IsSuspect: e.GetLiveness(now) == LivenessSuspect,
-		IsOverdue: e.isOverdue(now), MinRoundTrip: e.liveness.minRoundTrip,
+		IsOverdue: e.isOverdue(now), IsFull: e.IsFull, MinRoundTrip: e.liveness.minRoundTrip,
 	}
 }
 

@@ -82,7 +82,7 @@ func (t *Tree) awaitsRoot(now time.Time, e *Edge) bool {
 // isUsable reports whether e has a loop-free route to a better root than this node, which no hold-down refuses.
 func (t *Tree) isUsable(now time.Time, e *Edge) bool {
 	path, cost := e.route.Path, e.route.Cost
-	if e.HasFailed || e.IsUploadOnly || len(path) == 0 || len(path) >= wire.MaxRouteLength || cost > (wire.MaxRouteLength-1)*tabletHopCost ||
+	if e.HasFailed || e.IsUploadOnly || e.IsFull || len(path) == 0 || len(path) >= wire.MaxRouteLength || cost > (wire.MaxRouteLength-1)*tabletHopCost ||
 		path[0] >= t.rank || slices.ContainsFunc(path, t.isOwnRank) {
 		return false
 	}

@@ -85,6 +85,8 @@ type Announce struct {
 	MergedBytes uint64
 	// Health is the sender's health code, or empty if it is current. Only a relay is told.
 	Health string
+	// IsFull says that the sender has no room for further blocks.
+	IsFull bool
 }
 
 func (m *Announce) listFields() []field {
@@ -99,6 +101,7 @@ func (m *Announce) listFields() []field {
 		{8, "merged-bytes", makeUint(&m.MergedBytes)},
 		{9, "health", makeText(&m.Health)},
 		{20, "unstored", makeUint(&m.UnstoredBlocks)},
+		{25, "full", makeBool(&m.IsFull)},
 	}
 }
 

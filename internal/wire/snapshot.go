@@ -19,6 +19,8 @@ type SnapshotOpen struct {
 	Partials []Partial
 	// NeedsTarget asks for the target even if it is the one that Digest names.
 	NeedsTarget bool
+	// MaxBytes, unless 0, is what fits on the sender's disk. The peer refuses if it estimates a larger download.
+	MaxBytes uint64
 }
 
 func (m *SnapshotOpen) listFields() []field {
@@ -28,6 +30,7 @@ func (m *SnapshotOpen) listFields() []field {
 		{3, "heads", makeRefs(&m.Heads, MaxPreferredHeads)},
 		{4, "partials", makeStructs(&m.Partials, MaxPartialCount)},
 		{5, "needs-target", makeBool(&m.NeedsTarget)},
+		{9, "max-bytes", makeUint(&m.MaxBytes)},
 	}
 }
 

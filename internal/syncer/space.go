@@ -1,0 +1,99 @@
+package syncer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// fullStateInterval spaces the requests for state of a tablet that has no room for blocks.
+const fullStateInterval = 10 * time.Second
+
+// spaceState is the reaction to a filling disk. Replica.mutex guards it.
+type spaceState struct {
+	// level is the last one that maintenance was told of.
+	level store.SpaceLevel
+	// suspendsFetches holds from store.SpaceFull until a quarter of the reserve more is free.
+	suspendsFetches bool
+	// isFull says that, in addition, maintenance can free nothing. Peers and operators are told of that.
+	isFull           bool
+	nextStateRequest time.Time
+	// isStateLimited says that the sender of the open snapshot was told how much fits.
+	isStateLimited bool
+}
+
+// getSpace returns the space that remains after the store's claims, and after the installation of the download so far.
+func (r *Replica) getSpace() store.Space {
+	return r.store.GetSpace().Subtract(r.store.GetClaimedBytes() + r.snapshotClient.savedBytes.Load())
+}
+
+// updateSpace reports whether the fetches must be scheduled again.
+func (r *Replica) updateSpace(now time.Time) (hasChanged bool) {
+	state, space := &r.space, r.getSpace()
+	if level := space.GetLevel(); level != state.level {
+		state.level = level
+		r.requestMaintenance()
+	}
+	wasSuspended := state.suspendsFetches
+	state.suspendsFetches = state.level >= store.SpaceFull || wasSuspended && space.CountBytesAbove(store.SpaceFull) < space.ReserveBytes/4
+	if state.isFull && !state.suspendsFetches {
+		state.isFull = false
+		r.tree.RenewRank(now)
+		r.logger.Info("the disk has room again; fetching resumes", "available_bytes", r.store.GetSpace().AvailableBytes)
+	}
+	// The deletions that would free this disk may follow blocks that do not fit. A state merge skips those.
+	if s := r.upstream; state.isFull && s != nil && s.acceptsSnapshot(now) && !now.Before(state.nextStateRequest) && !s.hasMergedLatest(r.store.View()) {
+		state.nextStateRequest = now.Add(fullStateInterval)
+		r.snapshotClient.request(now, s.peer.Name)
+	}
+	return state.suspendsFetches != wasSuspended
+}
+
+// maintainSpace does one step of pruning or of freeing dead bytes, and reports whether there is more. It takes the mutex itself.
+func (r *Replica) maintainSpace(ctx context.Context, now time.Time) (more bool) {
+	hasDeadBytes, indexError := r.store.FreeDeadBytes(ctx, now)
+	hasPruning, pruneError := r.maintainLog()
+	if err := errors.Join(indexError, pruneError); err != nil {
+		r.logger.Debug("cannot free disk space", "error", err)
+	}
+	more, space := hasDeadBytes || hasPruning, r.store.MeasureSpace()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.updateSpace(now) {
+		r.updateSchedule(now)
+	}
+	if r.space.suspendsFetches && !more && !r.space.isFull {
+		r.space.isFull = true
+		r.logger.Warn("the disk is nearly full and nothing can be pruned; fetching is paused", "available_bytes", space.AvailableBytes)
+	}
+	return more
+}
+
+// limitState returns the size of a download that fits, with its installation and room for local writes, or 0 for any.
+func (r *Replica) limitState() (maxBytes uint64) {
+	if r.space.isStateLimited = r.space.suspendsFetches; !r.space.isStateLimited {
+		return 0
+	}
+	space := r.getSpace()
+	return uint64(max(1, (space.CountBytesAbove(store.SpaceExhausted)-space.ReserveBytes/8)/2+r.snapshotClient.savedBytes.Load()))
+}
+
+// requireSpaceForChunk needs the client's mutex, and takes Replica.mutex itself. The chunks are kept, unless the
+// sender has estimated that the whole state fits: they are then mostly superseded, and are what prevents the merge.
+func (r *Replica) requireSpaceForChunk() error {
+	c := &r.snapshotClient
+	if r.store.MeasureSpace().Subtract(c.download.Size()).GetLevel() < store.SpaceExhausted {
+		return nil
+	}
+	err := fmt.Errorf("%w: the installation of %d downloaded bytes would not fit", store.ErrDiskFull, c.download.Size())
+	r.mutex.Lock()
+	isLimited := r.space.isStateLimited
+	r.mutex.Unlock()
+	if isLimited {
+		c.discard()
+	}
+	return err
+}
