@@ -4,6 +4,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -24,12 +25,28 @@ const (
 	Fleet Shape = "fleet"
 )
 
+// Workload selects what is written.
+type Workload string
+
+// For the workloads of orders, Spec.KeyCount is the approximate number of initial keys, which the first writes create.
+const (
+	Rewrites       Workload = ""
+	Orders         Workload = "orders"
+	IndentedOrders Workload = "indented-orders"
+	Inventories    Workload = "inventories"
+)
+
+var editingWorkloads = map[Workload]func(seed uint64, writeCount, keyCount int) iter.Seq[workload.Write]{
+	Orders: workload.GenerateOrders, IndentedOrders: workload.GenerateIndentedOrders, Inventories: workload.GenerateInventories,
+}
+
 // Spec determines a history, with one write per block.
 type Spec struct {
-	Shape      Shape  `json:"shape"`
-	WriteCount int    `json:"write_count"`
-	KeyCount   int    `json:"key_count"`
-	Seed       uint64 `json:"seed"`
+	Shape      Shape    `json:"shape"`
+	WriteCount int      `json:"write_count"`
+	KeyCount   int      `json:"key_count"`
+	Seed       uint64   `json:"seed"`
+	Workload   Workload `json:"workload,omitempty"`
 	// KeysFirst creates all keys before the first overwrite, instead of interleaving the two.
 	KeysFirst bool `json:"keys_first"`
 	// OmittedCount, with KeysFirst, changes the keys that this many more overwrites would.
@@ -38,6 +55,9 @@ type Spec struct {
 
 // GenerateWrites yields the writes of the history.
 func (s Spec) GenerateWrites() iter.Seq[workload.Write] {
+	if generate := editingWorkloads[s.Workload]; generate != nil {
+		return generate(s.Seed, s.WriteCount, s.KeyCount)
+	}
 	if s.KeysFirst {
 		return workload.GenerateOverwrites(s.Seed, s.WriteCount, s.KeyCount, s.OmittedCount)
 	}
@@ -48,6 +68,9 @@ func (s Spec) GenerateWrites() iter.Seq[workload.Write] {
 func (s Spec) Validate() error {
 	if s.Shape != Chain && s.Shape != Fleet {
 		return fmt.Errorf("shape %q is neither %q nor %q", s.Shape, Chain, Fleet)
+	}
+	if s.Workload != Rewrites && editingWorkloads[s.Workload] == nil {
+		return fmt.Errorf("workload %q is unknown", s.Workload)
 	}
 	if s.KeyCount < 1 || s.KeyCount > s.WriteCount {
 		return fmt.Errorf("key count %d is not between 1 and the write count %d", s.KeyCount, s.WriteCount)
@@ -96,6 +119,13 @@ type slotSet [ringSize / 64]uint64
 type liveVersion struct {
 	version    block.Version
 	recordHash uint64
+	isDelete   bool
+}
+
+// revision is a write of a key, as the base of a concurrent one.
+type revision struct {
+	link    block.Link
+	version block.Version
 }
 
 // generator numbers blocks by log position. Position 0 is the genesis block.
@@ -106,6 +136,8 @@ type generator struct {
 	blocks  [ringSize]recentBlock
 	// settled holds each key's live versions after the blocks that have left the window.
 	settled [][]liveVersion
+	// revisions holds each key's last write but one, and its last, if the workload has concurrent edits.
+	revisions map[int][2]revision
 
 	parentSlots []uint16
 	parents     []block.Link
@@ -116,7 +148,7 @@ func Generate(spec Spec, genesis block.Link, emit func(*Entry) error) (Summary, 
 	if err := spec.Validate(); err != nil {
 		return Summary{}, err
 	}
-	g := &generator{network: newNetwork(spec), settled: make([][]liveVersion, spec.KeyCount)}
+	g := &generator{network: newNetwork(spec), settled: make([][]liveVersion, spec.KeyCount), revisions: make(map[int][2]revision)}
 	g.hashes[0], g.blocks[0] = genesis.Hash, recentBlock{dot: genesis.Dot, keyIndex: -1}
 	var summary Summary
 	position := 1
@@ -136,7 +168,12 @@ func Generate(spec Spec, genesis block.Link, emit func(*Entry) error) (Summary, 
 		g.settleBlock(unsettled)
 	}
 	for _, versions := range g.settled {
-		summary.State.AddHash(slices.MaxFunc(versions, func(a, b liveVersion) int { return a.version.Compare(b.version) }).recordHash)
+		if len(versions) == 0 {
+			continue
+		}
+		if winner := slices.MaxFunc(versions, func(a, b liveVersion) int { return a.version.Compare(b.version) }); !winner.isDelete {
+			summary.State.AddHash(winner.recordHash)
+		}
 		if len(versions) > 1 {
 			summary.ConflictCount++
 		}
@@ -145,12 +182,22 @@ func Generate(spec Spec, genesis block.Link, emit func(*Entry) error) (Summary, 
 }
 
 func (g *generator) appendBlock(position int, write *workload.Write) (Entry, error) {
-	next := recentBlock{origin: g.network.chooseOrigin(), keyIndex: write.KeyIndex}
-	next.author.lastDot.Sequence++
-	next.dot = next.author.lastDot
-	held := g.linkHeads(position, &next)
+	for len(g.settled) <= write.KeyIndex {
+		g.settled = append(g.settled, nil)
+	}
+	next := recentBlock{origin: g.network.chooseOrigin(write), keyIndex: write.KeyIndex}
+	var held []liveVersion
+	if stale := g.revisions[write.KeyIndex][0]; write.IsConcurrent && len(g.network.authors) > 1 {
+		// The author has been offline since that revision, and has restarted.
+		next.dot = block.Dot{Writer: g.network.drawWriter(), Sequence: 1}
+		g.parents, held = append(g.parents[:0], stale.link), []liveVersion{{version: stale.version}}
+	} else {
+		next.author.lastDot.Sequence++
+		next.dot = next.author.lastDot
+		held = g.linkHeads(position, &next)
+	}
 
-	time := next.readClock()
+	time := cmp.Or(uint64(write.UnixMilliseconds), next.readClock())
 	for _, live := range held {
 		next.supersedes = append(next.supersedes, live.version)
 		time = max(time, live.version.Time+1)
@@ -158,10 +205,13 @@ func (g *generator) appendBlock(position int, write *workload.Write) (Entry, err
 	slices.SortFunc(next.supersedes, block.Version.Compare)
 	content := block.Block{
 		Dot: next.dot, Time: time, Author: next.author.name,
-		Operations: []block.Operation{{Key: []byte(write.Key), Value: write.Value, Supersedes: next.supersedes}},
+		Operations: []block.Operation{{Key: []byte(write.Key), Value: write.Value, Deleted: write.IsDelete, Supersedes: next.supersedes}},
 	}
-	hash, err := g.encoder.Hash(&content, g.hashes[:], g.parentSlots)
-	next.written = liveVersion{block.NewVersion(time, &hash), workload.HashRecord(write.Key, write.Value)}
+	hash, err := g.encoder.HashWithParents(&content, g.parents)
+	next.written = liveVersion{block.NewVersion(time, &hash), workload.HashRecord(write.Key, write.Value), write.IsDelete}
+	if write.UnixMilliseconds != 0 {
+		g.revisions[write.KeyIndex] = [2]revision{g.revisions[write.KeyIndex][1], {block.Link{Hash: hash, Dot: next.dot}, next.written.version}}
+	}
 	g.hashes[position%ringSize], g.blocks[position%ringSize] = hash, next
 	return Entry{Hash: hash, Parents: g.parents, Block: content}, err
 }

@@ -10,6 +10,15 @@ import (
 
 // TestBlocksMatchTheirAncestors recomputes, from the links alone, what each author held.
 func TestBlocksMatchTheirAncestors(t *testing.T) {
+	checkAncestors(t, Spec{Shape: Fleet, WriteCount: 5000, KeyCount: 500, Seed: 1})
+}
+
+func TestOrdersMatchTheirAncestors(t *testing.T) {
+	checkAncestors(t, Spec{Shape: Fleet, Workload: Orders, WriteCount: 12000, KeyCount: 6000, Seed: 1})
+}
+
+func checkAncestors(t *testing.T, spec Spec) {
+	t.Helper()
 	type write struct {
 		position   int
 		version    block.Version
@@ -18,7 +27,6 @@ func TestBlocksMatchTheirAncestors(t *testing.T) {
 	genesis := block.Hash{1}
 	positions, ancestors := map[block.Hash]int{genesis: 0}, []*big.Int{{}}
 	writesByKey, dotPositions := map[string][]write{}, map[block.Dot]int{}
-	spec := Spec{Shape: Fleet, WriteCount: 5000, KeyCount: 500, Seed: 1}
 	summary, err := Generate(spec, block.Link{Hash: genesis}, func(entry *Entry) error {
 		held := new(big.Int)
 		for _, parent := range entry.Parents {

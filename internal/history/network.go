@@ -49,11 +49,11 @@ func (o *origin) readClock() uint64 {
 // inequality and links keep order, so whoever has a block has its ancestors.
 // Blocks are generated in the order in which relay 0 receives them.
 type network struct {
-	random      *rand.Rand
-	authors     []author
-	relayDelays [relayCount][relayCount]float64
-	pushPhases  [relayCount]float64
-	arrivalTime float64
+	random, writerRandom *rand.Rand
+	authors              []author
+	relayDelays          [relayCount][relayCount]float64
+	pushPhases           [relayCount]float64
+	arrivalTime          float64
 }
 
 func newNetwork(spec Spec) *network {
@@ -70,10 +70,10 @@ func newNetwork(spec Spec) *network {
 	if spec.Shape == Chain {
 		n.authors = n.authors[:1]
 	}
-	writerRandom := rand.New(rand.NewPCG(spec.Seed, 2))
+	n.writerRandom = rand.New(rand.NewPCG(spec.Seed, 2))
 	for index := range n.authors {
 		n.authors[index] = author{
-			lastDot:     block.Dot{Writer: block.NewWriter(time.UnixMilli(workload.StartUnixMilliseconds), writerRandom.Uint64())},
+			lastDot:     block.Dot{Writer: n.drawWriter()},
 			name:        fmt.Appendf(nil, "tablet-%04d", index),
 			relay:       index % relayCount,
 			accessDelay: minAccessDelay + n.random.Float64()*(maxAccessDelay-minAccessDelay),
@@ -83,10 +83,17 @@ func newNetwork(spec Spec) *network {
 	return n
 }
 
+func (n *network) drawWriter() block.Writer {
+	return block.NewWriter(time.UnixMilli(workload.StartUnixMilliseconds), n.writerRandom.Uint64())
+}
+
 // chooseOrigin returns the origin of the next block to arrive at relay 0.
-func (n *network) chooseOrigin() origin {
+func (n *network) chooseOrigin(write *workload.Write) origin {
 	n.arrivalTime += n.random.ExpFloat64() * meanWriteInterval
 	writer := &n.authors[n.random.IntN(len(n.authors))]
+	if write.UnixMilliseconds != 0 {
+		writer = &n.authors[write.AuthorIndex%len(n.authors)]
+	}
 	time := n.arrivalTime - n.relayDelays[writer.relay][0] - writer.accessDelay
 	phase := n.pushPhases[writer.relay]
 	return origin{writer, time, math.Floor((time-writer.accessDelay-phase)/pushInterval)*pushInterval + phase}

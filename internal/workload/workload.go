@@ -1,6 +1,6 @@
-// Package workload generates the reference workload: work orders as JSON of
-// 200 B to 2 kB under keys of 29 B, chosen with a Zipf distribution. Equal seeds
-// give equal output. No type is safe for concurrent use.
+// Package workload generates the reference workloads: work orders as JSON of 200 B to 2 kB under keys
+// of 29 B. In Rewrites, keys are chosen with a Zipf distribution and each write has a new value. In Orders,
+// each write edits a few fields. Equal seeds give equal output. No type is safe for concurrent use.
 package workload
 
 import (
@@ -30,10 +30,12 @@ const (
 // consecutive indexes are spread over the depots.
 func FormatKey(keyIndex int) string {
 	key := append(make([]byte, 0, 32), KeyPrefix+"depot-"...)
-	key = appendPadded(key, int(mixBits(uint64(keyIndex))%depotCount), 2)
+	key = appendPadded(key, selectDepot(keyIndex), 2)
 	key = append(key, "/wo-"...)
 	return string(appendPadded(key, keyIndex, 10))
 }
+
+func selectDepot(keyIndex int) int { return int(mixBits(uint64(keyIndex)) % depotCount) }
 
 // Generator produces an endless sequence of writes.
 type Generator struct {
@@ -76,6 +78,12 @@ type Write struct {
 	Value    []byte
 	// Overwrite says that an earlier Write had the same key.
 	Overwrite bool
+	// UnixMilliseconds is the clock of the author, or 0 if the workload leaves both to its user.
+	UnixMilliseconds int64
+	AuthorIndex      int
+	IsDelete         bool
+	// IsConcurrent says that the author had not received the key's previous Write, but the one before.
+	IsConcurrent bool
 }
 
 // GenerateWrites yields writeCount writes that create the keys 0 to keyCount-1
