@@ -1,0 +1,204 @@
+package delta
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+)
+
+// The kinds of a scalar. Each but kindText is a spelling of a number, which takes fewer bits and less time than its digits.
+const (
+	kindText = iota
+	// kindTime is a string that starts like RFC 3339. What follows the milliseconds is text.
+	kindTime
+	// kindUnixMilliseconds and kindUnixSeconds are integers of 13 and 10 digits, from 2001 to 2033.
+	kindUnixMilliseconds
+	kindUnixSeconds
+	// kindUUID and kindHex are strings of lower-case digits.
+	kindUUID
+	kindHex
+)
+
+const (
+	hexDigits    = "0123456789abcdef"
+	uuidPattern  = `"xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx"`
+	minHexDigits = 16
+	// timePattern is the longest layout. A time without milliseconds ends at secondsEnd.
+	timePattern = `"0000-00-00T00:00:00.000`
+	secondsEnd  = len(`"0000-00-00T00:00:00`)
+)
+
+// classifyScalar also returns the Unix milliseconds of a time, and for kindTime how many bytes spell them.
+func classifyScalar(scalar []byte) (kind byte, milliseconds int64, size int) {
+	if (len(scalar) == 13 || len(scalar) == 10) && scalar[0] == '1' {
+		if number, isNumber := parseDigits(scalar); isNumber && len(scalar) == 13 {
+			return kindUnixMilliseconds, number, 0
+		} else if isNumber {
+			return kindUnixSeconds, number * 1000, 0
+		}
+	}
+	if len(scalar) < minHexDigits+2 || scalar[0] != '"' || scalar[len(scalar)-1] != '"' {
+		return kindText, 0, 0
+	}
+	if milliseconds, size = parseTime(scalar); size > 0 {
+		return kindTime, milliseconds, size
+	}
+	isUUID, isHex := len(scalar) == len(uuidPattern), true
+	for index := 1; index < len(scalar)-1 && (isUUID || isHex); index++ {
+		isDigit := decodeHexDigit(scalar[index]) < 16
+		isUUID, isHex = isUUID && (isDigit && uuidPattern[index] == 'x' || scalar[index] == '-' && uuidPattern[index] == '-'), isHex && isDigit
+	}
+	switch {
+	case isUUID:
+		return kindUUID, 0, 0
+	case isHex:
+		return kindHex, 0, 0
+	default:
+		return kindText, 0, 0
+	}
+}
+
+func decodeHexDigit(digit byte) byte { return byte(bytes.IndexByte([]byte(hexDigits), digit)) }
+
+func parseDigits(digits []byte) (number int64, isNumber bool) {
+	for _, digit := range digits {
+		if digit < '0' || digit > '9' {
+			return 0, false
+		}
+		number = 10*number + int64(digit-'0')
+	}
+	return number, true
+}
+
+// parseTime returns a size of 0 unless appendTime gives the same bytes.
+func parseTime(scalar []byte) (milliseconds int64, size int) {
+	if len(scalar) <= secondsEnd || scalar[5] != '-' || scalar[14] != ':' {
+		return 0, 0
+	}
+	parse := func(start, end int) int {
+		number, _ := parseDigits(scalar[start:end])
+		return int(number)
+	}
+	milliseconds, size = time.Date(parse(1, 5), time.Month(parse(6, 8)), parse(9, 11), parse(12, 14), parse(15, 17), parse(18, 20), 0, time.UTC).UnixMilli(), secondsEnd
+	if len(scalar) > len(timePattern) && scalar[secondsEnd] == '.' {
+		if fraction, isNumber := parseDigits(scalar[secondsEnd+1 : len(timePattern)]); isNumber {
+			milliseconds, size = milliseconds+fraction, len(timePattern)
+		}
+	}
+	var buffer [len(timePattern)]byte
+	if milliseconds < 0 || !bytes.Equal(appendTime(buffer[:0], milliseconds, scalar[11] == ' ')[:size], scalar[:size]) {
+		return 0, 0
+	}
+	return milliseconds, size
+}
+
+// appendTime appends len(timePattern) bytes.
+func appendTime(buffer []byte, milliseconds int64, hasSpace bool) []byte {
+	moment := time.UnixMilli(milliseconds).UTC()
+	year, month, day := moment.Date()
+	hour, minute, second := moment.Clock()
+	text := [len(timePattern)]byte([]byte(timePattern))
+	for _, part := range [...]struct{ number, start, end int }{
+		{year, 1, 5}, {int(month), 6, 8}, {day, 9, 11}, {hour, 12, 14}, {minute, 15, 17}, {second, 18, 20}, {int(milliseconds % 1000), 21, 24},
+	} {
+		for index, number := part.end-1, part.number; index >= part.start; index, number = index-1, number/10 {
+			text[index] += byte(number % 10)
+		}
+	}
+	if hasSpace {
+		text[11] = ' '
+	}
+	return append(buffer, text[:]...)
+}
+
+// codeScalar returns scalar, or the decoded one in c.scratch.
+func (c *Coder) codeScalar(field uint32, scalar []byte) []byte {
+	kind, milliseconds, size := classifyScalar(scalar)
+	buffer := c.scratch
+	switch kind = c.codeSymbol(fieldKind, [3]uint32{field, c.history[1], c.history[2]}, kind); kind {
+	case kindText:
+		buffer = c.appendLiteral(buffer, field, scalar)
+	case kindTime:
+		layout := byte(toBit(size == len(timePattern)) | toBit(size > 0 && scalar[11] == ' ')<<1)
+		layout = c.codeSymbol(fieldTimeLayout, [3]uint32{0, field, field}, layout)
+		if buffer = appendTime(buffer, c.codeTime(field, milliseconds), layout&2 != 0); layout&1 == 0 {
+			buffer = buffer[:len(buffer)-len(timePattern)+secondsEnd]
+		}
+		lastText := c.lastText
+		c.lastText = 0
+		buffer, c.lastText = c.appendLiteral(buffer, fieldTimeSuffix, scalar[size:]), lastText
+	case kindUnixMilliseconds:
+		buffer = strconv.AppendInt(buffer, c.codeTime(field, milliseconds), 10)
+	case kindUnixSeconds:
+		buffer = strconv.AppendInt(buffer, c.codeTime(field, milliseconds)/1000, 10)
+	case kindUUID:
+		for index, expected := range []byte(uuidPattern) {
+			if expected == 'x' {
+				expected = c.codeHexDigit(scalar, index)
+			}
+			buffer = append(buffer, expected)
+		}
+		c.spend(len(uuidPattern))
+	case kindHex:
+		buffer = append(buffer, '"')
+		digitCount := c.codeNumber(fieldHexSize, [3]uint32{field, field, field}, uint64(max(len(scalar)-2, 0)))
+		for index := 1; uint64(index) <= digitCount && c.spend(1); index++ {
+			buffer = append(buffer, c.codeHexDigit(scalar, index))
+		}
+		buffer = append(buffer, '"')
+	default:
+		c.Failf("scalar kind %d is unknown", kind)
+	}
+	if start := len(c.scratch); c.IsDecoding() {
+		c.scratch = buffer
+		return buffer[start:]
+	}
+	c.scratch = buffer
+	return scalar
+}
+
+func (c *Coder) codeHexDigit(scalar []byte, index int) byte {
+	var digit byte
+	if !c.IsDecoding() {
+		digit = decodeHexDigit(scalar[index])
+	}
+	return hexDigits[c.CodeBits(uint64(digit), 4)]
+}
+
+// timeUnits are the roundings, in milliseconds, that a time may have.
+var timeUnits = [...]int64{1, 1000, 60_000, 900_000}
+
+// timeReferences are the Unix milliseconds that a time is coded as a difference to.
+type timeReferences struct {
+	written, lastInValue int64
+	lastByField          [64]int64
+}
+
+func (t *timeReferences) startValue(written int64) { t.written, t.lastInValue = written, written }
+
+// codeTime codes Unix milliseconds in their coarsest unit, relative to the nearest reference.
+func (c *Coder) codeTime(field uint32, milliseconds int64) int64 {
+	// The times of an encoder are far below this, and sums of such numbers do not overflow.
+	const maxMilliseconds = 1 << 50
+	lastInField := &c.times.lastByField[field%uint32(len(c.times.lastByField))]
+	references := [4]int64{c.times.lastInValue, c.times.written, *lastInField}
+	unit, nearest := 0, 0
+	for unit < len(timeUnits)-1 && milliseconds%timeUnits[unit+1] == 0 {
+		unit++
+	}
+	for index, reference := range references {
+		if 2*max(milliseconds-reference, reference-milliseconds) < max(milliseconds-references[nearest], references[nearest]-milliseconds) {
+			nearest = index
+		}
+	}
+	choice := c.codeSymbol(fieldTimeLayout+1, [3]uint32{field, c.history[1], c.history[2]}, byte(unit<<2|nearest))
+	unitSize := timeUnits[choice>>2&3]
+	reference := references[choice&3] / unitSize
+	milliseconds = (reference + c.CodeInt(Field(fieldTimeDifference+uint32(choice)), field, milliseconds/unitSize-reference)) * unitSize
+	if milliseconds < 0 || milliseconds > maxMilliseconds {
+		c.Failf("time %d is out of range", milliseconds)
+		return 0
+	}
+	c.times.lastInValue, *lastInField = milliseconds, milliseconds
+	return milliseconds
+}
