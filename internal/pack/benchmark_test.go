@@ -1,6 +1,7 @@
 package pack_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/norvane/dagkv/internal/history"
@@ -24,9 +25,9 @@ func BenchmarkStages(b *testing.B) {
 		entries := generateHistory(b, shape, benchmarkBlockCount)
 		packs := buildFullPacks(b, entries)
 		var encoder pack.StreamEncoder
-		var headers [][]byte
+		var headers, diskHeaders [][]byte
 		for _, p := range packs {
-			headers = append(headers, encoder.AppendHeader(nil, p))
+			headers, diskHeaders = append(headers, encoder.AppendHeader(nil, p)), append(diskHeaders, p.AppendHeader(nil))
 		}
 		copyPack := func(p *pack.Pack) *pack.Pack {
 			return &pack.Pack{Table: p.Table, Dots: p.Dots, ExternalCount: p.ExternalCount, Links: p.Links, Payload: p.Payload}
@@ -34,9 +35,9 @@ func BenchmarkStages(b *testing.B) {
 		measureStage(b, string(shape)+"/Build", func(b *testing.B) { buildFullPacks(b, entries) })
 		measureStage(b, string(shape)+"/Send", func(b *testing.B) {
 			var encoder pack.StreamEncoder
-			for _, p := range packs {
-				p = copyPack(p)
-				requireNoError(b, p.DecodeLinks())
+			for i, p := range packs {
+				p, err := readDiskForm(diskHeaders[i], p.Payload)
+				requireNoError(b, errors.Join(err, p.DecodeLinks()))
 				encoder.AppendHeader(nil, p)
 			}
 		})
