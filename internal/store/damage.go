@@ -75,6 +75,9 @@ func (s *Store) Scrub(now time.Time) error {
 
 // Verify checks the log as of the call, and the index against it.
 func (s *Store) Verify(ctx context.Context) (Verification, error) {
+	if err := s.migrateHorizon(); err != nil {
+		return Verification{}, err
+	}
 	view := s.View()
 	result, err := recovery.Verify(ctx, recovery.VerifySource{
 		Log: s.log, State: s.state, Index: s.index, End: view.End, Heads: view.Heads, History: view.History,

@@ -67,7 +67,7 @@ type Installation struct {
 // StartInstallation begins an installation. A store has one at a time, and the caller ends it with Commit or Discard.
 // The peer's forks must be marked here, and the peer must have marked the local ones.
 func (s *Store) StartInstallation(snapshot Snapshot) (*Installation, error) {
-	if err := s.Sync(); err != nil {
+	if err := errors.Join(s.migrateHorizon(), s.Sync()); err != nil {
 		return nil, err
 	}
 	in := &Installation{Snapshot: snapshot, store: s, start: s.View()}

@@ -64,7 +64,7 @@ func (s *Store) maintainLog() (swept bool, err error) {
 		swept, err = s.sweepStaging()
 		return err
 	})
-	err = errors.Join(err, s.maintainDamage(), s.index.Sync())
+	err = errors.Join(err, s.migrateHorizon(), s.maintainDamage(), s.index.Sync())
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	return swept, errors.Join(err, s.maintainCopies())

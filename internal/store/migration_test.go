@@ -104,16 +104,15 @@ func TestVersion1OpensOnAFullDisk(t *testing.T) {
 		})
 		s := openTestStore(t, makeTestOptions(disk, 1000))
 		s.requireContent(expected)
-		s.requireVerified()
 		if s.Write(makePut("new", "refused")) == nil {
 			t.Fatal("a write succeeds on a full disk")
 		}
 		disk.intercept.Store(nil)
-		pin, err := s.NewPin()
-		requireNoError(t, err)
-		requireNoError(t, pin.Close())
 		requireNoError(t, s.Write(makePut("new", "value")))
-		s.reopen()
+		requireNoError(t, s.Checkpoint())
+		if s.settle(); s.frontier.HasVersion1Horizon {
+			t.Fatal("maintenance has not completed the migration")
+		}
 		s.requireContent(expected)
 		s.requireVerified()
 	})

@@ -86,7 +86,7 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 		err = s.recoverLog(ctx, loaded.Damage)
 	}
 	if err == nil {
-		err = s.migrateHorizon()
+		_ = s.migrateHorizon() // Maintenance retries it, and reports a failure.
 	}
 	if err != nil {
 		return errors.Join(err, s.writer.Close(), s.index.Close())

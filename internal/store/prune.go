@@ -104,6 +104,9 @@ func (s *Store) ProposePrune(budgetBytes int64) (Prefix, error) {
 // Prune does one step of removing the blocks of prefix, a result of ProposePrune or
 // ReadPrefix. The state keeps their effects. It reports whether it must be called again.
 func (s *Store) Prune(prefix Prefix) (more bool, err error) {
+	if err := s.migrateHorizon(); err != nil {
+		return false, err
+	}
 	if more, err := s.copyValuesBelow(prefix.End); more || err != nil {
 		return more, err
 	}
