@@ -145,6 +145,21 @@ func TestFixtures(t *testing.T) {
 	}
 }
 
+func TestFixtureWithAForkAndAHole(t *testing.T) {
+	fixtures := filepath.Join("testdata", "v2")
+	node := openCopy(t, filepath.Join(fixtures, "merged"))
+	requireState(t, node, fixtures)
+	if forked, future := describeKey(t, node, "forked"), describeKey(t, node, "future"); strings.Count(forked, "branch") != 2 || !strings.HasPrefix(future, `"future" 000003b3d512ac01`) {
+		t.Errorf("the versions are\n%s%sexpected two branches, and one version after the start of 2099", forked, future)
+	}
+	replicaStore, err := store.Open(store.Options{Directory: copyDirectory(t, filepath.Join(fixtures, "merged")), Manual: true})
+	requireNoError(t, err)
+	if view := replicaStore.View(); replicaStore.IsRebuilt() || len(view.Forks) != 1 || len(view.Holes) != 1 || view.Holes[0].First != 6 || view.End != 313 {
+		t.Errorf("view = %+v, expected 313 blocks, one fork, and one hole after 6 stored blocks", view)
+	}
+	requireNoError(t, replicaStore.Close())
+}
+
 // The store rebuilds an index that it cannot read, which would hide a change of the index format from TestFixtures.
 func TestFixturesOpenWithoutSalvage(t *testing.T) {
 	for format := 1; format <= store.Format; format++ {

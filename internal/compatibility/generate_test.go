@@ -5,11 +5,14 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 )
@@ -25,7 +28,9 @@ type writer struct {
 
 func openWriter(t *testing.T, directory, author string) writer {
 	t.Helper()
-	replicaStore, err := store.Open(store.Options{Directory: directory, Author: author, Manual: true})
+	// Two stores of one author thus have the same writer.
+	getRandom := func() uint64 { return uint64(crc32.ChecksumIEEE([]byte(author))) }
+	replicaStore, err := store.Open(store.Options{Directory: directory, Author: author, Manual: true, Random: getRandom})
 	requireNoError(t, err)
 	return writer{replicaStore, t, author}
 }
@@ -61,6 +66,62 @@ func (w writer) repeat(step func() (more bool, err error)) {
 	}
 }
 
+// openForkedWriter returns a store with the log of source, both branches of a fork, and a version from a wrong clock.
+func openForkedWriter(t *testing.T, directory string, source writer) writer {
+	t.Helper()
+	clones := []writer{openWriter(t, directory, "clone"), openWriter(t, t.TempDir(), "clone")}
+	for index, clone := range clones {
+		clone.copyLog(source, 0)
+		clone.put("forked", fmt.Append(nil, "branch ", index))
+	}
+	operation := store.Operation{Key: []byte("future"), Value: []byte("wrong clock")}
+	requireNoError(t, clones[1].Write(&store.Write{Author: "clone", Now: time.Date(2099, time.January, 1, 0, 0, 0, 0, time.UTC), Operations: []store.Operation{operation}}))
+	clones[0].copyLog(clones[1], 0)
+	requireNoError(t, clones[1].Close())
+	return clones[0]
+}
+
+// pinnedContext is the whole context of a pin.
+type pinnedContext struct{ *store.Pin }
+
+func (c pinnedContext) Find(writer block.Writer) (found store.ContextEntry, err error) {
+	err = c.VisitContext(writer, func(entry store.ContextEntry) bool {
+		if entry.Writer == writer {
+			found = entry
+		}
+		return false
+	})
+	return found, err
+}
+
+func (c pinnedContext) Visit(visit func(store.ContextEntry) error) (err error) {
+	readError := c.VisitContext(0, func(entry store.ContextEntry) bool {
+		err = visit(entry)
+		return err == nil
+	})
+	return errors.Join(err, readError)
+}
+
+// mergeState installs the whole state of source.
+func (w writer) mergeState(source writer) {
+	pin, err := source.NewPin()
+	requireNoError(w.t, err)
+	view := pin.View
+	installation, err := w.StartInstallation(store.Snapshot{Genesis: view.Genesis, Heads: store.ListLinks(view.Heads), BlockCount: view.End, Context: pinnedContext{pin}})
+	requireNoError(w.t, err)
+	for _, key := range slices.Sorted(slices.Values(listKeys())) {
+		live, err := source.FindVersions([]byte(key))
+		requireNoError(w.t, err)
+		for _, entry := range slices.Backward(live) {
+			content, err := source.ReadContent([]byte(key), entry)
+			requireNoError(w.t, err)
+			requireNoError(w.t, installation.Add(store.SnapshotVersion{Key: []byte(key), Version: entry.Version, Dot: entry.Dot, Deleted: entry.Deleted, Content: &content}))
+		}
+	}
+	_, err = installation.Commit()
+	requireNoError(w.t, errors.Join(err, pin.Close()))
+}
+
 func generateFixtures(t *testing.T, directory string) {
 	t.Helper()
 	requireNoError(t, os.RemoveAll(directory))
@@ -71,6 +132,7 @@ func generateFixtures(t *testing.T, directory string) {
 	tablet := openWriter(t, t.TempDir(), "tablet")
 	tablet.copyLog(relay, 0)
 	tablet.put("conflict", []byte("edited offline"))
+	merged := openForkedWriter(t, filepath.Join(directory, "merged"), relay)
 	relay.put("deleted", nil)
 	relay.put("conflict", []byte("edited online"))
 	relay.put("empty", []byte{})
@@ -106,7 +168,9 @@ func generateFixtures(t *testing.T, directory string) {
 	pruned.repeat(func() (bool, error) { return pruned.Prune(horizon) })
 	pruned.copyLog(relay, relay.View().End-1)
 	exported.copyLog(relay, relay.View().End-1)
-	requireNoError(t, errors.Join(relay.Close(), tablet.Close(), exported.Close(), pruned.Close()))
+	merged.mergeState(relay)
+	merged.put("future", []byte("corrected"))
+	requireNoError(t, errors.Join(merged.Close(), relay.Close(), tablet.Close(), exported.Close(), pruned.Close()))
 
 	var history, backup, state bytes.Buffer
 	node := openCopy(t, filepath.Join(directory, "relay"))
