@@ -94,8 +94,10 @@ type Download struct {
 	progress    progress
 	isSaved     bool
 	// files are open, by number.
-	files    map[int]vfs.File
-	contexts map[int]*contextFile
+	files map[int]vfs.File
+	// hasNewFile says that the directory has not been synced since one was opened.
+	hasNewFile bool
+	contexts   map[int]*contextFile
 
 	inquiry
 	// request is being answered, unless it is nil.
@@ -253,6 +255,9 @@ func (d *Download) Add(chunk *Chunk) (isLast bool, err error) {
 	if isLast || err != nil {
 		d.request = nil
 	}
+	if err != nil {
+		d.discardInstallation() // On a full disk it has failed too.
+	}
 	return isLast, err
 }
 
@@ -330,7 +335,7 @@ func (d *Download) getPath(number int) string {
 func (d *Download) openFile(number int) (file vfs.File, err error) {
 	if file = d.files[number]; file == nil {
 		if file, err = d.fs.OpenReadWrite(d.getPath(number), vfs.WriteCategoryUnspecified); err == nil {
-			d.files[number] = file
+			d.files[number], d.hasNewFile = file, true
 		}
 	}
 	return file, err
@@ -364,13 +369,16 @@ func (d *Download) Save() error {
 			err = errors.Join(err, file.SyncData())
 		}
 	}
+	if err == nil && d.hasNewFile {
+		err = fileutil.SyncDirectory(d.fs, d.directory)
+	}
 	if err == nil {
 		err = fileutil.WriteFile(d.fs, d.fs.PathJoin(d.directory, progressFileName), appendDigest(body))
 	}
 	if err != nil {
 		return err
 	}
-	d.isSaved = true
+	d.isSaved, d.hasNewFile = true, false
 	_ = d.closeFiles(numbers)          // Their content is not needed.
 	names, _ := d.fs.List(d.directory) // The next save, or Discard, removes what this one misses.
 	for _, name := range slices.Sorted(slices.Values(names)) {

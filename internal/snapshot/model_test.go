@@ -336,7 +336,7 @@ func (m *model) sendBlocks(r, peer *member, lossPercent int) {
 
 func (m *model) deliver(r *member, blocks []*oracleBlock) {
 	r.delivered = r.delivered.unite(makeSet(blocks))
-	m.markUnprovableForks(r, r.merged.unite(r.delivered), m.countUnstored(r))
+	m.markUnprovableForks(r, m.findAncestors(r.merged.unite(r.delivered)), m.countUnstored(r))
 	for part := range slices.Chunk(blocks, 1+len(blocks)/8+m.random.IntN(8)) {
 		_, err := r.Ingest(buildPack(m.t, part), nil, time.Time{})
 		requireNoError(m.t, err)
@@ -347,7 +347,7 @@ func (m *model) deliver(r *member, blocks []*oracleBlock) {
 func (m *model) prune(r *member) {
 	position := m.random.Uint64N(2*r.View().End + 1)
 	m.logf("%s prunes below %d", r.name, position)
-	m.markUnprovableForks(r, r.merged.unite(r.delivered), m.countWriters(r.merged))
+	m.markUnprovableForks(r, m.findAncestors(r.merged.unite(r.delivered)), m.countWriters(r.merged))
 	r.pruneBelow(position)
 	m.check(r)
 }

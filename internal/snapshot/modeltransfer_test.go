@@ -22,6 +22,8 @@ type transfer struct {
 	// sender, a pin of peer, served the last connection.
 	peer   *member
 	sender *sender
+	// hasFilledDisk lets an installation that began before fail once.
+	hasFilledDisk bool
 	// received has the versions of each key that every target has contained since they arrived.
 	received map[string][]store.SnapshotVersion
 }
@@ -102,14 +104,15 @@ func (m *model) connect(r, peer *member, prefersLastSender bool) *connection {
 	return c
 }
 
-// markForksOfTransfer is markUnprovableForks for a state merge. Only two merged histories are compared, and neither staged blocks nor earlier targets.
+// markForksOfTransfer is markUnprovableForks for a state merge. Only two merged histories are compared,
+// without staged blocks and earlier targets, and only for writers that are not marked yet.
 func (m *model) markForksOfTransfer(r, peer *member) {
 	if !m.hasClones {
 		return
 	}
 	m.markUnprovableForks(r, r.merged.unite(peer.merged), m.countUnstored(r))
 	m.markUnprovableForks(r, r.merged.unite(peer.merged), m.countUnstored(peer))
-	uncompared := r.delivered.subtract(r.merged)
+	uncompared := m.findAncestors(r.delivered.subtract(r.merged))
 	for _, p := range r.transfer.download.progress.Passes {
 		for _, head := range p.Target.Heads {
 			uncompared = uncompared.unite(m.byHash[head.Hash].history)
@@ -117,6 +120,9 @@ func (m *model) markForksOfTransfer(r, peer *member) {
 	}
 	all := uncompared.unite(r.merged, peer.merged)
 	hiddenCounts := make(map[block.Writer]uint64)
+	for _, fork := range slices.Concat(r.View().Forks, peer.View().Forks) {
+		hiddenCounts[fork.Writer] = block.MaxSequence
+	}
 	for _, other := range []*blockSet{r.merged, peer.merged} {
 		for _, fork := range m.findForks(uncompared.unite(other)) {
 			hiddenCounts[fork.Writer] = block.MaxSequence
@@ -155,13 +161,14 @@ func (m *model) runConnection(r *member, c *connection) bool {
 	r.disk.untilPowerLoss.Store(0)
 	wasFull := r.disk.isFull.Swap(false)
 	if wasFull {
+		r.transfer.hasFilledDisk = true
 		_, _ = r.Maintain() // It saves the index only after a sweep that needs that.
 	}
 	// An old pin fails once a version that it shows is both superseded and pruned.
 	if errors.Is(err, store.ErrPruned) && c.pin.View.GetPrunedEnd() < c.source.View().GetPrunedEnd() {
 		r.transfer.sender, err = nil, errDisconnected
 	}
-	if err != nil && !errors.Is(err, errDisconnected) && !errors.Is(err, errReopen) && !errors.Is(err, store.ErrSnapshotOutdated) && (!wasFull || !errors.Is(err, syscall.ENOSPC)) {
+	if err != nil && !errors.Is(err, errDisconnected) && !errors.Is(err, errReopen) && !errors.Is(err, store.ErrSnapshotOutdated) && (!r.transfer.hasFilledDisk || !errors.Is(err, syscall.ENOSPC)) {
 		m.t.Fatal(err)
 	}
 	if err == nil {

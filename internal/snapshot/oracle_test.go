@@ -137,6 +137,10 @@ func (o *oracle) iterate(set *blockSet) iter.Seq[*oracleBlock] {
 	}
 }
 
+func (o *oracle) findAncestors(set *blockSet) *blockSet {
+	return findHistory(slices.Collect(o.iterate(set)))
+}
+
 // findMergeable returns the blocks of set whose ancestors are all in it.
 func (o *oracle) findMergeable(set *blockSet) *blockSet {
 	return makeSet(slices.DeleteFunc(slices.Collect(o.iterate(set)), func(b *oracleBlock) bool { return !set.includes(b.history) }))

@@ -185,15 +185,19 @@ func (d *Download) findBase() (*Step, error) {
 	return nil, nil
 }
 
+// shortenBase steps back exponentially. It stops at the end of the last hole, and at the first write that no peer has confirmed.
 func (d *Download) shortenBase() {
-	p, unreplicated := d.getPass(), d.destination.View().Replication.Unreplicated
-	p.Base = nil
-	if len(unreplicated) > 0 && unreplicated[0].First < p.BaseEnd {
-		p.BaseEnd = unreplicated[0].First
-		return
+	p, view := d.getPass(), d.destination.View()
+	end := p.BaseEnd - min(p.BaseEnd, 1<<min(8+2*d.rejectedBaseCount, 62))
+	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 && unreplicated[0].First < p.BaseEnd {
+		end = unreplicated[0].First
+	} else {
+		d.rejectedBaseCount++
 	}
-	p.BaseEnd -= min(p.BaseEnd, 1<<min(8+2*d.rejectedBaseCount, 62))
-	d.rejectedBaseCount++
+	if view.Horizon.End < p.BaseEnd {
+		end = max(end, view.Horizon.End)
+	}
+	p.BaseEnd, p.Base = end, nil
 }
 
 // isUsableAsBase reports whether a request may name the heads of an earlier pass.

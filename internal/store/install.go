@@ -59,6 +59,7 @@ type Installation struct {
 	hasAllLegacy, peerHasAllLegacy bool
 	// addedHeads are the peer's heads that are not known to be merged here.
 	addedHeads []Head
+	isPeerHead map[block.Hash]bool
 	// isInexact is History.IsInexact after the merge, for the keys so far.
 	isInexact bool
 	keys      keyMerger
@@ -79,12 +80,18 @@ func (s *Store) StartInstallation(snapshot Snapshot) (*Installation, error) {
 	if err != nil {
 		return nil, err
 	}
+	in.isPeerHead = make(map[block.Hash]bool, len(in.Heads))
 	for _, link := range in.Heads {
+		in.isPeerHead[link.Hash] = true
 		if isMerged, err := s.IsMerged(link.Ref()); err != nil {
 			return nil, err
 		} else if !isMerged && (!link.Dot.IsLegacy() || !in.hasAllLegacy) {
 			in.addedHeads = append(in.addedHeads, Head{Link: link})
 		}
+	}
+	// There may be too many heads to name as a base.
+	if !slices.ContainsFunc(in.start.Heads, func(head Head) bool { return !in.isPeerHead[head.Hash] }) {
+		in.BaseEnd = in.start.End
 	}
 	in.peerHasAllLegacy = slices.Equal(in.start.Legacy.Witness, snapshot.CoveredWitness)
 	if err := in.startKeys(); err != nil {
@@ -200,17 +207,14 @@ func putMutations(run *index.Run, changes ...mergelog.Mutation) {
 
 // mergeHeads returns the local heads that stay, and whether they and the added ones may include a block that has a child.
 func (in *Installation) mergeHeads() (kept []Head, isUncertain bool, err error) {
-	isPeerHead, result := make(map[block.Hash]bool, len(in.Heads)), mergedSet{hasPeerOnly: len(in.addedHeads) > 0}
-	for _, link := range in.Heads {
-		isPeerHead[link.Hash] = true
-	}
+	result := mergedSet{hasPeerOnly: len(in.addedHeads) > 0}
 	for _, head := range in.store.frontier.Heads {
 		isMerged, err := in.isMergedByPeer(head.Dot, head.Hash.ID().HashPrefix(), head.Position, false)
 		if err != nil {
 			return nil, false, err
 		}
-		if !isMerged || isPeerHead[head.Hash] {
-			kept, result.hasLocalOnly = append(kept, head), result.hasLocalOnly || !isPeerHead[head.Hash]
+		if !isMerged || in.isPeerHead[head.Hash] {
+			kept, result.hasLocalOnly = append(kept, head), result.hasLocalOnly || !in.isPeerHead[head.Hash]
 		}
 	}
 	heads := slices.Concat(kept, in.addedHeads)

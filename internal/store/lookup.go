@@ -46,12 +46,8 @@ func (s *Store) isUnplaced(ref block.Ref, minPosition uint64, mayBeBelowLegacyHo
 		value, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.UnmergedBlock, ref.ID))
 		return value == nil, err
 	}
-	if minPosition >= s.frontier.Horizon.End || !s.frontier.Forks.IsAmbiguous(ref.Dot) {
-		return false, nil
-	}
 	// An ambiguous block has no name if it entered a hole before its fork was known.
-	unstored, err := s.findEntry(causal.Unstored, ref.Dot.Writer)
-	return ref.Dot.Sequence <= unstored.Count, err
+	return minPosition < s.frontier.Horizon.End && s.frontier.Forks.IsAmbiguous(ref.Dot), nil
 }
 
 // FindPosition returns the log position of a block that is merged, durable and known by hash. It may be in a hole.

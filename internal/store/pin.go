@@ -44,7 +44,7 @@ func (p *Pin) Contains(ref block.Ref) (bool, error) {
 	switch {
 	case !found || err != nil || position >= p.View.End:
 		return false, err
-	case position != unknownPosition:
+	case position != unknownPosition || ref.ID == p.View.Genesis.ID():
 		return true, nil
 	case ref.Dot.IsLegacy():
 		// A later state merge may have brought the block.
@@ -55,5 +55,5 @@ func (p *Pin) Contains(ref block.Ref) (bool, error) {
 		isCovered = entry.Writer == dot.Writer && entry.Covers(dot, ref.ID.HashPrefix())
 		return false
 	})
-	return isCovered || ref.ID == p.View.Genesis.ID(), err
+	return isCovered, err
 }

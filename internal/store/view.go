@@ -29,7 +29,7 @@ type View struct {
 	IsSweeping bool
 	// IsRestaging says that the sweep has yet to ingest blocks that were staged before a state merge. Tips omits them.
 	IsRestaging bool
-	// SnapshotCount is the number of snapshots installed since Open. Each has added a hole.
+	// SnapshotCount is the number of snapshots installed since Open. Each has added a hole, or corrected an inexact state.
 	SnapshotCount uint64
 	// Generation changes when unsynced commits are discarded. Positions at or
 	// above End that were learned under an earlier generation are void.

@@ -247,6 +247,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 		r.queryDistantRelay()
 		r.crossGaps(now)
 	}
+	r.requestExactState(now)
 	r.adaptUploadInterval(now)
 	r.askAboutPruning(now)
 	r.updateSchedule(now)

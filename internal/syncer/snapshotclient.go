@@ -59,6 +59,9 @@ type snapshotClient struct {
 	// resume describes the download's target for the next sender.
 	resume  wire.SnapshotOpen
 	backoff backoff
+	// isForExactness says that inexactRound has chosen senderName. Blocks are fetched meanwhile, so that the merge leaves no hole.
+	isForExactness bool
+	inexactRound   inexactRound
 
 	// mutex guards the next fields, since the download's methods do I/O. It is taken before Replica.mutex.
 	mutex    sync.Mutex
@@ -83,7 +86,7 @@ func (b *backoff) recordFailure(now time.Time) {
 // request makes name the sender, unless a download is running.
 func (c *snapshotClient) request(now time.Time, name string) {
 	if c.step == stepNone {
-		c.senderName, c.senderHeardAt = name, now
+		c.senderName, c.senderHeardAt, c.isForExactness = name, now, false
 	}
 }
 
@@ -114,7 +117,7 @@ func (r *Replica) updateDownload(now time.Time) {
 	awaitsSender := false
 	if c.step == stepNone {
 		if c.session, awaitsSender = r.chooseSender(now); c.session != nil {
-			c.step, c.isExclusive = stepWaiting, !r.config.IsRelay || r.State() != StateReady
+			c.step, c.isExclusive = stepWaiting, !c.isForExactness && (!r.config.IsRelay || r.State() != StateReady)
 		}
 	}
 	r.scheduler.IsSuspended = c.step != stepNone && c.isExclusive || c.step >= stepDraining || awaitsSender || r.space.suspendsFetches || r.orphans.suspendsFetches.Load() ||
@@ -151,7 +154,7 @@ func (r *Replica) chooseSender(now time.Time) (best *Session, isAwaited bool) {
 	case sender != nil && sender.canSendSnapshot(now) && (isRecent || isStarted):
 		return sender, false
 	case c.senderName != "" && isRecent && (sender == nil || sender.hasFailed):
-		return nil, !r.config.IsRelay && !now.Before(c.backoff.notBefore)
+		return nil, !r.config.IsRelay && !c.isForExactness && !now.Before(c.backoff.notBefore)
 	case !isStarted:
 		return nil, false
 	}
@@ -162,7 +165,7 @@ func (r *Replica) chooseSender(now time.Time) (best *Session, isAwaited bool) {
 			best = s
 		}
 	}
-	return best, best == nil && !r.config.IsRelay && now.Sub(c.refusedSince) < refusalTimeout
+	return best, best == nil && !r.config.IsRelay && !c.isForExactness && now.Sub(c.refusedSince) < refusalTimeout
 }
 
 func (s *Session) openSnapshot(now time.Time, needsTarget bool) {

@@ -137,7 +137,7 @@ func (s *Session) handleSnapshotFragment(now time.Time, chunk *snapshot.Chunk) e
 
 func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bool) (next transition, err error) {
 	r, c := s.replica, &s.replica.snapshotClient
-	if r.areMerged(block.ListRefs(chunk.Target.Heads)) {
+	if !r.store.View().IsInexact && r.areMerged(block.ListRefs(chunk.Target.Heads)) {
 		// The blocks have arrived meanwhile, or the sender has no room for a newer view.
 		return func() { s.snapshot.refusals.recordFailure(now); r.leaveSender() }, nil
 	}
@@ -270,7 +270,7 @@ func (r *Replica) finishDownload(now time.Time) {
 	r.leaveSender()
 	r.snapshotClient.backoff = backoff{}
 	clear(r.stateNeeds)
-	if r.store.View().LegacyHorizon.End > 0 {
+	if view := r.store.View(); view.LegacyHorizon.End > 0 || len(view.Forks) > 0 {
 		r.resetTargets()
 	}
 	r.orphans.isSettled = false

@@ -1,0 +1,50 @@
+package syncer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/schedule"
+)
+
+// The delay between two rounds over all peers doubles between these.
+const minInexactDelay, maxInexactDelay = time.Second, time.Hour
+
+// inexactRound lets an inexact replica take state from each peer in turn, although it has their heads. An exact peer
+// ends that, and inexact ones converge; see store.View.IsSuspect. Replica.mutex guards it.
+type inexactRound struct {
+	// snapshotCount is that of the view. A merge that has changed anything starts the rounds again.
+	snapshotCount uint64
+	askedNames    []string
+	delay         time.Duration
+	notBefore     time.Time
+}
+
+// requestExactState starts the next state merge of the round, if one is due.
+func (r *Replica) requestExactState(now time.Time) {
+	c, view := &r.snapshotClient, r.store.View()
+	round := &c.inexactRound
+	if round.snapshotCount != view.SnapshotCount {
+		// The peers need a moment to fetch what only this replica has.
+		*round = inexactRound{snapshotCount: view.SnapshotCount, notBefore: now.Add(minInexactDelay)}
+	}
+	if !view.IsInexact || c.step != stepNone || now.Before(round.notBefore) {
+		return
+	}
+	var best *Session
+	for _, s := range r.sessions {
+		// A merge during a catch-up would leave a hole for blocks that are on their way.
+		isEligible := s.canSendSnapshot(now) && s.offer.hasAnnouncement && s.offer.latest.End > 0 && s.fetch.Phase() != schedule.PhaseCatchingUp
+		if isEligible && !slices.Contains(round.askedNames, s.peer.Name) && (best == nil || s.peer.IsRelay && !best.peer.IsRelay) {
+			best = s
+		}
+	}
+	switch {
+	case best != nil:
+		c.request(now, best.peer.Name)
+		c.isForExactness, round.askedNames, round.notBefore = true, append(round.askedNames, best.peer.Name), now.Add(minInexactDelay)
+	case len(round.askedNames) > 0:
+		round.delay = min(max(2*round.delay, minInexactDelay), maxInexactDelay)
+		round.askedNames, round.notBefore = nil, now.Add(round.delay)
+	}
+}
