@@ -43,6 +43,7 @@ const (
 	NoPruningWhileStaged Name = "no-pruning-while-staged" // A staged block stops pruning.
 	NoStateFromTablets   Name = "no-state-from-tablets"   // Only a relay serves its state.
 	NoGapCrossing        Name = "no-gap-crossing"         // A node waits for ever for a block that its peer cannot read.
+	DiscardDownload      Name = "discard-download"        // A restart removes a snapshot download.
 	ReuseWriter          Name = "reuse-writer"            // Each process of a node draws the same writer.
 
 	NoWait        Name = "no-wait"        // ?after= and ?wait=relay return at once.

@@ -40,13 +40,18 @@ func (s *scenario) endFaults() (elapsed time.Duration) {
 	// A repair may need a peer that is cut off, or a withheld block in the same pack.
 	if s.damaged == nil {
 		affected := s.model.findDescendants(withheld)
+		if slices.ContainsFunc(s.nodes, (*node).isFilled) {
+			elapsed = s.convergeAroundFullDisks(affected)
+		}
+		s.freeDisks()
 		if s.drawBool(0.4) {
-			elapsed = s.convergePairs(affected)
+			elapsed = max(elapsed, s.convergePairs(affected))
 		}
 		if len(withheld) > 0 {
 			elapsed = max(elapsed, s.convergeAroundGaps(affected))
 		}
 	}
+	s.freeDisks()
 	for _, n := range s.nodes {
 		n.setWithheld(nil)
 	}

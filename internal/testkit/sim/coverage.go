@@ -26,6 +26,8 @@ const (
 	countClonedMachine      = "machine cloned with its memory"
 	countFork               = "fork detected"
 	countHiddenFork         = "fork reported to a node that has pruned a branch"
+	countLastingFullDisk    = "full disk that outlasts the other faults"
+	countSmallDiskPrune     = "prune on a small disk"
 	countLostBlock          = "withheld block that never returns"
 	countRollback           = "rollback"
 	countDetectedRollback   = "recovery from a rollback"
@@ -48,7 +50,7 @@ var nodeKinds = []string{"tablet", "pruned tablet", "relay", "pruned relay"}
 func listCountNames() []string {
 	names := []string{
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
-		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countFork, countHiddenFork, countLostBlock,
+		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countFork, countHiddenFork, countLostBlock, countLastingFullDisk, countSmallDiskPrune,
 		countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
 		countDownloadCorruption, countReadError, countRebuild,
 	}
@@ -64,7 +66,8 @@ func listCountNames() []string {
 }
 
 // countChanges counts what happened between two views of one process. previous is nil at its start.
-func (w *world) countChanges(previous, view *store.View) {
+func (n *node) countChanges(previous, view *store.View) {
+	w := n.world
 	switch {
 	case previous == nil:
 	case view.SnapshotCount > previous.SnapshotCount:
@@ -73,6 +76,9 @@ func (w *world) countChanges(previous, view *store.View) {
 		w.counts[countFork]++
 	case view.GetPrunedEnd() > previous.GetPrunedEnd():
 		w.counts[countPrune]++
+		if n.hasSmallDisk {
+			w.counts[countSmallDiskPrune]++
+		}
 	case view.StagedCount > 0 && previous.StagedCount == 0:
 		w.counts[countStaging]++
 	}

@@ -89,6 +89,7 @@ func (s *scenario) corruptDownload() {
 			name := drawElement(s.world, slices.Sorted(maps.Keys(sizes))...)
 			if s.flipByte(n, name, s.random.Int64N(sizes[name]+1)) {
 				s.counts[countDownloadCorruption]++
+				n.observed.hasDamagedDownload = true
 			}
 			return
 		}

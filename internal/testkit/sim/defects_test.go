@@ -46,6 +46,7 @@ var violationByDefect = map[defect.Name]string{
 	defect.NoPruningWhileStaged: `.*I11: .* stores`,
 	defect.NoStateFromTablets:   `.*I9: .* is connected to tablet`,
 	defect.NoGapCrossing:        `.*I9: while blocks are lost`,
+	defect.DiscardDownload:      `I5: .* discards`,
 	defect.ReuseWriter:          `I1: .* I10: .* both have dot`,
 	defect.NoRollbackCheck:      `rollback: `,
 }

@@ -78,7 +78,8 @@ func (d *diskFaults) interceptOperation(operation errorfs.Op) error {
 			return nil
 		}
 	}
-	if n.diskErrorRate > 0 && p.replica != nil && n.world.drawBool(n.diskErrorRate) {
+	isFull := needsSpace(operation.Kind) && n.countFreeBytes() == 0
+	if p.replica != nil && (isFull || n.diskErrorRate > 0 && n.world.drawBool(n.diskErrorRate)) {
 		n.world.logf("%s: operation %d on %s fails", n.name, operation.Kind, operation.Path)
 		d.errorCount++
 		n.world.counts[countDiskError]++

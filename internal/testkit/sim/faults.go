@@ -40,6 +40,7 @@ var faults = []fault{
 	{name: "slow link", inject: (*scenario).slowLink},
 	{name: "pause", inject: func(s *scenario) { s.drawNode().setPause(s.drawFaultDuration()) }},
 	{name: "disk errors", inject: (*scenario).failDisk},
+	{name: "full disk", maxCount: 2, inject: (*scenario).fillDisk},
 	{name: "corrupted log", maxCount: 6, inject: (*scenario).corruptLog},
 	{name: "corrupted log before a restart", maxCount: 3, inject: func(s *scenario) { s.corruptLog(); s.killDamagedNode() }},
 	{name: "corrupted index", maxCount: 1, inject: (*scenario).corruptIndex},

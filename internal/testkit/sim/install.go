@@ -3,6 +3,8 @@ package sim
 import (
 	"context"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -13,7 +15,36 @@ func (p *process) maintainReplica() (more bool) {
 	if p.store.View().SnapshotCount > snapshotCount {
 		p.stagedBeforeSnapshot = append(p.stagedBeforeSnapshot, staged...)
 	}
+	if p.node.world.model != nil && !p.hasCrashed && p.view == p.store.View() {
+		p.node.checkDownload()
+	}
 	return more
+}
+
+// savedDownload is the durable size of a snapshot download, and the history that its node had when it began.
+type savedDownload struct {
+	byteCount int64
+	visible   *bitset.BitSet
+}
+
+// checkDownload checks that the chunks of a download stay, across cuts, crashes and full disks, until some peer's blocks or state have merged.
+func (n *node) checkDownload() {
+	observed := &n.observed
+	previous := observed.download
+	observed.download = savedDownload{n.process.replica.Status(0).SnapshotBytes, observed.visible}
+	if observed.download.byteCount > 0 && previous.byteCount > 0 {
+		observed.download.visible = previous.visible
+	}
+	// With inexact counts, a state merge may only remove superseded versions.
+	if previous.byteCount == 0 || observed.download.byteCount > 0 || observed.hasDamagedDownload || observed.isDamaged || !n.world.model.hasExactCounts() {
+		return
+	}
+	for index := range observed.visible.Difference(previous.visible).EachSet() {
+		if n.world.model.blocks[index].author != n.name || n.diskNumber > 0 {
+			return
+		}
+	}
+	n.world.failf("I5: %s discards %d bytes of a snapshot, and has merged nothing from a peer", n.name, previous.byteCount)
 }
 
 // checkStagingSurvives checks I5 across a snapshot: once the sweep has ended, each block that was staged is merged or still staged.

@@ -24,6 +24,7 @@ const maintenanceRetryDelay = 500 * time.Millisecond
 // settings is the configuration of a node.
 type settings struct {
 	storeOptions store.Options
+	hasSmallDisk bool
 	// snapshotMinBytes and retentionBytes are as in syncer.Config.
 	snapshotMinBytes, retentionBytes int64
 	// syncDelay and maintenanceDelay are the longest times until the store's background work runs.
@@ -53,6 +54,8 @@ type node struct {
 	clockOffset                  time.Duration
 	pausedUntil                  time.Duration
 	withheld                     []block.Hash
+	// foreignBytes is the space that another program takes.
+	foreignBytes int64
 	// everWithheld has the blocks that have been in withheld.
 	everWithheld bitset.BitSet
 	// isRegistered says that the node's peers have seen it ready.
@@ -166,7 +169,7 @@ func (n *node) start() {
 	w.logf("%s: starts", n.name)
 	p := &process{node: n, diskNumber: n.diskNumber, clockOffset: n.clockOffset}
 	p.faults = diskFaults{process: p, crashCountdown: n.startCrashCountdown, crashKind: crashPowerLoss}
-	p.disk = errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.faults.interceptOperation))
+	p.disk = limitedDisk{errorfs.Wrap(n.disk, errorfs.InjectorFunc(p.faults.interceptOperation)), n}
 	n.process, n.startCrashCountdown = p, 0
 	p.execute(func() {
 		if err := p.openReplica(); err != nil {
@@ -200,6 +203,9 @@ func (p *process) openReplica() (err error) {
 		return err
 	}
 	p.resumeWriter()
+	if defect.IsEnabled(defect.DiscardDownload) {
+		_ = n.disk.RemoveAll(transferDirectory + "/snapshot")
+	}
 	if (n.isCopy || defect.IsEnabled(defect.RecoverAfterRestart) && p.store.View().End > 1) && p.store.View().End > 0 {
 		if err := errors.Join(p.store.PutSettings(syncer.RecoveringSetting()), p.store.Sync()); err != nil {
 			return err
@@ -271,7 +277,7 @@ func (p *process) execute(action func()) {
 		return
 	}
 	if view := p.store.View(); view != p.view && !p.isSwitchUnsaved() {
-		w.countChanges(p.view, view)
+		n.countChanges(p.view, view)
 		p.view = view
 		p.scheduleTick(0)
 		p.faults.isChecking = true

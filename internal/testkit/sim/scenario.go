@@ -118,6 +118,10 @@ func (s *scenario) drawConfiguration(seed uint64) (description string) {
 func (s *scenario) enablePruning() {
 	for _, n := range s.nodes {
 		n.snapshotMinBytes, n.retentionBytes = drawElement[int64](s.world, 1, 1, 10_000, -1), drawElement[int64](s.world, 0, 1, 20_000)
+		// A small disk has the default's relation: a retention that it cannot hold.
+		if s.drawBool(0.1) {
+			n.hasSmallDisk, n.retentionBytes = true, largeDiskBytes
+		}
 	}
 }
 
