@@ -89,10 +89,10 @@ func (r *Replica) proposeUnconfirmed() (next pruning, err error) {
 	return next, err
 }
 
-// proposeForSpace keeps the unreplicated writes until local writes are about to fail, since the index has only one copy of them.
+// proposeForSpace keeps the unreplicated writes, since the index has only one copy of them. New writes fail instead.
 func (r *Replica) proposeForSpace() (store.Prefix, error) {
 	view := r.store.View()
-	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 && r.store.GetSpace().GetLevel() < store.SpaceCritical {
+	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 {
 		return r.store.ProposeOldestFiles(unreplicated[0].First)
 	}
 	return r.store.ProposeOldestFiles(math.MaxUint64)
