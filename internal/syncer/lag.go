@@ -49,9 +49,7 @@ func (s *Session) updateLag() {
 	r, lag, view := s.replica, &s.lag, s.replica.store.View()
 	isMerged := func(index int) bool {
 		a := &lag.unmerged[index]
-		return a.Digest == view.Digest() || a.End <= view.End && !slices.ContainsFunc(a.Heads, func(ref block.Ref) bool {
-			return !r.isMerged(ref) && (a.UnreplicatedBlocks > 0 || !r.isProbablyBehindLegacyHorizon(&a.Announce, ref))
-		})
+		return a.Digest == view.Digest() || a.End <= view.End && !slices.ContainsFunc(a.Heads, func(ref block.Ref) bool { return !r.isMerged(ref) })
 	}
 	count := len(lag.unmerged)
 	if count > 0 && !isMerged(count-1) {
