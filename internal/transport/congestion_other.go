@@ -2,8 +2,14 @@
 
 package transport
 
-import "errors"
+import (
+	"errors"
+	"net"
+	"time"
+)
 
 func setCongestionControl(uintptr, string) error { return errors.ErrUnsupported }
 
 func getCongestionControl(uintptr) string { return "" }
+
+func getQueuedAcknowledgmentAge(net.Conn) (time.Duration, bool) { return 0, false }

@@ -50,8 +50,17 @@ func (c *Conn) Receive() (Lane, []byte, error) {
 
 // GetLastRead returns when bytes last arrived, and whether Receive has returned no frame since.
 // On a slow link that is many seconds before a TLS record, and so a frame, is complete.
+//
+// While this end's data fills a long queue, TCP's acknowledgments count as bytes. The peer's own bytes may
+// not arrive then, because its TCP waits for acknowledgments that are in the same queue.
 func (c *Conn) GetLastRead() (at time.Time, isMidFrame bool) {
-	return c.socket.createdAt.Add(time.Duration(c.socket.lastReadOffset.Load())), c.socket.isMidFrame.Load()
+	at, isMidFrame = c.socket.createdAt.Add(time.Duration(c.socket.lastReadOffset.Load())), c.socket.isMidFrame.Load()
+	if silence := time.Since(at); !isMidFrame && silence > minQueuedSilence {
+		if age, isQueued := getQueuedAcknowledgmentAge(c.socket.Conn); isQueued && age < silence {
+			at = at.Add(silence - age)
+		}
+	}
+	return at, isMidFrame
 }
 
 // GetHandshakeRoundTrip returns the time from this end's first TLS flight to the first byte of the peer's reply.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 )
 
 const (
@@ -13,6 +14,12 @@ const (
 	// maxUnsentBytes is the data waiting in a socket at which a write blocks. Without
 	// it, a message could wait behind megabytes of bulk data that TCP has not begun to send.
 	maxUnsentBytes = 16 << 10
+	// A path has a long queue if minQueuedSegments are in flight with a round trip of minQueuedRoundTrip. On any other,
+	// acknowledgments must not count as liveness, because the kernel of a paused process sends them too.
+	minQueuedSegments  = 2
+	minQueuedRoundTrip = 500 * time.Millisecond
+	// minQueuedSilence spares a connection that is receiving the system call.
+	minQueuedSilence = time.Second
 )
 
 // tuneSocket prepares a connected socket, and returns the name of its congestion control, or "" if that is unknown.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -59,5 +60,49 @@ func TestBothEndsReplaceCubicAndLimitUnsentBytes(t *testing.T) {
 					conn.Peer.Name, conn.CongestionControl, unsentLimit, err, expected, maxUnsentBytes)
 			}
 		}
+	}
+}
+
+func TestAcknowledgmentsCountOnlyBehindALongQueue(t *testing.T) {
+	t.Parallel()
+	if !packetlink.EnterTestNamespace(t) {
+		return
+	}
+	link := packetlink.NewLink(packetlink.Settings{}, 1)
+	router, err := packetlink.StartRouter(func(uint16, netip.AddrPort, netip.AddrPort) *packetlink.Link { return link })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer router.Close()
+	fleet := identitytest.NewFleet(t)
+	direct, _ := startEchoServer(t, createEndpoint(t, fleet, "relay", identity.RoleRelay))
+	address, _ := packetlink.MapAddress(1, direct)
+	conn, err := exchangeFrame(t, createEndpoint(t, fleet, "tablet", identity.RoleTablet), address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Nothing calls Receive from here on, so only acknowledgments can advance the time.
+	lastRead, _ := conn.GetLastRead()
+	isAdvanced := func() bool {
+		at, _ := conn.GetLastRead()
+		return at.After(lastRead)
+	}
+	link.SetSettings(packetlink.Settings{RoundTrip: 20 * time.Millisecond})
+	for ; time.Since(lastRead) < minQueuedSilence+500*time.Millisecond; time.Sleep(50 * time.Millisecond) {
+		if err := conn.Send(LaneSync, make([]byte, 5000)); err != nil || isAdvanced() {
+			t.Fatalf("acknowledgments counted on a sound link, or Send failed with %v", err)
+		}
+	}
+	link.SetSettings(packetlink.Settings{Up: packetlink.Rate(32_000)})
+	go conn.Send(LaneSync, make([]byte, MaxFrameBytes)) //nolint:errcheck // The end of the test interrupts it.
+	for start := time.Now(); !isAdvanced(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatal("acknowledgments did not count behind a queue of seconds")
+		}
+	}
+	link.Drop()
+	lastRead = time.Now().Add(100 * time.Millisecond) // TCP's clock is coarse.
+	if time.Sleep(time.Second); isAdvanced() {
+		t.Error("the time advanced on a dead link")
 	}
 }
