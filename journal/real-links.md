@@ -59,6 +59,14 @@ itself it only took them from 0.77 to 0.65 s. During an upload at 1 Mbit/s, it t
 
 Only the trace Verizon-LTE-short was used while choosing. The AT&T and T-Mobile traces were first run on the final code.
 
+## The sender's liveness
+
+At 2 kB/s the catch-up finished, but over 3 or 4 connections and in 52 to 54 s. The logs showed that the sender closed them, not the receiver, which counts
+arriving bytes. The receiver's keepalives did not get through on the empty direction; presumably its TCP waited for acknowledgments that were queued behind the data. The
+sender now counts TCP's acknowledgments as liveness, on Linux, while at least two segments are in flight with a round trip of 500 ms. A paused process's kernel
+acknowledges too, so a sound link must not qualify. That gives one connection and 44 s, as for bare TCP. It did not help behind another upload's queue of 8 s,
+where three runs took 110 to 137 s against 91 to 122 s before.
+
 ## Without BBR
 
 Commit 4793d13 stripes the stream over parallel CUBIC connections, in a pair of proxies around the link. Commit c86869b removes it.
