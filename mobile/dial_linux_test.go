@@ -46,7 +46,8 @@ func TestDialerOpensTheConnections(t *testing.T) {
 	options.AddPeer("relay.test:7420")
 	options.AddPeer("blocked.test:7420")
 	tablet := mustSucceed(Open(options))
-	defer tablet.Close() // It must not wait for the blocked dial.
+	// Close must not wait for the blocked dial.
+	defer tablet.Close()
 	if err := tablet.WaitForBlock(string(mustSucceed(relay.Put(t.Context(), "key", nil)).Block), 120_000); err != nil {
 		t.Fatal(err)
 	}
