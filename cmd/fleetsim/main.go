@@ -20,7 +20,14 @@ func main() {
 	flag.IntVar(&config.WritesPerSecond, "rate", 250, "writes per second in the whole fleet")
 	flag.DurationVar(&config.Duration, "duration", 10*time.Second, "simulated time to measure")
 	flag.IntVar(&config.KilledRelayCount, "kill", 0, "number of relays, the busiest first, that are down for the first half of that time")
+	flag.BoolVar(&config.UsesDiscovery, "discovery", false, "give each node two seeds and let it choose its connections, instead of fixing them")
+	flag.IntVar(&config.FaultyTabletCount, "faulty", 0, "number of tablets whose links stall for 4 s, are cut and drop silently; needs -discovery")
 	flag.Parse()
+	if config.FaultyTabletCount < 0 || config.FaultyTabletCount > config.TabletCount || config.FaultyTabletCount > 0 && !config.UsesDiscovery ||
+		config.ReaderCount > 0 && config.UsesDiscovery {
+		fmt.Fprintln(os.Stderr, "fleetsim: -faulty must be from 0 to -tablets and needs -discovery, which excludes -readers")
+		os.Exit(2)
+	}
 	if min(config.RelayCount, config.TabletCount, config.WritesPerSecond) < 1 || config.Duration < time.Second ||
 		min(config.KilledRelayCount, config.ReaderCount) < 0 || config.KilledRelayCount > config.RelayCount || flag.NArg() > 0 {
 		fmt.Fprintln(os.Stderr, "fleetsim: -relays, -tablets and -rate must be at least 1, -duration at least 1s, -readers at least 0, -kill from 0 to -relays, and there are no other arguments")
@@ -41,6 +48,11 @@ func printReport(config sim.FleetConfig, report sim.FleetReport) error {
 		config.RelayCount, config.TabletCount, report.WriteCount, config.Duration, report.ParentsPerBlock)
 	fmt.Printf("write to visible: p50 %v, p99 %v, max %v; converged %v after the last write\n",
 		report.LatencyP50, report.LatencyP99, report.LatencyMax, report.ConvergenceTime)
+	fmt.Printf("p99 of the slowest replica %v, and on the last replica %v\n", report.SlowestReplicaP99, report.LastReplicaP99.Round(time.Millisecond))
+	if config.FaultyTabletCount > 0 {
+		fmt.Printf("the stalls alone make these %v and %v\n", report.SlowestReplicaFloor.Round(time.Millisecond), report.LastReplicaFloor.Round(time.Millisecond))
+	}
+	fmt.Printf("%.2f connections per tablet, at most %d followers per relay\n", report.ConnectionsPerTablet, report.MaxFollowerCount)
 	fmt.Printf("copies per block: tablets %.4f, relays %.4f\n\n", report.TabletCopies, report.RelayCopies)
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "per second\tkB in\tkB out\tmessages in\tmessages out\t% of a core\t")

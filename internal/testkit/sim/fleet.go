@@ -3,6 +3,8 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/workload"
 )
 
@@ -37,6 +40,10 @@ type FleetConfig struct {
 	Duration time.Duration
 	// KilledRelayCount relays, the busiest first, are killed as the measurement starts, and restart halfway through it.
 	KilledRelayCount int
+	// UsesDiscovery gives each node two random relays as seeds, and lets package topology choose its connections.
+	UsesDiscovery bool
+	// FaultyTabletCount tablets have links that stall, are cut and drop silently. It needs UsesDiscovery.
+	FaultyTabletCount int
 }
 
 // Cost is what one node uses per second of simulated time.
@@ -52,6 +59,13 @@ type FleetReport struct {
 	ParentsPerBlock float64
 	// The latencies are from a write to its visibility, over all pairs of a write and another node.
 	LatencyP50, LatencyP99, LatencyMax time.Duration
+	// SlowestReplicaP99 is the greatest p99 of any one node. LastReplicaP99 is the p99 of the time
+	// until every node has a write. The floors are what the faulty links' stalls alone would make them.
+	SlowestReplicaP99, LastReplicaP99     time.Duration
+	SlowestReplicaFloor, LastReplicaFloor time.Duration
+	// ConnectionsPerTablet counts the open ones at the end. MaxFollowerCount is that of the busiest relay then.
+	ConnectionsPerTablet float64
+	MaxFollowerCount     int
 	// TabletCopies and RelayCopies are the blocks received per distinct block received.
 	TabletCopies, RelayCopies float64
 	// Tablet and Relay are means. BusiestRelay is the relay that sends the most bytes.
@@ -61,17 +75,42 @@ type FleetReport struct {
 	ConvergenceTime   time.Duration
 }
 
+// measuredWrite has the latency of its last replica so far.
+type measuredWrite struct {
+	author         *node
+	at, maxLatency time.Duration
+}
+
 type fleet struct {
 	*world
 	config    FleetConfig
 	generator *workload.Generator
 	isWriting bool
-	// writtenAt has the measured writes. It is nil before the measurement.
-	writtenAt   map[block.Hash]time.Duration
+	// writes has the measured writes. It is nil before the measurement.
+	writes      map[block.Hash]*measuredWrite
 	parentCount int
-	// seenEnds has each node's log length at its last view. latencyCounts is a histogram in milliseconds.
-	seenEnds      []uint64
-	latencyCounts []uint64
+	// seenEnds has each node's log length at its last view, and latencies has its histogram.
+	seenEnds  []uint64
+	latencies []histogram
+	// faultRandom is separate from world.random, so that the faults do not depend on the protocol.
+	faultRandom *rand.Rand
+	stallStarts map[int][]time.Duration
+}
+
+// histogram counts durations by millisecond.
+type histogram map[int32]uint64
+
+func (h histogram) findQuantile(quantile float64) time.Duration {
+	var total, count uint64
+	for _, bucketCount := range h {
+		total += bucketCount
+	}
+	for _, bucket := range slices.Sorted(maps.Keys(h)) {
+		if count += h[bucket]; float64(count) >= quantile*float64(total) {
+			return time.Duration(bucket+1) * time.Millisecond
+		}
+	}
+	return 0
 }
 
 // RunFleet simulates the reference workload, written by random tablets, and requires convergence afterwards.
@@ -94,18 +133,55 @@ func RunFleet(config FleetConfig) (FleetReport, error) {
 	for _, n := range f.nodes {
 		n.usage = usage{}
 	}
-	f.writtenAt = make(map[block.Hash]time.Duration)
+	f.writes, f.faultRandom, f.stallStarts = make(map[block.Hash]*measuredWrite), rand.New(rand.NewPCG(config.Seed, 1)), make(map[int][]time.Duration)
+	for _, tablet := range tablets[:config.FaultyTabletCount] {
+		f.startLinkFaults(tablet)
+	}
 	f.runFor(config.Duration)
 	f.isWriting = false
 	report := FleetReport{
-		WriteCount: len(f.writtenAt), ParentsPerBlock: float64(f.parentCount) / float64(len(f.writtenAt)),
+		WriteCount: len(f.writes), ParentsPerBlock: float64(f.parentCount) / float64(len(f.writes)),
 		Tablet: f.computeCost(tablets[:config.TabletCount]...), Relay: f.computeCost(relays...), BusiestRelay: f.computeCost(sortBusiestFirst(relays)[0]),
 		Reader: f.computeCost(tablets[config.TabletCount:]...), LastRelay: f.computeCost(relays[len(relays)-1]),
 	}
 	report.ConvergenceTime = f.runUntil(convergenceTimeout, f.compareDigests)
 	report.TabletCopies, report.RelayCopies = computeCopies(tablets), computeCopies(relays)
-	report.LatencyP50, report.LatencyP99, report.LatencyMax = f.findLatency(0.5), f.findLatency(0.99), f.findLatency(1)
+	f.reportLatencies(&report)
+	report.SlowestReplicaFloor, report.LastReplicaFloor = f.computeFloors(tablets[:config.FaultyTabletCount])
+	if f.err == nil {
+		f.reportConnections(&report)
+	}
 	return report, f.err
+}
+
+func (f *fleet) reportLatencies(report *FleetReport) {
+	all := histogram{}
+	for _, own := range f.latencies {
+		report.SlowestReplicaP99 = max(report.SlowestReplicaP99, own.findQuantile(0.99))
+		for bucket, count := range own {
+			all[bucket] += count
+		}
+	}
+	report.LatencyP50, report.LatencyP99, report.LatencyMax = all.findQuantile(0.5), all.findQuantile(0.99), all.findQuantile(1)
+	var maxLatencies []time.Duration
+	for _, write := range f.writes {
+		maxLatencies = append(maxLatencies, write.maxLatency)
+	}
+	report.LastReplicaP99 = findP99(maxLatencies)
+}
+
+func (f *fleet) reportConnections(report *FleetReport) {
+	followerCounts, tablets := map[string]int{}, f.nodes[f.config.RelayCount:]
+	connectionCount := 0
+	for _, tablet := range tablets {
+		for _, peer := range tablet.process.replica.Status(0).Peers {
+			if connectionCount++; peer.Relation == syncer.RelationSource {
+				followerCounts[peer.Name]++
+				report.MaxFollowerCount = max(report.MaxFollowerCount, followerCounts[peer.Name])
+			}
+		}
+	}
+	report.ConnectionsPerTablet = float64(connectionCount) / float64(len(tablets))
 }
 
 func sortBusiestFirst(nodes []*node) []*node {
@@ -117,28 +193,54 @@ func (f *fleet) buildTopology() {
 	for index := range relayCount + f.config.TabletCount + f.config.ReaderCount {
 		n := f.addNode(index < relayCount, vfs.NewMem())
 		n.syncDelay, n.maintenanceDelay = fleetSyncDelay, maintenanceRetryDelay
+		f.latencies = append(f.latencies, histogram{})
 		if n.isRelay {
 			n.disk = vfs.NewCrashableMem()
-			for _, other := range f.nodes[:index] {
-				f.addLink(n, other, f.drawDuration(minRelayDelay, maxRelayDelay), relayBytesPerSecond)
-			}
-			continue
+		} else {
+			// Thousands of stores share one process, and the cache only has to hold the live packs.
+			n.storeOptions.CacheBytes = 256 << 10
 		}
-		// Thousands of stores share one process, and the cache only has to hold the live packs.
-		n.storeOptions.CacheBytes = 256 << 10
-		delay, source := f.drawDuration(minTabletDelay, maxTabletDelay), index%relayCount
-		if index >= relayCount+f.config.TabletCount {
-			source = relayCount - 1
-		}
-		f.addLink(n, f.nodes[source], delay, tabletBytesPerSecond)
-		if n.preferredSource = f.nodes[source].name; relayCount > 1 {
-			f.addLink(n, f.nodes[(source+f.drawInt(1, relayCount-1))%relayCount], delay, tabletBytesPerSecond)
+		if f.config.UsesDiscovery {
+			f.addAccessLink(n)
+		} else {
+			f.addFixedLinks(n)
 		}
 	}
 	f.seenEnds = make([]uint64, len(f.nodes))
 	f.nodes[0].createDataset()
 	for _, n := range f.nodes {
 		f.schedule(f.drawDuration(0, time.Second), n.start)
+	}
+}
+
+// addAccessLink gives n two random relays as seeds. One of a relay's is the first relay.
+func (f *fleet) addAccessLink(n *node) {
+	n.access = &accessLink{delay: f.drawDuration(minTabletDelay, maxTabletDelay), bytesPerSecond: tabletBytesPerSecond}
+	if n.isRelay {
+		n.access = &accessLink{delay: f.drawDuration(minRelayDelay, maxRelayDelay) / 2, bytesPerSecond: relayBytesPerSecond}
+	}
+	relays := f.nodes[:min(len(f.nodes), f.config.RelayCount)]
+	n.access.seeds = []*node{drawElement(f.world, relays...), drawElement(f.world, relays...)}
+	if n.isRelay {
+		n.access.seeds[0] = relays[0]
+	}
+}
+
+func (f *fleet) addFixedLinks(n *node) {
+	relayCount := f.config.RelayCount
+	if n.isRelay {
+		for _, other := range f.nodes[:n.index] {
+			f.addLink(n, other, f.drawDuration(minRelayDelay, maxRelayDelay), relayBytesPerSecond)
+		}
+		return
+	}
+	delay, source := f.drawDuration(minTabletDelay, maxTabletDelay), n.index%relayCount
+	if n.index >= relayCount+f.config.TabletCount {
+		source = relayCount - 1
+	}
+	f.addLink(n, f.nodes[source], delay, tabletBytesPerSecond)
+	if n.preferredSource = f.nodes[source].name; relayCount > 1 {
+		f.addLink(n, f.nodes[(source+f.drawInt(1, relayCount-1))%relayCount], delay, tabletBytesPerSecond)
 	}
 }
 
@@ -157,8 +259,8 @@ func (f *fleet) runWriters() {
 				f.failf("%s fails a write: %w", n.name, err)
 			}
 		})
-		if f.writtenAt != nil {
-			f.writtenAt[write.Hash], f.parentCount = f.now, f.parentCount+parentCount
+		if f.writes != nil {
+			f.writes[write.Hash], f.parentCount = &measuredWrite{author: n, at: f.now}, f.parentCount+parentCount
 		}
 		f.runWriters()
 	})
@@ -170,25 +272,11 @@ func (f *fleet) recordLatencies(n *node) {
 		if err != nil {
 			f.failf("%s reads log position %d: %w", n.name, *end, err)
 		}
-		if at, isMeasured := f.writtenAt[hash]; isMeasured {
-			bucket := int((f.now - at) / time.Millisecond)
-			f.latencyCounts = append(f.latencyCounts, make([]uint64, max(0, bucket+1-len(f.latencyCounts)))...)
-			f.latencyCounts[bucket]++
+		if write := f.writes[hash]; write != nil {
+			write.maxLatency = max(write.maxLatency, f.now-write.at)
+			f.latencies[n.index][int32((f.now-write.at)/time.Millisecond)]++
 		}
 	}
-}
-
-func (f *fleet) findLatency(quantile float64) time.Duration {
-	var total, count uint64
-	for _, bucketCount := range f.latencyCounts {
-		total += bucketCount
-	}
-	for bucket, bucketCount := range f.latencyCounts {
-		if count += bucketCount; float64(count) >= quantile*float64(total) {
-			return time.Duration(bucket+1) * time.Millisecond
-		}
-	}
-	return 0
 }
 
 func (f *fleet) compareDigests() error {

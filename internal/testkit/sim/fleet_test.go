@@ -33,3 +33,23 @@ func TestFleetOutlivesItsRootRelay(t *testing.T) {
 		t.Errorf("report = %+v, expected a p99 of at most 3s and at most 1.02 copies per block at tablets", report)
 	}
 }
+
+// The tablets know only their seeds, so every other connection is the planner's decision.
+func TestDiscoveredFleetOutlivesARelayAndFaultyLinks(t *testing.T) {
+	t.Parallel()
+	config := FleetConfig{Seed: 1, RelayCount: 5, TabletCount: 20, WritesPerSecond: 20, Duration: 30 * time.Second, KilledRelayCount: 1, UsesDiscovery: true}
+	report, err := RunFleet(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.ConnectionsPerTablet != 2 || report.MaxFollowerCount > 7 || report.LatencyP50 > time.Second {
+		t.Errorf("report = %+v, expected 2 connections per tablet, at most 7 followers per relay and a p50 of at most 1s", report)
+	}
+	config.KilledRelayCount, config.FaultyTabletCount, config.Duration = 0, 10, time.Minute
+	if report, err = RunFleet(config); err != nil {
+		t.Fatal(err)
+	}
+	if report.LastReplicaFloor < stallDuration || report.LatencyP99 > 6*time.Second || report.TabletCopies > 1.02 {
+		t.Errorf("report = %+v, expected stalls, a p99 of at most 6s and at most 1.02 copies per block at tablets", report)
+	}
+}

@@ -63,6 +63,8 @@ type connection struct {
 type arrival struct {
 	at    time.Duration
 	frame []byte
+	// isControl marks a frame for the planner.
+	isControl bool
 	// announced is a history that the sender had announced before this frame.
 	announced *bitset.BitSet
 }
@@ -76,6 +78,8 @@ type endpoint struct {
 	process *process
 	session *syncer.Session
 	peer    *endpoint
+	// planned is nil on a fixed link.
+	planned *plannedEnd
 	// contact is set if the node was catching up when it connected.
 	contact       *contact
 	announcements announcementBounds
@@ -114,11 +118,15 @@ func (l *link) scheduleDial(dialer *process, delay time.Duration, isFirst bool) 
 			l.connect()
 		}
 		if isFirst {
-			if dialer.untriedSeedCount--; dialer.untriedSeedCount == 0 {
-				dialer.replica.SetSeedsTried()
-			}
+			dialer.markSeedTried()
 		}
 	})
+}
+
+func (p *process) markSeedTried() {
+	if p.untriedSeedCount--; p.untriedSeedCount == 0 {
+		p.replica.SetSeedsTried()
+	}
 }
 
 func (l *link) scheduleRedial(dialer *process) {
@@ -152,19 +160,23 @@ func (l *link) connect() {
 	}
 	l.dropsNextReplies = [2]bool{}
 	for side, e := range l.endpoints {
-		peer := l.ends[1-side]
 		e.peer = l.endpoints[1-side]
-		e.session = e.process.replica.AddSession(e.process.getTime(), syncer.Peer{Name: peer.name, IsRelay: peer.isRelay}, syncer.Driver{
-			Link:  e,
-			Wake:  e.scheduleSend,
-			Abort: func(err error) { e.process.schedule(0, func() { e.close(err) }) },
-		})
+		e.addSession()
 		e.contact = e.recordContact()
 		e.startAnnouncements()
 	}
 	if w.model != nil {
 		l.checkProgress()
 	}
+}
+
+func (e *endpoint) addSession() {
+	peer := e.link.ends[1-e.side]
+	e.session = e.process.replica.AddSession(e.process.getTime(), syncer.Peer{Name: peer.name, IsRelay: peer.isRelay}, syncer.Driver{
+		Link:  e,
+		Wake:  e.scheduleSend,
+		Abort: func(err error) { e.process.schedule(0, func() { e.close(err) }) },
+	})
 }
 
 // cut loses the frames in flight. A silent cut leaves both ends to find out by their timeouts.
@@ -187,8 +199,11 @@ func (l *link) setBlocked(side int, isBlocked bool) {
 	}
 }
 
-// GetLoad steers a tablet to its preferredSource, as a request to rebalance from every other relay would.
+// GetLoad is the planner's, or else steers a tablet to its preferredSource, as a request to rebalance from every other relay would.
 func (e *endpoint) GetLoad() tree.Load {
+	if e.planned != nil {
+		return e.planned.load
+	}
 	if preferred := e.process.node.preferredSource; preferred != "" && preferred != e.link.ends[1-e.side].name {
 		return tree.LoadExcess
 	}
@@ -218,7 +233,7 @@ func (e *endpoint) sendFrames() {
 	}
 	overhead := sendOverheadBytes
 	for _, frame := range frames {
-		e.transmitFrame(frame, overhead+frameHeaderBytes+len(frame))
+		e.transmitFrame(arrival{frame: frame}, overhead+frameHeaderBytes+len(frame))
 		overhead = 0
 	}
 	if len(frames) > 0 && e.link.world.model != nil {
@@ -229,8 +244,8 @@ func (e *endpoint) sendFrames() {
 	}
 }
 
-func (e *endpoint) transmitFrame(frame []byte, wireBytes int) {
-	l, w, sender := e.link, e.link.world, e.process.node
+func (e *endpoint) transmitFrame(next arrival, wireBytes int) {
+	l, w, sender, frame := e.link, e.link.world, e.process.node, next.frame
 	if len(frame) > transport.MaxFrameBytes {
 		w.failf("I6: %s sends a frame of %d bytes, limit %d", sender.name, len(frame), transport.MaxFrameBytes)
 	}
@@ -251,7 +266,8 @@ func (e *endpoint) transmitFrame(frame []byte, wireBytes int) {
 	}
 	receiver := &e.peer.process.node.usage
 	receiver.bytesReceived, receiver.framesReceived = receiver.bytesReceived+uint64(wireBytes), receiver.framesReceived+1
-	e.peer.enqueueArrival(arrival{e.busyUntil + l.delay, bytes.Clone(frame), e.getAnnouncedHistory()})
+	next.at, next.frame, next.announced = e.busyUntil+l.delay, bytes.Clone(frame), e.getAnnouncedHistory()
+	e.peer.enqueueArrival(next)
 }
 
 func (e *endpoint) enqueueArrival(next arrival) {
@@ -280,7 +296,11 @@ func (e *endpoint) receiveFrame() {
 	if e.isClosed || e.link.isBlocked[e.side] || !isDue() {
 		return
 	}
-	frame, announced := e.inbox[0].frame, e.inbox[0].announced
+	if access := e.link.ends[0].access; access != nil && w.now < access.stallEnd {
+		e.process.schedule(access.stallEnd-w.now, e.receiveFrame)
+		return
+	}
+	frame, announced, isControl := e.inbox[0].frame, e.inbox[0].announced, e.inbox[0].isControl
 	e.inbox[0] = arrival{}
 	if e.inbox, e.inboxBytes = e.inbox[1:], e.inboxBytes-len(frame); isDue() {
 		e.process.schedule(0, e.receiveFrame)
@@ -291,6 +311,8 @@ func (e *endpoint) receiveFrame() {
 	}
 	if frame == nil {
 		e.close(io.EOF)
+	} else if isControl {
+		e.handleControlFrame(frame)
 	} else if err := e.handleFrame(frame, announced); err != nil && !e.process.hasCrashed {
 		e.process.node.checkSessionError(err)
 		e.close(err)
@@ -323,7 +345,12 @@ func (e *endpoint) close(cause error) {
 	w := e.link.world
 	w.logf("%s: closes its connection to %s: %v", e.process.node.name, e.peer.process.node.name, cause)
 	e.closeSocket(true)
-	if e.session.Close(e.process.getTime()); e.side == 0 {
+	if e.session != nil {
+		e.session.Close(e.process.getTime())
+	}
+	if e.planned != nil {
+		e.removePlannedLink(cause)
+	} else if e.side == 0 {
 		e.link.scheduleRedial(e.process)
 	}
 }

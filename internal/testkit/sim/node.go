@@ -28,6 +28,8 @@ type node struct {
 	name    string
 	isRelay bool
 	links   []*link
+	// access, if set, makes a planner choose the node's links. Otherwise they are fixed.
+	access *accessLink
 	// preferredSource is the relay that the overlay would choose.
 	preferredSource string
 
@@ -86,6 +88,7 @@ type process struct {
 	replica       *syncer.Replica
 	view          *store.View
 	verifiedStore *store.Store
+	planner       *plannerDriver
 	// untriedSeedCount is the number of links that the node dials and has not yet tried.
 	untriedSeedCount int
 
@@ -168,6 +171,10 @@ func (n *node) start() {
 	}
 	p.scheduleMaintenance(0)
 	p.scheduleReplicaMaintenance(0)
+	if n.access != nil {
+		n.links = nil
+		p.untriedSeedCount = p.startPlanner()
+	}
 	for _, l := range n.links {
 		if l.ends[0] == n {
 			p.untriedSeedCount++

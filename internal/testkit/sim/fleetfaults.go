@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// A faulty access link has the faults of the scenario fleet-1000. The intervals are means of exponential distributions.
+const (
+	stallDuration                            = 4 * time.Second
+	stallInterval, cutInterval, dropInterval = 30 * time.Second, 20 * time.Second, 60 * time.Second
+)
+
+// startLinkFaults injects faults into the access link of tablet for as long as the fleet writes.
+func (f *fleet) startLinkFaults(tablet *node) {
+	cutLinks := func(isSilent bool) {
+		for _, l := range tablet.links {
+			l.cut(isSilent)
+		}
+	}
+	f.repeatFault(cutInterval, 0, func() { cutLinks(false) })
+	f.repeatFault(dropInterval, 0, func() {
+		tablet.access.dropCount++
+		cutLinks(true)
+	})
+	f.repeatFault(stallInterval, stallDuration, func() {
+		tablet.access.stallEnd = f.now + stallDuration
+		f.stallStarts[tablet.index] = append(f.stallStarts[tablet.index], f.now)
+	})
+}
+
+func (f *fleet) repeatFault(meanInterval, duration time.Duration, inject func()) {
+	f.schedule(time.Duration(f.faultRandom.ExpFloat64()*float64(meanInterval)), func() {
+		if f.isWriting {
+			inject()
+			f.schedule(duration, func() { f.repeatFault(meanInterval, duration, inject) })
+		}
+	})
+}
+
+// crossAccessLink returns the earliest time at which bytes that reach the access link of n at the time at can have crossed it.
+func (f *fleet) crossAccessLink(n *node, at time.Duration) time.Duration {
+	at += n.access.delay
+	for _, start := range f.stallStarts[n.index] {
+		if start <= at && at < start+stallDuration {
+			at = start + stallDuration
+		}
+	}
+	return at
+}
+
+// computeFloors returns the SlowestReplicaP99 and LastReplicaP99 of a protocol that only the access links' delays and stalls hold up.
+func (f *fleet) computeFloors(faultyTablets []*node) (slowest, last time.Duration) {
+	writes := slices.Collect(maps.Values(f.writes))
+	maxLatencies := make([]time.Duration, len(writes))
+	for _, tablet := range faultyTablets {
+		latencies := make([]time.Duration, len(writes))
+		for index, write := range writes {
+			if write.author != tablet {
+				latencies[index] = f.crossAccessLink(tablet, f.crossAccessLink(write.author, write.at)) - write.at
+				maxLatencies[index] = max(maxLatencies[index], latencies[index])
+			}
+		}
+		slowest = max(slowest, findP99(latencies))
+	}
+	return slowest, findP99(maxLatencies)
+}
+
+func findP99(durations []time.Duration) time.Duration {
+	if len(durations) == 0 {
+		return 0
+	}
+	slices.Sort(durations)
+	return durations[len(durations)*99/100]
+}
