@@ -14,6 +14,8 @@ the last node has started or the fault is applied.
     go test ./internal/overlay -v -run TestPeersFormBounded -tablets 1000
     go test ./internal/overlay -v -run TestPeersRejoin -tablets 500
 
+Timeouts, keepalives and the split into `topology` and `tree` are in [liveness.md](liveness.md).
+
 ## Spreading tablets
 
 1,000 tablets, 60 relays, one seed. The mean is 16.7 followers. Balanced means that every tablet has exactly two relays
