@@ -64,8 +64,9 @@ Only the trace Verizon-LTE-short was used while choosing. The AT&T and T-Mobile 
 At 2 kB/s the catch-up finished, but over 3 or 4 connections and in 52 to 54 s. The logs showed that the sender closed them, not the receiver, which counts
 arriving bytes. The receiver's keepalives did not get through on the empty direction; presumably its TCP waited for acknowledgments that were queued behind the data. The
 sender now counts TCP's acknowledgments as liveness, on Linux, while at least two segments are in flight with a round trip of 500 ms. A paused process's kernel
-acknowledges too, so a sound link must not qualify. That gives one connection and 44 s, as for bare TCP. It did not help behind another upload's queue of 8 s,
-where three runs took 110 to 137 s against 91 to 122 s before.
+acknowledges too, so a sound link must not qualify. That gives one connection and 44 s, as for bare TCP. It seems to cost time behind another upload's queue of 8 s:
+nine runs took 126 s (91 to 142), against 105 s (76 to 132) before and about 81 s for bare TCP. The cause was not found. The change stays, because
+closing a connection that moves bytes repeats what was in flight.
 
 ## Without BBR
 
