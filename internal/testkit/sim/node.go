@@ -38,6 +38,8 @@ type node struct {
 	name    string
 	isRelay bool
 	links   []*link
+	// access, if set, makes a planner choose the node's links. Otherwise they are fixed.
+	access *accessLink
 	// preferredSource is the relay that the overlay would choose.
 	preferredSource string
 
@@ -100,6 +102,7 @@ type process struct {
 	verifiedStore *store.Store
 	// stagedBeforeSnapshot has the staged tips from before the last installation, until its sweep has ended.
 	stagedBeforeSnapshot []block.Link
+	planner              *plannerDriver
 	// untriedSeedCount is the number of links that the node dials and has not yet tried.
 	untriedSeedCount int
 
@@ -186,6 +189,10 @@ func (n *node) start() {
 	}
 	p.scheduleMaintenance(0)
 	p.scheduleReplicaMaintenance(0)
+	if n.access != nil {
+		n.links = nil
+		p.untriedSeedCount = p.startPlanner()
+	}
 	for _, l := range n.links {
 		if l.ends[0] == n {
 			p.untriedSeedCount++
