@@ -19,8 +19,8 @@ var (
 	ErrTooLarge = errors.New("input is too large")
 	// ErrConditionFailed is a conditional write whose condition does not hold on this replica.
 	ErrConditionFailed = store.ErrConditionFailed
-	// ErrCursorExpired is a watch cursor that a restore or prune has voided.
-	ErrCursorExpired = errors.New("watch cursor has expired")
+	// ErrCursorExpired is a cursor of a watch or a change feed that a prune, a snapshot or a restore has voided.
+	ErrCursorExpired = errors.New("cursor has expired")
 	// ErrStorage is a failed disk write or fsync. The write may or may not have
 	// been saved; everything acknowledged earlier is intact.
 	ErrStorage = store.ErrStorage

@@ -32,18 +32,9 @@ func (n *Node) ExportHistory(ctx context.Context, output io.Writer) error {
 	var source *store.LogPack
 	for position := range view.End {
 		if source == nil || !source.Range().Contains(position) {
-			if err := n.useRun(run, func() (err error) {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				// DepthValues would fill the cache with packs that are read once.
-				if source, err = n.store.ReadPack(position, store.DepthPayload); errors.Is(err, store.ErrPruned) {
-					return n.checkCompleteHistory()
-				} else if err != nil {
-					return err
-				}
-				return source.DecodeValues()
-			}); err != nil {
+			if source, err = n.readPackOnce(ctx, run, position); errors.Is(err, store.ErrPruned) {
+				return n.useStore(n.checkCompleteHistory)
+			} else if err != nil {
 				return err
 			}
 		}
@@ -60,6 +51,20 @@ func (n *Node) ExportHistory(ctx context.Context, output io.Writer) error {
 		}
 	}
 	return nil
+}
+
+// readPackOnce returns the decoded pack at position. DepthValues would fill the cache with packs that are read once.
+func (n *Node) readPackOnce(ctx context.Context, run *replicaRun, position uint64) (source *store.LogPack, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	err = n.useRun(run, func() (err error) {
+		if source, err = n.store.ReadPack(position, store.DepthPayload); err != nil {
+			return err
+		}
+		return source.DecodeValues()
+	})
+	return source, err
 }
 
 func (n *Node) checkCompleteHistory() error {

@@ -21,15 +21,17 @@ type readLimits struct {
 	iteratorBytes int64
 	// memtableCount bounds the distinct active memtables that open scans pin.
 	memtableCount int64
-	// packReaderCount bounds the verifications, history exports and staged listings, which hold a decoded pack throughout.
+	// packReaderCount bounds the verifications, history exports, reverts and staged listings, which hold a decoded pack throughout.
 	packReaderCount int64
-	// watcherCount bounds the decoded packs, of up to 8 MiB each, that watchers read at once.
+	// changeFeedCount bounds the change feeds, which hold a decoded pack and a copy of one block.
+	changeFeedCount int64
+	// watcherCount bounds the decoded packs, of up to 8 MiB each, that watchers and key histories read at once.
 	watcherCount int
 }
 
 var (
-	tabletReadLimits = readLimits{resultBytes: 16 << 20, resultCount: 2, iteratorBytes: 16 << 20, memtableCount: 3, packReaderCount: 4, watcherCount: 2}
-	relayReadLimits  = readLimits{resultBytes: 1 << 30, resultCount: 16, iteratorBytes: 512 << 20, memtableCount: 32, packReaderCount: 32, watcherCount: 2}
+	tabletReadLimits = readLimits{resultBytes: 16 << 20, resultCount: 2, iteratorBytes: 16 << 20, memtableCount: 3, packReaderCount: 4, changeFeedCount: 4, watcherCount: 2}
+	relayReadLimits  = readLimits{resultBytes: 1 << 30, resultCount: 16, iteratorBytes: 512 << 20, memtableCount: 32, packReaderCount: 32, changeFeedCount: 256, watcherCount: 2}
 )
 
 const (
@@ -42,8 +44,8 @@ const (
 
 type readBudget struct {
 	readLimits
-	iterators, memtables *budget.Pool
-	packReaders          *semaphore.Weighted
+	iterators, memtables     *budget.Pool
+	packReaders, changeFeeds *semaphore.Weighted
 	// watchSlots has an element for each free slot: the pack that was last read in it. Watchers refer to
 	// packs weakly, so this is what keeps the collector from freeing one between two events.
 	watchSlots  chan *store.LogPack
@@ -68,6 +70,7 @@ func newReadBudget(isRelay bool) *readBudget {
 		iterators:   budget.NewPool(budget.Config{Capacity: limits.iteratorBytes, StallTimeout: scanTimeSlice}),
 		memtables:   budget.NewPool(budget.Config{Capacity: limits.memtableCount, StallTimeout: scanStallTimeout, MinBytesPerSecond: minScanBytesPerSecond}),
 		packReaders: semaphore.NewWeighted(limits.packReaderCount),
+		changeFeeds: semaphore.NewWeighted(limits.changeFeedCount),
 		watchSlots:  watchSlots,
 		resultSlots: make(chan struct{}, limits.resultCount),
 		scanGroups:  make(map[any]*scanGroup),
@@ -77,7 +80,7 @@ func newReadBudget(isRelay bool) *readBudget {
 // acquirePackReader refuses rather than waits, since a holder that is blocked in its caller's code cannot be interrupted.
 func (b *readBudget) acquirePackReader() (release func(), err error) {
 	if !b.packReaders.TryAcquire(1) {
-		return nil, fmt.Errorf("%w: %d verifications, history exports and listings of staged writes are open, which is the limit", ErrBusy, b.packReaderCount)
+		return nil, fmt.Errorf("%w: %d verifications, history exports, reverts and listings of staged writes are open, which is the limit", ErrBusy, b.packReaderCount)
 	}
 	return func() { b.packReaders.Release(1) }, nil
 }

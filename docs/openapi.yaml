@@ -70,7 +70,7 @@ paths:
     get:
       operationId: listVersions
       summary: List the live versions of a key, the winner first
-      parameters:
+      parameters: &versionParameters
         - {name: start_after, in: query, description: Select the versions that follow this one in the list., schema: {type: string}}
         - {name: limit, in: query, description: The maximum version count. 0 is unlimited., schema: {type: integer, minimum: 0}}
         - $ref: "#/components/parameters/After"
@@ -121,6 +121,90 @@ paths:
       operationId: listStagedWrites
       summary: Stream the writes that wait for a missing block, in their order of arrival
       responses: *scanResponses
+
+  /v1/changes:
+    get:
+      operationId: listChanges
+      summary: Stream every block since a cursor, each after its parents
+      parameters:
+        - {name: since, in: query, description: "A cursor from any node, or now. The default is the first block.", schema: {type: string}}
+        - &changePrefix {name: prefix, in: query, description: Select the operations on the keys that start with this., schema: {type: string}}
+        - &changeLimit {name: limit, in: query, description: The maximum block count. 0 is unlimited., schema: {type: integer, minimum: 0}}
+        - &changeFollow {name: follow, in: query, description: "Stay open, and repeat the cursor line.", schema: {type: boolean}}
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
+      responses: &changeResponses
+        "200":
+          description: One block per line, and then a cursor. A failure in mid-stream sends a cursor and an error line, and aborts the response.
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Change"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "410": {$ref: "#/components/responses/CursorExpired"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+        default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: listChangesWithLongCursor
+      summary: The same, with a cursor that is too long for a URL as the body
+      parameters:
+        - *changePrefix
+        - *changeLimit
+        - *changeFollow
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody: {required: true, content: {text/plain: {schema: {type: string}}}}
+      responses: *changeResponses
+
+  /v1/history/{key}:
+    parameters:
+      - $ref: "#/components/parameters/Key"
+    get:
+      operationId: listKeyHistory
+      summary: Stream the retained versions of a key, newest first
+      parameters: *versionParameters
+      responses:
+        "200":
+          description: One version per line. A failure in mid-stream sends an error line and aborts the response.
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/KeyVersion"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+        default: {$ref: "#/components/responses/Failure"}
+
+  /v1/revert:
+    post:
+      operationId: revertWrites
+      summary: Write back the values that one device's writes superseded
+      parameters:
+        - {name: author, in: query, required: true, description: The name of the device., schema: {type: string}}
+        - {name: since, in: query, required: true, description: "The earliest write: an RFC 3339 time, or an age such as 90m.", schema: {type: string}}
+        - {name: dry_run, in: query, description: "List the outcomes, and write nothing.", schema: {type: boolean}}
+        - $ref: "#/components/parameters/Prefix"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: One key per line. A failure in mid-stream sends an error line and aborts the response.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [key, outcome]
+                properties:
+                  key: {type: string}
+                  outcome: {type: string, enum: [restored, deleted, unchanged, edited, pruned]}
+                  version: {type: string, description: "The new write, if there is one."}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+        default: {$ref: "#/components/responses/Failure"}
 
   /v1/batch:
     post:
@@ -475,7 +559,7 @@ components:
         application/json: {schema: {$ref: "#/components/schemas/Error"}}
     Unauthorized: {description: The token is missing or incorrect., content: *errorContent}
     NotFound: {description: The key or path is absent. A read of a deleted key has an ETag., content: *errorContent}
-    CursorExpired: {description: A prune or restore has voided the cursor., content: *errorContent}
+    CursorExpired: {description: "A prune, a snapshot or a restore has voided the cursor.", content: *errorContent}
     ConditionFailed: {description: A condition does not hold on this replica., content: *errorContent}
     TooLarge: {description: The input exceeds a limit., content: *errorContent}
     Unavailable: {description: "The node is joining, recovering or shutting down.", content: *errorContent}
@@ -536,16 +620,32 @@ components:
       properties:
         versions:
           type: array
-          items:
-            type: object
-            required: [version, deleted, author, time]
-            properties:
-              version: {type: string}
-              value: {type: string}
-              value_base64: {type: string, format: byte}
-              deleted: {type: boolean}
-              author: {type: string}
-              time: {type: string, format: date-time}
+          items: {$ref: "#/components/schemas/KeyVersion"}
+    KeyVersion:
+      type: object
+      required: [version, deleted, author, time]
+      properties:
+        version: {type: string}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        deleted: {type: boolean}
+        author: {type: string}
+        time: {type: string, format: date-time}
+    Change:
+      oneOf:
+        - {type: object, required: [cursor], properties: {cursor: {type: string}}}
+        - type: object
+          required: [block, author, time, operations]
+          properties:
+            block: {type: string}
+            author: {type: string}
+            time: {type: string, format: date-time}
+            operations:
+              type: array
+              items:
+                allOf:
+                  - $ref: "#/components/schemas/Record"
+                  - {type: object, required: [supersedes], properties: {supersedes: {type: array, items: {type: string}}}}
     FleetDevice:
       type: object
       required: [name, role, version, is_connected, relay, last_contact, lag_blocks, unreplicated_blocks, health]

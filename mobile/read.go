@@ -85,11 +85,22 @@ func convertVersion(key string, version dagkv.KeyVersion, conflictCount int) *Re
 // ListVersionPage returns one page of the live versions of key that follow the version
 // startAfter, or from the winner on if that is empty. A limit of 0 selects MaxPageRecords.
 func (n *Node) ListVersionPage(key, startAfter string, limit int) (*RecordList, error) {
+	return n.listVersionPage(n.node.StreamVersions, key, startAfter, limit)
+}
+
+// ListHistoryPage is ListVersionPage for all retained versions of key, superseded ones included, newest first.
+func (n *Node) ListHistoryPage(key, startAfter string, limit int) (*RecordList, error) {
+	return n.listVersionPage(n.node.History, key, startAfter, limit)
+}
+
+type versionStreamer func(context.Context, string, dagkv.VersionOptions) iter.Seq2[dagkv.KeyVersion, error]
+
+func (n *Node) listVersionPage(stream versionStreamer, key, startAfter string, limit int) (*RecordList, error) {
 	winner, err := n.Get(key)
 	if err != nil || winner.Version == "" {
 		return &RecordList{}, err
 	}
-	versions := n.node.StreamVersions(context.Background(), key, dagkv.VersionOptions{StartAfter: dagkv.Version(startAfter)})
+	versions := stream(context.Background(), key, dagkv.VersionOptions{StartAfter: dagkv.Version(startAfter)})
 	return collectPage(versions, limit, func(version dagkv.KeyVersion) *Record { return convertVersion(key, version, winner.ConflictCount) })
 }
 

@@ -35,6 +35,17 @@ func TestLargeConflictIsListedInPages(t *testing.T) {
 	}
 }
 
+func TestHistoryIsListedInPages(t *testing.T) {
+	node := openNode(t, true)
+	first := mustSucceed(node.Put("key", []byte("one")))
+	second := mustSucceed(node.Delete("key"))
+	page := mustSucceed(node.ListHistoryPage("key", "", 1))
+	rest := mustSucceed(node.ListHistoryPage("key", second.Version, 0))
+	if !page.HasMore || page.records[0].Version != second.Version || rest.Size() != 1 || rest.records[0].Version != first.Version {
+		t.Fatalf("the pages are %+v and %+v, expected the tombstone and then the value", page, rest)
+	}
+}
+
 type progressRecorder chan string
 
 func (progressRecorder) OnChange(*Record, string)   {}

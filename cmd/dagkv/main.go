@@ -74,6 +74,9 @@ Every flag is also an environment variable: --fault-injection is DAGKV_FAULT_INJ
 		newWatchCommand(),
 		newConflictsCommand(),
 		newVersionsCommand(),
+		newHistoryCommand(),
+		newChangesCommand(),
+		newRevertCommand(),
 	)
 	addCommandGroup(root, "Operate a node:",
 		newStatusCommand(),

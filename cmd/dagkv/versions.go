@@ -13,13 +13,11 @@ import (
 
 func newVersionsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "versions KEY", Short: "List the live versions of a key, the winner first", Args: requireArguments(1, 1)}
-	startAfter := command.Flags().String("start-after", "", "list the versions that follow this `version`")
-	limit := command.Flags().Int("limit", 0, "maximum `count` of versions; 0 is unlimited")
-	buildOptions := addReadFlags(command)
+	selection, buildOptions := addVersionFlags(command), addReadFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		var list protocol.VersionListEncoder
-		output, selection := session.output, dagkv.VersionOptions{StartAfter: dagkv.Version(*startAfter), Limit: *limit}
-		for version, err := range session.StreamVersions(ctx, session.arguments[0], selection, buildOptions()...) {
+		output := session.output
+		for version, err := range session.StreamVersions(ctx, session.arguments[0], *selection, buildOptions()...) {
 			switch {
 			case err != nil:
 			case output.asJSON:
@@ -36,6 +34,13 @@ func newVersionsCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+func addVersionFlags(command *cobra.Command) *dagkv.VersionOptions {
+	selection := &dagkv.VersionOptions{}
+	command.Flags().StringVar((*string)(&selection.StartAfter), "start-after", "", "list the versions that follow this `version`")
+	command.Flags().IntVar(&selection.Limit, "limit", 0, "maximum `count` of versions; 0 is unlimited")
+	return selection
 }
 
 func printVersion(output *printer, version dagkv.KeyVersion) error {

@@ -148,14 +148,22 @@ func streamScan(x *exchange, scan func(context.Context, dagkv.ScanOptions) iter.
 }
 
 func streamRecords(x *exchange, records iter.Seq2[dagkv.Record, error]) error {
+	return streamLines(x, records, func(buffer []byte, record dagkv.Record, flush protocol.FlushFunc) ([]byte, int) {
+		return protocol.StreamRecord(buffer, record, flush), len(record.Value)
+	})
+}
+
+// streamLines sends JSON Lines. appendLine also returns the size of the line's value.
+func streamLines[Line any](x *exchange, lines iter.Seq2[Line, error], appendLine func([]byte, Line, protocol.FlushFunc) ([]byte, int)) error {
 	x.Header().Set("Content-Type", contentTypeJSONLines)
 	writer := &chunkWriter{exchange: x}
 	flush := writer.flush
-	for record, err := range records {
+	for line, err := range lines {
 		if err != nil {
 			return err
 		}
-		if writer.endElement(append(protocol.StreamRecord(writer.chunk, record, flush), '\n'), len(record.Value)); writer.failure != nil {
+		chunk, valueBytes := appendLine(writer.chunk, line, flush)
+		if writer.endElement(append(chunk, '\n'), valueBytes); writer.failure != nil {
 			return writer.failure
 		}
 	}

@@ -9,14 +9,19 @@ import (
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
+func (x *exchange) parseVersionSelection() (key string, options dagkv.VersionOptions, err error) {
+	if key, err = x.parseKey(); err != nil {
+		return key, options, err
+	}
+	options.StartAfter = dagkv.Version(x.query.Get("start_after"))
+	options.Limit, err = x.parseInteger("limit", 0, 0, math.MaxInt)
+	return key, options, err
+}
+
 // handleVersions sends a short list without a lease, so that it never queues behind scans.
 func (s *Server) handleVersions(x *exchange) error {
-	key, err := x.parseKey()
+	key, options, err := x.parseVersionSelection()
 	if err != nil {
-		return err
-	}
-	options := dagkv.VersionOptions{StartAfter: dagkv.Version(x.query.Get("start_after"))}
-	if options.Limit, err = x.parseInteger("limit", 0, 0, math.MaxInt); err != nil {
 		return err
 	}
 	body, err := s.encodeShortVersionList(x.request.Context(), key, options)

@@ -16,6 +16,11 @@ func (s *Store) UnlockPositions() { s.switchMutex.RUnlock() }
 // FindVersions returns the live versions of key in the newest view, the winner first.
 func (s *Store) FindVersions(key []byte) ([]Entry, error) { return s.state.FindVersions(key) }
 
+// FindVersionPositions returns the log positions of the blocks that may have written version, which need not be live. They may be in holes.
+func (s *Store) FindVersionPositions(version block.Version) ([]uint64, error) {
+	return s.state.FindPositionsByCheck(uint32(version.HashPrefix >> 32))
+}
+
 // ReadContent returns the author and value of a version of key.
 func (s *Store) ReadContent(key []byte, entry Entry) (Content, error) {
 	return s.state.ReadContent(key, entry)

@@ -58,11 +58,7 @@ func AppendOperation(buffer []byte, operation dagkv.Operation) []byte {
 		buffer = appendString(append(buffer, `,"if_version":`...), operation.IfVersion)
 	}
 	if len(operation.IfVersions) > 0 {
-		buffer = append(buffer, `,"if_versions":[`...)
-		for _, version := range operation.IfVersions {
-			buffer = append(appendString(buffer, version), ',')
-		}
-		buffer[len(buffer)-1] = ']'
+		buffer = appendVersions(append(buffer, `,"if_versions":`...), operation.IfVersions)
 	}
 	if operation.IfAbsent {
 		buffer = append(buffer, `,"if_absent":true`...)
@@ -76,6 +72,17 @@ func AppendOperation(buffer []byte, operation dagkv.Operation) []byte {
 // IsConditional reports whether operation has any condition.
 func IsConditional(operation dagkv.Operation) bool {
 	return operation.IfVersion != "" || len(operation.IfVersions) > 0 || operation.IfAbsent || operation.IfPresent
+}
+
+func appendVersions(buffer []byte, versions []dagkv.Version) []byte {
+	buffer = append(buffer, '[')
+	for i, version := range versions {
+		if i > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = appendString(buffer, version)
+	}
+	return append(buffer, ']')
 }
 
 func appendValue(buffer, value []byte, flush FlushFunc) []byte {

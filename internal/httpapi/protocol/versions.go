@@ -23,13 +23,34 @@ func (e *VersionListEncoder) AppendVersion(buffer []byte, version dagkv.KeyVersi
 	if !e.isStarted {
 		separator, e.isStarted = versionListStart, true
 	}
-	buffer = appendString(append(append(buffer, separator...), `{"version":`...), version.Version)
+	return StreamVersion(append(buffer, separator...), version, flush)
+}
+
+// StreamVersion appends the JSON form of version, and calls flush within a large value.
+func StreamVersion(buffer []byte, version dagkv.KeyVersion, flush FlushFunc) []byte {
+	buffer = appendString(append(buffer, `{"version":`...), version.Version)
 	if !version.Deleted {
 		buffer = appendValue(buffer, version.Value, flush)
 	}
 	buffer = strconv.AppendBool(append(buffer, `,"deleted":`...), version.Deleted)
-	buffer = appendString(append(buffer, `,"author":`...), version.Author)
-	return append(version.Time.UTC().AppendFormat(append(buffer, `,"time":"`...), time.RFC3339Nano), `"}`...)
+	return append(appendOrigin(buffer, version.Author, version.Time), '}')
+}
+
+func appendOrigin(buffer []byte, author string, at time.Time) []byte {
+	buffer = appendString(append(buffer, `,"author":`...), author)
+	return append(at.UTC().AppendFormat(append(buffer, `,"time":"`...), time.RFC3339Nano), '"')
+}
+
+type jsonVersion struct {
+	Version dagkv.Version `json:"version"`
+	Value   jsonValue     `json:",embed"`
+	Deleted bool          `json:"deleted"`
+	Author  string        `json:"author"`
+	Time    time.Time     `json:"time"`
+}
+
+func (v jsonVersion) convert() dagkv.KeyVersion {
+	return dagkv.KeyVersion{Version: v.Version, Value: v.Value.getBytes(), Deleted: v.Deleted, Author: v.Author, Time: v.Time}
 }
 
 // AppendEnd completes the body.
@@ -67,22 +88,11 @@ func decodeVersionArray(decoder *jsontext.Decoder, body io.Reader, yield func(da
 		return err
 	}
 	for decoder.PeekKind() != ']' {
-		var decoded struct {
-			Version     dagkv.Version `json:"version"`
-			Value       *string       `json:"value"`
-			ValueBase64 []byte        `json:"value_base64"`
-			Deleted     bool          `json:"deleted"`
-			Author      string        `json:"author"`
-			Time        time.Time     `json:"time"`
-		}
+		var decoded jsonVersion
 		if err := json.UnmarshalDecode(decoder, &decoded); err != nil {
 			return err
 		}
-		version := dagkv.KeyVersion{Version: decoded.Version, Value: decoded.ValueBase64, Deleted: decoded.Deleted, Author: decoded.Author, Time: decoded.Time}
-		if decoded.Value != nil {
-			version.Value = []byte(*decoded.Value)
-		}
-		if !yield(version) {
+		if !yield(decoded.convert()) {
 			return nil
 		}
 	}

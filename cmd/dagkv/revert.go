@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+func newRevertCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revert --author NAME --since TIME",
+		Short: "Undo the writes of one device",
+		Long: `Write back the values that a device's writes superseded, and delete the keys that they created.
+Each key is listed as restored, deleted or unchanged, or as skipped: edited by another device, or pruned from this node's history.`,
+		Example: "  dagkv revert --author tablet-17 --since 2h --dry-run",
+		Args:    requireArguments(0, 0),
+	}
+	var selection dagkv.RevertOptions
+	command.Flags().StringVar(&selection.Author, "author", "", "`name` of the device whose writes are undone")
+	since := command.Flags().String("since", "", "`time` of the earliest write, such as 2027-01-08T09:00:00Z, or its age, such as 90m")
+	command.Flags().StringVar(&selection.Prefix, "prefix", "", "select the keys that start with this `prefix`")
+	command.Flags().BoolVar(&selection.DryRun, "dry-run", false, "list the outcomes, and write nothing")
+	buildOptions := addReadFlags(command)
+	return newClientCommand(command, func(ctx context.Context, session *session) (err error) {
+		if selection.Since, err = protocol.ParseSince(*since, time.Now()); err != nil {
+			return err
+		}
+		counts := make(map[dagkv.RevertOutcome]int)
+		for result, err := range session.Revert(ctx, selection, buildOptions()...) {
+			if counts[result.Outcome]++; err == nil {
+				err = session.output.printResult(result, "%s\t%s", result.Outcome, escapeText(result.Key))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		summary := fmt.Sprintf("%d restored, %d deleted, %d unchanged; skipped: %d edited, %d pruned",
+			counts[dagkv.RevertRestored], counts[dagkv.RevertDeleted], counts[dagkv.RevertUnchanged], counts[dagkv.RevertEdited], counts[dagkv.RevertPruned])
+		if selection.DryRun {
+			summary += " (dry run: nothing was written)"
+		}
+		err = session.output.Flush()
+		fmt.Fprintln(os.Stderr, summary)
+		return err
+	})
+}

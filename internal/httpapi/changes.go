@@ -1,0 +1,91 @@
+package httpapi
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+func (s *Server) handleChanges(x *exchange) error { return s.streamChanges(x, x.query.Get("since")) }
+
+// handleLongCursor takes the cursor from the body, since one with over 400 heads exceeds the limit of the headers.
+func (s *Server) handleLongCursor(x *exchange) error {
+	var since string
+	if err := s.withControlBody(func(_ *exchange, body []byte) error {
+		since = strings.TrimSpace(string(body))
+		return nil
+	})(x); err != nil {
+		return err
+	}
+	if since == "" || x.query.Has("since") {
+		return protocol.Errorf(dagkv.ErrInvalid, "POST /v1/changes takes the cursor as its body, and no since parameter")
+	}
+	return s.streamChanges(x, since)
+}
+
+func (s *Server) streamChanges(x *exchange, since string) error {
+	limit, limitError := x.parseInteger("limit", 0, 0, math.MaxInt)
+	follows, followError := x.parseBoolean("follow")
+	timeout, err := x.parseTimeout(defaultAfterTimeout)
+	if err = cmp.Or(limitError, followError, err, x.admitWait()); err != nil {
+		return err
+	}
+	ctx, cancel := s.newWaitContext(x.request.Context())
+	defer cancel()
+	changes, err := s.node.Changes(ctx, dagkv.ChangeOptions{
+		Since: since, Prefix: x.query.Get("prefix"), Limit: limit, Follow: follows && x.request.Method != http.MethodHead, WaitTimeout: max(timeout, time.Nanosecond),
+	})
+	if err != nil {
+		return err
+	}
+	x.Header().Set("Content-Type", contentTypeJSONLines)
+	x.Header().Set("X-Accel-Buffering", "no")
+	writer := &chunkWriter{exchange: x}
+	for change, err := range changes {
+		if err != nil {
+			return err // A cursor has preceded it, so the response ends with a whole line.
+		}
+		writer.endElement(append(protocol.StreamChange(writer.chunk, change, writer.flush), '\n'), 0)
+		if change.Cursor != "" {
+			if writer.chunk = writer.flush(writer.chunk); follows {
+				_ = x.flush() // The next write reports a closed connection.
+			}
+		}
+		if writer.failure != nil {
+			return writer.failure
+		}
+	}
+	return nil
+}
+
+func (s *Server) handleKeyHistory(x *exchange) error {
+	key, options, err := x.parseVersionSelection()
+	if err != nil {
+		return err
+	}
+	return streamLines(x, s.node.History(x.request.Context(), key, options), func(buffer []byte, version dagkv.KeyVersion, flush protocol.FlushFunc) ([]byte, int) {
+		return protocol.StreamVersion(buffer, version, flush), len(version.Value)
+	})
+}
+
+func (s *Server) handleRevert(x *exchange) error {
+	options := dagkv.RevertOptions{Author: x.query.Get("author"), Prefix: x.query.Get("prefix")}
+	var err error
+	if options.DryRun, err = x.parseBoolean("dry_run"); err != nil {
+		return err
+	}
+	if options.Since, err = protocol.ParseSince(x.query.Get("since"), time.Now()); err != nil {
+		return err
+	}
+	ctx, cancel := s.newWaitContext(x.request.Context())
+	defer cancel()
+	return streamLines(x, s.node.Revert(ctx, options), func(buffer []byte, result dagkv.RevertResult, _ protocol.FlushFunc) ([]byte, int) {
+		line, _ := protocol.Marshal(result) // Strings always encode.
+		return append(buffer, line[:len(line)-1]...), 0
+	})
+}

@@ -1,0 +1,155 @@
+package dagkv
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// History yields the versions of key that this replica retains, superseded ones included, newest first. It reads one block
+// per version, and does not look behind a block that was pruned or replaced by a snapshot. A key that was never written gives ErrNotFound.
+func (n *Node) History(ctx context.Context, key string, options VersionOptions) iter.Seq2[KeyVersion, error] {
+	return func(yield func(KeyVersion, error) bool) {
+		if options.Limit < 0 {
+			yield(KeyVersion{}, fmt.Errorf("%w: limit %d is negative", ErrInvalid, options.Limit))
+			return
+		}
+		walk := &versionWalk{}
+		err := n.useVersions(ctx, key, func(live []store.Entry) error {
+			walk.start(n.store, []byte(key), live)
+			return nil
+		})
+		for count := 0; err == nil && len(walk.pending) > 0; {
+			var page []KeyVersion
+			err = n.useData(ctx, func() (err error) {
+				page, err = n.readHistoryPage(walk, options.StartAfter)
+				return err
+			})
+			for _, version := range page {
+				if count++; !yield(version, nil) || count == options.Limit {
+					return
+				}
+			}
+		}
+		if err != nil {
+			yield(KeyVersion{}, err)
+		}
+	}
+}
+
+// readHistoryPage leaves no pack in walk, so that a stalled consumer retains none.
+func (n *Node) readHistoryPage(walk *versionWalk, startAfter Version) (page []KeyVersion, err error) {
+	if walk.store != n.store {
+		return nil, errRebuilding
+	}
+	slot := <-n.readBudget.watchSlots
+	defer func() { n.readBudget.watchSlots <- slot }()
+	defer func() { walk.source = nil }()
+	// The count bounds the time for which the slot is held, since each version may need another pack.
+	const maxVersionCount = 16
+	for count, sizeBytes := 0, 0; len(walk.pending) > 0 && count < maxVersionCount && sizeBytes < versionPageBytes; count++ {
+		step, err := walk.readNext()
+		if err != nil {
+			return page, err
+		}
+		if walk.addPending(step.supersedes); step.hasContent && (startAfter == "" || step.Version < startAfter) {
+			step.Value = bytes.Clone(step.Value)
+			page, sizeBytes = append(page, step.KeyVersion), sizeBytes+len(step.Value)
+		}
+	}
+	return page, nil
+}
+
+// versionWalk follows the versions of one key through those that they supersede, which are lesser.
+type versionWalk struct {
+	store *store.Store
+	key   []byte
+	live  []store.Entry
+	// pending ascends.
+	pending []block.Version
+	// source is the pack that was last read.
+	source *store.LogPack
+}
+
+// walkStep is one version. Its Value must not be modified.
+type walkStep struct {
+	KeyVersion
+	// hasContent holds for a version that is live or whose block is stored. hasBlock holds for the latter, which has supersedes.
+	hasContent, hasBlock bool
+	supersedes           []block.Version
+}
+
+func (w *versionWalk) start(replicaStore *store.Store, key []byte, live []store.Entry) {
+	w.store, w.key, w.live, w.pending = replicaStore, key, live, nil
+	for _, entry := range slices.Backward(live) {
+		w.pending = append(w.pending, entry.Version)
+	}
+}
+
+func (w *versionWalk) addPending(versions []block.Version) {
+	for _, version := range versions {
+		if index, found := slices.BinarySearchFunc(w.pending, version, block.Version.Compare); !found {
+			w.pending = slices.Insert(w.pending, index, version)
+		}
+	}
+}
+
+// readNext removes the greatest pending version, and reads it.
+func (w *versionWalk) readNext() (step walkStep, err error) {
+	version := w.pending[len(w.pending)-1]
+	w.pending = w.pending[:len(w.pending)-1]
+	step.Version, step.Time = Version(version.String()), convertBlockTime(version.Time)
+	w.store.LockPositions()
+	defer w.store.UnlockPositions()
+	positions, err := w.store.FindVersionPositions(version)
+	if err != nil {
+		return step, err
+	}
+	for _, position := range positions {
+		if err = w.readBlock(position, version, &step); step.hasBlock || err != nil && !errors.Is(err, store.ErrPruned) {
+			return step, err
+		}
+	}
+	index, isLive := slices.BinarySearchFunc(w.live, version, func(entry store.Entry, target block.Version) int { return target.Compare(entry.Version) })
+	if !isLive {
+		return step, nil
+	}
+	content, err := w.store.ReadContent(w.key, w.live[index])
+	if errors.Is(err, store.ErrPruned) {
+		return step, nil // It has been superseded since the start.
+	}
+	step.setContent(content, w.live[index].Deleted)
+	return step, err
+}
+
+// readBlock completes step if the block at position wrote version.
+func (w *versionWalk) readBlock(position uint64, version block.Version, step *walkStep) (err error) {
+	if w.source == nil || !w.source.Range().Contains(position) {
+		if w.source, err = w.store.ReadPack(position, store.DepthValues); err != nil {
+			return err
+		}
+	}
+	content, hash := &w.source.Blocks[position-w.source.First], &w.source.Hashes()[position-w.source.First]
+	index, found := slices.BinarySearchFunc(content.Operations, w.key, func(operation block.Operation, key []byte) int { return bytes.Compare(operation.Key, key) })
+	if found && content.GetVersion(index, hash) == version {
+		operation := &content.Operations[index]
+		step.hasBlock, step.supersedes = true, operation.Supersedes
+		step.setContent(store.Content{Author: content.Author, Value: operation.Value}, operation.Deleted)
+	}
+	return nil
+}
+
+func (s *walkStep) setContent(content store.Content, isDeleted bool) {
+	s.hasContent, s.Author, s.Deleted = true, string(content.Author), isDeleted
+	if s.Value = content.Value; isDeleted {
+		s.Value = nil
+	} else if s.Value == nil {
+		s.Value = []byte{}
+	}
+}
