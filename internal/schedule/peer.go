@@ -118,6 +118,9 @@ func (p *Peer) Phase() Phase { return p.phase }
 // IsExclusive reports whether the blocks of an exclusive catch-up are arriving.
 func (p *Peer) IsExclusive() bool { return p.fetch.isExclusive }
 
+// HasClaims reports whether blocks are reserved for the peer.
+func (p *Peer) HasClaims() bool { return p.hasClaims }
+
 // IsUpload reports whether the peer is a tablet and this node a relay.
 func (p *Peer) IsUpload() bool { return p.isUpload }
 

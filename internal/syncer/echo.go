@@ -1,39 +1,33 @@
 package syncer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 )
 
+// One rule keeps a block from being pushed to a peer that has it. A peer that sent the block, wrote it, or reported it
+// as a gap has it for certain, and is skipped. If the block is part of a backlog, it may have entered the tree
+// at several nodes, so it is claimed first on each stream that is not downstream of its origin. All else is pushed at once.
 const (
-	// minBurstBlocks is twice a live pack at peak load. Among equal peers, such a backlog
-	// follows a stall or a partition, and often enters the tree at several nodes at once.
-	minBurstBlocks = 48
-	// minBacklogBlocks is half a second of peak load, more than a tablet carries to its standby when its relay dies.
-	minBacklogBlocks        = 128
-	maxBacklogConnectionAge = 10 * time.Second
-	// burstWindow joins the live packs that a stalled link delivers together.
+	// minBacklogBlocks is twice a live pack at peak load.
+	minBacklogBlocks = 48
+	// burstWindow joins the live packs that a stalled cellular link delivers together.
 	burstWindow = tabletPushInterval / 2
 )
 
-// deliveryCounters estimate whether a peer's blocks have also reached other peers.
-type deliveryCounters struct {
-	burst burstCounter
-	// foreignBlockCount counts the merged blocks of the current catch-up that the peer did not write.
-	foreignBlockCount int
-}
-
-// burstCounter counts the blocks that a peer has delivered since start.
-type burstCounter struct {
+// deliveryCounter counts the blocks of other authors that a peer has delivered together, since start.
+type deliveryCounter struct {
 	start      time.Time
 	blockCount int
 }
 
-func (c *burstCounter) add(now time.Time, blockCount int) int {
-	if now.Sub(c.start) > burstWindow {
-		*c = burstCounter{start: now}
+// add continues the count if isContinued, and otherwise only within burstWindow.
+func (c *deliveryCounter) add(now time.Time, blockCount int, isContinued bool) int {
+	if !isContinued && now.Sub(c.start) > burstWindow {
+		*c = deliveryCounter{start: now}
 	}
 	c.blockCount += blockCount
 	return c.blockCount
@@ -45,69 +39,51 @@ func (r *Replica) recordMerge(merged *store.LogPack, origin any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	from, _ := origin.(*Session)
-	if r.mayHaveOtherPaths(from, merged) {
+	if from == nil || from.deliversBacklog(merged) {
 		for _, s := range r.sessions {
 			if s != from && !s.lacksBlocksFrom(from) {
-				s.sender.RequireDiscovery(merged.Range().End)
+				s.sender.RequireClaim(merged.Range().End)
 			}
 		}
 	}
-	r.requireDiscoveryOfGapReporters(merged, from)
 	if from != nil {
 		from.sender.AddEcho(merged.Range())
 	}
-	// While a writer changes its upstream, its blocks arrive here by another path, and are echo too.
-	// A writer that has lost them gets them with its next fetch, since the echo is dropped once it is skipped.
 	for i := range merged.Blocks {
+		position := store.Range{First: merged.First + uint64(i), End: merged.First + uint64(i) + 1}
+		// While a writer changes its upstream, its blocks arrive here by another path.
+		// A writer that has lost them gets them with its next fetch, since the echo is dropped once it is skipped.
 		author := r.sessionsByName[string(merged.Blocks[i].Author)]
 		if author != nil && author != from {
-			author.sender.AddEcho(store.Range{First: merged.First + uint64(i), End: merged.First + uint64(i) + 1})
+			author.sender.AddEcho(position)
+		}
+		if len(r.gaps.records) == 0 || r.gaps.records[merged.GetBlockLink(i).Ref()].attempts == 0 {
+			continue
+		}
+		for _, s := range r.sessions {
+			if s != from && s != author && slices.Contains(s.gaps.reported, merged.GetBlockLink(i).Ref()) {
+				s.sender.AddEcho(position)
+			}
 		}
 	}
 }
 
-// requireDiscoveryOfGapReporters keeps a block that fills a gap from being pushed to the other peers that have it and could not read it.
-func (r *Replica) requireDiscoveryOfGapReporters(merged *store.LogPack, from *Session) {
-	fillsGap := false
-	for i := 0; i < merged.Len() && len(r.gaps.records) > 0; i++ {
-		fillsGap = fillsGap || r.gaps.records[merged.GetBlockLink(i).Ref()].attempts > 0
-	}
-	if !fillsGap {
-		return
-	}
-	for _, s := range r.sessions {
-		if s != from && len(s.gaps.reported) > 0 {
-			s.sender.RequireDiscovery(merged.Range().End)
-		}
-	}
-}
-
-// mayHaveOtherPaths counts a delivery, and reports whether other peers may have received its blocks from elsewhere.
-func (r *Replica) mayHaveOtherPaths(from *Session, merged *store.LogPack) bool {
-	switch {
-	case from == nil:
-		return true
-	case r.config.IsRelay:
-		// A relay pushes a tree edge's catch-up without discovery. Each stream that it ended would
-		// cause a catch-up at its peer, which would end more streams, up to the root and down again.
-		return from.fetch.IsExclusive() && from.fetch.Relation == RelationStandby || from.deliversBacklog(merged)
-	default:
-		return from.fetch.IsExclusive() || from.deliveries.burst.add(from.getLastReceived(), merged.Len()) >= minBurstBlocks
-	}
-}
-
-// deliversBacklog counts the blocks of other authors in a catch-up, and reports whether they are the writes of another partition.
-// Several peers bring those, each to its own relay. A catch-up on an old connection between relays is only a restarted stream.
+// deliversBacklog counts a pack, and reports whether it came from outside the tree, or with many other blocks that the peer did not write.
 func (s *Session) deliversBacklog(merged *store.LogPack) bool {
-	if s.fetch.Phase() != schedule.PhaseCatchingUp || s.peer.IsRelay && s.getLastReceived().Sub(s.edge.GetConnectTime()) > maxBacklogConnectionAge {
-		return false
+	isNegotiated := s.fetch.Phase() == schedule.PhaseCatchingUp || s.fetch.HasClaims()
+	switch {
+	case s.fetch.Relation == RelationStandby && s.fetch.IsExclusive():
+		return true
+	case !isNegotiated && s.replica.config.IsRelay:
+		return false // A live pack between relays has any size.
 	}
+	foreignCount := 0
 	for i := range merged.Blocks {
 		if string(merged.Blocks[i].Author) != s.peer.Name {
-			s.deliveries.foreignBlockCount++
+			foreignCount++
 		}
 	}
-	return s.deliveries.foreignBlockCount >= minBacklogBlocks
+	return s.deliveries.add(s.getLastReceived(), foreignCount, isNegotiated) >= minBacklogBlocks
 }
 
 // lacksBlocksFrom reports whether the peer cannot have what from delivers. A subscriber ends its stream itself before it fetches

@@ -61,7 +61,7 @@ func TestTabletAsksBeforeItForwardsABurst(t *testing.T) {
 	network.connect(middle, root)
 	network.connect(leaf, middle)
 	network.runFor(10 * time.Second)
-	leaf.write("burst", 2*minBurstBlocks)
+	leaf.write("burst", 2*minBacklogBlocks)
 	network.runUntil(time.Second, "the burst arrives", func() bool { return middle.hasKey("burst/0") })
 	// The burst reaches the root by another path too.
 	burst, err := leaf.store.ReadPack(1, store.DepthValues)
@@ -75,11 +75,11 @@ func TestTabletAsksBeforeItForwardsABurst(t *testing.T) {
 	}
 }
 
-func TestBurstCounterJoinsOnlyPacksThatArriveTogether(t *testing.T) {
-	var counter burstCounter
+func TestDeliveryCounterJoinsOnlyPacksThatArriveTogether(t *testing.T) {
+	var counter deliveryCounter
 	start := time.Now()
-	counter.add(start, 25)
-	together, next := counter.add(start.Add(time.Millisecond), 25), counter.add(start.Add(tabletPushInterval), 25)
+	counter.add(start, 25, false)
+	together, next := counter.add(start.Add(time.Millisecond), 25, false), counter.add(start.Add(tabletPushInterval), 25, false)
 	if together != 50 || next != 25 {
 		t.Fatalf("counts = %d and %d, expected 50 and 25", together, next)
 	}

@@ -52,7 +52,7 @@ func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 	r := s.replica
 	tips := r.store.Tips()
 	request := &wire.Fetch{IsExclusive: exclusive, Follow: follow, Partials: r.partials.List(s.peer.Name)}
-	request.AcceptsSnapshot, s.deliveries.foreignBlockCount = s.acceptsSnapshot(now), 0
+	request.AcceptsSnapshot = s.acceptsSnapshot(now)
 	s.describeLegacyHorizon(request)
 	for _, link := range tips.Staged {
 		request.Have = append(request.Have, link.Hash.ID())
@@ -195,7 +195,7 @@ func (s *Session) handleFetchEvent(now time.Time, message wire.Message) error {
 		}
 	}
 	s.reportStagedToUpstream()
-	s.gaps.subscribed = nil
+	s.gaps.subscribed, s.deliveries = nil, deliveryCounter{}
 	for _, other := range r.sessions {
 		if other == s || other.fetch.Offer.HasNewBlocks && !isSharedUpload {
 			other.evaluateOffer(now)

@@ -74,7 +74,7 @@ type Session struct {
 	queries           queryTable
 	gaps              gapState
 	confirm           confirmState
-	deliveries        deliveryCounters
+	deliveries        deliveryCounter
 	device            deviceSession
 	lag               lagState
 	legacy            legacyHorizonState

@@ -25,7 +25,12 @@ func (d *Sender) claimPending(isUpstream bool) {
 	}
 	for _, positions := range unclaimed {
 		if uint64(len(f.claimed))+positions.Len() > wire.MaxQueryCount {
-			d.endFetch(wire.EndDeferred)
+			// The tips of a new request settle a long push without the lease.
+			reason := wire.EndDeferred
+			if f.hasCaughtUp {
+				reason = wire.EndDone
+			}
+			d.endFetch(reason)
 			return
 		}
 		for position := positions.First; position < positions.End; position++ {

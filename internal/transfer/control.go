@@ -33,8 +33,8 @@ type control struct {
 	flow            flowControl
 	// echo lists blocks that the peer sent or wrote, which must not go back to it.
 	echo []store.Range
-	// The peer may have any block below discoveryRequiredEnd, so a follow ends instead of pushing one.
-	discoveryRequiredEnd uint64
+	// The peer may have any block below claimRequiredEnd, so a follow claims those before it pushes them.
+	claimRequiredEnd uint64
 }
 
 // Status returns the state as of the last Step.
@@ -122,15 +122,15 @@ func (c *control) AddEcho(positions store.Range) {
 	}
 	c.echo = append(c.echo, positions)
 	if len(c.echo) > maxEchoRanges {
-		c.discoveryRequiredEnd, c.echo = max(c.discoveryRequiredEnd, c.echo[0].End), c.echo[1:]
+		c.claimRequiredEnd, c.echo = max(c.claimRequiredEnd, c.echo[0].End), c.echo[1:]
 	}
 }
 
-// RequireDiscovery records that the peer may have blocks below end. It must precede the publication of those blocks.
-func (c *control) RequireDiscovery(end uint64) {
+// RequireClaim records that the peer may have blocks below end. It must precede the publication of those blocks.
+func (c *control) RequireClaim(end uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.discoveryRequiredEnd = end
+	c.claimRequiredEnd = end
 }
 
 // HasLiveBlocks reports whether there may be blocks below end to push, besides those that came from the peer.
@@ -152,16 +152,16 @@ func (c *control) subtractEcho(ranges []store.Range, end uint64) []store.Range {
 
 // inputs is what one Step takes from control.
 type inputs struct {
-	request              *wire.Fetch
-	isStopRequested      bool
-	answer               *wire.Answer
-	discoveryRequiredEnd uint64
+	request          *wire.Fetch
+	isStopRequested  bool
+	answer           *wire.Answer
+	claimRequiredEnd uint64
 }
 
 func (c *control) takeInputs(takesRequest bool) inputs {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	taken := inputs{isStopRequested: c.isStopRequested, answer: c.answer, discoveryRequiredEnd: c.discoveryRequiredEnd}
+	taken := inputs{isStopRequested: c.isStopRequested, answer: c.answer, claimRequiredEnd: c.claimRequiredEnd}
 	c.answer = nil
 	if takesRequest {
 		taken.request, c.request = c.request, nil

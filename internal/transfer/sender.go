@@ -92,6 +92,8 @@ type servedFetch struct {
 	plan *dag.Plan
 	// hasCaughtUp says that CaughtUp has been sent. A later PhasePlanning needs no claims.
 	hasCaughtUp bool
+	// hasClaimedPush says that the last push was claimed. Another CaughtUp follows it, and releases the claim.
+	hasClaimedPush bool
 	// cursor follows the last position that was given to packer or skipped.
 	cursor uint64
 	packer packer
@@ -117,9 +119,9 @@ func (d *Sender) Phase() Phase { return d.phase }
 func (d *Sender) Step(now time.Time) (more bool, err error) {
 	f := &d.fetch
 	if d.phase > PhaseStarting {
-		d.publishCursor(f.findFirstUnsent(), d.phase == PhaseFollowing)
+		d.publishCursor(f.findFirstUnsent(), d.phase == PhaseFollowing || f.hasClaimedPush)
 	}
-	// The conditions come first: discoveryRequiredEnd then covers every block below their LiveEnd.
+	// The conditions come first: claimRequiredEnd then covers every block below their LiveEnd.
 	conditions := d.host.GetConditions(now, d.phase, f.cursor)
 	taken := d.takeInputs(!conditions.DefersRequest)
 	if taken.request != nil {
@@ -144,11 +146,14 @@ func (d *Sender) Step(now time.Time) (more bool, err error) {
 		if err := d.advancePlan(now, conditions); err != nil {
 			d.failFetch(err)
 		}
-	case f.cursor < max(taken.discoveryRequiredEnd, d.server.config.Store.View().Horizon.End):
-		// The next plan finds out whether the peer has those blocks.
+	case f.hasClaimedPush:
+		f.hasClaimedPush = false
+		d.host.Queue(&wire.CaughtUp{})
+	case f.cursor < d.server.config.Store.View().Horizon.End:
+		// The next plan finds out whether the peer has the hole's blocks.
 		d.endFetch(wire.EndDone)
 	case f.cursor < conditions.LiveEnd:
-		return true, d.pushLive(conditions)
+		return true, d.pushLive(conditions, f.cursor < taken.claimRequiredEnd)
 	default:
 		return false, nil
 	}
@@ -168,10 +173,15 @@ func (f *servedFetch) findFirstUnsent() uint64 {
 
 // pushLive queues the blocks up to conditions.LiveEnd. If the peer had blocks that this
 // node lacked, they may be among these, so the plan goes on to find out.
-func (d *Sender) pushLive(conditions Conditions) error {
+func (d *Sender) pushLive(conditions Conditions, needsClaim bool) error {
 	f := &d.fetch
 	all := store.Range{First: f.cursor, End: conditions.LiveEnd}
 	lacking := d.subtractEcho([]store.Range{all}, all.End)
+	if needsClaim && len(lacking) > 0 {
+		f.packer.pending, f.cursor, f.hasClaimedPush = lacking, all.End, true
+		d.claimPending(conditions.IsUpstream)
+		return nil
+	}
 	if f.plan != nil && len(lacking) > 0 {
 		d.phase, f.cursor = PhasePlanning, lacking[0].First
 		return f.plan.Extend(f.cursor, subtractRanges([]store.Range{{First: f.cursor, End: all.End}}, lacking))
@@ -264,6 +274,9 @@ func (d *Sender) applyAnswer(answer *wire.Answer) error {
 	wasClaim := d.phase == PhaseAwaitingClaim
 	d.phase = PhasePlanning
 	if wasClaim {
+		if d.fetch.hasCaughtUp {
+			d.phase = PhaseFollowing
+		}
 		d.applyClaimAnswer(answer)
 		return nil
 	}
@@ -297,7 +310,7 @@ func (d *Sender) endFetch(reason wire.EndReason) {
 // SaveDiscovery returns what the next connection can reuse of this one's questions, or nil.
 func (d *Sender) SaveDiscovery() *dag.Progress {
 	switch {
-	case d.phase > PhaseStarting && d.phase != PhaseFollowing:
+	case d.phase > PhaseStarting && d.phase != PhaseFollowing && !d.fetch.hasClaimedPush:
 		return d.fetch.plan.SaveProgress()
 	case d.flow.acked == 0:
 		return d.lastDiscovery // The plan has ended, but none of its blocks may have arrived.
