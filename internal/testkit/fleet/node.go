@@ -236,7 +236,7 @@ func (n *node) sampleStatus(ctx context.Context, mustRecord bool) (statusRespons
 		BlocksReceived:      status.Counters.BlocksReceived, BlocksDuplicate: status.Counters.BlocksDuplicate,
 		BlocksMerged: status.Counters.BlocksMerged, WalksStarted: status.Counters.WalksStarted,
 		BytesReceived: status.Counters.BytesReceived, BytesSent: status.Counters.BytesSent,
-		Source: status.findSource(), CPUTime: usage.CPUTime, PeakRSSBytes: uint64(usage.PeakRSSBytes),
+		IsRelay: n.Group.Role == "relay", Source: status.findSource(), CPUTime: usage.CPUTime, PeakRSSBytes: uint64(usage.PeakRSSBytes),
 	}
 	n.lastSample = sample
 	n.runner.recorder.Append(record.Event{Kind: record.KindStatus, Node: n.Name, Name: n.runner.getPhase(), Status: &sample})
