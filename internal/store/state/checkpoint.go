@@ -100,6 +100,7 @@ func writePositions(run *index.Run, table *Memtable) {
 func (d *DB) writeState(run *index.Run, table *Memtable) {
 	order, keys := d.sortKeys(&table.state)
 	var newest [gatherCount]memtableEntry
+	var dots [gatherCount]block.Dot
 	var userKeys [gatherCount][]byte
 	var links [gatherCount]uint32
 	var changes keyChanges
@@ -113,10 +114,13 @@ func (d *DB) writeState(run *index.Run, table *Memtable) {
 			newest[i], keyBytes = *table.state.getEntry(links[i]), append(keyBytes, userKeys[i]...)
 			userKeys[i] = keyBytes[len(keyBytes)-len(userKeys[i]):]
 		}
+		for i := range keyIndexes {
+			dots[i] = *table.dots.getElement(newest[i].offset)
+		}
 		for i, keyIndex := range keyIndexes {
 			changes.added, changes.removed = changes.added[:0], changes.removed[:0]
 			if newest[i].next == 0 {
-				table.collectEntry(&changes, &newest[i])
+				table.collectEntry(&changes, &newest[i], dots[i])
 			} else {
 				table.collectChanges(&changes, int(keyIndex), math.MaxUint64)
 			}

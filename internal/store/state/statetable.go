@@ -120,7 +120,7 @@ func (m *Memtable) collectChanges(changes *keyChanges, index int, end uint64) {
 	limit, chains := end-m.base, m.state.chains.getElement(uint32(index))
 	collect := func(entry *memtableEntry) {
 		if uint64(entry.offset) < limit {
-			m.collectEntry(changes, entry)
+			m.collectEntry(changes, entry, *m.dots.getElement(entry.offset))
 		}
 	}
 	for link := chains.live; link != 0; link = m.state.getEntry(link).next {
@@ -131,11 +131,11 @@ func (m *Memtable) collectChanges(changes *keyChanges, index int, end uint64) {
 	}
 }
 
-func (m *Memtable) collectEntry(changes *keyChanges, entry *memtableEntry) {
+func (m *Memtable) collectEntry(changes *keyChanges, entry *memtableEntry, dot block.Dot) {
 	if entry.removal {
 		changes.removed = append(changes.removed, entry.version)
 	} else {
-		changes.added = append(changes.added, Entry{entry.version, *m.dots.getElement(entry.offset), m.base + uint64(entry.offset), entry.operation, entry.deleted})
+		changes.added = append(changes.added, Entry{entry.version, dot, m.base + uint64(entry.offset), entry.operation, entry.deleted})
 	}
 }
 
