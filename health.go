@@ -21,6 +21,7 @@ const (
 	HealthJoining       HealthCode = "joining"
 	HealthRecovering    HealthCode = "recovering"
 	HealthDamagedBlocks HealthCode = "damaged_blocks"
+	HealthLostWrites    HealthCode = "lost_writes"
 	HealthSyncOff       HealthCode = "sync_off"
 	HealthOffline       HealthCode = "offline"
 	HealthReconnecting  HealthCode = "reconnecting"
@@ -88,6 +89,11 @@ func DeriveHealth(status Status, now time.Time) Health {
 		return Health{HealthDamagedBlocks, SeverityWarning,
 			formatCount(status.DamagedBlocks, "stored block") + " failed a checksum and will be fetched again",
 			"Keep a peer connected, and check the disk."}
+	case status.LostBlocks > 0:
+		return Health{HealthLostWrites, SeverityWarning,
+			fmt.Sprintf("damage to this disk has destroyed at least %s that no peer had; %s made here later were kept",
+				formatCount(status.LostBlocks, "write"), formatCount(status.ReissuedBlocks, "write")),
+			"Check this device's recent entries and its disk, and then run dagkv acknowledge-loss."}
 	case status.SyncMode == SyncOff:
 		return Health{HealthSyncOff, SeverityInfo, "sync is off, so reads may be stale" + describeWaitingWrites(status), ""}
 	case peers.connectedCount == 0:
@@ -98,7 +104,7 @@ func DeriveHealth(status Status, now time.Time) Health {
 		return Health{HealthMissingBlocks, SeverityWarning, describeOldestMissingBlock(status, now), missingBlockAction}
 	case status.SnapshotBytes > 0:
 		return Health{HealthCatchingUp, SeverityInfo, describeSnapshot(status), ""}
-	case !download.IsInFlight() || status.MissingBlocks > 0 || status.StagedBlocks > 0:
+	case !download.IsInFlight() || status.MissingBlocks+status.StagedBlocks > 0 && !isAbandoned(status):
 		return Health{HealthCatchingUp, SeverityInfo, fmt.Sprintf("about %s behind%s, %d staged, %d missing",
 			formatCount(status.LagBlocks, "block"), describeBacklog(download), status.StagedBlocks, status.MissingBlocks), ""}
 	case !upload.IsInFlight():
@@ -107,6 +113,9 @@ func DeriveHealth(status Status, now time.Time) Health {
 	message := "in sync with " + formatCount(peers.connectedCount, "peer")
 	if inFlightCount := status.LagBlocks + status.UnreplicatedBlocks; inFlightCount > 0 {
 		message += ", except for " + formatCount(inFlightCount, "block") + " in flight"
+	}
+	if isAbandoned(status) {
+		message += "; no peer offers the ancestors of " + formatCount(status.StagedBlocks, "staged block") + " (dagkv export --staged, dagkv drop-staged)"
 	}
 	if status.Role == string(identity.RoleRelay) && status.PrunedBlocks > 0 {
 		message += "; this relay has every value, but its history lacks " + formatCount(status.PrunedBlocks, "block")
@@ -235,7 +244,12 @@ func deriveOfflineHealth(status Status, peers peerSummary, now time.Time) Health
 }
 
 func hasStalledBlock(status Status, now time.Time) bool {
-	return len(status.Missing) > 0 && now.Sub(status.Missing[0].Since) >= healthGracePeriod
+	return len(status.Missing) > 0 && now.Sub(status.Missing[0].Since) >= healthGracePeriod && !isAbandoned(status)
+}
+
+// isAbandoned reports whether the staged blocks wait only for blocks that no peer offers.
+func isAbandoned(status Status) bool {
+	return status.MissingBlocks > 0 && status.AbandonedBlocks >= status.MissingBlocks
 }
 
 func describeOldestMissingBlock(status Status, now time.Time) string {

@@ -63,6 +63,8 @@ func (n *Node) Status() Status {
 	if status.DiskAvailableBytes == store.UnlimitedBytes {
 		status.DiskAvailableBytes = -1
 	}
+	loss := run.store.GetLoss()
+	status.AbandonedBlocks, status.LostBlocks, status.ReissuedBlocks = sync.AbandonedBlocks, loss.LostCount, loss.ReissuedCount
 	status.IndexDamaged = run.store.HasDamagedIndex()
 	if view.End > 0 {
 		status.Dataset = BlockID(view.Genesis.String())

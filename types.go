@@ -191,6 +191,12 @@ type Status struct {
 	StagedBlocks  uint64 `json:"staged_blocks"`
 	MissingBlocks uint64 `json:"missing_blocks"`
 	DamagedBlocks uint64 `json:"damaged_blocks"`
+	// AbandonedBlocks counts those of MissingBlocks that have waited for 10 minutes, and that no connected peer has.
+	AbandonedBlocks uint64 `json:"abandoned_blocks"`
+	// LostBlocks is a lower bound of the blocks that damage destroyed here, and that no peer in reach had.
+	// ReissuedBlocks counts the later local writes, which were written again. Node.AcknowledgeLoss resets both.
+	LostBlocks     uint64 `json:"lost_blocks"`
+	ReissuedBlocks uint64 `json:"reissued_blocks"`
 	// PrunedBlocks counts the merged blocks that were pruned, or that a snapshot stood in for.
 	PrunedBlocks uint64 `json:"pruned_blocks"`
 	// HistoryIncomplete says that there are such blocks. The state is complete nonetheless, but ExportHistory fails.

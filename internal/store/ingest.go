@@ -50,6 +50,9 @@ func (s *Store) Ingest(p *pack.Pack, source any, now time.Time) (IngestResult, e
 
 // IngestAbove is Ingest for a pack that has no format 1 block below the legacy horizon that ended at verifiedEnd.
 func (s *Store) IngestAbove(verifiedEnd uint64, p *pack.Pack, source any, now time.Time) (result IngestResult, err error) {
+	if err := s.requireSpace(len(p.Payload)+int(s.GetClaimedBytes()), SpaceCritical); err != nil {
+		return result, err
+	}
 	s.waitForMemtable()
 	p.YieldIfLarge()
 	err = s.withCommitLock(func() error {
@@ -82,6 +85,9 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 // commitMerge is commit for a record that may merge blocks.
 func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 	if record.Merged != nil {
+		if !record.IsLocal && source == nil && (s.isSalvagingUnreplicated || s.HasOrphans()) {
+			s.markOwnBlocks(record)
+		}
 		if err := s.markForksOf(record.Merged.Pack); err != nil {
 			return err
 		}

@@ -47,7 +47,10 @@ func newStore(options Options) *Store {
 }
 
 func (s *Store) start(ctx context.Context) error {
-	err := s.openFiles(ctx)
+	err := s.loadLoss()
+	if err == nil {
+		err = s.openFiles(ctx)
+	}
 	if err == nil && !s.options.Manual {
 		s.startBackground()
 	}

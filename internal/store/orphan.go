@@ -99,6 +99,20 @@ type OrphanCursor struct {
 
 // ReadOrphans returns the next orphans and advances cursor, or returns nil at the end.
 func (s *Store) ReadOrphans(cursor *OrphanCursor) (*pack.Pack, error) {
+	reissued, err := s.GetSetting(reissuedSetting)
+	for err == nil {
+		var p *pack.Pack
+		if p, err = s.readOrphanRecord(cursor); p == nil || reissued == nil {
+			return p, err
+		}
+		if p, err = p.Select(func(i int) bool { return !s.isOwn(&p.Blocks[i]) && !p.Blocks[i].IsJoin() }); p != nil {
+			return p, err
+		}
+	}
+	return nil, err
+}
+
+func (s *Store) readOrphanRecord(cursor *OrphanCursor) (*pack.Pack, error) {
 	names, err := s.getOrphanFiles().List()
 	for ; err == nil && cursor.fileIndex < len(names); *cursor = (OrphanCursor{fileIndex: cursor.fileIndex + 1}) {
 		records, err := s.getOrphanFiles().NewScanner(names[cursor.fileIndex])

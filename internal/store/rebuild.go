@@ -7,6 +7,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
 )
@@ -135,16 +136,22 @@ func (s *Store) ingestSalvage(ctx context.Context) error {
 		return err
 	}
 	// This commit starts a segment, whose header excludes the damage from later replays.
-	if err := errors.Join(s.PutSettings(Setting{Name: salvagedSetting}), s.Sync()); err != nil {
+	if err := errors.Join(s.PutSettings(Setting{Name: salvagedSetting}, Setting{Name: reissuedSetting}), s.Sync()); err != nil {
 		return err
 	}
+	// The copy files name the old log positions of the repacked writes that no peer has.
+	copied, err := mergelog.CopyFiles{Directory: s.directory.GetChild(layout.SalvageDirectoryName)}.ListRanges()
+	if err != nil {
+		return err
+	}
+	defer func() { s.isSalvagingUnreplicated = false }()
 	return s.rebuild.Drain(func(records *mergelog.RecordScanner, remainingBytes int64) error {
-		return errors.Join(s.ingestFile(ctx, records, remainingBytes-recentLogBytes), s.Sync())
+		return errors.Join(s.ingestFile(ctx, records, remainingBytes-recentLogBytes, copied), s.Sync())
 	})
 }
 
 // ingestFile ingests the valid packs of a file. Those after recentOffset are within recentLogBytes of the log's end.
-func (s *Store) ingestFile(ctx context.Context, records *mergelog.RecordScanner, recentOffset int64) (err error) {
+func (s *Store) ingestFile(ctx context.Context, records *mergelog.RecordScanner, recentOffset int64, copied []Range) (err error) {
 	orphans := orphanWriter{store: s}
 	defer func() { err = errors.Join(err, orphans.close()) }()
 	for {
@@ -156,6 +163,7 @@ func (s *Store) ingestFile(ctx context.Context, records *mergelog.RecordScanner,
 			continue
 		}
 		if err := s.withCommitLock(func() error {
+			s.isSalvagingUnreplicated = record.IsLocal || len(copied) > 0 && record.Merged.Range().End > copied[0].First
 			result, err := s.ingest(record.Merged.Pack, ingestOrigin{local: record.IsLocal}, s.options.Now())
 			for isDue := true; isDue && err == nil; {
 				isDue, err = s.sweepStaging()

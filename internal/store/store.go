@@ -127,6 +127,8 @@ type Store struct {
 	sweeper staging.Sweeper
 	// lastLocal is the last block that this run has built, whether or not it was committed.
 	lastLocal block.Link
+	// isSalvagingUnreplicated says that the salvaged record being ingested may have unreplicated local blocks.
+	isSalvagingUnreplicated bool
 	// isSyncImminent says that the committer calls fsync itself, which spares it a handoff to the background goroutine.
 	isSyncImminent bool
 
@@ -153,6 +155,9 @@ type Store struct {
 	damage         recovery.DamageSet
 	scrubber       recovery.Scrubber
 	space          spaceState
+	loss           lossReport
+	// reissueMutex is taken before commitMutex.
+	reissueMutex sync.Mutex
 
 	writes     writeQueue
 	background background

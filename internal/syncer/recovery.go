@@ -55,6 +55,7 @@ func (r *Replica) endSalvage(salvaged *store.Store, state store.Setting) error {
 func (r *Replica) maintainDisk(now time.Time) bool {
 	hasRepairs, repairError := r.maintainRepair(now)
 	hasOrphans, orphanError := r.maintainOrphans(now)
+	r.updateAbandonedCount(now)
 	if !hasOrphans {
 		r.orphans.suspendsFetches.Store(false)
 	}
@@ -76,12 +77,14 @@ type orphanState struct {
 	nextPass               time.Time
 	// suspendsFetches holds until the first pass ends or fails, since a fetch would bring the blocks that it restores.
 	suspendsFetches atomic.Bool
+	// abandonedCount is Status.AbandonedBlocks.
+	abandonedCount atomic.Uint64
 
 	// Replica.mutex guards the rest. relay was asked about absent under the horizon that ends at horizonEnd.
 	relay      *Session
 	horizonEnd uint64
 	answer     *wire.Answer
-	// isSettled says that the last pass left only staged orphans.
+	// isSettled says that the last pass left only orphans that wait for a peer's block.
 	isSettled bool
 }
 
@@ -126,8 +129,12 @@ func (r *Replica) maintainOrphans(now time.Time) (more bool, err error) {
 
 func (r *Replica) endOrphanPass(now time.Time) (err error) {
 	o := &r.orphans
-	if !o.hasStaged && !o.hasIngested {
+	// Orphans that are only staged wait for a block. Once that is lost, the local ones are reissued.
+	isSettled := !o.hasStaged && !o.hasIngested
+	if isSettled {
 		err = r.store.RemoveOrphans()
+	} else if !o.hasIngested {
+		isSettled, err = r.settleStagedOrphans()
 	}
 	o.nextPass = now.Add(orphanPassInterval)
 	if r.State() == StateReady {
@@ -135,7 +142,7 @@ func (r *Replica) endOrphanPass(now time.Time) (err error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	o.isSettled = !o.hasIngested
+	o.isSettled = isSettled
 	o.cursor, o.hasStaged, o.hasIngested = store.OrphanCursor{}, false, false
 	return err
 }
@@ -196,8 +203,7 @@ func (s *Session) handleOrphanAnswer(_ time.Time, m *wire.Answer) {
 	}
 }
 
-// isRestoringOrphans reports whether a salvaged local write may be merged without another block from a peer. Once
-// a pass has found every orphan staged, and the sweep has ended, each remaining one has a parent that no target contains.
+// isRestoringOrphans reports whether a salvaged local write is neither merged nor reissued.
 func (r *Replica) isRestoringOrphans() bool {
 	return r.store.HasOrphans() && (!r.orphans.isSettled || r.store.View().IsSweeping)
 }

@@ -35,6 +35,7 @@ type repairClient struct {
 	// nextPosition rotates through the damaged packs, so that one that is lost for good delays no other.
 	nextPosition uint64
 	retryAt      time.Time
+	refusals     map[store.Range]refusal
 
 	asked *Session
 	reply *repairReply
@@ -53,6 +54,9 @@ func (r *Replica) maintainRepair(now time.Time) (more bool, err error) {
 		return false, nil
 	}
 	damage := r.store.ListDamage()
+	if more, err := r.abandonRepairs(damage); more || err != nil {
+		return more, err
+	}
 	if c.current != nil && !slices.Contains(damage, c.current.Positions) {
 		c.current = nil
 	}
@@ -97,6 +101,9 @@ func (r *Replica) takeRepairReply(now time.Time) (isWaiting bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	reply.sender.repair.hasRefused = addedCount == 0
+	if addedCount > 0 {
+		delete(c.refusals, c.current.Positions)
+	}
 	return isWaiting
 }
 
@@ -119,6 +126,9 @@ func (r *Replica) requestRepair(now time.Time, damagedPackCount int) {
 	// The blocks that have arrived are kept across a reconnect. A repair without any starts over, which also rereads the disk.
 	hasBlocks := uint64(len(c.current.Needed)) < c.current.Positions.Len()
 	isRefused := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.repair.hasRefused })
+	if isRefused && !slices.ContainsFunc(r.sessions, func(s *Session) bool { return !s.repair.lastProgress.IsZero() }) {
+		r.recordRefusal(now, c.current.Positions)
+	}
 	if !hasBlocks || isRefused && damagedPackCount > 1 {
 		c.current = nil
 	}

@@ -44,6 +44,8 @@ type Status struct {
 	BlocksBelowMark uint64
 	Peers           []PeerStatus
 	Missing         []MissingStatus
+	// AbandonedBlocks counts the missing blocks that no peer has offered for a long time.
+	AbandonedBlocks uint64
 }
 
 // PeerStatus describes one session.
@@ -84,6 +86,7 @@ func (r *Replica) Status(maxMissing int) Status {
 	}
 	if view.MissingCount > 0 {
 		missing := r.store.Tips().Missing
+		status.AbandonedBlocks = min(r.orphans.abandonedCount.Load(), uint64(len(missing)))
 		for _, entry := range missing[:min(len(missing), maxMissing)] {
 			record := r.gaps.records[entry.Ref()]
 			status.Missing = append(status.Missing, MissingStatus{entry.Hash, entry.Since, record.attempts, record.reportedBy})

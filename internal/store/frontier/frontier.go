@@ -107,6 +107,8 @@ func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 		f.readHistory(reader)
 	case keyspace.Forks:
 		f.Forks = causal.ReadForks(reader)
+	case keyspace.LocalRanges:
+		f.Replication.readLocalRanges(reader)
 	case keyspace.Replication:
 		f.Replication.confirm(reader.Uint(), reader.Uint())
 	default:

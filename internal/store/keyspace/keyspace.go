@@ -17,6 +17,7 @@ const (
 	History         = "ah" // the holes of the log
 	Replication     = "ar" // the log prefixes that peers have confirmed
 	Staging         = "as" // staging counters
+	LocalRanges     = "au" // salvaged local writes of one record; only a replay reads it
 	Context         = "ax" // + writer: its merged blocks
 	UnstoredContext = "ay" // + writer: its merged blocks that are not known by hash
 	Setting         = "az" // + name: an opaque value of the caller

@@ -26,6 +26,7 @@ const RestoringFormat = "incomplete restore\n"
 const (
 	FormatFileName       = "FORMAT"
 	LockFileName         = "LOCK"
+	LossFileName         = "LOSS"
 	IndexDirectoryName   = "index"
 	LogDirectoryName     = "log"
 	OrphanDirectoryName  = "orphans"

@@ -1,0 +1,48 @@
+package frontier
+
+import (
+	"slices"
+
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// AddHole returns the history without the blocks of prefix from position first on.
+func (h History) AddHole(first uint64, prefix Prefix) History {
+	added := Hole{Range: mergelog.Range{First: first, End: prefix.End}, Stamp: first}
+	var earlier, later []Hole
+	for _, hole := range h.Holes {
+		switch {
+		case hole.End <= first:
+			earlier = append(earlier, hole)
+		case hole.End > prefix.End:
+			later = append(later, hole)
+		default:
+			added.First, added.Stamp = min(added.First, hole.First), min(added.Stamp, hole.Stamp)
+		}
+	}
+	// A block's children follow it, so those that it has in prefix are in the hole too.
+	added.Heads = slices.DeleteFunc(slices.Clone(prefix.Heads), func(head Head) bool { return head.Position < added.First })
+	h.Holes = slices.Concat(earlier, []Hole{added}, later)
+	if len(later) == 0 {
+		h.Horizon = prefix
+	}
+	return h
+}
+
+// MakeLocalMutation returns the mutation that marks ranges of its record's own pack as unreplicated local writes.
+// The checkpoint stores its effect, so Load ignores its key.
+func MakeLocalMutation(ranges []mergelog.Range) mergelog.Mutation {
+	var value []byte
+	for _, positions := range ranges {
+		value = codec.AppendUints(value, positions.First, positions.End)
+	}
+	return mergelog.Mutation{Key: keyspace.LocalRanges, Value: value}
+}
+
+func (r *Replication) readLocalRanges(reader *codec.Reader) {
+	for reader.Len() > 0 {
+		r.addLocal(mergelog.Range{First: reader.Uint(), End: reader.Uint()})
+	}
+}

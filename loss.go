@@ -1,0 +1,18 @@
+package dagkv
+
+import "context"
+
+// AcknowledgeLoss ends the health code HealthLostWrites, and resets Status.LostBlocks and Status.ReissuedBlocks. It works in every state.
+func (n *Node) AcknowledgeLoss() error {
+	return n.useStore(func() error { return n.store.AcknowledgeLoss() })
+}
+
+// DropStaged removes all staged blocks, and returns their number. StagedWrites saves their writes beforehand. A block that
+// a peer has merged is fetched again. This device's own writes among them are not lost: they are written again as new blocks.
+func (n *Node) DropStaged(ctx context.Context) (droppedCount uint64, err error) {
+	err = n.useData(ctx, func() error {
+		droppedCount, err = n.store.DropStaged()
+		return err
+	})
+	return droppedCount, err
+}

@@ -1,0 +1,102 @@
+package dagkv_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+func TestLostBlockCostsOnlyItsOwnWrite(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	for _, key := range []string{"lost", "replaced", "deleted", "contested"} {
+		putValue(t, relay, key, "original")
+	}
+	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
+	offline := fleet.open("tablet", identity.RoleTablet)
+	value := makeRandomBytes(7, 1000)
+	putValue(t, offline, "lost", string(value))
+	putValue(t, offline, "replaced", "first")
+	putValue(t, offline, "replaced", "second")
+	contested := putValue(t, offline, "contested", "earlier edit")
+	importChain(t, offline, "later/", 1200)
+	_, err := offline.Delete(t.Context(), "deleted")
+	requireNoError(t, errors.Join(err, offline.Close()))
+	waitUntil(t, "the relay's edit is the later one", func() bool { return putValue(t, relay, "contested", "later edit").Version > contested.Version })
+	fleet.damageLog("tablet", value[100:], 10)
+
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireValue(t, tablet, "replaced", "second")
+	requireSameState(t, tablet, relay)
+	requireValue(t, relay, "lost", "original")
+	requireValue(t, relay, "later/0001199", "value 1199")
+	if _, err := relay.Get(t.Context(), "deleted"); !errors.Is(err, dagkv.ErrNotFound) {
+		t.Fatalf("Get of a deleted key = %v, expected ErrNotFound", err)
+	}
+	if record, err := relay.Get(t.Context(), "contested"); err != nil || string(record.Value) != "later edit" || record.ConflictCount != 1 {
+		t.Fatalf("Get = %+v, %v, expected the later edit with one conflict", record, err)
+	}
+	requireVerified(t, tablet)
+
+	requireNoError(t, tablet.Close())
+	tablet = fleet.openReady("tablet", identity.RoleTablet, relay)
+	if status := tablet.Status(); status.Health.Code != dagkv.HealthLostWrites || status.LostBlocks != 1 || status.ReissuedBlocks != 1204 || status.StagedBlocks > 0 {
+		t.Fatalf("status = %+v, expected one lost and 1204 reissued blocks", status)
+	}
+	requireNoError(t, errors.Join(tablet.AcknowledgeLoss(), tablet.Close()))
+	tablet = fleet.openReady("tablet", identity.RoleTablet, relay)
+	waitUntil(t, "the tablet is current", func() bool { return tablet.Status().Health.Code == dagkv.HealthCurrent })
+	requireSameState(t, relay, tablet)
+}
+
+func TestRebuildKeepsWritesUnreplicated(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	importChain(t, relay, "remote/", 100)
+	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
+	offline := fleet.open("tablet", identity.RoleTablet)
+	// Each write is stored twice, so these fill a memtable, whose checkpoint repacks them.
+	for i := range 40 {
+		putValue(t, offline, "own", string(makeRandomBytes(byte(i), dagkv.MaxValueBytes)))
+	}
+	directory := fleet.options["tablet"].DataDirectory
+	waitUntil(t, "the repacked writes have copies", func() bool {
+		copies, _ := filepath.Glob(filepath.Join(directory, "copies", "copy-*"))
+		return len(copies) > 0
+	})
+	requireNoError(t, errors.Join(offline.Close(), os.RemoveAll(filepath.Join(directory, "index"))))
+	if count := fleet.open("tablet", identity.RoleTablet).Status().UnreplicatedBlocks; count != 40 {
+		t.Fatalf("unreplicated_blocks = %d after a rebuild, expected 40", count)
+	}
+}
+
+func TestWritesThatWereStagedByASalvageStayUnreplicated(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
+	value := makeRandomBytes(7, 1000)
+	putValue(t, relay, "damaged", string(value))
+	online := fleet.open("tablet", identity.RoleTablet, relay)
+	waitForConvergence(t, relay, online)
+	requireNoError(t, online.Close())
+	offline := fleet.open("tablet", identity.RoleTablet)
+	putValue(t, offline, "own", "unreplicated")
+	requireNoError(t, offline.Close())
+	fleet.damageLog("tablet", value[100:], 10)
+
+	var history bytes.Buffer
+	requireNoError(t, relay.ExportHistory(t.Context(), &history))
+	fleet.configure = func(options *dagkv.Options) { options.ForceReady = true }
+	tablet := fleet.openReady("tablet", identity.RoleTablet)
+	_, err := tablet.ImportHistory(t.Context(), &history)
+	requireNoError(t, err)
+	waitUntil(t, "the staged write is merged", func() bool { return tablet.Status().StagedBlocks == 0 })
+	if status := tablet.Status(); status.UnreplicatedBlocks != 1 || status.LostBlocks > 0 {
+		t.Fatalf("status = %+v, expected one unreplicated write and no loss", status)
+	}
+}
