@@ -91,8 +91,8 @@ func DeriveHealth(status Status, now time.Time) Health {
 			"Keep a peer connected, and check the disk."}
 	case status.LostBlocks > 0:
 		return Health{HealthLostWrites, SeverityWarning,
-			fmt.Sprintf("damage to this disk has destroyed at least %s that no peer had; %s made here later were kept",
-				formatCount(status.LostBlocks, "write"), formatCount(status.ReissuedBlocks, "write")),
+			fmt.Sprintf("damage to this disk has destroyed at least %s that no peer in reach had, and the node has restored %s",
+				formatCount(status.LostBlocks, "write"), formatCount(status.ReissuedBlocks, "later write")),
 			"Check this device's recent entries and its disk, and then run dagkv acknowledge-loss."}
 	case status.SyncMode == SyncOff:
 		return Health{HealthSyncOff, SeverityInfo, "sync is off, so reads may be stale" + describeWaitingWrites(status), ""}

@@ -22,6 +22,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} rejects writes. Free space in the data directory, or replace the disk."
 
+      - alert: DagkvDiskFull
+        expr: dagkv_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no room for further blocks. Free space, or enlarge the disk."
+
+      - alert: DagkvLostWrites
+        expr: dagkv_lost_blocks > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lost writes to disk damage. Check the disk, and run dagkv acknowledge-loss."
+
       - alert: DagkvNotReady
         expr: dagkv_ready == 0
         for: 15m

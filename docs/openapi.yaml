@@ -121,6 +121,22 @@ paths:
       operationId: listStagedWrites
       summary: Stream the writes that wait for a missing block, in their order of arrival
       responses: *scanResponses
+    delete:
+      operationId: dropStagedBlocks
+      summary: Remove the blocks that wait for a missing block
+      responses:
+        "200":
+          description: The blocks are removed. Those that a peer has merged are fetched again.
+          content: {application/json: {schema: {type: object, required: [dropped_blocks], properties: {dropped_blocks: {type: integer}}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+
+  /v1/acknowledge-loss:
+    post:
+      operationId: acknowledgeLoss
+      summary: End the health code lost_writes
+      responses:
+        "200": {description: The node reports no lost writes., content: {application/json: {schema: {type: object}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
 
   /v1/changes:
     get:
@@ -726,7 +742,7 @@ components:
           properties:
             code:
               type: string
-              enum: [revoked, storage_error, joining, recovering, damaged_blocks, sync_off, offline, reconnecting, upload_only, missing_blocks, catching_up, uploading, current]
+              enum: [revoked, storage_error, joining, recovering, damaged_blocks, lost_writes, sync_off, offline, reconnecting, upload_only, missing_blocks, catching_up, uploading, current]
             severity: {type: string, enum: [ok, info, warning, error]}
             message: {type: string}
             action: {type: string}
@@ -756,6 +772,9 @@ components:
         lag_seconds: {type: number, description: The age of the oldest announcement of a peer that is not merged.}
         sync_mode: {type: string, enum: [full, upload_only, "off"]}
         packets_per_minute: {type: integer, description: "An estimate of the dials and the packets with data, in both directions, of the last minute."}
+        abandoned_blocks: {type: integer}
+        lost_blocks: {type: integer}
+        reissued_blocks: {type: integer}
         index_damaged: {type: boolean}
         disk_available_bytes: {type: integer, description: "-1 if the file system reports no free space"}
         disk_full: {type: boolean}

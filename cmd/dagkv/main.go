@@ -85,6 +85,8 @@ Every flag is also an environment variable: --fault-injection is DAGKV_FAULT_INJ
 		newImportCommand(),
 		newExportCommand(),
 		newVerifyCommand(),
+		newDropStagedCommand(),
+		newAcknowledgeLossCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 	)

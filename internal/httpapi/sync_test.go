@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -46,4 +47,7 @@ func TestStagedWritesAreValidImportInput(t *testing.T) {
 	expectEqual(t, tablet.expectStatus(200, "GET /v1/kv", "").listKeys(), "obsolete")
 	tablet.expectStatus(200, "POST /v1/import", staged)
 	expectEqual(t, tablet.expectStatus(200, "GET /v1/kv", "").listKeys(), "above")
+	if body := tablet.expectStatus(200, "DELETE /v1/staged", "").body; !strings.Contains(body, `"dropped_blocks":1`) {
+		t.Fatalf("DELETE /v1/staged = %s, expected one dropped block", body)
+	}
 }

@@ -10,13 +10,18 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// unofferedGracePeriod is how long a block that no relay was asked for, or that no peer offers, may yet arrive.
-const unofferedGracePeriod = 10 * time.Minute
+const (
+	// refusalGracePeriod is how long every peer must refuse a repair before it is given up. It outlasts a relay's restart.
+	refusalGracePeriod = 20 * time.Second
+	// unofferedGracePeriod is how long a missing block that no peer offers counts as a fault.
+	unofferedGracePeriod = 10 * time.Minute
+)
 
 // refusal is the first and the last time at which every connected peer refused the repair of a pack.
 type refusal struct {
 	firstAt, lastAt time.Time
-	includesRelay   bool
+	// reachesRelay says that the node was in a relay's tree at the last time.
+	reachesRelay bool
 }
 
 // recordRefusal runs in Maintain, under the mutex.
@@ -27,7 +32,7 @@ func (r *Replica) recordRefusal(now time.Time, damaged store.Range) {
 		record.firstAt = now
 	}
 	record.lastAt = now
-	record.includesRelay = record.includesRelay || slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.repair.hasRefused && s.peer.IsRelay })
+	record.reachesRelay = r.tree.ReachesRelay()
 	if c.refusals == nil {
 		c.refusals = make(map[store.Range]refusal)
 	}
@@ -40,7 +45,7 @@ func (r *Replica) abandonRepairs(damage []store.Range) (more bool, err error) {
 	maps.DeleteFunc(c.refusals, func(positions store.Range, _ refusal) bool { return !slices.Contains(damage, positions) })
 	for _, damaged := range damage {
 		record := c.refusals[damaged]
-		if age := record.lastAt.Sub(record.firstAt); age < unreadableGracePeriod || !record.includesRelay && age < unofferedGracePeriod {
+		if record.lastAt.Sub(record.firstAt) < refusalGracePeriod {
 			continue
 		}
 		more, err := r.store.AbandonRepair(damaged)
@@ -48,7 +53,7 @@ func (r *Replica) abandonRepairs(damage []store.Range) (more bool, err error) {
 			delete(c.refusals, damaged)
 		}
 		// A rebuilt tablet serves nothing until it has heard from the relays.
-		if errors.Is(err, store.ErrEffectLost) && (record.includesRelay || r.config.IsRelay) {
+		if errors.Is(err, store.ErrEffectLost) && record.reachesRelay {
 			err = r.store.RebuildWithout(damaged, err)
 		}
 		return more, err

@@ -31,7 +31,7 @@ func TestLostBlockWhoseEffectRemainsBecomesAHole(t *testing.T) {
 	tablet.loseOwnWrite(true)
 	network.connect(tablet, relay)
 	network.connect(bystander, relay)
-	network.maintainUntil(unreadableGracePeriod*3/2, "every node has every write, and the damage has ended", func() bool {
+	network.maintainUntil(2*refusalGracePeriod, "every node has every write, and the damage has ended", func() bool {
 		view := tablet.store.View()
 		return bystander.hasKey("lost/0") && bystander.hasKey("later/0") && tablet.store.CountDamaged()+view.Replication.CountUnreplicated() == 0
 	})
@@ -56,7 +56,7 @@ func TestLostBlockWhoseEffectIsLostNeedsARebuild(t *testing.T) {
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	tablet.loseOwnWrite(false)
 	network.connect(tablet, relay)
-	network.maintainUntil(unreadableGracePeriod*3/2, "the tablet asks for a rebuild", tablet.store.HasDamagedIndex)
+	network.maintainUntil(2*refusalGracePeriod, "the tablet asks for a rebuild", tablet.store.HasDamagedIndex)
 	if loss := tablet.store.GetLoss(); loss.LostCount != 1 || relay.hasKey("lost/0") {
 		t.Fatalf("loss = %+v, expected one block, which no state merge may pass on without its value", loss)
 	}

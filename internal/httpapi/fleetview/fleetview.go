@@ -74,6 +74,7 @@ var descriptions = map[Condition]struct {
 var faultLabels = map[dagkv.HealthCode]string{
 	dagkv.HealthStorageError:  "Disk full or failing",
 	dagkv.HealthDamagedBlocks: "Damaged data",
+	dagkv.HealthLostWrites:    "Changes were lost",
 	dagkv.HealthMissingBlocks: "Stuck on a missing change",
 }
 

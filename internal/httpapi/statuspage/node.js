@@ -23,7 +23,7 @@ const RATE_SAMPLE_COUNT = 10;
 const HEALTH_LABELS = {
   sync_off: "Sync is off", upload_only: "Only sending changes",
   current: "Up to date", catching_up: "Updating", uploading: "Sending changes", storage_error: "Disk full or failing",
-  damaged_blocks: "Damaged data", missing_blocks: "Stuck on a missing change",
+  damaged_blocks: "Damaged data", lost_writes: "Changes were lost", missing_blocks: "Stuck on a missing change",
 };
 
 /** @type {Sample[]} */

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+func newAcknowledgeLossCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "acknowledge-loss",
+		Short: "End a running node's report of writes that damage has destroyed",
+		Args:  requireArguments(0, 0),
+	}
+	return newClientCommand(command, func(ctx context.Context, session *session) error {
+		if err := session.AcknowledgeLoss(ctx); err != nil {
+			return err
+		}
+		return session.output.printResult(struct{}{}, "the node reports no lost writes")
+	})
+}
+
+func newDropStagedCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drop-staged",
+		Short: "Remove the blocks that wait for a missing block",
+		Long: "Remove the blocks that wait for a missing block. \"dagkv export --staged\" saves their writes beforehand.\n" +
+			"A block that a peer has merged is fetched again, and this device's own writes are kept.",
+		Args: requireArguments(0, 0),
+	}
+	return newClientCommand(command, func(ctx context.Context, session *session) error {
+		droppedCount, err := session.DropStaged(ctx)
+		if err != nil {
+			return err
+		}
+		return session.output.printResult(protocol.DropStagedResponse{DroppedBlocks: droppedCount}, "dropped %d staged blocks", droppedCount)
+	})
+}
