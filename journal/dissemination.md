@@ -41,3 +41,20 @@ The tree also needs no special case for tablets, for peers without a relay, or f
 Following any neighbour of lower rank needs no protocol, but leaves a root at every local minimum, and so a forest among
 peers with few links. A path-vector protocol gives one root per connected group. Its known flaw is that routes to a dead root
 grow longer instead of vanishing, so a node refuses longer routes to a root for 1.5 s after losing its own.
+
+## One rule against duplicates
+
+Three estimates said whether a peer might have a new block from elsewhere: a burst counter on tablets, a backlog counter on relays, and a check for peers
+that had reported a gap. Each ended the stream, so that the peer would send its tips again. Now a reported gap is exact echo, and one counter finds a
+backlog, which is claimed within the stream. The stream ends only above 1,024 blocks.
+
+| | Before | After |
+|---|---|---|
+| Duplicates in simulator seeds 1 to 200 | 4,242 | 3,974 |
+| `reconnect-storm-100`, most copies of a block on a relay, two seeds | 1.0055, 1.0063 | 1.0057, 1.0050 |
+| The same, p99 until visible on every replica | 4.1 s, 3.9 s | 4.3 s, 3.5 s |
+| `no-relay-100`, the same p99, two seeds; neither had a duplicate | 1.4 s, 0.79 s | 2.2 s, 0.73 s |
+
+The differences are within the spread between seeds, so the gain is less code and fewer restarts. Three other mechanisms stay, since they do not estimate
+what arrived by another path: the plan that goes on while the peer has unknown tips, the restart that tells an upstream about staged blocks, and the wait for a
+better tree's root. Contexts settle none of them: they say what a peer has merged, not what is in flight to it.

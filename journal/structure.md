@@ -77,3 +77,6 @@ Their last commit is fbfa372.
 | The support for `dagkv/1`, which no release needed | Five branches and two tests |
 | The positional codec and its transcripts | 317 lines; 102 kB of hexadecimal |
 | The repair stream, and the relay queries | Two kinds of message each |
+| The AVX-512 hashing and sorting, which no tablet runs | 362 lines. A loopback catch-up on 6 vCPUs ran at 421,000 writes/s with it, and 316,000 without. |
+| `pack/borrow.go`, which decoded into pooled buffers | It had gained no speed. Without it, and with dots, a catch-up's peak RSS is 85 to 86 MiB against 80 to 83. |
+| The process-wide counters in `pack` and `snapshot` | The memory limit is process-wide, so one pair of counters remains, in `syncer`. |

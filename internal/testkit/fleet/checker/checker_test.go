@@ -397,7 +397,7 @@ var testCases = []struct {
 	}},
 	{"blocks overtake a relay's download", noViolation, func(b *builder) {
 		b.sample("b", record.Status{IsRelay: true, SnapshotBytes: 9})
-		b.sample("b", record.Status{IsRelay: true, MergedBlocks: 1, BlocksMerged: 1})
+		b.sample("b", record.Status{IsRelay: true, MergedBlocks: 1})
 		b.finish(nil)
 	}},
 	{"a second snapshot is sampled between its switch and its removal", noViolation, func(b *builder) {
