@@ -37,6 +37,8 @@ const (
 	kindPartialKeys
 	kindContext
 	kindTarget
+	// kindNeedsFilter is the whole reply to a request of keys without a filter, if the sender cannot tell all ancestors of its base.
+	kindNeedsFilter
 )
 
 // The columns of a chunk of keys. Each is compressed by itself.
@@ -76,8 +78,9 @@ func (i *Interval) limitTo(through []byte) {
 // Chunk is one part of a snapshot: its target, some of its context, or some of its keys. Its encoding ends with its SHA-256.
 type Chunk struct {
 	// Target is set if the chunk is the answer to an opening.
-	Target  *Target
-	context *contextChunk
+	Target      *Target
+	context     *contextChunk
+	needsFilter bool
 
 	// A chunk of keys has every changed key of Interval. If isPartial, the first versions of one more key
 	// follow those, and Through, which may then equal After, is the key before it.
@@ -175,9 +178,11 @@ func DecodeChunk(encoded []byte) (*Chunk, error) {
 		reader.Failf("snapshot format %d is not supported, expected %d", format, Format)
 	}
 	var err error
-	switch kind := reader.Count(kindTarget); kind {
+	switch kind := reader.Count(kindNeedsFilter); kind {
 	case kindTarget:
 		chunk.Target = readTarget(reader)
+	case kindNeedsFilter:
+		chunk.needsFilter = true
 	case kindContext:
 		chunk.context = readContextChunk(reader)
 	default:

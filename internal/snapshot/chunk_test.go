@@ -23,7 +23,7 @@ func makeChunks() (chunks [][]byte) {
 	}
 	context := contextChunk{through: lastWriter, entries: []store.ContextEntry{{Writer: dot.Writer, Count: 7, Check: 9}}}
 	target := Target{Heads: []block.Link{{Dot: dot}}, BlockCount: 9, Legacy: store.Legacy{BlockCount: 2, Witness: []block.Ref{{}}}, Forks: store.Forks{dot}}
-	return append(chunks, context.encode(), target.EncodeChunk())
+	return append(chunks, context.encode(), target.EncodeChunk(), appendDigest([]byte{Format, kindNeedsFilter}))
 }
 
 func TestDecodeChunkRejectsEveryChangedByte(t *testing.T) {

@@ -26,9 +26,7 @@ const (
 // contextChunk has the changed context entries of the writers after after, up to and including through.
 type contextChunk struct {
 	after, through block.Writer
-	// isExact is dag.Ancestors.IsExact of the request's base.
-	isExact bool
-	entries []store.ContextEntry
+	entries        []store.ContextEntry
 }
 
 // lastWriter is the through of the last chunk of a context.
@@ -39,7 +37,7 @@ func (c *contextChunk) encode() []byte {
 	for i, entry := range c.entries {
 		dots[i] = block.Dot{Writer: entry.Writer, Sequence: entry.Count}
 	}
-	encoded := appendDots(codec.AppendBool(codec.AppendUints(nil, Format, kindContext, uint64(c.after), uint64(c.through)), c.isExact), dots)
+	encoded := appendDots(codec.AppendUints(nil, Format, kindContext, uint64(c.after), uint64(c.through)), dots)
 	for _, entry := range c.entries {
 		encoded = binary.BigEndian.AppendUint32(encoded, entry.Check)
 	}
@@ -47,7 +45,7 @@ func (c *contextChunk) encode() []byte {
 }
 
 func readContextChunk(reader *codec.Reader) *contextChunk {
-	c := &contextChunk{after: block.Writer(reader.Uint()), through: block.Writer(reader.Uint()), isExact: reader.Bool()}
+	c := &contextChunk{after: block.Writer(reader.Uint()), through: block.Writer(reader.Uint())}
 	for _, dot := range readDots(reader) {
 		var check [4]byte
 		reader.Fill(check[:])

@@ -93,6 +93,8 @@ type Download struct {
 	destination *store.Store
 	progress    progress
 	isSaved     bool
+	// hasDroppedChunks says that the saved progress may refer to bytes that the next chunk overwrites.
+	hasDroppedChunks bool
 	// files are open, by number.
 	files map[int]vfs.File
 	// hasNewFile says that the directory has not been synced since one was opened.
@@ -222,7 +224,9 @@ func (d *Download) setTarget(target *Target) error {
 			kept = append(kept, earlier)
 		}
 	}
-	p.Passes, p.Partial, p.ListedThrough, p.HasListedSuspects = append(kept, next), partialKey{}, nil, false
+	d.dropPartialKey()
+	kept = append(kept, next)
+	p.Passes, p.ListedThrough, p.HasListedSuspects = kept, nil, false
 	p.HasInexactTarget = p.HasInexactTarget && len(p.Layers) > 0 || target.IsInexact
 	d.inquiry, d.listedKeys, d.isSaved = inquiry{}, nil, false
 	return nil
@@ -243,6 +247,10 @@ func (d *Download) Add(chunk *Chunk) (isLast bool, err error) {
 		return true, d.setTarget(chunk.Target)
 	case request == nil || request.IsContext != (chunk.context != nil):
 		return false, errUnrequested
+	case chunk.needsFilter && (d.getPass().NeedsFilter || len(request.Base) == 0):
+		return false, errUnrequested
+	case chunk.needsFilter:
+		isLast, d.getPass().NeedsFilter = true, true
 	case request.IsContext:
 		isLast, err = d.addContext(chunk.context)
 	default:
@@ -273,7 +281,7 @@ func (d *Download) addContext(chunk *contextChunk) (isLast bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	p.ContextCount, p.ContextThrough, p.NeedsFilter = file.count, chunk.through, p.NeedsFilter || !chunk.isExact
+	p.ContextCount, p.ContextThrough = file.count, chunk.through
 	return chunk.through == d.request.ThroughWriter, nil
 }
 
@@ -283,7 +291,7 @@ func (d *Download) addKeys(chunk *Chunk) (isLast bool, err error) {
 	isInside := isLast || chunk.isPartial && request.contains(chunk.Versions[len(chunk.Versions)-1].Key) || !chunk.isPartial && request.contains(chunk.Through)
 	continuesKey := p.Partial.Size == 0 || len(chunk.Versions) > 0 && bytes.Equal(chunk.Versions[0].Key, p.Partial.Key) && chunk.Versions[0].Version.Compare(p.Partial.Version) > 0
 	if !bytes.Equal(chunk.After, request.After) || !isInside || !continuesKey {
-		p.Partial = partialKey{} // Two inexact senders of one target may have different versions of the key.
+		d.dropPartialKey() // Two inexact senders of one target may have different versions of the key.
 		return false, errUnrequested
 	}
 	finished, err := d.appendChunk(chunk)
@@ -378,7 +386,7 @@ func (d *Download) Save() error {
 	if err != nil {
 		return err
 	}
-	d.isSaved, d.hasNewFile = true, false
+	d.isSaved, d.hasNewFile, d.hasDroppedChunks = true, false, false
 	_ = d.closeFiles(numbers)          // Their content is not needed.
 	names, _ := d.fs.List(d.directory) // The next save, or Discard, removes what this one misses.
 	for _, name := range slices.Sorted(slices.Values(names)) {

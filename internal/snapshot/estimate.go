@@ -14,45 +14,77 @@ const (
 	maxLiveFraction = 0.7
 	samplePackCount = 48
 	samplesPerPack  = 4
+	// operationOverheadBytes weighs an operation's version, links and author against its key and value.
+	operationOverheadBytes = 32
 )
 
-// IsCheaper reports whether a snapshot costs fewer bytes than the blocks at
-// backlog. A snapshot carries only the versions that are still live, so it
-// samples, evenly by bytes, which fraction of the backlog those are.
+// IsCheaper reports whether a snapshot costs fewer bytes than the blocks at backlog.
 func IsCheaper(source *store.Store, backlog store.Range, minBytes int64) bool {
-	var totalBytes, passedBytes int64
-	if source.VisitPackSizes(backlog, func(_ store.Range, size int) { totalBytes += int64(size) }) != nil || totalBytes < minBytes {
-		return false
-	}
+	totalBytes, err := sumPackSizes(source, backlog)
+	return err == nil && totalBytes >= minBytes && sampleLiveFraction(source, backlog, totalBytes) < maxLiveFraction
+}
+
+// Fits reports whether a snapshot for a peer with peerEnd blocks is estimated to take at most maxBytes. It does not count the versions of holes.
+func Fits(source *store.Store, peerEnd, maxBytes uint64) bool {
+	end := source.View().End
+	backlog := store.Range{First: min(peerEnd, end), End: end}
+	totalBytes, err := sumPackSizes(source, backlog)
+	return err == nil && (uint64(totalBytes) <= maxBytes || sampleLiveFraction(source, backlog, totalBytes)*float64(totalBytes) <= float64(maxBytes))
+}
+
+func sumPackSizes(source *store.Store, backlog store.Range) (totalBytes int64, err error) {
+	err = source.VisitPackSizes(backlog, func(_ store.Range, size int) { totalBytes += int64(size) })
+	return totalBytes, err
+}
+
+// sampleLiveFraction estimates which fraction of the totalBytes of backlog are versions that are still live, which
+// is all that a snapshot carries. It samples evenly by bytes, among packs and within each. An unreadable sample counts as live.
+func sampleLiveFraction(source *store.Store, backlog store.Range, totalBytes int64) float64 {
 	var positions []uint64
+	var passedBytes int64
 	if source.VisitPackSizes(backlog, func(packPositions store.Range, size int) {
-		for passedBytes += int64(size); int64(2*len(positions)+1)*totalBytes < 2*samplePackCount*passedBytes; {
+		for passedBytes += int64(size); int64(2*len(positions)+1)*totalBytes < 2*samplePackCount*min(passedBytes, totalBytes); {
 			positions = append(positions, packPositions.First)
 		}
-	}) != nil {
-		return false
+	}) != nil || len(positions) == 0 {
+		return 1
 	}
+	var p *store.LogPack
+	var err error
 	liveCount := 0
 	for i, position := range positions {
-		p, err := source.ReadPack(position, store.DepthKeys)
-		for j := range samplesPerPack {
-			if err != nil || isLive(source, p, (j*p.Len()/samplesPerPack+i)%p.Len(), i*samplesPerPack+j) {
-				liveCount++
+		if i == 0 || position != positions[i-1] {
+			if p, err = source.ReadPack(position, store.DepthKeys); err == nil {
+				err = p.DecodeValues()
+			}
+		}
+		if err != nil {
+			liveCount += samplesPerPack
+			continue
+		}
+		// The offsets differ between samples, since those may be of one pack.
+		liveCount += countLiveSamples(source, p, (float64(i)+0.5)/samplePackCount)
+	}
+	return float64(liveCount) / float64(len(positions)*samplesPerPack)
+}
+
+// countLiveSamples checks the operation at offset, in [0, 1), within each of samplesPerPack equal parts of the bytes of p.
+func countLiveSamples(source *store.Store, p *store.LogPack, offset float64) (liveCount int) {
+	var totalBytes, passedBytes, sampleCount int
+	for i := range p.Blocks {
+		totalBytes += p.Blocks[i].Size() + len(p.Blocks[i].Operations)*operationOverheadBytes
+	}
+	for i := range p.Blocks {
+		for j, operation := range p.Blocks[i].Operations {
+			passedBytes += len(operation.Key) + len(operation.Value) + operationOverheadBytes
+			for ; (float64(sampleCount)+offset)*float64(totalBytes) < samplesPerPack*float64(passedBytes); sampleCount++ {
+				live, err := source.FindVersions(operation.Key)
+				version := p.Blocks[i].GetVersion(j, &p.Hashes()[i])
+				if err != nil || slices.ContainsFunc(live, func(entry store.Entry) bool { return entry.Version == version }) {
+					liveCount++
+				}
 			}
 		}
 	}
-	return float64(liveCount) < maxLiveFraction*float64(len(positions)*samplesPerPack)
-}
-
-// isLive checks one operation of a block, chosen by sample.
-func isLive(source *store.Store, p *store.LogPack, index, sample int) bool {
-	content := &p.Blocks[index]
-	if len(content.Operations) == 0 {
-		return false
-	}
-	const stride = 7919 // A prime spreads the samples over a batch.
-	operation := sample * stride % len(content.Operations)
-	live, err := source.FindVersions(content.Operations[operation].Key)
-	version := content.GetVersion(operation, &p.Hashes()[index])
-	return err != nil || slices.ContainsFunc(live, func(entry store.Entry) bool { return entry.Version == version })
+	return liveCount
 }

@@ -44,6 +44,13 @@ func makeRecord(encoded []byte) []byte {
 	return append(binary.LittleEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
 }
 
+// dropPartialKey discards the chunks of an unfinished key, which only its own target can continue.
+func (d *Download) dropPartialKey() {
+	if d.progress.Partial.Size > 0 {
+		d.progress.Partial, d.hasDroppedChunks, d.isSaved = partialKey{}, true, false
+	}
+}
+
 // appendChunk writes a chunk of keys. Unless that is partial, it returns the interval that is now complete.
 func (d *Download) appendChunk(chunk *Chunk) (finished Interval, err error) {
 	l := &d.progress.layers
@@ -54,6 +61,11 @@ func (d *Download) appendChunk(chunk *Chunk) (finished Interval, err error) {
 	startsLayer := len(l.Cursor) == 0 || bytes.Compare(finished.After, l.Cursor) < 0
 	if startsLayer && len(l.Layers) >= maxLayers && l.Partial.Size == 0 {
 		if err := d.compactLayers(); err != nil {
+			return finished, err
+		}
+	}
+	if d.hasDroppedChunks {
+		if err := d.Save(); err != nil {
 			return finished, err
 		}
 	}

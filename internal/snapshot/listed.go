@@ -30,7 +30,8 @@ func (d *Download) fetchListedKeys(ctx context.Context) (_ *Step, err error) {
 	// A restart repeats the search, which may no longer find the partial key.
 	first, isListed := slices.BinarySearchFunc(d.listedKeys, p.Partial.Key, bytes.Compare)
 	if !isListed {
-		first, p.Partial = 0, partialKey{}
+		first = 0
+		d.dropPartialKey()
 	}
 	request, size := &Request{Interval: Interval{After: p.ListedThrough}}, 0
 	for i := first; i < len(d.listedKeys) && size < maxListedBytes; i++ {

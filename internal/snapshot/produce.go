@@ -51,6 +51,9 @@ func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast b
 	if p.remaining.IsContext {
 		return p.scanContext(sizeLimit)
 	}
+	if r := &p.remaining; !p.base.IsExact && len(r.Base) > 0 && r.Filter == nil {
+		return appendDigest(codec.AppendUints(nil, Format, kindNeedsFilter)), true, nil
+	}
 	for !p.isScanned && len(p.queue) <= readAheadCount {
 		start := p.startOwnChunk
 		if r := &p.remaining; sizeLimit == p.cache.chunkBytes && r.Filter == nil && r.Keys == nil && r.SkipThrough == (block.Version{}) {
@@ -70,7 +73,7 @@ func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast b
 
 func (p *Producer) scanContext(sizeLimit int) (encoded []byte, isLast bool, err error) {
 	through := p.remaining.ThroughWriter
-	chunk := contextChunk{after: p.remaining.AfterWriter, through: through, isExact: p.base.IsExact}
+	chunk := contextChunk{after: p.remaining.AfterWriter, through: through}
 	scannedCount := 0
 	err = p.pin.VisitContext(chunk.after+1, func(entry store.ContextEntry) bool {
 		if entry.Writer <= through && !p.base.Contains(entry.Position) {

@@ -218,10 +218,9 @@ func (d *Download) fetchContext() (*Step, error) {
 	}
 	request := &Request{Base: p.Base, IsContext: true, AfterWriter: p.ContextThrough, ThroughWriter: lastWriter}
 	if p.ContextBase != 0 {
-		// The last request always names Base, to learn whether the sender can tell its ancestors.
 		earlier := d.findPass(p.ContextBase)
-		if through := min(earlier.ContextThrough, lastWriter-1); p.ContextThrough < through {
-			request.Base, request.ThroughWriter = block.ListRefs(earlier.Target.Heads), through
+		if p.ContextThrough < earlier.ContextThrough {
+			request.Base, request.ThroughWriter = block.ListRefs(earlier.Target.Heads), earlier.ContextThrough
 		} else if err := d.combineContexts(); err != nil {
 			return nil, err
 		}
@@ -377,6 +376,16 @@ func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
 		return nil, nil
 	}
 	p, view := d.getPass(), d.destination.View()
+	isEmpty := len(d.progress.Layers) == 0 && d.progress.Partial.Size == 0
+	if isEmpty {
+		// An inexact replica also takes a target that it has merged. It then needs only its suspect keys.
+		if isMerged, err := d.destination.AreMerged(block.ListRefs(p.Target.Heads)); err != nil {
+			return nil, err
+		} else if isMerged {
+			d.progress.Ranges, d.isSaved = []keyRange{{Pass: p.Number}}, false
+			return nil, nil
+		}
+	}
 	request := &Request{Base: p.Base, Interval: next.Interval}
 	var tailBytes int
 	if err := d.destination.VisitPackSizes(store.Range{First: p.BaseEnd, End: view.End}, func(_ store.Range, size int) { tailBytes += size }); err != nil {
@@ -397,7 +406,7 @@ func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
 	if (needsFilter || p.NeedsFilter) && (view.End > 0 || next.Pass != 0) {
 		request.Filter, err = d.makeFilter(findEntry, covers)
 	}
-	if err == nil && isExclusive && d.installation == nil && len(d.progress.Layers) == 0 && d.progress.Partial.Size == 0 && !view.IsInexact {
+	if err == nil && isExclusive && d.installation == nil && isEmpty && !view.IsInexact {
 		d.installation, err = d.startInstallation()
 	}
 	d.continuePartialKey(request)

@@ -238,7 +238,7 @@ func (in *Installation) makeFrontier(gainedCount uint64) (*frontier.Frontier, er
 			next.LegacyHorizon, next.HasStaleLegacyHorizon = next.Horizon, hasUncertainHeads
 		}
 	}
-	next.ApplyMutation(next.History.MakeMutation())
+	next.ApplyMutation(next.MakeMutation())
 	next.Staging = next.Staging.StartRestaging()
 	return &next, nil
 }
@@ -272,7 +272,7 @@ func (in *Installation) switchTo(next *frontier.Frontier, contexts ...*index.Run
 	run, blocks := s.index.NewRun("snapshot"), s.index.NewRun("snapshot-blocks")
 	run.ChangesReads = true
 	state.Checkpoint{FirstSegment: nextSegment, FirstObsolete: nextSegment, Frontier: next.AppendCheckpoint(nil)}.PutInto(run)
-	putMutations(run, next.History.MakeMutation(), next.Staging.GetCounters().MakeMutation())
+	putMutations(run, next.MakeMutation(), next.Staging.GetCounters().MakeMutation())
 	in.putStagedAnswers(blocks, keyspace.PrunedBlock, true)
 	for _, prefix := range []byte{keyspace.Missing, keyspace.StagedTip} {
 		blocks.DeleteRange([]byte{prefix}, []byte{prefix + 1})

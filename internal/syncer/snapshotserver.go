@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -101,6 +102,9 @@ func (s *Session) startTarget(request *wire.SnapshotOpen) error {
 	r := s.replica
 	if err := r.checkStateIsServable(); err != nil {
 		return err
+	}
+	if request.MaxBytes > 0 && !snapshot.Fits(r.store, request.End, request.MaxBytes) {
+		return fmt.Errorf("the snapshot is estimated to exceed the %d bytes that fit on the peer's disk", request.MaxBytes)
 	}
 	view, err := r.acquirePin(request)
 	if err != nil {
