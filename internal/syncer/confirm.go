@@ -10,11 +10,16 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
+// confirmationRetryDelay follows a confirmation that a full or failing disk could not save.
+const confirmationRetryDelay = 2 * time.Second
+
 // confirmState tracks the acknowledgement of local writes. The writer names one
 // of its blocks, and the peer replies when that block is merged and durable there.
 type confirmState struct {
 	// requestedEnd follows the block of the open request, or is 0. confirmedEnd follows that of the last reply.
 	requestedEnd, confirmedEnd uint64
+	// retryAt, if set, ends the open request, whose reply could not be saved.
+	retryAt time.Time
 	// awaited is the peer's open request, or nil.
 	awaited *wire.Query
 }
@@ -56,9 +61,9 @@ func (s *Session) requestConfirmation() {
 		return
 	}
 	s.confirm.requestedEnd = end
-	s.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs, Wait: true}, func(_ time.Time, answer *wire.Answer) error {
+	s.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs, Wait: true}, func(now time.Time, answer *wire.Answer) error {
 		if answer.HoldsForAll() {
-			s.recordConfirmation(end)
+			s.recordConfirmation(now, end)
 		}
 		return nil
 	})
@@ -94,17 +99,26 @@ func (s *Session) answerConfirmation() {
 }
 
 // recordConfirmation saves that the peer has the local writes below end. It takes the mutex itself.
-func (s *Session) recordConfirmation(end uint64) {
+func (s *Session) recordConfirmation(now time.Time, end uint64) {
 	r := s.replica
 	err := r.store.ConfirmReplicated(end, s.peer.IsRelay)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s.confirm.requestedEnd = 0
-	// After a storage failure, the next periodic check asks again.
-	if err == nil {
-		s.confirm.confirmedEnd = end
-		s.requestConfirmation()
+	if err != nil {
+		s.confirm.retryAt = now.Add(confirmationRetryDelay)
+		r.upload.unsavedPeerEnd.Store(max(r.upload.unsavedPeerEnd.Load(), end))
+		return
 	}
+	s.confirm.requestedEnd, s.confirm.confirmedEnd = 0, end
+	s.requestConfirmation()
+}
+
+// checkConfirmation is the periodic part of confirming writes.
+func (s *Session) checkConfirmation(now time.Time) {
+	if c := &s.confirm; !c.retryAt.IsZero() && !now.Before(c.retryAt) {
+		c.requestedEnd, c.retryAt = 0, time.Time{}
+	}
+	s.requestConfirmation()
 }
 
 // queryDistantRelay confirms writes for a tablet that reaches a relay only through other tablets.

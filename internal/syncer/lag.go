@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -32,6 +33,8 @@ type uploadState struct {
 	meter readiness.UploadMeter
 	// recordedBytes is the View.LocalBytes that meter includes.
 	recordedBytes uint64
+	// unsavedPeerEnd is the greatest confirmation that the store could not save as Replication.PeerEnd.
+	unsavedPeerEnd atomic.Uint64
 }
 
 // recordLag adds the latest announcement.

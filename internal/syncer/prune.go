@@ -93,7 +93,7 @@ func (r *Replica) proposeUnconfirmed() (next pruning, err error) {
 func (r *Replica) proposeForSpace() (store.Prefix, error) {
 	view := r.store.View()
 	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 {
-		return r.store.ProposeOldestFiles(unreplicated[0].First)
+		return r.store.ProposeOldestFiles(max(unreplicated[0].First, r.upload.unsavedPeerEnd.Load()))
 	}
 	return r.store.ProposeOldestFiles(math.MaxUint64)
 }

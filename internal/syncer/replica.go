@@ -237,7 +237,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 		}
 		s.evaluateOffer(now)
 		s.updateLag()
-		s.requestConfirmation()
+		s.checkConfirmation(now)
 		s.checkLegacyHorizon()
 		s.endRefusalBackoff(now)
 	}
