@@ -32,7 +32,7 @@ func (s *Session) requestConfirmation() {
 	}
 	view, sender := r.store.View(), s.sender.Status()
 	end := replication.FindLocalEnd(sender.Cursor)
-	hasSameHistory := s.offer.latest.End == view.End && s.offer.latest.Digest == view.Digest()
+	hasSameHistory := s.offer.latest.Digest == view.Digest()
 	// A peer with the same history starts no fetch, and an earlier confirmation may have been cut off.
 	if len(replication.Unreplicated) > 0 && hasSameHistory {
 		end = replication.FindLocalEnd(view.End)
