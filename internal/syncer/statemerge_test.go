@@ -32,3 +32,19 @@ func TestStateIsRequestedWithoutAnotherFetchOnceTheGracePeriodEnds(t *testing.T)
 	relay.sessionsByName["pruned"].fetch.DelayUntil(network.now.Add(time.Hour))
 	network.converge(blockGracePeriod+2*time.Second, "pruned/99")
 }
+
+func TestReplacedDiskReachesARelayBehindATablet(t *testing.T) {
+	network := newTestNetwork(t)
+	near, bridge, tablet := network.addNode("near", true), network.addNode("bridge", false), network.addNode("tablet", false)
+	network.connect(bridge, near)
+	link := network.connect(tablet, near)
+	network.runFor(time.Second) // The older relay is the root.
+	far := network.addNode("far", true)
+	network.connect(far, bridge)
+	far.write("shown", 1)
+	network.runFor(4 * deviceSaveInterval)
+	link.close(nil)
+	tablet.replaceDisk(StateJoining)
+	network.connect(tablet, near)
+	tablet.expectReadyWithKey("shown/0")
+}

@@ -115,7 +115,15 @@ func (r *Replica) requestTargets(requests readiness.Requests) {
 
 // carriesHeadsRequest reports whether the session is a tree edge behind which the requested devices may be.
 func (s *Session) carriesHeadsRequest(request *wire.HeadsRequest) bool {
-	return s == s.replica.upstream || s.fetch.Relation == RelationSubscriber && (s.peer.IsRelay || request.CrossesTablets || !s.replica.config.IsRelay)
+	return s == s.replica.upstream || s.fetch.Relation == RelationSubscriber && (s.peer.IsRelay || s.offer.latest.LeadsToRelay || request.CrossesTablets || !s.replica.config.IsRelay)
+}
+
+// leadsToRelay reports whether the peer is the upstream of this tablet, and reaches a relay through it.
+func (s *Session) leadsToRelay() bool {
+	r := s.replica
+	return !r.config.IsRelay && s == r.upstream && slices.ContainsFunc(r.sessions, func(other *Session) bool {
+		return other.fetch.Relation == RelationSubscriber && (other.peer.IsRelay || other.offer.latest.LeadsToRelay)
+	})
 }
 
 func (s *Session) handleHeadsRequest(m *wire.HeadsRequest) {

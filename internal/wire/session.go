@@ -87,6 +87,8 @@ type Announce struct {
 	Health string
 	// IsFull says that the sender has no room for further blocks.
 	IsFull bool
+	// LeadsToRelay says that the sender is a tablet with a relay among its subscribers, or among theirs.
+	LeadsToRelay bool
 }
 
 func (m *Announce) listFields() []field {
@@ -102,6 +104,7 @@ func (m *Announce) listFields() []field {
 		{9, "health", makeText(&m.Health)},
 		{20, "unstored", makeUint(&m.UnstoredBlocks)},
 		{25, "full", makeBool(&m.IsFull)},
+		{10, "leads-to-relay", makeBool(&m.LeadsToRelay)},
 	}
 }
 
