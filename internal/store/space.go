@@ -41,7 +41,7 @@ const (
 	SpaceLow
 	// SpaceFull, at the reserve, stops fetches, and prunes blocks that no relay has confirmed.
 	SpaceFull
-	// SpaceCritical, at 0.75 reserves, refuses blocks from peers, prunes unreplicated writes, and copies values only in order to prune.
+	// SpaceCritical, at 0.75 reserves, refuses blocks from peers, and copies values only in order to prune.
 	SpaceCritical
 	// SpaceExhausted, at half the reserve, refuses local writes other than deletions.
 	SpaceExhausted

@@ -21,8 +21,8 @@ type spaceState struct {
 	// isFull says that, in addition, maintenance can free nothing. Peers and operators are told of that.
 	isFull           bool
 	nextStateRequest time.Time
-	// isStateLimited says that the sender of the open snapshot was told how much fits.
-	isStateLimited bool
+	// stateLimit is the wire.SnapshotOpen.MaxBytes of the open snapshot.
+	stateLimit int64
 }
 
 // getSpace returns the space that remains after the store's claims, and after the installation of the download so far.
@@ -74,25 +74,26 @@ func (r *Replica) maintainSpace(ctx context.Context, now time.Time) (more bool) 
 
 // limitState returns the size of a download that fits, with its installation and room for local writes, or 0 for any.
 func (r *Replica) limitState() (maxBytes uint64) {
-	if r.space.isStateLimited = r.space.suspendsFetches; !r.space.isStateLimited {
-		return 0
+	r.space.stateLimit = 0
+	if space := r.getSpace(); r.space.suspendsFetches {
+		r.space.stateLimit = max(1, (space.CountBytesAbove(store.SpaceExhausted)-space.ReserveBytes/8)/2+r.snapshotClient.savedBytes.Load())
 	}
-	space := r.getSpace()
-	return uint64(max(1, (space.CountBytesAbove(store.SpaceExhausted)-space.ReserveBytes/8)/2+r.snapshotClient.savedBytes.Load()))
+	return uint64(r.space.stateLimit)
 }
 
-// requireSpaceForChunk needs the client's mutex, and takes Replica.mutex itself. The chunks are kept, unless the
-// sender has estimated that the whole state fits: they are then mostly superseded, and are what prevents the merge.
+// requireSpaceForChunk needs the client's mutex, and takes Replica.mutex itself. The chunks are kept, unless they exceed
+// the sender's estimate of the whole state and there would be room for that: they are then superseded, and are what prevents the merge.
 func (r *Replica) requireSpaceForChunk() error {
 	c := &r.snapshotClient
-	if r.store.MeasureSpace().Subtract(c.download.Size()).GetLevel() < store.SpaceExhausted {
+	space, size := r.store.MeasureSpace(), c.download.Size()
+	if space.Subtract(size).GetLevel() < store.SpaceExhausted {
 		return nil
 	}
-	err := fmt.Errorf("%w: the installation of %d downloaded bytes would not fit", store.ErrDiskFull, c.download.Size())
+	err := fmt.Errorf("%w: the installation of %d downloaded bytes would not fit", store.ErrDiskFull, size)
 	r.mutex.Lock()
-	isLimited := r.space.isStateLimited
+	limit := r.space.stateLimit
 	r.mutex.Unlock()
-	if isLimited {
+	if limit > 0 && size > limit && size > space.ReserveBytes/16 && space.CountBytesAbove(store.SpaceExhausted)+size > space.ReserveBytes/8 {
 		c.discard()
 	}
 	return err
