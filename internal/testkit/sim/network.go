@@ -86,6 +86,8 @@ type endpoint struct {
 	announcements announcementBounds
 	// dropsFrames discards the frames that arrive.
 	dropsFrames bool
+	// isAborted says that the session has asked to be closed. It may refuse the frames that arrive until then.
+	isAborted bool
 
 	inbox      []arrival
 	inboxBytes int
@@ -176,7 +178,7 @@ func (e *endpoint) addSession() {
 	e.session = e.process.replica.AddSession(e.process.getTime(), syncer.Peer{Name: peer.name, IsRelay: peer.isRelay}, syncer.Driver{
 		Link:  e,
 		Wake:  e.scheduleSend,
-		Abort: func(err error) { e.process.schedule(0, func() { e.close(err) }) },
+		Abort: e.abort,
 	})
 }
 
@@ -318,7 +320,9 @@ func (e *endpoint) receiveFrame() {
 	} else if isControl {
 		e.handleControlFrame(frame)
 	} else if err := e.handleFrame(frame, announced); err != nil && !e.process.hasCrashed {
-		e.process.node.checkSessionError(err)
+		if !e.isAborted {
+			e.process.node.checkSessionError(err)
+		}
 		e.close(err)
 	}
 }
@@ -340,6 +344,11 @@ func (e *endpoint) handleFrame(frame []byte, announced *bitset.BitSet) error {
 		e.checkRollback()
 	}
 	return err
+}
+
+func (e *endpoint) abort(cause error) {
+	e.isAborted = true
+	e.process.schedule(0, func() { e.close(cause) })
 }
 
 func (e *endpoint) close(cause error) {
