@@ -135,5 +135,5 @@ a running tablet was repaired over loopback before the Verify that found it had 
 
 ## Limits
 
-- A destroyed block that no peer holds is lost, and this device's later writes descend from it. They stay on its disk, and no other replica can merge them.
+- A destroyed block that no peer holds is lost. [This device's later writes are reissued](lost-blocks.md).
 - The scrub covers the log. Reads, compactions and Verify cover the index.

@@ -40,5 +40,4 @@ An offline import writes its data four times: twice to the segment, to the pack 
 ## Limits
 
 - The scrub does not read copies. A damaged one is noticed only if its original fails too.
-- A rebuild does not know which repacked or staged blocks were local, so they lose their copies.
 - A damaged large record from a peer still needs that peer. Until then the local writes above it are staged.
