@@ -260,6 +260,7 @@ type statusResponse struct {
 	SnapshotBytes      uint64 `json:"snapshot_bytes"`
 	SnapshotInstalling bool   `json:"snapshot_installing"`
 	Counters           struct {
+		SnapshotsInstalled  uint64 `json:"snapshots_installed"`
 		BlocksSkipped       uint64 `json:"blocks_skipped"`
 		StagedBlocksSkipped uint64 `json:"staged_blocks_skipped"`
 		BlocksReceived      uint64 `json:"blocks_received"`

@@ -400,6 +400,11 @@ var testCases = []struct {
 		b.sample("b", record.Status{IsRelay: true, MergedBlocks: 1})
 		b.finish(nil)
 	}},
+	{"a snapshot is installed that brings no block", noViolation, func(b *builder) {
+		b.sample("b", record.Status{SnapshotBytes: 9})
+		b.sample("b", record.Status{SnapshotsInstalled: 1})
+		b.finish(nil)
+	}},
 	{"a second snapshot is sampled between its switch and its removal", noViolation, func(b *builder) {
 		b.sample("b", record.Status{SnapshotBytes: 9})
 		b.sample("b", record.Status{SnapshotBytes: 3, PrunedBlocks: 1, IsInstalling: true})

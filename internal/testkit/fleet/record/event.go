@@ -157,6 +157,8 @@ type Status struct {
 	BytesSent       uint64 `json:"bytes_sent"`
 	// StagedBlocksSkipped counts those of BlocksSkipped that the node had received and staged.
 	StagedBlocksSkipped uint64 `json:"staged_blocks_skipped,omitempty"`
+	// SnapshotsInstalled also counts a state merge that corrects versions and brings no block.
+	SnapshotsInstalled uint64 `json:"snapshots_installed,omitempty"`
 	// IsRelay says that the node goes on fetching blocks during a snapshot download.
 	IsRelay bool `json:"relay,omitempty"`
 	// Source is the peer that the node follows, if it follows exactly one.
