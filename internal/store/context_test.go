@@ -224,6 +224,30 @@ func TestContextNamesExactlyTheMergedBlocks(t *testing.T) {
 	})
 }
 
+func TestContextSurvivesAFailureAtEveryOperationOfAPrune(t *testing.T) {
+	t.Parallel()
+	h, source := newMixedHistory(t, 20).extend(t, rand.New(rand.NewPCG(1, 0)), 100), vfs.NewCrashableMem()
+	openTestStore(t, makeTestOptions(source, 200)).deliver(h.blocks, 10)
+	for _, failureCount := range []int64{1, 1 << 30} {
+		for first := int64(0); ; first++ {
+			disk := &faultyDisk{memory: source.CrashClone(vfs.CrashCloneCfg{}), first: first, end: first + failureCount}
+			if s, err := Open(makeTestOptions(disk.wrap(false), 200)); err == nil {
+				for more := true; more && err == nil; {
+					more, err = s.Prune(Prefix{End: s.View().End, Heads: s.View().Heads})
+				}
+				_ = s.Close()
+			}
+			if disk.image.Load() == nil {
+				break
+			}
+			s := openTestStore(t, makeTestOptions(disk.losePower(), 200))
+			s.requireContext(h, makeSet(h.blocks))
+			s.requireNoSecondMerge(h)
+			s.close()
+		}
+	}
+}
+
 func TestFutureVersionAdvancesOnlyItsOwnKey(t *testing.T) {
 	t.Parallel()
 	clock := uint64(testTime.UnixMilli())

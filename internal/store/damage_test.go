@@ -16,6 +16,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
@@ -328,6 +329,7 @@ func TestVerifyFindsAnIndexThatDisagreesWithTheLog(t *testing.T) {
 	key, version := b.Operations[0].Key, block.NewVersion(b.Time, &b.hash)
 	for expected, change := range map[string]mergelog.Mutation{
 		"does not have block":  {Key: keyspace.MakeIDKey(keyspace.Position, b.hash.ID()), Value: []byte{8}},
+		"does not count block": causal.Merged.MakeMutation(causal.NewEntry(h.blocks[18].Dot, h.blocks[18].hash.ID().HashPrefix(), 18)),
 		"neither this version": {Key: string(keyspace.AppendVersionKey(nil, keyspace.State, key, version)), Value: nil},
 		"has the entry":        {Key: string(keyspace.AppendVersionKey(nil, keyspace.State, key, version)), Value: Entry{Position: 8}.AppendValue(nil)},
 		"another value":        {Key: string(keyspace.AppendVersionKey(nil, keyspace.Value, key, version)), Value: []byte("\x00other")},
@@ -338,6 +340,7 @@ func TestVerifyFindsAnIndexThatDisagreesWithTheLog(t *testing.T) {
 		run := s.index.NewRun("test")
 		run.Put([]byte(change.Key), change.Value)
 		requireNoError(t, run.Commit())
+		s.reopen()
 		if result, err := s.Verify(t.Context()); err != nil || result.ProblemCount != 1 || !strings.Contains(result.Problems[0], expected) {
 			t.Errorf("Verify = %+v, %v, expected one problem with %q", result, err, expected)
 		}

@@ -25,7 +25,7 @@ func (s *Store) migrateHorizon() error {
 		if err := s.correctVersion1Index(); err != nil {
 			return err
 		}
-		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{s.frontier.History.MakeMutation()}}, nil)
+		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{s.frontier.MakeMutation()}}, nil)
 	})
 	if err != nil {
 		return fmt.Errorf("upgrade the pruned store of version 1: %w", err)

@@ -14,6 +14,7 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -38,10 +39,11 @@ type VerifySource struct {
 	Log   *mergelog.Reader
 	State *state.DB
 	Index *index.DB
-	// End, Heads and History are those of the view.
+	// End, Heads, History and Forks are those of the view.
 	End     uint64
 	Heads   []frontier.Head
 	History frontier.History
+	Forks   causal.Forks
 	// IsInHole uses the latest holes, durable or not.
 	IsInHole     func(position uint64) bool
 	FindPosition func(id block.ID, minPosition uint64) (position uint64, found bool, err error)
@@ -132,6 +134,7 @@ func (v *verifier) checkPackAt(position uint64) uint64 {
 			v.heads.Add(position)
 		}
 		content := &source.Blocks[index]
+		v.AddProblem(v.checkContext(source.GetBlockLink(index)))
 		for i := range content.Operations {
 			written := state.Entry{Version: content.GetVersion(i, &source.Hashes()[index]), Dot: content.Dot, Position: position, Operation: uint16(i), Deleted: content.Operations[i].Deleted}
 			if err := v.checkOperation(content, written); err != nil {
@@ -159,6 +162,18 @@ func (v *verifier) checkPosition(hash block.Hash, expected uint64) error {
 		return nil
 	}
 	return fmt.Errorf("the index does not have block %s at log position %d", hash, expected)
+}
+
+// checkContext skips the blocks of a forked writer, which the context need not name.
+func (v *verifier) checkContext(link block.Link) error {
+	if link.Dot.IsLegacy() || v.source.Forks.FindLimit(link.Dot.Writer) < block.MaxSequence {
+		return nil
+	}
+	entry, err := v.source.State.FindContextEntry(link.Dot.Writer)
+	if err != nil || entry.Covers(link.Dot, link.Hash.ID().HashPrefix()) {
+		return err
+	}
+	return fmt.Errorf("the context does not count block %s with the dot %s", link.Hash, link.Dot)
 }
 
 func (v *verifier) checkOperation(content *block.Block, written state.Entry) error {
