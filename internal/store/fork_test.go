@@ -35,6 +35,21 @@ func (s *testStore) requireNoSecondMerge(h *history) {
 	s.requireFrontier(h, makeSet(h.blocks))
 }
 
+// requireOtherBranchUnplaced prunes a copy of s. That must know its own branch, and neither merge the other nor take it for a duplicate.
+func (s *testStore) requireOtherBranchUnplaced(own, other []*testBlock) {
+	s.t.Helper()
+	disk := vfs.NewMem()
+	_, err := vfs.Clone(s.options.FS, disk, "/data", "/data")
+	requireNoError(s.t, err)
+	pruned := openTestStore(s.t, makeTestOptions(disk, 1000))
+	pruned.pruneAll()
+	result, err := pruned.Ingest(buildPack(s.t, slices.Concat(own, other)), nil, testTime)
+	isMerged, _ := pruned.IsMerged(other[0].getRef())
+	if expected := (IngestResult{Duplicates: len(own), Unplaced: len(other)}); err != nil || result != expected || isMerged {
+		s.t.Fatalf("Ingest = %+v, %v and IsMerged = %t for the other branch, expected %+v and false", result, err, isMerged, expected)
+	}
+}
+
 // Two clones of a running store repeat its next dots.
 func TestBothBranchesOfAForkMerge(t *testing.T) {
 	runSeeds(t, 40, func(t *testing.T, random *rand.Rand) {
@@ -48,7 +63,7 @@ func TestBothBranchesOfAForkMerge(t *testing.T) {
 		clone.lastLocal = original.lastLocal
 		branches := [2][]*testBlock{original.writeRandomly(h, random, 1+random.IntN(20)), clone.writeRandomly(h, random, 1+random.IntN(20))}
 
-		// One replica takes both branches in any order, with gaps. Another has pruned one branch, after a peer's report.
+		// One replica takes both branches in any order, with gaps. Another has one branch when a peer reports the fork.
 		shuffled, informed := openStore(vfs.NewMem()), openStore(vfs.NewMem())
 		packs := slices.Collect(slices.Chunk(h.blocks, 1+random.IntN(15)))
 		for _, index := range random.Perm(len(packs)) {
@@ -57,10 +72,7 @@ func TestBothBranchesOfAForkMerge(t *testing.T) {
 		informed.deliver(slices.Concat(common, branches[0]), 1+random.IntN(15))
 		requireNoError(t, informed.MarkForks(expectedForks))
 		requireNoError(t, informed.Sync())
-		informed.pruneAll()
-		if isMerged, err := informed.IsMerged(branches[1][0].getRef()); isMerged || err != nil {
-			t.Fatalf("IsMerged = %t, %v for the other branch, expected false", isMerged, err)
-		}
+		informed.requireOtherBranchUnplaced(branches[0], branches[1])
 		informed.deliver(branches[1], 1+random.IntN(15))
 		original.deliver(branches[1], 1+random.IntN(15))
 		clone.deliver(branches[0], 1+random.IntN(15))
@@ -72,7 +84,7 @@ func TestBothBranchesOfAForkMerge(t *testing.T) {
 		for _, s := range []*testStore{original, clone, shuffled, informed} {
 			s.deliver(later, 1)
 			s.settle()
-			if s.close(); s != informed && random.IntN(3) == 0 {
+			if s.close(); random.IntN(3) == 0 {
 				requireNoError(t, s.options.FS.RemoveAll("/data/index"))
 			}
 			if s.open(); !slices.Equal(s.View().Forks, expectedForks) {
