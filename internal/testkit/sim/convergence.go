@@ -166,6 +166,9 @@ func (s *scenario) compareReplicas() error {
 		}
 	}
 	for _, n := range s.nodes {
+		if err := n.compareReissues(); err != nil {
+			return err
+		}
 		if n.observed.isDamaged {
 			if err := n.verifyStore(); err != nil {
 				return err

@@ -28,6 +28,7 @@ const (
 	countHiddenFork         = "fork reported to a node that has pruned a branch"
 	countLastingFullDisk    = "full disk that outlasts the other faults"
 	countSmallDiskPrune     = "prune on a small disk"
+	countDestroyedWrite     = "destroyed unreplicated write"
 	countLostBlock          = "withheld block that never returns"
 	countRollback           = "rollback"
 	countDetectedRollback   = "recovery from a rollback"
@@ -50,7 +51,7 @@ var nodeKinds = []string{"tablet", "pruned tablet", "relay", "pruned relay"}
 func listCountNames() []string {
 	names := []string{
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
-		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countFork, countHiddenFork, countLostBlock, countLastingFullDisk, countSmallDiskPrune,
+		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countFork, countHiddenFork, countLostBlock, countDestroyedWrite, countLastingFullDisk, countSmallDiskPrune,
 		countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
 		countDownloadCorruption, countReadError, countRebuild,
 	}

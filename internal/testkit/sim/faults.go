@@ -43,6 +43,7 @@ var faults = []fault{
 	{name: "full disk", maxCount: 2, inject: (*scenario).fillDisk},
 	{name: "corrupted log", maxCount: 6, inject: (*scenario).corruptLog},
 	{name: "corrupted log before a restart", maxCount: 3, inject: func(s *scenario) { s.corruptLog(); s.killDamagedNode() }},
+	{name: "both copies", maxCount: 2, inject: (*scenario).destroyWrite},
 	{name: "corrupted index", maxCount: 1, inject: (*scenario).corruptIndex},
 	{name: "corrupted table", maxCount: 2, inject: (*scenario).corruptTable},
 	{name: "corrupted download", inject: (*scenario).corruptDownload},

@@ -39,8 +39,7 @@ func (p *process) checkHealth() {
 			}
 		}
 	}
-	// Known fault: own writes that a salvage has staged do not count as unreplicated when they merge again.
-	if isServing && upload.IsInFlight() && !n.observed.isDamaged {
+	if isServing && upload.IsInFlight() {
 		n.checkUploadLag()
 	}
 }

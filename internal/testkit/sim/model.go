@@ -31,6 +31,8 @@ type model struct {
 	byDot     map[block.Dot]*modelBlock
 	// forks has the last dot before each machine snapshot. Later ones of that writer may repeat.
 	forks []block.Dot
+	// reissuable are the writes above a destroyed one.
+	reissuable []*modelBlock
 }
 
 type submission struct {
@@ -48,6 +50,8 @@ type modelBlock struct {
 	parents []*modelBlock
 	// history is the block and its ancestors.
 	history *bitset.BitSet
+	// superseded is set for a reissued block, which supersedes only these versions of its ancestors.
+	superseded map[string][]block.Version
 }
 
 func newModel() *model {
@@ -89,6 +93,11 @@ func (m *model) addFromLog(log *store.Store, source *store.LogPack, index int) e
 		return nil
 	}
 	added := &modelBlock{submission: m.submitted[hash], Link: source.GetBlockLink(index), history: &bitset.BitSet{}}
+	if _, isSubmitted := m.submitted[hash]; !isSubmitted && len(source.Blocks[index].Operations) > 0 {
+		if err := m.acceptReissue(added, &source.Blocks[index]); err != nil {
+			return err
+		}
+	}
 	if len(added.operations) != len(source.Blocks[index].Operations) {
 		return fmt.Errorf("block %v has %d operations, and a client submitted %d", added, len(source.Blocks[index].Operations), len(added.operations))
 	}
@@ -115,6 +124,9 @@ func (m *model) addFromLog(log *store.Store, source *store.LogPack, index int) e
 
 // checkTimes requires that each operation is later than the versions that it supersedes, and that one key's wrong time does not spread to another.
 func (m *model) checkTimes(added *modelBlock) error {
+	if added.superseded != nil {
+		return nil // It has the times of its original.
+	}
 	for _, operation := range added.operations {
 		minTime := uint64(0)
 		if seen := m.findLiveWrites(string(operation.Key), added.history); len(seen) > 0 {
@@ -207,11 +219,19 @@ func (m *model) findHistory(log *store.Store, heads []store.Head) (*bitset.BitSe
 
 // findLiveWrites returns the live writes of key in history, the winner first.
 func (m *model) findLiveWrites(key string, history *bitset.BitSet) []*modelBlock {
-	var live []*modelBlock
+	var live, superseding []*modelBlock
+	var named []block.Version
 	for _, writer := range slices.Backward(m.writers[key]) {
-		if history.Test(writer.index) && !slices.ContainsFunc(live, func(later *modelBlock) bool { return later.history.Test(writer.index) }) {
+		if !history.Test(writer.index) || slices.ContainsFunc(superseding, func(later *modelBlock) bool { return later.history.Test(writer.index) }) {
+			continue
+		}
+		if !slices.Contains(named, writer.findOperation(key).Version) {
 			live = append(live, writer)
 		}
+		if writer.superseded == nil {
+			superseding = append(superseding, writer)
+		}
+		named = append(named, writer.superseded[key]...)
 	}
 	slices.SortFunc(live, func(a, b *modelBlock) int {
 		return cmp.Or(cmp.Compare(b.findOperation(key).Version.Time, a.findOperation(key).Version.Time), block.CompareHashes(b.Hash, a.Hash))
