@@ -69,9 +69,10 @@ func appendTokens(tokens []token, value []byte) []token {
 // findStringEnd returns the offset after the closing quote, or len(text) if there is none.
 func findStringEnd(text []byte, offset int) int {
 	for ; offset < len(text); offset++ {
-		if text[offset] == '"' {
+		switch text[offset] {
+		case '"':
 			return offset + 1
-		} else if text[offset] == '\\' {
+		case '\\':
 			offset++
 		}
 	}

@@ -27,11 +27,15 @@ const (
 	dictionaryID           = 1
 )
 
-// A stream header has one of these modes. modeNewDictionary is followed by a section.
+// A stream header has one of these modes. modeNewDictionary is followed by a section. From modeCompact on the payload
+// is a Compact: without a Dictionary, with the stream's last one, or with the one whose ID and optional wire form follow.
 const (
 	modePlain = iota
 	modeDictionary
 	modeNewDictionary
+	modeCompact
+	modeTrained
+	modeNewTrained
 )
 
 type dictionary struct {
@@ -127,19 +131,18 @@ func (e *StreamEncoder) EncodeShared(p *Shared) (header, payload []byte) {
 	switch {
 	case p.dictionary == nil:
 	case p.dictionary == e.dictionary:
-		return e.appendHeader(nil, p.Pack, []byte{modeDictionary}), p.compactPayload
+		return e.appendHeader(nil, p.Pack, p.Links, []byte{modeDictionary}), p.compactPayload
 	case e.lostBytes >= len(p.dictionary.section):
 		e.dictionary, e.lostBytes = p.dictionary, 0
-		return e.appendHeader(nil, p.Pack, append([]byte{modeNewDictionary}, p.dictionary.section...)), p.compactPayload
+		return e.appendHeader(nil, p.Pack, p.Links, append([]byte{modeNewDictionary}, p.dictionary.section...)), p.compactPayload
 	default:
 		e.lostBytes += len(p.Payload) - len(p.compactPayload)
 	}
 	return e.AppendHeader(nil, p.Pack), p.Payload
 }
 
-// applyDictionary reads the mode of a header, and makes the payload of p self-contained.
-func (d *StreamDecoder) applyDictionary(header *codec.Reader, p *Pack) (err error) {
-	mode := header.Count(modeNewDictionary)
+// applyDictionary reads a new dictionary from header, and makes the payload of p self-contained.
+func (d *StreamDecoder) applyDictionary(header *codec.Reader, mode int, p *Pack) (err error) {
 	if mode == modeNewDictionary {
 		if content := ReadCompressed(header, dictionaryBytes); header.Err() == nil {
 			d.dictionary, err = newDecoder(zstd.WithDecoderDictRaw(dictionaryID, content))

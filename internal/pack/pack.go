@@ -105,16 +105,24 @@ func (p *Pack) ComputeHashes(encoder *block.Encoder) error {
 		return err
 	}
 	for i := range p.Blocks {
-		p.Blocks[i].Dot = p.Dots[p.ExternalCount+i]
-		err := p.Blocks[i].Validate()
-		if err == nil {
-			p.Hashes()[i], err = encoder.Hash(&p.Blocks[i], p.Table, p.Parents(i))
-		}
-		if err != nil {
-			return fmt.Errorf("%w: block %d: %w", codec.ErrMalformed, i, err)
+		if err := p.hashBlock(encoder, i, &p.Blocks[i]); err != nil {
+			return err
 		}
 	}
 	return p.checkDistinct()
+}
+
+// hashBlock sets the dot of b, which is block index, and then its hash in the table.
+func (p *Pack) hashBlock(encoder *block.Encoder, index int, b *block.Block) error {
+	b.Dot = p.Dots[p.ExternalCount+index]
+	err := b.Validate()
+	if err == nil {
+		p.Hashes()[index], err = encoder.Hash(b, p.Table, p.Parents(index))
+	}
+	if err != nil {
+		return fmt.Errorf("%w: block %d: %w", codec.ErrMalformed, index, err)
+	}
+	return nil
 }
 
 // checkDistinct rejects a table that repeats a hash, which would merge a block twice.

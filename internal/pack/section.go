@@ -45,8 +45,9 @@ func (p *residentPool[T]) put(item *T) {
 
 var encoders = residentPool[zstd.Encoder]{create: func() *zstd.Encoder {
 	// The options are constant and valid. Containers carry their own checksums.
+	// Hexadecimal and base64 text has no matches, and would otherwise be left as it is.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
-		zstd.WithWindowSize(2*TargetBytes), zstd.WithLowerEncoderMem(true))
+		zstd.WithWindowSize(2*TargetBytes), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true))
 	return encoder
 }}
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -16,7 +17,7 @@ import (
 const WindowSize = 2048
 
 // MaxStreamHeaderBytes limits what StreamEncoder.AppendHeader appends.
-const MaxStreamHeaderBytes = MaxTableSize*ExternalBytes + MaxLinkBytes + dictionaryBytes + 64
+const MaxStreamHeaderBytes = MaxTableSize*ExternalBytes + MaxLinkBytes + maxTrainedDictionaryBytes + 64
 
 // window numbers every hash that a stream has introduced or carried. The last
 // WindowSize of them can be named by that number.
@@ -50,6 +51,8 @@ type StreamEncoder struct {
 	// dictionary is what the receiver has. lostBytes is what a newer one would have saved so far.
 	dictionary *dictionary
 	lostBytes  int
+	// trainedID is that of the last Dictionary of a compact pack.
+	trainedID block.ID
 }
 
 func selectBucket(hash *block.Hash) uint16 { return binary.LittleEndian.Uint16(hash[:]) % WindowSize }
@@ -70,12 +73,12 @@ func (e *StreamEncoder) findNumber(hash *block.Hash) (uint64, bool) {
 
 // AppendHeader appends the wire form of all of p but its payload. It requires DecodeLinks.
 func (e *StreamEncoder) AppendHeader(buffer []byte, p *Pack) []byte {
-	return e.appendHeader(buffer, p, []byte{modePlain})
+	return e.appendHeader(buffer, p, p.Links, []byte{modePlain})
 }
 
-func (e *StreamEncoder) appendHeader(buffer []byte, p *Pack, mode []byte) []byte {
+func (e *StreamEncoder) appendHeader(buffer []byte, p *Pack, links, mode []byte) []byte {
 	digest := p.computeDigest()
-	buffer = append(codec.AppendBytes(append(p.appendCounts(buffer), digest[:]...), p.Links), mode...)
+	buffer = append(codec.AppendBytes(append(p.appendCounts(buffer), digest[:]...), links), mode...)
 	var introduced []int
 	for index := 0; index < p.ExternalCount; {
 		number, found := e.findNumber(&p.Table[index])
@@ -128,20 +131,35 @@ func (e *StreamEncoder) push(link block.Link) {
 
 // StreamDecoder mirrors a StreamEncoder.
 type StreamDecoder struct {
+	// Bases must be set before the first compact pack. Dictionaries is optional.
+	Bases        BaseSource
+	Dictionaries *DictionarySet
+
 	dictionary *zstd.Decoder
+	trained    *Dictionary
 	// resolveLast resolves the last parsed pack, and before it every earlier one. It alone uses window and dots.
 	resolveLast func() error
-	window      window
-	dots        dotDecoder
+	// compactCount counts the compact packs that are parsed and not resolved.
+	compactCount atomic.Int32
+	window       window
+	dots         dotDecoder
 }
 
 // Incoming is a decompressed pack whose hashes are not yet known.
 type Incoming struct {
 	pack    *Pack
 	resolve func() error
-	// RawSize is the uncompressed size of the payload.
-	RawSize int
+	// RawSize is the uncompressed size of the payload, and HeldSize that of what is in memory before Resolve.
+	RawSize, HeldSize int
+	// IsCompact says that Resolve takes Bases from StreamDecoder.Bases.
+	IsCompact bool
+	Bases     []BaseRef
+	// NeedsStore says that Resolve must wait until the earlier packs are stored, since this pack or one of those is compact.
+	NeedsStore bool
 }
+
+// Len returns the number of blocks.
+func (i *Incoming) Len() int { return i.pack.Len() }
 
 // Resolve computes the hashes of the pack and checks its digest, once. It is safe for
 // concurrent use, also with Parse. The result is completely decoded.
@@ -153,31 +171,44 @@ func (i *Incoming) Resolve() (*Pack, error) {
 }
 
 // Parse decompresses the stream's next pack.
-func (d *StreamDecoder) Parse(header, payload []byte) (*Incoming, error) {
+func (d *StreamDecoder) Parse(header, payload []byte) (_ *Incoming, err error) {
 	reader := codec.NewReader(header)
 	p, _ := readCounts(reader)
 	var digest block.ID
 	reader.Fill(digest[:])
-	p.Links, p.Payload = reader.Bytes(), payload
-	if err := d.applyDictionary(reader, p); err != nil {
-		return nil, err
+	p.Links = reader.Bytes()
+	incoming := &Incoming{pack: p}
+	var edited *Edited
+	if mode := reader.Count(modeNewTrained); mode < modeCompact {
+		p.Payload = payload
+		if err = d.applyDictionary(reader, mode, p); err == nil {
+			p.YieldIfLarge()
+			err = p.Decode()
+		}
+		incoming.RawSize, incoming.HeldSize = p.RawSize(), p.RawSize()
+	} else if edited, err = d.parseCompact(reader, mode, p, payload); err == nil {
+		incoming.RawSize, incoming.HeldSize, incoming.IsCompact, incoming.Bases = edited.rawSize, edited.CountEditBytes(), true, edited.listBases()
+		d.compactCount.Add(1)
 	}
-	p.YieldIfLarge()
-	if err := p.Decode(); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	resolvePrevious := d.resolveLast
 	d.resolveLast = sync.OnceValue(func() error {
-		if resolvePrevious != nil && resolvePrevious() != nil {
-			return resolvePrevious()
+		if resolvePrevious != nil {
+			_ = resolvePrevious() // Its own caller gets the error. A pack that depends on it fails its digest.
 		}
-		return d.resolve(p, reader, digest)
+		if edited != nil {
+			defer d.compactCount.Add(-1)
+		}
+		return d.resolve(p, edited, reader, digest)
 	})
-	return &Incoming{p, d.resolveLast, p.RawSize()}, nil
+	incoming.resolve, incoming.NeedsStore = d.resolveLast, d.compactCount.Load() > 0
+	return incoming, nil
 }
 
-// resolve reads the externals of p from reader.
-func (d *StreamDecoder) resolve(p *Pack, reader *codec.Reader, digest block.ID) error {
+// resolve reads the externals of p from reader. edited is nil unless p is compact.
+func (d *StreamDecoder) resolve(p *Pack, edited *Edited, reader *codec.Reader, digest block.ID) error {
 	var introduced []int
 	for index := 0; index < p.ExternalCount && reader.Err() == nil; {
 		distance := reader.Count(len(d.window.links))
@@ -202,17 +233,28 @@ func (d *StreamDecoder) resolve(p *Pack, reader *codec.Reader, digest block.ID) 
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	p.YieldIfLarge()
-	if err := p.ComputeHashes(new(block.Encoder)); err != nil {
-		return err
+	err := d.verifyBlocks(p, edited, digest)
+	if err != nil && edited != nil {
+		err = fmt.Errorf("%w: %w", ErrMissingBase, err)
 	}
-	if p.computeDigest() != digest {
-		return fmt.Errorf("%w: the blocks do not match the pack's digest", codec.ErrMalformed)
-	}
+	// A pack that fails keeps its numbers in the window, so that the stream can go on.
 	for _, tableIndex := range introduced {
 		d.window.push(p.GetLink(tableIndex))
 	}
-	return nil
+	return err
+}
+
+func (d *StreamDecoder) verifyBlocks(p *Pack, edited *Edited, digest block.ID) (err error) {
+	if edited != nil {
+		err = edited.restore(p, d.Bases)
+	} else {
+		p.YieldIfLarge()
+		err = p.ComputeHashes(new(block.Encoder))
+	}
+	if err == nil && p.computeDigest() != digest {
+		return fmt.Errorf("%w: the blocks do not match the pack's digest", codec.ErrMalformed)
+	}
+	return err
 }
 
 // ExternalBytes is the most that one parent outside a pack adds to its stream header.

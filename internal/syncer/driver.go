@@ -36,6 +36,9 @@ const (
 // getQueuedSize returns the share of maxQueuedPayloadBytes that m takes.
 func (m *Message) getQueuedSize() int64 {
 	switch f := m.fragment; {
+	case f != nil && f.Pack != nil && f.Pack.IsCompact:
+		// The bases of all queued packs are read together, so a long queue is cheaper.
+		return int64(min(f.Pack.HeldSize, maxQueuedPayloadBytes/2))
 	case f != nil && f.Pack != nil:
 		// Links take memory too, so a pack counts as full at least.
 		return int64(min(max(f.Pack.RawSize, pack.TargetBytes), maxQueuedPayloadBytes/2))
@@ -159,7 +162,7 @@ func (s *Session) readMessages(connection Connection, messages chan<- *Message, 
 		}
 		s.countQueuedFragment(m, 1)
 		_ = queuedBytes.Acquire(context.Background(), m.getQueuedSize()) // The handler drains every message.
-		if f := m.fragment; f != nil && f.Pack != nil && f.Pack.RawSize >= minPipelinedBytes {
+		if f := m.fragment; f != nil && f.Pack != nil && f.Pack.RawSize >= minPipelinedBytes && !f.Pack.NeedsStore {
 			go f.Pack.Resolve() //nolint:errcheck // The handler gets the same result.
 		}
 		messages <- m

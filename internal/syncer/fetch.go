@@ -8,6 +8,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/transfer"
@@ -54,6 +55,8 @@ func (s *Session) startFetch(now time.Time, exclusive, follow bool) {
 	request := &wire.Fetch{IsExclusive: exclusive, Follow: follow, Partials: r.partials.List(s.peer.Name)}
 	request.AcceptsSnapshot = s.acceptsSnapshot(now)
 	s.describeLegacyHorizon(request)
+	request.HasSkippedPacks, s.deltas.isSkipping = s.deltas.isSkipping, false
+	s.updateDeltas()
 	for _, link := range tips.Staged {
 		request.Have = append(request.Have, link.Hash.ID())
 	}
@@ -108,6 +111,7 @@ func (s *Session) handleFetchFragment(now time.Time, m *Message) (result store.I
 	r := s.replica
 	r.mutex.Lock()
 	phase, verifiedEnd, isRedundant := s.fetch.Phase(), s.legacy.getVerifiedEnd(), s.fetch.IsRedundant()
+	isSkipping := s.deltas.isSkipping
 	r.mutex.Unlock()
 	switch {
 	case phase == schedule.PhaseIdle:
@@ -117,8 +121,14 @@ func (s *Session) handleFetchFragment(now time.Time, m *Message) (result store.I
 	case m.fragment.Pack == nil:
 		return result, nil
 	}
-	p, err := m.resolvePack()
-	if err != nil {
+	p, err := s.resolvePack(m, isSkipping)
+	switch {
+	case isSkipping:
+		return result, nil
+	case errors.Is(err, pack.ErrMissingBase):
+		s.recordMissingBase(now, m.fragment.Pack.Len(), err)
+		return result, nil
+	case err != nil:
 		return result, err
 	}
 	if result, err = r.store.IngestAbove(verifiedEnd, p, s, now); err != nil {

@@ -52,8 +52,8 @@ func (s *Session) Decode(now time.Time, frame []byte) (m *Message, err error) {
 }
 
 // resolvePack returns the blocks of the pack that m completes, with their hashes.
-func (m *Message) resolvePack() (*pack.Pack, error) {
-	p, err := m.fragment.Pack.Resolve()
+func (s *Session) resolvePack(m *Message, isSkipped bool) (*pack.Pack, error) {
+	p, err := s.receiver.Resolve(m.fragment.Pack, isSkipped)
 	if err == nil {
 		m.hashes = p.Hashes()
 	}
@@ -77,6 +77,9 @@ func (m *Message) describe(nameID wire.IDNamer) string {
 		ids := make([]block.ID, len(m.hashes))
 		for i, hash := range m.hashes {
 			ids[i] = hash.ID()
+		}
+		if f.Pack.IsCompact {
+			return fmt.Sprintf("Pack bases=%d blocks=%s", len(f.Pack.Bases), wire.DescribeIDs(ids, nameID))
 		}
 		return "Pack blocks=" + wire.DescribeIDs(ids, nameID)
 	}

@@ -144,7 +144,7 @@ func (r *Replica) requestRepair(now time.Time, damagedPackCount int) {
 func (s *Session) handleRepairFragment(now time.Time, m *Message) (err error) {
 	var blocks *pack.Pack
 	if m.fragment.Pack != nil {
-		if blocks, err = m.resolvePack(); err != nil {
+		if blocks, err = s.resolvePack(m, false); err != nil {
 			return err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/transfer"
@@ -52,7 +53,9 @@ type Config struct {
 	RetentionBytes int64
 	// Synchronous reads blocks without goroutines or timeouts, for simulation.
 	Synchronous bool
-	Logger      *slog.Logger
+	// DictionaryEditBytes replaces pack.DictionaryEditBytes unless it is 0, for simulation.
+	DictionaryEditBytes int
+	Logger              *slog.Logger
 }
 
 // Replica is the sync state of one node.
@@ -62,8 +65,9 @@ type Replica struct {
 	logger    *slog.Logger
 	startedAt time.Time
 
-	server   *transfer.Server
-	partials *transfer.PartialSet
+	server       *transfer.Server
+	partials     *transfer.PartialSet
+	dictionaries pack.DictionarySet
 
 	totals totals
 	// withholdsState is set by SetFaults.
@@ -88,6 +92,7 @@ type Replica struct {
 	repair         repairClient
 	orphans        orphanState
 	carryover      carryover
+	deltaBackoff   deltaBackoff
 	gaps           gapTracker
 	waiters        []*blockWaiter
 	pruning        pruning
@@ -123,7 +128,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if r.logger == nil {
 		r.logger = slog.New(slog.DiscardHandler)
 	}
-	r.server = transfer.NewServer(transfer.Config{Store: r.store, IsRelay: config.IsRelay, Synchronous: config.Synchronous, Logger: r.logger})
+	r.server = transfer.NewServer(transfer.Config{Store: r.store, IsRelay: config.IsRelay, Synchronous: config.Synchronous, DictionaryEditBytes: config.DictionaryEditBytes, Logger: r.logger})
 	var err error
 	if r.partials, err = transfer.OpenPartialSet(config.FS, config.FS.PathJoin(config.Directory, "blocks")); err != nil {
 		return nil, err
@@ -237,6 +242,9 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 		}
 		s.evaluateOffer(now)
 		s.updateLag()
+		if s.fetch.Phase() != schedule.PhaseIdle {
+			s.updateDeltas()
+		}
 		s.checkConfirmation(now)
 		s.checkLegacyHorizon()
 		s.endRefusalBackoff(now)

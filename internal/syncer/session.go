@@ -82,6 +82,7 @@ type Session struct {
 	repair            repairSession
 	// sentForks are the forks that the peer has been told.
 	sentForks store.Forks
+	deltas    deltaSession
 }
 
 // AddSession starts the protocol on a new connection.
@@ -90,7 +91,8 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 		driver.Link = FrameLink{}
 	}
 	s := &Session{replica: r, peer: peer, driver: driver}
-	s.sender, s.receiver = r.server.NewSender(senderHost{s}, peer.Name, peer.IsRelay), transfer.NewReceiver(r.partials, peer.Name, r.logger)
+	s.sender, s.receiver = r.server.NewSender(senderHost{s}, peer.Name, peer.IsRelay), r.server.NewReceiver(r.partials, &r.dictionaries, peer.Name)
+	s.sender.SetHandshakeRoundTrip(driver.Link.GetHandshakeRoundTrip())
 	s.recordReceived(now)
 	s.recordActivity(now)
 	version1Mark := r.readVersion1Mark(peer.Name)
@@ -257,7 +259,7 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		err = s.handleDevices(now, m)
 	case *wire.DeviceSummary:
 		err = s.handleDeviceSummary(m)
-	case *wire.Fetch, *wire.Stop, *wire.Credit:
+	case *wire.Fetch, *wire.Stop, *wire.Credit, *wire.Deltas:
 		err = s.handleSendControl(now, m)
 	case *wire.Repair:
 		err = s.handleRepairRequest(m)
@@ -280,6 +282,8 @@ func (s *Session) handleSendControl(now time.Time, message wire.Message) error {
 	switch m := message.(type) {
 	case *wire.Credit:
 		return s.sender.HandleCredit(now, m)
+	case *wire.Deltas:
+		s.sender.HandleDeltas(m)
 	case *wire.Stop:
 		s.sender.HandleStop()
 	case *wire.Fetch:

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
@@ -31,15 +32,23 @@ type packCache struct {
 	sampler pack.Sampler
 
 	mutex   sync.Mutex
-	entries *simplelru.LRU[store.Range, *cachedPack]
+	entries *simplelru.LRU[packKey, *cachedPack]
 	size    int
 }
 
+type packKey struct {
+	positions    store.Range
+	isCompact    bool
+	dictionaryID block.ID
+}
+
 // cachedPack has the first positions of its range. shared is nil if one of them is unreadable.
+// If its key says so, it has instead the compact form of all of them, or nil.
 type cachedPack struct {
-	once   sync.Once
-	shared *pack.Shared
-	size   int
+	once    sync.Once
+	shared  *pack.Shared
+	compact *pack.Compact
+	size    int
 }
 
 func newPackCache(isRelay bool) *packCache {
@@ -48,26 +57,26 @@ func newPackCache(isRelay bool) *packCache {
 		maxCount = maxRelayPackCount
 	}
 	// NewLRU fails only for a size below 1.
-	c.entries, _ = simplelru.NewLRU(maxCount, func(_ store.Range, evicted *cachedPack) { c.size -= evicted.size })
+	c.entries, _ = simplelru.NewLRU(maxCount, func(_ packKey, evicted *cachedPack) { c.size -= evicted.size })
 	return c
 }
 
-func (c *packCache) getEntry(positions store.Range) *cachedPack {
+func (c *packCache) getEntry(key packKey) *cachedPack {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry, found := c.entries.Get(positions)
+	entry, found := c.entries.Get(key)
 	if !found {
 		entry = new(cachedPack)
-		c.entries.Add(positions, entry)
+		c.entries.Add(key, entry)
 	}
 	return entry
 }
 
 // addSize counts an entry that has been built, and evicts the least recently used ones above maxCacheBytes.
-func (c *packCache) addSize(positions store.Range, entry *cachedPack, size int) {
+func (c *packCache) addSize(key packKey, entry *cachedPack, size int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if current, _ := c.entries.Peek(positions); current != entry {
+	if current, _ := c.entries.Peek(key); current != entry {
 		return
 	}
 	entry.size = size
@@ -98,7 +107,7 @@ func (s *Server) takeSharedPack(p *packer, sizeLimit int, isFollowing bool) *pac
 	if positions.Len() == 0 {
 		return nil
 	}
-	entry := s.cache.getEntry(positions)
+	entry := s.cache.getEntry(packKey{positions: positions})
 	entry.once.Do(func() { s.buildSharedPack(entry, positions, isLive) })
 	if entry.shared == nil || estimateWireBytes(entry.shared.Pack) > sizeLimit {
 		return nil
@@ -148,5 +157,5 @@ func (s *Server) buildSharedPack(entry *cachedPack, positions store.Range, isLiv
 	// The decoded blocks are several times the size of what a stream needs.
 	shared.Pack = &pack.Pack{Table: built.Table, Dots: built.Dots, ExternalCount: built.ExternalCount, Links: built.Links, Payload: slices.Clone(built.Payload), HasChild: built.HasChild}
 	entry.shared = shared
-	s.cache.addSize(positions, entry, size)
+	s.cache.addSize(packKey{positions: positions}, entry, size)
 }

@@ -31,6 +31,8 @@ type control struct {
 	isStopRequested bool
 	answer          *wire.Answer
 	flow            flowControl
+	// deltas is nil unless the peer accepts compact packs.
+	deltas *wire.Deltas
 	// echo lists blocks that the peer sent or wrote, which must not go back to it.
 	echo []store.Range
 	// The peer may have any block below claimRequiredEnd, so a follow claims those before it pushes them.
@@ -60,6 +62,15 @@ func (c *control) HandleStop() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isStopRequested = c.status.IsActive
+}
+
+// HandleDeltas takes the peer's permission for compact packs, or its withdrawal.
+func (c *control) HandleDeltas(deltas *wire.Deltas) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.deltas = nil; deltas.IsAccepted {
+		c.deltas = deltas
+	}
 }
 
 // HandleAnswer takes the answer to Host.SendQuery.
@@ -152,6 +163,7 @@ func (c *control) subtractEcho(ranges []store.Range, end uint64) []store.Range {
 
 // inputs is what one Step takes from control.
 type inputs struct {
+	deltas           *wire.Deltas
 	request          *wire.Fetch
 	isStopRequested  bool
 	answer           *wire.Answer
@@ -161,7 +173,7 @@ type inputs struct {
 func (c *control) takeInputs(takesRequest bool) inputs {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	taken := inputs{isStopRequested: c.isStopRequested, answer: c.answer, claimRequiredEnd: c.claimRequiredEnd}
+	taken := inputs{isStopRequested: c.isStopRequested, answer: c.answer, deltas: c.deltas, claimRequiredEnd: c.claimRequiredEnd}
 	c.answer = nil
 	if takesRequest {
 		taken.request, c.request = c.request, nil

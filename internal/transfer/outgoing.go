@@ -68,25 +68,18 @@ func (o *outgoingPack) takeFrame() []byte {
 	return wire.Encode(start)
 }
 
-// startPack consumes the next pending positions, and reports those that cannot be read.
-func (d *Sender) startPack() (err error) {
+// buildPack consumes the next pending positions, and reports those that cannot be read. built.Pack may be nil.
+func (d *Sender) buildPack() (built *pack.Shared, hasGaps bool, err error) {
 	p, sizeLimit := &d.fetch.packer, d.GetSizeLimit()
-	built := d.server.takeSharedPack(p, sizeLimit, d.phase == PhaseFollowing)
-	if built == nil {
+	if built = d.server.takeSharedPack(p, sizeLimit, d.phase == PhaseFollowing); built == nil {
 		built = new(pack.Shared)
 		d.runThrottled(d.server.config.Store.View().End-p.pending[0].First, func() { built.Pack, err = p.takePack(sizeLimit) })
-		if err != nil {
-			return err
-		}
 	}
-	if len(p.gaps) > 0 {
+	if hasGaps = len(p.gaps) > 0; hasGaps {
 		d.host.Queue(&wire.Gaps{Refs: p.gaps})
 		p.gaps = nil
 	}
-	if built.Pack != nil {
-		d.current = d.encodePack(built, d.fetch.request.Partials)
-	}
-	return nil
+	return built, hasGaps, err
 }
 
 func (d *Sender) encodePack(built *pack.Shared, partials []wire.Partial) *outgoingPack {
@@ -107,6 +100,7 @@ func (d *Sender) StartRepair(request *wire.Repair) {
 	}
 	if builder.Len() > 0 {
 		if built, err := builder.Build(); err == nil {
+			d.encoder.Forget() // The peer may be skipping the packs of its fetch.
 			d.current = d.encodePack(&pack.Shared{Pack: built}, request.Partials)
 			d.current.start.IsRepair = true
 			return

@@ -41,7 +41,7 @@ func getPurpose(start *wire.PackStart) Purpose {
 type Fragment struct {
 	FrameSize uint64
 	Purpose   Purpose
-	// Pack is decompressed, and not yet hashed. The packs of a connection must all be resolved, in order.
+	// Pack is decompressed, and not yet hashed. The packs of a connection must all go to Receiver.Resolve, in order.
 	Pack *pack.Incoming
 	// Chunk is still encoded.
 	Chunk []byte
@@ -57,6 +57,7 @@ type Receiver struct {
 	assembly      *assembly
 	decoder       pack.StreamDecoder
 	consumedBytes uint64
+	bases         baseReader
 }
 
 // assembly is a pack that has partly arrived.
@@ -69,9 +70,21 @@ type assembly struct {
 	savedAt   time.Time
 }
 
-// NewReceiver returns the receiver of a new connection.
-func NewReceiver(partials *PartialSet, peerName string, logger *slog.Logger) *Receiver {
-	return &Receiver{partials: partials, peerName: peerName, logger: logger}
+// NewReceiver returns the receiver of a new connection. All receivers of a node share partials and dictionaries.
+func (s *Server) NewReceiver(partials *PartialSet, dictionaries *pack.DictionarySet, peerName string) *Receiver {
+	r := &Receiver{partials: partials, peerName: peerName, logger: s.config.Logger, bases: baseReader{store: s.config.Store}}
+	r.decoder.Bases, r.decoder.Dictionaries = &r.bases, dictionaries
+	return r
+}
+
+// Resolve is incoming.Resolve for the goroutine that calls Consume, once the earlier packs are stored.
+// isSkipped says that the caller drops the result, so that no base need be read.
+func (r *Receiver) Resolve(incoming *pack.Incoming, isSkipped bool) (*pack.Pack, error) {
+	if incoming.IsCompact {
+		r.bases.startPack(isSkipped)
+		defer r.bases.finishPack()
+	}
+	return incoming.Resolve()
 }
 
 // Decode parses a frame into a control message or a fragment. It may run ahead of Consume, on one other goroutine.
@@ -97,7 +110,9 @@ func (r *Receiver) Decode(now time.Time, frame []byte) (wire.Message, *Fragment,
 	if isComplete && fragment.Purpose == PurposeSnapshot {
 		fragment.Chunk = a.payload
 	} else if isComplete {
-		fragment.Pack, err = r.decoder.Parse(a.header, a.payload)
+		if fragment.Pack, err = r.decoder.Parse(a.header, a.payload); err == nil && fragment.Pack.IsCompact {
+			r.bases.enqueue(fragment.Pack)
+		}
 	}
 	return nil, fragment, err
 }

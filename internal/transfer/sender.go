@@ -74,6 +74,7 @@ type Sender struct {
 	isThrottled bool
 
 	encoder pack.StreamEncoder
+	compact compactStream
 	// current is the pack whose fragments are being sent, or nil.
 	current *outgoingPack
 	// lastDiscovery led to the blocks that a plan queued last. It is nil after a short one.
@@ -97,6 +98,7 @@ type servedFetch struct {
 	// cursor follows the last position that was given to packer or skipped.
 	cursor uint64
 	packer packer
+	edits  editQueue
 	// claimed lists the positions of the open claim.
 	claimed []uint64
 	// unclaimed follows the node's own writes in packer, and is claimed once those are sent.
@@ -126,6 +128,9 @@ func (d *Sender) Step(now time.Time) (more bool, err error) {
 	taken := d.takeInputs(!conditions.DefersRequest)
 	if taken.request != nil {
 		d.phase, d.fetch = PhaseStarting, servedFetch{request: taken.request, packer: packer{server: d.server}}
+		if taken.request.HasSkippedPacks {
+			d.encoder.Forget()
+		}
 	}
 	switch {
 	case d.phase == PhaseIdle:
@@ -138,7 +143,7 @@ func (d *Sender) Step(now time.Time) (more bool, err error) {
 	case taken.isStopRequested, len(f.packer.pending) > 0 && f.packer.isAtHole():
 		d.endFetch(wire.EndDone)
 	case len(f.packer.pending) > 0:
-		return true, d.startPack()
+		return true, d.startPack(now, taken.deltas)
 	case len(f.unclaimed) > 0:
 		f.packer.pending, f.unclaimed = f.unclaimed, nil
 		d.claimPending(conditions.IsUpstream)

@@ -22,7 +22,9 @@ type Config struct {
 	IsRelay bool
 	// Synchronous reads blocks without goroutines or timeouts, for simulation.
 	Synchronous bool
-	Logger      *slog.Logger
+	// DictionaryEditBytes replaces pack.DictionaryEditBytes unless it is 0, for simulation.
+	DictionaryEditBytes int
+	Logger              *slog.Logger
 }
 
 // Server has what the senders of one node share. It is safe for concurrent use.
@@ -32,6 +34,9 @@ type Server struct {
 	// faults wraps reader, or is nil.
 	faults atomic.Pointer[faultReader]
 	cache  *packCache
+	edits  editCache
+	// compactCount counts the compact packs that have been encoded.
+	compactCount atomic.Uint64
 	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
 	bulkSlots chan struct{}
 }
@@ -42,15 +47,20 @@ func NewServer(config Config) *Server {
 		config:    config,
 		reader:    storeReader{config.Store, &timeoutRunner{isSynchronous: config.Synchronous, hung: make(map[any]struct{})}},
 		cache:     newPackCache(config.IsRelay),
+		edits:     editCache{bulkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))},
 		bulkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
 
-// Close waits for the reads that are past their timeout. No sender may be running.
+// Close waits for the reads that are past their timeout, and for the edit jobs. No sender may be running.
 func (s *Server) Close() {
 	s.SetFaults(nil, false)
 	s.reader.runner.reads.Wait()
+	s.edits.workers.Wait()
 }
+
+// CountCompactPacks returns how many packs have been encoded with edits, for any number of peers each.
+func (s *Server) CountCompactPacks() uint64 { return s.compactCount.Load() }
 
 // AcquireBulkSlot waits for one of the slots that limit the parallel bulk work.
 func (s *Server) AcquireBulkSlot() (release func()) {

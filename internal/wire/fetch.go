@@ -8,12 +8,13 @@ import (
 
 // Limits of the messages in this file.
 const (
-	MaxHaveCount    = 256
-	MaxMissingCount = 1024
-	MaxGapCount     = 256
-	MaxPartialCount = 4
-	MaxRepairIDs    = 128
-	MaxHorizonHeads = 1024
+	MaxHaveCount       = 256
+	MaxMissingCount    = 1024
+	MaxGapCount        = 256
+	MaxPartialCount    = 4
+	MaxDictionaryCount = 16
+	MaxRepairIDs       = 128
+	MaxHorizonHeads    = 1024
 )
 
 // Fetch requests the blocks that its sender lacks. The peer replies with packs, Gaps and
@@ -34,6 +35,8 @@ type Fetch struct {
 	LegacyHorizonEnd uint64
 	// AcceptsSnapshot allows EndSnapshot.
 	AcceptsSnapshot bool
+	// HasSkippedPacks says that the sender has not hashed the last packs of this connection, so later ones must introduce their parents again.
+	HasSkippedPacks bool
 }
 
 func (m *Fetch) listFields() []field {
@@ -47,6 +50,7 @@ func (m *Fetch) listFields() []field {
 		{7, "legacy-horizon", makeRefs(&m.LegacyHorizon, MaxHorizonHeads)},
 		{8, "legacy-horizon-end", makeUint(&m.LegacyHorizonEnd)},
 		{9, "accepts-snapshot", makeBool(&m.AcceptsSnapshot)},
+		{15, "skipped-packs", makeBool(&m.HasSkippedPacks)},
 	}
 }
 
@@ -58,6 +62,16 @@ type Partial struct {
 
 func (p *Partial) listFields() []field {
 	return []field{{1, "digest", makeID(&p.Digest)}, {2, "size", makeBoundedUint(&p.Size, MaxPayloadBytes)}}
+}
+
+// Deltas says, until the next one, whether its sender accepts compact packs, and which dictionaries it holds for them.
+type Deltas struct {
+	IsAccepted   bool
+	Dictionaries []block.ID
+}
+
+func (m *Deltas) listFields() []field {
+	return []field{{1, "accepted", makeBool(&m.IsAccepted)}, {2, "dictionaries", makeIDs(&m.Dictionaries, MaxDictionaryCount)}}
 }
 
 // Stop asks the peer to send End after the current pack.

@@ -48,6 +48,7 @@ var messageTypes = [256]Message{
 	29: new(SnapshotClose),
 	30: new(Forks),
 	31: new(SnapshotResumed),
+	36: new(Deltas),
 	40: new(Mark),
 	41: new(Devices),
 	42: new(DeviceSummary),

@@ -135,7 +135,7 @@ type orderQueue []*order
 func (q *orderQueue) Len() int           { return len(*q) }
 func (q *orderQueue) Less(i, j int) bool { return (*q)[i].nextTime < (*q)[j].nextTime }
 func (q *orderQueue) Swap(i, j int)      { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
-func (q *orderQueue) Push(item any)      { *q = append(*q, item.(*order)) } //nolint:errcheck,forcetypeassert // Only orders are pushed.
+func (q *orderQueue) Push(item any)      { *q = append(*q, item.(*order)) } //nolint:forcetypeassert // Only orders are pushed.
 
 func (q *orderQueue) Pop() any {
 	*q = (*q)[:len(*q)-1]

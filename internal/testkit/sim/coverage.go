@@ -36,6 +36,8 @@ const (
 	countByteLimitCut       = "connection cut at 50 kB"
 	countStaging            = "staging"
 	countPrune              = "prune"
+	countCompactPack        = "pack with edited values"
+	countMissingBase        = "pack fetched again for a missing base"
 	countSnapshot           = "snapshot"
 )
 
@@ -53,7 +55,7 @@ func listCountNames() []string {
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
 		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countFork, countHiddenFork, countLostBlock, countDestroyedWrite, countLastingFullDisk, countSmallDiskPrune,
 		countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
-		countDownloadCorruption, countReadError, countRebuild,
+		countDownloadCorruption, countReadError, countRebuild, countCompactPack, countMissingBase,
 	}
 	for index, first := range nodeKinds {
 		for _, second := range nodeKinds[index:] {
@@ -64,6 +66,13 @@ func listCountNames() []string {
 		names = append(names, f.name)
 	}
 	return append(names, slices.Sorted(maps.Keys(lengthLimits))...)
+}
+
+// countDeltas counts the use of edits by a process that ends.
+func (p *process) countDeltas() {
+	compactPackCount, missingBaseCount := p.replica.CountDeltas()
+	p.node.world.counts[countCompactPack] += int(compactPackCount)
+	p.node.world.counts[countMissingBase] += int(missingBaseCount)
 }
 
 // countChanges counts what happened between two views of one process. previous is nil at its start.

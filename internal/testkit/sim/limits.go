@@ -17,6 +17,7 @@ const (
 	// maxFragmentBytes is 8 KiB of a pack, and the header of its first fragment.
 	maxFragmentBytes     = 9 << 10
 	maxTabletCachedPacks = 32
+	maxEditCacheBytes    = 64 << 20
 )
 
 // lengthLimits holds at all times. A run of many seeds fails if it never finds one of these fields.
@@ -121,6 +122,14 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 		if value.FieldByName("entries").Elem().FieldByName("items").Len() > 1 {
 			c.checkSize(typeName, int(value.FieldByName("size").Int()), options.CacheBytes)
 		}
+	case typeName == "transfer.editCache":
+		c.checkSize(typeName, int(value.FieldByName("newerBytes").Int()), maxEditCacheBytes)
+		c.checkSize(typeName, int(value.FieldByName("sampleBytes").Int()), dictionaryEditBytes)
+		c.visitValue(value.FieldByName("jobs"), typeName+".jobs")
+	case typeName == "pack.DictionarySet":
+		c.checkSize(typeName, value.FieldByName("held").Len(), pack.MaxHeldDictionaries)
+	case typeName == "pack.Dictionary", typeName == "pack.Compact":
+		// A dictionary has a fixed size, and a compact pack is smaller than the pack.
 	case strings.HasPrefix(typeName, "simplelru.LRU"):
 		c.checkLength(value.FieldByName("items"), name)
 	case typeName == "pack.Pack", typeName == "mergelog.Pack", typeName == "index.DB", !strings.Contains(structType.PkgPath(), "/dagkv/"):

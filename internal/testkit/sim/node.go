@@ -233,7 +233,8 @@ func (p *process) startReplica() (err error) {
 		Name: n.name, IsRelay: n.isRelay, Store: p.store, FS: p.disk, Directory: transferDirectory,
 		RunID: w.random.Uint64(), ExpectsInbound: n.isRelay, Synchronous: true, Logger: n.makeLogger(),
 		SnapshotMinBytes: n.snapshotMinBytes, RetentionBytes: n.retentionBytes,
-		ForceReady: defect.IsEnabled(defect.ServeWithoutContact),
+		DictionaryEditBytes: dictionaryEditBytes,
+		ForceReady:          defect.IsEnabled(defect.ServeWithoutContact),
 	})
 	if err == nil {
 		p.replica.SetLostBlocks(n.withheld)
@@ -397,6 +398,7 @@ func (p *process) closeStore() {
 	p.hasCrashed = true
 	p.node.world.recordLog(p.node)
 	if p.replica != nil {
+		p.countDeltas()
 		p.replica.Close()
 	}
 	if p.store != nil {

@@ -6,10 +6,25 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
+
+const (
+	maxDocumentBytes = 200
+	// dictionaryEditBytes lets a relay train its dictionary within a run.
+	dictionaryEditBytes = 8 << 10
+)
+
+// formatDocument makes random bytes start like JSON that has much in common with the other values of key, so that relays send them as edits.
+func formatDocument(value, key []byte) {
+	if len(value) > 0 {
+		copy(value, fmt.Sprintf(`{"count":%d,"key":%q,"digest":"%x","data":"`, value[0], key, xxhash.Sum64(key)))
+	}
+}
 
 // drawOperations returns one to three operations on distinct keys. Keys with low numbers are drawn most often.
 func (s *scenario) drawOperations(valueBytes int) []store.Operation {
@@ -24,6 +39,9 @@ func (s *scenario) drawOperations(valueBytes int) []store.Operation {
 			operation.Value = make([]byte, s.drawInt(valueBytes/2, valueBytes))
 			for i := range operation.Value {
 				operation.Value[i] = byte(s.random.Uint32())
+			}
+			if valueBytes <= maxDocumentBytes && key[len(key)-1] != '1' {
+				formatDocument(operation.Value, key)
 			}
 		}
 		operations = append(operations, operation)

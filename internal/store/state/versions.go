@@ -1,0 +1,142 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// KeyVersion names one write, which may have been superseded.
+type KeyVersion struct {
+	Key     []byte
+	Version block.Version
+}
+
+// FindCommittedVersions is FindVersions including the commits that are not yet durable.
+func (d *DB) FindCommittedVersions(key []byte) ([]Entry, error) {
+	d.acquireReadSlot()
+	defer d.releaseReadSlot()
+	return d.findVersions(key, func() uint64 { return math.MaxUint64 })
+}
+
+// VisitValues calls visit, in any order, with the index and the value of each of versions that it can read, until visit
+// returns false. A superseded value is there until the log is pruned. It reads the index in key order, and then each log pack once.
+func (d *DB) VisitValues(versions []KeyVersion, visit func(index int, value []byte) bool) {
+	remaining := make([]int, 0, len(versions))
+	if !d.visitCopiedValues(versions, visit, &remaining) {
+		return
+	}
+	var source *mergelog.Pack
+	for _, located := range d.locateVersions(versions, remaining) {
+		if source == nil || !source.Range().Contains(located.position) {
+			if source = d.readPackOnce(located.position); source == nil {
+				continue
+			}
+		}
+		if operation := findOperation(source, located.position, versions[located.index]); operation != nil && !operation.Deleted && !visit(located.index, operation.Value) {
+			return
+		}
+	}
+}
+
+// visitCopiedValues adds the indexes of the values that the index lacks to remaining.
+func (d *DB) visitCopiedValues(versions []KeyVersion, visit func(index int, value []byte) bool, remaining *[]int) (more bool) {
+	iterator, err := d.index.NewIterator([]byte{keyspace.Value})
+	if err != nil {
+		return false
+	}
+	defer iterator.Close() //nolint:errcheck // A value that cannot be read is skipped.
+	var name []byte
+	for _, index := range sortByKey(0, len(versions), func(index uint32) []byte { return versions[index].Key }) {
+		version := versions[index]
+		name = keyspace.AppendVersionKey(name[:0], keyspace.Value, version.Key, version.Version)
+		if !iterator.SeekPrefixGE(name) || !bytes.Equal(iterator.Key(), name) {
+			*remaining = append(*remaining, int(index))
+		} else if !visit(int(index), decodeContent(iterator.Value()).Value) {
+			return false
+		}
+	}
+	return true
+}
+
+type locatedVersion struct {
+	index    int
+	position uint64
+}
+
+// locateVersions finds the blocks of the versions at indexes by their hash prefixes, and returns them in log order.
+func (d *DB) locateVersions(versions []KeyVersion, indexes []int) (located []locatedVersion) {
+	indexes = slices.DeleteFunc(indexes, func(index int) bool {
+		position, found := d.findRecentPosition(versions[index].Version.HashPrefix)
+		if found {
+			located = append(located, locatedVersion{index, position})
+		}
+		return found
+	})
+	if iterator, err := d.index.NewIterator([]byte{keyspace.Position}); err == nil {
+		defer iterator.Close() //nolint:errcheck // A value that cannot be read is skipped.
+		slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(versions[a].Version.HashPrefix, versions[b].Version.HashPrefix) })
+		for _, index := range indexes {
+			prefix := binary.BigEndian.AppendUint64([]byte{keyspace.Position}, versions[index].Version.HashPrefix)
+			if iterator.SeekGE(prefix) && bytes.HasPrefix(iterator.Key(), prefix) {
+				located = append(located, locatedVersion{index, codec.NewReader(iterator.Value()).Uint()})
+			}
+		}
+	}
+	slices.SortFunc(located, func(a, b locatedVersion) int { return cmp.Compare(a.position, b.position) })
+	return located
+}
+
+func (d *DB) findRecentPosition(hashPrefix uint64) (position uint64, found bool) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for _, table := range []*Memtable{d.active, d.frozen} {
+		if table == nil {
+			continue
+		}
+		if index := table.hashSlots.find(hashCheck(hashPrefix), func(index int) bool { return table.hashBlock(index) == hashPrefix }); index >= 0 {
+			return table.base + uint64(index), true
+		}
+	}
+	return 0, false
+}
+
+// readPackOnce returns the decoded pack that contains position, or nil. It keeps the pack out of the cache, which a batch would empty.
+func (d *DB) readPackOnce(position uint64) *mergelog.Pack {
+	d.logReadSlots <- struct{}{}
+	defer func() { <-d.logReadSlots }()
+	source, err := d.log.ReadPack(position, mergelog.DecodePayload)
+	if err != nil || source.DecodeValues() != nil {
+		return nil
+	}
+	return source
+}
+
+// findOperation returns the operation that wrote version, if that is in the block at position.
+func findOperation(source *mergelog.Pack, position uint64, version KeyVersion) *block.Operation {
+	written := &source.Blocks[position-source.First]
+	index, found := slices.BinarySearchFunc(written.Operations, version.Key, func(operation block.Operation, key []byte) int { return bytes.Compare(operation.Key, key) })
+	if !found || written.GetVersion(index, &source.Hashes()[position-source.First]) != version.Version {
+		return nil
+	}
+	return &written.Operations[index]
+}
+
+// ListSuperseded returns what version has superseded, or nothing if its block cannot be read.
+func (d *DB) ListSuperseded(version KeyVersion) []block.Version {
+	for _, located := range d.locateVersions([]KeyVersion{version}, []int{0}) {
+		if source := d.readPackOnce(located.position); source != nil {
+			if operation := findOperation(source, located.position, version); operation != nil {
+				return operation.Supersedes
+			}
+		}
+	}
+	return nil
+}

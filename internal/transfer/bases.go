@@ -1,0 +1,142 @@
+package transfer
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const (
+	// maxBaseBytes limits the values that a receiver holds for the packs in its queue.
+	maxBaseBytes = 8 << 20
+	// maxSearchedVersions limits the search for a base that is no longer live.
+	maxSearchedVersions = 32
+)
+
+// baseReader is the pack.BaseSource of a Receiver. It reads the bases of all queued packs together, which costs a
+// fraction of single reads. So the further a receiver falls behind its link, the larger and cheaper its batches get.
+type baseReader struct {
+	store *store.Store
+
+	// mutex guards queued, which has the compact packs that are in no batch yet.
+	mutex  sync.Mutex
+	queued []*pack.Incoming
+
+	// batch has the bases of batchPacks. heldBytes is the size of their values.
+	batch      map[pack.BaseRef]*heldBase
+	batchPacks []*pack.Incoming
+	heldBytes  int
+}
+
+// heldBase has a nil Value until it is known.
+type heldBase struct {
+	pack.Base
+	useCount int
+}
+
+func (r *baseReader) enqueue(incoming *pack.Incoming) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.queued = append(r.queued, incoming)
+}
+
+// startPack precedes the resolution of the next compact pack, and finishPack follows it. A skipped pack reads nothing.
+func (r *baseReader) startPack(isSkipped bool) {
+	if len(r.batchPacks) > 0 {
+		return
+	}
+	r.mutex.Lock()
+	count, size := 1, r.queued[0].RawSize
+	for ; count < len(r.queued) && size+r.queued[count].RawSize <= maxBaseBytes && !isSkipped; count++ {
+		size += r.queued[count].RawSize
+	}
+	r.batchPacks = slices.Clone(r.queued[:count])
+	r.queued = slices.Delete(r.queued, 0, count)
+	r.mutex.Unlock()
+	if !isSkipped {
+		r.readBatch()
+	}
+}
+
+func (r *baseReader) finishPack() {
+	if r.batchPacks = slices.Delete(r.batchPacks, 0, 1); len(r.batchPacks) == 0 {
+		r.batch, r.heldBytes = nil, 0
+	}
+}
+
+// readBatch reads the bases that are live. Most others are values of the batch itself.
+func (r *baseReader) readBatch() {
+	r.batch = make(map[pack.BaseRef]*heldBase)
+	var refs []pack.BaseRef
+	for _, incoming := range r.batchPacks {
+		for _, ref := range incoming.Bases {
+			if r.batch[ref] == nil {
+				r.batch[ref], refs = new(heldBase), append(refs, ref)
+			}
+			r.batch[ref].useCount++
+		}
+	}
+	slices.SortFunc(refs, func(a, b pack.BaseRef) int { return strings.Compare(a.Key, b.Key) })
+	var versions []store.KeyVersion
+	for _, ref := range refs {
+		key := []byte(ref.Key)
+		entries, _ := r.store.FindCommittedVersions(key) // The base is then missing.
+		if index := slices.IndexFunc(entries, func(entry store.Entry) bool { return pack.GetSelector(entry.Version) == ref.Selector }); index >= 0 {
+			versions = append(versions, store.KeyVersion{Key: key, Version: entries[index].Version})
+		}
+	}
+	r.store.VisitValues(versions, func(index int, value []byte) bool {
+		if r.heldBytes < maxBaseBytes {
+			r.OfferBase(versions[index].Key, pack.Base{Version: versions[index].Version, Value: value})
+		}
+		return r.heldBytes < maxBaseBytes
+	})
+}
+
+func (r *baseReader) OfferBase(key []byte, base pack.Base) {
+	if held := r.batch[pack.BaseRef{Key: string(key), Selector: pack.GetSelector(base.Version)}]; held != nil && held.useCount > 0 {
+		r.heldBytes += len(base.Value) - len(held.Value)
+		held.Base = pack.Base{Version: base.Version, Value: bytes.Clone(base.Value)}
+	}
+}
+
+func (r *baseReader) TakeBase(ref pack.BaseRef) (base pack.Base, found bool) {
+	held := r.batch[ref]
+	if held == nil {
+		return base, false
+	}
+	base = held.Base
+	if held.useCount--; held.useCount == 0 {
+		held.Base, r.heldBytes = pack.Base{}, r.heldBytes-len(base.Value)
+	}
+	if base.Value != nil {
+		return base, true
+	}
+	return r.searchBase(ref)
+}
+
+// searchBase also finds a version that this node has superseded already, as with an edit that the sender had not received.
+func (r *baseReader) searchBase(ref pack.BaseRef) (base pack.Base, found bool) {
+	key := []byte(ref.Key)
+	entries, _ := r.store.FindCommittedVersions(key) // The base is then missing.
+	var candidates []block.Version
+	for _, entry := range entries {
+		candidates = append(candidates, entry.Version)
+	}
+	isSelected := func(version block.Version) bool { return pack.GetSelector(version) == ref.Selector }
+	for index := 0; index < min(len(candidates), maxSearchedVersions) && !slices.ContainsFunc(candidates, isSelected); index++ {
+		candidates = append(candidates, r.store.ListSuperseded(store.KeyVersion{Key: key, Version: candidates[index]})...)
+	}
+	if index := slices.IndexFunc(candidates, isSelected); index >= 0 {
+		r.store.VisitValues([]store.KeyVersion{{Key: key, Version: candidates[index]}}, func(_ int, value []byte) bool {
+			base, found = pack.Base{Version: candidates[index], Value: bytes.Clone(value)}, true
+			return false
+		})
+	}
+	return base, found
+}

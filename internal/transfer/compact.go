@@ -1,0 +1,212 @@
+package transfer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+const (
+	// The edit jobs of a catch-up grow fourfold from the first to the largest, which reads its bases most cheaply.
+	firstEditJobBlocks, maxEditJobBlocks = 256, 16384
+	// editPollTimeout is the longest that a step, and a live pack, waits for edits. A catch-up waits for up to maxEditPollCount steps.
+	editPollTimeout  = 100 * time.Millisecond
+	maxEditPollCount = 50
+	// The blocks after a gap may be staged, and are then no bases. A peer reports that within gapReportDelay of receiving them.
+	gapReportDelay = 3 * time.Second
+)
+
+// compactStream is what a Sender keeps across fetches to send compact packs.
+type compactStream struct {
+	choice             encodingChoice
+	handshakeRoundTrip time.Duration
+	// plainUntil follows a gap.
+	plainUntil time.Time
+	// untrainedBytes have been sent without the node's dictionary. It is sent once they equal its size, so a short connection never pays for it.
+	untrainedBytes int
+}
+
+// editQueue has the jobs for a fetch's next pending blocks, in log order. The second runs while the packs of the first are sent.
+type editQueue struct {
+	jobs      []*editJob
+	jobSize   uint64
+	pollCount int
+}
+
+// SetHandshakeRoundTrip gives a new sender an estimate of the round trip, until it has a sample.
+func (d *Sender) SetHandshakeRoundTrip(roundTrip time.Duration) {
+	d.compact.handshakeRoundTrip = roundTrip
+}
+
+// startPack starts a pack of the next pending positions, unless it must wait. It uses edits if deltas is not nil and they pay off.
+func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
+	f, choice := &d.fetch, &d.compact.choice
+	pending, pendingCount := slices.Clone(f.packer.pending), countPositions(f.packer.pending)
+	if f.plan != nil {
+		pendingCount += f.plan.End() - min(f.plan.End(), f.cursor)
+	}
+	isLive := choice.isLive(now, pendingCount)
+	var job *editJob
+	roundTrip := cmp.Or(d.MinRoundTrip(), d.compact.handshakeRoundTrip)
+	if deltas != nil && !now.Before(d.compact.plainUntil) && (isLive || choice.usesEdits(now, roundTrip, pendingCount)) {
+		var isWaiting bool
+		if job, isWaiting = d.awaitEdits(now, isLive); isWaiting {
+			return nil
+		}
+	}
+	// The pack ends with the job.
+	end := pending[len(pending)-1].End
+	if job != nil {
+		end = job.positions.End
+		f.packer.pending = subtractRanges(pending, []store.Range{{First: end, End: f.cursor}})
+	}
+	built, hasGaps, err := d.buildPack()
+	if len(f.packer.pending) > 0 {
+		end = f.packer.pending[0].First
+	}
+	f.packer.pending = subtractRanges(pending, []store.Range{{End: end}})
+	if hasGaps {
+		d.compact.plainUntil = now.Add(gapReportDelay + 2*roundTrip)
+	}
+	if err != nil || built.Pack == nil {
+		return err
+	}
+	itemBytes := 0
+	if job != nil && !hasGaps {
+		itemBytes = d.startCompactPack(built.Pack, subtractRanges(pending, f.packer.pending), deltas.Dictionaries)
+	}
+	if itemBytes == 0 {
+		d.current = d.encodePack(built, f.request.Partials)
+	}
+	if isLive {
+		choice.recordLivePack(built.Len())
+	} else {
+		choice.recordBacklogPack(built.Len(), len(built.Payload)+len(built.Links), itemBytes)
+	}
+	return nil
+}
+
+func countPositions(ranges []store.Range) (count uint64) {
+	for _, positions := range ranges {
+		count += positions.Len()
+	}
+	return count
+}
+
+// awaitEdits returns the finished job of the next pending block, or nil if the pack goes without edits.
+func (d *Sender) awaitEdits(now time.Time, isLive bool) (job *editJob, isWaiting bool) {
+	f, queue := &d.fetch, &d.fetch.edits
+	if d.queueEditJobs(isLive); len(queue.jobs) == 0 {
+		return nil, false
+	}
+	job = queue.jobs[0]
+	select {
+	case <-job.done:
+		queue.pollCount = 0
+		return job, false
+	default:
+	}
+	if queue.pollCount >= maxEditPollCount {
+		return nil, false
+	}
+	select {
+	case <-job.done:
+		return job, false
+	case <-time.After(editPollTimeout):
+	}
+	if queue.pollCount++; job.isBulk && now.Sub(f.lastWorking) >= WorkingInterval {
+		f.lastWorking = now
+		d.host.Queue(&wire.Working{})
+	}
+	return nil, job.isBulk
+}
+
+func (d *Sender) queueEditJobs(isLive bool) {
+	queue, pending := &d.fetch.edits, d.fetch.packer.pending
+	first, end := pending[0].First, pending[len(pending)-1].End
+	queue.jobs = slices.DeleteFunc(queue.jobs, func(job *editJob) bool { return job.positions.End <= first })
+	if len(queue.jobs) > 0 && queue.jobs[0].positions.First > first {
+		queue.jobs = nil
+	}
+	for len(queue.jobs) < 2 {
+		if len(queue.jobs) > 0 {
+			first = queue.jobs[0].positions.End
+		}
+		if first >= end {
+			return
+		}
+		size := uint64(maxLiveBurstBlocks)
+		if !isLive {
+			queue.jobSize = min(max(4*queue.jobSize, firstEditJobBlocks), maxEditJobBlocks)
+			size = queue.jobSize + (backlogAlignment-first%backlogAlignment)%backlogAlignment
+		}
+		job := d.server.startEditJob(store.Range{First: first, End: min(end, first+size)}, !isLive)
+		if job == nil {
+			return
+		}
+		queue.jobs = append(queue.jobs, job)
+	}
+}
+
+// startCompactPack starts p, which has the blocks at positions, if its compact form is smaller. It returns Compact.ItemBytes, or else 0.
+func (d *Sender) startCompactPack(p *pack.Pack, positions []store.Range, heldDictionaries []block.ID) int {
+	// Only a payload that every sender would produce can be resumed.
+	if p.Len() == 1 && len(p.Payload) > FragmentBytes {
+		return 0
+	}
+	stream, dictionary := &d.compact, d.server.edits.getDictionary()
+	isHeld := dictionary != nil && (d.encoder.HasDictionary(dictionary) || slices.Contains(heldDictionaries, dictionary.ID))
+	if dictionary != nil && !isHeld && stream.untrainedBytes < dictionary.WireSize() {
+		dictionary = nil
+	}
+	compact := d.server.getCompactPack(p, positions, dictionary)
+	if compact == nil {
+		return 0
+	}
+	if stream.untrainedBytes += len(compact.Payload); dictionary != nil {
+		stream.untrainedBytes = 0
+	}
+	d.reportPrunedParents(p)
+	d.current = newOutgoing(d.encoder.AppendCompactHeader(nil, p, compact, isHeld), compact.Payload, false, nil)
+	return compact.ItemBytes
+}
+
+// getCompactPack encodes a range of the log once for all peers. It returns nil if p has no smaller form.
+func (s *Server) getCompactPack(p *pack.Pack, positions []store.Range, dictionary *pack.Dictionary) *pack.Compact {
+	if len(positions) > 1 {
+		return s.encodeCompactPack(p, positions, dictionary)
+	}
+	key := packKey{positions: positions[0], isCompact: true, dictionaryID: cmp.Or(dictionary, new(pack.Dictionary)).ID}
+	entry := s.cache.getEntry(key)
+	entry.once.Do(func() {
+		if entry.compact = s.encodeCompactPack(p, positions, dictionary); entry.compact != nil {
+			s.cache.addSize(key, entry, len(entry.compact.Payload))
+		}
+	})
+	return entry.compact
+}
+
+func (s *Server) encodeCompactPack(p *pack.Pack, positions []store.Range, dictionary *pack.Dictionary) *pack.Compact {
+	edits := s.edits.findEdits(p, positions)
+	if edits == nil {
+		return nil
+	}
+	edited := pack.NewEdited(p, edits)
+	if edited == nil {
+		return nil
+	}
+	span := store.Range{First: positions[0].First, End: positions[len(positions)-1].End}
+	if samples := s.edits.addSample(edited, span, cmp.Or(s.config.DictionaryEditBytes, pack.DictionaryEditBytes)); samples != nil {
+		s.runInBackground(func() { s.edits.trainDictionary(samples) })
+	}
+	s.compactCount.Add(1)
+	if compact := edited.Encode(dictionary); compact != nil && len(compact.Payload) < len(p.Payload)+len(p.Links) {
+		return compact
+	}
+	return nil
+}

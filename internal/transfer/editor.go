@@ -1,0 +1,171 @@
+package transfer
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/delta"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const (
+	// A block with a larger value gets no edits, and its pack is sent as it is stored.
+	maxStructuredValueBytes = 64 << 10
+	maxOpaqueValueBytes     = 2 << 10
+	// maxEditorBytes limits the values that one editor holds.
+	maxEditorBytes = 32 << 20
+	// maxBaseCandidates is how many of the versions that an operation supersedes are tried as its base.
+	maxBaseCandidates = 2
+	// A catch-up looks for concurrent edits in this many times its own blocks.
+	concurrencyScanFactor = 8
+)
+
+// blockEdits has an edit for each operation of the block with hashPrefix. edits is nil if the block has none.
+type blockEdits struct {
+	hashPrefix uint64
+	edits      []pack.Edit
+}
+
+// editor computes the edits of a range of the log.
+//
+// A base must have been live just before the block, or else a receiver may have dropped its value.
+// So the second of two concurrent edits has no base, as far as the live versions and the preceding blocks show it.
+type editor struct {
+	server    *Server
+	positions store.Range
+	// results is indexed by position - positions.First.
+	results []blockEdits
+	// candidates is indexed like bases.
+	bases      []store.KeyVersion
+	candidates []baseCandidate
+	// firstSuperseders has the lowest position at which each base is known to be superseded.
+	firstSuperseders map[uint64]uint64
+	// unedited are the values that have no edit before the bases are read.
+	unedited []editTarget
+}
+
+type editTarget struct {
+	value []byte
+	edit  *pack.Edit
+}
+
+type baseCandidate struct {
+	editTarget
+	position   uint64
+	baseNumber int
+}
+
+func hashKeyVersion(key []byte, version block.Version) uint64 {
+	return xxhash.Sum64(key) ^ version.HashPrefix
+}
+
+// computeEdits returns the edits of each position. It looks for concurrent edits in scanCount earlier blocks.
+func (s *Server) computeEdits(positions store.Range, scanCount uint64) []blockEdits {
+	e := &editor{server: s, positions: positions, results: make([]blockEdits, positions.Len()), firstSuperseders: make(map[uint64]uint64)}
+	size := 0
+	s.visitBlocks(positions, (*pack.Pack).DecodeValues, func(position uint64, hash block.Hash, b *block.Block) bool {
+		e.addBlock(position, hash, b)
+		size += b.Size()
+		return size < maxEditorBytes
+	})
+	if len(e.bases) > 0 {
+		s.visitBlocks(store.Range{First: positions.First - min(positions.First, scanCount), End: positions.End}, (*pack.Pack).DecodeKeys, e.findSuperseders)
+		e.dropUnsafeBases()
+	}
+	var differ delta.Differ
+	var buffer delta.Edit
+	s.config.Store.VisitValues(e.bases, func(index int, base []byte) bool {
+		candidate := e.candidates[index]
+		if buffer = differ.AppendEdit(buffer[:0], base, candidate.value); len(base) > 0 && (candidate.edit.BaseNumber == 0 || len(buffer) < len(candidate.edit.Instructions)) {
+			*candidate.edit = pack.Edit{Instructions: bytes.Clone(buffer), BaseNumber: candidate.baseNumber}
+		}
+		return true
+	})
+	for _, target := range e.unedited {
+		if target.edit.BaseNumber == 0 {
+			buffer = differ.AppendEdit(buffer[:0], nil, target.value)
+			target.edit.Instructions = bytes.Clone(buffer)
+		}
+	}
+	return e.results
+}
+
+// visitBlocks skips what cannot be read.
+func (s *Server) visitBlocks(positions store.Range, decode func(*pack.Pack) error, visit func(position uint64, hash block.Hash, b *block.Block) bool) {
+	for position := positions.First; position < positions.End; {
+		stored, err := s.config.Store.ReadPack(position, store.DepthPayload)
+		if unreadable, isKnown := store.FindUnreadable(err); isKnown {
+			position = max(position+1, unreadable.End)
+			continue
+		}
+		if err != nil || decode(stored.Pack) != nil {
+			return
+		}
+		for ; position < min(positions.End, stored.Range().End); position++ {
+			if index := position - stored.First; !visit(position, stored.Hashes()[index], &stored.Blocks[index]) {
+				return
+			}
+		}
+	}
+}
+
+func isTooLargeToEdit(operation block.Operation) bool {
+	return len(operation.Value) > maxStructuredValueBytes || len(operation.Value) > maxOpaqueValueBytes && !delta.IsStructured(operation.Value)
+}
+
+func (e *editor) addBlock(position uint64, hash block.Hash, b *block.Block) {
+	result := &e.results[position-e.positions.First]
+	if result.hashPrefix = hash.ID().HashPrefix(); slices.ContainsFunc(b.Operations, isTooLargeToEdit) {
+		return
+	}
+	result.edits = make([]pack.Edit, len(b.Operations))
+	for i, operation := range b.Operations {
+		if operation.Deleted {
+			continue
+		}
+		target := editTarget{operation.Value, &result.edits[i]}
+		if e.unedited = append(e.unedited, target); !delta.IsStructured(operation.Value) {
+			continue
+		}
+		for index := max(0, len(operation.Supersedes)-maxBaseCandidates); index < len(operation.Supersedes); index++ {
+			e.bases = append(e.bases, store.KeyVersion{Key: operation.Key, Version: operation.Supersedes[index]})
+			e.candidates = append(e.candidates, baseCandidate{target, position, index + 1})
+			e.firstSuperseders[hashKeyVersion(operation.Key, operation.Supersedes[index])] = position
+		}
+	}
+}
+
+func (e *editor) findSuperseders(position uint64, _ block.Hash, b *block.Block) bool {
+	for i := range b.Operations {
+		for _, version := range b.Operations[i].Supersedes {
+			if hash := hashKeyVersion(b.Operations[i].Key, version); position < e.firstSuperseders[hash] {
+				e.firstSuperseders[hash] = position
+			}
+		}
+	}
+	return true
+}
+
+func (e *editor) dropUnsafeBases() {
+	order := make([]int, len(e.bases))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(e.bases[a].Key, e.bases[b].Key) })
+	var bases []store.KeyVersion
+	var candidates []baseCandidate
+	for _, index := range order {
+		base, candidate := e.bases[index], e.candidates[index]
+		entries, err := e.server.config.Store.FindVersions(base.Key)
+		// An earlier version that is still live is concurrent with this operation.
+		isConcurrent := slices.ContainsFunc(entries, func(entry store.Entry) bool { return entry.Position < candidate.position })
+		if err == nil && !isConcurrent && e.firstSuperseders[hashKeyVersion(base.Key, base.Version)] == candidate.position {
+			bases, candidates = append(bases, base), append(candidates, candidate)
+		}
+	}
+	e.bases, e.candidates = bases, candidates
+}
