@@ -22,7 +22,7 @@ func TestDownloadGetsANewViewOnceItsValuesArePruned(t *testing.T) {
 	network.converge(time.Minute, "pruned/0", "key/2999")
 }
 
-func TestStateIsRequestedWithoutAnotherFetchOnceTheGracePeriodEnds(t *testing.T) {
+func TestStateIsRequestedWithoutARetryDelayOnceTheGracePeriodEnds(t *testing.T) {
 	network := newTestNetwork(t)
 	relay, pruned := network.addNode("relay", true), network.addNode("pruned", false)
 	pruned.write("pruned", 100)

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -20,12 +21,20 @@ const (
 	unreadableGracePeriod = time.Minute
 	// stateNeedLifetime forgets a need that no fetch has confirmed.
 	stateNeedLifetime = 10 * time.Minute
+	// tabletSenderTimeout is how long a download from a tablet may delay the state of a relay.
+	tabletSenderTimeout = 10 * time.Second
 )
 
 // stateNeeds has, by peer name, the fetches in a row that ended at a hole. It outlives a session. Replica.mutex guards it.
 type stateNeeds map[string]stateNeed
 
-type stateNeed struct{ firstAt, lastAt time.Time }
+type stateNeed struct {
+	firstAt, lastAt time.Time
+	// refs are heads of the peer that were new at firstAt. The need ends once they are merged.
+	refs []block.Ref
+}
+
+var errSenderReplaced = errors.New("the download continues from a relay")
 
 // recordFetchResult takes the end of a catch-up.
 func (s *Session) recordFetchResult(now time.Time, reason wire.EndReason) {
@@ -34,13 +43,14 @@ func (s *Session) recordFetchResult(now time.Time, reason wire.EndReason) {
 	case reason == wire.EndSnapshot && s.acceptsSnapshot(now):
 		r.snapshotClient.request(now, s.peer.Name)
 	case reason == wire.EndPruned || s.legacy.hasUnplaced:
-		maps.DeleteFunc(r.stateNeeds, func(_ string, need stateNeed) bool { return now.Sub(need.lastAt) > stateNeedLifetime })
 		need, found := r.stateNeeds[s.peer.Name]
 		if !found {
-			need.firstAt = now
+			need = stateNeed{firstAt: now, refs: s.listNewHeads(&s.offer.latest)}
 		}
-		r.stateNeeds[s.peer.Name] = stateNeed{need.firstAt, now}
-		if !s.expectsBlocksElsewhere(now, now.Sub(need.firstAt)) {
+		need.lastAt = now
+		r.stateNeeds[s.peer.Name] = need
+		if age := now.Sub(need.firstAt); !s.expectsBlocksElsewhere(now, age) {
+			s.preemptTabletSender(now, age)
 			r.snapshotClient.request(now, s.peer.Name)
 		}
 	case reason == wire.EndDone:
@@ -48,12 +58,31 @@ func (s *Session) recordFetchResult(now time.Time, reason wire.EndReason) {
 	}
 }
 
-// requestOverdueState requests state as soon as a need has outlasted the wait for other peers. The next fetch would find that seconds later, on each hop.
+// preemptTabletSender ends a download from a tablet, which may take any time, once this relay's state has been needed
+// for tabletSenderTimeout. All later blocks of this relay wait for that merge. The chunks are kept for it.
+func (s *Session) preemptTabletSender(now time.Time, needAge time.Duration) {
+	c := &s.replica.snapshotClient
+	isWaiting := c.step >= stepOpening && c.step <= stepAsking
+	if isWaiting && s.peer.IsRelay && !c.session.peer.IsRelay && needAge >= tabletSenderTimeout && s.canSendSnapshot(now) {
+		c.session.abort(errSenderReplaced) // Its chunks may be in flight.
+		s.replica.leaveSender()
+	}
+}
+
+// requestOverdueState acts as soon as a need has outlasted the wait for other peers. The next fetch would find that seconds later, on each hop.
 func (r *Replica) requestOverdueState(now time.Time) {
+	maps.DeleteFunc(r.stateNeeds, func(_ string, need stateNeed) bool {
+		return now.Sub(need.lastAt) > stateNeedLifetime || len(need.refs) > 0 && r.areMerged(need.refs)
+	})
 	for _, s := range r.sessions {
 		need, found := r.stateNeeds[s.peer.Name]
-		if found && len(s.offer.newRefs) > 0 && now.Sub(need.lastAt) < 2*blockGracePeriod && !s.expectsBlocksElsewhere(now, now.Sub(need.firstAt)) {
+		switch {
+		case !found || len(s.offer.newRefs) == 0 || now.Sub(need.lastAt) >= 2*blockGracePeriod || s.expectsBlocksElsewhere(now, now.Sub(need.firstAt)):
+		case s.fetch.Relation == RelationStandby:
 			r.snapshotClient.request(now, s.peer.Name)
+		case r.snapshotClient.step == stepNone && s.canSendSnapshot(now):
+			// The hole's blocks may have arrived, while only this peer has the rest. Its fetch tells, and needs no anti-entropy delay.
+			s.fetch.DelayUntil(now)
 		}
 	}
 }
@@ -68,6 +97,10 @@ func (s *Session) expectsBlocksElsewhere(now time.Time, age time.Duration) bool 
 		}
 		if age < blockGracePeriod {
 			return other.peer.IsRelay || !other.offer.hasAnnouncement || !other.hasMergedLatest(view)
+		}
+		// A peer that cannot send a missing block either delivers only blocks that stay staged.
+		if len(other.offer.newRefs) == 0 || len(other.gaps.reported) > 0 || other.gaps.crossing.isInHole {
+			return false
 		}
 		lastDelivery := max(other.fetch.GetLastDelivery().Sub(now), other.edge.GetConnectTime().Sub(now))
 		return other.offer.latest.End > view.End+maxUpstreamLagBlocks && -lastDelivery < schedule.StopTimeout

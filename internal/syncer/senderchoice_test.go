@@ -1,0 +1,90 @@
+package syncer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// writeUntil has each of writers write ten times a second until holds is true.
+func (n *testNetwork) writeUntil(timeout time.Duration, description string, writers []*testNode, holds func() bool) {
+	n.t.Helper()
+	n.maintainUntil(timeout, description, func() bool {
+		if n.now.UnixMilli()%100 == 0 {
+			for _, writer := range writers {
+				writer.write(fmt.Sprint("live-", writer.name, n.now.UnixMilli()), 1)
+			}
+		}
+		return holds()
+	})
+}
+
+// Both peers are far ahead and keep delivering, but each of those blocks is staged above the gap.
+func TestGapIsCrossedWhileSeveralPeersDeliverAboveIt(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, first, second := network.addNode("relay", true), network.addNode("first", true), network.addNode("second", true)
+	first.write("key", 2*maxUpstreamLagBlocks)
+	second.copyLog(first)
+	for _, peer := range []*testNode{first, second} {
+		peer.SetLostBlocks([]block.Hash{first.readLink(1).Hash})
+		network.connect(peer, relay)
+	}
+	network.writeUntil(2*unreadableGracePeriod, "the relay crosses the gap", []*testNode{first, second}, func() bool { return relay.hasKey("key/0") })
+}
+
+// The hole of a needless merge would make each peer of the relay take state too.
+func TestNeedForStateEndsWhenTheBlocksArrive(t *testing.T) {
+	for delay := time.Second / 2; delay < blockGracePeriod-time.Second/2; delay += time.Second {
+		network := newTestNetwork(t)
+		ahead, behind, tablet := network.addNode("ahead", true), network.addNode("behind", true), network.addNode("tablet", false)
+		ahead.write("history", 100)
+		tablet.copyLog(ahead)
+		tablet.pruneLog()
+		tablet.write("own", 10)
+		network.connect(tablet, behind)
+		start := network.now
+		network.writeUntil(time.Minute, "the delay passes", []*testNode{tablet}, func() bool { return network.now.Sub(start) > delay })
+		network.connect(behind, ahead)
+		network.writeUntil(time.Minute, "the need expires", []*testNode{tablet}, func() bool { return network.now.Sub(start) > 3*blockGracePeriod })
+		network.converge(5*time.Second, "history/99", "own/9")
+		requireSnapshotCount(t, behind, 0)
+	}
+}
+
+func TestSecondNeedForStateHasItsOwnGracePeriod(t *testing.T) {
+	network := newTestNetwork(t)
+	ahead, behind, tablet := network.addNode("ahead", true), network.addNode("behind", true), network.addNode("tablet", false)
+	for round := range 2 {
+		ahead.write(fmt.Sprint("history-", round), 100)
+		tablet.copyLog(ahead)
+		tablet.pruneLog()
+		tabletLink := network.connect(tablet, behind)
+		network.maintainFor(time.Second)
+		if round == 0 {
+			tabletLink.close(nil)
+		}
+		backbone := network.connect(behind, ahead)
+		network.converge(5 * time.Second)
+		backbone.close(nil)
+		network.maintainFor(time.Minute)
+	}
+	requireSnapshotCount(t, behind, 0)
+}
+
+// All writes of the other relay descend from its hole, so none reaches this relay's tablets before that merge.
+func TestSlowTabletDoesNotDelayTheStateOfARelay(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, other, slow := network.addNode("relay", true), network.addNode("other", true), network.addNode("slow", false)
+	slow.write("slow", 20_000)
+	slow.pruneLog()
+	other.write("other", 100)
+	other.pruneLog()
+	network.connect(relay, slow).bytesPerStep = 50
+	network.maintainUntil(time.Minute, "a chunk arrives", func() bool { return hasChunks(relay.Status(0)) })
+	network.connect(relay, other)
+	network.maintainUntil(30*time.Second, "the other relay's state arrives", func() bool { return relay.hasKey("other/99") })
+	network.connect(relay, slow)
+	network.converge(time.Minute, "slow/19999", "other/99")
+}
