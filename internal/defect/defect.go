@@ -39,12 +39,18 @@ const (
 	BarrierTimeout      Name = "barrier-timeout"       // The wait for an absent relay ends after 5 minutes.
 	CurrentWhileBehind  Name = "current-while-behind"  // Every backlog counts as in flight.
 
-	PruneUnreplicated    Name = "prune-unreplicated"      // A node prunes writes that no peer has.
-	NoPruningWhileStaged Name = "no-pruning-while-staged" // A staged block stops pruning.
-	NoStateFromTablets   Name = "no-state-from-tablets"   // Only a relay serves its state.
-	NoGapCrossing        Name = "no-gap-crossing"         // A node waits for ever for a block that its peer cannot read.
-	DiscardDownload      Name = "discard-download"        // A restart removes a snapshot download.
-	ReuseWriter          Name = "reuse-writer"            // Each process of a node draws the same writer.
+	PruneUnreplicated      Name = "prune-unreplicated"       // A node prunes writes that no peer has.
+	NoPruningWhileStaged   Name = "no-pruning-while-staged"  // A staged block stops pruning.
+	NoStateFromTablets     Name = "no-state-from-tablets"    // Only a relay serves its state.
+	NoGapCrossing          Name = "no-gap-crossing"          // A node waits for ever for a block that its peer cannot read.
+	DiscardDownload        Name = "discard-download"         // A restart removes a snapshot download.
+	KeepSupersededVersions Name = "keep-superseded-versions" // A state merge removes no local version.
+	DropConcurrentVersions Name = "drop-concurrent-versions" // A state merge removes the local versions that the sender has not seen.
+	ForgetPrunedBlocks     Name = "forget-pruned-blocks"     // A pruned block counts as not merged.
+	IgnoreForks            Name = "ignore-forks"             // A repeated dot marks no fork.
+	SpreadWrongClock       Name = "spread-wrong-clock"       // One key's future time becomes that of its whole batch.
+	NoReissue              Name = "no-reissue"               // The writes above a destroyed one are dropped.
+	ReuseWriter            Name = "reuse-writer"             // Each process of a node draws the same writer.
 
 	NoWait        Name = "no-wait"        // ?after= and ?wait=relay return at once.
 	RacyCondition Name = "racy-condition" // If-Match is tested only before the commit lock is taken.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -82,7 +83,7 @@ func (s *Store) markForksOf(p *pack.Pack) error {
 // markFork commits fork, and counts the stored blocks that it makes ambiguous by their hashes. The caller holds commitMutex.
 func (s *Store) markFork(fork block.Dot) error {
 	limit := s.frontier.Forks.FindLimit(fork.Writer)
-	if fork.Sequence >= limit {
+	if fork.Sequence >= limit || defect.IsEnabled(defect.IgnoreForks) {
 		return nil
 	}
 	entry, err := s.FindContextEntry(fork.Writer)

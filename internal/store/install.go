@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/frontier"
@@ -124,7 +125,9 @@ func (in *Installation) Discard() { in.keys.discard() }
 // isMergedByPeer reports whether the peer has merged a local block. If isStamp, position is the Stamp of its hole.
 func (in *Installation) isMergedByPeer(dot block.Dot, hashPrefix, position uint64, isStamp bool) (bool, error) {
 	switch {
-	case position < in.BaseEnd:
+	case defect.IsEnabled(defect.KeepSupersededVersions):
+		return false, nil
+	case position < in.BaseEnd, defect.IsEnabled(defect.DropConcurrentVersions):
 		return true, nil
 	case dot.IsLegacy():
 		_, isCovered := slices.BinarySearch(in.CoveredLegacy, position)

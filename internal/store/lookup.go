@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 )
@@ -29,7 +30,7 @@ func (s *Store) findMerged(ref block.Ref, minPosition uint64) (position uint64, 
 	s.mutex.RLock()
 	horizonEnd, forks := s.frontier.Horizon.End, s.frontier.Forks
 	s.mutex.RUnlock()
-	if found || err != nil || minPosition >= horizonEnd {
+	if found || err != nil || minPosition >= horizonEnd || defect.IsEnabled(defect.ForgetPrunedBlocks) {
 		return position, found, err
 	}
 	if ref.Dot.IsLegacy() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/keyspace"
@@ -113,7 +114,7 @@ func (s *Store) reissue(originals []block.Block) error {
 		if err != nil {
 			return err
 		}
-		if len(content.Operations) == 0 {
+		if len(content.Operations) == 0 || defect.IsEnabled(defect.NoReissue) {
 			continue
 		}
 		link, err := group.appendBlock(content)

@@ -261,7 +261,7 @@ func (g *writeGroup) makeBlock(write *Write) (*block.Block, error) {
 		}
 		var ownTime uint64
 		if len(live) > 0 && !defect.IsEnabled(defect.TrustClock) {
-			if time := live[0].Version.Time + 1; time <= clock+maxBlockLeadMillis {
+			if time := live[0].Version.Time + 1; time <= clock+maxBlockLeadMillis || defect.IsEnabled(defect.SpreadWrongClock) {
 				content.Time = max(content.Time, time)
 			} else {
 				ownTime = time

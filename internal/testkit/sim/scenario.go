@@ -121,6 +121,7 @@ func (s *scenario) enablePruning() {
 		// A small disk has the default's relation: a retention that it cannot hold.
 		if s.drawBool(0.1) {
 			n.hasSmallDisk, n.retentionBytes = true, largeDiskBytes
+			n.storeOptions.ValueRunBytes = min(n.storeOptions.ValueRunBytes, smallDiskValueRunBytes)
 		}
 	}
 }

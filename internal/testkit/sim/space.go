@@ -15,6 +15,8 @@ const (
 	largeDiskBytes = 1 << 30
 	// smallDiskBytes is less than the history of many seeds, and several times their state.
 	smallDiskBytes = 2 << 20
+	// smallDiskValueRunBytes lets the reserve, a quarter of that disk, hold its ten value runs.
+	smallDiskValueRunBytes = 48 << 10
 )
 
 // limitedDisk reports the free space of its node.
