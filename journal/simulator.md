@@ -85,6 +85,48 @@ discovery, with nothing to transfer. I2 failed once after a failed fsync, probab
 A list of regression seeds was kept at first, and removed. Any new fault or message changes what every seed does, so they
 no longer met their bugs. Scripted tests in `syncer` and `store` keep most of those cases.
 
+## Defects that survive refactoring
+
+| Option | Outcome |
+|---|---|
+| Substitutions of source text, through `go build -overlay` | Each broke when its line moved, and needed a build of its own. CI never ran them. |
+| Faults at the simulator's boundaries | Enough for limits and options, such as `no-checkpoint`, and kept for those. They cannot reach a branch in the merge. |
+| **Named injection points, constant false without a build tag** | One binary. They were carried through the split of `store` and `syncer` without a change to the catalogue. |
+
+The first run took 155 s on 8 cores, half of it in seeds that `refetch-after-cut` had sent into a loop. The other seeds are now canceled once one has failed.
+
+With the detection of rollbacks removed, all 400 seeds had passed. The check that closed that gap bounds what a peer has been told by
+the time of each frame, and reads no message. It failed 12 of 1,200 seeds on the product as it was, those that were read through a lost `hello`.
+
+## Any two replicas
+
+Before format 2, a seed pruned only tablets of depots, replaced a relay's disk only if another relay had the history, and exempted peers behind a horizon. Those
+exceptions are gone. Each fault below failed at most a few seeds in a thousand, unless a share is given.
+
+| Symptom | Cause |
+|---|---|
+| A node pruned writes that no peer had, in a quarter of the seeds | Above twice its budget, and later on a full disk, it pruned whatever was oldest. The only copy was then in the index. |
+| A download was refused for ever | Its pinned view needed values that were superseded and then pruned. |
+| Staged blocks arrived again | A fetch began while they were being ingested again after a state merge, so its tips omitted them. |
+| A line of eight nodes missed the 60 s | Each hop requested state only at the first fetch after the grace period: 9 s per hop. |
+| No progress on 50 kB connections, a sixth time | Blocks that could not be placed led to a state merge only at the end of a fetch, which never came. |
+| A write of a reverted node was lost | A filter covered the versions of a forked writer that the sender had pruned, and an ambiguous parent counted as merged. |
+| A joining node waited for ever, twice | Its target was a forked head in a hole. A request for a relay's heads was not routed through a tablet. |
+| A full disk never freed itself, twice | It could not save the confirmation that allowed it to prune. An unsaved chunk did not count as used space. |
+| A pack stayed damaged, in 1% | Every peer had pruned its blocks. |
+| Whole states moved between idle nodes, in 2% | Replicas that were all inexact kept asking each other. |
+| A node was `current` while it lacked 1,000 blocks | It guessed that an unknown format 1 head was pruned. |
+| Unreplicated writes counted as replicated | They lost that mark in a salvage. |
+
+**A counterexample to the design.** It said that a fork loses nothing. A context has one hash per writer, so a replica that has pruned 400 blocks of one branch takes
+block 5 of the other for merged. Having the writer compare counts in each confirmation was considered, and not built: while it runs, it finds the fork at its next
+fetch or state merge anyway, and after a restart it cannot tell a fork from a restore. Excusing those seeds would have left forks with pruning unchecked. Instead the simulator tells exactly those nodes of the fork, as a relay
+with whole history would, and then excuses no lost write. The limit is in the guarantees.
+
+One seed stayed stuck with 0 free bytes on a disk of 2 MB whose value runs were 1 MB. The reserve is meant to hold ten runs, so small disks now have runs of 48 kB.
+
+Open: relays that are joined only through tablets, on connections of 3 s, never form one tree, and a replaced disk then waits for the far relay. That failed 1 of about 2,000 seeds.
+
 ## Ten times the fleet
 
 40,000 stores do not fit in one process: 4,060 take 19 GB. A first attempt at 600 relays was stopped after 9 minutes, and the
