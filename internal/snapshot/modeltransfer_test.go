@@ -201,7 +201,8 @@ func (m *model) checkChunk(t *transfer, chunk *Chunk) error {
 	}
 	for key, versions := range keys {
 		if slices.EqualFunc(versions, t.received[key], func(a, b store.SnapshotVersion) bool { return a.Version == b.Version }) && !t.isUndescribed(versions) {
-			return fmt.Errorf("key %q arrived again without a change, for the request %+v", key, t.download.request)
+			live, _ := t.sender.source.FindVersions([]byte(key))
+			return fmt.Errorf("key %q arrived again without a change: the sender has %+v, and the request is %+v", key, live, t.download.request)
 		}
 	}
 	maps.Copy(t.received, keys)
@@ -212,10 +213,10 @@ func (m *model) checkChunk(t *transfer, chunk *Chunk) error {
 // is unknown for a writer that has new blocks only here, and the sender may have pruned the base.
 func (t *transfer) isUndescribed(versions []store.SnapshotVersion) bool {
 	d := t.download
-	return d.request.Filter != nil && slices.ContainsFunc(versions, func(version store.SnapshotVersion) bool {
-		return slices.Contains(d.request.Filter.Behind, block.Dot{Writer: version.Dot.Writer}) && slices.ContainsFunc(d.progress.Passes, func(p *pass) bool {
-			mine, _ := d.destination.FindContextEntry(version.Dot.Writer)
-			return mine.Count >= version.Dot.Sequence && mine.Position >= p.BaseEnd
-		})
+	index := slices.IndexFunc(d.progress.Ranges, func(r keyRange) bool { return r.contains(versions[0].Key) })
+	return d.getPass().NeedsFilter && d.progress.Ranges[index].Pass != 0 && slices.ContainsFunc(versions, func(version store.SnapshotVersion) bool {
+		entry, _ := d.findTargetEntry(d.findPass(d.progress.Ranges[index].Pass), version.Dot.Writer)
+		mine, _ := d.destination.FindContextEntry(version.Dot.Writer)
+		return entry.Count == 0 && mine.Count >= version.Dot.Sequence
 	})
 }
