@@ -21,6 +21,12 @@ func (m *model) check(r *member) {
 	m.checkHeads(r, view)
 	m.checkState(r, view)
 	m.checkContext(r, view)
+	if len(m.steps)%16 == 0 {
+		result, err := r.Verify(m.t.Context())
+		if requireNoError(m.t, err); result.ProblemCount > 0 {
+			m.t.Fatalf("Verify of %s finds: %s", r.name, result.Problems[0])
+		}
+	}
 }
 
 // isSuspect reports whether a context may fail to name b.

@@ -72,8 +72,8 @@ func Verify(ctx context.Context, source VerifySource) (Verification, error) {
 	for position := horizon.End; position < v.source.End && ctx.Err() == nil; {
 		position = v.checkPackAt(position)
 	}
-	if v.heads != nil && ctx.Err() == nil && !slices.EqualFunc(v.heads.ToArray(), v.source.Heads, func(position uint64, head frontier.Head) bool { return position == head.Position }) {
-		v.AddProblem(errors.New("the recorded heads are not the blocks without a child"))
+	if v.heads != nil && ctx.Err() == nil {
+		v.AddProblem(v.checkHeads())
 	}
 	v.AddProblem(v.checkState(ctx))
 	for prefix := keyspace.Checkpoint[0]; prefix <= keyspace.Value && ctx.Err() == nil; prefix++ {
@@ -97,6 +97,28 @@ func (v *Verification) AddProblem(err error) {
 	if len(v.Problems) < maxListedProblems {
 		v.Problems = append(v.Problems, err.Error())
 	}
+}
+
+// isSuspect reports whether an inexact state merge may have kept the block with dot as a head, or one of its superseded versions.
+func (v *verifier) isSuspect(dot block.Dot) bool {
+	return dot.IsLegacy() || v.source.Forks.IsAmbiguous(dot)
+}
+
+func (v *verifier) checkHeads() error {
+	recorded := roaring64.New()
+	for _, head := range v.source.Heads {
+		recorded.Add(head.Position)
+	}
+	// A later state merge may have removed such a head without adding a hole.
+	for _, head := range v.source.History.Horizon.Heads {
+		if v.isSuspect(head.Dot) && !recorded.Contains(head.Position) {
+			v.heads.Remove(head.Position)
+		}
+	}
+	if !slices.EqualFunc(v.heads.ToArray(), v.source.Heads, func(position uint64, head frontier.Head) bool { return position == head.Position }) {
+		return errors.New("the recorded heads are not the blocks without a child")
+	}
+	return nil
 }
 
 // checkPackAt returns the position after the pack.
@@ -186,6 +208,9 @@ func (v *verifier) checkOperation(content *block.Block, written state.Entry) err
 		return errors.New("the state has neither this version nor a later one")
 	}
 	for _, entry := range live {
+		if v.source.History.IsInexact && v.isSuspect(entry.Dot) && entry.IsInstalled() {
+			continue
+		}
 		if slices.Contains(operation.Supersedes, entry.Version) {
 			return fmt.Errorf("the state has the superseded version %s", entry.Version)
 		}
