@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 // The delay between two rounds over all peers doubles between these.
@@ -18,6 +20,16 @@ type inexactRound struct {
 	askedNames    []string
 	delay         time.Duration
 	notBefore     time.Time
+}
+
+// statePair names the states of this replica and of a peer. A merge that has changed nothing is not repeated until one of them changes.
+type statePair struct {
+	digest, peerDigest               block.ID
+	snapshotCount, peerSnapshotCount uint64
+}
+
+func (s *Session) getStates(view *store.View) statePair {
+	return statePair{view.Digest(), s.offer.latest.Digest, view.SnapshotCount, s.offer.latest.SnapshotCount}
 }
 
 // requestExactState starts the next state merge of the round, if one is due.
@@ -34,7 +46,8 @@ func (r *Replica) requestExactState(now time.Time) {
 	var best *Session
 	for _, s := range r.sessions {
 		// A merge during a catch-up would leave a hole for blocks that are on their way.
-		isEligible := s.canSendSnapshot(now) && s.offer.hasAnnouncement && s.offer.latest.End > 0 && s.fetch.Phase() != schedule.PhaseCatchingUp
+		isEligible := s.canSendSnapshot(now) && s.offer.hasAnnouncement && s.offer.latest.End > 0 && s.fetch.Phase() != schedule.PhaseCatchingUp &&
+			s.getStates(view) != s.snapshot.mergedStates
 		if isEligible && !slices.Contains(round.askedNames, s.peer.Name) && (best == nil || s.peer.IsRelay && !best.peer.IsRelay) {
 			best = s
 		}
@@ -42,6 +55,7 @@ func (r *Replica) requestExactState(now time.Time) {
 	switch {
 	case best != nil:
 		c.request(now, best.peer.Name)
+		best.snapshot.requestedStates = best.getStates(view)
 		c.isForExactness, round.askedNames, round.notBefore = true, append(round.askedNames, best.peer.Name), now.Add(minInexactDelay)
 	case len(round.askedNames) > 0:
 		round.delay = min(max(2*round.delay, minInexactDelay), maxInexactDelay)

@@ -8,6 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // writeLegacy merges a format 1 block that links all heads and supersedes the versions of key.
@@ -71,9 +72,28 @@ func TestInexactReplicaTakesStateFromAPeerWithEqualHeads(t *testing.T) {
 		t.Fatalf("IsInexact = %v with %d versions, expected a superseded version under the relay's heads", view.IsInexact, countVersions())
 	}
 
+	// An inexact peer has nothing to add, and passes the correction on.
+	follower := network.addNode("follower", false)
+	end := network.connect(follower, tablet)
+	runFor := func(duration time.Duration) {
+		deadline := network.now.Add(duration)
+		runUntil("the time has passed", func() bool {
+			follower.Maintain(t.Context(), network.now)
+			return network.now.After(deadline)
+		})
+	}
+	runFor(20 * time.Second)
+	openCount := end.countSent(&wire.SnapshotOpen{})
+	if runFor(40 * time.Second); !follower.store.View().IsInexact || end.countSent(&wire.SnapshotOpen{}) > openCount {
+		t.Fatalf("the follower has IsInexact = %v, and has opened %d snapshots after the first %d", follower.store.View().IsInexact, end.countSent(&wire.SnapshotOpen{})-openCount, openCount)
+	}
+
 	network.connect(tablet, relay)
 	runUntil("the tablet is exact", func() bool { return !tablet.store.View().IsInexact })
 	if count, end := countVersions(), tablet.store.View().End; count != 1 || end != view.End {
 		t.Errorf("the tablet has %d versions and %d blocks, expected 1 and no new hole after %d", count, end, view.End)
+	}
+	if runFor(20 * time.Second); follower.store.View().IsInexact {
+		t.Error("the follower is still inexact")
 	}
 }

@@ -35,13 +35,14 @@ func (s *Session) sendAnnouncement(now time.Time) {
 	a := wire.Announce{
 		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.End, MergedBytes: view.MergedBytes,
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)), UnstoredBlocks: view.CountUnstored(),
-		IsFull: r.space.isFull, LeadsToRelay: s.leadsToRelay(),
+		IsFull: r.space.isFull, SnapshotCount: view.SnapshotCount, LeadsToRelay: s.leadsToRelay(),
 	}
 	if s.peer.IsRelay {
 		a.Health = r.devices.health
 	}
 	sent := &s.offer.sent
-	hasNews := a.Digest != sent.Digest || a.UnreplicatedBlocks != sent.UnreplicatedBlocks || a.UnstoredBlocks != sent.UnstoredBlocks
+	hasNews := a.Digest != sent.Digest || a.UnreplicatedBlocks != sent.UnreplicatedBlocks || a.UnstoredBlocks != sent.UnstoredBlocks ||
+		a.SnapshotCount != sent.SnapshotCount
 	if (!hasNews || s.hello.IsUploadOnly) && a.State == sent.State && a.Epoch == sent.Epoch && a.Health == sent.Health && a.IsFull == sent.IsFull &&
 		a.LeadsToRelay == sent.LeadsToRelay {
 		return

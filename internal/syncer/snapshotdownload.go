@@ -242,8 +242,9 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	c := &r.snapshotClient
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	snapshotCount := r.store.View().SnapshotCount
 	skippedCount, err := c.download.Install(ctx)
-	if err == nil {
+	if r.store.View().SnapshotCount > snapshotCount {
 		r.logger.Info("installed a snapshot", "merged_blocks", r.store.View().End, "downloaded_bytes", c.download.Size())
 		r.totals.snapshotsInstalled.Add(1)
 		r.totals.blocksSkipped.Add(skippedCount)
@@ -267,6 +268,9 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 }
 
 func (r *Replica) finishDownload(now time.Time) {
+	if c := &r.snapshotClient; c.isForExactness && c.session != nil {
+		c.session.snapshot.mergedStates = c.session.snapshot.requestedStates
+	}
 	r.leaveSender()
 	r.snapshotClient.backoff = backoff{}
 	clear(r.stateNeeds)

@@ -81,6 +81,8 @@ type Announce struct {
 	Heads []block.Ref
 	// UnstoredBlocks counts the merged blocks that the sender has only as state.
 	UnstoredBlocks uint64
+	// SnapshotCount is store.View.SnapshotCount. An installation may change the state and leave the heads.
+	SnapshotCount uint64
 	// MergedBytes is the size of the blocks that the sender has merged in this run.
 	MergedBytes uint64
 	// Health is the sender's health code, or empty if it is current. Only a relay is told.
@@ -103,6 +105,7 @@ func (m *Announce) listFields() []field {
 		{8, "merged-bytes", makeUint(&m.MergedBytes)},
 		{9, "health", makeText(&m.Health)},
 		{20, "unstored", makeUint(&m.UnstoredBlocks)},
+		{23, "snapshots", makeUint(&m.SnapshotCount)},
 		{25, "full", makeBool(&m.IsFull)},
 		{10, "leads-to-relay", makeBool(&m.LeadsToRelay)},
 	}
