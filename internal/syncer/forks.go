@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -19,11 +21,50 @@ func (s *Session) sendForks() {
 	s.sentForks = forks
 }
 
-// handleForks runs without Replica.mutex.
+// handleForks runs without Replica.mutex. A disk that cannot save the forks does not end the
+// session, since every reconnection would fail alike. checkForks tries again.
 func (s *Session) handleForks(m *wire.Forks) error {
-	replicaStore := s.replica.store
-	if replicaStore.View().Forks.Includes(m.Dots) {
-		return nil
+	if s.unsavedForks = append(s.unsavedForks, m.Dots...); len(s.unsavedForks) > maxUnsavedForks {
+		return s.saveForks()
 	}
-	return errors.Join(replicaStore.MarkForks(m.Dots), replicaStore.Sync())
+	if err := s.saveForks(); !errors.Is(err, store.ErrStorage) {
+		return err
+	}
+	return nil
+}
+
+// maxUnsavedForks limits Session.unsavedForks.
+const maxUnsavedForks = 4 * wire.MaxForksPerFrame
+
+func (s *Session) saveForks() (err error) {
+	if replicaStore := s.replica.store; !replicaStore.View().Forks.Includes(s.unsavedForks) {
+		err = errors.Join(replicaStore.MarkForks(s.unsavedForks), replicaStore.Sync())
+	}
+	if err == nil {
+		s.unsavedForks = nil
+	}
+	return err
+}
+
+// checkForks precedes each message while there are unsavedForks. Until they are saved, no block
+// or state is taken, and no question about a forked writer is answered. isRefused says that m has been handled.
+func (s *Session) checkForks(m wire.Message) (isRefused bool, err error) {
+	if err = s.saveForks(); err == nil {
+		return false, nil
+	}
+	switch m := m.(type) {
+	case nil, *wire.SnapshotResumed:
+		return false, err
+	case *wire.Query:
+		if isRefused = slices.ContainsFunc(m.Refs, s.isOfUnsavedFork); isRefused && (m.Predicate == wire.PredicateStored || m.Predicate == wire.PredicateClaim) {
+			return false, err
+		} else if isRefused {
+			s.queueUnlocked(m.Refuse())
+		}
+	}
+	return isRefused, nil
+}
+
+func (s *Session) isOfUnsavedFork(ref block.Ref) bool {
+	return slices.ContainsFunc(s.unsavedForks, func(fork block.Dot) bool { return fork.Writer == ref.Dot.Writer && fork.Sequence < ref.Dot.Sequence })
 }

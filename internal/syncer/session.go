@@ -53,6 +53,8 @@ type Session struct {
 	openView *pinnedView
 	producer *snapshot.Producer
 	receiver *transfer.Receiver
+	// unsavedForks are the peer's forks that the disk has refused. Handle owns them.
+	unsavedForks []block.Dot
 	// lastReceived and lastActivity are offsets from Replica.startedAt, so that a change of the wall clock cannot end a session.
 	lastReceived, lastActivity atomic.Int64
 
@@ -202,6 +204,11 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 	}
 	if isActivity(message.control) {
 		s.recordActivity(now)
+	}
+	if len(s.unsavedForks) > 0 {
+		if isRefused, err := s.checkForks(message.control); isRefused || err != nil {
+			return err
+		}
 	}
 	// These handlers use the disk, so they take the mutex themselves.
 	switch m := message.control.(type) {
