@@ -104,13 +104,7 @@ func TestTabletPrunesADiskThatAnotherProgramHasFilled(t *testing.T) {
 	requireNoError(t, tablet.Close())
 	fleet.configure = func(options *dagkv.Options) { options.DataDirectory = filepath.Join(disk, "data") }
 	tablet = fleet.open("tablet", identity.RoleTablet)
-	waitUntil(t, "the values are copied", func() bool {
-		tables, _ := filepath.Glob(filepath.Join(disk, "data", "index", "*.sst"))
-		return slices.ContainsFunc(tables, func(path string) bool {
-			info, err := os.Stat(path)
-			return err == nil && info.Size() > dagkv.MaxValueBytes
-		})
-	})
+	waitForCopiedValues(t, filepath.Join(disk, "data"))
 	fillDisk(t, filepath.Join(disk, "ballast"), 0)
 	waitUntil(t, "a write succeeds", func() bool {
 		_, err := tablet.Put(t.Context(), "own", makeRandomBytes(1, dagkv.MaxValueBytes))

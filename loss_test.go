@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -99,4 +100,57 @@ func TestWritesThatWereStagedByASalvageStayUnreplicated(t *testing.T) {
 	if status := tablet.Status(); status.UnreplicatedBlocks != 1 || status.LostBlocks > 0 {
 		t.Fatalf("status = %+v, expected one unreplicated write and no loss", status)
 	}
+}
+
+func TestRunningTabletOvercomesALostBlock(t *testing.T) {
+	t.Parallel()
+	for name, isValueCopied := range map[string]bool{"the index has the value": true, "the value is lost too": false} {
+		t.Run(name, func(t *testing.T) {
+			fleet := newTestFleet(t)
+			relay := fleet.openReady("relay", identity.RoleRelay)
+			putValue(t, relay, "lost", "original")
+			tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+			requireNoError(t, tablet.SetSyncMode(dagkv.SyncOff))
+			value := makeRandomBytes(200, dagkv.MaxValueBytes)
+			putValue(t, tablet, "lost", string(value))
+			expectedValue, expectedHealth := "original", dagkv.HealthLostWrites
+			if isValueCopied {
+				expectedValue, expectedHealth = string(value), dagkv.HealthCurrent
+				for i := range 4 {
+					putValue(t, tablet, "filler", string(makeRandomBytes(byte(i), dagkv.MaxValueBytes)))
+				}
+				waitForCopiedValues(t, fleet.options["tablet"].DataDirectory)
+			}
+			importChain(t, tablet, "later/", 600)
+			// This destroys the record's header too.
+			fleet.damageLog("tablet", value[:32], 256)
+			requireNoError(t, tablet.SetSyncMode(dagkv.SyncFull))
+
+			waitUntil(t, "the damage has ended", func() bool {
+				status := tablet.Status()
+				return status.Health.Code == expectedHealth && status.State == dagkv.StateReady && status.HeadsDigest == relay.Status().HeadsDigest
+			})
+			requireValue(t, relay, "lost", expectedValue)
+			requireValue(t, relay, "later/0000599", "value 599")
+			requireSameState(t, relay, tablet)
+			requireVerified(t, tablet)
+			// The relay has staged the originals of the reissued writes.
+			if droppedCount, err := relay.DropStaged(t.Context()); err != nil || isValueCopied && droppedCount > 0 {
+				t.Fatalf("DropStaged = %d, %v", droppedCount, err)
+			}
+			waitUntil(t, "the relay is current", func() bool { return relay.Status().Health.Code == dagkv.HealthCurrent })
+		})
+	}
+}
+
+// waitForCopiedValues returns once the index has committed a table with a value of the greatest size.
+func waitForCopiedValues(t *testing.T, dataDirectory string) {
+	t.Helper()
+	waitUntil(t, "the values are copied", func() bool {
+		tables, _ := filepath.Glob(filepath.Join(dataDirectory, "index", "[0-9]*.sst"))
+		return slices.ContainsFunc(tables, func(path string) bool {
+			info, err := os.Stat(path)
+			return err == nil && info.Size() > dagkv.MaxValueBytes
+		})
+	})
 }

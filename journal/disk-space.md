@@ -33,7 +33,9 @@ had been given a limit, lost valid chunks in the simulator.
 
 ## Dead values
 
-A deletion makes a value run due after 10 s. The index is compacted when Pebble estimates that half of it is dead, or a quarter of the reserve while space is low. One manual compaction needs room for all that it keeps,
+A deletion makes a value run due after 10 s. The index is compacted when deletions have removed a quarter of it, or a quarter of the reserve while space is low.
+Pebble's estimate of dead bytes was the first trigger, and was 0.5 of 4.2 MB after every key had been deleted: it omits values in the tombstones' own level. A value run now samples the sizes of 32 deleted values.
+One manual compaction needs room for all that it keeps,
 so each step covers 16 MiB of the bottom level. A timer for all pending values was rejected: a quiet tablet would rewrite a level for every few writes.
 
 ## A full relay

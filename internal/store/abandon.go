@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -42,19 +41,26 @@ func (s *Store) AbandonRepair(damaged Range) (more bool, err error) {
 		return false, err
 	}
 	for _, positions := range s.ListDamage() {
-		if s.View().IsInHole(positions.First) && s.View().IsInHole(positions.End-1) {
+		if s.isPackInHole(positions) {
 			s.removeDamage(positions)
 		}
 	}
 	return false, nil
 }
 
+func (s *Store) isPackInHole(positions Range) bool {
+	view := s.View()
+	return view.IsInHole(positions.First) && view.IsInHole(positions.End-1)
+}
+
 // RebuildWithout asks the store's owner for a Rebuild, which removes a damaged pack and its descendants from the state.
 // Those return with a peer's state, or else the local ones among the descendants are reissued.
 func (s *Store) RebuildWithout(damaged Range, cause error) error {
 	var lostCount uint64
-	for positions := range slices.Values(s.View().Replication.Unreplicated) {
-		lostCount += max(min(positions.End, damaged.End), max(positions.First, damaged.First)) - max(positions.First, damaged.First)
+	for _, positions := range s.View().Replication.Unreplicated {
+		if first, end := max(positions.First, damaged.First), min(positions.End, damaged.End); first < end {
+			lostCount += end - first
+		}
 	}
 	if lostCount > 0 {
 		if err := s.recordLoss(Loss{LostCount: lostCount}); err != nil {

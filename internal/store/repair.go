@@ -38,7 +38,7 @@ func (s *Store) StartRepair(positions Range) (*Repair, error) {
 }
 
 func (s *Store) recheckDamage(positions Range) (isDamaged bool, err error) {
-	if view := s.View(); !(view.IsInHole(positions.First) && view.IsInHole(positions.End-1)) && positions.End <= s.LatestEnd() {
+	if !s.isPackInHole(positions) && positions.End <= s.LatestEnd() {
 		isDamaged, err = recovery.IsStillDamaged(s.log, positions)
 	}
 	if !isDamaged && err == nil {

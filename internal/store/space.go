@@ -174,13 +174,15 @@ func (s *Store) FreeDeadBytes(ctx context.Context, now time.Time) (more bool, er
 		}
 		fallthrough
 	default:
-		isMostlyDead := usage.DeadBytes >= max(usage.TotalBytes/2, space.ReserveBytes/8) && !s.isValueCopyDue()
-		isWorthwhile := level >= SpaceLow && usage.DeadBytes+usage.RunBytes >= space.ReserveBytes/4
+		deletedBytes := s.state.GetDeletedBytes()
+		isMostlyDead := max(usage.DeadBytes, 2*deletedBytes) >= max(usage.TotalBytes/2, space.ReserveBytes/8) && !s.isValueCopyDue()
+		isWorthwhile := level >= SpaceLow && max(usage.DeadBytes, deletedBytes)+usage.RunBytes >= space.ReserveBytes/4
 		isLastResort := level >= SpaceFull && now.Sub(state.compactedAt).Abs() >= minCompactionInterval
 		if usage.UpperBytes == 0 || !isMostlyDead && !isWorthwhile && !isLastResort {
 			return false, nil
 		}
 		state.compactedAt = now
+		s.state.ResetDeletedBytes()
 	}
 	state.compactionStart, err = s.index.Compact(ctx, state.compactionStart)
 	return state.compactionStart != nil, err

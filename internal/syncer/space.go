@@ -95,6 +95,8 @@ func (r *Replica) requireSpaceForChunk() error {
 	r.mutex.Unlock()
 	if limit > 0 && size > limit && size > space.ReserveBytes/16 && space.CountBytesAbove(store.SpaceExhausted)+size > space.ReserveBytes/8 {
 		c.discard()
+		return err
 	}
-	return err
+	// Only saved chunks make maintenance prune for their installation.
+	return errors.Join(err, c.save(c.savedAt))
 }

@@ -28,6 +28,8 @@ type valueCopier struct {
 	firstSkipped atomic.Uint64
 	// pendingBytes estimates the uncompressed size of the log from end on.
 	pendingBytes atomic.Int64
+	// deletedBytes is the result of GetDeletedBytes.
+	deletedBytes atomic.Int64
 	// run keeps its buffers until the backlog is copied.
 	run valueRun
 }
@@ -37,6 +39,8 @@ type valueRun struct {
 	changes []valueChange
 	// data holds each change's key, followed by its encoded Content.
 	data []byte
+	// deletions are the indexes of the changes that remove a value without replacing it.
+	deletions []uint32
 }
 
 // valueChange writes a version's content, or removes it if contentSize is 0.
@@ -61,6 +65,9 @@ func (r *valueRun) addBlock(content *block.Block, hash *block.Hash) {
 		keySize := uint32(len(operation.Key))
 		r.changes = append(r.changes, valueChange{content.GetVersion(i, hash), uint32(offset), keySize, uint32(len(r.data)-offset) - keySize})
 		for _, superseded := range operation.Supersedes {
+			if operation.Deleted {
+				r.deletions = append(r.deletions, uint32(len(r.changes)))
+			}
 			r.changes = append(r.changes, valueChange{superseded, uint32(offset), keySize, 0})
 		}
 	}
@@ -140,6 +147,7 @@ func (d *DB) CopyValues() error {
 	if err != nil {
 		return fmt.Errorf("copy values from log position %d: %w", start, err)
 	}
+	deletedBytes := d.estimateDeletedBytes(&d.values.run)
 	run := d.index.NewRun("values")
 	d.values.run.writeTo(run)
 	run.Put([]byte(keyspace.ValueEnd), encodeValueEnd(position, d.values.firstSkipped.Load()))
@@ -147,6 +155,7 @@ func (d *DB) CopyValues() error {
 		return err
 	}
 	d.setValueEnd(position)
+	d.values.deletedBytes.Add(deletedBytes)
 	if position >= viewEnd {
 		d.values.pendingBytes.Store(0)
 		d.values.run = valueRun{}
@@ -159,6 +168,7 @@ func (d *DB) collectValueChanges(start, end uint64) (position uint64, err error)
 	const typicalBlockBytes = 400
 	run, expectedBytes := &d.values.run, int(min((end-start)*typicalBlockBytes, uint64(d.options.ValueRunBytes)))
 	run.changes, run.data = slices.Grow(run.changes[:0], expectedBytes/typicalBlockBytes), slices.Grow(run.data[:0], expectedBytes)
+	run.deletions = run.deletions[:0]
 	for position = start; position < end && run.getSize() < d.options.ValueRunBytes; {
 		source, err := d.log.ReadPack(position, mergelog.DecodePayload)
 		if hole, isHole := errors.AsType[*mergelog.HoleError](err); isHole {
