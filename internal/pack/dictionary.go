@@ -154,6 +154,6 @@ func (d *StreamDecoder) applyDictionary(header *codec.Reader, mode int, p *Pack)
 	if d.dictionary == nil || p.RawSize() > maxDictionaryPackBytes {
 		return fmt.Errorf("%w: a pack of %d bytes cannot use a dictionary here", codec.ErrMalformed, p.RawSize())
 	}
-	p.Payload, err = p.recompress(func(s section) ([]byte, error) { return s.decode(d.dictionary) }, appendSection)
+	p.Payload, err = p.recompress(func(s section) ([]byte, error) { return s.decode(d.dictionary, nil) }, appendSection)
 	return err
 }

@@ -58,6 +58,24 @@ func TestRandomDAGsRoundTrip(t *testing.T) {
 	}
 }
 
+func TestLargePacksShareNoValueBuffer(t *testing.T) {
+	entries := generateHistory(t, history.Chain, 3000)
+	var encoder pack.StreamEncoder
+	var decoder pack.StreamDecoder
+	var received []*pack.Pack
+	for _, sent := range buildFullPacks(t, entries) {
+		p, err := receivePack(&decoder, encoder.AppendHeader(nil, sent), sent.Payload)
+		requireNoError(t, err)
+		received = append(received, p)
+	}
+	if first := received[0]; first.HasValues() || first.Blocks[0].Operations[0].Value != nil {
+		t.Fatal("the first pack still has its values")
+	}
+	for _, p := range received {
+		entries = expectBlocks(t, p, entries)
+	}
+}
+
 func TestSelectKeepsBlocksAndLinks(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	entries := generateRandomDAG(t, random, 2000)

@@ -199,7 +199,9 @@ func (p *Pack) parseKeys(numbers, names, prefixes []byte) error {
 }
 
 // DecodeValues decodes the blocks completely.
-func (p *Pack) DecodeValues() error {
+func (p *Pack) DecodeValues() error { return p.decodeValuesInto(nil) }
+
+func (p *Pack) decodeValuesInto(buffer []byte) error {
 	if p.hasValues {
 		return nil
 	}
@@ -207,7 +209,7 @@ func (p *Pack) DecodeValues() error {
 		return err
 	}
 	s, _ := p.splitPayload() // DecodeKeys has checked the framing.
-	values, err := s.values.decompress()
+	values, err := s.values.decompressInto(buffer)
 	if err != nil {
 		return err
 	}

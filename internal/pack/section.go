@@ -93,20 +93,26 @@ func readSection(reader *codec.Reader, maxRawSize int) section {
 	return section{reader.Count(maxRawSize), reader.Bytes()}
 }
 
-func (s section) decompress() ([]byte, error) {
+func (s section) decompress() ([]byte, error) { return s.decompressInto(nil) }
+
+// decompressInto uses buffer if that has room for the section and decoderSpareBytes.
+func (s section) decompressInto(buffer []byte) ([]byte, error) {
 	if len(s.stored) == s.rawSize {
 		return s.stored, nil // Taking a decoder may allocate one.
 	}
 	decoder := decoders.get()
 	defer decoders.put(decoder)
-	return s.decode(decoder)
+	return s.decode(decoder, buffer)
 }
 
-func (s section) decode(decoder *zstd.Decoder) ([]byte, error) {
+func (s section) decode(decoder *zstd.Decoder, buffer []byte) ([]byte, error) {
 	if len(s.stored) == s.rawSize {
 		return s.stored, nil
 	}
-	raw, err := decoder.DecodeAll(s.stored, make([]byte, 0, s.rawSize+decoderSpareBytes))
+	if cap(buffer) < s.rawSize+decoderSpareBytes {
+		buffer = make([]byte, 0, s.rawSize+decoderSpareBytes)
+	}
+	raw, err := decoder.DecodeAll(s.stored, buffer[:0])
 	if err != nil {
 		return nil, fmt.Errorf("%w: decompress section: %w", codec.ErrMalformed, err)
 	}

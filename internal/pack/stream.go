@@ -162,7 +162,7 @@ type Incoming struct {
 func (i *Incoming) Len() int { return i.pack.Len() }
 
 // Resolve computes the hashes of the pack and checks its digest, once. It is safe for
-// concurrent use, also with Parse. The result is completely decoded.
+// concurrent use, also with Parse. The result has its links and keys decoded, and its values if it is small.
 func (i *Incoming) Resolve() (*Pack, error) {
 	if err := i.resolve(); err != nil {
 		return nil, err
@@ -179,11 +179,12 @@ func (d *StreamDecoder) Parse(header, payload []byte) (_ *Incoming, err error) {
 	p.Links = reader.Bytes()
 	incoming := &Incoming{pack: p}
 	var edited *Edited
+	releaseValues := func() {}
 	if mode := reader.Count(modeNewTrained); mode < modeCompact {
 		p.Payload = payload
 		if err = d.applyDictionary(reader, mode, p); err == nil {
 			p.YieldIfLarge()
-			err = p.Decode()
+			releaseValues, err = p.decodeForHashing()
 		}
 		incoming.RawSize, incoming.HeldSize = p.RawSize(), p.RawSize()
 	} else if edited, err = d.parseCompact(reader, mode, p, payload); err == nil {
@@ -195,6 +196,7 @@ func (d *StreamDecoder) Parse(header, payload []byte) (_ *Incoming, err error) {
 	}
 	resolvePrevious := d.resolveLast
 	d.resolveLast = sync.OnceValue(func() error {
+		defer releaseValues()
 		if resolvePrevious != nil {
 			_ = resolvePrevious() // Its own caller gets the error. A pack that depends on it fails its digest.
 		}

@@ -56,11 +56,14 @@ func (d *DamageSet) FindIndexedIDs(indexDB *index.DB, positions mergelog.Range, 
 	return found[positions], nil
 }
 
-// AddBlock takes the first needed block, which is block index of source. source has verified hashes and is decoded.
+// AddBlock takes the first needed block, which is block index of source. source has verified hashes.
 // Canonical bytes would not do: they lack the dots of the parents, which may be pruned here.
 func (r *Repair) AddBlock(source *pack.Pack, index int) error {
 	if hash := source.Hashes()[index]; len(r.Needed) == 0 || hash.ID() != r.Needed[0] {
 		return fmt.Errorf("%w: block %s is not the one that was requested", codec.ErrMalformed, hash)
+	}
+	if err := source.Decode(); err != nil {
+		return err
 	}
 	r.builder.AddFrom(source, index) // These blocks have been one pack, so they fit in one.
 	r.Needed = r.Needed[1:]
