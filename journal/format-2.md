@@ -36,7 +36,7 @@ The second row precedes delta encoding.
 | Format 2 | 340 (320 to 373) | 78.6 | 189 | 85 to 86 |
 
 That is 19% slower where the CPU is the limit. The second row also lacks the AVX-512 hashing, whose [removal](structure.md) alone cost 25% on a
-smaller machine, and the two were not measured apart. On a cellular link the 2 B per write are the cost.
+smaller machine, and the two were not measured apart. On a cellular link the 2 B per write are the cost. [dot-costs.md](dot-costs.md) has the cost of dots alone.
 
 ## What it replaced
 
