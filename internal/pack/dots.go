@@ -124,11 +124,3 @@ func (d *dotDecoder) readDot(reader *codec.Reader) block.Dot {
 	}
 	return *dot
 }
-
-// AppendDots appends a self-contained list of dots, for other formats that hold them.
-func AppendDots(buffer []byte, dots []block.Dot) []byte {
-	return new(dotEncoder).appendDots(buffer, dots)
-}
-
-// ReadDots fills dots from what AppendDots wrote. Errors are recorded in reader.
-func ReadDots(reader *codec.Reader, dots []block.Dot) { new(dotDecoder).readDots(reader, dots) }

@@ -152,7 +152,7 @@ func (b *chunkBuilder) appendBody(encoded []byte) []byte {
 	for _, column := range b.columns {
 		encoded = pack.AppendCompressed(encoded, column)
 	}
-	return pack.AppendDots(encoded, b.dots)
+	return appendDotColumns(encoded, b.dots)
 }
 
 func appendDigest(body []byte) []byte {
@@ -205,7 +205,7 @@ func (c *Chunk) readKeys(reader *codec.Reader) (err error) {
 		columns[i], remaining = *codec.NewReader(raw), remaining-len(raw)
 	}
 	dots := make([]block.Dot, len(c.Versions))
-	pack.ReadDots(reader, dots)
+	readDotColumns(reader, dots)
 	if reader.Err() != nil {
 		return nil // The caller reports it.
 	}

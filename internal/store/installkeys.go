@@ -17,6 +17,9 @@ import (
 // maxSupersededCount limits keyMerger.superseded to 8 MiB.
 const maxSupersededCount = 1 << 20
 
+// maxScanSteps is how many local keys an installation passes before it seeks, so that a small snapshot reads little of the state.
+const maxScanSteps = 8
+
 // ErrMissingContent is a version of a snapshot that is new here, and came without its content.
 var ErrMissingContent = errors.New("a snapshot omits the content of a version that this replica lacks")
 
@@ -156,11 +159,14 @@ func (in *Installation) startKey(key []byte) (err error) {
 		return err
 	}
 	m.key = append(m.key[:0], key...)
-	for m.nextKey != nil && bytes.Compare(m.nextKey, key) <= 0 && err == nil {
+	for stepCount := 1; m.nextKey != nil && bytes.Compare(m.nextKey, key) <= 0 && err == nil; stepCount++ {
 		if bytes.Equal(m.nextKey, key) {
 			m.local = append(m.local, m.nextVersions...)
 		} else {
 			in.passUnlistedKey()
+		}
+		if stepCount == maxScanSteps && !in.start.IsInexact {
+			m.scanner.SkipBelow(key)
 		}
 		m.nextKey, m.nextVersions, err = m.scanner.Next()
 	}

@@ -127,6 +127,18 @@ func (c *Scanner) Next() ([]byte, []Entry, error) {
 	}
 }
 
+// SkipBelow makes Next continue at key or after it.
+func (c *Scanner) SkipBelow(key []byte) {
+	for i := range c.tables {
+		cursor := &c.tables[i]
+		cursor.order = cursor.order[sort.Search(len(cursor.order), func(i int) bool { return bytes.Compare(cursor.keys.getKey(cursor.order[i]), key) >= 0 }):]
+	}
+	// A seek would clear the error of a failed read.
+	if len(c.stateKey) > 0 && bytes.Compare(c.stateKey, key) < 0 && c.state.Error() == nil {
+		c.loadStateKey(c.state.SeekGE(keyspace.AppendKeyPrefix(nil, keyspace.State, key)))
+	}
+}
+
 // collectVersions advances every source past c.key.
 func (c *Scanner) collectVersions() []Entry {
 	c.changes.added, c.changes.removed = c.changes.added[:0], c.changes.removed[:0]
