@@ -144,7 +144,9 @@ func (f *changeFeed) stream(ctx context.Context) error {
 	for f.cursorTime = time.Now(); ; {
 		view := f.run.store.View()
 		for f.position < view.End && !f.isAtLimit() {
-			if err := f.streamPack(ctx, view.End); err != nil {
+			if f.covered.Contains(f.position) {
+				f.position++ // A pack that is covered as a whole is not read.
+			} else if err := f.streamPack(ctx, view.End); err != nil {
 				return err
 			}
 		}

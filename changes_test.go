@@ -189,3 +189,46 @@ func TestFollowedFeedEndsWithACursor(t *testing.T) {
 		t.Fatalf("the last cursor leaves %+v, %v", blocks, err)
 	}
 }
+
+func TestOpenChangeFeedsAreLimited(t *testing.T) {
+	tablet := openOfflineNodes(t, newTestFleet(t))[1]
+	feed, err := tablet.Changes(newTestContext(t), dagkv.ChangeOptions{Follow: true})
+	requireNoError(t, err)
+	startFeed := func() (stop func(), err error) {
+		readNext, stop := iter.Pull2(feed)
+		t.Cleanup(stop)
+		_, err, _ = readNext()
+		return stop, err
+	}
+	var stopLast func()
+	for range 4 {
+		stopLast, err = startFeed()
+		requireNoError(t, err)
+	}
+	if _, err := startFeed(); !errors.Is(err, dagkv.ErrBusy) {
+		t.Fatalf("a fifth feed gave %v, expected ErrBusy", err)
+	}
+	stopLast()
+	_, err = startFeed()
+	requireNoError(t, err)
+}
+
+func TestFollowedFeedExpiresAtASnapshot(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = enableSmallSnapshots
+	nodes := openOfflineNodes(t, fleet)
+	overwriteKeys(t, nodes[0], 1, 100, 5000)
+	requireNoError(t, nodes[0].Close())
+	feed, err := nodes[1].Changes(newTestContext(t), dagkv.ChangeOptions{Follow: true})
+	requireNoError(t, err)
+	relay := fleet.open("relay", identity.RoleRelay, nodes[1])
+	var cursor string
+	for change, err := range feed {
+		if cursor = cmp.Or(change.Cursor, cursor); change.Cursor == "" && !errors.Is(err, dagkv.ErrCursorExpired) {
+			t.Fatalf("the feed gave %+v, %v, expected cursors and ErrCursorExpired", change, err)
+		}
+	}
+	if blocks, _, err := readChanges(t, relay, dagkv.ChangeOptions{Since: cursor}); len(blocks) != 5000 || err != nil {
+		t.Fatalf("the relay continued with %d blocks and %v, expected 5000", len(blocks), err)
+	}
+}
