@@ -16,6 +16,7 @@ const (
 	countDiskError          = "failed disk operation"
 	countCorruption         = "corrupted byte"
 	countDownloadCorruption = "corrupted byte of a download"
+	countCorruptedCopies    = "corrupted byte in both copies"
 	countReadError          = "failed read"
 	countRebuild            = "rebuild without a restart"
 	countSalvage            = "salvage"
@@ -55,7 +56,7 @@ func listCountNames() []string {
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
 		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countFork, countHiddenFork, countLostBlock, countDestroyedWrite, countLastingFullDisk, countSmallDiskPrune,
 		countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
-		countDownloadCorruption, countReadError, countRebuild, countCompactPack, countMissingBase,
+		countCorruptedCopies, countDownloadCorruption, countReadError, countRebuild, countCompactPack, countMissingBase,
 	}
 	for index, first := range nodeKinds {
 		for _, second := range nodeKinds[index:] {

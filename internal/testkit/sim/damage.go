@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ func (s *scenario) hasSecondCopy(n *node) bool {
 	return hasReadyPeer && unique.None()
 }
 
-// corruptLog changes one byte of a log file under a running node.
+// corruptLog damages a log file under a running node.
 func (s *scenario) corruptLog() {
 	n := s.chooseDamagedNode()
 	if n == nil {
@@ -58,9 +59,28 @@ func (s *scenario) corruptLog() {
 		info, err := n.disk.Stat(name)
 		// A damaged last record with a sector of zeros looks like a torn write, so PutSettings appends another record.
 		if errors.Join(err, p.store.Sync(), p.store.PutSettings(store.Setting{Name: "sim"}), p.store.Sync()) == nil && !p.hasCrashed && info.Size() > 0 {
-			s.corruptStore(n, name, s.random.Int64N(info.Size()))
+			s.corruptRecord(n, name, s.random.Int64N(info.Size()))
 		}
 	})
+}
+
+// corruptRecord changes a byte at or before offset that is not padding. It also changes that
+// byte in the record's second copy if other nodes have every block, so that only a peer can repair it.
+func (s *scenario) corruptRecord(n *node, name string, offset int64) {
+	const windowBytes = 32
+	content, err := n.disk.UnsafeGetFileDataBuffer(name)
+	if err != nil || offset >= int64(len(content)) {
+		return // A checkpoint has just removed the file.
+	}
+	first := max(0, len(bytes.TrimRight(content[:offset+1], "\x00"))-1)
+	window, second := content[max(0, first+1-windowBytes):first+1], first
+	if bytes.Count(content, window) == 2 && len(n.observed.unreplicatedWrites) == 0 && n.process.store.View().Replication.CountUnreplicated() == 0 {
+		second = bytes.Index(content, window) + bytes.LastIndex(content, window) + 2*(len(window)-1) - first
+	}
+	if s.corruptStore(n, name, int64(first)); second != first {
+		s.corruptStore(n, name, int64(second))
+		s.counts[countCorruptedCopies]++
+	}
 }
 
 func (s *scenario) killDamagedNode() {
