@@ -1,0 +1,90 @@
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// startInsideKey returns a saved download that ends within the versions of the only key of source.
+func startInsideKey(t *testing.T, source, receiver *replica) (*Download, *sender) {
+	t.Helper()
+	values := rand.NewChaCha8([32]byte{})
+	source.addConcurrentBlocks(rand.New(values), 16, func(int) block.Operation {
+		value := make([]byte, 2*testChunkBytes)
+		_, _ = values.Read(value)
+		return block.Operation{Key: []byte("key"), Value: value}
+	})
+	d, s := receiver.startDownload(), source.openSender()
+	c := s.connect(d)
+	c.remainingChunks = 6
+	if err := errors.Join(c.run(), d.Save()); !errors.Is(err, errDisconnected) || d.progress.Partial.Size == 0 {
+		t.Fatalf("the download has %d bytes of a partial key and the error %v", d.progress.Partial.Size, err)
+	}
+	return d, s
+}
+
+func TestPowerLossAfterADiscardedPartialKey(t *testing.T) {
+	t.Parallel()
+	source, receiver := openFounder(t, "source"), openReplica(t, "receiver", vfs.NewCrashableMem())
+	d, first := startInsideKey(t, source, receiver)
+	expected := source.describe()
+	source.writeRandom(rand.New(rand.NewPCG(1, 0)), 10, 5)
+	requireNoError(t, source.Write(&store.Write{Author: "source", Operations: []store.Operation{{Key: []byte("a")}}}))
+	requireNoError(t, source.openSender().connect(d).run())
+
+	restarted := openReplica(t, "restarted", receiver.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}))
+	resumed, err := Resume(restarted.fs, downloadDirectory, restarted.Store)
+	requireNoError(t, err)
+	requireNoError(t, first.connect(resumed).run())
+	restarted.install(resumed)
+	requireEqualLines(t, "receiver", restarted.describe(), expected)
+}
+
+func TestPartialKeyContinuesAfterItsBlocksHaveMerged(t *testing.T) {
+	t.Parallel()
+	source, receiver := openFounder(t, "source"), openReplica(t, "receiver", vfs.NewMem())
+	d, s := startInsideKey(t, source, receiver)
+	// The hole makes the next request carry a filter, which covers every version.
+	receiver.pull(source)
+	receiver.pruneBelow(receiver.View().End)
+	c := s.connect(d)
+	c.isExclusive = true
+	requireNoError(t, c.run())
+	receiver.install(d)
+	requireEqualLines(t, "receiver", receiver.describe(), source.describe())
+}
+
+func TestStagedFormat1BlocksThatTheSenderLacksStayStaged(t *testing.T) {
+	t.Parallel()
+	o := oracle{t: t, byHash: make(map[block.Hash]*oracleBlock)}
+	chain := []*oracleBlock{o.add(block.Block{Time: 1, Author: []byte("founder")}, nil)}
+	for index := range 9 {
+		write := &store.Write{Author: "writer", Now: time.UnixMilli(2), Operations: []store.Operation{{Key: fmt.Append(nil, index%3)}}}
+		chain = append(chain, o.makeBlock(chain[index].history, block.Dot{}, write))
+	}
+	ingest := func(r *replica, blocks []*oracleBlock) {
+		_, err := r.Ingest(buildPack(t, blocks), nil, time.Time{})
+		requireNoError(t, errors.Join(err, r.Sync()))
+	}
+	source, receiver := openReplica(t, "source", vfs.NewMem()), openReplica(t, "receiver", vfs.NewMem())
+	ingest(source, chain[:6])
+	ingest(receiver, chain[:1])
+	ingest(receiver, chain[2:4])
+	ingest(receiver, chain[8:])
+	receiver.mergeState(source, true)
+	if receiver.finishMaintenance(); receiver.View().StagedCount != 2 || receiver.View().MissingCount != 1 {
+		t.Fatalf("%d blocks are staged and %d missing, expected the last 2 and their parent", receiver.View().StagedCount, receiver.View().MissingCount)
+	}
+	ingest(source, chain[6:])
+	ingest(receiver, chain[6:8])
+	receiver.finishMaintenance()
+	requireEqualLines(t, "receiver", receiver.describe(), source.describe())
+}
