@@ -3,6 +3,7 @@ package delta
 import (
 	"bytes"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -58,7 +59,7 @@ func classifyScalar(scalar []byte) (kind byte, milliseconds int64, size int) {
 	}
 }
 
-func decodeHexDigit(digit byte) byte { return byte(bytes.IndexByte([]byte(hexDigits), digit)) }
+func decodeHexDigit(digit byte) byte { return byte(strings.IndexByte(hexDigits, digit)) }
 
 func parseDigits(digits []byte) (number int64, isNumber bool) {
 	for _, digit := range digits {
@@ -176,13 +177,13 @@ type timeReferences struct {
 
 func (t *timeReferences) startValue(written int64) { t.written, t.lastInValue = written, written }
 
-// codeTime codes Unix milliseconds in their coarsest unit, relative to the nearest reference.
-func (c *Coder) codeTime(field uint32, milliseconds int64) int64 {
-	// The times of an encoder are far below this, and sums of such numbers do not overflow.
-	const maxMilliseconds = 1 << 50
-	lastInField := &c.times.lastByField[field%uint32(len(c.times.lastByField))]
-	references := [4]int64{c.times.lastInValue, c.times.written, *lastInField}
-	unit, nearest := 0, 0
+func (t *timeReferences) listReferences(field uint32) [4]int64 {
+	return [4]int64{t.lastInValue, t.written, t.lastByField[field%uint32(len(t.lastByField))]}
+}
+
+// choose returns the coarsest unit of a time and its nearest reference, in two bits each.
+func (t *timeReferences) choose(field uint32, milliseconds int64) (choice byte) {
+	references, unit, nearest := t.listReferences(field), 0, 0
 	for unit < len(timeUnits)-1 && milliseconds%timeUnits[unit+1] == 0 {
 		unit++
 	}
@@ -191,14 +192,34 @@ func (c *Coder) codeTime(field uint32, milliseconds int64) int64 {
 			nearest = index
 		}
 	}
-	choice := c.codeSymbol(fieldTimeLayout+1, [3]uint32{field, c.history[1], c.history[2]}, byte(unit<<2|nearest))
-	unitSize := timeUnits[choice>>2&3]
-	reference := references[choice&3] / unitSize
-	milliseconds = (reference + c.CodeInt(Field(fieldTimeDifference+uint32(choice)), field, milliseconds/unitSize-reference)) * unitSize
+	return byte(unit<<2 | nearest)
+}
+
+// getReference returns the reference of choice in its unit, and the milliseconds of that unit.
+func (t *timeReferences) getReference(field uint32, choice byte) (reference, unitSize int64) {
+	unitSize = timeUnits[choice>>2&3]
+	return t.listReferences(field)[choice&3] / unitSize, unitSize
+}
+
+// record makes a time a reference, and reports whether it is in range.
+func (t *timeReferences) record(field uint32, milliseconds int64) bool {
+	// The times of an encoder are far below this, and sums of such numbers do not overflow.
+	const maxMilliseconds = 1 << 50
 	if milliseconds < 0 || milliseconds > maxMilliseconds {
+		return false
+	}
+	t.lastInValue, t.lastByField[field%uint32(len(t.lastByField))] = milliseconds, milliseconds
+	return true
+}
+
+// codeTime codes Unix milliseconds in their coarsest unit, relative to the nearest reference.
+func (c *Coder) codeTime(field uint32, milliseconds int64) int64 {
+	choice := c.codeSymbol(fieldTimeLayout+1, [3]uint32{field, c.history[1], c.history[2]}, c.times.choose(field, milliseconds))
+	reference, unitSize := c.times.getReference(field, choice)
+	milliseconds = (reference + c.CodeInt(Field(fieldTimeDifference+uint32(choice)), field, milliseconds/unitSize-reference)) * unitSize
+	if !c.times.record(field, milliseconds) {
 		c.Failf("time %d is out of range", milliseconds)
 		return 0
 	}
-	c.times.lastInValue, *lastInField = milliseconds, milliseconds
 	return milliseconds
 }
