@@ -30,11 +30,12 @@ type Cache struct {
 	// chunkBytes is the uncompressed size of its chunks. A connection that needs smaller ones bypasses it.
 	chunkBytes int
 
-	mutex    sync.Mutex
-	series   []*series
-	file     vfs.File
-	fileSize int64
-	err      error
+	mutex sync.Mutex
+	// plainSeries and compactSeries ascend by floor.
+	plainSeries, compactSeries, editedSeries []*series
+	file                                     vfs.File
+	fileSize                                 int64
+	err                                      error
 }
 
 // series has chunks of the keys that changed from log position floor on.
@@ -44,15 +45,20 @@ type series struct {
 	mutex sync.Mutex
 	// chunks ascend and are disjoint. They need not be adjacent.
 	chunks []*cachedChunk
+	// bases is set if the chunks have edits. The series then has none until that is complete.
+	bases *baseIndex
 }
 
 type cachedChunk struct {
 	Interval
 	// Cache.mutex guards the rest. build is set until the record is in the file.
 	build    func() []byte
-	offset   int64
-	size     int
-	checksum uint32
+	location recordLocation
+}
+
+type recordLocation struct {
+	offset         int64
+	size, checksum uint32
 }
 
 // NewCache returns an empty cache, which creates path with its first chunk.
@@ -62,21 +68,26 @@ func NewCache(fileSystem vfs.FS, path string, chunkBytes int) *Cache {
 
 // findSeries returns the series for a tablet that has the log below floor, of a view with
 // end blocks, or nil. With isExact, only one that starts at floor will do.
-func (c *Cache) findSeries(floor, end uint64, isExact bool) *series {
+func (c *Cache) findSeries(floor, end uint64, isExact, isCompact bool) *series {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	list := &c.plainSeries
+	if isCompact {
+		list = &c.compactSeries
+	}
+	existing := *list
 	extend := func(from uint64, factor float64) uint64 { return end - min(end, uint64(factor*float64(end-from))) }
-	index := sort.Search(len(c.series), func(i int) bool { return c.series[i].floor > floor })
+	index := sort.Search(len(existing), func(i int) bool { return existing[i].floor > floor })
 	switch {
-	case index > 0 && (c.series[index-1].floor == floor || !isExact && c.series[index-1].floor >= extend(floor, maxSharedBacklog)):
-		return c.series[index-1]
-	case len(c.series) == maxSeries:
+	case index > 0 && (existing[index-1].floor == floor || !isExact && existing[index-1].floor >= extend(floor, maxSharedBacklog)):
+		return existing[index-1]
+	case len(existing) == maxSeries:
 		return nil
-	case !isExact && index < len(c.series) && floor >= extend(c.series[index].floor, maxSharedBacklog):
+	case !isExact && index < len(existing) && floor >= extend(existing[index].floor, maxSharedBacklog):
 		floor = extend(floor, backlogMargin)
 	}
-	c.series = slices.Insert(c.series, index, &series{floor: floor})
-	return c.series[index]
+	*list = slices.Insert(existing, index, &series{floor: floor})
+	return (*list)[index]
 }
 
 // findChunk returns the index of the first chunk that has keys greater than after.
@@ -101,38 +112,46 @@ func (c *Cache) loadRecord(chunk *cachedChunk) ([]byte, error) {
 		record := build()
 		c.mutex.Lock()
 		if chunk.build != nil && c.err == nil {
-			c.err = c.writeRecord(chunk, record)
+			chunk.location, c.err = c.writeRecord(record)
+			if c.err == nil {
+				chunk.build = nil
+			}
 		}
 		return record, nil
 	}
-	record := make([]byte, chunk.size)
+	return c.readRecord(chunk.location)
+}
+
+// readRecord and writeRecord need the mutex.
+func (c *Cache) readRecord(location recordLocation) ([]byte, error) {
+	record := make([]byte, location.size)
 	if c.err == nil {
-		_, c.err = c.file.ReadAt(record, chunk.offset)
+		_, c.err = c.file.ReadAt(record, location.offset)
 	}
-	if c.err == nil && crc32.ChecksumIEEE(record) != chunk.checksum {
-		c.err = fmt.Errorf("the record at offset %d of %s fails its checksum", chunk.offset, c.path)
+	if c.err == nil && crc32.ChecksumIEEE(record) != location.checksum {
+		c.err = fmt.Errorf("the record at offset %d of %s fails its checksum", location.offset, c.path)
 	}
 	return record, c.err
 }
 
-func (c *Cache) writeRecord(chunk *cachedChunk, record []byte) error {
+func (c *Cache) writeRecord(record []byte) (location recordLocation, _ error) {
 	if c.file == nil {
 		if err := c.fs.MkdirAll(c.fs.PathDir(c.path), 0o700); err != nil {
-			return err
+			return location, err
 		}
 		file, err := c.fs.OpenReadWrite(c.path, vfs.WriteCategoryUnspecified)
 		if err != nil {
-			return err
+			return location, err
 		}
 		c.file = file
 	}
 	if _, err := c.file.WriteAt(record, c.fileSize); err != nil {
 		// On a full disk the log needs the space.
-		return errors.Join(err, c.removeFile())
+		return location, errors.Join(err, c.removeFile())
 	}
-	chunk.build, chunk.offset, chunk.size, chunk.checksum = nil, c.fileSize, len(record), crc32.ChecksumIEEE(record)
+	location = recordLocation{c.fileSize, uint32(len(record)), crc32.ChecksumIEEE(record)}
 	c.fileSize += int64(len(record))
-	return nil
+	return location, nil
 }
 
 func (c *Cache) removeFile() error {

@@ -39,6 +39,8 @@ const (
 	kindTarget
 	// kindNeedsFilter is the whole reply to a request of keys without a filter, if the sender cannot tell all ancestors of its base.
 	kindNeedsFilter
+	// kindCompactKeys is kindKeys in fewer bytes; see compact.go.
+	kindCompactKeys
 )
 
 // The columns of a chunk of keys. Each is compressed by itself.
@@ -87,7 +89,9 @@ type Chunk struct {
 	Interval
 	isPartial bool
 	Versions  []store.SnapshotVersion
-	encoded   []byte
+	// edits stand for the values of some Versions until Download.Add.
+	edits   []valueEdit
+	encoded []byte
 }
 
 type chunkBuilder struct {
@@ -99,6 +103,11 @@ type chunkBuilder struct {
 	last      block.Version
 	// origins has the log position and the size of each version with content. It stays on the sender.
 	origins []byte
+
+	// isCompact allows the compact form. structuredBytes counts the values that it shrinks, and bases has the base of a version by its index.
+	isCompact                  bool
+	structuredBytes, baseBytes int
+	bases                      map[int][]byte
 }
 
 func (b *chunkBuilder) computeSize() (size int) {
@@ -109,7 +118,14 @@ func (b *chunkBuilder) computeSize() (size int) {
 }
 
 func (b *chunkBuilder) isFull(sizeLimit int) bool {
-	return b.computeSize() >= sizeLimit || len(b.dots) >= maxChunkVersions/4
+	return b.computeSize()-b.structuredBytes+b.structuredBytes/compactFactor >= sizeLimit || len(b.dots) >= maxChunkVersions/4
+}
+
+func countSharedBytes(a, b []byte) (count int) {
+	for count < min(len(a), len(b)) && a[count] == b[count] {
+		count++
+	}
+	return count
 }
 
 func (b *chunkBuilder) addVersion(version store.SnapshotVersion) {
@@ -117,10 +133,7 @@ func (b *chunkBuilder) addVersion(version store.SnapshotVersion) {
 	if key := version.Key; bytes.Equal(key, b.lastKey) {
 		flags |= flagSameKey
 	} else {
-		shared := 0
-		for shared < min(len(key), len(b.lastKey)) && key[shared] == b.lastKey[shared] {
-			shared++
-		}
+		shared := countSharedBytes(key, b.lastKey)
 		b.columns[columnKeySize] = codec.AppendUints(b.columns[columnKeySize], uint64(shared), uint64(len(key)-shared))
 		b.columns[columnKey] = append(b.columns[columnKey], key[shared:]...)
 		b.lastKey = append(b.lastKey[:0], key...)
@@ -133,6 +146,9 @@ func (b *chunkBuilder) addVersion(version store.SnapshotVersion) {
 		b.columns[columnAuthor] = codec.AppendBytes(b.columns[columnAuthor], content.Author)
 		b.columns[columnValueSize] = codec.AppendUints(b.columns[columnValueSize], uint64(len(content.Value)))
 		b.columns[columnValue] = append(b.columns[columnValue], content.Value...)
+		if b.isCompact && isStructured(content.Value) {
+			b.structuredBytes += len(content.Value)
+		}
 	}
 	b.columns[columnVersionInfo] = append(b.columns[columnVersionInfo], flags)
 	b.columns[columnTime] = binary.AppendVarint(b.columns[columnTime], int64(version.Version.Time-b.last.Time))
@@ -142,13 +158,30 @@ func (b *chunkBuilder) addVersion(version store.SnapshotVersion) {
 
 func (b *chunkBuilder) encode() []byte { return appendDigest(b.appendBody(nil)) }
 
+// appendBody uses the compact form where that is allowed, and smaller.
 func (b *chunkBuilder) appendBody(encoded []byte) []byte {
+	start := len(encoded)
+	encoded = b.appendPlainBody(encoded)
+	if b.isPartial || 2*b.structuredBytes <= len(b.columns[columnValue]) {
+		return encoded
+	}
+	if compact := b.encodeCompact(); compact != nil && float64(len(compact)) <= maxCompactRatio*float64(len(encoded)-start) {
+		return append(encoded[:start], compact...)
+	}
+	return encoded
+}
+
+func (b *chunkBuilder) appendHeader(encoded []byte, kind uint64) []byte {
+	encoded = codec.AppendUints(encoded, Format, kind, uint64(len(b.dots)))
+	return codec.AppendBytes(codec.AppendBytes(encoded, b.interval.After), b.interval.Through)
+}
+
+func (b *chunkBuilder) appendPlainBody(encoded []byte) []byte {
 	kind := uint64(kindKeys)
 	if b.isPartial {
 		kind = kindPartialKeys
 	}
-	encoded = codec.AppendUints(encoded, Format, kind, uint64(len(b.dots)))
-	encoded = codec.AppendBytes(codec.AppendBytes(encoded, b.interval.After), b.interval.Through)
+	encoded = b.appendHeader(encoded, kind)
 	for _, column := range b.columns {
 		encoded = pack.AppendCompressed(encoded, column)
 	}
@@ -173,12 +206,22 @@ func DecodeChunk(encoded []byte) (*Chunk, error) {
 	if !isIntact {
 		return nil, fmt.Errorf("%w: snapshot chunk does not match its hash", codec.ErrMalformed)
 	}
-	reader, chunk := codec.NewReader(body), &Chunk{encoded: encoded}
+	chunk, err := decodeBody(body)
+	if err == nil {
+		chunk.encoded = encoded
+	}
+	return chunk, err
+}
+
+func decodeBody(body []byte) (*Chunk, error) {
+	reader, chunk := codec.NewReader(body), new(Chunk)
 	if format := reader.Uint(); format != Format {
 		reader.Failf("snapshot format %d is not supported, expected %d", format, Format)
 	}
 	var err error
-	switch kind := reader.Count(kindNeedsFilter); kind {
+	switch kind := reader.Count(kindCompactKeys); kind {
+	case kindCompactKeys:
+		err = chunk.readCompactKeys(reader)
 	case kindTarget:
 		chunk.Target = readTarget(reader)
 	case kindNeedsFilter:
@@ -195,9 +238,13 @@ func DecodeChunk(encoded []byte) (*Chunk, error) {
 	return chunk, nil
 }
 
-func (c *Chunk) readKeys(reader *codec.Reader) (err error) {
+func (c *Chunk) readHeader(reader *codec.Reader) {
 	c.Versions = make([]store.SnapshotVersion, reader.Count(maxChunkVersions))
 	c.After, c.Through = readKey(reader), readKey(reader)
+}
+
+func (c *Chunk) readKeys(reader *codec.Reader) (err error) {
+	c.readHeader(reader)
 	var columns [columnCount]codec.Reader
 	remaining := maxChunkRawBytes
 	for i := range columns {
@@ -238,10 +285,17 @@ func (c *Chunk) readVersions(columns *[columnCount]codec.Reader, dots []block.Do
 			contents[i] = store.Content{Author: columns[columnAuthor].Bytes(), Value: columns[columnValue].Next(valueSize)}
 			version.Content = &contents[i]
 		}
-		if version.Version.Time > block.MaxTime || compareVersions(version, previous) <= 0 || bytes.Compare(version.Key, c.After) <= 0 || !utf8.Valid(version.Key) {
-			return fmt.Errorf("%w: version %s of key %q is invalid or out of order", codec.ErrMalformed, version.Version, version.Key)
+		if err := c.checkVersion(version, previous); err != nil {
+			return err
 		}
 		c.Versions[i], previous = version, version
+	}
+	return nil
+}
+
+func (c *Chunk) checkVersion(version, previous store.SnapshotVersion) error {
+	if version.Version.Time > block.MaxTime || compareVersions(version, previous) <= 0 || bytes.Compare(version.Key, c.After) <= 0 || !utf8.Valid(version.Key) {
+		return fmt.Errorf("%w: version %s of key %q is invalid or out of order", codec.ErrMalformed, version.Version, version.Key)
 	}
 	return nil
 }

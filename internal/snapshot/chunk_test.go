@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -21,6 +22,15 @@ func makeChunks() (chunks [][]byte) {
 		builder.addVersion(store.SnapshotVersion{Key: []byte("key"), Version: block.Version{Time: 3}, Dot: dot, Content: &store.Content{Author: []byte("a"), Value: make([]byte, 500)}})
 		chunks = append(chunks, builder.encode())
 	}
+	compact := chunkBuilder{isCompact: true}
+	for _, key := range []string{"edited", "whole"} {
+		value := []byte(`{"at":"2026-03-02T06:00:00Z","count":1234,"text":"` + strings.Repeat(key, 20) + `"}`)
+		compact.addVersion(store.SnapshotVersion{Key: []byte(key), Version: block.Version{Time: 3}, Dot: dot, Content: &store.Content{Value: value}})
+		if key == "edited" {
+			compact.addBase(0, bytes.Replace(value, []byte("1234"), []byte("1"), 1))
+		}
+	}
+	chunks = append(chunks, appendDigest(compact.encodeCompact()))
 	context := contextChunk{through: lastWriter, entries: []store.ContextEntry{{Writer: dot.Writer, Count: 7, Check: 9}}}
 	target := Target{Heads: []block.Link{{Dot: dot}}, BlockCount: 9, Legacy: store.Legacy{BlockCount: 2, Witness: []block.Ref{{}}}, Forks: store.Forks{dot}}
 	return append(chunks, context.encode(), target.EncodeChunk(), appendDigest([]byte{Format, kindNeedsFilter}))

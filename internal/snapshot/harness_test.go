@@ -198,6 +198,8 @@ type connection struct {
 	// onMessage and onChunk, if set, see the size of each question or request, and each chunk. An error ends the connection.
 	onMessage func(size int) error
 	onChunk   func(*Chunk) error
+	// isCompact, if set, chooses the encoding of each chunk.
+	isCompact func() bool
 }
 
 func (s *sender) connect(d *Download) *connection {
@@ -262,6 +264,7 @@ func (c *connection) serveRequest(encoded []byte) error {
 	}
 	defer producer.Close()
 	for ; c.remainingChunks > 0; c.remainingChunks-- {
+		producer.SetCompact(c.isCompact != nil && c.isCompact())
 		encoded, isLastSent, err := producer.Next(c.chunkBytes, c.remainingChunks%3)
 		if err != nil {
 			return err

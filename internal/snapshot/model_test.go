@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"crypto/sha512"
 	"errors"
 	"flag"
 	"fmt"
@@ -28,16 +29,26 @@ var (
 func TestModel(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			m := newModel(t, seed)
-			defer m.close()
-			for range 120 {
-				m.runStep()
-			}
-			m.converge()
-		})
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runModel(t, seed, false) })
 	}
+}
+
+// TestModelWithEdits is TestModel with JSON values, compact chunks and edits.
+func TestModelWithEdits(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runModel(t, seed, true) })
+	}
+}
+
+func runModel(t *testing.T, seed uint64, hasEdits bool) {
+	t.Parallel()
+	m := newModel(t, seed, hasEdits)
+	defer m.close()
+	for range 120 {
+		m.runStep()
+	}
+	m.converge()
 }
 
 type model struct {
@@ -49,6 +60,7 @@ type model struct {
 	hasLegacy, hasClones bool
 	// sharesChunks lets requests use the sender's cache, which may send more than they need.
 	sharesChunks bool
+	hasEdits     bool
 	// steps is the trace that a failure prints.
 	steps []string
 }
@@ -104,11 +116,11 @@ func (d *faultyDisk) intercept(operation errorfs.Op) error {
 	return nil
 }
 
-func newModel(t *testing.T, seed uint64) *model {
+func newModel(t *testing.T, seed uint64, hasEdits bool) *model {
 	random := rand.New(rand.NewPCG(seed, 0))
 	m := &model{
 		oracle: oracle{t: t, byHash: make(map[block.Hash]*oracleBlock)}, random: random, keyCount: 4 << random.IntN(5),
-		hasLegacy: seed&1 != 0, hasClones: seed&2 != 0, sharesChunks: seed&4 != 0,
+		hasLegacy: seed&1 != 0, hasClones: seed&2 != 0, sharesChunks: seed&4 != 0 || hasEdits, hasEdits: hasEdits,
 	}
 	for index := range 3 + random.IntN(2) {
 		m.members = append(m.members, &member{replica: &replica{t: t, name: fmt.Sprint("replica-", index)}})
@@ -254,6 +266,9 @@ func (m *model) makeWrite(r *member) *store.Write {
 		if !operation.Deleted {
 			// A large value fills a chunk, so that the versions of its key span several.
 			operation.Value = fmt.Appendf(nil, "%0*x", []int{8, 8, 40, testChunkBytes}[m.random.IntN(4)], m.random.Uint32())
+			if m.hasEdits {
+				operation.Value = fmt.Appendf(nil, `{"constant":"%x","number":%d,"other":%d}`, sha512.Sum512(operation.Key), m.random.IntN(4), m.random.IntN(1000))
+			}
 		}
 		write.Operations = append(write.Operations, operation)
 	}

@@ -100,6 +100,9 @@ func (m *model) connect(r, peer *member, prefersLastSender bool) *connection {
 	if !m.sharesChunks {
 		c.chunkBytes--
 	}
+	if m.hasEdits {
+		c.isCompact = func() bool { return m.random.IntN(8) > 0 }
+	}
 	m.logf("%s takes state from %s: isReused %v, isExclusive %v", r.name, peer.name, isReused, c.isExclusive)
 	return c
 }

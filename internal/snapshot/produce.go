@@ -17,8 +17,9 @@ const maxScannedKeys = 64 << 10
 // Producer streams one request from a pinned view. A version that it cannot read
 // fails the request, since the receiver would take its absence for its removal.
 type Producer struct {
-	pin  *store.Pin
-	base *dag.Ancestors
+	source *store.Store
+	pin    *store.Pin
+	base   *dag.Ancestors
 	// remaining is the request without the chunks that have been started.
 	remaining Request
 	// scanner, if set, has passed the keys up to scannedKey.
@@ -27,6 +28,9 @@ type Producer struct {
 	// queue has the chunks that are started and not yet returned. isScanned says that the last is among them.
 	queue     []pendingChunk
 	isScanned bool
+
+	// isCompact allows compact chunks. isPreparing says that the last call of Next did a step of a baseIndex.
+	isCompact, isPreparing bool
 
 	cache           *Cache
 	series          *series
@@ -41,13 +45,23 @@ type pendingChunk func() ([]byte, error)
 // NewProducer requires that the pinned view contains request.Base. cache belongs to pin.
 func NewProducer(source *store.Store, pin *store.Pin, cache *Cache, request Request) (*Producer, error) {
 	base, err := dag.FindAncestors(source, request.Base)
-	return &Producer{pin: pin, cache: cache, base: base, remaining: request}, err
+	return &Producer{source: source, pin: pin, cache: cache, base: base, remaining: request}, err
 }
+
+// SetCompact selects the encoding of the chunks that are not yet started; see EncodingChoice.
+func (p *Producer) SetCompact(isCompact bool) {
+	if isCompact != p.isCompact {
+		p.isCompact, p.hasChosenSeries, p.sharedBytes, p.excessBytes = isCompact, false, 0, 0
+	}
+}
+
+// IsPreparing reports whether the search for the bases of edits has delayed the last chunk.
+func (p *Producer) IsPreparing() bool { return p.isPreparing }
 
 // Next returns the next chunk, of about sizeLimit uncompressed bytes, and whether
 // it is the last. It scans readAheadCount chunks more, which other goroutines compress.
 func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast bool, err error) {
-	sizeLimit = min(sizeLimit, p.cache.chunkBytes)
+	sizeLimit, p.isPreparing = min(sizeLimit, p.cache.chunkBytes), false
 	if p.remaining.IsContext {
 		return p.scanContext(sizeLimit)
 	}
@@ -96,7 +110,7 @@ func (p *Producer) isInBase(entry store.Entry) bool {
 
 // startOwnChunk returns the chunk at the start of interval, and the interval of its complete keys.
 func (p *Producer) startOwnChunk(interval Interval, sizeLimit int) (Interval, pendingChunk, error) {
-	builder, err := p.scanChunk(interval, sizeLimit, p.isInBase)
+	builder, err := p.scanChunk(interval, sizeLimit, p.isInBase, nil)
 	if err != nil {
 		return interval, nil, err
 	}
@@ -138,12 +152,13 @@ func (p *Producer) seekScanner(after []byte) (err error) {
 	return err
 }
 
-// scanChunk collects the changed keys at the start of interval.
-func (p *Producer) scanChunk(interval Interval, sizeLimit int, isInBase func(store.Entry) bool) (*chunkBuilder, error) {
+// scanChunk collects the changed keys at the start of interval. bases may be nil.
+func (p *Producer) scanChunk(interval Interval, sizeLimit int, isInBase func(store.Entry) bool, bases *baseIndex) (*chunkBuilder, error) {
 	if err := p.seekScanner(interval.After); err != nil {
 		return nil, err
 	}
 	builder := newChunkBuilder(interval)
+	builder.isCompact = p.isCompact
 	for scanned := 1; ; scanned++ {
 		key, live, err := p.scanner.Next()
 		if err != nil || key == nil || !interval.contains(key) {
@@ -154,9 +169,11 @@ func (p *Producer) scanChunk(interval Interval, sizeLimit int, isInBase func(sto
 		isFull, continuesKey := scanned >= maxScannedKeys, p.remaining.SkipThrough != block.Version{}
 		// Superseding a version writes a new one, so a key with none outside the base is unchanged.
 		if p.addAbsentKeys(builder, key) && (continuesKey || slices.ContainsFunc(live, func(entry store.Entry) bool { return !isInBase(entry) })) {
+			first := len(builder.dots)
 			if err := p.addKey(builder, key, live, sizeLimit, isInBase); err != nil {
 				return nil, err
 			}
+			builder.addBase(first, bases.readBase(key))
 			// A chunk that continues a key ends with it, since the receiver keeps the parts of a key only together.
 			isFull = isFull || builder.isFull(sizeLimit) || continuesKey
 		}

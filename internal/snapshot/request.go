@@ -31,6 +31,8 @@ type Request struct {
 	Filter *Filter
 	// Keys, if any, are the only keys to send, in ascending order. They are sent whole, changed or not.
 	Keys [][]byte
+	// AcceptsEdits says that the receiver's store has the values that were live at Base, unless it has superseded them.
+	AcceptsEdits bool
 }
 
 // Filter describes a history by its difference to the target's context. It serves
@@ -59,6 +61,7 @@ func (f *Filter) covers(dot block.Dot) bool {
 func (r *Request) Encode() []byte {
 	encoded := codec.AppendUints(codec.AppendBool(appendRefs(nil, r.Base), r.IsContext), uint64(r.AfterWriter), uint64(r.ThroughWriter))
 	encoded = r.SkipThrough.Append(codec.AppendBytes(codec.AppendBytes(encoded, r.After), r.Through))
+	encoded = codec.AppendBool(encoded, r.AcceptsEdits)
 	if encoded = codec.AppendBool(encoded, r.Filter != nil); r.Filter != nil {
 		encoded = codec.AppendBool(codec.AppendUints(appendDots(encoded, r.Filter.Behind), uint64(r.Filter.End)), r.Filter.HasLegacy)
 	}
@@ -75,7 +78,7 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	r.Interval = Interval{readKey(reader), readKey(reader)}
 	var version [block.VersionBytes]byte
 	reader.Fill(version[:])
-	r.SkipThrough = block.DecodeVersion(version[:])
+	r.SkipThrough, r.AcceptsEdits = block.DecodeVersion(version[:]), reader.Bool()
 	if reader.Bool() {
 		r.Filter = &Filter{readDots(reader), block.Writer(reader.Uint()), reader.Bool()}
 	}

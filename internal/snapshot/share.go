@@ -22,6 +22,12 @@ func (p *Producer) startSharedChunk(interval Interval, sizeLimit int) (Interval,
 	s := p.series
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.bases != nil && !s.bases.isComplete {
+		// Small chunks keep the link busy meanwhile.
+		s.bases.advance()
+		p.isPreparing = true
+		return p.startOwnChunk(interval, sizeLimit/compactFactor)
+	}
 	index, isCached := s.findChunk(interval.After), false
 	if index < len(s.chunks) {
 		next := s.chunks[index]
@@ -34,7 +40,7 @@ func (p *Producer) startSharedChunk(interval Interval, sizeLimit int) (Interval,
 	if isCached || !hasRoom {
 		return p.startOwnChunk(interval, sizeLimit)
 	}
-	builder, err := p.scanChunk(interval, sizeLimit, func(entry store.Entry) bool { return entry.Position < s.floor })
+	builder, err := p.scanChunk(interval, sizeLimit, func(entry store.Entry) bool { return entry.Position < s.floor }, s.bases)
 	if err == nil && builder.isPartial {
 		return p.startOwnChunk(interval, sizeLimit)
 	}
@@ -57,14 +63,27 @@ func (p *Producer) chooseSeries() {
 	floor := p.base.Floor()
 	switch {
 	case !p.hasChosenSeries:
-		p.series, p.hasChosenSeries = p.cache.findSeries(floor, p.pin.View.End, false), true
-	case p.series == nil || float64(p.excessBytes-p.cache.chunkBytes) <= maxExcessFraction*float64(p.sharedBytes):
+		p.series, p.hasChosenSeries = nil, true
+		if p.isCompact && p.remaining.AcceptsEdits {
+			p.series = p.cache.findEditedSeries(p.source, floor, p.pin.View.End)
+		}
+		if p.series == nil {
+			p.series = p.cache.findSeries(floor, p.pin.View.End, false, p.isCompact)
+		}
+	case p.series == nil || float64(p.excessBytes-p.getChunkBytes()) <= maxExcessFraction*float64(p.sharedBytes):
 	case p.series.floor == floor:
 		p.series = nil
 	default:
 		// The queued chunks are still to be counted, and belong to the previous series.
-		p.series, p.excessBytes, p.sharedBytes = p.cache.findSeries(floor, p.pin.View.End, true), -len(p.queue)*p.cache.chunkBytes, 0
+		p.series, p.excessBytes, p.sharedBytes = p.cache.findSeries(floor, p.pin.View.End, true, p.isCompact), -len(p.queue)*p.getChunkBytes(), 0
 	}
+}
+
+func (p *Producer) getChunkBytes() int {
+	if p.isCompact {
+		return compactFactor * p.cache.chunkBytes
+	}
+	return p.cache.chunkBytes
 }
 
 // loadChunk also counts the contents that the request's base has, which the receiver ignores.

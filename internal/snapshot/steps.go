@@ -386,7 +386,7 @@ func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
 			return nil, nil
 		}
 	}
-	request := &Request{Base: p.Base, Interval: next.Interval}
+	request := &Request{Base: p.Base, Interval: next.Interval, AcceptsEdits: next.Pass == 0 && p.BaseEnd > 0}
 	var tailBytes int
 	if err := d.destination.VisitPackSizes(store.Range{First: p.BaseEnd, End: view.End}, func(_ store.Range, size int) { tailBytes += size }); err != nil {
 		return nil, err

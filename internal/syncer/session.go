@@ -48,11 +48,12 @@ type Session struct {
 	peer    Peer
 	driver  Driver
 
-	// Next owns sender, openView and producer. A chunk is sent whenever sender has nothing to do.
-	sender   *transfer.Sender
-	openView *pinnedView
-	producer *snapshot.Producer
-	receiver *transfer.Receiver
+	// Next owns sender, openView, producer and chunkEncoding. A chunk is sent whenever sender has nothing to do.
+	sender        *transfer.Sender
+	openView      *pinnedView
+	producer      *snapshot.Producer
+	chunkEncoding snapshot.EncodingChoice
+	receiver      *transfer.Receiver
 	// unsavedForks are the peer's forks that the disk has refused. Handle owns them.
 	unsavedForks []block.Dot
 	// lastReceived and lastActivity are offsets from Replica.startedAt, so that a change of the wall clock cannot end a session.

@@ -73,14 +73,14 @@ func (s *Session) stepSnapshot(now time.Time) bool {
 		s.closeSnapshot(now)
 		err = s.startTarget(request)
 	case *wire.SnapshotRequest:
-		err = s.startRequest(request)
+		err = s.startRequest(now, request)
 	case *wire.SnapshotClose:
 		s.closeSnapshot(now)
 	default:
 		if s.producer == nil {
 			return false
 		}
-		err = s.startChunk(nil)
+		err = s.startChunk(now, nil)
 	}
 	if err != nil {
 		s.replica.logger.Info("cannot serve a snapshot", "peer", s.peer.Name, "error", err)
@@ -125,7 +125,7 @@ func (s *Session) startTarget(request *wire.SnapshotOpen) error {
 	return nil
 }
 
-func (s *Session) startRequest(m *wire.SnapshotRequest) error {
+func (s *Session) startRequest(now time.Time, m *wire.SnapshotRequest) error {
 	view := s.openView
 	if view == nil {
 		return errors.New("no snapshot is open")
@@ -134,17 +134,19 @@ func (s *Session) startRequest(m *wire.SnapshotRequest) error {
 	if err != nil {
 		return err
 	}
+	// The bases of edits take disk space and memory that a tablet lacks.
+	request.AcceptsEdits = request.AcceptsEdits && s.replica.config.IsRelay
 	s.closeProducer()
 	release := s.replica.server.AcquireBulkSlot()
 	s.producer, err = snapshot.NewProducer(s.replica.store, view.Pin, view.cache, request)
 	if release(); err != nil {
 		return err
 	}
-	return s.startChunk(m)
+	return s.startChunk(now, m)
 }
 
 // startChunk takes the request for its first chunk, and nil for the others.
-func (s *Session) startChunk(request *wire.SnapshotRequest) error {
+func (s *Session) startChunk(now time.Time, request *wire.SnapshotRequest) error {
 	r, sizeLimit, readAheadCount := s.replica, s.sender.GetSizeLimit(), 0
 	if err := r.checkStateIsServable(); err != nil {
 		return err
@@ -157,10 +159,15 @@ func (s *Session) startChunk(request *wire.SnapshotRequest) error {
 	} else if r.config.IsRelay && sizeLimit >= minReadAheadBytes && r.server.HasIdleCores() {
 		readAheadCount = readAheadChunks
 	}
+	if request != nil || s.producer.IsPreparing() {
+		s.chunkEncoding.RestartPeriod()
+	}
+	s.producer.SetCompact(request == nil && s.chunkEncoding.IsCompact(now, s.sender.MinRoundTrip(), s.sender.CountConsumedBytes()))
 	chunk, isLast, err := s.producer.Next(sizeLimit, readAheadCount)
 	if err != nil {
 		return err
 	}
+	s.chunkEncoding.RecordChunk(chunk)
 	if s.sender.StartChunk(chunk, request != nil, partials); isLast {
 		s.closeProducer()
 	}

@@ -108,6 +108,13 @@ func (c *control) Window() uint64 {
 	return c.flow.window
 }
 
+// CountConsumedBytes returns the total that the peer has reported.
+func (c *control) CountConsumedBytes() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.flow.acked
+}
+
 // SetWindow starts a connection with the Window of an earlier one.
 func (c *control) SetWindow(size uint64) {
 	c.mutex.Lock()

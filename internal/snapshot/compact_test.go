@@ -1,0 +1,219 @@
+package snapshot
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/workload"
+)
+
+const (
+	orderChunkBytes                     = 16 << 10
+	initialOrderCount, missedOrderCount = 1000, 2000
+)
+
+// orderFleet is a relay with a history of orders, whose tablets stopped after the first awayEnd blocks.
+type orderFleet struct {
+	relay   *replica
+	awayEnd uint64
+}
+
+func newOrderFleet(t *testing.T) *orderFleet {
+	opened, err := store.Open(store.Options{FS: vfs.NewMem(), Directory: "data", Manual: true})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, opened.Close()) })
+	f := &orderFleet{relay: &replica{Store: opened, t: t, name: "relay"}}
+	requireNoError(t, f.relay.Write(&store.Write{Author: "relay"}))
+	writes := slices.Collect(workload.GenerateOrders(1, initialOrderCount+missedOrderCount, initialOrderCount))
+	for index, write := range writes {
+		if index == initialOrderCount {
+			f.awayEnd = f.relay.View().End
+		}
+		operation := store.Operation{Key: []byte(write.Key), Value: write.Value, Deleted: write.IsDelete}
+		requireNoError(t, f.relay.Write(&store.Write{Author: "relay", Now: time.UnixMilli(write.UnixMilliseconds), Operations: []store.Operation{operation}}))
+	}
+	return f
+}
+
+func (f *orderFleet) openSender() *sender {
+	s := f.relay.openSender()
+	s.cache.chunkBytes = orderChunkBytes
+	return s
+}
+
+func (f *orderFleet) openTablet(end uint64) *replica {
+	tablet := openReplica(f.relay.t, "tablet", vfs.NewMem())
+	tablet.pullRange(f.relay, store.Range{End: end})
+	return tablet
+}
+
+// orderTransfer counts what a tablet receives. listedKeys are those that it has requested whole.
+type orderTransfer struct {
+	byteCount, editCount int
+	editedKeys           [][]byte
+	listedKeys           [][]byte
+}
+
+func (o *orderTransfer) connect(s *sender, d *Download, isCompact bool) *connection {
+	c := s.connect(d)
+	c.isExclusive, c.isCompact = true, func() bool { return isCompact }
+	c.onChunk = func(chunk *Chunk) error {
+		o.byteCount, o.editCount = o.byteCount+len(chunk.encoded), o.editCount+len(chunk.edits)
+		for _, edited := range chunk.edits {
+			o.editedKeys = append(o.editedKeys, chunk.Versions[edited.index].Key)
+		}
+		for index, version := range chunk.Versions {
+			if d.request.Keys != nil && (index == 0 || !bytes.Equal(version.Key, chunk.Versions[index-1].Key)) {
+				o.listedKeys = append(o.listedKeys, version.Key)
+			}
+		}
+		return nil
+	}
+	return c
+}
+
+// catchUp requires the state that the relay's blocks give, together with the tablet's own.
+func (f *orderFleet) catchUp(s *sender, tablet *replica, isCompact bool) (result orderTransfer) {
+	tablet.t.Helper()
+	expected := f.openTablet(f.relay.View().End)
+	expected.pull(tablet)
+	c := result.connect(s, tablet.startDownload(), isCompact)
+	requireNoError(tablet.t, c.run())
+	tablet.install(c.download)
+	requireEqualLines(tablet.t, "the tablet", tablet.listVersions(), expected.listVersions())
+	return result
+}
+
+func TestCompactChunksAndEditsSaveBytes(t *testing.T) {
+	t.Parallel()
+	f := newOrderFleet(t)
+	s := f.openSender()
+	for end, maxRatio := range map[uint64]float64{0: 0.65, f.awayEnd: 0.6} {
+		plain, compact := f.catchUp(s, f.openTablet(end), false), f.catchUp(s, f.openTablet(end), true)
+		t.Logf("after %d blocks: %d bytes with %d edits, and %d plain", end, compact.byteCount, compact.editCount, plain.byteCount)
+		if float64(compact.byteCount) > maxRatio*float64(plain.byteCount) || (compact.editCount > 0) != (end > 0) || len(compact.listedKeys) > 0 {
+			t.Errorf("expected at most %.2f of the bytes, edits only after an absence, and none of the %d resent keys", maxRatio, len(compact.listedKeys))
+		}
+	}
+}
+
+func TestTabletsThatLeftTogetherShareEdits(t *testing.T) {
+	t.Parallel()
+	f := newOrderFleet(t)
+	s := f.openSender()
+	for _, end := range []uint64{f.awayEnd, f.awayEnd - 3, f.awayEnd + 3} {
+		if result := f.catchUp(s, f.openTablet(end), true); result.editCount == 0 || len(result.listedKeys) > 0 || len(s.cache.editedSeries) != 1 {
+			t.Errorf("after %d blocks: %d edits, %d resent keys and %d series, expected some, 0 and 1", end, result.editCount, len(result.listedKeys), len(s.cache.editedSeries))
+		}
+	}
+}
+
+func TestMissingBaseCostsOneResendOfItsKey(t *testing.T) {
+	t.Parallel()
+	f := newOrderFleet(t)
+	s := f.openSender()
+	f.catchUp(s, f.openTablet(f.awayEnd), true)
+	editedKeys := f.catchUp(s, f.openTablet(f.awayEnd), true).editedKeys
+	tablet, changedKeys := f.openTablet(f.awayEnd), [][]byte{editedKeys[0], editedKeys[len(editedKeys)/2], editedKeys[len(editedKeys)-1]}
+	for index, key := range changedKeys {
+		live, err := tablet.FindVersions(key)
+		requireNoError(t, err)
+		base, err := tablet.ReadContent(key, live[0])
+		requireNoError(t, err)
+		// The edit still applies to the first value, and gives a wrong result.
+		operation := []store.Operation{{Value: bytes.Replace(base.Value, []byte("WO-"), []byte("XO-"), 1)}, {Value: []byte("other")}, {Deleted: true}}[index]
+		operation.Key = key
+		requireNoError(t, tablet.Write(&store.Write{Author: "tablet", Operations: []store.Operation{operation}}))
+	}
+	f.relay.pull(tablet)
+	s = f.openSender()
+	f.catchUp(s, f.openTablet(f.awayEnd), true)
+	if listedKeys := f.catchUp(s, tablet, true).listedKeys; !slices.EqualFunc(listedKeys, changedKeys, bytes.Equal) {
+		t.Errorf("resent keys %q, expected %q", listedKeys, changedKeys)
+	}
+}
+
+func TestEditsResumeAfterRestartsInEitherEncoding(t *testing.T) {
+	t.Parallel()
+	f, random := newOrderFleet(t), rand.New(rand.NewPCG(1, 0))
+	tablet, s := f.openTablet(f.awayEnd), f.openSender()
+	var result orderTransfer
+	d := tablet.startDownload()
+	for {
+		c := result.connect(s, d, random.IntN(4) > 0)
+		c.remainingChunks = 3
+		err := c.run()
+		if err == nil {
+			break
+		}
+		if !errors.Is(err, errDisconnected) {
+			t.Fatal(err)
+		}
+		requireNoError(t, d.Close())
+		d, err = Resume(tablet.fs, downloadDirectory, tablet.Store)
+		requireNoError(t, err)
+	}
+	tablet.install(d)
+	requireEqualLines(t, "the tablet", tablet.describe(), f.relay.describe())
+	if result.editCount == 0 {
+		t.Error("no value arrived as an edit")
+	}
+}
+
+func TestOtherValuesKeepPlainChunks(t *testing.T) {
+	t.Parallel()
+	random := rand.NewChaCha8([32]byte{})
+	for _, prefix := range []string{"", `["`} {
+		plain, compact := chunkBuilder{}, chunkBuilder{isCompact: true}
+		for index := range 100 {
+			value := append([]byte(prefix), make([]byte, 1000)...)
+			_, _ = random.Read(value[len(prefix)+1:])
+			version := store.SnapshotVersion{Key: []byte(workload.FormatKey(0)), Content: &store.Content{Value: value}}
+			version.Version.Time = uint64(1 + index)
+			plain.addVersion(version)
+			compact.addVersion(version)
+		}
+		if !bytes.Equal(compact.encode(), plain.encode()) {
+			t.Errorf("random values with the prefix %q do not have the plain encoding", prefix)
+		}
+	}
+}
+
+func TestEncodingChoiceFollowsTheBottleneck(t *testing.T) {
+	t.Parallel()
+	const versionCount, plainBytes, compactBytes = 200, 68_000, 36_000
+	for name, test := range map[string]struct {
+		linkRate, compactVersionRate float64
+		minShare, maxShare           float64
+	}{
+		"slow link":     {5e6 / 8, 30_000, 0.95, 1},
+		"fast link":     {200e6 / 8, 30_000, 0, 0},
+		"slow receiver": {20e6 / 8, 4000, 0.01, 0.2},
+	} {
+		var choice EncodingChoice
+		var consumedBytes uint64
+		var compactTime time.Duration
+		const duration = 2 * time.Minute
+		start := time.Unix(0, 0)
+		for now := start; now.Sub(start) < duration; {
+			size, seconds := plainBytes, plainBytes/test.linkRate
+			isCompact := choice.IsCompact(now, 100*time.Millisecond, consumedBytes)
+			if isCompact {
+				size, seconds = compactBytes, max(compactBytes/test.linkRate, versionCount/test.compactVersionRate)
+				compactTime += time.Duration(seconds * float64(time.Second))
+			}
+			choice.chunkBytes, choice.versionCount = choice.chunkBytes+size, choice.versionCount+versionCount
+			now, consumedBytes = now.Add(time.Duration(seconds*float64(time.Second))), consumedBytes+uint64(size)
+		}
+		if share := compactTime.Seconds() / duration.Seconds(); share < test.minShare || share > test.maxShare {
+			t.Errorf("%s: %.2f of the time was compact, expected %.2f to %.2f", name, share, test.minShare, test.maxShare)
+		}
+	}
+}
