@@ -115,8 +115,15 @@ func (d *dataset) seed(ctx context.Context, spec history.Spec) (summary history.
 	if err != nil {
 		return summary, err
 	}
-	output, err := runGo(ctx, filepath.Join(d.build.checkout, "bench"), "run", ".", "seed", "--data", dataDirectory,
-		"--shape", string(spec.Shape), "--writes", fmt.Sprint(spec.WriteCount), "--keys", fmt.Sprint(spec.KeyCount), "--seed", fmt.Sprint(spec.Seed))
+	arguments := []string{
+		"run", ".", "seed", "--data", dataDirectory,
+		"--shape", string(spec.Shape), "--writes", fmt.Sprint(spec.WriteCount), "--keys", fmt.Sprint(spec.KeyCount), "--seed", fmt.Sprint(spec.Seed),
+	}
+	// A checkout of the first release has only Rewrites, and no such flag.
+	if spec.Workload != history.Rewrites {
+		arguments = append(arguments, "--workload", string(spec.Workload))
+	}
+	output, err := runGo(ctx, filepath.Join(d.build.checkout, "bench"), arguments...)
 	if err == nil {
 		err = json.Unmarshal(output, &summary)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,22 +19,46 @@ import (
 type datasetFlags struct {
 	writeCount, keyCount int
 	seed                 uint64
+	workload             history.Workload
+}
+
+const rewritesName = "rewrites"
+
+// workloadValue is the flag that selects a workload.
+type workloadValue history.Workload
+
+func registerWorkload(flags *pflag.FlagSet, selected *history.Workload) {
+	flags.Var((*workloadValue)(selected), "workload", "rewrites, orders, indented-orders or inventories")
+}
+
+func formatWorkload(selected history.Workload) string { return cmp.Or(string(selected), rewritesName) }
+
+func (v *workloadValue) String() string { return formatWorkload(history.Workload(*v)) }
+
+func (v *workloadValue) Type() string { return "name" }
+
+func (v *workloadValue) Set(name string) error {
+	if *v = workloadValue(name); name == rewritesName {
+		*v = workloadValue(history.Rewrites)
+	}
+	return history.Spec{Shape: history.Chain, WriteCount: 1, KeyCount: 1, Workload: history.Workload(*v)}.Validate()
 }
 
 func (f *datasetFlags) register(flags *pflag.FlagSet, defaultWriteCount int) {
 	flags.IntVar(&f.writeCount, "writes", defaultWriteCount, "number of writes, one per block")
-	flags.IntVar(&f.keyCount, "keys", 0, "number of keys (default: the writes for a chain, half of them for a fleet)")
+	flags.IntVar(&f.keyCount, "keys", 0, "number of keys (default: the writes for a chain of rewrites, else half of them)")
 	flags.Uint64Var(&f.seed, "seed", 1, "seed of the workload")
+	registerWorkload(flags, &f.workload)
 }
 
 func (f *datasetFlags) buildSpec(shape string, defaultWriteCount int) (history.Spec, error) {
-	spec := history.Spec{Shape: history.Shape(shape), WriteCount: f.writeCount, KeyCount: f.keyCount, Seed: f.seed}
+	spec := history.Spec{Shape: history.Shape(shape), WriteCount: f.writeCount, KeyCount: f.keyCount, Seed: f.seed, Workload: f.workload}
 	if spec.WriteCount == 0 {
 		spec.WriteCount = defaultWriteCount
 	}
 	if spec.KeyCount == 0 {
 		spec.KeyCount = spec.WriteCount
-		if spec.Shape == history.Fleet {
+		if spec.Shape == history.Fleet || spec.Workload != history.Rewrites {
 			spec.KeyCount = (spec.WriteCount + 1) / 2
 		}
 	}
@@ -49,11 +74,14 @@ type writesSummary struct {
 }
 
 func (e *environment) summarizeWrites(spec history.Spec) (writesSummary, error) {
-	_, summary, err := loadCached(e, "writes", spec, fingerprintWorkload(), func(string) (writesSummary, error) {
-		meter, recordHashes := workload.NewFloorMeter(), make([]uint64, spec.KeyCount)
+	_, summary, err := loadCached(e, "writes", spec, fingerprintWorkload(spec.Workload), func(string) (writesSummary, error) {
+		meter, recordHashes := workload.NewFloorMeter(), make(map[int]uint64, spec.KeyCount)
 		for write := range spec.GenerateWrites() {
 			meter.AddWrite(write.Key, write.Value)
 			recordHashes[write.KeyIndex] = workload.HashRecord(write.Key, write.Value)
+			if write.IsDelete {
+				delete(recordHashes, write.KeyIndex)
+			}
 		}
 		summary := writesSummary{RawBytes: meter.RawBytes(), FloorBytes: meter.FloorBytes()}
 		for _, recordHash := range recordHashes {
@@ -65,9 +93,9 @@ func (e *environment) summarizeWrites(spec history.Spec) (writesSummary, error) 
 }
 
 // fingerprintWorkload changes when the generator's output does.
-func fingerprintWorkload() string {
+func fingerprintWorkload(selected history.Workload) string {
 	var digest workload.StateDigest
-	for write := range workload.GenerateWrites(0, 10_000, 5000) {
+	for write := range (history.Spec{Workload: selected, WriteCount: 10_000, KeyCount: 5000}).GenerateWrites() {
 		digest.AddHash(workload.HashRecord(write.Key, write.Value))
 	}
 	return fmt.Sprint(digest.Sum)
@@ -82,7 +110,7 @@ func loadCached[Summary any](env *environment, name string, spec history.Spec, f
 		Fingerprint string
 		Summary     Summary
 	}
-	directory := filepath.Join(env.cacheDirectory, fmt.Sprintf("%s-%s-%d-%d-%d", name, spec.Shape, spec.WriteCount, spec.KeyCount, spec.Seed))
+	directory := filepath.Join(env.cacheDirectory, fmt.Sprintf("%s-%s-%s-%d-%d-%d", name, formatWorkload(spec.Workload), spec.Shape, spec.WriteCount, spec.KeyCount, spec.Seed))
 	manifestFile := filepath.Join(directory, "manifest.json")
 	if data, err := os.ReadFile(manifestFile); err == nil && json.Unmarshal(data, &manifest) == nil && manifest.Fingerprint == fingerprint {
 		return directory, manifest.Summary, nil

@@ -42,9 +42,6 @@ func newDeltasCommand() *cobra.Command {
 	var buildOptions buildFlags
 	var repeatCount int
 	command := newBenchmarkCommand("deltas", "Measure the bytes per write of a block catch-up and of live writes", func(ctx context.Context, env *environment) error {
-		if b.spec.Workload == "rewrites" {
-			b.spec.Workload = history.Rewrites
-		}
 		if b.missedCount < 1 || b.missedCount >= b.spec.WriteCount || b.liveCount < 1 {
 			return fmt.Errorf("--missed is %d and --live %d, expected at least 1, and fewer missed than --writes", b.missedCount, b.liveCount)
 		}
@@ -61,7 +58,8 @@ func newDeltasCommand() *cobra.Command {
 	})
 	flags := command.Flags()
 	buildOptions.register(flags)
-	flags.StringVar((*string)(&b.spec.Workload), "workload", string(history.Orders), "orders, indented-orders, inventories or rewrites")
+	b.spec.Workload = history.Orders
+	registerWorkload(flags, &b.spec.Workload)
 	flags.IntVar(&b.spec.WriteCount, "writes", 600_000, "number of writes before the live ones")
 	flags.IntVar(&b.spec.KeyCount, "keys", 400_000, "number of initial keys")
 	flags.Uint64Var(&b.spec.Seed, "seed", 1, "seed of the workload")
@@ -82,7 +80,7 @@ func (b *deltasBenchmark) run(ctx context.Context, build *build) (err error) {
 	away := &absence{MissedCount: b.missedCount}
 	var manifest deltasManifest
 	name := fmt.Sprintf("deltas-%s-%d-%d", b.spec.Workload, b.missedCount, b.liveCount)
-	h.directory, manifest, err = loadCached(build.env, name, b.spec, fmt.Sprint(store.Format, fingerprintWorkload()), func(directory string) (deltasManifest, error) {
+	h.directory, manifest, err = loadCached(build.env, name, b.spec, fmt.Sprint(store.Format, fingerprintWorkload(b.spec.Workload)), func(directory string) (deltasManifest, error) {
 		h.directory = directory
 		return b.seed(ctx, h, away)
 	})

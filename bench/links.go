@@ -19,6 +19,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/client"
+	"github.com/norvane/dagkv/internal/history"
 	"github.com/norvane/dagkv/internal/testkit/packetlink"
 	"github.com/norvane/dagkv/internal/workload"
 )
@@ -36,6 +37,7 @@ type linksOptions struct {
 	linkNames                      []string
 	writeCount, repeatCount        int
 	seed                           uint64
+	workload                       history.Workload
 	isUpload, isCubicOnly, isAlone bool
 	hasSplittingProxy              bool
 	competitorLead                 time.Duration
@@ -57,6 +59,7 @@ func newLinksCommand() *cobra.Command {
 	flags.StringSliceVar(&options.linkNames, "link", []string{"clean", "loss=1%", "loss=3%", "jitter=200ms"}, "packet-level links to measure")
 	flags.IntVar(&options.writeCount, "writes", packetLinkWriteCount, "number of writes in the backlog, one per block")
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the workload")
+	registerWorkload(flags, &options.workload)
 	flags.IntVar(&options.repeatCount, "repeats", 3, "runs of each system, in alternation")
 	flags.BoolVar(&options.isUpload, "upload", false, "the tablet has the backlog instead of the relay")
 	flags.BoolVar(&options.isCubicOnly, "no-bbr", false, "keep dagkv's sockets on CUBIC, as on a system without BBR")
@@ -64,6 +67,15 @@ func newLinksCommand() *cobra.Command {
 	flags.BoolVar(&options.hasSplittingProxy, "split", false, "end the link's TCP connection at a proxy in front of the relay, which uses CUBIC and its own buffers")
 	flags.BoolVar(&options.isAlone, "alone", false, "leave out the own writes and the other app's requests, which would fill a very slow link")
 	return command
+}
+
+// buildSpec gives each write of Rewrites a key of its own, and makes half of the writes of another workload edits.
+func (o *linksOptions) buildSpec() history.Spec {
+	spec := history.Spec{Workload: o.workload, Seed: o.seed, WriteCount: o.writeCount, KeyCount: o.writeCount}
+	if o.workload != history.Rewrites {
+		spec.KeyCount = (o.writeCount + 1) / 2
+	}
+	return spec
 }
 
 func (o *linksOptions) getDirection() packetlink.Direction {
@@ -177,7 +189,7 @@ func (o *linksOptions) measureCatchUp(ctx context.Context, b *build, settings pa
 	}
 	path.Cut()
 	path.SetTargetBlocked(path.id, true)
-	if fleet.summary.State, err = importBacklog(ctx, sender, o.seed, o.writeCount); err != nil {
+	if fleet.summary.State, err = importBacklog(ctx, sender, o.buildSpec()); err != nil {
 		return err
 	}
 	if err := tablet.Stop(); err != nil {
@@ -254,8 +266,8 @@ func (o *linksOptions) startTablet(ctx context.Context, relay *relay, path *pack
 	return tablet, nil
 }
 
-// importBacklog writes writeCount keys and then lastKey, and returns the digest of the former.
-func importBacklog(ctx context.Context, target *node, seed uint64, writeCount int) (state workload.StateDigest, err error) {
+// importBacklog makes the writes of spec and then writes lastKey, and returns the digest of the former's state.
+func importBacklog(ctx context.Context, target *node, spec history.Spec) (state workload.StateDigest, err error) {
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	generated := make(chan struct{})
@@ -263,9 +275,18 @@ func importBacklog(ctx context.Context, target *node, seed uint64, writeCount in
 		defer close(generated)
 		buffer := bufio.NewWriter(writer)
 		encoder := json.NewEncoder(buffer)
-		for write := range workload.GenerateWrites(seed, writeCount, writeCount) {
-			state.AddHash(workload.HashRecord(write.Key, write.Value))
-			_ = encoder.Encode(map[string]string{"key": write.Key, "value": string(write.Value)}) // Flush reports a failure.
+		recordHashes := make(map[int]uint64)
+		for write := range spec.GenerateWrites() {
+			line := map[string]any{"key": write.Key, "value": string(write.Value)}
+			recordHashes[write.KeyIndex] = workload.HashRecord(write.Key, write.Value)
+			if write.IsDelete {
+				line = map[string]any{"key": write.Key, "delete": true}
+				delete(recordHashes, write.KeyIndex)
+			}
+			_ = encoder.Encode(line) // Flush reports a failure.
+		}
+		for _, recordHash := range recordHashes {
+			state.AddHash(recordHash)
 		}
 		writer.CloseWithError(buffer.Flush())
 	}()

@@ -23,6 +23,8 @@ const (
 	natsSubjectPrefix = "$KV." + natsBucket + "."
 	natsHubDomain     = "hub"
 	natsBatchSize     = 4000
+	// natsOperationHeader marks a delete, as KeyValue.Delete does.
+	natsOperationHeader = "KV-Operation"
 )
 
 // natsSystem is a JetStream KV bucket on a hub server, mirrored by a leaf server.
@@ -92,12 +94,16 @@ func (s *natsSystem) loadBucket(ctx context.Context, spec history.Spec, director
 	}
 	var publishedCount int
 	for write := range spec.GenerateWrites() {
+		message := &nats.Msg{Subject: natsSubjectPrefix + write.Key, Data: write.Value}
+		if write.IsDelete {
+			message.Header = nats.Header{natsOperationHeader: {"DEL"}}
+		}
 		// One acknowledged write per batch paces the publisher and proves that none was dropped.
 		if publishedCount++; publishedCount%natsBatchSize != 0 && publishedCount != spec.WriteCount {
-			if err := hub.connection.Publish(natsSubjectPrefix+write.Key, write.Value); err != nil {
+			if err := hub.connection.PublishMsg(message); err != nil {
 				return err
 			}
-		} else if _, err := hub.jetStream.Publish(ctx, natsSubjectPrefix+write.Key, write.Value,
+		} else if _, err := hub.jetStream.PublishMsg(ctx, message,
 			jetstream.WithExpectLastSequence(uint64(publishedCount-1))); err != nil {
 			return fmt.Errorf("publish write %d: %w", publishedCount, err)
 		}
@@ -114,7 +120,7 @@ func (s *natsSystem) startSource(ctx context.Context, spec history.Spec, link li
 	if err != nil {
 		return nil, err
 	}
-	directory, _, err := loadCached(s.env, "nats", spec, fingerprintWorkload(), func(directory string) (struct{}, error) {
+	directory, _, err := loadCached(s.env, "nats", spec, fingerprintWorkload(spec.Workload), func(directory string) (struct{}, error) {
 		return struct{}{}, s.loadBucket(ctx, spec, directory)
 	})
 	if err != nil {
@@ -218,7 +224,9 @@ func (l *natsLeaf) verifyState(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		state.AddHash(workload.HashRecord(strings.TrimPrefix(message.Subject(), natsSubjectPrefix), message.Data()))
+		if message.Headers().Get(natsOperationHeader) == "" {
+			state.AddHash(workload.HashRecord(strings.TrimPrefix(message.Subject(), natsSubjectPrefix), message.Data()))
+		}
 	}
 	return expectEqual("state", state, l.hub.expectedState)
 }

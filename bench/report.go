@@ -50,7 +50,7 @@ func (r *result) computeRate() float64 { return r.countWrites() / r.Seconds }
 func printResults(output io.Writer, writes writesSummary, resultsBySystem [][]result) {
 	first := &resultsBySystem[0][0]
 	writeCount := float64(first.Spec.WriteCount)
-	fmt.Fprintf(output, "\n%s, %s: %d writes of %d keys, %.0f B per write, floor %.1f B, %d runs each\n\n", first.Link, first.Spec.Shape,
+	fmt.Fprintf(output, "\n%s, %s, %s: %d writes of %d keys, %.0f B per write, floor %.1f B, %d runs each\n\n", first.Link, formatWorkload(first.Spec.Workload), first.Spec.Shape,
 		first.Spec.WriteCount, first.Spec.KeyCount, float64(writes.RawBytes)/writeCount, float64(writes.FloorBytes)/writeCount, len(resultsBySystem[0]))
 	fmt.Fprintln(output, "| System | Writes/s (min to max) | Time, s | Wire B/write (over floor) | Link use | Cuts | Peak RSS, MiB | CPU, s | Source CPU, s | Disk, MB | Written, MB |")
 	fmt.Fprintln(output, "|---|---|---|---|---|---|---|---|---|---|---|")

@@ -35,7 +35,7 @@ func newLongHistoryCommand(name, description string, run func(context.Context, *
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(env.output, "\nsnapshot %s, %s: %d keys, then %d overwrites\n", name, build.name, spec.KeyCount, overwriteCount)
+			fmt.Fprintf(env.output, "\nsnapshot %s, %s, %s: %d keys, then %d overwrites\n", name, build.name, formatWorkload(spec.Workload), spec.KeyCount, overwriteCount)
 			runContext, cancel := context.WithTimeout(ctx, env.timeout)
 			err = run(runContext, h)
 			cancel()
@@ -49,6 +49,8 @@ func newLongHistoryCommand(name, description string, run func(context.Context, *
 	buildOptions.register(flags)
 	cobra.CheckErr(flags.Set("snapshots", "true"))
 	flags.Lookup("snapshots").DefValue = "true"
+	registerWorkload(flags, &spec.Workload)
+	flags.Uint64Var(&spec.Seed, "seed", 1, "seed of the workload")
 	flags.IntVar(&spec.KeyCount, "keys", 2_000_000, "number of keys")
 	flags.IntVar(&overwriteCount, "overwrites", 20_000_000, "number of writes after the keys exist")
 	flags.IntVar(&spec.OmittedCount, "omitted-overwrites", 0, "number of further overwrites that are drawn and not stored, since their keys have already changed")

@@ -68,7 +68,7 @@ func measureNewTablet(ctx context.Context, source *relay, l link, newTablet func
 func newSnapshotEmptyCommand() *cobra.Command {
 	var linkNames []string
 	command := newLongHistoryCommand("empty", "Catch an empty tablet up on the long history, and on its state alone", func(ctx context.Context, h *longHistory) error {
-		stateAlone, err := h.build.loadDataset(ctx, history.Spec{Shape: h.spec.Shape, WriteCount: h.spec.KeyCount, KeyCount: h.spec.KeyCount, Seed: h.spec.Seed})
+		stateAlone, err := h.build.loadDataset(ctx, history.Spec{Shape: h.spec.Shape, WriteCount: h.spec.KeyCount, KeyCount: h.spec.KeyCount, Seed: h.spec.Seed, Workload: h.spec.Workload})
 		if err != nil {
 			return err
 		}

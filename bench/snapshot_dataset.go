@@ -160,7 +160,7 @@ func (h *longHistory) newAbsentTablet(ctx context.Context, away *absence, name s
 }
 
 func (h *longHistory) measureFloors() {
-	lastWrites, writeIndex := make([]int, h.spec.KeyCount), 0
+	lastWrites, writeIndex := make(map[int]int, h.spec.KeyCount), 0
 	for write := range h.spec.GenerateWrites() {
 		lastWrites[write.KeyIndex] = writeIndex
 		writeIndex++

@@ -69,7 +69,7 @@ func GenerateInventories(seed uint64, writeCount, keyCount int) iter.Seq[Write] 
 				stock.Remarks += text.generateText() + " → \"ok\"\n"
 			}
 			stock.Revision = fmt.Sprintf("%016x", random.Uint64())
-			write.Key, write.AuthorIndex = fmt.Sprintf("vans/%016x", mixBits(uint64(write.KeyIndex))), write.KeyIndex%technicianCount
+			write.Key, write.AuthorIndex = fmt.Sprintf(KeyPrefix+"vans/%016x", mixBits(uint64(write.KeyIndex))), write.KeyIndex%technicianCount
 			write.Value, _ = json.Marshal(stock) // Its types are all valid.
 			if !yield(write) {
 				return
