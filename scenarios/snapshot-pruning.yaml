@@ -1,4 +1,4 @@
-# Tablets prune under kills and cuts. Then a write from before their horizons arrives, they sync
+# Tablets prune under kills and cuts. Then a write older than their retained history arrives, they sync
 # with each other while no relay runs, and each relay in turn loses its disk.
 dataset_keys: 1000
 groups:
