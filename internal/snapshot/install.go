@@ -16,6 +16,7 @@ func (d *Download) startInstallation() (*store.Installation, error) {
 		Genesis: p.Target.Genesis, Heads: p.Target.Heads, BlockCount: p.Target.BlockCount, Legacy: p.Target.Legacy,
 		IsInexact: d.progress.HasInexactTarget,
 		BaseEnd:   p.BaseEnd, Context: file, CoveredWitness: d.coveredWitness, CoveredLegacy: d.coveredLegacy, ContainsStaged: d.containsStaged,
+		UncoveredLegacyCount: d.uncoveredLegacyCount,
 	})
 }
 

@@ -56,6 +56,7 @@ type inquiry struct {
 	askedWitness, coveredWitness []block.Ref
 	legacyEnd                    uint64
 	coveredLegacy                []uint64
+	uncoveredLegacyCount         uint64
 
 	// stagedCursor follows the staged packs that have been read, and unaskedStaged has the rest of their format 1 blocks.
 	stagedCursor   uint64
@@ -319,6 +320,8 @@ func (d *Download) askAboutLegacy() (*Step, error) {
 		for i := range positions {
 			if isContained[i] {
 				d.coveredLegacy = append(d.coveredLegacy, positions[i])
+			} else {
+				d.uncoveredLegacyCount++
 			}
 		}
 		d.legacyEnd = position

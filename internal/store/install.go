@@ -34,6 +34,8 @@ type Snapshot struct {
 	CoveredWitness []block.Ref
 	// CoveredLegacy are the ascending log positions, from BaseEnd on, of other format 1 blocks that the peer is known to have merged.
 	CoveredLegacy []uint64
+	// UncoveredLegacyCount is the number of local format 1 blocks that the peer is known to lack.
+	UncoveredLegacyCount uint64
 	// ContainsStaged says whether the peer has merged a format 1 block that is staged here, or is a parent of one.
 	// The restaging drops those that it does not list, unless their parents prove them new.
 	ContainsStaged map[block.ID]bool
@@ -248,10 +250,10 @@ func (in *Installation) makeFrontier(gainedCount uint64) (*frontier.Frontier, er
 
 func (in *Installation) appendHole(next *frontier.Frontier, gainedCount uint64) {
 	if !in.hasAllLegacy {
-		next.Legacy.BlockCount = max(next.Legacy.BlockCount, in.Legacy.BlockCount)
+		next.Legacy.BlockCount = max(next.Legacy.BlockCount, in.Legacy.BlockCount+in.UncoveredLegacyCount)
 		gainedCount += next.Legacy.BlockCount - in.start.Legacy.BlockCount
 	}
-	// The sum is exact, unless the two sides have forks or different format 1 blocks.
+	// The sum is exact, unless there are forks, or pruned format 1 blocks that the peer lacks.
 	added := in.addedHeads
 	hole := Hole{Stamp: in.start.End, Heads: added}
 	hole.First, hole.End = next.End, max(next.End+max(gainedCount, uint64(len(added))), in.BlockCount)

@@ -148,6 +148,12 @@ func (in *Installation) isNew(theirs SnapshotVersion) (bool, error) {
 		if isSuperseded || theirs.Content == nil || theirs.Dot.IsLegacy() && in.hasAllLegacy {
 			return false, nil
 		}
+		// Only a later version can have superseded it, and m.local has those.
+		if len(m.local) > 0 {
+			if isMerged, err := in.store.state.HasHashPrefix(theirs.Version.HashPrefix); isMerged || err != nil {
+				return false, err
+			}
+		}
 	}
 	isCovered, err := in.store.CoversDot(theirs.Dot, theirs.Version.HashPrefix)
 	return !isCovered && err == nil, err

@@ -51,6 +51,18 @@ func (d *DB) FindPositionsByCheck(check uint32) (positions []uint64, err error) 
 	return positions, err
 }
 
+// HasHashPrefix reports whether FindPosition would find a block whose hash starts with hashPrefix.
+func (d *DB) HasHashPrefix(hashPrefix uint64) (found bool, err error) {
+	if _, found = d.findRecentPosition(hashPrefix); found {
+		return true, nil
+	}
+	err = d.index.Visit(binary.BigEndian.AppendUint64([]byte{keyspace.Position}, hashPrefix), func(_, _ []byte) error {
+		found = true
+		return nil
+	})
+	return found, err
+}
+
 // FindRecentLink returns the hash and the dot of the block at position, if a memtable has it.
 func (d *DB) FindRecentLink(position uint64) (block.Link, bool) {
 	d.mutex.RLock()
