@@ -115,10 +115,26 @@ func (b *deltasBenchmark) seed(ctx context.Context, h *longHistory, away *absenc
 		return manifest, err
 	}
 	manifest.Seeded, err = history.SeedInStages(ctx, dataDirectory, b.spec, map[int]func() error{
-		b.spec.WriteCount - b.missedCount: func() error { return h.saveTablet(ctx, away.getTabletName()) },
+		b.spec.WriteCount - b.missedCount: func() error { return h.saveIdleTablet(ctx, away.getTabletName()) },
 		b.spec.WriteCount:                 func() error { return h.finishCompactions(ctx, dataDirectory) },
 	})
 	return manifest, err
+}
+
+// saveIdleTablet is saveTablet, and then finishes the compactions that would compete with a measurement.
+func (h *longHistory) saveIdleTablet(ctx context.Context, name string) error {
+	if err := h.saveTablet(ctx, name); err != nil {
+		return err
+	}
+	tablet, err := h.newNode(ctx, name, "tablet", nodeprocess.Config{DataDirectory: filepath.Join(h.directory, name), ExtraArguments: []string{"--force-ready"}})
+	if err != nil {
+		return err
+	}
+	if err = tablet.startAndWait(ctx); err == nil {
+		err = tablet.Process().WaitUntilIdle(ctx)
+	}
+	tablet.client.Close()
+	return errors.Join(err, tablet.Stop())
 }
 
 func (b *deltasBenchmark) writeLiveFile(path string, genesis block.Link) (history.Summary, error) {

@@ -22,7 +22,9 @@ type Coder struct {
 	// separators continues the table of dictionary.
 	separators              separatorTable
 	itemBytes, maxItemBytes int
-	err                     error
+	// copiedBytes is the part of itemBytes that came from the separator table.
+	copiedBytes int
+	err         error
 
 	times timeReferences
 	// lastText is a hash of the previous text, and history has hashes of the edit's last instruction, last two, and all.
@@ -65,6 +67,9 @@ func (c *Coder) Len() int { return len(c.arithmetic.data) }
 
 // CountItemBytes returns the uncompressed size of the items so far, which is equal in both directions.
 func (c *Coder) CountItemBytes() int { return c.itemBytes }
+
+// CountModelledBytes returns the part of CountItemBytes that the time of coding is proportional to.
+func (c *Coder) CountModelledBytes() int { return c.itemBytes - c.copiedBytes }
 
 // Failf records an error unless one is already recorded.
 func (c *Coder) Failf(format string, arguments ...any) {

@@ -134,6 +134,7 @@ func (c *Coder) codeSeparator(opcode opcode, text []byte) (separator []byte, fie
 		c.Failf("separator %d is not among the %d known ones", first, c.separators.count())
 	case first > 0:
 		text = c.separators.getText(first)
+		c.copiedBytes += len(text)
 		c.spend(len(text))
 	default:
 		if c.scratch = c.appendLiteral(c.scratch, fieldSeparatorText, text); c.IsDecoding() {

@@ -102,8 +102,8 @@ type Compact struct {
 	// Dictionary is nil, or what the receiver needs for Payload.
 	Dictionary *Dictionary
 	Payload    []byte
-	// ItemBytes is proportional to the time of encoding and decoding.
-	ItemBytes int
+	// ModelledBytes is proportional to the time of encoding and decoding.
+	ModelledBytes int
 }
 
 // Encode returns nil if a receiver would refuse the result. dictionary may be nil.
@@ -114,7 +114,7 @@ func (e *Edited) Encode(dictionary *Dictionary) *Compact {
 	if err != nil || coder.CountItemBytes() > maxCompactItemBytes {
 		return nil
 	}
-	return &Compact{dictionary, payload, coder.CountItemBytes()}
+	return &Compact{dictionary, payload, coder.CountModelledBytes()}
 }
 
 const (

@@ -55,7 +55,9 @@ type Config struct {
 	Synchronous bool
 	// DictionaryEditBytes replaces pack.DictionaryEditBytes unless it is 0, for simulation.
 	DictionaryEditBytes int
-	Logger              *slog.Logger
+	// EditsAllLivePacks uses edits however little they save, for simulation.
+	EditsAllLivePacks bool
+	Logger            *slog.Logger
 }
 
 // Replica is the sync state of one node.
@@ -128,7 +130,10 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if r.logger == nil {
 		r.logger = slog.New(slog.DiscardHandler)
 	}
-	r.server = transfer.NewServer(transfer.Config{Store: r.store, IsRelay: config.IsRelay, Synchronous: config.Synchronous, DictionaryEditBytes: config.DictionaryEditBytes, Logger: r.logger})
+	r.server = transfer.NewServer(transfer.Config{
+		Store: r.store, IsRelay: config.IsRelay, Synchronous: config.Synchronous,
+		DictionaryEditBytes: config.DictionaryEditBytes, EditsAllLivePacks: config.EditsAllLivePacks, Logger: r.logger,
+	})
 	var err error
 	if r.partials, err = transfer.OpenPartialSet(config.FS, config.FS.PathJoin(config.Directory, "blocks")); err != nil {
 		return nil, err

@@ -2,11 +2,14 @@ package transfer
 
 import (
 	"math"
+	"sync"
 	"time"
+
+	"github.com/norvane/dagkv/internal/pack"
 )
 
-// Edits save bytes and cost CPU time at both ends. Live traffic always uses them. A backlog uses them
-// while that is not slower, which depends on the link, the data and the receiver. See journal/delta-encoding.md.
+// Edits save bytes and cost CPU time at both ends. Live traffic uses them if they save enough for that time. A backlog uses
+// them while that is not slower, which depends on the link, the data and the receiver. See journal/delta-encoding.md.
 const (
 	// Up to liveBlocksPerSecond, and maxLiveBurstBlocks at once, are live traffic.
 	liveBlocksPerSecond = 1000
@@ -17,16 +20,74 @@ const (
 	assumedLinkRate      = 20e6 / 8
 	// maxEditedLinkRate is the link rate, in bytes per second, above which edits are not tried.
 	maxEditedLinkRate = 80e6 / 8
-	// itemCost and blockCost estimate the time of the slowest stage: decoding, or reading the bases.
-	itemCost, blockCost = 350 * time.Nanosecond, 30 * time.Microsecond
+	// modelledByteCost and blockCost estimate the time of the slowest stage: decoding, or reading the bases.
+	modelledByteCost, blockCost = 500 * time.Nanosecond, 50 * time.Microsecond
+	// maxLiveCostPerSavedByte admits edited work orders, at 0.3 µs, and not values that are written anew, at 4 µs.
+	maxLiveCostPerSavedByte = 1500 * time.Nanosecond
+	// minJudgedCost, a few hundred writes, keeps the small first packs of a connection from deciding.
+	minJudgedCost = 40 * time.Millisecond
+	// A gainMeter averages over about gainMeterCost, and forgets after gainLifetime without a new pack.
+	gainMeterCost, gainLifetime = 200 * time.Millisecond, time.Minute
 
 	// A rate is measured in the second half of a period, when the window has adapted.
 	minRatePeriod, ratePeriodRoundTrips = 2 * time.Second, 12
+	// A period with edits is editedPeriodFactor times as long, since bases are read in large batches.
+	editedPeriodFactor = 3
+	// Edits that were slower are tried again after retryPeriods.
+	retryPeriods = 20
 	// A period without edits is tried if minProbedPeriods remain, so that it costs little time and few bytes.
 	minProbedPeriods = 10
 	// minRateRatio is how much slower edits may be.
 	minRateRatio = 0.9
 )
+
+// editGain is what edits have achieved on some packs of plainBytes. It is zero, and passes every test, if that is unknown.
+type editGain struct {
+	plainBytes, savedBytes float64
+	cost                   time.Duration
+}
+
+func (g editGain) paysForLive() bool {
+	return g.cost < minJudgedCost || g.cost.Seconds() <= g.savedBytes*maxLiveCostPerSavedByte.Seconds()
+}
+
+func (g editGain) keepsUpWith(linkRate float64) bool {
+	return g.cost < minJudgedCost || g.plainBytes >= minRateRatio*linkRate*g.cost.Seconds()
+}
+
+// gainMeter spares the senders of a node a trial of their own. It is safe for concurrent use.
+type gainMeter struct {
+	mutex      sync.Mutex
+	gain       editGain
+	measuredAt time.Time
+}
+
+func (m *gainMeter) getGain(now time.Time) editGain {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if now.Sub(m.measuredAt).Abs() > gainLifetime {
+		m.gain = editGain{}
+	}
+	return m.gain
+}
+
+// recordPack takes a pack whose edits were computed. compact is nil if it has no smaller form.
+func (m *gainMeter) recordPack(now time.Time, p *pack.Pack, compact *pack.Compact) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	gain, cost := &m.gain, time.Duration(p.Len())*blockCost
+	if gain.cost > gainMeterCost {
+		*gain = editGain{gain.plainBytes / 2, gain.savedBytes / 2, gain.cost / 2}
+	}
+	if compact != nil {
+		gain.plainBytes += float64(countPlainBytes(p))
+		gain.savedBytes += float64(countPlainBytes(p) - len(compact.Payload))
+		cost = max(cost, time.Duration(compact.ModelledBytes)*modelledByteCost)
+	}
+	gain.cost, m.measuredAt = gain.cost+cost, now
+}
+
+func countPlainBytes(p *pack.Pack) int { return len(p.Payload) + len(p.Links) }
 
 // encodingChoice decides whether the packs of one connection use edits. Rates and sizes are those of the packs without edits.
 type encodingChoice struct {
@@ -36,6 +97,7 @@ type encodingChoice struct {
 
 	// plainRate and editedRate are in bytes per second, or 0 until they are measured.
 	plainRate, editedRate float64
+	editedMeasuredAt      time.Time
 	period                ratePeriod
 }
 
@@ -45,9 +107,6 @@ type ratePeriod struct {
 	start, measuredFrom time.Time
 	// measuredBytes and measuredBlocks are sent since measuredFrom.
 	measuredBytes, measuredBlocks int
-	// triedBytes would take triedCost with edits.
-	triedBytes int
-	triedCost  time.Duration
 }
 
 // isLive reports whether pendingCount blocks fit the budget of live traffic.
@@ -62,16 +121,26 @@ func (c *encodingChoice) recordLivePack(blockCount int) {
 	c.period = ratePeriod{}
 }
 
+// restartPeriod leaves the start of a catch-up out of the rate.
+func (c *encodingChoice) restartPeriod(now time.Time) {
+	c.period = ratePeriod{start: now, usesEdits: c.period.usesEdits}
+}
+
 // usesEdits decides for the next pack of a backlog of remainingCount blocks.
-func (c *encodingChoice) usesEdits(now time.Time, roundTrip time.Duration, remainingCount uint64) bool {
+func (c *encodingChoice) usesEdits(now time.Time, roundTrip time.Duration, remainingCount uint64, gain editGain) bool {
 	p, duration := &c.period, max(minRatePeriod, ratePeriodRoundTrips*roundTrip)
-	if p.measuredFrom.IsZero() && !p.start.IsZero() && now.Sub(p.start) >= duration/2 {
+	halfPeriod := duration / 2
+	if p.usesEdits {
+		halfPeriod *= editedPeriodFactor
+	}
+	if p.measuredFrom.IsZero() && !p.start.IsZero() && now.Sub(p.start) >= halfPeriod {
 		p.measuredFrom = now
 	}
 	isProbing := false
-	if elapsed := now.Sub(p.measuredFrom); p.measuredBytes > 0 && elapsed >= duration/2 {
+	if elapsed := now.Sub(p.measuredFrom); p.measuredBytes > 0 && elapsed >= halfPeriod {
 		if rate := float64(p.measuredBytes) / elapsed.Seconds(); p.usesEdits {
-			c.editedRate, isProbing = rate, c.plainRate == 0 && float64(remainingCount)/float64(p.measuredBlocks)*elapsed.Seconds() > minProbedPeriods*duration.Seconds()
+			remainingSeconds := float64(remainingCount) / float64(p.measuredBlocks) * elapsed.Seconds()
+			c.editedRate, c.editedMeasuredAt, isProbing = rate, now, c.plainRate == 0 && remainingSeconds > minProbedPeriods*duration.Seconds()
 		} else {
 			c.plainRate = rate
 		}
@@ -80,9 +149,9 @@ func (c *encodingChoice) usesEdits(now time.Time, roundTrip time.Duration, remai
 	linkRate := c.estimateLinkRate(roundTrip)
 	switch {
 	case p.start.IsZero():
-		isSlower := c.editedRate > 0 && c.editedRate < minRateRatio*c.plainRate
-		*p = ratePeriod{start: now, usesEdits: !isProbing && !isSlower && linkRate <= maxEditedLinkRate}
-	case p.usesEdits && float64(p.triedBytes) < minRateRatio*linkRate*p.triedCost.Seconds():
+		isSlower := c.editedRate < minRateRatio*c.plainRate && now.Sub(c.editedMeasuredAt) < retryPeriods*duration
+		*p = ratePeriod{start: now, usesEdits: !isProbing && !isSlower && linkRate <= maxEditedLinkRate && gain.keepsUpWith(linkRate)}
+	case p.usesEdits && !gain.keepsUpWith(linkRate):
 		*p = ratePeriod{start: now}
 	}
 	return p.usesEdits
@@ -99,15 +168,8 @@ func (c *encodingChoice) estimateLinkRate(roundTrip time.Duration) float64 {
 	}
 }
 
-// recordBacklogPack counts a pack of plainSize bytes. itemBytes is that of its compact form, or 0 if it was sent without edits.
-func (c *encodingChoice) recordBacklogPack(blockCount, plainSize, itemBytes int) {
-	p := &c.period
-	if !p.measuredFrom.IsZero() {
-		p.measuredBytes, p.measuredBlocks = p.measuredBytes+plainSize, p.measuredBlocks+blockCount
-	}
-	// A pack that has no compact form has cost the search for its edits.
-	p.triedCost += max(time.Duration(itemBytes)*itemCost, time.Duration(blockCount)*blockCost)
-	if itemBytes > 0 {
-		p.triedBytes += plainSize
+func (c *encodingChoice) recordBacklogPack(blockCount, plainBytes int) {
+	if p := &c.period; !p.measuredFrom.IsZero() {
+		p.measuredBytes, p.measuredBlocks = p.measuredBytes+plainBytes, p.measuredBlocks+blockCount
 	}
 }

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// The edit jobs of a catch-up grow fourfold from the first to the largest, which reads its bases most cheaply.
-	firstEditJobBlocks, maxEditJobBlocks = 256, 16384
+	// The edit jobs of a catch-up grow from the first to the largest, which reads its bases most cheaply.
+	firstEditJobBlocks, maxEditJobBlocks, editJobGrowth = 512, 16384, 8
+	// maxQueuedEditJobs run ahead of a catch-up, which a relay that has just started would otherwise limit to one core.
+	maxQueuedEditJobs = 3
 	// editPollTimeout is the longest that a step, and a live pack, waits for edits. A catch-up waits for up to maxEditPollCount steps.
 	editPollTimeout  = 100 * time.Millisecond
 	maxEditPollCount = 50
@@ -31,11 +33,13 @@ type compactStream struct {
 	untrainedBytes int
 }
 
-// editQueue has the jobs for a fetch's next pending blocks, in log order. The second runs while the packs of the first are sent.
+// editQueue has the jobs for a fetch's next pending blocks, in log order. The others run while the packs of the first are sent.
 type editQueue struct {
 	jobs      []*editJob
 	jobSize   uint64
 	pollCount int
+	// isWarm says that a job of the largest size has finished.
+	isWarm bool
 }
 
 // SetHandshakeRoundTrip gives a new sender an estimate of the round trip, until it has a sample.
@@ -50,12 +54,13 @@ func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
 	if f.plan != nil {
 		pendingCount += f.plan.End() - min(f.plan.End(), f.cursor)
 	}
-	isLive := choice.isLive(now, pendingCount)
+	isLive, gain := choice.isLive(now, pendingCount), d.server.gains.getGain(now)
+	paysForLive := gain.paysForLive() || d.server.config.EditsAllLivePacks
 	var job *editJob
 	roundTrip := cmp.Or(d.MinRoundTrip(), d.compact.handshakeRoundTrip)
-	if deltas != nil && !now.Before(d.compact.plainUntil) && (isLive || choice.usesEdits(now, roundTrip, pendingCount)) {
+	if deltas != nil && !now.Before(d.compact.plainUntil) && (isLive && paysForLive || !isLive && choice.usesEdits(now, roundTrip, pendingCount, gain)) {
 		var isWaiting bool
-		if job, isWaiting = d.awaitEdits(now, isLive); isWaiting {
+		if job, isWaiting = d.awaitEdits(now, isLive, gain.cost >= minJudgedCost); isWaiting {
 			return nil
 		}
 	}
@@ -76,17 +81,16 @@ func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
 	if err != nil || built.Pack == nil {
 		return err
 	}
-	itemBytes := 0
 	if job != nil && !hasGaps {
-		itemBytes = d.startCompactPack(built.Pack, subtractRanges(pending, f.packer.pending), deltas.Dictionaries)
+		d.current = d.encodeCompactPack(now, built.Pack, subtractRanges(pending, f.packer.pending), deltas.Dictionaries)
 	}
-	if itemBytes == 0 {
+	if d.current == nil {
 		d.current = d.encodePack(built, f.request.Partials)
 	}
 	if isLive {
 		choice.recordLivePack(built.Len())
 	} else {
-		choice.recordBacklogPack(built.Len(), len(built.Payload)+len(built.Links), itemBytes)
+		choice.recordBacklogPack(built.Len(), countPlainBytes(built.Pack))
 	}
 	return nil
 }
@@ -99,15 +103,16 @@ func countPositions(ranges []store.Range) (count uint64) {
 }
 
 // awaitEdits returns the finished job of the next pending block, or nil if the pack goes without edits.
-func (d *Sender) awaitEdits(now time.Time, isLive bool) (job *editJob, isWaiting bool) {
+// looksAhead also starts the jobs after it.
+func (d *Sender) awaitEdits(now time.Time, isLive, looksAhead bool) (job *editJob, isWaiting bool) {
 	f, queue := &d.fetch, &d.fetch.edits
-	if d.queueEditJobs(isLive); len(queue.jobs) == 0 {
+	if d.queueEditJobs(isLive, looksAhead); len(queue.jobs) == 0 {
 		return nil, false
 	}
 	job = queue.jobs[0]
 	select {
 	case <-job.done:
-		queue.pollCount = 0
+		queue.pollCount, queue.isWarm = 0, queue.isWarm || job.positions.Len() >= maxEditJobBlocks
 		return job, false
 	default:
 	}
@@ -119,6 +124,9 @@ func (d *Sender) awaitEdits(now time.Time, isLive bool) (job *editJob, isWaiting
 		return job, false
 	case <-time.After(editPollTimeout):
 	}
+	if job.isBulk && !queue.isWarm {
+		d.compact.choice.restartPeriod(now)
+	}
 	if queue.pollCount++; job.isBulk && now.Sub(f.lastWorking) >= WorkingInterval {
 		f.lastWorking = now
 		d.host.Queue(&wire.Working{})
@@ -126,23 +134,23 @@ func (d *Sender) awaitEdits(now time.Time, isLive bool) (job *editJob, isWaiting
 	return nil, job.isBulk
 }
 
-func (d *Sender) queueEditJobs(isLive bool) {
+func (d *Sender) queueEditJobs(isLive, looksAhead bool) {
 	queue, pending := &d.fetch.edits, d.fetch.packer.pending
 	first, end := pending[0].First, pending[len(pending)-1].End
 	queue.jobs = slices.DeleteFunc(queue.jobs, func(job *editJob) bool { return job.positions.End <= first })
 	if len(queue.jobs) > 0 && queue.jobs[0].positions.First > first {
 		queue.jobs = nil
 	}
-	for len(queue.jobs) < 2 {
+	for len(queue.jobs) == 0 || looksAhead && len(queue.jobs) < maxQueuedEditJobs {
 		if len(queue.jobs) > 0 {
-			first = queue.jobs[0].positions.End
+			first = queue.jobs[len(queue.jobs)-1].positions.End
 		}
 		if first >= end {
 			return
 		}
 		size := uint64(maxLiveBurstBlocks)
 		if !isLive {
-			queue.jobSize = min(max(4*queue.jobSize, firstEditJobBlocks), maxEditJobBlocks)
+			queue.jobSize = min(max(editJobGrowth*queue.jobSize, firstEditJobBlocks), maxEditJobBlocks)
 			size = queue.jobSize + (backlogAlignment-first%backlogAlignment)%backlogAlignment
 		}
 		job := d.server.startEditJob(store.Range{First: first, End: min(end, first+size)}, !isLive)
@@ -153,45 +161,45 @@ func (d *Sender) queueEditJobs(isLive bool) {
 	}
 }
 
-// startCompactPack starts p, which has the blocks at positions, if its compact form is smaller. It returns Compact.ItemBytes, or else 0.
-func (d *Sender) startCompactPack(p *pack.Pack, positions []store.Range, heldDictionaries []block.ID) int {
+// encodeCompactPack returns the compact form of p, which has the blocks at positions, or nil if that is no smaller.
+func (d *Sender) encodeCompactPack(now time.Time, p *pack.Pack, positions []store.Range, heldDictionaries []block.ID) *outgoingPack {
 	// Only a payload that every sender would produce can be resumed.
 	if p.Len() == 1 && len(p.Payload) > FragmentBytes {
-		return 0
+		return nil
 	}
 	stream, dictionary := &d.compact, d.server.edits.getDictionary()
 	isHeld := dictionary != nil && (d.encoder.HasDictionary(dictionary) || slices.Contains(heldDictionaries, dictionary.ID))
 	if dictionary != nil && !isHeld && stream.untrainedBytes < dictionary.WireSize() {
 		dictionary = nil
 	}
-	compact := d.server.getCompactPack(p, positions, dictionary)
+	compact := d.server.getCompactPack(now, p, positions, dictionary)
 	if compact == nil {
-		return 0
+		return nil
 	}
 	if stream.untrainedBytes += len(compact.Payload); dictionary != nil {
 		stream.untrainedBytes = 0
 	}
 	d.reportPrunedParents(p)
-	d.current = newOutgoing(d.encoder.AppendCompactHeader(nil, p, compact, isHeld), compact.Payload, false, nil)
-	return compact.ItemBytes
+	return newOutgoing(d.encoder.AppendCompactHeader(nil, p, compact, isHeld), compact.Payload, false, nil)
 }
 
 // getCompactPack encodes a range of the log once for all peers. It returns nil if p has no smaller form.
-func (s *Server) getCompactPack(p *pack.Pack, positions []store.Range, dictionary *pack.Dictionary) *pack.Compact {
+func (s *Server) getCompactPack(now time.Time, p *pack.Pack, positions []store.Range, dictionary *pack.Dictionary) *pack.Compact {
 	if len(positions) > 1 {
-		return s.encodeCompactPack(p, positions, dictionary)
+		return s.buildCompactPack(now, p, positions, dictionary)
 	}
 	key := packKey{positions: positions[0], isCompact: true, dictionaryID: cmp.Or(dictionary, new(pack.Dictionary)).ID}
 	entry := s.cache.getEntry(key)
 	entry.once.Do(func() {
-		if entry.compact = s.encodeCompactPack(p, positions, dictionary); entry.compact != nil {
+		if entry.compact = s.buildCompactPack(now, p, positions, dictionary); entry.compact != nil {
 			s.cache.addSize(key, entry, len(entry.compact.Payload))
 		}
 	})
 	return entry.compact
 }
 
-func (s *Server) encodeCompactPack(p *pack.Pack, positions []store.Range, dictionary *pack.Dictionary) *pack.Compact {
+func (s *Server) buildCompactPack(now time.Time, p *pack.Pack, positions []store.Range, dictionary *pack.Dictionary) (compact *pack.Compact) {
+	defer func() { s.gains.recordPack(now, p, compact) }()
 	edits := s.edits.findEdits(p, positions)
 	if edits == nil {
 		return nil
@@ -205,7 +213,7 @@ func (s *Server) encodeCompactPack(p *pack.Pack, positions []store.Range, dictio
 		s.runInBackground(func() { s.edits.trainDictionary(samples) })
 	}
 	s.compactCount.Add(1)
-	if compact := edited.Encode(dictionary); compact != nil && len(compact.Payload) < len(p.Payload)+len(p.Links) {
+	if compact = edited.Encode(dictionary); compact != nil && len(compact.Payload) < countPlainBytes(p) {
 		return compact
 	}
 	return nil

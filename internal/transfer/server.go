@@ -24,7 +24,9 @@ type Config struct {
 	Synchronous bool
 	// DictionaryEditBytes replaces pack.DictionaryEditBytes unless it is 0, for simulation.
 	DictionaryEditBytes int
-	Logger              *slog.Logger
+	// EditsAllLivePacks uses edits however little they save, for simulation.
+	EditsAllLivePacks bool
+	Logger            *slog.Logger
 }
 
 // Server has what the senders of one node share. It is safe for concurrent use.
@@ -35,6 +37,7 @@ type Server struct {
 	faults atomic.Pointer[faultReader]
 	cache  *packCache
 	edits  editCache
+	gains  gainMeter
 	// compactCount counts the compact packs that have been encoded.
 	compactCount atomic.Uint64
 	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.

@@ -233,8 +233,8 @@ func (p *process) startReplica() (err error) {
 		Name: n.name, IsRelay: n.isRelay, Store: p.store, FS: p.disk, Directory: transferDirectory,
 		RunID: w.random.Uint64(), ExpectsInbound: n.isRelay, Synchronous: true, Logger: n.makeLogger(),
 		SnapshotMinBytes: n.snapshotMinBytes, RetentionBytes: n.retentionBytes,
-		DictionaryEditBytes: dictionaryEditBytes,
-		ForceReady:          defect.IsEnabled(defect.ServeWithoutContact),
+		DictionaryEditBytes: dictionaryEditBytes, EditsAllLivePacks: true,
+		ForceReady: defect.IsEnabled(defect.ServeWithoutContact),
 	})
 	if err == nil {
 		p.replica.SetLostBlocks(n.withheld)

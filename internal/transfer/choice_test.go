@@ -1,0 +1,68 @@
+package transfer
+
+import (
+	"testing"
+	"time"
+)
+
+// Orders and Rewrites as a gainMeter measures them, per thousand writes.
+var (
+	ordersGain   = editGain{plainBytes: 300_000, savedBytes: 270_000, cost: 95 * time.Millisecond}
+	rewritesGain = editGain{plainBytes: 85_000, savedBytes: 30_000, cost: 130 * time.Millisecond}
+)
+
+func TestLivePacksUseEditsThatPay(t *testing.T) {
+	if !ordersGain.paysForLive() || !(editGain{}).paysForLive() || rewritesGain.paysForLive() {
+		t.Error("expected edits for Orders and for unknown data, and none for Rewrites")
+	}
+}
+
+func TestBurstIsNoLiveTraffic(t *testing.T) {
+	for rate, expected := range map[int]bool{250: true, 2500: false} {
+		var choice encodingChoice
+		now, isAlwaysLive := time.Unix(1, 0), true
+		for range 100 {
+			now = now.Add(100 * time.Millisecond)
+			isAlwaysLive = isAlwaysLive && choice.isLive(now, uint64(rate/10))
+			choice.recordLivePack(rate / 10)
+		}
+		if isAlwaysLive != expected {
+			t.Errorf("%d writes a second: live is %v, expected %v", rate, isAlwaysLive, expected)
+		}
+	}
+}
+
+func TestBacklogTakesTheFasterEncoding(t *testing.T) {
+	const packBlocks, blockCount = 200, 1_000_000
+	for name, test := range map[string]struct {
+		gain      editGain
+		megabits  float64
+		roundTrip time.Duration
+		// editedBlockCost is the time of the slowest stage with edits.
+		editedBlockCost time.Duration
+	}{
+		"cellular":                     {ordersGain, 20, 100 * time.Millisecond, 60 * time.Microsecond},
+		"slow link":                    {ordersGain, 2, 300 * time.Millisecond, 60 * time.Microsecond},
+		"slow link with no delay":      {ordersGain, 2, time.Millisecond, 60 * time.Microsecond},
+		"local network":                {ordersGain, 1000, time.Millisecond, 60 * time.Microsecond},
+		"slow receiver":                {ordersGain, 20, 100 * time.Millisecond, 200 * time.Microsecond},
+		"data that gains little":       {rewritesGain, 20, 100 * time.Millisecond, 130 * time.Microsecond},
+		"the same on a very slow link": {rewritesGain, 1, 300 * time.Millisecond, 130 * time.Microsecond},
+	} {
+		plainBytes := test.gain.plainBytes / 1000 * packBlocks
+		getLinkTime := func(size float64) time.Duration { return time.Duration(8 * size / test.megabits * 1000) }
+		plainTime := getLinkTime(plainBytes)
+		editedTime := max(getLinkTime(plainBytes-test.gain.savedBytes/1000*packBlocks), packBlocks*test.editedBlockCost)
+		var choice encodingChoice
+		start := time.Unix(1000, 0)
+		now := start
+		for remaining := uint64(blockCount); remaining > 0; remaining -= packBlocks {
+			usesEdits := choice.usesEdits(now, test.roundTrip, remaining, test.gain)
+			choice.recordBacklogPack(packBlocks, int(plainBytes))
+			now = now.Add(map[bool]time.Duration{false: plainTime, true: editedTime}[usesEdits])
+		}
+		if ratio := now.Sub(start).Seconds() / (min(plainTime, editedTime) * blockCount / packBlocks).Seconds(); ratio > 1.1 {
+			t.Errorf("%s: %.2f times as long as the faster encoding, expected at most 1.1", name, ratio)
+		}
+	}
+}
