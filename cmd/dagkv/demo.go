@@ -39,6 +39,7 @@ var errDemoNotConverged = fmt.Errorf("the running nodes did not converge within 
 func newDemoCommand() *cobra.Command {
 	var relayCount, tabletCount int
 	var duration time.Duration
+	var workloadName string
 	command := &cobra.Command{
 		Use:   "demo [--relays N] [--tablets N]",
 		Short: "Run a local fleet with unreliable links and a work-order load",
@@ -50,20 +51,27 @@ and cut, while a work-order load writes to them. A node that is killed stays dow
 			if relayCount < 1 || relayCount > maxDemoRelays || tabletCount < 1 || tabletCount > maxDemoTablets || duration < 0 {
 				return fmt.Errorf("--relays must be 1 to %d, --tablets 1 to %d, and --duration not negative", maxDemoRelays, maxDemoTablets)
 			}
+			generator := workload.NewGenerator(rand.Uint64(), demoKeyCount)
+			if workloadName == "orders" {
+				generator.EditOrders(0)
+			} else if workloadName != "rewrites" {
+				return fmt.Errorf("--workload is %q, expected orders or rewrites", workloadName)
+			}
 			ctx, stopSignals := signal.NotifyContext(command.Context(), syscall.SIGHUP)
 			defer stopSignals()
-			return runDemo(ctx, command.OutOrStdout(), relayCount, tabletCount, duration)
+			return runDemo(ctx, command.OutOrStdout(), generator, relayCount, tabletCount, duration)
 		},
 	}
 	command.Flags().IntVar(&relayCount, "relays", 3, "`count` of relays")
 	command.Flags().IntVar(&tabletCount, "tablets", 12, "`count` of tablets")
 	command.Flags().DurationVar(&duration, "duration", 0, "write for this long, wait for convergence and exit; 0 runs until Ctrl-C")
+	command.Flags().StringVar(&workloadName, "workload", "orders", "`name` of the load: orders edits a few fields at a time, rewrites replaces whole values")
 	command.AddCommand(newDemoKillCommand(), newDemoStartCommand())
 	return command
 }
 
-func runDemo(ctx context.Context, output io.Writer, relayCount, tabletCount int, duration time.Duration) (err error) {
-	fleet := &demoFleet{output: output, generator: workload.NewGenerator(rand.Uint64(), demoKeyCount)}
+func runDemo(ctx context.Context, output io.Writer, generator *workload.Generator, relayCount, tabletCount int, duration time.Duration) (err error) {
+	fleet := &demoFleet{output: output, generator: generator}
 	if fleet.directory, err = os.MkdirTemp("", "dagkv-demo-"); err != nil {
 		return err
 	}

@@ -34,14 +34,19 @@ type orderGenerator struct {
 	lastCreation float64
 }
 
+func newOrderGenerator(random *rand.Rand) *orderGenerator {
+	g := &orderGenerator{random: random, catalog: newCatalog(random), text: newTextModel(random), lastCreation: StartUnixMilliseconds - historyMilliseconds}
+	g.clockOffsets = generateItems(technicianCount, func() int64 { return random.Int64N(2*maxClockOffset) - maxClockOffset })
+	return g
+}
+
 // GenerateOrders yields the Orders workload: work orders of about 1.2 kB, which 4,000 authors write 6 to 12 times, a few
 // fields at a time. It first creates about initialCount orders in the state that they have after four hours. The later
 // writes have the rate that this implies, with 1% concurrent edits and a few deletes.
 func GenerateOrders(seed uint64, writeCount, initialCount int) iter.Seq[Write] {
 	return func(yield func(Write) bool) {
 		random := rand.New(rand.NewPCG(seed, 3))
-		g := &orderGenerator{random: random, catalog: newCatalog(random), text: newTextModel(random), lastCreation: StartUnixMilliseconds - historyMilliseconds}
-		g.clockOffsets = generateItems(technicianCount, func() int64 { return random.Int64N(2*maxClockOffset) - maxClockOffset })
+		g := newOrderGenerator(random)
 		creationInterval := historyMilliseconds / float64(initialCount)
 		initial := []*order{g.queueOrder(0)}
 		for g.pending[0].nextTime < StartUnixMilliseconds {

@@ -39,6 +39,9 @@ var (
 // GenerateValue returns a new revision of the work order with the given key
 // index. The customer and the address depend on keyIndex alone.
 func (g *Generator) GenerateValue(keyIndex int) []byte {
+	if g.revisionCounts != nil {
+		return g.generateNextRevision(keyIndex)
+	}
 	targetBytes := MinValueBytes + int(g.random.ExpFloat64()*70)
 	if g.random.IntN(25) == 0 {
 		targetBytes += g.random.IntN(MaxValueBytes - MinValueBytes)

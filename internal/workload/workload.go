@@ -44,6 +44,9 @@ type Generator struct {
 	keyCount int
 	// unixMilliseconds is the timestamp of the last value.
 	unixMilliseconds int64
+	// revisionCounts is nil unless EditOrders has been called.
+	revisionCounts map[int]int
+	firstRevision  int
 }
 
 // NewGenerator returns a generator over keyCount keys, which must be positive.

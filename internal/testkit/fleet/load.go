@@ -13,6 +13,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/testkit/fleet/network"
 	"github.com/norvane/dagkv/internal/testkit/fleet/record"
+	"github.com/norvane/dagkv/internal/testkit/fleet/scenario"
 	"github.com/norvane/dagkv/internal/workload"
 )
 
@@ -72,8 +73,17 @@ func newLoad(r *runner) *load {
 		slots:        make(chan struct{}, maxRequestsInFlight),
 		stopArrivals: func() {},
 		random:       rand.New(rand.NewPCG(seed, 1)),
-		generator:    workload.NewGenerator(seed, r.countLoadKeys()),
+		generator:    newGenerator(r.Scenario, seed, r.countLoadKeys(), 1),
 	}
+}
+
+// newGenerator starts each order at firstRevision, if the scenario has that workload. The initial dataset has revision 0.
+func newGenerator(s *scenario.Scenario, seed uint64, keyCount, firstRevision int) *workload.Generator {
+	generator := workload.NewGenerator(seed, keyCount)
+	if s.Workload == scenario.Orders {
+		generator.EditOrders(firstRevision)
+	}
+	return generator
 }
 
 func (r *runner) countLoadKeys() int {

@@ -95,7 +95,7 @@ func createSeed(ctx context.Context, s *scenario.Scenario, binary, directory str
 		return err
 	}
 	api := newAPIClient(seed.Config)
-	if err := api.importKeys(ctx, 0, s.DatasetKeys, s.DatasetBatchSize); err != nil {
+	if err := api.importKeys(ctx, newGenerator(s, 0, 1, 0), 0, s.DatasetKeys, s.DatasetBatchSize); err != nil {
 		return fmt.Errorf("import the initial dataset: %w", err)
 	}
 	api.transport.CloseIdleConnections()
@@ -128,13 +128,12 @@ func finishDeferredWork(ctx context.Context, seed *nodeprocess.Node, keyCount in
 }
 
 // importKeys imports keyCount work orders from firstKeyIndex on, batchSize per block.
-func (c *apiClient) importKeys(ctx context.Context, firstKeyIndex, keyCount, batchSize int) error {
+func (c *apiClient) importKeys(ctx context.Context, generator *workload.Generator, firstKeyIndex, keyCount, batchSize int) error {
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() {
 		buffered := bufio.NewWriterSize(writer, 64<<10)
 		encoder := json.NewEncoder(buffered)
-		generator := workload.NewGenerator(uint64(firstKeyIndex), 1)
 		var err error
 		for keyIndex := firstKeyIndex; keyIndex < firstKeyIndex+keyCount && err == nil; keyIndex++ {
 			key := workload.FormatKey(keyIndex)

@@ -235,7 +235,8 @@ func (r *runner) importChain(ctx context.Context, s stepRun, n *node) error {
 		first, last := int(s.Blocks)*marker/markersPerImport, int(s.Blocks)*(marker+1)/markersPerImport
 		for keyCount := int(cmp.Or(s.Keys, s.Blocks)); first < last; {
 			count := min(last-first, keyCount-first%keyCount)
-			if err := n.api.importKeys(ctx, firstKeyIndex+first%keyCount, count, 1); err != nil {
+			keyIndex := firstKeyIndex + first%keyCount
+			if err := n.api.importKeys(ctx, newGenerator(r.Scenario, uint64(keyIndex), 1, first/keyCount), keyIndex, count, 1); err != nil {
 				return err
 			}
 			event := record.Event{Kind: record.KindImport, Node: n.Name, Count: uint64(count)}

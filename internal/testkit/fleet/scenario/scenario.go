@@ -21,9 +21,13 @@ import (
 // MaxNodes keeps a fleet's ports, three per node, below the usual ephemeral range.
 const MaxNodes = 5000
 
+// The values of Scenario.Workload.
+const Rewrites, Orders = "rewrites", "orders"
+
 // Scenario is a scenario file. docs/testing.md describes its fields.
 type Scenario struct {
 	Seed             uint64        `yaml:"seed"`
+	Workload         string        `yaml:"workload"`
 	DatasetKeys      int           `yaml:"dataset_keys"`
 	DatasetBatchSize int           `yaml:"dataset_batch_size"`
 	StatusInterval   time.Duration `yaml:"status_interval"`
@@ -94,7 +98,7 @@ func Load(path string) (*Scenario, error) {
 
 // Parse decodes and validates the content of a scenario file.
 func Parse(content []byte) (*Scenario, error) {
-	s := &Scenario{DatasetBatchSize: 1000, StatusInterval: time.Second, TracesPerSecond: 10, FullScanCount: 12}
+	s := &Scenario{Workload: Rewrites, DatasetBatchSize: 1000, StatusInterval: time.Second, TracesPerSecond: 10, FullScanCount: 12}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(s); err != nil {
@@ -102,6 +106,9 @@ func Parse(content []byte) (*Scenario, error) {
 	}
 	if len(s.Groups) == 0 || s.StatusInterval <= 0 || s.FullScanCount <= 0 || s.DatasetKeys < 0 {
 		return nil, errors.New("groups must not be empty, status_interval and full_scan_count must be positive, and dataset_keys must not be negative")
+	}
+	if s.Workload != Rewrites && s.Workload != Orders {
+		return nil, fmt.Errorf("workload is %q, expected %s or %s", s.Workload, Rewrites, Orders)
 	}
 	for index, group := range s.Groups {
 		if err := s.addGroup(group); err != nil {
