@@ -29,6 +29,7 @@ const (
 // Its Code methods work in both directions, like those of Coder.
 type ColumnCoder struct {
 	arithmetic arithmeticCoder
+	random     bitStream
 	*columnTables
 	columns        []*column
 	columnsByField map[Field]*column
@@ -103,6 +104,7 @@ var getTextDecoder = sync.OnceValue(func() *zstd.Decoder {
 func NewColumnDecoder(data []byte, maxItemBytes int) *ColumnCoder {
 	c, reader := NewColumnEncoder(maxItemBytes), codec.NewReader(data)
 	c.arithmetic.startDecoding(reader.Bytes())
+	c.random.data = reader.Bytes()
 	sizes, totalSize := make([]int, reader.Count(maxColumnCount)), 0
 	for i := range sizes {
 		sizes[i] = reader.Count(maxItemBytes - totalSize)
@@ -129,12 +131,13 @@ func (c *ColumnCoder) Finish() ([]byte, error) {
 		texts = append(texts, l.literals...)
 	}
 	if c.IsDecoding() {
-		if len(texts)+len(c.unreadTexts) > 0 || c.arithmetic.offset-maxPaddingBytes != len(c.arithmetic.data) {
+		if len(texts)+len(c.unreadTexts)+len(c.random.data) > 0 || c.arithmetic.offset-maxPaddingBytes != len(c.arithmetic.data) {
 			c.Failf("the items do not consume their input")
 		}
 		return nil, c.err
 	}
-	data := codec.AppendUints(codec.AppendBytes(nil, c.arithmetic.finishEncoding()), uint64(len(c.columns)))
+	c.random.write(0, 7) // This completes the last byte.
+	data := codec.AppendUints(codec.AppendBytes(codec.AppendBytes(nil, c.arithmetic.finishEncoding()), c.random.data), uint64(len(c.columns)))
 	for _, l := range c.columns {
 		data = codec.AppendUints(data, uint64(len(l.literals)))
 	}
@@ -189,11 +192,49 @@ func (c *ColumnCoder) codeTree(context, value uint32, bitCount int) uint32 {
 }
 
 // CodeBits codes the low bitCount bits of value, which are taken to be random.
-func (c *ColumnCoder) CodeBits(value uint64, bitCount int) (result uint64) {
-	for shift := bitCount - 1; shift >= 0; shift-- {
-		result = result<<1 | uint64(c.arithmetic.codeBit(uint32(value>>shift&1), probabilityOne/2))
+func (c *ColumnCoder) CodeBits(value uint64, bitCount int) uint64 {
+	if bitCount > maxStreamBits {
+		return c.CodeBits(value>>maxStreamBits, bitCount-maxStreamBits)<<maxStreamBits | c.CodeBits(value, maxStreamBits)
 	}
-	return result
+	if !c.IsDecoding() {
+		value &= 1<<bitCount - 1
+		c.random.write(value, bitCount)
+		return value
+	}
+	value, isComplete := c.random.read(bitCount)
+	if !isComplete {
+		c.Failf("the random bits are truncated")
+	}
+	return value
+}
+
+// maxStreamBits limits one read or write of a bitStream.
+const maxStreamBits = 56
+
+// bitStream has the output so far, or the remaining input, in data and in the low pendingCount bits of pending.
+type bitStream struct {
+	data         []byte
+	pending      uint64
+	pendingCount int
+}
+
+func (s *bitStream) write(value uint64, bitCount int) {
+	s.pending |= value << s.pendingCount
+	for s.pendingCount += bitCount; s.pendingCount >= 8; s.pendingCount -= 8 {
+		s.data, s.pending = append(s.data, byte(s.pending)), s.pending>>8
+	}
+}
+
+func (s *bitStream) read(bitCount int) (value uint64, isComplete bool) {
+	for ; s.pendingCount < bitCount; s.pendingCount += 8 {
+		if len(s.data) == 0 {
+			return 0, false
+		}
+		s.data, s.pending = s.data[1:], s.pending|uint64(s.data[0])<<s.pendingCount
+	}
+	value = s.pending & (1<<bitCount - 1)
+	s.pending, s.pendingCount = s.pending>>bitCount, s.pendingCount-bitCount
+	return value, true
 }
 
 // codeNumber models the length of value, and up to modelledCount of the bits after the leading one.
