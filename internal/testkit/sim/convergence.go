@@ -48,7 +48,7 @@ func (s *scenario) endFaults() (elapsed time.Duration) {
 			elapsed = max(elapsed, s.convergePairs(affected))
 		}
 		if len(withheld) > 0 {
-			elapsed = max(elapsed, s.convergeAroundGaps(affected))
+			elapsed = max(elapsed, s.convergeAroundGaps(withheld))
 		}
 	}
 	s.freeDisks()
@@ -113,13 +113,29 @@ func (n *node) getKindIndex() (index int) {
 }
 
 // convergeAroundGaps checks I7 and I11 while blocks are withheld. In some seeds they never return, and state must cross the gaps.
-func (s *scenario) convergeAroundGaps(affected *bitset.BitSet) time.Duration {
+func (s *scenario) convergeAroundGaps(withheld []block.Hash) time.Duration {
+	// One node opens a new gap. Once its peers have staged the block above it, they write blocks that do not descend from it.
+	writer, blockCount := s.drawNode(), len(s.model.blocks)
+	s.writeBlocks(writer, 2, 100)
+	if len(s.model.blocks) > blockCount {
+		withheld = append(withheld, s.model.blocks[blockCount].Hash)
+		writer.setWithheld(append(slices.Clone(writer.withheld), s.model.blocks[blockCount].Hash))
+		s.runFor(2 * time.Second)
+	}
+	for _, n := range s.nodes {
+		s.writeBlocks(n, 1, 100)
+	}
+	affected := s.model.findDescendants(withheld)
 	elapsed := s.runUntil(convergenceTimeout, func() error { return s.compareUnaffected(affected) })
 	s.checkIdleTraffic()
 	s.runUntil(convergenceTimeout, s.compareRetention)
 	if s.drawBool(0.3) {
 		s.logf("the withheld blocks are lost")
 		s.counts[countLostBlock]++
+		s.withholdsState = false
+		for _, n := range s.nodes {
+			n.setWithheld(n.withheld)
+		}
 		s.runUntil(lostBlockTimeout, func() error {
 			if err := s.compareReplicas(); err != nil {
 				return fmt.Errorf("I9: while blocks are lost: %w", err)

@@ -168,7 +168,15 @@ func (n *node) setWithheld(hashes []block.Hash) {
 		n.everWithheld.Set(n.world.model.byHash[hash].index)
 	}
 	if n.withheld = hashes; n.process != nil {
-		n.process.replica.SetLostBlocks(hashes)
+		n.process.applyWithheld()
+	}
+}
+
+func (p *process) applyWithheld() {
+	if p.node.world.withholdsState {
+		p.replica.SetFaults(p.node.withheld, false)
+	} else {
+		p.replica.SetLostBlocks(p.node.withheld)
 	}
 }
 

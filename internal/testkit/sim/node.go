@@ -237,7 +237,7 @@ func (p *process) startReplica() (err error) {
 		ForceReady: defect.IsEnabled(defect.ServeWithoutContact),
 	})
 	if err == nil {
-		p.replica.SetLostBlocks(n.withheld)
+		p.applyWithheld()
 	}
 	return err
 }

@@ -110,6 +110,7 @@ func (s *scenario) drawConfiguration(seed uint64) (description string) {
 		s.enablePruning()
 	}
 	s.isLegacy = s.drawBool(0.15)
+	s.withholdsState = !hasPruning && !s.isLegacy
 	return fmt.Sprintf("%s of %d nodes, stall-free=%v, pruning=%v, format 1=%v, byte limit %d, lifetime %v, faults %q",
 		topology, len(s.nodes), isStallFree, hasPruning, s.isLegacy, s.permanentByteLimit, s.connectionLifetime, names)
 }

@@ -30,6 +30,8 @@ type world struct {
 	onView func(*node)
 	// siblingCount is the number of concurrent blocks that addSiblings has made.
 	siblingCount int
+	// withholdsState makes a node that withholds a block serve no state either, so that no state merge can hide a violation of I7.
+	withholdsState bool
 	// counts becomes Result.Counts.
 	counts map[string]int
 
