@@ -20,6 +20,22 @@ type inexactRound struct {
 	askedNames    []string
 	delay         time.Duration
 	notBefore     time.Time
+	// requestedName is the peer of the last request, and requestedStates the states at that time.
+	requestedName   string
+	requestedStates statePair
+	// mergedStates has, by peer name, those of the last merge that was completed. A merge may outlast many connections.
+	mergedStates map[string]statePair
+}
+
+// recordMerge follows the installation of a download from senderName.
+func (round *inexactRound) recordMerge(senderName string) {
+	if senderName != round.requestedName {
+		return
+	}
+	if round.mergedStates == nil {
+		round.mergedStates = make(map[string]statePair)
+	}
+	round.mergedStates[senderName] = round.requestedStates
 }
 
 // statePair names the states of this replica and of a peer. A merge that has changed nothing is not repeated until one of them changes.
@@ -47,7 +63,7 @@ func (r *Replica) requestExactState(now time.Time) {
 	for _, s := range r.sessions {
 		// A merge during a catch-up would leave a hole for blocks that are on their way.
 		isEligible := s.canSendSnapshot(now) && s.offer.hasAnnouncement && s.offer.latest.End > 0 && s.fetch.Phase() != schedule.PhaseCatchingUp &&
-			s.getStates(view) != s.snapshot.mergedStates
+			s.getStates(view) != round.mergedStates[s.peer.Name]
 		if isEligible && !slices.Contains(round.askedNames, s.peer.Name) && (best == nil || s.peer.IsRelay && !best.peer.IsRelay) {
 			best = s
 		}
@@ -55,7 +71,7 @@ func (r *Replica) requestExactState(now time.Time) {
 	switch {
 	case best != nil:
 		c.request(now, best.peer.Name)
-		best.snapshot.requestedStates = best.getStates(view)
+		round.requestedName, round.requestedStates = best.peer.Name, best.getStates(view)
 		c.isForExactness, round.askedNames, round.notBefore = true, append(round.askedNames, best.peer.Name), now.Add(minInexactDelay)
 	case len(round.askedNames) > 0:
 		round.delay = min(max(2*round.delay, minInexactDelay), maxInexactDelay)

@@ -268,8 +268,8 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 }
 
 func (r *Replica) finishDownload(now time.Time) {
-	if c := &r.snapshotClient; c.isForExactness && c.session != nil {
-		c.session.snapshot.mergedStates = c.session.snapshot.requestedStates
+	if c := &r.snapshotClient; c.isForExactness {
+		c.inexactRound.recordMerge(c.senderName)
 	}
 	r.leaveSender()
 	r.snapshotClient.backoff = backoff{}

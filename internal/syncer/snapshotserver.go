@@ -29,8 +29,6 @@ type snapshotSession struct {
 	requestedAt time.Time
 	// refusals are those of the peer as a sender.
 	refusals backoff
-	// requestedStates are those at the last request of an inexactRound, and mergedStates those at the last one that was installed.
-	requestedStates, mergedStates statePair
 }
 
 // PrefersSnapshot holds only at a relay: a tablet's blocks may be the only ones, and the relays need them.
