@@ -96,16 +96,24 @@ func TestFullTabletRecoversOnceTheKeysAreDeleted(t *testing.T) {
 func TestTabletPrunesADiskThatAnotherProgramHasFilled(t *testing.T) {
 	fleet := newTestFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
-	tablet, disk := fleet.openOnSmallDisk("tablet", identity.RoleTablet, relay)
+	disk, retentionBytes := mountSmallDisk(t), int64(-1)
+	directory := filepath.Join(disk, "data")
+	fleet.configure = func(options *dagkv.Options) {
+		options.DataDirectory, options.RetentionBytes = directory, retentionBytes
+	}
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
 	for i := range 40 {
 		putMebibyte(t, relay, "key", i)
 	}
 	waitForConvergence(t, relay, tablet)
 	requireNoError(t, tablet.Close())
-	fleet.configure = func(options *dagkv.Options) { options.DataDirectory = filepath.Join(disk, "data") }
+	// A start copies all pending values.
 	tablet = fleet.open("tablet", identity.RoleTablet)
-	waitForCopiedValues(t, filepath.Join(disk, "data"))
+	waitForCopiedValue(t, directory, makeRandomBytes(39, dagkv.MaxValueBytes))
+	requireNoError(t, tablet.Close())
 	fillDisk(t, filepath.Join(disk, "ballast"), 0)
+	retentionBytes = 0
+	tablet = fleet.open("tablet", identity.RoleTablet)
 	waitUntil(t, "a write succeeds", func() bool {
 		_, err := tablet.Put(t.Context(), "own", makeRandomBytes(1, dagkv.MaxValueBytes))
 		return err == nil

@@ -38,6 +38,13 @@ Pebble's estimate of dead bytes was the first trigger, and was 0.5 of 4.2 MB aft
 One manual compaction needs room for all that it keeps,
 so each step covers 16 MiB of the bottom level. A timer for all pending values was rejected: a quiet tablet would rewrite a level for every few writes.
 
+The first version compacted before it pruned, whether or not the result could fit. Under load, on a disk of 96 MiB, that took the last free byte and delayed pruning by 20 s.
+Pruning now comes first, and a compaction starts only if its estimated output fits, or after a state merge.
+
+## Limit
+
+A disk that another program fills to the last byte is pruned only if the oldest log file is checkpointed and its values are copied. Otherwise the node waits for space.
+
 ## A full relay
 
 It keeps its history, stops fetching, and announces that it is full. No node takes it as its upstream, and tablets replace the link as if the relay had shed them. It renews its rank when it resumes, since it would otherwise be a root that lags.

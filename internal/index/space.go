@@ -17,6 +17,8 @@ type Usage struct {
 	RunBytes int64
 	// UpperBytes are above the bottom level, and may hide dead bytes below them.
 	UpperBytes int64
+	// StepBytes estimates what one step of Compact writes if nothing is dead.
+	StepBytes int64
 	// DeadBytes estimates what Compact frees.
 	DeadBytes int64
 }
@@ -32,6 +34,7 @@ func (d *DB) MeasureUsage() (usage Usage) {
 		usage.TotalBytes += level.TablesSize
 	}
 	usage.RunBytes = metrics.Levels[0].TablesSize
+	usage.StepBytes = min(usage.TotalBytes, usage.RunBytes+2*compactionStepBytes)
 	usage.DeadBytes = int64(metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate)
 	return usage
 }

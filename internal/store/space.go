@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -86,6 +87,8 @@ type spaceState struct {
 	// These belong to FreeDeadBytes. A compaction continues at compactionStart, unless that is nil.
 	deletionSeenAt, compactedAt time.Time
 	compactionStart             []byte
+	// snapshotCount is View.SnapshotCount at the last call without a compaction in progress.
+	snapshotCount uint64
 }
 
 // MeasureSpace reads the free space.
@@ -174,11 +177,7 @@ func (s *Store) FreeDeadBytes(ctx context.Context, now time.Time) (more bool, er
 		}
 		fallthrough
 	default:
-		deletedBytes := s.state.GetDeletedBytes()
-		isMostlyDead := max(usage.DeadBytes, 2*deletedBytes) >= max(usage.TotalBytes/2, space.ReserveBytes/8) && !s.isValueCopyDue()
-		isWorthwhile := level >= SpaceLow && max(usage.DeadBytes, deletedBytes)+usage.RunBytes >= space.ReserveBytes/4
-		isLastResort := level >= SpaceFull && now.Sub(state.compactedAt).Abs() >= minCompactionInterval
-		if usage.UpperBytes == 0 || !isMostlyDead && !isWorthwhile && !isLastResort {
+		if !s.isCompactionDue(now, usage, level) {
 			return false, nil
 		}
 		state.compactedAt = now
@@ -186,4 +185,29 @@ func (s *Store) FreeDeadBytes(ctx context.Context, now time.Time) (more bool, er
 	}
 	state.compactionStart, err = s.index.Compact(ctx, state.compactionStart)
 	return state.compactionStart != nil, err
+}
+
+// isCompactionDue takes the level of the free space after the claims.
+func (s *Store) isCompactionDue(now time.Time, usage index.Usage, level SpaceLevel) bool {
+	state, space, snapshotCount := &s.space, s.GetSpace(), s.View().SnapshotCount
+	isRecent := now.Sub(state.compactedAt).Abs() < minCompactionInterval
+	// No estimate counts what a state merge has deleted.
+	isAfterMerge := snapshotCount != state.snapshotCount && (level >= SpaceLow || isRecent)
+	state.snapshotCount = snapshotCount
+	deletedBytes := s.state.GetDeletedBytes()
+	deadBytes := max(usage.DeadBytes, deletedBytes)
+	// A compaction that does not fit takes all the free space before it fails.
+	remaining := space.Subtract(max(0, usage.StepBytes-2*deadBytes))
+	switch {
+	case usage.UpperBytes == 0:
+		return false
+	case isAfterMerge, level >= SpaceFull && !isRecent && remaining.AvailableBytes >= space.ReserveBytes/8:
+		return true
+	case remaining.GetLevel() == SpaceExhausted:
+		return false
+	case level >= SpaceLow && deadBytes+usage.RunBytes >= space.ReserveBytes/4:
+		return true
+	default:
+		return max(usage.DeadBytes, 2*deletedBytes) >= max(usage.TotalBytes/2, space.ReserveBytes/8) && !s.isValueCopyDue()
+	}
 }

@@ -54,12 +54,18 @@ func (r *Replica) updateSpace(now time.Time) (hasChanged bool) {
 
 // maintainSpace does one step of pruning or of freeing dead bytes, and reports whether there is more. It takes the mutex itself.
 func (r *Replica) maintainSpace(ctx context.Context, now time.Time) (more bool) {
-	hasDeadBytes, indexError := r.store.FreeDeadBytes(ctx, now)
-	hasPruning, pruneError := r.maintainLog()
-	if err := errors.Join(indexError, pruneError); err != nil {
+	r.store.MeasureSpace()
+	more, err := r.maintainLog()
+	// A compaction needs the space that pruning frees.
+	if !more {
+		var indexError error
+		more, indexError = r.store.FreeDeadBytes(ctx, now)
+		err = errors.Join(err, indexError)
+	}
+	if err != nil {
 		r.logger.Debug("cannot free disk space", "error", err)
 	}
-	more, space := hasDeadBytes || hasPruning, r.store.MeasureSpace()
+	space := r.store.MeasureSpace()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.updateSpace(now) {
