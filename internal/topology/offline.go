@@ -10,9 +10,9 @@ import (
 const (
 	// offlineBackoffDelay is how long a tablet dials at the full rate.
 	offlineBackoffDelay = 2 * time.Minute
-	// MaxOfflineInterval is the longest time between two rounds. It leaves a quarter of
-	// the promised 60 s for the catch-up of a tablet whose app does not report network changes.
-	MaxOfflineInterval = 45 * time.Second
+	// MaxOfflineInterval is the longest time between two rounds. If the app does not report network
+	// changes, it leaves two thirds of the promised 60 s for the catch-up, or one third after a failed round.
+	MaxOfflineInterval = 20 * time.Second
 	// offlineIntervalDivisor makes the interval a share of the time offline.
 	offlineIntervalDivisor = 8
 )

@@ -186,11 +186,24 @@ func TestOfflineTabletDialsInRounds(t *testing.T) {
 	network.runFor(10 * time.Minute)
 	tablet.dialTimes = nil
 	network.runFor(10 * time.Minute)
-	if count := len(tablet.dialTimes); count > 20 {
-		t.Errorf("the tablet dialled %d times in 10 minutes, expected at most 20", count)
+	if count := len(tablet.dialTimes); count > 45 {
+		t.Errorf("the tablet dialled %d times in 10 minutes, expected at most 45", count)
 	}
 	network.addNode("relay", "relay:1")
 	network.requirePeers(tablet, MaxOfflineInterval+time.Second, "relay")
+}
+
+// Replicas must converge within 60 s, also if the link loses the first dial after its return.
+func TestOfflineTabletLeavesTimeToConvergeAfterAFailedRound(t *testing.T) {
+	network := newTestNetwork(t)
+	tablet := network.addNode("tablet", "", "relay:1")
+	network.runFor(time.Hour)
+	dialTimes := tablet.dialTimes
+	for index := range dialTimes[2:] {
+		if delay := dialTimes[index+2].Sub(dialTimes[index]); delay > 41*time.Second {
+			t.Fatalf("the second dial after an outage may take %v, expected at most 41 s", delay)
+		}
+	}
 }
 
 func TestTabletWithoutARouteReconnectsPromptly(t *testing.T) {
