@@ -40,6 +40,7 @@ func TestAnyRelayAnswersForTheWholeFleet(t *testing.T) {
 		return slices.ContainsFunc(first.Status().Peers, func(peer dagkv.PeerStatus) bool { return peer.Name == "tablet" && peer.LagBlocks == 700 })
 	})
 
+	requireSameState(t, first, second) // After the restart, the lag counts only this relay's blocks.
 	requireNoError(t, errors.Join(first.Close(), second.Close()))
 	second = fleet.openReady("second", identity.RoleRelay)
 	waitForDevice(t, second, "tablet", "is listed after a restart", isBehind)

@@ -88,3 +88,36 @@ func TestSlowTabletDoesNotDelayTheStateOfARelay(t *testing.T) {
 	network.connect(relay, slow)
 	network.converge(time.Minute, "slow/19999", "other/99")
 }
+
+// A relay merges blocks during a download, and none of those may make it discard the chunks.
+func TestRelayKeepsItsDownloadWhileBlocksArrive(t *testing.T) {
+	network := newTestNetwork(t)
+	relay, pruned, writer := network.addNode("relay", true), network.addNode("pruned", false), network.addNode("writer", false)
+	pruned.write("pruned", 10_000)
+	pruned.pruneLog()
+	var savedBytes int64
+	for connectionCount := 0; !relay.hasKey("pruned/9999"); connectionCount++ {
+		if connectionCount == 30 {
+			t.Fatalf("the relay has %d bytes of the snapshot after 30 connections", savedBytes)
+		}
+		link, live, deadline := network.connect(relay, pruned), network.connect(writer, relay), network.now.Add(8*time.Second)
+		link.bytesPerStep = 100
+		network.writeUntil(time.Minute, "the connection ends", []*testNode{writer}, func() bool {
+			status := relay.Status(0)
+			if status.SnapshotBytes < savedBytes && status.SnapshotsInstalled == 0 {
+				t.Fatalf("the download went from %d back to %d bytes", savedBytes, status.SnapshotBytes)
+			}
+			savedBytes = status.SnapshotBytes
+			return network.now.After(deadline)
+		})
+		link.close(nil)
+		live.close(nil)
+		if connectionCount == 1 {
+			if savedBytes == 0 {
+				t.Fatal("no download is in progress at the restart")
+			}
+			relay.close()
+			relay.open()
+		}
+	}
+}
