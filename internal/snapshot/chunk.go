@@ -146,7 +146,7 @@ func (b *chunkBuilder) addVersion(version store.SnapshotVersion) {
 		b.columns[columnAuthor] = codec.AppendBytes(b.columns[columnAuthor], content.Author)
 		b.columns[columnValueSize] = codec.AppendUints(b.columns[columnValueSize], uint64(len(content.Value)))
 		b.columns[columnValue] = append(b.columns[columnValue], content.Value...)
-		if b.isCompact && isStructured(content.Value) {
+		if b.isCompact && hasManyFields(content.Value) {
 			b.structuredBytes += len(content.Value)
 		}
 	}
@@ -162,7 +162,7 @@ func (b *chunkBuilder) encode() []byte { return appendDigest(b.appendBody(nil)) 
 func (b *chunkBuilder) appendBody(encoded []byte) []byte {
 	start := len(encoded)
 	encoded = b.appendPlainBody(encoded)
-	if b.isPartial || 2*b.structuredBytes <= len(b.columns[columnValue]) {
+	if b.isPartial || 2*(b.structuredBytes+b.baseBytes) <= len(b.columns[columnValue]) {
 		return encoded
 	}
 	if compact := b.encodeCompact(); compact != nil && float64(len(compact)) <= maxCompactRatio*float64(len(encoded)-start) {

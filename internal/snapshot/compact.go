@@ -47,6 +47,12 @@ func isStructured(value []byte) bool {
 	return len(value) <= maxStructuredBytes && delta.IsStructured(value)
 }
 
+// hasManyFields excludes a value that is mostly one text or attachment, which columns do not shrink.
+func hasManyFields(value []byte) bool {
+	const maxMeanFieldBytes = 128
+	return isStructured(value) && len(value) <= maxMeanFieldBytes*(1+bytes.Count(value, []byte{','}))
+}
+
 // isWorthEditing reports whether an edit saves more than its checksum and the read of its base cost.
 func isWorthEditing(editSize, valueSize int) bool { return editSize+16 < valueSize*3/4 }
 

@@ -2,7 +2,9 @@ package snapshot
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -170,18 +172,20 @@ func TestEditsResumeAfterRestartsInEitherEncoding(t *testing.T) {
 func TestOtherValuesKeepPlainChunks(t *testing.T) {
 	t.Parallel()
 	random := rand.NewChaCha8([32]byte{})
-	for _, prefix := range []string{"", `["`} {
+	for _, isJSON := range []bool{false, true} {
 		plain, compact := chunkBuilder{}, chunkBuilder{isCompact: true}
 		for index := range 100 {
-			value := append([]byte(prefix), make([]byte, 1000)...)
-			_, _ = random.Read(value[len(prefix)+1:])
+			value := make([]byte, 1000)
+			if _, _ = random.Read(value[1:]); isJSON {
+				value = fmt.Appendf(nil, `{"id":%d,"photo":%q}`, index, base64.StdEncoding.EncodeToString(value))
+			}
 			version := store.SnapshotVersion{Key: []byte(workload.FormatKey(0)), Content: &store.Content{Value: value}}
 			version.Version.Time = uint64(1 + index)
 			plain.addVersion(version)
 			compact.addVersion(version)
 		}
-		if !bytes.Equal(compact.encode(), plain.encode()) {
-			t.Errorf("random values with the prefix %q do not have the plain encoding", prefix)
+		if !bytes.Equal(compact.encode(), plain.encode()) || !compact.isFull(plain.computeSize()) {
+			t.Errorf("isJSON %v: random values do not have the encoding and the size limit of a plain chunk", isJSON)
 		}
 	}
 }
