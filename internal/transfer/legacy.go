@@ -7,6 +7,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/dag"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -26,7 +27,10 @@ func (d *Sender) resolveLegacyHorizon() error {
 	d.encoder.Forget()
 	isMerged, err := log.AreMerged(request.LegacyHorizon)
 	if err != nil || !isMerged {
-		if err == nil && log.View().End < request.LegacyHorizonEnd {
+		// The peer can tell whether it has a head with a dot, so such a head need not wait until this node has caught up.
+		view := log.View()
+		hasDot := slices.ContainsFunc(view.Heads, func(head store.Head) bool { return !head.Dot.IsLegacy() })
+		if err == nil && view.End < request.LegacyHorizonEnd && !hasDot {
 			return errBehindLegacyHorizon
 		}
 		return err
