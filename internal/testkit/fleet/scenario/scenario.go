@@ -22,7 +22,10 @@ import (
 const MaxNodes = 5000
 
 // The values of Scenario.Workload.
-const Rewrites, Orders = "rewrites", "orders"
+const (
+	Rewrites = "rewrites"
+	Orders   = "orders"
+)
 
 // Scenario is a scenario file. docs/testing.md describes its fields.
 type Scenario struct {
