@@ -10,7 +10,7 @@ and format 1 blocks. After each step an oracle computes the versions, heads, blo
 along a chain, with no further write, and must have one state. A seed takes about 0.4 s of CPU time. It ran on real stores because most of the faults below
 are in log positions, files and pins, which a model of sets does not have.
 
-Without format 1 blocks and clones, no seed ever had a wrong state. Of the first 150 seeds with either, 71 failed.
+Without format 1 blocks and clones, no seed ever had a wrong state. Of the first 150 seeds with either, 71 differed from the oracle.
 
 | Found by | Fault | Fix |
 |---|---|---|
@@ -44,7 +44,7 @@ The first version repeated those merges on a timer, for ever if no replica was e
 
 ## Wrong guesses
 
-- "A block that may be in a hole can merge again, if that marks the replica inexact." Its children then looked new, merged twice, and caused false fork marks in 7 of 200 seeds. No block merges twice now.
+- "A block that may be in a hole can merge again, if that marks the replica inexact." Its children then looked new, merged twice, and caused false fork marks; 7 of 200 seeds failed. No block merges twice now.
 - "A writer's count says which ambiguous blocks a hole may have." A merge between two branches of equal length raises no count. Any ambiguous block with old parents may be in a hole.
 - "The reply about the context shows whether the sender can use the base." It may prune between two requests.
 - "Producing chunks is 35% slower." That was the machine's load; alternating runs show 7%.
