@@ -27,6 +27,7 @@ Without format 1 blocks and clones, no seed ever had a wrong state. Of the first
 | Basic test | A pruned receiver got 472 versions in place of 50 | A filter whenever the log after the base has a hole or exceeds 1 MiB |
 | Simulator | Staged format 1 blocks were dropped by an installation | The receiver asks about each. |
 
+20,000 seeds ran while these were fixed, and the last 8,000 all passed.
 Ten seeded defects each fail the default 48 seeds: between 1 of them (no listing of suspect keys, no comparison of contexts, a second merge of an ambiguous block) and 44.
 
 ## Replicas that had to guess
@@ -72,6 +73,10 @@ The last column is one run. All figures are for plain chunks.
 
 Dots first used the packs' encoding, in which random bytes lie between tokens. Columns alone halve their 8.3 B per key. An installation read every local key;
 seeking after 8 steps alone gives the last row's gain, which is the time for which a relay pauses its fetches.
+
+`go -C bench run . compare --snapshots --shape fleet --link loopback --nats none --writes 4000000 --keys 2000000`, three runs of one build and then three of the other, on that machine:
+an empty tablet took 17.8 s (12.1 to 20.7) against 16.3 s (11.2 to 23.0), 9.8 CPU seconds against 8.8, 5.8% more bytes, and 83 MiB against 82.
+The receiver's CPU time is thus about 11% higher. A profile shows no single cause: each index entry is 10 B larger.
 
 Over connections of 50 kB, 6,100 heads with a change of target take 22 connections. A key with 1,000 versions of 64 KiB takes 2,001 connections and 100 MB,
 since only the first chunk of a connection resumes. The estimate chose wrongly in all four tests with one large value among 200 small ones per pack, until it sampled operations by bytes.
