@@ -39,7 +39,7 @@ One manual compaction needs room for all that it keeps,
 so each step covers 16 MiB of the bottom level. A timer for all pending values was rejected: a quiet tablet would rewrite a level for every few writes.
 
 The first version compacted before it pruned, whether or not the result could fit. Under load, on a disk of 96 MiB, that took the last free byte and delayed pruning by 20 s.
-Pruning now comes first, and a compaction starts only if its estimated output fits, or after a state merge.
+Pruning now comes first, and a compaction starts only if its estimated output fits, or after a state merge into an index of at least half the free space.
 
 ## Limit
 

@@ -191,8 +191,8 @@ func (s *Store) FreeDeadBytes(ctx context.Context, now time.Time) (more bool, er
 func (s *Store) isCompactionDue(now time.Time, usage index.Usage, level SpaceLevel) bool {
 	state, space, snapshotCount := &s.space, s.GetSpace(), s.View().SnapshotCount
 	isRecent := now.Sub(state.compactedAt).Abs() < minCompactionInterval
-	// No estimate counts what a state merge has deleted.
-	isAfterMerge := snapshotCount != state.snapshotCount && (level >= SpaceLow || isRecent)
+	// No estimate counts what a state merge has deleted. With much free space, that can wait for further writes.
+	isAfterMerge := snapshotCount != state.snapshotCount && (level >= SpaceLow || usage.TotalBytes >= space.AvailableBytes/2)
 	state.snapshotCount = snapshotCount
 	deletedBytes := s.state.GetDeletedBytes()
 	deadBytes := max(usage.DeadBytes, deletedBytes)
