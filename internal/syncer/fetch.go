@@ -205,7 +205,7 @@ func (s *Session) handleFetchEvent(now time.Time, message wire.Message) error {
 		}
 	}
 	s.reportStagedToUpstream()
-	s.gaps.subscribed, s.deliveries = nil, deliveryCounter{}
+	s.gaps.needsRenewal, s.deliveries = len(s.gaps.subscribed) > 0, deliveryCounter{}
 	for _, other := range r.sessions {
 		if other == s || other.fetch.Offer.HasNewBlocks && !isSharedUpload {
 			other.evaluateOffer(now)

@@ -38,6 +38,8 @@ type gapState struct {
 	reported []block.Ref
 	// subscribed is the list that the peer is checking, and readable is its last answer.
 	subscribed, readable []block.Ref
+	// needsRenewal says that a fetch has ended since subscribed was sent. The peer no longer checks the blocks that it has reported.
+	needsRenewal bool
 	// crossing is the last question whether the peer has missing blocks in a hole.
 	crossing crossingQuestion
 	// hasStaged says that blocks from the peer were staged. When they merge, their sender is no longer known.
@@ -110,8 +112,8 @@ func (r *Replica) subscribeToGaps() {
 		gaps = slices.Concat(gaps[r.gaps.offset:], gaps[:r.gaps.offset])[:wire.MaxGapCount]
 	}
 	for _, s := range r.sessions {
-		if s.fetch.Phase() != schedule.PhaseCatchingUp && !slices.Equal(gaps, s.gaps.subscribed) && !defect.IsEnabled(defect.NoGapRetry) {
-			s.gaps.subscribed = gaps
+		if s.fetch.Phase() != schedule.PhaseCatchingUp && (s.gaps.needsRenewal || !slices.Equal(gaps, s.gaps.subscribed)) && !defect.IsEnabled(defect.NoGapRetry) {
+			s.gaps.subscribed, s.gaps.needsRenewal = gaps, false
 			s.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, Refs: gaps, Wait: true}, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
 				s.recordReadable(now, answer.SelectRefs(gaps))
 			}))
