@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -67,8 +68,8 @@ func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
 	// The pack ends with the job.
 	end := pending[len(pending)-1].End
 	if job != nil {
-		end = job.positions.End
-		f.packer.pending = subtractRanges(pending, []store.Range{{First: end, End: f.cursor}})
+		end = min(end, job.positions.End)
+		f.packer.pending = subtractRanges(pending, []store.Range{{First: end, End: math.MaxUint64}})
 	}
 	built, hasGaps, err := d.buildPack()
 	if len(f.packer.pending) > 0 {
@@ -137,6 +138,10 @@ func (d *Sender) awaitEdits(now time.Time, isLive, looksAhead bool) (job *editJo
 func (d *Sender) queueEditJobs(isLive, looksAhead bool) {
 	queue, pending := &d.fetch.edits, d.fetch.packer.pending
 	first, end := pending[0].First, pending[len(pending)-1].End
+	// A plan yields a few thousand blocks at a time, and a peer that lacks a long run of them probably lacks the rest.
+	if plan := d.fetch.plan; plan != nil && (pending[len(pending)-1].Len() >= maxLiveBurstBlocks || len(queue.jobs) > 1) && !isLive {
+		end = max(end, plan.End())
+	}
 	queue.jobs = slices.DeleteFunc(queue.jobs, func(job *editJob) bool { return job.positions.End <= first })
 	if len(queue.jobs) > 0 && queue.jobs[0].positions.First > first {
 		queue.jobs = nil
