@@ -120,7 +120,7 @@ func (c *Coder) codeSymbol(field uint32, related [3]uint32, value byte) byte {
 	}
 	first, second, third := combineHash(field+1, related[0]), combineHash(field+2, related[1]), combineHash(field+3, related[2])
 	withText := combineHash(first, c.lastText)
-	return c.model.codeByte(&c.arithmetic, &contexts{field, [...]uint32{field, first, second}, [...]uint32{second, third, withText, first}}, value)
+	return c.model.codeByte(&c.arithmetic, &contexts{field, symbolAlphabet, [...]uint32{field, first, second}, [...]uint32{second, third, withText, first}}, value)
 }
 
 // CodeBits codes the low bitCount bits of value, which are taken to be random.
@@ -209,8 +209,12 @@ type textState struct {
 
 func (s *textState) codeByte(c *Coder, value byte) byte {
 	const maxOffset = 40
+	spelling := textAlphabet
+	if last := byte(s.recent); last-'0' < 10 || last == '-' || last == '.' && byte(s.recent>>8)-'0' < 10 {
+		spelling = digitAlphabet
+	}
 	value = c.model.codeByte(&c.arithmetic, &contexts{
-		s.field,
+		s.field, spelling,
 		[...]uint32{s.field + s.offset<<8 + 1, combineHash(s.field, s.recent&0xff), s.word + s.recent&0xff},
 		[...]uint32{s.prefix, combineHash(s.prefix, s.lastText), combineHash(s.word+s.recent&0xff, s.lastWord), combineHash(1, s.recent&0xffffff)},
 	}, value)

@@ -14,7 +14,7 @@ const (
 	untrainedBucketCount, untrainedRunCount = 1 << 12, 1 << 14
 
 	maxRunLength = 15
-	// From minTrustedRunLength on, one decision says whether the byte repeats, which saves seven.
+	// From minTrustedRunLength on, one decision says whether the byte repeats, which saves the others.
 	minTrustedRunLength = 3
 	// weightSetCount is the number of sets of mixer weights that fields are hashed to.
 	weightSetCount = 64
@@ -24,9 +24,10 @@ const (
 
 // contexts are the hashes that predict one byte.
 type contexts struct {
-	field uint32
-	short [shortContextCount]uint32
-	long  [longContextCount]uint32
+	field    uint32
+	alphabet *alphabet
+	short    [shortContextCount]uint32
+	long     [longContextCount]uint32
 }
 
 // A counter has a probability in its high 12 bits, offset so that zero is one half, and a count of updates in the rest.
@@ -151,7 +152,7 @@ func (m *model) codeByte(coder *arithmeticCoder, c *contexts, value byte) byte {
 func (m *model) codeRepetition(coder *arithmeticCoder, c *contexts, runs *[longContextCount]*run, expected byte, isExpected bool) bool {
 	var inputs [inputCount]*counter
 	for i, hash := range &c.short {
-		inputs[i] = &m.findBucket(combineHash(hash, 1<<8|uint32(expected)))[1]
+		inputs[i] = &m.findBucket(combineHash(hash, 1<<16|uint32(expected)))[1]
 	}
 	for i, r := range runs {
 		inputs[shortContextCount+i] = &m.runCounters[i][r.length][toBit(r.last == expected)]
@@ -163,17 +164,21 @@ func (m *model) codeRepetition(coder *arithmeticCoder, c *contexts, runs *[longC
 func (m *model) codeBits(coder *arithmeticCoder, c *contexts, runs *[longContextCount]*run, hasExcluded bool, excluded, value byte) byte {
 	var inputs [inputCount]*counter
 	var buckets [shortContextCount]*bucket
-	// predictions has each run's byte under a leading 1, like prefix, or 0.
+	// predictions has the code of each run's byte, or 0.
 	var predictions [longContextCount]uint32
 	for i, r := range runs {
 		if r.length > 0 && (!hasExcluded || r.last != excluded) {
-			predictions[i] = 1<<8 | uint32(r.last)
+			predictions[i] = uint32(c.alphabet.codes[r.last])
 		}
 	}
 	weights := &m.weights[c.field%weightSetCount]
-	prefix, node := uint32(1), uint32(1)
-	for shift := 7; shift >= 0; shift-- {
+	code, prefix, node := uint32(c.alphabet.codes[value]), uint32(1), uint32(1)
+	shift := maxCodeBits - 1
+	for ; shift >= 0; shift-- {
 		if shift&3 == 3 {
+			if isCompleteCode(prefix) {
+				break
+			}
 			for i, hash := range &c.short {
 				buckets[i] = m.findBucket(combineHash(hash, prefix))
 			}
@@ -186,18 +191,18 @@ func (m *model) codeBits(coder *arithmeticCoder, c *contexts, runs *[longContext
 		for i, prediction := range &predictions {
 			inputs[shortContextCount+i] = &m.runCounters[i][0][2]
 			if prediction >>= shift; prediction>>1 == prefix {
-				inputs[shortContextCount+i], stage = &m.runCounters[i][runs[i].length&maxRunLength][4+uint32(shift>>2&1)<<1+prediction&1], 1
+				inputs[shortContextCount+i], stage = &m.runCounters[i][runs[i].length&maxRunLength][4+uint32(shift>>3&1)<<1+prediction&1], 1
 			}
 		}
-		bit := mixBit(coder, &weights[stage], &inputs, uint32(value)>>shift&1)
+		bit := mixBit(coder, &weights[stage], &inputs, code>>shift&1)
 		prefix, node = prefix<<1|bit, node<<1|bit
 	}
-	return byte(prefix)
+	return c.alphabet.values[prefix<<(shift+1)&(1<<maxCodeBits-1)]
 }
 
 // mixBit codes one decision with the weighted sum of the logits of inputs, and trains both.
 func mixBit(coder *arithmeticCoder, weights *[inputCount]int32, inputs *[inputCount]*counter, bit uint32) uint32 {
-	// A prediction with less error than this teaches the weights almost nothing.
+	// A prediction with less error than this teaches almost nothing.
 	const minTrainingError = 12
 	var logits [inputCount]int32
 	var sum int64
@@ -209,12 +214,10 @@ func mixBit(coder *arithmeticCoder, weights *[inputCount]int32, inputs *[inputCo
 	bit = coder.codeBit(bit, uint32(probability))
 	target := int32(bit) * (probabilityOne - 1)
 	if difference := target - probability; difference > minTrainingError || difference < -minTrainingError {
-		for i := range weights {
+		for i, input := range inputs {
 			weights[i] = min(max(weights[i]+(logits[i]*difference+1<<10)>>11, -maxWeight), maxWeight)
+			input.update(target)
 		}
-	}
-	for _, input := range inputs {
-		input.update(target)
 	}
 	return bit
 }
