@@ -36,7 +36,8 @@ const (
 	// Edits that were slower are tried again after retryPeriods.
 	retryPeriods = 20
 	// A period without edits is tried if minProbedPeriods remain, so that it costs little time and few bytes.
-	minProbedPeriods = 10
+	// minSlowProbedPeriods applies if edits are slower than the assumed link would be without them.
+	minProbedPeriods, minSlowProbedPeriods = 10, 4
 	// minRateRatio is how much slower edits may be.
 	minRateRatio = 0.9
 )
@@ -139,8 +140,9 @@ func (c *encodingChoice) usesEdits(now time.Time, roundTrip time.Duration, remai
 	isProbing := false
 	if elapsed := now.Sub(p.measuredFrom); p.measuredBytes > 0 && elapsed >= halfPeriod {
 		if rate := float64(p.measuredBytes) / elapsed.Seconds(); p.usesEdits {
-			remainingSeconds := float64(remainingCount) / float64(p.measuredBlocks) * elapsed.Seconds()
-			c.editedRate, c.editedMeasuredAt, isProbing = rate, now, c.plainRate == 0 && remainingSeconds > minProbedPeriods*duration.Seconds()
+			remainingPeriods := float64(remainingCount) / float64(p.measuredBlocks) * elapsed.Seconds() / duration.Seconds()
+			isWorthProbing := remainingPeriods > minProbedPeriods || remainingPeriods > minSlowProbedPeriods && rate < minRateRatio*assumedLinkRate
+			c.editedRate, c.editedMeasuredAt, isProbing = rate, now, c.plainRate == 0 && isWorthProbing
 		} else {
 			c.plainRate = rate
 		}
