@@ -24,8 +24,8 @@ const (
 	modelledByteCost, blockCost = 500 * time.Nanosecond, 50 * time.Microsecond
 	// maxLiveCostPerSavedByte admits edited work orders, at 0.3 µs, and not values that are written anew, at 4 µs.
 	maxLiveCostPerSavedByte = 1500 * time.Nanosecond
-	// minJudgedCost, a few hundred writes, keeps the small first packs of a connection from deciding.
-	minJudgedCost = 40 * time.Millisecond
+	// minJudgedCost, over a hundred writes, keeps the small first packs of a connection from deciding.
+	minJudgedCost = 20 * time.Millisecond
 	// A gainMeter averages over about gainMeterCost, and forgets after gainLifetime without a new pack.
 	gainMeterCost, gainLifetime = 200 * time.Millisecond, time.Minute
 
@@ -40,6 +40,8 @@ const (
 	minProbedPeriods, minSlowProbedPeriods = 10, 4
 	// minRateRatio is how much slower edits may be.
 	minRateRatio = 0.9
+	// untriedHeadroom is by how much edits must be estimated to outrun a measured link before they are first tried on it.
+	untriedHeadroom = 2
 )
 
 // editGain is what edits have achieved on some packs of plainBytes. It is zero, and passes every test, if that is unknown.
@@ -148,7 +150,7 @@ func (c *encodingChoice) usesEdits(now time.Time, roundTrip time.Duration, remai
 		}
 		*p = ratePeriod{}
 	}
-	linkRate := c.estimateLinkRate(roundTrip)
+	linkRate := c.getRequiredRate(roundTrip)
 	switch {
 	case p.start.IsZero():
 		isSlower := c.editedRate < minRateRatio*c.plainRate && now.Sub(c.editedMeasuredAt) < retryPeriods*duration
@@ -159,8 +161,11 @@ func (c *encodingChoice) usesEdits(now time.Time, roundTrip time.Duration, remai
 	return p.usesEdits
 }
 
-func (c *encodingChoice) estimateLinkRate(roundTrip time.Duration) float64 {
+// getRequiredRate returns the rate that edits must be estimated to keep up with.
+func (c *encodingChoice) getRequiredRate(roundTrip time.Duration) float64 {
 	switch {
+	case c.plainRate > 0 && c.editedRate == 0:
+		return untriedHeadroom * c.plainRate
 	case c.plainRate > 0:
 		return c.plainRate
 	case roundTrip < minCellularRoundTrip:

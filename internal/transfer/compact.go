@@ -14,7 +14,7 @@ import (
 
 const (
 	// The edit jobs of a catch-up grow from the first to the largest, which reads its bases most cheaply.
-	firstEditJobBlocks, maxEditJobBlocks, editJobGrowth = 512, 16384, 8
+	firstEditJobBlocks, maxEditJobBlocks, editJobGrowth = 256, 16384, 8
 	// maxQueuedEditJobs run ahead of a catch-up, which a relay that has just started would otherwise limit to one core.
 	maxQueuedEditJobs = 3
 	// editPollTimeout is the longest that a step, and a live pack, waits for edits. A catch-up waits for up to maxEditPollCount steps.

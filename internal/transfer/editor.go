@@ -64,16 +64,27 @@ func hashKeyVersion(key []byte, version block.Version) uint64 {
 }
 
 // computeEdits returns the edits of each position. It looks for concurrent edits in scanCount earlier blocks.
-func (s *Server) computeEdits(positions store.Range, scanCount uint64) []blockEdits {
+func (s *Server) computeEdits(positions store.Range, scanCount uint64) (results []blockEdits) {
+	for positions.Len() > 0 {
+		batch := s.computeEditBatch(positions, scanCount)
+		results, positions.First = append(results, batch...), positions.First+uint64(len(batch))
+	}
+	return results
+}
+
+// computeEditBatch is computeEdits for the first maxEditorBytes of positions.
+func (s *Server) computeEditBatch(positions store.Range, scanCount uint64) []blockEdits {
 	e := &editor{server: s, positions: positions, results: make([]blockEdits, positions.Len()), firstSuperseders: make(map[uint64]uint64)}
 	size := 0
 	s.visitBlocks(positions, (*pack.Pack).DecodeValues, func(position uint64, hash block.Hash, b *block.Block) bool {
 		e.addBlock(position, hash, b)
-		size += b.Size()
+		if size += b.Size(); size >= maxEditorBytes {
+			e.results = e.results[:position+1-positions.First]
+		}
 		return size < maxEditorBytes
 	})
 	if len(e.bases) > 0 {
-		s.visitBlocks(store.Range{First: positions.First - min(positions.First, scanCount), End: positions.End}, (*pack.Pack).DecodeKeys, e.findSuperseders)
+		s.visitBlocks(store.Range{First: positions.First - min(positions.First, scanCount), End: positions.First + uint64(len(e.results))}, (*pack.Pack).DecodeKeys, e.findSuperseders)
 		e.dropUnsafeBases()
 	}
 	var differ delta.Differ

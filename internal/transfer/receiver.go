@@ -73,7 +73,9 @@ type assembly struct {
 // NewReceiver returns the receiver of a new connection. All receivers of a node share partials and dictionaries.
 func (s *Server) NewReceiver(partials *PartialSet, dictionaries *pack.DictionarySet, peerName string) *Receiver {
 	r := &Receiver{partials: partials, peerName: peerName, logger: s.config.Logger, bases: baseReader{store: s.config.Store}}
-	r.decoder.Bases, r.decoder.Dictionaries = &r.bases, dictionaries
+	if !s.config.IsRelay { // A relay never asks for compact packs, and so refuses them.
+		r.decoder.Bases, r.decoder.Dictionaries = &r.bases, dictionaries
+	}
 	return r
 }
 
