@@ -12,8 +12,10 @@ import (
 // them while that is not slower, which depends on the link, the data and the receiver. See journal/delta-encoding.md.
 const (
 	// Up to liveBlocksPerSecond, and maxLiveBurstBlocks at once, are live traffic.
-	liveBlocksPerSecond = 1000
+	liveBlocksPerSecond = 600
 	maxLiveBurstBlocks  = 1024
+	// burstHoldTime keeps the small packs between those of a burst from counting as live.
+	burstHoldTime = 3 * time.Second
 
 	// Until it is measured, a link with a round trip below minCellularRoundTrip is taken to be fast, and another to have assumedLinkRate.
 	minCellularRoundTrip = 10 * time.Millisecond
@@ -94,9 +96,9 @@ func countPlainBytes(p *pack.Pack) int { return len(p.Payload) + len(p.Links) }
 
 // encodingChoice decides whether the packs of one connection use edits. Rates and sizes are those of the packs without edits.
 type encodingChoice struct {
-	// liveBlockDebt drains at liveBlocksPerSecond from debtUpdatedAt on.
-	liveBlockDebt float64
-	debtUpdatedAt time.Time
+	liveBlocks leakyBucket
+	// lastBurst is when the pending blocks last exceeded the budget of live traffic.
+	lastBurst time.Time
 
 	// plainRate and editedRate are in bytes per second, or 0 until they are measured.
 	plainRate, editedRate float64
@@ -114,14 +116,22 @@ type ratePeriod struct {
 
 // isLive reports whether pendingCount blocks fit the budget of live traffic.
 func (c *encodingChoice) isLive(now time.Time, pendingCount uint64) bool {
-	c.liveBlockDebt = max(0, c.liveBlockDebt-liveBlocksPerSecond*max(0, now.Sub(c.debtUpdatedAt).Seconds()))
-	c.debtUpdatedAt = now
-	return c.liveBlockDebt+float64(pendingCount) <= maxLiveBurstBlocks
+	if c.liveBlocks.getLevel(now, liveBlocksPerSecond)+float64(pendingCount) > maxLiveBurstBlocks {
+		c.lastBurst = now
+	}
+	return now.Sub(c.lastBurst).Abs() >= burstHoldTime
 }
 
 func (c *encodingChoice) recordLivePack(blockCount int) {
-	c.liveBlockDebt += float64(blockCount)
+	c.liveBlocks.level += float64(blockCount)
 	c.period = ratePeriod{}
+}
+
+// startPlainPeriod overrides usesEdits.
+func (c *encodingChoice) startPlainPeriod(now time.Time) {
+	if c.period.usesEdits {
+		c.period = ratePeriod{start: now}
+	}
 }
 
 // restartPeriod leaves the start of a catch-up out of the rate.

@@ -66,3 +66,32 @@ func TestBacklogTakesTheFasterEncoding(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeLimitsItsEncoding(t *testing.T) {
+	budget, now := editBudget{maxLeaseCount: 2}, time.Unix(1000, 0)
+	countLeases := func(connectionCount uint64) (count int) {
+		now = now.Add(time.Minute)
+		for range 2 {
+			count = 0
+			for connection := range connectionCount {
+				if budget.recordBacklog(now, connection, true) {
+					count++
+				}
+			}
+		}
+		return count
+	}
+	if few, storm, one := countLeases(5), countLeases(200), countLeases(1); few != 2 || storm != 0 || one != 1 {
+		t.Errorf("%d of 5, %d of 200 and %d of 1 backlogs use edits, expected 2, 0 and 1", few, storm, one)
+	}
+	encodedCount := 0
+	for range 10_000 {
+		if now = now.Add(time.Millisecond); budget.allowsLivePack(now) {
+			budget.recordLiveEncoding(100)
+			encodedCount += 100
+		}
+	}
+	if encodedCount > 12*nodeLiveBlocksPerSecond || encodedCount < 10*nodeLiveBlocksPerSecond {
+		t.Errorf("%d live blocks were encoded in 10 s, expected %d a second", encodedCount, nodeLiveBlocksPerSecond)
+	}
+}

@@ -26,6 +26,8 @@ const (
 
 // compactStream is what a Sender keeps across fetches to send compact packs.
 type compactStream struct {
+	// number names the connection in the editBudget. It is 0 until the first backlog.
+	number             uint64
 	choice             encodingChoice
 	handshakeRoundTrip time.Duration
 	// plainUntil follows a gap.
@@ -56,10 +58,9 @@ func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
 		pendingCount += f.plan.End() - min(f.plan.End(), f.cursor)
 	}
 	isLive, gain := choice.isLive(now, pendingCount), d.server.gains.getGain(now)
-	paysForLive := gain.paysForLive() || d.server.config.EditsAllLivePacks
 	var job *editJob
 	roundTrip := cmp.Or(d.MinRoundTrip(), d.compact.handshakeRoundTrip)
-	if deltas != nil && !now.Before(d.compact.plainUntil) && (isLive && paysForLive || !isLive && choice.usesEdits(now, roundTrip, pendingCount, gain)) {
+	if deltas != nil && !now.Before(d.compact.plainUntil) && d.choosesEdits(now, isLive, roundTrip, pendingCount, gain) {
 		var isWaiting bool
 		if job, isWaiting = d.awaitEdits(now, isLive, gain.cost >= minJudgedCost); isWaiting {
 			return nil
@@ -83,7 +84,7 @@ func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
 		return err
 	}
 	if job != nil && !hasGaps {
-		d.current = d.encodeCompactPack(now, built.Pack, subtractRanges(pending, f.packer.pending), deltas.Dictionaries)
+		d.current = d.encodeCompactPack(now, built.Pack, subtractRanges(pending, f.packer.pending), deltas.Dictionaries, isLive)
 	}
 	if d.current == nil {
 		d.current = d.encodePack(built, f.request.Partials)
@@ -94,6 +95,21 @@ func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
 		choice.recordBacklogPack(built.Len(), countPlainBytes(built.Pack))
 	}
 	return nil
+}
+
+func (d *Sender) choosesEdits(now time.Time, isLive bool, roundTrip time.Duration, pendingCount uint64, gain editGain) bool {
+	stream, server := &d.compact, d.server
+	if isLive {
+		return (gain.paysForLive() || server.config.EditsAllLivePacks) && server.budget.allowsLivePack(now)
+	}
+	if stream.number == 0 {
+		stream.number = server.senderCount.Add(1)
+	}
+	if server.budget.recordBacklog(now, stream.number, stream.choice.usesEdits(now, roundTrip, pendingCount, gain)) {
+		return true
+	}
+	stream.choice.startPlainPeriod(now)
+	return false
 }
 
 func countPositions(ranges []store.Range) (count uint64) {
@@ -167,7 +183,7 @@ func (d *Sender) queueEditJobs(isLive, looksAhead bool) {
 }
 
 // encodeCompactPack returns the compact form of p, which has the blocks at positions, or nil if that is no smaller.
-func (d *Sender) encodeCompactPack(now time.Time, p *pack.Pack, positions []store.Range, heldDictionaries []block.ID) *outgoingPack {
+func (d *Sender) encodeCompactPack(now time.Time, p *pack.Pack, positions []store.Range, heldDictionaries []block.ID, isLive bool) *outgoingPack {
 	// Only a payload that every sender would produce can be resumed.
 	if p.Len() == 1 && len(p.Payload) > FragmentBytes {
 		return nil
@@ -177,7 +193,10 @@ func (d *Sender) encodeCompactPack(now time.Time, p *pack.Pack, positions []stor
 	if dictionary != nil && !isHeld && stream.untrainedBytes < dictionary.WireSize() {
 		dictionary = nil
 	}
-	compact := d.server.getCompactPack(now, p, positions, dictionary)
+	compact, isNew := d.server.getCompactPack(now, p, positions, dictionary)
+	if isNew && isLive {
+		d.server.budget.recordLiveEncoding(p.Len())
+	}
 	if compact == nil {
 		return nil
 	}
@@ -189,18 +208,19 @@ func (d *Sender) encodeCompactPack(now time.Time, p *pack.Pack, positions []stor
 }
 
 // getCompactPack encodes a range of the log once for all peers. It returns nil if p has no smaller form.
-func (s *Server) getCompactPack(now time.Time, p *pack.Pack, positions []store.Range, dictionary *pack.Dictionary) *pack.Compact {
+func (s *Server) getCompactPack(now time.Time, p *pack.Pack, positions []store.Range, dictionary *pack.Dictionary) (_ *pack.Compact, isNew bool) {
 	if len(positions) > 1 {
-		return s.buildCompactPack(now, p, positions, dictionary)
+		return s.buildCompactPack(now, p, positions, dictionary), true
 	}
 	key := packKey{positions: positions[0], isCompact: true, dictionaryID: cmp.Or(dictionary, new(pack.Dictionary)).ID}
 	entry := s.cache.getEntry(key)
 	entry.once.Do(func() {
+		isNew = true
 		if entry.compact = s.buildCompactPack(now, p, positions, dictionary); entry.compact != nil {
 			s.cache.addSize(key, entry, len(entry.compact.Payload))
 		}
 	})
-	return entry.compact
+	return entry.compact, isNew
 }
 
 func (s *Server) buildCompactPack(now time.Time, p *pack.Pack, positions []store.Range, dictionary *pack.Dictionary) (compact *pack.Compact) {

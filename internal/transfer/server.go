@@ -38,6 +38,9 @@ type Server struct {
 	cache  *packCache
 	edits  editCache
 	gains  gainMeter
+	budget editBudget
+	// senderCount numbers the senders.
+	senderCount atomic.Uint64
 	// compactCount counts the compact packs that have been encoded.
 	compactCount atomic.Uint64
 	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
@@ -46,11 +49,16 @@ type Server struct {
 
 // NewServer returns a server of config.Store.
 func NewServer(config Config) *Server {
+	leaseCount := max(1, runtime.GOMAXPROCS(0)/coresPerBacklogLease)
+	if config.Synchronous {
+		leaseCount = 1 // A simulation must not depend on the machine.
+	}
 	return &Server{
 		config:    config,
 		reader:    storeReader{config.Store, &timeoutRunner{isSynchronous: config.Synchronous, hung: make(map[any]struct{})}},
 		cache:     newPackCache(config.IsRelay),
 		edits:     editCache{bulkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))},
+		budget:    editBudget{maxLeaseCount: leaseCount},
 		bulkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
