@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
 )
@@ -73,7 +74,12 @@ func checkMDNS(t *testing.T) {
 
 	third.SetPaused(true)
 	waitForPeers(t, third)
-	packetCount := third.countPackets()
+	var packetCount uint64
+	waitUntil(t, "the connections have sent their last packets", func() bool {
+		packetCount = third.countPackets()
+		time.Sleep(time.Second)
+		return third.countPackets() == packetCount
+	})
 	startNode(fleet, "relay", identity.RoleRelay)
 	waitForPeers(t, first, "relay")
 	waitForPeers(t, second, "relay")

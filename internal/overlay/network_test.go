@@ -36,6 +36,7 @@ func TestSuspendedTabletReplacesItsSockets(t *testing.T) {
 	relay := fleet.startNode("relay", identity.RoleRelay)
 	tablet := fleet.startNode("tablet", identity.RoleTablet, relay)
 	waitForPeers(t, tablet, "relay")
+	waitForPeers(t, relay, "tablet")
 	period, now := tablet.waitForNetwork(), time.Now()
 	if tablet.reconnectAfterSuspension(now.Add(-maxPlannerGap), now); period.Err() != nil {
 		t.Fatal("a short gap ended the network period")
