@@ -41,6 +41,9 @@ func TestReplacedDiskReachesARelayBehindATablet(t *testing.T) {
 	network.runFor(time.Second) // The older relay is the root.
 	far := network.addNode("far", true)
 	network.connect(far, bridge)
+	backbone := network.connect(far, near)
+	network.runFor(2 * deviceSaveInterval)
+	backbone.close(nil)
 	far.write("shown", 1)
 	network.runFor(4 * deviceSaveInterval)
 	link.close(nil)
