@@ -109,7 +109,7 @@ func TestStalledScansOfOldViewsAreEvicted(t *testing.T) {
 	node := newTestFleet(t).openReady("tablet", identity.RoleTablet)
 	var scans []func() (dagkv.Record, error, bool)
 	for generation := range 4 {
-		importChain(t, node, fmt.Sprint(generation, "/"), 100_000) // More than one memtable.
+		importChain(t, node, fmt.Sprint(generation, "/"), 130_000) // More than one overfull memtable.
 		scans = append(scans, pullSequence(t, node.Scan(newTestContext(t), dagkv.ScanOptions{})))
 		_, err, _ := scans[generation]()
 		requireNoError(t, err)

@@ -143,6 +143,45 @@ Every commit that removed or changed a line of a test, a scenario, the checker o
 | 731f3f4 removed simulator seed 4021 from CI | A direct test covers its case, and the seed still passes. |
 | 91b2b80 scans all keys on one node per machine in the fleets of 1,000, down from 12 | For time. Every node's heads and audit keys are still compared. |
 
+### Since fbfa372
+
+This review is independent of the changes. Moves and renames are not listed.
+
+| Change | Verdict |
+|---|---|
+| `sector_test.go` replaced `tail_test.go` | Stricter for format 2, but format 1 segments lost their test. `TestLastRecordOfVersion1IsTornOrDamaged` restores it on the fixtures. |
+| The simulator's `corruptLog` flipped one byte | Weakened by the second copies: the byte was padding, or was restored locally. It now skips padding, and hits both copies if peers have every block: 120 times in 400 seeds. |
+| The checker lets blocks overtake a relay's download | Under load it excuses every discarded download of a relay, and so does the simulator. No old check is lost, since relays took no snapshots. `TestRelayKeepsItsDownloadWhileBlocksArrive` covers it. |
+| Damage helpers hit both copies | Right: one copy would no longer need a peer. |
+| `TestBadMessageCostsOnlyItsConnection` | As strict. An unknown kind is ignored by design and has its own test, and every new reply has a case. |
+| `TestOwnWritesPrecedeARefusedClaim` | Stricter: a real peer holds the lease. |
+| The tests of the scheduler, of hung slots, of relay choice and of shedding moved to other packages | Each has a successor. The overlay's harness stubs the tree, which `TestTabletChoosesItsRelay` and the simulator's planner cover. |
+| The simulator's limits on pack caches | A tablet keeps the limit of 32. A relay's two caches are one, with the larger of their limits. |
+| The barrier's 5-minute test | Stricter: 11 minutes without readiness, which only a revocation ends. |
+| The revocation test expects the health code `revoked` | Stricter: it needs the proof, also after a restart. |
+| `rollBackDirectory` rewrites the watermark | Right: the node would otherwise detect the rollback itself, and the peers' detection would go untested. |
+| `stateneed_test.go` replaced `unusable_test.go` | Stricter: the same pairs must converge, with one snapshot or none, and no duplicate block. |
+| `TestDamagedLogDoesNotBlockASnapshot` | As strict: the same 10 s and no repair. It has a second relay, and may take state. |
+| `TestLocalWritesDoNotMakeADownloadObsolete` | Stricter: the download must survive the writes, where the old one only had not to start. |
+| The slow-link harness reports partial frames | Right: the transport does so too, and only the new tests turn it on. |
+| `audit-no-relay` has disk losses again; the checker excuses writes whose holders were all unreachable | Right, and a stated limit of the third promise. |
+| The simulator no longer requires two relays to hold pruned history | Right: state merge replaced that rule. |
+| `TestOfflineTabletDialsInRounds` allows 45 dials, up from 20 | It follows the interval of 20 s; see [liveness](liveness.md#idle-and-offline-tablets). Changed with this review, and not checked by another. |
+
+## Findings in the state merge
+
+The first three came from reading, each confirmed by a failing test. The others came from upgrading real fbfa372 nodes under load, with pruned tablets and restored relays.
+
+| Fault | Fix |
+|---|---|
+| A node never crossed a lost block while two peers that were far ahead kept writing. Each counted as about to deliver it. | A peer counts only if it offers new blocks and has reported no gap. |
+| A relay took state although the blocks had arrived within the grace period, or with no grace period after an earlier need. The hole then cost each of its peers a snapshot. | A need ends with its blocks, and a tree edge confirms it with one more fetch. |
+| A download from a slow tablet delayed the state of another relay, and with it all of that relay's writes. | The relay replaces the tablet after 10 s. The tablet's chunks are lost at that installation. |
+| A tablet with unsent format 1 writes counted up to 2,100 blocks too few after a snapshot, and stayed `catching_up` under load. | It adds the format 1 blocks that the sender lacks. |
+| A relay with all history revived 96 superseded format 1 versions from a pruned tablet, and passed them to the whole fleet. | It looks up a suspect version's hash prefix in the position index, if the key has a later version. |
+
+The simulator and the model had accepted the last two as estimates. After the fixes, six upgrades ended with equal counts, states and conflicts on all eight nodes.
+
 ## Runs
 
 On seven machines, each run of `audit` also had 3 to 20 power losses of a machine, and real partitions of 12 to 60 s.

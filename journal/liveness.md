@@ -60,11 +60,14 @@ IP packets per minute on the veth of a tablet with two relays, both directions, 
 | Another node writes once a second, 2 minutes | 772 | 906 |
 | The same in `upload_only`; in `off`, about minutes 5 to 10 | | 1; 0 |
 
-The idle interval stops at 40 s, and the offline one at 45 s, because a tablet must be current within 60 s of its link's return. That has costs:
+The idle interval stops at 40 s, and the offline one at 20 s, because a tablet must be current within 60 s of its link's return. That has costs:
 
 - An idle tablet whose connections all die misses writes for up to 46 s instead of 5.5 s.
-- A tablet that has been offline for minutes returns up to 45 s late instead of 2 to 5 s, unless it had no route or its app reports the change.
-  `reconnect-storm-1000` drops packets for 5 minutes and reports nothing, so expect its tablets to return over about 40 s. It was not rerun.
+- A tablet that has been offline for minutes returns up to 20 s late instead of 2 to 5 s, unless it had no route or its app reports the change.
+  `reconnect-storm-1000` drops packets for 5 minutes and reports nothing, so expect its tablets to return over about 20 s. It was not rerun.
+
+The offline rows above were measured with an interval of 45 s. That broke the promise under defaults: ten minutes of peak writes are 14 MB at 22.8 kB/s,
+or 22 s at 5 Mbit/s, and one failed dial made the wait 90 s. At 20 s a tablet dials 2.25 times as often; its packets were not counted again.
 
 After a change of address, a write reached a relay in 37 to 42 ms with `dagkv network-changed`, two commands included, and in 2.4 to 5.0 s without.
 
