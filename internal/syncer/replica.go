@@ -144,6 +144,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := errors.Join(r.loadDevices(), r.loadReadiness(), r.resumeDownload(now), config.FS.RemoveAll(r.getCacheDirectory())); err != nil {
 		return nil, err
 	}
+	r.upload.recordedBytes = r.store.View().LocalBytes // Those of a salvage are of unknown age.
 	r.updateUploadMeter(now, r.store.View())
 	r.store.SetMergeHook(r.recordMerge)
 	r.startOrphanPass()
