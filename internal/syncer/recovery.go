@@ -157,8 +157,11 @@ func (r *Replica) ingestOrphans(now time.Time) (more bool, err error) {
 	absent := o.absent
 	unreplicated, err := absent.Select(func(i int) bool { return !isOnRelay[i] })
 	if unreplicated != nil {
-		o.hasIngested = true
-		_, err = r.store.IngestAbove(horizonEnd, unreplicated, nil, now)
+		var result store.IngestResult
+		result, err = r.store.IngestAbove(horizonEnd, unreplicated, nil, now)
+		// No later pass can place a block that may be in a hole. Like a staged one, it is reissued if it is local.
+		o.hasStaged = o.hasStaged || result.Unplaced > 0
+		o.hasIngested = o.hasIngested || result.Unplaced < unreplicated.Len()
 	}
 	if err == nil {
 		o.absent = nil
