@@ -55,8 +55,8 @@ func (n *node) checkStagingSurvives(view *store.View) {
 	}
 	for _, tip := range p.stagedBeforeSnapshot {
 		known := n.world.model.byHash[tip.Hash]
-		// A format 1 block may be among those that the snapshot replaced, and a store that cannot tell drops it.
-		if known == nil || tip.Dot.IsLegacy() || n.observed.visible.Test(known.index) || n.observed.isDamaged {
+		// An ambiguous block may be among those that the snapshot replaced, and a store that cannot tell drops it.
+		if known == nil || n.world.model.isAmbiguous(known) || n.observed.visible.Test(known.index) || n.observed.isDamaged {
 			continue
 		}
 		if isStored, err := p.store.IsStored(tip.Ref()); !isStored && err == nil {
