@@ -33,7 +33,10 @@ func (s *scenario) chooseDamagedNode() *node {
 func (s *scenario) hasSecondCopy(n *node) bool {
 	unique, hasReadyPeer := n.observed.visible.Clone(), false
 	for _, write := range n.observed.unreplicatedWrites {
-		unique.Clear(write.block.index)
+		// An earlier corruption may have taken one of the two copies.
+		if !n.observed.isDamaged || write.at > s.lastCorruptionAt {
+			unique.Clear(write.block.index)
+		}
 	}
 	for _, other := range s.nodes {
 		if other != n {
@@ -128,6 +131,7 @@ func (s *scenario) failReads() {
 func (s *scenario) corruptStore(n *node, name string, offset int64) {
 	if s.flipByte(n, name, offset) {
 		s.counts[countCorruption]++
+		s.lastCorruptionAt = s.now
 		n.observed.isDamaged = true
 	}
 }

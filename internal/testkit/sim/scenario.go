@@ -40,7 +40,8 @@ type scenario struct {
 	// isolated is a node with a wiped disk that moveAcrossPartition has separated from a holder of its blocks, or nil.
 	isolated *node
 	// damaged is the node whose files get corrupted, or nil.
-	damaged *node
+	damaged          *node
+	lastCorruptionAt time.Duration
 	// permanentByteLimit and connectionLifetime stay on some links after the faults end.
 	connectionLifetime          time.Duration
 	permanentByteLimit          int
