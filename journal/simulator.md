@@ -116,7 +116,10 @@ exceptions are gone. Each fault below failed at most a few seeds in a thousand, 
 | A pack stayed damaged, in 1% | Every peer had pruned its blocks. |
 | Whole states moved between idle nodes, in 2% | Replicas that were all inexact kept asking each other. |
 | A node was `current` while it lacked 1,000 blocks | It guessed that an unknown format 1 head was pruned. |
-| Unreplicated writes counted as replicated | They lost that mark in a salvage. |
+| Unreplicated writes counted as replicated, or as new | They lost that mark, and then their age, in a salvage. |
+| A node's writes reached nobody | A gap kept it behind its peer's legacy horizon, and such a node refused every fetch. |
+| A salvaged node stayed recovering | Its orphans had a forked writer, so each pass dropped them and began again. |
+| A peer checked 256 filled gaps twice a second | The end of a fetch forgot the subscription without canceling it. |
 
 **A counterexample to the design.** It said that a fork loses nothing. A context has one hash per writer, so a replica that has pruned 400 blocks of one branch takes
 block 5 of the other for merged. Having the writer compare counts in each confirmation was considered, and not built: while it runs, it finds the fork at its next
@@ -124,6 +127,9 @@ fetch or state merge anyway, and after a restart it cannot tell a fork from a re
 with whole history would, and then excuses no lost write. The limit is in the guarantees.
 
 One seed stayed stuck with 0 free bytes on a disk of 2 MB whose value runs were 1 MB. The reserve is meant to hold ten runs, so small disks now have runs of 48 kB.
+
+Letting state cross gaps hid `drop-packs-during-gap` from the check of I7 in all 400 seeds. Seeds without pruning now withhold the state too, and each opens a fresh gap for that check.
+Convergence is slower where state moves, since a relay waits 5 s for blocks on each hop: the p99 of 400 seeds rose from 10 s to 37 s, and a line of eight nodes took 51 s.
 
 Open: relays that are joined only through tablets, on connections of 3 s, never form one tree, and a replaced disk then waits for the far relay. That failed 1 of about 2,000 seeds.
 
