@@ -45,7 +45,9 @@ func (r *Replica) updateSpace(now time.Time) (hasChanged bool) {
 		r.logger.Info("the disk has room again; fetching resumes", "available_bytes", r.store.GetSpace().AvailableBytes)
 	}
 	// The deletions that would free this disk may follow blocks that do not fit. A state merge skips those.
-	if s := r.upstream; state.isFull && s != nil && s.acceptsSnapshot(now) && !now.Before(state.nextStateRequest) && !s.hasMergedLatest(r.store.View()) {
+	// Without any room, each attempt would fail at its first chunk and end the connection.
+	hasRoom := space.CountBytesAbove(store.SpaceExhausted) > 0
+	if s := r.upstream; state.isFull && hasRoom && s != nil && s.acceptsSnapshot(now) && !now.Before(state.nextStateRequest) && !s.hasMergedLatest(r.store.View()) {
 		state.nextStateRequest = now.Add(fullStateInterval)
 		r.snapshotClient.request(now, s.peer.Name)
 	}
