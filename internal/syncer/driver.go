@@ -37,8 +37,8 @@ const (
 func (m *Message) getQueuedSize() int64 {
 	switch f := m.fragment; {
 	case f != nil && f.Pack != nil && f.Pack.IsCompact:
-		// The bases of all queued packs are read together, so a long queue is cheaper.
-		return int64(min(f.Pack.HeldSize, maxQueuedPayloadBytes/2))
+		// The bases of all queued packs are read together, so a long queue is cheaper. Blocks and links double the size.
+		return int64(min(2*f.Pack.HeldSize, maxQueuedPayloadBytes/2))
 	case f != nil && f.Pack != nil:
 		// Links take memory too, so a pack counts as full at least.
 		return int64(min(max(f.Pack.RawSize, pack.TargetBytes), maxQueuedPayloadBytes/2))

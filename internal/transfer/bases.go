@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxBaseBytes limits the values that a receiver holds for the packs in its queue.
-	maxBaseBytes = 8 << 20
+	maxBaseBytes = 4 << 20
 	// maxSearchedVersions limits the search for a base that is no longer live.
 	maxSearchedVersions = 32
 )

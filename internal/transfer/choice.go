@@ -34,7 +34,7 @@ const (
 	// A rate is measured in the second half of a period, when the window has adapted.
 	minRatePeriod, ratePeriodRoundTrips = 2 * time.Second, 12
 	// A period with edits is editedPeriodFactor times as long, since bases are read in large batches.
-	editedPeriodFactor = 3
+	editedPeriodFactor = 2
 	// Edits that were slower are tried again after retryPeriods.
 	retryPeriods = 20
 	// A period without edits is tried if minProbedPeriods remain, so that it costs little time and few bytes.
