@@ -29,32 +29,35 @@ func (m baseMap) OfferBase(key []byte, base pack.Base) {
 
 type editedPack struct {
 	*pack.Pack
-	edited *pack.Edited
+	// whole has the same values without bases.
+	edited, whole *pack.Edited
 }
 
 // generateEditedPacks returns a history of Orders, in which each value is an edit of the last version that it supersedes.
-func generateEditedPacks(t testing.TB, writeCount, packSize int) (packs []editedPack) {
+func generateEditedPacks(t testing.TB, writeCount, keyCount, packSize int) (packs []editedPack) {
 	t.Helper()
 	var builder pack.Builder
-	var edits [][]pack.Edit
+	var edits, wholeEdits [][]pack.Edit
 	values := make(map[block.Version][]byte)
-	spec := history.Spec{Shape: history.Fleet, Workload: history.Orders, WriteCount: writeCount, KeyCount: writeCount / 8, Seed: 7}
+	spec := history.Spec{Shape: history.Fleet, Workload: history.Orders, WriteCount: writeCount, KeyCount: keyCount, Seed: 7}
 	_, err := history.Generate(spec, block.Link{Hash: block.Hash{1}}, func(entry *history.Entry) error {
 		operation := entry.Block.Operations[0]
-		var edit pack.Edit
+		var edit, wholeEdit pack.Edit
 		var base []byte
 		if count := len(operation.Supersedes); count > 0 && !operation.Deleted {
 			edit.BaseNumber, base = count, values[operation.Supersedes[count-1]]
 		}
 		if !operation.Deleted {
 			edit.Instructions = new(delta.Differ).AppendEdit(nil, base, operation.Value)
+			wholeEdit.Instructions = new(delta.Differ).AppendEdit(nil, nil, operation.Value)
 		}
 		values[entry.Block.GetVersion(0, &entry.Hash)], edits = operation.Value, append(edits, []pack.Edit{edit})
+		wholeEdits = append(wholeEdits, []pack.Edit{wholeEdit})
 		if builder.Add(entry.Hash, entry.Parents, &entry.Block); builder.Len() < packSize {
 			return nil
 		}
 		built, err := builder.Build()
-		packs, edits = append(packs, editedPack{built, pack.NewEdited(built, edits)}), nil
+		packs, edits, wholeEdits = append(packs, editedPack{built, pack.NewEdited(built, edits), pack.NewEdited(built, wholeEdits)}), nil, nil
 		return err
 	})
 	if err != nil {
@@ -76,7 +79,7 @@ func sendCompact(encoder *pack.StreamEncoder, decoder *pack.StreamDecoder, p edi
 
 func TestCompactPacksRestoreTheStoredForm(t *testing.T) {
 	const packSize, trainingCount, reconnectAt = 50, 40, 60
-	packs := generateEditedPacks(t, 4000, packSize)
+	packs := generateEditedPacks(t, 4000, 500, packSize)
 	var samples []*pack.Edited
 	var dictionary *pack.Dictionary
 	var dictionaries pack.DictionarySet
@@ -100,7 +103,7 @@ func TestCompactPacksRestoreTheStoredForm(t *testing.T) {
 }
 
 func TestStreamGoesOnAfterAWrongBase(t *testing.T) {
-	packs := generateEditedPacks(t, 400, 100)
+	packs := generateEditedPacks(t, 400, 50, 100)
 	for name, damage := range map[string]func(base *pack.Base){
 		"value":   func(base *pack.Base) { base.Value = bytes.Replace(base.Value, []byte("WO-"), []byte("XO-"), 1) },
 		"version": func(base *pack.Base) { base.Version.Time-- },
@@ -138,7 +141,7 @@ func TestHexadecimalTextIsCompressed(t *testing.T) {
 }
 
 func FuzzCompactPack(f *testing.F) {
-	packs := generateEditedPacks(f, 16, 16)
+	packs := generateEditedPacks(f, 16, 2, 16)
 	for _, dictionary := range []*pack.Dictionary{nil, pack.TrainDictionary([]*pack.Edited{packs[0].edited})} {
 		compact := packs[0].edited.Encode(dictionary)
 		f.Add(new(pack.StreamEncoder).AppendCompactHeader(nil, packs[0].Pack, compact, false), compact.Payload)
@@ -152,4 +155,33 @@ func FuzzCompactPack(f *testing.F) {
 			t.Errorf("the pack has %d bytes", received.RawSize())
 		}
 	})
+}
+
+// BenchmarkCompact reports what bases and a dictionary gain, alone and together, without the stream header.
+func BenchmarkCompact(b *testing.B) {
+	const packSize, trainingCount, packCount = 75, 40, 100
+	packs := generateEditedPacks(b, 75_000, 50_000, packSize)
+	training, packs := packs[len(packs)-packCount-trainingCount:][:trainingCount], packs[len(packs)-packCount:]
+	run := func(name string, getSize func(editedPack) int) {
+		b.Run(name, func(b *testing.B) {
+			size := 0
+			for index := range b.N {
+				size += getSize(packs[index%packCount])
+			}
+			b.ReportMetric(float64(size)/float64(b.N*packSize), "B/write")
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*packSize), "us/write")
+		})
+	}
+	run("stored", func(p editedPack) int { return len(p.Payload) + len(p.Links) })
+	for name, getForm := range map[string]func(editedPack) *pack.Edited{
+		"whole": func(p editedPack) *pack.Edited { return p.whole }, "edited": func(p editedPack) *pack.Edited { return p.edited },
+	} {
+		var samples []*pack.Edited
+		for _, p := range training {
+			samples = append(samples, getForm(p))
+		}
+		dictionary := pack.TrainDictionary(samples)
+		run(name, func(p editedPack) int { return len(getForm(p).Encode(nil).Payload) })
+		run(name+"+dictionary", func(p editedPack) int { return len(getForm(p).Encode(dictionary).Payload) })
+	}
 }
