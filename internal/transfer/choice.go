@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"math"
 	"sync"
 	"time"
 
@@ -17,19 +16,21 @@ const (
 	// burstHoldTime keeps the small packs between those of a burst from counting as live.
 	burstHoldTime = 3 * time.Second
 
-	// Until it is measured, a link with a round trip below minCellularRoundTrip is taken to be fast, and another to have assumedLinkRate.
-	minCellularRoundTrip = 10 * time.Millisecond
-	assumedLinkRate      = 20e6 / 8
+	// From minCellularRoundTrip on, up to maxShortBacklogBlocks take about as long with edits as TCP's slow start does without.
+	minCellularRoundTrip, maxShortBacklogBlocks = 10 * time.Millisecond, 4096
+	// A longer backlog starts without edits, until its rate grows by less than minStartupGrowth from one sample to the next.
+	// A sample takes a round trip, minStartupSampleTime and minStartupSampleBytes.
+	minStartupGrowth, minStartupSampleTime, minStartupSampleBytes = 1.25, 50 * time.Millisecond, 2 * creditBytes
 	// maxEditedLinkRate is the link rate, in bytes per second, above which edits are not tried.
-	maxEditedLinkRate = 80e6 / 8
+	maxEditedLinkRate = 40e6 / 8
 	// modelledByteCost and blockCost estimate the time of the slowest stage: decoding, or reading the bases.
-	modelledByteCost, blockCost = 500 * time.Nanosecond, 50 * time.Microsecond
-	// maxLiveCostPerSavedByte admits edited work orders, at 0.3 µs, and not values that are written anew, at 4 µs.
-	maxLiveCostPerSavedByte = 1500 * time.Nanosecond
+	modelledByteCost, blockCost = 900 * time.Nanosecond, 100 * time.Microsecond
+	// maxLiveCostPerSavedByte admits edited work orders, at 0.6 µs, and not values that are written anew, at 8 µs.
+	maxLiveCostPerSavedByte = 2700 * time.Nanosecond
 	// minJudgedCost, over a hundred writes, keeps the small first packs of a connection from deciding.
-	minJudgedCost = 20 * time.Millisecond
+	minJudgedCost = 36 * time.Millisecond
 	// A gainMeter averages over about gainMeterCost, and forgets after gainLifetime without a new pack.
-	gainMeterCost, gainLifetime = 200 * time.Millisecond, time.Minute
+	gainMeterCost, gainLifetime = 400 * time.Millisecond, time.Minute
 
 	// A rate is measured in the second half of a period, when the window has adapted.
 	minRatePeriod, ratePeriodRoundTrips = 2 * time.Second, 12
@@ -37,13 +38,10 @@ const (
 	editedPeriodFactor = 2
 	// Edits that were slower are tried again after retryPeriods.
 	retryPeriods = 20
-	// A period without edits is tried if minProbedPeriods remain, so that it costs little time and few bytes.
-	// minSlowProbedPeriods applies if edits are slower than the assumed link would be without them.
-	minProbedPeriods, minSlowProbedPeriods = 10, 4
 	// minRateRatio is how much slower edits may be.
 	minRateRatio = 0.9
-	// untriedHeadroom is by how much edits must be estimated to outrun a measured link before they are first tried on it.
-	untriedHeadroom = 2
+	// smallGainHeadroom is by how much edits must be estimated to outrun a link if they save under half of its bytes.
+	smallGainHeadroom = 2
 )
 
 // editGain is what edits have achieved on some packs of plainBytes. It is zero, and passes every test, if that is unknown.
@@ -57,6 +55,9 @@ func (g editGain) paysForLive() bool {
 }
 
 func (g editGain) keepsUpWith(linkRate float64) bool {
+	if 2*g.savedBytes < g.plainBytes {
+		linkRate *= smallGainHeadroom
+	}
 	return g.cost < minJudgedCost || g.plainBytes >= minRateRatio*linkRate*g.cost.Seconds()
 }
 
@@ -104,14 +105,15 @@ type encodingChoice struct {
 	plainRate, editedRate float64
 	editedMeasuredAt      time.Time
 	period                ratePeriod
+	startup               startupSample
 }
 
 // ratePeriod is a time in which a backlog is sent with one encoding.
 type ratePeriod struct {
 	usesEdits           bool
 	start, measuredFrom time.Time
-	// measuredBytes and measuredBlocks are sent since measuredFrom.
-	measuredBytes, measuredBlocks int
+	// measuredBytes are sent since measuredFrom.
+	measuredBytes int
 }
 
 // isLive reports whether pendingCount blocks fit the budget of live traffic.
@@ -124,7 +126,7 @@ func (c *encodingChoice) isLive(now time.Time, pendingCount uint64) bool {
 
 func (c *encodingChoice) recordLivePack(blockCount int) {
 	c.liveBlocks.level += float64(blockCount)
-	c.period = ratePeriod{}
+	c.period, c.startup = ratePeriod{}, startupSample{}
 }
 
 // startPlainPeriod overrides usesEdits.
@@ -139,9 +141,52 @@ func (c *encodingChoice) restartPeriod(now time.Time) {
 	c.period = ratePeriod{start: now, usesEdits: c.period.usesEdits}
 }
 
-// usesEdits decides for the next pack of a backlog of remainingCount blocks.
-func (c *encodingChoice) usesEdits(now time.Time, roundTrip time.Duration, remainingCount uint64, gain editGain) bool {
-	p, duration := &c.period, max(minRatePeriod, ratePeriodRoundTrips*roundTrip)
+// backlogState is the input to the choice for the next pack of a backlog.
+type backlogState struct {
+	now       time.Time
+	roundTrip time.Duration
+	// ackedBytes is what the peer has consumed on this connection.
+	ackedBytes, remainingCount uint64
+	gain                       editGain
+}
+
+// startupSample follows the rate of a backlog's first packs. at is zero until the peer has consumed one.
+type startupSample struct {
+	isStarted  bool
+	at         time.Time
+	ackedBytes uint64
+	lastRate   float64
+}
+
+// measureRate returns 0 while the rate is still growing.
+func (s *startupSample) measureRate(state *backlogState) float64 {
+	elapsed, size := state.now.Sub(s.at), state.ackedBytes-s.ackedBytes
+	switch {
+	case !s.isStarted:
+		s.isStarted, s.ackedBytes = true, state.ackedBytes
+	case s.at.IsZero() && size > 0:
+		s.at, s.ackedBytes = state.now, state.ackedBytes
+	case size >= minStartupSampleBytes && elapsed >= max(state.roundTrip, minStartupSampleTime):
+		rate := float64(size) / elapsed.Seconds()
+		if rate < minStartupGrowth*s.lastRate || rate > maxEditedLinkRate {
+			return max(rate, s.lastRate)
+		}
+		s.at, s.ackedBytes, s.lastRate = state.now, state.ackedBytes, rate
+	}
+	return 0
+}
+
+// usesEdits decides for the next pack of a backlog.
+func (c *encodingChoice) usesEdits(state *backlogState) bool {
+	if c.plainRate == 0 {
+		if !c.startup.isStarted && state.remainingCount <= maxShortBacklogBlocks && state.roundTrip >= minCellularRoundTrip {
+			return state.gain.paysForLive()
+		}
+		if c.plainRate, c.period = c.startup.measureRate(state), (ratePeriod{}); c.plainRate == 0 {
+			return false
+		}
+	}
+	p, now, duration := &c.period, state.now, max(minRatePeriod, ratePeriodRoundTrips*state.roundTrip)
 	halfPeriod := duration / 2
 	if p.usesEdits {
 		halfPeriod *= editedPeriodFactor
@@ -149,44 +194,24 @@ func (c *encodingChoice) usesEdits(now time.Time, roundTrip time.Duration, remai
 	if p.measuredFrom.IsZero() && !p.start.IsZero() && now.Sub(p.start) >= halfPeriod {
 		p.measuredFrom = now
 	}
-	isProbing := false
 	if elapsed := now.Sub(p.measuredFrom); p.measuredBytes > 0 && elapsed >= halfPeriod {
 		if rate := float64(p.measuredBytes) / elapsed.Seconds(); p.usesEdits {
-			remainingPeriods := float64(remainingCount) / float64(p.measuredBlocks) * elapsed.Seconds() / duration.Seconds()
-			isWorthProbing := remainingPeriods > minProbedPeriods || remainingPeriods > minSlowProbedPeriods && rate < minRateRatio*assumedLinkRate
-			c.editedRate, c.editedMeasuredAt, isProbing = rate, now, c.plainRate == 0 && isWorthProbing
+			c.editedRate, c.editedMeasuredAt = rate, now
 		} else {
 			c.plainRate = rate
 		}
 		*p = ratePeriod{}
 	}
-	linkRate := c.getRequiredRate(roundTrip)
-	switch {
-	case p.start.IsZero():
+	keepsUp := c.plainRate <= maxEditedLinkRate && state.gain.keepsUpWith(c.plainRate)
+	if p.start.IsZero() || p.usesEdits && !keepsUp {
 		isSlower := c.editedRate < minRateRatio*c.plainRate && now.Sub(c.editedMeasuredAt) < retryPeriods*duration
-		*p = ratePeriod{start: now, usesEdits: !isProbing && !isSlower && linkRate <= maxEditedLinkRate && gain.keepsUpWith(linkRate)}
-	case p.usesEdits && !gain.keepsUpWith(linkRate):
-		*p = ratePeriod{start: now}
+		*p = ratePeriod{start: now, usesEdits: keepsUp && !isSlower}
 	}
 	return p.usesEdits
 }
 
-// getRequiredRate returns the rate that edits must be estimated to keep up with.
-func (c *encodingChoice) getRequiredRate(roundTrip time.Duration) float64 {
-	switch {
-	case c.plainRate > 0 && c.editedRate == 0:
-		return untriedHeadroom * c.plainRate
-	case c.plainRate > 0:
-		return c.plainRate
-	case roundTrip < minCellularRoundTrip:
-		return math.Inf(1)
-	default:
-		return assumedLinkRate
-	}
-}
-
-func (c *encodingChoice) recordBacklogPack(blockCount, plainBytes int) {
+func (c *encodingChoice) recordBacklogPack(plainBytes int) {
 	if p := &c.period; !p.measuredFrom.IsZero() {
-		p.measuredBytes, p.measuredBlocks = p.measuredBytes+plainBytes, p.measuredBlocks+blockCount
+		p.measuredBytes += plainBytes
 	}
 }

@@ -7,8 +7,8 @@ import (
 
 // Orders and Rewrites as a gainMeter measures them, per thousand writes.
 var (
-	ordersGain   = editGain{plainBytes: 300_000, savedBytes: 270_000, cost: 95 * time.Millisecond}
-	rewritesGain = editGain{plainBytes: 85_000, savedBytes: 30_000, cost: 130 * time.Millisecond}
+	ordersGain   = editGain{plainBytes: 300_000, savedBytes: 270_000, cost: 170 * time.Millisecond}
+	rewritesGain = editGain{plainBytes: 85_000, savedBytes: 30_000, cost: 230 * time.Millisecond}
 )
 
 func TestLivePacksUseEditsThatPay(t *testing.T) {
@@ -41,11 +41,12 @@ func TestBacklogTakesTheFasterEncoding(t *testing.T) {
 		// editedBlockCost is the time of the slowest stage with edits.
 		editedBlockCost time.Duration
 	}{
-		"cellular":                     {ordersGain, 20, 100 * time.Millisecond, 60 * time.Microsecond},
+		"cellular":                     {ordersGain, 10, 100 * time.Millisecond, 130 * time.Microsecond},
 		"slow link":                    {ordersGain, 2, 300 * time.Millisecond, 60 * time.Microsecond},
 		"slow link with no delay":      {ordersGain, 2, time.Millisecond, 60 * time.Microsecond},
 		"local network":                {ordersGain, 1000, time.Millisecond, 60 * time.Microsecond},
-		"slow receiver":                {ordersGain, 20, 100 * time.Millisecond, 200 * time.Microsecond},
+		"fast cellular":                {ordersGain, 100, 40 * time.Millisecond, 60 * time.Microsecond},
+		"slow receiver":                {ordersGain, 10, 100 * time.Millisecond, 400 * time.Microsecond},
 		"data that gains little":       {rewritesGain, 20, 100 * time.Millisecond, 130 * time.Microsecond},
 		"the same on a very slow link": {rewritesGain, 1, 300 * time.Millisecond, 130 * time.Microsecond},
 	} {
@@ -55,13 +56,16 @@ func TestBacklogTakesTheFasterEncoding(t *testing.T) {
 		editedTime := max(getLinkTime(plainBytes-test.gain.savedBytes/1000*packBlocks), packBlocks*test.editedBlockCost)
 		var choice encodingChoice
 		start := time.Unix(1000, 0)
-		now := start
-		for remaining := uint64(blockCount); remaining > 0; remaining -= packBlocks {
-			usesEdits := choice.usesEdits(now, test.roundTrip, remaining, test.gain)
-			choice.recordBacklogPack(packBlocks, int(plainBytes))
-			now = now.Add(map[bool]time.Duration{false: plainTime, true: editedTime}[usesEdits])
+		state := backlogState{now: start, roundTrip: test.roundTrip, gain: test.gain}
+		for state.remainingCount = blockCount; state.remainingCount > 0; state.remainingCount -= packBlocks {
+			usesEdits := choice.usesEdits(&state)
+			choice.recordBacklogPack(int(plainBytes))
+			// In the slow start, a round trip carries as much as all earlier ones.
+			slowStartTime := time.Duration(float64(test.roundTrip) * plainBytes / float64(state.ackedBytes+creditBytes))
+			state.now = state.now.Add(max(slowStartTime, map[bool]time.Duration{false: plainTime, true: editedTime}[usesEdits]))
+			state.ackedBytes += uint64(plainBytes)
 		}
-		if ratio := now.Sub(start).Seconds() / (min(plainTime, editedTime) * blockCount / packBlocks).Seconds(); ratio > 1.1 {
+		if ratio := state.now.Sub(start).Seconds() / (min(plainTime, editedTime) * blockCount / packBlocks).Seconds(); ratio > 1.1 {
 			t.Errorf("%s: %.2f times as long as the faster encoding, expected at most 1.1", name, ratio)
 		}
 	}

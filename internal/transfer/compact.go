@@ -60,7 +60,7 @@ func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
 	isLive, gain := choice.isLive(now, pendingCount), d.server.gains.getGain(now)
 	var job *editJob
 	roundTrip := cmp.Or(d.MinRoundTrip(), d.compact.handshakeRoundTrip)
-	if deltas != nil && !now.Before(d.compact.plainUntil) && d.choosesEdits(now, isLive, roundTrip, pendingCount, gain) {
+	if deltas != nil && !now.Before(d.compact.plainUntil) && d.choosesEdits(isLive, &backlogState{now, roundTrip, d.getAckedBytes(), pendingCount, gain}) {
 		var isWaiting bool
 		if job, isWaiting = d.awaitEdits(now, isLive, gain.cost >= minJudgedCost); isWaiting {
 			return nil
@@ -92,20 +92,20 @@ func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
 	if isLive {
 		choice.recordLivePack(built.Len())
 	} else {
-		choice.recordBacklogPack(built.Len(), countPlainBytes(built.Pack))
+		choice.recordBacklogPack(countPlainBytes(built.Pack))
 	}
 	return nil
 }
 
-func (d *Sender) choosesEdits(now time.Time, isLive bool, roundTrip time.Duration, pendingCount uint64, gain editGain) bool {
-	stream, server := &d.compact, d.server
+func (d *Sender) choosesEdits(isLive bool, state *backlogState) bool {
+	stream, server, now := &d.compact, d.server, state.now
 	if isLive {
-		return (gain.paysForLive() || server.config.EditsAllLivePacks) && server.budget.allowsLivePack(now)
+		return (state.gain.paysForLive() || server.config.EditsAllLivePacks) && server.budget.allowsLivePack(now)
 	}
 	if stream.number == 0 {
 		stream.number = server.senderCount.Add(1)
 	}
-	if server.budget.recordBacklog(now, stream.number, stream.choice.usesEdits(now, roundTrip, pendingCount, gain)) {
+	if server.budget.recordBacklog(now, stream.number, stream.choice.usesEdits(state)) {
 		return true
 	}
 	stream.choice.startPlainPeriod(now)

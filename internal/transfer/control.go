@@ -115,6 +115,12 @@ func (c *control) CountConsumedBytes() uint64 {
 	return c.flow.acked
 }
 
+func (c *control) getAckedBytes() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.flow.acked
+}
+
 // SetWindow starts a connection with the Window of an earlier one.
 func (c *control) SetWindow(size uint64) {
 	c.mutex.Lock()
