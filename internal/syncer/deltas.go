@@ -10,8 +10,8 @@ import (
 // A relay sends a tablet its values as edits of the versions that they supersede. The tablet withdraws
 // that permission while it would lack bases. If it lacks one nonetheless, it fetches the blocks again with whole values.
 const (
-	// A missing base within missBackoffBlocks of the last whole values doubles their number, up to maxWholeValueBlocks.
-	missBackoffBlocks   = 4096
+	// A missing base within missBackoffBlocks of the last whole values quadruples their number, up to maxWholeValueBlocks.
+	missBackoffBlocks   = 1 << 15
 	maxWholeValueBlocks = 1 << 16
 )
 
@@ -58,7 +58,7 @@ func (s *Session) recordMissingBase(now time.Time, blockCount int, cause error) 
 	if end >= backoff.end+missBackoffBlocks {
 		backoff.blockCount = 0
 	}
-	backoff.blockCount = min(max(2*backoff.blockCount, uint64(blockCount)), maxWholeValueBlocks)
+	backoff.blockCount = min(max(4*backoff.blockCount, uint64(blockCount)), maxWholeValueBlocks)
 	backoff.end, s.deltas.isSkipping = end+backoff.blockCount, true
 	s.updateDeltas()
 	s.offer.fetchedDigest = block.ID{}

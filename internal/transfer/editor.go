@@ -34,6 +34,7 @@ type blockEdits struct {
 //
 // A base must have been live just before the block, or else a receiver may have dropped its value.
 // So the second of two concurrent edits has no base, as far as the live versions and the preceding blocks show it.
+// In a catch-up a conflict may have been resolved since, so a block that arrived late has none either.
 type editor struct {
 	server    *Server
 	positions store.Range
@@ -44,6 +45,8 @@ type editor struct {
 	candidates []baseCandidate
 	// firstSuperseders has the lowest position at which each base is known to be superseded.
 	firstSuperseders map[uint64]uint64
+	// lateBlocks has, by position, the last position that the author of each late block had received.
+	lateBlocks map[uint64]uint64
 	// unedited are the values that have no edit before the bases are read.
 	unedited []editTarget
 }
@@ -74,10 +77,11 @@ func (s *Server) computeEdits(positions store.Range, scanCount uint64) (results 
 
 // computeEditBatch is computeEdits for the first maxEditorBytes of positions.
 func (s *Server) computeEditBatch(positions store.Range, scanCount uint64) []blockEdits {
-	e := &editor{server: s, positions: positions, results: make([]blockEdits, positions.Len()), firstSuperseders: make(map[uint64]uint64)}
+	e := &editor{server: s, positions: positions, results: make([]blockEdits, positions.Len()), firstSuperseders: make(map[uint64]uint64), lateBlocks: make(map[uint64]uint64)}
 	size := 0
-	s.visitBlocks(positions, (*pack.Pack).DecodeValues, func(position uint64, hash block.Hash, b *block.Block) bool {
-		e.addBlock(position, hash, b)
+	s.visitBlocks(positions, (*pack.Pack).DecodeValues, func(stored *store.LogPack, index int) bool {
+		position, b := stored.First+uint64(index), &stored.Blocks[index]
+		e.addBlock(position, stored.Hashes()[index], b, scanCount == 0 || !e.isLate(stored, index, scanCount))
 		if size += b.Size(); size >= maxEditorBytes {
 			e.results = e.results[:position+1-positions.First]
 		}
@@ -106,7 +110,7 @@ func (s *Server) computeEditBatch(positions store.Range, scanCount uint64) []blo
 }
 
 // visitBlocks skips what cannot be read.
-func (s *Server) visitBlocks(positions store.Range, decode func(*pack.Pack) error, visit func(position uint64, hash block.Hash, b *block.Block) bool) {
+func (s *Server) visitBlocks(positions store.Range, decode func(*pack.Pack) error, visit func(stored *store.LogPack, index int) bool) {
 	for position := positions.First; position < positions.End; {
 		stored, err := s.config.Store.ReadPack(position, store.DepthPayload)
 		if unreadable, isKnown := store.FindUnreadable(err); isKnown {
@@ -117,7 +121,7 @@ func (s *Server) visitBlocks(positions store.Range, decode func(*pack.Pack) erro
 			return
 		}
 		for ; position < min(positions.End, stored.Range().End); position++ {
-			if index := position - stored.First; !visit(position, stored.Hashes()[index], &stored.Blocks[index]) {
+			if !visit(stored, int(position-stored.First)) {
 				return
 			}
 		}
@@ -128,7 +132,26 @@ func isTooLargeToEdit(operation block.Operation) bool {
 	return len(operation.Value) > maxStructuredValueBytes || len(operation.Value) > maxOpaqueValueBytes && !delta.IsStructured(operation.Value)
 }
 
-func (e *editor) addBlock(position uint64, hash block.Hash, b *block.Block) {
+// isLate reports whether the author of a block lacked more than the scanCount blocks before it, as after a time offline.
+// A concurrent edit may then be too far back to be found.
+func (e *editor) isLate(stored *store.LogPack, index int, scanCount uint64) bool {
+	var received uint64
+	for _, parent := range stored.Parents(index) {
+		position := stored.GetPosition(parent)
+		if inherited, isLate := e.lateBlocks[position]; isLate {
+			position = inherited
+		}
+		received = max(received, position)
+	}
+	position := stored.First + uint64(index)
+	if position <= received+scanCount {
+		return false
+	}
+	e.lateBlocks[position] = received
+	return true
+}
+
+func (e *editor) addBlock(position uint64, hash block.Hash, b *block.Block, mayHaveBases bool) {
 	result := &e.results[position-e.positions.First]
 	if result.hashPrefix = hash.ID().HashPrefix(); slices.ContainsFunc(b.Operations, isTooLargeToEdit) {
 		return
@@ -139,7 +162,7 @@ func (e *editor) addBlock(position uint64, hash block.Hash, b *block.Block) {
 			continue
 		}
 		target := editTarget{operation.Value, &result.edits[i]}
-		if e.unedited = append(e.unedited, target); !delta.IsStructured(operation.Value) {
+		if e.unedited = append(e.unedited, target); !mayHaveBases || !delta.IsStructured(operation.Value) {
 			continue
 		}
 		for index := max(0, len(operation.Supersedes)-maxBaseCandidates); index < len(operation.Supersedes); index++ {
@@ -150,7 +173,8 @@ func (e *editor) addBlock(position uint64, hash block.Hash, b *block.Block) {
 	}
 }
 
-func (e *editor) findSuperseders(position uint64, _ block.Hash, b *block.Block) bool {
+func (e *editor) findSuperseders(stored *store.LogPack, index int) bool {
+	position, b := stored.First+uint64(index), &stored.Blocks[index]
 	for i := range b.Operations {
 		for _, version := range b.Operations[i].Supersedes {
 			if hash := hashKeyVersion(b.Operations[i].Key, version); position < e.firstSuperseders[hash] {

@@ -1,12 +1,15 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -23,5 +26,36 @@ func TestLargeValuesAreEditedInSeveralBatches(t *testing.T) {
 	results := relay.computeEdits(store.Range{First: 2, End: relay.store.View().End}, 0)
 	if index := slices.IndexFunc(results, func(result blockEdits) bool { return result.edits == nil || result.edits[0].BaseNumber == 0 }); index >= 0 || len(results) != len(writes)-1 {
 		t.Errorf("result %d of %d has no base, expected %d with one each", index, len(results), len(writes)-1)
+	}
+}
+
+func TestLateEditOfAResolvedConflictHasNoBase(t *testing.T) {
+	relay := newTestServer(t)
+	writeRevision := func(revision int) {
+		operation := store.Operation{Key: []byte("key"), Value: fmt.Appendf(nil, `{"revision":%d}`, revision)}
+		requireNoError(t, errors.Join(relay.store.Write(&store.Write{Author: "writer", Now: time.UnixMilli(2), Operations: []store.Operation{operation}}), relay.store.Sync()))
+	}
+	writeRevision(0)
+	base := relay.store.View().Heads[0].Link
+	writeRevision(1)
+	relay.writeSmallPacks(20)
+
+	late := &block.Block{Time: 5, Dot: block.Dot{Writer: 1, Sequence: 1}}
+	late.Operations = []block.Operation{{Key: []byte("key"), Value: []byte(`{"revision":2}`), Supersedes: []block.Version{block.NewVersion(2, &base.Hash)}}}
+	hash, err := new(block.Encoder).HashWithParents(late, []block.Link{base})
+	requireNoError(t, err)
+	var builder pack.Builder
+	builder.Add(hash, []block.Link{base}, late)
+	built, err := builder.Build()
+	requireNoError(t, err)
+	position := relay.store.View().End
+	_, err = relay.store.Ingest(built, nil, time.Time{})
+	requireNoError(t, err)
+	writeRevision(3)
+
+	for _, scanCount := range []uint64{5, 100} {
+		if results := relay.computeEdits(store.Range{First: position, End: position + 2}, scanCount); results[0].edits[0].BaseNumber != 0 || results[1].edits[0].BaseNumber == 0 {
+			t.Errorf("scanCount %d: edits %+v, expected a base only for the second", scanCount, results)
+		}
 	}
 }
