@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // compactionStepBytes limits the bottom-level tables that one step of Compact rewrites, and so the free space that it needs.
@@ -37,6 +38,20 @@ func (d *DB) MeasureUsage() (usage Usage) {
 	usage.StepBytes = min(usage.TotalBytes, usage.RunBytes+2*compactionStepBytes)
 	usage.DeadBytes = int64(metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate)
 	return usage
+}
+
+// WaitForCompaction returns once no compaction runs and the obsolete tables are removed, or after timeout.
+func (d *DB) WaitForCompaction(timeout time.Duration) {
+	const pollInterval = 5 * time.Millisecond
+	if d.scheduler == nil {
+		return
+	}
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if metrics := d.db.Metrics(); metrics.Compact.NumInProgress == 0 && metrics.Table.ObsoleteCount == 0 {
+			break
+		}
+	}
+	_ = d.Sync() // It removes the inputs. The scheduler tries again.
 }
 
 // Compact moves the tables of the next key range from start on to the bottom level, which frees

@@ -27,6 +27,8 @@ const (
 	deletionCopyDelay = 10 * time.Second
 	// minCompactionInterval spaces the compactions of a full disk that no estimate of dead bytes justifies.
 	minCompactionInterval = time.Minute
+	// compactionWaitTimeout is how long a local write waits for the space that a compaction holds.
+	compactionWaitTimeout = 10 * time.Second
 )
 
 // ErrDiskFull is a write that was refused, since pruning needs the remaining space. Nothing of it was stored.
@@ -136,7 +138,13 @@ func (s *Store) requireSpaceFor(write *Write, precedingBytes int) error {
 	if !slices.ContainsFunc(write.Operations, func(operation Operation) bool { return !operation.Deleted }) {
 		return nil
 	}
-	return s.requireSpace(2*(precedingBytes+write.countValueBytes()), SpaceExhausted)
+	byteCount := 2 * (precedingBytes + write.countValueBytes())
+	if s.requireSpace(byteCount, SpaceExhausted) == nil {
+		return nil
+	}
+	// A compaction may have taken the space, and returns it when it ends.
+	s.index.WaitForCompaction(compactionWaitTimeout)
+	return s.requireSpace(byteCount, SpaceExhausted)
 }
 
 // recordCommitSpace takes a record of size bytes that has been written.
