@@ -88,6 +88,11 @@ func TestNodeLimitsItsEncoding(t *testing.T) {
 	if few, storm, one := countLeases(5), countLeases(200), countLeases(1); few != 2 || storm != 0 || one != 1 {
 		t.Errorf("%d of 5, %d of 200 and %d of 1 backlogs use edits, expected 2, 0 and 1", few, storm, one)
 	}
+	countLeases(200)
+	if now = now.Add(stormHoldTime / 2); budget.allowsLivePack(now) || budget.recordBacklog(now, 1, true) {
+		t.Error("a pack uses edits in a lull of a storm")
+	}
+	now = now.Add(stormHoldTime)
 	encodedCount := 0
 	for range 10_000 {
 		if now = now.Add(time.Millisecond); budget.allowsLivePack(now) {

@@ -14,8 +14,8 @@ const (
 	// A connection holds a lease for its backlog until backlogLeaseDuration after its last step.
 	backlogLeaseDuration = 2 * time.Second
 	coresPerBacklogLease = 2
-	// From minStormBacklogs connections with a backlog on, none uses edits.
-	minStormBacklogs = 16
+	// No pack uses edits until stormHoldTime after minStormBacklogs connections have had a backlog. A storm has lulls, and jobs that start in one are wasted.
+	minStormBacklogs, stormHoldTime = 16, 10 * time.Second
 )
 
 // leakyBucket is an amount of work that drains at a rate.
@@ -35,6 +35,7 @@ type editBudget struct {
 
 	mutex      sync.Mutex
 	liveBlocks leakyBucket
+	lastStorm  time.Time
 	// backlogs and leases have the time of each connection's last step with a backlog. The second has those that use edits.
 	backlogs, leases map[uint64]time.Time
 }
@@ -42,8 +43,10 @@ type editBudget struct {
 func (b *editBudget) allowsLivePack(now time.Time) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.liveBlocks.getLevel(now, nodeLiveBlocksPerSecond) < nodeLiveBlocksPerSecond
+	return b.liveBlocks.getLevel(now, nodeLiveBlocksPerSecond) < nodeLiveBlocksPerSecond && !b.isInStorm(now)
 }
+
+func (b *editBudget) isInStorm(now time.Time) bool { return now.Sub(b.lastStorm).Abs() < stormHoldTime }
 
 func (b *editBudget) recordLiveEncoding(blockCount int) {
 	b.mutex.Lock()
@@ -67,8 +70,11 @@ func (b *editBudget) recordBacklog(now time.Time, connection uint64, prefersEdit
 	if _, isCounted := b.backlogs[connection]; isCounted || len(b.backlogs) < minStormBacklogs {
 		b.backlogs[connection] = now
 	}
+	if len(b.backlogs) >= minStormBacklogs {
+		b.lastStorm = now
+	}
 	delete(b.leases, connection)
-	if !prefersEdits || len(b.backlogs) >= minStormBacklogs || len(b.leases) >= b.maxLeaseCount {
+	if !prefersEdits || b.isInStorm(now) || len(b.leases) >= b.maxLeaseCount {
 		return false
 	}
 	b.leases[connection] = now
