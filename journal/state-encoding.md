@@ -31,7 +31,7 @@ stays self-contained, and saving, resuming and sharing did not change. Four time
 Eight times gain 6 B more and double the receiver's memory, which holds one chunk for each of up to 12 layers.
 
 A coder's fault must not cost a wrong value, and a checksum at the receiver would only turn it into a download that fails for ever. So the sender decodes each compact chunk,
-and sends the plain one on any difference. With the plain encoding that it compares sizes to, that doubles its time: 8.6 s of relay CPU for 93,000 keys, against 3.8 s. Tablets share that work.
+and sends the plain one on any difference. With the plain encoding that it compares sizes to, that doubles its time: 8.6 s of relay CPU for about 90,000 keys, against 3.8 s. Tablets share that work.
 
 Random bits first went through the range coder one by one. They now have a stream of their own; the load hid the gain in the timing.
 
@@ -72,7 +72,7 @@ At a load of 115 the CPU was the limit even at 20 Mbit/s. The choice then altern
 
 ## Not reached
 
-An empty tablet is 2.3 times as fast as NATS on Orders, and the goal was 4. Both fill the link, and NATS also sends only each key's last value, so 4 times means about 105 B per key.
+An empty tablet is 2.3 times as fast as NATS on Orders, and the goal was 4. Both fill the link, and NATS also sends only each key's last value, so 4 times means about 110 B per key.
 The trained model would reach about 162 with the metadata.
 
 The first scan after a catch-up by blocks is unchanged. Copying values during the catch-up would hide it on a slow link, but needs 12 MiB while the tablet is at 87 of its 96.
