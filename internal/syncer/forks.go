@@ -55,6 +55,10 @@ func (s *Session) checkForks(m wire.Message) (isRefused bool, err error) {
 	switch m := m.(type) {
 	case nil, *wire.SnapshotResumed:
 		return false, err
+	case *wire.SnapshotOpen:
+		// The peer would reject a target without its forks, and open another at once.
+		s.queueUnlocked(&wire.SnapshotRefused{})
+		return true, nil
 	case *wire.Query:
 		if isRefused = slices.ContainsFunc(m.Refs, s.isOfUnsavedFork); isRefused && (m.Predicate == wire.PredicateStored || m.Predicate == wire.PredicateClaim) {
 			return false, err
