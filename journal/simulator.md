@@ -132,6 +132,8 @@ Letting state cross gaps hid `drop-packs-during-gap` from the check of I7 in all
 Convergence is slower where state moves, since a relay waits 5 s for blocks on each hop: the p99 of 400 seeds rose from 10 s to 37 s, and a line of eight nodes took 51 s.
 
 Open: relays that are joined only through tablets, on connections of 3 s, never form one tree, and a replaced disk then waits for the far relay. That failed 1 of about 2,000 seeds.
+Also open, each in 3 of 10,000 seeds: after repeated salvages beside a fork, own writes are not counted as unreplicated, or count as new; and connections of 50 kB make no progress
+with thousands of heads or with forks.
 
 ## Ten times the fleet
 
