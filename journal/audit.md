@@ -166,11 +166,14 @@ This review is independent of the changes. Moves and renames are not listed.
 | The slow-link harness reports partial frames | Right: the transport does so too, and only the new tests turn it on. |
 | `audit-no-relay` has disk losses again; the checker excuses writes whose holders were all unreachable | Right, and a stated limit of the third promise. |
 | The simulator no longer requires two relays to hold pruned history | Right: state merge replaced that rule. |
+| `TestBothBranchesOfAForkMerge` no longer merges the other branch on a pruned replica | Weaker, as the product is: that replica needs state. The test requires that it says so, and the model covers the merge. |
+| The simulator lets a state merge drop the staged blocks of a forked writer | Weaker, as the product is, and a stated limit of snapshots. They are fetched again. |
+| The simulator damages at most one copy of an unreplicated write by chance, and lets an aborted session refuse frames | Right. Its fault `both copies` destroys both on purpose. |
 | `TestOfflineTabletDialsInRounds` allows 45 dials, up from 20 | It follows the interval of 20 s; see [liveness](liveness.md#idle-and-offline-tablets). Changed with this review, and not checked by another. |
 
 ## Findings in the state merge
 
-The first three came from reading, each confirmed by a failing test. The others came from upgrading real fbfa372 nodes under load, with pruned tablets and restored relays.
+The first three came from reading, each confirmed by a failing test. The next two came from upgrading real fbfa372 nodes under load, with pruned tablets and restored relays.
 
 | Fault | Fix |
 |---|---|
@@ -179,8 +182,9 @@ The first three came from reading, each confirmed by a failing test. The others 
 | A download from a slow tablet delayed the state of another relay, and with it all of that relay's writes. | The relay replaces the tablet after 10 s. The tablet's chunks are lost at that installation. |
 | A tablet with unsent format 1 writes counted up to 2,100 blocks too few after a snapshot, and stayed `catching_up` under load. | It adds the format 1 blocks that the sender lacks. |
 | A relay with all history revived 96 superseded format 1 versions from a pruned tablet, and passed them to the whole fleet. | It looks up a suspect version's hash prefix in the position index, if the key has a later version. |
+| On a full tablet, a third of the runs of one test refused a local write: the node's own compaction held the reserve. | The write waits up to 10 s for that compaction. |
 
-The simulator and the model had accepted the last two as estimates. After the fixes, six upgrades ended with equal counts, states and conflicts on all eight nodes.
+The simulator and the model had accepted the counts as estimates, and the revived versions as a stated limit. After the fixes, six upgrades ended with equal counts, states and conflicts on all eight nodes.
 
 ## Runs
 
