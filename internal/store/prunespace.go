@@ -15,7 +15,8 @@ const maxHolesWhileLow = 16
 // copies the prefix's values, so a disk with little free space needs such small steps. Its End is 0 if there is little to gain.
 func (s *Store) ProposeOldestFiles(limit uint64) (Prefix, error) {
 	view, minBytes := s.View(), s.GetSpace().ReserveBytes/8
-	end, size := view.End, int64(0)
+	// Removing a file also frees its pruned packs and its other records, so size follows the offsets.
+	end, size, fileBytes := view.End, int64(0), int64(0)
 	var file mergelog.FileID
 	if err := s.state.VisitLocations(Range{First: view.GetPrunedEnd(), End: view.End}, func(at mergelog.Location) {
 		switch {
@@ -23,7 +24,11 @@ func (s *Store) ProposeOldestFiles(limit uint64) (Prefix, error) {
 		case at.File != file && size >= minBytes:
 			end = at.Positions.First
 		default:
-			file, size = at.File, size+int64(at.Size)
+			if at.File != file {
+				file, fileBytes = at.File, 0
+			}
+			addedBytes := max(0, at.Offset+int64(at.Size)-fileBytes)
+			size, fileBytes = size+addedBytes, fileBytes+addedBytes
 		}
 	}); err != nil || end > limit || size < minBytes && len(view.Holes) <= maxHolesWhileLow {
 		return Prefix{}, err

@@ -35,3 +35,26 @@ func TestDeletedValuesAreFreedWithoutNewWrites(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 }
+
+func TestMostlyPrunedFileIsProposedForRemoval(t *testing.T) {
+	s, err := Open(Options{FS: vfs.NewMem(), Directory: "data", ValueRunBytes: 1 << 20, Manual: true})
+	requireNoError(t, err)
+	defer func() { requireNoError(t, s.Close()) }()
+	requireNoError(t, s.Write(&Write{Author: "writer", Now: testTime}))
+	source, value := rand.NewChaCha8([32]byte{}), make([]byte, 64<<10)
+	for range s.MeasureSpace().ReserveBytes/8/int64(len(value)) + 1 {
+		_, _ = source.Read(value)
+		requireNoError(t, s.Write(makePut("large", string(value))))
+	}
+	prefix, err := s.ReadPrefix(s.View().End)
+	requireNoError(t, err)
+	requireNoError(t, s.Write(makePut("small", "value")))
+	for more := true; more; {
+		more, err = s.Prune(prefix)
+		requireNoError(t, err)
+	}
+	proposed, err := s.ProposeOldestFiles(s.View().End)
+	if requireNoError(t, err); proposed.End != s.View().End {
+		t.Fatalf("the proposed prefix ends at %d, expected %d, which frees the file", proposed.End, s.View().End)
+	}
+}
