@@ -42,6 +42,8 @@ type gapState struct {
 	needsRenewal bool
 	// crossing is the last question whether the peer has missing blocks in a hole.
 	crossing crossingQuestion
+	// hasAskedAboutOldGaps says that askAboutOldGaps has sent its query.
+	hasAskedAboutOldGaps bool
 	// hasStaged says that blocks from the peer were staged. When they merge, their sender is no longer known.
 	hasStaged bool
 	// hasUnreportedStaging is the same, until reportStagedToUpstream.

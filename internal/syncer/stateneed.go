@@ -120,11 +120,14 @@ type crossingQuestion struct {
 // A fetch does not reveal that need, since the staged blocks hide the peer's hole from its plan.
 func (r *Replica) crossGaps(now time.Time) {
 	r.requestOverdueState(now)
-	var overdue []block.Ref
+	var overdue, old []block.Ref
 	if view := r.store.View(); view.MissingCount > 0 && !view.IsSweeping {
 		for _, missing := range r.store.Tips().Missing {
 			if now.Sub(missing.Since).Abs() >= blockGracePeriod && len(overdue) < wire.MaxGapCount {
 				overdue = append(overdue, missing.Ref())
+			}
+			if now.Sub(missing.Since).Abs() >= unreadableGracePeriod && len(old) < wire.MaxGapCount {
+				old = append(old, missing.Ref())
 			}
 		}
 	}
@@ -132,6 +135,7 @@ func (r *Replica) crossGaps(now time.Time) {
 		return
 	}
 	for _, s := range r.sessions {
+		s.askAboutOldGaps(old)
 		isUnreadable := slices.ContainsFunc(s.gaps.reported, func(ref block.Ref) bool {
 			record, found := r.gaps.records[ref]
 			return found && now.Sub(record.since) >= unreadableGracePeriod && !defect.IsEnabled(defect.NoGapCrossing)
@@ -140,6 +144,20 @@ func (r *Replica) crossGaps(now time.Time) {
 			r.snapshotClient.request(now, s.peer.Name)
 		}
 	}
+}
+
+// askAboutOldGaps causes one fetch in a session that has had none, if the peer has merged one of refs.
+// Only a fetch reports an unreadable block, and a standby whose heads are all staged here gets no other.
+func (s *Session) askAboutOldGaps(refs []block.Ref) {
+	if len(refs) == 0 || s.gaps.hasAskedAboutOldGaps || !s.offer.hasAnnouncement || !s.fetch.StartedAt().IsZero() {
+		return
+	}
+	s.gaps.hasAskedAboutOldGaps = true
+	s.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs}, s.replica.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
+		if merged := answer.SelectRefs(refs); len(merged) > 0 && s.fetch.StartedAt().IsZero() {
+			s.recordReadable(now, merged)
+		}
+	}))
 }
 
 // hasInHole reports whether the peer is known to have one of refs in a hole, and asks it if that is unknown.

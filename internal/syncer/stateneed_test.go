@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -168,4 +169,20 @@ func TestOwnWritesAreConfirmedAfterTheyWerePruned(t *testing.T) {
 	if network.maintainFor(time.Minute); link.countSent(&wire.Fetch{}) != fetchCount {
 		t.Error("the relay goes on fetching from a tablet with the same history")
 	}
+}
+
+// A full peer is no upstream, and its heads are staged here, so a new session has no other reason to fetch.
+func TestUnreadableBlockOfAStandbyIsCrossedAfterAReconnection(t *testing.T) {
+	network := newTestNetwork(t)
+	full, receiver := network.addNode("full", false), network.addNode("receiver", false)
+	full.write("key", 10)
+	requireNoError(t, full.store.Sync())
+	full.SetLostBlocks([]block.Hash{full.readLink(1).Hash})
+	full.setAvailableBytes(100 << 20)
+	link := network.connect(receiver, full)
+	network.maintainUntil(time.Minute, "the descendants are staged", func() bool { return receiver.store.View().StagedCount == 9 })
+	link.peer.close(nil)
+	link.close(nil)
+	network.connect(receiver, full)
+	network.maintainUntil(2*unreadableGracePeriod, "the receiver crosses the gap", func() bool { return receiver.hasKey("key/0") })
 }
