@@ -40,6 +40,8 @@ type testNetwork struct {
 }
 
 type testNode struct {
+	// author is store.Options.Author.
+	author string
 	*Replica
 	network *testNetwork
 	name    string
@@ -107,7 +109,7 @@ func (n *testNetwork) addNode(name string, isRelay bool) *testNode {
 func (n *testNode) open(settings ...store.Setting) {
 	t := n.network.t
 	// Every node creates the same genesis block, and then draws writers of its own.
-	options := store.Options{FS: n.fs, Directory: "data", Manual: true, Random: func() uint64 { return 1 }}
+	options := store.Options{FS: n.fs, Directory: "data", Author: n.author, Manual: true, Random: func() uint64 { return 1 }}
 	replicaStore, err := store.Open(options)
 	if requireNoError(t, err); replicaStore.View().End == 0 {
 		requireNoError(t, CreateDataset(replicaStore, "founder", time.UnixMilli(1)))

@@ -65,9 +65,10 @@ func (r *Replica) abandonRepairs(damage []store.Range) (more bool, err error) {
 func (r *Replica) settleStagedOrphans() (isSettled bool, err error) {
 	r.mutex.Lock()
 	view, phase := r.store.View(), r.readiness.machine.GetPhase()
+	r.orphans.hasPassedBarrier = r.orphans.hasPassedBarrier || phase == readiness.PhaseRestoringWrites
 	// A node that was forced to be ready has skipped the barrier.
 	hasCaughtUp := phase == readiness.PhaseRestoringWrites || phase == readiness.PhaseReady && slices.ContainsFunc(r.sessions, func(s *Session) bool {
-		return (s.peer.IsRelay || r.config.IsRelay) && s.offer.hasAnnouncement && s.hasMergedLatest(view)
+		return (s.peer.IsRelay || r.config.IsRelay || r.orphans.hasPassedBarrier) && s.offer.hasAnnouncement && s.hasMergedLatest(view)
 	})
 	isOffered := r.snapshotClient.step != stepNone || slices.ContainsFunc(r.sessions, (*Session).mayHaveMissingBlock)
 	r.mutex.Unlock()

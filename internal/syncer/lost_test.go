@@ -92,3 +92,22 @@ func TestMissingBlockThatNoPeerOffersIsAbandonedAndCanBeDropped(t *testing.T) {
 	network.connect(source, relay)
 	network.runUntil(5*time.Second, "the dropped blocks are fetched again", func() bool { return relay.hasKey("staged/2") })
 }
+
+func TestReadyNodeReissuesWithoutARelayOnceTheOfferEnds(t *testing.T) {
+	network := newTestNetwork(t)
+	neighbor, tablet := network.addNode("neighbor", false), network.addNode("tablet", false)
+	tablet.author = "writer"
+	tablet.loseOwnWrite(false)
+	requireNoError(t, tablet.store.RebuildWithout(store.Range{First: 2, End: 3}, store.ErrEffectLost))
+	tablet.close()
+	tablet.open()
+	tablet.SetSeedsTried()
+	offer := &network.connect(neighbor, tablet).gaps.crossing
+	offer.isInHole = true
+	network.maintainUntil(time.Minute, "the tablet is ready", func() bool { return tablet.State() == StateReady })
+	if tablet.hasKey("later/0") {
+		t.Fatal("the write was reissued while a peer offered its parent")
+	}
+	offer.isInHole = false
+	network.maintainUntil(2*readyOrphanPassInterval, "the neighbor has the reissued write", func() bool { return neighbor.hasKey("later/0") })
+}

@@ -86,6 +86,8 @@ type orphanState struct {
 	answer     *wire.Answer
 	// isSettled says that the last pass left only orphans that wait for a peer's block.
 	isSettled bool
+	// hasPassedBarrier lets a ready node reissue without a relay, if the missing block was still offered at the barrier.
+	hasPassedBarrier bool
 }
 
 // startOrphanPass lets the first pass precede every fetch, unless it needs a relay's answers about a horizon.
