@@ -66,10 +66,10 @@ func (s *scenario) moveAcrossPartition() {
 			l.setBlocked(1, isBlocked)
 		}
 	}
-	links := slices.Concat(n.links, holder.links)
-	setBlocked(true, links...)
+	setBlocked(true, slices.Concat(n.links, holder.links)...)
 	setBlocked(false, shared)
-	s.undos = append(s.undos, func() { setBlocked(false, links...) })
+	// A clone may add a link to holder before the disk is replaced.
+	s.undos = append(s.undos, func() { setBlocked(false, slices.Concat(n.links, holder.links)...) })
 	s.schedule(s.drawDuration(0, 5*time.Second), func() {
 		if s.replaceDisk(n, vfs.NewCrashableMem()) {
 			setBlocked(false, n.links...)
