@@ -23,6 +23,8 @@ Prefixes were recorded every 256 blocks, which is 256 MiB of the largest values.
 
 The first version of the early removal looked for the oldest file above the pruned prefix. But the hole's record often fits where the checkpoint does not, so it chose a file whose values were not copied, and freed nothing.
 
+The gain of a step was first the size of the retained packs. A file of 1.5 MB with a few kB of them then stayed on a disk of 2 MB for ever. The gain now follows the offsets in each file.
+
 ## A state that does not fit
 
 A full tablet asks its relay for a snapshot every 10 s, or after the backoff of a refusal, and says how many bytes fit. The relay estimates the live bytes of its log from the tablet's count on, and refuses

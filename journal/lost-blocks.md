@@ -30,6 +30,8 @@ The salvage stages the descendants. Once the node has passed the barrier and no 
 An operation is skipped if the device has a version of its key that is not older. So a crash needs no cursor, and the order of the salvaged files does not matter.
 The report of the loss is a file, since a rebuild discards the settings. Its count is a lower bound: a destroyed record does not say how many blocks it had.
 
+A node that became ready while a download ran then waited for a relay before it reissued, for ever in a fleet without one. Any peer now suffices until the next restart.
+
 The orphan passes remain. They keep salvaged blocks across a second rebuild, and place format 1 blocks, neither of which a reissue replaces.
 
 ## The mark of a local write
