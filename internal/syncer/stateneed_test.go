@@ -174,7 +174,8 @@ func TestOwnWritesAreConfirmedAfterTheyWerePruned(t *testing.T) {
 // A full peer is no upstream, and its heads are staged here, so a new session has no other reason to fetch.
 func TestUnreadableBlockOfAStandbyIsCrossedAfterAReconnection(t *testing.T) {
 	network := newTestNetwork(t)
-	full, receiver := network.addNode("full", false), network.addNode("receiver", false)
+	// These names give full the better rank, so it does not subscribe to receiver.
+	full, receiver := network.addNode("tablet0", false), network.addNode("tablet1", false)
 	full.write("key", 10)
 	requireNoError(t, full.store.Sync())
 	full.SetLostBlocks([]block.Hash{full.readLink(1).Hash})
@@ -183,6 +184,9 @@ func TestUnreadableBlockOfAStandbyIsCrossedAfterAReconnection(t *testing.T) {
 	network.maintainUntil(time.Minute, "the descendants are staged", func() bool { return receiver.store.View().StagedCount == 9 })
 	link.peer.close(nil)
 	link.close(nil)
-	network.connect(receiver, full)
+	link = network.connect(receiver, full)
+	if network.maintainFor(unreadableGracePeriod / 2); link.peer.countSent(&wire.Fetch{}) > 0 {
+		t.Fatalf("the receiver has fetched from its %v, expected an idle standby", link.peer.fetch.Relation)
+	}
 	network.maintainUntil(2*unreadableGracePeriod, "the receiver crosses the gap", func() bool { return receiver.hasKey("key/0") })
 }
