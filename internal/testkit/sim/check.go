@@ -42,9 +42,8 @@ type observation struct {
 	// forbidsDuplicates is set where no fault can make two fetches overlap.
 	forbidsDuplicates bool
 	// interiorUntil is the last time at which the node had a subscriber, plus a grace time. Until then it counts as an interior node of the tree.
-	interiorUntil      time.Duration
-	download           savedDownload
-	hasDamagedDownload bool
+	interiorUntil time.Duration
+	download      savedDownload
 	// isDamaged says that a file has been corrupted.
 	isDamaged bool
 	// everVisible is the union of all views, including those of replaced disks.
@@ -285,7 +284,7 @@ func (n *node) checkDuplicates(count uint64) {
 
 // checkSessionError fails the simulation if a correct peer's message is refused for any reason but a disk fault.
 func (n *node) checkSessionError(err error) {
-	if errors.Is(err, snapshot.ErrDamaged) && n.observed.hasDamagedDownload {
+	if errors.Is(err, snapshot.ErrDamaged) && n.hasDamagedDownload() {
 		return
 	}
 	if !n.isExpectedDamage(err) && !slices.ContainsFunc([]error{syscall.ENOSPC, index.ErrNotDurable, store.ErrStorage, transfer.ErrPartialLost, syncer.ErrPreempted}, func(expected error) bool {

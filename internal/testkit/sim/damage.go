@@ -13,6 +13,7 @@ import (
 	"github.com/bits-and-blooms/bitset"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -100,6 +101,15 @@ func (s *scenario) corruptIndex() {
 	}
 }
 
+// damagedDownloadMarker is a file beside dataDirectory, so that a backup or a clone of a disk has it along with the corrupted byte.
+const damagedDownloadMarker = "/damaged-download"
+
+// hasDamagedDownload reports whether corruptDownload has changed the disk of n, or the one that it is a copy of.
+func (n *node) hasDamagedDownload() bool {
+	_, err := n.disk.Stat(damagedDownloadMarker)
+	return err == nil
+}
+
 // corruptDownload changes one byte of the next partial block or snapshot file that a node saves.
 func (s *scenario) corruptDownload() {
 	const pollInterval = 20 * time.Millisecond
@@ -112,7 +122,9 @@ func (s *scenario) corruptDownload() {
 			name := drawElement(s.world, slices.Sorted(maps.Keys(sizes))...)
 			if s.flipByte(n, name, s.random.Int64N(sizes[name]+1)) {
 				s.counts[countDownloadCorruption]++
-				n.observed.hasDamagedDownload = true
+				if err := errors.Join(createFile(n.disk, damagedDownloadMarker, nil), fileutil.SyncDirectory(n.disk, "/")); err != nil {
+					s.failf("create %s on %s: %w", damagedDownloadMarker, n.name, err)
+				}
 			}
 			return
 		}

@@ -36,7 +36,7 @@ func (n *node) checkDownload() {
 		observed.download.visible = previous.visible
 	}
 	// With inexact counts, a state merge may only remove superseded versions.
-	if previous.byteCount == 0 || observed.download.byteCount > 0 || observed.hasDamagedDownload || observed.isDamaged || !n.world.model.hasExactCounts() {
+	if previous.byteCount == 0 || observed.download.byteCount > 0 || n.hasDamagedDownload() || observed.isDamaged || !n.world.model.hasExactCounts() {
 		return
 	}
 	for index := range observed.visible.Difference(previous.visible).EachSet() {
