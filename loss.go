@@ -7,7 +7,7 @@ func (n *Node) AcknowledgeLoss() error {
 	return n.useStore(func() error { return n.store.AcknowledgeLoss() })
 }
 
-// DropStaged removes all staged blocks, and returns their number. StagedWrites saves their writes beforehand. A block that
+// DropStaged removes all blocks whose writes StagedWrites yields, and returns their number. A block that
 // a peer has merged is fetched again. This device's own writes among them are not lost: they are written again as new blocks.
 func (n *Node) DropStaged(ctx context.Context) (droppedCount uint64, err error) {
 	err = n.useData(ctx, func() error {

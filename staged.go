@@ -10,7 +10,8 @@ import (
 
 // StagedWrites yields the writes that are stored here but hidden behind a missing block, in
 // their order of arrival. They are not part of the state: it serves to rescue them when that
-// block is lost for good. It works in every state of the node.
+// block is lost for good. It also yields those that were staged before a snapshot, if the node
+// cannot tell whether the snapshot included them. It works in every state of the node.
 func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		release, err := n.readBudget.acquirePackReader()
@@ -23,7 +24,7 @@ func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 			var staged *pack.Pack
 			if err := n.useStore(func() (err error) {
 				if err = ctx.Err(); err == nil {
-					staged, err = n.store.ReadStaged(&cursor)
+					staged, err = n.store.ReadStagedOrUnplaced(&cursor)
 				}
 				return err
 			}); err != nil {

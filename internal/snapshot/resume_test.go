@@ -2,10 +2,8 @@ package snapshot
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -64,27 +62,18 @@ func TestPartialKeyContinuesAfterItsBlocksHaveMerged(t *testing.T) {
 
 func TestStagedFormat1BlocksThatTheSenderLacksStayStaged(t *testing.T) {
 	t.Parallel()
-	o := oracle{t: t, byHash: make(map[block.Hash]*oracleBlock)}
-	chain := []*oracleBlock{o.add(block.Block{Time: 1, Author: []byte("founder")}, nil)}
-	for index := range 9 {
-		write := &store.Write{Author: "writer", Now: time.UnixMilli(2), Operations: []store.Operation{{Key: fmt.Append(nil, index%3)}}}
-		chain = append(chain, o.makeBlock(chain[index].history, block.Dot{}, write))
-	}
-	ingest := func(r *replica, blocks []*oracleBlock) {
-		_, err := r.Ingest(buildPack(t, blocks), nil, time.Time{})
-		requireNoError(t, errors.Join(err, r.Sync()))
-	}
+	chain := makeFormat1Chain(t)
 	source, receiver := openReplica(t, "source", vfs.NewMem()), openReplica(t, "receiver", vfs.NewMem())
-	ingest(source, chain[:6])
-	ingest(receiver, chain[:1])
-	ingest(receiver, chain[2:4])
-	ingest(receiver, chain[8:])
+	source.ingestBlocks(t, chain[:6])
+	receiver.ingestBlocks(t, chain[:1])
+	receiver.ingestBlocks(t, chain[2:4])
+	receiver.ingestBlocks(t, chain[8:])
 	receiver.mergeState(source, true)
 	if receiver.finishMaintenance(); receiver.View().StagedCount != 2 || receiver.View().MissingCount != 1 {
 		t.Fatalf("%d blocks are staged and %d missing, expected the last 2 and their parent", receiver.View().StagedCount, receiver.View().MissingCount)
 	}
-	ingest(source, chain[6:])
-	ingest(receiver, chain[6:8])
+	source.ingestBlocks(t, chain[6:])
+	receiver.ingestBlocks(t, chain[6:8])
 	receiver.finishMaintenance()
 	requireEqualLines(t, "receiver", receiver.describe(), source.describe())
 }

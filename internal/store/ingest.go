@@ -37,8 +37,9 @@ type classification struct {
 	// childless marks blocks that are new here and were not missing, so that no stored block has them as a parent.
 	childless []bool
 	// allMerged holds while every entry so far is merged or will be.
-	allMerged     bool
-	unplacedCount int
+	allMerged bool
+	// unplaced are the ascending indexes of the blocks that may be in a hole.
+	unplaced []int
 }
 
 // Ingest stores the new blocks of p in one commit: it merges those whose parents
@@ -71,7 +72,11 @@ type ingestOrigin struct {
 func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (IngestResult, error) {
 	record := &mergelog.Record{IsLocal: origin.local}
 	change := s.frontier.Staging.StartChange(record)
-	result, err := s.prepareIngest(record, &change, p, origin.verifiedEnd, now)
+	classes, err := s.classify(p, origin.verifiedEnd)
+	if err != nil {
+		return IngestResult{}, err
+	}
+	result, err := s.prepareIngest(record, &change, p, classes, now)
 	if err != nil || result.Merged+result.Staged == 0 {
 		return result, err
 	}
@@ -96,12 +101,8 @@ func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 }
 
 // prepareIngest adds the merging and staging of the new blocks of p to record and change.
-func (s *Store) prepareIngest(record *mergelog.Record, change *staging.Change, p *pack.Pack, verifiedEnd uint64, now time.Time) (IngestResult, error) {
+func (s *Store) prepareIngest(record *mergelog.Record, change *staging.Change, p *pack.Pack, classes *classification, now time.Time) (IngestResult, error) {
 	var result IngestResult
-	classes, err := s.classify(p, verifiedEnd != s.frontier.LegacyHorizon.End)
-	if err != nil {
-		return result, err
-	}
 	states := classes.states[p.ExternalCount:]
 	toMerge, err := p.Select(func(i int) bool { return states[i] == stateToMerge })
 	if err != nil {
@@ -111,7 +112,7 @@ func (s *Store) prepareIngest(record *mergelog.Record, change *staging.Change, p
 	if err != nil {
 		return result, err
 	}
-	result.Unplaced, result.Duplicates = classes.unplacedCount, p.Len()-classes.unplacedCount
+	result.Unplaced, result.Duplicates = len(classes.unplaced), p.Len()-len(classes.unplaced)
 	if toMerge != nil {
 		record.Merged = &LogPack{Pack: toMerge, First: s.frontier.End, ExternalPositions: mergelog.SelectExternals(p, toMerge, classes.positions)}
 		change.Merge(toMerge)
@@ -128,7 +129,8 @@ func (s *Store) prepareIngest(record *mergelog.Record, change *staging.Change, p
 	return result, nil
 }
 
-func (s *Store) classify(p *pack.Pack, isUnverified bool) (*classification, error) {
+func (s *Store) classify(p *pack.Pack, verifiedEnd uint64) (*classification, error) {
+	isUnverified := verifiedEnd != s.frontier.LegacyHorizon.End
 	classes := &classification{
 		states: make([]blockState, len(p.Table)), positions: make([]uint64, len(p.Table)), childless: make([]bool, len(p.Table)), allMerged: true,
 	}
@@ -215,7 +217,7 @@ func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex 
 	switch {
 	case state != stateAbsent:
 	case isUnplaced:
-		classes.unplacedCount++
+		classes.unplaced = append(classes.unplaced, tableIndex-p.ExternalCount)
 	case mergeable:
 		state = stateToMerge
 	default:

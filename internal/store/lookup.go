@@ -91,8 +91,5 @@ func (s *Store) FindStoredDot(id block.ID) (dot block.Dot, found bool, err error
 }
 
 func (s *Store) isStaged(id block.ID) (bool, error) {
-	s.mutex.RLock()
-	counters := s.frontier.Staging.GetCounters()
-	s.mutex.RUnlock()
-	return s.getStagingReader().Contains(counters, id)
+	return s.getStagingReader().Contains(s.getStagingCounters(), id)
 }

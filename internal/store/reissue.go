@@ -159,7 +159,7 @@ func (s *Store) makeReissuedBlock(original *block.Block) (*block.Block, error) {
 	return content, nil
 }
 
-// DropStaged removes all staged blocks and orphans, and returns the number of the former. It first reissues this device's own.
+// DropStaged removes all staged blocks, unplaced blocks and orphans, and returns the number of the first two. It first reissues this device's orphans.
 func (s *Store) DropStaged() (droppedCount uint64, err error) {
 	droppedCount = s.View().StagedCount
 	if err := s.ReissueOrphans(); err != nil {
@@ -168,7 +168,11 @@ func (s *Store) DropStaged() (droppedCount uint64, err error) {
 	if err := s.RemoveOrphans(); err != nil {
 		return 0, err
 	}
-	return droppedCount, errors.Join(s.dropStaging(), s.Sync())
+	if err := s.dropStaging(); err != nil {
+		return 0, err
+	}
+	unplacedCount, err := s.dropUnplaced()
+	return droppedCount + unplacedCount, errors.Join(err, s.Sync())
 }
 
 // dropStaging is the restaging that follows a state merge, without the ingestion. After a crash, the remaining packs are staged again.

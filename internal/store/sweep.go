@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
@@ -42,9 +43,7 @@ func (s *Store) restagePack() error {
 	p, err := change.TakeOldPack(s.getStagingReader())
 	var result IngestResult
 	if p != nil && err == nil {
-		if err = p.DecodeKeys(); err == nil {
-			result, err = s.prepareIngest(record, &change, p, 0, s.options.Now())
-		}
+		result, err = s.prepareRestaging(record, &change, p)
 	}
 	if err != nil {
 		return fmt.Errorf("ingest a staged pack after a snapshot: %w", err)
@@ -52,8 +51,33 @@ func (s *Store) restagePack() error {
 	change.Finish()
 	if err = s.commitMerge(record, nil); err == nil {
 		s.stagedSkippedCount.Add(uint64(result.Duplicates + result.Unplaced))
+		if result.Unplaced > 0 {
+			s.options.Logger.Warn("staged blocks may be part of a snapshot, and cannot merge; the export of staged writes still has them", "blocks", result.Unplaced)
+		}
 	}
 	return err
+}
+
+// prepareRestaging is prepareIngest for the pack that change has taken. It keeps the unplaced blocks, since no peer may have them.
+func (s *Store) prepareRestaging(record *mergelog.Record, change *staging.Change, p *pack.Pack) (IngestResult, error) {
+	if err := p.DecodeKeys(); err != nil {
+		return IngestResult{}, err
+	}
+	classes, err := s.classify(p, 0)
+	if err != nil {
+		return IngestResult{}, err
+	}
+	unplaced, err := p.Select(func(i int) bool {
+		_, found := slices.BinarySearch(classes.unplaced, i)
+		return found
+	})
+	if err != nil {
+		return IngestResult{}, err
+	}
+	if unplaced != nil {
+		change.KeepUnplaced(unplaced)
+	}
+	return s.prepareIngest(record, change, p, classes, s.options.Now())
 }
 
 // CountStagedSkipped returns how many staged blocks snapshots have stood in for since Open.
@@ -62,8 +86,11 @@ func (s *Store) CountStagedSkipped() uint64 { return s.stagedSkippedCount.Load()
 // ReadStaged returns the unmerged blocks of the first staged pack numbered *cursor or
 // higher, decoded, and advances the cursor. It returns nil at the end.
 func (s *Store) ReadStaged(cursor *uint64) (*pack.Pack, error) {
+	return s.getStagingReader().ReadNext(s.getStagingCounters(), cursor)
+}
+
+func (s *Store) getStagingCounters() staging.Counters {
 	s.mutex.RLock()
-	counters := s.frontier.Staging.GetCounters()
-	s.mutex.RUnlock()
-	return s.getStagingReader().ReadNext(counters, cursor)
+	defer s.mutex.RUnlock()
+	return s.frontier.Staging.GetCounters()
 }

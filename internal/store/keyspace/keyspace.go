@@ -18,6 +18,7 @@ const (
 	Replication     = "ar" // the log prefixes that peers have confirmed
 	Staging         = "as" // staging counters
 	LocalRanges     = "au" // salvaged local writes of one record; only a replay reads it
+	UnplacedPack    = "av" // + staged pack number: its blocks that a state merge may have stood in for
 	Context         = "ax" // + writer: its merged blocks
 	UnstoredContext = "ay" // + writer: its merged blocks that are not known by hash
 	Setting         = "az" // + name: an opaque value of the caller
@@ -51,6 +52,11 @@ func MakeIDKey(prefix byte, id block.ID) string { return MakeBytesKey(prefix, id
 // MakeNumberKey returns prefix followed by number, in numeric order.
 func MakeNumberKey(prefix byte, number uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte{prefix}, number))
+}
+
+// MakeUnplacedKey returns the UnplacedPack key of a staged pack number.
+func MakeUnplacedKey(number uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(UnplacedPack), number))
 }
 
 // AppendKeyPrefix adds one to each byte of key, which frees 0x00 as a terminator

@@ -60,8 +60,12 @@ func (s packState) encode() []byte {
 // ReadNext returns the unmerged blocks of the first staged pack numbered *cursor or
 // higher, decoded, and advances the cursor. It returns nil at the end.
 func (r Reader) ReadNext(counters Counters, cursor *uint64) (*pack.Pack, error) {
+	return readNext(counters, cursor, r.readUnmerged)
+}
+
+func readNext(counters Counters, cursor *uint64, read func(number uint64) (*pack.Pack, error)) (*pack.Pack, error) {
 	for *cursor < counters.nextPack {
-		p, err := r.readUnmerged(*cursor)
+		p, err := read(*cursor)
 		*cursor++
 		if err != nil {
 			return nil, err
@@ -93,10 +97,16 @@ func (r Reader) readPack(number uint64) (*pack.Pack, packState, error) {
 	if encodedPack == nil || err != nil {
 		return nil, packState{}, err
 	}
-	packReader, stateReader := codec.NewReader(encodedPack), codec.NewReader(encodedState)
-	p := pack.ReadHeader(packReader)
-	p.Payload = packReader.Rest()
+	p, err := decodePack(encodedPack)
+	stateReader := codec.NewReader(encodedState)
 	state := packState{firstWaiter: stateReader.Uint(), merged: make([]byte, p.Len())}
 	copy(state.merged, stateReader.Rest())
-	return p, state, errors.Join(packReader.Err(), stateReader.Err(), p.DecodeLinks())
+	return p, state, errors.Join(err, stateReader.Err())
+}
+
+func decodePack(encoded []byte) (*pack.Pack, error) {
+	reader := codec.NewReader(encoded)
+	p := pack.ReadHeader(reader)
+	p.Payload = reader.Rest()
+	return p, errors.Join(reader.Err(), p.DecodeLinks())
 }

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"context"
+	"slices"
 
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -47,7 +49,7 @@ func (n *node) checkDownload() {
 	n.world.failf("I5: %s discards %d bytes of a snapshot, and has merged nothing from a peer", n.name, previous.byteCount)
 }
 
-// checkStagingSurvives checks I5 across a snapshot: once the sweep has ended, each block that was staged is merged or still staged.
+// checkStagingSurvives checks I5 across a snapshot: once the sweep has ended, each block that was staged is merged, still staged, or exportable.
 func (n *node) checkStagingSurvives(view *store.View) {
 	p := n.process
 	if view.IsSweeping {
@@ -55,13 +57,26 @@ func (n *node) checkStagingSurvives(view *store.View) {
 	}
 	for _, tip := range p.stagedBeforeSnapshot {
 		known := n.world.model.byHash[tip.Hash]
-		// An ambiguous block may be among those that the snapshot replaced, and a store that cannot tell drops it.
-		if known == nil || n.world.model.isAmbiguous(known) || n.observed.visible.Test(known.index) || n.observed.isDamaged {
+		if known == nil || n.observed.visible.Test(known.index) || n.observed.isDamaged {
 			continue
 		}
-		if isStored, err := p.store.IsStored(tip.Ref()); !isStored && err == nil {
+		// An ambiguous block may be among those that the snapshot replaced. A store that cannot tell keeps it only for export.
+		if isStored, err := p.store.IsStored(tip.Ref()); !isStored && err == nil && (!n.world.model.isAmbiguous(known) || !p.isExportable(tip.Hash)) {
 			n.world.failf("I5: a snapshot on %s drops the staged block %v", n.name, known)
 		}
 	}
 	p.stagedBeforeSnapshot = nil
+}
+
+// isExportable reports whether the export of staged writes includes the block with hash.
+func (p *process) isExportable(hash block.Hash) bool {
+	for cursor := uint64(0); ; {
+		exported, err := p.store.ReadStagedOrUnplaced(&cursor)
+		if exported == nil || err != nil {
+			return false
+		}
+		if slices.Contains(exported.Hashes(), hash) {
+			return true
+		}
+	}
 }

@@ -1,0 +1,80 @@
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// makeFormat1Chain returns a genesis block and 9 descendants.
+func makeFormat1Chain(t *testing.T) []*oracleBlock {
+	o := oracle{t: t, byHash: make(map[block.Hash]*oracleBlock)}
+	chain := []*oracleBlock{o.add(block.Block{Time: 1, Author: []byte("founder")}, nil)}
+	for index := range 9 {
+		write := &store.Write{Author: "writer", Now: time.UnixMilli(2), Operations: []store.Operation{{Key: fmt.Append(nil, index%3)}}}
+		chain = append(chain, o.makeBlock(chain[index].history, block.Dot{}, write))
+	}
+	return chain
+}
+
+func (r *replica) ingestBlocks(t *testing.T, blocks []*oracleBlock) {
+	t.Helper()
+	_, err := r.Ingest(buildPack(t, blocks), nil, time.Time{})
+	requireNoError(t, errors.Join(err, r.Sync()))
+}
+
+func (r *replica) requireExported(t *testing.T, expected []block.Hash) {
+	t.Helper()
+	var exported []block.Hash
+	for cursor := uint64(0); ; {
+		p, err := r.ReadStagedOrUnplaced(&cursor)
+		if requireNoError(t, err); p == nil {
+			break
+		}
+		exported = append(exported, p.Hashes()...)
+	}
+	if !slices.Equal(exported, expected) {
+		t.Fatalf("the exported blocks are %v, expected %v", exported, expected)
+	}
+}
+
+func TestStagedFormat1BlocksThatTheSenderCannotPlaceStayExportable(t *testing.T) {
+	t.Parallel()
+	chain := makeFormat1Chain(t)
+	origin, source := openReplica(t, "origin", vfs.NewMem()), openReplica(t, "source", vfs.NewMem())
+	origin.ingestBlocks(t, chain[:6])
+	source.mergeState(origin, true) // This gives source a legacy horizon.
+
+	disk := vfs.NewCrashableMem()
+	receiver := openReplica(t, "receiver", disk)
+	receiver.ingestBlocks(t, chain[2:4]) // The snapshot includes these, and source cannot tell.
+	receiver.ingestBlocks(t, chain[8:])  // No other replica has these.
+	receiver.mergeState(source, true)
+	receiver.finishMaintenance()
+	requireNoError(t, receiver.Sync())
+	requireEqualLines(t, "receiver", receiver.describe(), source.describe())
+	included, unique := buildPack(t, chain[2:4]).Hashes(), buildPack(t, chain[8:]).Hashes()
+	receiver.requireExported(t, slices.Concat(included, unique))
+
+	restarted := openReplica(t, "restarted", disk.CrashClone(vfs.CrashCloneCfg{}))
+	requireNoError(t, restarted.Checkpoint())
+	restarted.requireExported(t, slices.Concat(included, unique))
+	if droppedCount, err := restarted.DropStaged(); droppedCount != 4 || err != nil {
+		t.Fatalf("DropStaged = %d, %v, expected 4 blocks", droppedCount, err)
+	}
+	restarted.requireExported(t, nil)
+
+	// A block that merges after all is no longer exported, and none merges twice.
+	origin.ingestBlocks(t, chain[6:])
+	receiver.ingestBlocks(t, chain[6:])
+	receiver.finishMaintenance()
+	requireEqualLines(t, "receiver", receiver.describe(), origin.describe())
+	receiver.requireExported(t, included)
+}
