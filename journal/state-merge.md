@@ -26,6 +26,7 @@ Without format 1 blocks and clones, no seed ever had a wrong state. Of the first
 | Model | Finished keys came again if the new sender had pruned the old target's heads, or the receiver its base | The sender says when it needs a filter, and a download keeps its base. |
 | Basic test | A pruned receiver got 472 versions in place of 50 | A filter whenever the log after the base has a hole or exceeds 1 MiB |
 | Simulator | Staged format 1 blocks were dropped by an installation | The receiver asks about each. |
+| Simulator | They were still dropped if the sender could not tell, and so were those of a forked writer | They are kept for export. In the staging area, a sweep could merge them twice. |
 
 20,000 seeds ran while these were fixed, and the last 8,000 all passed.
 Ten seeded defects each fail the default 48 seeds: between 1 of them (no listing of suspect keys, no comparison of contexts, a second merge of an ambiguous block) and 44.
