@@ -72,6 +72,10 @@ func (s *Session) hasMergedLatest(view *store.View) bool {
 
 // countSharedBlocks estimates the blocks that both the peer and view have. The peer's unreplicated writes do not offset those that it lacks.
 func (s *Session) countSharedBlocks(view *store.View) uint64 {
+	// Equal heads may have different counts after an inexact state merge.
+	if s.offer.latest.Digest == view.Digest() {
+		return view.End
+	}
 	count := s.offer.latest.End
 	if !s.hasMergedLatest(view) {
 		count -= min(count, s.offer.latest.UnreplicatedBlocks)

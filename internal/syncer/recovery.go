@@ -2,11 +2,13 @@ package syncer
 
 import (
 	"errors"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
@@ -44,8 +46,12 @@ func (r *Replica) TransferReadiness(rebuilt *store.Store) error {
 }
 
 func (r *Replica) endSalvage(salvaged *store.Store, state store.Setting) error {
-	// A snapshot download refers to the old log positions.
-	if err := r.config.FS.RemoveAll(r.getDownloadDirectory()); err != nil {
+	// A snapshot download omits what the old log had, so a power loss must not bring it back.
+	err := r.config.FS.RemoveAll(r.getDownloadDirectory())
+	if err == nil {
+		err = fileutil.SyncDirectory(r.config.FS, r.config.Directory)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return salvaged.AcknowledgeRebuild(state)
@@ -68,7 +74,7 @@ func (r *Replica) maintainDisk(now time.Time) bool {
 // orphanState follows the store's orphans until each is merged here or on a relay.
 //
 // A format 1 orphan that a snapshot has dropped from staging may be behind the legacy horizon, where
-// a second merge could not be detected. It is not if a relay with that horizon lacks it.
+// a second merge could not be detected. It is not if a witness, a peer that has verified that horizon, lacks it.
 type orphanState struct {
 	// These belong to Maintain. hasStaged and hasIngested describe the current pass.
 	cursor                 store.OrphanCursor
@@ -80,8 +86,8 @@ type orphanState struct {
 	// abandonedCount is Status.AbandonedBlocks.
 	abandonedCount atomic.Uint64
 
-	// Replica.mutex guards the rest. relay was asked about absent under the horizon that ends at horizonEnd.
-	relay      *Session
+	// Replica.mutex guards the rest. witness was asked about absent under the horizon that ends at horizonEnd.
+	witness    *Session
 	horizonEnd uint64
 	answer     *wire.Answer
 	// isSettled says that the last pass left only orphans that wait for a peer's block.
@@ -90,7 +96,7 @@ type orphanState struct {
 	hasPassedBarrier bool
 }
 
-// startOrphanPass lets the first pass precede every fetch, unless it needs a relay's answers about a horizon.
+// startOrphanPass lets the first pass precede every fetch, unless it needs a witness's answers about a horizon.
 func (r *Replica) startOrphanPass() {
 	if r.store.HasOrphans() && r.store.View().LegacyHorizon.End == 0 {
 		r.orphans.suspendsFetches.Store(true)
@@ -149,15 +155,15 @@ func (r *Replica) endOrphanPass(now time.Time) (err error) {
 	return err
 }
 
-// ingestOrphans stores the absent orphans that no relay holds, once that is known.
+// ingestOrphans stores the absent orphans that the witness lacks, once that is known.
 func (r *Replica) ingestOrphans(now time.Time) (more bool, err error) {
 	o := &r.orphans
-	isOnRelay, horizonEnd := r.askAboutOrphans()
-	if isOnRelay == nil {
+	isOnWitness, horizonEnd := r.askAboutOrphans()
+	if isOnWitness == nil {
 		return false, nil
 	}
 	absent := o.absent
-	unreplicated, err := absent.Select(func(i int) bool { return !isOnRelay[i] })
+	unreplicated, err := absent.Select(func(i int) bool { return !isOnWitness[i] })
 	if unreplicated != nil {
 		var result store.IngestResult
 		result, err = r.store.IngestAbove(horizonEnd, unreplicated, nil, now)
@@ -171,38 +177,39 @@ func (r *Replica) ingestOrphans(now time.Time) (more bool, err error) {
 	return err == nil, err
 }
 
-// askAboutOrphans returns nil until a relay has answered.
-func (r *Replica) askAboutOrphans() (isOnRelay []bool, horizonEnd uint64) {
+// askAboutOrphans returns nil until a witness has answered.
+func (r *Replica) askAboutOrphans() (isOnWitness []bool, horizonEnd uint64) {
 	o := &r.orphans
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if answer := o.answer; answer != nil {
-		if o.relay, o.answer = nil, nil; len(answer.Bits) == o.absent.Len() {
+		if o.witness, o.answer = nil, nil; len(answer.Bits) == o.absent.Len() {
 			return answer.Bits, o.horizonEnd
 		}
 	}
-	if o.relay != nil && !o.relay.hasFailed {
+	if o.witness != nil && !o.witness.hasFailed {
 		return nil, 0
 	}
-	o.relay, o.horizonEnd = nil, r.store.View().LegacyHorizon.End
+	o.witness, o.horizonEnd = nil, r.store.View().LegacyHorizon.End
 	if o.horizonEnd == 0 || !slices.ContainsFunc(o.absent.Dots[o.absent.ExternalCount:], block.Dot.IsLegacy) {
 		return make([]bool, o.absent.Len()), 0
 	}
 	if index := slices.IndexFunc(r.sessions, func(s *Session) bool {
-		return s.peer.IsRelay && !s.hasFailed && s.legacy.getVerifiedEnd() == o.horizonEnd
+		// An orphan that a tablet has is redundant only once this node has that tablet's blocks.
+		return !s.hasFailed && s.legacy.getVerifiedEnd() == o.horizonEnd && (s.peer.IsRelay || s.offer.hasAnnouncement && s.hasMergedLatest(r.store.View()))
 	}); index >= 0 {
 		refs := make([]block.Ref, o.absent.Len())
 		for i := range refs {
 			refs[i] = o.absent.GetBlockLink(i).Ref()
 		}
-		o.relay = r.sessions[index]
-		o.relay.sendQuery(&wire.Query{Predicate: wire.PredicateOnRelay, Refs: refs}, r.makeLockedHandler(o.relay.handleOrphanAnswer))
+		o.witness = r.sessions[index]
+		o.witness.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs}, r.makeLockedHandler(o.witness.handleOrphanAnswer))
 	}
 	return nil, 0
 }
 
 func (s *Session) handleOrphanAnswer(_ time.Time, m *wire.Answer) {
-	if r := s.replica; r.orphans.relay == s {
+	if r := s.replica; r.orphans.witness == s {
 		r.orphans.answer = m
 		r.requestMaintenance()
 	}

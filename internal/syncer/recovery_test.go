@@ -1,0 +1,72 @@
+package syncer
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+func (n *testNode) restartWithRebuild() {
+	n.close()
+	requireNoError(n.network.t, fileutil.WriteFile(n.fs, "data/REBUILD", nil))
+	n.open()
+	n.SetSeedsTried()
+}
+
+func TestPowerLossAfterARebuildDoesNotRestoreADownload(t *testing.T) {
+	tablet, disk := newTestNetwork(t).addNode("tablet", false), vfs.NewCrashableMem()
+	tablet.close()
+	tablet.fs = disk
+	tablet.open()
+	requireNoError(t, fileutil.MakeDirectory(disk, tablet.getDownloadDirectory()))
+	tablet.restartWithRebuild()
+	if _, err := disk.CrashClone(vfs.CrashCloneCfg{}).Stat(tablet.getDownloadDirectory()); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("Stat of the download directory = %v, expected fs.ErrNotExist", err)
+	}
+}
+
+func TestPeerWithEqualHeadsAndALowerCountPermitsARebuild(t *testing.T) {
+	tablet := newTestNetwork(t).addNode("tablet", false)
+	tablet.write("key", 10)
+	tablet.pruneLog()
+	view, peer := tablet.store.View(), addScriptedPeer(tablet)
+	announcement := wire.Announce{State: StateReady, End: view.End - 3, Digest: makeUnknownRef(1).ID}
+	if peer.receive(&announcement); tablet.CanRebuild() {
+		t.Fatal("CanRebuild = true with a peer that lacks pruned blocks")
+	}
+	announcement.Digest = view.Digest()
+	if peer.receive(&announcement); !tablet.CanRebuild() {
+		t.Fatalf("CanRebuild = false with a peer that has the same heads; its session has the error %v", peer.err)
+	}
+}
+
+func TestSalvagedTabletSettlesFormat1OrphansThroughATablet(t *testing.T) {
+	network := newTestNetwork(t)
+	neighbour, tablet := network.addNode("neighbour", false), network.addNode("tablet", false)
+	for index := range 20 {
+		neighbour.writeLegacy(fmt.Sprint("key/", index), 10)
+	}
+	tablet.copyLog(neighbour)
+	tablet.damageLog(1)
+	neighbour.pruneLog()
+	// After the second rebuild, the blocks above the damage remain only as orphans.
+	tablet.restartWithRebuild()
+	tablet.restartWithRebuild()
+	if !tablet.store.HasOrphans() {
+		t.Fatal("the rebuild left no orphans")
+	}
+	// The state arrives before the first pass over the orphans.
+	tablet.orphans.nextPass = network.now.Add(2 * blockGracePeriod)
+	network.connect(tablet, neighbour)
+	network.maintainUntil(time.Minute, "the tablet is ready without orphans", func() bool { return tablet.State() == StateReady && !tablet.store.HasOrphans() })
+	if !tablet.hasKey("key/19") || tablet.store.View().LegacyHorizon.End == 0 {
+		t.Errorf("the tablet has the view %+v, expected every key behind a legacy horizon", tablet.store.View())
+	}
+}
