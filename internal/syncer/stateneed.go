@@ -140,7 +140,7 @@ func (r *Replica) crossGaps(now time.Time) {
 			record, found := r.gaps.records[ref]
 			return found && now.Sub(record.since) >= unreadableGracePeriod && !defect.IsEnabled(defect.NoGapCrossing)
 		})
-		if (s.hasInHole(overdue) || isUnreadable) && !s.expectsBlocksElsewhere(now, blockGracePeriod) {
+		if (s.hasInHole(overdue) || isUnreadable) && s.canSendSnapshot(now) && !s.expectsBlocksElsewhere(now, blockGracePeriod) {
 			r.snapshotClient.request(now, s.peer.Name)
 		}
 	}
@@ -160,6 +160,29 @@ func (s *Session) askAboutOldGaps(refs []block.Ref) {
 	}))
 }
 
+// mayCrossGaps reports whether the peer's state may yet replace a block that another peer cannot read. It is false after a refusal.
+func (s *Session) mayCrossGaps(now time.Time) bool {
+	r, question := s.replica, &s.gaps.crossing
+	if s.offer.latest.UnstoredBlocks == 0 || s.snapshot.refusals.delay > 0 || !s.canSendSnapshot(now) {
+		return false
+	}
+	if need, found := r.stateNeeds[s.peer.Name]; found && now.Sub(need.lastAt) < 2*blockGracePeriod || r.snapshotClient.session == s {
+		return true
+	}
+	return r.store.View().MissingCount > 0 && (len(question.refs) == 0 || question.isOpen || question.isInHole || s.hasUnrecognizedGap())
+}
+
+// hasUnrecognizedGap infers what the peer cannot answer for a format 1 block behind its legacy horizon. It has
+// merged a missing block if heads that it has announced are staged here, and it has not reported one as unreadable.
+func (s *Session) hasUnrecognizedGap() bool {
+	r := s.replica
+	if len(s.gaps.reported) > 0 || len(s.lag.unmerged) == 0 || !slices.ContainsFunc(s.gaps.crossing.refs, func(ref block.Ref) bool { return ref.Dot.IsLegacy() }) {
+		return false
+	}
+	heads := s.lag.unmerged[0].Heads
+	return !r.areMerged(heads) && !slices.ContainsFunc(heads, func(ref block.Ref) bool { return !r.isStored(ref) })
+}
+
 // hasInHole reports whether the peer is known to have one of refs in a hole, and asks it if that is unknown.
 func (s *Session) hasInHole(refs []block.Ref) bool {
 	question, unstoredCount := &s.gaps.crossing, s.offer.latest.UnstoredBlocks
@@ -167,7 +190,7 @@ func (s *Session) hasInHole(refs []block.Ref) bool {
 		return false
 	}
 	if question.unstoredCount == unstoredCount && slices.Equal(question.refs, refs) {
-		return question.isInHole
+		return question.isInHole || s.hasUnrecognizedGap()
 	}
 	*question = crossingQuestion{refs: refs, unstoredCount: unstoredCount, isOpen: true}
 	s.sendQuery(&wire.Query{Predicate: wire.PredicateInHole, Refs: refs}, s.replica.makeLockedHandler(func(now time.Time, answer *wire.Answer) {

@@ -69,7 +69,8 @@ func (r *Replica) reportTargetProgress(now time.Time) {
 }
 
 // isBlockedByGap reports whether only blocks that peers cannot read keep heads from being merged: each
-// is stored or is such a block itself, no peer has offered a missing block, and none is new enough to be retried.
+// is stored or is such a block itself, no peer has offered a missing block, none is new enough to be retried,
+// and the peer's state cannot replace them.
 func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref) bool {
 	r := s.replica
 	if len(r.gaps.records) == 0 || r.store.View().IsSweeping || slices.ContainsFunc(r.sessions, func(other *Session) bool { return len(other.gaps.readable) > 0 }) {
@@ -79,7 +80,7 @@ func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref) bool {
 	for _, record := range r.gaps.records {
 		hasSettledGap = hasSettledGap || now.Sub(record.since) >= gapSettleTime
 	}
-	return hasSettledGap && !slices.ContainsFunc(heads, func(ref block.Ref) bool {
+	return hasSettledGap && !s.mayCrossGaps(now) && !slices.ContainsFunc(heads, func(ref block.Ref) bool {
 		_, isGap := r.gaps.records[ref]
 		return !isGap && !r.isStored(ref)
 	})
@@ -148,11 +149,31 @@ func (s *Session) handleHeadsRequest(m *wire.HeadsRequest) {
 		}
 	}
 	forwarded.Devices = remaining
-	for _, next := range r.sessions {
-		if len(remaining) > 0 && next != s && next.carriesHeadsRequest(m) {
+	if len(remaining) > 0 {
+		for _, next := range s.listNextHops(m) {
 			next.queueForwarded(&forwarded)
 		}
 	}
+}
+
+// listNextHops returns the sessions that carry a request from this one further. Where its tree ends at a
+// tablet, that is one peer of another tree: two trees need not join while their connections are short.
+func (s *Session) listNextHops(request *wire.HeadsRequest) (hops []*Session) {
+	r := s.replica
+	for _, next := range r.sessions {
+		if next != s && next.carriesHeadsRequest(request) {
+			hops = append(hops, next)
+		}
+	}
+	if len(hops) > 0 || r.config.IsRelay {
+		return hops
+	}
+	for _, next := range r.sessions {
+		if next != s && next.edge.HasRoute() && !next.edge.SharesRoot() && !slices.Contains(request.Path, next.peer.Name) {
+			return []*Session{next}
+		}
+	}
+	return nil
 }
 
 // queueForwarded drops m if the peer is slow to read, so that another device's messages cannot end this session.
