@@ -94,8 +94,9 @@ func (s *scenario) replaceAllRelays() {
 		for _, n := range s.nodes {
 			if n.isRelay && isEmpty {
 				s.replaceDisk(n, vfs.NewCrashableMem())
-			} else if n.isRelay {
-				s.restoreDisk(n, cloneDisk(backup), true)
+			} else if n.isRelay && s.restoreDisk(n, cloneDisk(backup), true) {
+				// A start replays the memtable of the relay that wrote the backup.
+				n.storeOptions.MemtableEntries = max(n.storeOptions.MemtableEntries, s.nodes[0].storeOptions.MemtableEntries)
 			}
 		}
 	})
