@@ -14,6 +14,10 @@ import (
 const (
 	// minBacklogBlocks is twice a live pack at peak load.
 	minBacklogBlocks = 48
+	// minRelayBacklogBlocks is half a second of peak load, more than a tablet carries to its standby when it changes its relay.
+	minRelayBacklogBlocks = 128
+	// maxBacklogConnectionAge is how long a new connection between relays may bring the writes of another partition.
+	maxBacklogConnectionAge = 10 * time.Second
 	// burstWindow joins the live packs that a stalled cellular link delivers together.
 	burstWindow = tabletPushInterval / 2
 )
@@ -76,6 +80,12 @@ func (s *Session) deliversBacklog(merged *store.LogPack) bool {
 		return true
 	case !isNegotiated && s.replica.config.IsRelay:
 		return false // A live pack between relays has any size.
+	case s.fetch.IsBetweenRelays() && s.getLastReceived().Sub(s.edge.GetConnectTime()) > maxBacklogConnectionAge:
+		return false // This stream has only restarted. Its claims would restart others, up to the root and down again.
+	}
+	minCount := minBacklogBlocks
+	if s.replica.config.IsRelay {
+		minCount = minRelayBacklogBlocks
 	}
 	foreignCount := 0
 	for i := range merged.Blocks {
@@ -83,7 +93,7 @@ func (s *Session) deliversBacklog(merged *store.LogPack) bool {
 			foreignCount++
 		}
 	}
-	return s.deliveries.add(s.getLastReceived(), foreignCount, isNegotiated) >= minBacklogBlocks
+	return s.deliveries.add(s.getLastReceived(), foreignCount, isNegotiated) >= minCount
 }
 
 // lacksBlocksFrom reports whether the peer cannot have what from delivers. A subscriber ends its stream itself before it fetches

@@ -45,7 +45,7 @@ func TestRelayAsksBeforeItForwardsATabletsBacklog(t *testing.T) {
 	root, relay := relays[0], relays[1]
 	rootEnd := network.ends[slices.IndexFunc(network.ends, func(end *testEnd) bool { return end.node == root })]
 	rootEnd.bytesPerStep = -1
-	root.write("backlog", minBacklogBlocks)
+	root.write("backlog", minRelayBacklogBlocks)
 	tablet.copyLog(root)
 	network.connect(tablet, relay)
 	network.runUntil(time.Second, "the relay has the backlog", func() bool { return relay.hasKey("backlog/0") })
