@@ -78,3 +78,14 @@ func TestStagedFormat1BlocksThatTheSenderCannotPlaceStayExportable(t *testing.T)
 	requireEqualLines(t, "receiver", receiver.describe(), origin.describe())
 	receiver.requireExported(t, included)
 }
+
+func TestSenderWithALegacyHorizonContainsItsGenesis(t *testing.T) {
+	t.Parallel()
+	chain := makeFormat1Chain(t)
+	origin, source, receiver := openReplica(t, "origin", vfs.NewMem()), openReplica(t, "source", vfs.NewMem()), openReplica(t, "receiver", vfs.NewMem())
+	origin.ingestBlocks(t, chain[:6])
+	source.mergeState(origin, true)
+	receiver.ingestBlocks(t, chain[:1])
+	receiver.mergeState(source, true)
+	requireEqualLines(t, "receiver", receiver.describe(), origin.describe())
+}

@@ -37,6 +37,10 @@ func (s *Store) NewPin() (*Pin, error) {
 
 // Contains reports whether a block is part of the pinned history.
 func (p *Pin) Contains(ref block.Ref) (bool, error) {
+	// A format 1 genesis block cannot be looked up behind the legacy horizon.
+	if ref.ID == p.View.Genesis.ID() {
+		return true, nil
+	}
 	position, found, err := p.store.findMerged(ref, 0)
 	if entry, isShort := parseShortRef(ref); isShort && !found && err == nil {
 		position, found, err = p.store.findLastBlock(entry)
@@ -44,7 +48,7 @@ func (p *Pin) Contains(ref block.Ref) (bool, error) {
 	switch {
 	case !found || err != nil || position >= p.View.End:
 		return false, err
-	case position != unknownPosition || ref.ID == p.View.Genesis.ID():
+	case position != unknownPosition:
 		return true, nil
 	case ref.Dot.IsLegacy():
 		// A later state merge may have brought the block.
