@@ -53,13 +53,13 @@ func (n *Node) ExportHistory(ctx context.Context, output io.Writer) error {
 	return nil
 }
 
-// readPackOnce returns the decoded pack at position. DepthValues would fill the cache with packs that are read once.
+// readPackOnce returns the decoded pack at position. DecodeValues would fill the cache with packs that are read once.
 func (n *Node) readPackOnce(ctx context.Context, run *replicaRun, position uint64) (source *store.LogPack, err error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	err = n.useRun(run, func() (err error) {
-		if source, err = n.store.ReadPack(position, store.DepthPayload); err != nil {
+		if source, err = n.store.ReadPack(position, store.DecodePayload); err != nil {
 			return err
 		}
 		return source.DecodeValues()

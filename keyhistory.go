@@ -131,7 +131,7 @@ func (w *versionWalk) readNext() (step walkStep, err error) {
 // readBlock completes step if the block at position wrote version.
 func (w *versionWalk) readBlock(position uint64, version block.Version, step *walkStep) (err error) {
 	if w.source == nil || !w.source.Range().Contains(position) {
-		if w.source, err = w.store.ReadPack(position, store.DepthValues); err != nil {
+		if w.source, err = w.store.ReadPack(position, store.DecodeValues); err != nil {
 			return err
 		}
 	}

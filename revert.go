@@ -125,7 +125,7 @@ func (r *reverter) addKey(key []byte) error {
 func (r *reverter) listKeys(ctx context.Context) error {
 	for position, end := uint64(0), r.run.store.View().End; position == 0 || position < end; {
 		if err := r.node.useData(ctx, func() error {
-			source, err := r.node.store.ReadPack(position, store.DepthKeys)
+			source, err := r.node.store.ReadPack(position, store.DecodeKeys)
 			if hole, _ := store.FindUnreadable(err); errors.Is(err, store.ErrPruned) {
 				position = max(position, hole.End)
 				return nil

@@ -169,12 +169,12 @@ func (w *watcher) readEvent(end uint64) (Event, error) {
 
 // loadPack returns the pack at the cursor.
 func (w *watcher) loadPack() (*store.LogPack, error) {
-	depth := store.DepthSharedIfLarge
+	depth := store.DecodeSharedIfLarge
 	if w.sourceRange.Contains(w.cursor.position) {
 		if source := w.source.Value(); source != nil {
 			return source, nil
 		}
-		depth = store.DepthValues // The collector has freed it, so use the shared cache this time.
+		depth = store.DecodeValues // The collector has freed it, so use the shared cache this time.
 	}
 	source, err := w.node.store.ReadPack(w.cursor.position, depth)
 	if errors.Is(err, store.ErrPruned) {

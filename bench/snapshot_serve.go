@@ -87,7 +87,7 @@ func (h *longHistory) advanceTablet(previous, next *absence) (err error) {
 
 // copyNextPack extends tablet, whose history is a prefix of the log of source.
 func copyNextPack(source, tablet *store.Store) error {
-	blocks, err := source.ReadPack(tablet.LatestEnd(), store.DepthValues)
+	blocks, err := source.ReadPack(tablet.LatestEnd(), store.DecodeValues)
 	if err != nil {
 		return err
 	}

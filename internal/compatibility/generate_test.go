@@ -45,7 +45,7 @@ func (w writer) put(key string, value []byte) {
 // copyLog ingests the packs of source from position on.
 func (w writer) copyLog(source writer, position uint64) {
 	for position < source.View().End {
-		logPack, err := source.ReadPack(position, store.DepthValues)
+		logPack, err := source.ReadPack(position, store.DecodeValues)
 		requireNoError(w.t, err)
 		_, err = w.Ingest(logPack.Pack, nil, time.UnixMilli(1))
 		requireNoError(w.t, errors.Join(err, w.Sync()))

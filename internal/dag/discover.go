@@ -28,7 +28,7 @@ func (p *Plan) classify(window store.Range) (undecided []uint64, err error) {
 			position++
 			continue
 		}
-		source, err := p.log.ReadPack(position, store.DepthLinks)
+		source, err := p.log.ReadPack(position, store.DecodeLinks)
 		if damage, ok := errors.AsType[*store.DamageError](err); ok {
 			position = damage.Positions.End // They cannot be sent either.
 			continue
@@ -112,7 +112,7 @@ func (p *Plan) takeFork() []uint64 {
 	if p.fork = 0; fork == 0 || p.isSettled(fork) {
 		return nil
 	}
-	source, err := p.log.ReadPack(fork, store.DepthLinks)
+	source, err := p.log.ReadPack(fork, store.DecodeLinks)
 	if err != nil {
 		return nil // classify handles it.
 	}
@@ -140,7 +140,7 @@ func (r *linkReader) read(sample []uint64) (block.Link, error) {
 		if err != nil || len(sample) < minSamplesPerPack || !positions.Contains(sample[minSamplesPerPack-1]) {
 			return r.log.ReadLink(position)
 		}
-		if r.current, err = r.log.ReadPack(position, store.DepthLinks); err != nil {
+		if r.current, err = r.log.ReadPack(position, store.DecodeLinks); err != nil {
 			return r.log.ReadLink(position)
 		}
 	}

@@ -33,7 +33,7 @@ type Log interface {
 	FindPosition(id block.ID) (position uint64, found bool, err error)
 	IsMerged(ref block.Ref) (bool, error)
 	FindPackRange(position uint64) (store.Range, error)
-	ReadPack(position uint64, depth store.Depth) (*store.LogPack, error)
+	ReadPack(position uint64, depth store.DecodeLevel) (*store.LogPack, error)
 	ReadLink(position uint64) (block.Link, error)
 	ReadPrefixHeads(position uint64) (end uint64, heads []uint64, err error)
 }

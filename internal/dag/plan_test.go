@@ -111,7 +111,7 @@ type server struct {
 	readCount int
 }
 
-func (s *server) ReadPack(position uint64, depth store.Depth) (*store.LogPack, error) {
+func (s *server) ReadPack(position uint64, depth store.DecodeLevel) (*store.LogPack, error) {
 	s.readCount++
 	return s.Store.ReadPack(position, depth)
 }

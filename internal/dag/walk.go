@@ -35,7 +35,7 @@ func (p *Plan) walk() (done bool, err error) {
 			}
 			continue
 		}
-		source, err := p.log.ReadPack(newest, store.DepthLinks)
+		source, err := p.log.ReadPack(newest, store.DecodeLinks)
 		if damage, ok := errors.AsType[*store.DamageError](err); ok {
 			// The ancestors behind unreadable links stay unmarked, and have to be asked about.
 			p.unvisited.RemoveRange(damage.Positions.First, damage.Positions.End)

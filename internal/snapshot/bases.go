@@ -84,7 +84,7 @@ func (x *baseIndex) visitWrites(positions *store.Range, isBackward bool, sizeLim
 				break
 			}
 			var err error
-			if source, err = x.source.ReadPack(position, store.DepthKeys); err != nil {
+			if source, err = x.source.ReadPack(position, store.DecodeKeys); err != nil {
 				return false
 			}
 			sizeLimit -= source.RawSize()

@@ -54,7 +54,7 @@ func sampleLiveFraction(source *store.Store, backlog store.Range, totalBytes int
 	liveCount := 0
 	for i, position := range positions {
 		if i == 0 || position != positions[i-1] {
-			if p, err = source.ReadPack(position, store.DepthKeys); err == nil {
+			if p, err = source.ReadPack(position, store.DecodeKeys); err == nil {
 				err = p.DecodeValues()
 			}
 		}

@@ -76,7 +76,7 @@ func (r *replica) pull(source *replica) { r.pullRange(source, store.Range{End: s
 func (r *replica) pullRange(source *replica, positions store.Range) {
 	r.t.Helper()
 	for position := positions.First; position < positions.End; {
-		p, err := source.ReadPack(position, store.DepthValues)
+		p, err := source.ReadPack(position, store.DecodeValues)
 		if hole, isSkipped := store.FindUnreadable(err); isSkipped {
 			position = hole.End
 			continue

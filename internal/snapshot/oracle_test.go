@@ -106,7 +106,7 @@ func (o *oracle) findViewHistory(view *store.View) *blockSet {
 // readLog returns the blocks that source stores from position first on, and adds those that are new.
 func (o *oracle) readLog(source *store.Store, first uint64) (blocks []*oracleBlock) {
 	for position := first; position < source.View().End; {
-		p, err := source.ReadPack(position, store.DepthValues)
+		p, err := source.ReadPack(position, store.DecodeValues)
 		if hole, isSkipped := store.FindUnreadable(err); isSkipped {
 			position = hole.End
 			continue

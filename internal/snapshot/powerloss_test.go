@@ -116,7 +116,7 @@ func TestPowerLossDuringInstall(t *testing.T) {
 		requireState(t, index, restarted, after)
 		// The local writes must still be readable for their upload.
 		for position := baseEnd; position < baseEnd+20; position++ {
-			_, err := restarted.ReadPack(position, store.DepthValues)
+			_, err := restarted.ReadPack(position, store.DecodeValues)
 			requireNoError(t, err)
 		}
 		if count := restarted.View().Replication.CountUnreplicated(); count != 20 {
@@ -157,7 +157,7 @@ func TestPowerLossDuringPrune(t *testing.T) {
 			t.Fatalf("image %d: the horizon ends at %d, expected %d", index, end, horizon.End)
 		}
 		for position := end; position < restarted.View().End; {
-			retained, err := restarted.ReadPack(position, store.DepthValues)
+			retained, err := restarted.ReadPack(position, store.DecodeValues)
 			requireNoError(t, err)
 			position = retained.Range().End
 		}
@@ -166,7 +166,7 @@ func TestPowerLossDuringPrune(t *testing.T) {
 			t.Fatalf("image %d: the log has the files %q and the error %v, expected the oldest to be removed", index, files, err)
 		}
 		for position := restarted.View().End; position < relay.View().End; position++ {
-			later, err := relay.ReadPack(position, store.DepthValues)
+			later, err := relay.ReadPack(position, store.DecodeValues)
 			requireNoError(t, err)
 			_, err = restarted.Ingest(later.Pack, nil, time.Time{})
 			requireNoError(t, errors.Join(err, restarted.Sync()))

@@ -298,7 +298,7 @@ func (d *Download) askAboutLegacy() (*Step, error) {
 	var positions []uint64
 	position, end := max(d.legacyEnd, baseEnd), min(view.End, max(baseEnd, view.GetPrunedEnd())+maxLegacyTail)
 	for position < end && len(refs) < MaxAskedBlocks {
-		source, err := d.destination.ReadPack(position, store.DepthLinks)
+		source, err := d.destination.ReadPack(position, store.DecodeLinks)
 		if unreadable, isSkipped := store.FindUnreadable(err); isSkipped {
 			position = unreadable.End
 			continue

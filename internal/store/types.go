@@ -20,8 +20,8 @@ type (
 	Range = mergelog.Range
 	// LogPack is a pack with its position in the merge log.
 	LogPack = mergelog.Pack
-	// Depth says how much of a pack a reader needs.
-	Depth = mergelog.DecodeLevel
+	// DecodeLevel says how much of a pack a reader needs.
+	DecodeLevel = mergelog.DecodeLevel
 	// DamageError reports log positions that cannot be read.
 	DamageError = mergelog.DamageError
 	// Entry is one live version of a key.
@@ -54,13 +54,13 @@ type (
 	Backup = archive.Backup
 )
 
-// The values of Depth.
+// The values of DecodeLevel.
 const (
-	DepthLinks         = mergelog.DecodeLinks
-	DepthPayload       = mergelog.DecodePayload
-	DepthKeys          = mergelog.DecodeKeys
-	DepthSharedIfLarge = mergelog.DecodeSharedIfLarge
-	DepthValues        = mergelog.DecodeValues
+	DecodeLinks         = mergelog.DecodeLinks
+	DecodePayload       = mergelog.DecodePayload
+	DecodeKeys          = mergelog.DecodeKeys
+	DecodeSharedIfLarge = mergelog.DecodeSharedIfLarge
+	DecodeValues        = mergelog.DecodeValues
 )
 
 // The format of a store's directory, and the entries that its caller needs.

@@ -64,7 +64,7 @@ func TestTabletAsksBeforeItForwardsABurst(t *testing.T) {
 	leaf.write("burst", 2*minBacklogBlocks)
 	network.runUntil(time.Second, "the burst arrives", func() bool { return middle.hasKey("burst/0") })
 	// The burst reaches the root by another path too.
-	burst, err := leaf.store.ReadPack(1, store.DepthValues)
+	burst, err := leaf.store.ReadPack(1, store.DecodeValues)
 	requireNoError(t, err)
 	_, err = root.store.Ingest(burst.Pack, nil, network.now)
 	requireNoError(t, err)

@@ -95,7 +95,7 @@ func (r *Replica) listHints() []block.ID {
 	if len(unreplicated) == 0 {
 		return nil
 	}
-	stored, err := r.store.ReadPack(unreplicated[0].First, store.DepthLinks)
+	stored, err := r.store.ReadPack(unreplicated[0].First, store.DecodeLinks)
 	if err != nil {
 		return nil
 	}

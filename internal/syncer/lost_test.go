@@ -67,7 +67,7 @@ func TestMissingBlockThatNoPeerOffersIsAbandonedAndCanBeDropped(t *testing.T) {
 	source, relay, tablet := network.addNode("source", false), network.addNode("relay", true), network.addNode("tablet", false)
 	source.write("missing", 1)
 	source.write("staged", 3)
-	staged, err := source.store.ReadPack(2, store.DepthValues)
+	staged, err := source.store.ReadPack(2, store.DecodeValues)
 	requireNoError(t, err)
 	_, err = relay.store.Ingest(staged.Pack, nil, network.now)
 	requireNoError(t, err)

@@ -150,7 +150,7 @@ func TestIdleSourceDoesNotPostponeAStandby(t *testing.T) {
 // damageLog flips a byte of the pack at position, and of its second copy in the same file.
 func (n *testNode) damageLog(position uint64) {
 	t := n.network.t
-	source, err := n.store.ReadPack(position, store.DepthPayload)
+	source, err := n.store.ReadPack(position, store.DecodePayload)
 	requireNoError(t, err)
 	names, err := n.fs.List("data/log")
 	requireNoError(t, err)
@@ -178,7 +178,7 @@ func TestRepairResumesWithEachConnection(t *testing.T) {
 	relay.ingest([]block.Link{relay.readLink(0)}, content)
 	tablet.ingest([]block.Link{relay.readLink(0)}, content)
 	tablet.damageLog(1)
-	if _, err := tablet.store.ReadPack(1, store.DepthValues); !errors.Is(err, store.ErrDamaged) {
+	if _, err := tablet.store.ReadPack(1, store.DecodeValues); !errors.Is(err, store.ErrDamaged) {
 		t.Fatalf("ReadPack = %v, expected ErrDamaged", err)
 	}
 	network.runWithCutsUntil(tablet, relay, 15*time.Second, "the block is repaired", func() bool {

@@ -20,7 +20,7 @@ func TestRepairResumesAfterARestartFromAnotherPeer(t *testing.T) {
 		tablet.close()
 		tablet.open()
 		damage()
-		if _, err := tablet.store.ReadPack(1, store.DepthValues); !errors.Is(err, store.ErrDamaged) {
+		if _, err := tablet.store.ReadPack(1, store.DecodeValues); !errors.Is(err, store.ErrDamaged) {
 			t.Fatalf("ReadPack = %v, expected ErrDamaged", err)
 		}
 	}

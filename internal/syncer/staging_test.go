@@ -13,7 +13,7 @@ import (
 func (n *testNode) copyBlocks(source *testNode, positions store.Range) {
 	t := n.network.t
 	for position := positions.First; position < positions.End; {
-		p, err := source.store.ReadPack(position, store.DepthValues)
+		p, err := source.store.ReadPack(position, store.DecodeValues)
 		requireNoError(t, err)
 		selected, err := p.Select(func(index int) bool { return positions.Contains(p.First + uint64(index)) })
 		requireNoError(t, err)

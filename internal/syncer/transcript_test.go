@@ -40,7 +40,7 @@ func (r *transcript) nameID(id block.ID) string {
 	}
 	for _, node := range r.nodes {
 		position, isMerged, _ := node.store.FindPosition(id)
-		if stored, err := node.store.ReadPack(position, store.DepthValues); isMerged && err == nil {
+		if stored, err := node.store.ReadPack(position, store.DecodeValues); isMerged && err == nil {
 			r.names[id] = "genesis"
 			if operations := stored.Blocks[position-stored.First].Operations; len(operations) > 0 {
 				r.names[id] = string(operations[0].Key)
@@ -110,7 +110,7 @@ var transcriptScenarios = map[string]func(r *transcript, relay, tablet *testNode
 		tablet.close()
 		tablet.open()
 		tablet.damageLog(1)
-		if _, err := tablet.store.ReadPack(1, store.DepthValues); !errors.Is(err, store.ErrDamaged) {
+		if _, err := tablet.store.ReadPack(1, store.DecodeValues); !errors.Is(err, store.ErrDamaged) {
 			r.t.Fatalf("ReadPack = %v, expected ErrDamaged", err)
 		}
 		r.runStep("the tablet replaces a damaged block", 3*time.Second, func() { r.connect(tablet, relay) })

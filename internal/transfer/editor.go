@@ -112,7 +112,7 @@ func (s *Server) computeEditBatch(positions store.Range, scanCount uint64) []blo
 // visitBlocks skips what cannot be read.
 func (s *Server) visitBlocks(positions store.Range, decode func(*pack.Pack) error, visit func(stored *store.LogPack, index int) bool) {
 	for position := positions.First; position < positions.End; {
-		stored, err := s.config.Store.ReadPack(position, store.DepthPayload)
+		stored, err := s.config.Store.ReadPack(position, store.DecodePayload)
 		if unreadable, isKnown := store.FindUnreadable(err); isKnown {
 			position = max(position+1, unreadable.End)
 			continue

@@ -40,9 +40,9 @@ func (s *Server) SetFaults(withheld []block.Hash, stall bool) {
 	s.cache.clear()
 }
 
-func (f *faultReader) readPack(position uint64, depth store.Depth) (*store.LogPack, store.Range, error) {
+func (f *faultReader) readPack(position uint64, depth store.DecodeLevel) (*store.LogPack, store.Range, error) {
 	stored, positions, err := f.inner.readPack(position, depth)
-	if err != nil || depth == store.DepthLinks {
+	if err != nil || depth == store.DecodeLinks {
 		return stored, positions, err
 	}
 	for index, hash := range stored.Hashes() {

@@ -92,7 +92,7 @@ func (d *Sender) encodePack(built *pack.Shared, partials []wire.Partial) *outgoi
 func (d *Sender) StartRepair(request *wire.Repair) {
 	var builder pack.Builder
 	for _, id := range request.IDs {
-		stored, index, err := d.server.readBlock(id, store.DepthValues)
+		stored, index, err := d.server.readBlock(id, store.DecodeValues)
 		if err != nil || !builder.HasRoom(&stored.Blocks[index], min(d.GetSizeLimit(), maxRepairBytes)-builder.CountExternals()*pack.ExternalBytes) {
 			break
 		}

@@ -85,7 +85,7 @@ func (p *packer) loadPack(position uint64) bool {
 	if p.current != nil && p.reader == reader && p.readable.Contains(position) {
 		return true
 	}
-	stored, positions, err := reader.readPack(position, store.DepthPayload)
+	stored, positions, err := reader.readPack(position, store.DecodePayload)
 	p.current, p.readable, p.reader = stored, positions, reader
 	if err != nil && !p.isAtHole() {
 		p.skipGaps(positions)
@@ -111,7 +111,7 @@ func estimateWireBytes(p *pack.Pack) int {
 
 // skipGaps skips the pending blocks of an unreadable pack, and names them if their hashes can be read.
 func (p *packer) skipGaps(positions store.Range) {
-	links, _, err := p.server.getReader().readPack(positions.First, store.DepthLinks)
+	links, _, err := p.server.getReader().readPack(positions.First, store.DecodeLinks)
 	for len(p.pending) > 0 && p.pending[0].First < positions.End {
 		position := p.pending[0].First
 		if err == nil && links.Range().Contains(position) {

@@ -22,7 +22,7 @@ var errReadTimeout = errors.New("read timed out")
 type blockReader interface {
 	// readPack returns the stored pack that contains position. The range, which contains
 	// position too, is the part of the pack that may be sent, or that the error applies to.
-	readPack(position uint64, depth store.Depth) (*store.LogPack, store.Range, error)
+	readPack(position uint64, depth store.DecodeLevel) (*store.LogPack, store.Range, error)
 }
 
 // storeReader reads from the store, with a timeout.
@@ -31,7 +31,7 @@ type storeReader struct {
 	runner *timeoutRunner
 }
 
-func (r *storeReader) readPack(position uint64, depth store.Depth) (*store.LogPack, store.Range, error) {
+func (r *storeReader) readPack(position uint64, depth store.DecodeLevel) (*store.LogPack, store.Range, error) {
 	cached, positions, err := r.store.FindCachedPack(position)
 	if err != nil {
 		return nil, store.Range{First: position, End: position + 1}, err
@@ -41,7 +41,7 @@ func (r *storeReader) readPack(position uint64, depth store.Depth) (*store.LogPa
 	}
 	type readKey struct {
 		first uint64
-		depth store.Depth
+		depth store.DecodeLevel
 	}
 	p, err := r.runner.runRead(readKey{positions.First, depth}, readTimeout, func() (*store.LogPack, error) { return r.store.ReadPack(position, depth) })
 	if err == nil {
@@ -111,7 +111,7 @@ func (s *Server) getReader() blockReader {
 }
 
 // readBlock returns the stored pack of a merged block, and the block's index in it.
-func (s *Server) readBlock(id block.ID, depth store.Depth) (stored *store.LogPack, index int, err error) {
+func (s *Server) readBlock(id block.ID, depth store.DecodeLevel) (stored *store.LogPack, index int, err error) {
 	position, isMerged, err := s.config.Store.FindPosition(id)
 	if err != nil || !isMerged {
 		return nil, 0, errors.Join(errors.New("block is not available"), err)
@@ -124,6 +124,6 @@ func (s *Server) readBlock(id block.ID, depth store.Depth) (stored *store.LogPac
 
 // IsReadable reports whether a fetch would deliver the block now.
 func (s *Server) IsReadable(id block.ID) bool {
-	_, _, err := s.readBlock(id, store.DepthPayload)
+	_, _, err := s.readBlock(id, store.DecodePayload)
 	return err == nil
 }

@@ -72,7 +72,7 @@ func (m *model) findBlock(log *store.Store, hash block.Hash, position uint64) (*
 	if known := m.byHash[hash]; known != nil {
 		return known, nil
 	}
-	source, err := log.ReadPack(position, store.DepthKeys)
+	source, err := log.ReadPack(position, store.DecodeKeys)
 	if err != nil {
 		return nil, err
 	}
@@ -188,7 +188,7 @@ func (m *model) submitContent(hash block.Hash, content *block.Block) {
 // importLog adds all blocks of an unpruned store that no client of this simulation wrote.
 func (m *model) importLog(log *store.Store) error {
 	for position := uint64(0); position < log.View().End; {
-		source, err := log.ReadPack(position, store.DepthValues)
+		source, err := log.ReadPack(position, store.DecodeValues)
 		if err != nil {
 			return err
 		}
