@@ -58,3 +58,20 @@ backlog, which is claimed within the stream. The stream ends only above 1,024 bl
 The differences are within the spread between seeds, so the gain is less code and fewer restarts. Three other mechanisms stay, since they do not estimate
 what arrived by another path: the plan that goes on while the peer has unknown tips, the restart that tells an upstream about staged blocks, and the wait for a
 better tree's root. Contexts settle none of them: they say what a peer has merged, not what is in flight to it.
+
+## The whole fleet
+
+`fleet-4060` has 60 relays, and 400 of its 4,000 tablets have links that stall and drop. The table shows that phase.
+
+| Build | p99 over all pairs | On every replica, p99 | Fetches per relay, median | Relay's RSS, MiB |
+|---|---|---|---|---|
+| First release | 3.3 s | 8.5 s | 69 | 171 |
+| One rule, with 48 blocks everywhere | 14.5 s | 62 s | 316 | 337 |
+| With 128 blocks on relays, and none for a restarted stream between relays | 11.0 s | 68 s | 215 | 297 |
+| The same again | 2.0 s | 10.1 s | 75 | 237 |
+
+The third build restores two conditions that the fold had dropped. The guess was that claims restart the streams between relays in a loop, and these runs do not confirm it.
+
+In the third row all relays kept up until about 27,700 blocks. Then relay-14 stopped merging, many relays left the root, and the tree took a minute to settle. The same relay was the slowest in the
+second row, on another machine, and paused for about 2 s at the same count in the fourth. Its first checkpoint is the next thing to check, and then why a relay that has fallen behind keeps changing its upstream.
+With 1,160 nodes and 70 s of writes, which end before that count, neither build showed it.
