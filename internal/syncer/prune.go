@@ -45,11 +45,16 @@ func (r *Replica) maintainLog() (more bool, err error) {
 			return err == nil, err
 		}
 	case current.prefix.End == 0:
-		next, err = r.proposePruning()
+		// A tablet must ask a relay about this prefix.
+		next.prefix, err = r.proposePrefix(store.SpaceLow, r.config.RetentionBytes)
+		next.isApproved = r.config.IsRelay && next.prefix.End > 0
 	default:
-		if next, err = r.proposeUnconfirmed(); !next.isApproved {
+		// This prefix cannot wait for a relay's answer.
+		next.prefix, err = r.proposePrefix(store.SpaceFull, unconfirmedBudgetFactor*r.config.RetentionBytes)
+		if next.prefix.End == 0 {
 			return false, err
 		}
+		next.isApproved = true
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -65,28 +70,14 @@ func (r *Replica) prune(prefix store.Prefix) (more bool, err error) {
 	return more, err
 }
 
-// proposePruning returns the prefix that exceeds the budget or the free space. A tablet must ask a relay about it.
-func (r *Replica) proposePruning() (next pruning, err error) {
-	if r.getSpace().GetLevel() >= store.SpaceLow {
-		next.prefix, err = r.proposeForSpace()
+// proposePrefix returns the prefix to prune for free space, from minLevel on, or else the one that exceeds budgetBytes.
+func (r *Replica) proposePrefix(minLevel store.SpaceLevel, budgetBytes int64) (store.Prefix, error) {
+	if r.getSpace().GetLevel() >= minLevel {
+		if prefix, err := r.proposeForSpace(); prefix.End > 0 || err != nil {
+			return prefix, err
+		}
 	}
-	if next.prefix.End == 0 && err == nil {
-		next.prefix, err = r.store.ProposePrune(r.config.RetentionBytes)
-	}
-	next.isApproved = r.config.IsRelay && next.prefix.End > 0
-	return next, err
-}
-
-// proposeUnconfirmed returns the prefix that cannot wait for a relay's answer.
-func (r *Replica) proposeUnconfirmed() (next pruning, err error) {
-	if r.getSpace().GetLevel() >= store.SpaceFull {
-		next.prefix, err = r.proposeForSpace()
-	}
-	if next.prefix.End == 0 && err == nil {
-		next.prefix, err = r.store.ProposePrune(unconfirmedBudgetFactor * r.config.RetentionBytes)
-	}
-	next.isApproved = next.prefix.End > 0
-	return next, err
+	return r.store.ProposePrune(budgetBytes)
 }
 
 // proposeForSpace keeps the unreplicated writes, since the index has only one copy of them. New writes fail instead.

@@ -43,6 +43,9 @@ const (
 	stepInstalling
 )
 
+// awaitsReply reports whether a request is open at the sender.
+func (step downloadStep) awaitsReply() bool { return step >= stepOpening && step <= stepAsking }
+
 // snapshotClient takes a peer's state. A tablet fetches no blocks meanwhile, since the snapshot
 // has them. A ready relay goes on fetching until the installation, since its tablets depend on that.
 type snapshotClient struct {
@@ -189,13 +192,18 @@ func (r *Replica) leaveSender() {
 
 func (s *Session) handleSnapshotRefusal(now time.Time) error {
 	c := &s.replica.snapshotClient
-	if c.session != s || c.step < stepOpening || c.step > stepAsking {
+	if c.session != s || !c.step.awaitsReply() {
 		return errUnrequestedSnapshot
 	}
 	if c.refusedSince.IsZero() {
 		c.refusedSince = now
 	}
+	s.backOffFromSender(now)
+	return nil
+}
+
+// backOffFromSender leaves this session's peer, which cannot serve the download now, and delays the next attempt with it.
+func (s *Session) backOffFromSender(now time.Time) {
 	s.snapshot.refusals.recordFailure(now)
 	s.replica.leaveSender()
-	return nil
 }

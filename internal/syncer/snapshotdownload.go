@@ -139,7 +139,7 @@ func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bo
 	r, c := s.replica, &s.replica.snapshotClient
 	if !r.store.View().IsInexact && r.areMerged(block.ListRefs(chunk.Target.Heads)) {
 		// The blocks have arrived meanwhile, or the sender has no room for a newer view.
-		return func() { s.snapshot.refusals.recordFailure(now); r.leaveSender() }, nil
+		return func() { s.backOffFromSender(now) }, nil
 	}
 	if c.download == nil {
 		if c.download, err = snapshot.Start(r.config.FS, r.getDownloadDirectory(), r.store); err != nil {
@@ -212,7 +212,7 @@ func (s *Session) handleSnapshotAnswer(now time.Time, answer *wire.Answer) error
 	r := s.replica
 	return s.advanceDownload(now, stepAsking, func(isExclusive bool) (transition, error) {
 		if answer.IsRefused {
-			return func() { s.snapshot.refusals.recordFailure(now); r.leaveSender() }, nil
+			return func() { s.backOffFromSender(now) }, nil
 		}
 		if err := r.snapshotClient.download.Answer(answer.Bits); err != nil {
 			return nil, err

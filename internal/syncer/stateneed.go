@@ -62,8 +62,7 @@ func (s *Session) recordFetchResult(now time.Time, reason wire.EndReason) {
 // for tabletSenderTimeout. All later blocks of this relay wait for that merge. The chunks are kept for it.
 func (s *Session) preemptTabletSender(now time.Time, needAge time.Duration) {
 	c := &s.replica.snapshotClient
-	isWaiting := c.step >= stepOpening && c.step <= stepAsking
-	if isWaiting && s.peer.IsRelay && !c.session.peer.IsRelay && needAge >= tabletSenderTimeout && s.canSendSnapshot(now) {
+	if c.step.awaitsReply() && s.peer.IsRelay && !c.session.peer.IsRelay && needAge >= tabletSenderTimeout && s.canSendSnapshot(now) {
 		c.session.abort(errSenderReplaced) // Its chunks may be in flight.
 		s.replica.leaveSender()
 	}
