@@ -75,16 +75,9 @@ func TestDemo(t *testing.T) {
 	for _, signal := range []os.Signal{os.Interrupt, os.Kill} {
 		t.Run("ends on "+signal.String(), func(t *testing.T) {
 			t.Parallel()
-			demo := newDemo(t)
-			output, err := demo.StdoutPipe()
-			if err != nil {
-				t.Fatal(err)
-			}
-			if err := demo.Start(); err != nil {
-				t.Fatal(err)
-			}
+			demo, lines := startDemo(t)
 			isSignaled := false
-			for lines := bufio.NewScanner(output); lines.Scan(); {
+			for lines.Scan() {
 				if strings.HasPrefix(lines.Text(), "writing") && !isSignaled {
 					isSignaled = demo.Process.Signal(signal) == nil
 				}
@@ -100,8 +93,9 @@ func TestDemo(t *testing.T) {
 	}
 }
 
-func TestDemoSurvivesKilledNodes(t *testing.T) {
-	t.Parallel()
+// startDemo returns the running demo and the lines of its output.
+func startDemo(t *testing.T) (*exec.Cmd, *bufio.Scanner) {
+	t.Helper()
 	demo := newDemo(t)
 	output, err := demo.StdoutPipe()
 	if err != nil {
@@ -110,8 +104,13 @@ func TestDemoSurvivesKilledNodes(t *testing.T) {
 	if err := demo.Start(); err != nil {
 		t.Fatal(err)
 	}
+	return demo, bufio.NewScanner(output)
+}
+
+func TestDemoSurvivesKilledNodes(t *testing.T) {
+	t.Parallel()
+	demo, lines := startDemo(t)
 	defer time.AfterFunc(3*time.Minute, func() { _ = demo.Process.Kill() }).Stop()
-	lines := bufio.NewScanner(output)
 	waitForLine := func(text string) string {
 		t.Helper()
 		for lines.Scan() {
