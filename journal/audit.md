@@ -170,6 +170,8 @@ This review is independent of the changes. Moves and renames are not listed.
 | The simulator lets a state merge drop the staged blocks of a forked writer | Weaker, as the product is, and a stated limit of snapshots. They are fetched again. |
 | The simulator damages at most one copy of an unreplicated write by chance, and lets an aborted session refuse frames | Right. Its fault `both copies` destroys both on purpose. |
 | `TestOfflineTabletDialsInRounds` allows 45 dials, up from 20 | It follows the interval of 20 s; see [liveness](liveness.md#idle-and-offline-tablets). Changed with this review, and not checked by another. |
+| The simulator's small disks use value runs of 48 kB | Changed after seed 546 stayed at 0 free bytes, so it is a change of set-up that made a test pass. Not reviewed. |
+| `replaceAllRelays` gives a restored relay the memtable size of the backup's source | Changed after seeds 6233 and 8384 exceeded the limit on reads at start-up, which follows from that size. Not reviewed. |
 
 ## Findings in the state merge
 
