@@ -21,14 +21,14 @@ type changeCursor struct {
 	// dataset is a prefix of the genesis block's hash.
 	dataset [4]byte
 	heads   map[block.ID]block.Dot
+	// reportedEnd is the end of the last hole that was a gap or has late ancestors, or 0. Passing one may not change the heads.
+	reportedEnd uint64
 }
 
 func parseChangeCursor(text string, view *store.View) (changeCursor, error) {
-	cursor := changeCursor{[4]byte(view.Genesis[:]), make(map[block.ID]block.Dot)}
+	cursor := changeCursor{dataset: [4]byte(view.Genesis[:]), heads: make(map[block.ID]block.Dot)}
 	if text == CursorNow {
-		for _, head := range store.ListRefs(view.Heads) {
-			cursor.heads[head.ID] = head.Dot
-		}
+		cursor.moveToEnd(view)
 	}
 	if text == "" || text == CursorNow {
 		return cursor, nil
@@ -42,6 +42,9 @@ func parseChangeCursor(text string, view *store.View) (changeCursor, error) {
 		cursor.heads[id] = block.ReadDot(reader)
 		areDotsValid = areDotsValid && cursor.heads[id].IsValid()
 	}
+	if reader.Len() > 0 {
+		cursor.reportedEnd = reader.Uint()
+	}
 	// Only a well-formed text is reproduced.
 	if !areDotsValid || cursor.String() != text {
 		return cursor, fmt.Errorf("%w: %.64q is not a cursor of the change feed", ErrInvalid, text)
@@ -52,15 +55,18 @@ func parseChangeCursor(text string, view *store.View) (changeCursor, error) {
 	return cursor, nil
 }
 
-func (c changeCursor) String() string {
+func (c *changeCursor) String() string {
 	encoded := codec.AppendUints(c.dataset[:], uint64(len(c.heads)))
 	for _, head := range c.listHeads() {
 		encoded = head.Dot.Append(append(encoded, head.ID[:]...))
 	}
+	if c.reportedEnd > 0 {
+		encoded = codec.AppendUints(encoded, c.reportedEnd)
+	}
 	return changeCursorPrefix + base64.RawURLEncoding.EncodeToString(encoded)
 }
 
-func (c changeCursor) listHeads() []block.Ref {
+func (c *changeCursor) listHeads() []block.Ref {
 	heads := make([]block.Ref, 0, len(c.heads))
 	for id, dot := range c.heads {
 		heads = append(heads, block.Ref{ID: id, Dot: dot})
@@ -69,10 +75,24 @@ func (c changeCursor) listHeads() []block.Ref {
 	return heads
 }
 
-func (c changeCursor) clone() changeCursor { return changeCursor{c.dataset, maps.Clone(c.heads)} }
+// moveToEnd makes c cover all blocks of view.
+func (c *changeCursor) moveToEnd(view *store.View) {
+	clear(c.heads)
+	for _, head := range view.Heads {
+		c.heads[head.Hash.ID()] = head.Dot
+	}
+	c.reportedEnd = 0
+	if hole, found := view.FindNextHole(view.End - 1); found && hole.EndsWithoutHead() {
+		c.reportedEnd = hole.End
+	}
+}
+
+func (c *changeCursor) clone() changeCursor {
+	return changeCursor{c.dataset, maps.Clone(c.heads), c.reportedEnd}
+}
 
 // advance adds the block at index of source, whose parents c must cover.
-func (c changeCursor) advance(source *store.LogPack, index int) {
+func (c *changeCursor) advance(source *store.LogPack, index int) {
 	for _, parent := range source.Parents(index) {
 		delete(c.heads, source.Table[parent].ID())
 	}

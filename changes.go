@@ -19,6 +19,10 @@ const CursorNow = "now"
 // A followed feed repeats its cursor after these intervals, while it reads a backlog and while it is idle.
 const backlogCursorInterval, idleCursorInterval = time.Second, 15 * time.Second
 
+// relayProbeInterval is how long a relay waits for a block of a cursor before it asks the other relays, and then for their answers.
+// It exceeds the time that a block takes to cross the relays.
+const relayProbeInterval = 2 * time.Second
+
 // ChangeOptions selects the blocks that Changes reports.
 type ChangeOptions struct {
 	// Since is a Change.Cursor from any replica of the dataset, or CursorNow. Empty starts at the first block.
@@ -29,16 +33,25 @@ type ChangeOptions struct {
 	Limit int
 	// Follow waits for new blocks instead of ending at the present.
 	Follow bool
-	// WaitTimeout limits the wait of a replica that is behind Since. Zero means no limit.
+	// Gaps continues where this replica does not store blocks, instead of failing with ErrCursorExpired. A gap counts as one block.
+	Gaps bool
+	// WaitTimeout limits the wait of a replica that is behind Since, or is fetching the blocks after it. Zero means no limit.
 	WaitTimeout time.Duration
 }
 
-// Change is a block, or else has only a Cursor.
+// Change is a block, or a part of a gap, or else has only a Cursor.
 type Change struct {
+	// Gap says that this stands for blocks that are not stored. It has only Purges and Operations, which may be none:
+	// versions that those blocks wrote and that are still live, without Supersedes.
+	Gap bool
+	// Reset, on the first part of a gap, says that the blocks may have deleted keys that are now purged and forgotten.
+	// The gap then has every live version of the selected keys, so a mirror first discards all that it holds.
+	Reset      bool
 	Block      BlockID
 	Author     string
 	Time       time.Time
 	Operations []ChangeOperation
+	Purges     []ChangePurge
 	// Cursor resumes the feed after all earlier blocks of this sequence, on any replica.
 	Cursor string
 }
@@ -55,7 +68,8 @@ type ChangeOperation struct {
 
 // Changes yields each block that options.Since does not cover once, after its parents. The last element before the end or
 // an error is a cursor. It first waits until this replica has merged what Since covers, and returns ErrCursorExpired if
-// the replica does not store all other blocks. With Follow, cursors recur, and the sequence ends at Limit or with an error.
+// the replica does not store all other blocks, or no relay in reach has a block of Since.
+// With Follow, cursors recur, and the sequence ends at Limit or with an error.
 func (n *Node) Changes(ctx context.Context, options ChangeOptions) (iter.Seq2[Change, error], error) {
 	if options.Limit < 0 {
 		return nil, fmt.Errorf("%w: limit %d is negative", ErrInvalid, options.Limit)
@@ -71,7 +85,7 @@ func (n *Node) Changes(ctx context.Context, options ChangeOptions) (iter.Seq2[Ch
 		}
 		defer n.readBudget.changeFeeds.Release(1)
 		feed := start
-		feed.cursor, feed.yield = start.cursor.clone(), yield
+		feed.cursor, feed.traversal, feed.yield = start.cursor.clone(), start.traversal.Clone(), yield
 		if err := feed.stream(ctx); !errors.Is(err, errIterationStopped) && feed.yieldCursor() == nil && err != nil {
 			yield(Change{}, err)
 		}
@@ -87,10 +101,8 @@ type changeFeed struct {
 	prefix  []byte
 	yield   func(Change, error) bool
 
-	cursor changeCursor
-	// covered has the log positions that options.Since covers. position is the next one to read.
-	covered    *dag.Ancestors
-	position   uint64
+	cursor     changeCursor
+	traversal  *dag.Traversal
 	blockCount int
 	cursorTime time.Time
 }
@@ -104,38 +116,74 @@ func (f *changeFeed) resolveCursor(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	heads := f.cursor.listHeads()
-	if err := f.waitForHeads(ctx, heads); err != nil {
-		return fmt.Errorf("this node has not merged all blocks before the cursor: %w", err)
-	}
-	return n.useRun(f.run, func() (err error) {
-		// Links are followed in the stored log only, so a cursor must cover every hole.
-		if f.covered, err = dag.FindAncestors(n.store, heads); errors.Is(err, store.ErrPruned) || err == nil && f.covered.Floor() < n.store.View().Horizon.End {
-			return errChangesPruned
-		} else if err != nil {
-			return err
-		}
-		if f.position = f.covered.Floor(); !f.covered.IsExact {
-			return fmt.Errorf("%w: the blocks before the cursor cannot be read until they are repaired", ErrDamaged)
-		}
-		return nil
-	})
-}
-
-var errChangesPruned = fmt.Errorf("%w: this node does not store all later blocks; use a relay that keeps all history", ErrCursorExpired)
-
-func (f *changeFeed) waitForHeads(ctx context.Context, heads []block.Ref) error {
+	waitContext := ctx
 	if f.options.WaitTimeout != 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, f.options.WaitTimeout)
+		waitContext, cancel = context.WithTimeout(ctx, f.options.WaitTimeout)
 		defer cancel()
 	}
-	for _, head := range heads {
-		if err := f.node.waitForMerge(ctx, head, ""); err != nil {
+	for _, head := range f.cursor.listHeads() {
+		if err := f.waitForHead(waitContext, head); err != nil {
+			return fmt.Errorf("this node has not merged all blocks before the cursor: %w", err)
+		}
+	}
+	if err := f.startTraversal(ctx); err != nil || !f.traversal.HasIncompleteHole() {
+		return err
+	}
+	if err := f.waitForFill(waitContext, f.traversal.HasIncompleteHole, func() error { return nil }); err != nil {
+		return fmt.Errorf("this node is still fetching the blocks after the cursor: %w", err)
+	}
+	// The new blocks may be ancestors of the cursor.
+	if err := f.startTraversal(ctx); err != nil || f.options.Gaps || !f.traversal.HasIncompleteHole() {
+		return err
+	}
+	return errChangesPruned
+}
+
+func (f *changeFeed) startTraversal(ctx context.Context) error {
+	err := f.useStore(ctx, func() (err error) {
+		f.traversal, err = dag.ResumeTraversal(f.run.store, f.cursor.listHeads(), f.cursor.reportedEnd)
+		return err
+	})
+	if errors.Is(err, store.ErrPruned) {
+		return errChangesPruned
+	} else if errors.Is(err, store.ErrDamaged) {
+		return fmt.Errorf("%w: the blocks before the cursor cannot be read until they are repaired", ErrDamaged)
+	}
+	return err
+}
+
+func (f *changeFeed) useStore(ctx context.Context, use func() error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return f.node.useRun(f.run, use)
+}
+
+var (
+	errChangesPruned = fmt.Errorf("%w: this node does not store all later blocks; use a relay that keeps all history, or accept gaps",
+		ErrCursorExpired)
+	errCursorBlockLost = fmt.Errorf("%w: it names a block that no relay in reach has", ErrCursorExpired)
+)
+
+// waitForHead waits until head is merged. A relay gives up once the relays in reach lack it too, since its only copy may be destroyed.
+func (f *changeFeed) waitForHead(ctx context.Context, head block.Ref) error {
+	for isAbsent := (<-chan struct{})(nil); ; isAbsent = f.run.replica.ProbeRelays(head) {
+		roundContext, cancel := context.WithTimeout(ctx, relayProbeInterval)
+		err := f.node.waitForMerge(roundContext, head, "")
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		select {
+		case <-isAbsent:
+			return errCursorBlockLost
+		default:
+		}
+		if ctx.Err() != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 func (f *changeFeed) isAtLimit() bool { return f.options.Limit > 0 && f.blockCount >= f.options.Limit }
@@ -143,15 +191,8 @@ func (f *changeFeed) isAtLimit() bool { return f.options.Limit > 0 && f.blockCou
 func (f *changeFeed) stream(ctx context.Context) error {
 	for f.cursorTime = time.Now(); ; {
 		view := f.run.store.View()
-		for f.position < view.End && !f.isAtLimit() {
-			if f.covered.Contains(f.position) {
-				f.position++ // A pack that is covered as a whole is not read.
-			} else if err := f.streamPack(ctx, view.End); err != nil {
-				return err
-			}
-		}
-		if !f.options.Follow || f.isAtLimit() {
-			return nil
+		if err := f.streamView(ctx, view); err != nil || !f.options.Follow || f.isAtLimit() {
+			return err
 		}
 		if err := f.yieldCursor(); err != nil {
 			return err
@@ -160,6 +201,30 @@ func (f *changeFeed) stream(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// streamView yields the remaining blocks of view, up to the limit.
+func (f *changeFeed) streamView(ctx context.Context, view *store.View) error {
+	for !f.isAtLimit() {
+		visit, err := f.node.readNextVisit(ctx, f.run, f.traversal, view.End)
+		switch {
+		case errors.Is(err, store.ErrPruned):
+			return errChangesPruned
+		case err != nil:
+		case visit.Hole != nil:
+			err = f.enterHole(ctx, *visit.Hole)
+		case visit.Source != nil:
+			err = f.streamPack(visit)
+		default:
+			// The parents of an unstored block are unknown, so a gap leaves heads in the cursor that have a child.
+			f.cursor.moveToEnd(view)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // waitForBlocks returns once the log has grown beyond view, or the cursor is due again.
@@ -173,27 +238,28 @@ func (f *changeFeed) waitForBlocks(ctx context.Context, view *store.View) error 
 	return err
 }
 
-// streamPack advances through the pack at f.position, up to position end.
-func (f *changeFeed) streamPack(ctx context.Context, end uint64) error {
-	source, err := f.node.readPackOnce(ctx, f.run, f.position)
-	if errors.Is(err, store.ErrPruned) {
-		return errChangesPruned
-	} else if err != nil {
-		return err
-	}
-	for end = min(end, source.Range().End); f.position < end && !f.isAtLimit(); f.position++ {
-		if f.covered.Contains(f.position) {
-			continue
+func (f *changeFeed) streamPack(visit dag.Visit) error {
+	source := visit.Source
+	for _, index := range visit.Indexes {
+		if f.isAtLimit() {
+			return nil
 		}
-		index := int(f.position - source.First)
-		f.cursor.advance(source, index)
-		if change := f.makeChange(&source.Blocks[index], &source.Hashes()[index]); len(change.Operations) > 0 {
+		change, err := f.makeChange(&source.Blocks[index], &source.Hashes()[index])
+		if err != nil {
+			return err
+		}
+		if f.cursor.advance(source, index); change.Block != "" {
 			if f.blockCount++; !f.yield(change, nil) {
 				return errIterationStopped
 			}
 		}
 	}
-	if f.options.Follow && time.Since(f.cursorTime) >= backlogCursorInterval {
+	return f.repeatCursor(backlogCursorInterval)
+}
+
+// repeatCursor yields the cursor of a followed feed if the last one is older than interval.
+func (f *changeFeed) repeatCursor(interval time.Duration) error {
+	if f.options.Follow && time.Since(f.cursorTime) >= interval {
 		return f.yieldCursor()
 	}
 	return nil
@@ -206,23 +272,20 @@ func (f *changeFeed) yieldCursor() error {
 	return nil
 }
 
-func (f *changeFeed) makeChange(content *block.Block, hash *block.Hash) (change Change) {
+func (f *changeFeed) makeChange(content *block.Block, hash *block.Hash) (change Change, err error) {
 	for i := range content.Operations {
 		operation := &content.Operations[i]
-		if !bytes.HasPrefix(operation.Key, f.prefix) {
+		if operation.Purged || !bytes.HasPrefix(operation.Key, f.prefix) {
 			continue
 		}
 		converted := ChangeOperation{
 			Key: string(operation.Key), Value: copyValue(store.Entry{Deleted: operation.Deleted}, store.Content{Value: operation.Value}),
-			Deleted: operation.Deleted, Version: Version(content.GetVersion(i, hash).String()), Supersedes: make([]Version, len(operation.Supersedes)),
-		}
-		for j, version := range operation.Supersedes {
-			converted.Supersedes[j] = Version(version.String())
+			Deleted: operation.Deleted, Version: Version(content.GetVersion(i, hash).String()), Supersedes: formatVersions(operation.Supersedes),
 		}
 		change.Operations = append(change.Operations, converted)
 	}
-	if len(change.Operations) > 0 {
+	if change.Purges, err = f.listPurges(content, hash); len(change.Operations)+len(change.Purges) > 0 {
 		change.Block, change.Author, change.Time = BlockID(hash.String()), string(content.Author), convertBlockTime(content.Time)
 	}
-	return change
+	return change, err
 }

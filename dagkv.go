@@ -23,6 +23,7 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
+	"github.com/norvane/dagkv/internal/progress"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/watermark"
@@ -53,7 +54,9 @@ type Node struct {
 	links sync.Map
 	// departedPeers has the status of each peer at the end of its last connection.
 	departedPeers *lru.Cache[string, departedPeer]
+	estimator     progress.Estimator
 	readBudget    *readBudget
+	patchQueue    patchQueue
 
 	// closing is done once Close is called. storeGate is held for reading by
 	// each call into the store, and for writing as a run starts or stops.
@@ -159,6 +162,7 @@ func (n *Node) Close() error { return n.closeOnce() }
 
 func (n *Node) close() (err error) {
 	n.startClose(ErrClosed)
+	fileutil.SetSyncStalled(n.options.DataDirectory, false)
 	if n.overlay != nil {
 		err = n.overlay.Close()
 	}

@@ -16,6 +16,9 @@ import (
 // partialDirectoryName holds the blocks and the snapshot that have partly arrived.
 const partialDirectoryName = "partial"
 
+// segmentDirectoryName holds a relay's blocks as it sends them to tablets. They are derived from the log.
+const segmentDirectoryName = "edits"
+
 // listForeignEntries returns the entries of directory, unless it is absent or already a replica.
 func listForeignEntries(directory string) ([]string, error) {
 	names, err := fileutil.Disk.List(directory)
@@ -47,7 +50,7 @@ func claimSubdirectories(directory string) error {
 	if err != nil {
 		return err
 	}
-	names := append(store.ListDirectoryNames(), partialDirectoryName, watermark.DirectoryName)
+	names := append(store.ListDirectoryNames(), partialDirectoryName, segmentDirectoryName, watermark.DirectoryName)
 	for _, name := range foreignNames {
 		if slices.Contains(names, strings.ToLower(name)) {
 			return fmt.Errorf("%w: %s is not part of a dagkv replica; use an empty directory", ErrDirectoryNotEmpty, filepath.Join(directory, name))

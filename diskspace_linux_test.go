@@ -2,6 +2,7 @@ package dagkv_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,8 @@ import (
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
 )
+
+var largeDiskMebibytes = flag.Int("large-disk-mebibytes", 0, "the tmpfs size for TestLargeFullTabletTakesDeletions, such as 1400")
 
 // openOnSmallDisk opens a ready node on a disk of 96 MiB, and also returns that disk's path.
 func (f *testFleet) openOnSmallDisk(name string, role identity.Role, peers ...*dagkv.Node) (*dagkv.Node, string) {
@@ -143,4 +146,39 @@ func TestFullRelayHandsItsTabletsOn(t *testing.T) {
 	if status := full.Status(); status.DiskFull || status.PrunedBlocks > 0 {
 		t.Fatalf("disk_full = %t and pruned_blocks = %d, expected a relay with room and all history", status.DiskFull, status.PrunedBlocks)
 	}
+}
+
+// The runs of the index outgrow the free space, so the space that is claimed for their compaction is never enough.
+func TestFullTabletTakesDeletionsWhileItsCompactionDoesNotFit(t *testing.T) {
+	requireDeletionsFreeAFullTablet(t, 600, func(i int) string { return fmt.Sprint("junk/", i) })
+}
+
+// The keys are scattered, so all runs overlap. Pebble's automatic compaction takes only the oldest 500 MiB of them.
+func TestLargeFullTabletTakesDeletions(t *testing.T) {
+	if *largeDiskMebibytes == 0 {
+		t.Skip("-large-disk-mebibytes is not set")
+	}
+	requireDeletionsFreeAFullTablet(t, *largeDiskMebibytes, func(i int) string { return fmt.Sprintf("junk/%05d", i*7919%10007) })
+}
+
+func requireDeletionsFreeAFullTablet(t *testing.T, diskMebibytes int, makeKey func(i int) string) {
+	t.Helper()
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	disk := mountDisk(t, diskMebibytes)
+	fleet.configure = func(options *dagkv.Options) { options.DataDirectory = filepath.Join(disk, "data") }
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	var deletions []dagkv.Operation
+	for i := range diskMebibytes + 40 {
+		deletions = append(deletions, dagkv.Operation{Key: makeKey(i), Delete: true})
+		putMebibyte(t, relay, deletions[i].Key, i)
+	}
+	waitUntil(t, "the tablet reports a full disk", func() bool { return tablet.Status().DiskFull })
+	_, err := relay.Apply(t.Context(), deletions)
+	requireNoError(t, err)
+	waitUntil(t, "the deleted values are freed", func() bool {
+		status := tablet.Status()
+		return status.Health.Code == dagkv.HealthCurrent && status.DiskAvailableBytes > int64(diskMebibytes)<<19
+	})
+	requireSameState(t, relay, tablet)
 }

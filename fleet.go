@@ -28,9 +28,15 @@ type FleetDevice struct {
 	// UnreplicatedBlocks counts the writes whose only copy was on the device at LastContact.
 	UnreplicatedBlocks uint64     `json:"unreplicated_blocks"`
 	Health             HealthCode `json:"health"`
+	// IsBlocked says that the device has refused data calls for 30 s, and waits for something that needs an operator.
+	IsBlocked bool `json:"is_blocked"`
+	// NeedsUpgrade says that the device last connected with a protocol that this relay refuses.
+	NeedsUpgrade bool `json:"needs_upgrade"`
+	// Condition summarizes the other fields; see DeriveCondition.
+	Condition Condition `json:"condition"`
 }
 
-// Fleet returns every device that any relay has seen, this one included, sorted by name.
+// Fleet returns every device that has ever connected to a relay, this one included, sorted by name.
 // It answers in every state, and reads nothing from disk. On a tablet it returns ErrNotRelay.
 func (n *Node) Fleet() ([]FleetDevice, error) {
 	if n.credentials.Role != identity.RoleRelay {
@@ -47,7 +53,7 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 		devices[i] = FleetDevice{
 			Name: record.Name, Role: string(identity.RoleTablet), Version: report.Version, IsConnected: report.IsConnected, Relay: report.Reporter,
 			LastContact: report.LastContact.UTC(), LagBlocks: report.LagBlocks, UnreplicatedBlocks: report.UnreplicatedBlocks,
-			Health: deriveDeviceHealth(report, now),
+			Health: deriveDeviceHealth(report, now), IsBlocked: report.IsBlocked, NeedsUpgrade: report.IsOutdated,
 		}
 		if record.IsRelay {
 			devices[i].Role = string(identity.RoleRelay)
@@ -57,6 +63,7 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 		} else if n.isRevoked(record.Name) {
 			devices[i].Health, devices[i].IsConnected = HealthRevoked, false
 		}
+		devices[i].Condition = DeriveCondition(devices[i], now)
 	}
 	return devices, nil
 }
@@ -81,17 +88,24 @@ func deriveDeviceHealth(report *readiness.Report, now time.Time) HealthCode {
 	return HealthCurrent
 }
 
-// getReportedHealth returns the code that this node announces to its relays. They
-// observe the connection themselves, so the codes that describe it count as current.
-func (n *Node) getReportedHealth() string {
-	if n.startedOverlay.Load() == nil {
-		return ""
+// newHealthReporter returns the function that tells the replica what to announce to its relays.
+// They observe the connection themselves, so the codes that describe it count as current.
+func (n *Node) newHealthReporter() func(now time.Time) readiness.OwnHealth {
+	var lastUnblockedTime time.Time
+	return func(now time.Time) (own readiness.OwnHealth) {
+		if n.startedOverlay.Load() == nil {
+			return own
+		}
+		health := n.Status().Health
+		if !slices.Contains([]HealthCode{HealthCurrent, HealthOffline, HealthReconnecting, HealthSyncOff}, health.Code) {
+			own.Health = string(health.Code)
+		}
+		if lastUnblockedTime.IsZero() || health.Severity != SeverityWarning || health.Code != HealthJoining && health.Code != HealthRecovering {
+			lastUnblockedTime = now
+		}
+		own.IsBlocked = now.Sub(lastUnblockedTime) >= healthGracePeriod
+		return own
 	}
-	code := n.Status().Health.Code
-	if code == HealthCurrent || code == HealthOffline || code == HealthReconnecting || code == HealthSyncOff {
-		return ""
-	}
-	return string(code)
 }
 
 // GetRelease returns the version of the dagkv module in this program, or "(devel)" if the build does not record it.

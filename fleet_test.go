@@ -66,7 +66,7 @@ func TestWipedDeviceNamesTheRelayThatItWaitsFor(t *testing.T) {
 		status = tablet.Status()
 		return status.WaitingForRelays && slices.Equal(status.AwaitedDevices, []string{"far"})
 	})
-	for _, expected := range []string{"waits for far", "Reconnect", "revoke", "new name", "--force-ready"} {
+	for _, expected := range []string{"waits for far", "Reconnect", "revoke", "new name", "dagkv force-ready"} {
 		if text := status.Health.Message + status.Health.Action; !strings.Contains(text, expected) {
 			t.Errorf("the health %q lacks %q", text, expected)
 		}

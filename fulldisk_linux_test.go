@@ -20,8 +20,13 @@ func mountSmallDisk(t *testing.T) string {
 	if directory := os.Getenv("DAGKV_TEST_SMALL_DISK"); directory != "" {
 		return directory
 	}
+	return mountDisk(t, 96)
+}
+
+func mountDisk(t *testing.T, mebibytes int) string {
+	t.Helper()
 	directory := t.TempDir()
-	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=96m"); err != nil {
+	if err := syscall.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprintf("size=%dm", mebibytes)); err != nil {
 		t.Skipf("cannot mount a tmpfs: %v", err)
 	}
 	t.Cleanup(func() { requireNoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })

@@ -2,8 +2,6 @@ module github.com/norvane/dagkv
 
 go 1.26.0
 
-toolchain go1.26.12
-
 require (
 	github.com/RoaringBitmap/roaring/v2 v2.30.0
 	github.com/bits-and-blooms/bitset v1.30.0

@@ -16,20 +16,21 @@ type HealthCode string
 // The health codes, from the highest rank to the lowest. A node reports the
 // first one that applies, so that a root cause hides its consequences.
 const (
-	HealthRevoked       HealthCode = "revoked"
-	HealthStorageError  HealthCode = "storage_error"
-	HealthJoining       HealthCode = "joining"
-	HealthRecovering    HealthCode = "recovering"
-	HealthDamagedBlocks HealthCode = "damaged_blocks"
-	HealthLostWrites    HealthCode = "lost_writes"
-	HealthSyncOff       HealthCode = "sync_off"
-	HealthOffline       HealthCode = "offline"
-	HealthReconnecting  HealthCode = "reconnecting"
-	HealthUploadOnly    HealthCode = "upload_only"
-	HealthMissingBlocks HealthCode = "missing_blocks"
-	HealthCatchingUp    HealthCode = "catching_up"
-	HealthUploading     HealthCode = "uploading"
-	HealthCurrent       HealthCode = "current"
+	HealthRevoked           HealthCode = "revoked"
+	HealthStorageError      HealthCode = "storage_error"
+	HealthUpgradeNeedsRelay HealthCode = "upgrade_needs_relay"
+	HealthJoining           HealthCode = "joining"
+	HealthRecovering        HealthCode = "recovering"
+	HealthDamagedBlocks     HealthCode = "damaged_blocks"
+	HealthLostWrites        HealthCode = "lost_writes"
+	HealthSyncOff           HealthCode = "sync_off"
+	HealthOffline           HealthCode = "offline"
+	HealthReconnecting      HealthCode = "reconnecting"
+	HealthUploadOnly        HealthCode = "upload_only"
+	HealthMissingBlocks     HealthCode = "missing_blocks"
+	HealthCatchingUp        HealthCode = "catching_up"
+	HealthUploading         HealthCode = "uploading"
+	HealthCurrent           HealthCode = "current"
 )
 
 // HealthBehindHorizon is never reported.
@@ -63,6 +64,10 @@ type Health struct {
 
 // DeriveHealth computes the Health of status at the time now. It ignores status.Health.
 func DeriveHealth(status Status, now time.Time) Health {
+	return addStorageWarnings(deriveSyncHealth(status, now), status)
+}
+
+func deriveSyncHealth(status Status, now time.Time) Health {
 	peers := summarizePeers(status.Peers)
 	download := makeBacklog(status.LagBlocks, status.LagBytes, status.LagSeconds)
 	upload := makeBacklog(status.UnreplicatedBlocks, status.UnreplicatedBytes, status.UnreplicatedSeconds)
@@ -83,6 +88,8 @@ func DeriveHealth(status Status, now time.Time) Health {
 		return Health{HealthStorageError, SeverityError,
 			fmt.Sprintf("the disk is nearly full (%.1f MB free) and nothing more can be pruned, so this node fetches no blocks", float64(status.DiskAvailableBytes)/1e6),
 			"Free space on the disk, delete keys that are not needed, or set --retention-bytes on a node that keeps all history. The node then resumes by itself."}
+	case len(status.UnmergeablePeers) > 0:
+		return deriveUpgradeHealth(status)
 	case status.State != StateReady:
 		return deriveStartupHealth(status, peers, now)
 	case status.DamagedBlocks > 0:
@@ -102,7 +109,7 @@ func DeriveHealth(status Status, now time.Time) Health {
 		return Health{HealthUploadOnly, SeverityInfo, "downloads are off, so reads may be stale" + describeWaitingWrites(status), ""}
 	case hasStalledBlock(status, now):
 		return Health{HealthMissingBlocks, SeverityWarning, describeOldestMissingBlock(status, now), missingBlockAction}
-	case status.SnapshotBytes > 0:
+	case status.SnapshotBytes > 0 && !status.SnapshotSuspended:
 		return Health{HealthCatchingUp, SeverityInfo, describeSnapshot(status), ""}
 	case !download.IsInFlight() || status.MissingBlocks+status.StagedBlocks > 0 && !isAbandoned(status):
 		return Health{HealthCatchingUp, SeverityInfo, fmt.Sprintf("about %s behind%s, %d staged, %d missing",
@@ -127,7 +134,7 @@ const (
 	missingBlockAction = "Connect a peer that holds the block, or run dagkv verify on the peer that announced it. " +
 		"If no copy is left, dagkv export --staged saves the writes that wait for it."
 	replacedDiskAction = "Reconnect those devices, or revoke the ones that are gone for good (dagkv fleet revoke). " + newDeviceAction
-	newDeviceAction    = "Or else enrol this device under a new name, or restart it with --force-ready to serve possibly older data."
+	newDeviceAction    = "Or else enrol this device under a new name, or run dagkv force-ready to serve possibly older data."
 	connectivityAction = "Check the network and the --peer addresses."
 )
 
@@ -137,8 +144,9 @@ var refusalActions = map[Refusal]string{
 	RefusalPeerCertificate: "Check that the peer's credentials are valid and from the same fleet as this device's, and check this device's clock.",
 	RefusalProtocol:        "Upgrade the older of the two nodes.",
 	RefusalNotDagkv:        "If this network has a captive portal, sign in. Otherwise check the --peer address, which must be wss://HOST/PATH behind an HTTPS reverse proxy.",
-	RefusalProxy:           "Check the proxy's credentials, and that it allows CONNECT to the peer's port. If it allows only port 443, use a wss:// peer.",
-	RefusalDataset:         "dagkv init must run on one node only. On the node that should join, export what must be kept, and start with an empty directory.",
+	RefusalProxy: "Check the proxy's URL and credentials, and that it allows this device to reach the peer's port. " +
+		"If it allows only port 443, use a wss:// peer. If its certificate is refused, check this device's clock and trusted roots.",
+	RefusalDataset: "dagkv init must run on one node only. On the node that should join, export what must be kept, and start with an empty directory.",
 }
 
 type peerSummary struct {
@@ -176,7 +184,7 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 	offlineAction := connectivityAction + " On the first node of a fleet, run dagkv init before dagkv serve."
 	if status.State == StateRecovering {
 		health.Code, health.Message = HealthRecovering, "a restored replica serves no data until it has caught up; "
-		offlineAction = connectivityAction + " To serve possibly older data, restart with --force-ready."
+		offlineAction = connectivityAction + " To serve possibly older data, run dagkv force-ready."
 	}
 	switch {
 	case status.SyncMode == SyncOff || status.SyncMode == SyncUploadOnly:
@@ -195,7 +203,7 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 			health.Message += "; " + describeAwaitedDevices(status)
 			health.Action += " " + replacedDiskAction
 		}
-	case status.SnapshotBytes > 0:
+	case status.SnapshotBytes > 0 && !status.SnapshotSuspended:
 		health.Severity = SeverityInfo
 		health.Message += describeSnapshot(status)
 	case len(status.AwaitedDevices) > 0:

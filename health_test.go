@@ -39,11 +39,13 @@ func TestDeriveHealthReportsRootCause(t *testing.T) {
 		{Status{State: StateRecovering, Peers: connected, Missing: missingFor(time.Hour)}, HealthRecovering, SeverityWarning, "bafyexample"},
 		{Status{State: StateJoining, Peers: connected, SnapshotBytes: 2_500_000}, HealthJoining, SeverityInfo, "2.5 MB"},
 		{Status{State: StateReady, Peers: connected, SnapshotBytes: 1}, HealthCatchingUp, SeverityInfo, "snapshot"},
+		{Status{State: StateReady, Peers: connected, SnapshotBytes: 1, SnapshotSuspended: true}, HealthCurrent, SeverityOK, "in sync"},
 		{Status{State: StateReady, Peers: connected, SnapshotBytes: 1, SnapshotInstalling: true}, HealthCatchingUp, SeverityInfo, "installing"},
 		{Status{State: StateReady, DamagedBlocks: 2}, HealthDamagedBlocks, SeverityWarning, "2 stored blocks"},
 		{Status{State: StateReady, UnreplicatedBlocks: 3}, HealthOffline, SeverityWarning, "3 local writes"},
 		{Status{State: StateReady, Peers: disconnectedFor(time.Hour), Missing: missingFor(time.Hour)}, HealthOffline, SeverityWarning, "relay:7420: connection refused"},
 		{Status{State: StateReady, Peers: disconnectedFor(time.Second)}, HealthReconnecting, SeverityInfo, "stale"},
+		{Status{State: StateReady, Peers: connected, UnmergeablePeers: []string{"tablet-7"}}, HealthUpgradeNeedsRelay, SeverityWarning, "tablet-7"},
 		{Status{State: StateReady, Peers: connected, MissingBlocks: 1, Missing: missingFor(time.Minute)}, HealthMissingBlocks, SeverityWarning, "bafyexample has been unavailable for 1m0s"},
 		{Status{State: StateReady, Peers: connected, MissingBlocks: 1, Missing: missingFor(time.Second)}, HealthCatchingUp, SeverityInfo, "1 missing"},
 		{Status{State: StateReady, Peers: connected, LagBlocks: 9000}, HealthCatchingUp, SeverityInfo, "9000 blocks"},
@@ -55,6 +57,20 @@ func TestDeriveHealthReportsRootCause(t *testing.T) {
 		}
 		if needsOperator := test.severity == SeverityWarning || test.severity == SeverityError; needsOperator != (health.Action != "") {
 			t.Errorf("%s at severity %s has action %q", health.Code, health.Severity, health.Action)
+		}
+	}
+}
+
+func TestStorageWarningsKeepTheHealthCode(t *testing.T) {
+	t.Parallel()
+	current := Status{State: StateReady, Peers: []PeerStatus{{Connected: true}}}
+	filling, overdue := current, current
+	filling.DiskFilling, filling.DiskDaysLeft, overdue.ErasureOverdue = true, 9.5, true
+	for expected, status := range map[string]Status{"full in about 9 days": filling, "not erased yet": overdue} {
+		health := DeriveHealth(status, time.Now())
+		isWarning := health.Code == HealthCurrent && health.Severity == SeverityWarning
+		if !isWarning || !strings.Contains(health.Message, expected) || health.Action == "" {
+			t.Errorf("the health is %+v, expected current with a warning that contains %q", health, expected)
 		}
 	}
 }

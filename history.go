@@ -1,6 +1,7 @@
 package dagkv
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/car"
+	"github.com/norvane/dagkv/internal/dag"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -27,49 +29,64 @@ func (n *Node) ExportHistory(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	defer release()
+	var traversal *dag.Traversal
+	if err := n.useRun(run, func() (err error) {
+		traversal, err = dag.NewTraversal(n.store, nil)
+		return err
+	}); err != nil {
+		return err
+	}
 	var encoder block.Encoder
-	buffer := car.AppendHeader(nil, store.ListHashes(view.Heads))
-	var source *store.LogPack
-	for position := range view.End {
-		if source == nil || !source.Range().Contains(position) {
-			if source, err = n.readPackOnce(ctx, run, position); errors.Is(err, store.ErrPruned) {
-				return n.useStore(n.checkCompleteHistory)
-			} else if err != nil {
+	buffered := bufio.NewWriterSize(output, exportWriteBytes)
+	for section := car.AppendHeader(nil, store.ListHashes(view.Heads)); ; section = section[:0] {
+		visit, err := n.readNextVisit(ctx, run, traversal, view.End)
+		switch {
+		case errors.Is(err, store.ErrPruned):
+			return makeIncompleteHistoryError(run.store.View())
+		case err != nil:
+			return err
+		case visit.Hole != nil:
+			if _, hasGap := traversal.EnterHole(*visit.Hole); hasGap {
+				return makeIncompleteHistoryError(run.store.View())
+			}
+		case visit.Source == nil:
+			return buffered.Flush()
+		}
+		for _, index := range visit.Indexes {
+			canonical, err := encoder.Encode(&visit.Source.Blocks[index], visit.Source.Table, visit.Source.Parents(index))
+			if err != nil {
 				return err
 			}
+			section = car.AppendBlock(section, visit.Source.Hashes()[index], canonical)
 		}
-		index := int(position - source.First)
-		canonical, err := encoder.Encode(&source.Blocks[index], source.Table, source.Parents(index))
-		if err != nil {
+		if _, err := buffered.Write(section); err != nil {
 			return err
 		}
-		if buffer = car.AppendBlock(buffer, source.Hashes()[index], canonical); len(buffer) >= exportWriteBytes || position+1 == view.End {
-			if _, err := output.Write(buffer); err != nil {
-				return err
-			}
-			buffer = buffer[:0]
-		}
 	}
-	return nil
 }
 
-// readPackOnce returns the decoded pack at position. DecodeValues would fill the cache with packs that are read once.
-func (n *Node) readPackOnce(ctx context.Context, run *replicaRun, position uint64) (source *store.LogPack, err error) {
+// readNextVisit is traversal.Next with the values decoded. It leaves no pack in the cache, since each is read once.
+func (n *Node) readNextVisit(ctx context.Context, run *replicaRun, traversal *dag.Traversal, end uint64) (visit dag.Visit, err error) {
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return visit, err
 	}
 	err = n.useRun(run, func() (err error) {
-		if source, err = n.store.ReadPack(position, store.DecodePayload); err != nil {
+		if visit, err = traversal.Next(end); visit.Source == nil || err != nil {
 			return err
 		}
-		return source.DecodeValues()
+		return visit.Source.DecodeValues()
 	})
-	return source, err
+	return visit, err
 }
 
 func (n *Node) checkCompleteHistory() error {
-	if view := n.store.View(); len(view.Holes) > 0 {
-		return fmt.Errorf("%w: this node's history is incomplete: %d blocks were pruned or replaced by a snapshot; use a relay that keeps all history", ErrInvalid, view.CountUnstored())
+	if view := n.store.View(); view.CountUnstored() > 0 {
+		return makeIncompleteHistoryError(view)
 	}
 	return nil
+}
+
+func makeIncompleteHistoryError(view *store.View) error {
+	return fmt.Errorf("%w: this node's history is incomplete: %d blocks were pruned or replaced by a snapshot; "+
+		"use a relay that keeps all history", ErrInvalid, view.CountUnstored())
 }

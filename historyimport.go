@@ -26,7 +26,7 @@ var errUnplacedBlocks = fmt.Errorf("%w: the file has format 1 blocks that this n
 func (n *Node) ImportHistory(ctx context.Context, input io.Reader) (int, error) {
 	im := &historyImporter{
 		node: n, dots: car.NewDotTable(n.options.DataDirectory, importDotRunLength),
-		table: make(map[block.Hash]tableEntry), unplacedTips: make(map[block.Hash]bool),
+		table: make(map[block.Hash]tableEntry), hashPrefixes: make(map[uint64]bool), unplacedTips: make(map[block.Hash]bool),
 	}
 	defer im.dots.Close()
 	err := im.importFile(ctx, input)
@@ -48,6 +48,8 @@ type historyImporter struct {
 	dots *car.DotTable
 	// table has the blocks in builder and their parents.
 	table map[block.Hash]tableEntry
+	// hashPrefixes has the blocks in builder.
+	hashPrefixes map[uint64]bool
 	// unplacedTips are the skipped format 1 blocks without a child so far. They may be below the
 	// legacy horizon, where the store knows no hashes. A merged descendant proves that they are.
 	unplacedTips map[block.Hash]bool
@@ -137,8 +139,33 @@ func (im *historyImporter) placeBlock(link block.Link, parents []block.Hash, con
 		}
 		links[i], im.table[parent] = block.Link{Hash: parent, Dot: dot}, tableEntry{dot, im.table[parent].isInBuilder}
 	}
+	if err := im.checkSuperseded(content); err != nil {
+		return err
+	}
 	im.builder.Add(link.Hash, links, content)
+	im.hashPrefixes[link.Hash.ID().HashPrefix()] = true
 	im.table[link.Hash] = tableEntry{link.Dot, true}
+	return nil
+}
+
+// checkSuperseded refuses a block that supersedes a version which is not merged before it. Replicas that got the version later
+// would keep it, and the others would not. A node with holes or staged blocks cannot tell whether the version exists.
+func (im *historyImporter) checkSuperseded(content *block.Block) error {
+	if view := im.node.store.View(); len(view.Holes) > 0 || view.StagedCount > 0 {
+		return nil
+	}
+	for _, operation := range content.Operations {
+		for _, version := range operation.Supersedes {
+			if im.hashPrefixes[version.HashPrefix] {
+				continue
+			}
+			if positions, err := im.node.store.FindVersionPositions(version); err != nil {
+				return err
+			} else if len(positions) == 0 {
+				return fmt.Errorf("%w: it supersedes version %s of key %.64q, which is not among its ancestors", ErrInvalid, version, operation.Key)
+			}
+		}
+	}
 	return nil
 }
 
@@ -191,6 +218,7 @@ func (im *historyImporter) saveBlocks(ctx context.Context) error {
 		return nil
 	}
 	clear(im.table)
+	clear(im.hashPrefixes)
 	built, err := im.builder.Build()
 	if err = errors.Join(err, ctx.Err()); err != nil {
 		return err

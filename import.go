@@ -70,6 +70,9 @@ func (im *importer) add(ctx context.Context, operation Operation) error {
 	if operation.isConditional() {
 		return fmt.Errorf("%w: an import has no conditional operations", ErrInvalid)
 	}
+	if operation.isPatch() {
+		return fmt.Errorf("%w: an import has no patches; use a batch", ErrInvalid)
+	}
 	size := len(operation.Key) + len(operation.Value)
 	if im.batchCount == im.batchSize || im.batchBytes+size > MaxBatchBytes {
 		if im.endBatch(); im.groupBytes >= importGroupBytes || im.groupCount >= importGroupOperations {

@@ -13,7 +13,8 @@ import (
 )
 
 // History yields the versions of key that this replica retains, superseded ones included, newest first. It reads one block
-// per version, and does not look behind a block that was pruned or replaced by a snapshot. A key that was never written gives ErrNotFound.
+// per version, and cannot look behind a block that it does not store: see KeyVersion.Truncated.
+// A key that was never written gives ErrNotFound.
 func (n *Node) History(ctx context.Context, key string, options VersionOptions) iter.Seq2[KeyVersion, error] {
 	return func(yield func(KeyVersion, error) bool) {
 		if options.Limit < 0 {
@@ -59,6 +60,9 @@ func (n *Node) readHistoryPage(walk *versionWalk, startAfter Version) (page []Ke
 			return page, err
 		}
 		if walk.addPending(step.supersedes); step.hasContent && (startAfter == "" || step.Version < startAfter) {
+			if step.Truncated, err = walk.isTruncatedAt(step); err != nil {
+				return page, err
+			}
 			step.Value = bytes.Clone(step.Value)
 			page, sizeBytes = append(page, step.KeyVersion), sizeBytes+len(step.Value)
 		}
@@ -126,6 +130,28 @@ func (w *versionWalk) readNext() (step walkStep, err error) {
 	}
 	step.setContent(content, w.live[index].Deleted)
 	return step, err
+}
+
+// isTruncatedAt reports whether the block of step is not stored, or that of a version that it superseded.
+func (w *versionWalk) isTruncatedAt(step walkStep) (bool, error) {
+	view := w.store.View()
+	if !step.hasBlock || len(view.Holes) == 0 {
+		return !step.hasBlock, nil
+	}
+	for _, version := range step.supersedes {
+		positions, err := w.store.FindVersionPositions(version)
+		if err != nil {
+			return false, err
+		}
+		isStored := slices.ContainsFunc(positions, func(position uint64) bool {
+			link, err := w.store.ReadLink(position)
+			return err == nil && !view.IsUnstored(position) && link.Hash.ID().HashPrefix() == version.HashPrefix
+		})
+		if !isStored {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // readBlock completes step if the block at position wrote version.

@@ -2,13 +2,18 @@ package dagkv
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
+	"github.com/norvane/dagkv/internal/transport"
 )
 
 func (n *Node) startNetwork(options Options) (err error) {
@@ -18,9 +23,15 @@ func (n *Node) startNetwork(options Options) (err error) {
 		ListenAddress:  options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, Logger: n.logger,
 		WebSocketListenAddress: options.WebSocketListenAddress, Dial: options.Dial, ProxyURL: options.ProxyURL,
+		TrustedRoots: options.TrustedRoots,
+		RecordOutdated: func(peer *identity.Device) {
+			n.getRun().replica.RecordOutdatedDevice(time.Now(), peer.Name, peer.Role == identity.RoleRelay)
+		},
 		Serve: n.serveLink, IsPaused: options.SyncMode == SyncOff,
 	})
-	if err != nil {
+	if errors.Is(err, transport.ErrInvalidRoute) {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	} else if err != nil {
 		return err
 	}
 	n.startedOverlay.Store(n.overlay)
@@ -71,7 +82,20 @@ func (n *Node) Address() string { return n.overlay.Address() }
 // WebSocketAddress returns the address on which the node accepts WebSockets, or "" if it accepts none.
 func (n *Node) WebSocketAddress() string { return n.overlay.WebSocketAddress() }
 
-// SetFaults replaces the injected faults. The zero Faults clears them, and so does a rebuild of the index.
+// SetProxyURL replaces Options.ProxyURL, as when the device has moved to a network with another proxy. If that changes
+// the proxy, the node reconnects as after NotifyNetworkChanged. After ErrInvalid it keeps the previous one.
+func (n *Node) SetProxyURL(proxyURL string) error {
+	isChanged, err := n.overlay.SetProxyURL(proxyURL)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if isChanged {
+		n.NotifyNetworkChanged()
+	}
+	return nil
+}
+
+// SetFaults replaces the injected faults. The zero Faults clears them. A rebuild of the index clears Faults.Withhold.
 func (n *Node) SetFaults(faults Faults) error {
 	withheld := make([]block.Hash, len(faults.Withhold))
 	for i, id := range faults.Withhold {
@@ -80,7 +104,10 @@ func (n *Node) SetFaults(faults Faults) error {
 			return err
 		}
 	}
+	// A call that waits for the disk may keep useStore from returning, so the stall ends first.
+	fileutil.SetSyncStalled(n.options.DataDirectory, false)
 	return n.useStore(func() error {
+		fileutil.SetSyncStalled(n.options.DataDirectory, faults.StallFsync)
 		if faults.ServeState {
 			n.replica.SetLostBlocks(withheld)
 		} else {

@@ -15,7 +15,8 @@ import (
 type readLimits struct {
 	// resultBytes bounds a result that is returned whole.
 	resultBytes int
-	// resultCount bounds the results above versionPageBytes that are being read.
+	// resultCount bounds the results above versionPageBytes that are being read. It also bounds the parsed documents,
+	// and the batches that hold over smallDocumentBytes of patched values until their commit.
 	resultCount int
 	// iteratorBytes bounds the index blocks of all scans that are not suspended.
 	iteratorBytes int64
@@ -50,6 +51,9 @@ type readBudget struct {
 	// packs weakly, so this is what keeps the collector from freeing one between two events.
 	watchSlots  chan *store.LogPack
 	resultSlots chan struct{}
+	// documentSlots and patchSlots are separate, so that a stalled commit delays no read.
+	documentSlots chan struct{}
+	patchSlots    *semaphore.Weighted
 
 	// mutex guards scanGroups and the members of each group.
 	mutex      sync.Mutex
@@ -66,14 +70,16 @@ func newReadBudget(isRelay bool) *readBudget {
 		watchSlots <- nil
 	}
 	return &readBudget{
-		readLimits:  limits,
-		iterators:   budget.NewPool(budget.Config{Capacity: limits.iteratorBytes, StallTimeout: scanTimeSlice}),
-		memtables:   budget.NewPool(budget.Config{Capacity: limits.memtableCount, StallTimeout: scanStallTimeout, MinBytesPerSecond: minScanBytesPerSecond}),
-		packReaders: semaphore.NewWeighted(limits.packReaderCount),
-		changeFeeds: semaphore.NewWeighted(limits.changeFeedCount),
-		watchSlots:  watchSlots,
-		resultSlots: make(chan struct{}, limits.resultCount),
-		scanGroups:  make(map[any]*scanGroup),
+		readLimits:    limits,
+		iterators:     budget.NewPool(budget.Config{Capacity: limits.iteratorBytes, StallTimeout: scanTimeSlice}),
+		memtables:     budget.NewPool(budget.Config{Capacity: limits.memtableCount, StallTimeout: scanStallTimeout, MinBytesPerSecond: minScanBytesPerSecond}),
+		packReaders:   semaphore.NewWeighted(limits.packReaderCount),
+		changeFeeds:   semaphore.NewWeighted(limits.changeFeedCount),
+		watchSlots:    watchSlots,
+		resultSlots:   make(chan struct{}, limits.resultCount),
+		documentSlots: make(chan struct{}, limits.resultCount),
+		patchSlots:    semaphore.NewWeighted(int64(limits.resultCount)),
+		scanGroups:    make(map[any]*scanGroup),
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/dag"
+	"github.com/norvane/dagkv/internal/document"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -32,13 +34,13 @@ type RevertOutcome string
 
 // The outcomes.
 const (
-	// RevertRestored means that the key gets the value that the selected writes superseded.
+	// RevertRestored means that the key gets the value that it would have without the selected writes.
 	RevertRestored RevertOutcome = "restored"
 	// RevertDeleted means that the key had no value before them, and is deleted.
 	RevertDeleted RevertOutcome = "deleted"
 	// RevertUnchanged means that the key already is as before them.
 	RevertUnchanged RevertOutcome = "unchanged"
-	// RevertEdited means that the key is skipped, since it has a live version that is not selected.
+	// RevertEdited means that the key is skipped, since later writes have superseded the selected ones.
 	RevertEdited RevertOutcome = "edited"
 	// RevertPruned means that the key is skipped, since this replica no longer has its earlier value.
 	RevertPruned RevertOutcome = "pruned"
@@ -52,8 +54,9 @@ type RevertResult struct {
 	Version Version `json:"version,omitzero"`
 }
 
-// Revert undoes the selected writes with new writes of this node, one per key, and yields each key that they wrote. It reads
-// the whole stored history first. It is not atomic, and may be repeated. If the keys exceed MaxResultBytes, it writes nothing and gives ErrTooLarge.
+// Revert undoes the selected writes with new batches of this node, and yields each key that they wrote. It reads the whole
+// stored history first. A large revert is several batches, and may be repeated after an interruption.
+// If the keys exceed MaxResultBytes, it writes nothing and gives ErrTooLarge.
 func (n *Node) Revert(ctx context.Context, options RevertOptions) iter.Seq2[RevertResult, error] {
 	return func(yield func(RevertResult, error) bool) {
 		r := &reverter{node: n, run: n.getRun(), options: options, prefix: []byte(options.Prefix), isListed: make(map[string]bool)}
@@ -69,10 +72,18 @@ type reverter struct {
 	options RevertOptions
 	prefix  []byte
 	// keys are in the order of the log, so that consecutive ones share packs.
-	keys      []string
+	keys      []revertKey
 	isListed  map[string]bool
 	sizeBytes int
 	walk      versionWalk
+	// purged has the greatest purged tombstone of each of keys.
+	purged map[string]block.Version
+}
+
+type revertKey struct {
+	text string
+	// isFirstOfBlock marks where a batch of the revert may end without splitting a selected one.
+	isFirstOfBlock bool
 }
 
 func (r *reverter) revertKeys(ctx context.Context, yield func(RevertResult, error) bool) error {
@@ -90,9 +101,12 @@ func (r *reverter) revertKeys(ctx context.Context, yield func(RevertResult, erro
 	for len(r.keys) > 0 {
 		var results []RevertResult
 		err := r.node.useData(ctx, func() (err error) {
-			results, err = r.revertGroup()
+			results, err = r.revertBatch()
 			return err
 		})
+		if errors.Is(err, ErrConditionFailed) {
+			continue // A key has changed since it was planned.
+		}
 		for _, result := range results {
 			if !yield(result, nil) {
 				return nil
@@ -109,7 +123,7 @@ func (r *reverter) isSelected(author string, at time.Time) bool {
 	return author == r.options.Author && !at.Before(r.options.Since.Truncate(time.Millisecond))
 }
 
-func (r *reverter) addKey(key []byte) error {
+func (r *reverter) addKey(key []byte, isFirstOfBlock bool) error {
 	if !bytes.HasPrefix(key, r.prefix) || r.isListed[string(key)] {
 		return nil
 	}
@@ -117,39 +131,78 @@ func (r *reverter) addKey(key []byte) error {
 		return fmt.Errorf("%w: the selected writes have more than %d keys; use a relay, or one prefix at a time", ErrTooLarge, len(r.keys))
 	}
 	text := string(key)
-	r.keys, r.isListed[text] = append(r.keys, text), true
+	r.keys, r.isListed[text] = append(r.keys, revertKey{text, isFirstOfBlock}), true
 	return nil
 }
 
-// listKeys reads the whole log, since a block may be merged at any time after it was written.
+// listKeys reads the whole stored history, since a block may be merged at any time after it was written.
 func (r *reverter) listKeys(ctx context.Context) error {
-	for position, end := uint64(0), r.run.store.View().End; position == 0 || position < end; {
-		if err := r.node.useData(ctx, func() error {
-			source, err := r.node.store.ReadPack(position, store.DecodeKeys)
-			if hole, _ := store.FindUnreadable(err); errors.Is(err, store.ErrPruned) {
-				position = max(position, hole.End)
-				return nil
-			} else if err != nil {
-				return err
-			}
-			position = source.Range().End
-			return r.listPackKeys(source)
-		}); err != nil {
-			return err
-		}
+	if err := r.visitPacks(ctx, r.listPackKeys); err != nil {
+		return err
 	}
-	return r.node.useRun(r.run, func() error { return r.listUnstoredKeys(ctx) })
+	err := r.node.useRun(r.run, func() error { return r.listUnstoredKeys(ctx) })
+	if err != nil || len(r.keys) == 0 || !r.run.store.View().Purges.Exist() {
+		return err
+	}
+	r.purged = make(map[string]block.Version)
+	return r.visitPacks(ctx, r.listPackPurges)
 }
 
-func (r *reverter) listPackKeys(source *store.LogPack) error {
-	for i := range source.Blocks {
-		content := &source.Blocks[i]
+func (r *reverter) listPackPurges(visit dag.Visit) error {
+	if err := visit.Source.DecodeKeys(); err != nil {
+		return err
+	}
+	for _, i := range visit.Indexes {
+		for _, operation := range visit.Source.Blocks[i].Operations {
+			if !operation.Purged || !r.isListed[string(operation.Key)] {
+				continue
+			}
+			if key, tombstone := string(operation.Key), operation.Supersedes[len(operation.Supersedes)-1]; tombstone.Compare(r.purged[key]) > 0 {
+				r.purged[key] = tombstone
+			}
+		}
+	}
+	return nil
+}
+
+func (r *reverter) visitPacks(ctx context.Context, visitPack func(dag.Visit) error) error {
+	var traversal *dag.Traversal
+	err := r.node.useData(ctx, func() (err error) {
+		traversal, err = dag.NewTraversal(r.run.store, nil)
+		return err
+	})
+	for end, isDone := r.run.store.View().End, false; err == nil && !isDone; {
+		err = errors.Join(ctx.Err(), r.node.useRun(r.run, func() error {
+			switch visit, err := traversal.Next(end); {
+			case err != nil:
+				return err
+			case visit.Hole != nil:
+				traversal.EnterHole(*visit.Hole)
+				return nil
+			case visit.Source != nil:
+				return visitPack(visit)
+			}
+			isDone = true
+			return nil
+		}))
+	}
+	return err
+}
+
+func (r *reverter) listPackKeys(visit dag.Visit) error {
+	if err := visit.Source.DecodeKeys(); err != nil {
+		return err
+	}
+	for _, i := range visit.Indexes {
+		content := &visit.Source.Blocks[i]
 		if string(content.Author) != r.options.Author {
 			continue
 		}
+		listedCount := len(r.keys)
 		for index := range content.Operations {
-			if r.isSelected(r.options.Author, convertBlockTime(content.GetVersion(index, &block.Hash{}).Time)) {
-				if err := r.addKey(content.Operations[index].Key); err != nil {
+			at := convertBlockTime(content.GetVersion(index, &block.Hash{}).Time)
+			if r.isSelected(r.options.Author, at) && !content.Operations[index].Purged {
+				if err := r.addKey(content.Operations[index].Key, len(r.keys) == listedCount); err != nil {
 					return err
 				}
 			}
@@ -161,7 +214,7 @@ func (r *reverter) listPackKeys(source *store.LogPack) error {
 // listUnstoredKeys adds the keys whose selected live version is not in the log, so that they are reported.
 func (r *reverter) listUnstoredKeys(ctx context.Context) (err error) {
 	view := r.node.store.View()
-	if len(view.Holes) == 0 {
+	if view.CountUnstored() == 0 {
 		return nil
 	}
 	scanner, err := r.node.store.NewScanner(r.prefix, nil)
@@ -181,7 +234,7 @@ func (r *reverter) listUnstoredKeys(ctx context.Context) (err error) {
 			}
 			content, err := r.node.store.ReadContent(key, entry)
 			if err == nil && r.isSelected(string(content.Author), at) {
-				err = r.addKey(key)
+				err = r.addKey(key, true)
 			}
 			// A pruned version has been superseded since the scan began.
 			if err != nil && !errors.Is(err, store.ErrPruned) {
@@ -191,74 +244,123 @@ func (r *reverter) listUnstoredKeys(ctx context.Context) (err error) {
 	}
 }
 
-// revertGroup commits the next keys with one fsync. It omits the keys whose write has failed.
-func (r *reverter) revertGroup() (results []RevertResult, err error) {
-	var planned []RevertResult
-	var writes []*store.Write
-	for sizeBytes := 0; len(r.keys) > 0 && len(planned) < importGroupOperations && sizeBytes < importGroupBytes; r.keys = r.keys[1:] {
-		outcome, operation, err := r.planKey(r.keys[0])
+// revertBatch reverts the next keys in one block. It splits a selected batch only if the restored values exceed the limits of one.
+func (r *reverter) revertBatch() (results []RevertResult, err error) {
+	write := r.node.makeWrite(nil)
+	var resultIndexes []int
+	sizeBytes := 0
+	for _, key := range r.keys {
+		if key.isFirstOfBlock && (len(results) >= importGroupOperations || sizeBytes >= importGroupBytes) || len(results) == MaxBatchOperations {
+			break
+		}
+		outcome, operation, err := r.planKey([]byte(key.text))
 		if err != nil {
 			return nil, err
 		}
-		planned, writes = append(planned, RevertResult{Key: r.keys[0], Outcome: outcome}), append(writes, nil)
-		if operation != nil && !r.options.DryRun {
-			writes[len(writes)-1], sizeBytes = r.node.makeWrite([]Operation{*operation}), sizeBytes+len(operation.Value)
+		if operation != nil {
+			if sizeBytes += len(operation.Key) + len(operation.Value); sizeBytes > MaxBatchBytes {
+				break
+			}
+			write.Operations, resultIndexes = append(write.Operations, *operation), append(resultIndexes, len(results))
+		}
+		results = append(results, RevertResult{Key: key.text, Outcome: outcome})
+	}
+	if count := r.findBatchEnd(len(results)); count < len(results) {
+		operationCount, _ := slices.BinarySearch(resultIndexes, count)
+		results, write.Operations = results[:count], write.Operations[:operationCount]
+	}
+	if len(write.Operations) > 0 && !r.options.DryRun {
+		if err := r.node.store.Write(write); err != nil {
+			return nil, err
+		}
+		for i, operation := range write.Operations {
+			results[resultIndexes[i]].Version = Version(operation.Version.String())
 		}
 	}
-	if group := slices.DeleteFunc(slices.Clone(writes), func(write *store.Write) bool { return write == nil }); len(group) > 0 {
-		_ = r.node.store.Write(group...) // Each write has its own error.
-	}
-	for i, result := range planned {
-		switch write := writes[i]; {
-		case write == nil:
-		case errors.Is(write.Err, ErrConditionFailed):
-			result.Outcome = RevertEdited
-		case write.Err != nil:
-			err = write.Err
-			continue
-		default:
-			result.Version = Version(write.Version.String())
-		}
-		results = append(results, result)
-	}
-	return results, err
+	r.keys = r.keys[len(results):]
+	return results, nil
 }
 
-// planKey returns the write that reverts key, or nil. Its target is the greatest version that the selected writes superseded.
-func (r *reverter) planKey(key string) (RevertOutcome, *Operation, error) {
+// findBatchEnd returns the greatest count of keys up to maxCount that splits no selected batch, or else maxCount.
+func (r *reverter) findBatchEnd(maxCount int) int {
+	for count := maxCount; count > 0; count-- {
+		if count == len(r.keys) || r.keys[count].isFirstOfBlock {
+			return count
+		}
+	}
+	return maxCount
+}
+
+// planKey returns the write that reverts key, or nil. It supersedes the selected live versions, and repeats the version that
+// would win without them. The concurrent edits of other devices stay conflicts.
+func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) {
 	replicaStore := r.node.store
 	replicaStore.LockPositions()
-	live, err := replicaStore.FindVersions([]byte(key))
-	if replicaStore.UnlockPositions(); err != nil || len(live) == 0 {
-		return RevertEdited, nil, err
+	live, err := replicaStore.FindVersions(key)
+	if replicaStore.UnlockPositions(); err != nil {
+		return "", nil, err
+	}
+	if len(live) == 0 {
+		return RevertPruned, nil, nil // A purge is final.
 	}
 	if r.walk.store != replicaStore {
 		r.walk.source = nil
 	}
-	r.walk.start(replicaStore, []byte(key), live)
-	operation := &Operation{Key: key}
-	var winner walkStep
+	operation := &store.Operation{Key: key, Condition: func(current []store.Entry) bool {
+		return slices.EqualFunc(current, live, func(a, b store.Entry) bool { return a.Version == b.Version })
+	}}
+	var winner, concurrent walkStep
 	var superseded []block.Version
 	hasBlocks := true
-	for i := range live {
+	r.walk.start(replicaStore, key, live)
+	for i, entry := range live {
 		step, err := r.walk.readNext()
-		if err != nil || !r.isSelected(step.Author, step.Time) {
-			return RevertEdited, nil, err
+		if err != nil {
+			return "", nil, err
 		}
 		if i == 0 {
 			winner = step
 		}
-		operation.IfVersions, superseded, hasBlocks = append(operation.IfVersions, step.Version), append(superseded, step.supersedes...), hasBlocks && step.hasBlock
+		if r.isSelected(step.Author, step.Time) {
+			superseded, hasBlocks = append(superseded, step.supersedes...), hasBlocks && step.hasBlock
+		} else if operation.Kept = append(operation.Kept, entry.Version); len(operation.Kept) == 1 {
+			concurrent = step
+		}
+	}
+	if len(operation.Kept) == len(live) {
+		return RevertEdited, nil, nil
 	}
 	r.walk.addPending(superseded)
 	target, err := r.findTarget()
+	if err != nil {
+		return "", nil, err
+	}
+	// The selected write may have been concurrent with a delete of the target, whose tombstone is purged.
+	if tombstone, isPurged := r.purged[string(key)]; isPurged && target.Version < Version(tombstone.String()) {
+		target = walkStep{KeyVersion: KeyVersion{Deleted: true}, hasContent: true}
+	}
+	previous := target
+	if tombstone, isPurged := r.purged[string(key)]; isPurged {
+		// Versions below the tombstone are deleted, so none of their members is restored.
+		r.walk.pending = slices.DeleteFunc(r.walk.pending, func(version block.Version) bool { return version.Compare(tombstone) < 0 })
+	}
+	// A pruned target yields to a concurrent edit, since the alternative is to leave the selected value.
+	if isPruned := !hasBlocks || !target.hasContent; concurrent.hasContent && (isPruned || concurrent.Version > target.Version) {
+		target, operation.Kept = concurrent, operation.Kept[1:]
+	} else if isPruned {
+		return RevertPruned, nil, nil
+	}
+	var isComplete bool
+	if target.Value, isComplete, err = r.mergeSupersededPatches(target, previous); err != nil {
+		return "", nil, err
+	} else if !isComplete && !concurrent.hasContent {
+		return RevertPruned, nil, nil
+	}
 	switch {
-	case err != nil || !hasBlocks || !target.hasContent:
-		return RevertPruned, nil, err
 	case len(live) == 1 && target.Deleted == winner.Deleted && bytes.Equal(target.Value, winner.Value):
 		return RevertUnchanged, nil, nil
 	case target.Deleted:
-		operation.Delete = true
+		operation.Deleted = true
 		return RevertDeleted, operation, nil
 	}
 	operation.Value = bytes.Clone(target.Value)
@@ -275,4 +377,31 @@ func (r *reverter) findTarget() (walkStep, error) {
 		r.walk.addPending(step.supersedes)
 	}
 	return walkStep{KeyVersion: KeyVersion{Deleted: true}, hasContent: true}, nil
+}
+
+// mergeSupersededPatches returns the value of target. If that is a patched document, it adds the other versions that the selected
+// writes superseded, previous and the rest of the walk, since a read would have merged them. isComplete is false if one is pruned.
+func (r *reverter) mergeSupersededPatches(target, previous walkStep) (value []byte, isComplete bool, err error) {
+	var merged document.Document
+	if !bytes.Contains(target.Value, []byte(document.StampsName)) || merged.Parse(target.Value, uint64(target.Time.UnixMilli())) != nil {
+		return target.Value, true, nil //nolint:nilerr // Any other value is restored as it is.
+	}
+	unmerged := merged.EncodeStored()
+	isComplete = true
+	for step := previous; ; {
+		isComplete = isComplete && step.hasContent
+		if _, err := merged.Merge(step.Value, uint64(step.Time.UnixMilli())); err != nil {
+			return target.Value, isComplete, nil //nolint:nilerr // The merge is too large for a write.
+		}
+		if len(r.walk.pending) == 0 {
+			break
+		}
+		if step, err = r.findTarget(); err != nil {
+			return nil, false, err
+		}
+	}
+	if value = merged.EncodeStored(); bytes.Equal(value, unmerged) || len(value) > MaxValueBytes {
+		value = target.Value
+	}
+	return value, isComplete, nil
 }

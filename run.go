@@ -30,6 +30,9 @@ type replicaRun struct {
 	stopOnce  sync.Once
 }
 
+// DefaultTombstoneRetention is the default of Options.TombstoneRetention.
+const DefaultTombstoneRetention = syncer.DefaultTombstoneRetention
+
 // startRun starts a syncer on replicaStore, and makes both the current run.
 func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) error {
 	options, isRelay := &n.options, n.credentials.Role == identity.RoleRelay
@@ -37,16 +40,22 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	if retentionBytes == 0 && !isRelay {
 		retentionBytes = syncer.DefaultRetentionBytes
 	}
+	var tombstoneRetention time.Duration
+	if isRelay {
+		tombstoneRetention = max(0, cmp.Or(options.TombstoneRetention, DefaultTombstoneRetention))
+	}
 	replica, err := syncer.New(time.Now(), syncer.Config{
 		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore,
-		IsRevoked: n.isRevoked, GetHealth: n.getReportedHealth, Release: GetRelease(),
+		IsRevoked: n.isRevoked, GetHealth: n.newHealthReporter(), Release: GetRelease(),
 		FS: fileutil.Disk, Directory: filepath.Join(options.DataDirectory, partialDirectoryName),
-		RunID:          rand.Uint64(), //nolint:gosec // It only has to differ between runs.
-		ExpectsInbound: options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),
+		SegmentDirectory: filepath.Join(options.DataDirectory, segmentDirectoryName),
+		RunID:            rand.Uint64(), //nolint:gosec // It only has to differ between runs.
+		ExpectsInbound:   options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),
 		// The operator has accepted the state at Open, not what a later rebuild leaves.
 		ForceReady: options.ForceReady && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
+		RetentionAge:     max(0, options.RetentionAge),
 		SnapshotMinBytes: max(0, cmp.Or(options.SnapshotMinBytes, snapshot.DefaultMinBytes)),
-		RetentionBytes:   max(0, retentionBytes),
+		RetentionBytes:   max(0, retentionBytes), TombstoneRetention: tombstoneRetention,
 	})
 	if err != nil {
 		return err

@@ -21,17 +21,30 @@ var errScanEvicted = fmt.Errorf("%w: the scan was stalled on an old view while n
 // Scan yields the keys that have a value, in key order, from one consistent view. An error ends it.
 // It ends with ErrBusy if its consumer stalls while newer scans need the memory of that view.
 func (n *Node) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
-	return n.scan(ctx, options, func(live []store.Entry) bool { return !live[0].Deleted })
+	return n.scan(ctx, options, store.WithValue, selectWinners(func(live []store.Entry) bool { return !live[0].Deleted }))
 }
 
 // Conflicts is like Scan for the keys that have more than one live version. Their winner may be a tombstone.
 func (n *Node) Conflicts(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
-	return n.scan(ctx, options, func(live []store.Entry) bool { return len(live) > 1 })
+	return n.scan(ctx, options, store.WithConflict, selectWinners(func(live []store.Entry) bool { return len(live) > 1 }))
 }
 
-func (n *Node) scan(ctx context.Context, options ScanOptions, include func([]store.Entry) bool) iter.Seq2[Record, error] {
+// recordReader returns the record of the scanner's current key, or the zero Record to omit the key.
+type recordReader func(scanner *store.Scanner, key []byte, live []store.Entry) (Record, error)
+
+func selectWinners(include func([]store.Entry) bool) recordReader {
+	return func(scanner *store.Scanner, key []byte, live []store.Entry) (Record, error) {
+		if !include(live) {
+			return Record{}, nil
+		}
+		return makeRecord(key, live, scanner.ReadContent)
+	}
+}
+
+// scan may skip the keys that filter does not select.
+func (n *Node) scan(ctx context.Context, options ScanOptions, filter store.Filter, read recordReader) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		scan := &openScan{node: n, reservedBytes: indexBlockBytes}
+		scan := &openScan{node: n, filter: filter, reservedBytes: indexBlockBytes}
 		// A paused consumer and a busy one both get a time slice.
 		scan.client.BlockedCount.Store(1)
 		scan.client.Revoke = func() { go scan.suspend() }
@@ -40,7 +53,7 @@ func (n *Node) scan(ctx context.Context, options ScanOptions, include func([]sto
 		// The store is not in use while yield runs, so the loop body may call any method, Close included.
 		for count := 0; err == nil && (options.Limit == 0 || count < options.Limit); count++ {
 			var record Record
-			record, err = scan.readRecord(ctx, include)
+			record, err = scan.readRecord(ctx, read)
 			if err == nil && (record.Key == "" || !yield(record, nil)) {
 				return
 			}
@@ -54,6 +67,7 @@ func (n *Node) scan(ctx context.Context, options ScanOptions, include func([]sto
 // openScan keeps a store.Scanner within the read budget. Other goroutines suspend or evict it between two records.
 type openScan struct {
 	node   *Node
+	filter store.Filter
 	client budget.Client
 
 	mutex   sync.Mutex
@@ -88,6 +102,9 @@ func (s *openScan) open(ctx context.Context, options ScanOptions) (err error) {
 			err = s.node.useData(ctx, func() (err error) {
 				s.run = s.node.replicaRun
 				s.scanner, err = s.node.store.NewScanner([]byte(options.Prefix), []byte(options.StartAfter))
+				if err == nil {
+					s.scanner.SetFilter(s.filter)
+				}
 				return err
 			})
 		}
@@ -109,7 +126,7 @@ func (s *openScan) open(ctx context.Context, options ScanOptions) (err error) {
 }
 
 // readRecord returns the zero Record at the end.
-func (s *openScan) readRecord(ctx context.Context, include func([]store.Entry) bool) (record Record, err error) {
+func (s *openScan) readRecord(ctx context.Context, read recordReader) (record Record, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failure != nil {
@@ -128,7 +145,7 @@ func (s *openScan) readRecord(ctx context.Context, include func([]store.Entry) b
 		if wasSuspended {
 			s.scanner.Resume()
 		}
-		record, err = readNextRecord(ctx, s.scanner, include)
+		record, err = readNextRecord(ctx, s.scanner, read)
 		if valueBytes := int64(len(record.Value)); err == nil && (s.largestValueBytes == 0 || valueBytes > s.largestValueBytes) {
 			s.largestValueBytes = max(valueBytes, 1)
 			s.reservedBytes = int64(s.scanner.CountOpenBlocks()) * (indexBlockBytes + valueBytes)
@@ -144,14 +161,14 @@ func (s *openScan) readRecord(ctx context.Context, include func([]store.Entry) b
 }
 
 // readNextRecord returns the zero Record at the end.
-func readNextRecord(ctx context.Context, scanner *store.Scanner, include func([]store.Entry) bool) (Record, error) {
+func readNextRecord(ctx context.Context, scanner *store.Scanner, read recordReader) (Record, error) {
 	for ctx.Err() == nil {
 		key, live, err := scanner.Next()
 		if key == nil || err != nil {
 			return Record{}, err
 		}
-		if include(live) {
-			return makeRecord(key, live, scanner.ReadContent)
+		if record, err := read(scanner, key, live); record.Key != "" || err != nil {
+			return record, err
 		}
 	}
 	return Record{}, ctx.Err()

@@ -41,6 +41,9 @@ func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 func yieldWrites(source *pack.Pack, yield func(Record, error) bool) bool {
 	for i, hash := range source.Hashes() {
 		for index, operation := range source.Blocks[i].Operations {
+			if operation.Purged {
+				continue
+			}
 			version := Version(source.Blocks[i].GetVersion(index, &hash).String())
 			value := copyValue(store.Entry{Deleted: operation.Deleted}, store.Content{Value: operation.Value})
 			if !yield(Record{Key: string(operation.Key), Value: value, Version: version, Deleted: operation.Deleted}, nil) {

@@ -40,8 +40,9 @@ func (n *Node) Status() Status {
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
 		WaitingForRelays: sync.IsWaitingForRelays,
 		DamagedBlocks:    run.store.CountDamaged(), PrunedBlocks: view.CountUnstored(),
-		HistoryIncomplete: len(view.Holes) > 0, ForkedWriters: len(view.Forks),
-		SnapshotBytes: sync.SnapshotBytes, SnapshotInstalling: sync.IsInstallingSnapshot,
+		HistoryIncomplete: view.CountUnstored() > 0, ForkedWriters: len(view.Forks),
+		Inexact: view.IsInexact(), UnmergeablePeers: sync.UnmergeablePeers,
+		SnapshotBytes: sync.SnapshotBytes, SnapshotSuspended: sync.IsSnapshotSuspended, SnapshotInstalling: sync.IsInstallingSnapshot,
 		Counters: counters,
 		Peers:    n.describePeers(sync.Peers, view.End), Missing: []MissingBlock{},
 	}
@@ -63,6 +64,9 @@ func (n *Node) Status() Status {
 	if status.DiskAvailableBytes == store.UnlimitedBytes {
 		status.DiskAvailableBytes = -1
 	}
+	forecast := run.replica.GetDiskForecast()
+	status.DiskDaysLeft, status.DiskFilling = forecast.DaysLeft, forecast.IsFilling
+	status.ErasureOverdue = run.replica.IsErasureOverdue(time.Now())
 	loss := run.store.GetLoss()
 	status.AbandonedBlocks, status.LostBlocks, status.ReissuedBlocks = sync.AbandonedBlocks, loss.LostCount, loss.ReissuedCount
 	status.IndexDamaged = run.store.HasDamagedIndex()
@@ -83,6 +87,7 @@ func (n *Node) Status() Status {
 		})
 	}
 	status.Health = DeriveHealth(status, time.Now())
+	n.estimateCatchUp(&status, sync.SnapshotFraction)
 	return status
 }
 
@@ -93,6 +98,7 @@ func (run *replicaRun) getCounters() Counters {
 	total.BlocksDuplicate += own.BlocksDuplicate
 	total.BlocksMerged += run.store.MergedCount()
 	total.WalksStarted += own.WalksStarted
+	total.SourceChanges += own.SourceChanges
 	total.SnapshotsInstalled += own.SnapshotsInstalled
 	total.BlocksSkipped += own.BlocksSkipped
 	total.StagedBlocksSkipped += own.StagedBlocksSkipped
@@ -148,7 +154,7 @@ func classifyRefusal(err error) Refusal {
 		return RefusalProtocol
 	case errors.Is(err, transport.ErrNotDagkv):
 		return RefusalNotDagkv
-	case errors.Is(err, transport.ErrProxyRefused):
+	case errors.Is(err, transport.ErrProxyRefused), errors.Is(err, transport.ErrInvalidRoute):
 		return RefusalProxy
 	case errors.Is(err, syncer.ErrOtherDataset):
 		return RefusalDataset

@@ -26,6 +26,9 @@ type Options struct {
 	// ProxyURL is the HTTP CONNECT proxy of outbound connections, as http://[USER:PASSWORD@]HOST[:PORT] or with https. Empty
 	// uses HTTPS_PROXY. The hosts in NO_PROXY, loopback addresses, and private IP addresses that are not in Peers bypass it.
 	ProxyURL string
+	// TrustedRoots has PEM certificates that verify an https:// proxy and the reverse proxy of a wss:// peer,
+	// besides the system's roots. They have no effect on which peers the node trusts.
+	TrustedRoots []byte
 	// Dial, if set, opens every outbound connection, to a peer or to the proxy. network is "tcp", and
 	// address is an unresolved host:port. Only a result that implements syscall.Conn is switched to BBR.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -41,6 +44,12 @@ type Options struct {
 	// RetentionBytes is how much history the node keeps on disk. A tablet keeps up to twice that while no relay has it.
 	// A negative value keeps everything. Zero means 512 MiB on a tablet, and everything on a relay.
 	RetentionBytes int64
+	// RetentionAge, if positive, is how long the node keeps history. A value then leaves all its files within that time,
+	// a quarter more and ten minutes after the node has merged its overwrite or deletion. RetentionBytes also applies.
+	RetentionAge time.Duration
+	// TombstoneRetention is how long a relay keeps a tombstone before it purges it on every node. An edit that the deleter had not seen,
+	// and that arrives later, then becomes the value. Zero means 7 days, and a negative value keeps tombstones. A tablet ignores it.
+	TombstoneRetention time.Duration
 	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot instead of blocks. Zero
 	// means 16 MiB. With a negative value the node exchanges a snapshot only where no peer has the blocks.
 	SnapshotMinBytes int64
@@ -100,13 +109,20 @@ type KeyVersion struct {
 	Deleted bool
 	Author  string
 	Time    time.Time
+	// Truncated is set only by History. It says that this replica lacks a version that this one superseded, or cannot tell which it did.
+	Truncated bool
 }
 
-// Operation writes or deletes one key.
+// Operation writes, deletes or patches one key.
 type Operation struct {
 	Key    string
 	Value  []byte
 	Delete bool
+	// Patch, unless nil, is a JSON object whose members replace the top-level members of the key's Document, which it creates if needed.
+	// null removes a member. GetDocument merges concurrent patches: each member takes the highest rank, and then the latest time.
+	Patch []byte
+	// Ranks has the ranks of members of Patch; the default is 0. A lower rank than the member's current one fails with ErrConditionFailed.
+	Ranks map[string]uint32
 	// IfVersion requires this winning version on the local replica. Like IfVersions,
 	// it is no condition when empty: a key that was never written needs IfAbsent.
 	IfVersion Version
@@ -203,6 +219,10 @@ type Status struct {
 	HistoryIncomplete bool `json:"history_incomplete"`
 	// ForkedWriters counts the times that a running node of the fleet was found to be cloned, or reverted with its memory.
 	ForkedWriters int `json:"forked_writers"`
+	// Inexact says that superseded versions may show as conflicts, after a fork or Node.FinishUpgrade. It ends at a peer that is exact.
+	Inexact bool `json:"inexact"`
+	// UnmergeablePeers are the peers that HealthUpgradeNeedsRelay names.
+	UnmergeablePeers []string `json:"unmergeable_peers,omitempty"`
 	// BehindHorizon is always false.
 	//
 	// Deprecated: A node catches up from any peer, whatever that has pruned.
@@ -217,6 +237,8 @@ type Status struct {
 	Revoked bool `json:"revoked"`
 	// SnapshotBytes is how much of a snapshot is on stable storage, or 0 if none is being downloaded.
 	SnapshotBytes int64 `json:"snapshot_bytes"`
+	// SnapshotSuspended says that no peer is continuing that download. A node that is current without it removes it after an hour.
+	SnapshotSuspended bool `json:"snapshot_suspended"`
 	// SnapshotInstalling says that the download is complete and is being joined with the local state.
 	SnapshotInstalling bool `json:"snapshot_installing"`
 	// UnreplicatedBlocks counts local writes that no peer is known to hold.
@@ -232,12 +254,22 @@ type Status struct {
 	// LagSeconds is the age of the oldest announcement of a peer that the node has not merged.
 	LagBytes   int64   `json:"lag_bytes"`
 	LagSeconds float64 `json:"lag_seconds"`
+	// Progress is the part of the present catch-up that is done, from 0 to 1. It covers the download, a snapshot and the upload.
+	Progress float64 `json:"progress"`
+	// SecondsLeft estimates the time until all three have ended. It is -1 while one of them has not progressed for long enough.
+	SecondsLeft float64 `json:"seconds_left"`
 	// IndexDamaged holds from a failed checksum of the index until the end of its rebuild.
 	IndexDamaged bool `json:"index_damaged,omitempty"`
 	// DiskAvailableBytes is the free space of the data directory's file system, or -1 if that reports none.
 	DiskAvailableBytes int64 `json:"disk_available_bytes"`
 	// DiskFull says that the node fetches no blocks, since its disk is nearly full and it can prune nothing more.
 	DiskFull bool `json:"disk_full"`
+	// DiskDaysLeft extrapolates a relay's growth of the last day to a full disk. It is -1 without an estimate.
+	// DiskFilling says that under 14 days are left.
+	DiskDaysLeft float64 `json:"disk_days_left"`
+	DiskFilling  bool    `json:"disk_filling"`
+	// ErasureOverdue says that the node still stores values that Options.RetentionAge should have removed.
+	ErasureOverdue bool `json:"erasure_overdue"`
 	// StorageError is the disk failure that currently blocks writes, if any.
 	StorageError string       `json:"storage_error,omitempty"`
 	Counters     Counters     `json:"counters"`
@@ -261,6 +293,8 @@ type Counters struct {
 	IndexRebuilds uint64 `json:"index_rebuilds"`
 	// StagedBlocksSkipped counts those of BlocksSkipped that had been received and were staged.
 	StagedBlocksSkipped uint64 `json:"staged_blocks_skipped"`
+	// SourceChanges counts how often the node has taken another connection as its source.
+	SourceChanges uint64 `json:"source_changes"`
 	// BytesReceived and BytesSent count peer traffic, TLS overhead included.
 	BytesReceived uint64 `json:"bytes_received"`
 	BytesSent     uint64 `json:"bytes_sent"`
@@ -304,7 +338,7 @@ const (
 	RefusalDataset         Refusal = "dataset"
 	// RefusalNotDagkv means that another program answers at the address, such as a captive portal.
 	RefusalNotDagkv Refusal = "not_dagkv"
-	// RefusalProxy means that the HTTPS proxy does not allow the connection.
+	// RefusalProxy means that a proxy or a reverse proxy does not allow the connection, or that the proxy is misconfigured.
 	RefusalProxy Refusal = "proxy"
 )
 
@@ -324,4 +358,6 @@ type Faults struct {
 	Stall bool
 	// ServeState lets peers take the node's state, which has the effects of those blocks, as if they were lost. It excludes Stall.
 	ServeState bool
+	// StallFsync makes every fsync in the data directory hang, as on a stalled disk.
+	StallFsync bool
 }

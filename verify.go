@@ -9,7 +9,7 @@ import (
 type VerifyReport struct {
 	// OK says that no problem was found.
 	OK bool `json:"ok"`
-	// CheckedBlocks counts the merged blocks that were read. It excludes damaged and pruned ones.
+	// CheckedBlocks counts the merged blocks that were read, including those that filled a hole. It excludes damaged and pruned ones.
 	CheckedBlocks uint64 `json:"checked_blocks"`
 	// CheckedKeys counts the keys of the state, deleted ones included.
 	CheckedKeys uint64 `json:"checked_keys"`

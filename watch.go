@@ -10,6 +10,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -33,7 +34,7 @@ func (c watchCursor) String() string {
 
 // Watch yields the current winner of each key whose winner changes after Watch returns,
 // or after options.Cursor. It never yields an older version of a key after a
-// newer one, and quick changes to one key may coalesce. A slow consumer delays
+// newer one, except after a purge of the newer one, and quick changes to one key may coalesce. A slow consumer delays
 // nothing else. The sequence ends with an error when ctx ends or the node closes.
 func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event, error], error) {
 	var start watchCursor
@@ -154,12 +155,12 @@ func (w *watcher) readEvent(end uint64) (Event, error) {
 	}
 	for end = min(end, source.Range().End); w.cursor.position < end; w.cursor.position, w.cursor.operation = w.cursor.position+1, 0 {
 		for operations := source.Blocks[w.cursor.position-source.First].Operations; w.cursor.operation < len(operations); {
-			key := operations[w.cursor.operation].Key
+			index := w.cursor.operation
 			w.cursor.operation++
-			if !bytes.HasPrefix(key, w.prefix) {
+			if !bytes.HasPrefix(operations[index].Key, w.prefix) {
 				continue
 			}
-			if record, err := w.readWinner(source, key); record.Key != "" || err != nil {
+			if record, err := w.readWinner(source, index); record.Key != "" || err != nil {
 				return Event{record, w.cursor.String()}, err
 			}
 		}
@@ -187,11 +188,13 @@ func (w *watcher) loadPack() (*store.LogPack, error) {
 	return source, nil
 }
 
-// readWinner returns the zero Record unless the block at the cursor is to be reported for key.
-func (w *watcher) readWinner(source *store.LogPack, key []byte) (record Record, err error) {
+// readWinner returns the zero Record unless the block at the cursor is to be reported for the key of its operation index.
+func (w *watcher) readWinner(source *store.LogPack, index int) (record Record, err error) {
+	content, hash := &source.Blocks[w.cursor.position-source.First], &source.Hashes()[w.cursor.position-source.First]
+	operation, key := &content.Operations[index], content.Operations[index].Key
 	err = w.node.readVersions(key, func(live []store.Entry) (err error) {
 		record = Record{}
-		if !w.isReported(live) {
+		if !w.isReported(operation, live) {
 			return nil
 		}
 		record, err = makeRecord(key, live, func(entry store.Entry) (store.Content, error) {
@@ -203,15 +206,24 @@ func (w *watcher) readWinner(source *store.LogPack, key []byte) (record Record, 
 		})
 		return err
 	})
-	if errors.Is(err, ErrNotFound) {
-		return Record{}, nil
+	if !errors.Is(err, ErrNotFound) {
+		return record, err
 	}
-	return record, err
+	// The key was purged before the cursor reached its tombstone.
+	if operation.Deleted && !operation.Purged {
+		return Record{Key: string(key), Version: Version(content.GetVersion(index, hash).String()), Deleted: true}, nil
+	}
+	return Record{}, nil
 }
 
 // isReported relies on a version being greater than all that it supersedes, so that a winner changes only
 // to a version that is merged at that moment. One that is later in the log is reported when the cursor reaches it.
-func (w *watcher) isReported(live []store.Entry) bool {
+// The exception is a purge, which uncovers an edit that had lost to its tombstones.
+func (w *watcher) isReported(operation *block.Operation, live []store.Entry) bool {
+	if operation.Purged {
+		isUncovered := live[0].Version.Compare(operation.Supersedes[len(operation.Supersedes)-1]) < 0
+		return live[0].Position < w.cursor.position && (isUncovered || w.options.Conflicts)
+	}
 	isAtCursor := func(entry store.Entry) bool { return entry.Position == w.cursor.position }
 	return isAtCursor(live[0]) || w.options.Conflicts && live[0].Position < w.cursor.position && slices.ContainsFunc(live, isAtCursor)
 }

@@ -38,8 +38,10 @@ func (n *Node) checkWatermark(replicaStore *store.Store) (isStale bool, err erro
 	}
 	matchesFormat1 := string(recorded) == fmt.Sprintf("%s %s", fileIdentity, n.credentials.Name)
 	isCurrent := verdict == watermark.Current || verdict == watermark.Absent && matchesFormat1
-	if isStale = !isCurrent && max(end, highestEnd) > 0; isStale {
-		if err := errors.Join(replicaStore.PutSettings(syncer.RecoveringSetting()), replicaStore.Sync()); err != nil {
+	// The syncer makes a salvaged store recovering too, but keeps its record of the fleet.
+	isSalvaged := verdict == watermark.Truncated && replicaStore.IsRebuilt()
+	if isStale = !isCurrent && !isSalvaged && max(end, highestEnd) > 0; isStale {
+		if err := syncer.MarkRestored(replicaStore); err != nil {
 			return false, err
 		}
 	}

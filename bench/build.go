@@ -115,6 +115,11 @@ func (d *dataset) seed(ctx context.Context, spec history.Spec) (summary history.
 	if err != nil {
 		return summary, err
 	}
+	return d.seedDirectory(ctx, dataDirectory, spec)
+}
+
+// seedDirectory writes the history into a result of initialize, in the data format of the build's checkout.
+func (d *dataset) seedDirectory(ctx context.Context, dataDirectory string, spec history.Spec) (summary history.Summary, err error) {
 	arguments := []string{
 		"run", ".", "seed", "--data", dataDirectory,
 		"--shape", string(spec.Shape), "--writes", fmt.Sprint(spec.WriteCount), "--keys", fmt.Sprint(spec.KeyCount), "--seed", fmt.Sprint(spec.Seed),

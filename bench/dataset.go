@@ -132,7 +132,10 @@ func loadCached[Summary any](env *environment, name string, spec history.Spec, f
 }
 
 // syncDirectory flushes every file, so that no writeback competes with a measurement.
-func syncDirectory(directory string) error {
+func syncDirectory(directory string) error { return visitFiles(directory, (*os.File).Sync) }
+
+// visitFiles opens directory, and each file and directory below it.
+func visitFiles(directory string, visit func(*os.File) error) error {
 	return filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil {
 			return err
@@ -142,7 +145,7 @@ func syncDirectory(directory string) error {
 			return err
 		}
 		defer file.Close()
-		return file.Sync()
+		return visit(file)
 	})
 }
 

@@ -23,6 +23,7 @@ func main() {
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "bench", Short: "Benchmarks of dagkv", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(newResumeCommand(), newCompareCommand(), newLocalCommand(), newLocalWorkerCommand(), newFanoutCommand(), newLinksCommand(), newSeedCommand(), newPlotCommand(), newSnapshotCommand(), newDeltasCommand())
+	root.AddCommand(newResumeCommand(), newCompareCommand(), newLocalCommand(), newLocalWorkerCommand(), newFanoutCommand(), newLinksCommand(), newSeedCommand(), newPlotCommand(), newSnapshotCommand(), newOrdersCommand(),
+		newAgingCommand())
 	return root
 }

@@ -15,10 +15,12 @@ import (
 // TestCommands runs each benchmark on a small history. A command fails if a final state is wrong.
 func TestCommands(t *testing.T) {
 	runCommands(t, map[string]string{
-		"compare --link loopback --writes 3000 --repeats 1":    "| nats fastest | ",
-		"resume --link wan-cuts --shape fleet --writes 100000": "identical: 50000 keys",
-		"fanout --writes 3000 --tablets 3":                     "identical on 5 tablets",
-		"local --writes 3000 --duration 100ms":                 "durable Put, concurrency 64",
+		"compare --link loopback --writes 3000 --repeats 1":                                                               "| nats fastest | ",
+		"resume --link wan-cuts --shape fleet --writes 100000":                                                            "identical: 50000 keys",
+		"fanout --writes 3000 --tablets 3":                                                                                "identical on 5 tablets",
+		"orders --writes 3000 --keys 1000 --away 4s,empty --tablets 2 --mbit 100 --cut-every 2s --change-relay --live 1s": "live, per write",
+		"local --writes 3000 --duration 100ms":                                                                            "durable Put, concurrency 64",
+		"aging --days 21 --day 200ms --keys 1000 --daily 100 --settle 1s":                                                 "as expected on 3 nodes and 2 new tablets",
 	})
 }
 

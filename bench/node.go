@@ -59,8 +59,8 @@ func (d *dataset) startRelay(ctx context.Context, name string, cpus []int) (*rel
 	return d.startRelayIn(ctx, directory, cpus)
 }
 
-func (d *dataset) startRelayIn(ctx context.Context, directory string, cpus []int) (*relay, error) {
-	config := nodeprocess.Config{DataDirectory: directory, ExtraArguments: []string{"--force-ready"}, Limits: nodeprocess.Limits{CPUs: cpus}}
+func (d *dataset) startRelayIn(ctx context.Context, directory string, cpus []int, peers ...string) (*relay, error) {
+	config := nodeprocess.Config{DataDirectory: directory, Peers: peers, ExtraArguments: []string{"--force-ready"}, Limits: nodeprocess.Limits{CPUs: cpus}}
 	if !d.build.env.allowSnapshots {
 		// A snapshot skips the overwritten blocks, so it would hide the speed of block transfer. See journal/baseline.md.
 		config.ExtraArguments = append(config.ExtraArguments, "--snapshot-min-bytes=-1")
@@ -116,6 +116,16 @@ func (n *node) stop() error {
 	return errors.Join(n.Stop(), os.RemoveAll(n.Config.DataDirectory))
 }
 
+func (n *node) digestRecords(ctx context.Context) (state workload.StateDigest, err error) {
+	for record, err := range n.client.Scan(ctx, dagkv.ScanOptions{Prefix: workload.KeyPrefix}) {
+		if err != nil {
+			return state, errors.Join(err, n.CheckRunning())
+		}
+		state.AddHash(workload.HashRecord(record.Key, record.Value))
+	}
+	return state, nil
+}
+
 // verifyReplica checks the heads against headsDigest, that no block arrived
 // twice, and every record and the conflict count against the generator's.
 func (n *node) verifyReplica(ctx context.Context, headsDigest string) error {
@@ -123,16 +133,12 @@ func (n *node) verifyReplica(ctx context.Context, headsDigest string) error {
 	if err != nil {
 		return err
 	}
-	var state workload.StateDigest
-	var conflictCount int
-	selection := dagkv.ScanOptions{Prefix: workload.KeyPrefix}
-	for record, err := range n.client.Scan(ctx, selection) {
-		if err != nil {
-			return errors.Join(err, n.CheckRunning())
-		}
-		state.AddHash(workload.HashRecord(record.Key, record.Value))
+	state, err := n.digestRecords(ctx)
+	if err != nil {
+		return err
 	}
-	for _, err := range n.client.Conflicts(ctx, selection) {
+	var conflictCount int
+	for _, err := range n.client.Conflicts(ctx, dagkv.ScanOptions{Prefix: workload.KeyPrefix}) {
 		if err != nil {
 			return errors.Join(err, n.CheckRunning())
 		}

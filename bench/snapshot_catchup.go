@@ -143,7 +143,7 @@ func (h *longHistory) measureAbsences(ctx context.Context, source *relay, megabi
 	for index := range absences {
 		group.Go(func() (err error) {
 			results[index], err = measureNewTablet(ctx, source, l, func(peer string) (*node, error) {
-				return h.newAbsentTablet(ctx, &absences[index], absences[index].getTabletName(), cpuPairs[index%len(cpuPairs)], peer)
+				return h.newAbsentTablet(ctx, &absences[index], getTabletName(absences[index].MissedCount), cpuPairs[index%len(cpuPairs)], peer)
 			})
 			return err
 		})

@@ -33,7 +33,7 @@ type absence struct {
 	RelayLogBytes, RelayIndexBytes int64
 }
 
-func (a *absence) getTabletName() string { return fmt.Sprint("missed-", a.MissedCount) }
+func getTabletName(missedCount int) string { return fmt.Sprint("missed-", missedCount) }
 
 // longHistory is a fleet history that creates its keys and then overwrites them.
 type longHistory struct {
@@ -87,7 +87,7 @@ func (h *longHistory) seedWithTablets(ctx context.Context) (err error) {
 			if stage.RelayIndexBytes = measureDirectory(dataDirectory) - stage.RelayLogBytes; stage.MissedCount == 0 {
 				return nil
 			}
-			return h.saveTablet(ctx, stage.getTabletName())
+			return h.saveTablet(ctx, getTabletName(stage.MissedCount))
 		}
 	}
 	var group errgroup.Group
@@ -156,7 +156,7 @@ func (h *longHistory) newAbsentTablet(ctx context.Context, away *absence, name s
 		return tablet, err
 	}
 	tablet.Config.ExtraArguments = []string{"--force-ready"}
-	return tablet, nodeprocess.CloneDirectory(filepath.Join(h.directory, away.getTabletName()), tablet.Config.DataDirectory, true)
+	return tablet, nodeprocess.CloneDirectory(filepath.Join(h.directory, getTabletName(away.MissedCount)), tablet.Config.DataDirectory, true)
 }
 
 func (h *longHistory) measureFloors() {

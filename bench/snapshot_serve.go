@@ -59,12 +59,12 @@ func (h *longHistory) staggerAbsences(maxMissedCount, count int) ([]absence, err
 
 // advanceTablet adds the tablet of next to the cache, by merging the relay's blocks into a copy of that of previous.
 func (h *longHistory) advanceTablet(previous, next *absence) (err error) {
-	cached, directory := filepath.Join(h.directory, next.getTabletName()), filepath.Join(h.build.env.workDirectory, "advanced")
+	cached, directory := filepath.Join(h.directory, getTabletName(next.MissedCount)), filepath.Join(h.build.env.workDirectory, "advanced")
 	if _, err := os.Stat(cached); err == nil {
 		return nil
 	}
 	relayDirectory, err := h.copyData("history")
-	if err = errors.Join(err, nodeprocess.CloneDirectory(filepath.Join(h.directory, previous.getTabletName()), directory, true)); err != nil {
+	if err = errors.Join(err, nodeprocess.CloneDirectory(filepath.Join(h.directory, getTabletName(previous.MissedCount)), directory, true)); err != nil {
 		return err
 	}
 	source, err := store.Open(store.Options{Directory: relayDirectory, Manual: true})

@@ -25,6 +25,9 @@ func (c *Client) Changes(ctx context.Context, selection dagkv.ChangeOptions, opt
 	return func(yield func(dagkv.Change, error) bool) {
 		request := buildScanCall("/v1/changes", dagkv.ScanOptions{Prefix: selection.Prefix, Limit: selection.Limit}, options)
 		request.query.Set("follow", strconv.FormatBool(selection.Follow))
+		if selection.Gaps {
+			request.query.Set("gaps", "true")
+		}
 		if selection.WaitTimeout != 0 {
 			WithTimeout(selection.WaitTimeout)(request.query)
 		}

@@ -75,9 +75,9 @@ func (c *Client) Apply(ctx context.Context, operations []dagkv.Operation, option
 	return response.ToResult(), err
 }
 
-// buildWriteCall sends one unconditional operation without JSON, which saves escaping its value.
+// buildWriteCall sends one unconditional put or delete without JSON, which saves escaping its value.
 func buildWriteCall(operations []dagkv.Operation) (call, error) {
-	if len(operations) != 1 || protocol.IsConditional(operations[0]) {
+	if len(operations) != 1 || protocol.IsConditional(operations[0]) || operations[0].Patch != nil {
 		body, err := protocol.EncodeBatch(operations)
 		return call{method: http.MethodPost, path: "/v1/batch", body: bytes.NewReader(body)}, err
 	}

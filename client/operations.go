@@ -17,9 +17,16 @@ func (c *Client) Status(ctx context.Context) (dagkv.Status, error) {
 	return status, err
 }
 
+// WaitUntilCurrent returns the node's status once it is current, and a peer has its earlier writes. WithTimeout limits the wait.
+func (c *Client) WaitUntilCurrent(ctx context.Context, options ...Option) (dagkv.Status, error) {
+	var status dagkv.Status
+	err := c.exchangeJSON(ctx, call{path: "/v1/until-current", options: options}, &status)
+	return status, err
+}
+
 // SetFaults replaces the injected faults of a node that runs with --fault-injection.
 func (c *Client) SetFaults(ctx context.Context, faults dagkv.Faults) error {
-	request := protocol.FaultsRequest{Withhold: faults.Withhold, Mode: protocol.FaultModeError}
+	request := protocol.FaultsRequest{Withhold: faults.Withhold, Mode: protocol.FaultModeError, StallFsync: faults.StallFsync}
 	if faults.ServeState {
 		request.Mode = protocol.FaultModeLost
 	} else if faults.Stall {

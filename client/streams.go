@@ -70,27 +70,32 @@ func newLineScanner(body io.Reader) *bufio.Scanner {
 }
 
 func (c *Client) readRecords(ctx context.Context, request call) iter.Seq2[dagkv.Record, error] {
-	return func(yield func(dagkv.Record, error) bool) {
+	return scanLines(ctx, c, request, func() func([]byte) (dagkv.Record, error) { return new(protocol.LineDecoder).DecodeRecord })
+}
+
+// scanLines calls newDecoder once per iteration, so that concurrent iterations share no buffer.
+func scanLines[Line any](ctx context.Context, c *Client, request call, newDecoder func() func([]byte) (Line, error)) iter.Seq2[Line, error] {
+	return func(yield func(Line, error) bool) {
+		var zero Line
 		body, err := c.open(ctx, request)
 		if err != nil {
-			yield(dagkv.Record{}, err)
+			yield(zero, err)
 			return
 		}
 		defer body.Close()
-		var decoder protocol.LineDecoder
-		scanner := newLineScanner(body)
+		decodeLine, scanner := newDecoder(), newLineScanner(body)
 		for scanner.Scan() {
-			var record dagkv.Record
-			if record, err = decoder.DecodeRecord(scanner.Bytes()); err != nil {
+			var line Line
+			if line, err = decodeLine(scanner.Bytes()); err != nil {
 				break
 			}
-			if !yield(record, nil) {
+			if !yield(line, nil) {
 				return
 			}
 		}
 		// A failed read is the cause of a truncated last line.
 		if err = cmp.Or(scanner.Err(), err); err != nil {
-			yield(dagkv.Record{}, fmt.Errorf("the scan is incomplete: %w", err))
+			yield(zero, fmt.Errorf("the scan is incomplete: %w", err))
 		}
 	}
 }

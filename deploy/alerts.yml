@@ -108,7 +108,7 @@ groups:
           summary: "Relays that are offline: {{ $value }}. dagkv fleet status names them."
 
       - alert: DagkvFleetNeedsAttention
-        expr: quantile by (job, condition) (0.5, dagkv_fleet_devices{condition=~"fault|long_silent|far_behind"}) > 0
+        expr: quantile by (job, condition) (0.5, dagkv_fleet_devices{condition=~"fault|blocked|needs_upgrade|long_silent|far_behind"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -130,3 +130,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Only {{ $value }} devices are up to date, under half as many as a few minutes ago."
+
+      - alert: DagkvDiskFilling
+        expr: dagkv_disk_days_left >= 0 < 14
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full in {{ $value | humanize }} days. Grow it, or set a retention."
+
+      - alert: DagkvErasureOverdue
+        expr: dagkv_erasure_overdue == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} stores values that are older than its --retention-age. dagkv status says what to do."

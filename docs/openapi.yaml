@@ -64,6 +64,55 @@ paths:
       parameters: *keyWriteParameters
       responses: *writeResponses
 
+  /v1/documents/{key}:
+    parameters:
+      - $ref: "#/components/parameters/Key"
+    get:
+      operationId: getDocument
+      summary: Read a JSON object with its concurrent patches merged
+      parameters:
+        - {name: versions, in: query, description: Also send the header Dagkv-Versions., schema: {type: boolean}}
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      responses:
+        "200":
+          description: The merged object, without its stamps.
+          headers:
+            ETag: {required: true, description: It changes with any live version., schema: {type: string}}
+            Dagkv-Conflicts: {required: true, description: The number of live versions that are not part of the object., schema: {type: integer}}
+            Dagkv-Versions: {description: "All live versions, the winner first, separated by commas.", schema: {type: string}}
+          content:
+            application/json: {schema: {type: object}}
+        "304": {description: The ETag matches If-None-Match.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/ConditionFailed"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+        default: {$ref: "#/components/responses/Failure"}
+    patch:
+      operationId: patchDocument
+      summary: Replace top-level members of a JSON object. null removes a member.
+      parameters:
+        - name: rank
+          in: query
+          description: The rank of a patched member, as MEMBER:RANK. The default is 0. A lower rank than the member's gets 412.
+          schema: {type: array, items: {type: string}}
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/IfNoneMatch"
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: object}}
+      responses: *writeResponses
+
   /v1/versions/{key}:
     parameters:
       - $ref: "#/components/parameters/Key"
@@ -109,6 +158,23 @@ paths:
         "504": {$ref: "#/components/responses/Timeout"}
         default: {$ref: "#/components/responses/Failure"}
 
+  /v1/documents:
+    get:
+      operationId: scanDocuments
+      summary: Stream the merged JSON objects in key order, from one consistent view. Other values are omitted.
+      parameters: *scanParameters
+      responses:
+        "200":
+          description: One document per line. A failure in mid-stream sends an error line and aborts the response.
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Document"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "413": {$ref: "#/components/responses/TooLarge"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+        default: {$ref: "#/components/responses/Failure"}
+
   /v1/conflicts:
     get:
       operationId: scanConflicts
@@ -130,6 +196,16 @@ paths:
           content: {application/json: {schema: {type: object, required: [dropped_blocks], properties: {dropped_blocks: {type: integer}}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
 
+  /v1/finish-upgrade:
+    post:
+      operationId: finishUpgrade
+      summary: End the health code upgrade_needs_relay, and a relay's wait for devices that have not upgraded
+      responses:
+        "200":
+          description: The peers whose state the node will merge. Superseded versions may remain as conflicts.
+          content: {application/json: {schema: {type: object, required: [peers], properties: {peers: {type: array, items: {type: string}}}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+
   /v1/acknowledge-loss:
     post:
       operationId: acknowledgeLoss
@@ -137,6 +213,15 @@ paths:
       responses:
         "200": {description: The node reports no lost writes., content: {application/json: {schema: {type: object}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
+
+  /v1/force-ready:
+    post:
+      operationId: forceReady
+      summary: End the wait of a joining or recovering node. Reads may then return older values than before.
+      responses:
+        "200": {description: The node serves data., content: {application/json: {schema: {type: object}}}}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
 
   /v1/changes:
     get:
@@ -147,6 +232,7 @@ paths:
         - &changePrefix {name: prefix, in: query, description: Select the operations on the keys that start with this., schema: {type: string}}
         - &changeLimit {name: limit, in: query, description: The maximum block count. 0 is unlimited., schema: {type: integer, minimum: 0}}
         - &changeFollow {name: follow, in: query, description: "Stay open, and repeat the cursor line.", schema: {type: boolean}}
+        - &changeGaps {name: gaps, in: query, description: "Where blocks are missing, send the live versions that they left instead of 410.", schema: {type: boolean}}
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
       responses: &changeResponses
@@ -167,6 +253,7 @@ paths:
         - *changePrefix
         - *changeLimit
         - *changeFollow
+        - *changeGaps
         - $ref: "#/components/parameters/After"
         - $ref: "#/components/parameters/Timeout"
       requestBody: {required: true, content: {text/plain: {schema: {type: string}}}}
@@ -295,6 +382,22 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Status"}}
         "401": {$ref: "#/components/responses/Unauthorized"}
 
+  /v1/until-current:
+    get:
+      operationId: waitUntilCurrent
+      summary: Wait until the node is current, and a peer has its earlier writes
+      parameters:
+        - {name: timeout, in: query, description: "A limit on the wait, such as 30s. The default is none.", schema: {type: string}}
+      responses:
+        "200":
+          description: The status at that time.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        "504": {$ref: "#/components/responses/Timeout"}
+
   /v1/status/conflicts:
     get:
       operationId: getConflictSummary
@@ -314,7 +417,8 @@ paths:
       summary: A verdict on the fleet, the devices that need attention first, and the chart of the status page
       security: *viewSecurity
       parameters:
-        - {name: name, in: query, description: "Select the devices whose name contains this, in any case.", schema: {type: string}}
+        - {name: name, in: query, description: "Select the devices whose name contains this, in any case. An exact match is first.", schema: {type: string}}
+        - {name: condition, in: query, description: Select the devices with this condition., schema: {type: string}}
         - {name: limit, in: query, description: Maximum number of devices. 0 is unlimited., schema: {type: integer, minimum: 0, default: 100}}
         - {name: window, in: query, description: "The period of the history, which is kept for 24h.", schema: {type: string, default: 1h}}
       responses:
@@ -501,7 +605,7 @@ paths:
   /debug/faults:
     put:
       operationId: setFaults
-      summary: Make reads of blocks for peers fail or hang; requires --fault-injection
+      summary: Make reads of blocks for peers fail or hang, or make fsync hang; requires --fault-injection
       requestBody:
         required: true
         content: &faultsContent
@@ -512,6 +616,7 @@ paths:
               properties:
                 withhold: {type: array, items: {type: string}}
                 mode: {type: string, enum: [error, stall, lost], default: error}
+                stall_fsync: {type: boolean, default: false}
       responses:
         "200": {description: The faults now in effect., content: *faultsContent}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -617,15 +722,25 @@ components:
         deleted: {type: boolean}
         version: {type: string}
         conflicts: {type: integer, description: "The number of other live versions, when there are any."}
+    Document:
+      type: object
+      required: [key, value, versions]
+      properties:
+        key: {type: string}
+        value: {type: object, description: "The merged object, without its stamps."}
+        versions: {type: array, items: {type: string}, description: "All live versions, the winner first."}
+        conflicts: {type: integer, description: "The number of live versions that are not part of value, when there are any."}
     Operation:
       type: object
-      description: Needs value, value_base64 or delete. Only a batch accepts conditions.
+      description: Needs value, value_base64, patch or delete. Only a batch accepts conditions and patches.
       required: [key]
       properties:
         key: {type: string}
         value: {type: string}
         value_base64: {type: string, format: byte}
         delete: {type: boolean}
+        patch: {type: object, description: The top-level members to replace. null removes a member.}
+        ranks: {type: object, description: The ranks of members of patch., additionalProperties: {type: integer, minimum: 0, maximum: 4294967295}}
         if_version: {type: string}
         if_versions: {type: array, minItems: 1, items: {type: string}}
         if_absent: {type: boolean}
@@ -647,6 +762,7 @@ components:
         deleted: {type: boolean}
         author: {type: string}
         time: {type: string, format: date-time}
+        truncated: {type: boolean, description: "Only in a key's history. The node lacks a version that this one superseded, or cannot tell which it did."}
     Change:
       oneOf:
         - {type: object, required: [cursor], properties: {cursor: {type: string}}}
@@ -656,15 +772,33 @@ components:
             block: {type: string}
             author: {type: string}
             time: {type: string, format: date-time}
-            operations:
+            operations: &changeOperations
               type: array
               items:
                 allOf:
                   - $ref: "#/components/schemas/Record"
                   - {type: object, required: [supersedes], properties: {supersedes: {type: array, items: {type: string}}}}
+            purges: &changePurges
+              type: array
+              items:
+                type: object
+                required: [key, version, supersedes]
+                properties:
+                  key: {type: string}
+                  version: {type: string, description: "That of the purge, which no read shows."}
+                  supersedes: {type: array, items: {type: string}, description: The tombstones. They are unknown in a gap.}
+                  winner: {$ref: "#/components/schemas/Record"}
+        - type: object
+          description: A part of a gap, with live versions that missing blocks wrote.
+          required: [gap, operations]
+          properties:
+            gap: {type: boolean, enum: [true]}
+            reset: {type: boolean, description: "The gap has every live version, and the keys that it omits are deleted."}
+            operations: *changeOperations
+            purges: *changePurges
     FleetDevice:
       type: object
-      required: [name, role, version, is_connected, relay, last_contact, lag_blocks, unreplicated_blocks, health]
+      required: [name, role, version, is_connected, relay, last_contact, lag_blocks, unreplicated_blocks, health, is_blocked, needs_upgrade, condition]
       properties:
         name: {type: string}
         role: {type: string, enum: [relay, tablet]}
@@ -675,6 +809,11 @@ components:
         lag_blocks: {type: integer, description: Keeps growing while the device is disconnected.}
         unreplicated_blocks: {type: integer, description: The writes whose only copy was on the device at last_contact.}
         health: {type: string, description: A health code.}
+        is_blocked: {type: boolean, description: "The device has refused data calls for 30 s, and needs an operator."}
+        needs_upgrade: {type: boolean, description: The device last connected with a protocol that this relay refuses.}
+        condition:
+          type: string
+          enum: [relay_offline, fault, blocked, needs_upgrade, only_copy, long_silent, far_behind, offline, upload_only, updating, reconnecting, current, revoked]
     FleetCounts:
       type: object
       required: [current, updating, offline, attention]
@@ -697,13 +836,12 @@ components:
             allOf:
               - $ref: "#/components/schemas/FleetDevice"
               - type: object
-                required: [condition, severity, label]
+                required: [severity, label]
                 properties:
-                  condition: {type: string, enum: [relay_offline, fault, only_copy, long_silent, far_behind, offline, updating, reconnecting, current, revoked]}
                   severity: {type: string, enum: [ok, info, warning, error]}
                   label: {type: string}
                   action: {type: string}
-        match_count: {type: integer, description: "The devices that match name, also past the limit."}
+        match_count: {type: integer, description: "The devices that match the filters, also past the limit."}
         history:
           type: array
           description: Oldest first. The last sample is the present.
@@ -742,7 +880,7 @@ components:
           properties:
             code:
               type: string
-              enum: [revoked, storage_error, joining, recovering, damaged_blocks, lost_writes, sync_off, offline, reconnecting, upload_only, missing_blocks, catching_up, uploading, current]
+              enum: [revoked, storage_error, upgrade_needs_relay, joining, recovering, damaged_blocks, lost_writes, sync_off, offline, reconnecting, upload_only, missing_blocks, catching_up, uploading, current]
             severity: {type: string, enum: [ok, info, warning, error]}
             message: {type: string}
             action: {type: string}
@@ -755,6 +893,8 @@ components:
         damaged_blocks: {type: integer}
         pruned_blocks: {type: integer, description: Merged blocks that were pruned or replaced by a snapshot.}
         history_incomplete: {type: boolean, description: There are such blocks. The state is complete nonetheless.}
+        inexact: {type: boolean, description: "Superseded versions may show as conflicts, after a fork or a forced upgrade."}
+        unmergeable_peers: {type: array, items: {type: string}, description: The peers that the health code upgrade_needs_relay names.}
         forked_writers: {type: integer, description: "How often a running node of the fleet was found to be cloned, or reverted with its memory."}
         behind_horizon: {type: boolean, deprecated: true, description: Always false.}
         waiting_for_relays: {type: boolean, description: "This device's disk was replaced, and a relay that may hold what it had shown has not answered."}
@@ -762,6 +902,7 @@ components:
         unrecovered_blocks: {type: integer, description: How many fewer blocks a replaced disk has than this device had shown and its peers held.}
         revoked: {type: boolean, description: A peer has shown this device its signed revocation.}
         snapshot_bytes: {type: integer, description: "Received bytes of the snapshot in progress, or 0."}
+        snapshot_suspended: {type: boolean, description: No peer is continuing that download.}
         snapshot_installing: {type: boolean, description: The download is complete and is being installed.}
         unreplicated_blocks: {type: integer, description: Local writes that no peer is known to hold.}
         unreplicated_bytes: {type: integer, description: "An upper bound on their size, or -1 if some predate this start."}
@@ -769,13 +910,18 @@ components:
         replicated_blocks: {type: integer, description: "The blocks merged before the oldest of those writes, or all if there is none."}
         lag_blocks: {type: integer, description: An estimate of the blocks that peers have and this node lacks.}
         lag_bytes: {type: integer, description: "An upper bound on their size, or -1 until the node has caught up once on the connection."}
+        progress: {type: number, description: "The part of the present catch-up that is done, from 0 to 1."}
+        seconds_left: {type: number, description: "The estimated time until its download and upload have ended, or -1 if that is unknown."}
         lag_seconds: {type: number, description: The age of the oldest announcement of a peer that is not merged.}
         sync_mode: {type: string, enum: [full, upload_only, "off"]}
         packets_per_minute: {type: integer, description: "An estimate of the dials and the packets with data, in both directions, of the last minute."}
         abandoned_blocks: {type: integer}
-        lost_blocks: {type: integer}
+        lost_blocks: {type: integer, description: A lower bound of the destroyed blocks that no peer in reach had.}
         reissued_blocks: {type: integer}
         index_damaged: {type: boolean}
+        disk_days_left: {type: number, description: "Days until a relay's growth fills its disk, or -1 without an estimate"}
+        disk_filling: {type: boolean, description: Under 14 days are left}
+        erasure_overdue: {type: boolean, description: The node stores values that its retention age should have removed}
         disk_available_bytes: {type: integer, description: "-1 if the file system reports no free space"}
         disk_full: {type: boolean}
         storage_error: {type: string}
@@ -783,7 +929,7 @@ components:
         counters:
           type: object
           description: Counts since the process started.
-          required: [blocks_received, blocks_duplicate, blocks_merged, walks_started, snapshots_installed, blocks_skipped, staged_blocks_skipped, index_rebuilds, bytes_received, bytes_sent]
+          required: [blocks_received, blocks_duplicate, blocks_merged, walks_started, snapshots_installed, blocks_skipped, staged_blocks_skipped, index_rebuilds, source_changes, bytes_received, bytes_sent]
           additionalProperties: {type: integer}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
         missing: {type: array, maxItems: 100, items: {$ref: "#/components/schemas/MissingBlock"}}

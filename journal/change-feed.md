@@ -19,7 +19,7 @@ The heads are updated from each block's parents alone. Resuming reuses the walk 
 Thousands of returning tablets make thousands of heads until the next write links them. Such a cursor exceeds the request headers, so `POST` takes it as a body. Emitting only short cursors
 was rejected: at the end of a quiet log there may be none.
 
-The walk cannot follow links through a snapshot's hole. So a node requires a cursor to cover everything up to its last hole, and refuses some that it could have served.
+The walk cannot follow links through a snapshot's hole. So a node requires a cursor to cover everything up to its last hole that is not [filled](filled-holes.md), and refuses some that it could have served.
 
 ## The history of a key
 
@@ -27,12 +27,15 @@ The walk cannot follow links through a snapshot's hole. So a node requires a cur
 |---|---|
 | Scan the log | 1.7 s for 2 million blocks, as measured for a revert. Rejected. |
 | An index of key and version | An entry per write on every relay, in the path of every catch-up, and a migration. Rejected. |
-| Follow `supersedes` | A version has a prefix of its block's hash, which the position index can seek. No new data. Chosen. It cannot look behind a hole. |
+| Follow `supersedes` | A version has a prefix of its block's hash, which the position index can seek. No new data. Chosen. It cannot look behind a block that is not stored. |
 
 ## Revert
 
 No index has the authors, and a block may be merged long after its time, so a revert reads the keys of the whole log. It then takes the keys in log order, so that consecutive ones share
-a pack. Each write is a block of its own with `IfVersions`, so a concurrent edit costs only that key, and up to 2,048 share an fsync.
+a pack. The first design wrote one block per key, and skipped a key with any live version of another device. That was wrong twice: after a concurrent edit the
+reverted value could stay the winner, and the other keys of its batch were undone without it. Now a key gets the version that would win without the selected writes, and
+about 2,000 keys share one conditional block, which is planned again if a key has changed meanwhile. Skipping the whole batch of a key that was edited later was rejected:
+one edit would protect the other 999 values of a bad import.
 
 If another device edited a key between two selected writes, the revert restores that edit. Skipping the key would have left the faulty value in place.
 

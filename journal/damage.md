@@ -87,6 +87,13 @@ Doing exactly what a restart did would have been wrong in three ways:
 - A restart is `recovering` afterwards, so a lone relay would never serve again. A running node still knows its heads, and stays ready if the rebuild reaches them.
 - `--force-ready` would have applied again, and served whatever the rebuild left.
 
+The count was not enough. Simulator seed 108966 lost 768 blocks that a tablet carried for others. The first guess was that the relay had as many
+other blocks. The trace showed something else: the rebuild was permitted, and the tablet then pruned those blocks into the index that it was about to discard.
+Both are possible, and each has a test. A node with a damaged index now prunes nothing, and asks each peer by hash for the heads of its holes.
+The question precedes the session's announcement, and the first transfer waits for the answer, since a read of the damage ends the session.
+Remembering which prefix a relay once approved would need no message, but that relay may have lost its disk since.
+The cost is that a node which has the only copy of a pruned block, and cannot send its state, keeps its damaged index.
+
 Three kinds of damage needed a wrapper around Pebble's files:
 
 | Damage | What Pebble does | Now |
@@ -137,3 +144,12 @@ a running tablet was repaired over loopback before the Verify that found it had 
 
 - A destroyed block that no peer holds is lost. [This device's later writes are reissued](lost-blocks.md).
 - The scrub covers the log. Reads, compactions and Verify cover the index.
+
+## A scan after a failed read, and holes that several peers share
+
+In seed 150883 of bd4bc11 a scan failed with `history is pruned`. One value block of the index was corrupt, and the log supplied that value. Pebble
+clears an iterator's error at the next seek, and may then report later keys as absent, so the next value was looked up in the pruned log with no
+trace of the cause. The scanner now keeps the first error.
+
+In seed 160297 a node with a corrupt index never rebuilt it. Its hole had two heads, each of two peers had one, and the damage kept it from passing
+either on. A rebuild needs each head on some peer, not all on one, so `CanRebuild` now combines the answers.

@@ -18,6 +18,8 @@ Byte counts are repeatable. All times are from a machine whose 32 vCPUs had a lo
 
 ## What each part gains
 
+This section is about the first coder, which [columns have replaced](edit-coder.md).
+
 `go test ./internal/pack -run - -bench Compact`: links and payload in packs of 75, without the stream header.
 
 | Form | B/write | µs/write to code |
@@ -53,9 +55,11 @@ The second of two concurrent edits must have no base, since a pruned tablet has 
 blocks finds the rest in a catch-up. Conflicts that were already resolved got past it once per 3,000 writes, and 75,000 writes took 20 MB. With no base for a block whose author lacked more than
 the scanned blocks, they take 3.0 MB.
 
-A missing base restarts the fetch on the same connection, with whole values for a while. Asking for single values would lose less, but the stream's later packs and messages would have to wait for the reply.
+A missing base first restarted the fetch, with whole values for a while. It now [costs that value](edit-coder.md#a-missing-base).
 
 ## When not to use edits
+
+[Stored segments](stored-segments.md) have since replaced the rules of this section.
 
 They cost a tablet about 200 µs per write and a cold relay 250 µs, so they are slower than a link of about 15 Mbit/s.
 

@@ -59,6 +59,15 @@ The differences are within the spread between seeds, so the gain is less code an
 what arrived by another path: the plan that goes on while the peer has unknown tips, the restart that tells an upstream about staged blocks, and the wait for a
 better tree's root. Contexts settle none of them: they say what a peer has merged, not what is in flight to it.
 
+`snapshot-all-faults` once gave a node 1.027 copies of each block. One of five further runs gave a relay 1.015, and its log showed the cause: 206 duplicates in one pack, from a relay that had just been
+resumed after 5 s. That relay read its tablets' old uploads, which they had meanwhile sent elsewhere, and pushed them at once, as it does with a tablet's own writes. They now count as a backlog.
+The relay detects its pause by the time between two ticks. The silence of the tablet's connection was rejected as the sign, since every first write of an idle tablet would need a claim.
+
+That was not the only cause: three of the next seven runs gave 1.013 to 1.020. In the two with a log, a tablet returned from an outage, and its standby relay fetched from it on its first announcement, while it uploaded
+the same writes to its upstream. The age of an offer carries over to the next connection, so that short connections reach the anti-entropy delay, and it included the outage.
+A relay now starts the age again for a tablet that returns after 5 s with a backlog of own writes. Omitting all disconnected time was rejected, since it would delay every short connection.
+Three runs then gave 1.0003, 1.0004 and 1.011. The last had a third cause, which remains: a relay that changes its upstream pushes to the new one what the old stream still delivers, 197 blocks on an overloaded machine.
+
 ## The whole fleet
 
 `fleet-4060` has 60 relays, and 400 of its 4,000 tablets have links that stall and drop. The table shows that phase.
@@ -75,3 +84,5 @@ The third build restores two conditions that the fold had dropped. The guess was
 In the third row all relays kept up until about 27,700 blocks. Then relay-14 stopped merging, many relays left the root, and the tree took a minute to settle. The same relay was the slowest in the
 second row, on another machine, and paused for about 2 s at the same count in the fourth. Its first checkpoint is the next thing to check, and then why a relay that has fallen behind keeps changing its upstream.
 With 1,160 nodes and 70 s of writes, which end before that count, neither build showed it.
+
+[Tree stability](tree-stability.md) has the cause, and replaces the hold-down above.

@@ -85,6 +85,12 @@ once; on shared test machines it saturates every core.
   triggered one anyway, of 4 CPU seconds. That trigger is now off.
 - Checkpoints still coincided, and put the p99 on sound links in `fleet-1000` at 4.3 s. With a random fill level, a compacted initial
   dataset and the storm changes above, it was 549 ms.
+- They coincided again in `fleet-4060`, where the relays replaced their root during the phase with faulty tablet links. Those links were the first suspect, wrongly.
+  In one sample of 10 s, 107 s into the load, the median tablet's CPU time rose from 1.9% to 7.0% of a core on all 60 machines, and local writes took 17 ms instead of 4.
+  The root, which needed 80% of a core, got 55% and delivered up to 4 s late, so the relays were right to leave it. The tablets' CPU time rose again 140 s later.
+  The random fill level applied only from 512 records on, and a distant tablet, with a push every 300 ms, had passed every fill level by then.
+  Ten real tablets with different jitter all checkpointed at record 512, within 0.3 s. That count is now random too, from 256 to 512.
+  A range above 512 was rejected: a memtable that starts half full, as it does there, reaches its limit after about 700 records, on all tablets together.
 
 ## Void runs
 

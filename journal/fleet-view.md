@@ -37,3 +37,31 @@ These are judgements, and have not been tried with depot staff.
 
 A relay samples the counts every 5 s and keeps a day in memory, so the chart is full when the page opens. It is not saved; Prometheus is for longer records.
 Thinning keeps the worst sample of each interval, since an average would hide a short outage.
+
+## Devices that an upgrade locks out
+
+After the relays were upgraded, the verdict was "All 2 devices are up to date" while every tablet was refused. A protocol mismatch ends the TLS handshake before the client shows its certificate.
+
+| Option | Verdict |
+|---|---|
+| Mark the records that an earlier release saved | It also lists the old tablets that are switched off. Alone it failed: the first release saves a peer's name up to 5 s late, and knows nothing of a spare tablet. Kept. |
+| Complete every handshake with an old client | The client then sees a closed connection, and no longer tells its user to upgrade. Go's TLS cannot send that alert later. Rejected. |
+| Complete one per address and minute | A carrier's NAT puts hundreds of tablets behind one address. Rejected. |
+| Complete every eighth | No state per client and no timer. Chosen, beside the first. |
+
+## The time left of a catch-up
+
+The page divided the lag by its decrease over the last 10 s. It said "about 1 s left" with 37 s and 2,000 unsent writes to go, since it ignored the upload, and it had no figure for a snapshot.
+Its bar also started at the share of all history that was merged, which is 99% for any returning tablet.
+
+The node now keeps the estimate, so that the page, the CLI and an app agree. It measures the net decrease of the download, the upload and a snapshot since each was greatest, and reports the slowest.
+The size of a snapshot is not known in advance, so its sender reports which part of its index precedes the next chunk.
+
+Real processes behind a proxy of 400 kB/s, one run each, sampled every 4 s:
+
+| Catch-up | Real seconds left | Estimates |
+|---|---|---|
+| 35,000 blocks | 18, 14, 10, 6, 2 | 18.6, 14.7, 9.7, 6.0, 1.6 |
+| A snapshot of 8.7 MB | 19, 15, 11, 7, 3 | 14.2, 10.3, 8.4, 4.4, 1.3 |
+
+A snapshot's estimate is early, probably by the data in flight, which the sender's report overtakes.

@@ -76,6 +76,20 @@ write, made right after the event, until all running nodes have the same heads; 
 | | 40 are killed, the seed among them | 0.86 s |
 | 8 tablets, mDNS only, no gateway | None; all had joined 2.6 s after their start | 0.60 s |
 
+## A seed that only a tablet knows
+
+Two of 20,000 simulated fleets stayed split for good. One relay had no seed of its own and was the seed of one tablet. It was down
+while that tablet found two other relays, and those had never met it, or had lost their disks. A tablet with two relays dials no third.
+
+| Option | Verdict |
+|---|---|
+| The tablet redials a lost seed until it has reached it | Not built. Each tablet would wake its radio for as long as the seed is down. It also misses a seed that the tablet has left on purpose, and that the relays forget later. |
+| The tablet dials each seed that its relay's member list lacks | Not built. That list costs 2 kB and is up to 15 minutes old, and the dials cost the same. |
+| The tablet sends its own member list, with its seeds, to each relay that it connects to | Built. It is an existing message, with about 40 bytes for each relay. Relays already redial every relay that they know, and one that loses its disk is told again at the reconnect. |
+
+The tablet names the address that the seed has advertised, if it knows one, so that relays do not connect through a proxy that is meant for tablets.
+The price is that a retired relay is dialled by the others for as long as a tablet is configured with it.
+
 ## Wrong guesses
 
 - **Doubling the interval between member requests would be cheap enough.** Between about 20 and 50 s after its start an

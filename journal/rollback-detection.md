@@ -28,6 +28,17 @@ On exFAT under FUSE, the remount that locked the first release out (inode 57 to 
 no birth time, and its change time is the modification time. So a `cp -a` on it now passes for the original, which the first release detected by
 the same inode that made it fail. The kernel's FAT drivers were not available to test.
 
+## Without birth times
+
+Android before version 11 kills an app that calls `statx`, so there the modification time stands in for the birth time. `rsync -a --delete` preserves that time,
+and ext4 often gives the restored anchor the inode that the original had freed. The copy then looked like the original after a `chmod`, and served old values offline.
+
+| Option | Verdict |
+|---|---|
+| The inode's generation number, from `FS_IOC_GETVERSION` | Not built. It would keep `chown` harmless, but Android restricts an app's ioctls, and no device was available to test it. |
+| Several anchors whose inodes are in a random order | Not built. It multiplies the cost of each watermark, and only makes a match unlikely. |
+| Require the change time where there is no birth time | Built. None of 90 such restores goes undetected. A `chown` or a relabelling now costs an offline tablet its reads until it meets a peer. |
+
 ## Limits
 
 - A disk image, a file system snapshot, or an old directory that was kept and is renamed back, has its own intact watermark.

@@ -25,6 +25,12 @@ records' sizes, and a replay finds one without a search. A start writes the copy
 A repack drops the extents. Keeping the old segments instead would cost three times the data on a node without peers, so the unreplicated packs
 are written once more, to `copies/`. That rule also covers a store of format 1 and a restored backup.
 
+The first version skipped a pack that it could not read, and still named its positions in the copy file. In the simulator one transient read error thus left a pack without a copy for good,
+and one flipped bit then destroyed 21 acknowledged writes. A file now ends before such a pack, and each maintenance step tries it again. Failing the whole step was rejected,
+since a bad sector would then keep all later packs from getting their copies. The retry alone still lost those writes, because the bit flipped before it.
+So a checkpoint now writes the copies before it adopts a repack, and keeps the segments if it cannot read that repack. On a disk of 2 MB those copies then took
+the room of the index, and no checkpoint succeeded again. A repeated attempt therefore removes them, and writes them afterwards.
+
 ## Cost
 
 | Three alternating runs | Before | After |
@@ -39,5 +45,14 @@ An offline import writes its data four times: twice to the segment, to the pack 
 
 ## Limits
 
+- If a copy file cannot be written, as on a full disk, its packs have one copy until maintenance succeeds.
 - The scrub does not read copies. A damaged one is noticed only if its original fails too.
 - A damaged large record from a peer still needs that peer. Until then the local writes above it are staged.
+
+## Salvaged writes had one copy
+
+Seeds 150864 and 151593 of bd4bc11 lost an acknowledged write to one flipped bit. A rebuild of the index ingests repacked writes, and merges staged
+ones, in records that are not local. Such a record had a copy only up to 16 KiB, and the salvage had removed the copy files, so the write had one
+instance until the next checkpoint. A record's local flag is now an origin with a third value, for a salvaged record with an unconfirmed write of
+this device, which always has a copy. Marking the record as local was rejected, since it also holds other devices' blocks. Keying the copy on a
+mutation was rejected too: a replay derives the offsets of the copies from the same rule, and segments of format 2 have those mutations without copies.

@@ -69,6 +69,8 @@ Three other slow seeds, at 23 to 30 s, had a silently dropped standby connection
 The first readiness check passed a replaced disk that had met no peer at all, or only a joining one. I8 was checked only through
 convergence, which a later write or fault could rescue. A direct check of I8 found the unsaved discovery above in its first 1,000 seeds.
 It allows three connections in a row without durable progress, since a long discovery advances in memory.
+It compared the published views at first, and so failed a seed in which five connections of 1.2 ms each delivered 4,696 blocks during one pending fsync.
+It now compares the last commits. Each block still counts once, for the connection that has delivered it.
 
 Each check now has a deliberate defect that must fail it. Two guesses were wrong. Repeating the gap probe every second stays
 under the idle limit of 500 B/s, so that check sees only loops of whole fetches. And a write that trusts a wrong clock never reaches
@@ -126,7 +128,7 @@ block 5 of the other for merged. Having the writer compare counts in each confir
 fetch or state merge anyway, and after a restart it cannot tell a fork from a restore. Excusing those seeds would have left forks with pruning unchecked. Instead the simulator tells exactly those nodes of the fork, as a relay
 with whole history would, and then excuses no lost write. The limit is in the guarantees.
 
-One seed stayed stuck with 0 free bytes on a disk of 2 MB whose value runs were 1 MB. The reserve is meant to hold ten runs, so small disks now have runs of 48 kB.
+One seed stayed stuck with 0 free bytes on a disk of 2 MB whose value runs were 1 MB. The reserve is meant to hold ten runs, so small disks got runs of 48 kB. That hid writes which the reserve did not count, and is undone; see [disk-space.md](disk-space.md).
 
 Letting state cross gaps hid `drop-packs-during-gap` from the check of I7 in all 400 seeds. Seeds without pruning now withhold the state too, and each opens a fresh gap for that check.
 Convergence is slower where state moves, since a relay waits 5 s for blocks on each hop: the p99 of 400 seeds rose from 10 s to 37 s, and a line of eight nodes took 51 s.
@@ -134,6 +136,16 @@ Convergence is slower where state moves, since a relay waits 5 s for blocks on e
 Open: relays that are joined only through tablets, on connections of 3 s, never form one tree, and a replaced disk then waits for the far relay. That failed 1 of about 2,000 seeds.
 Also open, each in 3 of 10,000 seeds: after repeated salvages beside a fork, own writes are not counted as unreplicated, or count as new; and connections of 50 kB make no progress
 with thousands of heads or with forks.
+
+Three kinds of failure in seeds 100,001 to 120,000 were errors of the checks, each against behaviour that the guarantees or the runbook state:
+
+| Failure | Cause | Rejected |
+|---|---|---|
+| A node was recovering after a restart | It crashed in the handler that had found a real rollback, and the checker looked only after handlers that return. | Allowing every rolled-back disk to start as recovering, also without a peer's report. |
+| Staged blocks stayed on the relays | Two random corruptions had destroyed their ancestor. Only the deliberate destruction was exempt. | A message by which the author makes the others drop them: a peer out of reach may still have the ancestor. |
+| A replaced clone served early | Its name was 1.4 s old, and no peer in reach had a mark of it. | Making every empty relay wait for all relays: one that is down would block each new one. |
+
+The second had hidden a real fault: nodes awaited the given-up blocks for another minute, although the peer that had reported them was back without them.
 
 ## Ten times the fleet
 

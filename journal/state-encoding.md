@@ -70,6 +70,57 @@ The first version gave every JSON value the larger chunk. JSON around a base64 a
 
 At a load of 115 the CPU was the limit even at 20 Mbit/s. The choice then alternated, and an hour away took 58 MB and 41 s. At a load of 30 it took 28 MB and 12 s, against 31 s plain.
 
+## Always compact, and resumed after a cut
+
+The choice described above is gone. It sent plain chunks in each connection's first second, so an empty tablet with three cuts paid 26% more bytes.
+The figures below are single runs at a load of 80 to 130, so only the bytes are reliable. The benchmark is `orders --writes 700000 --away empty`.
+
+| Build | 20 Mbit/s: MB, s, relay CPU s | 100 Mbit/s: MB, s |
+|---|---|---|
+| With the choice | 83.1, 54, 54 | 146.0, 15 |
+| Always compact, without the sender's decoding and plain form | 72.5, 49, 42 | 72.4, 33 |
+| Chunks also decoded in parallel; the coder had meanwhile given up 4% for speed | 75.4, 46, 44 | 75.2, 23 |
+| The same, cut every 3 s | 76.9, 70, 43 | |
+| The same, with the other relay after each cut | 76.2, 93, 49 | |
+
+At a load of about 15, the last build took 32 s at 20 Mbit/s, where the link needs 30, and 13.5 s at 100 Mbit/s, where it needs 6.
+A fast link pays for this: it carries half the bytes, and the tablet's decoder is its limit.
+
+**Cuts.** Small first chunks compress badly and cannot be shared. A large block could already resume at a byte offset, and the chunks of one view are repeatable,
+so a resumed view now sends full chunks that resume in the same way. A new view still starts with small ones, or a tablet that met another view on each
+connection of 50 kB would never finish a chunk. In `TestCutsAddNoBytesToASnapshot`, connections of 50 kB cost 1.01 times the bytes of one, and 1.27 times before.
+Full chunks exposed an older fault: a refused chunk counted as claimed space, and could make a small disk look too full to request the state that would fit.
+
+**Verification.** The earlier guess was that a checksum at the receiver would make a coder's fault permanent. It does not if the receiver then asks for plain chunks,
+and it also covers the receiver's decoder. The plain size is estimated from a sixteenth of the values, and computed only if the two forms are close.
+
+**Larger chunks** were not adopted. With 4, 6, 8 and 11 times the plain values, a key takes 186, 182, 179 and 176 B. None reaches 170, and the tablet holds up to 12 decoded chunks.
+
+## Sharing by chunk
+
+A series of chunks served backlogs within a factor of 1.5, at up to 30% more bytes. But a range of keys that two tablets both lack entirely is the same for both,
+whenever they left. So each chunk now records the last log position that it omits, and 32 samples of what it has, and any request may take it.
+New chunks start from a fixed boundary of the log, at most 1/32 of the backlog before the tablet's position.
+
+The test had 67 requests, six at a time, to a view of a million writes, whose whole state takes 27 MB. They had missed 75,000 to 900,000 writes, or everything.
+
+| Design | Relay CPU, s | Sent, MB | Bytes over the same request alone |
+|---|---|---|---|
+| Series | 142 | 781 | 1.00 to 1.60 |
+| **By chunk** | **110** | **757 to 788** | **1.01 to 1.59** |
+| By chunk, with a base index for every absence | 331 | 704 | Not measured; the cache took 1.2 GB instead of 0.24 |
+
+A depot of this view has about three chunks, so most chunks straddle old and new keys. A larger state should share more, which was not measured.
+The excess is mostly the edits that a request lacks once four base indexes exist. Edits cannot be shared between absences: a base is live for minutes, and a chunk has hundreds.
+An index for each absence saves a tenth of the bytes for three times the CPU time, so the limit stays. Chunks are not yet kept from one view to the next.
+
+## Downloads that the second release saved
+
+The column coder has since changed its fields, its prediction of texts and its frame layout, so saved compact chunks no longer decoded.
+Discarding such a download loses no write, but breaks the promise that stored data opens whole, and repeats hours of transfer on a slow link.
+Switches in the current coder would have touched most of its functions. `internal/delta/legacy.go` is instead a decoder of the old texts and edits, in 270 lines,
+which shares the coding of numbers and decisions. A fixture that caf0db8 wrote fails if a change to that shared part breaks it.
+
 ## Not reached
 
 An empty tablet is 2.3 times as fast as NATS on Orders, and the goal was 4. Both fill the link, and NATS also sends only each key's last value, so 4 times means about 110 B per key.

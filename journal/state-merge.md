@@ -33,6 +33,8 @@ Ten seeded defects each fail the default 48 seeds: between 1 of them (no listing
 
 ## Replicas that had to guess
 
+[Exact state merges](exact-merges.md) has since replaced this.
+
 A context cannot name a format 1 block, nor an ambiguous block that entered a hole before its fork was known. Keeping both sides' versions loses nothing, but nothing ever removed the extra ones.
 
 | Option | Result |

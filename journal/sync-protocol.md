@@ -26,6 +26,7 @@ above it stays unmarked and is sent twice. The walk runs in bounded steps instea
 
 The first plan was a probe with backoff. With 200 peers that is 200 messages per interval, and the backoff adds to the time
 to converge. A standing probe replaced it: the receiver names its gaps once, and each peer checks its own disk twice a second.
+The probe with backoff has since returned, for fewer peers; see [gaps.md](gaps.md).
 
 ## Overlapping fetches
 

@@ -27,6 +27,8 @@ type Options struct {
 	DisableMDNS      bool
 	ForceReady       bool
 	RetentionBytes   int64
+	// RetentionAgeSeconds is dagkv.Options.RetentionAge.
+	RetentionAgeSeconds int64
 	// SyncMode is the mode until SetSyncMode. Empty means SyncFull.
 	SyncMode string
 	// MemoryLimitBytes is the soft limit of the Go runtime, unless it is 0. An app cannot set GOMEMLIMIT.
@@ -34,6 +36,9 @@ type Options struct {
 	MemoryLimitBytes int64
 	// ProxyURL is an HTTP CONNECT proxy, as http://[USER:PASSWORD@]HOST:PORT. Empty uses HTTPS_PROXY.
 	ProxyURL string
+	// TrustedRoots has PEM certificates that verify proxies and reverse proxies, besides the system's roots.
+	// On Android the node does not see the roots that a user or a device policy has installed, so pass those here.
+	TrustedRoots string
 	// Dialer opens the outbound connections, unless it is null.
 	Dialer Dialer
 	// Logger receives the log, unless it is null. DebugLog adds the level DEBUG.
@@ -72,9 +77,10 @@ func Open(options *Options) (*Node, error) {
 	node, err := dagkv.Open(dagkv.Options{
 		DataDirectory: options.DataDirectory, CredentialsFile: options.CredentialsFile,
 		ListenAddress: options.ListenAddress, Peers: options.peers, RetentionBytes: options.RetentionBytes,
+		RetentionAge:     time.Duration(options.RetentionAgeSeconds) * time.Second,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, ForceReady: options.ForceReady,
 		ProxyURL: options.ProxyURL, Dial: newDialFunction(options.Dialer), Logger: newLogger(options),
-		SyncMode: dagkv.SyncMode(options.SyncMode),
+		TrustedRoots: []byte(options.TrustedRoots), SyncMode: dagkv.SyncMode(options.SyncMode),
 	})
 	if err != nil {
 		return nil, prefixErrorCode(err)
@@ -108,6 +114,14 @@ func (n *Node) GetStatusJSON() (string, error) {
 // WaitUntilReady waits until a joining or recovering node serves data.
 func (n *Node) WaitUntilReady(timeoutMilliseconds int64) error {
 	return callWithTimeout(timeoutMilliseconds, n.node.WaitUntilReady)
+}
+
+// ForceReady makes a joining or recovering node serve at once. Its reads may then return older values than before.
+func (n *Node) ForceReady() error { return prefixErrorCode(n.node.ForceReady()) }
+
+// WaitUntilCurrent waits until the node has its peers' writes, and a peer has this device's. A background sync can end then.
+func (n *Node) WaitUntilCurrent(timeoutMilliseconds int64) error {
+	return callWithTimeout(timeoutMilliseconds, n.node.WaitUntilCurrent)
 }
 
 // WaitForPosition waits until the write with the position of a WriteResult from any device is merged here. It works offline.

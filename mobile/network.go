@@ -25,6 +25,11 @@ func (n *Node) GetSyncMode() string { return string(n.node.GetSyncMode()) }
 // NotifyNetworkChanged replaces the connections at once. Call it when the default network changes or returns.
 func (n *Node) NotifyNetworkChanged() { n.node.NotifyNetworkChanged() }
 
+// SetProxyURL replaces Options.ProxyURL, and reconnects if that changes the proxy. Call it when the system's proxy changes.
+func (n *Node) SetProxyURL(proxyURL string) error {
+	return prefixErrorCode(n.node.SetProxyURL(proxyURL))
+}
+
 // LocalNetworks lists the networks on which mDNS looks for the tablets of a site.
 type LocalNetworks struct{ networks []dagkv.LocalNetwork }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/norvane/dagkv"
 )
 
-// The limits of one page of Scan, ListConflicts or ListVersionPage.
+// The limits of one page of Scan, ScanDocuments, ListConflicts or ListVersionPage.
 const (
 	MaxPageRecords = 1000
 	MaxPageBytes   = 4 << 20
@@ -26,6 +26,8 @@ type Record struct {
 	// Author and UnixMilliseconds are set by ListVersions and ListVersionPage only.
 	Author           string
 	UnixMilliseconds int64
+	// Truncated is set by ListHistoryPage only. It says that the device lacks a version that this one superseded, or may lack one.
+	Truncated bool
 }
 
 func convertRecord(record dagkv.Record) *Record {
@@ -78,7 +80,7 @@ func (n *Node) ListVersions(key string) (*RecordList, error) {
 func convertVersion(key string, version dagkv.KeyVersion, conflictCount int) *Record {
 	return &Record{
 		Key: key, Value: version.Value, Version: string(version.Version), Exists: !version.Deleted,
-		ConflictCount: conflictCount, Author: version.Author, UnixMilliseconds: version.Time.UnixMilli(),
+		ConflictCount: conflictCount, Author: version.Author, UnixMilliseconds: version.Time.UnixMilli(), Truncated: version.Truncated,
 	}
 }
 
@@ -116,25 +118,38 @@ func (n *Node) ListConflicts(prefix, startAfter string, limit int) (*RecordList,
 }
 
 func collectPage[Element any](elements iter.Seq2[Element, error], limit int, convert func(Element) *Record) (*RecordList, error) {
+	records, hasMore, err := collectElements(elements, limit, func(element Element) (*Record, int) {
+		record := convert(element)
+		return record, len(record.Value)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &RecordList{HasMore: hasMore, records: records}, nil
+}
+
+// collectElements returns one page. convert also returns the size of the element's value.
+func collectElements[Element, Converted any](
+	elements iter.Seq2[Element, error], limit int, convert func(Element) (Converted, int),
+) (page []Converted, hasMore bool, err error) {
 	if limit < 0 || limit > MaxPageRecords {
-		return nil, prefixErrorCode(fmt.Errorf("%w: limit %d is not between 0 and %d", dagkv.ErrInvalid, limit, MaxPageRecords))
+		return nil, false, prefixErrorCode(fmt.Errorf("%w: limit %d is not between 0 and %d", dagkv.ErrInvalid, limit, MaxPageRecords))
 	}
 	if limit == 0 {
 		limit = MaxPageRecords
 	}
-	page, pageBytes := &RecordList{}, 0
+	pageBytes := 0
 	for element, err := range elements {
 		if err != nil {
-			return nil, prefixErrorCode(err)
+			return nil, false, prefixErrorCode(err)
 		}
-		record := convert(element)
-		if pageBytes += len(record.Value); len(page.records) == limit || pageBytes > MaxPageBytes {
-			page.HasMore = true
-			break
+		converted, valueBytes := convert(element)
+		if pageBytes += valueBytes; len(page) == limit || pageBytes > MaxPageBytes {
+			return page, true, nil
 		}
-		page.records = append(page.records, record)
+		page = append(page, converted)
 	}
-	return page, nil
+	return page, false, nil
 }
 
 // Listener receives the events of one subscription, in order, on a background thread.

@@ -21,6 +21,8 @@ type Status struct {
 	LagBlocks int64
 	// UnreplicatedBlocks counts the writes whose only copy is on this device.
 	UnreplicatedBlocks int64
+	// Progress is the part of the present catch-up that is done, from 0 to 1. SecondsLeft is -1 while it is unknown.
+	Progress, SecondsLeft float64
 }
 
 // GetStatus returns the present status. It answers in every state, and reads nothing from disk.
@@ -30,6 +32,7 @@ func (n *Node) GetStatus() *Status {
 		IsReady:    status.State == dagkv.StateReady,
 		HealthCode: string(status.Health.Code), Severity: string(status.Health.Severity), Message: status.Health.Message, Action: status.Health.Action,
 		LagBlocks: int64(status.LagBlocks), UnreplicatedBlocks: int64(status.UnreplicatedBlocks),
+		Progress: status.Progress, SecondsLeft: status.SecondsLeft,
 	}
 }
 

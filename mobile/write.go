@@ -26,6 +26,8 @@ func (r *WriteResult) GetOperationVersion(index int) string {
 // Batch collects the operations of one atomic write, each on a different key.
 type Batch struct {
 	operations []dagkv.Operation
+	// failure is an invalid argument of a method without a result. Apply returns it.
+	failure error
 }
 
 // NewBatch returns an empty batch.
@@ -84,6 +86,9 @@ func (b *Batch) addOperation(operation dagkv.Operation) {
 func (n *Node) Apply(batch *Batch) (*WriteResult, error) {
 	if batch == nil {
 		return nil, prefixErrorCode(fmt.Errorf("%w: batch is null", dagkv.ErrInvalid))
+	}
+	if batch.failure != nil {
+		return nil, prefixErrorCode(batch.failure)
 	}
 	result, err := n.node.Apply(context.Background(), batch.operations)
 	if err != nil {

@@ -1,4 +1,5 @@
-# The whole fleet, 60 relays and 4,000 tablets, at 250 writes/s: on sound links, and then with stalls, cuts and silent drops on a tenth of the tablets. It needs 60 machines with 8 cores.
+# The whole fleet, 60 relays and 4,000 tablets, at 250 writes/s: on sound links, then with stalls, cuts and silent drops on a tenth
+# of the tablets, and then also with a root that is killed, paused, short of CPU time and stalled in fsync. It needs 60 machines with 8 cores.
 dataset_keys: 100000
 status_interval: 10s
 traces_per_second: 2
@@ -20,3 +21,15 @@ steps:
   - {do: load, nodes: [tablet, observer, slow, lossy], writes_per_second: 250}
   - {do: link, nodes: [lossy], link: {round_trip: 100ms, mbit_per_second: 20, stall_every: 30s, stall_for: 4s, cut_every: 20s, drop_every: 60s}}
   - {do: sleep, for: 2m}
+  - {do: phase, name: root killed}
+  - {do: kill, nodes: [relay], root: true, for: 20s}
+  - {do: sleep, for: 40s}
+  - {do: phase, name: root paused}
+  - {do: pause, nodes: [relay], root: true, for: 20s}
+  - {do: sleep, for: 40s}
+  - {do: phase, name: root throttled}
+  - {do: throttle, nodes: [relay], root: true, for: 20s, cpu_percent: 2}
+  - {do: sleep, for: 40s}
+  - {do: phase, name: root disk stalled}
+  - {do: stall_fsync, nodes: [relay], root: true, for: 20s}
+  - {do: sleep, for: 40s}

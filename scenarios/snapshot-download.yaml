@@ -1,8 +1,9 @@
 # Tablets that keep writing, and empty ones, take snapshots at 250 writes/s through cuts, 50 kB
 # connections, kills and changes of relay. Two more are killed again and again during the switch.
+# The overwrites take under the default 16 MiB on the wire, so the relays have a lower threshold for state.
 dataset_keys: 20000
 groups:
-  - {name: relay, role: relay, count: 3, peers: [relay], observer: true, max_copies: 1.02, cores: 4}
+  - {name: relay, role: relay, count: 3, peers: [relay], observer: true, max_copies: 1.02, cores: 4, arguments: [--snapshot-min-bytes=4000000]}
   - {name: online, role: tablet, count: 4, peers: [relay], observer: true, max_copies: 1.02, link: {round_trip: 100ms}}
   - {name: short, role: tablet, count: 2, peers: [relay], observer: true, max_copies: 1.02, memory_mb: 256, link: {round_trip: 20ms, mbit_per_second: 20, bytes_per_connection: 50000}}
   - {name: cut, role: tablet, count: 2, peers: [relay], observer: true, max_copies: 1.02, memory_mb: 256, link: {round_trip: 100ms, mbit_per_second: 2, cut_every: 3s, stall_every: 20s, stall_for: 3s}}

@@ -1,9 +1,10 @@
 # Tablets miss about 90,000 edits of 40,000 orders that they have, and make some themselves. They take the
 # state as edits, and empty ones as columns, through cuts, kills and changes of relay, at 250 writes/s.
+# The edits take under the default 16 MiB on the wire, so the relays have a lower threshold for state.
 workload: orders
 dataset_keys: 40000
 groups:
-  - {name: relay, role: relay, count: 3, peers: [relay], observer: true, max_copies: 1.02, cores: 4}
+  - {name: relay, role: relay, count: 3, peers: [relay], observer: true, max_copies: 1.02, cores: 4, arguments: [--snapshot-min-bytes=1000000]}
   - {name: online, role: tablet, count: 2, peers: [relay], observer: true, max_copies: 1.02, link: {round_trip: 100ms}}
   - {name: steady, role: tablet, count: 2, peers: [relay], observer: true, max_copies: 1.02, memory_mb: 256, link: {round_trip: 100ms, mbit_per_second: 2}}
   - {name: cut, role: tablet, count: 2, peers: [relay], observer: true, max_copies: 1.02, memory_mb: 256, link: {round_trip: 100ms, mbit_per_second: 2, cut_every: 6s}}

@@ -1,8 +1,9 @@
 # Tablets prune under kills and cuts. Then a write older than their retained history arrives, they sync
 # with each other while no relay runs, and each relay in turn loses its disk.
+# The overwrites take under the default 16 MiB on the wire, so the relays have a lower threshold for state.
 dataset_keys: 1000
 groups:
-  - {name: relay, role: relay, count: 2, peers: [relay], observer: true, max_copies: 1.02, cores: 4}
+  - {name: relay, role: relay, count: 2, peers: [relay], observer: true, max_copies: 1.02, cores: 4, arguments: [--snapshot-min-bytes=1000000]}
   - {name: small, role: tablet, count: 2, peers: [relay, large], listen: true, observer: true, max_copies: 1.02, arguments: [--retention-bytes=2000000, --snapshot-min-bytes=-1], link: {round_trip: 20ms, cut_every: 10s}}
   - {name: large, role: tablet, count: 2, peers: [relay, large], listen: true, observer: true, max_copies: 1.02, arguments: [--retention-bytes=25000000, --snapshot-min-bytes=-1], link: {round_trip: 20ms, cut_every: 10s}}
   - {name: away, role: tablet, count: 2, peers: [relay], observer: true, max_copies: 1.02, link: {round_trip: 100ms, mbit_per_second: 20}}

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/client"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
@@ -21,27 +25,99 @@ func newChangesCommand() *cobra.Command {
 	command.Flags().StringVar(&selection.Since, "since", "", `resume from this `+"`cursor`"+`, or from "now" (default from the first block)`)
 	command.Flags().StringVar(&selection.Prefix, "prefix", "", "select the keys that start with this `prefix`")
 	command.Flags().IntVar(&selection.Limit, "limit", 0, "maximum `count` of blocks; 0 is unlimited")
-	command.Flags().BoolVar(&selection.Follow, "follow", false, "keep printing new blocks and cursors until interrupted")
+	command.Flags().BoolVar(&selection.Follow, "follow", false, "keep printing until interrupted, also across a restart of the node")
+	command.Flags().BoolVar(&selection.Gaps, "gaps", false, "print the live versions that missing blocks left, instead of failing")
 	buildOptions := addReadFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		selection.Prefix = getArgument(session.arguments, 0, selection.Prefix)
 		selection.WaitTimeout, _ = command.Flags().GetDuration("timeout") // addReadFlags has defined it.
-		var line []byte
-		for change, err := range session.Changes(ctx, selection, buildOptions()...) {
-			if selection.Follow && errors.Is(err, context.Canceled) {
-				return nil
-			}
-			if err == nil {
-				line = append(protocol.StreamChange(line[:0], change, protocol.KeepBuffer), '\n')
-				err = session.output.printJSONLine(line)
-			}
-			if err == nil && change.Cursor != "" {
-				err = session.output.Flush()
-			}
-			if err != nil {
-				return err
-			}
+		printer := &changePrinter{session: session, selection: selection, options: buildOptions()}
+		if err := printer.run(ctx); ctx.Err() == nil || !selection.Follow {
+			return err
 		}
 		return nil
 	})
+}
+
+// maxHeldChangeBytes limits the lines that a followed feed holds back until their cursor. Lines beyond it may be printed twice.
+const maxHeldChangeBytes = 64 << 20
+
+// changePrinter prints a feed. It resumes a followed one after a lost connection.
+type changePrinter struct {
+	session *session
+	// selection continues after the last printed cursor.
+	selection dagkv.ChangeOptions
+	options   []client.Option
+	// hasStarted says that the node has answered. A failure before that is not retried.
+	hasStarted bool
+	isAtLimit  bool
+}
+
+func (p *changePrinter) run(ctx context.Context) error {
+	streamError, err := p.printFeed(ctx, p.session.Client)
+	if err != nil || streamError == nil || !p.selection.Follow || !p.hasStarted {
+		return cmp.Or(err, streamError)
+	}
+	for isReported := false; err == nil && streamError != nil && !p.isAtLimit; {
+		if ctx.Err() != nil || isPermanentFeedError(streamError) {
+			return streamError
+		}
+		if !isReported {
+			printWarning("%s; reconnecting", streamError)
+		}
+		select {
+		case <-time.After(watchRetryInterval):
+		case <-ctx.Done():
+		}
+		p.hasStarted = false
+		if node, dialError := p.session.newClient(); dialError == nil {
+			streamError, err = p.printFeed(ctx, node)
+			node.Close()
+		}
+		isReported = !p.hasStarted
+	}
+	return err
+}
+
+func isPermanentFeedError(err error) bool {
+	_, isResponse := errors.AsType[*client.Error](err)
+	transientErrors := []error{dagkv.ErrNotReady, dagkv.ErrClosed, dagkv.ErrBusy, dagkv.ErrDamaged, context.DeadlineExceeded}
+	return isResponse && !slices.ContainsFunc(transientErrors, func(transient error) bool { return errors.Is(err, transient) })
+}
+
+// printFeed returns the error of the stream, which may be retried, or that of the output.
+// A followed feed prints lines only with their cursor, since the next connection repeats the others.
+func (p *changePrinter) printFeed(ctx context.Context, node *client.Client) (streamError, outputError error) {
+	var held [][]byte
+	var heldBytes, blockCount int
+	isInGap := false
+	for change, err := range node.Changes(ctx, p.selection, p.options...) {
+		if err != nil {
+			return err, nil
+		}
+		line := append(protocol.StreamChange(nil, change, protocol.KeepBuffer), '\n')
+		p.hasStarted, held, heldBytes = true, append(held, line), heldBytes+len(line)
+		if change.Cursor == "" && (!change.Gap || !isInGap) {
+			blockCount++
+		}
+		if isInGap = change.Gap; p.selection.Follow && change.Cursor == "" && heldBytes < maxHeldChangeBytes {
+			continue
+		}
+		for _, line := range held {
+			if err := p.session.output.printJSONLine(line); err != nil {
+				return nil, err
+			}
+		}
+		if held, heldBytes = held[:0], 0; change.Cursor == "" {
+			continue
+		}
+		if p.selection.Since = change.Cursor; p.selection.Limit > 0 {
+			p.selection.Limit -= blockCount
+			p.isAtLimit, blockCount = p.selection.Limit <= 0, 0
+		}
+		if err := p.session.output.Flush(); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
 }

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"io"
 	"strings"
 	"testing"
+
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
 func TestNamesFileSkipsComments(t *testing.T) {
@@ -51,6 +54,66 @@ func TestImportHintFollowsTheContent(t *testing.T) {
 	} {
 		if hint := findImportHint([]byte(prefix)); !strings.Contains(hint, expected) || expected == "" && hint != "" {
 			t.Errorf("%.40q: got hint %q, expected %q", prefix, hint, expected)
+		}
+	}
+}
+
+func TestImportFormatsKeepEveryDigit(t *testing.T) {
+	const document = `{"_id":"a","serial":9007199254740993,"price":1.10}`
+	for _, test := range []struct{ format, input, expectedValue, expectedError string }{
+		{"json", "\ufeff[\r\n{\"key\": \"a\",\r\n \"value\": " + strings.ReplaceAll(document, ",", ", ") + "}]\r\n", document, ""},
+		{"json", `{"operations": [{"key": "a", "value": "done"}]}`, "done", ""},
+		{"json", "{\n\"key\": \"a\",\n\"value\": 1e3\n}\n", "1e3", ""},
+		{"couchdb", `{"total_rows":1,"offset":0,"rows":[{"id":"a","key":"a","value":{"rev":"1"},"doc":` + document + `}],"more":{"rows":[1]}}`, document, ""},
+		{"couchdb", `{"id":"a","key":"a","value":{"rev":"1"},"doc":` + document + `}`, document, ""},
+		{"mongodb", document, document, ""},
+		{"mongodb", `[{"_id":{"$oid":"a"}}]`, `{"_id":{"$oid":"a"}}`, ""},
+		{"etcd", `{"header":{"cluster_id":1},"kvs":[{"key":"YQ==","mod_revision":2,"value":"/w=="}],"count":1}`, "\xff", ""},
+		{"mongodb", `{"_id":{"part":"a"}}`, "", "must be a string, an integer or an ObjectId"},
+		{"etcd", `{"header":{},"kvs":[{"key":"YQ=="}],"more":true,"count":200}`, "", "lacks keys"},
+		{"etcd", `{"key":"/w==","mod_revision":2}`, "", "record 1"},
+		{"couchdb", `{"rows":[{"id":"a","key":"a","value":{"rev":"1"}}]}`, "", "include_docs"},
+		{"json", `[{"key":"a","value":"1"}, 7]`, "", "record 2"},
+		{"json", `[{"key":"a","value":"1"}`, "", "unexpected EOF"},
+	} {
+		var lines []byte
+		err := documentFormats[test.format].convertToLines(strings.NewReader(test.input), func(input io.Reader) (err error) {
+			lines, err = io.ReadAll(input)
+			return err
+		})
+		if test.expectedError != "" {
+			if err == nil || !strings.Contains(err.Error(), test.expectedError) {
+				t.Errorf("%s: the error is %v, expected %q", test.input, err, test.expectedError)
+			}
+			continue
+		}
+		operation, decodeError := new(protocol.LineDecoder).DecodeOperation(lines)
+		if err != nil || decodeError != nil || operation.Key != "a" || string(operation.Value) != test.expectedValue {
+			t.Errorf("%s: got %q and the errors %v and %v, expected the value %s", test.input, lines, err, decodeError, test.expectedValue)
+		}
+	}
+}
+
+func TestDumpsWithNumericIDsAndDeletedDocuments(t *testing.T) {
+	for _, test := range []struct {
+		format, input, expectedKey string
+		isDelete                   bool
+	}{
+		{"mongodb", `{"_id": 9007199254740993}`, "9007199254740993", false},
+		{"mongodb", `{"_id": {"$numberLong": "-7"}}`, "-7", false},
+		{"mongodb", `{"_id": "a\"b"}`, `a"b`, false},
+		{"couchdb", `{"id":"a","key":"a","value":{"rev":"2","deleted":true},"doc":null}`, "a", true},
+	} {
+		err := documentFormats[test.format].convertToLines(strings.NewReader(test.input), func(input io.Reader) error {
+			lines, _ := io.ReadAll(input)
+			operation, err := new(protocol.LineDecoder).DecodeOperation(lines)
+			if operation.Key != test.expectedKey || operation.Delete != test.isDelete {
+				t.Errorf("%s: got %s, expected the key %q and delete=%v", test.input, lines, test.expectedKey, test.isDelete)
+			}
+			return err
+		})
+		if err != nil {
+			t.Errorf("%s: %v", test.input, err)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -162,7 +163,7 @@ func getArgument(arguments []string, index int, defaultValue string) string {
 	return defaultValue
 }
 
-// writeFlags are the flags of put, delete and batch.
+// writeFlags are the flags of put, patch, delete and batch.
 type writeFlags struct {
 	wait    string
 	timeout time.Duration
@@ -235,11 +236,11 @@ const (
 	formatCAR       = "car"
 )
 
-func addFormatFlag(command *cobra.Command) *string {
-	format := formatJSONLines
-	command.Flags().Func("format", "file `format`: jsonl for values (default), or car for history", func(value string) error {
-		if format = value; format != formatJSONLines && format != formatCAR {
-			return errors.New("expected jsonl or car")
+func addFormatFlag(command *cobra.Command, otherFormats ...string) *string {
+	format, formats := formatJSONLines, append([]string{formatJSONLines, formatCAR}, otherFormats...)
+	command.Flags().Func("format", "file `format`, one of "+strings.Join(formats, ", ")+"; jsonl has values (default), and car has history", func(value string) error {
+		if format = value; !slices.Contains(formats, format) {
+			return fmt.Errorf("expected %s", strings.Join(formats, " or "))
 		}
 		return nil
 	})

@@ -51,14 +51,19 @@ attention first, and a verdict. A pipe, a file or --json gets JSON Lines, sorted
 
 // printFleetTable prints the verdict last, where a long table does not scroll it away. A filtered list has none.
 func printFleetTable(output io.Writer, devices []dagkv.FleetDevice, isFiltered bool, now time.Time) error {
-	assessed := fleetview.AssessDevices(devices, now)
+	assessed := fleetview.AssessDevices(devices)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if len(assessed) > 0 {
 		printTableRow(table, "DEVICE", "ROLE", "STATUS", "LAST HEARD", "BEHIND", "UNSENT", "RELAY", "VERSION")
 	}
 	for i := range assessed {
 		device := &assessed[i]
-		printTableRow(table, device.Name, device.Role, device.Label, formatLastContact(device.FleetDevice, now), device.LagBlocks, device.UnreplicatedBlocks, device.Relay, device.Version)
+		unsent := fmt.Sprint(device.UnreplicatedBlocks)
+		if !device.IsConnected {
+			unsent += " when last heard"
+		}
+		printTableRow(table, device.Name, device.Role, device.Label, formatLastContact(device.FleetDevice, now),
+			device.LagBlocks, unsent, device.Relay, device.Version)
 	}
 	if !isFiltered {
 		verdict := fleetview.DeriveVerdict(assessed)

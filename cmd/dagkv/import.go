@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -23,11 +25,17 @@ func newImportCommand() *cobra.Command {
   {"key": "orders/2", "delete": true}
 
 An error names its line, and every line before that one is saved.
-With --format car, FILE is the output of "dagkv export --format car".`,
+With --format car, FILE is the output of "dagkv export --format car".
+
+Other formats are converted without changing a number or a string. Their errors count records as lines.
+  json     operations in an array or over several lines; a value that is not a string is stored as its text
+  couchdb  the output of _all_docs?include_docs=true
+  mongodb  the output of mongoexport
+  etcd     the output of etcdctl get --write-out json`,
 		Args: requireArguments(0, 1),
 	}
 	batchSize := command.Flags().Int("batch-size", 1000, "`count` of operations in one block")
-	format := addFormatFlag(command)
+	format := addFormatFlag(command, slices.Sorted(maps.Keys(documentFormats))...)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		path, importedCount, unit := getArgument(session.arguments, 0, standardStream), 0, "operations"
 		hint := ""
@@ -35,6 +43,11 @@ With --format car, FILE is the output of "dagkv export --format car".`,
 			if *format == formatCAR {
 				unit = "blocks"
 				importedCount, err = session.ImportHistory(ctx, input)
+			} else if source, found := documentFormats[*format]; found {
+				err = source.convertToLines(input, func(lines io.Reader) (err error) {
+					importedCount, err = session.Import(ctx, lines, *batchSize)
+					return err
+				})
 			} else {
 				buffered := bufio.NewReader(input)
 				if _, err := buffered.Peek(1); err != nil && !errors.Is(err, io.EOF) {

@@ -24,11 +24,12 @@ var textFileHints = []struct {
 	hint    string
 }{
 	{regexp.MustCompile(`(?s)^.{1,4}eroots`), "a history export needs --format car"},
-	{regexp.MustCompile(`^\s*\{\s*"operations"\s*:`), `{"operations": [...]} is read by "dagkv batch", or convert it with jq -c '.operations[]'`},
-	{regexp.MustCompile(`^\s*\{\s*"total_rows"\s*:`), `convert a CouchDB dump with jq -c '.rows[] | ` + protocol.CouchDBRowFilter + `'`},
-	{regexp.MustCompile(`^\s*\[`), `convert an array with jq -c '.[]'`},
-	{regexp.MustCompile(`^\s*\{\s*[\r\n]`), `join each object on one line with jq -c .`},
-	{regexp.MustCompile(`^\s*\{\s*"_id"\s*:\s*\{\s*"\$oid"`), `convert MongoDB documents with jq -c '{key: ._id."$oid", value: tojson}'`},
+	{regexp.MustCompile(`^\s*\{\s*"operations"\s*:`), `{"operations": [...]} is read by "dagkv batch", or with --format json`},
+	{regexp.MustCompile(`^\s*\{\s*"total_rows"\s*:`), "a CouchDB dump needs --format couchdb"},
+	{regexp.MustCompile(`^\s*\{\s*"header"\s*:\s*\{\s*"cluster_id"`), "an etcd dump needs --format etcd"},
+	{regexp.MustCompile(`^[\s\[]*\{\s*"_id"\s*:\s*\{\s*"\$oid"`), "MongoDB documents need --format mongodb"},
+	{regexp.MustCompile(`^\s*\[`), "an array needs --format json"},
+	{regexp.MustCompile(`^\s*\{\s*[\r\n]`), "objects that are not on one line need --format json"},
 	{regexp.MustCompile(`^\s*\{\x00`), "the file is UTF-16 without a byte order mark; save it as UTF-8"},
 	{regexp.MustCompile(`^\s*[^{\s][^{\r\n]*[,;\t]`), `CSV is not read; convert each row to {"key": ..., "value": ...}`},
 }

@@ -68,6 +68,7 @@ Every flag is also an environment variable: --fault-injection is DAGKV_FAULT_INJ
 	addCommandGroup(root, "Read and write:",
 		newGetCommand(),
 		newPutCommand(),
+		newPatchCommand(),
 		newDeleteCommand(),
 		newBatchCommand(),
 		newScanCommand(),
@@ -87,6 +88,8 @@ Every flag is also an environment variable: --fault-injection is DAGKV_FAULT_INJ
 		newVerifyCommand(),
 		newDropStagedCommand(),
 		newAcknowledgeLossCommand(),
+		newForceReadyCommand(),
+		newFinishUpgradeCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 	)

@@ -78,6 +78,15 @@ func (p *printer) printRecord(record dagkv.Record) error {
 	return err
 }
 
+// printDocument is printRecord for a document, whose value is a nested object in JSON.
+func (p *printer) printDocument(document dagkv.Document) error {
+	if !p.asJSON {
+		return p.printRecord(dagkv.Record{Key: document.Key, Value: document.Value})
+	}
+	p.line = append(protocol.StreamDocument(p.line[:0], document, protocol.KeepBuffer), '\n')
+	return p.printJSONLine(p.line)
+}
+
 func (p *printer) printRecords(records iter.Seq2[dagkv.Record, error]) error {
 	for record, err := range records {
 		if err == nil {

@@ -25,18 +25,22 @@ func newPutCommand() *cobra.Command {
 	flags := addWriteFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) (err error) {
 		operation.Key = session.arguments[0]
-		switch {
-		case len(session.arguments) == 1:
-			if operation.Value, err = readValueFile(ctx, *valueFile); err != nil {
-				return err
-			}
-		case isOnCommandLine(command, "file"):
-			return errors.New("pass either VALUE or --file, not both")
-		default:
-			operation.Value = []byte(session.arguments[1])
+		if operation.Value, err = readValueArgument(ctx, command, session.arguments, *valueFile); err != nil {
+			return err
 		}
 		return flags.applyOperations(ctx, session, operation)
 	})
+}
+
+// readValueArgument returns the argument after the key, or else the content of the file at path.
+func readValueArgument(ctx context.Context, command *cobra.Command, arguments []string, path string) ([]byte, error) {
+	switch {
+	case len(arguments) == 1:
+		return readValueFile(ctx, path)
+	case isOnCommandLine(command, "file"):
+		return nil, errors.New("pass either VALUE or --file, not both")
+	}
+	return []byte(arguments[1]), nil
 }
 
 func readValueFile(ctx context.Context, path string) (value []byte, err error) {

@@ -17,7 +17,8 @@ func newRevertCommand() *cobra.Command {
 		Use:   "revert --author NAME --since TIME",
 		Short: "Undo the writes of one device",
 		Long: `Write back the values that a device's writes superseded, and delete the keys that they created.
-Each key is listed as restored, deleted or unchanged, or as skipped: edited by another device, or pruned from this node's history.`,
+Each key is listed as restored, deleted or unchanged, or as skipped: edited later by another device, or pruned from this node's history.
+The exit status is 1 if a key is pruned, since it keeps the device's value.`,
 		Example: "  dagkv revert --author tablet-17 --since 2h --dry-run",
 		Args:    requireArguments(0, 0),
 	}
@@ -47,6 +48,9 @@ Each key is listed as restored, deleted or unchanged, or as skipped: edited by a
 		}
 		err = session.output.Flush()
 		fmt.Fprintln(os.Stderr, summary)
+		if err == nil && counts[dagkv.RevertPruned] > 0 {
+			return fmt.Errorf("%d keys keep the values of %s; repeat the revert on a relay with complete history", counts[dagkv.RevertPruned], selection.Author)
+		}
 		return err
 	})
 }

@@ -11,10 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/client"
 )
 
 const (
-	statusPollInterval = 200 * time.Millisecond
+	statusPollInterval = 500 * time.Millisecond
 	// statusRequestTimeout distinguishes a paused or hung node from a slow one.
 	statusRequestTimeout = 30 * time.Second
 )
@@ -27,10 +28,11 @@ func newStatusCommand() *cobra.Command {
 	}
 	verbose := command.Flags().BoolP("verbose", "v", false, "also list the peers and the missing blocks")
 	untilCurrent := command.Flags().Bool("until-current", false, "show progress until the node is current and a peer has its earlier writes")
+	timeout := command.Flags().Duration("timeout", 0, "limit on the wait of --until-current; 0 is unlimited")
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		status, err := fetchStatus(ctx, session)
 		if err == nil && *untilCurrent {
-			status, err = waitUntilCurrent(ctx, session, status)
+			status, err = waitUntilCurrent(ctx, session, status, *timeout)
 		}
 		if err != nil {
 			return err
@@ -53,35 +55,38 @@ func fetchStatus(ctx context.Context, session *session) (dagkv.Status, error) {
 	return session.Status(ctx)
 }
 
-// catchUpTarget is the merged block count that includes the blocks in flight, in either direction, when the
-// node was first current. It is fixed then, so that live writes cannot outrun it.
-type catchUpTarget struct{ mergedBlocks uint64 }
-
-func (t *catchUpTarget) isReached(status dagkv.Status) bool {
-	if status.Health.Code != dagkv.HealthCurrent {
-		return false
+// waitUntilCurrent requests the status meanwhile only to show progress, and to notice a node that hangs.
+func waitUntilCurrent(ctx context.Context, session *session, status dagkv.Status, timeout time.Duration) (_ dagkv.Status, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var options []client.Option
+	if timeout > 0 {
+		options = append(options, client.WithTimeout(timeout))
 	}
-	// The minimum also follows an estimate that decreases because a peer left.
-	if known := status.MergedBlocks + status.LagBlocks; t.mergedBlocks == 0 || known < t.mergedBlocks {
-		t.mergedBlocks = known
-	}
-	return status.MergedBlocks >= t.mergedBlocks && (status.UnreplicatedBlocks == 0 || status.ReplicatedBlocks >= t.mergedBlocks)
-}
-
-func waitUntilCurrent(ctx context.Context, session *session, status dagkv.Status) (dagkv.Status, error) {
+	var current dagkv.Status
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		current, err = session.WaitUntilCurrent(ctx, options...)
+		result <- err
+	}()
 	bar := newProgressBar("", -1, false)
 	defer clearProgressBar(bar)
-	var target catchUpTarget
-	for !target.isReached(status) {
-		bar.Describe(escapeText(fmt.Sprintf("%s: %s", status.Health.Code, status.Health.Message)))
+	for err == nil {
+		description := fmt.Sprintf("%s: %s", status.Health.Code, status.Health.Message)
+		if status.SecondsLeft > 0 {
+			description += fmt.Sprintf("; about %.0f s left", status.SecondsLeft)
+		}
+		bar.Describe(escapeText(description))
 		_ = bar.Set64(int64(status.MergedBlocks)) // Progress is not a result.
-		time.Sleep(statusPollInterval)
-		var err error
-		if status, err = fetchStatus(ctx, session); err != nil {
-			return status, err
+		select {
+		case err := <-result:
+			return current, err
+		case <-time.After(statusPollInterval):
+			status, err = fetchStatus(ctx, session)
 		}
 	}
-	return status, nil
+	return status, err
 }
 
 func formatHealthLine(status dagkv.Status) string {

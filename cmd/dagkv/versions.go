@@ -48,6 +48,9 @@ func printVersion(output *printer, version dagkv.KeyVersion) error {
 	if version.Deleted {
 		value = "(deleted)"
 	}
+	if version.Truncated {
+		defer printWarning("this node lacks history before version %s", version.Version)
+	}
 	_, err := fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", version.Version, version.Time.Format(time.RFC3339), escapeText(version.Author), value)
 	return err
 }

@@ -13,6 +13,7 @@ import (
 
 func main() {
 	var config sim.FleetConfig
+	var slowRelayCount uint
 	flag.Uint64Var(&config.Seed, "seed", 1, "seed of the network and the workload")
 	flag.IntVar(&config.RelayCount, "relays", 60, "number of relays")
 	flag.IntVar(&config.TabletCount, "tablets", 4000, "number of tablets")
@@ -20,9 +21,14 @@ func main() {
 	flag.IntVar(&config.WritesPerSecond, "rate", 250, "writes per second in the whole fleet")
 	flag.DurationVar(&config.Duration, "duration", 10*time.Second, "simulated time to measure")
 	flag.IntVar(&config.KilledRelayCount, "kill", 0, "number of relays, the busiest first, that are down for the first half of that time")
+	flag.UintVar(&slowRelayCount, "slow", 0, "number of relays, the root first, that have -fault for the first half of that time")
+	flag.BoolVar(&config.SparesRoot, "spare-root", false, "leave the root out of -slow")
+	flag.StringVar((*string)(&config.RelayFault), "fault", string(sim.RelayFaultCPU), "how those relays are slow: pause, cpu or disk")
+	flag.DurationVar(&config.ActionTime, "action-time", 5*time.Millisecond, "time that -fault cpu takes for each frame, tick and send")
 	flag.BoolVar(&config.UsesDiscovery, "discovery", false, "give each node two seeds and let it choose its connections, instead of fixing them")
 	flag.IntVar(&config.FaultyTabletCount, "faulty", 0, "number of tablets whose links stall for 4 s, are cut and drop silently; needs -discovery")
 	flag.Parse()
+	config.SlowRelayCount = int(min(slowRelayCount, uint(config.RelayCount)))
 	if config.FaultyTabletCount < 0 || config.FaultyTabletCount > config.TabletCount || config.FaultyTabletCount > 0 && !config.UsesDiscovery ||
 		config.ReaderCount > 0 && config.UsesDiscovery {
 		fmt.Fprintln(os.Stderr, "fleetsim: -faulty must be from 0 to -tablets and needs -discovery, which excludes -readers")
@@ -53,6 +59,7 @@ func printReport(config sim.FleetConfig, report sim.FleetReport) error {
 		fmt.Printf("the stalls alone make these %v and %v\n", report.SlowestReplicaFloor.Round(time.Millisecond), report.LastReplicaFloor.Round(time.Millisecond))
 	}
 	fmt.Printf("%.2f connections per tablet, at most %d followers per relay\n", report.ConnectionsPerTablet, report.MaxFollowerCount)
+	fmt.Printf("changes of upstream: tablets %d, relays %d\n", report.TabletSourceChanges, report.RelaySourceChanges)
 	fmt.Printf("copies per block: tablets %.4f, relays %.4f\n\n", report.TabletCopies, report.RelayCopies)
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "per second\tkB in\tkB out\tmessages in\tmessages out\t% of a core\t")

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/examples/internal/devices"
 )
 
 const orderKey = "orders/1042"
@@ -28,49 +29,49 @@ func main() {
 func runScenario(output io.Writer) error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	devices, err := startDevices(ctx)
+	pair, err := devices.StartPair(ctx)
 	if err != nil {
 		return err
 	}
-	defer devices.Close()
+	defer pair.Close()
 
 	fmt.Fprintln(output, "1. The dispatcher creates a work order, and the tablet receives it.")
-	created, err := writeOrder(ctx, devices.dispatcher, dagkv.Operation{Key: orderKey}, workOrder{Priority: "normal", Status: "assigned"})
+	created, err := writeOrder(ctx, pair.Dispatcher, dagkv.Operation{Key: orderKey}, workOrder{Priority: "normal", Status: "assigned"})
 	if err != nil {
 		return err
 	}
-	if err := showOrder(ctx, output, devices.technician, created.Block); err != nil {
+	if err := showOrder(ctx, output, pair.Technician, created.Block); err != nil {
 		return err
 	}
 
 	fmt.Fprintln(output, "2. The tablet goes offline. Both sides edit the order.")
-	offlineEdit, dispatcherEdit, err := editConcurrently(ctx, devices)
+	offlineEdit, dispatcherEdit, err := editConcurrently(ctx, pair)
 	if err != nil {
 		return err
 	}
 
 	fmt.Fprintln(output, "3. The tablet reconnects. Both edits are live versions.")
-	if err := showOrder(ctx, output, devices.dispatcher, offlineEdit, dispatcherEdit); err != nil {
+	if err := showOrder(ctx, output, pair.Dispatcher, offlineEdit, dispatcherEdit); err != nil {
 		return err
 	}
 
 	fmt.Fprintln(output, "4. The dispatcher's app merges them, and the tablet receives the result.")
-	resolved, err := resolveConflict(ctx, devices.dispatcher, orderKey)
+	resolved, err := resolveConflict(ctx, pair.Dispatcher, orderKey)
 	if err != nil {
 		return err
 	}
-	return showOrder(ctx, output, devices.technician, resolved.Block)
+	return showOrder(ctx, output, pair.Technician, resolved.Block)
 }
 
-func editConcurrently(ctx context.Context, devices *devices) (offlineEdit, dispatcherEdit dagkv.BlockID, err error) {
-	if err := devices.reopenTechnician(ctx); err != nil {
+func editConcurrently(ctx context.Context, pair *devices.Pair) (offlineEdit, dispatcherEdit dagkv.BlockID, err error) {
+	if err := pair.ReopenTechnician(ctx); err != nil {
 		return "", "", err
 	}
-	offline, offlineError := editOrder(ctx, devices.technician, orderKey, func(order *workOrder) {
+	offline, offlineError := editOrder(ctx, pair.Technician, orderKey, func(order *workOrder) {
 		order.Status, order.Notes = "completed", "Replaced the fan belt."
 	})
-	online, onlineError := editOrder(ctx, devices.dispatcher, orderKey, func(order *workOrder) { order.Priority = "urgent" })
-	return offline.Block, online.Block, errors.Join(offlineError, onlineError, devices.reopenTechnician(ctx, devices.dispatcher.Address()))
+	online, onlineError := editOrder(ctx, pair.Dispatcher, orderKey, func(order *workOrder) { order.Priority = "urgent" })
+	return offline.Block, online.Block, errors.Join(offlineError, onlineError, pair.ReopenTechnician(ctx, pair.Dispatcher.Address()))
 }
 
 // showOrder prints the live versions that node holds once it has merged blocks.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/examples/internal/devices"
 )
 
 // workOrder has fields that the dispatcher decides (Priority) and fields that the technician decides (the others).
@@ -52,7 +53,7 @@ func resolveConflict(ctx context.Context, node *dagkv.Node, key string) (dagkv.W
 		if err := json.Unmarshal(version.Value, &order); err != nil {
 			return dagkv.WriteResult{}, err
 		}
-		if version.Author == dispatcherName {
+		if version.Author == devices.DispatcherName {
 			merged.Priority = order.Priority
 		} else {
 			merged.Status, merged.Notes = order.Status, order.Notes

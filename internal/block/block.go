@@ -26,7 +26,8 @@ const (
 	MaxParents = 256
 	// MaxSupersedes limits the superseded versions of all operations together.
 	MaxSupersedes = 1 << 17
-	// MaxTime keeps times exact in JSON numbers.
+	// MaxTime keeps times exact in JSON numbers. Times saturate there: an operation at MaxTime may supersede
+	// a version at MaxTime, since that key would otherwise be unwritable.
 	MaxTime = 1<<53 - 1
 )
 
@@ -35,6 +36,8 @@ type Operation struct {
 	Key     []byte
 	Value   []byte
 	Deleted bool
+	// Purged, which implies Deleted, says that the operation only supersedes tombstones, and leaves no version.
+	Purged bool
 	// Time is 0 for the block's time, or else a later time, which a superseded version from a wrong clock has forced.
 	Time uint64
 	// Supersedes lists, in ascending order, the live versions of Key that the writer held.
@@ -44,7 +47,7 @@ type Operation struct {
 // Block is the content of a block apart from its parents. A join block has only a dot.
 type Block struct {
 	Dot Dot
-	// Time is in Unix milliseconds. The time of each operation exceeds that of every version that it supersedes.
+	// Time is in Unix milliseconds. The time of each operation exceeds that of every version that it supersedes, below MaxTime.
 	Time   uint64
 	Author []byte
 	// Operations are in ascending key order, one per key.
@@ -110,9 +113,11 @@ func (o *Operation) validate(b *Block) error {
 		return fmt.Errorf("value has %d bytes, limit %d", len(o.Value), MaxValueBytes)
 	case o.Deleted && len(o.Value) > 0:
 		return errors.New("tombstone has a value")
+	case o.Purged && (!o.Deleted || len(o.Supersedes) == 0 || b.Dot.IsLegacy()):
+		return errors.New("purge has a value, supersedes nothing, or is in a block of format 1")
 	}
 	for i, version := range o.Supersedes {
-		if version.Time >= time || i > 0 && o.Supersedes[i-1].Compare(version) >= 0 {
+		if min(version.Time+1, MaxTime) > time || version.Time > time || i > 0 && o.Supersedes[i-1].Compare(version) >= 0 {
 			return fmt.Errorf("superseded version %s is out of order or not older than time %d", version, time)
 		}
 	}

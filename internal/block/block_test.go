@@ -134,7 +134,8 @@ func TestValidate(t *testing.T) {
 		{makeBlock(Operation{Key: key}, Operation{Key: key}), "repeated"},
 		{makeBlock(Operation{Key: key}, Operation{Key: []byte("a")}), "out of order"},
 		{makeBlock(Operation{Key: key, Value: key, Deleted: true}), "tombstone"},
-		{makeBlock(Operation{Key: key, Supersedes: []Version{{MaxTime, 0}}}), "not older"},
+		{Block{Time: 7, Operations: []Operation{{Key: key, Supersedes: []Version{{7, 0}}}}}, "not older"},
+		{makeBlock(Operation{Key: key, Supersedes: []Version{{MaxTime + 1, 0}}}), "not older"},
 		{makeBlock(Operation{Key: key, Supersedes: []Version{{1, 1}, {1, 1}}}), "out of order"},
 		{makeBlock(Operation{Key: key, Supersedes: versions}), "versions, limit"},
 	} {

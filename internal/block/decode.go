@@ -141,7 +141,8 @@ func (d decoder) readOperation(operation *Operation) {
 	}
 	d.expectText("\x65value")
 	initial := d.readByte()
-	if operation.Deleted = initial == 0xf6; !operation.Deleted {
+	operation.Purged = initial == 0xf4
+	if operation.Deleted = initial == 0xf6 || operation.Purged; !operation.Deleted {
 		operation.Value = d.Next(int(d.readArgument(initial, majorBytes, MaxValueBytes)))
 	}
 	d.expectText("\x6asupersedes")

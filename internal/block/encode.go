@@ -136,9 +136,12 @@ func appendOperation(out []byte, operation *Operation) []byte {
 		out = appendHead(append(out, "\x64time"...), majorUint, operation.Time)
 	}
 	out = append(out, "\x65value"...)
-	if operation.Deleted {
+	switch {
+	case operation.Purged:
+		out = append(out, 0xf4) // false
+	case operation.Deleted:
 		out = append(out, 0xf6) // null
-	} else {
+	default:
 		out = appendString(out, majorBytes, operation.Value)
 	}
 	out = appendHead(append(out, "\x6asupersedes"...), majorArray, uint64(len(operation.Supersedes)))

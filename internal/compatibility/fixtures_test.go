@@ -117,12 +117,19 @@ func requireRelayFixture(t *testing.T, node *dagkv.Node, fixtures string) {
 	}
 }
 
+func listFixtureVersions() []string {
+	versions := []string{secondRelease}
+	for format := 1; format <= store.Format; format++ {
+		versions = append(versions, "v"+strconv.Itoa(format))
+	}
+	return versions
+}
+
 func TestFixtures(t *testing.T) {
 	if *regenerate {
 		generateFixtures(t, filepath.Join("testdata", fmt.Sprintf("v%d", store.Format)))
 	}
-	for format := 1; format <= store.Format; format++ {
-		version := "v" + strconv.Itoa(format)
+	for _, version := range listFixtureVersions() {
 		fixtures := filepath.Join("testdata", version)
 		t.Run(version+"/relay", func(t *testing.T) { requireRelayFixture(t, openCopy(t, filepath.Join(fixtures, "relay")), fixtures) })
 		t.Run(version+"/backup", func(t *testing.T) {
@@ -146,7 +153,13 @@ func TestFixtures(t *testing.T) {
 }
 
 func TestFixtureWithAForkAndAHole(t *testing.T) {
-	fixtures := filepath.Join("testdata", "v2")
+	for _, version := range []string{"v2", secondRelease} {
+		t.Run(version, func(t *testing.T) { requireMergedFixture(t, filepath.Join("testdata", version)) })
+	}
+}
+
+func requireMergedFixture(t *testing.T, fixtures string) {
+	t.Helper()
 	node := openCopy(t, filepath.Join(fixtures, "merged"))
 	requireState(t, node, fixtures)
 	if forked, future := describeKey(t, node, "forked"), describeKey(t, node, "future"); strings.Count(forked, "branch") != 2 || !strings.HasPrefix(future, `"future" 000003b3d512ac01`) {
@@ -157,19 +170,23 @@ func TestFixtureWithAForkAndAHole(t *testing.T) {
 	if view := replicaStore.View(); replicaStore.IsRebuilt() || len(view.Forks) != 1 || len(view.Holes) != 1 || view.Holes[0].First != 6 || view.End != 313 {
 		t.Errorf("view = %+v, expected 313 blocks, one fork, and one hole after 6 stored blocks", view)
 	}
+	// Version 2 did not record whether the hole has blocks of the forked writer.
+	if !replicaStore.View().IsInexact() {
+		t.Error("the store is exact, expected that it takes the state of an exact peer")
+	}
 	requireNoError(t, replicaStore.Close())
 }
 
 // The store rebuilds an index that it cannot read, which would hide a change of the index format from TestFixtures.
 func TestFixturesOpenWithoutSalvage(t *testing.T) {
-	for format := 1; format <= store.Format; format++ {
+	for _, version := range listFixtureVersions() {
 		for _, name := range []string{"relay", "pruned"} {
-			directory := copyDirectory(t, filepath.Join("testdata", "v"+strconv.Itoa(format), name))
+			directory := copyDirectory(t, filepath.Join("testdata", version, name))
 			replicaStore, err := store.Open(store.Options{Directory: directory, Manual: true})
 			requireNoError(t, err)
 			isRebuilt := replicaStore.IsRebuilt()
 			if requireNoError(t, replicaStore.Close()); isRebuilt {
-				t.Errorf("%s of format %d was salvaged", name, format)
+				t.Errorf("%s of %s was salvaged", name, version)
 			}
 		}
 	}

@@ -28,8 +28,12 @@ type writer struct {
 
 func openWriter(t *testing.T, directory, author string) writer {
 	t.Helper()
-	// Two stores of one author thus have the same writer.
-	getRandom := func() uint64 { return uint64(crc32.ChecksumIEEE([]byte(author))) }
+	// Two stores of one author thus have the same first writer.
+	random := uint64(crc32.ChecksumIEEE([]byte(author))) - 1
+	getRandom := func() uint64 {
+		random++
+		return random
+	}
 	replicaStore, err := store.Open(store.Options{Directory: directory, Author: author, Manual: true, Random: getRandom})
 	requireNoError(t, err)
 	return writer{replicaStore, t, author}

@@ -40,11 +40,15 @@ func (p *Plan) classify(window store.Range) (undecided []uint64, err error) {
 		for index := range isAbsent {
 			isAbsent[index] = p.absent.Contains(source.GetPosition(uint16(index)))
 		}
+		// A denied format 1 block may be behind the peer's legacy horizon, and have a child that the peer recognises.
+		impliesAbsence := func(parent uint16) bool {
+			return isAbsent[parent] && (len(p.legacyHorizon) == 0 || !source.Dots[parent].IsLegacy())
+		}
 		for ; position < min(window.End, source.Range().End); position++ {
 			index := int(position - source.First)
 			switch {
 			case p.stored.Contains(position) || p.isLacking(position):
-			case slices.ContainsFunc(source.Parents(index), func(parent uint16) bool { return isAbsent[parent] }):
+			case slices.ContainsFunc(source.Parents(index), impliesAbsence):
 				isAbsent[source.ExternalCount+index] = true
 				p.absent.Add(position)
 			default:
@@ -162,6 +166,9 @@ func (p *Plan) sampleAhead(first uint64, count int) []uint64 {
 
 // Answer records, for each block of the last Step.Ask, whether the peer has stored it.
 func (p *Plan) Answer(stored []bool) error {
+	if p.fillPlan != nil {
+		return p.fillPlan.Answer(stored)
+	}
 	if len(stored) != len(p.asked) {
 		return fmt.Errorf("peer answered for %d blocks, expected %d", len(stored), len(p.asked))
 	}
@@ -182,7 +189,8 @@ type Progress struct{ confirmed *roaring64.Bitmap }
 
 // SaveProgress returns the progress of a discovery that took many rounds, or nil. The plan must not be used after Resume.
 func (p *Plan) SaveProgress() *Progress {
-	if p.roundCount < smallRoundCount {
+	// The questions about the heads of a hole do not count as rounds.
+	if p.roundCount < smallRoundCount && p.confirmed.GetCardinality() < smallRoundCount*smallSampleSize/2 {
 		return nil
 	}
 	return &Progress{p.confirmed}

@@ -3,6 +3,7 @@ package dag
 import (
 	"slices"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -25,12 +26,31 @@ func (p *Plan) skipStored() store.Hole {
 	}
 }
 
-// markMissingInHole records a missing block of the peer that has no position here. The last one of the last hole stands for it.
-func (p *Plan) markMissingInHole() {
-	if end := p.log.View().Horizon.End; end > p.cursor {
+// markMissingInHole records a missing block of the peer that has no position here. The last position of the hole whose fill
+// has the block stands for it, or else that of the last hole with unstored blocks.
+func (p *Plan) markMissingInHole(ref block.Ref) error {
+	var end uint64
+	position, isFilled, err := p.log.FindStoredPosition(ref.ID)
+	if incomplete := p.log.View().ListIncompleteFills(); isFilled && store.IsFilledPosition(position) {
+		end = store.GetFilledHoleEnd(position)
+	} else if len(incomplete) > 0 && !ref.Dot.IsLegacy() {
+		end, p.hasUnstoredMissing = incomplete[len(incomplete)-1].Hole.End, true
+	}
+	if end > p.cursor {
 		p.stored.Remove(end - 1)
 		p.missing.Add(end - 1)
 	}
+	return err
+}
+
+// enterFill continues with the fill of a hole of which the peer lacks blocks.
+func (p *Plan) enterFill(hole store.Hole) (_ Step, err error) {
+	fill := p.log.View().Fills.FindFill(hole)
+	if fill.Positions.Len() == 0 || p.hasUnstoredMissing && len(fill.Missing) > 0 {
+		return Step{}, ErrNeedsState
+	}
+	p.fillPlan, err = p.newFillPlan(fill)
+	return Step{}, err
 }
 
 // hasMissing reports whether a missing block of the peer is in hole. The heads that the peer has are then only staged.
@@ -57,7 +77,7 @@ func (p *Plan) listUnsettled(heads []store.Head) (positions []uint64) {
 func (p *Plan) askAboutHole(hole store.Hole) (Step, error) {
 	unsettled := p.listUnsettled(hole.Heads)
 	if p.hasMissing(hole) || slices.ContainsFunc(unsettled, p.isLacking) {
-		return Step{}, ErrNeedsState
+		return p.enterFill(hole)
 	}
 	// A peer that is not far behind has the newest blocks, or those before the first offline write.
 	// Those settle the whole log below them, so a usual reconnect needs no question about holes.

@@ -184,3 +184,23 @@ func requireExactFetch(t *testing.T, g *graph, s *server, stored []bool, request
 	}
 	return needsState
 }
+
+// The client's tip becomes known by a state merge after the plan has begun. No walk from it reaches the blocks before that hole.
+func TestPlanAsksAboutTheBlocksBeforeALaterHole(t *testing.T) {
+	g := &graph{}
+	shared := g.addChain(t, g.add(t), 20)
+	tip := g.addChain(t, shared, 20)
+	s, stored := openServer(t, rand.New(rand.NewPCG(1, 1)), g, g.findAncestors(shared)), g.findAncestors(tip)
+	plan, err := dag.NewPlan(s, g.describeClient(stored, len(stored)))
+	requireNoError(t, err)
+	s.mergeState(t, g, stored)
+	for step := (dag.Step{}); !step.Done; {
+		step, err = plan.Next()
+		if requireNoError(t, err); len(step.Send) > 0 {
+			t.Fatalf("the plan sends the positions %v, expected none", step.Send)
+		}
+		if len(step.Ask) > 0 {
+			requireNoError(t, plan.Answer(g.answer(step.Ask, stored)))
+		}
+	}
+}

@@ -8,7 +8,7 @@
 // cases not passing through a missing block.
 //
 // The log may have holes: merged blocks that it does not store. A plan passes a hole
-// whose heads the peer has, and otherwise only state can bring the peer up to date.
+// whose heads the peer has. Otherwise it sends the blocks of the hole's fill, and if those do not suffice, only state can help.
 package dag
 
 import (
@@ -31,6 +31,7 @@ var ErrNeedsState = errors.New("the peer lacks history that is not stored here")
 type Log interface {
 	View() *store.View
 	FindPosition(id block.ID) (position uint64, found bool, err error)
+	FindStoredPosition(id block.ID) (position uint64, found bool, err error)
 	IsMerged(ref block.Ref) (bool, error)
 	FindPackRange(position uint64) (store.Range, error)
 	ReadPack(position uint64, depth store.DecodeLevel) (*store.LogPack, error)
@@ -43,29 +44,39 @@ type Request struct {
 	// Have are stored blocks. If Complete, every stored block is one of them or their ancestor.
 	Have     []block.ID
 	Complete bool
+	// Digest, unless Complete, is the store.View.Digest of the peer.
+	Digest block.ID
 	// Missing are the parents of stored blocks that are not stored.
 	Missing []block.Ref
 	// Pruned, if set, include the format 1 blocks that the peer has merged and can no longer recognise. They are never sent or asked about.
 	Pruned *Ancestors
+	// LegacyHorizon are merged blocks whose ancestors include all such blocks. It matters only without Pruned.
+	// The peer may then have a descendant of a format 1 block that it denies.
+	LegacyHorizon []block.Ref
 }
 
 // Step is the next thing to do. If all fields are empty, call Next again.
 type Step struct {
 	// Ask lists blocks to ask the peer about. Answer must precede the next call of Next.
 	Ask []block.Ref
-	// Send lists the next blocks that the peer lacks, in log order.
+	// Send lists the next blocks that the peer lacks, in log order. They are all in the log, or all in one fill.
 	Send []store.Range
 	Done bool
 }
 
 // Plan computes the difference between a view of the log and one peer, in bounded steps.
 type Plan struct {
+	// Alignment, unless it is 0, ends the steps at its multiples instead of the ends of stored packs.
+	Alignment uint64
+
 	log  Log
 	view *store.View
 	// exact holds if the peer lacks every block that is not marked stored.
 	exact bool
 	// isComplete is Request.Complete.
 	isComplete bool
+	// legacyHorizon is Request.LegacyHorizon, or nil with Request.Pruned.
+	legacyHorizon []block.Ref
 	// Everything below cursor is stored by the peer, or was returned in a Step.
 	cursor uint64
 
@@ -85,6 +96,11 @@ type Plan struct {
 	fork uint64
 	// hasAskedHeads says that the question that usually settles all holes has been asked.
 	hasAskedHeads bool
+	// missingRefs is Request.Missing. fillPlan, unless it is nil, is the plan for the fill of the hole at the cursor.
+	missingRefs []block.Ref
+	fillPlan    *Plan
+	// hasUnstoredMissing says that one of missingRefs is merged here and not stored.
+	hasUnstoredMissing bool
 }
 
 // NewPlan starts a plan for the current view of log.
@@ -92,9 +108,23 @@ func NewPlan(log Log, request Request) (*Plan, error) {
 	p := &Plan{
 		log: log, view: log.View(), exact: request.Complete, isComplete: request.Complete, unknownHave: request.Have, unknownMissing: request.Missing,
 		stored: roaring64.New(), unvisited: roaring64.New(), absent: roaring64.New(), missing: roaring64.New(), confirmed: roaring64.New(),
+		missingRefs: request.Missing,
 	}
 	if request.Pruned != nil {
 		p.cursor, p.stored = request.Pruned.floor, request.Pruned.others.Clone()
+	} else {
+		p.legacyHorizon = request.LegacyHorizon
+	}
+	// The part of the horizon that this log has settles its ancestors, which the peer would deny.
+	for _, ref := range p.legacyHorizon {
+		if _, err := p.resolveHave(ref.ID); err != nil {
+			return p, err
+		}
+	}
+	if !request.Complete && request.Digest == p.view.Digest() {
+		for _, head := range p.view.Heads {
+			p.markStored(head.Position)
+		}
 	}
 	return p, p.resolveRequest()
 }
@@ -138,9 +168,9 @@ func (p *Plan) resolveMissing(ref block.Ref) (bool, error) {
 	switch {
 	case err != nil:
 		return false, err
-	case !found && !ref.Dot.IsLegacy():
-		p.markMissingInHole()
-	case found && !p.isSettled(position):
+	case !found:
+		return true, p.markMissingInHole(ref)
+	case !p.isSettled(position):
 		p.missing.Add(position)
 	}
 	return true, nil
@@ -183,6 +213,9 @@ func (p *Plan) isSettled(position uint64) bool {
 
 // Next does a bounded amount of work.
 func (p *Plan) Next() (Step, error) {
+	if p.fillPlan != nil {
+		return p.advanceFill()
+	}
 	// A reconnected writer's tips arrive while it is being served, which saves reading the links of the rest.
 	if !p.exact && p.isComplete && len(p.unknownHave) > 0 {
 		if err := p.resolveRequest(); err != nil {
@@ -202,7 +235,8 @@ func (p *Plan) Next() (Step, error) {
 	}
 	window := store.Range{First: p.cursor, End: min(hole.First, p.alignWindow(min(p.cursor+windowBlocks, p.view.End)))}
 	// The walk cannot follow links through a hole, so the blocks before one have to be asked about.
-	if p.exact && hole.First >= p.view.End {
+	// That includes a hole beyond view: the tips that a state merge has made known may lie above it.
+	if p.exact && hole.Len() == 0 {
 		p.cursor = window.End
 		return Step{Send: listRanges(window, func(position uint64) bool { return !p.stored.Contains(position) })}, nil
 	}
@@ -227,6 +261,9 @@ func (p *Plan) Next() (Step, error) {
 
 // alignWindow extends a window to the end of a pack, so that the pack can be sent as it is stored.
 func (p *Plan) alignWindow(end uint64) uint64 {
+	if p.Alignment > 0 {
+		return min((end+p.Alignment-1)/p.Alignment*p.Alignment, p.view.End)
+	}
 	if last, err := p.log.FindPackRange(end - 1); err == nil {
 		return min(last.End, p.view.End)
 	}

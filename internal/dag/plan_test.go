@@ -22,6 +22,8 @@ type graph struct {
 	dots    []block.Dot
 	indexes map[block.ID]int
 	counts  map[block.Writer]uint64
+	// isLegacy makes add create blocks of format 1.
+	isLegacy bool
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -58,6 +60,9 @@ func (g *graph) add(t *testing.T, parents ...int) int {
 	}
 	g.counts[writer]++
 	g.dots = append(g.dots, block.Dot{Writer: writer, Sequence: g.counts[writer]})
+	if g.isLegacy {
+		g.dots[len(g.dots)-1] = block.Dot{}
+	}
 	parents = slices.Compact(slices.Sorted(slices.Values(parents)))
 	hash, err := new(block.Encoder).HashWithParents(g.makeContent(len(g.hashes)), g.listLinks(parents))
 	requireNoError(t, err)
@@ -340,4 +345,42 @@ func (g *graph) answer(refs []block.Ref, stored []bool) []bool {
 		answers[i] = stored[g.indexes[ref.ID]]
 	}
 	return answers
+}
+
+// The server lacks the client's tip and one head of its legacy horizon. The client denies every block behind that horizon.
+func TestFetchBesideAnUnverifiedLegacyHorizonRepeatsNoKnownBlock(t *testing.T) {
+	g := &graph{isLegacy: true}
+	genesis := g.add(t)
+	sharedHead := g.addChain(t, genesis, 500)
+	behindOtherHead := g.addChain(t, genesis, 500)
+	otherHead := g.add(t, behindOtherHead)
+	aboveHorizon := g.addChain(t, behindOtherHead, 2)
+	tip := g.add(t, sharedHead, otherHead, aboveHorizon)
+	lacking := g.add(t, aboveHorizon)
+	serverHead := g.add(t, sharedHead, lacking)
+	s := openServer(t, rand.New(rand.NewPCG(1, 0)), g, g.findAncestors(serverHead))
+
+	isRecognized := make([]bool, len(g.hashes))
+	for _, index := range []int{genesis, sharedHead, otherHead, aboveHorizon - 1, aboveHorizon, tip} {
+		isRecognized[index] = true
+	}
+	plan, err := dag.NewPlan(s, dag.Request{
+		Have: []block.ID{g.hashes[tip].ID()}, Complete: true, LegacyHorizon: block.ListRefs(g.listLinks([]int{sharedHead, otherHead})),
+	})
+	requireNoError(t, err)
+	var sent []int
+	for step := (dag.Step{}); !step.Done; {
+		step, err = plan.Next()
+		requireNoError(t, err)
+		for _, positions := range step.Send {
+			sent = append(sent, s.order[positions.First:positions.End]...)
+		}
+		if len(step.Ask) > 0 {
+			requireNoError(t, plan.Answer(g.answer(step.Ask, isRecognized)))
+		}
+	}
+	isKnown := func(index int) bool { return isRecognized[index] || index <= sharedHead }
+	if slices.ContainsFunc(sent, isKnown) || !slices.Contains(sent, lacking) || !slices.Contains(sent, serverHead) {
+		t.Errorf("the fetch sends %v, expected %d and %d, no recognised block and none up to %d", sent, lacking, serverHead, sharedHead)
+	}
 }

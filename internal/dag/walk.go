@@ -20,7 +20,9 @@ func (p *Plan) markStored(position uint64) {
 // a log prefix whose heads are all stored, so its cost follows the divergence, not the depth.
 func (p *Plan) walk() (done bool, err error) {
 	p.unvisited.RemoveRange(0, p.cursor)
-	if !p.unvisited.IsEmpty() && !slices.ContainsFunc(p.view.Heads, func(head store.Head) bool { return !p.isSettled(head.Position) }) {
+	// The view of a fill has no heads.
+	isUnsettled := func(head store.Head) bool { return !p.isSettled(head.Position) }
+	if !p.unvisited.IsEmpty() && len(p.view.Heads) > 0 && !slices.ContainsFunc(p.view.Heads, isUnsettled) {
 		p.skipStoredPrefix(p.view.End)
 	}
 	for range maxPacksPerStep {

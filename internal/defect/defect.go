@@ -22,11 +22,12 @@ const (
 	UnboundedPackCache   Name = "unbounded-pack-cache"   // The store's cache has no size limit.
 
 	RefetchAfterCut    Name = "refetch-after-cut"    // A fetch resumes 20 blocks before the last merged one.
-	RefetchStagedHeads Name = "refetch-staged-heads" // An announced head that is staged starts a fetch.
+	NoProbeBackoff     Name = "no-probe-backoff"     // A missing block is asked for again in each tick.
 	RestartLargeBlock  Name = "restart-large-block"  // A partly received block is sent from its first byte.
 	NoGapRetry         Name = "no-gap-retry"         // Peers are not asked for missing blocks.
 	ConfirmBeforeMerge Name = "confirm-before-merge" // A peer's write is confirmed before it is merged.
 	UnfragmentedPack   Name = "unfragmented-pack"    // A pack is sent as one frame.
+	CommitUnderMutex   Name = "commit-under-mutex"   // The device table is saved under the replica's mutex.
 	UnboundedLivePacks Name = "unbounded-live-packs" // The cache of live packs evicts nothing.
 	UnboundedWindow    Name = "unbounded-window"     // The sender ignores the bytes in flight.
 	LeakedSendTimes    Name = "leaked-send-times"    // Flow control keeps the records of acknowledged sends.
@@ -34,6 +35,7 @@ const (
 	ServeWithoutContact Name = "serve-without-contact" // An empty or restored disk is ready before it has caught up.
 	ServeAfterOnePeer   Name = "serve-after-one-peer"  // It is ready after it has caught up with any one peer.
 	NoBarrier           Name = "no-barrier"            // A relay names its heads without asking the other relays.
+	NoProvisionalAnswer Name = "no-provisional-answer" // A recovering node vouches for its heads while its ready peers still deliver.
 	RecoverAfterRestart Name = "recover-after-restart" // Every restart starts a recovery.
 	NoRollbackCheck     Name = "no-rollback-check"     // A mark that is ahead of the disk starts no recovery.
 	BarrierTimeout      Name = "barrier-timeout"       // The wait for an absent relay ends after 5 minutes.
@@ -48,8 +50,16 @@ const (
 	DropConcurrentVersions Name = "drop-concurrent-versions" // A state merge removes the local versions that the sender has not seen.
 	ForgetPrunedBlocks     Name = "forget-pruned-blocks"     // A pruned block counts as not merged.
 	IgnoreForks            Name = "ignore-forks"             // A repeated dot marks no fork.
+	ForkAfterRestore       Name = "fork-after-restore"       // A higher count of an earlier writer marks a fork without a query.
+	NoHoleFilling          Name = "no-hole-filling"          // A relay that keeps all history leaves its holes empty.
+	GuessInStateMerge      Name = "guess-in-state-merge"     // A state merge needs no proof for the blocks of format 1.
+	NoWholeState           Name = "no-whole-state"           // An inexact node does not take the state of a preferred lineage.
 	SpreadWrongClock       Name = "spread-wrong-clock"       // One key's future time becomes that of its whole batch.
 	NoReissue              Name = "no-reissue"               // The writes above a destroyed one are dropped.
+	NoLossReport           Name = "no-loss-report"           // A destroyed write is not reported.
+	NoListing              Name = "no-listing"               // A receiver that lacks a collected purge requests only a difference.
+	NoMarkers              Name = "no-markers"               // A state merge stores no marker of a purge.
+	PurgeWinner            Name = "purge-winner"             // A key is purged if only its winner is a tombstone.
 	ReuseWriter            Name = "reuse-writer"             // Each process of a node draws the same writer.
 
 	NoWait        Name = "no-wait"        // ?after= and ?wait=relay return at once.

@@ -4,8 +4,6 @@ package delta
 const (
 	probabilityBits = 12
 	probabilityOne  = 1 << probabilityBits
-	// maxLogit bounds ln(p / (1 - p)) in units of 1/256.
-	maxLogit = 2047
 	// maxPaddingBytes is how far a decoder reads past the end of valid input.
 	maxPaddingBytes = 3
 )
@@ -57,23 +55,29 @@ func (a *arithmeticCoder) codeBit(bit, probability uint32) uint32 {
 // finishEncoding adds the one byte that, padded with zeros, is between low and high.
 func (a *arithmeticCoder) finishEncoding() []byte { return append(a.data, byte(a.low>>24)+1) }
 
-// logisticTable maps a logit plus maxLogit to a probability, and logitTable is its inverse.
-var logisticTable, logitTable = func() (logistic [2*maxLogit + 2]uint16, logits [probabilityOne]int16) {
-	// decay is e^(-1/256) in 32 fractional bits. Floating point could differ between platforms.
-	const decay = 4278222805
-	odds := uint64(1 << 32)
-	for logit := range maxLogit + 1 {
-		probability := min((probabilityOne<<32+(1<<32+odds)/2)/(1<<32+odds), probabilityOne-1)
-		logistic[maxLogit+logit], logistic[maxLogit-logit] = uint16(probability), uint16(probabilityOne-probability)
-		odds = odds * decay >> 32
+// A counter has a probability in its high 12 bits, offset so that zero is one half, and a count of updates in the rest.
+type counter uint16
+
+// updateRates is 1/(count + 1.5), and at the highest count the rate of a slowly changing source.
+var updateRates = [16]int32{43690, 26214, 18724, 14563, 11915, 10082, 8738, 7710, 6898, 6241, 5698, 5242, 4681, 3971, 3196, 1800}
+
+func (c counter) getProbability() int32 { return int32(c>>4) ^ probabilityOne/2 }
+
+// update takes target, which is 0 or probabilityOne - 1.
+func (c *counter) update(target int32) {
+	count, probability := *c&15, c.getProbability()
+	probability += ((target-probability)*updateRates[count] + 1<<15) >> 16
+	*c = counter(probability^probabilityOne/2)<<4 | min(count+1, 15)
+}
+
+func combineHash(hash, value uint32) uint32 {
+	hash = (hash ^ value*0x2c1b3c6d + 0x7f4a7c15) * 0x9e3779b1
+	return hash ^ hash>>15
+}
+
+func toBit(isSet bool) uint32 {
+	if isSet {
+		return 1
 	}
-	index := 0
-	for probability := range logits {
-		for index < 2*maxLogit && int(logistic[index]) < probability {
-			index++
-		}
-		logits[probability] = int16(index - maxLogit)
-	}
-	logits[probabilityOne/2] = 0
-	return logistic, logits
-}()
+	return 0
+}

@@ -7,7 +7,22 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 )
 
+// The fields of this package are these hashes, so that they differ from the small numbers of its callers.
 const (
+	fieldOpcode = 0x51ed2700 + iota*0x01010101
+	fieldSeparatorText
+	fieldCount
+	fieldSpliceSize
+	fieldTimeDifference
+	fieldHexSize
+	fieldKeyPrefix
+	fieldWord
+)
+
+const (
+	// The first two shapes precede an edit without and with a base. The third stands for all that get no index.
+	otherShapeIndex, reservedShapeCount = 2, 3
+
 	maxShapeCount     = 2048
 	maxSuccessorCount = 24
 	// The first maxRepeatIndex texts of a column are taken for the values of an enumeration, which predict what follows.
@@ -29,10 +44,11 @@ type shape struct {
 	// separatorBytes is the separator, which a decoder need not convert for each token.
 	separatorBytes []byte
 	hash           uint32
-	// texts has the scalars that follow the separator, and templates their constant parts.
-	texts, templates *column
-	// successors are the first shapes that have followed this one.
-	successors []*shape
+	// textsIndex is the column of the scalars that follow the separator, and templatesIndex that of their constant parts.
+	textsIndex, templatesIndex int
+	// successors are the indexes of the first shapes that have followed this one.
+	successors     [maxSuccessorCount]uint16
+	successorCount int
 }
 
 // CodeEdit codes an edit. unixMilliseconds is when its value was written, which predicts the times in it.
@@ -42,8 +58,11 @@ func (c *ColumnCoder) CodeEdit(edit Edit, hasBase bool, unixMilliseconds uint64)
 		edit = edit[:0]
 	}
 	c.times.startValue(int64(unixMilliseconds))
+	if c.legacy != nil {
+		return c.legacy.appendEdit(edit, hasBase)
+	}
 	c.lastText, c.lastRepeat = 0, 0
-	current := &c.startShapes[toBit(hasBase)]
+	current := &c.shapes[toBit(hasBase)]
 	for reader := codec.NewReader(edit); c.err == nil; {
 		next := readInstruction(reader)
 		if current = c.codeShape(current, &next); current.opcode == opcodeEnd {
@@ -56,7 +75,7 @@ func (c *ColumnCoder) CodeEdit(edit Edit, hasBase bool, unixMilliseconds uint64)
 		if next.hasScalar() {
 			next.scalar = c.codeScalar(current, next.scalar)
 		}
-		if c.spend(1+len(current.separator)+len(next.scalar)) && c.IsDecoding() {
+		if c.Spend(next.countNumberBytes()+len(current.separator)+len(next.scalar)) && c.IsDecoding() {
 			next.separator = current.separatorBytes
 			edit = next.appendTo(edit)
 		}
@@ -66,28 +85,40 @@ func (c *ColumnCoder) CodeEdit(edit Edit, hasBase bool, unixMilliseconds uint64)
 
 func (c *ColumnCoder) codeShape(previous *shape, next *instruction) *shape {
 	context := combineHash(previous.hash, c.lastRepeat)
-	for i, successor := range previous.successors {
-		if c.codeDecision(context+uint32(i), toBit(successor.opcode == next.opcode && successor.count == next.count && successor.separator == string(next.separator))) == 1 {
+	for i, index := range previous.successors[:previous.successorCount] {
+		successor := &c.shapes[index]
+		isNext := successor.opcode == next.opcode && successor.count == next.count && successor.separator == string(next.separator)
+		if c.codeDecision(context+uint32(i), toBit(isNext)) == 1 {
 			return successor
 		}
 	}
 	separator, _ := c.codeText(c.findColumn(fieldSeparatorText), next.separator)
 	key := shapeKey{opcode(c.CodeCount(fieldOpcode, 0, int(next.opcode), int(opcodeDrop))), string(separator), c.CodeUint(fieldCount, 0, next.count)}
-	found := c.shapes[key]
-	if found == nil {
-		field := hashField(separator)
-		found = &c.otherShape
-		if len(c.shapes) < maxShapeCount {
-			found = &shape{hash: combineHash(3, uint32(len(c.shapes)))}
-			c.shapes[key] = found
+	index, found := c.shapeIndexes[key]
+	if !found {
+		if index = otherShapeIndex; c.shapeCount < maxShapeCount && c.reserveKnownText(separator) {
+			index, c.shapeIndexes[key] = c.shapeCount, c.shapeCount
+			c.shapes[index].hash, c.shapeCount = combineHash(3, uint32(index)), index+1
 		}
-		found.shapeKey, found.separatorBytes = key, bytes.Clone(separator)
-		found.texts, found.templates = c.findColumn(field), c.findColumn(field+1)
+		added, field := &c.shapes[index], hashField(separator)
+		added.shapeKey, added.separatorBytes = key, bytes.Clone(separator)
+		added.textsIndex, added.templatesIndex = c.findColumnIndex(field), c.findColumnIndex(field+1)
 	}
-	if len(previous.successors) < maxSuccessorCount && found != &c.otherShape {
-		previous.successors = append(previous.successors, found)
+	if previous.successorCount < maxSuccessorCount && index != otherShapeIndex {
+		previous.successors[previous.successorCount] = uint16(index)
+		previous.successorCount++
 	}
-	return found
+	return &c.shapes[index]
+}
+
+// hashLastName hashes a separator from the start of its last member name on.
+func hashLastName(separator []byte) (hash uint32) {
+	quoteCount := 0
+	for index := len(separator) - 1; index >= 0 && quoteCount < 2; index-- {
+		hash = hash*31 + uint32(separator[index])
+		quoteCount += int(toBit(separator[index] == '"'))
+	}
+	return combineHash(hash, 0)
 }
 
 // hashField gives member names that differ only in their digits one field, since those are data.
@@ -109,27 +140,20 @@ func appendTemplate(buffer, text []byte) (template []byte, number int64, digitCo
 
 // codeScalar returns scalar, or the decoded one, which is valid until the next call.
 func (c *ColumnCoder) codeScalar(s *shape, scalar []byte) []byte {
-	l, index := s.texts, c.findText(s.texts, scalar)
-	check := combineHash(l.hash, c.lastText) | 1
-	follower := &c.followers[check>>1%uint32(len(c.followers))]
-	isPredictable := follower.check == check && int(follower.index) < len(l.knownEnds)
-	if isPredictable && c.codeDecision(combineHash(s.hash+1, c.lastRepeat), toBit(index == int(follower.index))) == 1 {
-		index = int(follower.index)
-	} else {
-		index = c.codeKnownText(l, combineHash(s.hash+2, toBit(isPredictable)), index)
-	}
+	l := &c.columns[s.textsIndex]
+	predicted := c.findFollower(l, c.lastText)
+	index := c.codeFollowingText(l, predicted, combineHash(s.hash+1, c.lastRepeat), c.findText(l, scalar))
 	if index >= 0 {
 		scalar = l.getText(index)
 	} else {
 		var mayRepeat bool
-		if scalar, mayRepeat = c.codeNewScalar(s, scalar); !mayRepeat {
-			return scalar
-		}
-		if index = c.addText(l, scalar); index < 0 {
-			return scalar
+		if scalar, mayRepeat = c.codeNewScalar(s, scalar); mayRepeat {
+			index = c.addText(l, scalar)
 		}
 	}
-	follower.check, follower.index = check, uint32(index)
+	if predicted.record(index); index < 0 {
+		return scalar
+	}
 	c.lastText, c.lastRepeat = combineHash(l.hash, uint32(index)), 0
 	if index < maxRepeatIndex {
 		c.lastRepeat = c.lastText
@@ -148,20 +172,20 @@ func (c *ColumnCoder) codeNewScalar(s *shape, scalar []byte) (_ []byte, mayRepea
 			kind = kindNumber
 		}
 	}
-	buffer := c.scratch[:0]
+	buffer, templates := c.scratch[:0], &c.columns[s.templatesIndex]
 	switch kind = byte(c.codeTree(s.hash, uint32(kind), 3)); kind {
 	case kindText:
-		buffer = c.codeLiteral(buffer, s.texts, scalar)
+		buffer = c.codeNewText(buffer, &c.columns[s.textsIndex], scalar)
 	case kindNumber:
 		buffer = c.codeDigits(s, template, number)
 	case kindTime:
-		layout := c.codeTree(s.templates.hash+128, toBit(size == len(timePattern))|toBit(size > 0 && scalar[11] == ' ')<<1, 2)
+		layout := c.codeTree(templates.hash+128, toBit(size == len(timePattern))|toBit(size > 0 && scalar[11] == ' ')<<1, 2)
 		if number = c.codeTime(s, number); c.IsDecoding() {
 			if buffer = appendTime(buffer, number, layout&2 != 0); layout&1 == 0 {
 				buffer = buffer[:secondsEnd]
 			}
 		}
-		suffix, _ := c.codeText(s.templates, scalar[size:])
+		suffix, _ := c.codeText(templates, scalar[size:])
 		buffer = append(buffer, suffix...)
 	case kindUnixMilliseconds:
 		buffer = strconv.AppendInt(buffer, c.codeTime(s, number), 10)
@@ -184,24 +208,13 @@ func (c *ColumnCoder) codeNewScalar(s *shape, scalar []byte) (_ []byte, mayRepea
 
 // codeDigits codes the number as the difference to the last one with its template. It returns the scalar in c.scratch.
 func (c *ColumnCoder) codeDigits(s *shape, template []byte, number int64) []byte {
-	l := s.templates
+	l := &c.columns[s.templatesIndex]
 	template, index := c.codeText(l, template)
-	if index < 0 {
-		c.Failf("a template of %d bytes is too long", len(template))
-		return nil
-	}
-	for len(l.lastNumbers) <= index {
-		l.lastNumbers = append(l.lastNumbers, 0)
-	}
-	l.lastNumbers[index] += c.CodeInt(fieldTimeDifference, s.hash, number-l.lastNumbers[index])
+	last := &c.lastNumbers[(l.hash+uint32(index))%uint32(len(c.lastNumbers))]
+	*last += c.CodeInt(fieldTimeDifference, s.hash, number-*last)
 	c.scratch = append(c.scratch[:0], template...)
-	scalar, digits := c.scratch, uint64(l.lastNumbers[index])
-	for offset := len(scalar) - 1; offset >= 0; offset-- {
-		if scalar[offset] == '0' {
-			scalar[offset], digits = '0'+byte(digits%10), digits/10
-		}
-	}
-	return scalar
+	fillDigits(c.scratch, uint64(*last))
+	return c.scratch
 }
 
 // codeHexDigits replaces each x of pattern with the digit of scalar, or the decoded one.
@@ -219,10 +232,11 @@ func (c *ColumnCoder) codeHexDigits(pattern, scalar []byte) []byte {
 }
 
 func (c *ColumnCoder) codeTime(s *shape, milliseconds int64) int64 {
-	choice := byte(c.codeTree(s.hash+8, uint32(c.times.choose(s.texts.hash, milliseconds)), 4))
-	reference, unitSize := c.times.getReference(s.texts.hash, choice)
+	field := c.columns[s.textsIndex].hash
+	choice := byte(c.codeTree(s.hash+8, uint32(c.times.choose(field, milliseconds)), 4))
+	reference, unitSize := c.times.getReference(field, choice)
 	milliseconds = (reference + c.CodeInt(Field(fieldTimeDifference+1+uint32(choice)), s.hash, milliseconds/unitSize-reference)) * unitSize
-	if !c.times.record(s.texts.hash, milliseconds) {
+	if !c.times.record(field, milliseconds) {
 		c.Failf("time %d is out of range", milliseconds)
 		return 0
 	}

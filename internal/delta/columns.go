@@ -1,97 +1,61 @@
 package delta
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
 	"math/bits"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/norvane/dagkv/internal/codec"
 )
 
-const (
-	// Fields beyond maxColumnCount share columns.
-	maxColumnCount = 512
-	// A longer text is not looked for again.
-	maxKnownTextBytes = 256
-	// knownTextOverheadBytes is the memory of a known text beyond its bytes.
-	knownTextOverheadBytes = 4
-	textWindowBytes        = 1 << 20
-)
+const textWindowBytes = 1 << 20
 
-// ColumnCoder is the counterpart of Coder for about a megabyte of whole values. It needs no dictionary and is many
-// times faster, for some more bytes. It makes a few decisions per token instead of several per byte: a text that is new
-// in its field goes to that field's column, and zstd compresses the columns. See journal/state-encoding.md.
+// Field names a kind of number or text, whose statistics are kept apart from those of others.
+type Field uint32
+
+// ColumnCoder encodes or decodes one sequence of items. It makes a few arithmetic-coded decisions per token: a text
+// that has occurred in its field is coded by its index, a new one goes to that field's column, and zstd compresses the columns.
 //
-// Its Code methods work in both directions, like those of Coder.
+// Each Code method of an encoder takes an item and returns it, and that of a decoder ignores the argument and returns
+// the next item. So one function describes a format for both directions. The first error is sticky.
 type ColumnCoder struct {
 	arithmetic arithmeticCoder
 	random     bitStream
-	*columnTables
-	columns        []*column
-	columnsByField map[Field]*column
-	// unreadTexts has, in a decoder, the texts of the columns that have not occurred yet.
-	unreadTexts [][]byte
-	// remainingBytes limits the further items.
-	remainingBytes int
-	err            error
+	*model
+	// unreadLiterals has, in a decoder, the literals of the columns that have not occurred yet, by index.
+	unreadLiterals map[int][]byte
+	// hasLargeColumns says that zstd codes identifiers and URLs as well as words do, and faster. Only prose is then a phrase.
+	hasLargeColumns bool
+	// remainingBytes limits the further items of the frame, which has at most maxItemBytes.
+	remainingBytes, maxItemBytes int
+	err                          error
 
-	shapes map[shapeKey]*shape
-	// startShapes precede an edit without and with a base. otherShape stands for all beyond maxShapeCount.
-	startShapes [2]shape
-	otherShape  shape
-	times       timeReferences
 	// lastText identifies the previous text of the value, and lastRepeat does if that was one of its column's first.
 	lastText, lastRepeat uint32
 	scratch              []byte
+	// legacy is set only by NewLegacyColumnDecoder.
+	legacy *legacyDecoder
 }
 
-// columnTables are indexed by hashes. A collision costs bits, and never correctness.
-type columnTables struct {
-	counters [1 << 17]counter
-	// textIndexes has the index of a text in its column. Only an encoder uses it.
-	textIndexes [1 << 16]uint32
-	// followers has the text that last followed another one.
-	followers [1 << 15]struct{ check, index uint32 }
-}
-
-var columnTablesPool = sync.Pool{New: func() any { return new(columnTables) }}
-
-// column has the texts of one field.
-type column struct {
-	hash uint32
-	// literals are the new texts: the output so far, or the remaining input.
-	literals []byte
-	// known has the texts that have occurred, each up to its element of knownEnds.
-	known     []byte
-	knownEnds []uint32
-	// lastNumbers has, in a column of templates, the last number of each known one.
-	lastNumbers []int64
-}
-
-func (l *column) getText(index int) []byte {
-	if index == 0 {
-		return l.known[:l.knownEnds[0]]
-	}
-	return l.known[l.knownEnds[index-1]:l.knownEnds[index]]
-}
-
-// NewColumnEncoder returns an encoder, which ends with Finish. It fails where a decoder with the same maxItemBytes would.
+// NewColumnEncoder is Dictionary.NewEncoder for one frame of about a megabyte, without a dictionary.
 func NewColumnEncoder(maxItemBytes int) *ColumnCoder {
-	tables, _ := columnTablesPool.Get().(*columnTables)
-	*tables = columnTables{}
-	c := &ColumnCoder{arithmetic: arithmeticCoder{high: 1<<32 - 1}, columnTables: tables, columnsByField: make(map[Field]*column), shapes: make(map[shapeKey]*shape)}
-	c.remainingBytes, c.startShapes[1].hash, c.otherShape.hash = maxItemBytes, 1, 2
+	c := (*Dictionary)(nil).NewEncoder(maxItemBytes)
+	c.hasLargeColumns = true
 	return c
+}
+
+// NewColumnDecoder is Dictionary.NewDecoder without a dictionary.
+func NewColumnDecoder(data []byte, maxItemBytes int) *ColumnCoder {
+	return (*Dictionary)(nil).NewDecoder(data, maxItemBytes)
 }
 
 var textEncoders = sync.Pool{New: func() any {
 	// The options are constant and valid.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(textWindowBytes),
-		zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithLowerEncoderMem(true))
+		zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true))
 	return encoder
 }}
 
@@ -100,50 +64,80 @@ var getTextDecoder = sync.OnceValue(func() *zstd.Decoder {
 	return decoder
 })
 
-// NewColumnDecoder returns the decoder of an encoder's output. It fails once the items exceed maxItemBytes, which bounds its memory and its time.
-func NewColumnDecoder(data []byte, maxItemBytes int) *ColumnCoder {
-	c, reader := NewColumnEncoder(maxItemBytes), codec.NewReader(data)
+// StartFrame gives a decoder the next result of FinishFrame. Its parts are the decisions, the random bits, the sizes of the columns that have literals,
+// and those literals.
+func (c *ColumnCoder) StartFrame(data []byte) {
+	reader := codec.NewReader(data)
 	c.arithmetic.startDecoding(reader.Bytes())
 	c.random.data = reader.Bytes()
-	sizes, totalSize := make([]int, reader.Count(maxColumnCount)), 0
+	sizes, totalSize := make([]struct{ index, size int }, reader.Count(maxColumnCount)), 0
 	for i := range sizes {
-		sizes[i] = reader.Count(maxItemBytes - totalSize)
-		totalSize += sizes[i]
+		sizes[i].index, sizes[i].size = reader.Count(maxColumnCount-1), reader.Count(c.remainingBytes-totalSize)
+		totalSize += sizes[i].size
 	}
-	texts, err := getTextDecoder().DecodeAll(reader.Rest(), make([]byte, 0, totalSize))
-	c.err = reader.Err()
-	if err != nil || len(texts) != totalSize {
-		c.Failf("the columns have %d bytes, declared %d: %v", len(texts), totalSize, err)
-		return c
+	literals := reader.Rest()
+	var err error
+	if c.err = cmp.Or(c.err, reader.Err()); len(literals) != totalSize {
+		literals, err = getTextDecoder().DecodeAll(literals, make([]byte, 0, totalSize))
 	}
-	for _, size := range sizes {
-		c.unreadTexts, texts = append(c.unreadTexts, texts[:size]), texts[size:]
+	if err != nil || len(literals) != totalSize {
+		c.Failf("the columns have %d bytes, declared %d: %v", len(literals), totalSize, err)
+		return
 	}
-	return c
+	c.unreadLiterals = make(map[int][]byte)
+	for _, part := range sizes {
+		if part.index < c.columnCount {
+			c.columns[part.index].literals = literals[:part.size]
+		} else {
+			c.unreadLiterals[part.index] = literals[:part.size]
+		}
+		literals = literals[part.size:]
+	}
 }
 
-// Finish returns the output of an encoder, or the first error. A decoder must have consumed all its input.
+// Finish is FinishFrame and Release.
 func (c *ColumnCoder) Finish() ([]byte, error) {
-	columnTablesPool.Put(c.columnTables)
-	c.columnTables = nil
-	var texts []byte
-	for _, l := range c.columns {
-		texts = append(texts, l.literals...)
+	defer c.Release()
+	return c.FinishFrame()
+}
+
+// FinishFrame returns the output of an encoder, or the first error. A decoder must have consumed all its input.
+// The coder keeps its model, so the next frame decodes only after this one.
+func (c *ColumnCoder) FinishFrame() ([]byte, error) {
+	defer func() {
+		c.arithmetic, c.random = arithmeticCoder{isDecoding: c.IsDecoding(), high: 1<<32 - 1}, bitStream{}
+		c.remainingBytes = c.maxItemBytes
+	}()
+	var sizes, literals []byte
+	var sizeCount uint64
+	for index := range c.columnCount {
+		if l := &c.columns[index]; len(l.literals) > 0 {
+			sizes, sizeCount = codec.AppendUints(sizes, uint64(index), uint64(len(l.literals))), sizeCount+1
+			literals, l.literals = append(literals, l.literals...), nil
+		}
 	}
 	if c.IsDecoding() {
-		if len(texts)+len(c.unreadTexts)+len(c.random.data) > 0 || c.arithmetic.offset-maxPaddingBytes != len(c.arithmetic.data) {
+		if len(literals)+len(c.unreadLiterals)+len(c.random.data) > 0 || c.arithmetic.offset-maxPaddingBytes != len(c.arithmetic.data) {
 			c.Failf("the items do not consume their input")
 		}
 		return nil, c.err
 	}
 	c.random.write(0, 7) // This completes the last byte.
-	data := codec.AppendUints(codec.AppendBytes(codec.AppendBytes(nil, c.arithmetic.finishEncoding()), c.random.data), uint64(len(c.columns)))
-	for _, l := range c.columns {
-		data = codec.AppendUints(data, uint64(len(l.literals)))
+	data := codec.AppendBytes(codec.AppendBytes(nil, c.arithmetic.finishEncoding()), c.random.data)
+	return append(append(codec.AppendUints(data, sizeCount), sizes...), compressLiterals(literals)...), c.err
+}
+
+// compressLiterals returns a zstd frame if that is smaller, and else literals.
+func compressLiterals(literals []byte) []byte {
+	const minCompressedBytes = 96
+	if len(literals) >= minCompressedBytes {
+		encoder, _ := textEncoders.Get().(*zstd.Encoder)
+		defer textEncoders.Put(encoder)
+		if frame := encoder.EncodeAll(literals, nil); len(frame) < len(literals) {
+			return frame
+		}
 	}
-	encoder, _ := textEncoders.Get().(*zstd.Encoder)
-	defer textEncoders.Put(encoder)
-	return encoder.EncodeAll(texts, data), c.err
+	return literals
 }
 
 // IsDecoding reports the direction.
@@ -159,8 +153,8 @@ func (c *ColumnCoder) Failf(format string, arguments ...any) {
 	}
 }
 
-// spend counts item bytes, and reports whether the coder may go on.
-func (c *ColumnCoder) spend(size int) bool {
+// Spend counts item bytes, and reports whether the coder may go on.
+func (c *ColumnCoder) Spend(size int) bool {
 	c.remainingBytes -= size
 	if c.remainingBytes < 0 || c.arithmetic.offset > len(c.arithmetic.data)+maxPaddingBytes {
 		c.Failf("the columns are truncated, or exceed their size limit")
@@ -274,105 +268,4 @@ func (c *ColumnCoder) CodeCount(field Field, related uint32, value, limit int) i
 		return 0
 	}
 	return int(count)
-}
-
-func (c *ColumnCoder) findColumn(field Field) *column {
-	found := c.columnsByField[field]
-	switch {
-	case found != nil:
-	case len(c.columns) == maxColumnCount:
-		found = c.columns[maxColumnCount-1]
-	default:
-		found = &column{hash: combineHash(0, uint32(field))}
-		if len(c.unreadTexts) > 0 {
-			found.literals, c.unreadTexts = c.unreadTexts[0], c.unreadTexts[1:]
-		}
-		c.columns, c.columnsByField[field] = append(c.columns, found), found
-	}
-	return found
-}
-
-// findText returns the index of text in l, or -1. A decoder always returns -1.
-func (c *ColumnCoder) findText(l *column, text []byte) int {
-	if !c.IsDecoding() && len(text) <= maxKnownTextBytes {
-		if index := int(*c.getTextIndex(l, text)); index < len(l.knownEnds) && bytes.Equal(l.getText(index), text) {
-			return index
-		}
-	}
-	return -1
-}
-
-func (c *ColumnCoder) getTextIndex(l *column, text []byte) *uint32 {
-	return &c.textIndexes[(uint32(xxhash.Sum64(text))^l.hash)%uint32(len(c.textIndexes))]
-}
-
-// addText returns the index that text gets in l, or -1 if it is too long.
-func (c *ColumnCoder) addText(l *column, text []byte) int {
-	if len(text) > maxKnownTextBytes || !c.spend(knownTextOverheadBytes) {
-		return -1
-	}
-	if !c.IsDecoding() {
-		*c.getTextIndex(l, text) = uint32(len(l.knownEnds))
-	}
-	l.known = append(l.known, text...)
-	l.knownEnds = append(l.knownEnds, uint32(len(l.known)))
-	return len(l.knownEnds) - 1
-}
-
-// codeKnownText codes the result of findText.
-func (c *ColumnCoder) codeKnownText(l *column, context uint32, index int) int {
-	if c.codeDecision(context, toBit(index >= 0)) == 0 {
-		return -1
-	}
-	decoded := c.codeNumber(l.hash, uint64(index), 6)
-	if decoded >= uint64(len(l.knownEnds)) {
-		c.Failf("text %d is not among the %d known ones", decoded, len(l.knownEnds))
-		return -1
-	}
-	return int(decoded)
-}
-
-// codeLiteral codes a new text. A decoder appends it to buffer.
-func (c *ColumnCoder) codeLiteral(buffer []byte, l *column, text []byte) []byte {
-	// A JSON string cannot contain this byte, which stands for its quotes.
-	const terminator = '\n'
-	isString := len(text) >= 2 && text[0] == '"' && text[len(text)-1] == '"' && bytes.IndexByte(text, terminator) < 0
-	isString = c.codeDecision(l.hash-1, toBit(isString)) == 1
-	switch {
-	case !c.IsDecoding() && isString:
-		l.literals = append(append(l.literals, text[1:len(text)-1]...), terminator)
-	case !c.IsDecoding():
-		c.CodeUint(fieldCount, l.hash, uint64(len(text)))
-		l.literals = append(l.literals, text...)
-	case isString:
-		content, rest, isFound := bytes.Cut(l.literals, []byte{terminator})
-		if !isFound {
-			c.Failf("a column ends within a string")
-		}
-		buffer, l.literals = append(append(append(buffer, '"'), content...), '"'), rest
-	default:
-		size := c.CodeCount(fieldCount, l.hash, 0, len(l.literals))
-		buffer, l.literals = append(buffer, l.literals[:size]...), l.literals[size:]
-	}
-	return buffer
-}
-
-// codeText returns text, or the decoded one, which must not be modified, and its index in l or -1.
-func (c *ColumnCoder) codeText(l *column, text []byte) ([]byte, int) {
-	index := c.codeKnownText(l, l.hash-2, c.findText(l, text))
-	if index >= 0 {
-		return l.getText(index), index
-	}
-	if decoded := c.codeLiteral(nil, l, text); c.IsDecoding() {
-		text = decoded
-	}
-	return text, c.addText(l, text)
-}
-
-// CodeText codes any byte string that may repeat, such as an author. The result must not be modified.
-// Equal texts of one field mostly get an equal number, which can predict other items. It is 0 for a long text.
-func (c *ColumnCoder) CodeText(field Field, text []byte) (_ []byte, number uint32) {
-	text, index := c.codeText(c.findColumn(field), text)
-	c.spend(len(text))
-	return text, uint32(index + 1)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/norvane/dagkv/internal/codec"
@@ -16,43 +15,7 @@ import (
 const columnTestLimit = 1 << 24
 
 func encodeColumns(revisions []revision, maxItemBytes int) ([]byte, error) {
-	encoder := NewColumnEncoder(maxItemBytes)
-	for _, r := range revisions {
-		encoder.CodeEdit(r.edit, len(r.base) > 0, r.unixMilliseconds)
-	}
-	return encoder.Finish()
-}
-
-// checkColumnRoundTrip returns the encoded size.
-func checkColumnRoundTrip(t testing.TB, revisions []revision) int {
-	t.Helper()
-	data, err := encodeColumns(revisions, columnTestLimit)
-	requireNoError(t, err)
-	decoder := NewColumnDecoder(data, columnTestLimit)
-	var edit Edit
-	for _, r := range revisions {
-		if edit = decoder.CodeEdit(edit, len(r.base) > 0, r.unixMilliseconds); !bytes.Equal(edit, r.edit) {
-			t.Fatalf("value %q: decoded the edit %q with error %v, expected %q", r.value, edit, decoder.Err(), r.edit)
-		}
-	}
-	_, err = decoder.Finish()
-	requireNoError(t, err)
-	return len(data)
-}
-
-var unusualNumbers = []string{
-	`[0,007,-0.000,1e100,999999999999999999,9999999999999999999,"A-0012","A-0013","0000"]`, "[\"line\nbreak\",\"\",\"\\n\"]", `{"x1":1,"x2":1,"x3":"xxxxxxxxxxxxxxxx"}`,
-}
-
-func TestColumnsRoundTripEveryValueOnEveryBase(t *testing.T) {
-	var revisions []revision
-	values := slices.Concat(unusualNumbers, unusualValues)
-	for _, base := range values {
-		for _, value := range values {
-			revisions = append(revisions, revision{base: []byte(base), value: []byte(value)})
-		}
-	}
-	checkColumnRoundTrip(t, computeEdits(revisions))
+	return encodeRevisions(NewColumnEncoder(maxItemBytes), revisions).Finish()
 }
 
 func TestColumnsRoundTripMutatedValues(t *testing.T) {
@@ -66,7 +29,7 @@ func TestColumnsRoundTripMutatedValues(t *testing.T) {
 			r.value[random.IntN(len(r.value))] = "abcdefgh019\",:[]{}\n\x00"[random.IntN(20)]
 		}
 	}
-	checkColumnRoundTrip(t, computeEdits(revisions))
+	checkRoundTrip(t, nil, nil, computeEdits(revisions))
 }
 
 func TestColumnsCompressWholeValues(t *testing.T) {
@@ -75,11 +38,16 @@ func TestColumnsCompressWholeValues(t *testing.T) {
 		writes   iter.Seq[workload.Write]
 		maxBytes int
 	}{
-		"orders":      {workload.GenerateOrders(2, valueCount, 2*valueCount), 190},
-		"indented":    {workload.GenerateIndentedOrders(3, valueCount, 2*valueCount), 190},
+		"orders":      {workload.GenerateOrders(2, valueCount, 2*valueCount), 180},
+		"indented":    {workload.GenerateIndentedOrders(3, valueCount, 2*valueCount), 180},
 		"inventories": {workload.GenerateInventories(4, valueCount, valueCount), 65},
 	} {
-		mean := checkColumnRoundTrip(t, listRevisions(test.writes, valueCount)) / valueCount
+		revisions := listRevisions(test.writes, valueCount)
+		data, err := encodeColumns(revisions, columnTestLimit)
+		requireNoError(t, err)
+		_, err = checkDecoding(t, NewColumnDecoder(data, columnTestLimit), revisions).Finish()
+		requireNoError(t, err)
+		mean := len(data) / valueCount
 		if t.Logf("%s: %d bytes per value", name, mean); mean > test.maxBytes {
 			t.Errorf("%s: expected at most %d", name, test.maxBytes)
 		}
@@ -90,39 +58,40 @@ func TestColumnCodersEnforceTheSameLimit(t *testing.T) {
 	revisions := computeEdits([]revision{{value: fmt.Appendf(nil, "[%s1]", bytes.Repeat([]byte(`"repeated",`), 1000))}})
 	data, err := encodeColumns(revisions, columnTestLimit)
 	requireNoError(t, err)
-	for limit := 11000; limit < 13000; limit += 100 {
+	for limit := 13050; limit < 15000; limit += 100 {
 		_, encodingError := encodeColumns(revisions, limit)
 		decoder := NewColumnDecoder(data, limit)
 		decoder.CodeEdit(nil, false, 0)
-		if _, err := decoder.Finish(); (err == nil) != (encodingError == nil) || errors.Is(err, codec.ErrMalformed) != (limit <= 12000) {
+		if _, err := decoder.Finish(); (err == nil) != (encodingError == nil) || errors.Is(err, codec.ErrMalformed) != (limit < 14000) {
 			t.Errorf("limit %d: the encoder returned %v and the decoder %v", limit, encodingError, err)
 		}
 	}
 }
 
-func FuzzColumnRoundTrip(f *testing.F) {
-	for i, value := range slices.Concat(unusualNumbers, unusualValues[3:]) {
-		f.Add([]byte(unusualValues[i]), []byte(value))
-	}
-	f.Fuzz(func(t *testing.T, base, value []byte) {
-		checkColumnRoundTrip(t, computeEdits([]revision{{value: base}, {base: base, value: value}, {value: value}}))
-	})
-}
-
-func FuzzColumnDecoder(f *testing.F) {
-	for _, value := range slices.Concat(unusualNumbers, unusualValues) {
-		data, _ := encodeColumns(computeEdits([]revision{{value: []byte(value)}}), columnTestLimit)
-		f.Add(data)
-	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		const maxBytes = 4096
-		decoder := NewColumnDecoder(data, maxBytes)
-		// An instruction counts at least 1 byte, and takes at most 33 more than it counts.
-		if edit := decoder.CodeEdit(nil, false, 0); len(edit) > 34*maxBytes {
-			t.Errorf("decoded %d bytes with the limit %d", len(edit), maxBytes)
+func TestModelOfManyFramesIsBounded(t *testing.T) {
+	encoder := NewColumnEncoder(columnTestLimit)
+	var decoder *ColumnCoder
+	for frameIndex := range 30 {
+		var revisions []revision
+		for index := range 500 {
+			revisions = append(revisions, revision{value: fmt.Appendf(nil, `{"%0250d":"aB%0200d"}`, 500*frameIndex+index, 500*frameIndex+index)})
 		}
-		_, _ = decoder.Finish()
-	})
+		frame, err := encodeRevisions(encoder, computeEdits(revisions)).FinishFrame()
+		if requireNoError(t, err); decoder == nil {
+			decoder = NewColumnDecoder(frame, columnTestLimit)
+		} else {
+			decoder.StartFrame(frame)
+		}
+		_, err = checkDecoding(t, decoder, revisions).FinishFrame()
+		requireNoError(t, err)
+	}
+	size := 0
+	for index := range decoder.columns {
+		size += len(decoder.columns[index].added.data)
+	}
+	if size > maxKnownBytes {
+		t.Errorf("the decoder holds %d bytes of texts, limit %d", size, maxKnownBytes)
+	}
 }
 
 func BenchmarkColumns(b *testing.B) {

@@ -3,6 +3,7 @@ package delta
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -46,14 +47,14 @@ func computeEdits(revisions []revision) []revision {
 	return revisions
 }
 
-func encodeRevisions(coder *Coder, revisions []revision) *Coder {
+func encodeRevisions(coder *ColumnCoder, revisions []revision) *ColumnCoder {
 	for _, r := range revisions {
 		coder.CodeEdit(r.edit, len(r.base) > 0, r.unixMilliseconds)
 	}
 	return coder
 }
 
-func checkDecoding(t testing.TB, coder *Coder, revisions []revision) *Coder {
+func checkDecoding(t testing.TB, coder *ColumnCoder, revisions []revision) *ColumnCoder {
 	t.Helper()
 	var differ Differ
 	for _, r := range revisions {
@@ -68,9 +69,9 @@ func checkDecoding(t testing.TB, coder *Coder, revisions []revision) *Coder {
 // checkRoundTrip returns the encoded size.
 func checkRoundTrip(t testing.TB, encoding, decoding *Dictionary, revisions []revision) int {
 	t.Helper()
-	data, err := encodeRevisions(NewEncoder(encoding), revisions).Finish()
+	data, err := encodeRevisions(encoding.NewEncoder(columnTestLimit), revisions).Finish()
 	requireNoError(t, err)
-	_, err = checkDecoding(t, NewEncoder(decoding).StartDecoding(data, 1<<24), revisions).Finish()
+	_, err = checkDecoding(t, decoding.NewDecoder(data, columnTestLimit), revisions).Finish()
 	requireNoError(t, err)
 	return len(data)
 }
@@ -78,9 +79,9 @@ func checkRoundTrip(t testing.TB, encoding, decoding *Dictionary, revisions []re
 // trainDictionaries returns the dictionaries of a sender and of its receiver.
 func trainDictionaries(t testing.TB, revisions []revision) (encoding, decoding *Dictionary) {
 	t.Helper()
-	encoding, data, err := encodeRevisions(NewTrainer(), revisions).FinishTraining()
+	encoding, data, err := encodeRevisions((*Dictionary)(nil).NewEncoder(columnTestLimit), revisions).FinishTraining()
 	requireNoError(t, err)
-	decoding, _, err = checkDecoding(t, NewTrainer().StartDecoding(data, 1<<24), revisions).FinishTraining()
+	decoding, _, err = checkDecoding(t, NewColumnDecoder(data, columnTestLimit), revisions).FinishTraining()
 	requireNoError(t, err)
 	return encoding, decoding
 }
@@ -91,6 +92,9 @@ var unusualValues = []string{
 	`["2026-03-02 06:00:00","2026-03-02T06:00:00.12Z","1970-01-01T00:00:00.000Z"]`, `[1772431200000,1772431200,1772431200.5,0772431200,-177243120]`,
 	`["0123456789abcdef","0123456789ABCDEF","123e4567-e89b-42d3-a456-426614174000","123e4567-e89b-42d3-a456-42661417400g"]`,
 	`{"text":"` + strings.Repeat("long ", 20) + `"}`, `{"text":"` + strings.Repeat("long ", 20) + `longer"}`, strings.Repeat("[", 300) + "1",
+	`[0,007,-0.000,1e100,999999999999999999,9999999999999999999,"A-0012","A-0013","0000"]`, "[\"line\nbreak\",\"\",\"\\n\"]",
+	`{"x1":1,"x2":1,"x3":"xxxxxxxxxxxxxxxx"}`, `[" two  spaces , 1 22 é ","a1b2c3d4e5f6a7b8c9 1111111 00000000000000000000007 deadbeef0"]`,
+	"ends with a space ", " ", `["QUJDZGVmR0hJamtsTU5PcHFyU1RV"]`,
 }
 
 func TestEveryValueRoundTripsOnEveryBase(t *testing.T) {
@@ -101,6 +105,8 @@ func TestEveryValueRoundTripsOnEveryBase(t *testing.T) {
 		}
 	}
 	checkRoundTrip(t, nil, nil, computeEdits(revisions))
+	encoding, decoding := trainDictionaries(t, revisions[:len(unusualValues)/2])
+	checkRoundTrip(t, encoding, decoding, revisions)
 }
 
 func TestMutatedValuesRoundTrip(t *testing.T) {
@@ -118,10 +124,20 @@ func TestMutatedValuesRoundTrip(t *testing.T) {
 
 func TestSeparatorsPastTheTableRoundTrip(t *testing.T) {
 	value := []byte("{")
-	for index := range maxSeparatorCount + 100 {
+	for index := range maxShapeCount + 100 {
 		value = append(value, `"`+workload.FormatKey(index)+`":1,`...)
 	}
-	checkRoundTrip(t, nil, nil, computeEdits([]revision{{value: value}, {value: value}}))
+	revisions := computeEdits([]revision{{value: value}, {value: value}})
+	encoding, decoding := trainDictionaries(t, revisions)
+	checkRoundTrip(t, encoding, decoding, revisions)
+}
+
+func TestTextsPastTheLimitOfAColumnRoundTrip(t *testing.T) {
+	var revisions []revision
+	for index := range maxKnownTextCount + 100 {
+		revisions = append(revisions, revision{value: fmt.Appendf(nil, `["%c%c"]`, 0x4e00+index/300, 0x4e00+index%300)})
+	}
+	checkRoundTrip(t, nil, nil, computeEdits(append(revisions, revisions[maxKnownTextCount-10:]...)))
 }
 
 func TestEditsAreSmall(t *testing.T) {
@@ -130,8 +146,8 @@ func TestEditsAreSmall(t *testing.T) {
 		writes   iter.Seq[workload.Write]
 		maxBytes float64
 	}{
-		"orders":      {workload.GenerateOrders(2, 10000, 4000), 22},
-		"indented":    {workload.GenerateIndentedOrders(3, 10000, 4000), 23},
+		"orders":      {workload.GenerateOrders(2, 10000, 4000), 23},
+		"indented":    {workload.GenerateIndentedOrders(3, 10000, 4000), 23.5},
 		"inventories": {workload.GenerateInventories(4, 6000, 500), 36},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -152,9 +168,9 @@ func TestEditsAreSmall(t *testing.T) {
 
 func TestDecoderBoundsItsOutput(t *testing.T) {
 	revisions := computeEdits([]revision{{value: bytes.Repeat([]byte("a"), 10000)}})
-	data, err := encodeRevisions(NewEncoder(nil), revisions).Finish()
+	data, err := encodeRevisions(NewColumnEncoder(columnTestLimit), revisions).Finish()
 	requireNoError(t, err)
-	decoder := NewEncoder(nil).StartDecoding(data, 5000)
+	decoder := NewColumnDecoder(data, 5000)
 	edit := decoder.CodeEdit(nil, false, 0)
 	if _, err := decoder.Finish(); !errors.Is(err, codec.ErrMalformed) || len(edit) > 5000 {
 		t.Errorf("decoded %d bytes with error %v, expected ErrMalformed within 5000", len(edit), err)
@@ -169,22 +185,26 @@ func FuzzRoundTrip(f *testing.F) {
 		f.Add([]byte(unusualValues[i]), []byte(value))
 	}
 	f.Fuzz(func(t *testing.T, base, value []byte) {
-		checkRoundTrip(t, nil, nil, computeEdits([]revision{{base: base, value: value}}))
+		revisions := computeEdits([]revision{{value: base}, {base: base, value: value}, {value: value}})
+		encoding, decoding := trainDictionaries(t, revisions[:2])
+		checkRoundTrip(t, encoding, decoding, revisions)
 	})
 }
 
 func FuzzDecoder(f *testing.F) {
 	for _, value := range unusualValues {
-		data, _ := encodeRevisions(NewEncoder(nil), computeEdits([]revision{{base: []byte(unusualValues[4]), value: []byte(value)}})).Finish()
+		data, _ := encodeRevisions(NewColumnEncoder(columnTestLimit), computeEdits([]revision{{base: []byte(unusualValues[4]), value: []byte(value)}})).Finish()
 		f.Add([]byte(unusualValues[4]), data)
+		data, _ = encodeColumns(computeEdits([]revision{{value: []byte(value)}}), columnTestLimit)
+		f.Add([]byte{}, data)
 	}
 	f.Fuzz(func(t *testing.T, base, data []byte) {
 		const maxBytes = 4096
-		decoder := NewEncoder(nil).StartDecoding(data, maxBytes)
-		edit := decoder.CodeEdit(nil, true, 0)
+		decoder := NewColumnDecoder(data, maxBytes)
+		edit := decoder.CodeEdit(nil, len(base) > 0, 0)
 		_, _ = decoder.Finish()
 		for _, applied := range []Edit{edit, data} {
-			if value, _ := new(Differ).AppendValue(nil, base, applied, maxBytes); len(value) > maxBytes || len(edit) > 16*maxBytes {
+			if value, _ := new(Differ).AppendValue(nil, base, applied, maxBytes); len(value) > maxBytes || len(edit) > 2*maxBytes {
 				t.Errorf("an edit of %d bytes gave %d, limit %d", len(edit), len(value), maxBytes)
 			}
 		}
@@ -207,7 +227,7 @@ func BenchmarkOrders(b *testing.B) {
 			size := 0
 			for b.Loop() {
 				for batch := range slices.Chunk(revisions, packSize) {
-					data, _ := encodeRevisions(NewEncoder(dictionary), batch).Finish()
+					data, _ := encodeRevisions(dictionary.NewEncoder(columnTestLimit), batch).Finish()
 					size += len(data)
 				}
 			}

@@ -1,73 +1,90 @@
 package delta
 
 import (
+	"maps"
 	"sync"
 	"sync/atomic"
 )
 
-// Dictionary is a trained model of 2 MiB. It is immutable, and safe for concurrent use.
-type Dictionary struct {
-	model      *model
-	separators separatorTable
-	pool       *modelPool
+// model is all that a ColumnCoder has learned. Its parts refer to each other by index, so that it can be copied.
+type model struct {
+	modelTables
+	columns                 [maxColumnCount]column
+	shapes                  [maxShapeCount]shape
+	columnCount, shapeCount int
+	columnIndexes           map[Field]int
+	shapeIndexes            map[shapeKey]int
 }
 
-// modelPool holds working copies of models of one size. The first survives garbage collections, which are frequent on a tablet.
-type modelPool struct {
-	resident atomic.Pointer[model]
-	others   sync.Pool
+// modelTables are indexed by hashes. A collision costs bits, and never correctness.
+type modelTables struct {
+	counters  [1 << 17]counter
+	followers [1 << 16]follower
+	// textIndexes has the indexes of texts in their columns. Only an encoder uses it.
+	textIndexes [1 << 16][2]uint16
+	lastNumbers [1 << 12]int64
+	times       timeReferences
+	// knownBytes is the size of the known texts and separators.
+	knownBytes int
 }
 
-var trainedPool modelPool
+// residentModel survives garbage collections, which are frequent on a tablet. modelPool has the other unused models.
+var (
+	residentModel atomic.Pointer[model]
+	modelPool     = sync.Pool{New: func() any { return new(model) }}
+)
 
-var getUntrainedDictionary = sync.OnceValue(func() *Dictionary {
-	return &Dictionary{model: newModel(untrainedBucketCount, untrainedRunCount), pool: new(modelPool)}
-})
+// Dictionary is the model that a ColumnCoder has learned from sample items, from which others can start.
+// It takes 1.4 MB and the samples' texts. It is immutable, and safe for concurrent use. A nil Dictionary has learned nothing.
+type Dictionary struct{ model *model }
 
-func (d *Dictionary) acquireModel() *model {
-	m := d.pool.resident.Swap(nil)
+// NewEncoder returns an encoder, which ends with Finish. It fails where a decoder with the same maxItemBytes would.
+func (d *Dictionary) NewEncoder(maxItemBytes int) *ColumnCoder {
+	m := residentModel.Swap(nil)
 	if m == nil {
-		m, _ = d.pool.others.Get().(*model)
+		m, _ = modelPool.Get().(*model)
 	}
-	if m == nil {
-		m = &model{
-			buckets: make([]bucket, len(d.model.buckets)), runs: make([]run, len(d.model.runs)),
-			changedBuckets: make([]uint32, 0, maxChangeCount), changedRuns: make([]uint32, 0, maxChangeCount),
+	if d == nil {
+		m.modelTables, m.columnIndexes, m.shapeIndexes = modelTables{}, make(map[Field]int), make(map[shapeKey]int)
+		m.columnCount, m.shapeCount = 0, reservedShapeCount
+		for index := range reservedShapeCount {
+			m.shapes[index].hash = uint32(index)
 		}
+	} else {
+		original := d.model
+		m.modelTables = original.modelTables
+		m.columnIndexes, m.shapeIndexes = maps.Clone(original.columnIndexes), maps.Clone(original.shapeIndexes)
+		m.columnCount = copy(m.columns[:], original.columns[:original.columnCount])
+		m.shapeCount = copy(m.shapes[:], original.shapes[:original.shapeCount])
 	}
-	m.copyFrom(d.model)
-	return m
+	return &ColumnCoder{arithmetic: arithmeticCoder{high: 1<<32 - 1}, model: m, remainingBytes: maxItemBytes, maxItemBytes: maxItemBytes}
 }
 
-func (d *Dictionary) releaseModel(m *model) {
-	if !d.pool.resident.CompareAndSwap(nil, m) {
-		d.pool.others.Put(m)
-	}
+// NewDecoder returns the decoder of an encoder's output. It fails once the items of a frame exceed maxItemBytes,
+// which bounds its time, and together with maxKnownBytes its memory.
+func (d *Dictionary) NewDecoder(data []byte, maxItemBytes int) *ColumnCoder {
+	c := d.NewEncoder(maxItemBytes)
+	c.StartFrame(data)
+	return c
 }
 
-// maxChangeCount is the length of a list of changes from which a copy of the whole table is as fast.
-const maxChangeCount = 1 << 13
-
-// copyFrom copies only what has changed, if m is already a copy of original.
-func (m *model) copyFrom(original *model) {
-	m.changedBuckets = restoreTable(m.buckets, original.buckets, m.changedBuckets, m.original == original)
-	m.changedRuns = restoreTable(m.runs, original.runs, m.changedRuns, m.original == original)
-	m.parameters, m.original = original.parameters, original
+// Release lets another coder reuse the memory of c, which must not be used again.
+func (c *ColumnCoder) Release() {
+	clear(c.columns[:c.columnCount])
+	clear(c.shapes[:c.shapeCount])
+	if !residentModel.CompareAndSwap(nil, c.model) {
+		modelPool.Put(c.model)
+	}
+	c.model = nil
 }
 
-func restoreTable[T any](table, original []T, changed []uint32, isCopy bool) []uint32 {
-	if !isCopy || len(changed) == cap(changed) {
-		copy(table, original)
-		return changed[:0]
+// FinishTraining is Finish for a coder without a dictionary. An encoder and the decoder of its output return
+// the same model, so that output is the wire form of the dictionary. The decoder's dictionary is only fit for decoding.
+func (c *ColumnCoder) FinishTraining() (*Dictionary, []byte, error) {
+	data, err := c.FinishFrame()
+	for index := range c.columnCount {
+		l := &c.columns[index]
+		l.inherited, l.added, l.literals = l.added, textList{}, nil
 	}
-	for _, index := range changed {
-		table[index] = original[index]
-	}
-	return changed[:0]
-}
-
-func recordChange(changed *[]uint32, index uint32) {
-	if len(*changed) < cap(*changed) {
-		*changed = append(*changed, index)
-	}
+	return &Dictionary{c.model}, data, err
 }

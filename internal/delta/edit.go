@@ -1,14 +1,15 @@
 // Package delta encodes values in few bytes, as differences to the values that they replace.
 //
-// A Differ turns a value and an optional base into an Edit, and back. A Coder compresses edits, and the keys and
+// A Differ turns a value and an optional base into an Edit, and back. A ColumnCoder compresses edits, and the keys and
 // numbers around them, with an adaptive model that can start from a trained Dictionary. Decoding needs no base,
 // so bases can be read later and in batches. A wrong base may give a wrong value: the caller must verify a digest.
-// Everything is integer arithmetic, and equal on all platforms. See journal/delta-encoding.md.
+// Everything is integer arithmetic, and equal on all platforms. See journal/delta-encoding.md and journal/edit-coder.md.
 package delta
 
 import (
 	"bytes"
 	"errors"
+	"math/bits"
 
 	"github.com/norvane/dagkv/internal/codec"
 )
@@ -22,7 +23,7 @@ type Edit []byte
 type opcode = byte
 
 const (
-	// opcodeEnd occurs only in a Coder's output.
+	// opcodeEnd occurs only in a ColumnCoder's output.
 	opcodeEnd opcode = iota
 	// opcodeInsert adds a token.
 	opcodeInsert
@@ -43,9 +44,8 @@ type instruction struct {
 	count, prefixSize, suffixSize uint64
 }
 
-func (i *instruction) hasSeparator() bool { return i.opcode != opcodeDrop }
-func (i *instruction) hasCount() bool     { return i.opcode != opcodeInsert }
-func (i *instruction) hasScalar() bool    { return i.opcode != opcodeDrop && i.opcode != opcodeSeek }
+func (i *instruction) hasCount() bool  { return i.opcode != opcodeInsert }
+func (i *instruction) hasScalar() bool { return i.opcode != opcodeDrop && i.opcode != opcodeSeek }
 
 func (i *instruction) appendTo(edit Edit) Edit {
 	edit = codec.AppendBytes(codec.AppendBytes(append(edit, i.opcode), i.separator), i.scalar)
@@ -56,6 +56,11 @@ func (i *instruction) appendTo(edit Edit) Edit {
 		edit = codec.AppendUints(edit, i.prefixSize, i.suffixSize)
 	}
 	return edit
+}
+
+// countNumberBytes returns about the size of the instruction without its texts.
+func (i *instruction) countNumberBytes() int {
+	return 3 + (bits.Len64(i.count)+bits.Len64(i.prefixSize)+bits.Len64(i.suffixSize))/7
 }
 
 // readInstruction returns opcodeEnd at the end of reader.
@@ -76,7 +81,7 @@ func readInstruction(reader *codec.Reader) (i instruction) {
 // maxModelledScalarBytes is the size above which a scalar is more likely an attachment than a text.
 const maxModelledScalarBytes = 2 << 10
 
-// CountOpaqueBytes returns the size of the scalars for which a Coder is slow and no better than a general compressor.
+// CountOpaqueBytes returns the size of the scalars for which a ColumnCoder is no better than a general compressor.
 func (e Edit) CountOpaqueBytes() (size int) {
 	for reader := codec.NewReader(e); reader.Len() > 0; {
 		// Only a value that is not structured has a scalar without a separator.

@@ -2,7 +2,6 @@ package delta
 
 import (
 	"bytes"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -112,60 +111,6 @@ func appendTime(buffer []byte, milliseconds int64, hasSpace bool) []byte {
 	return append(buffer, text[:]...)
 }
 
-// codeScalar returns scalar, or the decoded one in c.scratch.
-func (c *Coder) codeScalar(field uint32, scalar []byte) []byte {
-	kind, milliseconds, size := classifyScalar(scalar)
-	buffer := c.scratch
-	switch kind = c.codeSymbol(fieldKind, [3]uint32{field, c.history[1], c.history[2]}, kind); kind {
-	case kindText:
-		buffer = c.appendLiteral(buffer, field, scalar)
-	case kindTime:
-		layout := byte(toBit(size == len(timePattern)) | toBit(size > 0 && scalar[11] == ' ')<<1)
-		layout = c.codeSymbol(fieldTimeLayout, [3]uint32{0, field, field}, layout)
-		if buffer = appendTime(buffer, c.codeTime(field, milliseconds), layout&2 != 0); layout&1 == 0 {
-			buffer = buffer[:len(buffer)-len(timePattern)+secondsEnd]
-		}
-		lastText := c.lastText
-		c.lastText = 0
-		buffer, c.lastText = c.appendLiteral(buffer, fieldTimeSuffix, scalar[size:]), lastText
-	case kindUnixMilliseconds:
-		buffer = strconv.AppendInt(buffer, c.codeTime(field, milliseconds), 10)
-	case kindUnixSeconds:
-		buffer = strconv.AppendInt(buffer, c.codeTime(field, milliseconds)/1000, 10)
-	case kindUUID:
-		for index, expected := range []byte(uuidPattern) {
-			if expected == 'x' {
-				expected = c.codeHexDigit(scalar, index)
-			}
-			buffer = append(buffer, expected)
-		}
-		c.spend(len(uuidPattern))
-	case kindHex:
-		buffer = append(buffer, '"')
-		digitCount := c.codeNumber(fieldHexSize, [3]uint32{field, field, field}, uint64(max(len(scalar)-2, 0)))
-		for index := 1; uint64(index) <= digitCount && c.spend(1); index++ {
-			buffer = append(buffer, c.codeHexDigit(scalar, index))
-		}
-		buffer = append(buffer, '"')
-	default:
-		c.Failf("scalar kind %d is unknown", kind)
-	}
-	if start := len(c.scratch); c.IsDecoding() {
-		c.scratch = buffer
-		return buffer[start:]
-	}
-	c.scratch = buffer
-	return scalar
-}
-
-func (c *Coder) codeHexDigit(scalar []byte, index int) byte {
-	var digit byte
-	if !c.IsDecoding() {
-		digit = decodeHexDigit(scalar[index])
-	}
-	return hexDigits[c.CodeBits(uint64(digit), 4)]
-}
-
 // timeUnits are the roundings, in milliseconds, that a time may have.
 var timeUnits = [...]int64{1, 1000, 60_000, 900_000}
 
@@ -210,16 +155,4 @@ func (t *timeReferences) record(field uint32, milliseconds int64) bool {
 	}
 	t.lastInValue, t.lastByField[field%uint32(len(t.lastByField))] = milliseconds, milliseconds
 	return true
-}
-
-// codeTime codes Unix milliseconds in their coarsest unit, relative to the nearest reference.
-func (c *Coder) codeTime(field uint32, milliseconds int64) int64 {
-	choice := c.codeSymbol(fieldTimeLayout+1, [3]uint32{field, c.history[1], c.history[2]}, c.times.choose(field, milliseconds))
-	reference, unitSize := c.times.getReference(field, choice)
-	milliseconds = (reference + c.CodeInt(Field(fieldTimeDifference+uint32(choice)), field, milliseconds/unitSize-reference)) * unitSize
-	if !c.times.record(field, milliseconds) {
-		c.Failf("time %d is out of range", milliseconds)
-		return 0
-	}
-	return milliseconds
 }

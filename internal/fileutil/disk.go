@@ -20,12 +20,19 @@ type privateFS struct{ vfs.FS }
 
 func (p privateFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	defer RestrictMode(path, 0o600)
-	return p.FS.Create(path, category)
+	file, err := p.FS.Create(path, category)
+	return makeStallable(path, file, err)
 }
 
 func (p privateFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	defer RestrictMode(path, 0o600)
-	return p.FS.OpenReadWrite(path, category, options...)
+	file, err := p.FS.OpenReadWrite(path, category, options...)
+	return makeStallable(path, file, err)
+}
+
+func (p privateFS) OpenDir(path string) (vfs.File, error) {
+	file, err := p.FS.OpenDir(path)
+	return makeStallable(path, file, err)
 }
 
 func (p privateFS) Lock(path string) (io.Closer, error) {

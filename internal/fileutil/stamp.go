@@ -9,8 +9,10 @@ import (
 // Stamp is the metadata of an unmodified file that a copy cannot preserve all of.
 type Stamp struct {
 	Inode uint64
-	// BirthNanos is the modification time on a file system without birth times. ChangeNanos is 0 on one without change times.
+	// ChangeNanos is 0 on a file system without change times.
 	BirthNanos, ChangeNanos int64
+	// LacksBirthTime says that BirthNanos is the modification time, which a copy can preserve.
+	LacksBirthTime bool
 }
 
 // ReadIdentity returns a text that differs for a copy of the file at path, and that
@@ -28,10 +30,12 @@ func ReadIdentity(path string) (string, error) {
 
 // IsSameFile reports whether later is the stamp of the file that s was read from, rather than that of a copy.
 //
-// A copy has a new inode and a new change time. The original keeps one of them: chmod and
-// chown set only the change time, and a remount of FAT, exFAT or FUSE only renumbers inodes.
+// A copy has a new change time, and a new inode or birth time. The original keeps one of these: chmod and chown set only the
+// change time, and a remount of FAT, exFAT or FUSE only renumbers inodes. Without a birth time the inode proves
+// nothing, since a copy can receive the freed inode of its original. A chmod or chown then counts as a copy.
 func (s Stamp) IsSameFile(later Stamp) bool {
-	return isSameTime(s.BirthNanos, later.BirthNanos) && (s.Inode == later.Inode || s.ChangeNanos != 0 && isSameTime(s.ChangeNanos, later.ChangeNanos))
+	isSameInode := s.Inode == later.Inode && !later.LacksBirthTime
+	return isSameTime(s.BirthNanos, later.BirthNanos) && (isSameInode || s.ChangeNanos != 0 && isSameTime(s.ChangeNanos, later.ChangeNanos))
 }
 
 // isSameTime allows for FAT, which stores a local time in steps of 10 ms to 2 s: a remount may round it, and apply another time zone.

@@ -12,5 +12,5 @@ func ReadStamp(path string) (Stamp, error) {
 	if err := unix.Stat(path, &info); err != nil {
 		return Stamp{}, fmt.Errorf("stat %s: %w", path, err)
 	}
-	return Stamp{info.Ino, info.Btim.Nano(), info.Ctim.Nano()}, nil
+	return Stamp{Inode: info.Ino, BirthNanos: info.Btim.Nano(), ChangeNanos: info.Ctim.Nano()}, nil
 }

@@ -13,12 +13,14 @@ func ReadStamp(path string) (Stamp, error) {
 	if runtime.GOOS != "android" {
 		var extended unix.Statx_t
 		if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_CTIME, &extended) == nil && extended.Mask&unix.STATX_BTIME != 0 {
-			return Stamp{extended.Ino, extended.Btime.Sec*1e9 + int64(extended.Btime.Nsec), extended.Ctime.Sec*1e9 + int64(extended.Ctime.Nsec)}, nil
+			return Stamp{Inode: extended.Ino, BirthNanos: getNanos(extended.Btime), ChangeNanos: getNanos(extended.Ctime)}, nil
 		}
 	}
 	var basic unix.Stat_t
 	if err := unix.Stat(path, &basic); err != nil {
 		return Stamp{}, fmt.Errorf("stat %s: %w", path, err)
 	}
-	return Stamp{basic.Ino, basic.Mtim.Nano(), basic.Ctim.Nano()}, nil
+	return Stamp{Inode: basic.Ino, BirthNanos: basic.Mtim.Nano(), ChangeNanos: basic.Ctim.Nano(), LacksBirthTime: true}, nil
 }
+
+func getNanos(timestamp unix.StatxTimestamp) int64 { return timestamp.Sec*1e9 + int64(timestamp.Nsec) }

@@ -31,14 +31,16 @@ func (s *Server) handleLongCursor(x *exchange) error {
 func (s *Server) streamChanges(x *exchange, since string) error {
 	limit, limitError := x.parseInteger("limit", 0, 0, math.MaxInt)
 	follows, followError := x.parseBoolean("follow")
+	acceptsGaps, gapsError := x.parseBoolean("gaps")
 	timeout, err := x.parseTimeout(defaultAfterTimeout)
-	if err = cmp.Or(limitError, followError, err, x.admitWait()); err != nil {
+	if err = cmp.Or(limitError, followError, gapsError, err, x.admitWait()); err != nil {
 		return err
 	}
 	ctx, cancel := s.newWaitContext(x.request.Context())
 	defer cancel()
 	changes, err := s.node.Changes(ctx, dagkv.ChangeOptions{
-		Since: since, Prefix: x.query.Get("prefix"), Limit: limit, Follow: follows && x.request.Method != http.MethodHead, WaitTimeout: max(timeout, time.Nanosecond),
+		Since: since, Prefix: x.query.Get("prefix"), Limit: limit, Follow: follows && x.request.Method != http.MethodHead,
+		Gaps: acceptsGaps, WaitTimeout: max(timeout, time.Nanosecond),
 	})
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/norvane/dagkv"
@@ -51,7 +50,7 @@ func (s *Server) handleFleet(x *exchange) error {
 type fleetSummary struct {
 	Verdict fleetview.Verdict  `json:"verdict"`
 	Devices []fleetview.Device `json:"devices"`
-	// MatchCount counts the devices that match the name filter, also past the limit.
+	// MatchCount counts the devices that match the filters, also past the limit.
 	MatchCount int                `json:"match_count"`
 	History    []fleetview.Sample `json:"history"`
 }
@@ -71,8 +70,11 @@ func (s *Server) handleFleetSummary(x *exchange) error {
 		return err
 	}
 	verdict := fleetview.DeriveVerdict(devices)
-	name := strings.ToLower(x.query.Get("name"))
-	devices = slices.DeleteFunc(devices, func(device fleetview.Device) bool { return !strings.Contains(strings.ToLower(device.Name), name) })
+	condition := dagkv.Condition(x.query.Get("condition"))
+	if condition != "" && !slices.Contains(fleetview.Conditions, condition) {
+		return protocol.Errorf(dagkv.ErrInvalid, "condition %.40q is not one of %v", condition, fleetview.Conditions)
+	}
+	devices = fleetview.FilterDevices(devices, x.query.Get("name"), condition)
 	summary := fleetSummary{
 		Verdict: verdict, Devices: devices, MatchCount: len(devices),
 		History: append(s.fleetHistory.List(now, window), fleetview.Sample{Time: now, Counts: verdict.Counts}),
@@ -85,7 +87,7 @@ func (s *Server) handleFleetSummary(x *exchange) error {
 
 func (s *Server) assessFleet() ([]fleetview.Device, error) {
 	devices, err := s.getFleet()
-	return fleetview.AssessDevices(devices, time.Now()), err
+	return fleetview.AssessDevices(devices), err
 }
 
 // recordFleetHistory samples the fleet until ctx ends or the node closes. On a tablet it returns at once.
@@ -108,13 +110,14 @@ func (s *Server) recordFleetHistory(ctx context.Context) {
 
 // emitFleetMetrics aggregates, because a series per device and relay would be 240,000 series in a full fleet.
 func emitFleetMetrics(emit emitFunc, devices []fleetview.Device) {
-	counts := map[fleetview.Condition]float64{}
+	counts := map[dagkv.Condition]float64{}
 	var maxLagBlocks, offlineUnreplicatedBlocks uint64
 	for i := range devices {
 		device := &devices[i]
 		counts[device.Condition]++
 		switch {
-		case device.Condition == fleetview.ConditionRevoked || device.Condition == fleetview.ConditionReconnecting:
+		case device.Condition == dagkv.ConditionRevoked || device.Condition == dagkv.ConditionReconnecting:
+		case device.Condition == dagkv.ConditionUploadOnly:
 		case device.IsConnected:
 			maxLagBlocks = max(maxLagBlocks, device.LagBlocks)
 		default:

@@ -39,6 +39,9 @@ func buildLargeFleet() []dagkv.FleetDevice {
 	devices[4057].LagBlocks, devices[4057].Health = 90000, dagkv.HealthCatchingUp
 	disconnect(&devices[4058], 72*time.Hour, 0)
 	disconnect(&devices[4059], 3*time.Hour, 17)
+	for i := range devices {
+		devices[i].Condition = dagkv.DeriveCondition(devices[i], now)
+	}
 	return devices
 }
 
@@ -79,6 +82,8 @@ func TestFleetListsAndFiltersDevices(t *testing.T) {
 	api.expectStatus(400, "GET /v1/fleet?stale=soon", "").expectSubstrings("stale")
 	api.expectStatus(200, "GET /v1/status/fleet?name=TABLET-39&limit=1&window=10m", "").
 		expectSubstrings("4,056 of 4,060", `"devices":[{"name":"tablet-3999"`, `"match_count":100`)
+	api.expectStatus(200, "GET /v1/status/fleet?condition=only_copy", "").expectSubstrings(`"name":"tablet-4000"`, `"match_count":1,`)
+	api.expectStatus(400, "GET /v1/status/fleet?condition=bad", "").expectSubstrings("only_copy")
 	api.expectStatus(200, "GET /metrics", "").expectSubstrings(
 		`dagkv_fleet_devices{condition="current"} 4056`, `dagkv_fleet_devices{condition="only_copy"} 1`, `dagkv_fleet_devices{condition="fault"} 0`,
 		"dagkv_fleet_max_lag_blocks 90000\n", "dagkv_fleet_offline_unreplicated_blocks 17\n")

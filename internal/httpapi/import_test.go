@@ -112,9 +112,9 @@ func TestExportRoundTripsThroughImport(t *testing.T) {
 func TestImportRefusesRecordsWhoseDataIsElsewhere(t *testing.T) {
 	api := startAPI(t, httpapitest.Config{})
 	for line, expected := range map[string]string{
-		`{"id":"a","key":"a","value":{"rev":"1"},"doc":{"task":"x"}}`:        "(.doc | tojson)",
-		`{"id":"a","key":"a","value":"{\"rev\":\"1\"}","doc":{"task":"x"}}`:  "(.doc | tojson)",
-		`{"key":"YQ==","create_revision":2,"mod_revision":2,"value":"eA=="}`: "@base64d",
+		`{"id":"a","key":"a","value":{"rev":"1"},"doc":{"task":"x"}}`:        "--format couchdb",
+		`{"id":"a","key":"a","value":"{\"rev\":\"1\"}","doc":{"task":"x"}}`:  "--format couchdb",
+		`{"key":"YQ==","create_revision":2,"mod_revision":2,"value":"eA=="}`: "--format etcd",
 	} {
 		api.expectStatus(400, "POST /v1/import", line).expectSubstrings("line 1:", expected)
 	}

@@ -45,7 +45,7 @@ func newMetrics(collector statusCollector) *metrics {
 
 func (m *metrics) observeRequest(route, method string, statusCode int, duration time.Duration) {
 	switch method {
-	case http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete:
+	case http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPatch, http.MethodPost, http.MethodDelete:
 	default:
 		method = "other" // Clients choose the method, and label values must be a bounded set.
 	}
@@ -92,6 +92,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	emit("storage_error", "1 while a disk failure blocks writes.", convertBoolean(status.StorageError != ""), nil)
 	emit("disk_full", "1 while the node fetches no blocks for lack of space.", convertBoolean(status.DiskFull), nil)
 	emit("disk_available_bytes", "Free space of the data directory's file system.", float64(status.DiskAvailableBytes), nil)
+	emit("disk_days_left", "Days until a relay's growth fills its disk, or -1 without an estimate.", status.DiskDaysLeft, nil)
+	emit("erasure_overdue", "1 while the node stores values that its retention age should have removed.", convertBoolean(status.ErasureOverdue), nil)
 	emit("lost_blocks", "Blocks that damage has destroyed, until that is acknowledged.", float64(status.LostBlocks), nil)
 	emit("heads", "Merged blocks without a merged child.", float64(status.HeadCount), nil)
 	emit("merged_blocks", "Blocks in the visible history.", float64(status.MergedBlocks), nil)
@@ -110,6 +112,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	emit("blocks_received_total", "Blocks received from peers.", float64(status.Counters.BlocksReceived), nil)
 	emit("blocks_duplicate_total", "Received blocks that were already stored.", float64(status.Counters.BlocksDuplicate), nil)
 	emit("blocks_merged_total", "Blocks merged since the start.", float64(status.Counters.BlocksMerged), nil)
+	emit("source_changes_total", "Times that this node took another connection as its source.", float64(status.Counters.SourceChanges), nil)
 	emit("walks_started_total", "Fetches that this node requested.", float64(status.Counters.WalksStarted), nil)
 	emit("received_bytes_total", "Bytes received from peers.", float64(status.Counters.BytesReceived), nil)
 	emit("sent_bytes_total", "Bytes sent to peers.", float64(status.Counters.BytesSent), nil)

@@ -1,6 +1,9 @@
 package httpapi
 
 import (
+	"context"
+	"errors"
+	"math"
 	"net/http"
 	"net/http/pprof"
 
@@ -14,6 +17,26 @@ import (
 const maxControlBodyBytes = 4 << 20
 
 func (s *Server) handleStatus(x *exchange) error { return x.writeJSON(s.node.Status()) }
+
+func (s *Server) handleWaitUntilCurrent(x *exchange) error {
+	timeout, err := x.parseTimeout(math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	if err := x.admitWait(); err != nil {
+		return err
+	}
+	err = s.waitWithTimeout(x, timeout, s.node.WaitUntilCurrent)
+	if health := s.node.Status().Health; errors.Is(err, context.DeadlineExceeded) {
+		if health.Code == dagkv.HealthCurrent {
+			return protocol.Errorf(err, "the node was not current within %s: its last blocks are still in flight", timeout)
+		}
+		return protocol.Errorf(err, "the node was not current within %s (%s): %s", timeout, health.Code, health.Message)
+	} else if err != nil {
+		return err
+	}
+	return s.handleStatus(x)
+}
 
 func handleLiveness(x *exchange) error {
 	x.writeBody(http.StatusOK, "text/plain; charset=utf-8", []byte("ok\n"))
@@ -72,6 +95,7 @@ func (s *Server) handleFaults(x *exchange, body []byte) error {
 		return protocol.Errorf(dagkv.ErrInvalid, `mode %.40q is not "error", "stall" or "lost"`, request.Mode)
 	}
 	faults := dagkv.Faults{Withhold: request.Withhold, Stall: request.Mode == protocol.FaultModeStall, ServeState: request.Mode == protocol.FaultModeLost}
+	faults.StallFsync = request.StallFsync
 	if err := s.node.SetFaults(faults); err != nil {
 		return err
 	}

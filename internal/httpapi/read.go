@@ -84,14 +84,19 @@ func (s *Server) handleGet(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if tags := parseEntityTags(x.request, "If-Match"); tags != nil && !slices.Contains(tags, "*") && !containsVersion(tags, record.Version) {
-		return newVersionMismatchError(key, record.Version)
+	return x.writeIfConditionsHold(key, record.Version, contentTypeBinary, record.Value)
+}
+
+// writeIfConditionsHold answers a read of the entity with the unquoted ETag tag.
+func (x *exchange) writeIfConditionsHold(key string, tag dagkv.Version, contentType string, body []byte) error {
+	if tags := parseEntityTags(x.request, "If-Match"); tags != nil && !slices.Contains(tags, "*") && !containsVersion(tags, tag) {
+		return newVersionMismatchError(key, tag)
 	}
-	if tags := parseEntityTags(x.request, "If-None-Match"); slices.Contains(tags, "*") || containsVersion(removeWeakPrefixes(tags), record.Version) {
+	if tags := parseEntityTags(x.request, "If-None-Match"); slices.Contains(tags, "*") || containsVersion(removeWeakPrefixes(tags), tag) {
 		x.WriteHeader(http.StatusNotModified)
 		return nil
 	}
-	x.writeBody(http.StatusOK, contentTypeBinary, record.Value)
+	x.writeBody(http.StatusOK, contentType, body)
 	return nil
 }
 
@@ -139,12 +144,16 @@ func (s *Server) handleStaged(x *exchange) error {
 }
 
 func streamScan(x *exchange, scan func(context.Context, dagkv.ScanOptions) iter.Seq2[dagkv.Record, error]) error {
-	limit, err := x.parseInteger("limit", 0, 0, math.MaxInt)
+	options, err := x.parseScanOptions()
 	if err != nil {
 		return err
 	}
-	options := dagkv.ScanOptions{Prefix: x.query.Get("prefix"), StartAfter: x.query.Get("start_after"), Limit: limit}
 	return streamRecords(x, scan(x.request.Context(), options))
+}
+
+func (x *exchange) parseScanOptions() (dagkv.ScanOptions, error) {
+	limit, err := x.parseInteger("limit", 0, 0, math.MaxInt)
+	return dagkv.ScanOptions{Prefix: x.query.Get("prefix"), StartAfter: x.query.Get("start_after"), Limit: limit}, err
 }
 
 func streamRecords(x *exchange, records iter.Seq2[dagkv.Record, error]) error {

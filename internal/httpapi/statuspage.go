@@ -6,12 +6,14 @@ import (
 	"crypto/sha256"
 	"embed"
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/httpapi/fleetview"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
@@ -41,7 +43,11 @@ type pages struct {
 // request separate files without the token. The pages themselves contain no data.
 var buildPages = sync.OnceValue(func() pages {
 	style, script := readPageFiles("style.css"), readPageFiles("common.js", "node.js", "fleet.js", "main.js")
-	replacer := strings.NewReplacer("/*STYLE*/", style, "/*SCRIPT*/", script)
+	var options strings.Builder
+	for _, condition := range fleetview.Conditions {
+		fmt.Fprintf(&options, `<option value="%s">%s</option>`, condition, fleetview.GetLabel(condition))
+	}
+	replacer := strings.NewReplacer("/*STYLE*/", style, "/*SCRIPT*/", script, "<!--CONDITIONS-->", options.String())
 	return pages{
 		status: []byte(replacer.Replace(readPageFiles("index.html"))), badLink: []byte(replacer.Replace(readPageFiles("bad_link.html"))),
 		contentSecurityPolicy: "default-src 'none'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +

@@ -17,6 +17,7 @@ import (
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/httpapitest"
+	"github.com/norvane/dagkv/internal/identity"
 )
 
 // startBrowser skips the test when no Chromium is on PATH.
@@ -97,7 +98,7 @@ func TestStatusPageShowsMarkupAsText(t *testing.T) {
 	requireNoError(t, chromedp.Do(browser, chromedp.Navigate(tablet.Client.StatusPageURL())))
 	waitForText(browser, t, "#missing table", string(withheld.Block))
 	waitForText(browser, t, "#missing table", relayName)
-	waitForText(browser, t, "#catch-up", "blocks/s")
+	waitForText(browser, t, "#catch-up", "2 to receive · time left unknown")
 	expectEqual(t, countElements(browser, t, "i, b, img, marquee"), 0)
 	requireNoError(t, relay.Client.SetFaults(t.Context(), dagkv.Faults{}))
 	waitForText(browser, t, "#health", "Up to date")
@@ -117,7 +118,7 @@ func TestStatusPageShowsALargeFleet(t *testing.T) {
 	for index, expected := range []string{"tablet-4000", "tablet-3999", "tablet-3998", "tablet-3997", "depot-01"} {
 		waitForText(browser, t, fmt.Sprintf("#devices tbody tr:nth-child(%d)", index+1), expected)
 	}
-	waitForText(browser, t, "#devices tbody td:nth-child(5)", "17")
+	waitForText(browser, t, "#devices tbody td:nth-child(5)", "17 when last heard")
 	expectEqual(t, countElements(browser, t, "#devices tbody tr"), 100)
 	// On a phone, no cell needs horizontal scrolling.
 	expectEqual(t, evaluateScript[float64](browser, t, `Math.max(360, ...[...document.querySelectorAll("td, .card")].map((cell) => cell.getBoundingClientRect().right))`), 360)
@@ -128,6 +129,11 @@ func TestStatusPageShowsALargeFleet(t *testing.T) {
 	expectEqual(t, evaluateScript[string](browser, t, "getSelection().toString()"), "tablet-4000")
 	evaluateScript[bool](browser, t, "getSelection().removeAllRanges(), true")
 	waitUntilScriptIsTrue(browser, t, `document.querySelectorAll("#devices:not(.paused) tbody tr").length === 4060`)
+
+	selectCondition := `{ const filter = document.querySelector("#condition-filter"); filter.value = %q; filter.dispatchEvent(new Event("change")) }`
+	evaluateScript[bool](browser, t, fmt.Sprintf(selectCondition, "far_behind"))
+	waitForText(browser, t, "#devices tbody tr:only-child", "tablet-3998")
+	evaluateScript[bool](browser, t, fmt.Sprintf(selectCondition, ""))
 
 	// 66 tablets show this name in another column.
 	evaluateScript[bool](browser, t, `document.querySelector("#device-filter").focus(), true`)
@@ -151,6 +157,16 @@ func TestStatusPageKeepsTheUnsentWritesOfADisconnectedPeer(t *testing.T) {
 	browser := startBrowser(t)
 	requireNoError(t, chromedp.Do(browser, chromedp.Navigate(relay.Client.StatusPageURL())))
 	waitForText(browser, t, "#peers table", "4,321")
+}
+
+func TestTabletPageLeadsWithUnsentChanges(t *testing.T) {
+	tablet := startAPI(t, httpapitest.Config{Role: identity.RoleTablet})
+	tablet.expectStatus(200, "PUT /v1/kv/a", "1")
+	tablet.expectStatus(504, "GET /v1/until-current?timeout=10ms", "").expectSubstrings("not current within 10ms")
+	browser := startBrowser(t)
+	requireNoError(t, chromedp.Do(browser, chromedp.Navigate(tablet.Client.StatusPageURL())))
+	waitForText(browser, t, "main > section:not([hidden])#unsent", "unsent change")
+	waitForText(browser, t, "#unsent", "do not reset this tablet")
 }
 
 func TestStatusPageExplainsFailures(t *testing.T) {

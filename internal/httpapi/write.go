@@ -75,30 +75,37 @@ func rejectConditionalHeaders(x *exchange) error {
 	return nil
 }
 
-// parseOperation returns the key and the conditions of a PUT or DELETE.
-func (s *Server) parseOperation(x *exchange) (dagkv.Operation, error) {
-	key, err := x.parseKey()
-	operation := dagkv.Operation{Key: key}
-	if err != nil {
-		return operation, err
+// parseConditions returns the key and the conditions of a write, apart from the entity tags of If-Match, of which one must match.
+func (x *exchange) parseConditions() (operation dagkv.Operation, tags []string, err error) {
+	if operation.Key, err = x.parseKey(); err != nil {
+		return operation, nil, err
 	}
 	if tags := parseEntityTags(x.request, "If-None-Match"); tags != nil {
 		if !slices.Equal(tags, []string{"*"}) {
-			return operation, protocol.Errorf(dagkv.ErrInvalid, "If-None-Match on a write must be *")
+			return operation, nil, protocol.Errorf(dagkv.ErrInvalid, "If-None-Match on a write must be *")
 		}
 		operation.IfAbsent = true
 	}
-	tags := parseEntityTags(x.request, "If-Match")
-	if operation.IfPresent = slices.Contains(tags, "*"); operation.IfPresent || tags == nil {
-		return operation, nil
+	tags = parseEntityTags(x.request, "If-Match")
+	if operation.IfPresent = slices.Contains(tags, "*"); operation.IfPresent {
+		return operation, nil, nil
+	}
+	return operation, tags, nil
+}
+
+// parseOperation returns the key and the conditions of a PUT or DELETE.
+func (s *Server) parseOperation(x *exchange) (dagkv.Operation, error) {
+	operation, tags, err := x.parseConditions()
+	if err != nil || tags == nil {
+		return operation, err
 	}
 	// This read only selects one of the tags. The node checks it again under its commit lock.
-	current, err := s.getWithSlot(x.request.Context(), key)
+	current, err := s.getWithSlot(x.request.Context(), operation.Key)
 	if err != nil && !errors.Is(err, dagkv.ErrNotFound) {
 		return operation, err
 	}
 	if !containsVersion(tags, current.Version) {
-		return operation, newVersionMismatchError(key, current.Version)
+		return operation, newVersionMismatchError(operation.Key, current.Version)
 	}
 	if !defect.IsEnabled(defect.RacyCondition) {
 		operation.IfVersion = current.Version

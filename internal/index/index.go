@@ -27,6 +27,9 @@ const ValuePrefix = 'v'
 // Pebble compacts at half this many overlapping runs: 7 to 20.
 const minCompactionThreshold, compactionThresholdSpread = 14, 27
 
+// baseLevelBytes is the size above which Pebble compacts the base level, which is the one that receives the runs.
+const baseLevelBytes = 64 << 20
+
 // Options configures a DB.
 type Options struct {
 	FS         vfs.FS
@@ -96,7 +99,7 @@ func Open(options Options) (*DB, error) {
 		// Replicas merge the same writes, so with one threshold every relay would compact at the same moment.
 		L0CompactionThreshold:       minCompactionThreshold + rand.N(compactionThresholdSpread), //nolint:gosec // It is only jitter.
 		L0StopWritesThreshold:       math.MaxInt32,
-		LBaseMaxBytes:               64 << 20,
+		LBaseMaxBytes:               baseLevelBytes,
 		MaxOpenFiles:                512,
 		MaxManifestFileSize:         32 << 10,
 		DisableAutomaticCompactions: options.DisableCompactions,

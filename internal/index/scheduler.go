@@ -1,6 +1,8 @@
 package index
 
 import (
+	"context"
+	"fmt"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -35,6 +37,10 @@ type scheduler struct {
 	stop, stopped      chan struct{}
 	burst              atomic.Pointer[burst]
 	closing, hasFailed atomic.Bool
+	// urgentCount is the number of callers that are blocked until a compaction ends, which then waits for no burst.
+	urgentCount atomic.Int32
+	// working ends when a compaction fails, and is replaced after retryDelay.
+	working atomic.Pointer[workingPeriod]
 	// lastYield belongs to the running compaction.
 	lastYield time.Time
 }
@@ -51,6 +57,7 @@ func newScheduler() *scheduler {
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	s.burst.Store(&burst{time.Now(), maxDeferredDepth})
+	s.startWorking()
 	return s
 }
 
@@ -63,10 +70,11 @@ func (s *scheduler) run(getDepth func() int, syncCatalog func() error, onCompact
 		event := s.wake
 		last := s.burst.Load()
 		if s.hasFailed.Swap(false) || syncCatalog() != nil {
-			event, burstEnd = nil, time.After(retryDelay)
-		} else if delay := burstInterval - time.Since(last.lastRun); delay > 0 && getDepth() < last.maxDepth {
+			s.waitAfterFailure()
+			continue
+		} else if delay := burstInterval - time.Since(last.lastRun); delay > 0 && s.urgentCount.Load() == 0 && getDepth() < last.maxDepth {
 			burstEnd = time.After(delay)
-		} else if waiting, _ := s.db.GetWaitingCompaction(); waiting && s.db.Schedule(s) {
+		} else if waiting, _ := s.db.GetWaitingCompaction(); waiting && s.startCompaction() {
 			event = s.finished
 		}
 		select {
@@ -78,6 +86,40 @@ func (s *scheduler) run(getDepth func() int, syncCatalog func() error, onCompact
 		case <-s.stop:
 		}
 	}
+}
+
+// startCompaction reports whether Pebble has started one. Pebble 2.1.7 keeps its cached pick of a manual compaction whose context
+// has ended, and then panics in Schedule. It has discarded that pick and changed nothing else by then, and it releases its locks.
+func (s *scheduler) startCompaction() (isStarted bool) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			if !strings.Contains(fmt.Sprint(failure), "did not find manual compaction") {
+				panic(failure)
+			}
+			signal(s.wake)
+		}
+	}()
+	return s.db.Schedule(s)
+}
+
+// workingPeriod is the time between two failures.
+type workingPeriod struct {
+	ctx    context.Context //nolint:containedctx // It is the period's lifetime.
+	cancel context.CancelFunc
+}
+
+func (s *scheduler) startWorking() {
+	ctx, cancel := context.WithCancel(context.Background()) //nolint:gosec // waitAfterFailure calls it.
+	s.working.Store(&workingPeriod{ctx, cancel})
+}
+
+func (s *scheduler) waitAfterFailure() {
+	s.working.Load().cancel()
+	select {
+	case <-time.After(retryDelay):
+	case <-s.stop:
+	}
+	s.startWorking()
 }
 
 func (s *scheduler) recordRun(maxDepth int) {

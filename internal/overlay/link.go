@@ -80,6 +80,9 @@ func (l *Link) ByteCounts() (received, sent uint64) { return l.conn.ByteCounts()
 // GetLastRead returns when bytes last arrived, and whether they belong to a frame that is not yet complete.
 func (l *Link) GetLastRead() (at time.Time, isMidFrame bool) { return l.conn.GetLastRead() }
 
+// SampleSocket does the system call that GetLastRead avoids.
+func (l *Link) SampleSocket() { l.conn.SampleSocket() }
+
 // GetHandshakeRoundTrip returns the round trip that the TLS handshake took.
 func (l *Link) GetHandshakeRoundTrip() time.Duration { return l.conn.GetHandshakeRoundTrip() }
 

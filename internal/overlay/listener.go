@@ -78,6 +78,9 @@ func (o *Overlay) acceptConnections(ctx context.Context, listener net.Listener) 
 		if address == "" && (errors.Is(err, syscall.EBADF) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ENOTCONN)) {
 			cancel()
 		}
+		if outdated, ok := errors.AsType[*transport.OutdatedClientError](err); ok && o.config.RecordOutdated != nil {
+			o.config.RecordOutdated(outdated.Peer)
+		}
 		o.recordRefusal(address, err)
 	}})
 }

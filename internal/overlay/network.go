@@ -70,6 +70,11 @@ func (o *Overlay) Reconnect() {
 	}
 }
 
+// SetProxyURL replaces Config.ProxyURL for the next dials, and reports whether they use another proxy than before.
+func (o *Overlay) SetProxyURL(proxyURL string) (isChanged bool, err error) {
+	return o.endpoint.SetProxyURL(proxyURL)
+}
+
 // reconnectAfterSuspension compares wall times, since the monotonic clock stops while a device sleeps.
 func (o *Overlay) reconnectAfterSuspension(lastPlanTime, now time.Time) {
 	if gap := now.Round(0).Sub(lastPlanTime.Round(0)); gap > maxPlannerGap && !o.isRelay() {

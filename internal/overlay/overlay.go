@@ -35,9 +35,10 @@ type Config struct {
 	ListenAddress string
 	// WebSocketListenAddress accepts WebSockets from a reverse proxy. Empty accepts none.
 	WebSocketListenAddress string
-	// Dial and ProxyURL are those of transport.Route.
-	Dial     func(ctx context.Context, network, address string) (net.Conn, error)
-	ProxyURL string
+	// Dial, ProxyURL and TrustedRoots are those of transport.Route.
+	Dial         func(ctx context.Context, network, address string) (net.Conn, error)
+	ProxyURL     string
+	TrustedRoots []byte
 	// AdvertiseAddress is the address that peers learn. Empty uses the listener's;
 	// peers replace an unspecified host with the one that they observe.
 	AdvertiseAddress string
@@ -55,6 +56,8 @@ type Config struct {
 	// closes when Serve returns. It must keep calling Link.Receive, and return
 	// when ctx ends. Calls for one peer name never overlap.
 	Serve func(ctx context.Context, link *Link) error
+	// RecordOutdated, if set, is told of a device that was refused for its earlier protocol.
+	RecordOutdated func(peer *identity.Device)
 
 	// now is the wall clock for certificates. Tests replace it.
 	now func() time.Time
@@ -110,7 +113,8 @@ func Start(config Config) (*Overlay, error) {
 		links:      map[string]*Link{},
 	}
 	o.endpoint = transport.NewEndpoint(config.Credentials, &o.revocations, config.now)
-	if err := o.endpoint.SetRoute(transport.Route{Dial: config.Dial, ProxyURL: config.ProxyURL, Seeds: config.Seeds}); err != nil {
+	route := transport.Route{Dial: config.Dial, ProxyURL: config.ProxyURL, TrustedRoots: config.TrustedRoots, Seeds: config.Seeds}
+	if err := o.endpoint.SetRoute(route); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(config.StateDirectory, 0o700); err != nil {

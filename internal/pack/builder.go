@@ -27,12 +27,24 @@ type Builder struct {
 // Len returns the number of blocks added.
 func (b *Builder) Len() int { return len(b.blocks) }
 
+// Refers reports whether hash is that of an added block or of a parent of one. Such a block must not be added.
+func (b *Builder) Refers(hash block.Hash) bool { return b.references[hash] != 0 }
+
 // CountExternals returns the number of their parents that are outside the pack.
 func (b *Builder) CountExternals() int { return len(b.externals) }
 
 // ReserveValues allocates room for valueBytes more bytes of values at once.
 func (b *Builder) ReserveValues(valueBytes int) {
 	b.columns.values = slices.Grow(b.columns.values, valueBytes)
+}
+
+// ReserveFor allocates room for all blocks of source in an empty builder.
+func (b *Builder) ReserveFor(source *Pack) {
+	sections, _ := source.splitPayload() // AddFrom requires a decoded pack.
+	b.ReserveValues(sections.values.rawSize)
+	b.references = make(map[block.Hash]int32, len(source.Table))
+	b.externals, b.blocks = make([]block.Link, 0, source.ExternalCount+1), make([]block.Link, 0, source.Len())
+	b.parents = make([]int32, 0, len(source.parents))
 }
 
 // HasRoom reports whether next can be added within targetBytes of uncompressed
@@ -108,6 +120,9 @@ func countSupersedes(content *block.Block) int {
 // Build returns the completely decoded pack of at least one block, and resets the builder.
 func (b *Builder) Build() (*Pack, error) { return b.build(appendSection) }
 
+// BuildUncompressed is Build for a pack whose payload is neither stored nor sent.
+func (b *Builder) BuildUncompressed() (*Pack, error) { return b.build(appendUncompressed) }
+
 // maxUncompressedBytes is the largest payload that BuildQuickly leaves uncompressed.
 const maxUncompressedBytes = 32 << 10
 
@@ -116,7 +131,7 @@ func (b *Builder) BuildQuickly() (*Pack, error) {
 	if b.rawBytes > maxUncompressedBytes {
 		return b.Build()
 	}
-	return b.build(func(buffer, raw []byte) []byte { return section{len(raw), raw}.append(buffer) })
+	return b.build(appendUncompressed)
 }
 
 // MayShrink reports whether p may be from BuildQuickly, and would be smaller from Build.

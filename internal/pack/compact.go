@@ -3,7 +3,6 @@ package pack
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -18,18 +17,17 @@ import (
 const (
 	// MaxCompactRawBytes limits the uncompressed payload that a compact pack stands for.
 	MaxCompactRawBytes = 2 * TargetBytes
-	// maxCompactItemBytes and maxDictionaryItemBytes limit delta.Coder.CountItemBytes, and so a decoder's time.
+	// DictionaryEditBytes is the amount of edits that a Dictionary should be trained on. They take about 100 KiB on the wire.
+	DictionaryEditBytes = 1 << 20
+	// maxCompactItemBytes and maxDictionaryItemBytes limit the decoded items, and so a decoder's memory and time.
 	maxCompactItemBytes    = 2 * MaxCompactRawBytes
 	maxDictionaryItemBytes = 4 * maxCompactItemBytes
+	// minItemBytes is what a block and an operation count toward those limits without their texts.
+	minItemBytes = 8
 	// maxTrainedDictionaryBytes limits the wire form of a Dictionary.
 	maxTrainedDictionaryBytes = 256 << 10
-	// DictionaryEditBytes is the amount of edits that a Dictionary should be trained on. They take about 130 KiB on the wire.
-	DictionaryEditBytes = 600 << 10
-	selectorBits        = 16
+	selectorBits              = 16
 )
-
-// ErrMissingBase says that a compact pack cannot be resolved with the receiver's values. The stream goes on after StreamEncoder.Forget.
-var ErrMissingBase = errors.New("the base of an edited value is missing")
 
 // Selector tells a version from the other recent versions of its key.
 type Selector uint16
@@ -61,7 +59,7 @@ type editedValue struct {
 }
 
 // NewEdited returns p with edits for its values, which are indexed by block and operation. It does not modify p.
-// The result is nil if p is too large, or if much of it is not JSON, where the compact form is slow and gains nothing.
+// The result is nil if p is too large, or if much of it is not JSON, where the compact form gains nothing.
 func NewEdited(p *Pack, edits [][]Edit) *Edited {
 	const maxOpaqueShare = 8
 	keys := &Pack{Table: p.Table, Dots: p.Dots, ExternalCount: p.ExternalCount, Payload: p.Payload}
@@ -73,6 +71,9 @@ func NewEdited(p *Pack, edits [][]Edit) *Edited {
 	for index, b := range e.blocks {
 		for i, edit := range edits[index] {
 			value, operation := editedValue{edit: edit.Instructions, hasBase: edit.BaseNumber > 0}, &b.Operations[i]
+			if operation.Purged {
+				return nil // The compact form has no field for it.
+			}
 			if value.hasBase {
 				value.selector = GetSelector(operation.Supersedes[edit.BaseNumber-1])
 				operation.Supersedes = slices.Delete(operation.Supersedes, edit.BaseNumber-1, edit.BaseNumber)
@@ -102,19 +103,57 @@ type Compact struct {
 	// Dictionary is nil, or what the receiver needs for Payload.
 	Dictionary *Dictionary
 	Payload    []byte
-	// ModelledBytes is proportional to the time of encoding and decoding.
-	ModelledBytes int
 }
 
 // Encode returns nil if a receiver would refuse the result. dictionary may be nil.
 func (e *Edited) Encode(dictionary *Dictionary) *Compact {
-	coder := delta.NewEncoder(dictionary.getModel())
-	e.code(coder)
-	payload, err := coder.Finish()
-	if err != nil || coder.CountItemBytes() > maxCompactItemBytes {
-		return nil
+	if payloads := encodePayloads(dictionary, []*Edited{e}); len(payloads) > 0 {
+		return &Compact{dictionary, payloads[0]}
 	}
-	return &Compact{dictionary, payload, coder.CountModelledBytes()}
+	return nil
+}
+
+// EncodeSegment returns a payload for each of packs, up to the first that a receiver would refuse.
+// They share one model and need no dictionary, so each decodes only after those before it.
+func EncodeSegment(packs []*Edited) [][]byte { return encodePayloads(nil, packs) }
+
+func encodePayloads(dictionary *Dictionary, packs []*Edited) (payloads [][]byte) {
+	coder := packCoder{ColumnCoder: dictionary.getModel().NewEncoder(maxCompactItemBytes)}
+	defer coder.Release()
+	for _, e := range packs {
+		coder.codePack(e)
+		payload, err := coder.FinishFrame()
+		if err != nil {
+			break
+		}
+		payloads = append(payloads, payload)
+	}
+	return payloads
+}
+
+// segmentDecoder decodes the payloads of a stream. An independent one is a segment of one pack.
+type segmentDecoder struct {
+	coder     packCoder
+	nextIndex int
+}
+
+func (d *segmentDecoder) decodePayload(dictionary *Dictionary, index int, payload []byte) (*Edited, error) {
+	switch index {
+	case 0:
+		if d.coder.ColumnCoder != nil {
+			d.coder.Release()
+		}
+		d.coder = packCoder{ColumnCoder: dictionary.getModel().NewDecoder(payload, maxCompactItemBytes)}
+	case d.nextIndex:
+		d.coder.StartFrame(payload)
+	default:
+		return nil, fmt.Errorf("%w: pack %d of a segment, expected 0 or %d", codec.ErrMalformed, index, d.nextIndex)
+	}
+	e := new(Edited)
+	d.coder.codePack(e)
+	_, err := d.coder.FinishFrame()
+	d.nextIndex = index + 1
+	return e, err
 }
 
 const (
@@ -142,40 +181,53 @@ const (
 	formLimit = 1<<iota - 1
 )
 
-// code encodes e, which it does not modify, or decodes into an empty e.
-func (e *Edited) code(c *delta.Coder) {
+// packCoder describes the format of a Compact for both directions.
+type packCoder struct {
+	*delta.ColumnCoder
+	// previous is the last block, and authorNumber identifies its author.
+	previous     block.Block
+	authorNumber uint32
+}
+
+// codePack encodes e, which it does not modify, or decodes into an empty e.
+func (c *packCoder) codePack(e *Edited) {
 	rawSize, blockCount := c.CodeCount(fieldSize, 0, e.rawSize, MaxCompactRawBytes), c.CodeCount(fieldSize, 1, len(e.blocks), MaxBlocks)
-	valueCount := c.CodeCount(fieldSize, 2, len(e.values), MaxOperations)
+	valueCount := int64(blockCount) + c.CodeInt(fieldSize, 2, int64(len(e.values)-len(e.blocks)))
+	if valueCount < 0 || valueCount > MaxOperations {
+		c.Failf("a pack has %d operations, limit %d", valueCount, MaxOperations)
+	}
+	if !c.Spend(1 + minItemBytes*(blockCount+int(valueCount))) {
+		return
+	}
 	if c.IsDecoding() {
 		e.rawSize, e.blocks, e.values = rawSize, make([]block.Block, blockCount), make([]editedValue, valueCount)
 	}
-	e.codeLinks(c)
-	var previous block.Block
+	c.codeLinks(e)
 	values := e.values
 	for index, b := range e.blocks {
-		b.Time = previous.Time + uint64(c.CodeInt(fieldTime, 0, int64(b.Time-previous.Time)))
-		if c.CodeCount(fieldIsSameAuthor, 0, toNumber(bytes.Equal(b.Author, previous.Author)), 1) == 1 {
-			b.Author = previous.Author
+		b.Time = c.previous.Time + uint64(c.CodeInt(fieldTime, 0, int64(b.Time-c.previous.Time)))
+		if c.CodeBool(fieldIsSameAuthor, 0, bytes.Equal(b.Author, c.previous.Author)) {
+			b.Author = c.previous.Author
 		} else {
-			b.Author = c.CodeText(fieldAuthor, b.Author)
+			b.Author, c.authorNumber = c.CodeText(fieldAuthor, b.Author)
 		}
 		if count := c.CodeCount(fieldOperationCount, 0, len(b.Operations), len(values)); c.IsDecoding() {
 			b.Operations = make([]block.Operation, count)
 			e.blocks[index] = b
 		}
 		for i := range b.Operations {
-			if operation, value := codeOperation(c, b.Time, b.Operations[i], values[i]); c.IsDecoding() {
+			if operation, value := c.codeOperation(b.Time, b.Operations[i], values[i]); c.IsDecoding() {
 				b.Operations[i], values[i] = operation, value
 			}
 		}
-		previous, values = b, values[len(b.Operations):]
+		c.previous, values = b, values[len(b.Operations):]
 	}
 	if len(values) > 0 {
 		c.Failf("%d operations belong to no block", len(values))
 	}
 }
 
-func (e *Edited) codeLinks(c *delta.Coder) {
+func (c *packCoder) codeLinks(e *Edited) {
 	const maxRelatedRunIndex = 8
 	reader := codec.NewReader(e.links)
 	codeNumber := func(field delta.Field, related int) int {
@@ -187,7 +239,7 @@ func (e *Edited) codeLinks(c *delta.Coder) {
 	}
 	for range e.blocks {
 		runCount := codeNumber(fieldRunCount, 0)
-		for run := 0; run < runCount && c.Err() == nil; run++ {
+		for run := 0; run < runCount && c.Spend(2); run++ {
 			related := min(run, maxRelatedRunIndex)*maxRelatedRunIndex + min(runCount-run, maxRelatedRunIndex-1)
 			codeNumber(fieldRunGap, related)
 			codeNumber(fieldRunLength, related)
@@ -195,18 +247,18 @@ func (e *Edited) codeLinks(c *delta.Coder) {
 	}
 }
 
-func codeOperation(c *delta.Coder, blockTime uint64, operation block.Operation, value editedValue) (block.Operation, editedValue) {
+func (c *packCoder) codeOperation(blockTime uint64, operation block.Operation, value editedValue) (block.Operation, editedValue) {
 	form := toNumber(operation.Deleted)*formDeleted | toNumber(value.hasBase)*formHasBase |
 		toNumber(operation.Time != 0)*formHasTime | toNumber(len(operation.Supersedes) > 0)*formHasSupersedes
 	form = c.CodeCount(fieldForm, 0, form, formLimit)
 	operation.Deleted, value.hasBase = form&formDeleted != 0, form&formHasBase != 0
 	// New keys are often consecutive, so their statistics are apart.
-	operation.Key = c.CodeText(fieldKey+delta.Field(form&formHasBase)<<8, operation.Key)
+	operation.Key = c.CodeKey(fieldKey+delta.Field(form&formHasBase)<<8, c.authorNumber, operation.Key)
 	if form&formHasTime != 0 {
 		operation.Time = blockTime + c.CodeUint(fieldOperationTime, 0, operation.Time-blockTime)
 	}
 	if form&formHasSupersedes != 0 {
-		operation.Supersedes = codeSupersedes(c, max(blockTime, operation.Time), operation.Supersedes)
+		operation.Supersedes = c.codeSupersedes(max(blockTime, operation.Time), operation.Supersedes)
 	}
 	if value.hasBase {
 		value.selector = Selector(c.CodeBits(uint64(value.selector), selectorBits))
@@ -217,9 +269,9 @@ func codeOperation(c *delta.Coder, blockTime uint64, operation block.Operation, 
 	return operation, value
 }
 
-func codeSupersedes(c *delta.Coder, time uint64, versions []block.Version) (coded []block.Version) {
+func (c *packCoder) codeSupersedes(time uint64, versions []block.Version) (coded []block.Version) {
 	count := c.CodeCount(fieldSupersedesCount, 0, len(versions), block.MaxSupersedes)
-	for index := 0; index < count && c.Err() == nil; index++ {
+	for index := 0; index < count && c.Spend(block.VersionBytes); index++ {
 		var version block.Version
 		if index < len(versions) {
 			version = versions[index]
@@ -254,34 +306,29 @@ func (d *Dictionary) getModel() *delta.Dictionary {
 // WireSize returns the bytes that it takes to send a trained dictionary.
 func (d *Dictionary) WireSize() int { return len(d.encoded) }
 
-// TrainDictionary returns nil if a receiver would refuse the result.
+// TrainDictionary leaves out the first samples if a receiver would refuse the result. It returns nil if none remain.
 func TrainDictionary(samples []*Edited) *Dictionary {
-	coder := delta.NewTrainer()
-	for _, sample := range samples {
-		if coder.Len() < maxTrainedDictionaryBytes*3/4 {
+	for ; len(samples) > 0; samples = samples[(len(samples)+2)/3:] {
+		coder := packCoder{ColumnCoder: (*delta.Dictionary)(nil).NewEncoder(maxDictionaryItemBytes)}
+		for _, sample := range samples {
 			coder.CodeBits(1, 1)
-			sample.code(coder)
+			coder.codePack(sample)
+		}
+		coder.CodeBits(0, 1)
+		if model, encoded, err := coder.FinishTraining(); err == nil && len(encoded) <= maxTrainedDictionaryBytes {
+			return &Dictionary{block.Hash(sha256.Sum256(encoded)).ID(), model, encoded}
 		}
 	}
-	coder.CodeBits(0, 1)
-	model, encoded, err := coder.FinishTraining()
-	if err != nil || len(encoded) > maxTrainedDictionaryBytes || coder.CountItemBytes() > maxDictionaryItemBytes {
-		return nil
-	}
-	return &Dictionary{block.Hash(sha256.Sum256(encoded)).ID(), model, encoded}
+	return nil
 }
 
 func decodeDictionary(id block.ID, encoded []byte) (*Dictionary, error) {
 	if len(encoded) > maxTrainedDictionaryBytes || block.Hash(sha256.Sum256(encoded)).ID() != id {
 		return nil, fmt.Errorf("%w: a dictionary of %d bytes is too large, or does not match its ID", codec.ErrMalformed, len(encoded))
 	}
-	coder := delta.NewTrainer().StartDecoding(encoded, maxDictionaryItemBytes)
-	// Each sample has at least one block, which bounds the allocations of a malformed one.
-	for sampleCount := 0; coder.CodeBits(0, 1) == 1; sampleCount++ {
-		var sample Edited
-		if sample.code(coder); len(sample.blocks) == 0 {
-			coder.Failf("sample %d of a dictionary has no blocks", sampleCount)
-		}
+	coder := packCoder{ColumnCoder: delta.NewColumnDecoder(encoded, maxDictionaryItemBytes)}
+	for coder.CodeBits(0, 1) == 1 && coder.Err() == nil {
+		coder.codePack(new(Edited))
 	}
 	model, _, err := coder.FinishTraining()
 	return &Dictionary{ID: id, model: model}, err

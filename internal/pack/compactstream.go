@@ -3,12 +3,12 @@ package pack
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
-	"github.com/norvane/dagkv/internal/delta"
 )
 
 // MaxHeldDictionaries is the size of a DictionarySet: one for a tablet's upstream, and one for its standby.
@@ -21,11 +21,14 @@ type DictionarySet struct {
 	held []*Dictionary
 }
 
-// ListIDs returns the ID of each dictionary.
-func (s *DictionarySet) ListIDs() (ids []block.ID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, dictionary := range s.held {
+// OfferDictionaries returns the IDs of the dictionaries that the peer may name without sending them. The first call fixes
+// them, and the stream keeps them, since another stream may displace them from d.Dictionaries. It may run during Parse.
+func (d *StreamDecoder) OfferDictionaries() (ids []block.ID) {
+	d.Dictionaries.mutex.Lock()
+	offered := &DictionarySet{held: slices.Clone(d.Dictionaries.held)}
+	d.Dictionaries.mutex.Unlock()
+	d.offered.CompareAndSwap(nil, offered)
+	for _, dictionary := range d.offered.Load().held {
 		ids = append(ids, dictionary.ID)
 	}
 	return ids
@@ -45,9 +48,10 @@ func (s *DictionarySet) use(id block.ID, received *Dictionary) *Dictionary {
 	return received
 }
 
-// AppendCompactHeader appends the header of p, whose payload is compact.Payload.
+// AppendCompactHeader appends the header of p, whose payload is compact.Payload. It requires DecodeLinks, and no payload in p.
+// index is that of p in its segment, or 0. Only plain packs may come between those of a segment.
 // The header includes compact.Dictionary, unless the stream has it or peerHasDictionary is set.
-func (e *StreamEncoder) AppendCompactHeader(buffer []byte, p *Pack, compact *Compact, peerHasDictionary bool) []byte {
+func (e *StreamEncoder) AppendCompactHeader(buffer []byte, p *Pack, compact *Compact, index int, peerHasDictionary bool) []byte {
 	mode := []byte{modeCompact}
 	switch dictionary := compact.Dictionary; {
 	case dictionary == nil:
@@ -58,7 +62,7 @@ func (e *StreamEncoder) AppendCompactHeader(buffer []byte, p *Pack, compact *Com
 	default:
 		mode, e.trainedID = codec.AppendBytes(append([]byte{modeNewTrained}, dictionary.ID[:]...), dictionary.encoded), dictionary.ID
 	}
-	return e.appendHeader(buffer, p, nil, mode)
+	return e.appendHeader(buffer, p, p.computeDigest(), nil, codec.AppendUints(mode, uint64(index)))
 }
 
 // HasDictionary reports whether the stream's last dictionary is this one.
@@ -73,6 +77,10 @@ func (d *StreamDecoder) readTrainedDictionary(header *codec.Reader) (err error) 
 	if encoded := header.Bytes(); len(encoded) > 0 {
 		if received, err = decodeDictionary(id, encoded); err != nil {
 			return err
+		}
+	} else if offered := d.offered.Load(); offered != nil {
+		if index := slices.IndexFunc(offered.held, func(held *Dictionary) bool { return held.ID == id }); index >= 0 {
+			received = offered.held[index]
 		}
 	}
 	d.trained = cmp.Or(d.Dictionaries, new(DictionarySet)).use(id, received)
@@ -95,92 +103,13 @@ func (d *StreamDecoder) parseCompact(header *codec.Reader, mode int, p *Pack, pa
 			return nil, fmt.Errorf("%w: a pack needs a dictionary that this node does not hold", codec.ErrMalformed)
 		}
 	}
-	edited, coder := new(Edited), delta.NewEncoder(dictionary.getModel()).StartDecoding(payload, maxCompactItemBytes)
-	if edited.code(coder); len(edited.blocks) != p.Len() {
-		coder.Failf("a compact pack has %d blocks, and its header %d", len(edited.blocks), p.Len())
+	edited, err := d.segment.decodePayload(dictionary, header.Count(math.MaxInt32-1), payload)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnresolvable, err)
 	}
-	if _, err := coder.Finish(); err != nil {
-		return nil, err
+	if len(edited.blocks) != p.Len() {
+		return nil, fmt.Errorf("%w: a compact pack has %d blocks, and its header %d", codec.ErrMalformed, len(edited.blocks), p.Len())
 	}
 	p.Links = appendSection(nil, edited.links)
 	return edited, p.DecodeLinks()
-}
-
-// BaseRef names the base of an edited value.
-type BaseRef struct {
-	Key      string
-	Selector Selector
-}
-
-// Base is a version with its value.
-type Base struct {
-	Version block.Version
-	Value   []byte
-}
-
-// BaseSource supplies the bases of a stream's compact packs, in the order of their operations.
-type BaseSource interface {
-	// TakeBase is called at most once for each element of Incoming.Bases.
-	TakeBase(ref BaseRef) (base Base, found bool)
-	// OfferBase is called with each value that has been restored. It may be the base of a later one, and must be copied.
-	OfferBase(key []byte, base Base)
-}
-
-func (e *Edited) listBases() (refs []BaseRef) {
-	values := e.values
-	for _, b := range e.blocks {
-		for i, operation := range b.Operations {
-			if values[i].hasBase {
-				refs = append(refs, BaseRef{string(operation.Key), values[i].selector})
-			}
-		}
-		values = values[len(b.Operations):]
-	}
-	return refs
-}
-
-// restore computes the values and the hashes of p, whose external hashes and dots are set, and then its payload.
-func (e *Edited) restore(p *Pack, source BaseSource) (err error) {
-	var encoder block.Encoder
-	var differ delta.Differ
-	var buffer []byte
-	payload, values, remainingBytes := columns{values: make([]byte, 0, e.rawSize)}, e.values, e.rawSize
-	for index := range e.blocks {
-		b := &e.blocks[index]
-		buffer = buffer[:0]
-		for i := range b.Operations {
-			operation, start := &b.Operations[i], len(buffer)
-			if buffer, err = values[i].appendValue(buffer, &differ, source, operation, remainingBytes); err != nil {
-				return err
-			}
-			operation.Value = buffer[start:]
-			remainingBytes -= len(operation.Value)
-		}
-		if err := p.hashBlock(&encoder, index, b); err != nil {
-			return err
-		}
-		for i, operation := range b.Operations {
-			source.OfferBase(operation.Key, Base{b.GetVersion(i, &p.Hashes()[index]), operation.Value})
-		}
-		payload.appendBlock(b)
-		values = values[len(b.Operations):]
-	}
-	if err := payload.encodeInto(p, appendSection); err != nil {
-		return err
-	}
-	return p.checkDistinct()
-}
-
-// appendValue also adds the base to the Supersedes of operation.
-func (v *editedValue) appendValue(buffer []byte, differ *delta.Differ, source BaseSource, operation *block.Operation, maxSize int) ([]byte, error) {
-	var base Base
-	if v.hasBase {
-		var found bool
-		if base, found = source.TakeBase(BaseRef{string(operation.Key), v.selector}); !found {
-			return nil, fmt.Errorf("key %q has no version with selector %d", operation.Key, v.selector)
-		}
-		index, _ := slices.BinarySearchFunc(operation.Supersedes, base.Version, block.Version.Compare)
-		operation.Supersedes = slices.Insert(operation.Supersedes, index, base.Version)
-	}
-	return differ.AppendValue(buffer, base.Value, v.edit, maxSize)
 }

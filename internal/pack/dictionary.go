@@ -2,6 +2,7 @@ package pack
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 )
 
@@ -24,11 +26,15 @@ const (
 	dictionaryLifeBytes = 32 << 20
 	// maxDictionaryPackBytes is the uncompressed size above which a dictionary gains nothing.
 	maxDictionaryPackBytes = 64 << 10
-	dictionaryID           = 1
+	// A received pack of up to maxUncompressedLiveBytes is stored like a local write, and compressed when a checkpoint joins it with others.
+	maxUncompressedLiveBytes = 4 << 10
+	dictionaryID             = 1
+	// These limit dictionary.frames to 8 MiB. Typical values take 0.5 MiB.
+	valueFrameSlots, maxCachedFrameBytes = 2048, 4 << 10
 )
 
-// A stream header has one of these modes. modeNewDictionary is followed by a section. From modeCompact on the payload
-// is a Compact: without a Dictionary, with the stream's last one, or with the one whose ID and optional wire form follow.
+// A stream header has one of these modes. modeNewDictionary is followed by a section. From modeCompact to modeNewTrained the
+// payload is a Compact: without a Dictionary, with the stream's last one, or with the one whose ID and optional wire form follow.
 const (
 	modePlain = iota
 	modeDictionary
@@ -36,27 +42,67 @@ const (
 	modeCompact
 	modeTrained
 	modeNewTrained
+	// modeReferenced is modePlain with a section of back references.
+	modeReferenced
 )
 
 type dictionary struct {
 	// section is the compressed content.
 	section []byte
 	encoder *zstd.Encoder
+
+	// frames has the compressed values of recent blocks, in slots that their hashes select. It is allocated on first use.
+	framesMutex sync.Mutex
+	frames      *[valueFrameSlots]valueFrame
+}
+
+type valueFrame struct {
+	hash  block.Hash
+	frame []byte
+}
+
+// appendValueFrame appends the values of b as one zstd frame.
+func (d *dictionary) appendValueFrame(buffer []byte, hash *block.Hash, b *block.Block) []byte {
+	d.framesMutex.Lock()
+	defer d.framesMutex.Unlock()
+	if d.frames == nil {
+		d.frames = new([valueFrameSlots]valueFrame)
+	}
+	slot := &d.frames[binary.LittleEndian.Uint16(hash[:])%valueFrameSlots]
+	if slot.hash == *hash {
+		return append(buffer, slot.frame...)
+	}
+	var values []byte
+	for i := range b.Operations {
+		values = append(values, b.Operations[i].Value...)
+	}
+	var frame []byte
+	if len(values) > 0 {
+		frame = d.encoder.EncodeAll(values, nil)
+	}
+	if len(frame) <= maxCachedFrameBytes {
+		*slot = valueFrame{*hash, frame}
+	}
+	return append(buffer, frame...)
 }
 
 func newDictionary(content []byte) *dictionary {
 	// The options are valid for any content.
 	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true),
 		zstd.WithWindowSize(2*maxDictionaryPackBytes), zstd.WithEncoderDictRaw(dictionaryID, content))
-	return &dictionary{appendSection(nil, content), encoder}
+	return &dictionary{section: appendSection(nil, content), encoder: encoder}
 }
 
 // Shared is a pack that many streams send.
 type Shared struct {
 	*Pack
+	// IsPartial marks a part of a push from BuildQuickly, which is meant for Sampler.ShareByBlock.
+	IsPartial bool
 	// dictionary is nil, or what compactPayload was compressed against.
 	dictionary     *dictionary
 	compactPayload []byte
+	// digest saves each stream the hashing. It is set together with dictionary.
+	digest block.ID
 }
 
 // Sampler draws dictionaries from a node's live packs. It is safe for concurrent use.
@@ -82,7 +128,29 @@ func (s *Sampler) Share(p *Pack, position uint64) *Shared {
 	if err != nil || len(payload) >= len(p.Payload) {
 		return &Shared{Pack: p}
 	}
-	return &Shared{p, current, payload}
+	return &Shared{Pack: p, dictionary: current, compactPayload: payload, digest: p.computeDigest()}
+}
+
+// ShareByBlock is Share for one of many packs that have most of their blocks in common. p is completely decoded.
+// A section may consist of several frames, so the values of a block are compressed once for all those packs.
+func (s *Sampler) ShareByBlock(p *Pack) *Shared {
+	s.mutex.Lock()
+	current := s.current
+	s.mutex.Unlock()
+	if current == nil || !p.MayShrink() || p.RawSize() > maxDictionaryPackBytes {
+		return &Shared{Pack: p}
+	}
+	sections, _ := p.splitPayload() // DecodeKeys has checked the framing.
+	frames := make([]byte, 0, len(sections.values.stored)/2)
+	for index := range p.Blocks {
+		frames = current.appendValueFrame(frames, &p.Hashes()[index], &p.Blocks[index])
+	}
+	if len(frames) >= len(sections.values.stored) {
+		return &Shared{Pack: p}
+	}
+	payload := sections.names.append(sections.numbers.append(make([]byte, 0, len(p.Payload)-len(sections.values.stored)+len(frames))))
+	payload = codec.AppendBytes(section{sections.values.rawSize, frames}.append(payload), sections.prefixes)
+	return &Shared{Pack: p, dictionary: current, compactPayload: payload, digest: p.computeDigest()}
 }
 
 // addSample returns the dictionary that was current before p.
@@ -131,10 +199,10 @@ func (e *StreamEncoder) EncodeShared(p *Shared) (header, payload []byte) {
 	switch {
 	case p.dictionary == nil:
 	case p.dictionary == e.dictionary:
-		return e.appendHeader(nil, p.Pack, p.Links, []byte{modeDictionary}), p.compactPayload
+		return e.appendHeader(nil, p.Pack, p.digest, p.Links, []byte{modeDictionary}), p.compactPayload
 	case e.lostBytes >= len(p.dictionary.section):
 		e.dictionary, e.lostBytes = p.dictionary, 0
-		return e.appendHeader(nil, p.Pack, p.Links, append([]byte{modeNewDictionary}, p.dictionary.section...)), p.compactPayload
+		return e.appendHeader(nil, p.Pack, p.digest, p.Links, append([]byte{modeNewDictionary}, p.dictionary.section...)), p.compactPayload
 	default:
 		e.lostBytes += len(p.Payload) - len(p.compactPayload)
 	}
@@ -148,12 +216,16 @@ func (d *StreamDecoder) applyDictionary(header *codec.Reader, mode int, p *Pack)
 			d.dictionary, err = newDecoder(zstd.WithDecoderDictRaw(dictionaryID, content))
 		}
 	}
-	if err = errors.Join(err, header.Err()); err != nil || mode == modePlain {
+	if err = errors.Join(err, header.Err()); err != nil || mode == modePlain || mode == modeReferenced {
 		return err
 	}
 	if d.dictionary == nil || p.RawSize() > maxDictionaryPackBytes {
 		return fmt.Errorf("%w: a pack of %d bytes cannot use a dictionary here", codec.ErrMalformed, p.RawSize())
 	}
-	p.Payload, err = p.recompress(func(s section) ([]byte, error) { return s.decode(d.dictionary, nil) }, appendSection)
+	appendStored := appendSection
+	if p.RawSize() <= maxUncompressedLiveBytes {
+		appendStored = appendUncompressed
+	}
+	p.Payload, err = p.recompress(func(s section) ([]byte, error) { return s.decode(d.dictionary, nil) }, appendStored)
 	return err
 }

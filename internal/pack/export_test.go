@@ -12,3 +12,23 @@ func AppendDots(buffer []byte, dots []block.Dot) []byte {
 
 // ReadDots fills dots from what AppendDots wrote. Errors are recorded in reader.
 func ReadDots(reader *codec.Reader, dots []block.Dot) { new(dotDecoder).readDots(reader, dots) }
+
+// EncodePayloads is EncodeSegment with a dictionary.
+var EncodePayloads = encodePayloads
+
+// DecodePayloads decodes the result of EncodePayloads without headers.
+func DecodePayloads(dictionary *Dictionary, payloads [][]byte) (packs []*Edited, err error) {
+	var decoder segmentDecoder
+	defer func() { decoder.coder.Release() }()
+	for index := 0; index < len(payloads) && err == nil; index++ {
+		var decoded *Edited
+		decoded, err = decoder.decodePayload(dictionary, index, payloads[index])
+		packs = append(packs, decoded)
+	}
+	return packs, err
+}
+
+// BuildAsRestored is Build with the compression of a restored pack.
+func (b *Builder) BuildAsRestored() (*Pack, error) {
+	return b.build(selectRestoredCompression(b.Len()))
+}

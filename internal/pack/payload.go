@@ -25,8 +25,9 @@ const (
 	columnValueSize              // per operation: 0 is a tombstone, else size + 1
 	columnSupersedesCount        // per operation
 	columnSupersededAge          // per superseded version: the operation's time minus its time
-	// columnOperationTime is omitted if it is empty. Per operation with its own time: its index in the pack, and that time.
+	// The columns from here on are omitted if all the rest are empty. Per operation with its own time: its index in the pack, and that time.
 	columnOperationTime
+	columnPurgeGap // per purge: the number of other operations since the previous one
 	columnCount
 )
 
@@ -34,7 +35,7 @@ const (
 type columns struct {
 	numbers                         [columnCount][]byte
 	authors, keys, values, prefixes []byte
-	operationCount                  int
+	operationCount, purgeEnd        int
 	lastTime                        uint64
 	lastAuthor                      []byte
 }
@@ -70,20 +71,54 @@ func (c *columns) appendBlock(b *block.Block) {
 		if operation.Time != 0 {
 			c.numbers[columnOperationTime] = codec.AppendUints(c.numbers[columnOperationTime], uint64(c.operationCount), operation.Time)
 		}
+		if operation.Purged {
+			c.appendNumber(columnPurgeGap, c.operationCount-c.purgeEnd)
+			c.purgeEnd = c.operationCount + 1
+		}
 		c.operationCount++
-		c.appendNumber(columnSupersedesCount, len(operation.Supersedes))
-		for _, version := range operation.Supersedes {
-			c.numbers[columnSupersededAge] = binary.AppendUvarint(c.numbers[columnSupersededAge], max(b.Time, operation.Time)-version.Time)
-			c.prefixes = binary.BigEndian.AppendUint64(c.prefixes, version.HashPrefix)
+		c.appendSupersedes(b, operation)
+	}
+}
+
+func (c *columns) appendSupersedes(b *block.Block, operation *block.Operation) {
+	c.appendNumber(columnSupersedesCount, len(operation.Supersedes))
+	for _, version := range operation.Supersedes {
+		c.numbers[columnSupersededAge] = binary.AppendUvarint(c.numbers[columnSupersededAge], max(b.Time, operation.Time)-version.Time)
+		c.prefixes = binary.BigEndian.AppendUint64(c.prefixes, version.HashPrefix)
+	}
+}
+
+// encodeSupersedes replaces the payload by one with the superseded versions of p.Blocks. Names and values stay compressed as they are.
+func (p *Pack) encodeSupersedes() error {
+	var c columns
+	for index := range p.Blocks {
+		for i := range p.Blocks[index].Operations {
+			c.appendSupersedes(&p.Blocks[index], &p.Blocks[index].Operations[i])
 		}
 	}
+	s, _ := p.splitPayload() // DecodeKeys has checked the framing.
+	previous, err := s.numbers.decompress()
+	reader := codec.NewReader(previous)
+	numbers := codec.AppendUints(nil, reader.Uint(), reader.Uint())
+	for i := 0; i < columnCount && reader.Len() > 0; i++ {
+		column := reader.Bytes()
+		if i == columnSupersedesCount || i == columnSupersededAge {
+			column = c.numbers[i]
+		}
+		numbers = codec.AppendBytes(numbers, column)
+	}
+	p.Payload = codec.AppendBytes(s.values.append(s.names.append(appendSection(nil, numbers))), c.prefixes)
+	if _, sizeError := p.splitPayload(); sizeError != nil {
+		return sizeError
+	}
+	return err
 }
 
 // encodeInto sets the payload and the decoded blocks of p, which takes over the buffers of c.
 func (c *columns) encodeInto(p *Pack, appendSection func(buffer, raw []byte) []byte) error {
 	numbers := codec.AppendUints(nil, uint64(c.operationCount), uint64(len(c.authors)))
 	for i, column := range c.numbers {
-		if i < columnOperationTime || len(column) > 0 {
+		if i < columnOperationTime || len(column)+len(c.numbers[columnPurgeGap]) > 0 {
 			numbers = codec.AppendBytes(numbers, column)
 		}
 	}
@@ -149,6 +184,13 @@ func (p *Pack) parseKeys(numbers, names, prefixes []byte) error {
 	for times := &column[columnOperationTime]; times.Len() > 0; {
 		if index, time := times.Count(len(operations)-1), times.Uint(); times.Err() == nil {
 			operations[index].Time = time
+		}
+	}
+	for gaps, rest := &column[columnPurgeGap], operations; gaps.Len() > 0; {
+		if gap := gaps.Count(len(rest)); gap < len(rest) {
+			rest[gap].Purged, rest = true, rest[gap+1:]
+		} else {
+			gaps.Failf("a purge follows the last of %d operations", len(operations))
 		}
 	}
 	if len(prefixes)%8 != 0 || len(prefixes)/8 > block.MaxSupersedes {

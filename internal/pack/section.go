@@ -43,13 +43,18 @@ func (p *residentPool[T]) put(item *T) {
 	}
 }
 
-var encoders = residentPool[zstd.Encoder]{create: func() *zstd.Encoder {
+var (
+	encoders     = residentPool[zstd.Encoder]{create: func() *zstd.Encoder { return newEncoder(zstd.SpeedDefault) }}
+	fastEncoders = residentPool[zstd.Encoder]{create: func() *zstd.Encoder { return newEncoder(zstd.SpeedFastest) }}
+)
+
+func newEncoder(level zstd.EncoderLevel) *zstd.Encoder {
 	// The options are constant and valid. Containers carry their own checksums.
 	// Hexadecimal and base64 text has no matches, and would otherwise be left as it is.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false),
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(level),
 		zstd.WithWindowSize(2*TargetBytes), zstd.WithLowerEncoderMem(true), zstd.WithAllLitEntropyCompression(true))
 	return encoder
-}}
+}
 
 var decoders = residentPool[zstd.Decoder]{create: func() *zstd.Decoder {
 	decoder, _ := newDecoder() // The options are constant and valid.
@@ -71,9 +76,22 @@ func (s section) append(buffer []byte) []byte {
 	return codec.AppendBytes(codec.AppendUints(buffer, uint64(s.rawSize)), s.stored)
 }
 
-func appendSection(buffer, raw []byte) []byte {
+func appendUncompressed(buffer, raw []byte) []byte { return section{len(raw), raw}.append(buffer) }
+
+func appendSection(buffer, raw []byte) []byte { return appendSectionFrom(&encoders, buffer, raw) }
+
+// selectRestoredCompression returns the appendSection of a restored pack. The fastest level takes a third less time for JSON, and
+// 1% more bytes. A single block keeps the usual level, since its transfer resumes only if every sender has the same payload.
+func selectRestoredCompression(blockCount int) func(buffer, raw []byte) []byte {
+	if blockCount == 1 {
+		return appendSection
+	}
+	return func(buffer, raw []byte) []byte { return appendSectionFrom(&fastEncoders, buffer, raw) }
+}
+
+func appendSectionFrom(encoders *residentPool[zstd.Encoder], buffer, raw []byte) []byte {
 	if len(raw) < minCompressBytes {
-		return section{len(raw), raw}.append(buffer)
+		return appendUncompressed(buffer, raw)
 	}
 	encoder := encoders.get()
 	defer encoders.put(encoder)

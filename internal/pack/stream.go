@@ -17,7 +17,7 @@ import (
 const WindowSize = 2048
 
 // MaxStreamHeaderBytes limits what StreamEncoder.AppendHeader appends.
-const MaxStreamHeaderBytes = MaxTableSize*ExternalBytes + MaxLinkBytes + maxTrainedDictionaryBytes + 64
+const MaxStreamHeaderBytes = MaxTableSize*ExternalBytes + MaxLinkBytes + max(maxTrainedDictionaryBytes, maxReferenceBytes) + 64
 
 // window numbers every hash that a stream has introduced or carried. The last
 // WindowSize of them can be named by that number.
@@ -47,6 +47,9 @@ type StreamEncoder struct {
 	newest, older []uint64
 	// forgotten is the number below which the window is not searched.
 	forgotten uint64
+	// forgottenParentCount is how many parents the last pack has introduced although the window was full.
+	forgottenParentCount int
+	run                  referenceRun
 
 	// dictionary is what the receiver has. lostBytes is what a newer one would have saved so far.
 	dictionary *dictionary
@@ -73,26 +76,45 @@ func (e *StreamEncoder) findNumber(hash *block.Hash) (uint64, bool) {
 
 // AppendHeader appends the wire form of all of p but its payload. It requires DecodeLinks.
 func (e *StreamEncoder) AppendHeader(buffer []byte, p *Pack) []byte {
-	return e.appendHeader(buffer, p, p.Links, []byte{modePlain})
+	return e.appendHeader(buffer, p, p.computeDigest(), p.Links, []byte{modePlain})
 }
 
-func (e *StreamEncoder) appendHeader(buffer []byte, p *Pack, links, mode []byte) []byte {
-	digest := p.computeDigest()
-	buffer = append(codec.AppendBytes(append(p.appendCounts(buffer), digest[:]...), links), mode...)
+func (e *StreamEncoder) appendHeader(buffer []byte, p *Pack, digest block.ID, links, mode []byte) []byte {
+	return e.appendTable(append(appendHeaderStart(buffer, p, digest, links), mode...), p, ascendingIndexes[:p.ExternalCount])
+}
+
+func appendHeaderStart(buffer []byte, p *Pack, digest block.ID, links []byte) []byte {
+	return codec.AppendBytes(append(p.appendCounts(buffer), digest[:]...), links)
+}
+
+// ascendingIndexes lists all externals of a pack.
+var ascendingIndexes = func() (indexes [MaxTableSize]uint16) {
+	for i := range indexes {
+		indexes[i] = uint16(i)
+	}
+	return indexes
+}()
+
+// appendTable appends the externals with the given table indexes, and the dots.
+func (e *StreamEncoder) appendTable(buffer []byte, p *Pack, externals []uint16) []byte {
 	var introduced []int
-	for index := 0; index < p.ExternalCount; {
-		number, found := e.findNumber(&p.Table[index])
+	for len(externals) > 0 {
+		hash := &p.Table[externals[0]]
+		number, found := e.findNumber(hash)
 		length := 0
-		for found && index+length < p.ExternalCount && number+uint64(length) < e.window.count &&
-			e.window.links[(number+uint64(length))%WindowSize] == p.GetLink(index+length) {
+		for found && length < len(externals) && number+uint64(length) < e.window.count &&
+			e.window.links[(number+uint64(length))%WindowSize] == p.GetLink(int(externals[length])) {
 			length++
 		}
 		if length > 0 {
 			buffer = codec.AppendUints(buffer, e.window.count-number, uint64(length-1))
 		} else {
-			buffer, introduced = append(binary.AppendUvarint(buffer, 0), p.Table[index][:]...), append(introduced, index)
+			buffer, introduced = append(binary.AppendUvarint(buffer, 0), hash[:]...), append(introduced, int(externals[0]))
 		}
-		index += max(length, 1)
+		externals = externals[max(length, 1):]
+	}
+	if e.run, e.forgottenParentCount = (referenceRun{}), 0; e.IsWindowFull() {
+		e.forgottenParentCount = len(introduced)
 	}
 	dots := make([]block.Dot, 0, len(introduced)+p.Len())
 	for _, tableIndex := range p.appendBlockIndexes(introduced) {
@@ -117,8 +139,11 @@ func (e *StreamEncoder) Knows(hash block.Hash) bool {
 	return found
 }
 
+// IsWindowFull reports whether the stream has carried or introduced WindowSize hashes that it has not forgotten.
+func (e *StreamEncoder) IsWindowFull() bool { return e.window.count-e.forgotten >= WindowSize }
+
 // Forget makes later packs introduce their external parents again.
-func (e *StreamEncoder) Forget() { e.forgotten = e.window.count }
+func (e *StreamEncoder) Forget() { e.forgotten, e.run = e.window.count, referenceRun{} }
 
 func (e *StreamEncoder) push(link block.Link) {
 	if e.newest == nil {
@@ -137,23 +162,34 @@ type StreamDecoder struct {
 
 	dictionary *zstd.Decoder
 	trained    *Dictionary
-	// resolveLast resolves the last parsed pack, and before it every earlier one. It alone uses window and dots.
+	segment    segmentDecoder
+	// offered is the result of OfferDictionaries, and never changes.
+	offered atomic.Pointer[DictionarySet]
+	// resolveLast resolves the last parsed pack, and before it every earlier one. It alone uses window, dots and run.
 	resolveLast func() error
 	// compactCount counts the compact packs that are parsed and not resolved.
-	compactCount atomic.Int32
-	window       window
-	dots         dotDecoder
+	compactCount      atomic.Int32
+	nextCompactNumber uint64
+	window            window
+	dots              dotDecoder
+	// run is nil unless the last pack had back references.
+	run *runHistory
 }
 
 // Incoming is a decompressed pack whose hashes are not yet known.
 type Incoming struct {
 	pack    *Pack
 	resolve func() error
+	// restorer is nil unless the pack is compact and not yet resolved. finishCompact follows its last run.
+	restorer      *restorer
+	finishCompact func()
 	// RawSize is the uncompressed size of the payload, and HeldSize that of what is in memory before Resolve.
 	RawSize, HeldSize int
 	// IsCompact says that Resolve takes Bases from StreamDecoder.Bases.
 	IsCompact bool
 	Bases     []BaseRef
+	// CompactNumber is the number of compact packs that precede this one in the stream.
+	CompactNumber uint64
 	// NeedsStore says that Resolve must wait until the earlier packs are stored, since this pack or one of those is compact.
 	NeedsStore bool
 }
@@ -161,11 +197,18 @@ type Incoming struct {
 // Len returns the number of blocks.
 func (i *Incoming) Len() int { return i.pack.Len() }
 
-// Resolve computes the hashes of the pack and checks its digest, once. It is safe for
+// Resolve computes the hashes of the pack and checks its digest, once. Unless NeedsStore is set, it is safe for
 // concurrent use, also with Parse. The result has its links and keys decoded, and its values if it is small.
 func (i *Incoming) Resolve() (*Pack, error) {
 	if err := i.resolve(); err != nil {
 		return nil, err
+	}
+	if i.restorer != nil {
+		if err := i.restorer.run(); err != nil {
+			return nil, err
+		}
+		i.restorer = nil
+		i.finishCompact()
 	}
 	return i.pack, nil
 }
@@ -180,7 +223,12 @@ func (d *StreamDecoder) Parse(header, payload []byte) (_ *Incoming, err error) {
 	incoming := &Incoming{pack: p}
 	var edited *Edited
 	releaseValues := func() {}
-	if mode := reader.Count(modeNewTrained); mode < modeCompact {
+	var references []byte
+	mode := reader.Count(modeReferenced)
+	if mode == modeReferenced {
+		references = ReadCompressed(reader, maxReferenceBytes)
+	}
+	if mode < modeCompact || mode == modeReferenced {
 		p.Payload = payload
 		if err = d.applyDictionary(reader, mode, p); err == nil {
 			p.YieldIfLarge()
@@ -189,6 +237,8 @@ func (d *StreamDecoder) Parse(header, payload []byte) (_ *Incoming, err error) {
 		incoming.RawSize, incoming.HeldSize = p.RawSize(), p.RawSize()
 	} else if edited, err = d.parseCompact(reader, mode, p, payload); err == nil {
 		incoming.RawSize, incoming.HeldSize, incoming.IsCompact, incoming.Bases = edited.rawSize, edited.CountEditBytes(), true, edited.listBases()
+		incoming.restorer, incoming.CompactNumber = &restorer{Edited: edited, pack: p, digest: digest, source: d.Bases}, d.nextCompactNumber
+		d.nextCompactNumber++
 		d.compactCount.Add(1)
 	}
 	if err != nil {
@@ -200,30 +250,70 @@ func (d *StreamDecoder) Parse(header, payload []byte) (_ *Incoming, err error) {
 		if resolvePrevious != nil {
 			_ = resolvePrevious() // Its own caller gets the error. A pack that depends on it fails its digest.
 		}
-		if edited != nil {
-			defer d.compactCount.Add(-1)
+		if mode == modeReferenced {
+			return d.resolveInRun(p, references, reader, digest)
 		}
-		return d.resolve(p, edited, reader, digest)
+		if d.run = nil; edited == nil {
+			return d.resolve(p, ascendingIndexes[:p.ExternalCount], reader, digest)
+		}
+		introduced, err := d.readTable(p, ascendingIndexes[:p.ExternalCount], reader)
+		incoming.finishCompact = func() {
+			d.pushLinks(p, introduced)
+			d.compactCount.Add(-1)
+		}
+		return err
 	})
 	incoming.resolve, incoming.NeedsStore = d.resolveLast, d.compactCount.Load() > 0
 	return incoming, nil
 }
 
-// resolve reads the externals of p from reader. edited is nil unless p is compact.
-func (d *StreamDecoder) resolve(p *Pack, edited *Edited, reader *codec.Reader, digest block.ID) error {
-	var introduced []int
-	for index := 0; index < p.ExternalCount && reader.Err() == nil; {
+func (d *StreamDecoder) resolveInRun(p *Pack, references []byte, reader *codec.Reader, digest block.ID) error {
+	if d.run == nil {
+		d.run = new(runHistory)
+	}
+	defer d.run.addBlocks(p)
+	externals, err := d.run.resolveReferences(p, references)
+	if err != nil {
+		return err
+	}
+	return d.resolve(p, externals, reader, digest)
+}
+
+var errWrongDigest = fmt.Errorf("%w: the blocks do not match the pack's digest", codec.ErrMalformed)
+
+// resolve hashes a pack that has its values.
+func (d *StreamDecoder) resolve(p *Pack, externals []uint16, reader *codec.Reader, digest block.ID) error {
+	introduced, err := d.readTable(p, externals, reader)
+	if err != nil {
+		return err
+	}
+	p.YieldIfLarge()
+	if err = p.ComputeHashes(new(block.Encoder)); err == nil && p.computeDigest() != digest {
+		err = errWrongDigest
+	}
+	d.pushLinks(p, introduced)
+	return err
+}
+
+func (d *StreamDecoder) pushLinks(p *Pack, tableIndexes []int) {
+	for _, tableIndex := range tableIndexes {
+		d.window.push(p.GetLink(tableIndex))
+	}
+}
+
+// readTable reads the externals with the given table indexes, and the dots. It returns the table indexes that enter the window.
+func (d *StreamDecoder) readTable(p *Pack, externals []uint16, reader *codec.Reader) (introduced []int, err error) {
+	for len(externals) > 0 && reader.Err() == nil {
 		distance := reader.Count(len(d.window.links))
 		if distance == 0 {
-			reader.Fill(p.Table[index][:])
-			introduced = append(introduced, index)
-			index++
+			reader.Fill(p.Table[externals[0]][:])
+			introduced, externals = append(introduced, int(externals[0])), externals[1:]
 			continue
 		}
-		for i := range 1 + reader.Count(min(distance, p.ExternalCount-index)-1) {
+		for i := range 1 + reader.Count(min(distance, len(externals))-1) {
 			link := &d.window.links[(d.window.count-uint64(distance-i))%WindowSize]
-			p.Table[index], p.Dots[index] = link.Hash, link.Dot
-			index++
+			p.Table[externals[0]], p.Dots[externals[0]] = link.Hash, link.Dot
+			externals = externals[1:]
 		}
 	}
 	introduced = p.appendBlockIndexes(introduced)
@@ -232,31 +322,7 @@ func (d *StreamDecoder) resolve(p *Pack, edited *Edited, reader *codec.Reader, d
 	for i, tableIndex := range introduced {
 		p.Dots[tableIndex] = dots[i]
 	}
-	if err := reader.Finish(); err != nil {
-		return err
-	}
-	err := d.verifyBlocks(p, edited, digest)
-	if err != nil && edited != nil {
-		err = fmt.Errorf("%w: %w", ErrMissingBase, err)
-	}
-	// A pack that fails keeps its numbers in the window, so that the stream can go on.
-	for _, tableIndex := range introduced {
-		d.window.push(p.GetLink(tableIndex))
-	}
-	return err
-}
-
-func (d *StreamDecoder) verifyBlocks(p *Pack, edited *Edited, digest block.ID) (err error) {
-	if edited != nil {
-		err = edited.restore(p, d.Bases)
-	} else {
-		p.YieldIfLarge()
-		err = p.ComputeHashes(new(block.Encoder))
-	}
-	if err == nil && p.computeDigest() != digest {
-		return fmt.Errorf("%w: the blocks do not match the pack's digest", codec.ErrMalformed)
-	}
-	return err
+	return introduced, reader.Finish()
 }
 
 // ExternalBytes is the most that one parent outside a pack adds to its stream header.

@@ -63,11 +63,15 @@ func (m *UploadMeter) RecordWrites(now time.Time, end uint64, byteCount int64) {
 		return
 	}
 	last := &m.samples[len(m.samples)-1]
-	last.end, last.byteCount = end, last.byteCount+byteCount
+	last.end, last.byteCount = end, addByteCounts(last.byteCount, byteCount)
 }
 
-// IsEmpty reports whether every recorded write is confirmed.
-func (m *UploadMeter) IsEmpty() bool { return len(m.samples) == 0 }
+func addByteCounts(a, b int64) int64 {
+	if min(a, b) == UnknownByteCount {
+		return UnknownByteCount
+	}
+	return a + b
+}
 
 // RecordConfirmed drops the writes below the log position end.
 func (m *UploadMeter) RecordConfirmed(end uint64) {
@@ -78,10 +82,10 @@ func (m *UploadMeter) RecordConfirmed(end uint64) {
 func (m *UploadMeter) GetBacklog(now time.Time, blockCount uint64) Backlog {
 	backlog := Backlog{BlockCount: blockCount}
 	for _, sample := range m.samples {
-		backlog.ByteCount += sample.byteCount
+		backlog.ByteCount = addByteCounts(backlog.ByteCount, sample.byteCount)
 	}
 	if len(m.samples) > 0 {
-		backlog = backlog.Combine(Backlog{ByteCount: m.samples[0].byteCount, Age: now.Sub(m.samples[0].since)})
+		backlog.Age = now.Sub(m.samples[0].since)
 	}
 	return backlog
 }

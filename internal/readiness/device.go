@@ -28,11 +28,21 @@ type Report struct {
 	Condition
 }
 
+// OwnHealth is what a device says about itself.
+type OwnHealth struct {
+	// Health is its health code, or empty if it is current.
+	Health string
+	// IsBlocked says that it refuses data calls until an operator acts.
+	IsBlocked bool
+}
+
 // Condition is the state of a device at LastContact.
 type Condition struct {
-	// Health is the device's own health code, or empty if it is current.
-	Version, Health string
-	LastContact     time.Time
+	OwnHealth
+	Version     string
+	LastContact time.Time
+	// IsOutdated says that the contact was under an earlier protocol, which this release refuses.
+	IsOutdated bool
 	// SharedCount is the number of blocks that both the device and the observing relay had merged.
 	SharedCount, LagBlocks, UnreplicatedBlocks uint64
 }
@@ -62,7 +72,9 @@ func (d *Device) Encode() []byte {
 		data = codec.AppendBytes(data, []byte(text))
 	}
 	data = AppendMark(codec.AppendBool(codec.AppendBool(data, d.IsRelay), report.IsConnected), d.Mark)
-	return codec.AppendUints(data, report.Revision, getUnixMilliseconds(report.LastContact), report.SharedCount, report.LagBlocks, report.UnreplicatedBlocks)
+	data = codec.AppendUints(data, report.Revision, getUnixMilliseconds(report.LastContact))
+	data = codec.AppendUints(data, report.SharedCount, report.LagBlocks, report.UnreplicatedBlocks)
+	return codec.AppendBool(codec.AppendBool(data, report.IsOutdated), report.IsBlocked)
 }
 
 // DecodeDevice parses the result of Device.Encode.
@@ -79,6 +91,10 @@ func DecodeDevice(data []byte) (Device, error) {
 		report.LastContact = time.UnixMilli(int64(min(milliseconds, maxUnixMilliseconds)))
 	}
 	report.SharedCount, report.LagBlocks, report.UnreplicatedBlocks = reader.Uint(), reader.Uint(), reader.Uint()
+	// The second release saved records without these flags.
+	if report.IsOutdated = true; reader.Len() > 0 {
+		report.IsOutdated, report.IsBlocked = reader.Bool(), reader.Bool()
+	}
 	if device.Name == "" {
 		reader.Failf("device name is empty")
 	}

@@ -39,7 +39,7 @@ func (t *Table) Observe(now time.Time, name string, condition Condition, isSubsc
 	report := &e.Report
 	switch isOwn := report.Reporter == t.owner.Name && report.IsConnected; {
 	case e.IsRelay && name != t.owner.Name:
-	case isOwn && report.Health == condition.Health && report.Version == condition.Version:
+	case isOwn && report.OwnHealth == condition.OwnHealth && report.Version == condition.Version:
 		previous := report.Condition
 		report.Condition, previous.LastContact = condition, condition.LastContact
 		if previous != condition {
@@ -221,6 +221,10 @@ func (t *Table) ListFleet(now time.Time, fleetCount uint64) []Device {
 			report.Condition = *e.direct
 		case !report.IsConnected:
 			report.LagBlocks = max(report.LagBlocks, fleetCount-min(fleetCount, report.SharedCount))
+			// An unchanged report is not sent again, so a device whose relay is lost was in contact as long as that relay.
+			if e.Report.IsConnected && reporter != nil && reporter.Report.LastContact.After(report.LastContact) {
+				report.LastContact = reporter.Report.LastContact
+			}
 		case reporter.direct != nil && reporter.direct.LastContact.After(report.LastContact):
 			// The reporter had not lost the device when it last sent anything.
 			report.LastContact = reporter.direct.LastContact

@@ -20,7 +20,7 @@ const (
 
 const (
 	// A request through other devices may be lost, so it is repeated at an interval that doubles between these.
-	minRequestInterval, maxRequestInterval = time.Second, 8 * time.Second
+	minRequestInterval, maxRequestInterval = time.Second, 15 * time.Second
 	// MaxPolledTablets is the most tablets that a device asks before it concludes that blocks are lost for good.
 	MaxPolledTablets = 32
 )
@@ -34,7 +34,9 @@ type Durable struct {
 // Config configures a Machine.
 type Config struct {
 	Durable
-	RunID uint64
+	// Record is as it was at the start of this run.
+	Record Record
+	RunID  uint64
 	// StartCount is the number of merged blocks at the start of this run.
 	StartCount uint64
 	// ExpectsInbound makes the machine wait for peers that dial this node.
@@ -71,8 +73,12 @@ type Machine struct {
 	current, saved Durable
 	// remembered is the highest mark of an earlier run.
 	remembered Mark
+	// knowsSourceRelays says that Config.Record has survived all that the device is recovering from.
+	knowsSourceRelays bool
 	// generation increases whenever the answers to earlier requests become void.
 	generation uint64
+	// minEpoch is the Unix time of a forced start. That has heard no peer, and the clock exceeds the epochs that they remember.
+	minEpoch uint64
 	recovery
 }
 
@@ -84,6 +90,12 @@ type recovery struct {
 	startedAt, firstContactAt time.Time
 	// hasSeenReadyPeer makes the targets of recovering peers insufficient.
 	hasSeenReadyPeer bool
+	// unreadyPeers have announced another state than StateReady, so they may become ready with this device's history alone.
+	unreadyPeers map[string]bool
+	// hasIndependentPeer says that a ready peer was not in unreadyPeers. Provisional answers of the other contacts then suffice.
+	hasIndependentPeer bool
+	// isFinal says that the last Update found nothing left to receive from ready peers.
+	isFinal bool
 	// tablets are those that peers have named. hasUnnamedTablets says that there are more than MaxPolledTablets.
 	tablets           []string
 	hasUnnamedTablets bool
@@ -103,6 +115,8 @@ func NewMachine(config Config, table *Table) *Machine {
 	if config.State == StateReady {
 		m.phase = PhaseReady
 	}
+	m.knowsSourceRelays = config.Record.IsComplete && config.State != StateReady
+	m.ObserveMark(config.Record.Mark)
 	m.ObserveMark(table.GetMark(table.owner.Name))
 	return m
 }
@@ -113,6 +127,17 @@ func (m *Machine) GetPhase() Phase { return m.phase }
 // GetCurrent returns the state and the epoch to announce.
 func (m *Machine) GetCurrent() Durable { return m.current }
 
+// IsProvisional returns the value of Answer.IsProvisional for this device.
+func (m *Machine) IsProvisional() bool {
+	return m.phase != PhaseReady && !m.isFinal && !defect.IsEnabled(defect.NoProvisionalAnswer)
+}
+
+// ForceReady acts like Config.ForceReady from now on.
+func (m *Machine) ForceReady() { m.config.ForceReady = m.config.ForceReady || m.phase != PhaseReady }
+
+// KnowsSourceRelays returns the value of Record.IsComplete.
+func (m *Machine) KnowsSourceRelays() bool { return m.phase == PhaseReady || m.knowsSourceRelays }
+
 // GetRequestID identifies the requests whose answers are valid. An answer to another run may predate the loss of the disk.
 func (m *Machine) GetRequestID() uint64 { return m.config.RunID + m.generation }
 
@@ -121,7 +146,8 @@ func (m *Machine) ObserveMark(mark Mark) {
 	if mark.RunID == m.config.RunID || !mark.exceeds(m.remembered) {
 		return
 	}
-	m.remembered = mark
+	// The mark of a later run than the record's shows that the record was rolled back too.
+	m.remembered, m.knowsSourceRelays = mark, m.knowsSourceRelays && mark.RunID == m.config.Record.Mark.RunID
 	if own := m.table.byName[m.table.owner.Name]; m.table.mergeMark(own, mark) {
 		m.table.recordChange(own)
 	}
@@ -139,7 +165,7 @@ func (m *Machine) isRolledBack() bool {
 func (m *Machine) GetUnsaved() (Durable, bool) {
 	next := m.current
 	if m.phase == PhaseSaving || m.phase == PhaseReady && m.config.ForceReady && m.isRolledBack() {
-		next = Durable{StateReady, max(m.current.Epoch, m.remembered.Epoch) + 1}
+		next = Durable{StateReady, max(m.current.Epoch, m.remembered.Epoch, m.minEpoch) + 1}
 	}
 	return next, next != m.saved || m.phase == PhaseSaving
 }
@@ -148,7 +174,7 @@ func (m *Machine) GetUnsaved() (Durable, bool) {
 func (m *Machine) RecordSaved(saved Durable) {
 	m.saved = saved
 	if next, _ := m.GetUnsaved(); next == saved && saved.State == StateReady {
-		m.phase, m.current, m.recovery = PhaseReady, saved, recovery{}
+		m.phase, m.current, m.recovery, m.knowsSourceRelays = PhaseReady, saved, recovery{}, false
 	}
 }
 
@@ -165,6 +191,14 @@ func (m *Machine) RecordAnswer(answer Answer) {
 	if !answer.IsRelay {
 		m.RecordMembers(nil, []string{answer.Name}, false)
 	}
+}
+
+// GetTarget returns the answer of a device of Requests, and its progress. Before an answer, RunID is 0.
+func (m *Machine) GetTarget(name string) (Answer, Progress) {
+	if t := m.targetsByName[name]; t != nil {
+		return t.Answer, t.progress
+	}
+	return Answer{}, ProgressUnanswered
 }
 
 // RecordMembers takes the devices that a peer has named with its target.
@@ -189,15 +223,6 @@ func (m *Machine) RecordProgress(name string, progress Progress) {
 	}
 }
 
-// ResetTargets discards every answer. The contacts stay, and get the time to reconnect again.
-func (m *Machine) ResetTargets() {
-	m.generation++
-	m.firstContactAt, m.nextRequest, m.requestInterval = time.Time{}, time.Time{}, 0
-	for _, t := range m.targets {
-		t.progress, t.lastSeen, t.asked = ProgressUnanswered, time.Time{}, Peer{}
-	}
-}
-
 // ListAwaited returns the required devices that delay readiness, sorted.
 func (m *Machine) ListAwaited() []string { return slices.Clone(m.awaited) }
 
@@ -214,13 +239,17 @@ func (m *Machine) Update(input Input) Requests {
 	if m.phase == PhaseReady {
 		return Requests{}
 	}
+	if m.config.ForceReady && m.minEpoch == 0 {
+		m.minEpoch = uint64(max(0, input.Now.Unix()))
+	}
 	m.updateContacts(input)
 	required := m.listRequired(input)
 	m.phase = m.computePhase(input, required)
+	m.isFinal = m.phase > PhaseContacting && m.hasSettledReadyContacts(input.Now)
 	// While the contacts deliver, the targets that are being fetched delay nothing.
 	m.awaited = nil
 	for _, t := range required {
-		if t.progress != ProgressReached && (t.progress != ProgressFetching || m.phase > PhaseCatchingUp) {
+		if !t.isPassed() && (!t.isFetching() || m.phase > PhaseCatchingUp) {
 			m.awaited = append(m.awaited, t.Name)
 		}
 	}

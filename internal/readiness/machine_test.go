@@ -190,9 +190,21 @@ func TestMarkProvesARollback(t *testing.T) {
 func TestForcedRunSupersedesTheMarksThatItLearns(t *testing.T) {
 	d := newTestDevice(t, false, Config{ForceReady: true})
 	d.expectAfter(time.Second, PhaseReady)
-	d.ObserveMark(Mark{Epoch: 5, MergedCount: 1000, RunID: 7})
-	if d.expectAfter(time.Second, PhaseReady); d.GetCurrent().Epoch != 6 {
-		t.Errorf("epoch = %d, expected 6", d.GetCurrent().Epoch)
+	epoch := d.GetCurrent().Epoch + 5
+	d.ObserveMark(Mark{Epoch: epoch, MergedCount: 1000, RunID: 7})
+	if d.expectAfter(time.Second, PhaseReady); d.GetCurrent().Epoch != epoch+1 {
+		t.Errorf("epoch = %d, expected %d", d.GetCurrent().Epoch, epoch+1)
+	}
+}
+
+func TestForcedStartWithoutPeersOutlastsARestart(t *testing.T) {
+	forced := newTestDevice(t, false, Config{Durable: Durable{StateRecovering, 1}, StartCount: 50, ForceReady: true})
+	forced.expectAfter(time.Second, PhaseReady)
+	for epoch, expected := range map[uint64]State{4: StateReady, forced.saved.Epoch: StateRecovering} {
+		d := newTestDevice(t, false, Config{Durable: forced.saved, StartCount: 50})
+		if d.ObserveMark(Mark{Epoch: epoch, MergedCount: 1000, RunID: 7}); d.GetCurrent().State != expected {
+			t.Errorf("after a mark of epoch %d the state is %v, expected %v", epoch, d.GetCurrent().State, expected)
+		}
 	}
 }
 
@@ -226,12 +238,82 @@ func TestPhaseThatChangesDuringTheSaveStillEndsReady(t *testing.T) {
 	d.expectAfter(time.Second, PhaseReady)
 }
 
-func TestResetVoidsTheAnswers(t *testing.T) {
-	d := newDeviceWithLostRelay(t)
-	requestID := d.GetRequestID()
-	d.ResetTargets()
-	d.answers["near"], d.answers["far"] = ProgressUnanswered, ProgressReached
-	if d.expectAfter(time.Minute, PhaseCatchingUp, "near"); d.GetRequestID() == requestID || d.requestCounts["near"] != 2 {
-		t.Errorf("request ID %d and %d requests to near, expected a new ID and 2 requests", d.GetRequestID(), d.requestCounts["near"])
+func TestAmbiguousTargetIsRequestedOncePerChangeOfTheHeads(t *testing.T) {
+	d := newTestDevice(t, false, Config{})
+	d.connect(Peer{Name: "near", IsRelay: true, State: StateReady, HeadsDigest: "first"}, ProgressAmbiguous)
+	d.expectAfter(time.Minute, PhaseCatchingUp)
+	d.input.Peers[0].HeadsDigest = "second"
+	if d.expectAfter(time.Minute, PhaseCatchingUp); d.requestCounts["near"] != 3 {
+		t.Errorf("%d requests, expected the first one and one for each digest", d.requestCounts["near"])
 	}
+}
+
+func TestAnswersAreProvisionalUntilTheReadyContactsAreSettled(t *testing.T) {
+	for name, settle := range map[string]func(*testDevice){
+		"reached":     func(d *testDevice) { d.answers["tablet"] = ProgressReached },
+		"unreachable": func(d *testDevice) { d.answers["tablet"] = ProgressUnreachable },
+		"absent":      func(d *testDevice) { d.disconnect("tablet") },
+	} {
+		d := newTestDevice(t, true, Config{Durable: Durable{State: StateRecovering}, StartCount: 10})
+		d.connect(Peer{Name: "tablet", State: StateReady}, ProgressFetching)
+		d.connect(Peer{Name: "restored", IsRelay: true, State: StateRecovering, IsProvisional: true}, ProgressFetching)
+		if d.expectAfter(time.Hour, PhaseCatchingUp); !d.IsProvisional() {
+			t.Errorf("%s: the answers are final while a ready contact delivers", name)
+		}
+		settle(d)
+		if d.expectAfter(absentPeerTimeout+time.Second, PhaseCatchingUp); d.IsProvisional() {
+			t.Errorf("%s: the answers stay provisional for a contact that is not ready", name)
+		}
+	}
+}
+
+func TestProvisionalRelayDelaysOnlyADeviceThatHasServed(t *testing.T) {
+	for _, hasServed := range []bool{false, true} {
+		d := newTestDevice(t, false, Config{})
+		d.connectRelay("ready", ProgressReached)
+		d.connect(Peer{Name: "restored", IsRelay: true, State: StateRecovering, IsProvisional: true}, ProgressReached)
+		if hasServed {
+			d.ObserveMark(servedMark)
+			d.expectAfter(time.Hour, PhaseBarrier, "restored")
+			d.input.Peers[1].IsProvisional = false
+		}
+		d.expectAfter(3*time.Second, PhaseReady)
+	}
+}
+
+func TestPeerThatBecomesReadyDoesNotReplaceAFinalAnswer(t *testing.T) {
+	for _, state := range []State{StateJoining, StateRecovering} {
+		d := newTestDevice(t, true, Config{Durable: Durable{State: StateRecovering}, StartCount: 10})
+		d.connect(Peer{Name: "tablet", State: state}, ProgressReached)
+		d.connect(Peer{Name: "restored", IsRelay: true, State: StateRecovering, IsProvisional: true}, ProgressReached)
+		d.expectAfter(3*time.Second, PhaseCatchingUp)
+		d.input.Peers[0].State = StateReady
+		d.expectAfter(time.Hour, PhaseCatchingUp)
+		d.input.Peers[1].IsProvisional = false
+		d.expectAfter(3*time.Second, PhaseReady)
+	}
+}
+
+func TestProvisionalAnswerBetweenTwoAnnouncementsIsRequestedAgain(t *testing.T) {
+	d := newTestDevice(t, true, Config{Durable: Durable{State: StateRecovering}})
+	d.connect(Peer{Name: "other", IsRelay: true, RunID: 5, State: StateRecovering}, ProgressUnanswered)
+	d.step()
+	d.RecordAnswer(Answer{Name: "other", IsRelay: true, RunID: 5, State: StateRecovering, IsProvisional: true, IsDirect: true})
+	if answer, _ := d.GetTarget("other"); !answer.IsProvisional {
+		t.Fatalf("GetTarget = %+v, expected a provisional answer", answer)
+	}
+	d.answers["other"] = ProgressReached
+	d.expectAfter(10*time.Second, PhaseReady)
+}
+
+func TestNewConnectionRestartsTheBackoffOfRoutedRequests(t *testing.T) {
+	d := newDeviceWithLostRelay(t)
+	for requestCount := d.requestCounts["far"]; d.requestCounts["far"] == requestCount; {
+		d.step()
+	}
+	d.disconnect("near")
+	d.connectRelay("near", ProgressReached)
+	d.step()
+	d.answers["far"] = ProgressReached
+	d.expectAfter(3*time.Second, PhaseReady)
 }

@@ -16,7 +16,7 @@ const (
 	PhaseContacting Phase = iota
 	// PhaseCatchingUp waits for the targets of those contacts.
 	PhaseCatchingUp
-	// PhaseBarrier waits, on a device that has served data, for the target of every relay and every contact that remembers it.
+	// PhaseBarrier waits, on a device that has served data, for the targets of the relays and of the contacts that remember it.
 	PhaseBarrier
 	// PhaseBelowMark waits until the replica has as many blocks as its mark says were replicated, or has every device's target.
 	PhaseBelowMark
@@ -39,7 +39,7 @@ func (m *Machine) computePhase(input Input, required []*target) Phase {
 		return PhaseContacting
 	case input.MergedCount == 0 || !m.hasCaughtUp(input.Now):
 		return PhaseCatchingUp
-	case slices.ContainsFunc(required, func(t *target) bool { return t.progress != ProgressReached }):
+	case slices.ContainsFunc(required, func(t *target) bool { return !t.isPassed() }):
 		return PhaseBarrier
 	case m.CountBelowMark(input.MergedCount) > 0 && !m.hasReachedAllTablets():
 		return PhaseBelowMark
@@ -58,7 +58,7 @@ func (m *Machine) isContacting(input Input) bool {
 }
 
 // hasCaughtUp reports whether the replica has the target of one contact, and of every other one that is present.
-// Recovering contacts suffice, so that a fleet that was restored as a whole opens, unless a ready peer has been seen.
+// Unless a ready peer has been seen, the final answers of recovering contacts suffice, so that a fleet that was restored as a whole opens.
 func (m *Machine) hasCaughtUp(now time.Time) bool {
 	// A restored disk that nobody remembers has no mark to tell how much it needs.
 	acceptsGap := m.current.State == StateJoining || !m.remembered.IsZero()
@@ -66,12 +66,21 @@ func (m *Machine) hasCaughtUp(now time.Time) bool {
 	for _, t := range m.targets {
 		if t.isContact {
 			isDone := t.progress == ProgressReached || t.progress == ProgressUnreachable && acceptsGap
-			isCurrent := !t.asked.HasAnnounced || !t.isReplacedBy(t.asked.makeAnswer())
+			isDone = isDone && (m.hasIndependentPeer || !t.IsProvisional)
 			hasOne = hasOne || isDone && (t.State == StateReady || t.State == StateRecovering && !m.hasSeenReadyPeer)
-			hasAll = hasAll && (isDone && isCurrent || t.isAbsent(now))
+			hasAll = hasAll && (isDone && t.isCurrent() || t.isAbsent(now))
 		}
 	}
 	return hasOne && (hasAll || defect.IsEnabled(defect.ServeAfterOnePeer))
+}
+
+// hasSettledReadyContacts reports whether the target of each ready contact that is present is reached or unreachable.
+// It depends on no peer that is not ready itself, so devices that recover together cannot wait for each other.
+func (m *Machine) hasSettledReadyContacts(now time.Time) bool {
+	return !slices.ContainsFunc(m.targets, func(t *target) bool {
+		isSettled := t.progress >= ProgressUnreachable && t.State == StateReady && t.isCurrent()
+		return t.isReadyContact && !isSettled && !t.isAbsent(now)
+	})
 }
 
 // hasReachedAllTablets proves, after the barrier, that the blocks below the mark are on no device of the fleet.

@@ -171,10 +171,40 @@ func (t *Table) AddRelay(name string) {
 	}
 }
 
+// AddOutdatedDevice records a device that the first release has met, unless it has connected since.
+func (t *Table) AddOutdatedDevice(name string, isRelay bool) {
+	if name == "" || name == t.owner.Name {
+		return
+	}
+	if e := t.addEntry(name, isRelay, isRelay); e != nil && e.Report.Revision == 0 {
+		e.Report = Report{Revision: 1, Reporter: t.owner.Name, Condition: Condition{IsOutdated: true}}
+		t.recordChange(e)
+	}
+}
+
+// RecordOutdatedContact records that this relay has refused a device for its earlier protocol.
+func (t *Table) RecordOutdatedContact(now time.Time, name string, isRelay bool) {
+	e := t.addEntry(name, isRelay, true)
+	if e == nil || e.direct != nil || name == t.owner.Name || e.Report.IsOutdated && now.Sub(e.Report.LastContact) < t.getRefreshInterval() {
+		return
+	}
+	e.Report.Reporter, e.Report.IsConnected, e.Report.IsOutdated, e.Report.LastContact = t.owner.Name, false, true, now
+	t.publish(now, e)
+}
+
 // IsRelay reports whether name is a known relay.
 func (t *Table) IsRelay(name string) bool {
 	e := t.byName[name]
 	return e != nil && e.IsRelay
+}
+
+// HasDeviceBelow reports whether another device, which is not revoked, has not upgraded or shares fewer than blockCount blocks.
+// It ignores a relay that a peer has only named: no report of that relay arrives as long as only tablets connect the two.
+func (t *Table) HasDeviceBelow(blockCount uint64) bool {
+	return slices.ContainsFunc(t.entries, func(e *entry) bool {
+		isOnlyNamed := e.Report.Revision == 0 && e.Report.LastContact.IsZero()
+		return !isOnlyNamed && (e.Report.IsOutdated || e.Report.SharedCount < blockCount) && e.Name != t.owner.Name && !t.isRevoked(e.Name)
+	})
 }
 
 // GetMark returns the zero Mark for an unknown device.
@@ -186,10 +216,15 @@ func (t *Table) GetMark(name string) Mark {
 }
 
 // RaiseMark records the mark that a known device has announced, in a run that started with startCount blocks.
-// It ignores a run that the stored mark proves to be rolled back: the device has yet to learn that.
+// A run that the stored mark proves to be rolled back has yet to learn that, so the mark keeps the earlier RunID.
+// Its counts rise all the same, since that run has served them, and a second rollback must not hide that.
 func (t *Table) RaiseMark(name string, mark Mark, startCount uint64) {
 	e := t.byName[name]
-	if e != nil && !e.Mark.ProvesRollback(Mark{Epoch: mark.Epoch, MergedCount: startCount, RunID: mark.RunID}) && t.mergeMark(e, mark) {
+	if e != nil && e.Mark.ProvesRollback(Mark{Epoch: mark.Epoch, MergedCount: startCount, RunID: mark.RunID}) {
+		// The device must still recover the blocks that the earlier run had shared.
+		mark.RunID, mark.ReplicatedCount = e.Mark.RunID, max(mark.ReplicatedCount, e.Mark.ReplicatedCount)
+	}
+	if e != nil && t.mergeMark(e, mark) {
 		e.needsRefresh = true
 		t.recordChange(e)
 	}

@@ -16,8 +16,14 @@ func TestMarkIsLoweredOnlyByANewEpoch(t *testing.T) {
 	// The rolled-back run has passed the old count with other blocks.
 	table.RaiseMark("tablet", Mark{Epoch: 1, MergedCount: 120, RunID: 8}, 50)
 	table.Merge(startTime, &Device{Name: "tablet", Report: Report{Revision: 9}})
-	if mark := table.GetMark("tablet"); mark != servedMark {
-		t.Fatalf("mark = %+v, expected %+v", mark, servedMark)
+	// The mark still proves that rollback, and also a second one to an image between the two counts.
+	for _, start := range []Mark{{Epoch: 1, MergedCount: 50, RunID: 8}, {Epoch: 1, MergedCount: 110, RunID: 9}} {
+		if mark := table.GetMark("tablet"); mark.RunID != servedMark.RunID || mark.MergedCount != 120 || !mark.ProvesRollback(start) {
+			t.Fatalf("mark = %+v, expected 120 blocks of the run of %+v, which prove a rollback of %+v", mark, servedMark, start)
+		}
+	}
+	if count := table.GetMark("tablet").ReplicatedCount; count != servedMark.ReplicatedCount {
+		t.Fatalf("ReplicatedCount = %d, expected %d as before the rollback", count, servedMark.ReplicatedCount)
 	}
 	recovered := Mark{Epoch: 2, MergedCount: 95, RunID: 8}
 	if table.RaiseMark("tablet", recovered, 50); table.GetMark("tablet") != recovered {
@@ -183,6 +189,9 @@ func TestDevicesOfALostRelayAreDisconnected(t *testing.T) {
 		if f.runFor(test.seconds); f.getReport(0, "tablet").IsConnected || f.getReport(0, "relay3").IsConnected {
 			t.Errorf("%s: the tablet or its relay is connected %d s after a partition", name, test.seconds)
 		}
+		if tablet, relay := f.getReport(0, "tablet"), f.getReport(0, "relay3"); tablet.LastContact.Before(relay.LastContact) {
+			t.Errorf("%s: the tablet's last contact is %s, expected that of its relay, %s", name, tablet.LastContact, relay.LastContact)
+		}
 	}
 }
 
@@ -241,8 +250,36 @@ func TestFullFleetCostsARelayFewBytes(t *testing.T) {
 	}
 }
 
+func TestRecordsOfEarlierReleasesAreOutdatedUntilTheDeviceConnects(t *testing.T) {
+	saved := (&Device{Name: "second", Report: Report{Revision: 9, Reporter: "relay"}}).Encode()
+	table := NewTable(Identity{Name: "relay", IsRelay: true}, [][]byte{saved[:len(saved)-2]})
+	table.AddOutdatedDevice("first", false)
+	for _, expected := range []bool{true, false} {
+		for _, device := range table.ListFleet(startTime, 0) {
+			if device.Name != "relay" && device.Report.IsOutdated != expected || table.Len() != 3 {
+				t.Errorf("IsOutdated of %s is %t in a table of %d, expected %t", device.Name, !expected, table.Len(), expected)
+			}
+			table.Observe(startTime, device.Name, Condition{LastContact: startTime}, true)
+			table.RecordDisconnect(device.Name)
+			table.AddOutdatedDevice(device.Name, false)
+		}
+	}
+}
+
+func TestRelayThatIsOnlyNamedIsNotBelowAnyCount(t *testing.T) {
+	table := NewTable(Identity{Name: "relay", IsRelay: true}, nil)
+	table.AddRelay("named")
+	if table.HasDeviceBelow(1) {
+		t.Error("HasDeviceBelow(1) is true for a relay without a contact or a report, expected false")
+	}
+	table.AddPeer(startTime, "named", true)
+	if !table.HasDeviceBelow(1) {
+		t.Error("HasDeviceBelow(1) is false for a connected relay that has not reported yet, expected true")
+	}
+}
+
 func FuzzDecodeDevice(f *testing.F) {
-	f.Add((&Device{"tablet", true, servedMark, Report{9, "relay", true, Condition{"v2", "uploading", startTime, 3, 2, 1}}}).Encode())
+	f.Add((&Device{"tablet", true, servedMark, Report{9, "relay", true, Condition{OwnHealth{"uploading", true}, "v2", startTime, true, 3, 2, 1}}}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		device, err := DecodeDevice(data)
 		if err != nil {

@@ -15,7 +15,9 @@ type Progress uint8
 const (
 	ProgressUnanswered Progress = iota
 	ProgressFetching
-	// ProgressUnreachable means that the peer has sent all that it can read, and that this was not enough.
+	// ProgressAmbiguous means that a hole may hide one of the heads, so that no lookup can find it. Later heads of the peer replace them.
+	ProgressAmbiguous
+	// ProgressUnreachable means that the peer itself can send the rest neither as blocks nor as state.
 	ProgressUnreachable
 	ProgressReached
 )
@@ -30,6 +32,10 @@ type Peer struct {
 	HasAnnounced bool
 	RunID, Epoch uint64
 	State        State
+	// IsProvisional is as in Answer.
+	IsProvisional bool
+	// HeadsDigest changes with the peer's heads.
+	HeadsDigest string
 	// HasMark says that the peer remembers an earlier run of this device.
 	HasMark bool
 }
@@ -40,6 +46,8 @@ type Answer struct {
 	IsRelay bool
 	RunID   uint64
 	State   State
+	// IsProvisional says that the device is not ready, and may still receive blocks from ready peers that only it can reach.
+	IsProvisional bool
 	// IsDirect says that the request passed through no other device.
 	IsDirect bool
 }
@@ -49,21 +57,41 @@ type target struct {
 	progress Progress
 	// isContact says that the peer was connected in time for the replica to wait for it. hasMark is as in Peer.
 	isContact, hasMark bool
+	// isReadyContact says that the contact was ready when it was last connected.
+	isReadyContact bool
 	// lastSeen is when the peer was last connected. Update sets it if it is zero.
 	lastSeen time.Time
 	// asked is the peer at its last Update. If that called for a better target, a direct request has been sent.
-	asked Peer
+	asked   Peer
+	askedAt time.Time
 	// isRouted says that the device has been asked through other devices.
 	isRouted bool
 }
 
 // makeAnswer returns the answer that the peer would give.
-func (p Peer) makeAnswer() Answer { return Answer{p.Name, p.IsRelay, p.RunID, p.State, true} }
+func (p Peer) makeAnswer() Answer {
+	return Answer{p.Name, p.IsRelay, p.RunID, p.State, p.IsProvisional, true}
+}
 
-// isReplacedBy reports whether answer names a better target. Each condition holds
-// only once per run of the peer. A new run may have another disk, without the old target.
+// isReplacedBy reports whether answer names a better target. Live writes alone never make
+// it so. A new run of the peer may have another disk, without the old target.
 func (t *target) isReplacedBy(answer Answer) bool {
-	return t.progress == ProgressUnanswered || answer.RunID != t.RunID || answer.State > t.State || answer.IsDirect && !t.IsDirect
+	return t.progress == ProgressUnanswered || t.progress == ProgressAmbiguous || answer.RunID != t.RunID || answer.State > t.State ||
+		answer.IsDirect && !t.IsDirect || t.IsProvisional && !answer.IsProvisional
+}
+
+// isCurrent reports whether the peer would not name a better target on its connection.
+func (t *target) isCurrent() bool {
+	return !t.asked.HasAnnounced || !t.isReplacedBy(t.asked.makeAnswer())
+}
+
+func (t *target) isFetching() bool {
+	return t.progress == ProgressFetching || t.progress == ProgressAmbiguous
+}
+
+// isPassed reports whether the barrier needs nothing more from the device. A relay stands for its tablets only with a final answer.
+func (t *target) isPassed() bool {
+	return t.progress == ProgressReached && (!t.IsRelay || !t.IsProvisional)
 }
 
 // isAbsent reports whether the peer has been disconnected for longer than a redial takes.
@@ -85,7 +113,7 @@ func (m *Machine) addTarget(name string, isRelay bool) *target {
 func (m *Machine) updateContacts(input Input) {
 	now := input.Now
 	if m.startedAt.IsZero() {
-		m.startedAt, m.targetsByName = now, make(map[string]*target)
+		m.startedAt, m.targetsByName, m.unreadyPeers = now, make(map[string]*target), make(map[string]bool)
 		tablets, isComplete := m.table.ListTablets(MaxPolledTablets)
 		m.RecordMembers(nil, tablets, !isComplete)
 	}
@@ -95,16 +123,24 @@ func (m *Machine) updateContacts(input Input) {
 		}
 	}
 	for _, peer := range input.Peers {
+		// A final answer is void once a further ready peer has reached its device.
+		if t := m.targetsByName[peer.Name]; t != nil && peer.IsProvisional && !t.asked.IsProvisional {
+			t.IsProvisional = true
+		}
+		if peer.HasAnnounced && peer.State != StateReady {
+			m.unreadyPeers[peer.Name] = true
+		}
 		if !peer.HasAnnounced || peer.State == StateJoining {
 			continue
 		}
+		m.hasIndependentPeer = m.hasIndependentPeer || !m.unreadyPeers[peer.Name]
 		m.hasSeenReadyPeer = m.hasSeenReadyPeer || peer.State == StateReady
 		if m.firstContactAt.IsZero() {
 			m.firstContactAt = now
 		}
 		if t := m.targetsByName[peer.Name]; t != nil && t.isContact || m.acceptsContact(now, peer) {
 			t = m.addTarget(peer.Name, peer.IsRelay)
-			t.isContact, t.hasMark, t.lastSeen = true, t.hasMark || peer.HasMark, now
+			t.isContact, t.isReadyContact, t.hasMark, t.lastSeen = true, peer.State == StateReady, t.hasMark || peer.HasMark, now
 		}
 	}
 }
@@ -113,8 +149,7 @@ func (m *Machine) updateContacts(input Input) {
 // A later peer still counts while no ready contact is present, and a relay while no ready relay is.
 func (m *Machine) acceptsContact(now time.Time, peer Peer) bool {
 	return now.Sub(m.firstContactAt) <= contactTimeout || !slices.ContainsFunc(m.targets, func(t *target) bool {
-		isReady := t.State == StateReady || t.asked.State == StateReady
-		return t.isContact && isReady && !t.isAbsent(now) && (t.IsRelay || !peer.IsRelay)
+		return t.isReadyContact && !t.isAbsent(now) && (t.IsRelay || !peer.IsRelay)
 	})
 }
 
@@ -125,7 +160,7 @@ func (m *Machine) listRequired(input Input) (required []*target) {
 		defect.IsEnabled(defect.BarrierTimeout) && input.Now.Sub(m.startedAt) > 5*time.Minute {
 		return nil
 	}
-	for _, name := range m.table.ListRelays() {
+	for _, name := range m.listRequiredRelays() {
 		required = append(required, m.addTarget(name, true))
 	}
 	for _, t := range m.targets {
@@ -136,8 +171,21 @@ func (m *Machine) listRequired(input Input) (required []*target) {
 	return required
 }
 
-// takeRequests asks each connected contact or required device once per connection and state. The other
-// required devices are asked periodically, also after an answer: one that has lost its disk since names a new target.
+// listRequiredRelays returns the source relays if those are known. One that is revoked or has lost its
+// own disk no longer holds what it had, and any relay may have received that from it.
+func (m *Machine) listRequiredRelays() []string {
+	sources := m.config.Record.SourceRelays
+	if m.knowsSourceRelays && !slices.ContainsFunc(sources, func(name string) bool {
+		t := m.targetsByName[name]
+		return m.table.isRevoked(name) || t != nil && t.progress != ProgressUnanswered && t.State != StateReady
+	}) {
+		return sources
+	}
+	return m.table.ListRelays()
+}
+
+// takeRequests asks each connected contact or required device once per connection and state, and for an ambiguous target once per change
+// of its heads. The other required devices are asked periodically, also after an answer: one that has lost its disk names a new target.
 func (m *Machine) takeRequests(input Input, required []*target) (requests Requests) {
 	isConnected := make(map[*target]bool)
 	for _, peer := range input.Peers {
@@ -145,14 +193,22 @@ func (m *Machine) takeRequests(input Input, required []*target) (requests Reques
 		if t == nil || !peer.HasAnnounced || !t.isContact && !slices.Contains(required, t) {
 			continue
 		}
-		isConnected[t] = true
-		if t.isReplacedBy(peer.makeAnswer()) && t.asked != peer {
-			requests.Direct = append(requests.Direct, peer.Name)
+		if isConnected[t] = true; t.progress != ProgressAmbiguous {
+			peer.HeadsDigest = ""
+		}
+		// A peer can be provisional for a moment between two announcements, so no further one follows such an answer.
+		isRetryDue := t.IsProvisional && !peer.IsProvisional && input.Now.Sub(t.askedAt) >= minRequestInterval
+		if t.isReplacedBy(peer.makeAnswer()) && (t.asked != peer || isRetryDue) {
+			requests.Direct, t.askedAt = append(requests.Direct, peer.Name), input.Now
+		}
+		// The earlier requests may have been lost for want of this connection, so their backoff starts over.
+		if soon := input.Now.Add(minRequestInterval); t.asked.ConnectionID != peer.ConnectionID && m.nextRequest.After(soon) {
+			m.nextRequest, m.requestInterval = soon, minRequestInterval
 		}
 		t.asked = peer
 	}
 	for _, t := range required {
-		if !isConnected[t] && t.progress != ProgressReached {
+		if !isConnected[t] && !t.isPassed() {
 			requests.Routed = append(requests.Routed, t.Name)
 			requests.CrossesTablets = requests.CrossesTablets || !t.IsRelay && (!m.hasUnnamedTablets || len(m.table.relays) == 0)
 		}

@@ -16,7 +16,8 @@ func (s *Scheduler) getAntiEntropyDelay(standby *Peer) time.Duration {
 
 // defersToTree reports whether peer is a standby whose offer the tree will probably still deliver.
 func (s *Scheduler) defersToTree(now time.Time, peer *Peer) bool {
-	return peer.Relation == tree.RelationStandby && peer.SharesRoot && !peer.Offer.FillsGap && now.Sub(s.lastTreeProgress) < treeProgressTimeout &&
+	return peer.Relation == tree.RelationStandby && (peer.SharesRoot || peer.IsSlow) && !peer.Offer.FillsGap &&
+		now.Sub(s.lastTreeProgress) < treeProgressTimeout &&
 		min(now.Sub(peer.Offer.Since)+peer.Offer.PriorAge, now.Sub(s.nextAntiEntropy)) < BusyTreeAntiEntropyDelay
 }
 

@@ -37,10 +37,11 @@ func (s *Scheduler) requiresLease(peer *Peer) bool {
 	case tree.RelationUpstream:
 		// The upstream is the likeliest to have much to send. It only shares with a subscriber or an upload.
 		owner := s.lease.getOwnerOrWaiter()
-		mayShare := owner != nil && (s.allowsClaims(peer) || owner == s.lease.owner && owner.Relation == tree.RelationSubscriber)
+		mayShare := owner != nil &&
+			(s.allowsClaims(peer) || owner == s.lease.owner && owner.Relation == tree.RelationSubscriber && !owner.isBridgedRelay())
 		return peer.fetch.needsLease || !mayShare
 	case tree.RelationSubscriber:
-		return peer.fetch.needsLease || peer.Offer.IsFarAhead
+		return peer.fetch.needsLease || peer.Offer.IsFarAhead || peer.isBridgedRelay() && peer.Offer.HasNewBlocks
 	default:
 		return peer.Offer.HasNewBlocks
 	}
@@ -64,7 +65,7 @@ func (s *Scheduler) findTreeFetches() (upstream *Peer, isTreeActive bool) {
 func (s *Scheduler) grantLease(now time.Time) {
 	l := &s.lease
 	upstream, isTreeActive := s.findTreeFetches()
-	if l.successor == nil || !l.successor.canStart(now) || !s.requiresLease(l.successor) {
+	if l.successor == nil || !s.awaitsLease(now, l.successor) {
 		l.successor = s.findByPriority(now, func(peer *Peer) bool {
 			return peer.Relation != tree.RelationStandby || !isTreeActive || s.isAntiEntropyDue(now, peer, upstream)
 		})
@@ -77,12 +78,11 @@ func (s *Scheduler) grantLease(now time.Time) {
 	if l.waitingSince.IsZero() {
 		l.waitingSince = now
 	}
-	// A standby may have what the upstream is about to push.
-	if next.Relation == tree.RelationStandby && upstream != nil && !next.isUpload {
+	if upstream != nil && next.interruptsUpstream() {
 		s.stopFetch(now, upstream)
 	}
 	if slices.ContainsFunc(s.peers, func(peer *Peer) bool {
-		isInFlight := peer.isDraining(now) || peer.hasClaims && !peer.isStalled(now) && now.Sub(l.waitingSince) < DrainTimeout
+		isInFlight := peer.isDraining(now) || peer.hasClaims && !peer.isAbandoned() && !peer.isStalled(now) && now.Sub(l.waitingSince) < DrainTimeout
 		return isInFlight && !mayOverlap(peer, next)
 	}) {
 		return
@@ -95,6 +95,13 @@ func (s *Scheduler) grantLease(now time.Time) {
 			next.fetch.isPreempting = true
 		}
 	}
+}
+
+// interruptsUpstream reports whether a fetch from the peer first stops the upstream, which may be about to push the same blocks.
+// Every relay has the offer that an overloaded relay has failed to pass on, so all of them would stop together, and wait for it.
+func (p *Peer) interruptsUpstream() bool {
+	return p.isBridgedRelay() ||
+		p.Relation == tree.RelationStandby && !p.isUpload && (!p.IsSlow || p.Offer.FillsGap || p.isLocalTablet())
 }
 
 // mayOverlap reports whether next starts without waiting for running. A few blocks that
@@ -117,7 +124,7 @@ func (s *Scheduler) findByPriority(now time.Time, accept func(*Peer) bool) *Peer
 func (s *Scheduler) findCandidate(now time.Time, accept func(*Peer) bool) *Peer {
 	var best *Peer
 	for _, peer := range s.peers {
-		if !peer.canStart(now) || !s.requiresLease(peer) || s.defersUpload(now, peer) {
+		if !s.awaitsLease(now, peer) || s.defersUpload(now, peer) {
 			continue
 		}
 		isBetter := best == nil || peer.fetch.startedAt.Before(best.fetch.startedAt) ||
@@ -129,6 +136,24 @@ func (s *Scheduler) findCandidate(now time.Time, accept func(*Peer) bool) *Peer 
 	return best
 }
 
+// awaitsLease reports whether peer could start an exclusive fetch now.
+func (s *Scheduler) awaitsLease(now time.Time, peer *Peer) bool {
+	isPaused := peer.Relation == tree.RelationStandby && now.Before(s.standbysPausedUntil)
+	return peer.canStart(now) && s.requiresLease(peer) && !isPaused && !s.sharesStall(now, peer)
+}
+
+// sharesStall reports whether a tablet has another catch-up open, and has not yet heard peer for a round trip since it was last silent.
+// The tablet's own link has then probably stalled. Both fetches would resume together, and deliver the same blocks.
+func (s *Scheduler) sharesStall(now time.Time, peer *Peer) bool {
+	heardFor := now.Sub(peer.lastSilence) - peer.Silence
+	isShared := !s.isRelay && slices.ContainsFunc(s.peers, func(other *Peer) bool {
+		isCatchingUp := other.phase == PhaseCatchingUp || other.phase == PhaseStoppingCatchUp
+		return isCatchingUp && heardFor < min(other.RoundTrip+resumeMargin, maxResumeDelay)
+	})
+	peer.needsPing = isShared && !peer.wasSilent
+	return isShared
+}
+
 // considerPreemption takes the lease from an owner that has stalled, that keeps
 // another branch waiting, or that may be slower than a peer with the same history.
 func (s *Scheduler) considerPreemption(now time.Time) {
@@ -136,7 +161,7 @@ func (s *Scheduler) considerPreemption(now time.Time) {
 	if owner.phase != PhaseCatchingUp {
 		return
 	}
-	if owner.isStalled(now) {
+	if owner.isStalled(now) || s.delaysUpstream(now, owner) {
 		l.successor = s.findByPriority(now, func(*Peer) bool { return true })
 		if l.successor != nil {
 			owner.DelayUntil(now.Add(failureDelay))
@@ -165,6 +190,14 @@ func (s *Scheduler) considerPreemption(now time.Time) {
 	if isTrial && owner.fetch.blockCount > 0 {
 		owner.fetch.drainDeadline = now.Add(StopTimeout)
 	}
+}
+
+// delaysUpstream reports whether the upstream waits for an abandoned owner.
+// A fetch that has stopped the upstream for blocks that only the owner has keeps its time slice.
+func (s *Scheduler) delaysUpstream(now time.Time, owner *Peer) bool {
+	return owner.isAbandoned() && !owner.fetch.interruptsUpstream && slices.ContainsFunc(s.peers, func(peer *Peer) bool {
+		return peer.Relation == tree.RelationUpstream && peer.canStart(now) && s.requiresLease(peer)
+	})
 }
 
 // findOtherBranch returns a waiting peer with blocks that the lease's owner, which has run for elapsed, will not deliver.

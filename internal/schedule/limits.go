@@ -28,6 +28,10 @@ const (
 	maxTimeSlice = 8 * time.Second
 	// stallTimeout, plus four round trips, is the silence after which a fetch gives way.
 	stallTimeout = 1500 * time.Millisecond
+	// resumeMargin, plus a round trip, is how much later than another a connection may resume after a stall of the link.
+	// maxResumeDelay limits that sum, since a stall may have inflated the round trip.
+	resumeMargin   = 200 * time.Millisecond
+	maxResumeDelay = time.Second
 	// StopTimeout is the silence after which a catch-up is stopped, and a stopping fetch ends its connection.
 	StopTimeout = 20 * time.Second
 	// DrainTimeout, plus four round trips, is how long a slow stream may keep other history waiting.

@@ -30,13 +30,17 @@ type Link struct {
 	Relation tree.Relation
 	// IsEligible allows a fetch to start.
 	IsEligible bool
-	// SharesRoot says that the peer is in the same tree.
+	// SharesRoot says that the peer is in the same tree, or will be once the relays have voted on this node's upstream.
 	SharesRoot bool
 	// CellularHopCount bounds the tablet links on the tree's path to the peer.
 	CellularHopCount uint64
 	// IsSilent postpones a fetch from a standby: if it is dead, that fetch would interrupt the upstream for nothing.
 	IsSilent bool
-	// IsLost follows a longer silence. No other fetch then waits for the end of this peer's.
+	// Silence is the time since the last received byte. Unlike IsSilent, it does not depend on a round trip that a stall has inflated.
+	Silence time.Duration
+	// IsSlow says that the peer is a relay that is seconds behind this node, or that this relay avoids for late deliveries.
+	IsSlow bool
+	// IsLost follows a longer silence, or late deliveries. It shortens the wait of other fetches for this peer's: see isDraining.
 	IsLost    bool
 	RoundTrip time.Duration
 	// ReplyDelay extends StopTimeout by the time that a request and its reply may spend in queues.
@@ -69,6 +73,11 @@ type Peer struct {
 	fetch fetch
 	// lastDelivery is the last progress that the peer itself made. Starting or stopping a fetch does not count.
 	lastDelivery time.Time
+	// lastSilence is the last call of Decide that found Silence above stallTimeout, or the one after it.
+	lastSilence time.Time
+	wasSilent   bool
+	// needsPing says that a fetch waits for further bytes from a peer that was silent.
+	needsPing bool
 	// notBefore delays the next fetch. retryDelay doubles with each fetch in a row that fails or brings only duplicates.
 	notBefore  time.Time
 	retryDelay time.Duration
@@ -85,7 +94,9 @@ type Peer struct {
 // fetch is the running fetch, or in PhaseIdle the last one. Each start resets it.
 type fetch struct {
 	// isExclusive holds while the blocks of a catch-up under the lease arrive.
-	isExclusive             bool
+	isExclusive bool
+	// interruptsUpstream is the result of Peer.interruptsUpstream at the start.
+	interruptsUpstream      bool
 	startedAt, lastProgress time.Time
 	// drainDeadline ends the wait of other fetches for a stopping one.
 	drainDeadline              time.Time
@@ -120,6 +131,9 @@ func (p *Peer) IsExclusive() bool { return p.fetch.isExclusive }
 
 // HasClaims reports whether blocks are reserved for the peer.
 func (p *Peer) HasClaims() bool { return p.hasClaims }
+
+// NeedsPing reports whether a fetch waits for further bytes from the peer, which may have nothing to send by itself.
+func (p *Peer) NeedsPing() bool { return p.needsPing }
 
 // IsUpload reports whether the peer is a tablet and this node a relay.
 func (p *Peer) IsUpload() bool { return p.isUpload }
@@ -193,9 +207,24 @@ func (p *Peer) isStalled(now time.Time) bool {
 	return now.Sub(p.fetch.lastProgress) > stallTimeout+4*p.RoundTrip
 }
 
+// isAbandoned reports whether no other fetch should wait for this one, although it may send just enough not to stall.
+// A lost peer that is not slow may have recovered, and its blocks would then arrive twice.
+func (p *Peer) isAbandoned() bool { return p.IsLost && p.IsSlow }
+
 // isDraining reports whether the next fetch should wait for the end of this one.
+// A tablet also waits for the catch-up of a lost peer until that stalls, since both would deliver the same backlog.
 func (p *Peer) isDraining(now time.Time) bool {
-	return p.phase.isStopping() && !p.IsLost && !p.isStalled(now) && now.Before(p.fetch.drainDeadline)
+	isAwaited := !p.IsLost || p.phase == PhaseStoppingCatchUp && p.isLocalTablet()
+	return p.phase.isStopping() && isAwaited && !p.isStalled(now) && now.Before(p.fetch.drainDeadline)
+}
+
+// isLocalTablet reports whether this node is a tablet.
+func (p *Peer) isLocalTablet() bool { return !p.isUpload && !p.isBetweenRelays }
+
+// isBridgedRelay reports whether the peer is a relay that follows this tablet. Its backlog comes from another tree, and may
+// reach the upstream by another path too. The upstream pushes to a tablet without claims, so the two must not run together.
+func (p *Peer) isBridgedRelay() bool {
+	return p.Relation == tree.RelationSubscriber && p.isRelay && !p.isBetweenRelays
 }
 
 func (p *Peer) canStart(now time.Time) bool {

@@ -54,6 +54,8 @@ type Scheduler struct {
 	pausedUntil time.Time
 	// nextAntiEntropy lets the tree run between two fetches from standbys, each of which interrupts the upstream.
 	nextAntiEntropy time.Time
+	// standbysPausedUntil is set by RecordAvoidedUpstream.
+	standbysPausedUntil time.Time
 	// lastTreeProgress is the latest delivery of a tree edge other than an upload.
 	lastTreeProgress time.Time
 	// isBehindTree says that this relay is working off the backlog of another.
@@ -85,6 +87,15 @@ func (s *Scheduler) RemovePeer(peer *Peer) {
 
 // PauseUntil starts no fetch before deadline.
 func (s *Scheduler) PauseUntil(deadline time.Time) { s.pausedUntil = deadline }
+
+// RecordAvoidedUpstream gives the next tree time to deliver the offers that the upstream has delayed. A fetch from
+// a standby would bring the same blocks on a second path, and a new root would refuse its subscribers' claims meanwhile.
+// A relay waits longer, since a new root serves the catch-ups of all relays at once.
+func (s *Scheduler) RecordAvoidedUpstream(now time.Time) {
+	if s.standbysPausedUntil = now.Add(AntiEntropyDelay); s.isRelay {
+		s.standbysPausedUntil = now.Add(treeProgressTimeout)
+	}
+}
 
 // RecordStorageFailure pauses fetching, so that a full disk does not download the same blocks in a loop.
 func (s *Scheduler) RecordStorageFailure(now time.Time) { s.PauseUntil(now.Add(failureDelay)) }
@@ -158,6 +169,10 @@ func (s *Scheduler) Decide(now time.Time) []Action {
 		if peer.QueuedFragmentCount.Load() > 0 {
 			peer.RecordProgress(now, 0, 0, 0)
 		}
+		if isSilent := peer.Silence > stallTimeout; isSilent || peer.wasSilent {
+			peer.lastSilence, peer.wasSilent = now, isSilent
+		}
+		peer.needsPing = false
 		s.measureTreeProgress(now, peer)
 		s.checkFetch(now, peer)
 	}
@@ -217,6 +232,7 @@ func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
 
 func (s *Scheduler) startFetch(now time.Time, peer *Peer, kind ActionKind) {
 	peer.phase, peer.fetch = PhaseCatchingUp, fetch{isExclusive: kind == ActionStartExclusive, startedAt: now, lastProgress: now}
+	peer.fetch.interruptsUpstream = peer.interruptsUpstream()
 	peer.Offer.HasNewBlocks, peer.Offer.FillsGap = false, false
 	s.actions = append(s.actions, Action{Kind: kind, Peer: peer})
 }

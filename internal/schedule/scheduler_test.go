@@ -59,6 +59,17 @@ func TestUpstreamWaitsOnlyForClaimsOfRelays(t *testing.T) {
 	}
 }
 
+// The new root is slow to answer, since it serves the catch-ups of all relays at once.
+func TestStandbyDoesNotPreemptTheCatchUpAfterAnElection(t *testing.T) {
+	s := New(relay)
+	s.RecordAvoidedUpstream(start)
+	upstream, standby := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{}), addEligiblePeer(s, relay, tree.RelationStandby, oldOffer)
+	expectActions(t, s.Decide(start), Action{Kind: ActionStartExclusive, Peer: upstream})
+	expectActions(t, s.Decide(start.Add(treeProgressTimeout-time.Millisecond)))
+	expectActions(t, s.Decide(start.Add(treeProgressTimeout)), Action{Kind: ActionStop, Peer: upstream})
+	expectActions(t, s.Decide(start.Add(treeProgressTimeout)), Action{Kind: ActionStartExclusive, Peer: standby})
+}
+
 func TestStandbyWaitsWhileTheTreeDelivers(t *testing.T) {
 	for deliveryTime, expectedDelay := range map[time.Duration]time.Duration{
 		time.Minute:     BusyTreeAntiEntropyDelay,
@@ -133,5 +144,70 @@ func TestClaimsAreBoundedAndExclusive(t *testing.T) {
 	}
 	if s.RecordEnd(start, first, wire.EndDone); !s.CheckClaim(second, block.ID{}) {
 		t.Error("the claims outlast their fetch")
+	}
+}
+
+// A relay that is short of CPU time sends just enough not to stall.
+func TestUpstreamDoesNotWaitForALostAndSlowPeer(t *testing.T) {
+	for name, formerRelation := range map[string]tree.Relation{"lease": tree.RelationUpstream, "claims": tree.RelationSubscriber} {
+		t.Run(name, func(t *testing.T) {
+			s := New(relay)
+			lost := addEligiblePeer(s, relay, formerRelation, Offer{})
+			if s.Decide(start); !lost.IsExclusive() {
+				s.AddClaim(lost, block.ID{1})
+			}
+			lost.Relation, lost.IsLost = tree.RelationStandby, true
+			upstream := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})
+			for _, lost.IsSlow = range []bool{false, true} {
+				s.Decide(start)
+				if s.Decide(start); upstream.IsExclusive() != lost.IsSlow {
+					t.Errorf("with IsSlow=%v the upstream is %v, expected a catch-up only after a slow peer", lost.IsSlow, upstream.phase)
+				}
+			}
+		})
+	}
+}
+
+func TestLostPeerKeepsTheLeaseForWhichTheUpstreamWasStopped(t *testing.T) {
+	s := New(relay)
+	lost := addEligiblePeer(s, relay, tree.RelationStandby, Offer{HasNewBlocks: true, FillsGap: true, Since: start})
+	lost.IsLost, lost.IsSlow = true, true
+	expectActions(t, s.Decide(start), Action{Kind: ActionStartExclusive, Peer: lost})
+	addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})
+	expectActions(t, s.Decide(start))
+}
+
+func TestTabletDrainsTheCatchUpOfAnAvoidedRelay(t *testing.T) {
+	for name, endDrain := range map[string]func(s *Scheduler, avoided *Peer) time.Time{
+		"until it ends": func(s *Scheduler, avoided *Peer) time.Time {
+			s.RecordEnd(start, avoided, wire.EndDone)
+			return start
+		},
+		"until it stalls": func(*Scheduler, *Peer) time.Time { return start.Add(stallTimeout + time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := New(tablet)
+			avoided := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})
+			expectActions(t, s.Decide(start), Action{Kind: ActionStartExclusive, Peer: avoided})
+			avoided.Relation, avoided.IsLost, avoided.IsSlow = tree.RelationStandby, true, true
+			upstream := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})
+			expectActions(t, s.Decide(start), Action{Kind: ActionStop, Peer: avoided})
+			expectActions(t, s.Decide(start))
+			expectActions(t, s.Decide(endDrain(s, avoided)), Action{Kind: ActionStartExclusive, Peer: upstream})
+		})
+	}
+}
+
+func TestOnlyTabletStopsABusyUpstreamForASlowStandby(t *testing.T) {
+	for isRelay, expectedPhase := range map[bool]Phase{tablet: PhaseStoppingFollow, relay: PhaseFollowing} {
+		s := New(isRelay)
+		upstream := addEligiblePeer(s, relay, tree.RelationUpstream, Offer{})
+		upstream.phase = PhaseFollowing
+		upstream.RecordProgress(start, 100, 1, 0)
+		addEligiblePeer(s, relay, tree.RelationStandby, oldOffer).IsSlow = true
+		if s.Decide(start); upstream.phase != expectedPhase || (s.lease.owner != nil) != isRelay {
+			t.Errorf("with isRelay=%t the upstream is %v and the lease's owner is %v, expected %v and an owner only on a relay",
+				isRelay, upstream.phase, s.lease.owner, expectedPhase)
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"sync"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -9,14 +11,14 @@ import (
 )
 
 const (
-	// maxEditedSeries and maxChangedKeys limit the memory for bases to 100 MB per Cache.
-	maxEditedSeries = 4
-	maxChangedKeys  = 768 << 10
+	// maxBaseIndexes and maxChangedKeys limit the memory for bases to 100 MB per Cache.
+	maxBaseIndexes = 4
+	maxChangedKeys = 768 << 10
 	// maxEditedBacklog, about 4 hours at peak load, limits the blocks after the floor. Few of the later edits would have a base below it.
 	maxEditedBacklog = 4 << 20
 	// The search for bases reads up to lookbackFactor times the backlog below the floor.
 	lookbackFactor = 2
-	// A series serves the floors within 1/floorWindowDivisor of its backlog, which tablets that left together have.
+	// An index serves the floors within 1/floorWindowDivisor of its backlog, which tablets that left together have.
 	floorWindowDivisor = 256
 	// The sample and each later step read this many chunks' worth of the log.
 	sampleChunkCount, stepChunkCount = 64, 256
@@ -24,7 +26,7 @@ const (
 )
 
 // baseIndex finds the values that were live at a position of the log and have been overwritten since. It reads the log
-// in sequence, a step at a time, and copies them to the cache's file. Only a series has one, and its mutex guards it.
+// in sequence, a step at a time, and copies them to the cache's file.
 //
 // It is an estimate of what a receiver has. The receiver verifies each result; see Download.resolveEdits.
 type baseIndex struct {
@@ -33,6 +35,8 @@ type baseIndex struct {
 	// floors are the prefixes of the log at which all bases are live. end is that of the pinned view.
 	floors store.Range
 	end    uint64
+	// mutex guards the rest until isComplete, after which nothing changes.
+	mutex sync.Mutex
 	// unread are the positions after the floor that are still to be read, and unsearched those below it.
 	unread, unsearched store.Range
 	// changedKeys has the hash of each key that is written after the floor. It is true while its base is being searched.
@@ -51,8 +55,14 @@ func newBaseIndex(source *store.Store, cache *Cache, floor, end uint64) *baseInd
 	}
 }
 
-// advance does the next step. If a part of the log cannot be read, the index is complete with the bases so far.
-func (x *baseIndex) advance() {
+// advance does the next step, and reports whether there was one.
+// If a part of the log cannot be read, the index is complete with the bases so far.
+func (x *baseIndex) advance() bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.isComplete {
+		return false
+	}
 	var more bool
 	switch stepBytes := stepChunkCount * x.cache.chunkBytes; {
 	case x.changedKeys == nil:
@@ -66,6 +76,7 @@ func (x *baseIndex) advance() {
 	if !more {
 		x.changedKeys, x.isComplete = nil, true
 	}
+	return true
 }
 
 // writeVisitor takes an operation of the block at position of source, whose values may not be decoded yet.
@@ -153,6 +164,10 @@ func (x *baseIndex) saveBase(source *store.LogPack, _ uint64, operation *block.O
 	return isSaved
 }
 
+func (x *baseIndex) hasBase(keyHash uint64) bool {
+	return x != nil && x.bases[keyHash].size > 0
+}
+
 // readBase returns nil if key has none, or x is nil.
 func (x *baseIndex) readBase(key []byte) []byte {
 	if x == nil {
@@ -181,19 +196,18 @@ func (c *Cache) saveBase(value []byte) (location recordLocation, isSaved bool) {
 	return location, c.err == nil
 }
 
-// findEditedSeries returns the series with edits for a tablet that has the log below floor, of a view with end blocks, or nil.
-func (c *Cache) findEditedSeries(source *store.Store, floor, end uint64) *series {
+// findBaseIndex returns the index for a tablet that has the log below floor, of a view with end blocks, or nil.
+func (c *Cache) findBaseIndex(source *store.Store, floor, end uint64) *baseIndex {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, s := range c.editedSeries {
-		if s.bases.floors.Contains(floor) {
-			return s
+	for _, index := range c.baseIndexes {
+		if index.floors.Contains(floor) {
+			return index
 		}
 	}
-	if floor == 0 || floor >= end || end-floor > maxEditedBacklog || len(c.editedSeries) == maxEditedSeries {
+	if floor == 0 || floor >= end || end-floor > maxEditedBacklog || len(c.baseIndexes) == maxBaseIndexes {
 		return nil
 	}
-	bases := newBaseIndex(source, c, floor, end)
-	c.editedSeries = append(c.editedSeries, &series{floor: bases.floors.First, bases: bases})
-	return c.editedSeries[len(c.editedSeries)-1]
+	c.baseIndexes = append(c.baseIndexes, newBaseIndex(source, c, floor, end))
+	return c.baseIndexes[len(c.baseIndexes)-1]
 }

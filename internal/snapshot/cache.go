@@ -5,24 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"slices"
-	"sort"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
-	// maxCacheBytes limits the file of one Cache. Later chunks are built for each request.
-	maxCacheBytes = 1 << 30
-	maxSeries     = 16
-	// A request shares a series that covers up to maxSharedBacklog times its own count of missing blocks.
-	maxSharedBacklog = 1.5
-	// backlogMargin extends a new series once the requests show that their bases differ a little.
-	backlogMargin = 1.2
+	// maxCacheBytes limits the file of one Cache, and maxCachedChunks its memory. Later chunks are built for each request.
+	maxCacheBytes, maxCachedChunks = 1 << 30, 16 << 10
+	scanMutexCount                 = 61
 )
 
-// Cache keeps the chunks of one pinned view in a file, so that tablets with similar bases
+// Cache keeps the chunks of one pinned view in a file, so that tablets
 // share one scan and one compression. The file is never synced, and after an I/O error it is not used again.
 type Cache struct {
 	fs   vfs.FS
@@ -30,27 +24,26 @@ type Cache struct {
 	// chunkBytes is the uncompressed size of its chunks. A connection that needs smaller ones bypasses it.
 	chunkBytes int
 
-	mutex sync.Mutex
-	// plainSeries and compactSeries ascend by floor.
-	plainSeries, compactSeries, editedSeries []*series
-	file                                     vfs.File
-	fileSize                                 int64
-	err                                      error
-}
+	// scanMutexes keep requests with one floor from repeating each other's scan.
+	scanMutexes [scanMutexCount]sync.Mutex
 
-// series has chunks of the keys that changed from log position floor on.
-type series struct {
-	floor uint64
-	// mutex is held during the scan of a chunk, so that no other request repeats it.
 	mutex sync.Mutex
-	// chunks ascend and are disjoint. They need not be adjacent.
-	chunks []*cachedChunk
-	// bases is set if the chunks have edits. The series then has none until that is complete.
-	bases *baseIndex
+	// chunks is only appended to. They may overlap.
+	chunks      []*cachedChunk
+	baseIndexes []*baseIndex
+	file        vfs.File
+	fileSize    int64
+	err         error
 }
 
 type cachedChunk struct {
 	Interval
+	// floor follows the last position whose version or content the chunk omits. A receiver must have the log below it.
+	floor     uint64
+	isListing bool
+	// bases is set if the chunk may have edits of them.
+	bases   *baseIndex
+	samples []origin
 	// Cache.mutex guards the rest. build is set until the record is in the file.
 	build    func() []byte
 	location recordLocation
@@ -66,41 +59,34 @@ func NewCache(fileSystem vfs.FS, path string, chunkBytes int) *Cache {
 	return &Cache{fs: fileSystem, path: path, chunkBytes: chunkBytes}
 }
 
-// findSeries returns the series for a tablet that has the log below floor, of a view with
-// end blocks, or nil. With isExact, only one that starts at floor will do.
-func (c *Cache) findSeries(floor, end uint64, isExact, isCompact bool) *series {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	list := &c.plainSeries
-	if isCompact {
-		list = &c.compactSeries
-	}
-	existing := *list
-	extend := func(from uint64, factor float64) uint64 { return end - min(end, uint64(factor*float64(end-from))) }
-	index := sort.Search(len(existing), func(i int) bool { return existing[i].floor > floor })
-	switch {
-	case index > 0 && (existing[index-1].floor == floor || !isExact && existing[index-1].floor >= extend(floor, maxSharedBacklog)):
-		return existing[index-1]
-	case len(existing) == maxSeries:
-		return nil
-	case !isExact && index < len(existing) && floor >= extend(existing[index].floor, maxSharedBacklog):
-		floor = extend(floor, backlogMargin)
-	}
-	*list = slices.Insert(existing, index, &series{floor: floor})
-	return (*list)[index]
+func (c *Cache) lockScan(floor uint64) (unlock func()) {
+	mutex := &c.scanMutexes[floor%scanMutexCount]
+	mutex.Lock()
+	return mutex.Unlock
 }
 
-// findChunk returns the index of the first chunk that has keys greater than after.
-func (s *series) findChunk(after []byte) int {
-	return sort.Search(len(s.chunks), func(i int) bool {
-		return len(s.chunks[i].Through) == 0 || bytes.Compare(s.chunks[i].Through, after) > 0
-	})
-}
-
-func (c *Cache) getState() (isUsable, hasRoom bool) {
+func (c *Cache) isUsable() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.err == nil, c.fileSize < maxCacheBytes
+	return c.err == nil
+}
+
+func (c *Cache) hasRoom() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.fileSize < maxCacheBytes && len(c.chunks) < maxCachedChunks
+}
+
+func (c *Cache) listChunks() []*cachedChunk {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.chunks
+}
+
+func (c *Cache) addChunk(chunk *cachedChunk) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.chunks = append(c.chunks, chunk)
 }
 
 // loadRecord returns the chunk's record, which must not be modified. The first call waits for it, and writes it to the file.
@@ -145,7 +131,8 @@ func (c *Cache) writeRecord(record []byte) (location recordLocation, _ error) {
 		}
 		c.file = file
 	}
-	if _, err := c.file.WriteAt(record, c.fileSize); err != nil {
+	// A file may modify the buffer, which other requests are sending.
+	if _, err := c.file.WriteAt(bytes.Clone(record), c.fileSize); err != nil {
 		// On a full disk the log needs the space.
 		return location, errors.Join(err, c.removeFile())
 	}

@@ -39,6 +39,8 @@ const (
 	kindTarget
 	// kindNeedsFilter is the whole reply to a request of keys without a filter, if the sender cannot tell all ancestors of its base.
 	kindNeedsFilter
+	// kindLegacyCompactKeys is the second release's compact chunk, which has no checksum. It occurs only in a saved download.
+	kindLegacyCompactKeys
 	// kindCompactKeys is kindKeys in fewer bytes; see compact.go.
 	kindCompactKeys
 )
@@ -70,13 +72,6 @@ func (i *Interval) contains(key []byte) bool {
 	return bytes.Compare(key, i.After) > 0 && (len(i.Through) == 0 || bytes.Compare(key, i.Through) <= 0)
 }
 
-// limitTo ends the interval at through, unless it ends earlier.
-func (i *Interval) limitTo(through []byte) {
-	if i.contains(through) {
-		i.Through = through
-	}
-}
-
 // Chunk is one part of a snapshot: its target, some of its context, or some of its keys. Its encoding ends with its SHA-256.
 type Chunk struct {
 	// Target is set if the chunk is the answer to an opening.
@@ -90,9 +85,14 @@ type Chunk struct {
 	isPartial bool
 	Versions  []store.SnapshotVersion
 	// edits stand for the values of some Versions until Download.Add.
-	edits   []valueEdit
-	encoded []byte
+	edits []valueEdit
+	// coderError says that an intact compact chunk does not decode to its versions, so it has none. Download.Add then falls back to plain chunks.
+	coderError error
+	encoded    []byte
 }
+
+// Size returns the number of bytes that the chunk took on the wire.
+func (c *Chunk) Size() int64 { return int64(len(c.encoded)) }
 
 type chunkBuilder struct {
 	interval  Interval
@@ -101,8 +101,9 @@ type chunkBuilder struct {
 	dots      []block.Dot
 	lastKey   []byte
 	last      block.Version
-	// origins has the log position and the size of each version with content. It stays on the sender.
-	origins []byte
+	// origins has each content, and floor follows the last position that is taken to be in the base. Both stay on the sender.
+	origins []origin
+	floor   uint64
 
 	// isCompact allows the compact form. structuredBytes counts the values that it shrinks, and bases has the base of a version by its index.
 	isCompact                  bool
@@ -156,19 +157,22 @@ func (b *chunkBuilder) addVersion(version store.SnapshotVersion) {
 	b.last, b.dots = version.Version, append(b.dots, version.Dot)
 }
 
-func (b *chunkBuilder) encode() []byte { return appendDigest(b.appendBody(nil)) }
+func (b *chunkBuilder) encode() []byte { return appendDigest(b.encodeBody()) }
 
-// appendBody uses the compact form where that is allowed, and smaller.
-func (b *chunkBuilder) appendBody(encoded []byte) []byte {
-	start := len(encoded)
-	encoded = b.appendPlainBody(encoded)
-	if b.isPartial || 2*(b.structuredBytes+b.baseBytes) <= len(b.columns[columnValue]) {
-		return encoded
+// encodeBody uses the compact form where that is allowed, and smaller.
+func (b *chunkBuilder) encodeBody() []byte {
+	var compact []byte
+	if !b.isPartial && 2*(b.structuredBytes+b.baseBytes) > len(b.columns[columnValue]) {
+		compact = b.encodeCompact()
 	}
-	if compact := b.encodeCompact(); compact != nil && float64(len(compact)) <= maxCompactRatio*float64(len(encoded)-start) {
-		return append(encoded[:start], compact...)
+	if compact != nil && float64(len(compact)) <= maxEstimatedRatio*float64(b.estimatePlainSize()) {
+		return compact
 	}
-	return encoded
+	plain := b.appendPlainBody(nil)
+	if compact != nil && float64(len(compact)) <= maxCompactRatio*float64(len(plain)) {
+		return compact
+	}
+	return plain
 }
 
 func (b *chunkBuilder) appendHeader(encoded []byte, kind uint64) []byte {
@@ -220,8 +224,8 @@ func decodeBody(body []byte) (*Chunk, error) {
 	}
 	var err error
 	switch kind := reader.Count(kindCompactKeys); kind {
-	case kindCompactKeys:
-		err = chunk.readCompactKeys(reader)
+	case kindCompactKeys, kindLegacyCompactKeys:
+		err = chunk.readCompactKeys(reader, kind == kindLegacyCompactKeys)
 	case kindTarget:
 		chunk.Target = readTarget(reader)
 	case kindNeedsFilter:

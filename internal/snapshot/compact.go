@@ -3,7 +3,7 @@ package snapshot
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -11,11 +11,13 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/delta"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
 
 // A compact chunk has the versions of a chunk of keys in a delta.ColumnCoder. It needs no other chunk and no
-// dictionary. A value may be an edit of one that the receiver has, with a checksum of the result. See journal/state-encoding.md.
+// dictionary, and ends with a checksum of those versions. A value may be an edit of one that the receiver has, with a
+// checksum of the result. See journal/state-encoding.md.
 const (
 	// A compact chunk takes compactFactor times the structured values of a plain one, and is still smaller.
 	compactFactor = 4
@@ -25,6 +27,8 @@ const (
 	maxCompactBytes = 3 << 20
 	// maxCompactRatio is the size, relative to the plain chunk, above which the receiver's time is not worth the saving.
 	maxCompactRatio = 0.9
+	// The plain size is estimated from 1/plainSampleDivisor of the values. A compact chunk within maxEstimatedRatio of that is not compared exactly.
+	plainSampleDivisor, maxEstimatedRatio = 16, 0.65
 	// maxTriedBases limits the live versions of a key to which a receiver applies an edit.
 	maxTriedBases = 8
 )
@@ -70,6 +74,23 @@ type versionCoder struct {
 	previous store.SnapshotVersion
 	// lastDots has the last dot of each author.
 	lastDots map[uint32]block.Dot
+	// checksum covers the arguments of addToChecksum, and buffer is reused by it.
+	checksum uint64
+	buffer   []byte
+}
+
+// addToChecksum takes each version as the sender has read it, or as the receiver has decoded it.
+func (c *versionCoder) addToChecksum(version *store.SnapshotVersion, value *valueEdit) {
+	buffer := codec.AppendUints(c.buffer[:0], c.checksum, uint64(version.Dot.Writer), version.Dot.Sequence)
+	buffer = codec.AppendBool(version.Version.Append(codec.AppendBytes(buffer, version.Key)), version.Deleted)
+	if content := version.Content; content != nil {
+		valueChecksum := value.checksum
+		if !value.hasBase {
+			valueChecksum = xxhash.Sum64(content.Value)
+		}
+		buffer = codec.AppendUints(codec.AppendBytes(buffer, content.Author), valueChecksum)
+	}
+	c.checksum, c.buffer = xxhash.Sum64(buffer), buffer
 }
 
 // codeVersion codes version, except that value stands for its value.
@@ -135,8 +156,7 @@ func (b *chunkBuilder) addBase(first int, base []byte) {
 	}
 }
 
-// encodeCompact returns the body of the compact form, or nil if that does not decode to the same versions.
-// So a fault of the encoder costs bytes, and a receiver neither stores a wrong value nor asks for the same chunk for ever.
+// encodeCompact returns the body of the compact form, or nil if the versions exceed its limits.
 func (b *chunkBuilder) encodeCompact() []byte {
 	if b.computeSize() > maxCompactBytes {
 		return nil
@@ -152,30 +172,28 @@ func (b *chunkBuilder) encodeCompact() []byte {
 	coder := versionCoder{ColumnCoder: delta.NewColumnEncoder(maxCompactBytes), lastDots: make(map[uint32]block.Dot)}
 	var differ delta.Differ
 	var value valueEdit
+	size := len(b.columns[columnValue])
 	for index, version := range expected.Versions {
-		if version.Content != nil {
+		if size += len(version.Key); version.Content != nil {
 			value.computeEdit(&differ, b.bases[index], version.Content.Value)
 		}
+		coder.addToChecksum(&version, &value)
 		coder.codeVersion(&version, &value)
 	}
 	data, err := coder.Finish()
-	body := codec.AppendBytes(b.appendHeader(nil, kindCompactKeys), data)
-	decoded, decodeError := decodeBody(body)
-	if errors.Join(err, decodeError) != nil {
+	if err != nil || size > maxCompactBytes {
 		return nil
 	}
-	for _, edited := range decoded.edits {
-		decoded.Versions[edited.index].Content.Value, _ = edited.apply(&differ, b.bases[edited.index])
-	}
-	if !slices.EqualFunc(decoded.Versions, expected.Versions, isEqualVersion) {
-		return nil
-	}
-	return body
+	return binary.BigEndian.AppendUint64(codec.AppendBytes(b.appendHeader(nil, kindCompactKeys), data), coder.checksum)
 }
 
-func isEqualVersion(a, b store.SnapshotVersion) bool {
-	return compareVersions(a, b) == 0 && a.Dot == b.Dot && a.Deleted == b.Deleted && (a.Content == nil) == (b.Content == nil) &&
-		(a.Content == nil || bytes.Equal(a.Content.Author, b.Content.Author) && bytes.Equal(a.Content.Value, b.Content.Value))
+// estimatePlainSize returns about the size of the plain form's values.
+func (b *chunkBuilder) estimatePlainSize() int {
+	values := b.columns[columnValue]
+	if len(values) < pack.TargetBytes {
+		return 0 // A small sample compresses much worse than the whole.
+	}
+	return plainSampleDivisor * len(pack.AppendCompressed(nil, values[:len(values)/plainSampleDivisor]))
 }
 
 func (v *valueEdit) computeEdit(differ *delta.Differ, base, value []byte) {
@@ -196,9 +214,13 @@ func (v *valueEdit) apply(differ *delta.Differ, base []byte) (value []byte, isCo
 }
 
 // readCompactKeys leaves the values that have a base empty, and lists them in c.edits.
-func (c *Chunk) readCompactKeys(reader *codec.Reader) error {
+func (c *Chunk) readCompactKeys(reader *codec.Reader, isLegacy bool) error {
 	c.readHeader(reader)
-	coder := versionCoder{ColumnCoder: delta.NewColumnDecoder(reader.Bytes(), maxCompactBytes), lastDots: make(map[uint32]block.Dot)}
+	newDecoder := delta.NewColumnDecoder
+	if isLegacy {
+		newDecoder = delta.NewLegacyColumnDecoder
+	}
+	coder := versionCoder{ColumnCoder: newDecoder(reader.Bytes(), maxCompactBytes), lastDots: make(map[uint32]block.Dot)}
 	var differ delta.Differ
 	var value valueEdit
 	var buffer []byte
@@ -214,12 +236,21 @@ func (c *Chunk) readCompactKeys(reader *codec.Reader) error {
 			buffer, err = differ.AppendValue(buffer[:0], nil, value.edit, block.MaxValueBytes)
 			version.Content.Value, size = append([]byte{}, buffer...), size+len(buffer)
 		}
+		coder.addToChecksum(version, &value)
 		if size += len(version.Key); err != nil || size > maxCompactBytes {
 			coder.Failf("version %d of a compact chunk is invalid, or ends after %d bytes: %v", index, maxCompactBytes, err)
 		}
 	}
-	if _, err := coder.Finish(); err != nil {
-		return err
+	var checksum [8]byte
+	if !isLegacy {
+		reader.Fill(checksum[:])
+	}
+	_, err := coder.Finish()
+	if err == nil && !isLegacy && binary.BigEndian.Uint64(checksum[:]) != coder.checksum {
+		err = fmt.Errorf("%w: the versions of a compact chunk have checksum %x, expected %x", codec.ErrMalformed, coder.checksum, checksum)
+	}
+	if err != nil {
+		c.Versions, c.edits, c.coderError = nil, nil, err
 	}
 	return c.checkInterval()
 }

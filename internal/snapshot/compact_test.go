@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,6 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/workload"
 )
@@ -65,7 +69,7 @@ type orderTransfer struct {
 
 func (o *orderTransfer) connect(s *sender, d *Download, isCompact bool) *connection {
 	c := s.connect(d)
-	c.isExclusive, c.isCompact = true, func() bool { return isCompact }
+	c.isExclusive, c.isPlain = true, !isCompact
 	c.onChunk = func(chunk *Chunk) error {
 		o.byteCount, o.editCount = o.byteCount+len(chunk.encoded), o.editCount+len(chunk.edits)
 		for _, edited := range chunk.edits {
@@ -110,9 +114,16 @@ func TestTabletsThatLeftTogetherShareEdits(t *testing.T) {
 	t.Parallel()
 	f := newOrderFleet(t)
 	s := f.openSender()
+	var firstSize int64
 	for _, end := range []uint64{f.awayEnd, f.awayEnd - 3, f.awayEnd + 3} {
-		if result := f.catchUp(s, f.openTablet(end), true); result.editCount == 0 || len(result.listedKeys) > 0 || len(s.cache.editedSeries) != 1 {
-			t.Errorf("after %d blocks: %d edits, %d resent keys and %d series, expected some, 0 and 1", end, result.editCount, len(result.listedKeys), len(s.cache.editedSeries))
+		if result := f.catchUp(s, f.openTablet(end), true); result.editCount == 0 || len(result.listedKeys) > 0 || len(s.cache.baseIndexes) != 1 {
+			t.Errorf("after %d blocks: %d edits, %d resent keys and %d base indexes, expected some, 0 and 1", end, result.editCount, len(result.listedKeys), len(s.cache.baseIndexes))
+		}
+		if firstSize == 0 {
+			firstSize = s.cache.fileSize
+		}
+		if s.cache.fileSize == 0 || s.cache.fileSize > firstSize*105/100 {
+			t.Errorf("after %d blocks: the cache has %d bytes, expected at most 5%% more than the first request's %d", end, s.cache.fileSize, firstSize)
 		}
 	}
 }
@@ -190,34 +201,72 @@ func TestOtherValuesKeepPlainChunks(t *testing.T) {
 	}
 }
 
-func TestEncodingChoiceFollowsTheBottleneck(t *testing.T) {
+func TestCoderFaultFallsBackToPlainChunks(t *testing.T) {
 	t.Parallel()
-	const versionCount, plainBytes, compactBytes = 200, 68_000, 36_000
-	for name, test := range map[string]struct {
-		linkRate, compactVersionRate float64
-		minShare, maxShare           float64
-	}{
-		"slow link":     {5e6 / 8, 30_000, 0.95, 1},
-		"fast link":     {200e6 / 8, 30_000, 0, 0},
-		"slow receiver": {20e6 / 8, 4000, 0.01, 0.2},
-	} {
-		var choice EncodingChoice
-		var consumedBytes uint64
-		var compactTime time.Duration
-		const duration = 2 * time.Minute
-		start := time.Unix(0, 0)
-		for now := start; now.Sub(start) < duration; {
-			size, seconds := plainBytes, plainBytes/test.linkRate
-			isCompact := choice.IsCompact(now, 100*time.Millisecond, consumedBytes)
-			if isCompact {
-				size, seconds = compactBytes, max(compactBytes/test.linkRate, versionCount/test.compactVersionRate)
-				compactTime += time.Duration(seconds * float64(time.Second))
+	f := newOrderFleet(t)
+	tablet, s := f.openTablet(0), f.openSender()
+	d, compactCount := tablet.startDownload(), 0
+	connect := func() error {
+		c := s.connect(d)
+		c.onChunk = func(chunk *Chunk) error {
+			body, _ := cutDigest(bytes.Clone(chunk.encoded))
+			if body[1] != kindCompactKeys {
+				return nil
 			}
-			choice.chunkBytes, choice.versionCount = choice.chunkBytes+size, choice.versionCount+versionCount
-			now, consumedBytes = now.Add(time.Duration(seconds*float64(time.Second))), consumedBytes+uint64(size)
+			// A wrong checksum under a correct digest is what a coder that changes a value produces.
+			compactCount++
+			body[len(body)-1] ^= 1
+			faulty, err := DecodeChunk(appendDigest(body))
+			requireNoError(t, err)
+			*chunk = *faulty
+			return nil
 		}
-		if share := compactTime.Seconds() / duration.Seconds(); share < test.minShare || share > test.maxShare {
-			t.Errorf("%s: %.2f of the time was compact, expected %.2f to %.2f", name, share, test.minShare, test.maxShare)
+		c.isExclusive = true
+		return c.run()
+	}
+	if err := connect(); !errors.Is(err, codec.ErrMalformed) {
+		t.Fatalf("the first connection ended with %v, expected ErrMalformed", err)
+	}
+	requireNoError(t, connect())
+	tablet.install(d)
+	requireEqualLines(t, "the tablet", tablet.describe(), f.relay.describe())
+	if compactCount != 1 {
+		t.Errorf("%d compact chunks were sent, expected 1", compactCount)
+	}
+}
+
+// BenchmarkCompactChunks reports the bytes and the time per key of a whole state of orders.
+func BenchmarkCompactChunks(b *testing.B) {
+	values := make(map[string]store.SnapshotVersion)
+	var sequence uint64
+	for write := range workload.GenerateOrders(2, 400_000, 20_000) {
+		sequence++
+		values[write.Key] = store.SnapshotVersion{
+			Key: []byte(write.Key), Version: block.Version{Time: uint64(write.UnixMilliseconds), HashPrefix: rand.Uint64()},
+			Dot: block.Dot{Writer: 1 << 50, Sequence: sequence}, Content: &store.Content{Author: []byte("relay"), Value: write.Value},
 		}
+	}
+	builders := []*chunkBuilder{{isCompact: true}}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if builders[len(builders)-1].isFull(pack.TargetBytes) {
+			builders = append(builders, &chunkBuilder{isCompact: true})
+		}
+		builders[len(builders)-1].addVersion(values[key])
+	}
+	chunks := make([][]byte, len(builders))
+	for _, name := range []string{"encode", "decode"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				for index, builder := range builders {
+					if name == "encode" || chunks[index] == nil {
+						chunks[index] = builder.encode()
+					} else if _, err := DecodeChunk(chunks[index]); err != nil {
+						b.Fatal(err)
+					}
+				}
+			}
+			b.ReportMetric(float64(len(slices.Concat(chunks...)))/float64(len(values)), "B/key")
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(values)), "µs/key")
+		})
 	}
 }

@@ -36,12 +36,12 @@ type progress struct {
 	layers
 	// NeedsCheck says that chunks may be stale, and NeedsLegacyCheck that any format 1 version may be; see findStaleKeys.
 	NeedsCheck, NeedsLegacyCheck bool
-	// HasListedSuspects says that findSuspectKeys has reached the last key for the current target.
-	HasListedSuspects bool
-	// ListedThrough is the last key that the current one of those two searches is done with.
+	// ListedThrough is the last key that this search is done with.
 	ListedThrough []byte
-	// HasInexactTarget says that one of the targets so far was inexact.
-	HasInexactTarget bool
+	// IsWhole is store.View.NeedsWholeState for the lineage that all targets share. No request then has the local base.
+	IsWhole bool
+	// HasInexactTarget is set only by the second release, whose inexact chunks have no lineage and cannot be used.
+	HasInexactTarget bool `json:",omitempty"`
 	ReceivedBytes    int64
 	// LastNumber numbers passes and files.
 	LastNumber int
@@ -73,6 +73,9 @@ type pass struct {
 	ContextThrough           block.Writer
 	// NeedsFilter says that the sender could not tell all ancestors of a base.
 	NeedsFilter bool
+	// IsListing is the result of needsListing, and RepeatsListing has that of isListingDue for each earlier pass.
+	IsListing      bool
+	RepeatsListing map[int]bool
 }
 
 // getContextEnd returns the writer up to which the context file has every entry that differs from that of Base.
@@ -101,6 +104,7 @@ type Download struct {
 	hasNewFile bool
 	contexts   map[int]*contextFile
 
+	policy Policy
 	inquiry
 	// request is being answered, unless it is nil.
 	request *Request
@@ -108,6 +112,8 @@ type Download struct {
 	listedKeys [][]byte
 	// filterLimit halves with each request that brings no chunk, so that one fits into a short connection.
 	filterLimit int
+	// needsPlain says that a compact chunk has not decoded. So a fault of the coder costs bytes, and neither a value nor the download.
+	needsPlain bool
 	// installation, if set, has been given every chunk.
 	installation *store.Installation
 }
@@ -149,21 +155,22 @@ func Resume(fileSystem vfs.FS, directory string, destination *store.Store) (*Dow
 		return nil, err
 	}
 	d := newDownload(fileSystem, directory, destination)
-	if body, isIntact := cutDigest(content); !isIntact || json.Unmarshal(body, &d.progress) != nil || d.progress.Format != Format {
+	if body, isIntact := cutDigest(content); !isIntact || json.Unmarshal(body, &d.progress) != nil || d.progress.Format != Format ||
+		d.progress.HasInexactTarget {
 		return nil, fmt.Errorf("%w: the saved download is damaged or has another format", fs.ErrNotExist)
 	}
 	// A crash can come between the installation and the removal of the download.
 	if isObsolete, err := d.IsObsolete(); isObsolete || err != nil {
-		return nil, errors.Join(err, fmt.Errorf("%w: the saved download is already merged", fs.ErrNotExist))
+		return nil, errors.Join(err, d.closeFiles(nil), fmt.Errorf("%w: the saved download is already merged", fs.ErrNotExist))
 	}
 	d.isSaved = true
 	return d, nil
 }
 
 // IsObsolete reports whether the destination has merged all that the download's chunks could add.
-// An inexact destination can use them to remove versions too.
+// An inexact destination also needs the state of a preferred lineage.
 func (d *Download) IsObsolete() (bool, error) {
-	if d.destination.View().IsInexact {
+	if len(d.progress.Passes) > 0 && d.GetTarget().Lineage.IsPreferredTo(d.destination.View().Lineage) {
 		return false, nil
 	}
 	for _, p := range d.progress.Passes {
@@ -199,16 +206,27 @@ func (d *Download) setTarget(target *Target) error {
 		return err
 	}
 	// A fork changes which versions this replica has, so the chunks may omit some that it needs.
-	if !d.progress.Forks.Includes(d.destination.View().Forks) {
+	// The chunks of two lineages do not describe one state.
+	view := d.destination.View()
+	isWhole := view.NeedsWholeState(target.Lineage)
+	if !d.progress.Forks.Includes(view.Forks) ||
+		len(d.progress.Passes) > 0 && (d.GetTarget().Lineage != target.Lineage || isWhole && !d.progress.IsWhole) {
 		d.reset()
+	}
+	if len(d.progress.Passes) == 0 {
+		d.progress.IsWhole = isWhole
 	}
 	if len(d.progress.Passes) > 0 && d.GetTarget().Digest == target.Digest {
 		return nil
 	}
+	isListing, err := d.needsListing(target)
+	if err != nil {
+		return err
+	}
 	d.discardInstallation()
 	p := &d.progress
 	next := &pass{Number: d.allocateNumber(), Target: *target, Contains: make(map[int]bool), ContextFile: d.allocateNumber(), BaseEnd: d.destination.View().End}
-	if len(p.Passes) > 0 && (d.getPass().HasBase || len(p.Passes) > 1) {
+	if next.IsListing = isListing; len(p.Passes) > 0 && (d.getPass().HasBase || len(p.Passes) > 1) {
 		next.BaseEnd, next.Base = d.getPass().BaseEnd, d.getPass().Base
 	}
 	// A pass that no range refers to is of use only as the base of the next context.
@@ -226,8 +244,7 @@ func (d *Download) setTarget(target *Target) error {
 	}
 	d.dropPartialKey()
 	kept = append(kept, next)
-	p.Passes, p.ListedThrough, p.HasListedSuspects = kept, nil, false
-	p.HasInexactTarget = p.HasInexactTarget && len(p.Layers) > 0 || target.IsInexact
+	p.Passes, p.ListedThrough = kept, nil
 	d.inquiry, d.listedKeys, d.isSaved = inquiry{}, nil, false
 	return nil
 }
@@ -245,6 +262,8 @@ func (d *Download) Add(chunk *Chunk) (isLast bool, err error) {
 	switch request := d.request; {
 	case chunk.Target != nil:
 		return true, d.setTarget(chunk.Target)
+	case chunk.coderError != nil:
+		d.needsPlain, err = true, chunk.coderError
 	case request == nil || request.IsContext != (chunk.context != nil):
 		return false, errUnrequested
 	case chunk.needsFilter && (d.getPass().NeedsFilter || len(request.Base) == 0):
@@ -308,6 +327,9 @@ func (d *Download) addKeys(chunk *Chunk) (isLast bool, err error) {
 	case chunk.isPartial:
 	case request.Keys != nil:
 		d.listedKeys, p.ListedThrough = slices.DeleteFunc(d.listedKeys, finished.contains), finished.Through
+	case request.IsListing:
+		p.recordListing(finished)
+		d.finishInterval(finished)
 	default:
 		d.finishInterval(finished)
 	}

@@ -18,10 +18,25 @@ const (
 	operationOverheadBytes = 32
 )
 
-// IsCheaper reports whether a snapshot costs fewer bytes than the blocks at backlog.
-func IsCheaper(source *store.Store, backlog store.Range, minBytes int64) bool {
-	totalBytes, err := sumPackSizes(source, backlog)
-	return err == nil && totalBytes >= minBytes && sampleLiveFraction(source, backlog, totalBytes) < maxLiveFraction
+// IsCheaper reports whether a snapshot costs fewer bytes than the blocks at backlog. estimateSentBytes returns the size on the
+// wire of a stored pack, and is nil if that is its stored size. Edits shrink state too, so only minBytes is compared with that size.
+func IsCheaper(source *store.Store, backlog store.Range, minBytes int64, estimateSentBytes func(store.Range, int) int64) bool {
+	// Filled blocks are not sampled: a snapshot has once replaced them.
+	if source.View().CountFilledBytes(backlog.First) >= minBytes {
+		return true
+	}
+	if store.IsFilledPosition(backlog.First) {
+		backlog.First = store.GetFilledHoleEnd(backlog.First)
+	}
+	var totalBytes, sentBytes int64
+	err := source.VisitPackSizes(backlog, func(positions store.Range, size int) {
+		if totalBytes += int64(size); estimateSentBytes != nil {
+			sentBytes += estimateSentBytes(positions, size)
+		} else {
+			sentBytes = totalBytes
+		}
+	})
+	return err == nil && sentBytes >= minBytes && sampleLiveFraction(source, backlog, totalBytes) < maxLiveFraction
 }
 
 // Fits reports whether a snapshot for a peer with peerEnd blocks is estimated to take at most maxBytes. It does not count the versions of holes.

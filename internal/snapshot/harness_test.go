@@ -185,6 +185,7 @@ func (s *sender) close() error { return errors.Join(s.pin.Close(), s.cache.Close
 var (
 	errDisconnected = errors.New("the connection has ended")
 	errReopen       = errors.New("the download needs a new target")
+	errNoAdoption   = errors.New("the target lacks the opaque prefix")
 )
 
 // connection drives a Download as the syncer does, through the encodings of its messages.
@@ -198,8 +199,8 @@ type connection struct {
 	// onMessage and onChunk, if set, see the size of each question or request, and each chunk. An error ends the connection.
 	onMessage func(size int) error
 	onChunk   func(*Chunk) error
-	// isCompact, if set, chooses the encoding of each chunk.
-	isCompact func() bool
+	// isPlain sets Request.NeedsPlain.
+	isPlain bool
 }
 
 func (s *sender) connect(d *Download) *connection {
@@ -223,6 +224,10 @@ func (c *connection) runSteps() error {
 			return err
 		case step.NeedsReopening:
 			return errReopen
+		case step.Refusal == RefusalInexact:
+			return store.ErrInexactMerge
+		case step.Refusal == RefusalNoAdoption:
+			return errNoAdoption
 		case step.Request != nil:
 			err = c.serveRequest(step.Request.Encode())
 		default:
@@ -258,13 +263,13 @@ func (c *connection) serveRequest(encoded []byte) error {
 	if err = errors.Join(err, c.sendMessage(len(encoded))); err != nil {
 		return err
 	}
+	request.NeedsPlain = request.NeedsPlain || c.isPlain
 	producer, err := NewProducer(c.source, c.pin, c.cache, request)
 	if err != nil {
 		return err
 	}
 	defer producer.Close()
 	for ; c.remainingChunks > 0; c.remainingChunks-- {
-		producer.SetCompact(c.isCompact != nil && c.isCompact())
 		encoded, isLastSent, err := producer.Next(c.chunkBytes, c.remainingChunks%3)
 		if err != nil {
 			return err

@@ -6,18 +6,24 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-func (d *Download) startInstallation() (*store.Installation, error) {
-	p := d.getPass()
-	file, err := d.openContext(p)
-	if err != nil {
+// describeSnapshot omits the context.
+func (d *Download) describeSnapshot(view *store.View) store.Snapshot {
+	target := &d.getPass().Target
+	return store.Snapshot{
+		Genesis: target.Genesis, Heads: target.Heads, BlockCount: target.BlockCount, Legacy: target.Legacy, Lineage: target.Lineage,
+		AllowsInexact: d.policy.AllowsInexact, BaseEnd: d.getCoveredEnd(), HasExactLegacyCount: len(d.getPass().Target.LegacyHorizon) == 0,
+		CoveredWitness: d.coveredWitness,
+		SharedLegacy:   d.describeSharedLegacy(view), ContainsStaged: d.containsStaged, HasWholeContext: len(d.getRequestBase()) == 0,
+		Purges: target.Purges, IsListing: d.getPass().IsListing,
+	}
+}
+
+func (d *Download) startInstallation() (_ *store.Installation, err error) {
+	snapshot := d.describeSnapshot(d.destination.View())
+	if snapshot.Context, err = d.openContext(d.getPass()); err != nil {
 		return nil, err
 	}
-	return d.destination.StartInstallation(store.Snapshot{
-		Genesis: p.Target.Genesis, Heads: p.Target.Heads, BlockCount: p.Target.BlockCount, Legacy: p.Target.Legacy,
-		IsInexact: d.progress.HasInexactTarget,
-		BaseEnd:   p.BaseEnd, Context: file, CoveredWitness: d.coveredWitness, CoveredLegacy: d.coveredLegacy, ContainsStaged: d.containsStaged,
-		UncoveredLegacyCount: d.uncoveredLegacyCount,
-	})
+	return d.destination.StartInstallation(snapshot)
 }
 
 // mergeChunk passes a new chunk to the installation, if one runs alongside the download.
@@ -28,6 +34,9 @@ func (d *Download) mergeChunk(chunk *Chunk) {
 		}
 	}
 }
+
+// Suspend releases the memtables and index files that a prepared installation pins. Install prepares it again from the chunks.
+func (d *Download) Suspend() { d.discardInstallation() }
 
 func (d *Download) discardInstallation() {
 	if d.installation != nil {
@@ -42,7 +51,7 @@ func (d *Download) discardInstallation() {
 func (d *Download) Install(ctx context.Context) (skippedCount uint64, err error) {
 	defer d.discardInstallation()
 	if d.installation == nil {
-		if !d.getPass().Target.Forks.Includes(d.destination.View().Forks) {
+		if d.isTargetOutdated() {
 			return 0, store.ErrSnapshotOutdated
 		}
 		d.installation, err = d.startInstallation()

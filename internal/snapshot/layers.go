@@ -23,6 +23,7 @@ type layers struct {
 	// Cursor is the end of the last complete chunk. It is empty after the last key.
 	Cursor  []byte
 	Partial partialKey
+	Listed  []listedInterval
 }
 
 // partialKey describes the chunks after the last layer that end within the versions of Key. They join a layer with its last version.
@@ -113,7 +114,7 @@ func (d *Download) compactLayers() error {
 		err = flush()
 	}
 	if err == nil {
-		d.progress.ChunksFile, d.progress.Layers = number, []int64{size}
+		d.progress.ChunksFile, d.progress.Layers, d.progress.Listed = number, []int64{size}, nil
 	}
 	return err
 }
@@ -138,6 +139,9 @@ func (l *layerReader) fill() error {
 			return err
 		}
 		chunk, err := DecodeChunk(encoded)
+		if err == nil {
+			err = chunk.coderError
+		}
 		if err != nil {
 			return fmt.Errorf("%w: %v", ErrDamaged, err) //nolint:errorlint // The cause must not pass for a peer's malformed message.
 		}
@@ -186,10 +190,12 @@ func (d *Download) visitVersions(ctx context.Context, visit func(store.SnapshotV
 		if key == nil {
 			return nil
 		}
+		if bound.Key = key; d.progress.isVoided(key, newest) {
+			continue
+		}
 		if more, err := visitKey(readers[:newest+1], key, visit); !more || err != nil {
 			return err
 		}
-		bound.Key = key
 	}
 	return ctx.Err()
 }

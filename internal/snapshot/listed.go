@@ -9,17 +9,13 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// fetchListedKeys requests, whole, the keys that a difference cannot bring up to date: first the stale ones, and then the suspect ones.
+// fetchListedKeys requests, whole, the keys that a difference cannot bring up to date.
 func (d *Download) fetchListedKeys(ctx context.Context) (_ *Step, err error) {
 	p := &d.progress
 	if len(d.listedKeys) == 0 && p.NeedsCheck {
 		if d.listedKeys, err = d.findStaleKeys(ctx); err == nil && len(d.listedKeys) == 0 {
 			p.NeedsCheck, p.NeedsLegacyCheck, p.ListedThrough, d.isSaved = false, false, nil, false
 		}
-	}
-	if len(d.listedKeys) == 0 && err == nil && !p.HasListedSuspects && d.destination.View().IsInexact {
-		d.listedKeys, err = d.findSuspectKeys(ctx)
-		p.HasListedSuspects = err == nil && len(d.listedKeys) == 0
 	}
 	if err != nil {
 		d.listedKeys = nil
@@ -33,7 +29,7 @@ func (d *Download) fetchListedKeys(ctx context.Context) (_ *Step, err error) {
 		first = 0
 		d.dropPartialKey()
 	}
-	request, size := &Request{Interval: Interval{After: p.ListedThrough}}, 0
+	request, size := &Request{Interval: Interval{After: p.ListedThrough}, NeedsPlain: d.needsPlain}, 0
 	for i := first; i < len(d.listedKeys) && size < maxListedBytes; i++ {
 		request.Keys, request.Through, size = append(request.Keys, d.listedKeys[i]), d.listedKeys[i], size+len(d.listedKeys[i])+1
 	}
@@ -85,24 +81,4 @@ func (d *Download) findStaleKeys(ctx context.Context) (keys [][]byte, err error)
 		return size < maxFoundBytes, err
 	})
 	return keys, err
-}
-
-// findSuspectKeys returns the next local keys after ListedThrough that may have a superseded version; see store.View.IsSuspect.
-func (d *Download) findSuspectKeys(ctx context.Context) (keys [][]byte, err error) {
-	view := d.destination.View()
-	scanner, err := d.destination.NewScanner(nil, d.progress.ListedThrough)
-	if err != nil {
-		return nil, err
-	}
-	defer scanner.Close()
-	for size := 0; size < maxFoundBytes && ctx.Err() == nil; {
-		key, live, err := scanner.Next()
-		if key == nil {
-			return keys, err
-		}
-		if view.HasSuspectConflict(live) {
-			keys, size = append(keys, slices.Clone(key)), size+len(key)+keyOverheadBytes
-		}
-	}
-	return keys, ctx.Err()
 }

@@ -58,9 +58,16 @@ type model struct {
 	keyCount int
 	// Without both, every replica must equal the oracle at all times.
 	hasLegacy, hasClones bool
+	// hasOverrides lets an operator force merges at any time, and not only once the replicas have stalled.
+	hasOverrides, hasUsedOverride bool
+	// hiddenForks are those of which a replica has taken one branch for the other. No replica is told of them.
+	hiddenForks store.Forks
+	// hasHadInexact says that some replica has been inexact.
+	hasHadInexact bool
 	// sharesChunks lets requests use the sender's cache, which may send more than they need.
 	sharesChunks bool
 	hasEdits     bool
+	hasPurges    bool
 	// steps is the trace that a failure prints.
 	steps []string
 }
@@ -73,9 +80,13 @@ type member struct {
 	merged, delivered *blockSet
 	// installing, if set, is a target that the next check may find merged, as a whole.
 	installing *blockSet
+	// downloaded is the union of the targets whose chunks that installation may have.
+	downloaded *blockSet
 	// lastLocal is the last block that this process has written. isCloned says that it is the last one of the process that this one is a clone of.
 	lastLocal *oracleBlock
 	isCloned  bool
+	// wasMisled says that model.mayBeMisled held at the last check.
+	wasMisled bool
 	backup    *diskImage
 	// senders are the open pins of the store.
 	senders  []*sender
@@ -121,6 +132,7 @@ func newModel(t *testing.T, seed uint64, hasEdits bool) *model {
 	m := &model{
 		oracle: oracle{t: t, byHash: make(map[block.Hash]*oracleBlock)}, random: random, keyCount: 4 << random.IntN(5),
 		hasLegacy: seed&1 != 0, hasClones: seed&2 != 0, sharesChunks: seed&4 != 0 || hasEdits, hasEdits: hasEdits,
+		hasOverrides: seed&9 == 9, hasPurges: seed%3 != 0,
 	}
 	for index := range 3 + random.IntN(2) {
 		m.members = append(m.members, &member{replica: &replica{t: t, name: fmt.Sprint("replica-", index)}})
@@ -152,7 +164,7 @@ func (m *model) close() {
 		for _, r := range m.members {
 			if r.Store != nil {
 				view := r.View()
-				m.t.Logf("%s: %d blocks, forks %v, heads %s, isInexact %v", r.name, view.End, view.Forks, formatHeads(view.Heads), view.IsInexact)
+				m.t.Logf("%s: %d blocks, forks %v, heads %s, lineage %x", r.name, view.End, view.Forks, formatHeads(view.Heads), view.Lineage)
 				for _, hole := range view.Holes {
 					m.t.Logf("  hole %v, stamp %d, heads %s", hole.Range, hole.Stamp, formatHeads(hole.Heads))
 				}
@@ -166,7 +178,7 @@ func (m *model) close() {
 
 func formatHeads(heads []store.Head) (text string) {
 	for _, head := range heads[:min(len(heads), 8)] {
-		text += fmt.Sprintf("%s@%d ", head.Dot, head.Position)
+		text += fmt.Sprintf("%s(%x)@%d ", head.Dot, head.Hash[:2], head.Position)
 	}
 	return text
 }
@@ -183,6 +195,10 @@ func (m *model) choosePair() (r, peer *member) {
 func (m *model) runStep() {
 	r, peer := m.choosePair()
 	switch choice := m.random.IntN(100); {
+	case choice < 10 && m.hasPurges:
+		m.purge(r)
+	case choice < 14 && m.hasPurges:
+		m.collectMarkers(r)
 	case choice < 30:
 		m.write(r, 1+m.random.IntN(4))
 	case choice < 31:
@@ -206,6 +222,13 @@ func (m *model) runStep() {
 		m.restart(r, m.takeImage(r))
 	case choice < 94:
 		m.logf("%s is backed up", r.name)
+		// An image of a running writer may mark a fork, which only the seeds with clones allow. A backup ends the writer.
+		if !m.hasClones || len(m.blocks)%2 == 0 {
+			backup, err := r.StartBackup()
+			requireNoError(m.t, err)
+			requireNoError(m.t, backup.Close())
+			r.lastLocal, r.isCloned = nil, false
+		}
 		r.backup = m.takeImage(r)
 	case choice < 96 && r.backup != nil:
 		m.logf("%s is restored", r.name)
@@ -263,6 +286,9 @@ func (m *model) makeWrite(r *member) *store.Write {
 	}
 	for _, index := range m.random.Perm(m.keyCount)[:1+max(0, m.random.IntN(12)-8)] {
 		operation := store.Operation{Key: fmt.Appendf(nil, "key/%02d", index), Deleted: m.random.IntN(5) == 0}
+		if m.hasPurges && index%2 == 0 {
+			operation.Deleted = m.random.IntN(3) > 0
+		}
 		if !operation.Deleted {
 			// A large value fills a chunk, so that the versions of its key span several.
 			operation.Value = fmt.Appendf(nil, "%0*x", []int{8, 8, 40, testChunkBytes}[m.random.IntN(4)], m.random.Uint32())
@@ -351,75 +377,110 @@ func (m *model) sendBlocks(r, peer *member, lossPercent int) {
 
 func (m *model) deliver(r *member, blocks []*oracleBlock) {
 	r.delivered = r.delivered.unite(makeSet(blocks))
-	m.markUnprovableForks(r, m.findAncestors(r.merged.unite(r.delivered)), m.countUnstored(r))
 	for part := range slices.Chunk(blocks, 1+len(blocks)/8+m.random.IntN(8)) {
 		_, err := r.Ingest(buildPack(m.t, part), nil, time.Time{})
-		requireNoError(m.t, err)
+		requireNoError(m.t, errors.Join(err, r.Sync()))
+		// A later part may mark a fork that this one has merged above.
+		m.recordHiddenForks(r, m.findViewHistory(r.View()))
 	}
+	m.check(r)
+}
+
+// purge lets any replica purge, as several relays may.
+func (m *model) purge(r *member) {
+	if r.View().IsInexact() {
+		return
+	}
+	operations, _, err := r.FindPurges(nil, m.random.Uint64N(4*r.View().End+1))
+	if requireNoError(m.t, err); len(operations) > 0 {
+		m.logf("%s purges %d keys", r.name, len(operations))
+		m.writeLocally(r, &store.Write{Author: r.name, Now: time.UnixMilli(1 + m.random.Int64N(1000)), Operations: operations})
+	}
+}
+
+func (m *model) collectMarkers(r *member) {
+	prefix, err := r.ReadPrefix(m.random.Uint64N(3*r.View().End + 1))
+	requireNoError(m.t, err)
+	m.logf("%s collects the markers below %d", r.name, prefix.End)
+	if err = r.CollectMarkers(prefix); err == nil && m.random.IntN(2) == 0 {
+		_, err = r.RemoveMarkers(nil)
+	}
+	requireNoError(m.t, err)
 	m.check(r)
 }
 
 func (m *model) prune(r *member) {
 	position := m.random.Uint64N(2*r.View().End + 1)
 	m.logf("%s prunes below %d", r.name, position)
-	m.markUnprovableForks(r, m.findAncestors(r.merged.unite(r.delivered)), m.countWriters(r.merged))
 	r.pruneBelow(position)
 	m.check(r)
 }
 
-// countUnstored returns the highest sequence number of each writer in the holes of r.
-func (m *model) countUnstored(r *member) map[block.Writer]uint64 {
-	if !m.hasClones {
-		return nil
-	}
-	return m.countWriters(r.merged.subtract(makeSet(m.readLog(r.Store, 0))))
-}
-
-// markUnprovableForks stands in for a third replica that has found a fork. Two replicas cannot find one from counts: of the
-// blocks of a writer that hiddenCounts covers, only the last has a known hash. docs/snapshots.md states that limit.
-func (m *model) markUnprovableForks(r *member, blocks *blockSet, hiddenCounts map[block.Writer]uint64) {
-	if !m.hasClones {
-		return
-	}
-	for _, fork := range m.findForks(blocks) {
-		if hiddenCounts[fork.Writer] > fork.Sequence+1 && !r.View().Forks.Includes(store.Forks{fork}) {
-			m.logf("%s is told of the fork after %s", r.name, fork)
-			requireNoError(m.t, errors.Join(r.MarkForks(store.Forks{fork}), r.Sync()))
-		}
-	}
-}
-
-// converge syncs the neighbours of a chain, without any further write, until all have one state.
+// converge syncs the neighbours of a chain, without any further write, until nothing changes. An operator forces a merge only when refusals remain.
 func (m *model) converge() {
 	m.logf("the replicas converge")
-	for range 3 * len(m.members) {
+	var policy Policy
+	for roundCount := 0; roundCount < 6*len(m.members); {
+		before, isRefused := m.describeViews(), false
+		previousBlockCount, previousSnapshotCount := m.countMerges()
 		for index := 1; index < len(m.members); index++ {
-			m.sync(m.members[index], m.members[index-1])
-			m.sync(m.members[index-1], m.members[index])
+			isRefused = m.sync(m.members[index], m.members[index-1], policy) || isRefused
+			isRefused = m.sync(m.members[index-1], m.members[index], policy) || isRefused
 		}
-		if m.hasConverged() {
+		isStalled := m.describeViews() == before
+		if isStalled && !isRefused {
+			m.checkAgreement()
 			return
 		}
+		policy.AllowsInexact = isStalled
+		// Staged blocks are not served, so replicas that fill each other's gaps need rounds for each gap. A block merges only once, so those end.
+		if blockCount, snapshotCount := m.countMerges(); blockCount <= previousBlockCount || snapshotCount != previousSnapshotCount {
+			roundCount++
+		}
 	}
-	for _, r := range m.members[1:] {
-		requireEqualLines(m.t, r.name+", compared with the first replica,", r.listVersions(), m.members[0].listVersions())
-	}
-	m.t.Fatal("the replicas have equal states, and differ in their heads or in View.IsInexact")
+	m.t.Fatal("the replicas do not stop merging states")
 }
 
-// hasConverged also requires that one exact replica has made all others exact.
-func (m *model) hasConverged() bool {
+func (m *model) countMerges() (blockCount, snapshotCount uint64) {
+	for _, r := range m.members {
+		blockCount, snapshotCount = blockCount+r.View().End, snapshotCount+r.View().SnapshotCount
+	}
+	return blockCount, snapshotCount
+}
+
+func (m *model) describeViews() (text string) {
+	for _, r := range m.members {
+		view := r.View()
+		text += fmt.Sprintln(view.Digest(), view.End, view.Forks, view.Lineage, view.StagedCount)
+	}
+	return text
+}
+
+// checkAgreement requires one state.
+// The exception is the keys of a hidden fork that no replica has found, which takes the author's own check.
+func (m *model) checkAgreement() {
 	first := m.members[0]
-	return !slices.ContainsFunc(m.members[1:], func(r *member) bool {
-		return r.View().Digest() != first.View().Digest() || r.View().IsInexact != first.View().IsInexact || !slices.Equal(r.listVersions(), first.listVersions())
-	})
+	for _, r := range m.members[1:] {
+		if !first.View().Forks.Includes(m.hiddenForks) {
+			actual, expected := m.dropDoubtfulKeys(r.listVersions()), m.dropDoubtfulKeys(first.listVersions())
+			requireEqualLines(m.t, r.name+", compared with the first replica,", actual, expected)
+			continue
+		}
+		requireEqualLines(m.t, r.name+", compared with the first replica,", r.listVersions(), first.listVersions())
+		if view := r.View(); view.Digest() != first.View().Digest() || view.Lineage != first.View().Lineage {
+			m.t.Fatalf("%s and %s have equal states, and differ in their heads or lineages", r.name, first.name)
+		}
+	}
 }
 
-// sync follows the syncer: blocks first, and state only if a head of peer is still not merged, or if r is inexact.
-func (m *model) sync(r, peer *member) {
+// sync follows the syncer: blocks first, and state only if a head of peer is still not merged, or if its lineage is preferred.
+func (m *model) sync(r, peer *member, policy Policy) (isRefused bool) {
 	m.sendBlocks(r, peer, 0)
+	requireNoError(m.t, r.RestoreForkedVersions())
 	hasHeads, err := r.AreMerged(store.ListRefs(peer.View().Heads))
-	if requireNoError(m.t, err); peer.View().End > 0 && (!hasHeads || r.View().IsInexact) {
-		m.finishTransfer(r, peer)
+	if requireNoError(m.t, err); peer.View().End == 0 || hasHeads && !peer.View().Lineage.IsPreferredTo(r.View().Lineage) {
+		return false
 	}
+	policy.RequiresAdoption = hasHeads
+	return errors.Is(m.finishTransfer(r, peer, policy), store.ErrInexactMerge)
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -42,6 +41,7 @@ func (m *model) advanceTransfer(r, peer *member) {
 		return
 	}
 	c := m.connect(r, peer, m.random.IntN(2) == 0)
+	c.download.SetPolicy(Policy{AllowsInexact: m.hasOverrides && m.random.IntN(4) == 0})
 	c.remainingChunks = []int{1, 3, 10, math.MaxInt}[m.random.IntN(4)]
 	messageCount := m.random.IntN(40)
 	c.onMessage = func(int) error {
@@ -59,21 +59,29 @@ func (m *model) advanceTransfer(r, peer *member) {
 		r.disk.untilPowerLoss.Store(1 + m.random.Int64N(80))
 	}
 	before := diskImage{merged: r.merged, delivered: r.delivered}
-	m.runConnection(r, c)
+	_ = m.runConnection(r, c) // It has checked the error.
 	if before.fs = r.disk.image.Load(); before.fs != nil {
 		r.installing = m.findViewHistory(c.pin.View)
 		m.restart(r, &before)
 	}
 }
 
-func (m *model) finishTransfer(r, peer *member) {
+// finishTransfer returns nil once r has installed the state of peer, or the error of a refusal.
+func (m *model) finishTransfer(r, peer *member, policy Policy) error {
 	// Each side may know a fork that the other lacks, and their contexts may show another.
-	for range 4 {
-		if m.runConnection(r, m.connect(r, peer, false)) {
-			return
+	for range 6 {
+		c := m.connect(r, peer, false)
+		c.download.SetPolicy(policy)
+		if err := m.runConnection(r, c); err == nil || isRefusal(err) {
+			return err
 		}
 	}
 	m.t.Fatalf("%s cannot finish a download from %s", r.name, peer.name)
+	return nil
+}
+
+func isRefusal(err error) bool {
+	return errors.Is(err, store.ErrInexactMerge) || errors.Is(err, errNoAdoption)
 }
 
 func (m *model) connect(r, peer *member, prefersLastSender bool) *connection {
@@ -87,7 +95,6 @@ func (m *model) connect(r, peer *member, prefersLastSender bool) *connection {
 	if isReused {
 		peer = t.peer
 	}
-	m.markForksOfTransfer(r, peer)
 	if !isReused || !t.sender.pin.View.Forks.Includes(r.View().Forks) {
 		requireNoError(m.t, errors.Join(peer.MarkForks(r.View().Forks), peer.Sync()))
 		pin, err := peer.NewPin()
@@ -101,47 +108,30 @@ func (m *model) connect(r, peer *member, prefersLastSender bool) *connection {
 		c.chunkBytes--
 	}
 	if m.hasEdits {
-		c.isCompact = func() bool { return m.random.IntN(8) > 0 }
+		c.isPlain = m.random.IntN(8) == 0
 	}
 	m.logf("%s takes state from %s: isReused %v, isExclusive %v", r.name, peer.name, isReused, c.isExclusive)
 	return c
 }
 
-// markForksOfTransfer is markUnprovableForks for a state merge. Only two merged histories are compared,
-// without staged blocks and earlier targets, and only for writers that are not marked yet.
-func (m *model) markForksOfTransfer(r, peer *member) {
-	if !m.hasClones {
-		return
-	}
-	m.markUnprovableForks(r, r.merged.unite(peer.merged), m.countUnstored(r))
-	m.markUnprovableForks(r, r.merged.unite(peer.merged), m.countUnstored(peer))
-	uncompared := m.findAncestors(r.delivered.subtract(r.merged))
-	for _, p := range r.transfer.download.progress.Passes {
-		for _, head := range p.Target.Heads {
-			uncompared = uncompared.unite(m.byHash[head.Hash].history)
-		}
-	}
-	all := uncompared.unite(r.merged, peer.merged)
-	hiddenCounts := make(map[block.Writer]uint64)
-	for _, fork := range slices.Concat(r.View().Forks, peer.View().Forks) {
-		hiddenCounts[fork.Writer] = block.MaxSequence
-	}
-	for _, other := range []*blockSet{r.merged, peer.merged} {
-		for _, fork := range m.findForks(uncompared.unite(other)) {
-			hiddenCounts[fork.Writer] = block.MaxSequence
-		}
-	}
-	m.markUnprovableForks(r, all, hiddenCounts)
-}
-
-// runConnection reports whether it has installed the download.
-func (m *model) runConnection(r *member, c *connection) bool {
+// runConnection returns nil if it has installed the download.
+func (m *model) runConnection(r *member, c *connection) error {
 	target := m.findViewHistory(c.pin.View)
+	m.hasUsedOverride = m.hasUsedOverride || c.download.policy.AllowsInexact
 	maps.DeleteFunc(r.transfer.received, func(_ string, versions []store.SnapshotVersion) bool {
 		return slices.ContainsFunc(versions, func(version store.SnapshotVersion) bool {
 			return !slices.ContainsFunc(m.blocks, func(b *oracleBlock) bool { return b.Dot == version.Dot && target.contains(b) })
 		})
 	})
+	if !c.download.hasKeys() || r.downloaded == nil {
+		r.downloaded = &blockSet{}
+	}
+	r.downloaded = r.downloaded.unite(target)
+	for _, p := range c.download.progress.Passes {
+		for _, head := range p.Target.Heads {
+			r.downloaded = r.downloaded.unite(m.byHash[head.Hash].history)
+		}
+	}
 	err := c.run()
 	if err == nil && m.random.IntN(4) == 0 && c.remainingChunks < 100 {
 		err = errDisconnected
@@ -152,6 +142,7 @@ func (m *model) runConnection(r *member, c *connection) bool {
 	}
 	if err == nil {
 		r.installing = target
+		m.recordHiddenForks(r, r.merged)
 		_, err = c.download.Install(context.Background())
 	} else if m.random.IntN(4) > 0 {
 		err = errors.Join(err, c.download.Save())
@@ -171,20 +162,30 @@ func (m *model) runConnection(r *member, c *connection) bool {
 	if errors.Is(err, store.ErrPruned) && c.pin.View.GetPrunedEnd() < c.source.View().GetPrunedEnd() {
 		r.transfer.sender, err = nil, errDisconnected
 	}
-	if err != nil && !errors.Is(err, errDisconnected) && !errors.Is(err, errReopen) && !errors.Is(err, store.ErrSnapshotOutdated) && (!r.transfer.hasFilledDisk || !errors.Is(err, syscall.ENOSPC)) {
+	if errors.Is(err, store.ErrInexactMerge) && (!m.hasLegacy || len(r.View().Holes)+len(c.source.View().Holes) == 0) {
+		m.t.Fatalf("%s refuses a merge, and neither side has format 1 blocks in a hole", r.name)
+	}
+	// The syncer discards such a download. A filter of one branch of a hidden fork has covered a version of the other.
+	lacksContent := errors.Is(err, store.ErrMissingContent) && !r.View().Forks.Includes(m.hiddenForks)
+	isExpected := isRefusal(err) || lacksContent || errors.Is(err, errDisconnected) || errors.Is(err, errReopen) ||
+		errors.Is(err, store.ErrSnapshotOutdated)
+	if err != nil && !isExpected && (!r.transfer.hasFilledDisk || !errors.Is(err, syscall.ENOSPC)) {
 		m.t.Fatal(err)
 	}
-	if err == nil {
+	if err == nil || lacksContent {
 		requireNoError(m.t, c.download.Discard())
 		r.transfer = nil
 	} else if wasFull {
 		clear(r.transfer.received) // The last chunk may not have been stored.
 	}
 	m.check(r)
+	if m.mayBeMisled(r) {
+		target = target.subtract(m.findDoubtfulBlocks())
+	}
 	if err == nil && !r.merged.includes(target) {
 		m.t.Fatalf("%s lacks blocks of the target that it has installed", r.name)
 	}
-	return err == nil
+	return err
 }
 
 // checkChunk requires that no key arrives twice with the same versions, unless it is listed.
@@ -203,6 +204,9 @@ func (m *model) checkChunk(t *transfer, chunk *Chunk) error {
 		return nil
 	}
 	for key, versions := range keys {
+		if t.repeatsListing(versions[0].Key) {
+			continue
+		}
 		if slices.EqualFunc(versions, t.received[key], func(a, b store.SnapshotVersion) bool { return a.Version == b.Version }) && !t.isUndescribed(versions) {
 			live, _ := t.sender.source.FindVersions([]byte(key))
 			return fmt.Errorf("key %q arrived again without a change: the sender has %+v, and the request is %+v", key, live, t.download.request)
@@ -210,6 +214,13 @@ func (m *model) checkChunk(t *transfer, chunk *Chunk) error {
 	}
 	maps.Copy(t.received, keys)
 	return nil
+}
+
+// repeatsListing reports whether the range of key is listed again, since its target and the current one differ in purges without a marker.
+func (t *transfer) repeatsListing(key []byte) bool {
+	d := t.download
+	index := slices.IndexFunc(d.progress.Ranges, func(r keyRange) bool { return r.contains(key) })
+	return d.request.IsListing && d.getPass().RepeatsListing[d.progress.Ranges[index].Pass]
 }
 
 // isUndescribed reports whether a filter cannot cover one of versions. An earlier target's count

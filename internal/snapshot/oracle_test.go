@@ -137,10 +137,6 @@ func (o *oracle) iterate(set *blockSet) iter.Seq[*oracleBlock] {
 	}
 }
 
-func (o *oracle) findAncestors(set *blockSet) *blockSet {
-	return findHistory(slices.Collect(o.iterate(set)))
-}
-
 // findMergeable returns the blocks of set whose ancestors are all in it.
 func (o *oracle) findMergeable(set *blockSet) *blockSet {
 	return makeSet(slices.DeleteFunc(slices.Collect(o.iterate(set)), func(b *oracleBlock) bool { return !set.includes(b.history) }))
@@ -183,7 +179,7 @@ func (o *oracle) listVersions(history *blockSet) (versions []oracleVersion) {
 		}
 	}
 	for i := range versions {
-		versions[i].isLive = !isSuperseded[versions[i].versionID]
+		versions[i].isLive = !isSuperseded[versions[i].versionID] && !versions[i].operation.Purged
 	}
 	return versions
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/dag"
@@ -28,15 +30,12 @@ type Producer struct {
 	// queue has the chunks that are started and not yet returned. isScanned says that the last is among them.
 	queue     []pendingChunk
 	isScanned bool
+	// queueStarts has, for each chunk of queue, the key after which it starts.
+	queueStarts [][]byte
 
-	// isCompact allows compact chunks. isPreparing says that the last call of Next did a step of a baseIndex.
-	isCompact, isPreparing bool
-
-	cache           *Cache
-	series          *series
-	hasChosenSeries bool
-	// sharedBytes counts the versions sent from series, and excessBytes those of them that base has.
-	sharedBytes, excessBytes int
+	cache *Cache
+	// bases, if set, are those of the request's edits.
+	bases *baseIndex
 }
 
 // pendingChunk waits for a chunk's encoding.
@@ -45,23 +44,28 @@ type pendingChunk func() ([]byte, error)
 // NewProducer requires that the pinned view contains request.Base. cache belongs to pin.
 func NewProducer(source *store.Store, pin *store.Pin, cache *Cache, request Request) (*Producer, error) {
 	base, err := dag.FindAncestors(source, request.Base)
-	return &Producer{source: source, pin: pin, cache: cache, base: base, remaining: request}, err
-}
-
-// SetCompact selects the encoding of the chunks that are not yet started; see EncodingChoice.
-func (p *Producer) SetCompact(isCompact bool) {
-	if isCompact != p.isCompact {
-		p.isCompact, p.hasChosenSeries, p.sharedBytes, p.excessBytes = isCompact, false, 0, 0
+	if err != nil {
+		return nil, err
 	}
+	p := &Producer{source: source, pin: pin, cache: cache, base: base, remaining: request}
+	if request.AcceptsEdits && !request.IsListing && base.IsExact && request.Filter == nil && !request.NeedsPlain {
+		p.bases = cache.findBaseIndex(source, base.Floor(), pin.View.End)
+	}
+	return p, nil
 }
 
-// IsPreparing reports whether the search for the bases of edits has delayed the last chunk.
-func (p *Producer) IsPreparing() bool { return p.isPreparing }
+// EstimateFraction returns about which part of the state precedes the next chunk. Chunks that were only read ahead do not count.
+func (p *Producer) EstimateFraction() float64 {
+	if len(p.queueStarts) > 0 {
+		return p.source.EstimateKeyFraction(p.queueStarts[0])
+	}
+	return p.source.EstimateKeyFraction(p.remaining.After)
+}
 
-// Next returns the next chunk, of about sizeLimit uncompressed bytes, and whether
-// it is the last. It scans readAheadCount chunks more, which other goroutines compress.
+// Next returns the next chunk, which must not be modified, of about sizeLimit uncompressed bytes,
+// and whether it is the last. It scans readAheadCount chunks more, which other goroutines compress.
 func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast bool, err error) {
-	sizeLimit, p.isPreparing = min(sizeLimit, p.cache.chunkBytes), false
+	sizeLimit = min(sizeLimit, p.cache.chunkBytes)
 	if p.remaining.IsContext {
 		return p.scanContext(sizeLimit)
 	}
@@ -70,18 +74,19 @@ func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast b
 	}
 	for !p.isScanned && len(p.queue) <= readAheadCount {
 		start := p.startOwnChunk
-		if r := &p.remaining; sizeLimit == p.cache.chunkBytes && r.Filter == nil && r.Keys == nil && r.SkipThrough == (block.Version{}) {
+		if sizeLimit == p.cache.chunkBytes && p.remaining.allowsSharing() {
 			start = p.startSharedChunk
 		}
 		interval, chunk, err := start(p.remaining.Interval, sizeLimit)
 		if err != nil {
 			return nil, false, err
 		}
+		p.queueStarts = append(p.queueStarts, bytes.Clone(p.remaining.After))
 		p.queue, p.remaining.After = append(p.queue, chunk), interval.Through
 		p.isScanned = bytes.Equal(interval.Through, p.remaining.Through) && p.remaining.SkipThrough == block.Version{}
 	}
 	encoded, err = p.queue[0]()
-	p.queue = slices.Delete(p.queue, 0, 1)
+	p.queue, p.queueStarts = slices.Delete(p.queue, 0, 1), slices.Delete(p.queueStarts, 0, 1)
 	return encoded, p.isScanned && len(p.queue) == 0, err
 }
 
@@ -114,6 +119,10 @@ func (p *Producer) startOwnChunk(interval Interval, sizeLimit int) (Interval, pe
 	if err != nil {
 		return interval, nil, err
 	}
+	return p.finishOwnChunk(builder)
+}
+
+func (p *Producer) finishOwnChunk(builder *chunkBuilder) (Interval, pendingChunk, error) {
 	p.remaining.SkipThrough = block.Version{}
 	if builder.isPartial {
 		p.remaining.SkipThrough = builder.last
@@ -147,18 +156,27 @@ func (p *Producer) seekScanner(after []byte) (err error) {
 	if p.scanner == nil || !bytes.Equal(p.scannedKey, after) {
 		p.closeScanner()
 		p.scannedKey = append(p.scannedKey[:0], after...)
-		p.scanner, err = p.pin.NewScanner(after)
+		if p.scanner, err = p.pin.NewScanner(after); err == nil {
+			p.scanner.IncludeMarkers(p.pin.View.Purges.CollectedEnd)
+		}
 	}
 	return err
 }
 
 // scanChunk collects the changed keys at the start of interval. bases may be nil.
-func (p *Producer) scanChunk(interval Interval, sizeLimit int, isInBase func(store.Entry) bool, bases *baseIndex) (*chunkBuilder, error) {
+func (p *Producer) scanChunk(interval Interval, sizeLimit int, isOmitted func(store.Entry) bool, bases *baseIndex) (*chunkBuilder, error) {
 	if err := p.seekScanner(interval.After); err != nil {
 		return nil, err
 	}
 	builder := newChunkBuilder(interval)
-	builder.isCompact = p.isCompact
+	builder.isCompact = !p.remaining.NeedsPlain
+	isInBase := func(entry store.Entry) bool {
+		isInBase := isOmitted(entry)
+		if isInBase {
+			builder.floor = max(builder.floor, entry.Position+1)
+		}
+		return isInBase
+	}
 	for scanned := 1; ; scanned++ {
 		key, live, err := p.scanner.Next()
 		if err != nil || key == nil || !interval.contains(key) {
@@ -167,8 +185,7 @@ func (p *Producer) scanChunk(interval Interval, sizeLimit int, isInBase func(sto
 			return builder, err
 		}
 		isFull, continuesKey := scanned >= maxScannedKeys, p.remaining.SkipThrough != block.Version{}
-		// Superseding a version writes a new one, so a key with none outside the base is unchanged.
-		if p.addAbsentKeys(builder, key) && (continuesKey || slices.ContainsFunc(live, func(entry store.Entry) bool { return !isInBase(entry) })) {
+		if live = p.selectEntries(live, isInBase); p.addAbsentKeys(builder, key) && len(live) > 0 {
 			first := len(builder.dots)
 			if err := p.addKey(builder, key, live, sizeLimit, isInBase); err != nil {
 				return nil, err
@@ -219,13 +236,19 @@ func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry,
 			return nil
 		}
 		version := store.SnapshotVersion{Key: key, Version: entry.Version, Dot: entry.Dot, Deleted: entry.Deleted}
-		if !isInBase(entry) {
+		if entry.Purged {
+			version = store.MakeSnapshotMarker(key, entry)
+		} else if !isInBase(entry) {
 			content, err := p.scanner.ReadContent(entry)
 			if err != nil {
 				return err
 			}
 			version.Content = &content
-			builder.origins = codec.AppendUints(builder.origins, entry.Position, uint64(block.VersionBytes+len(content.Value)))
+			endOffset := block.VersionBytes + len(content.Value)
+			if count := len(builder.origins); count > 0 {
+				endOffset += builder.origins[count-1].endOffset
+			}
+			builder.origins = append(builder.origins, origin{entry.Position, xxhash.Sum64(key), endOffset})
 		}
 		builder.addVersion(version)
 	}
@@ -244,6 +267,6 @@ func (p *Producer) Close() {
 	for _, chunk := range p.queue {
 		_, _ = chunk() // The cache keeps the error.
 	}
-	p.queue = nil
+	p.queue, p.queueStarts = nil, nil
 	p.closeScanner()
 }

@@ -33,6 +33,15 @@ type Request struct {
 	Keys [][]byte
 	// AcceptsEdits says that the receiver's store has the values that were live at Base, unless it has superseded them.
 	AcceptsEdits bool
+	// IsListing asks for every live version of Interval, changed or not, and for no marker; see listing.go.
+	IsListing bool
+	// NeedsPlain excludes compact chunks.
+	NeedsPlain bool
+}
+
+// allowsSharing reports whether the next chunk depends only on Base, Interval and IsListing.
+func (r *Request) allowsSharing() bool {
+	return r.Filter == nil && r.Keys == nil && !r.NeedsPlain && r.SkipThrough == block.Version{}
 }
 
 // Filter describes a history by its difference to the target's context. It serves
@@ -61,7 +70,7 @@ func (f *Filter) covers(dot block.Dot) bool {
 func (r *Request) Encode() []byte {
 	encoded := codec.AppendUints(codec.AppendBool(appendRefs(nil, r.Base), r.IsContext), uint64(r.AfterWriter), uint64(r.ThroughWriter))
 	encoded = r.SkipThrough.Append(codec.AppendBytes(codec.AppendBytes(encoded, r.After), r.Through))
-	encoded = codec.AppendBool(encoded, r.AcceptsEdits)
+	encoded = codec.AppendBool(codec.AppendBool(codec.AppendBool(encoded, r.AcceptsEdits), r.IsListing), r.NeedsPlain)
 	if encoded = codec.AppendBool(encoded, r.Filter != nil); r.Filter != nil {
 		encoded = codec.AppendBool(codec.AppendUints(appendDots(encoded, r.Filter.Behind), uint64(r.Filter.End)), r.Filter.HasLegacy)
 	}
@@ -78,7 +87,7 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	r.Interval = Interval{readKey(reader), readKey(reader)}
 	var version [block.VersionBytes]byte
 	reader.Fill(version[:])
-	r.SkipThrough, r.AcceptsEdits = block.DecodeVersion(version[:]), reader.Bool()
+	r.SkipThrough, r.AcceptsEdits, r.IsListing, r.NeedsPlain = block.DecodeVersion(version[:]), reader.Bool(), reader.Bool(), reader.Bool()
 	if reader.Bool() {
 		r.Filter = &Filter{readDots(reader), block.Writer(reader.Uint()), reader.Bool()}
 	}

@@ -2,105 +2,120 @@ package snapshot
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 
-	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// A request leaves a series once more than maxExcessFraction of the bytes are versions
-// that its base has. Block counts cannot predict that, since one block may be a large batch.
-const maxExcessFraction = 0.3
+// Each chunk is shared by itself, among all requests that it suits. A range of keys that have all changed since
+// two bases has the same chunks for both, however far apart those are. See journal/state-encoding.md.
+const (
+	// A chunk suits a request that would waste at most maxExcessSamples of its originSampleCount sampled contents.
+	originSampleCount, maxExcessSamples = 32, 3
+	// A new chunk has the changes from a fixed boundary on, up to 1/floorAlignmentDivisor of the backlog before the request's floor.
+	floorAlignmentDivisor = 32
+)
 
-// startSharedChunk is startOwnChunk through the cache. Where a cached chunk overlaps the
-// start or the end of the remaining keys, the request builds that part for itself.
-func (p *Producer) startSharedChunk(interval Interval, sizeLimit int) (Interval, pendingChunk, error) {
-	isUsable, hasRoom := p.cache.getState()
-	if p.chooseSeries(); p.series == nil || !isUsable {
-		return p.startOwnChunk(interval, sizeLimit)
-	}
-	s := p.series
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.bases != nil && !s.bases.isComplete {
-		// Small chunks keep the link busy meanwhile.
-		s.bases.advance()
-		p.isPreparing = true
-		return p.startOwnChunk(interval, sizeLimit/compactFactor)
-	}
-	index, isCached := s.findChunk(interval.After), false
-	if index < len(s.chunks) {
-		next := s.chunks[index]
-		if isCached = bytes.Compare(next.After, interval.After) <= 0; !isCached {
-			interval.limitTo(next.After)
-		} else if interval.limitTo(next.Through); bytes.Equal(interval.After, next.After) && bytes.Equal(interval.Through, next.Through) {
-			return interval, p.loadChunk(next), nil
-		}
-	}
-	if isCached || !hasRoom {
-		return p.startOwnChunk(interval, sizeLimit)
-	}
-	builder, err := p.scanChunk(interval, sizeLimit, func(entry store.Entry) bool { return entry.Position < s.floor }, s.bases)
-	if err == nil && builder.isPartial {
-		return p.startOwnChunk(interval, sizeLimit)
-	}
-	if err != nil {
-		// The version that is unreadable may be one that this request does not need.
-		p.series = nil
-		p.closeScanner()
-		return p.startOwnChunk(interval, sizeLimit)
-	}
-	chunk := &cachedChunk{}
-	chunk.Interval, chunk.build = startEncoding(builder, func() []byte {
-		return builder.appendBody(codec.AppendBytes(nil, builder.origins))
-	})
-	s.chunks = slices.Insert(s.chunks, index, chunk)
-	return chunk.Interval, p.loadChunk(chunk), nil
+// origin describes a content of a chunk. endOffset is the size of all contents up to and including it.
+type origin struct {
+	position, keyHash uint64
+	endOffset         int
 }
 
-// chooseSeries tries a similar base first, then the request's own floor, and then no series.
-func (p *Producer) chooseSeries() {
-	floor := p.base.Floor()
-	switch {
-	case !p.hasChosenSeries:
-		p.series, p.hasChosenSeries = nil, true
-		if p.isCompact && p.remaining.AcceptsEdits {
-			p.series = p.cache.findEditedSeries(p.source, floor, p.pin.View.End)
+// sampleOrigins returns originSampleCount of origins, evenly by bytes, or none.
+func sampleOrigins(origins []origin) (samples []origin) {
+	for _, o := range origins {
+		for (2*len(samples)+1)*origins[len(origins)-1].endOffset < 2*originSampleCount*o.endOffset {
+			samples = append(samples, o)
 		}
-		if p.series == nil {
-			p.series = p.cache.findSeries(floor, p.pin.View.End, false, p.isCompact)
-		}
-	case p.series == nil || float64(p.excessBytes-p.getChunkBytes()) <= maxExcessFraction*float64(p.sharedBytes):
-	case p.series.floor == floor:
-		p.series = nil
-	default:
-		// The queued chunks are still to be counted, and belong to the previous series.
-		p.series, p.excessBytes, p.sharedBytes = p.cache.findSeries(floor, p.pin.View.End, true, p.isCompact), -len(p.queue)*p.getChunkBytes(), 0
 	}
+	return samples
 }
 
-func (p *Producer) getChunkBytes() int {
-	if p.isCompact {
-		return compactFactor * p.cache.chunkBytes
+// isSuitable reports whether chunk has all that the request needs of its interval, and little else.
+func (p *Producer) isSuitable(chunk *cachedChunk) bool {
+	if chunk.floor > p.base.Floor() || chunk.isListing != p.remaining.IsListing || chunk.bases != nil && chunk.bases != p.bases {
+		return false
 	}
-	return p.cache.chunkBytes
-}
-
-// loadChunk also counts the contents that the request's base has, which the receiver ignores.
-func (p *Producer) loadChunk(chunk *cachedChunk) pendingChunk {
-	return func() ([]byte, error) {
-		record, err := p.cache.loadRecord(chunk)
-		if err != nil {
-			return nil, err
-		}
-		reader := codec.NewReader(record)
-		for origins := codec.NewReader(reader.Bytes()); origins.Len() > 0; {
-			position, size := origins.Uint(), int(origins.Uint())
-			p.sharedBytes += size
-			if p.base.Contains(position) {
-				p.excessBytes += size
+	excessCount := 0
+	for _, sample := range chunk.samples {
+		// A whole value is excess too if the request could have it as an edit.
+		if p.base.Contains(sample.position) || chunk.bases == nil && p.bases.hasBase(sample.keyHash) {
+			if excessCount++; excessCount > maxExcessSamples {
+				return false
 			}
 		}
-		return appendDigest(slices.Clone(reader.Rest())), nil
 	}
+	return true
+}
+
+// getSharedFloor returns the position from which a new chunk has the changes, so that it also suits slightly longer absences.
+func (p *Producer) getSharedFloor() uint64 {
+	if p.bases != nil {
+		return p.bases.floors.First
+	}
+	floor := p.base.Floor()
+	shift := max(0, bits.Len64((p.pin.View.End-min(floor, p.pin.View.End))/floorAlignmentDivisor)-1)
+	return floor >> shift << shift
+}
+
+// startSharedChunk is startOwnChunk through the cache.
+func (p *Producer) startSharedChunk(interval Interval, sizeLimit int) (Interval, pendingChunk, error) {
+	if !p.cache.isUsable() {
+		return p.startOwnChunk(interval, sizeLimit)
+	}
+	if p.bases != nil && p.bases.advance() {
+		// Small chunks keep the link busy meanwhile.
+		return p.startOwnChunk(interval, sizeLimit/compactFactor)
+	}
+	floor := p.getSharedFloor()
+	defer p.cache.lockScan(floor)()
+	chunk, interval := p.findChunk(interval)
+	if chunk == nil {
+		builder, err := p.scanChunk(interval, sizeLimit, func(entry store.Entry) bool { return entry.Position < floor }, p.bases)
+		if err == nil {
+			chunk = p.describeChunk(builder)
+		}
+		if err != nil || builder.isPartial || !p.isSuitable(chunk) {
+			// The unreadable or excess versions may be ones that this request does not need, as one block may be a large batch.
+			p.closeScanner()
+			if builder, err = p.scanChunk(interval, sizeLimit, p.isInBase, p.bases); err != nil {
+				return interval, nil, err
+			}
+			chunk = p.describeChunk(builder)
+		}
+		if builder.isPartial || !p.isSuitable(chunk) || !p.cache.hasRoom() {
+			return p.finishOwnChunk(builder)
+		}
+		_, chunk.build = startEncoding(builder, builder.encode)
+		p.cache.addChunk(chunk)
+	}
+	return chunk.Interval, func() ([]byte, error) { return p.cache.loadRecord(chunk) }, nil
+}
+
+// findChunk returns the oldest suitable chunk that starts with interval, so a repeated request gets the same one.
+// Without any, it returns the part of interval up to the next boundary of a suitable chunk, where sharing can resume.
+func (p *Producer) findChunk(interval Interval) (*cachedChunk, Interval) {
+	gap := interval
+	for _, chunk := range p.cache.listChunks() {
+		switch comparison := bytes.Compare(chunk.After, interval.After); {
+		case comparison == 0 && (bytes.Equal(chunk.Through, interval.Through) || interval.contains(chunk.Through)) && p.isSuitable(chunk):
+			return chunk, chunk.Interval
+		case comparison > 0 && gap.contains(chunk.After) && p.isSuitable(chunk):
+			gap.Through = chunk.After
+		case comparison < 0 && gap.contains(chunk.Through) && p.isSuitable(chunk):
+			gap.Through = chunk.Through
+		}
+	}
+	return nil, gap
+}
+
+func (p *Producer) describeChunk(builder *chunkBuilder) *cachedChunk {
+	chunk := &cachedChunk{floor: builder.floor, isListing: p.remaining.IsListing, samples: sampleOrigins(builder.origins)}
+	chunk.Interval = Interval{slices.Clone(builder.interval.After), slices.Clone(builder.interval.Through)}
+	if len(builder.bases) > 0 {
+		chunk.bases = p.bases
+	}
+	return chunk
 }

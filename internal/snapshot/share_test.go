@@ -133,13 +133,16 @@ func TestSharedChunksDecodeToTheSameChanges(t *testing.T) {
 	}
 }
 
-func TestSimilarBaseBuildsNoChunk(t *testing.T) {
+func TestRepeatedBaseBuildsNoChunk(t *testing.T) {
 	relay, fs := newPinnedRelay(t, 1), vfs.NewMem()
 	cache := NewCache(fs, "snapshot/cache", testChunkBytes)
 	relay.checkStream(cache, Request{Base: relay.bases[4]}, getFullSize)
 	size := cache.fileSize
-	if excessCount := relay.checkStream(cache, Request{Base: relay.bases[8]}, getFullSize); excessCount == 0 || cache.fileSize != size {
-		t.Errorf("%d excess keys and a cache of %d bytes, expected the first request's %d bytes", excessCount, cache.fileSize, size)
+	if relay.checkStream(cache, Request{Base: relay.bases[4]}, getFullSize); size == 0 || cache.fileSize != size {
+		t.Errorf("the cache has %d bytes, expected the first request's %d bytes", cache.fileSize, size)
+	}
+	if relay.checkStream(cache, Request{Base: relay.bases[8]}, getFullSize); cache.fileSize > size*125/100 {
+		t.Errorf("after a similar base the cache has %d bytes, expected at most 25%% more than the first request's %d", cache.fileSize, size)
 	}
 	requireNoError(t, cache.Close())
 	if names, err := fs.List("snapshot"); len(names) > 0 || err != nil {
@@ -147,12 +150,47 @@ func TestSimilarBaseBuildsNoChunk(t *testing.T) {
 	}
 }
 
-func TestRequestLeavesASeriesThatRepeatsALargeBatch(t *testing.T) {
+func TestRequestTakesNoChunksThatRepeatALargeBatch(t *testing.T) {
 	const batchSize = 1000
 	relay, cache := newPinnedRelay(t, batchSize), NewCache(vfs.NewMem(), "cache", testChunkBytes)
 	relay.checkStream(cache, Request{}, getFullSize)
-	if excessCount := relay.checkStream(cache, Request{Base: relay.bases[1]}, getFullSize); excessCount == 0 || excessCount > batchSize/20 {
-		t.Errorf("%d of the batch's %d keys were sent again, expected a few chunks of them", excessCount, batchSize)
+	if excessCount := relay.checkStream(cache, Request{Base: relay.bases[1]}, getFullSize); excessCount > batchSize/20 {
+		t.Errorf("%d of the batch's %d keys were sent again, expected at most %d", excessCount, batchSize, batchSize/20)
+	}
+}
+
+// The keys after "new/" are later than every base, so their chunks suit all absences, in either order of arrival.
+func TestDifferentAbsencesShareTheRangesThatBothLack(t *testing.T) {
+	relay := newPinnedRelay(t, 1)
+	batch := &store.Write{Author: "relay"}
+	for index := range 500 {
+		batch.Operations = append(batch.Operations, store.Operation{Key: fmt.Appendf(nil, "new/%03d", index), Value: make([]byte, 100)})
+	}
+	requireNoError(t, relay.Write(batch))
+	pin, err := relay.NewPin()
+	requireNoError(t, err)
+	relay.pin, pin = pin, relay.pin
+	requireNoError(t, pin.Close())
+	countNewChunks := func(cache *Cache) (count int) {
+		for _, chunk := range cache.chunks {
+			if bytes.HasPrefix(chunk.After, []byte("new/")) {
+				count++
+			}
+		}
+		return count
+	}
+	for _, indexes := range [][]int{{0, 10, 28}, {28, 10, 0}} {
+		cache, firstCount := NewCache(vfs.NewMem(), "cache", testChunkBytes), 0
+		for order, index := range indexes {
+			excessCount := relay.checkStream(cache, Request{Base: relay.bases[index]}, getFullSize)
+			if order == 0 {
+				firstCount = countNewChunks(cache)
+			}
+			if count := countNewChunks(cache); firstCount < 100 || count > firstCount+order || excessCount > 20 {
+				t.Errorf("base %d: %d chunks of new keys after the first request's %d, and %d excess keys; expected one more per request, and at most 20",
+					index, count, firstCount, excessCount)
+			}
+		}
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 const (
 	// MaxAskedBlocks keeps one question within a short connection.
 	MaxAskedBlocks = 512
-	// maxLegacyTail limits the format 1 blocks after the base that the sender is asked about, and likewise the staged ones.
-	maxLegacyTail = 128 << 10
+	// maxStagedAnswers limits the staged format 1 blocks that the sender is asked about.
+	maxStagedAnswers = 128 << 10
 	// maxUnfilteredBytes is how much of the log after the base a request may leave undescribed, and so may be
 	// sent again. A request without a filter shares the sender's cache.
 	maxUnfilteredBytes = 1 << 20
@@ -33,6 +33,8 @@ type Step struct {
 	Request *Request
 	// NeedsReopening says that this replica knows forks that the target lacks. The driver sends them, and opens a snapshot again.
 	NeedsReopening bool
+	// Refusal says that the target cannot be merged. The driver leaves the sender, and later opens a new view.
+	Refusal Refusal
 	// IsComplete says that Install is next.
 	IsComplete bool
 }
@@ -50,13 +52,10 @@ type inquiry struct {
 	// The local context has been compared up to log position comparedEnd, if isCompared. unverified are the questions that remain.
 	isCompared  bool
 	comparedEnd uint64
-	unverified  []block.Ref
+	unverified  []store.UnverifiedBlock
 	forks       store.Forks
 
-	askedWitness, coveredWitness []block.Ref
-	legacyEnd                    uint64
-	coveredLegacy                []uint64
-	uncoveredLegacyCount         uint64
+	sharedHistory
 
 	// stagedCursor follows the staged packs that have been read, and unaskedStaged has the rest of their format 1 blocks.
 	stagedCursor   uint64
@@ -71,10 +70,13 @@ func (d *Download) Next(ctx context.Context, isExclusive bool) (Step, error) {
 		return Step{NeedsReopening: true}, nil
 	}
 	d.abandonStep()
+	if isExclusive && d.destination.HasMergedRemoteFrom(d.comparedEnd) {
+		d.discardInstallation()
+	}
 	generation := d.destination.View().Generation
 	for _, findStep := range []func() (*Step, error){
-		d.checkForks, d.askAboutEarlierTargets, d.findBase, d.fetchContext,
-		func() (*Step, error) { return d.compareContexts(isExclusive) }, d.checkForks, d.askAboutLegacy,
+		d.checkForks, d.askAboutEarlierTargets, d.findBase, d.askAboutOpaquePrefix, d.askAboutLegacy, d.checkPlan, d.fetchContext,
+		func() (*Step, error) { return d.compareContexts(isExclusive) }, d.checkForks,
 		func() (*Step, error) { return d.askAboutStaged(isExclusive) },
 		func() (*Step, error) { return d.fetchRanges(isExclusive) }, func() (*Step, error) { return d.fetchListedKeys(ctx) },
 	} {
@@ -133,10 +135,24 @@ func (d *Download) checkForks() (*Step, error) {
 	if err := errors.Join(d.destination.MarkForks(d.forks), d.destination.Sync()); err != nil {
 		return nil, err
 	}
-	if !d.getPass().Target.Forks.Includes(d.destination.View().Forks) {
+	if d.isTargetOutdated() {
 		return &Step{NeedsReopening: true}, nil
 	}
 	return nil, nil
+}
+
+// isTargetOutdated reports whether this replica has marked a fork or changed its lineage since the target arrived.
+func (d *Download) isTargetOutdated() bool {
+	view, target := d.destination.View(), &d.getPass().Target
+	return !target.Forks.Includes(view.Forks) || view.NeedsWholeState(target.Lineage) && !d.progress.IsWhole
+}
+
+// getRequestBase returns the heads of the history that the sender may omit.
+func (d *Download) getRequestBase() []block.Ref {
+	if d.progress.IsWhole {
+		return nil
+	}
+	return d.getPass().Base
 }
 
 // askAboutEarlierTargets finds out which finished ranges may hold versions that the target lacks.
@@ -217,7 +233,7 @@ func (d *Download) fetchContext() (*Step, error) {
 			}
 		}
 	}
-	request := &Request{Base: p.Base, IsContext: true, AfterWriter: p.ContextThrough, ThroughWriter: lastWriter}
+	request := &Request{Base: d.getRequestBase(), IsContext: true, AfterWriter: p.ContextThrough, ThroughWriter: lastWriter}
 	if p.ContextBase != 0 {
 		earlier := d.findPass(p.ContextBase)
 		if p.ContextThrough < earlier.ContextThrough {
@@ -253,86 +269,56 @@ func (d *Download) combineContexts() error {
 func (d *Download) compareContexts(isExclusive bool) (*Step, error) {
 	if p := d.getPass(); !d.isCompared || isExclusive && d.destination.HasMergedRemoteFrom(d.comparedEnd) {
 		d.discardInstallation()
-		end, comparison := d.destination.View().End, store.ContextComparison{Forks: d.forks, Unverified: d.unverified, First: max(p.BaseEnd, d.comparedEnd)}
+		view := d.destination.View()
+		end, comparison := view.End, store.ContextComparison{Forks: d.forks, Unverified: d.unverified, First: max(p.BaseEnd, d.comparedEnd)}
 		file, err := d.openContext(p)
-		if err == nil && end > 0 {
+		if err == nil && (end > 0 || len(view.Replication.Outbox) > 0) {
 			err = file.Visit(func(entry store.ContextEntry) error {
 				return d.destination.Compare(&comparison, entry, maxFilterWriters)
 			})
 		}
+		snapshot, isBaseConfirmed := d.describeSnapshot(view), true
+		if snapshot.Context = file; err == nil {
+			isBaseConfirmed, err = d.destination.CompareLog(&comparison, view, &snapshot)
+		}
 		if err != nil {
 			return nil, err
+		}
+		if !isBaseConfirmed {
+			return d.dropBase()
 		}
 		d.isCompared, d.comparedEnd, d.unverified, d.forks = true, end, comparison.Unverified, comparison.Forks
 	}
 	if len(d.unverified) == 0 {
 		return nil, nil
 	}
-	return d.ask(d.unverified[:min(len(d.unverified), MaxAskedBlocks)], func(isContained []bool) {
-		for i, ref := range d.unverified[:len(isContained)] {
+	refs := make([]block.Ref, min(len(d.unverified), MaxAskedBlocks))
+	for i := range refs {
+		refs[i] = d.unverified[i].Ref
+	}
+	return d.ask(refs, func(isContained []bool) {
+		for i, unverified := range d.unverified[:len(isContained)] {
 			if !isContained[i] {
-				d.forks = d.forks.Add(block.Dot{Writer: ref.Dot.Writer})
+				d.forks = d.forks.Add(block.Dot{Writer: unverified.Writer})
 			}
 		}
 		d.unverified = d.unverified[len(isContained):]
 	}), nil
 }
 
-// askAboutLegacy finds out which local format 1 blocks the target has: usually all.
-func (d *Download) askAboutLegacy() (*Step, error) {
-	view, baseEnd := d.destination.View(), d.getPass().BaseEnd
-	witness := view.Legacy.Witness
-	// An installation that has begun keeps its answers. If it turns out to be outdated, they are brought up to date.
-	if slices.Equal(witness, d.coveredWitness) || d.installation != nil {
-		return nil, nil
-	}
-	if d.askedWitness == nil || d.coveredWitness != nil {
-		return d.askAll(witness, func(containsAll bool) {
-			d.askedWitness, d.coveredWitness = witness, nil
-			if containsAll {
-				d.coveredWitness = witness
-			}
-		}), nil
-	}
-	var refs []block.Ref
-	var positions []uint64
-	position, end := max(d.legacyEnd, baseEnd), min(view.End, max(baseEnd, view.GetPrunedEnd())+maxLegacyTail)
-	for position < end && len(refs) < MaxAskedBlocks {
-		source, err := d.destination.ReadPack(position, store.DecodeLinks)
-		if unreadable, isSkipped := store.FindUnreadable(err); isSkipped {
-			position = unreadable.End
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		for ; position < min(end, source.Range().End) && len(refs) < MaxAskedBlocks; position++ {
-			if link := source.GetBlockLink(int(position - source.First)); link.Dot.IsLegacy() {
-				refs, positions = append(refs, link.Ref()), append(positions, position)
-			}
-		}
-	}
-	if len(refs) == 0 {
-		d.legacyEnd = position
-		return nil, nil
-	}
-	return d.ask(refs, func(isContained []bool) {
-		for i := range positions {
-			if isContained[i] {
-				d.coveredLegacy = append(d.coveredLegacy, positions[i])
-			} else {
-				d.uncoveredLegacyCount++
-			}
-		}
-		d.legacyEnd = position
-	}), nil
+// dropBase requests the whole context, which then decides each version with a dot.
+func (d *Download) dropBase() (*Step, error) {
+	p := d.getPass()
+	*p = pass{Number: p.Number, Target: p.Target, Contains: p.Contains, IsListing: p.IsListing, HasBase: true, ContextFile: d.allocateNumber()}
+	d.inquiry, d.isSaved = inquiry{}, false
+	return d.fetchContext()
 }
 
 // askAboutStaged finds out which staged format 1 blocks the target has. The installation would otherwise drop them all.
 func (d *Download) askAboutStaged(isExclusive bool) (*Step, error) {
 	view := d.destination.View()
 	target := &d.getPass().Target
-	for isExclusive && target.Legacy.BlockCount+view.Legacy.BlockCount > 0 && view.StagedCount > 0 && len(d.unaskedStaged) < MaxAskedBlocks && len(d.containsStaged) < maxLegacyTail {
+	for isExclusive && target.Legacy.BlockCount+view.Legacy.BlockCount > 0 && view.StagedCount > 0 && len(d.unaskedStaged) < MaxAskedBlocks && len(d.containsStaged) < maxStagedAnswers {
 		cursor := d.stagedCursor
 		staged, err := d.destination.ReadStaged(&cursor)
 		if err != nil {
@@ -356,7 +342,7 @@ func (d *Download) askAboutStaged(isExclusive bool) (*Step, error) {
 			d.containsStaged = make(map[block.ID]bool)
 		}
 		for i, ref := range d.unaskedStaged[:len(isContained)] {
-			if isContained[i] || !target.HasLegacyHorizon {
+			if isContained[i] || len(target.LegacyHorizon) == 0 {
 				d.containsStaged[ref.ID] = isContained[i]
 			}
 		}
@@ -379,17 +365,17 @@ func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
 		return nil, nil
 	}
 	p, view := d.getPass(), d.destination.View()
-	isEmpty := len(d.progress.Layers) == 0 && d.progress.Partial.Size == 0
-	if isEmpty {
-		// An inexact replica also takes a target that it has merged. It then needs only its suspect keys.
+	isEmpty, isWhole := !d.hasKeys(), d.progress.IsWhole
+	if isEmpty && !isWhole {
 		if isMerged, err := d.destination.AreMerged(block.ListRefs(p.Target.Heads)); err != nil {
 			return nil, err
 		} else if isMerged {
-			d.progress.Ranges, d.isSaved = []keyRange{{Pass: p.Number}}, false
+			d.progress.Ranges, p.IsListing, d.isSaved = []keyRange{{Pass: p.Number}}, false, false
 			return nil, nil
 		}
 	}
-	request := &Request{Base: p.Base, Interval: next.Interval, AcceptsEdits: next.Pass == 0 && p.BaseEnd > 0}
+	request := &Request{Base: d.getRequestBase(), Interval: next.Interval, NeedsPlain: d.needsPlain}
+	request.AcceptsEdits = next.Pass == 0 && p.BaseEnd > 0 && !isWhole
 	var tailBytes int
 	if err := d.destination.VisitPackSizes(store.Range{First: p.BaseEnd, End: view.End}, func(_ store.Range, size int) { tailBytes += size }); err != nil {
 		return nil, err
@@ -406,10 +392,14 @@ func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
 		}
 	}
 	var err error
-	if (needsFilter || p.NeedsFilter) && (view.End > 0 || next.Pass != 0) {
+	if request.IsListing, err = d.isListingDue(next.Pass); err != nil {
+		return nil, err
+	}
+	if (needsFilter || p.NeedsFilter) && (view.End > 0 && !isWhole || next.Pass != 0) {
 		request.Filter, err = d.makeFilter(findEntry, covers)
 	}
-	if err == nil && isExclusive && d.installation == nil && isEmpty && !view.IsInexact {
+	// The keys that a check requests would follow greater ones.
+	if err == nil && isExclusive && d.installation == nil && isEmpty && !d.progress.NeedsCheck {
 		d.installation, err = d.startInstallation()
 	}
 	d.continuePartialKey(request)

@@ -10,23 +10,24 @@ import (
 
 // Target is the history whose state a snapshot has.
 type Target struct {
-	// Digest names the target. It covers Heads and the last three fields.
+	// Digest names the target. It covers Heads and the fields from Forks on.
 	Digest     block.ID
 	Genesis    block.Hash
 	Heads      []block.Link
 	BlockCount uint64
 	Legacy     store.Legacy
 	Forks      store.Forks
-	IsInexact  bool
-	// HasLegacyHorizon says that the sender may deny a format 1 block that it has merged.
-	HasLegacyHorizon bool
+	Lineage    store.Lineage
+	// LegacyHorizon are the heads of the history in which the sender may deny a format 1 block that it has merged.
+	LegacyHorizon []block.Ref
+	Purges        store.PurgeWitnesses
 }
 
 // NewTarget returns the target of a pinned view.
 func NewTarget(view *store.View) Target {
 	t := Target{
 		Genesis: view.Genesis, Heads: store.ListLinks(view.Heads), BlockCount: view.End, Legacy: view.Legacy,
-		Forks: view.Forks, IsInexact: view.IsInexact, HasLegacyHorizon: view.LegacyHorizon.End > 0,
+		Forks: view.Forks, Lineage: view.Lineage, LegacyHorizon: store.ListRefs(view.LegacyHorizon.Heads), Purges: view.Purges.PurgeWitnesses,
 	}
 	headsDigest := view.Digest()
 	t.Digest = block.Hash(sha256.Sum256(t.appendLastFields(headsDigest[:]))).ID()
@@ -34,7 +35,11 @@ func NewTarget(view *store.View) Target {
 }
 
 func (t *Target) appendLastFields(buffer []byte) []byte {
-	return codec.AppendBool(codec.AppendBool(appendDots(buffer, t.Forks), t.IsInexact), t.HasLegacyHorizon)
+	buffer = appendRefs(codec.AppendUints(appendDots(buffer, t.Forks), uint64(t.Lineage)), t.LegacyHorizon)
+	if !t.Purges.Exist() {
+		return buffer
+	}
+	return appendRefs(appendRefs(buffer, t.Purges.Merged), t.Purges.Collected)
 }
 
 // EncodeChunk returns t as a chunk, since any number of heads must get through a short connection.
@@ -57,7 +62,10 @@ func readTarget(reader *codec.Reader) *Target {
 		reader.Fill(t.Heads[i].Hash[:])
 		t.Heads[i].Dot = block.ReadDot(reader)
 	}
-	t.Legacy.Witness, t.Forks, t.IsInexact, t.HasLegacyHorizon = readRefs(reader), readDots(reader), reader.Bool(), reader.Bool()
+	t.Legacy.Witness, t.Forks, t.Lineage, t.LegacyHorizon = readRefs(reader), readDots(reader), store.Lineage(reader.Uint()), readRefs(reader)
+	if reader.Len() > 0 {
+		t.Purges = store.PurgeWitnesses{Merged: readRefs(reader), Collected: readRefs(reader)}
+	}
 	if len(t.Heads) == 0 || t.BlockCount < uint64(len(t.Heads)) || t.BlockCount > block.MaxTime {
 		reader.Failf("a target of %d blocks has %d heads", t.BlockCount, len(t.Heads))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/archive"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
@@ -20,6 +21,8 @@ func (s *Store) StartBackup() (*Backup, error) {
 		if err := s.Sync(); err != nil {
 			return err
 		}
+		// The next write draws a new writer. A restored copy then has all blocks of its writers, and cannot be taken for a clone.
+		s.lastLocal = block.Link{}
 		// No log file is removed while checkpointMutex is held.
 		s.checkpointMutex.Lock()
 		unlock = s.checkpointMutex.Unlock

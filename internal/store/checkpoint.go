@@ -63,9 +63,18 @@ func (s *Store) checkpointFrozen() error {
 	}
 	firstSegment, endSegment := table.GetSegments()
 	locations, firstObsolete := table.ListLocations(), endSegment
-	if mergelog.ShouldRepack(locations, table.GetLogBytes()) && s.MeasureSpace().Subtract(int64(table.GetLogBytes())).GetLevel() < SpaceExhausted {
+	// The copies of an earlier attempt may have taken the room of the index, so this one writes them afterwards.
+	isRetry, err := s.copies.removeAfter(s.state.GetCheckpointEnd())
+	if err != nil {
+		return fmt.Errorf("remove the copy files of an interrupted checkpoint: %w", err)
+	}
+	if mergelog.ShouldRepack(locations, table.GetLogBytes()) && s.hasRoomToRepack(locations) {
 		// Segments with a damaged record are kept as they are, and the record is repaired later.
-		if repacked, err := s.log.Repack(firstSegment, locations); err == nil {
+		repacked, err := s.log.Repack(firstSegment, locations)
+		if err == nil && !isRetry {
+			err = s.copyRepacked(repacked)
+		}
+		if err == nil {
 			locations, firstObsolete = repacked, firstSegment
 		} else if !errors.Is(err, ErrDamaged) {
 			return fmt.Errorf("repack the merge log: %w", err)
@@ -74,7 +83,8 @@ func (s *Store) checkpointFrozen() error {
 	if err := s.state.WriteCheckpoint(locations, firstObsolete); err != nil {
 		return err
 	}
-	// The segments have the only second copies until then. A failure must not block writes, so maintenance retries it.
+	s.saveOutbox()
+	// A failure must not block writes, so maintenance retries it.
 	if s.maintainCopies() != nil {
 		s.background.requestMaintenance()
 	}

@@ -23,6 +23,7 @@ func (s *Store) withCommitLock(change func() error) error {
 }
 
 func (s *Store) reportFailure(cause error) error {
+	s.MeasureSpace() // Another program may have filled the disk.
 	err := cause
 	if !errors.Is(err, ErrStorage) {
 		err = fmt.Errorf("%w: %w", ErrStorage, cause)
@@ -39,10 +40,12 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 	if err := s.prepareLog(); err != nil {
 		return s.reportFailure(err)
 	}
+	repeatedLast := s.repeatLastWrite(record)
 	at, err := s.writer.Write(record, s.syncedOffset.Load())
 	if err != nil {
 		return s.reportFailure(err)
 	}
+	s.repeatedLast = repeatedLast
 	if record.Merged != nil {
 		if !record.IsLocal {
 			s.remoteEnd = at.Positions.End
@@ -53,6 +56,7 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 		if at.RawSize <= maxCachedCommitBytes && record.Merged.HasValues() {
 			s.log.AddToCache(at, record.Merged, s.options.LiveCacheBytes)
 		}
+		s.cacheValues(record.Merged)
 		s.state.Reserve(record.Merged)
 		s.mergedCount.Add(at.Positions.Len())
 	}
@@ -88,8 +92,10 @@ func (s *Store) makeView(generation uint64) *View {
 		IsRestaging:   s.frontier.Staging.IsRestaging(),
 		Replication:   s.frontier.Replication,
 		History:       s.frontier.History,
+		Fills:         s.frontier.Fills,
 		Forks:         s.frontier.Forks,
 		Legacy:        s.frontier.Legacy,
+		Purges:        s.frontier.Purges,
 		SnapshotCount: s.snapshotCount,
 		Generation:    generation,
 		logOffset:     s.writer.Offset(),
@@ -106,7 +112,7 @@ func (s *Store) makeView(generation uint64) *View {
 func (s *Store) prepareLog() error {
 	active := s.state.GetActive()
 	isDue := active.IsFull(s.options.MemtableEntries) || active.IsDueEarly(s.options.MemtableEntries, s.background.jitter)
-	if isDue && !s.mayOverfill() {
+	if (isDue || s.GetSpace().isSegmentTooLarge(active.GetLogBytes())) && !s.mayOverfill() {
 		// Waiting for the previous checkpoint is the back pressure that bounds memory.
 		if err := s.checkpointFrozen(); err != nil {
 			return err
@@ -126,6 +132,7 @@ func (s *Store) prepareLog() error {
 	if err != nil {
 		return err
 	}
+	writer.LimitPreallocation(s.GetSpace().ReserveBytes / preallocationsPerReserve)
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	s.mutex.Lock()

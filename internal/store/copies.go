@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
@@ -15,6 +16,8 @@ type copyState struct {
 	isLoaded bool
 	// end is the log position below which no further pack needs a copy.
 	end uint64
+	// savedOutbox is the content of the outbox file, if this run has written it.
+	savedOutbox []byte
 }
 
 // maintainCopies writes the copy files that are due, and removes those whose blocks are replicated or pruned. The caller holds checkpointMutex.
@@ -26,7 +29,10 @@ func (s *Store) maintainCopies() error {
 	locations, end, err := s.listUncopied(replication.Unreplicated, prunedEnd)
 	for len(locations) > 0 && err == nil {
 		var count int
-		count, err = s.log.WriteCopies(locations)
+		if count, err = s.log.WriteCopies(locations); count == 0 {
+			// A read error may be transient, so the next call tries this pack again.
+			count, end = 1, min(end, locations[0].Positions.First)
+		}
 		locations, c.isLoaded = locations[count:], false
 	}
 	if err == nil {
@@ -44,14 +50,46 @@ func (s *Store) maintainCopies() error {
 	return nil
 }
 
+// copyRepacked writes the copy files for the result of a repack, while the segments still have their own copies. If a pack is
+// unreadable, it removes the repacked file and returns ErrDamaged. maintainCopies retries other failures. The caller holds checkpointMutex.
+func (s *Store) copyRepacked(repacked []mergelog.Location) error {
+	s.mutex.RLock()
+	unreplicated := s.frontier.Replication.Unreplicated
+	s.mutex.RUnlock()
+	locations := slices.DeleteFunc(slices.Clone(repacked), func(at mergelog.Location) bool {
+		return !slices.ContainsFunc(unreplicated, func(own Range) bool { return own.First < at.Positions.End && at.Positions.First < own.End })
+	})
+	for len(locations) > 0 {
+		count, err := s.log.WriteCopies(locations)
+		if s.copies.isLoaded = false; err != nil {
+			break
+		}
+		if count == 0 {
+			_ = s.options.FS.Remove(s.files.GetPath(locations[0].File)) // Otherwise the next prune removes it.
+			return ErrDamaged
+		}
+		locations = locations[count:]
+	}
+	return nil
+}
+
+// removeAfter removes the files that end after checkpointEnd, and reports whether there were any. An interrupted
+// checkpoint has left them, and the next one may build other packs.
+func (c *copyState) removeAfter(checkpointEnd uint64) (hasRemoved bool, err error) {
+	err = c.load()
+	for _, positions := range c.ranges {
+		if positions.End > checkpointEnd && err == nil {
+			hasRemoved, c.isLoaded, err = true, false, c.files.Remove(positions)
+		}
+	}
+	return hasRemoved, err
+}
+
 func (c *copyState) load() (err error) {
 	if c.isLoaded {
 		return nil
 	}
 	c.ranges, err = c.files.ListRanges()
-	for _, positions := range c.ranges {
-		c.end = max(c.end, positions.End)
-	}
 	c.isLoaded = err == nil
 	return err
 }
@@ -67,6 +105,10 @@ func (s *Store) listUncopied(unreplicated []Range, prunedEnd uint64) (locations 
 			// Joined ranges may include a hole.
 			if hole, _ := s.View().FindNextHole(position); hole.Contains(position) {
 				position = hole.End
+				continue
+			}
+			if index := slices.IndexFunc(s.copies.ranges, func(copied Range) bool { return copied.Contains(position) }); index >= 0 {
+				position = s.copies.ranges[index].End
 				continue
 			}
 			at, err := s.state.FindLocation(position)

@@ -15,6 +15,7 @@ func (s *Store) addDamage(damage *DamageError) {
 	if s.damage.Add(damage.Positions) {
 		s.options.Logger.Warn("stored blocks are damaged and will be fetched again", "error", damage)
 		s.background.requestMaintenance()
+		s.endCopyDelay() // The log has the only durable copy of a delayed value.
 	}
 }
 
@@ -66,14 +67,14 @@ func (s *Store) Scrub(now time.Time) error {
 		}
 		return err
 	}
-	progress, err := s.scrubber.Step(s.log, Range{First: view.GetPrunedEnd(), End: view.End}, now)
+	progress, err := s.scrubber.Step(s.log, Range{First: view.GetPrunedEnd(), End: view.End}, s.CountDamaged() > 0, now)
 	if progress == nil {
 		return err
 	}
 	return s.PutSettings(Setting{scrubSetting, progress})
 }
 
-// Verify checks the log as of the call, and the index against it.
+// Verify checks the log and the fills as of the call, and the index against it.
 func (s *Store) Verify(ctx context.Context) (Verification, error) {
 	if err := s.migrateHorizon(); err != nil {
 		return Verification{}, err
@@ -86,6 +87,17 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 			s.mutex.RLock()
 			defer s.mutex.RUnlock()
 			return s.frontier.IsInHole(position)
+		},
+		IsCollected: func(position uint64) bool {
+			s.LockPositions()
+			defer s.UnlockPositions()
+			return position < s.View().Purges.CollectedEnd
+		},
+		Fills: view.Fills, ReadFilledPack: s.readFilledPack, FindStoredPosition: s.FindStoredPosition,
+		IsFilled: func(position uint64) bool {
+			s.mutex.RLock()
+			defer s.mutex.RUnlock()
+			return s.frontier.Fills.ContainsFilled(&s.frontier.History, position)
 		},
 	})
 	s.LockPositions() // An installation in progress may have caused some of the problems.

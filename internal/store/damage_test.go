@@ -63,6 +63,36 @@ func (s *testStore) repairFrom(h *history) {
 	}
 }
 
+func TestRepairIsFinishedAfterAFailedWrite(t *testing.T) {
+	for _, failingDirectory := range []string{"/data/log", "/data/index"} {
+		h := generateHistory(t, rand.New(rand.NewPCG(1, 2)), 400)
+		disk := newSwitchedDisk(vfs.NewMem())
+		options := makeTestOptions(disk, 100)
+		options.CacheBytes = 1
+		s := openTestStore(t, options)
+		s.deliver(h.blocks, 10)
+		s.settle()
+		at := s.damagePack(200, false)
+		repair, err := s.StartRepair(at.Positions)
+		requireNoError(t, err)
+		for len(repair.Needed) > 0 {
+			index := slices.IndexFunc(h.blocks, func(b *testBlock) bool { return b.hash.ID() == repair.Needed[0] })
+			requireNoError(t, repair.AddBlock(buildPack(t, h.blocks[index:index+1]), 0))
+		}
+		disk.failIf(func(operation errorfs.Op) bool {
+			return operation.Kind == errorfs.OpCreate && strings.HasPrefix(operation.Path, failingDirectory)
+		})
+		if err := s.FinishRepair(repair); !errors.Is(err, ErrStorage) {
+			t.Fatalf("FinishRepair while %s fails = %v, expected ErrStorage", failingDirectory, err)
+		}
+		disk.intercept.Store(nil)
+		requireNoError(t, s.FinishRepair(repair))
+		if result, err := s.Verify(t.Context()); err != nil || result.ProblemCount > 0 || result.BlockCount != s.View().End {
+			t.Errorf("Verify after a failure in %s = %+v, %v, expected %d intact blocks", failingDirectory, result, err, s.View().End)
+		}
+	}
+}
+
 func TestDamagedPackBlocksNothingAndIsRepaired(t *testing.T) {
 	runSeeds(t, 40, func(t *testing.T, random *rand.Rand) {
 		h := generateHistory(t, random, 400)
@@ -152,6 +182,23 @@ func TestScrubResumesWithinItsBudget(t *testing.T) {
 	}
 	if !slices.Equal(s.ListDamage(), []Range{at.Positions}) || scrubAfter(time.Hour) > 0 || scrubAfter(recovery.ScrubPassInterval) == 0 {
 		t.Fatalf("damage = %v, expected %v and one pass a day", s.ListDamage(), at.Positions)
+	}
+}
+
+func TestDamageThatAReadFindsStartsAScrub(t *testing.T) {
+	t.Parallel()
+	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 2000))
+	s.deliver(generateChain(t, 600, 1000).blocks, 100)
+	requireNoError(t, s.Checkpoint())
+	first, second := s.damagePack(50, false), s.damagePack(550, false)
+	s.reopen()
+	requireNoError(t, s.Scrub(testTime))
+	if _, err := s.ReadPack(550, mergelog.DecodeValues); !errors.Is(err, ErrDamaged) || len(s.ListDamage()) != 1 {
+		t.Fatalf("ReadPack = %v with the damage %v, expected ErrDamaged and one pack", err, s.ListDamage())
+	}
+	requireNoError(t, s.Scrub(testTime))
+	if expected := []Range{first.Positions, second.Positions}; !slices.Equal(s.ListDamage(), expected) {
+		t.Fatalf("damage = %v, expected %v", s.ListDamage(), expected)
 	}
 }
 

@@ -280,7 +280,7 @@ func TestStartReadsNoHistory(t *testing.T) {
 
 func TestUnknownFormatIsRefused(t *testing.T) {
 	t.Parallel()
-	for text, expected := range map[string]string{"dagkv store 3\n": `"dagkv store 3"`, layout.RestoringFormat: "restore again"} {
+	for text, expected := range map[string]string{"dagkv store 4\n": `"dagkv store 4"`, layout.RestoringFormat: "restore again"} {
 		s := openTestStore(t, makeTestOptions(vfs.NewMem(), 100))
 		s.deliver(newHistory(t).blocks, 1)
 		s.close()

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -38,7 +40,7 @@ type classification struct {
 	childless []bool
 	// allMerged holds while every entry so far is merged or will be.
 	allMerged bool
-	// unplaced are the ascending indexes of the blocks that may be in a hole.
+	// unplaced are the ascending indexes of the blocks that may be in a hole. ingest appends those that it does not stage.
 	unplaced []int
 }
 
@@ -51,7 +53,7 @@ func (s *Store) Ingest(p *pack.Pack, source any, now time.Time) (IngestResult, e
 
 // IngestAbove is Ingest for a pack that has no format 1 block below the legacy horizon that ended at verifiedEnd.
 func (s *Store) IngestAbove(verifiedEnd uint64, p *pack.Pack, source any, now time.Time) (result IngestResult, err error) {
-	if err := s.requireSpace(len(p.Payload)+int(s.GetClaimedBytes()), SpaceCritical); err != nil {
+	if err := s.AdmitRemoteBytes(int64(len(p.Payload)), 0, SpaceCritical); err != nil {
 		return result, err
 	}
 	s.waitForMemtable()
@@ -67,6 +69,8 @@ type ingestOrigin struct {
 	source      any
 	local       bool
 	verifiedEnd uint64
+	// skipsStaging drops the blocks that cannot merge, and counts them as unplaced.
+	skipsStaging bool
 }
 
 func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (IngestResult, error) {
@@ -76,6 +80,18 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 	if err != nil {
 		return IngestResult{}, err
 	}
+	if slices.ContainsFunc(classes.states[p.ExternalCount:], func(state blockState) bool { return state != stateToMerge }) {
+		if err := s.markCountedForks(p); errors.Is(err, errForkMarked) {
+			return s.ingest(p, origin, now)
+		} else if err != nil {
+			return IngestResult{}, err
+		}
+	}
+	for i, state := range classes.states {
+		if origin.skipsStaging && state == stateToStage {
+			classes.states[i], classes.unplaced = stateAbsent, append(classes.unplaced, i)
+		}
+	}
 	result, err := s.prepareIngest(record, &change, p, classes, now)
 	if err != nil || result.Merged+result.Staged == 0 {
 		return result, err
@@ -84,14 +100,17 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 	if defect.IsEnabled(defect.DropPacksDuringGap) && s.frontier.Staging.CountMissing() > 0 && len(record.Mutations) == 0 && !origin.local {
 		return result, nil
 	}
-	return result, s.commitMerge(record, origin.source)
+	if err = s.commitMerge(record, origin.source); errors.Is(err, errForkMarked) {
+		return s.ingest(p, origin, now)
+	}
+	return result, err
 }
 
-// commitMerge is commit for a record that may merge blocks.
+// commitMerge is commit for a record that may merge blocks. After errForkMarked, the caller prepares the record again.
 func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 	if record.Merged != nil {
-		if !record.IsLocal && source == nil && (s.isSalvagingUnreplicated || s.HasOrphans()) {
-			s.markOwnBlocks(record)
+		if !record.IsLocal && source == nil {
+			record.HasSalvagedWrites = s.markUnlistedBlocks(record) || s.hasUnconfirmedWrite(record.Merged)
 		}
 		if err := s.markForksOf(record.Merged.Pack); err != nil {
 			return err
@@ -162,7 +181,7 @@ func (s *Store) classify(p *pack.Pack, verifiedEnd uint64) (*classification, err
 
 func (s *Store) classifyExternal(classes *classification, p *pack.Pack, tableIndex int) error {
 	ref := p.GetLink(tableIndex).Ref()
-	position, isMerged, err := s.findMerged(ref, 0)
+	position, isMerged, err := s.findMergedParent(ref)
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -15,8 +17,12 @@ import (
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
-// ErrSnapshotOutdated means that a peer's block or a fork arrived after the installation was prepared. The caller starts another.
+// ErrSnapshotOutdated means that a peer's block or a fork arrived, or the lineage changed, after the installation was prepared.
+// The caller starts another.
 var ErrSnapshotOutdated = errors.New("blocks arrived during the installation of a snapshot")
+
+// unbasedPosition is the Position of a context entry that no base includes.
+const unbasedPosition = math.MaxInt64
 
 // Snapshot describes a peer's history. The versions of its state go to Installation.Add.
 type Snapshot struct {
@@ -24,21 +30,37 @@ type Snapshot struct {
 	Heads      []block.Link
 	BlockCount uint64
 	Legacy     Legacy
-	// IsInexact is History.IsInexact of any peer whose versions the snapshot has.
-	IsInexact bool
+	Purges     PurgeWitnesses
+	// IsListing says that the snapshot names every live version of the peer. Otherwise this replica has merged Purges.Collected.
+	IsListing bool
+	// Lineage is the peer's. If View.NeedsWholeState holds for it, the snapshot has all keys and all context entries.
+	Lineage Lineage
+	// AllowsInexact lets the merge proceed without MergePlan.IsExact. It then keeps each version that it cannot decide.
+	AllowsInexact bool
 	// BaseEnd is the length of a prefix of the local log that the peer has merged.
 	BaseEnd uint64
 	// Context has every entry of the peer's context that counts a block outside that prefix.
-	Context SnapshotContext
+	// If HasWholeContext, it also has all the others.
+	Context         SnapshotContext
+	HasWholeContext bool
 	// CoveredWitness is a local Legacy.Witness that the peer has merged, or nil.
 	CoveredWitness []block.Ref
-	// CoveredLegacy are the ascending log positions, from BaseEnd on, of other format 1 blocks that the peer is known to have merged.
-	CoveredLegacy []uint64
-	// UncoveredLegacyCount is the number of local format 1 blocks that the peer is known to lack.
-	UncoveredLegacyCount uint64
+	// HasExactLegacyCount says that the peer has no legacy horizon, and so has counted each of its format 1 blocks.
+	HasExactLegacyCount bool
+	// SharedLegacy matters if CoveredWitness is not the current one.
+	SharedLegacy SharedLegacy
 	// ContainsStaged says whether the peer has merged a format 1 block that is staged here, or is a parent of one.
 	// The restaging drops those that it does not list, unless their parents prove them new.
 	ContainsStaged map[block.ID]bool
+}
+
+// SharedLegacy says which local format 1 blocks after the base a peer has merged.
+type SharedLegacy struct {
+	// Contains, unless it is nil, reports whether the peer is known to have the block at a log position.
+	Contains func(position uint64) bool
+	// IsComplete says that the peer lacks all the others. LocalOnlyCount is their number, unless this replica has all those of the peer.
+	IsComplete     bool
+	LocalOnlyCount uint64
 }
 
 // SnapshotContext is a part of a peer's context. Its positions are unused.
@@ -58,14 +80,20 @@ type Installation struct {
 	store *Store
 	// start is the view that the installation was prepared against.
 	start *View
-	// hasAllLegacy says that this replica has all format 1 blocks of the peer, and peerHasAllLegacy the reverse.
-	hasAllLegacy, peerHasAllLegacy bool
+	plan  MergePlan
 	// addedHeads are the peer's heads that are not known to be merged here.
 	addedHeads []Head
 	isPeerHead map[block.Hash]bool
-	// isInexact is History.IsInexact after the merge, for the keys so far.
-	isInexact bool
-	keys      keyMerger
+	// lateParents is the result of findLateParents.
+	lateParents []block.Link
+	// peerLacksBase and droppedHeads are the results of findDroppedHeads.
+	peerLacksBase bool
+	droppedHeads  []Head
+	// hasGuessed says that the merge has kept a version that may be superseded. differsFromPeer
+	// says that a whole merge has a result that the peer will not reach by merging the blocks after the base.
+	hasGuessed, differsFromPeer bool
+	tail                        logTail
+	keys                        keyMerger
 }
 
 // StartInstallation begins an installation. A store has one at a time, and the caller ends it with Commit or Discard.
@@ -74,34 +102,50 @@ func (s *Store) StartInstallation(snapshot Snapshot) (*Installation, error) {
 	if err := errors.Join(s.migrateHorizon(), s.Sync()); err != nil {
 		return nil, err
 	}
+	s.endCopyDelay() // Commit needs all values in the index, and the download leaves time for that.
 	in := &Installation{Snapshot: snapshot, store: s, start: s.View()}
 	if in.start.End > 0 && in.start.Genesis != in.Genesis {
 		return nil, fmt.Errorf("%w: a snapshot has the genesis block %s", ErrForeignDataset, in.Genesis)
 	}
-	var err error
-	in.hasAllLegacy, err = s.AreMerged(snapshot.Legacy.Witness)
-	if err != nil {
-		return nil, err
-	}
 	in.isPeerHead = make(map[block.Hash]bool, len(in.Heads))
 	for _, link := range in.Heads {
 		in.isPeerHead[link.Hash] = true
-		if isMerged, err := s.IsMerged(link.Ref()); err != nil {
-			return nil, err
-		} else if !isMerged && (!link.Dot.IsLegacy() || !in.hasAllLegacy) {
-			in.addedHeads = append(in.addedHeads, Head{Link: link})
-		}
 	}
 	// There may be too many heads to name as a base.
 	if !slices.ContainsFunc(in.start.Heads, func(head Head) bool { return !in.isPeerHead[head.Hash] }) {
 		in.BaseEnd = in.start.End
 	}
-	in.peerHasAllLegacy = slices.Equal(in.start.Legacy.Witness, snapshot.CoveredWitness)
-	if err := in.startKeys(); err != nil {
+	var err error
+	if in.plan, err = s.PlanMerge(in.start, &in.Snapshot); err != nil {
+		return nil, err
+	}
+	if in.hasGuessed = !in.plan.IsExact; in.hasGuessed && !in.AllowsInexact {
+		return nil, ErrInexactMerge
+	}
+	if err = in.findDroppedHeads(); err != nil {
+		return nil, err
+	}
+	if err = in.startKeys(); err == nil {
+		err = in.findAddedHeads()
+	}
+	if err != nil {
 		in.Discard()
 		return nil, err
 	}
 	return in, nil
+}
+
+func (in *Installation) findAddedHeads() error {
+	for _, link := range in.Heads {
+		isMerged, err := in.store.IsMerged(link.Ref())
+		if err != nil {
+			return err
+		}
+		if !isMerged && (!link.Dot.IsLegacy() || !in.plan.hasAllLegacy) {
+			in.addedHeads = append(in.addedHeads, Head{Link: link})
+		}
+	}
+	return nil
 }
 
 // AreMerged reports whether IsMerged holds for all refs.
@@ -124,19 +168,31 @@ func (s *Store) HasMergedRemoteFrom(position uint64) bool {
 // Discard releases the installation. It is idempotent.
 func (in *Installation) Discard() { in.keys.discard() }
 
-// isMergedByPeer reports whether the peer has merged a local block. If isStamp, position is the Stamp of its hole.
-func (in *Installation) isMergedByPeer(dot block.Dot, hashPrefix, position uint64, isStamp bool) (bool, error) {
+// isMergedByPeer reports whether the peer is known to have merged a local block.
+// position is the Stamp of its hole, if a state merge brought it.
+func (in *Installation) isMergedByPeer(dot block.Dot, hashPrefix, position uint64) (bool, error) {
+	// An inexact peer may have merged a block without its ancestors on one branch of a fork. Its whole context does not count those.
+	// So may any peer under a hidden fork; see CompareLog.
+	trustsBase := !in.plan.isWhole && (!in.HasWholeContext || in.start.isSuspect(dot)) ||
+		in.Lineage == frontier.Exact && in.plan.AdoptsPeer || dot.IsLegacy()
 	switch {
 	case defect.IsEnabled(defect.KeepSupersededVersions):
 		return false, nil
-	case position < in.BaseEnd, defect.IsEnabled(defect.DropConcurrentVersions):
+	case position < in.BaseEnd && trustsBase, defect.IsEnabled(defect.DropConcurrentVersions):
 		return true, nil
 	case dot.IsLegacy():
-		_, isCovered := slices.BinarySearch(in.CoveredLegacy, position)
-		return in.peerHasAllLegacy || isCovered && !isStamp, nil
+		return in.plan.peerHasAllLegacy || in.SharedLegacy.Contains != nil && in.SharedLegacy.Contains(position), nil
 	}
-	dot = in.start.Forks.Resolve(dot, hashPrefix)
-	entry, err := in.Context.Find(dot.Writer)
+	return in.isInPeerContext(dot, hashPrefix)
+}
+
+func (in *Installation) isInPeerContext(dot block.Dot, hashPrefix uint64) (bool, error) {
+	return in.countsBlock(in.start.Forks, dot, hashPrefix)
+}
+
+func (snapshot *Snapshot) countsBlock(forks Forks, dot block.Dot, hashPrefix uint64) (bool, error) {
+	dot = forks.Resolve(dot, hashPrefix)
+	entry, err := snapshot.Context.Find(dot.Writer)
 	return entry.Covers(dot, hashPrefix), err
 }
 
@@ -147,33 +203,50 @@ func (in *Installation) Commit() (skippedCount uint64, err error) {
 	merged, unstored := s.index.NewRun("snapshot-context"), s.index.NewRun("snapshot-unstored")
 	defer merged.Discard()
 	defer unstored.Discard()
+	holeIndex := s.index.NewRun("snapshot-hole")
+	defer holeIndex.Discard()
 	defer in.Discard()
-	if err := in.finishKeys(); err != nil {
+	if err := errors.Join(in.passKeysBelow(nil), in.findLateParents()); err != nil {
 		return 0, err
 	}
-	gainedCount, err := in.writeContext(merged, unstored)
-	// This does most of the work that the final step needs, without blocking writers.
-	if err = errors.Join(err, s.Checkpoint(), s.copyAllValues()); err != nil {
+	in.putHoleLegacy(holeIndex)
+	gainedCount, err := in.writeContext(merged, unstored, holeIndex)
+	if err != nil {
 		return 0, err
+	}
+	err = s.withCompleteIndex(func() error {
+		// RestoreForkedVersions draws a lineage, and adds versions and heads that this installation has not compared with the peer's.
+		if s.remoteEnd > in.start.End || !in.start.Forks.Includes(s.frontier.Forks) || s.frontier.Lineage != in.start.Lineage {
+			return ErrSnapshotOutdated
+		}
+		next, err := in.makeFrontier(gainedCount)
+		if next == nil {
+			return err
+		}
+		holeLength := next.End - s.frontier.End
+		in.putHolePrefix(holeIndex, next)
+		if err := in.switchTo(next, merged, unstored, holeIndex); err != nil {
+			return s.reportFailure(err)
+		}
+		skippedCount = holeLength
+		s.background.requestMaintenance()
+		return nil
+	})
+	return skippedCount, err
+}
+
+// withCompleteIndex calls commit under commitMutex, when all blocks and values are in the index.
+func (s *Store) withCompleteIndex(commit func() error) error {
+	// This does most of the work that the final step needs, without blocking writers.
+	if err := errors.Join(s.Checkpoint(), s.copyAllValues()); err != nil {
+		return err
 	}
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	if err := errors.Join(s.reloadAfterFailedSync(), s.checkpointActive(), s.copyAllValues()); err != nil {
-		return 0, err
+		return err
 	}
-	if s.remoteEnd > in.start.End || !in.start.Forks.Includes(s.frontier.Forks) {
-		return 0, ErrSnapshotOutdated
-	}
-	next, err := in.makeFrontier(gainedCount)
-	if next == nil {
-		return 0, err
-	}
-	skippedCount = next.End - s.frontier.End
-	if err := in.switchTo(next, merged, unstored); err != nil {
-		return 0, s.reportFailure(err)
-	}
-	s.background.requestMaintenance()
-	return skippedCount, nil
+	return commit()
 }
 
 func (s *Store) copyAllValues() error {
@@ -186,8 +259,22 @@ func (s *Store) copyAllValues() error {
 }
 
 // writeContext adds the entries in which the peer is ahead to both runs, and returns the number of blocks that they gain.
-func (in *Installation) writeContext(merged, unstored *index.Run) (gainedCount uint64, err error) {
+func (in *Installation) writeContext(merged, unstored, holeIndex *index.Run) (gainedCount uint64, err error) {
+	unbacked, err := in.listUnbackedEntries()
+	if err != nil {
+		return 0, err
+	}
+	// A run takes its keys in ascending order.
+	lowerEntriesThrough := func(last block.Writer) (err error) {
+		for ; err == nil && len(unbacked) > 0 && unbacked[0].Writer <= last; unbacked = unbacked[1:] {
+			err = in.lowerEntry(merged, unstored, unbacked[0])
+		}
+		return err
+	}
 	err = in.Context.Visit(func(theirs ContextEntry) error {
+		if err := lowerEntriesThrough(theirs.Writer); err != nil {
+			return err
+		}
 		var mine ContextEntry
 		if in.start.End > 0 {
 			if mine, err = in.store.FindContextEntry(theirs.Writer); err != nil || mine.Count >= theirs.Count {
@@ -196,12 +283,16 @@ func (in *Installation) writeContext(merged, unstored *index.Run) (gainedCount u
 		}
 		limit := in.start.Forks.FindLimit(theirs.Writer)
 		gainedCount += min(theirs.Count, limit) - min(mine.Count, limit)
-		theirs.Position = in.start.End
+		// A whole merge may name the blocks of an earlier hole, and append none.
+		if theirs.Position = in.start.End; in.plan.isWhole && theirs.Writer.IsSingle() {
+			theirs.Position = unbasedPosition
+		}
+		in.putHoleStart(holeIndex, theirs.Writer, mine.Count)
 		putMutations(merged, causal.Merged.MakeMutation(theirs))
 		putMutations(unstored, causal.Unstored.MakeMutation(theirs))
 		return nil
 	})
-	return gainedCount, err
+	return gainedCount, cmp.Or(err, lowerEntriesThrough(math.MaxUint64))
 }
 
 func putMutations(run *index.Run, changes ...mergelog.Mutation) {
@@ -210,74 +301,120 @@ func putMutations(run *index.Run, changes ...mergelog.Mutation) {
 	}
 }
 
-// mergeHeads returns the local heads that stay, and whether they and the added ones may include a block that has a child.
-func (in *Installation) mergeHeads() (kept []Head, isUncertain bool, err error) {
-	result := mergedSet{hasPeerOnly: len(in.addedHeads) > 0}
+// mergeHeads returns the heads after the merge, without addedHeads.
+func (in *Installation) mergeHeads() (heads []Head, err error) {
 	for _, head := range in.store.frontier.Heads {
-		isMerged, err := in.isMergedByPeer(head.Dot, head.Hash.ID().HashPrefix(), head.Position, false)
+		isMerged, err := in.isMergedByPeer(head.Dot, head.Hash.ID().HashPrefix(), head.Position)
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
-		if !isMerged || in.isPeerHead[head.Hash] {
-			kept, result.hasLocalOnly = append(kept, head), result.hasLocalOnly || !in.isPeerHead[head.Hash]
+		if in.isPeerHead[head.Hash] {
+			heads = append(heads, head)
+		} else if !isMerged {
+			// An inexact peer may have dropped a head of the base for the other branch of a fork. It must take that head again.
+			heads, in.differsFromPeer = append(heads, head), in.differsFromPeer || head.Position < in.BaseEnd
 		}
 	}
-	heads := slices.Concat(kept, in.addedHeads)
-	result.hasSuspect = len(heads) > 1 && slices.ContainsFunc(heads, func(head Head) bool { return in.start.IsSuspect(head.Dot) })
-	return kept, in.isUncertain(result), nil
+	if !in.plan.AdoptsPeer {
+		return heads, nil
+	}
+	// An earlier merge may have dropped a head because a count of the other branch covered it.
+	for _, link := range in.Heads {
+		isLink := func(head Head) bool { return head.Hash == link.Hash }
+		if in.tail.hasChild[link.Hash] || slices.ContainsFunc(in.start.Heads, isLink) || slices.ContainsFunc(in.addedHeads, isLink) {
+			continue
+		}
+		position, found, err := in.store.findPosition(link.Hash.ID(), 0)
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			heads = append(heads, Head{Position: position, Link: link})
+		} else {
+			in.addedHeads = append(in.addedHeads, Head{Link: link})
+		}
+	}
+	slices.SortFunc(heads, func(a, b Head) int { return cmp.Compare(a.Position, b.Position) })
+	return heads, nil
 }
 
 // makeFrontier returns the frontier after the merge, or nil if that changes nothing. The caller holds commitMutex.
 func (in *Installation) makeFrontier(gainedCount uint64) (*frontier.Frontier, error) {
 	next := *in.store.frontier
-	kept, hasUncertainHeads, err := in.mergeHeads()
-	isInexact := in.isInexact || hasUncertainHeads
-	if err != nil || len(in.addedHeads) == 0 && isInexact == next.IsInexact && len(kept) == len(next.Heads) && !in.keys.hasRemovals {
+	heads, err := in.mergeHeads()
+	if err != nil || len(in.addedHeads) == 0 && !in.plan.isWhole && len(heads) == len(next.Heads) && !in.keys.hasRemovals {
 		return nil, err
 	}
-	next.Heads, next.IsInexact = kept, isInexact
-	if len(in.addedHeads) > 0 {
-		in.appendHole(&next, gainedCount)
-		// A head that has been added again would make its format 1 children look new.
-		if !in.hasAllLegacy || hasUncertainHeads && next.LegacyHorizon.End > 0 {
-			next.LegacyHorizon, next.HasStaleLegacyHorizon = next.Horizon, hasUncertainHeads
+	next.Heads = restoreHeads(heads, in.droppedHeads, next.End)
+	next.Horizon.Heads = restoreHeads(next.Horizon.Heads, in.droppedHeads, next.Horizon.End)
+	if !in.plan.hasAllLegacy || in.plan.AdoptsPeer {
+		next.Legacy.BlockCount = max(next.Legacy.BlockCount, in.Legacy.BlockCount)
+		if in.plan.IsExact && !in.plan.peerHasAllLegacy {
+			next.Legacy.BlockCount = max(next.Legacy.BlockCount, in.Legacy.BlockCount+in.SharedLegacy.LocalOnlyCount)
 		}
+	}
+	if holeLength := in.countAddedBlocks(gainedCount + next.Legacy.BlockCount - in.start.Legacy.BlockCount); holeLength > 0 {
+		in.appendHole(&next, holeLength)
+	}
+	in.differsFromPeer = in.differsFromPeer || in.plan.isWhole && in.hasOtherFrontier(&next)
+	if lineage := in.chooseLineage(); lineage != next.Lineage {
+		next.SetLineage(lineage, Prefix{End: next.End, Heads: next.Heads})
 	}
 	next.ApplyMutation(next.MakeMutation())
 	next.Staging = next.Staging.StartRestaging()
+	if err := in.mergePurges(&next); err != nil {
+		return nil, err
+	}
 	return &next, nil
 }
 
-func (in *Installation) appendHole(next *frontier.Frontier, gainedCount uint64) {
-	if !in.hasAllLegacy {
-		next.Legacy.BlockCount = max(next.Legacy.BlockCount, in.Legacy.BlockCount+in.UncoveredLegacyCount)
-		gainedCount += next.Legacy.BlockCount - in.start.Legacy.BlockCount
+// countAddedBlocks returns the length of the new hole. gainedCount is the growth of the context and of the format 1 blocks.
+// The result is exact, or a lower bound while the replica is inexact. The whole merge that it then takes adds the rest.
+func (in *Installation) countAddedBlocks(gainedCount uint64) uint64 {
+	totalCount := in.BlockCount
+	switch {
+	case !in.plan.IsExact:
+	case !in.plan.isWhole && len(in.addedHeads) == 0:
+		return 0
+	case !in.plan.isWhole, !in.start.IsInexact() && len(in.start.Forks) == 0:
+		totalCount = max(totalCount, in.start.End+gainedCount)
+	case in.tail.isComplete && !in.hasGuessed:
+		totalCount += in.tail.localOnlyCount
 	}
-	// The sum is exact, unless there are forks, or pruned format 1 blocks that the peer lacks.
+	// An installed version needs the Stamp of a hole as its position.
+	minCount := uint64(len(in.addedHeads))
+	if in.keys.hasAdditions {
+		minCount = max(minCount, 1)
+	}
+	return max(totalCount-min(totalCount, in.start.End), minCount)
+}
+
+// appendHole may append a hole without heads, for ancestors of the local heads that an inexact replica lacked or did not count.
+func (in *Installation) appendHole(next *frontier.Frontier, length uint64) {
 	added := in.addedHeads
-	hole := Hole{Stamp: in.start.End, Heads: added}
-	hole.First, hole.End = next.End, max(next.End+max(gainedCount, uint64(len(added))), in.BlockCount)
+	hole := Hole{Stamp: in.start.End, Heads: added, HasLateAncestors: in.plan.isWhole && len(in.start.Forks) > 0}
+	hole.First, hole.End = next.End, next.End+length
 	for i := range added {
 		added[i].Position = hole.End - uint64(len(added)-i)
 	}
 	next.Genesis, next.End, next.Heads = in.Genesis, hole.End, slices.Concat(next.Heads, added)
 	next.Holes, next.Horizon = append(slices.Clone(next.Holes), hole), Prefix{End: next.End, Heads: next.Heads}
-	if !in.hasAllLegacy {
-		next.Legacy.Witness = in.Legacy.Witness
-		if !in.peerHasAllLegacy {
-			next.Legacy.Witness = ListRefs(next.Heads)
-		}
+	if in.plan.hasAllLegacy {
+		return
+	}
+	// After an inexact merge a head may have a child, which would then look new.
+	next.LegacyHorizon, next.HasStaleLegacyHorizon = next.Horizon, !in.plan.IsExact || in.Lineage != frontier.Exact || in.start.IsInexact()
+	if next.Legacy.Witness = in.Legacy.Witness; !in.plan.peerHasAllLegacy {
+		next.Legacy.Witness = ListRefs(next.Heads)
 	}
 }
 
 // switchTo commits next with the prepared runs. The caller holds commitMutex, and everything is in the index.
 func (in *Installation) switchTo(next *frontier.Frontier, contexts ...*index.Run) error {
-	s, values := in.store, in.keys.values
-	nextSegment := s.writer.ID().Number + 1
-	run, blocks := s.index.NewRun("snapshot"), s.index.NewRun("snapshot-blocks")
-	run.ChangesReads = true
-	state.Checkpoint{FirstSegment: nextSegment, FirstObsolete: nextSegment, Frontier: next.AppendCheckpoint(nil)}.PutInto(run)
-	putMutations(run, next.MakeMutation(), next.Staging.GetCounters().MakeMutation())
+	s := in.store
+	run, blocks := s.startSwitchRun(next), s.index.NewRun("snapshot-blocks")
+	s.putLateParents(run, next, in.lateParents)
+	putMutations(run, next.Purges.MakeMutation(), next.Staging.GetCounters().MakeMutation())
 	in.putStagedAnswers(blocks, keyspace.PrunedBlock, true)
 	for _, prefix := range []byte{keyspace.Missing, keyspace.StagedTip} {
 		blocks.DeleteRange([]byte{prefix}, []byte{prefix + 1})
@@ -285,10 +422,25 @@ func (in *Installation) switchTo(next *frontier.Frontier, contexts ...*index.Run
 	putLegacyPositions(blocks, in.addedHeads)
 	blocks.DeleteRange([]byte{keyspace.UnmergedBlock}, []byte{keyspace.UnmergedBlock + 1})
 	in.putStagedAnswers(blocks, keyspace.UnmergedBlock, false)
+	return s.switchState(next, run, in.keys.values, append(contexts, blocks, in.keys.states)...)
+}
+
+// startSwitchRun returns the run that makes next the checkpoint.
+func (s *Store) startSwitchRun(next *frontier.Frontier) *index.Run {
+	run, nextSegment := s.index.NewRun("snapshot"), s.writer.ID().Number+1
+	run.ChangesReads = true
+	state.Checkpoint{FirstSegment: nextSegment, FirstObsolete: nextSegment, Frontier: next.AppendCheckpoint(nil)}.PutInto(run)
+	putMutations(run, next.MakeMutation())
+	return run
+}
+
+// switchState commits run, a result of startSwitchRun, with values and others, and publishes next.
+func (s *Store) switchState(next *frontier.Frontier, run, values *index.Run, others ...*index.Run) error {
+	nextSegment := s.writer.ID().Number + 1
 	err := s.state.InstallValues(values, next.End, func() error {
 		s.switchMutex.Lock()
 		defer s.switchMutex.Unlock()
-		if err := run.Commit(append(contexts, blocks, in.keys.states, values)...); err != nil {
+		if err := run.Commit(append(others, values)...); err != nil {
 			return err
 		}
 		s.syncMutex.Lock()

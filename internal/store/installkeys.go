@@ -2,20 +2,16 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"hash/maphash"
-	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/keyspace"
-	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/state"
 )
-
-// maxSupersededCount limits keyMerger.superseded to 8 MiB.
-const maxSupersededCount = 1 << 20
 
 // maxScanSteps is how many local keys an installation passes before it seeks, so that a small snapshot reads little of the state.
 const maxScanSteps = 8
@@ -34,6 +30,19 @@ type SnapshotVersion struct {
 	Content *Content
 }
 
+// markerContent makes a deleted version a marker. No tombstone has a value, so the encodings of chunks need no further field.
+var markerContent = Content{Value: []byte{0}}
+
+// MakeSnapshotMarker returns the form in which the marker entry of key travels.
+func MakeSnapshotMarker(key []byte, entry Entry) SnapshotVersion {
+	return SnapshotVersion{Key: key, Version: entry.Version, Dot: entry.Dot, Deleted: true, Content: &markerContent}
+}
+
+// IsMarker reports whether v is the marker of a purge, and so no version.
+func (v SnapshotVersion) IsMarker() bool {
+	return v.Deleted && v.Content != nil && len(v.Content.Value) > 0
+}
+
 // keyMerger is the part of an Installation that prepares the changes of keys.
 type keyMerger struct {
 	// scanner is at nextKey, the first local key after key. It is nil after discard.
@@ -43,15 +52,11 @@ type keyMerger struct {
 	// key is the current key. local has its local versions that the peer's have not passed, the lowest last.
 	key   []byte
 	local []Entry
-	// result describes the versions of key that are live after the merge, so far. isLastSuspect describes the highest.
-	result        mergedSet
-	isLastSuspect bool
-	// hasRemovals says that a local version of some key is superseded.
-	hasRemovals bool
-	// superseded has sorted hashes of the versions that local blocks after the base supersede. It
-	// stands in for the context where a version has no dot, or one that the context may not count.
-	superseded []uint64
-	seed       maphash.Seed
+	// hasRemovals says that a local version of some key is superseded, and hasAdditions that a version of the peer is new.
+	hasRemovals, hasAdditions bool
+	// hasSharedLegacy says that both sides have a format 1 version of key, and hasNewLegacyConflict that
+	// a later one was added beside such a version.
+	hasSharedLegacy, hasNewLegacyConflict bool
 
 	states, values   *index.Run
 	indexKey, buffer []byte
@@ -66,28 +71,17 @@ func (m *keyMerger) discard() {
 	m.values.Discard()
 }
 
-func (m *keyMerger) hashVersion(key []byte, version block.Version) uint64 {
-	return maphash.Bytes(m.seed, key) ^ maphash.Comparable(m.seed, version)
-}
-
 func (in *Installation) startKeys() (err error) {
 	s, m := in.store, &in.keys
-	m.states, m.values, m.seed = s.index.NewRun("snapshot-state"), s.index.NewRun("snapshot-values"), maphash.MakeSeed()
-	// The scanner must not be older than a local write that the loop below misses.
+	m.states, m.values = s.index.NewRun("snapshot-state"), s.index.NewRun("snapshot-values")
+	// The scanner must not be older than a local write that readTail misses.
 	if m.scanner, err = s.NewScanner(nil, nil); err != nil {
 		return err
 	}
-	if !in.hasAllLegacy || len(in.start.Forks) > 0 {
-		err = s.visitLogBackward(Range{First: in.BaseEnd, End: s.View().End}, mergelog.DecodeKeys, func(source *LogPack, index int) bool {
-			for _, operation := range source.Blocks[index].Operations {
-				for _, version := range operation.Supersedes {
-					m.superseded = append(m.superseded, m.hashVersion(operation.Key, version))
-				}
-			}
-			return len(m.superseded) < maxSupersededCount
-		})
-		slices.Sort(m.superseded)
+	if !in.plan.hasAllLegacy || in.plan.isWhole || in.start.IsInexact() {
+		err = in.readTail()
 	}
+	in.plan.AdoptsPeer = in.plan.AdoptsPeer && in.tail.isComplete
 	if err == nil {
 		m.nextKey, m.nextVersions, err = m.scanner.Next()
 	}
@@ -103,13 +97,15 @@ func (in *Installation) Add(theirs SnapshotVersion) error {
 		}
 	}
 	for len(m.local) > 0 && m.local[len(m.local)-1].Version.Compare(theirs.Version) < 0 {
-		if err := in.passLocalVersion(); err != nil {
+		if err := in.passLocalVersion(true); err != nil {
 			return err
 		}
 	}
+	if theirs.IsMarker() {
+		return in.addMarker(theirs)
+	}
 	if last := len(m.local) - 1; last >= 0 && m.local[last].Version == theirs.Version {
-		m.local = m.local[:last]
-		in.recordLiveVersion(theirs.Dot)
+		m.local, m.hasSharedLegacy = m.local[:last], m.hasSharedLegacy || theirs.Dot.IsLegacy()
 		return nil
 	}
 	if isNew, err := in.isNew(theirs); !isNew {
@@ -118,8 +114,7 @@ func (in *Installation) Add(theirs SnapshotVersion) error {
 	if theirs.Content == nil {
 		return fmt.Errorf("%w: version %s of key %.64q", ErrMissingContent, theirs.Version, theirs.Key)
 	}
-	in.recordLiveVersion(theirs.Dot)
-	m.result.hasPeerOnly = true
+	m.hasAdditions, m.hasNewLegacyConflict = true, m.hasNewLegacyConflict || m.hasSharedLegacy
 	m.indexKey = keyspace.AppendVersionKey(m.indexKey[:0], keyspace.State, m.key, theirs.Version)
 	m.buffer = Entry{Dot: theirs.Dot, Position: in.start.End, Operation: state.InstalledOperation, Deleted: theirs.Deleted}.AppendValue(m.buffer[:0])
 	m.states.Put(m.indexKey, m.buffer)
@@ -128,92 +123,98 @@ func (in *Installation) Add(theirs SnapshotVersion) error {
 	return nil
 }
 
-// recordLiveVersion takes the next version of the result. A superseded version is never the winner, since its successor is later.
-func (in *Installation) recordLiveVersion(dot block.Dot) {
-	m := &in.keys
-	m.result.hasSuspect, m.isLastSuspect = m.result.hasSuspect || m.isLastSuspect, in.start.IsSuspect(dot)
-}
-
-// isNew reports whether a version that is not live here has never been merged here.
+// isNew reports whether a version that is not live here belongs to the merged state.
 func (in *Installation) isNew(theirs SnapshotVersion) (bool, error) {
-	m := &in.keys
-	if theirs.Version == (block.Version{}) || len(in.addedHeads) == 0 {
+	switch {
+	case theirs.Version == block.Version{}, len(in.addedHeads) == 0 && !in.plan.isWhole, in.tail.supersedes(in.keys.key, theirs.Version):
 		return false, nil
-	}
-	if in.start.End == 0 {
+	case in.start.End == 0, in.plan.AdoptsPeer:
 		return true, nil
 	}
-	if in.start.IsSuspect(theirs.Dot) {
-		_, isSuperseded := slices.BinarySearch(m.superseded, m.hashVersion(m.key, theirs.Version))
-		if isSuperseded || theirs.Content == nil || theirs.Dot.IsLegacy() && in.hasAllLegacy {
-			return false, nil
+	isMerged, err := in.isMergedLocally(theirs)
+	in.differsFromPeer = in.differsFromPeer || isMerged
+	return !isMerged && err == nil, err
+}
+
+// isMergedLocally reports whether this replica is known to have merged the block of a version that is not live here.
+func (in *Installation) isMergedLocally(theirs SnapshotVersion) (bool, error) {
+	if in.start.isSuspect(theirs.Dot) {
+		if theirs.Content == nil || theirs.Dot.IsLegacy() && in.plan.hasAllLegacy {
+			return true, nil
 		}
-		// Only a later version can have superseded it, and m.local has those.
-		if len(m.local) > 0 {
+		// Without purges, only a later version can have superseded it, and keys.local has those.
+		if len(in.keys.local) > 0 || in.start.Purges.Exist() {
 			if isMerged, err := in.store.state.HasHashPrefix(theirs.Version.HashPrefix); isMerged || err != nil {
-				return false, err
+				return isMerged, err
 			}
+			in.hasGuessed = in.hasGuessed || !in.tail.isComplete && !in.start.recognizesBlock(theirs.Dot)
 		}
 	}
 	isCovered, err := in.store.CoversDot(theirs.Dot, theirs.Version.HashPrefix)
-	return !isCovered && err == nil, err
+	if isCovered || err != nil || in.start.isSuspect(theirs.Dot) {
+		return isCovered, err
+	}
+	// The comparison of the contexts misses this fork if the peer has pruned the block that has the dot of the last local one.
+	entry, err := in.store.FindContextEntry(theirs.Dot.Writer)
+	if err == nil && entry.Count == theirs.Dot.Sequence {
+		err = in.markFork(theirs.Dot.Writer)
+	}
+	return false, err
+}
+
+// markFork records a fork that the peer's versions show, and returns the error that ends the installation.
+func (in *Installation) markFork(writer block.Writer) error {
+	return cmp.Or(in.store.MarkForks(Forks{{Writer: writer}}), in.store.Sync(), ErrSnapshotOutdated)
 }
 
 func (in *Installation) startKey(key []byte) (err error) {
 	m := &in.keys
-	if err := in.finishKey(); err != nil {
+	if err := in.passKeysBelow(key); err != nil {
 		return err
 	}
-	m.key = append(m.key[:0], key...)
-	for stepCount := 1; m.nextKey != nil && bytes.Compare(m.nextKey, key) <= 0 && err == nil; stepCount++ {
-		if bytes.Equal(m.nextKey, key) {
-			m.local = append(m.local, m.nextVersions...)
-		} else {
-			in.passUnlistedKey()
-		}
-		if stepCount == maxScanSteps && !in.start.IsInexact {
-			m.scanner.SkipBelow(key)
-		}
+	if m.key, m.hasSharedLegacy = append(m.key[:0], key...), false; bytes.Equal(m.nextKey, key) {
+		m.local = append(m.local, m.nextVersions...)
 		m.nextKey, m.nextVersions, err = m.scanner.Next()
 	}
 	return err
 }
 
-func (in *Installation) passUnlistedKey() {
-	in.isInexact = in.isInexact || in.start.IsInexact && in.start.HasSuspectConflict(in.keys.nextVersions)
-}
-
-func (in *Installation) finishKey() error {
+// passKeysBelow finishes the current key, and passes the local keys below end, or all if that is nil.
+// A difference omits the keys that have not changed. A listing omits those of which the peer has no version.
+func (in *Installation) passKeysBelow(end []byte) (err error) {
 	m := &in.keys
-	for len(m.local) > 0 {
-		if err := in.passLocalVersion(); err != nil {
-			return err
+	for stepCount := 1; err == nil; stepCount++ {
+		for len(m.local) > 0 && err == nil {
+			err = in.passLocalVersion(false)
 		}
-	}
-	in.isInexact = in.isInexact || in.isUncertain(m.result)
-	m.result, m.isLastSuspect = mergedSet{}, false
-	return nil
-}
-
-func (in *Installation) finishKeys() error {
-	m, err := &in.keys, in.finishKey()
-	for err == nil && m.nextKey != nil && in.start.IsInexact && !in.isInexact {
-		in.passUnlistedKey()
+		if err != nil || m.nextKey == nil || end == nil && !in.isListing() || end != nil && bytes.Compare(m.nextKey, end) >= 0 {
+			break
+		}
+		if in.isListing() {
+			m.key, m.local = append(m.key[:0], m.nextKey...), append(m.local, m.nextVersions...)
+		} else if stepCount == maxScanSteps {
+			m.scanner.SkipBelow(end)
+		}
 		m.nextKey, m.nextVersions, err = m.scanner.Next()
 	}
 	return err
 }
 
 // passLocalVersion takes a version that the peer does not have. If the peer has merged its block, it is superseded.
-func (in *Installation) passLocalVersion() error {
+// peerHasLater says that the peer has a later version of the key.
+func (in *Installation) passLocalVersion(peerHasLater bool) error {
 	m := &in.keys
 	entry := m.local[len(m.local)-1]
 	m.local = m.local[:len(m.local)-1]
-	isSuperseded, err := in.isMergedByPeer(entry.Dot, entry.Version.HashPrefix, entry.Position, entry.IsInstalled())
+	isSuperseded, err := in.isMergedByPeer(entry.Dot, entry.Version.HashPrefix, entry.Position)
 	if !isSuperseded {
-		in.recordLiveVersion(entry.Dot)
-		m.result.hasLocalOnly = true
+		in.differsFromPeer = in.differsFromPeer || entry.Position < in.BaseEnd
+		in.hasGuessed = in.hasGuessed || in.Lineage != frontier.Exact && in.start.Forks.IsAmbiguous(entry.Dot)
 		return err
+	}
+	// Only a later version or marker supersedes, so the peer counts another block with this dot. Times stop growing at block.MaxTime.
+	if !peerHasLater && !in.isListing() && !in.start.isSuspect(entry.Dot) && entry.Version.Time < block.MaxTime {
+		return in.markFork(entry.Dot.Writer)
 	}
 	m.indexKey, m.hasRemovals = keyspace.AppendVersionKey(m.indexKey[:0], keyspace.State, m.key, entry.Version), true
 	m.states.Put(m.indexKey, nil)

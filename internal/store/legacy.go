@@ -55,7 +55,7 @@ func (s *Store) isAboveLegacyHorizon(classes *classification, p *pack.Pack, tabl
 	return slices.ContainsFunc(p.Parents(tableIndex-p.ExternalCount), func(parent uint16) bool {
 		switch classes.states[parent] {
 		case stateAbsent:
-			return !s.latest.IsSuspect(p.Dots[parent])
+			return !s.latest.isSuspect(p.Dots[parent])
 		case stateMerged:
 			return classes.positions[parent] >= horizon.End ||
 				!s.frontier.HasStaleLegacyHorizon && slices.ContainsFunc(horizon.Heads, func(head Head) bool { return head.Hash == p.Table[parent] })

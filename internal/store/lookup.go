@@ -47,8 +47,8 @@ func (s *Store) isUnplaced(ref block.Ref, minPosition uint64, mayBeBelowLegacyHo
 		value, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.UnmergedBlock, ref.ID))
 		return value == nil, err
 	}
-	// An ambiguous block has no name if it entered a hole before its fork was known.
-	return minPosition < s.frontier.Horizon.End && s.frontier.Forks.IsAmbiguous(ref.Dot), nil
+	// An ambiguous block has no name if it entered a hole before its fork was known, which has made the store inexact.
+	return minPosition < s.frontier.Horizon.End && s.frontier.IsInexact() && s.frontier.Forks.IsAmbiguous(ref.Dot), nil
 }
 
 // FindPosition returns the log position of a block that is merged, durable and known by hash. It may be in a hole.
@@ -65,6 +65,33 @@ func (s *Store) IsMerged(ref block.Ref) (bool, error) {
 	end := s.View().End
 	position, found, err := s.findMerged(ref, 0)
 	return found && position < end, err
+}
+
+// MergeStatus says whether a store has merged a block.
+type MergeStatus uint8
+
+const (
+	// StatusUnmerged is certain. The block may be staged.
+	StatusUnmerged MergeStatus = iota
+	// StatusMerged is certain, and the block is durable.
+	StatusMerged
+	// StatusUnknown is a block that a hole may contain without a name: one of format 1, or of a forked writer.
+	StatusUnknown
+)
+
+// FindMergeStatus is IsMerged, and also tells an unmerged block from one that this store cannot recognise.
+func (s *Store) FindMergeStatus(ref block.Ref) (MergeStatus, error) {
+	if isMerged, err := s.IsMerged(ref); err != nil {
+		return StatusUnknown, err
+	} else if isMerged {
+		return StatusMerged, nil
+	}
+	if !s.View().recognizesBlock(ref.Dot) {
+		if isStored, err := s.IsStored(ref); !isStored {
+			return StatusUnknown, err
+		}
+	}
+	return StatusUnmerged, nil
 }
 
 // IsStored reports whether a block is merged or staged, durably or not.

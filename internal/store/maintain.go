@@ -48,6 +48,7 @@ func (b *background) stop() {
 
 // Maintain does one step of deferred work, and reports whether there was any.
 func (s *Store) Maintain() (bool, error) {
+	s.saveIndexDamage()
 	worked, err := s.maintainLog()
 	if worked || err != nil || !s.isValueCopyDue() {
 		return worked, err
@@ -55,13 +56,16 @@ func (s *Store) Maintain() (bool, error) {
 	return true, s.state.CopyValues()
 }
 
-// maintainLog recovers from a failed fsync, checkpoints, sweeps one staged pack, records damage, and updates the copy files.
+// maintainLog recovers from a failed fsync, checkpoints, sweeps one staged or obsolete filled pack,
+// records damage, and updates the copy files.
 func (s *Store) maintainLog() (swept bool, err error) {
 	if err := s.checkpointFrozen(); err != nil {
 		return false, err
 	}
 	err = s.withCommitLock(func() error {
-		swept, err = s.sweepStaging()
+		if swept, err = s.sweepStaging(); !swept && err == nil {
+			swept, err = s.removeObsoleteFill()
+		}
 		return err
 	})
 	err = errors.Join(err, s.migrateHorizon(), s.maintainDamage(), s.index.Sync())
@@ -75,7 +79,6 @@ func (s *Store) startBackground() {
 	s.background.cancel = cancel
 	s.background.jitter = rand.Float64() //nolint:gosec // It is only jitter.
 	s.background.syncRequests, s.background.maintenanceRequests = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.background.valueRequests = make(chan struct{}, 1)
 	s.background.requestMaintenance()
 	s.background.requestValueCopy()
 	s.startLoop(ctx, s.background.syncRequests, func() (bool, error) {
@@ -93,6 +96,13 @@ func (s *Store) startBackground() {
 		return false, err
 	})
 	s.startLoop(ctx, s.background.maintenanceRequests, s.maintainLog)
+	s.background.group.Go(func() {
+		select {
+		case <-ctx.Done():
+		case <-s.IndexDamaged():
+			s.saveIndexDamage()
+		}
+	})
 	var isCopying bool
 	var lastPendingBytes int64
 	s.startLoop(ctx, s.background.valueRequests, func() (bool, error) {
@@ -110,7 +120,7 @@ func (s *Store) startBackground() {
 			return true, nil
 		}
 		defer s.MeasureSpace()
-		return true, s.state.CopyValues()
+		return true, s.copyValuesOrCompact(ctx)
 	})
 }
 

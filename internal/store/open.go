@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
 	"github.com/norvane/dagkv/internal/store/state"
+	"github.com/norvane/dagkv/internal/store/valuecache"
 )
 
 // cacheBytesPerLogRead scales the concurrent reads of the log with the memory of the node: 3 on a tablet, 16 on a relay.
@@ -51,10 +52,14 @@ func (s *Store) start(ctx context.Context) error {
 	if err == nil {
 		err = s.openFiles(ctx)
 	}
-	if err == nil && !s.options.Manual {
+	if err != nil {
+		return err
+	}
+	// A measurement may remove cache files, which a caller of GetSpace must not wait for.
+	if s.MeasureSpace(); !s.options.Manual {
 		s.startBackground()
 	}
-	return err
+	return nil
 }
 
 func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
@@ -75,7 +80,8 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 		Files: s.files, Copies: s.copies.files, CacheBytes: max(s.options.CacheBytes/3, s.options.LiveCacheBytes),
 		FindLocation: s.findLocation, OnDamage: s.addDamage, Logger: s.options.Logger,
 	})
-	s.state = state.New(s.index, s.log, state.Options{
+	s.valueCache = valuecache.New(s.directory.GetChild(layout.ValueDirectoryName), valueRunsPerCache*s.options.ValueRunBytes)
+	s.state = state.New(s.index, s.log, s.valueCache, state.Options{
 		GetVisibleEnd: func() uint64 { return s.View().End }, OnSkip: s.background.requestMaintenance,
 		ValueRunBytes: s.options.ValueRunBytes, IsSequential: s.options.Manual,
 		LogReadCount: s.options.CacheBytes / cacheBytesPerLogRead,
@@ -83,7 +89,14 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 	loaded, err := s.load(0)
 	if err == nil {
 		s.install(loaded, 0)
-		err = errors.Join(s.state.LoadCopiedEnd(), s.loadDamage())
+		copiedError := s.state.LoadCopiedEnd()
+		s.loadValueCache()
+		defer func() {
+			if err != nil {
+				s.valueCache.Close()
+			}
+		}()
+		err = errors.Join(copiedError, s.loadDamage())
 	}
 	if err == nil {
 		err = s.recoverLog(ctx, loaded.Damage)

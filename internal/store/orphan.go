@@ -2,8 +2,12 @@ package store
 
 import (
 	"errors"
+	"path"
 	"slices"
+	"strconv"
+	"strings"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -16,13 +20,23 @@ import (
 // recentLogBytes is the end of the log that may hold what other tablets have passed on since the last contact with a relay.
 const recentLogBytes = 4 << 20
 
+// orphanFilesPerSalvage is the range of file numbers that one salvage uses. Earlier releases put all their salvages in the first range.
+const orphanFilesPerSalvage = 100_000
+
+// parseSalvageNumber returns the range of an orphan file, or 0 for another name.
+func parseSalvageNumber(name string) uint64 {
+	number, _ := strconv.ParseUint(strings.TrimSuffix(name, path.Ext(name)), 10, 64)
+	return number / orphanFilesPerSalvage
+}
+
 // MaxOrphanBatch limits the blocks of one result of ReadOrphans.
 const MaxOrphanBatch = 512
 
 // orphanWriter creates its file with the first orphan.
 type orphanWriter struct {
-	store   *Store
-	builder pack.Builder
+	store         *Store
+	salvageNumber uint64
+	builder       pack.Builder
 	// next is the log position that the blocks in builder would continue at.
 	next   uint64
 	writer mergelog.Writer
@@ -65,7 +79,7 @@ func (w *orphanWriter) flush() error {
 	built, err := w.builder.Build()
 	if err == nil && !w.writer.IsOpen() {
 		names, listError := s.getOrphanFiles().List()
-		id := mergelog.FileID{Kind: mergelog.OrphanFile}
+		id := mergelog.FileID{Number: w.salvageNumber * orphanFilesPerSalvage, Kind: mergelog.OrphanFile}
 		for slices.Contains(names, id.GetName()) {
 			id.Number++
 		}
@@ -88,7 +102,7 @@ func (s *Store) getOrphanFiles() mergelog.Files {
 	return mergelog.Files{Directory: s.directory.GetChild(layout.OrphanDirectoryName)}
 }
 
-// HasOrphans reports whether there are orphans. Only Open adds any.
+// HasOrphans reports whether there are orphans, or blocks of the outbox that are not merged. Only Open finds any.
 func (s *Store) HasOrphans() bool { return s.hasOrphans.Load() }
 
 // OrphanCursor is a position among the orphans. The zero value is their start.
@@ -102,10 +116,13 @@ func (s *Store) ReadOrphans(cursor *OrphanCursor) (*pack.Pack, error) {
 	reissued, err := s.GetSetting(reissuedSetting)
 	for err == nil {
 		var p *pack.Pack
-		if p, err = s.readOrphanRecord(cursor); p == nil || reissued == nil {
-			return p, err
+		if p, err = s.readOrphanRecord(cursor); p == nil {
+			return nil, err
 		}
-		if p, err = p.Select(func(i int) bool { return !s.isOwn(&p.Blocks[i]) && !p.Blocks[i].IsJoin() }); p != nil {
+		outbox := s.View().Replication.Outbox
+		if p, err = p.Select(func(i int) bool {
+			return !outbox.IsGivenUp(p.GetBlockLink(i).Dot) && (reissued == nil || !s.isOwn(&p.Blocks[i]) && !p.Blocks[i].IsJoin())
+		}); p != nil {
 			return p, err
 		}
 	}
@@ -132,11 +149,55 @@ func (s *Store) readOrphanRecord(cursor *OrphanCursor) (*pack.Pack, error) {
 	return nil, err
 }
 
-// RemoveOrphans is called once no orphan needs its file.
+// markOrphanAncestors marks as merged this device's format 1 orphans that precede one of its merged writes, which linked the whole log.
+// A hole cannot name them, so they would otherwise be reissued. The orphans of another salvage were not in that log.
+func (s *Store) markOrphanAncestors() error {
+	names, err := s.getOrphanFiles().List()
+	if err != nil || s.View().Horizon.End == 0 {
+		return err
+	}
+	var ids []block.ID
+	var salvageNumber uint64
+	for cursor := (OrphanCursor{}); ; {
+		orphans, err := s.ReadOrphans(&cursor)
+		if orphans == nil || err != nil {
+			return err
+		}
+		if number := parseSalvageNumber(names[cursor.fileIndex]); number != salvageNumber {
+			ids, salvageNumber = nil, number
+		}
+		for i := range orphans.Len() {
+			ref := orphans.GetBlockLink(i).Ref()
+			if salvageNumber == 0 || !s.isOwn(&orphans.Blocks[i]) || !ref.Dot.IsLegacy() && len(ids) == 0 {
+				continue
+			}
+			switch status, err := s.FindMergeStatus(ref); {
+			case err != nil:
+				return err
+			case ref.Dot.IsLegacy() && status == StatusUnknown:
+				ids = append(ids, ref.ID)
+			case status == StatusMerged:
+				for batch := range slices.Chunk(ids, MaxOrphanBatch) {
+					if err := s.MarkPruned(batch); err != nil {
+						return err
+					}
+				}
+				ids = nil
+			}
+		}
+	}
+}
+
+// RemoveOrphans is called once no orphan needs its file. It first empties the staging area if that has the original of a reissued
+// block, which would wait for ever. A crash in ReissueOrphans leaves those, and so does a salvage that reads them before their truncation.
 func (s *Store) RemoveOrphans() error {
-	return s.withCommitLock(func() error {
-		err := s.Sync()
-		if err == nil {
+	outbox := s.View().Replication.Outbox
+	hasOriginals := slices.ContainsFunc(s.Tips().Staged, func(tip block.Link) bool { return outbox.IsGivenUp(tip.Dot) })
+	return s.withCommitLock(func() (err error) {
+		if hasOriginals {
+			err = s.dropStaging()
+		}
+		if err = errors.Join(err, s.Sync()); err == nil {
 			err = s.getOrphanFiles().RemoveAll()
 		}
 		s.hasOrphans.Store(err != nil)

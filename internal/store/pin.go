@@ -35,8 +35,11 @@ func (s *Store) NewPin() (*Pin, error) {
 	return &Pin{pin, view, s}, nil
 }
 
-// Contains reports whether a block is part of the pinned history.
+// Contains reports whether a block is part of the pinned history. If ref.RequiresHash holds, it is continuesBlock.
 func (p *Pin) Contains(ref block.Ref) (bool, error) {
+	if ref.RequiresHash() {
+		return p.store.continuesBlock(ref, p.View.End)
+	}
 	// A format 1 genesis block cannot be looked up behind the legacy horizon.
 	if ref.ID == p.View.Genesis.ID() {
 		return true, nil

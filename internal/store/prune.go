@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -62,15 +63,9 @@ func (s *Store) readHeads(end uint64, positions []uint64) (Prefix, error) {
 // ProposePrune returns the prefix whose removal brings the log back to three
 // quarters of budgetBytes. It ends before the first unreplicated write. Its End is 0 if the log is within the budget.
 func (s *Store) ProposePrune(budgetBytes int64) (Prefix, error) {
-	names, err := s.files.List()
+	size, err := s.measureLog()
 	if err != nil {
 		return Prefix{}, err
-	}
-	var size int64
-	for _, name := range names {
-		if info, err := s.options.FS.Stat(s.files.Join(name)); err == nil {
-			size += info.Size()
-		}
 	}
 	view := s.View()
 	if size <= budgetBytes {
@@ -121,12 +116,14 @@ func (s *Store) Prune(prefix Prefix) (more bool, err error) {
 	if err = errors.Join(err, s.Checkpoint(), s.syncIndex()); err != nil {
 		return false, err
 	}
+	s.background.requestMaintenance() // It removes the fills of the holes in prefix.
 	return s.cleanPruned()
 }
 
 // cleanPruned deletes some of the index entries and files of pruned blocks. It is idempotent.
 func (s *Store) cleanPruned() (more bool, err error) {
 	view := s.View()
+	_ = s.valueCache.RemoveBelow(view.GetPrunedEnd()) // The next removal tries again.
 	iterator, err := s.index.NewIterator([]byte{keyspace.Location})
 	if err != nil {
 		return false, err
@@ -145,8 +142,9 @@ func (s *Store) cleanPruned() (more bool, err error) {
 				if ref := source.GetBlockLink(i).Ref(); !ref.Dot.IsLegacy() {
 					dot := view.Forks.Resolve(ref.Dot, ref.ID.HashPrefix())
 					unstored[dot.Writer] = causal.NewEntry(dot, ref.ID.HashPrefix(), unknownPosition)
-					// The device's own entries stay too, so that it can wait for its writes by CID offline.
-					if author := source.Blocks[i].Author; len(author) == 0 || string(author) != s.options.Author {
+					// The device's own entries stay too, so that it can wait for its writes by CID offline, and verify a count.
+					_, isInOutbox := view.Replication.Outbox.Find(ref.Dot.Writer)
+					if author := source.Blocks[i].Author; !isInOutbox && (len(author) == 0 || string(author) != s.options.Author) {
 						ids = append(ids, ref.ID)
 					}
 				}
@@ -184,6 +182,7 @@ func (s *Store) forgetHashes(end uint64, ids []block.ID, unstored map[block.Writ
 	for _, id := range ids {
 		run.Put([]byte(keyspace.MakeIDKey(keyspace.Position, id)), nil)
 	}
+	run.DeleteRange([]byte{keyspace.HoleIndex}, []byte(keyspace.MakeNumberKey(keyspace.HoleIndex, end)))
 	run.DeleteRange([]byte{keyspace.Location}, []byte(keyspace.MakeNumberKey(keyspace.Location, end)))
 	return run.Commit()
 }
@@ -222,8 +221,10 @@ func (s *Store) removeUnreferencedFiles() error {
 
 // copyValuesBelow does one step towards having every value below end durably in the index, and reports whether there are more.
 func (s *Store) copyValuesBelow(end uint64) (more bool, err error) {
-	if more, err := s.state.CopyValuesBelow(end); more || err != nil {
-		return more, err
+	if more, err := s.state.HasValuesToCopyBelow(end); err != nil {
+		return false, err
+	} else if more {
+		return true, s.copyValuesOrCompact(context.Background())
 	}
 	return false, s.syncIndex()
 }

@@ -16,9 +16,17 @@ func (s *Store) UnlockPositions() { s.switchMutex.RUnlock() }
 // FindVersions returns the live versions of key in the newest view, the winner first.
 func (s *Store) FindVersions(key []byte) ([]Entry, error) { return s.state.FindVersions(key) }
 
-// FindVersionPositions returns the log positions of the blocks that may have written version, which need not be live. They may be in holes.
+// FindVersionPositions returns the positions of the blocks that may have written version, which need not be live. They may be in holes.
 func (s *Store) FindVersionPositions(version block.Version) ([]uint64, error) {
-	return s.state.FindPositionsByCheck(uint32(version.HashPrefix >> 32))
+	positions, err := s.state.FindPositionsByCheck(uint32(version.HashPrefix >> 32))
+	if err != nil {
+		return nil, err
+	}
+	position, isFilled, err := s.FindFilledPosition(version)
+	if isFilled {
+		positions = append(positions, position)
+	}
+	return positions, err
 }
 
 // ReadContent returns the author and value of a version of key.
@@ -33,9 +41,21 @@ func (s *Store) NewScanner(prefix, startAfter []byte) (*Scanner, error) {
 	return s.state.NewScanner(prefix, startAfter)
 }
 
-// ReadPack returns the pack of the merge log that contains position. The caller
+// FindSkipRanges does one step of finding the key ranges that filtered scans can skip after many deletions, and reports
+// whether there is more. One goroutine calls it, about once a second.
+func (s *Store) FindSkipRanges() (more bool, err error) {
+	if !s.state.IsSkipSearchDue() {
+		return false, nil
+	}
+	return s.state.FindSkipRanges(func(startAfter []byte) (*Scanner, error) { return s.NewScanner(nil, startAfter) })
+}
+
+// ReadPack returns the pack of the merge log or of a fill that contains position. The caller
 // may decode it further, and must not modify it.
 func (s *Store) ReadPack(position uint64, level mergelog.DecodeLevel) (*LogPack, error) {
+	if IsFilledPosition(position) {
+		return s.readFilledPack(position, level)
+	}
 	return s.log.ReadPack(position, level)
 }
 
@@ -76,12 +96,19 @@ func (s *Store) findLocation(position uint64) (mergelog.Location, error) {
 
 // FindPackRange returns the log positions of the pack that contains position.
 func (s *Store) FindPackRange(position uint64) (Range, error) {
+	if IsFilledPosition(position) {
+		return s.findFilledRange(position)
+	}
 	at, err := s.findLocation(position)
 	return at.Positions, err
 }
 
 // FindCachedPack is FindPackRange, and also returns the decoded pack if it is in the cache.
 func (s *Store) FindCachedPack(position uint64) (*LogPack, Range, error) {
+	if IsFilledPosition(position) {
+		positions, err := s.findFilledRange(position)
+		return nil, positions, err
+	}
 	at, err := s.findLocation(position)
 	if err != nil {
 		return nil, Range{}, err

@@ -1,44 +1,46 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/pack"
-	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
 // reissuedSetting is present while the orphan files have local blocks that are reissued, and so are no orphans any more.
+// The outbox knows that only of those with a dot.
 const reissuedSetting = "reissued"
 
-func (s *Store) isOwn(content *block.Block) bool {
-	return !content.IsJoin() && string(content.Author) == s.options.Author
-}
-
-// markOwnBlocks makes this device's blocks in record unreplicated. A repack and the staging area do not keep that mark.
-func (s *Store) markOwnBlocks(record *mergelog.Record) {
-	var ranges []Range
-	for i := range record.Merged.Blocks {
-		position := record.Merged.First + uint64(i)
-		switch last := len(ranges) - 1; {
-		case !s.isOwn(&record.Merged.Blocks[i]):
-		case last >= 0 && ranges[last].End == position:
-			ranges[last].End++
-		default:
-			ranges = append(ranges, Range{First: position, End: position + 1})
+// listUnmergedEntries returns the entries of the outbox whose last block is neither merged here nor confirmed by a peer.
+func (s *Store) listUnmergedEntries() (unmerged []OutboxEntry, err error) {
+	for _, entry := range s.View().Replication.Outbox {
+		if entry.GetWriter() == 0 || entry.HasLastBlock || entry.IsConfirmed(false) {
+			continue
+		}
+		if isMerged, err := s.IsMerged(entry.Last); err != nil {
+			return nil, err
+		} else if !isMerged {
+			unmerged = append(unmerged, entry)
 		}
 	}
-	if len(ranges) > 0 {
-		record.Mutations = append(record.Mutations, frontier.MakeLocalMutation(ranges))
-	}
+	return unmerged, nil
 }
 
-// visitOwnOrphans calls visit for each pack of this device's unmerged orphans, decoded.
+// HasUnmergedWrites reports whether a block of the outbox is neither merged here nor confirmed by a peer.
+func (s *Store) HasUnmergedWrites() (bool, error) {
+	unmerged, err := s.listUnmergedEntries()
+	return len(unmerged) > 0, err
+}
+
+// visitOwnOrphans calls visit for each pack of this device's unmerged orphans and of join blocks, decoded.
 func (s *Store) visitOwnOrphans(visit func(own *pack.Pack) error) error {
 	for cursor := (OrphanCursor{}); ; {
 		orphans, err := s.ReadOrphans(&cursor)
@@ -47,9 +49,13 @@ func (s *Store) visitOwnOrphans(visit func(own *pack.Pack) error) error {
 		}
 		var lookupError error
 		own, err := orphans.Select(func(i int) bool {
-			isMerged, err := s.IsMerged(orphans.GetBlockLink(i).Ref())
+			ref := orphans.GetBlockLink(i).Ref()
+			status, err := s.FindMergeStatus(ref)
 			lookupError = errors.Join(lookupError, err)
-			return !isMerged && s.isOwn(&orphans.Blocks[i]) && len(orphans.Blocks[i].Operations) > 0
+			// If a peer has a block that a hole may hide, that peer's state has brought it.
+			entry, _ := s.View().Replication.Outbox.Find(ref.Dot.Writer)
+			isMerged := status == StatusMerged || status == StatusUnknown && !ref.Dot.IsLegacy() && ref.Dot.Sequence <= entry.Peer.Count
+			return !isMerged && (s.isOwn(&orphans.Blocks[i]) || orphans.Blocks[i].IsJoin())
 		})
 		if err = errors.Join(err, lookupError); own != nil && err == nil {
 			if err = own.DecodeValues(); err == nil {
@@ -62,38 +68,192 @@ func (s *Store) visitOwnOrphans(visit func(own *pack.Pack) error) error {
 	}
 }
 
-// ReissueOrphans gives up the missing ancestors of this device's orphans. It repeats their operations as new blocks, empties
-// the staging area, and reports the Loss. It does nothing without such orphans, and can be repeated after a failure.
-func (s *Store) ReissueOrphans() error {
+// AssessLoss returns what ReissueOrphans would report if no further block merged: the destroyed
+// blocks of the outbox, and this device's intact writes that are not visible.
+func (s *Store) AssessLoss() (loss Loss, err error) {
+	unmerged, err := s.listUnmergedEntries()
+	if err != nil {
+		return Loss{}, err
+	}
+	// firstUnmerged has the lowest sequence number of each writer that is not known to be merged.
+	firstUnmerged, isIntact := make(map[block.Writer]uint64), make(map[block.Dot]bool)
+	for _, entry := range unmerged {
+		counted, err := s.FindContextEntry(entry.GetWriter())
+		if err != nil {
+			return Loss{}, err
+		}
+		firstUnmerged[entry.GetWriter()] = min(counted.Count+1, entry.Last.Dot.Sequence)
+	}
+	err = s.visitOwnOrphans(func(own *pack.Pack) error {
+		// The context of a forked writer may count another branch, so the orphans and their parents are looked up by hash.
+		for i, dot := range own.Dots {
+			if dot.Sequence >= firstUnmerged[dot.Writer] {
+				continue
+			}
+			if isMerged, err := s.IsMerged(own.GetLink(i).Ref()); err != nil {
+				return err
+			} else if !isMerged {
+				firstUnmerged[dot.Writer] = dot.Sequence
+			}
+		}
+		for i, dot := range own.Dots[own.ExternalCount:] {
+			isIntact[dot] = true
+			if len(own.Blocks[i].Operations) > 0 {
+				loss.ReissuedCount++
+			}
+		}
+		return nil
+	})
+	for _, entry := range unmerged {
+		for dot := entry.Last.Dot; dot.Sequence >= firstUnmerged[dot.Writer] && dot.Sequence > entry.Peer.Count; dot.Sequence-- {
+			if !isIntact[dot] {
+				loss.LostCount++
+			}
+		}
+	}
+	return loss, err
+}
+
+// ReissueOrphans gives up the blocks of the outbox that are not merged. It reports the destroyed ones, repeats the operations
+// of the intact ones as new blocks, and empties the staging area. It can be repeated after a failure.
+// isAncestorLost says that every relay lacks their missing ancestor. Otherwise a reissue alone is no loss.
+func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 	s.reissueMutex.Lock()
 	defer s.reissueMutex.Unlock()
-	loss := Loss{LostCount: 1}
-	if err := s.Sync(); err != nil {
+	if err := errors.Join(s.markOrphanAncestors(), s.Sync()); err != nil {
 		return err
 	}
-	if err := s.visitOwnOrphans(func(own *pack.Pack) error {
-		loss.ReissuedCount += uint64(own.Len())
+	loss, err := s.AssessLoss()
+	if err != nil {
+		return err
+	}
+	unmerged, err := s.listUnmergedEntries()
+	if err != nil {
+		return err
+	}
+	if isAncestorLost && loss.ReissuedCount > 0 && s.hasUnmergedMissing() {
+		loss.LostCount = max(loss.LostCount, 1)
+	}
+	if loss.LostCount > 0 && !defect.IsEnabled(defect.NoLossReport) {
+		if err := s.recordLoss(loss); err != nil {
+			return err
+		}
+		s.options.Logger.Error("damage has destroyed blocks that no peer in reach has", "lost", loss.LostCount)
+	}
+	firstReissued := make(map[block.Writer]uint64)
+	if loss.ReissuedCount > 0 {
+		repeated, err := s.findRepeatedOperations()
+		if err != nil {
+			return err
+		}
+		if err := s.visitOwnOrphans(func(own *pack.Pack) error {
+			for i, dot := range own.Dots[own.ExternalCount:] {
+				if !own.Blocks[i].IsJoin() {
+					firstReissued[dot.Writer] = min(dot.Sequence, cmp.Or(firstReissued[dot.Writer], dot.Sequence))
+				}
+			}
+			return s.withCommitLock(func() error { return s.reissue(own.Blocks, repeated) })
+		}); err != nil {
+			return err
+		}
+		s.options.Logger.Warn("local writes had an ancestor that no peer in reach has, and were written again", "reissued", loss.ReissuedCount)
+	}
+	// The truncation keeps a later rebuild from reissuing the blocks again, so it must not depend on the staging area being readable.
+	if err := s.truncateOutbox(unmerged, firstReissued); err != nil || loss.ReissuedCount == 0 {
+		return err
+	}
+	return s.withCommitLock(s.dropStaging)
+}
+
+// hasUnmergedMissing reports whether a missing block is certainly not in a hole.
+func (s *Store) hasUnmergedMissing() bool {
+	return slices.ContainsFunc(s.Tips().Missing, func(missing MissingBlock) bool {
+		status, _ := s.FindMergeStatus(missing.Ref())
+		return status == StatusUnmerged
+	})
+}
+
+// truncateOutbox ends each of entries, which are unmerged, at its last merged block, so that a peer can confirm it.
+// firstReissued has the lowest reissued sequence number of each writer, and those writers end there too.
+func (s *Store) truncateOutbox(entries []OutboxEntry, firstReissued map[block.Writer]uint64) error {
+	if len(entries)+len(firstReissued) == 0 {
 		return nil
-	}); err != nil || loss.ReissuedCount == 0 {
-		return err
 	}
-	if err := s.recordLoss(loss); err != nil {
-		return err
+	for _, writer := range slices.Sorted(maps.Keys(firstReissued)) {
+		if _, isListed := Outbox(entries).Find(writer); !isListed && writer != 0 {
+			entry, found := s.View().Replication.Outbox.Find(writer)
+			if !found {
+				entry = ConfirmEntry(OutboxEntry{Last: block.Ref{Dot: block.Dot{Writer: writer, Sequence: firstReissued[writer] - 1}}}, true)
+			}
+			entries = append(entries, entry)
+		}
 	}
+	for i, entry := range entries {
+		last := block.Dot{Writer: entry.GetWriter(), Sequence: entry.Relay.Count}
+		if first, isReissued := firstReissued[last.Writer]; isReissued {
+			last.Sequence = min(last.Sequence, first-1)
+		}
+		entry.IsTruncated, entry.Last, entry.HasLastBlock = true, block.Ref{Dot: last}, false
+		if entry.Positions.End > 0 {
+			if link, err := s.ReadLink(entry.Positions.End - 1); err == nil {
+				entry.Last, entry.HasLastBlock = link.Ref(), true
+			}
+		}
+		entries[i] = entry
+	}
+	record := &mergelog.Record{Mutations: []mergelog.Mutation{Outbox(entries).MakeMutation()}}
+	if len(firstReissued) > 0 {
+		record.Mutations = append(record.Mutations, mergelog.Mutation{Key: keyspace.Setting + reissuedSetting, Value: keyspace.Present})
+	}
+	err := errors.Join(s.withCommitLock(func() error { return s.commit(record, nil) }), s.Sync())
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	s.saveOutbox()
+	return err
+}
+
+// operationID identifies an operation of this device and its reissue, which keeps the key and the version's time.
+type operationID struct {
+	key  string
+	time uint64
+}
+
+// findRepeatedOperations returns the operations that an interrupted ReissueOrphans has committed.
+// The state does not show those that a peer has superseded since.
+func (s *Store) findRepeatedOperations() (map[operationID]bool, error) {
+	isOrphanTime := make(map[uint64]bool)
 	if err := s.visitOwnOrphans(func(own *pack.Pack) error {
-		return s.withCommitLock(func() error { return s.reissue(own.Blocks) })
+		for i := range own.Blocks {
+			isOrphanTime[own.Blocks[i].Time] = true
+		}
+		return nil
 	}); err != nil {
-		return err
+		return nil, err
 	}
-	s.options.Logger.Error("damage has destroyed a block that no peer in reach has; the later local writes were written again", "reissued", loss.ReissuedCount)
-	if err := errors.Join(s.Sync(), s.dropStaging()); err != nil {
-		return err
+	repeated, view := make(map[operationID]bool), s.View()
+	for _, entry := range view.Replication.Outbox {
+		positions := Range{First: max(entry.Positions.First, entry.Positions.End-min(entry.Positions.End, maxNamingScan)), End: entry.Positions.End}
+		if err := s.visitLogBackward(positions, mergelog.DecodeKeys, func(source *LogPack, index int) bool {
+			link, content := source.GetBlockLink(index), &source.Blocks[index]
+			if link.Dot.Writer != entry.GetWriter() || !isOrphanTime[content.Time] || !s.isOwn(content) {
+				return true
+			}
+			for i, operation := range content.Operations {
+				// Times stop growing at block.MaxTime, and then identify nothing.
+				if time := content.GetVersion(i, &link.Hash).Time; time < block.MaxTime {
+					repeated[operationID{string(operation.Key), time}] = true
+				}
+			}
+			return true
+		}); err != nil {
+			return nil, err
+		}
 	}
-	return errors.Join(s.PutSettings(Setting{reissuedSetting, keyspace.Present}), s.Sync())
+	return repeated, nil
 }
 
 // reissue commits a local block for each of originals that is not yet repeated. The caller holds commitMutex.
-func (s *Store) reissue(originals []block.Block) error {
+func (s *Store) reissue(originals []block.Block, repeated map[operationID]bool) error {
 	group := &writeGroup{store: s, now: s.options.Now()}
 	if err := s.chooseWriter(group.now); err != nil {
 		return err
@@ -110,7 +270,7 @@ func (s *Store) reissue(originals []block.Block) error {
 			}
 			clear(uncommittedKeys)
 		}
-		content, err := s.makeReissuedBlock(&originals[i])
+		content, err := s.makeReissuedBlock(&originals[i], repeated)
 		if err != nil {
 			return err
 		}
@@ -131,9 +291,12 @@ func (s *Store) reissue(originals []block.Block) error {
 
 // makeReissuedBlock keeps the times of original, and supersedes only the live versions that it had seen: those that it names, and this device's
 // earlier ones. So a concurrent edit stays a conflict with the same winner. An operation is omitted if this device has a version that is not older.
-func (s *Store) makeReissuedBlock(original *block.Block) (*block.Block, error) {
+func (s *Store) makeReissuedBlock(original *block.Block, repeated map[operationID]bool) (*block.Block, error) {
 	content := &block.Block{Time: original.Time, Author: original.Author}
 	for i, operation := range original.Operations {
+		if operation.Purged {
+			continue // The purger repeats it if it is still due.
+		}
 		live, err := s.state.FindLatestVersions(&state.Lookup{Key: operation.Key})
 		if err != nil {
 			return nil, err
@@ -146,13 +309,16 @@ func (s *Store) makeReissuedBlock(original *block.Block) (*block.Block, error) {
 				return nil, err
 			}
 			isOwn := string(written.Author) == s.options.Author
-			if isOwn && entry.Version.Time >= time {
+			// Times stop growing at block.MaxTime, so only the content tells those versions apart.
+			isNotOlder := entry.Version.Time >= time &&
+				(time < block.MaxTime || entry.Deleted == operation.Deleted && bytes.Equal(written.Value, operation.Value))
+			if isOwn && isNotOlder {
 				isRepeated = true
 			} else if isOwn || slices.Contains(named, entry.Version) {
 				operation.Supersedes = append(operation.Supersedes, entry.Version)
 			}
 		}
-		if !isRepeated {
+		if !isRepeated && !repeated[operationID{string(operation.Key), time}] {
 			content.Operations = append(content.Operations, operation)
 		}
 	}
@@ -162,31 +328,15 @@ func (s *Store) makeReissuedBlock(original *block.Block) (*block.Block, error) {
 // DropStaged removes all staged blocks, unplaced blocks and orphans, and returns the number of the first two. It first reissues this device's orphans.
 func (s *Store) DropStaged() (droppedCount uint64, err error) {
 	droppedCount = s.View().StagedCount
-	if err := s.ReissueOrphans(); err != nil {
+	if err := s.ReissueOrphans(false); err != nil {
 		return 0, err
 	}
 	if err := s.RemoveOrphans(); err != nil {
 		return 0, err
 	}
-	if err := s.dropStaging(); err != nil {
+	if err := s.withCommitLock(s.dropStaging); err != nil {
 		return 0, err
 	}
 	unplacedCount, err := s.dropUnplaced()
 	return droppedCount + unplacedCount, errors.Join(err, s.Sync())
-}
-
-// dropStaging is the restaging that follows a state merge, without the ingestion. After a crash, the remaining packs are staged again.
-func (s *Store) dropStaging() error {
-	return s.withCommitLock(func() error {
-		err := s.commit(&mergelog.Record{Mutations: s.frontier.Staging.ListRestagingMutations()}, nil)
-		for err == nil && s.frontier.Staging.IsRestaging() {
-			record := &mergelog.Record{}
-			change := s.frontier.Staging.StartChange(record)
-			if _, err = change.TakeOldPack(s.getStagingReader()); err == nil {
-				change.Finish()
-				err = s.commit(record, nil)
-			}
-		}
-		return err
-	})
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
@@ -48,6 +50,7 @@ func (s *Store) recheckDamage(positions Range) (isDamaged bool, err error) {
 }
 
 // FinishRepair writes the pack of a repair that needs no more blocks to a file of its own, and points the index at it.
+// After ErrStorage it may be called again.
 func (s *Store) FinishRepair(repair *Repair) error {
 	repaired, err := repair.BuildPack(func(id block.ID) (uint64, error) {
 		position, found, err := s.findPosition(id, 0)
@@ -68,12 +71,12 @@ func (s *Store) FinishRepair(repair *Repair) error {
 		}
 		locations, err := s.files.WritePackFile(mergelog.FileID{Number: repaired.First, Kind: mergelog.RepairFile}, func(joiner *mergelog.Joiner) error { return joiner.AddUnchanged(repaired) })
 		if err != nil {
-			return err
+			return fmt.Errorf("%w: write the repaired pack: %w", ErrStorage, err)
 		}
 		run := s.index.NewRun("repair")
 		state.WriteLocations(run, locations)
 		if err := run.Commit(); err != nil {
-			return err
+			return fmt.Errorf("%w: index the repaired pack: %w", ErrStorage, err)
 		}
 		s.removeDamage(repair.Positions)
 		s.options.Logger.Info("repaired damaged blocks", "count", repaired.Len())

@@ -60,14 +60,16 @@ func (s *Store) load(lastLength int64) (*loadedState, error) {
 // install replaces the in-memory state. The caller holds every lock, or is Open.
 func (s *Store) install(loaded *loadedState, generation uint64) {
 	s.frontier, s.writer, s.syncError = loaded.frontier, loaded.Writer, nil
-	s.remoteEnd = min(s.remoteEnd, s.frontier.End)
+	s.remoteEnd, s.parents = min(s.remoteEnd, s.frontier.End), nil
 	s.latest = s.makeView(generation)
 	s.state.Replace(loaded.active, loaded.frozen, func() { s.publish(s.latest) })
 }
 
-// sealLog appends an empty record, which proves that the durable ones before it are not a torn tail, even if their copies are damaged too.
+// sealLog appends a record without blocks, which proves that the durable ones before it are not a torn tail, even if their copies are damaged too.
 func (s *Store) sealLog() {
 	if s.writer.IsOpen() && s.syncError == nil {
-		_, _ = s.writer.Write(&mergelog.Record{}, s.syncedOffset.Load()) // The log is complete without it.
+		record := &mergelog.Record{}
+		s.repeatLastWrite(record)
+		_, _ = s.writer.Write(record, s.syncedOffset.Load()) // The log is complete without it.
 	}
 }

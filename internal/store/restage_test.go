@@ -115,3 +115,20 @@ func TestInstallRefusesBlocksMergedAfterItsStart(t *testing.T) {
 	s.settle()
 	s.requireStored(h, makeSet(slices.Concat(h.blocks[:2], h.blocks[90:])))
 }
+
+// A download prepares its installation while the chunks arrive, so RestoreForkedVersions can run before the commit.
+// That installation has not seen the restored versions, and would keep the superseded ones under the peer's exact lineage.
+func TestInstallRefusesVersionsRestoredAfterItsStart(t *testing.T) {
+	h := newHistory(t).extend(t, rand.New(rand.NewPCG(1, 0)), 100)
+	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 0))
+	s.deliver(h.blocks[:20], 5)
+	_, err := s.prepareSnapshot(h, makeSet(h.blocks[:60])).Commit()
+	requireNoError(t, errors.Join(err, s.MarkForks(Forks{{Writer: h.blocks[19].Dot.Writer}}), s.Sync()))
+	installation, lineage := s.prepareSnapshot(h, makeSet(h.blocks)), s.View().Lineage
+	if requireNoError(t, s.RestoreForkedVersions()); s.View().Lineage == lineage {
+		t.Fatalf("the lineage is still %x, expected RestoreForkedVersions to draw another", lineage)
+	}
+	if _, err := installation.Commit(); !errors.Is(err, ErrSnapshotOutdated) || !s.View().IsInexact() {
+		t.Fatalf("Commit = %v with lineage %x, expected ErrSnapshotOutdated and an inexact lineage", err, s.View().Lineage)
+	}
+}

@@ -45,6 +45,11 @@ func TestUnreadableValueOfAConflictIsNotEmpty(t *testing.T) {
 	if content, err := s.ReadContent(key, entries[1]); err == nil {
 		t.Errorf("Store.ReadContent = %q, expected an error", content.Value)
 	}
+	// The next seek clears the iterator's error, and finds nothing.
+	isFailing.Store(false)
+	if _, err := scanner.ReadContent(Entry{Version: block.Version{Time: 3}}); !errors.Is(err, syscall.EIO) {
+		t.Errorf("the next ReadContent returns %v, expected the error of the failed read", err)
+	}
 	_ = scanner.Close() // It repeats the injected error.
 	requireNoError(t, s.Close())
 }

@@ -126,7 +126,7 @@ func TestOneSectorLosesNoUnreplicatedWriteAfterItsCheckpoint(t *testing.T) {
 	f.visitFaults(f.requireNothingLost)
 
 	for _, expected := range []struct{ peerEnd, fileCount int }{{3, 2}, {4, 1}, {6, 0}} {
-		requireNoError(t, f.store.ConfirmReplicated(uint64(expected.peerEnd), false))
+		f.store.confirmBelow(uint64(expected.peerEnd), false)
 		f.store.settle()
 		if paths := f.listFiles("/data/copies"); len(paths) != expected.fileCount {
 			t.Fatalf("a peer has %d blocks and the copy files are %v, expected %d files", expected.peerEnd, paths, expected.fileCount)

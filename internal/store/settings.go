@@ -10,6 +10,11 @@ func (s *Store) GetSetting(name string) ([]byte, error) {
 	return s.state.GetLatest(keyspace.Setting + name)
 }
 
+// ListSettingNames returns the rest of each name with prefix that PutSettings has stored. It may list a deleted one.
+func (s *Store) ListSettingNames(prefix string) ([]string, error) {
+	return s.state.ListKeySuffixes(keyspace.Setting + prefix)
+}
+
 // Setting is a small local value that is not replicated. A nil Value deletes it.
 type Setting struct {
 	Name  string
@@ -23,23 +28,4 @@ func (s *Store) PutSettings(settings ...Setting) error {
 		record.Mutations = append(record.Mutations, mergelog.Mutation{Key: keyspace.Setting + setting.Name, Value: setting.Value})
 	}
 	return s.withCommitLock(func() error { return s.commit(record, nil) })
-}
-
-// ConfirmReplicated records that a peer has durably merged the local write at position end - 1.
-func (s *Store) ConfirmReplicated(end uint64, byRelay bool) error {
-	return s.withCommitLock(func() error {
-		current := &s.frontier.Replication
-		peerEnd, relayEnd := max(current.PeerEnd, end), current.RelayEnd
-		if byRelay {
-			relayEnd = max(relayEnd, end)
-		}
-		if peerEnd == current.PeerEnd && relayEnd == current.RelayEnd {
-			return nil
-		}
-		if s.hasCopyFiles.Load() {
-			defer s.background.requestMaintenance()
-		}
-		confirmed := Replication{PeerEnd: peerEnd, RelayEnd: relayEnd}
-		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{confirmed.MakeMutation()}}, nil)
-	})
 }

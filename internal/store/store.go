@@ -10,7 +10,7 @@
 //
 // This package orders commits, fsyncs and checkpoints. Its subpackages hold the parts: mergelog the files,
 // state the memtables and reads, frontier, causal and staging the sync position, recovery the handling of damage,
-// archive the backups, and layout and keyspace the names on disk.
+// valuecache the recent values, archive the backups, and layout and keyspace the names on disk.
 package store
 
 import (
@@ -34,6 +34,7 @@ import (
 	"github.com/norvane/dagkv/internal/store/recovery"
 	"github.com/norvane/dagkv/internal/store/staging"
 	"github.com/norvane/dagkv/internal/store/state"
+	"github.com/norvane/dagkv/internal/store/valuecache"
 )
 
 // Options configures a Store. Zero limits take defaults that suit a tablet.
@@ -107,6 +108,8 @@ type Store struct {
 	log       *mergelog.Reader
 	index     *index.DB
 	state     *state.DB
+	// valueCache is nil until the index is open.
+	valueCache *valuecache.Cache
 
 	// The lock order is commitMutex, checkpointMutex, switchMutex, syncMutex, mutex, and then the lock of state.
 	commitMutex     sync.Mutex
@@ -125,12 +128,23 @@ type Store struct {
 
 	// These are guarded by commitMutex.
 	sweeper staging.Sweeper
+	// droppedFillEnd is the end of the last hole whose fill was dropped. Filling it again would keep a restaging from ending.
+	droppedFillEnd uint64
+	// decodingCredit is the uncompressed size of the packs that cacheValues may still decode.
+	decodingCredit int
+	// parents is nil until a parent is read from the index.
+	parents *parentCache
 	// lastLocal is the last block that this run has built, whether or not it was committed.
 	lastLocal block.Link
-	// isSalvagingUnreplicated says that the salvaged record being ingested may have unreplicated local blocks.
-	isSalvagingUnreplicated bool
+	// repeatedLast is the last local block that a later record has named.
+	repeatedLast block.Ref
 	// isSyncImminent says that the committer calls fsync itself, which spares it a handoff to the background goroutine.
 	isSyncImminent bool
+
+	// restoredForks are the forks at the last RestoreForkedVersions, whose caller owns the field.
+	restoredForks Forks
+	// completeForks are the forks for which RecordLateParents has found no late parent. Its caller owns the field.
+	completeForks Forks
 
 	// syncError is a failed fsync. It blocks commits until reload has discarded the unsynced ones. mutex guards it.
 	syncError error
@@ -143,6 +157,9 @@ type Store struct {
 	mergedCount, stagedSkippedCount atomic.Uint64
 	// localWriter is the writer of lastLocal.
 	localWriter atomic.Uint64
+	// observedClock is the Unix time in milliseconds of the last ObserveClock, or 0. hasClockJumped holds until the next write.
+	observedClock  atomic.Int64
+	hasClockJumped atomic.Bool
 
 	// obsoleteSegments await their removal. checkpointMutex guards them.
 	obsoleteSegments []uint64
@@ -173,12 +190,15 @@ func (s *Store) SetMergeHook(hook MergeHook) {
 // View returns the newest durable view.
 func (s *Store) View() *View { return s.view.Load() }
 
-// LatestEnd returns the log length including commits that are not yet durable.
-func (s *Store) LatestEnd() uint64 {
+// GetLatestView returns the view of the last commit, which may not be durable yet and must not be shown to a client or a peer.
+func (s *Store) GetLatestView() *View {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.latest.End
+	return s.latest
 }
+
+// LatestEnd returns the log length including commits that are not yet durable.
+func (s *Store) LatestEnd() uint64 { return s.GetLatestView().End }
 
 // MergedCount returns the number of blocks merged since Open.
 func (s *Store) MergedCount() uint64 { return s.mergedCount.Load() }
@@ -204,7 +224,9 @@ func (s *Store) closeFiles() error {
 	s.hasClosedFiles = true
 	s.background.stop()
 	_ = s.maintainDamage() // Otherwise the next run finds the damage again.
+	s.saveIndexDamage()
 	err := s.Sync()
 	s.sealLog()
+	s.valueCache.Close()
 	return errors.Join(err, s.state.CloseScanners(), s.writer.Close(), s.index.Close())
 }

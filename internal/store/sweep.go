@@ -1,12 +1,14 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
 	"github.com/norvane/dagkv/internal/store/staging"
 )
 
@@ -15,17 +17,33 @@ func (s *Store) getStagingReader() staging.Reader {
 }
 
 // sweepStaging examines one staged pack, and merges its ready blocks. It reports false if no sweep is due. The caller holds commitMutex.
-func (s *Store) sweepStaging() (bool, error) {
+func (s *Store) sweepStaging() (isDue bool, err error) {
+	if isDue, err = s.sweepPack(); errors.Is(err, errForkMarked) {
+		return true, nil
+	}
+	return isDue, err
+}
+
+func (s *Store) sweepPack() (bool, error) {
 	area := s.frontier.Staging
 	if !area.IsSweepDue() {
 		return false, nil
 	}
 	if area.IsRestaging() {
+		if hasFilled, err := s.fillFromStaging(); hasFilled || err != nil {
+			return true, err
+		}
 		return true, s.restagePack()
 	}
 	record, err := s.sweeper.Step(area, s.getStagingReader(), s.frontier.End)
 	if err != nil {
 		return false, err
+	}
+	// The merge writes the blocks a second time. A salvage needs no admission, since it removes each file that it has read.
+	if record != nil && record.Merged != nil && s.rebuild.GetPhase() != recovery.PhaseIngest {
+		if err := s.AdmitRemoteBytes(int64(len(record.Merged.Payload)), 0, SpaceCritical); err != nil {
+			return false, fmt.Errorf("merge staged blocks: %w", err)
+		}
 	}
 	if record != nil {
 		return true, s.commitMerge(record, nil)
@@ -78,6 +96,21 @@ func (s *Store) prepareRestaging(record *mergelog.Record, change *staging.Change
 		change.KeepUnplaced(unplaced)
 	}
 	return s.prepareIngest(record, change, p, classes, s.options.Now())
+}
+
+// dropStaging is the restaging that follows a state merge, without the ingestion. After
+// a crash, the remaining packs are staged again. The caller holds commitMutex.
+func (s *Store) dropStaging() error {
+	err := s.commit(&mergelog.Record{Mutations: s.frontier.Staging.ListRestagingMutations()}, nil)
+	for err == nil && s.frontier.Staging.IsRestaging() {
+		record := &mergelog.Record{}
+		change := s.frontier.Staging.StartChange(record)
+		if _, err = change.TakeOldPack(s.getStagingReader()); err == nil {
+			change.Finish()
+			err = s.commit(record, nil)
+		}
+	}
+	return err
 }
 
 // CountStagedSkipped returns how many staged blocks snapshots have stood in for since Open.

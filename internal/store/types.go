@@ -30,6 +30,8 @@ type (
 	Content = state.Content
 	// Scanner iterates in key order over the state of one view.
 	Scanner = state.Scanner
+	// Filter selects the keys of a Scanner.
+	Filter = state.Filter
 	// Head is a merged block without a merged child.
 	Head = frontier.Head
 	// Prefix is the start of the merge log.
@@ -38,6 +40,8 @@ type (
 	Hole = frontier.Hole
 	// History says which merged blocks the log does not store.
 	History = frontier.History
+	// Lineage says which replicas have the same state for the same blocks.
+	Lineage = frontier.Lineage
 	// Legacy summarises the merged blocks of format 1.
 	Legacy = frontier.Legacy
 	// ContextEntry counts the merged blocks of one writer.
@@ -46,6 +50,10 @@ type (
 	Forks = causal.Forks
 	// Replication says how far peers have confirmed local writes.
 	Replication = frontier.Replication
+	// Outbox names the blocks of this device that no relay has confirmed.
+	Outbox = frontier.Outbox
+	// OutboxEntry describes the blocks that this device has written under one writer.
+	OutboxEntry = frontier.OutboxEntry
 	// MissingBlock is a parent of a staged block that is not stored.
 	MissingBlock = staging.MissingBlock
 	// Verification is the result of Verify.
@@ -101,3 +109,9 @@ func FindUnreadable(err error) (Range, bool) { return mergelog.FindUnreadable(er
 
 // FindContent returns the content of a version if p wrote it.
 func FindContent(p *LogPack, entry Entry) (Content, bool) { return state.FindContent(p, entry) }
+
+// The filters of a Scanner.
+const (
+	WithValue    = state.WithValue
+	WithConflict = state.WithConflict
+)

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store/frontier"
 )
 
 // View is the immutable summary of a replica after one commit.
@@ -21,8 +22,10 @@ type View struct {
 	MissingCount int
 	Replication  Replication
 	History
+	Fills  frontier.Fills
 	Forks  Forks
 	Legacy Legacy
+	Purges Purges
 	// MergedBytes is the uncompressed size of the blocks merged since Open. LocalBytes is the part that was written here.
 	MergedBytes, LocalBytes uint64
 	// IsSweeping says that staged blocks may be ready to merge.

@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -58,6 +59,7 @@ func (n *testNode) expectReadyWithKey(key string) {
 }
 
 func TestReplacedDiskWaitsForALostRelay(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		state                   State
 		isSilent, restartsRelay bool
@@ -81,7 +83,57 @@ func TestReplacedDiskWaitsForALostRelay(t *testing.T) {
 	}
 }
 
+// A wiped relay that loses its peer right after the target must still know which devices have served data.
+func TestRelayHasTheMarksOfItsPeerBeforeItsTarget(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	names := []string{f.tablet.name}
+	for number := range 4 * wire.MaxDevicesPerFrame {
+		names = append(names, fmt.Sprint("absent tablet ", number))
+		f.far.devices.table.Merge(f.now, &readiness.Device{Name: names[number+1], Mark: readiness.Mark{MergedCount: 1, RunID: 1}})
+	}
+	f.near.replaceDisk(StateJoining)
+	hasTarget := false
+	f.onMessage = func(_ *testEnd, m *Message) {
+		if _, isHeads := m.control.(*wire.Heads); !isHeads {
+			return
+		}
+		hasTarget = true
+		if index := slices.IndexFunc(names, func(name string) bool { return f.near.devices.table.GetMark(name).IsZero() }); index >= 0 {
+			t.Errorf("the relay has its peer's target without the mark of %q", names[index])
+		}
+	}
+	f.connect(f.near, f.far)
+	if f.near.expectReadyWithKey("shown/0"); !hasTarget {
+		t.Error("the relay is ready without a target")
+	}
+}
+
+// A disk image of a relay starts ready under another name, so no peer names the other relays to it.
+func TestRenamedRelayRemembersTheOtherRelays(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	f.near.name = "image of near"
+	f.near.restartInState(StateReady)
+	f.tablet.replaceDisk(StateJoining)
+	f.connect(f.tablet, f.near)
+	f.tablet.expectNotReadyFor(time.Minute)
+	if awaited := f.tablet.Status(0).AwaitedDevices; !slices.Equal(awaited, []string{f.far.name}) {
+		t.Errorf("the tablet waits for %q, expected only %q", awaited, f.far.name)
+	}
+}
+
+func TestRestoredCopyForgetsTheOtherRelays(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	f.near.name = "copy of near"
+	if f.near.restartInState(StateRecovering); f.near.HasOtherRelay() {
+		t.Error("the copy lists a relay of the device that saved its table, expected none")
+	}
+}
+
 func TestTabletDoesNotReplaceARelayThatIsInABarrier(t *testing.T) {
+	t.Parallel()
 	f := newSplitFleet(t, false)
 	f.tablet.replaceDisk(StateJoining)
 	uplink := f.connect(f.tablet, f.near)
@@ -95,6 +147,7 @@ func TestTabletDoesNotReplaceARelayThatIsInABarrier(t *testing.T) {
 }
 
 func TestReplacedRelayDoesNotRelyOnTablets(t *testing.T) {
+	t.Parallel()
 	f := newSplitFleet(t, false)
 	f.connect(f.near, f.far)
 	f.runFor(time.Second)
@@ -109,6 +162,7 @@ func TestReplacedRelayDoesNotRelyOnTablets(t *testing.T) {
 }
 
 func TestNewDeviceDoesNotWaitForALostRelay(t *testing.T) {
+	t.Parallel()
 	f := newSplitFleet(t, false)
 	f.near.write("history", 1)
 	added := f.addNode("added", false)
@@ -118,6 +172,7 @@ func TestNewDeviceDoesNotWaitForALostRelay(t *testing.T) {
 }
 
 func TestOnlyARevocationEndsTheWaitForARelayThatNeverReturns(t *testing.T) {
+	t.Parallel()
 	f := newSplitFleet(t, false)
 	f.near.write("history", 1)
 	f.tablet.replaceDisk(StateJoining)
@@ -131,6 +186,7 @@ func TestOnlyARevocationEndsTheWaitForARelayThatNeverReturns(t *testing.T) {
 }
 
 func TestBarrierCrossesRelaysAndTablets(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	chain := []*testNode{network.addNode("tablet", false), network.addNode("gateway", false), network.addNode("near", true), network.addNode("middle", true), network.addNode("far", true)}
 	var last *testEnd
@@ -148,6 +204,7 @@ func TestBarrierCrossesRelaysAndTablets(t *testing.T) {
 }
 
 func TestTargetOfSeveralFramesIsReachedWhole(t *testing.T) {
+	t.Parallel()
 	var targets targetSet
 	ids := make([]block.Ref, wire.MaxHeadsPerFrame+1)
 	first := &wire.Heads{HeadCount: len(ids), Refs: ids[:wire.MaxHeadsPerFrame], Digest: block.ID{1}}
@@ -163,6 +220,7 @@ func TestTargetOfSeveralFramesIsReachedWhole(t *testing.T) {
 }
 
 func TestBarrierThatStartedEarlierDoesNotReleaseADevice(t *testing.T) {
+	t.Parallel()
 	f := newSplitFleet(t, false)
 	third, other := f.addNode("third", true), f.addNode("other", false)
 	backbone, thirdLink := f.connect(f.near, f.far), f.connect(f.near, third)
@@ -184,4 +242,44 @@ func TestBarrierThatStartedEarlierDoesNotReleaseADevice(t *testing.T) {
 	f.tablet.expectNotReadyFor(time.Minute)
 	f.connect(f.near, f.far)
 	f.tablet.expectReadyWithKey("later/0")
+}
+
+func TestRestoredRelaysWaitForTheTabletOfOneOfThem(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ hasMarks, isChain bool }{
+		"mesh": {true, false}, "mesh without marks": {false, false}, "chain": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := newTestNetwork(t)
+			relays := []*testNode{network.addNode("first", true), network.addNode("second", true), network.addNode("third", true)}
+			connectRelays := func() {
+				network.connect(relays[0], relays[1])
+				if network.connect(relays[1], relays[2]); !test.isChain {
+					network.connect(relays[0], relays[2])
+				}
+			}
+			connectRelays()
+			network.runFor(deviceSaveInterval + time.Second)
+			tablet := network.addNode("tablet", false)
+			tablet.write("later", 3000)
+			for _, relay := range relays {
+				if test.hasMarks {
+					requireNoError(t, MarkRestored(relay.store))
+					relay.restartInState(StateRecovering)
+				} else {
+					relay.replaceDisk(StateRecovering)
+				}
+			}
+			connectRelays()
+			network.connect(relays[0], tablet).bytesPerStep = 100
+			network.runUntil(time.Minute, "every relay is ready", func() bool {
+				for _, relay := range relays {
+					if relay.State() == StateReady && !relay.hasKey("later/2999") {
+						t.Fatalf("%s is ready with %d of 3001 blocks", relay.name, relay.store.View().End)
+					}
+				}
+				return !slices.ContainsFunc(relays, func(relay *testNode) bool { return relay.State() != StateReady })
+			})
+		})
+	}
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/dag"
+	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/transfer"
-	"github.com/norvane/dagkv/internal/wire"
 )
 
 // carryover is what a session leaves to the peer's next connection. Replica.mutex guards it.
@@ -17,6 +17,16 @@ type carryover struct {
 	// window is the send window of the last session that changed it, which spares its peer the slow start.
 	window         uint64
 	windowPeerName string
+	// refusals is the backoff of the last peer whose lineage could not be adopted, until a state is merged.
+	// Each attempt lists the local heads, and a short connection would repeat that at once.
+	refusals         download.Refusals
+	refusalsPeerName string
+}
+
+func (s *Session) restoreRefusals() {
+	if c := &s.replica.carryover; c.refusalsPeerName == s.peer.Name {
+		s.snapshot.refusals = c.refusals
+	}
 }
 
 func (s *Session) saveWindow() {
@@ -35,8 +45,8 @@ func (s *Session) restoreWindow() {
 const maxSavedDiscoveries = 64
 
 // savedDiscovery carries a discovery to the peer's next connection. With thousands of
-// concurrent heads, the questions alone exceed a short connection. Only one fetch uses it,
-// so a block that the peer has lost since, after a failed fsync, comes with the next.
+// concurrent heads, the questions alone exceed a short connection. It is dropped once the catch-ups of both
+// directions have ended, so a block that the peer has lost since, after a failed fsync, comes with the next fetch.
 type savedDiscovery struct {
 	peerName string
 	runID    uint64
@@ -46,7 +56,7 @@ type savedDiscovery struct {
 // saveDiscovery runs in Close, under Replica.mutex.
 func (s *Session) saveDiscovery() {
 	r := s.replica
-	progress := s.sender.SaveDiscovery()
+	progress := s.sender.SaveDiscovery(s.fetch.Phase() == schedule.PhaseCatchingUp)
 	// Only a session that was aborted can have positions from before a failed fsync.
 	if progress != nil && !s.hasFailed {
 		r.carryover.discoveries = append(r.carryover.discoveries[max(0, len(r.carryover.discoveries)+1-maxSavedDiscoveries):], savedDiscovery{s.peer.Name, s.hello.RunID, progress})
@@ -73,8 +83,9 @@ const maxUnservedOffers = 256
 // the next one, or else connections shorter than the anti-entropy delay would never deliver it.
 type unservedOffer struct {
 	peerName string
-	pending  wire.Announce
-	since    time.Time
+	pending  announcement
+	// heardAt is the last time at which the peer was heard from.
+	since, heardAt time.Time
 }
 
 func (s *Session) saveOffer(now time.Time) {
@@ -82,9 +93,11 @@ func (s *Session) saveOffer(now time.Time) {
 	if s.findUnservedOffer() >= 0 {
 		return
 	}
-	r, offer := s.replica, unservedOffer{s.peer.Name, s.offer.pending, s.offer.pendingSince.Add(-s.fetch.Offer.PriorAge)}
+	r, offer := s.replica, unservedOffer{s.peer.Name, s.offer.pending, s.offer.pendingSince.Add(-s.fetch.Offer.PriorAge), s.getLastReceived()}
 	// A tree neighbour that was cut in a catch-up returns as a standby.
-	isInterrupted := s.fetch.HasUnfinishedCatchUp()
+	// That includes a standby that joins the tree just before each cut, and so never delivers a byte.
+	isOverdue := len(s.lag.unmerged) > 0 && now.Sub(s.lag.unmerged[0].receivedAt) >= schedule.AntiEntropyDelay
+	isInterrupted := s.fetch.HasUnfinishedCatchUp() || isOverdue && s.fetch.Phase() == schedule.PhaseCatchingUp
 	if isInterrupted && s.fetch.Relation == RelationStandby {
 		offer.since = now.Add(-schedule.BusyTreeAntiEntropyDelay) // The tree has already failed to deliver these blocks.
 	} else if isInterrupted {
@@ -100,12 +113,17 @@ func (s *Session) findUnservedOffer() int {
 }
 
 func (s *Session) restoreOffer(now time.Time) {
-	r := s.replica
-	if index := s.findUnservedOffer(); index >= 0 {
-		// The upstream still gets asked first whether it has those blocks.
-		offer := r.carryover.unservedOffers[index]
-		s.offer.pending, s.offer.pendingSince = offer.pending, now.Add(-min(now.Sub(offer.since), schedule.CrossRoleAntiEntropyDelay))
-		s.fetch.Offer.PriorAge = s.offer.pendingSince.Sub(offer.since)
-		r.carryover.unservedOffers = slices.Delete(r.carryover.unservedOffers, index, index+1)
+	r, index := s.replica, s.findUnservedOffer()
+	if index < 0 {
+		return
 	}
+	offer := r.carryover.unservedOffers[index]
+	r.carryover.unservedOffers = slices.Delete(r.carryover.unservedOffers, index, index+1)
+	// A tablet that returns with a backlog is about to upload it to its own upstream. The tree has had no time to deliver that.
+	if s.fetch.IsUpload() && s.offer.latest.UnreplicatedBlocks >= minBacklogBlocks && now.Sub(offer.heardAt) >= schedule.CrossRoleAntiEntropyDelay {
+		return
+	}
+	// The upstream still gets asked first whether it has those blocks.
+	s.offer.pending, s.offer.pendingSince = offer.pending, now.Add(-min(now.Sub(offer.since), schedule.CrossRoleAntiEntropyDelay))
+	s.fetch.Offer.PriorAge = s.offer.pendingSince.Sub(offer.since)
 }

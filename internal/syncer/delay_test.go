@@ -10,6 +10,7 @@ import (
 )
 
 func TestCatchUpWaitsForItsUploadOnlyInAStorm(t *testing.T) {
+	t.Parallel()
 	for tabletCount, expectedDelay := range map[int]time.Duration{minStormSessions - 1: 0, minStormSessions: maxUploadWait} {
 		network := newTestNetwork(t)
 		relay := network.addNode("relay", true)
@@ -33,6 +34,7 @@ func TestCatchUpWaitsForItsUploadOnlyInAStorm(t *testing.T) {
 }
 
 func TestRelayReportsOnlyAStreamThatItDelays(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, other := network.addNode("relay", true), network.addNode("other", true)
 	end := network.connect(other, relay)
@@ -55,6 +57,7 @@ func TestRelayReportsOnlyAStreamThatItDelays(t *testing.T) {
 }
 
 func TestOwnWritesPrecedeARefusedClaim(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet, neighbour := network.addNode("relay", true), network.addNode("tablet", false), network.addNode("neighbour", false)
 	tablet.write("own", 10)

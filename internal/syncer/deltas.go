@@ -1,29 +1,47 @@
 package syncer
 
 import (
+	"errors"
+	"fmt"
+	"sync/atomic"
 	"time"
 
-	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-// A relay sends a tablet its values as edits of the versions that they supersede. The tablet withdraws
-// that permission while it would lack bases. If it lacks one nonetheless, it fetches the blocks again with whole values.
+// A relay sends a tablet its values as edits of the versions that they supersede. The tablet withdraws that permission while
+// it would lack many bases. If it lacks one nonetheless, it asks for that value. The later packs name the block by a hash
+// that depends on the value, so they wait for the reply, together with the messages that are ordered with them.
 const (
-	// A missing base within missBackoffBlocks of the last whole values quadruples their number, up to maxWholeValueBlocks.
-	missBackoffBlocks   = 1 << 15
-	maxWholeValueBlocks = 1 << 16
+	// maxPostponedBytes is twice the largest send window, which limits the postponed fragments.
+	maxPostponedBytes = 8 << 20
+	// postponedMessageOverhead is the memory of a postponed message beyond its frame.
+	postponedMessageOverhead = 64
 )
 
-// deltaBackoff has whole values sent until the log reaches end, which was blockCount ahead. Replica.mutex guards it.
-type deltaBackoff struct{ end, blockCount, missCount uint64 }
+// deltaTotals belongs to a replica, whose mutex guards it.
+type deltaTotals struct {
+	requestedCount uint64
+	// wholeValueEnd is the log's end once it has a pack that a connection has left unresolved. Values come whole
+	// until then, so that neither short connections nor a wrong edit stop the progress.
+	wholeValueEnd uint64
+}
 
-// deltaSession is guarded by Replica.mutex.
+// deltaSession belongs to Handle, except for isAccepted and the atomic fields.
 type deltaSession struct {
-	// isAccepted is what the peer has been told.
+	// isAccepted is what the peer has been told. Replica.mutex guards it.
 	isAccepted bool
-	// isSkipping drops the packs of the fetch since a missing base, whose parents cannot be hashed. It lasts until the next fetch.
-	isSkipping bool
+	// unresolved is the pack that lacks values, or nil. isAwaitingValues says that Decode should postpone fragments too.
+	unresolved       *Message
+	isAwaitingValues atomic.Bool
+	postponed        []*Message
+	postponedBytes   int
+	// undecodedCount counts the fragments that Decode has left to Handle, since a decoded pack takes twenty times the memory.
+	// Handle owns the receiver's decoder while there are any.
+	undecodedCount atomic.Int32
+	// hasUndecodablePack says that a compact pack has ended the connection. The peer may have it stored, and would send it again.
+	hasUndecodablePack atomic.Bool
 }
 
 // updateDeltas tells the peer of a change. Staged blocks are no bases, and later blocks descend from them.
@@ -33,36 +51,96 @@ func (s *Session) updateDeltas() {
 		return
 	}
 	view := r.store.View()
-	isAccepted := view.StagedCount == 0 && view.End >= r.deltaBackoff.end
+	isAccepted := view.StagedCount == 0 && view.End >= r.deltas.wholeValueEnd
 	if isAccepted != s.deltas.isAccepted {
 		s.deltas.isAccepted = isAccepted
-		s.queue(&wire.Deltas{IsAccepted: isAccepted, Dictionaries: r.dictionaries.ListIDs()})
+		s.queue(&wire.Deltas{IsAccepted: isAccepted, Dictionaries: s.receiver.OfferDictionaries()})
 	}
 }
 
-// CountDeltas returns how many packs this node has encoded with edits, and how many it has had to fetch again with whole values.
+// CountDeltas returns how many packs this node has encoded with edits, and how many values it has requested for a missing base.
 func (r *Replica) CountDeltas() (compactPackCount, missingBaseCount uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.server.CountCompactPacks(), r.deltaBackoff.missCount
+	return r.server.CountCompactPacks(), r.deltas.requestedCount
 }
 
-// recordMissingBase restarts the fetch after a pack of blockCount blocks could not be resolved. It takes the mutex itself.
-func (s *Session) recordMissingBase(now time.Time, blockCount int, cause error) {
-	r, end := s.replica, s.replica.store.LatestEnd()
-	r.logger.Debug("fetching blocks again with whole values", "peer", s.peer.Name, "error", cause)
+// suspendPack takes the message whose pack has failed with cause, and requests the values that it lacks. It takes the mutex itself.
+func (s *Session) suspendPack(now time.Time, m *Message, cause error) {
+	r := s.replica
+	s.deltas.unresolved = m
+	s.deltas.isAwaitingValues.Store(true)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	backoff := &r.deltaBackoff
-	backoff.missCount++
-	if end >= backoff.end+missBackoffBlocks {
-		backoff.blockCount = 0
+	if !errors.Is(cause, pack.ErrMissingBase) {
+		s.abort(cause)
+		return
 	}
-	backoff.blockCount = min(max(4*backoff.blockCount, uint64(blockCount)), maxWholeValueBlocks)
-	backoff.end, s.deltas.isSkipping = end+backoff.blockCount, true
-	s.updateDeltas()
-	s.offer.fetchedDigest = block.ID{}
-	s.fetch.MarkOutdated()
-	s.fetch.RestartCatchUp()
-	r.updateSchedule(now)
+	missing, request := m.fragment.Pack.ListMissing(), &wire.ValueRequest{PackNumber: m.fragment.Pack.CompactNumber}
+	for _, value := range missing[:min(len(missing), wire.MaxValueRefs)] {
+		ref := wire.ValueRef{BlockIndex: value.BlockIndex, OperationIndex: value.OperationIndex, Selector: int(value.Selector)}
+		request.Refs = append(request.Refs, ref)
+	}
+	r.deltas.requestedCount += uint64(len(request.Refs))
+	s.fetch.RecordWorking(now)
+	s.queue(request)
+}
+
+// followsPacks reports whether the peer's sender orders a message with its fragments. Any other may overtake them anyway.
+func followsPacks(m *Message) bool {
+	switch m.control.(type) {
+	case nil, *wire.Query, *wire.Gaps, *wire.Pruned, *wire.Working, *wire.CaughtUp, *wire.End, *wire.RepairRefused,
+		*wire.FillRefused, *wire.FillAvailable, *wire.SnapshotRefused, *wire.SnapshotResumed, *wire.SnapshotProgress:
+		return true
+	default:
+		return false
+	}
+}
+
+// postponeMessage keeps m until the unresolved pack is stored. It takes the mutex itself.
+func (s *Session) postponeMessage(now time.Time, m *Message) error {
+	d := &s.deltas
+	if d.postponedBytes += m.frameSize + postponedMessageOverhead; d.postponedBytes > maxPostponedBytes {
+		return fmt.Errorf("peer sent more than %d bytes before its reply to a value request", maxPostponedBytes)
+	}
+	d.postponed = append(d.postponed, m)
+	if m.control == nil {
+		s.replica.mutex.Lock()
+		defer s.replica.mutex.Unlock()
+		s.fetch.RecordWorking(now)
+	}
+	return nil
+}
+
+// handleValues resolves the pack that waits for reply, and then handles the postponed messages until another pack must wait.
+func (s *Session) handleValues(now time.Time, reply *wire.Values) error {
+	d, m := &s.deltas, s.deltas.unresolved
+	if m == nil {
+		return errors.New("peer sent values that were not requested")
+	}
+	values, err := pack.DecodeWholeValues(reply.Section)
+	if err != nil {
+		return fmt.Errorf("decode the requested values: %w", err)
+	}
+	if len(values) == 0 {
+		s.suspendPack(now, m, errors.New("peer cannot read the value of an edit whose base is missing"))
+		return nil
+	}
+	m.fragment.Pack.SupplyValues(values)
+	d.unresolved = nil
+	d.isAwaitingValues.Store(false)
+	for err = s.Handle(now, m); err == nil && d.unresolved == nil && len(d.postponed) > 0; err = s.Handle(now, m) {
+		m, d.postponed[0], d.postponed = d.postponed[0], nil, d.postponed[1:]
+		d.postponedBytes -= m.frameSize + postponedMessageOverhead
+	}
+	return err
+}
+
+// recordUnresolvedPack runs when the session ends.
+func (s *Session) recordUnresolvedPack() {
+	if m := s.deltas.unresolved; m != nil {
+		s.replica.deltas.wholeValueEnd = s.replica.store.View().End + uint64(m.fragment.Pack.Len())
+	} else if s.deltas.hasUndecodablePack.Load() {
+		s.replica.deltas.wholeValueEnd = s.replica.store.View().End + pack.MaxBlocks
+	}
 }

@@ -1,10 +1,14 @@
 package syncer
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -61,11 +65,12 @@ func (f *deltaFleet) waitUntilConverged() {
 func expectMissingBases(t *testing.T, tablet *testNode, expected uint64) {
 	t.Helper()
 	if _, count := tablet.CountDeltas(); count != expected {
-		t.Errorf("%d packs were fetched again, expected %d", count, expected)
+		t.Errorf("%d values were requested, expected %d", count, expected)
 	}
 }
 
 func TestRelayEncodesEditsOnceForAllTablets(t *testing.T) {
+	t.Parallel()
 	if one, three := countLiveEncodings(t, 1), countLiveEncodings(t, 3); one != three {
 		t.Errorf("%d packs were encoded for three tablets, expected %d as for one", three, one)
 	}
@@ -91,6 +96,7 @@ func countLiveEncodings(t *testing.T, tabletCount int) uint64 {
 }
 
 func TestCatchUpFindsBasesInItsOwnPacks(t *testing.T) {
+	t.Parallel()
 	const revisionCount, maxBytesPerWrite = 10, 30
 	f := newDeltaFleet(t, 1)
 	for revision := range revisionCount {
@@ -106,6 +112,7 @@ func TestCatchUpFindsBasesInItsOwnPacks(t *testing.T) {
 }
 
 func TestTabletFindsABaseThatItHasSuperseded(t *testing.T) {
+	t.Parallel()
 	f := newDeltaFleet(t, 1)
 	f.tablets[0].writeDocuments(documentCount, 1)
 	f.tablets[0].writeDocuments(documentCount, 2)
@@ -117,39 +124,111 @@ func TestTabletFindsABaseThatItHasSuperseded(t *testing.T) {
 	expectMissingBases(t, f.tablets[0], 0)
 }
 
-func TestMissingBaseCostsOneResend(t *testing.T) {
-	const revisionCount, maxBytesPerWrite = 20, 16
+// newFleetWithoutBases returns a fleet whose tablet has dropped the bases of the first count documents, through concurrent edits
+// that the relay lacks. The relay has revisionCount further revisions of all documents.
+func newFleetWithoutBases(t *testing.T, count, revisionCount int) *deltaFleet {
+	t.Helper()
 	f := newDeltaFleet(t, 1)
-	// The tablet has dropped the base of an edit, through a concurrent one that the relay lacks.
 	tablet, other := f.tablets[0], f.addNode("other", false)
 	other.copyLog(f.relay)
-	other.writeDocuments(1, 1)
+	other.writeDocuments(count, 1)
 	tablet.copyLog(other)
 	f.step()
 	tablet.pruneLog()
-	hasRelayHead := func() bool { return tablet.isMerged(f.relay.store.View().Heads[0].Ref()) }
 	for revision := range revisionCount {
 		f.relay.writeDocuments(documentCount, 2+revision)
 	}
-	relayEnd := f.connect(tablet, f.relay)
 	f.step()
-	f.runUntil(3*time.Second, "the relay's blocks", hasRelayHead)
-	expectMissingBases(t, tablet, 1)
-	if fetchCount := relayEnd.peer.countSent(&wire.Fetch{}); relayEnd.isClosed || fetchCount != 2 {
-		t.Errorf("the connection ended with %v after %d fetches, expected it to last, and 2", relayEnd.err, fetchCount)
-	}
+	return f
+}
 
-	f.runFor(time.Second)
-	f.packBytes = 0
+func (f *deltaFleet) hasRelayHead() bool {
+	return f.tablets[0].isMerged(f.relay.store.View().Heads[0].Ref())
+}
+
+func TestMissingBaseCostsItsValue(t *testing.T) {
+	t.Parallel()
+	const missingCount, revisionCount, maxBytesPerWrite = 3, 40, 16
+	f := newFleetWithoutBases(t, missingCount, revisionCount)
+	relayEnd := f.connect(f.tablets[0], f.relay)
+	f.runUntil(3*time.Second, "the relay's blocks", f.hasRelayHead)
+	expectMissingBases(t, f.tablets[0], missingCount)
+	fetchCount, requestCount := relayEnd.peer.countSent(&wire.Fetch{}), relayEnd.peer.countSent(&wire.ValueRequest{})
+	if relayEnd.isClosed || fetchCount != 1 || requestCount != 1 {
+		t.Errorf("error %v after %d fetches and %d value requests, expected none after one of each", relayEnd.err, fetchCount, requestCount)
+	}
+	if mean := relayEnd.sentBytes / (revisionCount * documentCount); mean > maxBytesPerWrite {
+		t.Errorf("%d bytes per write, expected at most %d", mean, maxBytesPerWrite)
+	}
 	f.relay.writeDocuments(documentCount, 99)
 	f.step()
-	f.runUntil(time.Second, "the next blocks", hasRelayHead)
-	if mean := f.packBytes / documentCount; mean > maxBytesPerWrite {
-		t.Errorf("%d bytes per write afterwards, expected at most %d", mean, maxBytesPerWrite)
+	f.runUntil(time.Second, "the next blocks", f.hasRelayHead)
+	if d := &relayEnd.peer.deltas; !d.isAccepted || len(d.postponed) > 0 || d.postponedBytes != 0 || d.undecodedCount.Load() != 0 {
+		t.Errorf("afterwards, edits are accepted: %t, and %d messages are postponed", d.isAccepted, len(d.postponed))
+	}
+}
+
+func TestCatchUpEndsAfterItsPostponedPacks(t *testing.T) {
+	t.Parallel()
+	f := newFleetWithoutBases(t, documentCount, 40)
+	relayEnd := f.connect(f.tablets[0], f.relay)
+	f.runUntil(time.Second, "a value request", func() bool { return relayEnd.peer.deltas.unresolved != nil })
+	relayEnd.peer.bytesPerStep = -1
+	f.runFor(200 * time.Millisecond)
+	if phase := relayEnd.peer.fetch.Phase(); relayEnd.countSent(&wire.CaughtUp{}) != 1 || phase != schedule.PhaseCatchingUp {
+		t.Fatalf("phase %v after %d CaughtUp messages, expected a catch-up after one", phase, relayEnd.countSent(&wire.CaughtUp{}))
+	}
+	relayEnd.peer.bytesPerStep = 0
+	f.runUntil(time.Second, "the relay's blocks", f.hasRelayHead)
+	if phase := relayEnd.peer.fetch.Phase(); phase != schedule.PhaseFollowing {
+		t.Errorf("phase %v, expected the fetch to follow", phase)
+	}
+}
+
+func TestPackThatStaysUnresolvedComesWholeOnTheNextConnection(t *testing.T) {
+	t.Parallel()
+	for name, reply := range map[string][]pack.WholeValue{"refusal": {}, "wrong values": make([]pack.WholeValue, 1), "cut": nil} {
+		f := newFleetWithoutBases(t, 1, 2)
+		tabletEnd := f.connect(f.tablets[0], f.relay).peer
+		f.runUntil(time.Second, "a value request", func() bool { return tabletEnd.deltas.unresolved != nil })
+		for reply != nil && !tabletEnd.isClosed {
+			tabletEnd.receive(&wire.Values{Section: pack.EncodeWholeValues(reply)})
+		}
+		tabletEnd.close(errors.New("cut"))
+		tabletEnd = f.connect(f.tablets[0], f.relay).peer
+		f.runUntil(3*time.Second, "the relay's blocks", f.hasRelayHead)
+		if count := tabletEnd.countSent(&wire.ValueRequest{}); count > 0 {
+			t.Errorf("%s: the next connection has %d value requests, expected none", name, count)
+		}
+	}
+}
+
+func TestUndecodablePackComesWholeOnTheNextConnection(t *testing.T) {
+	t.Parallel()
+	f := newDeltaFleet(t, 1)
+	relayEnd := f.connect(f.tablets[0], f.relay)
+	f.runFor(time.Second)
+	relayEnd.bytesPerStep = -1
+	f.relay.writeDocuments(documentCount, 1)
+	isPackFrame := func() bool { return slices.ContainsFunc(relayEnd.sent, wire.IsPackFrame) }
+	f.runUntil(time.Second, "a pack", isPackFrame)
+	m, err := wire.Decode(relayEnd.sent[slices.IndexFunc(relayEnd.sent, wire.IsPackFrame)])
+	requireNoError(t, err)
+	start, _ := m.(*wire.PackStart)
+	clear(start.Data[start.HeaderSize:])
+	relayEnd.peer.receive(start)
+	if !errors.Is(relayEnd.peer.err, pack.ErrUnresolvable) {
+		t.Fatalf("error %v, expected ErrUnresolvable", relayEnd.peer.err)
+	}
+	tabletEnd := f.connect(f.tablets[0], f.relay).peer
+	f.waitUntilConverged()
+	if tabletEnd.deltas.isAccepted {
+		t.Error("the next connection accepts compact packs")
 	}
 }
 
 func TestSecondOfTwoConcurrentEditsHasNoBase(t *testing.T) {
+	t.Parallel()
 	f := newDeltaFleet(t, 1)
 	tablet, other := f.tablets[0], f.addNode("other", false)
 	other.copyLog(f.relay)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
@@ -17,6 +18,8 @@ const (
 	deviceSettingPrefix = "device/"
 	// A version 1 store has the relays' names, one per line, and each peer's run ID and merged count.
 	version1RelaysSetting, version1CounterPrefix = "relays", "counter/"
+	// version1DigestPrefix starts the counters that have a digest in place of a device's name.
+	version1DigestPrefix = "\x00"
 
 	// deviceSaveInterval and gossipInterval do not delay a new device, a first mark or a new epoch.
 	deviceSaveInterval = 5 * time.Second
@@ -27,7 +30,7 @@ const (
 type deviceDriver struct {
 	table *readiness.Table
 	// health is the last result of Config.GetHealth.
-	health               string
+	health               readiness.OwnHealth
 	connectionCount      uint64
 	nextSave, nextGossip time.Time
 	// savedGeneration is the store's at the last save. A change means that commits were discarded.
@@ -47,18 +50,21 @@ type deviceSession struct {
 	summarizedDigest uint64
 	// pendingSlots are the records that the peer's summary lacks and that are not yet sent.
 	pendingSlots []int
+	// deferredRequest is the peer's request for the heads, which is answered after pendingSlots. It may be nil.
+	deferredRequest *wire.HeadsRequest
 }
 
-// loadDevices drops the relays of a table that another device saved. The directory may have been
-// prepared by relays that are not in this fleet, and peers name the ones that are.
-func (r *Replica) loadDevices() error {
+// loadDevices drops the relays of a table that another device saved. The directory may have been prepared by relays that are not
+// in this fleet, and peers name the ones that are. A ready replica asks no peer, so it drops only the table's previous owner.
+func (r *Replica) loadDevices(state State) error {
 	value, err := r.store.GetSetting(deviceTableSetting)
 	reader := codec.NewReader(value)
 	saved := make([][]byte, reader.Count(readiness.RelayCapacity))
-	isOwn := string(reader.Rest()) == r.config.Name
+	owner := string(reader.Rest())
 	for slot := 0; slot < len(saved) && err == nil; slot++ {
 		saved[slot], err = r.store.GetSetting(deviceSettingPrefix + strconv.Itoa(slot))
-		if device, _ := readiness.DecodeDevice(saved[slot]); !isOwn && device.IsRelay && device.Name != r.config.Name {
+		device, _ := readiness.DecodeDevice(saved[slot])
+		if owner != r.config.Name && device.IsRelay && device.Name != r.config.Name && (state != StateReady || device.Name == owner) {
 			saved[slot] = nil
 		}
 	}
@@ -66,7 +72,16 @@ func (r *Replica) loadDevices() error {
 	if value == nil && err == nil && r.config.IsRelay {
 		value, err = r.store.GetSetting(version1RelaysSetting)
 		for line := range strings.Lines(string(value)) {
-			r.devices.table.AddRelay(strings.TrimSuffix(line, "\n"))
+			r.devices.table.AddOutdatedDevice(strings.TrimSuffix(line, "\n"), true)
+		}
+	}
+	if err != nil || !r.config.IsRelay {
+		return err
+	}
+	names, err := r.store.ListSettingNames(version1CounterPrefix)
+	for _, name := range names {
+		if !strings.HasPrefix(name, version1DigestPrefix) {
+			r.devices.table.AddOutdatedDevice(name, false)
 		}
 	}
 	return err
@@ -95,6 +110,11 @@ func (r *Replica) saveDevices(destination *store.Store) error {
 	if len(settings) == 1 {
 		return nil
 	}
+	if defect.IsEnabled(defect.CommitUnderMutex) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return destination.PutSettings(settings...)
+	}
 	err := destination.PutSettings(settings...)
 	if err != nil {
 		r.mutex.Lock()
@@ -111,8 +131,8 @@ func makeMark(runID, epoch, mergedCount, unreplicatedCount uint64) readiness.Mar
 
 // raiseOwnMark makes the disk itself remember that this device has served data.
 func (r *Replica) raiseOwnMark() {
-	if view := r.store.View(); r.State() == StateReady {
-		mark := makeMark(r.config.RunID, r.readiness.machine.GetCurrent().Epoch, view.End, view.Replication.CountUnreplicated())
+	if view, current := r.store.View(), r.readiness.machine.GetCurrent(); current.State == StateReady {
+		mark := makeMark(r.config.RunID, current.Epoch, view.End, view.Replication.CountUnreplicated())
 		r.devices.table.RaiseMark(r.config.Name, mark, r.readiness.startCount)
 	}
 }
@@ -131,6 +151,13 @@ func (s *Session) makeHello(version1Mark readiness.Mark) *wire.Hello {
 		hello.Release = r.config.Release
 	}
 	return hello
+}
+
+// recordHello takes the hello of a peer with the same dataset.
+func (s *Session) recordHello() {
+	if s.handleMark(s.hello.Mark.Mark); s.peer.IsRelay {
+		s.replica.addSourceRelays(s.peer.Name)
+	}
 }
 
 func (s *Session) handleMark(mark readiness.Mark) {
@@ -159,13 +186,13 @@ func (s *Session) observeDevice(now time.Time) {
 		return
 	}
 	view := r.store.View()
-	sharedCount, health := s.countSharedBlocks(view), latest.Health
-	if health == "" && latest.State != StateReady {
-		health = latest.State.String() // The first announcement of a run precedes its first health code.
+	sharedCount, health := s.countSharedBlocks(view), latest.OwnHealth
+	if health.Health == "" && latest.State != StateReady {
+		health.Health = latest.State.String() // The first announcement of a run precedes its first health code.
 	}
 	r.devices.table.Observe(now, s.peer.Name, readiness.Condition{
-		Version: s.hello.Release, Health: health, LastContact: s.getLastReceived(),
-		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: latest.UnreplicatedBlocks,
+		Version: s.hello.Release, OwnHealth: health, LastContact: s.getLastReceived(),
+		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: s.countUnsentBlocks(view),
 	}, s.fetch.Relation == RelationSubscriber)
 }
 
@@ -183,7 +210,7 @@ func (r *Replica) observeDevices(now time.Time) uint64 {
 	lagBlocks := r.countLagBlocks(view)
 	r.raiseOwnMark()
 	r.devices.table.Observe(now, r.config.Name, readiness.Condition{
-		Version: r.config.Release, Health: r.devices.health, LastContact: now,
+		Version: r.config.Release, OwnHealth: r.devices.health, LastContact: now,
 		SharedCount: view.End, LagBlocks: lagBlocks, UnreplicatedBlocks: view.Replication.CountUnreplicated(),
 	}, false)
 	for _, s := range r.sessions {
@@ -199,6 +226,15 @@ func (r *Replica) ListFleet(now time.Time) []readiness.Device {
 	return r.devices.table.ListFleet(now, r.observeDevices(now))
 }
 
+// RecordOutdatedDevice enters a device that was refused for its earlier protocol in a relay's table.
+func (r *Replica) RecordOutdatedDevice(now time.Time, name string, isRelay bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.config.IsRelay {
+		r.devices.table.RecordOutdatedContact(now, name, isRelay)
+	}
+}
+
 // HasOtherRelay reports whether this node knows of a relay, besides itself, that is not revoked.
 func (r *Replica) HasOtherRelay() bool {
 	r.mutex.Lock()
@@ -211,11 +247,11 @@ func (r *Replica) HasOtherRelay() bool {
 func (r *Replica) updateDevices(now time.Time) {
 	d := &r.devices
 	// Only Tick uses nextGossip and nextSave.
-	isGossipDue, health := !now.Before(d.nextGossip), ""
+	isGossipDue, health := !now.Before(d.nextGossip), readiness.OwnHealth{}
 	if isGossipDue {
 		d.nextGossip = now.Add(gossipInterval)
 		if r.config.GetHealth != nil {
-			health = r.config.GetHealth()
+			health = r.config.GetHealth(now)
 		}
 	}
 	r.mutex.Lock()

@@ -25,6 +25,7 @@ func (n *testNode) getReport(name string) readiness.Report {
 }
 
 func TestRollbackIsReportedAfterALostHello(t *testing.T) {
+	t.Parallel()
 	for _, relayCount := range []int{1, 3} {
 		network := newTestNetwork(t)
 		relays, tablet := newRelayMesh(network, relayCount), network.addNode("tablet", false)
@@ -50,6 +51,7 @@ func TestRollbackIsReportedAfterALostHello(t *testing.T) {
 }
 
 func TestQuickReconnectKeepsTheMarkOnOtherRelays(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
 	relays[0].write("shown", 10)
@@ -64,6 +66,7 @@ func TestQuickReconnectKeepsTheMarkOnOtherRelays(t *testing.T) {
 }
 
 func TestRelayReportsARollbackThatItLearnsLater(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	first, second, tablet := network.addNode("first", true), network.addNode("second", true), network.addNode("tablet", false)
 	first.write("shown", 10)
@@ -77,6 +80,7 @@ func TestRelayReportsARollbackThatItLearnsLater(t *testing.T) {
 }
 
 func TestVersion1CounterReportsARollback(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	requireNoError(t, relay.store.PutSettings(store.Setting{Name: "counter/tablet", Value: codec.AppendUints(nil, 7, 100)}))
@@ -84,7 +88,24 @@ func TestVersion1CounterReportsARollback(t *testing.T) {
 	network.runUntil(time.Second, "the tablet recovers", func() bool { return tablet.State() == StateRecovering })
 }
 
+func TestVersion1DigestIsNotListedAsADevice(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, counter := network.addNode("relay", true), codec.AppendUints(nil, 0, 1)
+	requireNoError(t, relay.store.PutSettings(
+		store.Setting{Name: "counter/tablet", Value: counter}, store.Setting{Name: "counter/\x000123456789abcdef", Value: counter}))
+	relay.restartInState(StateReady)
+	var names []string
+	for _, device := range relay.ListFleet(network.now) {
+		names = append(names, device.Name)
+	}
+	if slices.Sort(names); !slices.Equal(names, []string{"relay", "tablet"}) {
+		t.Errorf("the fleet is %q, expected the relay and the tablet", names)
+	}
+}
+
 func TestRelayThatPreparedADirectoryIsNotAwaited(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("preparer", true), network.addNode("tablet", false)
 	relay.write("history", 1)
@@ -98,6 +119,7 @@ func TestRelayThatPreparedADirectoryIsNotAwaited(t *testing.T) {
 }
 
 func TestOnlyRelaysExchangeDevices(t *testing.T) {
+	t.Parallel()
 	for _, isRelay := range []bool{false, true} {
 		node := newTestNetwork(t).addNode("node", isRelay)
 		end := node.addEnd(Peer{Name: "neighbour", IsRelay: !isRelay})
@@ -109,6 +131,7 @@ func TestOnlyRelaysExchangeDevices(t *testing.T) {
 }
 
 func TestEmptiedRelayLearnsTheWholeFleet(t *testing.T) {
+	t.Parallel()
 	const tabletCount = 4000
 	network := newTestNetwork(t)
 	relays := newRelayMesh(network, 2)
@@ -131,6 +154,7 @@ func TestEmptiedRelayLearnsTheWholeFleet(t *testing.T) {
 }
 
 func TestLagCountsWhatADeviceLacks(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
 	link := network.connect(tablet, relays[0])
@@ -157,6 +181,7 @@ func TestLagCountsWhatADeviceLacks(t *testing.T) {
 }
 
 func TestNewDeviceServesTheHistoryBelowAGap(t *testing.T) {
+	t.Parallel()
 	for name, isKnown := range map[string]bool{"new": false, "wiped": true} {
 		network := newTestNetwork(t)
 		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
@@ -177,6 +202,7 @@ func TestNewDeviceServesTheHistoryBelowAGap(t *testing.T) {
 }
 
 func TestReplacedDiskWaitsForTheBlocksThatItHadShared(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	wiped, holder, witness := network.addNode("wiped", false), network.addNode("holder", false), network.addNode("witness", false)
 	holder.write("shown", 2000)

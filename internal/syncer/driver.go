@@ -3,8 +3,10 @@ package syncer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,9 +20,12 @@ type Connection interface {
 	Link
 	// Receive returns the next frame, which the caller owns.
 	Receive() ([]byte, error)
+	// Send is safe for concurrent use.
 	Send(frames ...[]byte) error
 	// Close unblocks Receive and Send.
 	Close() error
+	// SampleSocket does the system calls whose results GetLastRead returns.
+	SampleSocket()
 }
 
 // The reader decompresses a pack while another goroutine hashes the previous one
@@ -42,7 +47,7 @@ func (m *Message) getQueuedSize() int64 {
 	case f != nil && f.Pack != nil:
 		// Links take memory too, so a pack counts as full at least.
 		return int64(min(max(f.Pack.RawSize, pack.TargetBytes), maxQueuedPayloadBytes/2))
-	case m.chunk != nil:
+	case m.decodeChunk != nil:
 		return maxQueuedPayloadBytes / 2
 	default:
 		return 0
@@ -51,17 +56,43 @@ func (m *Message) getQueuedSize() int64 {
 
 const idleCheckInterval = time.Second
 
-// Run calls Tick and Maintain in real time until ctx ends.
+// Run calls Tick and Maintain in real time until ctx ends. The parts that use the disk have goroutines of their own.
 func (r *Replica) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { r.runMaintenance(ctx) })
+	group.Go(func() { r.server.RunEncoder(ctx) })
+	storageRequests := make(chan struct{}, 1)
+	var isStorageCheckDue atomic.Bool
+	defer close(storageRequests)
+	group.Go(func() {
+		for range storageRequests {
+			r.tickStorage(time.Now(), isStorageCheckDue.Swap(false))
+		}
+	})
+	// A tick may wait for the index, in lookUpHeads or behind the mutex's holder.
+	keepalives := newWatchdog(func() { r.visitWriters((*frameWriter).sendKeepalive) })
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	// nextSample follows nextCheck, which needs the mutex.
+	var nextSample time.Time
 	for {
-		view := r.store.View()
+		view, now := r.store.View(), time.Now()
 		r.isTickDeferred.Store(false)
-		timer.Reset(time.Until(r.extendSleep(r.Tick(time.Now()))))
+		if !now.Before(nextSample) {
+			r.visitWriters(func(w *frameWriter) { w.connection.SampleSocket() })
+		}
+		keepalives.start()
+		next, isCheckDue := r.tickSessions(time.Now())
+		if isCheckDue {
+			nextSample = now.Add(checkInterval)
+			isStorageCheckDue.Store(true)
+		}
+		if isCheckDue || r.State() != StateReady {
+			sendSignal(storageRequests)
+		}
+		timer.Reset(time.Until(r.extendSleep(next)))
+		keepalives.stop()
 		select {
 		case <-ctx.Done():
 			return
@@ -72,13 +103,22 @@ func (r *Replica) Run(ctx context.Context) {
 	}
 }
 
+func (r *Replica) visitWriters(visit func(*frameWriter)) {
+	for writer := range r.writers.Range {
+		visit(writer.(*frameWriter)) //nolint:forcetypeassert // The map has no other keys.
+	}
+}
+
 // extendSleep postpones the periodic check of an idle replica, since wake-ups are most of an idle tablet's CPU time.
 func (r *Replica) extendSleep(deadline time.Time) time.Time {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.isTickPending || !deadline.Equal(r.nextCheck) {
+		return deadline
+	}
 	// A pacer's next push may be due just after the next check.
 	isPushPending := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.sender.Status().IsActive && r.getPacer(s).end < r.store.View().End })
-	if isPushPending || !deadline.Equal(r.nextCheck) || !r.isIdle() {
+	if isPushPending || !r.isIdle() {
 		return deadline
 	}
 	r.setEdgeInputs()
@@ -125,7 +165,10 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 		defer close(messages)
 		abort(s.readMessages(connection, messages, queuedBytes))
 	})
-	group.Go(func() { s.writeFrames(ctx, connection, wake, abort) })
+	writer := &frameWriter{session: s, connection: connection, abort: abort}
+	r.writers.Store(writer, nil)
+	defer r.writers.Delete(writer)
+	group.Go(func() { writer.writeFrames(ctx, wake) })
 	// The packs that arrived before a cut are stored before the next fetch can start.
 	var err error
 	for m := range messages {
@@ -138,6 +181,11 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 		s.countQueuedFragment(m, -1)
 	}
 	group.Wait()
+	if errors.Is(context.Cause(ctx), context.Canceled) {
+		r.mutex.Lock()
+		s.edge.MarkClosedLocally()
+		r.mutex.Unlock()
+	}
 	s.Close(time.Now())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -161,33 +209,14 @@ func (s *Session) readMessages(connection Connection, messages chan<- *Message, 
 			return err
 		}
 		s.countQueuedFragment(m, 1)
+		if m.decodeChunk != nil {
+			// One core decodes compact chunks more slowly than a fast link delivers them.
+			go m.decodeChunk() //nolint:errcheck // The handler gets the same result.
+		}
 		_ = queuedBytes.Acquire(context.Background(), m.getQueuedSize()) // The handler drains every message.
 		if f := m.fragment; f != nil && f.Pack != nil && f.Pack.RawSize >= minPipelinedBytes && !f.Pack.NeedsStore {
 			go f.Pack.Resolve() //nolint:errcheck // The handler gets the same result.
 		}
 		messages <- m
-	}
-}
-
-func (s *Session) writeFrames(ctx context.Context, connection Connection, wake <-chan struct{}, abort func(error)) {
-	for ctx.Err() == nil {
-		frames, more, err := s.Next(time.Now())
-		if err != nil {
-			abort(err)
-			return
-		}
-		if len(frames) > 0 {
-			if err := connection.Send(frames...); err != nil {
-				// The reader gets a moment to drain what arrived before the cut.
-				time.AfterFunc(time.Second, func() { abort(err) })
-				return
-			}
-		}
-		if !more {
-			select {
-			case <-wake:
-			case <-ctx.Done():
-			}
-		}
 	}
 }

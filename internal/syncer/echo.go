@@ -20,7 +20,23 @@ const (
 	maxBacklogConnectionAge = 10 * time.Second
 	// burstWindow joins the live packs that a stalled cellular link delivers together.
 	burstWindow = tabletPushInterval / 2
+	// minOwnPause exceeds the time between two ticks of a running process, also of an idle one.
+	minOwnPause = 2 * idleCheckInterval
 )
+
+// ownPause detects that this process has not run for a while. Its tablets have then sent their writes to another relay too.
+type ownPause struct{ lastRunAt, endedAt time.Time }
+
+// update records that the process runs at now, and reports whether it may still be reading what arrived during a pause.
+func (p *ownPause) update(now time.Time) (hasJustEnded bool) {
+	if !p.lastRunAt.IsZero() && now.Sub(p.lastRunAt) > minOwnPause {
+		p.endedAt = now
+	}
+	if now.After(p.lastRunAt) {
+		p.lastRunAt = now
+	}
+	return now.Sub(p.endedAt) < burstWindow
+}
 
 // deliveryCounter counts the blocks of other authors that a peer has delivered together, since start.
 type deliveryCounter struct {
@@ -50,8 +66,16 @@ func (r *Replica) recordMerge(merged *store.LogPack, origin any) {
 			}
 		}
 	}
+	// A slow upstream has probably received these blocks before the peer left it, and has failed to pass them on.
+	if from != nil && r.upstream != nil && from.edge.HasLeftUpstream() && from.fetch.Phase() == schedule.PhaseCatchingUp {
+		r.upstream.sender.RequireClaim(merged.Range().End)
+	}
 	if from != nil {
 		from.sender.AddEcho(merged.Range())
+		from.recordDelivery(merged)
+	}
+	if from != nil && from == r.upstream && r.config.IsRelay {
+		r.pacers.arrivals.recordMerge(merged.Range())
 	}
 	for i := range merged.Blocks {
 		position := store.Range{First: merged.First + uint64(i), End: merged.First + uint64(i) + 1}
@@ -72,11 +96,16 @@ func (r *Replica) recordMerge(merged *store.LogPack, origin any) {
 	}
 }
 
-// deliversBacklog counts a pack, and reports whether it came from outside the tree, or with many other blocks that the peer did not write.
+// deliversBacklog counts a pack, and reports whether it came from outside the tree,
+// after a pause of this relay, or with many other blocks that the peer did not write.
 func (s *Session) deliversBacklog(merged *store.LogPack) bool {
 	isNegotiated := s.fetch.Phase() == schedule.PhaseCatchingUp || s.fetch.HasClaims()
 	switch {
 	case s.fetch.Relation == RelationStandby && s.fetch.IsExclusive():
+		return true
+	case s.fetch.Relation == RelationStandby && s.peer.IsRelay && !s.replica.config.IsRelay:
+		return true // These come from a tablet's previous upstream, which also passes them to the new one.
+	case s.fetch.IsUpload() && s.replica.ownPause.update(s.getLastReceived()):
 		return true
 	case !isNegotiated && s.replica.config.IsRelay:
 		return false // A live pack between relays has any size.
@@ -108,7 +137,8 @@ func (s *Session) lacksBlocksFrom(from *Session) bool {
 // reportStagedToUpstream restarts a tablet's fetch from its upstream, with the current tips, after this peer has left
 // blocks staged. They cannot be pushed, so the upstream would get them by another path and send them here again.
 func (s *Session) reportStagedToUpstream() {
-	if r := s.replica; !r.config.IsRelay && s.gaps.hasUnreportedStaging && r.upstream != nil && r.upstream != s && r.store.View().StagedCount > 0 {
+	// Unlike the view, the tips include the blocks that are not yet durable.
+	if r := s.replica; !r.config.IsRelay && s.gaps.hasUnreportedStaging && r.upstream != nil && r.upstream != s && len(r.store.Tips().Staged) > 0 {
 		r.upstream.fetch.MarkOutdated()
 	}
 	// A restart after each empty fetch would hold the lease whenever this peer's next claim arrives.

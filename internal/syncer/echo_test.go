@@ -1,15 +1,18 @@
 package syncer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 func TestRelayEchoesOnlyASmallShareOfABurst(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ tabletCount, ownCount, otherCount, expectedDuplicates int }{
 		{minEchoSessions, 2, 1000, 2},
 		{minEchoSessions, 100, 1000, 0},
@@ -40,6 +43,7 @@ func TestRelayEchoesOnlyASmallShareOfABurst(t *testing.T) {
 
 // Two relays get the writes of another partition at the same time, each from a tablet of its own.
 func TestRelayAsksBeforeItForwardsATabletsBacklog(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
 	root, relay := relays[0], relays[1]
@@ -56,6 +60,7 @@ func TestRelayAsksBeforeItForwardsATabletsBacklog(t *testing.T) {
 }
 
 func TestTabletAsksBeforeItForwardsABurst(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	root, middle, leaf := network.addNode("root", true), network.addNode("middle", false), network.addNode("leaf", false)
 	network.connect(middle, root)
@@ -76,11 +81,62 @@ func TestTabletAsksBeforeItForwardsABurst(t *testing.T) {
 }
 
 func TestDeliveryCounterJoinsOnlyPacksThatArriveTogether(t *testing.T) {
+	t.Parallel()
 	var counter deliveryCounter
 	start := time.Now()
 	counter.add(start, 25, false)
 	together, next := counter.add(start.Add(time.Millisecond), 25, false), counter.add(start.Add(tabletPushInterval), 25, false)
 	if together != 50 || next != 25 {
 		t.Fatalf("counts = %d and %d, expected 50 and 25", together, next)
+	}
+}
+
+// The tablet has sent its write to a relay whose process is paused, and then to the other relay.
+func TestResumedRelayAsksBeforeItForwardsAnOldUpload(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
+	other, paused := relays[0], relays[1]
+	uplink := network.connect(tablet, paused).peer
+	network.runFor(10 * time.Second)
+	uplink.bytesPerStep = -1
+	tablet.write("own", 10)
+	network.runFor(200 * time.Millisecond)
+	downlink := network.ends[slices.IndexFunc(network.ends, func(end *testEnd) bool { return end.node == other })]
+	downlink.bytesPerStep = -1
+	other.copyLog(tablet)
+	network.now = network.now.Add(minOwnPause + stepInterval)
+	uplink.bytesPerStep = 0
+	network.runFor(100 * time.Millisecond)
+	downlink.bytesPerStep = 0
+	if network.runFor(5 * time.Second); !paused.hasKey("own/9") {
+		t.Fatal("the resumed relay lacks the write")
+	}
+	requireNoDuplicates(t, other, 0)
+}
+
+func TestStandbyRelayLeavesTheBacklogOfAReturningTabletToItsUpstream(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
+	standby, upstream := relays[0], relays[1]
+	tablet.preferredRelay = upstream.name
+	upstreamEnd, standbyEnd := network.connect(tablet, upstream), network.connect(tablet, standby)
+	network.runFor(10 * time.Second)
+	// The tablet announces a write to its standby, and goes offline before its upstream has that.
+	upstreamEnd.peer.bytesPerStep = -1
+	tablet.write("announced", 1)
+	network.runUntil(2*time.Second, "the standby has an offer", func() bool { return standbyEnd.fetch.Offer.HasNewBlocks })
+	upstreamEnd.close(errors.New("offline"))
+	standbyEnd.close(errors.New("offline"))
+	tablet.write("offline", 4*minBacklogBlocks)
+	network.runFor(30 * time.Second)
+
+	network.connect(tablet, upstream).peer.bytesPerStep = 100
+	network.runUntil(time.Second, "the tablet has its upstream", func() bool { return tablet.upstream != nil })
+	standbyEnd = network.connect(tablet, standby)
+	network.runUntil(5*time.Second, "the writes arrive", func() bool { return standby.hasKey("offline/100") })
+	if count := standbyEnd.countSent(&wire.Fetch{}); count > 0 {
+		t.Fatalf("the standby has sent the tablet %d fetches, expected 0", count)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -48,12 +49,17 @@ func (s *Session) saveForks() (err error) {
 
 // checkForks precedes each message while there are unsavedForks. Until they are saved, no block
 // or state is taken, and no question about a forked writer is answered. isRefused says that m has been handled.
-func (s *Session) checkForks(m wire.Message) (isRefused bool, err error) {
+func (s *Session) checkForks(message *Message) (isRefused bool, err error) {
 	if err = s.saveForks(); err == nil {
 		return false, nil
 	}
-	switch m := m.(type) {
-	case nil, *wire.SnapshotResumed:
+	switch m := message.control.(type) {
+	case nil:
+		// A repair replaces a pack with the same blocks, whatever their dots mean. The disk may need it before it can prune.
+		if message.fragment.Purpose != transfer.PurposeRepair {
+			return false, err
+		}
+	case *wire.SnapshotResumed:
 		return false, err
 	case *wire.SnapshotOpen:
 		// The peer would reject a target without its forks, and open another at once.

@@ -103,6 +103,10 @@ func (s *Session) sendPendingDevices() {
 	}
 	s.device.pendingSlots = s.device.pendingSlots[len(slots):]
 	s.queue(encodeDevices(devices))
+	if request := s.device.deferredRequest; request != nil && len(s.device.pendingSlots) == 0 {
+		s.device.deferredRequest = nil
+		s.sendHeads(request)
+	}
 }
 
 func (s *Session) handleDevices(now time.Time, m *wire.Devices) error {

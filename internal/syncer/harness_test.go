@@ -40,6 +40,12 @@ type testNetwork struct {
 }
 
 type testNode struct {
+	// skipsGenesis makes open leave a new store empty.
+	skipsGenesis bool
+
+	// expectsFullDisk allows a step of maintenance to be refused for space.
+	expectsFullDisk bool
+
 	// author is store.Options.Author.
 	author string
 	*Replica
@@ -49,6 +55,10 @@ type testNode struct {
 	fs      vfs.FS
 	// preferredRelay, if set, gives all other peers tree.LoadExcess.
 	preferredRelay string
+	// isSyncStalled keeps the commits from becoming durable.
+	isSyncStalled bool
+	// valueRunBytes is store.Options.ValueRunBytes.
+	valueRunBytes int
 }
 
 type testLink struct {
@@ -80,6 +90,7 @@ type testEnd struct {
 	// sent has the frames that are not yet delivered, and sentKinds counts all frames.
 	sent      [][]byte
 	sentKinds [256]int
+	sentBytes int
 	// sentPredicates counts the queries.
 	sentPredicates [256]int
 	// bytesPerStep, if not 0, limits the delivery. A negative one stalls it.
@@ -110,8 +121,9 @@ func (n *testNode) open(settings ...store.Setting) {
 	t := n.network.t
 	// Every node creates the same genesis block, and then draws writers of its own.
 	options := store.Options{FS: n.fs, Directory: "data", Author: n.author, Manual: true, Random: func() uint64 { return 1 }}
+	options.ValueRunBytes = n.valueRunBytes
 	replicaStore, err := store.Open(options)
-	if requireNoError(t, err); replicaStore.View().End == 0 {
+	if requireNoError(t, err); replicaStore.View().End == 0 && !n.skipsGenesis {
 		requireNoError(t, CreateDataset(replicaStore, "founder", time.UnixMilli(1)))
 	}
 	requireNoError(t, replicaStore.Close())
@@ -122,7 +134,7 @@ func (n *testNode) open(settings ...store.Setting) {
 		requireNoError(t, replicaStore.PutSettings(settings...))
 	}
 	n.Replica, err = New(n.network.now, Config{
-		Name: n.name, IsRelay: n.isRelay, Store: replicaStore, FS: n.fs, Directory: "transfers",
+		Name: n.name, IsRelay: n.isRelay, Store: replicaStore, FS: n.fs, Directory: "transfers", SegmentDirectory: segmentDirectory,
 		RunID: uint64(n.network.now.UnixNano()), Synchronous: true, SnapshotMinBytes: 1 << 40,
 		IsRevoked: func(name string) bool { return slices.Contains(n.network.revoked, name) },
 	})
@@ -213,6 +225,7 @@ func (e *testEnd) step() {
 		for _, frame := range frames {
 			e.sent = append(e.sent, frame)
 			e.sentKinds[frame[0]]++
+			e.sentBytes += len(frame)
 			m, err := wire.Decode(frame)
 			requireNoError(e.node.network.t, err)
 			if query, isQuery := m.(*wire.Query); isQuery {
@@ -244,10 +257,14 @@ func (n *testNetwork) step() {
 	}
 	n.ends = slices.DeleteFunc(n.ends, func(end *testEnd) bool { return end.isClosed })
 	for _, node := range n.nodes {
-		requireNoError(n.t, node.store.Sync())
-		for more := true; more; {
+		if !node.isSyncStalled {
+			requireNoError(n.t, node.store.Sync())
+		}
+		for more := !node.isSyncStalled; more; {
 			var err error
-			more, err = node.store.Maintain()
+			if more, err = node.store.Maintain(); node.expectsFullDisk && errors.Is(err, store.ErrDiskFull) {
+				break
+			}
 			requireNoError(n.t, err)
 		}
 		node.Tick(n.now)

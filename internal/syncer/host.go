@@ -33,19 +33,22 @@ func (h senderHost) GetConditions(now time.Time, phase transfer.Phase, cursor ui
 	s.delay.isDeferred = phase == transfer.PhaseIdle && s.awaitsUpload(now)
 	if phase > transfer.PhaseStarting {
 		s.sendForks()
-		s.requestConfirmation()
 	}
 	pacer := r.getPacer(s)
 	conditions := transfer.Conditions{DefersRequest: s.delay.isDeferred, IsUpstream: r.upstream == s, LiveEnd: pacer.end}
 	if r.config.IsRelay && !conditions.IsUpstream {
 		conditions.LiveEnd, conditions.IsLagging = pacer.findSharedEnd(cursor)
 		conditions.MayEcho = len(r.sessions) >= minEchoSessions
+		conditions.HasFanOut = pacer.hasFanOut
+	}
+	// A relay stops its fetch a round trip after the tree has changed, and much later if it is slow or the link stalls.
+	// Until then it would get the new tree's blocks from each of its former subscribers.
+	if phase == transfer.PhaseFollowing && s.peer.IsRelay && s.edge.GetRelation() == RelationStandby {
+		conditions.LiveEnd = min(conditions.LiveEnd, cursor)
+	}
+	// An avoided relay has many blocks that it did not pass on, and that reach the new tree from their writers' relays.
+	if phase == transfer.PhaseFollowing && s.fetch.IsBetweenRelays() && s.edge.IsLagging() {
+		s.sender.RequireClaim(conditions.LiveEnd)
 	}
 	return conditions
-}
-
-func (h senderHost) ReportCursor() {
-	h.replica.mutex.Lock()
-	defer h.replica.mutex.Unlock()
-	h.requestConfirmation()
 }

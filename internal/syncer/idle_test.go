@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/wire"
+
 	"github.com/norvane/dagkv/internal/tree"
 )
 
@@ -26,6 +28,7 @@ func (n *testNetwork) requireFrameRate(end *testEnd, duration time.Duration, lim
 }
 
 func TestIdleConnectionCarriesOnlyRarePings(t *testing.T) {
+	t.Parallel()
 	for _, isServerRelay := range []bool{true, false} {
 		network := newTestNetwork(t)
 		server, tablet := network.addNode("server", isServerRelay), network.addNode("tablet", false)
@@ -42,6 +45,7 @@ func TestIdleConnectionCarriesOnlyRarePings(t *testing.T) {
 }
 
 func TestWriteEndsAnIdleConnectionThatIsDead(t *testing.T) {
+	t.Parallel()
 	for _, isUpload := range []bool{true, false} {
 		network := newTestNetwork(t)
 		relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
@@ -59,6 +63,7 @@ func TestWriteEndsAnIdleConnectionThatIsDead(t *testing.T) {
 }
 
 func TestIdlePingsAdaptToTheNATTimeout(t *testing.T) {
+	t.Parallel()
 	const natTimeout = 30 * time.Second
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
@@ -79,7 +84,51 @@ func TestIdlePingsAdaptToTheNATTimeout(t *testing.T) {
 	}
 }
 
+func TestIdlePingsAdaptToALoadBalancerThatClosesSilentConnections(t *testing.T) {
+	t.Parallel()
+	for idleTimeout, isUploadOnly := range map[time.Duration]bool{15 * time.Second: false, 30 * time.Second: false, time.Minute: true} {
+		network := newTestNetwork(t)
+		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+		tablet.SetUploadOnly(isUploadOnly)
+		connectionCount := 0
+		for deadline := network.now.Add(8 * time.Minute); network.now.Before(deadline); connectionCount++ {
+			end := network.connect(tablet, relay)
+			frameCount, lastFrameTime := 0, network.now
+			for ; !end.isClosed && network.now.Before(deadline); network.step() {
+				if count := end.countFrames(); count > frameCount {
+					frameCount, lastFrameTime = count, network.now
+				} else if network.now.Sub(lastFrameTime) > idleTimeout {
+					end.peer.receive(&wire.Keepalive{}) // It stands for the TLS alert that precedes the close.
+					end.close(errors.New("idle timeout"))
+				}
+			}
+		}
+		if connectionCount != 2 {
+			t.Errorf("idle timeout %v: %d connections, expected one that was closed and one that stays", idleTimeout, connectionCount)
+		}
+	}
+}
+
+func TestRestartOfARelayDoesNotShortenTheIdleInterval(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	end := network.connect(tablet, relay)
+	network.runFor(3 * time.Minute)
+	frameCount := end.countFrames()
+	network.runUntil(time.Minute, "the tablet pings", func() bool { return end.countFrames() > frameCount })
+	network.runFor(30 * time.Second)
+	end.close(errors.New("restart"))
+	end = network.connect(tablet, relay)
+	network.runFor(time.Minute)
+	frameCount = end.countFrames()
+	if network.runFor(2 * time.Minute); end.countFrames()-frameCount > 6 {
+		t.Errorf("%d frames in 2 minutes, expected a ping and a pong every 40 s", end.countFrames()-frameCount)
+	}
+}
+
 func TestUploadOnlyTabletDownloadsNothing(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	relay.write("old", 100)

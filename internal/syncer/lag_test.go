@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // writeRandom commits count blocks whose values are incompressible.
@@ -39,6 +41,7 @@ func newConnectedPair(t *testing.T) (network *testNetwork, relay, tablet *testNo
 }
 
 func TestFewLargeBlocksAreNotInFlight(t *testing.T) {
+	t.Parallel()
 	network, relay, tablet, uplink := newConnectedPair(t)
 	uplink.bytesPerStep = 5000
 	tablet.writeRandom(8, 512<<10)
@@ -61,6 +64,7 @@ func TestFewLargeBlocksAreNotInFlight(t *testing.T) {
 }
 
 func TestStuckTransferIsNotInFlight(t *testing.T) {
+	t.Parallel()
 	network, relay, tablet, uplink := newConnectedPair(t)
 	// The announcement gets through, and the block takes a minute.
 	uplink.bytesPerStep = 20
@@ -75,6 +79,7 @@ func TestStuckTransferIsNotInFlight(t *testing.T) {
 }
 
 func TestLiveLoadIsInFlight(t *testing.T) {
+	t.Parallel()
 	network, relay, tablet, _ := newConnectedPair(t)
 	for i := range 200 {
 		relay.write(fmt.Sprint("down", i), 20)
@@ -86,6 +91,7 @@ func TestLiveLoadIsInFlight(t *testing.T) {
 }
 
 func TestUnsentWritesDoNotHideTheOwnLag(t *testing.T) {
+	t.Parallel()
 	network, relay, tablet, uplink := newConnectedPair(t)
 	uplink.close(errors.New("cut"))
 	relay.write("lacked", 920)
@@ -98,6 +104,7 @@ func TestUnsentWritesDoNotHideTheOwnLag(t *testing.T) {
 }
 
 func TestRelayThatTrailsATabletStillConfirms(t *testing.T) {
+	t.Parallel()
 	network, relay, _, _ := newConnectedPair(t)
 	link := network.connect(network.addNode("other", true), relay)
 	network.runFor(2 * time.Second)
@@ -112,5 +119,114 @@ func TestRelayThatTrailsATabletStillConfirms(t *testing.T) {
 	}
 	if end := relay.store.View().Replication.RelayEnd; end < backlogEnd {
 		t.Errorf("RelayEnd = %d, expected at least the %d blocks of the backlog", end, backlogEnd)
+	}
+}
+
+// The tablet has the relay's heads, but not the branch below one of them.
+func TestInexactNodeIsNotCurrentBesideAnExactOne(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, long, short := startHiddenFork(network)
+	relay := network.addNode("relay", true)
+	relay.copyLog(long)
+	relay.copyLog(short)
+	network.connect(relay, tablet)
+	network.runUntil(time.Second, "the tablet knows the fork", func() bool {
+		return tablet.store.View().IsInexact() && tablet.sessions[0].offer.hasAnnouncement
+	})
+	network.maintainUntil(time.Minute, "the tablet is current", func() bool {
+		download, _ := tablet.GetBacklogs(network.now)
+		return download.IsInFlight()
+	})
+	if !tablet.hasKey("short/0") {
+		t.Error("the tablet is current without the short branch")
+	}
+}
+
+func TestForkVoidsTheAnnouncementsThatACountHasCovered(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, short := network.addNode("tablet", false), network.addNode("short", false)
+	tablet.writeBranch("long", 5)
+	tablet.pruneLog()
+	short.writeBranch("short", 2)
+	view := short.store.View()
+	announcement := wire.Announce{Digest: view.Digest(), State: StateReady, End: view.End, HeadCount: 1, Heads: store.ListRefs(view.Heads)}
+	end := addScriptedPeer(tablet)
+	end.hello.IsUploadOnly = true // The lineages are then not compared, so only the head shows what the tablet lacks.
+	end.receive(&announcement)
+	for range 6 {
+		network.runFor(time.Second)
+		end.receive(&wire.Keepalive{})
+	}
+	expectCurrent := func(expected bool) {
+		t.Helper()
+		if download, _ := tablet.GetBacklogs(network.now); download.IsInFlight() != expected || end.err != nil {
+			t.Fatalf("the backlog is %+v and the error is %v, expected in flight: %t", download, end.err, expected)
+		}
+	}
+	expectCurrent(true)
+	end.receive(&wire.Forks{Dots: store.Forks{{Writer: forkedWriter}}})
+	expectCurrent(false)
+	network.runFor(time.Second)
+	expectCurrent(false)
+}
+
+// The peer's lineage is the lowest, but its state may have the branch that the tablet lacks.
+func TestInexactNodeIsCurrentOnlyWithThePeersLineage(t *testing.T) {
+	t.Parallel()
+	tablet, _, _ := startHiddenFork(newTestNetwork(t))
+	requireNoError(t, errors.Join(tablet.store.MarkForks(store.Forks{{Writer: forkedWriter}}), tablet.store.Sync()))
+	view, end := tablet.store.View(), addScriptedPeer(tablet)
+	for _, lineage := range []store.Lineage{1, view.Lineage} {
+		end.receive(&wire.Announce{Digest: view.Digest(), State: StateReady, End: view.End, Lineage: uint64(lineage)})
+		if download, _ := tablet.GetBacklogs(tablet.network.now); download.IsInFlight() != (lineage == view.Lineage) {
+			t.Errorf("the backlog is %+v with the lineages %x and %x, expected it in flight only if they are equal", download, view.Lineage, lineage)
+		}
+	}
+}
+
+func TestSampleOfMergedHeadsDoesNotHideAnUnmergedOne(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay := network.addNode("relay", true)
+	relay.write("own", 2)
+	end := relay.addEnd(Peer{Name: "tablet"})
+	announce := func(a wire.Announce) {
+		end.handleAnnouncement(network.now, &a)
+	}
+	announce(wire.Announce{End: 2, HeadCount: 1, Heads: []block.Ref{makeUnknownRef(1)}})
+	announce(wire.Announce{End: 3, HeadCount: 2, Heads: []block.Ref{relay.readLink(1).Ref()}})
+	if download, _ := relay.GetBacklogs(network.now.Add(time.Minute)); download.Age != time.Minute {
+		t.Errorf("the backlog is %+v, expected the age of the first announcement", download)
+	}
+}
+
+func TestSampleOfMergedHeadsDoesNotHideAReportedGap(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay := network.addNode("relay", true)
+	relay.write("own", 2)
+	end := relay.addEnd(Peer{Name: "tablet"})
+	end.recordGaps(network.now, []block.Ref{makeUnknownRef(1)}, false)
+	end.handleAnnouncement(network.now, &wire.Announce{End: 3, HeadCount: 2, Heads: []block.Ref{relay.readLink(1).Ref()}})
+	if download, _ := relay.GetBacklogs(network.now.Add(time.Minute)); download.Age != time.Minute {
+		t.Errorf("the backlog is %+v, expected the age of the announcement", download)
+	}
+}
+
+func TestGapThatIsReportedAfterAMergedSampleCountsAsBacklog(t *testing.T) {
+	t.Parallel()
+	for _, isPruned := range []bool{false, true} {
+		network := newTestNetwork(t)
+		relay := network.addNode("relay", true)
+		relay.write("own", 2)
+		end := relay.addEnd(Peer{Name: "tablet"})
+		end.handleAnnouncement(network.now, &wire.Announce{End: 3, HeadCount: 2, Heads: []block.Ref{relay.readLink(1).Ref()}})
+		end.recordGaps(network.now, []block.Ref{makeUnknownRef(1)}, isPruned)
+		end.updateLag()
+		if download, _ := relay.GetBacklogs(network.now.Add(time.Minute)); download.Age != time.Minute {
+			t.Errorf("with isPruned=%t the backlog is %+v, expected the age of the announcement", isPruned, download)
+		}
 	}
 }

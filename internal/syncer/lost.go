@@ -8,11 +8,16 @@ import (
 
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/store/frontier"
 )
 
 const (
 	// refusalGracePeriod is how long every peer must refuse a repair before it is given up. It outlasts a relay's restart.
 	refusalGracePeriod = 20 * time.Second
+	// relayContactLifetime is how long a node counts as in reach of a relay after it has left that relay's tree. It outlasts a reconnect.
+	relayContactLifetime = 10 * time.Second
+	// offerGracePeriod is how long local writes stay invisible while a peer offers their missing ancestor and does not deliver it.
+	offerGracePeriod = unreadableGracePeriod + 2*deliveryTimeout
 	// unofferedGracePeriod is how long a missing block that no peer offers counts as a fault.
 	unofferedGracePeriod = 10 * time.Minute
 )
@@ -20,23 +25,30 @@ const (
 // refusal is the first and the last time at which every connected peer refused the repair of a pack.
 type refusal struct {
 	firstAt, lastAt time.Time
-	// reachesRelay says that the node was in a relay's tree at the last time.
-	reachesRelay bool
+	// neededCount is the fewest blocks that the repair has lacked. A repair that starts over and gets the same blocks again has made no progress.
+	neededCount int
+	// canRecover says that the node was in a relay's tree within relayContactLifetime of the last time, or knew no relay.
+	canRecover bool
 }
 
-// recordRefusal runs in Maintain, under the mutex.
-func (r *Replica) recordRefusal(now time.Time, damaged store.Range) {
+func (f refusal) isFinal() bool { return f.lastAt.Sub(f.firstAt) >= refusalGracePeriod }
+
+// recordRefusal runs in Maintain, under the mutex. It reports whether the refusal of the current repair is neither its first nor its final one.
+func (r *Replica) recordRefusal(now time.Time) (isRepeated bool) {
 	c := &r.repair
+	damaged := c.current.Positions
 	record, found := c.refusals[damaged]
-	if !found {
-		record.firstAt = now
+	if !found || len(c.current.Needed) < record.neededCount {
+		record.firstAt, record.neededCount = now, len(c.current.Needed)
 	}
 	record.lastAt = now
-	record.reachesRelay = r.tree.ReachesRelay()
+	_, knowsRelay := r.devices.table.FindOtherRelay()
+	record.canRecover = now.Sub(c.relayReachedAt) < relayContactLifetime || !knowsRelay
 	if c.refusals == nil {
 		c.refusals = make(map[store.Range]refusal)
 	}
 	c.refusals[damaged] = record
+	return found && !record.isFinal()
 }
 
 // abandonRepairs does one step of giving up a damaged pack that no peer has, and reports whether there is more.
@@ -45,7 +57,7 @@ func (r *Replica) abandonRepairs(damage []store.Range) (more bool, err error) {
 	maps.DeleteFunc(c.refusals, func(positions store.Range, _ refusal) bool { return !slices.Contains(damage, positions) })
 	for _, damaged := range damage {
 		record := c.refusals[damaged]
-		if record.lastAt.Sub(record.firstAt) < refusalGracePeriod {
+		if !record.isFinal() {
 			continue
 		}
 		more, err := r.store.AbandonRepair(damaged)
@@ -53,7 +65,7 @@ func (r *Replica) abandonRepairs(damage []store.Range) (more bool, err error) {
 			delete(c.refusals, damaged)
 		}
 		// A rebuilt tablet serves nothing until it has heard from the relays.
-		if errors.Is(err, store.ErrEffectLost) && record.reachesRelay {
+		if errors.Is(err, store.ErrEffectLost) && record.canRecover {
 			err = r.store.RebuildWithout(damaged, err)
 		}
 		return more, err
@@ -61,29 +73,35 @@ func (r *Replica) abandonRepairs(damage []store.Range) (more bool, err error) {
 	return false, nil
 }
 
-// settleStagedOrphans reissues the local orphans once the node has all that the relays have, and reports whether it has.
-func (r *Replica) settleStagedOrphans() (isSettled bool, err error) {
+// settleOutbox reports whether every intact local write is visible, and every destroyed one reported.
+// Once the node has all that the relays have, it gives up the blocks that the other local writes wait for.
+func (r *Replica) settleOutbox(now time.Time) (isSettled bool, err error) {
+	o := &r.orphans
 	r.mutex.Lock()
 	view, phase := r.store.View(), r.readiness.machine.GetPhase()
-	r.orphans.hasPassedBarrier = r.orphans.hasPassedBarrier || phase == readiness.PhaseRestoringWrites
 	// A node that was forced to be ready has skipped the barrier.
 	hasCaughtUp := phase == readiness.PhaseRestoringWrites || phase == readiness.PhaseReady && slices.ContainsFunc(r.sessions, func(s *Session) bool {
-		return (s.peer.IsRelay || r.config.IsRelay || r.orphans.hasPassedBarrier) && s.offer.hasAnnouncement && s.hasMergedLatest(view)
+		return (s.peer.IsRelay || r.config.IsRelay) && s.offer.hasAnnouncement && s.hasMergedLatest(view)
 	})
-	isOffered := r.snapshotClient.step != stepNone || slices.ContainsFunc(r.sessions, (*Session).mayHaveMissingBlock)
+	_, knowsRelay := r.devices.table.FindOtherRelay()
+	isDownloading, isOffered := r.isDownloading(), slices.ContainsFunc(r.sessions, (*Session).mayHaveMissingBlock)
+	// An exact state names the forked blocks in the hole, so the orphans can then merge.
+	canBecomeExact := view.IsInexact() && slices.ContainsFunc(r.sessions, func(s *Session) bool {
+		return s.offer.hasAnnouncement && s.offer.latest.End > 0 && s.getLineage() == frontier.Exact
+	})
 	r.mutex.Unlock()
 	if !hasCaughtUp || view.IsSweeping {
 		return false, nil
 	}
-	if !isOffered {
-		err = r.store.ReissueOrphans()
+	if o.caughtUpAt.IsZero() {
+		o.caughtUpAt = now
 	}
+	if isDownloading || (isOffered || canBecomeExact) && now.Sub(o.caughtUpAt) < offerGracePeriod {
+		loss, err := r.store.AssessLoss()
+		return err == nil && loss == store.Loss{}, err
+	}
+	err = r.store.ReissueOrphans(phase == readiness.PhaseRestoringWrites && knowsRelay && !isOffered)
 	return err == nil, err
-}
-
-// mayHaveMissingBlock also holds for a block that the peer cannot read, since its state has the effect.
-func (s *Session) mayHaveMissingBlock() bool {
-	return len(s.gaps.reported)+len(s.gaps.readable) > 0 || s.gaps.crossing.isInHole
 }
 
 // updateAbandonedCount counts the missing blocks that have waited long, and that no connected peer has. It takes the mutex itself.

@@ -1,9 +1,12 @@
 package syncer
 
 import (
+	"fmt"
+	"io"
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -26,6 +29,7 @@ func (n *testNode) loseOwnWrite(copiesValues bool) {
 }
 
 func TestLostBlockWhoseEffectRemainsBecomesAHole(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet, bystander := network.addNode("relay", true), network.addNode("tablet", false), network.addNode("bystander", false)
 	tablet.loseOwnWrite(true)
@@ -51,18 +55,69 @@ func TestLostBlockWhoseEffectRemainsBecomesAHole(t *testing.T) {
 	network.maintainUntil(10*time.Second, "a peer crosses the hole without a delay", func() bool { return newcomer.hasKey("lost/0") })
 }
 
-func TestLostBlockWhoseEffectIsLostNeedsARebuild(t *testing.T) {
+// The relay has only the first block of each pack, and sends it again whenever the repair returns to that pack.
+func TestPartlyServedPacksAreAbandonedInOneGracePeriod(t *testing.T) {
+	t.Parallel()
+	const packCount = 12
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	tablet.loseOwnWrite(false)
+	for index := range packCount {
+		author := network.addNode(fmt.Sprint("author", index), false)
+		author.write(author.config.Name, 2)
+		relay.copyBlocks(author, store.Range{First: 1, End: 2})
+		tablet.copyBlocks(author, store.Range{First: 1, End: 3})
+	}
+	tablet.close()
+	tablet.open()
+	_, err := tablet.store.Maintain()
+	requireNoError(t, err)
+	for index := range uint64(packCount) {
+		tablet.damageLog(1 + 2*index)
+	}
+	_, err = tablet.store.Verify(t.Context())
+	if requireNoError(t, err); len(tablet.store.ListDamage()) != packCount {
+		t.Fatalf("damage = %v, expected %d packs", tablet.store.ListDamage(), packCount)
+	}
 	network.connect(tablet, relay)
-	network.maintainUntil(2*refusalGracePeriod, "the tablet asks for a rebuild", tablet.store.HasDamagedIndex)
-	if loss := tablet.store.GetLoss(); loss.LostCount != 1 || relay.hasKey("lost/0") {
-		t.Fatalf("loss = %+v, expected one block, which no state merge may pass on without its value", loss)
+	network.maintainUntil(refusalGracePeriod+3*repairRetryDelay, "every damaged pack is a hole", func() bool { return tablet.store.CountDamaged() == 0 })
+}
+
+func TestLostBlockWhoseEffectIsLostNeedsARebuild(t *testing.T) {
+	t.Parallel()
+	for _, isRelay := range []bool{true, false} {
+		network := newTestNetwork(t)
+		peer, tablet := network.addNode("peer", isRelay), network.addNode("tablet", false)
+		tablet.loseOwnWrite(false)
+		network.connect(tablet, peer)
+		network.maintainUntil(2*refusalGracePeriod, "the tablet asks for a rebuild", tablet.store.HasDamagedIndex)
+		if loss := tablet.store.GetLoss(); loss.LostCount != 1 || peer.hasKey("lost/0") {
+			t.Fatalf("loss = %+v, expected one block, which no state merge may pass on without its value", loss)
+		}
+	}
+}
+
+// On short connections, each refusal may come while the tablet is outside the relay's tree.
+func TestRebuildForALostEffectNeedsOnlyRecentContactWithARelay(t *testing.T) {
+	t.Parallel()
+	for absence, expected := range map[time.Duration]bool{relayContactLifetime / 2: true, refusalGracePeriod - time.Second: false} {
+		network := newTestNetwork(t)
+		relay, neighbor, tablet := network.addNode("relay", true), network.addNode("neighbor", false), network.addNode("tablet", false)
+		tablet.loseOwnWrite(false)
+		network.connect(tablet, neighbor)
+		relayEnd, startedAt := network.connect(tablet, relay), network.now
+		network.maintainUntil(time.Minute, "the relay leaves", func() bool { return network.now.Sub(startedAt) >= refusalGracePeriod-absence })
+		relayEnd.close(io.EOF)
+		network.maintainUntil(time.Minute, "the grace period has ended", func() bool {
+			return network.now.Sub(startedAt) >= refusalGracePeriod+2*repairRetryDelay
+		})
+		if actual := tablet.store.HasDamagedIndex(); actual != expected {
+			t.Errorf("without a relay for the last %v, HasDamagedIndex = %t, expected %t", absence, actual, expected)
+		}
 	}
 }
 
 func TestMissingBlockThatNoPeerOffersIsAbandonedAndCanBeDropped(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	source, relay, tablet := network.addNode("source", false), network.addNode("relay", true), network.addNode("tablet", false)
 	source.write("missing", 1)
@@ -93,21 +148,37 @@ func TestMissingBlockThatNoPeerOffersIsAbandonedAndCanBeDropped(t *testing.T) {
 	network.runUntil(5*time.Second, "the dropped blocks are fetched again", func() bool { return relay.hasKey("staged/2") })
 }
 
-func TestReadyNodeReissuesWithoutARelayOnceTheOfferEnds(t *testing.T) {
-	network := newTestNetwork(t)
-	neighbor, tablet := network.addNode("neighbor", false), network.addNode("tablet", false)
-	tablet.author = "writer"
-	tablet.loseOwnWrite(false)
-	requireNoError(t, tablet.store.RebuildWithout(store.Range{First: 2, End: 3}, store.ErrEffectLost))
-	tablet.close()
-	tablet.open()
-	tablet.SetSeedsTried()
-	offer := &network.connect(neighbor, tablet).gaps.crossing
-	offer.isInHole = true
-	network.maintainUntil(time.Minute, "the tablet is ready", func() bool { return tablet.State() == StateReady })
-	if tablet.hasKey("later/0") {
-		t.Fatal("the write was reissued while a peer offered its parent")
+// restartAfterLostWrite leaves a recovering node whose write of later/0 is staged above a destroyed one.
+func (n *testNode) restartAfterLostWrite() {
+	n.author = "writer"
+	n.loseOwnWrite(false)
+	n.restartWithRebuild()
+}
+
+func TestNodeServesOnlyWithItsIntactWrites(t *testing.T) {
+	t.Parallel()
+	for name, offerDuration := range map[string]time.Duration{"the offer ends": offerGracePeriod / 2, "the offer lasts": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			network := newTestNetwork(t)
+			neighbor, tablet := network.addNode("neighbor", false), network.addNode("tablet", false)
+			tablet.restartAfterLostWrite()
+			link, startedAt := network.connect(neighbor, tablet), network.now
+			// The probe stays open, so the neighbor's real answer does not end the offer.
+			link.gaps.isProbeOpen = true
+			tablet.disableDownloads()
+			network.maintainUntil(time.Minute, "the tablet is ready", func() bool {
+				if link.gaps.pruned = nil; network.now.Sub(startedAt) < offerDuration {
+					link.gaps.pruned = []block.Ref{makeUnknownRef(1)}
+				}
+				return tablet.State() == StateReady
+			})
+			if elapsed := network.now.Sub(startedAt); !tablet.hasKey("later/0") || elapsed < min(offerDuration, offerGracePeriod) {
+				t.Fatalf("ready after %v, has later/0 = %t, expected a wait for the offered parent and then a reissue", elapsed, tablet.hasKey("later/0"))
+			}
+			network.maintainUntil(5*time.Second, "the neighbor confirms the reissued write", func() bool {
+				return neighbor.hasKey("later/0") && tablet.countUnreplicated() == 0
+			})
+			tablet.requireLoss(store.Loss{LostCount: 1, ReissuedCount: 1})
+		})
 	}
-	offer.isInHole = false
-	network.maintainUntil(2*readyOrphanPassInterval, "the neighbor has the reissued write", func() bool { return neighbor.hasKey("later/0") })
 }

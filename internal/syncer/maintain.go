@@ -3,27 +3,45 @@ package syncer
 import (
 	"context"
 	"time"
+
+	"github.com/norvane/dagkv/internal/download"
 )
 
 // Maintain does one step of the slow work that is due: repairing, installing a snapshot, or
 // pruning. It reports whether there is more. One goroutine calls it, about once a second.
 func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
+	r.saveRecord(now)
 	r.releaseIdlePins(now)
 	hasDiskWork := r.maintainDisk(now)
+	hasDiskWork = r.server.StepEncoder(ctx) || hasDiskWork
+	r.server.TrimSegments()
+	// This precedes pruning, which could delete the blocks that it reads.
+	if err := r.store.RestoreForkedVersions(); err != nil {
+		r.logger.Debug("cannot restore the versions of a forked writer yet", "error", err)
+	}
+	if err := r.store.RecordLateParents(); err != nil {
+		r.logger.Debug("cannot record the missing blocks of a forked writer yet", "error", err)
+	}
 	r.mutex.Lock()
-	step := r.snapshotClient.step
+	step := r.snapshotClient.GetStep()
 	r.mutex.Unlock()
-	if step == stepInstalling {
+	if step == download.StepInstalling {
 		r.installSnapshot(ctx, now)
 		return hasDiskWork
 	}
-	if step == stepNone {
+	r.updateDiskForecast(now)
+	hasDiskWork = r.maintainErasure(ctx, now) || hasDiskWork
+	if step == download.StepNone {
 		r.discardUnneededDownload(now)
 	}
-	return r.maintainSpace(ctx, now) || hasDiskWork
+	hasSpaceWork := r.maintainSpace(ctx, now)
+	return r.maintainPurges(now) || hasSpaceWork || hasDiskWork
 }
 
 // MaintenanceRequests signals that Maintain has work before its next second.
 func (r *Replica) MaintenanceRequests() <-chan struct{} { return r.maintenanceRequests }
+
+// TickRequests signals that Tick has work before the time that it last returned.
+func (r *Replica) TickRequests() <-chan struct{} { return r.tickRequests }
 
 func (r *Replica) requestMaintenance() { sendSignal(r.maintenanceRequests) }

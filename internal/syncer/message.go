@@ -1,7 +1,9 @@
 package syncer
 
 import (
+	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,19 +33,36 @@ func CountReceived() (packBytes, chunkCount uint64) {
 type Message struct {
 	control  wire.Message
 	fragment *transfer.Fragment
-	// chunk is the decoded fragment.Chunk. hashes are the blocks of fragment.Pack, once Handle has computed them.
+	// decodeChunk decodes fragment.Chunk once, on any goroutine.
+	decodeChunk func() (*snapshot.Chunk, error)
+	// chunk is its result, and hashes are the blocks of fragment.Pack, once Handle has computed them.
 	chunk  *snapshot.Chunk
 	hashes []block.Hash
+	// undecoded is the frame of a fragment that Decode has left to Handle. The message then has nothing else.
+	undecoded []byte
+	frameSize int
 }
 
 // Decode parses a frame, and decompresses the pack that it completes. It may
 // run ahead of Handle, on one other goroutine. An error ends the session.
-func (s *Session) Decode(now time.Time, frame []byte) (m *Message, err error) {
+func (s *Session) Decode(now time.Time, frame []byte) (*Message, error) {
 	s.recordReceived(now)
-	m = new(Message)
+	if d := &s.deltas; (d.isAwaitingValues.Load() || d.undecodedCount.Load() > 0) && wire.IsPackFrame(frame) {
+		d.undecodedCount.Add(1)
+		return &Message{undecoded: frame, frameSize: len(frame)}, nil
+	}
+	return s.decodeFrame(now, frame)
+}
+
+func (s *Session) decodeFrame(now time.Time, frame []byte) (m *Message, err error) {
+	m = &Message{frameSize: len(frame)}
 	m.control, m.fragment, err = s.receiver.Decode(now, frame)
+	if errors.Is(err, pack.ErrUnresolvable) {
+		s.deltas.hasUndecodablePack.Store(true)
+	}
 	if err == nil && m.fragment != nil && m.fragment.Chunk != nil {
-		m.chunk, err = snapshot.DecodeChunk(m.fragment.Chunk)
+		encoded := m.fragment.Chunk
+		m.decodeChunk = sync.OnceValues(func() (*snapshot.Chunk, error) { return snapshot.DecodeChunk(encoded) })
 		receivedChunkCount.Add(1)
 	} else if err == nil && m.fragment != nil && m.fragment.Pack != nil {
 		receivedPackBytes.Add(uint64(m.fragment.Pack.RawSize))
@@ -52,8 +71,8 @@ func (s *Session) Decode(now time.Time, frame []byte) (m *Message, err error) {
 }
 
 // resolvePack returns the blocks of the pack that m completes, with their hashes.
-func (s *Session) resolvePack(m *Message, isSkipped bool) (*pack.Pack, error) {
-	p, err := s.receiver.Resolve(m.fragment.Pack, isSkipped)
+func (s *Session) resolvePack(m *Message) (*pack.Pack, error) {
+	p, err := s.receiver.Resolve(m.fragment.Pack)
 	if err == nil {
 		m.hashes = p.Hashes()
 	}
@@ -65,6 +84,8 @@ func (m *Message) String() string { return m.describe(wire.AbbreviateID) }
 
 func (m *Message) describe(nameID wire.IDNamer) string {
 	switch f := m.fragment; {
+	case m.undecoded != nil:
+		return "Fragment, postponed"
 	case f == nil:
 		return wire.Describe(m.control, nameID)
 	case m.chunk != nil && m.chunk.Target != nil:

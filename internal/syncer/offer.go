@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -19,10 +18,10 @@ type offerState struct {
 	sentAt time.Time
 
 	hasAnnouncement bool
-	latest          wire.Announce
+	latest          announcement
 	receivedAt      time.Time
 	// pending is the oldest announcement whose heads are not known to be stored, and pendingSince is its time.
-	pending      wire.Announce
+	pending      announcement
 	pendingSince time.Time
 	// fetchedDigest was the peer's digest when the last fetch from it started.
 	fetchedDigest block.ID
@@ -35,16 +34,18 @@ func (s *Session) sendAnnouncement(now time.Time) {
 	a := wire.Announce{
 		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.End, MergedBytes: view.MergedBytes,
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)), UnstoredBlocks: view.CountUnstored(),
-		IsFull: r.space.isFull, SnapshotCount: view.SnapshotCount, LeadsToRelay: s.leadsToRelay(),
+		IsFull: r.space.isAnnounced, Lineage: uint64(view.Lineage), LeadsToRelay: s.leadsToRelay(),
+		HasWaited: now.Before(r.gaps.waitedUntil),
 	}
+	a.IsProvisional = r.readiness.machine.IsProvisional()
 	if s.peer.IsRelay {
-		a.Health = r.devices.health
+		a.OwnHealth = r.devices.health
 	}
 	sent := &s.offer.sent
 	hasNews := a.Digest != sent.Digest || a.UnreplicatedBlocks != sent.UnreplicatedBlocks || a.UnstoredBlocks != sent.UnstoredBlocks ||
-		a.SnapshotCount != sent.SnapshotCount
-	if (!hasNews || s.hello.IsUploadOnly) && a.State == sent.State && a.Epoch == sent.Epoch && a.Health == sent.Health && a.IsFull == sent.IsFull &&
-		a.LeadsToRelay == sent.LeadsToRelay {
+		a.Lineage != sent.Lineage
+	if (!hasNews || s.hello.IsUploadOnly) && a.State == sent.State && a.Epoch == sent.Epoch && a.OwnHealth == sent.OwnHealth && a.IsFull == sent.IsFull &&
+		a.LeadsToRelay == sent.LeadsToRelay && a.IsProvisional == sent.IsProvisional {
 		return
 	}
 	// The sample includes the oldest heads, or else newer ones would hide a head that no write links.
@@ -53,14 +54,19 @@ func (s *Session) sendAnnouncement(now time.Time) {
 			a.Heads = append(a.Heads, head.Ref())
 		}
 	}
+	a.Confirmed = listConfirmedCounts(view)
 	s.offer.sent, s.offer.sentAt = a, now
 	s.edge.RecordUpdate(now)
 	s.queue(&a)
 }
 
-// handleAnnouncement reports whether it is the session's first.
-func (s *Session) handleAnnouncement(now time.Time, a wire.Announce) (isFirst bool) {
-	isFirst = !s.offer.hasAnnouncement
+// handleAnnouncement takes the mutex itself.
+func (s *Session) handleAnnouncement(now time.Time, message *wire.Announce) {
+	a := newAnnouncement(message)
+	s.replica.lookUpHeads(func() []announcement { return s.appendAnnouncements([]announcement{a}) })
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	isFirst := !s.offer.hasAnnouncement
 	s.offer.hasAnnouncement, s.offer.latest, s.offer.receivedAt = true, a, now
 	s.recordLag(now)
 	s.recordDevice(now, isFirst)
@@ -71,11 +77,11 @@ func (s *Session) handleAnnouncement(now time.Time, a wire.Announce) (isFirst bo
 		if s.replica.store.CountDamaged() > 0 {
 			s.replica.requestMaintenance()
 		}
+		s.replica.requestSchedule(now)
 	}
-	return isFirst
 }
 
-// evaluateOffer updates the scheduler's view of what the peer has.
+// evaluateOffer updates the scheduler's view of what the peer has, as of the last lookUpHeads.
 func (s *Session) evaluateOffer(now time.Time) {
 	r, offer, view := s.replica, &s.offer, s.replica.store.View()
 	if !offer.hasAnnouncement {
@@ -94,7 +100,7 @@ func (s *Session) evaluateOffer(now time.Time) {
 	}
 	// pending.Heads is a sample. If all of it is stored and pending.Digest has differed from
 	// fetchedDigest for the anti-entropy delay, only a fetch can find the other heads.
-	isUnclear := !offer.pendingSince.IsZero() && offer.pending.HeadCount > uint64(len(offer.pending.Heads)) &&
+	isUnclear := !offer.pendingSince.IsZero() && hasUnlistedHeads(&offer.pending) &&
 		offer.pending.Digest != offer.fetchedDigest && now.Sub(offer.pendingSince) >= schedule.AntiEntropyDelay
 	s.gaps.readable = slices.DeleteFunc(s.gaps.readable, r.isStored)
 	offer.newRefs = append(offer.newRefs, s.gaps.readable...)
@@ -107,12 +113,9 @@ func (s *Session) evaluateOffer(now time.Time) {
 	s.fetch.Offer.IsFarAhead = len(offer.newRefs) > 0 && offer.latest.End > view.End+offer.latest.UnreplicatedBlocks+wire.MaxQueryCount
 }
 
-func (s *Session) listNewHeads(a *wire.Announce) []block.Ref {
+func (s *Session) listNewHeads(a *announcement) []block.Ref {
 	r := s.replica
-	return slices.DeleteFunc(slices.Clone(a.Heads), func(ref block.Ref) bool {
-		if defect.IsEnabled(defect.RefetchStagedHeads) {
-			return r.isMerged(ref)
-		}
-		return slices.Contains(s.gaps.reported, ref) || r.isStored(ref) || r.isProbablyBehindLegacyHorizon(a, ref)
+	return slices.DeleteFunc(a.listUnstoredHeads(), func(ref block.Ref) bool {
+		return slices.Contains(s.gaps.reported, ref) || r.isProbablyBehindLegacyHorizon(&a.Announce, ref)
 	})
 }

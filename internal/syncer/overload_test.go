@@ -11,6 +11,7 @@ import (
 )
 
 func TestTabletBatchesUploadsOnlyDuringABurst(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	tabletEnd := network.connect(tablet, relay).peer
@@ -33,12 +34,18 @@ func TestTabletBatchesUploadsOnlyDuringABurst(t *testing.T) {
 	}
 }
 
-// A cellular stall holds both of a tablet's connections, and then releases both streams.
+// A tablet's second connection stalls too, once it has taken over from the first. Both streams then resume together.
 func TestStallOfBothRelaysRepeatsOnePackAtMost(t *testing.T) {
+	t.Parallel()
 	network, tablet, first := startCatchUp(t, 20_000, 2000)
 	network.runFor(300 * time.Millisecond)
 	second := network.ends[len(network.ends)-1]
-	first.bytesPerStep, second.bytesPerStep = -1, -1
+	first.bytesPerStep = -1
+	network.onMessage = func(receiver *testEnd, m *Message) {
+		if _, isFetch := m.control.(*wire.Fetch); isFetch && receiver == second {
+			second.bytesPerStep, network.onMessage = -1, nil
+		}
+	}
 	network.runFor(2500 * time.Millisecond)
 	if second.countSent(&wire.PackStart{}) == 0 {
 		t.Fatal("the second relay did not take over")
@@ -51,6 +58,7 @@ func TestStallOfBothRelaysRepeatsOnePackAtMost(t *testing.T) {
 }
 
 func TestQuietReplicaDoesNotSleepPastAPush(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	network.connect(tablet, relay)
@@ -68,6 +76,7 @@ func TestQuietReplicaDoesNotSleepPastAPush(t *testing.T) {
 }
 
 func TestOfflineWritesGoUpAfterOneQuery(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	relay.write("history", 30_000)
@@ -86,6 +95,7 @@ func TestOfflineWritesGoUpAfterOneQuery(t *testing.T) {
 }
 
 func TestUnansweredAnnouncementEndsASilentStandby(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	source, standby, tablet := network.addNode("source", true), network.addNode("standby", true), network.addNode("tablet", false)
 	network.connect(standby, source)

@@ -20,6 +20,13 @@ const (
 	distantRoundTrip    = 50 * time.Millisecond
 )
 
+// Each push costs a system call, a TLS record and a wake-up per peer. So a relay with minFanOut relays as subscribers pushes to them
+// once per fanOutPushInterval, while a push has minBatchBlocks. They time their own pushes by those, so the two waits do not add up.
+const (
+	minFanOut, minBatchBlocks = 16, 6
+	fanOutPushInterval        = tabletPushInterval
+)
+
 const (
 	// maxPacerBoundaries limits pacer.boundaries. A follower that is further behind gets backlog packs.
 	maxPacerBoundaries = 1024
@@ -32,6 +39,39 @@ const (
 type pacerSet struct {
 	upstream, relay, tablet, distant pacer
 	upstreamSample                   rateSample
+	arrivals                         arrivalClock
+}
+
+// arrivalClock follows the batches that a relay receives from its upstream.
+type arrivalClock struct {
+	// pendingEnd follows the last batch until that is visible, and is 0 otherwise.
+	pendingEnd uint64
+	// lastAt is when a batch last became visible, and period the time since the one before.
+	lastAt time.Time
+	period time.Duration
+}
+
+func (c *arrivalClock) recordMerge(positions store.Range) {
+	if positions.Len() >= minBatchBlocks {
+		c.pendingEnd = positions.End
+	}
+}
+
+// computeShift returns what to add to the deadline of a push, so that it follows the batch that arrives nearest to that deadline.
+func (c *arrivalClock) computeShift(now time.Time, visibleEnd uint64) time.Duration {
+	hasArrived := c.pendingEnd != 0 && c.pendingEnd <= visibleEnd
+	if hasArrived {
+		c.pendingEnd, c.lastAt, c.period = 0, now, now.Sub(c.lastAt)
+	}
+	tolerance := min(max(c.period, 0), fanOutPushInterval) / 2
+	switch {
+	case c.period >= 2*fanOutPushInterval || now.Sub(c.lastAt).Abs() >= 3*tolerance:
+		return 0 // The batches are rare, or the next one is overdue.
+	case hasArrived:
+		return -tolerance
+	default:
+		return tolerance
+	}
 }
 
 func makePacerSet() pacerSet {
@@ -44,8 +84,10 @@ func makePacerSet() pacerSet {
 // pacer releases live blocks to a class of peers at common boundaries, so that they can share packs.
 type pacer struct {
 	interval time.Duration
-	end      uint64
-	next     time.Time
+	// hasFanOut raises the interval to fanOutPushInterval.
+	hasFanOut bool
+	end       uint64
+	next      time.Time
 	// isPostponed holds while the next push waits for uploads, and wasPostponed if the last one did.
 	isPostponed, wasPostponed bool
 	// boundaries are the ends of the latest pushes, ascending. droppedCount earlier ones precede them.
@@ -55,6 +97,9 @@ type pacer struct {
 
 func (p *pacer) releaseBlocks(now time.Time, end uint64) {
 	p.end, p.next = end, now.Add(p.interval)
+	if p.hasFanOut {
+		p.next = now.Add(max(p.interval, fanOutPushInterval))
+	}
 	p.isPostponed, p.wasPostponed = false, p.isPostponed
 	p.boundaries = append(p.boundaries, end)
 	if len(p.boundaries) > maxPacerBoundaries {
@@ -99,23 +144,32 @@ func (r *Replica) getPacer(s *Session) *pacer {
 	}
 }
 
+func (r *Replica) countRelaySubscribers() int {
+	return r.countSessions(func(s *Session) bool { return s.peer.IsRelay && s.fetch.Relation == RelationSubscriber })
+}
+
 // pushLive wakes the sessions that have new blocks to send, and returns the next deadline.
 func (r *Replica) pushLive(now time.Time, view *store.View) time.Time {
-	next := r.nextCheck
+	next, shift := r.nextCheck, r.pacers.arrivals.computeShift(now, view.End)
 	for _, p := range []*pacer{&r.pacers.upstream, &r.pacers.relay, &r.pacers.tablet, &r.pacers.distant} {
+		due := p.next
+		if p == &r.pacers.tablet || p == &r.pacers.distant {
+			due = due.Add(shift)
+		}
 		switch {
 		case p.end >= view.End:
-		case !now.Before(p.next) && now.Sub(p.next) < maxPushDelay && p != &r.pacers.upstream && r.isCongested():
+		case !now.Before(due) && now.Sub(due) < maxPushDelay && p != &r.pacers.upstream && r.isCongested():
 			p.isPostponed = true
-		case !now.Before(p.next):
+		case !now.Before(due):
+			p.hasFanOut = p == &r.pacers.relay && view.End-p.end >= minBatchBlocks && r.countRelaySubscribers() >= minFanOut
 			p.releaseBlocks(now, view.End)
 			for _, s := range r.sessions {
 				if r.getPacer(s) == p && s.sender.HasLiveBlocks(view.End) {
 					s.driver.Wake()
 				}
 			}
-		case p.next.Before(next) && slices.ContainsFunc(r.sessions, func(s *Session) bool { return r.getPacer(s) == p && s.sender.Status().IsActive }):
-			next = p.next
+		case due.Before(next) && slices.ContainsFunc(r.sessions, func(s *Session) bool { return r.getPacer(s) == p && s.sender.Status().IsActive }):
+			next = due
 		}
 	}
 	return next

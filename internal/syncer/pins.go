@@ -28,15 +28,16 @@ var errNoPin = errors.New("every pinned view is in use, and none suits the reque
 // pinnedView is a snapshot that this node offers.
 type pinnedView struct {
 	*store.Pin
-	// digest is that of its target, which targetChunk describes.
-	digest      block.ID
-	targetChunk []byte
-	cache       *snapshot.Cache
+	// digest is that of its target.
+	digest block.ID
+	cache  *snapshot.Cache
 	// snapshotServer.mutex guards these.
 	userCount int
 	lastUsed  time.Time
-	// isUnreadable says that the view needs a value which the log has pruned since. No later request gets it.
+	// isUnreadable says that the view needs a value which the log has pruned since, or has one that is erased. No later request gets it.
 	isUnreadable bool
+	// isEstimated says that the view was the latest one when it was found to fit a receiver's limit.
+	isEstimated bool
 }
 
 // snapshotServer has the pinned views, oldest first. Its mutex is held during I/O, and never together with Replica.mutex.
@@ -66,10 +67,11 @@ func (r *Replica) acquirePin(request *wire.SnapshotOpen) (view *pinnedView, err 
 	if !isSuitable {
 		if added, err := r.addPin(); err == nil {
 			view = added
-		} else if view == nil {
+		} else if view == nil || request.MaxBytes > 0 {
 			return nil, err
 		}
 	}
+	view.isEstimated = view.isEstimated || request.MaxBytes > 0
 	view.userCount++
 	return view, nil
 }
@@ -92,6 +94,10 @@ func (r *Replica) findPin(request *wire.SnapshotOpen) (found *pinnedView, isSuit
 	for _, view := range r.snapshotServer.pins {
 		// A receiver that knows a fork cannot use a view from before it.
 		if view.isUnreadable || !view.View.Forks.Includes(current.Forks) {
+			continue
+		}
+		// The estimate for a limit is of the latest state. An older view may still have the values whose deletion made that fit.
+		if request.MaxBytes > 0 && view.View.End < current.End && (!view.isEstimated || view.digest != request.Digest) {
 			continue
 		}
 		if found = view; view.digest == request.Digest {
@@ -124,9 +130,8 @@ func (r *Replica) addPin() (*pinnedView, error) {
 		return nil, err
 	}
 	server.pinCount++
-	target := snapshot.NewTarget(pin.View)
 	cache := snapshot.NewCache(r.config.FS, r.config.FS.PathJoin(r.getCacheDirectory(), fmt.Sprint(server.pinCount)), pack.TargetBytes)
-	view := &pinnedView{Pin: pin, digest: target.Digest, targetChunk: target.EncodeChunk(), cache: cache}
+	view := &pinnedView{Pin: pin, digest: snapshot.NewTarget(pin.View).Digest, cache: cache}
 	server.pins = append(server.pins, view)
 	return view, nil
 }

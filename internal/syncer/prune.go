@@ -34,23 +34,25 @@ type pruning struct {
 // maintainLog does one step of pruning, and reports whether there is more.
 func (r *Replica) maintainLog() (more bool, err error) {
 	r.mutex.Lock()
-	current := r.pruning
+	current, space := r.pruning, r.space
 	r.mutex.Unlock()
 	var next pruning
 	switch {
 	case r.config.RetentionBytes == 0, defect.IsEnabled(defect.NoPruningWhileStaged) && r.store.View().StagedCount > 0:
 		return false, nil
+	case r.store.HasDamagedIndex():
+		// The rebuild discards the index, so the log must keep its blocks. This drops the proposed prefix.
 	case current.isApproved:
-		if more, err = r.prune(current.prefix); more || err != nil {
+		if more, err = r.prune(r.shortenPrefix(current.prefix, space)); more || err != nil {
 			return err == nil, err
 		}
 	case current.prefix.End == 0:
 		// A tablet must ask a relay about this prefix.
-		next.prefix, err = r.proposePrefix(store.SpaceLow, r.config.RetentionBytes)
+		next.prefix, err = r.proposePrefix(space, store.SpaceLow, r.config.RetentionBytes)
 		next.isApproved = r.config.IsRelay && next.prefix.End > 0
 	default:
 		// This prefix cannot wait for a relay's answer.
-		next.prefix, err = r.proposePrefix(store.SpaceFull, unconfirmedBudgetFactor*r.config.RetentionBytes)
+		next.prefix, err = r.proposePrefix(space, store.SpaceFull, unconfirmedBudgetFactor*r.config.RetentionBytes)
 		if next.prefix.End == 0 {
 			return false, err
 		}
@@ -70,23 +72,38 @@ func (r *Replica) prune(prefix store.Prefix) (more bool, err error) {
 	return more, err
 }
 
+// shortenPrefix returns the oldest files of prefix while space is low. Pruning copies all values of
+// a prefix before it removes a file, and one that was proposed for the budget may exceed the free space.
+func (r *Replica) shortenPrefix(prefix store.Prefix, space spaceState) store.Prefix {
+	if space.level < store.SpaceLow || prefix.End <= r.store.View().GetPrunedEnd() {
+		return prefix
+	}
+	if oldest, err := r.store.ProposeOldestFiles(prefix.End, r.getMinFreedBytes(space)); oldest.End > 0 && err == nil {
+		return oldest
+	}
+	return prefix
+}
+
 // proposePrefix returns the prefix to prune for free space, from minLevel on, or else the one that exceeds budgetBytes.
-func (r *Replica) proposePrefix(minLevel store.SpaceLevel, budgetBytes int64) (store.Prefix, error) {
-	if r.getSpace().GetLevel() >= minLevel {
-		if prefix, err := r.proposeForSpace(); prefix.End > 0 || err != nil {
+func (r *Replica) proposePrefix(space spaceState, minLevel store.SpaceLevel, budgetBytes int64) (store.Prefix, error) {
+	if space.level >= minLevel {
+		if prefix, err := r.proposeForSpace(r.getMinFreedBytes(space)); prefix.End > 0 || err != nil {
 			return prefix, err
 		}
+	}
+	if isKept, err := r.keepsLegacyHistory(); isKept || err != nil || budgetBytes >= unlimitedRetentionBytes {
+		return store.Prefix{}, err
 	}
 	return r.store.ProposePrune(budgetBytes)
 }
 
 // proposeForSpace keeps the unreplicated writes, since the index has only one copy of them. New writes fail instead.
-func (r *Replica) proposeForSpace() (store.Prefix, error) {
+func (r *Replica) proposeForSpace(minBytes int64) (store.Prefix, error) {
 	view := r.store.View()
 	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 {
-		return r.store.ProposeOldestFiles(max(unreplicated[0].First, r.upload.unsavedPeerEnd.Load()))
+		return r.store.ProposeOldestFiles(max(unreplicated[0].First, r.upload.unsavedPeerEnd.Load()), minBytes)
 	}
-	return r.store.ProposeOldestFiles(math.MaxUint64)
+	return r.store.ProposeOldestFiles(math.MaxUint64, minBytes)
 }
 
 // askAboutPruning asks a relay whether it has the proposed prefix. A tablet upstream forwards the question.

@@ -66,9 +66,7 @@ func (t *queryTable) takeHandler(answer *wire.Answer) (answerHandler, error) {
 	if len(answer.Bits) != expectedCount {
 		return nil, fmt.Errorf("peer answered for %d blocks, expected %d", len(answer.Bits), expectedCount)
 	}
-	if !query.Wait {
-		t.open = slices.Delete(t.open, index, index+1)
-	}
+	t.open = slices.Delete(t.open, index, index+1)
 	return query.onAnswer, nil
 }
 
@@ -96,8 +94,6 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 	switch r := s.replica; {
 	case query.Wait && query.Predicate == wire.PredicateMerged:
 		s.awaitMerge(query)
-	case query.Wait && query.Predicate == wire.PredicateReadable && len(query.Refs) <= wire.MaxGapCount:
-		s.watchGaps(now, query)
 	case query.Wait:
 		s.queueUnlocked(query.Refuse())
 	case query.Predicate == wire.PredicateStored:
@@ -106,12 +102,18 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 		return s.answerClaim(now, query)
 	case query.Predicate == wire.PredicateReadable, query.Predicate == wire.PredicateInSnapshot:
 		return s.queueReadQuery(query)
-	case query.Predicate == wire.PredicateMerged, query.Predicate == wire.PredicateOnRelay && r.config.IsRelay:
+	case query.Predicate == wire.PredicateMerged:
+		answer := query.Evaluate(r.isMerged)
+		if unknown := query.Evaluate(r.isMergeUnknown).Bits; slices.Contains(unknown, true) {
+			answer.UnknownBits = unknown
+		}
+		s.queueUnlocked(answer)
+	case query.Predicate == wire.PredicateOnRelay && r.config.IsRelay:
 		s.queueUnlocked(query.Evaluate(r.isMerged))
-	case query.Predicate == wire.PredicateInHole:
-		s.queueUnlocked(query.Evaluate(r.isInHole))
 	case query.Predicate == wire.PredicateOnRelay:
 		s.forwardQuery(query)
+	case query.Predicate == wire.PredicateContinued:
+		s.answerContinuation(query)
 	default:
 		s.queueUnlocked(query.Refuse())
 	}
@@ -155,6 +157,6 @@ func (r *Replica) isInHole(ref block.Ref) bool {
 	if !r.isMerged(ref) {
 		return false
 	}
-	position, found, err := r.store.FindPosition(ref.ID)
-	return err == nil && (!found || r.store.View().IsInHole(position))
+	_, isStored, err := r.store.FindStoredPosition(ref.ID)
+	return err == nil && !isStored
 }

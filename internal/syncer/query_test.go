@@ -33,26 +33,34 @@ func expectAnswers(t *testing.T, end *testEnd, expected ...wire.Answer) {
 }
 
 func TestUnknownQueryIsRefused(t *testing.T) {
+	t.Parallel()
 	end := addScriptedPeer(newTestNetwork(t).addNode("relay", true))
 	end.receive(&wire.Query{RequestID: 7, Predicate: 99}, &wire.Query{RequestID: 8, Predicate: wire.PredicateStored, Wait: true})
 	expectAnswers(t, end, wire.Answer{RequestID: 7, IsRefused: true}, wire.Answer{RequestID: 8, IsRefused: true})
 }
 
-func TestWaitingQueryIsAnsweredOncePerBlock(t *testing.T) {
+func TestProbeAnswerSaysWhyABlockIsNotReadable(t *testing.T) {
+	t.Parallel()
 	relay := newTestNetwork(t).addNode("relay", true)
-	relay.write("key", 1)
+	relay.write("pruned", 2)
 	requireNoError(t, relay.store.Sync())
-	genesis, withheld := relay.readLink(0), relay.readLink(1)
+	pruned := relay.readLink(1)
+	relay.pruneLog()
+	relay.write("key", 2)
+	requireNoError(t, relay.store.Sync())
+	withheld := relay.readLink(4)
 	relay.SetFaults([]block.Hash{withheld.Hash}, false)
 	end := addScriptedPeer(relay)
-	end.receive(&wire.Query{RequestID: 1, Predicate: wire.PredicateReadable, Refs: []block.Ref{genesis.Ref(), withheld.Ref()}, Wait: true})
-	expectAnswers(t, end, wire.Answer{RequestID: 1, Bits: []bool{true, false}})
-	expectAnswers(t, end)
-	relay.SetFaults(nil, false)
-	expectAnswers(t, end, wire.Answer{RequestID: 1, Bits: []bool{false, true}})
+	refs := []block.Ref{relay.readLink(3).Ref(), withheld.Ref(), pruned.Ref(), makeUnknownRef(1)}
+	end.receive(&wire.Query{RequestID: 1, Predicate: wire.PredicateReadable, Refs: refs})
+	expectAnswers(t, end, wire.Answer{
+		RequestID: 1, Bits: []bool{true, false, false, false},
+		UnreadableBits: []bool{false, true, false, false}, PrunedBits: []bool{false, false, true, false},
+	})
 }
 
 func TestAnswerMustMatchItsQuery(t *testing.T) {
+	t.Parallel()
 	end := addScriptedPeer(newTestNetwork(t).addNode("relay", true))
 	var answeredIDs []uint64
 	sendWaitingQuery := func() uint64 {
@@ -66,12 +74,16 @@ func TestAnswerMustMatchItsQuery(t *testing.T) {
 	if end.err != nil || !slices.Equal(answeredIDs, []uint64{current}) {
 		t.Fatalf("the answered queries are %v and the error is %v, expected only %d", answeredIDs, end.err, current)
 	}
-	if end.receive(&wire.Answer{RequestID: current, Bits: []bool{true, true}}); end.err == nil {
+	if openCount := len(end.queries.open); openCount != 0 {
+		t.Errorf("the session keeps %d queries after their answers, expected 0", openCount)
+	}
+	if end.receive(&wire.Answer{RequestID: sendWaitingQuery(), Bits: []bool{true, true}}); end.err == nil {
 		t.Error("an answer for another number of blocks was accepted")
 	}
 }
 
 func TestForwardedQueryIsAlwaysAnswered(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	relayEnd := network.connect(tablet, relay)

@@ -2,9 +2,15 @@ package syncer
 
 import (
 	"errors"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/wire"
@@ -19,6 +25,7 @@ func (n *testNode) restartInState(state State) {
 }
 
 func TestRecoveringPeerDoesNotReplaceALostReadyOne(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	tablet, current := network.addNode("tablet", false), network.addNode("current", true)
 	current.write("history", 3000)
@@ -52,6 +59,7 @@ func TestRecoveringPeerDoesNotReplaceALostReadyOne(t *testing.T) {
 }
 
 func TestFleetRestoredAsAWholeOpens(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	older, newer := network.addNode("older", true), network.addNode("newer", true)
 	newer.write("history", 100)
@@ -65,6 +73,7 @@ func TestFleetRestoredAsAWholeOpens(t *testing.T) {
 }
 
 func TestRecoveryWithoutARelayWaitsForOtherNeighbours(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	restored, seed, neighbour := network.addNode("restored", false), network.addNode("seed", false), network.addNode("neighbour", false)
 	neighbour.write("last", 1)
@@ -79,17 +88,20 @@ func TestRecoveryWithoutARelayWaitsForOtherNeighbours(t *testing.T) {
 }
 
 func TestSnapshotDoesNotEndTheWaitForAnotherPeer(t *testing.T) {
+	t.Parallel()
 	f := newSnapshotFleet(t, 5000)
 	other := f.addNode("other", true)
 	other.write("newer", 1)
 	f.tablet.restartInState(StateRecovering)
 	f.now = f.now.Truncate(time.Second).Add(time.Second)
 	f.runTabletUntil(5*time.Second, "a chunk arrives", hasChunks)
-	f.connect(f.tablet, other)
+	otherEnd := f.connect(f.tablet, other)
 	f.runTabletUntil(time.Minute, "the snapshot is installed", isInstalled)
+	otherEnd.bytesPerStep = -1 // The peer would otherwise join the tablet's tree, and send its block.
 	if f.runTabletFor(1500 * time.Millisecond); f.tablet.State() == StateReady {
 		t.Fatal("the tablet is ready before it has redialed a peer whose heads it had not reached")
 	}
+	otherEnd.bytesPerStep = 0
 	f.connect(f.tablet, other)
 	f.connect(other, f.relays[0]) // It needs the history up to the tablet's horizon to serve it.
 	f.runTabletUntil(time.Minute, "the tablet is ready", func(Status) bool { return f.tablet.State() == StateReady })
@@ -99,6 +111,7 @@ func TestSnapshotDoesNotEndTheWaitForAnotherPeer(t *testing.T) {
 }
 
 func TestForceReadyDoesNotHideARollback(t *testing.T) {
+	t.Parallel()
 	node := newTestNetwork(t).addNode("tablet", false)
 	config := node.config
 	config.ForceReady = true
@@ -113,6 +126,7 @@ func TestForceReadyDoesNotHideARollback(t *testing.T) {
 }
 
 func TestRelayReportsTheRollbackOfAnotherRelaysTablet(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relays, tablet := newRelayMesh(network, 3), network.addNode("tablet", false)
 	relays[0].write("shown", 10)
@@ -131,6 +145,7 @@ func TestRelayReportsTheRollbackOfAnotherRelaysTablet(t *testing.T) {
 }
 
 func TestSalvagedDeviceShowsItsOwnWritesBeforeItServes(t *testing.T) {
+	t.Parallel()
 	for name, hasPassFailed := range map[string]bool{"the sweep is late": false, "the pass over the orphans is late": true} {
 		t.Run(name, func(t *testing.T) {
 			network := newTestNetwork(t)
@@ -170,5 +185,96 @@ func TestSalvagedDeviceShowsItsOwnWritesBeforeItServes(t *testing.T) {
 				t.Fatal("the tablet is ready without its own writes")
 			}
 		})
+	}
+}
+
+func TestTargetThatAHoleHidesIsReplacedByLaterHeads(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	source, tablet := network.addNode("source", true), network.addNode("tablet", false)
+	source.write("order", 10)
+	hidden, head := source.readLink(5).Ref(), source.readLink(10).Ref()
+	tablet.replaceDisk(StateJoining)
+	tablet.copyLog(source)
+	tablet.pruneLog()
+	requireNoError(t, tablet.store.MarkForks([]block.Dot{{Writer: hidden.Dot.Writer, Sequence: 1}}))
+
+	// The relay has caught up since its first answer, so it has nothing to send that would name the hidden block.
+	relay := tablet.addEnd(Peer{Name: "relay", IsRelay: true})
+	relay.receive(makeGreeting("relay", 1, false, head)[:2]...)
+	for index, ref := range []block.Ref{hidden, head} {
+		network.runUntil(time.Second, "the tablet requests the heads", func() bool { return relay.countSent(&wire.HeadsRequest{}) > index })
+		relay.receive(&wire.Heads{
+			RequestID: tablet.readiness.machine.GetRequestID(), Name: "relay", IsRelay: true, RunID: relay.hello.RunID,
+			State: StateReady, HeadCount: 1, Refs: []block.Ref{ref},
+		})
+	}
+	network.runUntil(time.Second, "the tablet is ready", func() bool { return tablet.State() == StateReady })
+}
+
+func TestForceReadyEndsTheWaitOfARunningReplica(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	f.tablet.replaceDisk(StateJoining)
+	f.connect(f.tablet, f.near)
+	f.tablet.expectNotReadyFor(time.Minute)
+	f.tablet.ForceReady()
+	f.runUntil(time.Second, "the tablet is ready", func() bool { return f.tablet.State() == StateReady })
+	f.connect(f.tablet, f.far)
+	if f.runFor(time.Second); f.tablet.State() != StateReady {
+		t.Error("the mark of the replaced disk has started another recovery")
+	}
+}
+
+func TestDetectedRollbackSurvivesAPowerLossBeforeTheNextTick(t *testing.T) {
+	t.Parallel()
+	mark := wire.Mark{Mark: readiness.Mark{RunID: 1, MergedCount: 100}}
+	for name, messages := range map[string][]wire.Message{"in the hello": {&wire.Hello{Mark: mark}}, "later": {&wire.Hello{}, &mark}} {
+		node, disk := newTestNetwork(t).addNode("tablet", false), vfs.NewCrashableMem()
+		node.close()
+		node.fs = disk
+		node.open()
+		node.addEnd(Peer{Name: "relay", IsRelay: true}).receive(messages...)
+		image := disk.CrashClone(vfs.CrashCloneCfg{})
+		node.close()
+		node.fs = image
+		node.network.now = node.network.now.Add(time.Second)
+		if node.open(); node.State() != StateRecovering {
+			t.Errorf("mark %s: state = %v after the power loss, expected recovering", name, node.State())
+		}
+	}
+}
+
+func TestDetectedRollbackSurvivesARestartOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	node, disk := newTestNetwork(t).addNode("tablet", false), vfs.NewCrashableMem()
+	node.close()
+	node.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	node.open()
+	restartAfterPowerLoss := func() {
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		isFull.Store(false)
+		node.close()
+		node.fs, node.network.now = disk, node.network.now.Add(time.Second)
+		node.open()
+	}
+	isFull.Store(true)
+	mark := wire.Mark{Mark: readiness.Mark{RunID: 1, MergedCount: 100}}
+	node.addEnd(Peer{Name: "relay", IsRelay: true}).receive(&wire.Hello{Mark: mark})
+	for restartCount := 1; restartCount <= 2; restartCount++ {
+		if restartAfterPowerLoss(); node.State() != StateRecovering {
+			t.Fatalf("state = %v after restart %d, expected recovering", node.State(), restartCount)
+		}
+	}
+	node.ForceReady()
+	node.updateReadiness(node.network.now)
+	if restartAfterPowerLoss(); node.State() != StateReady {
+		t.Errorf("state = %v after the end of the recovery and a restart, expected ready", node.State())
 	}
 }

@@ -16,7 +16,9 @@ import (
 
 const (
 	// A pass over the orphans is repeated at the first interval while the node recovers, and then at the second.
-	orphanPassInterval, readyOrphanPassInterval = time.Second, 30 * time.Second
+	orphanPassInterval, readyOrphanPassInterval = time.Second, 10 * time.Second
+	// idleOrphanPassInterval applies while a pass would repeat the last one, with its queries about every format 1 orphan.
+	idleOrphanPassInterval = 10 * time.Minute
 )
 
 // acceptSalvage makes the replica recovering if Open has salvaged its store: reads must not go backwards.
@@ -25,15 +27,6 @@ func (r *Replica) acceptSalvage() error {
 		return nil
 	}
 	return r.endSalvage(r.store, RecoveringSetting())
-}
-
-// CanRebuild reports whether the index may be discarded. If the log is pruned or damaged, the
-// index holds state that the log lacks, so a connected peer or one of recentPeers must have it.
-func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
-	peers, view := slices.Concat(r.Status(0).Peers, recentPeers), r.store.View()
-	return view.Horizon.End+r.store.CountDamaged() == 0 || slices.ContainsFunc(peers, func(peer PeerStatus) bool {
-		return peer.HasAnnounced && (view.Horizon.End == 0 || peer.LagBlocks <= view.End-view.Horizon.End)
-	})
 }
 
 // TransferReadiness copies the device table of the closed replica r to rebuilt. The next
@@ -80,7 +73,11 @@ type orphanState struct {
 	cursor                 store.OrphanCursor
 	absent                 *pack.Pack
 	hasStaged, hasIngested bool
-	nextPass               time.Time
+	// caughtUpAt is when a pass first found that the node has all that the relays have.
+	nextPass, caughtUpAt time.Time
+	// input is from the start of the last pass. Until idleUntil, the orphans are read again only if it changes.
+	input     orphanPassInput
+	idleUntil time.Time
 	// suspendsFetches holds until the first pass ends or fails, since a fetch would bring the blocks that it restores.
 	suspendsFetches atomic.Bool
 	// abandonedCount is Status.AbandonedBlocks.
@@ -92,8 +89,26 @@ type orphanState struct {
 	answer     *wire.Answer
 	// isSettled says that the last pass left only orphans that wait for a peer's block.
 	isSettled bool
-	// hasPassedBarrier lets a ready node reissue without a relay, if the missing block was still offered at the barrier.
-	hasPassedBarrier bool
+}
+
+// orphanPassInput is what the outcome of a pass depends on: the local blocks, and the peers that may be witnesses.
+type orphanPassInput struct {
+	digest                                   block.ID
+	horizonEnd, stagedCount, connectionCount uint64
+}
+
+// skipOrphanPass reports whether a pass would repeat the last one, and otherwise records its input. It takes the mutex itself.
+func (r *Replica) skipOrphanPass(now time.Time) bool {
+	o := &r.orphans
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	view := r.store.View()
+	input := orphanPassInput{view.Digest(), view.LegacyHorizon.End, view.StagedCount, r.devices.connectionCount}
+	if r.State() == StateReady && input == o.input && now.Before(o.idleUntil) {
+		return true
+	}
+	o.input, o.idleUntil = input, time.Time{}
+	return false
 }
 
 // startOrphanPass lets the first pass precede every fetch, unless it needs a witness's answers about a horizon.
@@ -111,6 +126,10 @@ func (r *Replica) maintainOrphans(now time.Time) (more bool, err error) {
 	}
 	if o.absent != nil {
 		return r.ingestOrphans(now)
+	}
+	if o.cursor == (store.OrphanCursor{}) && r.skipOrphanPass(now) {
+		o.hasStaged = true // As in the last pass.
+		return false, r.endOrphanPass(now)
 	}
 	cursor := o.cursor
 	orphans, err := r.store.ReadOrphans(&cursor)
@@ -137,16 +156,23 @@ func (r *Replica) maintainOrphans(now time.Time) (more bool, err error) {
 
 func (r *Replica) endOrphanPass(now time.Time) (err error) {
 	o := &r.orphans
+	hasUnmerged, err := r.store.HasUnmergedWrites()
 	// Orphans that are only staged wait for a block. Once that is lost, the local ones are reissued.
-	isSettled := !o.hasStaged && !o.hasIngested
+	isSettled := !o.hasStaged && !o.hasIngested && !hasUnmerged && err == nil
 	if isSettled {
 		err = r.store.RemoveOrphans()
 	} else if !o.hasIngested {
-		isSettled, err = r.settleStagedOrphans()
+		isSettled, err = r.settleOutbox(now)
 	}
 	o.nextPass = now.Add(orphanPassInterval)
 	if r.State() == StateReady {
 		o.nextPass = now.Add(readyOrphanPassInterval)
+		if o.hasStaged && !o.hasIngested && o.input.horizonEnd > 0 && o.idleUntil.IsZero() {
+			o.idleUntil = now.Add(idleOrphanPassInterval)
+		}
+	}
+	if graceEnd := o.caughtUpAt.Add(offerGracePeriod); graceEnd.After(now) && graceEnd.Before(o.nextPass) {
+		o.nextPass = graceEnd
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -184,6 +210,10 @@ func (r *Replica) askAboutOrphans() (isOnWitness []bool, horizonEnd uint64) {
 	defer r.mutex.Unlock()
 	if answer := o.answer; answer != nil {
 		if o.witness, o.answer = nil, nil; len(answer.Bits) == o.absent.Len() {
+			// A witness with a legacy horizon of its own cannot prove that it lacks a block.
+			if len(answer.UnknownBits) > 0 {
+				return answer.Bits, 0
+			}
 			return answer.Bits, o.horizonEnd
 		}
 	}
@@ -196,7 +226,8 @@ func (r *Replica) askAboutOrphans() (isOnWitness []bool, horizonEnd uint64) {
 	}
 	if index := slices.IndexFunc(r.sessions, func(s *Session) bool {
 		// An orphan that a tablet has is redundant only once this node has that tablet's blocks.
-		return !s.hasFailed && s.legacy.getVerifiedEnd() == o.horizonEnd && (s.peer.IsRelay || s.offer.hasAnnouncement && s.hasMergedLatest(r.store.View()))
+		hasItsBlocks := s.peer.IsRelay || s.offer.hasAnnouncement && s.hasMergedLatest(r.store.View())
+		return !s.hasFailed && s.legacy.getVerifiedEnd() == o.horizonEnd && hasItsBlocks
 	}); index >= 0 {
 		refs := make([]block.Ref, o.absent.Len())
 		for i := range refs {

@@ -14,11 +14,13 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
 func TestRecoveryForgetsTheHeadsThatAPeerHasLost(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	node, peer := network.addNode("node", false), network.addNode("peer", true)
 	requireNoError(t, node.store.PutSettings(RecoveringSetting()))
@@ -73,6 +75,7 @@ func (n *testNetwork) syncThroughCuts(tablet, relay *testNode) {
 }
 
 func TestThousandsOfHeadsCrossShortConnections(t *testing.T) {
+	t.Parallel()
 	const headCount = 4000
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
@@ -84,6 +87,7 @@ func TestThousandsOfHeadsCrossShortConnections(t *testing.T) {
 
 // At some of these counts the discovery fits a connection, and leaves no room for the first join block.
 func TestFinishedDiscoverySurvivesACut(t *testing.T) {
+	t.Parallel()
 	for headCount := 1200; headCount <= 2000; headCount += 100 {
 		network := newTestNetwork(t)
 		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
@@ -110,6 +114,7 @@ func (n *testNetwork) runWithCutsUntil(receiver, sender *testNode, timeout time.
 
 // The tablet follows the other relay after each cut, and the tree takes rootSettleTime to bring it back.
 func TestCutCatchUpResumesWithoutWaitingForTheTree(t *testing.T) {
+	t.Parallel()
 	const blockCount = 20_000
 	for _, isUpload := range []bool{false, true} {
 		network := newTestNetwork(t)
@@ -125,6 +130,7 @@ func TestCutCatchUpResumesWithoutWaitingForTheTree(t *testing.T) {
 }
 
 func TestIdleSourceDoesNotPostponeAStandby(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	root := network.addNode("root", true)
 	network.runFor(time.Second)
@@ -170,6 +176,7 @@ func (n *testNode) damageLog(position uint64) {
 }
 
 func TestRepairResumesWithEachConnection(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	content := makeWriteBlock("large")
@@ -196,6 +203,7 @@ func TestRepairResumesWithEachConnection(t *testing.T) {
 }
 
 func TestDamagedLogDoesNotBlockASnapshot(t *testing.T) {
+	t.Parallel()
 	f := newSnapshotFleet(t, 0)
 	f.tablet.write("own", 2000)
 	f.tablet.damageLog(f.tablet.store.View().End - 2000)
@@ -203,6 +211,7 @@ func TestDamagedLogDoesNotBlockASnapshot(t *testing.T) {
 }
 
 func TestStagedUploadDoesNotReturnToItsTablet(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	network.connect(tablet, relay)
@@ -218,6 +227,7 @@ func TestStagedUploadDoesNotReturnToItsTablet(t *testing.T) {
 }
 
 func TestFilledGapIsNotPushedToAPeerThatReportedIt(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, first, second := network.addNode("relay", true), network.addNode("first", false), network.addNode("second", false)
 	for _, tablet := range []*testNode{first, second} {
@@ -237,6 +247,7 @@ func TestFilledGapIsNotPushedToAPeerThatReportedIt(t *testing.T) {
 }
 
 func TestFailingConnectionsKeepOneOfferPerPeer(t *testing.T) {
+	t.Parallel()
 	tablet := newTestNetwork(t).addNode("tablet", false)
 	for range 10 {
 		tablet.addEnd(Peer{Name: "relay", IsRelay: true}).close(nil)
@@ -247,6 +258,7 @@ func TestFailingConnectionsKeepOneOfferPerPeer(t *testing.T) {
 }
 
 func TestSalvagedBlocksAreNotFetchedAgain(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	tablet.write("damaged", 100)
@@ -266,4 +278,27 @@ func TestSalvagedBlocksAreNotFetchedAgain(t *testing.T) {
 		return tablet.hasKey("intact/499")
 	})
 	requireNoDuplicates(t, tablet, 100)
+}
+
+// A standby may join the tree just before each cut, so that its claimed catch-up never delivers a byte.
+func TestOfferKeepsItsAgeWhenACatchUpIsCutBeforeItsFirstByte(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.write("own", 3)
+	end := network.connect(relay, tablet)
+	if end.node != relay {
+		end = end.peer
+	}
+	network.onMessage = func(*testEnd, *Message) {
+		if end.offer.hasAnnouncement && end.fetch.Phase() == schedule.PhaseCatchingUp {
+			end.bytesPerStep, end.peer.bytesPerStep = -1, -1
+		}
+	}
+	if network.runFor(schedule.AntiEntropyDelay + time.Second/4); end.fetch.Phase() != schedule.PhaseCatchingUp || end.fetch.IsExclusive() {
+		t.Fatal("expected a shared catch-up that has not delivered")
+	}
+	if end.close(errors.New("cut")); end.findUnservedOffer() < 0 {
+		t.Error("the relay has forgotten the offer, expected that its age counts on the next connection")
+	}
 }

@@ -36,6 +36,8 @@ type repairClient struct {
 	nextPosition uint64
 	retryAt      time.Time
 	refusals     map[store.Range]refusal
+	// relayReachedAt is the last step at which the node was in a relay's tree. On short connections it may not be at any refusal.
+	relayReachedAt time.Time
 
 	asked *Session
 	reply *repairReply
@@ -68,7 +70,11 @@ func (r *Replica) maintainRepair(now time.Time) (more bool, err error) {
 		c.nextPosition = next.End
 		c.current, err = r.store.StartRepair(next)
 	case len(c.current.Needed) == 0:
-		err = r.store.FinishRepair(c.current)
+		// A disk that cannot take the pack now must not cause its download at each retry.
+		if err = r.store.FinishRepair(c.current); errors.Is(err, store.ErrStorage) {
+			c.retryAt = now.Add(repairRetryDelay)
+			return false, err
+		}
 		c.current = nil
 	default:
 		r.requestRepair(now, len(damage))
@@ -89,7 +95,9 @@ func (r *Replica) takeRepairReply(now time.Time) (isWaiting bool) {
 	if !isWaiting {
 		c.asked = nil
 	}
-	c.reply = nil
+	if c.reply = nil; r.tree.ReachesRelay() {
+		c.relayReachedAt = now
+	}
 	r.mutex.Unlock()
 	if reply == nil || c.current == nil {
 		return isWaiting
@@ -101,9 +109,6 @@ func (r *Replica) takeRepairReply(now time.Time) (isWaiting bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	reply.sender.repair.hasRefused = addedCount == 0
-	if addedCount > 0 {
-		delete(c.refusals, c.current.Positions)
-	}
 	return isWaiting
 }
 
@@ -126,8 +131,10 @@ func (r *Replica) requestRepair(now time.Time, damagedPackCount int) {
 	// The blocks that have arrived are kept across a reconnect. A repair without any starts over, which also rereads the disk.
 	hasBlocks := uint64(len(c.current.Needed)) < c.current.Positions.Len()
 	isRefused := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.repair.hasRefused })
-	if isRefused && !slices.ContainsFunc(r.sessions, func(s *Session) bool { return !s.repair.lastProgress.IsZero() }) {
-		r.recordRefusal(now, c.current.Positions)
+	isAwaited := slices.ContainsFunc(r.sessions, func(s *Session) bool { return !s.repair.lastProgress.IsZero() })
+	// Only a repeated refusal delays the next request, so the grace periods of many packs overlap.
+	if isRefused && (isAwaited || r.recordRefusal(now)) {
+		c.retryAt = now.Add(repairRetryDelay)
 	}
 	if !hasBlocks || isRefused && damagedPackCount > 1 {
 		c.current = nil
@@ -135,16 +142,13 @@ func (r *Replica) requestRepair(now time.Time, damagedPackCount int) {
 	for _, s := range r.sessions {
 		s.repair.hasRefused = false
 	}
-	if isRefused {
-		c.retryAt = now.Add(repairRetryDelay)
-	}
 }
 
 // handleRepairFragment takes the mutex itself.
 func (s *Session) handleRepairFragment(now time.Time, m *Message) (err error) {
 	var blocks *pack.Pack
 	if m.fragment.Pack != nil {
-		if blocks, err = s.resolvePack(m, false); err != nil {
+		if blocks, err = s.resolvePack(m); err != nil {
 			return err
 		}
 	}

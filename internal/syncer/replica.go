@@ -16,7 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/transfer"
@@ -34,6 +36,8 @@ type Config struct {
 	// FS and Directory hold partly received blocks and snapshots.
 	FS        vfs.FS
 	Directory string
+	// SegmentDirectory holds a relay's encoded segments of the log.
+	SegmentDirectory string
 	// RunID is a random number that differs in each run of the process.
 	RunID uint64
 	// ExpectsInbound makes a joining or recovering node wait for peers that dial it.
@@ -42,22 +46,30 @@ type Config struct {
 	ForceReady bool
 	// IsRevoked and GetHealth may be nil. IsRevoked must not block or call the replica.
 	IsRevoked func(name string) bool
-	// GetHealth returns the health code that the relays report for this node, or "" if it is current.
-	GetHealth func() string
+	// GetHealth returns what the relays report for this node. Only Tick calls it.
+	GetHealth func(now time.Time) readiness.OwnHealth
 	// Release is the version of dagkv that they report.
 	Release string
 	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot instead of blocks that it has.
 	// At 0 a node neither offers nor accepts that. It still exchanges state where no peer has the blocks.
 	SnapshotMinBytes int64
-	// RetentionBytes is the size to which the node prunes its log. At 0 it never prunes.
+	// RetentionBytes is the size to which the node prunes its log. At 0 it never prunes, unless it has a RetentionAge.
 	RetentionBytes int64
-	// Synchronous reads blocks without goroutines or timeouts, for simulation.
+	// RetentionAge, unless it is 0, is the age at which the node prunes a block and erases the values that it has superseded.
+	RetentionAge time.Duration
+	// TombstoneRetention is the age at which a relay purges a tombstone. At 0 it never does.
+	TombstoneRetention time.Duration
+	// IsPurgerPaused may be nil. It is for simulation.
+	IsPurgerPaused func() bool
+	// Synchronous reads blocks and writes log records without goroutines or timeouts, for simulation.
 	Synchronous bool
 	// DictionaryEditBytes replaces pack.DictionaryEditBytes unless it is 0, for simulation.
 	DictionaryEditBytes int
-	// EditsAllLivePacks uses edits however little they save, for simulation.
-	EditsAllLivePacks bool
-	Logger            *slog.Logger
+	// SegmentBlocks replaces the size of a segment unless it is 0, for simulation.
+	SegmentBlocks uint64
+	// UsesAllEdits uses edits however little they save, for simulation.
+	UsesAllEdits bool
+	Logger       *slog.Logger
 }
 
 // Replica is the sync state of one node.
@@ -65,6 +77,7 @@ type Replica struct {
 	config    Config
 	store     *store.Store
 	logger    *slog.Logger
+	logs      logQueue
 	startedAt time.Time
 
 	server       *transfer.Server
@@ -72,67 +85,93 @@ type Replica struct {
 	dictionaries pack.DictionarySet
 
 	totals totals
+	ticked tickSignal
 	// withholdsState is set by SetFaults.
 	withholdsState atomic.Bool
 
+	// writers has the *frameWriter of each running Serve as a key.
+	writers sync.Map
 	// isTickDeferred holds while Run sleeps past the next check.
 	isTickDeferred                    atomic.Bool
-	snapshotClient                    snapshotClient
+	snapshotFiles                     snapshotFiles
 	snapshotServer                    snapshotServer
+	eraser                            eraser
+	forecaster                        diskForecaster
+	record                            fleetRecord
+	purger                            purger
 	maintenanceRequests, tickRequests chan struct{}
 
-	// mutex guards the fields below and the control state of every session. The
-	// store's merge hook takes it, so it is never held while committing.
+	// mutex guards the fields below and the control state of every session. The store's merge hook takes it, so it is
+	// never held while committing. Its holder uses no socket and no file. It looks blocks up in the index only while the
+	// replica is not ready, awaits a block that a peer could not send, or has refused a peer's state.
 	mutex    sync.Mutex
 	sessions []*Session
 	// sessionsByName has the newest session of each peer.
 	sessionsByName map[string]*Session
 	scheduler      *schedule.Scheduler
+	snapshotClient *download.Client
 	readiness      readinessDriver
+	ownPause       ownPause
 	devices        deviceDriver
 	upload         uploadState
 	repair         repairClient
+	fill           fillClient
 	orphans        orphanState
 	carryover      carryover
-	deltaBackoff   deltaBackoff
+	deltas         deltaTotals
 	gaps           gapTracker
 	waiters        []*blockWaiter
 	pruning        pruning
+	upgrade        upgradeState
 	space          spaceState
-	stateNeeds     stateNeeds
+	hints          fetchHints
 	pacers         pacerSet
+	// continuationInquiries has at most one inquiry per outbox entry.
+	continuationInquiries map[block.Ref]*continuationInquiry
 
 	tree         *tree.Tree
+	endHistory   endHistory
 	isUploadOnly bool
 	// upstream is the session of the tree's upstream edge, or nil.
 	upstream *Session
 
 	// generation is that of the view that the sessions' positions refer to.
-	generation uint64
-	nextCheck  time.Time
+	generation          uint64
+	nextCheck, lastTick time.Time
+	// isTickPending says that the last tick came too soon after lastTick, and did nothing.
+	isTickPending bool
+	// isScheduleStale says that a change awaits updateSchedule, which Tick calls at nextSchedule.
+	isScheduleStale bool
+	nextSchedule    time.Time
 }
 
 // New returns the replica of config.Store. Tick must then be called as it asks.
 func New(now time.Time, config Config) (*Replica, error) {
+	if config.RetentionAge > 0 && config.RetentionBytes == 0 {
+		config.RetentionBytes = unlimitedRetentionBytes
+	}
 	r := &Replica{
 		config: config, store: config.Store, logger: config.Logger,
 		startedAt:           now,
 		scheduler:           schedule.New(config.IsRelay),
 		sessionsByName:      make(map[string]*Session),
 		gaps:                gapTracker{records: make(map[block.Ref]gapRecord)},
-		stateNeeds:          make(stateNeeds),
 		tickRequests:        make(chan struct{}, 1),
 		pacers:              makePacerSet(),
 		tree:                tree.New(now, config.Name, config.IsRelay),
 		generation:          config.Store.View().Generation,
 		maintenanceRequests: make(chan struct{}, 1),
 	}
+	r.snapshotClient = download.NewClient(now, downloadHost{r}, config.IsRelay)
 	if r.logger == nil {
 		r.logger = slog.New(slog.DiscardHandler)
+	} else if !config.Synchronous {
+		r.logs.handler = r.logger.Handler()
+		r.logger = slog.New(queuedHandler{r.logs.handler, &r.logs})
 	}
 	r.server = transfer.NewServer(transfer.Config{
-		Store: r.store, IsRelay: config.IsRelay, Synchronous: config.Synchronous,
-		DictionaryEditBytes: config.DictionaryEditBytes, EditsAllLivePacks: config.EditsAllLivePacks, Logger: r.logger,
+		Store: r.store, IsRelay: config.IsRelay, Synchronous: config.Synchronous, FS: config.FS, SegmentDirectory: config.SegmentDirectory,
+		DictionaryEditBytes: config.DictionaryEditBytes, SegmentBlocks: config.SegmentBlocks, UsesAllEdits: config.UsesAllEdits, Logger: r.logger,
 	})
 	var err error
 	if r.partials, err = transfer.OpenPartialSet(config.FS, config.FS.PathJoin(config.Directory, "blocks")); err != nil {
@@ -141,21 +180,27 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := r.acceptSalvage(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.loadDevices(), r.loadReadiness(), r.resumeDownload(now), config.FS.RemoveAll(r.getCacheDirectory())); err != nil {
+	if err := errors.Join(r.loadReadiness(), r.resumeDownload(), config.FS.RemoveAll(r.getCacheDirectory())); err != nil {
 		return nil, err
 	}
 	r.upload.recordedBytes = r.store.View().LocalBytes // Those of a salvage are of unknown age.
 	r.updateUploadMeter(now, r.store.View())
+	r.saveRecord(now)
 	r.store.SetMergeHook(r.recordMerge)
 	r.startOrphanPass()
+	r.updateHints()
 	return r, nil
 }
 
 // SetFaults makes reads of the withheld blocks for peers fail, or hang if stall is set. It replaces earlier faults.
 // The node serves no state meanwhile, which would have the effects of those blocks.
 func (r *Replica) SetFaults(withheld []block.Hash, stall bool) {
-	r.withholdsState.Store(len(withheld) > 0)
+	// The state is withheld first and released last, so it is never served beside a withheld block.
+	if len(withheld) > 0 {
+		r.withholdsState.Store(true)
+	}
 	r.server.SetFaults(withheld, stall)
+	r.withholdsState.Store(len(withheld) > 0)
 }
 
 // SetLostBlocks is SetFaults for a node that goes on serving state, as after damage that no peer can repair.
@@ -168,10 +213,21 @@ func (r *Replica) SetLostBlocks(lost []block.Hash) {
 func (r *Replica) Close() {
 	r.server.Close()
 	r.closePins(func(*pinnedView) bool { return true })
-	if download := r.snapshotClient.download; download != nil {
-		_ = download.Close() // It resumes from the last successful save.
+	if saved := r.snapshotFiles.download; saved != nil {
+		_ = saved.Close() // It resumes from the last successful save.
 	}
+	r.saveRecord(time.Time{})
 	_ = r.saveDevices(r.store) // Other devices have the records too.
+	r.logs.writer.Wait()
+}
+
+// IsLocked reports whether the mutex is held, for a simulation on one goroutine.
+func (r *Replica) IsLocked() bool {
+	if !r.mutex.TryLock() {
+		return true
+	}
+	r.mutex.Unlock()
+	return false
 }
 
 func (r *Replica) countSessions(matches func(*Session) bool) (count int) {
@@ -186,10 +242,34 @@ func (r *Replica) countSessions(matches func(*Session) bool) (count int) {
 // Tick does the work that is due. One goroutine calls it, whenever the store
 // has a new view, and at the latest at the time that it returns.
 func (r *Replica) Tick(now time.Time) time.Time {
+	next, isCheckDue := r.tickSessions(now)
+	r.tickStorage(now, isCheckDue)
+	return next
+}
+
+// tickSessions is the part of Tick that sends keepalives and pushes, so it commits nothing.
+// It visits every session, and is spaced like updateSchedule, however many commits ask for it.
+func (r *Replica) tickSessions(now time.Time) (next time.Time, isCheckDue bool) {
+	defer r.ticked.notify()
+	if r.config.IsRelay {
+		r.store.ObserveClock()
+	}
+	r.lookUpHeads(func() []announcement {
+		if now.Before(r.nextCheck) || now.Before(r.getEarliestTick()) {
+			return nil
+		}
+		return r.listAnnouncements(func(*Session) bool { return true })
+	})
 	view := r.store.View()
 	r.mutex.Lock()
-	isCheckDue := !now.Before(r.nextCheck)
-	if r.updateSpace(now) && !isCheckDue {
+	defer r.mutex.Unlock()
+	if r.isTickPending = now.Before(r.getEarliestTick()); r.isTickPending {
+		return r.getEarliestTick(), false
+	}
+	r.lastTick = now
+	r.ownPause.update(now)
+	isCheckDue = !now.Before(r.nextCheck)
+	if (r.updateSpace(now) || r.isScheduleStale && !now.Before(r.nextSchedule)) && !isCheckDue {
 		r.updateSchedule(now)
 	}
 	if isCheckDue {
@@ -197,27 +277,44 @@ func (r *Replica) Tick(now time.Time) time.Time {
 		r.runPeriodicChecks(now)
 	}
 	r.updateUploadMeter(now, r.store.View())
-	next := r.pushLive(now, view)
+	next = r.pushLive(now, view)
+	if r.isScheduleStale && r.nextSchedule.Before(next) {
+		next = r.nextSchedule
+	}
 	r.abortStaleSessions(view)
 	for _, s := range r.sessions {
 		s.sendForks()
-		s.answerConfirmation()
+		s.requestConfirmation(now, view)
+		s.announceCounts(now, view)
 	}
-	r.mutex.Unlock()
+	return next, isCheckDue
+}
 
+// getEarliestTick returns the time before which tickSessions does nothing.
+func (r *Replica) getEarliestTick() time.Time {
+	if len(r.sessions) < minCoalescedSessions {
+		return time.Time{}
+	}
+	return r.lastTick.Add(time.Duration(len(r.sessions)) * scheduleIntervalPerSession)
+}
+
+// tickStorage is the part of Tick that commits, and so waits for any checkpoint or fsync. It takes the mutex itself.
+func (r *Replica) tickStorage(now time.Time, isCheckDue bool) {
+	defer r.ticked.notify()
 	r.updateReadiness(now)
+	r.updateHints()
 	if isCheckDue {
 		r.updateDevices(now)
 	}
-	return next
 }
 
 // isIdle reports whether only keepalives and announcements are pending.
 func (r *Replica) isIdle() bool {
-	return r.State() == StateReady && r.snapshotClient.step == stepNone && r.store.View().MissingCount == 0 && len(r.waiters) == 0 &&
+	return r.State() == StateReady && !r.isDownloading() && !r.fill.isActive &&
+		r.store.View().MissingCount+len(r.gaps.awaited)+len(r.waiters) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
 			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && (s.fetch.Relation == RelationStandby || r.isUploadOnly)
-			return !isSettled || s.delay.isDeferred || len(s.gaps.watched) > 0 || s.snapshot.request != nil || len(s.device.pendingSlots) > 0
+			return !isSettled || s.delay.isDeferred || s.snapshot.request != nil || len(s.device.pendingSlots) > 0
 		})
 }
 
@@ -243,7 +340,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 		if err := s.checkDataset(); err != nil {
 			s.abort(err)
 		}
-		if len(s.gaps.watched) > 0 && !now.Before(s.gaps.nextCheck) || s.snapshot.request != nil {
+		if s.snapshot.request != nil || s.fill.served.isCheckDue(now) {
 			s.driver.Wake()
 		}
 		s.evaluateOffer(now)
@@ -251,30 +348,38 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 		if s.fetch.Phase() != schedule.PhaseIdle {
 			s.updateDeltas()
 		}
-		s.checkConfirmation(now)
 		s.checkLegacyHorizon()
+		s.askAboutHoles()
 		s.endRefusalBackoff(now)
 	}
-	if !now.Before(r.gaps.nextSubscription) {
-		r.gaps.nextSubscription = now.Add(gapSubscriptionInterval)
-		r.subscribeToGaps()
+	if !now.Before(r.gaps.nextCheck) {
 		r.queryDistantRelay()
-		r.crossGaps(now)
 	}
-	r.requestExactState(now)
+	r.checkGaps(now)
+	r.reviewSender(now)
+	r.requestPreferredState(now)
+	r.updateRefusals(now)
 	r.adaptUploadInterval(now)
 	r.askAboutPruning(now)
+	r.updateFill(now)
 	r.updateSchedule(now)
 }
 
 // updateSchedule brings the tree and the fetches in line with what is known.
 func (r *Replica) updateSchedule(now time.Time) {
+	r.isScheduleStale, r.nextSchedule = false, now.Add(time.Duration(len(r.sessions))*scheduleIntervalPerSession)
 	if r.isTickDeferred.CompareAndSwap(true, false) {
 		sendSignal(r.tickRequests)
 	}
 	previous := r.upstream
 	if r.updateTree(now); r.upstream != previous {
 		r.logUpstream()
+		if previous != nil && previous.edge.IsLagging() {
+			r.scheduler.RecordAvoidedUpstream(now)
+		}
+		if r.upstream != nil {
+			r.totals.sourceChanges.Add(1)
+		}
 		// Their pacers have changed.
 		for _, s := range []*Session{previous, r.upstream} {
 			if s != nil && !s.hasFailed {

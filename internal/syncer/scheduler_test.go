@@ -29,6 +29,7 @@ func requireNoDuplicates(t *testing.T, node *testNode, expectedCount uint64) {
 }
 
 func TestOverlappingAnnouncementsStartOneFetch(t *testing.T) {
+	t.Parallel()
 	const peerCount, blockCount = 500, 3000
 	for _, isSubscriber := range []bool{false, true} {
 		t.Run(fmt.Sprintf("subscribers=%v", isSubscriber), func(t *testing.T) {
@@ -87,6 +88,7 @@ func startCatchUp(t *testing.T, blockCount, bytesPerStep int) (*testNetwork, *te
 }
 
 func TestStalledPeerIsLeft(t *testing.T) {
+	t.Parallel()
 	network, tablet, stalled := startCatchUp(t, 20_000, 2000)
 	stalled.bytesPerStep = -1
 	network.runUntil(3*time.Second, "the other relay delivers the rest", func() bool { return tablet.hasKey("history/19999") })
@@ -101,6 +103,7 @@ func TestStalledPeerIsLeft(t *testing.T) {
 }
 
 func TestSlowPeerIsLeft(t *testing.T) {
+	t.Parallel()
 	// The slow relay alone would take 40 s.
 	network, tablet, _ := startCatchUp(t, 30_000, 200)
 	network.runUntil(15*time.Second, "the other relay delivers the rest", func() bool { return tablet.hasKey("history/29999") })
@@ -109,6 +112,7 @@ func TestSlowPeerIsLeft(t *testing.T) {
 }
 
 func TestSlowOnlySourceStillDelivers(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	tablet, relay, slow := network.addNode("tablet", false), network.addNode("relay", true), network.addNode("slow", false)
 	slow.write("branch", 2000)
@@ -121,6 +125,7 @@ func TestSlowOnlySourceStillDelivers(t *testing.T) {
 }
 
 func TestUnservedHeadDoesNotDelayOthers(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name string
 		// respond runs in each step after the fetch has arrived.
@@ -178,6 +183,7 @@ func TestUnservedHeadDoesNotDelayOthers(t *testing.T) {
 }
 
 func TestOwnWritesDoNotComeBack(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	tablet, first, second := network.addNode("writer", false), network.addNode("first", true), network.addNode("second", true)
 	network.connect(first, second)
@@ -195,6 +201,7 @@ func TestOwnWritesDoNotComeBack(t *testing.T) {
 }
 
 func TestShortConnectionsToAStandbyDeliverItsBranch(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	tablet, source := network.addNode("tablet", false), network.addNode("source", true)
 	network.connect(tablet, source)

@@ -2,9 +2,11 @@ package syncer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/block"
 )
 
@@ -23,6 +25,7 @@ func (n *testNetwork) writeUntil(timeout time.Duration, description string, writ
 
 // Both peers are far ahead and keep delivering, but each of those blocks is staged above the gap.
 func TestGapIsCrossedWhileSeveralPeersDeliverAboveIt(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, first, second := network.addNode("relay", true), network.addNode("first", true), network.addNode("second", true)
 	first.write("key", 2*maxUpstreamLagBlocks)
@@ -36,6 +39,7 @@ func TestGapIsCrossedWhileSeveralPeersDeliverAboveIt(t *testing.T) {
 
 // The hole of a needless merge would make each peer of the relay take state too.
 func TestNeedForStateEndsWhenTheBlocksArrive(t *testing.T) {
+	t.Parallel()
 	for delay := time.Second / 2; delay < blockGracePeriod-time.Second/2; delay += time.Second {
 		network := newTestNetwork(t)
 		ahead, behind, tablet := network.addNode("ahead", true), network.addNode("behind", true), network.addNode("tablet", false)
@@ -54,6 +58,7 @@ func TestNeedForStateEndsWhenTheBlocksArrive(t *testing.T) {
 }
 
 func TestSecondNeedForStateHasItsOwnGracePeriod(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	ahead, behind, tablet := network.addNode("ahead", true), network.addNode("behind", true), network.addNode("tablet", false)
 	for round := range 2 {
@@ -75,6 +80,7 @@ func TestSecondNeedForStateHasItsOwnGracePeriod(t *testing.T) {
 
 // All writes of the other relay descend from its hole, so none reaches this relay's tablets before that merge.
 func TestSlowTabletDoesNotDelayTheStateOfARelay(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, other, slow := network.addNode("relay", true), network.addNode("other", true), network.addNode("slow", false)
 	slow.write("slow", 20_000)
@@ -91,6 +97,7 @@ func TestSlowTabletDoesNotDelayTheStateOfARelay(t *testing.T) {
 
 // A relay merges blocks during a download, and none of those may make it discard the chunks.
 func TestRelayKeepsItsDownloadWhileBlocksArrive(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, pruned, writer := network.addNode("relay", true), network.addNode("pruned", false), network.addNode("writer", false)
 	pruned.write("pruned", 10_000)
@@ -119,5 +126,47 @@ func TestRelayKeepsItsDownloadWhileBlocksArrive(t *testing.T) {
 			relay.close()
 			relay.open()
 		}
+	}
+}
+
+// setSenderRate sets the rate of the link to the download's current sender, and returns that relay's index.
+func (f *snapshotFleet) setSenderRate(bytesPerStep int) int {
+	index := slices.IndexFunc(f.relays, func(relay *testNode) bool { return relay.name == f.tablet.snapshotClient.GetSenderName() })
+	f.links[index].bytesPerStep, f.links[index].reportsPartialFrames = bytesPerStep, true
+	return index
+}
+
+func TestDownloadLeavesASlowSenderAndKeepsItsChunks(t *testing.T) {
+	t.Parallel()
+	f := newSnapshotFleet(t, 500)
+	f.runTabletUntil(time.Minute, "half of the chunks arrive", func(status Status) bool { return status.SnapshotBytes > 200_000 })
+	f.links[1-f.setSenderRate(10)].bytesPerStep = 2000
+	versionCount := 0
+	f.onMessage = func(_ *testEnd, m *Message) {
+		if m.chunk != nil {
+			versionCount += len(m.chunk.Versions)
+		}
+	}
+	f.runTabletUntil(backoff.ConvergenceTime/2, "the snapshot is installed", isInstalled)
+	if versionCount == 0 || versionCount > 24000*2/3 {
+		t.Errorf("%d of 24000 versions arrived after the sender became slow, expected only the rest", versionCount)
+	}
+}
+
+func TestDownloadReturnsToTheFasterSenderAndStaysThere(t *testing.T) {
+	t.Parallel()
+	f := newSnapshotFleet(t, 20)
+	f.runTabletUntil(time.Minute, "the download starts", hasChunks)
+	faster := f.relays[f.setSenderRate(100)].name
+	f.bytesPerStep = 100
+	var senderNames []string
+	f.runTabletUntil(5*time.Minute, "the snapshot is installed", func(status Status) bool {
+		if name := f.tablet.snapshotClient.GetSenderName(); name != "" {
+			senderNames = slices.Compact(append(senderNames, name))
+		}
+		return isInstalled(status)
+	})
+	if len(senderNames) != 3 || senderNames[2] != faster {
+		t.Errorf("the senders were %v, expected one trial and a return to %s", senderNames, faster)
 	}
 }

@@ -49,10 +49,12 @@ type Session struct {
 	driver  Driver
 
 	// Next owns sender, openView, producer and chunkEncoding. A chunk is sent whenever sender has nothing to do.
-	sender        *transfer.Sender
-	openView      *pinnedView
-	producer      *snapshot.Producer
-	chunkEncoding snapshot.EncodingChoice
+	sender         *transfer.Sender
+	openView       *pinnedView
+	producer       *snapshot.Producer
+	progressSentAt time.Time
+	// isViewResumed says that the peer had the target of openView before it opened that.
+	isViewResumed bool
 	receiver      *transfer.Receiver
 	// unsavedForks are the peer's forks that the disk has refused. Handle owns them.
 	unsavedForks []block.Dot
@@ -67,6 +69,8 @@ type Session struct {
 	hello       wire.Hello
 	edge        *tree.Edge
 	sentReport  tree.Report
+	// hasFollowed says that the peer's stream has been live since the peer became the upstream.
+	hasFollowed bool
 	// lastPartialRead is the last read that recordPartialFrame has counted.
 	lastPartialRead time.Time
 	// hasQueuedActivity says that outbox has a message that ends the connection's idle state.
@@ -75,14 +79,18 @@ type Session struct {
 	fetch             *schedule.Peer
 	offer             offerState
 	queries           queryTable
+	readQueries       []*wire.Query
 	gaps              gapState
 	confirm           confirmState
+	counts            countState
 	deliveries        deliveryCounter
 	device            deviceSession
 	lag               lagState
 	legacy            legacyHorizonState
 	snapshot          snapshotSession
 	repair            repairSession
+	fill              fillSession
+	holeQuery         holeQuery
 	// sentForks are the forks that the peer has been told.
 	sentForks store.Forks
 	deltas    deltaSession
@@ -102,16 +110,20 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.setEdgeInputs()
 	s.edge = r.tree.AddEdge(now, peer.Name, peer.IsRelay, driver.Link.GetHandshakeRoundTrip())
 	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
 	s.fetch = r.scheduler.AddPeer(peer.IsRelay)
 	s.restoreWindow()
+	s.restoreRefusals()
+	s.delayUnplacedFetch(now)
 	s.queue(s.makeHello(version1Mark))
+	s.sendSourceRelays(r.record.current.SourceRelays)
 	s.sendForks()
+	s.askAboutHoles()
 	s.queueEdgeMessages()
 	s.sendAnnouncement(now)
-	r.updateSchedule(now)
+	s.requestConfirmation(now, r.store.View())
+	r.requestSchedule(now)
 	return s
 }
 
@@ -124,6 +136,7 @@ func (s *Session) Close(now time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	s.recordDisconnect(now)
+	s.recordUnresolvedPack()
 	r.sessions = slices.DeleteFunc(r.sessions, func(other *Session) bool { return other == s })
 	if r.sessionsByName[s.peer.Name] == s {
 		delete(r.sessionsByName, s.peer.Name)
@@ -137,7 +150,11 @@ func (s *Session) Close(now time.Time) {
 	r.scheduler.RemovePeer(s.fetch)
 	s.setEdgeInput()
 	r.tree.RemoveEdge(now, s.edge)
-	r.updateSchedule(now)
+	if s == r.upstream {
+		r.updateSchedule(now)
+	} else {
+		r.requestSchedule(now)
+	}
 }
 
 // queue adds a control message. Control messages overtake the fragments that are not yet sent.
@@ -167,26 +184,42 @@ func (s *Session) abort(err error) {
 
 // Next returns the frames to send. more says to call it again without waiting for Wake.
 func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
-	s.answerReadQueries(now)
+	fragments, more, err := s.produceFragments(now)
+	if err != nil {
+		return nil, false, err
+	}
+	return s.takeFrames(now, fragments), more, nil
+}
+
+// produceFragments is the part of Next that reads the disk.
+func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool, err error) {
+	s.answerReadQueries()
+	s.readCounts(now)
+	s.sendHashQuery()
+	s.sender.AnswerValueRequest()
 	if !s.sender.IsSending() {
 		s.answerRepairRequest()
 	}
-	if !s.sender.IsSending() {
+	if !s.sender.IsSending() && !s.awaitsHoleAnswer() {
 		if more, err = s.sender.Step(now); err != nil {
 			return nil, false, err
 		}
 		if !more && !s.sender.IsSending() {
-			more = s.stepSnapshot(now)
+			more = s.stepSnapshot(now) || s.serveFill(now)
 		}
 	}
-	var fragments [][]byte
 	if s.sender.IsSending() {
 		fragments = s.sender.TakeFragments(now)
 		more = len(fragments) > 0
 	}
+	return fragments, more, nil
+}
+
+// takeFrames returns the queued control messages, followed by fragments. It may run during produceFragments.
+func (s *Session) takeFrames(now time.Time, fragments [][]byte) [][]byte {
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
-	frames = slices.Concat(s.outbox, fragments)
+	frames := slices.Concat(s.outbox, fragments)
 	if s.hasQueuedActivity || len(fragments) > 0 {
 		s.recordActivity(now)
 	}
@@ -194,7 +227,7 @@ func (s *Session) Next(now time.Time) (frames [][]byte, more bool, err error) {
 	if len(frames) > 0 {
 		s.edge.RecordSent(now)
 	}
-	return frames, more, nil
+	return frames
 }
 
 // Handle acts on a decoded message. An error ends the session.
@@ -206,8 +239,19 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 	if isActivity(message.control) {
 		s.recordActivity(now)
 	}
+	if s.deltas.unresolved != nil && followsPacks(message) {
+		return s.postponeMessage(now, message)
+	}
+	if message.undecoded != nil {
+		decoded, err := s.decodeFrame(now, message.undecoded)
+		if err != nil {
+			return err
+		}
+		message = decoded
+		s.deltas.undecodedCount.Add(-1)
+	}
 	if len(s.unsavedForks) > 0 {
-		if isRefused, err := s.checkForks(message.control); isRefused || err != nil {
+		if isRefused, err := s.checkForks(message); isRefused || err != nil {
 			return err
 		}
 	}
@@ -215,8 +259,15 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 	switch m := message.control.(type) {
 	case nil:
 		return s.handleFragment(now, message)
+	case *wire.Announce:
+		s.handleAnnouncement(now, m)
+		return nil
+	case *wire.CaughtUp, *wire.End:
+		s.replica.lookUpHeads(func() []announcement { return s.replica.listAnnouncements(s.makeOfferFilter()) })
 	case *wire.Query:
 		return s.handleQuery(now, m)
+	case *wire.Values:
+		return s.handleValues(now, m)
 	case *wire.Pruned:
 		return s.handlePruned(m)
 	case *wire.SnapshotResumed:
@@ -225,13 +276,18 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 		return s.handleForks(m)
 	case *wire.Answer:
 		return s.handleAnswer(now, m)
+	case *wire.Hello, *wire.Mark, *wire.SourceRelays:
+		defer s.replica.saveRecord(now) // A new source relay, or a mark that proves a rollback, is durable before the next message.
+	case *wire.Counts:
+		s.handleCounts(now, m)
+		return nil
 	}
 	r := s.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	changed, err := s.handleControl(now, message.control)
 	if changed && err == nil {
-		r.updateSchedule(now)
+		r.requestSchedule(now)
 	}
 	return err
 }
@@ -242,10 +298,11 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 	case *wire.Hello:
 		s.hasHello, s.hello = true, *m
 		if err = s.checkDataset(); err == nil {
-			s.handleMark(m.Mark.Mark)
+			s.recordHello()
+			s.replica.resumeFill(now)
 		}
-	case *wire.Announce:
-		return s.handleAnnouncement(now, *m), nil
+	case *wire.Outbox:
+		s.handleOutbox(m)
 	case *wire.Route:
 		s.edge.HandleRoute(now, m)
 		return true, nil
@@ -261,16 +318,26 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		s.handleHeads(m)
 	case *wire.Mark:
 		s.handleMark(m.Mark)
+	case *wire.SnapshotProgress:
+		s.replica.snapshotFiles.permille.Store(m.Permille)
 	case *wire.OtherRelay:
 		s.replica.devices.table.AddRelay(m.Name)
+	case *wire.SourceRelays:
+		s.replica.addSourceRelays(m.Names...)
 	case *wire.Devices:
 		err = s.handleDevices(now, m)
 	case *wire.DeviceSummary:
 		err = s.handleDeviceSummary(m)
-	case *wire.Fetch, *wire.Stop, *wire.Credit, *wire.Deltas:
+	case *wire.Fetch, *wire.Stop, *wire.Credit, *wire.Deltas, *wire.ValueRequest:
 		err = s.handleSendControl(now, m)
 	case *wire.Repair:
 		err = s.handleRepairRequest(m)
+	case *wire.Fill:
+		err = s.handleFillRequest(m)
+	case *wire.FillRefused:
+		err = s.finishFillRequest(now, false)
+	case *wire.FillAvailable:
+		s.handleFillAvailable(now)
 	case *wire.RepairRefused:
 		err = s.recordRepairReply(nil)
 	case *wire.SnapshotOpen, *wire.SnapshotRequest, *wire.SnapshotClose:
@@ -292,6 +359,8 @@ func (s *Session) handleSendControl(now time.Time, message wire.Message) error {
 		return s.sender.HandleCredit(now, m)
 	case *wire.Deltas:
 		s.sender.HandleDeltas(m)
+	case *wire.ValueRequest:
+		return s.sender.HandleValueRequest(m)
 	case *wire.Stop:
 		s.sender.HandleStop()
 	case *wire.Fetch:

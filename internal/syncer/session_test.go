@@ -3,6 +3,7 @@ package syncer
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -80,7 +81,7 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 		{"second hello", encodeAll(&wire.Hello{}), nil, "must be a hello"},
 		{"empty route", encodeAll(&wire.Route{}), nil, "route is empty"},
 		{"oversized list", encodeAll(&wire.Gaps{Refs: make([]block.Ref, wire.MaxGapCount+1)}), nil, "exceeds limit"},
-		{"oversized pack", [][]byte{makePackStart(10, 1<<40, 0)}, nil, "exceeds limit"},
+		{"oversized pack", [][]byte{makePackStart(10, math.MaxInt32, 0)}, nil, "exceeds limit"},
 		{"fragment without a start", [][]byte{fullFragment}, nil, "out of sequence"},
 		{"garbage pack", [][]byte{makePackStart(2, 2, 9, 9, 9, 9)}, nil, "malformed"},
 		{"altered value", [][]byte{bytes.Replace(valid, []byte("value"), []byte("other"), 1)}, nil, "digest"},
@@ -139,6 +140,7 @@ func TestBadMessageCostsOnlyItsConnection(t *testing.T) {
 }
 
 func TestEndlessListsStayBounded(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay := network.addNode("relay", true)
 	faulty, ids := addScriptedPeer(relay), make([]block.Ref, wire.MaxGapCount)
@@ -157,6 +159,7 @@ func TestEndlessListsStayBounded(t *testing.T) {
 }
 
 func TestUnknownMessageIsIgnored(t *testing.T) {
+	t.Parallel()
 	end := addScriptedPeer(newTestNetwork(t).addNode("relay", true))
 	end.receiveFrame([]byte{0xee, 1, 2, 3})
 	end.receive(&wire.Ping{Number: 1})
@@ -166,6 +169,7 @@ func TestUnknownMessageIsIgnored(t *testing.T) {
 }
 
 func TestOnlyAHelloStartsASession(t *testing.T) {
+	t.Parallel()
 	for _, m := range []wire.Message{&wire.Ping{}, &wire.Query{Predicate: wire.PredicateMerged}, &wire.Hello{Genesis: block.ID{1}}} {
 		end := newTestNetwork(t).addNode("relay", true).addEnd(Peer{Name: "script"})
 		if end.receive(m); end.err == nil {

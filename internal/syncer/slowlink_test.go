@@ -11,6 +11,7 @@ import (
 
 // At 100 B/s one fragment takes longer than the silence timeout and both stop timeouts together.
 func TestOneSlowConnectionCarriesALargeValue(t *testing.T) {
+	t.Parallel()
 	const valueBytes = 20_000
 	for _, isUpload := range []bool{false, true} {
 		network := newTestNetwork(t)
@@ -38,6 +39,7 @@ func TestOneSlowConnectionCarriesALargeValue(t *testing.T) {
 
 // The relay's Stop waits for minutes behind its own packs, while the tablet's keepalives arrive.
 func TestRequestWaitsBehindASlowTransfer(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	end := network.connect(tablet, relay)

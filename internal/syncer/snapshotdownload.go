@@ -5,10 +5,13 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
@@ -23,6 +26,22 @@ const (
 
 var errUnrequestedSnapshot = errors.New("peer sent part of a snapshot that was not requested")
 
+// snapshotFiles has the chunks of the download, whose steps are those of Replica.snapshotClient.
+type snapshotFiles struct {
+	// mutex guards the next fields, since the download's methods do I/O. It is taken before Replica.mutex.
+	mutex    sync.Mutex
+	download *snapshot.Download
+	policy   snapshot.Policy
+	savedAt  time.Time
+
+	// resume describes the download's target for the next sender. A write needs both mutexes.
+	resume wire.SnapshotOpen
+	// savedBytes is the durable size of download.
+	savedBytes atomic.Int64
+	// permille is the last wire.SnapshotProgress of this download.
+	permille atomic.Uint64
+}
+
 // transition is the part of a step that runs under Replica.mutex.
 type transition func()
 
@@ -30,79 +49,74 @@ func (r *Replica) getDownloadDirectory() string {
 	return r.config.FS.PathJoin(r.config.Directory, "snapshot")
 }
 
-func (r *Replica) resumeDownload(now time.Time) error {
-	download, err := snapshot.Resume(r.config.FS, r.getDownloadDirectory(), r.store)
+func (r *Replica) resumeDownload() error {
+	saved, err := snapshot.Resume(r.config.FS, r.getDownloadDirectory(), r.store)
 	if errors.Is(err, fs.ErrNotExist) {
 		return r.config.FS.RemoveAll(r.getDownloadDirectory())
 	}
 	if err == nil {
-		c := &r.snapshotClient
-		c.download, c.senderHeardAt = download, now
-		c.savedBytes.Store(download.Size())
-		c.describeTarget()
+		f := &r.snapshotFiles
+		f.download = saved
+		f.savedBytes.Store(saved.Size())
+		f.describeTarget()
 	}
 	return err
 }
 
 // describeTarget needs both mutexes.
-func (c *snapshotClient) describeTarget() {
-	if c.download == nil {
-		c.resume = wire.SnapshotOpen{}
-	} else if target := c.download.GetTarget(); target.Digest != c.resume.Digest {
-		c.resume = wire.SnapshotOpen{Digest: target.Digest, Heads: block.ListRefs(target.Heads[max(0, len(target.Heads)-wire.MaxPreferredHeads):])}
+func (f *snapshotFiles) describeTarget() {
+	if f.download == nil {
+		f.resume = wire.SnapshotOpen{}
+	} else if target := f.download.GetTarget(); target.Digest != f.resume.Digest {
+		newest := target.Heads[max(0, len(target.Heads)-wire.MaxPreferredHeads):]
+		f.resume = wire.SnapshotOpen{Digest: target.Digest, Heads: block.ListRefs(newest)}
 	}
 }
 
-func (c *snapshotClient) save(now time.Time) error {
-	err := c.download.Save()
+func (f *snapshotFiles) save(now time.Time) error {
+	err := f.download.Save()
 	if err == nil {
-		c.savedAt = now
-		c.savedBytes.Store(c.download.Size())
+		f.savedAt = now
+		f.savedBytes.Store(f.download.Size())
 	}
 	return err
 }
 
-func (c *snapshotClient) discard() {
-	if c.download != nil {
-		_ = c.download.Discard() // The next start removes what remains.
-		c.download = nil
-		c.savedBytes.Store(0)
+func (f *snapshotFiles) discard() {
+	if f.download != nil {
+		_ = f.download.Discard() // The next start removes what remains.
+		f.download = nil
+		f.savedBytes.Store(0)
+		f.permille.Store(0)
 	}
 }
 
-// advanceDownload runs work, under the client's mutex alone, if this session's download is at expectedStep.
+// advanceDownload runs work, under snapshotFiles.mutex alone, if this session's download is at expectedStep.
 // An error ends the session, since more chunks may be in flight. Only damage to the saved chunks discards them.
-func (s *Session) advanceDownload(now time.Time, expectedStep downloadStep, work func(isExclusive bool) (transition, error)) error {
-	r, c := s.replica, &s.replica.snapshotClient
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (s *Session) advanceDownload(now time.Time, expectedStep download.Step, work func(isExclusive bool) (transition, error)) error {
+	r, f := s.replica, &s.replica.snapshotFiles
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	r.mutex.Lock()
-	isExpected, isExclusive := c.session == s && c.step == expectedStep, c.isExclusive
-	if isExpected {
-		c.step = stepWorking
-	}
+	isExclusive, isExpected := r.snapshotClient.StartWork(downloadPeer{s}, expectedStep)
+	f.policy = s.getMergePolicy()
 	r.mutex.Unlock()
 	if !isExpected {
 		return errUnrequestedSnapshot
 	}
 	next, err := work(isExclusive)
 	if errors.Is(err, snapshot.ErrDamaged) {
-		c.discard()
+		f.discard()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	c.describeTarget()
+	f.describeTarget()
 	if err != nil {
 		r.recordDownloadFailure(now, err)
 		return err
 	}
 	next()
-	// The work may have taken any time, so the timeout starts at the next check.
-	c.lastProgress = time.Time{}
-	if c.step != stepNone {
-		c.senderName, c.senderHeardAt = s.peer.Name, now
-	}
-	if c.step <= stepWaiting || c.step == stepDraining {
+	if step := r.snapshotClient.GetStep(); step <= download.StepWaiting || step == download.StepDraining {
 		r.updateSchedule(now)
 	}
 	return nil
@@ -112,51 +126,57 @@ func (r *Replica) recordDownloadFailure(now time.Time, cause error) {
 	if !errors.Is(cause, codec.ErrMalformed) && !errors.Is(cause, context.Canceled) {
 		r.logger.Warn("cannot merge a peer's state yet", "error", cause)
 	}
-	r.snapshotClient.backoff.recordFailure(now)
-	r.leaveSender()
+	r.snapshotClient.RecordFailure(now)
 }
 
 // handleSnapshotFragment takes a nil chunk for each fragment but the last.
-func (s *Session) handleSnapshotFragment(now time.Time, chunk *snapshot.Chunk) error {
-	r, c := s.replica, &s.replica.snapshotClient
+func (s *Session) handleSnapshotFragment(now time.Time, chunk *snapshot.Chunk, byteCount uint64) error {
+	r := s.replica
+	r.mutex.Lock()
+	isRequested := r.snapshotClient.RecordBytes(now, downloadPeer{s}, byteCount)
+	r.mutex.Unlock()
 	switch {
+	case !isRequested:
+		return errUnrequestedSnapshot
 	case chunk == nil:
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if c.session != s || c.step != stepOpening && c.step != stepStreaming {
-			return errUnrequestedSnapshot
-		}
-		c.senderName, c.senderHeardAt, c.lastProgress = s.peer.Name, now, now
 		return nil
 	case chunk.Target != nil:
-		return s.advanceDownload(now, stepOpening, func(isExclusive bool) (transition, error) { return s.addTarget(now, chunk, isExclusive) })
+		return s.advanceDownload(now, download.StepOpening, func(isExclusive bool) (transition, error) {
+			return s.addTarget(now, chunk, isExclusive)
+		})
 	default:
-		return s.advanceDownload(now, stepStreaming, func(isExclusive bool) (transition, error) { return s.addChunk(now, chunk, isExclusive) })
+		return s.advanceDownload(now, download.StepStreaming, func(isExclusive bool) (transition, error) {
+			return s.addChunk(now, chunk, isExclusive)
+		})
 	}
 }
 
 func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bool) (next transition, err error) {
-	r, c := s.replica, &s.replica.snapshotClient
-	if !r.store.View().IsInexact && r.areMerged(block.ListRefs(chunk.Target.Heads)) {
+	r, f := s.replica, &s.replica.snapshotFiles
+	r.mutex.Lock()
+	gaps := r.listReplacedGaps()
+	r.mutex.Unlock()
+	areGapsFilled := len(gaps) > 0 && !slices.ContainsFunc(gaps, func(ref block.Ref) bool { return !r.isStored(ref) })
+	if areGapsFilled || !chunk.Target.Lineage.IsPreferredTo(r.store.View().Lineage) && r.areMerged(block.ListRefs(chunk.Target.Heads)) {
 		// The blocks have arrived meanwhile, or the sender has no room for a newer view.
-		return func() { s.backOffFromSender(now) }, nil
+		return func() { r.snapshotClient.RejectSender(now) }, nil
 	}
-	if c.download == nil {
-		if c.download, err = snapshot.Start(r.config.FS, r.getDownloadDirectory(), r.store); err != nil {
+	if f.download == nil {
+		if f.download, err = snapshot.Start(r.config.FS, r.getDownloadDirectory(), r.store); err != nil {
 			return nil, err
 		}
 		r.logger.Info("downloading a snapshot", "peer", s.peer.Name, "merged_blocks", r.store.View().End, "peer_blocks", chunk.Target.BlockCount)
 	}
-	if _, err := c.download.Add(chunk); err != nil {
+	if _, err := f.download.Add(chunk); err != nil {
 		return nil, err
 	}
 	return s.continueDownload(now, isExclusive)
 }
 
 func (s *Session) handleSnapshotResumed(now time.Time) error {
-	c := &s.replica.snapshotClient
-	return s.advanceDownload(now, stepOpening, func(isExclusive bool) (transition, error) {
-		if c.download == nil {
+	f := &s.replica.snapshotFiles
+	return s.advanceDownload(now, download.StepOpening, func(isExclusive bool) (transition, error) {
+		if f.download == nil {
 			return nil, errUnrequestedSnapshot
 		}
 		return s.continueDownload(now, isExclusive)
@@ -164,22 +184,21 @@ func (s *Session) handleSnapshotResumed(now time.Time) error {
 }
 
 func (s *Session) addChunk(now time.Time, chunk *snapshot.Chunk, isExclusive bool) (transition, error) {
-	c := &s.replica.snapshotClient
-	if err := s.replica.requireSpaceForChunk(); err != nil {
+	f := &s.replica.snapshotFiles
+	if err := s.replica.requireSpaceForChunk(chunk); err != nil {
 		return nil, err
 	}
-	isLast, err := c.download.Add(chunk)
-	if err == nil && (isLast || now.Sub(c.savedAt) >= downloadSaveInterval) {
-		err = c.save(now)
+	isLast, err := f.download.Add(chunk)
+	if err == nil && (isLast || now.Sub(f.savedAt) >= downloadSaveInterval) {
+		err = f.save(now)
 	}
-	next := func() { c.step = stepStreaming }
+	next := func() { s.replica.snapshotClient.FinishWork(now, download.StepStreaming) }
 	if err == nil && isLast {
 		next, err = s.continueDownload(now, isExclusive)
 	}
 	return func() {
-		// Only keys count as progress: a sender that cannot read a value still sends its context.
 		if len(chunk.Versions) > 0 {
-			c.refusedSince, s.snapshot.refusals = time.Time{}, backoff{}
+			s.replica.snapshotClient.RecordKeys()
 		}
 		next()
 	}, err
@@ -187,34 +206,47 @@ func (s *Session) addChunk(now time.Time, chunk *snapshot.Chunk, isExclusive boo
 
 // continueDownload takes the download's next step.
 func (s *Session) continueDownload(now time.Time, isExclusive bool) (transition, error) {
-	r, c := s.replica, &s.replica.snapshotClient
-	step, err := c.download.Next(context.Background(), isExclusive)
+	r, f := s.replica, &s.replica.snapshotFiles
+	f.download.SetPolicy(f.policy)
+	step, err := f.download.Next(context.Background(), isExclusive)
+	target := f.download.GetTarget()
+	var carriedHeads []block.Link
+	if step.IsComplete {
+		carriedHeads = s.listCarriedHeads(target.Heads)
+	}
+	if step.Refusal != 0 && f.download.Size() == 0 {
+		f.discard()
+	}
 	return func() {
-		switch {
-		case step.IsComplete && !isExclusive:
-			// The blocks that have merged meanwhile are compared with the target once no more can.
-			c.step, c.isExclusive = stepWaiting, true
+		switch r.upgrade.needsNewView = false; {
+		case step.Refusal != 0:
+			s.handleRefusedTarget(now, step.Refusal)
 		case step.IsComplete:
-			c.step = stepDraining
+			if r.snapshotClient.FinishWork(now, download.StepDraining); isExclusive {
+				s.startCarrying(carriedHeads, target.BlockCount)
+			}
 		case step.NeedsReopening:
-			s.openSnapshot(now, true)
+			r.snapshotClient.FinishWork(now, download.StepOpening)
+			s.sendSnapshotOpen(true)
 		case step.Request != nil:
-			c.step = stepStreaming
+			r.snapshotClient.FinishWork(now, download.StepStreaming)
 			s.queue(&wire.SnapshotRequest{Request: step.Request.Encode(), Partials: r.partials.List(s.peer.Name)})
 		default:
-			c.step = stepAsking
-			s.sendQuery(&wire.Query{Predicate: wire.PredicateInSnapshot, Refs: step.Ask}, s.handleSnapshotAnswer)
+			r.snapshotClient.FinishWork(now, download.StepAsking)
+			s.sendQuery(&wire.Query{Predicate: wire.PredicateInSnapshot, Refs: step.Ask}, func(now time.Time, answer *wire.Answer) error {
+				return s.handleSnapshotAnswer(now, step.Ask, answer)
+			})
 		}
 	}, err
 }
 
-func (s *Session) handleSnapshotAnswer(now time.Time, answer *wire.Answer) error {
+func (s *Session) handleSnapshotAnswer(now time.Time, refs []block.Ref, answer *wire.Answer) error {
 	r := s.replica
-	return s.advanceDownload(now, stepAsking, func(isExclusive bool) (transition, error) {
-		if answer.IsRefused {
-			return func() { s.backOffFromSender(now) }, nil
+	return s.advanceDownload(now, download.StepAsking, func(isExclusive bool) (transition, error) {
+		if answer.IsRefused || !r.addContinuationProofs(refs, answer.Bits) {
+			return func() { r.snapshotClient.RejectSender(now) }, nil
 		}
-		if err := r.snapshotClient.download.Answer(answer.Bits); err != nil {
+		if err := r.snapshotFiles.download.Answer(answer.Bits); err != nil {
 			return nil, err
 		}
 		return s.continueDownload(now, isExclusive)
@@ -223,44 +255,46 @@ func (s *Session) handleSnapshotAnswer(now time.Time, answer *wire.Answer) error
 
 // saveDownload makes the chunks of a connection that has ended durable.
 func (s *Session) saveDownload() {
-	r, c := s.replica, &s.replica.snapshotClient
+	r, f := s.replica, &s.replica.snapshotFiles
 	r.mutex.Lock()
-	isDownloading := c.step < stepDraining && (c.session == s || c.senderName == s.peer.Name && c.session == nil)
+	// Another sender's chunks save the download by themselves.
+	needsSave := !r.isDownloading() || s.isSnapshotSender() && r.snapshotClient.GetStep() < download.StepDraining
 	r.mutex.Unlock()
-	if !isDownloading {
+	if !needsSave {
 		return
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.download != nil {
-		_ = c.save(c.savedAt) // The next chunk saves again, and reports a failure.
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.download != nil {
+		_ = f.save(f.savedAt) // The next chunk saves again, and reports a failure.
 	}
 }
 
 // installSnapshot merges a complete download.
 func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
-	c := &r.snapshotClient
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	f := &r.snapshotFiles
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	snapshotCount := r.store.View().SnapshotCount
-	skippedCount, err := c.download.Install(ctx)
+	skippedCount, err := f.download.Install(ctx)
+	r.storeCarriedBlocks(skippedCount)
 	if r.store.View().SnapshotCount > snapshotCount {
-		r.logger.Info("installed a snapshot", "merged_blocks", r.store.View().End, "downloaded_bytes", c.download.Size())
+		r.logger.Info("installed a snapshot", "merged_blocks", r.store.View().End, "downloaded_bytes", f.download.Size())
 		r.totals.snapshotsInstalled.Add(1)
 		r.totals.blocksSkipped.Add(skippedCount)
 	}
 	if err == nil || errors.Is(err, snapshot.ErrDamaged) || errors.Is(err, codec.ErrMalformed) || errors.Is(err, store.ErrMissingContent) {
-		c.discard()
+		f.discard()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	defer sendSignal(r.tickRequests)
-	c.describeTarget()
+	f.describeTarget()
 	switch {
 	case err == nil:
 		r.finishDownload(now)
-	case errors.Is(err, store.ErrSnapshotOutdated):
-		c.step, c.session, c.senderHeardAt = stepNone, nil, now
+	case errors.Is(err, store.ErrSnapshotOutdated), errors.Is(err, store.ErrInexactMerge):
+		r.snapshotClient.Retry(now)
 	default:
 		r.recordDownloadFailure(now, err)
 	}
@@ -268,43 +302,46 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 }
 
 func (r *Replica) finishDownload(now time.Time) {
-	if c := &r.snapshotClient; c.isForExactness {
-		c.inexactRound.recordMerge(c.senderName)
-	}
-	r.leaveSender()
-	r.snapshotClient.backoff = backoff{}
-	clear(r.stateNeeds)
-	if view := r.store.View(); view.LegacyHorizon.End > 0 || len(view.Forks) > 0 {
-		r.resetTargets()
-	}
+	r.upgrade.endRefusal(r.snapshotClient.GetSenderName())
+	r.upgrade.unplacedNames, r.carryover.refusalsPeerName = nil, ""
+	r.snapshotClient.Finish()
+	r.recordStateMerge(now)
 	r.orphans.isSettled = false
 	for _, s := range r.sessions {
-		s.snapshot.refusals, s.gaps.crossing.isInHole = backoff{}, false
-		s.gaps.reported = slices.DeleteFunc(s.gaps.reported, r.isStored)
 		// Fetches that ended at a hole can go on at once, and each follower must be asked about the new hole.
 		s.fetch.DelayUntil(now)
 		s.driver.Wake()
 	}
 }
 
-// discardUnneededDownload removes a download whose target has arrived as blocks, or that is abandoned.
+// discardUnneededDownload removes a download whose target has arrived as blocks, or that is abandoned. It suspends any other without a sender.
 func (r *Replica) discardUnneededDownload(now time.Time) {
-	c := &r.snapshotClient
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.download == nil {
+	f := &r.snapshotFiles
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.download == nil {
 		return
 	}
-	isObsolete, _ := c.download.IsObsolete()
+	isObsolete, _ := f.download.IsObsolete()
 	r.mutex.Lock()
 	view := r.store.View()
-	isAbandoned := now.Sub(c.senderHeardAt) > abandonedDownloadTimeout && r.upstream != nil && r.upstream.offer.hasAnnouncement && r.upstream.hasMergedLatest(view)
-	isUnneeded := c.step == stepNone && (isObsolete || isAbandoned)
+	// A short RetentionAge must not discard the chunks during a brief outage of the sender. Every erasure may take erasureGracePeriod.
+	timeout := max(r.getAbandonTimeout(), erasureGracePeriod)
+	// The root has no upstream, and compares itself with any peer.
+	isAbandoned := now.Sub(r.snapshotClient.GetLastContact()) > timeout &&
+		slices.ContainsFunc(r.sessions, func(s *Session) bool {
+			return (s == r.upstream || r.upstream == nil) && s.offer.hasAnnouncement && s.hasMergedLatest(view)
+		})
+	isIdle := !r.isDownloading()
+	isUnneeded := isIdle && (isObsolete || isAbandoned)
 	if isUnneeded {
-		c.resume, c.senderName = wire.SnapshotOpen{}, ""
+		f.resume = wire.SnapshotOpen{}
+		r.snapshotClient.Leave()
 	}
 	r.mutex.Unlock()
 	if isUnneeded {
-		c.discard()
+		f.discard()
+	} else if isIdle {
+		f.download.Suspend()
 	}
 }

@@ -3,10 +3,13 @@ package syncer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/download"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/transfer"
@@ -16,10 +19,10 @@ import (
 const (
 	// targetLagTimeout is how long a sender waits to merge the target of a download that it takes over. It usually lags by milliseconds.
 	targetLagTimeout = 2 * time.Second
-	// readAheadChunks are compressed in parallel, while cores are idle, once a
-	// connection has carried minReadAheadBytes. A cut wastes them.
-	readAheadChunks   = 3
-	minReadAheadBytes = 2 << 20
+	// readAheadChunks are compressed in parallel while cores are idle.
+	readAheadChunks = 3
+	// snapshotProgressInterval spaces the estimates that a sender makes for the receiver's status.
+	snapshotProgressInterval = time.Second
 )
 
 // snapshotSession is the snapshot state of one session. Replica.mutex guards it.
@@ -28,7 +31,7 @@ type snapshotSession struct {
 	request     wire.Message
 	requestedAt time.Time
 	// refusals are those of the peer as a sender.
-	refusals backoff
+	refusals download.Refusals
 }
 
 // PrefersSnapshot holds only at a relay: a tablet's blocks may be the only ones, and the relays need them.
@@ -37,7 +40,12 @@ func (h senderHost) PrefersSnapshot(backlog store.Range) (prefers, isFinal bool)
 	if !r.config.IsRelay || r.config.SnapshotMinBytes == 0 || r.State() != StateReady || r.withholdsState.Load() {
 		return false, false
 	}
-	return snapshot.IsCheaper(r.store, backlog, r.config.SnapshotMinBytes), true
+	estimateSentBytes := r.server.EstimateCompactBytes
+	// A relay gets whole values, and so does a tablet with staged blocks.
+	if !h.sender.AcceptsDeltas() {
+		estimateSentBytes = nil
+	}
+	return snapshot.IsCheaper(r.store, backlog, r.config.SnapshotMinBytes, estimateSentBytes), true
 }
 
 // handleSnapshotRequest may replace a SnapshotClose that Next has not taken: that one has no reply to wait for.
@@ -54,11 +62,21 @@ func (s *Session) handleSnapshotRequest(now time.Time, m wire.Message) error {
 func (s *Session) takeSnapshotRequest(now time.Time) wire.Message {
 	r := s.replica
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	request := s.snapshot.request
-	if open, isOpen := request.(*wire.SnapshotOpen); isOpen && now.Sub(s.snapshot.requestedAt) < targetLagTimeout && !r.areMerged(open.Heads) {
+	request, requestedAt := s.snapshot.request, s.snapshot.requestedAt
+	open, isOpen := request.(*wire.SnapshotOpen)
+	if !isOpen {
+		s.snapshot.request = nil
+	}
+	r.mutex.Unlock()
+	if !isOpen {
+		return request
+	}
+	if now.Sub(requestedAt) < targetLagTimeout && !r.areMerged(open.Heads) {
 		return nil
 	}
+	// No other request can have replaced a SnapshotOpen meanwhile.
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	s.snapshot.request = nil
 	return request
 }
@@ -103,6 +121,9 @@ func (s *Session) startTarget(request *wire.SnapshotOpen) error {
 	if err := r.checkStateIsServable(); err != nil {
 		return err
 	}
+	if len(request.Gaps) > 0 && !slices.ContainsFunc(request.Gaps, func(ref block.Ref) bool { return !r.server.IsReadable(ref.ID) }) {
+		return errors.New("the blocks that the snapshot would replace are readable again")
+	}
 	if request.MaxBytes > 0 && !snapshot.Fits(r.store, request.End, request.MaxBytes) {
 		return fmt.Errorf("the snapshot is estimated to exceed the %d bytes that fit on the peer's disk", request.MaxBytes)
 	}
@@ -110,9 +131,10 @@ func (s *Session) startTarget(request *wire.SnapshotOpen) error {
 	if err != nil {
 		return err
 	}
-	s.openView = view
+	s.openView, s.isViewResumed = view, request.Digest == view.digest
 	if request.NeedsTarget || request.Digest != view.digest {
-		s.sender.StartChunk(view.targetChunk, true, request.Partials)
+		target := snapshot.NewTarget(view.View)
+		s.sender.StartChunk(target.EncodeChunk(), true, request.Partials)
 		return nil
 	}
 	// A target of thousands of heads would not fit into a short connection each time.
@@ -150,23 +172,30 @@ func (s *Session) startChunk(now time.Time, request *wire.SnapshotRequest) error
 		return err
 	}
 	defer r.server.AcquireBulkSlot()()
-	var partials []wire.Partial
-	if request != nil {
-		// A request's first chunk is the same on every attempt, so a large value in it can resume.
-		sizeLimit, partials = transfer.FirstPackBytes, request.Partials
-	} else if r.config.IsRelay && sizeLimit >= minReadAheadBytes && r.server.HasIdleCores() {
+	// The chunks of one view are the same on every attempt, so a cut costs none of their bytes. A peer that gets another view
+	// on each connection can resume only the first chunk of a request, and needs sizes that grow with the connection's bytes.
+	switch {
+	case s.isViewResumed:
+		sizeLimit = pack.TargetBytes
+	case request != nil:
+		sizeLimit = transfer.FirstPackBytes
+	}
+	if r.config.IsRelay && sizeLimit >= pack.TargetBytes && r.server.HasIdleCores() {
 		readAheadCount = readAheadChunks
 	}
-	if request != nil || s.producer.IsPreparing() {
-		s.chunkEncoding.RestartPeriod()
+	var partials []wire.Partial
+	if request != nil {
+		partials = request.Partials
+		s.progressSentAt = now
+	} else if now.Sub(s.progressSentAt) >= snapshotProgressInterval {
+		s.progressSentAt = now
+		s.queueUnlocked(&wire.SnapshotProgress{Permille: uint64(wire.MaxPermille * s.producer.EstimateFraction())})
 	}
-	s.producer.SetCompact(request == nil && s.chunkEncoding.IsCompact(now, s.sender.MinRoundTrip(), s.sender.CountConsumedBytes()))
 	chunk, isLast, err := s.producer.Next(sizeLimit, readAheadCount)
 	if err != nil {
 		return err
 	}
-	s.chunkEncoding.RecordChunk(chunk)
-	if s.sender.StartChunk(chunk, request != nil, partials); isLast {
+	if s.sender.StartChunk(chunk, request != nil || sizeLimit >= pack.TargetBytes, partials); isLast {
 		s.closeProducer()
 	}
 	return nil

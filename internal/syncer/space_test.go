@@ -17,6 +17,7 @@ func (n *testNode) setAvailableBytes(availableBytes uint64) {
 }
 
 func TestFullRelayIsNoUpstreamAndFetchesNothing(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	first, second, tablet := network.addNode("first", true), network.addNode("second", true), network.addNode("tablet", false)
 	network.connect(first, second)
@@ -45,6 +46,7 @@ func TestFullRelayIsNoUpstreamAndFetchesNothing(t *testing.T) {
 }
 
 func TestRelayConfirmsAPrefixWithMoreHeadsThanOneQuery(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	const headCount = wire.MaxQueryCount + 300

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -24,6 +25,7 @@ func (n *testNode) copyBlocks(source *testNode, positions store.Range) {
 }
 
 func TestSnapshotDoesNotRefetchStagedBlocks(t *testing.T) {
+	t.Parallel()
 	const containedCount, aboveCount = 3000, 2000
 	f := newSnapshotFleet(t, 0)
 	snapshotEnd, writer := f.relays[0].store.View().End, f.addNode("writer", false)
@@ -45,6 +47,7 @@ func TestSnapshotDoesNotRefetchStagedBlocks(t *testing.T) {
 
 // The source's stream predates the staged blocks, and would push them once they reach the source.
 func TestSourceDoesNotResendBlocksStagedFromAnotherPeer(t *testing.T) {
+	t.Parallel()
 	const aboveCount = 500
 	for name, test := range map[string]struct{ isStandby, isCut bool }{
 		"a standby's fetch ends":  {isStandby: true},
@@ -102,6 +105,7 @@ func TestSourceDoesNotResendBlocksStagedFromAnotherPeer(t *testing.T) {
 
 // The tree cannot deliver these blocks, and each connection to the standby is shorter than schedule.BusyTreeAntiEntropyDelay.
 func TestBusyTreeDoesNotStarveAStandbyWithShortConnections(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	source, tablet := network.addNode("source", true), network.addNode("tablet", false)
 	network.connect(tablet, source)
@@ -126,13 +130,14 @@ func TestBusyTreeDoesNotStarveAStandbyWithShortConnections(t *testing.T) {
 }
 
 func TestSnapshotWaitsForStagedBlocksThatCanMerge(t *testing.T) {
+	t.Parallel()
 	f := newSnapshotFleet(t, 0)
 	f.nodes = f.relays // The tablet's store does no maintenance for now.
 	stepTablet := func() {
 		requireNoError(t, f.tablet.store.Sync())
 		f.tablet.Tick(f.now)
 	}
-	f.tablet.snapshotClient.request(f.now, f.relays[0].name)
+	f.tablet.snapshotClient.Request(f.now, f.relays[0].name, download.PurposeCatchUp)
 	end := f.relays[0].store.View().End
 	f.tablet.copyBlocks(f.relays[0], store.Range{First: 2, End: end})
 	f.tablet.copyBlocks(f.relays[0], store.Range{First: 1, End: 2})

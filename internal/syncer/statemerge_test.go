@@ -7,6 +7,7 @@ import (
 
 // The pinned view has versions whose values were only in the log. They are then superseded, so the prune copies none of them.
 func TestDownloadGetsANewViewOnceItsValuesArePruned(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	sender, receiver := network.addNode("sender", false), network.addNode("receiver", false)
 	sender.write("pruned", 10)
@@ -23,17 +24,19 @@ func TestDownloadGetsANewViewOnceItsValuesArePruned(t *testing.T) {
 }
 
 func TestStateIsRequestedWithoutARetryDelayOnceTheGracePeriodEnds(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, pruned := network.addNode("relay", true), network.addNode("pruned", false)
 	pruned.write("pruned", 100)
 	pruned.pruneLog()
 	network.connect(pruned, relay)
-	network.maintainUntil(time.Minute, "a fetch ends at the hole", func() bool { return len(relay.stateNeeds) > 0 })
+	network.maintainUntil(time.Minute, "a fetch ends at the hole", func() bool { return len(relay.gaps.records) > 0 })
 	relay.sessionsByName["pruned"].fetch.DelayUntil(network.now.Add(time.Hour))
 	network.converge(blockGracePeriod+2*time.Second, "pruned/99")
 }
 
 func TestReplacedDiskReachesARelayBehindATablet(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	near, bridge, tablet := network.addNode("near", true), network.addNode("bridge", false), network.addNode("tablet", false)
 	network.connect(bridge, near)

@@ -6,24 +6,26 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // Counters are totals since New.
 type Counters struct {
-	BlocksReceived, BlocksDuplicate, WalksStarted, SnapshotsInstalled, BlocksSkipped, StagedBlocksSkipped uint64
+	BlocksReceived, BlocksDuplicate, WalksStarted, SnapshotsInstalled, BlocksSkipped, StagedBlocksSkipped, SourceChanges uint64
 }
 
 // totals are the atomic sources of Counters.
 type totals struct {
-	blocksReceived, blocksDuplicate, walksStarted, snapshotsInstalled, blocksSkipped atomic.Uint64
+	blocksReceived, blocksDuplicate, walksStarted, snapshotsInstalled, blocksSkipped, sourceChanges atomic.Uint64
 }
 
 // Counters returns the totals, without taking a lock.
 func (r *Replica) Counters() Counters {
 	return Counters{
 		r.totals.blocksReceived.Load(), r.totals.blocksDuplicate.Load(), r.totals.walksStarted.Load(),
-		r.totals.snapshotsInstalled.Load(), r.totals.blocksSkipped.Load(), r.store.CountStagedSkipped(),
+		r.totals.snapshotsInstalled.Load(), r.totals.blocksSkipped.Load(), r.store.CountStagedSkipped(), r.totals.sourceChanges.Load(),
 	}
 }
 
@@ -33,6 +35,10 @@ type Status struct {
 	// SnapshotBytes is the durable size of the snapshot download in progress.
 	SnapshotBytes        int64
 	IsInstallingSnapshot bool
+	// IsSnapshotSuspended says that the download has no sender, and awaits none.
+	IsSnapshotSuspended bool
+	// SnapshotFraction estimates the part of that download that has arrived.
+	SnapshotFraction float64
 	// IsDiskFull says that fetching is paused for lack of space, and that nothing can be pruned.
 	IsDiskFull bool
 	// LagBlocks estimates the most blocks that a peer has and this node lacks.
@@ -44,6 +50,8 @@ type Status struct {
 	BlocksBelowMark uint64
 	Peers           []PeerStatus
 	Missing         []MissingStatus
+	// UnmergeablePeers are the peers whose state this node needs, and cannot merge exactly.
+	UnmergeablePeers []string
 	// AbandonedBlocks counts the missing blocks that no peer has offered for a long time.
 	AbandonedBlocks uint64
 }
@@ -59,6 +67,9 @@ type PeerStatus struct {
 	// Of this node's merged blocks, the peer had SharedCount and lacked LagBlocks at its last announcement. Both are estimates.
 	SharedCount, LagBlocks uint64
 	UnreplicatedBlocks     uint64
+	// hasMergedHoles and mergedHoleHeads are the evidence for Replica.CanRebuild.
+	hasMergedHoles  bool
+	mergedHoleHeads []block.Ref
 }
 
 // MissingStatus describes a missing block.
@@ -73,12 +84,15 @@ type MissingStatus struct {
 // Status returns the counters, the sessions and the oldest maxMissing missing blocks.
 func (r *Replica) Status(maxMissing int) Status {
 	view := r.store.View()
-	status := Status{Counters: r.Counters(), SnapshotBytes: r.snapshotClient.savedBytes.Load()}
+	status := Status{Counters: r.Counters(), SnapshotBytes: r.snapshotFiles.savedBytes.Load()}
+	status.SnapshotFraction = float64(r.snapshotFiles.permille.Load()) / wire.MaxPermille
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	status.IsInstallingSnapshot = r.snapshotClient.step == stepInstalling
+	status.IsSnapshotSuspended = status.SnapshotBytes > 0 && !r.isDownloading() && !r.snapshotClient.AwaitsSender(r.nextCheck)
+	status.IsInstallingSnapshot = r.snapshotClient.GetStep() == download.StepInstalling
 	status.AwaitedDevices, status.BlocksBelowMark = r.readiness.machine.ListAwaited(), r.readiness.machine.CountBelowMark(view.End)
 	status.IsWaitingForRelays = slices.ContainsFunc(status.AwaitedDevices, r.devices.table.IsRelay)
+	status.UnmergeablePeers = r.listRefusedPeers()
 	status.IsDiskFull = r.space.isFull
 	status.LagBlocks = r.countLagBlocks(view)
 	for _, s := range r.sessions {
@@ -99,6 +113,7 @@ func (s *Session) describePeer(view *store.View) PeerStatus {
 	sharedCount := s.countSharedBlocks(view)
 	return PeerStatus{
 		Peer: s.peer, HasAnnounced: s.offer.hasAnnouncement, Relation: s.fetch.Relation, RoundTrip: s.edge.GetRoundTrip(), LastContact: s.getLastReceived(),
-		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: s.offer.latest.UnreplicatedBlocks,
+		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: s.countUnsentBlocks(view),
+		hasMergedHoles: s.hasMergedHoles(view), mergedHoleHeads: s.holeQuery.mergedHeads,
 	}
 }

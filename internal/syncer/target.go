@@ -15,8 +15,6 @@ import (
 // them. A request for a device that is not connected travels along the spanning tree, and the answer returns by
 // the same path. The devices on that path keep no state: the origin repeats a request that gets no answer.
 const (
-	// gapSettleTime is how long a peer must fail to read a block before its target is unreachable. It covers several retries.
-	gapSettleTime = 3 * time.Second
 	// maxPendingHeads limits the unmerged heads of all targets. Past it a routed answer is dropped.
 	maxPendingHeads = 4 * wire.MaxTargetHeads
 )
@@ -25,21 +23,17 @@ type targetSet struct {
 	// complete has the answers that the machine has accepted, and partial those that lack parts.
 	complete map[string]*targetHeads
 	partial  map[readiness.Answer]*targetHeads
-	// routedCount counts the routed requests.
+	// routedCount counts the routed requests for which this node has chosen a peer in turn.
 	routedCount int
 }
 
 type targetHeads struct {
-	runID  uint64
 	digest block.ID
 	// unmerged loses its first element when that is merged.
 	unmerged []block.Ref
-}
-
-// resetTargets asks for every target again, when format 1 heads of the earlier ones can no longer be looked up.
-func (r *Replica) resetTargets() {
-	r.readiness.targets = targetSet{}
-	r.readiness.machine.ResetTargets()
+	// counted are the merged heads that only a count covered, under forks. A new fork may show that count to be another branch's.
+	counted []block.Ref
+	forks   store.Forks
 }
 
 // listTargetHeads returns at most limit unmerged heads of each target.
@@ -55,7 +49,13 @@ func (r *Replica) reportTargetProgress(now time.Time) {
 	targets := r.readiness.targets.complete
 	for _, name := range slices.Sorted(maps.Keys(targets)) {
 		target := targets[name]
+		if forks := r.store.View().Forks; !target.forks.Includes(forks) {
+			target.unmerged, target.counted, target.forks = append(target.counted, target.unmerged...), nil, forks
+		}
 		for len(target.unmerged) > 0 && r.isMerged(target.unmerged[0]) {
+			if _, isKnownByHash, _ := r.store.FindPosition(target.unmerged[0].ID); !isKnownByHash {
+				target.counted = append(target.counted, target.unmerged[0])
+			}
 			target.unmerged = target.unmerged[1:]
 		}
 		progress := readiness.ProgressFetching
@@ -63,53 +63,48 @@ func (r *Replica) reportTargetProgress(now time.Time) {
 			progress, target.unmerged = readiness.ProgressReached, nil
 		} else if s := r.sessionsByName[name]; s != nil && s.isBlockedByGap(now, target.unmerged) {
 			progress = readiness.ProgressUnreachable
+		} else if status, _ := r.store.FindMergeStatus(target.unmerged[0]); status == store.StatusUnknown {
+			progress = readiness.ProgressAmbiguous
 		}
 		r.readiness.machine.RecordProgress(name, progress)
 	}
-}
-
-// isBlockedByGap reports whether only blocks that peers cannot read keep heads from being merged: each
-// is stored or is such a block itself, no peer has offered a missing block, none is new enough to be retried,
-// and the peer's state cannot replace them.
-func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref) bool {
-	r := s.replica
-	if len(r.gaps.records) == 0 || r.store.View().IsSweeping || slices.ContainsFunc(r.sessions, func(other *Session) bool { return len(other.gaps.readable) > 0 }) {
-		return false
-	}
-	hasSettledGap := false
-	for _, record := range r.gaps.records {
-		hasSettledGap = hasSettledGap || now.Sub(record.since) >= gapSettleTime
-	}
-	return hasSettledGap && !s.mayCrossGaps(now) && !slices.ContainsFunc(heads, func(ref block.Ref) bool {
-		_, isGap := r.gaps.records[ref]
-		return !isGap && !r.isStored(ref)
-	})
 }
 
 func (r *Replica) requestTargets(requests readiness.Requests) {
 	d := &r.readiness
 	request := wire.HeadsRequest{RequestID: d.machine.GetRequestID(), RelayDigest: r.devices.table.GetRelayDigest()}
 	for _, name := range requests.Direct {
+		s := r.sessionsByName[name]
+		if s.exchangesDevices() {
+			// A relay without the marks of its peer would take a wiped tablet for a new one. The answer follows the differing records.
+			s.sendSummary(false)
+		}
 		request.Devices = []wire.RequestedDevice{{Name: name}}
-		r.sessionsByName[name].queue(&request)
+		s.queue(&request)
 	}
 	if len(requests.Routed) == 0 {
 		return
 	}
 	request.Devices, request.CrossesTablets = nil, requests.CrossesTablets
 	for _, name := range requests.Routed[:min(len(requests.Routed), wire.MaxRequestedNames)] {
-		device := wire.RequestedDevice{Name: name}
-		if target := d.targets.complete[name]; target != nil {
-			device.AnsweredRunID = target.runID
+		answer, progress := d.machine.GetTarget(name)
+		device := wire.RequestedDevice{Name: name, AnsweredRunID: answer.RunID, IsProvisional: answer.IsProvisional}
+		if progress == readiness.ProgressAmbiguous {
+			device.AmbiguousDigest = d.targets.complete[name].digest
 		}
 		request.Devices = append(request.Devices, device)
 	}
-	// A peer outside the tree may be the only path to another tree, so each repetition also tries one peer in turn.
-	extra := r.sessions[d.targets.routedCount%len(r.sessions)]
+	// A peer outside the tree may be the only path to another tree, so each repetition also tries one such peer in turn.
+	var others []*Session
 	for _, s := range r.sessions {
-		if s.carriesHeadsRequest(&request) || s == extra && d.targets.routedCount > 0 {
+		if s.carriesHeadsRequest(&request) {
 			s.queue(&request)
+		} else {
+			others = append(others, s)
 		}
+	}
+	if len(others) > 0 && d.targets.routedCount > 0 {
+		others[d.targets.routedCount%len(others)].queue(&request)
 	}
 	d.targets.routedCount++
 }
@@ -138,7 +133,9 @@ func (s *Session) handleHeadsRequest(m *wire.HeadsRequest) {
 	for _, device := range m.Devices {
 		switch next := r.sessionsByName[device.Name]; {
 		case device.Name == r.config.Name:
-			if device.AnsweredRunID == 0 || device.AnsweredRunID != r.config.RunID {
+			if len(m.Path) == 0 && len(s.device.pendingSlots) > 0 {
+				s.device.deferredRequest = m
+			} else if r.hasBetterTarget(device) {
 				s.sendHeads(m)
 			}
 		case next != nil && next.offer.hasAnnouncement:
@@ -156,8 +153,15 @@ func (s *Session) handleHeadsRequest(m *wire.HeadsRequest) {
 	}
 }
 
-// listNextHops returns the sessions that carry a request from this one further. Where its tree ends at a
-// tablet, that is one peer of another tree: two trees need not join while their connections are short.
+// hasBetterTarget reports whether this node's answer would replace the one that held describes.
+// Requests are repeated for as long as the origin waits, and an answer may have thousands of heads.
+func (r *Replica) hasBetterTarget(held wire.RequestedDevice) bool {
+	return held.AnsweredRunID == 0 || held.AnsweredRunID != r.config.RunID || held.IsProvisional && !r.readiness.machine.IsProvisional() ||
+		held.AmbiguousDigest != block.ID{} && held.AmbiguousDigest != r.store.View().Digest()
+}
+
+// listNextHops returns the sessions that carry a request from this one further. Where its tree ends,
+// that is one peer of another tree: two trees need not join while their connections are short.
 func (s *Session) listNextHops(request *wire.HeadsRequest) (hops []*Session) {
 	r := s.replica
 	for _, next := range r.sessions {
@@ -165,16 +169,35 @@ func (s *Session) listNextHops(request *wire.HeadsRequest) (hops []*Session) {
 			hops = append(hops, next)
 		}
 	}
-	if len(hops) > 0 || r.config.IsRelay {
+	if len(hops) > 0 {
 		return hops
 	}
+	if r.config.IsRelay {
+		// Without a connection to another relay, any of its tablets may lead to one. Each request tries the next.
+		others := slices.DeleteFunc(slices.Clone(r.sessions), func(next *Session) bool { return next == s })
+		if slices.ContainsFunc(r.sessions, func(next *Session) bool { return next.peer.IsRelay }) {
+			// Otherwise only a tablet of another tree does. Every leaf relay may try one, so a request that a tablet has forwarded ends here.
+			forwarders := request.Path[min(1, len(request.Path)):]
+			hasCrossedTablet := slices.ContainsFunc(forwarders, func(name string) bool { return !r.devices.table.IsRelay(name) })
+			others = slices.DeleteFunc(others, func(next *Session) bool {
+				return !s.peer.IsRelay || hasCrossedTablet || next.peer.IsRelay || !next.isInOtherTree()
+			})
+		}
+		if len(others) == 0 {
+			return nil
+		}
+		r.readiness.targets.routedCount++
+		return others[r.readiness.targets.routedCount%len(others):][:1]
+	}
 	for _, next := range r.sessions {
-		if next != s && next.edge.HasRoute() && !next.edge.SharesRoot() && !slices.Contains(request.Path, next.peer.Name) {
+		if next != s && next.isInOtherTree() && !slices.Contains(request.Path, next.peer.Name) {
 			return []*Session{next}
 		}
 	}
 	return nil
 }
+
+func (s *Session) isInOtherTree() bool { return s.edge.HasRoute() && !s.edge.SharesRoot() }
 
 // queueForwarded drops m if the peer is slow to read, so that another device's messages cannot end this session.
 func (s *Session) queueForwarded(m wire.Message) {
@@ -188,10 +211,11 @@ func (s *Session) sendHeads(request *wire.HeadsRequest) {
 	table, refs := r.devices.table, store.ListRefs(view.Heads)
 	part := wire.Heads{
 		RequestID: request.RequestID, Path: request.Path, Name: r.config.Name, IsRelay: r.config.IsRelay,
-		RunID: r.config.RunID, State: r.State(), HeadCount: len(refs),
+		RunID: r.config.RunID, State: r.State(), IsProvisional: r.readiness.machine.IsProvisional(),
+		HeadCount: len(refs), Digest: view.Digest(),
 	}
 	for ; len(refs)-part.Offset > wire.MaxHeadsPerFrame; part.Offset += wire.MaxHeadsPerFrame {
-		part.Digest, part.Refs = view.Digest(), refs[part.Offset:][:wire.MaxHeadsPerFrame]
+		part.Refs = refs[part.Offset:][:wire.MaxHeadsPerFrame]
 		s.queue(&part)
 	}
 	if request.RelayDigest != table.GetRelayDigest() {
@@ -211,7 +235,9 @@ func (s *Session) handleHeads(m *wire.Heads) {
 		}
 		return
 	}
-	answer := readiness.Answer{Name: m.Name, IsRelay: m.IsRelay, RunID: m.RunID, State: m.State, IsDirect: m.Name == s.peer.Name}
+	answer := readiness.Answer{
+		Name: m.Name, IsRelay: m.IsRelay, RunID: m.RunID, State: m.State, IsProvisional: m.IsProvisional, IsDirect: m.Name == s.peer.Name,
+	}
 	if m.RequestID != d.machine.GetRequestID() || !d.machine.AcceptsAnswer(answer) || !answer.IsDirect && d.targets.countHeads() > maxPendingHeads {
 		return
 	}
@@ -236,7 +262,7 @@ func (t *targetSet) addPart(answer readiness.Answer, m *wire.Heads) bool {
 	}
 	key := readiness.Answer{Name: answer.Name, IsDirect: answer.IsDirect}
 	if m.Offset == 0 {
-		t.partial[key] = &targetHeads{runID: m.RunID, digest: m.Digest}
+		t.partial[key] = &targetHeads{digest: m.Digest}
 	}
 	target := t.partial[key]
 	if target == nil || target.digest != m.Digest || len(target.unmerged) != m.Offset {

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
 func TestNewDeviceWaitsForStateThatCrossesAGap(t *testing.T) {
+	t.Parallel()
 	for _, isRefused := range []bool{false, true} {
 		t.Run(fmt.Sprint("refused=", isRefused), func(t *testing.T) {
 			network := newTestNetwork(t)
@@ -34,7 +36,9 @@ func TestNewDeviceWaitsForStateThatCrossesAGap(t *testing.T) {
 	}
 }
 
+// The neighbour cannot tell whether it has the blocks below the gap, so the tablet must neither guess nor serve without its state.
 func TestNewDeviceCrossesAFormat1GapBehindAPeersLegacyHorizon(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	withholding, neighbour, tablet := network.addNode("withholding", true), network.addNode("neighbour", false), network.addNode("tablet", false)
 	source := network.addNode("source", false)
@@ -53,6 +57,11 @@ func TestNewDeviceCrossesAFormat1GapBehindAPeersLegacyHorizon(t *testing.T) {
 	network.connect(tablet, withholding)
 	network.maintainFor(time.Second)
 	network.connect(tablet, neighbour)
+	if network.maintainFor(30 * time.Second); tablet.State() == StateReady || len(tablet.Status(0).UnmergeablePeers) != 1 {
+		t.Fatalf("the tablet is %v and cannot merge %q, expected that it waits for a relay", tablet.State(), tablet.Status(0).UnmergeablePeers)
+	}
+	_, err := tablet.FinishUpgrade()
+	requireNoError(t, err)
 	network.maintainUntil(30*time.Second, "the tablet is ready", func() bool { return tablet.State() == StateReady })
 	if !tablet.hasKey("later/1") {
 		t.Error("the tablet is ready without the key above the gap")
@@ -60,6 +69,7 @@ func TestNewDeviceCrossesAFormat1GapBehindAPeersLegacyHorizon(t *testing.T) {
 }
 
 func TestTabletForwardsAHeadsRequestIntoAnotherTree(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
 	relayEnd := network.connect(tablet, relay)
@@ -69,5 +79,103 @@ func TestTabletForwardsAHeadsRequestIntoAnotherTree(t *testing.T) {
 	relayEnd.peer.receive(&wire.HeadsRequest{RequestID: 1, Devices: []wire.RequestedDevice{{Name: "far relay"}}})
 	if network.step(); neighbour.countSent(&wire.HeadsRequest{}) != 1 {
 		t.Errorf("the neighbour got %d requests, expected 1; its session has the error %v", neighbour.countSent(&wire.HeadsRequest{}), neighbour.err)
+	}
+}
+
+func TestLeafRelayForwardsAHeadsRequestToATabletOfAnotherTreeOnce(t *testing.T) {
+	network := newTestNetwork(t)
+	relay := network.addNode("relay", true)
+	relayEnd := network.connect(network.addNode("near", true), relay)
+	subscriberEnd := network.connect(network.addNode("subscriber", false), relay)
+	network.runFor(time.Second)
+	bridge := relay.addEnd(Peer{Name: "bridge"})
+	bridge.receive(&wire.Hello{RunID: 1}, &wire.Route{Path: []uint64{1<<64 - 1}})
+	for _, path := range [][]string{{"origin"}, {"origin", "other bridge"}} {
+		relayEnd.receive(&wire.HeadsRequest{RequestID: 1, Path: path, Devices: []wire.RequestedDevice{{Name: "far relay"}}})
+		network.step()
+		if count, stray := bridge.countSent(&wire.HeadsRequest{}), subscriberEnd.countSent(&wire.HeadsRequest{}); count != 1 || stray != 0 {
+			t.Errorf("after the path %q the bridge has %d requests and the subscriber %d, expected 1 and 0", path, count, stray)
+		}
+	}
+}
+
+func TestRelayWithoutRelaysForwardsAHeadsRequestToItsTabletsInTurn(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay := network.addNode("relay", true)
+	var ends []*testEnd
+	for _, name := range []string{"origin", "first", "second"} {
+		ends = append(ends, network.connect(network.addNode(name, false), relay))
+	}
+	network.runFor(time.Second)
+	for range 2 {
+		ends[0].receive(&wire.HeadsRequest{RequestID: 1, Devices: []wire.RequestedDevice{{Name: "far relay"}}})
+	}
+	network.step()
+	for _, end := range ends[1:] {
+		if count := end.countSent(&wire.HeadsRequest{}); count != 1 {
+			t.Errorf("%s got %d requests, expected 1", end.peer.node.name, count)
+		}
+	}
+}
+
+func TestEachRepeatedHeadsRequestTriesAPeerOutsideTheTree(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, near, tablet := network.addNode("relay", true), network.addNode("near", true), network.addNode("tablet", false)
+	network.connect(relay, near)
+	relayEnd := network.connect(tablet, relay)
+	network.runFor(time.Second)
+	const repetitionCount = 4
+	relay.mutex.Lock()
+	for range 1 + repetitionCount {
+		relay.requestTargets(readiness.Requests{Routed: []string{"far relay"}})
+	}
+	relay.mutex.Unlock()
+	network.step()
+	if count := relayEnd.countSent(&wire.HeadsRequest{}); count != repetitionCount {
+		t.Errorf("the tablet got %d requests, expected %d", count, repetitionCount)
+	}
+}
+
+// The far relay stays provisional, since it cannot fetch from its ready neighbour.
+func TestRepeatedHeadsRequestGetsOnlyABetterAnswer(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	near, far, tablet := network.addNode("near", true), network.addNode("far", true), network.addNode("tablet", false)
+	network.connect(near, far)
+	network.connect(tablet, near)
+	network.connect(tablet, far)
+	network.runFor(deviceSaveInterval + time.Second)
+	near.restartInState(StateRecovering)
+	far.restartInState(StateRecovering)
+	tablet.write("later", 1)
+	network.connect(tablet, near)
+	farEnd := network.connect(tablet, far)
+	farEnd.fetch.DelayUntil(network.now.Add(time.Minute))
+	network.runFor(10 * time.Second)
+	requestCount, answerCount := farEnd.peer.countSent(&wire.HeadsRequest{}), farEnd.countSent(&wire.Heads{})
+	network.runFor(40 * time.Second)
+	requestCount, answerCount = farEnd.peer.countSent(&wire.HeadsRequest{})-requestCount, farEnd.countSent(&wire.Heads{})-answerCount
+	if requestCount == 0 || answerCount > 0 || near.State() == StateReady {
+		t.Fatalf("%d requests got %d answers and the near relay is %v, expected that it asks and waits without an answer",
+			requestCount, answerCount, near.State())
+	}
+	network.runUntil(30*time.Second, "the near relay is ready", func() bool { return near.State() == StateReady })
+}
+
+func TestAmbiguousTargetIsSentAgainOnlyWithOtherHeads(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay := network.addNode("relay", true)
+	end := network.connect(network.addNode("tablet", false), relay)
+	network.runFor(time.Second)
+	held := wire.RequestedDevice{Name: "relay", AnsweredRunID: relay.config.RunID, AmbiguousDigest: relay.store.View().Digest()}
+	for expectedCount := range 2 {
+		end.receive(&wire.HeadsRequest{RequestID: 1, Path: []string{"origin"}, Devices: []wire.RequestedDevice{held}})
+		relay.write("later", 1)
+		if network.step(); end.countSent(&wire.Heads{}) != expectedCount {
+			t.Fatalf("the relay has sent %d answers, expected %d", end.countSent(&wire.Heads{}), expectedCount)
+		}
 	}
 }

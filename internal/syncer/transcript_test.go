@@ -125,6 +125,7 @@ var transcriptScenarios = map[string]func(r *transcript, relay, tablet *testNode
 }
 
 func TestTranscripts(t *testing.T) {
+	t.Parallel()
 	for name, runScenario := range transcriptScenarios {
 		t.Run(name, func(t *testing.T) {
 			r := startTranscript(t)

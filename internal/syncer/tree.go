@@ -13,6 +13,13 @@ import (
 // maxUpstreamLagBlocks exceeds what a tenfold peak writes between two announcements.
 const maxUpstreamLagBlocks = 4096
 
+// updateSchedule visits every session. From minCoalescedSessions on, messages cause at most one call
+// per scheduleIntervalPerSession and session, so that its share of the CPU does not grow with their number.
+const (
+	minCoalescedSessions       = 16
+	scheduleIntervalPerSession = 50 * time.Microsecond
+)
+
 // Relation is the role of a connection in the spanning tree.
 type Relation = tree.Relation
 
@@ -23,7 +30,7 @@ const (
 	RelationSubscriber = tree.RelationSubscriber
 )
 
-// Link is what the layers below a session know of its connection. Its methods are called under Replica.mutex.
+// Link is what the layers below a session know of its connection. Its methods are called under Replica.mutex, and make no system call.
 type Link interface {
 	// GetLastRead returns when bytes last arrived, and whether they belong to a frame that is not yet complete.
 	GetLastRead() (at time.Time, isMidFrame bool)
@@ -53,11 +60,11 @@ func (FrameLink) SetReport(tree.Report) {}
 func (s *Session) setEdgeInput() {
 	r := s.replica
 	_, isMidFrame := s.driver.Link.GetLastRead()
-	phase, isDownloading := s.fetch.Phase(), r.snapshotClient.session == s
+	phase, isDownloading := s.fetch.Phase(), s.isSnapshotSender()
 	s.edge.Input = tree.Input{
 		LastReceived: s.getLastReceived(), IsMidFrame: isMidFrame, HasFailed: s.hasFailed, HasQueuedMessages: len(s.outbox) > 0,
 		LastActivity: r.startedAt.Add(time.Duration(s.lastActivity.Load())), IsUploadOnly: s.hello.IsUploadOnly, IsFull: s.offer.latest.IsFull,
-		IsFetching: phase != schedule.PhaseIdle || isDownloading, IsCatchingUp: s.fetch.IsExclusive(),
+		IsFetching: phase != schedule.PhaseIdle || isDownloading, IsCatchingUp: s.fetch.IsExclusive(), NeedsPing: s.fetch.NeedsPing(),
 		AwaitsReply: phase != schedule.PhaseIdle && phase != schedule.PhaseFollowing || isDownloading,
 		IsBehind:    s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().End,
 		Load:        s.driver.Link.GetLoad(),
@@ -72,7 +79,29 @@ func (r *Replica) setEdgeInputs() {
 
 func (s *Session) queueEdgeMessages() {
 	for _, m := range s.edge.TakeMessages() {
-		s.queue(m)
+		if _, isRoute := m.(*wire.Route); !isRoute || !s.replaceQueued(m) {
+			s.queue(m)
+		}
+	}
+}
+
+// replaceQueued overwrites an unsent message of the same kind as m, and reports whether there was one.
+func (s *Session) replaceQueued(m wire.Message) bool {
+	frame := wire.Encode(m)
+	index := slices.IndexFunc(s.outbox, func(queued []byte) bool { return queued[0] == frame[0] })
+	if index >= 0 {
+		s.outbox[index], s.outboxBytes = frame, s.outboxBytes+len(frame)-len(s.outbox[index])
+	}
+	return index >= 0
+}
+
+// requestSchedule calls updateSchedule, or leaves that to Tick. Each edge keeps only its peer's latest route meanwhile.
+func (r *Replica) requestSchedule(now time.Time) {
+	if len(r.sessions) < minCoalescedSessions || !now.Before(r.nextSchedule) {
+		r.updateSchedule(now)
+	} else if !r.isScheduleStale {
+		r.isScheduleStale = true
+		sendSignal(r.tickRequests)
 	}
 }
 
@@ -88,11 +117,15 @@ func (r *Replica) updateTree(now time.Time) {
 		if edge.GetRelation() == RelationSource {
 			r.upstream = s
 		}
+		if s.peer.IsRelay && s.fetch.Relation == RelationStandby && edge.GetRelation() != RelationStandby {
+			s.driver.Wake() // GetConditions holds back the live blocks of a standby.
+		}
 		s.fetch.Link = schedule.Link{
-			Relation: edge.GetRelation(), IsEligible: edge.HasRoute() && !s.hasFailed && !r.isUploadOnly,
-			SharesRoot: edge.SharesRoot(), CellularHopCount: edge.CountCellularHops(),
-			RoundTrip: edge.GetRoundTrip(), ReplyDelay: edge.GetReplyDelay(now),
-			IsSilent: liveness != tree.LivenessResponsive, IsLost: liveness == tree.LivenessSuspect,
+			Relation: edge.GetRelation(), IsEligible: edge.HasRoute() && !s.hasFailed && !r.isUploadOnly && !s.wouldRepeatFetch(now),
+			SharesRoot: edge.SharesRoot() || edge.HasLeftUpstream(), CellularHopCount: edge.CountCellularHops(),
+			RoundTrip: edge.GetRoundTrip(), ReplyDelay: edge.GetReplyDelay(now), Silence: now.Sub(edge.LastReceived),
+			IsSilent: liveness != tree.LivenessResponsive, IsLost: liveness == tree.LivenessSuspect || edge.IsLagging(),
+			IsSlow: edge.IsSlow || r.config.IsRelay && edge.IsLagging(),
 		}
 		// The scheduler fetches the offer of a standby only once that is responsive.
 		offer := &s.fetch.Offer
@@ -119,6 +152,7 @@ func (r *Replica) logUpstream() {
 
 // checkLiveness sends the pings and keepalives that are due, and ends the sessions that have timed out.
 func (r *Replica) checkLiveness(now time.Time) {
+	r.endHistory.addSample(now, r.store.View().End)
 	for _, s := range r.sessions {
 		// The reader may be waiting for this node's store, and then reads nothing.
 		if s.fetch.QueuedFragmentCount.Load() > 0 {
@@ -126,6 +160,7 @@ func (r *Replica) checkLiveness(now time.Time) {
 		}
 		s.recordPartialFrame(now)
 		s.setEdgeInput()
+		s.edge.Delivery = s.describeDelivery(now)
 	}
 	r.tree.Check(now)
 	for _, s := range r.sessions {
@@ -169,9 +204,7 @@ func (s *Session) recordPartialFrame(now time.Time) {
 	if s.fetch.Phase() != schedule.PhaseIdle {
 		s.fetch.RecordWorking(now)
 	}
-	if client := &s.replica.snapshotClient; client.session == s {
-		client.lastProgress = now
-	}
+	s.replica.snapshotClient.RecordBytes(now, downloadPeer{s}, 0)
 }
 
 func (s *Session) handlePong(now time.Time, m *wire.Pong) {

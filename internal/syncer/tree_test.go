@@ -36,6 +36,7 @@ func (n *testNode) silence() {
 }
 
 func TestSilentStandbysDoNotBecomeSources(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relays := newRelayMesh(network, 6)
 	for _, relay := range relays[:4] {
@@ -55,6 +56,7 @@ func TestSilentStandbysDoNotBecomeSources(t *testing.T) {
 }
 
 func TestReturningRelayDoesNotBecomeRoot(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relays := newRelayMesh(network, 3)
 	relays[0].close()
@@ -73,6 +75,7 @@ func TestReturningRelayDoesNotBecomeRoot(t *testing.T) {
 }
 
 func TestCatchUpDoesNotRestartSubscribers(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet, late := network.addNode("relay", true), network.addNode("tablet", false), network.addNode("late", true)
 	tabletEnd := network.connect(tablet, relay).peer
@@ -88,6 +91,7 @@ func TestCatchUpDoesNotRestartSubscribers(t *testing.T) {
 }
 
 func TestBacklogOfAPartitionEntersTheOtherTreeOnce(t *testing.T) {
+	t.Parallel()
 	network := newTestNetwork(t)
 	relays := newRelayMesh(network, 4)
 	for _, end := range network.ends {
@@ -107,6 +111,7 @@ func TestBacklogOfAPartitionEntersTheOtherTreeOnce(t *testing.T) {
 
 // A relay that joined the other tree at the first node to connect would send it the backlog that the root also gets.
 func TestRelayWaitsForTheRootOfABetterTree(t *testing.T) {
+	t.Parallel()
 	for _, isRootReachable := range []bool{true, false} {
 		network := newTestNetwork(t)
 		older := newRelayMesh(network, 2)

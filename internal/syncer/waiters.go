@@ -43,7 +43,7 @@ func (r *Replica) listUnidentified() (refs []block.Ref) {
 		}
 	}
 	for _, s := range r.sessions {
-		if query := s.confirm.awaited; query != nil {
+		if query := s.counts.awaited; query != nil {
 			addRefs(query.Refs...)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 )
 
 func TestOtherWaitersDoNotKeepABlockFromTheHorizonCheck(t *testing.T) {
+	t.Parallel()
 	f := newSnapshotFleet(t, 0)
 	f.runTabletUntil(time.Minute, "the tablet has a horizon", func(Status) bool { return f.tablet.store.View().Horizon.End > 0 })
 	stored, repeated, last := block.Ref{ID: f.tablet.store.View().Heads[0].Hash.ID()}, block.Ref{ID: block.ID{1}}, block.Ref{ID: block.ID{2}}

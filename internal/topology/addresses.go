@@ -30,6 +30,9 @@ const (
 type addressEntry struct {
 	address string
 	isSeed  bool
+	// isShared says that a load balancer has several relays behind address, so name is only that of the last link.
+	// isCopy marks the further entries of such an address, each of which can hold one link.
+	isShared, isCopy bool
 	// name and role are hints until a handshake confirms them, and empty for a new seed.
 	name string
 	role identity.Role
@@ -107,7 +110,7 @@ func (p *Planner) GetAddressVersion() uint64 { return p.book.version }
 // ListAddresses returns the addresses to save.
 func (p *Planner) ListAddresses() (addresses []SavedAddress) {
 	for _, entry := range p.book.entries {
-		if entry.role != "" {
+		if entry.role != "" && !entry.isCopy {
 			addresses = append(addresses, SavedAddress{entry.address, entry.name, entry.role, entry.isNeighbour})
 		}
 	}
@@ -157,6 +160,22 @@ func (b *addressBook) insertAddress(address string, role identity.Role) *address
 	return entry
 }
 
+// markShared lets a tablet dial the address of entry for all its relay links, and for their replacements.
+func (b *addressBook) markShared(entry *addressEntry) {
+	if entry.isShared {
+		return
+	}
+	entry.isShared = true
+	b.removeMatching(func(other *addressEntry) bool {
+		return other.isCopy && other.address == entry.address && other.isRemovable()
+	})
+	for range 2*relayLinkTarget - 1 {
+		b.insertCount++
+		added := &addressEntry{address: entry.address, role: entry.role, sequence: b.insertCount, isShared: true, isCopy: true}
+		b.entries = append(b.entries, added)
+	}
+}
+
 // rankEviction spares lost neighbours, whose addresses heal a partition.
 func rankEviction(entry *addressEntry) int {
 	switch {
@@ -194,7 +213,9 @@ func (b *addressBook) removeMatching(match func(*addressEntry) bool) {
 		if !match(entry) {
 			return false
 		}
-		delete(b.entriesByAddress, entry.address)
+		if !entry.isCopy {
+			delete(b.entriesByAddress, entry.address)
+		}
 		b.version++
 		return true
 	})
@@ -213,16 +234,24 @@ func ValidateAddress(address string) error {
 	if strings.HasPrefix(address, webSocketPrefix) {
 		parsed, err := url.Parse(address)
 		if err != nil || parsed.Hostname() == "" || parsed.User != nil || parsed.Fragment != "" {
-			return fmt.Errorf("address %.300q is not wss://HOST[:PORT]/PATH", address)
+			return fmt.Errorf("address %.300q is not wss://HOST[:PORT]/PATH", redactCredentials(address))
 		}
 		hostPort = net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "443"))
 	}
 	_, port, err := net.SplitHostPort(hostPort)
 	number, portError := strconv.ParseUint(port, 10, 16)
 	if err != nil || portError != nil || number == 0 || !isValid || strings.Contains(hostPort, "/") {
-		return fmt.Errorf("address %.300q is not host:port with a port from 1 to 65535, or wss://HOST[:PORT]/PATH", address)
+		return fmt.Errorf("address %.300q is not host:port with a port from 1 to 65535, or wss://HOST[:PORT]/PATH", redactCredentials(address))
 	}
 	return nil
+}
+
+// redactCredentials hides all that precedes the last "@", since a password there may contain any character.
+func redactCredentials(address string) string {
+	if index := strings.LastIndexByte(address, '@'); index >= 0 {
+		return "***" + address[index:]
+	}
+	return address
 }
 
 // resolveAddress translates an address from the view of the peer at remoteAddress to this node's: an unspecified or

@@ -97,9 +97,11 @@ func (p *Planner) handleHello(link *Link, first message) {
 	}
 	p.learnMember(describeLink(link))
 	p.updateAlias(link)
-	// Between a tablet and a relay the list is too costly for every reconnect.
+	// A relay's list is too costly for every reconnect of a tablet. A tablet's list is short, and joins relays that do not know each other.
 	if link.isRelay() == p.isRelay() {
 		p.enqueueMessage(link, kindMemberRequest)
+	} else if link.isRelay() {
+		p.enqueueMessage(link, kindMembers)
 	}
 }
 

@@ -55,14 +55,14 @@ type Dial struct {
 func (d *Dial) isExtended() bool { return d.ConnectTimeout > ConnectTimeout }
 
 func (p *Planner) canDial(entry *addressEntry, now time.Time) bool {
-	if p.isPaused || entry.dial != nil || entry.isConnected || p.linksByName[entry.name] != nil || p.isDeferredOffline(entry, now) ||
-		!p.isDue(entry.nextDialTime, now) {
+	if p.isPaused || entry.dial != nil || entry.isConnected || p.linksByName[entry.name] != nil && !entry.isShared ||
+		p.isDeferredOffline(entry, now) || !p.isDue(entry.nextDialTime, now) {
 		return false
 	}
 	if entry.extendedDial != nil && !p.isDue(entry.extendedDial.startTime.Add(ConnectTimeout), now) {
 		return false
 	}
-	if entry.isSeed || entry.name == "" {
+	if entry.isSeed || entry.isShared || entry.name == "" {
 		return true
 	}
 	return entry.name != p.config.Name && !slices.ContainsFunc(p.book.seeds, func(seed *addressEntry) bool {
@@ -121,6 +121,10 @@ func (p *Planner) FailDial(now time.Time, dial *Dial, err error) {
 	}
 	p.recordDialFailure(entry, err, now)
 	p.delayDial(entry, now)
+	if busy, isBusy := errors.AsType[*transport.BusyError](err); isBusy && now.Add(busy.RetryDelay).After(entry.nextDialTime) {
+		// The random tenth keeps the tablets that were refused together from returning together.
+		entry.nextDialTime = now.Add(busy.RetryDelay + time.Duration(p.config.Random.Int64N(int64(busy.RetryDelay/10)+1)))
+	}
 }
 
 // AddOutbound ends a dial with its authenticated connection. After an error the driver closes
@@ -147,6 +151,10 @@ func (p *Planner) AddOutbound(now time.Time, dial *Dial, peer Peer, driver Drive
 			}
 		}
 		return link, nil
+	case errors.Is(err, ErrDuplicate) && entry.isShared: // The load balancer may choose another relay next time.
+		entry.lastError = nil
+		p.delayDial(entry, now)
+		return p.linksByName[peer.Name], err
 	case errors.Is(err, ErrDuplicate):
 		entry.clearFailure()
 		return p.linksByName[peer.Name], err
@@ -173,7 +181,8 @@ func (p *Planner) scheduleRedial(link *Link, syncByteCount uint64, err error, no
 	} else {
 		p.delayDial(entry, now)
 	}
-	if hasWorked && entry.isRelay() {
+	isReplaced := link.state == linkDisconnecting && link.report.IsUnfit
+	if hasWorked && entry.isRelay() && !isReplaced {
 		p.relays.dialCount = 0
 	}
 	if err != nil {

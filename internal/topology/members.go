@@ -60,8 +60,8 @@ func (p *Planner) updateAlias(link *Link) {
 	}
 }
 
-// listMembers names only relays that are connected now. A decommissioned relay thus
-// leaves the gossip by itself, without timestamps or tombstones.
+// listMembers names only relays that are connected now, or that the operator has configured as a tablet's seeds.
+// A decommissioned relay thus leaves the gossip by itself, without timestamps or tombstones.
 func (p *Planner) listMembers(receiver *Link) []Member {
 	var members []Member
 	for _, link := range p.listOpenLinks().relays {
@@ -69,8 +69,12 @@ func (p *Planner) listMembers(receiver *Link) []Member {
 			members = append(members, describeLink(link))
 		}
 	}
-	if p.isRelay() || receiver.isRelay() {
+	if p.isRelay() {
 		return members
+	}
+	if receiver.isRelay() {
+		members = append(members, p.listUnconnectedSeedRelays()...)
+		return members[:min(len(members), maxListedRelays)]
 	}
 	tablets := filterSlice(p.book.entries, func(entry *addressEntry) bool {
 		return entry.role == identity.RoleTablet && entry.name != "" && entry.name != receiver.peer.Name && entry.failureCount == 0
@@ -78,6 +82,23 @@ func (p *Planner) listMembers(receiver *Link) []Member {
 	shuffleSlice(p.config.Random, tablets)
 	for _, entry := range tablets[:min(len(tablets), peerSampleSize)] {
 		members = append(members, Member{Name: entry.name, Role: entry.role, Address: entry.address})
+	}
+	return members
+}
+
+// listUnconnectedSeedRelays returns the seeds that a tablet with enough relays does not redial. It may be the only node that knows
+// them, so its relays dial them in its place. They get the last learned address of each, since a seed may be a route for tablets only.
+func (p *Planner) listUnconnectedSeedRelays() (members []Member) {
+	for _, seed := range p.book.seeds {
+		if link := p.linksByName[seed.name]; !seed.isRelay() || link != nil && link.state == linkOpen {
+			continue
+		}
+		for _, entry := range slices.Backward(p.book.entries) {
+			if entry.name == seed.name && !entry.isShared {
+				members = append(members, Member{Name: entry.name, Role: entry.role, Address: entry.address})
+				break
+			}
+		}
 	}
 	return members
 }
@@ -121,6 +142,10 @@ func (p *Planner) learnMember(listed Member) *addressEntry {
 	}
 	if !entry.isConnected && listed.Name != "" {
 		p.book.setIdentity(entry, listed.Name, listed.Role)
+	}
+	isOtherRelay := listed.Role == identity.RoleRelay && listed.Name != "" && listed.Name != entry.name
+	if !p.isRelay() && entry.isConnected && entry.isRelay() && isOtherRelay {
+		p.book.markShared(entry)
 	}
 	entry.status = listed.status
 	for _, seed := range p.book.seeds {

@@ -6,11 +6,13 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/transport"
 	"github.com/norvane/dagkv/internal/tree"
 )
 
@@ -120,11 +122,15 @@ func (n *testNetwork) finishDial(node *testNode, dial *testDial) bool {
 	return true
 }
 
-func (n *testNetwork) step() {
-	n.now = n.now.Add(stepInterval)
+func (n *testNetwork) finishDials() {
 	for _, node := range n.nodes {
 		node.running = slices.DeleteFunc(node.running, func(dial *testDial) bool { return n.finishDial(node, dial) })
 	}
+}
+
+func (n *testNetwork) step() {
+	n.now = n.now.Add(stepInterval)
+	n.finishDials()
 	n.ends = slices.DeleteFunc(n.ends, func(e *testEnd) bool {
 		if e.isClosed || e.peer.isClosed {
 			e.isClosed = true
@@ -355,6 +361,24 @@ func TestRelayShedsOnlyALastingExcess(t *testing.T) {
 		relay.shedExcess(tablets, step.mean, &relay.relays.followerExcessTime, startTime.Add(step.elapsed))
 		if count := countMatching(tablets, func(link *Link) bool { return !link.rebalanceTime.IsZero() }); count != step.expectedCount {
 			t.Fatalf("%d tablets were asked to move, expected %+v", count, step)
+		}
+	}
+}
+
+func TestDialWaitsForTheRetryDelayOfABusyProxy(t *testing.T) {
+	network := newTestNetwork(t)
+	network.dialError = fmt.Errorf("CONNECT: %w", &transport.BusyError{RetryDelay: 30 * time.Second})
+	tablet := network.addNode("tablet", "", "relay.test:7420")
+	network.runFor(50 * time.Second)
+	if times := tablet.dialTimes; len(times) != 2 || times[1].Sub(times[0]) < 30*time.Second {
+		t.Errorf("dial times = %v, expected two that are at least 30 s apart", times)
+	}
+}
+
+func TestInvalidAddressIsQuotedWithoutItsPassword(t *testing.T) {
+	for _, address := range []string{"wss://u:hidden@relay.test/sync", "wss://u:hidden#1@relay.test/", "https://u:hidden@relay.test"} {
+		if err := ValidateAddress(address); err == nil || strings.Contains(err.Error(), "hidden") {
+			t.Errorf("%s gave %v, expected an error without the password", address, err)
 		}
 	}
 }

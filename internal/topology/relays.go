@@ -50,7 +50,7 @@ func computeCost(load status, roundTrip time.Duration) float64 {
 
 // isLeaving reports whether the tablet is trying to replace this relay link.
 func (l *Link) isLeaving(now time.Time) bool {
-	return l.report.IsFull || now.Sub(l.rebalanceTime) < rebalanceInterval
+	return l.report.IsUnfit || now.Sub(l.rebalanceTime) < rebalanceInterval
 }
 
 func (l *Link) getLoad(now time.Time) tree.Load {
@@ -81,7 +81,10 @@ func (p *Planner) planRelayLinks(relays []*Link, now time.Time) {
 		p.dialRelays(len(relays), relayLinkTarget-stayingCount, now)
 		return
 	}
-	p.relays.dialCount = 0
+	// A new link may still turn out to be unfit, so the search for a replacement keeps its backoff.
+	if !slices.ContainsFunc(relays, func(link *Link) bool { return now.Sub(link.startTime) < relayWarmUpDuration }) {
+		p.relays.dialCount = 0
+	}
 	slices.SortStableFunc(relays, func(a, b *Link) int {
 		return cmp.Or(
 			cmp.Compare(encodeFlag(a.isLeaving(now)), encodeFlag(b.isLeaving(now))),
@@ -91,7 +94,8 @@ func (p *Planner) planRelayLinks(relays []*Link, now time.Time) {
 		)
 	})
 	for _, link := range relays[relayLinkTarget:] {
-		if link.IsOutbound() { // A relay that dialled this tablet has it as a seed.
+		// A relay that dialled this tablet has it as a seed. One that knows no other relay learns of them from this tablet.
+		if link.IsOutbound() && !link.report.IsBridge {
 			p.disconnectLink(link, now)
 		}
 	}

@@ -45,22 +45,20 @@ func (r *baseReader) enqueue(incoming *pack.Incoming) {
 	r.queued = append(r.queued, incoming)
 }
 
-// startPack precedes the resolution of the next compact pack, and finishPack follows it. A skipped pack reads nothing.
-func (r *baseReader) startPack(isSkipped bool) {
+// startPack precedes the resolution of the next compact pack, and finishPack follows it.
+func (r *baseReader) startPack() {
 	if len(r.batchPacks) > 0 {
 		return
 	}
 	r.mutex.Lock()
 	count, size := 1, r.queued[0].RawSize
-	for ; count < len(r.queued) && size+r.queued[count].RawSize <= maxBaseBytes && !isSkipped; count++ {
+	for ; count < len(r.queued) && size+r.queued[count].RawSize <= maxBaseBytes; count++ {
 		size += r.queued[count].RawSize
 	}
 	r.batchPacks = slices.Clone(r.queued[:count])
 	r.queued = slices.Delete(r.queued, 0, count)
 	r.mutex.Unlock()
-	if !isSkipped {
-		r.readBatch()
-	}
+	r.readBatch()
 }
 
 func (r *baseReader) finishPack() {
@@ -69,7 +67,7 @@ func (r *baseReader) finishPack() {
 	}
 }
 
-// readBatch reads the bases that are live. Most others are values of the batch itself.
+// readBatch reads the bases that are recent or live. Most others are values of the batch itself.
 func (r *baseReader) readBatch() {
 	r.batch = make(map[pack.BaseRef]*heldBase)
 	var refs []pack.BaseRef
@@ -81,6 +79,8 @@ func (r *baseReader) readBatch() {
 			r.batch[ref].useCount++
 		}
 	}
+	r.readRecentBases(refs)
+	refs = slices.DeleteFunc(refs, func(ref pack.BaseRef) bool { return r.batch[ref].Value != nil })
 	slices.SortFunc(refs, func(a, b pack.BaseRef) int { return strings.Compare(a.Key, b.Key) })
 	var versions []store.KeyVersion
 	for _, ref := range refs {
@@ -94,6 +94,18 @@ func (r *baseReader) readBatch() {
 		if r.heldBytes < maxBaseBytes {
 			r.OfferBase(versions[index].Key, pack.Base{Version: versions[index].Version, Value: value})
 		}
+		return r.heldBytes < maxBaseBytes
+	})
+}
+
+// readRecentBases reads the bases that the store's value cache has, which needs no lookup of their versions.
+func (r *baseReader) readRecentBases(refs []pack.BaseRef) {
+	names := make([]store.ValueName, len(refs))
+	for index, ref := range refs {
+		names[index] = store.ValueName{Key: []byte(ref.Key), Selector: uint16(ref.Selector)}
+	}
+	r.store.VisitRecentValues(names, func(index int, record store.RecentValue) bool {
+		r.OfferBase(names[index].Key, pack.Base{Version: record.Version, Value: record.Value})
 		return r.heldBytes < maxBaseBytes
 	})
 }

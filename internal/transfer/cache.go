@@ -17,8 +17,8 @@ const (
 	backlogAlignment = 256
 	// minBacklogSizeLimit is about the wire size of a full pack. A connection starts with smaller ones.
 	minBacklogSizeLimit = pack.TargetBytes / 4
-	// maxCacheBytes holds about a minute of a tenfold burst.
-	maxCacheBytes = 32 << 20
+	// maxCacheBytes holds about a minute of a tenfold burst in each of its forms. At peak load, maxRelayPackCount is the lower limit.
+	maxCacheBytes = 96 << 20
 	// tableEntryBytes is the memory of a hash and a dot.
 	tableEntryBytes = 48
 	// A relay also shares its backlog. A tablet shares only its latest pushes.
@@ -29,26 +29,34 @@ const (
 // packCache encodes a range of the log once for all peers: a push for its
 // subscribers, or the backlog that dozens of tablets need together after an outage.
 type packCache struct {
-	sampler pack.Sampler
+	sampler    pack.Sampler
+	references pack.ReferenceIndex
 
-	mutex   sync.Mutex
-	entries *simplelru.LRU[packKey, *cachedPack]
-	size    int
+	mutex      sync.Mutex
+	entries    *simplelru.LRU[packKey, *cachedPack]
+	size       int
+	pushSource pushSource
 }
 
 type packKey struct {
 	positions    store.Range
 	isCompact    bool
 	dictionaryID block.ID
+	// tableCheck, unless it is 0, selects the form with back references down to floor.
+	tableCheck, floor uint64
+	// segmentFile selects a segment, or with positions a suffix of it.
+	segmentFile segmentFile
 }
 
 // cachedPack has the first positions of its range. shared is nil if one of them is unreadable.
-// If its key says so, it has instead the compact form of all of them, or nil.
+// If its key says so, it has instead their compact form, the referenced form of all of them, or a segment.
 type cachedPack struct {
-	once    sync.Once
-	shared  *pack.Shared
-	compact *pack.Compact
-	size    int
+	once       sync.Once
+	shared     *pack.Shared
+	compact    compactPack
+	segment    *segment
+	referenced *pack.Referenced
+	size       int
 }
 
 func newPackCache(isRelay bool) *packCache {
@@ -86,10 +94,17 @@ func (c *packCache) addSize(key packKey, entry *cachedPack, size int) {
 	}
 }
 
+func (c *packCache) removeEntry(key packKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries.Remove(key)
+}
+
 func (c *packCache) clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.entries.Purge()
+	c.pushSource = pushSource{}
 }
 
 // takeSharedPack consumes the next positions of p if other senders can use the same pack. Otherwise it returns nil.
@@ -114,6 +129,23 @@ func (s *Server) takeSharedPack(p *packer, sizeLimit int, isFollowing bool) *pac
 	}
 	p.skipTo(positions.First + uint64(entry.shared.Len()))
 	return entry.shared
+}
+
+// getReferencedPack encodes the back references of a pack once for all streams with the same floor. It may return nil.
+func (c *packCache) getReferencedPack(p *pack.Pack, position, floor uint64) *pack.Referenced {
+	key := packKey{positions: store.Range{First: position, End: position + uint64(p.Len())}, floor: floor}
+	// A stored pack and a built one of the same positions may order their externals differently.
+	for _, hash := range p.Externals() {
+		key.tableCheck = key.tableCheck*31 + hash.ID().HashPrefix()
+	}
+	key.tableCheck |= 1
+	entry := c.getEntry(key)
+	entry.once.Do(func() {
+		if entry.referenced, _ = c.references.Encode(p, position, floor); entry.referenced != nil {
+			c.addSize(key, entry, entry.referenced.Size())
+		}
+	})
+	return entry.referenced
 }
 
 // alignBacklog returns the start of pending up to a boundary that other senders reach too, or an
@@ -154,8 +186,8 @@ func (s *Server) buildSharedPack(entry *cachedPack, positions store.Range, isLiv
 	if isLive {
 		shared, size = s.cache.sampler.Share(built, positions.First), size+len(built.Payload)
 	}
-	// The decoded blocks are several times the size of what a stream needs.
-	shared.Pack = &pack.Pack{Table: built.Table, Dots: built.Dots, ExternalCount: built.ExternalCount, Links: built.Links, Payload: slices.Clone(built.Payload), HasChild: built.HasChild}
+	shared.Pack = copyTable(built)
+	shared.Payload = slices.Clone(built.Payload)
 	entry.shared = shared
 	s.cache.addSize(packKey{positions: positions}, entry, size)
 }

@@ -13,22 +13,18 @@ import (
 )
 
 const (
-	// The edit jobs of a catch-up grow from the first to the largest, which reads its bases most cheaply.
-	firstEditJobBlocks, maxEditJobBlocks, editJobGrowth = 256, 16384, 8
-	// maxQueuedEditJobs run ahead of a catch-up, which a relay that has just started would otherwise limit to one core.
-	maxQueuedEditJobs = 3
-	// editPollTimeout is the longest that a step, and a live pack, waits for edits. A catch-up waits for up to maxEditPollCount steps.
-	editPollTimeout  = 100 * time.Millisecond
-	maxEditPollCount = 50
 	// The blocks after a gap may be staged, and are then no bases. A peer reports that within gapReportDelay of receiving them.
 	gapReportDelay = 3 * time.Second
+	// No cellular link has a round trip below maxLocalRoundTrip.
+	maxLocalRoundTrip = 10 * time.Millisecond
+	// minLaggingPackBlocks is the least pack that can start a run of back references.
+	minLaggingPackBlocks = 32
+	// minSuffixPacks is the least number of packs for which a group saves more than the sharing of single packs.
+	minSuffixPacks = 3
 )
 
 // compactStream is what a Sender keeps across fetches to send compact packs.
 type compactStream struct {
-	// number names the connection in the editBudget. It is 0 until the first backlog.
-	number             uint64
-	choice             encodingChoice
 	handshakeRoundTrip time.Duration
 	// plainUntil follows a gap.
 	plainUntil time.Time
@@ -36,210 +32,224 @@ type compactStream struct {
 	untrainedBytes int
 }
 
-// editQueue has the jobs for a fetch's next pending blocks, in log order. The others run while the packs of the first are sent.
-type editQueue struct {
-	jobs      []*editJob
-	jobSize   uint64
-	pollCount int
-	// isWarm says that a job of the largest size has finished.
-	isWarm bool
+// compactPack has the first blocks of the positions that it was built for. table has no payload.
+type compactPack struct {
+	table *pack.Pack
+	*pack.Compact
+	// rawSize is that of the blocks with whole values. groupIndex is 0 unless the pack is a segmentPack.
+	rawSize, groupIndex int
 }
 
-// SetHandshakeRoundTrip gives a new sender an estimate of the round trip, until it has a sample.
-func (d *Sender) SetHandshakeRoundTrip(roundTrip time.Duration) {
-	d.compact.handshakeRoundTrip = roundTrip
+// fits reports whether the pack is within sizeLimit, or can be no smaller.
+func (p compactPack) fits(sizeLimit int) bool {
+	return p.table.Len() == 1 || len(p.Payload)+p.table.ExternalCount*pack.ExternalBytes <= sizeLimit
 }
 
-// startPack starts a pack of the next pending positions, unless it must wait. It uses edits if deltas is not nil and they pay off.
+// startPack starts a pack of the next pending positions, unless it must wait. It uses their edits if deltas is not nil.
 func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
-	f, choice := &d.fetch, &d.compact.choice
-	pending, pendingCount := slices.Clone(f.packer.pending), countPositions(f.packer.pending)
-	if f.plan != nil {
-		pendingCount += f.plan.End() - min(f.plan.End(), f.cursor)
-	}
-	isLive, gain := choice.isLive(now, pendingCount), d.server.gains.getGain(now)
-	var job *editJob
-	roundTrip := cmp.Or(d.MinRoundTrip(), d.compact.handshakeRoundTrip)
-	if deltas != nil && !now.Before(d.compact.plainUntil) && d.choosesEdits(isLive, &backlogState{now, roundTrip, d.getAckedBytes(), pendingCount, gain}) {
-		var isWaiting bool
-		if job, isWaiting = d.awaitEdits(now, isLive, gain.cost >= minJudgedCost); isWaiting {
+	f, set := &d.fetch, d.server.segments
+	pending, end := slices.Clone(f.packer.pending), uint64(math.MaxUint64)
+	// The bases of edits are found by log position, which a filled block lacks.
+	if first := pending[0].First; deltas != nil && d.server.config.IsRelay && !store.IsFilledPosition(first) && !now.Before(d.compact.plainUntil) {
+		// Pushes are shared as a whole, and backlogs between fixed positions.
+		compactEnd := set.getSegmentEnd(first)
+		if pending[len(pending)-1].End-first > set.getPackBlocks() {
+			compactEnd, end = set.getPackEnd(first), set.findPlainEnd(first, d.getMinGain())
+		}
+		if d.startStoredPack(deltas.Dictionaries) || d.startCompactPack(clipRanges(pending, compactEnd), deltas.Dictionaries) {
 			return nil
 		}
 	}
-	// The pack ends with the job.
-	end := pending[len(pending)-1].End
-	if job != nil {
-		end = min(end, job.positions.End)
-		f.packer.pending = subtractRanges(pending, []store.Range{{First: end, End: math.MaxUint64}})
-	}
+	f.packer.pending = clipRanges(pending, end)
 	built, hasGaps, err := d.buildPack()
 	if len(f.packer.pending) > 0 {
 		end = f.packer.pending[0].First
 	}
 	f.packer.pending = subtractRanges(pending, []store.Range{{End: end}})
 	if hasGaps {
-		d.compact.plainUntil = now.Add(gapReportDelay + 2*roundTrip)
+		d.compact.plainUntil = now.Add(gapReportDelay + 2*d.MinRoundTrip())
 	}
 	if err != nil || built.Pack == nil {
 		return err
 	}
-	if job != nil && !hasGaps {
-		d.current = d.encodeCompactPack(now, built.Pack, subtractRanges(pending, f.packer.pending), deltas.Dictionaries, isLive)
+	if positions := subtractRanges(pending, f.packer.pending); !hasGaps && len(positions) == 1 && !built.IsPartial {
+		d.current = d.encodeReferencedPack(built.Pack, positions[0])
 	}
 	if d.current == nil {
 		d.current = d.encodePack(built, f.request.Partials)
 	}
-	if isLive {
-		choice.recordLivePack(built.Len())
-	} else {
-		choice.recordBacklogPack(countPlainBytes(built.Pack))
-	}
 	return nil
 }
 
-func (d *Sender) choosesEdits(isLive bool, state *backlogState) bool {
-	stream, server, now := &d.compact, d.server, state.now
-	if isLive {
-		return (state.gain.paysForLive() || server.config.EditsAllLivePacks) && server.budget.allowsLivePack(now)
-	}
-	if stream.number == 0 {
-		stream.number = server.senderCount.Add(1)
-	}
-	if server.budget.recordBacklog(now, stream.number, stream.choice.usesEdits(state)) {
-		return true
-	}
-	stream.choice.startPlainPeriod(now)
-	return false
+// SetHandshakeRoundTrip gives a new sender a sample of the round trip that no backlog has delayed, or 0.
+func (d *Sender) SetHandshakeRoundTrip(roundTrip time.Duration) {
+	d.compact.handshakeRoundTrip = roundTrip
 }
 
-func countPositions(ranges []store.Range) (count uint64) {
-	for _, positions := range ranges {
-		count += positions.Len()
+// getMinGain returns the least gain for which the peer gets edits. A link is cellular until its round trip is known.
+func (d *Sender) getMinGain() editGain {
+	for _, roundTrip := range []time.Duration{d.compact.handshakeRoundTrip, d.MinRoundTrip()} {
+		if roundTrip > 0 && roundTrip < maxLocalRoundTrip {
+			return gainLarge
+		}
+	}
+	return gainSmall
+}
+
+// startStoredPack starts the next pack of a sealed segment, if the peer lacks all of its blocks and can decode it.
+func (d *Sender) startStoredPack(heldDictionaries []block.ID) bool {
+	f, next := &d.fetch, d.fetch.packer.pending[0]
+	file, found := d.server.segments.findFile(next.First, d.getMinGain())
+	// Injected faults apply to the reads of the log.
+	if !found || d.server.faults.Load() != nil {
+		return false
+	}
+	// A rebuilt segment may have other payloads, so a group continues in the one that it started in.
+	g := f.segment
+	if g == nil || !g.positions.Contains(next.First) {
+		if g = d.server.loadSegment(file); g == nil {
+			return false
+		}
+		f.segment, f.segmentPackCount = g, 0
+	}
+	index, found := slices.BinarySearchFunc(g.packs, next.First, func(p segmentPack, first uint64) int { return cmp.Compare(p.first, first) })
+	if !found {
+		return false
+	}
+	if g.packs[index].groupIndex > 0 && index != f.segmentPackCount {
+		// A dictionary makes single packs as small. The first pack of any group has about the size of the segment's first.
+		_, isHeld := d.selectDictionary(heldDictionaries)
+		if isHeld || next.End < g.positions.End || len(g.packs)-index < minSuffixPacks || !g.packs[0].fits(d.GetSizeLimit()) {
+			return false
+		}
+		var suffix *segment
+		if d.runThrottled(d.server.config.Store.View().End-next.First, func() { suffix = d.server.getSegmentSuffix(file, g, next.First) }); suffix == nil {
+			return true
+		}
+		if g, index = suffix, 0; len(g.packs) == 0 || g.packs[0].first != next.First {
+			return false
+		}
+		f.segment, f.segmentPackCount = g, 0
+	}
+	p := g.packs[index].compactPack
+	positions := store.Range{First: next.First, End: next.First + uint64(p.table.Len())}
+	if positions.End > next.End || !p.fits(d.GetSizeLimit()) || !p.isSendable() {
+		return false
+	}
+	d.sendCompactPack(p, []store.Range{positions}, false)
+	if f.segmentPackCount = index + 1; f.segmentPackCount == len(g.packs) {
+		f.segment = nil
+	}
+	return true
+}
+
+// getSegmentSuffix encodes the packs of g from first on as a new group, for the catch-ups that start there.
+func (s *Server) getSegmentSuffix(file segmentFile, g *segment, first uint64) *segment {
+	key := packKey{segmentFile: file, positions: store.Range{First: first, End: g.positions.End}}
+	entry := s.cache.getEntry(key)
+	entry.once.Do(func() {
+		entry.segment = s.sealSegment(segment{positions: key.positions, edits: g.edits[first-g.positions.First:], gain: g.gain})
+		s.cache.addSize(key, entry, int(file.size)+g.editBytes)
+	})
+	return entry.segment
+}
+
+// selectDictionary returns the dictionary for the next pack, or nil, and whether the peer has it.
+func (d *Sender) selectDictionary(heldDictionaries []block.ID) (dictionary *pack.Dictionary, isHeld bool) {
+	dictionary = d.server.trainer.getDictionary()
+	isHeld = dictionary != nil && (d.encoder.HasDictionary(dictionary) || slices.Contains(heldDictionaries, dictionary.ID))
+	if dictionary != nil && !isHeld && d.compact.untrainedBytes < dictionary.WireSize() {
+		return nil, false
+	}
+	return dictionary, isHeld
+}
+
+// isSendable is false for a large block, since only a payload that every sender would produce can be resumed.
+func (p compactPack) isSendable() bool {
+	return p.Compact != nil && (p.table.Len() > 1 || len(p.Payload) <= FragmentBytes)
+}
+
+// startCompactPack encodes the first of positions from their edits. It reports false if they need whole values.
+func (d *Sender) startCompactPack(positions []store.Range, heldDictionaries []block.ID) bool {
+	s, first, minGain := d.server, positions[0].First, d.getMinGain()
+	s.waitForEdits(positions[len(positions)-1].End, minGain)
+	g := s.segments.findRecent(first)
+	if g == nil {
+		if file, found := s.segments.findFile(first, minGain); found {
+			g = s.loadSegment(file)
+		}
+	}
+	if g == nil || g.gain < minGain || g.positions.End < positions[len(positions)-1].End {
+		return false
+	}
+	stream := &d.compact
+	dictionary, isHeld := d.selectDictionary(heldDictionaries)
+	var p compactPack
+	isThrottled := true
+	d.runThrottled(s.config.Store.View().End-first, func() {
+		p, isThrottled = s.getCompactPack(g, positions, dictionary), false
+		for p.Compact != nil && !p.fits(d.GetSizeLimit()) {
+			p = s.getCompactPack(g, takePositions(positions, uint64(p.table.Len()/2)), dictionary)
+		}
+	})
+	if !p.isSendable() || isDominatedByLinks(p.rawSize, d.countForgottenParents(p.table)*parentBytes) {
+		return isThrottled
+	}
+	if stream.untrainedBytes += len(p.Payload); dictionary != nil {
+		stream.untrainedBytes = 0
+	}
+	d.fetch.segment = nil
+	d.sendCompactPack(p, takePositions(positions, uint64(p.table.Len())), isHeld)
+	return true
+}
+
+// countForgottenParents counts the parents that the stream must introduce although its window is full, as when writers lag.
+func (d *Sender) countForgottenParents(p *pack.Pack) (count int) {
+	if !d.encoder.IsWindowFull() || p.Len() < minLaggingPackBlocks {
+		return 0
+	}
+	for _, hash := range p.Externals() {
+		if !d.encoder.Knows(hash) {
+			count++
+		}
 	}
 	return count
 }
 
-// awaitEdits returns the finished job of the next pending block, or nil if the pack goes without edits.
-// looksAhead also starts the jobs after it.
-func (d *Sender) awaitEdits(now time.Time, isLive, looksAhead bool) (job *editJob, isWaiting bool) {
-	f, queue := &d.fetch, &d.fetch.edits
-	if d.queueEditJobs(isLive, looksAhead); len(queue.jobs) == 0 {
-		return nil, false
-	}
-	job = queue.jobs[0]
-	select {
-	case <-job.done:
-		queue.pollCount, queue.isWarm = 0, queue.isWarm || job.positions.Len() >= maxEditJobBlocks
-		return job, false
-	default:
-	}
-	if queue.pollCount >= maxEditPollCount {
-		return nil, false
-	}
-	select {
-	case <-job.done:
-		return job, false
-	case <-time.After(editPollTimeout):
-	}
-	if job.isBulk && !queue.isWarm {
-		d.compact.choice.restartPeriod(now)
-	}
-	if queue.pollCount++; job.isBulk && now.Sub(f.lastWorking) >= WorkingInterval {
-		f.lastWorking = now
-		d.host.Queue(&wire.Working{})
-	}
-	return nil, job.isBulk
+// sendCompactPack makes p the current pack, and consumes its positions.
+func (d *Sender) sendCompactPack(p compactPack, positions []store.Range, peerHasDictionary bool) {
+	d.fetch.packer.skipTo(positions[len(positions)-1].End)
+	d.fetch.partialPush = store.Range{}
+	d.recordCompactPack(positions)
+	d.reportPrunedParents(p.table)
+	d.current = newOutgoing(d.encoder.AppendCompactHeader(nil, p.table, p.Compact, p.groupIndex, peerHasDictionary), p.Payload, false, nil)
 }
 
-func (d *Sender) queueEditJobs(isLive, looksAhead bool) {
-	queue, pending := &d.fetch.edits, d.fetch.packer.pending
-	first, end := pending[0].First, pending[len(pending)-1].End
-	// A plan yields a few thousand blocks at a time, and a peer that lacks a long run of them probably lacks the rest.
-	if plan := d.fetch.plan; plan != nil && (pending[len(pending)-1].Len() >= maxLiveBurstBlocks || len(queue.jobs) > 1) && !isLive {
-		end = max(end, plan.End())
-	}
-	queue.jobs = slices.DeleteFunc(queue.jobs, func(job *editJob) bool { return job.positions.End <= first })
-	if len(queue.jobs) > 0 && queue.jobs[0].positions.First > first {
-		queue.jobs = nil
-	}
-	for len(queue.jobs) == 0 || looksAhead && len(queue.jobs) < maxQueuedEditJobs {
-		if len(queue.jobs) > 0 {
-			first = queue.jobs[len(queue.jobs)-1].positions.End
-		}
-		if first >= end {
-			return
-		}
-		size := uint64(maxLiveBurstBlocks)
-		if !isLive {
-			queue.jobSize = min(max(editJobGrowth*queue.jobSize, firstEditJobBlocks), maxEditJobBlocks)
-			size = queue.jobSize + (backlogAlignment-first%backlogAlignment)%backlogAlignment
-		}
-		job := d.server.startEditJob(store.Range{First: first, End: min(end, first+size)}, !isLive)
-		if job == nil {
-			return
-		}
-		queue.jobs = append(queue.jobs, job)
-	}
-}
-
-// encodeCompactPack returns the compact form of p, which has the blocks at positions, or nil if that is no smaller.
-func (d *Sender) encodeCompactPack(now time.Time, p *pack.Pack, positions []store.Range, heldDictionaries []block.ID, isLive bool) *outgoingPack {
-	// Only a payload that every sender would produce can be resumed.
-	if p.Len() == 1 && len(p.Payload) > FragmentBytes {
-		return nil
-	}
-	stream, dictionary := &d.compact, d.server.edits.getDictionary()
-	isHeld := dictionary != nil && (d.encoder.HasDictionary(dictionary) || slices.Contains(heldDictionaries, dictionary.ID))
-	if dictionary != nil && !isHeld && stream.untrainedBytes < dictionary.WireSize() {
-		dictionary = nil
-	}
-	compact, isNew := d.server.getCompactPack(now, p, positions, dictionary)
-	if isNew && isLive {
-		d.server.budget.recordLiveEncoding(p.Len())
-	}
-	if compact == nil {
-		return nil
-	}
-	if stream.untrainedBytes += len(compact.Payload); dictionary != nil {
-		stream.untrainedBytes = 0
-	}
-	d.reportPrunedParents(p)
-	return newOutgoing(d.encoder.AppendCompactHeader(nil, p, compact, isHeld), compact.Payload, false, nil)
-}
-
-// getCompactPack encodes a range of the log once for all peers. It returns nil if p has no smaller form.
-func (s *Server) getCompactPack(now time.Time, p *pack.Pack, positions []store.Range, dictionary *pack.Dictionary) (_ *pack.Compact, isNew bool) {
+// getCompactPack encodes a range of the log once for all peers. The result is zero if positions have no compact form.
+func (s *Server) getCompactPack(g *segment, positions []store.Range, dictionary *pack.Dictionary) compactPack {
 	if len(positions) > 1 {
-		return s.buildCompactPack(now, p, positions, dictionary), true
+		return s.buildCompactPack(g, positions, dictionary)
 	}
 	key := packKey{positions: positions[0], isCompact: true, dictionaryID: cmp.Or(dictionary, new(pack.Dictionary)).ID}
 	entry := s.cache.getEntry(key)
 	entry.once.Do(func() {
-		isNew = true
-		if entry.compact = s.buildCompactPack(now, p, positions, dictionary); entry.compact != nil {
-			s.cache.addSize(key, entry, len(entry.compact.Payload))
+		if entry.compact = s.buildCompactPack(g, positions, dictionary); entry.compact.Compact != nil {
+			s.cache.addSize(key, entry, len(entry.compact.Payload)+len(entry.compact.table.Table)*tableEntryBytes)
 		}
 	})
-	return entry.compact, isNew
+	return entry.compact
 }
 
-func (s *Server) buildCompactPack(now time.Time, p *pack.Pack, positions []store.Range, dictionary *pack.Dictionary) (compact *pack.Compact) {
-	defer func() { s.gains.recordPack(now, p, compact) }()
-	edits := s.edits.findEdits(p, positions)
-	if edits == nil {
-		return nil
-	}
-	edited := pack.NewEdited(p, edits)
+func (s *Server) buildCompactPack(g *segment, positions []store.Range, dictionary *pack.Dictionary) compactPack {
+	built, edited := s.buildEditedPack(g, positions)
 	if edited == nil {
-		return nil
+		return compactPack{}
 	}
-	span := store.Range{First: positions[0].First, End: positions[len(positions)-1].End}
-	if samples := s.edits.addSample(edited, span, cmp.Or(s.config.DictionaryEditBytes, pack.DictionaryEditBytes)); samples != nil {
-		s.runInBackground(func() { s.edits.trainDictionary(samples) })
-	}
+	positions = takePositions(positions, uint64(built.Len()))
+	s.trainer.addSample(&s.config, edited, store.Range{First: positions[0].First, End: positions[len(positions)-1].End})
 	s.compactCount.Add(1)
-	if compact = edited.Encode(dictionary); compact != nil && len(compact.Payload) < countPlainBytes(p) {
-		return compact
+	if compact := edited.Encode(dictionary); compact != nil && len(compact.Payload) < len(built.Payload)+len(built.Links) {
+		return compactPack{table: copyTable(built), Compact: compact, rawSize: built.RawSize()}
 	}
-	return nil
+	return compactPack{}
 }

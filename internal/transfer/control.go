@@ -32,7 +32,8 @@ type control struct {
 	answer          *wire.Answer
 	flow            flowControl
 	// deltas is nil unless the peer accepts compact packs.
-	deltas *wire.Deltas
+	deltas       *wire.Deltas
+	valueRequest *wire.ValueRequest
 	// echo lists blocks that the peer sent or wrote, which must not go back to it.
 	echo []store.Range
 	// The peer may have any block below claimRequiredEnd, so a follow claims those before it pushes them.
@@ -73,6 +74,13 @@ func (c *control) HandleDeltas(deltas *wire.Deltas) {
 	}
 }
 
+// AcceptsDeltas reports whether the peer currently permits compact packs.
+func (c *control) AcceptsDeltas() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.deltas != nil
+}
+
 // HandleAnswer takes the answer to Host.SendQuery.
 func (c *control) HandleAnswer(answer *wire.Answer) {
 	c.mutex.Lock()
@@ -110,12 +118,6 @@ func (c *control) Window() uint64 {
 
 // CountConsumedBytes returns the total that the peer has reported.
 func (c *control) CountConsumedBytes() uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.flow.acked
-}
-
-func (c *control) getAckedBytes() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.flow.acked

@@ -1,6 +1,8 @@
 package transfer
 
 import (
+	"math"
+
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -12,14 +14,13 @@ import (
 type echoBudget struct{ pushedCount, echoCount uint64 }
 
 // spend counts a push, and reports whether the peer gets all of it instead of only lacking.
-func (b *echoBudget) spend(all store.Range, lacking []store.Range, conditions Conditions) bool {
+func (b *echoBudget) spend(all store.Range, lacking []store.Range, mayEcho bool) bool {
 	echoCount := b.echoCount + all.Len()
 	for _, positions := range lacking {
 		echoCount -= positions.Len()
 		b.pushedCount += positions.Len()
 	}
-	isCostly := all.Len() >= backlogAlignment || conditions.IsLagging
-	if !conditions.MayEcho || !isCostly || len(lacking) == 0 || echoCount*(schedule.EchoRatio-1) > b.pushedCount {
+	if !mayEcho || len(lacking) == 0 || echoCount*(schedule.EchoRatio-1) > b.pushedCount {
 		return false
 	}
 	b.echoCount = echoCount
@@ -47,4 +48,27 @@ func subtractRanges(ranges, removed []store.Range) []store.Range {
 		}
 	}
 	return result
+}
+
+// clipRanges returns the parts of ranges below end.
+func clipRanges(ranges []store.Range, end uint64) []store.Range {
+	return subtractRanges(ranges, []store.Range{{First: end, End: math.MaxUint64}})
+}
+
+// takePositions returns the first count positions of ranges.
+func takePositions(ranges []store.Range, count uint64) []store.Range {
+	for _, positions := range ranges {
+		if count < positions.Len() {
+			return clipRanges(ranges, positions.First+count)
+		}
+		count -= positions.Len()
+	}
+	return ranges
+}
+
+func countPositions(ranges []store.Range) (count uint64) {
+	for _, positions := range ranges {
+		count += positions.Len()
+	}
+	return count
 }

@@ -20,7 +20,7 @@ const (
 	maxEditorBytes = 32 << 20
 	// maxBaseCandidates is how many of the versions that an operation supersedes are tried as its base.
 	maxBaseCandidates = 2
-	// A catch-up looks for concurrent edits in this many times its own blocks.
+	// An editor that lags behind the log looks for concurrent edits in this many times its own blocks.
 	concurrencyScanFactor = 8
 )
 
@@ -30,11 +30,19 @@ type blockEdits struct {
 	edits      []pack.Edit
 }
 
+func (e *blockEdits) countBytes() int {
+	size := editOverheadBytes
+	for _, edit := range e.edits {
+		size += editOverheadBytes + len(edit.Instructions)
+	}
+	return size
+}
+
 // editor computes the edits of a range of the log.
 //
 // A base must have been live just before the block, or else a receiver may have dropped its value.
 // So the second of two concurrent edits has no base, as far as the live versions and the preceding blocks show it.
-// In a catch-up a conflict may have been resolved since, so a block that arrived late has none either.
+// Behind the end of the log a conflict may have been resolved since, so a block that arrived late has none either.
 type editor struct {
 	server    *Server
 	positions store.Range
@@ -66,17 +74,8 @@ func hashKeyVersion(key []byte, version block.Version) uint64 {
 	return xxhash.Sum64(key) ^ version.HashPrefix
 }
 
-// computeEdits returns the edits of each position. It looks for concurrent edits in scanCount earlier blocks.
-func (s *Server) computeEdits(positions store.Range, scanCount uint64) (results []blockEdits) {
-	for positions.Len() > 0 {
-		batch := s.computeEditBatch(positions, scanCount)
-		results, positions.First = append(results, batch...), positions.First+uint64(len(batch))
-	}
-	return results
-}
-
-// computeEditBatch is computeEdits for the first maxEditorBytes of positions.
-func (s *Server) computeEditBatch(positions store.Range, scanCount uint64) []blockEdits {
+// computeEdits returns the edits of the first maxEditorBytes of positions. It looks for concurrent edits in scanCount earlier blocks.
+func (s *Server) computeEdits(positions store.Range, scanCount uint64) []blockEdits {
 	e := &editor{server: s, positions: positions, results: make([]blockEdits, positions.Len()), firstSuperseders: make(map[uint64]uint64), lateBlocks: make(map[uint64]uint64)}
 	size := 0
 	s.visitBlocks(positions, (*pack.Pack).DecodeValues, func(stored *store.LogPack, index int) bool {
@@ -153,7 +152,7 @@ func (e *editor) isLate(stored *store.LogPack, index int, scanCount uint64) bool
 
 func (e *editor) addBlock(position uint64, hash block.Hash, b *block.Block, mayHaveBases bool) {
 	result := &e.results[position-e.positions.First]
-	if result.hashPrefix = hash.ID().HashPrefix(); slices.ContainsFunc(b.Operations, isTooLargeToEdit) {
+	if result.hashPrefix = hash.ID().HashPrefix(); b.Size() > pack.MaxCompactRawBytes || slices.ContainsFunc(b.Operations, isTooLargeToEdit) {
 		return
 	}
 	result.edits = make([]pack.Edit, len(b.Operations))

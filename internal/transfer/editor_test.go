@@ -23,7 +23,7 @@ func TestLargeValuesAreEditedInSeveralBatches(t *testing.T) {
 	}
 	requireNoError(t, relay.store.Write(writes...))
 	requireNoError(t, relay.store.Sync())
-	results := relay.computeEdits(store.Range{First: 2, End: relay.store.View().End}, 0)
+	results := relay.extendSegment(t.Context(), segment{positions: store.Range{First: 2, End: 2}, gain: gainLarge, isMeasured: true}, relay.store.View().End, true).edits
 	if index := slices.IndexFunc(results, func(result blockEdits) bool { return result.edits == nil || result.edits[0].BaseNumber == 0 }); index >= 0 || len(results) != len(writes)-1 {
 		t.Errorf("result %d of %d has no base, expected %d with one each", index, len(results), len(writes)-1)
 	}

@@ -70,7 +70,12 @@ func (o *outgoingPack) takeFrame() []byte {
 
 // buildPack consumes the next pending positions, and reports those that cannot be read. built.Pack may be nil.
 func (d *Sender) buildPack() (built *pack.Shared, hasGaps bool, err error) {
-	p, sizeLimit := &d.fetch.packer, d.GetSizeLimit()
+	p, sizeLimit, push := &d.fetch.packer, d.GetSizeLimit(), d.fetch.partialPush
+	if d.fetch.partialPush = (store.Range{}); push.Len() > 0 {
+		if partial := d.server.takePartialPush(p, push, sizeLimit); partial != nil {
+			return &pack.Shared{Pack: partial, IsPartial: true}, false, nil
+		}
+	}
 	if built = d.server.takeSharedPack(p, sizeLimit, d.phase == PhaseFollowing); built == nil {
 		built = new(pack.Shared)
 		d.runThrottled(d.server.config.Store.View().End-p.pending[0].First, func() { built.Pack, err = p.takePack(sizeLimit) })
@@ -84,8 +89,29 @@ func (d *Sender) buildPack() (built *pack.Shared, hasGaps bool, err error) {
 
 func (d *Sender) encodePack(built *pack.Shared, partials []wire.Partial) *outgoingPack {
 	d.reportPrunedParents(built.Pack)
+	if built.IsPartial {
+		built = d.server.cache.sampler.ShareByBlock(built.Pack)
+	}
 	header, payload := d.encoder.EncodeShared(built)
 	return newOutgoing(header, payload, built.Len() == 1, partials)
+}
+
+// encodeReferencedPack returns the form of p with back references, or nil if that does not pay.
+func (d *Sender) encodeReferencedPack(p *pack.Pack, positions store.Range) *outgoingPack {
+	// Only a payload that every sender would produce can be resumed.
+	if !d.server.config.IsRelay || uint64(p.Len()) != positions.Len() || p.Len() == 1 && len(p.Payload) > FragmentBytes {
+		return nil
+	}
+	floor, isUseful := d.encoder.FindFloor(p, positions.First)
+	if !isUseful {
+		return nil
+	}
+	referenced := d.server.cache.getReferencedPack(p, positions.First, floor)
+	if referenced == nil {
+		return nil
+	}
+	d.reportPrunedParents(p)
+	return newOutgoing(d.encoder.AppendReferencedHeader(nil, p, positions.First, referenced), referenced.Payload, false, nil)
 }
 
 // StartRepair starts the pack that answers request, while IsSending is false. It refuses if the first block cannot be read.
@@ -100,7 +126,6 @@ func (d *Sender) StartRepair(request *wire.Repair) {
 	}
 	if builder.Len() > 0 {
 		if built, err := builder.Build(); err == nil {
-			d.encoder.Forget() // The peer may be skipping the packs of its fetch.
 			d.current = d.encodePack(&pack.Shared{Pack: built}, request.Partials)
 			d.current.start.IsRepair = true
 			return

@@ -23,6 +23,10 @@ type packer struct {
 	reader   blockReader
 	// stopsAtBacklog ends a pack where a shared backlog pack can follow.
 	stopsAtBacklog bool
+	// skipsCompression leaves a small pack uncompressed.
+	skipsCompression bool
+	// isForEdits builds an uncompressed pack of up to maxEditedPackBytes, whose values will be replaced by edits.
+	isForEdits bool
 }
 
 func (p *packer) skipTo(position uint64) {
@@ -38,7 +42,7 @@ func (p *packer) skipTo(position uint64) {
 
 // isAtHole reports whether the next position has been pruned since it was planned.
 func (p *packer) isAtHole() bool {
-	return p.server.config.Store.View().IsInHole(p.pending[0].First)
+	return p.server.config.Store.View().IsUnstored(p.pending[0].First)
 }
 
 // takePack consumes positions for one pack of about sizeLimit bytes, or one
@@ -55,7 +59,7 @@ func (p *packer) takePack(sizeLimit int) (*pack.Pack, error) {
 			break
 		}
 		stored := p.current
-		if p.canSendStored(stored, sizeLimit, builder.Len() == 0) {
+		if !p.skipsCompression && !p.isForEdits && p.canSendStored(stored, sizeLimit, builder.Len() == 0) {
 			if builder.Len() > 0 {
 				break
 			}
@@ -67,7 +71,12 @@ func (p *packer) takePack(sizeLimit int) (*pack.Pack, error) {
 			break
 		}
 		index := int(position - stored.First)
-		if !builder.HasRoom(&stored.Blocks[index], min(sizeLimit-builder.CountExternals()*pack.ExternalBytes, pack.TargetBytes)) {
+		targetBytes := min(sizeLimit-builder.CountExternals()*pack.ExternalBytes, pack.TargetBytes)
+		if p.isForEdits {
+			targetBytes = maxEditedPackBytes
+		}
+		// A fill may have a parent after its child.
+		if builder.Refers(stored.Hashes()[index]) || !builder.HasRoom(&stored.Blocks[index], targetBytes) {
 			break
 		}
 		p.skipTo(position + 1)
@@ -75,6 +84,12 @@ func (p *packer) takePack(sizeLimit int) (*pack.Pack, error) {
 	}
 	if builder.Len() == 0 {
 		return nil, nil //nolint:nilnil // The caller reports the gaps.
+	}
+	if p.isForEdits {
+		return builder.BuildUncompressed()
+	}
+	if p.skipsCompression {
+		return builder.BuildQuickly()
 	}
 	return builder.Build()
 }

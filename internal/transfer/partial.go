@@ -24,6 +24,8 @@ type partialFile struct {
 	wire.Partial
 	// peerName is the last sender, or empty after a restart.
 	peerName string
+	// isIdle says that the file has not been saved since the last RemoveIdle.
+	isIdle bool
 }
 
 // PartialSet keeps the received prefixes of large blocks, one file per payload
@@ -101,14 +103,32 @@ func (p *PartialSet) save(digest block.ID, peerName string, prefix []byte) error
 			return errors.Join(err, p.fs.Remove(p.getPath(digest)))
 		}
 	}
+	// List waits for the mutex under the replica's, so no file is removed under it.
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.files = append(p.files, partialFile{wire.Partial{Digest: digest, Size: max(savedSize, len(prefix))}, peerName})
-	if len(p.files) > maxPartialFiles {
-		_ = p.fs.Remove(p.getPath(p.files[0].Digest)) // The next start lists what remains.
-		p.files = p.files[1:]
+	p.files = append(p.files, partialFile{Partial: wire.Partial{Digest: digest, Size: max(savedSize, len(prefix))}, peerName: peerName})
+	evicted := p.files[:max(0, len(p.files)-maxPartialFiles)]
+	p.files = p.files[len(evicted):]
+	p.mutex.Unlock()
+	for _, file := range evicted {
+		_ = p.fs.Remove(p.getPath(file.Digest)) // The next start lists what remains.
 	}
 	return nil
+}
+
+// RemoveIdle removes the prefixes that have not been saved since its previous call.
+func (p *PartialSet) RemoveIdle() {
+	var idle []block.ID
+	p.mutex.Lock()
+	for i := range p.files {
+		if p.files[i].isIdle {
+			idle = append(idle, p.files[i].Digest)
+		}
+		p.files[i].isIdle = true
+	}
+	p.mutex.Unlock()
+	for _, digest := range idle {
+		p.remove(digest)
+	}
 }
 
 // take unlists digest and returns its saved size.

@@ -112,7 +112,7 @@ func (s *Server) getReader() blockReader {
 
 // readBlock returns the stored pack of a merged block, and the block's index in it.
 func (s *Server) readBlock(id block.ID, depth store.DecodeLevel) (stored *store.LogPack, index int, err error) {
-	position, isMerged, err := s.config.Store.FindPosition(id)
+	position, isMerged, err := s.config.Store.FindStoredPosition(id)
 	if err != nil || !isMerged {
 		return nil, 0, errors.Join(errors.New("block is not available"), err)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/wire"
@@ -24,6 +25,7 @@ const (
 	PurposeFetch Purpose = iota
 	PurposeRepair
 	PurposeSnapshot
+	PurposeFill
 )
 
 func getPurpose(start *wire.PackStart) Purpose {
@@ -32,6 +34,8 @@ func getPurpose(start *wire.PackStart) Purpose {
 		return PurposeSnapshot
 	case start.IsRepair:
 		return PurposeRepair
+	case start.IsFill:
+		return PurposeFill
 	default:
 		return PurposeFetch
 	}
@@ -79,14 +83,19 @@ func (s *Server) NewReceiver(partials *PartialSet, dictionaries *pack.Dictionary
 	return r
 }
 
+// OfferDictionaries is pack.StreamDecoder.OfferDictionaries. Only a tablet may call it.
+func (r *Receiver) OfferDictionaries() []block.ID { return r.decoder.OfferDictionaries() }
+
 // Resolve is incoming.Resolve for the goroutine that calls Consume, once the earlier packs are stored.
-// isSkipped says that the caller drops the result, so that no base need be read.
-func (r *Receiver) Resolve(incoming *pack.Incoming, isSkipped bool) (*pack.Pack, error) {
+func (r *Receiver) Resolve(incoming *pack.Incoming) (*pack.Pack, error) {
 	if incoming.IsCompact {
-		r.bases.startPack(isSkipped)
-		defer r.bases.finishPack()
+		r.bases.startPack()
 	}
-	return incoming.Resolve()
+	p, err := incoming.Resolve()
+	if incoming.IsCompact && err == nil {
+		r.bases.finishPack()
+	}
+	return p, err
 }
 
 // Decode parses a frame into a control message or a fragment. It may run ahead of Consume, on one other goroutine.

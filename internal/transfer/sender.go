@@ -3,6 +3,7 @@ package transfer
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -23,8 +24,6 @@ type Host interface {
 	SendQuery(predicate wire.Predicate, refs []block.Ref)
 	// GetConditions precedes each step. cursor follows the last block that the fetch has queued.
 	GetConditions(now time.Time, phase Phase, cursor uint64) Conditions
-	// ReportCursor is called when a fetch ends with a new Status.Cursor.
-	ReportCursor()
 	// ResumePlan gives a new plan the discovery that the peer's last connection left, if any.
 	ResumePlan(plan *dag.Plan)
 	// PrefersSnapshot reports whether a snapshot should replace the blocks of backlog. isFinal is false if it may be asked again.
@@ -42,6 +41,8 @@ type Conditions struct {
 	IsLagging bool
 	// MayEcho allows a push to include a few of the peer's own blocks, so that it shares its pack.
 	MayEcho bool
+	// HasFanOut says that many relays get the same push as this peer, except for their own blocks.
+	HasFanOut bool
 }
 
 // Phase is the state of a Sender.
@@ -67,18 +68,19 @@ const (
 // in control.go, only the goroutine that writes to the connection uses it.
 type Sender struct {
 	control
-	server *Server
-	host   Host
-	logger *slog.Logger
-	// isThrottled says that the peer is a tablet.
-	isThrottled bool
+	server      *Server
+	host        Host
+	logger      *slog.Logger
+	isPeerRelay bool
 
-	encoder pack.StreamEncoder
-	compact compactStream
+	encoder     pack.StreamEncoder
+	compact     compactStream
+	sentCompact sentCompactPacks
 	// current is the pack whose fragments are being sent, or nil.
 	current *outgoingPack
-	// lastDiscovery led to the blocks that a plan queued last. It is nil after a short one.
+	// lastDiscovery is the progress of the last plan, or nil after a short discovery. isPlanDone says that the plan reached its end.
 	lastDiscovery *dag.Progress
+	isPlanDone    bool
 	// legacyPruned is the history behind the peer's legacy horizon, or nil.
 	legacyPruned *dag.Ancestors
 
@@ -98,7 +100,11 @@ type servedFetch struct {
 	// cursor follows the last position that was given to packer or skipped.
 	cursor uint64
 	packer packer
-	edits  editQueue
+	// segment is nil, or the one whose first segmentPackCount packs have been passed or sent last.
+	segment          *segment
+	segmentPackCount int
+	// partialPush is the whole range of a push of which packer has a part. The next pack resets it.
+	partialPush store.Range
 	// claimed lists the positions of the open claim.
 	claimed []uint64
 	// unclaimed follows the node's own writes in packer, and is claimed once those are sent.
@@ -109,7 +115,7 @@ type servedFetch struct {
 
 // NewSender returns the sender of a new connection to the named relay or tablet.
 func (s *Server) NewSender(host Host, peerName string, isPeerRelay bool) *Sender {
-	d := &Sender{server: s, host: host, logger: s.config.Logger.With("peer", peerName), isThrottled: !isPeerRelay}
+	d := &Sender{server: s, host: host, logger: s.config.Logger.With("peer", peerName), isPeerRelay: isPeerRelay}
 	d.flow.window = InitialWindowBytes
 	return d
 }
@@ -128,9 +134,6 @@ func (d *Sender) Step(now time.Time) (more bool, err error) {
 	taken := d.takeInputs(!conditions.DefersRequest)
 	if taken.request != nil {
 		d.phase, d.fetch = PhaseStarting, servedFetch{request: taken.request, packer: packer{server: d.server}}
-		if taken.request.HasSkippedPacks {
-			d.encoder.Forget()
-		}
 	}
 	switch {
 	case d.phase == PhaseIdle:
@@ -168,7 +171,7 @@ func (d *Sender) Step(now time.Time) (more bool, err error) {
 func (f *servedFetch) findFirstUnsent() uint64 {
 	switch {
 	case len(f.packer.pending) > 0:
-		return f.packer.pending[0].First
+		return min(f.packer.pending[0].First, f.cursor) // The cursor stays before a hole while its fill is sent.
 	case len(f.unclaimed) > 0:
 		return f.unclaimed[0].First
 	default:
@@ -191,8 +194,13 @@ func (d *Sender) pushLive(conditions Conditions, needsClaim bool) error {
 		d.phase, f.cursor = PhasePlanning, lacking[0].First
 		return f.plan.Extend(f.cursor, subtractRanges([]store.Range{{First: f.cursor, End: all.End}}, lacking))
 	}
-	if f.plan == nil && f.echoBudget.spend(all, lacking, conditions) {
+	// A run of back references would end at the first block that is left out.
+	isCostly := all.Len() >= backlogAlignment || conditions.IsLagging || d.encoder.IsInRun()
+	if f.plan == nil && f.echoBudget.spend(all, lacking, conditions.MayEcho && isCostly) {
 		lacking = []store.Range{all}
+	}
+	if conditions.HasFanOut && !conditions.IsLagging && len(lacking) > 0 && lacking[0] != all {
+		f.partialPush = all
 	}
 	f.packer.pending, f.cursor = lacking, all.End
 	return nil
@@ -203,9 +211,15 @@ func (d *Sender) startPlan(now time.Time) (err error) {
 	if err := d.resolveLegacyHorizon(); err != nil {
 		return err
 	}
-	f.plan, err = dag.NewPlan(log, dag.Request{Have: f.request.Have, Complete: f.request.IsComplete, Missing: f.request.Missing, Pruned: d.legacyPruned})
+	f.plan, err = dag.NewPlan(log, dag.Request{
+		Have: f.request.Have, Complete: f.request.IsComplete, Digest: f.request.Digest, Missing: f.request.Missing,
+		Pruned: d.legacyPruned, LegacyHorizon: f.request.LegacyHorizon,
+	})
 	if err != nil {
 		return err
+	}
+	if d.server.config.IsRelay && !d.isPeerRelay {
+		f.plan.Alignment = d.server.segments.getPackBlocks()
 	}
 	d.host.ResumePlan(f.plan)
 	if unreplicated := log.View().Replication.Unreplicated; len(unreplicated) > 0 {
@@ -224,6 +238,7 @@ func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 	}
 	var step dag.Step
 	d.runThrottled(f.plan.End()-f.plan.Cursor(), func() { step, err = f.plan.Next() })
+	d.lastDiscovery, d.isPlanDone = f.plan.SaveProgress(), step.Done
 	switch {
 	case err != nil:
 		return err
@@ -233,10 +248,16 @@ func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 	case len(step.Send) > 0 && d.prefersSnapshot(step.Send[0].First):
 		d.endFetch(wire.EndSnapshot)
 	case len(step.Send) > 0:
-		d.lastDiscovery, f.cursor = f.plan.SaveProgress(), f.plan.Cursor()
-		f.packer.pending = d.subtractEcho(step.Send, f.cursor)
+		f.cursor = f.plan.Cursor()
+		// Only the peer's own blocks may fill the holes of a backlog, so that a retry repeats nothing that it has fetched.
+		all := store.Range{First: step.Send[0].First, End: step.Send[len(step.Send)-1].End}
+		foreign := d.subtractEcho([]store.Range{all}, f.cursor)
+		f.packer.pending = subtractRanges(foreign, subtractRanges([]store.Range{all}, step.Send))
+		mayEcho := conditions.MayEcho && all.Len() >= backlogAlignment && slices.Equal(f.packer.pending, foreign)
 		if !f.request.IsExclusive && !f.hasCaughtUp {
 			d.claimPending(conditions.IsUpstream)
+		} else if f.echoBudget.spend(all, f.packer.pending, mayEcho) {
+			f.packer.pending = []store.Range{all}
 		}
 	case step.Done:
 		d.finishPlan()
@@ -293,9 +314,12 @@ func (d *Sender) failFetch(cause error) {
 	switch {
 	case errors.Is(cause, dag.ErrNeedsState):
 		reason = wire.EndPruned
+		d.host.Queue(&wire.Gaps{Refs: d.fetch.plan.ListLackingHoleHeads(wire.MaxPreferredHeads), IsPruned: true})
 	case errors.Is(cause, store.ErrPruned):
 		reason = wire.EndDone // The log was pruned under the plan, and the next one sees the hole.
-	case !errors.Is(cause, errBehindLegacyHorizon):
+	case errors.Is(cause, errBehindLegacyHorizon):
+		reason = wire.EndLegacyHorizon
+	default:
 		d.logger.Warn("cannot serve a fetch", "error", cause)
 	}
 	d.endFetch(reason)
@@ -305,7 +329,6 @@ func (d *Sender) failFetch(cause error) {
 func (d *Sender) endFetch(reason wire.EndReason) {
 	if f := &d.fetch; d.phase > PhaseStarting && len(f.packer.pending)+len(f.unclaimed) == 0 {
 		d.publishCursor(f.cursor, false)
-		d.host.ReportCursor()
 	}
 	d.phase, d.fetch = PhaseIdle, servedFetch{}
 	d.publishEnd()
@@ -313,12 +336,14 @@ func (d *Sender) endFetch(reason wire.EndReason) {
 }
 
 // SaveDiscovery returns what the next connection can reuse of this one's questions, or nil.
-func (d *Sender) SaveDiscovery() *dag.Progress {
+// isFetching says that this node's own catch-up from the peer is unfinished.
+func (d *Sender) SaveDiscovery(isFetching bool) *dag.Progress {
 	switch {
 	case d.phase > PhaseStarting && d.phase != PhaseFollowing && !d.fetch.hasClaimedPush:
 		return d.fetch.plan.SaveProgress()
-	case d.flow.acked == 0:
-		return d.lastDiscovery // The plan has ended, but none of its blocks may have arrived.
+	case !d.isPlanDone, d.flow.acked == 0 && d.flow.sent > 0, isFetching:
+		// State has replaced the plan, none of its blocks may have arrived, or a repetition would delay the opposite direction.
+		return d.lastDiscovery
 	default:
 		return nil
 	}
@@ -329,7 +354,7 @@ func (d *Sender) SaveDiscovery() *dag.Progress {
 // Bulk work for tablets shares a few slots. The run queue then stays short for handshakes, uploads,
 // live packs and the streams to relays, which carry the live traffic of all their tablets.
 func (d *Sender) runThrottled(blockCount uint64, step func()) {
-	if blockCount <= maxSharedLiveBlocks || !d.isThrottled {
+	if blockCount <= maxSharedLiveBlocks || d.isPeerRelay {
 		step()
 	} else if !d.server.runInBulkSlot(step) {
 		d.host.Queue(&wire.Working{}) // The peer would otherwise turn to a standby.

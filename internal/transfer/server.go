@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -20,13 +22,18 @@ const bulkLeaseDuration = 200 * time.Millisecond
 type Config struct {
 	Store   *store.Store
 	IsRelay bool
+	// FS and SegmentDirectory hold a relay's sealed segments.
+	FS               vfs.FS
+	SegmentDirectory string
 	// Synchronous reads blocks without goroutines or timeouts, for simulation.
 	Synchronous bool
 	// DictionaryEditBytes replaces pack.DictionaryEditBytes unless it is 0, for simulation.
 	DictionaryEditBytes int
-	// EditsAllLivePacks uses edits however little they save, for simulation.
-	EditsAllLivePacks bool
-	Logger            *slog.Logger
+	// SegmentBlocks, a multiple of 16, replaces defaultSegmentBlocks unless it is 0, for simulation.
+	SegmentBlocks uint64
+	// UsesAllEdits uses edits however little they save, for simulation.
+	UsesAllEdits bool
+	Logger       *slog.Logger
 }
 
 // Server has what the senders of one node share. It is safe for concurrent use.
@@ -34,13 +41,10 @@ type Server struct {
 	config Config
 	reader storeReader
 	// faults wraps reader, or is nil.
-	faults atomic.Pointer[faultReader]
-	cache  *packCache
-	edits  editCache
-	gains  gainMeter
-	budget editBudget
-	// senderCount numbers the senders.
-	senderCount atomic.Uint64
+	faults   atomic.Pointer[faultReader]
+	cache    *packCache
+	segments *segmentSet
+	trainer  dictionaryTrainer
 	// compactCount counts the compact packs that have been encoded.
 	compactCount atomic.Uint64
 	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
@@ -49,25 +53,20 @@ type Server struct {
 
 // NewServer returns a server of config.Store.
 func NewServer(config Config) *Server {
-	leaseCount := max(1, runtime.GOMAXPROCS(0)/coresPerBacklogLease)
-	if config.Synchronous {
-		leaseCount = 1 // A simulation must not depend on the machine.
-	}
 	return &Server{
 		config:    config,
 		reader:    storeReader{config.Store, &timeoutRunner{isSynchronous: config.Synchronous, hung: make(map[any]struct{})}},
 		cache:     newPackCache(config.IsRelay),
-		edits:     editCache{bulkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))},
-		budget:    editBudget{maxLeaseCount: leaseCount},
+		segments:  newSegmentSet(&config),
 		bulkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
 
-// Close waits for the reads that are past their timeout, and for the edit jobs. No sender may be running.
+// Close waits for the reads that are past their timeout, and for the dictionary. No sender or encoder may be running.
 func (s *Server) Close() {
 	s.SetFaults(nil, false)
 	s.reader.runner.reads.Wait()
-	s.edits.workers.Wait()
+	s.trainer.workers.Wait()
 }
 
 // CountCompactPacks returns how many packs have been encoded with edits, for any number of peers each.
@@ -76,10 +75,18 @@ func (s *Server) CountCompactPacks() uint64 { return s.compactCount.Load() }
 // AcquireBulkSlot waits for one of the slots that limit the parallel bulk work.
 func (s *Server) AcquireBulkSlot() (release func()) {
 	s.bulkSlots <- struct{}{}
-	return s.releaseBulkSlot
+	return s.leaseBulkSlot()
 }
 
-func (s *Server) releaseBulkSlot() { <-s.bulkSlots }
+// leaseBulkSlot frees the slot that the caller has taken after bulkLeaseDuration, unless release does so earlier.
+func (s *Server) leaseBulkSlot() (release func()) {
+	freeSlot := sync.OnceFunc(func() { <-s.bulkSlots })
+	timer := time.AfterFunc(bulkLeaseDuration, freeSlot)
+	return func() {
+		timer.Stop()
+		freeSlot()
+	}
+}
 
 // HasIdleCores reports whether at most half of the bulk slots are taken.
 func (s *Server) HasIdleCores() bool { return 2*len(s.bulkSlots) <= cap(s.bulkSlots) }
@@ -91,9 +98,7 @@ func (s *Server) runInBulkSlot(step func()) bool {
 	case <-time.After(WorkingInterval):
 		return false
 	}
-	release := sync.OnceFunc(s.releaseBulkSlot)
-	defer release()
-	defer time.AfterFunc(bulkLeaseDuration, release).Stop()
+	defer s.leaseBulkSlot()()
 	step()
 	return true
 }

@@ -33,7 +33,7 @@ func newTestServer(t *testing.T) *testServer {
 	log, err := store.Open(store.Options{FS: vfs.NewMem(), Directory: "data", Manual: true})
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(log.Write(&store.Write{Author: "founder", Now: time.UnixMilli(1)}), log.Sync()))
-	s := &testServer{NewServer(Config{Store: log, IsRelay: true, Synchronous: true, Logger: slog.New(slog.DiscardHandler)}), t, log}
+	s := &testServer{NewServer(Config{Store: log, IsRelay: true, FS: vfs.NewMem(), SegmentDirectory: "segments", Synchronous: true, Logger: slog.New(slog.DiscardHandler)}), t, log}
 	t.Cleanup(func() {
 		s.Close()
 		requireNoError(t, log.Close())
@@ -178,5 +178,25 @@ func TestHungBulkStepFreesItsSlot(t *testing.T) {
 	})
 	if !hasRun || len(relay.bulkSlots) != 0 {
 		t.Errorf("hasRun is %t, and %d slots are still taken", hasRun, len(relay.bulkSlots))
+	}
+}
+
+// A caller that never releases its slot stands for a snapshot's read that hangs.
+func TestHungHoldersDoNotKeepTheBulkSlots(t *testing.T) {
+	s := newTestServer(t)
+	var releases []func()
+	for range cap(s.bulkSlots) {
+		releases = append(releases, s.AcquireBulkSlot())
+	}
+	for attempt := 0; !s.runInBulkSlot(func() {}); attempt++ {
+		if attempt == 20 {
+			t.Fatalf("no bulk slot became free in %d attempts", attempt)
+		}
+	}
+	for _, release := range releases {
+		release()
+	}
+	if count := len(s.bulkSlots); count != 0 {
+		t.Errorf("%d slots are taken after their release, expected 0", count)
 	}
 }

@@ -87,8 +87,10 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 				handler.Refuse(conn, revoked.revocation)
 			}
 			if err != nil {
-				handler.Fail(socket.RemoteAddr().String(), err)
-				drainSocket(socket)
+				if !errors.Is(err, errHealthCheck) {
+					handler.Fail(socket.RemoteAddr().String(), err)
+					drainSocket(socket)
+				}
 				pending.release()
 				return
 			}
@@ -115,13 +117,17 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWe
 	config.WrapSession, config.UnwrapSession = e.ticketKeys.EncryptTicket, e.ticketKeys.DecryptTicket
 	var slotTimer *time.Timer
 	var protocolError error
+	var outdated *identity.Device
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		protocolError = e.checkOfferedProtocols(hello.SupportedProtos)
 		err := handshakes.acquire(ctx)
 		if err == nil {
 			slotTimer = time.AfterFunc(busyHandshakeTimeout, handshakes.release)
 		}
-		return nil, err
+		if err != nil || protocolError == nil {
+			return nil, err
+		}
+		return e.makeIdentifyingConfig(config, hello.SupportedProtos, func(peer *identity.Device) { outdated = peer }), nil
 	}
 	// A revoked client completes the handshake, so that it can be shown the proof. Nothing that it sends is read.
 	var revokedError *revokedClientError
@@ -143,6 +149,10 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWe
 	err = conn.secure.Handshake() // The socket has the deadline. Closing a WebSocket would wait for the client.
 	if slotTimer != nil && slotTimer.Stop() {
 		handshakes.release()
+	}
+	// The client proves that it has the certificate's key only at the end of the handshake.
+	if outdated != nil && err == nil {
+		return nil, nil, &OutdatedClientError{outdated}
 	}
 	if protocolError != nil {
 		return nil, nil, protocolError

@@ -35,6 +35,8 @@ type Conn struct {
 	secure        *tls.Conn
 	reader        *bufio.Reader
 	sendMutex     sync.Mutex
+	// lastAcknowledgmentOffset is like countingConn.lastReadOffset.
+	lastAcknowledgmentOffset atomic.Int64
 }
 
 // Receive returns the next frame. The caller owns the payload.
@@ -50,17 +52,21 @@ func (c *Conn) Receive() (Lane, []byte, error) {
 
 // GetLastRead returns when bytes last arrived, and whether Receive has returned no frame since.
 // On a slow link that is many seconds before a TLS record, and so a frame, is complete.
-//
-// While this end's data fills a long queue, TCP's acknowledgments count as bytes. The peer's own bytes may
-// not arrive then, because its TCP waits for acknowledgments that are in the same queue.
+// It makes no system call, and includes the result of the last SampleSocket.
 func (c *Conn) GetLastRead() (at time.Time, isMidFrame bool) {
-	at, isMidFrame = c.socket.createdAt.Add(time.Duration(c.socket.lastReadOffset.Load())), c.socket.isMidFrame.Load()
-	if silence := time.Since(at); !isMidFrame && silence > minQueuedSilence {
-		if age, isQueued := getQueuedAcknowledgmentAge(c.socket.Conn); isQueued && age < silence {
-			at = at.Add(silence - age)
+	offset := max(c.socket.lastReadOffset.Load(), c.lastAcknowledgmentOffset.Load())
+	return c.socket.createdAt.Add(time.Duration(offset)), c.socket.isMidFrame.Load()
+}
+
+// SampleSocket makes TCP's acknowledgments count as bytes in GetLastRead while this end's data fills a long queue.
+// The peer's own bytes may not arrive then, because its TCP waits for acknowledgments that are in the same queue.
+func (c *Conn) SampleSocket() {
+	offset := time.Since(c.socket.createdAt)
+	if silence := offset - time.Duration(c.socket.lastReadOffset.Load()); silence > minQueuedSilence && !c.socket.isMidFrame.Load() {
+		if age, isQueued := getQueuedAcknowledgmentAge(c.socket.Conn); isQueued {
+			c.lastAcknowledgmentOffset.Store(int64(offset - age))
 		}
 	}
-	return at, isMidFrame
 }
 
 // GetHandshakeRoundTrip returns the time from this end's first TLS flight to the first byte of the peer's reply.

@@ -20,7 +20,7 @@ import (
 
 // Protocol is the ALPN name of the peer protocol. A receiver skips unknown lanes, kinds
 // and fields, so additions keep the name.
-const Protocol = protocolPrefix + "3"
+const Protocol = protocolPrefix + "4"
 
 const protocolPrefix = "dagkv/"
 
@@ -38,13 +38,15 @@ type Endpoint struct {
 	protocols []string
 	// ticketKeys only holds the session ticket keys, which crypto/tls rotates.
 	ticketKeys *tls.Config
-	sessions   atomic.Pointer[tls.ClientSessionCache]
-	total      byteCounters
-	resolver   *net.Resolver
-	route      Route
-	// findProxy is nil until SetRoute.
-	findProxy func(*url.URL) (*url.URL, error)
-	// webRoots verifies proxies. Nil selects the system's roots. Tests replace it.
+	// outdatedCount counts the handshakes of clients with an earlier protocol.
+	outdatedCount atomic.Uint64
+	sessions      atomic.Pointer[tls.ClientSessionCache]
+	total         byteCounters
+	resolver      *net.Resolver
+	route         Route
+	// proxy is nil while every dial is direct.
+	proxy atomic.Pointer[proxyChoice]
+	// webRoots verifies proxies. Nil selects the system's roots.
 	webRoots *x509.CertPool
 }
 

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"strings"
 	"testing"
@@ -87,10 +89,19 @@ func TestProxyOverTLS(t *testing.T) {
 	}))
 	defer proxy.Close()
 	t.Setenv("NO_PROXY", "unused.test")
-	client := createRoutedEndpoint(t, fleet, Route{ProxyURL: proxy.URL})
-	client.webRoots = x509.NewCertPool()
-	client.webRoots.AddCert(proxy.Certificate())
+	roots := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw})
+	client := createRoutedEndpoint(t, fleet, Route{ProxyURL: proxy.URL, TrustedRoots: roots})
 	requireEcho(t, client, proxytest.ProxiedHost+":1")
+
+	// A wrong clock matters only for a password.
+	client.now = func() time.Time { return proxy.Certificate().NotBefore.Add(-time.Hour) }
+	requireEcho(t, client, proxytest.ProxiedHost+":1")
+	if _, err := client.SetProxyURL("https://user:password@" + proxy.Listener.Addr().String()); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := exchangeFrame(t, client, proxytest.ProxiedHost+":1"); !errors.Is(err, ErrProxyRefused) {
+		t.Errorf("a password and a certificate that is not yet valid gave %v, expected ErrProxyRefused", err)
+	}
 }
 
 func TestRouteSelectsTheFirstHop(t *testing.T) {
@@ -166,6 +177,16 @@ func TestWebSocketThroughNginx(t *testing.T) {
 		go conn.Close() //nolint:errcheck // Receive shows the effect.
 		if _, _, err := conn.Receive(); err == nil {
 			t.Errorf("%s: Receive succeeded after Close", address)
+		}
+	}
+	for _, years := range []int{-20, 20} {
+		skewed := createRoutedEndpoint(t, fleet, Route{TrustedRoots: certificate})
+		skewed.now = func() time.Time { return time.Now().AddDate(years, 0, 0) }
+		requireEcho(t, skewed, base+"/sync")
+		otherName := &url.URL{Scheme: webSocketScheme, Host: "other.test"}
+		block, _ := pem.Decode(certificate)
+		if parsed, err := x509.ParseCertificates(block.Bytes); err != nil || skewed.verifyWebServer(otherName, parsed) == nil {
+			t.Errorf("a certificate for another host is accepted, or is unreadable: %v", err)
 		}
 	}
 	for path, expected := range map[string]string{"/plain": "Upgrade and Connection headers", "/down": "cannot reach the node", "/moved": "HTTP 302", "/": "HTTP 404"} {

@@ -25,6 +25,10 @@ const (
 // tuneSocket prepares a connected socket, and returns the name of its congestion control, or "" if that is unknown.
 // A route's own choice would replace one that is made before the connect. A refused option leaves the system's default.
 func tuneSocket(socket net.Conn) (congestionControl string) {
+	// The sync layer sends keepalives. A socket from Route.Dial has Go's default, which wakes a cellular radio every 15 s.
+	if tcpSocket, isTCP := socket.(interface{ SetKeepAlive(bool) error }); isTCP {
+		_ = tcpSocket.SetKeepAlive(false)
+	}
 	_ = SetCongestionControl(socket, preferredCongestionControl)
 	_ = controlSocket(socket, func(descriptor uintptr) error {
 		congestionControl = getCongestionControl(descriptor)

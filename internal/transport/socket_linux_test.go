@@ -84,6 +84,7 @@ func TestAcknowledgmentsCountOnlyBehindALongQueue(t *testing.T) {
 	// Nothing calls Receive from here on, so only acknowledgments can advance the time.
 	lastRead, _ := conn.GetLastRead()
 	isAdvanced := func() bool {
+		conn.SampleSocket()
 		at, _ := conn.GetLastRead()
 		return at.After(lastRead)
 	}

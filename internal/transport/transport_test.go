@@ -187,6 +187,28 @@ func TestRefusalNamesItsCause(t *testing.T) {
 	}
 }
 
+func TestOutdatedClientIsToldToUpgradeAndIsIdentified(t *testing.T) {
+	fleet := identitytest.NewFleet(t)
+	address, failures := startEchoServer(t, createEndpoint(t, fleet, "relay", identity.RoleRelay))
+	client := createEndpoint(t, fleet, "tablet", identity.RoleTablet)
+	client.protocols = []string{"dagkv/2"}
+	var names []string
+	mismatchCount := 0
+	for range outdatedIdentificationPeriod {
+		if _, err := exchangeFrame(t, client, address); err == nil {
+			t.Fatal("the client with an earlier protocol was served")
+		} else if errors.Is(err, ErrProtocolMismatch) {
+			mismatchCount++
+		}
+		if outdated, ok := errors.AsType[*OutdatedClientError](<-failures); ok {
+			names = append(names, outdated.Peer.Name)
+		}
+	}
+	if len(names) != 1 || names[0] != "tablet" || mismatchCount != outdatedIdentificationPeriod-1 {
+		t.Errorf("the server has identified %v, and the client was told to upgrade %d times", names, mismatchCount)
+	}
+}
+
 func TestSilentSocketsTakeNoHandshakeSlot(t *testing.T) {
 	fleet := identitytest.NewFleet(t)
 	address, failures := startEchoServer(t, createEndpoint(t, fleet, "relay", identity.RoleRelay))

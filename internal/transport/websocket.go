@@ -4,13 +4,13 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"path"
 	"strings"
 
 	"github.com/coder/websocket"
@@ -18,6 +18,13 @@ import (
 
 // Over a WebSocket, the fleet's TLS stream is the content of binary messages. A reverse proxy can therefore neither read nor change it.
 const webSocketScheme = "wss"
+
+// healthPathName ends the paths on which the WebSocket port answers a load balancer's health check. The answer does not depend
+// on readiness: a relay that is catching up needs its tablets to connect.
+const healthPathName = "healthz"
+
+// errHealthCheck ends a connection that has asked for the health path. It is no failure.
+var errHealthCheck = errors.New("the client is a health check")
 
 // parseAddress returns the URL of a wss:// address, or a URL with only the host and the port of any other.
 func parseAddress(address string) (*url.URL, error) {
@@ -30,9 +37,6 @@ func parseAddress(address string) (*url.URL, error) {
 // openWebSocket follows no redirect.
 func (e *Endpoint) openWebSocket(ctx context.Context, stream net.Conn, target *url.URL) (net.Conn, error) {
 	stream, err := e.openHTTPS(stream, target)
-	if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified {
-		return nil, fmt.Errorf("%w, or this device does not trust its certificate: %w", ErrNotDagkv, err)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -52,14 +56,19 @@ func (e *Endpoint) openWebSocket(ctx context.Context, stream net.Conn, target *u
 type upgradeTransport struct{ stream net.Conn }
 
 func (t upgradeTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := exchangeHeaders(t.stream, request)
-	switch {
-	case err != nil || response.StatusCode == http.StatusSwitchingProtocols:
-		return response, err
-	case response.StatusCode/100 == 5:
-		return nil, fmt.Errorf("%s: the reverse proxy cannot reach the node", describeStatus(response))
-	case response.StatusCode == http.StatusUpgradeRequired:
+	response, socket, err := exchangeHeaders(t.stream, request)
+	if err != nil {
+		return nil, err
+	}
+	switch response.StatusCode {
+	case http.StatusSwitchingProtocols:
+		response.Body = socket
+		return response, nil
+	case http.StatusUpgradeRequired:
 		return nil, fmt.Errorf("%s: the reverse proxy must use HTTP/1.1 and pass the Upgrade and Connection headers", describeStatus(response))
+	}
+	if err := explainCommonStatus(response); err != nil {
+		return nil, err
 	}
 	return nil, fmt.Errorf("%w: it answers %s", ErrNotDagkv, describeStatus(response))
 }
@@ -82,7 +91,12 @@ func acceptWebSocket(stream net.Conn) (net.Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the WebSocket request: %w", err)
 	}
-	writer := &upgradeWriter{stream: stream, response: http.Response{ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{}}}
+	writer := &upgradeWriter{stream: stream, response: http.Response{ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{}, Request: request}}
+	if path.Base(request.URL.Path) == healthPathName && request.Header.Get("Upgrade") == "" {
+		writer.response.StatusCode, writer.response.Close = http.StatusOK, true
+		writer.body.WriteString("ok\n")
+		return nil, errors.Join(errHealthCheck, writer.sendResponse())
+	}
 	socket, err := websocket.Accept(writer, request, nil)
 	if err != nil {
 		return nil, errors.Join(err, writer.sendResponse())

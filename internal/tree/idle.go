@@ -38,10 +38,16 @@ type edgeIdleState struct {
 	// pingedAt is the time of the oldest idle ping that may be unanswered. testedInterval preceded it.
 	pingedAt       time.Time
 	testedInterval time.Duration
+	// survivedSilence is the longest idle interval after which the peer has answered on this connection.
+	survivedSilence time.Duration
+	isClosedLocally bool
 }
 
 // SetUploadOnly says whether this node downloads nothing.
 func (t *Tree) SetUploadOnly(isUploadOnly bool) { t.isUploadOnly = isUploadOnly }
+
+// MarkClosedLocally says that this node has chosen to close the connection, so that its end shows nothing about the path.
+func (e *Edge) MarkClosedLocally() { e.idle.isClosedLocally = true }
 
 // ForgetNetwork discards what the tree has learned about the node's link: its NAT's timeout, and doubled timeouts.
 func (t *Tree) ForgetNetwork() {
@@ -49,8 +55,10 @@ func (t *Tree) ForgetNetwork() {
 	clear(t.backoffs)
 }
 
-// Check queues the pings that a tablet sends on several edges together. It precedes the calls of Edge.Check.
+// Check judges the upstream, and queues the pings that a tablet sends on several edges together. It precedes the calls of Edge.Check.
 func (t *Tree) Check(now time.Time) {
+	t.checkLag(now)
+	t.expireDistances(now)
 	if !t.isRelay {
 		t.checkStreamPause(now)
 		t.checkIdle(now)
@@ -89,6 +97,7 @@ func (t *Tree) checkIdle(now time.Time) {
 
 func (e *Edge) sendIdlePing(now time.Time) {
 	if !e.awaitsIdlePong() {
+		e.idle.survivedSilence = max(e.idle.survivedSilence, e.idle.testedInterval)
 		e.idle.pingedAt, e.idle.testedInterval = now, e.idle.interval
 	}
 	e.idle.interval, e.idle.since = e.tree.idle.interval, now
@@ -132,10 +141,19 @@ func (e *Edge) getSilence(now time.Time) time.Duration {
 	}
 }
 
-// learnNATLimit halves the interval if e has been lost at the ping that ended it.
+// learnNATLimit halves the interval that e has not survived. A NAT drops a connection silently, so the loss shows at the next
+// ping. A load balancer closes it before that ping. So does a peer that restarts, but mostly within a silence that has been survived.
 func (e *Edge) learnNATLimit(now time.Time) {
-	if e.awaitsIdlePong() && e.idle.testedInterval > 0 {
+	failedInterval := e.idle.testedInterval
+	if !e.awaitsIdlePong() {
+		// The silence counts from the last ping, since a TLS alert arrives just before the close.
+		survived := max(e.idle.survivedSilence, e.idle.testedInterval, standbyKeepaliveInterval)
+		if failedInterval = e.idle.interval; e.idle.isClosedLocally || now.Sub(e.idle.since) < survived-time.Second {
+			return
+		}
+	}
+	if e.idle.sendsPings && failedInterval > 0 {
 		s := &e.tree.idle
-		s.natLimit, s.natLimitEnd = max(e.idle.testedInterval/2, standbyKeepaliveInterval/2), now.Add(natLimitLifetime)
+		s.natLimit, s.natLimitEnd = max(failedInterval/2, standbyKeepaliveInterval/2), now.Add(natLimitLifetime)
 	}
 }

@@ -180,7 +180,7 @@ func (e *Edge) Check(now time.Time) error {
 	case silence > e.backoff.extendTimeout(timeout), probeAge > e.backoff.extendTimeout(maxProbeAge):
 		e.recordTimeout(now)
 		return fmt.Errorf("peer was silent for %v: %w", now.Sub(e.LastReceived).Round(100*time.Millisecond), os.ErrDeadlineExceeded)
-	case e.AwaitsReply && now.Sub(l.lastPing) >= standbyKeepaliveInterval:
+	case e.NeedsPing, e.AwaitsReply && now.Sub(l.lastPing) >= standbyKeepaliveInterval:
 		e.sendPing(now)
 	case e.isIdle() && !e.IsMidFrame:
 	case now.Sub(l.lastPing) >= pingInterval, l.needsReping && now.Sub(l.lastPing) >= 2*maxTrustedRoundTrip:

@@ -51,7 +51,7 @@ func runUntilTimeout(e *Edge, now time.Time, limit time.Duration, beforeCheck fu
 // measureTimeout connects tablet to a relay that sends for liveDuration, and returns the silence that closes the connection.
 func measureTimeout(t *testing.T, tablet *Tree, now *time.Time, handshakeRoundTrip, liveDuration time.Duration) time.Duration {
 	t.Helper()
-	*now = now.Add(holdDownTime / 10)
+	*now = now.Add(150 * time.Millisecond)
 	e := tablet.AddEdge(*now, "relay-"+now.String(), true, handshakeRoundTrip)
 	tablet.Update(*now)
 	silentSince, err := runUntilTimeout(e, *now, liveDuration, func(now time.Time) { e.LastReceived = now })

@@ -21,8 +21,10 @@ type Report struct {
 	IsSuspect bool
 	// IsOverdue means that the live stream has paused, and that the peer has not answered the ping that followed.
 	IsOverdue bool
-	// IsFull means that the peer's disk has no room for this node's writes.
-	IsFull bool
+	// IsUnfit means that the peer's disk has no room for this node's writes, or that it lags as an upstream.
+	IsUnfit bool
+	// IsBridge means that the peer may have no other way into this node's tree: it is in another one, or follows this node.
+	IsBridge bool
 	// MinRoundTrip excludes the queueing delay of bulk transfers. It is 0 before the first sample.
 	MinRoundTrip time.Duration
 }

@@ -23,7 +23,11 @@ const (
 	// tabletHopCost steers relays away from routes over cellular links.
 	tabletHopCost = 8
 	// rankIdentityMask selects the bits of a relay's rank that do not depend on the time.
-	rankIdentityMask = 1<<63 | 1<<31 - 1
+	rankIdentityMask = tabletRankBit | 1<<rankTimeShift - 1
+	rankTimeShift    = 31
+	tabletRankBit    = 1 << 63
+	// assumedRoot stands for the root of a relay whose route has not arrived. It ranks after every relay, and is never advertised.
+	assumedRoot = tabletRankBit - 1
 )
 
 // Relation is the role of a connection in the spanning tree.
@@ -39,18 +43,6 @@ const (
 // String returns the name in the API, which calls the upstream the source.
 func (r Relation) String() string { return [...]string{"standby", "source", "subscriber"}[r] }
 
-// Route leads from the root, Path[0], to the node that advertises it.
-type Route struct {
-	Path []uint64
-	Cost uint64
-}
-
-func (r Route) equals(other Route) bool {
-	return r.Cost == other.Cost && slices.Equal(r.Path, other.Path)
-}
-
-func (r Route) hasRoot(root uint64) bool { return len(r.Path) > 0 && r.Path[0] == root }
-
 // Tree is one node's part of the spanning tree.
 type Tree struct {
 	name    string
@@ -59,13 +51,18 @@ type Tree struct {
 
 	rank     uint64
 	upstream *Edge
+	// hasSoundRelay says that this tablet follows a usable relay that is neither suspect nor lagging.
+	hasSoundRelay bool
 	// route leads through upstream to this node. rootSince is when its root last changed.
 	route     Route
 	rootSince time.Time
-	holdDown  holdDown
+	// sequence is this node's sequence number as a root. distances has the roots that it has followed, by rank.
+	sequence  uint64
+	distances map[uint64]distance
 	// backoffs has the peers whose last connection timed out, by Edge.backoffKey.
 	backoffs     map[string]timeoutBackoff
 	idle         idleSchedule
+	lag          lagDetector
 	isUploadOnly bool
 }
 
@@ -86,6 +83,8 @@ type Input struct {
 	IsFetching bool
 	// AwaitsReply says that a caller's timeout, of twice standbyKeepaliveInterval or more, depends on GetReplyDelay.
 	AwaitsReply bool
+	// NeedsPing says that a fetch waits for further bytes from the peer. Each Check then sends a ping, which closes nothing.
+	NeedsPing bool
 	// IsCatchingUp says that the fetch is an exclusive catch-up, which a change of upstream would interrupt.
 	IsCatchingUp bool
 	// IsBehind says that the peer lacks so many of this node's blocks that it is catching up itself.
@@ -98,29 +97,36 @@ type Input struct {
 // Edge is the tree's record of one connection.
 type Edge struct {
 	Input
+	Delivery
 
+	// identity is the part of the peer's rank that never changes.
+	identity    uint64
 	tree        *Tree
 	isRelay     bool
 	connectedAt time.Time
 	// route is empty until the peer has sent one. rootSince is when its root last changed.
 	route     Route
 	rootSince time.Time
+	// firstSequence is the sequence number that route had at rootSince.
+	firstSequence uint64
+	// request is this node's to the peer.
+	request, peerRequest sequenceRequest
+	peerAvoided          []uint64
 	// isSubscribed says that this node is the peer's upstream.
 	isSubscribed  bool
 	relation      Relation
 	relationSince time.Time
 
-	sentRoute        Route
-	sentIsSubscribed bool
-	liveness         liveness
-	backoff          edgeBackoff
-	idle             edgeIdleState
-	outbox           []wire.Message
+	sentRoute wire.Route
+	liveness  liveness
+	backoff   edgeBackoff
+	idle      edgeIdleState
+	outbox    []wire.Message
 }
 
 // New returns the tree of a node without connections.
 func New(now time.Time, name string, isRelay bool) *Tree {
-	t := &Tree{name: name, isRelay: isRelay, backoffs: map[string]timeoutBackoff{}}
+	t := &Tree{name: name, isRelay: isRelay, distances: map[uint64]distance{}, backoffs: map[string]timeoutBackoff{}}
 	t.RenewRank(now)
 	t.route = Route{Path: []uint64{t.rank}}
 	t.rootSince = now
@@ -136,12 +142,14 @@ func (t *Tree) AddEdge(now time.Time, peerName string, isRelay bool, handshakeRo
 	e := &Edge{Input: Input{LastReceived: now, LastActivity: now}, tree: t, isRelay: isRelay, connectedAt: now, relationSince: now}
 	e.liveness = liveness{lastSent: now, roundTrip: handshakeRoundTrip}
 	e.idle = edgeIdleState{sendsPings: !t.isRelay && (isRelay || t.name < peerName), since: now}
+	e.identity = ComputeRank(peerName, isRelay) & rankIdentityMask
 	e.loadBackoff(now, peerName)
 	t.edges = append(t.edges, e)
 	e.sendPing(now)
 	// Assuming the relay's route lets a tablet without an upstream fetch in its first message, a round trip earlier.
-	if isRelay && !t.isRelay && t.upstream == nil {
-		e.HandleRoute(now, &wire.Route{Path: []uint64{ComputeRank(peerName, true)}})
+	// It would leave an avoided relay for the next one to connect, and upload its offline writes to both.
+	if isRelay && !t.isRelay && t.upstream == nil && !e.IsLagging() {
+		e.HandleRoute(now, &wire.Route{Path: []uint64{assumedRoot}})
 	}
 	return e
 }
@@ -153,6 +161,9 @@ func (t *Tree) RemoveEdge(now time.Time, e *Edge) {
 	t.edges = slices.DeleteFunc(t.edges, func(other *Edge) bool { return other == e })
 }
 
+// ReachesRelay reports whether the root is a relay.
+func (t *Tree) ReachesRelay() bool { return t.route.Path[0]&tabletRankBit == 0 }
+
 // GetRoute returns this node's route. Its last rank is the node's own.
 func (t *Tree) GetRoute() Route { return t.route }
 
@@ -161,19 +172,24 @@ func ComputeRank(name string, isRelay bool) uint64 {
 	hash := sha256.Sum256([]byte(name))
 	rank := binary.BigEndian.Uint64(hash[:]) >> 1
 	if !isRelay {
-		rank |= 1 << 63
+		rank |= tabletRankBit
 	}
 	return rank
 }
 
 // RenewRank puts a relay that starts, resumes fetching or reconnects to the other relays behind
 // all of them. It lacks their recent blocks, and as the root it would stall the fleet.
-func (t *Tree) RenewRank(now time.Time) {
+func (t *Tree) RenewRank(now time.Time) { t.setRankTime(uint32(now.Unix())) }
+
+func (t *Tree) setRankTime(seconds uint32) {
 	t.rank = ComputeRank(t.name, t.isRelay)
 	if t.isRelay {
-		t.rank = t.rank&rankIdentityMask | uint64(uint32(now.Unix()))<<31
+		t.rank = t.rank&rankIdentityMask | uint64(seconds)<<rankTimeShift
 	}
 }
+
+// isOnPath reports whether the route of e leads through this node.
+func (t *Tree) isOnPath(e *Edge) bool { return slices.ContainsFunc(e.route.Path, t.isOwnRank) }
 
 // isOwnRank reports whether rank is this node's, also from before RenewRank.
 func (t *Tree) isOwnRank(rank uint64) bool {
@@ -183,16 +199,15 @@ func (t *Tree) isOwnRank(rank uint64) bool {
 // Update chooses the upstream and sets the relations. If a silent standby would be
 // a better upstream, Update probes it and returns it. QueueRoute must follow for each edge.
 func (t *Tree) Update(now time.Time) (probed *Edge) {
-	t.startHoldDown(now)
-	t.upstream, probed = t.chooseUpstream(now)
-	if probed != nil {
-		probed.Probe(now)
-	}
+	t.countVotes()
+	probed = t.chooseUpstream(now)
 	previous := t.route
-	t.route = Route{Path: []uint64{t.rank}}
-	if t.upstream != nil {
-		t.route = Route{append(slices.Clone(t.upstream.route.Path), t.rank), t.upstream.getCost()}
+	t.route = Route{Path: []uint64{t.rank}, Sequence: t.sequence}
+	if e := t.upstream; e != nil && !e.route.hasRoot(assumedRoot) {
+		t.route = Route{append(slices.Clone(e.route.Path), t.rank), e.getCost(), e.route.Sequence}
 	}
+	t.updateDistance(now, previous.Path[0])
+	t.forwardRequests()
 	if !previous.hasRoot(t.route.Path[0]) {
 		t.rootSince = now
 	}
@@ -210,24 +225,6 @@ func (t *Tree) Update(now time.Time) (probed *Edge) {
 	return probed
 }
 
-// QueueRoute tells the peer if this node's route, or its choice of the peer as upstream, has changed.
-func (e *Edge) QueueRoute(now time.Time) {
-	route, isUpstream := e.tree.route, e.relation == RelationUpstream
-	if !e.sentRoute.equals(route) || e.sentIsSubscribed != isUpstream {
-		e.sentRoute, e.sentIsSubscribed = route, isUpstream
-		e.RecordUpdate(now)
-		e.outbox = append(e.outbox, &wire.Route{Path: route.Path, Cost: route.Cost, IsSubscribed: isUpstream})
-	}
-}
-
-// HandleRoute records the peer's route. Update must follow.
-func (e *Edge) HandleRoute(now time.Time, m *wire.Route) {
-	if !e.route.hasRoot(m.Path[0]) {
-		e.rootSince = now
-	}
-	e.route, e.isSubscribed = Route{m.Path, m.Cost}, m.IsSubscribed
-}
-
 // TakeMessages returns the messages that are queued for the peer.
 func (e *Edge) TakeMessages() (messages []wire.Message) {
 	messages, e.outbox = e.outbox, nil
@@ -238,7 +235,8 @@ func (e *Edge) TakeMessages() (messages []wire.Message) {
 func (e *Edge) GetReport(now time.Time) Report {
 	return Report{
 		IsUpstream: e.relation == RelationUpstream, IsSuspect: e.GetLiveness(now) == LivenessSuspect,
-		IsOverdue: e.isOverdue(now), IsFull: e.IsFull, MinRoundTrip: e.liveness.minRoundTrip,
+		IsOverdue: e.isOverdue(now), IsUnfit: e.IsFull || e.IsLagging(), MinRoundTrip: e.liveness.minRoundTrip,
+		IsBridge: !e.SharesRoot() || e.isSubscribed,
 	}
 }
 

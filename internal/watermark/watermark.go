@@ -30,6 +30,8 @@ const (
 	Absent Verdict = iota
 	// Current is the directory as this device's last run left it.
 	Current
+	// Truncated is that directory with a shorter log, as after a salvage or a restore of the log alone.
+	Truncated
 	// Stale is a copy, a rollback, or another device's directory.
 	Stale
 )
@@ -75,6 +77,7 @@ func (t *Tracker) Check(end uint64) (verdict Verdict, highestEnd uint64, err err
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Absent, 0, err
 	}
+	hasCopiedAnchor := false
 	// A crash during Record leaves the previous watermark beside any part of the new one, so one intact watermark suffices.
 	for _, entry := range entries {
 		m, isValid := parseMark(entry.Name())
@@ -86,14 +89,21 @@ func (t *Tracker) Check(end uint64) (verdict Verdict, highestEnd uint64, err err
 		case err != nil && !errors.Is(err, fs.ErrNotExist):
 			return Absent, 0, err
 		case err == nil && m.deviceHash == t.deviceHash && m.stamp.IsSameFile(stamp):
-			verdict = Current
+			verdict, m.stamp.LacksBirthTime = Current, stamp.LacksBirthTime
 			t.recordedEnd, t.isRecorded = m.end, stamp == m.stamp && len(entries) == 2
 		case verdict == Absent:
 			verdict = Stale
+			fallthrough
+		default:
+			hasCopiedAnchor = hasCopiedAnchor || err == nil
 		}
 		highestEnd = max(highestEnd, m.end)
 	}
-	if highestEnd > end {
+	switch {
+	case highestEnd <= end:
+	case verdict == Current && !hasCopiedAnchor:
+		verdict = Truncated
+	default:
 		verdict = Stale
 	}
 	return verdict, highestEnd, nil

@@ -2,8 +2,10 @@ package wire
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
 )
 
 // Limits of the messages in this file.
@@ -13,6 +15,7 @@ const (
 	MaxGapCount        = 256
 	MaxPartialCount    = 4
 	MaxDictionaryCount = 16
+	MaxValueRefs       = 1024
 	MaxRepairIDs       = 128
 	MaxHorizonHeads    = 1024
 )
@@ -27,16 +30,19 @@ type Fetch struct {
 	// Have are stored blocks. If IsComplete, every stored block is one of them or their ancestor.
 	IsComplete bool
 	Have       []block.ID
+	// Digest, if set, is that of all merged heads. A peer with the same heads then needs no discovery.
+	Digest block.ID
 	// Missing are the parents of stored blocks that are not stored.
 	Missing  []block.Ref
 	Partials []Partial
 	// LegacyHorizon are the heads of the history, of LegacyHorizonEnd blocks, whose format 1 blocks the sender cannot recognise.
+	// If only LegacyHorizonEnd is set, the heads that Digest names replace them.
 	LegacyHorizon    []block.Ref
 	LegacyHorizonEnd uint64
+	// RequiresLegacyHorizon refuses the fetch unless the receiver can verify that horizon, since the sender would drop its blocks.
+	RequiresLegacyHorizon bool
 	// AcceptsSnapshot allows EndSnapshot.
 	AcceptsSnapshot bool
-	// HasSkippedPacks says that the sender has not hashed the last packs of this connection, so later ones must introduce their parents again.
-	HasSkippedPacks bool
 }
 
 func (m *Fetch) listFields() []field {
@@ -49,8 +55,9 @@ func (m *Fetch) listFields() []field {
 		{6, "partials", makeStructs(&m.Partials, MaxPartialCount)},
 		{7, "legacy-horizon", makeRefs(&m.LegacyHorizon, MaxHorizonHeads)},
 		{8, "legacy-horizon-end", makeUint(&m.LegacyHorizonEnd)},
+		{17, "requires-legacy-horizon", makeBool(&m.RequiresLegacyHorizon)},
 		{9, "accepts-snapshot", makeBool(&m.AcceptsSnapshot)},
-		{15, "skipped-packs", makeBool(&m.HasSkippedPacks)},
+		{10, "digest", makeID(&m.Digest)},
 	}
 }
 
@@ -74,6 +81,33 @@ func (m *Deltas) listFields() []field {
 	return []field{{1, "accepted", makeBool(&m.IsAccepted)}, {2, "dictionaries", makeIDs(&m.Dictionaries, MaxDictionaryCount)}}
 }
 
+// ValueRequest asks for the whole values of operations whose bases its sender lacks. The peer replies with Values.
+// PackNumber is the number of compact packs that precede theirs on the connection. That pack has not been reported in a Credit.
+type ValueRequest struct {
+	PackNumber uint64
+	Refs       []ValueRef
+}
+
+func (m *ValueRequest) listFields() []field {
+	return []field{{1, "pack", makeUint(&m.PackNumber)}, {2, "refs", makeStructs(&m.Refs, MaxValueRefs)}}
+}
+
+// ValueRef is a pack.MissingValue.
+type ValueRef struct{ BlockIndex, OperationIndex, Selector int }
+
+func (r *ValueRef) listFields() []field {
+	return []field{
+		{1, "block", makeBoundedUint(&r.BlockIndex, pack.MaxBlocks-1)},
+		{2, "operation", makeBoundedUint(&r.OperationIndex, pack.MaxOperations-1)},
+		{3, "selector", makeBoundedUint(&r.Selector, math.MaxUint16)},
+	}
+}
+
+// Values has the first values of a ValueRequest, from pack.EncodeWholeValues. It has none if the first cannot be read.
+type Values struct{ Section []byte }
+
+func (m *Values) listFields() []field { return []field{{1, "section", makeBytes(&m.Section)}} }
+
 // Stop asks the peer to send End after the current pack.
 type Stop struct{ noFields }
 
@@ -83,9 +117,15 @@ type Credit struct{ ByteCount uint64 }
 func (m *Credit) listFields() []field { return []field{{1, "bytes", makeUint(&m.ByteCount)}} }
 
 // Gaps lists blocks that the fetch skips because they cannot be read.
-type Gaps struct{ Refs []block.Ref }
+type Gaps struct {
+	Refs []block.Ref
+	// IsPruned says instead that they are heads of the hole at which the fetch ends.
+	IsPruned bool
+}
 
-func (m *Gaps) listFields() []field { return []field{{1, "refs", makeRefs(&m.Refs, MaxGapCount)}} }
+func (m *Gaps) listFields() []field {
+	return []field{{1, "refs", makeRefs(&m.Refs, MaxGapCount)}, {2, "pruned", makeBool(&m.IsPruned)}}
+}
 
 // Working says that the fetch is delayed by its sender's work, and has not stalled.
 type Working struct{ noFields }
@@ -107,10 +147,12 @@ const (
 	EndSnapshot
 	// EndPruned means that the receiver lacks blocks which the sender has only as state.
 	EndPruned
+	// EndLegacyHorizon means that the sender cannot tell which of its blocks are behind the receiver's legacy horizon.
+	EndLegacyHorizon
 )
 
 func (r EndReason) String() string {
-	return getEnumName(r, "done", "deferred", "failed", "snapshot", "pruned")
+	return getEnumName(r, "done", "deferred", "failed", "snapshot", "pruned", "legacy-horizon")
 }
 
 func getEnumName[T ~uint8](value T, names ...string) string {

@@ -18,16 +18,21 @@ type PackStart struct {
 	// Digest is that of the payload, or zero if the receiver should not save a prefix of it.
 	Digest block.ID
 	Offset int
-	// IsRepair marks the reply to Repair, which is not part of a fetch.
-	IsRepair bool
-	Data     []byte
+	// IsRepair and IsFill mark the replies to Repair and Fill, which are not part of a fetch.
+	IsRepair, IsFill bool
+	Data             []byte
 }
 
 // IsResumable reports whether the receiver should save a prefix of the payload.
 func (m *PackStart) IsResumable() bool { return m.Digest != block.ID{} }
 
 func (m *PackStart) listFields() []field {
-	return []field{{1, "digest", makeID(&m.Digest)}, {2, "offset", makeBoundedUint(&m.Offset, m.PayloadSize)}, {3, "repair", makeBool(&m.IsRepair)}}
+	return []field{
+		{1, "digest", makeID(&m.Digest)},
+		{2, "offset", makeBoundedUint(&m.Offset, m.PayloadSize)},
+		{3, "repair", makeBool(&m.IsRepair)},
+		{4, "fill", makeBool(&m.IsFill)},
+	}
 }
 
 // appendBody gives the sizes no tags, so that a live pack has 5 bytes of framing.
@@ -56,4 +61,9 @@ func (m *Fragment) appendBody(frame []byte) []byte { return append(frame, m.Data
 func (m *Fragment) parseBody(body []byte) error {
 	m.Data = body
 	return nil
+}
+
+// IsPackFrame reports whether frame is a PackStart or a Fragment.
+func IsPackFrame(frame []byte) bool {
+	return len(frame) > 0 && (frame[0] == GetKind((*PackStart)(nil)) || frame[0] == GetKind((*Fragment)(nil)))
 }

@@ -25,12 +25,12 @@ const (
 	PredicateOnRelay
 	// PredicateInSnapshot holds if the open snapshot contains the block.
 	PredicateInSnapshot
-	// PredicateInHole holds for a block that is merged and not stored.
-	PredicateInHole
+	// PredicateContinued holds if hashes prove that the block's writer has continued after it. A node without that proof forwards it.
+	PredicateContinued
 )
 
 func (p Predicate) String() string {
-	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot", "in-hole")
+	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot", "continued")
 }
 
 // Query asks whether Predicate holds for each of Refs.
@@ -38,11 +38,12 @@ type Query struct {
 	RequestID uint64
 	Predicate Predicate
 	Refs      []block.Ref
-	// Wait asks for an Answer whenever Predicate has come to hold for more of Refs, instead of one at once.
-	// The query stands until the next one that waits for the same Predicate.
+	// Wait defers the one Answer until Predicate holds. The next query that waits for the same Predicate replaces an unanswered one.
 	Wait bool
 	// HopLimit is how many more times the query may be forwarded upstream.
 	HopLimit uint64
+	// Digest, if set, stands for heads above the first of Refs that are too many to list.
+	Digest block.ID
 }
 
 func (m *Query) listFields() []field {
@@ -52,6 +53,7 @@ func (m *Query) listFields() []field {
 		{3, "refs", makeRefs(&m.Refs, MaxQueryCount)},
 		{4, "wait", makeBool(&m.Wait)},
 		{5, "hop-limit", makeBoundedUint(&m.HopLimit, MaxRouteLength)},
+		{6, "digest", makeID(&m.Digest)},
 	}
 }
 
@@ -72,19 +74,29 @@ type Answer struct {
 	RequestID uint64
 	IsRefused bool
 	Bits      []bool
+	// These say why PredicateReadable does not hold: the block is stored and cannot be read, is merged and not
+	// stored, or may be in a hole that cannot name it. Each is empty if it has no set bit. PredicateMerged has the last one too.
+	UnreadableBits, PrunedBits, UnknownBits []bool
 }
 
 func (m *Answer) listFields() []field {
-	return []field{{1, "request", makeUint(&m.RequestID)}, {2, "refused", makeBool(&m.IsRefused)}, {3, "bits", makeBits(&m.Bits, MaxQueryCount)}}
+	return []field{
+		{1, "request", makeUint(&m.RequestID)},
+		{2, "refused", makeBool(&m.IsRefused)},
+		{3, "bits", makeBits(&m.Bits, MaxQueryCount)},
+		{4, "unreadable", makeBits(&m.UnreadableBits, MaxQueryCount)},
+		{5, "pruned", makeBits(&m.PrunedBits, MaxQueryCount)},
+		{6, "unknown", makeBits(&m.UnknownBits, MaxQueryCount)},
+	}
 }
 
 // HoldsForAll reports whether the predicate holds for every block.
 func (m *Answer) HoldsForAll() bool { return !m.IsRefused && !slices.Contains(m.Bits, false) }
 
-// SelectRefs returns those of the query's refs for which the predicate holds.
-func (m *Answer) SelectRefs(refs []block.Ref) (selected []block.Ref) {
-	for i, holds := range m.Bits {
-		if holds {
+// SelectRefs returns those of a query's refs whose bit is set in bits, a field of its answer.
+func SelectRefs(refs []block.Ref, bits []bool) (selected []block.Ref) {
+	for i, isSet := range bits[:min(len(bits), len(refs))] {
+		if isSet {
 			selected = append(selected, refs[i])
 		}
 	}

@@ -20,12 +20,20 @@ const (
 // RequestedDevice is a device whose heads are requested.
 type RequestedDevice struct {
 	Name string
-	// AnsweredRunID is the run whose answer the origin already has, or 0. That run does not answer again.
-	AnsweredRunID uint64
+	// AnsweredRunID is the run whose answer the origin already has, or 0. That run answers again only with a better target:
+	// a final one if IsProvisional is set, or one with other heads if AmbiguousDigest, the Heads.Digest of that answer, is set.
+	AnsweredRunID   uint64
+	IsProvisional   bool
+	AmbiguousDigest block.ID
 }
 
 func (d *RequestedDevice) listFields() []field {
-	return []field{{1, "name", makeText(&d.Name)}, {2, "answered-run", makeUint(&d.AnsweredRunID)}}
+	return []field{
+		{1, "name", makeText(&d.Name)},
+		{2, "answered-run", makeUint(&d.AnsweredRunID)},
+		{3, "provisional", makeBool(&d.IsProvisional)},
+		{4, "ambiguous-digest", makeID(&d.AmbiguousDigest)},
+	}
 }
 
 // HeadsRequest asks Devices for all their heads. The receiver answers for itself, and forwards the rest.
@@ -59,7 +67,9 @@ type Heads struct {
 	IsRelay bool
 	RunID   uint64
 	State   readiness.State
-	// Refs start at Offset among the HeadCount heads. Digest identifies those if they take several parts.
+	// IsProvisional is as in readiness.Answer.
+	IsProvisional bool
+	// Refs start at Offset among the HeadCount heads. Digest identifies those.
 	Refs              []block.Ref
 	HeadCount, Offset int
 	Digest            block.ID
@@ -83,6 +93,7 @@ func (m *Heads) listFields() []field {
 		{11, "relays", makeTexts(&m.Relays, readiness.MaxRelayCount)},
 		{12, "tablets", makeTexts(&m.Tablets, readiness.MaxPolledTablets)},
 		{13, "unnamed-tablets", makeBool(&m.HasUnnamedTablets)},
+		{14, "provisional", makeBool(&m.IsProvisional)},
 	}
 }
 
@@ -110,6 +121,13 @@ func (m *Mark) listFields() []field {
 type OtherRelay struct{ Name string }
 
 func (m *OtherRelay) listFields() []field { return []field{{1, "name", makeText(&m.Name)}} }
+
+// SourceRelays has names that the sender, a tablet, has in readiness.Record.SourceRelays. The receiver adds them to its own.
+type SourceRelays struct{ Names []string }
+
+func (m *SourceRelays) listFields() []field {
+	return []field{{1, "names", makeTexts(&m.Names, readiness.MaxRelayCount)}}
+}
 
 // Devices has records of the device table, as readiness.Device encodes them. Only relays exchange them.
 type Devices struct{ Records [][]byte }

@@ -72,21 +72,27 @@ type Announce struct {
 	// Digest covers all heads.
 	Digest block.ID
 	State  readiness.State
+	// IsProvisional is as in readiness.Answer.
+	IsProvisional bool
 	// Epoch is as in readiness.Mark.
 	Epoch uint64
 	// End counts the merged blocks.
 	End, UnreplicatedBlocks uint64
 	HeadCount               uint64
+	// Confirmed has, for writers with UnreplicatedBlocks, the count that those blocks follow. Check is not set.
+	Confirmed []Count
 	// Heads are the oldest and the newest heads.
 	Heads []block.Ref
 	// UnstoredBlocks counts the merged blocks that the sender has only as state.
 	UnstoredBlocks uint64
-	// SnapshotCount is store.View.SnapshotCount. An installation may change the state and leave the heads.
-	SnapshotCount uint64
+	// Lineage is store.View.Lineage, which is 0 for an exact state.
+	Lineage uint64
 	// MergedBytes is the size of the blocks that the sender has merged in this run.
 	MergedBytes uint64
-	// Health is the sender's health code, or empty if it is current. Only a relay is told.
-	Health string
+	// HasWaited says that the sender's last hole is recent, and replaces blocks that no peer delivered within a grace period.
+	HasWaited bool
+	// Only a relay is told OwnHealth.
+	readiness.OwnHealth
 	// IsFull says that the sender has no room for further blocks.
 	IsFull bool
 	// LeadsToRelay says that the sender is a tablet with a relay among its subscribers, or among theirs.
@@ -99,17 +105,24 @@ func (m *Announce) listFields() []field {
 		{2, "state", makeBoundedUint(&m.State, readiness.StateReady)},
 		{3, "end", makeUint(&m.End)},
 		{4, "unreplicated", makeUint(&m.UnreplicatedBlocks)},
+		{30, "confirmed", makeStructs(&m.Confirmed, MaxOutboxWriters)},
 		{5, "head-count", makeUint(&m.HeadCount)},
 		{6, "heads", makeRefs(&m.Heads, MaxAnnouncedHeads)},
 		{7, "epoch", makeUint(&m.Epoch)},
 		{8, "merged-bytes", makeUint(&m.MergedBytes)},
 		{9, "health", makeText(&m.Health)},
+		{19, "blocked", makeBool(&m.IsBlocked)},
+		{15, "provisional", makeBool(&m.IsProvisional)},
 		{20, "unstored", makeUint(&m.UnstoredBlocks)},
-		{23, "snapshots", makeUint(&m.SnapshotCount)},
+		{21, "waited", makeBool(&m.HasWaited)},
+		{23, "lineage", makeUint(&m.Lineage)},
 		{25, "full", makeBool(&m.IsFull)},
 		{10, "leads-to-relay", makeBool(&m.LeadsToRelay)},
 	}
 }
+
+// MaxAvoidedRelays limits Route.Avoided.
+const MaxAvoidedRelays = 8
 
 // Route is the sender's position in the spanning tree.
 type Route struct {
@@ -118,6 +131,10 @@ type Route struct {
 	Cost         uint64
 	// Path has the ranks of the nodes from the root to the sender.
 	Path []uint64
+	// Sequence is the root's sequence number. RequestedSequence, if not 0, asks for a route to RequestedRoot with at least that number.
+	Sequence, RequestedRoot, RequestedSequence uint64
+	// Avoided identifies the relays that the sender, a relay, has left for delivering late.
+	Avoided []uint64
 }
 
 func (m *Route) listFields() []field {
@@ -125,6 +142,10 @@ func (m *Route) listFields() []field {
 		{1, "subscribed", makeBool(&m.IsSubscribed)},
 		{2, "cost", makeBoundedUint(&m.Cost, maxRouteCost)},
 		{3, "path", makeList(&m.Path, MaxRouteLength, makeUint[uint64])},
+		{4, "sequence", makeUint(&m.Sequence)},
+		{5, "requested-root", makeUint(&m.RequestedRoot)},
+		{6, "requested-sequence", makeUint(&m.RequestedSequence)},
+		{7, "avoided", makeList(&m.Avoided, MaxAvoidedRelays, makeUint[uint64])},
 	}
 }
 

@@ -21,6 +21,8 @@ type SnapshotOpen struct {
 	NeedsTarget bool
 	// MaxBytes, unless 0, is what fits on the sender's disk. The peer refuses if it estimates a larger download.
 	MaxBytes uint64
+	// Gaps, if any, are the unreadable blocks that the state would replace. The peer refuses if it can read them all by now.
+	Gaps []block.Ref
 }
 
 func (m *SnapshotOpen) listFields() []field {
@@ -30,6 +32,7 @@ func (m *SnapshotOpen) listFields() []field {
 		{3, "heads", makeRefs(&m.Heads, MaxPreferredHeads)},
 		{4, "partials", makeStructs(&m.Partials, MaxPartialCount)},
 		{5, "needs-target", makeBool(&m.NeedsTarget)},
+		{8, "gaps", makeRefs(&m.Gaps, MaxPreferredHeads)},
 		{9, "max-bytes", makeUint(&m.MaxBytes)},
 	}
 }
@@ -46,6 +49,16 @@ func (m *SnapshotRequest) listFields() []field {
 
 // SnapshotResumed says that the open snapshot is the one that SnapshotOpen named.
 type SnapshotResumed struct{ noFields }
+
+// MaxPermille is the SnapshotProgress of a complete download.
+const MaxPermille = 1000
+
+// SnapshotProgress estimates the part of the sender's state that precedes its next chunk. It is for display only.
+type SnapshotProgress struct{ Permille uint64 }
+
+func (m *SnapshotProgress) listFields() []field {
+	return []field{{1, "permille", makeBoundedUint(&m.Permille, MaxPermille)}}
+}
 
 // SnapshotRefused replaces the target or the remaining chunks of a request. No snapshot is open afterwards.
 type SnapshotRefused struct{ noFields }

@@ -48,11 +48,20 @@ var messageTypes = [256]Message{
 	29: new(SnapshotClose),
 	30: new(Forks),
 	31: new(SnapshotResumed),
+	32: new(SnapshotProgress),
 	36: new(Deltas),
+	37: new(ValueRequest),
+	38: new(Values),
 	40: new(Mark),
 	41: new(Devices),
 	42: new(DeviceSummary),
 	43: new(OtherRelay),
+	44: new(Outbox),
+	45: new(Counts),
+	47: new(SourceRelays),
+	50: new(Fill),
+	51: new(FillRefused),
+	52: new(FillAvailable),
 }
 
 var kindsByType = func() map[reflect.Type]byte {

@@ -21,32 +21,61 @@ func newSilentDevice(name, role string, silence time.Duration, unreplicatedBlock
 	}
 }
 
+func assessDevices(devices []dagkv.FleetDevice) []Device {
+	for i := range devices {
+		devices[i].Condition = dagkv.DeriveCondition(devices[i], testTime)
+	}
+	return AssessDevices(devices)
+}
+
+func TestFilterDevicesListsTheExactNameFirst(t *testing.T) {
+	devices := assessDevices([]dagkv.FleetDevice{
+		newConnectedTablet("Van-1", dagkv.HealthCurrent, 0), newSilentDevice("van-12", "tablet", time.Hour, 1),
+		newSilentDevice("van-2", "tablet", time.Hour, 1),
+	})
+	for condition, expected := range map[dagkv.Condition][]string{"": {"Van-1", "van-12"}, dagkv.ConditionOnlyCopy: {"van-12"}} {
+		var names []string
+		for _, device := range FilterDevices(slices.Clone(devices), "van-1", condition) {
+			names = append(names, device.Name)
+		}
+		if !slices.Equal(names, expected) {
+			t.Errorf("the condition %q lists %v, expected %v", condition, names, expected)
+		}
+	}
+}
+
 func TestAssessDevicesOrdersByUrgency(t *testing.T) {
 	revoked := newSilentDevice("revoked", "tablet", 48*time.Hour, 3)
 	revoked.Health = "revoked"
+	blocked, outdated := newConnectedTablet("blocked", dagkv.HealthJoining, 0), newSilentDevice("outdated", "tablet", time.Second, 0)
+	blocked.IsBlocked, outdated.NeedsUpgrade = true, true
 	expected := []struct {
 		device    dagkv.FleetDevice
-		condition Condition
+		condition dagkv.Condition
 	}{
-		{newSilentDevice("relay", "relay", time.Minute, 0), ConditionRelayOffline},
-		{newConnectedTablet("unknown code", "later_code", 0), ConditionFault},
-		{newSilentDevice("many writes", "tablet", time.Minute, 9), ConditionOnlyCopy},
-		{newSilentDevice("one write", "tablet", 48*time.Hour, 1), ConditionOnlyCopy},
-		{newSilentDevice("a week", "tablet", 168*time.Hour, 0), ConditionLongSilent},
-		{newSilentDevice("a day", "tablet", 24*time.Hour, 0), ConditionLongSilent},
-		{newConnectedTablet("far behind", dagkv.HealthCatchingUp, 15001), ConditionFarBehind},
-		{newSilentDevice("a night", "tablet", 14*time.Hour, 0), ConditionOffline},
-		{newConnectedTablet("behind", dagkv.HealthCatchingUp, 15000), ConditionUpdating},
-		{newSilentDevice("a second", "relay", time.Second, 5), ConditionReconnecting},
-		{newConnectedTablet("tablet-2", dagkv.HealthCurrent, 100), ConditionCurrent},
-		{newConnectedTablet("tablet-10", dagkv.HealthCurrent, 0), ConditionCurrent},
-		{revoked, ConditionRevoked},
+		{newConnectedTablet("answering relay without connections", dagkv.HealthOffline, 0), dagkv.ConditionRelayOffline},
+		{newSilentDevice("relay", "relay", time.Minute, 0), dagkv.ConditionRelayOffline},
+		{newConnectedTablet("unknown code", "later_code", 0), dagkv.ConditionFault},
+		{blocked, dagkv.ConditionBlocked},
+		{outdated, dagkv.ConditionNeedsUpgrade},
+		{newSilentDevice("many writes", "tablet", time.Minute, 9), dagkv.ConditionOnlyCopy},
+		{newSilentDevice("one write", "tablet", 48*time.Hour, 1), dagkv.ConditionOnlyCopy},
+		{newSilentDevice("a week", "tablet", 168*time.Hour, 0), dagkv.ConditionLongSilent},
+		{newSilentDevice("a day", "tablet", 24*time.Hour, 0), dagkv.ConditionLongSilent},
+		{newConnectedTablet("far behind", dagkv.HealthCatchingUp, 15001), dagkv.ConditionFarBehind},
+		{newSilentDevice("a night", "tablet", 14*time.Hour, 0), dagkv.ConditionOffline},
+		{newConnectedTablet("metered", dagkv.HealthUploadOnly, 90000), dagkv.ConditionUploadOnly},
+		{newConnectedTablet("behind", dagkv.HealthCatchingUp, 15000), dagkv.ConditionUpdating},
+		{newSilentDevice("a second", "relay", time.Second, 5), dagkv.ConditionReconnecting},
+		{newConnectedTablet("tablet-2", dagkv.HealthCurrent, 100), dagkv.ConditionCurrent},
+		{newConnectedTablet("tablet-10", dagkv.HealthCurrent, 0), dagkv.ConditionCurrent},
+		{revoked, dagkv.ConditionRevoked},
 	}
 	var devices []dagkv.FleetDevice
 	for _, row := range slices.Backward(expected) {
 		devices = append(devices, row.device)
 	}
-	for i, device := range AssessDevices(devices, testTime) {
+	for i, device := range assessDevices(devices) {
 		if device.Name != expected[i].device.Name || device.Condition != expected[i].condition || device.Label == "" {
 			t.Errorf("row %d is %+v, expected %q with condition %s", i, device, expected[i].device.Name, expected[i].condition)
 		}
@@ -71,12 +100,16 @@ func TestDeriveVerdict(t *testing.T) {
 			"a drop of a second", 1, 19, newSilentDevice("", "tablet", time.Second, 2), dagkv.SeverityInfo,
 			"1 of 20 devices is up to date. 19 are updating or reconnecting.",
 		},
+		{
+			"only uploads", 99, 1, newConnectedTablet("", dagkv.HealthUploadOnly, 0), dagkv.SeverityOK,
+			"99 of 100 devices are up to date. 1 only sends its changes.",
+		},
 		{"an only copy", 99, 1, newSilentDevice("", "tablet", time.Minute, 2), dagkv.SeverityWarning, "99 of 100 devices are up to date. 1 needs attention."},
 		{"a relay offline", 99, 1, newSilentDevice("", "relay", time.Minute, 0), dagkv.SeverityError, "99 of 100 devices are up to date. 1 needs attention."},
 	} {
 		devices := slices.Repeat([]dagkv.FleetDevice{newConnectedTablet("", dagkv.HealthCurrent, 0)}, test.currentCount)
 		devices = append(devices, slices.Repeat([]dagkv.FleetDevice{test.other}, test.otherCount)...)
-		verdict := DeriveVerdict(AssessDevices(devices, testTime))
+		verdict := DeriveVerdict(assessDevices(devices))
 		if verdict.Severity != test.severity || verdict.Headline+". "+verdict.Detail != test.text {
 			t.Errorf("%s: got %+v, expected %s %q", test.name, verdict, test.severity, test.text)
 		}

@@ -17,7 +17,8 @@ const healthyPercent = 95
 type Counts struct {
 	Current int `json:"current"`
 	// Updating includes the devices that are reconnecting.
-	Updating  int `json:"updating"`
+	Updating int `json:"updating"`
+	// Offline includes the devices that only upload, which do not become current either.
 	Offline   int `json:"offline"`
 	Attention int `json:"attention"`
 }
@@ -36,29 +37,32 @@ type Verdict struct {
 // DeriveVerdict summarizes the result of AssessDevices.
 func DeriveVerdict(devices []Device) Verdict {
 	var counts Counts
-	hasError, disconnectedCount := false, 0
+	hasError, disconnectedCount, uploadOnlyCount := false, 0, 0
 	for i := range devices {
 		device := &devices[i]
 		switch device.Condition {
-		case ConditionRevoked:
+		case dagkv.ConditionRevoked:
 			continue
-		case ConditionCurrent:
+		case dagkv.ConditionCurrent:
 			counts.Current++
 			continue
-		case ConditionUpdating, ConditionReconnecting:
+		case dagkv.ConditionUpdating, dagkv.ConditionReconnecting:
 			counts.Updating++
 			continue
-		case ConditionOffline:
+		case dagkv.ConditionUploadOnly:
+			counts.Offline++
+			uploadOnlyCount++
+		case dagkv.ConditionOffline:
 			counts.Offline++
 		default:
 			counts.Attention++
 		}
 		hasError = hasError || device.Severity == dagkv.SeverityError
-		if !device.IsConnected {
+		if !device.IsConnected && device.Condition != dagkv.ConditionNeedsUpgrade {
 			disconnectedCount++
 		}
 	}
-	verdict := Verdict{Severity: dagkv.SeverityOK, Headline: formatHeadline(counts), Detail: formatDetail(counts), Counts: counts}
+	verdict := Verdict{Severity: dagkv.SeverityOK, Headline: formatHeadline(counts), Detail: formatDetail(counts, uploadOnlyCount), Counts: counts}
 	switch total := counts.getTotal(); {
 	case hasError || 2*disconnectedCount > total:
 		verdict.Severity = dagkv.SeverityError
@@ -82,13 +86,16 @@ func formatHeadline(counts Counts) string {
 		formatCount(total, "device", "devices"), english.PluralWord(counts.Current, "is", "are"))
 }
 
-func formatDetail(counts Counts) string {
+func formatDetail(counts Counts, uploadOnlyCount int) string {
 	var sentences []string
 	if counts.Attention > 0 {
 		sentences = append(sentences, formatCount(counts.Attention, "needs attention.", "need attention."))
 	}
-	if counts.Offline > 0 {
-		sentences = append(sentences, formatCount(counts.Offline, "is offline.", "are offline."))
+	if counts.Offline > uploadOnlyCount {
+		sentences = append(sentences, formatCount(counts.Offline-uploadOnlyCount, "is offline.", "are offline."))
+	}
+	if uploadOnlyCount > 0 {
+		sentences = append(sentences, formatCount(uploadOnlyCount, "only sends its changes.", "only send their changes."))
 	}
 	if counts.Updating > 0 {
 		sentences = append(sentences, formatCount(counts.Updating, "is updating or reconnecting.", "are updating or reconnecting."))

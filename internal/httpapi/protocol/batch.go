@@ -13,6 +13,9 @@ import (
 // maxBatchVersions bounds the memory of the if_versions of one batch.
 const maxBatchVersions = 10 * dagkv.MaxBatchOperations
 
+// maxBatchRanks bounds the memory of the ranks of one batch.
+const maxBatchRanks = 10 * dagkv.MaxBatchOperations
+
 // EncodeBatch returns the body of POST /v1/batch.
 func EncodeBatch(operations []dagkv.Operation) ([]byte, error) {
 	body := []byte(`{"operations":[`)
@@ -104,7 +107,7 @@ func (b *batchDecoder) decodeOperations() error {
 	if err := readDelimiter(b.decoder, '['); err != nil {
 		return err
 	}
-	payloadBytes, versionCount := 0, 0
+	payloadBytes, versionCount, rankCount := 0, 0, 0
 	for b.decoder.PeekKind() != ']' {
 		b.operationOffset = b.decoder.InputOffset()
 		var decoded object
@@ -116,12 +119,15 @@ func (b *batchDecoder) decodeOperations() error {
 			return Errorf(err, "operations[%d]: %s", len(b.operations), err)
 		}
 		b.operations = append(b.operations, operation)
-		payloadBytes += len(operation.Key) + len(operation.Value)
+		payloadBytes += len(operation.Key) + len(operation.Value) + len(operation.Patch)
 		if len(b.operations) > dagkv.MaxBatchOperations {
 			return Errorf(dagkv.ErrTooLarge, "the batch exceeds %d operations", dagkv.MaxBatchOperations)
 		}
 		if versionCount += len(operation.IfVersions); versionCount > maxBatchVersions {
 			return Errorf(dagkv.ErrTooLarge, "the if_versions of the batch exceed %d versions", maxBatchVersions)
+		}
+		if rankCount += len(operation.Ranks); rankCount > maxBatchRanks {
+			return Errorf(dagkv.ErrTooLarge, "the batch exceeds %d ranks", maxBatchRanks)
 		}
 		if payloadBytes > dagkv.MaxBatchBytes {
 			return Errorf(dagkv.ErrTooLarge, "the keys and values of the batch exceed %d bytes", dagkv.MaxBatchBytes)

@@ -16,8 +16,15 @@ func StreamChange(buffer []byte, change dagkv.Change, flush FlushFunc) []byte {
 	if change.Cursor != "" {
 		return append(appendString(append(buffer, `{"cursor":`...), change.Cursor), '}')
 	}
-	buffer = appendString(append(buffer, `{"block":`...), change.Block)
-	buffer = append(appendOrigin(buffer, change.Author, change.Time), `,"operations":[`...)
+	switch {
+	case change.Reset:
+		buffer = append(buffer, `{"gap":true,"reset":true`...)
+	case change.Gap:
+		buffer = append(buffer, `{"gap":true`...)
+	default:
+		buffer = appendOrigin(appendString(append(buffer, `{"block":`...), change.Block), change.Author, change.Time)
+	}
+	buffer = append(buffer, `,"operations":[`...)
 	flushedBytes := len(buffer)
 	for i := range change.Operations {
 		operation := &change.Operations[i]
@@ -28,10 +35,28 @@ func StreamChange(buffer []byte, change dagkv.Change, flush FlushFunc) []byte {
 		if i > 0 {
 			buffer = append(buffer, ',')
 		}
-		buffer = StreamRecord(buffer, dagkv.Record{Key: operation.Key, Value: operation.Value, Deleted: operation.Deleted, Version: operation.Version}, flush)
-		buffer = append(appendVersions(append(buffer[:len(buffer)-1], `,"supersedes":`...), operation.Supersedes), '}')
+		buffer = streamOperation(buffer, operation, flush)
+	}
+	separator := `],"purges":[`
+	for _, purge := range change.Purges {
+		if len(buffer)-flushedBytes > ValuePieceBytes {
+			buffer = flush(buffer)
+			flushedBytes = len(buffer)
+		}
+		buffer = appendString(append(append(buffer, separator...), `{"key":`...), purge.Key)
+		buffer = appendVersions(append(appendString(append(buffer, `,"version":`...), purge.Version), `,"supersedes":`...), purge.Supersedes)
+		if purge.Winner != nil {
+			buffer = streamOperation(append(buffer, `,"winner":`...), purge.Winner, flush)
+		}
+		buffer, separator = append(buffer, '}'), ","
 	}
 	return append(buffer, "]}"...)
+}
+
+func streamOperation(buffer []byte, operation *dagkv.ChangeOperation, flush FlushFunc) []byte {
+	record := dagkv.Record{Key: operation.Key, Value: operation.Value, Deleted: operation.Deleted, Version: operation.Version}
+	buffer = StreamRecord(buffer, record, flush)
+	return append(appendVersions(append(buffer[:len(buffer)-1], `,"supersedes":`...), operation.Supersedes), '}')
 }
 
 // jsonValue is the value of a record or a version.
@@ -48,23 +73,43 @@ func (v jsonValue) getBytes() []byte {
 }
 
 type jsonChange struct {
-	Block      dagkv.BlockID `json:"block"`
-	Author     string        `json:"author"`
-	Time       time.Time     `json:"time"`
-	Cursor     string        `json:"cursor"`
-	Operations []struct {
-		Key        string          `json:"key"`
-		Value      jsonValue       `json:",embed"`
-		Deleted    bool            `json:"deleted"`
-		Version    dagkv.Version   `json:"version"`
-		Supersedes []dagkv.Version `json:"supersedes"`
-	} `json:"operations"`
+	Gap        bool                  `json:"gap"`
+	Reset      bool                  `json:"reset"`
+	Block      dagkv.BlockID         `json:"block"`
+	Author     string                `json:"author"`
+	Time       time.Time             `json:"time"`
+	Cursor     string                `json:"cursor"`
+	Operations []jsonChangeOperation `json:"operations"`
+	Purges     []struct {
+		Key        string               `json:"key"`
+		Version    dagkv.Version        `json:"version"`
+		Supersedes []dagkv.Version      `json:"supersedes"`
+		Winner     *jsonChangeOperation `json:"winner"`
+	} `json:"purges"`
+}
+
+type jsonChangeOperation struct {
+	Key        string          `json:"key"`
+	Value      jsonValue       `json:",embed"`
+	Deleted    bool            `json:"deleted"`
+	Version    dagkv.Version   `json:"version"`
+	Supersedes []dagkv.Version `json:"supersedes"`
+}
+
+func (o *jsonChangeOperation) convert() *dagkv.ChangeOperation {
+	if o == nil {
+		return nil
+	}
+	return &dagkv.ChangeOperation{Key: o.Key, Value: o.Value.getBytes(), Deleted: o.Deleted, Version: o.Version, Supersedes: o.Supersedes}
 }
 
 func (c jsonChange) convert() dagkv.Change {
-	change := dagkv.Change{Block: c.Block, Author: c.Author, Time: c.Time, Cursor: c.Cursor}
+	change := dagkv.Change{Gap: c.Gap, Reset: c.Reset, Block: c.Block, Author: c.Author, Time: c.Time, Cursor: c.Cursor}
 	for _, o := range c.Operations {
-		change.Operations = append(change.Operations, dagkv.ChangeOperation{Key: o.Key, Value: o.Value.getBytes(), Deleted: o.Deleted, Version: o.Version, Supersedes: o.Supersedes})
+		change.Operations = append(change.Operations, *o.convert())
+	}
+	for _, p := range c.Purges {
+		change.Purges = append(change.Purges, dagkv.ChangePurge{Key: p.Key, Version: p.Version, Supersedes: p.Supersedes, Winner: p.Winner.convert()})
 	}
 	return change
 }

@@ -103,10 +103,12 @@ func (o *object) buildOperation() (dagkv.Operation, error) {
 		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has "deleted": true; write "delete": true without a value, or remove the field`, o.operation.Key)
 	case o.operation.Delete && len(o.operation.Value) > 0:
 		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has both a value and "delete": true`, o.operation.Key)
+	case o.operation.Patch != nil && o.hasValue:
+		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has both a value and a "patch"`, o.operation.Key)
 	case o.operation.Delete:
 		o.operation.Value = nil
-	case !o.hasValue:
-		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q needs "value", "value_base64" or "delete": true`, o.operation.Key)
+	case !o.hasValue && o.operation.Patch == nil:
+		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q needs "value", "value_base64", "patch" or "delete": true`, o.operation.Key)
 	}
 	return o.operation, dagkv.ValidateOperation(o.operation)
 }
@@ -160,6 +162,10 @@ func (o *object) setField(name []byte, value jsontext.Value) (err error) {
 		return o.setValue(value, false)
 	case "value_base64":
 		return o.setValue(value, true)
+	case "patch":
+		return o.setPatch(value)
+	case "ranks":
+		return o.setRanks(value)
 	case "delete":
 		return decodeBoolean(value, &o.operation.Delete)
 	case "if_version":
@@ -208,16 +214,14 @@ func resemblesCondition(name []byte) bool {
 	return len(name) > 2 && bytes.EqualFold(name[:2], []byte("if")) && conditionPattern.MatchString(string(name)) //nolint:mirror // Match would move the caller's buffer to the heap.
 }
 
-// CouchDBRowFilter is the jq filter that converts a CouchDB row with its document to an operation.
-const CouchDBRowFilter = `{key: .id, value: (.doc | tojson)}`
-
 var (
 	errNotString = errors.New("must be a JSON string")
 
-	errValueNotString error = Errorf(dagkv.ErrInvalid, `field "value" or "value_base64" must be a JSON string (jq -c '.value |= tojson' converts other JSON to one)`)
-	errCouchDBRow     error = Errorf(dagkv.ErrInvalid, `field "doc" would be dropped; convert CouchDB rows with jq -c '%s', or remove the field`, CouchDBRowFilter)
-	errEtcdRecord     error = Errorf(dagkv.ErrInvalid,
-		`field "mod_revision" marks an etcd record, whose key and value are base64; convert it with jq -c '{key: (.key | @base64d), value_base64: (.value // "")}'`)
+	errValueNotString error = Errorf(dagkv.ErrInvalid,
+		`field "value" or "value_base64" must be a JSON string; "dagkv import --format json" stores another JSON value as its text`)
+	errCouchDBRow error = Errorf(dagkv.ErrInvalid, `field "doc" would be dropped; read CouchDB rows with "dagkv import --format couchdb", or remove the field`)
+	errEtcdRecord error = Errorf(dagkv.ErrInvalid,
+		`field "mod_revision" marks an etcd record, whose key and value are base64; read it with "dagkv import --format etcd"`)
 )
 
 func (o *object) setValue(quoted jsontext.Value, isBase64 bool) error {

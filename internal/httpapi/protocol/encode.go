@@ -49,9 +49,12 @@ func AppendEvent(buffer []byte, event dagkv.Event) []byte {
 // AppendOperation appends the JSON form of operation, which must have passed dagkv.ValidateOperation.
 func AppendOperation(buffer []byte, operation dagkv.Operation) []byte {
 	buffer = appendString(append(buffer, `{"key":`...), operation.Key)
-	if operation.Delete {
+	switch {
+	case operation.Delete:
 		buffer = append(buffer, `,"delete":true`...)
-	} else {
+	case operation.Patch != nil:
+		buffer = appendPatch(buffer, operation)
+	default:
 		buffer = appendValue(buffer, operation.Value, KeepBuffer)
 	}
 	if operation.IfVersion != "" {

@@ -90,8 +90,9 @@ type SyncModeBody struct {
 
 // FaultsRequest is the body of PUT /debug/faults.
 type FaultsRequest struct {
-	Withhold []dagkv.BlockID `json:"withhold"`
-	Mode     string          `json:"mode"`
+	Withhold   []dagkv.BlockID `json:"withhold"`
+	Mode       string          `json:"mode"`
+	StallFsync bool            `json:"stall_fsync,omitzero"`
 }
 
 // The values of FaultsRequest.Mode.

@@ -65,7 +65,7 @@ func isSameOperation(a, b dagkv.Operation) bool {
 func TestEveryConditionIsEncoded(t *testing.T) {
 	samples := map[reflect.Kind]any{reflect.Bool: true, reflect.String: dagkv.Version("1"), reflect.Slice: []dagkv.Version{"1", "2"}}
 	for field := range reflect.TypeFor[dagkv.Operation]().Fields() {
-		if slices.Contains([]string{"Key", "Value", "Delete"}, field.Name) {
+		if slices.Contains([]string{"Key", "Value", "Delete", "Patch", "Ranks"}, field.Name) {
 			continue
 		}
 		operation := dagkv.Operation{Key: "a"}
@@ -84,6 +84,7 @@ func FuzzDecodeOperation(f *testing.F) {
 	}
 	f.Add([]byte(`{"k\u0065y":"a","value":"\ud83d\udd27\n","if_version":"1","other":[{}]}`))
 	f.Add([]byte(`{"key":"a","value":"","delete":true,"if_present":true}`))
+	f.Add([]byte(`{"key":"a","patch":{"b": [1.10], "\u0063":null},"ranks":{"b":1,"c":4294967295},"if_absent":true}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
 		var decoder LineDecoder
 		_, _ = DecodeBatch(bytes.NewReader(line))

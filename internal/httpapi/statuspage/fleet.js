@@ -12,15 +12,16 @@
 
 const MIN_CHART_WINDOW_MS = 60000;
 /** @type {[keyof Counts, string][]} The chart's bands, from the bottom. */
-const CHART_BANDS = [["current", "up to date"], ["updating", "updating"], ["offline", "offline"], ["attention", "needing attention"]];
+const CHART_BANDS = [["current", "up to date"], ["updating", "updating"], ["offline", "offline or only sending"], ["attention", "needing attention"]];
 
 const deviceFilter = /** @type {HTMLInputElement} */ (findElement("#device-filter"));
 const chartWindow = /** @type {HTMLSelectElement} */ (findElement("#chart-window"));
+const conditionFilter = /** @type {HTMLSelectElement} */ (findElement("#condition-filter"));
 let showsAllDevices = false;
 
 /** @returns {string} */
 function buildFleetPath() {
-  const query = new URLSearchParams({ name: deviceFilter.value.trim(), window: chartWindow.value });
+  const query = new URLSearchParams({ name: deviceFilter.value.trim(), condition: conditionFilter.value, window: chartWindow.value });
   if (showsAllDevices) query.set("limit", "0");
   return `v1/status/fleet?${query}`;
 }
@@ -44,7 +45,7 @@ function renderFleetChart(history) {
 }
 
 /** @param {Device} device @returns {string} */
-const getMarkerSeverity = (device) => (["offline", "revoked"].includes(device.condition) ? "inactive" : device.severity);
+const getMarkerSeverity = (device) => (["offline", "upload_only", "revoked"].includes(device.condition) ? "inactive" : device.severity);
 
 /** @param {Device} device @returns {string} */
 function formatLastContact(device) {
@@ -53,10 +54,13 @@ function formatLastContact(device) {
   return Date.parse(device.last_contact) > 0 ? `${formatAge(device.last_contact)} ago` : "unknown";
 }
 
+/** A disconnected device may have written more since its last report. @param {Device} device @returns {string} */
+const formatUnsentChanges = (device) => formatCount(device.unreplicated_blocks) + (device.is_connected ? "" : " when last heard");
+
 /** @param {FleetSummary} summary */
 function renderDevices({ devices, match_count: matchCount }) {
   const isTruncated = devices.length < matchCount;
-  setText("#devices .summary", matchCount === 0 ? "none has that name"
+  setText("#devices .summary", matchCount === 0 ? "none matches"
     : `${isTruncated ? `${formatCount(devices.length)} of ` : ""}${formatCount(matchCount)}, the most urgent first`);
   findElement("#show-all").hidden = !isTruncated;
   renderTable("#devices", [
@@ -64,7 +68,7 @@ function renderDevices({ devices, match_count: matchCount }) {
     { title: "Status", className: "status", format: (device) => device.label, getSeverity: getMarkerSeverity },
     { title: "Last heard", className: "number", format: formatLastContact },
     { title: "Changes behind", className: "number", format: (device) => formatCount(device.lag_blocks) },
-    { title: "Unsent changes", className: "number", format: (device) => formatCount(device.unreplicated_blocks) },
+    { title: "Unsent changes", className: "number", format: formatUnsentChanges },
     { title: "Through", className: "muted", format: (device) => (device.role === "relay" ? "is a relay" : device.relay) },
     { title: "Version", className: "muted version", format: (device) => device.version },
     { title: "What to do", className: "wrap", format: (device) => device.action ?? "" },

@@ -90,6 +90,7 @@ function renderStaleness() {
 }
 
 deviceFilter.addEventListener("input", () => fleetPoller.poll());
+conditionFilter.addEventListener("change", () => fleetPoller.poll());
 chartWindow.addEventListener("change", () => fleetPoller.poll());
 findElement("#show-all").addEventListener("click", () => {
   showsAllDevices = true;

@@ -10,7 +10,7 @@
  * @typedef {{name: string, role: string, state: string, health: Health, dataset: string, head_count: number,
  *   heads_digest: string, merged_blocks: number, staged_blocks: number, missing_blocks: number, lag_blocks: number,
  *   unreplicated_blocks: number, pruned_blocks: number, snapshot_bytes: number, snapshot_installing: boolean, counters: Record<string, number>,
- *   peers: Peer[], missing: MissingBlock[]}} Status
+ *   progress: number, seconds_left: number, peers: Peer[], missing: MissingBlock[]}} Status
  * @typedef {{key: string, authors: string[], version_count: number, time: string}} Conflict
  * @typedef {{time: number, counters: Record<string, number>, lag: number, unreplicated: number}} Sample
  * @typedef {{name: string, getValue: (index: number) => number}} Series
@@ -18,12 +18,12 @@
 
 const STATUS_INTERVAL_MS = 1000;
 const PLOT_WINDOW_MS = 120000;
-const RATE_SAMPLE_COUNT = 10;
 /** @type {Record<string, string>} The health codes whose own words are not plain. */
 const HEALTH_LABELS = {
   sync_off: "Sync is off", upload_only: "Only sending changes",
   current: "Up to date", catching_up: "Updating", uploading: "Sending changes", storage_error: "Disk full or failing",
   damaged_blocks: "Damaged data", lost_writes: "Changes were lost", missing_blocks: "Stuck on a missing change",
+  upgrade_needs_relay: "Needs a relay to finish its upgrade",
 };
 
 /** @type {Sample[]} */
@@ -32,9 +32,9 @@ let samples = [];
 /** @param {string} text @returns {string} */
 const abbreviateIdentifier = (text) => (text.length > 20 ? `${text.slice(0, 8)}…${text.slice(-8)}` : text || "none");
 
-/** @param {string} counter @param {number} index @param {number} sampleCount @returns {number} Increase per second. */
-function computeRate(counter, index, sampleCount = 1) {
-  const first = samples[Math.max(0, index - sampleCount)], last = samples[index];
+/** @param {string} counter @param {number} index @returns {number} Increase per second. */
+function computeRate(counter, index) {
+  const first = samples[Math.max(0, index - 1)], last = samples[index];
   return first === last ? 0 : (last.counters[counter] - first.counters[counter]) * 1000 / (last.time - first.time);
 }
 
@@ -80,27 +80,29 @@ function renderHealth(health) {
   setText("#health-action", health.action ?? "");
 }
 
+/** @param {number} count @param {string} adjective @returns {string} */
+const formatChangeCount = (count, adjective) => `${formatCount(count)} ${adjective} ${count === 1 ? "change" : "changes"}`;
+
+/** Writes in flight on a current node are routine, and would make the banner flicker. @param {Status} status */
+function renderUnsentChanges(status) {
+  findElement("#unsent").hidden = status.unreplicated_blocks === 0 || status.health.code === "current";
+  setText("#unsent strong", formatChangeCount(status.unreplicated_blocks, "unsent"));
+  setText("#unsent span", `This ${status.role} may have the only copy. Keep it connected; do not reset this ${status.role}.`);
+}
+
 /** @param {Status} status */
 function renderCatchUp(status) {
-  const remaining = Math.max(status.lag_blocks, status.staged_blocks + status.missing_blocks);
-  findElement("#catch-up").hidden = remaining === 0 || status.health.code === "current";
-  const total = status.merged_blocks + remaining, index = samples.length - 1;
-  const bar = /** @type {HTMLProgressElement} */ (findElement("#catch-up-bar"));
+  const parts = [];
   if (status.snapshot_bytes > 0) {
-    // The size of a snapshot is unknown, so the bar is indeterminate.
-    bar.removeAttribute("value");
-    const byteRate = formatBytes(computeRate("bytes_received", index, RATE_SAMPLE_COUNT));
-    const activity = status.snapshot_installing ? "installing" : `${byteRate}/s`;
-    setText("#catch-up-text", `${formatBytes(status.snapshot_bytes)} of a snapshot received · ${activity}`);
-    return;
+    parts.push(`${formatBytes(status.snapshot_bytes)} of a snapshot received${status.snapshot_installing ? ", installing" : ""}`);
+  } else if (status.lag_blocks > 0) {
+    parts.push(`${formatCount(status.lag_blocks)} to receive`);
   }
-  bar.value = total ? status.merged_blocks / total : 0;
-  // The time left follows the decrease of the lag, because the fleet keeps writing during a catch-up.
-  const first = samples[Math.max(0, index - RATE_SAMPLE_COUNT)], last = samples[index];
-  const lagDecreaseRate = (first.lag - last.lag) * 1000 / (last.time - first.time);
-  const timeLeft = lagDecreaseRate > 0 ? `about ${formatDuration(remaining / lagDecreaseRate)} left` : "time left unknown";
-  const rate = formatCount(computeRate("blocks_merged", index, RATE_SAMPLE_COUNT));
-  setText("#catch-up-text", `${formatCount(status.merged_blocks)} of ${formatCount(total)} blocks · ${rate} blocks/s · ${timeLeft}`);
+  if (status.unreplicated_blocks > 0) parts.push(`${formatCount(status.unreplicated_blocks)} to send`);
+  findElement("#catch-up").hidden = parts.length === 0 || status.health.code === "current" || !status.peers.some((peer) => peer.connected);
+  /** @type {HTMLProgressElement} */ (findElement("#catch-up-bar")).value = status.progress;
+  parts.push(status.seconds_left < 0 ? "time left unknown" : `about ${formatDuration(Math.max(1, status.seconds_left))} left`);
+  setText("#catch-up-text", parts.join(" · "));
 }
 
 /** @param {Status} status */
@@ -156,6 +158,7 @@ function renderStatus(status) {
     "Merged blocks": status.merged_blocks, "Pruned blocks": status.pruned_blocks, "Heads": status.head_count, "Staged blocks": status.staged_blocks,
     "Missing blocks": status.missing_blocks, "Unreplicated writes": status.unreplicated_blocks, "Duplicates received": status.counters.blocks_duplicate,
   }).map(([label, count]) => createElement("div", "card", createElement("div", "label", label), createElement("div", "total", formatCount(count)))));
+  renderUnsentChanges(status);
   renderHealth(status.health);
   renderCatchUp(status);
   renderPlots();

@@ -4,6 +4,7 @@ package frontier
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -30,11 +31,15 @@ type Frontier struct {
 	Heads       []Head
 	Replication Replication
 	History
+	Fills   Fills
 	Forks   causal.Forks
 	Legacy  Legacy
+	Purges  Purges
 	Staging *staging.Area
 	// HasVersion1Horizon says that History was last stored by version 1 of the store.
 	HasVersion1Horizon bool
+	// hasVersion2History says that History was last stored without a Lineage.
+	hasVersion2History bool
 	// holeHeads has the position of each head of a hole.
 	holeHeads map[block.ID]uint64
 }
@@ -44,25 +49,41 @@ func New() *Frontier { return &Frontier{Staging: staging.NewArea()} }
 
 // Apply advances f by one record, and returns the mutations that the index needs besides those of the record.
 func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) {
+	// The unconfirmed blocks of the record must be in the outbox before a confirmed one above them advances Replication.PeerEnd.
+	for _, change := range record.Mutations {
+		if change.Key == keyspace.LocalRanges {
+			f.Replication.readLocalRanges(codec.NewReader(change.Value))
+		}
+	}
 	if record.Merged != nil {
 		f.applyMerge(record.Merged, record.IsLocal)
 		if f.End/PrefixHeadsInterval > record.Merged.First/PrefixHeadsInterval {
-			value := codec.AppendUints(nil, f.End, uint64(len(f.Heads)))
-			for _, head := range f.Heads {
-				value = codec.AppendUints(value, f.End-head.Position)
-			}
-			derived = append(derived, mergelog.Mutation{Key: MakePrefixHeadsKey(f.End), Value: value})
+			derived = append(derived, mergelog.Mutation{Key: MakePrefixHeadsKey(f.End), Value: EncodePrefixHeads(f.End, f.Heads)})
+		}
+		if hasPurge(record.Merged) {
+			f.Purges.MergedEnd, f.Purges.Merged = f.End, ListRefs(f.Heads)
+			derived = append(derived, f.Purges.MakeMutation())
 		}
 	}
 	for _, change := range record.Mutations {
 		f.ApplyMutation(change)
 	}
+	derived, f.Replication.evicted = append(derived, f.Replication.evicted...), nil
 	return derived
 }
 
 // MakePrefixHeadsKey returns the index key of the heads of the log prefix that ends near position.
 func MakePrefixHeadsKey(position uint64) string {
 	return keyspace.MakeNumberKey(keyspace.PrefixHeads, position/PrefixHeadsInterval)
+}
+
+// EncodePrefixHeads returns the value that DecodePrefixHeads reads.
+func EncodePrefixHeads(end uint64, heads []Head) []byte {
+	value := codec.AppendUints(nil, end, uint64(len(heads)))
+	for _, head := range heads {
+		value = codec.AppendUints(value, end-head.Position)
+	}
+	return value
 }
 
 // DecodePrefixHeads returns the end and the heads, as log positions, in the value of a result of MakePrefixHeadsKey.
@@ -94,9 +115,7 @@ func (f *Frontier) applyMerge(merged *mergelog.Pack, isLocal bool) {
 	}
 	f.Heads, f.End = heads, merged.Range().End
 	f.Legacy.applyMerge(merged, heads)
-	if isLocal {
-		f.Replication.addLocal(merged.Range())
-	}
+	f.Replication.applyMerge(merged, isLocal)
 }
 
 // ApplyMutation mirrors the index keys that the frontier holds in memory.
@@ -107,11 +126,17 @@ func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 		f.readHistory(reader)
 	case keyspace.Forks:
 		f.Forks = causal.ReadForks(reader)
-	case keyspace.LocalRanges:
-		f.Replication.readLocalRanges(reader)
+		f.deriveVersion2Lineage(false)
+	case keyspace.Purges:
+		f.Purges = readPurges(reader)
 	case keyspace.Replication:
-		f.Replication.confirm(reader.Uint(), reader.Uint())
+		f.Replication.advance(reader.Uint(), reader.Uint())
+	case keyspace.Outbox:
+		f.Replication.join(ReadOutbox(reader)...)
 	default:
+		if strings.HasPrefix(m.Key, keyspace.Fill) {
+			f.Fills = f.Fills.apply(m)
+		}
 		f.Staging.Apply(m)
 	}
 }
@@ -123,7 +148,8 @@ func (f *Frontier) AppendCheckpoint(buffer []byte) []byte {
 	for _, positions := range f.Replication.Unreplicated {
 		buffer = codec.AppendUints(buffer, positions.First, positions.End)
 	}
-	return f.Legacy.append(appendHeadDots(buffer, f.Heads))
+	buffer = f.Legacy.append(appendHeadDots(buffer, f.Heads))
+	return f.Replication.Outbox.Append(codec.AppendUints(buffer, f.Replication.PeerEnd, f.Replication.RelayEnd))
 }
 
 // Load returns the frontier of a result of AppendCheckpoint, which is nil for an empty store, and of the keys in indexDB.
@@ -134,7 +160,10 @@ func Load(checkpoint []byte, indexDB *index.DB) (f *Frontier, err error) {
 		f.readCheckpoint(reader)
 		err = reader.Finish()
 	}
-	for _, prefix := range []string{keyspace.Forks, keyspace.History, keyspace.Replication, keyspace.Staging, string(keyspace.Missing), string(keyspace.StagedTip)} {
+	for _, prefix := range []string{
+		keyspace.Forks, keyspace.History, keyspace.Fill, keyspace.Purges, keyspace.Replication, keyspace.Staging,
+		string(keyspace.Missing), string(keyspace.StagedTip),
+	} {
 		if defect.IsEnabled(defect.UnlistedMissingBlock) && prefix == string(keyspace.Missing) {
 			continue
 		}
@@ -142,6 +171,9 @@ func Load(checkpoint []byte, indexDB *index.DB) (f *Frontier, err error) {
 			f.ApplyMutation(mergelog.Mutation{Key: string(key), Value: append([]byte{}, value...)}) // An empty value must not be nil.
 			return nil
 		}))
+	}
+	if len(f.Replication.Outbox) == 0 {
+		f.Replication.migrate()
 	}
 	return f, err
 }
@@ -158,4 +190,7 @@ func (f *Frontier) readCheckpoint(reader *codec.Reader) {
 	}
 	readHeadDots(reader, f.Heads)
 	f.Legacy = readLegacy(reader)
+	if reader.Len() > 0 { // Version 2 ends here.
+		f.Replication.PeerEnd, f.Replication.RelayEnd, f.Replication.Outbox = reader.Uint(), reader.Uint(), ReadOutbox(reader)
+	}
 }

@@ -20,11 +20,20 @@ type Prefix struct {
 // Hole is log positions whose blocks are merged and not stored: they were pruned, or a state merge stood in for them.
 type Hole struct {
 	mergelog.Range
-	// Heads are in the hole, in log order. Every other block of the hole is an ancestor of one.
+	// Heads are in the hole, in log order. Every other block of the hole is an ancestor of one, unless HasLateAncestors.
 	Heads []Head
 	// Stamp, at most First, is the log position of the versions and context entries that a state merge installed.
 	// A prefix that ends after Stamp and before End would seem to include them, so no such prefix is ever used.
 	Stamp uint64
+	// HasLateAncestors says that the hole may have ancestors of earlier blocks of the log. A whole state
+	// merge, or maintenance, adds them to a replica that had taken one branch of a fork for the other.
+	HasLateAncestors bool
+}
+
+// EndsWithoutHead reports whether the last position of h is not a head. The log then had the same heads before and after
+// a state merge, so heads cannot tell whether a reader has passed h.
+func (h Hole) EndsWithoutHead() bool {
+	return len(h.Heads) == 0 || h.Heads[len(h.Heads)-1].Position+1 < h.End
 }
 
 // History says which merged blocks the log does not store. Views share it, so it is replaced, never modified.
@@ -37,9 +46,9 @@ type History struct {
 	LegacyHorizon Prefix
 	// HasStaleLegacyHorizon says that a head of LegacyHorizon may have a child in that prefix.
 	HasStaleLegacyHorizon bool
-	// IsInexact says that a state merge could not tell whether one side had merged a block, of format 1 or of a forked writer.
-	// A superseded version of such a block may show as a conflict, and the block as a head, until a state merge from an exact peer.
-	IsInexact bool
+	Lineage               Lineage
+	// InexactPrefix was the whole log when Lineage was set. It is empty for an exact state.
+	InexactPrefix Prefix
 }
 
 // FindNextHole returns the first hole that ends after position.
@@ -65,14 +74,6 @@ func (h *History) GetPrunedEnd() uint64 {
 	return 0
 }
 
-// CountUnstored returns the number of blocks in all holes.
-func (h *History) CountUnstored() (count uint64) {
-	for _, hole := range h.Holes {
-		count += hole.Len()
-	}
-	return count
-}
-
 // IsUsablePrefixEnd reports whether the positions below end are exactly those of a prefix's blocks and versions.
 func (h *History) IsUsablePrefixEnd(end uint64) bool {
 	hole, found := h.FindNextHole(end)
@@ -96,13 +97,20 @@ func (h *History) MakeMutation() mergelog.Mutation {
 	for _, hole := range h.Holes {
 		value = appendHeads(codec.AppendUints(value, hole.Stamp, hole.First, hole.End), hole.Heads)
 	}
-	value = codec.AppendBool(codec.AppendBool(value, h.HasStaleLegacyHorizon), h.IsInexact)
+	value = codec.AppendBool(codec.AppendBool(value, h.HasStaleLegacyHorizon), h.IsInexact())
+	value = appendHeads(codec.AppendUints(value, uint64(h.Lineage), h.InexactPrefix.End), h.InexactPrefix.Heads)
+	if slices.ContainsFunc(h.Holes, func(hole Hole) bool { return hole.HasLateAncestors }) {
+		for _, hole := range h.Holes {
+			value = codec.AppendBool(value, hole.HasLateAncestors)
+		}
+	}
 	return mergelog.Mutation{Key: keyspace.History, Value: value}
 }
 
 func (f *Frontier) readHistory(reader *codec.Reader) {
 	h := History{Horizon: Prefix{reader.Uint(), readHeadHashes(reader)}}
-	f.HasVersion1Horizon = reader.Len() == 0
+	f.HasVersion1Horizon, f.hasVersion2History = reader.Len() == 0, false
+	isFlaggedInexact := false
 	if f.HasVersion1Horizon {
 		h = h.Prune(h.Horizon)
 		h.LegacyHorizon = h.Horizon
@@ -112,9 +120,16 @@ func (f *Frontier) readHistory(reader *codec.Reader) {
 		for range reader.Count(reader.Len()) {
 			h.Holes = append(h.Holes, Hole{Stamp: reader.Uint(), Range: mergelog.Range{First: reader.Uint(), End: reader.Uint()}, Heads: readHeads(reader)})
 		}
-		h.HasStaleLegacyHorizon, h.IsInexact = reader.Bool(), reader.Bool()
+		h.HasStaleLegacyHorizon, isFlaggedInexact = reader.Bool(), reader.Bool()
+		if f.hasVersion2History = reader.Len() == 0; !f.hasVersion2History {
+			h.Lineage, h.InexactPrefix = Lineage(reader.Uint()), Prefix{reader.Uint(), readHeads(reader)}
+		}
+		for i := 0; i < len(h.Holes) && reader.Len() > 0; i++ {
+			h.Holes[i].HasLateAncestors = reader.Bool()
+		}
 	}
 	f.History, f.holeHeads = h, make(map[block.ID]uint64)
+	f.deriveVersion2Lineage(isFlaggedInexact)
 	for _, hole := range h.Holes {
 		for _, head := range hole.Heads {
 			f.holeHeads[head.Hash.ID()] = head.Position

@@ -32,18 +32,24 @@ func (l *Legacy) applyMerge(merged *mergelog.Pack, heads []Head) {
 }
 
 func (l *Legacy) append(buffer []byte) []byte {
-	buffer = codec.AppendUints(buffer, l.BlockCount, uint64(len(l.Witness)))
-	for _, ref := range l.Witness {
+	return appendRefs(codec.AppendUints(buffer, l.BlockCount), l.Witness)
+}
+
+func readLegacy(reader *codec.Reader) Legacy { return Legacy{reader.Uint(), readRefs(reader)} }
+
+func appendRefs(buffer []byte, refs []block.Ref) []byte {
+	buffer = codec.AppendUints(buffer, uint64(len(refs)))
+	for _, ref := range refs {
 		buffer = ref.Dot.Append(append(buffer, ref.ID[:]...))
 	}
 	return buffer
 }
 
-func readLegacy(reader *codec.Reader) Legacy {
-	l := Legacy{reader.Uint(), make([]block.Ref, reader.Count(reader.Len()))}
-	for i := range l.Witness {
-		reader.Fill(l.Witness[i].ID[:])
-		l.Witness[i].Dot = block.ReadDot(reader)
+func readRefs(reader *codec.Reader) []block.Ref {
+	refs := make([]block.Ref, reader.Count(reader.Len()))
+	for i := range refs {
+		reader.Fill(refs[i].ID[:])
+		refs[i].Dot = block.ReadDot(reader)
 	}
-	return l
+	return refs
 }

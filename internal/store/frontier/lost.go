@@ -3,6 +3,7 @@ package frontier
 import (
 	"slices"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -31,7 +32,7 @@ func (h History) AddHole(first uint64, prefix Prefix) History {
 	return h
 }
 
-// MakeLocalMutation returns the mutation that marks ranges of its record's own pack as unreplicated local writes.
+// MakeLocalMutation returns the mutation that marks ranges of its record's own pack as local writes that are known only by position.
 // The checkpoint stores its effect, so Load ignores its key.
 func MakeLocalMutation(ranges []mergelog.Range) mergelog.Mutation {
 	var value []byte
@@ -43,6 +44,6 @@ func MakeLocalMutation(ranges []mergelog.Range) mergelog.Mutation {
 
 func (r *Replication) readLocalRanges(reader *codec.Reader) {
 	for reader.Len() > 0 {
-		r.addLocal(mergelog.Range{First: reader.Uint(), End: reader.Uint()})
+		r.addOwn(block.Ref{}, mergelog.Range{First: reader.Uint(), End: reader.Uint()})
 	}
 }

@@ -3,8 +3,6 @@ package frontier
 import (
 	"slices"
 
-	"github.com/norvane/dagkv/internal/codec"
-	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -12,15 +10,17 @@ import (
 // ranges are joined, which overstates the count and never understates it.
 const maxUnreplicatedRanges = 4096
 
-// Replication says how far peers have confirmed local writes. A local write
-// links all heads, so a peer that merged one holds the whole log up to it.
+// Replication says how far peers have confirmed local writes. The log positions are derived from Outbox.
 type Replication struct {
+	Outbox Outbox
 	// PeerEnd follows the last local write that some peer has merged durably.
 	PeerEnd uint64
 	// RelayEnd follows the last local write that a relay has merged durably.
 	RelayEnd uint64
 	// Unreplicated lists the local writes from PeerEnd on, in log order.
 	Unreplicated []mergelog.Range
+	// evicted has the index mutations for the entries that the current record has removed from Outbox. Frontier.Apply takes them.
+	evicted []mergelog.Mutation
 }
 
 // CountUnreplicated returns the number of local writes that no peer is known to hold.
@@ -60,8 +60,8 @@ func (r *Replication) countRangesBefore(end uint64) int {
 	return index
 }
 
-// addLocal copies the ranges, since earlier views share them.
-func (r *Replication) addLocal(positions mergelog.Range) {
+// addUnreplicated copies the ranges, since earlier views share them.
+func (r *Replication) addUnreplicated(positions mergelog.Range) {
 	ranges := slices.Clone(r.Unreplicated)
 	if last := len(ranges) - 1; last >= 0 && ranges[last].End == positions.First {
 		ranges[last].End = positions.End
@@ -75,13 +75,13 @@ func (r *Replication) addLocal(positions mergelog.Range) {
 	r.Unreplicated = ranges
 }
 
-// MakeMutation returns the mutation that stores both ends.
-func (r *Replication) MakeMutation() mergelog.Mutation {
-	return mergelog.Mutation{Key: keyspace.Replication, Value: codec.AppendUints(nil, r.PeerEnd, r.RelayEnd)}
-}
-
-func (r *Replication) confirm(peerEnd, relayEnd uint64) {
-	r.PeerEnd, r.RelayEnd = peerEnd, relayEnd
+// advance raises both ends, and drops the unreplicated writes below peerEnd.
+func (r *Replication) advance(peerEnd, relayEnd uint64) {
+	r.RelayEnd = max(r.RelayEnd, relayEnd)
+	if peerEnd <= r.PeerEnd {
+		return
+	}
+	r.PeerEnd = peerEnd
 	r.Unreplicated = slices.DeleteFunc(slices.Clone(r.Unreplicated), func(positions mergelog.Range) bool { return positions.End <= peerEnd })
 	if len(r.Unreplicated) > 0 {
 		r.Unreplicated[0].First = max(r.Unreplicated[0].First, peerEnd)

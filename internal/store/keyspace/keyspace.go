@@ -9,16 +9,20 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 )
 
-// The key spaces of the index. Commits change those up to StagedBlock as
+// The key spaces of the index. Commits change those up to StagedBlock, and those of fills, as
 // mutations; a checkpoint derives Position, Location and State; the value copier writes Value.
 const (
 	Checkpoint      = "ac" // frontier and first unreplayed segment
 	Forks           = "af" // the forked writers
 	History         = "ah" // the holes of the log
-	Replication     = "ar" // the log prefixes that peers have confirmed
+	Fill            = "al" // + end of a hole: its fill
+	Outbox          = "ao" // changed entries of the outbox; only a replay and a salvage read it
+	Purges          = "ap" // the witnesses of the merged and of the collected purges
+	Replication     = "ar" // the log prefixes that peers have confirmed, up to store format 2
 	Staging         = "as" // staging counters
 	LocalRanges     = "au" // salvaged local writes of one record; only a replay reads it
 	UnplacedPack    = "av" // + staged pack number: its blocks that a state merge may have stood in for
+	EvictedEntry    = "aw" // + writer: its entry when the outbox evicted it
 	Context         = "ax" // + writer: its merged blocks
 	UnstoredContext = "ay" // + writer: its merged blocks that are not known by hash
 	Setting         = "az" // + name: an opaque value of the caller
@@ -32,7 +36,11 @@ const (
 	StagedBlock = 'h' // + block ID: its staged pack
 
 	Position      = 'i'                   // + block ID: log position
+	FilledBlock   = 'j'                   // + hash prefix: the position in a fill, and the rest of the block ID
 	UnmergedBlock = 'k'                   // + block ID: a staged format 1 block that is known not to be below the legacy horizon
+	FilledPack    = 'l'                   // + first position in a fill: the pack
+	HoleIndex     = 'm'                   // + stamp of a hole + writer: the writer's count before the hole
+	FilledBucket  = 'n'                   // + position in a fill / 256: the ranges of the packs there
 	Location      = 'p'                   // + last position of a pack: location
 	State         = index.VersionedPrefix // + key + version: Entry
 	Value         = index.ValuePrefix     // + key + version: author and value
@@ -57,6 +65,11 @@ func MakeNumberKey(prefix byte, number uint64) string {
 // MakeUnplacedKey returns the UnplacedPack key of a staged pack number.
 func MakeUnplacedKey(number uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(UnplacedPack), number))
+}
+
+// MakeEvictedEntryKey returns the EvictedEntry key of writer.
+func MakeEvictedEntryKey(writer block.Writer) string {
+	return string(binary.BigEndian.AppendUint64([]byte(EvictedEntry), uint64(writer)))
 }
 
 // AppendKeyPrefix adds one to each byte of key, which frees 0x00 as a terminator

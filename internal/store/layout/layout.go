@@ -16,8 +16,8 @@ import (
 )
 
 // Format is the version of the directory layout, the log records and the index keys.
-// Format 2 only adds to format 1, whose files stay as they are.
-const Format = 2
+// Each format only adds to the earlier ones, whose files stay as they are.
+const Format = 3
 
 // RestoringFormat is the content of the format file until a restore is complete.
 const RestoringFormat = "incomplete restore\n"
@@ -27,11 +27,15 @@ const (
 	FormatFileName       = "FORMAT"
 	LockFileName         = "LOCK"
 	LossFileName         = "LOSS"
+	FleetFileName        = "FLEET"
+	RollbackFileName     = "ROLLBACK"
+	OutboxFileName       = "OUTBOX"
 	IndexDirectoryName   = "index"
 	LogDirectoryName     = "log"
 	OrphanDirectoryName  = "orphans"
 	CopyDirectoryName    = "copies"
 	SalvageDirectoryName = "salvage"
+	ValueDirectoryName   = "values"
 	// BackupDirectoryName holds the hard links of the backups in progress. Opening a store removes it,
 	// so its name must not be one under which an operator would keep archives.
 	BackupDirectoryName = "links.tmp"
@@ -41,7 +45,10 @@ const (
 
 // ListDirectoryNames returns the subdirectories whose content a store may change or remove.
 func ListDirectoryNames() []string {
-	return []string{IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, CopyDirectoryName, SalvageDirectoryName, BackupDirectoryName, NetworkDirectoryName}
+	return []string{
+		IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, CopyDirectoryName, SalvageDirectoryName, ValueDirectoryName,
+		BackupDirectoryName, NetworkDirectoryName,
+	}
 }
 
 // Directory is a directory on a real or simulated file system. It need not exist.
@@ -109,7 +116,7 @@ func formatVersion(version int) []byte { return fmt.Appendf(nil, "dagkv store %d
 
 // CheckFormatText returns an error that names subject unless this release reads the format that text names.
 func CheckFormatText(subject string, text []byte) error {
-	if bytes.Equal(text, MakeFormatText()) || bytes.Equal(text, formatVersion(1)) {
+	if bytes.Equal(text, MakeFormatText()) || bytes.Equal(text, formatVersion(1)) || bytes.Equal(text, formatVersion(2)) {
 		return nil
 	}
 	return fmt.Errorf("%s has format %.40q, and this release reads up to %q: upgrade dagkv", subject, bytes.TrimSpace(text), bytes.TrimSpace(MakeFormatText()))

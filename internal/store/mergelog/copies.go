@@ -52,7 +52,8 @@ func (c CopyFiles) Remove(positions Range) error {
 }
 
 // WriteCopies durably copies the first packs of locations, which are in log order, to one new
-// copy file. It returns their count, which is at least one, and skips those that are damaged.
+// copy file, and returns their count. The file ends before a damaged pack, since its name stands for the packs that have a copy.
+// If that is the first pack, the count is 0.
 func (r *Reader) WriteCopies(locations []Location) (count int, err error) {
 	const temporaryName = "incomplete"
 	copies := r.copies
@@ -67,16 +68,18 @@ func (r *Reader) WriteCopies(locations []Location) (count int, err error) {
 		at := locations[count]
 		encoded, readError := r.readChecked(at, at.Size)
 		if isDamage(readError) || errors.Is(readError, fs.ErrNotExist) {
-			_ = r.ReportDamage(at.Positions, readError) // Only a peer can repair it.
-		} else if err = readError; err == nil {
+			_ = r.ReportDamage(at.Positions, readError) // It returns its arguments as an error.
+			break
+		}
+		if err = readError; err == nil {
 			err = writer.appendCopy(encoded, at.Offset)
 		}
 	}
-	if err = errors.Join(err, writer.Finish()); err == nil {
+	if err = errors.Join(err, writer.Finish()); err == nil && count > 0 {
 		name := getCopyFileName(Range{locations[0].Positions.First, locations[count-1].Positions.End})
 		err = copies.FS.Rename(copies.Join(temporaryName), copies.Join(name))
 	}
-	if err != nil {
+	if err != nil || count == 0 {
 		_ = copies.FS.Remove(copies.Join(temporaryName)) // It only takes space, and a retry replaces it.
 		return 0, err
 	}
@@ -96,8 +99,12 @@ func (r *Reader) findCopy(at Location) frame {
 	}
 	ranges, _ := r.copies.ListRanges()
 	for _, positions := range ranges {
-		if positions.Contains(at.Positions.First) {
-			return r.copies.findInFile(getCopyFileName(positions), at)
+		if !positions.Contains(at.Positions.First) {
+			continue
+		}
+		// The range of a file that starts with a late copy may include those of other files.
+		if original := r.copies.findInFile(getCopyFileName(positions), at); original != nil {
+			return original
 		}
 	}
 	return nil

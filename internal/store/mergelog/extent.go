@@ -20,15 +20,17 @@ import (
 const (
 	// maxCopiedRemoteBytes is the size up to which a copy is cheaper than a second fsync.
 	maxCopiedRemoteBytes = 16 << 10
-	// An extent has the size of all earlier copies in its segment, up to this, or else that of its one copy.
-	maxSharedExtentBytes = 256 << 10
+	// An extent has the size of all earlier copies in its segment, up to this or a small disk's lower limit, or else that of its one copy.
+	maxPreallocationBytes = 256 << 10
 	// sealOffset lies between the first extent frame and its extent. The seal is overwritten in place, within one sector.
 	sealOffset = atomicWriteBytes
 	// headerCopyOffset follows the copy of the first extent frame.
 	headerCopyOffset = sectorBytes + 2*markerBytes
 )
 
-func needsCopy(record *Record, size int) bool { return record.IsLocal || size <= maxCopiedRemoteBytes }
+func needsCopy(record *Record, size int) bool {
+	return record.getOrigin() != originRemote || size <= maxCopiedRemoteBytes
+}
 
 func alignToSector(offset int64) int64 { return (offset + sectorBytes - 1) &^ (sectorBytes - 1) }
 

@@ -90,7 +90,10 @@ func (f Files) createFile(name string, previousLength int64) (Writer, error) {
 	if err != nil {
 		return Writer{}, errors.Join(err, file.Close())
 	}
-	return Writer{file: file, previousLength: previousLength, offset: fileHeaderBytes, next: fileHeaderBytes, sealedEnd: new(int64)}, nil
+	return Writer{
+		file: file, previousLength: previousLength, offset: fileHeaderBytes, next: fileHeaderBytes, sealedEnd: new(int64),
+		preallocationBytes: maxPreallocationBytes,
+	}, nil
 }
 
 // readSegmentHeader returns the valid length of the previous segment, from the header or else from its copy.

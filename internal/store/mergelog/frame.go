@@ -104,6 +104,10 @@ func (f frame) check(offset int64) error {
 	return nil
 }
 
+func (f frame) hasValidHeader(offset int64) bool {
+	return len(f) > framePrefixBytes && f.getHeaderEnd() <= int64(len(f)) && f[:f.getHeaderEnd()].check(offset) == nil
+}
+
 // readFrame reads and checks the frame at offset, which must end by limit.
 func readFrame(file io.ReaderAt, offset, limit int64) (frame, error) {
 	result, err := readUnchecked(file, offset, limit)
@@ -135,6 +139,11 @@ func readUnchecked(file io.ReaderAt, offset, limit int64) (frame, error) {
 
 // findFrame returns the first valid frame from *offset on and advances past it, or returns nil at limit.
 func findFrame(file io.ReaderAt, offset *int64, limit int64) (frame, error) {
+	return searchFrame(file, offset, limit, func(frame, int64) {})
+}
+
+// searchFrame is findFrame, and passes the bytes of each invalid frame that it skips to onInvalid.
+func searchFrame(file io.ReaderAt, offset *int64, limit int64, onInvalid func(invalid frame, offset int64)) (frame, error) {
 	magic := binary.LittleEndian.AppendUint32(nil, frameMagic)
 	var sector []byte
 	for *offset < limit {
@@ -146,6 +155,7 @@ func findFrame(file io.ReaderAt, offset *int64, limit int64) (frame, error) {
 		if !isDamage(err) {
 			return nil, err
 		}
+		onInvalid(found, *offset)
 		if sector == nil {
 			sector = make([]byte, sectorBytes)
 		}

@@ -93,6 +93,8 @@ type Record struct {
 	// Merged is nil if the record has only mutations.
 	Merged *Pack
 	// IsLocal says that this device wrote the blocks of Merged.
-	IsLocal   bool
-	Mutations []Mutation
+	IsLocal bool
+	// HasSalvagedWrites says that Merged is not local, and has earlier writes of this device that no peer has confirmed.
+	HasSalvagedWrites bool
+	Mutations         []Mutation
 }

@@ -8,13 +8,30 @@ import (
 	"github.com/norvane/dagkv/internal/pack"
 )
 
+// The origin byte of a record with a pack.
+const (
+	originRemote = iota
+	originLocal
+	originSalvaged
+)
+
+func (r *Record) getOrigin() uint64 {
+	switch {
+	case r.IsLocal:
+		return originLocal
+	case r.HasSalvagedWrites:
+		return originSalvaged
+	}
+	return originRemote
+}
+
 // encodeRecord returns the encoding of record for the given file offset.
 func encodeRecord(buffer []byte, record *Record, offset, syncedOffset int64) frame {
 	encoded := codec.AppendBool(append(buffer[:0], make([]byte, framePrefixBytes)...), record.Merged != nil)
 	var payload []byte
 	if record.Merged != nil {
 		payload = record.Merged.Payload
-		encoded = record.Merged.AppendHeader(codec.AppendUints(codec.AppendBool(encoded, record.IsLocal), record.Merged.First))
+		encoded = record.Merged.AppendHeader(codec.AppendUints(encoded, record.getOrigin(), record.Merged.First))
 		for _, position := range record.Merged.ExternalPositions {
 			encoded = codec.AppendUints(encoded, record.Merged.First-position)
 		}
@@ -35,7 +52,11 @@ func decodeRecord(encoded frame) (*Record, error) {
 	}
 	reader, record := codec.NewReader(encoded[framePrefixBytes:headerEnd]), &Record{}
 	if reader.Bool() {
-		record.IsLocal = reader.Bool()
+		origin := reader.Uint()
+		if origin > originSalvaged {
+			reader.Failf("record origin is %d, expected at most %d", origin, originSalvaged)
+		}
+		record.IsLocal, record.HasSalvagedWrites = origin == originLocal, origin == originSalvaged
 		record.Merged = &Pack{First: reader.Uint()}
 		record.Merged.Pack = pack.ReadHeader(reader)
 		record.Merged.Payload, record.Merged.ExternalPositions = payload, make([]uint64, record.Merged.ExternalCount)

@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
 )
 
 // RecordScanner finds the records of one file. It skips damaged bytes, and takes a record from its copy if it must.
@@ -12,8 +14,10 @@ type RecordScanner struct {
 	Offset int64
 	// IsCopyFile says that the records repeat those of another file.
 	IsCopyFile bool
-	file       vfs.File
-	size       int64
+	// DamagedLocal has the last block of each local record before Offset of which an instance has only its header intact.
+	DamagedLocal []block.Ref
+	file         vfs.File
+	size         int64
 	// copies are the copy frames before Offset whose originals have not been reached, in file order.
 	copies []copyReference
 }
@@ -45,7 +49,7 @@ func (s *RecordScanner) Next() (*Record, error) {
 
 func (s *RecordScanner) findRecordFrame() (frame, error) {
 	for {
-		found, err := findFrame(s.file, &s.Offset, s.size)
+		found, err := searchFrame(s.file, &s.Offset, s.size, s.inspectDamaged)
 		start := s.Offset - int64(len(found))
 		switch {
 		case err != nil:
@@ -64,6 +68,22 @@ func (s *RecordScanner) findRecordFrame() (frame, error) {
 			}
 			return found, nil
 		}
+	}
+}
+
+// inspectDamaged takes an invalid frame at offset. A local record that no crash has torn was acknowledged, so its blocks must be accounted for.
+func (s *RecordScanner) inspectDamaged(damaged frame, offset int64) {
+	if !damaged.hasValidHeader(offset) || !hasEverySector(damaged, offset) {
+		return
+	}
+	if damaged.getKind() == kindCopy {
+		damaged, offset = damaged.getPayload(), damaged.getOffsetField()
+	}
+	if !damaged.hasValidHeader(offset) {
+		return
+	}
+	if record, err := decodeRecord(damaged); err == nil && record.IsLocal {
+		s.DamagedLocal = append(s.DamagedLocal, record.Merged.GetBlockLink(record.Merged.Len()-1).Ref())
 	}
 }
 

@@ -1,9 +1,12 @@
 package mergelog
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
+	"io/fs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 )
@@ -64,4 +67,29 @@ func hasFlippedPrefixBit(tail []byte, offset int64) (isValid bool) {
 		tail[bit/8] ^= 1 << (bit % 8)
 	}
 	return isValid
+}
+
+// HasExcludedTail reports whether the segment number may have data beyond the valid length that its successor's header gives.
+// A salvage, a failed fsync and a crash leave such a tail.
+func (f Files) HasExcludedTail(number uint64) bool {
+	var length int64
+	successor, _, err := f.open(FileID{Number: number + 1}.GetName())
+	if err == nil {
+		length, _, err = readSegmentHeader(successor)
+		_ = successor.Close() // It was only read.
+	}
+	if length == 0 {
+		return err != nil && !errors.Is(err, fs.ErrNotExist)
+	}
+	file, size, err := f.open(FileID{Number: number}.GetName())
+	if err != nil {
+		return true
+	}
+	defer file.Close()
+	// The padding is zeros.
+	for tail := bufio.NewReader(io.NewSectionReader(file, length, max(0, size-length))); ; {
+		if value, err := tail.ReadByte(); value != 0 || err != nil {
+			return !errors.Is(err, io.EOF)
+		}
+	}
 }

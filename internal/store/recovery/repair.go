@@ -23,6 +23,8 @@ type Repair struct {
 	// Needed are the blocks that have not arrived, in log order.
 	Needed  []block.ID
 	builder pack.Builder
+	// built is the result of builder, which is empty afterwards.
+	built *pack.Pack
 }
 
 // FindIndexedIDs returns the block IDs of a pack whose header is damaged too. The index is ordered by ID,
@@ -70,14 +72,22 @@ func (r *Repair) AddBlock(source *pack.Pack, index int) error {
 	return nil
 }
 
-// BuildPack returns the pack of a repair that needs no more blocks. findPosition returns the log position of a parent.
+// BuildPack returns the pack of a repair that needs no more blocks, and may be called again.
+// findPosition returns the log position of a parent.
 func (r *Repair) BuildPack(findPosition func(block.ID) (uint64, error)) (*mergelog.Pack, error) {
-	built, err := r.builder.Build()
-	if err != nil {
-		return nil, err
+	if r.built == nil {
+		built, err := r.builder.Build()
+		if err != nil {
+			return nil, err
+		}
+		r.built = built
 	}
-	repaired := &mergelog.Pack{Pack: built, First: r.Positions.First}
-	for _, hash := range built.Externals() {
+	repaired := &mergelog.Pack{Pack: r.built, First: r.Positions.First}
+	// The index finds a pack by its last position, so one of another length would replace the location of a neighbour.
+	if repaired.Range() != r.Positions {
+		return nil, fmt.Errorf("the repaired pack has the log positions %v, expected %v", repaired.Range(), r.Positions)
+	}
+	for _, hash := range r.built.Externals() {
 		position, err := findPosition(hash.ID())
 		if err != nil {
 			return nil, err

@@ -13,7 +13,7 @@ import (
 func (r *Rebuild) DiscardIndex() error {
 	names, err := r.log.List()
 	if err = errors.Join(err, r.Require(PhaseDiscard)); err == nil {
-		err = r.moveFiles(r.log.Directory, names, "")
+		err = r.moveFiles(r.log.Directory, names, nil)
 	}
 	// The log positions that name the copy files are about to change.
 	copies := r.root.GetChild(layout.CopyDirectoryName)
@@ -21,7 +21,7 @@ func (r *Rebuild) DiscardIndex() error {
 		names, err = copies.List()
 	}
 	if err == nil && len(names) > 0 {
-		err = r.moveFiles(copies, names, "")
+		err = r.moveFiles(copies, names, nil)
 	}
 	if err == nil {
 		err = errors.Join(r.root.GetChild(layout.IndexDirectoryName).RemoveAll(), r.root.Sync())
@@ -35,24 +35,26 @@ func (r *Rebuild) DiscardIndex() error {
 }
 
 // CutLog starts PhaseIngest for the segments that follow a damaged replay, and for a copy of the one in which it ended.
+// It also copies each segment that an earlier salvage has cut, whose tail may have intact instances of the damaged records.
 func (r *Rebuild) CutLog(replayed *mergelog.Writer) error {
-	numbers, err := r.log.ListSegments(replayed.ID().Number)
+	numbers, err := r.log.ListSegments(0)
 	if err = errors.Join(err, r.Require(PhaseIngest)); err != nil {
 		return err
 	}
-	var names []string
+	var movedNames, copiedNames []string
 	for _, number := range numbers {
-		names = append(names, mergelog.FileID{Number: number}.GetName())
+		name := mergelog.FileID{Number: number}.GetName()
+		if number >= replayed.ID().Number {
+			movedNames = append(movedNames, name)
+		} else if number+1 == replayed.ID().Number && replayed.Offset() > 0 || r.log.HasExcludedTail(number) {
+			copiedNames = append(copiedNames, name)
+		}
 	}
-	cutName := ""
-	if replayed.Offset() > 0 {
-		cutName = mergelog.FileID{Number: replayed.ID().Number - 1}.GetName()
-	}
-	return r.moveFiles(r.log.Directory, names, cutName)
+	return r.moveFiles(r.log.Directory, movedNames, copiedNames)
 }
 
-// moveFiles moves files of source to the salvage directory, and copies one there unless copiedName is empty.
-func (r *Rebuild) moveFiles(source layout.Directory, names []string, copiedName string) error {
+// moveFiles moves the files names of source to the salvage directory, and copies the files copiedNames there.
+func (r *Rebuild) moveFiles(source layout.Directory, names, copiedNames []string) error {
 	existing, err := r.salvaged.List()
 	if err = errors.Join(err, r.salvaged.Create()); err != nil {
 		return err
@@ -64,8 +66,8 @@ func (r *Rebuild) moveFiles(source layout.Directory, names []string, copiedName 
 		}
 		return r.salvaged.Join(name)
 	}
-	if copiedName != "" {
-		err = fileutil.LinkOrCopy(r.root.FS, source.Join(copiedName), getTarget(copiedName))
+	for i := 0; i < len(copiedNames) && err == nil; i++ {
+		err = fileutil.LinkOrCopy(r.root.FS, source.Join(copiedNames[i]), getTarget(copiedNames[i]))
 	}
 	for i := len(names) - 1; i >= 0 && err == nil; i-- {
 		err = r.root.FS.Rename(source.Join(names[i]), getTarget(names[i]))

@@ -29,6 +29,7 @@ type Scrubber struct {
 	lastPass           time.Time
 	lastStep, lastSave time.Time
 	lastEnd            uint64
+	hadDamage          bool
 }
 
 // IsStarted reports whether Start has been called.
@@ -42,8 +43,12 @@ func (c *Scrubber) Start(progress []byte, end uint64, now time.Time) {
 }
 
 // Step reads the next records in retained, if that is due. log reports those that fail their checksums.
-// Unless progress is nil, the caller saves it.
-func (c *Scrubber) Step(log *mergelog.Reader, retained mergelog.Range, now time.Time) (progress []byte, err error) {
+// Unless progress is nil, the caller saves it. A pass is due as soon as hasDamage becomes true, since damage is seldom limited to one record.
+func (c *Scrubber) Step(log *mergelog.Reader, retained mergelog.Range, hasDamage bool, now time.Time) (progress []byte, err error) {
+	if hasDamage && !c.hadDamage {
+		c.lastPass, c.lastStep = time.Time{}, now.Add(-scrubStepInterval)
+	}
+	c.hadDamage = hasDamage
 	if now.Sub(c.lastStep) < scrubStepInterval {
 		return nil, nil
 	}
@@ -63,6 +68,7 @@ func (c *Scrubber) Step(log *mergelog.Reader, retained mergelog.Range, now time.
 		if _, isDamage := errors.AsType[*mergelog.DamageError](err); err != nil && !isDamage {
 			return nil, err
 		}
+		c.hadDamage = c.hadDamage || err != nil // Damage that this pass finds needs no further pass.
 		c.cursor, size = last.Positions.End, size+max(last.Size, minScrubChargeBytes)
 	}
 	if c.cursor >= retained.End {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,9 +46,16 @@ type VerifySource struct {
 	History frontier.History
 	Forks   causal.Forks
 	// IsInHole uses the latest holes, durable or not.
-	IsInHole     func(position uint64) bool
+	IsInHole func(position uint64) bool
+	// IsCollected reports whether the marker of a purge after position may be gone, by the latest commit.
+	IsCollected  func(position uint64) bool
 	FindPosition func(id block.ID, minPosition uint64) (position uint64, found bool, err error)
 	NewScanner   func(prefix, startAfter []byte) (*state.Scanner, error)
+	// Fills are those of the view. IsFilled uses the latest ones, durable or not.
+	Fills              frontier.Fills
+	IsFilled           func(position uint64) bool
+	ReadFilledPack     func(position uint64, level mergelog.DecodeLevel) (*mergelog.Pack, error)
+	FindStoredPosition func(id block.ID) (position uint64, found bool, err error)
 }
 
 type verifier struct {
@@ -58,7 +66,7 @@ type verifier struct {
 	heads *roaring64.Bitmap
 }
 
-// Verify checks the log as of the call, and the index against it. Each check stays true under later commits.
+// Verify checks the log and the fills as of the call, and the index against it. Each check stays true under later commits.
 func Verify(ctx context.Context, source VerifySource) (Verification, error) {
 	v, horizon := &verifier{source: source}, source.History.Horizon
 	// Links into holes have no positions, so the heads can be followed only from the last hole on.
@@ -74,6 +82,9 @@ func Verify(ctx context.Context, source VerifySource) (Verification, error) {
 	}
 	if v.heads != nil && ctx.Err() == nil {
 		v.AddProblem(v.checkHeads())
+	}
+	for _, fill := range source.Fills {
+		v.checkFill(ctx, fill)
 	}
 	v.AddProblem(v.checkState(ctx))
 	for prefix := keyspace.Checkpoint[0]; prefix <= keyspace.Value && ctx.Err() == nil; prefix++ {
@@ -108,6 +119,10 @@ func (v *verifier) checkHeads() error {
 	recorded := roaring64.New()
 	for _, head := range v.source.Heads {
 		recorded.Add(head.Position)
+		// A whole merge may have taken such a head from its peer again, without adding a hole.
+		if v.isSuspect(head.Dot) && (head.Position < v.source.History.Horizon.End || v.source.History.IsInexact()) {
+			v.heads.Add(head.Position)
+		}
 	}
 	// A later state merge may have removed such a head without adding a hole.
 	for _, head := range v.source.History.Horizon.Heads {
@@ -158,13 +173,49 @@ func (v *verifier) checkPackAt(position uint64) uint64 {
 		content := &source.Blocks[index]
 		v.AddProblem(v.checkContext(source.GetBlockLink(index)))
 		for i := range content.Operations {
-			written := state.Entry{Version: content.GetVersion(i, &source.Hashes()[index]), Dot: content.Dot, Position: position, Operation: uint16(i), Deleted: content.Operations[i].Deleted}
+			written := state.Entry{
+				Version: content.GetVersion(i, &source.Hashes()[index]), Dot: content.Dot, Position: position, Operation: uint16(i),
+				Deleted: content.Operations[i].Deleted, Purged: content.Operations[i].Purged,
+			}
 			if err := v.checkOperation(content, written); err != nil {
 				v.AddProblem(fmt.Errorf("key %.64q of block %s: %w", content.Operations[i].Key, source.Hashes()[index], err))
 			}
 		}
 	}
 	return end
+}
+
+// checkFill ends at the first problem. A fill that has been removed since the view has none.
+func (v *verifier) checkFill(ctx context.Context, fill frontier.Fill) {
+	for position := fill.Positions.First; position < fill.Positions.End && ctx.Err() == nil; {
+		end, err := v.checkFilledPack(position)
+		if !v.source.IsFilled(position) {
+			return
+		}
+		if err != nil {
+			v.AddProblem(fmt.Errorf("the filled blocks of log positions %d to %d: %w", fill.Hole.First, fill.Hole.End-1, err))
+			return
+		}
+		v.BlockCount, position = v.BlockCount+end-position, end
+	}
+}
+
+// checkFilledPack returns the position after the pack. It omits the state, which a state merge has brought without these blocks.
+func (v *verifier) checkFilledPack(position uint64) (end uint64, err error) {
+	source, err := v.source.ReadFilledPack(position, mergelog.DecodeValues)
+	if err != nil {
+		return 0, err
+	}
+	hashes := slices.Clone(source.Hashes())
+	if err := checkHashes(source.Pack, hashes, &v.encoder); err != nil {
+		return 0, err
+	}
+	for _, hash := range hashes {
+		if _, found, err := v.source.FindStoredPosition(hash.ID()); !found || err != nil {
+			return 0, cmp.Or(err, fmt.Errorf("the index does not have block %s", hash))
+		}
+	}
+	return source.Range().End, nil
 }
 
 func checkHashes(p *pack.Pack, expected []block.Hash, encoder *block.Encoder) error {
@@ -200,18 +251,24 @@ func (v *verifier) checkContext(link block.Link) error {
 
 func (v *verifier) checkOperation(content *block.Block, written state.Entry) error {
 	operation := &content.Operations[written.Operation]
-	live, err := v.source.State.FindVersions(operation.Key)
+	live, err := v.source.State.FindEntries(operation.Key)
 	if err != nil {
 		return err
 	}
-	if len(live) == 0 || live[0].Version.Compare(written.Version) < 0 {
-		return errors.New("the state has neither this version nor a later one")
+	isAbsent := len(live) == 0 || live[0].Version.Compare(written.Version) < 0 && live[0].Version.Time != block.MaxTime
+	if isAbsent && !v.source.IsCollected(written.Position) {
+		return errors.New("the state has neither this version nor a later version or marker")
 	}
 	for _, entry := range live {
-		if v.source.History.IsInexact && v.isSuspect(entry.Dot) && entry.IsInstalled() {
+		// An inexact state may have a superseded version, and a whole merge may have restored a version of a stored block.
+		if entry.IsInstalled() && (entry.Purged || v.source.History.IsInexact() || entry.Version == written.Version && v.source.Forks.IsAmbiguous(entry.Dot)) {
 			continue
 		}
-		if slices.Contains(operation.Supersedes, entry.Version) {
+		// RestoreForkedVersions cannot read a superseding block that is damaged, and a repair makes that block readable again.
+		// It restores only the versions of blocks below the horizon.
+		isBelowHorizon := entry.Position < v.source.History.Horizon.End
+		mayBeRestored := isBelowHorizon && v.source.History.IsInexact() && v.source.Forks.IsAmbiguous(entry.Dot)
+		if !mayBeRestored && slices.Contains(operation.Supersedes, entry.Version) {
 			return fmt.Errorf("the state has the superseded version %s", entry.Version)
 		}
 		if entry.Version != written.Version {

@@ -45,6 +45,36 @@ func (r Reader) FindDot(id block.ID) (dot block.Dot, found bool, err error) {
 	return p.GetBlockLink(index).Dot, true, nil
 }
 
+// HasBytes reports whether the staged packs take at least byteCount bytes. It reads that many.
+func (r Reader) HasBytes(counters Counters, byteCount int64) (bool, error) {
+	for number := counters.nextPack; number > counters.firstPack && byteCount > 0; number-- {
+		encoded, err := r.GetValue(keyspace.MakeNumberKey(keyspace.StagedPack, number-1))
+		if err != nil {
+			return false, err
+		}
+		byteCount -= int64(len(encoded))
+	}
+	return byteCount <= 0, nil
+}
+
+// FindNewestPack returns the unmerged blocks of the last staged pack that has one of links, or nil. It may be from before a state merge.
+func (r Reader) FindNewestPack(links []block.Link) (*pack.Pack, error) {
+	var end uint64
+	for _, link := range links {
+		number, err := r.GetValue(keyspace.MakeIDKey(keyspace.StagedBlock, link.Hash.ID()))
+		if err != nil {
+			return nil, err
+		}
+		if len(number) > 0 {
+			end = max(end, codec.NewReader(number).Uint()+1)
+		}
+	}
+	if end == 0 {
+		return nil, nil //nolint:nilnil // See the comment.
+	}
+	return r.readUnmerged(end - 1)
+}
+
 // packState is what changes about a staged pack.
 type packState struct {
 	// firstWaiter is the lowest earlier pack that waits for one of these blocks, or noPack.

@@ -50,12 +50,12 @@ func (d *DB) WriteCheckpoint(locations []mergelog.Location, firstObsolete uint64
 	}
 	Checkpoint{table.endSegment, firstObsolete, table.frontier}.PutInto(run)
 	writeMutations(run, table)
-	writePositions(run, table)
 	WriteLocations(run, locations)
 	group.Wait()
 	if err := run.Commit(stateRun); err != nil {
 		return err
 	}
+	d.updateSkipLists()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.frozen = nil

@@ -7,6 +7,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/causal"
+	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -73,7 +74,7 @@ func (d *DB) FindCount(writer block.Writer) (uint64, error) {
 	return entry.Count, err
 }
 
-// writeMutations adds the mutations and the context of table to run, in key order.
+// writeMutations adds the mutations, the context and the block positions of table to run, in key order.
 func writeMutations(run *index.Run, table *Memtable) {
 	keys := slices.Sorted(maps.Keys(table.mutations))
 	contextIndex, _ := slices.BinarySearch(keys, string(causal.Merged))
@@ -84,7 +85,12 @@ func writeMutations(run *index.Run, table *Memtable) {
 		change := causal.Merged.MakeMutation(entry)
 		run.Put([]byte(change.Key), change.Value)
 	}
-	for _, key := range keys[contextIndex:] {
+	positionIndex, _ := slices.BinarySearch(keys, string(keyspace.Position))
+	for _, key := range keys[contextIndex:positionIndex] {
+		run.Put([]byte(key), table.mutations[key])
+	}
+	writePositions(run, table)
+	for _, key := range keys[positionIndex:] {
 		run.Put([]byte(key), table.mutations[key])
 	}
 }

@@ -18,7 +18,12 @@ type Entry struct {
 	Position  uint64
 	Operation uint16
 	Deleted   bool
+	// Purged, which implies Deleted, makes the entry the marker of a purge. It has no content, and no read shows it.
+	Purged bool
 }
+
+// purgedBit follows Entry.Deleted and Entry.Operation in one number.
+const purgedBit = 1 << 17
 
 // IsInstalled reports whether a state merge brought the version. Its content is then only in the index, and Position is the Stamp of a hole.
 func (e Entry) IsInstalled() bool { return e.Operation == InstalledOperation }
@@ -28,6 +33,9 @@ func (e Entry) AppendValue(buffer []byte) []byte {
 	operation := uint64(e.Operation) << 1
 	if e.Deleted {
 		operation |= 1
+	}
+	if e.Purged {
+		operation |= purgedBit
 	}
 	buffer = codec.AppendUints(buffer, e.Position, operation)
 	if e.Dot.IsLegacy() {
@@ -40,7 +48,7 @@ func decodeEntry(versionKey, value []byte) Entry {
 	reader := codec.NewReader(value)
 	position, operation := reader.Uint(), reader.Uint()
 	version := block.DecodeVersion(versionKey[len(versionKey)-block.VersionBytes:])
-	return Entry{version, block.ReadDot(reader), position, uint16(operation >> 1), operation&1 == 1}
+	return Entry{version, block.ReadDot(reader), position, uint16(operation >> 1), operation&1 == 1, operation&purgedBit != 0}
 }
 
 // Content is what a version wrote. Its slices must not be modified.

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
+	"strings"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -148,4 +150,26 @@ func (d *DB) GetLatest(key string) ([]byte, error) {
 		return value, nil
 	}
 	return d.index.Get([]byte(key))
+}
+
+// ListKeySuffixes returns the rest of each key with prefix that a mutation has written, sorted. It may list a deleted one.
+func (d *DB) ListKeySuffixes(prefix string) (suffixes []string, err error) {
+	d.mutex.RLock()
+	for _, table := range []*Memtable{d.active, d.frozen} {
+		if table == nil {
+			continue
+		}
+		for key := range table.mutations {
+			if suffix, found := strings.CutPrefix(key, prefix); found {
+				suffixes = append(suffixes, suffix)
+			}
+		}
+	}
+	d.mutex.RUnlock()
+	err = d.index.Visit([]byte(prefix), func(key, _ []byte) error {
+		suffixes = append(suffixes, string(key[len(prefix):]))
+		return nil
+	})
+	slices.Sort(suffixes)
+	return slices.Compact(suffixes), err
 }

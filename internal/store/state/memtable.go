@@ -71,9 +71,10 @@ func (m *Memtable) reserveSlots(lock sync.Locker) {
 func (m *Memtable) IsFull(maxEntries int) bool { return m.GetUsage(maxEntries) >= 1 }
 
 // IsDueEarly ends a memtable of live traffic at 35% to 55% of its limits, by jitter in [0, 1). That of a catch-up has few records.
+// A distant tablet reaches the usage before the record count, so jitter also lowers that count, by up to half.
 func (m *Memtable) IsDueEarly(maxEntries int, jitter float64) bool {
-	const minLiveRecordCount = 512
-	return jitter > 0 && m.recordCount >= minLiveRecordCount && m.GetUsage(maxEntries) >= 0.55-0.2*jitter
+	const liveRecordCount = 512
+	return jitter > 0 && float64(m.recordCount) >= liveRecordCount*(1-jitter/2) && m.GetUsage(maxEntries) >= 0.55-0.2*jitter
 }
 
 // GetUsage returns the fraction of its tightest limit that m has reached.

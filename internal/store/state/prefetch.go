@@ -74,11 +74,11 @@ func (d *DB) FindLatestVersions(lookup *Lookup) ([]Entry, error) {
 	prefetched := *lookup
 	lookup.reset()
 	if prefetched.tables[0] != d.active {
-		return d.findVersions(lookup.Key, func() uint64 { return math.MaxUint64 })
+		return d.findVersions(lookup.Key, func() uint64 { return math.MaxUint64 }, noMarkers)
 	}
 	changes := keyChanges{added: prefetched.entries}
 	changes.collectFromTables(prefetched.tables, lookup.Key, math.MaxUint64)
-	return changes.resolve(), nil
+	return changes.resolve(noMarkers), nil
 }
 
 // MarkOverwritten records that the last commit superseded every live version of keys.

@@ -8,6 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/valuecache"
 )
 
 // readSlotsPerCore limits concurrent lookups. Each allocates blocks, so hundreds of them keep a
@@ -23,13 +24,20 @@ func (d *DB) releaseReadSlot() { <-d.readSlots }
 func (d *DB) FindVersions(key []byte) ([]Entry, error) {
 	d.acquireReadSlot()
 	defer d.releaseReadSlot()
-	return d.findVersions(key, d.options.GetVisibleEnd)
+	return d.findVersions(key, d.options.GetVisibleEnd, noMarkers)
+}
+
+// FindEntries is FindVersions with the markers that the index still has.
+func (d *DB) FindEntries(key []byte) ([]Entry, error) {
+	d.acquireReadSlot()
+	defer d.releaseReadSlot()
+	return d.findVersions(key, d.options.GetVisibleEnd, 0)
 }
 
 // findVersions reads the state at log position getEnd(). The position, the
 // memtables and the index iterator are taken under one lock, so the index is
 // neither ahead of that position nor behind the memtables.
-func (d *DB) findVersions(key []byte, getEnd func() uint64) ([]Entry, error) {
+func (d *DB) findVersions(key []byte, getEnd func() uint64, firstMarker uint64) ([]Entry, error) {
 	var changes keyChanges
 	name := keyspace.AppendKeyName(make([]byte, 0, len(key)+2), keyspace.State, key)
 	d.mutex.RLock()
@@ -43,7 +51,7 @@ func (d *DB) findVersions(key []byte, getEnd func() uint64) ([]Entry, error) {
 	if err := iterator.Release(); err != nil {
 		return nil, fmt.Errorf("%w: read the versions of key %q: %w", mergelog.ErrDamaged, key, err)
 	}
-	return changes.resolve(), nil
+	return changes.resolve(firstMarker), nil
 }
 
 func (c *keyChanges) collectFromTables(tables [2]*Memtable, key []byte, end uint64) {
@@ -72,6 +80,11 @@ func (d *DB) ReadContent(key []byte, entry Entry) (Content, error) {
 		var encoded []byte
 		if encoded, indexError = d.index.Get(keyspace.AppendVersionKey(nil, keyspace.Value, key, entry.Version)); encoded != nil {
 			return decodeContent(encoded), nil
+		}
+	}
+	if !entry.IsInstalled() {
+		if content, found := d.readCachedContent(new(valuecache.Reader), key, entry.Version); found {
+			return content, nil
 		}
 	}
 	content, err := d.readLoggedContent(key, entry)

@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/valuecache"
 )
 
 // A scan reads a pack per value that is not yet in the index. The cost of that is the
@@ -38,11 +39,19 @@ type Scanner struct {
 	valuePrefix  []byte
 	valueEnd     uint64
 	valueKey     []byte
+	// valueError is the first failed read of a value. Pebble clears it at the next seek, and may then report each later key as absent.
+	valueError error
 	// logReadCost counts since this scan last copied values.
 	logReadCost int
+	cacheReader valuecache.Reader
 
 	key     []byte
 	changes keyChanges
+	// firstMarker is the argument of IncludeMarkers.
+	firstMarker uint64
+	// generation is DB.generation at the start. skips is nil without a filter.
+	generation uint64
+	skips      *skipCursor
 }
 
 // tableCursor is the unvisited keys of a memtable that the scan selects.
@@ -62,9 +71,10 @@ func (d *DB) NewScanner(prefix, startAfter []byte) (*Scanner, error) {
 
 // openScanner calls openState under DB.mutex.
 func (d *DB) openScanner(prefix, startAfter []byte, openState func() (uint64, []*Memtable, *index.Iterator, error)) (*Scanner, error) {
-	scanner := &Scanner{db: d, valuePrefix: keyspace.AppendKeyPrefix(nil, keyspace.Value, prefix)}
+	scanner := &Scanner{db: d, firstMarker: noMarkers, valuePrefix: keyspace.AppendKeyPrefix(nil, keyspace.Value, prefix)}
 	d.mutex.Lock()
 	end, tables, state, err := openState()
+	scanner.generation = d.generation
 	if err == nil {
 		scanner.end, scanner.state, scanner.valueEnd = end, state, d.values.end.Load()
 		scanner.values, err = d.index.NewIterator(scanner.valuePrefix)
@@ -120,12 +130,22 @@ func (c *Scanner) Next() ([]byte, []Entry, error) {
 		if len(next) == 0 {
 			return nil, nil, nil
 		}
+		if c.skipRangeAt(next) {
+			continue
+		}
 		c.key = append(c.key[:0], next...)
-		if live := c.collectVersions(); len(live) > 0 && c.state.Error() == nil {
+		live := c.collectVersions()
+		if c.state.Error() != nil {
+			continue
+		}
+		if c.recordKey(live); len(live) > 0 {
 			return c.key, live, nil
 		}
 	}
 }
+
+// IncludeMarkers makes Next also return the markers of purges from log position first on, in the order of their versions.
+func (c *Scanner) IncludeMarkers(first uint64) { c.firstMarker = first }
 
 // SkipBelow makes Next continue at key or after it.
 func (c *Scanner) SkipBelow(key []byte) {
@@ -154,13 +174,18 @@ func (c *Scanner) collectVersions() []Entry {
 			cursor.order = cursor.order[1:]
 		}
 	}
-	return c.changes.resolve()
+	return c.changes.resolve(c.firstMarker)
 }
 
 // ReadContent returns the content of a version of the current key, valid until the next call.
 // Calls must be in ascending order of key and version.
 func (c *Scanner) ReadContent(entry Entry) (Content, error) {
 	isIndexed := entry.IsInstalled() || entry.Position < c.valueEnd
+	if !isIndexed && entry.Position >= c.db.values.end.Load() {
+		if content, found := c.readCachedContent(entry.Version); found {
+			return content, nil
+		}
+	}
 	if !isIndexed {
 		if err := c.advanceValues(entry.Position); err != nil {
 			return Content{}, err
@@ -177,21 +202,26 @@ func (c *Scanner) ReadContent(entry Entry) (Content, error) {
 		return c.ReadContent(entry)
 	}
 	if err != nil {
-		return Content{}, errors.Join(err, c.values.Error())
+		return Content{}, errors.Join(err, c.valueError)
 	}
 	return content, nil
 }
 
 // readIndexedValue returns nil if the version is absent or unreadable. Pebble keeps the later
 // versions of a key in separate blocks, so Iterator.Value can fail after a successful seek.
-func (c *Scanner) readIndexedValue(version block.Version) []byte {
+func (c *Scanner) readIndexedValue(version block.Version) (encoded []byte) {
 	switch {
 	case c.seekValue(version):
-		return c.values.Value()
+		encoded = c.values.Value()
 	case c.pinnedValues != nil && c.pinnedValues.SeekGE(c.valueKey) && bytes.Equal(c.pinnedValues.Key(), c.valueKey):
-		return c.pinnedValues.Value()
+		encoded = c.pinnedValues.Value()
 	}
-	return nil
+	if len(encoded) == 0 && c.valueError == nil {
+		if c.valueError = c.values.Error(); c.valueError == nil && c.pinnedValues != nil {
+			c.valueError = c.pinnedValues.Error()
+		}
+	}
+	return encoded
 }
 
 // advanceValues reopens the value iterator if more values have been copied.
@@ -199,11 +229,12 @@ func (c *Scanner) readIndexedValue(version block.Version) []byte {
 // keeps doing so copies values itself, which bounds its cost by one pass over the log.
 func (c *Scanner) advanceValues(position uint64) error {
 	if position >= c.db.values.end.Load() {
-		c.logReadCost += c.db.estimateReadCost(position)
-		if c.logReadCost >= valueRunCost {
-			c.logReadCost = 0
-			_ = c.db.CopyValues() // The log still has the values.
+		cost := c.db.estimateReadCost(position)
+		// A run that leaves out superseded values reads more of the log.
+		if position < c.db.values.bulkStart.Load() && !c.db.IsCopyDue(0) {
+			cost /= maxScannedRuns
 		}
+		c.addLogReadCost(cost)
 	}
 	if position >= c.db.values.end.Load() {
 		return nil
@@ -222,6 +253,13 @@ func (c *Scanner) advanceValues(position uint64) error {
 	_ = c.values.Close() // A read error has already sent that read to the log.
 	c.values, c.valueEnd = values, end
 	return nil
+}
+
+func (c *Scanner) addLogReadCost(cost int) {
+	if c.logReadCost += cost; c.logReadCost >= valueRunCost {
+		c.logReadCost = 0
+		_ = c.db.CopyValues() // The log still has the values.
+	}
 }
 
 // findCopyLimit returns the position at which the next run of values must end: that of the newest view, or of an open scan.
@@ -268,6 +306,9 @@ func (c *Scanner) seekValue(version block.Version) bool {
 
 // Close releases the view.
 func (c *Scanner) Close() error {
+	if c.skips != nil {
+		c.endRun(1)
+	}
 	c.db.mutex.Lock()
 	delete(c.db.scanners, c)
 	c.db.mutex.Unlock()

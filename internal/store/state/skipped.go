@@ -36,24 +36,21 @@ func (d *DB) RetrySkipped(damaged []mergelog.Range) bool {
 	if d.values.firstSkipped.CompareAndSwap(position, noSkippedPosition) {
 		d.values.end.Store(min(position, d.values.end.Load()))
 		d.values.pendingBytes.Store(int64(d.options.ValueRunBytes))
+		d.EndCopyDelay()
 		return true
 	}
 	return false
 }
 
-// CopyValuesBelow does one step towards having every value below end in the index, and reports whether there are more.
-func (d *DB) CopyValuesBelow(end uint64) (more bool, err error) {
+// HasValuesToCopyBelow reports whether a value below end is not in the index yet. It fails if the copier has skipped one.
+func (d *DB) HasValuesToCopyBelow(end uint64) (more bool, err error) {
 	d.values.mutex.Lock()
 	copiedEnd, firstSkipped := d.values.end.Load(), d.values.firstSkipped.Load()
 	d.values.mutex.Unlock()
-	switch {
-	case firstSkipped < end:
+	if firstSkipped < end {
 		return false, fmt.Errorf("%w: the pack at log position %d must be repaired first", mergelog.ErrDamaged, firstSkipped)
-	case copiedEnd < end:
-		return true, d.CopyValues()
-	default:
-		return false, nil
 	}
+	return copiedEnd < end, nil
 }
 
 // TruncateValues starts the copy of an unpruned log again, if that was cut at end. The blocks
@@ -63,6 +60,7 @@ func (d *DB) TruncateValues(end uint64) error {
 		return nil
 	}
 	d.values.end.Store(0)
+	d.EndCopyDelay()
 	d.values.firstSkipped.Store(noSkippedPosition)
 	run := d.index.NewRun("values")
 	run.Put([]byte(keyspace.ValueEnd), encodeValueEnd(0, noSkippedPosition))

@@ -2,7 +2,7 @@
 // the positions and locations of blocks, and the keys that mutations set.
 //
 // The effects of new records collect in a memtable, and a checkpoint moves a frozen memtable into the index.
-// Values stay in the log until the value copier has added them to the index.
+// Values stay in the log, and recent ones in the value cache, until the value copier has added them to the index.
 package state
 
 import (
@@ -13,6 +13,7 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/valuecache"
 )
 
 // Options configures a DB.
@@ -35,24 +36,29 @@ type DB struct {
 	options Options
 	index   *index.DB
 	log     *mergelog.Reader
+	cache   *valuecache.Cache
 	// readSlots is a semaphore; see readSlotsPerCore.
 	readSlots chan struct{}
 	// logReadSlots is a semaphore of Options.LogReadCount. Its holder takes no read slot.
 	logReadSlots chan struct{}
 	// values.mutex precedes mutex in the lock order.
-	values valueCopier
+	values     valueCopier
+	skipLists  [filterCount]skipList
+	skipSearch skipSearch
 
 	// mutex guards these fields and the content of active.
 	mutex sync.RWMutex
 	// frozen is nil unless a checkpoint is due.
 	active, frozen *Memtable
 	scanners       map[*Scanner]struct{}
+	// generation counts the calls of Replace, after which the state may have changed without a write.
+	generation uint64
 }
 
 // New returns a DB that is usable after Replace and LoadCopiedEnd.
-func New(indexDB *index.DB, log *mergelog.Reader, options Options) *DB {
+func New(indexDB *index.DB, log *mergelog.Reader, cache *valuecache.Cache, options Options) *DB {
 	return &DB{
-		options: options, index: indexDB, log: log, scanners: make(map[*Scanner]struct{}),
+		options: options, index: indexDB, log: log, cache: cache, scanners: make(map[*Scanner]struct{}),
 		readSlots:    make(chan struct{}, readSlotsPerCore*max(2, runtime.GOMAXPROCS(0))),
 		logReadSlots: make(chan struct{}, max(1, options.LogReadCount)),
 	}
@@ -63,6 +69,7 @@ func (d *DB) Replace(active, frozen *Memtable, publish func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.active, d.frozen = active, frozen
+	d.generation++
 	if frozen != nil {
 		active.previousContext = frozen.context
 	}
@@ -79,9 +86,14 @@ func (d *DB) Reserve(merged *mergelog.Pack) {
 // Apply is Memtable.Apply for the active memtable.
 func (d *DB) Apply(record *mergelog.Record, at mergelog.Location, forks causal.Forks, derived []mergelog.Mutation) {
 	d.values.pendingBytes.Add(int64(at.RawSize))
+	if record.Merged != nil {
+		d.values.deletions.addPack(record.Merged)
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.active.Apply(record, at, forks, derived)
+	d.skipSearch.deletionCount.Add(d.active.state.deletionCount)
+	d.active.state.deletionCount = 0
 }
 
 // Freeze hands the active memtable to the next checkpoint, and starts another at nextSegment. No memtable may be frozen.

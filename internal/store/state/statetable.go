@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"hash/maphash"
+	"math"
 	"slices"
 	"sync"
 
@@ -13,11 +14,16 @@ var keySeed = maphash.MakeSeed()
 
 // stateTable is the part of a memtable that maps keys to changes of their live versions.
 type stateTable struct {
-	keys      keyList
-	slots     slotTable
-	chains    pagedList[versionChains]
-	entries   pagedList[memtableEntry]
-	keyHashes []uint64
+	keys    keyList
+	slots   slotTable
+	chains  pagedList[versionChains]
+	entries pagedList[memtableEntry]
+	// entryKeys has the key index of each entry.
+	entryKeys pagedList[uint32]
+	// deletionCount counts the tombstones that DB.Apply has not yet taken.
+	deletionCount int64
+	keyHashes     []uint64
+	isInChain     []bool
 	// overwritten marks the keys that have no live version from before this memtable. It is a hint that replay does not restore.
 	overwritten []bool
 
@@ -37,7 +43,7 @@ type memtableEntry struct {
 	offset, supersededAt uint32
 	next                 uint32
 	operation            uint16
-	deleted              bool
+	deleted, purged      bool
 	// removal marks a version from before this memtable that the block at offset superseded.
 	removal bool
 }
@@ -76,14 +82,21 @@ func (t *stateTable) apply(operation *block.Operation, keyHash uint64, entry mem
 		t.slots.insert(index, keyHash)
 	}
 	chains := t.chains.getElement(uint32(index))
-	for _, version := range operation.Supersedes {
+	isInChain := t.supersede(chains, operation.Supersedes, entry.offset)
+	for i, version := range operation.Supersedes {
 		// A recent version that is not live was superseded by a concurrent write already.
-		if !t.supersede(chains, version, entry.offset) && !isRecent(version.HashPrefix) {
+		if !isInChain[i] && !isRecent(version.HashPrefix) {
 			t.push(chains, memtableEntry{version: version, offset: entry.offset, removal: true})
 		}
 	}
-	entry.deleted = operation.Deleted
+	entry.deleted, entry.purged = operation.Deleted, operation.Purged
 	t.push(chains, entry)
+	for t.entryKeys.length < t.entries.length {
+		t.entryKeys.appendElement(uint32(index))
+	}
+	if entry.deleted && !entry.purged {
+		t.deletionCount++
+	}
 }
 
 func (t *stateTable) push(chains *versionChains, entry memtableEntry) {
@@ -92,18 +105,23 @@ func (t *stateTable) push(chains *versionChains, entry memtableEntry) {
 	chains.live = uint32(t.entries.length)
 }
 
-// supersede reports whether the live chain has an entry or a removal for version.
-func (t *stateTable) supersede(chains *versionChains, version block.Version, offset uint32) bool {
-	for link := &chains.live; *link != 0; link = &t.getEntry(*link).next {
-		if entry := t.getEntry(*link); entry.version == version {
-			if !entry.removal {
+// supersede reports, for each of the ascending versions, whether the live chain has an entry or a removal for it. The result is
+// valid until the next call. It walks the chain once, since both it and versions grow with the lag of a hot key's writers.
+func (t *stateTable) supersede(chains *versionChains, versions []block.Version, offset uint32) []bool {
+	t.isInChain = append(t.isInChain[:0], make([]bool, len(versions))...)
+	for link, remainingCount := &chains.live, len(versions); *link != 0 && remainingCount > 0; {
+		entry := t.getEntry(*link)
+		index, isListed := slices.BinarySearchFunc(versions, entry.version, block.Version.Compare)
+		if isListed && !t.isInChain[index] {
+			if t.isInChain[index], remainingCount = true, remainingCount-1; !entry.removal {
 				*link, entry.next, chains.dead = entry.next, chains.dead, *link
 				entry.supersededAt = offset
+				continue
 			}
-			return true
 		}
+		link = &entry.next
 	}
-	return false
+	return t.isInChain
 }
 
 // keyChanges are the versions that memtables add to and remove from a key.
@@ -135,13 +153,17 @@ func (m *Memtable) collectEntry(changes *keyChanges, entry *memtableEntry, dot b
 	if entry.removal {
 		changes.removed = append(changes.removed, entry.version)
 	} else {
-		changes.added = append(changes.added, Entry{entry.version, dot, m.base + uint64(entry.offset), entry.operation, entry.deleted})
+		changes.added = append(changes.added, Entry{entry.version, dot, m.base + uint64(entry.offset), entry.operation, entry.deleted, entry.purged})
 	}
 }
 
-// resolve returns the live versions, the winner first. added may repeat a
-// version, since the index can already contain a frozen memtable.
-func (c *keyChanges) resolve() []Entry {
+// noMarkers is the firstMarker that selects no marker.
+const noMarkers = math.MaxUint64
+
+// resolve returns the live versions and the markers from log position firstMarker on, the greatest first.
+// added may repeat a version, since the index can already contain a frozen memtable.
+func (c *keyChanges) resolve(firstMarker uint64) []Entry {
+	c.added = slices.DeleteFunc(c.added, func(entry Entry) bool { return entry.Purged && entry.Position < firstMarker })
 	if len(c.added)+len(c.removed) <= 1 {
 		return c.added
 	}

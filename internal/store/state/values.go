@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,9 +29,16 @@ type valueCopier struct {
 	firstSkipped atomic.Uint64
 	// pendingBytes estimates the uncompressed size of the log from end on.
 	pendingBytes atomic.Int64
+	// urgentBytes is the part of pendingBytes that the cache lacks, plus a run for each EndCopyDelay.
+	urgentBytes atomic.Int64
+	// bulkStart is the log position from which the copy is not delayed, so that few values have been superseded.
+	bulkStart atomic.Uint64
+	live      liveSet
+	// deletions samples the versions that the uncopied blocks delete.
+	deletions deletionSample
 	// deletedBytes is the result of GetDeletedBytes.
 	deletedBytes atomic.Int64
-	// run keeps its buffers until the backlog is copied.
+	// run keeps its buffers until no copy is due.
 	run valueRun
 }
 
@@ -43,11 +51,13 @@ type valueRun struct {
 	deletions []uint32
 }
 
-// valueChange writes a version's content, or removes it if contentSize is 0.
+// valueChange writes a version's content, or removes it if contentSize is 0. With deadContentSize it only cancels that removal.
 type valueChange struct {
 	version                      block.Version
 	offset, keySize, contentSize uint32
 }
+
+const deadContentSize = math.MaxUint32
 
 // bytesPerValueChange is the memory of a valueChange and of its sort elements.
 const bytesPerValueChange = 52
@@ -58,12 +68,19 @@ func (r *valueRun) getKey(index uint32) []byte {
 	return r.data[r.changes[index].offset:][:r.changes[index].keySize]
 }
 
-func (r *valueRun) addBlock(content *block.Block, hash *block.Hash) {
+// addBlock leaves out the content of each operation that live, which may be nil, knows to be superseded.
+func (r *valueRun) addBlock(content *block.Block, hash *block.Hash, position uint64, live *liveSet) {
 	for i := range content.Operations {
 		operation, offset := &content.Operations[i], len(r.data)
-		r.data = Content{Author: content.Author, Value: operation.Value}.AppendValue(append(r.data, operation.Key...))
-		keySize := uint32(len(operation.Key))
-		r.changes = append(r.changes, valueChange{content.GetVersion(i, hash), uint32(offset), keySize, uint32(len(r.data)-offset) - keySize})
+		r.data = append(r.data, operation.Key...)
+		keySize, contentSize := uint32(len(operation.Key)), uint32(deadContentSize)
+		if !live.isDead(position, i) {
+			r.data = Content{Author: content.Author, Value: operation.Value}.AppendValue(r.data)
+			contentSize = uint32(len(r.data)-offset) - keySize
+		}
+		if !operation.Purged {
+			r.changes = append(r.changes, valueChange{content.GetVersion(i, hash), uint32(offset), keySize, contentSize})
+		}
 		for _, superseded := range operation.Supersedes {
 			if operation.Deleted {
 				r.deletions = append(r.deletions, uint32(len(r.changes)))
@@ -91,7 +108,7 @@ func (r *valueRun) writeTo(run *index.Run) {
 				count++
 			}
 			key = keyspace.AppendVersionKey(key[:0], keyspace.Value, userKey, first.version)
-			if first.contentSize > 0 {
+			if first.contentSize > 0 && first.contentSize != deadContentSize {
 				run.Put(key, r.data[first.offset+first.keySize:][:first.contentSize])
 			} else if rest[count-1].contentSize == 0 {
 				run.Put(key, nil)
@@ -99,11 +116,6 @@ func (r *valueRun) writeTo(run *index.Run) {
 			rest = rest[count:]
 		}
 	}
-}
-
-// IsCopyDue leaves at most a third of a run uncopied. jitter, in [0, 1), lowers that threshold.
-func (d *DB) IsCopyDue(jitter float64) bool {
-	return d.values.end.Load() < d.options.GetVisibleEnd() && d.values.pendingBytes.Load() >= int64(float64(d.options.ValueRunBytes/3)*(1-jitter/3))
 }
 
 // GetCopiedEnd returns the log position up to which values are copied.
@@ -129,7 +141,8 @@ func (d *DB) LoadCopiedEnd() error {
 	reader := codec.NewReader(value)
 	d.values.end.Store(reader.Uint())
 	d.values.firstSkipped.Store(reader.Uint() - 1)
-	// The size of the backlog is unknown, so one run finds out.
+	d.values.bulkStart.Store(noBulkPosition)
+	// The size of the backlog is unknown until the copier has reached its end.
 	d.values.pendingBytes.Store(int64(d.options.ValueRunBytes))
 	return err
 }
@@ -143,6 +156,7 @@ func (d *DB) CopyValues() error {
 	if start >= end {
 		return nil
 	}
+	defer d.releaseCopyBuffers()
 	position, err := d.collectValueChanges(start, end)
 	if err != nil {
 		return fmt.Errorf("copy values from log position %d: %w", start, err)
@@ -158,9 +172,17 @@ func (d *DB) CopyValues() error {
 	d.values.deletedBytes.Add(deletedBytes)
 	if position >= viewEnd {
 		d.values.pendingBytes.Store(0)
+		d.values.urgentBytes.Store(0)
+		d.values.bulkStart.Store(noBulkPosition)
+	}
+	d.values.deletions.dropBelow(position)
+	return nil
+}
+
+func (d *DB) releaseCopyBuffers() {
+	if !d.IsCopyDue(0) {
 		d.values.run = valueRun{}
 	}
-	return nil
 }
 
 // collectValueChanges reads packs from start until the run is full, and returns the position that it reached.
@@ -169,7 +191,9 @@ func (d *DB) collectValueChanges(start, end uint64) (position uint64, err error)
 	run, expectedBytes := &d.values.run, int(min((end-start)*typicalBlockBytes, uint64(d.options.ValueRunBytes)))
 	run.changes, run.data = slices.Grow(run.changes[:0], expectedBytes/typicalBlockBytes), slices.Grow(run.data[:0], expectedBytes)
 	run.deletions = run.deletions[:0]
-	for position = start; position < end && run.getSize() < d.options.ValueRunBytes; {
+	scannedBytes := 0
+	for position = start; position < end && max(run.getSize(), scannedBytes/maxScannedRuns) < d.options.ValueRunBytes; {
+		live := d.prepareLiveSet(position)
 		source, err := d.log.ReadPack(position, mergelog.DecodePayload)
 		if hole, isHole := errors.AsType[*mergelog.HoleError](err); isHole {
 			position = hole.Positions.End
@@ -187,9 +211,9 @@ func (d *DB) collectValueChanges(start, end uint64) (position uint64, err error)
 		if err != nil {
 			return 0, err
 		}
-		for ; position < min(end, source.Range().End); position++ {
+		for scannedBytes += source.RawSize(); position < min(end, source.Range().End); position++ {
 			content := &source.Blocks[position-source.First]
-			run.addBlock(content, &source.Hashes()[position-source.First])
+			run.addBlock(content, &source.Hashes()[position-source.First], position, live)
 		}
 	}
 	return position, nil

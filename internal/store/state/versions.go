@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/valuecache"
 )
 
 // KeyVersion names one write, which may have been superseded.
@@ -23,14 +24,18 @@ type KeyVersion struct {
 func (d *DB) FindCommittedVersions(key []byte) ([]Entry, error) {
 	d.acquireReadSlot()
 	defer d.releaseReadSlot()
-	return d.findVersions(key, func() uint64 { return math.MaxUint64 })
+	return d.findVersions(key, func() uint64 { return math.MaxUint64 }, noMarkers)
 }
 
 // VisitValues calls visit, in any order, with the index and the value of each of versions that it can read, until visit
-// returns false. A superseded value is there until the log is pruned. It reads the index in key order, and then each log pack once.
+// returns false. A superseded value is there until the log is pruned. It reads the value cache, then the index in key order,
+// and then each log pack once.
 func (d *DB) VisitValues(versions []KeyVersion, visit func(index int, value []byte) bool) {
-	remaining := make([]int, 0, len(versions))
-	if !d.visitCopiedValues(versions, visit, &remaining) {
+	remaining := d.visitCachedValues(versions, visit)
+	if len(remaining) > 0 {
+		remaining = d.visitCopiedValues(versions, remaining, visit)
+	}
+	if len(remaining) == 0 {
 		return
 	}
 	var source *mergelog.Pack
@@ -46,24 +51,43 @@ func (d *DB) VisitValues(versions []KeyVersion, visit func(index int, value []by
 	}
 }
 
-// visitCopiedValues adds the indexes of the values that the index lacks to remaining.
-func (d *DB) visitCopiedValues(versions []KeyVersion, visit func(index int, value []byte) bool, remaining *[]int) (more bool) {
+// visitCachedValues returns the indexes of the values that the cache lacks, or none if visit has returned false.
+func (d *DB) visitCachedValues(versions []KeyVersion, visit func(index int, value []byte) bool) (remaining []int) {
+	names, isVisited := make([]valuecache.Name, len(versions)), make([]bool, len(versions))
+	for index, version := range versions {
+		names[index] = valuecache.MakeName(version.Key, version.Version)
+	}
+	more := d.cache.Visit(names, func(index int, record valuecache.Record) bool {
+		// The record of a tombstone has an empty value too.
+		isVisited[index] = record.Version == versions[index].Version && len(record.Value) > 0
+		return !isVisited[index] || visit(index, record.Value)
+	})
+	for index := 0; index < len(versions) && more; index++ {
+		if !isVisited[index] {
+			remaining = append(remaining, index)
+		}
+	}
+	return remaining
+}
+
+// visitCopiedValues is visitCachedValues for the index, and for the versions at indexes.
+func (d *DB) visitCopiedValues(versions []KeyVersion, indexes []int, visit func(index int, value []byte) bool) (remaining []int) {
 	iterator, err := d.index.NewIterator([]byte{keyspace.Value})
 	if err != nil {
-		return false
+		return nil
 	}
 	defer iterator.Close() //nolint:errcheck // A value that cannot be read is skipped.
 	var name []byte
-	for _, index := range sortByKey(0, len(versions), func(index uint32) []byte { return versions[index].Key }) {
-		version := versions[index]
-		name = keyspace.AppendVersionKey(name[:0], keyspace.Value, version.Key, version.Version)
-		if !iterator.SeekPrefixGE(name) || !bytes.Equal(iterator.Key(), name) {
-			*remaining = append(*remaining, int(index))
-		} else if !visit(int(index), decodeContent(iterator.Value()).Value) {
-			return false
+	for _, rank := range sortByKey(0, len(indexes), func(rank uint32) []byte { return versions[indexes[rank]].Key }) {
+		index := indexes[rank]
+		name = keyspace.AppendVersionKey(name[:0], keyspace.Value, versions[index].Key, versions[index].Version)
+		if !iterator.SeekPrefixGE(name) || !bytes.Equal(iterator.Key(), name) || len(iterator.Value()) == 0 {
+			remaining = append(remaining, index)
+		} else if !visit(index, decodeContent(iterator.Value()).Value) {
+			return nil
 		}
 	}
-	return true
+	return remaining
 }
 
 type locatedVersion struct {

@@ -260,7 +260,6 @@ type statusResponse struct {
 	SnapshotBytes      uint64 `json:"snapshot_bytes"`
 	SnapshotInstalling bool   `json:"snapshot_installing"`
 	Counters           struct {
-		SnapshotsInstalled  uint64 `json:"snapshots_installed"`
 		BlocksSkipped       uint64 `json:"blocks_skipped"`
 		StagedBlocksSkipped uint64 `json:"staged_blocks_skipped"`
 		BlocksReceived      uint64 `json:"blocks_received"`
@@ -268,17 +267,20 @@ type statusResponse struct {
 		IndexRebuilds       uint64 `json:"index_rebuilds"`
 		BlocksMerged        uint64 `json:"blocks_merged"`
 		WalksStarted        uint64 `json:"walks_started"`
+		SourceChanges       uint64 `json:"source_changes"`
 		BytesReceived       uint64 `json:"bytes_received"`
 		BytesSent           uint64 `json:"bytes_sent"`
 	} `json:"counters"`
 	Health struct {
 		Code string `json:"code"`
 	} `json:"health"`
-	Peers []struct {
-		Name      string `json:"name"`
-		Relation  string `json:"relation"`
-		Connected bool   `json:"connected"`
-	} `json:"peers"`
+	Peers []peerResponse `json:"peers"`
+}
+
+type peerResponse struct {
+	Name      string `json:"name"`
+	Relation  string `json:"relation"`
+	Connected bool   `json:"connected"`
 }
 
 // findSource returns the peer that the node follows, if there is exactly one.
@@ -314,8 +316,9 @@ func (c *apiClient) verify(ctx context.Context) error {
 
 // faultsRequest is the body of PUT /debug/faults.
 type faultsRequest struct {
-	Withhold []string `json:"withhold,omitempty"`
-	Mode     string   `json:"mode,omitempty"`
+	Withhold   []string `json:"withhold,omitempty"`
+	Mode       string   `json:"mode,omitempty"`
+	StallFsync bool     `json:"stall_fsync,omitempty"`
 }
 
 func (c *apiClient) setFaults(ctx context.Context, faults *faultsRequest) error {

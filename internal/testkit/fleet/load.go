@@ -41,9 +41,9 @@ type savedWrite struct {
 	id, key string
 }
 
-// loadRates are per second. Traces count towards writes, and edits do not.
+// loadRates are per second. Traces count towards writes, and edits and deletes do not.
 type loadRates struct {
-	writes, traces, reads, edits float64
+	writes, traces, reads, edits, deletes float64
 }
 
 // load sends requests at Poisson arrival times, whether or not earlier ones have been answered.
@@ -111,10 +111,11 @@ func (l *load) setRates(ctx context.Context, writers []*node, rates loadRates) {
 	}
 	rates.traces = min(rates.traces, rates.writes/2)
 	l.startArrivals(arrivalContext, writers, rates.writes-rates.traces, func(n *node) {
-		_, _ = l.sendWrite(ctx, n, l.generateOperations(), writeOptions{}) // The record has the outcome.
+		_, _ = l.sendWrite(ctx, n, l.generateOperations(rates.deletes == 0), writeOptions{}) // The record has the outcome.
 	})
 	l.startArrivals(arrivalContext, writers, rates.traces, func(n *node) { l.sendTrace(ctx, n) })
 	l.startArrivals(arrivalContext, writers, rates.edits, func(n *node) { l.sendEdit(ctx, n) })
+	l.startArrivals(arrivalContext, writers, rates.deletes, func(n *node) { l.createAndDeleteKey(ctx, arrivalContext, n) })
 	l.startArrivals(arrivalContext, l.runner.nodes, rates.reads, func(n *node) {
 		if key := l.chooseReadKey(); key != "" {
 			_, _ = n.get(ctx, key)
@@ -176,7 +177,7 @@ func (l *load) generateDocument() []byte {
 	return l.generator.GenerateValue(l.generator.ChooseKeyIndex())
 }
 
-func (l *load) generateOperations() []operation {
+func (l *load) generateOperations(mayDelete bool) []operation {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.random.IntN(contendedWriteRatio) != 0 {
@@ -188,7 +189,7 @@ func (l *load) generateOperations() []operation {
 	firstIndex := l.random.IntN(contendedKeyCount)
 	for index := range operations {
 		operations[index].key = formatContendedKey(firstIndex + index)
-		if l.random.IntN(5) != 0 {
+		if l.random.IntN(5) != 0 || !mayDelete {
 			operations[index].document = []byte(`{"contended":true}`)
 		}
 	}

@@ -204,7 +204,8 @@ func (n *node) recordState(ctx context.Context) {
 	_, _ = n.sampleStatus(ctx, true)
 }
 
-// sampleStatus fetches the status. It is recorded if mustRecord is set, or if the heads, the state or a snapshot download have changed.
+// sampleStatus fetches the status. It is recorded if mustRecord is set, or if the heads, the state,
+// the source or a snapshot download have changed.
 func (n *node) sampleStatus(ctx context.Context, mustRecord bool) (statusResponse, error) {
 	if !n.isUp.Load() {
 		return statusResponse{}, errors.New("the node is down")
@@ -217,6 +218,7 @@ func (n *node) sampleStatus(ctx context.Context, mustRecord bool) (statusRespons
 	if err == nil && n.recordRebuild(status) {
 		mustRecord = true
 	}
+	mustRecord = mustRecord || status.findSource() != n.lastSample.Source
 	if err != nil || !mustRecord && status.HeadsDigest == n.lastSample.HeadsDigest && status.State == n.lastSample.State && status.SnapshotBytes == n.lastSample.SnapshotBytes {
 		return status, err
 	}
@@ -232,10 +234,11 @@ func (n *node) sampleStatus(ctx context.Context, mustRecord bool) (statusRespons
 		ProcessStart: n.processStart, State: status.State, HeadsDigest: status.HeadsDigest, IsInstalling: status.SnapshotInstalling,
 		MergedBlocks: status.MergedBlocks, StagedBlocks: status.StagedBlocks, MissingBlocks: status.MissingBlocks,
 		PrunedBlocks: status.PrunedBlocks, SnapshotBytes: status.SnapshotBytes, BlocksSkipped: status.Counters.BlocksSkipped,
-		StagedBlocksSkipped: status.Counters.StagedBlocksSkipped, SnapshotsInstalled: status.Counters.SnapshotsInstalled,
-		BlocksReceived: status.Counters.BlocksReceived, BlocksDuplicate: status.Counters.BlocksDuplicate,
+		StagedBlocksSkipped: status.Counters.StagedBlocksSkipped,
+		BlocksReceived:      status.Counters.BlocksReceived, BlocksDuplicate: status.Counters.BlocksDuplicate,
 		BlocksMerged: status.Counters.BlocksMerged, WalksStarted: status.Counters.WalksStarted,
 		BytesReceived: status.Counters.BytesReceived, BytesSent: status.Counters.BytesSent,
+		SourceChanges: status.Counters.SourceChanges, IsRoot: status.isRoot(),
 		IsRelay: n.Group.Role == "relay", Source: status.findSource(), CPUTime: usage.CPUTime, PeakRSSBytes: uint64(usage.PeakRSSBytes),
 	}
 	n.lastSample = sample

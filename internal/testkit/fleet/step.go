@@ -82,6 +82,9 @@ func (r *runner) runStep(ctx context.Context, index, repetition int, scheduledTi
 	if s.isObsolete(r.resumeTime) {
 		return
 	}
+	if s.Root {
+		r.selectRoot(ctx, &s)
+	}
 	if repetition == 0 {
 		r.Logger.Info("step", "number", index+1, "action", s.Action, "name", s.Name, "node_count", len(s.local))
 	}
@@ -94,6 +97,7 @@ func (r *runner) runStep(ctx context.Context, index, repetition int, scheduledTi
 		r.load.setRates(ctx, s.local, loadRates{
 			writes: s.WritesPerSecond * writerShare, traces: r.Scenario.TracesPerSecond * writerShare,
 			reads: cmp.Or(s.ReadsPerSecond, s.WritesPerSecond) * readerShare, edits: s.EditsPerSecond * writerShare,
+			deletes: s.DeletesPerSecond * writerShare,
 		})
 	case scenario.Offline:
 		for _, description := range s.selected {
@@ -126,7 +130,7 @@ func (s stepRun) isObsolete(resumeTime time.Time) bool {
 	switch s.Action {
 	case scenario.Phase, scenario.SetLoad, scenario.SetLink, scenario.Recover:
 		return false
-	case scenario.Kill, scenario.Stop, scenario.Pause, scenario.Offline, scenario.Partition:
+	case scenario.Kill, scenario.Stop, scenario.Pause, scenario.Throttle, scenario.StallFsync, scenario.Offline, scenario.Partition:
 		return s.Duration > 0 && s.getDeadline().Before(resumeTime)
 	default:
 		return s.time.Before(resumeTime)
@@ -154,6 +158,14 @@ func (r *runner) runStepOnNode(ctx context.Context, s stepRun, n *node) error {
 		return r.importChain(ctx, s, n)
 	case scenario.Withhold:
 		return r.withholdBlock(ctx, s, n)
+	case scenario.Throttle:
+		r.injectSlowdown(ctx, n, s.Action, s.getDeadline(), func(ctx context.Context) error {
+			return n.process.Process().Throttle(ctx, s.CPUPercent/100)
+		})
+	case scenario.StallFsync:
+		r.injectSlowdown(ctx, n, s.Action, s.getDeadline(), n.stallFsync)
+	case scenario.ExpectSameSource:
+		return n.expectSameSource(ctx, s.getDeadline())
 	case scenario.FillDisk:
 		r.injectFullDisk(ctx, n, s.getDeadline())
 	case scenario.DamageWrite:

@@ -3,6 +3,7 @@
 package nodeprocess
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -18,6 +19,9 @@ func CheckMemoryLimit() error { return errNeedsLinux }
 
 // ReadUsage needs Linux.
 func (p *Process) ReadUsage() (Usage, error) { return Usage{}, errNeedsLinux }
+
+// Throttle needs Linux.
+func (p *Process) Throttle(context.Context, float64) error { return errNeedsLinux }
 
 func startWithLimits(child *exec.Cmd, limits Limits) (release func() error, err error) {
 	if len(limits.CPUs) > 0 || limits.MemoryBytes > 0 {

@@ -8,13 +8,12 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/readiness"
 )
 
 const (
 	// convergenceTimeout is the promise, counted from the end of the faults.
 	convergenceTimeout = 60 * time.Second
-	// lostBlockTimeout adds the documented time for which a block must be unreadable before a state merge replaces it.
-	lostBlockTimeout = time.Minute + convergenceTimeout
 	// maxIdleBytesPerSecond limits the traffic on each link once nothing is left to send, also while a block is withheld.
 	maxIdleBytesPerSecond = 500
 	idleMeasurementTime   = 10 * time.Second
@@ -23,7 +22,7 @@ const (
 // endFaults ends the faults in stages, checks the fleet after each, and returns the longest time that convergence took.
 func (s *scenario) endFaults() (elapsed time.Duration) {
 	s.logf("the faults end")
-	s.hasEndedFaults = true
+	s.hasEndedFaults, s.isPurging = true, false
 	s.extendPartition()
 	for _, undo := range s.undos {
 		undo()
@@ -55,14 +54,17 @@ func (s *scenario) endFaults() (elapsed time.Duration) {
 	for _, n := range s.nodes {
 		n.setWithheld(nil)
 	}
-	elapsed = max(elapsed, s.runUntil(convergenceTimeout, s.compareReplicas))
+	elapsed = max(elapsed, s.runUntilConverged(s.compareReplicas))
+	s.checkPurging()
+	s.runUntil(convergenceTimeout, s.compareHistories)
 	s.checkIdleTraffic()
 	s.runUntil(0, s.compareReplicas)
-	s.runUntil(convergenceTimeout, s.compareRetention)
+	s.checkRetention()
 	s.checkLimits(true)
 	for _, n := range s.nodes {
 		if n.observed.isDamaged = false; s.err == nil {
 			n.checkAll()
+			n.checkTraversal()
 		}
 	}
 	return elapsed
@@ -84,7 +86,8 @@ func (s *scenario) convergePairs(affected *bitset.BitSet) time.Duration {
 		for _, l := range s.links {
 			for side, n := range l.ends {
 				peer := l.ends[1-side]
-				if lacking := s.model.describeDifference(peer.observed.visible.Difference(affected), n.observed.visible); lacking != "" && !l.isDown {
+				if lacking := s.model.describeDifference(peer.observed.visible.Difference(affected), n.observed.visible); lacking != "" && !l.isDown &&
+					l.isExpected() && !n.needsRelayFor(peer) && !peer.needsRelayFor(n) {
 					return fmt.Errorf("I9: %s is connected to %s, and lacks %s", n.name, peer.name, lacking)
 				}
 			}
@@ -126,9 +129,9 @@ func (s *scenario) convergeAroundGaps(withheld []block.Hash) time.Duration {
 		s.writeBlocks(n, 1, 100)
 	}
 	affected := s.model.findDescendants(withheld)
-	elapsed := s.runUntil(convergenceTimeout, func() error { return s.compareUnaffected(affected) })
+	elapsed := s.runUntilConverged(func() error { return s.compareUnaffected(affected) })
 	s.checkIdleTraffic()
-	s.runUntil(convergenceTimeout, s.compareRetention)
+	s.checkRetention()
 	if s.drawBool(0.3) {
 		s.logf("the withheld blocks are lost")
 		s.counts[countLostBlock]++
@@ -136,7 +139,7 @@ func (s *scenario) convergeAroundGaps(withheld []block.Hash) time.Duration {
 		for _, n := range s.nodes {
 			n.setWithheld(n.withheld)
 		}
-		s.runUntil(lostBlockTimeout, func() error {
+		s.runUntilConverged(func() error {
 			if err := s.compareReplicas(); err != nil {
 				return fmt.Errorf("I9: while blocks are lost: %w", err)
 			}
@@ -195,24 +198,85 @@ func (s *scenario) compareReplicas() error {
 			return fmt.Errorf("%s has every block and is still %v", n.name, n.process.replica.State())
 		case view.Replication.CountUnreplicated() > 0:
 			return fmt.Errorf("%s still counts %d writes as unreplicated", n.name, view.Replication.CountUnreplicated())
-		case view.StagedCount+uint64(view.MissingCount) > 0 && !s.hasLostDisk && !s.hasLostBlocks:
+		case view.StagedCount+uint64(view.MissingCount) > 0 && !s.hasLostDisk && !s.hasLostBlocks && !n.awaitsOnlyAbandoned():
 			return fmt.Errorf("%s has every block, and still %d staged and %d missing", n.name, view.StagedCount, view.MissingCount)
+		}
+	}
+	return s.compareLineages()
+}
+
+// checkRetention checks I11 for pruning: whatever its peers have or lack, a node keeps no more blocks than fit its budget.
+// A relay keeps its format 1 history for a device that lacks some of it, so the operator ends that wait after the timeout.
+func (s *scenario) checkRetention() {
+	deadline, hasRunCommand := s.now+convergenceTimeout, false
+	s.runUntil(convergenceTimeout, func() error {
+		err := s.compareRetention()
+		if err == nil || s.now < deadline {
+			return err
+		}
+		for _, n := range s.nodes {
+			if n.compareRetention() == nil {
+				continue
+			}
+			if !n.holdsLegacyHistoryForPeer() && !n.holdsLegacyHistoryForUnreportedDevice() {
+				return n.compareRetention()
+			}
+			s.logf("%s: is told to finish its upgrade, and so to prune", n.name)
+			peerNames, _ := n.process.replica.FinishUpgrade() // It fails only on a full disk, and the check then times out.
+			s.model.hasForcedUpgrade, hasRunCommand = s.model.hasForcedUpgrade || len(peerNames) > 0, true
+		}
+		return nil
+	})
+	if hasRunCommand {
+		s.runUntil(convergenceTimeout, s.compareRetention)
+	}
+}
+
+// holdsLegacyHistoryForPeer reports whether n is an unpruned relay with a format 1 block that, by the model, another node lacks.
+func (n *node) holdsLegacyHistoryForPeer() bool {
+	return n.isRelay && n.process.view.GetPrunedEnd() == 0 && slices.ContainsFunc(n.world.model.blocks, func(b *modelBlock) bool {
+		return b.Dot.IsLegacy() && n.observed.visible.Test(b.index) &&
+			slices.ContainsFunc(n.world.nodes, func(other *node) bool { return !other.observed.visible.Test(b.index) })
+	})
+}
+
+// holdsLegacyHistoryForUnreportedDevice reports whether n is an unpruned relay whose last report of some device lacks format 1 blocks,
+// and which can get no newer one. Only relays forward reports, so n cannot tell that device from one that has been offline since.
+func (n *node) holdsLegacyHistoryForUnreportedDevice() bool {
+	if !n.isRelay || n.process.view.GetPrunedEnd() > 0 {
+		return false
+	}
+	reported := []*node{n}
+	for i := 0; i < len(reported); i++ {
+		for _, l := range reported[i].links {
+			if peer := l.ends[1-l.getSide(reported[i])]; reported[i].isRelay && l.isExpected() && !slices.Contains(reported, peer) {
+				reported = append(reported, peer)
+			}
+		}
+	}
+	return slices.ContainsFunc(n.process.replica.ListFleet(n.process.getTime()), func(device readiness.Device) bool {
+		return device.Report.Revision > 0 && device.Report.SharedCount < n.process.view.Legacy.BlockCount &&
+			!slices.ContainsFunc(reported, func(other *node) bool { return other.name == device.Name })
+	})
+}
+
+func (s *scenario) compareRetention() error {
+	for _, n := range s.nodes {
+		if err := n.compareRetention(); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// compareRetention checks I11 for pruning: whatever its peers have or lack, a node keeps no more blocks than fit its budget.
-func (s *scenario) compareRetention() error {
+func (n *node) compareRetention() error {
 	// A block takes at least minBlockBytes. A prefix ends before the last checkpoint, at a pack's end, and near a multiple of 256.
 	const minBlockBytes, maxRoundingBlocks = 10, 2048
-	for _, n := range s.nodes {
-		view := n.process.view
-		limit := uint64(n.retentionBytes/minBlockBytes) + uint64(n.storeOptions.MemtableEntries) + maxRoundingBlocks
-		unconfirmedCount := view.End - n.findFirstUnconfirmed()
-		if storedCount := view.End - view.CountUnstored(); n.retentionBytes > 0 && storedCount > limit+unconfirmedCount {
-			return fmt.Errorf("I11: %s stores %d blocks with a retention of %d bytes, limit %d", n.name, storedCount, n.retentionBytes, limit+unconfirmedCount)
-		}
+	view := n.process.view
+	limit := uint64(n.retentionBytes/minBlockBytes) + uint64(n.storeOptions.MemtableEntries) + maxRoundingBlocks
+	limit += view.End - n.findFirstUnconfirmed()
+	if storedCount := view.End - view.CountUnstored(); n.retentionBytes > 0 && storedCount > limit {
+		return fmt.Errorf("I11: %s stores %d blocks with a retention of %d bytes, limit %d", n.name, storedCount, n.retentionBytes, limit)
 	}
 	return nil
 }
@@ -237,7 +301,8 @@ func (s *scenario) checkIdleTraffic() {
 	s.runUntil(convergenceTimeout, func() error {
 		before := countBytes()
 		s.runFor(idleMeasurementTime)
-		if rate := float64(countBytes()-before) / idleMeasurementTime.Seconds() / float64(len(s.links)); rate > maxIdleBytesPerSecond && s.connectionLifetime == 0 {
+		linkCount := len(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return !l.isConnected() }))
+		if rate := float64(countBytes()-before) / idleMeasurementTime.Seconds() / float64(max(1, linkCount)); rate > maxIdleBytesPerSecond && s.connectionLifetime == 0 {
 			return fmt.Errorf("an idle link carries %.0f B/s, limit %d", rate, maxIdleBytesPerSecond)
 		}
 		return nil

@@ -15,7 +15,9 @@ const (
 	countCrashAtStart       = "crash during a start"
 	countDiskError          = "failed disk operation"
 	countCorruption         = "corrupted byte"
+	countCacheCorruption    = "corrupted byte of the value cache"
 	countDownloadCorruption = "corrupted byte of a download"
+	countSegmentCorruption  = "corrupted byte of an encoded segment"
 	countCorruptedCopies    = "corrupted byte in both copies"
 	countReadError          = "failed read"
 	countRebuild            = "rebuild without a restart"
@@ -26,24 +28,28 @@ const (
 	countRevertedMachine    = "machine reverted with its memory"
 	countClonedMachine      = "machine cloned with its memory"
 	countFork               = "fork detected"
-	countHiddenFork         = "fork reported to a node that has pruned a branch"
+	countHiddenFork         = "fork hidden from a node that has a hole"
 	countLastingFullDisk    = "full disk that outlasts the other faults"
 	countSmallDiskPrune     = "prune on a small disk"
 	countDestroyedWrite     = "destroyed unreplicated write"
 	countLostBlock          = "withheld block that never returns"
+	countFilledHole         = "filled hole"
 	countRollback           = "rollback"
 	countDetectedRollback   = "recovery from a rollback"
 	countLongPartition      = "wiped disk in a long partition"
 	countByteLimitCut       = "connection cut at 50 kB"
+	countPlannedConnection  = "connection that a planner chose"
 	countStaging            = "staging"
 	countPrune              = "prune"
 	countCompactPack        = "pack with edited values"
-	countMissingBase        = "pack fetched again for a missing base"
+	countMissingBase        = "value requested for a missing base"
 	countSnapshot           = "snapshot"
+	countPurge              = "purge"
+	countListing            = "snapshot with a listing"
 )
 
-// countSupersededConflict counts the seeds in which a superseded version showed as a conflict. No seed needs to reach it.
-const countSupersededConflict = "superseded version as a conflict"
+// countForcedUpgrade counts the commands of an operator. No seed needs to reach it.
+const countForcedUpgrade = "forced upgrade"
 
 // countPairFormat takes the nodeKinds of two neighbours that must converge without the rest of the fleet.
 const countPairFormat = "pair of %s and %s"
@@ -55,8 +61,10 @@ func listCountNames() []string {
 	names := []string{
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
 		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countFork, countHiddenFork, countLostBlock, countDestroyedWrite, countLastingFullDisk, countSmallDiskPrune,
-		countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
-		countCorruptedCopies, countDownloadCorruption, countReadError, countRebuild, countCompactPack, countMissingBase,
+		countPlannedConnection, countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
+		countFilledHole, countSegmentCorruption,
+		countCorruptedCopies, countCacheCorruption, countDownloadCorruption, countReadError, countRebuild, countCompactPack, countMissingBase,
+		countPurge, countListing,
 	}
 	for index, first := range nodeKinds {
 		for _, second := range nodeKinds[index:] {
@@ -82,7 +90,9 @@ func (n *node) countChanges(previous, view *store.View) {
 	switch {
 	case previous == nil:
 	case view.SnapshotCount > previous.SnapshotCount:
-		w.counts[countSnapshot]++
+		if w.counts[countSnapshot]++; previous.End > 0 && view.Purges.CollectedEnd > previous.End {
+			w.counts[countListing]++
+		}
 	case len(view.Forks) > len(previous.Forks):
 		w.counts[countFork]++
 	case view.GetPrunedEnd() > previous.GetPrunedEnd():

@@ -29,15 +29,17 @@ var violationByDefect = map[defect.Name]string{
 	defect.RefetchAfterCut:        `I5: `,
 	defect.UnfragmentedPack:       `I6: .* sends a frame`,
 	defect.UnboundedPackCache:     `I6: mergelog.packCache`,
+	defect.CommitUnderMutex:       `I14: .* under the replica's mutex`,
 	defect.UnboundedLivePacks:     `I6: transfer.packCache`,
 	defect.UnboundedWindow:        `I6: the data in flight`,
 	defect.LeakedSendTimes:        `I6: transfer.flowControl.inFlight`,
 	defect.DropPacksDuringGap:     `.*I7: `,
 	defect.RestartLargeBlock:      `I8: `,
 	defect.NoGapRetry:             `.*no convergence`,
-	defect.RefetchStagedHeads:     `.*an idle link carries`,
+	defect.NoProbeBackoff:         `.*an idle link carries`,
 	defect.ServeWithoutContact:    `readiness: .* before it has caught up with a peer`,
 	defect.ServeAfterOnePeer:      `readiness: .* at first contact`,
+	defect.NoProvisionalAnswer:    `readiness: .* for the recovering`,
 	defect.RecoverAfterRestart:    `readiness: .* after a normal restart`,
 	defect.NoBarrier:              `barrier: `,
 	defect.BarrierTimeout:         `barrier: `,
@@ -46,13 +48,21 @@ var violationByDefect = map[defect.Name]string{
 	defect.NoPruningWhileStaged:   `.*I11: .* stores`,
 	defect.NoStateFromTablets:     `.*I9: .* is connected to tablet`,
 	defect.NoGapCrossing:          `.*I9: while blocks are lost`,
+	defect.NoHoleFilling:          `.*I16: .* has not taken`,
 	defect.DiscardDownload:        `I5: .* discards`,
 	defect.KeepSupersededVersions: `I1: `,
 	defect.DropConcurrentVersions: `I4: .* has shown and then lost`,
 	defect.ForgetPrunedBlocks:     `I(2|10): .* has (stored|merged)=false`,
-	defect.IgnoreForks:            `(I1: .* key|I4: .* has shown and then lost)`,
+	defect.IgnoreForks:            `I10: .* has not marked the fork`,
+	defect.ForkAfterRestore:       `I10: .* has marked the fork .* without a clone`,
+	defect.GuessInStateMerge:      `(I1[:,]|I10: .* is inexact without)`,
+	defect.NoWholeState:           `.* has the lineage`,
 	defect.SpreadWrongClock:       `I1: .* at time \d+, expected`,
-	defect.NoReissue:              `.*I11: .* whose parent was destroyed`,
+	defect.NoListing:              `I1: `,
+	defect.NoMarkers:              `I1: `,
+	defect.PurgeWinner:            `I1: .* purge: `,
+	defect.NoReissue:              `own writes: `,
+	defect.NoLossReport:           `loss report: `,
 	defect.ReuseWriter:            `I1: .* I10: .* both have dot`,
 	defect.NoRollbackCheck:        `rollback: `,
 }
@@ -69,12 +79,22 @@ func TestChecksDetectDefects(t *testing.T) {
 
 // requireViolation runs the seeds of CI on all cores, until one fails with an error that matches expected.
 func requireViolation(t *testing.T, expected *regexp.Regexp) {
-	var lastSeed atomic.Uint64
+	seeds := make(chan uint64, len(rareSeeds)+minCoveringSeedCount)
+	for _, seed := range rareSeeds {
+		seeds <- seed
+	}
+	for seed := range uint64(minCoveringSeedCount) {
+		seeds <- seed + 1
+	}
+	close(seeds)
 	var isDetected atomic.Bool
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for seed := lastSeed.Add(1); seed <= minCoveringSeedCount && !isDetected.Load(); seed = lastSeed.Add(1) {
+			for seed := range seeds {
+				if isDetected.Load() {
+					return
+				}
 				w := newWorld(seed, nil)
 				w.isCanceled = isDetected.Load // A defect can make another seed loop for minutes.
 				if _, err := runScenario(w, seed); err != nil && expected.MatchString(err.Error()) && !isDetected.Swap(true) {
@@ -84,6 +104,6 @@ func requireViolation(t *testing.T, expected *regexp.Regexp) {
 		})
 	}
 	if workers.Wait(); !isDetected.Load() {
-		t.Errorf("none of %d seeds failed with %q", minCoveringSeedCount, expected)
+		t.Errorf("none of %d seeds failed with %q", cap(seeds), expected)
 	}
 }

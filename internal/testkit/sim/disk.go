@@ -19,7 +19,9 @@ const (
 	dataDirectory     = "/data"
 	logDirectory      = dataDirectory + "/log"
 	indexDirectory    = dataDirectory + "/index"
+	valueDirectory    = dataDirectory + "/values"
 	transferDirectory = dataDirectory + "/transfers"
+	segmentDirectory  = dataDirectory + "/edits"
 	sectorBytes       = 512
 )
 
@@ -53,6 +55,9 @@ func (d *diskFaults) interceptOperation(operation errorfs.Op) error {
 		return nil
 	}
 	p, n := d.process, d.process.node
+	if p.replica != nil && !p.hasCrashed && p.replica.IsLocked() {
+		n.world.failf("I14: %s uses the file %s under the replica's mutex", n.name, operation.Path)
+	}
 	isLog := strings.HasPrefix(operation.Path, logDirectory)
 	switch {
 	case p.hasCrashed:

@@ -40,6 +40,11 @@ type FleetConfig struct {
 	Duration time.Duration
 	// KilledRelayCount relays, the busiest first, are killed as the measurement starts, and restart halfway through it.
 	KilledRelayCount int
+	// SlowRelayCount relays have RelayFault for the same time. The root is the first of them, unless SparesRoot is set.
+	SlowRelayCount int
+	SparesRoot     bool
+	RelayFault     RelayFault
+	ActionTime     time.Duration
 	// UsesDiscovery gives each node two random relays as seeds, and lets package topology choose its connections.
 	UsesDiscovery bool
 	// FaultyTabletCount tablets have links that stall, are cut and drop silently. It needs UsesDiscovery.
@@ -57,7 +62,7 @@ type Cost struct {
 type FleetReport struct {
 	WriteCount      int
 	ParentsPerBlock float64
-	// The latencies are from a write to its visibility, over all pairs of a write and another node.
+	// The latencies are from a write to its visibility, over all pairs of a write and another node that is not slowed.
 	LatencyP50, LatencyP99, LatencyMax time.Duration
 	// SlowestReplicaP99 is the greatest p99 of any one node. LastReplicaP99 is the p99 of the time
 	// until every node has a write. The floors are what the faulty links' stalls alone would make them.
@@ -66,6 +71,8 @@ type FleetReport struct {
 	// ConnectionsPerTablet counts the open ones at the end. MaxFollowerCount is that of the busiest relay then.
 	ConnectionsPerTablet float64
 	MaxFollowerCount     int
+	// TabletSourceChanges and RelaySourceChanges count the changes of upstream while the load is measured.
+	TabletSourceChanges, RelaySourceChanges uint64
 	// TabletCopies and RelayCopies are the blocks received per distinct block received.
 	TabletCopies, RelayCopies float64
 	// Tablet and Relay are means. BusiestRelay is the relay that sends the most bytes.
@@ -95,6 +102,8 @@ type fleet struct {
 	// faultRandom is separate from world.random, so that the faults do not depend on the protocol.
 	faultRandom *rand.Rand
 	stallStarts map[int][]time.Duration
+	// isSlowed is indexed like nodes.
+	isSlowed []bool
 }
 
 // histogram counts durations by millisecond.
@@ -130,8 +139,11 @@ func RunFleet(config FleetConfig) (FleetReport, error) {
 		n.restartDelay = config.Duration / 2
 		n.crashNow(crashKill)
 	}
+	f.slowRelays(relays, config.Duration/2)
 	for _, n := range f.nodes {
-		n.usage = usage{}
+		if n.usage = (usage{}); n.process != nil {
+			n.process.earlierSourceChanges = n.process.replica.Counters().SourceChanges
+		}
 	}
 	f.writes, f.faultRandom, f.stallStarts = make(map[block.Hash]*measuredWrite), rand.New(rand.NewPCG(config.Seed, 1)), make(map[int][]time.Duration)
 	for _, tablet := range tablets[:config.FaultyTabletCount] {
@@ -144,6 +156,7 @@ func RunFleet(config FleetConfig) (FleetReport, error) {
 		Tablet: f.computeCost(tablets[:config.TabletCount]...), Relay: f.computeCost(relays...), BusiestRelay: f.computeCost(sortBusiestFirst(relays)[0]),
 		Reader: f.computeCost(tablets[config.TabletCount:]...), LastRelay: f.computeCost(relays[len(relays)-1]),
 	}
+	report.TabletSourceChanges, report.RelaySourceChanges = countSourceChanges(tablets), countSourceChanges(relays)
 	report.ConvergenceTime = f.runUntil(convergenceTimeout, f.compareDigests)
 	report.TabletCopies, report.RelayCopies = computeCopies(tablets), computeCopies(relays)
 	f.reportLatencies(&report)
@@ -175,7 +188,7 @@ func (f *fleet) reportConnections(report *FleetReport) {
 	connectionCount := 0
 	for _, tablet := range tablets {
 		for _, peer := range tablet.process.replica.Status(0).Peers {
-			if connectionCount++; peer.Relation == syncer.RelationSource {
+			if connectionCount++; isSource(peer) {
 				followerCounts[peer.Name]++
 				report.MaxFollowerCount = max(report.MaxFollowerCount, followerCounts[peer.Name])
 			}
@@ -183,6 +196,8 @@ func (f *fleet) reportConnections(report *FleetReport) {
 	}
 	report.ConnectionsPerTablet = float64(connectionCount) / float64(len(tablets))
 }
+
+func isSource(peer syncer.PeerStatus) bool { return peer.Relation == syncer.RelationSource }
 
 func sortBusiestFirst(nodes []*node) []*node {
 	return slices.SortedStableFunc(slices.Values(nodes), func(a, b *node) int { return cmp.Compare(b.usage.bytesSent, a.usage.bytesSent) })
@@ -206,7 +221,7 @@ func (f *fleet) buildTopology() {
 			f.addFixedLinks(n)
 		}
 	}
-	f.seenEnds = make([]uint64, len(f.nodes))
+	f.seenEnds, f.isSlowed = make([]uint64, len(f.nodes)), make([]bool, len(f.nodes))
 	f.nodes[0].createDataset()
 	for _, n := range f.nodes {
 		f.schedule(f.drawDuration(0, time.Second), n.start)
@@ -272,7 +287,7 @@ func (f *fleet) recordLatencies(n *node) {
 		if err != nil {
 			f.failf("%s reads log position %d: %w", n.name, *end, err)
 		}
-		if write := f.writes[link.Hash]; write != nil {
+		if write := f.writes[link.Hash]; write != nil && !f.isSlowed[n.index] {
 			write.maxLatency = max(write.maxLatency, f.now-write.at)
 			f.latencies[n.index][int32((f.now-write.at)/time.Millisecond)]++
 		}

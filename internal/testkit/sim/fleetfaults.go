@@ -74,3 +74,72 @@ func findP99(durations []time.Duration) time.Duration {
 	slices.Sort(durations)
 	return durations[len(durations)*99/100]
 }
+
+// RelayFault is a way in which a relay is slow while its connections stay open.
+type RelayFault string
+
+// The values of FleetConfig.RelayFault.
+const (
+	RelayFaultPause RelayFault = "pause"
+	// RelayFaultCPU makes each action of the process, such as handling a frame, take FleetConfig.ActionTime.
+	RelayFaultCPU RelayFault = "cpu"
+	// RelayFaultDisk stalls the fsync of the log.
+	RelayFaultDisk RelayFault = "disk"
+)
+
+// slowRelays applies config.RelayFault to some of relays for duration.
+func (f *fleet) slowRelays(relays []*node, duration time.Duration) {
+	var slowed []*node
+	for _, n := range sortBusiestFirst(relays) {
+		switch {
+		case n.process == nil:
+		case slices.ContainsFunc(n.process.replica.Status(0).Peers, isSource):
+			slowed = append(slowed, n)
+		case !f.config.SparesRoot:
+			slowed = slices.Insert(slowed, 0, n)
+		}
+	}
+	for _, n := range slowed[:min(len(slowed), f.config.SlowRelayCount)] {
+		f.isSlowed[n.index] = true
+		switch f.config.RelayFault {
+		case RelayFaultPause:
+			n.setPause(duration)
+		case RelayFaultCPU:
+			n.actionTime = f.config.ActionTime
+			f.schedule(duration, func() { n.actionTime = 0 })
+		case RelayFaultDisk:
+			n.syncStallEnd = f.now + duration
+		default:
+			f.failf("RelayFault is %q, expected pause, cpu or disk", f.config.RelayFault)
+		}
+	}
+}
+
+// runWhenCPUIsFree queues action behind the earlier ones, each of which takes node.actionTime.
+func (p *process) runWhenCPUIsFree(action func()) {
+	if p.waitingActions = append(p.waitingActions, action); len(p.waitingActions) == 1 {
+		p.runWaitingAction()
+	}
+}
+
+func (p *process) runWaitingAction() {
+	n := p.node
+	n.world.schedule(n.actionTime, func() {
+		if n.process == p {
+			p.execute(p.waitingActions[0])
+			if p.waitingActions = p.waitingActions[1:]; len(p.waitingActions) > 0 {
+				p.runWaitingAction()
+			}
+		}
+	})
+}
+
+// countSourceChanges returns the changes of upstream of the running processes.
+func countSourceChanges(nodes []*node) (count uint64) {
+	for _, n := range nodes {
+		if n.process != nil {
+			count += n.process.replica.Counters().SourceChanges - n.process.earlierSourceChanges
+		}
+	}
+	return count
+}

@@ -63,7 +63,12 @@ func (e *endpoint) checkDownloadLag(overdue *bitset.BitSet) {
 	if overdue == nil {
 		return
 	}
-	if lacking := n.world.model.describeDifference(overdue, n.observed.visible); lacking != "" {
+	// A node that knows the fork must not be current while it lacks a branch, unless the peer too has lost that branch since.
+	excused := n.findDoubtfulBlocks()
+	if n.process.view.Forks.Includes(n.world.model.hiddenForks) {
+		excused.InPlaceDifference(peer.observed.visible)
+	}
+	if lacking := n.world.model.describeDifference(overdue.Difference(excused), n.observed.visible); lacking != "" {
 		n.world.failf("I12: %s is current, and lacks what %s announced over %v ago: %s", n.name, peer.name, maxCurrentLagAge, lacking)
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"reflect"
 	"strings"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 // The I6 check finds every slice and map of a replica and its store by reflection, so that a new queue needs no hook.
@@ -15,9 +17,10 @@ const (
 	maxIdleBytes     = 64 << 10
 	maxStreamWriters = 1 << 13
 	// maxFragmentBytes is 8 KiB of a pack, and the header of its first fragment.
-	maxFragmentBytes     = 9 << 10
-	maxTabletCachedPacks = 32
-	maxEditCacheBytes    = 64 << 20
+	maxFragmentBytes                             = 9 << 10
+	maxTabletCachedPacks                         = 32
+	maxValueCacheFiles, maxValueCacheBufferBytes = 48, 64 << 10
+	maxSegmentEditBytes                          = 8 << 20
 )
 
 // lengthLimits holds at all times. A run of many seeds fails if it never finds one of these fields.
@@ -25,6 +28,7 @@ var lengthLimits = map[string]int{
 	"dag.Plan.unknownHave":              256,
 	"wire.Fetch.Have":                   256,
 	"dag.Plan.unknownMissing":           1024,
+	"dag.Plan.missingRefs":              1024,
 	"wire.Fetch.Missing":                1024,
 	"pack.StreamEncoder.newest":         2048,
 	"pack.StreamEncoder.older":          2048,
@@ -37,7 +41,14 @@ var lengthLimits = map[string]int{
 	"syncer.pacer.boundaries":           1024,
 	"mergelog.Writer.copyBuffer":        1 << 20,
 	"mergelog.Writer.buffer":            1 << 20,
+	"frontier.Fill.Missing":             1 << 16,
+	"syncer.fillSession.refused":        1 << 16,
+	"syncer.servedFill.refused":         4096,
+	"transfer.segmentSet.files":         1024,
 	"transfer.control.echo":             1024,
+	"transfer.sentCompactPacks.packs":   4096,
+	"delta.model.columnIndexes":         512,
+	"delta.model.shapeIndexes":          2048,
 }
 
 type limitChecker struct {
@@ -110,8 +121,7 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 		// A stream's table. That of a memtable is limited with the memtable.
 		c.checkSize(typeName, value.FieldByName("writers").Len(), maxStreamWriters)
 	case typeName == "state.Pin":
-		// It has the context entries of two memtables.
-		c.checkSize(typeName, value.FieldByName("recentContext").Len(), 2*(options.MemtableEntries*5/4+pack.MaxBlocks))
+		c.checkPinnedContext(value.FieldByName("recentContext"))
 		c.visitValue(value.FieldByName("tables"), name)
 	case typeName == "state.valueRun":
 		c.checkSize(typeName, value.FieldByName("data").Len(), options.ValueRunBytes+pack.MaxRawBytes)
@@ -122,10 +132,20 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 		if value.FieldByName("entries").Elem().FieldByName("items").Len() > 1 {
 			c.checkSize(typeName, int(value.FieldByName("size").Int()), options.CacheBytes)
 		}
-	case typeName == "transfer.editCache":
-		c.checkSize(typeName, int(value.FieldByName("newerBytes").Int()), maxEditCacheBytes)
+	case typeName == "transfer.segment":
+		// The last block may have edits of the size of a compact pack.
+		c.checkSize(typeName, int(value.FieldByName("editBytes").Int()), maxSegmentEditBytes+2*pack.MaxCompactRawBytes)
+		c.checkSize(typeName, max(value.FieldByName("edits").Len(), value.FieldByName("packs").Len()), segmentBlocks)
+	case typeName == "transfer.dictionaryTrainer":
 		c.checkSize(typeName, int(value.FieldByName("sampleBytes").Int()), dictionaryEditBytes)
-		c.visitValue(value.FieldByName("jobs"), typeName+".jobs")
+	case typeName == "state.liveSet":
+		c.checkSize(typeName, value.FieldByName("bits").Len(), options.ValueRunBytes/24)
+	case typeName == "valuecache.Cache":
+		c.checkSize(typeName, value.FieldByName("table").Len(), options.ValueRunBytes/24)
+		c.checkSize(typeName, value.FieldByName("files").Len(), maxValueCacheFiles)
+		c.checkSize(typeName, value.FieldByName("writer").FieldByName("records").Len(), maxValueCacheBufferBytes)
+	case typeName == "pack.ReferenceIndex":
+		c.checkSize(typeName, max(value.FieldByName("newer").Len(), value.FieldByName("older").Len()), pack.MaxIndexedBlocks)
 	case typeName == "pack.DictionarySet":
 		c.checkSize(typeName, value.FieldByName("held").Len(), pack.MaxHeldDictionaries)
 	case typeName == "pack.Dictionary", typeName == "pack.Compact":
@@ -139,6 +159,18 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 			c.visitValue(value.Field(i), typeName+"."+structType.Field(i).Name)
 		}
 	}
+}
+
+// checkPinnedContext checks the context entries of two memtables. The last commit of each is a pack, or names the blocks of a fork.
+func (c *limitChecker) checkPinnedContext(entries reflect.Value) {
+	writerCount, filledCount := 0, c.node.storeOptions.MemtableEntries*5/4
+	for i := range entries.Len() {
+		if !block.Writer(entries.Index(i).FieldByName("Writer").Uint()).IsSingle() {
+			writerCount++
+		}
+	}
+	c.checkSize("state.Pin", writerCount, 2*(filledCount+pack.MaxBlocks))
+	c.checkSize("state.Pin with forked blocks", entries.Len(), 2*(filledCount+store.MaxNamedBlocks))
 }
 
 // checkWindow runs after each send. The last fragment may end past the window, and a window may shrink below what is in flight.

@@ -19,7 +19,7 @@ const maxClockLeadMillis = 60_001
 
 // model is the whole history of a simulation. It shares no merge code with the
 // store and ignores Supersedes: a write is live in a set of blocks if no other
-// write of its key in that set descends from it.
+// write of its key in that set descends from it. misledwrite.go has the one exception.
 type model struct {
 	// blocks is in topological order. A set of blocks is a bitset of these indexes.
 	blocks []*modelBlock
@@ -29,10 +29,21 @@ type model struct {
 	// submitted has what clients asked to write, by the hash that the store gave it.
 	submitted map[block.Hash]submission
 	byDot     map[block.Dot]*modelBlock
+	// unacknowledged are the writes that failed or met a crash, oldest first. A salvage may reissue one that no node has shown.
+	// Their history is what their node showed before them.
+	unacknowledged []*modelBlock
 	// forks has the last dot before each machine snapshot. Later ones of that writer may repeat.
 	forks []block.Dot
-	// reissuable are the writes above a destroyed one.
-	reissuable []*modelBlock
+	// twins are the blocks that do repeat a dot. hiddenForks are those of their forks that some node may have overlooked.
+	twins       []twinBlocks
+	hiddenForks store.Forks
+	// uncheckedWrites are the blocks that checkUnseenWrites has yet to check.
+	uncheckedWrites []*modelBlock
+	// undecidableWriters may be marked as forked without a clone, and falselyForkedWriters have been; see falsefork.go.
+	undecidableWriters, falselyForkedWriters []block.Writer
+	// hasHadInexact says that some node has been inexact, and hasForcedUpgrade that an operator has allowed that.
+	hasHadInexact, hasForcedUpgrade bool
+	salvage                         salvage
 }
 
 type submission struct {
@@ -41,6 +52,9 @@ type submission struct {
 	operations []store.Operation
 	// clockMillis is the time of the writer's clock.
 	clockMillis uint64
+	shown       *shownVersions
+	// hasFailed says that the client got an error. A salvage may still find the block in the log.
+	hasFailed bool
 }
 
 type modelBlock struct {
@@ -50,8 +64,12 @@ type modelBlock struct {
 	parents []*modelBlock
 	// history is the block and its ancestors.
 	history *bitset.BitSet
-	// superseded is set for a reissued block, which supersedes only these versions of its ancestors.
+	// superseded is set for a purge or a reissued block, which supersedes only these versions of its ancestors.
 	superseded map[string][]block.Version
+	// unseenByKey has the live writes among its ancestors that its node did not show.
+	unseenByKey map[string][]*modelBlock
+	// isRecorded says that recordPurges has seen the block.
+	isRecorded bool
 }
 
 func newModel() *model {
@@ -93,8 +111,10 @@ func (m *model) addFromLog(log *store.Store, source *store.LogPack, index int) e
 		return nil
 	}
 	added := &modelBlock{submission: m.submitted[hash], Link: source.GetBlockLink(index), history: &bitset.BitSet{}}
-	if _, isSubmitted := m.submitted[hash]; !isSubmitted && len(source.Blocks[index].Operations) > 0 {
-		if err := m.acceptReissue(added, &source.Blocks[index]); err != nil {
+	if operations := source.Blocks[index].Operations; len(operations) > 0 && operations[0].Purged {
+		added.acceptPurge(&source.Blocks[index])
+	} else if _, isSubmitted := m.submitted[hash]; !isSubmitted && len(operations) > 0 {
+		if err := m.acceptReissue(log, added, &source.Blocks[index]); err != nil {
 			return err
 		}
 	}
@@ -109,11 +129,19 @@ func (m *model) addFromLog(log *store.Store, source *store.LogPack, index int) e
 		added.parents = append(added.parents, parent)
 		added.history.InPlaceUnion(parent.history)
 	}
+	if m.findUnseenWrites(added); added.isPurge() {
+		if err := m.checkPurge(added); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(m.checkTimes(added), m.checkDot(added)); err != nil {
 		return err
 	}
 	for _, operation := range added.operations {
 		m.writers[string(operation.Key)] = append(m.writers[string(operation.Key)], added)
+	}
+	if other := m.byDot[added.Dot]; other != nil && !added.Dot.IsLegacy() {
+		m.twins = append(m.twins, twinBlocks{other, added})
 	}
 	m.byDot[added.Dot] = added
 	added.index = uint(len(m.blocks))
@@ -129,8 +157,15 @@ func (m *model) checkTimes(added *modelBlock) error {
 	}
 	for _, operation := range added.operations {
 		minTime := uint64(0)
-		if seen := m.findLiveWrites(string(operation.Key), added.history); len(seen) > 0 {
-			minTime = seen[0].findOperation(string(operation.Key)).Version.Time + 1
+		if key := string(operation.Key); len(added.unseenByKey[key]) > 0 {
+			if shown := added.shown.entriesByKey[key]; len(shown) > 0 {
+				minTime = shown[0].Version.Time + 1
+			}
+		} else if seen := m.findLiveWrites(key, added.history); len(seen) > 0 {
+			minTime = seen[0].findOperation(key).Version.Time + 1
+		}
+		if winner := m.findInexactWinner(added, string(operation.Key)); winner != nil {
+			minTime = max(minTime, winner.Version.Time+1)
 		}
 		maxTime := max(minTime, added.clockMillis+maxClockLeadMillis)
 		if time := operation.Version.Time; time < minTime || time > maxTime && !added.Dot.IsLegacy() {
@@ -142,7 +177,7 @@ func (m *model) checkTimes(added *modelBlock) error {
 
 // checkDot requires what makes a context exact (I10): a dot names one block, which descends from its writer's previous one.
 func (m *model) checkDot(added *modelBlock) error {
-	if m.isAmbiguous(added) {
+	if added.Dot.IsLegacy() || m.isCloned(added.Dot.Writer) {
 		return nil
 	}
 	if other := m.byDot[added.Dot]; other != nil {
@@ -157,13 +192,11 @@ func (m *model) checkDot(added *modelBlock) error {
 
 // isAmbiguous reports whether the dot of b may not name it.
 func (m *model) isAmbiguous(b *modelBlock) bool {
-	return b.Dot.IsLegacy() || slices.ContainsFunc(m.forks, func(fork block.Dot) bool { return fork.Writer == b.Dot.Writer })
+	return b.Dot.IsLegacy() || m.isCloned(b.Dot.Writer) || slices.Contains(m.falselyForkedWriters, b.Dot.Writer)
 }
 
-// hasExactCounts reports whether every block has a dot of its own, so that a state merge can count the blocks that it replaces.
-func (m *model) hasExactCounts() bool {
-	return len(m.forks) == 0 && !m.blocks[0].Dot.IsLegacy()
-}
+// hasExactCounts reports whether every state merge so far could count the blocks that it replaced.
+func (m *model) hasExactCounts() bool { return !m.hasForks() && !m.hasHadInexact }
 
 // sampleBlocks returns every block of a short history, and about 256 of a long one.
 func (m *model) sampleBlocks() (sample []*modelBlock) {
@@ -209,9 +242,6 @@ func (m *model) findHistory(log *store.Store, heads []store.Head) (*bitset.BitSe
 		if err != nil {
 			return nil, err
 		}
-		if history.Test(known.index) && !m.isAmbiguous(known) {
-			return nil, fmt.Errorf("head %v has a merged descendant", known)
-		}
 		history.InPlaceUnion(known.history)
 	}
 	return history, nil
@@ -222,10 +252,10 @@ func (m *model) findLiveWrites(key string, history *bitset.BitSet) []*modelBlock
 	var live, superseding []*modelBlock
 	var named []block.Version
 	for _, writer := range slices.Backward(m.writers[key]) {
-		if !history.Test(writer.index) || slices.ContainsFunc(superseding, func(later *modelBlock) bool { return later.history.Test(writer.index) }) {
+		if !history.Test(writer.index) || slices.ContainsFunc(superseding, func(later *modelBlock) bool { return later.supersedes(key, writer) }) {
 			continue
 		}
-		if !slices.Contains(named, writer.findOperation(key).Version) {
+		if !writer.isPurge() && !slices.Contains(named, writer.findOperation(key).Version) {
 			live = append(live, writer)
 		}
 		if writer.superseded == nil {

@@ -43,6 +43,8 @@ type link struct {
 	isDown       bool
 	isBlocked    [2]bool
 	failureCount int
+	// redialDeadline is the time until which a planned link counts as in use after a cut.
+	redialDeadline time.Duration
 	// dropsNextReplies[i] makes the next connection deliver nothing to ends[i], and end after a round trip.
 	dropsNextReplies [2]bool
 
@@ -145,6 +147,18 @@ func (l *link) connect() {
 			return
 		}
 	}
+	l.endpoints = l.createEndpoints()
+	for _, e := range l.endpoints {
+		e.startSession()
+	}
+	if w.model != nil {
+		l.checkProgress()
+	}
+}
+
+// createEndpoints returns the ends of a new connection, indexed like ends.
+func (l *link) createEndpoints() (endpoints [2]*endpoint) {
+	w := l.world
 	w.logf("%v: connected", l)
 	shared := &connection{startedAt: w.now}
 	lifetime := l.lifetime
@@ -159,27 +173,24 @@ func (l *link) connect() {
 		})
 	}
 	for side, n := range l.ends {
-		l.endpoints[side] = &endpoint{connection: shared, link: l, side: side, process: n.process, dropsFrames: l.dropsNextReplies[side]}
+		endpoints[side] = &endpoint{connection: shared, link: l, side: side, process: n.process, dropsFrames: l.dropsNextReplies[side]}
 	}
 	l.dropsNextReplies = [2]bool{}
-	for side, e := range l.endpoints {
-		e.peer = l.endpoints[1-side]
-		e.addSession()
-		e.contact = e.recordContact()
-		e.startAnnouncements()
-	}
-	if w.model != nil {
-		l.checkProgress()
-	}
+	endpoints[0].peer, endpoints[1].peer = endpoints[1], endpoints[0]
+	return endpoints
 }
 
-func (e *endpoint) addSession() {
+func (e *endpoint) startSession() {
 	peer := e.link.ends[1-e.side]
 	e.session = e.process.replica.AddSession(e.process.getTime(), syncer.Peer{Name: peer.name, IsRelay: peer.isRelay}, syncer.Driver{
 		Link:  e,
 		Wake:  e.scheduleSend,
 		Abort: e.abort,
 	})
+	if e.planned == nil || e.link.world.model != nil {
+		e.contact = e.recordContact()
+		e.startAnnouncements()
+	}
 }
 
 // cut loses the frames in flight. A silent cut leaves both ends to find out by their timeouts.
@@ -197,7 +208,11 @@ func (l *link) cut(isSilent bool) {
 
 func (l *link) setBlocked(side int, isBlocked bool) {
 	l.isBlocked[side] = isBlocked
-	if e := l.endpoints[side]; e != nil && !isBlocked {
+	e := l.endpoints[side]
+	if dialler := l.endpoints[1-side]; dialler != nil && dialler.planned != nil && dialler.peer != e && !isBlocked {
+		dialler.peer.process.schedule(0, dialler.peer.receiveFrame) // Its session starts with the first frame.
+	}
+	if e != nil && !isBlocked {
 		e.process.schedule(0, e.receiveFrame)
 	}
 }
@@ -266,8 +281,10 @@ func (e *endpoint) transmitFrame(next arrival, wireBytes int) {
 			w.counts[countByteLimitCut]++
 		}
 		e.isCut = true
-		e.peer.enqueueArrival(arrival{at: e.busyUntil + l.delay})
-		e.enqueueArrival(arrival{at: e.busyUntil + l.delay})
+		// Both directions count towards the limit, so both deliver their frames before the cut.
+		cutTime := max(e.busyUntil, e.peer.busyUntil) + l.delay
+		e.peer.enqueueArrival(arrival{at: cutTime})
+		e.enqueueArrival(arrival{at: cutTime})
 		return
 	}
 	receiver := &e.peer.process.node.usage
@@ -339,9 +356,13 @@ func (e *endpoint) handleFrame(frame []byte, announced *bitset.BitSet) error {
 		w.logf("%s <- %s: %v", e.process.node.name, e.peer.process.node.name, message)
 	}
 	e.process.collectCounters(before)
+	e.process.recordDetection()
+	e.process.observeMark(frame)
 	if w.model != nil && err == nil && !e.process.hasCrashed {
 		e.recordAnnouncement(announced)
+		e.peer.process.node.observeSnapshotOpen(frame)
 		e.checkRollback()
+		e.recordUndecidableForks(frame)
 	}
 	return err
 }
@@ -370,7 +391,9 @@ func (e *endpoint) close(cause error) {
 
 // closeSocket closes the socket. Unless the host has lost power, the peer then reads the end of the stream.
 func (e *endpoint) closeSocket(notifiesPeer bool) {
-	e.isClosed, e.inbox, e.inboxBytes, e.link.endpoints[e.side] = true, nil, 0, nil
+	if e.isClosed, e.inbox, e.inboxBytes = true, nil, 0; e.link.endpoints[e.side] == e {
+		e.link.endpoints[e.side] = nil
+	}
 	if notifiesPeer && !e.isCut {
 		e.peer.enqueueArrival(arrival{at: e.link.world.now + e.link.delay})
 	}

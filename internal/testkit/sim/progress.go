@@ -4,17 +4,24 @@ package sim
 // neither disk. It is above 0 because the discovery of thousands of heads keeps its progress in memory.
 const maxConnectionsWithoutProgress = 3
 
-// progress is the durable sync position of one process.
+// progress is the sync position of one process. It includes the commits whose fsync is pending: several connections
+// can start and end during one fsync, and each block counts for the connection that has delivered it.
 type progress struct {
 	process                  *process
 	mergedCount, stagedCount uint64
-	transferBytes            int64
+	// filledCount is the number of blocks that the node has stored inside its holes.
+	filledCount   uint64
+	transferBytes int64
 	// diskErrorCount excuses a connection whose blocks could not be saved.
 	diskErrorCount int
 }
 
 func (p *process) measureProgress() progress {
-	measured := progress{process: p, mergedCount: p.view.End, stagedCount: p.view.StagedCount, diskErrorCount: p.faults.errorCount}
+	view := p.store.GetLatestView()
+	measured := progress{process: p, mergedCount: view.End, stagedCount: view.StagedCount, diskErrorCount: p.faults.errorCount}
+	for _, fill := range view.Fills {
+		measured.filledCount += fill.Positions.Len()
+	}
 	for _, size := range listFileSizes(p.node.disk, transferDirectory) {
 		measured.transferBytes += size
 	}

@@ -2,12 +2,16 @@ package sim
 
 import (
 	"github.com/bits-and-blooms/bitset"
+
+	"github.com/norvane/dagkv/internal/syncer"
 )
 
 // rollback is the state of a node whose disk went back to an earlier image, until the node starts to recover.
 type rollback struct {
 	// historyByReceiver has what the replaced disk had announced to each peer process.
 	historyByReceiver map[*process]*bitset.BitSet
+	// wasDetected says that a process has begun to recover. If it crashed while it saved that, the next one may start in either state.
+	wasDetected bool
 }
 
 // recordReceivedHistory records that p has received an announcement of history from sender.
@@ -17,6 +21,13 @@ func (p *process) recordReceivedHistory(sender *process, history *bitset.BitSet)
 			n.observed.historyByReceiver = make(map[*process]*bitset.BitSet)
 		}
 		n.observed.historyByReceiver[p] = history
+	}
+}
+
+// recordDetection runs after each received frame, also after one whose handler has crashed.
+func (p *process) recordDetection() {
+	if rollback := p.node.observed.rollback; rollback != nil && p.replica.State() == syncer.StateRecovering {
+		rollback.wasDetected = true
 	}
 }
 

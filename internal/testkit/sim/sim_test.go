@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
 	"os"
 	"reflect"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -20,17 +23,23 @@ var (
 // minCoveringSeedCount seeds must together reach every fault and event.
 const minCoveringSeedCount = 400
 
+// rareSeeds reach situations that some defects need, and that about one seed in 400 has. The default run of TestSeeds includes them.
+var rareSeeds = []uint64{309, 357, 417, 1221}
+
 func listSeeds(t *testing.T) (seeds []uint64) {
 	first, last := uint64(1), uint64(48)
 	if *seedRange != "" {
-		switch count, err := fmt.Sscanf(*seedRange, "%d-%d", &first, &last); count {
-		case 0:
+		firstText, lastText, _ := strings.Cut(*seedRange, "-")
+		var firstError, lastError error
+		first, firstError = strconv.ParseUint(firstText, 10, 64)
+		last, lastError = strconv.ParseUint(cmp.Or(lastText, firstText), 10, 64)
+		if err := cmp.Or(firstError, lastError); err != nil {
 			t.Fatalf("-seeds=%q is not FIRST or FIRST-LAST: %v", *seedRange, err)
-		case 1:
-			last = first
 		}
 	} else if testing.Short() {
 		last = 3
+	} else {
+		seeds = slices.Clone(rareSeeds)
 	}
 	for seed := first; seed <= last; seed++ {
 		seeds = append(seeds, seed)

@@ -15,8 +15,6 @@ const (
 	largeDiskBytes = 1 << 30
 	// smallDiskBytes is less than the history of many seeds, and several times their state.
 	smallDiskBytes = 2 << 20
-	// smallDiskValueRunBytes lets the reserve, a quarter of that disk, hold its ten value runs.
-	smallDiskValueRunBytes = 48 << 10
 )
 
 // limitedDisk reports the free space of its node.
@@ -79,11 +77,11 @@ func (n *node) isFilled() bool { return n.foreignBytes > 0 }
 // becomes ready beside a ready one, and prunes. No node refetches what it cannot store.
 func (s *scenario) convergeAroundFullDisks(affected *bitset.BitSet) time.Duration {
 	s.counts[countLastingFullDisk]++
-	elapsed := s.runUntil(convergenceTimeout, func() error {
+	elapsed := s.runUntilConverged(func() error {
 		for _, n := range slices.DeleteFunc(slices.Clone(s.nodes), (*node).isFilled) {
 			for _, l := range n.links {
 				peer := l.ends[1-l.getSide(n)]
-				if peer.isFilled() {
+				if peer.isFilled() || !l.isExpected() {
 					continue
 				}
 				if lacking := s.model.describeDifference(peer.observed.visible.Difference(affected), n.observed.visible); lacking != "" {

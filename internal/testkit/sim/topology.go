@@ -20,15 +20,20 @@ var (
 // accessLink is a node's way into the network, which all of its connections share.
 type accessLink struct {
 	// seeds are the nodes that it is configured to dial.
-	seeds          []*node
-	delay          time.Duration
-	bytesPerSecond int
+	seeds []*node
+	// acceptsDials makes a tablet advertise its address. savedAddresses are those of the last process on the disk savedDiskNumber.
+	acceptsDials    bool
+	savedAddresses  []topology.SavedAddress
+	savedDiskNumber int
+	delay           time.Duration
+	bytesPerSecond  int
 	// stallEnd is when the current stall ends. dropCount counts the silent losses of all connections.
 	stallEnd  time.Duration
 	dropCount int
 }
 
-// plannerDriver drives a process's topology.Planner as package overlay does. Each connection is a link of its own.
+// plannerDriver drives a process's topology.Planner as package overlay does. In a fleet run each connection
+// is a link of its own. A scenario has one link for each pair of nodes, which holds the faults of their connections.
 type plannerDriver struct {
 	*topology.Planner
 	process *process
@@ -60,16 +65,52 @@ func (p *process) startPlanner() int {
 		Name: n.name, Role: n.describePeer().Role, Random: rand.New(rand.NewPCG(n.world.random.Uint64(), 0)), Logger: n.makeLogger(),
 		StartDial: d.startDial, Wake: d.requestPlan,
 	}
-	if n.isRelay {
+	if n.isRelay || n.access.acceptsDials {
 		config.AdvertiseAddress = n.getAddress()
 	}
 	for _, seed := range n.access.seeds {
 		config.Seeds = append(config.Seeds, seed.getAddress())
 	}
 	d.Planner, p.planner = topology.New(p.getTime(), config), d
+	if n.access.savedDiskNumber == n.diskNumber {
+		d.LoadAddresses(n.access.savedAddresses)
+	}
 	d.requestPlan()
 	return d.Start(p.getTime())
 }
+
+// usePlanner lets package topology choose the connections of n. The links that it dials so far become its seeds, and it gets
+// links to the other earlier nodes too. A tablet without acceptsDials is dialled only as a seed.
+func (s *scenario) usePlanner(n *node, acceptsDials bool) {
+	n.access, n.preferredSource = &accessLink{acceptsDials: acceptsDials}, ""
+	for _, l := range n.links {
+		if l.ends[0] == n {
+			n.access.seeds = append(n.access.seeds, l.ends[1])
+		}
+	}
+	for _, other := range s.nodes[:n.index] {
+		if n.findLink(other) == nil && (n.isRelay || other.isRelay || acceptsDials) {
+			s.addRandomLink(n, other)
+		}
+	}
+}
+
+// findLink returns nil if there is no link between the two nodes.
+func (n *node) findLink(other *node) *link {
+	if index := slices.IndexFunc(n.links, func(l *link) bool { return l.getSide(other) >= 0 }); index >= 0 {
+		return n.links[index]
+	}
+	return nil
+}
+
+// isConnected reports whether l has a connection, or always redials since no planner controls it.
+func (l *link) isConnected() bool {
+	return l.ends[0].access == nil || l.endpoints != [2]*endpoint{}
+}
+
+// isExpected reports whether the ends of l must exchange blocks directly. A planner leaves most links unused,
+// and the time between two short connections does not make a link unused.
+func (l *link) isExpected() bool { return l.isConnected() || l.world.now < l.redialDeadline }
 
 func (d *plannerDriver) requestPlan() {
 	if !d.isPlanScheduled {
@@ -97,6 +138,12 @@ func (d *plannerDriver) startDial(dial *topology.Dial) func() {
 	n, w := p.node, p.node.world
 	target := w.nodes[slices.IndexFunc(w.nodes, func(other *node) bool { return other.getAddress() == dial.Address })]
 	delay, dropCount, isFinished := n.access.delay+target.access.delay, n.access.dropCount, false
+	var path *link
+	if w.model != nil {
+		if path = n.findLink(target); path != nil {
+			delay = path.delay
+		}
+	}
 	finish := func(err error) {
 		if isFinished {
 			return
@@ -105,7 +152,7 @@ func (d *plannerDriver) startDial(dial *topology.Dial) func() {
 		if err != nil {
 			d.FailDial(p.getTime(), dial, err)
 		} else {
-			d.connect(dial, target, delay)
+			d.connect(dial, target, path, delay)
 		}
 		if dial.IsInitial {
 			p.markSeedTried()
@@ -115,11 +162,16 @@ func (d *plannerDriver) startDial(dial *topology.Dial) func() {
 	advance = func(remainingCount int) {
 		switch {
 		case n.access.dropCount != dropCount:
+		case w.model != nil && (path == nil || path.isBlocked != [2]bool{}), w.now < target.pausedUntil:
+			// TCP retransmits, so the dial goes on once the path is open.
+			if !isFinished {
+				p.schedule(time.Second, func() { advance(remainingCount) })
+			}
 		case w.now < n.access.stallEnd:
 			p.schedule(n.access.stallEnd-w.now, func() { advance(remainingCount) })
 		case remainingCount > 0:
 			p.schedule(delay, func() { advance(remainingCount - 1) })
-		case target.process == nil:
+		case target.process == nil, path != nil && path.isDown:
 			finish(errRefused)
 		default:
 			finish(nil)
@@ -130,20 +182,21 @@ func (d *plannerDriver) startDial(dial *topology.Dial) func() {
 	return func() { p.schedule(0, func() { finish(errClosedByPlanner) }) }
 }
 
-// connect opens the dialler's session. The acceptor opens its own when the hello arrives.
-func (d *plannerDriver) connect(dial *topology.Dial, target *node, delay time.Duration) {
-	p, shared := d.process, &connection{}
-	l := &link{world: p.node.world, ends: [2]*node{p.node, target}, delay: delay, bytesPerSecond: p.node.access.bytesPerSecond}
-	for side, n := range l.ends {
-		l.endpoints[side] = &endpoint{connection: shared, link: l, side: side, process: n.process, planned: &plannedEnd{}}
+// connect opens the dialler's session. The acceptor opens its own when the hello arrives. l is nil in a fleet run.
+func (d *plannerDriver) connect(dial *topology.Dial, target *node, l *link, delay time.Duration) {
+	p, isNewLink := d.process, l == nil
+	if isNewLink {
+		l = &link{world: p.node.world, ends: [2]*node{p.node, target}, delay: delay, bytesPerSecond: p.node.access.bytesPerSecond}
 	}
-	e := l.endpoints[0]
-	e.peer, l.endpoints[1].peer = l.endpoints[1], e
+	e := l.createEndpoints()[l.getSide(p.node)]
+	e.planned, e.peer.planned = &plannedEnd{}, &plannedEnd{}
 	var err error
 	if e.planned.link, err = d.AddOutbound(p.getTime(), dial, target.describePeer(), e.makePlannerDriver()); err != nil {
 		return
 	}
-	p.node.links, target.links = append(p.node.links, l), append(target.links, l)
+	if isNewLink {
+		p.node.links, target.links, l.endpoints[1] = append(p.node.links, l), append(target.links, l), e.peer
+	}
 	e.startPlannedSession()
 }
 
@@ -163,8 +216,16 @@ func (e *endpoint) startPlannedSession() {
 			other.close(errReplaced)
 		}
 	}
+	if e.process.hasCrashed {
+		return
+	}
+	e.link.endpoints[e.side] = e
 	e.sendControlFrames()
-	e.addSession()
+	e.startSession()
+	if n.world.model != nil && e.planned.link.IsOutbound() {
+		n.world.counts[countPlannedConnection]++
+		e.link.checkProgress()
+	}
 }
 
 func (e *endpoint) sendControlFrames() {
@@ -193,7 +254,11 @@ func (e *endpoint) handleControlFrame(frame []byte) {
 // removePlannedLink follows closeSocket.
 func (e *endpoint) removePlannedLink(cause error) {
 	p := e.process
-	p.node.links = slices.DeleteFunc(p.node.links, func(l *link) bool { return l == e.link })
+	if w := p.node.world; w.model == nil {
+		p.node.links = slices.DeleteFunc(p.node.links, func(l *link) bool { return l == e.link })
+	} else if e.isCut {
+		e.link.redialDeadline = w.now + 2*maxRedialDelay
+	}
 	if e.planned.link != nil {
 		p.planner.RemoveLink(p.getTime(), e.planned.link, uint64(e.byteCount), cause)
 	}

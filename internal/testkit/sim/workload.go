@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	maxDocumentBytes = 200
 	// dictionaryEditBytes lets a relay train its dictionary within a run.
 	dictionaryEditBytes = 8 << 10
+	// segmentBlocks lets a relay seal segments within a run, and a catch-up span several.
+	segmentBlocks = 64
 )
 
 // formatDocument makes random bytes start like JSON that has much in common with the other values of key, so that relays send them as edits.
@@ -34,7 +37,7 @@ func (s *scenario) drawOperations(valueBytes int) []store.Operation {
 		if slices.ContainsFunc(operations, func(other store.Operation) bool { return slices.Equal(other.Key, key) }) {
 			continue
 		}
-		operation := store.Operation{Key: key, Deleted: s.drawBool(0.1)}
+		operation := store.Operation{Key: key, Deleted: s.drawBool(max(s.deleteRate, 0.1))}
 		if !operation.Deleted {
 			operation.Value = make([]byte, s.drawInt(valueBytes/2, valueBytes))
 			for i := range operation.Value {
@@ -54,17 +57,24 @@ func (s *scenario) writeBlocks(n *node, blockCount, valueBytes int) {
 	if !n.isReady() || s.now < n.pausedUntil {
 		return
 	}
-	writes := make([]*store.Write, blockCount)
+	writes, shown := make([]*store.Write, blockCount), make([]*shownVersions, blockCount)
 	for i := range writes {
 		writes[i] = &store.Write{Author: n.name, Now: s.getTime().Add(n.clockOffset), Operations: s.drawOperations(valueBytes)}
+		shown[i] = n.recordShownVersions(writes[i])
 	}
 	p, seen := n.process, n.observed.visible
 	var err error
 	p.execute(func() {
 		err = p.store.Write(writes...)
 		// A write that fails or is not acknowledged may still take effect.
-		for _, write := range writes {
-			s.model.submitted[write.Hash] = submission{n.name, write.Operations, uint64(max(0, write.Now.UnixMilli()))}
+		for i, write := range writes {
+			clockMillis := uint64(max(0, write.Now.UnixMilli()))
+			s.model.submitted[write.Hash] = submission{n.name, write.Operations, clockMillis, shown[i], write.Err != nil}
+			if write.Err != nil || p.hasCrashed {
+				s.model.unacknowledged = append(s.model.unacknowledged, &modelBlock{
+					submission: s.model.submitted[write.Hash], Link: block.Link{Hash: write.Hash}, index: math.MaxInt32, history: seen,
+				})
+			}
 		}
 		s.logf("%s: writes %d blocks up to %x: %v", n.name, blockCount, writes[blockCount-1].Hash[:3], err)
 	})

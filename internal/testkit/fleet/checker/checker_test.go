@@ -390,19 +390,9 @@ var testCases = []struct {
 		b.sample("b", record.Status{ProcessStart: 2, SnapshotBytes: 3})
 		b.finish(nil)["b status"].Status.PrunedBlocks = 1
 	}},
-	{"a relay discards a download without a new block", NoRepeatedWork, func(b *builder) {
-		b.sample("b", record.Status{IsRelay: true, SnapshotBytes: 9})
-		b.sample("b", record.Status{IsRelay: true})
-		b.finish(nil)
-	}},
-	{"blocks overtake a relay's download", noViolation, func(b *builder) {
-		b.sample("b", record.Status{IsRelay: true, SnapshotBytes: 9})
-		b.sample("b", record.Status{IsRelay: true, MergedBlocks: 1})
-		b.finish(nil)
-	}},
-	{"a snapshot is installed that brings no block", noViolation, func(b *builder) {
+	{"blocks overtake a download, which is then discarded", NoRepeatedWork, func(b *builder) {
 		b.sample("b", record.Status{SnapshotBytes: 9})
-		b.sample("b", record.Status{SnapshotsInstalled: 1})
+		b.sample("b", record.Status{MergedBlocks: 1})
 		b.finish(nil)
 	}},
 	{"a second snapshot is sampled between its switch and its removal", noViolation, func(b *builder) {

@@ -12,26 +12,22 @@ func (h *history) checkSnapshots(n *node) {
 }
 
 // checkDownloads requires that a snapshot download only grows until it is installed, also across restarts.
-// A relay fetches blocks meanwhile, and removes the download once they have overtaken it.
 func (h *history) checkDownloads(n *node) {
-	var downloadedBytes, prunedBefore, mergedBefore, installedBefore uint64
+	var downloadedBytes, prunedBefore uint64
 	for _, event := range n.statusEvents {
 		status := event.Status
 		if event.Kind == record.KindDisk {
 			downloadedBytes, prunedBefore = 0, 0
 			continue
 		}
-		installedBefore = min(installedBefore, status.SnapshotsInstalled) // A restart resets the counter.
-		isInstalled := status.PrunedBlocks > prunedBefore || status.SnapshotsInstalled > installedBefore
 		hasShrunk := status.SnapshotBytes < downloadedBytes
-		isOvertaken := status.IsRelay && status.SnapshotBytes == 0 && status.MergedBlocks > mergedBefore
-		if hasShrunk && !isInstalled && !isOvertaken {
+		if hasShrunk && status.PrunedBlocks <= prunedBefore {
 			h.result.addViolation(NoRepeatedWork, "%s %s went from %d back to %d bytes of a snapshot that it has not installed",
 				formatTime(event.End), n.Name, downloadedBytes, status.SnapshotBytes)
 		}
 		// At the end of an installation, a sample has both the download and the horizon that it brought.
 		if downloadedBytes = status.SnapshotBytes; hasShrunk && !status.IsInstalling || downloadedBytes == 0 {
-			prunedBefore, mergedBefore, installedBefore = status.PrunedBlocks, status.MergedBlocks, status.SnapshotsInstalled
+			prunedBefore = status.PrunedBlocks
 		}
 	}
 }

@@ -48,6 +48,7 @@ const (
 	KindStatus       Kind = "status"        // Status; Name is the current phase.
 	KindFault        Kind = "fault"         // Name is the fault that affected Node, or else all nodes, from Start to End; Side.
 	KindPhase        Kind = "phase"         // The phase Name began.
+	KindRoot         Kind = "root"          // Node was selected as the root, for the action Name.
 	KindDuration     Kind = "duration"      // The measurement Name lasted from Start to End.
 	KindFailure      Kind = "failure"       // Message: a process exited by itself, or a step failed.
 	KindFaultsEnded  Kind = "faults_ended"  // This machine's writes and faults ended.
@@ -157,12 +158,12 @@ type Status struct {
 	BytesSent       uint64 `json:"bytes_sent"`
 	// StagedBlocksSkipped counts those of BlocksSkipped that the node had received and staged.
 	StagedBlocksSkipped uint64 `json:"staged_blocks_skipped,omitempty"`
-	// SnapshotsInstalled also counts a state merge that corrects versions and brings no block.
-	SnapshotsInstalled uint64 `json:"snapshots_installed,omitempty"`
-	// IsRelay says that the node goes on fetching blocks during a snapshot download.
-	IsRelay bool `json:"relay,omitempty"`
+	IsRelay             bool   `json:"relay,omitempty"`
 	// Source is the peer that the node follows, if it follows exactly one.
-	Source       string        `json:"source,omitempty"`
+	Source        string `json:"source,omitempty"`
+	SourceChanges uint64 `json:"source_changes,omitempty"`
+	// IsRoot says that the node has subscribers and no source.
+	IsRoot       bool          `json:"root,omitempty"`
 	CPUTime      time.Duration `json:"cpu_time"`
 	PeakRSSBytes uint64        `json:"peak_rss_bytes"`
 }

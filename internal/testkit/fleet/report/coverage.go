@@ -18,6 +18,9 @@ func (s *summary) writeCoverage(table io.Writer) {
 			counts[fault.Name]++
 		}
 	}
+	for _, selection := range s.rootSelections {
+		counts[selection.Name+" of the root"]++
+	}
 	for _, samples := range s.samplesByNode {
 		previous := new(record.Status)
 		for _, sample := range samples {

@@ -25,22 +25,40 @@ func (s *summary) hasFault(node string, first, last record.Time) bool {
 }
 
 // writeLatencies prints the time from sending a write to its watch event on another node.
-// It omits pairs in which either node was down, paused, offline or partitioned.
+// It omits pairs in which either node was down, paused, slowed down, offline or partitioned.
 func (s *summary) writeLatencies(table io.Writer) {
 	fmt.Fprintln(table, "\nphase\tlength\twrites/s\twrite p50\tp99\tvisible p50\tp99\tmax\ton every replica p50\tp99\tslowest replica (p99)\tpairs\tomitted")
 	for _, p := range s.phases {
 		if len(p.writeLatencies) == 0 {
 			continue
 		}
-		s.writeLatencyRow(table, p, p.name, nil)
+		isSound := func(writer, reader string) bool { return !s.lossyNodes[writer] && !s.lossyNodes[reader] }
+		s.writeLatencyRow(table, p, p.name, func(_, _ string) bool { return true })
 		if len(s.lossyNodes) > 0 && len(s.lossyNodes) < len(s.groupByNode) {
-			s.writeLatencyRow(table, p, "  fault-free links", s.lossyNodes)
+			s.writeLatencyRow(table, p, "  fault-free links", isSound)
+			s.writeLatencyRow(table, p, "  one faulty link", func(writer, reader string) bool {
+				return s.lossyNodes[writer] != s.lossyNodes[reader]
+			})
+		}
+		if s.hasRelayFault(p) {
+			s.writeLatencyRow(table, p, "  fault-free tablets", func(writer, reader string) bool {
+				return isSound(writer, reader) && !s.relays[writer] && !s.relays[reader]
+			})
 		}
 	}
 }
 
-// writeLatencyRow also omits the pairs that have an excluded node.
-func (s *summary) writeLatencyRow(table io.Writer, p *phase, label string, excluded map[string]bool) {
+func (s *summary) hasRelayFault(p *phase) bool {
+	for node, isRelay := range s.relays {
+		if isRelay && s.hasFault(node, p.start, p.end) {
+			return true
+		}
+	}
+	return false
+}
+
+// writeLatencyRow also omits the pairs of nodes that isIncluded rejects.
+func (s *summary) writeLatencyRow(table io.Writer, p *phase, label string, isIncluded func(writer, reader string) bool) {
 	var latencies []time.Duration
 	maxByWrite := map[*record.Event]time.Duration{}
 	slowestNode, slowestLatency, omittedCount := "-", time.Duration(0), 0
@@ -49,7 +67,7 @@ func (s *summary) writeLatencyRow(table io.Writer, p *phase, label string, exclu
 		for _, arrival := range arrivals {
 			switch sent := arrival.write.End; {
 			case s.findPhase(sent) != p:
-			case excluded[node] || excluded[arrival.write.Node] || s.hasFault(node, sent, arrival.time) || s.hasFault(arrival.write.Node, sent, arrival.time):
+			case !isIncluded(arrival.write.Node, node), s.hasFault(node, sent, arrival.time) || s.hasFault(arrival.write.Node, sent, arrival.time):
 				omittedCount++
 			default:
 				latencies = append(latencies, arrival.time.Sub(sent))

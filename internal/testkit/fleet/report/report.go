@@ -29,6 +29,8 @@ type summary struct {
 	arrivalsByNode map[string][]traceArrival
 	durations      map[string][]time.Duration
 	outcomeCounts  map[record.Outcome]int
+	relays         map[string]bool
+	rootSelections []*record.Event
 }
 
 type phase struct {
@@ -71,6 +73,7 @@ func summarizeEvents(events []*record.Event) *summary {
 	s := &summary{
 		groupByNode:    map[string]string{},
 		lossyNodes:     map[string]bool{},
+		relays:         map[string]bool{},
 		faultsByNode:   map[string][]*record.Event{},
 		samplesByNode:  map[string][]*record.Event{},
 		arrivalsByNode: map[string][]traceArrival{},
@@ -108,6 +111,9 @@ func summarizeEvents(events []*record.Event) *summary {
 			s.faultsByNode[event.Node] = append(s.faultsByNode[event.Node], event)
 		case record.KindStatus:
 			s.samplesByNode[event.Node] = append(s.samplesByNode[event.Node], event)
+			s.relays[event.Node] = event.Status.IsRelay
+		case record.KindRoot:
+			s.rootSelections = append(s.rootSelections, event)
 		case record.KindDuration:
 			s.durations[event.Name] = append(s.durations[event.Name], event.End.Sub(event.Start))
 		}

@@ -37,8 +37,13 @@ func TestWriteComputesTheFigures(t *testing.T) {
 	watchTrace(6300, "r", "w3")
 	watchTrace(6400, "b", "w3")
 	add(10000, record.Event{Kind: record.KindStatus, Node: "b", Name: "peak", Status: &record.Status{
-		CPUTime: time.Second / 2, PeakRSSBytes: 40 << 20, BytesReceived: 900, BytesSent: 100, BlocksReceived: 4, WalksStarted: 2,
+		CPUTime: time.Second / 2, PeakRSSBytes: 40 << 20, BytesReceived: 900, BytesSent: 100, BlocksReceived: 4, WalksStarted: 2, SourceChanges: 3,
 	}})
+	add(10000, record.Event{Kind: record.KindRoot, Node: "r", Name: "kill"})
+	for index, isRoot := range []bool{false, true, true} {
+		status := &record.Status{ProcessStart: 4000_000, IsRelay: true, IsRoot: isRoot, CPUTime: time.Duration(index*index) * time.Second / 10}
+		add(10000+1000*index, record.Event{Kind: record.KindStatus, Node: "r", Name: "peak", Status: status})
+	}
 
 	result := checker.Check(nil)
 	var output strings.Builder
@@ -46,10 +51,12 @@ func TestWriteComputesTheFigures(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, expected := range []string{
-		"peak 10s 0 2ms 2ms 120ms 600ms 600ms 120ms 600ms b 600ms 3 3",
-		"peak tablet 1 5.0 5.0 40 40 100 100 250 2 2",
+		"peak 12s 0 2ms 2ms 120ms 600ms 600ms 120ms 600ms b 600ms 3 3",
+		"peak tablet 1 5.0 5.0 40 40 100 100 250 2 2 3 3",
+		"fault-free tablets 12s 0 2ms 2ms 120ms 600ms 600ms 120ms 600ms b 600ms 2 4",
+		"peak (root) 1 30.0 30.0",
 		"failover after kill of the source 1 700ms",
-		"event count kill 1 offline 1",
+		"event count kill 1 kill of the root 1 offline 1",
 		"reconnect to own writes on a peer 1 300ms",
 	} {
 		if !strings.Contains(strings.Join(strings.Fields(output.String()), " "), expected) {

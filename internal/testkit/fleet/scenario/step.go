@@ -22,6 +22,8 @@ const (
 	Kill              Action = "kill"
 	Stop              Action = "stop"
 	Pause             Action = "pause"
+	Throttle          Action = "throttle"
+	StallFsync        Action = "stall_fsync"
 	Offline           Action = "offline"
 	Partition         Action = "partition"
 	Wipe              Action = "wipe"
@@ -46,6 +48,7 @@ const (
 	WaitSnapshot      Action = "wait_snapshot"
 	KillDuringInstall Action = "kill_during_install"
 	ExpectAbsent      Action = "expect_absent"
+	ExpectSameSource  Action = "expect_same_source"
 )
 
 // Step is one element of a scenario's steps.
@@ -54,26 +57,30 @@ type Step struct {
 	// Nodes holds node and group names, and Count the size of a random subset of them.
 	Nodes []string `yaml:"nodes"`
 	Count int      `yaml:"count"`
+	// Root narrows the nodes to the one that is the root of the tree when the step runs.
+	Root bool `yaml:"root"`
 	// Name is that of a phase, a write or a measurement.
 	Name string `yaml:"name"`
 	// Write refers to the Name of an earlier write or import step.
 	Write    string        `yaml:"write"`
 	Duration time.Duration `yaml:"for"`
 	// Repeat and Interval run the step that many times in the background.
-	Repeat          int                  `yaml:"repeat"`
-	Interval        time.Duration        `yaml:"every"`
-	Timeout         time.Duration        `yaml:"timeout"`
-	WritesPerSecond float64              `yaml:"writes_per_second"`
-	ReadsPerSecond  float64              `yaml:"reads_per_second"`
-	EditsPerSecond  float64              `yaml:"edits_per_second"`
-	Link            network.LinkSettings `yaml:"link"`
-	Blocks          uint64               `yaml:"blocks"`
-	Keys            uint64               `yaml:"keys"`
-	Bytes           uint64               `yaml:"bytes"`
-	Kills           int                  `yaml:"kills"`
-	RandomBytes     int                  `yaml:"random_bytes"`
-	Stall           bool                 `yaml:"stall"`
-	Lost            bool                 `yaml:"lost"`
+	Repeat           int                  `yaml:"repeat"`
+	Interval         time.Duration        `yaml:"every"`
+	Timeout          time.Duration        `yaml:"timeout"`
+	WritesPerSecond  float64              `yaml:"writes_per_second"`
+	ReadsPerSecond   float64              `yaml:"reads_per_second"`
+	EditsPerSecond   float64              `yaml:"edits_per_second"`
+	DeletesPerSecond float64              `yaml:"deletes_per_second"`
+	CPUPercent       float64              `yaml:"cpu_percent"`
+	Link             network.LinkSettings `yaml:"link"`
+	Blocks           uint64               `yaml:"blocks"`
+	Keys             uint64               `yaml:"keys"`
+	Bytes            uint64               `yaml:"bytes"`
+	Kills            int                  `yaml:"kills"`
+	RandomBytes      int                  `yaml:"random_bytes"`
+	Stall            bool                 `yaml:"stall"`
+	Lost             bool                 `yaml:"lost"`
 }
 
 func (s *Scenario) validateStep(index int) error {
@@ -88,13 +95,18 @@ func (s *Scenario) validateStep(index int) error {
 	if (step.Repeat > 0) != (step.Interval > 0) {
 		return errors.New("repeat and every must both be positive, or both be absent")
 	}
+	if step.Root && (step.Count > 0 || !slices.Contains([]Action{Kill, Stop, Pause, Throttle, StallFsync}, step.Action)) {
+		return errors.New("root excludes count, and needs the action kill, stop, pause, throttle or stall_fsync")
+	}
 	isSingleNode := step.Count == 1 || len(nodes) == 1
 	switch step.Action {
-	case SetLoad, SetLink, Cut, Kill, Stop, Pause, Offline, Partition, Wipe, Damage, Upgrade, Backup, Recover, Release, WaitConverged:
+	case SetLoad, SetLink, Cut, Kill, Stop, Pause, StallFsync, Offline, Partition, Wipe, Damage, Upgrade, Backup, Recover, Release, WaitConverged:
 		return nil
 	case Phase:
 		return checkRequirement(step.Name != "", "a name")
-	case Sleep:
+	case Throttle:
+		return checkRequirement(step.CPUPercent > 0, "a positive cpu_percent")
+	case Sleep, ExpectSameSource:
 		return checkRequirement(step.Duration > 0, "a positive for")
 	case FillDisk:
 		return checkRequirement(!slices.ContainsFunc(nodes, func(n *Node) bool { return n.Group.DiskMB == 0 }), "nodes with disk_mb")

@@ -1,0 +1,65 @@
+package dagkv
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/progress"
+)
+
+// WaitUntilCurrent returns once the health is current, and the blocks that were then in flight have arrived.
+// So a peer has every earlier write of this node. While the node is offline, it waits until ctx ends.
+func (n *Node) WaitUntilCurrent(ctx context.Context) error {
+	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
+		var target catchUpTarget
+		for {
+			tick := run.replica.NextTick()
+			if target.isReached(n.Status()) {
+				return context.Cause(run.running)
+			}
+			if err := run.waitFor(ctx, tick); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// catchUpTarget is the merged block count that includes the blocks in flight, in either direction, when the
+// node was first current. It is fixed then, so that live writes cannot outrun it.
+type catchUpTarget struct{ mergedBlocks uint64 }
+
+func (t *catchUpTarget) isReached(status Status) bool {
+	if status.Health.Code != HealthCurrent {
+		return false
+	}
+	// The minimum also follows an estimate that decreases because a peer left.
+	if known := status.MergedBlocks + status.LagBlocks; t.mergedBlocks == 0 || known < t.mergedBlocks {
+		t.mergedBlocks = known
+	}
+	return status.MergedBlocks >= t.mergedBlocks && (status.UnreplicatedBlocks == 0 || status.ReplicatedBlocks >= t.mergedBlocks)
+}
+
+// estimateCatchUp sets Progress and SecondsLeft. The health reporter calls Status once a second, so the estimate needs no other caller.
+func (n *Node) estimateCatchUp(status *Status, snapshotFraction float64) {
+	var backlog progress.Backlog
+	if status.Health.Code != HealthCurrent {
+		backlog.UploadBlocks = status.UnreplicatedBlocks
+		if status.SnapshotBytes > 0 && !status.SnapshotSuspended {
+			const installationFraction = 0.001
+			backlog.SnapshotFraction = max(1-snapshotFraction, installationFraction)
+		} else {
+			backlog.DownloadBlocks = max(status.LagBlocks, status.StagedBlocks+status.MissingBlocks)
+		}
+	}
+	isConnected := slices.ContainsFunc(status.Peers, func(peer PeerStatus) bool { return peer.Connected })
+	estimate := n.estimator.Update(time.Now(), backlog, isConnected)
+	if backlog == (progress.Backlog{}) && status.Health.Code != HealthCurrent {
+		estimate = progress.Estimate{} // The node waits for something other than a transfer, such as a connection.
+	}
+	status.Progress, status.SecondsLeft = math.Round(1000*estimate.Fraction)/1000, -1
+	if estimate.HasTimeLeft {
+		status.SecondsLeft = estimate.TimeLeft.Round(100 * time.Millisecond).Seconds()
+	}
+}

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/norvane/dagkv/internal/httpapi/protocol"
+)
+
+// jsonRecord keeps the text of each member, so that no number is rounded.
+type jsonRecord map[string]jsontext.Value
+
+// documentFormat is a JSON file of records, which stand in a sequence, in an array, or in the array listMember of an envelope.
+type documentFormat struct {
+	// envelopeStart matches a file that is one envelope.
+	envelopeStart *regexp.Regexp
+	listMember    string
+	// convert returns the operation for the record with the given text.
+	convert func(record jsonRecord, text jsontext.Value) (jsonRecord, error)
+}
+
+// mongoIDPattern captures the text of a compact ID.
+var mongoIDPattern = regexp.MustCompile(`^(?:"(.*)"|(-?\d+)|\{"\$(?:oid|numberInt|numberLong)":"([^"]*)"\})$`)
+
+var documentFormats = map[string]documentFormat{
+	"json": {regexp.MustCompile(`^\s*\{\s*"operations"`), "operations", func(record jsonRecord, _ jsontext.Value) (jsonRecord, error) {
+		return record, nil
+	}},
+	"couchdb": {regexp.MustCompile(`^\s*\{\s*"(total_rows|offset|update_seq|rows)"`), "rows", func(record jsonRecord, _ jsontext.Value) (jsonRecord, error) {
+		if record["doc"].Kind() == 'n' {
+			return jsonRecord{"key": record["id"], "delete": jsontext.Value("true")}, nil
+		}
+		if record["doc"].Kind() != '{' {
+			return nil, errors.New(`the row has no "doc"; dump the database with include_docs=true`)
+		}
+		return jsonRecord{"key": record["id"], "value": record["doc"]}, nil
+	}},
+	"mongodb": {nil, "", func(record jsonRecord, text jsontext.Value) (jsonRecord, error) {
+		match := mongoIDPattern.FindSubmatch(record["_id"])
+		if match == nil {
+			return nil, errors.New(`its "_id" must be a string, an integer or an ObjectId`)
+		}
+		return jsonRecord{"key": fmt.Appendf(nil, `"%s%s%s"`, match[1], match[2], match[3]), "value": text}, nil
+	}},
+	"etcd": {regexp.MustCompile(`^\s*\{\s*"(header|kvs)"`), "kvs", func(record jsonRecord, _ jsontext.Value) (_ jsonRecord, err error) {
+		var key []byte
+		operation := jsonRecord{"value_base64": record["value"]}
+		if record["value"] == nil {
+			operation["value_base64"] = jsontext.Value(`""`)
+		}
+		if err = json.Unmarshal(record["key"], &key); err == nil {
+			operation["key"], err = jsontext.AppendQuote(nil, key)
+		}
+		return operation, err
+	}},
+}
+
+// convertToLines gives load the JSON Lines of the operations in input. They end before a malformed record, whose error it returns.
+func (f documentFormat) convertToLines(input io.Reader, load func(lines io.Reader) error) error {
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	result := make(chan error, 1)
+	go func() {
+		defer writer.Close()
+		output := bufio.NewWriter(writer)
+		result <- errors.Join(f.writeLines(bufio.NewReader(protocol.DecodeText(input)), jsontext.NewEncoder(output)), output.Flush())
+	}()
+	if err := load(reader); err != nil {
+		return fmt.Errorf("%w (each record counts as one line)", err)
+	}
+	if err := <-result; err != nil {
+		return fmt.Errorf("%w; the earlier records were saved", err)
+	}
+	return nil
+}
+
+func (f documentFormat) writeLines(input *bufio.Reader, output *jsontext.Encoder) (err error) {
+	prefix, _ := input.Peek(input.Size()) // The decoder gets the same error.
+	isEnvelope := f.envelopeStart != nil && f.envelopeStart.Match(prefix)
+	decoder := jsontext.NewDecoder(input)
+	for recordCount := 0; err == nil; {
+		kind, depth := decoder.PeekKind(), decoder.StackDepth()
+		container, length := decoder.StackIndex(depth)
+		isMemberValue := container == '{' && length%2 == 1
+		switch {
+		case isMemberValue && kind == 't' && decoder.StackPointer() == "/more":
+			err = errors.New(`the dump has "more": true, so it lacks keys; repeat it without a limit`)
+		case isMemberValue && decoder.StackPointer().LastToken() != f.listMember:
+			err = decoder.SkipValue()
+		case container == '{' || kind == ']' || depth == 0 && (kind == '[' || isEnvelope):
+			_, err = decoder.ReadToken()
+		default:
+			recordCount++
+			if err = f.writeLine(decoder, output); err != nil {
+				err = fmt.Errorf("record %d: %w", recordCount, err)
+			}
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (f documentFormat) writeLine(decoder *jsontext.Decoder, output *jsontext.Encoder) error {
+	text, err := decoder.ReadValue()
+	if err != nil {
+		return err
+	}
+	text = text.Clone()
+	var record jsonRecord
+	if err := errors.Join(text.Compact(), json.Unmarshal(text, &record)); err != nil || record == nil {
+		return errors.New("it is not a JSON object")
+	}
+	operation, err := f.convert(record, text)
+	if err != nil {
+		return err
+	}
+	if value := operation["value"]; value != nil && value.Kind() != '"' && value.Kind() != 'n' {
+		operation["value"], _ = jsontext.AppendQuote(nil, value) // The decoder has checked that it is UTF-8.
+	}
+	return json.MarshalEncode(output, operation)
+}

@@ -1,0 +1,39 @@
+package dagkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/norvane/dagkv/internal/syncer"
+)
+
+// forceReadyTimeout bounds the wait for the fsync of the ready state.
+const forceReadyTimeout = 10 * time.Second
+
+// ForceReady ends the wait of a joining or recovering node, as Options.ForceReady does at Open, and returns once the node serves
+// data. Reads may then return older values than before. It has no effect on a ready node, and returns ErrNotReady
+// for one without any block. After ErrStorage, the node becomes ready as soon as its disk accepts that state.
+func (n *Node) ForceReady() error {
+	run := n.getRun()
+	if err := n.useRun(run, func() error {
+		if run.store.View().End == 0 {
+			return fmt.Errorf("%w: it has no block to serve, and must first reach a peer", ErrNotReady)
+		}
+		if run.replica.State() != syncer.StateReady {
+			n.logger.Warn("forced to be ready; reads may return older values than before")
+			run.replica.ForceReady()
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), forceReadyTimeout)
+	defer cancel()
+	err := run.waitFor(ctx, run.replica.Ready())
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%w: the ready state is not durable after %v", ErrStorage, forceReadyTimeout)
+	}
+	return err
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store/frontier"
+)
+
+// FindWriterCount returns the context entry of writer for a peer's ConfirmCounts. It may be sent once View.End exceeds its Position.
+func (s *Store) FindWriterCount(writer block.Writer) (ContextEntry, error) {
+	s.LockPositions()
+	defer s.UnlockPositions()
+	return s.FindContextEntry(writer)
+}
+
+// VerifyCount compares a peer's count of one writer of the outbox with the blocks that this device has written. It returns the entry
+// with what that count confirms, which is nothing unless this device has the counted block. It durably marks a fork that the count proves.
+func (s *Store) VerifyCount(entry OutboxEntry, remote ContextEntry, byRelay bool) (OutboxEntry, error) {
+	var comparison ContextComparison
+	if err := s.Compare(&comparison, remote, 0); err != nil {
+		return entry, err
+	}
+	if len(comparison.Forks) > 0 {
+		return entry, errors.Join(s.MarkForks(comparison.Forks), s.Sync())
+	}
+	last := entry.Last
+	switch {
+	case s.View().Forks.IsAmbiguous(last.Dot), remote.Count > last.Dot.Sequence, remote.Count <= entry.GetConfirmation(byRelay).Count:
+		return entry, nil
+	case remote.Covers(last.Dot, last.ID.HashPrefix()):
+		return ConfirmEntry(entry, byRelay), nil
+	}
+	position, found, err := s.findLastBlockByHash(remote)
+	if !found {
+		return entry, err
+	}
+	return entry.Confirm(frontier.Confirmation{Count: remote.Count, End: position + 1}, byRelay), nil
+}
+
+// ConfirmEntry returns entry for a peer that has its last block.
+func ConfirmEntry(entry OutboxEntry, byRelay bool) OutboxEntry {
+	return entry.Confirm(frontier.Confirmation{Count: entry.Last.Dot.Sequence, End: entry.Positions.End}, byRelay)
+}
+
+// SaveConfirmation commits a result of VerifyCount or ConfirmEntry, unless the outbox has it.
+func (s *Store) SaveConfirmation(confirmed OutboxEntry) error {
+	isNew := func(outbox frontier.Outbox) bool {
+		known, found := outbox.Find(confirmed.GetWriter())
+		return found && known.Join(confirmed) != known
+	}
+	if !isNew(s.View().Replication.Outbox) {
+		return nil
+	}
+	return s.withCommitLock(func() error {
+		if !isNew(s.frontier.Replication.Outbox) {
+			return nil
+		}
+		if s.hasCopyFiles.Load() {
+			defer s.background.requestMaintenance()
+		}
+		return s.commitOutbox(confirmed)
+	})
+}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
+)
+
+// staleFleetFileName is the name of a record after MarkFleetRecordStale.
+const staleFleetFileName = layout.FleetFileName + ".stale"
+
+// ReadFleetRecord returns the argument of the last WriteFleetRecord, or nil if the file is absent or damaged.
+// Unlike a setting, the record survives a rebuild of the index, and is not part of a backup.
+func (s *Store) ReadFleetRecord() (record []byte, isStale bool) {
+	for _, name := range []string{layout.FleetFileName, staleFleetFileName} {
+		data, err := fileutil.ReadFile(s.directory.FS, s.directory.Join(name))
+		if err == nil && len(data) >= crc32.Size && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:]) {
+			return data[crc32.Size:], name == staleFleetFileName
+		}
+	}
+	return nil, false
+}
+
+// WriteFleetRecord replaces the record atomically and durably. Calls must not overlap.
+func (s *Store) WriteFleetRecord(record []byte) error {
+	data := append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(record)), record...)
+	return fileutil.WriteFile(s.directory.FS, s.directory.Join(layout.FleetFileName), data)
+}
+
+// MarkFleetRecordStale durably makes ReadFleetRecord report the record as stale, until the next write. It needs no free space.
+func (s *Store) MarkFleetRecordStale() error {
+	path := s.directory.Join(layout.FleetFileName)
+	err := s.directory.FS.Rename(path, s.directory.Join(staleFleetFileName))
+	if err != nil {
+		err = s.directory.FS.Remove(path)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.directory.Sync()
+}
+
+// HasRollbackMarker returns the argument of the last successful SetRollbackMarker, or false.
+func (s *Store) HasRollbackMarker() (bool, error) {
+	return s.directory.Contains(layout.RollbackFileName)
+}
+
+// SetRollbackMarker durably creates or removes the rollback marker. That is an empty file, so it needs no free data block.
+func (s *Store) SetRollbackMarker(isPresent bool) error {
+	path := s.directory.Join(layout.RollbackFileName)
+	if isPresent {
+		file, err := s.directory.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := file.Close(); err != nil {
+			return err
+		}
+	} else if err := s.directory.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return s.directory.Sync()
+}

@@ -1,0 +1,180 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/frontier"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// The outbox names, by dot, the blocks of this device that no relay has confirmed. The frontier holds it, so it changes
+// atomically with the log. It must also outlive the index and any one record, so a salvage joins every other trace of it:
+// the outbox file of the last checkpoint, the local records since, their headers if they are destroyed, and the later records that name them.
+
+// FindOwnEntry returns the entry of writer if it is one of this device, from the outbox or, after its eviction, from the index.
+// A clone's branch may arrive any number of writers later, and only the author can tell it from its own.
+func (s *Store) FindOwnEntry(writer block.Writer) (entry OutboxEntry, found bool, err error) {
+	if entry, found = s.View().Replication.Outbox.Find(writer); found {
+		return entry, true, nil
+	}
+	value, err := s.state.GetLatest(keyspace.MakeEvictedEntryKey(writer))
+	if value != nil {
+		entry, found = frontier.ReadOutbox(codec.NewReader(value)).Find(writer)
+	}
+	return entry, found, err
+}
+
+// commitOutbox joins entries with the outbox. The caller holds commitMutex.
+func (s *Store) commitOutbox(entries ...OutboxEntry) error {
+	return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{frontier.Outbox(entries).MakeMutation()}}, nil)
+}
+
+// repeatLastWrite makes record name the last durable local block, unless an earlier record has done so or record has a later
+// block of that writer. It returns the next value of repeatedLast. The caller holds commitMutex.
+func (s *Store) repeatLastWrite(record *mergelog.Record) block.Ref {
+	outbox := s.View().Replication.Outbox
+	if len(outbox) == 0 {
+		return s.repeatedLast
+	}
+	entry := outbox[len(outbox)-1]
+	isContinued := record.IsLocal && record.Merged != nil && record.Merged.GetBlockLink(0).Dot.Writer == entry.GetWriter()
+	if entry.Last == s.repeatedLast || entry.IsConfirmed(false) || isContinued {
+		return s.repeatedLast
+	}
+	record.Mutations = append(record.Mutations, frontier.Outbox{entry}.MakeMutation())
+	return entry.Last
+}
+
+// saveOutbox writes the outbox file, before a checkpoint or a salvage removes the records that it stands for.
+// The caller holds checkpointMutex.
+func (s *Store) saveOutbox() {
+	var outbox frontier.Outbox
+	for _, entry := range s.View().Replication.Outbox {
+		outbox = append(outbox, entry.WithoutPositions())
+	}
+	content := outbox.Append(nil)
+	content = binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+	if len(outbox) == 0 || bytes.Equal(content, s.copies.savedOutbox) {
+		return
+	}
+	// A full disk must not fail the checkpoint. A salvage also finds the unreplicated blocks through their copy files.
+	if fileutil.WriteFile(s.options.FS, s.directory.Join(layout.OutboxFileName), content) == nil {
+		s.copies.savedOutbox = content
+	}
+}
+
+// restoreOutbox starts the salvage of the outbox with its file, unless that is absent or damaged.
+func (s *Store) restoreOutbox() error {
+	content, err := fileutil.ReadFile(s.options.FS, s.directory.Join(layout.OutboxFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !fileutil.IsUnreadable(err) {
+		return err
+	}
+	end := len(content) - crc32.Size
+	if end < 0 || binary.BigEndian.Uint32(content[end:]) != crc32.ChecksumIEEE(content[:end]) {
+		return nil
+	}
+	return s.salvageOutbox(frontier.ReadOutbox(codec.NewReader(content[:end])))
+}
+
+// salvageOutbox joins entries of an earlier log with the outbox.
+func (s *Store) salvageOutbox(entries []OutboxEntry) error {
+	return s.withCommitLock(func() error {
+		var changed []OutboxEntry
+		for _, entry := range entries {
+			entry = entry.WithoutPositions()
+			if known, found := s.frontier.Replication.Outbox.Find(entry.GetWriter()); !found || known.Join(entry) != known {
+				changed = append(changed, entry)
+			}
+		}
+		if len(changed) == 0 {
+			return nil
+		}
+		return s.commitOutbox(changed...)
+	})
+}
+
+// findOutboxEntries returns what a salvaged record says about the outbox. copied are the old log positions of the copy files.
+func (s *Store) findOutboxEntries(record *mergelog.Record, copied []Range) (entries []OutboxEntry) {
+	hasUnreplicated := record.IsLocal || record.Merged != nil && len(copied) > 0 && record.Merged.Range().End > copied[0].First
+	for _, mutation := range record.Mutations {
+		hasUnreplicated = hasUnreplicated || mutation.Key == keyspace.LocalRanges
+		if mutation.Key == keyspace.Outbox {
+			entries = append(entries, frontier.ReadOutbox(codec.NewReader(mutation.Value))...)
+		}
+	}
+	if !hasUnreplicated || record.Merged == nil {
+		return entries
+	}
+	var own []block.Ref
+	for i := range record.Merged.Blocks {
+		if record.IsLocal || s.isOwn(&record.Merged.Blocks[i]) {
+			own = append(own, record.Merged.GetBlockLink(i).Ref())
+		}
+	}
+	return append(entries, listOutboxEntries(own)...)
+}
+
+// listOutboxEntries returns unconfirmed entries that include the blocks of own.
+func listOutboxEntries(own []block.Ref) (entries []OutboxEntry) {
+	for _, ref := range own {
+		if ref.Dot.IsLegacy() {
+			ref = block.Ref{}
+		}
+		entries = append(entries, OutboxEntry{Last: ref})
+	}
+	slices.Reverse(entries)
+	entries = slices.CompactFunc(entries, func(a, b OutboxEntry) bool { return a.GetWriter() == b.GetWriter() })
+	slices.Reverse(entries)
+	return entries
+}
+
+func (s *Store) isOwn(content *block.Block) bool {
+	return !content.IsJoin() && string(content.Author) == s.options.Author
+}
+
+// markUnlistedBlocks adds this device's salvaged blocks in record to the outbox if that cannot recognise them by dot:
+// those of format 1, and the orphans of a store of format 2. It reports whether there are any.
+func (s *Store) markUnlistedBlocks(record *mergelog.Record) bool {
+	outbox := s.frontier.Replication.Outbox
+	if _, hasLegacy := outbox.Find(0); !hasLegacy && !s.HasOrphans() {
+		return false
+	}
+	isUnlisted := func(dot block.Dot) bool {
+		_, isListed := outbox.Find(dot.Writer)
+		return dot.IsLegacy() || !isListed && s.HasOrphans()
+	}
+	var ranges []Range
+	for i := range record.Merged.Blocks {
+		position := record.Merged.First + uint64(i)
+		switch last := len(ranges) - 1; {
+		case !s.isOwn(&record.Merged.Blocks[i]) || !isUnlisted(record.Merged.GetBlockLink(i).Dot):
+		case last >= 0 && ranges[last].End == position:
+			ranges[last].End++
+		default:
+			ranges = append(ranges, Range{First: position, End: position + 1})
+		}
+	}
+	if len(ranges) > 0 {
+		record.Mutations = append(record.Mutations, frontier.MakeLocalMutation(ranges))
+	}
+	return len(ranges) > 0
+}
+
+// hasUnconfirmedWrite reports whether p has a block of the outbox that no peer has confirmed. The caller holds commitMutex.
+func (s *Store) hasUnconfirmedWrite(p *LogPack) bool {
+	return slices.ContainsFunc(s.frontier.Replication.Outbox, func(entry OutboxEntry) bool {
+		return entry.GetWriter() != 0 && !entry.IsConfirmed(false) && slices.ContainsFunc(p.Dots[p.ExternalCount:], func(dot block.Dot) bool {
+			return dot.Writer == entry.GetWriter() && dot.Sequence > entry.Peer.Count
+		})
+	})
+}

@@ -1,0 +1,109 @@
+package valuecache
+
+import (
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// wayCount is the size of a set of slots. At 60% of live slots, 1% of the sets overflow.
+const wayCount = 16
+
+// slot is 0, or the location of a record. From the top it has the low 8 bits of the file's number,
+// 24 bits of offset, 16 bits of size, 15 bits of the name's hash, and supersededBit.
+type slot uint64
+
+const (
+	supersededBit slot = 1
+	maxFileBytes       = 1 << 24
+	maxFileCount       = 48
+)
+
+func makeSlot(fileNumber uint64, offset, size int, hash uint32) slot {
+	return slot(fileNumber<<56 | uint64(offset)<<32 | uint64(size)<<16 | uint64(getTag(hash)))
+}
+
+func getTag(hash uint32) uint16 { return uint16(hash>>17) << 1 }
+
+func (s slot) getFileIndex() uint8 { return uint8(s >> 56) }
+func (s slot) getOffset() int      { return int(s >> 32 % maxFileBytes) }
+func (s slot) getSize() int        { return int(uint16(s >> 16)) }
+
+// hashName returns the hash under which a table has the version of key with selector.
+func hashName(key []byte, selector uint16) uint32 {
+	return uint32((xxhash.Sum64(key) + uint64(selector)) * 0x9e3779b97f4a7c15 >> 32)
+}
+
+// table is a set-associative hash table of fixed size. A full set evicts its oldest superseded record, or else its oldest.
+type table []slot
+
+// newTable rounds slotCount down to a power of two.
+func newTable(slotCount int) table {
+	return make(table, 1<<(bits.Len(uint(max(slotCount, wayCount)))-1))
+}
+
+func (t table) getSet(hash uint32) []slot {
+	return t[int(hash%(1<<17))*wayCount&(len(t)-1):][:wayCount]
+}
+
+// find returns nil if hash has no slot.
+func (t table) find(hash uint32) *slot {
+	set, tag := t.getSet(hash), getTag(hash)
+	for i, candidate := range set {
+		if uint16(candidate&^supersededBit) == tag && candidate != 0 {
+			return &set[i]
+		}
+	}
+	return nil
+}
+
+// insert adds the newest record.
+func (t table) insert(hash uint32, added slot) {
+	set, tag := t.getSet(hash), getTag(hash)
+	var victim int
+	var victimRank uint64
+	for i, candidate := range set {
+		// File numbers wrap around, and so does this difference.
+		rank := uint64(candidate&supersededBit)<<32 | uint64(uint32(added>>32)-uint32(candidate>>32))
+		if candidate == 0 {
+			rank = 1 << 33
+		} else if uint16(candidate&^supersededBit) == tag {
+			victim = i
+			break
+		}
+		if rank > victimRank {
+			victim, victimRank = i, rank
+		}
+	}
+	set[victim] = added
+}
+
+// markSuperseded reports whether hash had a live record.
+func (t table) markSuperseded(hash uint32) bool {
+	found := t.find(hash)
+	if found == nil || *found&supersededBit != 0 {
+		return false
+	}
+	*found |= supersededBit
+	return true
+}
+
+// countLive returns the number and the size of the records that are not superseded, by file index.
+func (t table) countLive() (counts, sizes [256]int) {
+	for _, candidate := range t {
+		if candidate != 0 && candidate&supersededBit == 0 {
+			counts[candidate.getFileIndex()]++
+			sizes[candidate.getFileIndex()] += candidate.getSize()
+		}
+	}
+	return counts, sizes
+}
+
+// retainFiles frees the slots of the files that are nil in files.
+func (t table) retainFiles(files *[256]*file) {
+	for i, candidate := range t {
+		if candidate != 0 && files[candidate.getFileIndex()] == nil {
+			t[i] = 0
+		}
+	}
+}

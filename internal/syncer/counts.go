@@ -1,0 +1,147 @@
+package syncer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// countState is the peer's side of confirming writes. It announces how many of the author's blocks are merged and durable here.
+type countState struct {
+	outbox wire.Outbox
+	// awaited is the author's open query by hash, or nil.
+	awaited *wire.Query
+	// isReadDue asks Next to read the index. It last did so at readAt, when the durable log ended at readEnd.
+	isReadDue bool
+	readAt    time.Time
+	readEnd   uint64
+	// deliveredEnd follows the last block from an author that waits for its counts.
+	deliveredEnd uint64
+	// pending are counts that wait for their fsync. Under a steady upload, the latest ones are never durable.
+	pending []store.ContextEntry
+	sent    []wire.Count
+}
+
+func (s *Session) handleOutbox(m *wire.Outbox) {
+	s.counts.outbox, s.counts.sent, s.counts.deliveredEnd = *m, nil, s.replica.store.LatestEnd()
+	s.requestCountRead()
+}
+
+// awaitMerge takes the author's query by hash, and the mutex.
+func (s *Session) awaitMerge(query *wire.Query) {
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	s.counts.awaited = query
+	s.requestCountRead()
+}
+
+// recordDelivery precedes the commit of blocks that the peer has sent.
+func (s *Session) recordDelivery(merged *store.LogPack) {
+	if s.counts.outbox.IsUrgent || s.counts.awaited != nil {
+		s.counts.deliveredEnd = merged.Range().End
+	}
+}
+
+func (s *Session) requestCountRead() {
+	s.counts.isReadDue = true
+	s.driver.Wake()
+}
+
+// announceCounts runs in each tick. It sends the counts that have become durable, and has them read again if they may have changed.
+func (s *Session) announceCounts(now time.Time, view *store.View) {
+	c := &s.counts
+	if s.sendPendingCounts(view); len(c.pending) > 0 || c.isReadDue || len(c.outbox.Writers) == 0 && c.awaited == nil {
+		return
+	}
+	hasMerged := view.End > c.readEnd
+	if hasMerged && c.deliveredEnd > c.readEnd || (hasMerged || c.awaited != nil) && now.Sub(c.readAt) >= announceInterval {
+		s.requestCountRead()
+	}
+}
+
+// readCounts runs in Next, which may wait for the disk. It takes the mutex itself.
+func (s *Session) readCounts(now time.Time) {
+	r, c := s.replica, &s.counts
+	r.mutex.Lock()
+	isDue, writers, awaited, lineage := c.isReadDue, c.outbox.Writers, c.awaited, s.getLineage()
+	c.isReadDue = false
+	r.mutex.Unlock()
+	if !isDue {
+		return
+	}
+	readEnd := r.store.View().End
+	var entries []store.ContextEntry
+	for _, writer := range writers {
+		if entry, err := r.store.FindWriterCount(writer); err != nil {
+			readEnd = 0 // The next tick tries again.
+		} else if entry.Count > 0 {
+			entries = append(entries, entry)
+		}
+	}
+	isMerged := awaited != nil && r.hasQueriedBlock(awaited, lineage)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if s.sendForks(); isMerged && c.awaited == awaited {
+		c.awaited = nil
+		s.queue(&wire.Answer{RequestID: awaited.RequestID, Bits: slices.Repeat([]bool{true}, len(awaited.Refs))})
+	}
+	if c.readAt, c.readEnd, c.pending = now, readEnd, entries; readEnd == 0 {
+		c.deliveredEnd = 0
+	}
+	s.announceCounts(now, r.store.View())
+}
+
+// hasQueriedBlock reports whether the first block of query is merged. The others, if any, are heads above it.
+// They prove it only within one lineage: an inexact replica may have merged them without a forked block.
+func (r *Replica) hasQueriedBlock(query *wire.Query, authorLineage store.Lineage) bool {
+	refs := query.Refs
+	if len(refs) == 0 {
+		return true
+	}
+	if refs[0].RequiresHash() {
+		// isMerged would accept an ID that handlePruned has recorded because a count covers its dot.
+		_, isKnownByHash, _ := r.store.FindPosition(refs[0].ID) // The query stays open after a failure.
+		return isKnownByHash
+	}
+	view := r.store.View()
+	return r.isMerged(refs[0]) || authorLineage == view.Lineage && (len(refs) > 1 && r.areMerged(refs[1:]) || query.Digest == view.Digest())
+}
+
+func (s *Session) sendPendingCounts(view *store.View) {
+	c := &s.counts
+	// A failed fsync has discarded the commits of an earlier generation. The next tick then ends the session.
+	isDurable := view.Generation == s.replica.generation &&
+		!slices.ContainsFunc(c.pending, func(entry store.ContextEntry) bool { return entry.Position >= view.End })
+	if len(c.pending) == 0 || s.hasFailed || !isDurable && !defect.IsEnabled(defect.ConfirmBeforeMerge) {
+		return
+	}
+	var counts []wire.Count
+	for _, entry := range c.pending {
+		counts = append(counts, wire.Count{Last: block.Dot{Writer: entry.Writer, Sequence: entry.Count}, Check: uint64(entry.Check)})
+	}
+	if c.pending = nil; !slices.Equal(counts, c.sent) {
+		c.sent = counts
+		s.queue(&wire.Counts{Entries: counts})
+	}
+}
+
+// countUnsentBlocks returns the announced unreplicated writes of the peer that are not merged
+// here. The peer may not have heard of the later counts yet, and may leave before it does.
+func (s *Session) countUnsentBlocks(view *store.View) uint64 {
+	if s.hasMergedLatest(view) {
+		return 0
+	}
+	unsentCount := s.offer.latest.UnreplicatedBlocks
+	for _, confirmed := range s.offer.latest.Confirmed {
+		for _, merged := range s.counts.sent {
+			if merged.Last.Writer == confirmed.Last.Writer && merged.Last.Sequence > confirmed.Last.Sequence {
+				unsentCount -= min(unsentCount, merged.Last.Sequence-confirmed.Last.Sequence)
+			}
+		}
+	}
+	return unsentCount
+}

@@ -1,0 +1,127 @@
+package syncer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/backoff"
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/download"
+)
+
+// One rule crosses gaps and holes: if a peer has merged a block that it cannot send, and no peer delivers that block
+// within a grace period, this node takes that peer's state. It waits first because the merge ends its watches,
+// and leaves a hole for which its own peers need state too. TestWaitsFitTheConvergenceTime adds the waits up.
+const (
+	// blockGracePeriod applies to a block in a peer's hole. It outlasts a failover in the tree.
+	blockGracePeriod = backoff.ConvergenceTime / 12
+	// unreadableGracePeriod applies to a block that a peer stores and cannot read, since the peer may be repairing it.
+	unreadableGracePeriod = backoff.ConvergenceTime / 4
+	// deliveryTimeout is how long a peer that may have the block can delay the merge without answering or delivering.
+	deliveryTimeout = backoff.ConvergenceTime / 6
+	// gapSettleTime is how long a peer must fail to read a block before its target is unreachable. It covers several probes.
+	gapSettleTime = backoff.ConvergenceTime / 20
+)
+
+// crossGaps requests the state of one peer for which the rule holds, a relay if there is one.
+func (r *Replica) crossGaps(now time.Time) {
+	if len(r.gaps.awaited) == 0 || r.isDownloading() || r.snapshotClient.AwaitsSender(now) {
+		return
+	}
+	var best *Session
+	for _, s := range r.sessions {
+		if (best == nil || s.peer.IsRelay && !best.peer.IsRelay) && s.isStateNeeded(now) {
+			best = s
+		}
+	}
+	if best == nil {
+		return
+	}
+	purpose := download.PurposeCatchUp
+	if len(best.gaps.pruned) == 0 {
+		purpose = download.PurposeGap
+		r.gaps.unreadable = slices.Clone(best.gaps.reported)
+	}
+	best.requestState(now, purpose)
+	r.gaps.hasWaited = purpose == download.PurposeGap || best.offer.latest.HasWaited || best.getHoleGracePeriod() > 0
+}
+
+// isStateNeeded reports whether the rule holds for the peer, and the peer may be asked for its state.
+func (s *Session) isStateNeeded(now time.Time) bool {
+	g := &s.gaps
+	if len(g.pruned)+len(g.reported) == 0 || !s.canSendSnapshot(now) || s.awaitsProbeAfterRefusal() || s.replica.store.View().IsSweeping {
+		return false
+	}
+	isOverdue := func(gracePeriod time.Duration) func(block.Ref) bool {
+		return func(ref block.Ref) bool { return s.isUndelivered(now, ref, s.getReportTime(ref).Add(gracePeriod)) }
+	}
+	return slices.ContainsFunc(g.pruned, isOverdue(s.getHoleGracePeriod())) ||
+		!defect.IsEnabled(defect.NoGapCrossing) && slices.ContainsFunc(g.reported, isOverdue(unreadableGracePeriod))
+}
+
+// awaitsProbeAfterRefusal holds until a probe follows the backoff of a refusal, whose cause may have ended for the blocks too.
+func (s *Session) awaitsProbeAfterRefusal() bool {
+	return s.gaps.answeredProbeAt.Before(s.snapshot.refusals.GetDeadline())
+}
+
+// getHoleGracePeriod is 0 if the peer has already waited for the blocks of its hole, so that a path of any length waits once.
+// It is also 0 on a node that prunes anyway, unless another peer is a relay, which may be about to get the blocks.
+func (s *Session) getHoleGracePeriod() time.Duration {
+	r := s.replica
+	keepsHistory := r.config.IsRelay || r.config.SnapshotMinBytes == 0
+	mayGetBlocks := func(other *Session) bool { return other != s && (other.peer.IsRelay || !other.offer.hasAnnouncement) }
+	if s.offer.latest.HasWaited || !keepsHistory && !slices.ContainsFunc(r.sessions, mayGetBlocks) {
+		return 0
+	}
+	return blockGracePeriod
+}
+
+// isUndelivered reports whether deadline has passed, and no peer may still deliver ref. It has all peers probed once more after deadline.
+func (s *Session) isUndelivered(now time.Time, ref block.Ref, deadline time.Time) bool {
+	r := s.replica
+	if now.Before(deadline) {
+		return false
+	}
+	r.gaps.probeAfter = getLatest(r.gaps.probeAfter, deadline)
+	return !slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.mayDeliver(now, ref, deadline) })
+}
+
+// mayDeliver reports whether the peer has yet to answer a probe from deadline or later, or is about to deliver ref or many other blocks.
+func (s *Session) mayDeliver(now time.Time, ref block.Ref, deadline time.Time) bool {
+	g, connectedAt := &s.gaps, s.edge.GetConnectTime()
+	if s.needsProbe() && g.answeredProbeAt.Before(deadline) && now.Sub(getLatest(deadline, connectedAt)) < deliveryTimeout {
+		return true
+	}
+	// A fetch from a peer with a hole ends there, and one from a peer with an unreadable block may only add staged blocks.
+	isFarAhead := len(g.reported) == 0 && len(s.offer.newRefs) > 0 && s.offer.latest.End > s.replica.store.View().End+maxUpstreamLagBlocks
+	return !s.hasFailed && len(g.pruned) == 0 && (isFarAhead || slices.Contains(g.readable, ref)) &&
+		now.Sub(getLatest(connectedAt, g.offeredAt, s.fetch.GetLastDelivery())) < deliveryTimeout
+}
+
+func getLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
+
+// isBlockedByGap reports whether, by the peer's own word, only blocks that it cannot send keep its heads from being merged.
+// Each head is stored or is such a block, no peer offers an awaited block, and the peer has refused the state that its holes need.
+func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref) bool {
+	r, g := s.replica, &s.gaps
+	isSettled := func(ref block.Ref) bool {
+		return r.gaps.records[ref].attempts > 0 && now.Sub(s.getReportTime(ref)) >= gapSettleTime
+	}
+	if !slices.ContainsFunc(g.reported, isSettled) && !slices.ContainsFunc(g.pruned, isSettled) {
+		return false
+	}
+	// A state that this node has refused as inexact is in reach, through a relay or an operator's command.
+	hasRefused := s.snapshot.refusals.HasFailed() && r.upgrade.refusals[s.peer.Name] == nil
+	if len(g.pruned) > 0 && !hasRefused || g.answeredProbeAt.Before(r.gaps.changedAt) || r.store.View().IsSweeping {
+		return false
+	}
+	isOffering := func(other *Session) bool { return len(other.gaps.readable) > 0 && len(other.gaps.pruned) == 0 }
+	return !slices.ContainsFunc(r.sessions, isOffering) &&
+		!slices.ContainsFunc(heads, func(ref block.Ref) bool { return !slices.Contains(g.reported, ref) && !r.isStored(ref) })
+}
+
+// mayHaveMissingBlock reports whether the peer has merged an awaited block, so that its blocks or its state will supply it.
+func (s *Session) mayHaveMissingBlock() bool {
+	return len(s.gaps.reported)+len(s.gaps.pruned)+len(s.gaps.readable) > 0
+}

@@ -1,0 +1,199 @@
+package syncer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// pruneLog makes the whole log a hole.
+func (n *testNode) pruneLog() {
+	requireNoError(n.network.t, errors.Join(n.store.Sync(), n.store.Checkpoint()))
+	prefix, err := n.store.ReadPrefix(n.store.View().End)
+	for more := true; more && err == nil; {
+		more, err = n.store.Prune(prefix)
+	}
+	requireNoError(n.network.t, errors.Join(err, n.store.Sync()))
+}
+
+// maintainUntil is runUntil with the work of snapshots and pruning.
+func (n *testNetwork) maintainUntil(timeout time.Duration, description string, holds func() bool) {
+	n.t.Helper()
+	n.runUntil(timeout, description, func() bool {
+		for _, node := range n.nodes {
+			node.Maintain(n.t.Context(), n.now)
+		}
+		return holds()
+	})
+}
+
+func (n *testNetwork) maintainFor(duration time.Duration) {
+	for range duration / stepInterval {
+		n.stepWithMaintenance()
+	}
+}
+
+// converge requires equal heads on all nodes within timeout, and each of keys in every state.
+func (n *testNetwork) converge(timeout time.Duration, keys ...string) {
+	n.t.Helper()
+	n.step()
+	n.maintainUntil(timeout, "all nodes have the same heads", func() bool {
+		return !slices.ContainsFunc(n.nodes, func(node *testNode) bool { return node.store.View().Digest() != n.nodes[0].store.View().Digest() })
+	})
+	for _, node := range n.nodes {
+		for _, key := range keys {
+			if !node.hasKey(key) {
+				n.t.Fatalf("%s lacks key %s", node.name, key)
+			}
+		}
+	}
+}
+
+func requireSnapshotCount(t *testing.T, node *testNode, expected uint64) {
+	t.Helper()
+	if count := node.Counters().SnapshotsInstalled; count != expected {
+		t.Errorf("%s installed %d snapshots, expected %d", node.name, count, expected)
+	}
+}
+
+func TestAnyTwoPrunedReplicasConverge(t *testing.T) {
+	t.Parallel()
+	for roles := range 4 {
+		t.Run(fmt.Sprint("roles=", roles), func(t *testing.T) {
+			network := newTestNetwork(t)
+			first, second := network.addNode("first", roles&1 != 0), network.addNode("second", roles&2 != 0)
+			first.write("common", 10)
+			second.copyLog(first)
+			for _, node := range network.nodes {
+				node.write(node.name+"-pruned", 300)
+				node.pruneLog()
+				node.write(node.name+"-retained", 50)
+			}
+			link := network.connect(first, second)
+			network.converge(20*time.Second, "first-pruned/0", "first-retained/49", "second-pruned/0", "second-retained/49")
+			first.write("live", 1)
+			network.converge(time.Second, "live/0")
+			requireNoError(t, link.err)
+			for _, node := range network.nodes {
+				network.maintainUntil(3*time.Second, node.name+" has no unreplicated blocks", func() bool { return node.store.View().Replication.CountUnreplicated() == 0 })
+				requireSnapshotCount(t, node, 1)
+			}
+		})
+	}
+}
+
+func TestLateBlockWithAPrunedParentNeedsNoState(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	sender, receiver := network.addNode("sender", false), network.addNode("receiver", false)
+	late := network.addNode("late", false)
+	network.nodes = network.nodes[:2]
+	late.write("late", 1)
+	sender.write("pruned", 10)
+	receiver.copyLog(sender)
+	sender.pruneLog()
+	receiver.pruneLog()
+	sender.copyLog(late)
+	sender.write("descendant", 5)
+	network.connect(receiver, sender)
+	network.converge(5*time.Second, "late/0", "descendant/4")
+	requireNoDuplicates(t, receiver, 6)
+	requireSnapshotCount(t, receiver, 0)
+}
+
+// A hole in a relay's log would make each of its peers take state.
+func TestRelayWaitsForBlocksThatATabletHasOnlyAsState(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	ahead, behind, tablet := network.addNode("ahead", true), network.addNode("behind", true), network.addNode("tablet", false)
+	ahead.write("history", 100)
+	tablet.copyLog(ahead)
+	tablet.pruneLog()
+	network.connect(tablet, behind)
+	network.maintainFor(blockGracePeriod / 2)
+	network.connect(behind, ahead)
+	network.converge(5*time.Second, "history/99")
+	network.maintainFor(2 * blockGracePeriod)
+	requireSnapshotCount(t, behind, 0)
+}
+
+func TestStateMergeReachesFollowersOnTheirConnections(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, follower, pruned := network.addNode("relay", true), network.addNode("follower", false), network.addNode("pruned", false)
+	pruned.write("pruned", 100)
+	pruned.pruneLog()
+	link := network.connect(follower, relay)
+	network.maintainFor(time.Second)
+	network.connect(pruned, relay)
+	for index := 0; !follower.hasKey("pruned/99"); index++ {
+		if index == 200 {
+			t.Fatal("the follower lacks the pruned writes after 20 s")
+		}
+		follower.write(fmt.Sprint("live-", index), 1)
+		network.maintainFor(100 * time.Millisecond)
+	}
+	network.converge(10*time.Second, "pruned/0", "live-0/0")
+	requireNoError(t, link.err)
+	requireSnapshotCount(t, relay, 1)
+	requireSnapshotCount(t, follower, 1)
+}
+
+func TestGapThatPeersHavePrunedIsCrossedByState(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.write("key", 100)
+	requireNoError(t, tablet.store.Sync())
+	relay.copyBlocks(tablet, store.Range{First: 2, End: 101})
+	tablet.pruneLog()
+	network.connect(tablet, relay)
+	network.converge(20*time.Second, "key/0", "key/99")
+	network.maintainFor(time.Second)
+	if view := relay.store.View(); view.StagedCount > 0 || view.MissingCount > 0 {
+		t.Errorf("%d blocks are staged and %d missing, expected none", view.StagedCount, view.MissingCount)
+	}
+}
+
+func TestOwnWritesAreConfirmedAfterTheyWerePruned(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.write("own", 100)
+	tablet.pruneLog()
+	link := network.connect(tablet, relay)
+	network.converge(20*time.Second, "own/99")
+	network.maintainUntil(5*time.Second, "the relay confirms the writes", func() bool { return tablet.store.View().Replication.RelayEnd == 101 })
+	network.maintainFor(time.Second)
+	fetchCount := link.countSent(&wire.Fetch{})
+	if network.maintainFor(time.Minute); link.countSent(&wire.Fetch{}) != fetchCount {
+		t.Error("the relay goes on fetching from a tablet with the same history")
+	}
+}
+
+// A full peer is no upstream, and its heads are staged here, so a new session has no other reason to fetch.
+func TestUnreadableBlockOfAStandbyIsCrossedAfterAReconnection(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	// These names give full the better rank, so it does not subscribe to receiver.
+	full, receiver := network.addNode("tablet0", false), network.addNode("tablet1", false)
+	full.write("key", 10)
+	requireNoError(t, full.store.Sync())
+	full.SetLostBlocks([]block.Hash{full.readLink(1).Hash})
+	full.setAvailableBytes(100 << 20)
+	link := network.connect(receiver, full)
+	network.maintainUntil(time.Minute, "the descendants are staged", func() bool { return receiver.store.View().StagedCount == 9 })
+	link.peer.close(nil)
+	link.close(nil)
+	link = network.connect(receiver, full)
+	if network.maintainFor(unreadableGracePeriod / 2); link.peer.countSent(&wire.Fetch{}) > 0 {
+		t.Fatalf("the receiver has fetched from its %v, expected an idle standby", link.peer.fetch.Relation)
+	}
+	network.maintainUntil(2*unreadableGracePeriod, "the receiver crosses the gap", func() bool { return receiver.hasKey("key/0") })
+}

@@ -1,0 +1,49 @@
+package syncer
+
+import (
+	"time"
+
+	"github.com/norvane/dagkv/internal/schedule"
+	"github.com/norvane/dagkv/internal/tree"
+)
+
+// slowPeerDelay exceeds the age of a sound peer's latest announcement under load.
+const slowPeerDelay = 2 * announceInterval
+
+// endHistory has samples of View.End, oldest first. Only the first is older than slowPeerDelay.
+type endHistory []endSample
+
+type endSample struct {
+	at  time.Time
+	end uint64
+}
+
+func (h *endHistory) addSample(now time.Time, end uint64) {
+	for *h = append(*h, endSample{now, end}); len(*h) > 1 && now.Sub((*h)[1].at) >= slowPeerDelay; {
+		*h = (*h)[1:]
+	}
+}
+
+// isSlow reports whether the peer is a relay that has merged fewer blocks than this node had slowPeerDelay ago.
+func (s *Session) isSlow() bool {
+	history := s.replica.endHistory
+	return s.peer.IsRelay && s.offer.hasAnnouncement && len(history) > 0 && s.offer.latest.End+tree.LagMarginBlocks < history[0].end
+}
+
+// describeDelivery returns what the tree needs to judge the peer as the upstream, or to judge the upstream by the peer.
+func (s *Session) describeDelivery(now time.Time) tree.Delivery {
+	phase, offer := s.fetch.Phase(), &s.fetch.Offer
+	isLive := phase == schedule.PhaseFollowing || phase == schedule.PhaseStoppingFollow
+	// A fetch from a standby restarts the upstream's stream, and a slow upstream is slow to resume it too.
+	s.hasFollowed = s.fetch.Relation == RelationSource && (s.hasFollowed || isLive)
+	isCaughtUp := isLive || s.hasFollowed && !offer.IsFarAhead
+	delivery := tree.Delivery{
+		IsStreamDrained: isCaughtUp && s.fetch.QueuedFragmentCount.Load() == 0 && !s.edge.IsMidFrame,
+		LeadBlocks:      int64(s.offer.latest.End) - int64(s.replica.store.View().End), IsSlow: s.isSlow(),
+		IsAnnouncing: now.Sub(s.offer.receivedAt) <= announceInterval+checkInterval,
+	}
+	if offer.HasNewBlocks && !offer.FillsGap {
+		delivery.OfferAge = now.Sub(offer.Since)
+	}
+	return delivery
+}

@@ -1,0 +1,151 @@
+package syncer
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// restartWithoutIndex makes the store rebuild its index as it opens, so that only the files outside the index survive.
+func (n *testNode) restartWithoutIndex() {
+	t, config := n.network.t, n.config
+	n.close()
+	requireNoError(t, n.fs.RemoveAll("data/index"))
+	var err error
+	config.RunID++
+	config.Store, err = store.Open(store.Options{
+		FS: n.fs, Directory: "data", Author: n.author, Manual: true, ValueRunBytes: n.valueRunBytes,
+		Now: func() time.Time { return n.network.now }, Random: n.network.random.Uint64,
+	})
+	requireNoError(t, err)
+	n.Replica, err = New(n.network.now, config)
+	requireNoError(t, err)
+	n.SetSeedsTried()
+}
+
+func (n *testNode) expectAwaitedAfter(duration time.Duration, expected ...string) {
+	n.network.t.Helper()
+	n.network.maintainFor(duration)
+	if awaited := n.Status(0).AwaitedDevices; n.State() == StateReady || !slices.Equal(awaited, expected) {
+		n.network.t.Fatalf("%s is %v and waits for %q after %v, expected a wait for %q", n.name, n.State(), awaited, duration, expected)
+	}
+}
+
+func TestRebuildAtOpenRemembersTheRelay(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet, neighbour := network.addNode("relay", true), network.addNode("tablet", false), network.addNode("neighbour", false)
+	tablet.author = "writer"
+	tablet.restartInState(StateReady)
+	uplink := network.connect(tablet, relay)
+	relay.write("shown", 300)
+	network.maintainFor(10 * time.Second)
+	tablet.pruneLog()
+	tablet.write("order", 5)
+	network.maintainUntil(time.Minute, "the relay confirms the writes", func() bool {
+		return relay.hasKey("order/4") && tablet.store.View().Replication.CountUnreplicated() == 0
+	})
+	uplink.close(errors.New("cut"))
+	relay.write("order", 5) // These supersede the tablet's versions.
+
+	tablet.restartWithoutIndex()
+	network.connect(tablet, neighbour)
+	tablet.expectAwaitedAfter(time.Minute, "relay")
+	network.connect(tablet, relay)
+	network.converge(time.Minute, "shown/0")
+	network.maintainUntil(time.Minute, "the tablet is ready", func() bool { return tablet.State() == StateReady })
+	if loss := tablet.store.GetLoss(); loss != (store.Loss{}) {
+		t.Errorf("loss = %+v, expected none: the relay has every block", loss)
+	}
+	if live, err := relay.store.FindVersions([]byte("order/0")); len(live) != 1 {
+		t.Errorf("order/0 has %d live versions on the relay with the error %v, expected 1", len(live), err)
+	}
+}
+
+// newFleetWithUnmetRelay returns a fleet whose tablet has been connected only to near, and whose relay far is cut off.
+func newFleetWithUnmetRelay(t *testing.T) splitFleet {
+	network := newTestNetwork(t)
+	f := splitFleet{network, network.addNode("near", true), network.addNode("far", true), network.addNode("tablet", false)}
+	backbone := f.connect(f.near, f.far)
+	f.connect(f.tablet, f.near)
+	f.far.write("shown", 10)
+	f.maintainFor(deviceSaveInterval + time.Second)
+	backbone.close(errors.New("cut"))
+	f.tablet.pruneLog()
+	return f
+}
+
+func TestRebuiltTabletWaitsOnlyForItsSourceRelays(t *testing.T) {
+	t.Parallel()
+	f := newFleetWithUnmetRelay(t)
+	f.tablet.restartWithoutIndex()
+	f.connect(f.tablet, f.near)
+	f.maintainUntil(15*time.Second, "the tablet is ready", func() bool { return f.tablet.State() == StateReady })
+	if !f.tablet.hasKey("shown/9") {
+		t.Error("the tablet is ready without shown/9, which it had shown")
+	}
+}
+
+func TestRebuiltTabletWaitsForARelayThatItNeverMet(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(splitFleet){
+		"the disk is a restored copy": func(f splitFleet) {
+			requireNoError(t, MarkRestored(f.tablet.store))
+			f.tablet.restartInState(StateRecovering)
+		},
+		"the record is older than the last run": func(f splitFleet) {
+			record, _ := f.tablet.store.ReadFleetRecord()
+			f.tablet.restartInState(StateReady)
+			f.connect(f.tablet, f.near)
+			f.near.write("later", 1)
+			f.maintainFor(2 * deviceSaveInterval)
+			requireNoError(t, f.tablet.store.WriteFleetRecord(record))
+		},
+		"the record is damaged": func(f splitFleet) { requireNoError(t, fileutil.WriteFile(f.tablet.fs, "data/FLEET", make([]byte, 40))) },
+		"it could not save that it has met that relay": func(f splitFleet) {
+			f.tablet.close()
+			f.tablet.fs = errorfs.Wrap(f.tablet.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, "FLEET.tmp") {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			f.tablet.open()
+			link := f.connect(f.tablet, f.far)
+			f.maintainFor(time.Second)
+			link.close(errors.New("cut"))
+		},
+		"its source relay has lost its disk": func(f splitFleet) {
+			requireNoError(t, MarkRestored(f.near.store))
+			f.near.restartInState(StateRecovering)
+		},
+		"a neighbour has met that relay": func(f splitFleet) {
+			neighbour := f.addNode("neighbour", false)
+			links := []*testEnd{f.connect(f.tablet, neighbour)}
+			f.maintainFor(time.Second)
+			links = append(links, f.connect(neighbour, f.far))
+			f.maintainFor(time.Second)
+			for _, link := range links {
+				link.close(errors.New("cut"))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleetWithUnmetRelay(t)
+			prepare(f)
+			f.tablet.restartWithoutIndex()
+			f.connect(f.tablet, f.near)
+			f.tablet.expectAwaitedAfter(time.Minute, "far")
+			f.connect(f.near, f.far)
+			f.maintainUntil(30*time.Second, "the tablet is ready", func() bool { return f.tablet.State() == StateReady })
+		})
+	}
+}

@@ -1,0 +1,145 @@
+package syncer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// The peer claims the tablet's head because its count of the other branch covers that dot, and lacks the head's parent.
+func TestHiddenForkDropsNoVersionOfAnotherWriter(t *testing.T) {
+	t.Parallel()
+	for _, peerKnowsWriter := range []bool{false, true} {
+		network := newTestNetwork(t)
+		tablet, peer := network.addNode("tablet", false), network.addNode("peer", false)
+		if tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 1, "first"); peerKnowsWriter {
+			peer.copyLog(tablet)
+		}
+		tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 2}, 2, "shared")
+		tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, "short")
+		peer.writeBranch("long", 5)
+		peer.write("later", 1)
+		peer.pruneLog()
+		network.connect(tablet, peer)
+		network.maintainUntil(time.Minute, "the tablet has the long branch", func() bool { return tablet.hasKey("long/4") })
+		if versions := tablet.listVersions("shared"); len(versions) != 2 {
+			t.Errorf("with peerKnowsWriter = %t the key has the versions %v, expected one of each writer", peerKnowsWriter, versions)
+		}
+	}
+}
+
+// If the state merge dropped the tablet's head, the next write would supersede a version without descending from its block.
+// A node that merges that write first would then keep the version, and one that merges it second would not.
+func TestStateMergeFindsAForkAboveABlockThatThePeerLacks(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, peer, relay := network.addNode("tablet", false), network.addNode("peer", false), network.addNode("relay", true)
+	tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 2, "below/0")
+	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, "short")
+	for sequence := uint64(1); sequence <= 5; sequence++ {
+		peer.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, "long")
+	}
+	peer.write("later", 1)
+	relay.copyLog(peer)
+	peer.pruneLog()
+	network.connect(tablet, peer)
+	network.maintainUntil(time.Minute, "the tablet has the long branch", func() bool { return tablet.hasKey("long") })
+	if forks := tablet.store.View().Forks; len(forks) != 1 || forks[0].Writer != forkedWriter || !tablet.hasKey("short") {
+		t.Errorf("the tablet knows the forks %v and hasKey(short) = %t, expected the forked writer and true", forks, tablet.hasKey("short"))
+	}
+	tablet.write("below", 1)
+	relay.copyLog(tablet)
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the relay has the short branch", func() bool { return relay.hasKey("short") })
+	if versions := relay.listVersions("below/0"); len(versions) != 1 {
+		t.Errorf("the relay has the versions %v, expected only the tablet's last write", versions)
+	}
+}
+
+// A peer has confirmed the author's branch, which the author has then pruned. Another peer counts fewer blocks, of the other branch.
+// A rebuild before the pruning merges the author's blocks again, so it leaves their hashes in the index.
+func TestAuthorVerifiesALowerCountOfItsPrunedWrites(t *testing.T) {
+	t.Parallel()
+	t.Run("intact", func(t *testing.T) { verifyLowerCount(t, false) })
+	t.Run("rebuilt", func(t *testing.T) { verifyLowerCount(t, true) })
+}
+
+func verifyLowerCount(t *testing.T, isRebuilt bool) {
+	network := newTestNetwork(t)
+	witness, peer, author := network.addNode("witness", true), network.addNode("peer", false), network.addAuthor()
+	if author.writeAsClone("own", 8); isRebuilt {
+		author.restartWithRebuild()
+	}
+	link := network.connect(author, witness)
+	network.maintainUntil(time.Minute, "the author's writes are confirmed", func() bool { return author.countUnreplicated() == 0 })
+	author.waitUntilReady()
+	link.close(nil)
+	author.pruneLog()
+	peer.receiveOtherBranch()
+	peer.writeForeign("own/0")
+	peer.pruneLog()
+	network.connect(author, peer)
+	network.maintainUntil(time.Minute, "both nodes have both branches", func() bool {
+		return author.hasKey("other-branch/0") && peer.hasKey("own/1") && peer.countVersions("own/0") == 2 && author.countVersions("own/0") == 2
+	})
+}
+
+// The rebuilt tablet takes an inexact state, whose hole may contain its forked writes. Only an exact state shows that it does not.
+func TestForkedOrphansAreReissuedOnlyWithoutAnExactPeer(t *testing.T) {
+	t.Parallel()
+	for _, hasExactPeer := range []bool{true, false} {
+		network := newTestNetwork(t)
+		relay, exact, tablet := network.addNode("relay", true), network.addNode("exact", false), network.addAuthor()
+		relay.writeForeign("parent")
+		tablet.copyLog(relay)
+		tablet.pruneLog()
+		tablet.writeAsClone("own", 3)
+		original := tablet.readLink(tablet.store.View().End - 1)
+		relay.receiveOtherBranch()
+		exact.copyLog(relay)
+		relay.pruneLog()
+		for _, node := range network.nodes {
+			requireNoError(t, errors.Join(node.store.MarkForks(store.Forks{{Writer: original.Dot.Writer}}), node.store.Sync()))
+		}
+		tablet.restartWithoutIndex()
+		tablet.orphans.nextPass = network.now.Add(time.Hour)
+		network.connect(tablet, relay)
+		network.maintainUntil(time.Minute, "the tablet has the relay's state", func() bool { return tablet.hasKey("other-branch/4") })
+		if hasExactPeer {
+			// The backoff after a failed download delays the adoption.
+			tablet.snapshotClient.RecordFailure(network.now)
+			network.connect(tablet, exact)
+			network.runFor(100 * time.Millisecond)
+		}
+		tablet.orphans.nextPass = time.Time{}
+		tablet.waitUntilReady()
+		tablet.requireLoss(store.Loss{})
+		if isMerged := tablet.isMerged(original.Ref()); isMerged != hasExactPeer || tablet.countVersions("own/2") != 1 {
+			t.Errorf("with hasExactPeer = %t the original has isMerged = %t, and its key has %d versions, expected 1",
+				hasExactPeer, isMerged, tablet.countVersions("own/2"))
+		}
+	}
+}
+
+// Both nodes have pruned their branch, and neither author is in reach. The peer counts the tablet's block, and has only an earlier version.
+func TestEarlierVersionOfAPeerShowsAFork(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, peer := network.addNode("tablet", false), network.addNode("peer", false)
+	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 100, "shared")
+	winner := tablet.listVersions("shared")[0]
+	for sequence := uint64(1); sequence <= 5; sequence++ {
+		peer.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, "long", "shared")
+	}
+	tablet.pruneLog()
+	peer.pruneLog()
+	network.connect(tablet, peer)
+	network.maintainFor(time.Minute)
+	if tablet.requireStateOf(peer, "long", "shared"); !slices.Contains(peer.listVersions("shared"), winner) {
+		t.Errorf("the key has the versions %v, expected the winner %v among them", peer.listVersions("shared"), winner)
+	}
+}

@@ -1,0 +1,240 @@
+package syncer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/readiness"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// addAuthor returns a tablet that regards the blocks of testNode.write as its own.
+func (n *testNetwork) addAuthor() *testNode {
+	tablet := n.addNode("tablet", false)
+	tablet.close()
+	tablet.author = "writer"
+	tablet.open()
+	return tablet
+}
+
+// writeForeign is write for a device other than that of addAuthor.
+func (n *testNode) writeForeign(key string) {
+	operations := []store.Operation{{Key: []byte(key), Value: []byte("foreign")}}
+	requireNoError(n.network.t, n.store.Write(&store.Write{Author: "other", Now: time.UnixMilli(3), Operations: operations}))
+}
+
+func (n *testNode) waitUntilReady() {
+	n.network.t.Helper()
+	n.network.maintainUntil(time.Minute, n.name+" is ready", func() bool { return n.State() == StateReady })
+}
+
+func TestDestroyedLastWriteIsReportedUnlessARelayHasIt(t *testing.T) {
+	t.Parallel()
+	for isOnRelay, expected := range map[bool]store.Loss{false: {LostCount: 1}, true: {}} {
+		network := newTestNetwork(t)
+		relay, tablet := network.addNode("relay", true), network.addAuthor()
+		tablet.write("intact", 1)
+		if tablet.write("last", 1); isOnRelay {
+			relay.copyLog(tablet)
+		}
+		tablet.damageLog(2)
+		tablet.restartWithRebuild()
+		network.connect(tablet, relay)
+		tablet.waitUntilReady()
+		tablet.requireLoss(expected)
+		network.maintainUntil(5*time.Second, "the intact write is confirmed", func() bool {
+			return relay.hasKey("intact/0") && tablet.countUnreplicated() == 0 && !tablet.store.HasOrphans()
+		})
+	}
+}
+
+// The pruned parent is intact on the holder, which is out of reach when the index is lost.
+func TestReissueIsALossOnlyIfTheRelaysLackTheParent(t *testing.T) {
+	t.Parallel()
+	for hasRelay, expected := range map[bool]store.Loss{false: {}, true: {LostCount: 1, ReissuedCount: 5}} {
+		network := newTestNetwork(t)
+		holder, peer, tablet := network.addNode("holder", false), network.addNode("peer", hasRelay), network.addAuthor()
+		holder.writeForeign("parent")
+		tablet.copyLog(holder)
+		tablet.pruneLog()
+		tablet.write("own", 5)
+		tablet.restartWithoutIndex()
+		network.connect(tablet, peer)
+		tablet.waitUntilReady()
+		if tablet.requireLoss(expected); !tablet.hasKey("own/4") {
+			t.Fatal("the tablet serves without its writes")
+		}
+	}
+}
+
+// A state has brought the forked writes before the fork was known, so the rebuilt tablet cannot recognise them in its hole.
+func TestForkedWritesInAStateAreNotReissued(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addAuthor()
+	clone, neighbor := network.addNode("clone", false), network.addNode("neighbor", false)
+	relay.writeForeign("parent")
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	tablet.writeAsClone("own", 5)
+	clone.writeAsClone("other-branch", 1)
+	// The relay's confirmation and a later writer remove the forked writer from the outbox.
+	network.connect(tablet, relay)
+	network.runFor(time.Second)
+	tablet.close()
+	tablet.open()
+	tablet.write("later", 1)
+	link := network.connect(tablet, relay)
+	network.runFor(time.Second)
+	link.close(nil)
+	requireNoError(t, tablet.store.Checkpoint())
+	relay.writeForeign("own/0")
+	neighbor.copyLog(relay)
+	neighbor.pruneLog()
+	relay.copyLog(clone)
+	tablet.restartWithoutIndex()
+	tablet.orphans.nextPass = network.now.Add(time.Hour)
+	link = network.connect(tablet, neighbor)
+	network.maintainUntil(time.Minute, "the tablet has the state", func() bool { return tablet.hasKey("own/4") })
+	network.maintainFor(time.Second)
+	link.close(nil)
+	network.connect(tablet, relay)
+	network.runUntil(time.Second, "the tablet knows the fork", func() bool { return len(tablet.store.View().Forks) > 0 })
+	tablet.orphans.nextPass = time.Time{}
+	tablet.waitUntilReady()
+	network.maintainFor(5 * time.Second)
+	tablet.requireLoss(store.Loss{})
+	live, err := tablet.store.FindVersions([]byte("own/0"))
+	if view := tablet.store.View(); err != nil || len(live) != 1 || !tablet.hasKey("own/4") || len(view.Forks) != 1 {
+		t.Fatalf("own/0 has the versions %v, %v in the view %+v, expected only the relay's", live, err, view)
+	}
+}
+
+func TestSalvagedWritesHaveTheirOwnUploadAge(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addAuthor()
+	tablet.write("earlier", 1)
+	relay.writeForeign("parent")
+	tablet.copyLog(relay)
+	tablet.write("staged", 1)
+	tablet.damageLog(2)
+	tablet.restartWithRebuild()
+	tablet.copyLog(relay)
+	network.runFor(2 * readiness.MaxInFlightAge)
+	// The relay confirms only the earlier write, and then a new one follows.
+	relay.copyBlocks(tablet, store.Range{First: 1, End: 2})
+	tablet.SetFaults([]block.Hash{tablet.readLink(3).Hash}, false)
+	tablet.write("new", 1)
+	network.connect(tablet, relay)
+	network.runFor(time.Second)
+	if _, upload := tablet.GetBacklogs(network.now); upload.BlockCount != 2 || upload.Age < 2*readiness.MaxInFlightAge {
+		t.Errorf("upload = %+v, expected 2 blocks, of which the salvaged one has waited since it merged", upload)
+	}
+}
+
+func TestSecondRebuildDoesNotReissueAgain(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addAuthor()
+	tablet.write("lost", 1)
+	tablet.write("later", 1)
+	tablet.damageLog(1)
+	tablet.close()
+	tablet.open()
+	tablet.SetSeedsTried()
+	network.connect(tablet, relay)
+	tablet.waitUntilReady()
+	network.runUntil(time.Second, "the relay has the reissued write", func() bool { return relay.hasKey("later/0") })
+	relay.writeForeign("later/0")
+	requireNoError(t, tablet.store.AcknowledgeLoss())
+	tablet.restartWithoutIndex()
+	network.connect(tablet, relay)
+	tablet.waitUntilReady()
+	tablet.requireLoss(store.Loss{})
+	if live, err := tablet.store.FindVersions([]byte("later/0")); err != nil || len(live) != 1 || tablet.store.View().StagedCount > 0 {
+		t.Fatalf("later/0 has the versions %v, %v, and %d blocks are staged, expected one and none", live, err, tablet.store.View().StagedCount)
+	}
+}
+
+// Otherwise a failure between the two makes the next rebuild reissue the writes again.
+func TestReissueIsDurableTogetherWithTheTruncation(t *testing.T) {
+	t.Parallel()
+	network, disk := newTestNetwork(t), vfs.NewCrashableMem()
+	tablet := network.addAuthor()
+	var images []vfs.FS
+	tablet.close()
+	tablet.fs = errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+			images = append(images, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	}))
+	tablet.open()
+	tablet.write("lost", 1)
+	tablet.write("later", 1)
+	original := tablet.readLink(2).Dot
+	tablet.damageLog(1)
+	tablet.restartWithRebuild()
+	images = nil
+	requireNoError(t, tablet.store.ReissueOrphans(false))
+	for _, image := range append(images, disk.CrashClone(vfs.CrashCloneCfg{})) {
+		tablet.close()
+		tablet.fs = image
+		tablet.open()
+		if isGivenUp := tablet.store.View().Replication.Outbox.IsGivenUp(original); isGivenUp != tablet.hasKey("later/0") {
+			t.Fatalf("IsGivenUp = %t after a power loss, and the reissued write says the opposite", isGivenUp)
+		}
+	}
+	if !tablet.hasKey("later/0") {
+		t.Fatal("the write was not reissued")
+	}
+}
+
+// Neither the rebuilt tablet nor its peer can name a format 1 block in its hole.
+func TestFormat1WriteBelowAMergedWriteIsNotReissued(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	holder, peer, tablet := network.addNode("holder", false), network.addNode("peer", false), network.addAuthor()
+	holder.writeForeign("parent")
+	tablet.copyLog(holder)
+	tablet.pruneLog()
+	tablet.writeLegacy("key", 5)
+	tablet.writeLegacy("head", 6)
+	tablet.write("later", 1)
+	holder.copyLog(tablet)
+	holder.writeForeign("key")
+	holder.pruneLog()
+	link := network.connect(peer, holder)
+	network.maintainUntil(time.Minute, "the peer has the state", func() bool { return peer.hasKey("later/0") })
+	link.close(nil)
+	tablet.restartWithoutIndex()
+	tablet.restartWithoutIndex()
+	network.connect(tablet, peer)
+	tablet.waitUntilReady()
+	network.maintainFor(time.Minute)
+	if count := tablet.countVersions("key"); count != 1 || tablet.store.HasOrphans() {
+		t.Errorf("key has %d versions and HasOrphans = %t, expected 1 and false", count, tablet.store.HasOrphans())
+	}
+}
+
+// A hole may hide the queried block, and the heads above it may be too many to list.
+func TestUnnamedBlockIsConfirmedByEqualHeads(t *testing.T) {
+	t.Parallel()
+	tablet := newTestNetwork(t).addNode("tablet", false)
+	view := tablet.store.View()
+	for digest, expected := range map[block.ID]bool{view.Digest(): true, makeUnknownRef(2).ID: false} {
+		query := &wire.Query{Refs: []block.Ref{makeUnknownRef(1)}, Digest: digest}
+		if actual := tablet.hasQueriedBlock(query, view.Lineage); actual != expected {
+			t.Errorf("hasQueriedBlock = %t, expected %t", actual, expected)
+		}
+		if tablet.hasQueriedBlock(query, view.Lineage.MakeSuccessor(1)) {
+			t.Error("equal heads confirmed the block of another lineage")
+		}
+	}
+}

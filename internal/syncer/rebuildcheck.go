@@ -1,0 +1,111 @@
+package syncer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// The index has the only local copy of the effects of the blocks in holes, and a rebuild discards it. So a node with
+// a damaged index prunes no further, and asks each peer whether it has merged the heads of the holes.
+
+// holeQuery is the last such question on a session. Replica.mutex guards it.
+type holeQuery struct {
+	// prunedEnd and horizonEnd identify the holes at that time, and peerDigest is what the peer had announced.
+	prunedEnd, horizonEnd uint64
+	peerDigest            block.ID
+	// openCount is the number of its queries that are not answered yet. isDenied says that an answer lacks a head.
+	openCount int
+	isDenied  bool
+	// mergedHeads are the heads that the answers have confirmed.
+	mergedHeads []block.Ref
+	// hasAnswer says that the peer has answered any question of this session in full.
+	hasAnswer bool
+}
+
+func (q *holeQuery) coversHoles(view *store.View) bool {
+	return q.prunedEnd == view.GetPrunedEnd() && q.horizonEnd == view.Horizon.End
+}
+
+// CanRebuild reports whether the index may be discarded. If the log has holes or is damaged, the
+// index holds state that the log lacks, so the connected peers and recentPeers must have it between them.
+func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
+	r.mutex.Lock()
+	isPruning := r.pruning.isApproved
+	r.mutex.Unlock()
+	if isPruning {
+		return false // A step that began before the damage was found may still add a hole.
+	}
+	view := r.store.View()
+	if view.Horizon.End+r.store.CountDamaged() == 0 {
+		return true
+	}
+	isMerged := make(map[block.Ref]bool)
+	for _, peer := range slices.Concat(r.Status(0).Peers, recentPeers) {
+		if peer.hasMergedHoles {
+			return true
+		}
+		for _, head := range peer.mergedHoleHeads {
+			isMerged[head] = true
+		}
+	}
+	return len(isMerged) > 0 && !slices.ContainsFunc(listHoleHeads(view), func(head block.Ref) bool { return !isMerged[head] })
+}
+
+func listHoleHeads(view *store.View) (heads []block.Ref) {
+	for _, hole := range view.Holes {
+		heads = append(heads, store.ListRefs(hole.Heads)...)
+	}
+	return heads
+}
+
+// hasMergedHoles reports whether the peer is known to have every block in the holes of view.
+func (s *Session) hasMergedHoles(view *store.View) bool {
+	q := &s.holeQuery
+	isConfirmed := q.coversHoles(view) && q.openCount == 0 && !q.isDenied
+	return s.offer.hasAnnouncement && (isConfirmed || s.offer.latest.Digest == view.Digest())
+}
+
+// askAboutHoles asks when the index is damaged, and again after the holes or the heads of a peer that has denied one change.
+func (s *Session) askAboutHoles() {
+	r, q, view := s.replica, &s.holeQuery, s.replica.store.View()
+	isOutdated := !q.coversHoles(view) || q.isDenied && q.peerDigest != s.offer.latest.Digest
+	if !isOutdated || q.openCount > 0 || !r.store.HasDamagedIndex() {
+		return
+	}
+	*q = holeQuery{prunedEnd: view.GetPrunedEnd(), horizonEnd: view.Horizon.End, peerDigest: s.offer.latest.Digest, hasAnswer: q.hasAnswer}
+	for refs := range slices.Chunk(listHoleHeads(view), wire.MaxQueryCount) {
+		q.openCount++
+		onAnswer := func(_ time.Time, answer *wire.Answer) { s.handleHoleAnswer(refs, answer) }
+		s.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs}, r.makeLockedHandler(onAnswer))
+	}
+}
+
+func (s *Session) handleHoleAnswer(refs []block.Ref, answer *wire.Answer) {
+	q, legacyEnd := &s.holeQuery, s.replica.store.View().LegacyHorizon.End
+	q.isDenied = q.isDenied || answer.IsRefused
+	q.mergedHeads = append(q.mergedHeads, wire.SelectRefs(refs, answer.Bits)...)
+	for i, isMerged := range answer.Bits {
+		// A peer cannot name the format 1 blocks that it has pruned, so only its count is evidence of them.
+		isPlausible := i < len(answer.UnknownBits) && answer.UnknownBits[i] && s.offer.latest.End >= max(legacyEnd, q.prunedEnd)
+		q.isDenied = q.isDenied || !isMerged && !isPlausible
+	}
+	if q.openCount--; q.openCount == 0 {
+		q.hasAnswer = true
+		s.driver.Wake()
+	}
+}
+
+// awaitsHoleAnswer delays the session's first transfer, which may read the damage and end the session before the answer.
+// It takes the mutex itself.
+func (s *Session) awaitsHoleAnswer() bool {
+	if !s.replica.store.HasDamagedIndex() {
+		return false
+	}
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	return s.holeQuery.openCount > 0 && !s.holeQuery.hasAnswer
+}

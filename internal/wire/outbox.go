@@ -1,0 +1,42 @@
+package wire
+
+import (
+	"math"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// MaxOutboxWriters limits the writers of an Outbox and of Counts.
+const MaxOutboxWriters = 16
+
+// Outbox names writers of the sender. The receiver announces their Counts at once, and then whenever they change.
+type Outbox struct {
+	Writers []block.Writer
+	// IsUrgent asks for each change without a delay. Otherwise the receiver announces at most once a second.
+	IsUrgent bool
+}
+
+func (m *Outbox) listFields() []field {
+	return []field{{1, "writers", makeList(&m.Writers, MaxOutboxWriters, makeUint[block.Writer])}, {2, "urgent", makeBool(&m.IsUrgent)}}
+}
+
+// Counts announces how many blocks of the writers of the last Outbox the sender has merged durably.
+type Counts struct{ Entries []Count }
+
+func (m *Counts) listFields() []field {
+	return []field{{1, "entries", makeStructs(&m.Entries, MaxOutboxWriters)}}
+}
+
+// Count names the last merged block of a writer. Check is the first four bytes of its hash.
+type Count struct {
+	Last  block.Dot
+	Check uint64
+}
+
+func (m *Count) listFields() []field {
+	return []field{
+		{1, "writer", makeUint(&m.Last.Writer)},
+		{2, "count", makeBoundedUint(&m.Last.Sequence, block.MaxSequence)},
+		{3, "check", makeBoundedUint(&m.Check, math.MaxUint32)},
+	}
+}

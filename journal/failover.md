@@ -1,0 +1,127 @@
+# Failover from a slow root
+
+## Problem
+
+A write should reach every fault-free tablet within 5 s at p99 while the root is slow. With the [first judgement of upstreams](tree-stability.md), real machines measured 6.1 to 7.6 s
+for a root throttled to 2% of a core, and 5.6 to 5.7 s for a stalled fsync. Over four root faults, one of 60 relays also received 1.07 copies of each block.
+
+## Where the time went
+
+The suspect was a tolerance that an earlier fault had doubled. Debug logs of real processes (10 and 40 relays, 250 writes/s, one machine) showed no relay with a doubled tolerance at the second fault.
+They gave this timeline instead.
+
+| Time after the fault | Event |
+|---|---|
+| 0 to 0.5 s | The standbys announce blocks that the root does not deliver. |
+| 1.2 to 1.7 s | Most of those offers are 1 s old, and the second of confirmation starts. |
+| 1.8 to 2.3 s | The first relays leave. The majority follows within 0.4 s, and the election takes 20 ms. |
+| 0.2 to 0.4 s later | The relays have the backlog. |
+
+Anything beyond about 3 s had one of the causes below. Each has a test that fails without its fix.
+
+| Cause | Cost in the trace | Fix |
+|---|---|---|
+| A relay fetched from a standby that had already left the root. That restarted the root's stream, and with it the confirmation. | The majority came 1.8 s after the first vote. | A restarted stream counts as drained, and such a standby counts as part of the tree. After two votes the other relays skip the confirmation. |
+| The outvoted root still had the best rank, so tablets of sound relays moved to it, to join the two trees. | One tablet was without its stream for 2.8 s. | A tablet does not join a root that its relay reports as outvoted. |
+| That tablet's fetch from the slow root kept the lease, since it sent just enough not to stall. | 1.8 s of those 2.8 s | The upstream does not wait for the lease or the claims of a peer that is both lost and slow. |
+| The root's own tablets waited for a standby's announcement of a lead. | Up to 1.4 s after the election | Tablets are told only the majority's result, and leave at once. |
+| A relay stopped its new stream to fetch the old root's blocks. | 2.5 s in `fleetsim` | An avoided relay counts as slow, so the stream continues. |
+| The new root began with a fetch from a standby, and refused its subscribers' claims meanwhile. | 0.2 s | No such fetch starts for 2 s after a node has left a slow upstream. |
+| On a saturated machine, the new root was judged by the age of the backlog that it was collecting. | Half of the relays left it 1.5 s after the election. | A root is not judged in its first second. |
+
+The duplicates went mostly to the slow root. It has the blocks that it failed to pass on, and it keeps the stream from a former subscriber that becomes its upstream, so the new tree pushed them all again.
+Pushes to an avoided relay are now claimed first, and so is the catch-up of a relay that has left the upstream. A relay also pushes nothing to a former tree neighbour whose `Stop` is on its way.
+
+## Options
+
+`fleetsim -relays 12 -tablets 36 -rate 100 -duration 16s -discovery -slow 1`, in which the root takes 5 ms per action. The figures are the p99 from a write to the last sound replica.
+
+| Option | Seed 1 | Seeds 2 and 3 | Outcome |
+|---|---|---|---|
+| Before | 5.3 s | 3.2, 3.2 s | |
+| Only keep tablets from joining the outvoted root | 5.3 s | not run | Kept. This trace has no such move. |
+| Also the fixes for relays and for the lease | 5.2 s | 3.2 s, not run | Kept. The root's last tablet decides the p99. |
+| Also tablets follow the majority, once their standby has one new block | 4.4 s | 3.2, 3.2 s | A standby without writers has none. |
+| That, and count an offer's age from the arrival of its announcement | 3.9 s | 3.2, 3.2 s | Rejected. The relays changed their upstreams 61 times instead of 42, and received up to 1.015 copies instead of 1.001. |
+| **Tablets follow the majority at once** | 3.4 s | not run | Chosen. |
+| A relay reports its own stalled fsync | | | Not built. It does nothing for a throttled root, and relays that share a slow disk would all avoid each other. |
+| Pull from a standby while the upstream is under suspicion | | | Not built. Such fetches caused the first row of the table above, and duplicates. |
+
+Three first versions were wrong. A tablet that still required one new block of its standby waited 1.4 s, probably because that relay had no writers.
+Taking the lease from any lost peer gave a tablet a duplicate in a fault seed, because the relay that it avoided had recovered.
+And a tablet that ignored an outvoted standby took 4.8 s to leave a second slow root, since its standby was the first one.
+
+| Other faults, seed 1 | Before: p99; changes of upstream of tablets, relays | After |
+|---|---|---|
+| None | 0.5 s; 5, 0 | 0.5 s; 5, 0, before the last option |
+| The root is paused | 2.9 s; 19, 14 | 2.8 s; 21, 16 |
+| Its fsync stalls | 2.9 s; 20, 32 | 2.8 s; 21, 32 |
+| All 12 relays take 5 ms per action | 7.6 s; 26, 35 | 7.3 s; 29, 19 |
+
+## Real processes
+
+These are single runs on 32 cores that other programs kept at a load of 35 to 45 before, and 90 to 205 after. The figures are the p99 to every replica.
+
+| | Throttled | Stalled fsync | Most copies on a relay |
+|---|---|---|---|
+| 40 relays and 60 tablets for 37 s, before | 3.4 s | 4.3 s | 1.25 |
+| The same, while tablets required one new block | 4.6 s | 3.0 s | 1.032 |
+| The same, after | 2.9 s | 3.2 s | 1.036 |
+| `root-faults`, while tablets required one new block | 3.4 s | 4.5 s | 1.015 |
+| `root-faults`, after | 3.7 s | 4.7 s | 1.009 |
+
+Three runs of intermediate versions, during which the machine was saturated, took 5.7 to 7.5 s for the throttled root and 3.1 to 8.6 s for the stalled fsync.
+
+## Limits
+
+With 10 relays the detection took about 2 s, and 3.3 s for a root that is only a little too slow. Among four relays, one without writers abstains, and the other two then start their confirmation only when it has voted.
+That adds 1 s in a scripted test, and may explain the 4.7 s of `root-faults`.
+
+One relay still receives about 300 blocks twice over two root faults, which exceeds 1.03 copies in a run of 37 s. It is the relay that became the root and was then stalled. The path of those blocks was not traced.
+
+## The whole fleet
+
+These are single runs on 60 machines. The times are the p99 until a write is visible on every replica with a sound link.
+
+| Build and scenario | Sound links | Beside faulty links | Root killed, paused, throttled, stalled | The root's CPU time | Most copies on a relay |
+|---|---|---|---|---|---|
+| 240f2e4, `fleet-4060`, before this design | 1.5 s | 6.5 s | 1.3, 6.4, 4.6, 11.2 s | 80% | 1.043, which fails |
+| dd23248, `fleet-4060` | 0.78 s | 1.1 s | 1.9, 5.7, 5.6, 7.7 s | 62% | 1.009 |
+| 82d7f57, `fleet-2030-orders` | 2.2 s | 1.8 s | 2.3, 5.0, 4.4, 4.8 s | 68% | 1.007 |
+
+The second build also spreads the tablets' checkpoints, which had caused the 6.5 s, and batches the root's pushes. The runs do not separate those changes from this one.
+After the stalled fsync, tablets changed their source 1,653 times, against under 200 after each other fault. The next section traces that.
+In the third run two machines were only about 20% idle, which may explain its first two figures.
+
+## Where the whole fleet's seconds went
+
+The record of the run of dd23248 has the time at which each node showed each trace write.
+
+| Seconds after the fault | Paused | Throttled | Stalled fsync |
+|---|---|---|---|
+| The new root has a write from the first second | 3.0 | 3.0 | 3.3 |
+| Half of the relays have it; all of them | 3.9; 4.6 | 3.4; 3.9 | 4.6; 7.3 |
+| The last tablet has it | 5.7 | 5.1 | 8.1 |
+
+So detection took 3 s. The second of confirmation began only when most standbys' offers were 1 s old, and the median standby announces about 0.7 s after the fault.
+The catch-ups took 1 to 4 s more, during which the new root used an estimated 1.5 to 3 s of extra CPU time. After the stalled fsync, a fifth of the relays got their blocks 2 s after the others, and about five avoided the new root.
+Tablets of most relays changed their source then, probably because their standby had finished its catch-up first. The last second is the backlog on the links of 1 Mbit/s.
+
+`fleetsim` with free CPU time shows the detection, and catch-ups of only 0.4 s. It shows the rest once each action of every relay takes time. These runs used a local patch for that, which also gave a tenth of the tablets 300 ms and 1 Mbit/s.
+They have 60 relays, 90 tablets and 150 writes/s, one seed per column. The figures are the longest time from a write to a tablet, and in parentheses the relays' changes of upstream.
+
+| Cumulative change | 400 µs per action: paused | Throttled | Stalled fsync | 700 µs, which saturates the root: stalled fsync | Outcome |
+|---|---|---|---|---|---|
+| Before | 4.75 s (154) | 5.42 s (97) | 5.14 s (145) | 7.26 s (387) | |
+| The oldest quarter of the offers confirms the lag | 3.76 s (154) | 4.11 s (68) | 4.08 s (208) | 6.48 s (445) | Kept. The backlog is a quarter smaller too. |
+| No standby preempts a relay's catch-up for 4 s; a catch-up from a transient upstream is stopped at once | 3.61 s (154) | 4.54 s (138) | 4.38 s (259) | 6.81 s (356) | The stop was removed, since it only added messages. |
+| An election doubles the tolerance of every node | | | | 6.73 s (292) | Kept. No relay votes against the new root any more. |
+| **The same without that stop** | 3.71 s (154) | 4.11 s (68) | 4.24 s (208) | not run | Chosen. |
+
+Only the first change shortens these runs. The pause of the standbys addresses the step of 2 s, which equals the penalty for a preempted upstream and appeared in the logs of starved real processes. The simulation has no such step.
+The doubling is meant to prevent the tablets' changes of source. That effect has only a scripted test, since the simulated relays finish within a second of each other.
+
+The first guess for the slow catch-ups was the retry of refused claims. At most a dozen relays retried at the final root in those traces, and the time grew with the cost of an action. In one profile of a real new root, a third of the time went to private packs and a quarter to plans. Sharing those packs was not built.
+The cost of the doubling is that a second slow root within 10 s of an election is left after 4 s. These changes have not been run on the whole fleet.
+
+On links that stall, 8.6 s is close to the floor: two stalls of 4 s and one ordinary delivery. The worst writes of `fleetsim -faulty` met several drops in a row, or a drop during the handshakes with all relays, which then wait 10 s. Nothing was changed for them.

@@ -1,0 +1,39 @@
+package mobile
+
+import "testing"
+
+func TestPatchAndReadDocuments(t *testing.T) {
+	node := openNode(t, true)
+	absent := mustSucceed(node.GetDocument("a"))
+	batch, patch := NewBatch(), []byte(`{"status":"completed"}`)
+	batch.PatchIfUnchanged(absent, patch)
+	batch.Patch("b", patch)
+	batch.SetRank("a", "status", 5)
+	clear(patch)
+	mustSucceed(node.Apply(batch))
+	page := mustSucceed(node.ScanDocuments("", "", 1))
+	document := mustSucceed(page.Get(0))
+	if absent.Exists || !document.Exists || string(document.Value) != `{"status":"completed"}` || page.Size() != 1 || !page.HasMore {
+		t.Fatalf("got %+v before the patch, and %+v in the page %+v", absent, document, page)
+	}
+	batch = NewBatch()
+	batch.PatchIfUnchanged(document, []byte(`{"priority":1}`))
+	mustSucceed(node.Apply(batch))
+	for _, test := range []struct {
+		code  string
+		build func(*Batch)
+	}{
+		{"condition_failed", func(b *Batch) { b.Patch("a", []byte(`{"status":"on site"}`)) }},
+		{"condition_failed", func(b *Batch) { b.PatchIfUnchanged(document, []byte(`{}`)) }},
+		{"condition_failed", func(b *Batch) { b.PatchIfUnchanged(absent, []byte(`{}`)) }},
+		{"invalid", func(b *Batch) { b.PatchIfUnchanged(nil, []byte(`{}`)) }},
+		{"invalid", func(b *Batch) { b.Patch("a", nil) }},
+		{"invalid", func(b *Batch) { b.SetRank("b", "status", 1); b.Patch("b", []byte(`{"status":1}`)) }},
+		{"invalid", func(b *Batch) { b.Patch("b", []byte(`{"status":1}`)); b.SetRank("b", "status", -1) }},
+	} {
+		batch := NewBatch()
+		test.build(batch)
+		_, err := node.Apply(batch)
+		expectErrorCode(t, err, test.code)
+	}
+}

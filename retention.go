@@ -1,0 +1,34 @@
+package dagkv
+
+import (
+	"fmt"
+	"strings"
+)
+
+// addStorageWarnings raises the severity of health for conditions that need an operator before they affect sync.
+// The code stays, since the node is as current as without them.
+func addStorageWarnings(health Health, status Status) Health {
+	if health.Severity != SeverityOK && health.Severity != SeverityInfo {
+		return health
+	}
+	addWarning := func(message, action string) {
+		health.Severity, health.Message = SeverityWarning, health.Message+"; "+message
+		health.Action = strings.TrimSpace(health.Action + " " + action)
+	}
+	if status.DiskFilling {
+		addWarning("at its present growth, the disk is full in "+formatDays(status.DiskDaysLeft),
+			"Grow the disk, delete keys that are not needed, or limit the history with --retention-bytes or --retention-age.")
+	}
+	if status.ErasureOverdue {
+		addWarning("values that are older than --retention-age are not erased yet",
+			"Let a relay confirm this device's writes, free disk space, or run dagkv finish-upgrade on a relay that keeps format 1 history.")
+	}
+	return health
+}
+
+func formatDays(dayCount float64) string {
+	if dayCount < 1 {
+		return "less than a day"
+	}
+	return fmt.Sprint("about ", formatCount(uint64(dayCount), "day"))
+}
