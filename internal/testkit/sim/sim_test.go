@@ -28,7 +28,8 @@ var rareSeeds = []uint64{309, 357, 417, 1221}
 
 func listSeeds(t *testing.T) (seeds []uint64) {
 	first, last := uint64(1), uint64(48)
-	if *seedRange != "" {
+	switch {
+	case *seedRange != "":
 		firstText, lastText, _ := strings.Cut(*seedRange, "-")
 		var firstError, lastError error
 		first, firstError = strconv.ParseUint(firstText, 10, 64)
@@ -36,9 +37,9 @@ func listSeeds(t *testing.T) (seeds []uint64) {
 		if err := cmp.Or(firstError, lastError); err != nil {
 			t.Fatalf("-seeds=%q is not FIRST or FIRST-LAST: %v", *seedRange, err)
 		}
-	} else if testing.Short() {
+	case testing.Short():
 		last = 3
-	} else {
+	default:
 		seeds = slices.Clone(rareSeeds)
 	}
 	for seed := first; seed <= last; seed++ {
