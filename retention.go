@@ -3,6 +3,7 @@ package dagkv
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // addStorageWarnings raises the severity of health for conditions that need an operator before they affect sync.
@@ -31,4 +32,12 @@ func formatDays(dayCount float64) string {
 		return "less than a day"
 	}
 	return fmt.Sprint("about ", formatCount(uint64(dayCount), "day"))
+}
+
+// getTombstoneRetention returns the age at which the node purges a tombstone, or 0 if it never does.
+func (o *Options) getTombstoneRetention(isRelay bool) time.Duration {
+	if !isRelay {
+		return 0
+	}
+	return max(0, o.TombstoneRetention)
 }

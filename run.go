@@ -30,19 +30,12 @@ type replicaRun struct {
 	stopOnce  sync.Once
 }
 
-// DefaultTombstoneRetention is the default of Options.TombstoneRetention.
-const DefaultTombstoneRetention = syncer.DefaultTombstoneRetention
-
 // startRun starts a syncer on replicaStore, and makes both the current run.
 func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) error {
 	options, isRelay := &n.options, n.credentials.Role == identity.RoleRelay
 	retentionBytes := options.RetentionBytes
 	if retentionBytes == 0 && !isRelay {
 		retentionBytes = syncer.DefaultRetentionBytes
-	}
-	var tombstoneRetention time.Duration
-	if isRelay {
-		tombstoneRetention = max(0, cmp.Or(options.TombstoneRetention, DefaultTombstoneRetention))
 	}
 	replica, err := syncer.New(time.Now(), syncer.Config{
 		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore,
@@ -55,7 +48,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 		ForceReady: options.ForceReady && earlierCounters.IndexRebuilds == 0, Logger: n.logger,
 		RetentionAge:     max(0, options.RetentionAge),
 		SnapshotMinBytes: max(0, cmp.Or(options.SnapshotMinBytes, snapshot.DefaultMinBytes)),
-		RetentionBytes:   max(0, retentionBytes), TombstoneRetention: tombstoneRetention,
+		RetentionBytes:   max(0, retentionBytes), TombstoneRetention: options.getTombstoneRetention(isRelay),
 	})
 	if err != nil {
 		return err

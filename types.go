@@ -47,8 +47,8 @@ type Options struct {
 	// RetentionAge, if positive, is how long the node keeps history. A value then leaves all its files within that time,
 	// a quarter more and ten minutes after the node has merged its overwrite or deletion. RetentionBytes also applies.
 	RetentionAge time.Duration
-	// TombstoneRetention is how long a relay keeps a tombstone before it purges it on every node. An edit that the deleter had not seen,
-	// and that arrives later, then becomes the value. Zero means 7 days, and a negative value keeps tombstones. A tablet ignores it.
+	// TombstoneRetention, if positive, is how long a relay keeps a tombstone before it purges it on every node. An edit that the deleter had not seen,
+	// and that arrives later, then becomes the value. By default tombstones are kept. A tablet ignores it.
 	TombstoneRetention time.Duration
 	// SnapshotMinBytes is the least backlog for which a relay offers a snapshot instead of blocks. Zero
 	// means 16 MiB. With a negative value the node exchanges a snapshot only where no peer has the blocks.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -12,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -67,8 +65,8 @@ Connections to peers go through the HTTP CONNECT proxy in HTTPS_PROXY, except as
 		"`bytes` of history to keep; -1 keeps everything (default 512 MiB on a tablet, everything on a relay)")
 	set.DurationVar(&flags.options.RetentionAge, "retention-age", 0,
 		"`duration` of history to keep, after which overwritten and deleted values are erased (default no limit)")
-	set.DurationVar(&flags.options.TombstoneRetention, "tombstone-retention", dagkv.DefaultTombstoneRetention,
-		"`duration` after which a relay purges a tombstone on every node; -1s keeps tombstones")
+	set.DurationVar(&flags.options.TombstoneRetention, "tombstone-retention", 0,
+		"`duration` after which a relay purges a tombstone on every node (default never)")
 	set.Int64Var(&flags.options.SnapshotMinBytes, "snapshot-min-bytes", 0,
 		"least backlog in `bytes` for which a relay offers a snapshot; with -1, snapshots are sent only where no peer has the blocks (default 16 MiB)")
 	set.Bool("unconfirmed-snapshots", false, "has no effect")
@@ -82,7 +80,6 @@ Connections to peers go through the HTTP CONNECT proxy in HTTPS_PROXY, except as
 func runNode(ctx context.Context, flags serveFlags, hasListenAddress bool) error {
 	options := flags.options
 	options.DisableDiscovery, options.DisableMDNS = !flags.discovery, !flags.mdns
-	options.TombstoneRetention = cmp.Or(options.TombstoneRetention, time.Nanosecond) // The zero option is the default.
 	var err error
 	if options.Logger, err = newLogger(flags.logLevel, flags.logFormat); err != nil {
 		return err

@@ -12,9 +12,9 @@ import (
 // The root of the spanning tree purges the tombstones that it merged longer ago than Config.TombstoneRetention. A second purger
 // is harmless. Every node collects the markers of purges: when it prunes their blocks, and a relay at the latest after one more retention.
 const (
-	// DefaultTombstoneRetention is how long an edit that a deleter has not seen can arrive and still lose to the tombstone.
-	DefaultTombstoneRetention = 7 * 24 * time.Hour
-	// samplesPerRetention gives the interval between samples of the log's length, and so between scans of the state: 30 minutes by default.
+	// defaultMarkerRetention is how long a relay without a TombstoneRetention keeps the markers of other relays' purges.
+	defaultMarkerRetention = 7 * 24 * time.Hour
+	// samplesPerRetention gives the interval between samples of the log's length, and so between scans of the state: 30 minutes for 7 days.
 	samplesPerRetention = 336
 	// maxAgeStep limits what a jump of the clock, or a pause of the process, adds to the age of the log.
 	maxAgeStep = time.Minute
@@ -89,7 +89,7 @@ func (r *Replica) maintainPurges(now time.Time) (more bool) {
 func (r *Replica) advanceLogAge(now time.Time) (matureEnd uint64, err error) {
 	age, retention := &r.purger.age, r.config.TombstoneRetention
 	if retention == 0 {
-		retention = DefaultTombstoneRetention
+		retention = defaultMarkerRetention
 	}
 	if age.timeline != r.Timeline() {
 		saved, err := r.store.GetSetting(logAgeSetting)
