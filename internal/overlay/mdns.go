@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"net"
@@ -48,8 +49,8 @@ func (o *Overlay) SetLocalNetworks(networks []LocalNetwork) {
 	o.suppliedNetworks = networks
 }
 
-// runMDNS answers and sends multicast queries while the node has no relay link, until ctx ends, the networks change or
-// a socket fails. A relay that is cut off from all others takes part too, so that the tablets at its depot find it.
+// runMDNS answers multicast queries, and sends them while the node has no relay link, until ctx ends, the networks
+// change or a socket fails. A node with a relay answers too, since it may be the only uplink of its site.
 func (o *Overlay) runMDNS(ctx context.Context, listener *net.TCPAddr) {
 	if !sleep(ctx, firstMDNSInterval) {
 		return
@@ -72,7 +73,12 @@ func (o *Overlay) runMDNS(ctx context.Context, listener *net.TCPAddr) {
 	}
 	var nextQueryTime time.Time
 	for interval := firstMDNSInterval; ; {
-		if time.Now().After(nextQueryTime) {
+		o.mutex.Lock()
+		isWithoutRelay := o.planner.IsWithoutRelay(time.Now())
+		o.mutex.Unlock()
+		if !isWithoutRelay {
+			nextQueryTime, interval = time.Time{}, firstMDNSInterval
+		} else if time.Now().After(nextQueryTime) {
 			for _, network := range networks {
 				o.discoverMDNS(ctx, network)
 			}
@@ -84,14 +90,11 @@ func (o *Overlay) runMDNS(ctx context.Context, listener *net.TCPAddr) {
 	}
 }
 
-// listMDNSNetworks returns the IPv4 networks that listenerIP covers, or none while the node has a relay.
+// listMDNSNetworks returns the IPv4 networks that listenerIP covers.
 func (o *Overlay) listMDNSNetworks(listenerIP net.IP) []LocalNetwork {
 	o.mutex.Lock()
-	networks, isWithoutRelay := slices.Clone(o.suppliedNetworks), o.planner.IsWithoutRelay(time.Now())
+	networks := slices.Clone(o.suppliedNetworks)
 	o.mutex.Unlock()
-	if !isWithoutRelay {
-		return nil
-	}
 	if networks == nil {
 		networks = o.listSystemNetworks()
 	}
@@ -121,9 +124,12 @@ func (o *Overlay) listSystemNetworks() (networks []LocalNetwork) {
 	return networks
 }
 
+// mdnsSalt keeps a listener on the network from testing guessed device names against a label.
+var mdnsSalt = rand.Text()
+
 // buildMDNSInstance returns a DNS label that does not reveal the device name.
 func (o *Overlay) buildMDNSInstance(network LocalNetwork) string {
-	digest := sha256.Sum256([]byte(o.config.Credentials.FleetID() + o.config.Credentials.Name + network.Prefix.String()))
+	digest := sha256.Sum256([]byte(mdnsSalt + o.config.Credentials.FleetID() + o.config.Credentials.Name + network.Prefix.String()))
 	return fmt.Sprintf("%x", digest[:8])
 }
 

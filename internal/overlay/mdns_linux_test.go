@@ -1,6 +1,8 @@
 package overlay
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"net"
 	"net/netip"
 	"os"
@@ -88,5 +90,24 @@ func checkMDNS(t *testing.T) {
 	}
 	if received, _ := foreign.ByteCounts(); received > 0 || foreign.countAddresses() > 0 {
 		t.Error("nodes of different fleets discovered each other")
+	}
+
+	// The relay of this fleet has mDNS off, so the stranded tablet can only find the tablet that has a relay.
+	fleet = newTestFleet(t)
+	remote := fleet.prepareNode("remote", identity.RoleRelay).start(t)
+	uplink := fleet.prepareNode("uplink", identity.RoleTablet, remote)
+	uplink.settings.ListenAddress, uplink.settings.AdvertiseAddress, uplink.settings.DisableMDNS = ":0", "", false
+	waitForPeers(t, uplink.start(t), "remote")
+	stranded := startNode(fleet, "stranded", identity.RoleTablet)
+	waitUntil(t, "the stranded tablet has an address", func() bool { return stranded.countAddresses() > 0 })
+}
+
+func TestMDNSLabelIsNoHashOfPublicFields(t *testing.T) {
+	t.Parallel()
+	node := newTestFleet(t).prepareNode("tablet-1", identity.RoleTablet).start(t)
+	network := LocalNetwork{1, netip.MustParsePrefix("192.0.2.1/24")}
+	guess := sha256.Sum256([]byte(node.config.Credentials.FleetID() + "tablet-1" + network.Prefix.String()))
+	if label := node.buildMDNSInstance(network); strings.HasPrefix(hex.EncodeToString(guess[:]), label) {
+		t.Errorf("the label %s confirms a guess of the device name", label)
 	}
 }

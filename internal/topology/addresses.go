@@ -44,6 +44,10 @@ type addressEntry struct {
 	status    status
 	roundTrip time.Duration
 
+	// answerTime is when the address last answered on the local network. isVerified says that it has been connected since it appeared there.
+	answerTime time.Time
+	isVerified bool
+
 	// hasTimedOut says that the last link went silent, so a redial is not expected to succeed.
 	hasTimedOut bool
 	isConnected bool

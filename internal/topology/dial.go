@@ -50,6 +50,8 @@ type Dial struct {
 	startTime   time.Time
 	cancel      func()
 	isCancelled bool
+	// probedLink is set if the dial is a probe of that link's path.
+	probedLink *Link
 }
 
 func (d *Dial) isExtended() bool { return d.ConnectTimeout > ConnectTimeout }
@@ -134,8 +136,12 @@ func (p *Planner) AddOutbound(now time.Time, dial *Dial, peer Peer, driver Drive
 	if dial.isCancelled {
 		return nil, errCancelled
 	}
+	if dial.probedLink != nil && dial.entry.isConnected {
+		finishProbe(dial)
+		return nil, errProbe
+	}
 	entry := dial.entry
-	entry.timeoutDoublings = 0
+	entry.timeoutDoublings, entry.isVerified = 0, true
 	if !entry.isConnected {
 		p.book.setIdentity(entry, peer.Name, peer.Role)
 	}

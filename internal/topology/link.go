@@ -71,6 +71,8 @@ type Link struct {
 	alias    string
 	status   status
 	report   tree.Report
+	// suspectTime is when Plan first saw report.IsSuspect, and zero while that is false.
+	suspectTime time.Time
 	// replacedIncarnation is the other process of the same name whose link this one replaced.
 	replacedIncarnation uint32
 	// rebalanceTime is when the relay last asked the tablet to move.
@@ -201,7 +203,9 @@ func (p *Planner) RemoveLink(now time.Time, link *Link, syncByteCount uint64, er
 
 // SetReport records what the tree knows about link.
 func (p *Planner) SetReport(link *Link, report tree.Report) {
-	link.report = report
+	if link.report = report; !report.IsSuspect {
+		link.suspectTime = time.Time{}
+	}
 	if !p.isRelay() && link.isRelay() {
 		p.config.Wake()
 	}

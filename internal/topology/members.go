@@ -16,9 +16,6 @@ const (
 	// A tablet that has its relays skips to the limit after this many requests.
 	// Further doubling would cost more than its keepalives for several minutes.
 	startupRefreshCount = 3
-	// maxDiscoveryDials is how many new addresses of one discovery are dialled whatever
-	// the degree, which joins two groups that meet at one site.
-	maxDiscoveryDials = 2
 )
 
 // Member is a hint that a node accepts connections at Address. Only a handshake confirms Name and Role.
@@ -107,6 +104,7 @@ func (p *Planner) handleMembers(sender *Link, members []Member) {
 	if p.config.IsStatic {
 		return
 	}
+	insertCount := p.book.insertCount
 	for _, listed := range members {
 		listed.Address = resolveAddress(listed.Address, sender.peer.RemoteAddress)
 		p.learnMember(listed)
@@ -120,6 +118,9 @@ func (p *Planner) handleMembers(sender *Link, members []Member) {
 		if link := p.linksByName[listed.Name]; link != nil && link.isRelay() {
 			link.status = listed.status
 		}
+	}
+	if sender.isRelay() && p.book.insertCount > insertCount {
+		p.relays.dialCount = 0 // The backoff applied to the addresses that have failed.
 	}
 	if p.isFollowing(sender) {
 		p.updateCapacities(sender, members)
@@ -156,24 +157,6 @@ func (p *Planner) learnMember(listed Member) *addressEntry {
 	return entry
 }
 
-// AddDiscovered takes the nodes that have just answered on the local network.
-func (p *Planner) AddDiscovered(now time.Time, found []Member) {
-	found = slices.Clone(found)
-	shuffleSlice(p.config.Random, found)
-	dialCount := 0
-	for _, listed := range found {
-		if known := p.book.entriesByAddress[listed.Address]; known != nil {
-			if known.failureCount > 0 { // The node is back, so its backoff ends.
-				known.nextDialTime, p.offline.nextRoundTime = time.Time{}, time.Time{}
-			}
-		} else if entry := p.learnMember(listed); entry != nil && dialCount < maxDiscoveryDials && p.IsWithoutRelay(now) && p.canDial(entry, now) {
-			p.dialEntry(entry, now)
-			dialCount++
-		}
-	}
-	p.config.Wake()
-}
-
 // refreshMembers asks one peer for its member list when that is due.
 func (p *Planner) refreshMembers(links linkSet, now time.Time) {
 	schedule, candidates := &p.refresh, links.relays
@@ -182,8 +165,11 @@ func (p *Planner) refreshMembers(links linkSet, now time.Time) {
 	} else if len(candidates) == 0 {
 		candidates = links.tablets
 	}
-	// A long interval chosen while relays were up must not outlast them.
-	if latest := now.Add(slowRedialDelay); p.IsWithoutRelay(now) && schedule.nextTime.After(latest) {
+	// A long interval chosen while relays were up must not outlast them. A lost relay may return at another address.
+	hasLostRelay := len(links.relays) < relayLinkTarget && slices.ContainsFunc(p.book.entries, func(entry *addressEntry) bool {
+		return entry.isRelay() && entry.failureCount > 0 && p.linksByName[entry.name] == nil
+	})
+	if latest := now.Add(slowRedialDelay); (hasLostRelay || p.IsWithoutRelay(now)) && schedule.nextTime.After(latest) {
 		schedule.nextTime = latest
 	}
 	if len(candidates) == 0 || now.Before(schedule.nextTime) {

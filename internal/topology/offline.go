@@ -17,8 +17,8 @@ const (
 	offlineIntervalDivisor = 8
 )
 
-// offlineSchedule holds the current round, which lasts for maxRedialDelay/2.
-type offlineSchedule struct{ roundEndTime, nextRoundTime time.Time }
+// offlineSchedule holds the current round, which lasts for maxRedialDelay/2, and then until it has dialled every relay.
+type offlineSchedule struct{ roundStartTime, roundEndTime, nextRoundTime time.Time }
 
 func (p *Planner) updateOfflineSchedule(now time.Time) {
 	offlineDuration := now.Sub(p.lastRelayTime)
@@ -26,7 +26,7 @@ func (p *Planner) updateOfflineSchedule(now time.Time) {
 		p.offline = offlineSchedule{}
 	} else if p.isDue(p.offline.nextRoundTime, now) {
 		interval := min(offlineDuration/offlineIntervalDivisor, MaxOfflineInterval)
-		p.offline = offlineSchedule{now.Add(maxRedialDelay / 2), now.Add(interval/2 + p.addJitter(interval/2))}
+		p.offline = offlineSchedule{now, now.Add(maxRedialDelay / 2), now.Add(interval/2 + p.addJitter(interval/2))}
 	}
 }
 
@@ -39,6 +39,9 @@ func (p *Planner) isDeferredOffline(entry *addressEntry, now time.Time) bool {
 	}
 	since := p.lastLinkTime
 	if entry.isRelay() {
+		if entry.lastDialTime.Before(p.offline.roundStartTime) {
+			return false
+		}
 		since = p.lastRelayTime
 	}
 	return !p.isRelay() && entry.failureCount > 0 && now.Sub(since) >= offlineBackoffDelay && !now.Before(p.offline.roundEndTime)

@@ -139,6 +139,7 @@ func (p *Planner) Plan(now time.Time) time.Time {
 	}
 	p.reportIsolation(len(links.relays)+len(links.tablets) > 0, now)
 	p.updateOfflineSchedule(now)
+	p.probeSilentLinks(now)
 	switch {
 	case p.config.IsStatic:
 		p.dialMatching(now, func(entry *addressEntry) bool { return entry.isSeed })
