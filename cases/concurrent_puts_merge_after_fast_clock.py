@@ -5,7 +5,7 @@ A device whose clock is 5 minutes ahead wrote the order; a CAR import stands for
 Both versions get the superseded time plus 1 ms, and so one origin. TEST_CONTROL=1 gives the first device a correct clock.
 Observed: the document mixes the members of both puts by greatest bytes, and reports no conflict.
 """
-import datetime, os, sys
+import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 from faults import *

@@ -4,7 +4,7 @@
 Devices patch two documents concurrently, each with many short members of its own. Clients then read and scan them on a tablet.
 TEST_CONTROL=1 uses documents of the same size with one long member per device.
 """
-import datetime, os, sys
+import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 from faults import *

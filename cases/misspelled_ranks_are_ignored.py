@@ -2,7 +2,7 @@
 """A batch whose patch has "rank", the name of the query parameter and the CLI flag, must be refused or ranked.
 Observed: 200, and a concurrent "on site" overwrites "completed" without a conflict. TEST_CONTROL=1 spells the field "ranks".
 """
-import datetime, os, sys
+import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 from faults import *

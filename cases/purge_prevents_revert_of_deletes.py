@@ -4,7 +4,7 @@
 Observed after the purge of the tombstone: the revert restores nothing and advises "a relay with complete history", and the key's history is 404,
 although the change feed of the same relay has the value. TEST_CONTROL=1 keeps the default --tombstone-retention, so nothing is purged during the test.
 """
-import datetime, os, sys
+import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 from faults import *

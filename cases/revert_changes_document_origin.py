@@ -6,7 +6,7 @@ and is reverted. The dispatcher patches the priority, and the technician returns
 Expected: both patches merge. Observed: the status is "open", and the next patch removes the technician's version.
 TEST_CONTROL=1 creates the order with a patch, so that the restored value names its origin.
 """
-import datetime, os, sys
+import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 from faults import *

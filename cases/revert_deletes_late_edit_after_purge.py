@@ -6,7 +6,7 @@ everywhere, as documented. A faulty device overwrites it, and the operator rever
 Expected: the technician's value. Observed: the revert deletes the key and exits with 0.
 TEST_CONTROL=1 makes the offline edit after the delete, so that its version is greater than the tombstone.
 """
-import datetime, os, sys
+import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 from faults import *

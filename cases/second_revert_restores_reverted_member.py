@@ -5,7 +5,7 @@ Two devices have a faulty app. faulty-1 patches an order. faulty-2 receives that
 faulty-2 returns, and is reverted too. Both reverts report "restored".
 Expected: the original order. Observed: the second revert writes the member of faulty-1 again. TEST_CONTROL=1 takes faulty-2 offline before the first patch.
 """
-import datetime, os, sys
+import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 from faults import *

@@ -2,7 +2,7 @@
 """A UTF-16 patch with an unpaired surrogate must be refused, as its UTF-8 or escaped form is. Observed: 200, and U+FFFD is stored.
 TEST_CONTROL=1 sends the same text in UTF-8.
 """
-import datetime, os, sys
+import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 from faults import *

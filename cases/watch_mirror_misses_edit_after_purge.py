@@ -5,7 +5,7 @@ A technician edits an order offline. The depot deletes it, the tombstone is purg
 Observed: the store has the edit, whose version is less than the tombstone that the watch reported, so the mirror keeps the key deleted for good.
 TEST_CONTROL=1 keeps the default --tombstone-retention, so nothing is purged during the test.
 """
-import datetime, os, sys
+import os, sys
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 from faults import *
