@@ -41,6 +41,25 @@ func TestModelWithEdits(t *testing.T) {
 	}
 }
 
+// TestModelWithPrunesDuringDownloads is TestModel in which every fourth step writes and prunes while an installation is prepared.
+func TestModelWithPrunesDuringDownloads(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, seed, false)
+			defer m.close()
+			for range 12 {
+				m.pruneDuringTransfer()
+				for range 3 {
+					m.runStep()
+				}
+			}
+			m.converge()
+		})
+	}
+}
+
 func runModel(t *testing.T, seed uint64, hasEdits bool) {
 	t.Parallel()
 	m := newModel(t, seed, hasEdits)

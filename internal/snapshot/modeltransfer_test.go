@@ -66,6 +66,52 @@ func (m *model) advanceTransfer(r, peer *member) {
 	}
 }
 
+// pruneDuringTransfer lets a member write and prune between two connections of one exclusive download, so that its pruned prefix
+// can end after the Stamp of the new hole. A third member receives those writes, and may then send its own state.
+func (m *model) pruneDuringTransfer() {
+	order := m.random.Perm(len(m.members))
+	r, peer, third := m.members[order[0]], m.members[order[1]], m.members[order[2]]
+	// The search for a base steps back by 256 positions, and so passes over a shorter hole.
+	if m.write(peer, []int{1, 4, 300}[m.random.IntN(3)]); peer.View().End == 0 {
+		return
+	}
+	policy := Policy{AllowsInexact: m.hasOverrides}
+	runExclusively := func(chunkCount int) error {
+		c := m.connect(r, peer, true)
+		c.download.SetPolicy(policy)
+		c.isExclusive, c.remainingChunks = true, chunkCount
+		return m.runConnection(r, c)
+	}
+	if err := runExclusively(1 + m.random.IntN(2)); !errors.Is(err, errDisconnected) {
+		return
+	}
+	for range 1 + m.random.IntN(2) {
+		if m.write(r, 1+m.random.IntN(4)); m.hasPurges && m.random.IntN(4) == 0 {
+			m.purge(r)
+			m.collectMarkers(r)
+		}
+		if m.random.IntN(4) > 0 {
+			m.sync(third, r, policy)
+			m.confirmWrites(r, third)
+		}
+		m.prune(r)
+	}
+	if runExclusively(math.MaxInt) == nil && third.View().End > 0 {
+		m.write(third, 1+m.random.IntN(4))
+		_ = m.finishTransfer(r, third, policy) // It has checked the error.
+	}
+}
+
+// confirmWrites records which writers of r have their last block merged at peer. The search for a base stops at the first unconfirmed write.
+func (m *model) confirmWrites(r, peer *member) {
+	for _, entry := range r.View().Replication.Outbox {
+		isMerged, err := peer.IsMerged(entry.Last)
+		if requireNoError(m.t, err); isMerged {
+			requireNoError(m.t, errors.Join(r.SaveConfirmation(store.ConfirmEntry(entry, true)), r.Sync()))
+		}
+	}
+}
+
 // finishTransfer returns nil once r has installed the state of peer, or the error of a refusal.
 func (m *model) finishTransfer(r, peer *member, policy Policy) error {
 	// Each side may know a fork that the other lacks, and their contexts may show another.

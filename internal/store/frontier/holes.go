@@ -76,8 +76,8 @@ func (h *History) GetPrunedEnd() uint64 {
 
 // IsUsablePrefixEnd reports whether the positions below end are exactly those of a prefix's blocks and versions.
 func (h *History) IsUsablePrefixEnd(end uint64) bool {
-	hole, found := h.FindNextHole(end)
-	return !found || end <= hole.Stamp
+	// A hole that AddHole makes during an installation lies between the Stamp and the First of a later one.
+	return !slices.ContainsFunc(h.Holes, func(hole Hole) bool { return hole.Stamp < end && end < hole.End })
 }
 
 // Prune returns the history without the blocks of prefix.
