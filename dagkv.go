@@ -200,7 +200,7 @@ func (n *Node) useStore(use func() error) error {
 			return context.Cause(n.running)
 		}
 		err := use()
-		if errors.Is(err, ErrDamaged) && fileutil.IsOutOfDescriptors(err) {
+		if fileutil.IsOutOfDescriptors(err) && !errors.Is(err, ErrStorage) {
 			return store.ErrOutOfDescriptors
 		}
 		return n.store.ClassifyError(err)

@@ -167,3 +167,21 @@ func TestWritesAboveALostBlockCanBeRescued(t *testing.T) {
 		t.Fatalf("StagedWrites = %+v, expected %+v", actual, expected)
 	}
 }
+
+func TestPrunedTabletRecognisesItsBlocksAfterARebuild(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = enableSmallSnapshots
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	overwriteKeys(t, relay, 1, 200, 10_000)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	superseded := putValue(t, tablet, "own", "first").Block
+	requireNoError(t, relay.WaitForBlock(newTestContext(t), putValue(t, tablet, "own", "second").Block))
+	// The relay's restart drops the view of its first snapshot, which predates both writes.
+	requireNoError(t, errors.Join(tablet.Close(), relay.Close()))
+	relay = fleet.openReady("relay", identity.RoleRelay)
+	requireNoError(t, os.RemoveAll(filepath.Join(fleet.options["tablet"].DataDirectory, "index")))
+
+	tablet = fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireNoError(t, relay.Close())
+	requireNoError(t, tablet.WaitForBlock(newTestContext(t), superseded))
+}

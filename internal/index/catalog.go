@@ -82,7 +82,9 @@ func openCatalog(options Options, format pebble.FormatMajorVersion) (*catalogFS,
 		}
 		return c, nil
 	}
-	if c.latest, err = fileutil.ReadFile(c.disk, c.getDiskPath(catalogFileName)); err != nil {
+	if c.latest, err = fileutil.ReadFile(c.disk, c.getDiskPath(catalogFileName)); fileutil.IsUnreadable(err) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
 		return nil, err
 	}
 	if len(c.latest) < crc32.Size || binary.LittleEndian.Uint32(c.latest) != crc32.ChecksumIEEE(c.latest[crc32.Size:]) {

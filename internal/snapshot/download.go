@@ -151,7 +151,7 @@ func (d *Download) allocateNumber() int {
 // The caller removes the directory whenever destination's log has been salvaged, which changes its positions.
 func Resume(fileSystem vfs.FS, directory string, destination *store.Store) (*Download, error) {
 	content, err := fileutil.ReadFile(fileSystem, fileSystem.PathJoin(directory, progressFileName))
-	if err != nil {
+	if err != nil && !fileutil.IsUnreadable(err) {
 		return nil, err
 	}
 	d := newDownload(fileSystem, directory, destination)

@@ -12,6 +12,8 @@ import (
 // Subscribers and watchers read live packs at once; catch-up packs would only evict them.
 const maxCachedCommitBytes = pack.SmallBytes
 
+var errCommitsDiscarded = fmt.Errorf("%w: an fsync failed while this write was in progress", ErrStorage)
+
 // withCommitLock runs change against the latest state.
 func (s *Store) withCommitLock(change func() error) error {
 	s.commitMutex.Lock()
@@ -20,6 +22,25 @@ func (s *Store) withCommitLock(change func() error) error {
 		return s.reportFailure(err)
 	}
 	return change()
+}
+
+// withGeneration is withCommitLock for a change that relies on earlier commits, which were made in generation.
+func (s *Store) withGeneration(generation uint64, change func() error) error {
+	return s.withCommitLock(func() error {
+		if s.latest.Generation != generation {
+			return errCommitsDiscarded
+		}
+		return change()
+	})
+}
+
+// syncGeneration is Sync for commits that were made in generation. Sync alone succeeds once a failed fsync has discarded them.
+func (s *Store) syncGeneration(generation uint64) error {
+	target := s.GetLatestView()
+	if target.Generation != generation {
+		return errCommitsDiscarded
+	}
+	return s.syncThrough(target)
 }
 
 func (s *Store) reportFailure(cause error) error {
@@ -173,7 +194,7 @@ func (s *Store) syncThrough(target *View) error {
 	defer s.syncMutex.Unlock()
 	durable := s.View()
 	if durable.Generation != target.Generation {
-		return fmt.Errorf("%w: an fsync failed while this write was in progress", ErrStorage)
+		return errCommitsDiscarded
 	}
 	if durable.sequence >= target.sequence {
 		return nil

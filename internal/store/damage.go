@@ -58,7 +58,13 @@ func (s *Store) maintainDamage() error {
 
 // Scrub checks the next records of the log against their checksums, if that is due, and
 // adds those that fail to the damaged set. It holds no lock while it reads. One goroutine calls it.
+// It also reads the files again that a salvage could not read.
 func (s *Store) Scrub(now time.Time) error {
+	if s.rebuild.IsRereadDue(now) {
+		if err := s.salvageUnreadable(); err != nil {
+			return err
+		}
+	}
 	view := s.View()
 	if !s.scrubber.IsStarted() {
 		progress, err := s.GetSetting(scrubSetting)

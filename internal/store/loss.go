@@ -32,9 +32,11 @@ func (s *Store) GetLoss() Loss { return *s.loss.current.Load() }
 
 func (s *Store) loadLoss() error {
 	var loss Loss
-	text, err := fileutil.ReadFile(s.options.FS, s.directory.Join(layout.LossFileName))
+	text, err := fileutil.ReadFile(s.retryFS, s.directory.Join(layout.LossFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
+	} else if fileutil.IsUnreadable(err) {
+		loss.LostCount, err = 1, nil
 	} else if _, parseError := fmt.Sscanf(string(text), lossFormat, &loss.LostCount, &loss.ReissuedCount); parseError != nil {
 		loss.LostCount = 1 // The file exists only after a loss.
 	}

@@ -44,10 +44,19 @@ func Open(options Options) (_ *Store, err error) {
 
 func newStore(options Options) *Store {
 	directory := layout.Directory{FS: options.FS, Path: options.Directory}
-	return &Store{options: options, directory: directory, files: mergelog.Files{Directory: directory.GetChild(layout.LogDirectoryName)}, rebuild: recovery.NewRebuild(directory)}
+	retryFS := recovery.NewRetryFS(directory)
+	retrying := layout.Directory{FS: retryFS, Path: options.Directory}
+	return &Store{
+		options: options, directory: directory, retryFS: retryFS,
+		files: mergelog.Files{Directory: retrying.GetChild(layout.LogDirectoryName)}, rebuild: recovery.NewRebuild(retrying),
+	}
 }
 
 func (s *Store) start(ctx context.Context) error {
+	// A start cuts the log or discards the index after a failed read, so it first waits for the disk.
+	if !s.options.Manual {
+		defer s.retryFS.EnableDelays(ctx)()
+	}
 	err := s.loadLoss()
 	if err == nil {
 		err = s.openFiles(ctx)
@@ -69,7 +78,7 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 		return err
 	}
 	s.index, err = index.Open(index.Options{
-		FS: recovery.MonitorReads(s.options.FS, s.reportIndexDamage), Directory: indexDirectory.Path, CacheBytes: int64(s.options.CacheBytes),
+		FS: recovery.MonitorReads(s.retryFS, s.reportIndexDamage), Directory: indexDirectory.Path, CacheBytes: int64(s.options.CacheBytes),
 		DisableCompactions: s.options.Manual, MustExist: len(logNames) > 0, OnCorruption: s.reportIndexDamage, Logger: s.options.Logger,
 	})
 	if err != nil {

@@ -99,10 +99,10 @@ func (w *orphanWriter) close() error {
 }
 
 func (s *Store) getOrphanFiles() mergelog.Files {
-	return mergelog.Files{Directory: s.directory.GetChild(layout.OrphanDirectoryName)}
+	return mergelog.Files{Directory: layout.Directory{FS: s.retryFS, Path: s.directory.Join(layout.OrphanDirectoryName)}}
 }
 
-// HasOrphans reports whether there are orphans, or blocks of the outbox that are not merged. Only Open finds any.
+// HasOrphans reports whether there are orphans, or blocks of the outbox that are not merged. Only a salvage and Open find any.
 func (s *Store) HasOrphans() bool { return s.hasOrphans.Load() }
 
 // OrphanCursor is a position among the orphans. The zero value is their start.
@@ -188,9 +188,38 @@ func (s *Store) markOrphanAncestors() error {
 	}
 }
 
+// recordOwnOrphanIDs keeps the IDs of this device's orphans that a state merge has stood in for, so that it recognises their CIDs offline.
+func (s *Store) recordOwnOrphanIDs() error {
+	for cursor := (OrphanCursor{}); s.View().Horizon.End > 0; {
+		orphans, err := s.readOrphanRecord(&cursor)
+		if orphans == nil || err != nil {
+			return err
+		}
+		var ids []block.ID
+		for i := range orphans.Len() {
+			ref := orphans.GetBlockLink(i).Ref()
+			if !s.isOwn(&orphans.Blocks[i]) {
+				continue
+			}
+			if isMerged, err := s.IsMerged(ref); err != nil {
+				return err
+			} else if isMerged {
+				ids = append(ids, ref.ID)
+			}
+		}
+		if err := s.MarkPruned(ids); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // RemoveOrphans is called once no orphan needs its file. It first empties the staging area if that has the original of a reissued
 // block, which would wait for ever. A crash in ReissueOrphans leaves those, and so does a salvage that reads them before their truncation.
 func (s *Store) RemoveOrphans() error {
+	if err := s.recordOwnOrphanIDs(); err != nil {
+		return err
+	}
 	outbox := s.View().Replication.Outbox
 	hasOriginals := slices.ContainsFunc(s.Tips().Staged, func(tip block.Link) bool { return outbox.IsGivenUp(tip.Dot) })
 	return s.withCommitLock(func() (err error) {
@@ -198,7 +227,7 @@ func (s *Store) RemoveOrphans() error {
 			err = s.dropStaging()
 		}
 		if err = errors.Join(err, s.Sync()); err == nil {
-			err = s.getOrphanFiles().RemoveAll()
+			err = s.rebuild.RemoveFiles(s.getOrphanFiles())
 		}
 		s.hasOrphans.Store(err != nil)
 		return err

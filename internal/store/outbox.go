@@ -73,17 +73,56 @@ func (s *Store) saveOutbox() {
 	}
 }
 
-// restoreOutbox starts the salvage of the outbox with its file, unless that is absent or damaged.
-func (s *Store) restoreOutbox() error {
-	content, err := fileutil.ReadFile(s.options.FS, s.directory.Join(layout.OutboxFileName))
+// SaveOutbox names the durable local writes outside the log, so that the next Open notices if their whole segment is gone.
+func (s *Store) SaveOutbox() {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	s.saveOutbox()
+}
+
+// readOutboxFile returns no entries if the file is absent or damaged.
+func (s *Store) readOutboxFile() (frontier.Outbox, error) {
+	content, err := fileutil.ReadFile(s.retryFS, s.directory.Join(layout.OutboxFileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !fileutil.IsUnreadable(err) {
-		return err
+		return nil, err
 	}
 	end := len(content) - crc32.Size
 	if end < 0 || binary.BigEndian.Uint32(content[end:]) != crc32.ChecksumIEEE(content[:end]) {
-		return nil
+		return nil, nil
 	}
-	return s.salvageOutbox(frontier.ReadOutbox(codec.NewReader(content[:end])))
+	return frontier.ReadOutbox(codec.NewReader(content[:end])), nil
+}
+
+// restoreOutbox starts the salvage of the outbox with its file.
+func (s *Store) restoreOutbox() error {
+	saved, err := s.readOutboxFile()
+	if err != nil {
+		return err
+	}
+	return s.salvageOutbox(saved)
+}
+
+// restoreMissingEntries takes the entries from the outbox file whose unconfirmed blocks the log lacks.
+// A log without its last segment has no other trace of them.
+func (s *Store) restoreMissingEntries() error {
+	saved, err := s.readOutboxFile()
+	if err != nil {
+		return err
+	}
+	var missing []OutboxEntry
+	for _, entry := range saved {
+		if entry.GetWriter() == 0 || entry.IsConfirmed(false) {
+			continue
+		}
+		known, _, err := s.FindOwnEntry(entry.GetWriter())
+		if err != nil {
+			return err
+		}
+		if known.Last.Dot.Sequence < entry.Last.Dot.Sequence && !known.IsTruncated {
+			missing = append(missing, entry)
+		}
+	}
+	return errors.Join(s.salvageOutbox(missing), s.Sync())
 }
 
 // salvageOutbox joins entries of an earlier log with the outbox.
@@ -138,8 +177,13 @@ func listOutboxEntries(own []block.Ref) (entries []OutboxEntry) {
 	return entries
 }
 
+// isOwn also recognises the blocks of the outbox that this device has written under an earlier name.
 func (s *Store) isOwn(content *block.Block) bool {
-	return !content.IsJoin() && string(content.Author) == s.options.Author
+	if content.IsJoin() {
+		return false
+	}
+	entry, _ := s.View().Replication.Outbox.Find(content.Dot.Writer)
+	return string(content.Author) == s.options.Author || !content.Dot.IsLegacy() && content.Dot.Sequence <= entry.Last.Dot.Sequence
 }
 
 // markUnlistedBlocks adds this device's salvaged blocks in record to the outbox if that cannot recognise them by dot:

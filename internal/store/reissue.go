@@ -123,6 +123,7 @@ func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 	if err := errors.Join(s.markOrphanAncestors(), s.Sync()); err != nil {
 		return err
 	}
+	generation := s.View().Generation
 	loss, err := s.AssessLoss()
 	if err != nil {
 		return err
@@ -152,14 +153,14 @@ func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 					firstReissued[dot.Writer] = min(dot.Sequence, cmp.Or(firstReissued[dot.Writer], dot.Sequence))
 				}
 			}
-			return s.withCommitLock(func() error { return s.reissue(own.Blocks, repeated) })
+			return s.withGeneration(generation, func() error { return s.reissue(own.Blocks, repeated) })
 		}); err != nil {
 			return err
 		}
 		s.options.Logger.Warn("local writes had an ancestor that no peer in reach has, and were written again", "reissued", loss.ReissuedCount)
 	}
 	// The truncation keeps a later rebuild from reissuing the blocks again, so it must not depend on the staging area being readable.
-	if err := s.truncateOutbox(unmerged, firstReissued); err != nil || loss.ReissuedCount == 0 {
+	if err := s.truncateOutbox(unmerged, firstReissued, generation); err != nil || loss.ReissuedCount == 0 {
 		return err
 	}
 	return s.withCommitLock(s.dropStaging)
@@ -174,8 +175,8 @@ func (s *Store) hasUnmergedMissing() bool {
 }
 
 // truncateOutbox ends each of entries, which are unmerged, at its last merged block, so that a peer can confirm it.
-// firstReissued has the lowest reissued sequence number of each writer, and those writers end there too.
-func (s *Store) truncateOutbox(entries []OutboxEntry, firstReissued map[block.Writer]uint64) error {
+// firstReissued has the lowest reissued sequence number of each writer, and those writers end there too. generation is that of the reissue.
+func (s *Store) truncateOutbox(entries []OutboxEntry, firstReissued map[block.Writer]uint64, generation uint64) error {
 	if len(entries)+len(firstReissued) == 0 {
 		return nil
 	}
@@ -205,10 +206,8 @@ func (s *Store) truncateOutbox(entries []OutboxEntry, firstReissued map[block.Wr
 	if len(firstReissued) > 0 {
 		record.Mutations = append(record.Mutations, mergelog.Mutation{Key: keyspace.Setting + reissuedSetting, Value: keyspace.Present})
 	}
-	err := errors.Join(s.withCommitLock(func() error { return s.commit(record, nil) }), s.Sync())
-	s.checkpointMutex.Lock()
-	defer s.checkpointMutex.Unlock()
-	s.saveOutbox()
+	err := errors.Join(s.withGeneration(generation, func() error { return s.commit(record, nil) }), s.syncGeneration(generation))
+	s.SaveOutbox()
 	return err
 }
 
@@ -308,7 +307,7 @@ func (s *Store) makeReissuedBlock(original *block.Block, repeated map[operationI
 			if err != nil && !errors.Is(err, ErrDamaged) {
 				return nil, err
 			}
-			isOwn := string(written.Author) == s.options.Author
+			isOwn := string(written.Author) == s.options.Author || bytes.Equal(written.Author, original.Author)
 			// Times stop growing at block.MaxTime, so only the content tells those versions apart.
 			isNotOlder := entry.Version.Time >= time &&
 				(time < block.MaxTime || entry.Deleted == operation.Deleted && bytes.Equal(written.Value, operation.Value))

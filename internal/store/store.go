@@ -103,6 +103,7 @@ type MergeHook func(merged *LogPack, source any)
 type Store struct {
 	options   Options
 	directory layout.Directory
+	retryFS   *recovery.RetryFS
 	lock      io.Closer
 	files     mergelog.Files
 	log       *mergelog.Reader

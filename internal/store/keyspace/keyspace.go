@@ -27,7 +27,7 @@ const (
 	UnstoredContext = "ay" // + writer: its merged blocks that are not known by hash
 	Setting         = "az" // + name: an opaque value of the caller
 
-	PrunedBlock = 'b' // + block ID: a format 1 block that is known to be below the legacy horizon
+	PrunedBlock = 'b' // + block ID: a format 1 block below the legacy horizon, or a salvaged local block in a hole
 	Missing     = 'c' // + hash: the first staged pack that waits for it
 	PrefixHeads = 'd' // + interval number: the heads of a log prefix
 	StagedTip   = 'e' // + hash

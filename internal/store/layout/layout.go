@@ -36,6 +36,8 @@ const (
 	CopyDirectoryName    = "copies"
 	SalvageDirectoryName = "salvage"
 	ValueDirectoryName   = "values"
+	// UnreadableDirectoryName holds the files that a salvage could not read completely.
+	UnreadableDirectoryName = "unreadable"
 	// BackupDirectoryName holds the hard links of the backups in progress. Opening a store removes it,
 	// so its name must not be one under which an operator would keep archives.
 	BackupDirectoryName = "links.tmp"
@@ -47,7 +49,7 @@ const (
 func ListDirectoryNames() []string {
 	return []string{
 		IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, CopyDirectoryName, SalvageDirectoryName, ValueDirectoryName,
-		BackupDirectoryName, NetworkDirectoryName,
+		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName,
 	}
 }
 
@@ -127,11 +129,20 @@ func (d Directory) WriteFormat(text []byte) error {
 	return fileutil.WriteFile(d.FS, d.Join(FormatFileName), text)
 }
 
+// isFormatDamaged reports whether the format file, of which text is the readable part, has neither a version nor the size of RestoringFormat.
+func (d Directory) isFormatDamaged(text []byte) bool {
+	if _, err := fmt.Sscanf(string(text), "dagkv store %d", new(int)); err == nil {
+		return false
+	}
+	info, err := d.FS.Stat(d.Join(FormatFileName))
+	return err == nil && info.Size() <= int64(len(MakeFormatText()))
+}
+
 // CheckFormat refuses a format that this release cannot read, and otherwise makes the format file name Format.
 func (d Directory) CheckFormat() error {
 	text, err := fileutil.ReadFile(d.FS, d.Join(FormatFileName))
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist), (err == nil || fileutil.IsUnreadable(err)) && d.isFormatDamaged(text):
 		return d.WriteFormat(MakeFormatText())
 	case err != nil:
 		return err

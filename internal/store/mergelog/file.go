@@ -132,10 +132,15 @@ func decodeFileHeader(header []byte) (int64, error) {
 func (f Files) ListSegments(first uint64) (numbers []uint64, err error) {
 	names, err := f.List()
 	for _, name := range names {
-		var number uint64
-		if _, err := fmt.Sscanf(name, "%d.log", &number); err == nil && number >= first && name == (FileID{Number: number}).GetName() {
+		if number, isSegment := ParseSegmentName(name); isSegment && number >= first {
 			numbers = append(numbers, number)
 		}
 	}
 	return numbers, err
+}
+
+// ParseSegmentName returns the number of the segment whose file is name.
+func ParseSegmentName(name string) (number uint64, isSegment bool) {
+	_, err := fmt.Sscanf(name, "%d.log", &number)
+	return number, err == nil && name == (FileID{Number: number}).GetName()
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"runtime"
 
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 )
 
@@ -80,7 +81,11 @@ func (r *Reader) ReadUncached(position uint64, level DecodeLevel) (*Pack, Locati
 }
 
 // ReportDamage passes a damaged pack to onDamage, and returns the error for its reader.
+// It only returns a cause that says nothing about the pack.
 func (r *Reader) ReportDamage(positions Range, cause error) error {
+	if fileutil.IsInconclusive(cause) {
+		return cause
+	}
 	err := &DamageError{positions, cause}
 	r.onDamage(err)
 	return err
@@ -142,11 +147,17 @@ func (r *Reader) readChecked(at Location, size int) (frame, error) {
 	if original == nil {
 		return nil, err
 	}
-	if isDamage(err) {
+	// A missing file is created again, unless a checkpoint or a prune has removed it.
+	if isDamage(err) || r.isCurrentLocation(at) {
 		r.logger.Warn("a stored record is damaged, and was read from its second copy", "file", at.File.GetName(), "offset", at.Offset,
-			"error", errors.Join(err, r.files.restore(at, original)))
+			"error", errors.Join(err, r.files.restore(at, original), r.files.Sync()))
 	}
 	return original, nil
+}
+
+func (r *Reader) isCurrentLocation(at Location) bool {
+	current, err := r.findLocation(at.Positions.First)
+	return err == nil && current == at
 }
 
 // ReadAt reads and decodes the pack at a location, without the cache and without a call of OnDamage.

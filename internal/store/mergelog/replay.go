@@ -111,6 +111,9 @@ func (f Files) replaySegment(result *ReplayResult, length int64, target Replayer
 		return err
 	}
 	if s.mayBeTorn {
+		if err := s.rewriteUnsynced(); err != nil {
+			return err
+		}
 		s.completeLastSync()
 	}
 	if s.hasWritten {

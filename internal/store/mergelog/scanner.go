@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
 )
 
 // RecordScanner finds the records of one file. It skips damaged bytes, and takes a record from its copy if it must.
@@ -16,8 +17,10 @@ type RecordScanner struct {
 	IsCopyFile bool
 	// DamagedLocal has the last block of each local record before Offset of which an instance has only its header intact.
 	DamagedLocal []block.Ref
-	file         vfs.File
-	size         int64
+	// ValidLength excludes the records from that offset on, and their copies.
+	ValidLength int64
+	file        *scannedFile
+	size        int64
 	// copies are the copy frames before Offset whose originals have not been reached, in file order.
 	copies []copyReference
 }
@@ -27,8 +30,23 @@ type copyReference struct{ copyOffset, originalOffset int64 }
 // NewScanner opens the file name at its first record.
 func (f Files) NewScanner(name string) (*RecordScanner, error) {
 	file, size, err := f.open(name)
-	return &RecordScanner{Offset: fileHeaderBytes, IsCopyFile: IsCopyFile(name), file: file, size: size}, err
+	return &RecordScanner{Offset: fileHeaderBytes, IsCopyFile: IsCopyFile(name), ValidLength: math.MaxInt64, file: &scannedFile{File: file}, size: size}, err
 }
+
+// scannedFile records whether a read has met a bad sector.
+type scannedFile struct {
+	vfs.File
+	hasUnreadableBytes bool
+}
+
+func (f *scannedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	f.hasUnreadableBytes = f.hasUnreadableBytes || fileutil.IsUnreadable(err)
+	return count, err
+}
+
+// HasUnreadableBytes reports whether Next may have skipped intact records, since a read has failed.
+func (s *RecordScanner) HasUnreadableBytes() bool { return s.file.hasUnreadableBytes }
 
 // Next returns the next valid record with its links and keys decoded, or nil at the end of the file.
 func (s *RecordScanner) Next() (*Record, error) {
@@ -49,13 +67,13 @@ func (s *RecordScanner) Next() (*Record, error) {
 
 func (s *RecordScanner) findRecordFrame() (frame, error) {
 	for {
-		found, err := searchFrame(s.file, &s.Offset, s.size, s.inspectDamaged)
+		found, err := searchFrame(s.file, &s.Offset, min(s.size, s.ValidLength), s.inspectDamaged)
 		start := s.Offset - int64(len(found))
 		switch {
 		case err != nil:
 			return nil, err
 		case found == nil:
-			return s.takeCopyBefore(math.MaxInt64)
+			return s.takeCopyBefore(s.ValidLength)
 		case found.getKind() == kindCopy:
 			s.copies = append(s.copies, copyReference{start, found.getOffsetField()})
 		case found.getKind() == kindRecord:
@@ -79,7 +97,7 @@ func (s *RecordScanner) inspectDamaged(damaged frame, offset int64) {
 	if damaged.getKind() == kindCopy {
 		damaged, offset = damaged.getPayload(), damaged.getOffsetField()
 	}
-	if !damaged.hasValidHeader(offset) {
+	if !damaged.hasValidHeader(offset) || offset >= s.ValidLength {
 		return
 	}
 	if record, err := decodeRecord(damaged); err == nil && record.IsLocal {

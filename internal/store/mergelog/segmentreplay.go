@@ -9,7 +9,7 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 )
 
-// segmentReplay reads the records of one segment in order. Its writes only restore redundancy, so it ignores their failures.
+// segmentReplay reads the records of one segment in order. It ignores the failure of a write that only restores redundancy.
 type segmentReplay struct {
 	result    *ReplayResult
 	file      vfs.File
@@ -19,8 +19,10 @@ type segmentReplay struct {
 	copyOffset  int64
 	uncopiedEnd int64
 	// unsynced are the records with a copy whose fsync no later record confirms.
-	unsynced   []Location
-	hasWritten bool
+	unsynced []Location
+	// syncedEnd is the length that a record proves to be durable. mergedEnd follows the last record with blocks.
+	syncedEnd, mergedEnd int64
+	hasWritten           bool
 }
 
 func (s *segmentReplay) applyRecords(target Replayer) error {
@@ -62,6 +64,10 @@ func (s *segmentReplay) applyRecord(target Replayer, found frame, offset int64) 
 		return fmt.Errorf("its log position is %d, expected %d", record.Merged.First, target.GetEnd())
 	}
 	at := makeLocation(record, s.result.Writer.id, offset, found)
+	s.syncedEnd = max(s.syncedEnd, found.getOffsetField())
+	if record.Merged != nil {
+		s.mergedEnd = offset + int64(at.Size)
+	}
 	for len(s.unsynced) > 0 && s.unsynced[0].Offset < found.getOffsetField() {
 		s.unsynced = s.unsynced[1:]
 	}
@@ -94,6 +100,42 @@ func (s *segmentReplay) readFrame(offset int64) (frame, error) {
 		}
 	}
 	return nil, damage
+}
+
+// rewriteUnsynced makes the records durable whose fsync no later record confirms. After a failed fsync
+// they are in the page cache and count as clean, so another fsync would succeed without writing them.
+func (s *segmentReplay) rewriteUnsynced() error {
+	err := s.rewriteRange(s.syncedEnd, s.result.Writer.offset)
+	for _, at := range s.unsynced {
+		if err == nil && at.CopyOffset < s.syncedEnd {
+			err = s.rewriteRange(at.CopyOffset, at.CopyOffset+markerBytes+int64(at.Size))
+		}
+	}
+	if err == nil {
+		err = s.file.SyncData()
+	}
+	// Records without blocks confirm no write, so they must not prevent a start on a full copy-on-write file system.
+	if err != nil && s.mergedEnd > s.syncedEnd {
+		return fmt.Errorf("%w: rewrite the records from offset %d: %w", ErrStorage, s.syncedEnd, err)
+	}
+	return nil
+}
+
+// rewriteRange skips bad sectors, since the replay has read another instance of their records.
+func (s *segmentReplay) rewriteRange(offset, end int64) error {
+	for sector := make([]byte, sectorBytes); offset < end; offset = alignToSector(offset + 1) {
+		count, err := s.file.ReadAt(sector[:min(end, alignToSector(offset+1))-offset], offset)
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		if count == 0 {
+			continue
+		}
+		if _, err := s.file.WriteAt(sector[:count], offset); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // completeLastSync writes the copies and the seal that a crash has interrupted, since their records now become visible.

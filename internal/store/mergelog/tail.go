@@ -1,12 +1,12 @@
 package mergelog
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 )
@@ -69,27 +69,28 @@ func hasFlippedPrefixBit(tail []byte, offset int64) (isValid bool) {
 	return isValid
 }
 
-// HasExcludedTail reports whether the segment number may have data beyond the valid length that its successor's header gives.
-// A salvage, a failed fsync and a crash leave such a tail.
-func (f Files) HasExcludedTail(number uint64) bool {
-	var length int64
+// InspectTail examines the records of the segment number beyond the length that its successor's header gives. isCut says that
+// a salvage may have excluded them after they had been durable. Otherwise a failed fsync or a crash has discarded
+// them, and they must stay invisible. validLength is the offset of the first discarded one, or math.MaxInt64 if none is known.
+func (f Files) InspectTail(number uint64) (validLength int64, isCut bool, err error) {
 	successor, _, err := f.open(FileID{Number: number + 1}.GetName())
 	if err == nil {
-		length, _, err = readSegmentHeader(successor)
+		validLength, _, err = readSegmentHeader(successor)
 		_ = successor.Close() // It was only read.
 	}
-	if length == 0 {
-		return err != nil && !errors.Is(err, fs.ErrNotExist)
+	if err != nil && !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+		return 0, false, err
+	}
+	if validLength == 0 {
+		return math.MaxInt64, isDamage(err), nil
 	}
 	file, size, err := f.open(FileID{Number: number}.GetName())
 	if err != nil {
-		return true
+		return 0, false, err
 	}
 	defer file.Close()
-	// The padding is zeros.
-	for tail := bufio.NewReader(io.NewSectionReader(file, length, max(0, size-length))); ; {
-		if value, err := tail.ReadByte(); value != 0 || err != nil {
-			return !errors.Is(err, io.EOF)
-		}
+	if isCut, err = wasSyncedPast(file, validLength, size); isCut {
+		validLength = math.MaxInt64
 	}
+	return validLength, isCut, err
 }

@@ -1,18 +1,23 @@
 package recovery
 
 import (
+	"errors"
+	"fmt"
+	"io"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
-// indexFS reports a bad sector under the index, which Pebble passes to the reader without calling it corruption.
+// indexFS reports a bad sector or a truncated table of the index, which Pebble passes to the reader without calling it corruption.
 type indexFS struct {
 	vfs.FS
 	reportDamage func(error)
 }
 
-// MonitorReads returns fileSystem, and calls reportDamage when a file that it opened has a bad sector.
+// MonitorReads returns fileSystem, and calls reportDamage when a file that it opened has a bad sector or is truncated.
 func MonitorReads(fileSystem vfs.FS, reportDamage func(error)) vfs.FS {
 	return indexFS{fileSystem, reportDamage}
 }
@@ -32,7 +37,11 @@ type indexFile struct {
 
 func (f indexFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := f.File.ReadAt(buffer, offset)
-	if fileutil.IsUnreadable(err) {
+	// Pebble knows the size of each table, and never reads past it.
+	if count < len(buffer) && errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: a table ends before offset %d", mergelog.ErrDamaged, offset+int64(len(buffer)))
+	}
+	if fileutil.IsUnreadable(err) || errors.Is(err, mergelog.ErrDamaged) {
 		f.reportDamage(err)
 	}
 	return count, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,8 +35,13 @@ var phaseFileNames = [...]string{PhaseDiscard: "REBUILD", PhaseIngest: "REBUILD.
 
 // Rebuild owns all the state of a store's rebuild: its cause in this run, its phase and its files. It is safe for concurrent use.
 type Rebuild struct {
-	root          layout.Directory
-	log, salvaged mergelog.Files
+	root                      layout.Directory
+	log, salvaged, unreadable mergelog.Files
+
+	// hasUnreadable says that the directory unreadable exists. The other two belong to the caller of IsRereadDue.
+	hasUnreadable  atomic.Bool
+	lastReread     time.Time
+	rereadInterval time.Duration
 
 	// cause is why the open index must be discarded. needed is closed when it is first set.
 	cause  atomic.Pointer[error]
@@ -51,8 +57,9 @@ type Rebuild struct {
 func NewRebuild(root layout.Directory) *Rebuild {
 	return &Rebuild{
 		root: root, needed: make(chan struct{}),
-		log:      mergelog.Files{Directory: root.GetChild(layout.LogDirectoryName)},
-		salvaged: mergelog.Files{Directory: root.GetChild(layout.SalvageDirectoryName)},
+		log:        mergelog.Files{Directory: root.GetChild(layout.LogDirectoryName)},
+		salvaged:   mergelog.Files{Directory: root.GetChild(layout.SalvageDirectoryName)},
+		unreadable: mergelog.Files{Directory: root.GetChild(layout.UnreadableDirectoryName)},
 	}
 }
 
@@ -62,6 +69,7 @@ func (r *Rebuild) LoadPhase() error {
 	if err != nil {
 		return err
 	}
+	r.hasUnreadable.Store(slices.Contains(names, layout.UnreadableDirectoryName))
 	r.phase = PhaseNone
 	// Two files exist only if a copy has been written over the directory. The earliest phase includes the later ones.
 	for phase := PhaseUnacknowledged; phase > PhaseNone; phase-- {

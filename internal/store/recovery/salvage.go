@@ -9,6 +9,9 @@ import (
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
+// duplicateSuffix is appended to the name of a moved file until that is unique.
+const duplicateSuffix = "+"
+
 // DiscardIndex runs PhaseDiscard, and clears the cause. The index must be closed, and nothing else may use r.
 func (r *Rebuild) DiscardIndex() error {
 	names, err := r.log.List()
@@ -46,7 +49,13 @@ func (r *Rebuild) CutLog(replayed *mergelog.Writer) error {
 		name := mergelog.FileID{Number: number}.GetName()
 		if number >= replayed.ID().Number {
 			movedNames = append(movedNames, name)
-		} else if number+1 == replayed.ID().Number && replayed.Offset() > 0 || r.log.HasExcludedTail(number) {
+			continue
+		}
+		_, isCut, err := r.log.InspectTail(number)
+		if err != nil {
+			return err
+		}
+		if isCut || number+1 == replayed.ID().Number && replayed.Offset() > 0 {
 			copiedNames = append(copiedNames, name)
 		}
 	}
@@ -60,12 +69,7 @@ func (r *Rebuild) moveFiles(source layout.Directory, names, copiedNames []string
 		return err
 	}
 	// An interrupted recovery may have left other files of the same names.
-	getTarget := func(name string) string {
-		for slices.Contains(existing, name) {
-			name += "+"
-		}
-		return r.salvaged.Join(name)
-	}
+	getTarget := func(name string) string { return r.salvaged.Join(makeUniqueName(name, existing)) }
 	for i := 0; i < len(copiedNames) && err == nil; i++ {
 		err = fileutil.LinkOrCopy(r.root.FS, source.Join(copiedNames[i]), getTarget(copiedNames[i]))
 	}
@@ -81,8 +85,29 @@ func (r *Rebuild) moveFiles(source layout.Directory, names, copiedNames []string
 	return source.Sync()
 }
 
-// Drain runs PhaseIngest. It passes each salvaged file to ingest, oldest first, and then removes it. ingest
-// must make its commits durable. remainingBytes is the size of that file and of those after it, without the copy files.
+func makeUniqueName(name string, existing []string) string {
+	for slices.Contains(existing, name) {
+		name += duplicateSuffix
+	}
+	return name
+}
+
+// openSalvaged returns a scanner of the file name, which ends before any records that were discarded. names are all salvaged files.
+func (r *Rebuild) openSalvaged(name string, names []string) (*mergelog.RecordScanner, error) {
+	records, err := r.salvaged.NewScanner(name)
+	number, isSegment := mergelog.ParseSegmentName(name)
+	// The successor of a segment that is here twice may be from an interrupted salvage, which has not ingested the records behind its cut.
+	if err != nil || !isSegment || slices.Contains(names, name+duplicateSuffix) {
+		return records, err
+	}
+	if records.ValidLength, _, err = r.salvaged.InspectTail(number); err != nil {
+		return nil, errors.Join(err, records.Close())
+	}
+	return records, nil
+}
+
+// Drain runs PhaseIngest. It passes each salvaged file to ingest, oldest first, and then removes it if it was readable.
+// ingest must make its commits durable. remainingBytes is the size of that file and of those after it, without the copy files.
 func (r *Rebuild) Drain(ingest func(records *mergelog.RecordScanner, remainingBytes int64) error) error {
 	names, err := r.salvaged.List()
 	if err != nil {
@@ -100,15 +125,19 @@ func (r *Rebuild) Drain(ingest func(records *mergelog.RecordScanner, remainingBy
 		}
 	}
 	for i, name := range names {
-		records, err := r.salvaged.NewScanner(name)
+		records, err := r.openSalvaged(name, names)
 		if err != nil {
 			return err
 		}
 		if err := errors.Join(ingest(records, remainingBytes[i]), records.Close()); err != nil {
 			return err
 		}
-		// Removing each file in turn needs little more space than the log had.
-		if err := r.root.FS.Remove(r.salvaged.Join(name)); err != nil {
+		if records.HasUnreadableBytes() {
+			err = r.keepUnreadable(r.salvaged, name, records.ValidLength)
+		} else {
+			err = r.root.FS.Remove(r.salvaged.Join(name)) // Removing each file in turn needs little more space than the log had.
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,101 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
+)
+
+// All reads of one start or rebuild together wait for at most maxReadRetries times readRetryInterval.
+const (
+	readRetryInterval = 100 * time.Millisecond
+	maxReadRetries    = 100
+)
+
+// RetryFS tells a bad sector from a disk that fails for a while. Its files return
+// the error of a bad sector only if a read fails again after another file has been read.
+type RetryFS struct {
+	vfs.FS
+	probePath        string
+	remainingRetries atomic.Int64
+}
+
+// NewRetryFS returns the file system of the store in root.
+func NewRetryFS(root layout.Directory) *RetryFS {
+	return &RetryFS{FS: root.FS, probePath: root.Join(layout.FormatFileName)}
+}
+
+// EnableDelays makes failed reads also wait and retry, until ctx ends or disable is called.
+func (f *RetryFS) EnableDelays(ctx context.Context) (disable func()) {
+	f.remainingRetries.Store(maxReadRetries)
+	stop := context.AfterFunc(ctx, func() { f.remainingRetries.Store(0) })
+	return func() {
+		stop()
+		f.remainingRetries.Store(0)
+	}
+}
+
+// Open implements vfs.FS.
+func (f *RetryFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.wrapFile(f.FS.Open(path, options...))
+}
+
+// OpenReadWrite implements vfs.FS.
+func (f *RetryFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.wrapFile(f.FS.OpenReadWrite(path, category, options...))
+}
+
+func (f *RetryFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return retryFile{file, f}, nil
+}
+
+func (f *RetryFS) retryRead(read func() (int, error)) (int, error) {
+	count, err := read()
+	for fileutil.IsUnreadable(err) && f.remainingRetries.Add(-1) >= 0 {
+		time.Sleep(readRetryInterval)
+		count, err = read()
+	}
+	if !fileutil.IsUnreadable(err) {
+		return count, err
+	}
+	if probeError := f.readProbe(); probeError != nil && !errors.Is(probeError, fs.ErrNotExist) && !errors.Is(probeError, io.EOF) {
+		return 0, fmt.Errorf("%w: %s", fileutil.ErrReadOutage, err.Error()) // The result must not match the error of a bad sector.
+	}
+	return read()
+}
+
+func (f *RetryFS) readProbe() error {
+	file, err := f.FS.Open(f.probePath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(make([]byte, 1), 0)
+	return err
+}
+
+type retryFile struct {
+	vfs.File
+	fileSystem *RetryFS
+}
+
+func (f retryFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return f.fileSystem.retryRead(func() (int, error) { return f.File.ReadAt(buffer, offset) })
+}
+
+// Read can be repeated, since a read(2) that fails has not advanced the file's offset.
+func (f retryFile) Read(buffer []byte) (int, error) {
+	return f.fileSystem.retryRead(func() (int, error) { return f.File.Read(buffer) })
+}
