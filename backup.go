@@ -18,10 +18,15 @@ import (
 
 // Backup writes a consistent copy of the replica as a tar archive, while reads
 // and writes go on. It has every write that returned before the call, the revocations, and no secrets.
+// It fails with ErrDamaged, before any output, while the node has damage that it has not repaired.
 func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	var backup *store.Backup
 	if err := n.useData(ctx, func() (err error) {
-		backup, err = n.store.StartBackup()
+		ctx, cancel := n.deriveContext(ctx)
+		defer cancel()
+		if err = n.store.CheckFiles(ctx); err == nil {
+			backup, err = n.store.StartBackup()
+		}
 		return err
 	}); err != nil {
 		return err

@@ -21,8 +21,8 @@ func newBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if status.PrunedBlocks+status.DamagedBlocks > 0 {
-			printWarning("the history in this backup lacks %d pruned and %d damaged blocks", status.PrunedBlocks, status.DamagedBlocks)
+		if status.PrunedBlocks > 0 {
+			printWarning("the history in this backup lacks %d pruned blocks", status.PrunedBlocks)
 		}
 		return saveOutput(session.output, getArgument(session.arguments, 0, *outputFile), func(output io.Writer) error {
 			return session.Backup(ctx, output, buildOptions()...)

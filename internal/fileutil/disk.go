@@ -2,7 +2,6 @@ package fileutil
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"syscall"
@@ -33,11 +32,6 @@ func (p privateFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, op
 func (p privateFS) OpenDir(path string) (vfs.File, error) {
 	file, err := p.FS.OpenDir(path)
 	return makeStallable(path, file, err)
-}
-
-func (p privateFS) Lock(path string) (io.Closer, error) {
-	defer RestrictMode(path, 0o600)
-	return p.FS.Lock(path)
 }
 
 // RestrictMode sets the mode of path, if it exists on a file system that has modes.

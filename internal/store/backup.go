@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,7 +11,28 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/archive"
 	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
+
+// CheckFiles checks the checksums of the log and the index on disk, since a backup copies their bytes.
+// It restores a damaged record that has a second copy, and reports any other damage for repair.
+func (s *Store) CheckFiles(ctx context.Context) error {
+	for position, end := uint64(0), s.View().End; position < end; {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		_, at, err := s.log.ReadUncached(position, mergelog.DecodePayload)
+		if hole, _ := s.View().FindNextHole(position); hole.Contains(position) {
+			position = hole.End
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("check the log: %w", err)
+		}
+		position = at.Positions.End
+	}
+	return s.index.CheckTables(ctx)
+}
 
 // StartBackup links the files of the store. Commits wait only for the links of the index.
 func (s *Store) StartBackup() (*Backup, error) {
@@ -40,7 +62,7 @@ func (s *Store) StartBackup() (*Backup, error) {
 		unlock()
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("start backup: %w", err), backup.Close())
+		return nil, errors.Join(fmt.Errorf("%w: start backup: %w", ErrStorage, err), backup.Close())
 	}
 	return backup, nil
 }

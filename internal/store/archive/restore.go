@@ -36,7 +36,7 @@ func Restore(directory layout.Directory, input io.Reader) (err error) {
 		return err
 	}
 	if err = directory.WriteFormat([]byte(layout.RestoringFormat)); err == nil {
-		err = extractArchive(directory, tar.NewReader(bufio.NewReaderSize(input, bufferBytes)))
+		err = extractArchive(directory, bufio.NewReaderSize(input, bufferBytes))
 	}
 	if err == nil {
 		err = directory.WriteFormat(layout.MakeFormatText())
@@ -52,13 +52,13 @@ func Restore(directory layout.Directory, input io.Reader) (err error) {
 	return err
 }
 
-func extractArchive(directory layout.Directory, archive *tar.Reader) error {
+func extractArchive(directory layout.Directory, input *bufio.Reader) error {
 	for _, name := range archivedDirectories {
 		if err := directory.GetChild(name).Create(); err != nil {
 			return err
 		}
 	}
-	digest := sha256.New()
+	archive, digest := tar.NewReader(input), sha256.New()
 	for isFirst := true; ; isFirst = false {
 		header, err := archive.Next()
 		if err != nil {
@@ -76,6 +76,9 @@ func extractArchive(directory layout.Directory, archive *tar.Reader) error {
 			if err == nil && string(text) != fmt.Sprintf("%x\n", digest.Sum(nil)) {
 				err = fmt.Errorf("%w: the backup does not match its SHA-256", codec.ErrMalformed)
 			}
+			if err == nil {
+				err = checkPadding(input)
+			}
 			for _, name := range archivedDirectories {
 				err = errors.Join(err, directory.GetChild(name).Sync())
 			}
@@ -87,6 +90,20 @@ func extractArchive(directory layout.Directory, archive *tar.Reader) error {
 		}
 		if err != nil {
 			return err
+		}
+	}
+}
+
+// checkPadding requires that the rest of input is zero bytes, which end a tar file.
+func checkPadding(input io.ByteReader) error {
+	for {
+		switch value, err := input.ReadByte(); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case value != 0:
+			return fmt.Errorf("%w: the input continues after the entry %s, as when a backup is appended to another", codec.ErrMalformed, digestName)
 		}
 	}
 }

@@ -92,6 +92,9 @@ func Verify(ctx context.Context, source VerifySource) (Verification, error) {
 			v.AddProblem(fmt.Errorf("read the index: %w", err))
 		}
 	}
+	if err := source.Index.CheckTables(ctx); ctx.Err() == nil {
+		v.AddProblem(err)
+	}
 	if v.isOutOfDescriptors {
 		return Verification{}, ErrOutOfDescriptors
 	}

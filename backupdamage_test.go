@@ -1,0 +1,59 @@
+package dagkv_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+func TestBackupRefusesADamagedLog(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	value := makeRandomBytes(7, 1000)
+	putValue(t, relay, "photo", string(value))
+	fleet.damageLog("relay", value[100:], 10)
+	if err := relay.Backup(t.Context(), io.Discard); !errors.Is(err, dagkv.ErrDamaged) {
+		t.Fatalf("Backup = %v, expected ErrDamaged", err)
+	}
+}
+
+func TestBackupRestoresARecordFromItsSecondCopy(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	value := makeRandomBytes(7, 1000)
+	putValue(t, relay, "photo", string(value))
+	paths, err := filepath.Glob(filepath.Join(fleet.options["relay"].DataDirectory, "log", "*"))
+	requireNoError(t, err)
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
+		// The extent with the second copy precedes the record.
+		if offset := bytes.LastIndex(content, value); offset >= 0 {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			requireNoError(t, err)
+			_, err = file.WriteAt([]byte{value[0] ^ 1}, int64(offset))
+			requireNoError(t, errors.Join(err, file.Close()))
+		}
+	}
+	if count := bytes.Count(takeBackup(t, relay), value); count != 2 {
+		t.Fatalf("the archive has %d intact copies of the value, expected 2", count)
+	}
+}
+
+func TestRestoreAcceptsOnlyPaddingAfterTheDigest(t *testing.T) {
+	archive := takeBackup(t, newTestFleet(t).openReady("relay", identity.RoleRelay))
+	const endMarkerBytes = 1024
+	directory := t.TempDir()
+	for _, prefix := range [][]byte{archive, archive[:len(archive)-endMarkerBytes]} {
+		if err := dagkv.Restore(directory, bytes.NewReader(slices.Concat(prefix, archive))); !errors.Is(err, dagkv.ErrInvalid) {
+			t.Fatalf("Restore of an appended archive = %v, expected ErrInvalid", err)
+		}
+	}
+	requireNoError(t, dagkv.Restore(directory, bytes.NewReader(slices.Concat(archive, make([]byte, 10240)))))
+}
