@@ -16,7 +16,7 @@ var (
 	// ErrInvalid is an argument that can never be accepted.
 	ErrInvalid = errors.New("invalid argument")
 	// ErrTooLarge is a key, value, batch or result past its limit.
-	ErrTooLarge = errors.New("input is too large")
+	ErrTooLarge = block.ErrTooLarge
 	// ErrConditionFailed is a conditional write whose condition does not hold on this replica.
 	ErrConditionFailed = store.ErrConditionFailed
 	// ErrCursorExpired is a cursor of a watch or a change feed that a prune, a snapshot or a restore has voided.

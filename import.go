@@ -2,8 +2,8 @@ package dagkv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 
@@ -39,7 +39,8 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 		}
 	}
 	im.endBatch()
-	err = errors.Join(err, im.commit(ctx), im.wait())
+	// A failed commit concerns an earlier operation than a failure of the input.
+	err = cmp.Or(im.commit(ctx), im.wait(), err)
 	return im.saved, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
@@ -87,6 +88,8 @@ type walkStep struct {
 	// hasContent holds for a version that is live or whose block is stored. hasBlock holds for the latter, which has supersedes.
 	hasContent, hasBlock bool
 	supersedes           []block.Version
+	// writeTime is the time of the block, which a superseded version from a fast clock does not raise. Without the block it is Time.
+	writeTime time.Time
 }
 
 func (w *versionWalk) start(replicaStore *store.Store, key []byte, live []store.Entry) {
@@ -109,6 +112,7 @@ func (w *versionWalk) readNext() (step walkStep, err error) {
 	version := w.pending[len(w.pending)-1]
 	w.pending = w.pending[:len(w.pending)-1]
 	step.Version, step.Time = Version(version.String()), convertBlockTime(version.Time)
+	step.writeTime = step.Time
 	w.store.LockPositions()
 	defer w.store.UnlockPositions()
 	positions, err := w.store.FindVersionPositions(version)
@@ -165,7 +169,7 @@ func (w *versionWalk) readBlock(position uint64, version block.Version, step *wa
 	index, found := slices.BinarySearchFunc(content.Operations, w.key, func(operation block.Operation, key []byte) int { return bytes.Compare(operation.Key, key) })
 	if found && content.GetVersion(index, hash) == version {
 		operation := &content.Operations[index]
-		step.hasBlock, step.supersedes = true, operation.Supersedes
+		step.hasBlock, step.supersedes, step.writeTime = true, operation.Supersedes, convertBlockTime(content.Time)
 		step.setContent(store.Content{Author: content.Author, Value: operation.Value}, operation.Deleted)
 	}
 	return nil

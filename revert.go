@@ -2,6 +2,7 @@ package dagkv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ const revertKeyOverheadBytes = 64
 type RevertOptions struct {
 	// Author is the name of the device that wrote them.
 	Author string
-	// Since is the earliest time of their versions, which follows the author's clock.
+	// Since is the earliest time of their blocks, which follows the author's clock.
 	Since  time.Time
 	Prefix string
 	// DryRun reports the outcomes, and writes nothing.
@@ -60,6 +61,7 @@ type RevertResult struct {
 func (n *Node) Revert(ctx context.Context, options RevertOptions) iter.Seq2[RevertResult, error] {
 	return func(yield func(RevertResult, error) bool) {
 		r := &reverter{node: n, run: n.getRun(), options: options, prefix: []byte(options.Prefix), isListed: make(map[string]bool)}
+		r.checkCanceled = func() error { return cmp.Or(ctx.Err(), context.Cause(r.run.running)) }
 		if err := r.revertKeys(ctx, yield); err != nil {
 			yield(RevertResult{}, err)
 		}
@@ -71,6 +73,8 @@ type reverter struct {
 	run     *replicaRun
 	options RevertOptions
 	prefix  []byte
+	// checkCanceled fails once the context of the call or the run has ended.
+	checkCanceled func() error
 	// keys are in the order of the log, so that consecutive ones share packs.
 	keys      []revertKey
 	isListed  map[string]bool
@@ -195,13 +199,12 @@ func (r *reverter) listPackKeys(visit dag.Visit) error {
 	}
 	for _, i := range visit.Indexes {
 		content := &visit.Source.Blocks[i]
-		if string(content.Author) != r.options.Author {
+		if !r.isSelected(string(content.Author), convertBlockTime(content.Time)) {
 			continue
 		}
 		listedCount := len(r.keys)
 		for index := range content.Operations {
-			at := convertBlockTime(content.GetVersion(index, &block.Hash{}).Time)
-			if r.isSelected(r.options.Author, at) && !content.Operations[index].Purged {
+			if !content.Operations[index].Purged {
 				if err := r.addKey(content.Operations[index].Key, len(r.keys) == listedCount); err != nil {
 					return err
 				}
@@ -270,6 +273,9 @@ func (r *reverter) revertBatch() (results []RevertResult, err error) {
 		results, write.Operations = results[:count], write.Operations[:operationCount]
 	}
 	if len(write.Operations) > 0 && !r.options.DryRun {
+		if err := r.checkCanceled(); err != nil {
+			return nil, err
+		}
 		if err := r.node.store.Write(write); err != nil {
 			return nil, err
 		}
@@ -314,14 +320,14 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 	hasBlocks := true
 	r.walk.start(replicaStore, key, live)
 	for i, entry := range live {
-		step, err := r.walk.readNext()
+		step, err := r.readNextVersion()
 		if err != nil {
 			return "", nil, err
 		}
 		if i == 0 {
 			winner = step
 		}
-		if r.isSelected(step.Author, step.Time) {
+		if r.isSelected(step.Author, step.writeTime) {
 			superseded, hasBlocks = append(superseded, step.supersedes...), hasBlocks && step.hasBlock
 		} else if operation.Kept = append(operation.Kept, entry.Version); len(operation.Kept) == 1 {
 			concurrent = step
@@ -367,11 +373,19 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 	return RevertRestored, operation, nil
 }
 
+// readNextVersion checks for an interruption, since one batch may walk millions of versions while Close waits for it.
+func (r *reverter) readNextVersion() (walkStep, error) {
+	if err := r.checkCanceled(); err != nil {
+		return walkStep{}, err
+	}
+	return r.walk.readNext()
+}
+
 // findTarget returns the first version of the walk that is not selected, or else a tombstone.
 func (r *reverter) findTarget() (walkStep, error) {
 	for len(r.walk.pending) > 0 {
-		step, err := r.walk.readNext()
-		if err != nil || !r.isSelected(step.Author, step.Time) {
+		step, err := r.readNextVersion()
+		if err != nil || !r.isSelected(step.Author, step.writeTime) {
 			return step, err
 		}
 		r.walk.addPending(step.supersedes)

@@ -124,11 +124,13 @@ type Operation struct {
 	// Ranks has the ranks of members of Patch; the default is 0. A lower rank than the member's current one fails with ErrConditionFailed.
 	Ranks map[string]uint32
 	// IfVersion requires this winning version on the local replica. Like IfVersions,
-	// it is no condition when empty: a key that was never written needs IfAbsent.
+	// it is no condition when empty: a key that was never written needs IfAbsent or IfNoVersions.
 	IfVersion Version
 	// IfVersions requires exactly these live versions, in any order. An app that
 	// resolves a conflict sets it, so that it cannot supersede an edit that it has not seen.
 	IfVersions []Version
+	// IfNoVersions is IfVersions for a key that had no live version. Unlike IfAbsent, it refuses a tombstone, which may hide an edit.
+	IfNoVersions bool
 	// IfAbsent requires that the key is absent or deleted on the local replica.
 	IfAbsent bool
 	// IfPresent requires that the key has a value on the local replica.

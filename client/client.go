@@ -30,7 +30,8 @@ const (
 	idleConnectionTimeout = time.Minute
 	maxIdleConnections    = 256
 	transferBufferBytes   = 64 << 10
-	maxErrorBodyBytes     = 64 << 10
+	// maxErrorBodyBytes has room for the versions of a batch that is saved despite the error.
+	maxErrorBodyBytes = 64<<10 + 64*dagkv.MaxBatchOperations
 )
 
 // Error is an error response of the API. Any other error of a write leaves its outcome unknown.

@@ -92,6 +92,7 @@ func buildWriteCall(operations []dagkv.Operation) (call, error) {
 // Import streams JSON Lines of operations to the node, batchSize to a block (0
 // selects the default), and returns how many were saved. After an *Error the
 // count is exact; after any other error it is unknown, and returned as 0.
+// It waits for a Read of lines that is in progress, unless ctx has ended, and starts none after it has returned.
 func (c *Client) Import(ctx context.Context, lines io.Reader, batchSize int) (int, error) {
 	query := url.Values{}
 	if batchSize != 0 {
@@ -101,10 +102,11 @@ func (c *Client) Import(ctx context.Context, lines io.Reader, batchSize int) (in
 }
 
 func (c *Client) upload(ctx context.Context, request call, input io.Reader) (int, error) {
-	// NopCloser keeps net/http from closing the caller's file.
-	request.method, request.body = http.MethodPost, io.NopCloser(input)
+	body, stopReading := startUpload(ctx, input)
+	request.method, request.body = http.MethodPost, body
 	var response protocol.ImportResponse
 	err := c.exchangeJSON(ctx, request, &response)
+	stopReading()
 	if failure, ok := errors.AsType[*Error](err); ok && failure.Imported != nil {
 		return *failure.Imported, err
 	}

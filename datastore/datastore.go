@@ -10,7 +10,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"iter"
+	"slices"
 
 	ds "github.com/ipfs/go-datastore"
 	"github.com/ipfs/go-datastore/query"
@@ -76,15 +76,16 @@ func (d *Datastore) Query(ctx context.Context, request query.Query) (query.Resul
 	if prefix != "/" {
 		prefix += "/"
 	}
-	next, stop := iter.Pull2(d.node.Scan(ctx, dagkv.ScanOptions{Prefix: prefix}))
+	next, stop := pullRecords(d.node.Scan(ctx, dagkv.ScanOptions{Prefix: prefix}))
 	results := query.ResultsFromIterator(request, query.Iterator{
 		Next: func() (query.Result, bool) {
-			record, err, ok := next()
+			element, ok := next()
+			record := element.record
 			entry := query.Entry{Key: record.Key, Size: len(record.Value)}
 			if !request.KeysOnly {
 				entry.Value = record.Value
 			}
-			return query.Result{Entry: entry, Error: err}, ok
+			return query.Result{Entry: entry, Error: element.err}, ok
 		},
 		Close: func() error {
 			stop()
@@ -111,7 +112,7 @@ func (d *Datastore) Query(ctx context.Context, request query.Query) (query.Resul
 
 // Batch returns an empty batch. Its Commit is atomic on every replica if the
 // batch fits dagkv.MaxBatchOperations and dagkv.MaxBatchBytes. A larger one is
-// committed as several blocks.
+// committed as several blocks, the puts first, so that no delete is saved after a failed put.
 func (d *Datastore) Batch(context.Context) (ds.Batch, error) {
 	return &batch{datastore: d, operations: map[ds.Key]dagkv.Operation{}}, nil
 }
@@ -138,26 +139,32 @@ func (b *batch) addOperation(key ds.Key, operation dagkv.Operation) error {
 }
 
 func (b *batch) Commit(ctx context.Context) error {
-	var operations []dagkv.Operation
-	for key, operation := range b.operations {
+	var puts, deletes []dagkv.Operation
+	for _, operation := range b.operations {
 		if operation.Delete {
-			if exists, err := b.datastore.Has(ctx, key); err != nil {
-				return err
-			} else if !exists {
-				continue // As in Datastore.Delete.
-			}
+			deletes = append(deletes, operation)
+		} else {
+			puts = append(puts, operation)
 		}
-		operations = append(operations, operation)
 	}
-	_, err := b.datastore.node.Import(ctx, func(yield func(dagkv.Operation, error) bool) {
-		for _, operation := range operations {
-			if !yield(operation, nil) {
-				return
-			}
+	for operations := slices.Concat(puts, deletes); len(operations) > 0; {
+		count := countBlockOperations(operations)
+		if err := b.datastore.node.ApplyWithoutAbsentDeletes(ctx, operations[:count]); err != nil {
+			return err
 		}
-	}, dagkv.MaxBatchOperations)
-	if err == nil {
-		clear(b.operations)
+		operations = operations[count:]
 	}
-	return err
+	clear(b.operations)
+	return nil
+}
+
+// countBlockOperations returns how many of the first operations fit one block.
+func countBlockOperations(operations []dagkv.Operation) int {
+	sizeBytes := 0
+	for i, operation := range operations {
+		if sizeBytes += len(operation.Key) + len(operation.Value); sizeBytes > dagkv.MaxBatchBytes || i == dagkv.MaxBatchOperations {
+			return i
+		}
+	}
+	return len(operations)
 }

@@ -706,7 +706,8 @@ components:
               enum: [invalid, not_relay, unauthorized, not_found, unknown_path, method_not_allowed, cursor_expired, condition_failed,
                      too_large, internal, damaged, not_ready, busy, closed, timeout, storage]
             message: {type: string}
-            line: {type: integer, description: The line at which an import stopped.}
+            line: {type: integer, description: The first line that a failed import did not save.}
+            disk_full: {type: boolean, description: "The write was refused for lack of space, and is not saved."}
             imported: {type: integer, description: What a failed import saved.}
             version: {type: string, description: The saved write whose wait for a relay failed.}
             block: {type: string, description: The block of that write.}
@@ -742,6 +743,7 @@ components:
         patch: {type: object, description: The top-level members to replace. null removes a member.}
         ranks: {type: object, description: The ranks of members of patch., additionalProperties: {type: integer, minimum: 0, maximum: 4294967295}}
         if_version: {type: string}
+        if_no_versions: {type: boolean}
         if_versions: {type: array, minItems: 1, items: {type: string}}
         if_absent: {type: boolean}
         if_present: {type: boolean}

@@ -82,7 +82,7 @@ func (b *Batch) PatchIfUnchanged(document *Document, patch []byte) {
 	}
 	b.Patch(document.Key, patch)
 	operation := &b.operations[len(b.operations)-1]
-	operation.IfVersions, operation.IfAbsent = document.versions, !document.Exists
+	operation.IfVersions, operation.IfNoVersions = document.versions, len(document.versions) == 0
 }
 
 // SetRank sets the rank, from 0 to 4294967295, of a member in the patch of key that was added before. Otherwise Apply fails with invalid.

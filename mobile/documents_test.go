@@ -37,3 +37,15 @@ func TestPatchAndReadDocuments(t *testing.T) {
 		expectErrorCode(t, err, test.code)
 	}
 }
+
+func TestConditionOnKeyWithoutVersionsRefusesATombstone(t *testing.T) {
+	node := openNode(t, true)
+	put, patch := NewBatch(), NewBatch()
+	put.PutIfVersions("a", nil, mustSucceed(node.ListVersions("a")))
+	patch.PatchIfUnchanged(mustSucceed(node.GetDocument("a")), []byte(`{}`))
+	mustSucceed(node.Delete("a"))
+	for _, batch := range []*Batch{put, patch} {
+		_, err := node.Apply(batch)
+		expectErrorCode(t, err, "condition_failed")
+	}
+}

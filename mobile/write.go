@@ -69,7 +69,7 @@ func (b *Batch) addIfVersion(operation dagkv.Operation, version string) {
 }
 
 func (b *Batch) addIfVersions(operation dagkv.Operation, versions *RecordList) {
-	if operation.IfAbsent = versions == nil || versions.Size() == 0; !operation.IfAbsent {
+	if operation.IfNoVersions = versions == nil || versions.Size() == 0; !operation.IfNoVersions {
 		for _, record := range versions.records {
 			operation.IfVersions = append(operation.IfVersions, dagkv.Version(record.Version))
 		}

@@ -31,6 +31,9 @@ const (
 	MaxTime = 1<<53 - 1
 )
 
+// ErrTooLarge marks an exceeded limit. Validate returns it for MaxSupersedes, which a writer cannot check in advance.
+var ErrTooLarge = errors.New("input is too large")
+
 // Operation writes one key.
 type Operation struct {
 	Key     []byte
@@ -97,7 +100,7 @@ func (b *Block) Validate() error {
 		supersedesCount += len(operation.Supersedes)
 	}
 	if supersedesCount > MaxSupersedes {
-		return fmt.Errorf("block supersedes %d versions, limit %d", supersedesCount, MaxSupersedes)
+		return fmt.Errorf("%w: block supersedes %d versions, limit %d", ErrTooLarge, supersedesCount, MaxSupersedes)
 	}
 	return nil
 }

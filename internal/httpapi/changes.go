@@ -77,17 +77,43 @@ func (s *Server) handleKeyHistory(x *exchange) error {
 
 func (s *Server) handleRevert(x *exchange) error {
 	options := dagkv.RevertOptions{Author: x.query.Get("author"), Prefix: x.query.Get("prefix")}
-	var err error
+	// Ignoring a dry_run or a prefix in the body would undo writes that the client meant to keep.
+	err := s.withControlBody(func(_ *exchange, body []byte) error {
+		if text := strings.TrimSpace(string(body)); text != "" && text != "{}" {
+			return protocol.Errorf(dagkv.ErrInvalid, "POST /v1/revert takes no body; author, since, prefix and dry_run are query parameters")
+		}
+		return nil
+	})(x)
+	if err != nil {
+		return err
+	}
 	if options.DryRun, err = x.parseBoolean("dry_run"); err != nil {
 		return err
 	}
 	if options.Since, err = protocol.ParseSince(x.query.Get("since"), time.Now()); err != nil {
 		return err
 	}
+	lease, err := x.reserve(s.maintenanceSlots, 1)
+	if err != nil {
+		return err
+	}
+	defer lease.Release()
 	ctx, cancel := s.newWaitContext(x.request.Context())
 	defer cancel()
-	return streamLines(x, s.node.Revert(ctx, options), func(buffer []byte, result dagkv.RevertResult, _ protocol.FlushFunc) ([]byte, int) {
+	x.Header().Set("Content-Type", contentTypeJSONLines)
+	writer := &chunkWriter{exchange: x}
+	for result, err := range s.node.Revert(ctx, options) {
+		if err != nil {
+			if len(writer.chunk) > 0 {
+				writer.flush(writer.chunk) // These lines report saved writes.
+			}
+			return err
+		}
 		line, _ := protocol.Marshal(result) // Strings always encode.
-		return append(buffer, line[:len(line)-1]...), 0
-	})
+		if writer.endElement(append(writer.chunk, line...), 0); writer.failure != nil {
+			return writer.failure
+		}
+	}
+	writer.flush(writer.chunk)
+	return writer.failure
 }

@@ -1,7 +1,7 @@
 package httpapi
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"io"
 	"math"
@@ -50,6 +50,10 @@ type exchange struct {
 	isEvicted      atomic.Bool
 	budgets        *budgets
 	hasWaitingSlot bool
+	// isResponding is statusCode != 0 for other goroutines. isResponseAborted says that an eviction has interrupted the response.
+	isResponding, isResponseAborted atomic.Bool
+	// hasWaited says that the request may have waited with an unread body, during which net/http detects no disconnect.
+	hasWaited bool
 }
 
 func newExchange(writer http.ResponseWriter, request *http.Request, parameter string, budgets *budgets) *exchange {
@@ -77,34 +81,45 @@ func newExchange(writer http.ResponseWriter, request *http.Request, parameter st
 func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 
 func (x *exchange) WriteHeader(statusCode int) {
-	x.statusCode = statusCode
+	x.startResponse(statusCode)
 	x.ResponseWriter.WriteHeader(statusCode)
 }
 
-// evict interrupts the transfer in which the client has stalled: that of the body if there is one, so that it still gets the error.
+func (x *exchange) startResponse(statusCode int) {
+	x.statusCode = statusCode
+	x.isResponding.Store(true)
+	if x.isEvicted.Load() {
+		// The read deadline of the eviction may have canceled the context of the connection, and so of its later requests.
+		x.Header().Set("Connection", "close")
+	}
+}
+
+// evict interrupts the transfer in which the client has stalled. A client that has stalled in its body still gets the error.
 func (x *exchange) evict() {
 	if !x.isEvicted.Swap(true) {
 		x.budgets.evictionCount.Add(1)
 	}
-	if x.request.ContentLength != 0 {
+	isResponding := x.isResponding.Load()
+	if x.request.ContentLength != 0 && !isResponding {
 		_ = x.controller.SetReadDeadline(time.Now())
 	}
-	if x.request.Method == http.MethodGet {
+	if x.request.Method == http.MethodGet || isResponding {
+		x.isResponseAborted.Store(true)
 		_ = x.controller.SetWriteDeadline(time.Now())
 	}
 }
 
 func (x *exchange) Write(data []byte) (writtenBytes int, err error) {
 	if x.statusCode == 0 {
-		x.statusCode = http.StatusOK
+		x.startResponse(http.StatusOK)
 	}
 	x.client.BlockedCount.Add(1)
 	defer x.client.BlockedCount.Add(-1)
 	for piece := range slices.Chunk(data, writePieceBytes) {
 		// A failure to set a deadline means a closed connection, which the write reports.
 		_ = x.controller.SetWriteDeadline(time.Now().Add(x.writeTimeout))
-		if x.isEvicted.Load() {
-			x.evict() // Restore its deadline.
+		if x.isResponseAborted.Load() {
+			_ = x.controller.SetWriteDeadline(time.Now())
 		}
 		count, err := x.ResponseWriter.Write(piece)
 		x.client.ProgressBytes.Add(int64(count))
@@ -215,6 +230,8 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 	}
 	x.bodyConsumed = err != nil
 	switch {
+	case x.hasWaited && isClientDisconnected(x.request.Context()):
+		return 0, protocol.Errorf(context.Canceled, "the client has closed the connection")
 	case b.readBytes > b.maxBytes:
 		return 0, newBodyTooLargeError(b.maxBytes)
 	case err != nil && !errors.Is(err, io.EOF):
@@ -239,7 +256,11 @@ func (x *exchange) parseInteger(name string, defaultValue, minimum, maximum int)
 }
 
 func (x *exchange) parseBoolean(name string) (bool, error) {
-	value, err := strconv.ParseBool(cmp.Or(x.query.Get(name), "false"))
+	// A bare dry_run must not mean false. In a read, an empty parameter is an absent one.
+	if !x.query.Has(name) || x.query.Get(name) == "" && name != "dry_run" {
+		return false, nil
+	}
+	value, err := strconv.ParseBool(x.query.Get(name))
 	if err != nil {
 		return false, protocol.Errorf(dagkv.ErrInvalid, "%s=%.40q is neither true nor false", name, x.query.Get(name))
 	}

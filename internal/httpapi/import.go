@@ -17,6 +17,8 @@ const (
 	importReadBytes = 256 << 10
 	// importQueueLength is the number of groups that the parser may be ahead of the store.
 	importQueueLength = 2
+	// maxUnsavedOperations exceeds what Node.Import has taken and not saved: two groups of blocks, and one batch.
+	maxUnsavedOperations = 4 * dagkv.MaxBatchOperations
 )
 
 func (s *Server) handleImport(x *exchange) error {
@@ -31,8 +33,14 @@ func (s *Server) handleImport(x *exchange) error {
 	if err = errors.Join(err, rejectConditionalHeaders(x), s.requireReady()); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(x.request.Context())
+	// An eviction also cancels the request's context, but the lines before it must still be saved.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(x.request.Context()))
 	defer cancel()
+	defer context.AfterFunc(x.request.Context(), func() {
+		if !x.isEvicted.Load() {
+			cancel()
+		}
+	})()
 	lease, err := x.reserve(s.importSlots, 1)
 	if err != nil {
 		return err
@@ -45,8 +53,9 @@ func (s *Server) handleImport(x *exchange) error {
 	x.afterError = parser.wait
 	savedCount, err := s.node.Import(ctx, parser.yieldOperations, batchSize)
 	if err != nil {
-		failure := protocol.Errorf(err, "line %d: %s (%d operations were saved)", parser.currentLine, err, savedCount)
-		failure.Line, failure.Imported = parser.currentLine, &savedCount
+		line := parser.findFirstUnsavedLine(savedCount)
+		failure := protocol.Errorf(err, "line %d: %s (%d operations were saved)", line, err, savedCount)
+		failure.Line, failure.Imported = line, &savedCount
 		return failure
 	}
 	return x.writeJSON(protocol.ImportResponse{Imported: savedCount})
@@ -68,8 +77,25 @@ type importParser struct {
 	parsedLine int
 	failure    error
 
-	// currentLine belongs to the consumer: the line of the last operation or error that it took.
-	currentLine int
+	// The consumer owns these. takenLines is a ring buffer with the lines of the last operations, and of the error, that it took.
+	takenLines []int
+	takenCount int
+}
+
+func (p *importParser) recordTakenLine(line int) {
+	if p.takenCount < maxUnsavedOperations {
+		p.takenLines = append(p.takenLines, line)
+	} else {
+		p.takenLines[p.takenCount%maxUnsavedOperations] = line
+	}
+	p.takenCount++
+}
+
+func (p *importParser) findFirstUnsavedLine(savedCount int) int {
+	if p.takenCount == 0 {
+		return 1
+	}
+	return p.takenLines[min(savedCount, p.takenCount-1)%maxUnsavedOperations]
 }
 
 func (p *importParser) run() {
@@ -143,14 +169,14 @@ func (p *importParser) parseLines() error {
 func (p *importParser) yieldOperations(yield func(dagkv.Operation, error) bool) {
 	for group := range p.groups {
 		for i := range group {
-			p.currentLine = group[i].line
+			p.recordTakenLine(group[i].line)
 			if !yield(group[i].operation, nil) {
 				return
 			}
 		}
 	}
 	if p.failure != nil {
-		p.currentLine = p.parsedLine
+		p.recordTakenLine(p.parsedLine)
 		yield(dagkv.Operation{}, p.failure)
 	}
 }

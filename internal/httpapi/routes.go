@@ -68,7 +68,7 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/changes", accessFull, methods{get: s.handleChanges, post: s.handleLongCursor},
 			[]string{"since", "prefix", "limit", "follow", "gaps"}},
 		{"/v1/history/{key}", accessFull, methods{get: s.withStreamLease(s.handleKeyHistory)}, []string{"start_after", "limit"}},
-		{"/v1/revert", accessFull, methods{post: s.withMaintenanceSlot(s.handleRevert)}, []string{"author", "since", "prefix", "dry_run"}},
+		{"/v1/revert", accessFull, methods{post: s.handleRevert}, []string{"author", "since", "prefix", "dry_run"}},
 		{"/v1/status", accessView, methods{get: s.handleStatus}, nil},
 		{"/v1/until-current", accessFull, methods{get: s.handleWaitUntilCurrent}, nil},
 		{"/v1/status/conflicts", accessView, methods{get: s.handleConflictSummary}, nil},
@@ -182,7 +182,10 @@ func (s *Server) dispatch(x *exchange, matched *route) error {
 
 // checkParameters refuses what ignoring would turn into another request: a misspelled filter or condition, or the rest of a key after an unescaped "?".
 func (r *route) checkParameters(query url.Values) error {
-	for name := range query {
+	for name, values := range query {
+		if name != "after" && name != "rank" && slices.ContainsFunc(values, func(value string) bool { return value != values[0] }) {
+			return protocol.Errorf(dagkv.ErrInvalid, "query parameter %.40q is repeated with different values", name)
+		}
 		if !slices.Contains(r.parameters, name) && !slices.Contains(commonParameters, name) {
 			return protocol.Errorf(dagkv.ErrInvalid, `%s has no query parameter %.40q; in a key or prefix, write "?" as %%3F and "&" as %%26`, r.pattern, name)
 		}

@@ -98,7 +98,9 @@ func NewServer(node *dagkv.Node, options Options) (*Server, error) {
 // Serve answers requests on listener until ctx ends, then gives requests in
 // flight shutdownTimeout to finish. It closes listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	sockets := &shortQueueListener{Listener: listener}
 	httpServer := &http.Server{
+		ConnContext:       sockets.addLastConnection,
 		Handler:           s,
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       keepAliveTimeout,
@@ -107,7 +109,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	serveResult := make(chan error, 1)
 	go func() {
-		serveResult <- httpServer.Serve(netutil.LimitListener(shortQueueListener{listener}, s.limits.connectionCount))
+		serveResult <- httpServer.Serve(netutil.LimitListener(sockets, s.limits.connectionCount))
 	}()
 	defer s.stop()
 	go s.recordFleetHistory(s.stopping)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -15,6 +16,8 @@ const maxBatchVersions = 10 * dagkv.MaxBatchOperations
 
 // maxBatchRanks bounds the memory of the ranks of one batch.
 const maxBatchRanks = 10 * dagkv.MaxBatchOperations
+
+var dryRunPattern = regexp.MustCompile(`^(?i)dry[-_]?run$`)
 
 // EncodeBatch returns the body of POST /v1/batch.
 func EncodeBatch(operations []dagkv.Operation) ([]byte, error) {
@@ -79,8 +82,10 @@ func (b *batchDecoder) decodeBody() error {
 			err = b.decodeOperations()
 		case resemblesCondition([]byte(field)):
 			err = fmt.Errorf("field %.80q is a condition, which belongs in an operation", field)
-		case field == "wait":
-			err = errors.New(`"wait" is a query parameter, not a field`)
+		case field == "wait" || field == "after":
+			err = fmt.Errorf("%q is a query parameter, not a field", field)
+		case dryRunPattern.MatchString(field):
+			err = fmt.Errorf("field %q is not supported: a batch has no dry run", field)
 		default:
 			err = b.decoder.SkipValue()
 		}

@@ -179,6 +179,8 @@ func (o *object) setField(name []byte, value jsontext.Value) (err error) {
 			return fmt.Errorf("must be a non-empty array of strings, of at most %d bytes", maxVersionListBytes)
 		}
 		o.operation.IfVersions = versions
+	case "if_no_versions":
+		return decodeBoolean(value, &o.operation.IfNoVersions)
 	case "if_absent":
 		return decodeBoolean(value, &o.operation.IfAbsent)
 	case "if_present":
@@ -201,17 +203,19 @@ func (o *object) setField(name []byte, value jsontext.Value) (err error) {
 		o.failure = value.Clone()
 	default:
 		if resemblesCondition(name) {
-			return errors.New("is not one of if_version, if_versions, if_absent and if_present")
+			return errors.New("is not one of if_version, if_versions, if_no_versions, if_absent and if_present")
 		}
 	}
 	return nil
 }
 
-var conditionPattern = regexp.MustCompile(`^(?i)if([-_]|version|absent|present|match|none)`)
+// conditionPattern matches the word "if" at the start of a name, but not a word such as "iface".
+var conditionPattern = regexp.MustCompile(`^(?i:(only[-_ ]?)?if)([^a-zA-Z]|$|[A-Z]+[a-z]|(?i:ver|rev|abs|pres|match|no|exist|miss|etag|un|mod|new|empty|equal|value))|^[iI]f[A-Z]`)
 
-// resemblesCondition also matches spellings such as ifVersion and If-Match. Ignoring one would make the write unconditional.
+// resemblesCondition also matches spellings such as ifNotExists and If-Match. Ignoring one would make the write unconditional.
 func resemblesCondition(name []byte) bool {
-	return len(name) > 2 && bytes.EqualFold(name[:2], []byte("if")) && conditionPattern.MatchString(string(name)) //nolint:mirror // Match would move the caller's buffer to the heap.
+	hasPrefix := func(prefix string) bool { return bytes.EqualFold(name[:min(len(name), len(prefix))], []byte(prefix)) }
+	return (hasPrefix("if") || hasPrefix("only")) && conditionPattern.MatchString(string(name)) //nolint:mirror // Match would move the caller's buffer to the heap.
 }
 
 var (

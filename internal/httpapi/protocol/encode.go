@@ -63,6 +63,9 @@ func AppendOperation(buffer []byte, operation dagkv.Operation) []byte {
 	if len(operation.IfVersions) > 0 {
 		buffer = appendVersions(append(buffer, `,"if_versions":`...), operation.IfVersions)
 	}
+	if operation.IfNoVersions {
+		buffer = append(buffer, `,"if_no_versions":true`...)
+	}
 	if operation.IfAbsent {
 		buffer = append(buffer, `,"if_absent":true`...)
 	}
@@ -74,7 +77,7 @@ func AppendOperation(buffer []byte, operation dagkv.Operation) []byte {
 
 // IsConditional reports whether operation has any condition.
 func IsConditional(operation dagkv.Operation) bool {
-	return operation.IfVersion != "" || len(operation.IfVersions) > 0 || operation.IfAbsent || operation.IfPresent
+	return operation.IfVersion != "" || len(operation.IfVersions) > 0 || operation.IfNoVersions || operation.IfAbsent || operation.IfPresent
 }
 
 func appendVersions(buffer []byte, versions []dagkv.Version) []byte {

@@ -50,6 +50,8 @@ type Error struct {
 	StatusCode int    `json:"-"`
 	Code       string `json:"code"`
 	Message    string `json:"message"`
+	// IsDiskFull marks a storage error that is dagkv.ErrDiskFull.
+	IsDiskFull bool `json:"disk_full,omitzero"`
 	// Line is the input line at which an import stopped.
 	Line int `json:"line,omitzero"`
 	// Imported counts what a failed import saved.
@@ -74,6 +76,9 @@ func (e *Error) SetWrite(write WriteResponse) {
 func (e *Error) Error() string { return e.Message }
 
 func (e *Error) Unwrap() error {
+	if e.IsDiskFull {
+		return dagkv.ErrDiskFull
+	}
 	for _, class := range errorClasses {
 		if class.code == e.Code {
 			return class.sentinel
@@ -92,6 +97,7 @@ func Errorf(cause error, format string, arguments ...any) *Error {
 	for _, class := range errorClasses {
 		if errors.Is(cause, class.sentinel) {
 			result.Code, result.StatusCode = class.code, class.statusCode
+			result.IsDiskFull = class.statusCode == http.StatusInsufficientStorage && errors.Is(cause, dagkv.ErrDiskFull)
 			break
 		}
 	}

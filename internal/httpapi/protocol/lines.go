@@ -9,9 +9,9 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// DecodeText removes a byte order mark and converts UTF-16 that has one. Other input is unchanged.
+// DecodeText removes a byte order mark and converts UTF-16 that has one. Other input is unchanged. Invalid UTF-16 is an error.
 func DecodeText(input io.Reader) io.Reader {
-	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+	return transform.NewReader(input, &strictTextDecoder{Transformer: unicode.BOMOverride(transform.Nop)})
 }
 
 // NewLineSplitter returns a split function for one bufio.Scanner. A line ends
