@@ -54,10 +54,13 @@ func (c *Credentials) VerifyRevocation(raw []byte) (Revocation, error) {
 	}, nil
 }
 
+// SplitRevocations returns the unverified binary forms in PEM data.
+func SplitRevocations(data []byte) [][]byte { return decodePEM(data, pemRevocation) }
+
 // DecodeRevocations verifies every revocation in PEM data. It returns the
 // valid ones, and an error if there is an invalid one or none at all.
 func (c *Credentials) DecodeRevocations(data []byte) ([]Revocation, error) {
-	blocks := decodePEM(data, pemRevocation)
+	blocks := SplitRevocations(data)
 	if len(blocks) == 0 {
 		return nil, errors.New("found no PEM block of type " + pemRevocation)
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 )
@@ -46,7 +45,8 @@ type RevocationSet struct {
 	mutex   sync.RWMutex
 	buckets [revocationBucketCount]map[string]Revocation
 	summary RevocationSummary
-	count   int
+	// names is in the order of the calls of Add.
+	names []string
 }
 
 // Add inserts revocation and reports whether its name is new.
@@ -57,14 +57,14 @@ func (s *RevocationSet) Add(revocation Revocation) (bool, error) {
 	if _, found := s.buckets[bucket][revocation.Name]; found {
 		return false, nil
 	}
-	if s.count >= MaxRevocations {
+	if len(s.names) >= MaxRevocations {
 		return false, fmt.Errorf("revocation list is at its limit of %d names", MaxRevocations)
 	}
 	if s.buckets[bucket] == nil {
 		s.buckets[bucket] = map[string]Revocation{}
 	}
 	s.buckets[bucket][revocation.Name] = revocation
-	s.count++
+	s.names = append(s.names, revocation.Name)
 	hash := sha256.Sum256([]byte(revocation.Name))
 	subtle.XORBytes(s.summary[bucket][:], s.summary[bucket][:], hash[:])
 	return true, nil
@@ -80,14 +80,20 @@ func (s *RevocationSet) Get(name string) (Revocation, bool) {
 
 // List returns all revocations, newest first.
 func (s *RevocationSet) List() []Revocation {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	var revocations []Revocation
-	for _, bucket := range s.buckets {
-		revocations = slices.AppendSeq(revocations, maps.Values(bucket))
-	}
+	revocations := s.ListFrom(0)
 	// Raw starts with the format and the big-endian time.
 	slices.SortFunc(revocations, func(a, b Revocation) int { return bytes.Compare(b.Raw, a.Raw) })
+	return revocations
+}
+
+// ListFrom returns the revocations in the order in which they were added, without the first skipCount.
+func (s *RevocationSet) ListFrom(skipCount int) []Revocation {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	revocations := make([]Revocation, 0, len(s.names)-skipCount)
+	for _, name := range s.names[skipCount:] {
+		revocations = append(revocations, s.buckets[GetRevocationBucket(name)][name])
+	}
 	return revocations
 }
 

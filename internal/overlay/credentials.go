@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
@@ -14,22 +13,13 @@ import (
 )
 
 const (
-	// RevocationFileName is the file in Config.StateDirectory that holds the revocations, as PEM.
-	RevocationFileName = "revocations.pem"
-	renewalFileName    = "renewal.pem"
+	renewalFileName = "renewal.pem"
 	// renewalCheckInterval applies to links that stay open; each new link is checked too.
 	renewalCheckInterval = 24 * time.Hour
 )
 
 // ErrInvalidRevocation reports data that is not a revocation of this fleet's CA.
 var ErrInvalidRevocation = errors.New("invalid revocation")
-
-// secretFiles serializes the writes of the revocation and renewal files.
-type secretFiles struct {
-	mutex sync.Mutex
-	// savedDigest is the digest of the revocations in the file.
-	savedDigest identity.RevocationDigest
-}
 
 // AddRevocation takes one or more PEM revocations. It closes the revoked
 // devices' connections, passes the revocations to all peers, and returns once
@@ -39,7 +29,7 @@ func (o *Overlay) AddRevocation(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRevocation, err)
 	}
-	return errors.Join(o.enforceRevocations(revocations, nil), o.saveRevocations())
+	return errors.Join(o.enforceRevocations(revocations, nil), o.saveSecrets())
 }
 
 // IsRevoked reports whether a revocation of the device name is known. It does not take Overlay.mutex.
@@ -59,10 +49,10 @@ func (o *Overlay) receiveRevocations(link *Link, encoded [][]byte) error {
 			return fmt.Errorf("%w from the peer: %w", ErrInvalidRevocation, err)
 		}
 	}
-	// A full disk must not end the link. Peers resend what a restart loses.
-	if err := errors.Join(o.enforceRevocations(revocations, link), o.saveRevocations()); err != nil {
-		o.logger.Error("cannot save revocations", "error", err)
+	if err := o.enforceRevocations(revocations, link); err != nil {
+		o.logger.Error("cannot add revocations", "error", err)
 	}
+	o.saveReceivedSecrets()
 	name := o.config.Credentials.Name
 	if slices.ContainsFunc(revocations, func(revocation identity.Revocation) bool { return revocation.Name == name }) {
 		return fmt.Errorf("%w: %q is revoked", transport.ErrRejected, name)
@@ -110,44 +100,6 @@ func (o *Overlay) enqueueRevocations(link *Link, buckets uint64) {
 	}
 }
 
-func (o *Overlay) saveRevocations() error {
-	files := &o.secretFiles
-	files.mutex.Lock()
-	defer files.mutex.Unlock()
-	digest := o.revocations.Digest() // Read first, so that the file holds at least this set.
-	if digest == files.savedDigest {
-		return nil
-	}
-	if err := identity.WriteSecret(o.getStatePath(RevocationFileName), identity.EncodeRevocations(o.revocations.List()...)); err != nil {
-		return err
-	}
-	files.savedDigest = digest
-	return nil
-}
-
-// loadRevocations keeps the valid part of a damaged file. Peers resend the rest.
-func (o *Overlay) loadRevocations() error {
-	path := o.getStatePath(RevocationFileName)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil {
-		return fmt.Errorf("read revocations: %w", err)
-	}
-	revocations, err := o.config.Credentials.DecodeRevocations(data)
-	if err != nil {
-		o.logger.Warn("ignoring invalid revocations", "file", path, "error", err)
-	}
-	for _, revocation := range revocations {
-		if _, err := o.revocations.Add(revocation); err != nil {
-			return fmt.Errorf("read revocations from %s: %w", path, err)
-		}
-	}
-	o.secretFiles.savedDigest = o.revocations.Digest()
-	return nil
-}
-
 func (o *Overlay) runRenewalChecks() {
 	for sleep(o.ctx, renewalCheckInterval) {
 		o.mutex.Lock()
@@ -170,22 +122,21 @@ func (o *Overlay) issueRenewal(link *Link) []byte {
 	return renewal
 }
 
-// receiveRenewal saves a renewal twice: the credentials file may be read-only,
-// and the state directory may be wiped.
 func (o *Overlay) receiveRenewal(link *Link, renewal []byte) {
-	o.secretFiles.mutex.Lock()
-	defer o.secretFiles.mutex.Unlock()
+	files := &o.secretFiles
+	files.mutex.Lock()
 	applied, err := o.config.Credentials.ApplyRenewal(renewal)
+	if applied {
+		files.unsavedRenewal, files.unsavedCredentials = renewal, renewal
+	}
+	files.mutex.Unlock()
 	if err != nil {
 		o.logger.Warn("ignoring a certificate renewal", "peer", link.PeerName(), "error", err)
 	}
-	if !applied {
-		return
-	}
-	o.endpoint.ClearSessions()
-	o.logger.Info("certificate renewed", "relay", link.PeerName(), "expires", o.config.Credentials.ExpiryTime())
-	if err := errors.Join(identity.WriteSecret(o.getStatePath(renewalFileName), renewal), o.renewCredentialsFile(renewal)); err != nil {
-		o.logger.Warn("cannot save a copy of the renewed certificate", "error", err)
+	if applied {
+		o.endpoint.ClearSessions()
+		o.logger.Info("certificate renewed", "relay", link.PeerName(), "expires", o.config.Credentials.ExpiryTime())
+		o.saveReceivedSecrets()
 	}
 }
 
@@ -212,7 +163,10 @@ func (o *Overlay) renewCredentialsFile(renewal []byte) error {
 func (o *Overlay) loadRenewal() {
 	renewal, err := os.ReadFile(o.getStatePath(renewalFileName))
 	if err == nil {
-		_, err = o.config.Credentials.ApplyRenewal(renewal)
+		var applied bool
+		if applied, err = o.config.Credentials.ApplyRenewal(renewal); applied {
+			o.secretFiles.unsavedCredentials = renewal
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		o.logger.Info("ignoring the saved certificate renewal", "error", err)

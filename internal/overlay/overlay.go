@@ -14,11 +14,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/topology"
 	"github.com/norvane/dagkv/internal/transport"
@@ -111,19 +111,22 @@ func Start(config Config) (*Overlay, error) {
 		saveSignal: make(chan struct{}, 1),
 		seedsTried: make(chan struct{}),
 		links:      map[string]*Link{},
+
+		secretFiles: secretFiles{retrySignal: make(chan struct{}, 1)},
 	}
 	o.endpoint = transport.NewEndpoint(config.Credentials, &o.revocations, config.now)
 	route := transport.Route{Dial: config.Dial, ProxyURL: config.ProxyURL, TrustedRoots: config.TrustedRoots, Seeds: config.Seeds}
 	if err := o.endpoint.SetRoute(route); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(config.StateDirectory, 0o700); err != nil {
+	if err := fileutil.MakeDirectory(fileutil.Disk, config.StateDirectory); err != nil {
 		return nil, fmt.Errorf("create state directory: %w", err)
 	}
 	if err := o.loadRevocations(); err != nil {
 		return nil, err
 	}
 	o.loadRenewal()
+	_ = o.saveSecrets() // It repairs a damaged copy, and logs its error.
 	o.ctx, o.cancel = context.WithCancel(context.Background())
 
 	// Inbound connections wait for the mutex, so the initial dials come first.
@@ -136,6 +139,7 @@ func Start(config Config) (*Overlay, error) {
 		return nil, err
 	}
 	o.startPlanner()
+	o.group.Go(o.runSaveRetries)
 	return o, nil
 }
 
@@ -231,6 +235,7 @@ func (o *Overlay) ListFailures() []topology.Failure {
 func (o *Overlay) Close() error {
 	o.cancel()
 	o.group.Wait()
+	_ = o.saveSecrets() // It logs its error.
 	return nil
 }
 
