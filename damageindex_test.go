@@ -185,3 +185,39 @@ func TestStartRebuildsAnIndexWhoseSettingsAreDamaged(t *testing.T) {
 	requireRecovering(t, fleet.open("tablet", identity.RoleTablet))
 	requireSameState(t, relay, fleet.openReady("tablet", identity.RoleTablet, relay))
 }
+
+func TestStartKeepsAPrunedIndexWhoseSettingsAreDamaged(t *testing.T) {
+	for _, settingName := range []string{"devices", "identity", "state"} {
+		t.Run(settingName, func(t *testing.T) {
+			fleet := newTestFleet(t)
+			fleet.configure = enableSmallSnapshots
+			relay := fleet.openReady("relay", identity.RoleRelay)
+			putValue(t, relay, "key", "only copy")
+			overwriteKeys(t, relay, 1, 200, 10_000)
+			requireNoError(t, errors.Join(fleet.openReady("tablet", identity.RoleTablet, relay).Close(), relay.Close()))
+			requireNoError(t, os.RemoveAll(fleet.options["relay"].DataDirectory))
+			replicaStore, err := store.Open(store.Options{Directory: fleet.options["tablet"].DataDirectory})
+			requireNoError(t, err)
+			value, err := replicaStore.GetSetting(settingName)
+			requireNoError(t, err)
+			// The marker shares a table block with the setting, and the padding isolates that block.
+			namePrefix := settingName[:len(settingName)-1]
+			marker, padding := makeRandomBytes(1, 64), makeRandomBytes(2, 20_000)
+			requireNoError(t, errors.Join(replicaStore.PutSettings(
+				store.Setting{Name: namePrefix + "0", Value: padding}, store.Setting{Name: namePrefix + "1", Value: marker},
+				store.Setting{Name: settingName, Value: append(value, 0)},
+				store.Setting{Name: namePrefix + "z0", Value: padding}, store.Setting{Name: namePrefix + "z1", Value: padding},
+			), replicaStore.Checkpoint(), replicaStore.Close()))
+			fleet.damageIndex("tablet", func(content []byte) []byte { return bytes.Replace(content, marker, padding[:len(marker)], 1) })
+
+			tablet := fleet.open("tablet", identity.RoleTablet)
+			if status := tablet.Status(); !status.IndexDamaged || status.PrunedBlocks == 0 {
+				t.Fatalf("status = %+v, expected the damaged index with its pruned blocks", status)
+			}
+			neighbour := fleet.open("neighbour", identity.RoleTablet, tablet)
+			waitUntil(t, "the index is rebuilt", func() bool { return tablet.Status().Counters.IndexRebuilds == 1 })
+			requireNoError(t, neighbour.ForceReady())
+			requireValue(t, neighbour, "key", "only copy")
+		})
+	}
+}

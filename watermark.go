@@ -33,6 +33,9 @@ func (n *Node) checkWatermark(replicaStore *store.Store) (isStale bool, err erro
 		err = fileutil.WriteFile(fileutil.Disk, identityPath, nil)
 	}
 	recorded, settingError := replicaStore.GetSetting(identitySetting)
+	if replicaStore.IsDamageToPrunedIndex(settingError) {
+		settingError = nil
+	}
 	if err = errors.Join(err, settingError); err != nil {
 		return false, err
 	}

@@ -50,6 +50,8 @@ type Input struct {
 	Now         time.Time
 	Peers       []Peer
 	MergedCount uint64
+	// UnmergedHeadCount counts the heads of a discarded state that are not merged again. No other block makes up for those.
+	UnmergedHeadCount uint64
 	// HasTriedSeeds says that each address known at the start has connected or failed.
 	HasTriedSeeds bool
 	// IsRestoringWrites says that salvaged local writes may yet be merged without further blocks from peers.
@@ -101,6 +103,8 @@ type recovery struct {
 	hasUnnamedTablets bool
 	nextRequest       time.Time
 	requestInterval   time.Duration
+	// unmergedHeadCount is from the last Input.
+	unmergedHeadCount uint64
 	// awaited is the result of ListAwaited.
 	awaited []string
 }
@@ -226,12 +230,12 @@ func (m *Machine) RecordProgress(name string, progress Progress) {
 // ListAwaited returns the required devices that delay readiness, sorted.
 func (m *Machine) ListAwaited() []string { return slices.Clone(m.awaited) }
 
-// CountBelowMark returns how many fewer blocks than mergedCount the replica is known to have shown and shared.
+// CountBelowMark estimates how many blocks a replica with mergedCount lacks, of those that it is known to have shown and shared.
 func (m *Machine) CountBelowMark(mergedCount uint64) uint64 {
 	if m.phase == PhaseReady {
 		return 0
 	}
-	return m.remembered.ReplicatedCount - min(m.remembered.ReplicatedCount, mergedCount)
+	return max(m.unmergedHeadCount, m.remembered.ReplicatedCount-min(m.remembered.ReplicatedCount, mergedCount))
 }
 
 // Update advances the machine, and returns the requests to send.
@@ -242,6 +246,7 @@ func (m *Machine) Update(input Input) Requests {
 	if m.config.ForceReady && m.minEpoch == 0 {
 		m.minEpoch = uint64(max(0, input.Now.Unix()))
 	}
+	m.unmergedHeadCount = input.UnmergedHeadCount
 	m.updateContacts(input)
 	required := m.listRequired(input)
 	m.phase = m.computePhase(input, required)

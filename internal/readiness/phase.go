@@ -18,7 +18,7 @@ const (
 	PhaseCatchingUp
 	// PhaseBarrier waits, on a device that has served data, for the targets of the relays and of the contacts that remember it.
 	PhaseBarrier
-	// PhaseBelowMark waits until the replica has as many blocks as its mark says were replicated, or has every device's target.
+	// PhaseBelowMark waits until the replica has as many blocks as its mark says were replicated and the heads of a discarded state, or has every device's target.
 	PhaseBelowMark
 	// PhaseRestoringWrites waits for the device's own salvaged writes to be merged again.
 	PhaseRestoringWrites

@@ -19,9 +19,8 @@ const staleFleetFileName = layout.FleetFileName + ".stale"
 // Unlike a setting, the record survives a rebuild of the index, and is not part of a backup.
 func (s *Store) ReadFleetRecord() (record []byte, isStale bool) {
 	for _, name := range []string{layout.FleetFileName, staleFleetFileName} {
-		data, err := fileutil.ReadFile(s.directory.FS, s.directory.Join(name))
-		if err == nil && len(data) >= crc32.Size && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:]) {
-			return data[crc32.Size:], name == staleFleetFileName
+		if record := s.readRecordFile(name); record != nil {
+			return record, name == staleFleetFileName
 		}
 	}
 	return nil, false
@@ -29,8 +28,28 @@ func (s *Store) ReadFleetRecord() (record []byte, isStale bool) {
 
 // WriteFleetRecord replaces the record atomically and durably. Calls must not overlap.
 func (s *Store) WriteFleetRecord(record []byte) error {
+	return s.writeRecordFile(layout.FleetFileName, record)
+}
+
+// ReadHoleRecord returns the argument of the last WriteHoleRecord, or nil if the file is absent or damaged. It survives a rebuild of the index.
+func (s *Store) ReadHoleRecord() []byte { return s.readRecordFile(layout.HolesFileName) }
+
+// WriteHoleRecord replaces the record atomically and durably. Calls must not overlap.
+func (s *Store) WriteHoleRecord(record []byte) error {
+	return s.writeRecordFile(layout.HolesFileName, record)
+}
+
+func (s *Store) readRecordFile(name string) []byte {
+	data, err := fileutil.ReadFile(s.directory.FS, s.directory.Join(name))
+	if err != nil || len(data) < crc32.Size || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) {
+		return nil
+	}
+	return data[crc32.Size:]
+}
+
+func (s *Store) writeRecordFile(name string, record []byte) error {
 	data := append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(record)), record...)
-	return fileutil.WriteFile(s.directory.FS, s.directory.Join(layout.FleetFileName), data)
+	return fileutil.WriteFile(s.directory.FS, s.directory.Join(name), data)
 }
 
 // MarkFleetRecordStale durably makes ReadFleetRecord report the record as stale, until the next write. It needs no free space.

@@ -23,6 +23,8 @@ type fleetRecord struct {
 	savedAt time.Time
 	// hasRollbackMarker mirrors the store's marker, which exists from a reported rollback until the ready state is durable again.
 	hasRollbackMarker bool
+
+	holes holeRecord
 }
 
 // MarkRestored makes the next replica on a copied or rolled-back store recovering, and makes it wait for every relay.
@@ -64,8 +66,12 @@ func (r *Replica) saveRecord(now time.Time) {
 	}
 	f.current.Mark, f.current.IsComplete = r.devices.table.GetMark(r.config.Name), r.readiness.machine.KnowsSourceRelays()
 	next := f.current
-	needsMarker := (f.isRolledBack || f.hasRollbackMarker) && r.readiness.machine.GetCurrent().State != StateReady
+	isReady := r.readiness.machine.GetCurrent().State == StateReady
+	needsMarker := (f.isRolledBack || f.hasRollbackMarker) && !isReady
 	r.mutex.Unlock()
+	if isReady {
+		r.saveHoleRecord(now)
+	}
 	// On a full disk the marker is the only durable evidence of the rollback, since every write below fails.
 	if needsMarker != f.hasRollbackMarker && r.store.SetRollbackMarker(needsMarker) == nil {
 		f.hasRollbackMarker = needsMarker

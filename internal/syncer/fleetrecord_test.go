@@ -149,3 +149,32 @@ func TestRebuiltTabletWaitsForARelayThatItNeverMet(t *testing.T) {
 		})
 	}
 }
+
+func TestRebuildAtOpenWaitsForTheHeadsOfItsHoles(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, carrier, writer := network.addNode("relay", true), network.addNode("carrier", false), network.addNode("writer", false)
+	uplinks := []*testEnd{network.connect(carrier, relay), network.connect(writer, relay)}
+	network.maintainFor(time.Second)
+	for _, uplink := range uplinks {
+		uplink.close(errors.New("cut"))
+	}
+	writer.write("shown", 20)
+	requireNoError(t, writer.store.Sync())
+	carrier.copyLog(writer)
+	carrier.pruneLog()
+	relay.write("other", 100) // These make up the block count.
+	network.maintainFor(time.Second)
+
+	// The second start finds an index without holes, and must keep the record.
+	for range 2 {
+		carrier.restartWithoutIndex()
+		network.connect(carrier, relay)
+		carrier.expectAwaitedAfter(time.Minute, "writer")
+	}
+	network.connect(writer, relay)
+	network.maintainUntil(time.Minute, "the carrier is ready", func() bool { return carrier.State() == StateReady })
+	if !carrier.hasKey("shown/19") {
+		t.Error("the carrier is ready without shown/19, which it had shown")
+	}
+}

@@ -27,6 +27,7 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	r.mutex.Unlock()
 	if step == download.StepInstalling {
 		r.installSnapshot(ctx, now)
+		r.saveRecord(now) // The installation has added a hole.
 		return hasDiskWork
 	}
 	r.updateDiskForecast(now)

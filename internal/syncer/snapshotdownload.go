@@ -51,7 +51,7 @@ func (r *Replica) getDownloadDirectory() string {
 
 func (r *Replica) resumeDownload() error {
 	saved, err := snapshot.Resume(r.config.FS, r.getDownloadDirectory(), r.store)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || r.store.IsDamageToPrunedIndex(err) {
 		return r.config.FS.RemoveAll(r.getDownloadDirectory())
 	}
 	if err == nil {

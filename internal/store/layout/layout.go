@@ -28,6 +28,7 @@ const (
 	LockFileName         = "LOCK"
 	LossFileName         = "LOSS"
 	FleetFileName        = "FLEET"
+	HolesFileName        = "HOLES"
 	RollbackFileName     = "ROLLBACK"
 	OutboxFileName       = "OUTBOX"
 	IndexDirectoryName   = "index"
