@@ -7,17 +7,25 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/progress"
+	"github.com/norvane/dagkv/internal/syncer"
 )
 
 // WaitUntilCurrent returns once the health is current, and the blocks that were then in flight have arrived.
-// So a peer has every earlier write of this node. While the node is offline, it waits until ctx ends.
+// A peer that is still connected then has every earlier block of this node, whoever wrote it, so the node can be wiped.
+// While a relay is connected, that peer is a relay. While the node is offline, it waits until ctx ends.
 func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
 		var target catchUpTarget
+		var check *syncer.CopyCheck
 		for {
 			tick := run.replica.NextTick()
 			if target.isReached(n.Status()) {
-				return context.Cause(run.running)
+				if check == nil {
+					check = run.replica.NewCopyCheck()
+				}
+				if check.Poll(time.Now()) {
+					return context.Cause(run.running)
+				}
 			}
 			if err := run.waitFor(ctx, tick); err != nil {
 				return err

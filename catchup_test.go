@@ -34,3 +34,37 @@ func TestWaitUntilCurrentCoversBothDirections(t *testing.T) {
 		t.Fatalf("WaitUntilCurrent on a closed node = %v, expected ErrClosed", err)
 	}
 }
+
+// The writes are confirmed, or are another device's, so the node has no unreplicated block while it uploads them.
+func TestWaitUntilCurrentIgnoresConfirmationOfAbsentPeer(t *testing.T) {
+	const writeCount = 2000
+	for _, name := range []string{"writer", "neighbour"} {
+		t.Run(name, func(t *testing.T) {
+			fleet := newTestFleet(t)
+			relay := fleet.openReady("relay", identity.RoleRelay)
+			writer := fleet.openReady("writer", identity.RoleTablet, relay)
+			neighbour := fleet.openReady("neighbour", identity.RoleTablet, relay, writer)
+			requireNoError(t, errors.Join(fleet.openReady("spare", identity.RoleTablet, relay).Close(), relay.Close()))
+			importChain(t, writer, "report/", writeCount)
+			waitForConvergence(t, writer, neighbour)
+			requireNoError(t, writer.WaitUntilCurrent(newTestContext(t)))
+			digest := writer.Status().HeadsDigest
+			requireNoError(t, errors.Join(writer.Close(), neighbour.Close()))
+
+			spare := fleet.openReady("spare", identity.RoleTablet)
+			requireNoError(t, spare.SetSyncMode(dagkv.SyncUploadOnly))
+			tablet := fleet.openReady(name, identity.RoleTablet, spare)
+			waitUntil(t, "the tablet is current", func() bool { return tablet.Status().Health.Code == dagkv.HealthCurrent })
+			ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+			defer cancel()
+			if err := tablet.WaitUntilCurrent(ctx); !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("WaitUntilCurrent = %v while the only peer lacks %d writes, expected a timeout", err, writeCount)
+			}
+			requireNoError(t, spare.SetSyncMode(dagkv.SyncFull))
+			requireNoError(t, tablet.WaitUntilCurrent(newTestContext(t)))
+			if actual := spare.Status().HeadsDigest; actual != digest {
+				t.Fatalf("the peer's heads digest is %s after the wait, expected %s", actual, digest)
+			}
+		})
+	}
+}

@@ -17,7 +17,7 @@ func (c *Client) Status(ctx context.Context) (dagkv.Status, error) {
 	return status, err
 }
 
-// WaitUntilCurrent returns the node's status once it is current, and a peer has its earlier writes. WithTimeout limits the wait.
+// WaitUntilCurrent returns the node's status once it is current, and a connected peer has all its earlier data. WithTimeout limits the wait.
 func (c *Client) WaitUntilCurrent(ctx context.Context, options ...Option) (dagkv.Status, error) {
 	var status dagkv.Status
 	err := c.exchangeJSON(ctx, call{path: "/v1/until-current", options: options}, &status)

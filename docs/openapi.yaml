@@ -385,7 +385,7 @@ paths:
   /v1/until-current:
     get:
       operationId: waitUntilCurrent
-      summary: Wait until the node is current, and a peer has its earlier writes
+      summary: Wait until the node is current, and a connected peer has all its earlier data
       parameters:
         - {name: timeout, in: query, description: "A limit on the wait, such as 30s. The default is none.", schema: {type: string}}
       responses:

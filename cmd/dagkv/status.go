@@ -27,7 +27,7 @@ func newStatusCommand() *cobra.Command {
 		Args:  requireArguments(0, 0),
 	}
 	verbose := command.Flags().BoolP("verbose", "v", false, "also list the peers and the missing blocks")
-	untilCurrent := command.Flags().Bool("until-current", false, "show progress until the node is current and a peer has its earlier writes")
+	untilCurrent := command.Flags().Bool("until-current", false, "show progress until the node is current and a connected peer has all its earlier data")
 	timeout := command.Flags().Duration("timeout", 0, "limit on the wait of --until-current; 0 is unlimited")
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		status, err := fetchStatus(ctx, session)

@@ -29,7 +29,7 @@ func (s *Server) handleWaitUntilCurrent(x *exchange) error {
 	err = s.waitWithTimeout(x, timeout, s.node.WaitUntilCurrent)
 	if health := s.node.Status().Health; errors.Is(err, context.DeadlineExceeded) {
 		if health.Code == dagkv.HealthCurrent {
-			return protocol.Errorf(err, "the node was not current within %s: its last blocks are still in flight", timeout)
+			return protocol.Errorf(err, "the node was not current within %s: its last blocks are still in flight, to it or to a connected peer", timeout)
 		}
 		return protocol.Errorf(err, "the node was not current within %s (%s): %s", timeout, health.Code, health.Message)
 	} else if err != nil {

@@ -107,7 +107,7 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 		if unknown := query.Evaluate(r.isMergeUnknown).Bits; slices.Contains(unknown, true) {
 			answer.UnknownBits = unknown
 		}
-		s.queueUnlocked(answer)
+		s.queueMergedAnswer(now, answer)
 	case query.Predicate == wire.PredicateOnRelay && r.config.IsRelay:
 		s.queueUnlocked(query.Evaluate(r.isMerged))
 	case query.Predicate == wire.PredicateOnRelay:
@@ -118,6 +118,16 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 		s.queueUnlocked(query.Refuse())
 	}
 	return nil
+}
+
+// queueMergedAnswer first announces a new lineage, such as the asker's forks may have caused. It takes the mutex itself.
+func (s *Session) queueMergedAnswer(now time.Time, answer *wire.Answer) {
+	s.replica.mutex.Lock()
+	defer s.replica.mutex.Unlock()
+	if s.offer.sent.Lineage != uint64(s.replica.store.View().Lineage) {
+		s.sendAnnouncement(now)
+	}
+	s.queue(answer)
 }
 
 // forwardQuery asks the upstream, and returns its answer or else a refusal. HopLimit ends a loop of a changing tree.

@@ -1,0 +1,97 @@
+package syncer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// CopyCheck proves that a connected peer has merged every block that this replica had at NewCopyCheck, whoever wrote it.
+// It uses no saved confirmation, since the peer that gave one may have been wiped, restored or revoked since.
+type CopyCheck struct {
+	replica *Replica
+	heads   []block.Ref
+	// Replica.mutex guards proofs and their fields.
+	proofs map[*Session]*copyProof
+}
+
+// copyProof is the progress of a CopyCheck on one session.
+type copyProof struct {
+	// unconfirmed are the heads that the peer is not known to have merged.
+	unconfirmed []block.Ref
+	// isComplete needs an answer even if unconfirmed is empty, since an idle connection may be half open.
+	isQueryOpen, isComplete bool
+	// After a denial, the next query is due at retryAt, or once the peer announces another digest than deniedDigest.
+	retryAt      time.Time
+	deniedDigest block.ID
+}
+
+// NewCopyCheck returns a check of the current heads. It needs no cancellation.
+func (r *Replica) NewCopyCheck() *CopyCheck {
+	return &CopyCheck{replica: r, heads: store.ListRefs(r.store.View().Heads), proofs: make(map[*Session]*copyProof)}
+}
+
+// Poll sends the queries that are due, and reports whether the proof is complete. Call it after each tick.
+// While a relay is connected only a relay counts, since the operator may retire the other tablets of a site too.
+func (c *CopyCheck) Poll(now time.Time) bool {
+	r := c.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(c.proofs, func(s *Session, _ *copyProof) bool { return s.hasFailed })
+	isUsable := func(s *Session) bool { return !s.hasFailed && !r.isRevoked(s.peer.Name) }
+	hasRelay := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay && isUsable(s) })
+	view := r.store.View()
+	for _, s := range r.sessions {
+		// Heads prove their ancestors only within one lineage: an inexact replica may have merged them without a forked block.
+		if !isUsable(s) || hasRelay && !s.peer.IsRelay || !s.offer.hasAnnouncement || s.getLineage() != view.Lineage {
+			delete(c.proofs, s)
+			continue
+		}
+		proof := c.proofs[s]
+		if proof == nil {
+			proof = &copyProof{unconfirmed: c.heads}
+			c.proofs[s] = proof
+		}
+		if proof.isComplete {
+			return true
+		}
+		s.requestCopyProof(now, view, proof)
+	}
+	return false
+}
+
+func (r *Replica) isRevoked(name string) bool {
+	return r.config.IsRevoked != nil && r.config.IsRevoked(name)
+}
+
+// requestCopyProof asks about the newest of proof.unconfirmed, which the peer is the most likely to lack.
+func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyProof) {
+	r, digest := s.replica, s.offer.latest.Digest
+	if proof.isQueryOpen || len(s.queries.open) >= maxOpenQueries || digest == proof.deniedDigest && now.Before(proof.retryAt) {
+		return
+	}
+	if digest == view.Digest() {
+		proof.unconfirmed = nil
+	}
+	first := max(0, len(proof.unconfirmed)-maxQueriedHeads)
+	proof.isQueryOpen = true
+	s.sendForks()
+	query := &wire.Query{Predicate: wire.PredicateMerged, Refs: proof.unconfirmed[first:]}
+	s.sendQuery(query, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
+		proof.isQueryOpen = false
+		if answer.HoldsForAll() {
+			proof.unconfirmed, proof.isComplete = proof.unconfirmed[:first], first == 0
+			sendSignal(r.tickRequests)
+			return
+		}
+		proof.retryAt, proof.deniedDigest = now.Add(confirmationRetryDelay), digest
+		if slices.Contains(answer.UnknownBits, true) {
+			// A hole of the peer may have a head without a name. The current heads prove it too, and a new one has a dot.
+			proof.unconfirmed = store.ListRefs(r.store.View().Heads)
+		}
+	}))
+}
