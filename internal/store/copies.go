@@ -50,15 +50,37 @@ func (s *Store) maintainCopies() error {
 	return nil
 }
 
+// checkpointUncopied gives copy files to the replayed unreplicated writes that an earlier release has stored once:
+// those in a segment of format 1, and those that format 2 has salvaged. An offline node may not checkpoint for weeks otherwise.
+func (s *Store) checkpointUncopied() error {
+	if s.hasCheckedReplay.Load() {
+		return nil
+	}
+	var isDue bool
+	err := s.withCommitLock(func() error {
+		isDue = slices.ContainsFunc(s.state.GetActive().ListLocations(), func(at mergelog.Location) bool {
+			return at.CopyOffset == 0 && overlapsAny(at.Positions, s.frontier.Replication.Unreplicated)
+		})
+		return nil
+	})
+	if err == nil && isDue {
+		err = s.Checkpoint()
+	}
+	s.hasCheckedReplay.Store(err == nil)
+	return err
+}
+
+func overlapsAny(positions Range, ranges []Range) bool {
+	return slices.ContainsFunc(ranges, func(other Range) bool { return other.First < positions.End && positions.First < other.End })
+}
+
 // copyRepacked writes the copy files for the result of a repack, while the segments still have their own copies. If a pack is
 // unreadable, it removes the repacked file and returns ErrDamaged. maintainCopies retries other failures. The caller holds checkpointMutex.
 func (s *Store) copyRepacked(repacked []mergelog.Location) error {
 	s.mutex.RLock()
 	unreplicated := s.frontier.Replication.Unreplicated
 	s.mutex.RUnlock()
-	locations := slices.DeleteFunc(slices.Clone(repacked), func(at mergelog.Location) bool {
-		return !slices.ContainsFunc(unreplicated, func(own Range) bool { return own.First < at.Positions.End && at.Positions.First < own.End })
-	})
+	locations := slices.DeleteFunc(slices.Clone(repacked), func(at mergelog.Location) bool { return !overlapsAny(at.Positions, unreplicated) })
 	for len(locations) > 0 {
 		count, err := s.log.WriteCopies(locations)
 		if s.copies.isLoaded = false; err != nil {

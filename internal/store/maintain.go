@@ -68,7 +68,7 @@ func (s *Store) maintainLog() (swept bool, err error) {
 		}
 		return err
 	})
-	err = errors.Join(err, s.migrateHorizon(), s.maintainDamage(), s.index.Sync())
+	err = errors.Join(err, s.checkpointUncopied(), s.migrateHorizon(), s.maintainDamage(), s.index.Sync())
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	return swept, errors.Join(err, s.maintainCopies())

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
 // runVersion1Fixtures calls test with a function that returns a new disk with a directory of version 1, and with its content.
@@ -135,5 +136,29 @@ func TestPruningAfterAMigrationKeepsTheBlocksKnown(t *testing.T) {
 			t.Fatalf("AreMerged = %t, %v with %d pruned blocks, expected true and %d", areMerged, err, s.View().GetPrunedEnd(), expected.view.End+1)
 		}
 		s.requireVerified()
+	})
+}
+
+func TestUnreplicatedWritesOfVersion1GetASecondCopy(t *testing.T) {
+	runVersion1Fixtures(t, func(t *testing.T, loadDisk func() *vfs.MemFS, expected replicaContent) {
+		disk := loadDisk()
+		s := openTestStore(t, makeTestOptions(disk, 1000))
+		s.settle()
+		damaged := make(map[mergelog.Location]bool)
+		for _, positions := range expected.view.Replication.Unreplicated {
+			for position := positions.First; position < positions.End; position++ {
+				at, err := s.state.FindLocation(position)
+				if requireNoError(t, err); !damaged[at] {
+					damaged[at] = true
+					flipByte(t, disk, s.files.GetPath(at.File), at.Offset+int64(at.Size)-1)
+				}
+				if _, _, err := s.log.ReadUncached(position, mergelog.DecodeKeys); err != nil {
+					t.Fatalf("read the damaged unreplicated block at position %d: %v, expected its copy", position, err)
+				}
+			}
+		}
+		if len(damaged) == 0 && strings.HasSuffix(t.Name(), "snapshot") {
+			t.Fatal("the fixture has no unreplicated write")
+		}
 	})
 }

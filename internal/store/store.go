@@ -170,10 +170,12 @@ type Store struct {
 	hasOrphans     atomic.Bool
 	copies         copyState
 	hasCopyFiles   atomic.Bool
-	damage         recovery.DamageSet
-	scrubber       recovery.Scrubber
-	space          spaceState
-	loss           lossReport
+	// hasCheckedReplay says that checkpointUncopied has succeeded.
+	hasCheckedReplay atomic.Bool
+	damage           recovery.DamageSet
+	scrubber         recovery.Scrubber
+	space            spaceState
+	loss             lossReport
 	// reissueMutex is taken before commitMutex.
 	reissueMutex sync.Mutex
 
