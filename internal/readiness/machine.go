@@ -16,6 +16,8 @@ const (
 	contactTimeout = 5 * time.Second
 	// absentPeerTimeout drops the target of an optional peer that has disconnected.
 	absentPeerTimeout = 15 * time.Second
+	// InterruptedUploadTimeout is how long a node's answers wait for a tablet that has disconnected during an upload.
+	InterruptedUploadTimeout = absentPeerTimeout
 )
 
 const (
@@ -62,6 +64,8 @@ type Input struct {
 type Requests struct {
 	// Direct are connected, and Routed are not.
 	Direct, Routed []string
+	// Uploading are connected, and are to answer once the uploads before their Answer.UploadCutoff have ended.
+	Uploading []string
 	// CrossesTablets says that the request for Routed must also reach the tablets that are connected to no relay.
 	CrossesTablets bool
 }
@@ -185,12 +189,16 @@ func (m *Machine) RecordSaved(saved Durable) {
 // AcceptsAnswer reports whether answer would become the target of its device.
 func (m *Machine) AcceptsAnswer(answer Answer) bool {
 	t := m.targetsByName[answer.Name]
-	return t != nil && t.isReplacedBy(answer)
+	return t != nil && (t.isReplacedBy(answer) || t.endsUploads(answer))
 }
 
 // RecordAnswer makes an answer that AcceptsAnswer the target of its device.
 func (m *Machine) RecordAnswer(answer Answer) {
 	t := m.targetsByName[answer.Name]
+	// The first final answer of a run fixes the uploads to wait for, so that later ones cannot postpone readiness.
+	if t.progress != ProgressUnanswered && t.RunID == answer.RunID && !t.IsProvisional {
+		answer.UploadCutoff = min(answer.UploadCutoff, t.UploadCutoff)
+	}
 	t.Answer, t.progress = answer, ProgressFetching
 	if !answer.IsRelay {
 		m.RecordMembers(nil, []string{answer.Name}, false)

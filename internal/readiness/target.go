@@ -50,6 +50,8 @@ type Answer struct {
 	IsProvisional bool
 	// IsDirect says that the request passed through no other device.
 	IsDirect bool
+	// UploadCutoff is 0 unless the device has yet to merge blocks that its tablets had announced. Only that run can interpret it.
+	UploadCutoff uint64
 }
 
 type target struct {
@@ -70,7 +72,7 @@ type target struct {
 
 // makeAnswer returns the answer that the peer would give.
 func (p Peer) makeAnswer() Answer {
-	return Answer{p.Name, p.IsRelay, p.RunID, p.State, p.IsProvisional, true}
+	return Answer{p.Name, p.IsRelay, p.RunID, p.State, p.IsProvisional, true, 0}
 }
 
 // isReplacedBy reports whether answer names a better target. Live writes alone never make
@@ -78,6 +80,11 @@ func (p Peer) makeAnswer() Answer {
 func (t *target) isReplacedBy(answer Answer) bool {
 	return t.progress == ProgressUnanswered || t.progress == ProgressAmbiguous || answer.RunID != t.RunID || answer.State > t.State ||
 		answer.IsDirect && !t.IsDirect || t.IsProvisional && !answer.IsProvisional
+}
+
+// endsUploads reports whether answer includes the uploads that the target lacks.
+func (t *target) endsUploads(answer Answer) bool {
+	return t.UploadCutoff != 0 && answer.UploadCutoff == 0
 }
 
 // isCurrent reports whether the peer would not name a better target on its connection.
@@ -91,7 +98,7 @@ func (t *target) isFetching() bool {
 
 // isPassed reports whether the barrier needs nothing more from the device. A relay stands for its tablets only with a final answer.
 func (t *target) isPassed() bool {
-	return t.progress == ProgressReached && (!t.IsRelay || !t.IsProvisional)
+	return t.progress == ProgressReached && (!t.IsRelay || !t.IsProvisional) && t.UploadCutoff == 0
 }
 
 // isAbsent reports whether the peer has been disconnected for longer than a redial takes.
@@ -200,6 +207,8 @@ func (m *Machine) takeRequests(input Input, required []*target) (requests Reques
 		isRetryDue := t.IsProvisional && !peer.IsProvisional && input.Now.Sub(t.askedAt) >= minRequestInterval
 		if t.isReplacedBy(peer.makeAnswer()) && (t.asked != peer || isRetryDue) {
 			requests.Direct, t.askedAt = append(requests.Direct, peer.Name), input.Now
+		} else if t.UploadCutoff != 0 && input.Now.Sub(t.askedAt) >= minRequestInterval && slices.Contains(required, t) {
+			requests.Uploading, t.askedAt = append(requests.Uploading, peer.Name), input.Now
 		}
 		// The earlier requests may have been lost for want of this connection, so their backoff starts over.
 		if soon := input.Now.Add(minRequestInterval); t.asked.ConnectionID != peer.ConnectionID && m.nextRequest.After(soon) {
@@ -216,7 +225,7 @@ func (m *Machine) takeRequests(input Input, required []*target) (requests Reques
 	isNew := slices.ContainsFunc(required, func(t *target) bool { return !isConnected[t] && !t.isRouted })
 	switch {
 	case len(requests.Routed) == 0 || len(isConnected) == 0 || !isNew && len(requests.Direct) == 0 && input.Now.Before(m.nextRequest):
-		return Requests{Direct: requests.Direct}
+		return Requests{Direct: requests.Direct, Uploading: requests.Uploading}
 	case isNew:
 		m.requestInterval = minRequestInterval
 	default:

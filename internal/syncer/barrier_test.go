@@ -283,3 +283,60 @@ func TestRestoredRelaysWaitForTheTabletOfOneOfThem(t *testing.T) {
 		})
 	}
 }
+
+// startUploadOfShownWrites wipes the tablet, whose writes only a neighbour has. That neighbour then uploads them slowly to relay.
+func (f splitFleet) startUploadOfShownWrites(relay *testNode) (neighbour *testNode, uplink *testEnd) {
+	neighbour = f.addNode("neighbour", false)
+	f.tablet.write("site", 3000)
+	neighbour.copyLog(f.tablet)
+	f.tablet.replaceDisk(StateJoining)
+	f.connect(f.near, f.far)
+	uplink = f.connect(relay, neighbour)
+	uplink.bytesPerStep = 100
+	f.runUntil(10*time.Second, "the upload starts", func() bool { return relay.hasKey("site/0") })
+	return neighbour, uplink
+}
+
+func TestReplacedDiskWaitsForAnUploadToARelay(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ isRouted, isInterrupted bool }{"direct": {}, "routed": {isRouted: true}, "interrupted": {isInterrupted: true}} {
+		t.Run(name, func(t *testing.T) {
+			f := newSplitFleet(t, false)
+			relay := f.near
+			if test.isRouted {
+				relay = f.far
+			}
+			neighbour, uplink := f.startUploadOfShownWrites(relay)
+			if test.isInterrupted {
+				uplink.close(errors.New("cut"))
+			}
+			if f.connect(f.tablet, f.near); test.isInterrupted {
+				f.tablet.expectNotReadyFor(5 * time.Second)
+				f.connect(relay, neighbour).bytesPerStep = 100
+			}
+			// Later writes keep the neighbour ahead of the relay, and must not postpone readiness.
+			for round := 0; f.tablet.State() != StateReady && round < 1200; round++ {
+				neighbour.write(fmt.Sprint("live/", round), 1)
+				f.runFor(100 * time.Millisecond)
+			}
+			if f.tablet.State() != StateReady || !f.tablet.hasKey("site/2999") {
+				t.Fatalf("the tablet is %v with %d blocks, expected ready with site/2999, which it had shown", f.tablet.State(), f.tablet.store.View().End)
+			}
+		})
+	}
+}
+
+func TestUploadDelaysNoNewDeviceAndEndsWithItsTablet(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	_, uplink := f.startUploadOfShownWrites(f.near)
+	newcomer := f.addNode("newcomer", false)
+	newcomer.replaceDisk(StateJoining)
+	f.connect(newcomer, f.near)
+	f.connect(f.tablet, f.near)
+	if newcomer.expectReadyWithKey("site/0"); f.near.hasKey("site/2999") {
+		t.Fatal("the new device is ready only after the upload")
+	}
+	uplink.close(errors.New("cut"))
+	f.runUntil(20*time.Second, "the tablet is ready", func() bool { return f.tablet.State() == StateReady })
+}

@@ -52,6 +52,8 @@ type deviceSession struct {
 	pendingSlots []int
 	// deferredRequest is the peer's request for the heads, which is answered after pendingSlots. It may be nil.
 	deferredRequest *wire.HeadsRequest
+	// resumedUploadStart is getUploadStart at the end of the peer's previous connection.
+	resumedUploadStart time.Time
 }
 
 // loadDevices drops the relays of a table that another device saved. The directory may have been prepared by relays that are not
@@ -169,6 +171,7 @@ func (s *Session) handleMark(mark readiness.Mark) {
 func (s *Session) recordDevice(now time.Time, isFirst bool) {
 	table, latest := s.replica.devices.table, &s.offer.latest
 	if isFirst {
+		s.resumeInterruptedUpload(now)
 		table.AddPeer(now, s.peer.Name, s.peer.IsRelay)
 		table.RaiseMark(s.peer.Name, s.device.sentMark, s.device.sentMark.MergedCount)
 	}
@@ -200,6 +203,7 @@ func (s *Session) observeDevice(now time.Time) {
 func (s *Session) recordDisconnect(now time.Time) {
 	if r := s.replica; r.sessionsByName[s.peer.Name] == s {
 		s.observeDevice(now)
+		s.saveInterruptedUpload(now)
 		r.devices.table.RecordDisconnect(s.peer.Name)
 	}
 }

@@ -82,17 +82,16 @@ func (r *Replica) requestTargets(requests readiness.Requests) {
 		request.Devices = []wire.RequestedDevice{{Name: name}}
 		s.queue(&request)
 	}
+	for _, name := range requests.Uploading {
+		request.Devices = []wire.RequestedDevice{r.describeTarget(name)}
+		r.sessionsByName[name].queue(&request)
+	}
 	if len(requests.Routed) == 0 {
 		return
 	}
 	request.Devices, request.CrossesTablets = nil, requests.CrossesTablets
 	for _, name := range requests.Routed[:min(len(requests.Routed), wire.MaxRequestedNames)] {
-		answer, progress := d.machine.GetTarget(name)
-		device := wire.RequestedDevice{Name: name, AnsweredRunID: answer.RunID, IsProvisional: answer.IsProvisional}
-		if progress == readiness.ProgressAmbiguous {
-			device.AmbiguousDigest = d.targets.complete[name].digest
-		}
-		request.Devices = append(request.Devices, device)
+		request.Devices = append(request.Devices, r.describeTarget(name))
 	}
 	// A peer outside the tree may be the only path to another tree, so each repetition also tries one such peer in turn.
 	var others []*Session
@@ -107,6 +106,16 @@ func (r *Replica) requestTargets(requests readiness.Requests) {
 		others[d.targets.routedCount%len(others)].queue(&request)
 	}
 	d.targets.routedCount++
+}
+
+// describeTarget returns a request that the device name answers only with a better target than this replica has.
+func (r *Replica) describeTarget(name string) wire.RequestedDevice {
+	answer, progress := r.readiness.machine.GetTarget(name)
+	device := wire.RequestedDevice{Name: name, AnsweredRunID: answer.RunID, IsProvisional: answer.IsProvisional, UploadCutoff: answer.UploadCutoff}
+	if progress == readiness.ProgressAmbiguous {
+		device.AmbiguousDigest = r.readiness.targets.complete[name].digest
+	}
+	return device
 }
 
 // carriesHeadsRequest reports whether the session is a tree edge behind which the requested devices may be.
@@ -135,7 +144,7 @@ func (s *Session) handleHeadsRequest(m *wire.HeadsRequest) {
 		case device.Name == r.config.Name:
 			if len(m.Path) == 0 && len(s.device.pendingSlots) > 0 {
 				s.device.deferredRequest = m
-			} else if r.hasBetterTarget(device) {
+			} else if r.hasBetterTarget(device) || device.UploadCutoff != 0 && s.findRequestCutoff(m) == 0 {
 				s.sendHeads(m)
 			}
 		case next != nil && next.offer.hasAnnouncement:
@@ -158,6 +167,20 @@ func (s *Session) handleHeadsRequest(m *wire.HeadsRequest) {
 func (r *Replica) hasBetterTarget(held wire.RequestedDevice) bool {
 	return held.AnsweredRunID == 0 || held.AnsweredRunID != r.config.RunID || held.IsProvisional && !r.readiness.machine.IsProvisional() ||
 		held.AmbiguousDigest != block.ID{} && held.AmbiguousDigest != r.store.View().Digest()
+}
+
+// findRequestCutoff returns the UploadCutoff of this node's answer to request.
+func (s *Session) findRequestCutoff(request *wire.HeadsRequest) uint64 {
+	r, origin, heldCutoff := s.replica, s.peer.Name, uint64(0)
+	if len(request.Path) > 0 {
+		origin = request.Path[0]
+	}
+	for _, device := range request.Devices {
+		if device.Name == r.config.Name && device.AnsweredRunID == r.config.RunID {
+			heldCutoff = device.UploadCutoff
+		}
+	}
+	return r.findUploadCutoff(origin, heldCutoff)
 }
 
 // listNextHops returns the sessions that carry a request from this one further. Where its tree ends,
@@ -207,12 +230,13 @@ func (s *Session) queueForwarded(m wire.Message) {
 }
 
 func (s *Session) sendHeads(request *wire.HeadsRequest) {
-	r, view := s.replica, s.replica.store.View()
+	// In this order, the heads include the uploads that have ended.
+	r, uploadCutoff, view := s.replica, s.findRequestCutoff(request), s.replica.store.View()
 	table, refs := r.devices.table, store.ListRefs(view.Heads)
 	part := wire.Heads{
 		RequestID: request.RequestID, Path: request.Path, Name: r.config.Name, IsRelay: r.config.IsRelay,
 		RunID: r.config.RunID, State: r.State(), IsProvisional: r.readiness.machine.IsProvisional(),
-		HeadCount: len(refs), Digest: view.Digest(),
+		HeadCount: len(refs), Digest: view.Digest(), UploadCutoff: uploadCutoff,
 	}
 	for ; len(refs)-part.Offset > wire.MaxHeadsPerFrame; part.Offset += wire.MaxHeadsPerFrame {
 		part.Refs = refs[part.Offset:][:wire.MaxHeadsPerFrame]
@@ -237,6 +261,7 @@ func (s *Session) handleHeads(m *wire.Heads) {
 	}
 	answer := readiness.Answer{
 		Name: m.Name, IsRelay: m.IsRelay, RunID: m.RunID, State: m.State, IsProvisional: m.IsProvisional, IsDirect: m.Name == s.peer.Name,
+		UploadCutoff: m.UploadCutoff,
 	}
 	if m.RequestID != d.machine.GetRequestID() || !d.machine.AcceptsAnswer(answer) || !answer.IsDirect && d.targets.countHeads() > maxPendingHeads {
 		return

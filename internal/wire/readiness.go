@@ -25,6 +25,8 @@ type RequestedDevice struct {
 	AnsweredRunID   uint64
 	IsProvisional   bool
 	AmbiguousDigest block.ID
+	// UploadCutoff is that of the answer. If it is not 0, that run answers again once those uploads have ended.
+	UploadCutoff uint64
 }
 
 func (d *RequestedDevice) listFields() []field {
@@ -33,6 +35,7 @@ func (d *RequestedDevice) listFields() []field {
 		{2, "answered-run", makeUint(&d.AnsweredRunID)},
 		{3, "provisional", makeBool(&d.IsProvisional)},
 		{4, "ambiguous-digest", makeID(&d.AmbiguousDigest)},
+		{5, "upload-cutoff", makeUint(&d.UploadCutoff)},
 	}
 }
 
@@ -76,6 +79,8 @@ type Heads struct {
 	// The last part names the devices that Name knows. Relays is empty if RelayDigest matched.
 	Relays, Tablets   []string
 	HasUnnamedTablets bool
+	// UploadCutoff is as in readiness.Answer.
+	UploadCutoff uint64
 }
 
 func (m *Heads) listFields() []field {
@@ -94,6 +99,7 @@ func (m *Heads) listFields() []field {
 		{12, "tablets", makeTexts(&m.Tablets, readiness.MaxPolledTablets)},
 		{13, "unnamed-tablets", makeBool(&m.HasUnnamedTablets)},
 		{14, "provisional", makeBool(&m.IsProvisional)},
+		{15, "upload-cutoff", makeUint(&m.UploadCutoff)},
 	}
 }
 

@@ -1,0 +1,88 @@
+package syncer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/readiness"
+)
+
+// A tablet may still be uploading what a replaced disk had shown. So a node's heads satisfy the barrier only once it has merged
+// what its tablets had announced at the first request. The answer names that moment as a cutoff, which the origin repeats.
+
+// maxInterruptedUploads limits carryover.interruptedUploads. The oldest goes first.
+const maxInterruptedUploads = 256
+
+// interruptedUpload is a tablet that disconnected with unmerged heads. It counts as pending for readiness.InterruptedUploadTimeout.
+type interruptedUpload struct {
+	peerName           string
+	heads              []block.Ref
+	startedAt, endedAt time.Time
+}
+
+// getUploadStart returns when the peer first announced blocks that this node has yet to merge from it, or the zero time.
+func (s *Session) getUploadStart(now time.Time) time.Time {
+	r := s.replica
+	if s.peer.IsRelay || s.hasMergedLatest(r.store.View()) || r.upgrade.refusals[s.peer.Name] != nil {
+		return time.Time{}
+	}
+	oldest := &s.lag.unmerged[0]
+	if s.isBlockedByGap(now, oldest.Heads) {
+		return time.Time{}
+	}
+	if !s.device.resumedUploadStart.IsZero() && oldest.receivedAt.Equal(s.lag.firstReceivedAt) {
+		return s.device.resumedUploadStart
+	}
+	return oldest.receivedAt
+}
+
+// saveInterruptedUpload runs as the session ends.
+func (s *Session) saveInterruptedUpload(now time.Time) {
+	if c, start := &s.replica.carryover, s.getUploadStart(now); !start.IsZero() {
+		c.interruptedUploads = c.interruptedUploads[max(0, len(c.interruptedUploads)+1-maxInterruptedUploads):]
+		c.interruptedUploads = append(c.interruptedUploads, interruptedUpload{s.peer.Name, s.offer.latest.Heads, start, now})
+	}
+}
+
+// resumeInterruptedUpload runs at the peer's first announcement. The session that this one replaces may still be open.
+func (s *Session) resumeInterruptedUpload(now time.Time) {
+	r := s.replica
+	for _, other := range r.sessions {
+		if other != s && other.peer.Name == s.peer.Name {
+			other.saveInterruptedUpload(now)
+		}
+	}
+	r.carryover.interruptedUploads = slices.DeleteFunc(r.carryover.interruptedUploads, func(upload interruptedUpload) bool {
+		if upload.peerName == s.peer.Name {
+			s.device.resumedUploadStart = upload.startedAt
+		}
+		return upload.peerName == s.peer.Name
+	})
+}
+
+// findUploadCutoff returns the value of wire.Heads.UploadCutoff for the device origin. heldCutoff is that of its last answer, or 0.
+func (r *Replica) findUploadCutoff(origin string, heldCutoff uint64) uint64 {
+	if r.space.isFull || r.isUploadOnly {
+		return 0 // This node fetches nothing, so its tablets upload elsewhere.
+	}
+	// An announcement may be later than the last tick.
+	now := r.lastTick
+	for _, s := range r.sessions {
+		if s.offer.receivedAt.After(now) {
+			now = s.offer.receivedAt
+		}
+	}
+	getOffset := func(at time.Time) uint64 { return uint64(max(0, at.Sub(r.startedAt))) + 1 }
+	isAwaited := func(peerName string, start time.Time) bool {
+		return peerName != origin && !start.IsZero() && (heldCutoff == 0 || getOffset(start) <= heldCutoff)
+	}
+	if slices.ContainsFunc(r.sessions, func(s *Session) bool { return isAwaited(s.peer.Name, s.getUploadStart(now)) }) ||
+		slices.ContainsFunc(r.carryover.interruptedUploads, func(upload interruptedUpload) bool {
+			return isAwaited(upload.peerName, upload.startedAt) && now.Sub(upload.endedAt) < readiness.InterruptedUploadTimeout && !r.areMerged(upload.heads)
+		}) {
+		return cmp.Or(heldCutoff, getOffset(now))
+	}
+	return 0
+}
