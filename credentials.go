@@ -1,6 +1,7 @@
 package dagkv
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -16,9 +17,23 @@ type Revocation struct {
 
 // AddRevocation takes one or more PEM revocations that the fleet CA signed. It
 // closes those devices' connections, passes the revocations on to the fleet and
-// returns once they are on stable storage. It works in every state, and
-// repeating a revocation is no error. Any other data is ErrInvalid.
+// returns once they are on stable storage. If a peer is connected, it also waits up to 10 s
+// until one has them. It works in every state, and repeating a revocation is no error. Any other data is ErrInvalid.
 func (n *Node) AddRevocation(data []byte) error {
+	_, err := n.SpreadRevocation(context.Background(), data)
+	return err
+}
+
+// SpreadRevocation is AddRevocation, and reports whether a peer has confirmed that it holds the revocations.
+// If none has, only this node may know them. It passes them on when it next connects.
+func (n *Node) SpreadRevocation(ctx context.Context, data []byte) (isConfirmed bool, err error) {
+	if err := n.saveRevocation(data); err != nil {
+		return false, err
+	}
+	return n.overlay.WaitForConfirmation(ctx, data), nil
+}
+
+func (n *Node) saveRevocation(data []byte) error {
 	return n.useNode(func() error {
 		err := n.overlay.AddRevocation(data)
 		if errors.Is(err, overlay.ErrInvalidRevocation) {

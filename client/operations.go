@@ -41,7 +41,15 @@ func (c *Client) SetFaults(ctx context.Context, faults dagkv.Faults) error {
 
 // AddRevocation hands the node revocations that the fleet CA signed, in PEM form.
 func (c *Client) AddRevocation(ctx context.Context, revocation []byte) error {
-	return c.download(ctx, call{method: http.MethodPost, path: "/v1/revocations", body: bytes.NewReader(revocation)}, io.Discard)
+	_, err := c.SpreadRevocation(ctx, revocation)
+	return err
+}
+
+// SpreadRevocation is AddRevocation, and reports whether a peer of the node has confirmed that it holds the revocations.
+func (c *Client) SpreadRevocation(ctx context.Context, revocation []byte) (isConfirmed bool, err error) {
+	var response protocol.AddRevocationResponse
+	err = c.exchangeJSON(ctx, call{method: http.MethodPost, path: "/v1/revocations", body: bytes.NewReader(revocation)}, &response)
+	return response.Confirmed, err
 }
 
 // ListRevocations returns the revocations that the node holds, newest first.

@@ -532,7 +532,14 @@ paths:
         required: true
         content: {application/x-pem-file: {schema: {type: string}}}
       responses:
-        "200": {description: The revocations are on stable storage., content: {application/json: {schema: {type: object}}}}
+        "200":
+          description: The revocations are on stable storage.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [confirmed]
+                properties: {confirmed: {type: boolean, description: A peer has confirmed within 10 s that it holds them too.}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         default: {$ref: "#/components/responses/Failure"}

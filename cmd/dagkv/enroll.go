@@ -61,7 +61,7 @@ func enrollDevices(ctx context.Context, fleetDirectory string, flags *enrollFlag
 	if err != nil {
 		return err
 	}
-	enrollments, err := planEnrollments(ctx, flags)
+	enrollments, err := planEnrollments(ctx, fleet, flags)
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func enrollDevices(ctx context.Context, fleetDirectory string, flags *enrollFlag
 }
 
 // planEnrollments checks every name and path before any file is written.
-func planEnrollments(ctx context.Context, flags *enrollFlags) ([]enrollment, error) {
+func planEnrollments(ctx context.Context, fleet *identity.Fleet, flags *enrollFlags) ([]enrollment, error) {
 	names := flags.names
 	if flags.namesFile != "" {
 		listed, err := readNamesFile(ctx, flags.namesFile)
@@ -109,6 +109,9 @@ func planEnrollments(ctx context.Context, flags *enrollFlags) ([]enrollment, err
 	foldedNames := make(map[string]bool, len(names))
 	for i, name := range names {
 		if err := identity.ValidateName(name); err != nil {
+			return nil, err
+		}
+		if err := fleet.CheckNotRevoked(name); err != nil {
 			return nil, err
 		}
 		if foldedNames[strings.ToLower(name)] {

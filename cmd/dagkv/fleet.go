@@ -11,6 +11,9 @@ import (
 	"github.com/norvane/dagkv/internal/identity"
 )
 
+// maxRevocationsPerRequest keeps a body under the limit of POST /v1/revocations.
+const maxRevocationsPerRequest = 10_000
+
 func newFleetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "fleet",
@@ -51,26 +54,57 @@ func newFleetRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// Signing records the name as revoked, so first check that a node can take the result.
+		// Signing records a name as revoked, so first check all names, and that a node can take the result.
+		for _, name := range *names {
+			if err := fleet.CheckEnrolled(name); err != nil {
+				return err
+			}
+		}
 		status, err := fetchStatus(ctx, session)
 		if err != nil {
 			return err
 		}
-		for _, name := range *names {
-			revocation, err := fleet.Revoke(name)
+		// The node's own name is last, since its peers then close their connections and confirm nothing more.
+		otherNames := slices.DeleteFunc(slices.Clone(*names), func(name string) bool { return name == status.Name })
+		batches := slices.Collect(slices.Chunk(otherNames, maxRevocationsPerRequest))
+		if len(otherNames) < len(*names) {
+			batches = append(batches, []string{status.Name})
+		}
+		isConfirmed := true
+		for _, batch := range batches {
+			isBatchConfirmed, err := revokeDevices(ctx, session, fleet, batch)
 			if err != nil {
 				return err
 			}
-			if err := session.AddRevocation(ctx, revocation); err != nil {
-				return fmt.Errorf("the node did not accept the revocation of %q: %w", name, err)
-			}
-			if err := session.output.printResult(map[string]string{"revoked": name}, "revoked %s", name); err != nil {
-				return err
-			}
+			isConfirmed = isConfirmed && isBatchConfirmed
 		}
-		if !slices.ContainsFunc(status.Peers, func(peer dagkv.PeerStatus) bool { return peer.Connected && !slices.Contains(*names, peer.Name) }) {
-			printWarning("%s has no other peer connected, so the rest of the fleet has not learned of this; repeat the command on a connected node", status.Name)
+		const advice = "; repeat the command on a connected node"
+		if !isConfirmed && slices.ContainsFunc(status.Peers, func(peer dagkv.PeerStatus) bool { return peer.Connected && !slices.Contains(*names, peer.Name) }) {
+			printWarning("no peer of %s has confirmed this, so the rest of the fleet may not have learned of it"+advice, status.Name)
+		} else if !isConfirmed {
+			printWarning("%s has no other peer connected, so the rest of the fleet has not learned of this"+advice, status.Name)
 		}
 		return nil
 	})
+}
+
+// revokeDevices sends all names in one request, so that none of those devices can be the peer that confirms it.
+func revokeDevices(ctx context.Context, session *session, fleet *identity.Fleet, names []string) (isConfirmed bool, err error) {
+	var revocations []byte
+	for _, name := range names {
+		revocation, err := fleet.Revoke(name)
+		if err != nil {
+			return false, err
+		}
+		revocations = append(revocations, revocation...)
+	}
+	if isConfirmed, err = session.SpreadRevocation(ctx, revocations); err != nil {
+		return false, fmt.Errorf("the node did not accept the revocation of %q: %w", names, err)
+	}
+	for _, name := range names {
+		if err := session.output.printResult(map[string]string{"revoked": name}, "revoked %s", name); err != nil {
+			return false, err
+		}
+	}
+	return isConfirmed, nil
 }

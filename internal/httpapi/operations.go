@@ -73,10 +73,11 @@ func (s *Server) withControlBody(handler func(x *exchange, body []byte) error) h
 }
 
 func (s *Server) handleAddRevocation(x *exchange, body []byte) error {
-	if err := s.node.AddRevocation(body); err != nil {
+	isConfirmed, err := s.node.SpreadRevocation(x.request.Context(), body)
+	if err != nil {
 		return err
 	}
-	return x.writeJSON(struct{}{})
+	return x.writeJSON(protocol.AddRevocationResponse{Confirmed: isConfirmed})
 }
 
 func (s *Server) handleListRevocations(x *exchange) error {

@@ -102,12 +102,8 @@ func (f *Fleet) EnrollAt(name string, role Role, now time.Time) ([]byte, error) 
 	if err := errors.Join(ValidateName(name), validateRole(role)); err != nil {
 		return nil, err
 	}
-	revoked, err := f.containsName(revokedFile, name)
-	if err != nil {
+	if err := f.CheckNotRevoked(name); err != nil {
 		return nil, err
-	}
-	if revoked {
-		return nil, fmt.Errorf("device name %q is %w permanently; enrol the replacement under a new name", name, ErrRevoked)
 	}
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -123,6 +119,15 @@ func (f *Fleet) EnrollAt(name string, role Role, now time.Time) ([]byte, error) 
 	return encodeKeyFile(key, certificate, f.certificate.Raw)
 }
 
+// CheckNotRevoked returns ErrRevoked for a name that Enroll would refuse as revoked.
+func (f *Fleet) CheckNotRevoked(name string) error {
+	revoked, err := f.containsName(revokedFile, name)
+	if err == nil && revoked {
+		return fmt.Errorf("device name %q is %w permanently; enrol the replacement under a new name", name, ErrRevoked)
+	}
+	return err
+}
+
 // IsEnrolled reports whether credentials were issued for name.
 func (f *Fleet) IsEnrolled(name string) (bool, error) { return f.containsName(enrolledFile, name) }
 
@@ -136,21 +141,26 @@ func IsAuthorityFile(path string) bool {
 // and future. It refuses a name that was never enrolled, so that a typing
 // error cannot pass for a revocation.
 func (f *Fleet) Revoke(name string) ([]byte, error) {
-	if err := ValidateName(name); err != nil {
+	if err := f.CheckEnrolled(name); err != nil {
 		return nil, err
-	}
-	enrolled, err := f.IsEnrolled(name)
-	if err != nil {
-		return nil, err
-	}
-	if !enrolled {
-		return nil, fmt.Errorf("device name %q is not listed in %s; check the spelling, or add the name to that file",
-			name, filepath.Join(f.directory, enrolledFile))
 	}
 	if err := f.appendName(revokedFile, name); err != nil {
 		return nil, err
 	}
 	return EncodeRevocations(signRevocation(f.key, name, time.Now())), nil
+}
+
+// CheckEnrolled returns the error with which Revoke would refuse name.
+func (f *Fleet) CheckEnrolled(name string) error {
+	if err := ValidateName(name); err != nil {
+		return err
+	}
+	enrolled, err := f.IsEnrolled(name)
+	if err == nil && !enrolled {
+		return fmt.Errorf("device name %q is not listed in %s; check the spelling, or add the name to that file",
+			name, filepath.Join(f.directory, enrolledFile))
+	}
+	return err
 }
 
 // issueCertificate signs a certificate without extensions, since every full

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
@@ -76,6 +77,15 @@ func (s *RevocationSet) Get(name string) (Revocation, bool) {
 	defer s.mutex.RUnlock()
 	revocation, found := s.buckets[GetRevocationBucket(name)][name]
 	return revocation, found
+}
+
+// Find returns the revocation whose binary form is raw, if the set has it. That needs no signature check.
+func (s *RevocationSet) Find(raw []byte) (Revocation, bool) {
+	if len(raw) <= revocationHeaderBytes+ed25519.SignatureSize {
+		return Revocation{}, false
+	}
+	revocation, found := s.Get(string(raw[revocationHeaderBytes : len(raw)-ed25519.SignatureSize]))
+	return revocation, found && bytes.Equal(revocation.Raw, raw)
 }
 
 // List returns all revocations, newest first.

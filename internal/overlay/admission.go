@@ -166,7 +166,7 @@ func (o *Overlay) startFlush(link *Link) {
 func (o *Overlay) flushLink(link *Link) {
 	for {
 		o.mutex.Lock()
-		kind, bucket, hasCredentials := link.credentials.takeMessage()
+		kind, buckets, hasCredentials := link.credentials.takeMessage()
 		var frame []byte
 		if !hasCredentials {
 			frame = o.planner.TakeFrame(time.Now(), link.planned)
@@ -176,7 +176,7 @@ func (o *Overlay) flushLink(link *Link) {
 		var err error
 		switch {
 		case hasCredentials:
-			err = link.conn.Send(transport.LaneCredentials, o.buildCredentialFrames(link, kind, bucket)...)
+			err = link.conn.Send(transport.LaneCredentials, o.buildCredentialFrames(link, kind, buckets)...)
 		case frame != nil:
 			err = link.conn.Send(transport.LaneControl, frame)
 		default:

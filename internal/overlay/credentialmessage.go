@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"bytes"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -26,6 +27,13 @@ const (
 	kindRevocations
 	// kindRenewal carries a renewed certificate from a relay to a tablet.
 	kindRenewal
+
+	// The remaining kinds exist only in a credentialOutbox.
+
+	// kindConfirmationRequest is sent as a summary that lacks the requested buckets, which the peer then sends.
+	kindConfirmationRequest
+	// kindOwnRevocation is sent as kindRevocations. It is last, since the peer reads nothing after it.
+	kindOwnRevocation
 )
 
 // credentialOutbox records which messages a link owes its peer. Their content is
@@ -34,21 +42,27 @@ type credentialOutbox struct {
 	// pendingKinds has one bit per credentialKind, pendingBuckets one per revocation bucket.
 	pendingKinds   uint8
 	pendingBuckets uint64
+	// requestedBuckets belongs to kindConfirmationRequest.
+	requestedBuckets uint64
 }
 
-// takeMessage removes the next pending message. bucket applies to kindRevocations.
-func (b *credentialOutbox) takeMessage() (kind credentialKind, bucket int, isPending bool) {
+// takeMessage removes the next pending message. buckets has one bit for kindRevocations, and several for kindConfirmationRequest.
+func (b *credentialOutbox) takeMessage() (kind credentialKind, buckets uint64, isPending bool) {
 	if b.pendingKinds == 0 {
 		return 0, 0, false
 	}
-	kind, bucket = credentialKind(bits.TrailingZeros8(b.pendingKinds)), bits.TrailingZeros64(b.pendingBuckets)
+	kind = credentialKind(bits.TrailingZeros8(b.pendingKinds))
 	if kind == kindRevocations {
-		b.pendingBuckets &^= 1 << bucket
+		buckets = b.pendingBuckets & -b.pendingBuckets
+		b.pendingBuckets &^= buckets
+	}
+	if kind == kindConfirmationRequest {
+		buckets, b.requestedBuckets = b.requestedBuckets, 0
 	}
 	if kind != kindRevocations || b.pendingBuckets == 0 {
 		b.pendingKinds &^= 1 << kind
 	}
-	return kind, bucket, true
+	return kind, buckets, true
 }
 
 func (o *Overlay) enqueueCredentials(link *Link, kind credentialKind) {
@@ -66,15 +80,28 @@ type credentialMessage struct {
 }
 
 // buildCredentialFrames runs without Overlay.mutex. It returns no frame for a renewal that is not due.
-func (o *Overlay) buildCredentialFrames(link *Link, kind credentialKind, bucket int) (frames [][]byte) {
+func (o *Overlay) buildCredentialFrames(link *Link, kind credentialKind, buckets uint64) (frames [][]byte) {
 	m := credentialMessage{kind: kind}
 	switch kind {
 	case kindRevocationDigest:
 		m.digest = o.revocations.Digest()
 	case kindRevocationSummary:
 		m.summary = o.revocations.Summary()
+	case kindConfirmationRequest:
+		m.kind, m.summary = kindRevocationSummary, o.revocations.Summary()
+		for bucket := range m.summary {
+			if buckets>>bucket&1 != 0 {
+				m.summary[bucket] = identity.RevocationDigest{}
+			}
+		}
+	case kindOwnRevocation:
+		own, _ := o.revocations.Get(o.config.Credentials.Name)
+		return [][]byte{encodeRevocation(own)}
 	case kindRevocations:
-		for m.revocations = range slices.Chunk(o.revocations.ListBucket(bucket), maxRevocationsPerMessage) {
+		encoded := o.revocations.ListBucket(bits.TrailingZeros64(buckets))
+		own, _ := o.revocations.Get(o.config.Credentials.Name)
+		encoded = slices.DeleteFunc(encoded, func(raw []byte) bool { return bytes.Equal(raw, own.Raw) })
+		for m.revocations = range slices.Chunk(encoded, maxRevocationsPerMessage) {
 			frames = append(frames, encodeCredentials(m))
 		}
 		return frames

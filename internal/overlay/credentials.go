@@ -29,7 +29,9 @@ func (o *Overlay) AddRevocation(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRevocation, err)
 	}
-	return errors.Join(o.enforceRevocations(revocations, nil), o.saveSecrets())
+	err = o.enforceRevocations(revocations, nil)
+	o.requestConfirmations(revocations)
+	return errors.Join(err, o.saveSecrets())
 }
 
 // IsRevoked reports whether a revocation of the device name is known. It does not take Overlay.mutex.
@@ -44,6 +46,10 @@ func (o *Overlay) ListRevocations() []identity.Revocation { return o.revocations
 func (o *Overlay) receiveRevocations(link *Link, encoded [][]byte) error {
 	revocations := make([]identity.Revocation, len(encoded))
 	for index, raw := range encoded {
+		var isKnown bool
+		if revocations[index], isKnown = o.revocations.Find(raw); isKnown {
+			continue
+		}
 		var err error
 		if revocations[index], err = o.config.Credentials.VerifyRevocation(raw); err != nil {
 			return fmt.Errorf("%w from the peer: %w", ErrInvalidRevocation, err)
@@ -52,6 +58,7 @@ func (o *Overlay) receiveRevocations(link *Link, encoded [][]byte) error {
 	if err := o.enforceRevocations(revocations, link); err != nil {
 		o.logger.Error("cannot add revocations", "error", err)
 	}
+	o.recordConfirmations(revocations)
 	o.saveReceivedSecrets()
 	name := o.config.Credentials.Name
 	if slices.ContainsFunc(revocations, func(revocation identity.Revocation) bool { return revocation.Name == name }) {
@@ -60,9 +67,15 @@ func (o *Overlay) receiveRevocations(link *Link, encoded [][]byte) error {
 	return nil
 }
 
-// sendRevocation proves to a refused device that it is revoked. If that fails, the device dials again.
-func sendRevocation(conn *transport.Conn, revocation identity.Revocation) {
-	_ = conn.Send(transport.LaneCredentials, encodeCredentials(credentialMessage{kind: kindRevocations, revocations: [][]byte{revocation.Raw}}))
+// receiveRefusal takes the only frame of a node that has dialled this one and found it revoked.
+func (o *Overlay) receiveRefusal(frame []byte) {
+	if m, err := decodeCredentials(frame); err == nil && m.kind == kindRevocations {
+		o.logger.Debug("a peer has refused this device", "error", o.receiveRevocations(nil, m.revocations))
+	}
+}
+
+func encodeRevocation(revocation identity.Revocation) []byte {
+	return encodeCredentials(credentialMessage{kind: kindRevocations, revocations: [][]byte{revocation.Raw}})
 }
 
 // enforceRevocations applies revocations and floods the new ones to every link but origin.
@@ -82,7 +95,8 @@ func (o *Overlay) enforceRevocations(revocations []identity.Revocation, origin *
 		o.logger.Info("device revoked", "device", revocation.Name)
 		buckets |= 1 << identity.GetRevocationBucket(revocation.Name)
 		if link := o.links[revocation.Name]; link != nil {
-			link.closeSocket()
+			link.conn.Refuse(revocation)
+			link.cancel()
 		}
 	}
 	for _, link := range o.links {
@@ -97,6 +111,9 @@ func (o *Overlay) enqueueRevocations(link *Link, buckets uint64) {
 	if buckets != 0 {
 		link.credentials.pendingBuckets |= buckets
 		o.enqueueCredentials(link, kindRevocations)
+	}
+	if name := o.config.Credentials.Name; o.IsRevoked(name) && buckets>>identity.GetRevocationBucket(name)&1 != 0 {
+		o.enqueueCredentials(link, kindOwnRevocation)
 	}
 }
 

@@ -74,7 +74,7 @@ func (o *Overlay) runListener(listener net.Listener, listen func(context.Context
 func (o *Overlay) acceptConnections(ctx context.Context, listener net.Listener) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	o.endpoint.Accept(ctx, listener, transport.Handler{Serve: o.serveInbound, Refuse: sendRevocation, Fail: func(address string, err error) {
+	o.endpoint.Accept(ctx, listener, transport.Handler{Serve: o.serveInbound, Notify: o.receiveRefusal, Fail: func(address string, err error) {
 		if address == "" && (errors.Is(err, syscall.EBADF) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ENOTCONN)) {
 			cancel()
 		}

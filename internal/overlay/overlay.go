@@ -84,7 +84,8 @@ type Overlay struct {
 	mutex   sync.Mutex
 	planner *topology.Planner
 	// links holds the newest connection of each peer name.
-	links map[string]*Link
+	links         map[string]*Link
+	confirmations confirmations
 	// untriedCount is the number of initial dials that seedsTried waits for.
 	untriedCount int
 	// savedAddressVersion is the planner's address version in the file.
@@ -112,9 +113,11 @@ func Start(config Config) (*Overlay, error) {
 		seedsTried: make(chan struct{}),
 		links:      map[string]*Link{},
 
-		secretFiles: secretFiles{retrySignal: make(chan struct{}, 1)},
+		confirmations: confirmations{names: map[string]struct{}{}, changed: make(chan struct{})},
+		secretFiles:   secretFiles{retrySignal: make(chan struct{}, 1)},
 	}
 	o.endpoint = transport.NewEndpoint(config.Credentials, &o.revocations, config.now)
+	o.endpoint.EncodeRevocation = encodeRevocation
 	route := transport.Route{Dial: config.Dial, ProxyURL: config.ProxyURL, TrustedRoots: config.TrustedRoots, Seeds: config.Seeds}
 	if err := o.endpoint.SetRoute(route); err != nil {
 		return nil, err

@@ -42,8 +42,8 @@ type Handler struct {
 	Serve func(conn *Conn, firstFrame []byte)
 	// Fail gets the reason why a connection did not reach Serve.
 	Fail func(remoteAddress string, err error)
-	// Refuse, if set, may send one short message to a client that has authenticated as a revoked device. Fail follows.
-	Refuse func(conn *Conn, revocation identity.Revocation)
+	// Notify, if set, gets a first frame on LaneCredentials in place of Serve: the client refuses this device, and shows why.
+	Notify func(frame []byte)
 }
 
 // Listen opens a TCP listener for Endpoint.Accept.
@@ -82,10 +82,7 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 		group.Go(func() {
 			defer func() { _ = socket.Close() }()
 			defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-			conn, firstFrame, err := e.authenticateClient(ctx, socket, isWebSocket, handshakes, timeout)
-			if revoked, isRevoked := errors.AsType[*revokedClientError](err); isRevoked && handler.Refuse != nil {
-				handler.Refuse(conn, revoked.revocation)
-			}
+			conn, first, err := e.authenticateClient(ctx, socket, isWebSocket, handshakes, timeout)
 			if err != nil {
 				if !errors.Is(err, errHealthCheck) {
 					handler.Fail(socket.RemoteAddr().String(), err)
@@ -95,22 +92,31 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 				return
 			}
 			pending.release()
-			handler.Serve(conn, firstFrame)
+			if first.lane == LaneCredentials && handler.Notify != nil {
+				handler.Notify(first.payload)
+			} else {
+				handler.Serve(conn, first.payload)
+			}
 		})
 	}
 }
 
-func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWebSocket bool, handshakes semaphore, timeout time.Duration) (_ *Conn, firstFrame []byte, err error) {
+type firstFrame struct {
+	lane    Lane
+	payload []byte
+}
+
+func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWebSocket bool, handshakes semaphore, timeout time.Duration) (_ *Conn, first firstFrame, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := socket.SetDeadline(time.Now().Add(timeout)); err != nil {
-		return nil, nil, err
+		return nil, first, err
 	}
 	conn, config := e.prepareConn(socket)
 	var stream net.Conn = conn.socket
 	if isWebSocket {
 		if stream, err = acceptWebSocket(stream); err != nil {
-			return nil, nil, err
+			return nil, first, err
 		}
 		conn.remoteAddress = "ws://" + conn.remoteAddress
 	}
@@ -129,51 +135,28 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWe
 		}
 		return e.makeIdentifyingConfig(config, hello.SupportedProtos, func(peer *identity.Device) { outdated = peer }), nil
 	}
-	// A revoked client completes the handshake, so that it can be shown the proof. Nothing that it sends is read.
-	var revokedError *revokedClientError
-	verifyConnection := config.VerifyConnection
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		err := verifyConnection(state)
-		if !errors.Is(err, identity.ErrRevoked) {
-			return err
-		}
-		revocation, isRevoked := e.revocations.Get(state.PeerCertificates[0].Subject.CommonName)
-		if !isRevoked {
-			return err
-		}
-		revokedError = &revokedClientError{err, revocation}
-		return nil
-	}
 	conn.secure = tls.Server(stream, config)
 	conn.reader = bufio.NewReaderSize(conn.secure, readBufferBytes)
-	err = conn.secure.Handshake() // The socket has the deadline. Closing a WebSocket would wait for the client.
+	err = e.runHandshake(conn, config) // The socket has the deadline. Closing a WebSocket would wait for the client.
 	if slotTimer != nil && slotTimer.Stop() {
 		handshakes.release()
 	}
 	// The client proves that it has the certificate's key only at the end of the handshake.
 	if outdated != nil && err == nil {
-		return nil, nil, &OutdatedClientError{outdated}
+		return nil, first, &OutdatedClientError{outdated}
 	}
 	if protocolError != nil {
-		return nil, nil, protocolError
+		return nil, first, protocolError
+	}
+	if _, isRevoked := errors.AsType[*revokedPeerError](err); isRevoked {
+		return nil, first, err
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("TLS handshake: %w", e.explainAlert(err))
+		return nil, first, fmt.Errorf("TLS handshake: %w", e.explainAlert(err))
 	}
-	if revokedError != nil {
-		return conn, nil, revokedError
-	}
-	_, firstFrame, err = conn.Receive()
-	return conn, firstFrame, errors.Join(err, socket.SetDeadline(time.Time{}))
+	first.lane, first.payload, err = conn.Receive()
+	return conn, first, errors.Join(err, socket.SetDeadline(time.Time{}))
 }
-
-// revokedClientError ends a completed handshake with a revoked device.
-type revokedClientError struct {
-	error
-	revocation identity.Revocation
-}
-
-func (e *revokedClientError) Unwrap() error { return e.error }
 
 // drainSocket waits for the client to close first. Closing with unread input
 // would reset the connection, and the client would report that instead of the alert.

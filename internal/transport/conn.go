@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/tls"
 	"net"
 	"sync"
@@ -35,6 +36,8 @@ type Conn struct {
 	secure        *tls.Conn
 	reader        *bufio.Reader
 	sendMutex     sync.Mutex
+	// isRefused is set by Refuse, which then closes the socket.
+	isRefused atomic.Bool
 	// lastAcknowledgmentOffset is like countingConn.lastReadOffset.
 	lastAcknowledgmentOffset atomic.Int64
 }
@@ -42,6 +45,7 @@ type Conn struct {
 // Receive returns the next frame. The caller owns the payload.
 func (c *Conn) Receive() (Lane, []byte, error) {
 	lane, payload, err := readFrame(c.reader)
+	err = cmp.Or(c.checkRefusal(), err)
 	if err != nil {
 		// In TLS 1.3 a client learns of its rejection only at its first read.
 		return 0, nil, c.endpoint.explainAlert(err)
@@ -83,6 +87,14 @@ func (c *Conn) Send(lane Lane, frames ...[]byte) error {
 	}
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
+	if err := c.checkRefusal(); err != nil {
+		return err
+	}
+	return c.writeFrames(lane, frames...)
+}
+
+// writeFrames needs sendMutex.
+func (c *Conn) writeFrames(lane Lane, frames ...[]byte) error {
 	writer := writerPool.Get().(*bufio.Writer)
 	writer.Reset(c.secure)
 	for _, frame := range frames {
@@ -96,7 +108,14 @@ func (c *Conn) Send(lane Lane, frames ...[]byte) error {
 
 // Close unblocks Send and Receive. It sends no TLS close_notify, which could
 // block on a stalled link; frames already reveal truncation.
-func (c *Conn) Close() error { return c.socket.Close() }
+func (c *Conn) Close() error {
+	if c.isRefused.Load() {
+		return nil
+	}
+	return c.closeSocket()
+}
+
+func (c *Conn) closeSocket() error { return c.socket.Close() }
 
 // RemoteAddress returns the peer's IP address and port. If a proxy or Route.Dial hides those, it returns the
 // dialed address, and for an accepted WebSocket that of the reverse proxy after "ws://".

@@ -31,6 +31,10 @@ const (
 
 // Endpoint dials and accepts connections for one device.
 type Endpoint struct {
+	// EncodeRevocation returns the frame on LaneCredentials that proves to a refused device that it is revoked.
+	// If it is nil, handshakes send no proof. It must be set before the first connection, and for Conn.Refuse.
+	EncodeRevocation func(identity.Revocation) []byte
+
 	credentials *identity.Credentials
 	revocations *identity.RevocationSet
 	now         func() time.Time
@@ -110,7 +114,11 @@ func (e *Endpoint) Dial(ctx context.Context, address string, connectTimeout time
 	defer cancel()
 	stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	err = e.authenticateServer(ctx, conn, config, proxy, target)
-	if !stopClosing() {
+	_, isRevoked := errors.AsType[*revokedPeerError](err)
+	if isRevoked {
+		drainSocket(socket)
+	}
+	if !stopClosing() && !isRevoked {
 		return nil, fmt.Errorf("TLS handshake: %w", ctx.Err())
 	}
 	if err != nil {
@@ -146,7 +154,7 @@ func (e *Endpoint) authenticateServer(ctx context.Context, conn *Conn, config *t
 	config.ServerName = target.Hostname()
 	conn.secure = tls.Client(stream, config)
 	conn.reader = bufio.NewReaderSize(conn.secure, readBufferBytes)
-	if err := conn.secure.Handshake(); err != nil {
+	if err := e.runHandshake(conn, config); err != nil {
 		return fmt.Errorf("TLS handshake: %w", e.explainDialFailure(err))
 	}
 	return nil

@@ -78,6 +78,12 @@ type ImportResponse struct {
 	Imported int `json:"imported"`
 }
 
+// AddRevocationResponse is the response to POST /v1/revocations.
+type AddRevocationResponse struct {
+	// Confirmed says that a peer holds the revocations too.
+	Confirmed bool `json:"confirmed"`
+}
+
 // RevocationsResponse is the body of GET /v1/revocations.
 type RevocationsResponse struct {
 	Revocations []dagkv.Revocation `json:"revocations"`

@@ -1,0 +1,71 @@
+package overlay
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+func TestOwnRevocationIsSentLast(t *testing.T) {
+	t.Parallel()
+	fleet := newTestFleet(t)
+	remaining := fleet.startNode("remaining", identity.RoleRelay)
+	retired := fleet.startNode("retired", identity.RoleRelay, remaining)
+	waitForDelivery(t, retired, remaining, "frame")
+	names := make([]string, 200)
+	for index := range names {
+		names[index] = fmt.Sprint("tablet-", index)
+	}
+	requireNoError(t, retired.AddRevocation(append(fleet.Revoke(t, "retired"), fleet.revokeNames(names...)...)))
+	waitUntil(t, "the retired relay is revoked", func() bool { return remaining.IsRevoked("retired") })
+	if count := len(remaining.ListRevocations()); count != len(names)+1 {
+		t.Errorf("the remaining relay has %d revocations; expected %d", count, len(names)+1)
+	}
+}
+
+func TestDialledDeviceLearnsOfRevocation(t *testing.T) {
+	t.Parallel()
+	for _, isConnected := range []bool{false, true} {
+		fleet := newTestFleet(t)
+		public := fleet.prepareNode("public", identity.RoleRelay)
+		depot := fleet.prepareNode("depot", identity.RoleRelay, public)
+		public.settings.DisableDiscovery, depot.settings.DisableDiscovery = true, true
+		depot.start(t)
+		if isConnected {
+			waitForDelivery(t, depot, public.start(t), "frame")
+			public.proxy.setTarget("") // Only the open connection can carry the proof.
+		}
+		requireNoError(t, depot.AddRevocation(append(fleet.Revoke(t, "public"), fleet.revokeNames("other")...)))
+		if !isConnected {
+			public.start(t)
+		}
+		waitUntil(t, "the dialled relay has its revocation", func() bool { return public.IsRevoked("public") })
+		waitForPeers(t, depot)
+		if public.IsRevoked("other") || !isConnected && public.getServeCount() > 0 {
+			t.Errorf("isConnected=%v: the revoked relay got more than its revocation", isConnected)
+		}
+	}
+}
+
+func TestRevocationIsConfirmedOnlyByPeer(t *testing.T) {
+	t.Parallel()
+	fleet := newTestFleet(t)
+	relay := fleet.startNode("relay", identity.RoleRelay)
+	stolen := fleet.startNode("stolen", identity.RoleTablet, relay)
+	waitForDelivery(t, relay, stolen, "frame")
+	revocations := append(fleet.revokeNames("lost"), fleet.Revoke(t, "stolen")...)
+	requireNoError(t, relay.AddRevocation(revocations))
+	if relay.WaitForConfirmation(t.Context(), revocations) {
+		t.Error("the revocations are confirmed, although the only peer is revoked")
+	}
+	other := fleet.startNode("other", identity.RoleRelay, relay)
+	waitForDelivery(t, relay, other, "frame")
+	for _, data := range [][]byte{revocations, fleet.Revoke(t, "relay")} {
+		requireNoError(t, relay.AddRevocation(data))
+		waitUntil(t, "the revocations are confirmed", func() bool { return relay.WaitForConfirmation(t.Context(), data) })
+	}
+	if count := len(other.ListRevocations()); count != 3 {
+		t.Errorf("the peer has %d revocations after its confirmations; expected 3", count)
+	}
+}
