@@ -84,19 +84,41 @@ func (s *Session) isUndelivered(now time.Time, ref block.Ref, deadline time.Time
 		return false
 	}
 	r.gaps.probeAfter = getLatest(r.gaps.probeAfter, deadline)
-	return !slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.mayDeliver(now, ref, deadline) })
+	// The peer's report of a block that has arrived lasts until the next updateAwaited.
+	return now.Sub(r.gaps.interruptedDeliveryAt) >= deliveryTimeout &&
+		!slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.mayDeliver(now, ref, deadline) }) && !r.isStored(ref)
 }
 
-// mayDeliver reports whether the peer has yet to answer a probe from deadline or later, or is about to deliver ref or many other blocks.
+// mayDeliver reports whether the peer has yet to answer a probe from deadline or later, or is about to deliver ref or its backlog.
 func (s *Session) mayDeliver(now time.Time, ref block.Ref, deadline time.Time) bool {
 	g, connectedAt := &s.gaps, s.edge.GetConnectTime()
 	if s.needsProbe() && g.answeredProbeAt.Before(deadline) && now.Sub(getLatest(deadline, connectedAt)) < deliveryTimeout {
 		return true
 	}
-	// A fetch from a peer with a hole ends there, and one from a peer with an unreadable block may only add staged blocks.
-	isFarAhead := len(g.reported) == 0 && len(s.offer.newRefs) > 0 && s.offer.latest.End > s.replica.store.View().End+maxUpstreamLagBlocks
-	return !s.hasFailed && len(g.pruned) == 0 && (isFarAhead || slices.Contains(g.readable, ref)) &&
+	return !s.hasFailed && len(g.pruned) == 0 && (s.hasBacklog(deadline) || slices.Contains(g.readable, ref)) &&
 		now.Sub(getLatest(connectedAt, g.offeredAt, s.fetch.GetLastDelivery())) < deliveryTimeout
+}
+
+// hasBacklog reports whether the peer can send blocks that a state merge would otherwise turn into a hole.
+// Between relays those are the ancestors of the heads that it had announced at deadline, or first, so later writes do not extend the wait.
+func (s *Session) hasBacklog(deadline time.Time) bool {
+	// A fetch from a peer with a hole ends there, and one from a peer with an unreadable block may only add staged blocks.
+	if len(s.gaps.pruned)+len(s.gaps.reported) > 0 || len(s.offer.newRefs) == 0 {
+		return false
+	}
+	if s.isBetweenRelays() && len(s.lag.unmerged) > 0 && !s.lag.unmerged[0].receivedAt.After(getLatest(deadline, s.lag.firstReceivedAt)) {
+		return true
+	}
+	return s.offer.latest.End > s.replica.store.View().End+maxUpstreamLagBlocks
+}
+
+func (s *Session) isBetweenRelays() bool { return s.peer.IsRelay && s.replica.config.IsRelay }
+
+// recordInterruptedDelivery runs in Close. It gives a relay that was delivering its backlog deliveryTimeout to reconnect.
+func (s *Session) recordInterruptedDelivery(now time.Time) {
+	if t := &s.replica.gaps; s.isBetweenRelays() && s.fetch.HasUnfinishedCatchUp() && s.hasBacklog(now) {
+		t.interruptedDeliveryAt = getLatest(t.interruptedDeliveryAt, s.fetch.GetLastDelivery())
+	}
 }
 
 func getLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

@@ -197,3 +197,59 @@ func TestUnreadableBlockOfAStandbyIsCrossedAfterAReconnection(t *testing.T) {
 	}
 	network.maintainUntil(2*unreadableGracePeriod, "the receiver crosses the gap", func() bool { return receiver.hasKey("key/0") })
 }
+
+// newReplacedRelay returns an empty relay that is connected to a pruned tablet, and a relay that stores the tablet's history.
+func newReplacedRelay(network *testNetwork, hasTabletWrite bool) (replaced, complete *testNode) {
+	complete, replaced = network.addNode("complete", true), network.addNode("replaced", true)
+	tablet := network.addNode("tablet", false)
+	complete.writeRandom(2000, 400)
+	tablet.copyLog(complete)
+	if hasTabletWrite {
+		tablet.write("own", 1)
+	}
+	tablet.pruneLog()
+	network.connect(tablet, replaced)
+	return replaced, complete
+}
+
+// The other relay lacks the head of the tablet's hole, and is fewer than maxUpstreamLagBlocks ahead.
+func TestRelayTakesStateOnlyAfterTheBacklogOfAnotherRelay(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	replaced, complete := newReplacedRelay(network, true)
+	link := network.connect(replaced, complete)
+	link.bytesPerStep, link.reportsPartialFrames = 200, true
+	network.writeUntil(2*time.Minute, "the relay takes the tablet's state", []*testNode{complete}, func() bool { return replaced.hasKey("own/0") })
+	if count := replaced.Counters().BlocksSkipped; count != 1 {
+		t.Errorf("the snapshot stood in for %d blocks, expected only the tablet's write", count)
+	}
+}
+
+func TestRelayWaitsForADeliveringRelayAcrossReconnections(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	replaced, complete := newReplacedRelay(network, false)
+	link := network.connect(replaced, complete)
+	link.bytesPerStep, link.reportsPartialFrames = 200, true
+	if network.maintainFor(3 * blockGracePeriod); replaced.hasKey("random/1999") {
+		t.Fatal("the history arrived before the connection was closed")
+	}
+	link.close(nil)
+	network.maintainFor(deliveryTimeout / 4)
+	network.connect(replaced, complete)
+	network.converge(time.Minute, "random/1999")
+	network.maintainFor(deliveryTimeout)
+	requireSnapshotCount(t, replaced, 0)
+}
+
+func TestRelayTakesStateIfADeliveringRelayDoesNotReconnect(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	replaced, complete := newReplacedRelay(network, false)
+	link := network.connect(replaced, complete)
+	link.bytesPerStep, link.reportsPartialFrames = 200, true
+	network.maintainFor(3 * blockGracePeriod)
+	link.close(nil)
+	network.maintainUntil(2*deliveryTimeout, "the relay takes the tablet's state", func() bool { return replaced.hasKey("random/1999") })
+	requireSnapshotCount(t, replaced, 1)
+}

@@ -146,6 +146,7 @@ func (s *Session) Close(now time.Time) {
 	s.hasFailed = true
 	s.queries.close()
 	s.saveOffer(now)
+	s.recordInterruptedDelivery(now)
 	s.reportStagedToUpstream()
 	r.scheduler.RemovePeer(s.fetch)
 	s.setEdgeInput()
