@@ -1,6 +1,7 @@
 package dagkv
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,7 +34,11 @@ func listForeignEntries(directory string) ([]string, error) {
 }
 
 // checkNewDirectory refuses a directory that holds other files than credentialsFile and those of an interrupted start.
+// It also refuses the replica of another release, whose format would be raised by the test for data.
 func checkNewDirectory(directory, credentialsFile string) error {
+	if text, err := fileutil.ReadFile(fileutil.Disk, filepath.Join(directory, store.FormatFileName)); err == nil && !bytes.Equal(text, store.MakeFormatText()) {
+		return fmt.Errorf("%w: %s holds a replica with the format %.40q", ErrDirectoryNotEmpty, directory, bytes.TrimSpace(text))
+	}
 	names, err := listForeignEntries(directory)
 	for _, name := range names {
 		if !strings.HasPrefix(name, ".") && !slices.Contains([]string{"lost+found", store.LockFileName, store.FormatFileName + ".tmp", filepath.Base(credentialsFile)}, name) {

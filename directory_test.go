@@ -64,3 +64,17 @@ func TestSecondDatasetIsToldToJoin(t *testing.T) {
 	second := fleet.open("second", identity.RoleRelay, relay)
 	waitUntil(t, "the health names the second init", func() bool { return strings.Contains(second.Status().Health.Action, "dagkv init must") })
 }
+
+func TestRefusedInitKeepsAnEarlierFormat(t *testing.T) {
+	directory, credentialsFile := t.TempDir(), newTestFleet(t).authority.Enroll(t, "relay", identity.RoleRelay)
+	requireNoError(t, dagkv.Init(directory, credentialsFile))
+	const earlierFormat = "dagkv store 2\n"
+	path := filepath.Join(directory, "FORMAT")
+	requireNoError(t, os.WriteFile(path, []byte(earlierFormat), 0o600))
+	if err := dagkv.Init(directory, credentialsFile); !errors.Is(err, dagkv.ErrDirectoryNotEmpty) {
+		t.Errorf("Init = %v, expected ErrDirectoryNotEmpty", err)
+	}
+	if text, err := os.ReadFile(path); string(text) != earlierFormat {
+		t.Errorf("FORMAT has %q, %v, expected %q", text, err, earlierFormat)
+	}
+}

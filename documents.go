@@ -58,13 +58,15 @@ func (n *Node) GetDocument(ctx context.Context, key string) (result Document, er
 // ScanDocuments is Scan with the result of GetDocument for each key. It omits the keys whose winner is not a JSON object.
 func (n *Node) ScanDocuments(ctx context.Context, options ScanOptions) iter.Seq2[Document, error] {
 	return func(yield func(Document, error) bool) {
-		reader := &documentScanner{slots: n.readBudget.documentSlots}
+		reader := &documentScanner{slots: n.readBudget.documentSlots, versions: make(map[string][]Version)}
 		for record, err := range n.scan(ctx, options, store.WithValue, reader.readRecord) {
 			if err != nil {
 				yield(Document{}, err)
 				return
 			}
-			if !yield(Document{Key: record.Key, Value: record.Value, Versions: reader.versions, ConflictCount: record.ConflictCount}, nil) {
+			versions := reader.versions[record.Key]
+			delete(reader.versions, record.Key)
+			if !yield(Document{Key: record.Key, Value: record.Value, Versions: versions, ConflictCount: record.ConflictCount}, nil) {
 				return
 			}
 		}
@@ -74,8 +76,8 @@ func (n *Node) ScanDocuments(ctx context.Context, options ScanOptions) iter.Seq2
 type documentScanner struct {
 	slots  chan struct{}
 	merged document.Document
-	// versions belongs to the last record.
-	versions []Version
+	// versions has those of the records that are read and not yet yielded.
+	versions map[string][]Version
 }
 
 func (s *documentScanner) readRecord(scanner *store.Scanner, key []byte, live []store.Entry) (Record, error) {
@@ -103,7 +105,7 @@ func (s *documentScanner) readRecord(scanner *store.Scanner, key []byte, live []
 	if err != nil {
 		return Record{}, convertDocumentError(record.Key, err)
 	}
-	record.Value, s.versions = s.merged.EncodeObject(), listVersions(live)
+	record.Value, s.versions[record.Key] = s.merged.EncodeObject(), listVersions(live)
 	return record, nil
 }
 
@@ -151,6 +153,7 @@ func mergeVersions(
 			if isMerged, err = merged.Merge(content.Value, entry.Version.Time); err != nil {
 				return 0, err
 			}
+			paceAllocation(len(content.Value))
 		}
 		if !isMerged {
 			conflictCount++

@@ -18,11 +18,15 @@ import (
 // importDotRunLength keeps the dots of an import within 8 MiB of memory.
 const importDotRunLength = 64 << 10
 
+// maxImportedHeads bounds the heads that an import may leave, since every node keeps all heads in memory and exchanges them.
+const maxImportedHeads = 16 << 10
+
 var errUnplacedBlocks = fmt.Errorf("%w: the file has format 1 blocks that this node may have merged and pruned: import it on a node with complete history", ErrInvalid)
 
 // ImportHistory merges the blocks of a CARv1 file in which each block follows those of its parents that this
 // replica does not store. It also works on a joining or a pruned node. It returns the number of new blocks on stable
 // storage, also after an error. A malformed file, another dataset, or a block that cannot be placed gives ErrInvalid.
+// It stops with ErrTooLarge once the replica has over 16,384 heads.
 func (n *Node) ImportHistory(ctx context.Context, input io.Reader) (int, error) {
 	im := &historyImporter{
 		node: n, dots: car.NewDotTable(n.options.DataDirectory, importDotRunLength),
@@ -224,6 +228,9 @@ func (im *historyImporter) saveBlocks(ctx context.Context) error {
 		return err
 	}
 	return im.node.useStore(func() error {
+		if len(im.node.store.View().Heads) > maxImportedHeads {
+			return fmt.Errorf("%w: the import has left over %d heads; each write joins up to %d of them, and the import can then be repeated", ErrTooLarge, maxImportedHeads, block.MaxParents)
+		}
 		result, err := im.node.store.Ingest(built, nil, time.Now())
 		if err = errors.Join(err, im.node.store.Sync()); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/syncer"
@@ -24,7 +25,21 @@ const (
 	minCatchUpBytes = 1 << 20
 	// Under the high limit, the heap grows up to it instead of to twice its live size.
 	lowGCPercent, highGCPercent = 100, 400
+	// Above maxHeapBytes, a reader that allocates minPacedBytes waits for a collection.
+	maxHeapBytes  = 88 << 20
+	minPacedBytes = 32 << 10
 )
+
+// isTabletProcess says that LimitTabletMemory manages the memory limit, so the heap is one tablet's.
+var isTabletProcess atomic.Bool
+
+// paceAllocation accompanies an allocation of sizeBytes by a reader, which still holds its slot. When the live heap is
+// near the soft limit, the runtime caps the collector's CPU time and stops slowing allocations, so garbage grows without bound.
+func paceAllocation(sizeBytes int) {
+	if sizeBytes >= minPacedBytes && isTabletProcess.Load() && readMetric("/memory/classes/heap/objects:bytes") > maxHeapBytes {
+		runtime.GC()
+	}
+}
 
 // LimitTabletMemory manages the soft memory limit of a process whose Go heap is one tablet. The limit is 42 MiB, and
 // TabletMemoryLimitBytes in a catch-up or while collections are frequent. It has no effect if GOMEMLIMIT
@@ -32,6 +47,7 @@ const (
 func LimitTabletMemory() {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		limiter := &memoryLimiter{limitBytes: lowMemoryLimitBytes, lastCollection: time.Now()}
+		isTabletProcess.Store(true)
 		limiter.applyLimit()
 		limiter.awaitCollection()
 	}
@@ -57,6 +73,8 @@ func (l *memoryLimiter) handleCollection() {
 			l.applyLimit()
 		}
 		l.awaitCollection()
+	} else {
+		isTabletProcess.Store(false)
 	}
 }
 
@@ -84,8 +102,10 @@ func (l *memoryLimiter) applyLimit() {
 }
 
 // readMemoryLimit does not stop the world, unlike debug.SetMemoryLimit(-1).
-func readMemoryLimit() int64 {
-	samples := []metrics.Sample{{Name: "/gc/gomemlimit:bytes"}}
+func readMemoryLimit() int64 { return readMetric("/gc/gomemlimit:bytes") }
+
+func readMetric(name string) int64 {
+	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
 	return int64(samples[0].Value.Uint64())
 }

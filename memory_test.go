@@ -1,8 +1,12 @@
 package dagkv
 
 import (
+	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/store"
 )
 
 func TestMemoryLimitFollowsCollectionRate(t *testing.T) {
@@ -37,5 +41,18 @@ func TestSnapshotRaisesTheMemoryLimit(t *testing.T) {
 	limiter := &memoryLimiter{limitBytes: lowMemoryLimitBytes, lastCollection: now}
 	if limiter.recordCollection(now.Add(time.Minute), 0, 1); limiter.limitBytes != TabletMemoryLimitBytes {
 		t.Fatalf("after a chunk the limit is %d bytes, expected %d", limiter.limitBytes, TabletMemoryLimitBytes)
+	}
+}
+
+func TestLargeReadsCollectGarbageAboveTheHeapLimit(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // As when the runtime has capped the collector.
+	defer isTabletProcess.Store(isTabletProcess.Swap(true))
+	runtime.GC()
+	const heapMetric = "/memory/classes/heap/objects:bytes"
+	limitBytes, content := max(readMetric(heapMetric), maxHeapBytes)+8<<20, store.Content{Value: make([]byte, MaxValueBytes)}
+	for range 200 {
+		if value := copyValue(store.Entry{}, content); readMetric(heapMetric) > limitBytes {
+			t.Fatalf("the heap has %d bytes after a read of %d, expected at most %d", readMetric(heapMetric), len(value), limitBytes)
+		}
 	}
 }

@@ -70,5 +70,6 @@ func copyValue(entry store.Entry, content store.Content) []byte {
 	if entry.Deleted {
 		return nil
 	}
+	paceAllocation(len(content.Value))
 	return append([]byte{}, content.Value...)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,8 @@ import (
 	"testing"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/car"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/identity/identitytest"
 	"github.com/norvane/dagkv/internal/testkit/conflicttest"
@@ -124,6 +127,55 @@ func TestStalledScansOfOldViewsAreEvicted(t *testing.T) {
 	}
 	if evictedCount != 1 {
 		t.Errorf("%d of 4 scans were evicted, expected 1", evictedCount)
+	}
+}
+
+func TestShortScanNeitherWaitsForOldViewsNorEvictsThem(t *testing.T) {
+	node := newTestFleet(t).openReady("tablet", identity.RoleTablet)
+	var scans []func() (dagkv.Record, error, bool)
+	for generation := range 4 {
+		importChain(t, node, fmt.Sprint(generation, "/"), 130_000) // More than one overfull memtable.
+		if generation < 3 {
+			scans = append(scans, pullSequence(t, node.Scan(newTestContext(t), dagkv.ScanOptions{})))
+			_, err, _ := scans[generation]()
+			requireNoError(t, err)
+		}
+	}
+	putValue(t, node, "order/1", `{"n":1}`)
+	putValue(t, node, "order/2", `{"n":2}`)
+	var keys []string
+	for document, err := range node.ScanDocuments(newTestContext(t), dagkv.ScanOptions{Prefix: "order/"}) {
+		requireNoError(t, err)
+		expected, err := node.GetDocument(t.Context(), document.Key)
+		if requireNoError(t, err); !slices.Equal(document.Versions, expected.Versions) || !bytes.Equal(document.Value, expected.Value) {
+			t.Errorf("the scan has %+v, expected %+v", document, expected)
+		}
+		keys = append(keys, document.Key)
+	}
+	if !slices.Equal(keys, []string{"order/1", "order/2"}) {
+		t.Errorf("the scan has the keys %q, expected both orders", keys)
+	}
+	for _, next := range scans {
+		if record, err, _ := next(); err != nil || record.Key != "0/0000001" {
+			t.Errorf("an old scan resumed with key %q and error %v", record.Key, err)
+		}
+	}
+}
+
+func TestHistoryImportLimitsHeads(t *testing.T) {
+	node := newTestFleet(t).openReady("tablet", identity.RoleTablet)
+	genesis, err := block.ParseHash(string(node.Status().Dataset))
+	requireNoError(t, err)
+	const blockCount = 40_000
+	file, encoder := car.AppendHeader(nil, []block.Hash{genesis}), block.Encoder{}
+	for i := range blockCount {
+		content := &block.Block{Time: 1000, Author: []byte("author"), Operations: []block.Operation{{Key: fmt.Append(nil, "key/", i)}}}
+		canonical, err := encoder.Encode(content, []block.Hash{genesis}, []uint16{0})
+		requireNoError(t, err)
+		file = car.AppendBlock(file, sha256.Sum256(canonical), canonical)
+	}
+	if count, err := node.ImportHistory(newTestContext(t), bytes.NewReader(file)); !errors.Is(err, dagkv.ErrTooLarge) || count >= blockCount {
+		t.Errorf("ImportHistory = %d, %v, expected ErrTooLarge", count, err)
 	}
 }
 

@@ -16,6 +16,9 @@ import (
 // indexBlockBytes is the memory of a scan per index level, besides one large value: a block of the state and one of values.
 const indexBlockBytes = 64 << 10
 
+// A scan whose records take at most shortScanBytes, each with recordOverheadBytes, never waits for other scans' memtables.
+const shortScanBytes, recordOverheadBytes = MaxValueBytes + 64<<10, 128
+
 var errScanEvicted = fmt.Errorf("%w: the scan was stalled on an old view while newer scans waited for its memory; continue with StartAfter", ErrBusy)
 
 // Scan yields the keys that have a value, in key order, from one consistent view. An error ends it.
@@ -49,7 +52,15 @@ func (n *Node) scan(ctx context.Context, options ScanOptions, filter store.Filte
 		scan.client.BlockedCount.Store(1)
 		scan.client.Revoke = func() { go scan.suspend() }
 		defer scan.close()
-		err := scan.open(ctx, options)
+		records, isComplete, err := scan.open(ctx, options, read)
+		for _, record := range records {
+			if !yield(record, nil) {
+				return
+			}
+		}
+		if isComplete {
+			return
+		}
 		// The store is not in use while yield runs, so the loop body may call any method, Close included.
 		for count := 0; err == nil && (options.Limit == 0 || count < options.Limit); count++ {
 			var record Record
@@ -89,9 +100,10 @@ type scanGroup struct {
 	members    map[*openScan]struct{}
 }
 
-func (s *openScan) open(ctx context.Context, options ScanOptions) (err error) {
+// open either joins a group, or returns all records of a short scan and closes the scanner.
+func (s *openScan) open(ctx context.Context, options ScanOptions, read recordReader) (records []Record, isComplete bool, err error) {
 	if options.Limit < 0 {
-		return fmt.Errorf("%w: limit %d is negative", ErrInvalid, options.Limit)
+		return nil, false, fmt.Errorf("%w: limit %d is negative", ErrInvalid, options.Limit)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -109,31 +121,65 @@ func (s *openScan) open(ctx context.Context, options ScanOptions) (err error) {
 			})
 		}
 		if err == nil {
+			// The first seek loads a block of each overlapping run, of which any may hold a large value.
+			s.reservedBytes = int64(s.scanner.CountOpenBlocks()) * (indexBlockBytes + MaxValueBytes)
+			if !s.lease.Resize(s.reservedBytes) {
+				s.suspendLocked()
+			}
 			s.group = pools.joinScanGroup(s, spare)
 		}
 		if s.group != spare {
 			spare.lease.Release()
 		}
 		if err != nil || s.group != nil {
-			return err
+			return nil, false, err
 		}
+		records, isComplete, err = s.readShortScan(ctx, options.Limit, read)
 		// A waiting scan pins no view. The second attempt has a lease for any memtable.
-		s.closeScanner()
+		if s.closeScanner(); isComplete || err != nil {
+			return records, isComplete, err
+		}
+		s.reservedBytes, s.largestValueBytes = indexBlockBytes, 0
 		if spare.lease, err = pools.memtables.Acquire(ctx, 1, &spare.client); err != nil {
-			return err
+			return nil, false, err
 		}
 	}
+}
+
+// readShortScan returns all records of a scan that ends within shortScanBytes. No consumer can delay that, so it needs no lease for its memtable.
+func (s *openScan) readShortScan(ctx context.Context, limit int, read recordReader) (records []Record, isComplete bool, err error) {
+	for sizeBytes := 0; limit == 0 || len(records) < limit; {
+		record, err := s.readLeasedRecord(ctx, read)
+		if record.Key == "" || err != nil {
+			return records, err == nil, err
+		}
+		if sizeBytes += recordOverheadBytes + len(record.Key) + len(record.Value); sizeBytes > shortScanBytes {
+			return nil, false, nil
+		}
+		records = append(records, record)
+	}
+	return records, true, nil
 }
 
 // readRecord returns the zero Record at the end.
 func (s *openScan) readRecord(ctx context.Context, read recordReader) (record Record, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.failure != nil {
+	if s.group == nil {
 		return Record{}, s.failure
 	}
 	s.group.client.BlockedCount.Add(-1)
 	defer s.group.client.BlockedCount.Add(1)
+	record, err = s.readLeasedRecord(ctx, read)
+	s.group.client.ProgressBytes.Add(int64(len(record.Key) + len(record.Value)))
+	return record, err
+}
+
+// readLeasedRecord is readRecord for a caller that holds the mutex.
+func (s *openScan) readLeasedRecord(ctx context.Context, read recordReader) (record Record, err error) {
+	if s.failure != nil {
+		return Record{}, s.failure
+	}
 	wasSuspended := s.lease == nil
 	if wasSuspended {
 		if s.lease, err = s.node.readBudget.iterators.Acquire(ctx, s.reservedBytes, &s.client); err != nil {
@@ -147,8 +193,8 @@ func (s *openScan) readRecord(ctx context.Context, read recordReader) (record Re
 		}
 		record, err = readNextRecord(ctx, s.scanner, read)
 		if valueBytes := int64(len(record.Value)); err == nil && (s.largestValueBytes == 0 || valueBytes > s.largestValueBytes) {
-			s.largestValueBytes = max(valueBytes, 1)
-			s.reservedBytes = int64(s.scanner.CountOpenBlocks()) * (indexBlockBytes + valueBytes)
+			s.largestValueBytes = max(valueBytes, s.scanner.GetLargestValueBytes(), 1)
+			s.reservedBytes = int64(s.scanner.CountOpenBlocks()) * (indexBlockBytes + s.largestValueBytes)
 			fitsLease = s.lease.Resize(s.reservedBytes)
 		}
 		return err
@@ -156,7 +202,6 @@ func (s *openScan) readRecord(ctx context.Context, read recordReader) (record Re
 	if !fitsLease {
 		s.suspendLocked()
 	}
-	s.group.client.ProgressBytes.Add(int64(len(record.Key) + len(record.Value)))
 	return record, err
 }
 

@@ -184,6 +184,7 @@ func (w *watcher) loadPack() (*store.LogPack, error) {
 	if err != nil {
 		return nil, err
 	}
+	paceAllocation(source.RawSize())
 	w.source, w.sourceRange = weak.Make(source), source.Range()
 	return source, nil
 }

@@ -180,11 +180,7 @@ func serveAPI(ctx context.Context, node *dagkv.Node, listener net.Listener, data
 	if err != nil {
 		return err
 	}
-	// A node on a full disk still serves reads.
-	if err := identity.WriteSecret(endpointFile, content); err != nil {
-		options.Logger.Warn("clients cannot find this node with --data", "error", err)
-	}
-	defer func() { _ = os.Remove(endpointFile) }()
+	defer publishEndpoint(endpointFile, content, options.Logger)()
 
 	status := node.Status()
 	options.Logger.Info("serving", "name", status.Name, "role", status.Role, "state", status.State,

@@ -44,16 +44,20 @@ type limits struct {
 	streamCount int64
 	// bodyBudgetBytes is shared by the bodies of puts and batches. Responses with values have a second budget of that size.
 	bodyBudgetBytes int64
+	// retainedBytes is shared by the results of batches that wait for a relay, and by the parsed cursors of change feeds.
+	retainedBytes int64
 }
 
 var (
-	tabletLimits = limits{connectionCount: 1024, waitingCount: 640, queuedCount: 256, importCount: 1, maintenanceCount: 1, readCount: 4, streamCount: 12, bodyBudgetBytes: 8 << 20}
-	relayLimits  = limits{connectionCount: 16384, waitingCount: 12288, queuedCount: 3072, importCount: 16, maintenanceCount: 4, readCount: 64, streamCount: 256, bodyBudgetBytes: 128 << 20}
+	tabletLimits = limits{connectionCount: 1024, waitingCount: 640, queuedCount: 256, importCount: 1, maintenanceCount: 1, readCount: 4, streamCount: 12, bodyBudgetBytes: 8 << 20, retainedBytes: 16 << 20}
+	relayLimits  = limits{connectionCount: 16384, waitingCount: 12288, queuedCount: 3072, importCount: 16, maintenanceCount: 4, readCount: 64, streamCount: 256, bodyBudgetBytes: 128 << 20, retainedBytes: 1 << 30}
 )
 
 // budgets enforce limits. A request never waits for one pool while it holds a lease of another.
 type budgets struct {
 	requestBudget, responseBudget, streamBudget, importSlots, maintenanceSlots *budget.Pool
+	// retainedBudget is held during waits without a bound, so no request waits for it.
+	retainedBudget *budget.Pool
 	// profileSlots is separate so that an overloaded node can be profiled.
 	profileSlots                        *budget.Pool
 	evictionCount                       atomic.Int64
@@ -69,8 +73,8 @@ func newBudgets(limits limits) *budgets {
 	}
 	return &budgets{
 		requestBudget: newPool(limits.bodyBudgetBytes), responseBudget: newPool(limits.bodyBudgetBytes),
-		streamBudget: newPool(limits.streamCount * streamReservationBytes),
-		importSlots:  newBulkPool(limits.importCount), maintenanceSlots: newBulkPool(limits.maintenanceCount), profileSlots: newPool(profileCount),
+		streamBudget: newPool(limits.streamCount * streamReservationBytes), retainedBudget: newPool(limits.retainedBytes),
+		importSlots: newBulkPool(limits.importCount), maintenanceSlots: newBulkPool(limits.maintenanceCount), profileSlots: newPool(profileCount),
 		waitingSlots: semaphore.NewWeighted(limits.waitingCount), queueSlots: semaphore.NewWeighted(limits.queuedCount),
 		readSlots: semaphore.NewWeighted(limits.readCount),
 	}
@@ -86,7 +90,19 @@ func (x *exchange) admitWait() error {
 	return nil
 }
 
+// admitRetained charges the request, until it ends, with sizeBytes that it keeps during a wait.
+func (x *exchange) admitRetained(sizeBytes int64) error {
+	if sizeBytes <= unbudgetedBodyBytes || x.retainedLease != nil {
+		return nil
+	}
+	if x.retainedLease = x.budgets.retainedBudget.TryAcquire(sizeBytes, &x.client); x.retainedLease == nil {
+		return protocol.Errorf(dagkv.ErrBusy, "the node has reached its memory limit for waiting batches and change feeds; retry later")
+	}
+	return nil
+}
+
 func (x *exchange) releaseWaitingSlot() {
+	x.retainedLease.Release()
 	if x.hasWaitingSlot {
 		x.budgets.waitingSlots.Release(1)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -173,4 +174,25 @@ func TestClientResumesFromAProgressCursor(t *testing.T) {
 	api.expectStatus(200, "PUT /v1/kv/mine/1", "1")
 	_, data := readEvent(t, api.openWatch("cursor="+progress))
 	testResponse{body: data, t: t}.expectSubstrings(`"key":"mine/1"`)
+}
+
+func TestLargeWaitingRequestsAreRefusedPastTheirBudget(t *testing.T) {
+	api := startAPI(t, httpapitest.Config{Role: identity.RoleTablet})
+	var operations []string
+	for i := range 1000 {
+		operations = append(operations, fmt.Sprintf(`{"key":"key/%d","value":"1"}`, i))
+	}
+	batch, cursor := `{"operations":[`+strings.Join(operations, ",")+`]}`, strings.Repeat("c", 100_000)
+	lease := api.Handler.ExhaustRetainedBudget()
+	api.expectStatus(503, "POST /v1/batch?wait=relay&timeout=1ms", batch)
+	api.expectStatus(404, "GET /v1/kv/key/0", "")
+	api.expectStatus(503, "POST /v1/changes", cursor)
+	api.expectStatus(504, "PUT /v1/kv/small?wait=relay&timeout=1ms", "value")
+	api.expectStatus(200, "POST /v1/batch", batch)
+	lease.Release()
+	api.expectStatus(504, "POST /v1/batch?wait=relay&timeout=1ms", batch)
+	api.expectStatus(400, "POST /v1/changes", cursor)
+	for ctx := httpapitest.NewContext(t); api.Handler.ExhaustRetainedBudget() == nil; runtime.Gosched() {
+		requireNoError(t, ctx.Err())
+	}
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
+// cursorMemoryFactor is the memory of a feed's heads per byte of its cursor: the text, and two copies each of the parsed cursor and the traversal.
+const cursorMemoryFactor = 8
+
 func (s *Server) handleChanges(x *exchange) error { return s.streamChanges(x, x.query.Get("since")) }
 
 // handleLongCursor takes the cursor from the body, since one with over 400 heads exceeds the limit of the headers.
@@ -33,7 +36,7 @@ func (s *Server) streamChanges(x *exchange, since string) error {
 	follows, followError := x.parseBoolean("follow")
 	acceptsGaps, gapsError := x.parseBoolean("gaps")
 	timeout, err := x.parseTimeout(defaultAfterTimeout)
-	if err = cmp.Or(limitError, followError, gapsError, err, x.admitWait()); err != nil {
+	if err = cmp.Or(limitError, followError, gapsError, err, x.admitWait(), x.admitRetained(cursorMemoryFactor*int64(len(since)))); err != nil {
 		return err
 	}
 	ctx, cancel := s.newWaitContext(x.request.Context())

@@ -49,6 +49,7 @@ type exchange struct {
 	// isEvicted says that a budget has revoked a lease of this request.
 	isEvicted      atomic.Bool
 	budgets        *budgets
+	retainedLease  *budget.Lease
 	hasWaitingSlot bool
 	// isResponding is statusCode != 0 for other goroutines. isResponseAborted says that an eviction has interrupted the response.
 	isResponding, isResponseAborted atomic.Bool

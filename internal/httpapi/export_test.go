@@ -59,3 +59,8 @@ func (s *Server) CountEvictions() int64 { return s.evictionCount.Load() }
 
 // ReplaceFleet makes the server read its device table from getFleet. Call it before Serve.
 func (s *Server) ReplaceFleet(getFleet func() ([]dagkv.FleetDevice, error)) { s.getFleet = getFleet }
+
+// ExhaustRetainedBudget takes all of the budget for waiting requests, and returns nil if a request holds a part of it.
+func (s *Server) ExhaustRetainedBudget() *budget.Lease {
+	return s.retainedBudget.TryAcquire(s.limits.retainedBytes, &budget.Client{})
+}

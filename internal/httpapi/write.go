@@ -113,6 +113,9 @@ func (s *Server) parseOperation(x *exchange) (dagkv.Operation, error) {
 	return operation, nil
 }
 
+// resultBytesPerOperation covers a version in the result of a batch, and in its JSON.
+const resultBytesPerOperation = 128
+
 type operationDecoder func(body io.Reader) ([]dagkv.Operation, error)
 
 // serveWrite validates the parameters before it writes, so that a 400 means that nothing was saved.
@@ -130,9 +133,32 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decod
 			return err
 		}
 	}
-	result, err := s.applyBody(x, maxBodyBytes, decodedBytes, decode)
+	body, err := x.openBody(maxBodyBytes, bodyIdleTimeout)
 	if err != nil {
 		return err
+	}
+	// The lease covers the body until the commit, and then a result that is sent at once.
+	lease, err := s.reserveBody(x, decodedBytes)
+	if err != nil {
+		return err
+	}
+	defer lease.Release()
+	operations, err := decode(body)
+	resultBytes := int64(len(operations)) * resultBytesPerOperation
+	if err == nil && wait != "" {
+		err = x.admitRetained(resultBytes)
+	}
+	if err != nil {
+		return err
+	}
+	result, err := s.node.Apply(x.request.Context(), operations)
+	if err != nil {
+		return err
+	}
+	if wait != "" || resultBytes <= unbudgetedBodyBytes {
+		lease.Release()
+	} else if lease != nil {
+		lease.Resize(resultBytes)
 	}
 	response := protocol.NewWriteResponse(result, x.request.Method == http.MethodPost)
 	if wait != "" {
@@ -144,22 +170,4 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decod
 	}
 	x.Header().Set("ETag", `"`+string(result.Version)+`"`)
 	return x.writeJSON(response)
-}
-
-// applyBody holds a share of the body budget from the first read until the commit.
-func (s *Server) applyBody(x *exchange, maxBodyBytes, decodedBytes int64, decode operationDecoder) (dagkv.WriteResult, error) {
-	body, err := x.openBody(maxBodyBytes, bodyIdleTimeout)
-	if err != nil {
-		return dagkv.WriteResult{}, err
-	}
-	lease, err := s.reserveBody(x, decodedBytes)
-	if err != nil {
-		return dagkv.WriteResult{}, err
-	}
-	defer lease.Release()
-	operations, err := decode(body)
-	if err != nil {
-		return dagkv.WriteResult{}, err
-	}
-	return s.node.Apply(x.request.Context(), operations)
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -52,6 +53,8 @@ type DB struct {
 	// scheduler is nil if compactions are disabled.
 	scheduler *scheduler
 	lookups   lookupCache
+	// largestValueBytes is the size of the largest value in the runs since Open.
+	largestValueBytes atomic.Int64
 }
 
 // Iterator reads the index as it was when the iterator was created.
@@ -155,6 +158,9 @@ func Open(options Options) (*DB, error) {
 	}
 	return d, nil
 }
+
+// GetLargestValueBytes returns the size of the largest value that was written since Open.
+func (d *DB) GetLargestValueBytes() int64 { return d.largestValueBytes.Load() }
 
 // getDepth returns the greatest number of uncompacted runs that overlap.
 func (d *DB) getDepth() int { return int(d.db.Metrics().Levels[0].Sublevels) }

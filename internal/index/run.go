@@ -35,7 +35,9 @@ type Run struct {
 	prefix byte
 	// tableBytes is the uncompressed size of the current table.
 	tableBytes int
-	err        error
+	// largestValueBytes is about the size of the run's largest block.
+	largestValueBytes int
+	err               error
 }
 
 // NewRun starts a run. Concurrent runs need different names.
@@ -49,6 +51,7 @@ func (r *Run) Put(key, value []byte) {
 		r.err = r.writer.Delete(key)
 	default:
 		r.err = r.writer.Set(key, value)
+		r.largestValueBytes = max(r.largestValueBytes, len(value))
 		previous := r.tableBytes
 		if r.tableBytes += len(key) + len(value); r.tableBytes/yieldBytes != previous/yieldBytes {
 			runtime.Gosched()
@@ -108,6 +111,7 @@ func (r *Run) Commit(others ...*Run) (err error) {
 	for _, run := range append(others, r) {
 		defer run.Discard()
 		err, paths = errors.Join(err, run.err, run.finishTable()), append(paths, run.paths...)
+		r.largestValueBytes = max(r.largestValueBytes, run.largestValueBytes)
 	}
 	if err == nil {
 		if r.ChangesReads {
@@ -131,10 +135,16 @@ func (r *Run) ingest(paths []string) error {
 		if r.prefix >= ValuePrefix {
 			maxDepth = maxDeferredValueDepth
 		}
-		if r.db.getDepth() >= maxDepth+maxDeferredValueDepth {
+		if depthLimit := getDepthLimit(r.largestValueBytes); depthLimit < maxDepth+maxDeferredValueDepth {
+			maxDepth = min(maxDepth, depthLimit/2)
+			compactions.waitUntil(func() bool { return r.db.getDepth() < depthLimit })
+		} else if r.db.getDepth() >= maxDepth+maxDeferredValueDepth {
 			time.Sleep(throttleDelay)
 		}
 		compactions.recordRun(maxDepth)
+	}
+	for largest := r.db.largestValueBytes.Load(); largest < int64(r.largestValueBytes); largest = r.db.largestValueBytes.Load() {
+		r.db.largestValueBytes.CompareAndSwap(largest, int64(r.largestValueBytes))
 	}
 	defer r.db.lookups.suspend()()
 	return r.db.db.Ingest(context.Background(), paths)

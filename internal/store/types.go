@@ -79,6 +79,9 @@ const (
 	NetworkDirectoryName = layout.NetworkDirectoryName
 )
 
+// MakeFormatText returns the content of the format file that this release writes.
+func MakeFormatText() []byte { return layout.MakeFormatText() }
+
 // Errors that callers tell apart.
 var (
 	ErrStorage          = mergelog.ErrStorage

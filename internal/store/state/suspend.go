@@ -38,5 +38,8 @@ func (c *Scanner) Resume() {
 // CountOpenBlocks returns how many index blocks with values the scanner may hold: one per level or overlapping run.
 func (c *Scanner) CountOpenBlocks() int { return max(1, c.values.Metrics().ReadAmp) }
 
+// GetLargestValueBytes returns the size of the largest value that the index has received since it was opened.
+func (c *Scanner) GetLargestValueBytes() int64 { return c.db.index.GetLargestValueBytes() }
+
 // MemtableID returns a comparable value that is equal for scanners that pin the same active memtable.
 func (c *Scanner) MemtableID() any { return c.tables[0].table }
