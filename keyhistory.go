@@ -15,18 +15,14 @@ import (
 
 // History yields the versions of key that this replica retains, superseded ones included, newest first. It reads one block
 // per version, and cannot look behind a block that it does not store: see KeyVersion.Truncated.
-// A key that was never written gives ErrNotFound.
+// A key without any retained version gives ErrNotFound.
 func (n *Node) History(ctx context.Context, key string, options VersionOptions) iter.Seq2[KeyVersion, error] {
 	return func(yield func(KeyVersion, error) bool) {
 		if options.Limit < 0 {
 			yield(KeyVersion{}, fmt.Errorf("%w: limit %d is negative", ErrInvalid, options.Limit))
 			return
 		}
-		walk := &versionWalk{}
-		err := n.useVersions(ctx, key, func(live []store.Entry) error {
-			walk.start(n.store, []byte(key), live)
-			return nil
-		})
+		walk, err := n.startHistory(ctx, key)
 		for count := 0; err == nil && len(walk.pending) > 0; {
 			var page []KeyVersion
 			err = n.useData(ctx, func() (err error) {
@@ -39,10 +35,42 @@ func (n *Node) History(ctx context.Context, key string, options VersionOptions) 
 				}
 			}
 		}
+		if err == nil && len(walk.live) == 0 && !walk.hasReadContent {
+			err = ErrNotFound
+		}
 		if err != nil {
 			yield(KeyVersion{}, err)
 		}
 	}
+}
+
+// startHistory returns a walk from the live versions of key and from its purged tombstones.
+func (n *Node) startHistory(ctx context.Context, key string) (*versionWalk, error) {
+	run, walk := n.getRun(), &versionWalk{}
+	walk.start(run.store, []byte(key), nil)
+	err := n.useVersions(ctx, key, func(live []store.Entry) error {
+		walk.start(run.store, walk.key, live)
+		return nil
+	})
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		return nil, err
+	}
+	blocks, err := n.listPurgeBlocks(ctx, run)
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		if bytes.Compare(walk.key, blocks[i].firstKey) < 0 || bytes.Compare(walk.key, blocks[i].lastKey) > 0 {
+			continue
+		}
+		err = errors.Join(ctx.Err(), n.useRun(run, func() error {
+			slot := <-n.readBudget.watchSlots
+			defer func() { n.readBudget.watchSlots <- slot }()
+			return visitPurges(run.store, blocks[i].position, func(purgedKey []byte, tombstones []block.Version) {
+				if bytes.Equal(purgedKey, walk.key) {
+					walk.addPending(tombstones)
+				}
+			})
+		}))
+	}
+	return walk, err
 }
 
 // readHistoryPage leaves no pack in walk, so that a stalled consumer retains none.
@@ -56,10 +84,11 @@ func (n *Node) readHistoryPage(walk *versionWalk, startAfter Version) (page []Ke
 	// The count bounds the time for which the slot is held, since each version may need another pack.
 	const maxVersionCount = 16
 	for count, sizeBytes := 0, 0; len(walk.pending) > 0 && count < maxVersionCount && sizeBytes < versionPageBytes; count++ {
-		step, err := walk.readNext()
+		step, err := walk.readVersion(walk.removeNext())
 		if err != nil {
 			return page, err
 		}
+		walk.hasReadContent = walk.hasReadContent || step.hasContent
 		if walk.addPending(step.supersedes); step.hasContent && (startAfter == "" || step.Version < startAfter) {
 			if step.Truncated, err = walk.isTruncatedAt(step); err != nil {
 				return page, err
@@ -80,11 +109,16 @@ type versionWalk struct {
 	pending []block.Version
 	// source is the pack that was last read.
 	source *store.LogPack
+	// hasReadContent says that a history has found a version that is live or stored.
+	hasReadContent bool
 }
 
 // walkStep is one version. Its Value must not be modified.
 type walkStep struct {
 	KeyVersion
+	version block.Version
+	// position is that of the block, if hasBlock.
+	position uint64
 	// hasContent holds for a version that is live or whose block is stored. hasBlock holds for the latter, which has supersedes.
 	hasContent, hasBlock bool
 	supersedes           []block.Version
@@ -107,11 +141,24 @@ func (w *versionWalk) addPending(versions []block.Version) {
 	}
 }
 
-// readNext removes the greatest pending version, and reads it.
-func (w *versionWalk) readNext() (step walkStep, err error) {
+// removeNext removes the greatest pending version.
+func (w *versionWalk) removeNext() block.Version {
 	version := w.pending[len(w.pending)-1]
 	w.pending = w.pending[:len(w.pending)-1]
-	step.Version, step.Time = Version(version.String()), convertBlockTime(version.Time)
+	return version
+}
+
+func (w *versionWalk) findLive(version block.Version) (index int, isLive bool) {
+	return slices.BinarySearchFunc(w.live, version, func(entry store.Entry, target block.Version) int { return target.Compare(entry.Version) })
+}
+
+func (w *versionWalk) isLive(version block.Version) bool {
+	_, isLive := w.findLive(version)
+	return isLive
+}
+
+func (w *versionWalk) readVersion(version block.Version) (step walkStep, err error) {
+	step.version, step.Version, step.Time = version, Version(version.String()), convertBlockTime(version.Time)
 	step.writeTime = step.Time
 	w.store.LockPositions()
 	defer w.store.UnlockPositions()
@@ -124,7 +171,7 @@ func (w *versionWalk) readNext() (step walkStep, err error) {
 			return step, err
 		}
 	}
-	index, isLive := slices.BinarySearchFunc(w.live, version, func(entry store.Entry, target block.Version) int { return target.Compare(entry.Version) })
+	index, isLive := w.findLive(version)
 	if !isLive {
 		return step, nil
 	}
@@ -169,7 +216,7 @@ func (w *versionWalk) readBlock(position uint64, version block.Version, step *wa
 	index, found := slices.BinarySearchFunc(content.Operations, w.key, func(operation block.Operation, key []byte) int { return bytes.Compare(operation.Key, key) })
 	if found && content.GetVersion(index, hash) == version {
 		operation := &content.Operations[index]
-		step.hasBlock, step.supersedes, step.writeTime = true, operation.Supersedes, convertBlockTime(content.Time)
+		step.hasBlock, step.position, step.supersedes, step.writeTime = true, position, operation.Supersedes, convertBlockTime(content.Time)
 		step.setContent(store.Content{Author: content.Author, Value: operation.Value}, operation.Deleted)
 	}
 	return nil

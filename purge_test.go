@@ -123,8 +123,8 @@ func TestPurgeOfTombstones(t *testing.T) {
 	}
 	_, err = reader.Apply(t.Context(), []dagkv.Operation{{Key: "closed", Value: []byte("again"), IfAbsent: true}})
 	requireNoError(t, err)
-	if history := collectAll(t, reader.History(t.Context(), "closed", dagkv.VersionOptions{})); len(history) != 1 {
-		t.Fatalf("the history has %+v, expected only the write after the purge", history)
+	if history := collectAll(t, reader.History(t.Context(), "closed", dagkv.VersionOptions{})); len(history) != 3 || history[1].Version != tombstone.Version {
+		t.Fatalf("the history has %+v, expected the write after the purge, the tombstone and the first value", history)
 	}
 }
 

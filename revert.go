@@ -10,14 +10,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/dag"
 	"github.com/norvane/dagkv/internal/document"
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// revertKeyOverheadBytes is the memory of one listed key without its text.
-const revertKeyOverheadBytes = 64
+// revertKeyOverheadBytes is the memory of one listed key without its text, and revertChainOverheadBytes that of one writeChain.
+const revertKeyOverheadBytes, revertChainOverheadBytes = 64, 128
 
 // RevertOptions selects the writes that Revert undoes. Author and Since are required.
 type RevertOptions struct {
@@ -43,7 +45,7 @@ const (
 	RevertUnchanged RevertOutcome = "unchanged"
 	// RevertEdited means that the key is skipped, since later writes have superseded the selected ones.
 	RevertEdited RevertOutcome = "edited"
-	// RevertPruned means that the key is skipped, since this replica no longer has its earlier value.
+	// RevertPruned means that the key is skipped, since this replica lacks a block on which the result depends.
 	RevertPruned RevertOutcome = "pruned"
 )
 
@@ -61,6 +63,7 @@ type RevertResult struct {
 func (n *Node) Revert(ctx context.Context, options RevertOptions) iter.Seq2[RevertResult, error] {
 	return func(yield func(RevertResult, error) bool) {
 		r := &reverter{node: n, run: n.getRun(), options: options, prefix: []byte(options.Prefix), isListed: make(map[string]bool)}
+		r.chains, r.purges = make(map[string]writeChain), make(map[string][][]block.Version)
 		r.checkCanceled = func() error { return cmp.Or(ctx.Err(), context.Cause(r.run.running)) }
 		if err := r.revertKeys(ctx, yield); err != nil {
 			yield(RevertResult{}, err)
@@ -80,8 +83,19 @@ type reverter struct {
 	isListed  map[string]bool
 	sizeBytes int
 	walk      versionWalk
-	// purged has the greatest purged tombstone of each of keys.
-	purged map[string]block.Version
+	// chains has the last selected writes of each key that has several, as far as chainBytes fits MaxResultBytes.
+	chains     map[string]writeChain
+	chainBytes int
+	// purges has the tombstones that each purge of a listed key has removed. purgePositions are the blocks that it covers.
+	purges         map[string][][]block.Version
+	purgePositions roaring64.Bitmap
+}
+
+// writeChain stands for selected writes of one key that each supersede the previous one, so that planning reads only the last.
+type writeChain struct {
+	last block.Version
+	// bases are the versions outside the chain that it supersedes.
+	bases []block.Version
 }
 
 type revertKey struct {
@@ -103,11 +117,7 @@ func (r *reverter) revertKeys(ctx context.Context, yield func(RevertResult, erro
 		return err
 	}
 	for len(r.keys) > 0 {
-		var results []RevertResult
-		err := r.node.useData(ctx, func() (err error) {
-			results, err = r.revertBatch()
-			return err
-		})
+		results, err := r.revertBatch(ctx)
 		if errors.Is(err, ErrConditionFailed) {
 			continue // A key has changed since it was planned.
 		}
@@ -144,29 +154,29 @@ func (r *reverter) listKeys(ctx context.Context) error {
 	if err := r.visitPacks(ctx, r.listPackKeys); err != nil {
 		return err
 	}
-	err := r.node.useRun(r.run, func() error { return r.listUnstoredKeys(ctx) })
-	if err != nil || len(r.keys) == 0 || !r.run.store.View().Purges.Exist() {
+	if err := r.node.useRun(r.run, func() error { return r.listUnstoredKeys(ctx) }); err != nil || len(r.keys) == 0 {
 		return err
 	}
-	r.purged = make(map[string]block.Version)
-	return r.visitPacks(ctx, r.listPackPurges)
+	_, err := r.updatePurges(ctx)
+	return err
 }
 
-func (r *reverter) listPackPurges(visit dag.Visit) error {
-	if err := visit.Source.DecodeKeys(); err != nil {
-		return err
-	}
-	for _, i := range visit.Indexes {
-		for _, operation := range visit.Source.Blocks[i].Operations {
-			if !operation.Purged || !r.isListed[string(operation.Key)] {
-				continue
-			}
-			if key, tombstone := string(operation.Key), operation.Supersedes[len(operation.Supersedes)-1]; tombstone.Compare(r.purged[key]) > 0 {
-				r.purged[key] = tombstone
-			}
+// updatePurges reads the purges that are new since its last call, and reports whether one is of a listed key.
+func (r *reverter) updatePurges(ctx context.Context) (isChanged bool, err error) {
+	blocks, err := r.node.listPurgeBlocks(ctx, r.run)
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		if !r.purgePositions.CheckedAdd(blocks[i].position) {
+			continue
 		}
+		err = errors.Join(ctx.Err(), r.node.useRun(r.run, func() error {
+			return visitPurges(r.run.store, blocks[i].position, func(key []byte, tombstones []block.Version) {
+				if r.isListed[string(key)] {
+					r.purges[string(key)], isChanged = append(r.purges[string(key)], slices.Clone(tombstones)), true
+				}
+			})
+		}))
 	}
-	return nil
+	return isChanged, err
 }
 
 func (r *reverter) visitPacks(ctx context.Context, visitPack func(dag.Visit) error) error {
@@ -204,14 +214,42 @@ func (r *reverter) listPackKeys(visit dag.Visit) error {
 		}
 		listedCount := len(r.keys)
 		for index := range content.Operations {
-			if !content.Operations[index].Purged {
-				if err := r.addKey(content.Operations[index].Key, len(r.keys) == listedCount); err != nil {
-					return err
-				}
+			operation := &content.Operations[index]
+			if operation.Purged {
+				continue
+			}
+			if r.isListed[string(operation.Key)] {
+				r.extendChain(operation, content.GetVersion(index, &visit.Source.Hashes()[i]))
+			} else if err := r.addKey(operation.Key, len(r.keys) == listedCount); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// extendChain adds a selected write to the chain of its key, or starts a new chain if it does not supersede the last write.
+func (r *reverter) extendChain(operation *block.Operation, version block.Version) {
+	chain, found := r.chains[string(operation.Key)]
+	bases := slices.Clone(operation.Supersedes)
+	if index := slices.Index(bases, chain.last); found && index >= 0 {
+		bases = slices.Concat(chain.bases, bases[:index], bases[index+1:])
+	}
+	addedBytes := (len(bases) - len(chain.bases)) * block.VersionBytes
+	if !found {
+		addedBytes += len(operation.Key) + revertChainOverheadBytes
+	}
+	if r.chainBytes+addedBytes <= r.node.MaxResultBytes() {
+		r.chains[string(operation.Key)], r.chainBytes = writeChain{version, bases}, r.chainBytes+addedBytes
+	}
+}
+
+// getChainBases returns the bases of the chain that ends with version, or else supersedes.
+func (r *reverter) getChainBases(key []byte, version block.Version, supersedes []block.Version) []block.Version {
+	if chain, found := r.chains[string(key)]; found && chain.last == version {
+		return chain.bases
+	}
+	return supersedes
 }
 
 // listUnstoredKeys adds the keys whose selected live version is not in the log, so that they are reported.
@@ -247,18 +285,51 @@ func (r *reverter) listUnstoredKeys(ctx context.Context) (err error) {
 	}
 }
 
-// revertBatch reverts the next keys in one block. It splits a selected batch only if the restored values exceed the limits of one.
-func (r *reverter) revertBatch() (results []RevertResult, err error) {
+// revertBatch reverts the next keys in one block.
+func (r *reverter) revertBatch(ctx context.Context) (results []RevertResult, err error) {
 	write := r.node.makeWrite(nil)
 	var resultIndexes []int
+	if err := r.node.useData(ctx, func() (err error) {
+		results, resultIndexes, err = r.planBatch(write)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	if isChanged, err := r.updatePurges(ctx); err != nil {
+		return nil, err
+	} else if isChanged {
+		return nil, fmt.Errorf("%w: a listed key was purged while the batch was planned", ErrConditionFailed)
+	}
+	if len(write.Operations) > 0 && !r.options.DryRun {
+		if err := r.node.useData(ctx, func() error {
+			if err := r.checkCanceled(); err != nil {
+				return err
+			}
+			return r.node.store.Write(write)
+		}); err != nil {
+			return nil, err
+		}
+		for i, operation := range write.Operations {
+			results[resultIndexes[i]].Version = Version(operation.Version.String())
+		}
+	}
+	r.keys = r.keys[len(results):]
+	return results, nil
+}
+
+// planBatch adds the operations of the next keys to write, and returns the index in results of each.
+// It splits a selected batch only if the restored values exceed the limits of one.
+func (r *reverter) planBatch(write *store.Write) (results []RevertResult, resultIndexes []int, err error) {
 	sizeBytes := 0
 	for _, key := range r.keys {
 		if key.isFirstOfBlock && (len(results) >= importGroupOperations || sizeBytes >= importGroupBytes) || len(results) == MaxBatchOperations {
 			break
 		}
 		outcome, operation, err := r.planKey([]byte(key.text))
-		if err != nil {
-			return nil, err
+		if errors.Is(err, errHistoryPruned) {
+			outcome = RevertPruned
+		} else if err != nil {
+			return nil, nil, err
 		}
 		if operation != nil {
 			if sizeBytes += len(operation.Key) + len(operation.Value); sizeBytes > MaxBatchBytes {
@@ -272,19 +343,7 @@ func (r *reverter) revertBatch() (results []RevertResult, err error) {
 		operationCount, _ := slices.BinarySearch(resultIndexes, count)
 		results, write.Operations = results[:count], write.Operations[:operationCount]
 	}
-	if len(write.Operations) > 0 && !r.options.DryRun {
-		if err := r.checkCanceled(); err != nil {
-			return nil, err
-		}
-		if err := r.node.store.Write(write); err != nil {
-			return nil, err
-		}
-		for i, operation := range write.Operations {
-			results[resultIndexes[i]].Version = Version(operation.Version.String())
-		}
-	}
-	r.keys = r.keys[len(results):]
-	return results, nil
+	return results, resultIndexes, nil
 }
 
 // findBatchEnd returns the greatest count of keys up to maxCount that splits no selected batch, or else maxCount.
@@ -306,116 +365,60 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 	if replicaStore.UnlockPositions(); err != nil {
 		return "", nil, err
 	}
-	if len(live) == 0 {
-		return RevertPruned, nil, nil // A purge is final.
+	if len(live) == 0 && len(r.purges[string(key)]) == 0 {
+		return "", nil, errHistoryPruned
 	}
 	if r.walk.store != replicaStore {
 		r.walk.source = nil
 	}
-	operation := &store.Operation{Key: key, Condition: func(current []store.Entry) bool {
-		return slices.EqualFunc(current, live, func(a, b store.Entry) bool { return a.Version == b.Version })
-	}}
-	var winner, concurrent walkStep
-	var superseded []block.Version
-	hasBlocks := true
-	r.walk.start(replicaStore, key, live)
-	for i, entry := range live {
-		step, err := r.readNextVersion()
-		if err != nil {
-			return "", nil, err
-		}
-		if i == 0 {
-			winner = step
-		}
-		if r.isSelected(step.Author, step.writeTime) {
-			superseded, hasBlocks = append(superseded, step.supersedes...), hasBlocks && step.hasBlock
-		} else if operation.Kept = append(operation.Kept, entry.Version); len(operation.Kept) == 1 {
-			concurrent = step
-		}
-	}
-	if len(operation.Kept) == len(live) {
-		return RevertEdited, nil, nil
-	}
-	r.walk.addPending(superseded)
-	target, err := r.findTarget()
+	walk, err := r.startWalk(key, live)
 	if err != nil {
 		return "", nil, err
 	}
-	// The selected write may have been concurrent with a delete of the target, whose tombstone is purged.
-	if tombstone, isPurged := r.purged[string(key)]; isPurged && target.Version < Version(tombstone.String()) {
-		target = walkStep{KeyVersion: KeyVersion{Deleted: true}, hasContent: true}
+	operation := &store.Operation{Key: key, Condition: func(current []store.Entry) bool {
+		return slices.EqualFunc(current, live, func(a, b store.Entry) bool { return a.Version == b.Version })
+	}}
+	winner, isPatched := walkStep{KeyVersion: KeyVersion{Deleted: true}}, false
+	for i, entry := range live {
+		step, err := r.readVersion(entry.Version)
+		if err != nil {
+			return "", nil, err
+		}
+		if isPatched = isPatched || document.HasStamps(step.Value); i == 0 {
+			winner = step
+		}
+		if !r.isSelected(step.Author, step.writeTime) {
+			operation.Kept = append(operation.Kept, entry.Version)
+		}
 	}
-	previous := target
-	if tombstone, isPurged := r.purged[string(key)]; isPurged {
-		// Versions below the tombstone are deleted, so none of their members is restored.
-		r.walk.pending = slices.DeleteFunc(r.walk.pending, func(version block.Version) bool { return version.Compare(tombstone) < 0 })
+	if len(live) > 0 && len(operation.Kept) == len(live) {
+		return RevertEdited, nil, nil
 	}
-	// A pruned target yields to a concurrent edit, since the alternative is to leave the selected value.
-	if isPruned := !hasBlocks || !target.hasContent; concurrent.hasContent && (isPruned || concurrent.Version > target.Version) {
-		target, operation.Kept = concurrent, operation.Kept[1:]
-	} else if isPruned {
-		return RevertPruned, nil, nil
-	}
-	var isComplete bool
-	if target.Value, isComplete, err = r.mergeSupersededPatches(target, previous); err != nil {
+	target, err := walk.findTarget()
+	if err != nil {
 		return "", nil, err
-	} else if !isComplete && !concurrent.hasContent {
-		return RevertPruned, nil, nil
+	} else if len(live) == 0 && !walk.hasSelected {
+		return RevertEdited, nil, nil
 	}
+	operation.Kept = slices.DeleteFunc(operation.Kept, func(version block.Version) bool { return version == target.version })
+	value, err := walk.makeRestoredValue(target, isPatched)
 	switch {
-	case len(live) == 1 && target.Deleted == winner.Deleted && bytes.Equal(target.Value, winner.Value):
+	case err != nil:
+		return "", nil, err
+	case len(live) <= 1 && target.Deleted == winner.Deleted && bytes.Equal(value, winner.Value):
 		return RevertUnchanged, nil, nil
 	case target.Deleted:
 		operation.Deleted = true
 		return RevertDeleted, operation, nil
 	}
-	operation.Value = bytes.Clone(target.Value)
+	operation.Value = bytes.Clone(value)
 	return RevertRestored, operation, nil
 }
 
-// readNextVersion checks for an interruption, since one batch may walk millions of versions while Close waits for it.
-func (r *reverter) readNextVersion() (walkStep, error) {
+// readVersion checks for an interruption, since one batch may walk millions of versions while Close waits for it.
+func (r *reverter) readVersion(version block.Version) (walkStep, error) {
 	if err := r.checkCanceled(); err != nil {
 		return walkStep{}, err
 	}
-	return r.walk.readNext()
-}
-
-// findTarget returns the first version of the walk that is not selected, or else a tombstone.
-func (r *reverter) findTarget() (walkStep, error) {
-	for len(r.walk.pending) > 0 {
-		step, err := r.readNextVersion()
-		if err != nil || !r.isSelected(step.Author, step.writeTime) {
-			return step, err
-		}
-		r.walk.addPending(step.supersedes)
-	}
-	return walkStep{KeyVersion: KeyVersion{Deleted: true}, hasContent: true}, nil
-}
-
-// mergeSupersededPatches returns the value of target. If that is a patched document, it adds the other versions that the selected
-// writes superseded, previous and the rest of the walk, since a read would have merged them. isComplete is false if one is pruned.
-func (r *reverter) mergeSupersededPatches(target, previous walkStep) (value []byte, isComplete bool, err error) {
-	var merged document.Document
-	if !bytes.Contains(target.Value, []byte(document.StampsName)) || merged.Parse(target.Value, uint64(target.Time.UnixMilli())) != nil {
-		return target.Value, true, nil //nolint:nilerr // Any other value is restored as it is.
-	}
-	unmerged := merged.EncodeStored()
-	isComplete = true
-	for step := previous; ; {
-		isComplete = isComplete && step.hasContent
-		if _, err := merged.Merge(step.Value, uint64(step.Time.UnixMilli())); err != nil {
-			return target.Value, isComplete, nil //nolint:nilerr // The merge is too large for a write.
-		}
-		if len(r.walk.pending) == 0 {
-			break
-		}
-		if step, err = r.findTarget(); err != nil {
-			return nil, false, err
-		}
-	}
-	if value = merged.EncodeStored(); bytes.Equal(value, unmerged) || len(value) > MaxValueBytes {
-		value = target.Value
-	}
-	return value, isComplete, nil
+	return r.walk.readVersion(version)
 }

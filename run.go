@@ -28,6 +28,8 @@ type replicaRun struct {
 	// syncTasks counts the goroutines that drive replica and the watermark.
 	syncTasks sync.WaitGroup
 	stopOnce  sync.Once
+
+	purgeIndex purgeIndex
 }
 
 // startRun starts a syncer on replicaStore, and makes both the current run.

@@ -8,7 +8,7 @@
 
 **Fix.** Both are checked before each version and before the write.
 
-**Other places.** The listing of keys already checked them. Such a revert is still slow, since it reads one block per version.
+**Other places.** The listing of keys already checked them.
 
 **Cost.** Two checks per version.
 

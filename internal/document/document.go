@@ -51,8 +51,10 @@ func compareMembers(a, b *member) int {
 // Document is the merge of some versions of one key. The zero value is the document of a key without versions.
 type Document struct {
 	// origin is the time of the plain value or tombstone that was first patched, or 0.
-	origin  uint64
-	members []member
+	origin uint64
+	// hasStamps says that the parsed value has the member StampsName.
+	hasStamps bool
+	members   []member
 	// table finds members by name, once there are more than maxUnindexedMembers.
 	table []int32
 }
@@ -63,7 +65,7 @@ func (d *Document) Reset(origin uint64) {
 		d.members = nil
 	}
 	clear(d.members)
-	d.origin, d.members, d.table = origin, d.members[:0], nil
+	d.origin, d.hasStamps, d.members, d.table = origin, false, d.members[:0], nil
 }
 
 // Merge adds a live version that lost to the one that d was parsed from. It reports false for a conflict: a value

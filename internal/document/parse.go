@@ -40,10 +40,16 @@ func (d *Document) Parse(value []byte, versionTime uint64) error {
 			d.addMember(parsed)
 		}
 	}
-	if stamps != nil && !d.parseStamps(stamps) {
+	if d.hasStamps = stamps != nil; d.hasStamps && !d.parseStamps(stamps) {
 		return fmt.Errorf("%w: its member %q is reserved for stamps, and has something else", ErrNotDocument, StampsName)
 	}
 	return nil
+}
+
+// HasStamps reports whether value is a document that has been patched.
+func HasStamps(value []byte) bool {
+	var parsed Document
+	return bytes.Contains(value, []byte(StampsName)) && parsed.Parse(value, 0) == nil && parsed.hasStamps
 }
 
 // parseStamps ignores unknown members of stamps, which a later release may add.

@@ -1,0 +1,106 @@
+package dagkv
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/dag"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// purgeIndex lists the stored blocks that have purges. No version refers to a purged tombstone, so only those blocks lead to one.
+// Its first use after a purge reads the keys of the whole history, and later uses read only the new blocks.
+type purgeIndex struct {
+	// mutex is held for one pack at a time.
+	mutex     sync.Mutex
+	traversal *dag.Traversal
+	// filledCounts has the number of filled blocks that traversal has found in each incomplete hole, by the end of the hole.
+	filledCounts map[uint64]uint64
+	// blocks is only appended to, or replaced.
+	blocks []purgeBlock
+}
+
+type purgeBlock struct {
+	position          uint64
+	firstKey, lastKey []byte
+}
+
+// listPurgeBlocks returns the stored blocks with purges that were merged before the call.
+func (n *Node) listPurgeBlocks(ctx context.Context, run *replicaRun) (blocks []purgeBlock, err error) {
+	index, view := &run.purgeIndex, run.store.View()
+	for isFirstStep, isDone := true, !view.Purges.Exist(); err == nil && !isDone; isFirstStep = false {
+		err = errors.Join(ctx.Err(), n.useRun(run, func() (err error) {
+			index.mutex.Lock()
+			defer index.mutex.Unlock()
+			if index.traversal == nil || isFirstStep && index.hasMissedFill(view) {
+				index.filledCounts, index.blocks = make(map[uint64]uint64), nil
+				if index.traversal, err = dag.NewTraversal(run.store, nil); err != nil {
+					return err
+				}
+			}
+			if isDone, err = index.readNextPack(view.End); err != nil {
+				index.traversal = nil // It has passed the blocks that failed.
+			}
+			blocks = index.blocks
+			return err
+		}))
+	}
+	return blocks, err
+}
+
+func (x *purgeIndex) hasMissedFill(view *store.View) bool {
+	return slices.ContainsFunc(view.Holes, func(hole store.Hole) bool {
+		count, isEntered := x.filledCounts[hole.End]
+		return isEntered && view.Fills.FindFill(hole).Positions.Len() > count
+	})
+}
+
+func (x *purgeIndex) readNextPack(end uint64) (isDone bool, err error) {
+	visit, err := x.traversal.Next(end)
+	switch {
+	case err != nil:
+		return false, err
+	case visit.Hole != nil:
+		if fill, _ := x.traversal.EnterHole(*visit.Hole); len(fill.Missing) > 0 {
+			x.filledCounts[visit.Hole.End] = fill.Positions.Len()
+		}
+		return false, nil
+	case visit.Source == nil:
+		return true, nil
+	}
+	if err := visit.Source.DecodeKeys(); err != nil {
+		return false, err
+	}
+	for _, i := range visit.Indexes {
+		operations := visit.Source.Blocks[i].Operations
+		if slices.ContainsFunc(operations, func(operation block.Operation) bool { return operation.Purged }) {
+			firstKey, lastKey := bytes.Clone(operations[0].Key), bytes.Clone(operations[len(operations)-1].Key)
+			x.blocks = append(x.blocks, purgeBlock{visit.Source.First + uint64(i), firstKey, lastKey})
+		}
+	}
+	return false, nil
+}
+
+// visitPurges calls visit with each purge in the block at position, unless that has been pruned. visit must copy what it keeps.
+func visitPurges(replicaStore *store.Store, position uint64, visit func(key []byte, tombstones []block.Version)) error {
+	source, err := replicaStore.ReadPack(position, store.DecodePayload)
+	if errors.Is(err, store.ErrPruned) {
+		return nil
+	}
+	if err == nil {
+		err = source.DecodeKeys()
+	}
+	if err != nil {
+		return err
+	}
+	for _, operation := range source.Blocks[position-source.First].Operations {
+		if operation.Purged {
+			visit(operation.Key, operation.Supersedes)
+		}
+	}
+	return nil
+}

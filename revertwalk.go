@@ -1,0 +1,157 @@
+package dagkv
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/document"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+var errHistoryPruned = errors.New("the result of the revert depends on a block that is not stored")
+
+// revertWalk yields the versions of one key that would be live without the selected writes, the greatest first.
+// A version is greater than all that it supersedes, so every version that supersedes it has been read before it.
+type revertWalk struct {
+	*reverter
+	// candidates are the pending versions that no unselected version is known to supersede.
+	candidates map[block.Version]bool
+	// purgedTombstones are the candidates that a purge has removed.
+	purgedTombstones []block.Version
+	// hasSelected and hasUnselected say which kinds of version have been passed.
+	hasSelected, hasUnselected bool
+	// hasMissingBlock says that a version has been passed without its block, so it may supersede any later candidate.
+	hasMissingBlock bool
+}
+
+// startWalk treats purged tombstones as live if one of the same purge may be selected, since that purge would not have happened.
+// The others only supersede.
+func (r *reverter) startWalk(key []byte, live []store.Entry) (*revertWalk, error) {
+	w := &revertWalk{reverter: r, candidates: make(map[block.Version]bool)}
+	r.walk.start(r.node.store, key, live)
+	for _, tombstones := range r.purges[string(key)] {
+		for _, version := range tombstones {
+			step, err := r.readVersion(version)
+			if err != nil {
+				return nil, err
+			}
+			if r.isSelected(step.Author, step.writeTime) || !step.hasContent && r.isSelected(r.options.Author, step.writeTime) {
+				w.purgedTombstones = append(w.purgedTombstones, tombstones...)
+				break
+			}
+		}
+		r.walk.addPending(tombstones)
+	}
+	for _, version := range w.purgedTombstones {
+		w.candidates[version] = true
+	}
+	for _, entry := range live {
+		w.candidates[entry.Version] = true
+	}
+	return w, nil
+}
+
+// findNext returns the next version, or nil. It lacks its content if that is pruned. isCertain is false if a block
+// that is not stored may supersede it.
+func (w *revertWalk) findNext() (next *walkStep, isCertain bool, err error) {
+	for len(w.candidates) > 0 {
+		version := w.walk.removeNext()
+		step, err := w.readVersion(version)
+		if err != nil {
+			return nil, false, err
+		}
+		// A write that follows a purge has seen the tombstones, although it does not name them.
+		isCandidate := w.candidates[version] && (!w.hasUnselected || !slices.Contains(w.purgedTombstones, version))
+		delete(w.candidates, version)
+		if isCandidate && w.isSelected(step.Author, step.writeTime) {
+			if w.hasSelected = true; !step.hasBlock {
+				return nil, false, errHistoryPruned
+			}
+			w.addCandidates(w.getChainBases(w.walk.key, version, step.supersedes))
+			continue
+		}
+		isCertain = !w.hasMissingBlock && !w.mayLackPurge(step.position) || w.walk.isLive(version)
+		w.hasUnselected, w.hasMissingBlock = true, w.hasMissingBlock || !step.hasBlock
+		w.walk.addPending(step.supersedes)
+		for _, superseded := range step.supersedes {
+			delete(w.candidates, superseded)
+		}
+		if isCandidate {
+			return &step, isCertain, nil
+		}
+	}
+	return nil, true, nil
+}
+
+// addCandidates skips pending versions: one that is not a candidate yet is superseded.
+func (w *revertWalk) addCandidates(versions []block.Version) {
+	for _, version := range versions {
+		if _, isPending := slices.BinarySearchFunc(w.walk.pending, version, block.Version.Compare); !isPending {
+			w.candidates[version] = true
+		}
+	}
+	w.walk.addPending(versions)
+}
+
+// mayLackPurge reports whether an unstored block after position may be a purge.
+func (w *revertWalk) mayLackPurge(position uint64) bool {
+	view := w.walk.store.View()
+	return view.Purges.Exist() && slices.ContainsFunc(view.Holes, func(hole store.Hole) bool {
+		isLater := position < hole.End || store.IsFilledPosition(position) && store.GetFilledHoleEnd(position) <= hole.End
+		return isLater && hole.First < view.Purges.MergedEnd && view.Fills.CountUnstored(hole) > 0
+	})
+}
+
+// findTarget returns the version that would win, or else a tombstone.
+func (w *revertWalk) findTarget() (*walkStep, error) {
+	target, isCertain, err := w.findNext()
+	switch {
+	case err != nil:
+		return nil, err
+	case target == nil:
+		return &walkStep{KeyVersion: KeyVersion{Deleted: true}}, nil
+	case !target.hasContent || !isCertain && !target.Deleted:
+		return nil, errHistoryPruned
+	}
+	return target, nil
+}
+
+// makeRestoredValue returns the value of target. If that is a patched document, it adds the rest of the walk, since a read would
+// have merged those versions. If isPatched, a plain object gets stamps, since the new version would give it another origin.
+func (w *revertWalk) makeRestoredValue(target *walkStep, isPatched bool) ([]byte, error) {
+	var merged document.Document
+	hasStamps := document.HasStamps(target.Value)
+	if !hasStamps && !isPatched || merged.Parse(target.Value, target.version.Time) != nil {
+		return target.Value, nil //nolint:nilerr // Any other value is restored as it is.
+	}
+	unmerged := merged.EncodeStored()
+	value := unmerged
+	for hasStamps {
+		step, isCertain, err := w.findNext()
+		if err != nil {
+			return nil, err
+		}
+		if step == nil {
+			break
+		}
+		if !step.hasContent {
+			return nil, errHistoryPruned
+		}
+		if w.walk.isLive(step.version) {
+			continue // It stays live, so reads merge it.
+		}
+		if _, err := merged.Merge(step.Value, step.version.Time); err != nil {
+			return target.Value, nil //nolint:nilerr // The merge is too large for a write.
+		}
+		previous := value
+		if value = merged.EncodeStored(); !isCertain && !bytes.Equal(value, previous) {
+			return nil, errHistoryPruned
+		}
+	}
+	if hasStamps && bytes.Equal(value, unmerged) || len(value) > MaxValueBytes {
+		return target.Value, nil
+	}
+	return value, nil
+}
