@@ -35,3 +35,25 @@ func TestRelayWaitsForASecondCopy(t *testing.T) {
 	fleet.openReady("other", identity.RoleRelay, relay)
 	requireNoError(t, relay.WaitForRelay(newTestContext(t), written.Block))
 }
+
+func TestRelayWaitEndsWhenSnapshotCarriesWrite(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	fleet.configure = func(options *dagkv.Options) { options.RetentionBytes = 1 << 20 }
+	gateway := fleet.openReady("gateway", identity.RoleTablet, relay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, gateway)
+	requireNoError(t, relay.Close())
+	written := putValue(t, tablet, "order", "done")
+	earlyResult, ctx := make(chan error, 1), newTestContext(t)
+	go func() { earlyResult <- tablet.WaitForRelay(ctx, written.Block) }()
+	overwriteKeys(t, tablet, 1, 1000, 100_000)
+	waitUntil(t, "both tablets have pruned the write", func() bool { return min(tablet.Status().PrunedBlocks, gateway.Status().PrunedBlocks) > 2 })
+	requireRelayWaitTimesOut(t, tablet, written.Block)
+
+	fleet.configure = nil
+	relay = fleet.openReady("relay", identity.RoleRelay, gateway)
+	requireNoError(t, <-earlyResult)
+	requireValue(t, relay, "order", "done")
+	// This call starts after the pruning, so the block's dot is unknown.
+	requireNoError(t, tablet.WaitForRelay(ctx, written.Block))
+}

@@ -69,20 +69,56 @@ func (n *Node) WaitForRelay(ctx context.Context, id BlockID) error {
 	if err != nil {
 		return err
 	}
-	return n.waitAcrossRuns(ctx, func(run *replicaRun) error { return n.waitForRelayCopy(ctx, run, hash.ID()) })
+	wait := &relayWait{id: hash.ID()}
+	return n.waitAcrossRuns(ctx, func(run *replicaRun) error { return n.waitForRelayCopy(ctx, run, wait) })
 }
 
-func (n *Node) waitForRelayCopy(ctx context.Context, run *replicaRun, id block.ID) error {
-	errRelayed := errors.New("a relay beyond other tablets has saved the block")
+// relayWait is the part of a WaitForRelay that outlives a rebuild.
+type relayWait struct {
+	id block.ID
+	// witness is empty until the block is merged here. Relays that have all of its blocks have the block, even in a hole.
+	witness []block.Ref
+}
+
+// waitForRelayCopy ends with the outbox's confirmation, or with the answers to queries by ID or by witness.
+func (n *Node) waitForRelayCopy(ctx context.Context, run *replicaRun, wait *relayWait) error {
+	errRelayed := errors.New("a query has proven that a relay has saved the block")
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer run.replica.AwaitBlock(block.Ref{ID: id}, func() { cancel(errRelayed) })()
-	err := n.waitForView(ctx, run, func(view *store.View) (bool, error) {
+	var cancelFunctions []func()
+	defer func() {
+		for _, cancelQuery := range cancelFunctions {
+			cancelQuery()
+		}
+	}()
+	awaitBlocks := func(refs ...block.Ref) {
+		remainingCount := len(refs) // The replica's mutex guards it.
+		for _, ref := range refs {
+			cancelFunctions = append(cancelFunctions, run.replica.AwaitBlock(ref, func() {
+				if remainingCount--; remainingCount == 0 {
+					cancel(errRelayed)
+				}
+			}))
+		}
+	}
+	var isWitnessAwaited bool
+	err := n.waitForView(ctx, run, func(view *store.View) (isConfirmed bool, err error) {
 		confirmedEnd := view.Replication.RelayEnd
 		if n.credentials.Role == identity.RoleRelay && !run.replica.HasOtherRelay() {
 			confirmedEnd = max(confirmedEnd, view.Replication.PeerEnd)
 		}
-		return n.store.IsInPrefix(id, confirmedEnd)
+		if isConfirmed, err = n.store.IsInPrefix(wait.id, confirmedEnd); isConfirmed || err != nil || isWitnessAwaited {
+			return isConfirmed, err
+		}
+		if len(wait.witness) == 0 {
+			wait.witness = n.store.FindWitness(wait.id)
+		}
+		if len(cancelFunctions) == 0 && (len(wait.witness) != 1 || wait.witness[0].ID != wait.id) {
+			awaitBlocks(block.Ref{ID: wait.id})
+		}
+		awaitBlocks(wait.witness...)
+		isWitnessAwaited = len(wait.witness) > 0
+		return false, nil
 	})
 	if errors.Is(context.Cause(ctx), errRelayed) {
 		return nil

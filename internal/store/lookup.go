@@ -117,6 +117,28 @@ func (s *Store) FindStoredDot(id block.ID) (dot block.Dot, found bool, err error
 	return link.Dot, err == nil, err
 }
 
+// FindWitness returns blocks with dots that prove the merged block id to a peer that may have it in a hole: the block itself
+// if its dot is readable, and otherwise heads above it. It returns none for a block that is not known to be merged.
+func (s *Store) FindWitness(id block.ID) []block.Ref {
+	s.LockPositions()
+	defer s.UnlockPositions()
+	position, found, err := s.findMerged(block.Ref{ID: id}, 0)
+	view := s.View()
+	if err != nil || !found || position >= view.End {
+		return nil
+	}
+	if link, err := s.ReadLink(position); err == nil && link.Hash.ID() == id && !link.Dot.IsLegacy() {
+		return []block.Ref{link.Ref()}
+	}
+	switch {
+	case len(view.Forks) > 0:
+		return nil // An inexact peer may have merged the heads without a forked block.
+	case position < view.Horizon.End:
+		return ListRefs(view.Horizon.Heads)
+	}
+	return ListRefs(view.Heads)
+}
+
 func (s *Store) isStaged(id block.ID) (bool, error) {
 	return s.getStagingReader().Contains(s.getStagingCounters(), id)
 }

@@ -24,10 +24,13 @@ type countState struct {
 	// pending are counts that wait for their fsync. Under a steady upload, the latest ones are never durable.
 	pending []store.ContextEntry
 	sent    []wire.Count
+	// sentRelay is the last name from sendOtherRelay.
+	sentRelay string
 }
 
 func (s *Session) handleOutbox(m *wire.Outbox) {
 	s.counts.outbox, s.counts.sent, s.counts.deliveredEnd = *m, nil, s.replica.store.LatestEnd()
+	s.sendOtherRelay()
 	s.requestCountRead()
 }
 
@@ -54,6 +57,7 @@ func (s *Session) requestCountRead() {
 // announceCounts runs in each tick. It sends the counts that have become durable, and has them read again if they may have changed.
 func (s *Session) announceCounts(now time.Time, view *store.View) {
 	c := &s.counts
+	s.sendOtherRelay()
 	if s.sendPendingCounts(view); len(c.pending) > 0 || c.isReadDue || len(c.outbox.Writers) == 0 && c.awaited == nil {
 		return
 	}

@@ -109,7 +109,7 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 		}
 		s.queueMergedAnswer(now, answer)
 	case query.Predicate == wire.PredicateOnRelay && r.config.IsRelay:
-		s.queueUnlocked(query.Evaluate(r.isMerged))
+		s.answerRelayQuery(query)
 	case query.Predicate == wire.PredicateOnRelay:
 		s.forwardQuery(query)
 	case query.Predicate == wire.PredicateContinued:
@@ -130,18 +130,22 @@ func (s *Session) queueMergedAnswer(now time.Time, answer *wire.Answer) {
 	s.queue(answer)
 }
 
-// forwardQuery asks the upstream, and returns its answer or else a refusal. HopLimit ends a loop of a changing tree.
+// forwardQuery asks the next hop, and returns its answer or else a refusal. HopLimit ends a loop of a changing tree.
 func (s *Session) forwardQuery(query *wire.Query) {
 	r := s.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	refusal := query.Refuse()
-	if r.upstream == nil || query.HopLimit == 0 || len(r.upstream.queries.open) >= maxOpenQueries {
+	refusal, next := query.Refuse(), r.upstream
+	if s == r.upstream && query.Predicate == wire.PredicateOnRelay {
+		next = r.chooseRelayBranch()
+	}
+	if next == nil || query.HopLimit == 0 || len(next.queries.open) >= maxOpenQueries {
 		s.queue(refusal)
 		return
 	}
 	forwarded := &wire.Query{Predicate: query.Predicate, Refs: query.Refs, HopLimit: query.HopLimit - 1}
-	r.upstream.sendQuery(forwarded, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
+	next.sendForks()
+	next.sendQuery(forwarded, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
 		s.queue(&wire.Answer{RequestID: query.RequestID, IsRefused: answer.IsRefused, Bits: answer.Bits})
 	})).onClose = func() { s.queue(refusal) }
 }

@@ -121,6 +121,7 @@ type Replica struct {
 	deltas         deltaTotals
 	gaps           gapTracker
 	waiters        []*blockWaiter
+	relayQueries   relayQueryState
 	pruning        pruning
 	upgrade        upgradeState
 	space          spaceState

@@ -16,7 +16,7 @@ type blockWaiter struct {
 }
 
 // AwaitBlock has the peers identify a block without a dot, which this replica cannot look up if it is in a hole. Unless it
-// is nil, onRelayed is called when a relay beyond other tablets reports the block, and must not block. cancel ends both.
+// is nil, onRelayed is called once if a query proves the copy for which WaitForRelay waits, and must not block. cancel ends both.
 func (r *Replica) AwaitBlock(ref block.Ref, onRelayed func()) (cancel func()) {
 	waiter := &blockWaiter{ref, onRelayed}
 	r.mutex.Lock()

@@ -1,0 +1,133 @@
+package syncer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// The outbox ends most waits for a relay. Queries end the others: the relay is behind tablets, or the outbox has
+// nothing left to confirm, as after a rebuild. Their answers are not saved, so a refusal costs one second.
+
+// relayQueryState has the counters that choose among sessions in turn. Replica.mutex guards it.
+type relayQueryState struct{ directCount, forwardedCount int }
+
+// isSoleRelay reports whether this node is a relay that knows no other, and so accepts a tablet's copy.
+func (r *Replica) isSoleRelay() bool {
+	_, hasOtherRelay := r.devices.table.FindOtherRelay()
+	return r.config.IsRelay && !hasOtherRelay
+}
+
+// sendOtherRelay corrects a relay that regards itself as the only one, which its urgent outbox shows. It precedes this tablet's counts.
+func (s *Session) sendOtherRelay() {
+	if r := s.replica; !r.config.IsRelay && s.peer.IsRelay && s.counts.outbox.IsUrgent {
+		names := slices.DeleteFunc(r.devices.table.ListRelays(), func(name string) bool { return name == s.peer.Name })
+		if len(names) > 0 && names[0] != s.counts.sentRelay {
+			s.counts.sentRelay = names[0]
+			s.queue(&wire.OtherRelay{Name: names[0]})
+		}
+	}
+}
+
+// queryDistantRelay runs once a second. It asks about the awaited blocks in each direction of the tree that leads to a relay.
+func (r *Replica) queryDistantRelay() {
+	refs := r.listRelayWaits(func(block.Ref) bool { return true })
+	if len(refs) == 0 {
+		return
+	}
+	var direct []*Session
+	isSoleRelay := r.isSoleRelay()
+	for _, s := range r.sessions {
+		switch {
+		case !s.offer.hasAnnouncement || r.isRevoked(s.peer.Name):
+		case s.peer.IsRelay || isSoleRelay && !s.hello.IsUploadOnly:
+			direct = append(direct, s)
+		case s == r.upstream || s.isRelayBranch():
+			s.sendRelayQuery(&wire.Query{Predicate: wire.PredicateOnRelay, Refs: refs, HopLimit: wire.MaxRouteLength})
+		}
+	}
+	// The outbox checks more than a query can, such as a count that exceeds this device's, so it comes first.
+	outbox := r.store.View().Replication.Outbox
+	refs = r.listRelayWaits(func(ref block.Ref) bool { return !isPendingInOutbox(outbox, ref, !isSoleRelay) })
+	if len(refs) > 0 && len(direct) > 0 {
+		r.relayQueries.directCount++
+		direct[r.relayQueries.directCount%len(direct)].sendRelayQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs})
+	}
+}
+
+func isPendingInOutbox(outbox store.Outbox, ref block.Ref, byRelay bool) bool {
+	entry, _ := outbox.Find(ref.Dot.Writer)
+	return entry.GetConfirmation(byRelay).Count < ref.Dot.Sequence && ref.Dot.Sequence <= entry.Last.Dot.Sequence
+}
+
+// listRelayWaits returns the oldest selected blocks that wait for a relay.
+func (r *Replica) listRelayWaits(isSelected func(block.Ref) bool) (refs []block.Ref) {
+	for _, waiter := range r.waiters {
+		if waiter.onRelayed != nil && len(refs) < wire.MaxGapCount && isSelected(waiter.ref) {
+			refs = append(refs, waiter.ref)
+		}
+	}
+	return refs
+}
+
+// sendRelayQuery ends the waits for the blocks that the answer confirms.
+func (s *Session) sendRelayQuery(query *wire.Query) {
+	r := s.replica
+	if len(s.queries.open) >= maxOpenQueries {
+		return
+	}
+	s.sendForks()
+	s.sendQuery(query, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
+		if query.Predicate == wire.PredicateMerged && !s.peer.IsRelay && !r.isSoleRelay() {
+			return // The tablet has named another relay since.
+		}
+		saved := wire.SelectRefs(query.Refs, answer.Bits)
+		for _, waiter := range r.waiters {
+			if waiter.onRelayed != nil && slices.Contains(saved, waiter.ref) {
+				waiter.onRelayed()
+				waiter.onRelayed = nil
+			}
+		}
+	}))
+}
+
+// isRelayBranch reports whether the peer is a subscriber that is a relay, or has one in its subtree.
+func (s *Session) isRelayBranch() bool {
+	return s.fetch.Relation == RelationSubscriber && (s.peer.IsRelay || s.offer.latest.LeadsToRelay)
+}
+
+// chooseRelayBranch returns each such subscriber in turn, or nil.
+func (r *Replica) chooseRelayBranch() *Session {
+	branches := slices.DeleteFunc(slices.Clone(r.sessions), func(s *Session) bool { return !s.isRelayBranch() })
+	if len(branches) == 0 {
+		return nil
+	}
+	r.relayQueries.forwardedCount++
+	return branches[r.relayQueries.forwardedCount%len(branches)]
+}
+
+// answerRelayQuery runs on a relay, and takes the mutex itself. A changing tree may forward the relay's own query back to it,
+// so it denies each block of a query that it has open. A field for the origin would not pass the tablets of earlier releases.
+func (s *Session) answerRelayQuery(query *wire.Query) {
+	r := s.replica
+	answer := query.Evaluate(r.isMerged)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	isAsked := make(map[block.Ref]bool)
+	for _, other := range r.sessions {
+		for _, open := range other.queries.open {
+			if open.Predicate == wire.PredicateOnRelay {
+				for _, ref := range open.Refs {
+					isAsked[ref] = true
+				}
+			}
+		}
+	}
+	for index, ref := range query.Refs {
+		answer.Bits[index] = answer.Bits[index] && !isAsked[ref]
+	}
+	s.queue(answer)
+}
