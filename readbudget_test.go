@@ -113,15 +113,27 @@ func TestStalledScansOfOldViewsAreEvicted(t *testing.T) {
 	var scans []func() (dagkv.Record, error, bool)
 	for generation := range 4 {
 		importChain(t, node, fmt.Sprint(generation, "/"), 130_000) // More than one overfull memtable.
-		scans = append(scans, pullSequence(t, node.Scan(newTestContext(t), dagkv.ScanOptions{})))
-		_, err, _ := scans[generation]()
-		requireNoError(t, err)
+		startAfter, expectedKey := "", "0/0000000"
+		if generation == 3 {
+			checkShortScan(t, node)
+			for _, next := range scans {
+				if record, err, _ := next(); err != nil || record.Key != "0/0000001" {
+					t.Fatalf("after a short scan, an old one resumed with key %q and error %v", record.Key, err)
+				}
+			}
+			startAfter, expectedKey = "0/0000000", "0/0000001"
+		}
+		// The scan stays open during the later imports, which take minutes under the race detector, so it has no deadline.
+		scans = append(scans, pullSequence(t, node.Scan(t.Context(), dagkv.ScanOptions{StartAfter: startAfter})))
+		if record, err, _ := scans[generation](); err != nil || record.Key != expectedKey {
+			t.Fatalf("a scan started with key %q and error %v, expected %q", record.Key, err, expectedKey)
+		}
 	}
 	evictedCount := 0
 	for _, next := range scans {
 		if record, err, _ := next(); errors.Is(err, dagkv.ErrBusy) {
 			evictedCount++
-		} else if err != nil || record.Key != "0/0000001" {
+		} else if err != nil || record.Key != "0/0000002" {
 			t.Errorf("a scan resumed with key %q and error %v", record.Key, err)
 		}
 	}
@@ -130,17 +142,9 @@ func TestStalledScansOfOldViewsAreEvicted(t *testing.T) {
 	}
 }
 
-func TestShortScanNeitherWaitsForOldViewsNorEvictsThem(t *testing.T) {
-	node := newTestFleet(t).openReady("tablet", identity.RoleTablet)
-	var scans []func() (dagkv.Record, error, bool)
-	for generation := range 4 {
-		importChain(t, node, fmt.Sprint(generation, "/"), 130_000) // More than one overfull memtable.
-		if generation < 3 {
-			scans = append(scans, pullSequence(t, node.Scan(newTestContext(t), dagkv.ScanOptions{})))
-			_, err, _ := scans[generation]()
-			requireNoError(t, err)
-		}
-	}
+// checkShortScan evicts an old scan if it waits for a memtable.
+func checkShortScan(t *testing.T, node *dagkv.Node) {
+	t.Helper()
 	putValue(t, node, "order/1", `{"n":1}`)
 	putValue(t, node, "order/2", `{"n":2}`)
 	var keys []string
@@ -154,11 +158,6 @@ func TestShortScanNeitherWaitsForOldViewsNorEvictsThem(t *testing.T) {
 	}
 	if !slices.Equal(keys, []string{"order/1", "order/2"}) {
 		t.Errorf("the scan has the keys %q, expected both orders", keys)
-	}
-	for _, next := range scans {
-		if record, err, _ := next(); err != nil || record.Key != "0/0000001" {
-			t.Errorf("an old scan resumed with key %q and error %v", record.Key, err)
-		}
 	}
 }
 

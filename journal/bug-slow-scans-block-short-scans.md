@@ -9,4 +9,4 @@ Evicting the oldest export was rejected, since a client that keeps up must not b
 
 **Cost.** A longer scan that must wait reads its first 1 MiB twice.
 
-**Tests.** `TestShortScanNeitherWaitsForOldViewsNorEvictsThem` and the case `three_slow_scans_block_all_scans`.
+**Tests.** `TestStalledScansOfOldViewsAreEvicted` and the case `three_slow_scans_block_all_scans`.
