@@ -7,7 +7,7 @@ import (
 )
 
 // maxUnreplicatedRanges limits Replication.Unreplicated. Past it the oldest two
-// ranges are joined, which overstates the count and never understates it.
+// ranges are joined, and then include the other devices' blocks between them.
 const maxUnreplicatedRanges = 4096
 
 // Replication says how far peers have confirmed local writes. The log positions are derived from Outbox.
@@ -29,7 +29,18 @@ func (r *Replication) CountUnreplicated() uint64 {
 	for _, positions := range r.Unreplicated {
 		count += positions.Len()
 	}
-	return count
+	// A joined range overstates the count. The sequence numbers limit it, unless an unconfirmed block has none.
+	var sequenceCount uint64
+	for _, entry := range r.Outbox {
+		if entry.IsConfirmed(false) {
+			continue
+		}
+		if entry.GetWriter() == 0 {
+			return count
+		}
+		sequenceCount += entry.Last.Dot.Sequence - entry.Peer.Count
+	}
+	return min(count, max(sequenceCount, 1))
 }
 
 // IsUnreplicated reports whether position holds a local write that no peer is known to hold.

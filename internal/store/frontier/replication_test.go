@@ -68,3 +68,19 @@ func TestSalvagedBlockBetweenConfirmedBlocksCanBeConfirmed(t *testing.T) {
 		t.Errorf("after the confirmation: %+v, expected a PeerEnd of 3 and no unreplicated block", r)
 	}
 }
+
+// A peer that sends blocks and confirms none, such as a relay with a full disk, puts one of its blocks between any two local writes.
+func TestJoinedRangesCountOnlyLocalWrites(t *testing.T) {
+	const writeCount, confirmedCount = maxUnreplicatedRanges + 100, 56
+	var r Replication
+	for index := range uint64(writeCount) {
+		r.addOwn(block.Ref{Dot: block.Dot{Writer: 1 << 40, Sequence: index + 1}}, mergelog.Range{First: 2 * index, End: 2*index + 1})
+	}
+	if count := r.CountUnreplicated(); count != writeCount || r.PeerEnd != 0 {
+		t.Errorf("%d unreplicated blocks and a PeerEnd of %d, expected %d and 0", count, r.PeerEnd, writeCount)
+	}
+	r.join(r.Outbox[0].Confirm(Confirmation{Count: confirmedCount, End: 2*confirmedCount - 1}, true))
+	if count := r.CountUnreplicated(); count != writeCount-confirmedCount || !r.IsUnreplicated(2*confirmedCount) {
+		t.Errorf("%d unreplicated blocks after %d confirmations, expected %d, from position %d on", count, confirmedCount, writeCount-confirmedCount, 2*confirmedCount)
+	}
+}
