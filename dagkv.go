@@ -176,8 +176,11 @@ func (n *Node) close() (err error) {
 // WaitUntilReady returns once the node serves data.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
 	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
-		if err := run.waitFor(ctx, run.replica.Ready()); err != nil {
-			return err
+		// A select chooses at random if ctx has ended too.
+		if run.replica.State() != syncer.StateReady {
+			if err := run.waitFor(ctx, run.replica.Ready()); err != nil {
+				return err
+			}
 		}
 		return context.Cause(run.running)
 	})

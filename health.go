@@ -212,6 +212,9 @@ func deriveStartupHealth(status Status, peers peerSummary, now time.Time) Health
 	case status.UnrecoveredBlocks > 0 && makeBacklog(status.LagBlocks, status.LagBytes, status.LagSeconds) == readiness.Backlog{}:
 		health.Message += "it lacks " + formatCount(status.UnrecoveredBlocks, "block") + " that this device had shown, and no peer in reach has more"
 		health.Action = "Reconnect the devices that it last synced with. " + newDeviceAction
+	case status.MergedBlocks+status.StagedBlocks+status.LagBlocks == 0:
+		health.Message += "no connected peer has a dataset"
+		health.Action = "Connect a peer that has the fleet's data. If the fleet is new, stop one node, and run dagkv init on its directory."
 	default:
 		health.Severity = SeverityInfo
 		health.Message += "about " + formatCount(status.LagBlocks, "block") + " behind"

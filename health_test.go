@@ -34,6 +34,7 @@ func TestDeriveHealthReportsRootCause(t *testing.T) {
 		{Status{State: StateRecovering, Peers: connected, UnrecoveredBlocks: 3, LagBlocks: 9}, HealthRecovering, SeverityInfo, "9 blocks behind"},
 		{Status{State: StateReady, Revoked: true, StorageError: "no space left"}, HealthRevoked, SeverityError, "revoked"},
 		{Status{State: StateJoining, StorageError: "no space left"}, HealthStorageError, SeverityError, "no space left"},
+		{Status{State: StateJoining, Peers: connected}, HealthJoining, SeverityWarning, "no connected peer has a dataset"},
 		{Status{State: StateJoining}, HealthJoining, SeverityWarning, "no peer"},
 		{Status{State: StateJoining, Peers: connected, LagBlocks: 7}, HealthJoining, SeverityInfo, "7 blocks"},
 		{Status{State: StateRecovering, Peers: connected, Missing: missingFor(time.Hour)}, HealthRecovering, SeverityWarning, "bafyexample"},

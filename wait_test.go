@@ -95,3 +95,12 @@ func TestMalformedPositionsAreInvalid(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitUntilReadySucceedsOnAReadyNodeAfterItsContextHasEnded(t *testing.T) {
+	relay := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 100 {
+		requireNoError(t, relay.WaitUntilReady(ctx))
+	}
+}
