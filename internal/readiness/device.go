@@ -14,8 +14,10 @@ const MaxTextBytes = 64
 type Device struct {
 	Name    string
 	IsRelay bool
-	Mark    Mark
-	Report  Report
+	// WasRelay says that the device has been seen as a relay, and later as a tablet.
+	WasRelay bool
+	Mark     Mark
+	Report   Report
 }
 
 // Report is a relay's observation of a device. Of two reports, the greater Revision and then Reporter wins.
@@ -74,7 +76,10 @@ func (d *Device) Encode() []byte {
 	data = AppendMark(codec.AppendBool(codec.AppendBool(data, d.IsRelay), report.IsConnected), d.Mark)
 	data = codec.AppendUints(data, report.Revision, getUnixMilliseconds(report.LastContact))
 	data = codec.AppendUints(data, report.SharedCount, report.LagBlocks, report.UnreplicatedBlocks)
-	return codec.AppendBool(codec.AppendBool(data, report.IsOutdated), report.IsBlocked)
+	if data = codec.AppendBool(codec.AppendBool(data, report.IsOutdated), report.IsBlocked); d.WasRelay {
+		data = codec.AppendBool(data, true)
+	}
+	return data
 }
 
 // DecodeDevice parses the result of Device.Encode.
@@ -95,6 +100,7 @@ func DecodeDevice(data []byte) (Device, error) {
 	if report.IsOutdated = true; reader.Len() > 0 {
 		report.IsOutdated, report.IsBlocked = reader.Bool(), reader.Bool()
 	}
+	device.WasRelay = reader.Len() > 0 && reader.Bool()
 	if device.Name == "" {
 		reader.Failf("device name is empty")
 	}

@@ -132,6 +132,7 @@ func (t *Table) Merge(now time.Time, device *Device) {
 		e.Report, e.receivedAt, isChanged = device.Report, now, true
 		if e.direct == nil && e.Name != t.owner.Name {
 			t.setRole(e, device.IsRelay)
+			e.WasRelay = e.WasRelay || device.WasRelay
 		}
 		t.retractStaleReport(e)
 	}

@@ -23,7 +23,7 @@ const (
 const (
 	// A request through other devices may be lost, so it is repeated at an interval that doubles between these.
 	minRequestInterval, maxRequestInterval = time.Second, 15 * time.Second
-	// MaxPolledTablets is the most tablets that a device asks before it concludes that blocks are lost for good.
+	// MaxPolledTablets is the most tablets that an answer names, and that a device asks at one time whether they have its missing blocks.
 	MaxPolledTablets = 32
 )
 
@@ -68,6 +68,8 @@ type Requests struct {
 	Uploading []string
 	// CrossesTablets says that the request for Routed must also reach the tablets that are connected to no relay.
 	CrossesTablets bool
+	// Page may be nil.
+	Page *PageRequest
 }
 
 // Machine decides when a joining or recovering replica may serve data.
@@ -94,23 +96,19 @@ type recovery struct {
 	targetsByName map[string]*target
 	// Update sets startedAt if it is zero. firstContactAt is zero without a contact.
 	startedAt, firstContactAt time.Time
-	// hasSeenReadyPeer makes the targets of recovering peers insufficient.
-	hasSeenReadyPeer bool
 	// unreadyPeers have announced another state than StateReady, so they may become ready with this device's history alone.
 	unreadyPeers map[string]bool
-	// hasIndependentPeer says that a ready peer was not in unreadyPeers. Provisional answers of the other contacts then suffice.
-	hasIndependentPeer bool
+	// readyPeers were ready when they were last heard from, and are not revoked. One of them makes the targets of recovering peers insufficient.
+	readyPeers map[string]bool
 	// isFinal says that the last Update found nothing left to receive from ready peers.
-	isFinal bool
-	// tablets are those that peers have named. hasUnnamedTablets says that there are more than MaxPolledTablets.
-	tablets           []string
-	hasUnnamedTablets bool
-	nextRequest       time.Time
-	requestInterval   time.Duration
+	isFinal         bool
+	nextRequest     time.Time
+	requestInterval time.Duration
 	// unmergedHeadCount is from the last Input.
 	unmergedHeadCount uint64
 	// awaited is the result of ListAwaited.
 	awaited []string
+	tabletPoll
 }
 
 // NewMachine returns the machine of the device that owns table.
@@ -200,6 +198,12 @@ func (m *Machine) RecordAnswer(answer Answer) {
 		answer.UploadCutoff = min(answer.UploadCutoff, t.UploadCutoff)
 	}
 	t.Answer, t.progress = answer, ProgressFetching
+	if e := m.table.byName[answer.Name]; e != nil {
+		m.table.setRole(e, answer.IsRelay)
+	}
+	if answer.State != StateReady {
+		delete(m.readyPeers, answer.Name)
+	}
 	if !answer.IsRelay {
 		m.RecordMembers(nil, []string{answer.Name}, false)
 	}
@@ -213,18 +217,14 @@ func (m *Machine) GetTarget(name string) (Answer, Progress) {
 	return Answer{}, ProgressUnanswered
 }
 
-// RecordMembers takes the devices that a peer has named with its target.
-func (m *Machine) RecordMembers(relays, tablets []string, hasUnnamedTablets bool) {
-	for _, name := range relays {
-		m.table.AddRelay(name)
-	}
-	for _, name := range tablets {
-		if name != m.table.owner.Name && !slices.Contains(m.tablets, name) {
-			m.tablets = append(m.tablets, name)
+// RecordFormerRelays takes the devices that a relay has seen change into tablets. A device's own answer overrides that.
+func (m *Machine) RecordFormerRelays(names []string) {
+	for _, name := range names {
+		if t, e := m.targetsByName[name], m.table.byName[name]; e != nil && name != m.table.owner.Name && (t == nil || t.progress == ProgressUnanswered && !t.isContact) {
+			if m.table.setRole(e, false); t != nil {
+				t.IsRelay = false
+			}
 		}
-	}
-	if hasUnnamedTablets || m.hasUnnamedTablets || len(m.tablets) > MaxPolledTablets {
-		m.tablets, m.hasUnnamedTablets = nil, true
 	}
 }
 
@@ -262,17 +262,19 @@ func (m *Machine) Update(input Input) Requests {
 	// While the contacts deliver, the targets that are being fetched delay nothing.
 	m.awaited = nil
 	for _, t := range required {
-		if !t.isPassed() && (!t.isFetching() || m.phase > PhaseCatchingUp) {
+		if !t.isPassed() && (!t.isFetching() || m.phase > PhaseCatchingUp || t.isContact && t.isAbsent(input.Now)) {
 			m.awaited = append(m.awaited, t.Name)
 		}
 	}
 	if m.phase == PhaseBelowMark && !m.hasUnnamedTablets {
-		for _, name := range m.tablets {
-			if t := m.addTarget(name, false); t.progress != ProgressReached && !m.table.isRevoked(name) {
-				required, m.awaited = append(required, t), append(m.awaited, name)
-			}
+		for _, name := range m.updatePolled() {
+			required, m.awaited = append(required, m.addTarget(name, false)), append(m.awaited, name)
 		}
 	}
 	slices.Sort(m.awaited)
-	return m.takeRequests(input, required)
+	requests := m.takeRequests(input, required)
+	if m.phase == PhaseBelowMark {
+		requests.Page = m.takePageRequest(input.Now)
+	}
+	return requests
 }

@@ -317,3 +317,27 @@ func TestNewConnectionRestartsTheBackoffOfRoutedRequests(t *testing.T) {
 	d.answers["far"] = ProgressReached
 	d.expectAfter(3*time.Second, PhaseReady)
 }
+
+func TestReadyPeerThatIsRevokedOrRestoredIsNoLongerRequired(t *testing.T) {
+	for name, loseReadyPeer := range map[string]func(*testDevice){
+		"revoked": func(d *testDevice) { d.revoked = []string{"lost"} },
+		"restored": func(d *testDevice) {
+			d.connect(Peer{Name: "lost", IsRelay: true, RunID: 2, State: StateRecovering}, ProgressReached)
+		},
+		"emptied": func(d *testDevice) {
+			d.connect(Peer{Name: "lost", IsRelay: true, RunID: 2, State: StateJoining}, ProgressReached)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newTestDevice(t, false, Config{})
+			d.ObserveMark(servedMark)
+			d.connectRelay("lost", ProgressFetching)
+			d.connect(Peer{Name: "other", IsRelay: true, State: StateRecovering}, ProgressReached)
+			d.expectAfter(time.Minute, PhaseCatchingUp)
+			d.disconnect("lost")
+			d.expectAfter(time.Hour, PhaseCatchingUp, "lost")
+			loseReadyPeer(d)
+			d.expectAfter(2*time.Second, PhaseReady)
+		})
+	}
+}

@@ -58,16 +58,21 @@ func (m *Machine) isContacting(input Input) bool {
 }
 
 // hasCaughtUp reports whether the replica has the target of one contact, and of every other one that is present.
-// Unless a ready peer has been seen, the final answers of recovering contacts suffice, so that a fleet that was restored as a whole opens.
+// Without readyPeers, the final answers of recovering contacts suffice, so that a fleet that was restored as a whole opens.
 func (m *Machine) hasCaughtUp(now time.Time) bool {
-	// A restored disk that nobody remembers has no mark to tell how much it needs.
-	acceptsGap := m.current.State == StateJoining || !m.remembered.IsZero()
+	// A restored disk that nobody remembers has no mark to tell how much it needs. A renamed device is a new one.
+	acceptsGap := m.current.State == StateJoining || !m.remembered.IsZero() || m.config.Record.IsRenamed
+	// Beside a peer that became ready without this device's history, the provisional answers of the other contacts suffice.
+	hasIndependentPeer := false
+	for name := range m.readyPeers {
+		hasIndependentPeer = hasIndependentPeer || !m.unreadyPeers[name]
+	}
 	hasOne, hasAll := false, true
 	for _, t := range m.targets {
 		if t.isContact {
 			isDone := t.progress == ProgressReached || t.progress == ProgressUnreachable && acceptsGap
-			isDone = isDone && (m.hasIndependentPeer || !t.IsProvisional)
-			hasOne = hasOne || isDone && (t.State == StateReady || t.State == StateRecovering && !m.hasSeenReadyPeer)
+			isDone = isDone && (hasIndependentPeer || !t.IsProvisional)
+			hasOne = hasOne || isDone && (t.State == StateReady || t.State == StateRecovering && len(m.readyPeers) == 0)
 			hasAll = hasAll && (isDone && t.isCurrent() || t.isAbsent(now))
 		}
 	}
@@ -80,13 +85,5 @@ func (m *Machine) hasSettledReadyContacts(now time.Time) bool {
 	return !slices.ContainsFunc(m.targets, func(t *target) bool {
 		isSettled := t.progress >= ProgressUnreachable && t.State == StateReady && t.isCurrent()
 		return t.isReadyContact && !isSettled && !t.isAbsent(now)
-	})
-}
-
-// hasReachedAllTablets proves, after the barrier, that the blocks below the mark are on no device of the fleet.
-func (m *Machine) hasReachedAllTablets() bool {
-	return !m.hasUnnamedTablets && !slices.ContainsFunc(m.tablets, func(name string) bool {
-		t := m.targetsByName[name]
-		return !m.table.isRevoked(name) && (t == nil || t.progress != ProgressReached)
 	})
 }

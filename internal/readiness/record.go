@@ -16,6 +16,8 @@ type Record struct {
 	SourceRelays []string
 	// IsComplete is false from the replacement or rollback of the disk until the device is ready. It may have had other source relays then.
 	IsComplete bool
+	// IsRenamed is true from the first start under another name than that of the previous record until the device is ready.
+	IsRenamed bool
 }
 
 // AddSourceRelays returns those of names that were new.
@@ -31,8 +33,8 @@ func (r *Record) AddSourceRelays(names ...string) (added []string) {
 
 // DiffersOnlyInCounts reports whether r and other are equal apart from the block counts of two marks of the same run and epoch.
 func (r *Record) DiffersOnlyInCounts(other *Record) bool {
-	return r.Name == other.Name && r.IsComplete == other.IsComplete && slices.Equal(r.SourceRelays, other.SourceRelays) &&
-		r.Mark.RunID == other.Mark.RunID && r.Mark.Epoch == other.Mark.Epoch
+	return r.Name == other.Name && r.IsComplete == other.IsComplete && r.IsRenamed == other.IsRenamed &&
+		slices.Equal(r.SourceRelays, other.SourceRelays) && r.Mark.RunID == other.Mark.RunID && r.Mark.Epoch == other.Mark.Epoch
 }
 
 // Encode returns the form of r on disk. Later releases may append fields.
@@ -42,7 +44,7 @@ func (r *Record) Encode() []byte {
 	for _, name := range r.SourceRelays {
 		data = codec.AppendBytes(data, []byte(name))
 	}
-	return data
+	return codec.AppendBool(data, r.IsRenamed)
 }
 
 // DecodeRecord parses the result of Record.Encode.
@@ -53,5 +55,6 @@ func DecodeRecord(data []byte) (Record, error) {
 	for range reader.Count(MaxRelayCount) {
 		record.AddSourceRelays(readText())
 	}
+	record.IsRenamed = reader.Len() > 0 && reader.Bool()
 	return record, reader.Err()
 }

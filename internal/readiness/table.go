@@ -68,7 +68,7 @@ func NewTable(owner Identity, saved [][]byte) *Table {
 			continue
 		}
 		if e := t.addEntry(device.Name, device.IsRelay, device.IsRelay || device.Name == owner.Name); e != nil {
-			e.Mark, e.Report = device.Mark, device.Report
+			e.Mark, e.Report, e.WasRelay = device.Mark, device.Report, device.WasRelay
 			t.updateDigest(e)
 		}
 	}
@@ -134,7 +134,7 @@ func (t *Table) setRole(e *entry, isRelay bool) {
 	if e.IsRelay == isRelay || isRelay && len(t.relays) >= MaxRelayCount {
 		return
 	}
-	e.IsRelay = isRelay
+	e.IsRelay, e.WasRelay = isRelay, !isRelay
 	t.relays = slices.DeleteFunc(t.relays, func(relay *entry) bool { return relay == e })
 	if isRelay {
 		t.relays = append(t.relays, e)
@@ -207,6 +207,11 @@ func (t *Table) HasDeviceBelow(blockCount uint64) bool {
 	})
 }
 
+func (t *Table) isTablet(name string) bool {
+	e := t.byName[name]
+	return e != nil && !e.IsRelay
+}
+
 // GetMark returns the zero Mark for an unknown device.
 func (t *Table) GetMark(name string) Mark {
 	if e := t.byName[name]; e != nil {
@@ -264,12 +269,33 @@ func (t *Table) FindOtherRelay() (name string, found bool) {
 	return "", false
 }
 
-// ListTablets returns the other tablets that are not revoked, sorted, unless the table has more than limit tablets.
+// ListTablets returns the other tablets that are not revoked, sorted, unless there are more than limit.
 func (t *Table) ListTablets(limit int) (names []string, isComplete bool) {
-	if len(t.entries)-len(t.relays) > limit {
-		return nil, false
+	count := 0
+	for _, e := range t.entries {
+		if !e.IsRelay && e.Name != t.owner.Name && !t.isRevoked(e.Name) {
+			if count++; count > limit {
+				return nil, false
+			}
+		}
 	}
 	return t.listNames(t.entries, false), true
+}
+
+// ListTabletsAfter returns the first limit of the other tablets that are not revoked and whose names follow after, sorted.
+func (t *Table) ListTabletsAfter(after string, limit int) []string {
+	names := slices.DeleteFunc(t.listNames(t.entries, false), func(name string) bool { return name <= after })
+	return names[:min(len(names), limit)]
+}
+
+// ListFormerRelays returns the tablets that were relays before, and are not revoked.
+func (t *Table) ListFormerRelays() (names []string) {
+	for _, e := range t.entries {
+		if e.WasRelay && !e.IsRelay && !t.isRevoked(e.Name) && len(names) < MaxRelayCount {
+			names = append(names, e.Name)
+		}
+	}
+	return names
 }
 
 func (t *Table) listNames(entries []*entry, isRelay bool) (names []string) {

@@ -1,6 +1,7 @@
 package readiness
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -121,8 +122,8 @@ func (m *Machine) updateContacts(input Input) {
 	now := input.Now
 	if m.startedAt.IsZero() {
 		m.startedAt, m.targetsByName, m.unreadyPeers = now, make(map[string]*target), make(map[string]bool)
-		tablets, isComplete := m.table.ListTablets(MaxPolledTablets)
-		m.RecordMembers(nil, tablets, !isComplete)
+		m.readyPeers = make(map[string]bool)
+		m.RecordMembers(nil, m.table.ListTabletsAfter("", RelayCapacity), false)
 	}
 	for _, t := range m.targets {
 		if t.lastSeen.IsZero() {
@@ -136,12 +137,14 @@ func (m *Machine) updateContacts(input Input) {
 		}
 		if peer.HasAnnounced && peer.State != StateReady {
 			m.unreadyPeers[peer.Name] = true
+			delete(m.readyPeers, peer.Name)
 		}
 		if !peer.HasAnnounced || peer.State == StateJoining {
 			continue
 		}
-		m.hasIndependentPeer = m.hasIndependentPeer || !m.unreadyPeers[peer.Name]
-		m.hasSeenReadyPeer = m.hasSeenReadyPeer || peer.State == StateReady
+		if peer.State == StateReady {
+			m.readyPeers[peer.Name] = true
+		}
 		if m.firstContactAt.IsZero() {
 			m.firstContactAt = now
 		}
@@ -150,6 +153,7 @@ func (m *Machine) updateContacts(input Input) {
 			t.isContact, t.isReadyContact, t.hasMark, t.lastSeen = true, peer.State == StateReady, t.hasMark || peer.HasMark, now
 		}
 	}
+	maps.DeleteFunc(m.readyPeers, func(name string, _ bool) bool { return m.table.isRevoked(name) })
 }
 
 // acceptsContact freezes the contacts after contactTimeout, or new peers would postpone readiness for ever.
@@ -178,13 +182,13 @@ func (m *Machine) listRequired(input Input) (required []*target) {
 	return required
 }
 
-// listRequiredRelays returns the source relays if those are known. One that is revoked or has lost its
-// own disk no longer holds what it had, and any relay may have received that from it.
+// listRequiredRelays returns the source relays if those are known. One that is revoked, has become a tablet or has lost its
+// own disk no longer offers what it had, and any relay may have received that from it.
 func (m *Machine) listRequiredRelays() []string {
 	sources := m.config.Record.SourceRelays
 	if m.knowsSourceRelays && !slices.ContainsFunc(sources, func(name string) bool {
 		t := m.targetsByName[name]
-		return m.table.isRevoked(name) || t != nil && t.progress != ProgressUnanswered && t.State != StateReady
+		return m.table.isRevoked(name) || m.table.isTablet(name) || t != nil && t.progress != ProgressUnanswered && t.State != StateReady
 	}) {
 		return sources
 	}
@@ -219,7 +223,7 @@ func (m *Machine) takeRequests(input Input, required []*target) (requests Reques
 	for _, t := range required {
 		if !isConnected[t] && !t.isPassed() {
 			requests.Routed = append(requests.Routed, t.Name)
-			requests.CrossesTablets = requests.CrossesTablets || !t.IsRelay && (!m.hasUnnamedTablets || len(m.table.relays) == 0)
+			requests.CrossesTablets = requests.CrossesTablets || !t.IsRelay && (!m.isLargeFleet() || len(m.table.relays) == 0)
 		}
 	}
 	isNew := slices.ContainsFunc(required, func(t *target) bool { return !isConnected[t] && !t.isRouted })

@@ -340,3 +340,74 @@ func TestUploadDelaysNoNewDeviceAndEndsWithItsTablet(t *testing.T) {
 	uplink.close(errors.New("cut"))
 	f.runUntil(20*time.Second, "the tablet is ready", func() bool { return f.tablet.State() == StateReady })
 }
+
+func TestDeviceBelowItsMarkPollsEveryTabletOfALargeFleet(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, wiped := network.addNode("relay", true), network.addNode("wiped", false)
+	for number := range readiness.MaxPolledTablets + 8 {
+		network.connect(network.addNode(fmt.Sprint("tablet ", number), false), relay)
+	}
+	relay.devices.table.Merge(network.now, &readiness.Device{Name: wiped.name, Mark: readiness.Mark{MergedCount: 9, ReplicatedCount: 9, RunID: 1}})
+	// These fill the first page, and are revoked once the device has named the first of them.
+	var absentNames []string
+	for number := range readiness.MaxTabletsPerPage {
+		absentNames = append(absentNames, fmt.Sprint("absent ", number))
+		relay.devices.table.Merge(network.now, &readiness.Device{Name: absentNames[number]})
+	}
+	holder := network.addNode("unreachable", false)
+	relay.devices.table.Merge(network.now, &readiness.Device{Name: holder.name})
+	holder.write("shown", 1)
+	wiped.replaceDisk(StateJoining)
+	network.connect(wiped, relay)
+	network.runUntil(10*time.Second, "the device names a tablet", func() bool { return slices.Contains(wiped.Status(0).AwaitedDevices, absentNames[0]) })
+	network.revoked = absentNames
+	wiped.expectAwaitedAfter(5*time.Second, holder.name)
+	network.connect(holder, relay)
+	wiped.expectReadyWithKey("shown/0")
+}
+
+func TestRestoredTabletDoesNotWaitForARelayThatHasBecomeATablet(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	f.far.isRelay = false
+	f.far.restartInState(StateReady)
+	link := f.connect(f.far, f.near)
+	f.runFor(deviceSaveInterval + time.Second)
+	link.close(errors.New("cut"))
+	f.near.restartInState(StateReady)
+	f.tablet.restartInState(StateRecovering)
+	f.connect(f.tablet, f.near)
+	f.tablet.expectReadyWithKey("shown/0")
+}
+
+// near has only seen the device as a tablet, which is no evidence that it is one now.
+func TestRestoredTabletWaitsForATabletThatHasBecomeARelay(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	near, promoted, tablet := network.addNode("near", true), network.addNode("promoted", false), network.addNode("tablet", false)
+	network.connect(promoted, near)
+	network.runFor(time.Second)
+	promoted.isRelay = true
+	promoted.restartInState(StateReady)
+	network.connect(tablet, promoted)
+	network.runFor(deviceSaveInterval + time.Second)
+	tablet.restartInState(StateRecovering)
+	network.connect(tablet, near)
+	tablet.expectAwaitedAfter(time.Minute, promoted.name)
+}
+
+func TestRenamedDeviceServesBesideAnUnreachableBlock(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.write("order", 50)
+	requireNoError(t, relay.store.Sync())
+	relay.SetFaults([]block.Hash{relay.readLink(20).Hash}, false)
+	tablet.name = "renamed"
+	// The second start finds a record of the new name.
+	tablet.restartInState(StateRecovering)
+	tablet.restartInState(StateRecovering)
+	network.connect(tablet, relay)
+	tablet.expectReadyWithKey("order/0")
+}

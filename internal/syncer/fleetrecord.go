@@ -38,7 +38,7 @@ func (r *Replica) loadRecord() {
 	data, isStale := r.store.ReadFleetRecord()
 	record, err := readiness.DecodeRecord(data)
 	if err != nil || record.Name != r.config.Name {
-		record, isStale = readiness.Record{Name: r.config.Name}, true
+		record, isStale = readiness.Record{Name: r.config.Name, IsRenamed: err == nil}, true
 	}
 	for _, name := range record.SourceRelays {
 		table.AddRelay(name)
@@ -65,8 +65,9 @@ func (r *Replica) saveRecord(now time.Time) {
 		f.current.AddSourceRelays(r.devices.table.ListRelays()...)
 	}
 	f.current.Mark, f.current.IsComplete = r.devices.table.GetMark(r.config.Name), r.readiness.machine.KnowsSourceRelays()
-	next := f.current
 	isReady := r.readiness.machine.GetCurrent().State == StateReady
+	f.current.IsRenamed = f.current.IsRenamed && !isReady
+	next := f.current
 	needsMarker := (f.isRolledBack || f.hasRollbackMarker) && !isReady
 	r.mutex.Unlock()
 	if isReady {

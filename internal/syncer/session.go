@@ -317,6 +317,8 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		s.handleHeadsRequest(m)
 	case *wire.Heads:
 		s.handleHeads(m)
+	case *wire.Tablets:
+		s.handleTablets(m)
 	case *wire.Mark:
 		s.handleMark(m.Mark)
 	case *wire.SnapshotProgress:

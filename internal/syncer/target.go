@@ -86,6 +86,17 @@ func (r *Replica) requestTargets(requests readiness.Requests) {
 		request.Devices = []wire.RequestedDevice{r.describeTarget(name)}
 		r.sessionsByName[name].queue(&request)
 	}
+	if page := requests.Page; page != nil {
+		// AnsweredRunID keeps an earlier release from answering with its heads.
+		device := r.describeTarget(page.Name)
+		device.ListsTablets, device.TabletsAfter = true, page.After
+		if request.Devices = []wire.RequestedDevice{device}; r.sessionsByName[page.Name] != nil {
+			r.sessionsByName[page.Name].queue(&request)
+		} else {
+			request.CrossesTablets = !r.devices.table.IsRelay(page.Name)
+			r.routeRequest(&request)
+		}
+	}
 	if len(requests.Routed) == 0 {
 		return
 	}
@@ -93,17 +104,22 @@ func (r *Replica) requestTargets(requests readiness.Requests) {
 	for _, name := range requests.Routed[:min(len(requests.Routed), wire.MaxRequestedNames)] {
 		request.Devices = append(request.Devices, r.describeTarget(name))
 	}
+	r.routeRequest(&request)
+}
+
+func (r *Replica) routeRequest(request *wire.HeadsRequest) {
+	d := &r.readiness
 	// A peer outside the tree may be the only path to another tree, so each repetition also tries one such peer in turn.
 	var others []*Session
 	for _, s := range r.sessions {
-		if s.carriesHeadsRequest(&request) {
-			s.queue(&request)
+		if s.carriesHeadsRequest(request) {
+			s.queue(request)
 		} else {
 			others = append(others, s)
 		}
 	}
 	if len(others) > 0 && d.targets.routedCount > 0 {
-		others[d.targets.routedCount%len(others)].queue(&request)
+		others[d.targets.routedCount%len(others)].queue(request)
 	}
 	d.targets.routedCount++
 }
@@ -141,6 +157,9 @@ func (s *Session) handleHeadsRequest(m *wire.HeadsRequest) {
 	var remaining []wire.RequestedDevice
 	for _, device := range m.Devices {
 		switch next := r.sessionsByName[device.Name]; {
+		case device.Name == r.config.Name && device.ListsTablets:
+			names := r.devices.table.ListTabletsAfter(device.TabletsAfter, readiness.MaxTabletsPerPage)
+			s.queueForwarded(&wire.Tablets{RequestID: m.RequestID, Path: m.Path, Name: device.Name, After: device.TabletsAfter, Names: names})
 		case device.Name == r.config.Name:
 			if len(m.Path) == 0 && len(s.device.pendingSlots) > 0 {
 				s.device.deferredRequest = m
@@ -243,20 +262,36 @@ func (s *Session) sendHeads(request *wire.HeadsRequest) {
 		s.queue(&part)
 	}
 	if request.RelayDigest != table.GetRelayDigest() {
-		part.Relays = table.ListRelays()
+		part.Relays, part.FormerRelays = table.ListRelays(), table.ListFormerRelays()
 	}
 	tablets, isComplete := table.ListTablets(readiness.MaxPolledTablets)
 	part.Refs, part.Tablets, part.HasUnnamedTablets = refs[part.Offset:], tablets, !isComplete
 	s.queue(&part)
 }
 
+// forwardAnswer passes m one hop along path, which is its field. It returns false if this node is the origin of the request.
+func (r *Replica) forwardAnswer(m wire.Message, path *[]string) bool {
+	last := len(*path) - 1
+	if last < 0 {
+		return false
+	}
+	if next := r.sessionsByName[(*path)[last]]; next != nil {
+		*path = (*path)[:last]
+		next.queueForwarded(m)
+	}
+	return true
+}
+
+func (s *Session) handleTablets(m *wire.Tablets) {
+	if r := s.replica; !r.forwardAnswer(m, &m.Path) && m.RequestID == r.readiness.machine.GetRequestID() {
+		r.readiness.machine.RecordTabletPage(readiness.PageRequest{Name: m.Name, After: m.After}, m.Names)
+		sendSignal(r.tickRequests)
+	}
+}
+
 func (s *Session) handleHeads(m *wire.Heads) {
 	r, d := s.replica, &s.replica.readiness
-	if last := len(m.Path) - 1; last >= 0 {
-		if next := r.sessionsByName[m.Path[last]]; next != nil {
-			m.Path = m.Path[:last]
-			next.queueForwarded(m)
-		}
+	if r.forwardAnswer(m, &m.Path) {
 		return
 	}
 	answer := readiness.Answer{
@@ -268,7 +303,12 @@ func (s *Session) handleHeads(m *wire.Heads) {
 	}
 	if d.targets.addPart(answer, m) {
 		d.machine.RecordAnswer(answer)
-		d.machine.RecordMembers(m.Relays, m.Tablets, m.HasUnnamedTablets)
+		if d.machine.RecordMembers(m.Relays, m.Tablets, m.HasUnnamedTablets); m.HasUnnamedTablets {
+			d.machine.RecordTabletSource(m.Name)
+		}
+		if m.IsRelay {
+			d.machine.RecordFormerRelays(m.FormerRelays)
+		}
 		sendSignal(r.tickRequests)
 	}
 }

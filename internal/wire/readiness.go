@@ -27,6 +27,9 @@ type RequestedDevice struct {
 	AmbiguousDigest block.ID
 	// UploadCutoff is that of the answer. If it is not 0, that run answers again once those uploads have ended.
 	UploadCutoff uint64
+	// ListsTablets asks for Tablets with the names after TabletsAfter, in place of Heads.
+	ListsTablets bool
+	TabletsAfter string
 }
 
 func (d *RequestedDevice) listFields() []field {
@@ -36,6 +39,8 @@ func (d *RequestedDevice) listFields() []field {
 		{3, "provisional", makeBool(&d.IsProvisional)},
 		{4, "ambiguous-digest", makeID(&d.AmbiguousDigest)},
 		{5, "upload-cutoff", makeUint(&d.UploadCutoff)},
+		{6, "lists-tablets", makeBool(&d.ListsTablets)},
+		{7, "tablets-after", makeText(&d.TabletsAfter)},
 	}
 }
 
@@ -81,6 +86,8 @@ type Heads struct {
 	HasUnnamedTablets bool
 	// UploadCutoff is as in readiness.Answer.
 	UploadCutoff uint64
+	// FormerRelays have been enrolled again as tablets. They are sent with Relays.
+	FormerRelays []string
 }
 
 func (m *Heads) listFields() []field {
@@ -100,6 +107,7 @@ func (m *Heads) listFields() []field {
 		{13, "unnamed-tablets", makeBool(&m.HasUnnamedTablets)},
 		{14, "provisional", makeBool(&m.IsProvisional)},
 		{15, "upload-cutoff", makeUint(&m.UploadCutoff)},
+		{16, "former-relays", makeTexts(&m.FormerRelays, readiness.MaxRelayCount)},
 	}
 }
 
@@ -108,6 +116,26 @@ func (m *Heads) validate() error {
 		return fmt.Errorf("%w: %d heads at offset %d exceed the count %d", codec.ErrMalformed, len(m.Refs), m.Offset, m.HeadCount)
 	}
 	return nil
+}
+
+// Tablets is a page of the tablets that the device Name knows. RequestID and Path are as in Heads.
+type Tablets struct {
+	RequestID uint64
+	Path      []string
+	Name      string
+	// Names are sorted, and follow After.
+	After string
+	Names []string
+}
+
+func (m *Tablets) listFields() []field {
+	return []field{
+		{1, "request", makeUint(&m.RequestID)},
+		{2, "path", makeTexts(&m.Path, MaxRouteLength)},
+		{3, "name", makeText(&m.Name)},
+		{4, "after", makeText(&m.After)},
+		{5, "names", makeTexts(&m.Names, readiness.MaxTabletsPerPage)},
+	}
 }
 
 // Mark tells the receiver of a mark of an earlier run that the sender has learned since its Hello.

@@ -59,6 +59,7 @@ var messageTypes = [256]Message{
 	44: new(Outbox),
 	45: new(Counts),
 	47: new(SourceRelays),
+	49: new(Tablets),
 	50: new(Fill),
 	51: new(FillRefused),
 	52: new(FillAvailable),
