@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -63,7 +62,7 @@ func New(address, token string) *Client {
 		token:   token,
 		HTTPClient: &http.Client{
 			Transport: &http.Transport{
-				DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+				DialContext:         dialObservedConnection,
 				IdleConnTimeout:     idleConnectionTimeout,
 				MaxIdleConnsPerHost: maxIdleConnections,
 				ReadBufferSize:      transferBufferBytes,

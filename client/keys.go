@@ -92,7 +92,8 @@ func buildWriteCall(operations []dagkv.Operation) (call, error) {
 // Import streams JSON Lines of operations to the node, batchSize to a block (0
 // selects the default), and returns how many were saved. After an *Error the
 // count is exact; after any other error it is unknown, and returned as 0.
-// It waits for a Read of lines that is in progress, unless ctx has ended, and starts none after it has returned.
+// A failed dial leaves lines unread. Otherwise Import waits for a Read of lines that is in progress, unless ctx has ended,
+// and starts none after it has returned. It closes an *io.PipeReader instead of waiting, so pass an input that may be idle as one.
 func (c *Client) Import(ctx context.Context, lines io.Reader, batchSize int) (int, error) {
 	query := url.Values{}
 	if batchSize != 0 {
@@ -102,7 +103,7 @@ func (c *Client) Import(ctx context.Context, lines io.Reader, batchSize int) (in
 }
 
 func (c *Client) upload(ctx context.Context, request call, input io.Reader) (int, error) {
-	body, stopReading := startUpload(ctx, input)
+	ctx, body, stopReading := startUpload(ctx, input)
 	request.method, request.body = http.MethodPost, body
 	var response protocol.ImportResponse
 	err := c.exchangeJSON(ctx, request, &response)

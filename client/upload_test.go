@@ -1,11 +1,15 @@
 package client_test
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -65,5 +69,80 @@ func TestRelayTimeoutReturnsTheLargestBatch(t *testing.T) {
 	result, err := tablet.Client.Apply(t.Context(), operations, client.WithRelayWait(), client.WithTimeout(time.Millisecond))
 	if expectError(t, err, context.DeadlineExceeded); len(result.Versions.Split()) != len(operations) {
 		t.Errorf("got %d versions, expected %d", len(result.Versions.Split()), len(operations))
+	}
+}
+
+// listenOnLoopback returns a listener that stands for a node, and its client.
+func listenOnLoopback(t *testing.T) (net.Listener, *client.Client) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	httpapitest.RequireNoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener, client.New(listener.Addr().String(), "token")
+}
+
+// acceptUpload returns a connection from which it has read the header and the first byte of the body.
+func acceptUpload(t *testing.T, listener net.Listener) net.Conn {
+	t.Helper()
+	connection, err := listener.Accept()
+	httpapitest.RequireNoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	httpapitest.RequireNoError(t, connection.SetDeadline(time.Now().Add(httpapitest.Timeout)))
+	request, err := http.ReadRequest(bufio.NewReader(connection))
+	httpapitest.RequireNoError(t, err)
+	_, err = io.ReadFull(request.Body, make([]byte, 1))
+	httpapitest.RequireNoError(t, err)
+	return connection
+}
+
+// startIdleImport imports line from a pipe that then stays idle. The result says whether Import failed before ctx ended.
+func startIdleImport(ctx context.Context, c *client.Client, line string) <-chan bool {
+	reader, writer := io.Pipe()
+	go func() { _, _ = io.WriteString(writer, line) }()
+	result := make(chan bool, 1)
+	go func() {
+		defer writer.Close()
+		_, err := c.Import(ctx, reader, 0)
+		result <- err != nil && ctx.Err() == nil
+	}()
+	return result
+}
+
+func TestFailedDialLeavesImportInputUnread(t *testing.T) {
+	input, c := strings.NewReader("\n"), client.New("127.0.0.1:1", "token")
+	dialError := errors.New("the dial was refused")
+	c.HTTPClient.Transport = &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return nil, dialError }}
+	_, err := c.Import(t.Context(), input, 0)
+	if expectError(t, err, dialError); input.Len() == 0 {
+		t.Error("Import consumed its input without a connection")
+	}
+}
+
+func TestRefusedImportOfIdlePipeReturns(t *testing.T) {
+	server := httpapitest.StartServer(t, httpapitest.Config{})
+	if !<-startIdleImport(httpapitest.NewContext(t), server.Client, "not JSON\n") {
+		t.Error("Import did not fail before the end of its context")
+	}
+}
+
+func TestImportOfIdlePipeEndsWithItsConnection(t *testing.T) {
+	listener, c := listenOnLoopback(t)
+	result := startIdleImport(httpapitest.NewContext(t), c, "\n")
+	httpapitest.RequireNoError(t, acceptUpload(t, listener).Close())
+	if !<-result {
+		t.Error("Import did not fail before the end of its context")
+	}
+}
+
+func TestCanceledImportResetsItsConnection(t *testing.T) {
+	listener, c := listenOnLoopback(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	result := startIdleImport(ctx, c, "\n")
+	connection := acceptUpload(t, listener)
+	cancel()
+	<-result
+	if _, err := io.Copy(io.Discard, connection); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the connection ended with the error %v, expected a reset", err)
 	}
 }

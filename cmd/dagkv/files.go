@@ -34,14 +34,21 @@ func readInput(ctx context.Context, path string, consume func(input io.Reader, s
 		return consume(contextReader{ctx, file}, info.Size())
 	}
 	// A read of a terminal or pipe cannot be interrupted, so a signal would not end the command.
-	reader, writer := io.Pipe()
+	reader := copyToPipe(ctx, file)
 	defer reader.Close()
-	defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
+	return consume(reader, -1)
+}
+
+// copyToPipe returns a reader of input whose Read ends with ctx or with its Close, even while input is idle.
+func copyToPipe(ctx context.Context, input io.Reader) *io.PipeReader {
+	reader, writer := io.Pipe()
+	unregister := context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
 	go func() {
-		_, err := io.Copy(writer, file)
+		defer unregister()
+		_, err := io.Copy(writer, input)
 		writer.CloseWithError(err)
 	}()
-	return consume(reader, -1)
+	return reader
 }
 
 // contextReader fails once ctx ends.

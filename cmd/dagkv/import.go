@@ -42,7 +42,9 @@ Other formats are converted without changing a number or a string. Their errors 
 		err := readInputWithProgress(ctx, path, "importing", func(input io.Reader) (err error) {
 			if *format == formatCAR {
 				unit = "blocks"
-				importedCount, err = session.ImportHistory(ctx, input)
+				pipe := copyToPipe(ctx, input)
+				defer pipe.Close()
+				importedCount, err = session.ImportHistory(ctx, pipe)
 			} else if source, found := documentFormats[*format]; found {
 				err = source.convertToLines(input, func(lines io.Reader) (err error) {
 					importedCount, err = session.Import(ctx, lines, *batchSize)
@@ -55,7 +57,9 @@ Other formats are converted without changing a number or a string. Their errors 
 				}
 				prefix, _ := buffered.Peek(buffered.Buffered()) // Waiting for more would delay a slow pipe.
 				hint = findImportHint(prefix)
-				importedCount, err = session.Import(ctx, buffered, *batchSize)
+				pipe := copyToPipe(ctx, buffered)
+				defer pipe.Close()
+				importedCount, err = session.Import(ctx, pipe, *batchSize)
 			}
 			return err
 		})
