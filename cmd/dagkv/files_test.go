@@ -117,3 +117,29 @@ func TestDumpsWithNumericIDsAndDeletedDocuments(t *testing.T) {
 		}
 	}
 }
+
+func TestImportFormatsDropNoRecord(t *testing.T) {
+	const objectID = `"65a1b2c3d4e5f60718293a4b"`
+	for _, test := range []struct{ format, input, expectedError string }{
+		{"json", `{"operations":[]} {"key":"a","value":"1"}`, `object 2 has no "operations"`},
+		{"json", `{"operations":{"key":"a","value":"1"}}`, "not an array"},
+		{"json", `{"operations":[]} "a"`, "not a JSON object"},
+		{"json", `{"operations":null} {"operations":[]} [{"key":"a","value":"1"}]`, ""},
+		{"couchdb", `{"rows":[]} {"error":"timeout"} {"rows":[]}`, `the error "timeout"`},
+		{"couchdb", `{"rows":[],"error":"timeout"}`, `the error "timeout"`},
+		{"etcd", `{"header":{},"count":5}`, `object 1 has no "kvs"`},
+		{"etcd", `{"header":{}} {"key":"YQ=="}`, `object 2 has no "kvs"`},
+		{"etcd", `{"header":{}} {"header":{},"count":0}`, ""},
+		{"mongodb", `{"_id":{"$oid":` + objectID + `}} {"_id":` + objectID + `}`, "record 2: its \"_id\" differs"},
+		{"mongodb", `{"_id":"\u0031042"} {"_id":1042}`, "record 2: its \"_id\" differs"},
+		{"mongodb", `{"_id":1} {"_id":"2"} {"_id":{"$numberLong":"1"}} {"_id":"2"}`, ""},
+	} {
+		err := documentFormats[test.format].convertToLines(strings.NewReader(test.input), func(lines io.Reader) error {
+			_, err := io.Copy(io.Discard, lines)
+			return err
+		})
+		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%s %s: got the error %v, expected %q", test.format, test.input, err, test.expectedError)
+		}
+	}
+}

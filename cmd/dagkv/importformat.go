@@ -2,8 +2,10 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"regexp"
 
@@ -21,18 +23,18 @@ type documentFormat struct {
 	// envelopeStart matches a file that is one envelope.
 	envelopeStart *regexp.Regexp
 	listMember    string
-	// convert returns the operation for the record with the given text.
-	convert func(record jsonRecord, text jsontext.Value) (jsonRecord, error)
+	// convert returns the operation for the record with the given text. identifiers has the earlier records of the file.
+	convert func(record jsonRecord, text jsontext.Value, identifiers mongoIDTypes) (jsonRecord, error)
 }
 
 // mongoIDPattern captures the text of a compact ID.
 var mongoIDPattern = regexp.MustCompile(`^(?:"(.*)"|(-?\d+)|\{"\$(?:oid|numberInt|numberLong)":"([^"]*)"\})$`)
 
 var documentFormats = map[string]documentFormat{
-	"json": {regexp.MustCompile(`^\s*\{\s*"operations"`), "operations", func(record jsonRecord, _ jsontext.Value) (jsonRecord, error) {
+	"json": {regexp.MustCompile(`^\s*\{\s*"operations"`), "operations", func(record jsonRecord, _ jsontext.Value, _ mongoIDTypes) (jsonRecord, error) {
 		return record, nil
 	}},
-	"couchdb": {regexp.MustCompile(`^\s*\{\s*"(total_rows|offset|update_seq|rows)"`), "rows", func(record jsonRecord, _ jsontext.Value) (jsonRecord, error) {
+	"couchdb": {regexp.MustCompile(`^\s*\{\s*"(total_rows|offset|update_seq|rows)"`), "rows", func(record jsonRecord, _ jsontext.Value, _ mongoIDTypes) (jsonRecord, error) {
 		if record["doc"].Kind() == 'n' {
 			return jsonRecord{"key": record["id"], "delete": jsontext.Value("true")}, nil
 		}
@@ -41,14 +43,15 @@ var documentFormats = map[string]documentFormat{
 		}
 		return jsonRecord{"key": record["id"], "value": record["doc"]}, nil
 	}},
-	"mongodb": {nil, "", func(record jsonRecord, text jsontext.Value) (jsonRecord, error) {
+	"mongodb": {nil, "", func(record jsonRecord, text jsontext.Value, identifiers mongoIDTypes) (jsonRecord, error) {
 		match := mongoIDPattern.FindSubmatch(record["_id"])
 		if match == nil {
 			return nil, errors.New(`its "_id" must be a string, an integer or an ObjectId`)
 		}
-		return jsonRecord{"key": fmt.Appendf(nil, `"%s%s%s"`, match[1], match[2], match[3]), "value": text}, nil
+		key := fmt.Appendf(nil, `"%s%s%s"`, match[1], match[2], match[3])
+		return jsonRecord{"key": key, "value": text}, identifiers.add(key, record["_id"].Kind() == '"')
 	}},
-	"etcd": {regexp.MustCompile(`^\s*\{\s*"(header|kvs)"`), "kvs", func(record jsonRecord, _ jsontext.Value) (_ jsonRecord, err error) {
+	"etcd": {regexp.MustCompile(`^\s*\{\s*"(header|kvs)"`), "kvs", func(record jsonRecord, _ jsontext.Value, _ mongoIDTypes) (_ jsonRecord, err error) {
 		var key []byte
 		operation := jsonRecord{"value_base64": record["value"]}
 		if record["value"] == nil {
@@ -84,20 +87,21 @@ func (f documentFormat) writeLines(input *bufio.Reader, output *jsontext.Encoder
 	prefix, _ := input.Peek(input.Size()) // The decoder gets the same error.
 	isEnvelope := f.envelopeStart != nil && f.envelopeStart.Match(prefix)
 	decoder := jsontext.NewDecoder(input)
+	envelope, identifiers := envelopeState{listMember: f.listMember}, mongoIDTypes{}
 	for recordCount := 0; err == nil; {
 		kind, depth := decoder.PeekKind(), decoder.StackDepth()
 		container, length := decoder.StackIndex(depth)
 		isMemberValue := container == '{' && length%2 == 1
 		switch {
-		case isMemberValue && kind == 't' && decoder.StackPointer() == "/more":
-			err = errors.New(`the dump has "more": true, so it lacks keys; repeat it without a limit`)
-		case isMemberValue && decoder.StackPointer().LastToken() != f.listMember:
-			err = decoder.SkipValue()
-		case container == '{' || kind == ']' || depth == 0 && (kind == '[' || isEnvelope):
+		case isMemberValue:
+			err = envelope.readMemberValue(decoder)
+		case container == '{' && kind == '}':
+			err = envelope.readEnd(decoder)
+		case container == '{' || kind == ']' || depth == 0 && (kind == '[' || kind == '{' && isEnvelope):
 			_, err = decoder.ReadToken()
 		default:
 			recordCount++
-			if err = f.writeLine(decoder, output); err != nil {
+			if err = f.writeLine(decoder, output, identifiers); err != nil {
 				err = fmt.Errorf("record %d: %w", recordCount, err)
 			}
 		}
@@ -108,7 +112,71 @@ func (f documentFormat) writeLines(input *bufio.Reader, output *jsontext.Encoder
 	return err
 }
 
-func (f documentFormat) writeLine(decoder *jsontext.Decoder, output *jsontext.Encoder) error {
+// envelopeState checks that each top-level object of a file of envelopes is one, since its other members are skipped.
+type envelopeState struct {
+	listMember  string
+	objectCount int
+	hasList     bool
+	// etcd omits "kvs" and "count" from an empty result, and only "kvs" with --count-only.
+	hasHeader, hasCount bool
+}
+
+// readMemberValue enters the list of records, and skips any other value.
+func (e *envelopeState) readMemberValue(decoder *jsontext.Decoder) error {
+	name, kind := decoder.StackPointer().LastToken(), decoder.PeekKind()
+	if name == e.listMember && (kind == '[' || kind == 'n') {
+		e.hasList = true
+		_, err := decoder.ReadToken()
+		return err
+	}
+	value, err := decoder.ReadValue()
+	switch {
+	case err != nil:
+		return err
+	case name == e.listMember:
+		return fmt.Errorf("%q of top-level object %d is not an array", name, e.objectCount+1)
+	case name == "error" && kind != 'n':
+		return fmt.Errorf("top-level object %d reports the error %.200s, so the dump is incomplete", e.objectCount+1, value)
+	case name == "more" && kind == 't':
+		return errors.New(`the dump has "more": true, so it lacks keys; repeat it without a limit`)
+	}
+	e.hasHeader = e.hasHeader || name == "header"
+	e.hasCount = e.hasCount || name == "count" && string(bytes.Trim(value, `"`)) != "0"
+	return nil
+}
+
+func (e *envelopeState) readEnd(decoder *jsontext.Decoder) error {
+	if isEmptyResult := e.listMember == "kvs" && e.hasHeader && !e.hasCount; !e.hasList && !isEmptyResult {
+		return fmt.Errorf("top-level object %d has no %q array", e.objectCount+1, e.listMember)
+	}
+	*e = envelopeState{listMember: e.listMember, objectCount: e.objectCount + 1}
+	_, err := decoder.ReadToken()
+	return err
+}
+
+// mongoIDTypes says for the digest of each key that looks like an ObjectId or an integer whether its "_id" was a string.
+type mongoIDTypes map[uint64]bool
+
+var (
+	ambiguousKeyPattern = regexp.MustCompile(`^(?:[0-9a-f]{24}|-?\d+)$`)
+	keyDigestSeed       = maphash.MakeSeed()
+)
+
+// add fails if an "_id" of another type had the same key, whose document would be overwritten.
+func (m mongoIDTypes) add(quotedKey jsontext.Value, isString bool) error {
+	key, err := jsontext.AppendUnquote(nil, quotedKey)
+	if err != nil || !ambiguousKeyPattern.Match(key) {
+		return err
+	}
+	digest := maphash.Bytes(keyDigestSeed, key)
+	if wasString, found := m[digest]; found && wasString != isString {
+		return fmt.Errorf(`its "_id" differs from an earlier one only in type, so both have the key %q; change one of them`, key)
+	}
+	m[digest] = isString
+	return nil
+}
+
+func (f documentFormat) writeLine(decoder *jsontext.Decoder, output *jsontext.Encoder, identifiers mongoIDTypes) error {
 	text, err := decoder.ReadValue()
 	if err != nil {
 		return err
@@ -118,7 +186,7 @@ func (f documentFormat) writeLine(decoder *jsontext.Decoder, output *jsontext.En
 	if err := errors.Join(text.Compact(), json.Unmarshal(text, &record)); err != nil || record == nil {
 		return errors.New("it is not a JSON object")
 	}
-	operation, err := f.convert(record, text)
+	operation, err := f.convert(record, text, identifiers)
 	if err != nil {
 		return err
 	}
