@@ -143,7 +143,7 @@ func (s *Server) describeError(err error) *protocol.Error {
 
 func (s *Server) dispatch(x *exchange, matched *route) error {
 	var queryError error
-	x.query, queryError = url.ParseQuery(x.request.URL.RawQuery)
+	x.query, queryError = parseQuery(x.request.URL.RawQuery)
 	if s.authenticate(x) < matched.access {
 		x.Header().Set("WWW-Authenticate", `Bearer realm="dagkv"`)
 		return protocol.Errorf(protocol.ErrUnauthorized,

@@ -107,9 +107,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
+	limited := limitHeaderFields(httpServer, netutil.LimitListener(sockets, s.limits.connectionCount))
 	serveResult := make(chan error, 1)
 	go func() {
-		serveResult <- httpServer.Serve(netutil.LimitListener(sockets, s.limits.connectionCount))
+		serveResult <- httpServer.Serve(limited)
 	}()
 	defer s.stop()
 	go s.recordFleetHistory(s.stopping)

@@ -18,15 +18,17 @@ const (
 	// maxPendingConnections bounds accepted sockets that are not yet
 	// authenticated. Further ones wait in the kernel's backlog.
 	maxPendingConnections = 1024
-	// maxConcurrentHandshakes bounds the clients that have been answered and have
-	// not finished. At a round trip of 100 ms it admits 1,280 per second. A
-	// socket that sends nothing takes no slot.
+	// maxConcurrentHandshakes bounds the ClientHellos that are being answered.
+	// A handshake that waits for its client takes no slot.
 	maxConcurrentHandshakes = 128
+	// silenceTimeout bounds the wait for a complete ClientHello or WebSocket request. A client
+	// sends either as soon as it has connected, so that takes no round trip.
+	silenceTimeout = 10 * time.Second
 	// handshakeTimeout bounds the TLS handshake and the client's first frame. It covers
 	// retransmissions on a link with a round trip of many seconds.
 	handshakeTimeout = 160 * time.Second
 	// busyHandshakeTimeout replaces it once half of maxPendingConnections are in use, so that
-	// silent sockets cannot hold them all. It also bounds how long a client holds a handshake slot.
+	// stalled handshakes cannot hold them all.
 	busyHandshakeTimeout = 10 * time.Second
 	// acceptRetryDelay applies when Accept fails, for example without free descriptors.
 	acceptRetryDelay = 100 * time.Millisecond
@@ -80,13 +82,15 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 			timeout = busyHandshakeTimeout
 		}
 		group.Go(func() {
-			defer func() { _ = socket.Close() }()
 			defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-			conn, first, err := e.authenticateClient(ctx, socket, isWebSocket, handshakes, timeout)
+			conn, first, err := e.authenticateClient(ctx, socket, isWebSocket, handshakes, silenceTimeout, timeout)
+			defer func() { _ = conn.Close() }()
 			if err != nil {
 				if !errors.Is(err, errHealthCheck) {
 					handler.Fail(socket.RemoteAddr().String(), err)
-					drainSocket(socket)
+					if !IsTimeout(err) {
+						drainSocket(socket)
+					}
 				}
 				pending.release()
 				return
@@ -106,29 +110,35 @@ type firstFrame struct {
 	payload []byte
 }
 
-func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWebSocket bool, handshakes semaphore, timeout time.Duration) (_ *Conn, first firstFrame, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// authenticateClient returns a Conn also after an error, and the caller must close it. The client
+// has firstMessageTimeout for its ClientHello or WebSocket request, and timeout for everything up to its first frame.
+func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWebSocket bool, handshakes semaphore,
+	firstMessageTimeout, timeout time.Duration,
+) (_ *Conn, first firstFrame, err error) {
+	deadline := time.Now().Add(timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	if err := socket.SetDeadline(time.Now().Add(timeout)); err != nil {
-		return nil, first, err
-	}
 	conn, config := e.prepareConn(socket)
-	var stream net.Conn = conn.socket
+	if err := socket.SetDeadline(time.Now().Add(firstMessageTimeout)); err != nil {
+		return conn, first, err
+	}
+	stream := &handshakeStream{Conn: conn.socket, remainingBytes: maxFlightBytes}
 	if isWebSocket {
-		if stream, err = acceptWebSocket(stream); err != nil {
-			return nil, first, err
+		if conn.webSocket, err = acceptWebSocket(conn.socket); err != nil {
+			return conn, first, err
 		}
-		conn.remoteAddress = "ws://" + conn.remoteAddress
+		stream.Conn, conn.remoteAddress = conn.getWebSocketStream(), "ws://"+conn.remoteAddress
+		_ = socket.SetDeadline(deadline) // The handshake reports a closed socket.
 	}
 	config.WrapSession, config.UnwrapSession = e.ticketKeys.EncryptTicket, e.ticketKeys.DecryptTicket
-	var slotTimer *time.Timer
 	var protocolError error
 	var outdated *identity.Device
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		protocolError = e.checkOfferedProtocols(hello.SupportedProtos)
+		_ = socket.SetDeadline(deadline) // As above.
 		err := handshakes.acquire(ctx)
 		if err == nil {
-			slotTimer = time.AfterFunc(busyHandshakeTimeout, handshakes.release)
+			stream.slots, stream.remainingBytes = handshakes, maxFlightBytes
 		}
 		if err != nil || protocolError == nil {
 			return nil, err
@@ -138,21 +148,20 @@ func (e *Endpoint) authenticateClient(ctx context.Context, socket net.Conn, isWe
 	conn.secure = tls.Server(stream, config)
 	conn.reader = bufio.NewReaderSize(conn.secure, readBufferBytes)
 	err = e.runHandshake(conn, config) // The socket has the deadline. Closing a WebSocket would wait for the client.
-	if slotTimer != nil && slotTimer.Stop() {
-		handshakes.release()
-	}
+	stream.releaseSlot()
+	stream.isAuthenticated = true
 	// The client proves that it has the certificate's key only at the end of the handshake.
 	if outdated != nil && err == nil {
-		return nil, first, &OutdatedClientError{outdated}
+		return conn, first, &OutdatedClientError{outdated}
 	}
 	if protocolError != nil {
-		return nil, first, protocolError
+		return conn, first, protocolError
 	}
 	if _, isRevoked := errors.AsType[*revokedPeerError](err); isRevoked {
-		return nil, first, err
+		return conn, first, err
 	}
 	if err != nil {
-		return nil, first, fmt.Errorf("TLS handshake: %w", e.explainAlert(err))
+		return conn, first, fmt.Errorf("TLS handshake: %w", e.explainAlert(err))
 	}
 	first.lane, first.payload, err = conn.Receive()
 	return conn, first, errors.Join(err, socket.SetDeadline(time.Time{}))

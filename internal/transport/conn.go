@@ -3,11 +3,14 @@ package transport
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/coder/websocket"
 
 	"github.com/norvane/dagkv/internal/identity"
 )
@@ -33,9 +36,11 @@ type Conn struct {
 	endpoint      *Endpoint
 	remoteAddress string
 	socket        *countingConn
-	secure        *tls.Conn
-	reader        *bufio.Reader
-	sendMutex     sync.Mutex
+	// webSocket is nil unless it carries secure.
+	webSocket *websocket.Conn
+	secure    *tls.Conn
+	reader    *bufio.Reader
+	sendMutex sync.Mutex
 	// isRefused is set by Refuse, which then closes the socket.
 	isRefused atomic.Bool
 	// lastAcknowledgmentOffset is like countingConn.lastReadOffset.
@@ -115,7 +120,18 @@ func (c *Conn) Close() error {
 	return c.closeSocket()
 }
 
-func (c *Conn) closeSocket() error { return c.socket.Close() }
+func (c *Conn) closeSocket() error {
+	err := c.socket.Close()
+	if c.webSocket != nil {
+		// Its finalizer keeps an unclosed websocket.Conn from being collected. CloseNow waits for a blocked Read or Write to return.
+		go c.webSocket.CloseNow() //nolint:errcheck // The socket is closed already.
+	}
+	return err
+}
+
+func (c *Conn) getWebSocketStream() net.Conn {
+	return websocket.NetConn(context.Background(), c.webSocket, websocket.MessageBinary)
+}
 
 // RemoteAddress returns the peer's IP address and port. If a proxy or Route.Dial hides those, it returns the
 // dialed address, and for an accepted WebSocket that of the reverse proxy after "ws://".

@@ -89,7 +89,7 @@ func TestServerAcceptsSlowClientAndReportsPartialFrames(t *testing.T) {
 			_ = sender.Close()
 		}()
 		slots := make(semaphore, 1)
-		conn, _, err := server.authenticateClient(t.Context(), serverSocket, false, slots, handshakeTimeout)
+		conn, _, err := server.authenticateClient(t.Context(), serverSocket, false, slots, handshakeTimeout, handshakeTimeout)
 		if err != nil || len(slots) > 0 {
 			t.Fatalf("the handshake returned %v and holds %d slots", err, len(slots))
 		}

@@ -119,10 +119,10 @@ func (e *Endpoint) Dial(ctx context.Context, address string, connectTimeout time
 		drainSocket(socket)
 	}
 	if !stopClosing() && !isRevoked {
-		return nil, fmt.Errorf("TLS handshake: %w", ctx.Err())
+		err = fmt.Errorf("TLS handshake: %w", ctx.Err())
 	}
 	if err != nil {
-		_ = socket.Close()
+		_ = conn.Close()
 		return nil, err
 	}
 	return conn, nil
@@ -145,9 +145,10 @@ func (e *Endpoint) authenticateServer(ctx context.Context, conn *Conn, config *t
 		}
 	}
 	if target.Scheme == webSocketScheme {
-		if stream, err = e.openWebSocket(ctx, stream, target); err != nil {
+		if conn.webSocket, err = e.openWebSocket(ctx, stream, target); err != nil {
 			return err
 		}
+		stream = conn.getWebSocketStream()
 	}
 	config.ClientSessionCache, config.NextProtos = addressSessionCache{*e.sessions.Load(), target.String()}, slices.Concat(e.protocols, webProtocols)
 	// Firewalls and TLS routers select by SNI. crypto/tls leaves out an IP address.

@@ -151,7 +151,7 @@ func (l pipeListener) Close() error {
 }
 
 // The durations are those of docs/security.md.
-func TestSilentSocketLastsLongOnlyWhileFewArePending(t *testing.T) {
+func TestStalledHandshakeLastsLongOnlyWhileFewArePending(t *testing.T) {
 	server := createEndpoint(t, identitytest.NewFleet(t), "relay", identity.RoleRelay)
 	synctest.Test(t, func(t *testing.T) {
 		listener := pipeListener{sockets: make(chan net.Conn)}
@@ -161,14 +161,15 @@ func TestSilentSocketLastsLongOnlyWhileFewArePending(t *testing.T) {
 			var socket net.Conn
 			clients[index], socket = net.Pipe()
 			listener.sockets <- socket
+			_, _ = clients[index].Write(makeClientHello([]string{Protocol}))
 			synctest.Wait()
 		}
 		for _, test := range []struct {
 			client   net.Conn
 			expected time.Duration
-		}{{clients[512], 12 * time.Second}, {clients[511], 162 * time.Second}} {
+		}{{clients[512], 10 * time.Second}, {clients[511], 160 * time.Second}} {
 			if _, _ = io.Copy(io.Discard, test.client); time.Since(startTime) != test.expected {
-				t.Errorf("a silent socket lasted %v, expected %v", time.Since(startTime), test.expected)
+				t.Errorf("a stalled handshake lasted %v, expected %v", time.Since(startTime), test.expected)
 			}
 		}
 	})

@@ -35,7 +35,7 @@ func parseAddress(address string) (*url.URL, error) {
 }
 
 // openWebSocket follows no redirect.
-func (e *Endpoint) openWebSocket(ctx context.Context, stream net.Conn, target *url.URL) (net.Conn, error) {
+func (e *Endpoint) openWebSocket(ctx context.Context, stream net.Conn, target *url.URL) (*websocket.Conn, error) {
 	stream, err := e.openHTTPS(stream, target)
 	if err != nil {
 		return nil, err
@@ -46,10 +46,7 @@ func (e *Endpoint) openWebSocket(ctx context.Context, stream net.Conn, target *u
 	if wrapper, ok := errors.AsType[*url.Error](err); ok {
 		err = wrapper.Err // The wrappers only repeat the address.
 	}
-	if err != nil {
-		return nil, err
-	}
-	return websocket.NetConn(context.Background(), socket, websocket.MessageBinary), nil
+	return socket, err
 }
 
 // upgradeTransport sends one request on an open connection.
@@ -86,8 +83,8 @@ func ListenWebSocket(ctx context.Context, address string) (net.Listener, error) 
 // unauthenticated sockets also cover the upgrade, and an arriving byte counts before its message is complete.
 type webSocketListener struct{ net.Listener }
 
-func acceptWebSocket(stream net.Conn) (net.Conn, error) {
-	request, err := http.ReadRequest(bufio.NewReader(io.LimitReader(stream, maxHeaderBytes)))
+func acceptWebSocket(stream net.Conn) (*websocket.Conn, error) {
+	request, err := readUpgradeRequest(stream)
 	if err != nil {
 		return nil, fmt.Errorf("read the WebSocket request: %w", err)
 	}
@@ -101,7 +98,7 @@ func acceptWebSocket(stream net.Conn) (net.Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, writer.sendResponse())
 	}
-	return websocket.NetConn(context.Background(), socket, websocket.MessageBinary), nil
+	return socket, nil
 }
 
 // upgradeWriter is the http.ResponseWriter and http.Hijacker of one request on an open connection.

@@ -1,0 +1,15 @@
+# Silent sockets stayed open, and stalled handshakes blocked all others
+
+**Found by** model testers; the stalled handshakes were a lead from reading the code.
+
+**Symptom.** A silent socket stayed open for 162 s, not 10 s. 128 clients that stopped after their ClientHello kept every other one waiting for 10 s, which is a dial's whole timeout.
+
+**Cause.** The timeout for slow links applied from the accept, and a handshake held its slot while it waited for the client.
+
+**Fix.** The ClientHello or WebSocket request must be complete in 10 s; it takes no round trip. A handshake releases its slot before it reads.
+
+**Rejected attempts and limits.** 10 s for the whole handshake would refuse the slow links that `TestServerAcceptsSlowClientAndReportsPartialFrames` and `cases/congested_link.py` cover. A client that has begun its handshake therefore keeps 160 s while at most 512 sockets are unauthenticated.
+
+**Cost.** A ClientHello that takes over 10 s, as through a `CONNECT` proxy with a round trip of that length, fails. The slots no longer limit the rate of admissions to 128 per round trip.
+
+**Tests.** `TestSilentSocketIsClosedAfterTenSeconds`, `TestStalledHandshakesDoNotDelayOthers`.
