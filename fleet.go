@@ -8,6 +8,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/readiness"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 const unknownRelease = "(devel)"
@@ -72,7 +73,7 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 func deriveDeviceHealth(report *readiness.Report, now time.Time) HealthCode {
 	own := HealthCode(report.Health)
 	switch {
-	case slices.Contains([]HealthCode{HealthStorageError, HealthJoining, HealthRecovering, HealthDamagedBlocks}, own):
+	case slices.Contains([]HealthCode{HealthStorageError, HealthUpgradeNeedsRelay, HealthJoining, HealthRecovering, HealthDamagedBlocks, HealthLostWrites}, own):
 		return own
 	case !report.IsConnected && now.Sub(report.LastContact) < healthGracePeriod:
 		return HealthReconnecting
@@ -90,10 +91,14 @@ func deriveDeviceHealth(report *readiness.Report, now time.Time) HealthCode {
 
 // newHealthReporter returns the function that tells the replica what to announce to its relays.
 // They observe the connection themselves, so the codes that describe it count as current.
-func (n *Node) newHealthReporter() func(now time.Time) readiness.OwnHealth {
+func (n *Node) newHealthReporter(replicaStore *store.Store) func(now time.Time) readiness.OwnHealth {
 	var lastUnblockedTime time.Time
 	return func(now time.Time) (own readiness.OwnHealth) {
 		if n.startedOverlay.Load() == nil {
+			// Status is not available yet, and a short first connection must not erase the loss from the fleet view.
+			if replicaStore.GetLoss().LostCount > 0 {
+				own.Health = string(HealthLostWrites)
+			}
 			return own
 		}
 		health := n.Status().Health

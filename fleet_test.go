@@ -75,3 +75,32 @@ func TestWipedDeviceNamesTheRelayThatItWaitsFor(t *testing.T) {
 	requireNoError(t, near.AddRevocation(fleet.authority.Revoke(t, "far")))
 	requireNoError(t, tablet.WaitUntilReady(newTestContext(t)))
 }
+
+func TestFleetViewKeepsLostWritesUntilAcknowledged(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
+	tablet, value := fleet.open("tablet", identity.RoleTablet), makeRandomBytes(7, 1000)
+	putValue(t, tablet, "lost", string(value))
+	putValue(t, tablet, "later", "1")
+	requireNoError(t, tablet.Close())
+	fleet.damageLog("tablet", value[100:], 10)
+	tablet = fleet.openReady("tablet", identity.RoleTablet, relay)
+	waitForDevice(t, relay, "tablet", "reports the loss", func(device dagkv.FleetDevice) bool { return device.Health == dagkv.HealthLostWrites })
+
+	requireLossUntil := func(isConnected bool) {
+		waitForDevice(t, relay, "tablet", "has changed its connection", func(device dagkv.FleetDevice) bool {
+			if device.Health != dagkv.HealthLostWrites || device.Condition != dagkv.ConditionFault {
+				t.Errorf("the fleet view has %+v, expected lost_writes and a fault", device)
+			}
+			return device.IsConnected == isConnected
+		})
+	}
+	requireNoError(t, tablet.Close())
+	requireLossUntil(false)
+	// The first announcement of a run may be its only one.
+	tablet = fleet.open("tablet", identity.RoleTablet, relay)
+	requireLossUntil(true)
+	requireNoError(t, tablet.AcknowledgeLoss())
+	waitForDevice(t, relay, "tablet", "is current", func(device dagkv.FleetDevice) bool { return device.Health == dagkv.HealthCurrent })
+}
