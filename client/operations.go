@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
@@ -15,6 +16,13 @@ func (c *Client) Status(ctx context.Context) (dagkv.Status, error) {
 	var status dagkv.Status
 	err := c.exchangeJSON(ctx, call{path: "/v1/status"}, &status)
 	return status, err
+}
+
+// GetTime returns the node's clock, to the second. It is zero if a proxy has removed the Date header.
+func (c *Client) GetTime(ctx context.Context) (now time.Time, err error) {
+	readDate := func(header http.Header) { now, _ = http.ParseTime(header.Get("Date")) }
+	err = c.download(ctx, call{path: "/v1/status", onHeader: readDate}, io.Discard)
+	return now, err
 }
 
 // WaitUntilCurrent returns the node's status once it is current, and a connected peer has all its earlier data. WithTimeout limits the wait.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -64,6 +65,10 @@ func newFleetRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		revocationTime, err := chooseRevocationTime(ctx, session)
+		if err != nil {
+			return err
+		}
 		// The node's own name is last, since its peers then close their connections and confirm nothing more.
 		otherNames := slices.DeleteFunc(slices.Clone(*names), func(name string) bool { return name == status.Name })
 		batches := slices.Collect(slices.Chunk(otherNames, maxRevocationsPerRequest))
@@ -72,7 +77,7 @@ func newFleetRevokeCommand() *cobra.Command {
 		}
 		isConfirmed := true
 		for _, batch := range batches {
-			isBatchConfirmed, err := revokeDevices(ctx, session, fleet, batch)
+			isBatchConfirmed, err := revokeDevices(ctx, session, fleet, batch, revocationTime)
 			if err != nil {
 				return err
 			}
@@ -88,11 +93,25 @@ func newFleetRevokeCommand() *cobra.Command {
 	})
 }
 
+// chooseRevocationTime returns the later of this machine's clock and the node's. A time
+// that is too early would end a revoked relay's renewals early, and lock out its tablets.
+func chooseRevocationTime(ctx context.Context, session *session) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusRequestTimeout)
+	defer cancel()
+	nodeTime, err := session.GetTime(ctx)
+	localTime := time.Now()
+	if nodeTime.Sub(localTime) > time.Hour {
+		printWarning("this machine's clock reads %s, and the revocation takes the node's later time, %s",
+			localTime.UTC().Format(time.RFC3339), nodeTime.Format(time.RFC3339))
+	}
+	return slices.MaxFunc([]time.Time{localTime, nodeTime}, time.Time.Compare), err
+}
+
 // revokeDevices sends all names in one request, so that none of those devices can be the peer that confirms it.
-func revokeDevices(ctx context.Context, session *session, fleet *identity.Fleet, names []string) (isConfirmed bool, err error) {
+func revokeDevices(ctx context.Context, session *session, fleet *identity.Fleet, names []string, now time.Time) (isConfirmed bool, err error) {
 	var revocations []byte
 	for _, name := range names {
-		revocation, err := fleet.Revoke(name)
+		revocation, err := fleet.RevokeAt(name, now)
 		if err != nil {
 			return false, err
 		}

@@ -23,6 +23,8 @@ type Credentials struct {
 	authority *x509.Certificate
 	// self is replaced by ApplyRenewal.
 	self atomic.Pointer[Device]
+	// revocations is nil before SetRevocations.
+	revocations atomic.Pointer[RevocationSet]
 }
 
 // LoadCredentials reads the file that Fleet.Enroll produced. It does not check
@@ -66,7 +68,14 @@ func (c *Credentials) TLSCertificate() *tls.Certificate {
 }
 
 // ExpiryTime returns the end of the certificate's validity. It is zero for a relay.
-func (c *Credentials) ExpiryTime() time.Time { return c.self.Load().ExpiryTime }
+func (c *Credentials) ExpiryTime() time.Time { return c.getExpiryTime(c.self.Load()) }
+
+// SetRevocations makes ExpiryTime, IssueRenewal and ApplyRenewal limit the renewals of revoked relays, as VerifyPeer does.
+func (c *Credentials) SetRevocations(revocations *RevocationSet) { c.revocations.Store(revocations) }
+
+func (c *Credentials) getExpiryTime(device *Device) time.Time {
+	return device.limitExpiryTime(c.revocations.Load())
+}
 
 // FleetID returns a short public fingerprint of the CA.
 func (c *Credentials) FleetID() string {

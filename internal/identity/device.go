@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -29,6 +30,25 @@ type Device struct {
 }
 
 func (d *Device) getEnrolment() *x509.Certificate { return d.chain[len(d.chain)/2] }
+
+// FindRenewerRevocation returns the revocation of the relay that has renewed d, if there is one. revocations may be nil.
+func (d *Device) FindRenewerRevocation(revocations *RevocationSet) (Revocation, bool) {
+	if revocations == nil {
+		return Revocation{}, false
+	}
+	return revocations.Get(d.renewerName)
+}
+
+// limitExpiryTime returns the expiry time that applies under revocations, which may be nil. A revoked relay's renewals stay valid,
+// or revoking it would lock out its tablets. They end when one signed at the time of the revocation would, but not before the enrolment.
+func (d *Device) limitExpiryTime(revocations *RevocationSet) time.Time {
+	revocation, isRevoked := d.FindRenewerRevocation(revocations)
+	if !isRevoked {
+		return d.ExpiryTime
+	}
+	limit := slices.MaxFunc([]time.Time{revocation.Time.Add(TabletLifetime), d.getEnrolment().NotAfter}, time.Time.Compare)
+	return slices.MinFunc([]time.Time{d.ExpiryTime, limit}, time.Time.Compare)
+}
 
 // verifyChain checks the signatures and the structure of chain, but no times.
 func verifyChain(authority *x509.Certificate, chain []*x509.Certificate) (*Device, error) {
@@ -90,13 +110,7 @@ func (c *Credentials) VerifyPeer(chain []*x509.Certificate, revocations *Revocat
 	if revocation, found := revocations.Get(device.Name); found {
 		return nil, fmt.Errorf("device %q was %w at %s", device.Name, ErrRevoked, formatTime(revocation.Time))
 	}
-	// A revoked relay's renewals stay valid, or revoking it would lock out its
-	// tablets. They end when one signed at the time of the revocation would.
-	if revocation, found := revocations.Get(device.renewerName); found {
-		if limit := revocation.Time.Add(TabletLifetime); device.ExpiryTime.After(limit) {
-			device.ExpiryTime = limit
-		}
-	}
+	device.ExpiryTime = device.limitExpiryTime(revocations)
 	if device.Role == RoleTablet && now.After(device.ExpiryTime) {
 		return nil, fmt.Errorf("certificate of %q %w at %s and the clock of %q reads %s; correct that clock, or enrol %q again",
 			device.Name, ErrExpired, formatTime(device.ExpiryTime), c.Name, formatTime(now), device.Name)
@@ -107,7 +121,7 @@ func (c *Credentials) VerifyPeer(chain []*x509.Certificate, revocations *Revocat
 // IssueRenewal returns a PEM renewal for a device that VerifyPeer accepted. It
 // returns nil unless c is a relay and device is a tablet that is due at now.
 func (c *Credentials) IssueRenewal(device *Device, now time.Time) ([]byte, error) {
-	if c.Role != RoleRelay || device.Role != RoleTablet || device.ExpiryTime.Sub(now) > TabletLifetime-renewalInterval {
+	if c.Role != RoleRelay || device.Role != RoleTablet || c.getExpiryTime(device).Sub(now) > TabletLifetime-renewalInterval {
 		return nil, nil
 	}
 	relay, enrolment := c.self.Load().getEnrolment(), device.getEnrolment()
@@ -134,7 +148,7 @@ func (c *Credentials) ApplyRenewal(data []byte) (bool, error) {
 		if !renewed.getEnrolment().Equal(current.getEnrolment()) {
 			return false, fmt.Errorf("renewal of %q belongs to another enrolment", renewed.Name)
 		}
-		if !renewed.ExpiryTime.After(current.ExpiryTime) {
+		if !c.getExpiryTime(renewed).After(c.getExpiryTime(current)) {
 			return false, nil
 		}
 		if c.self.CompareAndSwap(current, renewed) {

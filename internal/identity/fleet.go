@@ -140,14 +140,17 @@ func IsAuthorityFile(path string) bool {
 // Revoke returns a PEM revocation of every certificate with that name, past
 // and future. It refuses a name that was never enrolled, so that a typing
 // error cannot pass for a revocation.
-func (f *Fleet) Revoke(name string) ([]byte, error) {
+func (f *Fleet) Revoke(name string) ([]byte, error) { return f.RevokeAt(name, time.Now()) }
+
+// RevokeAt is Revoke with an explicit revocation time.
+func (f *Fleet) RevokeAt(name string, now time.Time) ([]byte, error) {
 	if err := f.CheckEnrolled(name); err != nil {
 		return nil, err
 	}
 	if err := f.appendName(revokedFile, name); err != nil {
 		return nil, err
 	}
-	return EncodeRevocations(signRevocation(f.key, name, time.Now())), nil
+	return EncodeRevocations(signRevocation(f.key, name, now)), nil
 }
 
 // CheckEnrolled returns the error with which Revoke would refuse name.

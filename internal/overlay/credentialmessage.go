@@ -110,8 +110,12 @@ func (o *Overlay) buildCredentialFrames(link *Link, kind credentialKind, buckets
 		if m.renewal == nil {
 			return nil
 		}
+		// Without that revocation the tablet may prefer its current renewal.
+		if revocation, isRevoked := link.conn.Peer.FindRenewerRevocation(&o.revocations); isRevoked {
+			frames = append(frames, encodeRevocation(revocation))
+		}
 	}
-	return [][]byte{encodeCredentials(m)}
+	return append(frames, encodeCredentials(m))
 }
 
 // handleCredentialFrame runs on the goroutine that calls Link.Receive.

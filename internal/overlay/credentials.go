@@ -166,6 +166,7 @@ func (o *Overlay) renewCredentialsFile(renewal []byte) error {
 	if err != nil {
 		return err
 	}
+	credentials.SetRevocations(&o.revocations)
 	if applied, err := credentials.ApplyRenewal(renewal); !applied {
 		return err
 	}

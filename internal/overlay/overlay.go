@@ -128,6 +128,7 @@ func Start(config Config) (*Overlay, error) {
 	if err := o.loadRevocations(); err != nil {
 		return nil, err
 	}
+	config.Credentials.SetRevocations(&o.revocations)
 	o.loadRenewal()
 	_ = o.saveSecrets() // It repairs a damaged copy, and logs its error.
 	o.ctx, o.cancel = context.WithCancel(context.Background())

@@ -3,8 +3,10 @@ package overlay
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/identity/identitytest"
 )
 
 func TestOwnRevocationIsSentLast(t *testing.T) {
@@ -68,4 +70,29 @@ func TestRevocationIsConfirmedOnlyByPeer(t *testing.T) {
 	if count := len(other.ListRevocations()); count != 3 {
 		t.Errorf("the peer has %d revocations after its confirmations; expected 3", count)
 	}
+}
+
+func TestRenewalReplacesThatOfRevokedRelay(t *testing.T) {
+	t.Parallel()
+	const year = 365 * 24 * time.Hour
+	fleet := newTestFleet(t)
+	fast := fleet.prepareNode("fast", identity.RoleRelay)
+	fast.settings.now = func() time.Time { return time.Now().Add(year) }
+	tablet := fleet.startNode("tablet", identity.RoleTablet, fast.start(t))
+	waitUntil(t, "the relay with the fast clock renews the tablet", func() bool {
+		return time.Until(tablet.settings.Credentials.ExpiryTime()) > identity.TabletLifetime+year/2
+	})
+	tablet.stop(t)
+	fast.stop(t)
+
+	// The tablet learns of the revocation on the connection that renews it.
+	remaining := fleet.prepareNode("remaining", identity.RoleRelay)
+	remaining.settings.now = func() time.Time { return time.Now().Add(year / 2) }
+	requireNoError(t, remaining.start(t).AddRevocation(fleet.Revoke(t, "fast")))
+	tablet.settings.Seeds = []string{remaining.proxy.address}
+	tablet.start(t)
+	waitUntil(t, "the credentials file has the renewal of the remaining relay", func() bool {
+		lifetime := time.Until(identitytest.LoadCredentials(t, tablet.settings.CredentialsFile).ExpiryTime())
+		return (lifetime - identity.TabletLifetime - year/2).Abs() < 24*time.Hour
+	})
 }
