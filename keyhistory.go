@@ -93,7 +93,7 @@ func (n *Node) readHistoryPage(walk *versionWalk, startAfter Version) (page []Ke
 			if step.Truncated, err = walk.isTruncatedAt(step); err != nil {
 				return page, err
 			}
-			step.Value = bytes.Clone(step.Value)
+			step.Value, step.Time = bytes.Clone(step.Value), step.writeTime
 			page, sizeBytes = append(page, step.KeyVersion), sizeBytes+len(step.Value)
 		}
 	}

@@ -389,6 +389,8 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 		}
 		if !r.isSelected(step.Author, step.writeTime) {
 			operation.Kept = append(operation.Kept, entry.Version)
+		} else if !step.hasBlock {
+			return "", nil, errHistoryPruned // The time of the version may be after Since, and that of its block before it.
 		}
 	}
 	if len(live) > 0 && len(operation.Kept) == len(live) {

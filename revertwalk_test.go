@@ -183,3 +183,19 @@ func TestRevertDoesNotReadEachSelectedVersion(t *testing.T) {
 		t.Error("the values after the revert differ from those before the selected writes")
 	}
 }
+
+func TestRevertKeepsFrequentWritesBeforeSince(t *testing.T) {
+	const writeCount = 40_000
+	relay := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	_, err := relay.Import(t.Context(), func(yield func(dagkv.Operation, error) bool) {
+		for i := 1; i <= writeCount && yield(dagkv.Operation{Key: "meter", Value: fmt.Append(nil, i)}, nil); {
+			i++
+		}
+	}, 1)
+	requireNoError(t, err)
+	since := time.Now().Add(2 * time.Millisecond)
+	waitUntil(t, "the clock has passed since", func() bool { return time.Now().After(since) })
+	putValue(t, relay, "meter", "bad")
+	collectAll(t, relay.Revert(t.Context(), dagkv.RevertOptions{Author: "relay", Since: since}))
+	requireValue(t, relay, "meter", fmt.Sprint(writeCount))
+}

@@ -108,7 +108,8 @@ type KeyVersion struct {
 	Value   []byte
 	Deleted bool
 	Author  string
-	Time    time.Time
+	// Time is that of the version. History gives that of its block if that is stored, which follows the author's clock.
+	Time time.Time
 	// Truncated is set only by History. It says that this replica lacks a version that this one superseded, or cannot tell which it did.
 	Truncated bool
 }
@@ -139,8 +140,8 @@ type Operation struct {
 
 // WriteResult identifies a write that is on stable storage.
 type WriteResult struct {
-	// Version is the version of each written key, except for a key of a batch whose previous
-	// version is dated over a minute ahead of the clock. Versions has no such exception.
+	// Version is the version of each written key, except for a key of a batch whose previous version
+	// is dated at or after the present millisecond. Versions has no such exception.
 	Version Version
 	Block   BlockID
 	// Position names the write for WaitForPosition on any replica.

@@ -41,7 +41,7 @@ type Operation struct {
 	Deleted bool
 	// Purged, which implies Deleted, says that the operation only supersedes tombstones, and leaves no version.
 	Purged bool
-	// Time is 0 for the block's time, or else a later time, which a superseded version from a wrong clock has forced.
+	// Time is 0 for the block's time, or else a later time, which a superseded version has forced.
 	Time uint64
 	// Supersedes lists, in ascending order, the live versions of Key that the writer held.
 	Supersedes []Version

@@ -251,7 +251,7 @@ func TestContextSurvivesAFailureAtEveryOperationOfAPrune(t *testing.T) {
 func TestFutureVersionAdvancesOnlyItsOwnKey(t *testing.T) {
 	t.Parallel()
 	clock := uint64(testTime.UnixMilli())
-	for _, lead := range []uint64{0, maxBlockLeadMillis - 1, maxBlockLeadMillis, 1 << 41} {
+	for _, lead := range []uint64{0, 59_999, 60_000, 1 << 41} {
 		h := newHistory(t)
 		h.add(t, block.Block{Time: clock + lead, Operations: []block.Operation{{Key: []byte("b")}}}, h.blocks[0].hash)
 		s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
@@ -259,12 +259,8 @@ func TestFutureVersionAdvancesOnlyItsOwnKey(t *testing.T) {
 		batch := &Write{Now: testTime, Operations: []Operation{{Key: []byte("c")}, {Key: []byte("b")}, {Key: []byte("a")}}}
 		single, later := makePut("b", "single"), makePut("c", "later")
 		requireNoError(t, s.Write(batch, single, later))
-		expectedTime := clock
-		if lead < maxBlockLeadMillis {
-			expectedTime += lead + 1
-		}
 		actual := []uint64{batch.Operations[0].Version.Time, batch.Operations[1].Version.Time, batch.Operations[2].Version.Time, single.Version.Time}
-		if expected := []uint64{expectedTime, clock + lead + 1, expectedTime, clock + lead + 2}; !slices.Equal(actual, expected) {
+		if expected := []uint64{clock, clock + lead + 1, clock, clock + lead + 2}; !slices.Equal(actual, expected) {
 			t.Errorf("after a version that is %d ms ahead, the times are %v, expected %v", lead, actual, expected)
 		}
 		s.copyLog(h, 0)

@@ -14,7 +14,7 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// maxClockLeadMillis is how far the other keys of a batch may move the time of an operation past the clock.
+// maxClockLeadMillis is how far the time of an operation may be past the clock without a superseded version that forces it.
 const maxClockLeadMillis = 60_001
 
 // model is the whole history of a simulation. It shares no merge code with the
