@@ -67,3 +67,20 @@ func TestLosingPatchChangesTheDocumentTag(t *testing.T) {
 	api.expectStatus(412, "PATCH /v1/documents/a", `{"priority":2}`, "If-Match", tag)
 	api.expectStatus(200, "PATCH /v1/documents/a", `{"priority":2}`, "If-Match", merged.header.Get("ETag"))
 }
+
+func TestMisspelledRanksAreRefused(t *testing.T) {
+	api := startAPI(t, httpapitest.Config{})
+	for _, name := range []string{"rank", "Ranks", "member_ranks"} {
+		api.expectStatus(400, "POST /v1/batch", `{"operations":[{"`+name+`":{"a":3},"key":"a","patch":{"a":1}}]}`).expectSubstrings(name)
+	}
+	api.expectStatus(400, "POST /v1/batch", `{"operations":[{"key":"a","patch":{"a":1}}],"ranks":{"a":3}}`)
+	api.expectStatus(404, "GET /v1/kv/a", "")
+	api.expectStatus(200, "POST /v1/import", `{"key":"a","value":"","rank":1}`)
+}
+
+func TestPatchRefusesUnpairedSurrogate(t *testing.T) {
+	api := startAPI(t, httpapitest.Config{})
+	const prefix, suffix = "\xff\xfe{\x00\"\x00a\x00\"\x00:\x00\"\x00\x3d\xd8", "\"\x00}\x00"
+	api.expectStatus(400, "PATCH /v1/documents/a", prefix+suffix)
+	api.expectStatus(200, "PATCH /v1/documents/a", prefix+"\x00\xde"+suffix)
+}

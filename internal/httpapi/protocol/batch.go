@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -82,6 +83,8 @@ func (b *batchDecoder) decodeBody() error {
 			err = b.decodeOperations()
 		case resemblesCondition([]byte(field)):
 			err = fmt.Errorf("field %.80q is a condition, which belongs in an operation", field)
+		case strings.EqualFold(field, "rank") || strings.EqualFold(field, "ranks"):
+			err = fmt.Errorf(`field %q belongs in an operation, as "ranks"`, field)
 		case field == "wait" || field == "after":
 			err = fmt.Errorf("%q is a query parameter, not a field", field)
 		case dryRunPattern.MatchString(field):

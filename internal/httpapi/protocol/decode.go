@@ -25,6 +25,8 @@ type object struct {
 	hasKey, hasValue bool
 	// valueError is reported after the whole object, since a later field may show that it has a foreignFormat.
 	valueError, foreignFormat error
+	// misspelledRanks is an unknown field that resembles "ranks". It is ordinary data unless the operation is a patch.
+	misspelledRanks string
 }
 
 // LineDecoder decodes one JSON object per call, reusing its buffers. Invalid
@@ -105,6 +107,8 @@ func (o *object) buildOperation() (dagkv.Operation, error) {
 		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has both a value and "delete": true`, o.operation.Key)
 	case o.operation.Patch != nil && o.hasValue:
 		return o.operation, Errorf(dagkv.ErrInvalid, `key %.80q has both a value and a "patch"`, o.operation.Key)
+	case o.operation.Patch != nil && o.misspelledRanks != "":
+		return o.operation, Errorf(dagkv.ErrInvalid, `the patch of key %.80q has the unknown field %.80q; write "ranks"`, o.operation.Key, o.misspelledRanks)
 	case o.operation.Delete:
 		o.operation.Value = nil
 	case !o.hasValue && o.operation.Patch == nil:
@@ -205,6 +209,9 @@ func (o *object) setField(name []byte, value jsontext.Value) (err error) {
 		if resemblesCondition(name) {
 			return errors.New("is not one of if_version, if_versions, if_no_versions, if_absent and if_present")
 		}
+		if resemblesRanks(name) {
+			o.misspelledRanks = string(name)
+		}
 	}
 	return nil
 }
@@ -216,6 +223,17 @@ var conditionPattern = regexp.MustCompile(`^(?i:(only[-_ ]?)?if)([^a-zA-Z]|$|[A-
 func resemblesCondition(name []byte) bool {
 	hasPrefix := func(prefix string) bool { return bytes.EqualFold(name[:min(len(name), len(prefix))], []byte(prefix)) }
 	return (hasPrefix("if") || hasPrefix("only")) && conditionPattern.MatchString(string(name)) //nolint:mirror // Match would move the caller's buffer to the heap.
+}
+
+// resemblesRanks matches spellings such as rank, Ranks and member_ranks. Ignoring one would let a lower rank win.
+func resemblesRanks(name []byte) bool {
+	const word = "rank"
+	for ; len(name) >= len(word); name = name[1:] {
+		if bytes.EqualFold(name[:len(word)], []byte(word)) {
+			return true
+		}
+	}
+	return false
 }
 
 var (
