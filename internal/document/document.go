@@ -2,7 +2,7 @@
 //
 // The stored form is the object with one further member, which has the origin and the stamp of each patched member:
 //
-//	{"status":"completed","_dagkv":{"origin":1799000000000,"times":{"status":1799000360000},"ranks":{"status":5}}}
+//	{"status":"completed","_dagkv":{"origin":1799000000000,"checksum":2745614148,"times":{"status":1799000360000},"ranks":{"status":5}}}
 //
 // Names and values keep their order and their bytes, apart from whitespace between tokens. See journal/documents.md.
 package document
@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"strconv"
 )
 
@@ -52,6 +53,8 @@ func compareMembers(a, b *member) int {
 type Document struct {
 	// origin is the time of the plain value or tombstone that was first patched, or 0.
 	origin uint64
+	// originChecksum tells apart the values and tombstones that have the same time. It is 0 if the stamps have none, and then matches any.
+	originChecksum uint64
 	// hasStamps says that the parsed value has the member StampsName.
 	hasStamps bool
 	members   []member
@@ -65,8 +68,14 @@ func (d *Document) Reset(origin uint64) {
 		d.members = nil
 	}
 	clear(d.members)
-	d.origin, d.hasStamps, d.members, d.table = origin, false, d.members[:0], nil
+	d.origin, d.originChecksum, d.hasStamps, d.members, d.table = origin, 0, false, d.members[:0], nil
+	if origin > 0 {
+		d.originChecksum = computeOriginChecksum(nil)
+	}
 }
+
+// computeOriginChecksum is never 0. It depends on the value and not on its version, which changes if the write is reissued.
+func computeOriginChecksum(object []byte) uint64 { return uint64(crc32.ChecksumIEEE(object)) + 1 }
 
 // Merge adds a live version that lost to the one that d was parsed from. It reports false for a conflict: a value
 // of another origin, or one that is not a document. d does not alias value afterwards.
@@ -74,6 +83,9 @@ func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err e
 	var other Document
 	if other.Parse(value, versionTime) != nil || other.origin != d.origin {
 		return false, nil //nolint:nilerr // Only the winner must be a document.
+	}
+	if d.originChecksum = cmp.Or(d.originChecksum, other.originChecksum); other.originChecksum != 0 && other.originChecksum != d.originChecksum {
+		return false, nil
 	}
 	for i := range other.members {
 		candidate := &other.members[i]
@@ -127,7 +139,7 @@ func (d *Document) EncodeObject() []byte {
 // EncodeStored returns the JSON object with its stamps. They come last and in the order of
 // the members, so that successive versions differ in few bytes, which is what sync sends.
 func (d *Document) EncodeStored() []byte {
-	const envelopeBytes, stampBytes = 64, 16
+	const envelopeBytes, stampBytes = 96, 16
 	sizeBytes := d.countMemberBytes() + envelopeBytes
 	for i := range d.members {
 		if d.members[i].time > 0 {
@@ -139,6 +151,9 @@ func (d *Document) EncodeStored() []byte {
 		buffer = append(buffer, ',')
 	}
 	buffer = strconv.AppendUint(append(buffer, `"`+StampsName+`":{"origin":`...), d.origin, 10)
+	if d.originChecksum > 0 {
+		buffer = strconv.AppendUint(append(buffer, `,"checksum":`...), d.originChecksum, 10)
+	}
 	buffer = d.appendStamps(buffer, `,"times":{`, func(m *member) uint64 { return m.time })
 	buffer = d.appendStamps(buffer, `,"ranks":{`, func(m *member) uint64 { return uint64(m.rank) })
 	return append(buffer, "}}"...)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"reflect"
 	"strings"
 	"testing"
@@ -50,6 +51,9 @@ func TestStoredForm(t *testing.T) {
 		{"saturated time", `{"_dagkv":{"origin":3,"times":{"a":9007199254740991}}}`, `{"a":2}`,
 			`{"a":2,"_dagkv":{"origin":3,"times":{"a":9007199254740991}}}`, nil},
 	} {
+		var compact bytes.Buffer
+		requireNoError(t, json.Compact(&compact, []byte(test.value)))
+		test.expected = strings.Replace(test.expected, `"origin":7`, fmt.Sprint(`"origin":7,"checksum":`, uint64(crc32.ChecksumIEEE(compact.Bytes()))+1), 1)
 		if stored, err := patchValue(test.value, test.patch, test.ranks); err != nil || stored != test.expected {
 			t.Errorf("%s: got %s, %v, expected %s", test.name, stored, err, test.expected)
 		}
@@ -92,10 +96,33 @@ func TestLowerRankChangesNothing(t *testing.T) {
 	}
 }
 
+func TestValuesOfOneTimeHaveDifferentOrigins(t *testing.T) {
+	const first, second = `{"a":1}`, `{"b":2}`
+	patchedFirst, firstError := patchValue(first, `{"c":3}`, nil)
+	patchedSecond, secondError := patchValue(second, `{"d":4}`, nil)
+	requireNoError(t, errors.Join(firstError, secondError))
+	var recreated Document
+	recreated.Reset(7)
+	for _, test := range []struct {
+		winner, loser string
+		isMerged      bool
+	}{
+		{first, second, false}, {patchedFirst, second, false}, {patchedFirst, patchedSecond, false}, {string(recreated.EncodeStored()), first, false},
+		{first, first, true}, {patchedFirst, first, true},
+		{patchedFirst, `{"e":5,"_dagkv":{"origin":7}}`, true}, {`{"e":5,"_dagkv":{"origin":7}}`, patchedFirst, true},
+	} {
+		var d Document
+		requireNoError(t, d.Parse([]byte(test.winner), 7))
+		if isMerged, err := d.Merge([]byte(test.loser), 7); isMerged != test.isMerged || err != nil {
+			t.Errorf("the merge of %s into %s = %t, %v, expected %t", test.loser, test.winner, isMerged, err, test.isMerged)
+		}
+	}
+}
+
 func TestMergeCopiesAndIsBounded(t *testing.T) {
 	var d Document
 	for i := range 2 * maxUnindexedMembers {
-		value := fmt.Appendf(nil, `{"m%d":%d,"shared":%d}`, i, i, 1000+i)
+		value := fmt.Appendf(nil, `{"m%d":%d,"shared":%d,"_dagkv":{"origin":0}}`, i, i, 1000+i)
 		_, err := d.Merge(value, 0)
 		requireNoError(t, err)
 		clear(value)
@@ -105,7 +132,7 @@ func TestMergeCopiesAndIsBounded(t *testing.T) {
 	if len(members) != 2*maxUnindexedMembers+1 || members["m40"] != 40 || members["shared"] != 1063 {
 		t.Errorf("the merge is %v", members)
 	}
-	if _, err := d.Merge(fmt.Appendf(nil, `{"large":"%s"}`, strings.Repeat("x", MaxMergedBytes)), 0); !errors.Is(err, ErrTooLarge) {
+	if _, err := d.Merge(fmt.Appendf(nil, `{"large":"%s","_dagkv":{"origin":0}}`, strings.Repeat("x", MaxMergedBytes)), 0); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("got error %v, expected ErrTooLarge", err)
 	}
 }

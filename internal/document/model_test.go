@@ -27,6 +27,12 @@ func compareStamps(a, b modelStamp) int {
 	return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.time, b.time), cmp.Compare(a.value, b.value))
 }
 
+// modelOrigin names the put or the delete that a document started from. value is empty for a delete.
+type modelOrigin struct {
+	time  uint64
+	value string
+}
+
 // modelWrite is one block: a put, a patch, a delete without a value, or a purge, which leaves no version.
 type modelWrite struct {
 	time, hash uint64
@@ -35,7 +41,7 @@ type modelWrite struct {
 	superseded []int
 
 	// The oracle reads only these fields, and never a stored value. inherited is the merged versions that a patch started from.
-	origin    uint64
+	origin    modelOrigin
 	changes   map[string]modelStamp
 	inherited []int
 }
@@ -107,12 +113,13 @@ func (m *model) runHistory() {
 }
 
 func (m *model) makePut(time uint64) modelWrite {
-	write, object := modelWrite{time: time, origin: time, changes: map[string]modelStamp{}}, map[string]uint64{}
+	write, object := modelWrite{time: time, changes: map[string]modelStamp{}}, map[string]uint64{}
 	for _, name := range modelMembers {
 		object[name] = m.random.Uint64()
 		write.changes[name] = modelStamp{value: fmt.Sprint(object[name])}
 	}
 	write.value, _ = json.Marshal(object)
+	write.origin = modelOrigin{time, string(write.value)}
 	return write
 }
 
@@ -128,7 +135,7 @@ func (m *model) writeLocally(replica *modelReplica, clock uint64) {
 	case action < 0.8:
 		write = m.makePut(time)
 	default:
-		write.origin = time
+		write.origin.time = time
 		write.isPurge = len(live) > 0 && !slices.ContainsFunc(live, func(dot int) bool { return m.writes[dot].value != nil })
 	}
 	write.time, write.hash, write.superseded = time, m.random.Uint64(), live

@@ -20,7 +20,7 @@ const maxDepth = 1000
 // spareMembers is how many members a patch can add before the list is copied.
 const spareMembers = 4
 
-// Parse replaces d by the winning version of a key, and aliases value. A value without stamps has the origin versionTime.
+// Parse replaces d by the winning version of a key, and aliases value. A value without stamps has the origin versionTime, with its own checksum.
 // Of two members with one name the later counts, as in most JSON parsers.
 func (d *Document) Parse(value []byte, versionTime uint64) error {
 	d.Reset(versionTime)
@@ -40,7 +40,9 @@ func (d *Document) Parse(value []byte, versionTime uint64) error {
 			d.addMember(parsed)
 		}
 	}
-	if d.hasStamps = stamps != nil; d.hasStamps && !d.parseStamps(stamps) {
+	if d.hasStamps = stamps != nil; !d.hasStamps {
+		d.originChecksum = computeOriginChecksum(object)
+	} else if d.originChecksum = 0; !d.parseStamps(stamps) {
 		return fmt.Errorf("%w: its member %q is reserved for stamps, and has something else", ErrNotDocument, StampsName)
 	}
 	return nil
@@ -61,6 +63,10 @@ func (d *Document) parseStamps(stamps []byte) (isValid bool) {
 		switch string(field.name) {
 		case "origin":
 			d.origin, isValid = parseNumber(field.value, maxTime)
+		case "checksum":
+			if checksum, isNumber := parseNumber(field.value, maxTime); isNumber {
+				d.originChecksum = checksum
+			}
 		case "times":
 			if !d.parseNumbers(field.value, maxTime, func(m *member, time uint64) { m.time = time }) {
 				return false
