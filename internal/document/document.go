@@ -57,18 +57,19 @@ type Document struct {
 	originChecksum uint64
 	// hasStamps says that the parsed value has the member StampsName.
 	hasStamps bool
-	members   []member
+	members   memberList
 	// table finds members by name, once there are more than maxUnindexedMembers.
 	table []int32
 }
 
 // Reset makes d the empty document that follows a tombstone of the time origin. It keeps the memory of a small d.
 func (d *Document) Reset(origin uint64) {
-	if cap(d.members) > 2*maxUnindexedMembers {
-		d.members = nil
+	head := d.members.head
+	if cap(head) > 2*maxUnindexedMembers {
+		head = nil
 	}
-	clear(d.members)
-	d.origin, d.originChecksum, d.hasStamps, d.members, d.table = origin, 0, false, d.members[:0], nil
+	clear(head)
+	d.origin, d.originChecksum, d.hasStamps, d.members, d.table = origin, 0, false, memberList{head: head[:0]}, nil
 	if origin > 0 {
 		d.originChecksum = computeOriginChecksum(nil)
 	}
@@ -87,11 +88,15 @@ func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err e
 	if d.originChecksum = cmp.Or(d.originChecksum, other.originChecksum); other.originChecksum != 0 && other.originChecksum != d.originChecksum {
 		return false, nil
 	}
-	for i := range other.members {
-		candidate := &other.members[i]
+	for _, candidate := range other.members.All() {
 		current := d.findMember(candidate.name)
 		if current == nil {
-			current = d.addMember(member{name: bytes.Clone(candidate.name), quotedName: bytes.Clone(candidate.quotedName)})
+			quotedName := bytes.Clone(candidate.quotedName)
+			name := quotedName[1 : len(quotedName)-1]
+			if !bytes.Equal(name, candidate.name) {
+				name = bytes.Clone(candidate.name)
+			}
+			current = d.addMember(member{name: name, quotedName: quotedName})
 		}
 		if compareMembers(candidate, current) > 0 {
 			current.value, current.time, current.rank = bytes.Clone(candidate.value), candidate.time, candidate.rank
@@ -106,8 +111,8 @@ func (d *Document) Merge(value []byte, versionTime uint64) (isMerged bool, err e
 // countMemberBytes bounds the size of EncodeObject's result.
 func (d *Document) countMemberBytes() int {
 	sizeBytes := len("{}")
-	for i := range d.members {
-		sizeBytes += len(d.members[i].quotedName) + len(d.members[i].value) + len(":,")
+	for _, current := range d.members.All() {
+		sizeBytes += len(current.quotedName) + len(current.value) + len(":,")
 	}
 	return sizeBytes
 }
@@ -141,9 +146,9 @@ func (d *Document) EncodeObject() []byte {
 func (d *Document) EncodeStored() []byte {
 	const envelopeBytes, stampBytes = 96, 16
 	sizeBytes := d.countMemberBytes() + envelopeBytes
-	for i := range d.members {
-		if d.members[i].time > 0 {
-			sizeBytes += len(d.members[i].quotedName) + stampBytes
+	for _, current := range d.members.All() {
+		if current.time > 0 {
+			sizeBytes += len(current.quotedName) + stampBytes
 		}
 	}
 	buffer := d.appendMembers(make([]byte, 0, sizeBytes))
@@ -162,8 +167,8 @@ func (d *Document) EncodeStored() []byte {
 // appendMembers appends the object without its closing brace to an empty buffer.
 func (d *Document) appendMembers(buffer []byte) []byte {
 	buffer = append(buffer, '{')
-	for i := range d.members {
-		if current := &d.members[i]; current.value != nil {
+	for _, current := range d.members.All() {
+		if current.value != nil {
 			if len(buffer) > len("{") {
 				buffer = append(buffer, ',')
 			}
@@ -176,9 +181,9 @@ func (d *Document) appendMembers(buffer []byte) []byte {
 // appendStamps appends opening and an object of the numbers that are not 0, or nothing if there is none.
 func (d *Document) appendStamps(buffer []byte, opening string, getNumber func(*member) uint64) []byte {
 	separator := opening
-	for i := range d.members {
-		if number := getNumber(&d.members[i]); number > 0 {
-			buffer = append(append(append(buffer, separator...), d.members[i].quotedName...), ':')
+	for _, current := range d.members.All() {
+		if number := getNumber(current); number > 0 {
+			buffer = append(append(append(buffer, separator...), current.quotedName...), ':')
 			buffer, separator = strconv.AppendUint(buffer, number, 10), ","
 		}
 	}

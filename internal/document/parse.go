@@ -30,7 +30,7 @@ func (d *Document) Parse(value []byte, versionTime uint64) error {
 	if err != nil {
 		return fmt.Errorf("%w: it %w", ErrNotDocument, err)
 	}
-	d.members = slices.Grow(d.members, memberCount+spareMembers)
+	d.members.head = slices.Grow(d.members.head, memberCount+spareMembers)
 	for parsed := range splitMembers(object) {
 		if string(parsed.name) == StampsName {
 			stamps = parsed.value

@@ -16,7 +16,7 @@ var tableSeed = maphash.MakeSeed()
 func (d *Document) findSlot(name []byte) *int32 {
 	mask := uint64(len(d.table) - 1)
 	for i := maphash.Bytes(tableSeed, name); ; i++ {
-		if slot := &d.table[i&mask]; *slot == 0 || bytes.Equal(d.members[*slot-1].name, name) {
+		if slot := &d.table[i&mask]; *slot == 0 || bytes.Equal(d.members.getMember(int(*slot)-1).name, name) {
 			return slot
 		}
 	}
@@ -26,13 +26,13 @@ func (d *Document) findSlot(name []byte) *int32 {
 func (d *Document) findMember(name []byte) *member {
 	if d.table != nil {
 		if slot := *d.findSlot(name); slot > 0 {
-			return &d.members[slot-1]
+			return d.members.getMember(int(slot) - 1)
 		}
 		return nil
 	}
-	for i := range d.members {
-		if bytes.Equal(d.members[i].name, name) {
-			return &d.members[i]
+	for _, current := range d.members.All() {
+		if bytes.Equal(current.name, name) {
+			return current
 		}
 	}
 	return nil
@@ -40,15 +40,15 @@ func (d *Document) findMember(name []byte) *member {
 
 // addMember appends a member whose name d lacks. It keeps d.table at most half full.
 func (d *Document) addMember(added member) *member {
-	d.members = append(d.members, added)
-	switch count := len(d.members); {
+	last := d.members.appendMember(added)
+	switch count := d.members.count; {
 	case 2*count <= len(d.table):
 		*d.findSlot(added.name) = int32(count)
 	case count > maxUnindexedMembers:
-		d.table = make([]int32, 2<<bits.Len(uint(cap(d.members))))
-		for i := range d.members {
-			*d.findSlot(d.members[i].name) = int32(i + 1)
+		d.table = make([]int32, 2<<bits.Len(uint(max(count, cap(d.members.head)))))
+		for i, current := range d.members.All() {
+			*d.findSlot(current.name) = int32(i + 1)
 		}
 	}
-	return &d.members[len(d.members)-1]
+	return last
 }
