@@ -132,6 +132,8 @@ func (w wireRecord) convertToEntry() record.Entry {
 type writeResponse struct {
 	Version string `json:"version"`
 	Block   string `json:"block"`
+	// Versions has the version of each operation of a batch.
+	Versions []string `json:"versions"`
 	// isOnRelay says that ?wait=relay succeeded.
 	isOnRelay bool
 }

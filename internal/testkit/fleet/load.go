@@ -248,6 +248,7 @@ func (l *load) sendWriteLocked(ctx context.Context, n *node, operations []operat
 	start := record.Now()
 	response, err := n.api.write(ctx, request, options)
 	result := record.Event{Kind: record.KindWriteResult, Node: n.Name, Name: event.Name, Outcome: classifyWrite(err), Version: response.Version}
+	result.Versions = response.Versions
 	result.IsOnRelay = response.isOnRelay && n.Group.Role != "relay"
 	result.IsConditionFailed = options.ifVersion != "" && getStatusCode(err) == http.StatusPreconditionFailed
 	if err != nil {

@@ -133,6 +133,23 @@ func (b *builder) wipeAfterWrite(hasNoRelay bool, fault record.Event) {
 	b.add(fault)
 }
 
+const blockSuffix, earlierVersion, laterVersion = "0123456789abcdef", "1" + blockSuffix, "2" + blockSuffix
+
+// writeBatchWithTwoTimes gives k earlierVersion and k2 laterVersion. Every read returns k2 at readVersion.
+func (b *builder) writeBatchWithTwoTimes(outcome record.Outcome, readVersion string) {
+	if b.send("a", earlierVersion, outcome, "k", "k2"); outcome == record.OutcomeAcknowledged {
+		b.events[len(b.events)-1].Versions = []string{earlierVersion, laterVersion}
+	}
+	entries := []string{"k=" + earlierVersion, "k2=" + readVersion}
+	b.read(scan, "b", entries...)
+	b.finish(nil, entries...)
+	for _, event := range b.events {
+		for i := range event.Entries {
+			event.Entries[i].WriteID = earlierVersion
+		}
+	}
+}
+
 const (
 	get, scan, watch = record.KindGet, record.KindScan, record.KindWatch
 	noViolation      = Promise("")
@@ -150,6 +167,18 @@ var testCases = []struct {
 		b.read(scan, "b", "k=v1")
 		b.read(scan, "b", "k=v2", "k2=v2")
 		b.finish(nil, "k=v2", "k2=v2")
+	}},
+	{"the keys of a batch have different times", noViolation, func(b *builder) {
+		b.writeBatchWithTwoTimes(record.OutcomeAcknowledged, laterVersion)
+	}},
+	{"the keys of an unacknowledged batch have different times", noViolation, func(b *builder) {
+		b.writeBatchWithTwoTimes(record.OutcomeUnknown, laterVersion)
+	}},
+	{"a key of a batch has another version than in the response", ValuesAuthentic, func(b *builder) {
+		b.writeBatchWithTwoTimes(record.OutcomeAcknowledged, "3"+blockSuffix)
+	}},
+	{"the keys of an unacknowledged batch are from different blocks", ValuesAuthentic, func(b *builder) {
+		b.writeBatchWithTwoTimes(record.OutcomeUnknown, laterVersion+"f")
 	}},
 	{"a wiped peer lacks a write whose holder is across a partition", noViolation, func(b *builder) {
 		b.wipeAfterWrite(true, record.Event{Side: []string{"b"}})

@@ -11,10 +11,10 @@ import (
 func (k *key) findGreatestRank() rank {
 	var greatest rank
 	for _, w := range k.puts {
-		greatest = max(greatest, w.rank)
+		greatest = max(greatest, w.getRank(k))
 	}
 	for _, w := range k.deletes {
-		greatest = max(greatest, w.rank)
+		greatest = max(greatest, w.getRank(k))
 	}
 	return greatest
 }
@@ -38,7 +38,7 @@ func (h *history) findLiveWrites() {
 	for _, k := range h.keyByName {
 		winner := k.findGreatestRank()
 		for _, w := range slices.Concat(k.puts, k.deletes) {
-			if w.rank != 0 && (w.rank == winner || slices.Contains(state.Final.Conflicts[k.name], w.version)) {
+			if w.rank != 0 && (w.getRank(k) == winner || slices.Contains(state.Final.Conflicts[k.name], w.getVersion(k))) {
 				k.liveWrites = append(k.liveWrites, w)
 			}
 		}
@@ -87,7 +87,7 @@ func (h *history) checkFinalState(state *record.Event) {
 // checkSuperseded requires that each acknowledged write of k is live, or could have been seen by a later write.
 func (h *history) checkSuperseded(k *key) {
 	writes := slices.Concat(k.puts, k.deletes)
-	slices.SortFunc(writes, func(a, b *write) int { return cmp.Compare(a.rank, b.rank) })
+	slices.SortFunc(writes, func(a, b *write) int { return cmp.Compare(a.getRank(k), b.getRank(k)) })
 	unranked := writes
 	if index := slices.IndexFunc(writes, func(w *write) bool { return w.rank != 0 }); index >= 0 {
 		unranked = writes[:index]

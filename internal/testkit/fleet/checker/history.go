@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -18,15 +19,35 @@ type write struct {
 	start, end record.Time
 	outcome    record.Outcome
 	// version is known if the write was acknowledged, or was read afterwards.
-	version    string
-	rank       rank
-	operations []operation
+	version string
+	rank    rank
+	// versionByKey overrides version for the keys of a batch, which may have different times. rankByKey has their ranks.
+	versionByKey map[*key]string
+	rankByKey    map[*key]rank
+	operations   []operation
 	// The write depends on dependencies.writes[:dependencyCount].
 	dependencies    *knownWrites
 	dependencyCount int
 	// ifVersion is the version of the If-Match header, if there was one.
 	ifVersion                    string
 	isConditionFailed, isOnRelay bool
+}
+
+func (w *write) getRank(k *key) rank { return cmp.Or(w.rankByKey[k], w.rank) }
+
+func (w *write) getVersion(k *key) string { return cmp.Or(w.versionByKey[k], w.version) }
+
+func (w *write) setVersion(k *key, version string) {
+	if w.versionByKey == nil {
+		w.versionByKey, w.rankByKey = map[*key]string{}, map[*key]rank{}
+	}
+	w.versionByKey[k] = version
+}
+
+// getBlockSuffix returns the part of version that follows its time, and names its block.
+func getBlockSuffix(version string) string {
+	const hashDigits = 16
+	return version[max(0, len(version)-hashDigits):]
 }
 
 type operation struct {
@@ -154,6 +175,11 @@ func (h *history) addEvent(event *record.Event) {
 		w := h.writeByID[event.Name]
 		w.end, w.outcome, w.version = event.End, event.Outcome, event.Version
 		w.isConditionFailed, w.isOnRelay = event.IsConditionFailed, event.IsOnRelay
+		for index, version := range event.Versions {
+			if version != w.version {
+				w.setVersion(w.operations[index].key, version)
+			}
+		}
 	case record.KindImport:
 		h.bulkKeyCount += event.Count
 		h.bulkBlockCount += event.Count + event.OverwriteCount
@@ -194,12 +220,28 @@ func (h *history) getKey(name string) *key {
 // rankVersions also takes the version of each write whose response was lost from the first read of it.
 func (h *history) rankVersions(events []*record.Event) {
 	h.rankByVersion = map[string]rank{"": 0}
+	lostWriteByBlock := map[string]*write{}
 	for _, event := range events {
 		h.rankByVersion[event.Version] = 0
+		for _, version := range event.Versions {
+			h.rankByVersion[version] = 0
+		}
 		for _, entry := range event.Entries {
 			h.rankByVersion[entry.Version] = 0
 			if w := h.writeByID[entry.WriteID]; w != nil && w.outcome == record.OutcomeUnknown && w.version == "" {
-				w.version = entry.Version
+				w.version, lostWriteByBlock[getBlockSuffix(entry.Version)] = entry.Version, w
+			}
+		}
+	}
+	for _, event := range events {
+		for _, entry := range event.Entries {
+			h.addReadVersion(lostWriteByBlock, entry.Key, entry.Version)
+		}
+		if event.Final != nil {
+			for name, versions := range event.Final.Conflicts {
+				for _, version := range versions {
+					h.addReadVersion(lostWriteByBlock, name, version)
+				}
 			}
 		}
 	}
@@ -209,12 +251,24 @@ func (h *history) rankVersions(events []*record.Event) {
 	}
 }
 
+// addReadVersion notes the first version that was read for a key of a write whose response was lost.
+// The keys that were never read get the least of those versions.
+func (h *history) addReadVersion(lostWriteByBlock map[string]*write, name, version string) {
+	if w := lostWriteByBlock[getBlockSuffix(version)]; w != nil && w.versionByKey[h.getKey(name)] == "" {
+		w.setVersion(h.getKey(name), version)
+		w.version, h.rankByVersion[version] = min(w.version, version), 0
+	}
+}
+
 func (h *history) indexWrites() {
 	for _, w := range h.writes {
 		if w.outcome == record.OutcomeRefused {
 			continue
 		}
 		w.rank = h.rankByVersion[w.version]
+		for k, version := range w.versionByKey {
+			w.rankByKey[k] = h.rankByVersion[version]
+		}
 		for _, op := range w.operations {
 			if op.isDelete {
 				op.key.deletes = append(op.key.deletes, w)
@@ -269,11 +323,11 @@ func (h *history) resolveEntries(event *record.Event) []observation {
 		case entry.WriteID == record.BulkWriteID:
 			isExplained = entry.Seeded
 		case entry.WriteID == "":
-			o.write = findByRank(o.key.deletes, o.rank)
-			isExplained = o.write != nil || findByRank(o.key.deletes, 0) != nil
+			o.write = o.key.findDelete(o.rank)
+			isExplained = o.write != nil || o.key.findDelete(0) != nil
 		default:
 			w := h.writeByID[entry.WriteID]
-			isExplained = w != nil && w.rank == o.rank && slices.Contains(w.operations, operation{key: o.key})
+			isExplained = w != nil && w.getRank(o.key) == o.rank && slices.Contains(w.operations, operation{key: o.key})
 			if isExplained {
 				o.write = w
 			}
@@ -287,9 +341,9 @@ func (h *history) resolveEntries(event *record.Event) []observation {
 	return observations
 }
 
-func findByRank(writes []*write, expected rank) *write {
-	for _, w := range writes {
-		if w.rank == expected {
+func (k *key) findDelete(expected rank) *write {
+	for _, w := range k.deletes {
+		if w.getRank(k) == expected {
 			return w
 		}
 	}
@@ -299,6 +353,6 @@ func findByRank(writes []*write, expected rank) *write {
 // mayBeDeleted reports whether a delete at or above minimum, sent before deadline, could be the winner of k.
 func (k *key) mayBeDeleted(minimum rank, deadline record.Time) bool {
 	return slices.ContainsFunc(k.deletes, func(w *write) bool {
-		return (w.rank == 0 || w.rank >= minimum) && w.start <= deadline.Add(clockTolerance)
+		return (w.rank == 0 || w.getRank(k) >= minimum) && w.start <= deadline.Add(clockTolerance)
 	})
 }

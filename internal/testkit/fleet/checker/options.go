@@ -33,8 +33,8 @@ func (r *replica) checkAcceptedCondition(w *write) {
 	k := w.operations[0].key
 	held := r.minimums[k.index].rank
 	for _, other := range slices.Concat(k.puts, k.deletes) {
-		if other.node == w.node && other.rank < w.rank {
-			held = max(held, other.rank)
+		if other.node == w.node && other.getRank(k) < w.rank {
+			held = max(held, other.getRank(k))
 		}
 	}
 	if held > r.rankByVersion[w.ifVersion] {

@@ -176,7 +176,7 @@ func (r *replica) replayRequests() {
 		case s.write != nil && s.isEnd:
 			r.mergeWrite(s.write)
 			for _, op := range s.write.operations {
-				r.raiseMinimum(op.key, minimum{s.write.rank, byAcknowledgement})
+				r.raiseMinimum(op.key, minimum{s.write.getRank(op.key), byAcknowledgement})
 			}
 		case s.write != nil:
 			r.checkWrite(s.write)
@@ -215,7 +215,7 @@ func (r *replica) mergeWrite(first *write) {
 			r.undoLog = append(r.undoLog, func() { r.isMerged[w.index], r.mergedCounts[known.index] = false, previousCount })
 		}
 		for _, op := range w.operations {
-			r.raiseMinimum(op.key, minimum{w.rank, byDependency})
+			r.raiseMinimum(op.key, minimum{w.getRank(op.key), byDependency})
 		}
 		if w.dependencyCount > previousCount {
 			r.pending = append(r.pending, known.writes[previousCount:w.dependencyCount]...)
@@ -241,14 +241,14 @@ func (r *replica) checkWrite(w *write) {
 		return
 	}
 	for _, op := range w.operations {
-		if held := r.minimums[op.key.index].rank; w.rank <= held {
+		if held := r.minimums[op.key.index].rank; w.getRank(op.key) <= held {
 			r.result.addViolation(WritesSurvive, "%s %s gave write %s of key %q version %s, which loses to version %s that it held",
-				formatTime(w.start), r.node.Name, w.id, op.key.name, w.version, r.versions[held])
+				formatTime(w.start), r.node.Name, w.id, op.key.name, w.getVersion(op.key), r.versions[held])
 		}
 		for _, live := range op.key.liveWrites {
 			if live != w && r.isMerged[live.index] {
 				r.result.addViolation(CausallyClosed, "version %s of key %q is live in the final state, but write %s on %s superseded it",
-					live.version, op.key.name, w.id, r.node.Name)
+					live.getVersion(op.key), op.key.name, w.id, r.node.Name)
 			}
 		}
 	}

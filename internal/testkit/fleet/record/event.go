@@ -37,7 +37,7 @@ type Kind string
 const (
 	KindRun          Kind = "run"           // Run. The first event of each segment.
 	KindWrite        Kind = "write"         // Name is the write ID; Operations; Version is that of If-Match. Saved before the request is sent.
-	KindWriteResult  Kind = "write_result"  // Name, Outcome, Version, Message, IsOnRelay, IsConditionFailed.
+	KindWriteResult  Kind = "write_result"  // Name, Outcome, Version, Versions of a batch, Message, IsOnRelay, IsConditionFailed.
 	KindImport       Kind = "import"        // Count bulk keys and OverwriteCount overwrites of them, one per block, were acknowledged.
 	KindGet          Kind = "get"           // One entry; Name is the write whose block was the after parameter.
 	KindScan         Kind = "scan"          // Prefix, Entries.
@@ -82,6 +82,7 @@ type Event struct {
 	Operations     []Operation `json:"operations,omitempty"`
 	Outcome        Outcome     `json:"outcome,omitempty"`
 	Version        string      `json:"version,omitempty"`
+	Versions       []string    `json:"versions,omitempty"`
 	Prefix         string      `json:"prefix,omitempty"`
 	Entries        []Entry     `json:"entries,omitempty"`
 	Count          uint64      `json:"count,omitempty"`
