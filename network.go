@@ -64,7 +64,7 @@ func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
 	defer cancel()
 	n.links.Store(link.PeerName(), link)
 	defer n.links.Delete(link.PeerName())
-	peer := syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay}
+	peer := syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay, IsUnsolicited: !link.IsOutbound() && len(n.options.Peers) > 0}
 	last, err := run.replica.Serve(ctx, peer, link)
 	if last.HasAnnounced {
 		n.departedPeers.Add(link.PeerName(), departedPeer{describePeer(last, link), last.SharedCount})

@@ -212,6 +212,11 @@ func (t *Table) isTablet(name string) bool {
 	return e != nil && !e.IsRelay
 }
 
+// HasRelayMark reports whether any relay is known to have served data.
+func (t *Table) HasRelayMark() bool {
+	return slices.ContainsFunc(t.relays, func(e *entry) bool { return !e.Mark.IsZero() })
+}
+
 // GetMark returns the zero Mark for an unknown device.
 func (t *Table) GetMark(name string) Mark {
 	if e := t.byName[name]; e != nil {

@@ -1,10 +1,12 @@
 package syncer
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/readiness"
@@ -16,6 +18,8 @@ const (
 	// deviceTableSetting has the table's number of slots, and the name of its owner. Each slot is a setting of its own.
 	deviceTableSetting  = "devices"
 	deviceSettingPrefix = "device/"
+	// deviceDatasetSetting has deviceDriver.dataset. It is written only while the store has no block.
+	deviceDatasetSetting = "devices-dataset"
 	// A version 1 store has the relays' names, one per line, and each peer's run ID and merged count.
 	version1RelaysSetting, version1CounterPrefix = "relays", "counter/"
 	// version1DigestPrefix starts the counters that have a digest in place of a device's name.
@@ -29,6 +33,8 @@ const (
 // deviceDriver connects the device table to the store and the sessions. Replica.mutex guards it.
 type deviceDriver struct {
 	table *readiness.Table
+	// dataset is the genesis block of the history that the marks in table count, or zero before the first mark of a peer.
+	dataset block.ID
 	// health is the last result of Config.GetHealth.
 	health               readiness.OwnHealth
 	connectionCount      uint64
@@ -71,6 +77,11 @@ func (r *Replica) loadDevices(state State) error {
 		}
 	}
 	r.devices.table = readiness.NewTable(readiness.Identity{Name: r.config.Name, IsRelay: r.config.IsRelay, IsRevoked: r.config.IsRevoked}, saved)
+	if err == nil && r.store.View().End == 0 {
+		var dataset []byte
+		dataset, err = r.store.GetSetting(deviceDatasetSetting)
+		copy(r.devices.dataset[:], dataset)
+	}
 	if value == nil && err == nil && r.config.IsRelay {
 		value, err = r.store.GetSetting(version1RelaysSetting)
 		for line := range strings.Lines(string(value)) {
@@ -108,9 +119,13 @@ func (r *Replica) saveDevices(destination *store.Store) error {
 	for _, device := range d.table.TakeUnsaved() {
 		settings = append(settings, store.Setting{Name: deviceSettingPrefix + strconv.Itoa(device.Slot), Value: device.Data})
 	}
+	dataset := r.getDataset()
 	r.mutex.Unlock()
 	if len(settings) == 1 {
 		return nil
+	}
+	if destination.View().End == 0 && dataset != (block.ID{}) {
+		settings = append(settings, store.Setting{Name: deviceDatasetSetting, Value: dataset[:]})
 	}
 	if defect.IsEnabled(defect.CommitUnderMutex) {
 		r.mutex.Lock()
@@ -147,10 +162,10 @@ func (s *Session) makeHello(version1Mark readiness.Mark) *wire.Hello {
 	if s.device.sentMark.IsZero() {
 		s.device.sentMark = version1Mark
 	}
-	hello := &wire.Hello{Genesis: r.store.View().Genesis.ID(), RunID: r.config.RunID, StartCount: r.readiness.startCount, Mark: wire.Mark{Mark: s.device.sentMark}}
+	hello := &wire.Hello{Genesis: r.getDataset(), RunID: r.config.RunID, StartCount: r.readiness.startCount, Mark: wire.Mark{Mark: s.device.sentMark}}
 	hello.IsUploadOnly = r.isUploadOnly
 	if s.peer.IsRelay {
-		hello.Release = r.config.Release
+		hello.Release, hello.HasMetNoRelay = r.config.Release, !r.config.IsRelay && !r.devices.table.HasRelayMark()
 	}
 	return hello
 }
@@ -176,6 +191,7 @@ func (s *Session) recordDevice(now time.Time, isFirst bool) {
 		table.RaiseMark(s.peer.Name, s.device.sentMark, s.device.sentMark.MergedCount)
 	}
 	if latest.State == StateReady {
+		s.replica.devices.dataset = cmp.Or(s.replica.getDataset(), s.hello.Genesis)
 		table.RaiseMark(s.peer.Name, makeMark(s.hello.RunID, latest.Epoch, latest.End, latest.UnreplicatedBlocks), s.hello.StartCount)
 	}
 	if isFirst {

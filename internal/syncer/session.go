@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,6 +28,8 @@ const (
 type Peer struct {
 	Name    string
 	IsRelay bool
+	// IsUnsolicited says that the peer has dialled this node, which has seeds of its own.
+	IsUnsolicited bool
 }
 
 // Driver connects a session to its connection. The functions must not block or call the replica.
@@ -375,10 +378,29 @@ func (s *Session) handleSendControl(now time.Time, message wire.Message) error {
 // ErrOtherDataset ends a session with a peer that has another genesis block.
 var ErrOtherDataset = errors.New("peer holds another dataset")
 
+var errUnconfirmedDataset = errors.New("this empty relay awaits its seeds, and takes no dataset from a tablet that has never synced with a relay; " +
+	"if dagkv init ran on that tablet, start this relay without seeds")
+
+// getDataset returns the ID of the genesis block. Before that is merged, the marks in the device table determine the dataset.
+func (r *Replica) getDataset() block.ID {
+	return cmp.Or(r.store.View().Genesis.ID(), r.devices.dataset)
+}
+
 func (s *Session) checkDataset() error {
-	genesis := s.replica.store.View().Genesis
-	if genesis != (block.Hash{}) && s.hello.Genesis != (block.ID{}) && s.hello.Genesis != genesis.ID() {
-		return fmt.Errorf("%w than %s", ErrOtherDataset, genesis)
+	r := s.replica
+	switch dataset := r.getDataset(); {
+	case s.hello.Genesis == block.ID{} || s.hello.Genesis == dataset:
+	case r.store.View().End > 0:
+		return fmt.Errorf("%w than %s", ErrOtherDataset, r.store.View().Genesis)
+	case dataset != block.ID{}:
+		return fmt.Errorf("%w than the one that this node has begun to join", ErrOtherDataset)
+	case r.config.IsRelay && s.peer.IsUnsolicited && s.hello.HasMetNoRelay && !slices.ContainsFunc(r.sessions, (*Session).isEmptySeed):
+		return errUnconfirmedDataset
 	}
 	return nil
+}
+
+// isEmptySeed reports whether this node has dialled the peer, and that has no dataset either.
+func (s *Session) isEmptySeed() bool {
+	return !s.peer.IsUnsolicited && s.hasHello && s.hello.Genesis == block.ID{} && s.offer.latest.End == 0
 }

@@ -27,8 +27,10 @@ type Hello struct {
 	Release string
 	// IsUploadOnly says that the sender fetches nothing on this connection, and needs no announcement of new blocks.
 	IsUploadOnly bool
-	// Genesis is zero if the sender has no blocks.
+	// Genesis is zero if the sender has no blocks, and has begun to join no dataset.
 	Genesis block.ID
+	// HasMetNoRelay says that the sender is a tablet that has seen no relay serve its dataset. Only a relay is told.
+	HasMetNoRelay bool
 }
 
 func (m *Hello) listFields() []field {
@@ -39,6 +41,7 @@ func (m *Hello) listFields() []field {
 		{4, "genesis", makeID(&m.Genesis)},
 		{5, "release", makeText(&m.Release)},
 		{10, "upload-only", makeBool(&m.IsUploadOnly)},
+		{14, "met-no-relay", makeBool(&m.HasMetNoRelay)},
 	}
 }
 
