@@ -172,7 +172,13 @@ type writeFlags struct {
 
 func addWriteFlags(command *cobra.Command) *writeFlags {
 	flags := &writeFlags{isBatch: command.Name() == "batch"}
-	command.Flags().StringVar(&flags.wait, "wait", "", "with the value `relay`, also wait until a relay has saved the write")
+	command.Flags().Func("wait", "with the value `relay`, also wait until a relay has saved the write", func(value string) error {
+		if value == "" {
+			return errors.New("it is empty; the only value is relay")
+		}
+		flags.wait = value
+		return nil
+	})
 	command.Flags().DurationVar(&flags.timeout, "timeout", 0, "limit on the wait of --wait; 0 is unlimited")
 	return flags
 }

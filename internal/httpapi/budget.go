@@ -118,7 +118,6 @@ func (x *exchange) reserve(pool *budget.Pool, size int64) (*budget.Lease, error)
 	} else if err := x.admitWait(); err != nil {
 		return nil, err
 	}
-	x.hasWaited = true
 	return pool.Acquire(x.request.Context(), size, &x.client)
 }
 

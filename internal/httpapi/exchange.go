@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"errors"
 	"io"
 	"math"
@@ -53,8 +52,6 @@ type exchange struct {
 	hasWaitingSlot bool
 	// isResponding is statusCode != 0 for other goroutines. isResponseAborted says that an eviction has interrupted the response.
 	isResponding, isResponseAborted atomic.Bool
-	// hasWaited says that the request may have waited with an unread body, during which net/http detects no disconnect.
-	hasWaited bool
 }
 
 func newExchange(writer http.ResponseWriter, request *http.Request, parameter string, budgets *budgets) *exchange {
@@ -231,8 +228,6 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 	}
 	x.bodyConsumed = err != nil
 	switch {
-	case x.hasWaited && isClientDisconnected(x.request.Context()):
-		return 0, protocol.Errorf(context.Canceled, "the client has closed the connection")
 	case b.readBytes > b.maxBytes:
 		return 0, newBodyTooLargeError(b.maxBytes)
 	case err != nil && !errors.Is(err, io.EOF):

@@ -106,3 +106,24 @@ func TestEvictedImportSavesItsEarlierLines(t *testing.T) {
 	tablet.expectStatus(200, "POST /v1/import", "")
 	tablet.readRawResponse(connection).expectSubstrings(`"code":"busy"`, `"line":3501`, `"imported":3500`)
 }
+
+func TestEvictedHistoryImportSavesItsEarlierBlocks(t *testing.T) {
+	t.Parallel()
+	relay := startAPI(t, httpapitest.Config{})
+	tablet := testAPI{relay.StartTablet(t, "tablet").Restart(t), t}
+	relay.expectStatus(200, "POST /v1/import?batch_size=1", buildLines(10))
+	history := relay.expectStatus(200, "GET /v1/history", "").body
+	connection := tablet.startRawRequest("POST /v1/history", history[:len(history)-1], 1)
+	for tablet.Handler.CountEvictions() == 0 {
+		tablet.expectStatus(200, "POST /v1/import", "")
+	}
+	tablet.readRawResponse(connection).expectSubstrings(`"code":"busy"`, `"imported":9`)
+}
+
+func TestWaitWithoutValueIsRefused(t *testing.T) {
+	api := startAPI(t, httpapitest.Config{})
+	for _, request := range []string{"PUT /v1/kv/a?wait", "DELETE /v1/kv/a?wait=", "POST /v1/import?wait"} {
+		api.expectStatus(400, request, `{"key":"a","value":"1"}`)
+	}
+	expectEqual(t, api.expectStatus(200, "GET /v1/kv", "").body, "")
+}

@@ -26,26 +26,23 @@ func (s *Server) handleImport(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if x.query.Get("wait") != "" {
+	if x.query.Has("wait") {
 		return protocol.Errorf(dagkv.ErrInvalid, "an import does not support wait; follow it with a write that has wait=relay")
 	}
 	body, err := x.openBody(unlimitedBytes, streamIdleTimeout)
 	if err = errors.Join(err, rejectConditionalHeaders(x), s.requireReady()); err != nil {
 		return err
 	}
-	// An eviction also cancels the request's context, but the lines before it must still be saved.
-	ctx, cancel := context.WithCancel(context.WithoutCancel(x.request.Context()))
+	ctx, cancel := x.newImportContext()
 	defer cancel()
-	defer context.AfterFunc(x.request.Context(), func() {
-		if !x.isEvicted.Load() {
-			cancel()
-		}
-	})()
 	lease, err := x.reserve(s.importSlots, 1)
 	if err != nil {
 		return err
 	}
 	defer lease.Release()
+	if err := x.probeClient(); err != nil {
+		return err
+	}
 
 	parser := &importParser{body: body, groups: make(chan []numberedOperation, importQueueLength), canceled: ctx.Done()}
 	go parser.run()
@@ -59,6 +56,20 @@ func (s *Server) handleImport(x *exchange) error {
 		return failure
 	}
 	return x.writeJSON(protocol.ImportResponse{Imported: savedCount})
+}
+
+// newImportContext is a commit context that outlives an eviction, which cancels the request's context. The input before it must still be saved.
+func (x *exchange) newImportContext() (context.Context, context.CancelFunc) {
+	ctx, cancel := x.newCommitContext(context.WithoutCancel(x.request.Context()))
+	unregister := context.AfterFunc(x.request.Context(), func() {
+		if !x.isEvicted.Load() {
+			cancel()
+		}
+	})
+	return ctx, func() {
+		unregister()
+		cancel()
+	}
 }
 
 type numberedOperation struct {

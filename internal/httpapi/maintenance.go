@@ -49,7 +49,9 @@ func (s *Server) handleImportHistory(x *exchange) error {
 		return err
 	}
 	defer lease.Release()
-	savedCount, err := s.node.ImportHistory(x.request.Context(), body)
+	ctx, cancel := x.newImportContext()
+	defer cancel()
+	savedCount, err := s.node.ImportHistory(ctx, body)
 	if err != nil {
 		failure := protocol.Errorf(err, "%s (%d blocks were saved)", err, savedCount)
 		failure.Imported = &savedCount

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -65,7 +66,7 @@ func (s *Server) withControlBody(handler func(x *exchange, body []byte) error) h
 		}
 		defer lease.Release()
 		body, err := readValue(reader, x.request.ContentLength)
-		if err != nil {
+		if err = cmp.Or(err, x.requireConnected()); err != nil {
 			return err
 		}
 		return handler(x, body)

@@ -50,7 +50,6 @@ func (s *Server) waitForWrite(x *exchange, positionOrBlock string) error {
 		}
 		return err
 	}
-	x.hasWaited = true
 	err = s.waitWithTimeout(x, timeout, wait)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return protocol.Errorf(err, "write %s was not known to be merged here within %s", positionOrBlock, timeout)

@@ -177,6 +177,11 @@ func (s *Server) dispatch(x *exchange, matched *route) error {
 			return err
 		}
 	}
+	if method != http.MethodGet {
+		if err := x.requireConnected(); err != nil {
+			return err
+		}
+	}
 	return handler(x)
 }
 

@@ -15,3 +15,10 @@ func isPeerClosed(descriptor uintptr) bool {
 		}
 	}
 }
+
+// isProbePending reports that sent data is unacknowledged, while so much input is unread that the peer may have more queued.
+func isProbePending(descriptor uintptr) bool {
+	unacknowledgedBytes, outputError := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ)
+	unreadBytes, inputError := unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ)
+	return outputError == nil && inputError == nil && unacknowledgedBytes > 0 && unreadBytes > unbudgetedBodyBytes
+}

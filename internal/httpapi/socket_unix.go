@@ -12,3 +12,6 @@ func isPeerClosed(descriptor uintptr) bool {
 	count, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
 	return err == nil && count == 0 || errors.Is(err, syscall.ECONNRESET)
 }
+
+// isProbePending is false, since only Linux reports the unacknowledged bytes here.
+func isProbePending(uintptr) bool { return false }

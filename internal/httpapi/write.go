@@ -121,7 +121,7 @@ type operationDecoder func(body io.Reader) ([]dagkv.Operation, error)
 // serveWrite validates the parameters before it writes, so that a 400 means that nothing was saved.
 func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decode operationDecoder) error {
 	wait := x.query.Get("wait")
-	if wait != "" && wait != "relay" {
+	if x.query.Has("wait") && wait != "relay" {
 		return protocol.Errorf(dagkv.ErrInvalid, "wait=%.40q is not supported; the only value is relay", wait)
 	}
 	timeout, err := x.parseTimeout(math.MaxInt64)
@@ -151,7 +151,9 @@ func (s *Server) serveWrite(x *exchange, maxBodyBytes, decodedBytes int64, decod
 	if err != nil {
 		return err
 	}
-	result, err := s.node.Apply(x.request.Context(), operations)
+	ctx, cancel := x.newCommitContext(x.request.Context())
+	defer cancel()
+	result, err := s.node.Apply(ctx, operations)
 	if err != nil {
 		return err
 	}
