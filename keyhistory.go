@@ -61,8 +61,8 @@ func (n *Node) startHistory(ctx context.Context, key string) (*versionWalk, erro
 			continue
 		}
 		err = errors.Join(ctx.Err(), n.useRun(run, func() error {
-			slot := <-n.readBudget.watchSlots
-			defer func() { n.readBudget.watchSlots <- slot }()
+			n.readBudget.historySlots <- struct{}{}
+			defer func() { <-n.readBudget.historySlots }()
 			return visitPurges(run.store, blocks[i].position, func(purgedKey []byte, tombstones []block.Version) {
 				if bytes.Equal(purgedKey, walk.key) {
 					walk.addPending(tombstones)
@@ -78,8 +78,8 @@ func (n *Node) readHistoryPage(walk *versionWalk, startAfter Version) (page []Ke
 	if walk.store != n.store {
 		return nil, errRebuilding
 	}
-	slot := <-n.readBudget.watchSlots
-	defer func() { n.readBudget.watchSlots <- slot }()
+	n.readBudget.historySlots <- struct{}{}
+	defer func() { <-n.readBudget.historySlots }()
 	defer func() { walk.source = nil }()
 	// The count bounds the time for which the slot is held, since each version may need another pack.
 	const maxVersionCount = 16

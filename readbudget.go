@@ -26,13 +26,13 @@ type readLimits struct {
 	packReaderCount int64
 	// changeFeedCount bounds the change feeds, which hold a decoded pack and a copy of one block.
 	changeFeedCount int64
-	// watcherCount bounds the decoded packs, of up to 8 MiB each, that watchers and key histories read at once.
-	watcherCount int
+	// watcherCount bounds the decoded packs, of up to 8 MiB each, that watchers read at once, and historyCount those of key histories.
+	watcherCount, historyCount int
 }
 
 var (
-	tabletReadLimits = readLimits{resultBytes: 16 << 20, resultCount: 2, iteratorBytes: 16 << 20, memtableCount: 3, packReaderCount: 4, changeFeedCount: 4, watcherCount: 2}
-	relayReadLimits  = readLimits{resultBytes: 1 << 30, resultCount: 16, iteratorBytes: 512 << 20, memtableCount: 32, packReaderCount: 32, changeFeedCount: 256, watcherCount: 2}
+	tabletReadLimits = readLimits{resultBytes: 16 << 20, resultCount: 2, iteratorBytes: 16 << 20, memtableCount: 3, packReaderCount: 4, changeFeedCount: 4, watcherCount: 2, historyCount: 1}
+	relayReadLimits  = readLimits{resultBytes: 1 << 30, resultCount: 16, iteratorBytes: 512 << 20, memtableCount: 32, packReaderCount: 32, changeFeedCount: 256, watcherCount: 2, historyCount: 2}
 )
 
 const (
@@ -49,8 +49,10 @@ type readBudget struct {
 	packReaders, changeFeeds *semaphore.Weighted
 	// watchSlots has an element for each free slot: the pack that was last read in it. Watchers refer to
 	// packs weakly, so this is what keeps the collector from freeing one between two events.
-	watchSlots  chan *store.LogPack
-	resultSlots chan struct{}
+	watchSlots chan *store.LogPack
+	// historySlots is separate, since a watcher queues again for each event, and a history holds its slot for many packs.
+	historySlots chan struct{}
+	resultSlots  chan struct{}
 	// documentSlots and patchSlots are separate, so that a stalled commit delays no read.
 	documentSlots chan struct{}
 	patchSlots    *semaphore.Weighted
@@ -76,6 +78,7 @@ func newReadBudget(isRelay bool) *readBudget {
 		packReaders:   semaphore.NewWeighted(limits.packReaderCount),
 		changeFeeds:   semaphore.NewWeighted(limits.changeFeedCount),
 		watchSlots:    watchSlots,
+		historySlots:  make(chan struct{}, limits.historyCount),
 		resultSlots:   make(chan struct{}, limits.resultCount),
 		documentSlots: make(chan struct{}, limits.resultCount),
 		patchSlots:    semaphore.NewWeighted(int64(limits.resultCount)),
