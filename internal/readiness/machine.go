@@ -27,6 +27,10 @@ const (
 	MaxPolledTablets = 32
 )
 
+// maxRecoveriesPerRun is how often the marks of one other run can prove a rollback. A run that has ended raises
+// no epoch, so one that outranks each recovery belongs to another running device with this name.
+const maxRecoveriesPerRun = 2
+
 // Durable is the part of a Machine that survives a restart.
 type Durable struct {
 	State State
@@ -87,6 +91,11 @@ type Machine struct {
 	generation uint64
 	// minEpoch is the Unix time of a forced start. That has heard no peer, and the clock exceeds the epochs that they remember.
 	minEpoch uint64
+	// recoveryCount counts the consecutive recoveries of this run from marks of the run recoveredRunID.
+	recoveredRunID uint64
+	recoveryCount  int
+	// hasSharedName says that the run recoveredRunID is not an earlier one, but that of another running device.
+	hasSharedName bool
 	recovery
 }
 
@@ -152,6 +161,10 @@ func (m *Machine) ObserveMark(mark Mark) {
 	if mark.RunID == m.config.RunID || !mark.exceeds(m.remembered) {
 		return
 	}
+	if m.phase == PhaseReady && mark.RunID == m.recoveredRunID && m.recoveryCount >= maxRecoveriesPerRun && mark.Epoch > m.current.Epoch {
+		m.hasSharedName = true
+		return
+	}
 	// The mark of a later run than the record's shows that the record was rolled back too.
 	m.remembered, m.knowsSourceRelays = mark, m.knowsSourceRelays && mark.RunID == m.config.Record.Mark.RunID
 	if own := m.table.byName[m.table.owner.Name]; m.table.mergeMark(own, mark) {
@@ -162,6 +175,9 @@ func (m *Machine) ObserveMark(mark Mark) {
 		m.generation++
 	}
 }
+
+// HasSharedName reports whether the marks have shown that another running device has this one's name.
+func (m *Machine) HasSharedName() bool { return m.hasSharedName }
 
 func (m *Machine) isRolledBack() bool {
 	return m.remembered.ProvesRollback(Mark{Epoch: m.current.Epoch, MergedCount: m.config.StartCount, RunID: m.config.RunID})
@@ -180,6 +196,10 @@ func (m *Machine) GetUnsaved() (Durable, bool) {
 func (m *Machine) RecordSaved(saved Durable) {
 	m.saved = saved
 	if next, _ := m.GetUnsaved(); next == saved && saved.State == StateReady {
+		if m.recoveredRunID != m.remembered.RunID {
+			m.recoveredRunID, m.recoveryCount = m.remembered.RunID, 0
+		}
+		m.recoveryCount++
 		m.phase, m.current, m.recovery, m.knowsSourceRelays = PhaseReady, saved, recovery{}, false
 	}
 }

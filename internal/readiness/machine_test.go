@@ -341,3 +341,23 @@ func TestReadyPeerThatIsRevokedOrRestoredIsNoLongerRequired(t *testing.T) {
 		})
 	}
 }
+
+func TestRunningDeviceWithTheSameNameCausesNoEndlessRecoveries(t *testing.T) {
+	d := newTestDevice(t, false, Config{Durable: Durable{StateReady, 1}, StartCount: 100})
+	d.connectRelay("near", ProgressReached)
+	countRecoveries := func(runID uint64) (count int) {
+		for range 10 {
+			// The other device has recovered from this one's mark.
+			if d.ObserveMark(Mark{Epoch: d.GetCurrent().Epoch + 1, MergedCount: 100, RunID: runID}); d.GetCurrent().State != StateReady {
+				count++
+			}
+			d.expectAfter(5*time.Second, PhaseReady)
+		}
+		return count
+	}
+	for _, runID := range []uint64{7, 8} {
+		if count := countRecoveries(runID); count != 2 {
+			t.Errorf("the marks of run %d caused %d recoveries, expected 2", runID, count)
+		}
+	}
+}
