@@ -13,8 +13,8 @@ counts as damaged, and a rebuild resumes later. A start or rebuild also retries 
 `unreadable/`, and is ingested once it is readable.
 
 **Also checked.** Retries alone would only move the limit, and refusing to finish the rebuild would block a device with a real bad sector
-for ever. Orphan files were removed in the same way, and are now kept too. Limits: a kept file is ingested again only when all of it is
-readable, and writes that have been reported as lost by then stay lost, since their descendants have been reissued.
+for ever. Orphan files were removed in the same way, and are now kept too. This fix failed on a real disk: see
+[bug-read-outage-deletes-writes.md](bug-read-outage-deletes-writes.md).
 
 **Cost.** A start or rebuild with a real bad sector takes 10 s longer. Its file stays on the disk, outside retention and erasure.
 

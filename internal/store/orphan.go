@@ -139,6 +139,9 @@ func (s *Store) readOrphanRecord(cursor *OrphanCursor) (*pack.Pack, error) {
 		records.Offset = cursor.offset
 		record, err := records.Next()
 		cursor.offset = records.Offset
+		if records.HasUnreadableBytes() {
+			s.hasUnreadableOrphans.Store(true)
+		}
 		if err = errors.Join(err, records.Close()); err != nil {
 			return nil, err
 		}
@@ -217,7 +220,7 @@ func (s *Store) recordOwnOrphanIDs() error {
 // RemoveOrphans is called once no orphan needs its file. It first empties the staging area if that has the original of a reissued
 // block, which would wait for ever. A crash in ReissueOrphans leaves those, and so does a salvage that reads them before their truncation.
 func (s *Store) RemoveOrphans() error {
-	if err := s.recordOwnOrphanIDs(); err != nil {
+	if err := errors.Join(s.recordOwnOrphanIDs(), s.restoreLostOrphans()); err != nil {
 		return err
 	}
 	outbox := s.View().Replication.Outbox

@@ -80,32 +80,32 @@ func (s *Store) SaveOutbox() {
 	s.saveOutbox()
 }
 
-// readOutboxFile returns no entries if the file is absent or damaged.
-func (s *Store) readOutboxFile() (frontier.Outbox, error) {
+// readOutboxFile returns no entries if the file is absent or damaged. isUnreadable says that it has a bad sector.
+func (s *Store) readOutboxFile() (outbox frontier.Outbox, isUnreadable bool, err error) {
 	content, err := fileutil.ReadFile(s.retryFS, s.directory.Join(layout.OutboxFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !fileutil.IsUnreadable(err) {
-		return nil, err
+	if isUnreadable = fileutil.IsUnreadable(err); err != nil && !errors.Is(err, fs.ErrNotExist) && !isUnreadable {
+		return nil, false, err
 	}
 	end := len(content) - crc32.Size
 	if end < 0 || binary.BigEndian.Uint32(content[end:]) != crc32.ChecksumIEEE(content[:end]) {
-		return nil, nil
+		return nil, isUnreadable, nil
 	}
-	return frontier.ReadOutbox(codec.NewReader(content[:end])), nil
+	return frontier.ReadOutbox(codec.NewReader(content[:end])), false, nil
 }
 
-// restoreOutbox starts the salvage of the outbox with its file.
-func (s *Store) restoreOutbox() error {
-	saved, err := s.readOutboxFile()
+// restoreOutbox starts the salvage of the outbox with its file and with inheritedOutbox. isUnknown says that neither is available.
+func (s *Store) restoreOutbox() (isUnknown bool, err error) {
+	saved, isUnreadable, err := s.readOutboxFile()
 	if err != nil {
-		return err
+		return false, err
 	}
-	return s.salvageOutbox(saved)
+	return isUnreadable && len(s.inheritedOutbox) == 0, s.salvageOutbox(saved.Join(s.inheritedOutbox...))
 }
 
 // restoreMissingEntries takes the entries from the outbox file whose unconfirmed blocks the log lacks.
 // A log without its last segment has no other trace of them.
 func (s *Store) restoreMissingEntries() error {
-	saved, err := s.readOutboxFile()
+	saved, _, err := s.readOutboxFile()
 	if err != nil {
 		return err
 	}

@@ -142,6 +142,7 @@ func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 		s.options.Logger.Error("damage has destroyed blocks that no peer in reach has", "lost", loss.LostCount)
 	}
 	firstReissued := make(map[block.Writer]uint64)
+	var reissued []block.Dot
 	if loss.ReissuedCount > 0 {
 		repeated, err := s.findRepeatedOperations()
 		if err != nil {
@@ -151,6 +152,7 @@ func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 			for i, dot := range own.Dots[own.ExternalCount:] {
 				if !own.Blocks[i].IsJoin() {
 					firstReissued[dot.Writer] = min(dot.Sequence, cmp.Or(firstReissued[dot.Writer], dot.Sequence))
+					reissued = append(reissued, dot)
 				}
 			}
 			return s.withGeneration(generation, func() error { return s.reissue(own.Blocks, repeated) })
@@ -158,6 +160,9 @@ func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 			return err
 		}
 		s.options.Logger.Warn("local writes had an ancestor that no peer in reach has, and were written again", "reissued", loss.ReissuedCount)
+	}
+	if err := s.recordLostBlocks(unmerged, reissued); err != nil {
+		return err
 	}
 	// The truncation keeps a later rebuild from reissuing the blocks again, so it must not depend on the staging area being readable.
 	if err := s.truncateOutbox(unmerged, firstReissued, generation); err != nil || loss.ReissuedCount == 0 {

@@ -168,8 +168,12 @@ type Store struct {
 	// hasClosedFiles is set by Close and Rebuild.
 	hasClosedFiles bool
 	hasOrphans     atomic.Bool
-	copies         copyState
-	hasCopyFiles   atomic.Bool
+	// hasUnreadableOrphans says that a read of the orphan files has skipped a bad sector.
+	hasUnreadableOrphans atomic.Bool
+	// inheritedOutbox is that of the store whose Rebuild has opened this one.
+	inheritedOutbox Outbox
+	copies          copyState
+	hasCopyFiles    atomic.Bool
 	// hasCheckedReplay says that checkpointUncopied has succeeded.
 	hasCheckedReplay atomic.Bool
 	damage           recovery.DamageSet

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"sync/atomic"
 	"time"
@@ -21,17 +20,20 @@ const (
 	maxReadRetries    = 100
 )
 
+// A probe reads up to maxProbedFiles files. It takes minProbedFiles failures to tell an outage from a few bad sectors.
+const minProbedFiles, maxProbedFiles = 3, 8
+
 // RetryFS tells a bad sector from a disk that fails for a while. Its files return
-// the error of a bad sector only if a read fails again after another file has been read.
+// the error of a bad sector only if a read fails again after the device has delivered a page of another file.
 type RetryFS struct {
 	vfs.FS
-	probePath        string
+	root             layout.Directory
 	remainingRetries atomic.Int64
 }
 
 // NewRetryFS returns the file system of the store in root.
 func NewRetryFS(root layout.Directory) *RetryFS {
-	return &RetryFS{FS: root.FS, probePath: root.Join(layout.FormatFileName)}
+	return &RetryFS{FS: root.FS, root: root}
 }
 
 // EnableDelays makes failed reads also wait and retry, until ctx ends or disable is called.
@@ -70,20 +72,37 @@ func (f *RetryFS) retryRead(read func() (int, error)) (int, error) {
 	if !fileutil.IsUnreadable(err) {
 		return count, err
 	}
-	if probeError := f.readProbe(); probeError != nil && !errors.Is(probeError, fs.ErrNotExist) && !errors.Is(probeError, io.EOF) {
+	if !f.isDiskReadable() {
 		return 0, fmt.Errorf("%w: %s", fileutil.ErrReadOutage, err.Error()) // The result must not match the error of a bad sector.
 	}
 	return read()
 }
 
-func (f *RetryFS) readProbe() error {
-	file, err := f.FS.Open(f.probePath)
-	if err != nil {
-		return err
+// isDiskReadable prefers the files of a page or more, since f2fs and btrfs keep a smaller one in its cached inode.
+func (f *RetryFS) isDiskReadable() bool {
+	failureCount := 0
+	for _, directoryName := range []string{layout.IndexDirectoryName, layout.LogDirectoryName, layout.SalvageDirectoryName} {
+		directory := f.root.GetChild(directoryName)
+		names, _ := directory.List() // The other files decide.
+		for _, name := range names {
+			if failureCount == maxProbedFiles {
+				return false
+			}
+			if info, err := f.Stat(directory.Join(name)); err != nil || info.Size() < fileutil.PageBytes {
+				continue
+			}
+			if err := fileutil.ProbeFile(f.FS, directory.Join(name)); err == nil {
+				return true
+			} else if fileutil.IsUnreadable(err) {
+				failureCount++
+			}
+		}
 	}
-	defer file.Close()
-	_, err = file.ReadAt(make([]byte, 1), 0)
-	return err
+	if failureCount >= minProbedFiles {
+		return false
+	}
+	err := fileutil.ProbeFile(f.FS, f.root.Join(layout.FormatFileName))
+	return err == nil || errors.Is(err, fs.ErrNotExist)
 }
 
 type retryFile struct {

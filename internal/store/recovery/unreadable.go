@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,7 +37,8 @@ func (r *Rebuild) keepUnreadable(source mergelog.Files, name string, validLength
 func (r *Rebuild) RemoveFiles(source mergelog.Files) error {
 	names, err := source.List()
 	for i := 0; i < len(names) && err == nil; i++ {
-		if err = readWholeFile(source, names[i]); fileutil.IsUnreadable(err) {
+		var badPageCount int
+		if badPageCount, err = countBadPages(source, names[i]); badPageCount > 0 {
 			err = r.keepUnreadable(source, names[i], math.MaxInt64)
 		}
 	}
@@ -46,14 +48,39 @@ func (r *Rebuild) RemoveFiles(source mergelog.Files) error {
 	return source.RemoveAll()
 }
 
-func readWholeFile(source mergelog.Files, name string) error {
+func countBadPages(source mergelog.Files, name string) (count int, err error) {
 	file, err := source.FS.Open(source.Join(name))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer file.Close()
-	_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, math.MaxInt64))
-	return err
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	page := make([]byte, fileutil.PageBytes)
+	for offset := int64(0); offset < info.Size(); offset += fileutil.PageBytes {
+		if _, err := file.ReadAt(page, offset); fileutil.IsUnreadable(err) {
+			count++
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+	}
+	return count, nil
+}
+
+func (r *Rebuild) listUnreadableFiles() ([]string, error) {
+	if !r.hasUnreadable.Load() {
+		return nil, nil
+	}
+	names, err := r.unreadable.List()
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, validLengthSeparator) }), err
+}
+
+// HasUnreadableFiles reports whether a file is kept since it could not be read completely.
+func (r *Rebuild) HasUnreadableFiles() (bool, error) {
+	names, err := r.listUnreadableFiles()
+	return len(names) > 0, err
 }
 
 // IsRereadDue reports whether DrainUnreadable is due at now, and then schedules the next attempt. One goroutine calls it.
@@ -65,28 +92,34 @@ func (r *Rebuild) IsRereadDue(now time.Time) bool {
 	return true
 }
 
-// DrainUnreadable passes each kept file that has become readable to ingest, which must make its commits durable, and then removes it.
+// DrainUnreadable passes each kept file that has fewer bad pages than before to ingest, which must make its commits durable.
+// It removes those that were read completely. Calls must not overlap.
 func (r *Rebuild) DrainUnreadable(ingest func(records *mergelog.RecordScanner) error) error {
-	names, err := r.unreadable.List()
+	names, err := r.listUnreadableFiles()
+	for i := 0; i < len(names) && err == nil; i++ {
+		var badPageCount int
+		if badPageCount, err = countBadPages(r.unreadable, names[i]); err != nil {
+			break
+		}
+		if previousCount, found := r.badPageCounts[names[i]]; found && badPageCount > 0 && badPageCount >= previousCount {
+			continue
+		}
+		if err = r.ingestUnreadable(names[i], ingest); err == nil {
+			r.badPageCounts[names[i]] = badPageCount
+		}
+	}
+	return err
+}
+
+func (r *Rebuild) ingestUnreadable(name string, ingest func(records *mergelog.RecordScanner) error) error {
+	records, err := r.unreadable.NewScanner(name)
 	if err != nil {
 		return err
 	}
-	for _, name := range names {
-		if readWholeFile(r.unreadable, name) != nil {
-			continue
-		}
-		records, err := r.unreadable.NewScanner(name)
-		if err != nil {
-			return err
-		}
-		_, lengthText, _ := strings.Cut(name, validLengthSeparator)
-		_, _ = fmt.Sscanf(lengthText, "%d", &records.ValidLength) // Without a length, the whole file is valid.
-		if err = errors.Join(ingest(records), records.Close()); err == nil && !records.HasUnreadableBytes() {
-			err = r.root.FS.Remove(r.unreadable.Join(name))
-		}
-		if err != nil {
-			return err
-		}
+	_, lengthText, _ := strings.Cut(name, validLengthSeparator)
+	_, _ = fmt.Sscanf(lengthText, "%d", &records.ValidLength) // Without a length, the whole file is valid.
+	if err = errors.Join(ingest(records), records.Close()); err != nil || records.HasUnreadableBytes() {
+		return err
 	}
-	return nil
+	return r.root.FS.Remove(r.unreadable.Join(name))
 }

@@ -1,0 +1,30 @@
+package fileutil
+
+import (
+	"errors"
+	"io"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// PageBytes is the alignment of an uncached read, and the range that one bad sector makes unreadable.
+const PageBytes = 4096
+
+// ProbeFile reads the first page of the file at path, on Linux from the device and not from the page cache.
+func ProbeFile(fileSystem vfs.FS, path string) error {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		bypassPageCache(descriptor)
+	}
+	buffer := make([]byte, 2*PageBytes)
+	start := -uintptr(unsafe.Pointer(&buffer[0])) % PageBytes
+	if _, err = file.ReadAt(buffer[start:start+PageBytes], 0); errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}

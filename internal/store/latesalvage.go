@@ -1,0 +1,145 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
+)
+
+// A bad sector must not block a device, so ReissueOrphans also gives up the blocks that it cannot read.
+// A late salvage ingests the kept files as they become readable, and reissues those blocks.
+
+// salvageUnreadable ingests the files that an earlier salvage could not read, if more of them has become readable.
+func (s *Store) salvageUnreadable() error {
+	s.reissueMutex.Lock()
+	defer s.reissueMutex.Unlock()
+	if err := s.rebuild.DrainUnreadable(s.salvageLateFile); err != nil {
+		return err
+	}
+	if hasFiles, err := s.rebuild.HasUnreadableFiles(); hasFiles || err != nil || s.HasOrphans() {
+		return err
+	}
+	return s.rebuild.SaveLostBlocks(nil)
+}
+
+// salvageLateFile durably ingests records. The caller holds reissueMutex.
+func (s *Store) salvageLateFile(records *mergelog.RecordScanner) error {
+	salvageNumber, err := s.findNextSalvageNumber()
+	if err != nil {
+		return err
+	}
+	// The file may add local orphans that no reissue has seen.
+	if err := s.PutSettings(Setting{Name: reissuedSetting}); err != nil {
+		return err
+	}
+	err = s.restoreLostBlocks(func(restore func(*pack.Pack) error) error {
+		return s.salvageFile(context.Background(), salvagedFile{records: records, salvageNumber: salvageNumber, restoreLost: restore})
+	})
+	return errors.Join(err, s.detectOrphans())
+}
+
+// restoreLostOrphans reissues the lost blocks that were unreadable in the orphan files, and are readable now.
+func (s *Store) restoreLostOrphans() error {
+	s.reissueMutex.Lock()
+	defer s.reissueMutex.Unlock()
+	if lost, err := s.rebuild.ListLostBlocks(); len(lost) == 0 || err != nil {
+		return err
+	}
+	return s.restoreLostBlocks(func(restore func(*pack.Pack) error) error {
+		for cursor := (OrphanCursor{}); ; {
+			orphans, err := s.readOrphanRecord(&cursor)
+			if orphans == nil || err != nil {
+				return err
+			}
+			if err := restore(orphans); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// restoreLostBlocks durably reissues the lost blocks in the packs that visitPacks passes to restore. The caller holds reissueMutex.
+func (s *Store) restoreLostBlocks(visitPacks func(restore func(*pack.Pack) error) error) error {
+	generation, restoredCount := s.View().Generation, 0
+	lost, err := s.rebuild.ListLostBlocks()
+	if err != nil {
+		return err
+	}
+	err = visitPacks(func(source *pack.Pack) error {
+		var lookupError error
+		originals, err := source.Select(func(i int) bool {
+			ref := source.GetBlockLink(i).Ref()
+			if !lost.Contains(ref.Dot) || !s.View().Replication.Outbox.IsGivenUp(ref.Dot) {
+				return false
+			}
+			isMerged, err := s.IsMerged(ref)
+			lookupError = errors.Join(lookupError, err)
+			return !isMerged
+		})
+		if err = errors.Join(err, lookupError); originals == nil || err != nil {
+			return err
+		}
+		if err := originals.DecodeValues(); err != nil {
+			return err
+		}
+		for _, dot := range originals.Dots[originals.ExternalCount:] {
+			lost.Remove(dot)
+		}
+		restoredCount += originals.Len()
+		return s.withGeneration(generation, func() error { return s.reissue(originals.Blocks, nil) })
+	})
+	if err != nil || restoredCount == 0 {
+		return err
+	}
+	if err := s.syncGeneration(generation); err != nil {
+		return err
+	}
+	s.options.Logger.Warn("local writes that were reported as lost have become readable, and were written again", "reissued", restoredCount)
+	return s.rebuild.SaveLostBlocks(lost)
+}
+
+// listLostCandidates returns the blocks that a truncation of each of writers may give up. The outbox may not know a writer's last block.
+func (s *Store) listLostCandidates(writers map[block.Writer]bool) (lost recovery.LostBlocks) {
+	for _, writer := range slices.Sorted(maps.Keys(writers)) {
+		entry, _ := s.View().Replication.Outbox.Find(writer)
+		dots := recovery.DotRange{Writer: writer, First: entry.Peer.Count + 1, Last: block.MaxSequence}
+		if entry.IsTruncated {
+			dots.Last = entry.Last.Dot.Sequence
+		}
+		if writer != 0 && dots.First <= dots.Last {
+			lost = append(lost, dots)
+		}
+	}
+	return lost
+}
+
+// recordLostBlocks precedes the truncation of the unmerged entries and of the writers of reissued. If a file with
+// read errors may hold their other blocks, it saves those for a late salvage. The caller holds reissueMutex.
+func (s *Store) recordLostBlocks(unmerged []OutboxEntry, reissued []block.Dot) error {
+	hasFiles, err := s.rebuild.HasUnreadableFiles()
+	if err != nil || !hasFiles && !s.hasUnreadableOrphans.Load() || len(unmerged)+len(reissued) == 0 {
+		return err
+	}
+	saved, err := s.rebuild.ListLostBlocks()
+	if err != nil {
+		return err
+	}
+	writers := make(map[block.Writer]bool)
+	for _, entry := range unmerged {
+		writers[entry.GetWriter()] = true
+	}
+	for _, dot := range reissued {
+		writers[dot.Writer] = true
+	}
+	lost := slices.Concat(saved, s.listLostCandidates(writers))
+	for _, dot := range reissued {
+		lost.Remove(dot)
+	}
+	return s.rebuild.SaveLostBlocks(lost)
+}

@@ -1,0 +1,130 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// injectReadErrors fails each read for which isBad reports true. It leaves the format file readable, as the page cache does.
+func (d *switchedDisk) injectReadErrors(isBad func(path string, offset int64) bool) {
+	d.intercept.Store(new(func(operation errorfs.Op) error {
+		isRead := operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileRead
+		if isRead && !strings.HasSuffix(operation.Path, "FORMAT") && isBad(operation.Path, operation.Offset) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+// isLogOrOutbox matches the second segment of a switched fixture, and the outbox file.
+func isLogOrOutbox(path string, _ int64) bool {
+	return strings.Contains(path, "0000000001.log") && !strings.HasPrefix(path, "/data/log") || strings.HasSuffix(path, "OUTBOX")
+}
+
+func TestReadOutageIsDetectedWithACachedFormatFile(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	for range 2 {
+		f.put(100)
+		f.store.reopen()
+	}
+	disk.injectReadErrors(func(string, int64) bool { return true })
+	if _, _, err := f.store.log.ReadUncached(1, mergelog.DecodeValues); !errors.Is(err, fileutil.ErrReadOutage) || f.store.CountDamaged() > 0 {
+		t.Fatalf("ReadUncached = %v with %d damaged blocks, expected ErrReadOutage and 0", err, f.store.CountDamaged())
+	}
+}
+
+func TestLateSalvageReissuesWritesThatWereReportedAsLost(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	s := f.store
+	f.put(100, 100)
+	disk.injectReadErrors(isLogOrOutbox)
+	requireNoError(t, s.rebuildIndex())
+	requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans(), s.Scrub(testTime)))
+	if loss := s.GetLoss(); loss.LostCount != 2 {
+		t.Fatalf("loss = %+v, expected the 2 blocks in the outbox of the previous store", loss)
+	}
+	disk.intercept.Store(nil)
+	s.reopen()
+	requireNoError(t, s.Scrub(testTime))
+	s.requireVersionCount("key1", 1)
+	s.requireVersionCount("key2", 1)
+	if paths := f.listFiles("/data/unreadable"); len(paths) > 0 {
+		t.Fatalf("kept files = %v, expected none", paths)
+	}
+}
+
+func TestLateSalvageRepeatsNoReissuedWrite(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	s := f.store
+	f.put(100, 100, 100)
+	at, err := s.findLocation(1)
+	requireNoError(t, err)
+	disk.injectReadErrors(func(path string, offset int64) bool {
+		return isLogOrOutbox(path, offset) && (offset == at.Offset || offset == at.CopyOffset)
+	})
+	requireNoError(t, s.rebuildIndex())
+	requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans()))
+	lost, err := s.rebuild.ListLostBlocks()
+	requireNoError(t, err)
+	for position, expected := range map[int]bool{1: true, 2: false, 3: false} {
+		if dot := f.history.blocks[position].getRef().Dot; lost.Contains(dot) != expected {
+			t.Fatalf("lost blocks = %v, expected Contains(%v) = %t", lost, dot, expected)
+		}
+	}
+	disk.intercept.Store(nil)
+	requireNoError(t, s.Scrub(testTime))
+	if s.requireVersionCount("key1", 1); s.View().End != 4 {
+		t.Fatalf("the log has %d blocks, expected 4", s.View().End)
+	}
+}
+
+func TestUnreadableLogAndOutboxAreReportedAtAStart(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	f.put(100)
+	f.store.SaveOutbox()
+	f.store.close()
+	requireNoError(t, f.disk.RemoveAll("/data/index"))
+	disk.injectReadErrors(isLogOrOutbox)
+	if f.store.open(); f.store.GetLoss().LostCount == 0 {
+		t.Fatal("LostCount = 0 although neither the log nor the outbox file was readable")
+	}
+}
+
+func TestWritesInUnreadableOrphanFilesAreReissuedLater(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	s := f.store
+	f.writeAboveDestroyedBlock(2)
+	s.open()
+	disk.injectError(errorfs.OpFileReadAt, "/data/orphans", syscall.EIO)
+	requireNoError(t, s.ReissueOrphans(false))
+	disk.intercept.Store(nil)
+	requireNoError(t, s.RemoveOrphans())
+	for i := range 2 {
+		s.requireVersionCount(fmt.Sprint(i), 1)
+	}
+}
+
+func TestLateSalvageAfterAReissueKeepsItsOrphansVisible(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	s := f.store
+	f.receive(100)
+	s.reopen()
+	f.put(100)
+	s.close()
+	f.destroyEverywhere(f.history.blocks[1].Operations[0].Value[:32], 0)
+	requireNoError(t, errors.Join(f.disk.RemoveAll("/data/index"), f.disk.RemoveAll("/data/OUTBOX")))
+	disk.injectError(errorfs.OpFileReadAt, "/data/salvage/0000000002.log", syscall.EIO)
+	s.open()
+	requireNoError(t, s.PutSettings(Setting{Name: reissuedSetting, Value: []byte{1}}))
+	requireNoError(t, errors.Join(s.Scrub(testTime.Add(time.Hour)), s.ReissueOrphans(false)))
+	s.requireVersionCount("key2", 1)
+}
