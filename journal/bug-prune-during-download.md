@@ -21,4 +21,5 @@ and steps back by 256 positions, so the model also needs confirmations and long 
 **Cost.** Such a download has an empty base, and requests the whole context, as it did after the comparison of counts. No format or protocol changes.
 
 **Tests.** `TestPruneDuringDownloadLosesNoVersionInTheNextMerge` fails without the fix for an inflated count. With the comparison of counts disabled, `TestModelWithPrunesDuringDownloads`
-fails 12 of 48 seeds without the fix and none with it. With that comparison it passes either way. The simulator has no such step.
+fails 12 of 48 seeds without the fix and none with it. With that comparison it passes either way.
+[A later review](bug-state-merge-without-proof.md) added that step to the simulator, and closed three more paths.

@@ -36,6 +36,8 @@ type sharedHistory struct {
 	coveredEnd, askedEnd         uint64
 	askedWitness, coveredWitness []block.Ref
 	legacy                       *legacyScan
+	// isAdoptionSafe says that checkAdoption has accepted the target.
+	isAdoptionSafe bool
 }
 
 // legacyScan classifies the local format 1 blocks after the base.
@@ -244,5 +246,26 @@ func (d *Download) checkPlan() (*Step, error) {
 	case !plan.IsExact && !d.policy.AllowsInexact:
 		return &Step{Refusal: RefusalInexact}, nil
 	}
+	return nil, nil
+}
+
+// checkAdoption refuses a target that the merge would not adopt after all. That needs its context, and saves the download of its keys.
+func (d *Download) checkAdoption() (*Step, error) {
+	if !d.policy.RequiresAdoption || d.isAdoptionSafe || d.installation != nil {
+		return nil, nil
+	}
+	view := d.destination.View()
+	snapshot := d.describeSnapshot(view)
+	var err error
+	if snapshot.Context, err = d.openContext(d.getPass()); err != nil {
+		return nil, err
+	}
+	switch isUnsafe, err := d.destination.IsAdoptionUnsafe(view, &snapshot); {
+	case err != nil:
+		return nil, err
+	case isUnsafe:
+		return &Step{Refusal: RefusalNoAdoption}, nil
+	}
+	d.isAdoptionSafe = true
 	return nil, nil
 }

@@ -11,11 +11,24 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
+// inflateBlockCount makes the sender count excessCount blocks that it lacks.
+func (c *connection) inflateBlockCount(excessCount uint64) {
+	c.onChunk = func(chunk *Chunk) error {
+		if chunk.Target != nil {
+			chunk.Target.BlockCount += excessCount
+		}
+		return nil
+	}
+}
+
 // The block counts reveal a false base only if both are exact, and the second release may have inflated the sender's.
 func TestPruneDuringDownloadLosesNoVersionInTheNextMerge(t *testing.T) {
 	t.Parallel()
 	const keyCount, holeLength = 16, 300
-	for name, excessCount := range map[string]uint64{"exact count": 0, "inflated count": holeLength} {
+	for name, test := range map[string]struct {
+		excessCount  uint64
+		hasSavedBase bool
+	}{"exact count": {}, "inflated count": {holeLength, false}, "base saved by an earlier release": {holeLength, true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			random, first := rand.New(rand.NewPCG(1, 0)), openFounder(t, "relay-a")
@@ -40,11 +53,15 @@ func TestPruneDuringDownloadLosesNoVersionInTheNextMerge(t *testing.T) {
 
 			second.writeRandom(random, keyCount, 3*holeLength)
 			c = second.openSender().connect(tablet.startDownload())
-			c.onChunk = func(chunk *Chunk) error {
-				if chunk.Target != nil {
-					chunk.Target.BlockCount += excessCount
+			if c.inflateBlockCount(test.excessCount); test.hasSavedBase {
+				target := NewTarget(c.pin.View)
+				_, err := c.deliver(target.EncodeChunk())
+				requireNoError(t, err)
+				p, pruned := c.download.getPass(), tablet.View().Holes[0]
+				p.HasBase, p.BaseEnd, p.Base = true, pruned.End, store.ListRefs(pruned.Heads)
+				if err := c.runSteps(); !errors.Is(err, errReopen) {
+					requireNoError(t, err)
 				}
-				return nil
 			}
 			requireNoError(t, c.run())
 			tablet.install(c.download)

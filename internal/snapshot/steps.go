@@ -10,6 +10,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -75,8 +76,8 @@ func (d *Download) Next(ctx context.Context, isExclusive bool) (Step, error) {
 	}
 	generation := d.destination.View().Generation
 	for _, findStep := range []func() (*Step, error){
-		d.checkForks, d.askAboutEarlierTargets, d.findBase, d.askAboutOpaquePrefix, d.askAboutLegacy, d.checkPlan, d.fetchContext,
-		func() (*Step, error) { return d.compareContexts(isExclusive) }, d.checkForks,
+		d.checkForks, d.askAboutEarlierTargets, d.findBase, d.checkBases, d.askAboutOpaquePrefix, d.askAboutLegacy, d.checkPlan, d.fetchContext,
+		func() (*Step, error) { return d.compareContexts(isExclusive) }, d.checkForks, d.checkAdoption,
 		func() (*Step, error) { return d.askAboutStaged(isExclusive) },
 		func() (*Step, error) { return d.fetchRanges(isExclusive) }, func() (*Step, error) { return d.fetchListedKeys(ctx) },
 	} {
@@ -200,6 +201,18 @@ func (d *Download) findBase() (*Step, error) {
 		d.shortenBase()
 	}
 	return nil, nil
+}
+
+// checkBases restarts a download whose base ends inside a state merge, as one that an earlier release has saved may.
+// The heads of such a base do not lead to the installed versions, although their log position is below its end.
+func (d *Download) checkBases() (*Step, error) {
+	view := d.destination.View()
+	isSplit := func(p *pass) bool { return p.HasBase && view.SplitsStateMerge(p.BaseEnd) }
+	if !slices.ContainsFunc(d.progress.Passes, isSplit) || defect.IsEnabled(defect.UnprovenBase) {
+		return nil, nil
+	}
+	d.reset()
+	return &Step{NeedsReopening: true}, nil
 }
 
 // shortenBase steps back exponentially. It stops at the end of the last hole, and at the first write that no peer has confirmed.

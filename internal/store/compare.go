@@ -170,7 +170,7 @@ func (s *Store) findLastBlockByHash(entry ContextEntry) (position uint64, found 
 func (s *Store) CompareLog(c *ContextComparison, view *View, snapshot *Snapshot) (isBaseConfirmed bool, err error) {
 	unionCount := view.End - view.Legacy.BlockCount + c.GainedCount
 	localOnlyCount := unionCount - min(unionCount, snapshot.BlockCount-snapshot.Legacy.BlockCount)
-	if localOnlyCount == 0 {
+	if localOnlyCount == 0 || defect.IsEnabled(defect.UnprovenBase) {
 		return true, nil
 	}
 	positions := Range{First: snapshot.BaseEnd, End: view.End}

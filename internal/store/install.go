@@ -86,9 +86,10 @@ type Installation struct {
 	isPeerHead map[block.Hash]bool
 	// lateParents is the result of findLateParents.
 	lateParents []block.Link
-	// peerLacksBase and droppedHeads are the results of findDroppedHeads.
+	// peerLacksBase, droppedHeads and uncountedKey are the results of findDroppedHeads.
 	peerLacksBase bool
 	droppedHeads  []Head
+	uncountedKey  []byte
 	// hasGuessed says that the merge has kept a version that may be superseded. differsFromPeer
 	// says that a whole merge has a result that the peer will not reach by merging the blocks after the base.
 	hasGuessed, differsFromPeer bool
@@ -171,17 +172,26 @@ func (in *Installation) Discard() { in.keys.discard() }
 // isMergedByPeer reports whether the peer is known to have merged a local block.
 // position is the Stamp of its hole, if a state merge brought it.
 func (in *Installation) isMergedByPeer(dot block.Dot, hashPrefix, position uint64) (bool, error) {
-	// An inexact peer may have merged a block without its ancestors on one branch of a fork. Its whole context does not count those.
-	// So may any peer under a hidden fork; see CompareLog.
-	trustsBase := !in.plan.isWhole && (!in.HasWholeContext || in.start.isSuspect(dot)) ||
-		in.Lineage == frontier.Exact && in.plan.AdoptsPeer || dot.IsLegacy()
+	isInBase := position < in.BaseEnd
 	switch {
 	case defect.IsEnabled(defect.KeepSupersededVersions):
 		return false, nil
-	case position < in.BaseEnd && trustsBase, defect.IsEnabled(defect.DropConcurrentVersions):
+	case defect.IsEnabled(defect.DropConcurrentVersions), isInBase && defect.IsEnabled(defect.UnprovenBase) && !in.HasWholeContext:
 		return true, nil
 	case dot.IsLegacy():
-		return in.plan.peerHasAllLegacy || in.SharedLegacy.Contains != nil && in.SharedLegacy.Contains(position), nil
+		return isInBase || in.plan.peerHasAllLegacy || in.SharedLegacy.Contains != nil && in.SharedLegacy.Contains(position), nil
+	case !isInBase:
+	case in.Lineage == frontier.Exact && in.plan.AdoptsPeer:
+		return true, nil // The peer has the heads of the base, and findDroppedHeads has found no block or version that a fork hides from those.
+	case in.plan.isWhole:
+		// An inexact peer may have merged a block without its ancestors on one branch of a fork. Its whole context does not count those.
+	case in.start.isSuspect(dot):
+		return true, nil
+	case !in.HasWholeContext:
+		// The base stands in only for the entries that the peer has omitted. Under a hidden fork it may lack others; see CompareLog.
+		if entry, err := in.Context.Find(dot.Writer); entry.Count == 0 || err != nil {
+			return err == nil, err
+		}
 	}
 	return in.isInPeerContext(dot, hashPrefix)
 }

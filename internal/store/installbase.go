@@ -58,8 +58,51 @@ func (in *Installation) findDroppedHeads() (err error) {
 			visitBlock(head)
 		}
 	}
+	if err = cmp.Or(err, readError); err == nil && !in.peerLacksBase && in.plan.AdoptsPeer {
+		in.uncountedKey, err = in.findUncountedVersion()
+		in.peerLacksBase = in.uncountedKey != nil
+	}
 	in.differsFromPeer = in.peerLacksBase
-	return cmp.Or(err, readError)
+	return err
+}
+
+// findUncountedVersion returns a key with a live version in the base whose block the peer's whole context does not count, or nil.
+// That block is in a hole and no head leads to it, so this version may be the only copy of its write.
+func (in *Installation) findUncountedVersion() (key []byte, err error) {
+	scanner, err := in.store.NewScanner(nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, scanner.Close()) }()
+	for {
+		key, live, err := scanner.Next()
+		if key == nil || err != nil {
+			return nil, err
+		}
+		for _, entry := range live {
+			if entry.Position >= in.BaseEnd || entry.Dot.IsLegacy() {
+				continue
+			}
+			if isCounted, err := in.isInPeerContext(entry.Dot, entry.Version.HashPrefix); !isCounted {
+				return slices.Clone(key), err
+			}
+		}
+	}
+}
+
+// IsAdoptionUnsafe reports whether snapshot, which has the whole context, lacks a live version of view to which no head leads.
+// A merge would then keep that version and stay inexact, until the peer has the block or a write supersedes the version.
+func (s *Store) IsAdoptionUnsafe(view *View, snapshot *Snapshot) (isUnsafe bool, err error) {
+	in := &Installation{Snapshot: *snapshot, store: s, start: view}
+	if in.plan, err = s.PlanMerge(view, snapshot); err == nil {
+		err = in.findDroppedHeads()
+	}
+	if in.uncountedKey == nil || err != nil {
+		return false, err
+	}
+	s.options.Logger.Warn("an exact peer lacks a version whose block is not stored here; the node stays inexact until the peer has it or the key is written again",
+		"key", string(in.uncountedKey))
+	return true, nil
 }
 
 // restoreHeads returns heads, which are in log order, with those of dropped that are below end.
@@ -76,8 +119,8 @@ func restoreHeads(heads, dropped []Head, end uint64) []Head {
 
 // listUnbackedEntries returns, for each writer of which the base counts more blocks than the adopted exact state, the peer's entry.
 //
-// Those blocks are not stored, or findDroppedHeads would have prevented the adoption, which drops their versions. If they stayed
-// counted they would never merge again, and this replica would tell its peers that those versions are superseded.
+// Those blocks are not stored and have no live version, or findDroppedHeads would have prevented the adoption. If they stayed
+// counted they would never merge again, and this replica would tell its peers that their versions are superseded.
 func (in *Installation) listUnbackedEntries() (entries []ContextEntry, err error) {
 	local := in.start
 	if !in.plan.AdoptsPeer || in.Lineage != frontier.Exact {

@@ -262,12 +262,12 @@ func TestUnplacedBlocksAreNotFetchedAgainDuringADownload(t *testing.T) {
 	relay.requireStateOf(short, "shared", "short/1", "long/4")
 }
 
-// The tablet has pruned the short branch before it drops its head. Its context still counts a block that only that branch links.
-func TestAdoptionForgetsPrunedBlocksThatThePeerLacks(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	tablet, long, short := network.addNode("tablet", false), network.addNode("long", false), network.addNode("short", false)
-	relay := network.addNode("relay", true)
+// startRefusedAdoption returns a tablet that has pruned the short branch before it dropped its head. Its context still counts a block
+// that only that branch links, whose version of the key "below" the connected exact relay lacks.
+func startRefusedAdoption(network *testNetwork) (tablet, relay, short *testNode) {
+	t := network.t
+	long := network.addNode("long", false)
+	tablet, short, relay = network.addNode("tablet", false), network.addNode("short", false), network.addNode("relay", true)
 	// A live version with the dot of the tablet's last block would show the fork.
 	for sequence := uint64(1); sequence <= 5; sequence++ {
 		long.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, "long/4", "shared")
@@ -284,12 +284,37 @@ func TestAdoptionForgetsPrunedBlocksThatThePeerLacks(t *testing.T) {
 	tablet.pruneLog()
 	requireNoError(t, errors.Join(relay.store.MarkForks(store.Forks{{Writer: forkedWriter}}), relay.store.Sync()))
 	network.connect(tablet, relay)
-	if network.maintainFor(time.Minute); tablet.store.View().IsInexact() || tablet.hasKey("below") {
+	if network.maintainFor(time.Minute); !tablet.store.View().IsInexact() || !tablet.hasKey("below") || tablet.Counters().SnapshotsInstalled != 1 {
+		t.Fatal("expected the tablet to keep the versions of the short branch, and to install no state of the relay")
+	}
+	return tablet, relay, short
+}
+
+func TestAdoptionWaitsForPrunedBlocksThatThePeerLacks(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, relay, short := startRefusedAdoption(network)
+	relay.copyLog(short)
+	if network.maintainFor(time.Minute); tablet.store.View().IsInexact() {
+		t.Error("the tablet is inexact although the relay has both branches")
+	}
+	tablet.requireStateOf(relay, "below", "shared", "short/1", "long/4")
+}
+
+// Once the short branch has no live version on the tablet, nothing prevents the adoption.
+func TestAdoptionForgetsPrunedBlocksThatThePeerLacks(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, relay, short := startRefusedAdoption(network)
+	tablet.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 1}, 20, "below", "shared", "short/0", "short/1")
+	if network.maintainFor(time.Minute); tablet.store.View().IsInexact() || tablet.isMerged(short.readLink(1).Ref()) {
 		t.Fatal("expected the tablet to adopt the relay's state without the short branch")
 	}
-	relay.copyLog(short)
-	network.maintainFor(time.Minute)
 	tablet.requireStateOf(relay, "below", "shared", "short/1", "long/4")
+	relay.copyLog(short)
+	network.maintainUntil(time.Minute, "the tablet has the relay's heads and the short branch", func() bool {
+		return tablet.store.View().Digest() == relay.store.View().Digest() && tablet.isMerged(short.readLink(1).Ref())
+	})
 }
 
 // The tablet is not ready yet when it learns that the count which covered a target's head is that of the other branch.

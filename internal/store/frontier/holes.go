@@ -80,6 +80,12 @@ func (h *History) IsUsablePrefixEnd(end uint64) bool {
 	return !slices.ContainsFunc(h.Holes, func(hole Hole) bool { return hole.Stamp < end && end < hole.End })
 }
 
+// SplitsStateMerge reports whether end follows the Stamp of a hole and precedes its blocks. Unlike IsUsablePrefixEnd, it
+// accepts a prefix that has been pruned since.
+func (h *History) SplitsStateMerge(end uint64) bool {
+	return slices.ContainsFunc(h.Holes, func(hole Hole) bool { return hole.Stamp < end && end <= hole.First })
+}
+
 // Prune returns the history without the blocks of prefix.
 func (h History) Prune(prefix Prefix) History {
 	later := slices.DeleteFunc(slices.Clone(h.Holes), func(hole Hole) bool { return hole.End <= prefix.End })

@@ -52,6 +52,7 @@ var violationByDefect = map[defect.Name]string{
 	defect.DiscardDownload:        `I5: .* discards`,
 	defect.KeepSupersededVersions: `I1: `,
 	defect.DropConcurrentVersions: `I4: .* has shown and then lost`,
+	defect.UnprovenBase:           `I1: .* it has versions`,
 	defect.ForgetPrunedBlocks:     `I(2|10): .* has (stored|merged)=false`,
 	defect.IgnoreForks:            `I10: .* has not marked the fork`,
 	defect.ForkAfterRestore:       `I10: .* has marked the fork .* without a clone`,
@@ -79,8 +80,8 @@ func TestChecksDetectDefects(t *testing.T) {
 
 // requireViolation runs the seeds of CI on all cores, until one fails with an error that matches expected.
 func requireViolation(t *testing.T, expected *regexp.Regexp) {
-	seeds := make(chan uint64, len(rareSeeds)+minCoveringSeedCount)
-	for _, seed := range rareSeeds {
+	seeds := make(chan uint64, len(downloadSeeds)+len(rareSeeds)+minCoveringSeedCount)
+	for _, seed := range slices.Concat(downloadSeeds, rareSeeds) {
 		seeds <- seed
 	}
 	for seed := range uint64(minCoveringSeedCount) {

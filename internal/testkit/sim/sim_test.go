@@ -26,6 +26,9 @@ const minCoveringSeedCount = 400
 // rareSeeds reach situations that some defects need, and that about one seed in 400 has. The default run of TestSeeds includes them.
 var rareSeeds = []uint64{309, 357, 417, 1221}
 
+// downloadSeeds write and prune during a download. The default run of TestSeeds includes them.
+var downloadSeeds = []uint64{firstDownloadSeed, firstDownloadSeed + 1, firstDownloadSeed + 2, firstDownloadSeed + 3}
+
 func listSeeds(t *testing.T) (seeds []uint64) {
 	first, last := uint64(1), uint64(48)
 	switch {
@@ -44,6 +47,9 @@ func listSeeds(t *testing.T) (seeds []uint64) {
 	}
 	for seed := first; seed <= last; seed++ {
 		seeds = append(seeds, seed)
+	}
+	if *seedRange == "" && !testing.Short() {
+		seeds = append(seeds, downloadSeeds...)
 	}
 	return seeds
 }

@@ -1,0 +1,105 @@
+package snapshot
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+const forkedWriter, otherWriter block.Writer = 1 << 40, 2 << 40
+
+// writeBlock merges a block of writer that links all heads, and supersedes the live versions of key.
+func (r *replica) writeBlock(writer block.Writer, sequence, timeMillis uint64, key, value string) {
+	r.t.Helper()
+	live, err := r.FindVersions([]byte(key))
+	requireNoError(r.t, err)
+	operation := block.Operation{Key: []byte(key), Value: []byte(value)}
+	for _, entry := range slices.Backward(live) {
+		operation.Supersedes = append(operation.Supersedes, entry.Version)
+	}
+	content := block.Block{Dot: block.Dot{Writer: writer, Sequence: sequence}, Time: timeMillis, Author: []byte("writer"), Operations: []block.Operation{operation}}
+	parents := store.ListLinks(r.View().Heads)
+	hash, err := new(block.Encoder).HashWithParents(&content, parents)
+	requireNoError(r.t, err)
+	var builder pack.Builder
+	builder.Add(hash, parents, &content)
+	built, err := builder.Build()
+	requireNoError(r.t, err)
+	_, err = r.Ingest(built, nil, time.Time{})
+	requireNoError(r.t, errors.Join(err, r.Sync()))
+}
+
+func (r *replica) hasValue(value string) bool {
+	return slices.ContainsFunc(r.listVersions(), func(line string) bool { return strings.HasSuffix(line, " "+value) })
+}
+
+// copyPruned returns a new replica that has merged and pruned the log of r.
+func (r *replica) copyPruned(name string) *replica {
+	pruned := openReplica(r.t, name, vfs.NewMem())
+	pruned.pull(r)
+	pruned.pruneBelow(pruned.View().End)
+	return pruned
+}
+
+// openBranches returns two replicas that store one branch of forkedWriter each. Only the shorter branch descends from
+// the second block of otherWriter, which writes the value "ancestor". The longer one has a later version of that key.
+func openBranches(t *testing.T) (short, long *replica) {
+	t.Helper()
+	short, long = openFounder(t, "short"), openReplica(t, "long", vfs.NewMem())
+	short.writeBlock(otherWriter, 1, 1, "common", "common")
+	long.pull(short)
+	short.writeBlock(otherWriter, 2, 2, "key", "ancestor")
+	short.writeBlock(forkedWriter, 1, 3, "branch", "short")
+	for sequence := uint64(1); sequence <= 3; sequence++ {
+		long.writeBlock(forkedWriter, sequence, 10+sequence, "key", "long")
+	}
+	return short, long
+}
+
+// The sender claims the base by the count of the other branch, and its inflated block count confirms that.
+func TestContextEntryOverridesTheBase(t *testing.T) {
+	t.Parallel()
+	short, long := openBranches(t)
+	tablet := short.copyPruned("tablet")
+	c := long.copyPruned("sender").openSender().connect(tablet.startDownload())
+	c.inflateBlockCount(1)
+	requireNoError(t, c.run())
+	if tablet.install(c.download); !tablet.hasValue("ancestor") || !tablet.hasValue("long") {
+		t.Errorf("the versions are %q, expected both concurrent ones of the key", tablet.listVersions())
+	}
+}
+
+// The first merge drops the head of the shorter branch, and the next prune forgets that head.
+func TestAdoptionKeepsAVersionThatTheExactPeerLacks(t *testing.T) {
+	t.Parallel()
+	short, long := openBranches(t)
+	tablet := short.copyPruned("tablet")
+	tablet.mergeState(long.copyPruned("sender"), true)
+	tablet.pruneBelow(tablet.View().End)
+	for _, r := range []*replica{tablet, long} {
+		requireNoError(t, errors.Join(r.MarkForks(store.Forks{{Writer: forkedWriter}}), r.Sync()))
+	}
+	c := long.openSender().connect(tablet.startDownload())
+	c.download.SetPolicy(Policy{RequiresAdoption: true})
+	if err := c.run(); !errors.Is(err, errNoAdoption) {
+		t.Errorf("the download for an adoption ended with %v, expected errNoAdoption", err)
+	}
+	requireNoError(t, c.download.Discard())
+	if tablet.mergeState(long, true); !tablet.hasValue("ancestor") || !tablet.hasValue("short") || !tablet.View().IsInexact() {
+		t.Fatalf("the versions are %q and IsInexact = %t, expected those of both branches and true", tablet.listVersions(), tablet.View().IsInexact())
+	}
+
+	long.pull(short)
+	if tablet.mergeState(long, true); tablet.View().IsInexact() {
+		t.Error("the tablet is inexact after the merge of an exact state with both branches")
+	}
+	requireEqualLines(t, tablet.name, tablet.listVersions(), long.listVersions())
+}
