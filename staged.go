@@ -1,15 +1,25 @@
 package dagkv
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"slices"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// StagedWrites yields the writes that are stored here but hidden behind a missing block, in
-// their order of arrival. They are not part of the state: it serves to rescue them when that
+const (
+	// stagedWindowBytes is what one pass over the staged packs sorts. It holds up to twice that, and one pack more.
+	stagedWindowBytes = 2 << 20
+	// stagedWriteOverhead is the memory of a stagedWrite without its key and value.
+	stagedWriteOverhead = 96
+)
+
+// StagedWrites yields the writes that are stored here but hidden behind a missing block, in ascending order of their
+// versions, so each follows those that it supersedes. They are not part of the state: it serves to rescue them when that
 // block is lost for good. It also yields those that were staged before a snapshot, if the node
 // cannot tell whether the snapshot included them. It works in every state of the node.
 func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
@@ -20,36 +30,116 @@ func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 			return
 		}
 		defer release()
-		for cursor := uint64(0); ; {
-			var staged *pack.Pack
-			if err := n.useStore(func() (err error) {
-				if err = ctx.Err(); err == nil {
-					staged, err = n.store.ReadStagedOrUnplaced(&cursor)
-				}
-				return err
-			}); err != nil {
+		sorter := stagedSorter{node: n, spans: make(map[uint64]stagedSpan)}
+		for more := true; more; more = sorter.hasLimit {
+			if err := sorter.readWindow(ctx); err != nil {
 				yield(Record{}, err)
 				return
 			}
-			if staged == nil || !yieldWrites(staged, yield) {
-				return
+			for _, write := range sorter.window {
+				if !yield(Record{Key: write.key, Value: write.value, Version: Version(write.version.String()), Deleted: write.isDeleted}, nil) {
+					return
+				}
 			}
 		}
 	}
 }
 
-func yieldWrites(source *pack.Pack, yield func(Record, error) bool) bool {
+type stagedWrite struct {
+	version   block.Version
+	key       string
+	value     []byte
+	isDeleted bool
+}
+
+func (w stagedWrite) getSize() int { return stagedWriteOverhead + len(w.key) + len(w.value) }
+
+// stagedSpan has the lowest and the highest version of a staged pack, and the cursor after it.
+type stagedSpan struct {
+	first, last block.Version
+	nextCursor  uint64
+}
+
+// stagedSorter reads the staged writes in windows of ascending versions, so that its memory does not grow with their size.
+type stagedSorter struct {
+	node *Node
+	// spans, by the cursor that has read each pack, let a pass skip the packs outside its window.
+	spans map[uint64]stagedSpan
+	// window has the writes above the version after, up to limit if hasLimit. windowBytes is their size.
+	window       []stagedWrite
+	windowBytes  int
+	after, limit block.Version
+	hasLimit     bool
+}
+
+// readWindow replaces window with the next one. A state merge moves packs to higher numbers, so each pass reads to the current end.
+func (s *stagedSorter) readWindow(ctx context.Context) error {
+	s.window, s.windowBytes, s.after, s.hasLimit = nil, 0, s.limit, false
+	for cursor := uint64(0); ; {
+		if span, found := s.spans[cursor]; found && !s.overlapsWindow(span.first, span.last) {
+			cursor = span.nextCursor
+			continue
+		}
+		var staged *pack.Pack
+		packCursor := cursor
+		if err := s.node.useStore(func() (err error) {
+			if err = ctx.Err(); err == nil {
+				staged, err = s.node.store.ReadStagedOrUnplaced(&cursor)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+		if staged == nil {
+			s.trimWindow()
+			return nil
+		}
+		first, last := s.addWrites(staged)
+		if s.spans[packCursor] = (stagedSpan{first, last, cursor}); s.windowBytes > 2*stagedWindowBytes {
+			s.trimWindow()
+		}
+	}
+}
+
+func (s *stagedSorter) overlapsWindow(first, last block.Version) bool {
+	return last.Compare(s.after) > 0 && (!s.hasLimit || first.Compare(s.limit) <= 0)
+}
+
+// addWrites adds the writes of source that belong to the window, and returns the lowest and the highest version of all.
+func (s *stagedSorter) addWrites(source *pack.Pack) (first, last block.Version) {
 	for i, hash := range source.Hashes() {
 		for index, operation := range source.Blocks[i].Operations {
 			if operation.Purged {
 				continue
 			}
-			version := Version(source.Blocks[i].GetVersion(index, &hash).String())
-			value := copyValue(store.Entry{Deleted: operation.Deleted}, store.Content{Value: operation.Value})
-			if !yield(Record{Key: string(operation.Key), Value: value, Version: version, Deleted: operation.Deleted}, nil) {
-				return false
+			version := source.Blocks[i].GetVersion(index, &hash)
+			if first == (block.Version{}) || version.Compare(first) < 0 {
+				first = version
+			}
+			if version.Compare(last) > 0 {
+				last = version
+			}
+			if s.overlapsWindow(version, version) {
+				value := copyValue(store.Entry{Deleted: operation.Deleted}, store.Content{Value: operation.Value})
+				write := stagedWrite{version, string(operation.Key), value, operation.Deleted}
+				s.window, s.windowBytes = append(s.window, write), s.windowBytes+write.getSize()
 			}
 		}
 	}
-	return true
+	return first, last
+}
+
+// trimWindow sorts the window, and ends it with the version that reaches stagedWindowBytes.
+func (s *stagedSorter) trimWindow() {
+	compareWrites := func(a, b stagedWrite) int { return cmp.Or(a.version.Compare(b.version), cmp.Compare(a.key, b.key)) }
+	slices.SortFunc(s.window, compareWrites)
+	s.window, s.windowBytes = slices.CompactFunc(s.window, func(a, b stagedWrite) bool { return compareWrites(a, b) == 0 }), 0
+	for i, write := range s.window {
+		if s.windowBytes >= stagedWindowBytes && write.version != s.window[i-1].version {
+			s.limit, s.hasLimit = s.window[i-1].version, true
+			s.window = slices.Delete(s.window, i, len(s.window))
+			return
+		}
+		s.windowBytes += write.getSize()
+	}
 }

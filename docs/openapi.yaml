@@ -185,7 +185,7 @@ paths:
   /v1/staged:
     get:
       operationId: listStagedWrites
-      summary: Stream the writes that wait for a missing block, in their order of arrival
+      summary: Stream the writes that wait for a missing block, in ascending order of versions
       responses: *scanResponses
     delete:
       operationId: dropStagedBlocks
