@@ -61,8 +61,15 @@ func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event
 	}, nil
 }
 
+// getWatchTimeline also changes when versions are added or removed without a log position, for which a watch has no event.
+// A salvage increments the replica's timeline, so the count takes the upper bits.
+func (r *replicaRun) getWatchTimeline(view *store.View) uint64 {
+	return r.replica.Timeline() ^ view.CorrectionCount<<32
+}
+
 func (n *Node) resolveCursor(text string) (watchCursor, error) {
-	present := watchCursor{timeline: n.replica.Timeline(), position: n.store.View().End}
+	view := n.store.View()
+	present := watchCursor{timeline: n.getWatchTimeline(view), position: view.End}
 	if text == "" {
 		return present, nil
 	}
@@ -71,7 +78,7 @@ func (n *Node) resolveCursor(text string) (watchCursor, error) {
 	if err != nil || cursor.String() != text || cursor.operation < 0 {
 		return cursor, fmt.Errorf("%w: %.64q is not a watch cursor", ErrInvalid, text)
 	}
-	if cursor.timeline != present.timeline || cursor.position > present.position || cursor.position < n.store.View().Horizon.End {
+	if cursor.timeline != present.timeline || cursor.position > present.position || cursor.position < view.Horizon.End {
 		return cursor, fmt.Errorf("%w: it is from another replica, or from before a restore, a snapshot or a prune", ErrCursorExpired)
 	}
 	return cursor, nil
@@ -97,7 +104,7 @@ func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
 		if w.hasUnreportedProgress() && !time.Now().Before(w.progressTime) {
 			w.reportProgress()
 		}
-		if view := w.run.store.View(); w.cursor.position >= view.End {
+		if view := w.run.store.View(); w.cursor.position >= view.End && w.cursor.timeline == w.run.getWatchTimeline(view) {
 			err = w.waitForView(ctx, view)
 		} else {
 			before := w.cursor
@@ -146,7 +153,7 @@ func (w *watcher) readEvent(end uint64) (Event, error) {
 	defer func() { w.node.readBudget.watchSlots <- source }()
 	w.node.store.LockPositions()
 	defer w.node.store.UnlockPositions()
-	if w.cursor.timeline != w.node.replica.Timeline() || w.cursor.position < w.node.store.View().Horizon.End {
+	if view := w.node.store.View(); w.cursor.timeline != w.node.getWatchTimeline(view) || w.cursor.position < view.Horizon.End {
 		return Event{}, ErrCursorExpired
 	}
 	source, err := w.loadPack()

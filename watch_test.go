@@ -1,12 +1,14 @@
 package dagkv_test
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"runtime"
 	"testing"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
 )
 
 func measureLiveHeap() int64 {
@@ -44,6 +46,38 @@ func TestPausedWatchersRetainNoPack(t *testing.T) {
 		}
 		if growth := measureLiveHeap() - initialBytes; growth > 32<<20 {
 			t.Fatalf("%d paused watchers retain %d bytes", watcherCount, growth)
+		}
+	}
+}
+
+func TestWatchExpiresAtAMergeThatOnlyRemovesVersions(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	putValue(t, relay, "key", "superseded")
+	var cursor string
+	options := dagkv.WatchOptions{Conflicts: true, OnStart: func(start string) { cursor = start }}
+	events, err := relay.Watch(newTestContext(t), options)
+	requireNoError(t, err)
+	skippedCount, err := dagkv.MergeEmptyState(relay)
+	if requireNoError(t, err); skippedCount != 0 || len(scanAll(t, relay, dagkv.ScanOptions{})) != 0 {
+		t.Fatalf("the merge added %d blocks or kept the key, expected only a removal", skippedCount)
+	}
+	if _, err := relay.Watch(t.Context(), dagkv.WatchOptions{Cursor: cursor}); !errors.Is(err, dagkv.ErrCursorExpired) {
+		t.Fatalf("Watch from the earlier cursor gave %v, expected ErrCursorExpired", err)
+	}
+	for event, err := range events {
+		if !errors.Is(err, dagkv.ErrCursorExpired) {
+			t.Fatalf("the open watch gave %+v, %v, expected ErrCursorExpired", event, err)
+		}
+	}
+
+	earlierCursor := cursor
+	_, err = relay.Watch(t.Context(), options)
+	requireNoError(t, errors.Join(err, relay.Close()))
+	relay = fleet.openReady("relay", identity.RoleRelay)
+	for text, expected := range map[string]error{earlierCursor: dagkv.ErrCursorExpired, cursor: nil} {
+		if _, err := relay.Watch(t.Context(), dagkv.WatchOptions{Cursor: text}); !errors.Is(err, expected) {
+			t.Errorf("Watch from cursor %s gave %v after a restart, expected %v", text, err, expected)
 		}
 	}
 }

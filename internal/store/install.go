@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/causal"
@@ -446,6 +447,10 @@ func (s *Store) startSwitchRun(next *frontier.Frontier) *index.Run {
 
 // switchState commits run, a result of startSwitchRun, with values and others, and publishes next.
 func (s *Store) switchState(next *frontier.Frontier, run, values *index.Run, others ...*index.Run) error {
+	if next.End == s.frontier.End {
+		next.CorrectionCount++
+		run.Put([]byte(keyspace.Corrections), codec.AppendUints(nil, next.CorrectionCount))
+	}
 	nextSegment := s.writer.ID().Number + 1
 	err := s.state.InstallValues(values, next.End, func() error {
 		s.switchMutex.Lock()

@@ -34,6 +34,8 @@ type View struct {
 	IsRestaging bool
 	// SnapshotCount is the number of snapshots installed since Open. Each has added a hole, or corrected an inexact state.
 	SnapshotCount uint64
+	// CorrectionCount is the durable number of state changes that no log position records.
+	CorrectionCount uint64
 	// Generation changes when unsynced commits are discarded. Positions at or
 	// above End that were learned under an earlier generation are void.
 	Generation uint64

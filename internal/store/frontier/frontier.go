@@ -36,6 +36,8 @@ type Frontier struct {
 	Legacy  Legacy
 	Purges  Purges
 	Staging *staging.Area
+	// CorrectionCount counts the state merges and restorations of versions that have left End as it was.
+	CorrectionCount uint64
 	// HasVersion1Horizon says that History was last stored by version 1 of the store.
 	HasVersion1Horizon bool
 	// hasVersion2History says that History was last stored without a Lineage.
@@ -129,6 +131,8 @@ func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 		f.deriveVersion2Lineage(false)
 	case keyspace.Purges:
 		f.Purges = readPurges(reader)
+	case keyspace.Corrections:
+		f.CorrectionCount = reader.Uint()
 	case keyspace.Replication:
 		f.Replication.advance(reader.Uint(), reader.Uint())
 	case keyspace.Outbox:
@@ -162,7 +166,7 @@ func Load(checkpoint []byte, indexDB *index.DB) (f *Frontier, err error) {
 	}
 	for _, prefix := range []string{
 		keyspace.Forks, keyspace.History, keyspace.Fill, keyspace.Purges, keyspace.Replication, keyspace.Staging,
-		string(keyspace.Missing), string(keyspace.StagedTip),
+		keyspace.Corrections, string(keyspace.Missing), string(keyspace.StagedTip),
 	} {
 		if defect.IsEnabled(defect.UnlistedMissingBlock) && prefix == string(keyspace.Missing) {
 			continue

@@ -20,6 +20,7 @@ const (
 	Purges          = "ap" // the witnesses of the merged and of the collected purges
 	Replication     = "ar" // the log prefixes that peers have confirmed, up to store format 2
 	Staging         = "as" // staging counters
+	Corrections     = "at" // the number of state changes that added no log position
 	LocalRanges     = "au" // salvaged local writes of one record; only a replay reads it
 	UnplacedPack    = "av" // + staged pack number: its blocks that a state merge may have stood in for
 	EvictedEntry    = "aw" // + writer: its entry when the outbox evicted it
