@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -23,7 +24,10 @@ const (
 	maxSharedPinLag = 32 << 10
 )
 
-var errNoPin = errors.New("every pinned view is in use, and none suits the request")
+var (
+	errNoPin      = errors.New("every pinned view is in use, and none suits the request")
+	errPinEvicted = errors.New("the pinned view was evicted for a newer one")
+)
 
 // pinnedView is a snapshot that this node offers.
 type pinnedView struct {
@@ -31,6 +35,8 @@ type pinnedView struct {
 	// digest is that of its target.
 	digest block.ID
 	cache  *snapshot.Cache
+	// isEvicted says that a newer view has replaced this one. Its users are refused their next chunk, and continue with another view.
+	isEvicted atomic.Bool
 	// snapshotServer.mutex guards these.
 	userCount int
 	lastUsed  time.Time
@@ -59,13 +65,18 @@ func (v *pinnedView) containsAll(refs []block.Ref) bool {
 	})
 }
 
+// isUsable reports whether a request may get v. A receiver that knows a fork cannot use a view from before it.
+func (v *pinnedView) isUsable(current *store.View) bool {
+	return !v.isUnreadable && !v.isEvicted.Load() && v.View.Forks.Includes(current.Forks)
+}
+
 // acquirePin returns a view for request. The caller passes it to releasePin.
 func (r *Replica) acquirePin(request *wire.SnapshotOpen) (view *pinnedView, err error) {
 	r.snapshotServer.mutex.Lock()
 	defer r.snapshotServer.mutex.Unlock()
 	view, isSuitable := r.findPin(request)
 	if !isSuitable {
-		if added, err := r.addPin(); err == nil {
+		if added, err := r.addPin(request); err == nil {
 			view = added
 		} else if view == nil || request.MaxBytes > 0 {
 			return nil, err
@@ -92,8 +103,7 @@ func (r *Replica) markPinUnreadable(view *pinnedView) {
 func (r *Replica) findPin(request *wire.SnapshotOpen) (found *pinnedView, isSuitable bool) {
 	current := r.store.View()
 	for _, view := range r.snapshotServer.pins {
-		// A receiver that knows a fork cannot use a view from before it.
-		if view.isUnreadable || !view.View.Forks.Includes(current.Forks) {
+		if !view.isUsable(current) {
 			continue
 		}
 		// The estimate for a limit is of the latest state. An older view may still have the values whose deletion made that fit.
@@ -112,22 +122,38 @@ func (r *Replica) findPin(request *wire.SnapshotOpen) (found *pinnedView, isSuit
 	return found, end >= current.Horizon.End && current.End-end <= min(maxSharedPinLag, (end-min(end, request.End))/32) && found.containsAll(request.Heads)
 }
 
-func (r *Replica) addPin() (*pinnedView, error) {
+// isPinOutdated reports whether only a new view can serve request: blocks cannot bring a receiver from view to the current state,
+// or view lacks heads of the request that are merged here.
+func (r *Replica) isPinOutdated(view *pinnedView, request *wire.SnapshotOpen) bool {
+	current := r.store.View()
+	return !view.isUsable(current) || view.View.SnapshotCount != current.SnapshotCount || view.View.End < current.Horizon.End ||
+		view.View.End < current.End && !view.containsAll(request.Heads) && r.areMerged(request.Heads)
+}
+
+// addPin closes the oldest unused view at the limit. If all are in use and the newest is outdated, it evicts the oldest,
+// which exceeds the limit by one until its users have released it.
+func (r *Replica) addPin(request *wire.SnapshotOpen) (*pinnedView, error) {
 	server, maxPins := &r.snapshotServer, maxTabletPins
 	if r.config.IsRelay {
 		maxPins = maxRelayPins
 	}
-	if len(server.pins) == maxPins {
+	for len(server.pins) >= maxPins {
 		index := slices.IndexFunc(server.pins, func(view *pinnedView) bool { return view.userCount == 0 })
 		if index < 0 {
-			return nil, errNoPin
+			break
 		}
 		server.pins[index].close()
 		server.pins = slices.Delete(server.pins, index, index+1)
 	}
+	if count := len(server.pins); count > maxPins || count == maxPins && !r.isPinOutdated(server.pins[count-1], request) {
+		return nil, errNoPin
+	}
 	pin, err := r.store.NewPin()
 	if err != nil {
 		return nil, err
+	}
+	if len(server.pins) == maxPins {
+		server.pins[0].isEvicted.Store(true)
 	}
 	server.pinCount++
 	cache := snapshot.NewCache(r.config.FS, r.config.FS.PathJoin(r.getCacheDirectory(), fmt.Sprint(server.pinCount)), pack.TargetBytes)
@@ -146,7 +172,9 @@ func (r *Replica) releaseIdlePins(now time.Time) {
 	if r.config.IsRelay {
 		timeout = relayPinIdleTimeout
 	}
-	r.closePins(func(view *pinnedView) bool { return view.isUnreadable || now.Sub(view.lastUsed) > timeout })
+	r.closePins(func(view *pinnedView) bool {
+		return view.isUnreadable || view.isEvicted.Load() || now.Sub(view.lastUsed) > timeout
+	})
 }
 
 // closePins closes the unused views that match.

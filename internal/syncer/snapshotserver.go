@@ -171,6 +171,9 @@ func (s *Session) startChunk(now time.Time, request *wire.SnapshotRequest) error
 	if err := r.checkStateIsServable(); err != nil {
 		return err
 	}
+	if s.openView.isEvicted.Load() {
+		return errPinEvicted
+	}
 	defer r.server.AcquireBulkSlot()()
 	// The chunks of one view are the same on every attempt, so a cut costs none of their bytes. A peer that gets another view
 	// on each connection can resume only the first chunk of a request, and needs sizes that grow with the connection's bytes.

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -49,4 +50,37 @@ func TestCutsAddNoBytesToASnapshot(t *testing.T) {
 			t.Errorf("connections of %d bytes: expected at most 1.05 times the bytes of one connection", connectionBytes)
 		}
 	}
+}
+
+// Each slow tablet pins another view, and all of those precede the relay's hole.
+func TestSlowDownloadsDoNotBlockTheStateAfterAMerge(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, fast, pruned := network.addNode("relay", true), network.addNode("fast", true), network.addNode("pruned", false)
+	relay.config.SnapshotMinBytes = 1
+	network.connect(fast, relay)
+	var slowLinks []*testEnd
+	relay.writeRandom(1000, 1000)
+	for index := range maxRelayPins {
+		relay.writeRandom(1000, 1000)
+		slow := network.addNode(fmt.Sprint("slow-", index), false)
+		link := network.connect(slow, relay)
+		link.bytesPerStep, link.reportsPartialFrames, slowLinks = 50, true, append(slowLinks, link)
+		network.maintainUntil(time.Minute, "a chunk arrives", func() bool { return hasChunks(slow.Status(0)) })
+	}
+	if count := len(relay.snapshotServer.pins); count != maxRelayPins {
+		t.Fatalf("%d views are pinned, expected %d", count, maxRelayPins)
+	}
+	pruned.write("pruned", 100)
+	pruned.pruneLog()
+	network.connect(pruned, relay)
+	network.maintainUntil(time.Minute, "the other relay has the merged state", func() bool { return fast.hasKey("pruned/99") })
+	network.maintainUntil(time.Minute, "the evicted view is closed", func() bool { return len(relay.snapshotServer.pins) <= maxRelayPins })
+	for _, link := range slowLinks {
+		if isInstalled(link.peer.node.Status(0)) || !hasChunks(link.peer.node.Status(0)) {
+			t.Errorf("%s has no download in progress", link.peer.node.name)
+		}
+		link.bytesPerStep = 0
+	}
+	network.converge(time.Minute, "pruned/99", "random/999")
 }
