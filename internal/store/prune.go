@@ -91,11 +91,7 @@ func (s *Store) ProposePrune(budgetBytes int64) (Prefix, error) {
 	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 && !defect.IsEnabled(defect.PruneUnreplicated) {
 		end = min(end, unreplicated[0].First)
 	}
-	prefix, err := s.ReadPrefix(min(end, s.state.GetCheckpointEnd()))
-	if err != nil || prefix.End <= view.GetPrunedEnd() {
-		return Prefix{}, err
-	}
-	return prefix, nil
+	return s.readExactPrefix(min(end, s.state.GetCheckpointEnd()))
 }
 
 // Prune does one step of removing the blocks of prefix, a result of ProposePrune or

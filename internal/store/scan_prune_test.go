@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,5 +47,23 @@ func TestScanOutlivesThePruningOfItsValues(t *testing.T) {
 		if check(err); string(content.Value) != "old" {
 			t.Fatalf("value of %s = %q, expected that of the scan's view", key, content.Value)
 		}
+	}
+}
+
+// The log records the heads of a prefix only every frontier.PrefixHeadsInterval blocks.
+func TestPruneBudgetAppliesToFewLargeBlocks(t *testing.T) {
+	t.Parallel()
+	const blockCount, valueBytes, budgetBytes = 40, 64 << 10, 1 << 20
+	s, random := openTestStore(t, makeTestOptions(vfs.NewMem(), 500)), rand.NewChaCha8([32]byte{})
+	requireNoError(t, s.Write(&Write{Author: "local"}))
+	for range blockCount {
+		value := make([]byte, valueBytes)
+		_, _ = random.Read(value)
+		requireNoError(t, s.Write(makePut("key", string(value))))
+	}
+	requireNoError(t, errors.Join(s.SaveConfirmation(ConfirmEntry(s.View().Replication.Outbox[0], true)), s.Sync(), s.Checkpoint()))
+	prefix, err := s.ProposePrune(budgetBytes)
+	if requireNoError(t, err); (s.View().End-prefix.End)*valueBytes > budgetBytes || prefix.End == s.View().End {
+		t.Errorf("the prefix has %d of %d blocks, expected a remainder of 1 to %d", prefix.End, s.View().End, budgetBytes/valueBytes)
 	}
 }
