@@ -208,7 +208,9 @@ func (m *Machine) takeRequests(input Input, required []*target) (requests Reques
 			peer.HeadsDigest = ""
 		}
 		// A peer can be provisional for a moment between two announcements, so no further one follows such an answer.
-		isRetryDue := t.IsProvisional && !peer.IsProvisional && input.Now.Sub(t.askedAt) >= minRequestInterval
+		// Nor does the peer change when a routed answer, which ends its uploads, replaces its direct one.
+		isStale := t.IsProvisional && !peer.IsProvisional || t.progress != ProgressUnanswered && !t.IsDirect
+		isRetryDue := isStale && input.Now.Sub(t.askedAt) >= minRequestInterval
 		if t.isReplacedBy(peer.makeAnswer()) && (t.asked != peer || isRetryDue) {
 			requests.Direct, t.askedAt = append(requests.Direct, peer.Name), input.Now
 		} else if t.UploadCutoff != 0 && input.Now.Sub(t.askedAt) >= minRequestInterval && slices.Contains(required, t) {
