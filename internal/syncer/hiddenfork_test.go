@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -141,5 +142,27 @@ func TestEarlierVersionOfAPeerShowsAFork(t *testing.T) {
 	network.maintainFor(time.Minute)
 	if tablet.requireStateOf(peer, "long", "shared"); !slices.Contains(peer.listVersions("shared"), winner) {
 		t.Errorf("the key has the versions %v, expected the winner %v among them", peer.listVersions("shared"), winner)
+	}
+}
+
+// The relay takes the tablet's head for merged, since it has pruned a longer branch of that writer. It still lacks the head's parent.
+func TestNodeIsBehindWhileItLacksABlockOfAPeersHole(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 2, "below")
+	tablet.pruneLog()
+	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, "short")
+	relay.disableDownloads()
+	tablet.disableDownloads()
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "a fetch ends at the hole", func() bool { return len(relay.gaps.records) > 0 })
+	relay.writeBranch("long", 5)
+	relay.pruneLog()
+	if network.maintainFor(2 * readiness.MaxInFlightAge); relay.hasKey("below") || len(relay.store.View().Forks) > 0 {
+		t.Fatal("the relay has the tablet's state or knows the fork, expected neither")
+	}
+	if download, _ := relay.GetBacklogs(network.now); download.IsInFlight() {
+		t.Errorf("the relay has the backlog %+v, expected one beyond the bounds of current", download)
 	}
 }
