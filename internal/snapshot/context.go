@@ -86,7 +86,7 @@ func readContextRecord(source io.Reader, index int64) (store.ContextEntry, error
 	var record [contextRecordBytes]byte
 	_, err := io.ReadFull(source, record[:])
 	if err != nil && !isEnd(err) {
-		return store.ContextEntry{}, err
+		return store.ContextEntry{}, classifyReadError(err)
 	}
 	if err != nil || binary.BigEndian.Uint32(record[20:]) != crc32.Update(uint32(index), crc32.IEEETable, record[:20]) {
 		return store.ContextEntry{}, fmt.Errorf("%w: context record %d fails its checksum", ErrDamaged, index)

@@ -24,6 +24,14 @@ var ErrDamaged = errors.New("the saved snapshot download is damaged")
 
 func isEnd(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) }
 
+// classifyReadError makes a bad sector ErrDamaged, since each retry would read it again.
+func classifyReadError(err error) error {
+	if fileutil.IsUnreadable(err) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
 // progress is the durable description of a download.
 type progress struct {
 	Format int

@@ -136,7 +136,7 @@ func (l *layerReader) fill() error {
 			_, err = io.ReadFull(l.file, encoded)
 		}
 		if err != nil && !isEnd(err) {
-			return err
+			return classifyReadError(err)
 		}
 		chunk, err := DecodeChunk(encoded)
 		if err == nil {

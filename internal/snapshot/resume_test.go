@@ -3,9 +3,11 @@ package snapshot
 import (
 	"errors"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
@@ -76,4 +78,27 @@ func TestStagedFormat1BlocksThatTheSenderLacksStayStaged(t *testing.T) {
 	receiver.ingestBlocks(t, chain[6:8])
 	receiver.finishMaintenance()
 	requireEqualLines(t, "receiver", receiver.describe(), source.describe())
+}
+
+func TestBadSectorInADownloadIsDamage(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"chunks", "context"} {
+		relay, tablet := openFounder(t, "relay"), openReplica(t, "tablet", vfs.NewMem())
+		relay.writeRandom(rand.New(rand.NewPCG(1, 0)), 20, 50)
+		var badPath string
+		disk := errorfs.Wrap(tablet.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Path == badPath && operation.Kind == errorfs.OpFileReadAt {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		d, err := Start(disk, downloadDirectory, tablet.Store)
+		requireNoError(t, err)
+		requireNoError(t, relay.openSender().connect(d).run())
+		badPath = d.getPath(map[string]int{"chunks": d.progress.ChunksFile, "context": d.getPass().ContextFile}[name])
+		if _, err := d.Install(t.Context()); !errors.Is(err, ErrDamaged) {
+			t.Errorf("Install with unreadable %s gave %v, expected ErrDamaged", name, err)
+		}
+		requireNoError(t, d.Discard())
+	}
 }
