@@ -315,6 +315,13 @@ func (c *Client) Retry(now time.Time) {
 	c.Request(now, name, c.purpose)
 }
 
+// RetryExclusively is Retry without an end of the pause. The slow fetch whose blocks have outdated the installation would start again.
+func (c *Client) RetryExclusively(now time.Time) {
+	sender := c.sender
+	c.Retry(now)
+	c.step, c.sender = StepWaiting, sender
+}
+
 // Finish follows an installation.
 func (c *Client) Finish() {
 	c.Leave()

@@ -51,7 +51,7 @@ func (d *Download) discardInstallation() {
 func (d *Download) Install(ctx context.Context) (skippedCount uint64, err error) {
 	defer d.discardInstallation()
 	if d.installation == nil {
-		if d.isTargetOutdated() {
+		if d.IsTargetOutdated() {
 			return 0, store.ErrSnapshotOutdated
 		}
 		d.installation, err = d.startInstallation()

@@ -136,14 +136,14 @@ func (d *Download) checkForks() (*Step, error) {
 	if err := errors.Join(d.destination.MarkForks(d.forks), d.destination.Sync()); err != nil {
 		return nil, err
 	}
-	if d.isTargetOutdated() {
+	if d.IsTargetOutdated() {
 		return &Step{NeedsReopening: true}, nil
 	}
 	return nil, nil
 }
 
-// isTargetOutdated reports whether this replica has marked a fork or changed its lineage since the target arrived.
-func (d *Download) isTargetOutdated() bool {
+// IsTargetOutdated reports whether this replica has marked a fork or changed its lineage since the target arrived.
+func (d *Download) IsTargetOutdated() bool {
 	view, target := d.destination.View(), &d.getPass().Target
 	return !target.Forks.Includes(view.Forks) || view.NeedsWholeState(target.Lineage) && !d.progress.IsWhole
 }

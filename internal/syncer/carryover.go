@@ -15,6 +15,7 @@ type carryover struct {
 	unservedOffers     []unservedOffer
 	discoveries        []savedDiscovery
 	interruptedUploads []interruptedUpload
+	unansweredOpens    []unansweredOpen
 	// window is the send window of the last session that changed it, which spares its peer the slow start.
 	window         uint64
 	windowPeerName string
@@ -75,6 +76,28 @@ func (h senderHost) ResumePlan(plan *dag.Plan) {
 		plan.Resume(r.carryover.discoveries[index].progress)
 		r.carryover.discoveries = slices.Delete(r.carryover.discoveries, index, index+1)
 	}
+}
+
+// maxUnansweredOpens limits carryover.unansweredOpens. The oldest goes first.
+const maxUnansweredOpens = 64
+
+// unansweredOpen is the first wire.SnapshotOpen of a peer since the last reply. Its wait counts on the
+// next connection, or else connections shorter than targetLagTimeout would never get a reply.
+type unansweredOpen struct {
+	peerName    string
+	requestedAt time.Time
+}
+
+func (s *Session) isOwnOpen(open unansweredOpen) bool { return open.peerName == s.peer.Name }
+
+// recordUnansweredOpen returns the time at which the peer's wait began, which is now unless an earlier connection has left one.
+func (s *Session) recordUnansweredOpen(now time.Time) (requestedAt time.Time) {
+	c := &s.replica.carryover
+	if index := slices.IndexFunc(c.unansweredOpens, s.isOwnOpen); index >= 0 {
+		return c.unansweredOpens[index].requestedAt
+	}
+	c.unansweredOpens = append(c.unansweredOpens[max(0, len(c.unansweredOpens)+1-maxUnansweredOpens):], unansweredOpen{s.peer.Name, now})
+	return now
 }
 
 // maxUnservedOffers limits carryover.unservedOffers. The oldest goes first.

@@ -293,6 +293,8 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	switch {
 	case err == nil:
 		r.finishDownload(now)
+	case errors.Is(err, store.ErrSnapshotOutdated) && !f.download.IsTargetOutdated():
+		r.snapshotClient.RetryExclusively(now)
 	case errors.Is(err, store.ErrSnapshotOutdated), errors.Is(err, store.ErrInexactMerge):
 		r.snapshotClient.Retry(now)
 	default:

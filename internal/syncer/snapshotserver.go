@@ -27,7 +27,7 @@ const (
 
 // snapshotSession is the snapshot state of one session. Replica.mutex guards it.
 type snapshotSession struct {
-	// request is the peer's last snapshot message, which arrived at requestedAt, until Next takes it.
+	// request is the peer's last snapshot message, until Next takes it. A wire.SnapshotOpen has waited since requestedAt.
 	request     wire.Message
 	requestedAt time.Time
 	// refusals are those of the peer as a sender.
@@ -53,7 +53,10 @@ func (s *Session) handleSnapshotRequest(now time.Time, m wire.Message) error {
 	if _, isClose := s.snapshot.request.(*wire.SnapshotClose); s.snapshot.request != nil && !isClose {
 		return errors.New("peer sent a snapshot request before the previous one was served")
 	}
-	s.snapshot.request, s.snapshot.requestedAt = m, now
+	s.snapshot.request = m
+	if _, isOpen := m.(*wire.SnapshotOpen); isOpen {
+		s.snapshot.requestedAt = s.recordUnansweredOpen(now)
+	}
 	s.driver.Wake()
 	return nil
 }
@@ -77,7 +80,7 @@ func (s *Session) takeSnapshotRequest(now time.Time) wire.Message {
 	// No other request can have replaced a SnapshotOpen meanwhile.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s.snapshot.request = nil
+	s.snapshot.request, r.carryover.unansweredOpens = nil, slices.DeleteFunc(r.carryover.unansweredOpens, s.isOwnOpen)
 	return request
 }
 

@@ -3,6 +3,8 @@ package syncer
 import (
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/download"
 )
 
 // The pinned view has versions whose values were only in the log. They are then superseded, so the prune copies none of them.
@@ -53,4 +55,49 @@ func TestReplacedDiskReachesARelayBehindATablet(t *testing.T) {
 	tablet.replaceDisk(StateJoining)
 	network.connect(tablet, near)
 	tablet.expectReadyWithKey("shown/0")
+}
+
+// The installation starts 8 s after it is requested, which stands for its duration. The slow upload delivers a pack more often.
+func TestSlowUploadDoesNotKeepOutdatingAnInstallation(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, pruned, slow := network.addNode("relay", true), network.addNode("pruned", false), network.addNode("slow", false)
+	pruned.write("pruned", 100)
+	pruned.pruneLog()
+	slow.writeRandom(3000, 2000)
+	upload := network.connect(relay, slow)
+	upload.bytesPerStep, upload.reportsPartialFrames = 300, true
+	network.connect(pruned, relay)
+	var requestedAt time.Time
+	network.runUntil(time.Minute, "the relay installs the state", func() bool {
+		if relay.snapshotClient.GetStep() != download.StepInstalling {
+			requestedAt = network.now
+		} else if network.now.Sub(requestedAt) >= 8*time.Second {
+			relay.Maintain(t.Context(), network.now)
+		}
+		return relay.hasKey("pruned/99")
+	})
+}
+
+// The second relay never gets the blocks of the first one's target, and each connection ends before targetLagTimeout.
+func TestDownloadChangesItsSenderOverShortConnections(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	first, second, tablet := network.addNode("first", true), network.addNode("second", true), network.addNode("tablet", false)
+	for _, relay := range []*testNode{first, second} {
+		relay.write(relay.name, 5000)
+		relay.pruneLog()
+	}
+	link := network.connect(tablet, first)
+	link.bytesPerStep = 200
+	network.maintainUntil(time.Minute, "a chunk arrives", func() bool { return hasChunks(tablet.Status(0)) })
+	link.close(nil)
+	var connectedAt time.Time
+	network.maintainUntil(time.Minute, "the tablet has the second relay's state", func() bool {
+		if network.now.Sub(connectedAt) > targetLagTimeout*3/4 {
+			link.close(nil)
+			link, connectedAt = network.connect(tablet, second), network.now
+		}
+		return tablet.hasKey("second/4999")
+	})
 }
