@@ -25,7 +25,7 @@
 | `countAddedBlocks`, `hasOtherFrontier` | The length of the hole, a new lineage | Block counts. No version depends on them. |
 | `findPin`, `CanResume`, `hasBacklog`, `PrefersSnapshot` | Which view, peer and time | Counts and lags. They select a target, which is then merged by the rules above. |
 
-A dot is no proof under a fork that neither side can see; see [the lost write under a hidden fork](exact-merges.md#a-lost-write-that-is-not-fixed).
+A dot is no proof under a fork that neither side can see; see [the lost write under a hidden fork](bug-write-lost-under-hidden-fork.md).
 
 **Cost.** One lookup in the downloaded context for each superseded version, and up to two scans of the state for an adoption. A node with a version that no exact peer can get stays inexact and `catching_up`,
 and requests the context again up to every 15 s, until the key is written again.

@@ -1,0 +1,92 @@
+package syncer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// These tests show the open faults of docs/guarantees.md. A failed set-up is still an error.
+
+// expectFailure skips the test while its fault shows. Once it does not, the test must assert isCorrect instead.
+func expectFailure(t *testing.T, isCorrect bool, fault string) {
+	t.Helper()
+	if isCorrect {
+		t.Fatalf("the known fault no longer shows, so replace expectFailure with an assertion: %s", fault)
+	}
+	t.Skip("expected failure: " + fault)
+}
+
+func (n *testNode) markForkedWriter() {
+	requireNoError(n.network.t, errors.Join(n.store.MarkForks(store.Forks{{Writer: forkedWriter}}), n.store.Sync()))
+}
+
+// The relay and the tablet have each pruned one branch. The last node that stores the longer one prunes it before it learns of the fork.
+func TestKnownFaultWriteIsLostUnderAHiddenFork(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	author, relay, tablet := network.addNode("author", false), network.addNode("relay", true), network.addNode("tablet", false)
+	for index, key := range []string{"key", "long", "long", "long", "long"} {
+		author.writeBlock(block.Dot{Writer: forkedWriter, Sequence: uint64(index + 1)}, uint64(index+2), key)
+	}
+	relay.copyLog(author)
+	tablet.writeBranch("short", 2)
+	tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, "key")
+	lostVersion := author.listVersions("key")[0]
+	relay.pruneLog()
+	tablet.pruneLog()
+	link := network.connect(relay, tablet)
+	network.maintainUntil(time.Minute, "the relay takes the tablet's state", func() bool { return isInstalled(relay.Status(0)) })
+	link.close(nil)
+	network.connect(author, relay)
+	network.maintainUntil(time.Minute, "the author takes the relay's state", func() bool { return isInstalled(author.Status(0)) })
+	author.pruneLog()
+	author.markForkedWriter()
+	network.connect(tablet, relay)
+	network.maintainFor(time.Minute)
+	expectFailure(t, slices.Contains(relay.listVersions("key"), lostVersion), "a write that nothing has superseded is not live")
+}
+
+// The tablet stores the write, and has its delete and its purge only as state.
+func TestKnownFaultPurgedValueReturnsOnAnInexactNode(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "deleted")
+	relay.copyLog(tablet)
+	relay.deleteKey("deleted")
+	network.runPurgers(testTombstoneRetention + time.Minute)
+	relay.pruneLog()
+	link := network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the tablet takes the purge", func() bool { return !tablet.hasKey("deleted") })
+	link.close(nil)
+	tablet.markForkedWriter()
+	network.maintainFor(time.Minute)
+	expectFailure(t, !tablet.hasKey("deleted"), "a purged key has its deleted value again")
+}
+
+// This is TestRebuiltTabletDoesNotReissueAPurgedWrite with a tablet that knows no relay, and first meets a neighbour that lacks its parent block.
+func TestKnownFaultReissueRevivesAPurgedValue(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addAuthor()
+	relay.writeForeign("parent")
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	tablet.write("deleted", 1)
+	relay.copyBlocks(tablet, store.Range{First: 2, End: 3})
+	relay.deleteKey("deleted/0")
+	if network.runPurgers(testTombstoneRetention + time.Minute); relay.hasKey("deleted/0") {
+		t.Fatal("the relay has not purged the tombstone")
+	}
+	tablet.restartWithoutIndex()
+	network.connect(tablet, network.addNode("neighbor", false))
+	tablet.waitUntilReady()
+	network.connect(tablet, relay)
+	network.converge(time.Minute)
+	expectFailure(t, !relay.hasKey("deleted/0"), "a purged key has its deleted value again")
+}
