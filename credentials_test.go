@@ -2,11 +2,13 @@ package dagkv_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/identity/identitytest"
 )
 
 func TestRevokedDeviceIsCutOffAndItsEarlierWritesStay(t *testing.T) {
@@ -44,5 +46,46 @@ func TestRevokedDeviceIsCutOffAndItsEarlierWritesStay(t *testing.T) {
 	requireNoError(t, stolen.Close())
 	if health := fleet.open("stolen", identity.RoleTablet).Status().Health; health.Code != dagkv.HealthRevoked {
 		t.Errorf("health after a restart without peers = %+v, expected revoked", health)
+	}
+}
+
+func TestNewAuthorityDoesNotReviveRevokedRelay(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	retired := fleet.openReady("retired", identity.RoleRelay, relay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay, retired)
+	waitForConvergence(t, relay, retired, tablet)
+	requireNoError(t, retired.Close())
+	requireNoError(t, relay.AddRevocation(fleet.authority.Revoke(t, "retired")))
+	requireNoError(t, errors.Join(tablet.Close(), relay.Close()))
+
+	authority := identitytest.NewFleet(t)
+	for name, role := range map[string]identity.Role{"relay": identity.RoleRelay, "retired": identity.RoleRelay, "tablet": identity.RoleTablet} {
+		options := fleet.options[name]
+		options.CredentialsFile = authority.Enroll(t, name, role)
+		fleet.options[name] = options
+	}
+	listsRetired := func() bool {
+		devices, err := relay.Fleet()
+		requireNoError(t, err)
+		return slices.ContainsFunc(devices, func(device dagkv.FleetDevice) bool { return device.Name == "retired" })
+	}
+	for range 2 {
+		relay = fleet.openReady("relay", identity.RoleRelay)
+		tablet = fleet.openReady("tablet", identity.RoleTablet, relay)
+		putValue(t, tablet, "key", "value")
+		if waitForConvergence(t, relay, tablet); listsRetired() {
+			t.Fatal("the relay that the previous CA has revoked is in the fleet again")
+		}
+		requireNoError(t, errors.Join(tablet.Close(), relay.Close()))
+	}
+
+	// A device that the new CA enrols under that name counts again, also after a restart.
+	relay = fleet.openReady("relay", identity.RoleRelay)
+	retired = fleet.openReady("retired", identity.RoleRelay, relay)
+	waitUntil(t, "the relay knows the enrolled device", listsRetired)
+	requireNoError(t, errors.Join(retired.Close(), relay.Close()))
+	if relay = fleet.openReady("relay", identity.RoleRelay); !listsRetired() {
+		t.Error("the relay has forgotten the device that the new CA has enrolled")
 	}
 }

@@ -41,7 +41,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	}
 	replica, err := syncer.New(time.Now(), syncer.Config{
 		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore,
-		IsRevoked: n.isRevoked, GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
+		FleetID: n.credentials.FleetID(), IsRevoked: n.isRevoked, GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
 		FS: fileutil.Disk, Directory: filepath.Join(options.DataDirectory, partialDirectoryName),
 		SegmentDirectory: filepath.Join(options.DataDirectory, segmentDirectoryName),
 		RunID:            rand.Uint64(), //nolint:gosec // It only has to differ between runs.

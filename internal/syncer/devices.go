@@ -32,7 +32,8 @@ const (
 
 // deviceDriver connects the device table to the store and the sessions. Replica.mutex guards it.
 type deviceDriver struct {
-	table *readiness.Table
+	table   *readiness.Table
+	revoked revokedDevices
 	// dataset is the genesis block of the history that the marks in table count, or zero before the first mark of a peer.
 	dataset block.ID
 	// health is the last result of Config.GetHealth.
@@ -69,10 +70,16 @@ func (r *Replica) loadDevices(state State) error {
 	reader := codec.NewReader(value)
 	saved := make([][]byte, reader.Count(readiness.RelayCapacity))
 	owner := string(reader.Rest())
+	if err == nil {
+		err = r.loadRevokedDevices()
+	}
 	for slot := 0; slot < len(saved) && err == nil; slot++ {
 		saved[slot], err = r.store.GetSetting(deviceSettingPrefix + strconv.Itoa(slot))
 		device, _ := readiness.DecodeDevice(saved[slot])
 		if owner != r.config.Name && device.IsRelay && device.Name != r.config.Name && (state != StateReady || device.Name == owner) {
+			saved[slot] = nil
+		}
+		if r.devices.revoked.forgotten[device.Name] {
 			saved[slot] = nil
 		}
 	}
@@ -112,13 +119,14 @@ func (r *Replica) saveDevices(destination *store.Store) error {
 	d := &r.devices
 	r.mutex.Lock()
 	if generation := destination.View().Generation; destination != r.store || generation != d.savedGeneration {
-		d.savedGeneration = generation
+		d.savedGeneration, d.revoked.isUnsaved = generation, true
 		d.table.MarkAllUnsaved()
 	}
 	settings := []store.Setting{{Name: deviceTableSetting, Value: append(codec.AppendUints(nil, uint64(d.table.Len())), r.config.Name...)}}
 	for _, device := range d.table.TakeUnsaved() {
 		settings = append(settings, store.Setting{Name: deviceSettingPrefix + strconv.Itoa(device.Slot), Value: device.Data})
 	}
+	settings = append(settings, r.takeRevokedDevices()...)
 	dataset := r.getDataset()
 	r.mutex.Unlock()
 	if len(settings) == 1 {
@@ -137,6 +145,7 @@ func (r *Replica) saveDevices(destination *store.Store) error {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		d.table.MarkAllUnsaved()
+		d.revoked.isUnsaved = true
 	}
 	return err
 }

@@ -40,6 +40,7 @@ func (r *Replica) loadRecord() {
 	if err != nil || record.Name != r.config.Name {
 		record, isStale = readiness.Record{Name: r.config.Name, IsRenamed: err == nil}, true
 	}
+	isStale = r.removeForgottenSources(&record) || isStale
 	for _, name := range record.SourceRelays {
 		table.AddRelay(name)
 	}

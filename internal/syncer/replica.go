@@ -44,6 +44,8 @@ type Config struct {
 	ExpectsInbound bool
 	// ForceReady skips the wait of a joining or recovering node.
 	ForceReady bool
+	// FleetID identifies the CA whose revocations IsRevoked reports.
+	FleetID string
 	// IsRevoked and GetHealth may be nil. IsRevoked must not block or call the replica.
 	IsRevoked func(name string) bool
 	// GetHealth returns what the relays report for this node. Only Tick calls it.
