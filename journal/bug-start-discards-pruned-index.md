@@ -18,3 +18,8 @@ until it has merged them, or has the history of every device.
 **Cost.** One small file write per prune or snapshot. A rebuilt node waits for an absent tablet that has the only copy.
 
 **Tests.** `TestStartKeepsAPrunedIndexWhoseSettingsAreDamaged`, `TestRebuildAtOpenWaitsForTheHeadsOfItsHoles`.
+
+## The same mistake in a running node
+
+A peer that could not look up a pruned format 1 or forked head counted as having it if its block count was high enough. It is now asked for the node's current heads,
+which descend from every hole. If it can confirm neither, the damaged index stays. `TestRebuildTakesNoCountAsProofOfPrunedFormat1Blocks` shows it.

@@ -17,9 +17,13 @@ type holeQuery struct {
 	// prunedEnd and horizonEnd identify the holes at that time, and peerDigest is what the peer had announced.
 	prunedEnd, horizonEnd uint64
 	peerDigest            block.ID
+	// ownDigest is that of this node's heads at that time.
+	ownDigest block.ID
 	// openCount is the number of its queries that are not answered yet. isDenied says that an answer lacks a head.
 	openCount int
 	isDenied  bool
+	// hasUnknown says that the peer cannot look up a head of a hole, and hasAskedForHeads that it is asked for the current heads instead.
+	hasUnknown, hasAskedForHeads bool
 	// mergedHeads are the heads that the answers have confirmed.
 	mergedHeads []block.Ref
 	// hasAnswer says that the peer has answered any question of this session in full.
@@ -72,28 +76,37 @@ func (s *Session) hasMergedHoles(view *store.View) bool {
 // askAboutHoles asks when the index is damaged, and again after the holes or the heads of a peer that has denied one change.
 func (s *Session) askAboutHoles() {
 	r, q, view := s.replica, &s.holeQuery, s.replica.store.View()
-	isOutdated := !q.coversHoles(view) || q.isDenied && q.peerDigest != s.offer.latest.Digest
+	isOutdated := !q.coversHoles(view) || q.isDenied && (q.peerDigest != s.offer.latest.Digest || q.hasAskedForHeads && q.ownDigest != view.Digest())
 	if !isOutdated || q.openCount > 0 || !r.store.HasDamagedIndex() {
 		return
 	}
 	*q = holeQuery{prunedEnd: view.GetPrunedEnd(), horizonEnd: view.Horizon.End, peerDigest: s.offer.latest.Digest, hasAnswer: q.hasAnswer}
-	for refs := range slices.Chunk(listHoleHeads(view), wire.MaxQueryCount) {
-		q.openCount++
+	q.ownDigest = view.Digest()
+	s.sendHoleQueries(listHoleHeads(view))
+}
+
+func (s *Session) sendHoleQueries(heads []block.Ref) {
+	for refs := range slices.Chunk(heads, wire.MaxQueryCount) {
+		s.holeQuery.openCount++
 		onAnswer := func(_ time.Time, answer *wire.Answer) { s.handleHoleAnswer(refs, answer) }
-		s.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs}, r.makeLockedHandler(onAnswer))
+		s.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs}, s.replica.makeLockedHandler(onAnswer))
 	}
 }
 
 func (s *Session) handleHoleAnswer(refs []block.Ref, answer *wire.Answer) {
-	q, legacyEnd := &s.holeQuery, s.replica.store.View().LegacyHorizon.End
+	q := &s.holeQuery
 	q.isDenied = q.isDenied || answer.IsRefused
 	q.mergedHeads = append(q.mergedHeads, wire.SelectRefs(refs, answer.Bits)...)
 	for i, isMerged := range answer.Bits {
-		// A peer cannot name the format 1 blocks that it has pruned, so only its count is evidence of them.
-		isPlausible := i < len(answer.UnknownBits) && answer.UnknownBits[i] && s.offer.latest.End >= max(legacyEnd, q.prunedEnd)
-		q.isDenied = q.isDenied || !isMerged && !isPlausible
+		isUnknown := i < len(answer.UnknownBits) && answer.UnknownBits[i] && !q.hasAskedForHeads
+		q.hasUnknown, q.isDenied = q.hasUnknown || isUnknown, q.isDenied || !isMerged && !isUnknown
 	}
-	if q.openCount--; q.openCount == 0 {
+	// A peer cannot name the format 1 or forked blocks that it has pruned. This node's current heads descend from all of them.
+	if q.openCount--; q.openCount == 0 && q.hasUnknown && !q.isDenied && !q.hasAskedForHeads {
+		q.hasAskedForHeads = true
+		s.sendHoleQueries(store.ListRefs(s.replica.store.View().Heads))
+	}
+	if q.openCount == 0 {
 		q.hasAnswer = true
 		s.driver.Wake()
 	}
