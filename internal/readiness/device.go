@@ -47,6 +47,33 @@ type Condition struct {
 	IsOutdated bool
 	// SharedCount is the number of blocks that both the device and the observing relay had merged.
 	SharedCount, LagBlocks, UnreplicatedBlocks uint64
+	// Position is zero in the reports of earlier releases.
+	Position Position
+}
+
+// Position orders the observations of one device by what it has announced. LastContact cannot:
+// the relays' clocks differ, and a relay that was paused reads old messages late.
+type Position struct {
+	RunID uint64
+	// Epoch is 0 unless the device is ready, since an empty or restored disk starts below its earlier runs.
+	Epoch       uint64
+	MergedCount uint64
+}
+
+// MakePosition returns the position of a device that has announced current and mergedCount.
+func MakePosition(runID uint64, current Durable, mergedCount uint64) Position {
+	if current.State != StateReady {
+		current.Epoch = 0
+	}
+	return Position{RunID: runID, Epoch: current.Epoch, MergedCount: mergedCount}
+}
+
+// precedes reports whether p is known to be earlier than other.
+func (p Position) precedes(other Position) bool {
+	if p.Epoch == 0 || other.Epoch == 0 {
+		return p.RunID == other.RunID && p.MergedCount < other.MergedCount
+	}
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.MergedCount, other.MergedCount)) < 0
 }
 
 func (r *Report) supersedes(other *Report) bool {
@@ -76,8 +103,10 @@ func (d *Device) Encode() []byte {
 	data = AppendMark(codec.AppendBool(codec.AppendBool(data, d.IsRelay), report.IsConnected), d.Mark)
 	data = codec.AppendUints(data, report.Revision, getUnixMilliseconds(report.LastContact))
 	data = codec.AppendUints(data, report.SharedCount, report.LagBlocks, report.UnreplicatedBlocks)
-	if data = codec.AppendBool(codec.AppendBool(data, report.IsOutdated), report.IsBlocked); d.WasRelay {
-		data = codec.AppendBool(data, true)
+	data = codec.AppendBool(codec.AppendBool(data, report.IsOutdated), report.IsBlocked)
+	if position := report.Position; d.WasRelay || position != (Position{}) {
+		// The position is usually near the mark, which makes these numbers short.
+		data = codec.AppendUints(codec.AppendBool(data, d.WasRelay), position.RunID^d.Mark.RunID, position.Epoch^d.Mark.Epoch, position.MergedCount^d.Mark.MergedCount)
 	}
 	return data
 }
@@ -101,6 +130,9 @@ func DecodeDevice(data []byte) (Device, error) {
 		report.IsOutdated, report.IsBlocked = reader.Bool(), reader.Bool()
 	}
 	device.WasRelay = reader.Len() > 0 && reader.Bool()
+	if mark := device.Mark; reader.Len() > 0 {
+		report.Position = Position{RunID: reader.Uint() ^ mark.RunID, Epoch: reader.Uint() ^ mark.Epoch, MergedCount: reader.Uint() ^ mark.MergedCount}
+	}
 	if device.Name == "" {
 		reader.Failf("device name is empty")
 	}

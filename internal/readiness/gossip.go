@@ -38,7 +38,7 @@ func (t *Table) Observe(now time.Time, name string, condition Condition, isSubsc
 	e.direct = &condition
 	report := &e.Report
 	switch isOwn := report.Reporter == t.owner.Name && report.IsConnected; {
-	case e.IsRelay && name != t.owner.Name:
+	case name != t.owner.Name && (e.IsRelay || condition.Position.precedes(report.Position)):
 	case isOwn && report.OwnHealth == condition.OwnHealth && report.Version == condition.Version:
 		previous := report.Condition
 		report.Condition, previous.LastContact = condition, condition.LastContact
@@ -46,10 +46,17 @@ func (t *Table) Observe(now time.Time, name string, condition Condition, isSubsc
 			e.needsRefresh = true
 			t.recordChange(e)
 		}
-	case isOwn || name == t.owner.Name || !t.isReportedConnected(now, e) || isSubscriber && now.Sub(e.receivedAt) >= takeoverDelay:
+	case isOwn || name == t.owner.Name || e.hasLaterContact() && (!t.isReportedConnected(now, e) || isSubscriber && now.Sub(e.receivedAt) >= takeoverDelay):
 		report.Reporter, report.IsConnected, report.Condition = t.owner.Name, true, condition
 		t.publish(now, e)
 	}
+}
+
+// hasLaterContact reports whether e.direct may be later than e.Report, which a half-open connection's is not.
+// Bytes after the arrival of the report suffice, since the clock of its reporter may be ahead.
+func (e *entry) hasLaterContact() bool {
+	contact := e.direct.LastContact
+	return e.Report.Position.precedes(e.direct.Position) || !contact.Before(e.Report.LastContact) || !contact.Before(e.receivedAt)
 }
 
 // RecordDisconnect records that this relay's connection to a device has ended.
@@ -61,8 +68,18 @@ func (t *Table) RecordDisconnect(name string) {
 	// Every neighbour of a lost relay makes the same change, so none publishes it. A live relay refutes it.
 	if e.IsRelay && e.Report.IsConnected {
 		e.Report.Revision++
-		e.Report.IsConnected, e.Report.Condition = false, *e.direct
+		if e.Report.IsConnected = false; !e.direct.Position.precedes(e.Report.Position) {
+			e.Report.Condition = *e.direct
+		}
 		t.recordChange(e)
+	}
+	// The reporter's own connection may be half open, so this relay may be the only one that knows of a fault or an unsent write.
+	hasNews := e.direct.UnreplicatedBlocks > e.Report.UnreplicatedBlocks || e.direct.OwnHealth != e.Report.OwnHealth
+	if !e.IsRelay && hasNews && e.Report.Position.precedes(e.direct.Position) {
+		e.Report.Revision++
+		e.Report.Condition = *e.direct
+		t.recordChange(e)
+		t.markUnpublished(e)
 	}
 	e.direct = nil
 	t.retractStaleReport(e)
@@ -125,11 +142,11 @@ func (t *Table) Merge(now time.Time, device *Device) {
 		return
 	}
 	isChanged := t.mergeMark(e, device.Mark)
-	if device.Report.supersedes(&e.Report) {
-		if e.Report.Revision == 0 || e.Report.IsConnected != device.Report.IsConnected {
+	if received := t.orderReports(e, device.Report); received.supersedes(&e.Report) {
+		if e.Report.Revision == 0 || e.Report.IsConnected != received.IsConnected {
 			t.recordChange(e)
 		}
-		e.Report, e.receivedAt, isChanged = device.Report, now, true
+		e.Report, e.receivedAt, isChanged = received, now, true
 		if e.direct == nil && e.Name != t.owner.Name {
 			t.setRole(e, device.IsRelay)
 			e.WasRelay = e.WasRelay || device.WasRelay
@@ -141,6 +158,23 @@ func (t *Table) Merge(now time.Time, device *Device) {
 		t.recordChange(e)
 	}
 	t.updateDigest(e)
+}
+
+// orderReports gives the later observation, of e.Report and received, the greater revision, and returns received.
+// Every relay makes the same change, so only the reporter publishes it.
+func (t *Table) orderReports(e *entry, received Report) Report {
+	switch held := &e.Report; {
+	case received.Reporter == e.Name && received.IsConnected, held.Reporter == e.Name && held.IsConnected:
+		// A connected relay's report of itself is the original, whatever its position.
+	case received.Position.precedes(held.Position) && received.supersedes(held):
+		held.Revision = received.Revision + 1
+		if t.recordChange(e); held.Reporter == t.owner.Name {
+			t.markUnpublished(e)
+		}
+	case held.Position.precedes(received.Position) && !received.supersedes(held):
+		received.Revision = held.Revision + 1
+	}
+	return received
 }
 
 // updateDigest covers the fields that are equal on all relays once the updates in flight have arrived.
@@ -219,7 +253,9 @@ func (t *Table) ListFleet(now time.Time, fleetCount uint64) []Device {
 		report.IsConnected = e.direct != nil || t.isReportedConnected(now, e)
 		switch reporter := t.byName[report.Reporter]; {
 		case e.direct != nil:
-			report.Condition = *e.direct
+			if !e.direct.Position.precedes(report.Position) || e.Name == t.owner.Name {
+				report.Condition = *e.direct
+			}
 		case !report.IsConnected:
 			report.LagBlocks = max(report.LagBlocks, fleetCount-min(fleetCount, report.SharedCount))
 			// An unchanged report is not sent again, so a device whose relay is lost was in contact as long as that relay.
@@ -230,10 +266,35 @@ func (t *Table) ListFleet(now time.Time, fleetCount uint64) []Device {
 			// The reporter had not lost the device when it last sent anything.
 			report.LastContact = reporter.direct.LastContact
 		}
+		if report.IsConnected {
+			report.LagBlocks = t.countFleetLag(e, &report.Condition)
+		}
 		if e.IsRelay {
 			report.Reporter = e.Name
 		}
 	}
 	slices.SortFunc(devices, func(a, b Device) int { return strings.Compare(a.Name, b.Name) })
 	return devices
+}
+
+// countFleetLag returns the lag of a connected device. condition has it relative to the observing relay, which may lag itself.
+func (t *Table) countFleetLag(e *entry, condition *Condition) uint64 {
+	observer := t.byName[e.Report.Reporter]
+	if e.direct != nil {
+		observer = t.byName[t.owner.Name]
+	}
+	if observer == nil || observer == e {
+		return condition.LagBlocks
+	}
+	observerLag := observer.Report.LagBlocks
+	if observer.direct != nil {
+		observerLag = max(observerLag, t.countFleetLag(observer, observer.direct))
+	}
+	// Two backlogs that are each in flight must not add up to a lag.
+	if observerLag <= MaxInFlightBlocks {
+		return condition.LagBlocks
+	}
+	// The device may have the observer's missing blocks from another relay.
+	aheadCount := condition.Position.MergedCount - min(condition.Position.MergedCount, condition.SharedCount)
+	return condition.LagBlocks + observerLag - min(observerLag, aheadCount)
 }
