@@ -44,7 +44,10 @@ func TestRelayWaitEndsWhenSnapshotCarriesWrite(t *testing.T) {
 	tablet := fleet.openReady("tablet", identity.RoleTablet, gateway)
 	requireNoError(t, relay.Close())
 	written := putValue(t, tablet, "order", "done")
-	earlyResult, ctx := make(chan error, 1), newTestContext(t)
+	// The early wait spans the import, so its timeout starts only when the relay returns.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	earlyResult := make(chan error, 1)
 	go func() { earlyResult <- tablet.WaitForRelay(ctx, written.Block) }()
 	overwriteKeys(t, tablet, 1, 1000, 100_000)
 	waitUntil(t, "both tablets have pruned the write", func() bool { return min(tablet.Status().PrunedBlocks, gateway.Status().PrunedBlocks) > 2 })
@@ -52,6 +55,7 @@ func TestRelayWaitEndsWhenSnapshotCarriesWrite(t *testing.T) {
 
 	fleet.configure = nil
 	relay = fleet.openReady("relay", identity.RoleRelay, gateway)
+	defer time.AfterFunc(testTimeout, cancel).Stop()
 	requireNoError(t, <-earlyResult)
 	requireValue(t, relay, "order", "done")
 	// This call starts after the pruning, so the block's dot is unknown.

@@ -156,6 +156,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	r := &Replica{
 		config: config, store: config.Store, logger: config.Logger,
 		startedAt:           now,
+		totals:              totals{initialSnapshotCount: config.Store.View().SnapshotCount},
 		scheduler:           schedule.New(config.IsRelay),
 		sessionsByName:      make(map[string]*Session),
 		gaps:                gapTracker{records: make(map[block.Ref]gapRecord)},

@@ -280,7 +280,6 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	r.storeCarriedBlocks(skippedCount)
 	if r.store.View().SnapshotCount > snapshotCount {
 		r.logger.Info("installed a snapshot", "merged_blocks", r.store.View().End, "downloaded_bytes", f.download.Size())
-		r.totals.snapshotsInstalled.Add(1)
 		r.totals.blocksSkipped.Add(skippedCount)
 	}
 	if err == nil || errors.Is(err, snapshot.ErrDamaged) || errors.Is(err, codec.ErrMalformed) || errors.Is(err, store.ErrMissingContent) {

@@ -18,14 +18,16 @@ type Counters struct {
 
 // totals are the atomic sources of Counters.
 type totals struct {
-	blocksReceived, blocksDuplicate, walksStarted, snapshotsInstalled, blocksSkipped, sourceChanges atomic.Uint64
+	blocksReceived, blocksDuplicate, walksStarted, blocksSkipped, sourceChanges atomic.Uint64
+	// initialSnapshotCount is View.SnapshotCount at New. The count comes from the view, so that it changes together with the state.
+	initialSnapshotCount uint64
 }
 
 // Counters returns the totals, without taking a lock.
 func (r *Replica) Counters() Counters {
 	return Counters{
 		r.totals.blocksReceived.Load(), r.totals.blocksDuplicate.Load(), r.totals.walksStarted.Load(),
-		r.totals.snapshotsInstalled.Load(), r.totals.blocksSkipped.Load(), r.store.CountStagedSkipped(), r.totals.sourceChanges.Load(),
+		r.store.View().SnapshotCount - r.totals.initialSnapshotCount, r.totals.blocksSkipped.Load(), r.store.CountStagedSkipped(), r.totals.sourceChanges.Load(),
 	}
 }
 

@@ -80,8 +80,8 @@ func TestChecksDetectDefects(t *testing.T) {
 
 // requireViolation runs the seeds of CI on all cores, until one fails with an error that matches expected.
 func requireViolation(t *testing.T, expected *regexp.Regexp) {
-	seeds := make(chan uint64, len(downloadSeeds)+len(rareSeeds)+minCoveringSeedCount)
-	for _, seed := range slices.Concat(downloadSeeds, rareSeeds) {
+	seeds := make(chan uint64, len(scriptedSeeds)+len(rareSeeds)+minCoveringSeedCount)
+	for _, seed := range slices.Concat(scriptedSeeds, rareSeeds) {
 		seeds <- seed
 	}
 	for seed := range uint64(minCoveringSeedCount) {

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The seeds from firstDownloadSeed on run pruneDuringDownloads. Random faults almost never give its order of events.
+// The next billion seeds from firstDownloadSeed run pruneDuringDownloads. Random faults almost never give its order of events.
 const firstDownloadSeed = 1_000_000_000
 
 // configureDownloads adds two relays and a pruning tablet. The links are relay to relay, and then the tablet to each relay.
@@ -41,31 +41,23 @@ func (s *scenario) pruneDuringDownloads() {
 		setDown(l, true)
 		s.undos = append(s.undos, func() { setDown(l, false) })
 	}
-	waitUntil := func(description string, condition func() bool) {
-		s.runUntil(convergenceTimeout, func() error {
-			if condition() {
-				return nil
-			}
-			return fmt.Errorf("expected that %s", description)
-		})
-	}
 	hasBlocksOf := func(n, other *node) func() bool {
 		return func() bool { return n.observed.visible.IsSuperSet(other.observed.visible) }
 	}
 
 	s.writeBlocks(first, s.drawInt(3000, 4000), 1000)
 	setDown(firstLink, false)
-	waitUntil("the tablet has the first keys of a snapshot", func() bool { return tablet.process.replica.Status(0).SnapshotBytes > 4<<10 })
+	s.waitUntil("the tablet has the first keys of a snapshot", func() bool { return tablet.process.replica.Status(0).SnapshotBytes > 4<<10 })
 	setDown(secondLink, false)
 	s.writeBlocks(tablet, s.drawInt(400, 700), 100)
-	waitUntil("the second relay has the tablet's writes", hasBlocksOf(second, tablet))
+	s.waitUntil("the second relay has the tablet's writes", hasBlocksOf(second, tablet))
 	setDown(secondLink, true)
-	waitUntil("the tablet has the first relay's writes", hasBlocksOf(tablet, first))
+	s.waitUntil("the tablet has the first relay's writes", hasBlocksOf(tablet, first))
 	setDown(firstLink, true)
 
 	s.writeBlocks(second, s.drawInt(3000, 4000), 100)
 	setDown(secondLink, false)
-	waitUntil("the tablet has the second relay's writes", hasBlocksOf(tablet, second))
+	s.waitUntil("the tablet has the second relay's writes", hasBlocksOf(tablet, second))
 	if s.err == nil {
 		tablet.checkAll()
 	}

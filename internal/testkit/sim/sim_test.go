@@ -26,8 +26,11 @@ const minCoveringSeedCount = 400
 // rareSeeds reach situations that some defects need, and that about one seed in 400 has. The default run of TestSeeds includes them.
 var rareSeeds = []uint64{309, 357, 417, 1221}
 
-// downloadSeeds write and prune during a download. The default run of TestSeeds includes them.
-var downloadSeeds = []uint64{firstDownloadSeed, firstDownloadSeed + 1, firstDownloadSeed + 2, firstDownloadSeed + 3}
+// scriptedSeeds have a fixed order of events, which a change to the protocol does not renumber. The default run of TestSeeds includes them.
+var scriptedSeeds = []uint64{
+	firstDownloadSeed, firstDownloadSeed + 1, firstDownloadSeed + 2, firstDownloadSeed + 3,
+	firstRecoveringRelaySeed, firstRecoveringRelaySeed + 1, firstRecoveringRelaySeed + 2, firstRecoveringRelaySeed + 3,
+}
 
 func listSeeds(t *testing.T) (seeds []uint64) {
 	first, last := uint64(1), uint64(48)
@@ -49,7 +52,7 @@ func listSeeds(t *testing.T) (seeds []uint64) {
 		seeds = append(seeds, seed)
 	}
 	if *seedRange == "" && !testing.Short() {
-		seeds = append(seeds, downloadSeeds...)
+		seeds = append(seeds, scriptedSeeds...)
 	}
 	return seeds
 }
