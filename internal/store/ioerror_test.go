@@ -262,3 +262,28 @@ func TestTruncatedTableRequestsARebuild(t *testing.T) {
 		t.Fatalf("HasDamagedIndex = false after Verify returned %v", err)
 	}
 }
+
+func TestStartWritesNothingToTheUnusedPartOfAnExtent(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	f.put(100)
+	path := f.listFiles("/data/log")[1]
+	var writeCount atomic.Int64
+	// The first write reserves the extent, and the second is the record.
+	disk.failIf(func(operation errorfs.Op) bool {
+		return operation.Kind == errorfs.OpFileWriteAt && operation.Path == path && writeCount.Add(1) == 2
+	})
+	if err := f.store.Write(makePut("large", string(f.drawValue(900_000)))); !errors.Is(err, ErrStorage) {
+		t.Fatalf("Write = %v, expected ErrStorage", err)
+	}
+	f.put(100)
+	at, err := f.store.findLocation(2)
+	requireNoError(t, err)
+	if at.Offset-at.CopyOffset < 800_000 {
+		t.Fatalf("location = %+v, expected a record after an unused extent", at)
+	}
+	fullDisk := newSwitchedDisk(cloneDurably(t, f.disk))
+	fullDisk.failIf(func(operation errorfs.Op) bool {
+		return operation.Kind == errorfs.OpFileWriteAt && operation.Path == path && operation.Offset > 100_000 && operation.Offset < at.Offset
+	})
+	f.requireNothingLost(openTestStore(t, makeTestOptions(fullDisk, 1000)), "a start on a full disk")
+}

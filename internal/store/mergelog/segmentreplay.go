@@ -3,6 +3,7 @@ package mergelog
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,7 +24,12 @@ type segmentReplay struct {
 	// syncedEnd is the length that a record proves to be durable. mergedEnd follows the last record with blocks.
 	syncedEnd, mergedEnd int64
 	hasWritten           bool
+	// extents are in file order. Their unused parts may have no disk blocks.
+	extents []byteRange
 }
+
+// byteRange is the file offsets from start up to but excluding end.
+type byteRange struct{ start, end int64 }
 
 func (s *segmentReplay) applyRecords(target Replayer) error {
 	writer := &s.result.Writer
@@ -40,6 +46,7 @@ func (s *segmentReplay) applyRecords(target Replayer) error {
 			}
 		}
 		if err == nil && found.getKind() == kindExtent && found.getOffsetField() > offset {
+			s.extents = append(s.extents, byteRange{getExtentStart(offset), found.getOffsetField()})
 			s.copyOffset, offset = getFirstRecordCopy(offset), found.getOffsetField()
 			continue
 		}
@@ -122,13 +129,14 @@ func (s *segmentReplay) rewriteUnsynced() error {
 }
 
 // rewriteRange skips bad sectors, since the replay has read another instance of their records.
+// It also skips the zeros in an extent, whose rewrite could need free space.
 func (s *segmentReplay) rewriteRange(offset, end int64) error {
 	for sector := make([]byte, sectorBytes); offset < end; offset = alignToSector(offset + 1) {
 		count, err := s.file.ReadAt(sector[:min(end, alignToSector(offset+1))-offset], offset)
 		if err != nil && !isDamage(err) {
 			return err
 		}
-		if count == 0 {
+		if bytes.Count(sector[:count], []byte{0}) == count && (count == 0 || s.isInExtent(offset)) {
 			continue
 		}
 		if _, err := s.file.WriteAt(sector[:count], offset); err != nil {
@@ -136,6 +144,10 @@ func (s *segmentReplay) rewriteRange(offset, end int64) error {
 		}
 	}
 	return nil
+}
+
+func (s *segmentReplay) isInExtent(offset int64) bool {
+	return slices.ContainsFunc(s.extents, func(extent byteRange) bool { return extent.start <= offset && offset < extent.end })
 }
 
 // completeLastSync writes the copies and the seal that a crash has interrupted, since their records now become visible.
