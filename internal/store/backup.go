@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -31,7 +32,45 @@ func (s *Store) CheckFiles(ctx context.Context) error {
 		}
 		position = at.Positions.End
 	}
+	// A restored store replays the segments, so a damaged one must move behind the checkpoint.
+	err := s.checkSegments()
+	if errors.Is(err, ErrDamaged) {
+		err = s.checkpointDamage(err)
+	}
+	if err = errors.Join(err, s.checkOrphanFiles()); err != nil {
+		return fmt.Errorf("check the log: %w", err)
+	}
 	return s.index.CheckTables(ctx)
+}
+
+// checkSegments returns ErrDamaged if the next Open could not replay the segments after the checkpoint.
+func (s *Store) checkSegments() error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	checkpoint, err := s.state.ReadCheckpoint()
+	if err != nil {
+		return err
+	}
+	s.mutex.RLock()
+	end := s.writer.GetLogEnd()
+	s.mutex.RUnlock()
+	return s.files.CheckSegments(checkpoint.FirstSegment, s.state.GetCheckpointEnd(), end)
+}
+
+// checkpointDamage saves the effects of a damaged segment while they are in memory.
+func (s *Store) checkpointDamage(damage error) error {
+	s.options.Logger.Warn("a log record is damaged; a checkpoint replaces it", "error", damage)
+	return errors.Join(s.Checkpoint(), s.syncIndex())
+}
+
+func (s *Store) checkOrphanFiles() error {
+	names, err := s.getOrphanFiles().List()
+	for i := 0; i < len(names) && err == nil; i++ {
+		if err = s.getOrphanFiles().CheckFile(names[i]); errors.Is(err, fs.ErrNotExist) {
+			err = nil // RemoveOrphans has run since the listing.
+		}
+	}
+	return err
 }
 
 // StartBackup links the files of the store. Commits wait only for the links of the index.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
 
@@ -42,5 +43,46 @@ func TestBackupOnAFullDiskIsAStorageError(t *testing.T) {
 	})), 1000))
 	if _, err := s.StartBackup(); !errors.Is(err, ErrStorage) {
 		t.Errorf("StartBackup = %v, expected ErrStorage", err)
+	}
+}
+
+// damageStagingRecord flips a byte in the only record of the last segment that has neither a log position nor a copy.
+func (f *sectorFixture) damageStagingRecord() {
+	value := f.drawValue(100_000)
+	operations := []block.Operation{{Key: []byte("staged"), Value: value}}
+	parent := f.history.add(f.t, block.Block{Time: 2, Operations: []block.Operation{{Key: []byte("parent")}}}, f.history.blocks[0].hash)
+	f.store.deliver([]*testBlock{f.history.add(f.t, block.Block{Time: 3, Operations: operations}, parent.hash)}, 1)
+	requireNoError(f.t, f.store.Sync())
+	f.destroyEverywhere(value[50_000:50_032], 0)
+}
+
+func TestDamageToARecordWithoutBlocksIsFound(t *testing.T) {
+	for _, name := range []string{"backup", "verify"} {
+		t.Run(name, func(t *testing.T) {
+			f := newSectorFixture(t)
+			f.damageStagingRecord()
+			if name == "backup" {
+				requireNoError(t, f.store.CheckFiles(t.Context()))
+			} else if result, err := f.store.Verify(t.Context()); err != nil || result.ProblemCount != 1 {
+				t.Fatalf("Verify = %+v, %v, expected 1 problem", result, err)
+			}
+			if f.store.reopen(); f.store.isSalvaged() || f.store.View().StagedCount != 1 {
+				t.Fatalf("salvaged = %t with %d staged blocks, expected false and 1", f.store.isSalvaged(), f.store.View().StagedCount)
+			}
+		})
+	}
+}
+
+func TestDamageToAnOrphanFileIsFound(t *testing.T) {
+	f := newSectorFixture(t)
+	f.writeAboveDestroyedBlock(2)
+	f.store.open()
+	requireNoError(t, f.store.CheckFiles(t.Context()))
+	flipByte(t, f.disk, f.listFiles("/data/orphans")[0], 60)
+	if err := f.store.CheckFiles(t.Context()); !errors.Is(err, ErrDamaged) {
+		t.Errorf("CheckFiles = %v, expected ErrDamaged", err)
+	}
+	if result, err := f.store.Verify(t.Context()); err != nil || result.ProblemCount != 1 {
+		t.Errorf("Verify = %+v, %v, expected 1 problem", result, err)
 	}
 }

@@ -106,10 +106,31 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 			return s.frontier.Fills.ContainsFilled(&s.frontier.History, position)
 		},
 	})
+	if err == nil && result.ProblemCount == 0 {
+		err = s.verifyRecords(&result)
+	}
 	s.LockPositions() // An installation in progress may have caused some of the problems.
 	defer s.UnlockPositions()
 	if s.View().SnapshotCount != view.SnapshotCount {
 		return Verification{}, errors.New("a snapshot was installed during the verification: run it again")
 	}
 	return result, err
+}
+
+// verifyRecords adds the damage in the records that have no log position to result.
+func (s *Store) verifyRecords(result *Verification) error {
+	err := s.checkSegments()
+	if errors.Is(err, ErrDamaged) {
+		result.AddProblem(err)
+		_ = s.checkpointDamage(err) // After a failure, the next verification or backup finds the damage again.
+		err = nil
+	}
+	if err == nil {
+		err = s.checkOrphanFiles()
+	}
+	if errors.Is(err, ErrDamaged) {
+		result.AddProblem(err)
+		return nil
+	}
+	return err
 }
