@@ -6,7 +6,7 @@ A model tester of the operator's tools flipped one bit in a relay's log. `backup
 
 **Fix.** `index.DB.CheckTables` checks each live table from its file, including the value blocks, which Pebble's `ValidateBlockChecksums` omits. `verify` calls it. A backup first calls `Store.CheckFiles`, which also reads every merged pack of the log. Damage starts the usual repair, and the backup fails with `ErrDamaged` before any output.
 
-**Not covered.** The check does not read `orphans/` or the records without merged blocks after the last checkpoint. It misses damage that arises between the check and the copy.
+**Not covered.** The first check omitted [`orphans/` and the records without merged blocks](bug-backup-copies-damaged-staged-record.md). It misses damage that arises between the check and the copy.
 
 **Cost.** A backup reads the log and the index twice. A node with unrepaired damage refuses a backup, where it used to warn of known damage.
 

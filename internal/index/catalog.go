@@ -57,9 +57,12 @@ type catalogFS struct {
 	// isChangingReads is set during the commit of a run with ChangesReads, and blocksReads until that is durable.
 	isChangingReads, blocksReads atomic.Bool
 
+	// hasFailedRemovals is set while the disk has refused to remove one of removals.
+	hasFailedRemovals atomic.Bool
+
 	mutex  sync.Mutex
 	latest []byte
-	// removals are the tables that the durable catalog may still name.
+	// removals are the tables that the durable catalog may still name, and those whose removal has failed.
 	removals []string
 }
 
@@ -149,11 +152,31 @@ func (c *catalogFS) save() error {
 	if c.isBehind.Store(err != nil); err != nil {
 		return fmt.Errorf("save the index catalog: %w", err)
 	}
-	for _, path := range c.removals {
-		_ = c.disk.Remove(path) // The next Open tries again.
-	}
-	c.removals = nil
+	c.removeTables()
 	return nil
+}
+
+// removeTables keeps in removals the tables that it cannot remove. The caller holds mutex.
+func (c *catalogFS) removeTables() {
+	if c.isBehind.Load() {
+		return
+	}
+	c.removals = slices.DeleteFunc(c.removals, func(path string) bool {
+		err := c.disk.Remove(path)
+		return err == nil || errors.Is(err, fs.ErrNotExist)
+	})
+	c.hasFailedRemovals.Store(len(c.removals) > 0)
+}
+
+// RetryRemovals repeats the failed removals of obsolete tables, which Pebble tries only once. It reports whether none remains.
+func (d *DB) RetryRemovals() (isComplete bool) {
+	c := d.catalog
+	if c.hasFailedRemovals.Load() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.removeTables()
+	}
+	return !c.hasFailedRemovals.Load()
 }
 
 // Sync returns nil if every committed run is durable, and otherwise tries to make it so.
@@ -215,12 +238,13 @@ func (c *catalogFS) Remove(name string) error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isBehind.Load() && !isRunTable(name) {
+	if !isRunTable(name) {
 		c.removals = append(c.removals, c.getDiskPath(name))
+		c.removeTables()
 		return nil
 	}
 	err := c.disk.Remove(c.getDiskPath(name))
-	if isRunTable(name) && errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil // Link has moved it.
 	}
 	return err

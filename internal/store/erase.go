@@ -44,6 +44,7 @@ func (s *Store) Erase(ctx context.Context, progress *Erasure) (more bool, err er
 		if more, err := s.removeStoredCopies(progress); more || err != nil {
 			return err == nil, err
 		}
+		s.eraseUnreadable()
 		progress.isCompacting = true
 	}
 	s.space.copyMutex.Lock()
@@ -62,6 +63,11 @@ func (s *Store) Erase(ctx context.Context, progress *Erasure) (more bool, err er
 		progress.compactionStart = next
 	}
 	return next != nil, err
+}
+
+// RetryErasure repeats the removals that have failed. It reports whether no file remains that Erase should have removed.
+func (s *Store) RetryErasure() (isComplete bool) {
+	return s.index.RetryRemovals() && !s.hasUnerasedFiles.Load()
 }
 
 // removeStoredCopies does one step of the part of Erase that precedes the compaction.

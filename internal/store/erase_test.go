@@ -1,13 +1,20 @@
 package store
 
 import (
+	"bytes"
+	"errors"
 	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 )
@@ -87,4 +94,70 @@ func TestErasureKeepsOnlyTheUnmergedBlocksOfAStagedPack(t *testing.T) {
 	s.settle()
 	s.requireState(h.mergeBlocks(makeSet(h.blocks)))
 	s.requireVerified()
+}
+
+func (f *sectorFixture) listFilesWith(content []byte, directory string) []string {
+	return slices.DeleteFunc(f.listFiles(directory), func(path string) bool {
+		stored, err := fileutil.ReadFile(f.disk, path)
+		return err != nil || !bytes.Contains(stored, content)
+	})
+}
+
+func TestErasureZeroesTheSalvagedRecordsOfAnUnreadableFile(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	s := f.store
+	f.put(100, 100)
+	at, err := s.findLocation(2)
+	requireNoError(t, err)
+	disk.injectReadErrors(func(path string, offset int64) bool {
+		return isLogOrOutbox(path, offset) && (offset == at.Offset || offset == at.CopyOffset)
+	})
+	requireNoError(t, s.rebuildIndex())
+	requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans()))
+	// The errors are at no page boundary, and so must also fail the read of the first page.
+	disk.injectReadErrors(func(path string, offset int64) bool {
+		return isLogOrOutbox(path, offset) && (offset == 0 || offset == at.Offset || offset == at.CopyOffset)
+	})
+	s.confirmBelow(s.View().End, true)
+	s.eraseLog()
+	if paths := f.listFilesWith(f.history.blocks[1].Operations[0].Value, "/data/unreadable"); len(paths) > 0 {
+		t.Fatalf("the salvaged value is still in %v", paths)
+	}
+	if s.RetryErasure() {
+		t.Fatal("RetryErasure = true although a record is unreadable")
+	}
+	disk.intercept.Store(nil)
+	requireNoError(t, s.Scrub(testTime))
+	if s.requireVersionCount("key2", 1); !s.RetryErasure() {
+		t.Fatal("RetryErasure = false after the file became readable")
+	}
+}
+
+func TestFailedRemovalOfATableIsRetried(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	s := f.store
+	for range 2 {
+		f.put(100)
+		requireNoError(t, s.flushToIndex())
+	}
+	failedPaths := make(chan string, 100)
+	disk.intercept.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpRemove || !strings.HasSuffix(operation.Path, ".sst") || strings.Contains(operation.Path, "-") {
+			return nil
+		}
+		select {
+		case failedPaths <- operation.Path:
+		default:
+		}
+		return syscall.EIO
+	}))
+	_, err := s.index.Compact(t.Context(), nil)
+	requireNoError(t, err)
+	path := <-failedPaths
+	disk.intercept.Store(nil)
+	f.put(100)
+	requireNoError(t, s.flushToIndex())
+	if paths := f.listFiles("/data/index"); slices.Contains(paths, path) || !s.RetryErasure() {
+		t.Fatalf("the index has the files %v, expected that %s is removed", paths, path)
+	}
 }

@@ -19,13 +19,27 @@ import (
 func (s *Store) salvageUnreadable() error {
 	s.reissueMutex.Lock()
 	defer s.reissueMutex.Unlock()
-	if err := s.rebuild.DrainUnreadable(s.salvageLateFile); err != nil {
+	if err := s.rebuild.DrainUnreadable(s.salvageLateFile, false); err != nil {
 		return err
 	}
-	if hasFiles, err := s.rebuild.HasUnreadableFiles(); hasFiles || err != nil || s.HasOrphans() {
+	if hasFiles, err := s.rebuild.HasUnreadableFiles(); hasFiles || err != nil {
 		return err
+	}
+	if s.hasUnerasedFiles.Store(false); s.HasOrphans() {
+		return nil
 	}
 	return s.rebuild.SaveLostBlocks(nil)
+}
+
+// eraseUnreadable zeroes the salvaged records in the kept files. Their other records may be the only copy of a write, and so remain.
+func (s *Store) eraseUnreadable() {
+	s.reissueMutex.Lock()
+	defer s.reissueMutex.Unlock()
+	if err := s.rebuild.DrainUnreadable(s.salvageLateFile, true); err != nil {
+		s.options.Logger.Warn("cannot erase the files with read errors; the next erasure retries", "error", err)
+	}
+	hasFiles, err := s.rebuild.HasUnreadableFiles()
+	s.hasUnerasedFiles.Store(hasFiles || err != nil)
 }
 
 // salvageLateFile durably ingests records. The caller holds reissueMutex.
@@ -35,7 +49,11 @@ func (s *Store) salvageLateFile(records *mergelog.RecordScanner) error {
 		return err
 	}
 	// The file may add local orphans that no reissue has seen.
-	if err := s.PutSettings(Setting{Name: reissuedSetting}); err != nil {
+	reissued, err := s.GetSetting(reissuedSetting)
+	if reissued != nil {
+		err = s.PutSettings(Setting{Name: reissuedSetting})
+	}
+	if err != nil {
 		return err
 	}
 	err = s.restoreLostBlocks(func(restore func(*pack.Pack) error) error {

@@ -170,6 +170,8 @@ type Store struct {
 	hasOrphans     atomic.Bool
 	// hasUnreadableOrphans says that a read of the orphan files has skipped a bad sector.
 	hasUnreadableOrphans atomic.Bool
+	// hasUnerasedFiles says that a file with read errors has outlasted an erasure.
+	hasUnerasedFiles atomic.Bool
 	// inheritedOutbox is that of the store whose Rebuild has opened this one.
 	inheritedOutbox Outbox
 	copies          copyState

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -55,8 +56,10 @@ type eraser struct {
 	pruned         store.Prefix
 	retry          backoff.Backoff
 	partialsSeenAt time.Time
-	// overdueAt is the Unix time in nanoseconds from which the first boundary is overdue, or 0. Any goroutine may read it.
+	// overdueAt is the Unix time in nanoseconds from which an erasure is overdue, or 0. Any goroutine may read it.
 	overdueAt atomic.Int64
+	// incompleteSince is when the store first had a file that an erasure could not remove, or zero.
+	incompleteSince time.Time
 }
 
 // getAbandonTimeout returns how long a part of a transfer stays on disk without progress.
@@ -95,6 +98,13 @@ func (r *Replica) maintainErasure(ctx context.Context, now time.Time) (more bool
 	var overdueAt int64
 	if age := r.config.RetentionAge; len(e.boundaries) > 0 {
 		overdueAt = e.boundaries[0].recordedAt.Add(age).Add(max(age/boundariesPerAge, erasureGracePeriod)).UnixNano()
+	}
+	if r.store.RetryErasure() {
+		e.incompleteSince = time.Time{}
+	} else {
+		e.incompleteSince = cmp.Or(e.incompleteSince, wallTime)
+		deadline := e.incompleteSince.Add(erasureGracePeriod).UnixNano()
+		overdueAt = min(cmp.Or(overdueAt, deadline), deadline)
 	}
 	e.overdueAt.Store(overdueAt)
 	return more

@@ -1,6 +1,7 @@
 package mergelog
 
 import (
+	"errors"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,9 +24,14 @@ type RecordScanner struct {
 	size        int64
 	// copies are the copy frames before Offset whose originals have not been reached, in file order.
 	copies []copyReference
+	// readFrames are the instances of the records that Next has returned.
+	readFrames []byteRange
 }
 
-type copyReference struct{ copyOffset, originalOffset int64 }
+type copyReference struct {
+	location       byteRange
+	originalOffset int64
+}
 
 // NewScanner opens the file name at its first record.
 func (f Files) NewScanner(name string) (*RecordScanner, error) {
@@ -75,15 +81,17 @@ func (s *RecordScanner) findRecordFrame() (frame, error) {
 		case found == nil:
 			return s.takeCopyBefore(s.ValidLength)
 		case found.getKind() == kindCopy:
-			s.copies = append(s.copies, copyReference{start, found.getOffsetField()})
+			s.copies = append(s.copies, copyReference{byteRange{start, s.Offset}, found.getOffsetField()})
 		case found.getKind() == kindRecord:
 			if copied, err := s.takeCopyBefore(start); copied != nil || err != nil {
 				s.Offset = start
 				return copied, err
 			}
 			if len(s.copies) > 0 && s.copies[0].originalOffset == start {
+				s.markRead(s.copies[0].location)
 				s.copies = s.copies[1:]
 			}
+			s.markRead(byteRange{start, s.Offset})
 			return found, nil
 		}
 	}
@@ -110,15 +118,41 @@ func (s *RecordScanner) takeCopyBefore(end int64) (frame, error) {
 	for len(s.copies) > 0 && s.copies[0].originalOffset < end {
 		reference := s.copies[0]
 		s.copies = s.copies[1:]
-		original, err := readCopy(s.file, reference.copyOffset, reference.originalOffset)
+		original, err := readCopy(s.file, reference.location.start, reference.originalOffset)
 		if err != nil {
 			return nil, err
 		}
 		if copied := frame(original); copied.check(reference.originalOffset) == nil && copied.getKind() == kindRecord {
+			s.markRead(reference.location)
 			return copied, nil
 		}
 	}
 	return nil, nil
+}
+
+// markRead joins adjacent frames. Records and their copies alternate, so either of the last two ranges may continue.
+func (s *RecordScanner) markRead(location byteRange) {
+	for i := max(0, len(s.readFrames)-2); i < len(s.readFrames); i++ {
+		if s.readFrames[i].end == location.start {
+			s.readFrames[i].end = location.end
+			return
+		}
+	}
+	s.readFrames = append(s.readFrames, location)
+}
+
+// ZeroReadFrames durably overwrites the records that scanner has returned from the file name, and their copies.
+func (f Files) ZeroReadFrames(name string, scanner *RecordScanner) error {
+	file, err := f.FS.OpenReadWrite(f.Join(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	for _, location := range scanner.readFrames {
+		for offset := location.start; offset < location.end && err == nil; offset += maxRetainedBufferBytes {
+			_, err = file.WriteAt(make([]byte, min(location.end-offset, maxRetainedBufferBytes)), offset)
+		}
+	}
+	return errors.Join(err, file.SyncData(), file.Close())
 }
 
 // Close closes the file.

@@ -42,8 +42,8 @@ type Rebuild struct {
 	hasUnreadable  atomic.Bool
 	lastReread     time.Time
 	rereadInterval time.Duration
-	// badPageCounts has the unreadable pages of each kept file at its last ingestion in this run. It belongs to the caller of DrainUnreadable.
-	badPageCounts map[string]int
+	// ingestions has the last one in this run of each kept file. It belongs to the caller of DrainUnreadable.
+	ingestions map[string]ingestion
 
 	// cause is why the open index must be discarded. needed is closed when it is first set.
 	cause  atomic.Pointer[error]
@@ -58,7 +58,7 @@ type Rebuild struct {
 // NewRebuild returns the rebuild of the store in root, which is usable after LoadPhase.
 func NewRebuild(root layout.Directory) *Rebuild {
 	return &Rebuild{
-		root: root, needed: make(chan struct{}), badPageCounts: make(map[string]int),
+		root: root, needed: make(chan struct{}), ingestions: make(map[string]ingestion),
 		log:        mergelog.Files{Directory: root.GetChild(layout.LogDirectoryName)},
 		salvaged:   mergelog.Files{Directory: root.GetChild(layout.SalvageDirectoryName)},
 		unreadable: mergelog.Files{Directory: root.GetChild(layout.UnreadableDirectoryName)},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -92,34 +93,59 @@ func (r *Rebuild) IsRereadDue(now time.Time) bool {
 	return true
 }
 
+// ingestion is one pass over a kept file.
+type ingestion struct {
+	badPageCount int
+	// isErasing says that the pass zeroes the records that it has ingested.
+	isErasing bool
+}
+
 // DrainUnreadable passes each kept file that has fewer bad pages than before to ingest, which must make its commits durable.
-// It removes those that were read completely. Calls must not overlap.
-func (r *Rebuild) DrainUnreadable(ingest func(records *mergelog.RecordScanner) error) error {
+// It removes those that were read completely. With isErasing, it zeroes the ingested records of the others. Calls must not overlap.
+func (r *Rebuild) DrainUnreadable(ingest func(records *mergelog.RecordScanner) error, isErasing bool) error {
 	names, err := r.listUnreadableFiles()
 	for i := 0; i < len(names) && err == nil; i++ {
-		var badPageCount int
-		if badPageCount, err = countBadPages(r.unreadable, names[i]); err != nil {
-			break
-		}
-		if previousCount, found := r.badPageCounts[names[i]]; found && badPageCount > 0 && badPageCount >= previousCount {
-			continue
-		}
-		if err = r.ingestUnreadable(names[i], ingest); err == nil {
-			r.badPageCounts[names[i]] = badPageCount
-		}
+		err = r.drainFile(names[i], ingest, isErasing)
 	}
 	return err
 }
 
-func (r *Rebuild) ingestUnreadable(name string, ingest func(records *mergelog.RecordScanner) error) error {
+func (r *Rebuild) drainFile(name string, ingest func(records *mergelog.RecordScanner) error, isErasing bool) (err error) {
+	originalName, lengthText, _ := strings.Cut(name, validLengthSeparator)
+	var next ingestion
+	if next.badPageCount, err = countBadPages(r.unreadable, name); err != nil {
+		return err
+	}
+	if isErasing {
+		if next.isErasing, err = r.isUnlinked(originalName); err != nil {
+			return err
+		}
+	}
+	last, found := r.ingestions[name]
+	if found && next.badPageCount > 0 && next.badPageCount >= last.badPageCount && (last.isErasing || !next.isErasing) {
+		return nil
+	}
 	records, err := r.unreadable.NewScanner(name)
 	if err != nil {
 		return err
 	}
-	_, lengthText, _ := strings.Cut(name, validLengthSeparator)
 	_, _ = fmt.Sscanf(lengthText, "%d", &records.ValidLength) // Without a length, the whole file is valid.
-	if err = errors.Join(ingest(records), records.Close()); err != nil || records.HasUnreadableBytes() {
-		return err
+	switch err = errors.Join(ingest(records), records.Close()); {
+	case err != nil:
+	case !records.HasUnreadableBytes():
+		err = r.root.FS.Remove(r.unreadable.Join(name))
+	case next.isErasing:
+		err = r.unreadable.ZeroReadFrames(name, records)
 	}
-	return r.root.FS.Remove(r.unreadable.Join(name))
+	if err == nil {
+		r.ingestions[name] = next
+	}
+	return err
+}
+
+// isUnlinked reports whether the kept file that had originalName is certainly no hard link of a file in the log or in a backup.
+func (r *Rebuild) isUnlinked(originalName string) (bool, error) {
+	isInLog, err := r.log.Contains(strings.TrimRight(originalName, duplicateSuffix))
+	backupNames, listError := r.root.GetChild(layout.BackupDirectoryName).List()
+	return !isInLog && len(backupNames) == 0, errors.Join(err, listError)
 }
