@@ -20,6 +20,7 @@ var (
 	// ErrConditionFailed is a conditional write whose condition does not hold on this replica.
 	ErrConditionFailed = store.ErrConditionFailed
 	// ErrCursorExpired is a cursor of a watch or a change feed that a prune, a snapshot or a restore has voided.
+	// A watch also gets it if a purge lets an edit win that is older than the purged tombstone.
 	ErrCursorExpired = errors.New("cursor has expired")
 	// ErrStorage is a failed disk write or fsync. The write may or may not have
 	// been saved; everything acknowledged earlier is intact.

@@ -55,21 +55,8 @@ func (n *Node) startHistory(ctx context.Context, key string) (*versionWalk, erro
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return nil, err
 	}
-	blocks, err := n.listPurgeBlocks(ctx, run)
-	for i := 0; i < len(blocks) && err == nil; i++ {
-		if bytes.Compare(walk.key, blocks[i].firstKey) < 0 || bytes.Compare(walk.key, blocks[i].lastKey) > 0 {
-			continue
-		}
-		err = errors.Join(ctx.Err(), n.useRun(run, func() error {
-			n.readBudget.historySlots <- struct{}{}
-			defer func() { <-n.readBudget.historySlots }()
-			return visitPurges(run.store, blocks[i].position, func(purgedKey []byte, tombstones []block.Version) {
-				if bytes.Equal(purgedKey, walk.key) {
-					walk.addPending(tombstones)
-				}
-			})
-		}))
-	}
+	tombstones, err := n.listPurgedTombstones(ctx, run, walk.key, func(purgeBlock) bool { return true })
+	walk.addPending(tombstones)
 	return walk, err
 }
 

@@ -96,19 +96,19 @@ func TestPurgeOfTombstones(t *testing.T) {
 		requireMirror(t, node, mirror)
 	}
 
-	// A watcher that is behind the purge still gets the delete, and gets the late edit again after the tombstone that had hidden it.
-	events, err := reader.Watch(newTestContext(t), dagkv.WatchOptions{Cursor: cursor})
+	// A watcher that is behind the purge still gets the delete.
+	events, err := reader.Watch(newTestContext(t), dagkv.WatchOptions{Cursor: cursor, Prefix: "closed"})
 	requireNoError(t, err)
-	putValue(t, reader, "last", "")
-	var versions []dagkv.Version
 	for event, err := range events {
-		if requireNoError(t, err); event.Key == "last" {
-			break
+		if requireNoError(t, err); event.Version != tombstone.Version || !event.Deleted {
+			t.Fatalf("the watch gives %+v, expected the tombstone %s", event, tombstone.Version)
 		}
-		versions = append(versions, event.Version)
+		break
 	}
-	if expected := []dagkv.Version{late.Version, tombstone.Version, late.Version}; !slices.Equal(versions, expected) {
-		t.Fatalf("the watch gives the versions %v, expected %v", versions, expected)
+	// It cannot tell whether its consumer has a version above the late edit.
+	putValue(t, reader, "last", "")
+	if event, err := readWatchEvent(t, reader, &cursor); !errors.Is(err, dagkv.ErrCursorExpired) {
+		t.Fatalf("the watch gives %+v, %v for the late edit, expected ErrCursorExpired", event, err)
 	}
 
 	// Without the late edit the key would be deleted, so a revert must not bring back the value before it.

@@ -27,6 +27,8 @@ type purgeIndex struct {
 type purgeBlock struct {
 	position          uint64
 	firstKey, lastKey []byte
+	// maxTime is the time of the greatest tombstone.
+	maxTime uint64
 }
 
 // listPurgeBlocks returns the stored blocks with purges that were merged before the call.
@@ -77,12 +79,42 @@ func (x *purgeIndex) readNextPack(end uint64) (isDone bool, err error) {
 	}
 	for _, i := range visit.Indexes {
 		operations := visit.Source.Blocks[i].Operations
-		if slices.ContainsFunc(operations, func(operation block.Operation) bool { return operation.Purged }) {
+		hasPurge, maxTime := false, uint64(0)
+		for j := range operations {
+			if operations[j].Purged {
+				hasPurge, maxTime = true, max(maxTime, getMaxTombstoneTime(&operations[j]))
+			}
+		}
+		if hasPurge {
 			firstKey, lastKey := bytes.Clone(operations[0].Key), bytes.Clone(operations[len(operations)-1].Key)
-			x.blocks = append(x.blocks, purgeBlock{visit.Source.First + uint64(i), firstKey, lastKey})
+			x.blocks = append(x.blocks, purgeBlock{visit.Source.First + uint64(i), firstKey, lastKey, maxTime})
 		}
 	}
 	return false, nil
+}
+
+func getMaxTombstoneTime(purge *block.Operation) uint64 {
+	return purge.Supersedes[len(purge.Supersedes)-1].Time
+}
+
+// listPurgedTombstones returns the tombstones of key that the stored blocks have purged for which isIncluded holds.
+func (n *Node) listPurgedTombstones(ctx context.Context, run *replicaRun, key []byte, isIncluded func(purgeBlock) bool) (purged []block.Version, err error) {
+	blocks, err := n.listPurgeBlocks(ctx, run)
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		if bytes.Compare(key, blocks[i].firstKey) < 0 || bytes.Compare(key, blocks[i].lastKey) > 0 || !isIncluded(blocks[i]) {
+			continue
+		}
+		err = errors.Join(ctx.Err(), n.useRun(run, func() error {
+			n.readBudget.historySlots <- struct{}{}
+			defer func() { <-n.readBudget.historySlots }()
+			return visitPurges(run.store, blocks[i].position, func(purgedKey []byte, tombstones []block.Version) {
+				if bytes.Equal(purgedKey, key) {
+					purged = append(purged, tombstones...)
+				}
+			})
+		}))
+	}
+	return purged, err
 }
 
 // visitPurges calls visit with each purge in the block at position, unless that has been pruned. visit must copy what it keeps.

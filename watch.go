@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
+	"strings"
 	"time"
 	"weak"
 
@@ -20,22 +22,29 @@ type watchCursor struct {
 	timeline, position uint64
 	// operation is the index of the next operation in the block at position.
 	operation int
+	purges    watchPurges
 }
 
 const (
 	watchCursorFormat = "%x-%d-%d"
+	// watchPurgesFormat follows it, after a dot, if the watch has met a purge.
+	watchPurgesFormat = "%d-%d"
 	// watchProgressInterval is the least time between two calls of WatchOptions.OnProgress.
 	watchProgressInterval = time.Second
 )
 
 func (c watchCursor) String() string {
-	return fmt.Sprintf(watchCursorFormat, c.timeline, c.position, c.operation)
+	text := fmt.Sprintf(watchCursorFormat, c.timeline, c.position, c.operation)
+	if c.purges != (watchPurges{}) {
+		text += "." + fmt.Sprintf(watchPurgesFormat, c.purges.firstPosition, c.purges.maxTime)
+	}
+	return text
 }
 
 // Watch yields the current winner of each key whose winner changes after Watch returns,
 // or after options.Cursor. It never yields an older version of a key after a
-// newer one, except after a purge of the newer one, and quick changes to one key may coalesce. A slow consumer delays
-// nothing else. The sequence ends with an error when ctx ends or the node closes.
+// newer one: if a purge makes the older one the value, it ends with ErrCursorExpired. Quick changes to one key may coalesce.
+// A slow consumer delays nothing else. The sequence ends with an error when ctx ends or the node closes.
 func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event, error], error) {
 	var start watchCursor
 	var run *replicaRun
@@ -75,11 +84,14 @@ func (n *Node) resolveCursor(text string) (watchCursor, error) {
 	}
 	var cursor watchCursor
 	_, err := fmt.Sscanf(text, watchCursorFormat, &cursor.timeline, &cursor.position, &cursor.operation)
+	if _, suffix, found := strings.Cut(text, "."); found && err == nil {
+		_, err = fmt.Sscanf(suffix, watchPurgesFormat, &cursor.purges.firstPosition, &cursor.purges.maxTime)
+	}
 	if err != nil || cursor.String() != text || cursor.operation < 0 {
 		return cursor, fmt.Errorf("%w: %.64q is not a watch cursor", ErrInvalid, text)
 	}
 	if cursor.timeline != present.timeline || cursor.position > present.position || cursor.position < view.Horizon.End {
-		return cursor, fmt.Errorf("%w: it is from another replica, or from before a restore, a snapshot or a prune", ErrCursorExpired)
+		return cursor, fmt.Errorf("%w: it is from another replica, or from before a restore, a snapshot, a prune or an edit that a purge has uncovered", ErrCursorExpired)
 	}
 	return cursor, nil
 }
@@ -97,6 +109,8 @@ type watcher struct {
 	// source is the pack that was last read. It is weak so that a stalled consumer retains none. sourceRange outlives it.
 	source      weak.Pointer[store.LogPack]
 	sourceRange store.Range
+	// purgeSearchEnd is the position up to which cursor.purges is complete, if that is beyond the cursor.
+	purgeSearchEnd uint64
 }
 
 func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
@@ -112,7 +126,12 @@ func (w *watcher) waitForEvent(ctx context.Context) (event Event, err error) {
 				event, err = w.readEvent(view.End)
 				return err
 			})
-			if err != nil {
+			if err == nil && event.Key != "" {
+				event, err = w.checkPurges(ctx, event.Record)
+			}
+			if errors.Is(err, errWatchPurged) {
+				w.cursor.position = math.MaxUint64 // An HTTP client learns the cause only from the refusal of its last cursor.
+			} else if err != nil {
 				w.cursor = before // It may have passed the operation that failed.
 			}
 		}
@@ -148,6 +167,7 @@ func (w *watcher) waitForView(ctx context.Context, view *store.View) error {
 }
 
 // readEvent advances through the pack at the cursor, up to position end. It returns the zero Event if it finds none there.
+// checkPurges adds the cursor.
 func (w *watcher) readEvent(end uint64) (Event, error) {
 	source := <-w.node.readBudget.watchSlots
 	defer func() { w.node.readBudget.watchSlots <- source }()
@@ -167,8 +187,9 @@ func (w *watcher) readEvent(end uint64) (Event, error) {
 			if !bytes.HasPrefix(operations[index].Key, w.prefix) {
 				continue
 			}
+			w.cursor.purges.addOperation(&operations[index], w.cursor.position)
 			if record, err := w.readWinner(source, index); record.Key != "" || err != nil {
-				return Event{record, w.cursor.String()}, err
+				return Event{Record: record}, err
 			}
 		}
 	}

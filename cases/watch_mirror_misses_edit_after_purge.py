@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """A mirror that watches, scans and keeps the greater version of each key (docs/api.md, Watch) must equal the store.
+As documented, it resumes an ended stream, and starts again after a 410.
 
 A technician edits an order offline. The depot deletes it, the tombstone is purged, and the technician returns.
 Observed: the store has the edit, whose version is less than the tombstone that the watch reported, so the mirror keeps the key deleted for good.
@@ -26,14 +27,26 @@ def wait_for_purge(node, key):
 relay, = start_relays(1, flags=[] if IS_CONTROL else ["--tombstone-retention", "2s"])
 technician = Node("technician", peers=[relay])
 nodes, key, events = [relay, technician], "orders/1", []
-stream = relay.open_response("GET", "/v1/watch?prefix=orders/")
+PATH = "/v1/watch?prefix=orders/"
+stream = relay.open_response("GET", PATH)
+# Each watch has its events, which begin with its scan. The mirror is that of the last.
+watches = [events]
 
 
 def collect_events():
-    with contextlib.suppress(OSError, http.client.HTTPException):
-        for line in stream:
-            if line.startswith(b"data:") and "key" in (event := json.loads(line[5:])):
-                events.append(event)
+    response, cursor = stream, stream.headers["Dagkv-Cursor"]
+    with contextlib.suppress(OSError):
+        while True:
+            with contextlib.suppress(http.client.HTTPException):
+                for line in response:
+                    if line.startswith(b"id:"):
+                        cursor = line[3:].decode().strip()
+                    elif line.startswith(b"data:") and "key" in (event := json.loads(line[5:])):
+                        watches[-1].append(event)
+            if (response := relay.open_response("GET", f"{PATH}&cursor={cursor}")).status == 410:
+                response = relay.open_response("GET", PATH)
+                cursor = response.headers["Dagkv-Cursor"]
+                watches.append([json.loads(line) for line in relay.send("GET", "/v1/kv?prefix=orders/")[1].splitlines()])
 
 
 threading.Thread(target=collect_events, daemon=True).start()
@@ -47,11 +60,14 @@ wait_for_purge(relay, key)
 set_sync_mode(technician, "full")
 wait_for_convergence(nodes)
 relay.put("orders/end", "x")
-require(poll_until(lambda: any(event["key"] == "orders/end" for event in events), 20) is not None, "set-up: the watch did not report orders/end")
-key_events = [event for event in events if event["key"] == key]
-failures, versions = [], [event["version"] for event in key_events]
-if versions != sorted(versions):
-    failures.append(f"the watch reported an older version after a newer one: {versions}")
+require(poll_until(lambda: any(event["key"] == "orders/end" for event in watches[-1]), 20) is not None, "set-up: the watch did not report orders/end")
+failures = []
+for events in watches:
+    key_events = [event for event in events if event["key"] == key]
+    if (versions := [event["version"] for event in key_events]) != sorted(versions):
+        failures.append(f"the watch reported an older version after a newer one: {versions}")
+if IS_CONTROL and len(watches) > 1:
+    failures.append("the cursor expired without a purge")
 if (mirrored := max(key_events, key=lambda event: event["version"]).get("value")) != relay.get(key)[1]:
     failures.append(f"the mirror has {mirrored!r}, and the store has {relay.get(key)[1]!r}")
 finish_check(failures)

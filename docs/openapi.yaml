@@ -687,7 +687,7 @@ components:
         application/json: {schema: {$ref: "#/components/schemas/Error"}}
     Unauthorized: {description: The token is missing or incorrect., content: *errorContent}
     NotFound: {description: The key or path is absent. A read of a deleted key has an ETag., content: *errorContent}
-    CursorExpired: {description: "A prune, a snapshot or a restore has voided the cursor.", content: *errorContent}
+    CursorExpired: {description: "A prune, a snapshot, a restore or a late edit after a purge has voided the cursor.", content: *errorContent}
     ConditionFailed: {description: A condition does not hold on this replica., content: *errorContent}
     TooLarge: {description: The input exceeds a limit., content: *errorContent}
     Unavailable: {description: "The node is joining, recovering or shutting down.", content: *errorContent}

@@ -1,0 +1,86 @@
+package dagkv
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+var errWatchPurged = fmt.Errorf("%w: a purge has removed a tombstone that is later than the value of its key", ErrCursorExpired)
+
+// watchPurges summarizes the purges of watched keys since the start of a watch. It is part of the cursor, and zero without any.
+type watchPurges struct {
+	firstPosition uint64
+	// maxTime is the time of the greatest tombstone.
+	maxTime uint64
+}
+
+// addOperation ignores an operation that is not a purge.
+func (p *watchPurges) addOperation(operation *block.Operation, position uint64) {
+	if operation.Purged {
+		p.firstPosition, p.maxTime = min(cmp.Or(p.firstPosition, position), position), max(p.maxTime, getMaxTombstoneTime(operation))
+	}
+}
+
+// checkPurges keeps the versions of each key ascending. A purge is the only way for a winner to decrease: it uncovers an edit that its
+// tombstones had not seen. The consumer would keep the tombstone, so the cursor expires. A lesser tombstone gives way to the purged one.
+func (w *watcher) checkPurges(ctx context.Context, record Record) (Event, error) {
+	if err := w.searchLaterPurges(ctx); err != nil {
+		return Event{}, err
+	}
+	event := Event{record, w.cursor.String()}
+	isLater := func(version block.Version) bool { return Version(version.String()) > event.Version }
+	isTimeLater := func(time uint64) bool { return isLater(block.Version{Time: time, HashPrefix: math.MaxUint64}) }
+	purges := w.cursor.purges
+	if purges == (watchPurges{}) || !isTimeLater(purges.maxTime) {
+		return event, nil
+	}
+	tombstones, err := w.node.listPurgedTombstones(ctx, w.run, []byte(event.Key), func(purge purgeBlock) bool {
+		return store.ComparePositions(purge.position, purges.firstPosition) >= 0 && isTimeLater(purge.maxTime)
+	})
+	switch isPurged := slices.ContainsFunc(tombstones, isLater); {
+	case err != nil:
+		return Event{}, err
+	case isPurged && event.Deleted:
+		event.Version = Version(slices.MaxFunc(tombstones, block.Version.Compare).String())
+	case isPurged || purges.firstPosition < w.run.store.View().Horizon.End:
+		return Event{}, errWatchPurged
+	}
+	return event, nil
+}
+
+// searchLaterPurges adds the purges that the cursor has not reached, since an event shows the state after them.
+func (w *watcher) searchLaterPurges(ctx context.Context) (err error) {
+	end := w.run.store.View().Purges.MergedEnd
+	for w.purgeSearchEnd = max(w.purgeSearchEnd, w.cursor.position); w.purgeSearchEnd < end && err == nil; {
+		err = errors.Join(ctx.Err(), w.node.useRun(w.run, w.searchNextPack))
+	}
+	return err
+}
+
+func (w *watcher) searchNextPack() error {
+	slot := <-w.node.readBudget.watchSlots
+	defer func() { w.node.readBudget.watchSlots <- slot }()
+	source, err := w.run.store.ReadPack(w.purgeSearchEnd, store.DecodeSharedIfLarge)
+	if errors.Is(err, store.ErrPruned) {
+		return ErrCursorExpired
+	} else if err != nil {
+		return err
+	}
+	for ; w.purgeSearchEnd < source.Range().End; w.purgeSearchEnd++ {
+		operations := source.Blocks[w.purgeSearchEnd-source.First].Operations
+		for i := range operations {
+			if bytes.HasPrefix(operations[i].Key, w.prefix) {
+				w.cursor.purges.addOperation(&operations[i], w.purgeSearchEnd)
+			}
+		}
+	}
+	return nil
+}
