@@ -6,6 +6,9 @@
 
 **Fix.** `classifyReadError` makes such a read `ErrDamaged`, so the download starts again in new files.
 
-**Cost.** A passing read error also repeats the download. It holds only copies of a peer's state, so no write is at risk. No attempt failed.
+**Cost.** The download is repeated. It holds only copies of a peer's state, so no write is at risk.
 
-**Test.** `TestBadSectorInADownloadIsDamage`.
+**Second fix.** The first one also discarded a download in a read outage, and missed a bad sector in the last page, which fails each append. The download now reads through
+the store's [probe](bug-read-outage-deletes-writes.md), and reads the page after a failed append. `partial/blocks/` and a relay's snapshot cache already drop a file after a read error.
+
+**Tests.** `TestBadSectorInADownloadIsDamage`, `TestReadOutageDoesNotDamageADownload`, `TestBadSectorAtTheEndOfADownloadIsDamage`, `cases/bad_sector_in_download_stalls_tablet.py`.

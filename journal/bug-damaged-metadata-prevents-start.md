@@ -9,8 +9,8 @@ progress of a snapshot download.
 
 **Fix.** A `FORMAT` without a version is written again, an unreadable catalog causes a rebuild, and an unreadable download starts over.
 
-**Also checked.** An unreadable `LOSS` had the same effect, and now counts as one lost block. A flipped bit that yields another version
-number is still refused.
+**Also checked.** An unreadable `LOSS` had the same effect, and now counts as one lost block. A flipped bit in the last two bytes had
+[a later fix](bug-flipped-format-version.md).
 
 **Cost.** A directory of a later format whose `FORMAT` is damaged too is not recognised as such.
 

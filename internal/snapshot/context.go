@@ -75,7 +75,7 @@ func (f *contextFile) append(entries []store.ContextEntry) error {
 		records = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(records, uint64(entry.Writer)), entry.Count), entry.Check)
 		records = binary.BigEndian.AppendUint32(records, crc32.Update(uint32(f.count)+uint32(i), crc32.IEEETable, records[start:]))
 	}
-	if _, err := f.file.WriteAt(records, f.count*contextRecordBytes); err != nil {
+	if err := appendAt(f.file, records, f.count*contextRecordBytes); err != nil {
 		return err
 	}
 	f.count += int64(len(entries))

@@ -32,6 +32,17 @@ func classifyReadError(err error) error {
 	return err
 }
 
+// appendAt returns ErrDamaged if the write has failed since the page that it continues has a bad sector.
+func appendAt(file vfs.File, data []byte, offset int64) error {
+	_, err := file.WriteAt(data, offset)
+	if fileutil.IsUnreadable(err) {
+		if _, readError := file.ReadAt(make([]byte, 1), max(offset-1, 0)); fileutil.IsUnreadable(readError) {
+			return classifyReadError(readError)
+		}
+	}
+	return err
+}
+
 // progress is the durable description of a download.
 type progress struct {
 	Format int
@@ -128,7 +139,7 @@ type Download struct {
 
 func newDownload(fileSystem vfs.FS, directory string, destination *store.Store) *Download {
 	return &Download{
-		fs: fileSystem, directory: directory, destination: destination, filterLimit: maxFilterWriters,
+		fs: destination.WrapFS(fileSystem), directory: directory, destination: destination, filterLimit: maxFilterWriters,
 		files: make(map[int]vfs.File), contexts: make(map[int]*contextFile),
 	}
 }
@@ -158,7 +169,7 @@ func (d *Download) allocateNumber() int {
 // Resume opens the download in directory. Its error matches fs.ErrNotExist if there is none.
 // The caller removes the directory whenever destination's log has been salvaged, which changes its positions.
 func Resume(fileSystem vfs.FS, directory string, destination *store.Store) (*Download, error) {
-	content, err := fileutil.ReadFile(fileSystem, fileSystem.PathJoin(directory, progressFileName))
+	content, err := fileutil.ReadFile(destination.WrapFS(fileSystem), fileSystem.PathJoin(directory, progressFileName))
 	if err != nil && !fileutil.IsUnreadable(err) {
 		return nil, err
 	}

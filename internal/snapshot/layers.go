@@ -73,7 +73,7 @@ func (d *Download) appendChunk(chunk *Chunk) (finished Interval, err error) {
 	record := makeRecord(chunk.encoded)
 	file, err := d.openFile(l.ChunksFile)
 	if err == nil {
-		_, err = file.WriteAt(record, l.getCompleteSize()+l.Partial.Size)
+		err = appendAt(file, record, l.getCompleteSize()+l.Partial.Size)
 	}
 	if err != nil {
 		return finished, err

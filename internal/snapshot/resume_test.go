@@ -3,6 +3,7 @@ package snapshot
 import (
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -98,6 +99,52 @@ func TestBadSectorInADownloadIsDamage(t *testing.T) {
 		badPath = d.getPath(map[string]int{"chunks": d.progress.ChunksFile, "context": d.getPass().ContextFile}[name])
 		if _, err := d.Install(t.Context()); !errors.Is(err, ErrDamaged) {
 			t.Errorf("Install with unreadable %s gave %v, expected ErrDamaged", name, err)
+		}
+		requireNoError(t, d.Discard())
+	}
+}
+
+func TestReadOutageDoesNotDamageADownload(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	memory := vfs.NewMem()
+	disk := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	relay, tablet := openFounder(t, "relay"), openReplicaThrough(t, "tablet", memory, disk)
+	relay.writeRandom(rand.New(rand.NewPCG(1, 0)), 20, 50)
+	d, err := Start(disk, downloadDirectory, tablet.Store)
+	requireNoError(t, err)
+	requireNoError(t, relay.openSender().connect(d).run())
+	isFailing.Store(true)
+	if _, err := d.Install(t.Context()); err == nil || errors.Is(err, ErrDamaged) {
+		t.Errorf("Install in a read outage gave %v, expected an error other than ErrDamaged", err)
+	}
+	isFailing.Store(false)
+	_, err = d.Install(t.Context())
+	requireNoError(t, errors.Join(err, d.Discard()))
+}
+
+func TestBadSectorAtTheEndOfADownloadIsDamage(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"chunks", "context"} {
+		relay, tablet := openFounder(t, "relay"), openReplica(t, "tablet", vfs.NewMem())
+		relay.writeRandom(rand.New(rand.NewPCG(1, 0)), 20, 50)
+		var d *Download
+		// The kernel reads a page before it writes a part of it.
+		d, err := Start(errorfs.Wrap(tablet.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isTransfer := operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileWriteAt
+			if isTransfer && (operation.Path == d.getPath(d.progress.ChunksFile)) == (name == "chunks") {
+				return syscall.EIO
+			}
+			return nil
+		})), downloadDirectory, tablet.Store)
+		requireNoError(t, err)
+		if err := relay.openSender().connect(d).run(); !errors.Is(err, ErrDamaged) {
+			t.Errorf("an append to unreadable %s gave %v, expected ErrDamaged", name, err)
 		}
 		requireNoError(t, d.Discard())
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -51,6 +53,9 @@ func newStore(options Options) *Store {
 		files: mergelog.Files{Directory: retrying.GetChild(layout.LogDirectoryName)}, rebuild: recovery.NewRebuild(retrying),
 	}
 }
+
+// WrapFS returns fileSystem, which is on the store's disk, with reads that fail with fileutil.ErrReadOutage while that disk fails every read.
+func (s *Store) WrapFS(fileSystem vfs.FS) vfs.FS { return s.retryFS.Wrap(fileSystem) }
 
 func (s *Store) start(ctx context.Context) error {
 	// A start cuts the log or discards the index after a failed read, so it first waits for the disk.

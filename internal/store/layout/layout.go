@@ -19,6 +19,9 @@ import (
 // Each format only adds to the earlier ones, whose files stay as they are.
 const Format = 3
 
+// reservedFormat must never be used, since one flipped bit turns the text of format 3 into it.
+const reservedFormat = 7
+
 // RestoringFormat is the content of the format file until a restore is complete.
 const RestoringFormat = "incomplete restore\n"
 
@@ -130,9 +133,11 @@ func (d Directory) WriteFormat(text []byte) error {
 	return fileutil.WriteFile(d.FS, d.Join(FormatFileName), text)
 }
 
-// isFormatDamaged reports whether the format file, of which text is the readable part, has neither a version nor the size of RestoringFormat.
+// isFormatDamaged reports whether the format file, of which text is the readable part, is neither valid nor of a later format nor as long as RestoringFormat.
 func (d Directory) isFormatDamaged(text []byte) bool {
-	if _, err := fmt.Sscanf(string(text), "dagkv store %d", new(int)); err == nil {
+	var version int
+	_, err := fmt.Sscanf(string(text), "dagkv store %d", &version)
+	if isLater := err == nil && version > Format && version != reservedFormat; isLater || CheckFormatText(d.Path, text) == nil {
 		return false
 	}
 	info, err := d.FS.Stat(d.Join(FormatFileName))

@@ -36,6 +36,9 @@ func NewRetryFS(root layout.Directory) *RetryFS {
 	return &RetryFS{FS: root.FS, root: root}
 }
 
+// Wrap returns a RetryFS for the other files on the disk of f, without delays.
+func (f *RetryFS) Wrap(fileSystem vfs.FS) *RetryFS { return &RetryFS{FS: fileSystem, root: f.root} }
+
 // EnableDelays makes failed reads also wait and retry, until ctx ends or disable is called.
 func (f *RetryFS) EnableDelays(ctx context.Context) (disable func()) {
 	f.remainingRetries.Store(maxReadRetries)
@@ -88,10 +91,10 @@ func (f *RetryFS) isDiskReadable() bool {
 			if failureCount == maxProbedFiles {
 				return false
 			}
-			if info, err := f.Stat(directory.Join(name)); err != nil || info.Size() < fileutil.PageBytes {
+			if info, err := f.root.FS.Stat(directory.Join(name)); err != nil || info.Size() < fileutil.PageBytes {
 				continue
 			}
-			if err := fileutil.ProbeFile(f.FS, directory.Join(name)); err == nil {
+			if err := fileutil.ProbeFile(f.root.FS, directory.Join(name)); err == nil {
 				return true
 			} else if fileutil.IsUnreadable(err) {
 				failureCount++
@@ -101,7 +104,7 @@ func (f *RetryFS) isDiskReadable() bool {
 	if failureCount >= minProbedFiles {
 		return false
 	}
-	err := fileutil.ProbeFile(f.FS, f.root.Join(layout.FormatFileName))
+	err := fileutil.ProbeFile(f.root.FS, f.root.Join(layout.FormatFileName))
 	return err == nil || errors.Is(err, fs.ErrNotExist)
 }
 

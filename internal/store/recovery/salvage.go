@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -69,9 +71,17 @@ func (r *Rebuild) moveFiles(source layout.Directory, names, copiedNames []string
 		return err
 	}
 	// An interrupted recovery may have left other files of the same names.
-	getTarget := func(name string) string { return r.salvaged.Join(makeUniqueName(name, existing)) }
+	getTarget := func(name string) string {
+		if hasAdjacentSegment(name, existing) {
+			name += duplicateSuffix
+		}
+		return r.salvaged.Join(makeUniqueName(name, existing))
+	}
 	for i := 0; i < len(copiedNames) && err == nil; i++ {
 		err = fileutil.LinkOrCopy(r.root.FS, source.Join(copiedNames[i]), getTarget(copiedNames[i]))
+		if fileutil.IsUnreadable(err) {
+			err = r.replaceWithCopy(source.Join(copiedNames[i]), getTarget(copiedNames[i]))
+		}
 	}
 	for i := len(names) - 1; i >= 0 && err == nil; i-- {
 		err = r.root.FS.Rename(source.Join(names[i]), getTarget(names[i]))
@@ -83,6 +93,45 @@ func (r *Rebuild) moveFiles(source layout.Directory, names, copiedNames []string
 		return err
 	}
 	return source.Sync()
+}
+
+// hasAdjacentSegment reports whether name is a segment, and existing has its predecessor or its successor. Those may be
+// of another log, so name must not pass for a segment: openSalvaged would take a valid length from an unrelated header.
+func hasAdjacentSegment(name string, existing []string) bool {
+	number, isSegment := mergelog.ParseSegmentName(name)
+	return isSegment && slices.ContainsFunc(existing, func(other string) bool {
+		otherNumber, isOtherSegment := mergelog.ParseSegmentName(other)
+		return isOtherSegment && (otherNumber == number+1 || otherNumber+1 == number)
+	})
+}
+
+// replaceWithCopy moves the file at path, which has a bad sector, to target, and leaves a copy with zeros for its unreadable pages.
+// It stands in for a hard link. After a crash between the renames, the log lacks the file, and the salvage has it.
+func (r *Rebuild) replaceWithCopy(path, target string) error {
+	temporaryPath := path + ".tmp"
+	err := copyReadablePages(r.root.FS, path, temporaryPath)
+	if err == nil {
+		err = r.root.FS.Rename(path, target)
+	}
+	if err == nil {
+		err = r.salvaged.Sync()
+	}
+	if err != nil {
+		return err
+	}
+	return r.root.FS.Rename(temporaryPath, path)
+}
+
+func copyReadablePages(fileSystem vfs.FS, oldPath, newPath string) error {
+	file, err := fileSystem.Create(newPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	err = visitPages(fileSystem, oldPath, func(page []byte, _ bool) error {
+		_, err := file.Write(page)
+		return err
+	})
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 func makeUniqueName(name string, existing []string) string {

@@ -3,11 +3,12 @@ package recovery
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
@@ -39,7 +40,7 @@ func (r *Rebuild) RemoveFiles(source mergelog.Files) error {
 	names, err := source.List()
 	for i := 0; i < len(names) && err == nil; i++ {
 		var badPageCount int
-		if badPageCount, err = countBadPages(source, names[i]); badPageCount > 0 {
+		if badPageCount, err = countBadPages(source, names[i]); err == nil && badPageCount > 0 {
 			err = r.keepUnreadable(source, names[i], math.MaxInt64)
 		}
 	}
@@ -50,24 +51,41 @@ func (r *Rebuild) RemoveFiles(source mergelog.Files) error {
 }
 
 func countBadPages(source mergelog.Files, name string) (count int, err error) {
-	file, err := source.FS.Open(source.Join(name))
+	err = visitPages(source.FS, source.Join(name), func(_ []byte, isBad bool) error {
+		if isBad {
+			count++
+		}
+		return nil
+	})
+	return count, err
+}
+
+// visitPages calls visit for each page of the file at path, with zeros for one that has a bad sector.
+func visitPages(fileSystem vfs.FS, path string, visit func(page []byte, isBad bool) error) error {
+	file, err := fileSystem.Open(path)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return 0, err
+		return err
 	}
-	page := make([]byte, fileutil.PageBytes)
+	buffer := make([]byte, fileutil.PageBytes)
 	for offset := int64(0); offset < info.Size(); offset += fileutil.PageBytes {
-		if _, err := file.ReadAt(page, offset); fileutil.IsUnreadable(err) {
-			count++
-		} else if err != nil && !errors.Is(err, io.EOF) {
-			return 0, err
+		page := buffer[:min(fileutil.PageBytes, info.Size()-offset)]
+		_, err := file.ReadAt(page, offset)
+		isBad := fileutil.IsUnreadable(err)
+		if isBad {
+			clear(page)
+		} else if err != nil {
+			return err
+		}
+		if err := visit(page, isBad); err != nil {
+			return err
 		}
 	}
-	return count, nil
+	return nil
 }
 
 func (r *Rebuild) listUnreadableFiles() ([]string, error) {
