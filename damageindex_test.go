@@ -182,7 +182,10 @@ func TestStartRebuildsAnIndexWhoseSettingsAreDamaged(t *testing.T) {
 	), replicaStore.Checkpoint(), replicaStore.Close()))
 	fleet.damageIndex("tablet", func(content []byte) []byte { return bytes.Replace(content, marker, padding[:len(marker)], 1) })
 
-	requireRecovering(t, fleet.open("tablet", identity.RoleTablet))
+	offline := fleet.open("tablet", identity.RoleTablet)
+	requireValue(t, offline, "key", "value")
+	requireVerified(t, offline)
+	requireNoError(t, offline.Close())
 	requireSameState(t, relay, fleet.openReady("tablet", identity.RoleTablet, relay))
 }
 
@@ -220,4 +223,47 @@ func TestStartKeepsAPrunedIndexWhoseSettingsAreDamaged(t *testing.T) {
 			requireValue(t, neighbour, "key", "only copy")
 		})
 	}
+}
+
+func TestStartWithoutAnIndexIsReadyOnlyWithTheWholeLogOfAReadyNode(t *testing.T) {
+	lastValue := makeRandomBytes(3, 40_000)
+	removeIndex := func(t *testing.T, directory string) {
+		requireNoError(t, os.RemoveAll(filepath.Join(directory, "index")))
+	}
+	prepare := func(t *testing.T) (fleet *testFleet, directory string) {
+		fleet = newTestFleet(t)
+		relay := fleet.openReady("relay", identity.RoleRelay)
+		putValue(t, relay, "key", "value")
+		putValue(t, relay, "last", string(lastValue))
+		requireNoError(t, errors.Join(fleet.openReady("tablet", identity.RoleTablet, relay).Close(), relay.Close()))
+		return fleet, fleet.options["tablet"].DataDirectory
+	}
+	t.Run("whole log", func(t *testing.T) {
+		fleet, directory := prepare(t)
+		for round := range 2 {
+			removeIndex(t, directory)
+			tablet := fleet.open("tablet", identity.RoleTablet)
+			requireValue(t, tablet, "last", string(lastValue))
+			putValue(t, tablet, fmt.Sprint("own/", round), "unreplicated")
+			requireNoError(t, tablet.Close())
+		}
+		relay := fleet.openReady("relay", identity.RoleRelay)
+		requireSameState(t, relay, fleet.openReady("tablet", identity.RoleTablet, relay))
+		requireValue(t, relay, "own/0", "unreplicated")
+	})
+	t.Run("damaged log", func(t *testing.T) {
+		fleet, directory := prepare(t)
+		files, _ := filepath.Glob(filepath.Join(directory, "log", "*"))
+		for _, file := range files {
+			content, err := os.ReadFile(file)
+			requireNoError(t, errors.Join(err, os.WriteFile(file, bytes.ReplaceAll(content, lastValue[1000:1016], lastValue[:16]), 0o600)))
+		}
+		// The second start finds a whole log, which is not the one that was served.
+		for range 2 {
+			removeIndex(t, directory)
+			tablet := fleet.open("tablet", identity.RoleTablet)
+			requireRecovering(t, tablet)
+			requireNoError(t, tablet.Close())
+		}
+	})
 }

@@ -48,6 +48,9 @@ func (n *Node) checkWatermark(replicaStore *store.Store) (isStale bool, err erro
 			return false, err
 		}
 	}
+	if verdict == watermark.Current {
+		replicaStore.ConfirmLogEnd()
+	}
 	// A full disk must not prevent a start. trackWatermark tries again.
 	if n.watermark.Record(end) == nil && matchesFormat1 {
 		// A new identity keeps a rollback to the files of format 1 from matching again.

@@ -18,6 +18,8 @@ type Record struct {
 	IsComplete bool
 	// IsRenamed is true from the first start under another name than that of the previous record until the device is ready.
 	IsRenamed bool
+	// IsReady says that the device was ready, in the epoch of Mark.
+	IsReady bool
 }
 
 // AddSourceRelays returns those of names that were new.
@@ -33,7 +35,7 @@ func (r *Record) AddSourceRelays(names ...string) (added []string) {
 
 // DiffersOnlyInCounts reports whether r and other are equal apart from the block counts of two marks of the same run and epoch.
 func (r *Record) DiffersOnlyInCounts(other *Record) bool {
-	return r.Name == other.Name && r.IsComplete == other.IsComplete && r.IsRenamed == other.IsRenamed &&
+	return r.Name == other.Name && r.IsComplete == other.IsComplete && r.IsRenamed == other.IsRenamed && r.IsReady == other.IsReady &&
 		slices.Equal(r.SourceRelays, other.SourceRelays) && r.Mark.RunID == other.Mark.RunID && r.Mark.Epoch == other.Mark.Epoch
 }
 
@@ -44,7 +46,7 @@ func (r *Record) Encode() []byte {
 	for _, name := range r.SourceRelays {
 		data = codec.AppendBytes(data, []byte(name))
 	}
-	return codec.AppendBool(data, r.IsRenamed)
+	return codec.AppendBool(codec.AppendBool(data, r.IsRenamed), r.IsReady)
 }
 
 // DecodeRecord parses the result of Record.Encode.
@@ -56,5 +58,6 @@ func DecodeRecord(data []byte) (Record, error) {
 		record.AddSourceRelays(readText())
 	}
 	record.IsRenamed = reader.Len() > 0 && reader.Bool()
+	record.IsReady = reader.Len() > 0 && reader.Bool()
 	return record, reader.Err()
 }

@@ -165,6 +165,7 @@ type Store struct {
 	// obsoleteSegments await their removal. checkpointMutex guards them.
 	obsoleteSegments []uint64
 	rebuild          *recovery.Rebuild
+	discarded        discardedLog
 	// hasClosedFiles is set by Close and Rebuild.
 	hasClosedFiles bool
 	hasOrphans     atomic.Bool

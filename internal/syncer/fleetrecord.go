@@ -53,6 +53,25 @@ func (r *Replica) loadRecord() {
 	f.current = record
 }
 
+// chooseSalvagedState returns the state of a replica whose store has been salvaged as it started. It precedes loadRecord.
+func (r *Replica) chooseSalvagedState() (store.Setting, error) {
+	data, isStale := r.store.ReadFleetRecord()
+	record, decodeError := readiness.DecodeRecord(data)
+	if wasReady := decodeError == nil && !isStale && record.IsReady && record.Name == r.config.Name; !wasReady {
+		return RecoveringSetting(), nil
+	}
+	// A relay has lost its device table too, and must get the marks of the tablets from the other relays.
+	needsDevices := r.config.IsRelay && len(record.SourceRelays) > 0
+	if r.store.IsRebuiltWhole() && r.store.View().End >= record.Mark.MergedCount && r.areMerged(r.readHoleRecord()) && !needsDevices {
+		return makeStateSetting(readiness.Durable{State: StateReady, Epoch: record.Mark.Epoch}, r.config.RunID), nil
+	}
+	// A further rebuild must not take the salvaged log for the one that was served.
+	if record.IsReady = false; r.store.WriteFleetRecord(record.Encode()) == nil {
+		return RecoveringSetting(), nil
+	}
+	return RecoveringSetting(), r.store.MarkFleetRecordStale()
+}
+
 // saveRecord writes the record if it has changed. A change of the mark's counts alone waits
 // for deviceSaveInterval, unless now is zero. It takes the mutex itself, and the next call retries a failure.
 func (r *Replica) saveRecord(now time.Time) {
@@ -67,7 +86,7 @@ func (r *Replica) saveRecord(now time.Time) {
 	}
 	f.current.Mark, f.current.IsComplete = r.devices.table.GetMark(r.config.Name), r.readiness.machine.KnowsSourceRelays()
 	isReady := r.readiness.machine.GetCurrent().State == StateReady
-	f.current.IsRenamed = f.current.IsRenamed && !isReady
+	f.current.IsRenamed, f.current.IsReady = f.current.IsRenamed && !isReady, isReady
 	next := f.current
 	needsMarker := (f.isRolledBack || f.hasRollbackMarker) && !isReady
 	r.mutex.Unlock()
@@ -83,7 +102,7 @@ func (r *Replica) saveRecord(now time.Time) {
 	}
 	if err := r.store.WriteFleetRecord(next.Encode()); err != nil {
 		// A record that lacks a source relay must not pass for a complete one. Outdated counts are harmless.
-		isMisleading := f.saved.IsComplete && (!next.IsComplete || !slices.Equal(next.SourceRelays, f.saved.SourceRelays))
+		isMisleading := f.saved.IsComplete && (!next.IsComplete || !slices.Equal(next.SourceRelays, f.saved.SourceRelays) || f.saved.IsReady && !isReady)
 		if isMisleading && r.store.MarkFleetRecordStale() == nil {
 			f.saved = readiness.Record{}
 		}

@@ -20,21 +20,24 @@ type holeRecord struct {
 	failedAt time.Time
 }
 
-// loadHoleRecord ignores the record of another device name: a new device has shown nothing.
-func (r *Replica) loadHoleRecord() {
+// readHoleRecord ignores the record of another device name: a new device has shown nothing.
+func (r *Replica) readHoleRecord() (heads []block.Ref) {
 	reader := codec.NewReader(r.store.ReadHoleRecord())
 	name := string(reader.Next(reader.Count(reader.Len())))
-	var heads []block.Ref
 	for reader.Len() > 0 && reader.Err() == nil {
 		var head block.Ref
 		copy(head.ID[:], reader.Next(len(head.ID)))
 		head.Dot = block.ReadDot(reader)
 		heads = append(heads, head)
 	}
-	if reader.Err() == nil && name == r.config.Name {
-		r.record.holes.saved = heads
+	if reader.Err() != nil || name != r.config.Name {
+		return nil
 	}
-	if r.State() != StateReady {
+	return heads
+}
+
+func (r *Replica) loadHoleRecord() {
+	if r.record.holes.saved = r.readHoleRecord(); r.State() != StateReady {
 		r.record.holes.unmerged = slices.Clone(r.record.holes.saved)
 	}
 }

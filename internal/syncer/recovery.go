@@ -21,12 +21,16 @@ const (
 	idleOrphanPassInterval = 10 * time.Minute
 )
 
-// acceptSalvage makes the replica recovering if Open has salvaged its store: reads must not go backwards.
+// acceptSalvage makes the replica recovering if Open has salvaged its store and may have lost a block: reads must not go backwards.
 func (r *Replica) acceptSalvage() error {
 	if !r.store.IsRebuilt() {
 		return nil
 	}
-	return r.endSalvage(r.store, RecoveringSetting())
+	state, err := r.chooseSalvagedState()
+	if err != nil {
+		return err
+	}
+	return r.endSalvage(r.store, state)
 }
 
 // TransferReadiness copies the device table of the closed replica r to rebuilt. The next
