@@ -24,7 +24,8 @@ func TestWritesFailOnceTheirLogIsDeleted(t *testing.T) {
 			paths, err := filepath.Glob(filepath.Join(fleet.options["relay"].DataDirectory, pattern))
 			requireNoError(t, err)
 			for _, path := range paths {
-				requireNoError(t, os.RemoveAll(path))
+				// The running node may create a file in a directory that is being emptied.
+				waitUntil(t, path+" is removed", func() bool { return os.RemoveAll(path) == nil })
 			}
 			for attempt := range 3 {
 				if _, err := node.Put(t.Context(), "after", []byte("value")); !errors.Is(err, dagkv.ErrStorage) {
