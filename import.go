@@ -97,7 +97,9 @@ func (im *importer) endBatch() {
 	if im.batchCount == 0 {
 		return
 	}
-	im.writes, im.counts = append(im.writes, im.node.makeWrite(im.batch)), append(im.counts, im.batchCount)
+	write := im.node.makeWrite(im.batch)
+	write.AllowsRepeats = true
+	im.writes, im.counts = append(im.writes, write), append(im.counts, im.batchCount)
 	im.groupCount += im.batchCount
 	im.groupBytes += im.batchBytes
 	im.batch, im.batchCount, im.batchBytes = im.batch[:0], 0, 0
@@ -117,6 +119,7 @@ func (im *importer) commit(ctx context.Context) error {
 	im.writes, im.counts, im.groupCount, im.groupBytes, im.committed = nil, nil, 0, 0, committed
 	go func() {
 		committed <- im.node.useData(ctx, func() error {
+			writes[0].CheckCanceled = ctx.Err
 			err := im.node.store.Write(writes...)
 			for i := 0; i < len(writes) && writes[i].Err == nil; i++ {
 				im.saved += counts[i]

@@ -77,7 +77,7 @@ func (n *Node) writePatches(ctx context.Context, operations []Operation) (*store
 			return nil, err
 		}
 		batch.isStale = false
-		err = n.useData(ctx, func() error { return n.store.Write(write) })
+		err = n.commitWrites(ctx, write)
 		if !batch.isStale || !errors.Is(err, ErrConditionFailed) {
 			return write, err
 		}

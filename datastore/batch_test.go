@@ -10,6 +10,7 @@ import (
 	"github.com/ipfs/go-datastore/query"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/testkit/conflicttest"
 )
 
 func TestConcurrentBatchesCommitWhole(t *testing.T) {
@@ -73,4 +74,34 @@ func TestQueryOnLockedThread(t *testing.T) {
 		t.Errorf("got %+v, expected the key /a", result)
 	}
 	expectNoError(t, results.Close())
+}
+
+func TestBatchOverManyConflictsCommitsInItsFirstBlock(t *testing.T) {
+	datastore, ctx := openDatastore(t), t.Context()
+	keys := conflicttest.ImportExcessiveConflicts(t, datastore.node)
+	changes, err := datastore.node.Changes(ctx, dagkv.ChangeOptions{Since: "now"})
+	expectNoError(t, err)
+	var cursor string
+	for change, err := range changes {
+		expectNoError(t, err)
+		cursor = change.Cursor
+	}
+	batch, _ := datastore.Batch(ctx)
+	for _, key := range keys {
+		expectNoError(t, batch.Put(ctx, ds.NewKey(key), []byte("new")))
+	}
+	expectNoError(t, batch.Commit(ctx))
+	changes, err = datastore.node.Changes(ctx, dagkv.ChangeOptions{Since: cursor, Limit: 1})
+	expectNoError(t, err)
+	operationCount := 0
+	for change, err := range changes {
+		expectNoError(t, err)
+		operationCount += len(change.Operations)
+	}
+	if operationCount != len(keys) {
+		t.Errorf("the first block has %d operations, expected %d", operationCount, len(keys))
+	}
+	for record, err := range datastore.node.Conflicts(ctx, dagkv.ScanOptions{Limit: 1}) {
+		t.Errorf("got the conflict %q and the error %v, expected none", record.Key, err)
+	}
 }

@@ -127,3 +127,13 @@ func TestWaitWithoutValueIsRefused(t *testing.T) {
 	}
 	expectEqual(t, api.expectStatus(200, "GET /v1/kv", "").body, "")
 }
+
+func TestMisplacedOrMistypedOperationFieldIsRefused(t *testing.T) {
+	api := startAPI(t, httpapitest.Config{})
+	for _, field := range []string{`"ifasbent":true`, `"ifbsent":true`, `"IFPERSENT":true`, `"ifvresion":"1"`, `"dry_run":true`, `"DryRun":1`, `"wait":"relay"`} {
+		operation := `{"key":"a","value":"lost",` + field + `}`
+		api.expectStatus(400, "POST /v1/batch", `{"operations":[`+operation+`]}`)
+		api.expectStatus(400, "POST /v1/import", operation)
+	}
+	api.expectStatus(200, "POST /v1/import", `{"key":"a","value":"1","dry_run":false,"wait":30,"iframe":1,"ifname":"eth0","ifindex":2}`)
+}

@@ -209,6 +209,12 @@ func (o *object) setField(name []byte, value jsontext.Value) (err error) {
 		if resemblesCondition(name) {
 			return errors.New("is not one of if_version, if_versions, if_no_versions, if_absent and if_present")
 		}
+		if len(name) > 0 && name[0]|0x20 == 'd' && value.Kind() != 'f' && dryRunPattern.MatchString(string(name)) { //nolint:mirror // Match would move the caller's buffer to the heap.
+			return errors.New("is not supported: a write has no dry run")
+		}
+		if string(name) == "wait" && string(value) == `"relay"` {
+			return errors.New("is a query parameter, not a field")
+		}
 		if resemblesRanks(name) {
 			o.misspelledRanks = string(name)
 		}
@@ -222,7 +228,31 @@ var conditionPattern = regexp.MustCompile(`^(?i:(only[-_ ]?)?if)([^a-zA-Z]|$|[A-
 // resemblesCondition also matches spellings such as ifNotExists and If-Match. Ignoring one would make the write unconditional.
 func resemblesCondition(name []byte) bool {
 	hasPrefix := func(prefix string) bool { return bytes.EqualFold(name[:min(len(name), len(prefix))], []byte(prefix)) }
+	if hasPrefix("if") && isMistypedCondition(name) {
+		return true
+	}
 	return (hasPrefix("if") || hasPrefix("only")) && conditionPattern.MatchString(string(name)) //nolint:mirror // Match would move the caller's buffer to the heap.
+}
+
+// isMistypedCondition reports that name has the letters of a condition in any order, with at most two missing or added.
+func isMistypedCondition(name []byte) bool {
+	for _, condition := range []string{"ifversion", "ifversions", "ifnoversions", "ifabsent", "ifpresent", "ifmatch", "ifexists"} {
+		var surplus [256]int
+		for _, letter := range name {
+			surplus[letter|0x20]++ // The bit selects lower case.
+		}
+		for _, letter := range []byte(condition) {
+			surplus[letter]--
+		}
+		differenceCount := 0
+		for _, count := range surplus {
+			differenceCount += max(count, -count)
+		}
+		if differenceCount <= 2 {
+			return true
+		}
+	}
+	return false
 }
 
 // resemblesRanks matches spellings such as rank, Ranks and member_ranks. Ignoring one would let a lower rank win.

@@ -16,6 +16,23 @@ import (
 // Value i has the author "author-i" and the time firstUnixMilliseconds + i.
 func ImportVersions(t testing.TB, node *dagkv.Node, key string, firstUnixMilliseconds uint64, values ...[]byte) {
 	t.Helper()
+	importKeyVersions(t, node, []string{key}, firstUnixMilliseconds, values)
+}
+
+// ImportExcessiveConflicts gives 1,000 keys more live versions than one block can supersede, and returns the keys.
+func ImportExcessiveConflicts(t testing.TB, node *dagkv.Node) []string {
+	t.Helper()
+	keys := make([]string, 1000)
+	for i := range keys {
+		keys[i] = fmt.Sprintf("/conflicts/%04d", i)
+	}
+	importKeyVersions(t, node, keys, 1000, make([][]byte, block.MaxSupersedes/len(keys)+2))
+	return keys
+}
+
+// importKeyVersions takes sorted keys.
+func importKeyVersions(t testing.TB, node *dagkv.Node, keys []string, firstUnixMilliseconds uint64, values [][]byte) {
+	t.Helper()
 	genesis, err := block.ParseHash(string(node.Status().Dataset))
 	if err != nil {
 		t.Fatal(err)
@@ -23,9 +40,9 @@ func ImportVersions(t testing.TB, node *dagkv.Node, key string, firstUnixMillise
 	file := car.AppendHeader(nil, []block.Hash{genesis})
 	var encoder block.Encoder
 	for i, value := range values {
-		content := &block.Block{
-			Time: firstUnixMilliseconds + uint64(i), Author: fmt.Append(nil, "author-", i),
-			Operations: []block.Operation{{Key: []byte(key), Value: value}},
+		content := &block.Block{Time: firstUnixMilliseconds + uint64(i), Author: fmt.Append(nil, "author-", i)}
+		for _, key := range keys {
+			content.Operations = append(content.Operations, block.Operation{Key: []byte(key), Value: value})
 		}
 		canonical, err := encoder.Encode(content, []block.Hash{genesis}, []uint16{0})
 		if err != nil {
