@@ -60,7 +60,7 @@ func (n *Node) GetDocument(key string) (*Document, error) {
 func (n *Node) ScanDocuments(prefix, startAfter string, limit int) (*DocumentList, error) {
 	documents := n.node.ScanDocuments(context.Background(), dagkv.ScanOptions{Prefix: prefix, StartAfter: startAfter})
 	page, hasMore, err := collectElements(documents, limit, func(document dagkv.Document) (*Document, int) {
-		return convertDocument(document), len(document.Value)
+		return convertDocument(document), len(document.Key) + len(document.Value) + len(dagkv.JoinVersions(document.Versions))
 	})
 	if err != nil {
 		return nil, err

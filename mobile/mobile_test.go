@@ -94,7 +94,7 @@ func TestScanPagesByCountAndSize(t *testing.T) {
 		startAfter          string
 		limit, expectedSize int
 		expectedMore        bool
-	}{{"", 2, 2, true}, {"", 0, 4, true}, {"photos/3", 1, 1, false}} {
+	}{{"", 2, 2, true}, {"", 0, 3, true}, {"photos/3", 1, 1, false}} {
 		if list := mustSucceed(node.Scan("photos/", page.startAfter, page.limit)); list.Size() != page.expectedSize || list.HasMore != page.expectedMore {
 			t.Errorf("page %+v has %d records and HasMore = %v", page, list.Size(), list.HasMore)
 		}

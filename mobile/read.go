@@ -120,7 +120,7 @@ func (n *Node) ListConflicts(prefix, startAfter string, limit int) (*RecordList,
 func collectPage[Element any](elements iter.Seq2[Element, error], limit int, convert func(Element) *Record) (*RecordList, error) {
 	records, hasMore, err := collectElements(elements, limit, func(element Element) (*Record, int) {
 		record := convert(element)
-		return record, len(record.Value)
+		return record, len(record.Key) + len(record.Value) + len(record.Version) + len(record.Author)
 	})
 	if err != nil {
 		return nil, err
@@ -128,7 +128,7 @@ func collectPage[Element any](elements iter.Seq2[Element, error], limit int, con
 	return &RecordList{HasMore: hasMore, records: records}, nil
 }
 
-// collectElements returns one page. convert also returns the size of the element's value.
+// collectElements returns one page. convert also returns the size of the element.
 func collectElements[Element, Converted any](
 	elements iter.Seq2[Element, error], limit int, convert func(Element) (Converted, int),
 ) (page []Converted, hasMore bool, err error) {
@@ -143,8 +143,9 @@ func collectElements[Element, Converted any](
 		if err != nil {
 			return nil, false, prefixErrorCode(err)
 		}
-		converted, valueBytes := convert(element)
-		if pageBytes += valueBytes; len(page) == limit || pageBytes > MaxPageBytes {
+		converted, sizeBytes := convert(element)
+		// A merged document may fill a page without its key, and must still be listed.
+		if pageBytes += sizeBytes; len(page) == limit || pageBytes > MaxPageBytes && len(page) > 0 {
 			return page, true, nil
 		}
 		page = append(page, converted)
