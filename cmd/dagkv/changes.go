@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -22,7 +23,7 @@ func newChangesCommand() *cobra.Command {
 		Args:  acceptArgumentOrFlag("prefix"),
 	}
 	var selection dagkv.ChangeOptions
-	command.Flags().StringVar(&selection.Since, "since", "", `resume from this `+"`cursor`"+`, or from "now" (default from the first block)`)
+	command.Flags().StringVar(&selection.Since, "since", "", `resume from this `+"`cursor`"+`, from "now", or from the cursor on standard input with "-" (default from the first block)`)
 	command.Flags().StringVar(&selection.Prefix, "prefix", "", "select the keys that start with this `prefix`")
 	command.Flags().IntVar(&selection.Limit, "limit", 0, "maximum `count` of blocks; 0 is unlimited")
 	command.Flags().BoolVar(&selection.Follow, "follow", false, "keep printing until interrupted, also across a restart of the node")
@@ -30,6 +31,12 @@ func newChangesCommand() *cobra.Command {
 	buildOptions := addReadFlags(command)
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
 		selection.Prefix = getArgument(session.arguments, 0, selection.Prefix)
+		if selection.Since == standardStream {
+			var err error
+			if selection.Since, err = readCursor(ctx); err != nil {
+				return err
+			}
+		}
 		selection.WaitTimeout, _ = command.Flags().GetDuration("timeout") // addReadFlags has defined it.
 		printer := &changePrinter{session: session, selection: selection, options: buildOptions()}
 		if err := printer.run(ctx); ctx.Err() == nil || !selection.Follow {
@@ -37,6 +44,16 @@ func newChangesCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+// readCursor reads standard input, since a cursor of thousands of heads exceeds the limit of one argument.
+func readCursor(ctx context.Context) (string, error) {
+	text, err := readValueFile(ctx, standardStream)
+	cursor := string(bytes.TrimSpace(text))
+	if err == nil && cursor == "" {
+		err = errors.New(`standard input has no cursor for "--since -"`)
+	}
+	return cursor, err
 }
 
 // maxHeldChangeBytes limits the lines that a followed feed holds back until their cursor. Lines beyond it may be printed twice.

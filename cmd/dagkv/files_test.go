@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bufio"
 	"io"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
@@ -142,4 +145,22 @@ func TestImportFormatsDropNoRecord(t *testing.T) {
 			t.Errorf("%s %s: got the error %v, expected %q", test.format, test.input, err, test.expectedError)
 		}
 	}
+}
+
+func TestIdleInputDelaysNoConvertedRecord(t *testing.T) {
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	timer := time.AfterFunc(scriptTimeout, func() { writer.CloseWithError(os.ErrDeadlineExceeded) })
+	go func() {
+		for _, text := range []string{` {"oper`, `ations":[{"key":"a","value":"1"}`} {
+			_, _ = io.WriteString(writer, text)
+		}
+	}()
+	_ = documentFormats["json"].convertToLines(reader, func(lines io.Reader) error {
+		line, err := bufio.NewReader(lines).ReadString('\n')
+		if isInTime := timer.Stop(); err != nil || !isInTime || !strings.Contains(line, `"key":"a"`) {
+			t.Errorf("got the line %q and the error %v, expected the record before the end of the input", line, err)
+		}
+		return writer.Close()
+	})
 }

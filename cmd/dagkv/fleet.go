@@ -117,7 +117,9 @@ func revokeDevices(ctx context.Context, session *session, fleet *identity.Fleet,
 		}
 		revocations = append(revocations, revocation...)
 	}
-	if isConfirmed, err = session.SpreadRevocation(ctx, revocations); err != nil {
+	if isConfirmed, err = session.SpreadRevocation(ctx, revocations); isOutcomeUnknown(err) {
+		return false, fmt.Errorf("%w; the node may have accepted the revocation of %q, and the command can be repeated", err, names)
+	} else if err != nil {
 		return false, fmt.Errorf("the node did not accept the revocation of %q: %w", names, err)
 	}
 	for _, name := range names {

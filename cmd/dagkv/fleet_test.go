@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,5 +33,23 @@ func TestRevocationIsNotDatedBeforeClockOfNode(t *testing.T) {
 	}
 	if revocations, err := credentials.DecodeRevocations(<-bodies); err != nil || !revocations[0].Time.Equal(nodeTime) {
 		t.Errorf("the node got %v, %v; expected a revocation at %v", revocations, err, nodeTime)
+	}
+}
+
+func TestRevocationWithoutResponseIsReportedAsUnknown(t *testing.T) {
+	fleet := identitytest.NewFleet(t)
+	fleet.Enroll(t, "retired", identity.RoleRelay)
+	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = io.WriteString(writer, `{"name":"remaining"}`)
+	}))
+	defer node.Close()
+	t.Setenv(tokenVariable, "token")
+	command := newFleetRevokeCommand()
+	command.SetArgs([]string{fleet.Directory, "--name", "retired", "--api", node.Listener.Addr().String()})
+	if err := command.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), "may have accepted") {
+		t.Errorf("got the error %v, expected one with an unknown outcome", err)
 	}
 }

@@ -72,7 +72,7 @@ func (f documentFormat) convertToLines(input io.Reader, load func(lines io.Reade
 	go func() {
 		defer writer.Close()
 		output := bufio.NewWriter(writer)
-		result <- errors.Join(f.writeLines(bufio.NewReader(protocol.DecodeText(input)), jsontext.NewEncoder(output)), output.Flush())
+		result <- errors.Join(f.writeLines(bufio.NewReader(protocol.DecodeText(flushingReader{input, output})), jsontext.NewEncoder(output)), output.Flush())
 	}()
 	if err := load(reader); err != nil {
 		return fmt.Errorf("%w (each record counts as one line)", err)
@@ -83,9 +83,32 @@ func (f documentFormat) convertToLines(input io.Reader, load func(lines io.Reade
 	return nil
 }
 
+// flushingReader flushes output before each read of input, so that an idle input delays neither a record nor its error.
+type flushingReader struct {
+	input  io.Reader
+	output *bufio.Writer
+}
+
+func (r flushingReader) Read(buffer []byte) (int, error) {
+	if err := r.output.Flush(); err != nil {
+		return 0, err
+	}
+	return r.input.Read(buffer)
+}
+
+var incompleteStartPattern = regexp.MustCompile(`^\s*(?:\{\s*(?:"[^"]*)?)?$`)
+
+// peekFirstName returns the start of input, and waits for no more of it than the name of the first member.
+func peekFirstName(input *bufio.Reader) (prefix []byte) {
+	for err := error(nil); err == nil && incompleteStartPattern.Match(prefix); {
+		_, err = input.Peek(len(prefix) + 1) // The decoder gets the same error.
+		prefix, _ = input.Peek(input.Buffered())
+	}
+	return prefix
+}
+
 func (f documentFormat) writeLines(input *bufio.Reader, output *jsontext.Encoder) (err error) {
-	prefix, _ := input.Peek(input.Size()) // The decoder gets the same error.
-	isEnvelope := f.envelopeStart != nil && f.envelopeStart.Match(prefix)
+	isEnvelope := f.envelopeStart != nil && f.envelopeStart.Match(peekFirstName(input))
 	decoder := jsontext.NewDecoder(input)
 	envelope, identifiers := envelopeState{listMember: f.listMember}, mongoIDTypes{}
 	for recordCount := 0; err == nil; {
