@@ -15,7 +15,11 @@ import (
 func (o *Overlay) startDial(dial *topology.Dial) func() {
 	ctx, cancel := context.WithCancel(o.ctx)
 	o.group.Go(func() {
-		conn, err := o.endpoint.Dial(ctx, dial.Address, dial.ConnectTimeout)
+		conn, err := o.endpoint.DialWithCallback(ctx, dial.Address, dial.ConnectTimeout, func() {
+			o.mutex.Lock()
+			defer o.mutex.Unlock()
+			o.planner.StartHandshake(time.Now(), dial)
+		})
 		cancel()
 		link, isNew := o.finishDial(dial, conn, err)
 		if dial.IsInitial {

@@ -52,6 +52,15 @@ type Dial struct {
 	isCancelled bool
 	// probedLink is set if the dial is a probe of that link's path.
 	probedLink *Link
+	// isSearch marks a tablet's dial of a relay for which any other relay would do.
+	isSearch bool
+	// handshakeDeadline is zero before StartHandshake.
+	handshakeDeadline time.Time
+}
+
+func (d *Dial) abort() {
+	d.isCancelled = true
+	d.cancel()
 }
 
 func (d *Dial) isExtended() bool { return d.ConnectTimeout > ConnectTimeout }
@@ -85,10 +94,10 @@ func (p *Planner) dialMatching(now time.Time, match func(*addressEntry) bool) {
 	}
 }
 
-// dialEntry requires canDial.
-func (p *Planner) dialEntry(entry *addressEntry, now time.Time) {
+// dialEntry requires canDial. It returns nil if maxConcurrentDials are running.
+func (p *Planner) dialEntry(entry *addressEntry, now time.Time) *Dial {
 	if len(p.dials) >= maxConcurrentDials {
-		return
+		return nil
 	}
 	dial := &Dial{Address: entry.address, ConnectTimeout: ConnectTimeout, entry: entry}
 	if entry.extendedDial == nil && countMatching(p.dials, (*Dial).isExtended) < maxExtendedDials {
@@ -96,6 +105,7 @@ func (p *Planner) dialEntry(entry *addressEntry, now time.Time) {
 	}
 	p.startDial(dial, now)
 	p.isDue(now.Add(ConnectTimeout), now)
+	return dial
 }
 
 func (p *Planner) startDial(dial *Dial, now time.Time) {
@@ -152,8 +162,7 @@ func (p *Planner) AddOutbound(now time.Time, dial *Dial, peer Peer, driver Drive
 		entry.isConnected = true
 		for _, other := range []*Dial{entry.dial, entry.extendedDial} {
 			if other != nil {
-				other.isCancelled = true
-				other.cancel()
+				other.abort()
 			}
 		}
 		return link, nil

@@ -33,8 +33,8 @@ type Config struct {
 	IsStatic bool
 	Random   *rand.Rand
 	Logger   *slog.Logger
-	// StartDial starts a dial, and returns a function that cancels it. The driver
-	// ends each dial, also a cancelled one, with FailDial or AddOutbound.
+	// StartDial starts a dial, and returns a function that cancels it. The driver calls StartHandshake once
+	// TCP has connected, and ends each dial, also a cancelled one, with FailDial or AddOutbound.
 	StartDial func(*Dial) (cancel func())
 	// Wake asks for a call of Plan.
 	Wake func()
@@ -106,8 +106,7 @@ func (p *Planner) SetPaused(now time.Time, isPaused bool) {
 // node has left, and ends all backoff. A relay that is not paused keeps its inbound links.
 func (p *Planner) Reconnect(now time.Time) {
 	for _, dial := range p.dials {
-		dial.isCancelled = true
-		dial.cancel()
+		dial.abort()
 	}
 	for _, link := range p.links {
 		if link.IsOutbound() || !p.isRelay() || p.isPaused {

@@ -33,6 +33,11 @@ type testNetwork struct {
 	byAddress map[string]*testNode
 	// connectDuration is how long a dial that starts now takes.
 	connectDuration time.Duration
+	// handshakeDuration is how long it then takes to authenticate, and handshakeCount counts the dials that get so far.
+	handshakeDuration time.Duration
+	handshakeCount    int
+	// silentAddresses accept a connection and never answer. droppedAddresses do not answer the connect.
+	silentAddresses, droppedAddresses map[string]bool
 	// dialError, if set, fails every dial.
 	dialError error
 }
@@ -45,7 +50,8 @@ type testNode struct {
 
 type testDial struct {
 	*Dial
-	duration time.Duration
+	duration     time.Duration
+	hasConnected bool
 }
 
 type testEnd struct {
@@ -58,7 +64,7 @@ type testEnd struct {
 
 func newTestNetwork(t *testing.T) *testNetwork {
 	t.Parallel()
-	return &testNetwork{t: t, now: startTime, byAddress: map[string]*testNode{}}
+	return &testNetwork{t: t, now: startTime, byAddress: map[string]*testNode{}, silentAddresses: map[string]bool{}, droppedAddresses: map[string]bool{}}
 }
 
 // addNode starts a node. An address makes it a relay.
@@ -67,7 +73,10 @@ func (n *testNetwork) addNode(name, address string, seeds ...string) *testNode {
 	config := Config{
 		Name: name, Role: identity.RoleTablet, Seeds: seeds, AdvertiseAddress: address, Random: rand.New(rand.NewPCG(1, uint64(len(n.nodes)))), Wake: func() {},
 		StartDial: func(dial *Dial) func() {
-			running := &testDial{dial, n.connectDuration}
+			running := &testDial{Dial: dial, duration: n.connectDuration}
+			if n.droppedAddresses[dial.Address] {
+				running.duration = time.Hour
+			}
 			node.running, node.dialTimes = append(node.running, running), append(node.dialTimes, n.now)
 			return func() { running.duration = 0 }
 		},
@@ -106,6 +115,16 @@ func (n *testNetwork) finishDial(node *testNode, dial *testDial) bool {
 		node.FailDial(n.now, dial.Dial, n.dialError)
 	case target == nil:
 		node.FailDial(n.now, dial.Dial, errRefused)
+	case !dial.hasConnected && !dial.isCancelled:
+		dial.hasConnected = true
+		if node.StartHandshake(n.now, dial.Dial); !dial.isCancelled {
+			n.handshakeCount++
+		}
+		return n.finishDial(node, dial)
+	case n.silentAddresses[dial.Address] && age >= dial.duration+2*dial.ConnectTimeout:
+		node.FailDial(n.now, dial.Dial, os.ErrDeadlineExceeded)
+	case !dial.isCancelled && (n.silentAddresses[dial.Address] || age < dial.duration+n.handshakeDuration):
+		return false
 	default:
 		client, server := &testEnd{node: node}, &testEnd{node: target}
 		client.peer, server.peer = server, client

@@ -81,6 +81,7 @@ func (p *Planner) planRelayLinks(relays []*Link, now time.Time) {
 		p.dialRelays(len(relays), relayLinkTarget-stayingCount, now)
 		return
 	}
+	p.cancelSearch()
 	// A new link may still turn out to be unfit, so the search for a replacement keeps its backoff.
 	if !slices.ContainsFunc(relays, func(link *Link) bool { return now.Sub(link.startTime) < relayWarmUpDuration }) {
 		p.relays.dialCount = 0
@@ -112,7 +113,7 @@ func (p *Planner) dialRelays(linkCount, missingCount int, now time.Time) {
 	p.dialMatching(now, func(entry *addressEntry) bool {
 		return entry.isRelay() && entry.isNeighbour || entry.isSeed && linkCount == 0 && (entry.isRelay() || entry.role == "")
 	})
-	if p.countPendingDials(now, (*addressEntry).isRelay) >= missingCount {
+	if p.countPendingDials(now, (*addressEntry).isRelay) >= missingCount || p.countHandshakes(now) >= maxSearchHandshakes {
 		return
 	}
 	interval := relayDialInterval
@@ -121,7 +122,9 @@ func (p *Planner) dialRelays(linkCount, missingCount int, now time.Time) {
 	}
 	candidates := p.listDialable(now, (*addressEntry).isRelay)
 	if len(candidates) > 0 && p.isDue(schedule.lastDialTime.Add(interval), now) {
-		p.dialEntry(p.chooseRelay(candidates), now)
+		if dial := p.dialEntry(p.chooseRelay(candidates), now); dial != nil {
+			dial.isSearch = true
+		}
 		schedule.dialCount++
 		schedule.lastDialTime = now
 		p.isDue(now.Add(interval), now)

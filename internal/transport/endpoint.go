@@ -87,6 +87,11 @@ func (e *Endpoint) CountPackets() uint64 { return e.total.packets.Load() }
 // takes two round trips. The server waits for a first frame before it accepts the connection. The TLS
 // handshake, a proxy and a WebSocket each have twice connectTimeout, and name resolution has its own timeout.
 func (e *Endpoint) Dial(ctx context.Context, address string, connectTimeout time.Duration) (*Conn, error) {
+	return e.DialWithCallback(ctx, address, connectTimeout, func() {})
+}
+
+// DialWithCallback is Dial, and calls onConnect between the TCP connect and the first sent byte. onConnect may cancel ctx.
+func (e *Endpoint) DialWithCallback(ctx context.Context, address string, connectTimeout time.Duration, onConnect func()) (*Conn, error) {
 	e.total.packets.Add(1)
 	target, err := parseAddress(address)
 	if err != nil {
@@ -99,6 +104,10 @@ func (e *Endpoint) Dial(ctx context.Context, address string, connectTimeout time
 	socket, err := e.openSocket(ctx, getHostPort(cmp.Or(proxy, target)), connectTimeout)
 	if err != nil {
 		return nil, describeProxyError(proxy, err)
+	}
+	if onConnect(); ctx.Err() != nil {
+		_ = socket.Close()
+		return nil, ctx.Err()
 	}
 	conn, config := e.prepareConn(socket)
 	timeout := 2 * connectTimeout

@@ -170,6 +170,9 @@ func (d *plannerDriver) startDial(dial *topology.Dial) func() {
 		case w.now < n.access.stallEnd:
 			p.schedule(n.access.stallEnd-w.now, func() { advance(remainingCount) })
 		case remainingCount > 0:
+			if remainingCount == 2 && !isFinished && target.process != nil && (path == nil || !path.isDown) {
+				d.StartHandshake(p.getTime(), dial)
+			}
 			p.schedule(delay, func() { advance(remainingCount - 1) })
 		case target.process == nil, path != nil && path.isDown:
 			finish(errRefused)
