@@ -71,6 +71,8 @@ type Link struct {
 	alias    string
 	status   status
 	report   tree.Report
+	// hasReport says that SetReport has been called.
+	hasReport bool
 	// suspectTime is when Plan first saw report.IsSuspect, and zero while that is false.
 	suspectTime time.Time
 	// replacedIncarnation is the other process of the same name whose link this one replaced.
@@ -203,7 +205,7 @@ func (p *Planner) RemoveLink(now time.Time, link *Link, syncByteCount uint64, er
 
 // SetReport records what the tree knows about link.
 func (p *Planner) SetReport(link *Link, report tree.Report) {
-	if link.report = report; !report.IsSuspect {
+	if link.report, link.hasReport = report, true; !report.IsSuspect {
 		link.suspectTime = time.Time{}
 	}
 	if !p.isRelay() && link.isRelay() {

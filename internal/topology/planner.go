@@ -78,6 +78,7 @@ func New(now time.Time, config Config) *Planner {
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		incarnation: config.Random.Uint32(), linksByName: map[string]*Link{}, book: newAddressBook(config.Seeds),
 		lastLinkTime: now, lastRelayTime: now, failures: failureLog{inbound: map[string]Failure{}},
+		relays: relaySchedule{lossTimes: map[string]time.Time{}},
 	}
 	p.peers.nextRandomEdgeTime = now.Add(p.addJitter(mixingInterval))
 	return p

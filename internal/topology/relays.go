@@ -37,6 +37,9 @@ type relaySchedule struct {
 	// dialCount counts a tablet's dials since it last had enough relays.
 	dialCount    int
 	lastDialTime time.Time
+	// lossTimes has the lost relays that the tablet has replaced, by name. They are dialled at nextLostDialTime.
+	lossTimes        map[string]time.Time
+	nextLostDialTime time.Time
 	// rebalanceCreditTime implements the token bucket in handleRebalance.
 	rebalanceCreditTime time.Time
 	// These are the times since which a relay has had too many followers and standbys, or zero.
@@ -69,6 +72,7 @@ func (p *Planner) planRelayLinks(relays []*Link, now time.Time) {
 	for _, link := range relays {
 		link.driver.SetLoad(link.getLoad(now))
 	}
+	p.redialLostRelays(relays, now)
 	stayingCount := countMatching(relays, func(link *Link) bool { return !link.isLeaving(now) })
 	if len(relays) <= relayLinkTarget && !slices.ContainsFunc(relays, func(link *Link) bool { return !link.report.IsSuspect }) {
 		p.dialRelays(0, max(1, relayLinkTarget-stayingCount), now)
@@ -96,12 +100,19 @@ func (p *Planner) planRelayLinks(relays []*Link, now time.Time) {
 	})
 	for _, link := range relays[relayLinkTarget:] {
 		// A relay that dialled this tablet has it as a seed. One that knows no other relay learns of them from this tablet.
-		if link.IsOutbound() && !link.report.IsBridge {
+		if link.IsOutbound() && !link.report.IsBridge && !p.isLost(link.peer.Name) {
 			p.disconnectLink(link, now)
+			if link.report.IsSuspect || link.report.IsOverdue {
+				p.markLost(link.entry, now)
+			}
 		}
 	}
 	for _, entry := range p.book.entries {
 		if entry.isRelay() && !entry.isConnected {
+			// A seed is a neighbour before its first link.
+			if entry.isNeighbour && (entry.isVerified || !entry.isSeed) && p.linksByName[entry.name] == nil {
+				p.markLost(entry, now)
+			}
 			p.book.setNeighbour(entry, false)
 		}
 	}

@@ -25,6 +25,8 @@ type Report struct {
 	IsUnfit bool
 	// IsBridge means that the peer may have no other way into this node's tree: it is in another one, or follows this node.
 	IsBridge bool
+	// IsLocalUploadOnly means that this node downloads nothing, so it cannot join two trees.
+	IsLocalUploadOnly bool
 	// MinRoundTrip excludes the queueing delay of bulk transfers. It is 0 before the first sample.
 	MinRoundTrip time.Duration
 }
