@@ -86,7 +86,7 @@ func (p *Planner) HandleFrame(now time.Time, link *Link, frame []byte) error {
 
 func (p *Planner) handleHello(link *Link, first message) {
 	link.hasHello, link.hello, link.status = true, first.hello, first.status
-	link.state = max(link.state, linkOpen)
+	link.state, link.helloTabletCount = max(link.state, linkOpen), first.status.tabletCount
 	link.hello.address = resolveAddress(first.hello.address, link.peer.RemoteAddress)
 	delete(p.failures.inbound, link.peer.Name)
 	if link.IsOutbound() {
@@ -105,16 +105,20 @@ func (p *Planner) handleHello(link *Link, first message) {
 	}
 }
 
-func computeStatus(links linkSet) status {
+func (p *Planner) computeStatus(links linkSet) status {
+	tabletCount := len(links.tablets)
+	if !p.isRelay() {
+		tabletCount = countMatching(links.tablets, (*Link).isForwarder)
+	}
 	return status{
-		tabletCount: uint16(len(links.tablets)), hasRelay: len(links.relays) > 0,
+		tabletCount: uint16(tabletCount), hasRelay: len(links.relays) > 0,
 		followerCount: uint16(countMatching(links.tablets, func(link *Link) bool { return link.status.isFollowing })),
 	}
 }
 
 // takeStatus returns the status for link's peer, and records it as sent.
 func (p *Planner) takeStatus(link *Link, now time.Time) status {
-	own := computeStatus(p.listOpenLinks())
+	own := p.computeStatus(p.listOpenLinks())
 	own.isFollowing = p.isFollowing(link)
 	link.outbox.sentStatus, link.outbox.statusTime = own, now
 	return own
@@ -123,7 +127,7 @@ func (p *Planner) takeStatus(link *Link, now time.Time) status {
 // reportStatus sends changes only, and loads only between nodes of one role:
 // a tablet reads relay loads from member lists.
 func (p *Planner) reportStatus(links linkSet, now time.Time) {
-	own := computeStatus(links)
+	own := p.computeStatus(links)
 	sameRole := links.relays
 	if !p.isRelay() {
 		sameRole = links.tablets

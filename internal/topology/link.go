@@ -71,6 +71,8 @@ type Link struct {
 	alias    string
 	status   status
 	report   tree.Report
+	// helloTabletCount is status.tabletCount as of the hello.
+	helloTabletCount uint16
 	// hasReport says that SetReport has been called.
 	hasReport bool
 	// suspectTime is when Plan first saw report.IsSuspect, and zero while that is false.
@@ -205,10 +207,12 @@ func (p *Planner) RemoveLink(now time.Time, link *Link, syncByteCount uint64, er
 
 // SetReport records what the tree knows about link.
 func (p *Planner) SetReport(link *Link, report tree.Report) {
+	hasLeafChanged := report.IsLeaf != link.report.IsLeaf
+	p.recordLeaf(link, report)
 	if link.report, link.hasReport = report, true; !report.IsSuspect {
 		link.suspectTime = time.Time{}
 	}
-	if !p.isRelay() && link.isRelay() {
+	if !p.isRelay() && (link.isRelay() || hasLeafChanged) {
 		p.config.Wake()
 	}
 }

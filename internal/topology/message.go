@@ -46,7 +46,7 @@ type hello struct {
 }
 
 type status struct {
-	// tabletCount counts the sender's links to tablets, followerCount those that follow it.
+	// tabletCount counts the sender's links to tablets, followerCount those that follow it. A tablet leaves out its links to leaves.
 	tabletCount, followerCount uint16
 	// hasRelay means that the sender has a link to a relay.
 	hasRelay bool

@@ -34,11 +34,15 @@ const (
 type peerSchedule struct {
 	nextDialTime, nextRandomEdgeTime time.Time
 	randomEdgeCount                  int
+	// leafTimes has, by name, when a peer was last seen to be a leaf. isUploadOnly is this tablet's own mode.
+	leafTimes    map[string]time.Time
+	isUploadOnly bool
 }
 
 // planPeerLinks manages a tablet's links to other tablets.
 func (p *Planner) planPeerLinks(links linkSet, now time.Time) {
 	schedule := &p.peers
+	p.updateLeaves(now)
 	isPeer := func(entry *addressEntry) bool { return !entry.isRelay() }
 	if len(links.relays) > 0 {
 		// A seed may have no route to a relay but through this tablet.
@@ -70,13 +74,19 @@ func (p *Planner) planPeerLinks(links linkSet, now time.Time) {
 	}
 
 	pendingCount := p.countPendingDials(now, isPeer)
-	needsLink := countMatching(links.tablets, (*Link).IsOutbound)+pendingCount < outboundPeerTarget &&
-		len(links.tablets)+pendingCount < sufficientDegree
+	forwarders := filterSlice(links.tablets, (*Link).isForwarder)
+	needsLink := countMatching(forwarders, (*Link).IsOutbound)+pendingCount < outboundPeerTarget &&
+		len(forwarders)+pendingCount < sufficientDegree
+	if schedule.isUploadOnly { // One forwarder takes its writes, and its random edges would join nothing.
+		needsLink = len(forwarders)+pendingCount == 0
+	}
 	isMixing := schedule.randomEdgeCount < mixingEdgeCount
-	if !needsLink && (len(links.tablets) > sufficientDegree && !isMixing || now.Before(schedule.nextRandomEdgeTime)) {
+	if !needsLink && (schedule.isUploadOnly || len(forwarders) > sufficientDegree && !isMixing || now.Before(schedule.nextRandomEdgeTime)) {
 		return
 	}
-	candidates := p.listDialable(now, isPeer)
+	// Without any link, a tablet has no report from which to learn that its own mode has changed.
+	skipsLeaves := len(links.tablets) > 0
+	candidates := p.listDialable(now, func(entry *addressEntry) bool { return isPeer(entry) && (!skipsLeaves || !p.isKnownLeaf(entry)) })
 	if len(candidates) == 0 || !p.isDue(schedule.nextDialTime, now) {
 		return
 	}
@@ -103,7 +113,7 @@ func (p *Planner) planPeerLinks(links linkSet, now time.Time) {
 	p.isDue(schedule.nextDialTime, now)
 }
 
-// limitDegree disconnects random links above maxDegree, but none to this node's seeds.
+// limitDegree disconnects random links above maxDegree, but none to this node's seeds. Leaves go first, and never displace a forwarder.
 func (p *Planner) limitDegree(tablets []*Link, now time.Time) {
 	excessCount := len(tablets) - maxDegree
 	if excessCount <= 0 {
@@ -111,9 +121,16 @@ func (p *Planner) limitDegree(tablets []*Link, now time.Time) {
 	}
 	candidates := slices.DeleteFunc(slices.Clone(tablets), func(link *Link) bool {
 		hasAlternatives := link.status.hasRelay || link.status.tabletCount >= minRemainingDegree
+		if link.report.IsLeaf {
+			// A leaf keeps its first links. Otherwise all its forwarders would disconnect it together when it gains one.
+			hasAlternatives = p.peers.isUploadOnly || hasAlternatives && link.helloTabletCount >= minRemainingDegree
+		}
 		return !hasAlternatives || link.hello.isStatic || link.isSeed()
 	})
 	shuffleSlice(p.config.Random, candidates)
+	forwarders := filterSlice(candidates, (*Link).isForwarder)
+	forwarderExcess := max(0, countMatching(tablets, (*Link).isForwarder)-maxDegree)
+	candidates = append(slices.DeleteFunc(candidates, (*Link).isForwarder), forwarders[:min(forwarderExcess, len(forwarders))]...)
 	for _, link := range candidates[:min(excessCount, len(candidates))] {
 		p.disconnectLink(link, now)
 	}

@@ -80,7 +80,7 @@ func New(now time.Time, config Config) *Planner {
 		lastLinkTime: now, lastRelayTime: now, failures: failureLog{inbound: map[string]Failure{}},
 		relays: relaySchedule{lossTimes: map[string]time.Time{}},
 	}
-	p.peers.nextRandomEdgeTime = now.Add(p.addJitter(mixingInterval))
+	p.peers = peerSchedule{nextRandomEdgeTime: now.Add(p.addJitter(mixingInterval)), leafTimes: map[string]time.Time{}}
 	return p
 }
 

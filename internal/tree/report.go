@@ -25,6 +25,8 @@ type Report struct {
 	IsUnfit bool
 	// IsBridge means that the peer may have no other way into this node's tree: it is in another one, or follows this node.
 	IsBridge bool
+	// IsLeaf means that the peer downloads nothing, for its sync mode or its full disk, so it passes on no other node's writes.
+	IsLeaf bool
 	// IsLocalUploadOnly means that this node downloads nothing, so it cannot join two trees.
 	IsLocalUploadOnly bool
 	// MinRoundTrip excludes the queueing delay of bulk transfers. It is 0 before the first sample.

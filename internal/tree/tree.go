@@ -236,7 +236,7 @@ func (e *Edge) GetReport(now time.Time) Report {
 	return Report{
 		IsUpstream: e.relation == RelationUpstream, IsSuspect: e.GetLiveness(now) == LivenessSuspect,
 		IsOverdue: e.isOverdue(now), IsUnfit: e.IsFull || e.IsLagging(), MinRoundTrip: e.liveness.minRoundTrip,
-		IsBridge: !e.SharesRoot() || e.isSubscribed, IsLocalUploadOnly: e.tree.isUploadOnly,
+		IsBridge: !e.SharesRoot() || e.isSubscribed, IsLeaf: e.IsUploadOnly || e.IsFull, IsLocalUploadOnly: e.tree.isUploadOnly,
 	}
 }
 
