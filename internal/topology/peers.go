@@ -17,6 +17,9 @@ const (
 	// minRemainingDegree spares a peer that has too few other links. The degree
 	// exceeds maxDegree rather than cut off a peer that can reach nobody else.
 	minRemainingDegree = 3
+	// maxNeighbourDials bounds the repeated dials of lost neighbours. Each silent one holds a dial all the time,
+	// and they must leave some of maxConcurrentDials to the searches for relays and for other peers.
+	maxNeighbourDials = maxConcurrentDials * 3 / 8
 
 	// relayGracePeriod is how long a tablet waits for a relay before it seeks peers.
 	relayGracePeriod = maxRedialDelay
@@ -63,9 +66,7 @@ func (p *Planner) planPeerLinks(links linkSet, now time.Time) {
 		p.limitDegree(links.tablets, now)
 		return
 	}
-	// Lost neighbours are redialled whatever the degree. That heals a partition
-	// after each side has replaced its links to the other.
-	p.dialMatching(now, func(entry *addressEntry) bool {
+	p.redialNeighbours(now, func(entry *addressEntry) bool {
 		return isPeer(entry) && (entry.isNeighbour || entry.isSeed && len(links.tablets) == 0)
 	})
 	p.limitDegree(links.tablets, now)
@@ -111,6 +112,20 @@ func (p *Planner) planPeerLinks(links linkSet, now time.Time) {
 	// Once every known address has failed, the search slows down.
 	schedule.nextDialTime = now.Add(p.computeBackoff(relayDialInterval/2, maxRedialDelay/4, entry.failureCount))
 	p.isDue(schedule.nextDialTime, now)
+}
+
+// redialNeighbours dials the matching entries whatever the degree, the least recently tried first.
+// That heals a partition after each side has replaced its links to the other.
+func (p *Planner) redialNeighbours(now time.Time, match func(*addressEntry) bool) {
+	entries := p.listDialable(now, match)
+	slices.SortStableFunc(entries, func(a, b *addressEntry) int { return a.lastDialTime.Compare(b.lastDialTime) })
+	freeCount := maxNeighbourDials - countMatching(p.dials, func(dial *Dial) bool { return match(dial.entry) })
+	for _, entry := range entries {
+		if entry.failureCount == 0 || freeCount > 0 {
+			p.dialEntry(entry, now)
+			freeCount--
+		}
+	}
 }
 
 // limitDegree disconnects random links above maxDegree, but none to this node's seeds. Leaves go first, and never displace a forwarder.

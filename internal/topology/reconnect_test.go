@@ -83,3 +83,21 @@ func TestSilentLinkIsReplacedOnlyIfItsPathWorks(t *testing.T) {
 	}
 	network.requirePeers(tablet, 0, "relay")
 }
+
+func TestSilentNeighboursLeaveDialsForOtherPeers(t *testing.T) {
+	network := newTestNetwork(t)
+	tablet := network.addNode("tablet", "")
+	for index := range 100 {
+		address := fmt.Sprintf("lost-%d:1", index)
+		network.droppedAddresses[address] = true
+		tablet.LoadAddresses([]SavedAddress{{Address: address, Role: identity.RoleTablet, IsNeighbour: true}})
+	}
+	network.runFor(30 * time.Second)
+	network.byAddress["new:1"] = network.addNode("new", "")
+	tablet.AddDiscovered(network.now, []Member{{Role: identity.RoleTablet, Address: "new:1"}})
+	network.requirePeers(tablet, time.Second, "new")
+
+	delete(network.droppedAddresses, "lost-7:1")
+	network.byAddress["lost-7:1"] = network.addNode("lost", "")
+	network.requirePeers(tablet, 30*time.Second, "new", "lost")
+}
