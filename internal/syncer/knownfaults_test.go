@@ -10,7 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// These tests show the open faults of docs/guarantees.md. A failed set-up is still an error.
+// These tests show known issues of README.md. A failed set-up is still an error.
 
 // expectFailure skips the test while its fault shows. Once it does not, the test must assert isCorrect instead.
 func expectFailure(t *testing.T, isCorrect bool, fault string) {

@@ -1,0 +1,89 @@
+# The limits in the documents
+
+The documents of the second release (caf0db8) had 62 limits: places where they promise less than the five guarantees. E1 to E62 number them in the order of the guarantees.
+A model compared each with the documents, the journal and parts of the code at 430ecb3. It ran what the last section lists; the other verdicts come from reading.
+"No fix" means that the reason holds for any design. Everything else that loses data, gives a wrong answer or stalls is an open bug, and is in the README's [known issues](../README.md#known-issues).
+
+## No fix is possible
+
+| Limit | What happens | Why no design avoids it |
+|---|---|---|
+| E1, E2 | A disk that ignores fsync, such as F2FS with `nobarrier`, loses writes at a power loss. | Offline, the disk is the only place for a write, and software cannot see that its acknowledgement was false. |
+| E3 | A call that timed out or lost its connection may have saved its write. | The reply can always be lost after the commit. |
+| E4, E5, E7 | A write, or a part of the history, is lost with its last copy. | Nothing is left to read it from. A copy elsewhere before each return would end offline writes; `wait=relay` offers that per write. |
+| E6, E8 | Above a destroyed block, own writes are reissued with new versions, and others' stay staged. | Their hashes name an ancestor that no longer exists. Showing the same blocks would break guarantee 2. |
+| E15 | Feeds, key histories and reverts end where blocks are gone. A revert follows the author's clock, and misses later arrivals. | The blocks are the only record. An offline author has no other clock, and a write that has not arrived is unknown. |
+| E16 | Conditions are local, and concurrent edits become conflicts. | Two devices that accept writes in a partition cannot exclude each other. |
+| E17 | A read of damaged data fails until the repair. | The alternative is a wrong answer. |
+| E19, E21 | An emptied disk or a restored image serves old values if no peer in reach remembers the device. | Its bytes equal those of a new device, or of a normal restart, and both must serve. |
+| E22 | A rollback to just before the last announcement can go unnoticed. | Closing the interval needs a peer's acknowledgement before each read, which an offline device cannot get. |
+| E23 | `force-ready` or a new name gives older reads. | The operator asks for exactly that, in place of the next row. |
+| E5, E24, E25, E26, E39 | A wiped, restored or damaged device waits for absent devices, without a timeout. A node whose sync is off does not converge. | An absent device may hold the only copy of what the node has shown. Any timeout would break guarantee 3. |
+| E27 | `after=CID` needs a peer once the block is pruned. | A hash says nothing about a history that is no longer stored. A `position` works offline. |
+| E28, E31 | Data in flight, not yet fsynced or damaged is sent again. | The receiver does not have it. |
+| E34, E35 | A backlog that exceeds 60 s of the link takes longer. | No protocol beats the link's rate. |
+| E40 | A node whose live data exceeds its disk fetches nothing. | Every replica holds every key. |
+| E54 | An expired tablet, or one that a fast clock takes for expired, does not sync. | A node has only its own clock, and admitting expired certificates would void the expiry. The tablet keeps its writes. |
+| E55 | mDNS needs a listener and the platform's permission. | The operating system drops the packets otherwise. |
+| E56 | A revoked device is admitted by a peer that has not heard of it, and a flood can fill a link. | No message crosses a partition, and a receiver cannot refuse packets before they have used its link. |
+
+## Open bugs
+
+| Limit | What still holds | What a fix needs |
+|---|---|---|
+| E9 | A snapshot removes staged format 1 or forked blocks that it cannot place. They stay exportable. | Asking other peers about them, and counting them in the status. |
+| E10, E11 | Under a fork that no node can see, writes can be lost, or shown without their ancestors. The author now checks counts against its hashes, which narrows this. | A hash for every pruned block, or a copy of every dropped version. [Both were rejected](bug-write-lost-under-hidden-fork.md) for their size, which is no proof that no fix exists. |
+| E12, E43 | After a fork or `finish-upgrade`, an inexact node shows false conflicts, and its count may be low. Equal digests then do not imply equal states. | The same. For format 1 the false conflicts have become a refusal, `upgrade_needs_relay`, which is a stall. |
+| E18 | A wiped device reads backwards if other writes make up its block count. | A mark of heads instead of a count. The part of E19 that concerns relays which meet only through tablets is open too. |
+| E20 | A copy from the last 2 s before a crash is not detected. | A watermark before each visible commit, at two more fsyncs. |
+| E29, E52 | Overlapping streams and upgrades deliver blocks twice. [The audit](audit.md#after-stored-segments-and-purges) has failures 3 to 5, still open. | Not designed. |
+| E34 to E38 | Convergence can exceed 60 s although the bytes fit: 26.9 MB took 71 s at 5 Mbit/s, where the link needs 43 s. Dials are up to 20 s apart, a dead idle connection lasts 46 s, and a tablet fetches no blocks during a snapshot. | Less CPU time per key, and shorter timers, which cost battery. |
+| E39 | Repeated rebuilds are up to 6 hours apart. | A rebuild whose cost does not need that backoff. |
+| E40 | A full tablet misses deletions behind about 20 MB of other new values. | A transfer of the deletions alone. |
+| E42 | Connections under about 50 kB may make no progress, and the simulator allows three in a row that carry 50 kB. | A discovery whose progress is [on disk](short-connections.md#limits), and repairs likewise. |
+| E53 | This release (`dagkv/4`) does not sync with the first two. | Speaking the earlier protocols too. |
+| E55 | mDNS uses only IPv4. | An IPv6 socket in `internal/overlay`. |
+| E56 | A device with modified software can write under any author, and erase keys through an inflated context. | Signed blocks for the author. For the context, a relay would have to take only blocks from tablets, and could then not be refilled by pruned ones; or a proof for each omitted version. Neither was tried. [A relay's history](../docs/security.md#devices-with-modified-software) restores the keys. |
+| E60 | Without BBR, 1% loss makes a catch-up 12 times as slow. | Congestion control in the process, as with QUIC. |
+
+## No longer true
+
+| Limit | Now |
+|---|---|
+| E7, in part | A relay [fills its holes](filled-holes.md) from any peer that stores the blocks, and can then export again. |
+| E25, in part | The status names up to 32 awaited tablets, in a fleet of any size. |
+| E28, in part | A missing base of an edit costs that value, not a new fetch. |
+| E30, in part | A shared chunk goes only to a tablet that has under a tenth of it, where it was 30%. |
+| E32, in part | A download is not discarded for lack of space. |
+| E38, in part | A download leaves a slow sender: `cases/slow_snapshot_sender_is_kept.py`. |
+| E41 | An unreadable block is crossed after 15 s. `TestWaitsFitTheConvergenceTime` adds up the waits. |
+| E44 to E50 | [The audit](audit.md) names a scripted test for each of these 30 simulator seeds, and all 30 pass. |
+| E51 | A stalled tablet no longer changes the relays' sources: `cases/stalled_tablet_reroots_relays.py`. The one later run of 4,060 nodes converged in 4.7 s. |
+| E52, in part | `snapshot-all-faults` and `full-disks` passed in the audit's later runs. |
+| E62, in part | The simulator tells no node of a fork. |
+
+## Neither a loss, a wrong answer nor a stall
+
+E13 and E14 define what one read or watch event covers, and E57 what `current` means. E30 to E33 are work that is repeated after a snapshot, damage or an operator's command.
+E58 and E59 are costs in memory and disk. E61 and E62 are gaps in the tests: no real tablet was measured, and the simulator omits TLS, mDNS and the HTTP API.
+
+## Stalls that the simulator found
+
+These failed in development builds before 0d5ee6e. All of them pass at 430ecb3, but a change to the protocol renumbers the seeds, and no fix is recorded, so they count as open.
+Of the seeds 190,001 to 200,000, three failed then, and two did not finish within five minutes. The third failure [is fixed](bug-current-under-hidden-fork.md). "Inferred" causes come from reading a trace.
+
+| Failure | Cause | Needs a clone | Seeds |
+|---|---|---|---|
+| Two pruned nodes refuse each other's state until `dagkv finish-upgrade` | A fork makes a block of one node's format 1 witness [ambiguous](exact-merges.md#a-refusal-that-is-not-fixed). | Yes | 189509 |
+| A tablet lacks blocks of its connected relay | Not traced. The runs have format 1 blocks and a replaced disk. | Yes | 191945, 196886 |
+| A replaced relay stays `recovering` | Inferred: no inexact peer can look up a head of its target. | Yes | 180192 |
+| A salvaged relay stays `recovering` | No peer can vouch for its format 1 writes, since the only one has pruned them. | No | 181467 |
+| Connections of 50 kB make no progress | Inferred: while routes change, equal nodes with hundreds of heads list them in each fetch. | No | 186694 |
+| A tablet does not converge | Inferred: its disk cannot hold the state twice, which an installation needs. | No | 153231 |
+| The simulation does not finish | Not traced. A node retries failing disk operations every millisecond. | | 197460, 197532 |
+
+## What was run
+
+- The 30 seeds of E44 to E50 and the nine above, once each.
+- A relay restored from the backup of a tablet with 501 pruned blocks. Within 7 s it had the same values, and a history export of the same size as that of its peer.
+- The export of a relay's history, its import on an empty relay without peers, and `force-ready`. The digest and the values were equal. No modified device was built, so the erasure itself was not reproduced.
