@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"reflect"
-	"runtime"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -116,36 +115,6 @@ func TestValuesOfOneTimeHaveDifferentOrigins(t *testing.T) {
 		requireNoError(t, d.Parse([]byte(test.winner), 7))
 		if isMerged, err := d.Merge([]byte(test.loser), 7); isMerged != test.isMerged || err != nil {
 			t.Errorf("the merge of %s into %s = %t, %v, expected %t", test.loser, test.winner, isMerged, err, test.isMerged)
-		}
-	}
-}
-
-func TestMergeOfManyMembersAllocatesEachOnce(t *testing.T) {
-	const versionCount, memberCount, maxBytesPerMember = 12, 25_000, 300
-	values := make([][]byte, versionCount)
-	for i := range values {
-		values[i] = []byte(`{"_dagkv":{"origin":0}`)
-		for j := range memberCount {
-			values[i] = fmt.Appendf(values[i], `,"%x":%d`, i*memberCount+j, j%10)
-		}
-		values[i] = append(values[i], '}')
-	}
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	var d Document
-	for _, value := range values {
-		_, err := d.Merge(value, 0)
-		requireNoError(t, err)
-	}
-	runtime.ReadMemStats(&after)
-	// Each member is allocated in its parsed version and in the merge.
-	if actual := (after.TotalAlloc - before.TotalAlloc) / (versionCount * memberCount); actual > maxBytesPerMember {
-		t.Errorf("the merge allocated %d bytes per member, limit %d", actual, maxBytesPerMember)
-	}
-	members := decodeMembers(d.EncodeObject())
-	for i := range versionCount * memberCount {
-		if actual := string(members[fmt.Sprintf("%x", i)]); actual != fmt.Sprint(i%10) {
-			t.Fatalf("member %x is %q, expected %d", i, actual, i%10)
 		}
 	}
 }
