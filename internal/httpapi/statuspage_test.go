@@ -48,10 +48,11 @@ func waitForText(browser context.Context, t *testing.T, selector, text string) {
 
 func waitUntilScriptIsTrue(browser context.Context, t *testing.T, expression string) {
 	t.Helper()
-	_, err := chromedp.Run(browser, chromedp.Poll[bool](expression, chromedp.WithPollingInterval(50*time.Millisecond), chromedp.WithPollingTimeout(time.Minute)))
-	if err != nil {
-		content, _ := chromedp.Run(browser, chromedp.Evaluate[string]("document.body.innerText"))
-		t.Fatalf("%s never became true: %v\n%.3000s", expression, err, content)
+	// chromedp.Poll names an execution context, which right after a navigation may be that of the previous page.
+	for deadline := time.Now().Add(time.Minute); !evaluateScript[bool](browser, t, "Boolean("+expression+")"); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%s never became true\n%.3000s", expression, evaluateScript[string](browser, t, "document.body.innerText"))
+		}
 	}
 }
 
