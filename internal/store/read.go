@@ -103,6 +103,15 @@ func (s *Store) FindPackRange(position uint64) (Range, error) {
 	return at.Positions, err
 }
 
+// FindPackSize returns the size on disk of the pack of the merge log that contains position, or 0 if there is none.
+func (s *Store) FindPackSize(position uint64) int {
+	if IsFilledPosition(position) {
+		return 0
+	}
+	at, _ := s.findLocation(position) // The read of the pack gets the same error.
+	return at.Size
+}
+
 // FindCachedPack is FindPackRange, and also returns the decoded pack if it is in the cache.
 func (s *Store) FindCachedPack(position uint64) (*LogPack, Range, error) {
 	if IsFilledPosition(position) {

@@ -54,6 +54,13 @@ func (m *Message) getQueuedSize() int64 {
 	}
 }
 
+// releaseMemory returns the share of the node's memory budget that m takes, after Handle.
+func (m *Message) releaseMemory() {
+	if m.fragment != nil {
+		m.fragment.Release()
+	}
+}
+
 const idleCheckInterval = time.Second
 
 // Run calls Tick and Maintain in real time until ctx ends. The parts that use the disk have goroutines of their own.
@@ -178,6 +185,7 @@ func (r *Replica) Serve(ctx context.Context, peer Peer, connection Connection) (
 			}
 		}
 		queuedBytes.Release(m.getQueuedSize())
+		m.releaseMemory()
 		s.countQueuedFragment(m, -1)
 	}
 	group.Wait()

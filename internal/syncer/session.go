@@ -116,6 +116,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s.edge = r.tree.AddEdge(now, peer.Name, peer.IsRelay, driver.Link.GetHandshakeRoundTrip())
 	r.sessions, r.sessionsByName[peer.Name] = append(r.sessions, s), s
 	s.fetch = r.scheduler.AddPeer(peer.IsRelay)
+	s.receiver.WaitCount = &s.fetch.QueuedFragmentCount
 	s.restoreWindow()
 	s.restoreRefusals()
 	s.delayUnplacedFetch(now)
@@ -132,7 +133,8 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 
 // Close ends the session, and saves a partly received block.
 func (s *Session) Close(now time.Time) {
-	s.receiver.SavePartial()
+	s.receiver.Close()
+	s.sender.Close()
 	s.saveDownload()
 	s.closeSnapshot(now)
 	r := s.replica
@@ -213,6 +215,9 @@ func (s *Session) produceFragments(now time.Time) (fragments [][]byte, more bool
 		}
 	}
 	if s.sender.IsSending() {
+		if err := s.sender.ReadNextPart(); err != nil {
+			return nil, false, err
+		}
 		fragments = s.sender.TakeFragments(now)
 		more = len(fragments) > 0
 	}
@@ -251,6 +256,7 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 		if err != nil {
 			return err
 		}
+		defer decoded.releaseMemory()
 		message = decoded
 		s.deltas.undecodedCount.Add(-1)
 	}

@@ -61,6 +61,7 @@ func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
 		}
 	}
 	f.packer.pending = clipRanges(pending, end)
+	defer d.server.reserveRead(pending[0].First).release()
 	built, hasGaps, err := d.buildPack()
 	if len(f.packer.pending) > 0 {
 		end = f.packer.pending[0].First
@@ -77,6 +78,10 @@ func (d *Sender) startPack(now time.Time, deltas *wire.Deltas) error {
 	}
 	if d.current == nil {
 		d.current = d.encodePack(built, f.request.Partials)
+	}
+	if len(built.Payload) > maxUnreservedBytes {
+		f.packer.current = nil
+		d.limitPayload(pending[0].First)
 	}
 	return nil
 }

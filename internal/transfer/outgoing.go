@@ -31,6 +31,10 @@ type outgoingPack struct {
 	// start is nil once the first frame is taken.
 	start           *wire.PackStart
 	header, payload []byte
+	// reservation covers a large payload. Without one, unreadBytes follow payload in the stored pack at position, which has payloadSize.
+	reservation              reservation
+	position                 uint64
+	payloadSize, unreadBytes int
 }
 
 // newOutgoing starts a pack, or a snapshot chunk if header is empty. isRepeatable
@@ -44,10 +48,10 @@ func newOutgoing(header, payload []byte, isRepeatable bool, partials []wire.Part
 			start.Offset = min(partials[index].Size, len(payload)-1)
 		}
 	}
-	return &outgoingPack{start, header, payload[start.Offset:]}
+	return &outgoingPack{start: start, header: header, payload: payload[start.Offset:]}
 }
 
-func (o *outgoingPack) isDone() bool { return len(o.header)+len(o.payload) == 0 }
+func (o *outgoingPack) hasFrame() bool { return len(o.header)+len(o.payload) > 0 }
 
 func (o *outgoingPack) takeFrame() []byte {
 	headerSize := min(len(o.header), FragmentBytes)
@@ -71,12 +75,16 @@ func (o *outgoingPack) takeFrame() []byte {
 // buildPack consumes the next pending positions, and reports those that cannot be read. built.Pack may be nil.
 func (d *Sender) buildPack() (built *pack.Shared, hasGaps bool, err error) {
 	p, sizeLimit, push := &d.fetch.packer, d.GetSizeLimit(), d.fetch.partialPush
-	if d.fetch.partialPush = (store.Range{}); push.Len() > 0 {
+	isShareable := !p.isAtLargePack()
+	if d.fetch.partialPush = (store.Range{}); push.Len() > 0 && isShareable {
 		if partial := d.server.takePartialPush(p, push, sizeLimit); partial != nil {
 			return &pack.Shared{Pack: partial, IsPartial: true}, false, nil
 		}
 	}
-	if built = d.server.takeSharedPack(p, sizeLimit, d.phase == PhaseFollowing); built == nil {
+	if isShareable {
+		built = d.server.takeSharedPack(p, sizeLimit, d.phase == PhaseFollowing)
+	}
+	if built == nil {
 		built = new(pack.Shared)
 		d.runThrottled(d.server.config.Store.View().End-p.pending[0].First, func() { built.Pack, err = p.takePack(sizeLimit) })
 	}
@@ -147,10 +155,11 @@ func (d *Sender) TakeFragments(now time.Time) (frames [][]byte) {
 	d.mutex.Lock()
 	room := d.flow.getSendLimit()
 	d.mutex.Unlock()
-	for size := 0; size < room && d.current != nil; {
+	for size := 0; size < room && d.current != nil && d.current.hasFrame(); {
 		frame := d.current.takeFrame()
 		frames, size = append(frames, frame), size+len(frame)
-		if d.current.isDone() {
+		if !d.current.hasFrame() && d.current.unreadBytes == 0 {
+			d.current.reservation.release()
 			d.current = nil
 		}
 	}

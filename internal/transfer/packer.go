@@ -45,6 +45,12 @@ func (p *packer) isAtHole() bool {
 	return p.server.config.Store.View().IsUnstored(p.pending[0].First)
 }
 
+// isAtLargePack reports whether the next position starts a stored pack that must not be read without a reservation.
+func (p *packer) isAtLargePack() bool {
+	position := p.pending[0].First
+	return !p.isForEdits && (p.current == nil || !p.readable.Contains(position)) && p.server.isLargePack(position)
+}
+
 // takePack consumes positions for one pack of about sizeLimit bytes, or one
 // larger block. It stops at a hole, and returns nil if the positions that it consumed were gaps.
 func (p *packer) takePack(sizeLimit int) (*pack.Pack, error) {
@@ -55,7 +61,7 @@ func (p *packer) takePack(sizeLimit int) (*pack.Pack, error) {
 			break
 		}
 		isAtBacklog := position%backlogAlignment == 0 && p.pending[0].Len() >= backlogAlignment
-		if p.stopsAtBacklog && isAtBacklog && builder.Len() > 0 || !p.loadPack(position) {
+		if builder.Len() > 0 && (p.stopsAtBacklog && isAtBacklog || p.isAtLargePack()) || !p.loadPack(position) {
 			break
 		}
 		stored := p.current

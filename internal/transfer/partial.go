@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 
@@ -78,34 +79,43 @@ func (p *PartialSet) List(peerName string) []wire.Partial {
 	return offers
 }
 
-func (p *PartialSet) load(digest block.ID, size int) ([]byte, error) {
-	content, err := fileutil.ReadFile(p.fs, p.getPath(digest))
-	if err == nil && len(content) < size {
-		err = fmt.Errorf("only %d bytes are saved", len(content))
+// load returns the first size bytes of the file of digest, in a buffer of capacity bytes.
+func (p *PartialSet) load(digest block.ID, size, capacity int) ([]byte, error) {
+	content := make([]byte, size, capacity)
+	file, err := p.fs.Open(p.getPath(digest))
+	if err == nil {
+		_, err = io.ReadFull(file, content)
+		err = errors.Join(err, file.Close())
 	}
 	if err != nil {
 		p.remove(digest)
 		return nil, fmt.Errorf("%w: resume at offset %d: %w", ErrPartialLost, size, err)
 	}
-	return content[:size], nil
+	return content, nil
 }
 
-// save extends the file of digest to prefix.
-func (p *PartialSet) save(digest block.ID, peerName string, prefix []byte) error {
-	savedSize := p.take(digest)
-	if savedSize < len(prefix) {
+// save extends the file of digest by data, which is the payload from offset on.
+func (p *PartialSet) save(digest block.ID, peerName string, offset int, data []byte) error {
+	savedSize, end := p.take(digest), offset+len(data)
+	if savedSize < offset {
+		if savedSize > 0 {
+			_ = p.fs.Remove(p.getPath(digest)) // The next start lists what remains.
+		}
+		return fmt.Errorf("only %d of the first %d bytes are saved", savedSize, offset)
+	}
+	if savedSize < end {
 		file, err := p.fs.OpenReadWrite(p.getPath(digest), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
-		_, err = file.WriteAt(slices.Clone(prefix[savedSize:]), int64(savedSize))
+		_, err = file.WriteAt(slices.Clone(data[savedSize-offset:]), int64(savedSize))
 		if err = errors.Join(err, file.Sync(), file.Close(), fileutil.SyncDirectory(p.fs, p.directory)); err != nil {
 			return errors.Join(err, p.fs.Remove(p.getPath(digest)))
 		}
 	}
 	// List waits for the mutex under the replica's, so no file is removed under it.
 	p.mutex.Lock()
-	p.files = append(p.files, partialFile{Partial: wire.Partial{Digest: digest, Size: max(savedSize, len(prefix))}, peerName: peerName})
+	p.files = append(p.files, partialFile{Partial: wire.Partial{Digest: digest, Size: max(savedSize, end)}, peerName: peerName})
 	evicted := p.files[:max(0, len(p.files)-maxPartialFiles)]
 	p.files = p.files[len(evicted):]
 	p.mutex.Unlock()

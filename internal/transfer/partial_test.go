@@ -16,9 +16,9 @@ func TestRemoveIdleKeepsOnlyGrowingPrefixes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = errors.Join(set.save(idle, "relay", []byte("a")), set.save(growing, "relay", []byte("a")))
+	err = errors.Join(set.save(idle, "relay", 0, []byte("a")), set.save(growing, "relay", 0, []byte("a")))
 	set.RemoveIdle()
-	err = errors.Join(err, set.save(growing, "relay", []byte("ab")))
+	err = errors.Join(err, set.save(growing, "relay", 0, []byte("ab")))
 	set.RemoveIdle()
 	names, listError := fs.List("blocks")
 	if offers := set.List("relay"); err != nil || listError != nil || len(names) != 1 || len(offers) != 1 || offers[0].Digest != growing {

@@ -3,7 +3,7 @@ package transfer
 import (
 	"fmt"
 	"log/slog"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -49,10 +49,19 @@ type Fragment struct {
 	Pack *pack.Incoming
 	// Chunk is still encoded.
 	Chunk []byte
+	// reservation covers a large Pack.
+	reservation reservation
 }
+
+// Release frees the memory budget of a fragment that has been handled or dropped. Other connections may be waiting for it.
+func (f *Fragment) Release() { f.reservation.release() }
 
 // Receiver joins the fragments of one connection.
 type Receiver struct {
+	// WaitCount is incremented while Decode waits for the node's memory budget.
+	WaitCount *atomic.Int32
+
+	budgets  *memoryBudgets
 	partials *PartialSet
 	peerName string
 	logger   *slog.Logger
@@ -69,14 +78,20 @@ type assembly struct {
 	// start has no Data.
 	start           wire.PackStart
 	header, payload []byte
-	// savedSize is how much of payload was in the PartialSet at savedAt.
+	// savedSize is how much of the payload was in the PartialSet at savedAt.
 	savedSize int
 	savedAt   time.Time
+	// A large pack has a reservation, or else isSpooled is set, and payload omits the first spooledSize bytes.
+	reservation reservation
+	isSpooled   bool
+	spooledSize int
 }
+
+func (a *assembly) countPayloadBytes() int { return a.spooledSize + len(a.payload) }
 
 // NewReceiver returns the receiver of a new connection. All receivers of a node share partials and dictionaries.
 func (s *Server) NewReceiver(partials *PartialSet, dictionaries *pack.DictionarySet, peerName string) *Receiver {
-	r := &Receiver{partials: partials, peerName: peerName, logger: s.config.Logger, bases: baseReader{store: s.config.Store}}
+	r := &Receiver{WaitCount: new(atomic.Int32), budgets: &s.budgets, partials: partials, peerName: peerName, logger: s.config.Logger, bases: baseReader{store: s.config.Store}}
 	if !s.config.IsRelay { // A relay never asks for compact packs, and so refuses them.
 		r.decoder.Bases, r.decoder.Dictionaries = &r.bases, dictionaries
 	}
@@ -118,14 +133,55 @@ func (r *Receiver) Decode(now time.Time, frame []byte) (wire.Message, *Fragment,
 	a := r.assembly
 	fragment := &Fragment{FrameSize: uint64(len(frame)), Purpose: getPurpose(&a.start)}
 	isComplete, err := r.addData(now, data)
-	if isComplete && fragment.Purpose == PurposeSnapshot {
-		fragment.Chunk = a.payload
-	} else if isComplete {
-		if fragment.Pack, err = r.decoder.Parse(a.header, a.payload); err == nil && fragment.Pack.IsCompact {
-			r.bases.enqueue(fragment.Pack)
+	if isComplete {
+		if err = r.finishAssembly(fragment); err != nil {
+			fragment.Release()
 		}
 	}
 	return nil, fragment, err
+}
+
+// finishAssembly gives the complete pack or chunk to its last fragment.
+func (r *Receiver) finishAssembly(fragment *Fragment) (err error) {
+	a := r.assembly
+	r.assembly = nil
+	defer a.reservation.release()
+	if fragment.Purpose != PurposeSnapshot {
+		fragment.reservation = r.reserveDecoding(a)
+	}
+	if a.spooledSize > 0 {
+		prefix, err := r.partials.load(a.start.Digest, a.spooledSize, a.start.PayloadSize)
+		if err != nil {
+			return err
+		}
+		a.payload = append(prefix, a.payload...)
+	}
+	if a.start.IsResumable() {
+		r.partials.remove(a.start.Digest)
+	}
+	if a.savedSize > 0 && digestPayload(a.payload) != a.start.Digest {
+		return fmt.Errorf("%w: the resumed payload does not match its digest", ErrPartialLost)
+	}
+	if fragment.Purpose == PurposeSnapshot {
+		fragment.Chunk = a.payload
+	} else if fragment.Pack, err = r.decoder.Parse(a.header, a.payload); err == nil && fragment.Pack.IsCompact {
+		r.bases.enqueue(fragment.Pack)
+	}
+	return err
+}
+
+// reserveDecoding waits for the memory of the payload of a large pack and of its uncompressed form.
+func (r *Receiver) reserveDecoding(a *assembly) reservation {
+	rawSize := block.MaxBytes
+	if a.spooledSize == 0 {
+		rawSize = (&pack.Pack{Payload: a.payload}).RawSize()
+	}
+	if max(rawSize, a.start.PayloadSize) <= maxUnreservedBytes {
+		return nil
+	}
+	r.WaitCount.Add(1)
+	defer r.WaitCount.Add(-1)
+	return r.budgets.decoding.reserve(a.start.PayloadSize + rawSize)
 }
 
 func (r *Receiver) startAssembly(now time.Time, start wire.PackStart) (err error) {
@@ -134,13 +190,23 @@ func (r *Receiver) startAssembly(now time.Time, start wire.PackStart) (err error
 	}
 	start.Data = nil
 	a := &assembly{start: start, savedSize: start.Offset, savedAt: now}
-	if start.Offset > 0 {
-		if a.payload, err = r.partials.load(start.Digest, start.Offset); err != nil {
+	// Past one ordinary pack, memory without a reservation grows only with the bytes that really arrive.
+	capacity := min(start.PayloadSize, start.Offset+pack.TargetBytes)
+	if start.IsResumable() && start.PayloadSize > maxUnreservedBytes && getPurpose(&start) != PurposeSnapshot {
+		a.reservation, capacity = r.budgets.assembling.tryReserve(start.PayloadSize), start.PayloadSize
+		a.isSpooled = a.reservation == nil
+	}
+	switch {
+	case a.isSpooled:
+		a.payload, a.spooledSize = make([]byte, 0, maxUnreservedBytes), start.Offset
+	case start.Offset == 0:
+		a.payload = make([]byte, 0, capacity)
+	default:
+		if a.payload, err = r.partials.load(start.Digest, start.Offset, capacity); err != nil {
+			a.reservation.release()
 			return err
 		}
 	}
-	// Past one ordinary pack, memory grows only with the bytes that really arrive.
-	a.payload = slices.Grow(a.payload, min(start.PayloadSize-start.Offset, pack.TargetBytes))
 	r.assembly = a
 	return nil
 }
@@ -148,38 +214,47 @@ func (r *Receiver) startAssembly(now time.Time, start wire.PackStart) (err error
 func (r *Receiver) addData(now time.Time, data []byte) (isComplete bool, err error) {
 	a, start := r.assembly, &r.assembly.start
 	headerPart := min(len(data), start.HeaderSize-len(a.header))
-	if len(data) == 0 || len(data)-headerPart > start.PayloadSize-len(a.payload) {
+	if len(data) == 0 || len(data)-headerPart > start.PayloadSize-a.countPayloadBytes() {
 		return false, fmt.Errorf("%w: pack fragment of %d bytes does not fit the declared size", codec.ErrMalformed, len(data))
 	}
-	a.header, a.payload = append(a.header, data[:headerPart]...), append(a.payload, data[headerPart:]...)
-	if len(a.header) < start.HeaderSize || len(a.payload) < start.PayloadSize {
-		if now.Sub(a.savedAt) >= partialSaveInterval {
-			a.savedAt = now
-			r.SavePartial()
+	if a.isSpooled && len(a.payload)+len(data) > maxUnreservedBytes {
+		if err := r.savePartial(); err != nil {
+			return false, fmt.Errorf("%w: %w", ErrPartialLost, err)
 		}
-		return false, nil
 	}
-	r.assembly = nil
-	if start.IsResumable() {
-		r.partials.remove(start.Digest)
+	a.header, a.payload = append(a.header, data[:headerPart]...), append(a.payload, data[headerPart:]...)
+	if len(a.header) == start.HeaderSize && a.countPayloadBytes() == start.PayloadSize {
+		return true, nil
 	}
-	if a.savedSize > 0 && digestPayload(a.payload) != start.Digest {
-		return false, fmt.Errorf("%w: the resumed payload does not match its digest", ErrPartialLost)
+	if now.Sub(a.savedAt) >= partialSaveInterval {
+		a.savedAt = now
+		_ = r.savePartial() // The bytes remain in memory.
 	}
-	return true, nil
+	return false, nil
 }
 
-// SavePartial makes the received part of a large block durable. Decode must not be running.
-func (r *Receiver) SavePartial() {
+// Close saves the received part of a large block, and releases its memory. Decode must not be running.
+func (r *Receiver) Close() {
+	if r.assembly != nil {
+		_ = r.savePartial() // The next connection receives the bytes again.
+		r.assembly.reservation.release()
+	}
+}
+
+// savePartial makes the received part of a large block durable.
+func (r *Receiver) savePartial() error {
 	a := r.assembly
-	if a == nil || !a.start.IsResumable() || len(a.payload) == a.savedSize {
-		return
+	if !a.start.IsResumable() || a.countPayloadBytes() == a.savedSize {
+		return nil
 	}
-	if err := r.partials.save(a.start.Digest, r.peerName, a.payload); err != nil {
+	if err := r.partials.save(a.start.Digest, r.peerName, a.spooledSize, a.payload); err != nil {
 		r.logger.Debug("could not save a partial block", "error", err)
-		return
+		return err
 	}
-	a.savedSize = len(a.payload)
+	if a.savedSize = a.countPayloadBytes(); a.isSpooled {
+		a.payload, a.spooledSize = a.payload[:0], a.savedSize
+	}
+	return nil
 }
 
 // Consume counts a fragment that has been handled, and returns the credit to send, or nil.

@@ -49,6 +49,7 @@ type Server struct {
 	compactCount atomic.Uint64
 	// bulkSlots keeps catch-ups from taking the cores that live traffic needs.
 	bulkSlots chan struct{}
+	budgets   memoryBudgets
 }
 
 // NewServer returns a server of config.Store.
@@ -58,6 +59,7 @@ func NewServer(config Config) *Server {
 		reader:    storeReader{config.Store, &timeoutRunner{isSynchronous: config.Synchronous, hung: make(map[any]struct{})}},
 		cache:     newPackCache(config.IsRelay),
 		segments:  newSegmentSet(&config),
+		budgets:   newMemoryBudgets(&config),
 		bulkSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
