@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,8 +16,13 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-// maxPartialFiles limits the partly received blocks on disk. The least recently extended one goes first.
-const maxPartialFiles = 64
+const (
+	// maxPartialFiles and maxPartialBytes limit the partly received blocks on disk. The count exceeds the tablets of one relay.
+	maxPartialFiles = 1024
+	maxPartialBytes = 256 << 20
+	// partialIdleTimeout exceeds the time in which a peer with short connections returns.
+	partialIdleTimeout = 10 * time.Minute
+)
 
 // ErrPartialLost ends a session that resumes a block whose saved prefix is gone or damaged. The next one starts it again.
 var ErrPartialLost = errors.New("the saved part of a block is lost")
@@ -25,6 +31,8 @@ type partialFile struct {
 	wire.Partial
 	// peerName is the last sender, or empty after a restart.
 	peerName string
+	// savedAt is zero after a restart.
+	savedAt time.Time
 	// isIdle says that the file has not been saved since the last RemoveIdle.
 	isIdle bool
 }
@@ -95,7 +103,7 @@ func (p *PartialSet) load(digest block.ID, size, capacity int) ([]byte, error) {
 }
 
 // save extends the file of digest by data, which is the payload from offset on.
-func (p *PartialSet) save(digest block.ID, peerName string, offset int, data []byte) error {
+func (p *PartialSet) save(now time.Time, digest block.ID, peerName string, offset int, data []byte) error {
 	savedSize, end := p.take(digest), offset+len(data)
 	if savedSize < offset {
 		if savedSize > 0 {
@@ -115,14 +123,35 @@ func (p *PartialSet) save(digest block.ID, peerName string, offset int, data []b
 	}
 	// List waits for the mutex under the replica's, so no file is removed under it.
 	p.mutex.Lock()
-	p.files = append(p.files, partialFile{Partial: wire.Partial{Digest: digest, Size: max(savedSize, end)}, peerName: peerName})
-	evicted := p.files[:max(0, len(p.files)-maxPartialFiles)]
-	p.files = p.files[len(evicted):]
+	p.files = append(p.files, partialFile{Partial: wire.Partial{Digest: digest, Size: max(savedSize, end)}, peerName: peerName, savedAt: now})
+	evicted := p.evictExcess(now)
 	p.mutex.Unlock()
 	for _, file := range evicted {
 		_ = p.fs.Remove(p.getPath(file.Digest)) // The next start lists what remains.
 	}
 	return nil
+}
+
+// evictExcess unlists files other than the newest until the set is within its limits. An idle file goes first, and then the
+// smallest. Peers that return in turn would each lose the least recently extended one just before they need it.
+func (p *PartialSet) evictExcess(now time.Time) (evicted []partialFile) {
+	totalBytes := 0
+	for _, file := range p.files {
+		totalBytes += file.Size
+	}
+	for len(p.files) > maxPartialFiles || totalBytes > maxPartialBytes {
+		index := 0
+		if now.Sub(p.files[0].savedAt) < partialIdleTimeout {
+			for i, file := range p.files[:len(p.files)-1] {
+				if file.Size <= p.files[index].Size {
+					index = i
+				}
+			}
+		}
+		evicted, totalBytes = append(evicted, p.files[index]), totalBytes-p.files[index].Size
+		p.files = slices.Delete(p.files, index, index+1)
+	}
+	return evicted
 }
 
 // RemoveIdle removes the prefixes that have not been saved since its previous call.

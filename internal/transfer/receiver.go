@@ -78,6 +78,7 @@ type assembly struct {
 	// start has no Data.
 	start           wire.PackStart
 	header, payload []byte
+	receivedAt      time.Time
 	// savedSize is how much of the payload was in the PartialSet at savedAt.
 	savedSize int
 	savedAt   time.Time
@@ -213,6 +214,7 @@ func (r *Receiver) startAssembly(now time.Time, start wire.PackStart) (err error
 
 func (r *Receiver) addData(now time.Time, data []byte) (isComplete bool, err error) {
 	a, start := r.assembly, &r.assembly.start
+	a.receivedAt = now
 	headerPart := min(len(data), start.HeaderSize-len(a.header))
 	if len(data) == 0 || len(data)-headerPart > start.PayloadSize-a.countPayloadBytes() {
 		return false, fmt.Errorf("%w: pack fragment of %d bytes does not fit the declared size", codec.ErrMalformed, len(data))
@@ -247,7 +249,7 @@ func (r *Receiver) savePartial() error {
 	if !a.start.IsResumable() || a.countPayloadBytes() == a.savedSize {
 		return nil
 	}
-	if err := r.partials.save(a.start.Digest, r.peerName, a.spooledSize, a.payload); err != nil {
+	if err := r.partials.save(a.receivedAt, a.start.Digest, r.peerName, a.spooledSize, a.payload); err != nil {
 		r.logger.Debug("could not save a partial block", "error", err)
 		return err
 	}
