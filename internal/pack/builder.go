@@ -33,6 +33,14 @@ func (b *Builder) Refers(hash block.Hash) bool { return b.references[hash] != 0 
 // CountExternals returns the number of their parents that are outside the pack.
 func (b *Builder) CountExternals() int { return len(b.externals) }
 
+// EstimateMetadataBytes returns the wire size of the added blocks and next, without keys, values and external parents, which HasRoom omits.
+func (b *Builder) EstimateMetadataBytes(next *block.Block) int {
+	// A version has a hash prefix and an age. A block has a time, a dot and a count. A parent takes about two bits.
+	const versionBytes, blockBytes, parentsPerByte = 12, 6, 4
+	return (b.supersedesCount+countSupersedes(next))*versionBytes + (b.Len()+1)*blockBytes +
+		b.columns.operationCount + len(next.Operations) + len(b.columns.authors) + len(b.parents)/parentsPerByte
+}
+
 // ReserveValues allocates room for valueBytes more bytes of values at once.
 func (b *Builder) ReserveValues(valueBytes int) {
 	b.columns.values = slices.Grow(b.columns.values, valueBytes)

@@ -68,7 +68,8 @@ func (s *Server) selectAncestors(request *wire.Fill, sizeLimit int) (selected []
 		hash, parents := source.Hashes()[index], source.Parents(index)
 		// A fill may have a parent above its child. The child then goes first, or in the next pack if it must follow a child of its own.
 		isOutOfOrder := slices.ContainsFunc(parents, func(parent uint16) bool { return isSelected[source.Table[parent]] })
-		if isOutOfOrder && hasSelectedChild[hash] || !measure.HasRoom(&source.Blocks[index], sizeLimit-len(pending)*pack.ExternalBytes) {
+		targetBytes := sizeLimit - len(pending)*pack.ExternalBytes - measure.EstimateMetadataBytes(&source.Blocks[index])
+		if isOutOfOrder && hasSelectedChild[hash] || !measure.HasRoom(&source.Blocks[index], targetBytes) {
 			break
 		}
 		measure.AddFrom(source.Pack, index)

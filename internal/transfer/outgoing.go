@@ -127,7 +127,11 @@ func (d *Sender) StartRepair(request *wire.Repair) {
 	var builder pack.Builder
 	for _, id := range request.IDs {
 		stored, index, err := d.server.readBlock(id, store.DecodeValues)
-		if err != nil || !builder.HasRoom(&stored.Blocks[index], min(d.GetSizeLimit(), maxRepairBytes)-builder.CountExternals()*pack.ExternalBytes) {
+		if err != nil {
+			break
+		}
+		next := &stored.Blocks[index]
+		if !builder.HasRoom(next, min(d.GetSizeLimit(), maxRepairBytes)-builder.CountExternals()*pack.ExternalBytes-builder.EstimateMetadataBytes(next)) {
 			break
 		}
 		builder.AddFrom(stored.Pack, index)

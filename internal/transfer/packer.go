@@ -77,7 +77,7 @@ func (p *packer) takePack(sizeLimit int) (*pack.Pack, error) {
 			break
 		}
 		index := int(position - stored.First)
-		targetBytes := min(sizeLimit-builder.CountExternals()*pack.ExternalBytes, pack.TargetBytes)
+		targetBytes := min(sizeLimit-builder.CountExternals()*pack.ExternalBytes-builder.EstimateMetadataBytes(&stored.Blocks[index]), pack.TargetBytes)
 		if p.isForEdits {
 			targetBytes = maxEditedPackBytes
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -52,6 +53,10 @@ func (s *testServer) writeSmallPacks(count int) {
 // ingestBlock commits a block of another writer.
 func (s *testServer) ingestBlock(parents []block.Link, key string) block.Link {
 	content := &block.Block{Time: 5, Dot: block.Dot{Writer: block.Writer(s.store.View().End), Sequence: 1}, Operations: []block.Operation{{Key: []byte(key), Value: []byte("value")}}}
+	return s.ingestContent(parents, content)
+}
+
+func (s *testServer) ingestContent(parents []block.Link, content *block.Block) block.Link {
 	hash, err := new(block.Encoder).HashWithParents(content, parents)
 	requireNoError(s.t, err)
 	var builder pack.Builder
@@ -198,5 +203,30 @@ func TestHungHoldersDoNotKeepTheBulkSlots(t *testing.T) {
 	}
 	if count := len(s.bulkSlots); count != 0 {
 		t.Errorf("%d slots are taken after their release, expected 0", count)
+	}
+}
+
+// The keys are short and the values absent, so nearly all bytes of these blocks are superseded versions.
+func TestPackOfSeveralBlocksStaysWithinTheSizeLimit(t *testing.T) {
+	relay := newTestServer(t)
+	random := rand.New(rand.NewPCG(1, 2))
+	parent, err := relay.store.ReadLink(0)
+	requireNoError(t, err)
+	for index := range uint64(40) {
+		content := &block.Block{Time: 5, Dot: block.Dot{Writer: 7, Sequence: index + 1}}
+		for key := range byte(20) {
+			operation := block.Operation{Key: []byte{'a' + key}, Deleted: true}
+			for range 12 {
+				operation.Supersedes = append(operation.Supersedes, block.Version{Time: 3, HashPrefix: random.Uint64()})
+			}
+			slices.SortFunc(operation.Supersedes, block.Version.Compare)
+			content.Operations = append(content.Operations, operation)
+		}
+		parent = relay.ingestContent([]block.Link{parent}, content)
+	}
+	p := packer{server: relay.Server, pending: []store.Range{{First: 1, End: relay.store.View().End}}}
+	built, err := p.takePack(FirstPackBytes)
+	if requireNoError(t, err); built.Len() < 2 || estimateWireBytes(built) > FirstPackBytes {
+		t.Errorf("the pack has %d blocks in %d bytes, expected several in at most %d", built.Len(), estimateWireBytes(built), FirstPackBytes)
 	}
 }
