@@ -15,11 +15,12 @@ func (s *Store) FindCommittedVersions(key []byte) ([]Entry, error) {
 
 // VisitValues calls visit, in any order, with the index and the value of each of versions that it can read,
 // until visit returns false. The value is valid during the call. A large batch costs far less per value than ReadContent.
-func (s *Store) VisitValues(versions []KeyVersion, visit func(index int, value []byte) bool) {
-	s.state.VisitValues(versions, visit)
+// readBytes is the uncompressed size of the log packs that it has read.
+func (s *Store) VisitValues(versions []KeyVersion, visit func(index int, value []byte) bool) (readBytes int) {
+	return s.state.VisitValues(versions, visit)
 }
 
-// ListSuperseded returns what version has superseded, or nothing if its block cannot be read.
-func (s *Store) ListSuperseded(version KeyVersion) []block.Version {
+// ListSuperseded returns what version has superseded, or nothing if its block cannot be read. readBytes is as in VisitValues.
+func (s *Store) ListSuperseded(version KeyVersion) (superseded []block.Version, readBytes int) {
 	return s.state.ListSuperseded(version)
 }

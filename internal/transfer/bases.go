@@ -16,6 +16,10 @@ const (
 	maxBaseBytes = 4 << 20
 	// maxSearchedVersions limits the search for a base that is no longer live.
 	maxSearchedVersions = 32
+	// A search decodes whole packs, which a large batch makes far more costly than a request for the value.
+	// The searches of a connection may read maxSearchDebtBytes more than searchAllowanceBytes for each base that needs one.
+	searchAllowanceBytes = 2 * pack.TargetBytes
+	maxSearchDebtBytes   = 32 << 20
 )
 
 // baseReader is the pack.BaseSource of a Receiver. It reads the bases of all queued packs together, which costs a
@@ -31,6 +35,8 @@ type baseReader struct {
 	batch      map[pack.BaseRef]*heldBase
 	batchPacks []*pack.Incoming
 	heldBytes  int
+	// searchDebtBytes is what the searches have read beyond their allowance.
+	searchDebtBytes int
 }
 
 // heldBase has a nil Value until it is known.
@@ -134,6 +140,9 @@ func (r *baseReader) TakeBase(ref pack.BaseRef) (base pack.Base, found bool) {
 
 // searchBase also finds a version that this node has superseded already, as with an edit that the sender had not received.
 func (r *baseReader) searchBase(ref pack.BaseRef) (base pack.Base, found bool) {
+	if r.searchDebtBytes = max(0, r.searchDebtBytes-searchAllowanceBytes); r.searchDebtBytes > maxSearchDebtBytes {
+		return base, false
+	}
 	key := []byte(ref.Key)
 	entries, _ := r.store.FindCommittedVersions(key) // The base is then missing.
 	var candidates []block.Version
@@ -142,10 +151,11 @@ func (r *baseReader) searchBase(ref pack.BaseRef) (base pack.Base, found bool) {
 	}
 	isSelected := func(version block.Version) bool { return pack.GetSelector(version) == ref.Selector }
 	for index := 0; index < min(len(candidates), maxSearchedVersions) && !slices.ContainsFunc(candidates, isSelected); index++ {
-		candidates = append(candidates, r.store.ListSuperseded(store.KeyVersion{Key: key, Version: candidates[index]})...)
+		superseded, readBytes := r.store.ListSuperseded(store.KeyVersion{Key: key, Version: candidates[index]})
+		candidates, r.searchDebtBytes = append(candidates, superseded...), r.searchDebtBytes+readBytes
 	}
 	if index := slices.IndexFunc(candidates, isSelected); index >= 0 {
-		r.store.VisitValues([]store.KeyVersion{{Key: key, Version: candidates[index]}}, func(_ int, value []byte) bool {
+		r.searchDebtBytes += r.store.VisitValues([]store.KeyVersion{{Key: key, Version: candidates[index]}}, func(_ int, value []byte) bool {
 			base, found = pack.Base{Version: candidates[index], Value: bytes.Clone(value)}, true
 			return false
 		})

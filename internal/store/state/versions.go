@@ -29,14 +29,14 @@ func (d *DB) FindCommittedVersions(key []byte) ([]Entry, error) {
 
 // VisitValues calls visit, in any order, with the index and the value of each of versions that it can read, until visit
 // returns false. A superseded value is there until the log is pruned. It reads the value cache, then the index in key order,
-// and then each log pack once.
-func (d *DB) VisitValues(versions []KeyVersion, visit func(index int, value []byte) bool) {
+// and then each log pack once. It returns the uncompressed size of those packs.
+func (d *DB) VisitValues(versions []KeyVersion, visit func(index int, value []byte) bool) (readBytes int) {
 	remaining := d.visitCachedValues(versions, visit)
 	if len(remaining) > 0 {
 		remaining = d.visitCopiedValues(versions, remaining, visit)
 	}
 	if len(remaining) == 0 {
-		return
+		return 0
 	}
 	var source *mergelog.Pack
 	for _, located := range d.locateVersions(versions, remaining) {
@@ -44,11 +44,13 @@ func (d *DB) VisitValues(versions []KeyVersion, visit func(index int, value []by
 			if source = d.readPackOnce(located.position); source == nil {
 				continue
 			}
+			readBytes += source.RawSize()
 		}
 		if operation := findOperation(source, located.position, versions[located.index]); operation != nil && !operation.Deleted && !visit(located.index, operation.Value) {
-			return
+			break
 		}
 	}
+	return readBytes
 }
 
 // visitCachedValues returns the indexes of the values that the cache lacks, or none if visit has returned false.
@@ -153,14 +155,15 @@ func findOperation(source *mergelog.Pack, position uint64, version KeyVersion) *
 	return &written.Operations[index]
 }
 
-// ListSuperseded returns what version has superseded, or nothing if its block cannot be read.
-func (d *DB) ListSuperseded(version KeyVersion) []block.Version {
+// ListSuperseded returns what version has superseded, or nothing if its block cannot be read, and the uncompressed size of the packs read.
+func (d *DB) ListSuperseded(version KeyVersion) (superseded []block.Version, readBytes int) {
 	for _, located := range d.locateVersions([]KeyVersion{version}, []int{0}) {
 		if source := d.readPackOnce(located.position); source != nil {
+			readBytes += source.RawSize()
 			if operation := findOperation(source, located.position, version); operation != nil {
-				return operation.Supersedes
+				return operation.Supersedes, readBytes
 			}
 		}
 	}
-	return nil
+	return nil, readBytes
 }
