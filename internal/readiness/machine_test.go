@@ -361,3 +361,17 @@ func TestRunningDeviceWithTheSameNameCausesNoEndlessRecoveries(t *testing.T) {
 		}
 	}
 }
+
+func TestUploadsToATabletThatHasLeftAreNotAwaited(t *testing.T) {
+	d := newTestDevice(t, false, Config{})
+	d.ObserveMark(servedMark)
+	d.connectRelay("near", ProgressReached)
+	d.connect(Peer{Name: "neighbour", State: StateReady, HasMark: true}, ProgressUnanswered)
+	d.step()
+	d.RecordAnswer(Answer{Name: "neighbour", State: StateReady, IsDirect: true, UploadCutoff: 1})
+	d.RecordProgress("neighbour", ProgressReached)
+	delete(d.answers, "neighbour")
+	d.expectAfter(time.Hour, PhaseBarrier, "neighbour")
+	d.disconnect("neighbour")
+	d.expectAfter(absentPeerTimeout+time.Second, PhaseReady)
+}

@@ -129,6 +129,10 @@ func (m *Machine) updateContacts(input Input) {
 		if t.lastSeen.IsZero() {
 			t.lastSeen = now
 		}
+		// A tablet that has left is required for its own history only, and its uploaders are out of reach with it.
+		if t.isContact && !t.IsRelay && t.isAbsent(now) {
+			t.UploadCutoff = 0
+		}
 	}
 	for _, peer := range input.Peers {
 		// A final answer is void once a further ready peer has reached its device.
