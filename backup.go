@@ -90,5 +90,40 @@ func decompressArchive(archive io.Reader) (io.Reader, error) {
 	if prefix, _ := buffered.Peek(len(gzipMagic)); string(prefix) != gzipMagic {
 		return buffered, nil // The next read repeats a failure.
 	}
-	return gzip.NewReader(buffered)
+	member, err := gzip.NewReader(buffered)
+	if err != nil {
+		return nil, err
+	}
+	return &paddedGzipReader{input: buffered, member: member}, nil
+}
+
+// paddedGzipReader decompresses gzip members until a zero byte follows one, as on a tape. It then
+// returns the rest of input unchanged, and the archive's reader refuses any other byte in that padding.
+type paddedGzipReader struct {
+	input *bufio.Reader
+	// member is nil once the padding has begun.
+	member *gzip.Reader
+}
+
+func (r *paddedGzipReader) Read(output []byte) (int, error) {
+	for r.member != nil {
+		r.member.Multistream(false)
+		count, err := r.member.Read(output)
+		if !errors.Is(err, io.EOF) {
+			return count, err
+		}
+		if count > 0 {
+			return count, nil // The next read repeats io.EOF.
+		}
+		next, err := r.input.Peek(1)
+		if err != nil {
+			return 0, err
+		}
+		if next[0] == 0 {
+			r.member = nil
+		} else if err := r.member.Reset(r.input); err != nil {
+			return 0, err
+		}
+	}
+	return r.input.Read(output)
 }

@@ -2,6 +2,7 @@ package dagkv_test
 
 import (
 	"bytes"
+	"compress/gzip"
 	"errors"
 	"io"
 	"os"
@@ -56,4 +57,36 @@ func TestRestoreAcceptsOnlyPaddingAfterTheDigest(t *testing.T) {
 		}
 	}
 	requireNoError(t, dagkv.Restore(directory, bytes.NewReader(slices.Concat(archive, make([]byte, 10240)))))
+}
+
+func TestRestoreAcceptsOnlyPaddingAfterAGzipStream(t *testing.T) {
+	archive := takeBackup(t, newTestFleet(t).openReady("relay", identity.RoleRelay))
+	compressBytes := func(content []byte) []byte {
+		var output bytes.Buffer
+		compressor := gzip.NewWriter(&output)
+		_, err := compressor.Write(content)
+		requireNoError(t, errors.Join(err, compressor.Close()))
+		return output.Bytes()
+	}
+	compressed, padding, middle := compressBytes(archive), make([]byte, 10240), len(archive)/2
+	badChecksum := slices.Clone(compressed)
+	badChecksum[len(badChecksum)-8] ^= 1
+	for name, test := range map[string]struct {
+		parts    [][]byte
+		expected error
+	}{
+		"padding":                {[][]byte{compressed, padding}, nil},
+		"one zero":               {[][]byte{compressed, {0}}, nil},
+		"two members":            {[][]byte{compressBytes(archive[:middle]), compressBytes(archive[middle:]), padding}, nil},
+		"second backup":          {[][]byte{compressed, compressed}, dagkv.ErrInvalid},
+		"second backup, plain":   {[][]byte{compressed, archive}, dagkv.ErrInvalid},
+		"backup after padding":   {[][]byte{compressed, padding, compressed}, dagkv.ErrInvalid},
+		"one other byte":         {[][]byte{compressed, {1}}, dagkv.ErrInvalid},
+		"missing second member":  {[][]byte{compressBytes(archive[:middle]), padding}, dagkv.ErrInvalid},
+		"wrong checksum, padded": {[][]byte{badChecksum, padding}, dagkv.ErrInvalid},
+	} {
+		if err := dagkv.Restore(t.TempDir(), bytes.NewReader(slices.Concat(test.parts...))); !errors.Is(err, test.expected) {
+			t.Errorf("%s: Restore = %v, expected %v", name, err, test.expected)
+		}
+	}
 }
