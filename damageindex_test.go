@@ -143,7 +143,10 @@ func TestPrunedTabletRebuildsItsIndexOnceARelayConnects(t *testing.T) {
 	}
 	emptyRelay := fleet.open("empty", identity.RoleRelay, tablet)
 	waitUntil(t, "the empty relay has met the tablet", func() bool { return emptyRelay.Status().LagBlocks > 0 })
-	time.Sleep(time.Second) // A wrong rebuild would start by now.
+	waitUntil(t, "the empty relay has answered the tablet", tablet.HasHoleAnswer)
+	if err := tablet.WaitForDeclinedRebuild(newTestContext(t)); err != nil {
+		t.Fatalf("WaitForDeclinedRebuild = %v, expected the rebuild to wait for another peer", err)
+	}
 	putValue(t, tablet, "own", "unreplicated")
 	requireValue(t, tablet, "whole", "intact")
 	if status := tablet.Status(); !status.IndexDamaged || status.Health.Code != dagkv.HealthStorageError {

@@ -1,5 +1,29 @@
 package dagkv
 
+import (
+	"context"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/syncer"
+)
+
+// HasHoleAnswer reports whether a connected peer has answered if it has the state that a rebuild would discard.
+func (n *Node) HasHoleAnswer() bool {
+	return slices.ContainsFunc(n.getRun().replica.Status(0).Peers, func(peer syncer.PeerStatus) bool { return peer.HasHoleAnswer })
+}
+
+// WaitForDeclinedRebuild returns nil once waitUntilRebuildable has checked the current peers and waits again.
+func (n *Node) WaitForDeclinedRebuild(ctx context.Context) error {
+	for range 2 { // The channel is unbuffered, so a complete check lies between two sends.
+		select {
+		case n.endedSessions <- syncer.PeerStatus{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 // AcquireWatchSlots takes every slot in which watchers read packs.
 func (n *Node) AcquireWatchSlots() (release func()) {
 	for range n.readBudget.watcherCount {

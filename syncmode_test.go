@@ -15,6 +15,18 @@ func waitForHealthCode(t *testing.T, node *dagkv.Node, expected dagkv.HealthCode
 	waitUntil(t, "the health is "+string(expected), func() bool { return node.Status().Health.Code == expected })
 }
 
+// waitForRedials returns once a new tablet in the mode full has connected to relay, and has then reconnected and uploaded
+// for at least 500 ms. A node of the same process that wrongly dials has had the same time and processors.
+func (f *testFleet) waitForRedials(relay *dagkv.Node) {
+	f.t.Helper()
+	control := f.openReady("control", identity.RoleTablet, relay)
+	for startTime, count := time.Now(), 0; count < 3 || time.Since(startTime) < 500*time.Millisecond; count++ {
+		control.NotifyNetworkChanged()
+		requireNoError(f.t, control.WaitForRelay(newTestContext(f.t), putValue(f.t, control, "control", "1").Block))
+	}
+	requireNoError(f.t, control.Close())
+}
+
 func TestSyncModes(t *testing.T) {
 	fleet := newTestFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
@@ -31,7 +43,7 @@ func TestSyncModes(t *testing.T) {
 	putValue(t, relay, "down", "1")
 	upload := putValue(t, tablet, "up", "1")
 	tablet.NotifyNetworkChanged()
-	time.Sleep(500 * time.Millisecond) // A node that is not off redials at once.
+	fleet.waitForRedials(relay)
 	if after := tablet.Status().Counters; after.BytesSent != before.BytesSent || after.BytesReceived != before.BytesReceived {
 		t.Fatalf("with sync off the counters went from %+v to %+v", before, after)
 	}
@@ -54,7 +66,8 @@ func TestNodeOpenedWithSyncOffDialsNothing(t *testing.T) {
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	fleet.configure = func(options *dagkv.Options) { options.SyncMode = dagkv.SyncOff }
 	tablet := fleet.open("tablet", identity.RoleTablet, relay)
-	time.Sleep(500 * time.Millisecond)
+	fleet.configure = func(*dagkv.Options) {}
+	fleet.waitForRedials(relay)
 	if status := tablet.Status(); status.PacketsPerMinute > 0 || status.Health.Action != "Set the sync mode to full." {
 		t.Fatalf("the status is %+v, expected no packet and the advice to change the mode", status)
 	}

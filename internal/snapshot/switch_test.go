@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"regexp"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -25,6 +27,18 @@ func (r *replica) readValue(key []byte, resumed <-chan struct{}) (string, error)
 	return string(content.Value), err
 }
 
+// waitForBlockedRead returns once readValue waits for the lock, or for resumed.
+func waitForBlockedRead(t *testing.T) {
+	pattern := regexp.MustCompile(`\[sync\.RWMutex\.RLock.*\n(.+\n)*.*\.LockPositions\(.*\n.+\n.*\.readValue\(|\[chan receive.*\n.*\.readValue\(`)
+	stacks := make([]byte, 16<<20)
+	for deadline := time.Now().Add(time.Minute); !pattern.Match(stacks[:runtime.Stack(stacks, true)]); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Error("timeout: readValue has not blocked")
+			return
+		}
+	}
+}
+
 func TestReadDoesNotSpanTheSwitch(t *testing.T) {
 	t.Parallel()
 	var tablet *replica
@@ -34,7 +48,7 @@ func TestReadDoesNotSpanTheSwitch(t *testing.T) {
 	key, installed := []byte("key"), make(chan struct{})
 	startRead := sync.OnceFunc(func() {
 		reader.Go(func() { value, readError = tablet.readValue(key, installed) })
-		time.Sleep(100 * time.Millisecond) // A read that does not wait for the switch finds the old version meanwhile.
+		waitForBlockedRead(t) // A read that does not wait for the switch has then found the old version.
 	})
 	disk, relay := vfs.NewMem(), openReplica(t, "relay", vfs.NewMem())
 	tablet = openReplicaThrough(t, "tablet", disk, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {

@@ -69,6 +69,8 @@ type PeerStatus struct {
 	// Of this node's merged blocks, the peer had SharedCount and lacked LagBlocks at its last announcement. Both are estimates.
 	SharedCount, LagBlocks uint64
 	UnreplicatedBlocks     uint64
+	// HasHoleAnswer says that the peer has answered whether it has the state that a rebuild of the index would discard.
+	HasHoleAnswer bool
 	// hasMergedHoles and mergedHoleHeads are the evidence for Replica.CanRebuild.
 	hasMergedHoles  bool
 	mergedHoleHeads []block.Ref
@@ -116,6 +118,6 @@ func (s *Session) describePeer(view *store.View) PeerStatus {
 	return PeerStatus{
 		Peer: s.peer, HasAnnounced: s.offer.hasAnnouncement, Relation: s.fetch.Relation, RoundTrip: s.edge.GetRoundTrip(), LastContact: s.getLastReceived(),
 		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: s.countUnsentBlocks(view),
-		hasMergedHoles: s.hasMergedHoles(view), mergedHoleHeads: s.holeQuery.mergedHeads,
+		HasHoleAnswer: s.holeQuery.hasAnswer, hasMergedHoles: s.hasMergedHoles(view), mergedHoleHeads: s.holeQuery.mergedHeads,
 	}
 }
