@@ -87,6 +87,9 @@ func (s *Scheduler) grantLease(now time.Time) {
 	}) {
 		return
 	}
+	if s.cutReplacedBlocks() {
+		return
+	}
 	l.owner, l.successor, l.waitingSince = next, nil, time.Time{}
 	s.startFetch(now, next, ActionStartExclusive)
 	for _, peer := range s.peers {
@@ -95,6 +98,17 @@ func (s *Scheduler) grantLease(now time.Time) {
 			next.fetch.isPreempting = true
 		}
 	}
+}
+
+// cutReplacedBlocks ends the connections that are still delivering a large block, and reports whether there is one.
+// The next fetch starts once they are removed, and so continues from their saved prefixes.
+func (s *Scheduler) cutReplacedBlocks() (isPending bool) {
+	for _, peer := range s.peers {
+		if peer.phase == PhaseStoppingCatchUp && peer.fetch.isReplaced && peer.fetch.resumableBytes > maxOverlapBytes {
+			s.actions, isPending = append(s.actions, Action{Kind: ActionCutBlock, Peer: peer}), true
+		}
+	}
+	return isPending
 }
 
 // interruptsUpstream reports whether a fetch from the peer first stops the upstream, which may be about to push the same blocks.
@@ -166,6 +180,7 @@ func (s *Scheduler) considerPreemption(now time.Time) {
 		if l.successor != nil {
 			owner.DelayUntil(now.Add(failureDelay))
 			s.stopFetch(now, owner)
+			owner.fetch.isReplaced = owner.isRelay && l.successor.isRelay
 			l.release(owner)
 		}
 		return
@@ -187,7 +202,8 @@ func (s *Scheduler) considerPreemption(now time.Time) {
 		owner.extendedSlice = min(2*elapsed, maxTimeSlice)
 	}
 	s.stopFetch(now, owner)
-	if isTrial && owner.fetch.blockCount > 0 {
+	owner.fetch.isReplaced = isTrial
+	if isTrial && owner.fetch.blockCount+owner.fetch.resumableBytes > 0 {
 		owner.fetch.drainDeadline = now.Add(StopTimeout)
 	}
 }

@@ -53,6 +53,8 @@ const (
 const (
 	// MaxDuplicates stops a fetch that overlaps with another, so that it starts again from the current tips.
 	MaxDuplicates = 256
+	// maxOverlapBytes is the rest of a large block that may arrive from two peers. A reconnection costs about as much.
+	maxOverlapBytes = 32 << 10
 	// maxRelayDuplicates applies to a live stream between relays. A tablet that changes its
 	// upstream uploads to both, and in a storm a restart costs far more than those blocks.
 	maxRelayDuplicates = 4096

@@ -102,6 +102,10 @@ type fetch struct {
 	drainDeadline              time.Time
 	byteCount                  uint64
 	blockCount, duplicateCount int
+	// resumableBytes is the rest of the large block that is arriving.
+	resumableBytes int
+	// isReplaced says that the fetch was stopped for a peer that probably has the same blocks.
+	isReplaced bool
 	// isOutdated says that the request no longer describes what this node has.
 	isOutdated, isRestartRequested bool
 	// isPreempted says that an exclusive fetch has started while this one could still deliver blocks.
@@ -170,6 +174,9 @@ func (p *Peer) RecordProgress(now time.Time, byteCount uint64, blockCount, dupli
 		p.RecordWorking(now)
 	}
 }
+
+// RecordResumableBytes takes the rest of the large block to which the last fragment belongs, or 0.
+func (p *Peer) RecordResumableBytes(byteCount int) { p.fetch.resumableBytes = byteCount }
 
 // RecordWorking records that the sender is busy with the fetch, and has no pack yet.
 func (p *Peer) RecordWorking(now time.Time) { p.fetch.lastProgress, p.lastDelivery = now, now }

@@ -30,10 +30,12 @@ const (
 	ActionCompareOffer
 	// ActionAbort closes the connection of a peer that has not ended its fetch.
 	ActionAbort
+	// ActionCutBlock closes the connection of a peer whose large block another peer is about to resume. A Stop takes effect only after that block.
+	ActionCutBlock
 )
 
 func (k ActionKind) String() string {
-	return [...]string{"start exclusive", "start shared", "stop", "compare offer", "abort"}[k]
+	return [...]string{"start exclusive", "start shared", "stop", "compare offer", "abort", "cut block"}[k]
 }
 
 // Action is an output of Decide.

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/schedule"
@@ -12,6 +13,9 @@ const (
 	// While minStormSessions tablets return with offline writes, each catch-up waits up to maxUploadWait for its upload.
 	minStormSessions = 4
 	maxUploadWait    = 4 * time.Second
+	// A tablet waits up to maxConfirmationWait for its previous upstream, or until that has been silent for confirmationSilenceTimeout.
+	maxConfirmationWait        = time.Second
+	confirmationSilenceTimeout = 400 * time.Millisecond
 )
 
 // hasOfflineWrites reports whether a tablet that is far behind this relay has just begun to upload.
@@ -28,9 +32,24 @@ func (s *Session) awaitsUpload(now time.Time) bool {
 		s.replica.countSessions(func(other *Session) bool { return other.hasOfflineWrites(now) }) >= minStormSessions
 }
 
+// awaitsPreviousUpstream reports whether the request of a tablet's new upstream must wait, since another relay has been sent writes
+// that it has yet to confirm. Those would go up again without a claim, and each relay would also pass them to the other.
+func (s *Session) awaitsPreviousUpstream(now time.Time) bool {
+	r, changedAt := s.replica, s.edge.GetRelationTime()
+	if r.config.IsRelay || s != r.upstream || now.Sub(changedAt) >= maxConfirmationWait || !s.sender.Status().IsActive {
+		return false
+	}
+	unreplicated := r.store.View().Replication.Unreplicated
+	return len(unreplicated) > 0 && slices.ContainsFunc(r.sessions, func(other *Session) bool {
+		mayConfirm := other.peer.IsRelay && other.peer.Name != s.peer.Name && !other.hasFailed && !other.edge.IsLagging()
+		return mayConfirm && other.sender.Status().Cursor > unreplicated[0].First &&
+			now.Sub(getLatest(changedAt, other.getLastReceived())) < confirmationSilenceTimeout
+	})
+}
+
 // sendDelay tracks how long the peer's fetch has waited for this node.
 type sendDelay struct {
-	// isDeferred says that the request waits for the peer's upload.
+	// isDeferred says that the request waits for the peer's upload, or for the previous upstream.
 	isDeferred bool
 	// cursor is the sender's at lastAdvance, when a check last found the stream current or moving.
 	cursor      uint64

@@ -134,13 +134,22 @@ func (s *Session) lacksBlocksFrom(from *Session) bool {
 	return from != nil && from == s.replica.upstream || s.fetch.IsUpload()
 }
 
-// reportStagedToUpstream restarts a tablet's fetch from its upstream, with the current tips, after this peer has left
+// reportStagedToUpstream restarts the fetch from the upstream, with the current tips, after this peer has left
 // blocks staged. They cannot be pushed, so the upstream would get them by another path and send them here again.
+// Relays push to each other without claims in both directions, so a relay restarts its subscribed relays too, but only for a backlog.
 func (s *Session) reportStagedToUpstream() {
+	r, minCount := s.replica, 1
+	if r.config.IsRelay {
+		minCount = minRelayBacklogBlocks
+	}
 	// Unlike the view, the tips include the blocks that are not yet durable.
-	if r := s.replica; !r.config.IsRelay && s.gaps.hasUnreportedStaging && r.upstream != nil && r.upstream != s && len(r.store.Tips().Staged) > 0 {
-		r.upstream.fetch.MarkOutdated()
+	if s.gaps.unreportedStagedCount >= minCount && len(r.store.Tips().Staged) > 0 {
+		for _, other := range r.sessions {
+			if other != s && (other == r.upstream || other.isBetweenRelays() && other.fetch.Relation == RelationSubscriber) {
+				other.fetch.MarkOutdated()
+			}
+		}
 	}
 	// A restart after each empty fetch would hold the lease whenever this peer's next claim arrives.
-	s.gaps.hasUnreportedStaging = false
+	s.gaps.unreportedStagedCount = 0
 }

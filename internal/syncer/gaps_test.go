@@ -261,3 +261,28 @@ func TestReportedBlockIsForgottenOnceItsPeerReturnsWithoutIt(t *testing.T) {
 		t.Fatalf("gap records = %v with the awaited blocks %v, expected none", relay.gaps.records, relay.gaps.awaited)
 	}
 }
+
+// The blocks that stay unreadable fill the list of a request, so the others need further requests.
+func TestGapsBeyondTheListOfOneRequestAreFetched(t *testing.T) {
+	t.Parallel()
+	const gapCount = wire.MaxMissingCount + 400
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.write("chain", 2*gapCount)
+	requireNoError(t, relay.store.Sync())
+	var withheld []block.Hash
+	for index := range uint64(gapCount) {
+		withheld = append(withheld, relay.readLink(1+2*index).Hash)
+	}
+	relay.SetFaults(withheld, false)
+	network.connect(tablet, relay)
+	network.runUntil(10*time.Second, "the readable blocks are staged", func() bool { return tablet.store.View().StagedCount == gapCount })
+	var unreadable []block.Hash
+	for index, missing := range tablet.store.Tips().Missing {
+		if index%10 != 0 {
+			unreadable = append(unreadable, missing.Hash)
+		}
+	}
+	relay.SetFaults(unreadable, false)
+	network.runUntil(20*time.Second, "only the unreadable blocks are missing", func() bool { return len(tablet.store.Tips().Missing) == len(unreadable) })
+}

@@ -249,3 +249,27 @@ func TestRelayIsNotSlowBeforeItsFirstAnnouncement(t *testing.T) {
 		t.Error("the relay counts as slow, so another fetch would not wait for its catch-up")
 	}
 }
+
+// The tablet changes its upstream while its writes are in a stalled connection, which resumes a moment later.
+func TestChangeOfUpstreamRepeatsNoUploadInFlight(t *testing.T) {
+	t.Parallel()
+	const blockCount = 100
+	network := newTestNetwork(t)
+	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
+	previous, next := relays[0], relays[1]
+	tablet.preferredRelay = previous.name
+	uplink := network.connect(tablet, previous).peer
+	network.connect(tablet, next)
+	network.runFor(2 * time.Second)
+	uplink.bytesPerStep = -1
+	tablet.write("own", blockCount)
+	network.runFor(100 * time.Millisecond)
+	tablet.preferredRelay = next.name
+	network.runUntil(2*time.Second, "the upstream changes", func() bool { return tablet.upstream != nil && tablet.upstream.peer.Name == next.name })
+	network.runFor(150 * time.Millisecond)
+	uplink.bytesPerStep, uplink.credit = 0, 0
+	network.runFor(3 * time.Second)
+	for _, relay := range relays {
+		requireNoDuplicates(t, relay, blockCount)
+	}
+}

@@ -153,3 +153,25 @@ func TestSnapshotWaitsForStagedBlocksThatCanMerge(t *testing.T) {
 	f.relays[0].write("live", 1)
 	f.runTabletUntil(10*time.Second, "a live write arrives", func(Status) bool { return f.tablet.hasKey("live/0") })
 }
+
+// The relay has followed its upstream since before a tablet left the branch staged. The branch then enters the tree at a third relay.
+func TestUpstreamDoesNotResendABranchThatARelayHasStaged(t *testing.T) {
+	t.Parallel()
+	const aboveCount = 4 * minRelayBacklogBlocks
+	network := newTestNetwork(t)
+	relays, tablet := newRelayMesh(network, 3), network.addNode("tablet", false)
+	staging, entry := relays[1], relays[2]
+	network.runFor(2 * maxBacklogConnectionAge)
+	tablet.write("gap", 1)
+	requireNoError(t, tablet.store.Sync())
+	tablet.SetFaults(store.ListHashes(tablet.store.View().Heads), false)
+	tablet.write("above", aboveCount)
+	link := network.connect(tablet, staging)
+	network.runUntil(10*time.Second, "the branch is staged", func() bool { return staging.store.View().StagedCount == aboveCount })
+	link.close(errors.New("cut"))
+	network.runFor(time.Second)
+	entry.copyLog(tablet)
+	network.runUntil(10*time.Second, "the branch merges", func() bool { return staging.store.View().End == 2+aboveCount })
+	network.runFor(time.Second)
+	requireNoDuplicates(t, staging, 1+aboveCount)
+}

@@ -45,6 +45,8 @@ func getPurpose(start *wire.PackStart) Purpose {
 type Fragment struct {
 	FrameSize uint64
 	Purpose   Purpose
+	// ResumableBytes is the rest of a payload that any peer can resume, or 0.
+	ResumableBytes int
 	// Pack is decompressed, and not yet hashed. The packs of a connection must all go to Receiver.Resolve, in order.
 	Pack *pack.Incoming
 	// Chunk is still encoded.
@@ -134,6 +136,9 @@ func (r *Receiver) Decode(now time.Time, frame []byte) (wire.Message, *Fragment,
 	a := r.assembly
 	fragment := &Fragment{FrameSize: uint64(len(frame)), Purpose: getPurpose(&a.start)}
 	isComplete, err := r.addData(now, data)
+	if a.start.IsResumable() {
+		fragment.ResumableBytes = a.start.PayloadSize - a.countPayloadBytes()
+	}
 	if isComplete {
 		if err = r.finishAssembly(fragment); err != nil {
 			fragment.Release()

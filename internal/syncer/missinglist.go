@@ -1,0 +1,58 @@
+package syncer
+
+import (
+	"slices"
+
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// A sender takes a missing block that the request omits for a stored one. So a node with more than
+// wire.MaxMissingCount of them lists them in turn, and repeats its request until a whole turn has filled no gap.
+
+// missingRotation is the state of those requests on one connection. Replica.mutex guards it.
+type missingRotation struct {
+	// missingCount is the number of missing blocks at the last request, or 0 if that has listed all.
+	missingCount int
+	// unlistedCount is how many have not been listed since a request last filled a gap.
+	unlistedCount int
+}
+
+// listMissing sets request.Missing.
+func (s *Session) listMissing(request *wire.Fetch, all []store.MissingBlock) {
+	r, rotation := s.replica, &s.gaps.rotation
+	// The blocks that this peer can read go first, in case the list is cut short.
+	for _, ref := range s.gaps.readable {
+		if !r.isStored(ref) {
+			request.Missing = append(request.Missing, ref)
+		}
+	}
+	room := wire.MaxMissingCount - len(request.Missing)
+	if len(all) <= room {
+		*rotation = missingRotation{}
+	} else {
+		first := max(0, slices.IndexFunc(all, func(missing store.MissingBlock) bool { return missing.Hash == r.gaps.nextMissing }))
+		all = slices.Concat(all[first:], all[:first])
+		r.gaps.nextMissing, rotation.missingCount, rotation.unlistedCount = all[room].Hash, len(all), max(0, rotation.unlistedCount-room)
+		all = all[:room]
+	}
+	for _, missing := range all {
+		if !slices.Contains(s.gaps.readable, missing.Ref()) {
+			request.Missing = append(request.Missing, missing.Ref())
+		}
+	}
+}
+
+// continueMissingRotation runs when a catch-up is complete. A standby gets its next request once a probe finds a readable block.
+func (s *Session) continueMissingRotation() {
+	rotation := &s.gaps.rotation
+	if rotation.missingCount == 0 {
+		return
+	}
+	if count := len(s.replica.store.Tips().Missing); count < rotation.missingCount {
+		rotation.unlistedCount = count
+	}
+	if rotation.missingCount = 0; rotation.unlistedCount > 0 {
+		s.fetch.MarkOutdated()
+	}
+}
