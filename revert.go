@@ -89,6 +89,8 @@ type reverter struct {
 	// purges has the tombstones that each purge of a listed key has removed. purgePositions are the blocks that it covers.
 	purges         map[string][][]block.Version
 	purgePositions roaring64.Bitmap
+	// unselectedEnd is the log position of the author's last stored block before its selected ones. No earlier hole has a selected block.
+	unselectedEnd uint64
 }
 
 // writeChain stands for selected writes of one key that each supersede the previous one, so that planning reads only the last.
@@ -210,6 +212,10 @@ func (r *reverter) listPackKeys(visit dag.Visit) error {
 	for _, i := range visit.Indexes {
 		content := &visit.Source.Blocks[i]
 		if !r.isSelected(string(content.Author), convertBlockTime(content.Time)) {
+			position := visit.Source.First + uint64(i)
+			if len(r.keys) == 0 && string(content.Author) == r.options.Author && !store.IsFilledPosition(position) {
+				r.unselectedEnd = position
+			}
 			continue
 		}
 		listedCount := len(r.keys)
@@ -393,13 +399,14 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 			return "", nil, errHistoryPruned // The time of the version may be after Since, and that of its block before it.
 		}
 	}
-	if len(live) > 0 && len(operation.Kept) == len(live) {
+	hasOnlyEdits := len(live) > 0 && len(operation.Kept) == len(live)
+	if hasOnlyEdits && !walk.hasPurgedTombstoneAfter(winner.version) {
 		return RevertEdited, nil, nil
 	}
 	target, err := walk.findTarget()
 	if err != nil {
 		return "", nil, err
-	} else if len(live) == 0 && !walk.hasSelected {
+	} else if len(operation.Kept) == len(live) && !walk.hasSelected || hasOnlyEdits && target.Deleted {
 		return RevertEdited, nil, nil
 	}
 	operation.Kept = slices.DeleteFunc(operation.Kept, func(version block.Version) bool { return version == target.version })

@@ -104,12 +104,19 @@ func (w *revertWalk) mayLackPurge(position uint64) bool {
 	})
 }
 
+// hasPurgedTombstoneAfter reports whether version would lose to a candidate that a purge has removed.
+func (w *revertWalk) hasPurgedTombstoneAfter(version block.Version) bool {
+	return slices.ContainsFunc(w.purgedTombstones, func(tombstone block.Version) bool { return tombstone.Compare(version) > 0 })
+}
+
 // findTarget returns the version that would win, or else a tombstone.
 func (w *revertWalk) findTarget() (*walkStep, error) {
 	target, isCertain, err := w.findNext()
 	switch {
 	case err != nil:
 		return nil, err
+	case (target == nil || !isCertain) && w.mayLackPurge(w.unselectedEnd):
+		return nil, errHistoryPruned // The purge may have removed a selected tombstone, which no later write names.
 	case target == nil:
 		return &walkStep{KeyVersion: KeyVersion{Deleted: true}}, nil
 	case !target.hasContent || !isCertain && !target.Deleted:

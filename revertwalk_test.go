@@ -199,3 +199,63 @@ func TestRevertKeepsFrequentWritesBeforeSince(t *testing.T) {
 	collectAll(t, relay.Revert(t.Context(), dagkv.RevertOptions{Author: "relay", Since: since}))
 	requireValue(t, relay, "meter", fmt.Sprint(writeCount))
 }
+
+func TestRevertUndoesAPurgedDeleteAfterAnOlderLateEdit(t *testing.T) {
+	relay, faulty, technician := openPurgingNodes(t)
+	patchDocument(t, relay, "document", `{"status":"open","priority":"low"}`, nil)
+	putValue(t, relay, "plain", "open")
+	copyHistory(t, relay, technician)
+	patchDocument(t, technician, "document", `{"status":"done"}`, nil)
+	putValue(t, technician, "plain", "older")
+	waitForLaterClock(t, technician, "plain")
+	patchDocument(t, relay, "document", `{"priority":"urgent"}`, nil)
+	putValue(t, relay, "plain", "newer")
+	copyHistory(t, relay, faulty)
+	deleteKey(t, faulty, "document")
+	deleteKey(t, faulty, "plain")
+	waitForLaterClock(t, faulty, "plain")
+	copyHistory(t, faulty, relay)
+	waitForPurge(t, relay, "document")
+	waitForPurge(t, relay, "plain")
+	copyHistory(t, technician, relay)
+
+	expectRevert(t, relay, "left", map[string]dagkv.RevertOutcome{"document": dagkv.RevertRestored, "plain": dagkv.RevertRestored})
+	expectDocument(t, relay, "document", `{"status":"done","priority":"urgent"}`, 2, 0)
+	if record, err := relay.Get(t.Context(), "plain"); string(record.Value) != "newer" || record.ConflictCount != 1 {
+		t.Fatalf("Get = %+v, %v, expected the newer value with the late edit as a conflict", record, err)
+	}
+	expectRevert(t, relay, "left", map[string]dagkv.RevertOutcome{"document": dagkv.RevertEdited, "plain": dagkv.RevertEdited})
+}
+
+func TestRevertSkipsAKeyWhoseSelectedDeleteMayBePurgedAndPruned(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = func(options *dagkv.Options) {
+		enableSmallSnapshots(options)
+		options.TombstoneRetention = time.Millisecond
+	}
+	nodes := openOfflineNodes(t, fleet)
+	relay, faulty := nodes[0], nodes[1]
+	putValue(t, relay, "order", "original")
+	copyHistory(t, relay, faulty)
+	deleteKey(t, faulty, "order")
+	copyHistory(t, faulty, relay)
+	waitForPurge(t, relay, "order")
+	overwriteKeys(t, relay, 1, 100, 5000)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	copyHistory(t, relay, faulty)
+	putValue(t, faulty, "order", "bad")
+	waitForLaterClock(t, faulty, "order")
+	since := time.Now()
+	putValue(t, faulty, "created", "bad")
+	copyHistory(t, faulty, relay)
+	waitForConvergence(t, relay, tablet)
+
+	expectRevert(t, tablet, "left", map[string]dagkv.RevertOutcome{"order": dagkv.RevertPruned, "created": dagkv.RevertPruned})
+	// The stored write of "order" precedes since, so the hole has no selected block.
+	results := collectAll(t, tablet.Revert(t.Context(), dagkv.RevertOptions{Author: "left", Since: since, DryRun: true}))
+	if expected := []dagkv.RevertResult{{Key: "created", Outcome: dagkv.RevertDeleted}}; !slices.Equal(results, expected) {
+		t.Errorf("the revert of the last write has the results %v, expected %v", results, expected)
+	}
+	expectRevert(t, relay, "left", map[string]dagkv.RevertOutcome{"order": dagkv.RevertRestored, "created": dagkv.RevertDeleted})
+	requireValue(t, relay, "order", "original")
+}

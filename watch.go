@@ -27,18 +27,14 @@ type watchCursor struct {
 
 const (
 	watchCursorFormat = "%x-%d-%d"
-	// watchPurgesFormat follows it, after a dot, if the watch has met a purge.
-	watchPurgesFormat = "%d-%d"
+	// watchPurgesFormat follows it. A cursor of an earlier release lacks it.
+	watchPurgesFormat = ".%d-%d"
 	// watchProgressInterval is the least time between two calls of WatchOptions.OnProgress.
 	watchProgressInterval = time.Second
 )
 
 func (c watchCursor) String() string {
-	text := fmt.Sprintf(watchCursorFormat, c.timeline, c.position, c.operation)
-	if c.purges != (watchPurges{}) {
-		text += "." + fmt.Sprintf(watchPurgesFormat, c.purges.firstPosition, c.purges.maxTime)
-	}
-	return text
+	return fmt.Sprintf(watchCursorFormat+watchPurgesFormat, c.timeline, c.position, c.operation, c.purges.firstPosition, c.purges.maxTime)
 }
 
 // Watch yields the current winner of each key whose winner changes after Watch returns,
@@ -83,12 +79,17 @@ func (n *Node) resolveCursor(text string) (watchCursor, error) {
 		return present, nil
 	}
 	var cursor watchCursor
-	_, err := fmt.Sscanf(text, watchCursorFormat, &cursor.timeline, &cursor.position, &cursor.operation)
-	if _, suffix, found := strings.Cut(text, "."); found && err == nil {
-		_, err = fmt.Sscanf(suffix, watchPurgesFormat, &cursor.purges.firstPosition, &cursor.purges.maxTime)
+	fullText, tracksPurges := text, strings.Contains(text, ".")
+	if !tracksPurges {
+		fullText += fmt.Sprintf(watchPurgesFormat, 0, 0)
 	}
-	if err != nil || cursor.String() != text || cursor.operation < 0 {
+	_, err := fmt.Sscanf(fullText, watchCursorFormat+watchPurgesFormat,
+		&cursor.timeline, &cursor.position, &cursor.operation, &cursor.purges.firstPosition, &cursor.purges.maxTime)
+	if err != nil || cursor.String() != fullText || cursor.operation < 0 {
 		return cursor, fmt.Errorf("%w: %.64q is not a watch cursor", ErrInvalid, text)
+	}
+	if !tracksPurges && view.Purges.Exist() {
+		return cursor, fmt.Errorf("%w: it is from an earlier release, and does not record the purges that the watch has passed", ErrCursorExpired)
 	}
 	if cursor.timeline != present.timeline || cursor.position > present.position || cursor.position < view.Horizon.End {
 		return cursor, fmt.Errorf("%w: it is from another replica, or from before a restore, a snapshot, a prune or an edit that a purge has uncovered", ErrCursorExpired)

@@ -2,6 +2,7 @@ package dagkv_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -54,5 +55,28 @@ func TestWatchExpiresOnlyForAnEditBelowAPurgedTombstone(t *testing.T) {
 	}
 	if _, err := relay.Watch(t.Context(), dagkv.WatchOptions{Cursor: cursor}); !errors.Is(err, dagkv.ErrCursorExpired) {
 		t.Fatalf("Watch with the last cursor gives %v, expected ErrCursorExpired", err)
+	}
+}
+
+func TestWatchCursorOfAnEarlierReleaseExpiresAfterAPurge(t *testing.T) {
+	relay, _, _ := openPurgingNodes(t)
+	var cursor string
+	_, err := relay.Watch(t.Context(), dagkv.WatchOptions{OnStart: func(start string) { cursor = start }})
+	requireNoError(t, err)
+	putValue(t, relay, "order", "open")
+	earlierCursor, _, _ := strings.Cut(cursor, ".")
+	if event, err := readWatchEvent(t, relay, &earlierCursor); err != nil || event.Key != "order" {
+		t.Fatalf("the watch gives %+v, %v without a purge, expected key order", event, err)
+	}
+	deleteKey(t, relay, "order")
+	waitForPurge(t, relay, "order")
+
+	_, err = relay.Watch(t.Context(), dagkv.WatchOptions{OnStart: func(start string) { cursor = start }})
+	requireNoError(t, err)
+	_, err = relay.Watch(t.Context(), dagkv.WatchOptions{Cursor: cursor})
+	requireNoError(t, err)
+	earlierCursor, _, _ = strings.Cut(cursor, ".")
+	if _, err := relay.Watch(t.Context(), dagkv.WatchOptions{Cursor: earlierCursor}); !errors.Is(err, dagkv.ErrCursorExpired) {
+		t.Fatalf("Watch with cursor %s gives %v, expected ErrCursorExpired", earlierCursor, err)
 	}
 }
