@@ -8,7 +8,7 @@ import (
 )
 
 func TestWriteTimeFollowsAPurgedVersionOnlyOnAnInexactNode(t *testing.T) {
-	const purgedTime = 10 * maxClockLeadMillis
+	const purgedTime = 600_010
 	inexact := &store.View{}
 	inexact.Lineage = 1
 	for name, test := range map[string]struct {
@@ -39,5 +39,18 @@ func TestWriteTimeFollowsAPurgedVersionOnlyOnAnInexactNode(t *testing.T) {
 				t.Errorf("checkTimes returned %v, expected success = %t", err, test.isAllowed)
 			}
 		})
+	}
+}
+
+func TestWriteTimeMayNotExceedTheClock(t *testing.T) {
+	const clockMillis = 1000
+	for time, isAllowed := range map[uint64]bool{clockMillis: true, clockMillis + 1: false} {
+		m := newModel()
+		added := m.addTestWrite(time, block.Dot{Writer: 7, Sequence: 1}, nil)
+		added.clockMillis = clockMillis
+		added.history.Clear(added.index)
+		if err := m.checkTimes(added); (err == nil) != isAllowed {
+			t.Errorf("checkTimes returned %v for time %d at clock %d, expected success = %t", err, time, clockMillis, isAllowed)
+		}
 	}
 }

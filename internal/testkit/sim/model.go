@@ -14,9 +14,6 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// maxClockLeadMillis is how far the time of an operation may be past the clock without a superseded version that forces it.
-const maxClockLeadMillis = 60_001
-
 // model is the whole history of a simulation. It shares no merge code with the
 // store and ignores Supersedes: a write is live in a set of blocks if no other
 // write of its key in that set descends from it. misledwrite.go has the one exception.
@@ -167,7 +164,7 @@ func (m *model) checkTimes(added *modelBlock) error {
 		if winner := m.findInexactWinner(added, string(operation.Key)); winner != nil {
 			minTime = max(minTime, winner.Version.Time+1)
 		}
-		maxTime := max(minTime, added.clockMillis+maxClockLeadMillis)
+		maxTime := max(minTime, added.clockMillis, 1) // No block has the time 0.
 		if time := operation.Version.Time; time < minTime || time > maxTime && !added.Dot.IsLegacy() {
 			return fmt.Errorf("block %v writes key %q at time %d, expected %d to %d", added, operation.Key, time, minTime, maxTime)
 		}
