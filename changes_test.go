@@ -232,3 +232,19 @@ func TestFollowedFeedExpiresAtASnapshot(t *testing.T) {
 		t.Fatalf("the relay continued with %d blocks and %v, expected 5000", len(blocks), err)
 	}
 }
+
+// A consumer that acts on each write has handled the delete before it takes the cursor, so a repeat would be its second.
+func TestChangeFeedDoesNotRepeatTheTombstoneOfALosingEdit(t *testing.T) {
+	nodes := openOfflineNodes(t, newTestFleet(t))
+	relay, technician := nodes[0], nodes[1]
+	edit := putValue(t, technician, "order", "late")
+	waitForLaterClock(t, technician, "order")
+	deleteKey(t, relay, "order")
+	_, cursor, err := readChanges(t, relay, dagkv.ChangeOptions{Since: dagkv.CursorNow})
+	requireNoError(t, err)
+	copyHistory(t, technician, relay)
+	changes, _, err := readChanges(t, relay, dagkv.ChangeOptions{Since: cursor})
+	if err != nil || len(changes) != 1 || len(changes[0].Operations) != 1 || changes[0].Operations[0].Version != edit.Version {
+		t.Fatalf("Changes gives %+v, %v, expected only version %s", changes, err, edit.Version)
+	}
+}

@@ -8,8 +8,19 @@
 
 **Fix.** The procedure starts with the feed from its beginning, with `gaps=true`, which includes every live tombstone on any node.
 
-**Rejected.** No change of the server can correct a mirror of the old procedure: the feed would have to omit losing edits or repeat tombstones, and it promises each write once.
+**Open: a program that keeps the old procedure is still wrong, and no server can correct it.** Take two programs of release 10de175. Both request `since=now` after a delete,
+and resume with that cursor after an older edit of the key has arrived. One is the mirror. The other acts once on each later write, for example by sending a notice.
+Their feed requests are the same bytes, and the mirror's scan may go to another node, so both get the same lines. The second needs exactly the edit, unchanged.
+The mirror then holds the edit, unless its scan had the tombstone, and a scan promises to omit tombstones.
+
+| Attempt | Result |
+|---|---|
+| Repeat the tombstone after an edit that has lost to it | Built. The mirror is right, and every other consumer processes the delete twice: `TestChangeFeedDoesNotRepeatTheTombstoneOfALosingEdit` fails. |
+| Repeat it only for cursors that began with `since=now` | Not built. The second program is such a consumer, and the cursors that are already saved have no mark. |
+| Give the winner's version in a new field | Not built. An unchanged program ignores the field, and a changed one can use the new procedure. |
+| Write a new tombstone when a losing edit arrives | Not built. It would win over a concurrent edit that is later than the real delete. |
 
 **Cost.** A mirror's start reads the stored history instead of the state. Mirrors that started with a scan must start again.
 
-**Tests.** `TestDocumentedMirrorKeepsADeletedKeyDeleted`, `cases/feed_mirror_revives_deleted_order.py`.
+**Tests.** `TestDocumentedMirrorKeepsADeletedKeyDeleted`, and `cases/feed_mirror_revives_deleted_order.py` on a complete relay, a pruned relay and a tablet with a snapshot.
+`cases/scanned_mirror_revives_deleted_order.py` has the old procedure, and is expected to fail.
