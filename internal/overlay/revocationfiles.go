@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -15,9 +16,12 @@ import (
 // RevocationFileName is the file in Config.StateDirectory that holds the revocations, as PEM.
 const RevocationFileName = "revocations.pem"
 
-// signerFileName holds the fleet ID of the CA that has signed all saved revocations, or nothing after a change of CA.
+// signerFileName holds the fleet ID of the CA that has signed all saved revocations, or nothing during a change of CA.
 // It tells an entry that is damaged alike in both copies from one of another CA.
 const signerFileName = "signer"
+
+// foreignFileName holds the revocations of other CAs, for a start with their credentials. Each is in it twice, against damage.
+const foreignFileName = "foreign-revocations.pem"
 
 // revocationFileNames are the two copies, in the order in which they are written. A write of the
 // second starts only after the first is durable, so a crash damages at most one.
@@ -29,8 +33,10 @@ type revocationFiles struct {
 	savedCount int
 	// needsRewrite says that a copy is damaged or outdated, or may end with a partial append.
 	needsRewrite bool
-	// foreign holds the revocations of another CA, as PEM. They are kept for a start with that CA's credentials.
-	foreign []byte
+	// hasOwnSigner says that signerFileName names this fleet's CA.
+	hasOwnSigner bool
+	// unsavedForeign is the next content of foreignFileName, or nil if the copies hold nothing that it lacks.
+	unsavedForeign []byte
 }
 
 // saveRevocations returns once both copies hold every known revocation. It needs secretFiles.mutex.
@@ -47,23 +53,71 @@ func (o *Overlay) saveRevocations() error {
 		}
 		files.needsRewrite = true
 	}
-	if err := identity.WriteSecret(o.getStatePath(signerFileName), []byte(o.getSigner())); err != nil {
+	if err := o.saveForeignRevocations(); err != nil {
 		return err
 	}
-	all := o.revocations.ListFrom(0)
-	if err := o.writeRevocationFiles(identity.WriteSecret, slices.Concat(files.foreign, identity.EncodeRevocations(all...))); err != nil {
+	all, write := o.revocations.ListFrom(0), identity.WriteSecret
+	if len(all) == 0 {
+		write = removeFile // An empty copy would count as truncated.
+	}
+	if err := o.writeRevocationFiles(write, identity.EncodeRevocations(all...)); err != nil {
 		return err
 	}
-	files.savedCount, files.needsRewrite = len(all), false
+	if !files.hasOwnSigner {
+		if err := identity.WriteSecret(o.getStatePath(signerFileName), []byte(o.config.Credentials.FleetID())); err != nil {
+			return err
+		}
+	}
+	files.savedCount, files.needsRewrite, files.hasOwnSigner = len(all), false, true
 	return nil
 }
 
-// getSigner returns the content that signerFileName should have.
-func (o *Overlay) getSigner() string {
-	if len(o.secretFiles.revocations.foreign) > 0 {
-		return ""
+// saveForeignRevocations precedes the rewrite that removes another CA's entries from the copies.
+func (o *Overlay) saveForeignRevocations() error {
+	files := &o.secretFiles.revocations
+	if files.unsavedForeign == nil {
+		return nil
 	}
-	return o.config.Credentials.FleetID()
+	if err := identity.WriteSecret(o.getStatePath(foreignFileName), files.unsavedForeign); err != nil {
+		return err
+	}
+	if err := removeFile(o.getStatePath(signerFileName), nil); err != nil {
+		return err
+	}
+	files.unsavedForeign = nil
+	return nil
+}
+
+// loadForeignRevocations adds the entries of foreignFileName that this fleet's CA has signed,
+// and prepares that file's next content if added, the entries of another CA in the copies, is not empty.
+func (o *Overlay) loadForeignRevocations(added []identity.Revocation) error {
+	content, err := os.ReadFile(o.getStatePath(foreignFileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !fileutil.IsUnreadable(err) {
+		return err
+	}
+	entries := countRevocationCopies([][]byte{content, identity.EncodeRevocations(added...)})
+	var encoded []byte
+	for _, raw := range entries.distinct {
+		encoded = append(encoded, identity.EncodeRevocations(identity.Revocation{Raw: raw})...)
+		if revocation, err := o.config.Credentials.VerifyRevocation(raw); err == nil {
+			if _, err := o.revocations.Add(revocation); err != nil {
+				return err
+			}
+		}
+	}
+	if len(added) > 0 {
+		o.logger.Warn("ignoring saved revocations that this fleet's CA has not signed", "count", len(added))
+		o.secretFiles.revocations.unsavedForeign = slices.Concat(encoded, encoded)
+	}
+	return nil
+}
+
+// removeFile durably removes the file at path, if there is one.
+func removeFile(path string, _ []byte) error {
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fileutil.SyncDirectory(fileutil.Disk, filepath.Dir(path))
 }
 
 func (o *Overlay) writeRevocationFiles(write func(path string, data []byte) error, data []byte) error {
@@ -103,13 +157,15 @@ func (o *Overlay) loadRevocations() error {
 			return fmt.Errorf("read revocations: %w", err)
 		}
 	}
-	if len(paths) == 0 {
-		return nil
-	}
 	signer, _ := os.ReadFile(o.getStatePath(signerFileName)) // An unknown signer counts as another CA.
-	recoveredBytes, isUnanimous, err := o.mergeRevocationCopies(contents, len(paths), string(signer))
+	files := &o.secretFiles.revocations
+	files.hasOwnSigner = string(signer) == o.config.Credentials.FleetID()
+	recoveredBytes, isUnanimous, err := o.mergeRevocationCopies(contents, len(paths))
 	if err != nil {
 		return fmt.Errorf("read revocations from %s: %w", o.config.StateDirectory, err)
+	}
+	if len(paths) == 0 {
+		return nil
 	}
 	// Damage keeps the size of a copy or shortens it, and only a partial append lengthens it.
 	if !slices.ContainsFunc(contents, func(content []byte) bool { return len(content) > 0 && len(content) <= recoveredBytes }) {
@@ -124,27 +180,22 @@ func (o *Overlay) loadRevocations() error {
 	for _, path := range unreadablePaths {
 		_ = os.Remove(path) // The rewrite reports a failure.
 	}
-	files := &o.secretFiles.revocations
 	files.savedCount = len(o.revocations.ListFrom(0))
-	files.needsRewrite = !isUnanimous || len(contents) < len(revocationFileNames) || string(signer) != o.getSigner()
+	files.needsRewrite = !isUnanimous || len(contents) < len(revocationFileNames) || !files.hasOwnSigner
 	return nil
 }
 
 // mergeRevocationCopies adds the valid revocations in contents, which are the readable ones of fileCount copies.
 // It returns the PEM size of the intact entries, and whether every copy consists of exactly those.
-func (o *Overlay) mergeRevocationCopies(contents [][]byte, fileCount int, signer string) (recoveredBytes int, isUnanimous bool, err error) {
-	copyCounts := map[string]int{}
-	var valid, unverified []identity.Revocation
-	for _, content := range contents {
-		for _, raw := range identity.SplitRevocations(content) {
-			if copyCounts[string(raw)]++; copyCounts[string(raw)] > 1 {
-				continue
-			}
-			if revocation, err := o.config.Credentials.VerifyRevocation(raw); err != nil {
-				unverified = append(unverified, identity.Revocation{Raw: raw})
-			} else {
-				valid = append(valid, revocation)
-			}
+func (o *Overlay) mergeRevocationCopies(contents [][]byte, fileCount int) (recoveredBytes int, isUnanimous bool, err error) {
+	entries := countRevocationCopies(contents)
+	copyCounts := entries.copyCounts
+	var valid, unverified, foreign []identity.Revocation
+	for _, raw := range entries.distinct {
+		if revocation, err := o.config.Credentials.VerifyRevocation(raw); err != nil {
+			unverified = append(unverified, identity.Revocation{Raw: raw})
+		} else {
+			valid = append(valid, revocation)
 		}
 	}
 	for _, revocation := range valid {
@@ -152,17 +203,35 @@ func (o *Overlay) mergeRevocationCopies(contents [][]byte, fileCount int, signer
 			return 0, false, err
 		}
 	}
-	// An entry without a valid signature is intact if another CA may have signed it, and both copies have it.
-	// A single file, as from a backup, has one CA.
-	foreign := slices.DeleteFunc(unverified, func(entry identity.Revocation) bool {
-		return signer == o.config.Credentials.FleetID() || copyCounts[string(entry.Raw)] < fileCount || fileCount == 1 && len(valid) > 0
-	})
-	if len(foreign) > 0 {
-		o.logger.Warn("ignoring saved revocations that this fleet's CA has not signed", "count", len(foreign))
+	if !o.secretFiles.revocations.hasOwnSigner {
+		// Beside a valid entry, one without a valid signature is damaged unless both copies have it.
+		foreign = slices.DeleteFunc(unverified, func(entry identity.Revocation) bool {
+			return len(valid) > 0 && copyCounts[string(entry.Raw)] < len(revocationFileNames)
+		})
+		if err := o.loadForeignRevocations(foreign); err != nil {
+			return 0, false, err
+		}
 	}
-	o.secretFiles.revocations.foreign = identity.EncodeRevocations(foreign...)
-	recoveredBytes = len(o.secretFiles.revocations.foreign) + len(identity.EncodeRevocations(valid...))
+	recoveredBytes = len(identity.EncodeRevocations(slices.Concat(foreign, valid)...))
 	isUnanimous = len(contents) == fileCount && !slices.ContainsFunc(contents, func(content []byte) bool { return len(content) != recoveredBytes }) &&
 		!slices.ContainsFunc(valid, func(entry identity.Revocation) bool { return copyCounts[string(entry.Raw)] < fileCount })
 	return recoveredBytes, isUnanimous, nil
+}
+
+// revocationEntries has the unverified binary forms in some files, and how often each occurs.
+type revocationEntries struct {
+	distinct   [][]byte
+	copyCounts map[string]int
+}
+
+func countRevocationCopies(contents [][]byte) revocationEntries {
+	entries := revocationEntries{copyCounts: map[string]int{}}
+	for _, content := range contents {
+		for _, raw := range identity.SplitRevocations(content) {
+			if entries.copyCounts[string(raw)]++; entries.copyCounts[string(raw)] == 1 {
+				entries.distinct = append(entries.distinct, raw)
+			}
+		}
+	}
+	return entries
 }

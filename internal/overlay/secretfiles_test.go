@@ -168,3 +168,35 @@ func TestRevocationsAreAppended(t *testing.T) {
 		t.Errorf("the file was rewritten, or did not grow: %d bytes, then %d", before.Size(), after.Size())
 	}
 }
+
+func TestDamagedRevocationCopyIsRepairedAfterChangeOfAuthority(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(t *testing.T, path string){
+		"flipped bit": func(t *testing.T, path string) { flipBit(t, path, 80) },
+		"deleted":     func(t *testing.T, path string) { requireNoError(t, os.Remove(path)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fleet, newFleet := newTestFleet(t), newTestFleet(t)
+			relay := fleet.startNode("relay", identity.RoleRelay)
+			requireNoError(t, relay.AddRevocation(fleet.revokeNames("first")))
+			relay.stop(t)
+			oldCredentialsFile := relay.settings.CredentialsFile
+			relay.settings.CredentialsFile = newFleet.Enroll(t, "relay", identity.RoleRelay)
+			damage(t, relay.getStatePath(RevocationFileName))
+			relay.start(t).stop(t)
+			requireNoError(t, relay.start(t).AddRevocation(newFleet.revokeNames("second")))
+			for _, path := range listRevocationFiles(t, relay) {
+				relay.stop(t)
+				damage(t, path)
+				if !relay.start(t).IsRevoked("second") {
+					t.Fatalf("the revocation is lost after damage to %s", path)
+				}
+			}
+			relay.stop(t)
+			relay.settings.CredentialsFile = oldCredentialsFile
+			if !relay.start(t).IsRevoked("first") {
+				t.Error("the revocation of the old CA is lost")
+			}
+		})
+	}
+}
