@@ -10,6 +10,6 @@
 
 **Rejected attempts and limits.** 10 s for the whole handshake would refuse the slow links that `TestServerAcceptsSlowClientAndReportsPartialFrames` and `cases/congested_link.py` cover. A client that has begun its handshake therefore keeps 160 s while at most 512 sockets are unauthenticated.
 
-**Cost.** A ClientHello that takes over 10 s, as through a `CONNECT` proxy with a round trip of that length, fails. The slots no longer limit the rate of admissions to 128 per round trip.
+**Cost.** A ClientHello that takes over 10 s, as through a `CONNECT` proxy with a round trip of that length, failed until [a later fix](bug-proxy-with-long-round-trip.md). The slots no longer limit the rate of admissions to 128 per round trip.
 
 **Tests.** `TestSilentSocketIsClosedAfterTenSeconds`, `TestStalledHandshakesDoNotDelayOthers`.

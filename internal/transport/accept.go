@@ -22,7 +22,7 @@ const (
 	// A handshake that waits for its client takes no slot.
 	maxConcurrentHandshakes = 128
 	// silenceTimeout bounds the wait for a complete ClientHello or WebSocket request. A client
-	// sends either as soon as it has connected, so that takes no round trip.
+	// sends either as soon as it has connected, so that takes no round trip, except from slowHosts.
 	silenceTimeout = 10 * time.Second
 	// handshakeTimeout bounds the TLS handshake and the client's first frame. It covers
 	// retransmissions on a link with a round trip of many seconds.
@@ -66,6 +66,7 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 	_, isWebSocket := listener.(webSocketListener)
 	pending := make(semaphore, maxPendingConnections)
 	handshakes := make(semaphore, maxConcurrentHandshakes)
+	var slow slowHosts
 	for pending.acquire(ctx) == nil {
 		socket, err := listener.Accept()
 		if err != nil {
@@ -77,15 +78,15 @@ func (e *Endpoint) Accept(ctx context.Context, listener net.Listener, handler Ha
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		timeout := handshakeTimeout
-		if len(pending) > maxPendingConnections/2 {
-			timeout = busyHandshakeTimeout
-		}
+		firstMessageTimeout, timeout := slow.chooseTimeouts(socket.RemoteAddr(), len(pending))
 		group.Go(func() {
 			defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-			conn, first, err := e.authenticateClient(ctx, socket, isWebSocket, handshakes, silenceTimeout, timeout)
+			conn, first, err := e.authenticateClient(ctx, socket, isWebSocket, handshakes, firstMessageTimeout, timeout)
 			defer func() { _ = conn.Close() }()
 			if err != nil {
+				if IsTimeout(err) {
+					slow.recordTimeout(socket.RemoteAddr())
+				}
 				if !errors.Is(err, errHealthCheck) {
 					handler.Fail(socket.RemoteAddr().String(), err)
 					if !IsTimeout(err) {

@@ -142,3 +142,26 @@ func TestClosedWebSocketsAreCollected(t *testing.T) {
 		}
 	})
 }
+
+// A CONNECT proxy opens the socket one round trip before the first message of its client arrives.
+func TestRetryMayDelayItsFirstMessage(t *testing.T) {
+	const roundTrip = 30 * time.Second
+	for isWebSocket, message := range map[bool][]byte{false: makeClientHello([]string{Protocol}), true: []byte(upgradeHeader + "\r\n")} {
+		runWithPipes(t, isWebSocket, func(t *testing.T, connect func() net.Conn) {
+			isAnswered := func() bool {
+				socket := connect()
+				defer socket.Close()
+				time.Sleep(roundTrip)
+				_, _ = socket.Write(message)
+				_, err := socket.Read(make([]byte, 16<<10))
+				return err == nil
+			}
+			for range 2 {
+				if isFirstAnswered, isSecondAnswered := isAnswered(), isAnswered(); isFirstAnswered || !isSecondAnswered {
+					t.Errorf("isWebSocket=%v: the attempts were answered: %v, %v; expected only the second", isWebSocket, isFirstAnswered, isSecondAnswered)
+				}
+				time.Sleep(2 * time.Hour)
+			}
+		})
+	}
+}

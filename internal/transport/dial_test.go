@@ -89,7 +89,11 @@ func TestServerAcceptsSlowClientAndReportsPartialFrames(t *testing.T) {
 			_ = sender.Close()
 		}()
 		slots := make(semaphore, 1)
-		conn, _, err := server.authenticateClient(t.Context(), serverSocket, false, slots, handshakeTimeout, handshakeTimeout)
+		// The ClientHello takes silenceTimeout, so this is the client's second attempt, as in TestRetryMayDelayItsFirstMessage.
+		var slow slowHosts
+		slow.recordTimeout(serverSocket.RemoteAddr())
+		firstMessageTimeout, timeout := slow.chooseTimeouts(serverSocket.RemoteAddr(), 1)
+		conn, _, err := server.authenticateClient(t.Context(), serverSocket, false, slots, firstMessageTimeout, timeout)
 		if err != nil || len(slots) > 0 {
 			t.Fatalf("the handshake returned %v and holds %d slots", err, len(slots))
 		}
