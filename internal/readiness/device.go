@@ -56,6 +56,7 @@ type Condition struct {
 type Position struct {
 	RunID uint64
 	// Epoch is 0 unless the device is ready, since an empty or restored disk starts below its earlier runs.
+	// It is also 0 for a run that has outlived a higher one; see entry.adjustPosition.
 	Epoch       uint64
 	MergedCount uint64
 }

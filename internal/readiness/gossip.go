@@ -24,6 +24,8 @@ const (
 	heartbeatTimeout  = 75 * time.Second
 	// takeoverDelay limits how often two relays that both regard a tablet as their subscriber replace each other's report.
 	takeoverDelay = 2 * time.Second
+	// maxEndedRunContact is how long bytes of a run that has ended may still arrive after a later run is known.
+	maxEndedRunContact = 30 * time.Second
 	// MaxBucketCount limits the result of Summarize, which has about recordsPerBucket records in each bucket.
 	MaxBucketCount   = 256
 	recordsPerBucket = 8
@@ -35,6 +37,7 @@ func (t *Table) Observe(now time.Time, name string, condition Condition, isSubsc
 	if e == nil {
 		return
 	}
+	condition.Position = e.adjustPosition(now, &condition)
 	e.direct = &condition
 	report := &e.Report
 	switch isOwn := report.Reporter == t.owner.Name && report.IsConnected; {
@@ -50,6 +53,26 @@ func (t *Table) Observe(now time.Time, name string, condition Condition, isSubsc
 		report.Reporter, report.IsConnected, report.Condition = t.owner.Name, true, condition
 		t.publish(now, e)
 	}
+}
+
+// outrankedRun is a run, at one epoch, that this relay has observed below the report of another run since startTime.
+type outrankedRun struct {
+	runID, epoch uint64
+	startTime    time.Time
+}
+
+// adjustPosition returns the position of condition, without the epoch if its run has stayed in contact while another outranked it.
+// That run has not ended, so the other belongs to a second device with this name, and their epochs do not order them.
+func (e *entry) adjustPosition(now time.Time, condition *Condition) Position {
+	position, run := condition.Position, &e.outranked
+	if run.runID == position.RunID && run.epoch == position.Epoch {
+		if condition.LastContact.Sub(run.startTime) > maxEndedRunContact {
+			position.Epoch = 0
+		}
+	} else if position.RunID != e.Report.Position.RunID && position.precedes(e.Report.Position) {
+		*run = outrankedRun{position.RunID, position.Epoch, now}
+	}
+	return position
 }
 
 // hasLaterContact reports whether e.direct may be later than e.Report, which a half-open connection's is not.

@@ -109,3 +109,31 @@ func TestLagIncludesLagOfReportingRelay(t *testing.T) {
 		}
 	}
 }
+
+func TestRunThatOutlivesHigherEpochIsReported(t *testing.T) {
+	for _, isRunning := range []bool{true, false} {
+		f := newObservingRelays()
+		higher, lower := makeCondition(f.now, 5), makeCondition(f.now, 3)
+		higher.Position.RunID, higher.Position.Epoch = 8, 2
+		f.tables[0].Observe(f.now, "tablet", higher, true)
+		f.tables[0].RecordDisconnect("tablet")
+		f.runFor(3)
+		for second := range 60 {
+			// The last bytes of a run that has ended may be read late.
+			if isRunning || second < 10 {
+				lower.LastContact = f.now
+			}
+			f.tables[1].Observe(f.now, "tablet", lower, true)
+			f.runFor(1)
+		}
+		expected := higher.UnreplicatedBlocks
+		if isRunning {
+			expected = lower.UnreplicatedBlocks
+		}
+		for relay := range f.tables {
+			if report := f.getReport(relay, "tablet"); report.UnreplicatedBlocks != expected || isRunning && !report.IsConnected {
+				t.Errorf("isRunning=%v: relay%d reports %+v, expected %d unreplicated blocks", isRunning, relay, report, expected)
+			}
+		}
+	}
+}

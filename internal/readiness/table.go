@@ -50,6 +50,7 @@ type entry struct {
 	isUnsaved, isUnpublished bool
 	// needsRefresh says that Report has changed in a way that can wait for the next refresh.
 	needsRefresh bool
+	outranked    outrankedRun
 }
 
 // SavedDevice is the encoded record in one slot. Slots are numbered from 0, without holes.
