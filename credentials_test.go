@@ -2,6 +2,8 @@ package dagkv_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -50,13 +52,29 @@ func TestRevokedDeviceIsCutOffAndItsEarlierWritesStay(t *testing.T) {
 }
 
 func TestNewAuthorityDoesNotReviveRevokedRelay(t *testing.T) {
+	checkChangeOfAuthority(t, func(relay *dagkv.Node, _ []string, revocation []byte) {
+		requireNoError(t, relay.AddRevocation(revocation))
+	})
+}
+
+// A kill right after the revocation, a backup and an earlier release each leave it only in its file.
+func TestNewAuthorityDoesNotReviveRelayThatOnlyRevocationFileNames(t *testing.T) {
+	checkChangeOfAuthority(t, func(_ *dagkv.Node, dataDirectories []string, revocation []byte) {
+		for _, directory := range dataDirectories {
+			requireNoError(t, os.WriteFile(filepath.Join(directory, "network", "revocations.pem"), revocation, 0o600))
+		}
+	})
+}
+
+func checkChangeOfAuthority(t *testing.T, addRevocation func(relay *dagkv.Node, dataDirectories []string, revocation []byte)) {
+	t.Helper()
 	fleet := newTestFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	retired := fleet.openReady("retired", identity.RoleRelay, relay)
 	tablet := fleet.openReady("tablet", identity.RoleTablet, relay, retired)
 	waitForConvergence(t, relay, retired, tablet)
 	requireNoError(t, retired.Close())
-	requireNoError(t, relay.AddRevocation(fleet.authority.Revoke(t, "retired")))
+	addRevocation(relay, []string{fleet.options["relay"].DataDirectory, fleet.options["tablet"].DataDirectory}, fleet.authority.Revoke(t, "retired"))
 	requireNoError(t, errors.Join(tablet.Close(), relay.Close()))
 
 	authority := identitytest.NewFleet(t)

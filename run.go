@@ -10,6 +10,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
@@ -42,7 +43,8 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	replica, err := syncer.New(time.Now(), syncer.Config{
 		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore,
 		FleetID: n.credentials.FleetID(), IsRevoked: n.isRevoked, GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
-		FS: fileutil.Disk, Directory: filepath.Join(options.DataDirectory, partialDirectoryName),
+		PreviouslyRevoked: overlay.ListPreviouslyRevoked(filepath.Join(options.DataDirectory, store.NetworkDirectoryName), n.credentials),
+		FS:                fileutil.Disk, Directory: filepath.Join(options.DataDirectory, partialDirectoryName),
 		SegmentDirectory: filepath.Join(options.DataDirectory, segmentDirectoryName),
 		RunID:            rand.Uint64(), //nolint:gosec // It only has to differ between runs.
 		ExpectsInbound:   options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),

@@ -54,6 +54,14 @@ func (c *Credentials) VerifyRevocation(raw []byte) (Revocation, error) {
 	}, nil
 }
 
+// ReadRevokedName returns the name in the binary form, without a check of the signature.
+func ReadRevokedName(raw []byte) (string, bool) {
+	if len(raw) <= revocationHeaderBytes+ed25519.SignatureSize {
+		return "", false
+	}
+	return string(raw[revocationHeaderBytes : len(raw)-ed25519.SignatureSize]), true
+}
+
 // SplitRevocations returns the unverified binary forms in PEM data.
 func SplitRevocations(data []byte) [][]byte { return decodePEM(data, pemRevocation) }
 

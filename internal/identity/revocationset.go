@@ -2,7 +2,6 @@ package identity
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/subtle"
 	"fmt"
@@ -81,10 +80,8 @@ func (s *RevocationSet) Get(name string) (Revocation, bool) {
 
 // Find returns the revocation whose binary form is raw, if the set has it. That needs no signature check.
 func (s *RevocationSet) Find(raw []byte) (Revocation, bool) {
-	if len(raw) <= revocationHeaderBytes+ed25519.SignatureSize {
-		return Revocation{}, false
-	}
-	revocation, found := s.Get(string(raw[revocationHeaderBytes : len(raw)-ed25519.SignatureSize]))
+	name, _ := ReadRevokedName(raw) // No revocation has an empty name.
+	revocation, found := s.Get(name)
 	return revocation, found && bytes.Equal(revocation.Raw, raw)
 }
 

@@ -235,3 +235,27 @@ func countRevocationCopies(contents [][]byte) revocationEntries {
 	}
 	return entries
 }
+
+// ListPreviouslyRevoked returns the names that another CA than that of credentials has revoked, if that CA's revocations are
+// still the saved ones of stateDirectory. Start moves them aside. They cannot be verified, so every readable copy must have an entry.
+func ListPreviouslyRevoked(stateDirectory string, credentials *identity.Credentials) (names []string) {
+	if signer, _ := os.ReadFile(filepath.Join(stateDirectory, signerFileName)); string(signer) == credentials.FleetID() {
+		return nil
+	}
+	var contents [][]byte
+	for _, name := range revocationFileNames {
+		if content, err := os.ReadFile(filepath.Join(stateDirectory, name)); err == nil { // Start reports an error.
+			contents = append(contents, content)
+		}
+	}
+	entries := countRevocationCopies(contents)
+	for _, raw := range entries.distinct {
+		if _, err := credentials.VerifyRevocation(raw); err == nil {
+			return nil
+		}
+		if name, found := identity.ReadRevokedName(raw); found && entries.copyCounts[string(raw)] >= len(contents) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -46,6 +46,8 @@ type Config struct {
 	ForceReady bool
 	// FleetID identifies the CA whose revocations IsRevoked reports.
 	FleetID string
+	// PreviouslyRevoked has the names that the previous CA had revoked, at the first start under a new one.
+	PreviouslyRevoked []string
 	// IsRevoked and GetHealth may be nil. IsRevoked must not block or call the replica.
 	IsRevoked func(name string) bool
 	// GetHealth returns what the relays report for this node. Only Tick calls it.

@@ -32,6 +32,10 @@ func (r *Replica) loadRevokedDevices() error {
 	if lines[0] == r.config.FleetID {
 		r.devices.revoked = revokedDevices{names: names}
 	} else {
+		// The setting lags the revocations by up to deviceSaveInterval, and earlier releases did not write it.
+		for _, name := range r.config.PreviouslyRevoked {
+			names[name] = true
+		}
 		delete(names, r.config.Name)
 		r.devices.revoked = revokedDevices{isUnsaved: true, forgotten: names}
 	}
