@@ -65,7 +65,9 @@ func newFleetRevokeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		revocationTime, err := chooseRevocationTime(ctx, session)
+		// A tablet's clock may be wrong by any amount, and that of a revoked relay is set by whoever has it.
+		isNodeClockTrusted := status.Role != string(identity.RoleTablet) && !slices.Contains(*names, status.Name)
+		revocationTime, err := chooseRevocationTime(ctx, session, isNodeClockTrusted)
 		if err != nil {
 			return err
 		}
@@ -93,18 +95,22 @@ func newFleetRevokeCommand() *cobra.Command {
 	})
 }
 
-// chooseRevocationTime returns the later of this machine's clock and the node's. A time
-// that is too early would end a revoked relay's renewals early, and lock out its tablets.
-func chooseRevocationTime(ctx context.Context, session *session) (time.Time, error) {
+// chooseRevocationTime returns this machine's time, or the node's if that is later and isNodeClockTrusted. A time that is
+// too early would end a revoked relay's renewals early and lock out its tablets, and one that is too late would extend them.
+func chooseRevocationTime(ctx context.Context, session *session, isNodeClockTrusted bool) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusRequestTimeout)
 	defer cancel()
 	nodeTime, err := session.GetTime(ctx)
 	localTime := time.Now()
-	if nodeTime.Sub(localTime) > time.Hour {
-		printWarning("this machine's clock reads %s, and the revocation takes the node's later time, %s",
-			localTime.UTC().Format(time.RFC3339), nodeTime.Format(time.RFC3339))
+	chosenTime := localTime
+	if isNodeClockTrusted && nodeTime.After(localTime) {
+		chosenTime = nodeTime
 	}
-	return slices.MaxFunc([]time.Time{localTime, nodeTime}, time.Time.Compare), err
+	if nodeTime.Sub(localTime) > time.Hour {
+		printWarning("this machine's clock reads %s and the node's %s; the revocation is dated %s",
+			localTime.UTC().Format(time.RFC3339), nodeTime.Format(time.RFC3339), chosenTime.UTC().Format(time.RFC3339))
+	}
+	return chosenTime, err
 }
 
 // revokeDevices sends all names in one request, so that none of those devices can be the peer that confirms it.

@@ -12,17 +12,19 @@ import (
 	"github.com/norvane/dagkv/internal/identity/identitytest"
 )
 
-func TestRevocationIsNotDatedBeforeClockOfNode(t *testing.T) {
+// revokeThroughNode returns the time of the revocation of "retired" that a node with statusFields and nodeTime receives.
+func revokeThroughNode(t *testing.T, statusFields string, nodeTime time.Time) time.Time {
+	t.Helper()
 	fleet := identitytest.NewFleet(t)
 	credentials := identitytest.LoadCredentials(t, fleet.Enroll(t, "retired", identity.RoleRelay))
-	nodeTime, bodies := time.Now().AddDate(3, 0, 0).Truncate(time.Second), make(chan []byte, 1)
+	bodies := make(chan []byte, 1)
 	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPost {
 			body, _ := io.ReadAll(request.Body)
 			bodies <- body
 		}
 		writer.Header().Set("Date", nodeTime.UTC().Format(http.TimeFormat))
-		_, _ = io.WriteString(writer, `{"name":"remaining","confirmed":true}`)
+		_, _ = io.WriteString(writer, `{`+statusFields+`,"confirmed":true}`)
 	}))
 	defer node.Close()
 	t.Setenv(tokenVariable, "token")
@@ -31,8 +33,25 @@ func TestRevocationIsNotDatedBeforeClockOfNode(t *testing.T) {
 	if err := command.ExecuteContext(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if revocations, err := credentials.DecodeRevocations(<-bodies); err != nil || !revocations[0].Time.Equal(nodeTime) {
-		t.Errorf("the node got %v, %v; expected a revocation at %v", revocations, err, nodeTime)
+	revocations, err := credentials.DecodeRevocations(<-bodies)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return revocations[0].Time
+}
+
+func TestRevocationIsNotDatedBeforeClockOfNode(t *testing.T) {
+	nodeTime := time.Now().AddDate(3, 0, 0).Truncate(time.Second)
+	if revocationTime := revokeThroughNode(t, `"name":"remaining","role":"relay"`, nodeTime); !revocationTime.Equal(nodeTime) {
+		t.Errorf("the revocation is dated %v; expected %v", revocationTime, nodeTime)
+	}
+}
+
+func TestRevocationIgnoresClockOfTabletAndOfRevokedRelay(t *testing.T) {
+	for _, statusFields := range []string{`"name":"service","role":"tablet"`, `"name":"retired","role":"relay"`} {
+		if revocationTime := revokeThroughNode(t, statusFields, time.Now().AddDate(10, 0, 0)); revocationTime.After(time.Now()) {
+			t.Errorf("%s: the revocation is dated %v; expected this machine's time", statusFields, revocationTime)
+		}
 	}
 }
 
