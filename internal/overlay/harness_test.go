@@ -278,8 +278,12 @@ func startProxy(t testing.TB) *testProxy {
 	go func() {
 		for {
 			client, err := listener.Accept()
-			if err != nil {
+			if errors.Is(err, net.ErrClosed) {
 				return
+			}
+			if err != nil { // A large fleet can exhaust the descriptors for a moment.
+				time.Sleep(10 * time.Millisecond)
+				continue
 			}
 			proxy.acceptCount.Add(1)
 			go proxy.forwardConnection(ctx, client)
