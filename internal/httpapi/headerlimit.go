@@ -20,6 +20,10 @@ const (
 	maxQueryNames, maxQueryValues = 64, 2048
 )
 
+// backgroundReadBytes is the size of the read by which net/http detects a disconnect. It follows a complete header,
+// may precede the handler, and cancels the connection if it fails.
+const backgroundReadBytes = 1
+
 var errTooManyFields = errors.New("the request has too many header fields")
 
 type headerLimitListener struct{ net.Listener }
@@ -44,8 +48,8 @@ func (c *headerLimitConn) Read(buffer []byte) (int, error) {
 	if c.isInHandler.Load() {
 		return c.Conn.Read(buffer)
 	}
-	// The read that completes a header may include a body, so only the next one can fail.
-	if c.lineCount.Load() > maxHeaderFields+1 {
+	// The read that completes a header may include a body or pipelined requests, so only the next read of that header can fail.
+	if c.lineCount.Load() > maxHeaderFields+1 && len(buffer) > backgroundReadBytes {
 		return 0, errTooManyFields
 	}
 	count, err := c.Conn.Read(buffer)
