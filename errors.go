@@ -31,7 +31,7 @@ var (
 	ErrDamaged = store.ErrDamaged
 	// ErrNotRelay is a call on a tablet that only a relay can answer.
 	ErrNotRelay = errors.New("only a relay knows the whole fleet, and this node is a tablet")
-	// ErrBusy is a call that the node refused or ended to stay within its memory budget. It can be repeated.
+	// ErrBusy is a call that the node refused or ended to stay within its memory budget, or because other writes changed its key. It can be repeated.
 	ErrBusy = errors.New("node is busy")
 	// ErrClosed is a call on a closed node.
 	ErrClosed = errors.New("node is closed")

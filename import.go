@@ -29,7 +29,11 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 	if err := n.useData(ctx, func() error { return nil }); err != nil {
 		return 0, err
 	}
-	im := &importer{node: n, batchSize: batchSize, indexes: make(map[string]int)}
+	guard, err := n.newRaceGuard(ctx, 0)
+	if err != nil {
+		return 0, err
+	}
+	im := &importer{node: n, batchSize: batchSize, raceGuard: guard, indexes: make(map[string]int)}
 	for operation, readError := range operations {
 		if err = readError; err == nil {
 			err = im.add(ctx, operation)
@@ -48,6 +52,7 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 type importer struct {
 	node      *Node
 	batchSize int
+	raceGuard *store.RaceGuard
 
 	batch                  []Operation
 	indexes                map[string]int
@@ -119,8 +124,7 @@ func (im *importer) commit(ctx context.Context) error {
 	im.writes, im.counts, im.groupCount, im.groupBytes, im.committed = nil, nil, 0, 0, committed
 	go func() {
 		committed <- im.node.useData(ctx, func() error {
-			writes[0].CheckCanceled = ctx.Err
-			err := im.node.store.Write(writes...)
+			err := im.node.writeToStore(ctx, im.raceGuard, writes)
 			for i := 0; i < len(writes) && writes[i].Err == nil; i++ {
 				im.saved += counts[i]
 			}

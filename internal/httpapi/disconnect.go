@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
+	"github.com/norvane/dagkv/internal/remotecall"
 )
 
 // A request can be buffered for any time: in the listen backlog, in a paused process, or behind a wait. Its client may have given up
@@ -81,7 +82,7 @@ func (c *commitContext) Err() error {
 }
 
 func (x *exchange) newCommitContext(parent context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(parent)
+	ctx, cancel := context.WithCancel(remotecall.MarkContext(parent))
 	return &commitContext{Context: ctx, cancel: cancel, exchange: x}, cancel
 }
 

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sort"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// pendingPosition is the Position of an entry whose block is not yet in the log.
+const pendingPosition = math.MaxUint64
+
+// ErrNewerVersion is a write that its RaceGuard has refused.
+var ErrNewerVersion = errors.New("another write changed the key while this request was in progress")
+
+// RaceGuard keeps the unconditional operations of one request from superseding a version that was written after the request began.
+// The client may have abandoned the request, and written that version itself. The commit lock guards its use by a Write.
+type RaceGuard struct {
+	// startPosition excludes the versions that were visible at the start, even if a wrong clock has dated them later.
+	startPosition uint64
+	// protectedFrom excludes older versions that merely replicate during the request.
+	protectedFrom time.Time
+	// ownSequences has the request's blocks, in ascending order for each writer.
+	ownSequences map[block.Writer][]Range
+}
+
+// NewRaceGuard returns the guard of a request that begins now. It does not protect versions that are written within gracePeriod.
+func (s *Store) NewRaceGuard(now time.Time, gracePeriod time.Duration) *RaceGuard {
+	return &RaceGuard{startPosition: s.View().End, protectedFrom: now.Add(gracePeriod)}
+}
+
+// checkVersions fails if operation would supersede a protected version among live. g may be nil.
+func (g *RaceGuard) checkVersions(operation *Operation, live []Entry) error {
+	if g == nil || operation.Condition != nil {
+		return nil
+	}
+	for _, entry := range live {
+		if entry.Position >= g.startPosition && int64(entry.Version.Time) >= g.protectedFrom.UnixMilli() &&
+			!g.isOwnBlock(entry.Dot) && !time.Now().Before(g.protectedFrom) {
+			return fmt.Errorf("%w: key %.64q has the newer version %s", ErrNewerVersion, operation.Key, entry.Version)
+		}
+	}
+	return nil
+}
+
+func (g *RaceGuard) isOwnBlock(dot block.Dot) bool {
+	ranges := g.ownSequences[dot.Writer]
+	index := sort.Search(len(ranges), func(i int) bool { return ranges[i].End > dot.Sequence })
+	return index < len(ranges) && ranges[index].Contains(dot.Sequence)
+}
+
+// addOwnBlock records a block of the request. g may be nil.
+func (g *RaceGuard) addOwnBlock(dot block.Dot) {
+	if g == nil {
+		return
+	}
+	ranges := g.ownSequences[dot.Writer]
+	if last := len(ranges) - 1; last >= 0 && ranges[last].End == dot.Sequence {
+		ranges[last].End++
+		return
+	}
+	if g.ownSequences == nil {
+		g.ownSequences = make(map[block.Writer][]Range)
+	}
+	g.ownSequences[dot.Writer] = append(ranges, Range{First: dot.Sequence, End: dot.Sequence + 1})
+}
