@@ -69,15 +69,21 @@ func (f documentFormat) convertToLines(input io.Reader, load func(lines io.Reade
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	result := make(chan error, 1)
+	output := bufio.NewWriter(writer)
+	lines := &deferringWriter{output: output, isDeferring: f.listMember == "kvs"}
 	go func() {
 		defer writer.Close()
-		output := bufio.NewWriter(writer)
-		result <- errors.Join(f.writeLines(bufio.NewReader(protocol.DecodeText(flushingReader{input, output})), jsontext.NewEncoder(output)), output.Flush())
+		result <- errors.Join(f.writeLines(bufio.NewReader(protocol.DecodeText(flushingReader{input, output})), lines), output.Flush())
 	}()
 	if err := load(reader); err != nil {
 		return fmt.Errorf("%w (each record counts as one line)", err)
 	}
-	if err := <-result; err != nil {
+	switch err := <-result; {
+	case errors.Is(err, errKeysOnly):
+		return errKeysOnly
+	case len(lines.deferred) > 0:
+		return errors.Join(err, errKeysOnly)
+	case err != nil:
 		return fmt.Errorf("%w; the earlier records were saved", err)
 	}
 	return nil
@@ -107,9 +113,9 @@ func peekFirstName(input *bufio.Reader) (prefix []byte) {
 	return prefix
 }
 
-func (f documentFormat) writeLines(input *bufio.Reader, output *jsontext.Encoder) (err error) {
+func (f documentFormat) writeLines(input *bufio.Reader, lines *deferringWriter) (err error) {
 	isEnvelope := f.envelopeStart != nil && f.envelopeStart.Match(peekFirstName(input))
-	decoder := jsontext.NewDecoder(input)
+	decoder, output := jsontext.NewDecoder(input), jsontext.NewEncoder(lines)
 	envelope, identifiers := envelopeState{listMember: f.listMember}, mongoIDTypes{}
 	for recordCount := 0; err == nil; {
 		kind, depth := decoder.PeekKind(), decoder.StackDepth()
@@ -124,7 +130,7 @@ func (f documentFormat) writeLines(input *bufio.Reader, output *jsontext.Encoder
 			_, err = decoder.ReadToken()
 		default:
 			recordCount++
-			if err = f.writeLine(decoder, output, identifiers); err != nil {
+			if err = f.writeLine(decoder, output, lines, identifiers); err != nil {
 				err = fmt.Errorf("record %d: %w", recordCount, err)
 			}
 		}
@@ -199,7 +205,7 @@ func (m mongoIDTypes) add(quotedKey jsontext.Value, isString bool) error {
 	return nil
 }
 
-func (f documentFormat) writeLine(decoder *jsontext.Decoder, output *jsontext.Encoder, identifiers mongoIDTypes) error {
+func (f documentFormat) writeLine(decoder *jsontext.Decoder, output *jsontext.Encoder, lines *deferringWriter, identifiers mongoIDTypes) error {
 	text, err := decoder.ReadValue()
 	if err != nil {
 		return err
@@ -216,5 +222,6 @@ func (f documentFormat) writeLine(decoder *jsontext.Decoder, output *jsontext.En
 	if value := operation["value"]; value != nil && value.Kind() != '"' && value.Kind() != 'n' {
 		operation["value"], _ = jsontext.AppendQuote(nil, value) // The decoder has checked that it is UTF-8.
 	}
+	lines.isDeferring = lines.isDeferring && record["value"] == nil
 	return json.MarshalEncode(output, operation)
 }
