@@ -8,6 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/download"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // One rule crosses gaps and holes: if a peer has merged a block that it cannot send, and no peer delivers that block
@@ -20,6 +21,8 @@ const (
 	unreadableGracePeriod = backoff.ConvergenceTime / 4
 	// deliveryTimeout is how long a peer that may have the block can delay the merge without answering or delivering.
 	deliveryTimeout = backoff.ConvergenceTime / 6
+	// relayBacklogTimeout is how long a ready relay waits for another relay's backlog without evidence that it overlaps a peer's hole.
+	relayBacklogTimeout = 2 * deliveryTimeout
 	// gapSettleTime is how long a peer must fail to read a block before its target is unreachable. It covers several probes.
 	gapSettleTime = backoff.ConvergenceTime / 20
 )
@@ -84,9 +87,39 @@ func (s *Session) isUndelivered(now time.Time, ref block.Ref, deadline time.Time
 		return false
 	}
 	r.gaps.probeAfter = getLatest(r.gaps.probeAfter, deadline)
+	if r.awaitsRelayBacklog(now, deadline) && now.Sub(r.gaps.interruptedDeliveryAt) < deliveryTimeout {
+		return false
+	}
 	// The peer's report of a block that has arrived lasts until the next updateAwaited.
-	return now.Sub(r.gaps.interruptedDeliveryAt) >= deliveryTimeout &&
-		!slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.mayDeliver(now, ref, deadline) }) && !r.isStored(ref)
+	return !slices.ContainsFunc(r.sessions, func(other *Session) bool { return other.mayDeliver(now, ref, deadline) }) && !r.isStored(ref)
+}
+
+// awaitsRelayBacklog reports whether another relay's backlog may still delay a state merge whose grace period ended at deadline.
+// A relay that is not ready has no timeout: it lacks the history in the peer's hole, and the backlog has that history.
+func (r *Replica) awaitsRelayBacklog(now, deadline time.Time) bool {
+	return r.State() != StateReady || now.Sub(getLatest(deadline, r.gaps.overlapAt)) < relayBacklogTimeout
+}
+
+// probeOverlap asks a peer with a hole whether it has pruned this relay's newest head. If so, the arriving blocks are those of that hole.
+func (s *Session) probeOverlap() {
+	r, heads := s.replica, s.replica.store.View().Heads
+	if len(s.gaps.pruned) == 0 || len(heads) == 0 || !slices.ContainsFunc(r.sessions, (*Session).hasRelayBacklog) {
+		return
+	}
+	head := heads[len(heads)-1].Ref()
+	if head == s.gaps.probedHead {
+		return
+	}
+	s.gaps.probedHead = head
+	s.sendQuery(&wire.Query{Predicate: wire.PredicateReadable, Refs: []block.Ref{head}}, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
+		if slices.Contains(answer.PrunedBits, true) {
+			r.gaps.overlapAt = now
+		}
+	}))
+}
+
+func (s *Session) hasRelayBacklog() bool {
+	return s.isBetweenRelays() && len(s.gaps.pruned) == 0 && len(s.lag.unmerged) > 0
 }
 
 // mayDeliver reports whether the peer has yet to answer a probe from deadline or later, or is about to deliver ref or its backlog.
@@ -95,18 +128,19 @@ func (s *Session) mayDeliver(now time.Time, ref block.Ref, deadline time.Time) b
 	if s.needsProbe() && g.answeredProbeAt.Before(deadline) && now.Sub(getLatest(deadline, connectedAt)) < deliveryTimeout {
 		return true
 	}
-	return !s.hasFailed && len(g.pruned) == 0 && (s.hasBacklog(deadline) || slices.Contains(g.readable, ref)) &&
+	return !s.hasFailed && len(g.pruned) == 0 && (s.hasBacklog(now, deadline) || slices.Contains(g.readable, ref)) &&
 		now.Sub(getLatest(connectedAt, g.offeredAt, s.fetch.GetLastDelivery())) < deliveryTimeout
 }
 
 // hasBacklog reports whether the peer can send blocks that a state merge would otherwise turn into a hole.
 // Between relays those are the ancestors of the heads that it had announced at deadline, or first, so later writes do not extend the wait.
-func (s *Session) hasBacklog(deadline time.Time) bool {
+func (s *Session) hasBacklog(now, deadline time.Time) bool {
 	// A fetch from a peer with a hole ends there, and one from a peer with an unreadable block may only add staged blocks.
 	if len(s.gaps.pruned)+len(s.gaps.reported) > 0 || len(s.offer.newRefs) == 0 {
 		return false
 	}
-	if s.isBetweenRelays() && len(s.lag.unmerged) > 0 && !s.lag.unmerged[0].receivedAt.After(getLatest(deadline, s.lag.firstReceivedAt)) {
+	if s.hasRelayBacklog() && s.replica.awaitsRelayBacklog(now, deadline) &&
+		!s.lag.unmerged[0].receivedAt.After(getLatest(deadline, s.lag.firstReceivedAt)) {
 		return true
 	}
 	return s.offer.latest.End > s.replica.store.View().End+maxUpstreamLagBlocks
@@ -116,7 +150,7 @@ func (s *Session) isBetweenRelays() bool { return s.peer.IsRelay && s.replica.co
 
 // recordInterruptedDelivery runs in Close. It gives a relay that was delivering its backlog deliveryTimeout to reconnect.
 func (s *Session) recordInterruptedDelivery(now time.Time) {
-	if t := &s.replica.gaps; s.isBetweenRelays() && s.fetch.HasUnfinishedCatchUp() && s.hasBacklog(now) {
+	if t := &s.replica.gaps; s.isBetweenRelays() && s.fetch.HasUnfinishedCatchUp() && s.hasBacklog(now, now) {
 		t.interruptedDeliveryAt = getLatest(t.interruptedDeliveryAt, s.fetch.GetLastDelivery())
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
@@ -252,4 +253,38 @@ func TestRelayTakesStateIfADeliveringRelayDoesNotReconnect(t *testing.T) {
 	link.close(nil)
 	network.maintainUntil(2*deliveryTimeout, "the relay takes the tablet's state", func() bool { return replaced.hasKey("random/1999") })
 	requireSnapshotCount(t, replaced, 1)
+}
+
+// The other relay has no block of the tablet's hole, and its backlog takes longer than the convergence time.
+func TestUnrelatedBacklogDelaysStateOfAReadyRelayOnlyUntilTheTimeout(t *testing.T) {
+	t.Parallel()
+	for name, reconnects := range map[string]bool{"one connection": false, "reconnections": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := newTestNetwork(t)
+			near, far, tablet := network.addNode("near", true), network.addNode("far", true), network.addNode("tablet", false)
+			near.restartInState(StateReady)
+			far.writeRandom(2000, 4000)
+			tablet.write("own", 1)
+			tablet.pruneLog()
+			network.connect(tablet, near)
+			var link *testEnd
+			for startedAt := network.now; !near.hasKey("own/0"); network.maintainFor(deliveryTimeout / 2) {
+				if elapsed := network.now.Sub(startedAt); elapsed >= backoff.ConvergenceTime {
+					t.Fatalf("the relay lacks the tablet's write after %v", elapsed)
+				}
+				if link != nil && reconnects {
+					link.close(nil)
+					network.maintainFor(time.Second)
+				}
+				if link == nil || reconnects {
+					link = network.connect(near, far)
+					link.bytesPerStep, link.reportsPartialFrames = 200, true
+				}
+			}
+			if near.hasKey("random/1999") {
+				t.Error("the backlog arrived before the tablet's state, expected a slower link")
+			}
+		})
+	}
 }

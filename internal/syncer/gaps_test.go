@@ -23,6 +23,7 @@ func TestWaitsFitTheConvergenceTime(t *testing.T) {
 	for path, sum := range map[string]time.Duration{
 		"a block becomes readable": firstFetch + slowProbePolicy.Max + schedule.DrainTimeout,
 		"a block is pruned":        firstFetch + blockGracePeriod + deliveryTimeout + retry,
+		"a relay has a backlog":    firstFetch + blockGracePeriod + relayBacklogTimeout + retry,
 		"a block stays unreadable": firstFetch + unreadableGracePeriod + deliveryTimeout + retry,
 		// The sender's repair runs beside the receiver's waits, unless it cannot name the block or serve its state meanwhile.
 		"a repair ends in a hole": refusalGracePeriod + firstFetch + blockGracePeriod + deliveryTimeout + download.SenderReturnTimeout,
