@@ -90,3 +90,28 @@ func TestKnownFaultReissueRevivesAPurgedValue(t *testing.T) {
 	network.converge(time.Minute)
 	expectFailure(t, !relay.hasKey("deleted/0"), "a purged key has its deleted value again")
 }
+
+// This is TestAdoptionForgetsPrunedBlocksThatThePeerLacks with a final comparison of states. The tablet's write supersedes
+// versions of the short branch without descending from their blocks, which the tablet then merges after that write.
+func TestKnownFaultOverwrittenVersionReturnsAfterAnAdoption(t *testing.T) {
+	t.Parallel()
+	keys := []string{"below", "shared", "short/0", "short/1"}
+	network := newTestNetwork(t)
+	tablet, relay, short := startRefusedAdoption(network)
+	tablet.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 1}, 20, keys...)
+	network.maintainUntil(time.Minute, "the tablet adopts the relay's state", func() bool { return !tablet.store.View().IsInexact() })
+	relay.copyLog(short)
+	network.maintainFor(time.Minute)
+	if tablet.store.View().Digest() != relay.store.View().Digest() || !tablet.isMerged(short.readLink(1).Ref()) {
+		t.Fatal("expected the tablet to have the relay's heads and the short branch")
+	}
+	hasStaleConflict := slices.ContainsFunc(keys, func(key string) bool {
+		return len(tablet.listVersions(key)) != 1 || !slices.Equal(tablet.listVersions(key), relay.listVersions(key))
+	})
+
+	// The workaround of README.md.
+	tablet.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 2}, 21, keys...)
+	network.maintainFor(time.Minute)
+	tablet.requireStateOf(relay, keys...)
+	expectFailure(t, !hasStaleConflict, "an exact node shows an overwritten version as a conflict")
+}

@@ -302,6 +302,7 @@ func TestAdoptionWaitsForPrunedBlocksThatThePeerLacks(t *testing.T) {
 }
 
 // Once the short branch has no live version on the tablet, nothing prevents the adoption.
+// TestKnownFaultOverwrittenVersionReturnsAfterAnAdoption compares the final states.
 func TestAdoptionForgetsPrunedBlocksThatThePeerLacks(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
