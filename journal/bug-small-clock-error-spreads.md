@@ -10,6 +10,10 @@
 
 **Rejected.** A smaller limit has the same fault for smaller errors. Raising the block only if all its operations need it still misleads a revert.
 
-**Cost.** About 2 bytes more after compression for an operation that follows its key's previous version within a millisecond or comes after a faster clock, and no back reference to such a version. The keys of a batch have different versions more often.
+**A bug in the fix.** A batch's keys then got different versions with correct clocks, whenever one had been written in the same millisecond. A model tester's
+checker of client records failed on that, and so would a program that follows the earlier manual. A batch now waits up to 0.5 s for the clock, outside the commit lock, and is built again
+(`TestBatchAfterARecentWriteHasOneVersion`). So a batch takes as much longer as the clock of its keys' last writer is ahead, up to 0.5 s.
+
+**Cost.** About 2 bytes more after compression for an operation that follows its key's previous version within a millisecond or comes after a faster clock, and no back reference to such a version.
 
 **Tests.** `TestFutureVersionAdvancesOnlyItsOwnKey`, `cases/small_clock_error_spreads_through_batch.py`.

@@ -1,0 +1,31 @@
+package dagkv_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/testkit/conflicttest"
+)
+
+func TestBatchAfterARecentWriteHasOneVersion(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	for lead, expectedCount := range map[time.Duration]int{0: 1, 400 * time.Millisecond: 1, time.Hour: 2} {
+		key, otherKey := fmt.Sprint("key/", lead), fmt.Sprint("other/", lead)
+		conflicttest.ImportVersions(t, node, key, uint64(time.Now().Add(lead).UnixMilli()), []byte("earlier"))
+		result, err := node.Apply(t.Context(), []dagkv.Operation{{Key: otherKey, Value: []byte("1")}, {Key: key, Value: []byte("later")}})
+		requireNoError(t, err)
+		endTime := time.Now()
+		if versions := slices.Compact(result.Versions.Split()); len(versions) != expectedCount || versions[0] != result.Version {
+			t.Errorf("after a version %v ahead, the batch has %q and the versions %q, expected %d distinct ones", lead, result.Version, versions, expectedCount)
+		}
+		versions, err := node.Versions(t.Context(), otherKey)
+		if requireNoError(t, err); versions[0].Time.After(endTime) {
+			t.Errorf("after a version %v ahead, the other key has the time %v, which is after the clock's %v", lead, versions[0].Time, endTime)
+		}
+		requireValue(t, node, key, "later")
+	}
+}
