@@ -5,10 +5,14 @@
 **Cause.** After a stall of 2 s the tablet changed its upstream just as the old stream resumed. Its own unconfirmed writes need no claim, so it sent those in flight to the new upstream too, and each relay passed them to the other.
 
 **Fix.** A tablet defers the request of a new upstream while another connected relay has been sent writes that it has not confirmed. Confirmed writes are then claimed like any others.
+That alone left 2 failures in 77 runs on an overloaded machine. A cut loses the confirmation, and the next relay gets the writes through the tree just after its request.
+So a tablet also claims up to 256 unconfirmed writes that it has sent to another relay, if there are at least 32. That costs a round trip.
 
 **Cost.** After such a change the upload starts up to 1.2 s later, or 0.6 s if the previous relay is silent. A closed connection causes no wait.
 Neither does a relay that the tablet avoids as slow: waiting for that one broke the 4 s limit of `TestSecondSlowRootIsLeftAsSoonAsTheFirst`.
 
-**Not traced.** In one failure the duplicates were on the tablet. There is no log of that run.
+**Not fixed.** With twenty copies of the scenario on four cores, 4 of 103 runs failed before that claim and 5 of 138 after it, so the rate has not measurably changed. Traces show two more paths. A standby that resumes an interrupted catch-up fetches the backlog at the same time as the upstream.
+And a tablet that is cut and returns at once reaches the second relay before the tree does. Both relays then push the backlog to each other, since a tablet's own blocks never require a claim between relays.
+In two failures the duplicates were on the tablet, and neither has a trace.
 
-**Test.** `TestChangeOfUpstreamRepeatsNoUploadInFlight`.
+**Tests.** `TestChangeOfUpstreamRepeatsNoUploadInFlight`, `TestUnconfirmedUploadIsClaimedAtTheNextRelay`.

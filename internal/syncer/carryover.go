@@ -16,6 +16,7 @@ type carryover struct {
 	discoveries        []savedDiscovery
 	interruptedUploads []interruptedUpload
 	unansweredOpens    []unansweredOpen
+	closedUpload       closedUpload
 	// window is the send window of the last session that changed it, which spares its peer the slow start.
 	window         uint64
 	windowPeerName string

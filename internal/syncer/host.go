@@ -36,6 +36,9 @@ func (h senderHost) GetConditions(now time.Time, phase transfer.Phase, cursor ui
 	}
 	pacer := r.getPacer(s)
 	conditions := transfer.Conditions{DefersRequest: s.delay.isDeferred, IsUpstream: r.upstream == s, LiveEnd: pacer.end}
+	if !r.config.IsRelay && conditions.IsUpstream && phase != transfer.PhaseFollowing {
+		conditions.RepeatedEnd = s.findRepeatedEnd()
+	}
 	if r.config.IsRelay && !conditions.IsUpstream {
 		conditions.LiveEnd, conditions.IsLagging = pacer.findSharedEnd(cursor)
 		conditions.MayEcho = len(r.sessions) >= minEchoSessions

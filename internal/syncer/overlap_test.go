@@ -273,3 +273,28 @@ func TestChangeOfUpstreamRepeatsNoUploadInFlight(t *testing.T) {
 		requireNoDuplicates(t, relay, blockCount)
 	}
 }
+
+// The connection is cut before the confirmation. The next relay gets the writes through the tree just after it has sent its request.
+func TestUnconfirmedUploadIsClaimedAtTheNextRelay(t *testing.T) {
+	t.Parallel()
+	const blockCount = 100
+	network := newTestNetwork(t)
+	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
+	previous, next := relays[0], relays[1]
+	downlink := network.connect(tablet, previous)
+	network.runFor(2 * time.Second)
+	treeLink := network.findEnd(previous, next)
+	downlink.bytesPerStep, treeLink.bytesPerStep = -1, -1
+	tablet.write("own", blockCount)
+	network.runFor(200 * time.Millisecond)
+	downlink.close(fmt.Errorf("%s is offline", tablet.name))
+	nextEnd := network.connect(tablet, next)
+	network.onMessage = func(receiver *testEnd, _ *Message) {
+		if receiver == nextEnd && nextEnd.fetch.Phase() != schedule.PhaseIdle && treeLink.bytesPerStep < 0 {
+			treeLink.bytesPerStep, treeLink.credit = 0, 0
+			treeLink.step()
+		}
+	}
+	network.runFor(3 * time.Second)
+	requireNoDuplicates(t, next, blockCount)
+}

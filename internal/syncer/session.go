@@ -147,6 +147,7 @@ func (s *Session) Close(now time.Time) {
 		delete(r.sessionsByName, s.peer.Name)
 	}
 	s.saveWindow()
+	s.saveUploadEnd()
 	s.saveDiscovery()
 	s.hasFailed = true
 	s.queries.close()

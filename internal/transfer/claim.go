@@ -7,12 +7,12 @@ import (
 )
 
 // claimPending reserves the pending blocks at the peer, which is fetching from others too.
-// A node uploads to one upstream, so its own unreplicated writes need no claim there.
-func (d *Sender) claimPending(isUpstream bool) {
+// A node uploads to one upstream, so its own unreplicated writes need no claim there, from conditions.RepeatedEnd on.
+func (d *Sender) claimPending(conditions Conditions) {
 	f, log := &d.fetch, d.server.config.Store
 	unclaimed := f.packer.pending
-	if isUpstream {
-		unclaimed = subtractRanges(unclaimed, log.View().Replication.Unreplicated)
+	if conditions.IsUpstream {
+		unclaimed = subtractRanges(unclaimed, subtractRanges(log.View().Replication.Unreplicated, []store.Range{{End: conditions.RepeatedEnd}}))
 	}
 	if len(unclaimed) == 0 {
 		return

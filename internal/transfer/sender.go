@@ -36,6 +36,8 @@ type Conditions struct {
 	DefersRequest bool
 	// IsUpstream says that the peer is this node's upstream.
 	IsUpstream bool
+	// RepeatedEnd follows the own writes that need a claim at the upstream too, since another relay has been sent them.
+	RepeatedEnd uint64
 	// LiveEnd is where the next push ends. IsLagging says that it is late.
 	LiveEnd   uint64
 	IsLagging bool
@@ -149,7 +151,7 @@ func (d *Sender) Step(now time.Time) (more bool, err error) {
 		return true, d.startPack(now, taken.deltas)
 	case len(f.unclaimed) > 0:
 		f.packer.pending, f.unclaimed = f.unclaimed, nil
-		d.claimPending(conditions.IsUpstream)
+		d.claimPending(conditions)
 	case d.phase != PhaseFollowing:
 		if err := d.advancePlan(now, conditions); err != nil {
 			d.failFetch(err)
@@ -187,7 +189,7 @@ func (d *Sender) pushLive(conditions Conditions, needsClaim bool) error {
 	lacking := d.subtractEcho([]store.Range{all}, all.End)
 	if needsClaim && len(lacking) > 0 {
 		f.packer.pending, f.cursor, f.hasClaimedPush = lacking, all.End, true
-		d.claimPending(conditions.IsUpstream)
+		d.claimPending(conditions)
 		return nil
 	}
 	if f.plan != nil && len(lacking) > 0 {
@@ -255,7 +257,7 @@ func (d *Sender) advancePlan(now time.Time, conditions Conditions) (err error) {
 		f.packer.pending = subtractRanges(foreign, subtractRanges([]store.Range{all}, step.Send))
 		mayEcho := conditions.MayEcho && all.Len() >= backlogAlignment && slices.Equal(f.packer.pending, foreign)
 		if !f.request.IsExclusive && !f.hasCaughtUp {
-			d.claimPending(conditions.IsUpstream)
+			d.claimPending(conditions)
 		} else if f.echoBudget.spend(all, f.packer.pending, mayEcho) {
 			f.packer.pending = []store.Range{all}
 		}
