@@ -28,7 +28,7 @@ func (s *Store) salvageUnreadable() error {
 	if s.hasUnerasedFiles.Store(false); s.HasOrphans() {
 		return nil
 	}
-	return s.rebuild.SaveLostBlocks(nil)
+	return s.rebuild.RemoveAllMarkers()
 }
 
 // eraseUnreadable zeroes the salvaged records in the kept files. Their other records may be the only copy of a write, and so remain.
@@ -48,6 +48,10 @@ func (s *Store) salvageLateFile(records *mergelog.RecordScanner) error {
 	if err != nil {
 		return err
 	}
+	givenUp, err := s.rebuild.ListGivenUpBlocks()
+	if err != nil {
+		return err
+	}
 	// The file may add local orphans that no reissue has seen.
 	reissued, err := s.GetSetting(reissuedSetting)
 	if reissued != nil {
@@ -57,7 +61,7 @@ func (s *Store) salvageLateFile(records *mergelog.RecordScanner) error {
 		return err
 	}
 	err = s.restoreLostBlocks(func(restore func(*pack.Pack) error) error {
-		return s.salvageFile(context.Background(), salvagedFile{records: records, salvageNumber: salvageNumber, restoreLost: restore})
+		return s.salvageFile(context.Background(), salvagedFile{records: records, salvageNumber: salvageNumber, restoreLost: restore, givenUp: givenUp})
 	})
 	return errors.Join(err, s.detectOrphans())
 }
@@ -89,11 +93,19 @@ func (s *Store) restoreLostBlocks(visitPacks func(restore func(*pack.Pack) error
 	if err != nil {
 		return err
 	}
+	givenUp, err := s.rebuild.ListGivenUpBlocks()
+	if err != nil {
+		return err
+	}
+	pass := &reissuePass{superseded: make(recovery.SupersededTimes)}
+	if pass.omitted, err = s.rebuild.ListSupersededTimes(); err != nil {
+		return err
+	}
 	err = visitPacks(func(source *pack.Pack) error {
 		var lookupError error
 		originals, err := source.Select(func(i int) bool {
 			ref := source.GetBlockLink(i).Ref()
-			if !lost.Contains(ref.Dot) || !s.View().Replication.Outbox.IsGivenUp(ref.Dot) {
+			if !lost.Contains(ref.Dot) || !givenUp.Contains(ref.Dot) && !s.isGivenUp(s.View().Replication.Outbox, ref.Dot, &lookupError) {
 				return false
 			}
 			isMerged, err := s.IsMerged(ref)
@@ -110,7 +122,7 @@ func (s *Store) restoreLostBlocks(visitPacks func(restore func(*pack.Pack) error
 			lost.Remove(dot)
 		}
 		restoredCount += originals.Len()
-		return s.withGeneration(generation, func() error { return s.reissue(originals.Blocks, nil) })
+		return s.withGeneration(generation, func() error { return s.reissue(originals.Blocks, pass) })
 	})
 	if err != nil || restoredCount == 0 {
 		return err
@@ -119,6 +131,9 @@ func (s *Store) restoreLostBlocks(visitPacks func(restore func(*pack.Pack) error
 		return err
 	}
 	s.options.Logger.Warn("local writes that were reported as lost have become readable, and were written again", "reissued", restoredCount)
+	if err := s.rebuild.AddSupersededTimes(pass.superseded); err != nil {
+		return err
+	}
 	return s.rebuild.SaveLostBlocks(lost)
 }
 
@@ -137,12 +152,15 @@ func (s *Store) listLostCandidates(writers map[block.Writer]bool) (lost recovery
 	return lost
 }
 
-// recordLostBlocks precedes the truncation of the unmerged entries and of the writers of reissued. If a file with
-// read errors may hold their other blocks, it saves those for a late salvage. The caller holds reissueMutex.
-func (s *Store) recordLostBlocks(unmerged []OutboxEntry, reissued []block.Dot) error {
+// giveUpBlocks calls truncate, which truncates the unmerged entries and the writers of reissued. If a file with read errors may hold
+// blocks of those writers, it saves what a late salvage needs: the lost blocks, superseded, and the truncations. The caller holds reissueMutex.
+func (s *Store) giveUpBlocks(unmerged []OutboxEntry, reissued []block.Dot, superseded recovery.SupersededTimes, truncate func() error) error {
 	hasFiles, err := s.rebuild.HasUnreadableFiles()
-	if err != nil || !hasFiles && !s.hasUnreadableOrphans.Load() || len(unmerged)+len(reissued) == 0 {
+	if err != nil {
 		return err
+	}
+	if !hasFiles && !s.hasUnreadableOrphans.Load() || len(unmerged)+len(reissued) == 0 {
+		return truncate()
 	}
 	saved, err := s.rebuild.ListLostBlocks()
 	if err != nil {
@@ -159,5 +177,21 @@ func (s *Store) recordLostBlocks(unmerged []OutboxEntry, reissued []block.Dot) e
 	for _, dot := range reissued {
 		lost.Remove(dot)
 	}
-	return s.rebuild.SaveLostBlocks(lost)
+	if err := errors.Join(s.rebuild.AddSupersededTimes(superseded), s.rebuild.SaveLostBlocks(lost)); err != nil {
+		return err
+	}
+	if err := truncate(); err != nil {
+		return err
+	}
+	var givenUp recovery.LostBlocks
+	for _, writer := range slices.Sorted(maps.Keys(writers)) {
+		entry, _, err := s.FindOwnEntry(writer)
+		if err != nil {
+			return err
+		}
+		if entry.IsTruncated {
+			givenUp = append(givenUp, recovery.DotRange{Writer: writer, First: entry.Last.Dot.Sequence + 1, Last: block.MaxSequence})
+		}
+	}
+	return s.rebuild.AddGivenUpBlocks(givenUp)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
@@ -127,4 +129,83 @@ func TestLateSalvageAfterAReissueKeepsItsOrphansVisible(t *testing.T) {
 	requireNoError(t, s.PutSettings(Setting{Name: reissuedSetting, Value: []byte{1}}))
 	requireNoError(t, errors.Join(s.Scrub(testTime.Add(time.Hour)), s.ReissueOrphans(false)))
 	s.requireVersionCount("key2", 1)
+}
+
+// makeBlockUnreadable fails the reads of both instances of the block at position in the files that a rebuild salvages.
+func (d *switchedDisk) makeBlockUnreadable(s *testStore, position uint64) {
+	at, err := s.findLocation(position)
+	requireNoError(s.t, err)
+	d.injectReadErrors(func(path string, offset int64) bool {
+		return isLogOrOutbox(path, offset) && (offset == at.Offset || offset == at.CopyOffset)
+	})
+}
+
+// overwriteByPeer merges a block of another device that supersedes the live version of key.
+func (s *testStore) overwriteByPeer(key string) {
+	live, err := s.FindVersions([]byte(key))
+	requireNoError(s.t, err)
+	peer := newHistory(s.t)
+	s.copyLog(peer, 1)
+	operation := block.Operation{Key: []byte(key), Value: []byte("peer"), Supersedes: []block.Version{live[0].Version}}
+	content := block.Block{Time: live[0].Version.Time + 1, Author: []byte("peer"), Operations: []block.Operation{operation}}
+	built := buildPack(s.t, []*testBlock{peer.add(s.t, content, peer.blocks[len(peer.blocks)-1].hash)})
+	_, err = s.Ingest(built, nil, testTime)
+	requireNoError(s.t, errors.Join(err, s.Sync()))
+}
+
+func TestLateSalvageOmitsAWriteThatTheDeviceHadSuperseded(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	s := f.store
+	requireNoError(t, s.Write(&Write{Author: s.options.Author, Now: testTime, Operations: slices.Concat(makePut("edited", "draft").Operations, makePut("other", "value").Operations)}))
+	requireNoError(t, s.Write(makePut("edited", "final")))
+	disk.makeBlockUnreadable(s, 1)
+	requireNoError(t, s.rebuildIndex())
+	requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans()))
+	s.overwriteByPeer("edited")
+	s.requireVersionCount("other", 0)
+	disk.intercept.Store(nil)
+	requireNoError(t, errors.Join(s.rebuildIndex(), s.Scrub(testTime)))
+	s.requireVersionCount("other", 1)
+	s.requireVersionCount("edited", 1)
+}
+
+func TestKeptFileIsNotReissuedAgainAfterItsWriterIsEvicted(t *testing.T) {
+	for _, rebuildsIndex := range []bool{false, true} {
+		t.Run(fmt.Sprint("rebuildsIndex=", rebuildsIndex), func(t *testing.T) {
+			f, disk := newSwitchedFixture(t)
+			s := f.store
+			f.put(100, 100)
+			writer := f.history.blocks[1].Dot.Writer
+			disk.makeBlockUnreadable(s, 1)
+			requireNoError(t, s.rebuildIndex())
+			requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans(), s.AcknowledgeLoss(), s.AcknowledgeRebuild()))
+			var later []OutboxEntry
+			for i := range block.Writer(20) {
+				later = append(later, OutboxEntry{Last: block.Ref{Dot: block.Dot{Writer: 1<<40 + i}}, IsTruncated: true})
+			}
+			requireNoError(t, errors.Join(s.salvageOutbox(later), s.Checkpoint()))
+			if _, found := s.View().Replication.Outbox.Find(writer); found {
+				t.Fatalf("writer %x is in the outbox, expected its eviction", writer)
+			}
+			if s.reopen(); rebuildsIndex {
+				requireNoError(t, s.rebuildIndex())
+			}
+			requireNoError(t, s.Scrub(testTime))
+			if loss, err := s.AssessLoss(); err != nil || loss != (Loss{}) {
+				t.Fatalf("AssessLoss = %+v, %v, expected no loss", loss, err)
+			}
+		})
+	}
+}
+
+func TestReissuedCountIgnoresRepeatedOrphans(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	s := f.store
+	f.put(100, 100, 100)
+	disk.makeBlockUnreadable(s, 1)
+	requireNoError(t, s.rebuildIndex())
+	requireNoError(t, errors.Join(s.Scrub(testTime), s.ReissueOrphans(false)))
+	if loss, expected := s.GetLoss(), (Loss{LostCount: 1, ReissuedCount: 2}); loss != expected {
+		t.Fatalf("loss = %+v, expected %+v", loss, expected)
+	}
 }

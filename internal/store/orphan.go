@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
 // An orphan is a salvaged block that could not be merged and that no relay may have: one
@@ -36,7 +37,9 @@ const MaxOrphanBatch = 512
 type orphanWriter struct {
 	store         *Store
 	salvageNumber uint64
-	builder       pack.Builder
+	// givenUp has blocks that are no orphans.
+	givenUp recovery.LostBlocks
+	builder pack.Builder
 	// next is the log position that the blocks in builder would continue at.
 	next   uint64
 	writer mergelog.Writer
@@ -56,7 +59,7 @@ func (w *orphanWriter) add(record *mergelog.Record, isRecent bool) error {
 			continue
 		}
 		_, isMerged, err := w.store.findMerged(record.Merged.GetBlockLink(i).Ref(), 0)
-		if isMerged {
+		if isMerged || w.givenUp.Contains(record.Merged.GetBlockLink(i).Dot) {
 			continue
 		}
 		if err = errors.Join(err, record.Merged.Decode()); err == nil &&
@@ -120,10 +123,12 @@ func (s *Store) ReadOrphans(cursor *OrphanCursor) (*pack.Pack, error) {
 			return nil, err
 		}
 		outbox := s.View().Replication.Outbox
-		if p, err = p.Select(func(i int) bool {
-			return !outbox.IsGivenUp(p.GetBlockLink(i).Dot) && (reissued == nil || !s.isOwn(&p.Blocks[i]) && !p.Blocks[i].IsJoin())
-		}); p != nil {
-			return p, err
+		var lookupError error
+		p, err = p.Select(func(i int) bool {
+			return !s.isGivenUp(outbox, p.GetBlockLink(i).Dot, &lookupError) && (reissued == nil || !s.isOwn(&p.Blocks[i]) && !p.Blocks[i].IsJoin())
+		})
+		if err = errors.Join(err, lookupError); p != nil && err == nil {
+			return p, nil
 		}
 	}
 	return nil, err
@@ -224,7 +229,11 @@ func (s *Store) RemoveOrphans() error {
 		return err
 	}
 	outbox := s.View().Replication.Outbox
-	hasOriginals := slices.ContainsFunc(s.Tips().Staged, func(tip block.Link) bool { return outbox.IsGivenUp(tip.Dot) })
+	var lookupError error
+	hasOriginals := slices.ContainsFunc(s.Tips().Staged, func(tip block.Link) bool { return s.isGivenUp(outbox, tip.Dot, &lookupError) })
+	if lookupError != nil {
+		return lookupError
+	}
 	return s.withCommitLock(func() (err error) {
 		if hasOriginals {
 			err = s.dropStaging()

@@ -24,7 +24,11 @@ import (
 // FindOwnEntry returns the entry of writer if it is one of this device, from the outbox or, after its eviction, from the index.
 // A clone's branch may arrive any number of writers later, and only the author can tell it from its own.
 func (s *Store) FindOwnEntry(writer block.Writer) (entry OutboxEntry, found bool, err error) {
-	if entry, found = s.View().Replication.Outbox.Find(writer); found {
+	return s.findOwnEntryIn(s.View().Replication.Outbox, writer)
+}
+
+func (s *Store) findOwnEntryIn(outbox Outbox, writer block.Writer) (entry OutboxEntry, found bool, err error) {
+	if entry, found = outbox.Find(writer); found {
 		return entry, true, nil
 	}
 	value, err := s.state.GetLatest(keyspace.MakeEvictedEntryKey(writer))
@@ -32,6 +36,14 @@ func (s *Store) FindOwnEntry(writer block.Writer) (entry OutboxEntry, found bool
 		entry, found = frontier.ReadOutbox(codec.NewReader(value)).Find(writer)
 	}
 	return entry, found, err
+}
+
+// isGivenUp reports whether the block with dot was reissued or reported as destroyed, also if outbox has evicted its writer.
+// It joins the error of a failed lookup with *lookupError.
+func (s *Store) isGivenUp(outbox Outbox, dot block.Dot, lookupError *error) bool {
+	entry, _, err := s.findOwnEntryIn(outbox, dot.Writer)
+	*lookupError = errors.Join(*lookupError, err)
+	return Outbox{entry}.IsGivenUp(dot)
 }
 
 // commitOutbox joins entries with the outbox. The caller holds commitMutex.
@@ -131,7 +143,18 @@ func (s *Store) salvageOutbox(entries []OutboxEntry) error {
 		var changed []OutboxEntry
 		for _, entry := range entries {
 			entry = entry.WithoutPositions()
-			if known, found := s.frontier.Replication.Outbox.Find(entry.GetWriter()); !found || known.Join(entry) != known {
+			known, found := s.frontier.Replication.Outbox.Find(entry.GetWriter())
+			if !found {
+				// An evicted writer must not return without its truncation.
+				evicted, _, err := s.findOwnEntryIn(nil, entry.GetWriter())
+				if err != nil {
+					return err
+				}
+				if evicted.IsTruncated {
+					continue
+				}
+			}
+			if !found || known.Join(entry) != known {
 				changed = append(changed, entry)
 			}
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/causal"
+	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
 // confirmBelow confirms the local block at position end - 1, as the count of a peer does.
@@ -238,7 +239,7 @@ func TestResumedReissueDoesNotReviveASupersededWrite(t *testing.T) {
 	requireNoError(t, f.disk.RemoveAll("/data/index"))
 	s := openTestStore(t, makeTestOptions(f.disk, 1000))
 	requireNoError(t, s.visitOwnOrphans(func(own *pack.Pack) error {
-		return s.withCommitLock(func() error { return s.reissue(own.Blocks, nil) })
+		return s.withCommitLock(func() error { return s.reissue(own.Blocks, &reissuePass{superseded: recovery.SupersededTimes{}}) })
 	}))
 	requireNoError(t, s.Sync())
 	if live, err := s.FindVersions([]byte("key")); err != nil || len(live) != 1 {

@@ -12,6 +12,7 @@ import (
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
@@ -84,6 +85,8 @@ func (s *Store) AssessLoss() (loss Loss, err error) {
 		}
 		firstUnmerged[entry.GetWriter()] = min(counted.Count+1, entry.Last.Dot.Sequence)
 	}
+	// The orphan files may have several instances of a block.
+	isCounted := make(map[block.ID]bool)
 	err = s.visitOwnOrphans(func(own *pack.Pack) error {
 		// The context of a forked writer may count another branch, so the orphans and their parents are looked up by hash.
 		for i, dot := range own.Dots {
@@ -98,7 +101,8 @@ func (s *Store) AssessLoss() (loss Loss, err error) {
 		}
 		for i, dot := range own.Dots[own.ExternalCount:] {
 			isIntact[dot] = true
-			if len(own.Blocks[i].Operations) > 0 {
+			if id := own.GetBlockLink(i).Ref().ID; len(own.Blocks[i].Operations) > 0 && !isCounted[id] {
+				isCounted[id] = true
 				loss.ReissuedCount++
 			}
 		}
@@ -143,9 +147,9 @@ func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 	}
 	firstReissued := make(map[block.Writer]uint64)
 	var reissued []block.Dot
+	pass := &reissuePass{superseded: make(recovery.SupersededTimes)}
 	if loss.ReissuedCount > 0 {
-		repeated, err := s.findRepeatedOperations()
-		if err != nil {
+		if pass.repeated, err = s.findRepeatedOperations(); err != nil {
 			return err
 		}
 		if err := s.visitOwnOrphans(func(own *pack.Pack) error {
@@ -155,17 +159,15 @@ func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 					reissued = append(reissued, dot)
 				}
 			}
-			return s.withGeneration(generation, func() error { return s.reissue(own.Blocks, repeated) })
+			return s.withGeneration(generation, func() error { return s.reissue(own.Blocks, pass) })
 		}); err != nil {
 			return err
 		}
 		s.options.Logger.Warn("local writes had an ancestor that no peer in reach has, and were written again", "reissued", loss.ReissuedCount)
 	}
-	if err := s.recordLostBlocks(unmerged, reissued); err != nil {
-		return err
-	}
 	// The truncation keeps a later rebuild from reissuing the blocks again, so it must not depend on the staging area being readable.
-	if err := s.truncateOutbox(unmerged, firstReissued, generation); err != nil || loss.ReissuedCount == 0 {
+	truncate := func() error { return s.truncateOutbox(unmerged, firstReissued, generation) }
+	if err := s.giveUpBlocks(unmerged, reissued, pass.superseded, truncate); err != nil || loss.ReissuedCount == 0 {
 		return err
 	}
 	return s.withCommitLock(s.dropStaging)
@@ -256,8 +258,17 @@ func (s *Store) findRepeatedOperations() (map[operationID]bool, error) {
 	return repeated, nil
 }
 
+// reissuePass is the state of one series of calls of reissue.
+type reissuePass struct {
+	// repeated and omitted have the operations to skip: those that are committed, and those that a write of an earlier pass had superseded.
+	repeated map[operationID]bool
+	omitted  recovery.SupersededTimes
+	// superseded collects the versions that the originals name and the store lacks. A late salvage may find them.
+	superseded recovery.SupersededTimes
+}
+
 // reissue commits a local block for each of originals that is not yet repeated. The caller holds commitMutex.
-func (s *Store) reissue(originals []block.Block, repeated map[operationID]bool) error {
+func (s *Store) reissue(originals []block.Block, pass *reissuePass) error {
 	group := &writeGroup{store: s, now: s.options.Now()}
 	if err := s.chooseWriter(group.now); err != nil {
 		return err
@@ -274,7 +285,7 @@ func (s *Store) reissue(originals []block.Block, repeated map[operationID]bool) 
 			}
 			clear(uncommittedKeys)
 		}
-		content, err := s.makeReissuedBlock(&originals[i], repeated)
+		content, err := s.makeReissuedBlock(&originals[i], pass)
 		if err != nil {
 			return err
 		}
@@ -295,7 +306,7 @@ func (s *Store) reissue(originals []block.Block, repeated map[operationID]bool) 
 
 // makeReissuedBlock keeps the times of original, and supersedes only the live versions that it had seen: those that it names, and this device's
 // earlier ones. So a concurrent edit stays a conflict with the same winner. An operation is omitted if this device has a version that is not older.
-func (s *Store) makeReissuedBlock(original *block.Block, repeated map[operationID]bool) (*block.Block, error) {
+func (s *Store) makeReissuedBlock(original *block.Block, pass *reissuePass) (*block.Block, error) {
 	content := &block.Block{Time: original.Time, Author: original.Author}
 	for i, operation := range original.Operations {
 		if operation.Purged {
@@ -307,12 +318,16 @@ func (s *Store) makeReissuedBlock(original *block.Block, repeated map[operationI
 		}
 		time, named, isRepeated := original.GetVersion(i, &block.Hash{}).Time, operation.Supersedes, false
 		operation.Supersedes = nil
+		absent := slices.Clone(named)
 		for _, entry := range slices.Backward(live) {
 			written, err := s.ReadContent(operation.Key, entry)
 			if err != nil && !errors.Is(err, ErrDamaged) {
 				return nil, err
 			}
 			isOwn := string(written.Author) == s.options.Author || bytes.Equal(written.Author, original.Author)
+			absent = slices.DeleteFunc(absent, func(version block.Version) bool {
+				return version == entry.Version || isOwn && version.Time == entry.Version.Time
+			})
 			// Times stop growing at block.MaxTime, so only the content tells those versions apart.
 			isNotOlder := entry.Version.Time >= time &&
 				(time < block.MaxTime || entry.Deleted == operation.Deleted && bytes.Equal(written.Value, operation.Value))
@@ -322,7 +337,10 @@ func (s *Store) makeReissuedBlock(original *block.Block, repeated map[operationI
 				operation.Supersedes = append(operation.Supersedes, entry.Version)
 			}
 		}
-		if !isRepeated && !repeated[operationID{string(operation.Key), time}] {
+		for _, version := range absent {
+			pass.superseded.Add(operation.Key, version.Time)
+		}
+		if !isRepeated && !pass.repeated[operationID{string(operation.Key), time}] && !pass.omitted.Contains(operation.Key, time) {
 			content.Operations = append(content.Operations, operation)
 		}
 	}

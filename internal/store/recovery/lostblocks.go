@@ -1,17 +1,11 @@
 package recovery
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/norvane/dagkv/internal/block"
 )
-
-// lostFileFormat names an empty file in layout.UnreadableDirectoryName. A name stays readable when reads of files fail.
-const lostFileFormat = "lost-%x-%d-%d"
 
 // DotRange is the blocks of Writer with the sequence numbers from First to Last, inclusive.
 type DotRange struct {
@@ -21,15 +15,6 @@ type DotRange struct {
 
 func (r DotRange) contains(dot block.Dot) bool {
 	return dot.Writer == r.Writer && r.First <= dot.Sequence && dot.Sequence <= r.Last
-}
-
-func (r DotRange) getFileName() string {
-	return fmt.Sprintf(lostFileFormat, uint64(r.Writer), r.First, r.Last)
-}
-
-func parseLostFileName(name string) (dots DotRange, isValid bool) {
-	_, err := fmt.Sscanf(name, lostFileFormat, &dots.Writer, &dots.First, &dots.Last)
-	return dots, err == nil
 }
 
 // LostBlocks covers the local blocks that were given up without a reissue, and that a file with read errors may still hold.
@@ -51,47 +36,46 @@ func (l *LostBlocks) Remove(dot block.Dot) {
 	*l = slices.DeleteFunc(*l, func(dots DotRange) bool { return dots.First > dots.Last })
 }
 
-// ListLostBlocks returns the last argument of SaveLostBlocks.
-func (r *Rebuild) ListLostBlocks() (lost LostBlocks, err error) {
-	if !r.hasUnreadable.Load() {
-		return nil, nil
-	}
-	names, err := r.unreadable.List()
-	for _, name := range names {
-		if dots, isValid := parseLostFileName(name); isValid {
-			lost = append(lost, dots)
+// listFileNames returns the marker of each range of l that excluded lacks.
+func (l LostBlocks) listFileNames(format string, excluded LostBlocks) (names []string) {
+	for _, dots := range l {
+		if !slices.Contains(excluded, dots) {
+			names = append(names, fmt.Sprintf(format, uint64(dots.Writer), dots.First, dots.Last))
 		}
 	}
-	return lost, err
+	return names
 }
+
+func (r *Rebuild) listDotRanges(format string) (ranges LostBlocks, err error) {
+	names, err := r.listNames()
+	for _, name := range names {
+		var dots DotRange
+		if _, err := fmt.Sscanf(name, format, &dots.Writer, &dots.First, &dots.Last); err == nil {
+			ranges = append(ranges, dots)
+		}
+	}
+	return ranges, err
+}
+
+// ListLostBlocks returns the last argument of SaveLostBlocks.
+func (r *Rebuild) ListLostBlocks() (LostBlocks, error) { return r.listDotRanges(lostFileFormat) }
 
 // SaveLostBlocks durably replaces the saved ranges with lost. After a failure, both may be saved.
 func (r *Rebuild) SaveLostBlocks(lost LostBlocks) error {
 	saved, err := r.ListLostBlocks()
-	if err != nil || len(saved)+len(lost) == 0 {
+	if err == nil {
+		err = r.createMarkers(lost.listFileNames(lostFileFormat, saved))
+	}
+	if err != nil {
 		return err
 	}
-	r.hasUnreadable.Store(true)
-	if err := r.unreadable.Create(); err != nil {
-		return err
-	}
-	for _, dots := range lost {
-		if slices.Contains(saved, dots) {
-			continue
-		}
-		file, err := r.root.FS.Create(r.unreadable.Join(dots.getFileName()), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
-			return err
-		}
-	}
-	err = r.unreadable.Sync()
-	for _, dots := range saved {
-		if err == nil && !slices.Contains(lost, dots) {
-			err = r.root.FS.Remove(r.unreadable.Join(dots.getFileName()))
-		}
-	}
-	return errors.Join(err, r.unreadable.Sync())
+	return r.removeMarkers(saved.listFileNames(lostFileFormat, lost))
+}
+
+// ListGivenUpBlocks returns the union of the arguments of AddGivenUpBlocks.
+func (r *Rebuild) ListGivenUpBlocks() (LostBlocks, error) { return r.listDotRanges(givenUpFileFormat) }
+
+// AddGivenUpBlocks durably saves ranges of blocks that were reissued or reported as lost.
+func (r *Rebuild) AddGivenUpBlocks(ranges LostBlocks) error {
+	return r.createMarkers(ranges.listFileNames(givenUpFileFormat, nil))
 }

@@ -89,10 +89,7 @@ func visitPages(fileSystem vfs.FS, path string, visit func(page []byte, isBad bo
 }
 
 func (r *Rebuild) listUnreadableFiles() ([]string, error) {
-	if !r.hasUnreadable.Load() {
-		return nil, nil
-	}
-	names, err := r.unreadable.List()
+	names, err := r.listNames()
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, validLengthSeparator) }), err
 }
 
