@@ -173,7 +173,7 @@ func (w *versionWalk) readVersion(version block.Version) (step walkStep, err err
 // isTruncatedAt reports whether the block of step is not stored, or that of a version that it superseded.
 func (w *versionWalk) isTruncatedAt(step walkStep) (bool, error) {
 	view := w.store.View()
-	if !step.hasBlock || len(view.Holes) == 0 {
+	if !step.hasBlock || len(view.Holes) == 0 && !w.store.IsReleased(0) {
 		return !step.hasBlock, nil
 	}
 	for _, version := range step.supersedes {
@@ -183,7 +183,7 @@ func (w *versionWalk) isTruncatedAt(step walkStep) (bool, error) {
 		}
 		isStored := slices.ContainsFunc(positions, func(position uint64) bool {
 			link, err := w.store.ReadLink(position)
-			return err == nil && !view.IsUnstored(position) && link.Hash.ID().HashPrefix() == version.HashPrefix
+			return err == nil && !view.IsUnstored(position) && !w.store.IsReleased(position) && link.Hash.ID().HashPrefix() == version.HashPrefix
 		})
 		if !isStored {
 			return true, nil
@@ -195,7 +195,10 @@ func (w *versionWalk) isTruncatedAt(step walkStep) (bool, error) {
 // readBlock completes step if the block at position wrote version.
 func (w *versionWalk) readBlock(position uint64, version block.Version, step *walkStep) (err error) {
 	if w.source == nil || !w.source.Range().Contains(position) {
-		if w.source, err = w.store.ReadPack(position, store.DecodeValues); err != nil {
+		if w.source, err = w.store.ReadPack(position, store.DecodeValues); w.store.IsReleased(position) {
+			w.source = nil
+			return store.ErrPruned
+		} else if err != nil {
 			return err
 		}
 	}

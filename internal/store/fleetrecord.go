@@ -3,8 +3,10 @@ package store
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,6 +16,27 @@ import (
 
 // staleFleetFileName is the name of a record after MarkFleetRecordStale.
 const staleFleetFileName = layout.FleetFileName + ".stale"
+
+// recordFiles has the valid records by file name. Only a start reads the files, so that a failed read can fail that start.
+type recordFiles struct {
+	mutex   sync.Mutex
+	records map[string][]byte
+}
+
+// loadRecordFiles omits a file that is absent or damaged, and returns any other read error.
+func (s *Store) loadRecordFiles() error {
+	s.recordFiles.records = make(map[string][]byte)
+	for _, name := range []string{layout.FleetFileName, staleFleetFileName, layout.HolesFileName} {
+		data, err := fileutil.ReadFile(s.retryFS, s.directory.Join(name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !fileutil.IsUnreadable(err) {
+			return fmt.Errorf("read %s: %w", name, err)
+		}
+		if err == nil && len(data) >= crc32.Size && binary.BigEndian.Uint32(data) == crc32.ChecksumIEEE(data[crc32.Size:]) {
+			s.recordFiles.records[name] = data[crc32.Size:]
+		}
+	}
+	return nil
+}
 
 // ReadFleetRecord returns the argument of the last WriteFleetRecord, or nil if the file is absent or damaged.
 // Unlike a setting, the record survives a rebuild of the index, and is not part of a backup.
@@ -40,28 +63,36 @@ func (s *Store) WriteHoleRecord(record []byte) error {
 }
 
 func (s *Store) readRecordFile(name string) []byte {
-	data, err := fileutil.ReadFile(s.directory.FS, s.directory.Join(name))
-	if err != nil || len(data) < crc32.Size || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) {
-		return nil
-	}
-	return data[crc32.Size:]
+	s.recordFiles.mutex.Lock()
+	defer s.recordFiles.mutex.Unlock()
+	return s.recordFiles.records[name]
+}
+
+func (s *Store) cacheRecord(name string, record []byte) {
+	s.recordFiles.mutex.Lock()
+	defer s.recordFiles.mutex.Unlock()
+	s.recordFiles.records[name] = record
 }
 
 func (s *Store) writeRecordFile(name string, record []byte) error {
 	data := append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(record)), record...)
-	return fileutil.WriteFile(s.directory.FS, s.directory.Join(name), data)
+	if err := fileutil.WriteFile(s.directory.FS, s.directory.Join(name), data); err != nil {
+		return err
+	}
+	s.cacheRecord(name, data[crc32.Size:])
+	return nil
 }
 
 // MarkFleetRecordStale durably makes ReadFleetRecord report the record as stale, until the next write. It needs no free space.
 func (s *Store) MarkFleetRecordStale() error {
 	path := s.directory.Join(layout.FleetFileName)
 	err := s.directory.FS.Rename(path, s.directory.Join(staleFleetFileName))
-	if err != nil {
-		err = s.directory.FS.Remove(path)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err == nil {
+		s.cacheRecord(staleFleetFileName, s.readRecordFile(layout.FleetFileName))
+	} else if err = s.directory.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	s.cacheRecord(layout.FleetFileName, nil)
 	return s.directory.Sync()
 }
 

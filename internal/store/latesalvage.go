@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
@@ -25,8 +26,9 @@ func (s *Store) salvageUnreadable() error {
 	if hasFiles, err := s.rebuild.HasUnreadableFiles(); hasFiles || err != nil {
 		return err
 	}
-	if s.hasUnerasedFiles.Store(false); s.HasOrphans() {
-		return nil
+	s.hasUnerasedFiles.Store(false)
+	if s.unerasedTime.Store(0); s.HasOrphans() {
+		return s.rebuild.RemoveUnerasedTime()
 	}
 	return s.rebuild.RemoveAllMarkers()
 }
@@ -40,6 +42,31 @@ func (s *Store) eraseUnreadable() {
 	}
 	hasFiles, err := s.rebuild.HasUnreadableFiles()
 	s.hasUnerasedFiles.Store(hasFiles || err != nil)
+	if !hasFiles || s.unerasedTime.Load() != 0 {
+		return
+	}
+	now := s.options.Now().UnixNano()
+	if err := s.rebuild.SaveUnerasedTime(now); err != nil {
+		s.options.Logger.Warn("cannot record that an erasure is incomplete; the next erasure retries", "error", err)
+		return
+	}
+	s.unerasedTime.Store(now)
+}
+
+// loadUnerasedTime restores the result of the last eraseUnreadable. The next salvageUnreadable notices if the files are gone.
+func (s *Store) loadUnerasedTime() error {
+	unixNanoseconds, err := s.rebuild.FindUnerasedTime()
+	s.unerasedTime.Store(unixNanoseconds)
+	s.hasUnerasedFiles.Store(unixNanoseconds != 0)
+	return err
+}
+
+// GetUnerasedTime returns when a file with read errors first outlasted an erasure, also in an earlier run, or the zero time.
+func (s *Store) GetUnerasedTime() time.Time {
+	if unixNanoseconds := s.unerasedTime.Load(); unixNanoseconds != 0 {
+		return time.Unix(0, unixNanoseconds)
+	}
+	return time.Time{}
 }
 
 // salvageLateFile durably ingests records. The caller holds reissueMutex.

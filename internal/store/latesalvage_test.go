@@ -13,6 +13,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -207,5 +208,71 @@ func TestReissuedCountIgnoresRepeatedOrphans(t *testing.T) {
 	requireNoError(t, errors.Join(s.Scrub(testTime), s.ReissueOrphans(false)))
 	if loss, expected := s.GetLoss(), (Loss{LostCount: 1, ReissuedCount: 2}); loss != expected {
 		t.Fatalf("loss = %+v, expected %+v", loss, expected)
+	}
+}
+
+func TestFailedOpenInAReadOutageIsNoDamage(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	f.put(100)
+	disk.injectError(errorfs.OpOpen, "/data", syscall.EIO)
+	if _, _, err := f.store.log.ReadUncached(1, mergelog.DecodeValues); !errors.Is(err, fileutil.ErrReadOutage) || f.store.CountDamaged() > 0 {
+		t.Fatalf("ReadUncached = %v with %d damaged blocks, expected ErrReadOutage and 0", err, f.store.CountDamaged())
+	}
+	disk.intercept.Store(nil)
+}
+
+func TestStartFailsIfARecordFileCannotBeOpened(t *testing.T) {
+	for _, name := range []string{layout.FleetFileName, layout.HolesFileName} {
+		t.Run(name, func(t *testing.T) {
+			f, disk := newSwitchedFixture(t)
+			requireNoError(t, f.store.writeRecordFile(name, []byte("record")))
+			f.store.close()
+			disk.injectError(errorfs.OpOpen, name, syscall.ENOMEM)
+			if _, err := Open(f.store.options); !errors.Is(err, syscall.ENOMEM) {
+				t.Fatalf("Open = %v, expected ENOMEM", err)
+			}
+			disk.intercept.Store(nil)
+			f.store.open()
+			disk.injectError(errorfs.OpOpen, name, syscall.EIO)
+			if record := f.store.readRecordFile(name); string(record) != "record" {
+				t.Fatalf("record = %q, expected %q", record, "record")
+			}
+		})
+	}
+}
+
+func TestReadOutageKeepsALaterFormat(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	f.store.close()
+	const laterFormat = "dagkv store 9\n"
+	requireNoError(t, fileutil.WriteFile(f.disk, "/data/FORMAT", []byte(laterFormat)))
+	disk.intercept.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileRead {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	if _, err := Open(f.store.options); !errors.Is(err, fileutil.ErrReadOutage) {
+		t.Errorf("Open = %v, expected ErrReadOutage", err)
+	}
+	if text, err := fileutil.ReadFile(f.disk, "/data/FORMAT"); string(text) != laterFormat {
+		t.Fatalf("FORMAT = %q, %v, expected %q", text, err, laterFormat)
+	}
+}
+
+func TestIncompleteErasureOfAKeptFileSurvivesARestart(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	s := f.store
+	f.put(100, 100)
+	disk.makeBlockUnreadable(s, 1)
+	requireNoError(t, s.rebuildIndex())
+	s.eraseUnreadable()
+	if s.reopen(); s.RetryErasure() || s.GetUnerasedTime().IsZero() {
+		t.Fatalf("RetryErasure = %t and GetUnerasedTime = %v after a restart, expected false and a time", s.RetryErasure(), s.GetUnerasedTime())
+	}
+	disk.intercept.Store(nil)
+	requireNoError(t, s.Scrub(testTime))
+	if s.reopen(); !s.RetryErasure() {
+		t.Fatal("RetryErasure = false after the removal of the kept file, expected true")
 	}
 }

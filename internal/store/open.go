@@ -34,7 +34,7 @@ func Open(options Options) (_ *Store, err error) {
 			err = errors.Join(err, s.lock.Close())
 		}
 	}()
-	if err := s.directory.CheckFormat(); err != nil {
+	if err := (layout.Directory{FS: s.retryFS, Path: options.Directory}).CheckFormat(); err != nil {
 		return nil, err
 	}
 	_ = s.directory.GetChild(layout.BackupDirectoryName).RemoveAll() // The links of an interrupted backup only take space.
@@ -62,7 +62,7 @@ func (s *Store) start(ctx context.Context) error {
 	if !s.options.Manual {
 		defer s.retryFS.EnableDelays(ctx)()
 	}
-	err := s.loadLoss()
+	err := errors.Join(s.loadLoss(), s.loadRecordFiles())
 	if err == nil {
 		err = s.openFiles(ctx)
 	}
@@ -111,6 +111,9 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 			}
 		}()
 		err = errors.Join(copiedError, s.loadDamage())
+	}
+	if err == nil {
+		err = s.loadUnerasedTime()
 	}
 	if err == nil {
 		err = s.recoverLog(ctx, loaded.Damage)

@@ -173,6 +173,11 @@ type Store struct {
 	hasUnreadableOrphans atomic.Bool
 	// hasUnerasedFiles says that a file with read errors has outlasted an erasure.
 	hasUnerasedFiles atomic.Bool
+	// unerasedTime is the Unix time in nanoseconds since which it has, or 0 if that is not saved.
+	unerasedTime atomic.Int64
+	// releasedEnd follows the log positions of the files that ReleaseOldestFile has removed.
+	releasedEnd atomic.Uint64
+	recordFiles recordFiles
 	// inheritedOutbox is that of the store whose Rebuild has opened this one.
 	inheritedOutbox Outbox
 	copies          copyState

@@ -102,7 +102,7 @@ func (r *Replica) maintainErasure(ctx context.Context, now time.Time) (more bool
 	if r.store.RetryErasure() {
 		e.incompleteSince = time.Time{}
 	} else {
-		e.incompleteSince = cmp.Or(e.incompleteSince, wallTime)
+		e.incompleteSince = cmp.Or(e.incompleteSince, r.store.GetUnerasedTime(), wallTime)
 		deadline := e.incompleteSince.Add(erasureGracePeriod).UnixNano()
 		overdueAt = min(cmp.Or(overdueAt, deadline), deadline)
 	}

@@ -16,6 +16,7 @@ const (
 	lostFileFormat       = "lost-%x-%d-%d"
 	givenUpFileFormat    = "givenup-%x-%d-%d"
 	supersededFileFormat = "superseded-%x-%d"
+	unerasedFileFormat   = "unerased-%d"
 )
 
 // listNames returns the kept files and the markers.
@@ -66,6 +67,31 @@ func (r *Rebuild) RemoveAllMarkers() error {
 		return err
 	}
 	return r.removeMarkers(slices.DeleteFunc(names, func(name string) bool { return strings.Contains(name, validLengthSeparator) }))
+}
+
+// FindUnerasedTime returns the argument of SaveUnerasedTime, or 0.
+func (r *Rebuild) FindUnerasedTime() (unixNanoseconds int64, err error) {
+	names, err := r.listNames()
+	for _, name := range names {
+		if _, err := fmt.Sscanf(name, unerasedFileFormat, &unixNanoseconds); err == nil {
+			return unixNanoseconds, nil
+		}
+	}
+	return 0, err
+}
+
+// SaveUnerasedTime durably records when a kept file first outlasted an erasure.
+func (r *Rebuild) SaveUnerasedTime(unixNanoseconds int64) error {
+	return r.createMarkers([]string{fmt.Sprintf(unerasedFileFormat, unixNanoseconds)})
+}
+
+// RemoveUnerasedTime undoes SaveUnerasedTime.
+func (r *Rebuild) RemoveUnerasedTime() error {
+	unixNanoseconds, err := r.FindUnerasedTime()
+	if unixNanoseconds == 0 {
+		return err
+	}
+	return r.removeMarkers([]string{fmt.Sprintf(unerasedFileFormat, unixNanoseconds)})
 }
 
 // SupersededTimes maps the hash of a key to the latest time of a version that a reissued write had superseded, and that the store lacked.

@@ -51,32 +51,34 @@ func (f *RetryFS) EnableDelays(ctx context.Context) (disable func()) {
 
 // Open implements vfs.FS.
 func (f *RetryFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.wrapFile(f.FS.Open(path, options...))
+	return f.openFile(func() (vfs.File, error) { return f.FS.Open(path, options...) })
 }
 
 // OpenReadWrite implements vfs.FS.
 func (f *RetryFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.wrapFile(f.FS.OpenReadWrite(path, category, options...))
+	return f.openFile(func() (vfs.File, error) { return f.FS.OpenReadWrite(path, category, options...) })
 }
 
-func (f *RetryFS) wrapFile(file vfs.File, err error) (vfs.File, error) {
+// openFile treats a failed open like a failed read, since it reads the directory and the inode.
+func (f *RetryFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
+	file, err := retryRead(f, open)
 	if err != nil {
 		return nil, err
 	}
 	return retryFile{file, f}, nil
 }
 
-func (f *RetryFS) retryRead(read func() (int, error)) (int, error) {
-	count, err := read()
+func retryRead[T any](f *RetryFS, read func() (T, error)) (T, error) {
+	result, err := read()
 	for fileutil.IsUnreadable(err) && f.remainingRetries.Add(-1) >= 0 {
 		time.Sleep(readRetryInterval)
-		count, err = read()
+		result, err = read()
 	}
 	if !fileutil.IsUnreadable(err) {
-		return count, err
+		return result, err
 	}
 	if !f.isDiskReadable() {
-		return 0, fmt.Errorf("%w: %s", fileutil.ErrReadOutage, err.Error()) // The result must not match the error of a bad sector.
+		return *new(T), fmt.Errorf("%w: %s", fileutil.ErrReadOutage, err.Error()) // The result must not match the error of a bad sector.
 	}
 	return read()
 }
@@ -114,10 +116,10 @@ type retryFile struct {
 }
 
 func (f retryFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	return f.fileSystem.retryRead(func() (int, error) { return f.File.ReadAt(buffer, offset) })
+	return retryRead(f.fileSystem, func() (int, error) { return f.File.ReadAt(buffer, offset) })
 }
 
 // Read can be repeated, since a read(2) that fails has not advanced the file's offset.
 func (f retryFile) Read(buffer []byte) (int, error) {
-	return f.fileSystem.retryRead(func() (int, error) { return f.File.Read(buffer) })
+	return retryRead(f.fileSystem, func() (int, error) { return f.File.Read(buffer) })
 }
