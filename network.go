@@ -20,6 +20,7 @@ func (n *Node) startNetwork(options Options) (err error) {
 	n.overlay, err = overlay.Start(overlay.Config{
 		Credentials: n.credentials, CredentialsFile: options.CredentialsFile,
 		StateDirectory: filepath.Join(options.DataDirectory, store.NetworkDirectoryName),
+		StateFS:        n.getRun().store.WrapFS(fileutil.Disk),
 		ListenAddress:  options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, Logger: n.logger,
 		WebSocketListenAddress: options.WebSocketListenAddress, Dial: options.Dial, ProxyURL: options.ProxyURL,

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/topology"
@@ -31,6 +33,8 @@ type Config struct {
 	CredentialsFile string
 	// StateDirectory holds known addresses, revocations and the latest renewal.
 	StateDirectory string
+	// StateFS, if set, reads the revocations. It should tell fileutil.ErrReadOutage from a bad sector.
+	StateFS vfs.FS
 	// ListenAddress accepts connections. Empty accepts none.
 	ListenAddress string
 	// WebSocketListenAddress accepts WebSockets from a reverse proxy. Empty accepts none.
@@ -126,6 +130,9 @@ func Start(config Config) (*Overlay, error) {
 		return nil, fmt.Errorf("create state directory: %w", err)
 	}
 	if err := o.loadRevocations(); err != nil {
+		return nil, err
+	}
+	if err := o.loadKeptRevocations(); err != nil {
 		return nil, err
 	}
 	config.Credentials.SetRevocations(&o.revocations)

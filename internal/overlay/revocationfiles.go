@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,6 +23,9 @@ const signerFileName = "signer"
 
 // foreignFileName holds the revocations of other CAs, for a start with their credentials. Each is in it twice, against damage.
 const foreignFileName = "foreign-revocations.pem"
+
+// unreadableFilePrefix starts the name of a file of revocations that had a read error. Each start reads it again.
+const unreadableFilePrefix = "unreadable-revocations-"
 
 // revocationFileNames are the two copies, in the order in which they are written. A write of the
 // second starts only after the first is durable, so a crash damages at most one.
@@ -91,19 +95,23 @@ func (o *Overlay) saveForeignRevocations() error {
 // loadForeignRevocations adds the entries of foreignFileName that this fleet's CA has signed,
 // and prepares that file's next content if added, the entries of another CA in the copies, is not empty.
 func (o *Overlay) loadForeignRevocations(added []identity.Revocation) error {
-	content, err := os.ReadFile(o.getStatePath(foreignFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !fileutil.IsUnreadable(err) {
+	path := o.getStatePath(foreignFileName)
+	content, err := o.readStateFile(path)
+	if fileutil.IsUnreadable(err) && len(added) > 0 {
+		err = o.keepUnreadableFile(path)
+	} else if fileutil.IsUnreadable(err) {
+		err = nil
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	entries := countRevocationCopies([][]byte{content, identity.EncodeRevocations(added...)})
 	var encoded []byte
 	for _, raw := range entries.distinct {
 		encoded = append(encoded, identity.EncodeRevocations(identity.Revocation{Raw: raw})...)
-		if revocation, err := o.config.Credentials.VerifyRevocation(raw); err == nil {
-			if _, err := o.revocations.Add(revocation); err != nil {
-				return err
-			}
-		}
+	}
+	if err := o.addValidRevocations(entries.distinct); err != nil {
+		return err
 	}
 	if len(added) > 0 {
 		o.logger.Warn("ignoring saved revocations that this fleet's CA has not signed", "count", len(added))
@@ -148,7 +156,7 @@ func (o *Overlay) loadRevocations() error {
 	var paths, unreadablePaths []string
 	for _, name := range revocationFileNames {
 		path := o.getStatePath(name)
-		switch content, err := os.ReadFile(path); {
+		switch content, err := o.readStateFile(path); {
 		case err == nil:
 			paths, contents = append(paths, path), append(contents, content)
 		case fileutil.IsUnreadable(err):
@@ -157,7 +165,10 @@ func (o *Overlay) loadRevocations() error {
 			return fmt.Errorf("read revocations: %w", err)
 		}
 	}
-	signer, _ := os.ReadFile(o.getStatePath(signerFileName)) // An unknown signer counts as another CA.
+	signer, err := o.readStateFile(o.getStatePath(signerFileName))
+	if fileutil.IsInconclusive(err) { // Otherwise an unknown signer counts as another CA.
+		return fmt.Errorf("read the signer of the revocations: %w", err)
+	}
 	files := &o.secretFiles.revocations
 	files.hasOwnSigner = string(signer) == o.config.Credentials.FleetID()
 	recoveredBytes, isUnanimous, err := o.mergeRevocationCopies(contents, len(paths))
@@ -178,10 +189,64 @@ func (o *Overlay) loadRevocations() error {
 		o.logger.Warn("repairing a copy of the revocations", "files", paths)
 	}
 	for _, path := range unreadablePaths {
-		_ = os.Remove(path) // The rewrite reports a failure.
+		if err := o.keepUnreadableFile(path); err != nil {
+			return err
+		}
 	}
 	files.savedCount = len(o.revocations.ListFrom(0))
 	files.needsRewrite = !isUnanimous || len(contents) < len(revocationFileNames) || !files.hasOwnSigner
+	return nil
+}
+
+func (o *Overlay) readStateFile(path string) ([]byte, error) {
+	return fileutil.ReadFile(cmp.Or(o.config.StateFS, fileutil.Disk), path)
+}
+
+// keepUnreadableFile renames the file at path, which has a read error, so that no rewrite replaces it.
+func (o *Overlay) keepUnreadableFile(path string) error {
+	for number := 0; ; number++ {
+		target := o.getStatePath(fmt.Sprint(unreadableFilePrefix, number, ".pem"))
+		_, err := os.Lstat(target)
+		if err == nil {
+			continue
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			err = os.Rename(path, target)
+		}
+		if err != nil {
+			return fmt.Errorf("keep the unreadable revocations in %s: %w", path, err)
+		}
+		return nil
+	}
+}
+
+// loadKeptRevocations adds the valid revocations that have become readable in the files of keepUnreadableFile.
+func (o *Overlay) loadKeptRevocations() error {
+	entries, err := os.ReadDir(o.config.StateDirectory)
+	if err != nil {
+		return fmt.Errorf("list revocation files: %w", err)
+	}
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), unreadableFilePrefix) {
+			continue
+		}
+		content, _ := o.readStateFile(o.getStatePath(entry.Name())) // The next start retries the rest.
+		if err := o.addValidRevocations(identity.SplitRevocations(content)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addValidRevocations adds those of entries, which are in binary form, that this fleet's CA has signed.
+func (o *Overlay) addValidRevocations(entries [][]byte) error {
+	for _, raw := range entries {
+		if revocation, err := o.config.Credentials.VerifyRevocation(raw); err == nil {
+			if _, err := o.revocations.Add(revocation); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 
