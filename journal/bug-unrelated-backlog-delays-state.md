@@ -12,9 +12,9 @@ A ready relay ends both waits 20 s after the grace period, or after the last suc
 **Cost.** One more query of one block per probe during such a wait; the protocol is unchanged. A ready relay takes the state if the backlog starts with over 20 s
 of unrelated blocks, and fills the hole afterwards unless it has a retention.
 
-**Not changed.** As in the previous release, a peer that is over 4,096 blocks ahead and keeps delivering delays the merge without a timeout.
+**Not changed.** If either node is a tablet, a peer that is over 4,096 blocks ahead and keeps delivering delays the merge without a timeout, as in the previous release.
 
 **Failed attempt.** A plain timeout for ready relays failed `TestRelayTakesStateOnlyAfterTheBacklogOfAnotherRelay`, whose relay is ready and receives the blocks of the hole.
 
-**Tests.** `TestUnrelatedBacklogDelaysStateOfAReadyRelayOnlyUntilTheTimeout` fails without the fix, with one connection and with reconnections.
+**Tests.** `TestUnrelatedBacklogDelaysStateOfAReadyRelayOnlyUntilTheTimeout` fails without the fix, with one connection, with reconnections, and with a relay that is over 4,096 blocks ahead.
 `cases/slow_relay_backlog_delays_pruned_tablet.py` is the tester's case.

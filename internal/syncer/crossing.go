@@ -139,8 +139,10 @@ func (s *Session) hasBacklog(now, deadline time.Time) bool {
 	if len(s.gaps.pruned)+len(s.gaps.reported) > 0 || len(s.offer.newRefs) == 0 {
 		return false
 	}
-	if s.hasRelayBacklog() && s.replica.awaitsRelayBacklog(now, deadline) &&
-		!s.lag.unmerged[0].receivedAt.After(getLatest(deadline, s.lag.firstReceivedAt)) {
+	if s.isBetweenRelays() && !s.replica.awaitsRelayBacklog(now, deadline) {
+		return false
+	}
+	if s.hasRelayBacklog() && !s.lag.unmerged[0].receivedAt.After(getLatest(deadline, s.lag.firstReceivedAt)) {
 		return true
 	}
 	return s.offer.latest.End > s.replica.store.View().End+maxUpstreamLagBlocks

@@ -258,13 +258,16 @@ func TestRelayTakesStateIfADeliveringRelayDoesNotReconnect(t *testing.T) {
 // The other relay has no block of the tablet's hole, and its backlog takes longer than the convergence time.
 func TestUnrelatedBacklogDelaysStateOfAReadyRelayOnlyUntilTheTimeout(t *testing.T) {
 	t.Parallel()
-	for name, reconnects := range map[string]bool{"one connection": false, "reconnections": true} {
+	for name, test := range map[string]struct {
+		blockCount int
+		reconnects bool
+	}{"one connection": {2000, false}, "reconnections": {2000, true}, "far ahead": {2 * maxUpstreamLagBlocks, false}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := newTestNetwork(t)
 			near, far, tablet := network.addNode("near", true), network.addNode("far", true), network.addNode("tablet", false)
 			near.restartInState(StateReady)
-			far.writeRandom(2000, 4000)
+			far.writeRandom(test.blockCount, 4000)
 			tablet.write("own", 1)
 			tablet.pruneLog()
 			network.connect(tablet, near)
@@ -273,11 +276,11 @@ func TestUnrelatedBacklogDelaysStateOfAReadyRelayOnlyUntilTheTimeout(t *testing.
 				if elapsed := network.now.Sub(startedAt); elapsed >= backoff.ConvergenceTime {
 					t.Fatalf("the relay lacks the tablet's write after %v", elapsed)
 				}
-				if link != nil && reconnects {
+				if link != nil && test.reconnects {
 					link.close(nil)
 					network.maintainFor(time.Second)
 				}
-				if link == nil || reconnects {
+				if link == nil || test.reconnects {
 					link = network.connect(near, far)
 					link.bytesPerStep, link.reportsPartialFrames = 200, true
 				}
