@@ -117,6 +117,9 @@ type recovery struct {
 	unmergedHeadCount uint64
 	// awaited is the result of ListAwaited.
 	awaited []string
+	// updatedAt is the time of the last Update. repollCount counts the calls of repollRelays that have voided answers.
+	updatedAt   time.Time
+	repollCount int
 	tabletPoll
 }
 
@@ -213,6 +216,7 @@ func (m *Machine) AcceptsAnswer(answer Answer) bool {
 // RecordAnswer makes an answer that AcceptsAnswer the target of its device.
 func (m *Machine) RecordAnswer(answer Answer) {
 	t := m.targetsByName[answer.Name]
+	m.scheduleRepoll(t, answer)
 	// The first final answer of a run fixes the uploads to wait for, so that later ones cannot postpone readiness.
 	if t.progress != ProgressUnanswered && t.RunID == answer.RunID && !t.IsProvisional {
 		answer.UploadCutoff = min(answer.UploadCutoff, t.UploadCutoff)
@@ -274,9 +278,10 @@ func (m *Machine) Update(input Input) Requests {
 	if m.config.ForceReady && m.minEpoch == 0 {
 		m.minEpoch = uint64(max(0, input.Now.Unix()))
 	}
-	m.unmergedHeadCount = input.UnmergedHeadCount
+	m.updatedAt, m.unmergedHeadCount = input.Now, input.UnmergedHeadCount
 	m.updateContacts(input)
 	required := m.listRequired(input)
+	m.repollRelays(required)
 	m.phase = m.computePhase(input, required)
 	m.isFinal = m.phase > PhaseContacting && m.hasSettledReadyContacts(input.Now)
 	// While the contacts deliver, the targets that are being fetched delay nothing.

@@ -53,6 +53,8 @@ type Answer struct {
 	IsDirect bool
 	// UploadCutoff is 0 unless the device has yet to merge blocks that its tablets had announced. Only that run can interpret it.
 	UploadCutoff uint64
+	// HasMergedUploads says that the device has merged every upload before the UploadCutoff of its previous answer.
+	HasMergedUploads bool
 }
 
 type target struct {
@@ -69,11 +71,13 @@ type target struct {
 	askedAt time.Time
 	// isRouted says that the device has been asked through other devices.
 	isRouted bool
+	// repollAt is the earliest time for repollRelays, or zero unless an UploadCutoff has ended without HasMergedUploads.
+	repollAt time.Time
 }
 
 // makeAnswer returns the answer that the peer would give.
 func (p Peer) makeAnswer() Answer {
-	return Answer{p.Name, p.IsRelay, p.RunID, p.State, p.IsProvisional, true, 0}
+	return Answer{Name: p.Name, IsRelay: p.IsRelay, RunID: p.RunID, State: p.State, IsProvisional: p.IsProvisional, IsDirect: true}
 }
 
 // isReplacedBy reports whether answer names a better target. Live writes alone never make
@@ -99,7 +103,7 @@ func (t *target) isFetching() bool {
 
 // isPassed reports whether the barrier needs nothing more from the device. A relay stands for its tablets only with a final answer.
 func (t *target) isPassed() bool {
-	return t.progress == ProgressReached && (!t.IsRelay || !t.IsProvisional) && t.UploadCutoff == 0
+	return t.progress == ProgressReached && (!t.IsRelay || !t.IsProvisional) && t.UploadCutoff == 0 && t.repollAt.IsZero()
 }
 
 // isAbsent reports whether the peer has been disconnected for longer than a redial takes.

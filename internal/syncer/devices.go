@@ -61,6 +61,9 @@ type deviceSession struct {
 	deferredRequest *wire.HeadsRequest
 	// resumedUploadStart is getUploadStart at the end of the peer's previous connection.
 	resumedUploadStart time.Time
+	// lastFragmentAt is when the peer last delivered a part of a fetch. uploadProbes are ordered by sentAt.
+	lastFragmentAt time.Time
+	uploadProbes   []uploadProbe
 }
 
 // loadDevices drops the relays of a table that another device saved. The directory may have been prepared by relays that are not

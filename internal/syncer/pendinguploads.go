@@ -20,20 +20,25 @@ type interruptedUpload struct {
 	peerName           string
 	heads              []block.Ref
 	startedAt, endedAt time.Time
+	// hasOpenProbe says that the tablet may have had later heads.
+	hasOpenProbe bool
 }
 
 // getUploadStart returns when the peer first announced blocks that this node has yet to merge from it, or the zero time.
 func (s *Session) getUploadStart(now time.Time) time.Time {
 	r := s.replica
-	if s.peer.IsRelay || s.hasMergedLatest(r.store.View()) || r.upgrade.refusals[s.peer.Name] != nil {
+	if s.peer.IsRelay || r.upgrade.refusals[s.peer.Name] != nil {
 		return time.Time{}
+	}
+	if s.hasMergedLatest(r.store.View()) || s.isBlockedByGap(now, s.lag.unmerged[0].Heads) {
+		return s.findUploadProbeStart(time.Time{})
 	}
 	oldest := &s.lag.unmerged[0]
-	if s.isBlockedByGap(now, oldest.Heads) {
-		return time.Time{}
-	}
 	if !s.device.resumedUploadStart.IsZero() && oldest.receivedAt.Equal(s.lag.firstReceivedAt) {
 		return s.device.resumedUploadStart
+	}
+	if start := s.findUploadProbeStart(oldest.receivedAt); !start.IsZero() && start.Before(oldest.receivedAt) {
+		return start
 	}
 	return oldest.receivedAt
 }
@@ -42,7 +47,7 @@ func (s *Session) getUploadStart(now time.Time) time.Time {
 func (s *Session) saveInterruptedUpload(now time.Time) {
 	if c, start := &s.replica.carryover, s.getUploadStart(now); !start.IsZero() {
 		c.interruptedUploads = c.interruptedUploads[max(0, len(c.interruptedUploads)+1-maxInterruptedUploads):]
-		c.interruptedUploads = append(c.interruptedUploads, interruptedUpload{s.peer.Name, s.offer.latest.Heads, start, now})
+		c.interruptedUploads = append(c.interruptedUploads, interruptedUpload{s.peer.Name, s.offer.latest.Heads, start, now, s.hasOpenUploadProbe()})
 	}
 }
 
@@ -62,27 +67,42 @@ func (s *Session) resumeInterruptedUpload(now time.Time) {
 	})
 }
 
-// findUploadCutoff returns the value of wire.Heads.UploadCutoff for the device origin. heldCutoff is that of its last answer, or 0.
-func (r *Replica) findUploadCutoff(origin string, heldCutoff uint64) uint64 {
+// uploadReport has the values of wire.Heads.UploadCutoff and HasMergedUploads.
+type uploadReport struct {
+	cutoff   uint64
+	isMerged bool
+}
+
+// checkUploads returns the report for the device origin. heldCutoff is that of its last answer. If that is 0, it probes the tablets.
+func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 	if r.space.isFull || r.isUploadOnly {
-		return 0 // This node fetches nothing, so its tablets upload elsewhere.
+		return uploadReport{} // This node fetches nothing, so its tablets upload elsewhere.
 	}
 	// An announcement may be later than the last tick.
 	now := r.lastTick
 	for _, s := range r.sessions {
-		if s.offer.receivedAt.After(now) {
-			now = s.offer.receivedAt
-		}
+		now = getLatest(now, s.offer.receivedAt)
 	}
 	getOffset := func(at time.Time) uint64 { return uint64(max(0, at.Sub(r.startedAt))) + 1 }
+	cutoff := cmp.Or(heldCutoff, getOffset(now))
 	isAwaited := func(peerName string, start time.Time) bool {
 		return peerName != origin && !start.IsZero() && (heldCutoff == 0 || getOffset(start) <= heldCutoff)
 	}
-	if slices.ContainsFunc(r.sessions, func(s *Session) bool { return isAwaited(s.peer.Name, s.getUploadStart(now)) }) ||
-		slices.ContainsFunc(r.carryover.interruptedUploads, func(upload interruptedUpload) bool {
-			return isAwaited(upload.peerName, upload.startedAt) && now.Sub(upload.endedAt) < readiness.InterruptedUploadTimeout && !r.areMerged(upload.heads)
-		}) {
-		return cmp.Or(heldCutoff, getOffset(now))
+	var isPending, hasInterrupted bool
+	for _, s := range r.sessions {
+		if heldCutoff == 0 && s.peer.Name != origin {
+			s.sendUploadProbe(now)
+		}
+		isPending = isPending || isAwaited(s.peer.Name, s.getUploadStart(now))
 	}
-	return 0
+	for _, upload := range r.carryover.interruptedUploads {
+		expiry := upload.endedAt.Add(readiness.InterruptedUploadTimeout)
+		if isAwaited(upload.peerName, upload.startedAt) && getOffset(expiry) > cutoff && (upload.hasOpenProbe || !r.areMerged(upload.heads)) {
+			isPending, hasInterrupted = isPending || now.Before(expiry), true
+		}
+	}
+	if isPending {
+		return uploadReport{cutoff: cutoff}
+	}
+	return uploadReport{isMerged: heldCutoff != 0 && !hasInterrupted}
 }

@@ -127,10 +127,11 @@ func (r *Replica) routeRequest(request *wire.HeadsRequest) {
 // describeTarget returns a request that the device name answers only with a better target than this replica has.
 func (r *Replica) describeTarget(name string) wire.RequestedDevice {
 	answer, progress := r.readiness.machine.GetTarget(name)
-	device := wire.RequestedDevice{Name: name, AnsweredRunID: answer.RunID, IsProvisional: answer.IsProvisional, UploadCutoff: answer.UploadCutoff}
+	device := wire.RequestedDevice{Name: name, AnsweredRunID: answer.RunID, IsProvisional: answer.IsProvisional}
 	if progress == readiness.ProgressAmbiguous {
 		device.AmbiguousDigest = r.readiness.targets.complete[name].digest
 	}
+	device.SetUploadCutoff(answer.UploadCutoff)
 	return device
 }
 
@@ -161,9 +162,9 @@ func (s *Session) handleHeadsRequest(m *wire.HeadsRequest) {
 			names := r.devices.table.ListTabletsAfter(device.TabletsAfter, readiness.MaxTabletsPerPage)
 			s.queueForwarded(&wire.Tablets{RequestID: m.RequestID, Path: m.Path, Name: device.Name, After: device.TabletsAfter, Names: names})
 		case device.Name == r.config.Name:
-			if len(m.Path) == 0 && len(s.device.pendingSlots) > 0 {
+			if device.RestoreUploadCutoff(); len(m.Path) == 0 && len(s.device.pendingSlots) > 0 {
 				s.device.deferredRequest = m
-			} else if r.hasBetterTarget(device) || device.UploadCutoff != 0 && s.findRequestCutoff(m) == 0 {
+			} else if r.hasBetterTarget(device) || device.UploadCutoff != 0 && s.checkRequestUploads(m).cutoff == 0 {
 				s.sendHeads(m)
 			}
 		case next != nil && next.offer.hasAnnouncement:
@@ -188,18 +189,19 @@ func (r *Replica) hasBetterTarget(held wire.RequestedDevice) bool {
 		held.AmbiguousDigest != block.ID{} && held.AmbiguousDigest != r.store.View().Digest()
 }
 
-// findRequestCutoff returns the UploadCutoff of this node's answer to request.
-func (s *Session) findRequestCutoff(request *wire.HeadsRequest) uint64 {
+// checkRequestUploads returns what this node's answer to request says about uploads.
+func (s *Session) checkRequestUploads(request *wire.HeadsRequest) uploadReport {
 	r, origin, heldCutoff := s.replica, s.peer.Name, uint64(0)
 	if len(request.Path) > 0 {
 		origin = request.Path[0]
 	}
 	for _, device := range request.Devices {
 		if device.Name == r.config.Name && device.AnsweredRunID == r.config.RunID {
+			device.RestoreUploadCutoff()
 			heldCutoff = device.UploadCutoff
 		}
 	}
-	return r.findUploadCutoff(origin, heldCutoff)
+	return r.checkUploads(origin, heldCutoff)
 }
 
 // listNextHops returns the sessions that carry a request from this one further. Where its tree ends,
@@ -250,12 +252,12 @@ func (s *Session) queueForwarded(m wire.Message) {
 
 func (s *Session) sendHeads(request *wire.HeadsRequest) {
 	// In this order, the heads include the uploads that have ended.
-	r, uploadCutoff, view := s.replica, s.findRequestCutoff(request), s.replica.store.View()
+	r, uploads, view := s.replica, s.checkRequestUploads(request), s.replica.store.View()
 	table, refs := r.devices.table, store.ListRefs(view.Heads)
 	part := wire.Heads{
 		RequestID: request.RequestID, Path: request.Path, Name: r.config.Name, IsRelay: r.config.IsRelay,
 		RunID: r.config.RunID, State: r.State(), IsProvisional: r.readiness.machine.IsProvisional(),
-		HeadCount: len(refs), Digest: view.Digest(), UploadCutoff: uploadCutoff,
+		HeadCount: len(refs), Digest: view.Digest(), UploadCutoff: uploads.cutoff, HasMergedUploads: uploads.isMerged,
 	}
 	for ; len(refs)-part.Offset > wire.MaxHeadsPerFrame; part.Offset += wire.MaxHeadsPerFrame {
 		part.Refs = refs[part.Offset:][:wire.MaxHeadsPerFrame]
@@ -294,9 +296,13 @@ func (s *Session) handleHeads(m *wire.Heads) {
 	if r.forwardAnswer(m, &m.Path) {
 		return
 	}
+	if m.RequestID == uploadProbeID {
+		s.handleUploadProbeAnswer(m)
+		return
+	}
 	answer := readiness.Answer{
 		Name: m.Name, IsRelay: m.IsRelay, RunID: m.RunID, State: m.State, IsProvisional: m.IsProvisional, IsDirect: m.Name == s.peer.Name,
-		UploadCutoff: m.UploadCutoff,
+		UploadCutoff: m.UploadCutoff, HasMergedUploads: m.HasMergedUploads,
 	}
 	if m.RequestID != d.machine.GetRequestID() || !d.machine.AcceptsAnswer(answer) || !answer.IsDirect && d.targets.countHeads() > maxPendingHeads {
 		return

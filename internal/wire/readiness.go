@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -30,6 +31,21 @@ type RequestedDevice struct {
 	// ListsTablets asks for Tablets with the names after TabletsAfter, in place of Heads.
 	ListsTablets bool
 	TabletsAfter string
+}
+
+// SetUploadCutoff also copies a cutoff other than 0 into an unused AmbiguousDigest, since release 10de175 forwards only that field.
+// The copy has 8 leading zero bytes, and only the run that has issued the cutoff interprets it.
+func (d *RequestedDevice) SetUploadCutoff(cutoff uint64) {
+	if d.UploadCutoff = cutoff; d.AmbiguousDigest == (block.ID{}) {
+		binary.BigEndian.PutUint64(d.AmbiguousDigest[8:], cutoff)
+	}
+}
+
+// RestoreUploadCutoff moves the copy of SetUploadCutoff from AmbiguousDigest to UploadCutoff.
+func (d *RequestedDevice) RestoreUploadCutoff() {
+	if d.AmbiguousDigest != (block.ID{}) && binary.BigEndian.Uint64(d.AmbiguousDigest[:8]) == 0 {
+		d.UploadCutoff, d.AmbiguousDigest = binary.BigEndian.Uint64(d.AmbiguousDigest[8:]), block.ID{}
+	}
 }
 
 func (d *RequestedDevice) listFields() []field {
@@ -88,6 +104,8 @@ type Heads struct {
 	UploadCutoff uint64
 	// FormerRelays have been enrolled again as tablets. They are sent with Relays.
 	FormerRelays []string
+	// HasMergedUploads is as in readiness.Answer.
+	HasMergedUploads bool
 }
 
 func (m *Heads) listFields() []field {
@@ -108,6 +126,7 @@ func (m *Heads) listFields() []field {
 		{14, "provisional", makeBool(&m.IsProvisional)},
 		{15, "upload-cutoff", makeUint(&m.UploadCutoff)},
 		{16, "former-relays", makeTexts(&m.FormerRelays, readiness.MaxRelayCount)},
+		{17, "merged-uploads", makeBool(&m.HasMergedUploads)},
 	}
 }
 
