@@ -62,6 +62,20 @@ func TestEmptyRelaysTakeTheDatasetOfTheFirstTablet(t *testing.T) {
 	relay.expectReadyWithKey("order/0")
 }
 
+// Relays that are seeds of each other share one connection, which either may have dialled.
+func TestDialledEmptyRelayTakesTheDatasetOfTheFirstTablet(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, seed, founder := network.addNode("relay", true), network.addNode("seed", true), network.addNode("founder", false)
+	founder.write("order", 1)
+	relay.restartEmpty()
+	seed.restartEmpty()
+	network.dialSeededNode(seed, relay)
+	network.runFor(time.Second)
+	network.dialSeededNode(founder, relay)
+	relay.expectReadyWithKey("order/0")
+}
+
 func TestMarkOfAnotherDatasetProvesNoRollback(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)

@@ -407,7 +407,8 @@ func (s *Session) checkDataset() error {
 	return nil
 }
 
-// isEmptySeed reports whether this node has dialled the peer, and that has no dataset either.
+// isEmptySeed reports whether the peer may be a seed of this node, and has no dataset either.
+// Two relays share one connection, so a relay that has dialled this node counts too.
 func (s *Session) isEmptySeed() bool {
-	return !s.peer.IsUnsolicited && s.hasHello && s.hello.Genesis == block.ID{} && s.offer.latest.End == 0
+	return (s.peer.IsRelay || !s.peer.IsUnsolicited) && s.hasHello && s.hello.Genesis == block.ID{} && s.offer.latest.End == 0
 }
