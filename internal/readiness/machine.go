@@ -262,6 +262,19 @@ func (m *Machine) RecordProgress(name string, progress Progress) {
 // ListAwaited returns the required devices that delay readiness, sorted.
 func (m *Machine) ListAwaited() []string { return slices.Clone(m.awaited) }
 
+// GetAwaitedUploaders maps each device of ListAwaited that has an UploadCutoff to its Answer.Uploader. It is nil without one.
+func (m *Machine) GetAwaitedUploaders() (uploaders map[string]string) {
+	for _, name := range m.awaited {
+		if t := m.targetsByName[name]; t.UploadCutoff != 0 {
+			if uploaders == nil {
+				uploaders = make(map[string]string)
+			}
+			uploaders[name] = t.Uploader
+		}
+	}
+	return uploaders
+}
+
 // CountBelowMark estimates how many blocks a replica with mergedCount lacks, of those that it is known to have shown and shared.
 func (m *Machine) CountBelowMark(mergedCount uint64) uint64 {
 	if m.phase == PhaseReady {

@@ -55,6 +55,8 @@ type Answer struct {
 	UploadCutoff uint64
 	// HasMergedUploads says that the device has merged every upload before the UploadCutoff of its previous answer.
 	HasMergedUploads bool
+	// Uploader is the tablet with the oldest upload before UploadCutoff, at the time of the answer.
+	Uploader string
 }
 
 type target struct {

@@ -67,10 +67,11 @@ func (s *Session) resumeInterruptedUpload(now time.Time) {
 	})
 }
 
-// uploadReport has the values of wire.Heads.UploadCutoff and HasMergedUploads.
+// uploadReport has the values of wire.Heads.UploadCutoff, HasMergedUploads and Uploader.
 type uploadReport struct {
 	cutoff   uint64
 	isMerged bool
+	uploader string
 }
 
 // checkUploads returns the report for the device origin. heldCutoff is that of its last answer. If that is 0, it probes the tablets.
@@ -88,21 +89,32 @@ func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 	isAwaited := func(peerName string, start time.Time) bool {
 		return peerName != origin && !start.IsZero() && (heldCutoff == 0 || getOffset(start) <= heldCutoff)
 	}
-	var isPending, hasInterrupted bool
+	var uploader string
+	var oldestStart time.Time
+	addPending := func(peerName string, start time.Time) {
+		if oldestStart.IsZero() || start.Before(oldestStart) {
+			uploader, oldestStart = peerName, start
+		}
+	}
+	hasInterrupted := false
 	for _, s := range r.sessions {
 		if heldCutoff == 0 && s.peer.Name != origin {
 			s.sendUploadProbe(now)
 		}
-		isPending = isPending || isAwaited(s.peer.Name, s.getUploadStart(now))
+		if start := s.getUploadStart(now); isAwaited(s.peer.Name, start) {
+			addPending(s.peer.Name, start)
+		}
 	}
 	for _, upload := range r.carryover.interruptedUploads {
 		expiry := upload.endedAt.Add(readiness.InterruptedUploadTimeout)
 		if isAwaited(upload.peerName, upload.startedAt) && getOffset(expiry) > cutoff && (upload.hasOpenProbe || !r.areMerged(upload.heads)) {
-			isPending, hasInterrupted = isPending || now.Before(expiry), true
+			if hasInterrupted = true; now.Before(expiry) {
+				addPending(upload.peerName, upload.startedAt)
+			}
 		}
 	}
-	if isPending {
-		return uploadReport{cutoff: cutoff}
+	if !oldestStart.IsZero() {
+		return uploadReport{cutoff: cutoff, uploader: uploader}
 	}
 	return uploadReport{isMerged: heldCutoff != 0 && !hasInterrupted}
 }

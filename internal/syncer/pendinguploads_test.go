@@ -83,3 +83,11 @@ func TestUploadBarrierEndsAcrossARelayThatDropsTheCutoff(t *testing.T) {
 		t.Fatalf("the tablet is %v after %d dropped cutoffs, expected ready with site/2999 after at least one", f.tablet.State(), droppedCount)
 	}
 }
+
+func TestStatusNamesTheTabletOfAnAwaitedUpload(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	neighbour, _ := f.startUploadOfShownWrites(f.near)
+	f.connect(f.tablet, f.near)
+	f.runUntil(5*time.Second, "the status names the uploader", func() bool { return f.tablet.Status(0).AwaitedUploaders[f.near.name] == neighbour.name })
+}

@@ -257,7 +257,7 @@ func (s *Session) sendHeads(request *wire.HeadsRequest) {
 	part := wire.Heads{
 		RequestID: request.RequestID, Path: request.Path, Name: r.config.Name, IsRelay: r.config.IsRelay,
 		RunID: r.config.RunID, State: r.State(), IsProvisional: r.readiness.machine.IsProvisional(),
-		HeadCount: len(refs), Digest: view.Digest(), UploadCutoff: uploads.cutoff, HasMergedUploads: uploads.isMerged,
+		HeadCount: len(refs), Digest: view.Digest(), UploadCutoff: uploads.cutoff, HasMergedUploads: uploads.isMerged, Uploader: uploads.uploader,
 	}
 	for ; len(refs)-part.Offset > wire.MaxHeadsPerFrame; part.Offset += wire.MaxHeadsPerFrame {
 		part.Refs = refs[part.Offset:][:wire.MaxHeadsPerFrame]
@@ -302,7 +302,7 @@ func (s *Session) handleHeads(m *wire.Heads) {
 	}
 	answer := readiness.Answer{
 		Name: m.Name, IsRelay: m.IsRelay, RunID: m.RunID, State: m.State, IsProvisional: m.IsProvisional, IsDirect: m.Name == s.peer.Name,
-		UploadCutoff: m.UploadCutoff, HasMergedUploads: m.HasMergedUploads,
+		UploadCutoff: m.UploadCutoff, HasMergedUploads: m.HasMergedUploads, Uploader: m.Uploader,
 	}
 	if m.RequestID != d.machine.GetRequestID() || !d.machine.AcceptsAnswer(answer) || !answer.IsDirect && d.targets.countHeads() > maxPendingHeads {
 		return

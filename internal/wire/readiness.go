@@ -104,8 +104,9 @@ type Heads struct {
 	UploadCutoff uint64
 	// FormerRelays have been enrolled again as tablets. They are sent with Relays.
 	FormerRelays []string
-	// HasMergedUploads is as in readiness.Answer.
+	// HasMergedUploads and Uploader are as in readiness.Answer.
 	HasMergedUploads bool
+	Uploader         string
 }
 
 func (m *Heads) listFields() []field {
@@ -127,6 +128,7 @@ func (m *Heads) listFields() []field {
 		{15, "upload-cutoff", makeUint(&m.UploadCutoff)},
 		{16, "former-relays", makeTexts(&m.FormerRelays, readiness.MaxRelayCount)},
 		{17, "merged-uploads", makeBool(&m.HasMergedUploads)},
+		{18, "uploader", makeText(&m.Uploader)},
 	}
 }
 

@@ -1,0 +1,18 @@
+# An unrelated upload delays a wiped device (open)
+
+**Found by.** A model tester of the fix in [the upload barrier](bug-replaced-disk-ignores-uploads.md).
+
+**Symptom.** A wiped tablet waited for another tablet's upload of 2 MB at 5 kB/s. Its health named the connected relay, and advised reconnecting or revoking it.
+
+**Cause.** The barrier counts every tablet's upload, and the answer did not say that an upload was the reason.
+
+**Fix.** Only the diagnosis: the answer names the tablet with the oldest upload, and health and `awaited_uploaders` show it. The wait remains.
+
+**Rejected, without an implementation.** Counting only tablets that have a mark of the wiped device. It may have shown a third tablet's writes, which reach the uploader by any path.
+Dating the wipe needs a record that the wipe has destroyed.
+
+**Limits.** The name is that of the relay's last answer, so that tablet may have finished while another one still uploads.
+
+**Cost.** One optional field in `Heads`, and one in the status.
+
+**Tests.** `TestStatusNamesTheTabletOfAnAwaitedUpload`; `cases/unrelated_upload_blocks_recovery.py` is an expected failure.
