@@ -137,7 +137,7 @@ func (r *Run) ingest(paths []string) error {
 		}
 		if depthLimit := getDepthLimit(r.largestValueBytes); depthLimit < maxDepth+maxDeferredValueDepth {
 			maxDepth = min(maxDepth, depthLimit/2)
-			compactions.waitUntil(func() bool { return r.db.getDepth() < depthLimit })
+			_ = r.db.reduceDepth(depthLimit) // The scheduler reports a failure, and a full disk must still take the run.
 		} else if r.db.getDepth() >= maxDepth+maxDeferredValueDepth {
 			time.Sleep(throttleDelay)
 		}

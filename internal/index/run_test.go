@@ -28,3 +28,24 @@ func TestRunsWithLargeValuesOverlapWithinTheLimit(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Pebble wants no compaction of runs that each overlap only the previous one, although each adds to the depth.
+func TestChainOfRunsWithLargeValuesIsCompacted(t *testing.T) {
+	db, err := Open(Options{FS: vfs.NewMem(), Directory: "/", CacheBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	value, greatestDepth := bytes.Repeat([]byte("value"), 1<<20/5), 0
+	for i := range byte(3 * minDepthLimit) {
+		run := db.NewRun("test")
+		run.Put([]byte{ValuePrefix, i, 0}, value)
+		run.Put([]byte{ValuePrefix, i + 1, 0}, []byte("placeholder"))
+		err, greatestDepth = errors.Join(err, run.Commit()), max(greatestDepth, db.getDepth())
+	}
+	if greatestDepth > minDepthLimit {
+		t.Errorf("the depth reached %d, expected at most %d", greatestDepth, minDepthLimit)
+	}
+	if err = errors.Join(err, db.Close()); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -22,11 +22,9 @@ const (
 	maxDeferredDepth      = 32
 	maxDeferredValueDepth = 96
 	// An iterator and a compaction each hold a block of every overlapping run, and a block is at least as large as a value.
-	// maxOverlapBytes bounds that sum. minDepthLimit exceeds every depth at which Pebble wants no compaction.
+	// maxOverlapBytes bounds that sum. minDepthLimit exceeds Pebble's own thresholds.
 	maxOverlapBytes = 24 << 20
 	minDepthLimit   = (minCompactionThreshold+compactionThresholdSpread)/2 + 4
-	// depthPollInterval is how often a run that waits for a compaction reads the depth.
-	depthPollInterval = 10 * time.Millisecond
 	// throttleDelay slows runs that are maxDeferredValueDepth past their limit to a rate that compactions exceed.
 	throttleDelay = time.Second
 	// retryDelay follows a failure. Pebble would retry at once, which on a nearly full disk takes a core and all the free space.
@@ -130,15 +128,6 @@ func (s *scheduler) waitAfterFailure() {
 
 // getDepthLimit returns the depth at which a run with a value of valueBytes waits for a compaction.
 func getDepthLimit(valueBytes int) int { return max(minDepthLimit, maxOverlapBytes/max(1, valueBytes)) }
-
-// waitUntil lets compactions run at once until isDone, a failure or close.
-func (s *scheduler) waitUntil(isDone func() bool) {
-	s.urgentCount.Add(1)
-	defer s.urgentCount.Add(-1)
-	for working := s.working.Load().ctx; !isDone() && working.Err() == nil && !s.closing.Load(); time.Sleep(depthPollInterval) {
-		signal(s.wake)
-	}
-}
 
 func (s *scheduler) recordRun(maxDepth int) {
 	s.burst.Store(&burst{time.Now(), maxDepth})

@@ -135,10 +135,29 @@ func (d *DB) ReduceMergeBytes(ctx context.Context) error {
 	if len(tables) == 0 {
 		return nil
 	}
+	return d.compactLargestTableUrgently(ctx, tables)
+}
+
+func (d *DB) compactLargestTableUrgently(ctx context.Context, tables []pebble.SSTableInfo) error {
 	d.scheduler.urgentCount.Add(1)
 	defer d.scheduler.urgentCount.Add(-1)
 	signal(d.scheduler.wake)
 	return d.compactLargestTable(ctx, tables)
+}
+
+// reduceDepth compacts runs until the depth is below limit. Pebble's own choice does not suffice: it counts
+// the runs that overlap at one key, while an iterator also opens a table for each link of a chain of overlaps.
+func (d *DB) reduceDepth(limit int) error {
+	for d.getDepth() >= limit {
+		levels, err := d.db.SSTables()
+		if err != nil || len(levels[0]) == 0 {
+			return err
+		}
+		if err := d.compactLargestTableUrgently(context.Background(), levels[0]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d *DB) compactLargestTable(ctx context.Context, tables []pebble.SSTableInfo) error {
