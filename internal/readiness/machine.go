@@ -56,7 +56,7 @@ type Input struct {
 	Now         time.Time
 	Peers       []Peer
 	MergedCount uint64
-	// UnmergedHeadCount counts the heads of a discarded state that are not merged again. No other block makes up for those.
+	// UnmergedHeadCount counts the heads of a discarded state, and the own blocks on peers, that are not merged again. No other block makes up for those.
 	UnmergedHeadCount uint64
 	// HasTriedSeeds says that each address known at the start has connected or failed.
 	HasTriedSeeds bool

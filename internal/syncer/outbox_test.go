@@ -238,3 +238,31 @@ func TestUnnamedBlockIsConfirmedByEqualHeads(t *testing.T) {
 		}
 	}
 }
+
+func TestSalvagedRelayWaitsForItsOwnBlocksBehindATabletsGap(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, relay := network.addNode("tablet", false), network.addNode("relay", true)
+	relay.close()
+	relay.author = "writer"
+	relay.open()
+	network.connect(tablet, relay)
+	relay.write("intact", 1)
+	relay.write("destroyed", 1)
+	relay.write("later", 1)
+	network.maintainUntil(10*time.Second, "the tablet confirms the writes", func() bool { return relay.countUnreplicated() == 0 })
+	relay.store.SaveOutbox()
+	withheld, err := tablet.store.ReadLink(2)
+	requireNoError(t, err)
+	tablet.SetLostBlocks([]block.Hash{withheld.Hash})
+	relay.damageLog(2)
+	relay.damageLog(3)
+	relay.restartWithRebuild()
+	other := network.addNode("other", false)
+	other.write("other", 10) // These blocks make up the count of the relay's mark.
+	network.connect(other, relay)
+	network.connect(tablet, relay)
+	if relay.waitUntilReady(); !relay.hasKey("destroyed/0") || !relay.hasKey("later/0") {
+		t.Fatal("the relay serves without its acknowledged writes, which the connected tablet has")
+	}
+}
