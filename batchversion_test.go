@@ -29,3 +29,20 @@ func TestBatchAfterARecentWriteHasOneVersion(t *testing.T) {
 		requireValue(t, node, key, "later")
 	}
 }
+
+// A further attempt after a wait would fail whenever the key's writer is faster than that wait.
+func TestConditionalBatchAfterAFastClockNeedsOneAttempt(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	conflicttest.ImportVersions(t, node, "key", uint64(time.Now().Add(490*time.Millisecond).UnixMilli()), []byte("earlier"))
+	attemptCount := 0
+	ctx := delayingContext{t.Context(), func() { attemptCount++ }}
+	countChecks := func(key string) int {
+		attemptCount = 0
+		_, err := node.Apply(ctx, []dagkv.Operation{{Key: key + "/new", Value: []byte("1"), IfAbsent: true}, {Key: key, Value: []byte("later")}})
+		requireNoError(t, err)
+		return attemptCount
+	}
+	if checkCount, expectedCount := countChecks("key"), countChecks("other"); checkCount != expectedCount {
+		t.Errorf("the batch checked its context %d times, expected the %d of one attempt", checkCount, expectedCount)
+	}
+}

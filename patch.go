@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/norvane/dagkv/internal/document"
 	"github.com/norvane/dagkv/internal/store"
@@ -41,6 +42,8 @@ func (o *Operation) parsePatch() (*document.Patch, error) {
 type patchBatch struct {
 	node       *Node
 	operations []Operation
+	// startTime dates the patched members, so that a wait does not make them newer than a patch that starts meanwhile.
+	startTime time.Time
 	// hasSlot says that the batch holds one of readBudget.patchSlots.
 	hasSlot bool
 	// isStale says that the last write failed because the versions of a patched key had changed.
@@ -48,7 +51,8 @@ type patchBatch struct {
 }
 
 // writePatches writes a valid batch that has at least one patch.
-func (n *Node) writePatches(ctx context.Context, operations []Operation) (*store.Write, error) {
+func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operations []Operation) (*store.Write, error) {
+	batch := &patchBatch{node: n, operations: operations, startTime: time.Now()}
 	predecessors, leaveQueue := n.patchQueue.enqueue(operations)
 	defer leaveQueue()
 	for _, done := range predecessors {
@@ -58,7 +62,6 @@ func (n *Node) writePatches(ctx context.Context, operations []Operation) (*store
 			return nil, ctx.Err()
 		}
 	}
-	batch := &patchBatch{node: n, operations: operations}
 	defer func() {
 		if batch.hasSlot {
 			n.readBudget.patchSlots.Release(1)
@@ -77,7 +80,7 @@ func (n *Node) writePatches(ctx context.Context, operations []Operation) (*store
 			return nil, err
 		}
 		batch.isStale = false
-		err = n.commitWrites(ctx, write)
+		err = n.commitWrites(ctx, guard, write)
 		if !batch.isStale || !errors.Is(err, ErrConditionFailed) {
 			return write, err
 		}
@@ -94,7 +97,7 @@ func (b *patchBatch) buildWrite(ctx context.Context) (*store.Write, error) {
 		if operation.isPatch() {
 			err := b.node.useDocuments(ctx, func() error {
 				defer merged.Reset(0)
-				return b.buildOperation(target, operation, &merged, write.Now.UnixMilli())
+				return b.buildOperation(target, operation, &merged)
 			})
 			if err != nil {
 				return nil, err
@@ -114,7 +117,7 @@ func (b *patchBatch) buildWrite(ctx context.Context) (*store.Write, error) {
 }
 
 // buildOperation sets the value of target, and replaces the caller's condition by the versions on which that holds.
-func (b *patchBatch) buildOperation(target *store.Operation, operation *Operation, merged *document.Document, clock int64) error {
+func (b *patchBatch) buildOperation(target *store.Operation, operation *Operation, merged *document.Document) error {
 	patch, err := operation.parsePatch()
 	if err != nil {
 		return err
@@ -139,7 +142,10 @@ func (b *patchBatch) buildOperation(target *store.Operation, operation *Operatio
 	if err != nil {
 		return err
 	}
-	if err := merged.Apply(patch, clock); err != nil {
+	if !operation.namesVersions() {
+		target.ReplacedTime = merged.GetReplacedTime(patch)
+	}
+	if err := merged.Apply(patch, b.startTime.UnixMilli()); err != nil {
 		return convertDocumentError(operation.Key, err)
 	}
 	if target.Value = merged.EncodeStored(); len(target.Value) > MaxValueBytes {

@@ -27,11 +27,7 @@ func TestDelayedRemoteWriteDoesNotSupersedeNewerVersion(t *testing.T) {
 	fleet := newTestFleet(t)
 	node := fleet.openReady("relay", identity.RoleRelay)
 	peer := fleet.openReady("peer", identity.RoleRelay, node)
-	ctx := delayingContext{remotecall.MarkContext(t.Context()), sync.OnceFunc(func() {
-		time.Sleep(time.Second) // This is the grace period of a write.
-		putValue(t, peer, "a", "newer")
-		waitForConvergence(t, node, peer)
-	})}
+	ctx := makeOvertakenContext(t, node, peer, dagkv.Operation{Key: "a", Value: []byte("newer")})
 	if _, err := node.Put(ctx, "a", []byte("abandoned")); !errors.Is(err, dagkv.ErrBusy) {
 		t.Errorf("Put returned %v, expected ErrBusy", err)
 	}
@@ -40,4 +36,54 @@ func TestDelayedRemoteWriteDoesNotSupersedeNewerVersion(t *testing.T) {
 	}
 	_, err := node.Put(ctx, "a", []byte("repeated"))
 	requireNoError(t, err)
+}
+
+func TestDelayedRemotePatchDoesNotReplaceNewerData(t *testing.T) {
+	for name, test := range map[string]struct {
+		newer            dagkv.Operation
+		expectedError    error
+		expectedDocument string
+	}{
+		"same member":  {dagkv.Operation{Key: "a", Patch: []byte(`{"status":"newer"}`)}, dagkv.ErrBusy, `{"status":"newer"}`},
+		"put":          {dagkv.Operation{Key: "a", Value: []byte(`{"status":"newer"}`)}, dagkv.ErrBusy, `{"status":"newer"}`},
+		"delete":       {dagkv.Operation{Key: "a", Delete: true}, dagkv.ErrBusy, ""},
+		"other member": {dagkv.Operation{Key: "a", Patch: []byte(`{"note":"newer"}`)}, nil, `{"status":"delayed","note":"newer"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fleet := newTestFleet(t)
+			node := fleet.openReady("relay", identity.RoleRelay)
+			peer := fleet.openReady("peer", identity.RoleRelay, node)
+			putValue(t, node, "a", `{"status":"open"}`)
+			waitForConvergence(t, node, peer)
+			ctx := makeOvertakenContext(t, node, peer, test.newer)
+			if _, err := node.Apply(ctx, []dagkv.Operation{{Key: "a", Patch: []byte(`{"status":"delayed"}`)}}); !errors.Is(err, test.expectedError) {
+				t.Errorf("Apply returned %v, expected %v", err, test.expectedError)
+			}
+			if document, err := node.GetDocument(t.Context(), "a"); string(document.Value) != test.expectedDocument {
+				t.Errorf("GetDocument returned %s and %v, expected %q", document.Value, err, test.expectedDocument)
+			}
+		})
+	}
+}
+
+func TestDelayedRemoteWriteIfPresentDoesNotSupersedeNewerVersion(t *testing.T) {
+	fleet := newTestFleet(t)
+	node := fleet.openReady("relay", identity.RoleRelay)
+	peer := fleet.openReady("peer", identity.RoleRelay, node)
+	ctx := makeOvertakenContext(t, node, peer, dagkv.Operation{Key: "a", Value: []byte("newer")})
+	if _, err := node.Apply(ctx, []dagkv.Operation{{Key: "a", Value: []byte("abandoned"), IfPresent: true}}); !errors.Is(err, dagkv.ErrBusy) {
+		t.Errorf("Apply returned %v, expected ErrBusy", err)
+	}
+	requireValue(t, node, "a", "newer")
+}
+
+// makeOvertakenContext delays a remote write on node past its grace period, until node has merged newer from peer.
+func makeOvertakenContext(t *testing.T, node, peer *dagkv.Node, newer dagkv.Operation) context.Context {
+	t.Helper()
+	return delayingContext{remotecall.MarkContext(t.Context()), sync.OnceFunc(func() {
+		time.Sleep(time.Second) // This is the grace period of a write.
+		_, err := peer.Apply(t.Context(), []dagkv.Operation{newer})
+		requireNoError(t, err)
+		waitForConvergence(t, node, peer)
+	})}
 }

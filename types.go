@@ -141,7 +141,7 @@ type Operation struct {
 // WriteResult identifies a write that is on stable storage.
 type WriteResult struct {
 	// Version is the version of each written key, except for a key of a batch whose previous version is
-	// dated over half a second ahead of the clock, or that other writes keep changing for that long. Versions has no such exception.
+	// dated over half a second after the start of the call. Versions has no such exception.
 	Version Version
 	Block   BlockID
 	// Position names the write for WaitForPosition on any replica.

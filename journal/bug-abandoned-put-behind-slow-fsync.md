@@ -9,7 +9,7 @@
 **Fix.** The store checks the context under its commit lock, which alone makes the case pass. Since a close can be invisible, the write also has a `RaceGuard`:
 it fails with `busy` if it would supersede a version that was merged after it began, and is dated at least 1 s later.
 
-**Other places.** Deletes and batches have the guard. Conditional operations are exempt, as are patches and reverts, which the node makes conditional. Go callers need none, since their context is exact.
+**Other places.** Deletes and batches have the guard. Conditional operations are exempt, as are reverts, which the node makes conditional. Exempting patches for that reason was [a mistake](bug-abandoned-patch-overwrites.md). Go callers need none, since their context is exact.
 
 **Rejected.** Keeping the newer version as a conflict would break the rule that a write supersedes all versions that its writer holds. Without the grace period, concurrent puts of one key would fail.
 

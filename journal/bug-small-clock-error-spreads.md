@@ -11,7 +11,7 @@
 **Rejected.** A smaller limit has the same fault for smaller errors. Raising the block only if all its operations need it still misleads a revert.
 
 **A bug in the fix.** A batch's keys then got different versions with correct clocks, whenever one had been written in the same millisecond. A model tester's
-checker of client records failed on that, and so would a program that follows the earlier manual. A batch now waits up to 0.5 s for the clock, outside the commit lock, and is built again
+checker of client records failed on that, and so would a program that follows the earlier manual. A batch now [waits](bug-clock-lead-starves-batch.md) up to 0.5 s for the clock
 (`TestBatchAfterARecentWriteHasOneVersion`). So a batch takes as much longer as the clock of its keys' last writer is ahead, up to 0.5 s.
 
 **Cost.** About 2 bytes more after compression for an operation that follows its key's previous version within a millisecond or comes after a faster clock, and no back reference to such a version.

@@ -136,6 +136,17 @@ func (d *Document) Apply(patch *Patch, clock int64) error {
 	return nil
 }
 
+// GetReplacedTime returns the latest time of the origin and of the members that patch changes.
+func (d *Document) GetReplacedTime(patch *Patch) uint64 {
+	replacedTime := d.origin
+	for i := range patch.members {
+		if current := d.findMember(patch.members[i].name); current != nil {
+			replacedTime = max(replacedTime, current.time)
+		}
+	}
+	return replacedTime
+}
+
 // EncodeObject returns the JSON object without its stamps.
 func (d *Document) EncodeObject() []byte {
 	return append(d.appendMembers(make([]byte, 0, d.countMemberBytes())), '}')

@@ -34,7 +34,7 @@ func (s *Store) NewRaceGuard(now time.Time, gracePeriod time.Duration) *RaceGuar
 
 // checkVersions fails if operation would supersede a protected version among live. g may be nil.
 func (g *RaceGuard) checkVersions(operation *Operation, live []Entry) error {
-	if g == nil || operation.Condition != nil {
+	if g == nil || operation.Condition != nil && int64(operation.ReplacedTime) < g.protectedFrom.UnixMilli() {
 		return nil
 	}
 	for _, entry := range live {
