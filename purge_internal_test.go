@@ -1,9 +1,36 @@
 package dagkv
 
 import (
+	"errors"
 	"testing"
 	"time"
 )
+
+// ApplyAt writes operations, which have no patches, with the clock at now.
+func (n *Node) ApplyAt(operations []Operation, now time.Time) error {
+	write := n.makeWrite(operations)
+	write.Now = now
+	return n.store.Write(write)
+}
+
+// PurgeTombstones writes one block of purges, whatever the role of the node and the age of the tombstones.
+func (n *Node) PurgeTombstones() (err error) {
+	write := n.makeWrite(nil)
+	if write.Operations, _, err = n.store.FindPurges(nil, n.store.View().End); err != nil || len(write.Operations) == 0 {
+		return err
+	}
+	return n.store.Write(write)
+}
+
+// PruneLog prunes all blocks.
+func (n *Node) PruneLog() error {
+	prefix, err := n.store.ReadPrefix(n.store.View().End)
+	err = errors.Join(err, n.store.Checkpoint())
+	for more := true; more && err == nil; {
+		more, err = n.store.Prune(prefix)
+	}
+	return errors.Join(err, n.store.Sync())
+}
 
 func TestPurgesNeedAPositiveRetentionOnARelay(t *testing.T) {
 	for _, test := range []struct {

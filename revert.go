@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/big"
 	"slices"
 	"time"
 
@@ -63,7 +64,8 @@ type RevertResult struct {
 func (n *Node) Revert(ctx context.Context, options RevertOptions) iter.Seq2[RevertResult, error] {
 	return func(yield func(RevertResult, error) bool) {
 		r := &reverter{node: n, run: n.getRun(), options: options, prefix: []byte(options.Prefix), isListed: make(map[string]bool)}
-		r.chains, r.purges = make(map[string]writeChain), make(map[string][][]block.Version)
+		r.chains, r.purges = make(map[string]writeChain), make(map[string][]keyPurge)
+		r.followedPurges, r.ancestry.bitIndexes = make(map[string]*big.Int), make(map[uint64]int)
 		r.checkCanceled = func() error { return cmp.Or(ctx.Err(), context.Cause(r.run.running)) }
 		if err := r.revertKeys(ctx, yield); err != nil {
 			yield(RevertResult{}, err)
@@ -86,9 +88,17 @@ type reverter struct {
 	// chains has the last selected writes of each key that has several, as far as chainBytes fits MaxResultBytes.
 	chains     map[string]writeChain
 	chainBytes int
-	// purges has the tombstones that each purge of a listed key has removed. purgePositions are the blocks that it covers.
-	purges         map[string][][]block.Version
+	// traversal has passed the blocks that visitBlocks has read. gapEnd is the end of the last hole of which it may have missed a block.
+	traversal *dag.Traversal
+	gapEnd    uint64
+	// purges has the purges of each listed key. purgePositions are the blocks that it covers.
+	purges         map[string][]keyPurge
 	purgePositions roaring64.Bitmap
+	// followedPurges has, for each purged key, the mask in ancestry of the purges from which an unselected write of that key descends.
+	followedPurges map[string]*big.Int
+	ancestry       purgeAncestry
+	// isPlanOutdated says that gapEnd, purges or followedPurges has changed since the batch was planned.
+	isPlanOutdated bool
 	// unselectedEnd is the log position of the author's last stored block before its selected ones. No earlier hole has a selected block.
 	unselectedEnd uint64
 }
@@ -153,82 +163,68 @@ func (r *reverter) addKey(key []byte, isFirstOfBlock bool) error {
 
 // listKeys reads the whole stored history, since a block may be merged at any time after it was written.
 func (r *reverter) listKeys(ctx context.Context) error {
-	if err := r.visitPacks(ctx, r.listPackKeys); err != nil {
+	if err := r.node.useData(ctx, func() (err error) {
+		r.traversal, err = dag.NewTraversal(r.run.store, nil)
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := r.visitBlocks(ctx, func(source *store.LogPack, index int, isSelected bool) error {
+		return cmp.Or(r.listBlockKeys(source, index, isSelected), r.trackPurges(source, index, isSelected))
+	}); err != nil {
 		return err
 	}
 	if err := r.node.useRun(r.run, func() error { return r.listUnstoredKeys(ctx) }); err != nil || len(r.keys) == 0 {
 		return err
 	}
-	_, err := r.updatePurges(ctx)
-	return err
+	return r.updatePurges(ctx)
 }
 
-// updatePurges reads the purges that are new since its last call, and reports whether one is of a listed key.
-func (r *reverter) updatePurges(ctx context.Context) (isChanged bool, err error) {
-	blocks, err := r.node.listPurgeBlocks(ctx, r.run)
-	for i := 0; i < len(blocks) && err == nil; i++ {
-		if !r.purgePositions.CheckedAdd(blocks[i].position) {
-			continue
-		}
-		err = errors.Join(ctx.Err(), r.node.useRun(r.run, func() error {
-			return visitPurges(r.run.store, blocks[i].position, func(key []byte, tombstones []block.Version) {
-				if r.isListed[string(key)] {
-					r.purges[string(key)], isChanged = append(r.purges[string(key)], slices.Clone(tombstones)), true
-				}
-			})
-		}))
-	}
-	return isChanged, err
-}
-
-func (r *reverter) visitPacks(ctx context.Context, visitPack func(dag.Visit) error) error {
-	var traversal *dag.Traversal
-	err := r.node.useData(ctx, func() (err error) {
-		traversal, err = dag.NewTraversal(r.run.store, nil)
-		return err
-	})
+// visitBlocks calls visitBlock, with the keys decoded, for each stored block that traversal has not passed.
+func (r *reverter) visitBlocks(ctx context.Context, visitBlock func(source *store.LogPack, index int, isSelected bool) error) (err error) {
 	for end, isDone := r.run.store.View().End, false; err == nil && !isDone; {
 		err = errors.Join(ctx.Err(), r.node.useRun(r.run, func() error {
-			switch visit, err := traversal.Next(end); {
+			visit, err := r.traversal.Next(end)
+			switch {
 			case err != nil:
-				return err
 			case visit.Hole != nil:
-				traversal.EnterHole(*visit.Hole)
-				return nil
+				if _, hasGap := r.traversal.EnterHole(*visit.Hole); hasGap {
+					r.gapEnd, r.isPlanOutdated = visit.Hole.End, true
+				}
 			case visit.Source != nil:
-				return visitPack(visit)
+				err = visit.Source.DecodeKeys()
+				for i := 0; i < len(visit.Indexes) && err == nil; i++ {
+					content := &visit.Source.Blocks[visit.Indexes[i]]
+					err = visitBlock(visit.Source, visit.Indexes[i], r.isSelected(string(content.Author), convertBlockTime(content.Time)))
+				}
+			default:
+				isDone = true
 			}
-			isDone = true
-			return nil
+			return err
 		}))
 	}
 	return err
 }
 
-func (r *reverter) listPackKeys(visit dag.Visit) error {
-	if err := visit.Source.DecodeKeys(); err != nil {
-		return err
+func (r *reverter) listBlockKeys(source *store.LogPack, blockIndex int, isSelected bool) error {
+	content := &source.Blocks[blockIndex]
+	if !isSelected {
+		position := source.First + uint64(blockIndex)
+		if len(r.keys) == 0 && string(content.Author) == r.options.Author && !store.IsFilledPosition(position) {
+			r.unselectedEnd = position
+		}
+		return nil
 	}
-	for _, i := range visit.Indexes {
-		content := &visit.Source.Blocks[i]
-		if !r.isSelected(string(content.Author), convertBlockTime(content.Time)) {
-			position := visit.Source.First + uint64(i)
-			if len(r.keys) == 0 && string(content.Author) == r.options.Author && !store.IsFilledPosition(position) {
-				r.unselectedEnd = position
-			}
+	listedCount := len(r.keys)
+	for index := range content.Operations {
+		operation := &content.Operations[index]
+		if operation.Purged {
 			continue
 		}
-		listedCount := len(r.keys)
-		for index := range content.Operations {
-			operation := &content.Operations[index]
-			if operation.Purged {
-				continue
-			}
-			if r.isListed[string(operation.Key)] {
-				r.extendChain(operation, content.GetVersion(index, &visit.Source.Hashes()[i]))
-			} else if err := r.addKey(operation.Key, len(r.keys) == listedCount); err != nil {
-				return err
-			}
+		if r.isListed[string(operation.Key)] {
+			r.extendChain(operation, content.GetVersion(index, &source.Hashes()[blockIndex]))
+		} else if err := r.addKey(operation.Key, len(r.keys) == listedCount); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -301,10 +297,11 @@ func (r *reverter) revertBatch(ctx context.Context) (results []RevertResult, err
 	}); err != nil {
 		return nil, err
 	}
-	if isChanged, err := r.updatePurges(ctx); err != nil {
+	r.isPlanOutdated = false
+	if err := r.updatePurges(ctx); err != nil {
 		return nil, err
-	} else if isChanged {
-		return nil, fmt.Errorf("%w: a listed key was purged while the batch was planned", ErrConditionFailed)
+	} else if r.isPlanOutdated {
+		return nil, fmt.Errorf("%w: a listed key was purged, or written after a purge, while the batch was planned", ErrConditionFailed)
 	}
 	if len(write.Operations) > 0 && !r.options.DryRun {
 		if err := r.node.useData(ctx, func() error {
@@ -399,15 +396,14 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 			return "", nil, errHistoryPruned // The time of the version may be after Since, and that of its block before it.
 		}
 	}
-	hasOnlyEdits := len(live) > 0 && len(operation.Kept) == len(live)
-	if hasOnlyEdits && !walk.hasPurgedTombstoneAfter(winner.version) {
-		return RevertEdited, nil, nil
+	if len(operation.Kept) == len(live) {
+		if isRevertible, err := walk.hasRevertibleTombstone(); !isRevertible || err != nil {
+			return RevertEdited, nil, err
+		}
 	}
 	target, err := walk.findTarget()
 	if err != nil {
 		return "", nil, err
-	} else if len(operation.Kept) == len(live) && !walk.hasSelected || hasOnlyEdits && target.Deleted {
-		return RevertEdited, nil, nil
 	}
 	operation.Kept = slices.DeleteFunc(operation.Kept, func(version block.Version) bool { return version == target.version })
 	value, err := walk.makeRestoredValue(target, isPatched)

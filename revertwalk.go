@@ -3,6 +3,7 @@ package dagkv
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -18,34 +19,39 @@ type revertWalk struct {
 	*reverter
 	// candidates are the pending versions that no unselected version is known to supersede.
 	candidates map[block.Version]bool
-	// purgedTombstones are the candidates that a purge has removed.
-	purgedTombstones []block.Version
-	// hasSelected and hasUnselected say which kinds of version have been passed.
-	hasSelected, hasUnselected bool
+	// hasPurgedCandidate says that the walk has started with a tombstone that a purge has removed.
+	hasPurgedCandidate bool
+	// hasSelected says that a selected candidate has been passed.
+	hasSelected bool
 	// hasMissingBlock says that a version has been passed without its block, so it may supersede any later candidate.
 	hasMissingBlock bool
 }
 
-// startWalk treats purged tombstones as live if one of the same purge may be selected, since that purge would not have happened.
-// The others only supersede.
+// startWalk treats purged tombstones as live if one of the same purge may be selected, since that purge would not have happened,
+// unless an unselected write has followed the purge. The others only supersede.
 func (r *reverter) startWalk(key []byte, live []store.Entry) (*revertWalk, error) {
 	w := &revertWalk{reverter: r, candidates: make(map[block.Version]bool)}
-	r.walk.start(r.node.store, key, live)
-	for _, tombstones := range r.purges[string(key)] {
-		for _, version := range tombstones {
+	if r.walk.start(r.node.store, key, live); w.mayLackPurge(r.unselectedEnd) {
+		return nil, errHistoryPruned // The purge may have removed a selected tombstone, which no later write names.
+	}
+	for _, purge := range r.purges[string(key)] {
+		mayBeSelected := false
+		for _, version := range purge.tombstones {
 			step, err := r.readVersion(version)
 			if err != nil {
 				return nil, err
 			}
-			if r.isSelected(step.Author, step.writeTime) || !step.hasContent && r.isSelected(r.options.Author, step.writeTime) {
-				w.purgedTombstones = append(w.purgedTombstones, tombstones...)
-				break
+			mayBeSelected = mayBeSelected || r.isSelected(step.Author, step.writeTime) || !step.hasContent && r.isSelected(r.options.Author, step.writeTime)
+		}
+		for _, version := range purge.tombstones {
+			if mayBeSelected && !r.isSupersededAfterPurge(key, version) {
+				w.candidates[version], w.hasPurgedCandidate = true, true
 			}
 		}
-		r.walk.addPending(tombstones)
+		r.walk.addPending(purge.tombstones)
 	}
-	for _, version := range w.purgedTombstones {
-		w.candidates[version] = true
+	if w.hasPurgedCandidate && r.gapEnd > r.unselectedEnd {
+		return nil, errHistoryPruned // An unstored write may have followed the purge.
 	}
 	for _, entry := range live {
 		w.candidates[entry.Version] = true
@@ -62,8 +68,7 @@ func (w *revertWalk) findNext() (next *walkStep, isCertain bool, err error) {
 		if err != nil {
 			return nil, false, err
 		}
-		// A write that follows a purge has seen the tombstones, although it does not name them.
-		isCandidate := w.candidates[version] && (!w.hasUnselected || !slices.Contains(w.purgedTombstones, version))
+		isCandidate := w.candidates[version]
 		delete(w.candidates, version)
 		if isCandidate && w.isSelected(step.Author, step.writeTime) {
 			if w.hasSelected = true; !step.hasBlock {
@@ -73,7 +78,7 @@ func (w *revertWalk) findNext() (next *walkStep, isCertain bool, err error) {
 			continue
 		}
 		isCertain = !w.hasMissingBlock && !w.mayLackPurge(step.position) || w.walk.isLive(version)
-		w.hasUnselected, w.hasMissingBlock = true, w.hasMissingBlock || !step.hasBlock
+		w.hasMissingBlock = w.hasMissingBlock || !step.hasBlock
 		w.walk.addPending(step.supersedes)
 		for _, superseded := range step.supersedes {
 			delete(w.candidates, superseded)
@@ -104,9 +109,17 @@ func (w *revertWalk) mayLackPurge(position uint64) bool {
 	})
 }
 
-// hasPurgedTombstoneAfter reports whether version would lose to a candidate that a purge has removed.
-func (w *revertWalk) hasPurgedTombstoneAfter(version block.Version) bool {
-	return slices.ContainsFunc(w.purgedTombstones, func(tombstone block.Version) bool { return tombstone.Compare(version) > 0 })
+// hasRevertibleTombstone reports, for a key without a selected live version, whether it would have one without the purges.
+// It does not advance the walk.
+func (w *revertWalk) hasRevertibleTombstone() (bool, error) {
+	probe, pending := *w, slices.Clone(w.walk.pending)
+	defer func() { w.walk.pending = pending }()
+	for probe.candidates = maps.Clone(w.candidates); w.hasPurgedCandidate && len(probe.candidates) > 0 && !probe.hasSelected; {
+		if _, _, err := probe.findNext(); err != nil {
+			return false, err
+		}
+	}
+	return probe.hasSelected, nil
 }
 
 // findTarget returns the version that would win, or else a tombstone.
@@ -115,11 +128,9 @@ func (w *revertWalk) findTarget() (*walkStep, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case (target == nil || !isCertain) && w.mayLackPurge(w.unselectedEnd):
-		return nil, errHistoryPruned // The purge may have removed a selected tombstone, which no later write names.
 	case target == nil:
 		return &walkStep{KeyVersion: KeyVersion{Deleted: true}}, nil
-	case !target.hasContent || !isCertain && !target.Deleted:
+	case !target.hasContent || !isCertain:
 		return nil, errHistoryPruned
 	}
 	return target, nil
