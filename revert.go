@@ -48,6 +48,8 @@ const (
 	RevertEdited RevertOutcome = "edited"
 	// RevertPruned means that the key is skipped, since this replica lacks a block on which the result depends.
 	RevertPruned RevertOutcome = "pruned"
+	// RevertAmbiguous means that the key is skipped, since an earlier release may have made a selected write before Since, and raised its time.
+	RevertAmbiguous RevertOutcome = "ambiguous"
 )
 
 // RevertResult is the outcome for one key. Its JSON form is a line of POST /v1/revert.
@@ -66,6 +68,7 @@ func (n *Node) Revert(ctx context.Context, options RevertOptions) iter.Seq2[Reve
 		r := &reverter{node: n, run: n.getRun(), options: options, prefix: []byte(options.Prefix), isListed: make(map[string]bool)}
 		r.chains, r.purges = make(map[string]writeChain), make(map[string][]keyPurge)
 		r.followedPurges, r.ancestry.bitIndexes = make(map[string]*big.Int), make(map[uint64]int)
+		r.hasReliableTimes = make(map[block.Writer]bool)
 		r.checkCanceled = func() error { return cmp.Or(ctx.Err(), context.Cause(r.run.running)) }
 		if err := r.revertKeys(ctx, yield); err != nil {
 			yield(RevertResult{}, err)
@@ -99,6 +102,9 @@ type reverter struct {
 	ancestry       purgeAncestry
 	// isPlanOutdated says that gapEnd, purges or followedPurges has changed since the batch was planned.
 	isPlanOutdated bool
+	// ambiguousPositions are the selected blocks that may have been written before Since. hasReliableTimes has the writers with no further such block.
+	ambiguousPositions roaring64.Bitmap
+	hasReliableTimes   map[block.Writer]bool
 	// unselectedEnd is the log position of the author's last stored block before its selected ones. No earlier hole has a selected block.
 	unselectedEnd uint64
 }
@@ -207,10 +213,12 @@ func (r *reverter) visitBlocks(ctx context.Context, visitBlock func(source *stor
 }
 
 func (r *reverter) listBlockKeys(source *store.LogPack, blockIndex int, isSelected bool) error {
-	content := &source.Blocks[blockIndex]
-	if !isSelected {
-		position := source.First + uint64(blockIndex)
-		if len(r.keys) == 0 && string(content.Author) == r.options.Author && !store.IsFilledPosition(position) {
+	content, position := &source.Blocks[blockIndex], source.First+uint64(blockIndex)
+	if string(content.Author) != r.options.Author {
+		return nil
+	}
+	if r.checkBlockTime(content, position, isSelected); !isSelected {
+		if len(r.keys) == 0 && !store.IsFilledPosition(position) {
 			r.unselectedEnd = position
 		}
 		return nil
@@ -221,7 +229,7 @@ func (r *reverter) listBlockKeys(source *store.LogPack, blockIndex int, isSelect
 		if operation.Purged {
 			continue
 		}
-		if r.isListed[string(operation.Key)] {
+		if r.isListed[string(operation.Key)] && !r.ambiguousPositions.Contains(position) {
 			r.extendChain(operation, content.GetVersion(index, &source.Hashes()[blockIndex]))
 		} else if err := r.addKey(operation.Key, len(r.keys) == listedCount); err != nil {
 			return err
@@ -329,9 +337,12 @@ func (r *reverter) planBatch(write *store.Write) (results []RevertResult, result
 			break
 		}
 		outcome, operation, err := r.planKey([]byte(key.text))
-		if errors.Is(err, errHistoryPruned) {
+		switch {
+		case errors.Is(err, errHistoryPruned):
 			outcome = RevertPruned
-		} else if err != nil {
+		case errors.Is(err, errAmbiguousTime):
+			outcome = RevertAmbiguous
+		case err != nil:
 			return nil, nil, err
 		}
 		if operation != nil {
@@ -392,8 +403,8 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 		}
 		if !r.isSelected(step.Author, step.writeTime) {
 			operation.Kept = append(operation.Kept, entry.Version)
-		} else if !step.hasBlock {
-			return "", nil, errHistoryPruned // The time of the version may be after Since, and that of its block before it.
+		} else if err := r.checkSelected(step); err != nil {
+			return "", nil, err
 		}
 	}
 	if len(operation.Kept) == len(live) {
@@ -418,6 +429,16 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 	}
 	operation.Value = bytes.Clone(value)
 	return RevertRestored, operation, nil
+}
+
+// checkSelected fails if a version whose writeTime is selected may have been written before Since.
+func (r *reverter) checkSelected(step walkStep) error {
+	if !step.hasBlock {
+		return errHistoryPruned
+	} else if r.ambiguousPositions.Contains(step.position) {
+		return errAmbiguousTime
+	}
+	return nil
 }
 
 // readVersion checks for an interruption, since one batch may walk millions of versions while Close waits for it.

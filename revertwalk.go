@@ -71,9 +71,10 @@ func (w *revertWalk) findNext() (next *walkStep, isCertain bool, err error) {
 		isCandidate := w.candidates[version]
 		delete(w.candidates, version)
 		if isCandidate && w.isSelected(step.Author, step.writeTime) {
-			if w.hasSelected = true; !step.hasBlock {
-				return nil, false, errHistoryPruned
+			if err := w.checkSelected(step); err != nil {
+				return nil, false, err
 			}
+			w.hasSelected = true
 			w.addCandidates(w.getChainBases(w.walk.key, version, step.supersedes))
 			continue
 		}

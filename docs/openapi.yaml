@@ -300,7 +300,7 @@ paths:
                 required: [key, outcome]
                 properties:
                   key: {type: string}
-                  outcome: {type: string, enum: [restored, deleted, unchanged, edited, pruned]}
+                  outcome: {type: string, enum: [restored, deleted, unchanged, edited, pruned, ambiguous]}
                   version: {type: string, description: "The new write, if there is one."}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}

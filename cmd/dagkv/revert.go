@@ -17,8 +17,8 @@ func newRevertCommand() *cobra.Command {
 		Use:   "revert --author NAME --since TIME",
 		Short: "Undo the writes of one device",
 		Long: `Write back the values that a device's writes superseded, and delete the keys that they created.
-Each key is listed as restored, deleted or unchanged, or as skipped: edited later by another device, or pruned from this node's history.
-The exit status is 1 if a key is pruned, since it keeps the device's value.`,
+Each key is listed as restored, deleted or unchanged, or as skipped: edited later by another device, pruned from this node's history,
+or ambiguous, if an earlier release may have written it before --since. The exit status is 1 if a key is pruned or ambiguous, since it keeps the device's value.`,
 		Example: "  dagkv revert --author tablet-17 --since 2h --dry-run",
 		Args:    requireArguments(0, 0),
 	}
@@ -43,6 +43,9 @@ The exit status is 1 if a key is pruned, since it keeps the device's value.`,
 		}
 		summary := fmt.Sprintf("%d restored, %d deleted, %d unchanged; skipped: %d edited, %d pruned",
 			counts[dagkv.RevertRestored], counts[dagkv.RevertDeleted], counts[dagkv.RevertUnchanged], counts[dagkv.RevertEdited], counts[dagkv.RevertPruned])
+		if count := counts[dagkv.RevertAmbiguous]; count > 0 {
+			summary += fmt.Sprintf(", %d ambiguous", count)
+		}
 		if selection.DryRun {
 			summary += " (dry run: nothing was written)"
 		}
@@ -50,6 +53,9 @@ The exit status is 1 if a key is pruned, since it keeps the device's value.`,
 		fmt.Fprintln(os.Stderr, summary)
 		if err == nil && counts[dagkv.RevertPruned] > 0 {
 			return fmt.Errorf("%d keys keep the values of %s; repeat the revert on a relay with complete history", counts[dagkv.RevertPruned], selection.Author)
+		}
+		if count := counts[dagkv.RevertAmbiguous]; err == nil && count > 0 {
+			return fmt.Errorf("%d keys keep the values of %s, which may precede --since; check them with dagkv history, or use an earlier --since", count, selection.Author)
 		}
 		return err
 	})
