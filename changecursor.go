@@ -23,6 +23,8 @@ type changeCursor struct {
 	heads   map[block.ID]block.Dot
 	// reportedEnd is the end of the last hole that was a gap or has late ancestors, or 0. Passing one may not change the heads.
 	reportedEnd uint64
+	// needsReset says that the consumer's keys may differ from those of the passed blocks, so that only a reset corrects them.
+	needsReset bool
 }
 
 func parseChangeCursor(text string, view *store.View) (changeCursor, error) {
@@ -45,6 +47,7 @@ func parseChangeCursor(text string, view *store.View) (changeCursor, error) {
 	if reader.Len() > 0 {
 		cursor.reportedEnd = reader.Uint()
 	}
+	cursor.needsReset = reader.Len() > 0
 	// Only a well-formed text is reproduced.
 	if !areDotsValid || cursor.String() != text {
 		return cursor, fmt.Errorf("%w: %.64q is not a cursor of the change feed", ErrInvalid, text)
@@ -60,7 +63,9 @@ func (c *changeCursor) String() string {
 	for _, head := range c.listHeads() {
 		encoded = head.Dot.Append(append(encoded, head.ID[:]...))
 	}
-	if c.reportedEnd > 0 {
+	if c.needsReset {
+		encoded = codec.AppendUints(encoded, c.reportedEnd, 1)
+	} else if c.reportedEnd > 0 {
 		encoded = codec.AppendUints(encoded, c.reportedEnd)
 	}
 	return changeCursorPrefix + base64.RawURLEncoding.EncodeToString(encoded)
@@ -88,7 +93,7 @@ func (c *changeCursor) moveToEnd(view *store.View) {
 }
 
 func (c *changeCursor) clone() changeCursor {
-	return changeCursor{c.dataset, maps.Clone(c.heads), c.reportedEnd}
+	return changeCursor{c.dataset, maps.Clone(c.heads), c.reportedEnd, c.needsReset}
 }
 
 // advance adds the block at index of source, whose parents c must cover.

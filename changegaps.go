@@ -48,7 +48,6 @@ func (f *changeFeed) enterHole(ctx context.Context, hole store.Hole) error {
 	if err := f.streamGap(ctx, hole, fill); err != nil {
 		return err
 	}
-	f.blockCount++
 	f.cursor.reportedEnd = hole.End
 	for _, link := range fill.Missing {
 		f.cursor.heads[link.Hash.ID()] = link.Dot
@@ -76,7 +75,7 @@ type gapVersion struct {
 func (f *changeFeed) streamGap(ctx context.Context, hole store.Hole, fill store.Fill) error {
 	// A consumer that has seen no block holds no key that could have been deleted.
 	scope := gapScope{hole: hole, fill: fill, hasMarkers: len(f.cursor.heads) > 0 || f.blockCount > 0}
-	if scope.hasMarkers && f.run.store.View().Purges.CollectedEnd > hole.Stamp {
+	if f.cursor.needsReset || scope.hasMarkers && f.run.store.View().Purges.CollectedEnd > hole.Stamp {
 		scope.hasMarkers, scope.isReset = false, true
 	}
 	line, lineBytes, hasLine := Change{Gap: true, Reset: scope.isReset}, 0, false
@@ -102,11 +101,15 @@ func (f *changeFeed) streamGap(ctx context.Context, hole store.Hole, fill store.
 				return errIterationStopped
 			}
 			line, lineBytes, hasLine = Change{Gap: true}, 0, true
+			// An error may end the gap here, when the consumer has discarded its keys, or has received its first ones.
+			f.cursor.needsReset = !scope.hasMarkers
 		}
 	}
 	if (lineBytes > 0 || !hasLine) && !f.yield(line, nil) {
 		return errIterationStopped
 	}
+	f.cursor.needsReset = false
+	f.blockCount++
 	return nil
 }
 

@@ -44,7 +44,7 @@ type Change struct {
 	// Gap says that this stands for blocks that are not stored. It has only Purges and Operations, which may be none:
 	// versions that those blocks wrote and that are still live, without Supersedes.
 	Gap bool
-	// Reset, on the first part of a gap, says that the blocks may have deleted keys that are now purged and forgotten.
+	// Reset, on the first part of a gap, says that the consumer may hold keys that are now purged and forgotten, or that an error cut an earlier gap short.
 	// The gap then has every live version of the selected keys, so a mirror first discards all that it holds.
 	Reset      bool
 	Block      BlockID
@@ -115,6 +115,9 @@ func (f *changeFeed) resolveCursor(ctx context.Context) error {
 		return err
 	}); err != nil {
 		return err
+	}
+	if f.cursor.needsReset && !f.options.Gaps {
+		return fmt.Errorf("%w: it must be followed by a gap; accept gaps", ErrCursorExpired)
 	}
 	waitContext := ctx
 	if f.options.WaitTimeout != 0 {
@@ -214,7 +217,13 @@ func (f *changeFeed) streamView(ctx context.Context, view *store.View) error {
 		case visit.Hole != nil:
 			err = f.enterHole(ctx, *visit.Hole)
 		case visit.Source != nil:
+			// A repeated block revives a key whose purge is not repeated.
+			if f.traversal.MayListCoveredBlocks() && f.options.Gaps && view.Purges.Exist() {
+				f.cursor.needsReset = true
+			}
 			err = f.streamPack(visit)
+		case f.cursor.needsReset:
+			err = f.streamGap(ctx, store.Hole{}, store.Fill{})
 		default:
 			// The parents of an unstored block are unknown, so a gap leaves heads in the cursor that have a child.
 			f.cursor.moveToEnd(view)

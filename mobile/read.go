@@ -99,11 +99,15 @@ type versionStreamer func(context.Context, string, dagkv.VersionOptions) iter.Se
 
 func (n *Node) listVersionPage(stream versionStreamer, key, startAfter string, limit int) (*RecordList, error) {
 	winner, err := n.Get(key)
-	if err != nil || winner.Version == "" {
+	if err != nil {
 		return &RecordList{}, err
 	}
 	versions := stream(context.Background(), key, dagkv.VersionOptions{StartAfter: dagkv.Version(startAfter)})
-	return collectPage(versions, limit, func(version dagkv.KeyVersion) *Record { return convertVersion(key, version, winner.ConflictCount) })
+	page, err := collectPage(versions, limit, func(version dagkv.KeyVersion) *Record { return convertVersion(key, version, winner.ConflictCount) })
+	if errors.Is(err, dagkv.ErrNotFound) {
+		return &RecordList{}, nil
+	}
+	return page, err
 }
 
 // Scan returns one page of the records with prefix that follow startAfter, in

@@ -3,8 +3,11 @@ package mobile
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/identity/identitytest"
 	"github.com/norvane/dagkv/internal/testkit/conflicttest"
 )
 
@@ -61,5 +64,30 @@ func TestQuietSubscriptionReportsProgress(t *testing.T) {
 	present.Cancel()
 	if cursor := <-recorder; cursor != present.StartCursor {
 		t.Errorf("the progress cursor is %q, expected %q", cursor, present.StartCursor)
+	}
+}
+
+func TestHistoryPageHasTheVersionsOfAPurgedKey(t *testing.T) {
+	options := dagkv.Options{
+		DataDirectory: t.TempDir(), CredentialsFile: identitytest.NewFleet(t).Enroll(t, "relay", identity.RoleRelay),
+		ListenAddress: "127.0.0.1:0", DisableDiscovery: true, DisableMDNS: true, TombstoneRetention: time.Millisecond,
+	}
+	if err := dagkv.Init(options.DataDirectory, options.CredentialsFile); err != nil {
+		t.Fatal(err)
+	}
+	node := &Node{node: mustSucceed(dagkv.Open(options))}
+	t.Cleanup(func() { _ = node.node.Close() })
+	if page := mustSucceed(node.ListHistoryPage("key", "", 0)); page.Size() != 0 {
+		t.Fatalf("the page of an unknown key is %+v, expected no records", page)
+	}
+	mustSucceed(node.Put("key", []byte("one")))
+	mustSucceed(node.Delete("key"))
+	for deadline := time.Now().Add(2 * time.Minute); mustSucceed(node.Get("key")).Version != ""; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the tombstone was not purged")
+		}
+	}
+	if page := mustSucceed(node.ListHistoryPage("key", "", 0)); page.Size() != 2 {
+		t.Fatalf("the page is %+v, expected the tombstone and the value", page)
 	}
 }

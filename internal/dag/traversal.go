@@ -92,6 +92,14 @@ func (t *Traversal) HasIncompleteHole() bool {
 	})
 }
 
+// MayListCoveredBlocks reports whether the blocks of the last Visit may be ancestors of an unstored block that is covered or has been passed.
+func (t *Traversal) MayListCoveredBlocks() bool {
+	view := t.log.View()
+	return slices.ContainsFunc(view.Holes, func(hole store.Hole) bool {
+		return hole.End > t.position && (len(t.coveredUnstored) > 0 && view.Fills.CountUnstored(hole) > 0 || t.hasHiddenOverlap(view, hole))
+	})
+}
+
 // mayOmitLateAncestors reports whether hole may have ancestors of earlier blocks that the reader has not had, although they count as covered.
 // They are all listed only if the history up to hole is complete, and none of them was covered at the start.
 func (t *Traversal) mayOmitLateAncestors(view *store.View, hole store.Hole) bool {
@@ -106,10 +114,15 @@ func (t *Traversal) mayOmitLateAncestors(view *store.View, hole store.Hole) bool
 		len(hole.Heads) == 0 && filled.AndCardinality(t.passed) < positions.Len()
 }
 
-// mayRepeatBlocks reports whether the complete fill of hole has blocks of an earlier hole, and an unstored
+// hasHiddenOverlap reports whether the complete fill of hole has blocks of an earlier hole, and an unstored
 // block hides whether the reader has had them.
+func (t *Traversal) hasHiddenOverlap(view *store.View, hole store.Hole) bool {
+	return t.hasPassedUnstored && view.Fills.FindFill(hole).Positions.Len() > hole.Len()
+}
+
+// mayRepeatBlocks is hasHiddenOverlap for a hole that the reader has not entered before.
 func (t *Traversal) mayRepeatBlocks(view *store.View, hole store.Hole) bool {
-	return hole.End > t.reportedEnd && t.hasPassedUnstored && view.Fills.FindFill(hole).Positions.Len() > hole.Len()
+	return hole.End > t.reportedEnd && t.hasHiddenOverlap(view, hole)
 }
 
 // isCovered reports whether the block at a log position, which may be a head of a hole, is covered or has been passed.
