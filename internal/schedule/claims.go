@@ -47,11 +47,12 @@ func (s *Scheduler) releaseClaims(peer *Peer) {
 }
 
 // allowsClaims is false while an exclusive fetch may deliver the same blocks. The exception
-// is a tablet's upload, which never holds up a stream between relays: the whole fleet depends on those.
+// is a tablet's upload, which does not hold up a stream between relays: the whole fleet depends on those.
+// It does if it is a backlog of other authors, since that stream may repeat all of it.
 func (s *Scheduler) allowsClaims(peer *Peer) bool {
 	if s.isBehindTree && peer.isUpload {
 		return false // See defersUpload.
 	}
 	owner := s.lease.getOwnerOrWaiter()
-	return owner == nil || owner.isUpload && !peer.isUpload
+	return owner == nil || owner.isUpload && !peer.isUpload && !owner.IsDeliveringBacklog()
 }

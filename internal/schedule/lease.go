@@ -111,6 +111,16 @@ func (s *Scheduler) cutReplacedBlocks() (isPending bool) {
 	return isPending
 }
 
+// isRepeatingBlock reports whether another fetch is delivering the same large block as peer, and has preempted or overtaken it.
+// cutReplacedBlocks knows of no block before its first fragment, and of none that arrives without the lease.
+func (s *Scheduler) isRepeatingBlock(now time.Time, peer *Peer) bool {
+	f := &peer.fetch
+	return f.resumableBytes > maxOverlapBytes && slices.ContainsFunc(s.peers, func(other *Peer) bool {
+		return other.fetch.resumableDigest == f.resumableDigest && other.fetch.resumableBytes > 0 && !other.isStalled(now) &&
+			(f.isPreempted && other == s.lease.owner || !other.fetch.isPreempted && other.fetch.resumableBytes+maxOverlapBytes < f.resumableBytes)
+	})
+}
+
 // interruptsUpstream reports whether a fetch from the peer first stops the upstream, which may be about to push the same blocks.
 // Every relay has the offer that an overloaded relay has failed to pass on, so all of them would stop together, and wait for it.
 func (p *Peer) interruptsUpstream() bool {

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/tree"
 )
 
@@ -55,7 +56,7 @@ type Offer struct {
 	PriorAge     time.Duration
 	// FillsGap says that the peer can read a missing block.
 	FillsGap bool
-	// IsFarAhead says that the new blocks are too many for one claim.
+	// IsFarAhead says that the new blocks are too many for a shared fetch.
 	IsFarAhead bool
 }
 
@@ -95,6 +96,8 @@ type Peer struct {
 type fetch struct {
 	// isExclusive holds while the blocks of a catch-up under the lease arrive.
 	isExclusive bool
+	// isBacklog says that at the start the peer had too many new blocks for a shared fetch.
+	isBacklog bool
 	// interruptsUpstream is the result of Peer.interruptsUpstream at the start.
 	interruptsUpstream      bool
 	startedAt, lastProgress time.Time
@@ -102,8 +105,9 @@ type fetch struct {
 	drainDeadline              time.Time
 	byteCount                  uint64
 	blockCount, duplicateCount int
-	// resumableBytes is the rest of the large block that is arriving.
-	resumableBytes int
+	// resumableBytes is the rest of the large block that is arriving, and resumableDigest names its payload.
+	resumableBytes  int
+	resumableDigest block.ID
 	// isReplaced says that the fetch was stopped for a peer that probably has the same blocks.
 	isReplaced bool
 	// isOutdated says that the request no longer describes what this node has.
@@ -132,6 +136,9 @@ func (p *Peer) Phase() Phase { return p.phase }
 
 // IsExclusive reports whether the blocks of an exclusive catch-up are arriving.
 func (p *Peer) IsExclusive() bool { return p.fetch.isExclusive }
+
+// IsDeliveringBacklog reports whether an exclusive catch-up is running that was too large for a shared fetch.
+func (p *Peer) IsDeliveringBacklog() bool { return p.fetch.isExclusive && p.fetch.isBacklog }
 
 // HasClaims reports whether blocks are reserved for the peer.
 func (p *Peer) HasClaims() bool { return p.hasClaims }
@@ -175,8 +182,10 @@ func (p *Peer) RecordProgress(now time.Time, byteCount uint64, blockCount, dupli
 	}
 }
 
-// RecordResumableBytes takes the rest of the large block to which the last fragment belongs, or 0.
-func (p *Peer) RecordResumableBytes(byteCount int) { p.fetch.resumableBytes = byteCount }
+// RecordResumableBytes takes the payload digest and the rest of the large block to which the last fragment belongs, or zeros.
+func (p *Peer) RecordResumableBytes(digest block.ID, byteCount int) {
+	p.fetch.resumableDigest, p.fetch.resumableBytes = digest, byteCount
+}
 
 // RecordWorking records that the sender is busy with the fetch, and has no pack yet.
 func (p *Peer) RecordWorking(now time.Time) { p.fetch.lastProgress, p.lastDelivery = now, now }

@@ -30,7 +30,7 @@ const (
 	ActionCompareOffer
 	// ActionAbort closes the connection of a peer that has not ended its fetch.
 	ActionAbort
-	// ActionCutBlock closes the connection of a peer whose large block another peer is about to resume. A Stop takes effect only after that block.
+	// ActionCutBlock closes the connection of a peer whose large block another peer resumes. A Stop takes effect only after that block.
 	ActionCutBlock
 )
 
@@ -208,6 +208,9 @@ func (s *Scheduler) measureTreeProgress(now time.Time, peer *Peer) {
 
 // checkFetch stops or aborts a running fetch that must not go on.
 func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
+	if s.isRepeatingBlock(now, peer) {
+		s.actions = append(s.actions, Action{Kind: ActionCutBlock, Peer: peer})
+	}
 	silence := now.Sub(peer.fetch.lastProgress)
 	switch peer.phase {
 	case PhaseFollowing:
@@ -233,7 +236,8 @@ func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
 }
 
 func (s *Scheduler) startFetch(now time.Time, peer *Peer, kind ActionKind) {
-	peer.phase, peer.fetch = PhaseCatchingUp, fetch{isExclusive: kind == ActionStartExclusive, startedAt: now, lastProgress: now}
+	isBacklog := peer.Offer.IsFarAhead || peer.fetch.needsLease && !peer.fetch.hasLeaseConflict
+	peer.phase, peer.fetch = PhaseCatchingUp, fetch{isExclusive: kind == ActionStartExclusive, isBacklog: isBacklog, startedAt: now, lastProgress: now}
 	peer.fetch.interruptsUpstream = peer.interruptsUpstream()
 	peer.Offer.HasNewBlocks, peer.Offer.FillsGap = false, false
 	s.actions = append(s.actions, Action{Kind: kind, Peer: peer})

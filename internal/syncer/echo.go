@@ -97,9 +97,9 @@ func (r *Replica) recordMerge(merged *store.LogPack, origin any) {
 }
 
 // deliversBacklog counts a pack, and reports whether it came from outside the tree,
-// after a pause of this relay, or with many other blocks that the peer did not write.
+// after a pause of this relay, or with many other blocks that may have a second sender.
 func (s *Session) deliversBacklog(merged *store.LogPack) bool {
-	isNegotiated := s.fetch.Phase() == schedule.PhaseCatchingUp || s.fetch.HasClaims()
+	isNegotiated := s.fetch.Phase() == schedule.PhaseCatchingUp || s.fetch.HasClaims() || s.fetch.IsDeliveringBacklog()
 	switch {
 	case s.fetch.Relation == RelationStandby && s.fetch.IsExclusive():
 		return true
@@ -109,8 +109,10 @@ func (s *Session) deliversBacklog(merged *store.LogPack) bool {
 		return true
 	case !isNegotiated && s.replica.config.IsRelay:
 		return false // A live pack between relays has any size.
-	case s.fetch.IsBetweenRelays() && s.getLastReceived().Sub(s.edge.GetConnectTime()) > maxBacklogConnectionAge:
+	case s.fetch.IsBetweenRelays() && !s.isNewRelayConnection():
 		return false // This stream has only restarted. Its claims would restart others, up to the root and down again.
+	case s.replica.config.IsRelay && s.fetch.IsDeliveringBacklog():
+		return true
 	}
 	minCount := minBacklogBlocks
 	if s.replica.config.IsRelay {
@@ -118,11 +120,17 @@ func (s *Session) deliversBacklog(merged *store.LogPack) bool {
 	}
 	foreignCount := 0
 	for i := range merged.Blocks {
-		if string(merged.Blocks[i].Author) != s.peer.Name {
+		// A relay's own writes have also reached its tablets, and its previous upstream.
+		if s.fetch.IsBetweenRelays() || string(merged.Blocks[i].Author) != s.peer.Name {
 			foreignCount++
 		}
 	}
 	return s.deliveries.add(s.getLastReceived(), foreignCount, isNegotiated) >= minCount
+}
+
+// isNewRelayConnection reports whether the session is between relays, and may bring the writes of another partition.
+func (s *Session) isNewRelayConnection() bool {
+	return s.fetch.IsBetweenRelays() && s.getLastReceived().Sub(s.edge.GetConnectTime()) <= maxBacklogConnectionAge
 }
 
 // lacksBlocksFrom reports whether the peer cannot have what from delivers. A subscriber ends its stream itself before it fetches

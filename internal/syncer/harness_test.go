@@ -98,6 +98,8 @@ type testEnd struct {
 	// reportsPartialFrames makes the peer see the bytes that bytesPerStep delays.
 	reportsPartialFrames bool
 	lastByteAt           time.Time
+	// holdsFrame, if set, stalls the delivery at a frame for which it is true.
+	holdsFrame func(frame []byte) bool
 	// remainingBytes, if not 0, is how much more this end delivers before the connection is cut.
 	remainingBytes int
 	err            error
@@ -240,6 +242,9 @@ func (e *testEnd) step() {
 		e.lastByteAt = e.node.network.now
 	}
 	for e.credit = min(e.credit, 0) + e.bytesPerStep; e.peer != nil && len(e.sent) > 0 && (e.bytesPerStep == 0 || e.credit > 0); e.sent = e.sent[1:] {
+		if e.holdsFrame != nil && e.holdsFrame(e.sent[0]) {
+			break
+		}
 		if e.remainingBytes > 0 {
 			if e.remainingBytes -= len(e.sent[0]); e.remainingBytes <= 0 {
 				e.close(errors.New("cut"))

@@ -110,7 +110,10 @@ func (s *Session) evaluateOffer(now time.Time) {
 	if offer.pendingSince.IsZero() {
 		s.fetch.Offer.Since = now
 	}
-	s.fetch.Offer.IsFarAhead = len(offer.newRefs) > 0 && offer.latest.End > view.End+offer.latest.UnreplicatedBlocks+wire.MaxQueryCount
+	// A shared fetch brings the peer's own writes without a claim. A relay's backlog of those may come from its tablets too.
+	hasOwnBacklog := offer.latest.UnreplicatedBlocks >= minRelayBacklogBlocks && s.isNewRelayConnection()
+	s.fetch.Offer.IsFarAhead = len(offer.newRefs) > 0 &&
+		(hasOwnBacklog || offer.latest.End > view.End+offer.latest.UnreplicatedBlocks+wire.MaxQueryCount)
 }
 
 func (s *Session) listNewHeads(a *announcement) []block.Ref {

@@ -320,7 +320,9 @@ func (r *Replica) isIdle() bool {
 		r.store.View().MissingCount+len(r.gaps.awaited)+len(r.waiters) == 0 &&
 		!slices.ContainsFunc(r.sessions, func(s *Session) bool {
 			isSettled := s.fetch.Phase() == schedule.PhaseFollowing || s.fetch.Phase() == schedule.PhaseIdle && (s.fetch.Relation == RelationStandby || r.isUploadOnly)
-			return !isSettled || s.delay.isDeferred || s.snapshot.request != nil || len(s.device.pendingSlots) > 0
+			// The tree measures the upstream's lag from check to check, by the offers as of the previous one.
+			awaitsOffer := s.fetch.Offer.HasNewBlocks && s.fetch.IsEligible
+			return !isSettled || awaitsOffer || s.delay.isDeferred || s.snapshot.request != nil || len(s.device.pendingSlots) > 0
 		})
 }
 

@@ -45,8 +45,9 @@ func getPurpose(start *wire.PackStart) Purpose {
 type Fragment struct {
 	FrameSize uint64
 	Purpose   Purpose
-	// ResumableBytes is the rest of a payload that any peer can resume, or 0.
+	// ResumableBytes is the rest of a payload that any peer can resume, or 0. Digest names that payload.
 	ResumableBytes int
+	Digest         block.ID
 	// Pack is decompressed, and not yet hashed. The packs of a connection must all go to Receiver.Resolve, in order.
 	Pack *pack.Incoming
 	// Chunk is still encoded.
@@ -137,7 +138,7 @@ func (r *Receiver) Decode(now time.Time, frame []byte) (wire.Message, *Fragment,
 	fragment := &Fragment{FrameSize: uint64(len(frame)), Purpose: getPurpose(&a.start)}
 	isComplete, err := r.addData(now, data)
 	if a.start.IsResumable() {
-		fragment.ResumableBytes = a.start.PayloadSize - a.countPayloadBytes()
+		fragment.ResumableBytes, fragment.Digest = a.start.PayloadSize-a.countPayloadBytes(), a.start.Digest
 	}
 	if isComplete {
 		if err = r.finishAssembly(fragment); err != nil {
