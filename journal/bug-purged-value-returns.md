@@ -14,4 +14,17 @@
 | Restore no version of a key that has none, if a purge follows its block | Built. The inexact node keeps the key deleted. But the same node cannot tell this from a write that a hidden fork has dropped and no delete has seen, whose last copy is then lost: `TestRestorationKeepsAnUnseenWriteOfAPurgedKey` fails. Both nodes have the block, a context that covers it, and no version or marker of the key. |
 | A tablet reissues nothing until it knows a relay | Built. The reissue no longer revives the value. But a fleet without relays looks the same to that tablet, which then never shows its acknowledged writes: `TestReissueIsALossOnlyIfTheRelaysLackTheParent` and `TestFormat1WriteBelowAMergedWriteIsNotReissued` fail. |
 | Delay a purge until every device has merged the tombstone | Not built. The purger cannot know a fork before it is detected, nor a device that has met no relay, and any node that stores the write can restore it. One absent tablet would also stop all purges. |
-| The tablet deletes its reissue once it learns that the original was merged and is not live | Not built. The value would still return until that delete arrives, and the tablet would need a durable map from originals to reissues. It would shorten the fault, and is the next thing to try. |
+| The tablet deletes its reissue once it learns that the original was merged and is not live | [Built and kept](bug-reissue-revives-purged-value.md). The value still returns until that delete arrives. |
+| Restore no version of the block at which the writer's count ends, since the context has its hash | Built, and withdrawn. Both the expected failure and `TestRestorationKeepsAnUnseenWriteOfAPurgedKey` are then right, but only because the former's writer has one block. The rule says nothing about any earlier block. |
+| Restore nothing while an exact peer is connected | Not built. That peer fetches a block that it lacks only once its head is restored, and a block that is named without its versions tells inexact peers that they are superseded. The version would have to be live for transfers and hidden from every read, feed and condition. |
+
+## No rule can decide the restoration once the blocks are pruned
+
+Two histories were run. In both, an author stores five blocks, the first of which writes the key. A tablet writes the key too, a pruned relay merges the tablet's state,
+deletes the key, purges it and prunes, and the author takes that state.
+
+1. The tablet had the author's first two blocks, so its write superseded the author's. The value must stay deleted.
+2. The tablet had two blocks of a clone with the same dots. Nothing has seen the author's write, which must return.
+
+The author and the relay ended with the same holes, counts, hash checks, purge summary and live versions in both. Only the hashes of blocks that no node stores differ.
+So a rule that keeps the key deleted in the first history loses an acknowledged write in the second. The write is kept.

@@ -149,7 +149,7 @@ func (s *Store) restoreLostBlocks(visitPacks func(restore func(*pack.Pack) error
 			lost.Remove(dot)
 		}
 		restoredCount += originals.Len()
-		return s.withGeneration(generation, func() error { return s.reissue(originals.Blocks, pass) })
+		return s.withGeneration(generation, func() error { return s.reissue(originals, pass) })
 	})
 	if err != nil || restoredCount == 0 {
 		return err

@@ -159,7 +159,7 @@ func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 					reissued = append(reissued, dot)
 				}
 			}
-			return s.withGeneration(generation, func() error { return s.reissue(own.Blocks, pass) })
+			return s.withGeneration(generation, func() error { return s.reissue(own, pass) })
 		}); err != nil {
 			return err
 		}
@@ -268,7 +268,7 @@ type reissuePass struct {
 }
 
 // reissue commits a local block for each of originals that is not yet repeated. The caller holds commitMutex.
-func (s *Store) reissue(originals []block.Block, pass *reissuePass) error {
+func (s *Store) reissue(originals *pack.Pack, pass *reissuePass) error {
 	group := &writeGroup{store: s, now: s.options.Now()}
 	if err := s.chooseWriter(group.now); err != nil {
 		return err
@@ -277,15 +277,15 @@ func (s *Store) reissue(originals []block.Block, pass *reissuePass) error {
 		return err
 	}
 	group.parents = ListLinks(s.frontier.Heads)
-	uncommittedKeys := make(map[string]bool)
-	for i := range originals {
-		if slices.ContainsFunc(originals[i].Operations, func(operation block.Operation) bool { return uncommittedKeys[string(operation.Key)] }) {
+	uncommittedKeys, reissues := make(map[string]bool), make([]block.Dot, originals.Len())
+	for i := range originals.Blocks {
+		if slices.ContainsFunc(originals.Blocks[i].Operations, func(operation block.Operation) bool { return uncommittedKeys[string(operation.Key)] }) {
 			if err := group.flush(); err != nil {
 				return err
 			}
 			clear(uncommittedKeys)
 		}
-		content, err := s.makeReissuedBlock(&originals[i], pass)
+		content, err := s.makeReissuedBlock(&originals.Blocks[i], pass)
 		if err != nil {
 			return err
 		}
@@ -296,12 +296,15 @@ func (s *Store) reissue(originals []block.Block, pass *reissuePass) error {
 		if err != nil {
 			return err
 		}
-		group.parents = []block.Link{link}
+		group.parents, reissues[i] = []block.Link{link}, link.Dot
 		for _, operation := range content.Operations {
 			uncommittedKeys[string(operation.Key)] = true
 		}
 	}
-	return group.flush()
+	if err := group.flush(); err != nil {
+		return err
+	}
+	return s.saveReissuedBlocks(originals, reissues)
 }
 
 // makeReissuedBlock keeps the times of original, and supersedes only the live versions that it had seen: those that it names, and this device's
