@@ -129,6 +129,16 @@ func (s *Store) restoreLostBlocks(visitPacks func(restore func(*pack.Pack) error
 		return err
 	}
 	err = visitPacks(func(source *pack.Pack) error {
+		// An earlier pass has reissued the blocks that were readable then.
+		for i := range source.Len() {
+			if !givenUp.Contains(source.GetBlockLink(i).Dot) {
+				continue
+			}
+			if err := source.DecodeValues(); err != nil {
+				return err
+			}
+			pass.originals.addBlock(&source.Blocks[i])
+		}
 		var lookupError error
 		originals, err := source.Select(func(i int) bool {
 			ref := source.GetBlockLink(i).Ref()

@@ -149,7 +149,7 @@ func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 	var reissued []block.Dot
 	pass := &reissuePass{superseded: make(recovery.SupersededTimes)}
 	if loss.ReissuedCount > 0 {
-		if pass.repeated, err = s.findRepeatedOperations(); err != nil {
+		if pass.repeated, err = s.findRepeatedOperations(&pass.originals); err != nil {
 			return err
 		}
 		if err := s.visitOwnOrphans(func(own *pack.Pack) error {
@@ -225,12 +225,13 @@ type operationID struct {
 }
 
 // findRepeatedOperations returns the operations that an interrupted ReissueOrphans has committed.
-// The state does not show those that a peer has superseded since.
-func (s *Store) findRepeatedOperations() (map[operationID]bool, error) {
+// The state does not show those that a peer has superseded since. It adds all orphans to originals.
+func (s *Store) findRepeatedOperations(originals *originalOperations) (map[operationID]bool, error) {
 	isOrphanTime := make(map[uint64]bool)
 	if err := s.visitOwnOrphans(func(own *pack.Pack) error {
 		for i := range own.Blocks {
 			isOrphanTime[own.Blocks[i].Time] = true
+			originals.addBlock(&own.Blocks[i])
 		}
 		return nil
 	}); err != nil {
@@ -265,6 +266,7 @@ type reissuePass struct {
 	omitted  recovery.SupersededTimes
 	// superseded collects the versions that the originals name and the store lacks. A late salvage may find them.
 	superseded recovery.SupersededTimes
+	originals  originalOperations
 }
 
 // reissue commits a local block for each of originals that is not yet repeated. The caller holds commitMutex.
@@ -307,10 +309,11 @@ func (s *Store) reissue(originals *pack.Pack, pass *reissuePass) error {
 	return s.saveReissuedBlocks(originals, reissues)
 }
 
-// makeReissuedBlock keeps the times of original, and supersedes only the live versions that it had seen: those that it names, and this device's
-// earlier ones. So a concurrent edit stays a conflict with the same winner. An operation is omitted if this device has a version that is not older.
+// makeReissuedBlock keeps the times of original, and supersedes only the live versions that it had seen: those that it names, its writer's earlier
+// ones, and their reissues. So a concurrent edit stays a conflict with the same winner. An operation is omitted if its writer has a version that is not older.
 func (s *Store) makeReissuedBlock(original *block.Block, pass *reissuePass) (*block.Block, error) {
 	content := &block.Block{Time: original.Time, Author: original.Author}
+	pass.originals.addBlock(original)
 	for i, operation := range original.Operations {
 		if operation.Purged {
 			continue // The purger repeats it if it is still due.
@@ -328,15 +331,18 @@ func (s *Store) makeReissuedBlock(original *block.Block, pass *reissuePass) (*bl
 				return nil, err
 			}
 			isOwn := string(written.Author) == s.options.Author || bytes.Equal(written.Author, original.Author)
-			absent = slices.DeleteFunc(absent, func(version block.Version) bool {
-				return version == entry.Version || isOwn && version.Time == entry.Version.Time
-			})
+			isReissue, isOfWriter := pass.originals.findOriginal(operation.Key, entry, written.Value, original.Dot.Writer)
+			isOfWriter = isOwn && (isOfWriter || entry.Dot.Writer == original.Dot.Writer)
+			isNamed := func(version block.Version) bool {
+				return version == entry.Version || isOwn && isReissue && version.Time == entry.Version.Time
+			}
+			absent = slices.DeleteFunc(absent, isNamed)
 			// Times stop growing at block.MaxTime, so only the content tells those versions apart.
 			isNotOlder := entry.Version.Time >= time &&
 				(time < block.MaxTime || entry.Deleted == operation.Deleted && bytes.Equal(written.Value, operation.Value))
-			if isOwn && isNotOlder {
+			if isOfWriter && isNotOlder {
 				isRepeated = true
-			} else if isOwn || slices.Contains(named, entry.Version) {
+			} else if isOfWriter || slices.ContainsFunc(named, isNamed) {
 				operation.Supersedes = append(operation.Supersedes, entry.Version)
 			}
 		}
