@@ -29,6 +29,24 @@ func (f *changeFeed) waitForFill(ctx context.Context, isMissing func() bool, onI
 	return nil
 }
 
+// repeatAfterPrune calls read again if the feed accepts gaps, and a prune has removed the blocks that read was about to load.
+func (f *changeFeed) repeatAfterPrune(ctx context.Context, read func() error) error {
+	for {
+		unstoredCount := f.run.store.View().CountUnstored()
+		err := read()
+		if !f.options.Gaps || !errors.Is(err, store.ErrPruned) {
+			return err
+		}
+		// The view shows a prune once that is durable.
+		if err := f.useStore(ctx, f.run.store.Sync); err != nil {
+			return err
+		}
+		if f.run.store.View().CountUnstored() == unstoredCount {
+			return err
+		}
+	}
+}
+
 // enterHole lets the traversal continue with the stored blocks of hole. It first reports the others as a gap, or fails.
 func (f *changeFeed) enterHole(ctx context.Context, hole store.Hole) error {
 	isMissing := func() bool { return f.run.store.View().Fills.CountUnstored(hole) > 0 }

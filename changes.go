@@ -144,9 +144,11 @@ func (f *changeFeed) resolveCursor(ctx context.Context) error {
 }
 
 func (f *changeFeed) startTraversal(ctx context.Context) error {
-	err := f.useStore(ctx, func() (err error) {
-		f.traversal, err = dag.ResumeTraversal(f.run.store, f.cursor.listHeads(), f.cursor.reportedEnd)
-		return err
+	err := f.repeatAfterPrune(ctx, func() error {
+		return f.useStore(ctx, func() (err error) {
+			f.traversal, err = dag.ResumeTraversal(f.run.store, f.cursor.listHeads(), f.cursor.reportedEnd)
+			return err
+		})
 	})
 	if errors.Is(err, store.ErrPruned) {
 		return errChangesPruned
@@ -209,7 +211,11 @@ func (f *changeFeed) stream(ctx context.Context) error {
 // streamView yields the remaining blocks of view, up to the limit.
 func (f *changeFeed) streamView(ctx context.Context, view *store.View) error {
 	for !f.isAtLimit() {
-		visit, err := f.node.readNextVisit(ctx, f.run, f.traversal, view.End)
+		var visit dag.Visit
+		err := f.repeatAfterPrune(ctx, func() (err error) {
+			visit, err = f.node.readNextVisit(ctx, f.run, f.traversal, view.End)
+			return err
+		})
 		switch {
 		case errors.Is(err, store.ErrPruned):
 			return errChangesPruned
