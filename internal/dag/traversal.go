@@ -96,7 +96,8 @@ func (t *Traversal) HasIncompleteHole() bool {
 func (t *Traversal) MayListCoveredBlocks() bool {
 	view := t.log.View()
 	return slices.ContainsFunc(view.Holes, func(hole store.Hole) bool {
-		return hole.End > t.position && (len(t.coveredUnstored) > 0 && view.Fills.CountUnstored(hole) > 0 || t.hasHiddenOverlap(view, hole))
+		isReported := len(t.coveredUnstored) > 0 || hole.End == t.enteredEnd
+		return hole.End > t.position && (isReported && view.Fills.CountUnstored(hole) > 0 || t.hasHiddenOverlap(view, hole))
 	})
 }
 
