@@ -58,6 +58,9 @@ func (n *Node) Status() Status {
 	if len(view.Replication.Unreplicated) > 0 {
 		status.ReplicatedBlocks = view.Replication.Unreplicated[0].First
 	}
+	if status.UnreplicatedBlocks > view.Replication.CountPositions() {
+		status.ReplicatedBlocks = view.Replication.PeerEnd // The oldest of those writes is pruned.
+	}
 	if errors.Is(context.Cause(run.running), errRebuilding) {
 		status.State = StateRecovering
 	}

@@ -2,7 +2,6 @@
 """The status and the fleet view must count writes as unreplicated once the tablet has seen that the relay which confirmed them has lost them.
 
 The only relay confirms 40 writes of 50 kB and is replaced by a start on an empty directory. The tablet uploads them again at 20 kB/s, and goes offline after 10 s.
-Observed: unreplicated_blocks is 0 in the status and the fleet view, although the tablet has the only copy.
 With TEST_CONTROL=1 the relay confirms nothing before its wipe.
 """
 import os, sys

@@ -73,6 +73,14 @@ func addByteCounts(a, b int64) int64 {
 	return a + b
 }
 
+// RecordWithdrawal adds the local writes below the log position end, which RecordConfirmed has dropped, again.
+func (m *UploadMeter) RecordWithdrawal(now time.Time, end uint64) {
+	if len(m.samples) == 0 {
+		m.RecordWrites(now, end, UnknownByteCount)
+	}
+	m.samples[0].end, m.samples[0].byteCount = max(m.samples[0].end, end), UnknownByteCount
+}
+
 // RecordConfirmed drops the writes below the log position end.
 func (m *UploadMeter) RecordConfirmed(end uint64) {
 	m.samples = slices.DeleteFunc(m.samples, func(sample uploadSample) bool { return sample.end <= end })

@@ -54,6 +54,8 @@ type (
 	Outbox = frontier.Outbox
 	// OutboxEntry describes the blocks that this device has written under one writer.
 	OutboxEntry = frontier.OutboxEntry
+	// Confirmation is the blocks of an OutboxEntry that one peer holds.
+	Confirmation = frontier.Confirmation
 	// MissingBlock is a parent of a staged block that is not stored.
 	MissingBlock = staging.MissingBlock
 	// Verification is the result of Verify.

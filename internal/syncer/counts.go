@@ -82,7 +82,7 @@ func (s *Session) readCounts(now time.Time) {
 	for _, writer := range writers {
 		if entry, err := r.store.FindWriterCount(writer); err != nil {
 			readEnd = 0 // The next tick tries again.
-		} else if entry.Count > 0 {
+		} else {
 			entries = append(entries, entry)
 		}
 	}
@@ -119,7 +119,7 @@ func (s *Session) sendPendingCounts(view *store.View) {
 	c := &s.counts
 	// A failed fsync has discarded the commits of an earlier generation. The next tick then ends the session.
 	isDurable := view.Generation == s.replica.generation &&
-		!slices.ContainsFunc(c.pending, func(entry store.ContextEntry) bool { return entry.Position >= view.End })
+		!slices.ContainsFunc(c.pending, func(entry store.ContextEntry) bool { return entry.Count > 0 && entry.Position >= view.End })
 	if len(c.pending) == 0 || s.hasFailed || !isDurable && !defect.IsEnabled(defect.ConfirmBeforeMerge) {
 		return
 	}

@@ -12,6 +12,9 @@ import (
 func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	r.saveRecord(now)
 	r.releaseIdlePins(now)
+	if err := r.withdrawVoidConfirmations(now); err != nil {
+		r.logger.Debug("cannot withdraw a confirmation yet", "error", err)
+	}
 	hasDiskWork := r.maintainDisk(now)
 	hasDiskWork = r.server.StepEncoder(ctx) || hasDiskWork
 	r.server.TrimSegments()

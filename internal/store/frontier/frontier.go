@@ -137,6 +137,10 @@ func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 		f.Replication.advance(reader.Uint(), reader.Uint())
 	case keyspace.Outbox:
 		f.Replication.join(ReadOutbox(reader)...)
+	case keyspace.Holders:
+		f.Replication.Outbox.readHolders(reader)
+	case keyspace.WithdrawnRanges:
+		f.Replication.readWithdrawnRanges(reader)
 	default:
 		if strings.HasPrefix(m.Key, keyspace.Fill) {
 			f.Fills = f.Fills.apply(m)
@@ -153,7 +157,7 @@ func (f *Frontier) AppendCheckpoint(buffer []byte) []byte {
 		buffer = codec.AppendUints(buffer, positions.First, positions.End)
 	}
 	buffer = f.Legacy.append(appendHeadDots(buffer, f.Heads))
-	return f.Replication.Outbox.Append(codec.AppendUints(buffer, f.Replication.PeerEnd, f.Replication.RelayEnd))
+	return f.Replication.Outbox.appendEntries(codec.AppendUints(buffer, f.Replication.PeerEnd, f.Replication.RelayEnd))
 }
 
 // Load returns the frontier of a result of AppendCheckpoint, which is nil for an empty store, and of the keys in indexDB.
@@ -166,7 +170,7 @@ func Load(checkpoint []byte, indexDB *index.DB) (f *Frontier, err error) {
 	}
 	for _, prefix := range []string{
 		keyspace.Forks, keyspace.History, keyspace.Fill, keyspace.Purges, keyspace.Replication, keyspace.Staging,
-		keyspace.Corrections, string(keyspace.Missing), string(keyspace.StagedTip),
+		keyspace.Corrections, keyspace.Holders, string(keyspace.Missing), string(keyspace.StagedTip),
 	} {
 		if defect.IsEnabled(defect.UnlistedMissingBlock) && prefix == string(keyspace.Missing) {
 			continue

@@ -30,6 +30,8 @@ type OutboxEntry struct {
 	HasLastBlock bool
 	// Peer is what any peer has confirmed, and Relay what a relay has.
 	Peer, Relay Confirmation
+	// Revision counts the withdrawals. Peer and Relay only rise within one revision.
+	Revision uint64
 }
 
 // Confirmation is a prefix of the blocks of an OutboxEntry.
@@ -38,10 +40,16 @@ type Confirmation struct {
 	Count uint64
 	// End follows the log position of its last merged block.
 	End uint64
+	// Holder is the name of the peer that has confirmed Count. It is empty in the confirmations of earlier releases.
+	Holder string
 }
 
 func (c Confirmation) join(other Confirmation) Confirmation {
-	return Confirmation{max(c.Count, other.Count), max(c.End, other.End)}
+	if other.Count > c.Count || other.Count == c.Count && other.Holder > c.Holder {
+		c.Count, c.Holder = other.Count, other.Holder
+	}
+	c.End = max(c.End, other.End)
+	return c
 }
 
 // GetWriter returns 0 for the entry whose blocks are known only by position.
@@ -91,7 +99,11 @@ func (e OutboxEntry) Join(other OutboxEntry) OutboxEntry {
 		e.Positions.First = other.Positions.First
 	}
 	e.Positions.End = max(e.Positions.End, other.Positions.End)
-	e.Peer, e.Relay = e.Peer.join(other.Peer), e.Relay.join(other.Relay)
+	if other.Revision > e.Revision {
+		e.Peer, e.Relay, e.Revision = other.Peer, other.Relay, other.Revision
+	} else if other.Revision == e.Revision {
+		e.Peer, e.Relay = e.Peer.join(other.Peer), e.Relay.join(other.Relay)
+	}
 	return e
 }
 
@@ -118,7 +130,9 @@ func (o Outbox) findIndex(writer block.Writer) int {
 }
 
 // Append appends the encoding of o.
-func (o Outbox) Append(buffer []byte) []byte {
+func (o Outbox) Append(buffer []byte) []byte { return o.appendHolders(o.appendEntries(buffer)) }
+
+func (o Outbox) appendEntries(buffer []byte) []byte {
 	buffer = codec.AppendUints(buffer, uint64(len(o)))
 	for _, e := range o {
 		buffer = e.Last.Dot.Append(append(buffer, e.Last.ID[:]...))
@@ -128,7 +142,7 @@ func (o Outbox) Append(buffer []byte) []byte {
 	return buffer
 }
 
-// ReadOutbox reads what Outbox.Append wrote.
+// ReadOutbox reads what Outbox.Append wrote, up to the end of reader.
 func ReadOutbox(reader *codec.Reader) (outbox Outbox) {
 	for range reader.Count(reader.Len()) {
 		var e OutboxEntry
@@ -136,9 +150,10 @@ func ReadOutbox(reader *codec.Reader) (outbox Outbox) {
 		e.Last.Dot = block.ReadDot(reader)
 		e.IsTruncated, e.HasLastBlock, e.HashedCount = reader.Bool(), reader.Bool(), reader.Uint()
 		e.Positions = mergelog.Range{First: reader.Uint(), End: reader.Uint()}
-		e.Peer, e.Relay = Confirmation{reader.Uint(), reader.Uint()}, Confirmation{reader.Uint(), reader.Uint()}
+		e.Peer, e.Relay = Confirmation{Count: reader.Uint(), End: reader.Uint()}, Confirmation{Count: reader.Uint(), End: reader.Uint()}
 		outbox = append(outbox, e)
 	}
+	outbox.readHolders(reader)
 	return outbox
 }
 
@@ -163,6 +178,7 @@ func (o Outbox) Join(entries ...OutboxEntry) Outbox {
 // join adds entries to the outbox, advances both ends, and evicts the oldest confirmed entries to the index.
 func (r *Replication) join(entries ...OutboxEntry) {
 	outbox := r.Outbox.Join(entries...)
+	r.applyHolderChanges(outbox)
 	r.advance(outbox.FindConfirmedEnd(false), outbox.FindConfirmedEnd(true))
 	var peerCount, relayCount, truncatedCount int
 	for index := len(outbox) - 2; index >= 0; index-- {
@@ -232,8 +248,8 @@ func (r *Replication) addOwn(last block.Ref, positions mergelog.Range) {
 	if last.Dot.IsLegacy() {
 		last = block.Ref{}
 	}
-	added := OutboxEntry{Last: last, Positions: positions, HasLastBlock: true}
 	known, _ := r.Outbox.Find(last.Dot.Writer)
+	added := OutboxEntry{Last: last, Positions: positions, HasLastBlock: true, Revision: known.Revision}
 	if last.Dot.Sequence > known.Peer.Count || last.Dot.IsLegacy() {
 		r.addUnreplicated(positions)
 	} else {

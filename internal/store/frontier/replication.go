@@ -19,18 +19,24 @@ type Replication struct {
 	RelayEnd uint64
 	// Unreplicated lists the local writes from PeerEnd on, in log order.
 	Unreplicated []mergelog.Range
-	// evicted has the index mutations for the entries that the current record has removed from Outbox. Frontier.Apply takes them.
+	// evicted has the index mutations for the entries that the current record has removed from Outbox, and for changed holders. Frontier.Apply takes them.
 	evicted []mergelog.Mutation
+}
+
+// CountPositions returns the length of the ranges in Unreplicated.
+func (r *Replication) CountPositions() (count uint64) {
+	for _, positions := range r.Unreplicated {
+		count += positions.Len()
+	}
+	return count
 }
 
 // CountUnreplicated returns the number of local writes that no peer is known to hold.
 func (r *Replication) CountUnreplicated() uint64 {
-	var count uint64
-	for _, positions := range r.Unreplicated {
-		count += positions.Len()
-	}
+	count := r.CountPositions()
 	// A joined range overstates the count. The sequence numbers limit it, unless an unconfirmed block has none.
 	var sequenceCount uint64
+	hasWithdrawal := false
 	for _, entry := range r.Outbox {
 		if entry.IsConfirmed(false) {
 			continue
@@ -39,6 +45,10 @@ func (r *Replication) CountUnreplicated() uint64 {
 			return count
 		}
 		sequenceCount += entry.Last.Dot.Sequence - entry.Peer.Count
+		hasWithdrawal = hasWithdrawal || entry.Revision > 0
+	}
+	if hasWithdrawal {
+		return sequenceCount // The ranges omit the blocks that were pruned while they were confirmed.
 	}
 	return min(count, max(sequenceCount, 1))
 }
@@ -73,17 +83,25 @@ func (r *Replication) countRangesBefore(end uint64) int {
 
 // addUnreplicated copies the ranges, since earlier views share them.
 func (r *Replication) addUnreplicated(positions mergelog.Range) {
-	ranges := slices.Clone(r.Unreplicated)
-	if last := len(ranges) - 1; last >= 0 && ranges[last].End == positions.First {
-		ranges[last].End = positions.End
-	} else {
-		ranges = append(ranges, positions)
+	r.Unreplicated = joinOldestRanges(appendRange(slices.Clone(r.Unreplicated), positions))
+}
+
+// appendRange adds positions, which start at or after the last of ranges, and joins the two if no position is between them.
+func appendRange(ranges []mergelog.Range, positions mergelog.Range) []mergelog.Range {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].First <= positions.First && positions.First <= ranges[last].End {
+		ranges[last].End = max(ranges[last].End, positions.End)
+		return ranges
 	}
-	if len(ranges) > maxUnreplicatedRanges {
-		ranges[1].First = ranges[0].First
-		ranges = ranges[1:]
+	return append(ranges, positions)
+}
+
+// joinOldestRanges applies maxUnreplicatedRanges, and may modify ranges.
+func joinOldestRanges(ranges []mergelog.Range) []mergelog.Range {
+	if excess := len(ranges) - maxUnreplicatedRanges; excess > 0 {
+		ranges[excess].First = ranges[0].First
+		return ranges[excess:]
 	}
-	r.Unreplicated = ranges
+	return ranges
 }
 
 // advance raises both ends, and drops the unreplicated writes below peerEnd.

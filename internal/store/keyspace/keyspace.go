@@ -16,8 +16,10 @@ const (
 	Forks           = "af" // the forked writers
 	History         = "ah" // the holes of the log
 	Fill            = "al" // + end of a hole: its fill
+	WithdrawnRanges = "an" // local writes whose confirmation one record withdraws; only a replay reads it
 	Outbox          = "ao" // changed entries of the outbox; only a replay and a salvage read it
 	Purges          = "ap" // the witnesses of the merged and of the collected purges
+	Holders         = "aq" // the revisions of the outbox, and the peers that have confirmed its entries
 	Replication     = "ar" // the log prefixes that peers have confirmed, up to store format 2
 	Staging         = "as" // staging counters
 	Corrections     = "at" // the number of state changes that added no log position
