@@ -9,8 +9,8 @@
 **Fix.** `OUTBOX` is written with each watermark and at a stop, and every start takes the unconfirmed writes from it that the log lacks.
 They return from a peer, or are reported as lost.
 
-**Also checked.** The watermark alone cannot tell local blocks from those of peers. If a crash and the loss of the file coincide, the writes
-of the last 2 s are not counted.
+**Also checked.** The watermark alone cannot tell local blocks from those of peers. If a crash and the loss of the file coincided, the writes
+of the last 2 s were not counted, until [a later fix](bug-kill-hides-lost-last-writes.md).
 
 **Cost.** Two more fsyncs per 2 s while a device writes.
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -15,6 +16,7 @@ import (
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
 // The outbox names, by dot, the blocks of this device that no relay has confirmed. The frontier holds it, so it changes
@@ -70,12 +72,8 @@ func (s *Store) repeatLastWrite(record *mergelog.Record) block.Ref {
 // saveOutbox writes the outbox file, before a checkpoint or a salvage removes the records that it stands for.
 // The caller holds checkpointMutex.
 func (s *Store) saveOutbox() {
-	var outbox frontier.Outbox
-	for _, entry := range s.View().Replication.Outbox {
-		outbox = append(outbox, entry.WithoutPositions())
-	}
-	content := outbox.Append(nil)
-	content = binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+	outbox := s.View().Replication.Outbox
+	content := encodeOutboxFile(outbox)
 	if len(outbox) == 0 || bytes.Equal(content, s.copies.savedOutbox) {
 		return
 	}
@@ -83,6 +81,24 @@ func (s *Store) saveOutbox() {
 	if fileutil.WriteFile(s.options.FS, s.directory.Join(layout.OutboxFileName), content) == nil {
 		s.copies.savedOutbox = content
 	}
+}
+
+func encodeOutboxFile(entries Outbox) []byte {
+	var outbox Outbox
+	for _, entry := range entries {
+		outbox = append(outbox, entry.WithoutPositions())
+	}
+	content := outbox.Append(nil)
+	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+}
+
+// decodeOutboxFile returns no entries if content is damaged.
+func decodeOutboxFile(content []byte) Outbox {
+	end := len(content) - crc32.Size
+	if end < 0 || binary.BigEndian.Uint32(content[end:]) != crc32.ChecksumIEEE(content[:end]) {
+		return nil
+	}
+	return frontier.ReadOutbox(codec.NewReader(content[:end]))
 }
 
 // SaveOutbox names the durable local writes outside the log, so that the next Open notices if their whole segment is gone.
@@ -98,11 +114,8 @@ func (s *Store) readOutboxFile() (outbox frontier.Outbox, isUnreadable bool, err
 	if isUnreadable = fileutil.IsUnreadable(err); err != nil && !errors.Is(err, fs.ErrNotExist) && !isUnreadable {
 		return nil, false, err
 	}
-	end := len(content) - crc32.Size
-	if end < 0 || binary.BigEndian.Uint32(content[end:]) != crc32.ChecksumIEEE(content[:end]) {
-		return nil, isUnreadable, nil
-	}
-	return frontier.ReadOutbox(codec.NewReader(content[:end])), false, nil
+	outbox = decodeOutboxFile(content)
+	return outbox, isUnreadable && outbox == nil, nil
 }
 
 // restoreOutbox starts the salvage of the outbox with its file and with inheritedOutbox. isUnknown says that neither is available.
@@ -114,15 +127,16 @@ func (s *Store) restoreOutbox() (isUnknown bool, err error) {
 	return isUnreadable && len(s.inheritedOutbox) == 0, s.salvageOutbox(saved.Join(s.inheritedOutbox...))
 }
 
-// restoreMissingEntries takes the entries from the outbox file whose unconfirmed blocks the log lacks.
-// A log without its last segment has no other trace of them.
-func (s *Store) restoreMissingEntries() error {
+// restoreMissingEntries takes the entries from the outbox file and from lastWriteFile whose unconfirmed blocks the log lacks.
+// A log without its last records has no other trace of them. It then counts as salvaged, since those blocks were visible.
+func (s *Store) restoreMissingEntries(ctx context.Context) error {
 	saved, _, err := s.readOutboxFile()
-	if err != nil {
+	last, lastError := s.readLastWrite()
+	if err = errors.Join(err, lastError); err != nil {
 		return err
 	}
 	var missing []OutboxEntry
-	for _, entry := range saved {
+	for _, entry := range saved.Join(last...) {
 		if entry.GetWriter() == 0 || entry.IsConfirmed(false) {
 			continue
 		}
@@ -134,7 +148,18 @@ func (s *Store) restoreMissingEntries() error {
 			missing = append(missing, entry)
 		}
 	}
-	return errors.Join(s.salvageOutbox(missing), s.Sync())
+	if len(missing) > 0 && !s.IsRebuilt() {
+		if err = s.rebuild.Require(recovery.PhaseIngest); err == nil {
+			err = s.ingestSalvage(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err = errors.Join(s.salvageOutbox(missing), s.Sync()); err == nil && len(last) > 0 {
+		s.clearLastWrite()
+	}
+	return err
 }
 
 // salvageOutbox joins entries of an earlier log with the outbox.

@@ -192,6 +192,7 @@ type Store struct {
 	reissueMutex sync.Mutex
 
 	writes     writeQueue
+	lastWrite  lastWriteFile
 	background background
 }
 
@@ -242,6 +243,7 @@ func (s *Store) closeFiles() error {
 	s.saveIndexDamage()
 	err := s.Sync()
 	s.sealLog()
+	s.lastWrite.close()
 	s.valueCache.Close()
 	return errors.Join(err, s.state.CloseScanners(), s.writer.Close(), s.index.Close())
 }

@@ -34,6 +34,7 @@ const (
 	HolesFileName        = "HOLES"
 	RollbackFileName     = "ROLLBACK"
 	OutboxFileName       = "OUTBOX"
+	LastWriteFileName    = "LASTWRITE"
 	IndexDirectoryName   = "index"
 	LogDirectoryName     = "log"
 	OrphanDirectoryName  = "orphans"

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+func TestLossOfTheLastWritesAfterAKillIsReported(t *testing.T) {
+	for name, test := range map[string]struct {
+		damage    func(f *sectorFixture, path string, last mergelog.Location) error
+		lostCount uint64
+	}{
+		"missing segment": {func(f *sectorFixture, path string, _ mergelog.Location) error { return f.disk.Remove(path) }, 3},
+		"zeroed copies": {func(f *sectorFixture, path string, last mergelog.Location) error {
+			content, err := fileutil.ReadFile(f.disk, path)
+			requireNoError(f.t, err)
+			clear(content[last.Offset:][:last.Size])
+			clear(content[last.CopyOffset:][:last.Size])
+			return fileutil.WriteFile(f.disk, path, content)
+		}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := newSwitchedFixture(t)
+			f.put(10, 10, 10)
+			last, err := f.store.findLocation(3)
+			requireNoError(t, err)
+			f.disk = cloneDurably(t, f.disk)
+			requireNoError(t, test.damage(f, f.store.files.GetPath(last.File), last))
+			s := openTestStore(t, makeTestOptions(f.disk, 1000))
+			if !s.HasOrphans() || !s.IsRebuilt() {
+				t.Fatalf("HasOrphans = %t and IsRebuilt = %t, expected both, so that the node recovers", s.HasOrphans(), s.IsRebuilt())
+			}
+			requireNoError(t, errors.Join(s.AcknowledgeRebuild(Setting{Name: "any"}), s.ReissueOrphans(false)))
+			if s.reopen(); s.GetLoss().LostCount != test.lostCount || s.HasOrphans() || s.IsRebuilt() {
+				t.Fatalf("loss = %+v, HasOrphans = %t and IsRebuilt = %t, expected %d lost blocks and neither", s.GetLoss(), s.HasOrphans(), s.IsRebuilt(), test.lostCount)
+			}
+		})
+	}
+}
+
+func TestWriteFailsOnlyIfNoLastWriteFileCanBeSaved(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	disk.injectError(errorfs.OpFileWriteAt, "LASTWRITE", syscall.EIO)
+	f.put(10)
+	disk.failIf(func(operation errorfs.Op) bool {
+		return operation.Path == "/data/LASTWRITE" || operation.Path == "/data/LASTWRITE.tmp"
+	})
+	if err := f.store.Write(makePut("key", "value")); !errors.Is(err, ErrStorage) {
+		t.Fatalf("Write = %v, expected ErrStorage", err)
+	}
+	disk.intercept.Store(nil)
+	requireNoError(t, f.store.Write(makePut("key", "value")))
+}
