@@ -10,7 +10,7 @@
 
 **Rejected.** Subtracting the device's count from the fleet's, as for a disconnected device. With 4,000 devices that count is up to a minute old, which is 15,000 blocks at peak.
 
-**Limit.** A relay that is not connected to the answering one reports its own lag, relative to its peers. If those lag too, that part is missing.
+**Limit.** A relay that is not connected to the answering one reports its own lag, relative to its peers. If those lag too, that part was missing, until [a later fix](bug-fleet-view-hides-distant-lag.md).
 
 **Cost.** None.
 

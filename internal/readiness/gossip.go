@@ -37,6 +37,9 @@ func (t *Table) Observe(now time.Time, name string, condition Condition, isSubsc
 	if e == nil {
 		return
 	}
+	if name == t.owner.Name {
+		t.recordFleetCount(now, condition.SharedCount+condition.LagBlocks)
+	}
 	condition.Position = e.adjustPosition(now, &condition)
 	e.direct = &condition
 	report := &e.Report
@@ -170,6 +173,7 @@ func (t *Table) Merge(now time.Time, device *Device) {
 			t.recordChange(e)
 		}
 		e.Report, e.receivedAt, isChanged = received, now, true
+		e.fleetCountAtReport = t.getDelayedFleetCount()
 		if e.direct == nil && e.Name != t.owner.Name {
 			t.setRole(e, device.IsRelay)
 			e.WasRelay = e.WasRelay || device.WasRelay
@@ -306,10 +310,13 @@ func (t *Table) countFleetLag(e *entry, condition *Condition) uint64 {
 	if e.direct != nil {
 		observer = t.byName[t.owner.Name]
 	}
+	if observer == e && e.direct == nil {
+		return e.countReportedLag()
+	}
 	if observer == nil || observer == e {
 		return condition.LagBlocks
 	}
-	observerLag := observer.Report.LagBlocks
+	observerLag := observer.countReportedLag()
 	if observer.direct != nil {
 		observerLag = max(observerLag, t.countFleetLag(observer, observer.direct))
 	}

@@ -36,6 +36,8 @@ type Table struct {
 	// digest is the sum of the digests of the entries.
 	digest                     uint64
 	nextRefresh, nextHeartbeat time.Time
+	// fleetCounts are oldest first.
+	fleetCounts []countSample
 }
 
 type entry struct {
@@ -51,6 +53,8 @@ type entry struct {
 	// needsRefresh says that Report has changed in a way that can wait for the next refresh.
 	needsRefresh bool
 	outranked    outrankedRun
+	// fleetCountAtReport is the result of getDelayedFleetCount at receivedAt.
+	fleetCountAtReport uint64
 }
 
 // SavedDevice is the encoded record in one slot. Slots are numbered from 0, without holes.
