@@ -8,7 +8,7 @@
 
 **Fix.** The uncached probe. In an outage no pack counts as damaged, and `AbandonRepair`, which reads the pack again first, fails.
 
-**Not changed.** A pack that stays unreadable for 20 s while other files are readable, and that no peer has, still becomes a hole. Its values remain.
+**Not changed.** A pack that stays unreadable for 20 s while other files are readable, and that no peer has, still becomes a hole. Its values remain, and it [returns once it is readable](bug-abandoned-pack-is-never-reread.md).
 
 **Cost.** That of the probe.
 

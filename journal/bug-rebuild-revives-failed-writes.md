@@ -9,7 +9,7 @@
 **Fix.** It ends at that length, unless a record beyond it shows that an earlier salvage has cut durable records off.
 
 **Also checked.** The cut of a damaged log copied every segment with an excluded tail, and now uses the same test. The length is unknown if
-a checkpoint has repacked the next segment and kept this one, or if that header and its copy are destroyed.
+a checkpoint has repacked the next segment and kept this one, or if that header and its copy are destroyed. The records are therefore [erased too](bug-failed-write-stays-on-disk.md).
 
 **Cost.** None.
 

@@ -16,6 +16,7 @@ var ErrEffectLost = errors.New("the index lacks the values of damaged blocks")
 
 // AbandonRepair does one step of turning a pack of ListDamage into a hole, for which peers then take state. It reports whether it must be
 // called again. If the pack's links are unreadable too, the hole extends to the next recorded prefix. After ErrEffectLost, only RebuildWithout helps.
+// It runs on the goroutine of RereadHoles.
 func (s *Store) AbandonRepair(damaged Range) (more bool, err error) {
 	if isDamaged, err := s.recheckDamage(damaged); !isDamaged {
 		return false, err
@@ -62,6 +63,7 @@ func (s *Store) AbandonRepair(damaged Range) (more bool, err error) {
 	if err = errors.Join(err, s.Checkpoint(), s.syncIndex()); err != nil {
 		return false, err
 	}
+	s.holeRereads.Reset()
 	for _, positions := range s.ListDamage() {
 		if s.isPackInHole(positions) {
 			s.removeDamage(positions)

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -227,6 +228,18 @@ func (s *Store) publish(view *View) {
 	}
 }
 
+// eraseDiscardedTails keeps the tails whose erasure fails for its next call. The caller holds checkpointMutex.
+func (s *Store) eraseDiscardedTails() (err error) {
+	s.discardedTails = slices.DeleteFunc(s.discardedTails, func(tail *mergelog.DiscardedTail) bool {
+		eraseError := s.files.EraseTail(tail)
+		if eraseError != nil {
+			err = fmt.Errorf("erase the failed writes in %s: %w", tail.File.GetName(), eraseError)
+		}
+		return eraseError == nil
+	})
+	return err
+}
+
 // reloadAfterFailedSync discards the commits that a failed fsync covered, by
 // replaying the log up to the last successful one. The caller holds commitMutex.
 func (s *Store) reloadAfterFailedSync() error {
@@ -247,6 +260,10 @@ func (s *Store) reloadAfterFailedSync() error {
 		err = fmt.Errorf("the log has only %d of its %d blocks, since files have been deleted: restart the node", loaded.frontier.End, shown)
 	}
 	if err == nil {
+		s.discardedTails = append(s.discardedTails, &mergelog.DiscardedTail{File: s.writer.ID(), ValidLength: s.syncedOffset.Load()})
+		if s.eraseDiscardedTails() != nil {
+			s.background.requestMaintenance() // A bad sector in this segment must not block writes to the next.
+		}
 		s.mutex.Lock()
 		_ = s.writer.Close() // Its unsynced records are being discarded.
 		s.install(loaded, s.latest.Generation+1)

@@ -71,6 +71,10 @@ func (s *Store) maintainLog() (swept bool, err error) {
 	err = errors.Join(err, s.checkpointUncopied(), s.migrateHorizon(), s.maintainDamage(), s.index.Sync())
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
+	// A lasting failure must not pace a sweep.
+	if !swept {
+		err = errors.Join(err, s.eraseDiscardedTails())
+	}
 	return swept, errors.Join(err, s.maintainCopies())
 }
 

@@ -164,8 +164,10 @@ type Store struct {
 
 	// obsoleteSegments await their removal. checkpointMutex guards them.
 	obsoleteSegments []uint64
-	rebuild          *recovery.Rebuild
-	discarded        discardedLog
+	// discardedTails await their erasure. checkpointMutex guards them.
+	discardedTails []*mergelog.DiscardedTail
+	rebuild        *recovery.Rebuild
+	discarded      discardedLog
 	// hasClosedFiles is set by Close and Rebuild.
 	hasClosedFiles bool
 	hasOrphans     atomic.Bool
@@ -186,6 +188,7 @@ type Store struct {
 	hasCheckedReplay atomic.Bool
 	damage           recovery.DamageSet
 	scrubber         recovery.Scrubber
+	holeRereads      recovery.RereadSchedule
 	space            spaceState
 	loss             lossReport
 	// reissueMutex is taken before commitMutex.

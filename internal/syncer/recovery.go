@@ -58,14 +58,15 @@ func (r *Replica) endSalvage(salvaged *store.Store, state store.Setting) error {
 func (r *Replica) maintainDisk(now time.Time) bool {
 	hasRepairs, repairError := r.maintainRepair(now)
 	hasOrphans, orphanError := r.maintainOrphans(now)
+	hasRereads, rereadError := r.store.RereadHoles(now, !r.keepsAllHistory())
 	r.updateAbandonedCount(now)
 	if !hasOrphans {
 		r.orphans.suspendsFetches.Store(false)
 	}
-	if err := errors.Join(repairError, orphanError, r.store.Scrub(now)); err != nil {
+	if err := errors.Join(repairError, orphanError, rereadError, r.store.Scrub(now)); err != nil {
 		r.logger.Debug("disk maintenance failed and will be retried", "error", err)
 	}
-	return hasRepairs || hasOrphans
+	return hasRepairs || hasOrphans || hasRereads
 }
 
 // orphanState follows the store's orphans until each is merged here or on a relay.

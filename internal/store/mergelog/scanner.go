@@ -143,11 +143,15 @@ func (s *RecordScanner) markRead(location byteRange) {
 
 // ZeroReadFrames durably overwrites the records that scanner has returned from the file name, and their copies.
 func (f Files) ZeroReadFrames(name string, scanner *RecordScanner) error {
+	return f.zeroRanges(name, scanner.readFrames)
+}
+
+func (f Files) zeroRanges(name string, ranges []byteRange) error {
 	file, err := f.FS.OpenReadWrite(f.Join(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	for _, location := range scanner.readFrames {
+	for _, location := range ranges {
 		for offset := location.start; offset < location.end && err == nil; offset += maxRetainedBufferBytes {
 			_, err = file.WriteAt(make([]byte, min(location.end-offset, maxRetainedBufferBytes)), offset)
 		}

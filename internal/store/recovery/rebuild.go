@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,10 +37,9 @@ type Rebuild struct {
 	root                      layout.Directory
 	log, salvaged, unreadable mergelog.Files
 
-	// hasUnreadable says that the directory unreadable exists. The other two belong to the caller of IsRereadDue.
-	hasUnreadable  atomic.Bool
-	lastReread     time.Time
-	rereadInterval time.Duration
+	// hasUnreadable says that the directory unreadable exists. rereads belongs to the caller of IsRereadDue.
+	hasUnreadable atomic.Bool
+	rereads       RereadSchedule
 	// ingestions has the last one in this run of each kept file. It belongs to the caller of DrainUnreadable.
 	ingestions map[string]ingestion
 

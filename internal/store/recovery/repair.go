@@ -106,5 +106,10 @@ func IsStillDamaged(log *mergelog.Reader, positions mergelog.Range) (bool, error
 	if err != nil {
 		return false, err
 	}
-	return checkHashes(source.Pack, slices.Clone(source.Hashes()), new(block.Encoder)) != nil && source.Range() == positions, nil
+	return !HasValidHashes(source.Pack) && source.Range() == positions, nil
+}
+
+// HasValidHashes reports whether the decoded blocks of p have the hashes that its table names.
+func HasValidHashes(p *pack.Pack) bool {
+	return checkHashes(p, slices.Clone(p.Hashes()), new(block.Encoder)) == nil
 }

@@ -101,12 +101,26 @@ func (r *Rebuild) HasUnreadableFiles() (bool, error) {
 
 // IsRereadDue reports whether DrainUnreadable is due at now, and then schedules the next attempt. One goroutine calls it.
 func (r *Rebuild) IsRereadDue(now time.Time) bool {
-	if !r.hasUnreadable.Load() || now.Sub(r.lastReread).Abs() < r.rereadInterval {
+	return r.hasUnreadable.Load() && r.rereads.IsDue(now)
+}
+
+// RereadSchedule spaces the attempts to read unreadable data, at intervals that double. Its zero value is due.
+type RereadSchedule struct {
+	lastTime time.Time
+	interval time.Duration
+}
+
+// IsDue reports whether an attempt is due, and then counts it as made.
+func (s *RereadSchedule) IsDue(now time.Time) bool {
+	if now.Sub(s.lastTime).Abs() < s.interval {
 		return false
 	}
-	r.lastReread, r.rereadInterval = now, min(max(2*r.rereadInterval, minRereadInterval), maxRereadInterval)
+	s.lastTime, s.interval = now, min(max(2*s.interval, minRereadInterval), maxRereadInterval)
 	return true
 }
+
+// Reset makes the next attempt due, and restarts the intervals.
+func (s *RereadSchedule) Reset() { s.interval = 0 }
 
 // ingestion is one pass over a kept file.
 type ingestion struct {
