@@ -31,6 +31,10 @@ func (m *Machine) repollRelays(required []*target) {
 	}
 	m.generation++
 	m.repollCount++
+	// The answers in flight from all other peers are void too, as if their connections had ended.
+	for _, t := range m.targets {
+		t.asked.ConnectionID = 0
+	}
 	for _, t := range required {
 		if t.repollAt = (time.Time{}); t.IsRelay {
 			t.Answer, t.progress, t.asked, t.isRouted = Answer{Name: t.Name, IsRelay: true}, ProgressUnanswered, Peer{}, false
