@@ -24,7 +24,8 @@ Peers now send a count of 0 too, and the author keeps asking for its newest conf
 A peer of 10de175 sends no count of 0, so its wipe shows only once it has one of the writer's blocks again.
 
 **Cost.** One scan of the links in the withdrawn part of the log. One more `Counts` message for a writer that the peer lacks, and the holder's name in each saved confirmation.
+The packs with withdrawn writes are copied whole, which delays checkpoints, and pauses while space is low.
 A write counts as unreplicated although a peer out of reach may have it.
 
 **Tests.** `TestWipeOfTheConfirmingPeerMakesWritesUnreplicated`, `TestPrunedWritesOfAWipedRelayAreUnreplicated`, `TestConnectedPeerTakesOverAConfirmationUntilItIsRevoked`,
-`TestLagOfAnotherPeerWithdrawsNoConfirmation`, `cases/status_trusts_wiped_relay.py`.
+`TestLagOfAnotherPeerWithdrawsNoConfirmation`, `TestCopiesOfWithdrawnWritesWaitForFreeSpace`, `TestKnownFaultWithdrawalOmitsEvictedWriters`, `cases/status_trusts_wiped_relay.py`.

@@ -28,6 +28,11 @@ func (s *Store) maintainCopies() error {
 	c := &s.copies
 	locations, end, err := s.listUncopied(replication.Unreplicated, prunedEnd)
 	for len(locations) > 0 && err == nil {
+		// Withdrawn writes may be in every pack of the log, and their copies must not take the reserve.
+		if replication.Outbox.HasWithdrawal() && s.MeasureSpace().GetLevel() > SpaceAmple {
+			end = min(end, locations[0].Positions.First)
+			break
+		}
 		var count int
 		if count, err = s.log.WriteCopies(locations); count == 0 {
 			// A read error may be transient, so the next call tries this pack again.

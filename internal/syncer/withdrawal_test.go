@@ -114,3 +114,38 @@ func TestConnectedPeerTakesOverAConfirmationUntilItIsRevoked(t *testing.T) {
 	network.maintainFor(time.Second)
 	tablet.requireUnreplicated(20)
 }
+
+func TestCopiesOfWithdrawnWritesWaitForFreeSpace(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.write("key", 20)
+	tablet.waitForConfirmation(relay)
+	requireNoError(t, tablet.store.Checkpoint())
+	network.revoked = []string{"relay"}
+	for expectedCount, availableBytes := range []uint64{100 << 20, 1 << 40} {
+		tablet.setAvailableBytes(availableBytes)
+		requireNoError(t, tablet.withdrawVoidConfirmations(network.now))
+		_, err := tablet.store.Maintain()
+		if copies, _ := tablet.fs.List("data/copies"); err != nil || len(copies) != expectedCount {
+			t.Fatalf("Maintain = %v with the copy files %v at %d free bytes, expected %d files", err, copies, availableBytes, expectedCount)
+		}
+	}
+}
+
+// The outbox keeps the last 17 confirmed writers.
+func TestKnownFaultWithdrawalOmitsEvictedWriters(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	for range 20 {
+		tablet.restart()
+		tablet.write("key", 1)
+	}
+	tablet.waitForConfirmation(relay)
+	relay.replaceDisk(StateReady)
+	tablet.withholdFrom(1)
+	network.connect(tablet, relay)
+	network.maintainFor(10 * time.Second)
+	tablet.requireUnreplicated(17)
+}

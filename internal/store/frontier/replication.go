@@ -36,7 +36,6 @@ func (r *Replication) CountUnreplicated() uint64 {
 	count := r.CountPositions()
 	// A joined range overstates the count. The sequence numbers limit it, unless an unconfirmed block has none.
 	var sequenceCount uint64
-	hasWithdrawal := false
 	for _, entry := range r.Outbox {
 		if entry.IsConfirmed(false) {
 			continue
@@ -45,9 +44,8 @@ func (r *Replication) CountUnreplicated() uint64 {
 			return count
 		}
 		sequenceCount += entry.Last.Dot.Sequence - entry.Peer.Count
-		hasWithdrawal = hasWithdrawal || entry.Revision > 0
 	}
-	if hasWithdrawal {
+	if r.Outbox.HasWithdrawal() {
 		return sequenceCount // The ranges omit the blocks that were pruned while they were confirmed.
 	}
 	return min(count, max(sequenceCount, 1))

@@ -27,6 +27,11 @@ func (e OutboxEntry) Withdraw(isVoid func(Confirmation) bool) OutboxEntry {
 	return next
 }
 
+// HasWithdrawal reports whether an unconfirmed entry has had a confirmation withdrawn.
+func (o Outbox) HasWithdrawal() bool {
+	return slices.ContainsFunc(o, func(e OutboxEntry) bool { return e.Revision > 0 && !e.IsConfirmed(false) })
+}
+
 // WithHolder returns e with name as the holder of the confirmations that have risen since previous.
 func (e OutboxEntry) WithHolder(name string, previous OutboxEntry) OutboxEntry {
 	if e.Peer.Count > previous.Peer.Count {
