@@ -29,6 +29,6 @@ If that sector cannot be written, a new file replaces it. If that fails too, the
 | `Put`, 64 writers | 44, 55, 57 µs | 58, 98, 60 µs |
 | A batch | 13.9, 12.0, 25.0 ms | 12.5, 16.9, 13.8 ms |
 
-The run with 178 ms made only 12 calls, and its cause was not traced.
+The run with 178 ms made only 12 calls, and its cause was not traced. Three later pairs of `Put` took 617, 520 and 467 µs before, and 796, 728 and 893 µs after.
 
 **Tests.** `TestLossOfTheLastWritesAfterAKillIsReported`, `TestWriteFailsOnlyIfNoLastWriteFileCanBeSaved`, `cases/kill_hides_lost_last_writes.py`.
