@@ -159,7 +159,7 @@ func (s *Store) restoreLostBlocks(visitPacks func(restore func(*pack.Pack) error
 			lost.Remove(dot)
 		}
 		restoredCount += originals.Len()
-		return s.withGeneration(generation, func() error { return s.reissue(originals, pass) })
+		return s.withGeneration(generation, func() error { return s.reissue(originals.Blocks, pass) })
 	})
 	if err != nil || restoredCount == 0 {
 		return err

@@ -239,7 +239,7 @@ func TestResumedReissueDoesNotReviveASupersededWrite(t *testing.T) {
 	requireNoError(t, f.disk.RemoveAll("/data/index"))
 	s := openTestStore(t, makeTestOptions(f.disk, 1000))
 	requireNoError(t, s.visitOwnOrphans(func(own *pack.Pack) error {
-		return s.withCommitLock(func() error { return s.reissue(own, &reissuePass{superseded: recovery.SupersededTimes{}}) })
+		return s.withCommitLock(func() error { return s.reissue(own.Blocks, &reissuePass{superseded: recovery.SupersededTimes{}}) })
 	}))
 	requireNoError(t, s.Sync())
 	if live, err := s.FindVersions([]byte("key")); err != nil || len(live) != 1 {

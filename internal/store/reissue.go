@@ -159,7 +159,7 @@ func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 					reissued = append(reissued, dot)
 				}
 			}
-			return s.withGeneration(generation, func() error { return s.reissue(own, pass) })
+			return s.withGeneration(generation, func() error { return s.reissue(own.Blocks, pass) })
 		}); err != nil {
 			return err
 		}
@@ -270,7 +270,7 @@ type reissuePass struct {
 }
 
 // reissue commits a local block for each of originals that is not yet repeated. The caller holds commitMutex.
-func (s *Store) reissue(originals *pack.Pack, pass *reissuePass) error {
+func (s *Store) reissue(originals []block.Block, pass *reissuePass) error {
 	group := &writeGroup{store: s, now: s.options.Now()}
 	if err := s.chooseWriter(group.now); err != nil {
 		return err
@@ -279,15 +279,15 @@ func (s *Store) reissue(originals *pack.Pack, pass *reissuePass) error {
 		return err
 	}
 	group.parents = ListLinks(s.frontier.Heads)
-	uncommittedKeys, reissues := make(map[string]bool), make([]block.Dot, originals.Len())
-	for i := range originals.Blocks {
-		if slices.ContainsFunc(originals.Blocks[i].Operations, func(operation block.Operation) bool { return uncommittedKeys[string(operation.Key)] }) {
+	uncommittedKeys := make(map[string]bool)
+	for i := range originals {
+		if slices.ContainsFunc(originals[i].Operations, func(operation block.Operation) bool { return uncommittedKeys[string(operation.Key)] }) {
 			if err := group.flush(); err != nil {
 				return err
 			}
 			clear(uncommittedKeys)
 		}
-		content, err := s.makeReissuedBlock(&originals.Blocks[i], pass)
+		content, err := s.makeReissuedBlock(&originals[i], pass)
 		if err != nil {
 			return err
 		}
@@ -298,15 +298,12 @@ func (s *Store) reissue(originals *pack.Pack, pass *reissuePass) error {
 		if err != nil {
 			return err
 		}
-		group.parents, reissues[i] = []block.Link{link}, link.Dot
+		group.parents = []block.Link{link}
 		for _, operation := range content.Operations {
 			uncommittedKeys[string(operation.Key)] = true
 		}
 	}
-	if err := group.flush(); err != nil {
-		return err
-	}
-	return s.saveReissuedBlocks(originals, reissues)
+	return group.flush()
 }
 
 // makeReissuedBlock keeps the times of original, and supersedes only the live versions that it had seen: those that it names, its writer's earlier

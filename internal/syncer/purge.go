@@ -61,8 +61,6 @@ type purger struct {
 	// The index has no void marker below log position removedEnd. A scan for those below removalEnd has passed lastMarkerKey.
 	removedEnd, removalEnd uint64
 	lastMarkerKey          []byte
-	// No purge below log position revivalsEnd has left a reissue of this node as the value of its key.
-	revivalsEnd uint64
 }
 
 // maintainPurges does one step of purging or of collecting markers, and reports whether there is more.
@@ -70,7 +68,6 @@ func (r *Replica) maintainPurges(now time.Time) (more bool) {
 	if r.State() != StateReady || r.store.HasDamagedIndex() || r.config.TombstoneRetention == 0 && !r.store.View().Purges.Exist() {
 		return false
 	}
-	r.deleteRevivedValues()
 	var matureEnd uint64
 	var err error
 	if r.config.IsRelay {
@@ -86,19 +83,6 @@ func (r *Replica) maintainPurges(now time.Time) (more bool) {
 		r.logger.Debug("cannot purge tombstones or collect markers yet", "error", err)
 	}
 	return more && err == nil
-}
-
-// deleteRevivedValues runs once after each merged purge. An inexact node may lack a version that nothing has superseded.
-func (r *Replica) deleteRevivedValues() {
-	view := r.store.View()
-	if view.Purges.MergedEnd == r.purger.revivalsEnd || view.IsInexact() {
-		return
-	}
-	if err := r.store.DeleteRevivedValues(); err != nil {
-		r.logger.Debug("cannot delete the reissues of purged values yet", "error", err)
-		return
-	}
-	r.purger.revivalsEnd = view.Purges.MergedEnd
 }
 
 // advanceLogAge returns the length of the log prefix that is older than the retention.
