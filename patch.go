@@ -42,7 +42,7 @@ func (o *Operation) parsePatch() (*document.Patch, error) {
 type patchBatch struct {
 	node       *Node
 	operations []Operation
-	// startTime dates the patched members, so that a wait does not make them newer than a patch that starts meanwhile.
+	// startTime dates the batch and its stamps, so that a wait does not make them newer than a write that starts meanwhile.
 	startTime time.Time
 	// hasSlot says that the batch holds one of readBudget.patchSlots.
 	hasSlot bool
@@ -90,6 +90,7 @@ func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operati
 
 func (b *patchBatch) buildWrite(ctx context.Context) (*store.Write, error) {
 	write := b.node.makeWrite(b.operations)
+	write.Now = b.startTime
 	var merged document.Document
 	batchBytes, patchedBytes := 0, 0
 	for i := range b.operations {
@@ -123,6 +124,7 @@ func (b *patchBatch) buildOperation(target *store.Operation, operation *Operatio
 		return err
 	}
 	var expected []store.Entry
+	conflictCount := 0
 	readDocument := func(live []store.Entry) (err error) {
 		switch expected = live; {
 		case target.Condition != nil && !target.Condition(live):
@@ -132,7 +134,7 @@ func (b *patchBatch) buildOperation(target *store.Operation, operation *Operatio
 		case live[0].Deleted:
 			merged.Reset(live[0].Version.Time)
 		default:
-			_, err = b.node.readDocument(merged, operation.Key, live)
+			conflictCount, err = b.node.readDocument(merged, operation.Key, live)
 		}
 		return err
 	}
@@ -144,6 +146,9 @@ func (b *patchBatch) buildOperation(target *store.Operation, operation *Operatio
 	}
 	if !operation.namesVersions() {
 		target.ReplacedTime = merged.GetReplacedTime(patch)
+		if conflictCount > 0 { // The patch replaces each version that has not merged.
+			target.ReplacedTime = max(target.ReplacedTime, expected[1].Version.Time)
+		}
 	}
 	if err := merged.Apply(patch, b.startTime.UnixMilli()); err != nil {
 		return convertDocumentError(operation.Key, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/remotecall"
+	"github.com/norvane/dagkv/internal/testkit/conflicttest"
 )
 
 // delayingContext runs delay in each check, which stands for a wait of the write. It is never canceled.
@@ -75,6 +76,53 @@ func TestDelayedRemoteWriteIfPresentDoesNotSupersedeNewerVersion(t *testing.T) {
 		t.Errorf("Apply returned %v, expected ErrBusy", err)
 	}
 	requireValue(t, node, "a", "newer")
+}
+
+func TestDelayedRemotePatchDoesNotSupersedeANewerConflict(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	conflicttest.ImportVersions(t, node, "a", uint64(time.Now().Add(time.Hour).UnixMilli()), []byte(`{"status":"open","_dagkv":{"origin":1}}`))
+	ctx := delayingContext{remotecall.MarkContext(t.Context()), sync.OnceFunc(func() {
+		time.Sleep(time.Second) // This is the grace period of a write.
+		conflicttest.ImportVersions(t, node, "a", uint64(time.Now().UnixMilli()), []byte(`{"status":"newer"}`))
+	})}
+	if _, err := node.Apply(ctx, []dagkv.Operation{{Key: "a", Patch: []byte(`{"note":"delayed"}`)}}); !errors.Is(err, dagkv.ErrBusy) {
+		t.Errorf("Apply returned %v, expected ErrBusy", err)
+	}
+}
+
+// doneContext runs onDone when a call starts to wait.
+type doneContext struct {
+	context.Context
+	onDone func()
+}
+
+func (c doneContext) Done() <-chan struct{} {
+	c.onDone()
+	return c.Context.Done()
+}
+
+func TestQueuedPatchKeepsTheTimeOfItsStart(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	patch := dagkv.Operation{Key: "a", Patch: []byte(`{"status":"open"}`)}
+	var queueTime time.Time
+	isQueued, result := make(chan struct{}), make(chan error, 1)
+	queuedContext := doneContext{t.Context(), sync.OnceFunc(func() {
+		queueTime = time.Now()
+		close(isQueued)
+	})}
+	_, err := node.Apply(delayingContext{t.Context(), sync.OnceFunc(func() {
+		go func() {
+			_, err := node.Apply(queuedContext, []dagkv.Operation{patch, {Key: "b", Value: []byte("queued")}})
+			result <- err
+		}()
+		<-isQueued
+		waitUntil(t, "the clock has advanced", func() bool { return time.Since(queueTime) > 10*time.Millisecond })
+	})}, []dagkv.Operation{patch})
+	requireNoError(t, errors.Join(err, <-result))
+	versions, err := node.Versions(t.Context(), "b")
+	if requireNoError(t, err); versions[0].Time.After(queueTime.Add(time.Millisecond)) {
+		t.Errorf("the batch has the time %v, although it was queued at %v", versions[0].Time, queueTime)
+	}
 }
 
 // makeOvertakenContext delays a remote write on node past its grace period, until node has merged newer from peer.

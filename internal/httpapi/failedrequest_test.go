@@ -130,7 +130,7 @@ func TestWaitWithoutValueIsRefused(t *testing.T) {
 
 func TestMisplacedOrMistypedOperationFieldIsRefused(t *testing.T) {
 	api := startAPI(t, httpapitest.Config{})
-	for _, field := range []string{`"ifasbent":true`, `"ifbsent":true`, `"IFPERSENT":true`, `"ifvresion":"1"`, `"dry_run":true`, `"DryRun":1`, `"wait":"relay"`} {
+	for _, field := range []string{`"ifasbent":true`, `"ifbsent":true`, `"IFPERSENT":true`, `"ifvresion":"1"`, `"dry_run":true`, `"DryRun":1`, `"wait":"relay"`, `"Delete":true`} {
 		operation := `{"key":"a","value":"lost",` + field + `}`
 		api.expectStatus(400, "POST /v1/batch", `{"operations":[`+operation+`]}`)
 		api.expectStatus(400, "POST /v1/import", operation)

@@ -23,14 +23,29 @@ func TestReissueKeepsAWriteThatALaterOneHasNotSeen(t *testing.T) {
 }
 
 func TestLateSalvageKeepsAWriteThatWasMadeAfterTheLoss(t *testing.T) {
+	requireLateSalvageKeepsWrite(t, makePut("key", "final"))
+}
+
+func TestLateSalvageKeepsALaterWriteThatEqualsADraft(t *testing.T) {
+	later := makePut("key", "first draft")
+	later.Now = testTime.Add(time.Minute)
+	requireLateSalvageKeepsWrite(t, later)
+}
+
+// requireLateSalvageKeepsWrite writes later after the loss of two drafts. A version from a fast clock gives it the time of the first.
+func requireLateSalvageKeepsWrite(t *testing.T, later *Write) {
+	t.Helper()
 	f, disk := newSwitchedFixture(t)
 	s := f.store
+	ahead := makePut("key", "open")
+	ahead.Now = testTime.Add(time.Hour)
+	requireNoError(t, s.Write(ahead))
 	requireNoError(t, errors.Join(s.Write(makePut("key", "first draft"), makePut("key", "second draft")), s.Write(makePut("other", "value"))))
-	disk.makeBlockUnreadable(s, 1)
+	disk.makeBlockUnreadable(s, 2)
 	requireNoError(t, s.rebuildIndex())
 	requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans()))
-	s.requireVersionCount("key", 0)
-	requireNoError(t, s.Write(makePut("key", "final"))) // It has the time of the first draft.
+	requireNoError(t, s.Write(later))
+	s.requireVersionCount("key", 1)
 	disk.intercept.Store(nil)
 	requireNoError(t, s.Scrub(testTime.Add(time.Hour)))
 	s.requireVersionCount("key", 2)

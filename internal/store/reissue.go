@@ -328,7 +328,11 @@ func (s *Store) makeReissuedBlock(original *block.Block, pass *reissuePass) (*bl
 				return nil, err
 			}
 			isOwn := string(written.Author) == s.options.Author || bytes.Equal(written.Author, original.Author)
-			isReissue, isOfWriter := pass.originals.findOriginal(operation.Key, entry, written.Value, original.Dot.Writer)
+			blockTime, err := s.readBlockTime(entry)
+			if err != nil {
+				return nil, err
+			}
+			isReissue, isOfWriter := pass.originals.findOriginal(operation.Key, entry, blockTime, written.Value, original.Dot.Writer)
 			isOfWriter = isOwn && (isOfWriter || entry.Dot.Writer == original.Dot.Writer)
 			isNamed := func(version block.Version) bool {
 				return version == entry.Version || isOwn && isReissue && version.Time == entry.Version.Time

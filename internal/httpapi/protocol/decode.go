@@ -215,6 +215,9 @@ func (o *object) setField(name []byte, value jsontext.Value) (err error) {
 		if string(name) == "wait" && string(value) == `"relay"` {
 			return errors.New("is a query parameter, not a field")
 		}
+		if value.Kind() == 't' && bytes.EqualFold(name, []byte("delete")) {
+			return errors.New(`must be written "delete"`)
+		}
 		if resemblesRanks(name) {
 			o.misspelledRanks = string(name)
 		}
