@@ -46,3 +46,13 @@ func TestConditionalBatchAfterAFastClockNeedsOneAttempt(t *testing.T) {
 		t.Errorf("the batch checked its context %d times, expected the %d of one attempt", checkCount, expectedCount)
 	}
 }
+
+func TestPutReturnsAfterTheTimeOfItsVersion(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	earlierTime := time.Now().Add(490 * time.Millisecond)
+	conflicttest.ImportVersions(t, node, "key", uint64(earlierTime.UnixMilli()), []byte("earlier"))
+	putValue(t, node, "key", "later")
+	if lead := time.Until(earlierTime); lead > 0 {
+		t.Errorf("Put returned %v before the time of the version that it superseded", lead)
+	}
+}
