@@ -147,6 +147,33 @@ Three kinds of failure in seeds 100,001 to 120,000 were errors of the checks, ea
 
 The second had hidden a real fault: nodes awaited the given-up blocks for another minute, although the peer that had reported them was back without them.
 
+## Exemptions of whole seeds
+
+Several checks were off for every node in a seed with a clone or a lost disk, or for a node from its first damaged byte on. Each is now limited to what it concerns.
+
+| Check | Was off | Now |
+|---|---|---|
+| The lag of a `current` node (I12) | With any fork or inexact node | It allows the errors of the two nodes' block counts. Without that, 1 of 400 seeds failed: a relay counted 1,000 blocks too few, and its tablet was `current` without them. That is the open bug of inexact counts. |
+| Discarded downloads (I5) | The same, and on a damaged node | Off only across that node's salvage or new fork, or if it or a neighbour has been inexact |
+| Purges complete | With any fork or inexact node | Off only while a node is inexact or misled, and for the tombstones of a forked writer |
+| Every block that was shown survives | With any lost disk | Off only for what a replaced disk alone had shown |
+| A new device becomes ready (I11) | With any lost disk | Off only for a replaced disk, and for a device without a ready neighbour |
+| Nothing stays staged | With any lost disk or block | Off only if no node has any of the missing blocks |
+| Unreplicated writes are not pruned | On a damaged node | On. After a salvage it takes the write's position from the store. |
+| Staged blocks survive a snapshot (I5) | On a damaged node | On |
+| The log reads of a start (I3) | On a damaged node | Off only for a rebuild |
+| Progress on short connections (I8) | During a repair | On |
+
+These exemptions stay:
+
+| Exemption | Reason |
+|---|---|
+| A misled or inexact node, and a count that is too high after any node was inexact | They state open bugs. The length of a hole passes a count on to exact nodes. |
+| I8 with a damaged index | The node waits for its rebuild, whatever the connection carries. |
+| Damage hits one node, and not in a seed that replaces a disk | Otherwise the last copy of any block may be destroyed, and the model cannot say what must survive. |
+| A seed with damage skips the stages with half of the links, withheld blocks and full disks | The repair may need a peer that is cut off, or a withheld block of the same pack. The model does not know which blocks the disk cannot read. |
+| Idle traffic on connections with a limited lifetime | Each reconnection repeats the handshake. |
+
 ## Ten times the fleet
 
 40,000 stores do not fit in one process: 4,060 take 19 GB. A first attempt at 600 relays was stopped after 9 minutes, and the

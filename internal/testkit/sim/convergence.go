@@ -9,6 +9,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/readiness"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 const (
@@ -153,7 +154,7 @@ func (s *scenario) convergeAroundGaps(withheld []block.Hash) time.Duration {
 func (s *scenario) findSurvivingBlocks() *bitset.BitSet {
 	surviving := &bitset.BitSet{}
 	for _, n := range s.nodes {
-		if surviving.InPlaceUnion(n.observed.visible); !s.hasLostDisk {
+		if surviving.InPlaceUnion(n.observed.visible); n.diskNumber == 0 {
 			surviving.InPlaceUnion(n.observed.everVisible)
 		}
 	}
@@ -169,12 +170,25 @@ func (s *scenario) compareUnaffected(affected *bitset.BitSet) error {
 		}
 	}
 	for _, n := range s.nodes {
-		// A replaced disk may have shown a withheld block, and a new device may have only that one as a neighbour.
-		if !n.isReady() && !s.hasLostDisk && expected.Any() {
+		// A replaced disk may have shown a withheld block, and a new device may have only such neighbours.
+		if !n.isReady() && n.diskNumber == 0 && (!s.hasLostDisk || n.hasReadyNeighbor()) && expected.Any() {
 			return fmt.Errorf("I11: while blocks are withheld, the new device %s is %v", n.name, n.process.replica.State())
 		}
 	}
 	return nil
+}
+
+func (n *node) hasReadyNeighbor() bool {
+	return slices.ContainsFunc(n.links, func(l *link) bool { return l.isExpected() && l.ends[1-l.getSide(n)].isReady() })
+}
+
+// awaitsOnlyLostBlocks reports whether the seed has destroyed blocks, n has missing ones, and none of those is in surviving.
+func (s *scenario) awaitsOnlyLostBlocks(n *node, surviving *bitset.BitSet) bool {
+	missing := n.process.store.Tips().Missing
+	return (s.hasLostDisk || s.hasLostBlocks) && len(missing) > 0 && !slices.ContainsFunc(missing, func(entry store.MissingBlock) bool {
+		b := s.model.byHash[entry.Hash]
+		return b != nil && surviving.Test(b.index)
+	})
 }
 
 func (s *scenario) compareReplicas() error {
@@ -198,7 +212,7 @@ func (s *scenario) compareReplicas() error {
 			return fmt.Errorf("%s has every block and is still %v", n.name, n.process.replica.State())
 		case view.Replication.CountUnreplicated() > 0:
 			return fmt.Errorf("%s still counts %d writes as unreplicated", n.name, view.Replication.CountUnreplicated())
-		case view.StagedCount+uint64(view.MissingCount) > 0 && !s.hasLostDisk && !s.hasLostBlocks && !n.awaitsOnlyAbandoned():
+		case view.StagedCount+uint64(view.MissingCount) > 0 && !s.awaitsOnlyLostBlocks(n, expected) && !n.awaitsOnlyAbandoned():
 			return fmt.Errorf("%s has every block, and still %d staged and %d missing", n.name, view.StagedCount, view.MissingCount)
 		}
 	}

@@ -36,7 +36,9 @@ func (n *node) recordHiddenForks(view *store.View, history *bitset.BitSet) {
 	hasInstalled := view.SnapshotCount != p.checkedSnapshotCount
 	previousForks := p.checkedForks
 	p.checkedSnapshotCount, p.checkedForks = view.SnapshotCount, view.Forks
-	m.hasHadInexact = m.hasHadInexact || view.IsInexact()
+	if view.IsInexact() {
+		m.everInexactNodes.Set(uint(n.index))
+	}
 	for _, twins := range m.twins {
 		if len(view.Holes) == 0 && twins.countIn(history) == 2 && !view.Forks.IsAmbiguous(twins[0].Dot) {
 			n.world.failf("I10: %s stores two blocks with dot %v, and has not marked the fork", n.name, twins[0].Dot)
@@ -74,6 +76,12 @@ func (n *node) recordUnmarkedTwins(view *store.View, marked store.Forks, seen *b
 			m.hiddenForks = m.hiddenForks.Add(dot)
 		}
 	}
+}
+
+// mayMeetOtherLineage reports whether either end of a link of n has ever been inexact.
+func (n *node) mayMeetOtherLineage() bool {
+	inexact := &n.world.model.everInexactNodes
+	return slices.ContainsFunc(n.links, func(l *link) bool { return inexact.Test(uint(l.ends[0].index)) || inexact.Test(uint(l.ends[1].index)) })
 }
 
 // mayBeMisled reports whether the first case applies to n.
@@ -169,7 +177,8 @@ func (n *node) checkHeads(view *store.View) {
 // in the length of a hole. A node without a hole stores each block that it counts.
 func (n *node) checkCount(view *store.View, history *bitset.BitSet) {
 	m, count := n.world.model, uint64(history.Count())
-	mayOvercount := len(view.Holes) > 0 && (m.hasHadInexact || len(m.hiddenForks) > 0)
+	n.observed.maxUncountedBlocks = max(n.observed.maxUncountedBlocks, uint(count-min(count, view.End)))
+	mayOvercount := len(view.Holes) > 0 && (m.everInexactNodes.Any() || len(m.hiddenForks) > 0)
 	if view.End < count && !view.IsInexact() && !n.mayBeMisled() || view.End > count && !mayOvercount {
 		n.world.failf("I1, I5: %s has merged %d blocks, and its heads have a history of %d", n.name, view.End, count)
 	}

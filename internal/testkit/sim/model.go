@@ -38,9 +38,10 @@ type model struct {
 	uncheckedWrites []*modelBlock
 	// undecidableWriters may be marked as forked without a clone, and falselyForkedWriters have been; see falsefork.go.
 	undecidableWriters, falselyForkedWriters []block.Writer
-	// hasHadInexact says that some node has been inexact, and hasForcedUpgrade that an operator has allowed that.
-	hasHadInexact, hasForcedUpgrade bool
-	salvage                         salvage
+	// everInexactNodes has the index of each node that has been inexact. hasForcedUpgrade says that an operator has allowed that.
+	everInexactNodes bitset.BitSet
+	hasForcedUpgrade bool
+	salvage          salvage
 }
 
 type submission struct {
@@ -191,9 +192,6 @@ func (m *model) checkDot(added *modelBlock) error {
 func (m *model) isAmbiguous(b *modelBlock) bool {
 	return b.Dot.IsLegacy() || m.isCloned(b.Dot.Writer) || slices.Contains(m.falselyForkedWriters, b.Dot.Writer)
 }
-
-// hasExactCounts reports whether every state merge so far could count the blocks that it replaced.
-func (m *model) hasExactCounts() bool { return !m.hasForks() && !m.hasHadInexact }
 
 // sampleBlocks returns every block of a short history, and about 256 of a long one.
 func (m *model) sampleBlocks() (sample []*modelBlock) {

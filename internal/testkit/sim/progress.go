@@ -14,11 +14,14 @@ type progress struct {
 	transferBytes int64
 	// diskErrorCount excuses a connection whose blocks could not be saved.
 	diskErrorCount int
+	// damagedCount falls with each repaired pack.
+	damagedCount uint64
 }
 
 func (p *process) measureProgress() progress {
 	view := p.store.GetLatestView()
 	measured := progress{process: p, mergedCount: view.End, stagedCount: view.StagedCount, diskErrorCount: p.faults.errorCount}
+	measured.damagedCount = p.store.CountDamaged()
 	for _, fill := range view.Fills {
 		measured.filledCount += fill.Positions.Len()
 	}
@@ -28,9 +31,9 @@ func (p *process) measureProgress() progress {
 	return measured
 }
 
-// isExemptFromProgress reports whether I8 does not cover n. The repair of a pack resumes from memory, and a damaged index awaits its rebuild.
+// isExemptFromProgress reports whether I8 does not cover n. A damaged index awaits its rebuild.
 func (n *node) isExemptFromProgress() bool {
-	return n.process.store.CountDamaged() > 0 || n.process.store.HasDamagedIndex()
+	return n.process.store.HasDamagedIndex()
 }
 
 // checkProgress checks I8 for the previous connection, when the next one starts.

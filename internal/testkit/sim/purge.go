@@ -73,15 +73,17 @@ func (n *node) recordPurges(added []uint) {
 
 // checkPurging resumes the purgers of a fleet that has converged. If it is exact, they must purge every key that has only tombstones.
 func (s *scenario) checkPurging() {
-	if !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.tombstoneRetention > 0 }) || s.model.hasForks() || s.model.hasHadInexact {
+	if s.err != nil || !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.tombstoneRetention > 0 }) ||
+		slices.ContainsFunc(s.nodes, func(n *node) bool { return n.process.view.IsInexact() || n.mayBeMisled() }) {
 		return
 	}
+	forks := s.nodes[0].process.view.Forks // A purger skips the tombstones of a forked writer.
 	s.isPurging = true
 	s.runUntil(convergenceTimeout, func() error {
 		surviving := s.findSurvivingBlocks()
 		for _, key := range s.model.listKeys(surviving) {
 			live := s.model.findLiveWrites(key, surviving)
-			if len(live) > 0 && !slices.ContainsFunc(live, func(b *modelBlock) bool { return !b.findOperation(key).Deleted }) {
+			if len(live) > 0 && !slices.ContainsFunc(live, func(b *modelBlock) bool { return !b.findOperation(key).Deleted || forks.IsAmbiguous(b.Dot) }) {
 				return fmt.Errorf("purge: key %q still has the tombstone of block %v", key, live[0])
 			}
 		}

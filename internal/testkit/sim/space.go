@@ -87,7 +87,7 @@ func (s *scenario) convergeAroundFullDisks(affected *bitset.BitSet) time.Duratio
 				if lacking := s.model.describeDifference(peer.observed.visible.Difference(affected), n.observed.visible); lacking != "" {
 					return fmt.Errorf("I11: beside a full disk, %s is connected to %s, and lacks %s", n.name, peer.name, lacking)
 				}
-				if peer.isReady() && !n.isReady() && !s.hasLostDisk && !affected.Test(0) {
+				if peer.isReady() && !n.isReady() && n.diskNumber == 0 && !affected.Test(0) {
 					return fmt.Errorf("I11: beside a full disk, the new device %s is %v", n.name, n.process.replica.State())
 				}
 			}
