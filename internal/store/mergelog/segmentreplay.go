@@ -129,19 +129,40 @@ func (s *segmentReplay) rewriteUnsynced() error {
 }
 
 // rewriteRange skips bad sectors, since the replay has read another instance of their records.
-// It also skips the zeros in an extent, whose rewrite could need free space.
 func (s *segmentReplay) rewriteRange(offset, end int64) error {
-	for sector := make([]byte, sectorBytes); offset < end; offset = alignToSector(offset + 1) {
-		count, err := s.file.ReadAt(sector[:min(end, alignToSector(offset+1))-offset], offset)
-		if err != nil && !isDamage(err) {
+	const sectorsPerRead = 64
+	return s.rewriteWithBuffer(offset, end, make([]byte, sectorsPerRead*sectorBytes))
+}
+
+// rewriteWithBuffer reads up to len(buffer) bytes at a time, a multiple of sectorBytes. It repeats a failed read sector by sector.
+func (s *segmentReplay) rewriteWithBuffer(offset, end int64, buffer []byte) error {
+	for offset < end {
+		readEnd := min(end, offset&^(sectorBytes-1)+int64(len(buffer)))
+		count, err := s.file.ReadAt(buffer[:readEnd-offset], offset)
+		switch {
+		case isDamage(err) && len(buffer) > sectorBytes:
+			err = s.rewriteWithBuffer(offset, readEnd, buffer[:sectorBytes])
+		case err == nil, isDamage(err):
+			err = s.rewriteSectors(buffer[:count], offset)
+		}
+		if err != nil {
 			return err
 		}
-		if bytes.Count(sector[:count], []byte{0}) == count && (count == 0 || s.isInExtent(offset)) {
-			continue
+		offset = readEnd
+	}
+	return nil
+}
+
+// rewriteSectors skips the zeros in an extent, whose rewrite could need free space.
+func (s *segmentReplay) rewriteSectors(data []byte, offset int64) error {
+	for len(data) > 0 {
+		sector := data[:min(int64(len(data)), alignToSector(offset+1)-offset)]
+		if bytes.Count(sector, []byte{0}) < len(sector) || !s.isInExtent(offset) {
+			if _, err := s.file.WriteAt(sector, offset); err != nil {
+				return err
+			}
 		}
-		if _, err := s.file.WriteAt(sector[:count], offset); err != nil {
-			return err
-		}
+		data, offset = data[len(sector):], offset+int64(len(sector))
 	}
 	return nil
 }
