@@ -89,3 +89,57 @@ func TestSenderWithALegacyHorizonContainsItsGenesis(t *testing.T) {
 	receiver.mergeState(source, true)
 	requireEqualLines(t, "receiver", receiver.describe(), origin.describe())
 }
+
+func TestUnplacedFormat1BlocksMergeWhenTheirAncestorArrives(t *testing.T) {
+	t.Parallel()
+	for _, arrivesAsState := range []bool{false, true} {
+		chain := makeFormat1Chain(t)
+		origin, source := openReplica(t, "origin", vfs.NewMem()), openReplica(t, "source", vfs.NewMem())
+		origin.ingestBlocks(t, chain[:6])
+		source.mergeState(origin, true)
+		disk := vfs.NewCrashableMem()
+		receiver := openReplica(t, "receiver", disk)
+		receiver.ingestBlocks(t, chain[2:4])
+		receiver.ingestBlocks(t, chain[8:]) // No other replica has these.
+		receiver.mergeState(source, true)
+		receiver.finishMaintenance()
+		if origin.ingestBlocks(t, chain[6:8]); arrivesAsState {
+			receiver.mergeState(origin, true)
+		} else {
+			receiver.ingestBlocks(t, chain[6:8])
+		}
+		origin.ingestBlocks(t, chain[8:])
+		for _, r := range []*replica{openReplica(t, "restarted", disk.CrashClone(vfs.CrashCloneCfg{})), receiver} {
+			r.finishMaintenance()
+			requireEqualLines(t, fmt.Sprintf("%s with arrivesAsState = %t", r.name, arrivesAsState), r.describe(), origin.describe())
+			r.requireExported(t, buildPack(t, chain[2:4]).Hashes())
+		}
+	}
+}
+
+// The inexact state may contain the staged block without a name. The exact one shows that it does not.
+func TestUnplacedForkedBlockIsStagedAgainAfterAnAdoption(t *testing.T) {
+	t.Parallel()
+	author, exact := openFounder(t, "author"), openReplica(t, "exact", vfs.NewMem())
+	author.writeBlock(forkedWriter, 1, 1, "first", "first")
+	exact.pull(author)
+	inexact, receiver := author.copyPruned("inexact"), openReplica(t, "receiver", vfs.NewMem())
+	author.writeBlock(forkedWriter, 2, 2, "second", "second")
+	author.writeBlock(forkedWriter, 3, 3, "third", "third")
+	for _, r := range []*replica{exact, inexact, receiver} {
+		requireNoError(t, errors.Join(r.MarkForks(store.Forks{{Writer: forkedWriter}}), r.Sync()))
+	}
+	receiver.pullRange(author, store.Range{First: 3, End: 4})
+	receiver.mergeState(inexact, true)
+	if receiver.finishMaintenance(); receiver.View().StagedCount != 0 {
+		t.Fatalf("%d blocks are staged after the inexact state, expected 0", receiver.View().StagedCount)
+	}
+	receiver.mergeState(exact, true)
+	if receiver.finishMaintenance(); receiver.View().StagedCount != 1 {
+		t.Fatalf("%d blocks are staged after the exact state, expected 1", receiver.View().StagedCount)
+	}
+	receiver.pullRange(author, store.Range{First: 2, End: 3})
+	receiver.finishMaintenance()
+	requireEqualLines(t, receiver.name, receiver.listVersions(), author.listVersions())
+	receiver.requireExported(t, nil)
+}

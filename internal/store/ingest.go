@@ -116,7 +116,11 @@ func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 			return err
 		}
 	}
-	return s.commit(record, source)
+	err := s.commit(record, source)
+	if s.isUnplacedPassDue() {
+		s.background.requestMaintenance()
+	}
+	return err
 }
 
 // prepareIngest adds the merging and staging of the new blocks of p to record and change.

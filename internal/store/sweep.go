@@ -27,7 +27,10 @@ func (s *Store) sweepStaging() (isDue bool, err error) {
 func (s *Store) sweepPack() (bool, error) {
 	area := s.frontier.Staging
 	if !area.IsSweepDue() {
-		return false, nil
+		if !s.isUnplacedPassDue() {
+			return false, nil
+		}
+		return true, s.retryUnplaced()
 	}
 	if area.IsRestaging() {
 		if hasFilled, err := s.fillFromStaging(); hasFilled || err != nil {
@@ -70,7 +73,7 @@ func (s *Store) restagePack() error {
 	if err = s.commitMerge(record, nil); err == nil {
 		s.stagedSkippedCount.Add(uint64(result.Duplicates + result.Unplaced))
 		if result.Unplaced > 0 {
-			s.options.Logger.Warn("staged blocks may be part of a snapshot, and cannot merge; the export of staged writes still has them", "blocks", result.Unplaced)
+			s.options.Logger.Warn("staged blocks may be part of a snapshot, and merge only once they prove to be new; the export of staged writes has them", "blocks", result.Unplaced)
 		}
 	}
 	return err

@@ -69,3 +69,48 @@ func (r Reader) MakeUnplacedRemoval(counters Counters, isStored func(block.Ref) 
 	}
 	return record, absentCount, nil
 }
+
+// PlacementState has the values of a store whose change can show that an unplaced block is new, or that it is merged.
+type PlacementState struct{ LegacyBlockCount, Lineage, HorizonEnd uint64 }
+
+// UnplacedPass visits the unplaced blocks once after each change of the PlacementState. It is not durable, so a start makes a pass too.
+type UnplacedPass struct {
+	state PlacementState
+	// The pass has yet to visit the pack numbers from cursor up to end. No number below first has unplaced blocks.
+	first, cursor, end uint64
+}
+
+// IsDue reports whether Step has work to do.
+func (u *UnplacedPass) IsDue(counters Counters, state PlacementState) bool {
+	return u.cursor < u.end || u.first < counters.firstPack && (u.state != state || u.end != counters.firstPack)
+}
+
+// Step passes the next former pack's unplaced blocks that are not stored to ingest. If all of them are stored afterwards, it returns
+// the record that removes them. No restaging may be in progress.
+func (u *UnplacedPass) Step(r Reader, counters Counters, state PlacementState, isStored func(block.Ref) (bool, error), ingest func(*pack.Pack) error) (*mergelog.Record, error) {
+	if u.cursor >= u.end {
+		u.state, u.cursor, u.end = state, u.first, counters.firstPack
+	}
+	for limit := min(u.end, u.cursor+maxSkippedNumbers); u.cursor < limit; {
+		number := u.cursor
+		absent, found, err := r.readUnplaced(number, isStored)
+		if absent != nil && err == nil {
+			if err = ingest(absent); err == nil {
+				absent, _, err = r.readUnplaced(number, isStored)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		if u.cursor++; absent != nil {
+			break
+		}
+		if found {
+			return &mergelog.Record{Mutations: []mergelog.Mutation{{Key: keyspace.MakeUnplacedKey(number)}}}, nil
+		}
+		if u.first == number {
+			u.first++
+		}
+	}
+	return nil, nil //nolint:nilnil // There is nothing to commit.
+}
