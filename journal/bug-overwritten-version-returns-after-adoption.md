@@ -21,7 +21,12 @@ the relay still had two versions after a checkpoint. No change of the adoption c
 
 **Rejected.** The write cannot link those blocks: the tablet has only 64 bits of their hashes, and a link to a block that no peer has would keep the write staged everywhere.
 
-**Left to try.** Keep the removal of an absent version in the index and in snapshots, which changes both formats and needs a read for each superseded version.
-Or let a write supersede only versions that are known to be its ancestors; the tablet could then not resolve the conflict, nor end its refusal, until the branch arrives.
+**Narrowed.** The first state merge now [finds the fork](bug-write-lost-under-hidden-fork.md) from the versions that the sender counts and lacks, and keeps the head.
+That fixes the original case; see `TestWriteAfterAMergeOfPrunedBranchesLeavesNoConflict`. The fault remains where that comparison finds nothing.
+
+| Attempt for the remainder | Result |
+|---|---|
+| Keep the removal of each version whose block is not known by hash. A prototype kept them in memory. | The test passed. A third node that got the write in a snapshot, and then the branch as blocks, still had two versions where the others had one. A pruned node cannot tell these removals from ordinary ones by hash: 1,000 overwrites without a fork left 1,000 of them. Snapshots would have to carry them, and they never expire. |
+| The write keeps the versions that the exact peer does not count, through `Operation.Kept` in a script | Both nodes agree, but both show the overwritten version as a conflict, and the tablet stays inexact until the branch arrives. Before it meets an exact peer, the tablet cannot tell which versions those are. |
 
 **Test.** `TestKnownFaultOverwrittenVersionReturnsAfterAnAdoption`, an expected failure. It also checks the workaround, a second write.

@@ -9,7 +9,24 @@ Keeping such a version would therefore add a false conflict to most merges betwe
 
 **What was done.** [Three paths](bug-state-merge-without-proof.md) on which the evidence existed are closed. One of them lost a branch in the adoption after the fork was found.
 
+**The other keys do have evidence.** The last writes of the shorter branch are usually still the winners of their keys. The other side counts their dots, and has nothing as late. The filter of a download omitted exactly those keys.
+A download with a filter now [compares them](../docs/snapshots.md#forks) in both directions, and marks the fork before it merges. That fixes the original scripted case, which is now `TestMergeOfTwoPrunedBranchesLosesNoWrite`.
+
+| Attempt | Result |
+|---|---|
+| The filter understates by four blocks each count that the sender has lower, and that no local hash proves | Kept. Alone it did not fix the test: the tablet with the shorter branch merged first, and then had the relay's count and check. |
+| The filter also understates the counts that the receiver has lower | Removed. It did not fix the test either, since the sender had overwritten those blocks, and it sent values again in each download from a pruned sender. |
+| The receiver requests the keys of its four newest winners of each such writer | Kept. |
+
+The further keys could have made a merge drop a version that it had kept before. So a removed version now needs a later one that is new to the receiver, where any later one had sufficed.
+
+**Cost.** Only a download with a filter pays, as one from a sender that has pruned the base. With 200,000 keys and 4,000 writers that were all behind, the samples took one scan of 0.22 s of CPU time,
+32 round trips, 258 kB of requests and 479 kB of chunks, in one run. The sender scans its keys once more. The wire format is unchanged; a sender of 10de175 adds the values to the samples.
+
+**What remains.** The fork stays hidden if all compared versions lose to later ones, if the fleet has purged, since a purge explains any absence, or if the sender changes after the samples.
+
 **Not built.** Only a copy of every version that a state merge drops can repair the rest. Such copies have no end, since a fork can be found at any later time. They would contradict the erasure by age,
 and would all return as conflicts. A delay before the author prunes only moves the limit.
 
-**Test.** `TestKnownFaultWriteIsLostUnderAHiddenFork` is expected to fail.
+**Tests.** `TestStatesOfTwoPrunedBranchesShowTheirFork` has one case for each rule. `TestKnownFaultWriteIsLostUnderAHiddenFork` has a shorter branch without a winner, and is expected to fail.
+No test clones a real process.

@@ -125,6 +125,7 @@ type Download struct {
 
 	policy Policy
 	inquiry
+	sampling
 	// request is being answered, unless it is nil.
 	request *Request
 	// listedKeys are still to be requested whole.
@@ -158,7 +159,7 @@ func Start(fileSystem vfs.FS, directory string, destination *store.Store) (*Down
 func (d *Download) reset() {
 	d.discardInstallation()
 	d.progress = progress{Format: Format, Forks: d.destination.View().Forks, Ranges: []keyRange{{}}, LastNumber: d.progress.LastNumber}
-	d.progress.ChunksFile, d.isSaved = d.allocateNumber(), false
+	d.progress.ChunksFile, d.sampling, d.isSaved = d.allocateNumber(), sampling{}, false
 }
 
 func (d *Download) allocateNumber() int {
@@ -291,6 +292,8 @@ func (d *Download) Add(chunk *Chunk) (isLast bool, err error) {
 		isLast, d.getPass().NeedsFilter = true, true
 	case request.IsContext:
 		isLast, err = d.addContext(chunk.context)
+	case request.isForSamples():
+		isLast, err = d.compareSamples(chunk)
 	default:
 		isLast, err = d.addKeys(chunk)
 	}

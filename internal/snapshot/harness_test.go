@@ -317,7 +317,13 @@ func (r *replica) mergeState(source *replica, isExclusive bool) (versionCount in
 	r.t.Helper()
 	c := source.openSender().connect(r.startDownload())
 	c.isExclusive, c.onChunk = isExclusive, func(chunk *Chunk) error {
-		versionCount += len(chunk.Versions)
+		if request := c.download.request; request == nil || !request.isForSamples() {
+			versionCount += len(chunk.Versions)
+		} else if slices.ContainsFunc(chunk.Versions, func(version store.SnapshotVersion) bool {
+			return version.Content != nil || !slices.ContainsFunc(request.Keys, func(key []byte) bool { return string(key) == string(version.Key) })
+		}) {
+			r.t.Errorf("the samples %q are answered with %v, expected only their versions without contents", request.Keys, chunk.Versions)
+		}
 		return nil
 	}
 	requireNoError(r.t, c.run())

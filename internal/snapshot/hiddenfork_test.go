@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -58,8 +59,14 @@ func openBranches(t *testing.T) (short, long *replica) {
 	long.pull(short)
 	short.writeBlock(otherWriter, 2, 2, "key", "ancestor")
 	short.writeBlock(forkedWriter, 1, 3, "branch", "short")
-	for sequence := uint64(1); sequence <= 3; sequence++ {
+	const longCount = maxSamplesPerWriter + 3
+	for sequence := uint64(1); sequence <= longCount; sequence++ {
 		long.writeBlock(forkedWriter, sequence, 10+sequence, "key", "long")
+	}
+	// The longer branch has a later version of each key that the shorter one samples, so the fork stays hidden.
+	for index := range uint64(maxSamplesPerWriter) {
+		short.writeBlock(forkedWriter, 2+index, 4, fmt.Sprint("sample/", index), "earlier")
+		long.writeBlock(forkedWriter, longCount+1+index, 20, fmt.Sprint("sample/", index), "later")
 	}
 	return short, long
 }

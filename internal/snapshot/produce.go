@@ -108,9 +108,11 @@ func (p *Producer) scanContext(sizeLimit int) (encoded []byte, isLast bool, err 
 }
 
 func (p *Producer) isInBase(entry store.Entry) bool {
+	if p.remaining.Keys != nil {
+		return p.remaining.IsListing
+	}
 	// A filter follows from the target's context, which may not name an ambiguous block.
-	return p.remaining.Keys == nil &&
-		(p.base.Contains(entry.Position) || !p.pin.View.Forks.IsAmbiguous(entry.Dot) && p.remaining.Filter.covers(entry.Dot))
+	return p.base.Contains(entry.Position) || !p.pin.View.Forks.IsAmbiguous(entry.Dot) && p.remaining.Filter.covers(entry.Dot)
 }
 
 // startOwnChunk returns the chunk at the start of interval, and the interval of its complete keys.

@@ -29,7 +29,7 @@ type Request struct {
 	SkipThrough block.Version
 	// Filter, if set, adds to Base.
 	Filter *Filter
-	// Keys, if any, are the only keys to send, in ascending order. They are sent whole, changed or not.
+	// Keys, if any, are the only keys to send, in ascending order. They are sent whole, changed or not. With IsListing their contents may be omitted.
 	Keys [][]byte
 	// AcceptsEdits says that the receiver's store has the values that were live at Base, unless it has superseded them.
 	AcceptsEdits bool
@@ -38,6 +38,9 @@ type Request struct {
 	// NeedsPlain excludes compact chunks.
 	NeedsPlain bool
 }
+
+// isForSamples reports whether r is a result of Download.requestSamples.
+func (r *Request) isForSamples() bool { return r.IsListing && r.Keys != nil }
 
 // allowsSharing reports whether the next chunk depends only on Base, Interval and IsListing.
 func (r *Request) allowsSharing() bool {

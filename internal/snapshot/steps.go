@@ -79,7 +79,7 @@ func (d *Download) Next(ctx context.Context, isExclusive bool) (Step, error) {
 		d.checkForks, d.askAboutEarlierTargets, d.findBase, d.checkBases, d.askAboutOpaquePrefix, d.askAboutLegacy, d.checkPlan, d.fetchContext,
 		func() (*Step, error) { return d.compareContexts(isExclusive) }, d.checkForks, d.checkAdoption,
 		func() (*Step, error) { return d.askAboutStaged(isExclusive) },
-		func() (*Step, error) { return d.fetchRanges(isExclusive) }, func() (*Step, error) { return d.fetchListedKeys(ctx) },
+		func() (*Step, error) { return d.fetchRanges(ctx, isExclusive) }, func() (*Step, error) { return d.fetchListedKeys(ctx) },
 	} {
 		step, err := findStep()
 		if err != nil {
@@ -372,7 +372,7 @@ func (d *Download) findUnfinishedRange() (keyRange, bool) {
 	return unfinished[max(0, slices.IndexFunc(unfinished, func(r keyRange) bool { return bytes.Compare(r.After, d.progress.Cursor) >= 0 }))], true
 }
 
-func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
+func (d *Download) fetchRanges(ctx context.Context, isExclusive bool) (*Step, error) {
 	next, found := d.findUnfinishedRange()
 	if !found {
 		return nil, nil
@@ -409,7 +409,14 @@ func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
 		return nil, err
 	}
 	if (needsFilter || p.NeedsFilter) && (view.End > 0 && !isWhole || next.Pass != 0) {
-		request.Filter, err = d.makeFilter(findEntry, covers)
+		if next.Pass == 0 {
+			if step, err := d.requestSamples(ctx); step != nil || err != nil {
+				return step, err
+			}
+		}
+		if request.Filter, err = d.makeFilter(findEntry, covers); err == nil && next.Pass == 0 && !view.Purges.Exist() {
+			err = d.addOverlap(request.Filter)
+		}
 	}
 	// The keys that a check requests would follow greater ones.
 	if err == nil && isExclusive && d.installation == nil && isEmpty && !d.progress.NeedsCheck {

@@ -142,6 +142,12 @@ func (s *Store) findLastBlock(entry ContextEntry) (position uint64, found bool, 
 	return unknownPosition, found, err
 }
 
+// HasLastBlockByHash reports whether a hash proves that this store has merged the last block of an entry of another context.
+func (s *Store) HasLastBlockByHash(entry ContextEntry) (bool, error) {
+	_, found, err := s.findLastBlockByHash(entry)
+	return found, err
+}
+
 // findLastBlockByHash is findLastBlock for the blocks whose hashes the index has.
 func (s *Store) findLastBlockByHash(entry ContextEntry) (position uint64, found bool, err error) {
 	ref := makeShortRef(entry)

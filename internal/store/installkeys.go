@@ -57,6 +57,8 @@ type keyMerger struct {
 	// hasSharedLegacy says that both sides have a format 1 version of key, and hasNewLegacyConflict that
 	// a later one was added beside such a version.
 	hasSharedLegacy, hasNewLegacyConflict bool
+	// unexplainedWriter, unless it is 0, wrote a removed version of key that no version of the peer so far can have superseded.
+	unexplainedWriter block.Writer
 
 	states, values   *index.Run
 	indexKey, buffer []byte
@@ -97,21 +99,24 @@ func (in *Installation) Add(theirs SnapshotVersion) error {
 		}
 	}
 	for len(m.local) > 0 && m.local[len(m.local)-1].Version.Compare(theirs.Version) < 0 {
-		if err := in.passLocalVersion(true); err != nil {
+		if err := in.passLocalVersion(); err != nil {
 			return err
 		}
 	}
 	if theirs.IsMarker() {
+		m.unexplainedWriter = 0
 		return in.addMarker(theirs)
 	}
 	if last := len(m.local) - 1; last >= 0 && m.local[last].Version == theirs.Version {
 		m.local, m.hasSharedLegacy = m.local[:last], m.hasSharedLegacy || theirs.Dot.IsLegacy()
 		return nil
 	}
-	if isNew, err := in.isNew(theirs); !isNew {
+	if isNew, err := in.isNew(theirs); err != nil {
 		return err
+	} else if !isNew {
+		return in.checkSkippedVersion(theirs)
 	}
-	if theirs.Content == nil {
+	if m.unexplainedWriter = 0; theirs.Content == nil {
 		return fmt.Errorf("%w: version %s of key %.64q", ErrMissingContent, theirs.Version, theirs.Key)
 	}
 	m.hasAdditions, m.hasNewLegacyConflict = true, m.hasNewLegacyConflict || m.hasSharedLegacy
@@ -162,6 +167,25 @@ func (in *Installation) isMergedLocally(theirs SnapshotVersion) (bool, error) {
 	return false, err
 }
 
+// checkSkippedVersion takes a version of the peer that is neither live nor new here. Without purges, a replica that has
+// merged its block has a later version of the key. Otherwise the local count stands for another block with that dot.
+func (in *Installation) checkSkippedVersion(theirs SnapshotVersion) error {
+	if theirs.Version == (block.Version{}) {
+		return nil
+	}
+	entry, err := in.store.FindContextEntry(theirs.Dot.Writer)
+	// The scanner may lack the effects of blocks that merged after the start.
+	wasCounted := !in.start.isSuspect(theirs.Dot) && entry.Covers(theirs.Dot, theirs.Version.HashPrefix) && entry.Position < in.start.End
+	switch {
+	case err != nil:
+	case !wasCounted:
+		in.keys.unexplainedWriter = 0
+	case len(in.keys.local) == 0 && !in.store.View().Purges.Exist() && theirs.Version.Time < block.MaxTime:
+		return in.markFork(theirs.Dot.Writer)
+	}
+	return err
+}
+
 // markFork records a fork that the peer's versions show, and returns the error that ends the installation.
 func (in *Installation) markFork(writer block.Writer) error {
 	return cmp.Or(in.store.MarkForks(Forks{{Writer: writer}}), in.store.Sync(), ErrSnapshotOutdated)
@@ -185,7 +209,10 @@ func (in *Installation) passKeysBelow(end []byte) (err error) {
 	m := &in.keys
 	for stepCount := 1; err == nil; stepCount++ {
 		for len(m.local) > 0 && err == nil {
-			err = in.passLocalVersion(false)
+			err = in.passLocalVersion()
+		}
+		if err == nil && m.unexplainedWriter != 0 {
+			return in.markFork(m.unexplainedWriter)
 		}
 		if err != nil || m.nextKey == nil || end == nil && !in.isListing() || end != nil && bytes.Compare(m.nextKey, end) >= 0 {
 			break
@@ -201,8 +228,7 @@ func (in *Installation) passKeysBelow(end []byte) (err error) {
 }
 
 // passLocalVersion takes a version that the peer does not have. If the peer has merged its block, it is superseded.
-// peerHasLater says that the peer has a later version of the key.
-func (in *Installation) passLocalVersion(peerHasLater bool) error {
+func (in *Installation) passLocalVersion() error {
 	m := &in.keys
 	entry := m.local[len(m.local)-1]
 	m.local = m.local[:len(m.local)-1]
@@ -212,9 +238,10 @@ func (in *Installation) passLocalVersion(peerHasLater bool) error {
 		in.hasGuessed = in.hasGuessed || in.Lineage != frontier.Exact && in.start.Forks.IsAmbiguous(entry.Dot)
 		return err
 	}
-	// Only a later version or marker supersedes, so the peer counts another block with this dot. Times stop growing at block.MaxTime.
-	if !peerHasLater && !in.isListing() && !in.start.isSuspect(entry.Dot) && entry.Version.Time < block.MaxTime {
-		return in.markFork(entry.Dot.Writer)
+	// A marker or a later version that is not merged here must follow. Otherwise the peer counts another block with this dot.
+	// Times stop growing at block.MaxTime.
+	if !in.isListing() && !in.start.isSuspect(entry.Dot) && entry.Version.Time < block.MaxTime {
+		m.unexplainedWriter = entry.Dot.Writer
 	}
 	m.indexKey, m.hasRemovals = keyspace.AppendVersionKey(m.indexKey[:0], keyspace.State, m.key, entry.Version), true
 	m.states.Put(m.indexKey, nil)

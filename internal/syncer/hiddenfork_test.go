@@ -21,7 +21,7 @@ func TestHiddenForkDropsNoVersionOfAnotherWriter(t *testing.T) {
 			peer.copyLog(tablet)
 		}
 		tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 2}, 2, "shared")
-		tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, "short")
+		tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, addSampleKeys("short")...)
 		peer.writeBranch("long", 5)
 		peer.write("later", 1)
 		peer.pruneLog()
@@ -40,9 +40,9 @@ func TestStateMergeFindsAForkAboveABlockThatThePeerLacks(t *testing.T) {
 	network := newTestNetwork(t)
 	tablet, peer, relay := network.addNode("tablet", false), network.addNode("peer", false), network.addNode("relay", true)
 	tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 2, "below/0")
-	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, "short")
+	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, addSampleKeys("short")...)
 	for sequence := uint64(1); sequence <= 5; sequence++ {
-		peer.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, "long")
+		peer.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, addSampleKeys("long")...)
 	}
 	peer.write("later", 1)
 	relay.copyLog(peer)
@@ -81,6 +81,8 @@ func verifyLowerCount(t *testing.T, isRebuilt bool) {
 	link.close(nil)
 	author.pruneLog()
 	peer.receiveOtherBranch()
+	// A live version of the last blocks of that branch would show the fork without the author's hashes.
+	peer.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 1}, 1<<45, "other-branch/1", "other-branch/2", "other-branch/3", "other-branch/4")
 	peer.writeForeign("own/0")
 	peer.pruneLog()
 	network.connect(author, peer)
@@ -164,5 +166,131 @@ func TestNodeIsBehindWhileItLacksABlockOfAPeersHole(t *testing.T) {
 	}
 	if download, _ := relay.GetBacklogs(network.now); download.IsInFlight() {
 		t.Errorf("the relay has the backlog %+v, expected one beyond the bounds of current", download)
+	}
+}
+
+// writeLongBranch writes "key" in the first of five blocks of forkedWriter, and "long" in the others. It returns the version of "key".
+func (n *testNode) writeLongBranch() block.Version {
+	for index, key := range []string{"key", "long", "long", "long", "long"} {
+		n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: uint64(index + 1)}, uint64(index+2), key)
+	}
+	return n.listVersions("key")[0]
+}
+
+// writeHiddenBranch writes a shorter branch than writeLongBranch. After a later write of "key", no state shows their fork.
+func (n *testNode) writeHiddenBranch() {
+	n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "long")
+	n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 2}, 3, "key")
+}
+
+// mergePrunedBranches reports whether a write of the longer branch stays live. The relay and the tablet have each pruned one branch.
+// The last node that stores the longer one prunes it before it learns of the fork.
+func mergePrunedBranches(t *testing.T, writeShortBranch func(tablet *testNode)) (isLive bool) {
+	network := newTestNetwork(t)
+	author, relay, tablet := network.addNode("author", false), network.addNode("relay", true), network.addNode("tablet", false)
+	version := author.writeLongBranch()
+	relay.copyLog(author)
+	writeShortBranch(tablet)
+	tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, "key")
+	relay.pruneLog()
+	tablet.pruneLog()
+	link := network.connect(relay, tablet)
+	network.maintainUntil(time.Minute, "the relay takes the tablet's state", func() bool { return isInstalled(relay.Status(0)) })
+	link.close(nil)
+	network.connect(author, relay)
+	network.maintainUntil(time.Minute, "the author takes the relay's state", func() bool { return isInstalled(author.Status(0)) })
+	author.pruneLog()
+	author.markForkedWriter()
+	network.connect(tablet, relay)
+	network.maintainFor(time.Minute)
+	return slices.Contains(relay.listVersions("key"), version)
+}
+
+func TestMergeOfTwoPrunedBranchesLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	if !mergePrunedBranches(t, func(tablet *testNode) { tablet.writeBranch("short", 2) }) {
+		t.Error("a write that nothing has superseded is not live")
+	}
+}
+
+// Both nodes have pruned their branch, and only the receiver downloads. Each case has one kind of evidence.
+func TestStatesOfTwoPrunedBranchesShowTheirFork(t *testing.T) {
+	t.Parallel()
+	writeForked := func(n *testNode, sequence, timeMillis uint64, key string) {
+		n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, timeMillis, key)
+	}
+	for name, writeBranches := range map[string]func(receiver, sender *testNode){
+		"the sender lacks a version that it counts": func(receiver, sender *testNode) {
+			writeForked(receiver, 1, 2, "key")
+			writeForked(receiver, 2, 3, "short")
+			sender.writeLongBranch()
+			receiver.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 1}, 10, "key")
+		},
+		"the receiver lacks a version that it counts": func(receiver, sender *testNode) {
+			receiver.writeLongBranch()
+			writeForked(sender, 1, 2, "key")
+			writeForked(sender, 2, 3, "short")
+		},
+		"the receiver counts the only version that can have superseded its own": func(receiver, sender *testNode) {
+			concurrent := receiver.network.addNode("concurrent", false)
+			concurrent.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 1}, 10, "conflict")
+			for index, key := range []string{"conflict", "long", "long"} {
+				writeForked(receiver, uint64(index+1), uint64(index+2), key)
+			}
+			receiver.copyLog(concurrent)
+			writeForked(sender, 1, 5, "conflict")
+			writeForked(sender, 2, 6, "conflict")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := newTestNetwork(t)
+			receiver, sender := network.addNode("receiver", false), network.addNode("sender", false)
+			writeBranches(receiver, sender)
+			sender.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, "key")
+			receiver.pruneLog()
+			sender.pruneLog()
+			sender.disableDownloads()
+			network.connect(receiver, sender)
+			network.maintainUntil(time.Minute, "the receiver takes the sender's state", func() bool { return isInstalled(receiver.Status(0)) })
+			if forks := receiver.store.View().Forks; !slices.Equal(forks, store.Forks{{Writer: forkedWriter}}) {
+				t.Errorf("the forks are %v, expected only the forked writer", forks)
+			}
+		})
+	}
+}
+
+// The samples show the fork, so the state merge keeps the head of the short branch, and the write descends from all that it supersedes.
+func TestWriteAfterAMergeOfPrunedBranchesLeavesNoConflict(t *testing.T) {
+	t.Parallel()
+	keys := []string{"below", "shared", "short/0", "short/1"}
+	network := newTestNetwork(t)
+	tablet, long, short := network.addNode("tablet", false), network.addNode("long", false), network.addNode("short", false)
+	relay := network.addNode("relay", true)
+	for sequence := uint64(1); sequence <= 5; sequence++ {
+		long.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, "long/4", "shared")
+	}
+	short.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 5, "below")
+	short.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 10, "short/0", "shared")
+	short.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 2}, 11, "short/1", "shared")
+	tablet.copyLog(short)
+	relay.copyLog(long)
+	long.pruneLog()
+	tablet.pruneLog()
+	link := network.connect(tablet, long)
+	network.maintainUntil(time.Minute, "the tablet has the long branch", func() bool { return tablet.hasKey("long/4") })
+	link.close(nil)
+	tablet.pruneLog()
+	relay.markForkedWriter()
+	network.connect(tablet, relay)
+	network.maintainFor(time.Minute)
+	tablet.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 1}, 20, keys...)
+	network.maintainFor(time.Minute)
+	network.connect(short, relay)
+	network.maintainFor(time.Minute)
+	for _, node := range []*testNode{tablet, relay, short} {
+		node.requireStateOf(relay, keys...)
+		if index := slices.IndexFunc(keys, func(key string) bool { return len(node.listVersions(key)) != 1 }); index >= 0 {
+			t.Errorf("%s has the versions %v of key %q, expected one", node.name, node.listVersions(keys[index]), keys[index])
+		}
 	}
 }

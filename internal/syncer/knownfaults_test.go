@@ -25,30 +25,11 @@ func (n *testNode) markForkedWriter() {
 	requireNoError(n.network.t, errors.Join(n.store.MarkForks(store.Forks{{Writer: forkedWriter}}), n.store.Sync()))
 }
 
-// The relay and the tablet have each pruned one branch. The last node that stores the longer one prunes it before it learns of the fork.
+// Every version of the shorter branch loses to a later one on the other node, so the two states could be those of one history.
 func TestKnownFaultWriteIsLostUnderAHiddenFork(t *testing.T) {
 	t.Parallel()
-	network := newTestNetwork(t)
-	author, relay, tablet := network.addNode("author", false), network.addNode("relay", true), network.addNode("tablet", false)
-	for index, key := range []string{"key", "long", "long", "long", "long"} {
-		author.writeBlock(block.Dot{Writer: forkedWriter, Sequence: uint64(index + 1)}, uint64(index+2), key)
-	}
-	relay.copyLog(author)
-	tablet.writeBranch("short", 2)
-	tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, "key")
-	lostVersion := author.listVersions("key")[0]
-	relay.pruneLog()
-	tablet.pruneLog()
-	link := network.connect(relay, tablet)
-	network.maintainUntil(time.Minute, "the relay takes the tablet's state", func() bool { return isInstalled(relay.Status(0)) })
-	link.close(nil)
-	network.connect(author, relay)
-	network.maintainUntil(time.Minute, "the author takes the relay's state", func() bool { return isInstalled(author.Status(0)) })
-	author.pruneLog()
-	author.markForkedWriter()
-	network.connect(tablet, relay)
-	network.maintainFor(time.Minute)
-	expectFailure(t, slices.Contains(relay.listVersions("key"), lostVersion), "a write that nothing has superseded is not live")
+	isLive := mergePrunedBranches(t, (*testNode).writeHiddenBranch)
+	expectFailure(t, isLive, "a write that nothing has superseded is not live")
 }
 
 // The tablet stores the write, and has its delete and its purge only as state.
@@ -106,7 +87,11 @@ func TestKnownFaultOverwrittenVersionReturnsAfterAnAdoption(t *testing.T) {
 		t.Fatal("expected the tablet to have the relay's heads and the short branch")
 	}
 	hasStaleConflict := slices.ContainsFunc(keys, func(key string) bool {
-		return len(tablet.listVersions(key)) != 1 || !slices.Equal(tablet.listVersions(key), relay.listVersions(key))
+		expectedCount := 1
+		if key == "shared" {
+			expectedCount = 2 // The state merge had dropped the short branch's version, so the write is concurrent with it.
+		}
+		return len(tablet.listVersions(key)) != expectedCount || !slices.Equal(tablet.listVersions(key), relay.listVersions(key))
 	})
 
 	// The workaround of README.md.

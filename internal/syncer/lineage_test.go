@@ -17,9 +17,12 @@ const forkedWriter block.Writer = 1 << 40
 // writeBranch merges count blocks of forkedWriter, which write name/0, name/1 and so on, and supersede the key "shared".
 func (n *testNode) writeBranch(name string, count uint64) {
 	for index := range count {
-		n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: index + 1}, 10+index, fmt.Sprint(name, "/", index), "shared")
+		n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: index + 1}, 10+index, addSampleKeys(fmt.Sprint(name, "/", index), "shared")...)
 	}
 }
+
+// addSampleKeys adds the keys that a download samples from a block. A fork stays hidden if the last block of each branch writes them.
+func addSampleKeys(keys ...string) []string { return append(keys, "z/0", "z/1", "z/2", "z/3") }
 
 // startHiddenFork returns a tablet that has pruned the longer branch of a fork, and has then merged a
 // block above the shorter one without it.
@@ -125,7 +128,10 @@ func TestVersionOfAStoredBlockIsRestoredWhenItsForkIsFound(t *testing.T) {
 		long.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, fmt.Sprint("later/", sequence))
 	}
 	droppedVersion := long.listVersions("shared")[0]
-	short.writeBranch("short", 3)
+	// A live version of the short branch would show the fork.
+	for sequence := uint64(1); sequence <= 3; sequence++ {
+		short.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 9+sequence, "shared")
+	}
 	short.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, "above/0", "shared")
 	expectedVersions := []block.Version{droppedVersion, short.listVersions("shared")[0]}
 	tablet.copyLog(long)
@@ -270,7 +276,7 @@ func startRefusedAdoption(network *testNetwork) (tablet, relay, short *testNode)
 	tablet, short, relay = network.addNode("tablet", false), network.addNode("short", false), network.addNode("relay", true)
 	// A live version with the dot of the tablet's last block would show the fork.
 	for sequence := uint64(1); sequence <= 5; sequence++ {
-		long.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, "long/4", "shared")
+		long.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, addSampleKeys("long/4", "shared")...)
 	}
 	short.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 5, "below")
 	short.writeBranch("short", 2)

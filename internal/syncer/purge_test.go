@@ -127,13 +127,10 @@ func TestRestorationKeepsAnUnseenWriteOfAPurgedKey(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	author, relay, tablet := network.addNode("author", false), network.addNode("relay", true), network.addNode("tablet", false)
-	for index, key := range []string{"key", "long", "long", "long", "long"} {
-		author.writeBlock(block.Dot{Writer: forkedWriter, Sequence: uint64(index + 1)}, uint64(index+2), key)
-	}
+	unseenVersion := author.writeLongBranch()
 	relay.copyLog(author)
-	tablet.writeBranch("short", 2)
+	tablet.writeHiddenBranch()
 	tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, "key")
-	unseenVersion := author.listVersions("key")[0]
 	relay.pruneLog()
 	tablet.pruneLog()
 	link := network.connect(relay, tablet)

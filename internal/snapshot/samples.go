@@ -1,0 +1,139 @@
+package snapshot
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// A sender that has pruned a writer's blocks accepts a lower count without a hash. The receiver then samples its newest versions of that
+// writer. Without purges, a target that has merged such a version has it or a later one of its key. Otherwise it counts another branch.
+
+const (
+	maxSamplesPerWriter = 4
+	// maxSampledKeyBytes limits the keys of all samples to 8 MiB.
+	maxSampledKeyBytes = 256
+)
+
+// versionSample is a local version whose key is still to be requested.
+type versionSample struct {
+	key     []byte
+	version block.Version
+	dot     block.Dot
+}
+
+// sampling outlasts a change of target, so that short connections to changing senders finish it. A restart repeats it.
+type sampling struct {
+	hasSelectedSamples bool
+	// samples are in key order.
+	samples []versionSample
+}
+
+// requestSamples returns the request for the next samples, or nil if none remains.
+func (d *Download) requestSamples(ctx context.Context) (_ *Step, err error) {
+	if d.getPass().Target.Purges.Exist() {
+		return nil, nil
+	}
+	if !d.hasSelectedSamples {
+		if d.samples, err = d.selectSamples(ctx); err != nil {
+			return nil, err
+		}
+		d.hasSelectedSamples = true
+	}
+	if len(d.samples) == 0 {
+		return nil, nil
+	}
+	request, size := &Request{IsListing: true, NeedsPlain: d.needsPlain}, 0
+	for i := 0; i < len(d.samples) && size < maxListedBytes; i++ {
+		key := d.samples[i].key
+		request.Keys, request.Through, size = append(request.Keys, key), key, size+len(key)+1
+	}
+	// A proper prefix precedes the key, and spares the sender the scan of the earlier keys.
+	request.After = request.Keys[0][:len(request.Keys[0])-1]
+	return &Step{Request: request}, nil
+}
+
+// selectSamples scans the local state for the newest winners of each writer of which the target counts more blocks.
+func (d *Download) selectSamples(ctx context.Context) (samples []versionSample, err error) {
+	samplesByWriter, forks := make(map[block.Writer][]versionSample), d.destination.View().Forks
+	file, err := d.openContext(d.getPass())
+	if err != nil {
+		return nil, err
+	}
+	if err = file.Visit(func(theirs store.ContextEntry) error {
+		mine, err := d.destination.FindContextEntry(theirs.Writer)
+		if mine.Count > 0 && mine.Count < theirs.Count && len(samplesByWriter) < maxFilterWriters {
+			samplesByWriter[theirs.Writer] = nil
+		}
+		return err
+	}); err != nil || len(samplesByWriter) == 0 {
+		return nil, err
+	}
+	scanner, err := d.destination.NewScanner(nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, scanner.Close()) }()
+	for {
+		key, live, err := scanner.Next()
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		if key == nil {
+			break
+		}
+		winner := live[0]
+		newest, isSampled := samplesByWriter[winner.Dot.Writer]
+		index, _ := slices.BinarySearchFunc(newest, winner.Dot, func(sample versionSample, dot block.Dot) int { return dot.Compare(sample.dot) })
+		if isSampled && index < maxSamplesPerWriter && len(key) <= maxSampledKeyBytes && winner.Version.Time < block.MaxTime && !forks.IsAmbiguous(winner.Dot) {
+			newest = slices.Insert(newest[:min(len(newest), maxSamplesPerWriter-1)], index, versionSample{slices.Clone(key), winner.Version, winner.Dot})
+			samplesByWriter[winner.Dot.Writer] = newest
+		}
+	}
+	for _, newest := range samplesByWriter {
+		samples = append(samples, newest...)
+	}
+	slices.SortFunc(samples, func(a, b versionSample) int { return bytes.Compare(a.key, b.key) })
+	return samples, nil
+}
+
+// compareSamples takes a chunk of requestSamples, which is not stored, and marks the forks that it shows.
+func (d *Download) compareSamples(chunk *Chunk) (isLast bool, err error) {
+	request := d.request
+	isLast = !chunk.isPartial && bytes.Equal(chunk.Through, request.Through)
+	if !bytes.Equal(chunk.After, request.After) {
+		return false, errUnrequested
+	}
+	file, err := d.openContext(d.getPass())
+	if err != nil {
+		return false, err
+	}
+	// The versions of a key ascend, so the first one that finds its sample is the greatest.
+	for i, theirs := range slices.Backward(chunk.Versions) {
+		index, found := slices.BinarySearchFunc(d.samples, theirs.Key, func(sample versionSample, key []byte) int { return bytes.Compare(sample.key, key) })
+		if !found {
+			continue
+		}
+		sample, hasLaterChunk := d.samples[index], chunk.isPartial && i == len(chunk.Versions)-1
+		entry, err := file.Find(sample.dot.Writer)
+		if err != nil {
+			return false, err
+		}
+		if !hasLaterChunk && theirs.Version.Compare(sample.version) < 0 && entry.Covers(sample.dot, sample.version.HashPrefix) {
+			// The sample stays until the fork is durable.
+			if err := errors.Join(d.destination.MarkForks(store.Forks{{Writer: sample.dot.Writer}}), d.destination.Sync()); err != nil {
+				return false, err
+			}
+		}
+		d.samples = slices.Delete(d.samples, index, index+1)
+	}
+	if request.After = bytes.Clone(chunk.Through); isLast {
+		d.samples = slices.DeleteFunc(d.samples, func(sample versionSample) bool { return bytes.Compare(sample.key, request.Through) <= 0 })
+	}
+	return isLast, nil
+}
