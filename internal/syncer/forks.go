@@ -22,13 +22,13 @@ func (s *Session) sendForks() {
 	s.sentForks = forks
 }
 
-// handleForks runs without Replica.mutex. A disk that cannot save the forks does not end the
+// handleForks runs without Replica.mutex. A disk or a damaged index that cannot save the forks does not end the
 // session, since every reconnection would fail alike. checkForks tries again.
 func (s *Session) handleForks(m *wire.Forks) error {
 	if s.unsavedForks = append(s.unsavedForks, m.Dots...); len(s.unsavedForks) > maxUnsavedForks {
 		return s.saveForks()
 	}
-	if err := s.saveForks(); !errors.Is(err, store.ErrStorage) {
+	if err := s.saveForks(); !errors.Is(err, store.ErrStorage) && !errors.Is(s.replica.store.ClassifyError(err), store.ErrDamaged) {
 		return err
 	}
 	return nil
