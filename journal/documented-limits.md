@@ -80,7 +80,7 @@ Of the seeds 190,001 to 200,000, three failed then, and two did not finish withi
 | A salvaged relay stays `recovering` | No peer can vouch for its format 1 writes, since the only one has pruned them. | No | 181467 |
 | Connections of 50 kB make no progress | Inferred: while routes change, equal nodes with hundreds of heads list them in each fetch. | No | 186694 |
 | A tablet does not converge | Inferred: its disk cannot hold the state twice, which an installation needs. | No | 153231 |
-| The simulation does not finish | Not traced. A node retries failing disk operations every millisecond. | | 197460, 197532 |
+| The simulation does not finish | A node retries failing disk operations every millisecond. [One cause](bug-failed-abandonment-spins.md) is fixed; these seeds were not traced. | | 197460, 197532 |
 
 ## What was run
 

@@ -68,7 +68,7 @@ func (r *Replica) abandonRepairs(damage []store.Range) (more bool, err error) {
 		if errors.Is(err, store.ErrEffectLost) && record.canRecover {
 			err = r.store.RebuildWithout(damaged, err)
 		}
-		return more, err
+		return more && err == nil, err
 	}
 	return false, nil
 }

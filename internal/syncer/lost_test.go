@@ -3,8 +3,12 @@ package syncer
 import (
 	"fmt"
 	"io"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
@@ -180,5 +184,36 @@ func TestNodeServesOnlyWithItsIntactWrites(t *testing.T) {
 			})
 			tablet.requireLoss(store.Loss{LostCount: 1, ReissuedCount: 1})
 		})
+	}
+}
+
+// The caller of Maintain repeats it at once while it reports more work.
+func TestFailedAbandonmentIsNotRepeatedAtOnce(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	var failureCount atomic.Int64
+	tablet.expectsFullDisk, tablet.valueRunBytes = true, 1 // The first run of values ends before the damage.
+	tablet.fs = errorfs.Wrap(tablet.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "index/values-") {
+			failureCount.Add(1)
+			return store.ErrDiskFull
+		}
+		return nil
+	}))
+	tablet.loseOwnWrite(false)
+	requireNoError(t, tablet.store.Checkpoint())
+	network.connect(tablet, relay)
+	const maxStepCount = 100
+	for range 2 * refusalGracePeriod / stepInterval {
+		network.stepWithMaintenance()
+		for stepCount := 0; tablet.Maintain(t.Context(), network.now); stepCount++ {
+			if stepCount == maxStepCount {
+				t.Fatalf("Maintain reports more work after %d steps with %d failed writes", stepCount, failureCount.Load())
+			}
+		}
+	}
+	if tablet.store.CountDamaged() == 0 || failureCount.Load() == 0 {
+		t.Error("expected the failed copies of the values to prevent the abandonment")
 	}
 }
