@@ -40,6 +40,8 @@ func (p *Planner) TakeFrame(now time.Time, link *Link) []byte {
 		next.alias = p.alias
 	case kindMembers:
 		next.status, next.members = p.takeStatus(link, now), p.listMembers(link)
+	case kindDialRequest:
+		next.members = p.sampleUnreachableRelays(now)
 	case kindMemberRequest, kindRebalance, kindDisconnect:
 	}
 	return encodeMessage(next)
@@ -76,6 +78,8 @@ func (p *Planner) HandleFrame(now time.Time, link *Link, frame []byte) error {
 		p.handleMembers(link, received.members)
 	case kindRebalance:
 		p.handleRebalance(link, now)
+	case kindDialRequest:
+		p.handleDialRequest(link, received.members, now)
 	case kindDisconnect:
 		p.markDisconnecting(link, now)
 		link.driver.Close()

@@ -81,6 +81,8 @@ type Link struct {
 	replacedIncarnation uint32
 	// rebalanceTime is when the relay last asked the tablet to move.
 	rebalanceTime time.Time
+	// dialRequestTime is when the relay last sent the tablet a kindDialRequest.
+	dialRequestTime time.Time
 	// hasCapacity says that the relay had at most the mean number of followers in the last member list.
 	hasCapacity bool
 	outbox      outbox

@@ -14,29 +14,29 @@ func (p *Planner) markLost(entry *addressEntry, now time.Time) {
 	if entry.isShared {
 		return
 	}
-	if len(p.relays.lossTimes) == 0 {
+	if len(p.relays.lossExpiryTimes) == 0 {
 		p.relays.nextLostDialTime = now.Add(p.addJitter(slowRedialDelay))
 	}
-	p.relays.lossTimes[entry.name] = now
+	p.relays.lossExpiryTimes[entry.name] = now.Add(addressRetention)
 }
 
 // redialLostRelays dials all lost relays together, so that the radio wakes once. A relay
-// stays lost until the tree has reported on a new link to it, or for addressRetention.
+// stays lost until the tree has reported on a new link to it, or until its expiry time.
 func (p *Planner) redialLostRelays(relays []*Link, now time.Time) {
 	schedule := &p.relays
-	maps.DeleteFunc(schedule.lossTimes, func(name string, lossTime time.Time) bool {
+	maps.DeleteFunc(schedule.lossExpiryTimes, func(name string, expiryTime time.Time) bool {
 		link := p.linksByName[name]
 		isBack := link != nil && link.state == linkOpen && (link.hasReport || now.Sub(link.startTime) >= relayWarmUpDuration)
-		return isBack || now.Sub(lossTime) > addressRetention
+		return isBack || !now.Before(expiryTime)
 	})
 	canBridge := slices.ContainsFunc(relays, func(link *Link) bool { return !link.report.IsLocalUploadOnly })
-	if len(schedule.lossTimes) > 0 && canBridge && p.isDue(schedule.nextLostDialTime, now) {
+	if len(schedule.lossExpiryTimes) > 0 && canBridge && p.isDue(schedule.nextLostDialTime, now) {
 		schedule.nextLostDialTime = now.Add(slowRedialDelay)
 		p.dialMatching(now, func(entry *addressEntry) bool { return entry.isRelay() && p.isLost(entry.name) })
 	}
 }
 
 func (p *Planner) isLost(name string) bool {
-	_, isLost := p.relays.lossTimes[name]
+	_, isLost := p.relays.lossExpiryTimes[name]
 	return isLost
 }

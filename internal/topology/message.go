@@ -29,6 +29,8 @@ const (
 	kindRebalance
 	// kindDisconnect asks the peer to close the link and not to redial it.
 	kindDisconnect
+	// kindDialRequest asks a tablet to dial the listed relays, which the sender cannot reach.
+	kindDialRequest
 )
 
 // maxMembers bounds a member list. With the longest names, addresses and aliases it still fits a frame.
@@ -76,7 +78,7 @@ func encodeMessage(m message) []byte {
 		addStatus(&builder, m.status)
 	case kindStatus:
 		addStatus(&builder, m.status)
-	case kindMembers:
+	case kindMembers, kindDialRequest:
 		addStatus(&builder, m.status)
 		builder.AddUint16(uint16(len(m.members)))
 		for _, member := range m.members {
@@ -107,7 +109,7 @@ func decodeMessage(frame []byte) (message, error) {
 			readString(&input, &m.hello.address) && readString(&input, &m.hello.dialledAlias) && readStatus(&input, &m.status)
 	case kindStatus:
 		valid = readStatus(&input, &m.status)
-	case kindMembers:
+	case kindMembers, kindDialRequest:
 		valid = readStatus(&input, &m.status) && readMembers(&input, &m.members)
 	case kindAlias:
 		valid = readString(&input, &m.alias)

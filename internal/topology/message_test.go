@@ -22,6 +22,9 @@ var sampleMessages = map[string]message{
 	},
 	"05": {kind: kindRebalance},
 	"06": {kind: kindDisconnect},
+	"07 0000 0000 00 0001 01 016e 03613a31 00 0000 0000 00": {
+		kind: kindDialRequest, members: []Member{{Name: "n", Role: identity.RoleRelay, Address: "a:1"}},
+	},
 }
 
 func TestControlEncodingsAreUnchanged(t *testing.T) {

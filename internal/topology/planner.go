@@ -78,7 +78,7 @@ func New(now time.Time, config Config) *Planner {
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		incarnation: config.Random.Uint32(), linksByName: map[string]*Link{}, book: newAddressBook(config.Seeds),
 		lastLinkTime: now, lastRelayTime: now, failures: failureLog{inbound: map[string]Failure{}},
-		relays: relaySchedule{lossTimes: map[string]time.Time{}},
+		relays: relaySchedule{lossExpiryTimes: map[string]time.Time{}},
 	}
 	p.peers = peerSchedule{nextRandomEdgeTime: now.Add(p.addJitter(mixingInterval)), leafTimes: map[string]time.Time{}}
 	return p
@@ -146,6 +146,7 @@ func (p *Planner) Plan(now time.Time) time.Time {
 	case p.isRelay():
 		p.dialMatching(now, func(entry *addressEntry) bool { return entry.isSeed || entry.isRelay() })
 		p.shedLoad(links, now)
+		p.requestDials(links.tablets, now)
 		p.refreshMembers(links, now)
 	default:
 		p.planRelayLinks(links.relays, now)

@@ -37,9 +37,11 @@ type relaySchedule struct {
 	// dialCount counts a tablet's dials since it last had enough relays.
 	dialCount    int
 	lastDialTime time.Time
-	// lossTimes has the lost relays that the tablet has replaced, by name. They are dialled at nextLostDialTime.
-	lossTimes        map[string]time.Time
+	// lossExpiryTimes has the lost relays that the tablet has replaced or was asked to dial, by name. They are dialled at nextLostDialTime.
+	lossExpiryTimes  map[string]time.Time
 	nextLostDialTime time.Time
+	// nextDialRequestTime is the earliest time of a relay's next round of dial requests.
+	nextDialRequestTime time.Time
 	// rebalanceCreditTime implements the token bucket in handleRebalance.
 	rebalanceCreditTime time.Time
 	// These are the times since which a relay has had too many followers and standbys, or zero.

@@ -1,0 +1,70 @@
+package topology
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+// Relays that cannot reach each other sync through a tablet that reaches both. Only the relays know that they are apart, and that tablet
+// may stop at any time. So a relay asks its followers in turn to dial the relays that it cannot reach, for as long as it dials them itself.
+const (
+	// dialRequestInterval is how long a relay must be unreachable before the first request, and the time between two rounds of requests.
+	dialRequestInterval = slowRedialDelay / 3
+	// maxRequestedTablets bounds the requests of a round, and maxRequestedRelays the members of a request.
+	maxRequestedTablets = 4
+	maxRequestedRelays  = relayLinkTarget
+)
+
+// listUnreachableRelays returns the entries of the relays without a link whose dials have failed for dialRequestInterval.
+func (p *Planner) listUnreachableRelays(now time.Time) []*addressEntry {
+	return filterSlice(p.book.entries, func(entry *addressEntry) bool {
+		return entry.isRelay() && entry.name != "" && entry.name != p.config.Name && p.linksByName[entry.name] == nil &&
+			entry.failureCount > 0 && now.Sub(entry.firstFailureTime) >= dialRequestInterval
+	})
+}
+
+// requestDials sends kindDialRequest to the least recently asked followers of a relay, and to each at most once per slowRedialDelay.
+func (p *Planner) requestDials(tablets []*Link, now time.Time) {
+	if now.Before(p.relays.nextDialRequestTime) || len(p.listUnreachableRelays(now)) == 0 {
+		return
+	}
+	p.relays.nextDialRequestTime = now.Add(dialRequestInterval)
+	followers := filterSlice(tablets, func(link *Link) bool {
+		return link.status.isFollowing && link.isForwarder() && !link.hello.isStatic && now.Sub(link.dialRequestTime) >= slowRedialDelay
+	})
+	slices.SortStableFunc(followers, func(a, b *Link) int { return a.dialRequestTime.Compare(b.dialRequestTime) })
+	for _, link := range followers[:min(len(followers), maxRequestedTablets)] {
+		link.dialRequestTime = now
+		p.enqueueMessage(link, kindDialRequest)
+	}
+}
+
+// sampleUnreachableRelays returns the members of a kindDialRequest.
+func (p *Planner) sampleUnreachableRelays(now time.Time) (members []Member) {
+	entries := p.listUnreachableRelays(now)
+	shuffleSlice(p.config.Random, entries)
+	for _, entry := range entries[:min(len(entries), maxRequestedRelays)] {
+		members = append(members, Member{Name: entry.name, Role: entry.role, Address: entry.address})
+	}
+	return members
+}
+
+// handleDialRequest counts members as lost relays for one dial. The sender's address
+// of a relay may be a route for relays only, so it is used only if the tablet has no other.
+func (p *Planner) handleDialRequest(sender *Link, members []Member, now time.Time) {
+	if p.isRelay() || p.config.IsStatic || !sender.isRelay() {
+		return
+	}
+	for _, listed := range members[:min(len(members), maxRequestedRelays)] {
+		if listed.Role != identity.RoleRelay || p.isLost(listed.Name) || p.linksByName[listed.Name] != nil {
+			continue
+		}
+		listed.Address = resolveAddress(listed.Address, sender.peer.RemoteAddress)
+		isKnown := slices.ContainsFunc(p.book.entries, func(entry *addressEntry) bool { return entry.name == listed.Name && !entry.isShared })
+		if isKnown || p.learnMember(listed) != nil {
+			p.relays.lossExpiryTimes[listed.Name], p.relays.nextLostDialTime = now.Add(slowRedialDelay), now
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package topology
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/tree"
+)
+
+// splitRelays starts the relays "first", "second" and "remote", and then cuts "remote" off. It returns a function
+// that lets tablets reach "remote" again. The other relays' dials never do.
+func (n *testNetwork) splitRelays() (healTabletRoutes func()) {
+	relays := []*testNode{n.addNode("first", "first:1"), n.addNode("second", "second:1", "first:1"), n.addNode("remote", "remote:1", "first:1")}
+	n.runFor(time.Minute)
+	for _, relay := range relays {
+		startDial := relay.config.StartDial
+		relay.config.StartDial = func(dial *Dial) func() {
+			cancel := startDial(dial)
+			relay.running[len(relay.running)-1].duration = time.Hour
+			return cancel
+		}
+	}
+	n.droppedAddresses["remote:1"] = true
+	for _, link := range relays[2].links {
+		link.driver.Close()
+	}
+	n.runFor(time.Second)
+	return func() { clear(n.droppedAddresses) }
+}
+
+// addFollower starts a tablet that follows "first", and has never heard of "remote".
+func (n *testNetwork) addFollower(name string) *testNode {
+	tablet := n.addNode(name, "", "first:1")
+	n.requirePeers(tablet, 5*time.Second, "first", "second")
+	tablet.SetReport(tablet.links[0], tree.Report{IsUpstream: true, MinRoundTrip: time.Millisecond})
+	tablet.SetReport(tablet.links[1], tree.Report{MinRoundTrip: time.Millisecond})
+	return tablet
+}
+
+func TestTabletDialsTheRelayThatItsUpstreamCannotReach(t *testing.T) {
+	network := newTestNetwork(t)
+	healTabletRoutes := network.splitRelays()
+	tablet := network.addFollower("tablet")
+	network.runFor(10 * time.Minute)
+	healTabletRoutes()
+	network.requirePeers(tablet, slowRedialDelay+dialRequestInterval, "first", "second", "remote")
+
+	// Another tablet joins the relays, so the link is dropped. That tablet then stops.
+	tablet.SetReport(tablet.links[2], tree.Report{MinRoundTrip: time.Second})
+	network.requirePeers(tablet, time.Second, "first", "second")
+	network.requirePeers(tablet, slowRedialDelay+dialRequestInterval, "first", "second", "remote")
+	tablet.SetReport(tablet.links[2], tree.Report{IsBridge: true, MinRoundTrip: time.Second})
+	network.runFor(time.Minute)
+	network.requirePeers(tablet, 0, "first", "second", "remote")
+}
+
+func TestDialRequestsRotateAmongTheFollowers(t *testing.T) {
+	const roundCount = 5
+	network := newTestNetwork(t)
+	network.splitRelays()
+	network.runFor(time.Minute)
+	var followers []*Link
+	for index := range roundCount * maxRequestedTablets {
+		followers = append(followers, &Link{peer: Peer{Name: fmt.Sprint(index)}, status: status{isFollowing: true}, driver: Driver{Wake: func() {}}})
+	}
+	for round := 1; round <= roundCount; round++ {
+		for range 2 {
+			network.byAddress["first:1"].requestDials(slices.Clone(followers), network.now.Add(time.Duration(round)*dialRequestInterval))
+		}
+		if count := countMatching(followers, func(link *Link) bool { return link.outbox.pendingKinds != 0 }); count != round*maxRequestedTablets {
+			t.Fatalf("%d followers have a request after round %d, expected %d", count, round, round*maxRequestedTablets)
+		}
+	}
+}
