@@ -270,3 +270,32 @@ func TestStartWithoutAnIndexIsReadyOnlyWithTheWholeLogOfAReadyNode(t *testing.T)
 		}
 	})
 }
+
+// The wait's lookup is the first read of the damaged part of the index.
+func TestWaitThatFindsIndexDamageContinuesAfterTheRebuild(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	importChain(t, relay, "key/", 120_000)
+	waitUntil(t, "the index has a checkpoint", func() bool {
+		tables, _ := filepath.Glob(filepath.Join(fleet.options["relay"].DataDirectory, "index", "[0-9]*.sst"))
+		return len(tables) > 0
+	})
+	changes, err := relay.Changes(t.Context(), dagkv.ChangeOptions{})
+	requireNoError(t, err)
+	var blocks []dagkv.BlockID
+	for change, err := range changes {
+		if requireNoError(t, err); change.Block != "" {
+			blocks = append(blocks, change.Block)
+		}
+	}
+	requireNoError(t, relay.Close())
+	fleet.damageIndex("relay", flipMiddleByte)
+
+	relay = fleet.openReady("relay", identity.RoleRelay)
+	for _, id := range blocks {
+		if requireNoError(t, relay.WaitForBlock(t.Context(), id)); relay.Status().Counters.IndexRebuilds > 0 {
+			return
+		}
+	}
+	t.Fatalf("the lookups of %d blocks caused no rebuild", len(blocks))
+}

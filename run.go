@@ -3,6 +3,7 @@ package dagkv
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
@@ -127,10 +128,15 @@ func waitForEvent(ctx, lifetime context.Context, event <-chan struct{}) error {
 }
 
 // waitAcrossRuns calls wait with the current run, and with the next one whenever a rebuild interrupts it.
+// If wait reads the damaged part of the index, its error is returned only if ctx ends before the rebuild starts.
 func (n *Node) waitAcrossRuns(ctx context.Context, wait func(*replicaRun) error) error {
 	for {
 		run := n.getRun()
-		if err := wait(run); err == nil || run.running.Err() == nil {
+		err := wait(run)
+		if errors.Is(err, ErrDamaged) && run.store.HasDamagedIndex() {
+			_ = run.waitFor(ctx, nil) // The check below tells the end of ctx from that of run.
+		}
+		if err == nil || run.running.Err() == nil {
 			return err
 		}
 		if err := waitForEvent(ctx, n.closing, run.replaced); err != nil {
