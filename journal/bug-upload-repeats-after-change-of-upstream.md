@@ -11,8 +11,8 @@ So a tablet also claims up to 256 unconfirmed writes that it has sent to another
 **Cost.** After such a change the upload starts up to 1.2 s later, or 0.6 s if the previous relay is silent. A closed connection causes no wait.
 Neither does a relay that the tablet avoids as slow: waiting for that one broke the 4 s limit of `TestSecondSlowRootIsLeftAsSoonAsTheFirst`.
 
-**Not fixed.** With twenty copies of the scenario on four cores, 4 of 103 runs failed before that claim and 5 of 138 after it, so the rate has not measurably changed. Traces show two more paths. A standby that resumes an interrupted catch-up fetches the backlog at the same time as the upstream.
+**Not fixed by this.** With twenty copies of the scenario on four cores, 4 of 103 runs failed before that claim and 5 of 138 after it, so the rate has not measurably changed. Traces show two more paths. A standby that resumes an interrupted catch-up fetches the backlog at the same time as the upstream.
 And a tablet that is cut and returns at once reaches the second relay before the tree does. Both relays then push the backlog to each other, since a tablet's own blocks never require a claim between relays.
-In two failures the duplicates were on the tablet, and neither has a trace.
+In two failures the duplicates were on the tablet, and neither has a trace. [A later fix](bug-cut-upload-reaches-two-relays.md) covers these paths.
 
 **Tests.** `TestChangeOfUpstreamRepeatsNoUploadInFlight`, `TestUnconfirmedUploadIsClaimedAtTheNextRelay`.

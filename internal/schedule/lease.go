@@ -166,13 +166,16 @@ func (s *Scheduler) awaitsLease(now time.Time, peer *Peer) bool {
 	return peer.canStart(now) && s.requiresLease(peer) && !isPaused && !s.sharesStall(now, peer)
 }
 
-// sharesStall reports whether a tablet has another catch-up open, and has not yet heard peer for a round trip since it was last silent.
+// sharesStall reports whether a tablet has another catch-up open, and has not yet heard peer for a round trip since it was last silent,
+// or for retransmissionMargin during a stall of that catch-up.
 // The tablet's own link has then probably stalled. Both fetches would resume together, and deliver the same blocks.
 func (s *Scheduler) sharesStall(now time.Time, peer *Peer) bool {
 	heardFor := now.Sub(peer.lastSilence) - peer.Silence
 	isShared := !s.isRelay && slices.ContainsFunc(s.peers, func(other *Peer) bool {
 		isCatchingUp := other.phase == PhaseCatchingUp || other.phase == PhaseStoppingCatchUp
-		return isCatchingUp && heardFor < min(other.RoundTrip+resumeMargin, maxResumeDelay)
+		stalledFor := now.Sub(other.fetch.lastProgress) - stallTimeout
+		isResuming := !other.IsLost && stalledFor > 0 && min(heardFor, stalledFor) < retransmissionMargin
+		return isCatchingUp && (isResuming || heardFor < min(other.RoundTrip+resumeMargin, maxResumeDelay))
 	})
 	peer.needsPing = isShared && !peer.wasSilent
 	return isShared

@@ -32,6 +32,8 @@ const (
 	// maxResumeDelay limits that sum, since a stall may have inflated the round trip.
 	resumeMargin   = 200 * time.Millisecond
 	maxResumeDelay = time.Second
+	// retransmissionMargin applies to a catch-up that is still stalled. The retransmission timeout of its connection has doubled meanwhile.
+	retransmissionMargin = stallTimeout / 2
 	// StopTimeout is the silence after which a catch-up is stopped, and a stopping fetch ends its connection.
 	StopTimeout = 20 * time.Second
 	// DrainTimeout, plus four round trips, is how long a slow stream may keep other history waiting.

@@ -17,6 +17,7 @@ type carryover struct {
 	interruptedUploads []interruptedUpload
 	unansweredOpens    []unansweredOpen
 	closedUpload       closedUpload
+	lastUpload         lastUpload
 	// window is the send window of the last session that changed it, which spares its peer the slow start.
 	window         uint64
 	windowPeerName string

@@ -30,9 +30,10 @@ func (h senderHost) GetConditions(now time.Time, phase transfer.Phase, cursor ui
 	s, r := h.Session, h.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s.delay.isDeferred = phase == transfer.PhaseIdle && (s.awaitsUpload(now) || s.awaitsPreviousUpstream(now))
+	s.delay.isDeferred = phase == transfer.PhaseIdle && (s.awaitsUpload(now) || s.awaitsPreviousUpstream(now) || s.awaitsTreeDelivery(now))
 	if phase > transfer.PhaseStarting {
 		s.sendForks()
+		s.recordUpload(phase)
 	}
 	pacer := r.getPacer(s)
 	conditions := transfer.Conditions{DefersRequest: s.delay.isDeferred, IsUpstream: r.upstream == s, LiveEnd: pacer.end}

@@ -255,6 +255,11 @@ func (e *Edge) HasRoute() bool { return len(e.route.Path) > 0 }
 // SharesRoot reports whether the peer is in this node's tree.
 func (e *Edge) SharesRoot() bool { return e.route.hasRoot(e.tree.route.Path[0]) }
 
+// HasOtherRelayRoot reports whether the peer is in another tree, whose root is a relay.
+func (e *Edge) HasOtherRelayRoot() bool {
+	return e.HasRoute() && !e.SharesRoot() && e.route.Path[0]&tabletRankBit == 0
+}
+
 // CountCellularHops bounds the tablet links on the tree's path to the peer. It is 0 for another tree.
 func (e *Edge) CountCellularHops() uint64 {
 	if !e.SharesRoot() {
