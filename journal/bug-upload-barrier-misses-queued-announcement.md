@@ -10,7 +10,7 @@
 
 **Rejected.** A `Ping`, which also sets the peer's idle interval. A round trip to every tablet, which wakes thousands of idle ones.
 
-**Limits.** A tablet announces once a second, so the blocks that it has gained in the last second before the reply may not count.
+**Limits.** A tablet of an earlier release announces only once a second, so the blocks that it has gained in the last second before the reply may not count.
 
 **Cost.** One round trip for each sending tablet and first request, also that of a new device, and about 1 s more for a replaced disk in a fleet that writes.
 

@@ -150,6 +150,9 @@ func (m *Machine) IsProvisional() bool {
 	return m.phase != PhaseReady && !m.isFinal && !defect.IsEnabled(defect.NoProvisionalAnswer)
 }
 
+// HasServed reports whether the device is known to have served data before.
+func (m *Machine) HasServed() bool { return !m.remembered.IsZero() }
+
 // ForceReady acts like Config.ForceReady from now on.
 func (m *Machine) ForceReady() { m.config.ForceReady = m.config.ForceReady || m.phase != PhaseReady }
 

@@ -168,8 +168,9 @@ func (m *Machine) updateContacts(input Input) {
 
 // acceptsContact freezes the contacts after contactTimeout, or new peers would postpone readiness for ever.
 // A later peer still counts while no ready contact is present, and a relay while no ready relay is.
+// A tablet that remembers this device always counts: those are finitely many, and each has one frozen target.
 func (m *Machine) acceptsContact(now time.Time, peer Peer) bool {
-	return now.Sub(m.firstContactAt) <= contactTimeout || !slices.ContainsFunc(m.targets, func(t *target) bool {
+	return peer.HasMark && !peer.IsRelay || now.Sub(m.firstContactAt) <= contactTimeout || !slices.ContainsFunc(m.targets, func(t *target) bool {
 		return t.isReadyContact && !t.isAbsent(now) && (t.IsRelay || !peer.IsRelay)
 	})
 }

@@ -20,3 +20,18 @@ func TestContactIsAskedAgainAfterARoutedAnswerReplacesItsDirectOne(t *testing.T)
 	d.answers["relay"] = ProgressReached
 	d.expectAfter(time.Minute, PhaseReady)
 }
+
+func TestLateTabletIsAwaitedOnlyIfItRemembersTheDevice(t *testing.T) {
+	for _, isRelay := range []bool{false, true} {
+		d := newTestDevice(t, isRelay, Config{})
+		d.ObserveMark(servedMark)
+		d.connectRelay("relay", ProgressFetching)
+		d.expectAfter(time.Minute, PhaseCatchingUp)
+		d.connect(Peer{Name: "holder", State: StateReady, HasMark: true}, ProgressFetching)
+		d.connect(Peer{Name: "unrelated", State: StateReady}, ProgressFetching)
+		d.answers["relay"] = ProgressReached
+		d.expectAfter(time.Hour, PhaseCatchingUp)
+		d.answers["holder"] = ProgressReached
+		d.expectAfter(2*time.Second, PhaseReady)
+	}
+}

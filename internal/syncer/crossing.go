@@ -161,7 +161,8 @@ func getLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time
 
 // isBlockedByGap reports whether, by the peer's own word, only blocks that it cannot send keep its heads from being merged.
 // Each head is stored or is such a block, no peer offers an awaited block, and the peer has refused the state that its holes need.
-func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref) bool {
+// If awaitsState is set, a block that it cannot read needs that refusal too.
+func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref, awaitsState bool) bool {
 	r, g := s.replica, &s.gaps
 	isSettled := func(ref block.Ref) bool {
 		return r.gaps.records[ref].attempts > 0 && now.Sub(s.getReportTime(ref)) >= gapSettleTime
@@ -171,7 +172,7 @@ func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref) bool {
 	}
 	// A state that this node has refused as inexact is in reach, through a relay or an operator's command.
 	hasRefused := s.snapshot.refusals.HasFailed() && r.upgrade.refusals[s.peer.Name] == nil
-	if len(g.pruned) > 0 && !hasRefused || g.answeredProbeAt.Before(r.gaps.changedAt) || r.store.View().IsSweeping {
+	if (awaitsState || len(g.pruned) > 0) && !hasRefused || g.answeredProbeAt.Before(r.gaps.changedAt) || r.store.View().IsSweeping {
 		return false
 	}
 	isOffering := func(other *Session) bool { return len(other.gaps.readable) > 0 && len(other.gaps.pruned) == 0 }

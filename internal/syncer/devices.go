@@ -44,6 +44,8 @@ type deviceDriver struct {
 	savedGeneration uint64
 	// summaryIndex is the session after the one that was last sent a summary.
 	summaryIndex int
+	// untrackedUploadEnd is the latest end of an upload whose outcome this node does not know.
+	untrackedUploadEnd time.Time
 }
 
 type deviceSession struct {
@@ -59,8 +61,8 @@ type deviceSession struct {
 	pendingSlots []int
 	// deferredRequest is the peer's request for the heads, which is answered after pendingSlots. It may be nil.
 	deferredRequest *wire.HeadsRequest
-	// resumedUploadStart is getUploadStart at the end of the peer's previous connection.
-	resumedUploadStart time.Time
+	// resumedParts are from the end of the peer's previous connection.
+	resumedParts []uploadPart
 	// lastFragmentAt is when the peer last delivered a part of a fetch. uploadProbes are ordered by sentAt.
 	lastFragmentAt time.Time
 	uploadProbes   []uploadProbe
@@ -202,7 +204,7 @@ func (s *Session) recordDevice(now time.Time, isFirst bool) {
 		table.AddPeer(now, s.peer.Name, s.peer.IsRelay)
 		table.RaiseMark(s.peer.Name, s.device.sentMark, s.device.sentMark.MergedCount)
 	}
-	if latest.State == StateReady {
+	if s.repeatUploadProbes(now); latest.State == StateReady {
 		s.replica.devices.dataset = cmp.Or(s.replica.getDataset(), s.hello.Genesis)
 		table.RaiseMark(s.peer.Name, makeMark(s.hello.RunID, latest.Epoch, latest.End, latest.UnreplicatedBlocks), s.hello.StartCount)
 	}

@@ -35,7 +35,7 @@ func (s *Session) sendAnnouncement(now time.Time) {
 		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.End, MergedBytes: view.MergedBytes,
 		UnreplicatedBlocks: view.Replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)), UnstoredBlocks: view.CountUnstored(),
 		IsFull: r.space.isAnnounced, Lineage: uint64(view.Lineage), LeadsToRelay: s.leadsToRelay(),
-		HasWaited: now.Before(r.gaps.waitedUntil),
+		HasWaited: now.Before(r.gaps.waitedUntil), HasUploads: s.hasUploadsToForward(now),
 	}
 	a.IsProvisional = r.readiness.machine.IsProvisional()
 	if s.peer.IsRelay {
@@ -45,7 +45,7 @@ func (s *Session) sendAnnouncement(now time.Time) {
 	hasNews := a.Digest != sent.Digest || a.UnreplicatedBlocks != sent.UnreplicatedBlocks || a.UnstoredBlocks != sent.UnstoredBlocks ||
 		a.Lineage != sent.Lineage
 	if (!hasNews || s.hello.IsUploadOnly) && a.State == sent.State && a.Epoch == sent.Epoch && a.OwnHealth == sent.OwnHealth && a.IsFull == sent.IsFull &&
-		a.LeadsToRelay == sent.LeadsToRelay && a.IsProvisional == sent.IsProvisional {
+		a.LeadsToRelay == sent.LeadsToRelay && a.IsProvisional == sent.IsProvisional && a.HasUploads == sent.HasUploads {
 		return
 	}
 	// The sample includes the oldest heads, or else newer ones would hide a head that no write links.

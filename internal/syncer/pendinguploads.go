@@ -7,53 +7,91 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/readiness"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // A tablet may still be uploading what a replaced disk had shown. So a node's heads satisfy the barrier only once it has merged
 // what its tablets had announced at the first request. The answer names that moment as a cutoff, which the origin repeats.
+const (
+	// maxInterruptedUploads limits carryover.interruptedUploads. The oldest goes first.
+	maxInterruptedUploads = 256
+	// maxUploadParts limits interruptedUpload.parts. Past it, the last part stands for the later ones too.
+	maxUploadParts = 16
+)
 
-// maxInterruptedUploads limits carryover.interruptedUploads. The oldest goes first.
-const maxInterruptedUploads = 256
-
-// interruptedUpload is a tablet that disconnected with unmerged heads. It counts as pending for readiness.InterruptedUploadTimeout.
-type interruptedUpload struct {
-	peerName           string
-	heads              []block.Ref
-	startedAt, endedAt time.Time
-	// hasOpenProbe says that the tablet may have had later heads.
-	hasOpenProbe bool
+// uploadPart is the history that a tablet had at startedAt. heads is nil if they are unknown.
+type uploadPart struct {
+	startedAt time.Time
+	heads     []block.Ref
 }
 
-// getUploadStart returns when the peer first announced blocks that this node has yet to merge from it, or the zero time.
-func (s *Session) getUploadStart(now time.Time) time.Time {
-	r := s.replica
+// interruptedUpload is a tablet that disconnected with unmerged heads. It counts as pending until expiry.
+type interruptedUpload struct {
+	peerName string
+	// parts is not empty. probes are those that await the uploads to that tablet.
+	parts  []uploadPart
+	probes []uploadProbe
+	expiry time.Time
+}
+
+func (r *Replica) isPartMerged(part uploadPart) bool {
+	return len(part.heads) > 0 && r.areMerged(part.heads)
+}
+
+// listUploadParts returns what this node has yet to merge from the peer, ordered by startedAt.
+func (s *Session) listUploadParts(now time.Time) (parts []uploadPart) {
+	r, d := s.replica, &s.device
 	if s.peer.IsRelay || r.upgrade.refusals[s.peer.Name] != nil {
-		return time.Time{}
+		return nil
 	}
-	if s.hasMergedLatest(r.store.View()) || s.isBlockedByGap(now, s.lag.unmerged[0].Heads) {
-		return s.findUploadProbeStart(time.Time{})
+	if s.hasMergedLatest(r.store.View()) || s.lag.unmerged[0].receivedAt.After(s.lag.firstReceivedAt) {
+		d.resumedParts = nil // The first announcement covers them.
 	}
-	oldest := &s.lag.unmerged[0]
-	if !s.device.resumedUploadStart.IsZero() && oldest.receivedAt.Equal(s.lag.firstReceivedAt) {
-		return s.device.resumedUploadStart
+	if !s.hasMergedLatest(r.store.View()) && !s.isBlockedByGap(now, s.lag.unmerged[0].Heads, true) {
+		d.resumedParts = slices.DeleteFunc(d.resumedParts, r.isPartMerged)
+		parts = slices.Clone(d.resumedParts)
+		for index := range s.lag.unmerged {
+			a := &s.lag.unmerged[index]
+			parts = append(parts, uploadPart{s.getAnnouncementStart(a.receivedAt), a.Heads})
+		}
 	}
-	if start := s.findUploadProbeStart(oldest.receivedAt); !start.IsZero() && start.Before(oldest.receivedAt) {
-		return start
+	if index := slices.IndexFunc(d.uploadProbes, uploadProbe.isOpen); index >= 0 {
+		parts = append(parts, uploadPart{startedAt: d.uploadProbes[index].sentAt})
 	}
-	return oldest.receivedAt
+	slices.SortStableFunc(parts, func(a, b uploadPart) int { return a.startedAt.Compare(b.startedAt) })
+	return parts
 }
 
 // saveInterruptedUpload runs as the session ends.
 func (s *Session) saveInterruptedUpload(now time.Time) {
-	if c, start := &s.replica.carryover, s.getUploadStart(now); !start.IsZero() {
-		c.interruptedUploads = c.interruptedUploads[max(0, len(c.interruptedUploads)+1-maxInterruptedUploads):]
-		c.interruptedUploads = append(c.interruptedUploads, interruptedUpload{s.peer.Name, s.offer.latest.Heads, start, now, s.hasOpenUploadProbe()})
+	parts := s.listUploadParts(now)
+	if len(parts) == 0 {
+		return
 	}
+	if len(parts) > maxUploadParts {
+		parts[maxUploadParts-1].heads = nil
+		parts = parts[:maxUploadParts]
+	}
+	s.replica.addInterruptedUpload(interruptedUpload{s.peer.Name, parts, s.listResumableProbes(), now.Add(readiness.InterruptedUploadTimeout)})
+}
+
+func (r *Replica) addInterruptedUpload(upload interruptedUpload) {
+	c := &r.carryover
+	if len(c.interruptedUploads) == maxInterruptedUploads {
+		r.recordUntrackedUpload(c.interruptedUploads[0].expiry)
+		c.interruptedUploads = c.interruptedUploads[1:]
+	}
+	c.interruptedUploads = append(c.interruptedUploads, upload)
+}
+
+// recordUntrackedUpload keeps the cutoffs before end from being reported as merged.
+func (r *Replica) recordUntrackedUpload(end time.Time) {
+	r.devices.untrackedUploadEnd = getLatest(r.devices.untrackedUploadEnd, end)
 }
 
 // resumeInterruptedUpload runs at the peer's first announcement. The session that this one replaces may still be open.
 func (s *Session) resumeInterruptedUpload(now time.Time) {
-	r := s.replica
+	r, d := s.replica, &s.device
 	for _, other := range r.sessions {
 		if other != s && other.peer.Name == s.peer.Name {
 			other.saveInterruptedUpload(now)
@@ -61,33 +99,60 @@ func (s *Session) resumeInterruptedUpload(now time.Time) {
 	}
 	r.carryover.interruptedUploads = slices.DeleteFunc(r.carryover.interruptedUploads, func(upload interruptedUpload) bool {
 		if upload.peerName == s.peer.Name {
-			s.device.resumedUploadStart = upload.startedAt
+			d.resumedParts, d.uploadProbes = append(d.resumedParts, upload.parts...), append(d.uploadProbes, upload.probes...)
 		}
 		return upload.peerName == s.peer.Name
 	})
+	for index, part := range d.resumedParts {
+		if part.heads == nil {
+			d.resumedParts[index].heads = s.offer.latest.Heads
+		}
+	}
 }
 
-// uploadReport has the values of wire.Heads.UploadCutoff, HasMergedUploads and Uploader.
+// hasUploadsToForward returns wire.Announce.HasUploads for the peer.
+func (s *Session) hasUploadsToForward(now time.Time) bool {
+	r := s.replica
+	if r.config.IsRelay || !s.peer.IsRelay && s != r.upstream || !r.acceptsUploads() {
+		return false
+	}
+	isUploading := func(other *Session) bool {
+		return other != s && (other.forwardsUploads() || len(other.listUploadParts(now)) > 0)
+	}
+	return slices.ContainsFunc(r.sessions, isUploading) ||
+		slices.ContainsFunc(r.carryover.interruptedUploads, func(upload interruptedUpload) bool { return now.Before(upload.expiry) })
+}
+
+// acceptsUploads is false while this node fetches nothing, so that its tablets upload elsewhere.
+func (r *Replica) acceptsUploads() bool { return !r.space.isFull && !r.isUploadOnly }
+
+// getLastEventTime returns the time of the last tick or announcement.
+func (r *Replica) getLastEventTime() time.Time {
+	latest := r.lastTick
+	for _, s := range r.sessions {
+		latest = getLatest(latest, s.offer.receivedAt)
+	}
+	return latest
+}
+
+// uploadReport has the values of wire.Heads.UploadCutoff, HasMergedUploads, Uploader and InterruptedUploads.
 type uploadReport struct {
-	cutoff   uint64
-	isMerged bool
-	uploader string
+	cutoff      uint64
+	isMerged    bool
+	uploader    string
+	interrupted []wire.InterruptedUpload
 }
 
 // checkUploads returns the report for the device origin. heldCutoff is that of its last answer. If that is 0, it probes the tablets.
 func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
-	if r.space.isFull || r.isUploadOnly {
-		return uploadReport{} // This node fetches nothing, so its tablets upload elsewhere.
+	if !r.acceptsUploads() {
+		return uploadReport{}
 	}
-	// An announcement may be later than the last tick.
-	now := r.lastTick
-	for _, s := range r.sessions {
-		now = getLatest(now, s.offer.receivedAt)
-	}
+	now := r.getLastEventTime()
 	getOffset := func(at time.Time) uint64 { return uint64(max(0, at.Sub(r.startedAt))) + 1 }
 	cutoff := cmp.Or(heldCutoff, getOffset(now))
-	isAwaited := func(peerName string, start time.Time) bool {
-		return peerName != origin && !start.IsZero() && (heldCutoff == 0 || getOffset(start) <= heldCutoff)
+	isAwaited := func(peerName string, part uploadPart) bool {
+		return peerName != origin && (heldCutoff == 0 || getOffset(part.startedAt) <= heldCutoff)
 	}
 	var uploader string
 	var oldestStart time.Time
@@ -96,25 +161,46 @@ func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 			uploader, oldestStart = peerName, start
 		}
 	}
-	hasInterrupted := false
 	for _, s := range r.sessions {
-		if heldCutoff == 0 && s.peer.Name != origin {
+		if s.repeatUploadProbes(now); heldCutoff == 0 && s.peer.Name != origin {
 			s.sendUploadProbe(now)
 		}
-		if start := s.getUploadStart(now); isAwaited(s.peer.Name, start) {
-			addPending(s.peer.Name, start)
+		if parts := s.listUploadParts(now); len(parts) > 0 && isAwaited(s.peer.Name, parts[0]) {
+			addPending(s.peer.Name, parts[0].startedAt)
 		}
 	}
+	var interrupted []wire.InterruptedUpload
 	for _, upload := range r.carryover.interruptedUploads {
-		expiry := upload.endedAt.Add(readiness.InterruptedUploadTimeout)
-		if isAwaited(upload.peerName, upload.startedAt) && getOffset(expiry) > cutoff && (upload.hasOpenProbe || !r.areMerged(upload.heads)) {
-			if hasInterrupted = true; now.Before(expiry) {
-				addPending(upload.peerName, upload.startedAt)
-			}
+		if getOffset(upload.expiry) <= cutoff {
+			continue
+		}
+		parts := slices.DeleteFunc(slices.Clone(upload.parts), func(part uploadPart) bool { return !isAwaited(upload.peerName, part) || r.isPartMerged(part) })
+		if len(parts) == 0 {
+			continue
+		}
+		if now.Before(upload.expiry) {
+			addPending(upload.peerName, parts[0].startedAt)
+		}
+		interrupted = append(interrupted, describeUpload(upload.peerName, parts))
+	}
+	switch {
+	case !oldestStart.IsZero():
+		return uploadReport{cutoff: cutoff, uploader: uploader}
+	case heldCutoff == 0 || getOffset(r.devices.untrackedUploadEnd) > cutoff || len(interrupted) > wire.MaxInterruptedUploads:
+		return uploadReport{}
+	}
+	return uploadReport{isMerged: len(interrupted) == 0, interrupted: interrupted}
+}
+
+// describeUpload returns the last known heads of parts.
+func describeUpload(peerName string, parts []uploadPart) wire.InterruptedUpload {
+	upload := wire.InterruptedUpload{Name: peerName}
+	for _, part := range parts {
+		if part.heads == nil {
+			upload.IsIncomplete = true
+		} else {
+			upload.Heads = part.heads
 		}
 	}
-	if !oldestStart.IsZero() {
-		return uploadReport{cutoff: cutoff, uploader: uploader}
-	}
-	return uploadReport{isMerged: heldCutoff != 0 && !hasInterrupted}
+	return upload
 }

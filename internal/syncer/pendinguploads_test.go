@@ -2,9 +2,11 @@ package syncer
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -90,4 +92,76 @@ func TestStatusNamesTheTabletOfAnAwaitedUpload(t *testing.T) {
 	neighbour, _ := f.startUploadOfShownWrites(f.near)
 	f.connect(f.tablet, f.near)
 	f.runUntil(5*time.Second, "the status names the uploader", func() bool { return f.tablet.Status(0).AwaitedUploaders[f.near.name] == neighbour.name })
+}
+
+func TestReplacedDiskWaitsForAForwardedUpload(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		gatewayCount int
+		reconnects   bool
+	}{"one gateway": {1, false}, "two gateways": {2, false}, "reconnecting gateway": {1, true}} {
+		t.Run(name, func(t *testing.T) {
+			f := newSplitFleet(t, false)
+			gateway := f.near
+			for index := range test.gatewayCount {
+				next := f.addNode(fmt.Sprint("gateway ", index), false)
+				f.connect(next, gateway)
+				gateway = next
+			}
+			f.runFor(5 * time.Second)
+			_, uplink := f.startUploadOfShownWrites(gateway)
+			// The link stays in the middle of a frame for 60 s, so the gateway has nothing to send.
+			uplink.bytesPerStep, uplink.credit, uplink.reportsPartialFrames = 10, -60_000, true
+			f.runFor(20 * time.Second)
+			f.connect(f.tablet, f.near)
+			if f.tablet.expectNotReadyFor(5 * time.Second); test.reconnects {
+				f.connect(gateway, f.near)
+			}
+			f.tablet.expectNotReadyFor(20 * time.Second)
+			uplink.bytesPerStep = 100
+			f.expectTabletReadyWithKey("site/2999")
+		})
+	}
+}
+
+func TestReconnectsAddNoLaterWritesToAnAwaitedUpload(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	neighbour, uplink := f.startUploadOfShownWrites(f.near)
+	f.connect(f.tablet, f.near)
+	for round := 0; round < 12 && f.tablet.State() != StateReady; round++ {
+		f.runFor(4 * time.Second)
+		uplink.close(errors.New("cut"))
+		neighbour.write(fmt.Sprint("later/", round), 3000)
+		uplink = f.connect(f.near, neighbour)
+		uplink.bytesPerStep = 100
+	}
+	if f.tablet.State() != StateReady || !f.tablet.hasKey("site/2999") {
+		t.Fatalf("the tablet is %v with %d blocks, expected ready with site/2999", f.tablet.State(), f.tablet.store.View().End)
+	}
+}
+
+func TestReplacedDiskWaitsForTheStateBehindAnUnreadableBlock(t *testing.T) {
+	t.Parallel()
+	for name, isRelay := range map[string]bool{"tablet": false, "relay": true} {
+		t.Run(name, func(t *testing.T) {
+			network := newTestNetwork(t)
+			relay, wiped, holder := network.addNode("relay", true), network.addNode("wiped", isRelay), network.addNode("holder", false)
+			link := network.connect(wiped, relay)
+			network.runFor(deviceSaveInterval + time.Second)
+			link.close(errors.New("cut"))
+			wiped.write("shown", 10)
+			holder.copyLog(wiped)
+			holder.SetLostBlocks([]block.Hash{wiped.readLink(5).Hash})
+			if wiped.replaceDisk(StateJoining); isRelay {
+				network.connect(holder, wiped)
+			} else {
+				network.connect(holder, relay)
+			}
+			network.maintainFor(time.Second)
+			network.connect(wiped, relay)
+			network.maintainUntil(time.Minute, "the device is ready", func() bool { return wiped.State() == StateReady })
+			wiped.expectReadyWithKey("shown/9")
+		})
+	}
 }

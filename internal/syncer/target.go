@@ -61,7 +61,7 @@ func (r *Replica) reportTargetProgress(now time.Time) {
 		progress := readiness.ProgressFetching
 		if len(target.unmerged) == 0 {
 			progress, target.unmerged = readiness.ProgressReached, nil
-		} else if s := r.sessionsByName[name]; s != nil && s.isBlockedByGap(now, target.unmerged) {
+		} else if s := r.sessionsByName[name]; s != nil && s.isBlockedByGap(now, target.unmerged, r.readiness.machine.HasServed()) {
 			progress = readiness.ProgressUnreachable
 		} else if status, _ := r.store.FindMergeStatus(target.unmerged[0]); status == store.StatusUnknown {
 			progress = readiness.ProgressAmbiguous
@@ -253,6 +253,9 @@ func (s *Session) queueForwarded(m wire.Message) {
 func (s *Session) sendHeads(request *wire.HeadsRequest) {
 	// In this order, the heads include the uploads that have ended.
 	r, uploads, view := s.replica, s.checkRequestUploads(request), s.replica.store.View()
+	if len(request.Path) == 0 && isUploadProbe(request) {
+		s.sendAnnouncement(r.lastTick)
+	}
 	table, refs := r.devices.table, store.ListRefs(view.Heads)
 	part := wire.Heads{
 		RequestID: request.RequestID, Path: request.Path, Name: r.config.Name, IsRelay: r.config.IsRelay,
@@ -268,6 +271,7 @@ func (s *Session) sendHeads(request *wire.HeadsRequest) {
 	}
 	tablets, isComplete := table.ListTablets(readiness.MaxPolledTablets)
 	part.Refs, part.Tablets, part.HasUnnamedTablets = refs[part.Offset:], tablets, !isComplete
+	part.InterruptedUploads = uploads.interrupted
 	s.queue(&part)
 }
 
@@ -296,7 +300,7 @@ func (s *Session) handleHeads(m *wire.Heads) {
 	if r.forwardAnswer(m, &m.Path) {
 		return
 	}
-	if m.RequestID == uploadProbeID {
+	if m.RequestID != d.machine.GetRequestID() {
 		s.handleUploadProbeAnswer(m)
 		return
 	}
@@ -304,7 +308,7 @@ func (s *Session) handleHeads(m *wire.Heads) {
 		Name: m.Name, IsRelay: m.IsRelay, RunID: m.RunID, State: m.State, IsProvisional: m.IsProvisional, IsDirect: m.Name == s.peer.Name,
 		UploadCutoff: m.UploadCutoff, HasMergedUploads: m.HasMergedUploads, Uploader: m.Uploader,
 	}
-	if m.RequestID != d.machine.GetRequestID() || !d.machine.AcceptsAnswer(answer) || !answer.IsDirect && d.targets.countHeads() > maxPendingHeads {
+	if !d.machine.AcceptsAnswer(answer) || !answer.IsDirect && d.targets.countHeads() > maxPendingHeads {
 		return
 	}
 	if d.targets.addPart(answer, m) {

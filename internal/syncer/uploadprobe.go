@@ -10,6 +10,7 @@ import (
 
 // On a slow uplink, a tablet's announcements are queued behind its blocks. So a relay makes a round trip to each tablet that is
 // sending, and dates the announcements that precede the answer at the start of that round trip. Every release answers a HeadsRequest.
+// If the answer has a cutoff, the probe stays open until the uploads to that tablet have ended too.
 const (
 	// uploadProbeID is the RequestID of a probe. That of a readiness machine derives from its RunID, which is not 0.
 	uploadProbeID = 0
@@ -22,46 +23,101 @@ type uploadProbe struct {
 	// openCount counts the requests without an answer. announcedAt is when the last announcement before the last answer arrived.
 	openCount   int
 	announcedAt time.Time
+	// cutoff and runID are from the last answer. The request that repeats them, last at repeatedAt, has cutoff as its RequestID.
+	cutoff, runID uint64
+	repeatedAt    time.Time
 }
 
-// sendUploadProbe does nothing unless the peer is a tablet of this relay, and is in the middle of a frame or has recently sent blocks.
+func (p uploadProbe) isOpen() bool { return p.openCount > 0 || p.cutoff != 0 }
+
+// forwardsUploads reports whether the peer is receiving uploads for this node. Between tablets only a tree edge counts, so that probes form no cycle.
+func (s *Session) forwardsUploads() bool {
+	return s.offer.latest.HasUploads && (s.replica.config.IsRelay || s.fetch.Relation == RelationSubscriber && s != s.replica.upstream)
+}
+
+// sendUploadProbe does nothing unless the peer is a tablet that forwards uploads, or is in the middle of a frame or has recently sent blocks to this relay.
 func (s *Session) sendUploadProbe(now time.Time) {
 	r, d := s.replica, &s.device
 	_, isMidFrame := s.driver.Link.GetLastRead()
-	if !r.config.IsRelay || s.peer.IsRelay || !s.offer.hasAnnouncement || !isMidFrame && now.Sub(d.lastFragmentAt) >= readiness.InterruptedUploadTimeout {
+	isSending := r.config.IsRelay && (isMidFrame || now.Sub(d.lastFragmentAt) < readiness.InterruptedUploadTimeout)
+	if s.peer.IsRelay || !s.offer.hasAnnouncement || !isSending && !s.forwardsUploads() {
 		return
 	}
 	d.uploadProbes = slices.DeleteFunc(d.uploadProbes, func(probe uploadProbe) bool {
-		return probe.openCount == 0 && (len(s.lag.unmerged) == 0 || probe.announcedAt.Before(s.lag.unmerged[0].receivedAt))
+		return !probe.isOpen() && (len(s.lag.unmerged) == 0 || probe.announcedAt.Before(s.lag.unmerged[0].receivedAt))
 	})
 	if len(d.uploadProbes) < maxUploadProbes {
 		d.uploadProbes = append(d.uploadProbes, uploadProbe{sentAt: now})
 	}
 	d.uploadProbes[len(d.uploadProbes)-1].openCount++
-	s.queue(&wire.HeadsRequest{RequestID: uploadProbeID, Devices: []wire.RequestedDevice{{Name: s.peer.Name}}, RelayDigest: r.devices.table.GetRelayDigest()})
+	s.queueUploadProbe(uploadProbeID, wire.RequestedDevice{Name: s.peer.Name})
 }
 
-func (s *Session) handleUploadProbeAnswer(m *wire.Heads) {
-	index := slices.IndexFunc(s.device.uploadProbes, uploadProbe.isOpen)
-	if index >= 0 && m.Name == s.peer.Name && m.Offset+len(m.Refs) == m.HeadCount {
-		probe := &s.device.uploadProbes[index]
-		probe.openCount, probe.announcedAt = probe.openCount-1, s.offer.receivedAt
+// repeatUploadProbes asks the peer whether the uploads before the cutoffs of its answers have ended.
+func (s *Session) repeatUploadProbes(now time.Time) {
+	for index := range s.device.uploadProbes {
+		if probe := &s.device.uploadProbes[index]; probe.cutoff != 0 && now.Sub(probe.repeatedAt) >= announceInterval/2 {
+			probe.repeatedAt = now
+			s.queueUploadProbe(probe.cutoff, wire.RequestedDevice{Name: s.peer.Name, AnsweredRunID: probe.runID, UploadCutoff: probe.cutoff})
+		}
 	}
 }
 
-func (p uploadProbe) isOpen() bool { return p.openCount > 0 }
-
-func (s *Session) hasOpenUploadProbe() bool {
-	return slices.ContainsFunc(s.device.uploadProbes, uploadProbe.isOpen)
+func (s *Session) queueUploadProbe(requestID uint64, device wire.RequestedDevice) {
+	s.queue(&wire.HeadsRequest{RequestID: requestID, Devices: []wire.RequestedDevice{device}, RelayDigest: s.replica.devices.table.GetRelayDigest()})
 }
 
-// findUploadProbeStart returns the sentAt of the oldest probe that is open or whose answer followed the announcement
-// that arrived at unmergedAt, or the zero time. unmergedAt is zero if no announcement is pending.
-func (s *Session) findUploadProbeStart(unmergedAt time.Time) time.Time {
+// isUploadProbe reports whether the sender takes the heads from the announcement that precedes the answer.
+func isUploadProbe(request *wire.HeadsRequest) bool {
+	return request.RequestID == uploadProbeID || request.RequestID == request.Devices[0].UploadCutoff
+}
+
+// handleUploadProbeAnswer ignores an answer to any other request.
+func (s *Session) handleUploadProbeAnswer(m *wire.Heads) {
+	r, isRepeated := s.replica, m.RequestID != uploadProbeID
+	index := slices.IndexFunc(s.device.uploadProbes, func(probe uploadProbe) bool {
+		return isRepeated && probe.cutoff == m.RequestID || !isRepeated && probe.openCount > 0
+	})
+	if index < 0 || m.Name != s.peer.Name || m.Offset+len(m.Refs) != m.HeadCount {
+		return
+	}
+	probe := &s.device.uploadProbes[index]
+	if !isRepeated {
+		probe.openCount--
+	}
+	if probe.cutoff != 0 && !m.HasMergedUploads && len(m.InterruptedUploads) == 0 {
+		r.recordUntrackedUpload(r.getLastEventTime())
+	}
+	for _, upload := range m.InterruptedUploads {
+		parts := []uploadPart{{probe.sentAt, upload.Heads}}
+		if upload.IsIncomplete {
+			parts = append(parts, uploadPart{startedAt: probe.sentAt})
+		}
+		r.addInterruptedUpload(interruptedUpload{peerName: upload.Name, parts: parts, expiry: r.getLastEventTime()})
+	}
+	probe.announcedAt, probe.cutoff, probe.runID = s.offer.receivedAt, m.UploadCutoff, m.RunID
+}
+
+// listResumableProbes returns the probes that the peer's next connection repeats.
+func (s *Session) listResumableProbes() (probes []uploadProbe) {
 	for _, probe := range s.device.uploadProbes {
-		if probe.isOpen() || !unmergedAt.IsZero() && !probe.announcedAt.Before(unmergedAt) {
+		if probe.openCount > 0 && (probe.cutoff != 0 || s.forwardsUploads()) {
+			// Without a runID, the peer ignores the cutoff and answers with a new one.
+			probe = uploadProbe{sentAt: probe.sentAt, cutoff: 1}
+		}
+		if probe.cutoff != 0 {
+			probes = append(probes, probe)
+		}
+	}
+	return probes
+}
+
+// getAnnouncementStart returns the earlier of receivedAt and the sentAt of the oldest probe that was open then.
+func (s *Session) getAnnouncementStart(receivedAt time.Time) time.Time {
+	for _, probe := range s.device.uploadProbes {
+		if probe.sentAt.Before(receivedAt) && (probe.isOpen() || !probe.announcedAt.Before(receivedAt)) {
 			return probe.sentAt
 		}
 	}
-	return time.Time{}
+	return receivedAt
 }

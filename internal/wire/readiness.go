@@ -11,12 +11,29 @@ import (
 
 // Limits of the messages in this file.
 const (
-	MaxHeadsPerFrame   = 2048
-	MaxTargetHeads     = 64 << 10
-	MaxDevicesPerFrame = 256
-	maxRecordBytes     = 500
-	MaxRequestedNames  = readiness.MaxRelayCount + readiness.MaxPolledTablets
+	MaxHeadsPerFrame      = 2048
+	MaxTargetHeads        = 64 << 10
+	MaxDevicesPerFrame    = 256
+	maxRecordBytes        = 500
+	MaxRequestedNames     = readiness.MaxRelayCount + readiness.MaxPolledTablets
+	MaxInterruptedUploads = 32
 )
+
+// InterruptedUpload is a tablet that has disconnected before Heads were merged.
+type InterruptedUpload struct {
+	Name  string
+	Heads []block.Ref
+	// IsIncomplete says that the tablet may have had later heads. Heads may then be empty.
+	IsIncomplete bool
+}
+
+func (u *InterruptedUpload) listFields() []field {
+	return []field{
+		{1, "name", makeText(&u.Name)},
+		{2, "heads", makeRefs(&u.Heads, MaxAnnouncedHeads)},
+		{3, "incomplete", makeBool(&u.IsIncomplete)},
+	}
+}
 
 // RequestedDevice is a device whose heads are requested.
 type RequestedDevice struct {
@@ -107,6 +124,8 @@ type Heads struct {
 	// HasMergedUploads and Uploader are as in readiness.Answer.
 	HasMergedUploads bool
 	Uploader         string
+	// InterruptedUploads, in the last part, is either empty or has every upload that keeps HasMergedUploads from being set.
+	InterruptedUploads []InterruptedUpload
 }
 
 func (m *Heads) listFields() []field {
@@ -129,6 +148,7 @@ func (m *Heads) listFields() []field {
 		{16, "former-relays", makeTexts(&m.FormerRelays, readiness.MaxRelayCount)},
 		{17, "merged-uploads", makeBool(&m.HasMergedUploads)},
 		{18, "uploader", makeText(&m.Uploader)},
+		{19, "interrupted-uploads", makeStructs(&m.InterruptedUploads, MaxInterruptedUploads)},
 	}
 }
 

@@ -100,6 +100,8 @@ type Announce struct {
 	IsFull bool
 	// LeadsToRelay says that the sender is a tablet with a relay among its subscribers, or among theirs.
 	LeadsToRelay bool
+	// HasUploads says that the sender is a tablet that has yet to merge blocks from other tablets.
+	HasUploads bool
 }
 
 func (m *Announce) listFields() []field {
@@ -121,6 +123,7 @@ func (m *Announce) listFields() []field {
 		{23, "lineage", makeUint(&m.Lineage)},
 		{25, "full", makeBool(&m.IsFull)},
 		{10, "leads-to-relay", makeBool(&m.LeadsToRelay)},
+		{14, "uploads", makeBool(&m.HasUploads)},
 	}
 }
 
