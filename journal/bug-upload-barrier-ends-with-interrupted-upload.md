@@ -10,7 +10,7 @@
 
 **Rejected.** A pending cutoff in the first 15 s of every run, which covers no failover. Unlimited rounds: in a large fleet one tablet is always leaving with unsent writes.
 
-**Limits.** Disconnected tablets cause at most 4 further rounds. A holder that is disconnected for more than 15 s, or whose relay restarts just before the first request, is out of reach.
+**Limits.** Disconnected tablets caused at most 4 further rounds, which was [a bug](bug-upload-barrier-loses-moved-upload.md). A holder that is disconnected for more than 15 s, or whose relay restarts just before the first request, is out of reach.
 
 **Cost.** One optional field. A further round also waits for the uploads that have begun since, and for a relay that has gone down since its answer.
 

@@ -117,9 +117,9 @@ type recovery struct {
 	unmergedHeadCount uint64
 	// awaited is the result of ListAwaited.
 	awaited []string
-	// updatedAt is the time of the last Update. repollCount counts the calls of repollRelays that have voided answers.
-	updatedAt   time.Time
-	repollCount int
+	// updatedAt is the time of the last Update.
+	updatedAt time.Time
+	repollState
 	tabletPoll
 }
 
@@ -217,9 +217,10 @@ func (m *Machine) AcceptsAnswer(answer Answer) bool {
 }
 
 // RecordAnswer makes an answer that AcceptsAnswer the target of its device.
-func (m *Machine) RecordAnswer(answer Answer) {
+// interruptedUploaders are the tablets that keep answer.HasMergedUploads from being set, if the device has named them.
+func (m *Machine) RecordAnswer(answer Answer, interruptedUploaders ...string) {
 	t := m.targetsByName[answer.Name]
-	m.scheduleRepoll(t, answer)
+	m.scheduleRepoll(t, answer, interruptedUploaders)
 	// The first final answer of a run fixes the uploads to wait for, so that later ones cannot postpone readiness.
 	if t.progress != ProgressUnanswered && t.RunID == answer.RunID && !t.IsProvisional {
 		answer.UploadCutoff = min(answer.UploadCutoff, t.UploadCutoff)
@@ -296,7 +297,7 @@ func (m *Machine) Update(input Input) Requests {
 	}
 	m.updatedAt, m.unmergedHeadCount = input.Now, input.UnmergedHeadCount
 	m.updateContacts(input)
-	required := m.listRequired(input)
+	required := m.listRequired()
 	m.repollRelays(required)
 	m.phase = m.computePhase(input, required)
 	m.isFinal = m.phase > PhaseContacting && m.hasSettledReadyContacts(input.Now)
@@ -304,6 +305,11 @@ func (m *Machine) Update(input Input) Requests {
 	m.awaited = nil
 	for _, t := range required {
 		if !t.isPassed() && (!t.isFetching() || m.phase > PhaseCatchingUp || t.isContact && t.isAbsent(input.Now)) {
+			m.awaited = append(m.awaited, t.Name)
+		}
+	}
+	for _, t := range m.targets {
+		if m.table.owner.IsRelay && m.phase == PhaseBarrier && t.isNeighbour() && t.UploadCutoff != 0 {
 			m.awaited = append(m.awaited, t.Name)
 		}
 	}

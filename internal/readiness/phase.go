@@ -39,7 +39,7 @@ func (m *Machine) computePhase(input Input, required []*target) Phase {
 		return PhaseContacting
 	case input.MergedCount == 0 || !m.hasCaughtUp(input.Now):
 		return PhaseCatchingUp
-	case slices.ContainsFunc(required, func(t *target) bool { return !t.isPassed() }):
+	case slices.ContainsFunc(required, func(t *target) bool { return !t.isPassed() }) || m.awaitsUploads(required):
 		return PhaseBarrier
 	case m.CountBelowMark(input.MergedCount) > 0 && !m.hasReachedAllTablets():
 		return PhaseBelowMark

@@ -5,39 +5,108 @@ import (
 	"time"
 )
 
-// An upload that a device has stopped tracking may continue at any relay, also at one that has answered.
-// So the barrier ends only with a round of answers in which every awaited upload was merged.
+// An upload that a device has stopped tracking may continue at any relay, also at one that has answered. So the wait for an upload
+// ends only when it is merged, or when a whole round of answers has not met its tablet. Every other ending starts a further round.
+// Only the tablets of the first round can cause one, since in a large fleet some tablet is always leaving with unsent writes.
 
-// maxRepollCount limits the rounds that disconnected tablets cause, since in a large fleet one is always leaving with unsent writes.
-const maxRepollCount = 4
+// maxUnexplainedEndings limits the rounds for a device that ends its cutoffs without naming the interrupted uploads.
+// Every answer that passes through release 10de175 does that.
+const maxUnexplainedEndings = 4
 
-// scheduleRepoll sets t.repollAt if answer ends t.UploadCutoff without the uploads.
-func (m *Machine) scheduleRepoll(t *target, answer Answer) {
+// repollState is the part of recovery that follows uploads from one round to the next.
+type repollState struct {
+	// movedUploaders are the tablets whose awaited uploads have been interrupted.
+	movedUploaders map[string]bool
+	// hasUnnamedUploaders says that movedUploaders is incomplete, so that the next round counts as a first one.
+	hasUnnamedUploaders bool
+}
+
+// scheduleRepoll sets t.repollAt if answer ends t.UploadCutoff without an awaited upload.
+func (m *Machine) scheduleRepoll(t *target, answer Answer, interruptedUploaders []string) {
 	switch {
-	case t.UploadCutoff == 0:
+	case t.UploadCutoff == 0 || !m.HasServed():
 	case answer.RunID != t.RunID:
 		// The new run knows of no upload until its tablets have reconnected.
-		t.repollAt = m.updatedAt.Add(InterruptedUploadTimeout)
-	case answer.UploadCutoff == 0 && !answer.HasMergedUploads && t.repollAt.IsZero() && m.repollCount < maxRepollCount:
-		t.repollAt = m.updatedAt
+		m.scheduleFullRepoll(t, m.updatedAt.Add(InterruptedUploadTimeout))
+	case answer.UploadCutoff != 0 || answer.HasMergedUploads:
+	case len(interruptedUploaders) > 0:
+		for _, name := range interruptedUploaders {
+			if !t.isFollowUp || m.movedUploaders[name] {
+				m.recordMovedUploader(t, name, m.updatedAt)
+			}
+		}
+	case t.unexplainedEndingCount < maxUnexplainedEndings:
+		t.unexplainedEndingCount++
+		m.scheduleFullRepoll(t, m.updatedAt)
 	}
+}
+
+func (m *Machine) scheduleFullRepoll(t *target, at time.Time) {
+	m.hasUnnamedUploaders = true
+	t.delayRepoll(at)
+}
+
+func (m *Machine) recordMovedUploader(t *target, name string, at time.Time) {
+	m.movedUploaders[name] = true
+	t.delayRepoll(at)
+}
+
+func (t *target) delayRepoll(at time.Time) {
+	if at.After(t.repollAt) {
+		t.repollAt = at
+	}
+}
+
+// recordDepartures schedules a round for the uploads to a device that need not answer again, and for those to this relay.
+func (m *Machine) recordDepartures(now time.Time) {
+	for _, t := range m.targets {
+		hadLeft := t.hasLeft
+		t.hasLeft = t.isNeighbour() && t.isAbsent(now)
+		if t.hasLeft && !hadLeft && m.table.owner.IsRelay && t.progress != ProgressReached {
+			m.recordMovedUploader(t, t.Name, t.lastSeen.Add(InterruptedUploadTimeout))
+		}
+		switch {
+		case t.UploadCutoff == 0:
+		case t.hasLeft:
+			t.UploadCutoff = 0
+			m.scheduleFullRepoll(t, now)
+		case m.table.isRevoked(t.Name):
+			t.UploadCutoff = 0
+			m.scheduleFullRepoll(t, now.Add(InterruptedUploadTimeout))
+		}
+	}
+}
+
+// hasAwaitedCutoff reports whether the barrier waits for uploads to the device. A relay's neighbours are not required, and count while present.
+func (t *target) hasAwaitedCutoff(required []*target) bool {
+	return t.UploadCutoff != 0 && (t.isNeighbour() || slices.Contains(required, t))
+}
+
+// awaitsUploads reports whether a cutoff is open, or a further round is scheduled.
+func (m *Machine) awaitsUploads(required []*target) bool {
+	return m.hasBarrier() && slices.ContainsFunc(m.targets, func(t *target) bool { return t.hasAwaitedCutoff(required) || !t.repollAt.IsZero() })
 }
 
 // repollRelays voids the answers of the required relays, once the current round has ended and a target's repollAt is due.
 func (m *Machine) repollRelays(required []*target) {
-	if !slices.ContainsFunc(required, func(t *target) bool { return !t.repollAt.IsZero() }) ||
-		slices.ContainsFunc(required, func(t *target) bool { return t.UploadCutoff != 0 || t.repollAt.After(m.updatedAt) }) {
+	if !m.hasBarrier() {
+		return
+	}
+	m.recordDepartures(m.updatedAt)
+	if !slices.ContainsFunc(m.targets, func(t *target) bool { return !t.repollAt.IsZero() }) ||
+		slices.ContainsFunc(m.targets, func(t *target) bool { return t.hasAwaitedCutoff(required) || t.repollAt.After(m.updatedAt) }) {
 		return
 	}
 	m.generation++
-	m.repollCount++
 	// The answers in flight from all other peers are void too, as if their connections had ended.
 	for _, t := range m.targets {
-		t.asked.ConnectionID = 0
+		t.repollAt, t.asked.ConnectionID = time.Time{}, 0
 	}
 	for _, t := range required {
-		if t.repollAt = (time.Time{}); t.IsRelay {
+		if t.IsRelay {
+			t.isFollowUp = !m.hasUnnamedUploaders && (t.isFollowUp || t.progress != ProgressUnanswered && !t.IsProvisional)
 			t.Answer, t.progress, t.asked, t.isRouted = Answer{Name: t.Name, IsRelay: true}, ProgressUnanswered, Peer{}, false
 		}
 	}
+	m.hasUnnamedUploaders = false
 }

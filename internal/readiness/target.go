@@ -73,9 +73,17 @@ type target struct {
 	askedAt time.Time
 	// isRouted says that the device has been asked through other devices.
 	isRouted bool
-	// repollAt is the earliest time for repollRelays, or zero unless an UploadCutoff has ended without HasMergedUploads.
+	// repollAt is the earliest time for repollRelays, or zero unless an awaited upload has ended unmerged.
 	repollAt time.Time
+	// isFollowUp says that the current round asks the device only for the sake of repollState.movedUploaders.
+	isFollowUp             bool
+	unexplainedEndingCount int
+	// hasLeft says that the device is a neighbour, and was absent at the last Update.
+	hasLeft bool
 }
+
+// isNeighbour reports whether the device is a tablet that has connected, and remembers this one.
+func (t *target) isNeighbour() bool { return t.hasMark && !t.IsRelay }
 
 // makeAnswer returns the answer that the peer would give.
 func (p Peer) makeAnswer() Answer {
@@ -128,16 +136,12 @@ func (m *Machine) updateContacts(input Input) {
 	now := input.Now
 	if m.startedAt.IsZero() {
 		m.startedAt, m.targetsByName, m.unreadyPeers = now, make(map[string]*target), make(map[string]bool)
-		m.readyPeers = make(map[string]bool)
+		m.readyPeers, m.movedUploaders = make(map[string]bool), make(map[string]bool)
 		m.RecordMembers(nil, m.table.ListTabletsAfter("", RelayCapacity), false)
 	}
 	for _, t := range m.targets {
 		if t.lastSeen.IsZero() {
 			t.lastSeen = now
-		}
-		// A tablet that has left is required for its own history only, and its uploaders are out of reach with it.
-		if t.isContact && !t.IsRelay && t.isAbsent(now) {
-			t.UploadCutoff = 0
 		}
 	}
 	for _, peer := range input.Peers {
@@ -175,18 +179,23 @@ func (m *Machine) acceptsContact(now time.Time, peer Peer) bool {
 	})
 }
 
+// hasBarrier reports whether the device waits for more than its contacts.
+func (m *Machine) hasBarrier() bool {
+	hasTimedOut := defect.IsEnabled(defect.BarrierTimeout) && m.updatedAt.Sub(m.startedAt) > 5*time.Minute
+	return m.HasServed() && !defect.IsEnabled(defect.NoBarrier) && !hasTimedOut
+}
+
 // listRequired returns the targets of the devices that may hold what this one has shown. A relay does not require its tablets:
 // one of hundreds is always leaving with unsent writes, and one with a lost block must not block it (I11).
-func (m *Machine) listRequired(input Input) (required []*target) {
-	if m.remembered.IsZero() || defect.IsEnabled(defect.NoBarrier) ||
-		defect.IsEnabled(defect.BarrierTimeout) && input.Now.Sub(m.startedAt) > 5*time.Minute {
+func (m *Machine) listRequired() (required []*target) {
+	if !m.hasBarrier() {
 		return nil
 	}
 	for _, name := range m.listRequiredRelays() {
 		required = append(required, m.addTarget(name, true))
 	}
 	for _, t := range m.targets {
-		if t.hasMark && !t.IsRelay && !m.table.owner.IsRelay && !m.table.isRevoked(t.Name) {
+		if t.isNeighbour() && !m.table.owner.IsRelay && !m.table.isRevoked(t.Name) {
 			required = append(required, t)
 		}
 	}
@@ -224,7 +233,7 @@ func (m *Machine) takeRequests(input Input, required []*target) (requests Reques
 		isRetryDue := isStale && input.Now.Sub(t.askedAt) >= minRequestInterval
 		if t.isReplacedBy(peer.makeAnswer()) && (t.asked != peer || isRetryDue) {
 			requests.Direct, t.askedAt = append(requests.Direct, peer.Name), input.Now
-		} else if t.UploadCutoff != 0 && input.Now.Sub(t.askedAt) >= minRequestInterval && slices.Contains(required, t) {
+		} else if t.hasAwaitedCutoff(required) && input.Now.Sub(t.askedAt) >= minRequestInterval {
 			requests.Uploading, t.askedAt = append(requests.Uploading, peer.Name), input.Now
 		}
 		// The earlier requests may have been lost for want of this connection, so their backoff starts over.

@@ -181,6 +181,9 @@ func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 		if now.Before(upload.expiry) {
 			addPending(upload.peerName, parts[0].startedAt)
 		}
+		if len(upload.probes) > 0 {
+			parts = []uploadPart{{}} // No heads of the tablet cover the uploads that it forwards.
+		}
 		interrupted = append(interrupted, describeUpload(upload.peerName, parts))
 	}
 	switch {

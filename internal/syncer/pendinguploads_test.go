@@ -165,3 +165,68 @@ func TestReplacedDiskWaitsForTheStateBehindAnUnreadableBlock(t *testing.T) {
 		})
 	}
 }
+
+// moveUpload ends uplink, and connects the neighbour to relay at bytesPerStep.
+func (f splitFleet) moveUpload(uplink *testEnd, neighbour, relay *testNode, bytesPerStep int) *testEnd {
+	uplink.close(errors.New("cut"))
+	uplink = f.connect(relay, neighbour)
+	uplink.bytesPerStep, uplink.reportsPartialFrames = bytesPerStep, true
+	return uplink
+}
+
+// Every round of answers ends with an interrupted upload: first of the shown writes, and then of later ones.
+func TestReplacedDiskFollowsAnUploadThroughEveryFailover(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	neighbour, uplink := f.startUploadOfShownWrites(f.near)
+	f.connect(f.tablet, f.near)
+	f.tablet.expectNotReadyFor(time.Second)
+	relays := []*testNode{f.far, f.near}
+	for index := range 8 {
+		uplink = f.moveUpload(uplink, neighbour, relays[index%2], 100)
+		f.runFor(100 * time.Millisecond)
+		uplink.bytesPerStep, uplink.credit = 1, -1<<20
+		f.tablet.expectNotReadyFor(35 * time.Second)
+	}
+	neighbour.write("later", 10_000)
+	uplink = f.moveUpload(uplink, neighbour, f.far, 200)
+	f.runUntil(time.Minute, "the shown writes arrive", func() bool { return f.tablet.hasKey("site/2999") })
+	for index := 1; index <= 4 && f.tablet.State() != StateReady; index++ {
+		uplink = f.moveUpload(uplink, neighbour, relays[index%2], 1)
+		f.runFor(35 * time.Second)
+	}
+	if f.tablet.State() != StateReady || f.tablet.hasKey("later/9999") {
+		t.Fatalf("the tablet is %v with %d blocks, expected ready without later/9999", f.tablet.State(), f.tablet.store.View().End)
+	}
+}
+
+func TestReplacedDiskFollowsAnUploadFromARevokedRelay(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	neighbour, uplink := f.startUploadOfShownWrites(f.far)
+	f.connect(f.tablet, f.near)
+	f.tablet.expectNotReadyFor(2 * time.Second)
+	uplink = f.moveUpload(uplink, neighbour, f.near, 5)
+	f.far.restartInState(StateReady)
+	f.revoked = []string{f.far.name}
+	f.tablet.expectNotReadyFor(20 * time.Second)
+	uplink.bytesPerStep = 0
+	f.expectTabletReadyWithKey("site/2999")
+}
+
+func TestReplacedRelayFollowsAnUploadThatLeavesIt(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	f.far.write("site", 3000)
+	f.runUntil(time.Minute, "the tablet has the writes", func() bool { return f.tablet.hasKey("site/2999") })
+	f.near.write("unrelated", 4000)
+	f.far.replaceDisk(StateJoining)
+	f.connect(f.far, f.near)
+	uplink := f.connect(f.far, f.tablet)
+	uplink.bytesPerStep = 100
+	f.runFor(2 * time.Second)
+	uplink = f.moveUpload(uplink, f.tablet, f.near, 5)
+	f.far.expectNotReadyFor(20 * time.Second)
+	uplink.bytesPerStep = 0
+	f.far.expectReadyWithKey("site/2999")
+}

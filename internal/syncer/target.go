@@ -25,6 +25,8 @@ type targetSet struct {
 	partial  map[readiness.Answer]*targetHeads
 	// routedCount counts the routed requests for which this node has chosen a peer in turn.
 	routedCount int
+	// movedUploads has the history that is awaited from each tablet whose upload was interrupted.
+	movedUploads map[string]movedUpload
 }
 
 type targetHeads struct {
@@ -312,7 +314,9 @@ func (s *Session) handleHeads(m *wire.Heads) {
 		return
 	}
 	if d.targets.addPart(answer, m) {
-		d.machine.RecordAnswer(answer)
+		uploaders := r.listUnmergedUploaders(m.InterruptedUploads)
+		answer.HasMergedUploads = answer.HasMergedUploads || len(m.InterruptedUploads) > 0 && len(uploaders) == 0
+		d.machine.RecordAnswer(answer, uploaders...)
 		if d.machine.RecordMembers(m.Relays, m.Tablets, m.HasUnnamedTablets); m.HasUnnamedTablets {
 			d.machine.RecordTabletSource(m.Name)
 		}
@@ -321,6 +325,37 @@ func (s *Session) handleHeads(m *wire.Heads) {
 		}
 		sendSignal(r.tickRequests)
 	}
+}
+
+type movedUpload struct {
+	// heads are those of the first complete report, or of any report in a later round than that of requestID.
+	heads     []block.Ref
+	requestID uint64
+}
+
+// listUnmergedUploaders returns the tablets of uploads whose first reported heads this replica lacks.
+// What a tablet has gained since then does not count, so one that always has a backlog cannot cause rounds for ever.
+func (r *Replica) listUnmergedUploaders(uploads []wire.InterruptedUpload) (names []string) {
+	t, requestID := &r.readiness.targets, r.readiness.machine.GetRequestID()
+	if t.movedUploads == nil {
+		t.movedUploads = make(map[string]movedUpload)
+	}
+	for _, upload := range uploads {
+		moved, found := t.movedUploads[upload.Name]
+		if !found {
+			moved.requestID = requestID
+		}
+		if len(moved.heads) == 0 && (!upload.IsIncomplete || moved.requestID != requestID) {
+			moved.heads = upload.Heads
+		}
+		if found || len(t.movedUploads) < readiness.RelayCapacity {
+			t.movedUploads[upload.Name] = moved
+		}
+		if !r.isPartMerged(uploadPart{heads: moved.heads}) {
+			names = append(names, upload.Name)
+		}
+	}
+	return names
 }
 
 func (t *targetSet) countHeads() (count int) {
