@@ -10,6 +10,8 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/readiness"
+	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -229,19 +231,35 @@ func (r *Replica) askAboutOrphans() (isOnWitness []bool, horizonEnd uint64) {
 	if o.horizonEnd == 0 || !slices.ContainsFunc(o.absent.Dots[o.absent.ExternalCount:], block.Dot.IsLegacy) {
 		return make([]bool, o.absent.Len()), 0
 	}
-	if index := slices.IndexFunc(r.sessions, func(s *Session) bool {
-		// An orphan that a tablet has is redundant only once this node has that tablet's blocks.
-		hasItsBlocks := s.peer.IsRelay || s.offer.hasAnnouncement && s.hasMergedLatest(r.store.View())
-		return !s.hasFailed && s.legacy.getVerifiedEnd() == o.horizonEnd && hasItsBlocks
-	}); index >= 0 {
+	if o.witness = r.findWitness(o.horizonEnd); o.witness != nil {
+		o.horizonEnd = o.witness.legacy.getVerifiedEnd()
 		refs := make([]block.Ref, o.absent.Len())
 		for i := range refs {
 			refs[i] = o.absent.GetBlockLink(i).Ref()
 		}
-		o.witness = r.sessions[index]
 		o.witness.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs}, r.makeLockedHandler(o.witness.handleOrphanAnswer))
 	}
 	return nil, 0
+}
+
+// findWitness returns a peer that has verified the horizon that ends at horizonEnd, or nil. If only the orphans delay readiness,
+// it falls back to a peer whose fetch could not verify it. The orphans that such a peer lacks stay unplaced.
+func (r *Replica) findWitness(horizonEnd uint64) (fallback *Session) {
+	isLastWait := r.readiness.machine.GetPhase() == readiness.PhaseRestoringWrites
+	for _, s := range r.sessions {
+		if s.hasFailed || s.legacy.requestedEnd != horizonEnd {
+			continue
+		}
+		// An orphan that a tablet has is redundant only once this node has that tablet's blocks.
+		hasItsBlocks := s.offer.hasAnnouncement && s.hasMergedLatest(r.store.View())
+		if s.legacy.isVerified && (s.peer.IsRelay || hasItsBlocks) {
+			return s
+		}
+		if isLastWait && hasItsBlocks && s.fetch.Phase() != schedule.PhaseCatchingUp {
+			fallback = s
+		}
+	}
+	return fallback
 }
 
 func (s *Session) handleOrphanAnswer(_ time.Time, m *wire.Answer) {

@@ -1,0 +1,39 @@
+package syncer
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+)
+
+// The neighbour has pruned a format 1 block above the tablet's legacy horizon, so it cannot verify that horizon.
+func TestSalvagedTabletSettlesFormat1OrphansWithoutAVerifiedHorizon(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	neighbour, tablet := network.addNode("neighbour", false), network.addNode("tablet", false)
+	for index := range 20 {
+		neighbour.writeLegacy(fmt.Sprint("key/", index), 10)
+	}
+	tablet.copyLog(neighbour)
+	tablet.damageLog(1)
+	neighbour.pruneLog()
+	tablet.restartWithRebuild()
+	tablet.restartWithRebuild()
+	tablet.orphans.nextPass = network.now.Add(time.Hour)
+	link := network.connect(tablet, neighbour)
+	network.maintainUntil(time.Minute, "the tablet has the state", func() bool { return tablet.hasKey("key/19") })
+	network.maintainFor(time.Second)
+	neighbour.writeLegacy("key/19", 11)
+	neighbour.write("later", 1)
+	network.maintainUntil(time.Minute, "the tablet has the later blocks", func() bool { return tablet.hasKey("later/0") })
+	link.close(io.EOF)
+	neighbour.pruneLog()
+	tablet.orphans.nextPass = time.Time{}
+	network.connect(tablet, neighbour)
+	tablet.waitUntilReady()
+	tablet.requireStateOf(neighbour, "key/0", "key/19")
+	if view := tablet.store.View(); view.End != neighbour.store.View().End || view.StagedCount > 0 {
+		t.Errorf("the tablet has %d merged and %d staged blocks, expected %d and 0", view.End, view.StagedCount, neighbour.store.View().End)
+	}
+}
