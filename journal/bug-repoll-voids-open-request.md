@@ -1,6 +1,6 @@
 # A repoll of the relays left a request to a tablet unanswered
 
-**Found by** the simulator, in seed 357 of a development build.
+**Found by** the simulator, in seed 357 of a development build, and in seed 613 at commit a76866c.
 
 **Symptom.** A replaced relay had every block, and stayed `joining`.
 

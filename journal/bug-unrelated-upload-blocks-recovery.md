@@ -10,6 +10,8 @@
 
 **Rejected, without an implementation.** Counting only tablets that have a mark of the wiped device. It may have shown a third tablet's writes, which reach the uploader by any path.
 Dating the wipe needs a record that the wipe has destroyed.
+Skipping what a tablet has written while it had no other connection is safe, but helps only a fleet with one relay, since tablets keep standbys. Skipping it while the tablet had only
+relays as peers is unsafe once one of those is revoked, and does not cover the backlog of a tablet that was offline.
 
 **Limits.** The name is that of the relay's last answer, so that tablet may have finished while another one still uploads.
 
