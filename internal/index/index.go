@@ -110,10 +110,7 @@ func Open(options Options) (*DB, error) {
 		Logger:                      logger{options.Logger},
 		// The default listener ends the process on a checksum failure; the failed read reports it instead.
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				catalog.damaged.add(info)
-				options.OnCorruption(info.Details)
-			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { options.OnCorruption(info.Details) },
 		},
 	}
 	configuration.Experimental.FileCacheShards = 1

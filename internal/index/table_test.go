@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"slices"
@@ -57,6 +58,47 @@ func TestAnyFlippedBitIsHarmlessOrReported(t *testing.T) {
 			if _, err := db.Get(key); !IsCorruption(err) || readCount.Load() > 0 {
 				t.Fatalf("bit %d: the second Get = %v after %d reads, expected corruption without a read", bit, err, readCount.Load())
 			}
+		}
+		requireSuccess(db.Close())
+	}
+}
+
+// Pebble must not get the bytes of a damaged block, since its search for the flipped bit takes seconds per MiB and cannot be cancelled.
+func TestDamagedLargeBlockFailsBeforePebbleChecksIt(t *testing.T) {
+	memory, key, value := vfs.NewMem(), []byte("akey"), make([]byte, 1<<20)
+	_, _ = rand.Read(value) // It never fails.
+	var reportCount atomic.Int64
+	options := Options{
+		FS: memory, Directory: "/", CacheBytes: 1 << 20, DisableCompactions: true, Logger: slog.New(slog.DiscardHandler),
+		OnCorruption: func(error) { reportCount.Add(1) },
+	}
+	requireSuccess := func(errs ...error) {
+		if t.Helper(); errors.Join(errs...) != nil {
+			t.Fatal(errs)
+		}
+	}
+	db, err := Open(options)
+	requireSuccess(err)
+	run := db.NewRun("test")
+	run.Put(key, value)
+	requireSuccess(run.Commit())
+	names, err := db.listTableNames()
+	requireSuccess(err, db.Close())
+	content, err := fileutil.ReadFile(memory, names[0])
+	requireSuccess(err)
+	content[len(value)/2] ^= 1
+	requireSuccess(fileutil.WriteFile(memory, names[0], content))
+
+	for name, read := range map[string]func(*DB) error{
+		"Get":         func(db *DB) error { _, err := db.Get(key); return err },
+		"Visit":       func(db *DB) error { return db.Visit(key, func(_, _ []byte) error { return nil }) },
+		"CheckTables": func(db *DB) error { return db.CheckTables(t.Context()) },
+	} {
+		reportCount.Store(0)
+		db, err := Open(options)
+		requireSuccess(err)
+		if err := read(db); !errors.Is(err, errBlockChecksum) || !IsCorruption(err) || reportCount.Load() == 0 {
+			t.Errorf("%s = %v with %d reports, expected reported corruption that matches errBlockChecksum", name, err, reportCount.Load())
 		}
 		requireSuccess(db.Close())
 	}
