@@ -100,22 +100,27 @@ func (s *Store) Prune(prefix Prefix) (more bool, err error) {
 	if err := s.migrateHorizon(); err != nil {
 		return false, err
 	}
+	_ = s.commitReleasedHole() // The next call tries again, and the hole of prefix includes it.
 	if more, err := s.copyValuesBelow(prefix.End); more || err != nil {
 		return more, err
 	}
-	err = s.withCommitLock(func() error {
-		if prefix.End <= s.frontier.GetPrunedEnd() || !s.frontier.IsUsablePrefixEnd(prefix.End) {
-			return nil
-		}
-		history := s.frontier.Prune(prefix)
-		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{history.MakeMutation()}}, nil)
-	})
+	err = s.commitPrunedPrefix(prefix)
 	// Damage to the log must not be able to take back a hole whose files are gone.
 	if err = errors.Join(err, s.Checkpoint(), s.syncIndex()); err != nil {
 		return false, err
 	}
 	s.background.requestMaintenance() // It removes the fills of the holes in prefix.
 	return s.cleanPruned()
+}
+
+func (s *Store) commitPrunedPrefix(prefix Prefix) error {
+	return s.withCommitLock(func() error {
+		if prefix.End <= s.frontier.GetPrunedEnd() || !s.frontier.IsUsablePrefixEnd(prefix.End) {
+			return nil
+		}
+		history := s.frontier.Prune(prefix)
+		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{history.MakeMutation()}}, nil)
+	})
 }
 
 // cleanPruned deletes some of the index entries and files of pruned blocks. It is idempotent.

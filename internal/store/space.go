@@ -114,6 +114,8 @@ type spaceState struct {
 	isRefusalFinal atomic.Bool
 	// deletionEnd follows the last pack with a deletion.
 	deletionEnd atomic.Uint64
+	// releasedPrefix covers the files that ReleaseOldestFile has removed, and the durable index has its values.
+	releasedPrefix atomic.Pointer[Prefix]
 	// copyMutex keeps a value run from taking the space that a step of a compaction has measured.
 	copyMutex sync.Mutex
 	// failedMergeCount is the number of consecutive failed compactions of copyValuesOrCompact. copyMutex guards it.
