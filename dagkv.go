@@ -57,6 +57,7 @@ type Node struct {
 	estimator     progress.Estimator
 	readBudget    *readBudget
 	patchQueue    patchQueue
+	directories   subdirectories
 
 	// closing is done once Close is called. storeGate is held for reading by
 	// each call into the store, and for writing as a run starts or stops.
@@ -115,7 +116,6 @@ func Open(options Options) (*Node, error) {
 	n.options, n.endedSessions = options, make(chan syncer.PeerStatus)
 	n.syncMode = options.SyncMode
 	n.departedPeers, _ = lru.New[string, departedPeer](maxDepartedPeers) // It fails only for a size below 1.
-	n.watermark = watermark.NewTracker(options.DataDirectory, credentials.Name)
 	if n.logger == nil {
 		n.logger = slog.New(slog.DiscardHandler)
 	}
@@ -130,6 +130,10 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	if n.directories, err = openSubdirectories(replicaStore, credentials.Role == identity.RoleRelay); err != nil {
+		return nil, errors.Join(err, replicaStore.Close())
+	}
+	n.watermark = watermark.NewTrackerAt(n.directories.watermark, credentials.Name)
 	n.closing, n.startClose = context.WithCancelCause(context.Background())
 	n.closeOnce = sync.OnceValue(n.close)
 	// Rebuild passes the directory's lock on only if it succeeds.

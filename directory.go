@@ -20,6 +20,27 @@ const partialDirectoryName = "partial"
 // segmentDirectoryName holds a relay's blocks as it sends them to tablets. They are derived from the log.
 const segmentDirectoryName = "edits"
 
+// subdirectories are the paths of a node's directories outside its store.
+type subdirectories struct {
+	partial, segments, watermark, network string
+	replacedNetwork                       []string
+}
+
+// openSubdirectories replaces the unreadable directories. A relay may be the only holder of a revocation, so it fails instead of replacing those.
+// Without its watermark, a node cannot rule out a rollback, and recovers.
+func openSubdirectories(replicaStore *store.Store, isRelay bool) (paths subdirectories, err error) {
+	for name, path := range map[string]*string{partialDirectoryName: &paths.partial, segmentDirectoryName: &paths.segments, watermark.DirectoryName: &paths.watermark} {
+		if *path, err = replicaStore.OpenDisposableDirectory(name); err != nil {
+			return paths, err
+		}
+	}
+	paths.network, paths.replacedNetwork, err = replicaStore.OpenRetainedDirectory(store.NetworkDirectoryName, !isRelay)
+	if errors.Is(err, store.ErrUnreadableDirectory) {
+		err = fmt.Errorf("this relay could admit a revoked device: %w, and repeat \"dagkv fleet revoke\" for each name in revoked.txt", err)
+	}
+	return paths, err
+}
+
 // listForeignEntries returns the entries of directory, unless it is absent or already a replica.
 func listForeignEntries(directory string) ([]string, error) {
 	names, err := fileutil.Disk.List(directory)

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
-	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/transport"
 )
@@ -19,9 +17,9 @@ import (
 func (n *Node) startNetwork(options Options) (err error) {
 	n.overlay, err = overlay.Start(overlay.Config{
 		Credentials: n.credentials, CredentialsFile: options.CredentialsFile,
-		StateDirectory: filepath.Join(options.DataDirectory, store.NetworkDirectoryName),
-		StateFS:        n.getRun().store.WrapFS(fileutil.Disk),
-		ListenAddress:  options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
+		StateDirectory: n.directories.network, ReplacedDirectories: n.directories.replacedNetwork,
+		StateFS:       n.getRun().store.WrapFS(fileutil.Disk),
+		ListenAddress: options.ListenAddress, AdvertiseAddress: options.AdvertiseAddress, Seeds: options.Peers,
 		DisableDiscovery: options.DisableDiscovery, DisableMDNS: options.DisableMDNS, Logger: n.logger,
 		WebSocketListenAddress: options.WebSocketListenAddress, Dial: options.Dial, ProxyURL: options.ProxyURL,
 		TrustedRoots: options.TrustedRoots,

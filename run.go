@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -44,9 +43,9 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 	replica, err := syncer.New(time.Now(), syncer.Config{
 		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore,
 		FleetID: n.credentials.FleetID(), IsRevoked: n.isRevoked, GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
-		PreviouslyRevoked: overlay.ListPreviouslyRevoked(filepath.Join(options.DataDirectory, store.NetworkDirectoryName), n.credentials),
-		FS:                fileutil.Disk, Directory: filepath.Join(options.DataDirectory, partialDirectoryName),
-		SegmentDirectory: filepath.Join(options.DataDirectory, segmentDirectoryName),
+		PreviouslyRevoked: overlay.ListPreviouslyRevoked(n.directories.network, n.credentials),
+		FS:                fileutil.Disk, Directory: n.directories.partial,
+		SegmentDirectory: n.directories.segments,
 		RunID:            rand.Uint64(), //nolint:gosec // It only has to differ between runs.
 		ExpectsInbound:   options.ListenAddress != "" && (isRelay || len(options.Peers) == 0),
 		// The operator has accepted the state at Open, not what a later rebuild leaves.

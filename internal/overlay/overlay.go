@@ -33,6 +33,8 @@ type Config struct {
 	CredentialsFile string
 	// StateDirectory holds known addresses, revocations and the latest renewal.
 	StateDirectory string
+	// ReplacedDirectories are earlier values of StateDirectory that had read errors. Start adds the revocations that are readable in them.
+	ReplacedDirectories []string
 	// StateFS, if set, reads the revocations. It should tell fileutil.ErrReadOutage from a bad sector.
 	StateFS vfs.FS
 	// ListenAddress accepts connections. Empty accepts none.

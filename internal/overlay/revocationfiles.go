@@ -220,19 +220,22 @@ func (o *Overlay) keepUnreadableFile(path string) error {
 	}
 }
 
-// loadKeptRevocations adds the valid revocations that have become readable in the files of keepUnreadableFile.
+// loadKeptRevocations adds the valid revocations that have become readable in the files of keepUnreadableFile and in Config.ReplacedDirectories.
 func (o *Overlay) loadKeptRevocations() error {
-	entries, err := os.ReadDir(o.config.StateDirectory)
-	if err != nil {
-		return fmt.Errorf("list revocation files: %w", err)
-	}
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), unreadableFilePrefix) {
-			continue
+	for _, directory := range append([]string{o.config.StateDirectory}, o.config.ReplacedDirectories...) {
+		isCurrent := directory == o.config.StateDirectory
+		entries, err := os.ReadDir(directory)
+		if err != nil && isCurrent {
+			return fmt.Errorf("list revocation files: %w", err)
 		}
-		content, _ := o.readStateFile(o.getStatePath(entry.Name())) // The next start retries the rest.
-		if err := o.addValidRevocations(identity.SplitRevocations(content)); err != nil {
-			return err
+		for _, entry := range entries {
+			if isCurrent && !strings.HasPrefix(entry.Name(), unreadableFilePrefix) {
+				continue
+			}
+			content, _ := o.readStateFile(filepath.Join(directory, entry.Name())) // The next start retries the rest.
+			if err := o.addValidRevocations(identity.SplitRevocations(content)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -40,3 +40,17 @@ func TestRevocationsSurviveReadErrorsInBothCopies(t *testing.T) {
 		})
 	}
 }
+
+func TestRevocationsOfAReplacedDirectoryReturnOnceItIsReadable(t *testing.T) {
+	fleet := newTestFleet(t)
+	tablet := fleet.startNode("tablet", identity.RoleTablet)
+	requireNoError(t, tablet.AddRevocation(fleet.revokeNames("stolen")))
+	replaced := tablet.settings.StateDirectory
+	tablet.settings.StateDirectory += ".1"
+	for _, directories := range [][]string{{replaced + ".absent", replaced}, nil} {
+		tablet.stop(t)
+		if tablet.settings.ReplacedDirectories = directories; !tablet.start(t).IsRevoked("stolen") {
+			t.Fatalf("the revocation is lost with ReplacedDirectories = %q", directories)
+		}
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/norvane/dagkv/internal/store/archive"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
 // CheckFiles checks the checksums of the log and the index on disk, since a backup copies their bytes.
@@ -75,10 +76,14 @@ func (s *Store) checkOrphanFiles() error {
 
 // StartBackup links the files of the store. Commits wait only for the links of the index.
 func (s *Store) StartBackup() (*Backup, error) {
-	backup := archive.NewBackup(s.directory)
+	links, err := recovery.FindReplaceable(s.directory, layout.BackupDirectoryName)
+	if err != nil {
+		return nil, fmt.Errorf("%w: start backup: %w", ErrStorage, err)
+	}
+	backup := archive.NewBackup(s.directory, links.Current)
 	var names []string
 	var unlock func()
-	err := s.withCommitLock(func() (err error) {
+	err = s.withCommitLock(func() (err error) {
 		if err := s.Sync(); err != nil {
 			return err
 		}

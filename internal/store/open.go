@@ -37,7 +37,9 @@ func Open(options Options) (_ *Store, err error) {
 	if err := (layout.Directory{FS: s.retryFS, Path: options.Directory}).CheckFormat(); err != nil {
 		return nil, err
 	}
-	_ = s.directory.GetChild(layout.BackupDirectoryName).RemoveAll() // The links of an interrupted backup only take space.
+	if links, err := recovery.FindReplaceable(s.directory, layout.BackupDirectoryName); err == nil {
+		_ = links.Current.RemoveAll() // The links of an interrupted backup only take space.
+	}
 	if err := s.start(context.Background()); err != nil {
 		return nil, err
 	}
@@ -64,6 +66,9 @@ func (s *Store) start(ctx context.Context) error {
 	}
 	err := errors.Join(s.loadLoss(), s.loadRecordFiles())
 	if err == nil {
+		err = s.replaceDamagedDirectories()
+	}
+	if err == nil {
 		err = s.openFiles(ctx)
 	}
 	if err != nil {
@@ -77,24 +82,27 @@ func (s *Store) start(ctx context.Context) error {
 }
 
 func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
-	indexDirectory := s.directory.GetChild(layout.IndexDirectoryName)
+	derived, err := s.findDerivedDirectories()
+	if err != nil {
+		return err
+	}
 	logNames, err := s.files.List()
-	if err = errors.Join(err, s.files.Create(), indexDirectory.Create()); err != nil {
+	if err = errors.Join(err, s.files.Create(), derived.index.Create()); err != nil {
 		return err
 	}
 	s.index, err = index.Open(index.Options{
-		FS: recovery.MonitorReads(s.retryFS, s.reportIndexDamage), Directory: indexDirectory.Path, CacheBytes: int64(s.options.CacheBytes),
+		FS: recovery.MonitorReads(s.retryFS, s.reportIndexDamage), Directory: derived.index.Path, CacheBytes: int64(s.options.CacheBytes),
 		DisableCompactions: s.options.Manual, MustExist: len(logNames) > 0, OnCorruption: s.reportIndexDamage, Logger: s.options.Logger,
 	})
 	if err != nil {
 		return err
 	}
-	s.copies = copyState{files: mergelog.CopyFiles{Directory: s.directory.GetChild(layout.CopyDirectoryName)}}
+	s.copies = copyState{files: mergelog.CopyFiles{Directory: derived.copies}}
 	s.log = mergelog.NewReader(mergelog.ReaderOptions{
 		Files: s.files, Copies: s.copies.files, CacheBytes: max(s.options.CacheBytes/3, s.options.LiveCacheBytes),
 		FindLocation: s.findLocation, OnDamage: s.addDamage, Logger: s.options.Logger,
 	})
-	s.valueCache = valuecache.New(s.directory.GetChild(layout.ValueDirectoryName), valueRunsPerCache*s.options.ValueRunBytes)
+	s.valueCache = valuecache.New(derived.values, valueRunsPerCache*s.options.ValueRunBytes)
 	s.state = state.New(s.index, s.log, s.valueCache, state.Options{
 		GetVisibleEnd: func() uint64 { return s.View().End }, OnSkip: s.background.requestMaintenance,
 		ValueRunBytes: s.options.ValueRunBytes, IsSequential: s.options.Manual,

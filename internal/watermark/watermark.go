@@ -67,7 +67,12 @@ type Tracker struct {
 
 // NewTracker returns the tracker of the device deviceName in dataDirectory.
 func NewTracker(dataDirectory, deviceName string) *Tracker {
-	return &Tracker{directory: filepath.Join(dataDirectory, DirectoryName), deviceHash: crc32.ChecksumIEEE([]byte(deviceName))}
+	return NewTrackerAt(filepath.Join(dataDirectory, DirectoryName), deviceName)
+}
+
+// NewTrackerAt is NewTracker with the watermarks in directory, a subdirectory of the data directory.
+func NewTrackerAt(directory, deviceName string) *Tracker {
+	return &Tracker{directory: directory, deviceHash: crc32.ChecksumIEEE([]byte(deviceName))}
 }
 
 // Check compares the watermarks with a log of length end. highestEnd is the greatest length that one of them has.

@@ -26,10 +26,10 @@ type Backup struct {
 	openLength  int64
 }
 
-// NewBackup returns a backup of the store in source that has no files yet.
-func NewBackup(source layout.Directory) *Backup {
+// NewBackup returns a backup of the store in source that has no files yet. It keeps its links below linkRoot.
+func NewBackup(source, linkRoot layout.Directory) *Backup {
 	name := fmt.Sprintf("%x", rand.Uint64()) //nolint:gosec // It only has to differ between concurrent backups.
-	return &Backup{source: source, links: source.GetChild(layout.BackupDirectoryName).GetChild(name)}
+	return &Backup{source: source, links: linkRoot.GetChild(name)}
 }
 
 // SetOpenSegment limits the log file name to its first length bytes.

@@ -87,7 +87,8 @@ func retryRead[T any](f *RetryFS, read func() (T, error)) (T, error) {
 func (f *RetryFS) isDiskReadable() bool {
 	failureCount := 0
 	for _, directoryName := range []string{layout.IndexDirectoryName, layout.LogDirectoryName, layout.SalvageDirectoryName} {
-		directory := f.root.GetChild(directoryName)
+		found, _ := FindReplaceable(f.root, directoryName) // Any directory on this disk will do.
+		directory := found.Current
 		names, _ := directory.List() // The other files decide.
 		for _, name := range names {
 			if failureCount == maxProbedFiles {

@@ -16,20 +16,21 @@ const duplicateSuffix = "+"
 
 // DiscardIndex runs PhaseDiscard, and clears the cause. The index must be closed, and nothing else may use r.
 func (r *Rebuild) DiscardIndex() error {
+	tables, indexError := FindReplaceable(r.root, layout.IndexDirectoryName)
+	copies, copiesError := FindReplaceable(r.root, layout.CopyDirectoryName)
 	names, err := r.log.List()
-	if err = errors.Join(err, r.Require(PhaseDiscard)); err == nil {
+	if err = errors.Join(err, indexError, copiesError, r.Require(PhaseDiscard)); err == nil {
 		err = r.moveFiles(r.log.Directory, names, nil)
 	}
 	// The log positions that name the copy files are about to change.
-	copies := r.root.GetChild(layout.CopyDirectoryName)
 	if err == nil {
-		names, err = copies.List()
+		names, err = copies.Current.List()
 	}
 	if err == nil && len(names) > 0 {
-		err = r.moveFiles(copies, names, nil)
+		err = r.moveFiles(copies.Current, names, nil)
 	}
 	if err == nil {
-		err = errors.Join(r.root.GetChild(layout.IndexDirectoryName).RemoveAll(), r.root.Sync())
+		err = errors.Join(tables.Current.RemoveAll(), r.root.Sync())
 	}
 	if err != nil {
 		return err

@@ -175,6 +175,7 @@ func (r *Rebuild) drainFile(name string, ingest func(records *mergelog.RecordSca
 // isUnlinked reports whether the kept file that had originalName is certainly no hard link of a file in the log or in a backup.
 func (r *Rebuild) isUnlinked(originalName string) (bool, error) {
 	isInLog, err := r.log.Contains(strings.TrimRight(originalName, duplicateSuffix))
-	backupNames, listError := r.root.GetChild(layout.BackupDirectoryName).List()
-	return !isInLog && len(backupNames) == 0, errors.Join(err, listError)
+	links, findError := FindReplaceable(r.root, layout.BackupDirectoryName)
+	backupNames, listError := links.Current.List()
+	return !isInLog && len(backupNames) == 0, errors.Join(err, findError, listError)
 }

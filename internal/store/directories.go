@@ -1,0 +1,70 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/recovery"
+)
+
+// ErrUnreadableDirectory is a damaged directory that must not be replaced without an operator.
+var ErrUnreadableDirectory = errors.New("the directory is unreadable")
+
+// derivedDirectories are the current directories of the index, the value cache and the copy files.
+type derivedDirectories struct{ index, values, copies layout.Directory }
+
+func (s *Store) replaceDamagedDirectories() error {
+	for _, name := range []string{layout.IndexDirectoryName, layout.ValueDirectoryName, layout.BackupDirectoryName} {
+		if _, err := s.retryFS.OpenDisposable(name, s.options.Logger); err != nil {
+			return err
+		}
+	}
+	copies, err := s.retryFS.ReplaceIfDamaged(layout.CopyDirectoryName, s.options.Logger)
+	if err == nil {
+		s.rebuild.KeepReplacedCopies(copies)
+	}
+	return err
+}
+
+func (s *Store) findDerivedDirectories() (derivedDirectories, error) {
+	tables, indexError := recovery.FindReplaceable(s.directory, layout.IndexDirectoryName)
+	values, valuesError := recovery.FindReplaceable(s.directory, layout.ValueDirectoryName)
+	copies, copiesError := recovery.FindReplaceable(s.directory, layout.CopyDirectoryName)
+	return derivedDirectories{tables.Current, values.Current, copies.Current}, errors.Join(indexError, valuesError, copiesError)
+}
+
+// makeStartFS returns a file system whose failed reads wait for the disk, as those of Open do.
+func (s *Store) makeStartFS() *recovery.RetryFS {
+	retryFS := s.retryFS.Wrap(s.options.FS)
+	if !s.options.Manual {
+		retryFS.EnableDelays(context.Background())
+	}
+	return retryFS
+}
+
+// OpenDisposableDirectory returns the path that stands for the caller's subdirectory name. A new path replaces an unreadable directory.
+func (s *Store) OpenDisposableDirectory(name string) (path string, err error) {
+	current, err := s.makeStartFS().OpenDisposable(name, s.options.Logger)
+	return current.Path, err
+}
+
+// OpenRetainedDirectory is OpenDisposableDirectory, but never removes the replaced directories.
+// Without mayReplace, an unreadable directory is ErrUnreadableDirectory.
+func (s *Store) OpenRetainedDirectory(name string, mayReplace bool) (path string, replacedPaths []string, err error) {
+	retryFS := s.makeStartFS()
+	var found recovery.Replaceable
+	if mayReplace {
+		found, err = retryFS.ReplaceIfDamaged(name, s.options.Logger)
+	} else if found, err = recovery.FindReplaceable(s.directory, name); err == nil {
+		var isDamaged bool
+		if isDamaged, err = retryFS.IsDirectoryDamaged(found.Current); isDamaged {
+			err = fmt.Errorf("%s: %w; to start without it, create the empty file %[1]s%[3]s", found.Current.Path, ErrUnreadableDirectory, recovery.ReplacedSuffix)
+		}
+	}
+	for _, replaced := range found.Replaced {
+		replacedPaths = append(replacedPaths, replaced.Path)
+	}
+	return found.Current.Path, replacedPaths, err
+}

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/recovery"
+)
+
+// failDirectory makes every operation on and below directory fail, as with a bad sector in its entries.
+func (d *switchedDisk) failDirectory(directory string) {
+	d.intercept.Store(new(func(operation errorfs.Op) error {
+		if operation.Path == directory || strings.HasPrefix(operation.Path, directory+"/") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+func (f *sectorFixture) requireNoReplacement() {
+	f.t.Helper()
+	if names := strings.Join(f.listFiles("/data"), " "); strings.Contains(names, recovery.ReplacedSuffix) {
+		f.t.Fatalf("the entries are %s, expected no replaced directory", names)
+	}
+}
+
+func TestStartReplacesAnUnreadableDirectory(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{layout.IndexDirectoryName, layout.CopyDirectoryName, layout.ValueDirectoryName, layout.BackupDirectoryName} {
+		t.Run(name, func(t *testing.T) {
+			f, disk := newSwitchedFixture(t)
+			f.put(100, 100)
+			requireNoError(t, f.store.flushToIndex())
+			f.store.close()
+			disk.failDirectory("/data/" + name)
+			f.store.open()
+			for _, step := range []func(){
+				f.store.reopen,
+				func() { requireNoError(t, f.store.rebuildIndex()) },
+				func() { disk.intercept.Store(nil); f.store.reopen() },
+			} {
+				f.put(100)
+				requireNoError(t, f.store.flushToIndex())
+				if ranges, err := f.store.copies.files.ListRanges(); err != nil || len(ranges) == 0 || ranges[0].First > 1 {
+					t.Fatalf("the copy files have the positions %v and the error %v, expected all unreplicated writes", ranges, err)
+				}
+				backup, err := f.store.StartBackup()
+				requireNoError(t, err)
+				requireNoError(t, backup.Close())
+				step()
+				requireNoError(t, f.store.Scrub(testTime))
+				f.store.requireStored(f.history, makeSet(f.history.blocks))
+			}
+			if paths := f.listFiles("/data/"+name, "/data/unreadable"); len(paths) > 0 {
+				t.Errorf("the files %v remain, although they are readable again", paths)
+			}
+		})
+	}
+}
+
+func TestReplacedCopiesRestoreAWriteOnceTheyAreReadable(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	requireNoError(t, f.store.Checkpoint())
+	f.put(100)
+	requireNoError(t, f.store.Checkpoint())
+	at, err := f.store.state.FindLocation(1)
+	requireNoError(t, err)
+	path := f.store.files.GetPath(at.File)
+	f.store.close()
+	requireNoError(t, f.disk.Remove(path))
+	disk.failDirectory("/data/copies")
+	f.store.open()
+	requireNoError(t, f.store.rebuildIndex())
+	f.store.requireVersionCount("key1", 0)
+	disk.intercept.Store(nil)
+	f.store.reopen()
+	requireNoError(t, f.store.Scrub(testTime))
+	f.store.requireVersionCount("key1", 1)
+}
+
+func TestReadOutageReplacesNoDirectory(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	disk.intercept.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpList || operation.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	if _, err := f.store.OpenDisposableDirectory("partial"); !errors.Is(err, fileutil.ErrReadOutage) {
+		t.Errorf("OpenDisposableDirectory = %v, expected ErrReadOutage", err)
+	}
+	disk.intercept.Store(nil)
+	f.requireNoReplacement()
+}
+
+func TestStartRetriesAFailedListing(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	f.store.close()
+	listCounts := map[string]*atomic.Int64{"/data/index": {}, "/data/partial": {}}
+	disk.intercept.Store(new(func(operation errorfs.Op) error {
+		if count := listCounts[operation.Path]; operation.Kind == errorfs.OpList && count != nil && count.Add(1) <= 3 {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	f.store.options.Manual = false
+	f.store.open()
+	_, err := f.store.OpenDisposableDirectory("partial")
+	requireNoError(t, err)
+	f.requireNoReplacement()
+}
+
+func TestUnreadableSubdirectoryReplacesItsParent(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	requireNoError(t, f.disk.MkdirAll("/data/partial/blocks", 0o700))
+	disk.failDirectory("/data/partial/blocks")
+	if path, err := f.store.OpenDisposableDirectory("partial"); path != "/data/partial.1" || err != nil || len(f.listFiles("/data/partial")) == 0 {
+		t.Errorf("OpenDisposableDirectory = %q, %v, expected /data/partial.1 and no removal", path, err)
+	}
+}
+
+func TestRetainedDirectoryIsReplacedOnlyIfAllowedAndNeverRemoved(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	requireNoError(t, errors.Join(f.disk.MkdirAll("/data/network", 0o700), fileutil.WriteFile(f.disk, "/data/network/file", nil)))
+	disk.failDirectory("/data/network")
+	if _, _, err := f.store.OpenRetainedDirectory("network", false); !errors.Is(err, ErrUnreadableDirectory) || !strings.HasSuffix(err.Error(), " /data/network.replaced") {
+		t.Fatalf("OpenRetainedDirectory = %v, expected ErrUnreadableDirectory with the marker's path", err)
+	}
+	f.requireNoReplacement()
+	for _, mayReplace := range []bool{true, false} {
+		path, replacedPaths, err := f.store.OpenRetainedDirectory("network", mayReplace)
+		if path != "/data/network.1" || err != nil || len(f.listFiles(replacedPaths...)) != 1 {
+			t.Fatalf("OpenRetainedDirectory = %q, %q, %v, expected /data/network.1 and the earlier file", path, replacedPaths, err)
+		}
+		disk.intercept.Store(nil)
+	}
+}

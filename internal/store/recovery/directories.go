@@ -1,0 +1,111 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// ReplacedSuffix follows the name of a directory in that of an empty file, which says that the next of NAME, NAME.1, NAME.2
+// and so on replaces it. An unreadable directory cannot be removed, and a rename may have to read it too.
+const ReplacedSuffix = ".replaced"
+
+// Replaceable is a subdirectory of a store whose content can be recomputed or fetched again.
+type Replaceable struct {
+	// Current need not exist.
+	Current  layout.Directory
+	Replaced []layout.Directory
+}
+
+// FindReplaceable returns the directories that stand and stood for the subdirectory name of root.
+func FindReplaceable(root layout.Directory, name string) (Replaceable, error) {
+	var result Replaceable
+	for currentName := name; ; currentName = fmt.Sprint(name, ".", len(result.Replaced)) {
+		result.Current = root.GetChild(currentName)
+		if isReplaced, err := root.Contains(currentName + ReplacedSuffix); !isReplaced {
+			return result, err
+		}
+		result.Replaced = append(result.Replaced, result.Current)
+	}
+}
+
+// IsDirectoryDamaged reports whether directory has unreadable metadata on a disk that is otherwise readable.
+func (f *RetryFS) IsDirectoryDamaged(directory layout.Directory) (bool, error) {
+	_, err := retryRead(f, func() (struct{}, error) { return struct{}{}, probeDirectory(directory) })
+	if errors.Is(err, fileutil.ErrReadOutage) {
+		return false, err
+	}
+	return err != nil, nil
+}
+
+// probeDirectory reads the entries and inodes in and below directory. It leaves errors other than damage to the directory's user.
+func probeDirectory(directory layout.Directory) error {
+	// ext4 reports a directory block that fails its checksum as EBADMSG, to a lookup only. A listing skips that block.
+	isDamage := func(err error) bool { return fileutil.IsUnreadable(err) || errors.Is(err, syscall.EBADMSG) }
+	names, err := directory.List()
+	if isDamage(err) {
+		return err
+	}
+	for _, name := range append(names, "absent") {
+		info, err := directory.FS.Stat(directory.Join(name))
+		if err == nil && info.IsDir() {
+			err = probeDirectory(directory.GetChild(name))
+		}
+		if isDamage(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReplaceIfDamaged is FindReplaceable, after it has durably replaced a damaged directory.
+func (f *RetryFS) ReplaceIfDamaged(name string, logger *slog.Logger) (Replaceable, error) {
+	found, err := FindReplaceable(f.root, name)
+	if err != nil {
+		return found, err
+	}
+	isDamaged, err := f.IsDirectoryDamaged(found.Current)
+	if isDamaged {
+		// Without the marker, as on a full disk, the directory's user decides whether it can continue.
+		if marker, createError := f.root.FS.Create(found.Current.Path+ReplacedSuffix, vfs.WriteCategoryUnspecified); createError == nil {
+			logger.Error("a directory is unreadable, so an empty one replaces it", "directory", found.Current.Path)
+			_ = marker.Close() // It has no content.
+			found, err = FindReplaceable(f.root, name)
+		}
+	}
+	if err == nil && len(found.Replaced) > 0 {
+		err = f.root.Sync() // An earlier call may have ended before this fsync.
+	}
+	return found, err
+}
+
+// OpenDisposable is ReplaceIfDamaged for a directory whose earlier content is obsolete. It removes that once all of it is readable.
+func (f *RetryFS) OpenDisposable(name string, logger *slog.Logger) (layout.Directory, error) {
+	found, err := f.ReplaceIfDamaged(name, logger)
+	for _, replaced := range found.Replaced {
+		if err == nil && probeDirectory(replaced) == nil {
+			_ = replaced.RemoveAll() // The next start tries again.
+		}
+	}
+	return found.Current, err
+}
+
+// KeepReplacedCopies passes the copy files of the replaced directories that have become readable to DrainUnreadable.
+func (r *Rebuild) KeepReplacedCopies(copies Replaceable) {
+	for _, replaced := range copies.Replaced {
+		names, _ := replaced.List() // The next start tries again.
+		for _, name := range names {
+			if mergelog.IsCopyFile(name) {
+				_ = r.keepUnreadable(mergelog.Files{Directory: replaced}, name, math.MaxInt64) // Likewise.
+			}
+		}
+	}
+}
