@@ -8,18 +8,12 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 // These tests show known issues of README.md. A failed set-up is still an error.
 
-// expectFailure skips the test while its fault shows. Once it does not, the test must assert isCorrect instead.
-func expectFailure(t *testing.T, isCorrect bool, fault string) {
-	t.Helper()
-	if isCorrect {
-		t.Fatalf("the known fault no longer shows, so replace expectFailure with an assertion: %s", fault)
-	}
-	t.Skip("expected failure: " + fault)
-}
+var expectFailure = knownfault.ExpectFailure
 
 func (n *testNode) markForkedWriter() {
 	requireNoError(n.network.t, errors.Join(n.store.MarkForks(store.Forks{{Writer: forkedWriter}}), n.store.Sync()))

@@ -1,0 +1,45 @@
+package overlay
+
+import (
+	"net"
+	"net/netip"
+	"os"
+	"testing"
+
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
+)
+
+func TestKnownFaultTabletForgetsARevocationWithoutAnIntactCopy(t *testing.T) {
+	t.Parallel()
+	fleet := newTestFleet(t)
+	tablet := fleet.startNode("tablet", identity.RoleTablet)
+	requireNoError(t, tablet.AddRevocation(fleet.revokeNames("stolen")))
+	tablet.stop(t)
+	for _, path := range listRevocationFiles(t, tablet) {
+		flipBit(t, path, 80)
+	}
+	knownfault.ExpectFailure(t, tablet.start(t).IsRevoked("stolen"), "the tablet admits a revoked device")
+}
+
+// A directory at the path of the first copy fails every save, as a full disk does.
+func TestKnownFaultRestartForgetsAnUnsavedRevocation(t *testing.T) {
+	t.Parallel()
+	fleet := newTestFleet(t)
+	relay := fleet.startNode("relay", identity.RoleRelay)
+	path := relay.getStatePath(revocationFileNames[0])
+	requireNoError(t, os.MkdirAll(path+"/entry", 0o700))
+	if err := relay.AddRevocation(fleet.revokeNames("stolen")); err == nil || !relay.IsRevoked("stolen") {
+		t.Fatalf("AddRevocation = %v and IsRevoked = %t, expected a failed save and true", err, relay.IsRevoked("stolen"))
+	}
+	_ = relay.Close() // Its last save fails too.
+	requireNoError(t, os.RemoveAll(path))
+	knownfault.ExpectFailure(t, relay.start(t).IsRevoked("stolen"), "the relay admits a revoked device")
+}
+
+func TestKnownFaultMDNSIgnoresIPv6Networks(t *testing.T) {
+	t.Parallel()
+	tablet := newTestFleet(t).startNode("tablet", identity.RoleTablet)
+	tablet.SetLocalNetworks([]LocalNetwork{{1, netip.MustParsePrefix("2001:db8::1/64")}})
+	knownfault.ExpectFailure(t, len(tablet.listMDNSNetworks(net.IPv6unspecified)) > 0, "mDNS neither queries nor answers on an IPv6-only network")
+}

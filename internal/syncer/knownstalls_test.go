@@ -1,0 +1,202 @@
+package syncer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// These tests show known issues of README.md that stall a node or exceed a limit. A failed set-up is still an error.
+
+// countShortConnections connects tablet to relay for connectionBytes at a time, until it has a further block or maxCount is reached.
+func (n *testNetwork) countShortConnections(tablet, relay *testNode, connectionBytes, maxCount int) (count int) {
+	n.step()
+	for end := tablet.store.View().End; count < maxCount && tablet.store.View().End == end; count++ {
+		link := n.connect(tablet, relay)
+		link.remainingBytes, link.peer.remainingBytes = connectionBytes, connectionBytes
+		n.maintainFor(time.Second)
+		link.close(nil)
+	}
+	return count
+}
+
+func TestKnownFaultShortConnectionsMakeNoProgress(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.writeRandom(50, 1<<10)
+	expectFailure(t, network.countShortConnections(tablet, relay, 3000, 60) < 60, "60 connections of 3 kB deliver no block of 1 kB")
+}
+
+func TestKnownFaultThousandsOfHeadsTakeSeveralConnections(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.addHeads(3000)
+	tablet.copyLog(relay)
+	relay.write("relay", 1)
+	tablet.write("tablet", 1)
+	count := network.countShortConnections(tablet, relay, 50_000, 2)
+	expectFailure(t, count == 1, fmt.Sprintf("the first block takes at least %d connections of 50 kB", count))
+}
+
+// The new values are smaller than the deleted ones.
+func TestKnownFaultFullTabletMissesDeletionsBehindNewValues(t *testing.T) {
+	t.Parallel()
+	if !receivesDeletionsOnAFullDisk(t, 0) {
+		t.Fatal("the tablet misses the deletions even without new values")
+	}
+	expectFailure(t, receivesDeletionsOnAFullDisk(t, 60), "a full tablet does not get the deletions that would make room")
+}
+
+func receivesDeletionsOnAFullDisk(t *testing.T, newValueCount int) bool {
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	disk := tablet.moveToSmallDisk()
+	const keyCount = 80
+	relay.writeRandom(keyCount, 10<<10)
+	link := network.connect(tablet, relay)
+	network.converge(time.Minute, "random/0")
+	link.close(nil)
+	tablet.pruneLog()
+	disk.fill(smallReserveBytes * 7 / 8)
+	for index := range newValueCount {
+		value := make([]byte, 10<<10)
+		for offset := range value {
+			value[offset] = byte(network.random.Uint32())
+		}
+		requireNoError(t, relay.store.Write(&store.Write{Author: "writer", Now: network.now, Operations: []store.Operation{{Key: fmt.Append(nil, "new/", index), Value: value}}}))
+	}
+	for index := range keyCount {
+		relay.deleteKey(fmt.Sprint("random/", index))
+	}
+	network.redialFor(2*time.Minute, tablet, relay)
+	live, err := tablet.store.FindVersions([]byte("random/0"))
+	requireNoError(t, err)
+	return live[0].Deleted
+}
+
+// A tablet of release 10de175 forwards the query only upstream. The test drops it on its way to the other relay.
+func TestKnownFaultRelayWaitDoesNotCrossAnEarlierTablet(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet := network.addNode("tablet", false)
+	ends := []*testEnd{network.connect(tablet, network.addNode("relay-1", true)), network.connect(tablet, network.addNode("relay-2", true))}
+	network.runFor(10 * time.Second)
+	slices.SortFunc(ends, func(a, b *testEnd) int { return len(a.node.tree.GetRoute().Path) - len(b.node.tree.GetRoute().Path) })
+	root, other, downstreamEnd := ends[0].node, ends[1].node, ends[1].peer
+	downstreamEnd.holdsFrame = func(frame []byte) bool {
+		m, err := wire.Decode(frame)
+		requireNoError(t, err)
+		if query, isQuery := m.(*wire.Query); isQuery && query.Predicate == wire.PredicateOnRelay {
+			downstreamEnd.sent[0] = wire.Encode(&wire.Keepalive{})
+			downstreamEnd.receive(&wire.Answer{RequestID: query.RequestID, Bits: make([]bool, len(query.Refs))})
+		}
+		return false
+	}
+	ref, isRelayed := root.awaitNewWrite()
+	if network.runFor(time.Minute); !other.isMerged(ref) || downstreamEnd.isClosed {
+		t.Fatal("expected the other relay to have the write and its connection")
+	}
+	expectFailure(t, *isRelayed, "the wait does not end although another relay has the write")
+}
+
+func TestKnownFaultRelayHasNoLimitOnHoles(t *testing.T) {
+	t.Parallel()
+	const tabletHoleLimit = 32
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	for index := range tabletHoleLimit + 2 {
+		relay.write(fmt.Sprint("stored-", index), 1)
+		tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: uint64(index + 1)}, uint64(index+10), "pruned")
+		tablet.pruneLog()
+		link := network.connect(tablet, relay)
+		network.converge(time.Minute)
+		link.close(nil)
+	}
+	holeCount := len(relay.store.View().Holes)
+	expectFailure(t, holeCount <= tabletHoleLimit, fmt.Sprintf("the relay lists %d holes", holeCount))
+}
+
+func TestKnownFaultFullDiskFetchesStagedBlocksAgain(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	peer, tablet := network.addNode("peer", false), network.addNode("tablet", false)
+	disk := tablet.moveToSmallDisk()
+	peer.writeRandom(20, 20<<10)
+	stageAboveGap(tablet, peer)
+	requireNoError(t, tablet.store.Checkpoint())
+	disk.fill(smallReserveBytes * 7 / 8)
+	network.maintainFor(time.Second)
+	network.redialFor(20*time.Second, tablet, peer)
+	disk.foreignBytes = 0
+	network.converge(time.Minute, "random/19")
+	receivedCount := tablet.Counters().BlocksReceived
+	expectFailure(t, receivedCount == 1, fmt.Sprintf("the tablet lacked 1 block and has received %d", receivedCount))
+}
+
+func TestKnownFaultResumedStreamRepeatsBlocks(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
+	relays[0].write("backlog", 2000)
+	network.runFor(time.Second)
+	upstreamEnd := network.connect(tablet, relays[0])
+	upstreamEnd.bytesPerStep = 500
+	network.runUntil(time.Second, "the catch-up starts", func() bool { return tablet.hasKey("backlog/0") })
+	network.connect(tablet, relays[1])
+	upstreamEnd.bytesPerStep = -1
+	network.runUntil(time.Minute, "the other relay completes the catch-up", func() bool { return tablet.hasKey("backlog/1999") })
+	upstreamEnd.bytesPerStep = 0
+	network.runFor(5 * time.Second)
+	duplicateCount := tablet.Counters().BlocksDuplicate
+	expectFailure(t, duplicateCount == 0, fmt.Sprintf("%d of 2000 blocks have arrived twice", duplicateCount))
+}
+
+func TestKnownFaultUnreachableBlockCostsTraffic(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.write("key", 10)
+	requireNoError(t, relay.store.Sync())
+	relay.withholdFrom(1)
+	link := network.connect(tablet, relay)
+	measureBytesPerMinute := func() int {
+		network.maintainFor(time.Minute)
+		link.sentBytes, link.peer.sentBytes = 0, 0
+		network.maintainFor(time.Minute)
+		return link.sentBytes + link.peer.sentBytes
+	}
+	waitingBytes := measureBytesPerMinute()
+	relay.SetFaults(nil, false)
+	network.converge(time.Minute, "key/0")
+	idleBytes := measureBytesPerMinute()
+	expectFailure(t, waitingBytes <= idleBytes, fmt.Sprintf("a waiting link carries %d bytes a minute, and an idle one %d", waitingBytes, idleBytes))
+}
+
+// The tablet drops the peer's format 1 blocks, since they may be behind its legacy horizon. The relay sends them again.
+func TestKnownFaultUpgradeRepeatsFormat1Blocks(t *testing.T) {
+	t.Parallel()
+	const blockCount = 20
+	network := newTestNetwork(t)
+	relay, peer := network.addNode("relay", true), network.addNode("peer", false)
+	relay.writeLegacy("shared", 10)
+	peer.copyLog(relay)
+	relay.writeLegacy("later", 11)
+	tablet := network.addNodeFromState("tablet", relay)
+	for index := range uint64(blockCount) {
+		peer.writeLegacy(fmt.Sprint("key/", index), 12+index)
+	}
+	network.connect(peer, tablet)
+	network.maintainFor(5 * time.Second)
+	relay.copyLog(peer)
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the tablet has the peer's writes", func() bool { return tablet.hasKey(fmt.Sprint("key/", blockCount-1)) })
+	receivedCount := tablet.Counters().BlocksReceived
+	expectFailure(t, receivedCount <= blockCount, fmt.Sprintf("the tablet lacked %d blocks and has received %d", blockCount, receivedCount))
+}

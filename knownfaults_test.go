@@ -1,0 +1,75 @@
+package dagkv_test
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/identity/identitytest"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
+	"github.com/norvane/dagkv/internal/watermark"
+)
+
+// A crash within watermarkInterval of a write leaves the earlier watermark. The test moves that aside during the write instead.
+func TestKnownFaultCopyAfterTheLastWatermarkIsNotDetected(t *testing.T) {
+	fleet, _, directory := newOfflineTablet(t)
+	image, watermarkPath, keptPath := t.TempDir(), filepath.Join(directory, watermark.DirectoryName), directory+"-watermark"
+	requireNoError(t, os.CopyFS(image, os.DirFS(directory)))
+	tablet := fleet.open("tablet", identity.RoleTablet)
+	requireNoError(t, os.Rename(watermarkPath, keptPath))
+	putValue(t, tablet, "own", "new")
+	requireNoError(t, errors.Join(tablet.Close(), os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(image)),
+		os.RemoveAll(watermarkPath), os.Rename(keptPath, watermarkPath)))
+	record, err := fleet.open("tablet", identity.RoleTablet).Get(t.Context(), "own")
+	if !errors.Is(err, dagkv.ErrNotReady) {
+		requireNoError(t, err)
+	}
+	knownfault.ExpectFailure(t, string(record.Value) != "old", "the tablet serves an older value than before")
+}
+
+func TestKnownFaultDamagedNodeWithoutAPeerRefusesBackups(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	value := makeRandomBytes(7, 1000)
+	putValue(t, relay, "photo", string(value))
+	fleet.damageLog("relay", value[100:], 10)
+	err := relay.Backup(t.Context(), io.Discard)
+	if !errors.Is(err, dagkv.ErrDamaged) {
+		requireNoError(t, err)
+	}
+	knownfault.ExpectFailure(t, err == nil, "one damaged block prevents a backup of the others")
+}
+
+// The relay "offline" is stopped from before the revocation until after the change of CA.
+func TestKnownFaultNewAuthorityRevivesARelayWhoseRevocationWasMissed(t *testing.T) {
+	fleet := newTestFleet(t)
+	offline := fleet.openReady("offline", identity.RoleRelay)
+	informed := fleet.openReady("informed", identity.RoleRelay, offline)
+	retired := fleet.openReady("retired", identity.RoleRelay, offline, informed)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, offline)
+	for _, name := range []string{"retired", "tablet"} {
+		waitForDevice(t, offline, name, "is current", func(device dagkv.FleetDevice) bool { return device.Health == dagkv.HealthCurrent })
+	}
+	requireNoError(t, errors.Join(retired.Close(), tablet.Close(), offline.Close(), informed.AddRevocation(fleet.authority.Revoke(t, "retired")), informed.Close()))
+
+	authority := identitytest.NewFleet(t)
+	for name, role := range map[string]identity.Role{"offline": identity.RoleRelay, "informed": identity.RoleRelay, "tablet": identity.RoleTablet} {
+		options := fleet.options[name]
+		options.CredentialsFile = authority.Enroll(t, name, role)
+		fleet.options[name] = options
+	}
+	requireNoError(t, os.RemoveAll(fleet.options["tablet"].DataDirectory))
+	informed = fleet.openReady("informed", identity.RoleRelay)
+	tablet = fleet.open("tablet", identity.RoleTablet, fleet.openReady("offline", identity.RoleRelay, informed))
+	var status dagkv.Status
+	waitUntil(t, "the tablet is ready or waits only for the revoked relay", func() bool {
+		status = tablet.Status()
+		return status.State == dagkv.StateReady || slices.Equal(status.AwaitedDevices, []string{"retired"})
+	})
+	knownfault.ExpectFailure(t, status.State == dagkv.StateReady, "a wiped tablet waits for a relay that the previous CA has revoked")
+}
