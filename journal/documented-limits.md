@@ -29,22 +29,48 @@ A model compared each with the documents, the journal and parts of the code at 4
 
 ## Open bugs
 
+The README names the test of each. The rows without a number were found after the second release.
+
 | Limit | What still holds | What a fix needs |
 |---|---|---|
 | E9 | A snapshot removes staged format 1 or forked blocks that it cannot place. They stay exportable, and [merge once they prove to be new](bug-unplaced-blocks-never-merge.md). | Asking other peers about them, and counting them in the status. |
 | E10, E11 | Under a fork that no node can see, writes can be lost, or shown without their ancestors. The author now checks counts against its hashes, and a download compares the newest versions, which narrows this. | A hash for every pruned block, or a copy of every dropped version. [Both were rejected](bug-write-lost-under-hidden-fork.md) for their size, which is no proof that no fix exists. |
 | E12, E43 | After a fork or `finish-upgrade`, an inexact node shows false conflicts, and its count may be low. Equal digests then do not imply equal states. | The same. For format 1 the false conflicts have become a refusal, `upgrade_needs_relay`, which is a stall. |
 | E18 | A wiped device reads backwards if other writes make up its block count. | A mark of heads instead of a count. The part of E19 that concerns relays which meet only through tablets is open too. |
+| E19 | Relays that are all restored at once serve before a tablet with newer writes has dialled. | Waiting for every tablet of the backup's device table, so that one absent tablet stops the fleet. |
 | E20 | A copy from the last 2 s before a crash is not detected. | A watermark before each visible commit, at two more fsyncs. |
-| E29, E52 | Overlapping streams and upgrades deliver blocks twice. [The audit](audit.md#after-stored-segments-and-purges) has failures 3 to 5, still open. | Not designed. |
+| E29, E52 | Overlapping streams, upgrades and a full disk that drops staged blocks deliver blocks twice. [The audit](audit.md#after-stored-segments-and-purges) has failures 3 to 5, still open. | Not designed. |
 | E34 to E38 | Convergence can exceed 60 s although the bytes fit: 26.9 MB took 71 s at 5 Mbit/s, where the link needs 43 s. Dials are up to 20 s apart, a dead idle connection lasts 46 s, and a tablet fetches no blocks during a snapshot. | Less CPU time per key, and shorter timers, which cost battery. |
 | E39 | Repeated rebuilds are up to 6 hours apart. | A rebuild whose cost does not need that backoff. |
-| E40 | A full tablet misses deletions behind about 20 MB of other new values. | A transfer of the deletions alone. |
+| E40 | A full tablet misses deletions behind about 20 MB of other new values. Freeing deleted values can need 500 MiB, and a killed node does not start on a full btrfs. | A transfer of the deletions alone, [smaller compactions](disk-space.md#runs-that-outgrow-the-free-space), and a start that [rewrites no record](bug-start-on-full-disk-after-failed-write.md). |
 | E42 | Connections under about 50 kB may make no progress, and the simulator allows three in a row that carry 50 kB. | A discovery whose progress is [on disk](short-connections.md#limits), and repairs likewise. |
 | E53 | This release (`dagkv/4`) does not sync with the first two. | Speaking the earlier protocols too. |
 | E55 | mDNS uses only IPv4. | An IPv6 socket in `internal/overlay`. |
 | E56 | A device with modified software can write under any author, and erase keys through an inflated context. | Signed blocks for the author. For the context, a relay would have to take only blocks from tablets, and could then not be refilled by pruned ones; or a proof for each omitted version. Neither was tried. [A relay's history](../docs/security.md#devices-with-modified-software) restores the keys. |
 | E60 | Without BBR, 1% loss makes a catch-up 12 times as slow. | Congestion control in the process, as with QUIC. |
+| | A peer's wipe [withdraws no confirmation](bug-status-trusts-wiped-peer.md) of a forked, format 1 or evicted writer. | A holder for those confirmations, and a query by hash. |
+| | An [abandoned HTTP write](bug-abandoned-put-behind-slow-fsync.md) whose close is invisible can overwrite a newer one. | A deadline or a condition from the client, since the node sees an ordinary request. On Windows, a check of the socket. |
+| | A version that an inexact node overwrote [returns as a conflict](bug-overwritten-version-returns-after-adoption.md). | See that entry. |
+| | A mirror that starts with a scan [revives deleted keys](bug-mirror-revives-deleted-keys.md). | A scan that lists tombstones, which such a mirror does not request. |
+| | A purged value returns [on an inexact node](bug-purged-value-returns.md) or [by a reissue](bug-reissue-revives-purged-value.md), and a late edit revives a purged key. | A record of each purged delete, which is the tombstone. |
+| | A node forgets a revocation that is [damaged in both copies](bug-damaged-revocation-file.md) or [was never saved](bug-revocation-on-full-disk.md). | A tablet that admits only relays after such damage, and reserved space for the file. |
+| | A [failed write](bug-failed-write-stays-on-disk.md) appears if the disk also refuses its erasure. | Not designed: the disk has the same bytes as after a saved write. |
+| | [The probe](bug-read-outage-deletes-writes.md) takes bad first pages for a read outage, and on macOS and Windows an outage for damage. | Probes of further pages, and uncached reads on those systems. |
+| | A recovery waits for [unrelated uploads](bug-unrelated-upload-blocks-recovery.md). | See that entry. |
+| | Unrepaired damage [prevents a backup](bug-backup-copies-damage.md). | An archive that names its damaged records. |
+| | [Without birth times](rollback-detection.md#without-birth-times), a `chmod` looks like a restore. | The inode's generation number, if Android permits that ioctl. |
+| | A new CA [revives a relay](bug-new-ca-revives-revoked-relay.md) on a node that missed its revocation. | Spreading the old CA's revoked names, which a stolen key could have signed. |
+| | The root's `wait=relay` [does not cross](bug-relay-wait-hangs.md) a tablet of an earlier release. | A confirmation in a message that such a tablet forwards. |
+| | A stalled handshake [lasts 160 s](bug-silent-and-stalled-sockets.md), a relay's holes are unlimited, an import [stops at 16,384 heads](bug-import-with-many-heads.md), and an unreachable block is polled for. | Not designed. |
+
+### Open bugs without a test
+
+| Bug | Why it has none |
+|---|---|
+| The abandoned write on Windows, and the read outage on macOS and Windows | That code does not run on Linux. The test with a proxy shows the same overwrite. |
+| 71 s at 5 Mbit/s, and the catch-up without BBR | They are throughputs in real time, which a busy CI machine changes. [The measurements](../docs/performance.md) show them. |
+| Freeing deleted values needs 500 MiB | It needs over 500 MiB of runs on a full disk, which is too heavy for CI. |
+| The simulator's stalls below | Their seeds no longer reach them. |
 
 ## No longer true
 
@@ -86,4 +112,7 @@ Of the seeds 190,001 to 200,000, three failed then, and two did not finish withi
 
 - The 30 seeds of E44 to E50 and the nine above, once each.
 - A relay restored from the backup of a tablet with 501 pruned blocks. Within 7 s it had the same values, and a history export of the same size as that of its peer.
-- The export of a relay's history, its import on an empty relay without peers, and `force-ready`. The digest and the values were equal. No modified device was built, so the erasure itself was not reproduced.
+- The export of a relay's history, its import on an empty relay without peers, and `force-ready`. The digest and the values were equal. `TestKnownFaultInflatedContextErasesAKey` shows the erasure itself.
+  It needs a purge in the sender's history; without one, the same state was detected as a fork and the key stayed.
+- Later, a `TestKnownFault` test for the known issues that had none. Each of those still reproduced. Some tests substitute the trigger: an injected `ENOSPC` for btrfs, stamps without birth times for Android,
+  a watermark that is moved aside for the crash, and a dropped query for the earlier tablet. The last was also run with a tablet of 10de175: one relay's wait gave 504 after 45 s, although the other had the write after 0.3 s.
