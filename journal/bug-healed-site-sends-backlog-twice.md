@@ -17,6 +17,6 @@
 
 **Rejected.** Claiming a relay's own writes by ID. A claim of 1,024 blocks may exceed a short connection.
 
-**Cost.** A relay stream that needs a claim waits for the time slice and the drain of a tablet's upload of over 1,024 foreign blocks: 3.9 s in the Go test. A node with an open offer checks five times a second.
+**Cost.** A relay stream that needs a claim waits for the time slice and the drain of a tablet's upload of over 1,024 foreign blocks: 3.9 s in the Go test. That delayed unrelated writes, and [a later fix](bug-slow-upload-delays-relays.md) replaced it. A node with an open offer checks five times a second.
 
 **Tests.** `TestOwnBacklogOfARelayIsClaimedBeforeItIsPushed`, `TestBacklogOfARelayWaitsForTheSameUpload`, `TestOfferOfAStandbyPreventsTheIdleSleep`.

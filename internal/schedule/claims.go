@@ -20,7 +20,7 @@ func (s *Scheduler) CheckClaim(peer *Peer, id block.ID) bool {
 		peer.fetch.hasLeaseConflict = true
 		return false
 	}
-	if owner := s.claims[id]; owner != nil && owner != peer || len(s.claims) >= maxClaims {
+	if owner := s.claims[id]; owner != nil && owner != peer && !maySupersede(peer, owner) || len(s.claims) >= maxClaims {
 		peer.fetch.hasClaimConflict = true
 		return false
 	}
@@ -28,7 +28,12 @@ func (s *Scheduler) CheckClaim(peer *Peer, id block.ID) bool {
 }
 
 // AddClaim reserves a block that CheckClaim has allowed, until the peer's catch-up ends.
-func (s *Scheduler) AddClaim(peer *Peer, id block.ID) { s.claims[id], peer.hasClaims = peer, true }
+func (s *Scheduler) AddClaim(peer *Peer, id block.ID) {
+	if !peer.hasClaims {
+		peer.fetch.reservedAt = peer.fetch.lastProgress
+	}
+	s.claims[id], peer.hasClaims = peer, true
+}
 
 // ExpireClaims frees the claims of the fetches that have made no progress for claimTimeout.
 func (s *Scheduler) ExpireClaims(now time.Time) {
@@ -47,12 +52,11 @@ func (s *Scheduler) releaseClaims(peer *Peer) {
 }
 
 // allowsClaims is false while an exclusive fetch may deliver the same blocks. The exception
-// is a tablet's upload, which does not hold up a stream between relays: the whole fleet depends on those.
-// It does if it is a backlog of other authors, since that stream may repeat all of it.
+// is a tablet's upload, which never holds up a stream between relays: the whole fleet depends on those.
 func (s *Scheduler) allowsClaims(peer *Peer) bool {
 	if s.isBehindTree && peer.isUpload {
 		return false // See defersUpload.
 	}
 	owner := s.lease.getOwnerOrWaiter()
-	return owner == nil || owner.isUpload && !peer.isUpload && !owner.IsDeliveringBacklog()
+	return owner == nil || owner.isUpload && !peer.isUpload
 }

@@ -115,6 +115,11 @@ type fetch struct {
 	// isPreempted says that an exclusive fetch has started while this one could still deliver blocks.
 	// isPreempting marks that other fetch, if this one was a catch-up.
 	isPreempted, isPreempting bool
+	// finalBlocks end a large upload, and no other relay delivers them yet. isSuperseded says that none is left.
+	finalBlocks  []block.Ref
+	isSuperseded bool
+	// reservedAt is the time of the oldest claim that the fetch holds, or of its lease.
+	reservedAt time.Time
 	// hasClaimConflict says that another fetch had claimed one of its blocks, and
 	// hasLeaseConflict that it claimed while another fetch owned the lease or waited for it.
 	hasClaimConflict, hasLeaseConflict bool
@@ -207,7 +212,7 @@ func (p *Peer) RecordQuery(now time.Time) {
 // that has its blocks, so it goes on, and whichever of the two brings a duplicate is redundant.
 func (p *Peer) IsRedundant() bool {
 	f := &p.fetch
-	return f.isPreempted && p.phase == PhaseStoppingFollow || (f.isPreempted || f.isPreempting) && f.duplicateCount > 0
+	return f.isSuperseded || f.isPreempted && p.phase == PhaseStoppingFollow || (f.isPreempted || f.isPreempting) && f.duplicateCount > 0
 }
 
 // isOverlapping reports whether the stream has more duplicates than EchoRatio explains.

@@ -158,6 +158,7 @@ func (s *Scheduler) finishCatchUp(now time.Time, peer *Peer, isComplete bool) {
 		s.lease.trialDelay = 0
 	}
 	f.isExclusive, f.isPreempting, f.lastProgress = false, false, now
+	f.finalBlocks, f.isSuperseded = nil, false
 	s.lease.release(peer)
 	s.releaseClaims(peer)
 }
@@ -208,7 +209,9 @@ func (s *Scheduler) measureTreeProgress(now time.Time, peer *Peer) {
 
 // checkFetch stops or aborts a running fetch that must not go on.
 func (s *Scheduler) checkFetch(now time.Time, peer *Peer) {
-	if s.isRepeatingBlock(now, peer) {
+	// A tree edge between relays carries the writes of the whole fleet, so it is not closed for a slower sender's lead.
+	isRelayEdge := peer.isBetweenRelays && peer.Relation != tree.RelationStandby && !peer.fetch.isPreempted
+	if !isRelayEdge && s.isRepeatingBlock(now, peer) {
 		s.actions = append(s.actions, Action{Kind: ActionCutBlock, Peer: peer})
 	}
 	silence := now.Sub(peer.fetch.lastProgress)
@@ -239,6 +242,9 @@ func (s *Scheduler) startFetch(now time.Time, peer *Peer, kind ActionKind) {
 	isBacklog := peer.Offer.IsFarAhead || peer.fetch.needsLease && !peer.fetch.hasLeaseConflict
 	peer.phase, peer.fetch = PhaseCatchingUp, fetch{isExclusive: kind == ActionStartExclusive, isBacklog: isBacklog, startedAt: now, lastProgress: now}
 	peer.fetch.interruptsUpstream = peer.interruptsUpstream()
+	if peer.fetch.isExclusive {
+		peer.fetch.reservedAt = now
+	}
 	peer.Offer.HasNewBlocks, peer.Offer.FillsGap = false, false
 	s.actions = append(s.actions, Action{Kind: kind, Peer: peer})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -73,6 +74,7 @@ func (r *Replica) recordMerge(merged *store.LogPack, origin any) {
 	if from != nil {
 		from.sender.AddEcho(merged.Range())
 		from.recordDelivery(merged)
+		r.scheduler.SupersedeUploads(from.fetch, len(merged.Blocks), func(index int) block.Ref { return merged.GetBlockLink(index).Ref() })
 	}
 	if from != nil && from == r.upstream && r.config.IsRelay {
 		r.pacers.arrivals.recordMerge(merged.Range())
