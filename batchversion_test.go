@@ -56,3 +56,18 @@ func TestPutReturnsAfterTheTimeOfItsVersion(t *testing.T) {
 		t.Errorf("Put returned %v before the time of the version that it superseded", lead)
 	}
 }
+
+func TestImportReturnsAfterTheTimeOfItsVersions(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	_, err := node.Import(t.Context(), func(yield func(dagkv.Operation, error) bool) {
+		for count := 0; count < 400 && yield(dagkv.Operation{Key: "key", Value: []byte("value")}, nil); {
+			count++
+		}
+	}, 1)
+	requireNoError(t, err)
+	endTime := time.Now()
+	versions, err := node.Versions(t.Context(), "key")
+	if requireNoError(t, err); versions[0].Time.After(endTime) {
+		t.Errorf("Import returned at %v, before its last version's time %v", endTime, versions[0].Time)
+	}
+}

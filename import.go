@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"time"
 
 	"github.com/norvane/dagkv/internal/store"
 )
@@ -45,6 +46,7 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 	im.endBatch()
 	// A failed commit concerns an earlier operation than a failure of the input.
 	err = cmp.Or(im.commit(ctx), im.wait(), err)
+	time.Sleep(time.Until(im.returnTime))
 	return im.saved, err
 }
 
@@ -63,10 +65,11 @@ type importer struct {
 	counts                 []int
 	groupCount, groupBytes int
 
-	// committed receives the result of the commit in progress, which updates saved.
-	committed chan error
-	saved     int
-	failed    bool
+	// committed receives the result of the commit in progress, which updates saved and returnTime.
+	committed  chan error
+	saved      int
+	returnTime time.Time
+	failed     bool
 }
 
 func (im *importer) add(ctx context.Context, operation Operation) error {
@@ -127,6 +130,9 @@ func (im *importer) commit(ctx context.Context) error {
 			err := im.node.writeToStore(ctx, im.raceGuard, writes)
 			for i := 0; i < len(writes) && writes[i].Err == nil; i++ {
 				im.saved += counts[i]
+				if returnTime := getReturnTime(writes[i]); returnTime.After(im.returnTime) {
+					im.returnTime = returnTime
+				}
 			}
 			return err
 		})

@@ -11,6 +11,7 @@ so it cannot win against a write that starts after its return, and the error doe
 
 **A bug in the fix,** which another model tester found. A put that had read the batch inherited its time and returned at once, and then beat a later put of an offline tablet
 (`cases/advanced_batch_spreads_clock_error.py`, `TestPutReturnsAfterTheTimeOfItsVersion`). Every write now waits for its versions' times, up to 0.5 s.
+Imports and datastore batches were omitted at first (`cases/import_returns_before_its_versions.py`, `TestImportReturnsAfterTheTimeOfItsVersions`).
 
 **Rejected.** One deadline for all attempts cures patches, but not a client that repeats a conditional batch.
 

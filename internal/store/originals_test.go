@@ -44,6 +44,9 @@ func requireLateSalvageKeepsWrite(t *testing.T, later *Write) {
 	disk.makeBlockUnreadable(s, 2)
 	requireNoError(t, s.rebuildIndex())
 	requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans()))
+	if live, err := s.FindVersions([]byte("key")); err != nil || len(live) != 1 || live[0].Version != ahead.Version {
+		t.Fatalf("the key has the versions %v and the error %v, expected the loss of both drafts", live, err)
+	}
 	requireNoError(t, s.Write(later))
 	s.requireVersionCount("key", 1)
 	disk.intercept.Store(nil)
