@@ -128,18 +128,19 @@ func (s *Session) mayDeliver(now time.Time, ref block.Ref, deadline time.Time) b
 	if s.needsProbe() && g.answeredProbeAt.Before(deadline) && now.Sub(getLatest(deadline, connectedAt)) < deliveryTimeout {
 		return true
 	}
-	return !s.hasFailed && len(g.pruned) == 0 && (s.hasBacklog(now, deadline) || slices.Contains(g.readable, ref)) &&
+	// A relay that can read ref sends it in log order, so after any amount of unrelated blocks.
+	if s.isBetweenRelays() && !s.replica.awaitsRelayBacklog(now, deadline) {
+		return false
+	}
+	return !s.hasFailed && len(g.pruned) == 0 && (s.hasBacklog(deadline) || slices.Contains(g.readable, ref)) &&
 		now.Sub(getLatest(connectedAt, g.offeredAt, s.fetch.GetLastDelivery())) < deliveryTimeout
 }
 
 // hasBacklog reports whether the peer can send blocks that a state merge would otherwise turn into a hole.
 // Between relays those are the ancestors of the heads that it had announced at deadline, or first, so later writes do not extend the wait.
-func (s *Session) hasBacklog(now, deadline time.Time) bool {
+func (s *Session) hasBacklog(deadline time.Time) bool {
 	// A fetch from a peer with a hole ends there, and one from a peer with an unreadable block may only add staged blocks.
 	if len(s.gaps.pruned)+len(s.gaps.reported) > 0 || len(s.offer.newRefs) == 0 {
-		return false
-	}
-	if s.isBetweenRelays() && !s.replica.awaitsRelayBacklog(now, deadline) {
 		return false
 	}
 	if s.hasRelayBacklog() && !s.lag.unmerged[0].receivedAt.After(getLatest(deadline, s.lag.firstReceivedAt)) {
@@ -152,7 +153,7 @@ func (s *Session) isBetweenRelays() bool { return s.peer.IsRelay && s.replica.co
 
 // recordInterruptedDelivery runs in Close. It gives a relay that was delivering its backlog deliveryTimeout to reconnect.
 func (s *Session) recordInterruptedDelivery(now time.Time) {
-	if t := &s.replica.gaps; s.isBetweenRelays() && s.fetch.HasUnfinishedCatchUp() && s.hasBacklog(now, now) {
+	if t := &s.replica.gaps; s.isBetweenRelays() && s.fetch.HasUnfinishedCatchUp() && s.hasBacklog(now) {
 		t.interruptedDeliveryAt = getLatest(t.interruptedDeliveryAt, s.fetch.GetLastDelivery())
 	}
 }

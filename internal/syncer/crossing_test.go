@@ -291,3 +291,21 @@ func TestUnrelatedBacklogDelaysStateOfAReadyRelayOnlyUntilTheTimeout(t *testing.
 		})
 	}
 }
+
+// The other relay stores the blocks of the tablet's hole, behind unrelated ones that take longer than the convergence time.
+func TestOfferedHoleBehindAnUnrelatedBacklogDelaysStateOnlyUntilTheTimeout(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	near, far, tablet := network.addNode("near", true), network.addNode("far", true), network.addNode("tablet", false)
+	near.restartInState(StateReady)
+	far.writeRandom(2000, 4000)
+	tablet.writeRandom(2000, 4000)
+	far.copyLog(tablet)
+	tablet.pruneLog()
+	tablet.write("own", 1)
+	link := network.connect(near, far)
+	link.bytesPerStep, link.reportsPartialFrames = 200, true
+	network.connect(tablet, near)
+	network.maintainUntil(backoff.ConvergenceTime, "the relay has the tablet's write", func() bool { return near.hasKey("own/0") })
+	requireSnapshotCount(t, near, 1)
+}
