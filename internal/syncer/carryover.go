@@ -18,6 +18,7 @@ type carryover struct {
 	unansweredOpens    []unansweredOpen
 	closedUpload       closedUpload
 	lastUpload         lastUpload
+	deliveryWait       deliveryWait
 	// window is the send window of the last session that changed it, which spares its peer the slow start.
 	window         uint64
 	windowPeerName string

@@ -17,6 +17,8 @@ const (
 	maxRepeatedBlocks = 256
 	// minAwaitedBlocks spares the few writes of an ordinary failover the wait of awaitsTreeDelivery.
 	minAwaitedBlocks = 16
+	// maxDeliveryWait ends all waits of awaitsTreeDelivery for the same writes.
+	maxDeliveryWait = 2 * schedule.AntiEntropyDelay
 	// maxAwaitedOfferAge ends the wait of awaitsResumedUpload, if every connection is shorter than that wait.
 	maxAwaitedOfferAge = 2 * schedule.CrossRoleAntiEntropyDelay
 )
@@ -57,9 +59,26 @@ func (s *Session) awaitsTreeDelivery(now time.Time) bool {
 	if previous := r.sessionsByName[upload.peerName]; previous != nil && previous.edge.IsLagging() {
 		return false
 	}
-	return !slices.ContainsFunc(s.confirm.held, func(held block.Dot) bool {
-		return held.Writer == upload.last.Writer && held.Sequence+minAwaitedBlocks > upload.last.Sequence
-	})
+	isDelivered := func(last block.Dot) bool {
+		return slices.ContainsFunc(s.confirm.held, func(held block.Dot) bool {
+			return held.Writer == last.Writer && held.Sequence+minAwaitedBlocks > last.Sequence
+		})
+	}
+	if isDelivered(upload.last) {
+		return false
+	}
+	wait := &r.carryover.deliveryWait
+	if wait.last.Writer != upload.last.Writer || isDelivered(wait.last) {
+		*wait = deliveryWait{upload.last, now}
+	}
+	return now.Sub(wait.startedAt) < maxDeliveryWait
+}
+
+// deliveryWait is the first wait of awaitsTreeDelivery for the writes up to last. It counts on later
+// connections, or else those that are shorter than one wait would upload nothing.
+type deliveryWait struct {
+	last      block.Dot
+	startedAt time.Time
 }
 
 // closedUpload is how far the tablet had sent its log to a relay when that connection ended.

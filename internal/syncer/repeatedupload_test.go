@@ -102,3 +102,28 @@ func TestLateRequestOfThePreviousUpstreamRepeatsNoUpload(t *testing.T) {
 		requireNoDuplicates(t, relay, blockCount)
 	}
 }
+
+// Each short connection to the previous relay renews the reason to wait for the tree.
+func TestWaitForTheTreeEndsOverShortConnections(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relays, tablet := newRelayMesh(network, 2), network.addNode("tablet", false)
+	downlink := network.connect(tablet, relays[0])
+	network.runFor(2 * time.Second)
+	downlink.peer.bytesPerStep = -1
+	tablet.write("own", 100)
+	network.runFor(200 * time.Millisecond)
+	downlink.close(errUploadCut)
+	for range 10 {
+		previous := network.connect(tablet, relays[0])
+		previous.peer.bytesPerStep = -1
+		network.runFor(2 * stepInterval)
+		previous.close(errUploadCut)
+		next := network.connect(tablet, relays[1])
+		network.runFor(schedule.AntiEntropyDelay / 2)
+		next.close(errUploadCut)
+	}
+	if !relays[1].hasKey("own/0") {
+		t.Fatal("ten connections have uploaded no write")
+	}
+}
