@@ -30,14 +30,15 @@ type departedPeer struct {
 func (n *Node) Status() Status {
 	run := n.getRun()
 	// In this order, a download that has ended shows its installation.
-	counters, sync, view := run.getCounters(), run.replica.Status(maxMissingDetails), run.store.View()
+	counters, sync := run.getCounters(), run.replica.Status(maxMissingDetails)
+	view, replication := run.replica.GetReplication()
 	digest := view.Digest()
 	status := Status{
 		Name: n.credentials.Name, Role: string(n.credentials.Role), State: State(run.replica.State().String()),
 		CertificateExpiryTime: n.CertificateExpiryTime().UTC(),
 		HeadCount:             len(view.Heads), HeadsDigest: hex.EncodeToString(digest[:]),
 		MergedBlocks: view.End, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
-		UnreplicatedBlocks: view.Replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
+		UnreplicatedBlocks: replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
 		WaitingForRelays: sync.IsWaitingForRelays,
 		DamagedBlocks:    run.store.CountDamaged(), PrunedBlocks: view.CountUnstored(),
 		HistoryIncomplete: view.CountUnstored() > 0, ForkedWriters: len(view.Forks),
@@ -55,11 +56,11 @@ func (n *Node) Status() Status {
 	status.SyncMode, status.PacketsPerMinute = n.GetSyncMode(), n.overlay.CountRecentPackets()
 	status.Counters.BytesReceived, status.Counters.BytesSent = n.overlay.ByteCounts()
 	status.ReplicatedBlocks = view.End
-	if len(view.Replication.Unreplicated) > 0 {
-		status.ReplicatedBlocks = view.Replication.Unreplicated[0].First
+	if len(replication.Unreplicated) > 0 {
+		status.ReplicatedBlocks = replication.Unreplicated[0].First
 	}
-	if status.UnreplicatedBlocks > view.Replication.CountPositions() {
-		status.ReplicatedBlocks = view.Replication.PeerEnd // The oldest of those writes is pruned.
+	if status.UnreplicatedBlocks > replication.CountPositions() {
+		status.ReplicatedBlocks = replication.PeerEnd // The oldest of those writes is pruned, or its withdrawal is pending.
 	}
 	if errors.Is(context.Cause(run.running), errRebuilding) {
 		status.State = StateRecovering

@@ -2,59 +2,38 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/norvane/dagkv/internal/codec"
-	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
 
-// lastWriteBytes is one sector, which a crash leaves written or as it was. An entry with two names fits.
-const lastWriteBytes = 512
-
-// lastWriteFile has the outbox entry of the last acknowledged write. The log alone cannot tell a destroyed last record from a
+// lastWriteFile has, for each writer, the outbox entry of its last acknowledged write. The log alone cannot tell a destroyed last record from a
 // torn one, and leaves no trace of a missing last segment. The file is written after the log's fsync, so it never names a torn write.
 // Batches of writes commit one after another, so it needs no lock.
-type lastWriteFile struct{ file vfs.File }
-
-func (l *lastWriteFile) save(directory layout.Directory, entry OutboxEntry) error {
-	content := codec.AppendBytes(nil, encodeOutboxFile(Outbox{entry}))
-	content = append(content, make([]byte, max(0, lastWriteBytes-len(content)))...)
-	if l.overwrite(directory, content) == nil {
-		return nil
-	}
-	l.close()
-	// A new file avoids a bad sector.
-	return fileutil.WriteFile(directory.FS, directory.Join(layout.LastWriteFileName), content)
+type lastWriteFile struct {
+	sectorFile
+	// entries has one element per sector, which is zero if the sector is empty or damaged. An entry with two names fits.
+	entries Outbox
 }
 
-func (l *lastWriteFile) overwrite(directory layout.Directory, content []byte) error {
-	if l.file == nil {
-		file, err := directory.FS.OpenReadWrite(directory.Join(layout.LastWriteFileName), vfs.WriteCategoryUnspecified)
-		if err == nil {
-			l.file, err = file, directory.Sync()
-		}
-		if err != nil {
-			return err
-		}
+// save overwrites the sector of the writer of entry, or else one whose writer has no unconfirmed block in outbox, or else adds one.
+func (l *lastWriteFile) save(entry OutboxEntry, outbox Outbox) error {
+	index := slices.IndexFunc(l.entries, func(saved OutboxEntry) bool { return saved.GetWriter() == entry.GetWriter() })
+	if index < 0 {
+		index = slices.IndexFunc(l.entries, func(saved OutboxEntry) bool {
+			known, _ := outbox.Find(saved.GetWriter())
+			return known.GetWriter() == 0 || known.IsTruncated || known.IsConfirmed(false)
+		})
 	}
-	// A vfs.File may modify the slice that it is given.
-	if _, err := l.file.WriteAt(bytes.Clone(content), 0); err != nil {
-		return err
+	if index < 0 {
+		index, l.entries = len(l.entries), append(l.entries, entry)
 	}
-	return l.file.SyncData()
-}
-
-func (l *lastWriteFile) close() {
-	if l.file != nil {
-		_ = l.file.Close() // Each overwrite has its own fsync.
-		l.file = nil
-	}
+	l.entries[index] = entry
+	sector := make([]byte, fileSectorBytes)
+	copy(sector, codec.AppendBytes(nil, encodeOutboxFile(Outbox{entry})))
+	return l.writeAt(sector, index*fileSectorBytes)
 }
 
 // saveLastWrite precedes the acknowledgement of writes, which are durable in view.
@@ -62,7 +41,7 @@ func (s *Store) saveLastWrite(view *View, writes []*Write) {
 	var err error
 	for _, write := range slices.Backward(writes) {
 		if entry, found := view.Replication.Outbox.Find(write.Dot.Writer); found && write.Err == nil {
-			err = s.lastWrite.save(s.directory, entry)
+			err = s.lastWrite.save(entry, view.Replication.Outbox)
 			break
 		}
 	}
@@ -73,20 +52,24 @@ func (s *Store) saveLastWrite(view *View, writes []*Write) {
 	}
 }
 
-// clearLastWrite runs in a start, and leaves the entry to the outbox file. It would otherwise outlast a truncation of its writer.
+// clearLastWrite runs in a start, and leaves the entries to the outbox file. One would otherwise outlast a truncation of its writer.
 func (s *Store) clearLastWrite() {
 	if s.SaveOutbox(); bytes.Equal(s.copies.savedOutbox, encodeOutboxFile(s.View().Replication.Outbox)) {
-		_ = s.lastWrite.overwrite(s.directory, make([]byte, lastWriteBytes)) // Otherwise the next write or start replaces the entry.
-		s.lastWrite.close()
+		_ = s.lastWrite.replaceContent(nil) // Otherwise the next write or start clears the entries.
+		clear(s.lastWrite.entries)
 	}
 }
 
-// readLastWrite returns no entry if the file is absent or damaged.
-func (s *Store) readLastWrite() (Outbox, error) {
-	content, err := fileutil.ReadFile(s.retryFS, s.directory.Join(layout.LastWriteFileName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !fileutil.IsUnreadable(err) {
-		return nil, err
+// readLastWrite runs in a start, and returns the entries of the intact sectors.
+func (s *Store) readLastWrite() (entries Outbox, err error) {
+	file, err := s.loadSectorFile(layout.LastWriteFileName)
+	s.lastWrite = lastWriteFile{sectorFile: file}
+	for sector := range slices.Chunk(file.content, fileSectorBytes) {
+		var entry OutboxEntry
+		if decoded := decodeOutboxFile(codec.NewReader(sector).Bytes()); len(decoded) > 0 {
+			entry, entries = decoded[0], append(entries, decoded[0])
+		}
+		s.lastWrite.entries = append(s.lastWrite.entries, entry)
 	}
-	reader := codec.NewReader(content)
-	return decodeOutboxFile(reader.Next(reader.Count(reader.Len()))), nil
+	return entries, err
 }

@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/fileutil"
@@ -56,4 +58,40 @@ func TestWriteFailsOnlyIfNoLastWriteFileCanBeSaved(t *testing.T) {
 	}
 	disk.intercept.Store(nil)
 	requireNoError(t, f.store.Write(makePut("key", "value")))
+}
+
+func TestLossOfTheLastWritesOfSeveralWritersIsReported(t *testing.T) {
+	const writerCount = 10
+	f, _ := newSwitchedFixture(t)
+	for range writerCount {
+		f.store.hasClockJumped.Store(true)
+		f.put(10, 10)
+	}
+	last, err := f.store.findLocation(2 * writerCount)
+	requireNoError(t, err)
+	f.disk = cloneDurably(t, f.disk)
+	requireNoError(t, f.disk.Remove(f.store.files.GetPath(last.File)))
+	s := openTestStore(t, makeTestOptions(f.disk, 1000))
+	requireNoError(t, errors.Join(s.AcknowledgeRebuild(Setting{Name: "any"}), s.ReissueOrphans(false)))
+	if s.GetLoss().LostCount != 2*writerCount {
+		t.Fatalf("loss = %+v, expected %d lost blocks", s.GetLoss(), 2*writerCount)
+	}
+}
+
+func TestFirstWriteNeedsNoSpaceForTheLastWriteFile(t *testing.T) {
+	memory := vfs.NewMem()
+	disk := newSwitchedDisk(memory)
+	s := openTestStore(t, makeTestOptions(disk, 1000))
+	_, err := s.Ingest(buildPack(t, newHistory(t).blocks), nil, testTime)
+	requireNoError(t, err)
+	disk.failIf(func(operation errorfs.Op) bool {
+		if !strings.Contains(operation.Path, "LASTWRITE") {
+			return false
+		}
+		info, err := memory.Stat(operation.Path)
+		return err != nil || operation.Offset >= info.Size()
+	})
+	deletion := makePut("key", "")
+	deletion.Operations[0] = Operation{Key: []byte("key"), Deleted: true}
+	requireNoError(t, s.Write(deletion))
 }

@@ -88,17 +88,25 @@ func encodeOutboxFile(entries Outbox) []byte {
 	for _, entry := range entries {
 		outbox = append(outbox, entry.WithoutPositions())
 	}
-	content := outbox.Append(nil)
-	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+	return appendChecksum(outbox.Append(nil))
 }
 
 // decodeOutboxFile returns no entries if content is damaged.
 func decodeOutboxFile(content []byte) Outbox {
+	return frontier.ReadOutbox(codec.NewReader(stripChecksum(content)))
+}
+
+func appendChecksum(content []byte) []byte {
+	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+}
+
+// stripChecksum reverses appendChecksum, and returns nil if content is damaged.
+func stripChecksum(content []byte) []byte {
 	end := len(content) - crc32.Size
 	if end < 0 || binary.BigEndian.Uint32(content[end:]) != crc32.ChecksumIEEE(content[:end]) {
 		return nil
 	}
-	return frontier.ReadOutbox(codec.NewReader(content[:end]))
+	return content[:end]
 }
 
 // SaveOutbox names the durable local writes outside the log, so that the next Open notices if their whole segment is gone.
@@ -132,7 +140,7 @@ func (s *Store) restoreOutbox() (isUnknown bool, err error) {
 func (s *Store) restoreMissingEntries(ctx context.Context) error {
 	saved, _, err := s.readOutboxFile()
 	last, lastError := s.readLastWrite()
-	if err = errors.Join(err, lastError); err != nil {
+	if err = errors.Join(err, lastError, s.loadRefutations()); err != nil {
 		return err
 	}
 	var missing []OutboxEntry

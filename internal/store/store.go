@@ -196,6 +196,7 @@ type Store struct {
 
 	writes     writeQueue
 	lastWrite  lastWriteFile
+	refuted    refutedFile
 	background background
 }
 

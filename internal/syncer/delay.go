@@ -49,7 +49,7 @@ func (s *Session) awaitsPreviousUpstream(now time.Time) bool {
 
 // sendDelay tracks how long the peer's fetch has waited for this node.
 type sendDelay struct {
-	// isDeferred says that the request waits for the peer's upload, or for the previous upstream.
+	// isDeferred says that the request waits for the peer's upload or count, or for the previous upstream.
 	isDeferred bool
 	// cursor is the sender's at lastAdvance, when a check last found the stream current or moving.
 	cursor      uint64

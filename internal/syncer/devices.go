@@ -246,7 +246,7 @@ func (r *Replica) observeDevices(now time.Time) uint64 {
 	r.raiseOwnMark()
 	r.devices.table.Observe(now, r.config.Name, readiness.Condition{
 		Version: r.config.Release, OwnHealth: r.devices.health, LastContact: now,
-		SharedCount: view.End, LagBlocks: lagBlocks, UnreplicatedBlocks: view.Replication.CountUnreplicated(),
+		SharedCount: view.End, LagBlocks: lagBlocks, UnreplicatedBlocks: r.applyRefutations(view).CountUnreplicated(),
 		Position: readiness.MakePosition(r.config.RunID, r.readiness.machine.GetCurrent(), view.End),
 	}, false)
 	for _, s := range r.sessions {

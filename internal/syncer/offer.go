@@ -31,9 +31,10 @@ type offerState struct {
 
 func (s *Session) sendAnnouncement(now time.Time) {
 	r, view := s.replica, s.replica.store.View()
+	replication := r.applyRefutations(view)
 	a := wire.Announce{
 		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.End, MergedBytes: view.MergedBytes,
-		UnreplicatedBlocks: view.Replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)), UnstoredBlocks: view.CountUnstored(),
+		UnreplicatedBlocks: replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)), UnstoredBlocks: view.CountUnstored(),
 		IsFull: r.space.isAnnounced, Lineage: uint64(view.Lineage), LeadsToRelay: s.leadsToRelay(),
 		HasWaited: now.Before(r.gaps.waitedUntil), HasUploads: s.hasUploadsToForward(now),
 	}
@@ -54,7 +55,7 @@ func (s *Session) sendAnnouncement(now time.Time) {
 			a.Heads = append(a.Heads, head.Ref())
 		}
 	}
-	a.Confirmed = listConfirmedCounts(view)
+	a.Confirmed = listConfirmedCounts(replication.Outbox)
 	s.offer.sent, s.offer.sentAt = a, now
 	s.edge.RecordUpdate(now)
 	s.queue(&a)

@@ -1,7 +1,7 @@
 package syncer
 
 import (
-	"math"
+	"errors"
 	"slices"
 	"time"
 
@@ -18,6 +18,8 @@ const (
 	unconfirmedBudgetFactor = 2
 	maxPruningAskDelay      = time.Minute
 )
+
+var errPrefixUnreplicated = errors.New("the prefix has a local write whose confirmation is void")
 
 // pruning is a prefix of the log that exceeds the budget. Replica.mutex guards it.
 type pruning struct {
@@ -65,6 +67,9 @@ func (r *Replica) maintainLog() (more bool, err error) {
 }
 
 func (r *Replica) prune(prefix store.Prefix) (more bool, err error) {
+	if prefix.End > max(r.findPrunableEnd(), r.store.View().GetPrunedEnd()) && !defect.IsEnabled(defect.PruneUnreplicated) {
+		return false, errPrefixUnreplicated
+	}
 	more, err = r.store.Prune(prefix)
 	if err != nil && r.store.MeasureSpace().GetLevel() == store.SpaceExhausted && r.store.ReleaseOldestFile(prefix) == nil {
 		return r.store.Prune(prefix)
@@ -99,11 +104,7 @@ func (r *Replica) proposePrefix(space spaceState, minLevel store.SpaceLevel, bud
 
 // proposeForSpace keeps the unreplicated writes, since the index has only one copy of them. New writes fail instead.
 func (r *Replica) proposeForSpace(minBytes int64) (store.Prefix, error) {
-	view := r.store.View()
-	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 {
-		return r.store.ProposeOldestFiles(max(unreplicated[0].First, r.upload.unsavedPeerEnd.Load()), minBytes)
-	}
-	return r.store.ProposeOldestFiles(math.MaxUint64, minBytes)
+	return r.store.ProposeOldestFiles(r.findPrunableEnd(), minBytes)
 }
 
 // askAboutPruning asks a relay whether it has the proposed prefix. A tablet upstream forwards the question.

@@ -189,6 +189,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := errors.Join(r.loadReadiness(), r.resumeDownload(), config.FS.RemoveAll(r.getCacheDirectory())); err != nil {
 		return nil, err
 	}
+	r.upload.refutations = decodeRefutations(r.store.GetRefutations())
 	r.upload.recordedBytes = r.store.View().LocalBytes // Those of a salvage are of unknown age.
 	r.updateUploadMeter(now, r.store.View())
 	r.saveRecord(now)

@@ -469,6 +469,7 @@ func TestApprovedPrefixIsPrunedFileByFileWhileSpaceIsLow(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	tablet.waitForConfirmation(network.addNode("relay", true))
 	prefix, err := tablet.store.ReadPrefix(tablet.store.View().End)
 	tablet.pruning = pruning{prefix: prefix, isApproved: true}
 	disk.fill(smallReserveBytes * 11 / 8)

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 
 // A confirmation is void once its holder counts fewer blocks than it has confirmed, or is revoked. Another connected peer that has
 // the blocks then becomes their holder, and otherwise they are unreplicated again. A lower count of any other peer is only lag.
+
+// holderCountTimeout, plus a round trip, ends the wait of awaitsHolderCount. A peer of an earlier release sends no count of 0.
+const holderCountTimeout = 5 * time.Second
 
 // peerCount is a peer's count of one writer of this device.
 type peerCount struct {
@@ -25,6 +29,10 @@ func (c peerCount) refutes(entry store.OutboxEntry, confirmed store.Confirmation
 	return isHolder && c.Writer == entry.GetWriter() && c.Count < min(confirmed.Count, entry.Last.Dot.Sequence)
 }
 
+func (c peerCount) refutesEntry(entry store.OutboxEntry) bool {
+	return c.refutes(entry, entry.Peer) || c.refutes(entry, entry.Relay)
+}
+
 // verifyCount returns entry with what count confirms.
 func (r *Replica) verifyCount(entry store.OutboxEntry, count peerCount) (store.OutboxEntry, error) {
 	if count.Count == 0 || r.isRevoked(count.peerName) {
@@ -38,15 +46,41 @@ func (r *Replica) verifyCount(entry store.OutboxEntry, count peerCount) (store.O
 func (s *Session) recordCounts(counts []peerCount) {
 	r, outbox := s.replica, s.replica.store.GetLatestView().Replication.Outbox
 	s.confirm.counts = counts
+	r.dropUnsavedConfirmations(counts)
 	for _, count := range counts {
-		r.upload.refutations = slices.DeleteFunc(r.upload.refutations, func(earlier peerCount) bool {
-			return earlier.peerName == count.peerName && earlier.Writer == count.Writer
-		})
-		if entry, _ := outbox.Find(count.Writer); count.refutes(entry, entry.Peer) || count.refutes(entry, entry.Relay) {
-			r.upload.refutations = append(r.upload.refutations, count)
+		if entry, _ := outbox.Find(count.Writer); r.updateRefutation(entry, count) {
 			r.requestMaintenance()
 		}
 	}
+}
+
+// updateRefutation replaces the peer's earlier refutation of entry, and reports whether count is one. It needs Replica.mutex.
+func (r *Replica) updateRefutation(entry store.OutboxEntry, count peerCount) bool {
+	r.upload.refutations = slices.DeleteFunc(r.upload.refutations, func(earlier peerCount) bool {
+		return earlier.peerName == count.peerName && earlier.Writer == count.Writer
+	})
+	isRefutation := count.refutesEntry(entry)
+	if isRefutation {
+		r.upload.refutations = append(r.upload.refutations, count)
+	}
+	return isRefutation
+}
+
+// awaitsHolderCount reports whether a relay's request must wait for its count of the newest writer that it has confirmed.
+// The announcement of a withdrawal would otherwise queue behind the upload, and the fleet view would show no unreplicated write meanwhile.
+func (s *Session) awaitsHolderCount(now time.Time) bool {
+	r := s.replica
+	if !s.peer.IsRelay || now.Sub(s.lag.firstReceivedAt).Abs() >= holderCountTimeout+s.edge.GetRoundTrip() || !s.sender.Status().IsActive {
+		return false
+	}
+	outbox := r.applyRefutations(r.store.View()).Outbox
+	index := findNewestConfirmed(outbox)
+	if index < 0 {
+		return false
+	}
+	writer := outbox[index].GetWriter()
+	isHolder := peerCount{store.ContextEntry{Writer: writer}, s.peer.Name, true}.refutesEntry(outbox[index])
+	return isHolder && !slices.ContainsFunc(s.confirm.counts, func(count peerCount) bool { return count.Writer == writer })
 }
 
 // findNewestConfirmed returns the index of the last entry with a confirmed block, or -1. Its holder has the blocks of the earlier entries too.
@@ -59,39 +93,68 @@ func findNewestConfirmed(outbox store.Outbox) int {
 	return -1
 }
 
-// withdrawVoidConfirmations runs in Maintain, and takes the mutex itself. The next call retries a failure.
+func (r *Replica) hasRevokedHolder(confirmed store.Confirmation) bool {
+	return confirmed.Holder != "" && r.isRevoked(confirmed.Holder)
+}
+
+// refuteRevokedHolders takes a count of 0 for each revoked holder of the newest confirmation. It needs Replica.mutex.
+func (r *Replica) refuteRevokedHolders(view *store.View) {
+	outbox := r.applyRefutations(view).Outbox
+	if index := findNewestConfirmed(outbox); index >= 0 {
+		entry := outbox[index]
+		for _, confirmed := range []store.Confirmation{entry.Peer, entry.Relay} {
+			if r.hasRevokedHolder(confirmed) {
+				r.updateRefutation(view.Replication.Outbox[index], peerCount{store.ContextEntry{Writer: entry.GetWriter()}, confirmed.Holder, confirmed.Holder == entry.Relay.Holder})
+			}
+		}
+	}
+}
+
+// withdrawRefuted returns the next revision of entry without its refuted confirmations, or entry if none can be withdrawn.
+func withdrawRefuted(view *store.View, entry store.OutboxEntry, refutations []peerCount) store.OutboxEntry {
+	// A count says nothing about a forked writer, and none could confirm a last block without an ID again.
+	if view.Forks.IsAmbiguous(entry.Last.Dot) || entry.Last.ID == (block.ID{}) {
+		return entry
+	}
+	return entry.Withdraw(func(confirmed store.Confirmation) bool {
+		return slices.ContainsFunc(refutations, func(count peerCount) bool { return count.refutes(entry, confirmed) })
+	})
+}
+
+// withdrawVoidConfirmations runs in Maintain, and takes the mutex itself. The next call, or the next start, retries a failure.
 func (r *Replica) withdrawVoidConfirmations(now time.Time) error {
 	r.mutex.Lock()
+	view := r.store.GetLatestView()
+	r.refuteRevokedHolders(view)
 	refutations := slices.Clone(r.upload.refutations)
 	r.mutex.Unlock()
-	view := r.store.GetLatestView()
-	newestIndex := findNewestConfirmed(view.Replication.Outbox)
-	for index, entry := range view.Replication.Outbox {
-		next := entry.Withdraw(func(confirmed store.Confirmation) bool {
-			return index == newestIndex && confirmed.Holder != "" && r.isRevoked(confirmed.Holder) ||
-				slices.ContainsFunc(refutations, func(count peerCount) bool { return count.refutes(entry, confirmed) })
-		})
-		// A count says nothing about a forked writer, and none could confirm a last block without an ID again.
-		if next == entry || view.Forks.IsAmbiguous(entry.Last.Dot) || entry.Last.ID == (block.ID{}) || !entry.HasLastBlock && !r.isMerged(entry.Last) {
+	for _, entry := range view.Replication.Outbox {
+		next := withdrawRefuted(view, entry, refutations)
+		if next == entry || !entry.HasLastBlock && !r.isMerged(entry.Last) {
 			continue
 		}
 		if err := r.replaceConfirmation(now, entry, next, refutations); err != nil {
-			return err
+			return errors.Join(err, r.store.SaveRefutations(encodeRefutations(refutations)))
 		}
 	}
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	r.upload.refutations = slices.DeleteFunc(r.upload.refutations, func(count peerCount) bool { return slices.Contains(refutations, count) })
-	return nil
+	r.mutex.Unlock()
+	return r.store.SaveRefutations(nil)
+}
+
+// listPeerCounts returns the latest counts of the connected peers. It needs Replica.mutex.
+func (r *Replica) listPeerCounts() (counts []peerCount) {
+	for _, s := range r.sessions {
+		counts = append(counts, s.confirm.counts...)
+	}
+	return counts
 }
 
 // replaceConfirmation saves next, a withdrawal of entry, with what refutations and the connected peers still confirm. It takes the mutex itself.
 func (r *Replica) replaceConfirmation(now time.Time, entry, next store.OutboxEntry, refutations []peerCount) (err error) {
-	var counts []peerCount
 	r.mutex.Lock()
-	for _, s := range r.sessions {
-		counts = append(counts, s.confirm.counts...)
-	}
+	counts := r.listPeerCounts()
 	r.mutex.Unlock()
 	for _, count := range append(counts, refutations...) {
 		if err == nil && count.Writer == entry.GetWriter() {

@@ -1,8 +1,13 @@
 package syncer
 
 import (
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
 )
@@ -148,4 +153,115 @@ func TestKnownFaultWithdrawalOmitsEvictedWriters(t *testing.T) {
 	network.connect(tablet, relay)
 	network.maintainFor(10 * time.Second)
 	tablet.requireUnreplicated(17)
+}
+
+// restartWithFullDiskSwitch returns a switch that makes all writes to the log, and the creation of any file, fail.
+func (n *testNode) restartWithFullDiskSwitch() *atomic.Bool {
+	isFull := new(atomic.Bool)
+	n.fs = errorfs.Wrap(n.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isWrite := operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt
+		if isFull.Load() && (operation.Kind == errorfs.OpCreate || isWrite && strings.HasPrefix(operation.Path, "data/log")) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	n.restart()
+	return isFull
+}
+
+func (n *testNode) requirePrunable(expected bool) {
+	n.network.t.Helper()
+	if prefix, err := n.proposeForSpace(1); err != nil || prefix.End > 1 != expected {
+		n.network.t.Fatalf("proposeForSpace = %d, %v, expected a prefix with local writes: %t", prefix.End, err, expected)
+	}
+}
+
+func TestUnsavedConfirmationOfAWipedRelayAllowsNoPruning(t *testing.T) {
+	t.Parallel()
+	for _, isSavedLater := range []bool{true, false} {
+		network := newTestNetwork(t)
+		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+		isFull := tablet.restartWithFullDiskSwitch()
+		tablet.write("key", 20)
+		requireNoError(t, tablet.store.Checkpoint())
+		network.step()
+		isFull.Store(true)
+		link := network.connect(tablet, relay)
+		network.runFor(3 * time.Second)
+		link.close(nil)
+		tablet.requirePrunable(true)
+		if isFull.Store(false); isSavedLater {
+			tablet.waitForConfirmation(relay)
+		}
+		relay.replaceDisk(StateReady)
+		tablet.withholdFrom(1)
+		network.connect(tablet, relay)
+		network.maintainFor(3 * time.Second)
+		tablet.requirePrunable(false)
+	}
+}
+
+func TestWithdrawalTakesEffectOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	for _, isRevoked := range []bool{false, true} {
+		network := newTestNetwork(t)
+		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+		isFull := tablet.restartWithFullDiskSwitch()
+		network.confirmGenesis(tablet, network.addNode("second", true))
+		for range 2 {
+			tablet.restart()
+			tablet.write("key", 10)
+		}
+		tablet.waitForConfirmation(relay)
+		requireNoError(t, tablet.store.Checkpoint())
+		tablet.requirePrunable(true)
+		prefix, err := tablet.proposeForSpace(1)
+		requireNoError(t, err)
+		if isFull.Store(true); isRevoked {
+			network.revoked = []string{"relay"}
+		} else {
+			relay.replaceDisk(StateReady)
+			tablet.withholdFrom(1)
+			network.connect(tablet, relay)
+		}
+		network.maintainFor(3 * time.Second)
+		tablet.requireUnreplicated(20)
+		tablet.requirePrunable(false)
+		tablet.close()
+		isFull.Store(false)
+		tablet.open()
+		if _, err := tablet.prune(prefix); err == nil {
+			t.Fatal("prune has accepted a prefix with withdrawn writes")
+		}
+		tablet.requireUnreplicated(20)
+		if network.maintainFor(time.Second); tablet.countUnreplicated() != 20 {
+			t.Fatalf("the store has %d unreplicated writes, expected 20", tablet.countUnreplicated())
+		}
+		network.revoked = nil
+		tablet.waitForConfirmation(relay)
+		tablet.restart()
+		tablet.requireUnreplicated(0)
+	}
+}
+
+func TestWithdrawalIsAnnouncedBeforeTheUpload(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	for range 10 {
+		tablet.restart()
+		tablet.write("key", 2)
+	}
+	tablet.waitForConfirmation(relay)
+	relay.replaceDisk(StateReady)
+	relayEnd := network.connect(tablet, relay)
+	network.onMessage = func(receiver *testEnd, m *Message) {
+		if receiver != relayEnd || m.control != nil {
+			return
+		}
+		if network.onMessage = nil; receiver.offer.latest.UnreplicatedBlocks != 20 {
+			t.Errorf("the tablet has announced %d unreplicated blocks before its first fragment, expected 20", receiver.offer.latest.UnreplicatedBlocks)
+		}
+	}
+	network.runUntil(3*time.Second, "the upload has started", func() bool { return network.onMessage == nil })
 }

@@ -35,6 +35,7 @@ const (
 	RollbackFileName     = "ROLLBACK"
 	OutboxFileName       = "OUTBOX"
 	LastWriteFileName    = "LASTWRITE"
+	RefutedFileName      = "REFUTED"
 	IndexDirectoryName   = "index"
 	LogDirectoryName     = "log"
 	OrphanDirectoryName  = "orphans"

@@ -1,0 +1,95 @@
+package syncer
+
+import (
+	"math"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store"
+)
+
+// A refutation takes effect when it arrives. Its withdrawal reaches the log later, and on a full disk not at all.
+
+// GetReplication returns the store's view, and its Replication without the refuted confirmations.
+func (r *Replica) GetReplication() (*store.View, *store.Replication) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	view := r.store.View()
+	return view, r.applyRefutations(view)
+}
+
+// applyRefutations returns the Replication of view after the pending withdrawals. It needs Replica.mutex.
+// Its Unreplicated ranges omit the withdrawn writes, since only a scan of the log finds their positions.
+func (r *Replica) applyRefutations(view *store.View) *store.Replication {
+	refutations := r.upload.refutations
+	if len(refutations) == 0 {
+		return &view.Replication
+	}
+	replication, counts := view.Replication, append(r.listPeerCounts(), refutations...)
+	replication.Outbox = slices.Clone(replication.Outbox)
+	for index, entry := range replication.Outbox {
+		next := withdrawRefuted(view, entry, refutations)
+		if next == entry || !entry.HasLastBlock {
+			continue
+		}
+		for _, count := range counts {
+			// Without a read, only the last block can be verified. A refutation is a part of what was verified earlier.
+			isVerified := slices.Contains(refutations, count) || count.Count == entry.Last.Dot.Sequence && count.Covers(entry.Last.Dot, entry.Last.ID.HashPrefix())
+			if count.Writer == entry.GetWriter() && isVerified && !r.isRevoked(count.peerName) {
+				next = next.Confirm(store.Confirmation{Count: count.Count}, count.isRelay).WithHolder(count.peerName, next)
+			}
+		}
+		if replication.Outbox[index] = next; !next.IsConfirmed(false) && next.Peer.Count < entry.Peer.Count {
+			replication.PeerEnd = min(replication.PeerEnd, max(entry.Positions.First, next.Peer.End))
+		}
+	}
+	return &replication
+}
+
+// findPrunableEnd returns a log position below which a peer holds every local write. It takes the mutex itself.
+func (r *Replica) findPrunableEnd() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	view, end := r.store.View(), uint64(math.MaxUint64)
+	if unreplicated := view.Replication.Unreplicated; len(unreplicated) > 0 {
+		end = unreplicated[0].First
+		if r.dropUnsavedConfirmations(nil); len(r.upload.unsaved) > 0 {
+			end = max(end, view.Replication.Outbox.Join(r.upload.unsaved...).FindConfirmedEnd(false))
+		}
+	}
+	if pending := r.applyRefutations(view); pending.CountUnreplicated() > view.Replication.CountUnreplicated() {
+		return min(end, pending.PeerEnd)
+	}
+	return end
+}
+
+// dropUnsavedConfirmations removes those that one of counts refutes, whose holder is revoked, or that add nothing to the outbox. It needs Replica.mutex.
+func (r *Replica) dropUnsavedConfirmations(counts []peerCount) {
+	outbox := r.store.View().Replication.Outbox
+	r.upload.unsaved = slices.DeleteFunc(r.upload.unsaved, func(entry store.OutboxEntry) bool {
+		known, found := outbox.Find(entry.GetWriter())
+		return !found || known.Join(entry).Peer == known.Peer || r.hasRevokedHolder(entry.Peer) ||
+			slices.ContainsFunc(counts, func(count peerCount) bool { return count.refutes(entry, entry.Peer) })
+	})
+}
+
+func encodeRefutations(refutations []peerCount) (content []byte) {
+	for _, count := range refutations {
+		content = codec.AppendUints(content, uint64(count.Writer), count.Count, uint64(count.Check))
+		content = codec.AppendBool(codec.AppendBytes(content, []byte(count.peerName)), count.isRelay)
+	}
+	return content
+}
+
+func decodeRefutations(content []byte) (refutations []peerCount) {
+	for reader := codec.NewReader(content); reader.Len() > 0; {
+		entry := store.ContextEntry{Writer: block.Writer(reader.Uint()), Count: reader.Uint(), Check: uint32(reader.Uint())}
+		count := peerCount{entry, string(reader.Bytes()), reader.Bool()}
+		if reader.Err() != nil {
+			break
+		}
+		refutations = append(refutations, count)
+	}
+	return refutations
+}
