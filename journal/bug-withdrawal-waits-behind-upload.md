@@ -15,4 +15,7 @@ The fetch of the relay that holds the newest confirmation waits for its count of
 **Cost.** The first upload of a connection to that relay waits for one `Counts` message, and after a wipe for one round trip per withdrawn writer.
 A wiped relay of 10de175 sends no count of 0, so the wait ends after 5 s and a round trip. A later withdrawal is announced behind the upload.
 
+**The simulator.** With the new timing, seed 51 failed its readiness check. A relay's disk was replaced 2 ms after an empty tablet had connected, and the check required
+three writes of that relay which no node had any longer. It now omits such blocks, but only from the history of a contact whose disk has been replaced since.
+
 **Tests.** `TestWithdrawalIsAnnouncedBeforeTheUpload`, `cases/withdrawal_waits_behind_upload.py`.
