@@ -114,5 +114,5 @@ Of the seeds 190,001 to 200,000, three failed then, and two did not finish withi
 - A relay restored from the backup of a tablet with 501 pruned blocks. Within 7 s it had the same values, and a history export of the same size as that of its peer.
 - The export of a relay's history, its import on an empty relay without peers, and `force-ready`. The digest and the values were equal. `TestKnownFaultInflatedContextErasesAKey` shows the erasure itself.
   It needs a purge in the sender's history; without one, the same state was detected as a fork and the key stayed.
-- Later, a `TestKnownFault` test for the known issues that had none. Each of those still reproduced. Some tests substitute the trigger: an injected `ENOSPC` for btrfs, stamps without birth times for Android,
+- Later, a `TestKnownFault*` test for the known issues that had none. Each of those still reproduced. Some tests substitute the trigger: an injected `ENOSPC` for btrfs, stamps without birth times for Android,
   a watermark that is moved aside for the crash, and a dropped query for the earlier tablet. The last was also run with a tablet of 10de175: one relay's wait gave 504 after 45 s, although the other had the write after 0.3 s.
