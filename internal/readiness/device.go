@@ -81,6 +81,14 @@ func (r *Report) supersedes(other *Report) bool {
 	return cmp.Or(cmp.Compare(r.Revision, other.Revision), cmp.Compare(r.Reporter, other.Reporter)) > 0
 }
 
+// raiseRevision sets Revision to the first value above previous that is even if IsConnected, and odd otherwise.
+// Relays raise one report concurrently, and neither supersedes nor a digest distinguishes two results with equal revisions.
+func (r *Report) raiseRevision(previous uint64) {
+	if r.Revision = previous + 1; (r.Revision%2 == 0) != r.IsConnected {
+		r.Revision++
+	}
+}
+
 // AppendMark appends the encoding of mark.
 func AppendMark(buffer []byte, mark Mark) []byte {
 	return codec.AppendUints(buffer, mark.Epoch, mark.MergedCount, mark.MergedCount-mark.ReplicatedCount, mark.RunID)

@@ -93,16 +93,16 @@ func (t *Table) RecordDisconnect(name string) {
 	}
 	// Every neighbour of a lost relay makes the same change, so none publishes it. A live relay refutes it.
 	if e.IsRelay && e.Report.IsConnected {
-		e.Report.Revision++
 		if e.Report.IsConnected = false; !e.direct.Position.precedes(e.Report.Position) {
 			e.Report.Condition = *e.direct
 		}
+		e.Report.raiseRevision(e.Report.Revision)
 		t.recordChange(e)
 	}
 	// The reporter's own connection may be half open, so this relay may be the only one that knows of a fault or an unsent write.
 	hasNews := e.direct.UnreplicatedBlocks > e.Report.UnreplicatedBlocks || e.direct.OwnHealth != e.Report.OwnHealth
 	if !e.IsRelay && hasNews && e.Report.Position.precedes(e.direct.Position) {
-		e.Report.Revision++
+		e.Report.raiseRevision(e.Report.Revision)
 		e.Report.Condition = *e.direct
 		t.recordChange(e)
 		t.markUnpublished(e)
@@ -112,18 +112,18 @@ func (t *Table) RecordDisconnect(name string) {
 }
 
 // retractStaleReport corrects this relay's report of a connection that it does not have.
-// The revision rises by 1 only, so that the report of a relay that has taken the device over still wins.
+// The revision rises by the minimum, so that the report of a relay that has taken the device over still wins.
 func (t *Table) retractStaleReport(e *entry) {
 	if e.Report.Reporter == t.owner.Name && e.Report.IsConnected && e.direct == nil {
-		e.Report.Revision++
 		e.Report.IsConnected = false
+		e.Report.raiseRevision(e.Report.Revision)
 		t.recordChange(e)
 		t.markUnpublished(e)
 	}
 }
 
 func (t *Table) publish(now time.Time, e *entry) {
-	e.Report.Revision = max(e.Report.Revision+1, getUnixMilliseconds(now))
+	e.Report.raiseRevision(max(e.Report.Revision, getUnixMilliseconds(now)))
 	t.recordChange(e)
 	t.markUnpublished(e)
 }
@@ -190,16 +190,20 @@ func (t *Table) Merge(now time.Time, device *Device) {
 // orderReports gives the later observation, of e.Report and received, the greater revision, and returns received.
 // Every relay makes the same change, so only the reporter publishes it.
 func (t *Table) orderReports(e *entry, received Report) Report {
-	switch held := &e.Report; {
+	held := &e.Report
+	// A standby's amendment adds nothing to this relay's final observation at the same position.
+	isRetracted := held.Reporter == t.owner.Name && !held.IsConnected && received.Reporter == held.Reporter && received.IsConnected &&
+		received.Position == held.Position && held.Position != Position{}
+	switch {
 	case received.Reporter == e.Name && received.IsConnected, held.Reporter == e.Name && held.IsConnected:
 		// A connected relay's report of itself is the original, whatever its position.
-	case received.Position.precedes(held.Position) && received.supersedes(held):
-		held.Revision = received.Revision + 1
+	case (isRetracted || received.Position.precedes(held.Position)) && received.supersedes(held):
+		held.raiseRevision(received.Revision)
 		if t.recordChange(e); held.Reporter == t.owner.Name {
 			t.markUnpublished(e)
 		}
 	case held.Position.precedes(received.Position) && !received.supersedes(held):
-		received.Revision = held.Revision + 1
+		received.raiseRevision(held.Revision)
 	}
 	return received
 }

@@ -137,3 +137,30 @@ func TestRunThatOutlivesHigherEpochIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestConcurrentDisconnectsConverge(t *testing.T) {
+	for _, isPartitioned := range []bool{false, true} {
+		// With a count of 0 the source has received the block that the standby knows only from an announcement.
+		for unreplicatedCount := range uint64(2) {
+			f := newObservingRelays()
+			source, standby := f.tables[0], f.tables[1]
+			source.Observe(f.now, "tablet", makeCondition(f.now, 0), true)
+			f.runFor(1)
+			last := makeCondition(f.now, 1)
+			standby.Observe(f.now, "tablet", last, false)
+			last.UnreplicatedBlocks = unreplicatedCount
+			source.Observe(f.now, "tablet", last, true)
+			for _, table := range []*Table{source, standby} {
+				if table.RecordDisconnect("tablet"); isPartitioned {
+					table.TakeUpdates(f.now)
+				}
+			}
+			f.runFor(5)
+			for relay := range f.tables {
+				if report := f.getReport(relay, "tablet"); report.IsConnected || report.UnreplicatedBlocks != unreplicatedCount {
+					t.Errorf("isPartitioned=%t: relay%d reports %+v, expected no connection and %d unreplicated blocks", isPartitioned, relay, report, unreplicatedCount)
+				}
+			}
+		}
+	}
+}
