@@ -140,13 +140,13 @@ func (o *Overlay) issueRenewal(link *Link) []byte {
 }
 
 func (o *Overlay) receiveRenewal(link *Link, renewal []byte) {
-	files := &o.secretFiles
-	files.mutex.Lock()
+	queue := &o.secretFiles.queue
+	queue.mutex.Lock()
 	applied, err := o.config.Credentials.ApplyRenewal(renewal)
 	if applied {
-		files.unsavedRenewal, files.unsavedCredentials = renewal, renewal
+		queue.renewal = renewal
 	}
-	files.mutex.Unlock()
+	queue.mutex.Unlock()
 	if err != nil {
 		o.logger.Warn("ignoring a certificate renewal", "peer", link.PeerName(), "error", err)
 	}

@@ -1,8 +1,10 @@
 package overlay
 
 import (
+	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
@@ -11,13 +13,25 @@ import (
 // saveRetryInterval is the time between attempts to save revocations or a renewal after a failure.
 const saveRetryInterval = time.Second
 
+// saveWaitTimeout bounds how long links wait for a save, during which they read no further revocation.
+const saveWaitTimeout = time.Second
+
+// saveQueue holds what links have received since the last save began. Its mutex is never held during I/O.
+type saveQueue struct {
+	mutex   sync.Mutex
+	renewal []byte
+	// done is closed when the queued save ends, or after saveWaitTimeout. It is nil if no save is queued.
+	done <-chan struct{}
+}
+
 // secretFiles serializes the writes of the revocation and renewal files.
 type secretFiles struct {
+	queue saveQueue
 	mutex sync.Mutex
 	// retrySignal wakes runSaveRetries.
 	retrySignal chan struct{}
 	// isFailing says that the last call of saveSecrets has left something unsaved.
-	isFailing   bool
+	isFailing   atomic.Bool
 	revocations revocationFiles
 	// unsavedRenewal is a renewal that the state directory lacks, unsavedCredentials one that the credentials file lacks.
 	unsavedRenewal, unsavedCredentials []byte
@@ -28,26 +42,49 @@ func (o *Overlay) saveSecrets() error {
 	files := &o.secretFiles
 	files.mutex.Lock()
 	defer files.mutex.Unlock()
+	files.drainQueue()
 	revocationError := o.saveRevocations()
 	err := errors.Join(revocationError, o.saveRenewal())
 	if err != nil {
-		if !files.isFailing {
+		if !files.isFailing.Load() {
 			o.logger.Error("cannot save revocations or a certificate renewal; retrying", "error", err)
 		}
 		sendSignal(files.retrySignal)
 	}
-	files.isFailing = err != nil
+	files.isFailing.Store(err != nil)
 	return revocationError
 }
 
-// saveReceivedSecrets leaves a failing disk to runSaveRetries, so that it neither ends nor slows a link.
-func (o *Overlay) saveReceivedSecrets() {
-	o.secretFiles.mutex.Lock()
-	isFailing := o.secretFiles.isFailing
-	o.secretFiles.mutex.Unlock()
-	if !isFailing {
-		_ = o.saveSecrets() // It logs its error.
+// drainQueue makes the calling save cover everything that is queued. It needs secretFiles.mutex.
+func (f *secretFiles) drainQueue() {
+	f.queue.mutex.Lock()
+	defer f.queue.mutex.Unlock()
+	if renewal := f.queue.renewal; renewal != nil {
+		f.unsavedRenewal, f.unsavedCredentials = renewal, renewal
 	}
+	f.queue.renewal, f.queue.done = nil, nil
+}
+
+// saveReceivedSecrets queues a save and waits for it, so that a healthy disk has a revocation before the link confirms it.
+// It leaves a failing disk to runSaveRetries, so that it neither ends nor slows a link.
+func (o *Overlay) saveReceivedSecrets() {
+	if o.secretFiles.isFailing.Load() {
+		sendSignal(o.secretFiles.retrySignal) // A running retry may succeed without the new secrets.
+		return
+	}
+	queue := &o.secretFiles.queue
+	queue.mutex.Lock()
+	if queue.done == nil {
+		ctx, cancel := context.WithTimeout(o.ctx, saveWaitTimeout)
+		queue.done = ctx.Done()
+		o.group.Go(func() {
+			defer cancel()
+			_ = o.saveSecrets() // It logs its error.
+		})
+	}
+	done := queue.done
+	queue.mutex.Unlock()
+	<-done
 }
 
 func (o *Overlay) runSaveRetries() {
@@ -76,7 +113,7 @@ func (o *Overlay) saveRenewal() error {
 	if files.unsavedCredentials != nil {
 		if credentialsError = o.renewCredentialsFile(files.unsavedCredentials); credentialsError == nil {
 			files.unsavedCredentials = nil
-		} else if stateError == nil && !files.isFailing {
+		} else if stateError == nil && !files.isFailing.Load() {
 			o.logger.Warn("cannot save the renewed certificate in the credentials file", "error", credentialsError)
 		}
 	}

@@ -200,3 +200,32 @@ func TestDamagedRevocationCopyIsRepairedAfterChangeOfAuthority(t *testing.T) {
 		})
 	}
 }
+
+func TestStalledSaveDoesNotBlockLinks(t *testing.T) {
+	t.Parallel()
+	fleet := newTestFleet(t)
+	relay := fleet.startNode("relay", identity.RoleRelay)
+	relay.proxy.setTarget("")
+	tablet := fleet.prepareNode("tablet", identity.RoleTablet, relay)
+	tablet.settings.CredentialsFile = fleet.EnrollAt(t, "tablet", identity.RoleTablet, time.Now().Add(-identity.TabletLifetime/2))
+	credentials := tablet.start(t).settings.Credentials
+	enrolmentExpiryTime := credentials.ExpiryTime()
+	var revocations []byte
+	func() {
+		tablet.secretFiles.mutex.Lock() // A save holds it during fsync.
+		defer tablet.secretFiles.mutex.Unlock()
+		relay.proxy.setTarget(relay.Address())
+		waitUntil(t, "the tablet is renewed", func() bool { return credentials.ExpiryTime().After(enrolmentExpiryTime) })
+		for _, name := range []string{"first", "second"} {
+			revocation := fleet.revokeNames(name)
+			revocations = append(revocations, revocation...)
+			requireNoError(t, relay.AddRevocation(revocation))
+			waitUntil(t, "the tablet has the revocation of "+name, func() bool { return tablet.IsRevoked(name) })
+		}
+	}()
+	waitUntil(t, "the revocations and the renewal are saved", func() bool {
+		saved, _ := os.ReadFile(tablet.getStatePath(RevocationFileName))
+		renewal, _ := os.ReadFile(tablet.getStatePath(renewalFileName))
+		return bytes.Equal(saved, revocations) && len(renewal) > 0
+	})
+}
