@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"net"
 	"slices"
 	"time"
 )
@@ -31,11 +32,32 @@ func (p *Planner) AddDiscovered(now time.Time, found []Member) {
 			p.updateOfflineSchedule(now)
 		}
 		hasReturned := entry.failureCount > 0 || now.Sub(entry.answerTime) > absenceDuration
-		entry.answerTime, entry.isVerified = now, entry.isVerified && !hasReturned || p.linksByName[entry.name] != nil
+		entry.answerTime, entry.isVerified = now, entry.isVerified && !hasReturned
+		p.revalidateName(entry)
 		if !entry.isVerified && dialCount < maxDiscoveryDials && p.IsWithoutRelay(now) && p.canDial(entry, now) {
 			p.dialEntry(entry, now)
 			dialCount++
 		}
 	}
 	p.config.Wake()
+}
+
+// revalidateName clears the name of entry, which has just answered, if that name may be an earlier holder's and would prevent a dial.
+// Local addresses are reassigned, and an answer names no device.
+func (p *Planner) revalidateName(entry *addressEntry) {
+	switch link := p.linksByName[entry.name]; {
+	case entry.isConnected || link != nil && hasSameHost(link.peer.RemoteAddress, entry.address):
+		entry.isVerified = true
+	case link != nil && entry.isVerified && entry.lastDialTime.After(link.startTime):
+		// A handshake has shown that the peer has both addresses.
+	case link != nil || entry.name == p.config.Name:
+		p.book.setIdentity(entry, "", entry.role)
+		entry.isVerified, entry.nextDialTime = false, time.Time{}
+	}
+}
+
+func hasSameHost(first, second string) bool {
+	firstHost, _, _ := net.SplitHostPort(first)
+	secondHost, _, err := net.SplitHostPort(second)
+	return err == nil && firstHost == secondHost
 }
