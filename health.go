@@ -3,6 +3,7 @@ package dagkv
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -151,7 +152,8 @@ var refusalActions = map[Refusal]string{
 
 type peerSummary struct {
 	connectedCount uint64
-	lastContact    time.Time
+	// lastContact is the latest time at which a peer is known to have been connected.
+	lastContact time.Time
 	// errorSuffix describes one failed connection, for the end of a message.
 	errorSuffix string
 	// refusalAction is set if that connection was refused.
@@ -172,9 +174,7 @@ func summarizePeers(peers []PeerStatus) peerSummary {
 		} else if peer.LastError != "" && (summary.errorSuffix == "" || summary.refusalAction == "" && action != "") {
 			summary.errorSuffix, summary.refusalAction = fmt.Sprintf(" (%s: %s)", peer.Address, peer.LastError), action
 		}
-		if peer.LastContact.After(summary.lastContact) {
-			summary.lastContact = peer.LastContact
-		}
+		summary.lastContact = slices.MaxFunc([]time.Time{summary.lastContact, peer.LastContact, peer.DisconnectTime}, time.Time.Compare)
 	}
 	return summary
 }

@@ -66,7 +66,9 @@ func (n *Node) serveLink(ctx context.Context, link *overlay.Link) error {
 	peer := syncer.Peer{Name: link.PeerName(), IsRelay: link.PeerRole() == identity.RoleRelay, IsUnsolicited: !link.IsOutbound() && len(n.options.Peers) > 0}
 	last, err := run.replica.Serve(ctx, peer, link)
 	if last.HasAnnounced {
-		n.departedPeers.Add(link.PeerName(), departedPeer{describePeer(last, link), last.SharedCount})
+		status := describePeer(last, link)
+		status.DisconnectTime = time.Now().UTC()
+		n.departedPeers.Add(link.PeerName(), departedPeer{status, last.SharedCount})
 	}
 	select {
 	case n.endedSessions <- last:

@@ -134,6 +134,23 @@ func TestLostPeerKeepsItsLastContact(t *testing.T) {
 	}
 }
 
+func TestReconnectingLasts30SecondsFromDisconnect(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	requireNoError(t, relay.Close())
+	var status dagkv.Status
+	waitUntil(t, "the relay is listed as disconnected", func() bool {
+		status = tablet.Status()
+		return len(status.Peers) == 1 && !status.Peers[0].Connected
+	})
+	for expected, startTime := range map[dagkv.HealthCode]time.Time{dagkv.HealthReconnecting: status.Peers[0].LastContact, dagkv.HealthOffline: time.Now()} {
+		if health := dagkv.DeriveHealth(status, startTime.Add(30*time.Second)); health.Code != expected {
+			t.Errorf("health = %s 30 s after %v with peer %+v, expected %s", health.Code, startTime, status.Peers[0], expected)
+		}
+	}
+}
+
 func TestWatchResumesFromItsStartCursor(t *testing.T) {
 	fleet := newTestFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)

@@ -326,6 +326,8 @@ type PeerStatus struct {
 	BytesSent          uint64    `json:"bytes_sent"`
 	LastContact        time.Time `json:"last_contact,omitzero"`
 	LastError          string    `json:"last_error"`
+	// DisconnectTime is when the last connection ended. It is zero while the peer is connected, or if it never was.
+	DisconnectTime time.Time `json:"disconnect_time,omitzero"`
 	// Refusal is set when LastError is not a network failure, so that a retry alone cannot succeed.
 	Refusal Refusal `json:"refusal,omitempty"`
 }

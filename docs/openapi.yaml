@@ -960,6 +960,7 @@ components:
         bytes_received: {type: integer}
         bytes_sent: {type: integer}
         last_contact: {type: string, format: date-time}
+        disconnect_time: {type: string, format: date-time, description: When the last connection ended. Only for a disconnected peer.}
         last_error: {type: string}
         refusal: {type: string, enum: [own_certificate, peer_certificate, protocol, dataset, not_dagkv, proxy], description: Why a retry alone cannot succeed.}
     MissingBlock:
