@@ -16,7 +16,13 @@ var ErrUnreadableDirectory = errors.New("the directory is unreadable")
 type derivedDirectories struct{ index, values, copies layout.Directory }
 
 func (s *Store) replaceDamagedDirectories() error {
-	for _, name := range []string{layout.IndexDirectoryName, layout.ValueDirectoryName, layout.BackupDirectoryName} {
+	names := []string{layout.ValueDirectoryName, layout.BackupDirectoryName}
+	if s.ReadHoleRecord() == nil {
+		names = append(names, layout.IndexDirectoryName)
+	} else if _, _, err := s.OpenRetainedDirectory(layout.IndexDirectoryName, false); err != nil {
+		return fmt.Errorf("the index has this node's only copy of the values of pruned blocks: %w", err)
+	}
+	for _, name := range names {
 		if _, err := s.retryFS.OpenDisposable(name, s.options.Logger); err != nil {
 			return err
 		}
@@ -59,7 +65,7 @@ func (s *Store) OpenRetainedDirectory(name string, mayReplace bool) (path string
 		found, err = retryFS.ReplaceIfDamaged(name, s.options.Logger)
 	} else if found, err = recovery.FindReplaceable(s.directory, name); err == nil {
 		var isDamaged bool
-		if isDamaged, err = retryFS.IsDirectoryDamaged(found.Current); isDamaged {
+		if isDamaged, err = retryFS.HasDamagedEntries(found.Current); isDamaged {
 			err = fmt.Errorf("%s: %w; to start without it, create the empty file %[1]s%[3]s", found.Current.Path, ErrUnreadableDirectory, recovery.ReplacedSuffix)
 		}
 	}

@@ -142,3 +142,26 @@ func TestRetainedDirectoryIsReplacedOnlyIfAllowedAndNeverRemoved(t *testing.T) {
 		disk.intercept.Store(nil)
 	}
 }
+
+func TestUnreadableIndexOfAPrunedStoreIsKept(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	f.put(100)
+	requireNoError(t, f.store.WriteHoleRecord([]byte("heads")))
+	f.store.close()
+	disk.failDirectory("/data/index")
+	if _, err := Open(f.store.options); !errors.Is(err, ErrUnreadableDirectory) {
+		t.Fatalf("Open = %v, expected ErrUnreadableDirectory", err)
+	}
+	disk.intercept.Store(nil)
+	f.store.open()
+	f.requireNoReplacement()
+}
+
+func TestUnreadableInodeDoesNotRefuseARetainedDirectory(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	requireNoError(t, errors.Join(f.disk.MkdirAll("/data/network", 0o700), fileutil.WriteFile(f.disk, "/data/network/file", nil)))
+	disk.failDirectory("/data/network/file")
+	if path, _, err := f.store.OpenRetainedDirectory("network", false); path != "/data/network" || err != nil {
+		t.Fatalf("OpenRetainedDirectory = %q, %v, expected /data/network", path, err)
+	}
+}

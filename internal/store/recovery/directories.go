@@ -37,27 +37,35 @@ func FindReplaceable(root layout.Directory, name string) (Replaceable, error) {
 	}
 }
 
-// IsDirectoryDamaged reports whether directory has unreadable metadata on a disk that is otherwise readable.
-func (f *RetryFS) IsDirectoryDamaged(directory layout.Directory) (bool, error) {
-	_, err := retryRead(f, func() (struct{}, error) { return struct{}{}, probeDirectory(directory) })
+// HasDamagedEntries reports whether the entries of directory are unreadable on a disk that is otherwise readable. It reads no inode of a file.
+func (f *RetryFS) HasDamagedEntries(directory layout.Directory) (bool, error) {
+	return f.isDamaged(directory, false)
+}
+
+func (f *RetryFS) isDamaged(directory layout.Directory, isRecursive bool) (bool, error) {
+	_, err := retryRead(f, func() (struct{}, error) { return struct{}{}, probeDirectory(directory, isRecursive) })
 	if errors.Is(err, fileutil.ErrReadOutage) {
 		return false, err
 	}
 	return err != nil, nil
 }
 
-// probeDirectory reads the entries and inodes in and below directory. It leaves errors other than damage to the directory's user.
-func probeDirectory(directory layout.Directory) error {
+// probeDirectory reads the entries of directory, and with isRecursive all entries and inodes below it.
+// It leaves errors other than damage to the directory's user.
+func probeDirectory(directory layout.Directory, isRecursive bool) error {
 	// ext4 reports a directory block that fails its checksum as EBADMSG, to a lookup only. A listing skips that block.
 	isDamage := func(err error) bool { return fileutil.IsUnreadable(err) || errors.Is(err, syscall.EBADMSG) }
 	names, err := directory.List()
 	if isDamage(err) {
 		return err
 	}
+	if !isRecursive {
+		names = nil
+	}
 	for _, name := range append(names, "absent") {
 		info, err := directory.FS.Stat(directory.Join(name))
 		if err == nil && info.IsDir() {
-			err = probeDirectory(directory.GetChild(name))
+			err = probeDirectory(directory.GetChild(name), true)
 		}
 		if isDamage(err) {
 			return err
@@ -72,7 +80,7 @@ func (f *RetryFS) ReplaceIfDamaged(name string, logger *slog.Logger) (Replaceabl
 	if err != nil {
 		return found, err
 	}
-	isDamaged, err := f.IsDirectoryDamaged(found.Current)
+	isDamaged, err := f.isDamaged(found.Current, true)
 	if isDamaged {
 		// Without the marker, as on a full disk, the directory's user decides whether it can continue.
 		if marker, createError := f.root.FS.Create(found.Current.Path+ReplacedSuffix, vfs.WriteCategoryUnspecified); createError == nil {
@@ -91,7 +99,7 @@ func (f *RetryFS) ReplaceIfDamaged(name string, logger *slog.Logger) (Replaceabl
 func (f *RetryFS) OpenDisposable(name string, logger *slog.Logger) (layout.Directory, error) {
 	found, err := f.ReplaceIfDamaged(name, logger)
 	for _, replaced := range found.Replaced {
-		if err == nil && probeDirectory(replaced) == nil {
+		if err == nil && probeDirectory(replaced, true) == nil {
 			_ = replaced.RemoveAll() // The next start tries again.
 		}
 	}
