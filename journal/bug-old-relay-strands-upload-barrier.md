@@ -10,7 +10,7 @@
 
 **Rejected.** Marking the request as provisional. The answer would come at once and lose its cutoff on the way, so the tablet would read backwards.
 
-**Limits.** A first answer that passes an old relay has no cutoff, as in that release.
+**Limits.** A first answer that passes an old relay had no cutoff, which was [a bug](bug-old-relay-ends-upload-barrier.md).
 
 **Cost.** One digest in each repeated request, and one further round, since the old relay also drops `merged-uploads`.
 

@@ -109,6 +109,8 @@ type recovery struct {
 	unreadyPeers map[string]bool
 	// readyPeers were ready when they were last heard from, and are not revoked. One of them makes the targets of recovering peers insufficient.
 	readyPeers map[string]bool
+	// connectedAfter has, for each peer, the time of the last Update before its first connection, or the zero time.
+	connectedAfter map[string]time.Time
 	// isFinal says that the last Update found nothing left to receive from ready peers.
 	isFinal         bool
 	nextRequest     time.Time
@@ -295,6 +297,7 @@ func (m *Machine) Update(input Input) Requests {
 	if m.config.ForceReady && m.minEpoch == 0 {
 		m.minEpoch = uint64(max(0, input.Now.Unix()))
 	}
+	m.recordConnections(input.Peers)
 	m.updatedAt, m.unmergedHeadCount = input.Now, input.UnmergedHeadCount
 	m.updateContacts(input)
 	required := m.listRequired()

@@ -64,6 +64,8 @@ type target struct {
 	progress Progress
 	// isContact says that the peer was connected in time for the replica to wait for it. hasMark is as in Peer.
 	isContact, hasMark bool
+	// isLate says that the peer is a contact only because it remembers this device.
+	isLate bool
 	// isReadyContact says that the contact was ready when it was last connected.
 	isReadyContact bool
 	// lastSeen is when the peer was last connected. Update sets it if it is zero.
@@ -162,8 +164,11 @@ func (m *Machine) updateContacts(input Input) {
 		if m.firstContactAt.IsZero() {
 			m.firstContactAt = now
 		}
-		if t := m.targetsByName[peer.Name]; t != nil && t.isContact || m.acceptsContact(now, peer) {
-			t = m.addTarget(peer.Name, peer.IsRelay)
+		// A tablet that remembers this device always counts: those are finitely many, and each has one frozen target.
+		if t := m.targetsByName[peer.Name]; t != nil && t.isContact || peer.HasMark && !peer.IsRelay || m.acceptsContact(now, peer) {
+			if t = m.addTarget(peer.Name, peer.IsRelay); !t.isContact {
+				t.isLate = !m.acceptsContact(now, peer)
+			}
 			t.isContact, t.isReadyContact, t.hasMark, t.lastSeen = true, peer.State == StateReady, t.hasMark || peer.HasMark, now
 		}
 	}
@@ -172,11 +177,29 @@ func (m *Machine) updateContacts(input Input) {
 
 // acceptsContact freezes the contacts after contactTimeout, or new peers would postpone readiness for ever.
 // A later peer still counts while no ready contact is present, and a relay while no ready relay is.
-// A tablet that remembers this device always counts: those are finitely many, and each has one frozen target.
 func (m *Machine) acceptsContact(now time.Time, peer Peer) bool {
-	return peer.HasMark && !peer.IsRelay || now.Sub(m.firstContactAt) <= contactTimeout || !slices.ContainsFunc(m.targets, func(t *target) bool {
+	return now.Sub(m.firstContactAt) <= contactTimeout || !slices.ContainsFunc(m.targets, func(t *target) bool {
 		return t.isReadyContact && !t.isAbsent(now) && (t.IsRelay || !peer.IsRelay)
 	})
+}
+
+// recordConnections runs before Update changes updatedAt.
+func (m *Machine) recordConnections(peers []Peer) {
+	if m.connectedAfter == nil {
+		m.connectedAfter = make(map[string]time.Time)
+	}
+	for _, peer := range peers {
+		if _, found := m.connectedAfter[peer.Name]; !found {
+			m.connectedAfter[peer.Name] = m.updatedAt
+		}
+	}
+}
+
+// AcceptsSharedHeads reports whether the target of an answer that AcceptsAnswer may omit the writes that were unsent onlineMilliseconds
+// before it. That moment must be within this recovery, so that the device cannot have shown them. An ambiguous target needs the latest heads.
+func (m *Machine) AcceptsSharedHeads(answer Answer, onlineMilliseconds uint64) bool {
+	t, elapsed := m.targetsByName[answer.Name], m.connectedAfter[answer.Name].Sub(m.startedAt)
+	return t.isLate && answer.IsDirect && t.progress != ProgressAmbiguous && onlineMilliseconds < uint64(max(0, elapsed.Milliseconds()))
 }
 
 // hasBarrier reports whether the device waits for more than its contacts.

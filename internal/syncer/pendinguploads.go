@@ -64,6 +64,7 @@ func (s *Session) listUploadParts(now time.Time) (parts []uploadPart) {
 
 // saveInterruptedUpload runs as the session ends.
 func (s *Session) saveInterruptedUpload(now time.Time) {
+	s.saveSharedView()
 	parts := s.listUploadParts(now)
 	if len(parts) == 0 {
 		return

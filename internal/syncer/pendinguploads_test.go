@@ -3,6 +3,7 @@ package syncer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,6 +84,32 @@ func TestUploadBarrierEndsAcrossARelayThatDropsTheCutoff(t *testing.T) {
 	}
 	if f.tablet.State() != StateReady || !f.tablet.hasKey("site/2999") || droppedCount == 0 {
 		t.Fatalf("the tablet is %v after %d dropped cutoffs, expected ready with site/2999 after at least one", f.tablet.State(), droppedCount)
+	}
+}
+
+// A relay of release 10de175 forwards an answer without the fields that describe uploads.
+func TestUploadIsAwaitedAcrossARelayThatDropsTheCutoffOfAnAnswer(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	f.startUploadOfShownWrites(f.far)
+	f.connect(f.tablet, f.near)
+	slices.Reverse(f.ends) // In this order, a forwarded answer stays in an outbox between two steps.
+	droppedCount := 0
+	for deadline := f.now.Add(time.Minute); f.tablet.State() != StateReady && f.now.Before(deadline); f.step() {
+		for _, end := range f.ends {
+			for index, frame := range end.outbox {
+				m, err := wire.Decode(frame)
+				requireNoError(t, err)
+				if heads, isHeads := m.(*wire.Heads); isHeads && heads.Name == f.far.name {
+					heads.UploadCutoff, heads.HasMergedUploads, heads.Uploader, heads.InterruptedUploads = 0, false, "", nil
+					end.outbox[index] = wire.Encode(heads)
+					droppedCount++
+				}
+			}
+		}
+	}
+	if f.tablet.State() != StateReady || !f.tablet.hasKey("site/2999") || droppedCount == 0 {
+		t.Fatalf("the tablet is %v after %d changed answers, expected ready with site/2999 after at least one", f.tablet.State(), droppedCount)
 	}
 }
 

@@ -262,8 +262,9 @@ func (s *Session) sendHeads(request *wire.HeadsRequest) {
 	part := wire.Heads{
 		RequestID: request.RequestID, Path: request.Path, Name: r.config.Name, IsRelay: r.config.IsRelay,
 		RunID: r.config.RunID, State: r.State(), IsProvisional: r.readiness.machine.IsProvisional(),
-		HeadCount: len(refs), Digest: view.Digest(), UploadCutoff: uploads.cutoff, HasMergedUploads: uploads.isMerged, Uploader: uploads.uploader,
+		HeadCount: len(refs), Digest: view.Digest(), HasMergedUploads: uploads.isMerged, Uploader: uploads.uploader,
 	}
+	part.SetUploadCutoff(uploads.cutoff)
 	for ; len(refs)-part.Offset > wire.MaxHeadsPerFrame; part.Offset += wire.MaxHeadsPerFrame {
 		part.Refs = refs[part.Offset:][:wire.MaxHeadsPerFrame]
 		s.queue(&part)
@@ -274,6 +275,9 @@ func (s *Session) sendHeads(request *wire.HeadsRequest) {
 	tablets, isComplete := table.ListTablets(readiness.MaxPolledTablets)
 	part.Refs, part.Tablets, part.HasUnnamedTablets = refs[part.Offset:], tablets, !isComplete
 	part.InterruptedUploads = uploads.interrupted
+	if len(request.Path) == 0 && !isUploadProbe(request) {
+		part.SharedHeads, part.OnlineMilliseconds = s.listSharedHeads(view)
+	}
 	s.queue(&part)
 }
 
@@ -308,12 +312,16 @@ func (s *Session) handleHeads(m *wire.Heads) {
 	}
 	answer := readiness.Answer{
 		Name: m.Name, IsRelay: m.IsRelay, RunID: m.RunID, State: m.State, IsProvisional: m.IsProvisional, IsDirect: m.Name == s.peer.Name,
-		UploadCutoff: m.UploadCutoff, HasMergedUploads: m.HasMergedUploads, Uploader: m.Uploader,
+		UploadCutoff: m.GetUploadCutoff(), HasMergedUploads: m.HasMergedUploads, Uploader: m.Uploader,
 	}
 	if !d.machine.AcceptsAnswer(answer) || !answer.IsDirect && d.targets.countHeads() > maxPendingHeads {
 		return
 	}
 	if d.targets.addPart(answer, m) {
+		if len(m.SharedHeads) > 0 && d.machine.AcceptsSharedHeads(answer, m.OnlineMilliseconds) {
+			// This digest equals none of the device's, so it answers again if the target is ambiguous.
+			d.targets.complete[m.Name] = &targetHeads{digest: m.SharedHeads[0].ID, unmerged: slices.Clone(m.SharedHeads)}
+		}
 		uploaders := r.listUnmergedUploaders(m.InterruptedUploads)
 		answer.HasMergedUploads = answer.HasMergedUploads || len(m.InterruptedUploads) > 0 && len(uploaders) == 0
 		d.machine.RecordAnswer(answer, uploaders...)

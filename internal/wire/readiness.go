@@ -17,6 +17,7 @@ const (
 	maxRecordBytes        = 500
 	MaxRequestedNames     = readiness.MaxRelayCount + readiness.MaxPolledTablets
 	MaxInterruptedUploads = 32
+	MaxSharedHeads        = 256
 )
 
 // InterruptedUpload is a tablet that has disconnected before Heads were merged.
@@ -126,6 +127,27 @@ type Heads struct {
 	Uploader         string
 	// InterruptedUploads, in the last part, is either empty or has every upload that keeps HasMergedUploads from being set.
 	InterruptedUploads []InterruptedUpload
+	// SharedHeads, in the last part of a tablet's direct answer, may be empty. The rest of its history consists
+	// of blocks from relays or the origin, and of own writes that it had sent to no peer OnlineMilliseconds ago.
+	SharedHeads        []block.Ref
+	OnlineMilliseconds uint64
+}
+
+// SetUploadCutoff also copies a cutoff other than 0 into the Digest of a routed answer, since release 10de175 does not forward UploadCutoff.
+// The copy has 4 zero bytes, 4 bytes of the digest and the cutoff.
+func (m *Heads) SetUploadCutoff(cutoff uint64) {
+	if m.UploadCutoff = cutoff; cutoff != 0 && len(m.Path) > 0 {
+		clear(m.Digest[:4])
+		binary.BigEndian.PutUint64(m.Digest[8:], cutoff)
+	}
+}
+
+// GetUploadCutoff returns the argument of SetUploadCutoff.
+func (m *Heads) GetUploadCutoff() uint64 {
+	if m.UploadCutoff == 0 && binary.BigEndian.Uint32(m.Digest[:4]) == 0 {
+		return binary.BigEndian.Uint64(m.Digest[8:])
+	}
+	return m.UploadCutoff
 }
 
 func (m *Heads) listFields() []field {
@@ -149,6 +171,8 @@ func (m *Heads) listFields() []field {
 		{17, "merged-uploads", makeBool(&m.HasMergedUploads)},
 		{18, "uploader", makeText(&m.Uploader)},
 		{19, "interrupted-uploads", makeStructs(&m.InterruptedUploads, MaxInterruptedUploads)},
+		{20, "shared-heads", makeRefs(&m.SharedHeads, MaxSharedHeads)},
+		{21, "online-ms", makeUint(&m.OnlineMilliseconds)},
 	}
 }
 

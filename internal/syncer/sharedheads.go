@@ -1,0 +1,69 @@
+package syncer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// offlineHistory separates the writes that a tablet has made without a connection from the rest of its history.
+// A device that had lost its disk before the tablet's next connection cannot have shown those writes.
+type offlineHistory struct {
+	// disconnectView is the view at the end of the last session, or nil if that is unknown.
+	disconnectView *store.View
+	// sharedView may be nil. At offlineAt the tablet had no session, and only unsent own writes beyond that view.
+	sharedView *store.View
+	offlineAt  time.Time
+	// hasMetTablet says that a session with a tablet has ended since offlineAt.
+	hasMetTablet bool
+}
+
+// hasOnlyLocalWritesSince reports whether view has gained no block or state from a peer since earlier.
+func hasOnlyLocalWritesSince(view, earlier *store.View) bool {
+	return view.MergedBytes-view.LocalBytes == earlier.MergedBytes-earlier.LocalBytes &&
+		view.SnapshotCount == earlier.SnapshotCount && view.Generation == earlier.Generation
+}
+
+// saveSharedView runs before the session is removed.
+func (s *Session) saveSharedView() {
+	r, h := s.replica, &s.replica.readiness.offline
+	h.disconnectView, h.hasMetTablet = nil, h.hasMetTablet || !s.peer.IsRelay
+	if len(r.sessions) == 1 {
+		h.disconnectView = r.store.View()
+	}
+}
+
+func (r *Replica) updateOfflineHistory(now time.Time) {
+	switch h := &r.readiness.offline; {
+	case r.config.IsRelay || r.State() != StateReady:
+		*h = offlineHistory{}
+	case len(r.sessions) == 0:
+		// Received blocks can merge after the end of their session.
+		view := r.store.View()
+		if h.disconnectView != nil && hasOnlyLocalWritesSince(view, h.disconnectView) {
+			view = h.disconnectView
+		}
+		*h = offlineHistory{disconnectView: view, sharedView: view, offlineAt: now}
+	}
+}
+
+// listSharedHeads returns wire.Heads.SharedHeads and OnlineMilliseconds for an answer to the peer with the heads of view.
+func (s *Session) listSharedHeads(view *store.View) (heads []block.Ref, onlineMilliseconds uint64) {
+	r, h := s.replica, &s.replica.readiness.offline
+	if h.sharedView == nil || len(h.sharedView.Heads) > wire.MaxSharedHeads || view.LocalBytes == h.sharedView.LocalBytes {
+		return nil, 0
+	}
+	// The peer asks the relays itself, but it may not reach another tablet.
+	mayHaveTabletBlocks := h.hasMetTablet || h.sharedView.StagedCount > 0 ||
+		slices.ContainsFunc(r.sessions, func(other *Session) bool { return other != s && !other.peer.IsRelay })
+	if mayHaveTabletBlocks && !hasOnlyLocalWritesSince(view, h.sharedView) {
+		return nil, 0
+	}
+	// The monotonic clock stops while the tablet is suspended.
+	now := r.getLastEventTime()
+	onlineDuration := max(0, now.Sub(h.offlineAt), now.Round(0).Sub(h.offlineAt))
+	return store.ListRefs(h.sharedView.Heads), uint64(onlineDuration.Milliseconds())
+}

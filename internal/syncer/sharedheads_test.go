@@ -1,0 +1,82 @@
+package syncer
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+type siteAction func(f splitFleet, neighbour, other *testNode)
+
+// awaitsDepartedNeighbour reports whether a wiped tablet stays unready after a short, late connection to a neighbour.
+// An unreachable relay keeps it unready until then. Either action may be nil.
+func awaitsDepartedNeighbour(t *testing.T, beforeWipe, afterWipe siteAction) bool {
+	f := newSplitFleet(t, false)
+	neighbour, other := f.addNode("neighbour", false), f.addNode("other", false)
+	neighbour.copyLog(f.tablet)
+	f.tablet.restartInState(StateReady)
+	f.runFor(time.Second)
+	f.connect(f.tablet, neighbour)
+	if f.runFor(5 * time.Second); beforeWipe != nil {
+		beforeWipe(f, neighbour, other)
+	}
+	f.tablet.replaceDisk(StateJoining)
+	f.near.write("unrelated", 4000)
+	f.connect(f.tablet, f.near)
+	if f.tablet.expectNotReadyFor(10 * time.Second); afterWipe != nil {
+		afterWipe(f, neighbour, other)
+	}
+	f.runFor(time.Second)
+	link := f.connect(f.tablet, neighbour)
+	link.bytesPerStep = 30
+	f.runFor(3 * time.Second)
+	link.close(errors.New("cut"))
+	f.connect(f.near, f.far)
+	f.runFor(40 * time.Second)
+	if f.tablet.hasKey("site/2999") {
+		t.Fatal("the tablet has site/2999, expected an interrupted transfer")
+	}
+	return f.tablet.State() != StateReady
+}
+
+func TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isAwaited             bool
+		beforeWipe, afterWipe siteAction
+	}{
+		"offline writes": {afterWipe: func(_ splitFleet, neighbour, _ *testNode) { neighbour.write("site", 3000) }},
+		"sent writes": {isAwaited: true, beforeWipe: func(f splitFleet, neighbour, _ *testNode) {
+			neighbour.write("site", 3000)
+			f.runFor(3 * time.Second)
+		}},
+		"writes beside another peer": {isAwaited: true, beforeWipe: func(f splitFleet, neighbour, other *testNode) {
+			f.connect(neighbour, other)
+			neighbour.write("site", 3000)
+		}},
+		"merge after the disconnect": {isAwaited: true, afterWipe: func(_ splitFleet, neighbour, other *testNode) {
+			other.write("site", 3000)
+			neighbour.copyLog(other)
+		}},
+		"blocks from another tablet": {isAwaited: true, afterWipe: func(f splitFleet, neighbour, other *testNode) {
+			other.write("site", 3000)
+			f.connect(neighbour, other)
+			f.runUntil(5*time.Second, "the neighbour has the blocks", func() bool { return neighbour.hasKey("site/2999") })
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if isAwaited := awaitsDepartedNeighbour(t, test.beforeWipe, test.afterWipe); isAwaited != test.isAwaited {
+				t.Errorf("isAwaited = %t, expected %t", isAwaited, test.isAwaited)
+			}
+		})
+	}
+}
+
+func TestKnownFaultOfflineWritesOfARestartedNeighbourAreAwaited(t *testing.T) {
+	t.Parallel()
+	isAwaited := awaitsDepartedNeighbour(t, nil, func(_ splitFleet, neighbour, _ *testNode) {
+		neighbour.write("site", 3000)
+		neighbour.restartInState(StateReady)
+	})
+	expectFailure(t, !isAwaited, "the tablet waits for writes that it cannot have shown")
+}
