@@ -18,6 +18,8 @@ type Policy struct {
 	AllowsInexact bool
 	// RequiresAdoption refuses a merge unless it adopts the sender's lineage.
 	RequiresAdoption bool
+	// SenderAddsValues holds for a sender of an earlier release, which answers samples with values and cannot decode Filter.Overlap.
+	SenderAddsValues bool
 }
 
 // Refusal is the reason why a download cannot use its current target. A later target of the same sender may differ.

@@ -315,11 +315,18 @@ func (r *replica) install(d *Download) (skippedCount uint64) {
 // mergeState takes the state of source in one connection, and returns the number of versions that arrived.
 func (r *replica) mergeState(source *replica, isExclusive bool) (versionCount int) {
 	r.t.Helper()
+	storedCount, sampleCount := r.mergeStateWithSamples(source, isExclusive)
+	return storedCount + sampleCount
+}
+
+// mergeStateWithSamples is mergeState with separate counts for the versions of stored chunks and for those that answer samples.
+func (r *replica) mergeStateWithSamples(source *replica, isExclusive bool) (storedCount, sampleCount int) {
+	r.t.Helper()
 	c := source.openSender().connect(r.startDownload())
 	c.isExclusive, c.onChunk = isExclusive, func(chunk *Chunk) error {
 		if request := c.download.request; request == nil || !request.isForSamples() {
-			versionCount += len(chunk.Versions)
-		} else if slices.ContainsFunc(chunk.Versions, func(version store.SnapshotVersion) bool {
+			storedCount += len(chunk.Versions)
+		} else if sampleCount += len(chunk.Versions); slices.ContainsFunc(chunk.Versions, func(version store.SnapshotVersion) bool {
 			return version.Content != nil || !slices.ContainsFunc(request.Keys, func(key []byte) bool { return string(key) == string(version.Key) })
 		}) {
 			r.t.Errorf("the samples %q are answered with %v, expected only their versions without contents", request.Keys, chunk.Versions)
@@ -328,5 +335,5 @@ func (r *replica) mergeState(source *replica, isExclusive bool) (versionCount in
 	}
 	requireNoError(r.t, c.run())
 	r.install(c.download)
-	return versionCount
+	return storedCount, sampleCount
 }

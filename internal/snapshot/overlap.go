@@ -1,14 +1,12 @@
 package snapshot
 
 import (
-	"slices"
-
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
 // Two replicas that have each pruned one branch of a fork have no hash to compare, but their states differ in the versions that both count.
-// A filter would omit exactly those. It therefore understates the counts, and the installation checks the versions of that overlap.
+// A filter would omit exactly those. It therefore requests an overlap, without values, and the installation checks those versions.
 
 // overlapBlockCount is the overlap of one writer. It ends at the target's count, since the branches differ there if they do anywhere.
 const overlapBlockCount = 4
@@ -21,7 +19,7 @@ func (d *Download) addOverlap(filter *Filter) error {
 		return err
 	}
 	err = file.Visit(func(theirs store.ContextEntry) error {
-		if theirs.Writer >= filter.End || len(filter.Behind) >= minFilterWriters {
+		if theirs.Writer >= filter.End || len(filter.Behind)+len(filter.Overlap) >= minFilterWriters {
 			return nil
 		}
 		mine, err := d.destination.FindContextEntry(theirs.Writer)
@@ -30,10 +28,9 @@ func (d *Download) addOverlap(filter *Filter) error {
 		}
 		isProven, err := d.destination.HasLastBlockByHash(theirs)
 		if !isProven {
-			filter.Behind = append(filter.Behind, block.Dot{Writer: theirs.Writer, Sequence: theirs.Count - min(theirs.Count, overlapBlockCount)})
+			filter.Overlap = append(filter.Overlap, block.Dot{Writer: theirs.Writer, Sequence: theirs.Count - min(theirs.Count, overlapBlockCount)})
 		}
 		return err
 	})
-	slices.SortFunc(filter.Behind, block.Dot.Compare)
 	return err
 }

@@ -55,6 +55,47 @@ type Filter struct {
 	// Of the writers from End on, nothing is known.
 	End       block.Writer
 	HasLegacy bool
+	// Overlap has, in writer order, counts above which the covered versions are sent anyway, without their contents; see overlap.go.
+	Overlap []block.Dot
+}
+
+// The number that precedes an encoded filter. Earlier releases read it as a boolean.
+const (
+	filterAbsent = iota
+	filterWithoutOverlap
+	filterWithOverlap
+)
+
+func appendFilter(buffer []byte, f *Filter) []byte {
+	switch {
+	case f == nil:
+		return append(buffer, filterAbsent)
+	case len(f.Overlap) == 0:
+		buffer = append(buffer, filterWithoutOverlap)
+	default:
+		buffer = appendDots(append(buffer, filterWithOverlap), f.Overlap)
+	}
+	return codec.AppendBool(codec.AppendUints(appendDots(buffer, f.Behind), uint64(f.End)), f.HasLegacy)
+}
+
+func readFilter(reader *codec.Reader) *Filter {
+	f := &Filter{}
+	switch reader.Count(filterWithOverlap) {
+	case filterAbsent:
+		return nil
+	case filterWithOverlap:
+		f.Overlap = readDots(reader)
+	}
+	f.Behind, f.End, f.HasLegacy = readDots(reader), block.Writer(reader.Uint()), reader.Bool()
+	return f
+}
+
+func (f *Filter) isInOverlap(dot block.Dot) bool {
+	if f == nil {
+		return false
+	}
+	index, _ := slices.BinarySearchFunc(f.Overlap, block.Dot{Writer: dot.Writer}, block.Dot.Compare)
+	return index < len(f.Overlap) && f.Overlap[index].Writer == dot.Writer && dot.Sequence > f.Overlap[index].Sequence
 }
 
 // covers takes a dot of the target that is not ambiguous.
@@ -74,9 +115,7 @@ func (r *Request) Encode() []byte {
 	encoded := codec.AppendUints(codec.AppendBool(appendRefs(nil, r.Base), r.IsContext), uint64(r.AfterWriter), uint64(r.ThroughWriter))
 	encoded = r.SkipThrough.Append(codec.AppendBytes(codec.AppendBytes(encoded, r.After), r.Through))
 	encoded = codec.AppendBool(codec.AppendBool(codec.AppendBool(encoded, r.AcceptsEdits), r.IsListing), r.NeedsPlain)
-	if encoded = codec.AppendBool(encoded, r.Filter != nil); r.Filter != nil {
-		encoded = codec.AppendBool(codec.AppendUints(appendDots(encoded, r.Filter.Behind), uint64(r.Filter.End)), r.Filter.HasLegacy)
-	}
+	encoded = appendFilter(encoded, r.Filter)
 	for _, key := range r.Keys {
 		encoded = codec.AppendBytes(encoded, key)
 	}
@@ -91,9 +130,7 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	var version [block.VersionBytes]byte
 	reader.Fill(version[:])
 	r.SkipThrough, r.AcceptsEdits, r.IsListing, r.NeedsPlain = block.DecodeVersion(version[:]), reader.Bool(), reader.Bool(), reader.Bool()
-	if reader.Bool() {
-		r.Filter = &Filter{readDots(reader), block.Writer(reader.Uint()), reader.Bool()}
-	}
+	r.Filter = readFilter(reader)
 	for previous := r.After; reader.Len() > 0; {
 		key := readKey(reader)
 		if !r.contains(key) || bytes.Compare(key, previous) <= 0 {

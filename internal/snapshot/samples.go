@@ -18,6 +18,8 @@ const (
 	maxSamplesPerWriter = 4
 	// maxSampledKeyBytes limits the keys of all samples to 8 MiB.
 	maxSampledKeyBytes = 256
+	// Under Policy.SenderAddsValues, these limit the local values of one sampled key and of all.
+	maxSampledValueBytes, maxTotalSampledValueBytes = 8 << 10, 256 << 10
 )
 
 // versionSample is a local version whose key is still to be requested.
@@ -29,7 +31,7 @@ type versionSample struct {
 
 // sampling outlasts a change of target, so that short connections to changing senders finish it. A restart repeats it.
 type sampling struct {
-	hasSelectedSamples bool
+	hasSelectedSamples, hasLimitedValues bool
 	// samples are in key order.
 	samples []versionSample
 }
@@ -45,6 +47,9 @@ func (d *Download) requestSamples(ctx context.Context) (_ *Step, err error) {
 		}
 		d.hasSelectedSamples = true
 	}
+	if d.policy.SenderAddsValues && !d.hasLimitedValues {
+		d.limitSampledValues()
+	}
 	if len(d.samples) == 0 {
 		return nil, nil
 	}
@@ -56,6 +61,32 @@ func (d *Download) requestSamples(ctx context.Context) (_ *Step, err error) {
 	// A proper prefix precedes the key, and spares the sender the scan of the earlier keys.
 	request.After = request.Keys[0][:len(request.Keys[0])-1]
 	return &Step{Request: request}, nil
+}
+
+// limitSampledValues drops the samples whose values are too large to download again, or unreadable and so of unknown size.
+func (d *Download) limitSampledValues() {
+	remainingBytes := maxTotalSampledValueBytes
+	d.hasLimitedValues, d.samples = true, slices.DeleteFunc(d.samples, func(sample versionSample) bool {
+		size, err := d.measureLocalValues(sample.key)
+		if err != nil || size > min(maxSampledValueBytes, remainingBytes) {
+			return true
+		}
+		remainingBytes -= size
+		return false
+	})
+}
+
+// measureLocalValues returns the total size of the live values of key.
+func (d *Download) measureLocalValues(key []byte) (size int, err error) {
+	d.destination.LockPositions()
+	defer d.destination.UnlockPositions()
+	live, err := d.destination.FindVersions(key)
+	for i := 0; i < len(live) && err == nil; i++ {
+		var content store.Content
+		content, err = d.destination.ReadContent(key, live[i])
+		size += len(content.Value)
+	}
+	return size, err
 }
 
 // selectSamples scans the local state for the newest winners of each writer of which the target counts more blocks.

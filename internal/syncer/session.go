@@ -120,7 +120,9 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s.restoreWindow()
 	s.restoreRefusals()
 	s.delayUnplacedFetch(now)
-	s.queue(s.makeHello(version1Mark))
+	hello := s.makeHello(version1Mark)
+	hello.OmitsComparedValues = true
+	s.queue(hello)
 	s.sendSourceRelays(r.record.current.SourceRelays)
 	s.sendForks()
 	s.askAboutHoles()

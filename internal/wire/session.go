@@ -31,6 +31,8 @@ type Hello struct {
 	Genesis block.ID
 	// HasMetNoRelay says that the sender is a tablet that has seen no relay serve its dataset. Only a relay is told.
 	HasMetNoRelay bool
+	// OmitsComparedValues says that the sender answers the samples and the overlap of a snapshot request, both without values.
+	OmitsComparedValues bool
 }
 
 func (m *Hello) listFields() []field {
@@ -42,6 +44,7 @@ func (m *Hello) listFields() []field {
 		{5, "release", makeText(&m.Release)},
 		{10, "upload-only", makeBool(&m.IsUploadOnly)},
 		{14, "met-no-relay", makeBool(&m.HasMetNoRelay)},
+		{19, "omits-compared-values", makeBool(&m.OmitsComparedValues)},
 	}
 }
 
