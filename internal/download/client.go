@@ -138,8 +138,9 @@ type Client struct {
 	// refusedSince is the time of the first refusal since the last chunk of keys, or zero.
 	refusedSince time.Time
 	// failures are those of the local disk, and malformed chunks.
-	failures backoff.Backoff
-	meter    senderMeter
+	failures  backoff.Backoff
+	meter     senderMeter
+	takeovers takeoverBackoff
 }
 
 // NewClient returns the client of a relay or a tablet.
@@ -186,6 +187,9 @@ func (c *Client) Request(now time.Time, name string, purpose Purpose) {
 func (c *Client) Update(now time.Time) (pausesFetches bool) {
 	if c.step < StepWorking && c.sender != nil && c.sender.HasFailed() {
 		c.step, c.sender = StepNone, nil
+	}
+	if !c.host.HasTarget() {
+		c.takeovers = takeoverBackoff{}
 	}
 	if c.step == StepNone && c.host.AllowsDownload() {
 		if c.sender, pausesFetches = c.chooseSender(now); c.sender != nil {

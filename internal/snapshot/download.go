@@ -216,6 +216,11 @@ func (d *Download) GetTarget() Target {
 	return d.getPass().Target
 }
 
+// HasDivergentTargets reports whether the current target lacks part of an earlier one, whose finished ranges it must then replace.
+func (d *Download) HasDivergentTargets() bool {
+	return len(d.progress.Passes) > 0 && slices.Contains(slices.Collect(maps.Values(d.getPass().Contains)), false)
+}
+
 func (d *Download) setTarget(target *Target) error {
 	if genesis := d.destination.View().Genesis; genesis != (block.Hash{}) && genesis != target.Genesis {
 		return fmt.Errorf("%w: a snapshot has the genesis block %s", store.ErrForeignDataset, target.Genesis)

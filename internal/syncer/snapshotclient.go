@@ -99,7 +99,8 @@ func (s *Session) acceptsSnapshot(now time.Time) bool {
 
 func (s *Session) canSendSnapshot(now time.Time) bool {
 	r := s.replica
-	return !s.hasFailed && !r.isUploadOnly && s.snapshot.refusals.IsDue(now) && r.snapshotClient.IsDue(now) && !s.isRefusalCertain()
+	return !s.hasFailed && !r.isUploadOnly && s.snapshot.refusals.IsDue(now) && r.snapshotClient.IsDue(now) && !s.isRefusalCertain() &&
+		!r.snapshotClient.DelaysTakeover(now, s.peer.Name, s.edge.GetConnectTime())
 }
 
 // endRefusalBackoff restarts a catch-up that began during the backoff, since only its request can accept a snapshot.

@@ -151,7 +151,7 @@ func (s *Session) handleSnapshotFragment(now time.Time, chunk *snapshot.Chunk, b
 	}
 }
 
-func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bool) (next transition, err error) {
+func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bool) (_ transition, err error) {
 	r, f := s.replica, &s.replica.snapshotFiles
 	r.mutex.Lock()
 	gaps := r.listReplacedGaps()
@@ -167,10 +167,15 @@ func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bo
 		}
 		r.logger.Info("downloading a snapshot", "peer", s.peer.Name, "merged_blocks", r.store.View().End, "peer_blocks", chunk.Target.BlockCount)
 	}
+	hasDiverged := f.download.HasDivergentTargets()
 	if _, err := f.download.Add(chunk); err != nil {
 		return nil, err
 	}
-	return s.continueDownload(now, isExclusive)
+	next, err := s.continueDownload(now, isExclusive)
+	return func() {
+		r.snapshotClient.RecordTarget(hasDiverged)
+		next()
+	}, err
 }
 
 func (s *Session) handleSnapshotResumed(now time.Time) error {

@@ -1,0 +1,43 @@
+package download
+
+import (
+	"slices"
+	"time"
+
+	"github.com/norvane/dagkv/internal/backoff"
+)
+
+// A sender must replace the finished key ranges of a target that its own does not contain. Two such senders that take the download
+// from each other at every cut never finish it. The wait for the current sender therefore doubles until it exceeds that sender's outages.
+const (
+	minTakeoverDelay = 4 * SenderReturnTimeout
+	// maxTakeoverDelay is the longest time for which any sender keeps its view.
+	maxTakeoverDelay = 15 * time.Minute
+	// stableConnectionAge exempts a peer from the delay, so that a sender which never returns does not prevent convergence in time.
+	stableConnectionAge = backoff.ConvergenceTime / 2
+)
+
+// takeoverBackoff belongs to one download.
+type takeoverBackoff struct {
+	// senderNames have sent a target, the latest last.
+	senderNames []string
+	delay       time.Duration
+}
+
+// RecordTarget takes a target of the sender. hasDiverged says that the previous target lacked part of an earlier one.
+func (c *Client) RecordTarget(hasDiverged bool) {
+	t, name := &c.takeovers, c.sender.GetName()
+	if index := slices.Index(t.senderNames, name); index >= 0 {
+		if hasDiverged && index < len(t.senderNames)-1 {
+			t.delay = min(max(2*t.delay, minTakeoverDelay), maxTakeoverDelay)
+		}
+		t.senderNames = slices.Delete(t.senderNames, index, index+1)
+	}
+	t.senderNames = append(t.senderNames[max(0, len(t.senderNames)+1-maxRatedSenders):], name)
+}
+
+// DelaysTakeover reports whether the peer name, which connected at connectedAt, must still leave the download to its current sender.
+func (c *Client) DelaysTakeover(now time.Time, name string, connectedAt time.Time) bool {
+	return c.takeovers.delay > 0 && c.senderName != "" && name != c.senderName && c.host.HasTarget() &&
+		now.Sub(c.senderHeardAt) < c.takeovers.delay && now.Sub(connectedAt) < stableConnectionAge
+}
