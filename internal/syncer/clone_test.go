@@ -62,6 +62,7 @@ func TestAuthorFindsAForkOfConfirmedWrites(t *testing.T) {
 		witness, other, author := network.addNode("witness", test.isRelay), network.addNode("other", false), network.addAuthor()
 		author.writeAsClone("own", 2)
 		other.receiveOtherBranch()
+		other.hideOwnBranch()
 		author.restart()
 		author.write("later", 1)
 		link := network.connect(author, witness)
@@ -75,7 +76,7 @@ func TestAuthorFindsAForkOfConfirmedWrites(t *testing.T) {
 		network.maintainUntil(time.Minute, "the witness has the other branch", func() bool { return witness.hasKey("other-branch/4") })
 		network.connect(author, witness)
 		network.maintainUntil(time.Minute, "every node has both branches", func() bool {
-			return !slices.ContainsFunc(network.nodes, func(node *testNode) bool { return !node.hasKey("own/0") || !node.hasKey("other-branch/0") })
+			return !slices.ContainsFunc(network.nodes, func(node *testNode) bool { return node.countVersions("own/0") != 2 || !node.hasKey("other-branch/0") })
 		})
 	}
 }
@@ -88,6 +89,7 @@ func TestAuthorFindsAForkOfAnEvictedWriter(t *testing.T) {
 	author.writeAsClone("own", 2)
 	writer := author.readLink(1).Dot.Writer
 	other.receiveOtherBranch()
+	other.hideOwnBranch()
 	for range 20 {
 		author.restart()
 		author.write("later", 1)
@@ -105,7 +107,7 @@ func TestAuthorFindsAForkOfAnEvictedWriter(t *testing.T) {
 	network.maintainUntil(time.Minute, "the witness has the other branch", func() bool { return witness.hasKey("other-branch/4") })
 	network.connect(author, witness)
 	network.maintainUntil(time.Minute, "every node has both branches", func() bool {
-		return !slices.ContainsFunc(network.nodes, func(node *testNode) bool { return !node.hasKey("own/0") || !node.hasKey("other-branch/0") })
+		return !slices.ContainsFunc(network.nodes, func(node *testNode) bool { return node.countVersions("own/0") != 2 || !node.hasKey("other-branch/0") })
 	})
 }
 
@@ -172,4 +174,9 @@ func TestPrunedIDOfAnotherBranchDoesNotConfirmAWrite(t *testing.T) {
 	if !peer.hasKey("own/0") {
 		t.Fatal("the write counts as replicated, and the peer lacks its key")
 	}
+}
+
+// hideOwnBranch writes later, concurrent versions of the keys of the author's branch, so that no comparison of versions shows the fork.
+func (n *testNode) hideOwnBranch() {
+	n.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 1}, 1<<45, "own/0", "own/1")
 }

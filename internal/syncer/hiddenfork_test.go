@@ -135,9 +135,14 @@ func TestEarlierVersionOfAPeerShowsAFork(t *testing.T) {
 	tablet, peer := network.addNode("tablet", false), network.addNode("peer", false)
 	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 100, "shared")
 	winner := tablet.listVersions("shared")[0]
-	for sequence := uint64(1); sequence <= 5; sequence++ {
+	for sequence := uint64(1); sequence <= 10; sequence++ {
 		peer.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, "long", "shared")
 	}
+	// The last blocks of the tablet lose to those of the peer, so neither the samples nor the overlap show the fork.
+	for sequence := uint64(2); sequence <= 6; sequence++ {
+		tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 100+sequence, addSampleKeys()...)
+	}
+	peer.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 11}, 200, addSampleKeys()...)
 	tablet.pruneLog()
 	peer.pruneLog()
 	network.connect(tablet, peer)
