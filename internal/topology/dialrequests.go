@@ -12,9 +12,10 @@ import (
 const (
 	// dialRequestInterval is how long a relay must be unreachable before the first request, and the time between two rounds of requests.
 	dialRequestInterval = slowRedialDelay / 3
-	// maxRequestedTablets bounds the requests of a round, and maxRequestedRelays the members of a request.
+	// maxRequestedTablets bounds the requests of a round.
 	maxRequestedTablets = 4
-	maxRequestedRelays  = relayLinkTarget
+	// maxRequestedRelays bounds the members of a request. It covers a whole fleet, since the sender cannot tell a live relay from a stopped one.
+	maxRequestedRelays = maxConcurrentDials
 )
 
 // listUnreachableRelays returns the entries of the relays without a link whose dials have failed for dialRequestInterval.
@@ -52,19 +53,21 @@ func (p *Planner) sampleUnreachableRelays(now time.Time) (members []Member) {
 }
 
 // handleDialRequest counts members as lost relays for one dial. The sender's address
-// of a relay may be a route for relays only, so it is used only if the tablet has no other.
+// of a relay may be a route for relays only, so it is used only if all that the tablet has are failing.
 func (p *Planner) handleDialRequest(sender *Link, members []Member, now time.Time) {
 	if p.isRelay() || p.config.IsStatic || !sender.isRelay() {
 		return
 	}
+	expiryTime := now.Add(slowRedialDelay)
 	for _, listed := range members[:min(len(members), maxRequestedRelays)] {
-		if listed.Role != identity.RoleRelay || p.isLost(listed.Name) || p.linksByName[listed.Name] != nil {
+		if listed.Role != identity.RoleRelay || p.linksByName[listed.Name] != nil {
 			continue
 		}
 		listed.Address = resolveAddress(listed.Address, sender.peer.RemoteAddress)
-		isKnown := slices.ContainsFunc(p.book.entries, func(entry *addressEntry) bool { return entry.name == listed.Name && !entry.isShared })
-		if isKnown || p.learnMember(listed) != nil {
-			p.relays.lossExpiryTimes[listed.Name], p.relays.nextLostDialTime = now.Add(slowRedialDelay), now
+		known := filterSlice(p.book.entries, func(entry *addressEntry) bool { return entry.name == listed.Name && !entry.isShared })
+		isLearned := !slices.ContainsFunc(known, func(entry *addressEntry) bool { return entry.failureCount == 0 }) && p.learnMember(listed) != nil
+		if (isLearned || len(known) > 0) && expiryTime.After(p.relays.lossExpiryTimes[listed.Name]) {
+			p.relays.lossExpiryTimes[listed.Name], p.relays.nextLostDialTime = expiryTime, now
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/tree"
 )
 
@@ -71,6 +72,39 @@ func TestDialRequestsRotateAmongTheFollowers(t *testing.T) {
 		}
 		if count := countMatching(followers, func(link *Link) bool { return link.outbox.pendingKinds != 0 }); count != round*maxRequestedTablets {
 			t.Fatalf("%d followers have a request after round %d, expected %d", count, round, round*maxRequestedTablets)
+		}
+	}
+}
+
+func TestDialRequestReplacesAFailingAddress(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLost=", isLost), func(t *testing.T) {
+			network := newTestNetwork(t)
+			healTabletRoutes := network.splitRelays()
+			tablet := network.addFollower("tablet")
+			if entry := tablet.learnMember(Member{Name: "remote", Role: identity.RoleRelay, Address: "obsolete:1"}); isLost {
+				tablet.markLost(entry, network.now)
+			}
+			healTabletRoutes()
+			network.requirePeers(tablet, time.Minute, "first", "second", "remote")
+		})
+	}
+}
+
+func TestDialRequestNamesALiveRelayAmongStoppedOnes(t *testing.T) {
+	network := newTestNetwork(t)
+	healTabletRoutes := network.splitRelays()
+	for index := range 57 {
+		name := fmt.Sprint("stopped-", index)
+		network.byAddress["first:1"].learnMember(Member{Name: name, Role: identity.RoleRelay, Address: name + ":1"})
+	}
+	network.runFor(time.Minute)
+	tablet := network.addFollower("tablet")
+	healTabletRoutes()
+	network.requirePeers(tablet, time.Minute, "first", "second", "remote")
+	for _, unreachable := range network.byAddress["first:1"].listUnreachableRelays(network.now) {
+		if entry := tablet.book.entriesByAddress[unreachable.address]; entry == nil || entry.lastDialTime.IsZero() {
+			t.Fatalf("the tablet has not dialled %s within a minute", unreachable.name)
 		}
 	}
 }
