@@ -115,7 +115,7 @@ type fetch struct {
 	// isPreempted says that an exclusive fetch has started while this one could still deliver blocks.
 	// isPreempting marks that other fetch, if this one was a catch-up.
 	isPreempted, isPreempting bool
-	// finalBlocks end a large upload, and no other relay delivers them yet. isSuperseded says that none is left.
+	// finalBlocks end a large upload, and have not been delivered yet. isSuperseded says that another relay has delivered the last of them.
 	finalBlocks  []block.Ref
 	isSuperseded bool
 	// reservedAt is the time of the oldest claim that the fetch holds, or of its lease.

@@ -7,7 +7,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 )
 
-// A stream between relays waits for a tablet's upload only briefly, and only if that has the same blocks. Then the upload ends instead.
+// A stream between relays waits for a tablet's upload only briefly, and only if that has the same blocks. Then both run.
 const (
 	// uploadPriorityTimeout limits that wait.
 	uploadPriorityTimeout = 500 * time.Millisecond
@@ -42,22 +42,34 @@ func isSameOrEarlier(ref, other block.Ref) bool {
 	return ref.ID == other.ID || !ref.Dot.IsLegacy() && ref.Dot.Writer == other.Dot.Writer && ref.Dot.Sequence < other.Dot.Sequence
 }
 
-// RecordFinalBlocks takes the blocks with which a large upload ends.
+// RecordFinalBlocks takes the heads or the claimed blocks of a backlog, and keeps the last one of each writer.
+// It ignores a fetch that is no upload.
 func (p *Peer) RecordFinalBlocks(refs []block.Ref) {
-	p.fetch.finalBlocks, p.fetch.isSuperseded = slices.Clone(refs), false
-}
-
-// SupersedeUploads takes the blockCount blocks that peer has delivered or is about to deliver.
-// If peer is another relay, an upload whose final blocks they are, or follow, becomes redundant.
-func (s *Scheduler) SupersedeUploads(peer *Peer, blockCount int, getRef func(index int) block.Ref) {
-	if !peer.isBetweenRelays {
+	if !p.isUpload {
 		return
 	}
-	for _, upload := range s.peers {
+	f, hasFinalBlock := &p.fetch, make(map[block.Writer]bool)
+	f.finalBlocks, f.isSuperseded = nil, false
+	for _, ref := range slices.Backward(refs) {
+		// An exclusive fetch lists only heads, and those in format 1 have no writer.
+		if f.isExclusive || !hasFinalBlock[ref.Dot.Writer] {
+			f.finalBlocks, hasFinalBlock[ref.Dot.Writer] = append(f.finalBlocks, ref), true
+		}
+	}
+}
+
+// SupersedeUploads takes the blockCount blocks that peer has delivered. If peer is another relay, an upload whose
+// remaining final blocks they are, or follow, becomes redundant. A claim does not count, since peer may be slower than the upload.
+func (s *Scheduler) SupersedeUploads(peer *Peer, blockCount int, getRef func(index int) block.Ref) {
+	uploads := s.peers
+	if !peer.isBetweenRelays {
+		uploads = []*Peer{peer}
+	}
+	for _, upload := range uploads {
 		for f, index := &upload.fetch, 0; index < blockCount && len(f.finalBlocks) > 0; index++ {
 			ref := getRef(index)
 			f.finalBlocks = slices.DeleteFunc(f.finalBlocks, func(final block.Ref) bool { return isSameOrEarlier(final, ref) })
-			f.isSuperseded = len(f.finalBlocks) == 0
+			f.isSuperseded = peer.isBetweenRelays && len(f.finalBlocks) == 0
 		}
 	}
 }

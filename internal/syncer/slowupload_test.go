@@ -51,27 +51,34 @@ func TestSlowUploadDelaysNoWriteBetweenRelays(t *testing.T) {
 	}
 }
 
-// If the site's head has another writer, only its merged blocks show the overlap, so one pack may arrive twice.
+// countRepeatedUploadBlocks returns the root's duplicates after a relay with bytesPerStep connects during an upload of its backlog.
+func countRepeatedUploadBlocks(t *testing.T, laterBlockCount, bytesPerStep int) uint64 {
+	network := newTestNetwork(t)
+	root, site := newRelayMesh(network, 2)[0], network.addSite(1000, laterBlockCount == 0)
+	network.connect(root, network.addGateway("tablet", site)).bytesPerStep = 2000
+	network.runUntil(5*time.Second, "the upload starts", func() bool { return root.hasKey("random/0") })
+	if laterBlockCount > 0 {
+		site.write("later", laterBlockCount)
+	}
+	network.connect(root, site).bytesPerStep = bytesPerStep
+	network.runUntil(20*time.Second, "the backlog arrives", func() bool { return root.hasKey("random/999") })
+	network.runFor(5 * time.Second)
+	return root.Counters().BlocksDuplicate
+}
+
+// Only merged blocks show the overlap, so one pack may arrive twice.
 func TestCatchUpOfARelayEndsTheSameClaimedUpload(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct {
-		laterBlockCount, bytesPerStep int
-		maxDuplicates                 uint64
-	}{{0, 2000, 0}, {minRelayBacklogBlocks, 0, 64}} {
-		network := newTestNetwork(t)
-		root, site := newRelayMesh(network, 2)[0], network.addSite(1000, test.laterBlockCount == 0)
-		network.connect(root, network.addGateway("tablet", site)).bytesPerStep = 2000
-		network.runUntil(5*time.Second, "the upload starts", func() bool { return root.hasKey("random/0") })
-		if test.laterBlockCount > 0 {
-			site.write("later", test.laterBlockCount)
-		}
-		network.connect(root, site).bytesPerStep = test.bytesPerStep
-		network.runUntil(20*time.Second, "the backlog arrives", func() bool { return root.hasKey("random/999") })
-		network.runFor(5 * time.Second)
-		if count := root.Counters().BlocksDuplicate; count > test.maxDuplicates {
-			t.Errorf("the root received %d blocks twice, expected at most %d", count, test.maxDuplicates)
-		}
+	const maxDuplicates = 64
+	if count := countRepeatedUploadBlocks(t, minRelayBacklogBlocks, 0); count > maxDuplicates {
+		t.Errorf("the root received %d blocks twice, expected at most %d", count, maxDuplicates)
 	}
+}
+
+func TestKnownFaultSlowRelayRepeatsAClaimedUpload(t *testing.T) {
+	t.Parallel()
+	slowCount, fastCount := countRepeatedUploadBlocks(t, 0, 2000), countRepeatedUploadBlocks(t, 0, 0)
+	expectFailure(t, slowCount+fastCount == 0, fmt.Sprintf("the root received %d of 1000 blocks twice, and %d with a fast relay", slowCount, fastCount))
 }
 
 func TestFastUploadAndTheRootDeliverABacklogOnce(t *testing.T) {
@@ -111,5 +118,30 @@ func TestUploadOfTheSameLargeBlockCutsNoRelay(t *testing.T) {
 	network.runUntil(time.Minute, "the block arrives", func() bool { return root.hasKey("random/0") })
 	if relayEnd.isClosed {
 		t.Errorf("the connection between the relays ended with %v, expected it to stay open", relayEnd.peer.err)
+	}
+}
+
+// With hasConcurrentBlock, the slow relay begins with the block with which the upload ends.
+func TestSlowRelayDoesNotEndAFastUpload(t *testing.T) {
+	t.Parallel()
+	for _, hasConcurrentBlock := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasConcurrentBlock=", hasConcurrentBlock), func(t *testing.T) {
+			network := newTestNetwork(t)
+			root, writer := newRelayMesh(network, 2)[0], newBacklogWriter(t, "writer", 300, 20_000)
+			site, tablet := network.addNode("site", true), network.addGateway("tablet", writer)
+			if hasConcurrentBlock {
+				other := newTestNetwork(t).addNode("other", false)
+				other.write("concurrent", 1)
+				site.copyLog(other)
+				tablet.copyLog(other)
+			}
+			site.copyLog(writer)
+			requireNoError(t, site.store.Sync())
+			tabletEnd := network.connect(root, tablet)
+			tabletEnd.bytesPerStep = 5000
+			network.runUntil(5*time.Second, "the upload starts", func() bool { return root.hasKey("random/0") })
+			network.connect(root, site).bytesPerStep = 200
+			network.runUntil(20*time.Second, "the backlog arrives", func() bool { return root.hasKey("random/299") })
+		})
 	}
 }
