@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
@@ -52,6 +54,7 @@ func (s *Store) makeStartFS() *recovery.RetryFS {
 
 // OpenDisposableDirectory returns the path that stands for the caller's subdirectory name. A new path replaces an unreadable directory.
 func (s *Store) OpenDisposableDirectory(name string) (path string, err error) {
+	s.disposableNames.Store(name, true)
 	current, err := s.makeStartFS().OpenDisposable(name, s.options.Logger)
 	return current.Path, err
 }
@@ -73,4 +76,27 @@ func (s *Store) OpenRetainedDirectory(name string, mayReplace bool) (path string
 		replacedPaths = append(replacedPaths, replaced.Path)
 	}
 	return found.Current.Path, replacedPaths, err
+}
+
+// eraseReplacedDirectories removes those that may have values. It leaves copy files, and returns an error for them, until a start has salvaged them.
+func (s *Store) eraseReplacedDirectories() error {
+	copies, err := recovery.FindReplaceable(s.directory, layout.CopyDirectoryName)
+	for _, replaced := range copies.Replaced {
+		names, listError := replaced.List()
+		if err = errors.Join(err, listError); slices.ContainsFunc(names, mergelog.IsCopyFile) {
+			err = fmt.Errorf("%s has copy files", replaced.Path)
+		}
+	}
+	names := []string{layout.IndexDirectoryName, layout.ValueDirectoryName, layout.BackupDirectoryName}
+	for name := range s.disposableNames.Range {
+		names = append(names, fmt.Sprint(name))
+	}
+	for _, name := range names {
+		found, findError := recovery.FindReplaceable(s.directory, name)
+		err = errors.Join(err, findError)
+		for _, replaced := range found.Replaced {
+			err = errors.Join(err, replaced.RemoveAll(), s.directory.Sync())
+		}
+	}
+	return err
 }

@@ -165,3 +165,25 @@ func TestUnreadableInodeDoesNotRefuseARetainedDirectory(t *testing.T) {
 		t.Fatalf("OpenRetainedDirectory = %q, %v, expected /data/network", path, err)
 	}
 }
+
+func TestErasureRemovesOrReportsAReplacedDirectory(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	f.put(100)
+	f.store.close()
+	disk.failDirectory("/data/index")
+	f.store.open()
+	for _, isReadable := range []bool{false, true} {
+		if isReadable {
+			disk.intercept.Store(nil)
+		}
+		var progress Erasure
+		for more := true; more; {
+			var err error
+			more, err = f.store.Erase(t.Context(), &progress)
+			requireNoError(t, err)
+		}
+		if isComplete, paths := f.store.RetryErasure(), f.listFiles("/data/index"); isComplete != isReadable || isComplete && len(paths) > 0 {
+			t.Fatalf("RetryErasure = %t with the files %v, expected %t", isComplete, paths, isReadable)
+		}
+	}
+}

@@ -173,6 +173,10 @@ type Store struct {
 	hasOrphans     atomic.Bool
 	// hasUnreadableOrphans says that a read of the orphan files has skipped a bad sector.
 	hasUnreadableOrphans atomic.Bool
+	// disposableNames has the arguments of OpenDisposableDirectory as its keys.
+	disposableNames sync.Map
+	// hasUnerasedDirectories says that a replaced directory has outlasted the last erasure.
+	hasUnerasedDirectories atomic.Bool
 	// hasUnerasedFiles says that a file with read errors has outlasted an erasure.
 	hasUnerasedFiles atomic.Bool
 	// unerasedTime is the Unix time in nanoseconds since which it has, or 0 if that is not saved.
