@@ -9,7 +9,7 @@
 **Fix.** The catalog keeps each failed removal, and repeats it at every save and at every step of the eraser. One that fails for ten minutes sets `erasure_overdue`.
 Pebble removes tables asynchronously, so a check at the end of `Erase` would have missed some.
 
-**Also checked.** Log files, copy files and the value cache already retry. A failed removal in `edits/` or `partial/blocks/` is still repeated only at the next start.
+**Also checked.** Log files, copy files and the value cache already retry. A failed removal in `edits/` or `partial/blocks/` was repeated only at the next start, until [a later fix](bug-failed-removal-of-transfer-files.md).
 
 **Cost.** None.
 

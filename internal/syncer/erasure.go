@@ -8,6 +8,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -58,7 +59,9 @@ type eraser struct {
 	partialsSeenAt time.Time
 	// overdueAt is the Unix time in nanoseconds from which an erasure is overdue, or 0. Any goroutine may read it.
 	overdueAt atomic.Int64
-	// incompleteSince is when the store first had a file that an erasure could not remove, or zero.
+	// removals is Config.FS, whose files are those of transfers and segments.
+	removals *fileutil.RemovalFS
+	// incompleteSince is when the node first had a file that an erasure could not remove, or zero.
 	incompleteSince time.Time
 }
 
@@ -99,7 +102,7 @@ func (r *Replica) maintainErasure(ctx context.Context, now time.Time) (more bool
 	if age := r.config.RetentionAge; len(e.boundaries) > 0 {
 		overdueAt = e.boundaries[0].recordedAt.Add(age).Add(max(age/boundariesPerAge, erasureGracePeriod)).UnixNano()
 	}
-	if r.store.RetryErasure() {
+	if isRemoved := e.removals.RetryRemovals(); r.store.RetryErasure() && isRemoved {
 		e.incompleteSince = time.Time{}
 	} else {
 		e.incompleteSince = cmp.Or(e.incompleteSince, r.store.GetUnerasedTime(), wallTime)

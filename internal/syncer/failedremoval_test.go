@@ -5,11 +5,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func TestKnownFaultFailedRemovalOutlastsAnErasure(t *testing.T) {
+func TestFailedRemovalOfATransferFileIsReportedAndRetried(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
@@ -25,12 +26,19 @@ func TestKnownFaultFailedRemovalOutlastsAnErasure(t *testing.T) {
 	}))
 	tablet.open()
 	tablet.setRetentionAge()
+	requireFileCount := func(expected int) {
+		t.Helper()
+		names, err := tablet.fs.List("transfers/blocks")
+		requireNoError(t, err)
+		if isOverdue := tablet.IsErasureOverdue(network.now.Add(time.Hour)); len(names) != expected || isOverdue != (expected > 0) {
+			t.Errorf("the partial blocks are %v and isOverdue = %t, expected %d and %t", names, isOverdue, expected, expected > 0)
+		}
+	}
 	relay.writeLarge("large", 40<<10)
 	network.connect(tablet, relay).remainingBytes = 30 << 10
 	network.maintainFor(2 * testRetentionAge)
+	requireFileCount(1)
 	isRepaired.Store(true)
-	network.maintainFor(2 * testRetentionAge)
-	names, err := tablet.fs.List("transfers/blocks")
-	requireNoError(t, err)
-	expectFailure(t, len(names) == 0, "a partly received block has outlasted the retention age")
+	network.maintainFor(time.Second)
+	requireFileCount(0)
 }

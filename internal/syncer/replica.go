@@ -17,6 +17,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/download"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/schedule"
@@ -155,8 +156,11 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if config.RetentionAge > 0 && config.RetentionBytes == 0 {
 		config.RetentionBytes = unlimitedRetentionBytes
 	}
+	removals := &fileutil.RemovalFS{FS: config.FS}
+	config.FS = removals
 	r := &Replica{
 		config: config, store: config.Store, logger: config.Logger,
+		eraser:              eraser{removals: removals},
 		startedAt:           now,
 		totals:              totals{initialSnapshotCount: config.Store.View().SnapshotCount},
 		scheduler:           schedule.New(config.IsRelay),
