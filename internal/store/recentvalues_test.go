@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -33,6 +34,8 @@ func openRecentStore(t *testing.T) *recentStore {
 		return nil
 	})), 2000)
 	options.ValueRunBytes, options.CacheBytes = 64<<10, 1
+	// The cache drops a record whose short hash collides with a later one, so the versions must not be random.
+	options.Random = rand.New(rand.NewPCG(1, 1)).Uint64
 	s.testStore = openTestStore(t, options)
 	requireNoError(t, errors.Join(s.Write(&Write{Author: "local", Now: testTime}), s.flushToIndex()))
 	return s
