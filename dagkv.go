@@ -81,7 +81,7 @@ func Init(dataDirectory, credentialsFile string) (err error) {
 	if err := checkNewDirectory(dataDirectory, credentialsFile); err != nil {
 		return err
 	}
-	replicaStore, err := store.Open(store.Options{Directory: dataDirectory})
+	replicaStore, err := store.Open(store.Options{Directory: dataDirectory, KeepsUnreadableIndex: true})
 	if err != nil {
 		return err
 	}
@@ -125,6 +125,7 @@ func Open(options Options) (*Node, error) {
 	storeOptions := store.Options{Directory: options.DataDirectory, Author: credentials.Name, Logger: n.logger}
 	if credentials.Role == identity.RoleRelay {
 		storeOptions.CacheBytes, storeOptions.LiveCacheBytes = relayCacheBytes, relayCacheBytes
+		storeOptions.KeepsUnreadableIndex = true
 	}
 	replicaStore, err := store.Open(storeOptions)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
@@ -19,7 +20,7 @@ type derivedDirectories struct{ index, values, copies layout.Directory }
 
 func (s *Store) replaceDamagedDirectories() error {
 	names := []string{layout.ValueDirectoryName, layout.BackupDirectoryName}
-	if s.ReadHoleRecord() == nil {
+	if !s.mayHaveHoles() {
 		names = append(names, layout.IndexDirectoryName)
 	} else if _, _, err := s.OpenRetainedDirectory(layout.IndexDirectoryName, false); err != nil {
 		return fmt.Errorf("the index has this node's only copy of the values of pruned blocks: %w", err)
@@ -34,6 +35,25 @@ func (s *Store) replaceDamagedDirectories() error {
 		s.rebuild.KeepReplacedCopies(copies)
 	}
 	return err
+}
+
+// mayHaveHoles needs no index, and holds also if the hole record is unreadable.
+func (s *Store) mayHaveHoles() bool {
+	found, err := s.directory.Contains(layout.HolesFileName)
+	return found || err != nil
+}
+
+// checkIndexIsDisposable applies Options.KeepsUnreadableIndex to a start that has failed with cause.
+func (s *Store) checkIndexIsDisposable(cause error) error {
+	if !s.options.KeepsUnreadableIndex || !fileutil.IsUnreadable(errors.Join(cause, s.rebuild.GetCause())) || !s.mayHaveHoles() {
+		return nil
+	}
+	derived, err := s.findDerivedDirectories()
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("the index has this node's only copy of the values of pruned blocks: %w; to start without it, create the empty file %s%s",
+		cause, derived.index.Path, recovery.ReplacedSuffix)
 }
 
 func (s *Store) findDerivedDirectories() (derivedDirectories, error) {

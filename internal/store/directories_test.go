@@ -146,8 +146,8 @@ func TestRetainedDirectoryIsReplacedOnlyIfAllowedAndNeverRemoved(t *testing.T) {
 func TestUnreadableIndexOfAPrunedStoreIsKept(t *testing.T) {
 	f, disk := newSwitchedFixture(t)
 	f.put(100)
-	requireNoError(t, f.store.WriteHoleRecord([]byte("heads")))
 	f.store.close()
+	requireNoError(t, fileutil.WriteFile(f.disk, "/data/"+layout.HolesFileName, []byte("damaged")))
 	disk.failDirectory("/data/index")
 	if _, err := Open(f.store.options); !errors.Is(err, ErrUnreadableDirectory) {
 		t.Fatalf("Open = %v, expected ErrUnreadableDirectory", err)
@@ -186,4 +186,25 @@ func TestErasureRemovesOrReportsAReplacedDirectory(t *testing.T) {
 			t.Fatalf("RetryErasure = %t with the files %v, expected %t", isComplete, paths, isReadable)
 		}
 	}
+}
+
+func TestUnreadableCatalogOfAPrunedRelayIsKept(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	f.put(100)
+	requireNoError(t, errors.Join(f.store.flushToIndex(), f.store.WriteHoleRecord([]byte("heads"))))
+	f.store.close()
+	f.store.options.KeepsUnreadableIndex = true
+	disk.failDirectory("/data/index/CATALOG")
+	if _, err := Open(f.store.options); !fileutil.IsUnreadable(err) || !strings.HasSuffix(err.Error(), " /data/index.replaced") {
+		t.Fatalf("Open = %v, expected the read error and the marker's path", err)
+	}
+	disk.intercept.Store(nil)
+	if f.store.open(); f.store.IsRebuilt() {
+		t.Fatal("the index was rebuilt, although it is readable again")
+	}
+	f.store.close()
+	disk.failDirectory("/data/index/CATALOG")
+	requireNoError(t, fileutil.WriteFile(f.disk, "/data/index.replaced", nil))
+	f.store.open()
+	f.store.requireVersionCount("key1", 1)
 }

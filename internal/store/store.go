@@ -56,6 +56,8 @@ type Options struct {
 	Logger         *slog.Logger
 	// Now dates the blocks that a salvage or a snapshot finds missing.
 	Now func() time.Time
+	// KeepsUnreadableIndex makes Open fail at a read error of an index that has state which the log lacks, instead of discarding it.
+	KeepsUnreadableIndex bool
 	// Random supplies the random part of each new writer.
 	Random func() uint64
 }
