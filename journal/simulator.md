@@ -160,7 +160,7 @@ Several checks were off for every node in a seed with a clone or a lost disk, or
 | A new device becomes ready (I11) | With any lost disk | Off only for a replaced disk, and for a device without a ready neighbour |
 | Nothing stays staged | With any lost disk or block | Off only if no node has any of the missing blocks |
 | Unreplicated writes are not pruned | On a damaged node | On. After a salvage it takes the write's position from the store. |
-| Staged blocks survive a snapshot (I5) | On a damaged node | On |
+| Staged blocks survive a snapshot (I5) | On a damaged node | Off only across that node's salvage |
 | The log reads of a start (I3) | On a damaged node | Off only for a rebuild |
 | Progress on short connections (I8) | During a repair | On |
 
@@ -173,6 +173,17 @@ These exemptions stay:
 | Damage hits one node, and not in a seed that replaces a disk | Otherwise the last copy of any block may be destroyed, and the model cannot say what must survive. |
 | A seed with damage skips the stages with half of the links, withheld blocks and full disks | The repair may need a peer that is cut off, or a withheld block of the same pack. The model does not know which blocks the disk cannot read. |
 | Idle traffic on connections with a limited lifetime | Each reconnection repeats the handshake. |
+
+## Checks that kept a value across a rebuild
+
+Two seeds failed at 3ffd04e, although the nodes were right. Both pass there with only these changes to the checks.
+
+| Seed | Failure | Cause | Change |
+|---|---|---|---|
+| 320617 | I5: a snapshot drops a staged block | The restaging met a corrupt table, and the rebuild emptied the staging area. The block, an acknowledged write, was in an orphan file. It merged 0.2 s later, and reached every node. | A salvage resets the list of staged tips, as a restart does. With a restaging that drops its packs, at least 9 of the seeds 1 to 60 still fail this check. |
+| 320891 | A tombstone is not purged | The check read the relay's forks once, just after a rebuild had marked the writer at sequence 2116. Its peers lowered that to 0 within 0.2 s, so the purger rightly skipped the tombstone at 1723. | The check reads the forks at each poll. |
+
+Not examined: whether a relay that stays isolated after such a rebuild purges a tombstone that its peers take for ambiguous.
 
 ## Ten times the fleet
 

@@ -77,9 +77,10 @@ func (s *scenario) checkPurging() {
 		slices.ContainsFunc(s.nodes, func(n *node) bool { return n.process.view.IsInexact() || n.mayBeMisled() }) {
 		return
 	}
-	forks := s.nodes[0].process.view.Forks // A purger skips the tombstones of a forked writer.
 	s.isPurging = true
 	s.runUntil(convergenceTimeout, func() error {
+		// A purger skips the tombstones of a forked writer. After a rebuild, it may learn an earlier fork from its peers.
+		forks := s.nodes[0].process.store.View().Forks
 		surviving := s.findSurvivingBlocks()
 		for _, key := range s.model.listKeys(surviving) {
 			live := s.model.findLiveWrites(key, surviving)
