@@ -15,6 +15,15 @@ import (
 // holderCountTimeout, plus a round trip, ends the wait of awaitsHolderCount. A peer of an earlier release sends no count of 0.
 const holderCountTimeout = 5 * time.Second
 
+// holderCountWait is the wait of awaitsHolderCount for one relay's count of writer. Its duration is summed
+// over connections until that count arrives, or else those shorter than holderCountTimeout would upload nothing.
+type holderCountWait struct {
+	writer block.Writer
+	// duration is the sum up to updatedAt.
+	duration  time.Duration
+	updatedAt time.Time
+}
+
 // peerCount is a peer's count of one writer of this device.
 type peerCount struct {
 	store.ContextEntry
@@ -33,6 +42,10 @@ func (c peerCount) refutesEntry(entry store.OutboxEntry) bool {
 	return c.refutes(entry, entry.Peer) || c.refutes(entry, entry.Relay)
 }
 
+func containsWriter(counts []peerCount, writer block.Writer) bool {
+	return slices.ContainsFunc(counts, func(count peerCount) bool { return count.Writer == writer })
+}
+
 // verifyCount returns entry with what count confirms.
 func (r *Replica) verifyCount(entry store.OutboxEntry, count peerCount) (store.OutboxEntry, error) {
 	if count.Count == 0 || r.isRevoked(count.peerName) {
@@ -42,10 +55,17 @@ func (r *Replica) verifyCount(entry store.OutboxEntry, count peerCount) (store.O
 	return confirmed.WithHolder(count.peerName, entry), err
 }
 
-// recordCounts keeps the peer's latest counts. Those that refute a confirmation outlast the session. It needs Replica.mutex.
+// recordCounts keeps the peer's latest count of each writer. Those that refute a confirmation outlast the session. It needs Replica.mutex.
 func (s *Session) recordCounts(counts []peerCount) {
 	r, outbox := s.replica, s.replica.store.GetLatestView().Replication.Outbox
-	s.confirm.counts = counts
+	// A pending withdrawal may rely on the count of a writer that is no longer listed.
+	s.confirm.counts = append(slices.DeleteFunc(s.confirm.counts, func(earlier peerCount) bool {
+		_, found := outbox.Find(earlier.Writer)
+		return !found || containsWriter(counts, earlier.Writer)
+	}), counts...)
+	if containsWriter(counts, r.carryover.holderCountWaits[s.peer.Name].writer) {
+		delete(r.carryover.holderCountWaits, s.peer.Name)
+	}
 	r.dropUnsavedConfirmations(counts)
 	for _, count := range counts {
 		if entry, _ := outbox.Find(count.Writer); r.updateRefutation(entry, count) {
@@ -70,7 +90,7 @@ func (r *Replica) updateRefutation(entry store.OutboxEntry, count peerCount) boo
 // The announcement of a withdrawal would otherwise queue behind the upload, and the fleet view would show no unreplicated write meanwhile.
 func (s *Session) awaitsHolderCount(now time.Time) bool {
 	r := s.replica
-	if !s.peer.IsRelay || now.Sub(s.lag.firstReceivedAt).Abs() >= holderCountTimeout+s.edge.GetRoundTrip() || !s.sender.Status().IsActive {
+	if !s.peer.IsRelay || s.lag.firstReceivedAt.IsZero() || !s.sender.Status().IsActive {
 		return false
 	}
 	outbox := r.applyRefutations(r.store.View()).Outbox
@@ -80,7 +100,22 @@ func (s *Session) awaitsHolderCount(now time.Time) bool {
 	}
 	writer := outbox[index].GetWriter()
 	isHolder := peerCount{store.ContextEntry{Writer: writer}, s.peer.Name, true}.refutesEntry(outbox[index])
-	return isHolder && !slices.ContainsFunc(s.confirm.counts, func(count peerCount) bool { return count.Writer == writer })
+	return isHolder && !containsWriter(s.confirm.counts, writer) && s.updateHolderCountWait(now, writer) < holderCountTimeout+s.edge.GetRoundTrip()
+}
+
+// updateHolderCountWait returns how long the peer's connections have lacked its count of writer. It needs Replica.mutex.
+func (s *Session) updateHolderCountWait(now time.Time, writer block.Writer) time.Duration {
+	c := &s.replica.carryover
+	if c.holderCountWaits == nil {
+		c.holderCountWaits = map[string]holderCountWait{}
+	}
+	wait := c.holderCountWaits[s.peer.Name]
+	if wait.writer != writer {
+		wait = holderCountWait{}
+	}
+	duration := wait.duration + now.Sub(getLatest(wait.updatedAt, s.lag.firstReceivedAt)).Abs()
+	c.holderCountWaits[s.peer.Name] = holderCountWait{writer, duration, now}
+	return duration
 }
 
 // findNewestConfirmed returns the index of the last entry with a confirmed block, or -1. Its holder has the blocks of the earlier entries too.

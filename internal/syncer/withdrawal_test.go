@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // waitForConfirmation connects the node to peer until that has confirmed all its writes.
@@ -264,4 +265,58 @@ func TestWithdrawalIsAnnouncedBeforeTheUpload(t *testing.T) {
 		}
 	}
 	network.runUntil(3*time.Second, "the upload has started", func() bool { return network.onMessage == nil })
+}
+
+// A wiped relay of release 10de175 sends no count of 0.
+func TestWaitForTheHolderCountEndsOverShortConnections(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.write("key", 2)
+	tablet.waitForConfirmation(relay)
+	relay.replaceDisk(StateReady)
+	for index := range 4 {
+		relayEnd := network.connect(tablet, relay)
+		relayEnd.holdsFrame = func(frame []byte) bool {
+			isCounts := frame[0] == wire.GetKind(&wire.Counts{})
+			if isCounts {
+				relayEnd.sent = relayEnd.sent[1:]
+			}
+			return isCounts
+		}
+		network.runFor(holderCountTimeout / 2)
+		relayEnd.close(errUploadCut)
+		if index < 2 && relay.hasKey("key/0") {
+			t.Fatalf("connection %d has uploaded before the connected time reached holderCountTimeout", index)
+		}
+		network.runFor(holderCountTimeout)
+	}
+	if !relay.hasKey("key/0") {
+		t.Fatal("four connections have uploaded no write")
+	}
+}
+
+func TestPendingWithdrawalRepeatsNoCountRequests(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, second, tablet := network.addNode("relay", true), network.addNode("second", true), network.addNode("tablet", false)
+	isFull := tablet.restartWithFullDiskSwitch()
+	for range 4 {
+		tablet.restart()
+		tablet.write("key", 2)
+	}
+	tablet.waitForConfirmation(relay)
+	requireNoError(t, tablet.store.Checkpoint())
+	isFull.Store(true)
+	defer isFull.Store(false)
+	network.revoked = []string{"relay"}
+	network.maintainFor(5 * time.Second)
+	tabletEnd := network.connect(tablet, second).peer
+	network.maintainFor(5 * time.Second)
+	initialCount := tabletEnd.countSent(&wire.Outbox{})
+	network.maintainFor(confirmationRetryDelay)
+	if requestCount := tabletEnd.countSent(&wire.Outbox{}) - initialCount; requestCount > 1 {
+		t.Fatalf("the tablet has sent %d count requests within confirmationRetryDelay, expected at most 1", requestCount)
+	}
+	tablet.requireUnreplicated(0)
 }
