@@ -71,7 +71,7 @@ The README names the test of each. The rows without a number were found after th
 | The abandoned write on Windows, and the read outage on macOS and Windows | That code does not run on Linux. The test with a proxy shows the same overwrite. |
 | 71 s at 5 Mbit/s, and the catch-up without BBR | They are throughputs in real time, which a busy CI machine changes. [The measurements](../docs/performance.md) show them. |
 | Freeing deleted values needs 500 MiB | It needs over 500 MiB of runs on a full disk, which is too heavy for CI. |
-| The simulator's stalls below | The older seeds no longer reach them, and those of 3ffd04e are not scripted yet. |
+| The simulator's stalls below | The older seeds no longer reach them, and those of 3ffd04e, except 323806, are not scripted yet. |
 
 ## No longer true
 
@@ -109,12 +109,12 @@ Of the seeds 190,001 to 200,000, three failed then, and two did not finish withi
 | A tablet does not converge | Inferred: its disk cannot hold the state twice, which an installation needs. | No | 153231 |
 | The simulation does not finish | A node retries failing disk operations every millisecond. [One cause](bug-failed-abandonment-spins.md) is fixed; these seeds were not traced. | | 197460, 197532 |
 
-These seeds fail at 3ffd04e. No fix was attempted, and none has a scripted test. The last two are no stalls, and also fail at 7c03b29.
+These seeds fail at 3ffd04e. No fix was attempted, and only 323806 has a scripted test. The last two are no stalls, and also fail at 7c03b29.
 
 | Seed | Failure | Cause |
 |---|---|---|
 | 323619 | I16: after 60 s, a relay has not filled 461 blocks of its holes from a tablet | The fill advances by one block per round trip of 0.3 s: the tablet answers each request for 256 IDs with only the last block. Why it sends no more was not traced. The run has a fork, damage and connections of 3 s. |
-| 323806 | I11: a new tablet stays `joining`, with every block of its two ready relays | Inferred: it waits for a final answer from a third relay, which stays `recovering` and provisional on a full disk. The seed passes at 7c03b29, without a known fix. |
+| 323806 | I11: a new tablet stays `joining`, with every block of its two ready relays | It waits for a final answer from a third relay, which stays `recovering` and provisional on a full disk. It saw both other relays recover, so `hasCaughtUp` counts neither as an independent peer. `TestKnownFaultNewTabletWaitsForAFullRecoveringRelay` shows it: the tablet becomes ready if it connects after their recovery, or once the disk has room. The seed passes at 7c03b29, without a known fix. |
 | 322997 | A tablet has 12 staged and 2 missing blocks, and has merged one of those two | That one is a format 1 block inside a snapshot, after `finish-upgrade`. Inferred: its only peer has a hole there too, and cannot identify it. All 12 also descend from the other missing block, which was lost with the relay's disk, so none could merge anyway. |
 | 323337 | I5: a relay discards 4,169 bytes of a snapshot, and has merged nothing | It had installed that download 15 s earlier, and resumed it after two power losses, without fetching a chunk. Inferred: `Download.Discard` does not sync the removal, and `IsObsolete` is false, since the target of the download's first sender is not merged. |
 

@@ -243,3 +243,48 @@ func TestKnownFaultUpgradeRepeatsFormat1Blocks(t *testing.T) {
 	receivedCount := tablet.Counters().BlocksReceived
 	expectFailure(t, receivedCount <= blockCount, fmt.Sprintf("the tablet lacked %d blocks and has received %d", blockCount, receivedCount))
 }
+
+// A peer that the tablet has seen recover may have become ready with the tablet's history alone, so the tablet needs every contact's final answer.
+func TestKnownFaultNewTabletWaitsForAFullRecoveringRelay(t *testing.T) {
+	t.Parallel()
+	if !joinsBesideAFullRecoveringRelay(t, false) {
+		t.Fatal("the tablet stays joining even if the other relays are ready before it connects")
+	}
+	expectFailure(t, joinsBesideAFullRecoveringRelay(t, true), "a new tablet stays joining with every block of two ready relays")
+}
+
+func joinsBesideAFullRecoveringRelay(t *testing.T, connectsDuringRecovery bool) bool {
+	network := newTestNetwork(t)
+	writer, tablet := network.addNode("writer", false), network.addNode("tablet", false)
+	relays := []*testNode{network.addNode("full", true), network.addNode("relay-1", true), network.addNode("relay-2", true)}
+	full := relays[0]
+	writer.write("order", 1)
+	for _, relay := range relays {
+		relay.restartInState(StateRecovering)
+	}
+	full.setAvailableBytes(0)
+	for _, relay := range relays {
+		network.connect(writer, relay)
+	}
+	if !connectsDuringRecovery {
+		relays[1].waitUntilReady()
+		relays[2].waitUntilReady()
+	}
+	tablet.restartEmpty()
+	for _, relay := range relays {
+		network.connect(tablet, relay)
+	}
+	network.maintainFor(2 * time.Minute)
+	for _, relay := range relays[1:] {
+		if relay.State() != StateReady || !slices.Equal(relay.store.View().Heads, tablet.store.View().Heads) {
+			t.Fatalf("%s is %v, expected it to be ready with the tablet's heads", relay.name, relay.State())
+		}
+	}
+	if full.State() != StateRecovering || full.hasKey("order/0") {
+		t.Fatalf("the full relay is %v, expected it to be recovering without order/0", full.State())
+	}
+	isReady := tablet.State() == StateReady
+	full.setAvailableBytes(1 << 39)
+	tablet.waitUntilReady()
+	return isReady
+}
