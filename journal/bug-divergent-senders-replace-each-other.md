@@ -11,7 +11,7 @@ A peer that has been connected for 30 s is exempt, so that a sender which has le
 
 **Failed attempt.** The wait first grew only once every range had been received. The case passed in 142 s, but the Go test spent minutes at one chunk per connection, and timed out.
 
-**Cost.** After such an alternation, a sender that leaves delays the next one by up to 30 s instead of 5 s, or by the whole wait if that one's connections are all shorter.
+**Cost.** After such an alternation, a sender that leaves delays the next one by up to 30 s of [connected time](bug-departed-sender-delays-state-merge.md) instead of 5 s.
 
 **What remains.** Connections of over 30 s that are still too short for the state can alternate as before. One saved download per divergent target would end that, at twice the disk space; it is not built.
 

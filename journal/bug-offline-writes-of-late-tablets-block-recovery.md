@@ -8,7 +8,7 @@ A wiped relay was unready 60 s after it had the other relay's heads, while one t
 **Cause.** The target of a late tablet was its whole history, with writes that had never left it.
 
 **Fix.** A tablet remembers its heads at the start of its last offline period. Its direct answer has them, and the time since that period ended.
-If that was during the recovery, they are the target of a late tablet. They are not sent if the tablet may have merged another tablet's blocks since.
+If that was during the recovery, they are the target of a late tablet. They are not sent if the tablet may have merged [another peer's blocks](bug-shared-heads-omit-relayed-write.md) since.
 
 | Rejected, without an implementation | Reason |
 |---|---|

@@ -22,6 +22,15 @@ type takeoverBackoff struct {
 	// senderNames have sent a target, the latest last.
 	senderNames []string
 	delay       time.Duration
+	// waits are those of the other peers since silentSince, when the sender was last heard.
+	waits       map[string]takeoverWait
+	silentSince time.Time
+}
+
+// takeoverWait is the time for which a peer has been connected up to countedAt, over all its connections.
+type takeoverWait struct {
+	duration  time.Duration
+	countedAt time.Time
 }
 
 // RecordTarget takes a target of the sender. hasDiverged says that the previous target lacked part of an earlier one.
@@ -38,6 +47,15 @@ func (c *Client) RecordTarget(hasDiverged bool) {
 
 // DelaysTakeover reports whether the peer name, which connected at connectedAt, must still leave the download to its current sender.
 func (c *Client) DelaysTakeover(now time.Time, name string, connectedAt time.Time) bool {
-	return c.takeovers.delay > 0 && c.senderName != "" && name != c.senderName && c.host.HasTarget() &&
-		now.Sub(c.senderHeardAt) < c.takeovers.delay && now.Sub(connectedAt) < stableConnectionAge
+	t := &c.takeovers
+	if t.delay == 0 || c.senderName == "" || name == c.senderName || !c.host.HasTarget() || now.Sub(c.senderHeardAt) >= t.delay {
+		return false
+	}
+	if t.waits == nil || !t.silentSince.Equal(c.senderHeardAt) {
+		t.waits, t.silentSince = make(map[string]takeoverWait), c.senderHeardAt
+	}
+	wait := t.waits[name]
+	wait.duration += max(0, min(now.Sub(wait.countedAt), now.Sub(connectedAt), now.Sub(t.silentSince)))
+	t.waits[name] = takeoverWait{wait.duration, now}
+	return max(wait.duration, now.Sub(connectedAt)) < stableConnectionAge
 }

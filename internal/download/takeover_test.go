@@ -29,3 +29,20 @@ func TestTakeoverDelayDoublesOnlyIfADivergentSenderReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestTakeoverDelayCountsAllConnectionsOfAPeer(t *testing.T) {
+	now := time.Unix(1000, 0)
+	client := NewClient(now, resumingHost{testHost{{name: "a"}, {name: "b"}}}, true)
+	for _, name := range "ababa" {
+		client.Leave()
+		client.Request(now, string(name), PurposeCatchUp)
+		client.Update(now)
+		client.RecordTarget(true)
+	}
+	for _, isDelayExpected := range []bool{true, false} {
+		connectedAt := now
+		if now = now.Add(stableConnectionAge / 2); client.DelaysTakeover(now, "b", connectedAt) != isDelayExpected {
+			t.Errorf("DelaysTakeover at %v = %t", now, !isDelayExpected)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package syncer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -17,8 +16,8 @@ type offlineHistory struct {
 	// sharedView may be nil. At offlineAt the tablet had no session, and only unsent own writes beyond that view.
 	sharedView *store.View
 	offlineAt  time.Time
-	// hasMetTablet says that a session with a tablet has ended since offlineAt.
-	hasMetTablet bool
+	// hasEndedSession says that a session has ended since offlineAt.
+	hasEndedSession bool
 }
 
 // hasOnlyLocalWritesSince reports whether view has gained no block or state from a peer since earlier.
@@ -30,7 +29,7 @@ func hasOnlyLocalWritesSince(view, earlier *store.View) bool {
 // saveSharedView runs before the session is removed.
 func (s *Session) saveSharedView() {
 	r, h := s.replica, &s.replica.readiness.offline
-	h.disconnectView, h.hasMetTablet = nil, h.hasMetTablet || !s.peer.IsRelay
+	h.disconnectView, h.hasEndedSession = nil, true
 	if len(r.sessions) == 1 {
 		h.disconnectView = r.store.View()
 	}
@@ -56,10 +55,9 @@ func (s *Session) listSharedHeads(view *store.View) (heads []block.Ref, onlineMi
 	if h.sharedView == nil || len(h.sharedView.Heads) > wire.MaxSharedHeads || view.LocalBytes == h.sharedView.LocalBytes {
 		return nil, 0
 	}
-	// The peer asks the relays itself, but it may not reach another tablet.
-	mayHaveTabletBlocks := h.hasMetTablet || h.sharedView.StagedCount > 0 ||
-		slices.ContainsFunc(r.sessions, func(other *Session) bool { return other != s && !other.peer.IsRelay })
-	if mayHaveTabletBlocks && !hasOnlyLocalWritesSince(view, h.sharedView) {
+	// The peer may not reach another tablet, and a relay may have answered it before that relay had the blocks.
+	mayHaveOtherBlocks := h.hasEndedSession || h.sharedView.StagedCount > 0 || len(r.sessions) > 1
+	if mayHaveOtherBlocks && !hasOnlyLocalWritesSince(view, h.sharedView) {
 		return nil, 0
 	}
 	// The monotonic clock stops while the tablet is suspended.

@@ -58,6 +58,14 @@ func TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown(t *testing.T) {
 			other.write("site", 3000)
 			neighbour.copyLog(other)
 		}},
+		"blocks from a relay": {isAwaited: true, afterWipe: func(f splitFleet, neighbour, _ *testNode) {
+			neighbour.write("site", 3000)
+			f.runFor(time.Second)
+			link := f.connect(neighbour, f.near)
+			link.peer.bytesPerStep = 100
+			f.runUntil(time.Minute, "the neighbour has the blocks", func() bool { return neighbour.hasKey("unrelated/0") })
+			link.peer.bytesPerStep = 1
+		}},
 		"blocks from another tablet": {isAwaited: true, afterWipe: func(f splitFleet, neighbour, other *testNode) {
 			other.write("site", 3000)
 			f.connect(neighbour, other)
