@@ -118,6 +118,9 @@ These seeds fail at 3ffd04e. No fix was attempted, and only 323806 has a scripte
 | 322997 | A tablet has 12 staged and 2 missing blocks, and has merged one of those two | That one is a format 1 block inside a snapshot, after `finish-upgrade`. Inferred: its only peer has a hole there too, and cannot identify it. All 12 also descend from the other missing block, which was lost with the relay's disk, so none could merge anyway. |
 | 323337 | I5: a relay discards 4,169 bytes of a snapshot, and has merged nothing | It had installed that download 15 s earlier, and resumed it after two power losses, without fetching a chunk. Inferred: `Download.Discard` does not sync the removal, and `IsObsolete` is false, since the target of the download's first sender is not merged. |
 
+Seed 324535 loses a live version at 3ffd04e. It has a clone and purges, and its nodes install snapshots before any of them finds the fork.
+That fits [the loss under a hidden fork](bug-write-lost-under-hidden-fork.md), but the lost block was not traced.
+
 ## What was run
 
 - The 30 seeds of E44 to E50 and the nine above, once each.
