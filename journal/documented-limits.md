@@ -119,7 +119,7 @@ These seeds fail at 3ffd04e. No fix was attempted, and only 323806 has a scripte
 | 323337 | I5: a relay discards 4,169 bytes of a snapshot, and has merged nothing | It had installed that download 15 s earlier, and resumed it after two power losses, without fetching a chunk. Inferred: `Download.Discard` does not sync the removal, and `IsObsolete` is false, since the target of the download's first sender is not merged. |
 
 Seed 324535 loses a live version at 3ffd04e. It has a clone and purges, and its nodes install snapshots before any of them finds the fork.
-That fits [the loss under a hidden fork](bug-write-lost-under-hidden-fork.md), but the lost block was not traced.
+That fits [the loss under a hidden fork](bug-write-lost-under-hidden-fork.md), but the lost block was not traced. Seed 327183 discards a download as 323337 does, and was not traced either.
 
 ## What was run
 
