@@ -8,6 +8,7 @@
 
 **Fix.** A tablet gives no shared heads once it may have merged blocks from any peer other than the one that asks.
 
-**Cost.** The offline writes of such a tablet are awaited with the rest of its history.
+**Cost.** The offline writes of such a tablet are awaited with the rest of its history, also after it has left (`cases/neighbour_with_uplink_blocks_recovery.py`, an expected failure).
+Asking the relays again when shared heads are accepted might cure both; it has not been tried.
 
 **Tests.** The row "blocks from a relay" of `TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown`, `cases/shared_heads_omit_relayed_write.py`.

@@ -10,6 +10,8 @@ With bad sectors in both `HOLES` and the entries of `index/`, it replaced the in
 **Fix.** A relay that has a file `HOLES`, readable or not, refuses to start at a read error of its index. The error names the marker that starts it without that index.
 
 **Still open.** A tablet has no operator, so it still rebuilds, as does any node whose catalog fails its checksum. A second copy of the catalog would cover both; it has not been tried.
+A failed checksum of a table that the start reads has the same effect (`cases/damaged_table_discards_pruned_index.py`, an expected failure).
+Refusing that start too would keep the bytes, and end the automatic repair of pruned relays; it has not been tried either.
 `HOLES` is written shortly after the first prune, so a kill in between leaves the index unprotected.
 
 **Cost.** A pruned relay with a lasting bad sector there needs an operator, also if other relays have its values.

@@ -120,6 +120,9 @@ These seeds fail at 3ffd04e. No fix was attempted, and only 323806 has a scripte
 
 Seed 324535 loses a live version at 3ffd04e. It has a clone and purges, and its nodes install snapshots before any of them finds the fork.
 That fits [the loss under a hidden fork](bug-write-lost-under-hidden-fork.md), but the lost block was not traced. Seed 327183 discards a download as 323337 does, and was not traced either.
+Nor were 329155, in which a tablet is `current` after a clone although it lacks four announced blocks, and 329400, in which a session has 78 postponed entries against a limit of 64.
+
+In all, 14 of the seeds 320,001 to 330,000 fail at 3ffd04e. Six of them pass with the two corrected checks of c149f85 alone, and the other eight are those above.
 
 ## What was run
 
