@@ -9,7 +9,7 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 from faults import *
 
-VALUE = os.urandom(12).hex()
+VALUE = "7f3a9c1e5b8d20461fe9b7c3"  # No four bytes repeat, so a compressed table has it literally.
 
 
 def list_value_files():
@@ -25,6 +25,8 @@ relay = start_relays(1, flags=["--retention-age", "10s"])[0]
 tablet = Node("tablet", peers=[relay])
 wait_for_convergence([relay, tablet])
 tablet.call("PUT", "/v1/kv/order/1?wait=relay", VALUE.encode())
+# A node does not prune its own unconfirmed blocks, and the relay wrote the dataset's first block.
+require(poll_until(lambda: relay.get_status()["unreplicated_blocks"] == 0, 60) is not None, "set-up: the tablet has not confirmed the relay's block")
 wipe_node(tablet)
 require(poll_until(lambda: {path.split("/")[1] for path in list_value_files()} == {"index"}, 60, 1) is not None, "set-up: the relay has not pruned the write")
 time.sleep(3)
