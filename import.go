@@ -34,7 +34,7 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 	if err != nil {
 		return 0, err
 	}
-	im := &importer{node: n, batchSize: batchSize, raceGuard: guard, indexes: make(map[string]int)}
+	im := &importer{node: n, batchSize: batchSize, raceGuard: guard, keys: make(map[string]importedKey)}
 	for operation, readError := range operations {
 		if err = readError; err == nil {
 			err = im.add(ctx, operation)
@@ -46,7 +46,6 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 	im.endBatch()
 	// A failed commit concerns an earlier operation than a failure of the input.
 	err = cmp.Or(im.commit(ctx), im.wait(), err)
-	time.Sleep(time.Until(im.returnTime))
 	return im.saved, err
 }
 
@@ -57,20 +56,24 @@ type importer struct {
 	raceGuard *store.RaceGuard
 
 	batch                  []Operation
-	indexes                map[string]int
 	batchCount, batchBytes int
 
 	writes []*store.Write
 	// counts[i] is the number of imported operations that writes[i] stands for.
 	counts                 []int
 	groupCount, groupBytes int
+	// keys has those of writes and batch. maxVersionCount is their greatest versionCount.
+	keys            map[string]importedKey
+	maxVersionCount int
 
-	// committed receives the result of the commit in progress, which updates saved and returnTime.
-	committed  chan error
-	saved      int
-	returnTime time.Time
-	failed     bool
+	// committed receives the result of the commit in progress, which updates saved.
+	committed chan error
+	saved     int
+	failed    bool
 }
+
+// importedKey locates the last operation on a key in a group, and counts the group's blocks that write the key.
+type importedKey struct{ writeIndex, batchIndex, versionCount int }
 
 func (im *importer) add(ctx context.Context, operation Operation) error {
 	if err := ValidateOperation(operation); err != nil {
@@ -91,10 +94,11 @@ func (im *importer) add(ctx context.Context, operation Operation) error {
 		}
 	}
 	operation.Value = bytes.Clone(operation.Value) // The iterator may reuse its buffer.
-	if index, repeated := im.indexes[operation.Key]; repeated {
-		im.batch[index] = operation
+	if key, found := im.keys[operation.Key]; found && key.writeIndex == len(im.writes) {
+		im.batch[key.batchIndex] = operation
 	} else {
-		im.indexes[operation.Key], im.batch = len(im.batch), append(im.batch, operation)
+		im.keys[operation.Key] = importedKey{len(im.writes), len(im.batch), key.versionCount + 1}
+		im.batch, im.maxVersionCount = append(im.batch, operation), max(im.maxVersionCount, key.versionCount+1)
 	}
 	im.batchCount++
 	im.batchBytes += size
@@ -111,7 +115,6 @@ func (im *importer) endBatch() {
 	im.groupCount += im.batchCount
 	im.groupBytes += im.batchBytes
 	im.batch, im.batchCount, im.batchBytes = im.batch[:0], 0, 0
-	clear(im.indexes)
 }
 
 // commit starts writing the finished batches, once the previous group is saved.
@@ -125,17 +128,26 @@ func (im *importer) commit(ctx context.Context) error {
 	}
 	writes, counts, committed := im.writes, im.counts, make(chan error, 1)
 	im.writes, im.counts, im.groupCount, im.groupBytes, im.committed = nil, nil, 0, 0, committed
+	// The versions of a key are at least 1 ms apart, and readers would take a lead of over store.MaxClockLead for a wrong clock.
+	delay := time.Duration(im.maxVersionCount)*time.Millisecond - store.MaxClockLead/2
+	clear(im.keys)
+	im.maxVersionCount = 0
 	go func() {
-		committed <- im.node.useData(ctx, func() error {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+		err := im.node.useData(ctx, func() error {
 			err := im.node.writeToStore(ctx, im.raceGuard, writes)
 			for i := 0; i < len(writes) && writes[i].Err == nil; i++ {
 				im.saved += counts[i]
-				if returnTime := getReturnTime(writes[i]); returnTime.After(im.returnTime) {
-					im.returnTime = returnTime
-				}
 			}
 			return err
 		})
+		for _, write := range writes {
+			time.Sleep(time.Until(write.ReturnTime))
+		}
+		committed <- err
 	}()
 	return nil
 }

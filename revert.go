@@ -320,6 +320,7 @@ func (r *reverter) revertBatch(ctx context.Context) (results []RevertResult, err
 		}); err != nil {
 			return nil, err
 		}
+		time.Sleep(time.Until(write.ReturnTime))
 		for i, operation := range write.Operations {
 			results[resultIndexes[i]].Version = Version(operation.Version.String())
 		}

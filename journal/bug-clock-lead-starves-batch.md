@@ -15,8 +15,7 @@ Imports and datastore batches were omitted at first (`cases/import_returns_befor
 
 **Rejected.** One deadline for all attempts cures patches, but not a client that repeats a conditional batch.
 
-**Still open.** An import can itself date a key over 0.5 s ahead (`cases/long_import_returns_before_its_versions.py`). A wait after each group of blocks would cure that,
-and would limit an import to 1,000 blocks a second for each key. It has not been tried.
+An import could still [date a key over 0.5 s ahead by itself](bug-long-import-returns-before-its-versions.md).
 
 **Cost.** A reader can see the batch up to 0.5 s before its time. A write takes as much longer as its key's previous version is ahead, so one key takes about 1,000 calls a second.
 

@@ -1,0 +1,88 @@
+package dagkv_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/testkit/conflicttest"
+)
+
+// getClockLead returns how far the winner of key is dated ahead of the clock.
+func getClockLead(t *testing.T, node *dagkv.Node, key string) time.Duration {
+	t.Helper()
+	versions, err := node.Versions(t.Context(), key)
+	requireNoError(t, err)
+	return time.Until(versions[0].Time)
+}
+
+// Another node would take a lead of over 500 ms for a wrong clock, and its writes of the key would not wait.
+func TestLongImportKeepsUpWithTheClock(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	putValue(t, node, "key", "first")
+	var maxLead time.Duration
+	_, err := node.Import(t.Context(), func(yield func(dagkv.Operation, error) bool) {
+		for count := 0; count < 5000 && yield(dagkv.Operation{Key: "key", Value: []byte("value")}, nil); count++ {
+			maxLead = max(maxLead, getClockLead(t, node, "key"))
+		}
+	}, 1)
+	requireNoError(t, err)
+	if lead := getClockLead(t, node, "key"); lead > 0 || maxLead > 500*time.Millisecond {
+		t.Errorf("the key is %v ahead of the clock after the import, and was %v ahead during it; expected at most 0s and 500ms", lead, maxLead)
+	}
+}
+
+func TestImportWaitsForItsOwnLeadAfterAFastClock(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	conflicttest.ImportVersions(t, node, "key", uint64(time.Now().Add(490*time.Millisecond).UnixMilli()), []byte("earlier"))
+	_, err := node.Import(t.Context(), func(yield func(dagkv.Operation, error) bool) {
+		for count := 0; count < 200 && yield(dagkv.Operation{Key: "key", Value: []byte("value")}, nil); {
+			count++
+		}
+	}, 1)
+	requireNoError(t, err)
+	if lead := getClockLead(t, node, "key"); lead > 0 {
+		t.Errorf("Import returned %v before the time of its last version", lead)
+	}
+}
+
+func TestConcurrentPutsOfOneKeyReturnAfterTheirTimes(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	var writers sync.WaitGroup
+	for range 2000 {
+		writers.Go(func() {
+			if _, err := node.Put(t.Context(), "key", []byte("value")); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+	if lead := getClockLead(t, node, "key"); lead > 0 {
+		t.Errorf("the last put returned %v before the time of the last version", lead)
+	}
+}
+
+func TestRevertReportsAVersionAfterItsTime(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	conflicttest.ImportVersions(t, node, "key", uint64(time.Now().Add(490*time.Millisecond).UnixMilli()), []byte("bad"))
+	expectRevert(t, node, "author-0", map[string]dagkv.RevertOutcome{"key": dagkv.RevertDeleted})
+	if lead := getClockLead(t, node, "key"); lead > 0 {
+		t.Errorf("Revert returned %v before the time of its version", lead)
+	}
+}
+
+// The version of "good" is dated after Since, and its block before. No write may wait for the wrong clock.
+func TestRevertKeepsAWriteOverAWrongClockBeforeSince(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	conflicttest.ImportVersions(t, node, "meter", uint64(time.Now().Add(55*time.Second).UnixMilli()), []byte("earlier"))
+	putValue(t, node, "meter", "good")
+	since := time.Now().Add(2 * time.Millisecond)
+	waitUntil(t, "the clock has passed since", func() bool { return time.Now().After(since) })
+	putValue(t, node, "meter", "bad")
+	collectAll(t, node.Revert(t.Context(), dagkv.RevertOptions{Author: "relay", Since: since}))
+	if requireValue(t, node, "meter", "good"); getClockLead(t, node, "meter") <= 0 {
+		t.Error("a write has waited for the wrong clock")
+	}
+}
