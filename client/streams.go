@@ -48,8 +48,8 @@ func (c *Client) Export(ctx context.Context, selection dagkv.ScanOptions, output
 }
 
 // ExportStaged writes the result of dagkv.Node.StagedWrites to output, in the format of Export.
-func (c *Client) ExportStaged(ctx context.Context, output io.Writer) error {
-	return c.download(ctx, call{path: "/v1/staged"}, output)
+func (c *Client) ExportStaged(ctx context.Context, output io.Writer, options ...Option) error {
+	return c.download(ctx, call{path: "/v1/staged", options: options}, output)
 }
 
 func buildScanCall(path string, selection dagkv.ScanOptions, options []Option) call {

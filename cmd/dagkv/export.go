@@ -38,7 +38,7 @@ of a conflict: --conflicts saves those versions, and --format car the whole hist
 		case *isStaged && (*format == formatCAR || selection != dagkv.ScanOptions{}):
 			return errors.New("--staged exports all staged writes as JSON Lines; it takes no --format car, --prefix, --start-after or --limit")
 		case *isStaged:
-			return saveOutput(session.output, path, func(output io.Writer) error { return session.ExportStaged(ctx, output) })
+			return saveOutput(session.output, path, func(output io.Writer) error { return session.ExportStaged(ctx, output, buildOptions()...) })
 		case *format == formatCAR && selection != dagkv.ScanOptions{}:
 			return errors.New("--format car exports the whole history; it takes no --prefix, --start-after or --limit")
 		case *format == formatCAR:
