@@ -112,6 +112,14 @@ func (s *documentScanner) readRecord(scanner *store.Scanner, key []byte, live []
 // useDocuments runs use with a slot for parsed documents, and with fixed positions.
 // It takes the slot first, since a scan that holds one may wait for the switch to a snapshot.
 func (n *Node) useDocuments(ctx context.Context, use func() error) error {
+	return n.useDocumentSlot(ctx, func() error {
+		n.store.LockPositions()
+		defer n.store.UnlockPositions()
+		return use()
+	})
+}
+
+func (n *Node) useDocumentSlot(ctx context.Context, use func() error) error {
 	return n.useData(ctx, func() error {
 		select {
 		case n.readBudget.documentSlots <- struct{}{}:
@@ -119,8 +127,6 @@ func (n *Node) useDocuments(ctx context.Context, use func() error) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		n.store.LockPositions()
-		defer n.store.UnlockPositions()
 		return use()
 	})
 }

@@ -44,6 +44,7 @@ type patchBatch struct {
 	operations []Operation
 	// startTime dates the batch and its stamps, so that a wait does not make them newer than a write that starts meanwhile.
 	startTime time.Time
+	putFinder putFinder
 	// hasSlot says that the batch holds one of readBudget.patchSlots.
 	hasSlot bool
 	// isStale says that the last write failed because the versions of a patched key had changed.
@@ -52,7 +53,7 @@ type patchBatch struct {
 
 // writePatches writes a valid batch that has at least one patch.
 func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operations []Operation) (*store.Write, error) {
-	batch := &patchBatch{node: n, operations: operations, startTime: time.Now()}
+	batch := &patchBatch{node: n, operations: operations, startTime: time.Now(), putFinder: putFinder{guard: guard}}
 	predecessors, leaveQueue := n.patchQueue.enqueue(operations)
 	defer leaveQueue()
 	for _, done := range predecessors {
@@ -96,10 +97,15 @@ func (b *patchBatch) buildWrite(ctx context.Context) (*store.Write, error) {
 	for i := range b.operations {
 		operation, target := &b.operations[i], &write.Operations[i]
 		if operation.isPatch() {
-			err := b.node.useDocuments(ctx, func() error {
+			var live []store.Entry
+			err := b.node.useDocuments(ctx, func() (err error) {
 				defer merged.Reset(0)
-				return b.buildOperation(target, operation, &merged)
+				live, err = b.buildOperation(target, operation, &merged)
+				return err
 			})
+			if err == nil && !operation.namesVersions() {
+				err = b.protectNewerPuts(ctx, target, live)
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -117,13 +123,12 @@ func (b *patchBatch) buildWrite(ctx context.Context) (*store.Write, error) {
 	return write, nil
 }
 
-// buildOperation sets the value of target, and replaces the caller's condition by the versions on which that holds.
-func (b *patchBatch) buildOperation(target *store.Operation, operation *Operation, merged *document.Document) error {
+// buildOperation sets the value of target, and replaces the caller's condition by the versions on which that holds, which it returns.
+func (b *patchBatch) buildOperation(target *store.Operation, operation *Operation, merged *document.Document) (expected []store.Entry, err error) {
 	patch, err := operation.parsePatch()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var expected []store.Entry
 	conflictCount := 0
 	readDocument := func(live []store.Entry) (err error) {
 		switch expected = live; {
@@ -142,7 +147,7 @@ func (b *patchBatch) buildOperation(target *store.Operation, operation *Operatio
 		err = readDocument(nil)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !operation.namesVersions() {
 		target.ReplacedTime = merged.GetReplacedTime(patch)
@@ -151,10 +156,10 @@ func (b *patchBatch) buildOperation(target *store.Operation, operation *Operatio
 		}
 	}
 	if err := merged.Apply(patch, b.startTime.UnixMilli()); err != nil {
-		return convertDocumentError(operation.Key, err)
+		return nil, convertDocumentError(operation.Key, err)
 	}
 	if target.Value = merged.EncodeStored(); len(target.Value) > MaxValueBytes {
-		return fmt.Errorf("%w: the patched document of key %.64q has %d bytes with its stamps, limit %d",
+		return nil, fmt.Errorf("%w: the patched document of key %.64q has %d bytes with its stamps, limit %d",
 			ErrTooLarge, operation.Key, len(target.Value), MaxValueBytes)
 	}
 	// IfAbsent would also accept a new tombstone, which changes the origin.
@@ -162,7 +167,21 @@ func (b *patchBatch) buildOperation(target *store.Operation, operation *Operatio
 		b.isStale = !slices.EqualFunc(live, expected, func(a, b store.Entry) bool { return a.Version == b.Version })
 		return !b.isStale
 	}
-	return nil
+	return expected, nil
+}
+
+// protectNewerPuts subjects target to the RaceGuard if a put has replaced the document since the grace period, whatever its stamps are.
+func (b *patchBatch) protectNewerPuts(ctx context.Context, target *store.Operation, live []store.Entry) error {
+	if !b.putFinder.hasProtectedVersion(live) {
+		return nil
+	}
+	return b.node.useDocumentSlot(ctx, func() error {
+		found, err := b.putFinder.findPut(b.node.store, string(target.Key), live)
+		if found {
+			target.ReplacedTime = live[0].Version.Time
+		}
+		return err
+	})
 }
 
 // patchQueue orders the local batches that patch a common key, so that they do not use up each other's attempts.

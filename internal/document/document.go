@@ -147,6 +147,23 @@ func (d *Document) GetReplacedTime(patch *Patch) uint64 {
 	return replacedTime
 }
 
+// ClearKnownTimes sets the time of each member to 0 unless it is later than in base.
+func (d *Document) ClearKnownTimes(base *Document) {
+	for _, current := range d.members.All() {
+		if known := base.findMember(current.name); known != nil && known.time >= current.time {
+			current.time = 0
+		}
+	}
+}
+
+// GetLatestTime returns the greatest time of a member.
+func (d *Document) GetLatestTime() (latestTime uint64) {
+	for _, current := range d.members.All() {
+		latestTime = max(latestTime, current.time)
+	}
+	return latestTime
+}
+
 // EncodeObject returns the JSON object without its stamps.
 func (d *Document) EncodeObject() []byte {
 	return append(d.appendMembers(make([]byte, 0, d.countMemberBytes())), '}')

@@ -32,14 +32,23 @@ func (s *Store) NewRaceGuard(now time.Time, gracePeriod time.Duration) *RaceGuar
 	return &RaceGuard{startPosition: s.View().End, protectedFrom: now.Add(gracePeriod)}
 }
 
+// IsProtectedTime reports whether timeMillis is after the grace period. g may be nil.
+func (g *RaceGuard) IsProtectedTime(timeMillis uint64) bool {
+	return g != nil && int64(timeMillis) >= g.protectedFrom.UnixMilli()
+}
+
+// IsProtected reports whether a write at a log position, dated timeMillis, is newer than the request. g may be nil.
+func (g *RaceGuard) IsProtected(position, timeMillis uint64) bool {
+	return g.IsProtectedTime(timeMillis) && position >= g.startPosition
+}
+
 // checkVersions fails if operation would supersede a protected version among live. g may be nil.
 func (g *RaceGuard) checkVersions(operation *Operation, live []Entry) error {
-	if g == nil || operation.Condition != nil && int64(operation.ReplacedTime) < g.protectedFrom.UnixMilli() {
+	if g == nil || operation.Condition != nil && !g.IsProtectedTime(operation.ReplacedTime) {
 		return nil
 	}
 	for _, entry := range live {
-		if entry.Position >= g.startPosition && int64(entry.Version.Time) >= g.protectedFrom.UnixMilli() &&
-			!g.isOwnBlock(entry.Dot) && !time.Now().Before(g.protectedFrom) {
+		if g.IsProtected(entry.Position, entry.Version.Time) && !g.isOwnBlock(entry.Dot) && !time.Now().Before(g.protectedFrom) {
 			return fmt.Errorf("%w: key %.64q has the newer version %s", ErrNewerVersion, operation.Key, entry.Version)
 		}
 	}
