@@ -10,4 +10,4 @@
 
 **Cost.** One repeated step for each such prune.
 
-**Tests.** `cases/prune_expires_feed_with_gaps.py`. The race has no hook for a Go test.
+**Tests.** `TestFeedWithGapsContinuesAfterAPruneDuringItsRead`, `cases/prune_expires_feed_with_gaps.py`.
