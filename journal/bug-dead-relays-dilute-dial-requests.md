@@ -9,6 +9,6 @@
 **Rejected.** A rotation still takes minutes. Preferring recent failures does not help when the relays fail together.
 
 **Cost.** An asked tablet makes one dial for each unreachable relay, instead of two in all. While the relays are split, that is a handshake with each relay of the other group that it reaches.
-The traffic is not measured. Above 64 addresses the choice is still random.
+The traffic was [measured later](bug-dial-requests-reach-last-follower-late.md). Above 64 addresses the choice is still random.
 
 **Tests.** `TestDialRequestNamesALiveRelayAmongStoppedOnes`, and the case `dead_relays_dilute_dial_requests`.

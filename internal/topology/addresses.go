@@ -40,6 +40,8 @@ type addressEntry struct {
 	isNeighbour bool
 	// sequence orders the entries by when they were learned.
 	sequence uint64
+	// forwardExpiryTime ends the period in which a relay lists a tablet's hint to other relays.
+	forwardExpiryTime time.Time
 	// status and roundTrip are the latest known values, zero if unknown.
 	status    status
 	roundTrip time.Duration

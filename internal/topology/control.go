@@ -39,7 +39,7 @@ func (p *Planner) TakeFrame(now time.Time, link *Link) []byte {
 	case kindAlias:
 		next.alias = p.alias
 	case kindMembers:
-		next.status, next.members = p.takeStatus(link, now), p.listMembers(link)
+		next.status, next.members = p.takeStatus(link, now), p.listMembers(link, now)
 	case kindDialRequest:
 		next.members = p.sampleUnreachableRelays(now)
 	case kindMemberRequest, kindRebalance, kindDisconnect:
@@ -75,7 +75,7 @@ func (p *Planner) HandleFrame(now time.Time, link *Link, frame []byte) error {
 		p.enqueueMessage(link, kindMembers)
 	case kindMembers:
 		link.status = received.status
-		p.handleMembers(link, received.members)
+		p.handleMembers(link, received.members, now)
 	case kindRebalance:
 		p.handleRebalance(link, now)
 	case kindDialRequest:
@@ -106,6 +106,11 @@ func (p *Planner) handleHello(link *Link, first message) {
 		p.enqueueMessage(link, kindMemberRequest)
 	} else if link.isRelay() {
 		p.enqueueMessage(link, kindMembers)
+		// The lists sent on the earlier links lack this relay, which may be unable to dial their peers.
+		relays := p.listOpenLinks().relays
+		for _, earlier := range relays[:min(len(relays), relayLinkTarget)] {
+			p.enqueueMessage(earlier, kindMembers)
+		}
 	}
 }
 

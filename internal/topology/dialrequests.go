@@ -10,10 +10,12 @@ import (
 // Relays that cannot reach each other sync through a tablet that reaches both. Only the relays know that they are apart, and that tablet
 // may stop at any time. So a relay asks its followers in turn to dial the relays that it cannot reach, for as long as it dials them itself.
 const (
+	// dialRequestRoundCount is the number of rounds in which a relay asks all its followers.
+	dialRequestRoundCount = 3
 	// dialRequestInterval is how long a relay must be unreachable before the first request, and the time between two rounds of requests.
-	dialRequestInterval = slowRedialDelay / 3
-	// maxRequestedTablets bounds the requests of a round.
-	maxRequestedTablets = 4
+	dialRequestInterval = slowRedialDelay / dialRequestRoundCount
+	// minRequestedTablets is the size of a round on a relay with few followers.
+	minRequestedTablets = 4
 	// maxRequestedRelays bounds the members of a request. It covers a whole fleet, since the sender cannot tell a live relay from a stopped one.
 	maxRequestedRelays = maxConcurrentDials
 )
@@ -33,10 +35,12 @@ func (p *Planner) requestDials(tablets []*Link, now time.Time) {
 	}
 	p.relays.nextDialRequestTime = now.Add(dialRequestInterval)
 	followers := filterSlice(tablets, func(link *Link) bool {
-		return link.status.isFollowing && link.isForwarder() && !link.hello.isStatic && now.Sub(link.dialRequestTime) >= slowRedialDelay
+		return link.status.isFollowing && link.isForwarder() && !link.hello.isStatic
 	})
+	requestCount := max(minRequestedTablets, (len(followers)+dialRequestRoundCount-1)/dialRequestRoundCount)
+	followers = slices.DeleteFunc(followers, func(link *Link) bool { return now.Sub(link.dialRequestTime) < slowRedialDelay })
 	slices.SortStableFunc(followers, func(a, b *Link) int { return a.dialRequestTime.Compare(b.dialRequestTime) })
-	for _, link := range followers[:min(len(followers), maxRequestedTablets)] {
+	for _, link := range followers[:min(len(followers), requestCount)] {
 		link.dialRequestTime = now
 		p.enqueueMessage(link, kindDialRequest)
 	}
@@ -52,8 +56,8 @@ func (p *Planner) sampleUnreachableRelays(now time.Time) (members []Member) {
 	return members
 }
 
-// handleDialRequest counts members as lost relays for one dial. The sender's address
-// of a relay may be a route for relays only, so it is used only if all that the tablet has are failing.
+// handleDialRequest counts members as lost relays for one dial. It adds each unknown address, since the tablet's own
+// may be obsolete without having failed yet. The sender's entries are old, so they overwrite the tablet's only if all of that relay are failing.
 func (p *Planner) handleDialRequest(sender *Link, members []Member, now time.Time) {
 	if p.isRelay() || p.config.IsStatic || !sender.isRelay() {
 		return
@@ -65,7 +69,8 @@ func (p *Planner) handleDialRequest(sender *Link, members []Member, now time.Tim
 		}
 		listed.Address = resolveAddress(listed.Address, sender.peer.RemoteAddress)
 		known := filterSlice(p.book.entries, func(entry *addressEntry) bool { return entry.name == listed.Name && !entry.isShared })
-		isLearned := !slices.ContainsFunc(known, func(entry *addressEntry) bool { return entry.failureCount == 0 }) && p.learnMember(listed) != nil
+		areAllFailing := !slices.ContainsFunc(known, func(entry *addressEntry) bool { return entry.failureCount == 0 })
+		isLearned := (areAllFailing || p.book.entriesByAddress[listed.Address] == nil) && p.learnMember(listed) != nil
 		if (isLearned || len(known) > 0) && expiryTime.After(p.relays.lossExpiryTimes[listed.Name]) {
 			p.relays.lossExpiryTimes[listed.Name], p.relays.nextLostDialTime = expiryTime, now
 		}

@@ -58,22 +58,51 @@ func TestTabletDialsTheRelayThatItsUpstreamCannotReach(t *testing.T) {
 }
 
 func TestDialRequestsRotateAmongTheFollowers(t *testing.T) {
-	const roundCount = 5
+	for followerCount, expectedCounts := range map[int][]int{6: {4, 6, 6}, 20: {7, 14, 20}, 67: {23, 46, 67}} {
+		t.Run(fmt.Sprint(followerCount), func(t *testing.T) {
+			network := newTestNetwork(t)
+			network.splitRelays()
+			network.runFor(time.Minute)
+			var followers []*Link
+			for index := range followerCount {
+				followers = append(followers, &Link{peer: Peer{Name: fmt.Sprint(index)}, status: status{isFollowing: true}, driver: Driver{Wake: func() {}}})
+			}
+			for round, expected := range expectedCounts {
+				for range 2 {
+					network.byAddress["first:1"].requestDials(slices.Clone(followers), network.now.Add(time.Duration(round+1)*dialRequestInterval))
+				}
+				if count := countMatching(followers, func(link *Link) bool { return link.outbox.pendingKinds != 0 }); count != expected {
+					t.Fatalf("%d followers have a request after round %d, expected %d", count, round+1, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestRelayLearnsTheAddressOfATabletsLaterLink(t *testing.T) {
 	network := newTestNetwork(t)
-	network.splitRelays()
+	first := network.addNode("first", "first:1")
+	network.addNode("remote", "remote:1").config.IsStatic = true // It cannot introduce itself to first.
+	network.droppedAddresses["remote:1"] = true
+	tablet := network.addNode("tablet", "", "first:1", "remote:1")
+	network.requirePeers(tablet, time.Second, "first")
+	first.refresh.nextTime = network.now.Add(slowRedialDelay) // Only a relay without other relays asks a tablet for members.
+	clear(network.droppedAddresses)
+	network.requirePeers(tablet, 2*ConnectTimeout, "first", "remote")
+	network.runFor(time.Second)
+	if first.book.entriesByAddress["remote:1"] == nil {
+		t.Fatal("first does not know the address remote:1")
+	}
+}
+
+func TestFirstDialRequestReplacesAnUntriedAddress(t *testing.T) {
+	network := newTestNetwork(t)
+	healTabletRoutes := network.splitRelays()
 	network.runFor(time.Minute)
-	var followers []*Link
-	for index := range roundCount * maxRequestedTablets {
-		followers = append(followers, &Link{peer: Peer{Name: fmt.Sprint(index)}, status: status{isFollowing: true}, driver: Driver{Wake: func() {}}})
-	}
-	for round := 1; round <= roundCount; round++ {
-		for range 2 {
-			network.byAddress["first:1"].requestDials(slices.Clone(followers), network.now.Add(time.Duration(round)*dialRequestInterval))
-		}
-		if count := countMatching(followers, func(link *Link) bool { return link.outbox.pendingKinds != 0 }); count != round*maxRequestedTablets {
-			t.Fatalf("%d followers have a request after round %d, expected %d", count, round, round*maxRequestedTablets)
-		}
-	}
+	tablet := network.addFollower("tablet")
+	tablet.learnMember(Member{Name: "remote", Role: identity.RoleRelay, Address: "obsolete:1"})
+	healTabletRoutes()
+	network.requirePeers(tablet, dialRequestInterval+time.Second, "first", "second", "remote")
 }
 
 func TestDialRequestReplacesAFailingAddress(t *testing.T) {
@@ -106,5 +135,27 @@ func TestDialRequestNamesALiveRelayAmongStoppedOnes(t *testing.T) {
 		if entry := tablet.book.entriesByAddress[unreachable.address]; entry == nil || entry.lastDialTime.IsZero() {
 			t.Fatalf("the tablet has not dialled %s within a minute", unreachable.name)
 		}
+	}
+}
+
+func TestRelayForwardsATabletsAddressHintOnce(t *testing.T) {
+	network := newTestNetwork(t)
+	first, second := network.addNode("first", "first:1"), network.addNode("second", "second:1", "first:1")
+	network.addFollower("tablet")
+	frame := encodeMessage(message{kind: kindMembers, members: []Member{{Name: "remote", Role: identity.RoleRelay, Address: "remote:1"}}})
+	sendHint := func() {
+		if err := first.HandleFrame(network.now, first.linksByName["tablet"], frame); err != nil {
+			t.Fatal(err)
+		}
+		network.runFor(time.Second)
+	}
+	if sendHint(); second.book.entriesByAddress["remote:1"] == nil {
+		t.Fatal("second does not know the address remote:1")
+	}
+	network.runFor(slowRedialDelay)
+	sendHint()
+	third := network.addNode("third", "third:1", "first:1")
+	if network.runFor(time.Minute); third.book.entriesByAddress["remote:1"] != nil {
+		t.Fatal("the unreachable address remote:1 stays in the member lists")
 	}
 }

@@ -57,9 +57,9 @@ func (p *Planner) updateAlias(link *Link) {
 	}
 }
 
-// listMembers names only relays that are connected now, or that the operator has configured as a tablet's seeds.
+// listMembers names only relays that are connected now, that the operator has configured as a tablet's seeds, or that a tablet has just listed.
 // A decommissioned relay thus leaves the gossip by itself, without timestamps or tombstones.
-func (p *Planner) listMembers(receiver *Link) []Member {
+func (p *Planner) listMembers(receiver *Link, now time.Time) []Member {
 	var members []Member
 	for _, link := range p.listOpenLinks().relays {
 		if link != receiver && link.hello.address != "" && len(members) < maxListedRelays {
@@ -67,6 +67,11 @@ func (p *Planner) listMembers(receiver *Link) []Member {
 		}
 	}
 	if p.isRelay() {
+		for _, entry := range p.book.entries {
+			if receiver.isRelay() && now.Before(entry.forwardExpiryTime) && p.linksByName[entry.name] == nil && len(members) < maxListedRelays {
+				members = append(members, Member{Name: entry.name, Role: entry.role, Address: entry.address})
+			}
+		}
 		return members
 	}
 	if receiver.isRelay() {
@@ -100,15 +105,18 @@ func (p *Planner) listUnconnectedSeedRelays() (members []Member) {
 	return members
 }
 
-func (p *Planner) handleMembers(sender *Link, members []Member) {
+func (p *Planner) handleMembers(sender *Link, members []Member, now time.Time) {
 	if p.config.IsStatic {
 		return
 	}
 	insertCount := p.book.insertCount
 	for _, listed := range members {
 		listed.Address = resolveAddress(listed.Address, sender.peer.RemoteAddress)
-		p.learnMember(listed)
+		entry := p.learnMember(listed)
 		if p.isRelay() {
+			if entry != nil && entry.sequence > insertCount && !sender.isRelay() {
+				p.forwardAddress(entry, now)
+			}
 			continue
 		}
 		if isAlias(listed.alias) {
@@ -124,6 +132,18 @@ func (p *Planner) handleMembers(sender *Link, members []Member) {
 	}
 	if p.isFollowing(sender) {
 		p.updateCapacities(sender, members)
+	}
+}
+
+// forwardAddress tells the other relays an address that a tablet has supplied. If no relay
+// reaches it, they need it for their dial requests. They do not forward it in turn.
+func (p *Planner) forwardAddress(entry *addressEntry, now time.Time) {
+	if p.linksByName[entry.name] != nil {
+		return
+	}
+	entry.forwardExpiryTime = now.Add(slowRedialDelay)
+	for _, relay := range p.listOpenLinks().relays {
+		p.enqueueMessage(relay, kindMembers)
 	}
 }
 
