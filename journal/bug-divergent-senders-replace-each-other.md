@@ -13,6 +13,12 @@ A peer that has been connected for 30 s is exempt, so that a sender which has le
 
 **Cost.** After such an alternation, a sender that leaves delays the next one by up to 30 s of [connected time](bug-departed-sender-delays-state-merge.md) instead of 5 s.
 
-**What remains.** Connections of over 30 s that are still too short for the state can alternate as before. One saved download per divergent target would end that, at twice the disk space; it is not built.
+**Long connections.** Connections of over 30 s that were still too short for the state alternated as before, through the exemption: with 40 s of 80 s, the relay had not merged both states after 25 periods.
+So from the second takeover within the delay, the exemption's 30 s double too, for the download's earlier senders only.
+Deriving them from the delay was rejected, since long outages with short connections would then raise them for nothing.
 
-**Tests.** `TestDivergentSendersOnFlakyLinksBothFinish`, `TestTakeoverDelayDoublesOnlyIfADivergentSenderReturns`. `TestKnownFaultDivergentSendersAlternateOnLongConnections` is expected to fail.
+**What remains.** After such an alternation, a sender that leaves for good delays the other by 60 s, doubling up to 15 minutes, instead of 30 s. That bounded wait replaces an endless transfer.
+One saved download per divergent target would avoid both, at twice the disk space; it is not built.
+
+**Tests.** `TestDivergentSendersOnFlakyLinksBothFinish`, `TestDivergentSendersOnLongConnectionsBothFinish`, `TestTakeoverDelayDoublesOnlyIfADivergentSenderReturns`, `TestExemptionAgeDoublesOnlyAfterRepeatedEarlyTakeovers`.
+`TestKnownFaultDepartedSenderDelaysAPeerAfterLongAlternation` is expected to fail.

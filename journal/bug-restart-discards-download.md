@@ -1,20 +1,22 @@
-# A restart discards a download that replaces a short backlog
+# A restart discarded a download that replaces a short backlog
 
-**Open.** It repeats a transfer, and loses no data.
+It repeated a transfer, and lost no data.
 
 **Found** by a model tester, in one run of the scenario `purges` at 537b16b. A tablet was killed while it installed a snapshot, with 76,274 bytes saved.
 Its next process received 975 blocks (86 kB), and removed the download.
 
-**Cause.** `download.Client` keeps the sender's name only in memory. After a cut, the tablet pauses its fetches and waits for that sender. After a restart it has none, with two effects:
+**Cause.** `download.Client` kept the sender's name only in memory. After a cut, the tablet pauses its fetches and waits for that sender. After a restart it had none, with two effects:
 
-- A peer continues the download only if it is over `minResumeBlocks` (1,024) ahead. Otherwise the blocks arrive, and `discardUnneededDownload` removes the obsolete chunks.
-- The first fetch is sent before the peer's announcement, so some blocks arrive even with a longer backlog. In the test harness, all of 1,048 did.
+- A peer continued the download only if it was over `minResumeBlocks` (1,024) ahead. Otherwise the blocks arrived, and `discardUnneededDownload` removed the obsolete chunks.
+- The first fetch was sent before the peer's announcement, so some blocks arrived even with a longer backlog: 16,384 of 65,536 in the test harness.
 
-The download also continues if the relay answers that fetch by proposing a snapshot again.
+**Fix.** The progress file has the sender's name if the download is a catch-up from a relay, and the next process requests that sender. Other purposes arise again by themselves.
+A node that no longer accepts optional snapshots ignores the name. The field is optional JSON, so the format's number stays.
 
-**Options**, of which none was built:
+**Rejected.** A lower `minResumeBlocks` leaves the second effect. It would also resume a download for exactness, or for an unreadable block, as a catch-up, which pauses the fetches.
 
-- A lower `minResumeBlocks` leaves the second effect. It would also resume a download for exactness, or for an unreadable block, as a catch-up, which pauses the fetches.
-- Saving the sender and the purpose with the chunks would make a restart equal to a cut. It adds saved state, and pauses a restarted tablet's fetches for up to 5 s. No time remained to test that.
+**Cost.** A tablet that starts with a saved download fetches nothing for up to 5 s if the sender is absent.
 
-**Test.** `TestKnownFaultRestartDiscardsADownloadForAShortBacklog` shows it with 1,000 blocks. Its controls install the snapshot: after a cut, and after a restart with 65,536 blocks.
+**What remains.** Another relay does not continue a download for a short backlog, after a restart or a cut: `TestKnownFaultAnotherRelayDoesNotContinueAShortDownload`.
+
+**Tests.** `TestInterruptedDownloadContinuesBeforeAnyFetch`, `TestRestartedTabletConvergesWithoutItsSender`, `TestRestartWithSnapshotsOffFetchesBlocks`.

@@ -116,7 +116,7 @@ These seeds fail at 3ffd04e. No fix was attempted, and only 323806 has a scripte
 | 323619 | I16: after 60 s, a relay has not filled 461 blocks of its holes from a tablet | The fill advances by one block per round trip of 0.3 s: the tablet answers each request for 256 IDs with only the last block. Why it sends no more was not traced. The run has a fork, damage and connections of 3 s. |
 | 323806 | I11: a new tablet stays `joining`, with every block of its two ready relays | It waits for a final answer from a third relay, which stays `recovering` and provisional on a full disk. It saw both other relays recover, so `hasCaughtUp` counts neither as an independent peer. `TestKnownFaultNewTabletWaitsForAFullRecoveringRelay` shows it: the tablet becomes ready if it connects after their recovery, or once the disk has room. The seed passes at 7c03b29, without a known fix. |
 | 322997 | A tablet has 12 staged and 2 missing blocks, and has merged one of those two | That one is a format 1 block inside a snapshot, after `finish-upgrade`. Inferred: its only peer has a hole there too, and cannot identify it. All 12 also descend from the other missing block, which was lost with the relay's disk, so none could merge anyway. |
-| 323337 | I5: a relay discards 4,169 bytes of a snapshot, and has merged nothing | It had installed that download 15 s earlier, and resumed it after two power losses, without fetching a chunk. Inferred: `Download.Discard` does not sync the removal, and `IsObsolete` is false, since the target of the download's first sender is not merged. |
+| 323337 | I5: a relay discards 4,169 bytes of a snapshot, and has merged nothing | It had installed that download 15 s earlier, and resumed it after two power losses, without fetching a chunk. Inferred: `Download.Discard` does not sync the removal, and `IsObsolete` is false, since the target of the download's first sender is not merged. [Fixed since](bug-installed-download-is-resumed.md). |
 
 Seed 324535 loses a live version at 3ffd04e. It has a clone and purges, and its nodes install snapshots before any of them finds the fork.
 That fits [the loss under a hidden fork](bug-write-lost-under-hidden-fork.md), but the lost block was not traced. Seed 327183 discards a download as 323337 does, and was not traced either.

@@ -267,6 +267,7 @@ func (c *Client) FinishWork(now time.Time, next Step) {
 	}
 	// The work may have taken any time, so the timeout starts at the next Update.
 	c.step, c.lastProgress, c.senderName, c.senderHeardAt = next, time.Time{}, c.sender.GetName(), now
+	c.takeovers.lastReplyAt = now
 }
 
 // RecordKeys ends the sender's backoff. Only keys do: a sender that cannot read a value still sends its context.

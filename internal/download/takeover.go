@@ -14,6 +14,7 @@ const (
 	// maxTakeoverDelay is the longest time for which any sender keeps its view.
 	maxTakeoverDelay = 15 * time.Minute
 	// stableConnectionAge exempts a peer from the delay, so that a sender which never returns does not prevent convergence in time.
+	// For the download's earlier senders it doubles once they alternate through that exemption.
 	stableConnectionAge = backoff.ConvergenceTime / 2
 )
 
@@ -22,6 +23,9 @@ type takeoverBackoff struct {
 	// senderNames have sent a target, the latest last.
 	senderNames []string
 	delay       time.Duration
+	// exemptionAge replaces stableConnectionAge for senderNames, if it is longer. It doubles with each takeover within delay of lastReplyAt.
+	exemptionAge time.Duration
+	lastReplyAt  time.Time
 	// waits are those of the other peers since silentSince, when the sender was last heard.
 	waits       map[string]takeoverWait
 	silentSince time.Time
@@ -38,6 +42,9 @@ func (c *Client) RecordTarget(hasDiverged bool) {
 	t, name := &c.takeovers, c.sender.GetName()
 	if index := slices.Index(t.senderNames, name); index >= 0 {
 		if hasDiverged && index < len(t.senderNames)-1 {
+			if c.senderHeardAt.Sub(t.lastReplyAt) < t.delay {
+				t.exemptionAge = min(max(2*t.exemptionAge, stableConnectionAge), maxTakeoverDelay)
+			}
 			t.delay = min(max(2*t.delay, minTakeoverDelay), maxTakeoverDelay)
 		}
 		t.senderNames = slices.Delete(t.senderNames, index, index+1)
@@ -57,5 +64,6 @@ func (c *Client) DelaysTakeover(now time.Time, name string, connectedAt time.Tim
 	wait := t.waits[name]
 	wait.duration += max(0, min(now.Sub(wait.countedAt), now.Sub(connectedAt), now.Sub(t.silentSince)))
 	t.waits[name] = takeoverWait{wait.duration, now}
-	return max(wait.duration, now.Sub(connectedAt)) < stableConnectionAge
+	age := max(wait.duration, now.Sub(connectedAt))
+	return age < stableConnectionAge || age < t.exemptionAge && slices.Contains(t.senderNames, name)
 }

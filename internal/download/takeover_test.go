@@ -3,6 +3,9 @@ package download
 import (
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/backoff"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 func TestTakeoverDelayDoublesOnlyIfADivergentSenderReturns(t *testing.T) {
@@ -45,4 +48,42 @@ func TestTakeoverDelayCountsAllConnectionsOfAPeer(t *testing.T) {
 			t.Errorf("DelaysTakeover at %v = %t", now, !isDelayExpected)
 		}
 	}
+}
+
+// alternateSenders gives a client a divergent target from each of senderNames, silence apart. It returns the time of the last.
+func alternateSenders(senderNames string, silence time.Duration) (*Client, time.Time) {
+	now := time.Unix(1000, 0)
+	client := NewClient(now, resumingHost{testHost{{name: "a"}, {name: "b"}}}, true)
+	for _, name := range senderNames {
+		now = now.Add(silence)
+		client.Leave()
+		client.Request(now, string(name), PurposeCatchUp)
+		client.Update(now)
+		client.RecordTarget(true)
+		client.FinishWork(now, StepStreaming)
+	}
+	return client, now
+}
+
+func TestExemptionAgeDoublesOnlyAfterRepeatedEarlyTakeovers(t *testing.T) {
+	for _, test := range []struct {
+		senderNames          string
+		silence, expectedAge time.Duration
+	}{
+		{"ababa", stableConnectionAge, stableConnectionAge}, {"ababab", stableConnectionAge, 2 * stableConnectionAge},
+		{"abababa", stableConnectionAge, 4 * stableConnectionAge}, {"abababa", maxTakeoverDelay, stableConnectionAge},
+	} {
+		client, now := alternateSenders(test.senderNames, test.silence)
+		previousName := string(test.senderNames[len(test.senderNames)-2])
+		for name, age := range map[string]time.Duration{previousName: test.expectedAge, "new": stableConnectionAge} {
+			if !client.DelaysTakeover(now.Add(age-time.Second), name, now) || client.DelaysTakeover(now.Add(age), name, now) {
+				t.Errorf("after the senders %q, %v apart, the delay of %s does not end after %v", test.senderNames, test.silence, name, age)
+			}
+		}
+	}
+}
+
+func TestKnownFaultDepartedSenderDelaysAPeerAfterLongAlternation(t *testing.T) {
+	client, now := alternateSenders("abababa", stableConnectionAge)
+	knownfault.ExpectFailure(t, !client.DelaysTakeover(now.Add(backoff.ConvergenceTime), "b", now), "a connected peer still awaits the departed sender after 60 s")
 }

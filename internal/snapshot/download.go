@@ -64,6 +64,8 @@ type progress struct {
 	ReceivedBytes    int64
 	// LastNumber numbers passes and files.
 	LastNumber int
+	// SenderName is the peer with which the download continues after a restart, or empty.
+	SenderName string `json:",omitempty"`
 }
 
 // keyRange has the state of the target of pass number Pass. At 0 it has only the local state.
@@ -193,7 +195,11 @@ func (d *Download) IsObsolete() (bool, error) {
 	if len(d.progress.Passes) > 0 && d.GetTarget().Lineage.IsPreferredTo(d.destination.View().Lineage) {
 		return false, nil
 	}
-	for _, p := range d.progress.Passes {
+	passes := d.progress.Passes
+	if ranges := d.progress.Ranges; len(passes) > 0 && len(ranges) == 1 && ranges[0].Pass == d.getPass().Number {
+		passes = passes[len(passes)-1:] // All keys are the current target's, whose installation need not merge an earlier one.
+	}
+	for _, p := range passes {
 		if isMerged, err := d.destination.AreMerged(block.ListRefs(p.Target.Heads)); !isMerged {
 			return false, err
 		}
@@ -214,6 +220,16 @@ func (d *Download) GetTarget() Target {
 		return Target{}
 	}
 	return d.getPass().Target
+}
+
+// GetSenderName returns the argument of the last SetSenderName.
+func (d *Download) GetSenderName() string { return d.progress.SenderName }
+
+// SetSenderName records the peer with which the download continues after a restart. The next Save makes name durable.
+func (d *Download) SetSenderName(name string) {
+	if name != d.progress.SenderName {
+		d.progress.SenderName, d.isSaved = name, false
+	}
 }
 
 // HasDivergentTargets reports whether the current target lacks part of an earlier one, whose finished ranges it must then replace.

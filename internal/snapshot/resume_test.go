@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"sync/atomic"
 	"syscall"
@@ -47,6 +48,25 @@ func TestPowerLossAfterADiscardedPartialKey(t *testing.T) {
 	requireNoError(t, first.connect(resumed).run())
 	restarted.install(resumed)
 	requireEqualLines(t, "receiver", restarted.describe(), expected)
+}
+
+func TestInstalledDownloadWithAnEarlierTargetIsNotResumed(t *testing.T) {
+	t.Parallel()
+	first, second, receiver := openFounder(t, "first"), openReplica(t, "second", vfs.NewMem()), openReplica(t, "receiver", vfs.NewCrashableMem())
+	second.pull(first)
+	second.writeRandom(rand.New(rand.NewPCG(1, 0)), 10, 5)
+	d, _ := startInsideKey(t, first, receiver)
+	requireNoError(t, errors.Join(second.openSender().connect(d).run(), d.Save()))
+	if isObsolete, err := d.IsObsolete(); isObsolete || err != nil {
+		t.Fatalf("IsObsolete = %t, %v before the installation", isObsolete, err)
+	}
+	_, err := d.Install(t.Context())
+	requireNoError(t, err)
+
+	restarted := openReplica(t, "restarted", receiver.fs.CrashClone(vfs.CrashCloneCfg{}))
+	if _, err := Resume(restarted.fs, downloadDirectory, restarted.Store); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("Resume = %v, expected fs.ErrNotExist", err)
+	}
 }
 
 func TestPartialKeyContinuesAfterItsBlocksHaveMerged(t *testing.T) {

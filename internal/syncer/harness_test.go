@@ -59,6 +59,8 @@ type testNode struct {
 	isSyncStalled bool
 	// valueRunBytes is store.Options.ValueRunBytes.
 	valueRunBytes int
+	// disablesSnapshots makes open set Config.SnapshotMinBytes to 0.
+	disablesSnapshots bool
 }
 
 type testLink struct {
@@ -135,9 +137,13 @@ func (n *testNode) open(settings ...store.Setting) {
 	if len(settings) > 0 {
 		requireNoError(t, replicaStore.PutSettings(settings...))
 	}
+	snapshotMinBytes := int64(1 << 40)
+	if n.disablesSnapshots {
+		snapshotMinBytes = 0
+	}
 	n.Replica, err = New(n.network.now, Config{
 		Name: n.name, IsRelay: n.isRelay, Store: replicaStore, FS: n.fs, Directory: "transfers", SegmentDirectory: segmentDirectory,
-		RunID: uint64(n.network.now.UnixNano()), Synchronous: true, SnapshotMinBytes: 1 << 40,
+		RunID: uint64(n.network.now.UnixNano()), Synchronous: true, SnapshotMinBytes: snapshotMinBytes,
 		IsRevoked: func(name string) bool { return slices.Contains(n.network.revoked, name) },
 	})
 	requireNoError(t, err)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -139,48 +138,6 @@ func TestKnownFaultFullDiskFetchesStagedBlocksAgain(t *testing.T) {
 	network.converge(time.Minute, "random/19")
 	receivedCount := tablet.Counters().BlocksReceived
 	expectFailure(t, receivedCount == 1, fmt.Sprintf("the tablet lacked 1 block and has received %d", receivedCount))
-}
-
-// A restart forgets the sender of a download. The tablet fetches blocks until a peer announces a lead of over minResumeBlocks.
-func TestKnownFaultRestartDiscardsADownloadForAShortBacklog(t *testing.T) {
-	t.Parallel()
-	const shortBacklog, longBacklog = minResumeBlocks - 24, 64 * minResumeBlocks
-	if status := interruptDownload(t, shortBacklog, false); !isInstalled(status) {
-		t.Fatal("the tablet does not resume its download after a cut")
-	}
-	if status := interruptDownload(t, longBacklog, true); !isInstalled(status) {
-		t.Fatalf("the tablet does not resume its download after a restart, with a backlog of %d blocks", longBacklog)
-	}
-	status := interruptDownload(t, shortBacklog, true)
-	expectFailure(t, isInstalled(status), fmt.Sprintf("the tablet has discarded its download and received %d blocks", status.BlocksReceived))
-}
-
-// interruptDownload cuts a saved download that replaces blockCount blocks, and restarts the tablet if restartsTablet is set.
-// It returns the tablet's status once that is current and has no download.
-func interruptDownload(t *testing.T, blockCount int, restartsTablet bool) Status {
-	t.Helper()
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	relay.config.SnapshotMinBytes = 1
-	for range 4 {
-		relay.write("key", blockCount/4)
-	}
-	link := network.connect(tablet, relay)
-	network.runUntil(time.Minute, "the installation is due", func() bool { return tablet.snapshotClient.GetStep() >= download.StepDraining })
-	if link.close(nil); restartsTablet {
-		tablet.close()
-		tablet.open()
-	}
-	if !hasChunks(tablet.Status(0)) {
-		t.Fatal("the tablet has no saved download")
-	}
-	relay.config.SnapshotMinBytes = 1 << 40 // The relay proposes no second snapshot.
-	network.step()
-	network.connect(tablet, relay)
-	network.maintainUntil(time.Minute, "the tablet is current, without a download", func() bool {
-		return tablet.store.View().Digest() == relay.store.View().Digest() && !hasChunks(tablet.Status(0))
-	})
-	return tablet.Status(0)
 }
 
 func TestKnownFaultResumedStreamRepeatsBlocks(t *testing.T) {

@@ -190,7 +190,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := r.acceptSalvage(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.loadReadiness(), r.resumeDownload(), config.FS.RemoveAll(r.getCacheDirectory())); err != nil {
+	if err := errors.Join(r.loadReadiness(), r.resumeDownload(now), config.FS.RemoveAll(r.getCacheDirectory())); err != nil {
 		return nil, err
 	}
 	r.upload.refutations = decodeRefutations(r.store.GetRefutations())

@@ -91,10 +91,14 @@ func (s *Session) isSnapshotSender() bool {
 
 // acceptsSnapshot reports whether the peer may replace blocks that it has with a cheaper snapshot.
 func (s *Session) acceptsSnapshot(now time.Time) bool {
-	config := &s.replica.config
+	return s.peer.IsRelay && s.replica.acceptsOptionalState() && s.canSendSnapshot(now)
+}
+
+func (r *Replica) acceptsOptionalState() bool {
+	config := &r.config
 	// A relay's hole makes its own peers take state. One that prunes anyway can start with a hole, before it has any.
-	mayTakeState := !config.IsRelay || config.RetentionBytes > 0 && s.replica.State() != StateReady
-	return s.peer.IsRelay && mayTakeState && config.SnapshotMinBytes > 0 && s.canSendSnapshot(now)
+	mayTakeState := !config.IsRelay || config.RetentionBytes > 0 && r.State() != StateReady
+	return mayTakeState && config.SnapshotMinBytes > 0
 }
 
 func (s *Session) canSendSnapshot(now time.Time) bool {

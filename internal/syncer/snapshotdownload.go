@@ -49,7 +49,8 @@ func (r *Replica) getDownloadDirectory() string {
 	return r.config.FS.PathJoin(r.config.Directory, "snapshot")
 }
 
-func (r *Replica) resumeDownload() error {
+// resumeDownload opens the saved download, and awaits its sender as after a cut.
+func (r *Replica) resumeDownload(now time.Time) error {
 	saved, err := snapshot.Resume(r.config.FS, r.getDownloadDirectory(), r.store)
 	if errors.Is(err, fs.ErrNotExist) || r.store.IsDamageToPrunedIndex(err) {
 		return r.config.FS.RemoveAll(r.getDownloadDirectory())
@@ -59,6 +60,9 @@ func (r *Replica) resumeDownload() error {
 		f.download = saved
 		f.savedBytes.Store(saved.Size())
 		f.describeTarget()
+		if r.acceptsOptionalState() {
+			r.snapshotClient.Request(now, saved.GetSenderName(), download.PurposeCatchUp)
+		}
 	}
 	return err
 }
@@ -100,9 +104,13 @@ func (s *Session) advanceDownload(now time.Time, expectedStep download.Step, wor
 	r.mutex.Lock()
 	isExclusive, isExpected := r.snapshotClient.StartWork(downloadPeer{s}, expectedStep)
 	f.policy = s.getMergePolicy()
+	senderName := s.getSenderNameToSave()
 	r.mutex.Unlock()
 	if !isExpected {
 		return errUnrequestedSnapshot
+	}
+	if f.download != nil {
+		f.download.SetSenderName(senderName)
 	}
 	next, err := work(isExclusive)
 	if errors.Is(err, snapshot.ErrDamaged) {
@@ -120,6 +128,15 @@ func (s *Session) advanceDownload(now time.Time, expectedStep download.Step, wor
 		r.updateSchedule(now)
 	}
 	return nil
+}
+
+// getSenderNameToSave returns "" unless the download is a catch-up from a relay. A restarted node finds
+// the need for any other state again, and prefers blocks if those have become available. It needs Replica.mutex.
+func (s *Session) getSenderNameToSave() string {
+	if !s.peer.IsRelay || s.replica.snapshotClient.GetPurpose() != download.PurposeCatchUp {
+		return ""
+	}
+	return s.peer.Name
 }
 
 func (r *Replica) recordDownloadFailure(now time.Time, cause error) {

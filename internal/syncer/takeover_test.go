@@ -47,7 +47,9 @@ func TestDivergentSendersOnFlakyLinksBothFinish(t *testing.T) {
 	}
 }
 
-func TestKnownFaultDivergentSendersAlternateOnLongConnections(t *testing.T) {
+func TestDivergentSendersOnLongConnectionsBothFinish(t *testing.T) {
 	t.Parallel()
-	expectFailure(t, mergeDivergentStates(t, 40*time.Second, 80*time.Second, 500), "the relay has not merged both states")
+	if !mergeDivergentStates(t, 40*time.Second, 80*time.Second, 500) {
+		t.Error("timeout: the relay has not merged both states")
+	}
 }
