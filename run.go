@@ -30,7 +30,8 @@ type replicaRun struct {
 	syncTasks sync.WaitGroup
 	stopOnce  sync.Once
 
-	purgeIndex purgeIndex
+	purgeIndex     purgeIndex
+	expiredCursors expiredCursorSet
 }
 
 // startRun starts a syncer on replicaStore, and makes both the current run.

@@ -51,6 +51,9 @@ func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event
 	}); err != nil {
 		return nil, err
 	}
+	if options.Cursor != "" && run.expiredCursors.hasCursor(start, options.Prefix) {
+		return nil, errWatchPurged
+	}
 	if options.OnStart != nil {
 		options.OnStart(start.String())
 	}
@@ -58,7 +61,11 @@ func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event
 		w := &watcher{node: n, run: run, options: options, prefix: []byte(options.Prefix), cursor: start, reported: start}
 		w.progressTime = time.Now().Add(watchProgressInterval)
 		for {
+			eventCursor := w.cursor
 			event, err := w.waitForEvent(ctx)
+			if errors.Is(err, errWatchPurged) {
+				run.expiredCursors.addCursor(eventCursor, options.Prefix)
+			}
 			if !yield(event, err) || err != nil {
 				return
 			}

@@ -4,16 +4,47 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
 var errWatchPurged = fmt.Errorf("%w: a purge has removed a tombstone that is later than the value of its key", ErrCursorExpired)
+
+// maxExpiredCursors exceeds the number of watches that a relay serves.
+const maxExpiredCursors = 1 << 14
+
+// expiredCursorSet has the last start or event cursors of the watches that have ended with errWatchPurged. Nothing in such a cursor shows
+// its expiry, and an HTTP stream ends without a cause, so its client would resume forever. A forgotten cursor costs one more such stream.
+type expiredCursorSet struct {
+	mutex  sync.Mutex
+	hashes map[[sha256.Size]byte]bool
+}
+
+func hashCursor(cursor watchCursor, prefix string) [sha256.Size]byte {
+	return sha256.Sum256([]byte(cursor.String() + " " + prefix))
+}
+
+func (s *expiredCursorSet) addCursor(cursor watchCursor, prefix string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hashes == nil || len(s.hashes) >= maxExpiredCursors {
+		s.hashes = make(map[[sha256.Size]byte]bool)
+	}
+	s.hashes[hashCursor(cursor, prefix)] = true
+}
+
+func (s *expiredCursorSet) hasCursor(cursor watchCursor, prefix string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hashes[hashCursor(cursor, prefix)]
+}
 
 // watchPurges summarizes the purges of watched keys since the start of a watch. It is part of the cursor, and zero without any.
 type watchPurges struct {

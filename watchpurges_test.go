@@ -2,6 +2,8 @@ package dagkv_test
 
 import (
 	"errors"
+	"fmt"
+	"iter"
 	"strings"
 	"testing"
 
@@ -55,6 +57,39 @@ func TestWatchExpiresOnlyForAnEditBelowAPurgedTombstone(t *testing.T) {
 	}
 	if _, err := relay.Watch(t.Context(), dagkv.WatchOptions{Cursor: cursor}); !errors.Is(err, dagkv.ErrCursorExpired) {
 		t.Fatalf("Watch with the last cursor gives %v, expected ErrCursorExpired", err)
+	}
+}
+
+func TestLastEventCursorIsRefusedOnceAPurgeHasEndedItsWatch(t *testing.T) {
+	for _, isResumed := range []bool{false, true} {
+		t.Run(fmt.Sprint("isResumed=", isResumed), func(t *testing.T) {
+			relay, technician, _ := openPurgingNodes(t)
+			events, err := relay.Watch(newTestContext(t), dagkv.WatchOptions{})
+			requireNoError(t, err)
+			readNext, stop := iter.Pull2(events)
+			defer stop()
+			putValue(t, technician, "order", "late")
+			waitForLaterClock(t, technician, "order")
+			deleteKey(t, relay, "order")
+			last, err, _ := readNext()
+			requireNoError(t, err)
+			waitForPurge(t, relay, "order")
+			copyHistory(t, technician, relay)
+
+			if isResumed {
+				_, err = readWatchEvent(t, relay, new(last.Cursor))
+			} else {
+				_, err, _ = readNext()
+			}
+			if !errors.Is(err, dagkv.ErrCursorExpired) {
+				t.Fatalf("the watch ends with %v, expected ErrCursorExpired", err)
+			}
+			if _, err := relay.Watch(t.Context(), dagkv.WatchOptions{Cursor: last.Cursor}); !errors.Is(err, dagkv.ErrCursorExpired) {
+				t.Fatalf("Watch with the cursor of the last event gives %v, expected ErrCursorExpired", err)
+			}
+			_, err = relay.Watch(t.Context(), dagkv.WatchOptions{Cursor: last.Cursor, Prefix: "other"})
+			requireNoError(t, err)
+		})
 	}
 }
 
