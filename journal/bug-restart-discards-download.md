@@ -20,3 +20,6 @@ A node that no longer accepts optional snapshots ignores the name. The field is 
 **What remains.** Another relay does not continue a download for a short backlog, after a restart or a cut: `TestKnownFaultAnotherRelayDoesNotContinueAShortDownload`.
 
 **Tests.** `TestInterruptedDownloadContinuesBeforeAnyFetch`, `TestRestartedTabletConvergesWithoutItsSender`, `TestRestartWithSnapshotsOffFetchesBlocks`.
+
+**The scenario** `purges` ran twice with the fix, on a loaded machine. Neither run discarded a download, and neither passed. The first found [a stalled watch](bug-event-cursor-resumes-forever.md).
+In the second, with that fixed, a relay received 1,042 of 27,055 blocks again: 1.04 copies against a limit of 1.02. That is not fixed.
