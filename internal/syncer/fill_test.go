@@ -258,3 +258,22 @@ func TestSiblingsBelowTheirParentShareAFillReply(t *testing.T) {
 		t.Errorf("the filler lists %d blocks after %d requests, expected 52 and 1", len(filler.listHistory(nil)), count)
 	}
 }
+
+// The reply to the first request of a connection has the smallest size limit.
+func TestFirstFillReplyHasManyOfTheRequestedBlocks(t *testing.T) {
+	t.Parallel()
+	const minBlockCount = 16 // Each sibling has its own pack in the log, and a reply reads that many.
+	network := newTestNetwork(t)
+	relay, source := network.addNode("relay", true), network.addNode("source", false)
+	for i := range uint64(wire.MaxFillIDs) {
+		content := &block.Block{Dot: block.Dot{Writer: block.Writer(i + 2), Sequence: 1}, Time: 2, Author: []byte("sibling")}
+		content.Operations = []block.Operation{{Key: []byte(fmt.Sprint(i))}}
+		source.ingest([]block.Link{source.readLink(0)}, content)
+	}
+	relay.takeStateOf(source)
+	link := network.connect(relay, source)
+	network.maintainUntil(time.Minute, "the relay has all blocks", relay.hasCompleteHistory)
+	if count := link.peer.countSent(&wire.Fill{}); count > wire.MaxFillIDs/minBlockCount {
+		t.Errorf("%d blocks took %d requests, expected at most %d", wire.MaxFillIDs, count, wire.MaxFillIDs/minBlockCount)
+	}
+}

@@ -38,7 +38,8 @@ func (d *Sender) StartFill(request *wire.Fill) bool {
 func (s *Server) selectAncestors(request *wire.Fill, sizeLimit int) (selected []selectedBlock) {
 	// pending has the blocks that a selected one or the request names, the newest last.
 	var pending []uint64
-	isSelected, hasSelectedChild := make(map[block.Hash]bool), make(map[block.Hash]bool)
+	// isExternal has the parents of selected blocks that are not selected. The other pending blocks take no room in the pack.
+	isSelected, isExternal := make(map[block.Hash]bool), make(map[block.Hash]bool)
 	addPending := func(position uint64, found bool, _ error) {
 		if index, isPending := slices.BinarySearchFunc(pending, position, store.ComparePositions); found && !isPending {
 			pending = slices.Insert(pending, index, position)
@@ -68,8 +69,8 @@ func (s *Server) selectAncestors(request *wire.Fill, sizeLimit int) (selected []
 		hash, parents := source.Hashes()[index], source.Parents(index)
 		// A fill may have a parent above its child. The child then goes first, or in the next pack if it must follow a child of its own.
 		isOutOfOrder := slices.ContainsFunc(parents, func(parent uint16) bool { return isSelected[source.Table[parent]] })
-		targetBytes := sizeLimit - len(pending)*pack.ExternalBytes - measure.EstimateMetadataBytes(&source.Blocks[index])
-		if isOutOfOrder && hasSelectedChild[hash] || !measure.HasRoom(&source.Blocks[index], targetBytes) {
+		targetBytes := sizeLimit - len(isExternal)*pack.ExternalBytes - measure.EstimateMetadataBytes(&source.Blocks[index])
+		if isOutOfOrder && isExternal[hash] || !measure.HasRoom(&source.Blocks[index], targetBytes) {
 			break
 		}
 		measure.AddFrom(source.Pack, index)
@@ -78,8 +79,10 @@ func (s *Server) selectAncestors(request *wire.Fill, sizeLimit int) (selected []
 			insertionIndex = 0
 		}
 		selected, isSelected[hash] = slices.Insert(selected, insertionIndex, selectedBlock{source, index}), true
+		delete(isExternal, hash)
 		for _, parent := range parents {
-			if hasSelectedChild[source.Table[parent]] = true; !isSelected[source.Table[parent]] {
+			if !isSelected[source.Table[parent]] {
+				isExternal[source.Table[parent]] = true
 				addPending(s.config.Store.FindParentPosition(source, parent))
 			}
 		}
