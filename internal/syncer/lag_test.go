@@ -230,3 +230,31 @@ func TestGapThatIsReportedAfterAMergedSampleCountsAsBacklog(t *testing.T) {
 		}
 	}
 }
+
+// The peer drops its branch in a state merge before either node knows the fork, and later restores it.
+func TestRestoredBranchHasTheAgeOfItsFirstAnnouncement(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, short := network.addNode("tablet", false), network.addNode("short", false)
+	tablet.writeBranch("long", 5)
+	tablet.pruneLog()
+	short.writeBranch("short", 2)
+	end := addScriptedPeer(tablet)
+	end.hello.IsUploadOnly = true // The lineages are then not compared, as on a node that is exact again.
+	announceView := func(view *store.View, lineage uint64) {
+		end.receive(&wire.Announce{Digest: view.Digest(), State: StateReady, End: view.End, HeadCount: 1, Heads: store.ListRefs(view.Heads), Lineage: lineage})
+	}
+	announceView(short.store.View(), 0)
+	for range 6 {
+		network.runFor(time.Second)
+		end.receive(&wire.Keepalive{})
+	}
+	announceView(tablet.store.View(), 0)
+	end.receive(&wire.Forks{Dots: store.Forks{{Writer: forkedWriter}}})
+	for index, source := range []*testNode{tablet, short} {
+		announceView(source.store.View(), uint64(index+1))
+		if download, _ := tablet.GetBacklogs(network.now); download.IsInFlight() != (source == tablet) || end.err != nil {
+			t.Errorf("with the heads of %s the backlog is %+v and the error is %v, expected in flight: %t", source.name, download, end.err, source == tablet)
+		}
+	}
+}
