@@ -18,7 +18,19 @@ const (
 	maxPostponedBytes = 8 << 20
 	// postponedMessageOverhead is the memory of a postponed message beyond its frame.
 	postponedMessageOverhead = 64
+	// maxBacklogRequests limits the round trips for the values of one backlog of postponed packs; see valueBacklog.
+	maxBacklogRequests = 16
 )
+
+var errManyMissingBases = errors.New("too many postponed packs lack the bases of their edits")
+
+// valueBacklog counts the value requests and the handled postponed messages since no pack was unresolved.
+type valueBacklog struct{ requestCount, handledCount int }
+
+// isTooSlow reports whether the backlog has taken maxBacklogRequests, and postponedCount messages would take more than that again at its rate.
+func (b valueBacklog) isTooSlow(postponedCount int) bool {
+	return b.requestCount >= maxBacklogRequests && postponedCount*b.requestCount > maxBacklogRequests*b.handledCount
+}
 
 // deltaTotals belongs to a replica, whose mutex guards it.
 type deltaTotals struct {
@@ -37,6 +49,7 @@ type deltaSession struct {
 	isAwaitingValues atomic.Bool
 	postponed        []*Message
 	postponedBytes   int
+	backlog          valueBacklog
 	// undecodedCount counts the fragments that Decode has left to Handle, since a decoded pack takes twenty times the memory.
 	// Handle owns the receiver's decoder while there are any.
 	undecodedCount atomic.Int32
@@ -76,6 +89,11 @@ func (s *Session) suspendPack(now time.Time, m *Message, cause error) {
 		s.abort(cause)
 		return
 	}
+	if s.deltas.backlog.isTooSlow(len(s.deltas.postponed)) {
+		s.abort(errManyMissingBases)
+		return
+	}
+	s.deltas.backlog.requestCount++
 	missing, request := m.fragment.Pack.ListMissing(), &wire.ValueRequest{PackNumber: m.fragment.Pack.CompactNumber}
 	for _, value := range missing[:min(len(missing), wire.MaxValueRefs)] {
 		ref := wire.ValueRef{BlockIndex: value.BlockIndex, OperationIndex: value.OperationIndex, Selector: int(value.Selector)}
@@ -132,15 +150,19 @@ func (s *Session) handleValues(now time.Time, reply *wire.Values) error {
 	for err = s.Handle(now, m); err == nil && d.unresolved == nil && len(d.postponed) > 0; err = s.Handle(now, m) {
 		m, d.postponed[0], d.postponed = d.postponed[0], nil, d.postponed[1:]
 		d.postponedBytes -= m.frameSize + postponedMessageOverhead
+		d.backlog.handledCount++
+	}
+	if d.unresolved == nil {
+		d.backlog = valueBacklog{}
 	}
 	return err
 }
 
 // recordUnresolvedPack runs when the session ends.
 func (s *Session) recordUnresolvedPack() {
-	if m := s.deltas.unresolved; m != nil {
-		s.replica.deltas.wholeValueEnd = s.replica.store.View().End + uint64(m.fragment.Pack.Len())
-	} else if s.deltas.hasUndecodablePack.Load() {
+	if d := &s.deltas; d.unresolved != nil && !d.backlog.isTooSlow(len(d.postponed)) {
+		s.replica.deltas.wholeValueEnd = s.replica.store.View().End + uint64(d.unresolved.fragment.Pack.Len())
+	} else if d.unresolved != nil || d.hasUndecodablePack.Load() {
 		s.replica.deltas.wholeValueEnd = s.replica.store.View().End + pack.MaxBlocks
 	}
 }

@@ -242,3 +242,40 @@ func TestSecondOfTwoConcurrentEditsHasNoBase(t *testing.T) {
 	f.waitUntilConverged()
 	expectMissingBases(t, tablet, 0)
 }
+
+func TestBacklogWithoutBasesTakesNoRoundTripPerPack(t *testing.T) {
+	t.Parallel()
+	for _, packCount := range []int{maxBacklogRequests, documentCount} {
+		f := newFleetWithoutBases(t, documentCount, 0)
+		tablet := f.tablets[0]
+		f.relay.disableDownloads()
+		tabletEnd := f.connect(tablet, f.relay).peer
+		f.relay.write("first", 1)
+		f.runFor(time.Second)
+		tabletEnd.bytesPerStep = -1
+		// Each pack has the first edit of one more document.
+		for count := 1; count <= packCount; count++ {
+			f.relay.writeDocuments(count, 1+count)
+			receivedCount := len(tabletEnd.deltas.postponed)
+			f.runUntil(3*time.Second, fmt.Sprint("pack ", count), func() bool {
+				return count == 1 && tabletEnd.deltas.unresolved != nil || len(tabletEnd.deltas.postponed) > receivedCount
+			})
+			tabletEnd.peer.receive(&wire.Keepalive{})
+		}
+		tabletEnd.bytesPerStep = 0
+		f.runUntil(time.Minute, "the end of the backlog", func() bool { return tabletEnd.isClosed || f.hasRelayHead() })
+		requestCount := tabletEnd.countSent(&wire.ValueRequest{})
+		if tabletEnd.isClosed != (packCount > maxBacklogRequests) {
+			t.Errorf("%d packs ended the connection with %v after %d value requests, expected an error only above %d packs",
+				packCount, tabletEnd.err, requestCount, maxBacklogRequests)
+		}
+		if tabletEnd.isClosed {
+			tabletEnd = f.connect(tablet, f.relay).peer
+			f.runUntil(3*time.Second, "the relay's blocks", f.hasRelayHead)
+			requestCount += tabletEnd.countSent(&wire.ValueRequest{})
+		}
+		if requestCount == 0 || requestCount > maxBacklogRequests {
+			t.Errorf("%d packs took %d value requests, expected 1 to %d", packCount, requestCount, maxBacklogRequests)
+		}
+	}
+}
