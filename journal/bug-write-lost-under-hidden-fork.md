@@ -23,7 +23,7 @@ The further keys could have made a merge drop a version that it had kept before.
 **Cost.** Only a download with a filter pays, as one from a sender that has pruned the base. With 200,000 keys and 4,000 writers that were all behind, the samples took one scan of 0.22 s of CPU time,
 32 round trips, 258 kB of requests and 479 kB of chunks, in one run. The sender scans its keys once more. The wire format is unchanged; a sender of 10de175 adds the values to the samples.
 
-**What remains.** The fork stays hidden if all compared versions lose to later ones, if the fleet has purged, since a purge explains any absence, or if the sender changes after the samples.
+**What remains.** The fork stays hidden if all compared versions lose to later ones, if the node with the longer branch has [a purge that the other lacks](bug-any-purge-hides-forks.md), or if the sender changes after the samples.
 
 **Not built.** Only a copy of every version that a state merge drops can repair the rest. Such copies have no end, since a fork can be found at any later time. They would contradict the erasure by age,
 and would all return as conflicts. A delay before the author prunes only moves the limit.

@@ -23,7 +23,20 @@ func (d *Download) startInstallation() (_ *store.Installation, err error) {
 	if snapshot.Context, err = d.openContext(d.getPass()); err != nil {
 		return nil, err
 	}
-	return d.destination.StartInstallation(snapshot)
+	installation, err := d.destination.StartInstallation(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	isShared, err := d.areLocalPurgesShared()
+	if err != nil {
+		installation.Discard()
+		return nil, err
+	}
+	// The chunks of an earlier target keep a purged version if the current target has collected its marker.
+	if isShared && len(d.progress.Passes) == 1 {
+		installation.RecordSharedPurges()
+	}
+	return installation, nil
 }
 
 // mergeChunk passes a new chunk to the installation, if one runs alongside the download.

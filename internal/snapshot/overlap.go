@@ -14,6 +14,9 @@ const overlapBlockCount = 4
 // addOverlap adds to filter, which describes the local context, each writer whose lower count in the target no local hash proves.
 // It adds no writer beyond minFilterWriters, so that the request still fits into a short connection.
 func (d *Download) addOverlap(filter *Filter) error {
+	if isShared, err := d.areLocalPurgesShared(); !isShared {
+		return err
+	}
 	file, err := d.openContext(d.getPass())
 	if err != nil {
 		return err
@@ -33,4 +36,28 @@ func (d *Download) addOverlap(filter *Filter) error {
 		return err
 	})
 	return err
+}
+
+// areLocalPurgesShared reports whether no purge that this replica has merged can have superseded a live version of the target.
+func (d *Download) areLocalPurgesShared() (bool, error) {
+	purges := d.destination.View().Purges
+	if purges.Exist() && !d.areStatesExact() {
+		return false, nil
+	}
+	return d.includesWitness(d.getPass(), purges.Merged)
+}
+
+// areTargetPurgesShared reports whether no purge that the target has merged can have superseded a live version of this replica.
+func (d *Download) areTargetPurgesShared() (bool, error) {
+	purges := d.getPass().Target.Purges
+	if purges.Exist() && !d.areStatesExact() {
+		return false, nil
+	}
+	return d.destination.AreMerged(purges.Merged)
+}
+
+// areStatesExact is false if either side may show a version that its purges have superseded.
+func (d *Download) areStatesExact() bool {
+	view := d.destination.View()
+	return !view.IsInexact() && d.getPass().Target.Lineage == view.Lineage
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // A sender that has pruned a writer's blocks accepts a lower count without a hash. The receiver then samples its newest versions of that
-// writer. Without purges, a target that has merged such a version has it or a later one of its key. Otherwise it counts another branch.
+// writer. Without a purge that the receiver lacks, a target that has merged such a version has it or a later one of its key.
+// Otherwise it counts another branch.
 
 const (
 	maxSamplesPerWriter = 4
@@ -38,8 +39,8 @@ type sampling struct {
 
 // requestSamples returns the request for the next samples, or nil if none remains.
 func (d *Download) requestSamples(ctx context.Context) (_ *Step, err error) {
-	if d.getPass().Target.Purges.Exist() {
-		return nil, nil
+	if isShared, err := d.areTargetPurgesShared(); !isShared {
+		return nil, err
 	}
 	if !d.hasSelectedSamples {
 		if d.samples, err = d.selectSamples(ctx); err != nil {
@@ -157,7 +158,7 @@ func (d *Download) compareSamples(chunk *Chunk) (isLast bool, err error) {
 		}
 		if !hasLaterChunk && theirs.Version.Compare(sample.version) < 0 && entry.Covers(sample.dot, sample.version.HashPrefix) {
 			// The sample stays until the fork is durable.
-			if err := errors.Join(d.destination.MarkForks(store.Forks{{Writer: sample.dot.Writer}}), d.destination.Sync()); err != nil {
+			if err := d.markSampledFork(sample); err != nil {
 				return false, err
 			}
 		}
@@ -167,4 +168,15 @@ func (d *Download) compareSamples(chunk *Chunk) (isLast bool, err error) {
 		d.samples = slices.DeleteFunc(d.samples, func(sample versionSample) bool { return bytes.Compare(sample.key, request.Through) <= 0 })
 	}
 	return isLast, nil
+}
+
+// markSampledFork takes a sample that the target counts and has not replaced. A purge explains that if the sample is no longer live here.
+func (d *Download) markSampledFork(sample versionSample) error {
+	if d.getPass().Target.Purges.Exist() {
+		live, err := d.destination.FindVersions(sample.key)
+		if err != nil || !slices.ContainsFunc(live, func(entry store.Entry) bool { return entry.Version == sample.version }) {
+			return err
+		}
+	}
+	return errors.Join(d.destination.MarkForks(store.Forks{{Writer: sample.dot.Writer}}), d.destination.Sync())
 }

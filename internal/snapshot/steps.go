@@ -414,7 +414,7 @@ func (d *Download) fetchRanges(ctx context.Context, isExclusive bool) (*Step, er
 				return step, err
 			}
 		}
-		if request.Filter, err = d.makeFilter(findEntry, covers); err == nil && next.Pass == 0 && !view.Purges.Exist() && !d.policy.SenderAddsValues {
+		if request.Filter, err = d.makeFilter(findEntry, covers); err == nil && next.Pass == 0 && !d.policy.SenderAddsValues {
 			err = d.addOverlap(request.Filter)
 		}
 	}

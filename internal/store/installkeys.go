@@ -59,6 +59,8 @@ type keyMerger struct {
 	hasSharedLegacy, hasNewLegacyConflict bool
 	// unexplainedWriter, unless it is 0, wrote a removed version of key that no version of the peer so far can have superseded.
 	unexplainedWriter block.Writer
+	// peerHasAllPurges is set by RecordSharedPurges.
+	peerHasAllPurges bool
 
 	states, values   *index.Run
 	indexKey, buffer []byte
@@ -167,7 +169,11 @@ func (in *Installation) isMergedLocally(theirs SnapshotVersion) (bool, error) {
 	return false, err
 }
 
-// checkSkippedVersion takes a version of the peer that is neither live nor new here. Without purges, a replica that has
+// RecordSharedPurges says that all versions for Add are live in one exact state, which has every purge that this replica had
+// when StartInstallation returned. No local purge can then have superseded one of them.
+func (in *Installation) RecordSharedPurges() { in.keys.peerHasAllPurges = true }
+
+// checkSkippedVersion takes a version of the peer that is neither live nor new here. Without a purge that the peer lacks, a replica that has
 // merged its block has a later version of the key. Otherwise the local count stands for another block with that dot.
 func (in *Installation) checkSkippedVersion(theirs SnapshotVersion) error {
 	if theirs.Version == (block.Version{}) {
@@ -180,7 +186,7 @@ func (in *Installation) checkSkippedVersion(theirs SnapshotVersion) error {
 	case err != nil:
 	case !wasCounted:
 		in.keys.unexplainedWriter = 0
-	case len(in.keys.local) == 0 && !in.store.View().Purges.Exist() && theirs.Version.Time < block.MaxTime:
+	case len(in.keys.local) == 0 && (in.keys.peerHasAllPurges || !in.store.View().Purges.Exist()) && theirs.Version.Time < block.MaxTime:
 		return in.markFork(theirs.Dot.Writer)
 	}
 	return err

@@ -145,8 +145,11 @@ func (in *Installation) mergePurges(next *frontier.Frontier) error {
 		return err
 	}
 	purges := &next.Purges
+	if next.AddPurges(in.Purges.Merged); in.plan.isWhole {
+		purges.Merged = ListRefs(next.Heads) // An adoption may remove a block of the previous witness from the context.
+	}
 	// The new markers have the position start.End, which a collection during the installation may have passed.
-	if purges.MergedEnd, purges.Merged = next.End, ListRefs(next.Heads); in.IsListing || purges.CollectedEnd > in.start.End {
+	if in.IsListing || purges.CollectedEnd > in.start.End {
 		purges.CollectedEnd, purges.Collected = purges.MergedEnd, purges.Merged
 	}
 	return nil

@@ -20,7 +20,7 @@ type PurgeWitnesses struct {
 // Purges summarises the merged purges. Views share it, so its slices are replaced, never modified.
 type Purges struct {
 	PurgeWitnesses
-	// MergedEnd and CollectedEnd are the lengths of the two histories, which are prefixes of the log.
+	// MergedEnd and CollectedEnd are the lengths of the prefixes of the log that include the two histories.
 	// A marker below CollectedEnd is void, even while the index still has it.
 	MergedEnd, CollectedEnd uint64
 }
@@ -39,11 +39,27 @@ func readPurges(reader *codec.Reader) (p Purges) {
 	return p
 }
 
-func hasPurge(merged *mergelog.Pack) bool {
+// maxPurgeWitnessWriters limits a witness that consists of purges instead of heads.
+const maxPurgeWitnessWriters = 32
+
+// AddPurges records that f has merged the purges in the history of witness. Purges.Merged keeps the last block of each writer, so that
+// it depends on no concurrent block. It becomes the heads of f if it exceeds maxPurgeWitnessWriters, or has a dot that orders no blocks.
+func (f *Frontier) AddPurges(witness []block.Ref) {
+	refs := slices.Concat(f.Purges.Merged, witness)
+	hasUnorderedDot := slices.ContainsFunc(refs, func(ref block.Ref) bool { return ref.Dot.IsLegacy() || f.Forks.IsAmbiguous(ref.Dot) })
+	slices.SortStableFunc(refs, func(a, b block.Ref) int { return b.Dot.Compare(a.Dot) })
+	refs = slices.CompactFunc(refs, func(a, b block.Ref) bool { return a.Dot.Writer == b.Dot.Writer })
+	if hasUnorderedDot || len(refs) > maxPurgeWitnessWriters {
+		refs = ListRefs(f.Heads)
+	}
+	f.Purges.MergedEnd, f.Purges.Merged = f.End, refs
+}
+
+func listPurges(merged *mergelog.Pack) (refs []block.Ref) {
 	for i := range merged.Blocks {
 		if slices.ContainsFunc(merged.Blocks[i].Operations, func(operation block.Operation) bool { return operation.Purged }) {
-			return true
+			refs = append(refs, merged.GetBlockLink(i).Ref())
 		}
 	}
-	return false
+	return refs
 }
