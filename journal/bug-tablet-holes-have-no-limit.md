@@ -4,6 +4,8 @@
 
 **Cause.** A withheld block made the tablet merge 37 states. Its limit of 32 holes applies only to snapshots that it could replace with blocks, and only pruning joins holes.
 
-**Open.** No fix was tried. Refusing a needed snapshot would stop convergence. Pruning early would join the holes, but delete blocks within the retention, which a relay may need to fill its own holes.
+**Failed attempt.** At a76866c, a tablet with over 16 holes proposed to prune the older half, with a relay's approval as for its retention. The seed failed unchanged, with 68 heads; why no prune followed was not traced.
+
+**Open.** Refusing a needed snapshot would stop convergence. Pruning early would join the holes, but delete blocks within the retention, which a relay may need to fill its own holes.
 
 **Test.** `TestKnownFaultTabletHasNoLimitOnNeededHoles` is expected to fail.

@@ -109,18 +109,19 @@ Of the seeds 190,001 to 200,000, three failed then, and two did not finish withi
 | A tablet does not converge | Inferred: its disk cannot hold the state twice, which an installation needs. | No | 153231 |
 | The simulation does not finish | A node retries failing disk operations every millisecond. [One cause](bug-failed-abandonment-spins.md) is fixed; these seeds were not traced. | | 197460, 197532 |
 
-These seeds fail at 3ffd04e. No fix was attempted, and only 323806 has a scripted test. The last two are no stalls, and also fail at 7c03b29.
+These seeds fail at 3ffd04e.
 
 | Seed | Failure | Cause |
 |---|---|---|
-| 323619 | I16: after 60 s, a relay has not filled 461 blocks of its holes from a tablet | The fill advances by one block per round trip of 0.3 s: the tablet answers each request for 256 IDs with only the last block. Why it sends no more was not traced. The run has a fork, damage and connections of 3 s. |
+| 324535 | No node has a live version | [Fixed](bug-any-purge-hides-forks.md) for purges that both nodes have. |
+| 329155 | I12: a tablet is `current` without four announced blocks | [Fixed](bug-restored-branch-has-no-age.md). |
+| 329400 | I6: a session has 78 postponed messages | [Fixed](bug-missing-bases-stall-stream.md). |
+| 323619 | I16: after 60 s, a relay has not filled 461 blocks of its holes from a tablet | [Fixed](bug-fill-sends-one-block-per-request.md). |
 | 323806 | I11: a new tablet stays `joining`, with every block of its two ready relays | It waits for a final answer from a third relay, which stays `recovering` and provisional on a full disk. It saw both other relays recover, so `hasCaughtUp` counts neither as an independent peer. `TestKnownFaultNewTabletWaitsForAFullRecoveringRelay` shows it: the tablet becomes ready if it connects after their recovery, or once the disk has room. The seed passes at 7c03b29, without a known fix. |
-| 322997 | A tablet has 12 staged and 2 missing blocks, and has merged one of those two | That one is a format 1 block inside a snapshot, after `finish-upgrade`. Inferred: its only peer has a hole there too, and cannot identify it. All 12 also descend from the other missing block, which was lost with the relay's disk, so none could merge anyway. |
+| 322997 | A tablet has 12 staged and 2 missing blocks, and has merged one of those two | [Open](bug-merged-format-1-block-counts-as-missing.md). |
 | 323337 | I5: a relay discards 4,169 bytes of a snapshot, and has merged nothing | It had installed that download 15 s earlier, and resumed it after two power losses, without fetching a chunk. Inferred: `Download.Discard` does not sync the removal, and `IsObsolete` is false, since the target of the download's first sender is not merged. [Fixed since](bug-installed-download-is-resumed.md). |
 
-Seed 324535 loses a live version at 3ffd04e. It has a clone and purges, and its nodes install snapshots before any of them finds the fork.
-That fits [the loss under a hidden fork](bug-write-lost-under-hidden-fork.md), but the lost block was not traced. Seed 327183 discards a download as 323337 does, and was not traced either.
-Nor were 329155, in which a tablet is `current` after a clone although it lacks four announced blocks, and 329400, in which a session has 78 postponed entries against a limit of 64.
+Seed 327183 discards a chunk that arrived after a fork had made its target unusable.
 
 In all, 14 of the seeds 320,001 to 330,000 fail at 3ffd04e. Six of them pass with the two corrected checks of c149f85 alone, and the other eight are those above.
 
