@@ -8,7 +8,7 @@
 
 **Fix.** For an upload, and for the targets of a device that has served before, a gap counts only once its peer has refused its state. That was already the rule for a pruned block.
 
-**Limits.** Any refusal counts, also one whose cause passes.
+**Limits.** Any refusal counted, also one whose cause passed, which was [a bug](bug-refused-state-ends-upload-barrier.md).
 
 **Cost.** Such a device waits at least 15 s for an unreadable block. A new device still waits 3 s.
 

@@ -99,6 +99,9 @@ func TestBarrierEndsOnlyWithAnAnswerOrARevocation(t *testing.T) {
 
 	d = newDeviceWithLostRelay(t)
 	d.revoked = []string{"far"}
+	if d.step(); d.GetPhase() == PhaseReady || d.requestCounts["near"] != 2 {
+		t.Fatalf("after the revocation: phase %v, %d requests for near; expected a wait for the second answer", d.GetPhase(), d.requestCounts["near"])
+	}
 	d.expectAfter(time.Second, PhaseReady)
 }
 

@@ -13,17 +13,31 @@ import (
 // Every answer that passes through release 10de175 does that.
 const maxUnexplainedEndings = 4
 
+// maxLateAnswerRounds limits the rounds for relays that answer late, since over flaky links some relay does so in every round.
+const maxLateAnswerRounds = 2
+
 // repollState is the part of recovery that follows uploads from one round to the next.
 type repollState struct {
 	// movedUploaders are the tablets whose awaited uploads have been interrupted.
 	movedUploaders map[string]bool
 	// hasUnnamedUploaders says that movedUploaders is incomplete, so that the next round counts as a first one.
 	hasUnnamedUploaders bool
+	// hasLateAnswer says that scheduleLateAnswerRepoll has scheduled the next round. lateAnswerRoundCount counts such rounds.
+	hasLateAnswer        bool
+	lateAnswerRoundCount int
 }
 
-// scheduleRepoll sets t.repollAt if answer ends t.UploadCutoff without an awaited upload.
+// scheduleRepoll sets t.repollAt if answer ends t.UploadCutoff without an awaited upload, or may omit an upload that has left the relay during this round.
 func (m *Machine) scheduleRepoll(t *target, answer Answer, interruptedUploaders []string) {
 	switch {
+	case !t.unansweredSince.IsZero():
+		// A relay reports an interrupted upload only in the same run, and for InterruptedUploadTimeout.
+		if delay := m.updatedAt.Sub(t.unansweredSince); answer.Uptime != 0 && answer.Uptime <= delay {
+			m.scheduleLateAnswerRepoll(t, m.updatedAt.Add(InterruptedUploadTimeout-answer.Uptime))
+		} else if delay >= InterruptedUploadTimeout {
+			m.scheduleLateAnswerRepoll(t, m.updatedAt)
+		}
+		t.unansweredSince = time.Time{}
 	case t.UploadCutoff == 0 || !m.HasServed():
 	case answer.RunID != t.RunID:
 		// The new run knows of no upload until its tablets have reconnected.
@@ -44,6 +58,29 @@ func (m *Machine) scheduleRepoll(t *target, answer Answer, interruptedUploaders 
 func (m *Machine) scheduleFullRepoll(t *target, at time.Time) {
 	m.hasUnnamedUploaders = true
 	t.delayRepoll(at)
+}
+
+func (m *Machine) scheduleLateAnswerRepoll(t *target, at time.Time) {
+	if m.lateAnswerRoundCount < maxLateAnswerRounds {
+		m.hasLateAnswer = true
+		m.scheduleFullRepoll(t, at)
+	}
+}
+
+// recordUnansweredRelays sets target.unansweredSince, and schedules a round for the uploads to a relay that no longer has to answer.
+func (m *Machine) recordUnansweredRelays(required []*target) {
+	for _, t := range m.targets {
+		if !t.unansweredSince.IsZero() && !slices.Contains(required, t) {
+			m.scheduleLateAnswerRepoll(t, t.unansweredSince.Add(InterruptedUploadTimeout))
+			t.unansweredSince = time.Time{}
+		}
+	}
+	hasAnswer := slices.ContainsFunc(required, func(t *target) bool { return t.IsRelay && t.progress != ProgressUnanswered })
+	for _, t := range required {
+		if hasAnswer && t.IsRelay && t.progress == ProgressUnanswered && t.unansweredSince.IsZero() {
+			t.unansweredSince = m.updatedAt
+		}
+	}
 }
 
 func (m *Machine) recordMovedUploader(t *target, name string, at time.Time) {
@@ -93,6 +130,7 @@ func (m *Machine) repollRelays(required []*target) {
 		return
 	}
 	m.recordDepartures(m.updatedAt)
+	m.recordUnansweredRelays(required)
 	if !slices.ContainsFunc(m.targets, func(t *target) bool { return !t.repollAt.IsZero() }) ||
 		slices.ContainsFunc(m.targets, func(t *target) bool { return t.hasAwaitedCutoff(required) || t.repollAt.After(m.updatedAt) }) {
 		return
@@ -100,7 +138,7 @@ func (m *Machine) repollRelays(required []*target) {
 	m.generation++
 	// The answers in flight from all other peers are void too, as if their connections had ended.
 	for _, t := range m.targets {
-		t.repollAt, t.asked.ConnectionID = time.Time{}, 0
+		t.repollAt, t.unansweredSince, t.asked.ConnectionID = time.Time{}, time.Time{}, 0
 	}
 	for _, t := range required {
 		if t.IsRelay {
@@ -108,5 +146,8 @@ func (m *Machine) repollRelays(required []*target) {
 			t.Answer, t.progress, t.asked, t.isRouted = Answer{Name: t.Name, IsRelay: true}, ProgressUnanswered, Peer{}, false
 		}
 	}
-	m.hasUnnamedUploaders = false
+	if m.hasLateAnswer {
+		m.lateAnswerRoundCount++
+	}
+	m.hasUnnamedUploaders, m.hasLateAnswer = false, false
 }

@@ -22,3 +22,19 @@ func TestRepollRepeatsTheOpenRequestToATablet(t *testing.T) {
 	}
 	d.expectAfter(10*time.Second, PhaseReady)
 }
+
+// Only one of the two relays is reachable at a time, so every round has a late answer.
+func TestLateAnswersCauseALimitedNumberOfRounds(t *testing.T) {
+	d := newDeviceWithLostRelay(t)
+	firstRequestID, names := d.GetRequestID(), []string{"near", "far"}
+	for index := 0; index < 10 && d.GetPhase() != PhaseReady; index++ {
+		d.disconnect(names[index%2])
+		d.connectRelay(names[(index+1)%2], ProgressReached)
+		for range 60 {
+			d.step()
+		}
+	}
+	if roundCount := d.GetRequestID() - firstRequestID; d.GetPhase() != PhaseReady || roundCount != maxLateAnswerRounds {
+		t.Errorf("phase %v after %d further rounds, expected ready after %d", d.GetPhase(), roundCount, maxLateAnswerRounds)
+	}
+}

@@ -57,6 +57,8 @@ type Answer struct {
 	HasMergedUploads bool
 	// Uploader is the tablet with the oldest upload before UploadCutoff, at the time of the answer.
 	Uploader string
+	// Uptime is the age of the run, or 0 unless the device is a relay that has started within InterruptedUploadTimeout.
+	Uptime time.Duration
 }
 
 type target struct {
@@ -77,6 +79,8 @@ type target struct {
 	isRouted bool
 	// repollAt is the earliest time for repollRelays, or zero unless an awaited upload has ended unmerged.
 	repollAt time.Time
+	// unansweredSince is zero unless the device is a required relay without an answer in this round, and another one has had one since then.
+	unansweredSince time.Time
 	// isFollowUp says that the current round asks the device only for the sake of repollState.movedUploaders.
 	isFollowUp             bool
 	unexplainedEndingCount int

@@ -25,6 +25,8 @@ const (
 	relayBacklogTimeout = 2 * deliveryTimeout
 	// gapSettleTime is how long a peer must fail to read a block before its target is unreachable. It covers several probes.
 	gapSettleTime = backoff.ConvergenceTime / 20
+	// minRefusalDuration is how long refusals of state must recur before a replaced disk stops waiting. It is below download.MaxRetryDelay.
+	minRefusalDuration = deliveryTimeout
 )
 
 // crossGaps requests the state of one peer for which the rule holds, a relay if there is one.
@@ -162,11 +164,14 @@ func getLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time
 
 // isBlockedByGap reports whether, by the peer's own word, only blocks that it cannot send keep its heads from being merged.
 // Each head is stored or is such a block, no peer offers an awaited block, and the peer has refused the state that its holes need.
-// If awaitsState is set, a block that it cannot read needs that refusal too.
+// If awaitsState is set, a block that it cannot read needs that refusal too, and the refusals must span minRefusalDuration.
+// A single one proves nothing: the peer also refuses if it can read the block again.
 func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref, awaitsState bool) bool {
 	r, g := s.replica, &s.gaps
 	isSettled := func(ref block.Ref) bool {
-		return r.gaps.records[ref].attempts > 0 && now.Sub(s.getReportTime(ref)) >= gapSettleTime
+		record := r.gaps.records[ref]
+		return record.attempts > 0 && now.Sub(record.since) >= gapSettleTime &&
+			(!awaitsState || record.lastRefusalAt.Sub(record.firstRefusalAt) >= minRefusalDuration)
 	}
 	if !slices.ContainsFunc(g.reported, isSettled) && !slices.ContainsFunc(g.pruned, isSettled) {
 		return false

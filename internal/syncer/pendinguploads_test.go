@@ -257,3 +257,79 @@ func TestReplacedRelayFollowsAnUploadThatLeavesIt(t *testing.T) {
 	uplink.bytesPerStep = 0
 	f.far.expectReadyWithKey("site/2999")
 }
+
+// The far relay loses its connections before the tablet starts, and the upload moves to the near one after that has answered.
+func TestReplacedDiskFollowsAnUploadFromARelayThatHasNotAnswered(t *testing.T) {
+	t.Parallel()
+	for name, endOutage := range map[string]func(f splitFleet){
+		"restart": func(f splitFleet) {
+			f.far.restartInState(StateReady)
+			f.connect(f.near, f.far)
+		},
+		"partition": func(f splitFleet) {
+			f.runFor(20 * time.Second)
+			f.connect(f.near, f.far)
+		},
+		"revocation": func(f splitFleet) { f.revoked = []string{f.far.name} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newSplitFleet(t, false)
+			neighbour, uplink := f.startUploadOfShownWrites(f.far)
+			for _, end := range f.ends {
+				if end.node == f.far {
+					end.close(errors.New("cut"))
+				}
+			}
+			f.connect(f.tablet, f.near)
+			f.tablet.expectNotReadyFor(2 * time.Second)
+			uplink = f.moveUpload(uplink, neighbour, f.near, 2)
+			endOutage(f)
+			if f.runFor(35 * time.Second); f.tablet.State() == StateReady {
+				t.Fatalf("the tablet is ready during the upload, and hasKey(site/2999) = %t", f.tablet.hasKey("site/2999"))
+			}
+			uplink.bytesPerStep = 0
+			f.expectTabletReadyWithKey("site/2999")
+		})
+	}
+}
+
+// startUploadWithAWithheldBlock returns once the relay has received the holder's first refusal of its state.
+func startUploadWithAWithheldBlock(t *testing.T) (relay, wiped, holder *testNode, uplink *testEnd) {
+	network := newTestNetwork(t)
+	relay, wiped, holder = network.addNode("relay", true), network.addNode("wiped", false), network.addNode("holder", false)
+	network.connect(wiped, relay)
+	network.runFor(deviceSaveInterval + time.Second)
+	wiped.write("shown", 10)
+	holder.copyLog(wiped)
+	holder.SetFaults([]block.Hash{wiped.readLink(5).Hash}, false)
+	wiped.replaceDisk(StateJoining)
+	uplink = network.connect(relay, holder)
+	network.maintainFor(time.Second)
+	network.connect(wiped, relay)
+	network.maintainUntil(time.Minute, "the holder refuses its state", func() bool { return uplink.countSent(&wire.SnapshotRefused{}) > 0 })
+	return relay, wiped, holder, uplink
+}
+
+func TestReplacedDiskWaitsForAHolderThatRefusesItsStateOnce(t *testing.T) {
+	t.Parallel()
+	_, wiped, holder, _ := startUploadWithAWithheldBlock(t)
+	holder.SetFaults(nil, false)
+	wiped.network.maintainUntil(time.Minute, "the device is ready", func() bool { return wiped.State() == StateReady })
+	wiped.expectReadyWithKey("shown/9")
+}
+
+func TestPersistentRefusalsEndAnUploadAcrossReconnects(t *testing.T) {
+	t.Parallel()
+	for _, reconnects := range []bool{false, true} {
+		relay, wiped, holder, uplink := startUploadWithAWithheldBlock(t)
+		for range 5 {
+			if relay.network.maintainFor(5 * time.Second); reconnects {
+				uplink.close(errors.New("cut"))
+				uplink = relay.network.connect(relay, holder)
+			}
+		}
+		if wiped.State() != StateReady {
+			t.Errorf("with reconnects = %t the device is %v 25 s after the first refusal, expected ready", reconnects, wiped.State())
+		}
+	}
+}

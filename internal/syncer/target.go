@@ -275,6 +275,9 @@ func (s *Session) sendHeads(request *wire.HeadsRequest) {
 	tablets, isComplete := table.ListTablets(readiness.MaxPolledTablets)
 	part.Refs, part.Tablets, part.HasUnnamedTablets = refs[part.Offset:], tablets, !isComplete
 	part.InterruptedUploads = uploads.interrupted
+	if uptime := r.getLastEventTime().Sub(r.startedAt); r.config.IsRelay && uptime < readiness.InterruptedUploadTimeout {
+		part.UptimeMilliseconds = uint64(max(1, uptime.Milliseconds()))
+	}
 	if len(request.Path) == 0 && !isUploadProbe(request) {
 		part.SharedHeads, part.OnlineMilliseconds = s.listSharedHeads(view)
 	}
@@ -313,6 +316,7 @@ func (s *Session) handleHeads(m *wire.Heads) {
 	answer := readiness.Answer{
 		Name: m.Name, IsRelay: m.IsRelay, RunID: m.RunID, State: m.State, IsProvisional: m.IsProvisional, IsDirect: m.Name == s.peer.Name,
 		UploadCutoff: m.GetUploadCutoff(), HasMergedUploads: m.HasMergedUploads, Uploader: m.Uploader,
+		Uptime: time.Duration(m.UptimeMilliseconds) * time.Millisecond,
 	}
 	if !d.machine.AcceptsAnswer(answer) || !answer.IsDirect && d.targets.countHeads() > maxPendingHeads {
 		return

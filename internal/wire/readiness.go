@@ -131,6 +131,8 @@ type Heads struct {
 	// of blocks from relays or the origin, and of own writes that it had sent to no peer OnlineMilliseconds ago.
 	SharedHeads        []block.Ref
 	OnlineMilliseconds uint64
+	// UptimeMilliseconds is readiness.Answer.Uptime.
+	UptimeMilliseconds uint64
 }
 
 // SetUploadCutoff also copies a cutoff other than 0 into the Digest of a routed answer, since release 10de175 does not forward UploadCutoff.
@@ -173,6 +175,7 @@ func (m *Heads) listFields() []field {
 		{19, "interrupted-uploads", makeStructs(&m.InterruptedUploads, MaxInterruptedUploads)},
 		{20, "shared-heads", makeRefs(&m.SharedHeads, MaxSharedHeads)},
 		{21, "online-ms", makeUint(&m.OnlineMilliseconds)},
+		{22, "uptime-ms", makeUint(&m.UptimeMilliseconds)},
 	}
 }
 
