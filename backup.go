@@ -26,6 +26,7 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 		defer cancel()
 		if err = n.store.CheckFiles(ctx); err == nil {
 			backup, err = n.store.StartBackup()
+			n.replica.RecordExport()
 		}
 		return err
 	}); err != nil {

@@ -32,6 +32,7 @@ func (n *Node) ExportHistory(ctx context.Context, output io.Writer) error {
 	var traversal *dag.Traversal
 	if err := n.useRun(run, func() (err error) {
 		traversal, err = dag.NewTraversal(n.store, nil)
+		n.replica.RecordExport()
 		return err
 	}); err != nil {
 		return err

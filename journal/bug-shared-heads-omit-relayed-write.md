@@ -8,7 +8,6 @@
 
 **Fix.** A tablet gives no shared heads once it may have merged blocks from any peer other than the one that asks.
 
-**Cost.** The offline writes of such a tablet are awaited with the rest of its history, also after it has left (`cases/neighbour_with_uplink_blocks_recovery.py`, an expected failure).
-Asking the relays again when shared heads are accepted might cure both; it has not been tried.
+**Cost.** The offline writes of such a tablet were awaited with the rest of its history, also after it had left, which was [a bug](bug-neighbour-with-uplink-blocks-recovery.md).
 
 **Tests.** The row "blocks from a relay" of `TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown`, `cases/shared_heads_omit_relayed_write.py`.

@@ -83,6 +83,7 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 		s.mergedCount.Add(at.Positions.Len())
 	}
 	s.mutex.Lock()
+	previousHeads := s.frontier.Heads
 	s.state.Apply(record, at, s.frontier.Forks, s.frontier.Apply(record))
 	s.writer.Advance(at)
 	s.latest = s.makeView(s.latest.Generation)
@@ -90,6 +91,7 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 		s.latest.MergedBytes += uint64(at.RawSize)
 		if record.IsLocal {
 			s.latest.LocalBytes += uint64(at.RawSize)
+			s.latest.linked.addCommit(previousHeads, s.frontier.Heads)
 		}
 	}
 	s.mutex.Unlock()
@@ -126,7 +128,7 @@ func (s *Store) makeView(generation uint64) *View {
 	}
 	if s.latest != nil {
 		view.sequence = s.latest.sequence + 1
-		view.MergedBytes, view.LocalBytes = s.latest.MergedBytes, s.latest.LocalBytes
+		view.MergedBytes, view.LocalBytes, view.linked = s.latest.MergedBytes, s.latest.LocalBytes, s.latest.linked
 	}
 	return view
 }

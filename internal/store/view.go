@@ -40,6 +40,7 @@ type View struct {
 	// above End that were learned under an earlier generation are void.
 	Generation uint64
 
+	linked     linkedHeads
 	sequence   uint64
 	logOffset  int64
 	superseded chan struct{}

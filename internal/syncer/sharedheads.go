@@ -35,6 +35,13 @@ func (s *Session) saveSharedView() {
 	}
 }
 
+// RecordExport says that the blocks merged so far may reach another device without a session, as in a backup.
+func (r *Replica) RecordExport() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.readiness.offline = offlineHistory{}
+}
+
 func (r *Replica) updateOfflineHistory(now time.Time) {
 	switch h := &r.readiness.offline; {
 	case r.config.IsRelay || r.State() != StateReady:
@@ -57,11 +64,12 @@ func (s *Session) listSharedHeads(view *store.View) (heads []block.Ref, onlineMi
 	}
 	// The peer may not reach another tablet, and a relay may have answered it before that relay had the blocks.
 	mayHaveOtherBlocks := h.hasEndedSession || h.sharedView.StagedCount > 0 || len(r.sessions) > 1
+	heads = store.ListRefs(h.sharedView.Heads)
 	if mayHaveOtherBlocks && !hasOnlyLocalWritesSince(view, h.sharedView) {
-		return nil, 0
+		heads = view.ListHeadsWithoutWritesSince(h.sharedView, wire.MaxSharedHeads)
 	}
 	// The monotonic clock stops while the tablet is suspended.
 	now := r.getLastEventTime()
 	onlineDuration := max(0, now.Sub(h.offlineAt), now.Round(0).Sub(h.offlineAt))
-	return store.ListRefs(h.sharedView.Heads), uint64(onlineDuration.Milliseconds())
+	return heads, uint64(onlineDuration.Milliseconds())
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/store"
 )
 
 type siteAction func(f splitFleet, neighbour, other *testNode)
@@ -39,6 +41,24 @@ func awaitsDepartedNeighbour(t *testing.T, beforeWipe, afterWipe siteAction) boo
 	return f.tablet.State() != StateReady
 }
 
+// receiveAfterOfflineWrites connects the neighbour to relay until it has key. Its own upload stays incomplete.
+func (f splitFleet) receiveAfterOfflineWrites(neighbour, relay *testNode, key string) {
+	neighbour.write("site", 3000)
+	f.runFor(time.Second)
+	link := f.connect(neighbour, relay)
+	link.peer.bytesPerStep = 100
+	f.runUntil(time.Minute, "the neighbour has "+key, func() bool { return neighbour.hasKey(key) })
+	link.peer.bytesPerStep = 1
+}
+
+// receiveOnlyCopy gives the neighbour a block of a third relay, which is then revoked.
+func (f splitFleet) receiveOnlyCopy(neighbour *testNode) {
+	relay := f.addNode("third", true)
+	relay.write("relayed", 1)
+	f.receiveAfterOfflineWrites(neighbour, relay, "relayed/0")
+	f.revoked = []string{relay.name}
+}
+
 func TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -50,6 +70,10 @@ func TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown(t *testing.T) {
 			neighbour.write("site", 3000)
 			f.runFor(3 * time.Second)
 		}},
+		"exported writes": {isAwaited: true, afterWipe: func(_ splitFleet, neighbour, _ *testNode) {
+			neighbour.write("site", 3000)
+			neighbour.RecordExport()
+		}},
 		"writes beside another peer": {isAwaited: true, beforeWipe: func(f splitFleet, neighbour, other *testNode) {
 			f.connect(neighbour, other)
 			neighbour.write("site", 3000)
@@ -58,13 +82,26 @@ func TestLateNeighbourIsAwaitedOnlyForBlocksThatMayHaveBeenShown(t *testing.T) {
 			other.write("site", 3000)
 			neighbour.copyLog(other)
 		}},
+		"blocks that the tablet has": {afterWipe: func(f splitFleet, neighbour, _ *testNode) {
+			f.receiveAfterOfflineWrites(neighbour, f.near, "unrelated/0")
+		}},
+		"write after blocks that the tablet has": {afterWipe: func(f splitFleet, neighbour, _ *testNode) {
+			f.receiveAfterOfflineWrites(neighbour, f.near, "unrelated/0")
+			neighbour.write("later", 2)
+		}},
 		"blocks from a relay": {isAwaited: true, afterWipe: func(f splitFleet, neighbour, _ *testNode) {
-			neighbour.write("site", 3000)
-			f.runFor(time.Second)
-			link := f.connect(neighbour, f.near)
-			link.peer.bytesPerStep = 100
-			f.runUntil(time.Minute, "the neighbour has the blocks", func() bool { return neighbour.hasKey("unrelated/0") })
-			link.peer.bytesPerStep = 1
+			f.receiveOnlyCopy(neighbour)
+		}},
+		"write after blocks from a relay": {isAwaited: true, afterWipe: func(f splitFleet, neighbour, _ *testNode) {
+			f.receiveOnlyCopy(neighbour)
+			neighbour.write("later", 2)
+		}},
+		"more linked heads than the store keeps": {isAwaited: true, afterWipe: func(f splitFleet, neighbour, _ *testNode) {
+			f.receiveOnlyCopy(neighbour)
+			for position := range uint64(300) {
+				neighbour.copyBlocks(f.near, store.Range{First: position, End: position + 1})
+				neighbour.write("later", 1)
+			}
 		}},
 		"blocks from another tablet": {isAwaited: true, afterWipe: func(f splitFleet, neighbour, other *testNode) {
 			other.write("site", 3000)

@@ -128,7 +128,7 @@ type Heads struct {
 	// InterruptedUploads, in the last part, is either empty or has every upload that keeps HasMergedUploads from being set.
 	InterruptedUploads []InterruptedUpload
 	// SharedHeads, in the last part of a tablet's direct answer, may be empty. The rest of its history consists
-	// of blocks from relays or the origin, and of own writes that it had sent to no peer OnlineMilliseconds ago.
+	// of blocks from the origin, and of own writes that it had sent to no peer OnlineMilliseconds ago.
 	SharedHeads        []block.Ref
 	OnlineMilliseconds uint64
 	// UptimeMilliseconds is readiness.Answer.Uptime.
