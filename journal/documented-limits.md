@@ -117,7 +117,7 @@ These seeds fail at 3ffd04e.
 | 329155 | I12: a tablet is `current` without four announced blocks | [Fixed](bug-restored-branch-has-no-age.md). |
 | 329400 | I6: a session has 78 postponed messages | [Fixed](bug-missing-bases-stall-stream.md). |
 | 323619 | I16: after 60 s, a relay has not filled 461 blocks of its holes from a tablet | [Fixed](bug-fill-sends-one-block-per-request.md). |
-| 323806 | I11: a new tablet stays `joining`, with every block of its two ready relays | It waits for a final answer from a third relay, which stays `recovering` and provisional on a full disk. It saw both other relays recover, so `hasCaughtUp` counts neither as an independent peer. `TestKnownFaultNewTabletWaitsForAFullRecoveringRelay` shows it: the tablet becomes ready if it connects after their recovery, or once the disk has room. The seed passes at 7c03b29, without a known fix. |
+| 323806 | I11: a new tablet stays `joining`, with every block of its two ready relays | It waits for a final answer from a third relay, which stays `recovering` and provisional on a full disk. It saw both other relays recover, so `hasCaughtUp` counts neither as an independent peer. That is [fixed](bug-new-tablet-waits-for-full-relay.md). |
 | 322997 | A tablet has 12 staged and 2 missing blocks, and has merged one of those two | [Open](bug-merged-format-1-block-counts-as-missing.md). |
 | 323337 | I5: a relay discards 4,169 bytes of a snapshot, and has merged nothing | It had installed that download 15 s earlier, and resumed it after two power losses, without fetching a chunk. Inferred: `Download.Discard` does not sync the removal, and `IsObsolete` is false, since the target of the download's first sender is not merged. [Fixed since](bug-installed-download-is-resumed.md). |
 

@@ -378,3 +378,27 @@ func TestUploadsToATabletThatHasLeftAreNotAwaited(t *testing.T) {
 	d.disconnect("neighbour")
 	d.expectAfter(absentPeerTimeout+time.Second, PhaseReady)
 }
+
+func TestFullProvisionalRelayDelaysAllButANewDeviceWithAReadyPeer(t *testing.T) {
+	for name, test := range map[string]struct {
+		config  Config
+		isReady bool
+		awaited []string
+	}{
+		"new":      {isReady: true},
+		"wiped":    {config: Config{Record: Record{Mark: servedMark}}, awaited: []string{"full"}},
+		"restored": {config: Config{Durable: Durable{State: StateRecovering}, StartCount: 10}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newTestDevice(t, false, test.config)
+			d.connect(Peer{Name: "other", IsRelay: true, State: StateRecovering}, ProgressReached)
+			d.connect(Peer{Name: "full", IsRelay: true, State: StateRecovering, IsProvisional: true, IsFull: true}, ProgressReached)
+			d.expectAfter(time.Minute, PhaseCatchingUp, test.awaited...)
+			if d.input.Peers[0].State = StateReady; test.isReady {
+				d.expectAfter(3*time.Second, PhaseReady)
+			} else {
+				d.expectAfter(time.Hour, PhaseCatchingUp, test.awaited...)
+			}
+		})
+	}
+}

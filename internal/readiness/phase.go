@@ -67,11 +67,13 @@ func (m *Machine) hasCaughtUp(now time.Time) bool {
 	for name := range m.readyPeers {
 		hasIndependentPeer = hasIndependentPeer || !m.unreadyPeers[name]
 	}
+	// A joining device is no contact, so no peer has become ready with its history. A full contact cannot make its answer final.
+	isNewBesideReadyPeer := m.current.State == StateJoining && !m.HasServed() && len(m.readyPeers) > 0
 	hasOne, hasAll := false, true
 	for _, t := range m.targets {
 		if t.isContact {
 			isDone := t.progress == ProgressReached || t.progress == ProgressUnreachable && acceptsGap
-			isDone = isDone && (hasIndependentPeer || !t.IsProvisional)
+			isDone = isDone && (hasIndependentPeer || !t.IsProvisional || isNewBesideReadyPeer && t.asked.IsFull)
 			hasOne = hasOne || isDone && (t.State == StateReady || t.State == StateRecovering && len(m.readyPeers) == 0)
 			hasAll = hasAll && (isDone && t.isCurrent() || t.isAbsent(now))
 		}

@@ -35,6 +35,8 @@ type Peer struct {
 	State        State
 	// IsProvisional is as in Answer.
 	IsProvisional bool
+	// IsFull says that the peer has no room for further blocks.
+	IsFull bool
 	// HeadsDigest changes with the peer's heads.
 	HeadsDigest string
 	// HasMark says that the peer remembers an earlier run of this device.

@@ -201,13 +201,14 @@ func TestKnownFaultUpgradeRepeatsFormat1Blocks(t *testing.T) {
 	expectFailure(t, receivedCount <= blockCount, fmt.Sprintf("the tablet lacked %d blocks and has received %d", blockCount, receivedCount))
 }
 
-// A peer that the tablet has seen recover may have become ready with the tablet's history alone, so the tablet needs every contact's final answer.
-func TestKnownFaultNewTabletWaitsForAFullRecoveringRelay(t *testing.T) {
+func TestNewTabletJoinsBesideAFullRecoveringRelay(t *testing.T) {
 	t.Parallel()
 	if !joinsBesideAFullRecoveringRelay(t, false) {
 		t.Fatal("the tablet stays joining even if the other relays are ready before it connects")
 	}
-	expectFailure(t, joinsBesideAFullRecoveringRelay(t, true), "a new tablet stays joining with every block of two ready relays")
+	if !joinsBesideAFullRecoveringRelay(t, true) {
+		t.Fatal("a new tablet stays joining with every block of two ready relays")
+	}
 }
 
 func joinsBesideAFullRecoveringRelay(t *testing.T, connectsDuringRecovery bool) bool {
