@@ -11,7 +11,8 @@
 **A failed attempt.** With eight sectors here and in `REFUTED`, the 2 MiB disk of `TestSalvageOfTheLastSegmentFitsOnASmallDisk` ended a segment earlier.
 The last one then had a single record, and the test's damage left none of the orphans that it expects.
 
-**Limit.** A saved write still returns `ErrStorage` if the disk has no byte left for a fifth unconfirmed writer of one run, or for an overwrite on a file system that copies on write.
+**Limit.** A saved write still returns `ErrStorage` if the disk has no byte left for an overwrite on a file system that copies on write
+(`TestKnownFaultFailedWriteTakesEffectOnAFullCopyOnWriteDisk`). [A fifth unconfirmed writer](bug-fifth-writer-fails-and-takes-effect.md) had the same effect.
 
 **Cost.** 2 KiB, and two fsyncs in the first start.
 

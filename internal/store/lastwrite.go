@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/store/layout"
 )
@@ -18,15 +19,35 @@ type lastWriteFile struct {
 	entries Outbox
 }
 
-// save overwrites the sector of the writer of entry, or else one whose writer has no unconfirmed block in outbox, or else adds one.
-func (l *lastWriteFile) save(entry OutboxEntry, outbox Outbox) error {
-	index := slices.IndexFunc(l.entries, func(saved OutboxEntry) bool { return saved.GetWriter() == entry.GetWriter() })
+// findSector returns the index of the sector of writer, or else of one whose writer has no unconfirmed block in outbox, or else -1.
+func (l *lastWriteFile) findSector(writer block.Writer, outbox Outbox) int {
+	index := slices.IndexFunc(l.entries, func(saved OutboxEntry) bool { return saved.GetWriter() == writer })
 	if index < 0 {
 		index = slices.IndexFunc(l.entries, func(saved OutboxEntry) bool {
 			known, _ := outbox.Find(saved.GetWriter())
 			return known.GetWriter() == 0 || known.IsTruncated || known.IsConfirmed(false)
 		})
 	}
+	return index
+}
+
+// reserveSector precedes a commit, so that a disk without space for a further sector fails the write before it is saved.
+func (l *lastWriteFile) reserveSector(writer block.Writer, outbox Outbox) error {
+	if l.findSector(writer, outbox) >= 0 {
+		return nil
+	}
+	size := len(l.content)
+	if err := l.writeAt(make([]byte, fileSectorBytes), len(l.entries)*fileSectorBytes); err != nil {
+		l.content = l.content[:size] // A confirmation can free a sector, whose overwrite must need no space.
+		return fmt.Errorf("extend %s: %w", layout.LastWriteFileName, err)
+	}
+	l.entries = append(l.entries, OutboxEntry{})
+	return nil
+}
+
+// save overwrites the sector that findSector returns, or else adds one.
+func (l *lastWriteFile) save(entry OutboxEntry, outbox Outbox) error {
+	index := l.findSector(entry.GetWriter(), outbox)
 	if index < 0 {
 		index, l.entries = len(l.entries), append(l.entries, entry)
 	}

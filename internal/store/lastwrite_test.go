@@ -95,3 +95,29 @@ func TestFirstWriteNeedsNoSpaceForTheLastWriteFile(t *testing.T) {
 	deletion.Operations[0] = Operation{Key: []byte("key"), Deleted: true}
 	requireNoError(t, s.Write(deletion))
 }
+
+func TestWriteWithoutSpaceForItsLastWriteSectorIsNotSaved(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	for range sectorFileBytes/fileSectorBytes + 1 {
+		f.store.hasClockJumped.Store(true)
+		f.put(10)
+	}
+	info, err := f.disk.Stat("/data/LASTWRITE")
+	requireNoError(t, err)
+	disk.failIf(func(operation errorfs.Op) bool {
+		return strings.Contains(operation.Path, "LASTWRITE") && (operation.Kind == errorfs.OpCreate || operation.Offset >= info.Size())
+	})
+	f.store.hasClockJumped.Store(true)
+	if err := f.store.Write(makePut("refused", "value")); !errors.Is(err, ErrStorage) {
+		t.Fatalf("Write = %v, expected ErrStorage", err)
+	}
+	f.store.requireVersionCount("refused", 0)
+	if size := len(f.store.lastWrite.content); int64(size) != info.Size() {
+		t.Fatalf("the next save would write %d bytes, expected the %d allocated ones", size, info.Size())
+	}
+	disk.intercept.Store(nil)
+	requireNoError(t, f.store.Write(makePut("later", "value")))
+	f.store.reopen()
+	f.store.requireVersionCount("refused", 0)
+	f.store.requireVersionCount("later", 1)
+}
