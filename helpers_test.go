@@ -12,7 +12,8 @@ import (
 	"github.com/norvane/dagkv/internal/identity/identitytest"
 )
 
-const testTimeout = 2 * time.Minute
+// testTimeout detects a hang.
+const testTimeout = 2 * time.Minute * timeoutFactor
 
 // testFleet opens nodes on loopback. Its first node creates the dataset.
 type testFleet struct {

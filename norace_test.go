@@ -1,0 +1,5 @@
+//go:build !race
+
+package dagkv_test
+
+const timeoutFactor = 1
