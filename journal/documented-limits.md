@@ -71,7 +71,7 @@ The README names the test of each. The rows without a number were found after th
 | The abandoned write on Windows, and the read outage on macOS and Windows | That code does not run on Linux. The test with a proxy shows the same overwrite. |
 | 71 s at 5 Mbit/s, and the catch-up without BBR | They are throughputs in real time, which a busy CI machine changes. [The measurements](../docs/performance.md) show them. |
 | Freeing deleted values needs 500 MiB | It needs over 500 MiB of runs on a full disk, which is too heavy for CI. |
-| The simulator's stalls below | The older seeds no longer reach them, and those of 3ffd04e, except 323806, are not scripted yet. |
+| The simulator's stalls below | The older seeds no longer reach them. |
 
 ## No longer true
 
@@ -121,7 +121,7 @@ These seeds fail at 3ffd04e.
 | 322997 | A tablet has 12 staged and 2 missing blocks, and has merged one of those two | [Open](bug-merged-format-1-block-counts-as-missing.md). |
 | 323337 | I5: a relay discards 4,169 bytes of a snapshot, and has merged nothing | It had installed that download 15 s earlier, and resumed it after two power losses, without fetching a chunk. Inferred: `Download.Discard` does not sync the removal, and `IsObsolete` is false, since the target of the download's first sender is not merged. [Fixed since](bug-installed-download-is-resumed.md). |
 
-Seed 327183 discards a chunk that arrived after a fork had made its target unusable.
+Seed 327183 reported a chunk as saved after a fork had made it unusable, which [is fixed](bug-chunk-after-fork-counts-as-progress.md).
 
 In all, 14 of the seeds 320,001 to 330,000 fail at 3ffd04e. Six of them pass with the two corrected checks of c149f85 alone, and the other eight are those above.
 

@@ -250,7 +250,7 @@ func (d *Download) setTarget(target *Target) error {
 	// The chunks of two lineages do not describe one state.
 	view := d.destination.View()
 	isWhole := view.NeedsWholeState(target.Lineage)
-	if !d.progress.Forks.Includes(view.Forks) ||
+	if d.PrecedesFork() ||
 		len(d.progress.Passes) > 0 && (d.GetTarget().Lineage != target.Lineage || isWhole && !d.progress.IsWhole) {
 		d.reset()
 	}

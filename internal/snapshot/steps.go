@@ -148,6 +148,11 @@ func (d *Download) IsTargetOutdated() bool {
 	return !target.Forks.Includes(view.Forks) || view.NeedsWholeState(target.Lineage) && !d.progress.IsWhole
 }
 
+// PrecedesFork reports whether this replica has marked a fork since the download began. The next target then discards all chunks.
+func (d *Download) PrecedesFork() bool {
+	return !d.progress.Forks.Includes(d.destination.View().Forks)
+}
+
 // getRequestBase returns the heads of the history that the sender may omit.
 func (d *Download) getRequestBase() []block.Ref {
 	if d.progress.IsWhole {

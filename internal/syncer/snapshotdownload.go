@@ -77,7 +77,11 @@ func (f *snapshotFiles) describeTarget() {
 	}
 }
 
+// save does nothing for chunks that no target can use, so that savedBytes counts only progress.
 func (f *snapshotFiles) save(now time.Time) error {
+	if f.download.PrecedesFork() {
+		return nil
+	}
 	err := f.download.Save()
 	if err == nil {
 		f.savedAt = now
