@@ -15,7 +15,8 @@ import (
 
 // History yields the versions of key that this replica retains, superseded ones included, newest first. It reads one block
 // per version, and cannot look behind a block that it does not store: see KeyVersion.Truncated.
-// A key without any retained version gives ErrNotFound.
+// A key without any retained version gives ErrNotFound. If versions may be missing and no version is left that could be Truncated,
+// as after a prune during the iteration or between two pages, it ends with ErrCursorExpired.
 func (n *Node) History(ctx context.Context, key string, options VersionOptions) iter.Seq2[KeyVersion, error] {
 	return func(yield func(KeyVersion, error) bool) {
 		if options.Limit < 0 {
@@ -35,8 +36,8 @@ func (n *Node) History(ctx context.Context, key string, options VersionOptions) 
 				}
 			}
 		}
-		if err == nil && len(walk.live) == 0 && !walk.hasReadContent {
-			err = ErrNotFound
+		if err == nil {
+			err = walk.checkHistoryEnd(options.StartAfter)
 		}
 		if err != nil {
 			yield(KeyVersion{}, err)
@@ -55,9 +56,27 @@ func (n *Node) startHistory(ctx context.Context, key string) (*versionWalk, erro
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return nil, err
 	}
+	// A fill or a prune may change the holes while the purges are read, so both views count.
+	earlierView := run.store.View()
 	tombstones, err := n.listPurgedTombstones(ctx, run, walk.key, func(purgeBlock) bool { return true })
-	walk.addPending(tombstones)
+	if err != nil {
+		return nil, err
+	}
+	err = n.useRun(run, func() error { return walk.addStoredPending(tombstones) })
+	walk.hasUnreportedGap = mayLackPurge(earlierView, 0) || mayLackPurge(run.store.View(), 0)
 	return walk, err
+}
+
+// checkHistoryEnd returns the error with which a history ends once no version is pending.
+func (w *versionWalk) checkHistoryEnd(startAfter Version) error {
+	isAbsent := len(w.live) == 0 && !w.hasReadContent
+	if w.hasUnreportedGap && (!isAbsent || startAfter != "") {
+		return fmt.Errorf("%w: this node does not store the rest of the history of key %q; read it from its start, or use a relay that keeps all history",
+			ErrCursorExpired, w.key)
+	} else if isAbsent {
+		return ErrNotFound
+	}
+	return nil
 }
 
 // readHistoryPage leaves no pack in walk, so that a stalled consumer retains none.
@@ -75,14 +94,24 @@ func (n *Node) readHistoryPage(walk *versionWalk, startAfter Version) (page []Ke
 		if err != nil {
 			return page, err
 		}
-		walk.hasReadContent = walk.hasReadContent || step.hasContent
-		if walk.addPending(step.supersedes); step.hasContent && (startAfter == "" || step.Version < startAfter) {
-			if step.Truncated, err = walk.isTruncatedAt(step); err != nil {
-				return page, err
-			}
-			step.Value, step.Time = bytes.Clone(step.Value), step.writeTime
-			page, sizeBytes = append(page, step.KeyVersion), sizeBytes+len(step.Value)
+		if !step.hasContent {
+			walk.hasUnreportedGap = walk.hasUnreportedGap || walk.mayLackBlocks()
+			continue
 		}
+		walk.hasReadContent = true
+		if step.Truncated, err = walk.addSuperseded(step); err != nil {
+			return page, err
+		}
+		if startAfter != "" && step.Version >= startAfter {
+			// It may not have been truncated when an earlier page listed it.
+			walk.hasUnreportedGap = walk.hasUnreportedGap || step.Truncated
+			continue
+		}
+		if len(walk.pending) == 0 && walk.hasUnreportedGap {
+			step.Truncated, walk.hasUnreportedGap = true, false
+		}
+		step.Value, step.Time = bytes.Clone(step.Value), step.writeTime
+		page, sizeBytes = append(page, step.KeyVersion), sizeBytes+len(step.Value)
 	}
 	return page, nil
 }
@@ -98,6 +127,8 @@ type versionWalk struct {
 	source *store.LogPack
 	// hasReadContent says that a history has found a version that is live or stored.
 	hasReadContent bool
+	// hasUnreportedGap says that a history may omit versions for which it has yielded no Truncated one.
+	hasUnreportedGap bool
 }
 
 // walkStep is one version. Its Value must not be modified.
@@ -170,26 +201,62 @@ func (w *versionWalk) readVersion(version block.Version) (step walkStep, err err
 	return step, err
 }
 
+// addSuperseded adds the stored versions that step has superseded to pending, and returns isTruncatedAt(step).
+func (w *versionWalk) addSuperseded(step walkStep) (isTruncated bool, err error) {
+	if isTruncated, err = w.isTruncatedAt(step); err != nil {
+		return false, err
+	} else if isTruncated {
+		return true, w.addStoredPending(step.supersedes)
+	}
+	w.addPending(step.supersedes)
+	return false, nil
+}
+
+// addStoredPending omits the versions whose blocks are not stored, so a pending version without content has been pruned during the walk.
+func (w *versionWalk) addStoredPending(versions []block.Version) error {
+	for i, version := range versions {
+		if isUnstored, err := w.isUnstored(version); err != nil {
+			return err
+		} else if !isUnstored {
+			w.addPending(versions[i : i+1])
+		}
+	}
+	return nil
+}
+
 // isTruncatedAt reports whether the block of step is not stored, or that of a version that it superseded.
 func (w *versionWalk) isTruncatedAt(step walkStep) (bool, error) {
-	view := w.store.View()
-	if !step.hasBlock || len(view.Holes) == 0 && !w.store.IsReleased(0) {
-		return !step.hasBlock, nil
-	}
 	for _, version := range step.supersedes {
-		positions, err := w.store.FindVersionPositions(version)
-		if err != nil {
+		if isUnstored, err := w.isUnstored(version); isUnstored || err != nil {
+			return isUnstored, err
+		}
+	}
+	return !step.hasBlock, nil
+}
+
+func (w *versionWalk) mayLackBlocks() bool {
+	return len(w.store.View().Holes) > 0 || w.store.IsReleased(0)
+}
+
+// isUnstored reports whether a replica that may lack blocks lacks that of version.
+func (w *versionWalk) isUnstored(version block.Version) (bool, error) {
+	if !w.mayLackBlocks() {
+		return false, nil
+	}
+	positions, err := w.store.FindVersionPositions(version)
+	if err != nil {
+		return false, err
+	}
+	for _, position := range positions {
+		link, err := w.store.ReadLink(position)
+		if errors.Is(err, store.ErrPruned) || w.store.View().IsUnstored(position) || w.store.IsReleased(position) {
+			continue
+		}
+		if err != nil || link.Hash.ID().HashPrefix() == version.HashPrefix {
 			return false, err
 		}
-		isStored := slices.ContainsFunc(positions, func(position uint64) bool {
-			link, err := w.store.ReadLink(position)
-			return err == nil && !view.IsUnstored(position) && !w.store.IsReleased(position) && link.Hash.ID().HashPrefix() == version.HashPrefix
-		})
-		if !isStored {
-			return true, nil
-		}
 	}
-	return false, nil
+	return true, nil
 }
 
 // readBlock completes step if the block at position wrote version.

@@ -97,6 +97,19 @@ func getMaxTombstoneTime(purge *block.Operation) uint64 {
 	return purge.Supersedes[len(purge.Supersedes)-1].Time
 }
 
+// hasPurgeFrom reports whether view may have merged a purge at log position first or later.
+func hasPurgeFrom(view *store.View, first uint64) bool {
+	return view.Purges.Exist() && first < view.Purges.MergedEnd
+}
+
+// mayLackPurge reports whether an unstored block after position may be a purge, or a delete that is purged.
+func mayLackPurge(view *store.View, position uint64) bool {
+	return view.Purges.Exist() && slices.ContainsFunc(view.Holes, func(hole store.Hole) bool {
+		isLater := position < hole.End || store.IsFilledPosition(position) && store.GetFilledHoleEnd(position) <= hole.End
+		return isLater && hasPurgeFrom(view, hole.First) && view.Fills.CountUnstored(hole) > 0
+	})
+}
+
 // listPurgedTombstones returns the tombstones of key that the stored blocks have purged for which isIncluded holds.
 func (n *Node) listPurgedTombstones(ctx context.Context, run *replicaRun, key []byte, isIncluded func(purgeBlock) bool) (purged []block.Version, err error) {
 	blocks, err := n.listPurgeBlocks(ctx, run)

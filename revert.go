@@ -63,6 +63,7 @@ type RevertResult struct {
 // Revert undoes the selected writes with new batches of this node, and yields each key that they wrote. It reads the whole
 // stored history first. A large revert is several batches, and may be repeated after an interruption.
 // If the keys exceed MaxResultBytes, it writes nothing and gives ErrTooLarge.
+// If this replica may lack the block of a selected delete whose key it cannot name, it yields a RevertPruned or ends with ErrInvalid.
 func (n *Node) Revert(ctx context.Context, options RevertOptions) iter.Seq2[RevertResult, error] {
 	return func(yield func(RevertResult, error) bool) {
 		r := &reverter{node: n, run: n.getRun(), options: options, prefix: []byte(options.Prefix), isListed: make(map[string]bool)}
@@ -94,6 +95,10 @@ type reverter struct {
 	// traversal has passed the blocks that visitBlocks has read. gapEnd is the end of the last hole of which it may have missed a block.
 	traversal *dag.Traversal
 	gapEnd    uint64
+	// incompleteFills are the fills that lacked blocks when traversal entered them. It does not read the blocks that they get later.
+	incompleteFills []store.Fill
+	// hasUnreportedGap says that keys may omit a selected delete that is purged, and that no result has been RevertPruned.
+	hasUnreportedGap bool
 	// purges has the purges of each listed key. purgePositions are the blocks that it covers.
 	purges         map[string][]keyPurge
 	purgePositions roaring64.Bitmap
@@ -140,6 +145,7 @@ func (r *reverter) revertKeys(ctx context.Context, yield func(RevertResult, erro
 			continue // A key has changed since it was planned.
 		}
 		for _, result := range results {
+			r.hasUnreportedGap = r.hasUnreportedGap && result.Outcome != RevertPruned
 			if !yield(result, nil) {
 				return nil
 			}
@@ -147,6 +153,10 @@ func (r *reverter) revertKeys(ctx context.Context, yield func(RevertResult, erro
 		if err != nil {
 			return err
 		}
+	}
+	if r.hasUnreportedGap {
+		return fmt.Errorf("%w: this node's history was incomplete, so the revert may have omitted deletes of %s whose tombstones are purged; "+
+			"repeat it on a relay with complete history", ErrInvalid, r.options.Author)
 	}
 	return nil
 }
@@ -180,8 +190,16 @@ func (r *reverter) listKeys(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	if err := r.node.useRun(r.run, func() error { return r.listUnstoredKeys(ctx) }); err != nil || len(r.keys) == 0 {
+	if err := r.node.useRun(r.run, func() error { return r.listUnstoredKeys(ctx) }); err != nil {
 		return err
+	}
+	// This view has the purge of each tombstone that the scan has missed.
+	view := r.run.store.View()
+	r.hasUnreportedGap = slices.ContainsFunc(r.incompleteFills, func(fill store.Fill) bool {
+		return r.unselectedEnd < fill.Hole.End && hasPurgeFrom(view, fill.Hole.First)
+	})
+	if len(r.keys) == 0 {
+		return nil
 	}
 	return r.updatePurges(ctx)
 }
@@ -194,7 +212,11 @@ func (r *reverter) visitBlocks(ctx context.Context, visitBlock func(source *stor
 			switch {
 			case err != nil:
 			case visit.Hole != nil:
-				if _, hasGap := r.traversal.EnterHole(*visit.Hole); hasGap {
+				fill, hasGap := r.traversal.EnterHole(*visit.Hole)
+				if len(fill.Missing) > 0 {
+					r.incompleteFills = append(r.incompleteFills, fill)
+				}
+				if hasGap {
 					r.gapEnd, r.isPlanOutdated = visit.Hole.End, true
 				}
 			case visit.Source != nil:
@@ -262,10 +284,10 @@ func (r *reverter) getChainBases(key []byte, version block.Version, supersedes [
 	return supersedes
 }
 
-// listUnstoredKeys adds the keys whose selected live version is not in the log, so that they are reported.
+// listUnstoredKeys adds the keys whose selected live version was not stored when traversal passed it, so that they are reported.
 func (r *reverter) listUnstoredKeys(ctx context.Context) (err error) {
 	view := r.node.store.View()
-	if view.CountUnstored() == 0 {
+	if view.CountUnstored() == 0 && len(r.incompleteFills) == 0 {
 		return nil
 	}
 	scanner, err := r.node.store.NewScanner(r.prefix, nil)
@@ -434,12 +456,19 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 
 // checkSelected fails if a version whose writeTime is selected may have been written before Since.
 func (r *reverter) checkSelected(step walkStep) error {
-	if !step.hasBlock {
+	if !step.hasBlock || r.hasMissedBlock(step.position) {
 		return errHistoryPruned
 	} else if r.ambiguousPositions.Contains(step.position) {
 		return errAmbiguousTime
 	}
 	return nil
+}
+
+// hasMissedBlock reports whether the block at position was filled after traversal had entered its hole.
+func (r *reverter) hasMissedBlock(position uint64) bool {
+	return store.IsFilledPosition(position) && slices.ContainsFunc(r.incompleteFills, func(fill store.Fill) bool {
+		return fill.Hole.End == store.GetFilledHoleEnd(position) && !fill.Positions.Contains(position)
+	})
 }
 
 // readVersion checks for an interruption, since one batch may walk millions of versions while Close waits for it.

@@ -31,7 +31,7 @@ type revertWalk struct {
 // unless an unselected write has followed the purge. The others only supersede.
 func (r *reverter) startWalk(key []byte, live []store.Entry) (*revertWalk, error) {
 	w := &revertWalk{reverter: r, candidates: make(map[block.Version]bool)}
-	if r.walk.start(r.node.store, key, live); w.mayLackPurge(r.unselectedEnd) {
+	if r.walk.start(r.node.store, key, live); mayLackPurge(r.walk.store.View(), r.unselectedEnd) {
 		return nil, errHistoryPruned // The purge may have removed a selected tombstone, which no later write names.
 	}
 	for _, purge := range r.purges[string(key)] {
@@ -78,7 +78,7 @@ func (w *revertWalk) findNext() (next *walkStep, isCertain bool, err error) {
 			w.addCandidates(w.getChainBases(w.walk.key, version, step.supersedes))
 			continue
 		}
-		isCertain = !w.hasMissingBlock && !w.mayLackPurge(step.position) || w.walk.isLive(version)
+		isCertain = !w.hasMissingBlock && !mayLackPurge(w.walk.store.View(), step.position) || w.walk.isLive(version)
 		w.hasMissingBlock = w.hasMissingBlock || !step.hasBlock
 		w.walk.addPending(step.supersedes)
 		for _, superseded := range step.supersedes {
@@ -99,15 +99,6 @@ func (w *revertWalk) addCandidates(versions []block.Version) {
 		}
 	}
 	w.walk.addPending(versions)
-}
-
-// mayLackPurge reports whether an unstored block after position may be a purge.
-func (w *revertWalk) mayLackPurge(position uint64) bool {
-	view := w.walk.store.View()
-	return view.Purges.Exist() && slices.ContainsFunc(view.Holes, func(hole store.Hole) bool {
-		isLater := position < hole.End || store.IsFilledPosition(position) && store.GetFilledHoleEnd(position) <= hole.End
-		return isLater && hole.First < view.Purges.MergedEnd && view.Fills.CountUnstored(hole) > 0
-	})
 }
 
 // hasRevertibleTombstone reports, for a key without a selected live version, whether it would have one without the purges.

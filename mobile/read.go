@@ -26,7 +26,7 @@ type Record struct {
 	// Author and UnixMilliseconds are set by ListVersions and ListVersionPage only.
 	Author           string
 	UnixMilliseconds int64
-	// Truncated is set by ListHistoryPage only. It says that the device lacks a version that this one superseded, or may lack one.
+	// Truncated is set by ListHistoryPage only. It says that the device lacks a version that this one superseded, or may lack an earlier one.
 	Truncated bool
 }
 
@@ -91,6 +91,7 @@ func (n *Node) ListVersionPage(key, startAfter string, limit int) (*RecordList, 
 }
 
 // ListHistoryPage is ListVersionPage for all retained versions of key, superseded ones included, newest first.
+// It fails with cursor_expired if the device has pruned the rest of the history, or may have.
 func (n *Node) ListHistoryPage(key, startAfter string, limit int) (*RecordList, error) {
 	return n.listVersionPage(n.node.History, key, startAfter, limit)
 }
