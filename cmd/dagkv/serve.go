@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/httpapi"
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 	"github.com/norvane/dagkv/internal/identity"
@@ -158,7 +159,7 @@ func newLogger(levelName, format string) (*slog.Logger, error) {
 
 // serveAPI runs while node holds the lock of dataDirectory, so no other process writes the files there.
 func serveAPI(ctx context.Context, node *dagkv.Node, listener net.Listener, dataDirectory string, options httpapi.Options) (err error) {
-	if options.Token, err = loadOrCreateToken(dataDirectory); err != nil {
+	if options.Token, err = loadOrCreateToken(dataDirectory, os.ReadFile, options.Logger); err != nil {
 		return err
 	}
 	if options.DirectoryID, err = protocol.ReadDirectoryID(dataDirectory); err != nil {
@@ -188,12 +189,17 @@ func serveAPI(ctx context.Context, node *dagkv.Node, listener net.Listener, data
 	return server.Serve(ctx, listener)
 }
 
-func loadOrCreateToken(dataDirectory string) (string, error) {
+func loadOrCreateToken(dataDirectory string, readFile func(path string) ([]byte, error), logger *slog.Logger) (string, error) {
 	if token := readTokenVariable(); token != "" {
 		return token, nil
 	}
 	path := filepath.Join(dataDirectory, protocol.TokenFile)
-	content, err := os.ReadFile(path)
+	content, err := readFile(path)
+	if fileutil.IsUnreadable(err) {
+		// The node must sync without an operator. The file stays, since the error may pass and clients may have its token.
+		logger.Error("the API token is unreadable, and is replaced by a new one", "error", err)
+		content, err = nil, os.Rename(path, path+".unreadable")
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
