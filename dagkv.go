@@ -139,7 +139,7 @@ func Open(options Options) (*Node, error) {
 	n.closeOnce = sync.OnceValue(n.close)
 	// Rebuild passes the directory's lock on only if it succeeds.
 	if err = n.startFirstRun(replicaStore); err != nil && replicaStore.HasDamagedIndex() {
-		err = replicaStore.Rebuild(n.closing, n.startFirstRun)
+		err = replicaStore.RebuildAtStart(n.closing, err, n.startFirstRun)
 	}
 	if err != nil {
 		return nil, errors.Join(err, replicaStore.Close())

@@ -9,10 +9,7 @@ With bad sectors in both `HOLES` and the entries of `index/`, it replaced the in
 
 **Fix.** A relay that has a file `HOLES`, readable or not, refuses to start at a read error of its index. The error names the marker that starts it without that index.
 
-**Still open.** A tablet has no operator, so it still rebuilds, as does any node whose catalog fails its checksum. A second copy of the catalog would cover both; it has not been tried.
-A failed checksum of a table that the start reads has the same effect (`cases/damaged_table_discards_pruned_index.py`, an expected failure).
-Refusing that start too would keep the bytes, and end the automatic repair of pruned relays; it has not been tried either.
-`HOLES` is written shortly after the first prune, so a kill in between leaves the index unprotected.
+**Left open, and fixed later.** [Tablets, failed checksums and a kill after the first prune](bug-damaged-table-discards-pruned-index.md), and [the single copy of the catalog](bug-catalog-has-one-copy.md).
 
 **Cost.** A pruned relay with a lasting bad sector there needs an operator, also if other relays have its values.
 

@@ -57,6 +57,9 @@ func (s *Store) AbandonRepair(damaged Range) (more bool, err error) {
 			fill.Missing = updateMissing(fill.Missing, search.parents, nil)
 			record.Mutations = append(record.Mutations, fill.MakeMutation())
 		}
+		if err := s.saveHoleHeads(history); err != nil {
+			return err
+		}
 		s.options.Logger.Warn("no peer has a copy of damaged blocks; their effects remain, and peers that lack them will take state", "count", damaged.Len())
 		return s.commit(record, nil)
 	})

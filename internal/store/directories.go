@@ -45,15 +45,15 @@ func (s *Store) mayHaveHoles() bool {
 
 // checkIndexIsDisposable applies Options.KeepsUnreadableIndex to a start that has failed with cause.
 func (s *Store) checkIndexIsDisposable(cause error) error {
-	if !s.options.KeepsUnreadableIndex || !fileutil.IsUnreadable(errors.Join(cause, s.rebuild.GetCause())) || !s.mayHaveHoles() {
+	if !s.options.KeepsUnreadableIndex {
 		return nil
 	}
-	derived, err := s.findDerivedDirectories()
-	if err != nil {
-		return err
+	isUnreadable := fileutil.IsUnreadable(errors.Join(cause, s.rebuild.GetCause()))
+	if hasHoles := s.hasHoleHeadsFile() || isUnreadable && s.mayHaveHoles(); !hasHoles {
+		return nil
 	}
 	return fmt.Errorf("the index has this node's only copy of the values of pruned blocks: %w; to start without it, create the empty file %s%s",
-		cause, derived.index.Path, recovery.ReplacedSuffix)
+		cause, s.indexDirectory.Path, recovery.ReplacedSuffix)
 }
 
 func (s *Store) findDerivedDirectories() (derivedDirectories, error) {

@@ -68,7 +68,7 @@ func (s *Store) Erase(ctx context.Context, progress *Erasure) (more bool, err er
 
 // RetryErasure repeats the removals that have failed. It reports whether no file remains that Erase should have removed.
 func (s *Store) RetryErasure() (isComplete bool) {
-	return s.index.RetryRemovals() && !s.hasUnerasedFiles.Load() && !s.hasUnerasedDirectories.Load()
+	return s.index.RetryRemovals() && !s.hasUnerasedFiles.Load() && !s.hasUnerasedDirectories.Load() && !s.hasRetainedIndex()
 }
 
 // removeStoredCopies does one step of the part of Erase that precedes the compaction.

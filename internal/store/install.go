@@ -423,6 +423,9 @@ func (in *Installation) appendHole(next *frontier.Frontier, length uint64) {
 // switchTo commits next with the prepared runs. The caller holds commitMutex, and everything is in the index.
 func (in *Installation) switchTo(next *frontier.Frontier, contexts ...*index.Run) error {
 	s := in.store
+	if err := s.saveHoleHeads(next.History); err != nil {
+		return err
+	}
 	run, blocks := s.startSwitchRun(next), s.index.NewRun("snapshot-blocks")
 	s.putLateParents(run, next, in.lateParents)
 	putMutations(run, next.Purges.MakeMutation(), next.Staging.GetCounters().MakeMutation())

@@ -86,8 +86,9 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	s.indexDirectory = derived.index
 	logNames, err := s.files.List()
-	if err = errors.Join(err, s.files.Create(), derived.index.Create()); err != nil {
+	if err = errors.Join(err, s.loadRetainedIndexes(), s.files.Create(), derived.index.Create()); err != nil {
 		return err
 	}
 	s.index, err = index.Open(index.Options{
@@ -111,6 +112,7 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 	loaded, err := s.load(0)
 	if err == nil {
 		s.install(loaded, 0)
+		s.repairHoleHeads()
 		copiedError := s.state.LoadCopiedEnd()
 		s.loadValueCache()
 		defer func() {

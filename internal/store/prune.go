@@ -119,6 +119,9 @@ func (s *Store) commitPrunedPrefix(prefix Prefix) error {
 			return nil
 		}
 		history := s.frontier.Prune(prefix)
+		if err := s.saveHoleHeads(history); err != nil {
+			return err
+		}
 		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{history.MakeMutation()}}, nil)
 	})
 }

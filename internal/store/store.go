@@ -56,7 +56,7 @@ type Options struct {
 	Logger         *slog.Logger
 	// Now dates the blocks that a salvage or a snapshot finds missing.
 	Now func() time.Time
-	// KeepsUnreadableIndex makes Open fail at a read error of an index that has state which the log lacks, instead of discarding it.
+	// KeepsUnreadableIndex makes Open fail if it cannot open an index that has state which the log lacks, instead of rebuilding it.
 	KeepsUnreadableIndex bool
 	// Random supplies the random part of each new writer.
 	Random func() uint64
@@ -111,6 +111,8 @@ type Store struct {
 	log       *mergelog.Reader
 	index     *index.DB
 	state     *state.DB
+	// indexDirectory is set before the index opens.
+	indexDirectory layout.Directory
 	// valueCache is nil until the index is open.
 	valueCache *valuecache.Cache
 
@@ -131,6 +133,8 @@ type Store struct {
 
 	// These are guarded by commitMutex.
 	sweeper staging.Sweeper
+	// savedHoleHeads is the content of layout.HoleHeadsFileName, or nil if that is unknown.
+	savedHoleHeads []byte
 	// droppedFillEnd is the end of the last hole whose fill was dropped. Filling it again would keep a restaging from ending.
 	droppedFillEnd uint64
 	// decodingCredit is the uncompressed size of the packs that cacheValues may still decode.
@@ -170,6 +174,7 @@ type Store struct {
 	discardedTails []*mergelog.DiscardedTail
 	rebuild        *recovery.Rebuild
 	discarded      discardedLog
+	retained       retainedIndexes
 	// hasClosedFiles is set by Close and Rebuild.
 	hasClosedFiles bool
 	hasOrphans     atomic.Bool

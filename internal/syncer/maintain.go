@@ -12,6 +12,7 @@ import (
 func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	r.saveRecord(now)
 	r.releaseIdlePins(now)
+	r.maintainRetainedIndexes(now)
 	if err := r.withdrawVoidConfirmations(now); err != nil {
 		r.logger.Debug("cannot withdraw a confirmation yet", "error", err)
 	}

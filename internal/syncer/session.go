@@ -94,6 +94,8 @@ type Session struct {
 	repair            repairSession
 	fill              fillSession
 	holeQuery         holeQuery
+	// retainedQueryTime is when maintainRetainedIndexes last asked the peer.
+	retainedQueryTime time.Time
 	// sentForks are the forks that the peer has been told.
 	sentForks store.Forks
 	deltas    deltaSession

@@ -17,6 +17,14 @@ type Prefix struct {
 	Heads []Head
 }
 
+// Append appends the encoding of p to buffer.
+func (p Prefix) Append(buffer []byte) []byte {
+	return appendHeads(codec.AppendUints(buffer, p.End), p.Heads)
+}
+
+// ReadPrefix decodes the result of Prefix.Append.
+func ReadPrefix(reader *codec.Reader) Prefix { return Prefix{reader.Uint(), readHeads(reader)} }
+
 // Hole is log positions whose blocks are merged and not stored: they were pruned, or a state merge stood in for them.
 type Hole struct {
 	mergelog.Range

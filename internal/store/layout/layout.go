@@ -51,6 +51,9 @@ const (
 	NetworkDirectoryName = "network"
 )
 
+// HoleHeadsFileName is a file in the directory of an index that has, or is about to have, a hole.
+const HoleHeadsFileName = "HEADS"
+
 // ListDirectoryNames returns the subdirectories whose content a store may change or remove.
 func ListDirectoryNames() []string {
 	return []string{

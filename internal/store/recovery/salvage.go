@@ -30,7 +30,7 @@ func (r *Rebuild) DiscardIndex() error {
 		err = r.moveFiles(copies.Current, names, nil)
 	}
 	if err == nil {
-		err = errors.Join(tables.Current.RemoveAll(), r.root.Sync())
+		err = errors.Join(r.removeOrRetainIndex(tables.Current), r.root.Sync())
 	}
 	if err != nil {
 		return err

@@ -1,0 +1,79 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/frontier"
+	"github.com/norvane/dagkv/internal/store/layout"
+)
+
+// An index has the only local copy of the effects of the blocks in holes. layout.HoleHeadsFileName tells so without opening the index, and names
+// the blocks that a peer must have before the index may be removed. If the file is empty or damaged, those blocks are unknown.
+
+func encodeHoleHeads(history History) []byte {
+	all := Prefix{End: history.Horizon.End}
+	for _, hole := range history.Holes {
+		all.Heads = append(all.Heads, hole.Heads...)
+	}
+	return appendChecksum(all.Append(nil))
+}
+
+func decodeHoleHeads(content []byte) (heads []block.Ref, isValid bool) {
+	reader := codec.NewReader(stripChecksum(content))
+	heads = ListRefs(frontier.ReadPrefix(reader).Heads)
+	return heads, reader.Err() == nil
+}
+
+// saveHoleHeads precedes the commit of history, and the removal of any block in its holes. It needs no free data block. The caller holds commitMutex.
+func (s *Store) saveHoleHeads(history History) error {
+	if len(history.Holes) == 0 {
+		return nil
+	}
+	fileSystem, path, content := s.options.FS, s.indexDirectory.Join(layout.HoleHeadsFileName), encodeHoleHeads(history)
+	if bytes.Equal(content, s.savedHoleHeads) {
+		return nil
+	}
+	s.savedHoleHeads = nil
+	// This file protects an index whose entries are unreadable. OpenReadWrite keeps the content of WriteHoleRecord.
+	err := syncCreatedFile(s.directory, func() (vfs.File, error) {
+		return fileSystem.OpenReadWrite(s.directory.Join(layout.HolesFileName), vfs.WriteCategoryUnspecified)
+	})
+	if err != nil && !s.mayHaveHoles() {
+		return fmt.Errorf("create %s: %w", layout.HolesFileName, err)
+	}
+	if fileutil.WriteFile(fileSystem, path, content) == nil {
+		s.savedHoleHeads = content
+		return nil
+	}
+	return syncCreatedFile(s.indexDirectory, func() (vfs.File, error) { return fileSystem.Create(path, vfs.WriteCategoryUnspecified) })
+}
+
+// syncCreatedFile makes the result of create durable in directory.
+func syncCreatedFile(directory layout.Directory, create func() (vfs.File, error)) error {
+	file, err := create()
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), directory.Sync())
+}
+
+// repairHoleHeads runs at a start. It covers a damaged or empty file, a restored backup and the index of an earlier release.
+func (s *Store) repairHoleHeads() {
+	if s.savedHoleHeads = nil; len(s.frontier.Holes) > 0 {
+		s.savedHoleHeads, _ = fileutil.ReadFile(s.options.FS, s.indexDirectory.Join(layout.HoleHeadsFileName)) // An unreadable file is replaced.
+		_ = s.saveHoleHeads(s.frontier.History)                                                                // A failing disk must not prevent a start.
+	}
+}
+
+// hasHoleHeadsFile holds also if the lookup fails.
+func (s *Store) hasHoleHeadsFile() bool {
+	found, err := s.indexDirectory.Contains(layout.HoleHeadsFileName)
+	return found || err != nil
+}

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/recovery"
+)
+
+// retainedIndex is a discarded index with holes. It stays on disk until peers have confirmed the heads of those holes.
+type retainedIndex struct {
+	directory        layout.Directory
+	hasUnknownHeads  bool
+	unconfirmedHeads []block.Ref
+}
+
+type retainedIndexes struct {
+	mutex   sync.Mutex
+	indexes []*retainedIndex
+}
+
+func (s *Store) loadRetainedIndexes() error {
+	directories, err := recovery.ListRetainedIndexes(s.directory)
+	s.retained.indexes = nil
+	for _, directory := range directories {
+		content, readError := fileutil.ReadFile(s.retryFS, directory.Join(layout.HoleHeadsFileName))
+		heads, isValid := decodeHoleHeads(content)
+		// The file is absent after an interrupted RemoveConfirmedIndexes.
+		s.retained.indexes = append(s.retained.indexes, &retainedIndex{directory, !isValid && !errors.Is(readError, fs.ErrNotExist), heads})
+		s.options.Logger.Warn("a damaged index is kept until a peer confirms that it has the pruned blocks", "directory", directory.Path)
+	}
+	return err
+}
+
+// ListUnconfirmedHeads returns, for each retained index, the heads that ConfirmHeads has yet to receive.
+func (s *Store) ListUnconfirmedHeads() (heads [][]block.Ref) {
+	s.retained.mutex.Lock()
+	defer s.retained.mutex.Unlock()
+	for _, retained := range s.retained.indexes {
+		heads = append(heads, slices.Clone(retained.unconfirmedHeads))
+	}
+	return heads
+}
+
+// ConfirmHeads records that a peer has merged heads. It writes no file.
+func (s *Store) ConfirmHeads(heads []block.Ref) {
+	s.retained.mutex.Lock()
+	defer s.retained.mutex.Unlock()
+	for _, retained := range s.retained.indexes {
+		retained.unconfirmedHeads = slices.DeleteFunc(retained.unconfirmedHeads, func(head block.Ref) bool { return slices.Contains(heads, head) })
+	}
+}
+
+// RemoveConfirmedIndexes removes the retained indexes whose heads are all confirmed. One goroutine calls it.
+func (s *Store) RemoveConfirmedIndexes() error {
+	s.retained.mutex.Lock()
+	confirmed := slices.DeleteFunc(slices.Clone(s.retained.indexes), func(retained *retainedIndex) bool {
+		return retained.hasUnknownHeads || len(retained.unconfirmedHeads) > 0
+	})
+	s.retained.mutex.Unlock()
+	for _, retained := range confirmed {
+		// The heads go first, so that the next start finishes an interrupted removal without a peer.
+		_ = s.options.FS.Remove(retained.directory.Join(layout.HoleHeadsFileName))
+		if err := errors.Join(retained.directory.RemoveAll(), s.directory.Sync()); err != nil {
+			return err
+		}
+		s.retained.mutex.Lock()
+		s.retained.indexes = slices.DeleteFunc(s.retained.indexes, func(other *retainedIndex) bool { return other == retained })
+		s.retained.mutex.Unlock()
+	}
+	return nil
+}
+
+// hasRetainedIndex lists the data directory, since an operator may have deleted the index.
+func (s *Store) hasRetainedIndex() bool {
+	if len(s.ListUnconfirmedHeads()) == 0 {
+		return false
+	}
+	directories, err := recovery.ListRetainedIndexes(s.directory)
+	return len(directories) > 0 || err != nil
+}
+
+// shouldRetainConfirmedIndex reports whether Rebuild keeps the index although peers have confirmed its holes: they may be discarding their own.
+// It does not if the rebuild needs the space, or if no peer could confirm a head again.
+func (s *Store) shouldRetainConfirmedIndex() bool {
+	view := s.View()
+	if s.IsReleased(view.GetPrunedEnd()) {
+		return true // No hole has the released blocks, so no peer was asked for them.
+	}
+	heads, isValid := decodeHoleHeads(s.savedHoleHeads)
+	if !isValid || slices.ContainsFunc(heads, func(head block.Ref) bool { return head.Dot.IsLegacy() || view.Forks.IsAmbiguous(head.Dot) }) {
+		return false
+	}
+	logBytes, _ := s.measureLog() // The rebuild reports a failed listing.
+	return s.MeasureSpace().Subtract(logBytes).GetLevel() == SpaceAmple
+}

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
+)
+
+const retainedIndexPath = "/data/index.retained-1"
+
+// flipTables inverts the first byte of every table of the index, so a second call repairs them.
+func (f *sectorFixture) flipTables() {
+	for _, path := range f.listFiles("/data/index") {
+		if strings.HasSuffix(path, ".sst") {
+			flipByte(f.t, f.disk, path, 0)
+		}
+	}
+}
+
+func (f *sectorFixture) requireRetainedIndex(expected bool) {
+	f.t.Helper()
+	requireNoError(f.t, f.store.RemoveConfirmedIndexes())
+	paths := f.listFiles(retainedIndexPath)
+	hasTable := slices.ContainsFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".sst") })
+	if isErased := f.store.RetryErasure(); hasTable != expected || isErased == expected {
+		f.t.Fatalf("the retained files are %v and RetryErasure = %t, expected a retained index: %t", paths, isErased, expected)
+	}
+}
+
+// newPrunedFixture returns a store whose index has the only copy of key1.
+func newPrunedFixture(t *testing.T) (*sectorFixture, *switchedDisk) {
+	f, disk := newSwitchedFixture(t)
+	f.receive(100)
+	requireNoError(t, f.store.flushToIndex())
+	f.store.pruneAll()
+	return f, disk
+}
+
+func TestRelayDoesNotDiscardADamagedIndexWithHoles(t *testing.T) {
+	t.Parallel()
+	for name, addHole := range map[string]func(*sectorFixture){
+		"prune": func(f *sectorFixture) { f.store.pruneAll() },
+		"released file": func(f *sectorFixture) {
+			requireNoError(f.t, f.store.ReleaseOldestFile(Prefix{End: f.store.View().End, Heads: f.store.View().Heads}))
+		},
+		"snapshot": func(f *sectorFixture) {
+			f.store.close()
+			requireNoError(f.t, f.disk.RemoveAll("/data"))
+			f.store.open()
+			f.store.installPrefix(f.history, len(f.history.blocks))
+		},
+		"earlier release": func(f *sectorFixture) {
+			f.store.pruneAll()
+			requireNoError(f.t, f.disk.RemoveAll("/data/index/"+layout.HoleHeadsFileName))
+			f.store.reopen()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := newSwitchedFixture(t)
+			f.receive(100)
+			requireNoError(t, f.store.flushToIndex())
+			addHole(f)
+			f.store.close()
+			f.store.options.KeepsUnreadableIndex = true
+			f.flipTables()
+			if _, err := Open(f.store.options); err == nil || !strings.HasSuffix(err.Error(), " /data/index.replaced") {
+				t.Fatalf("Open = %v, expected an error with the marker's path", err)
+			}
+			f.flipTables()
+			if f.store.open(); f.store.IsRebuilt() || f.store.View().End != 2 {
+				t.Fatalf("IsRebuilt = %t with %d blocks, expected the previous index with 2", f.store.IsRebuilt(), f.store.View().End)
+			}
+			if err := f.store.RebuildAtStart(t.Context(), ErrDamaged, nil); !errors.Is(err, ErrDamaged) {
+				t.Fatalf("RebuildAtStart = %v, expected its cause", err)
+			}
+			f.store.close()
+			f.flipTables()
+			marker, err := f.disk.Create("/data/index.replaced", vfs.WriteCategoryUnspecified)
+			requireNoError(t, errors.Join(err, marker.Close()))
+			f.store.open()
+		})
+	}
+}
+
+func TestTabletRetainsADamagedIndexUntilItsHeadsAreConfirmed(t *testing.T) {
+	f, _ := newPrunedFixture(t)
+	earlierHeads := ListRefs(f.store.View().Heads)
+	f.receive(100)
+	requireNoError(t, f.store.flushToIndex())
+	f.store.pruneAll()
+	heads := ListRefs(f.store.View().Heads)
+	f.store.close()
+	f.flipTables()
+	if f.store.open(); !f.store.IsRebuilt() {
+		t.Fatal("IsRebuilt = false, expected a rebuild")
+	}
+	requireNoError(t, f.store.rebuildIndex())
+	f.store.reopen()
+	f.store.ConfirmHeads(earlierHeads)
+	f.requireRetainedIndex(true)
+	f.store.ConfirmHeads(heads)
+	f.requireRetainedIndex(false)
+}
+
+func TestIndexWithUnsavedHeadsIsNeverConfirmed(t *testing.T) {
+	f, disk := newPrunedFixture(t)
+	earlierHeads := ListRefs(f.store.View().Heads)
+	f.receive(100)
+	requireNoError(t, f.store.flushToIndex())
+	disk.injectError(errorfs.OpFileWrite, layout.HoleHeadsFileName, syscall.ENOSPC)
+	f.store.pruneAll()
+	f.store.close()
+	f.flipTables()
+	f.store.open()
+	f.store.ConfirmHeads(earlierHeads)
+	f.requireRetainedIndex(true)
+	requireNoError(t, f.disk.RemoveAll(retainedIndexPath))
+	f.requireRetainedIndex(false)
+}
+
+// The peer that has confirmed the holes may be discarding its own index.
+func TestRebuildRetainsAPrunedIndexUntilASecondConfirmation(t *testing.T) {
+	f, _ := newPrunedFixture(t)
+	heads := ListRefs(f.store.View().Heads)
+	requireNoError(t, f.store.rebuildIndex())
+	f.requireRetainedIndex(true)
+	f.store.ConfirmHeads(heads)
+	f.requireRetainedIndex(false)
+}
+
+func TestKnownFaultValuesOfARetainedIndexAreNotSalvaged(t *testing.T) {
+	f, _ := newPrunedFixture(t)
+	marker := f.drawValue(32)
+	requireNoError(t, errors.Join(f.store.PutSettings(Setting{Name: "marker", Value: marker}), f.store.Checkpoint()))
+	f.store.close()
+	// This table has the checkpoint, and no version or value.
+	flipByte(t, f.disk, f.listFilesWith(marker, "/data/index")[0], 0)
+	f.store.open()
+	f.requireRetainedIndex(true)
+	live, err := f.store.FindVersions([]byte("key1"))
+	requireNoError(t, err)
+	knownfault.ExpectFailure(t, len(live) == 1, "the rebuilt store lacks a key whose tables are intact")
+}

@@ -1,0 +1,40 @@
+package syncer
+
+import (
+	"time"
+
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+// retainedQueryInterval is the time between two queries to one peer for the heads of a retained index.
+const retainedQueryInterval = 10 * time.Second
+
+// maintainRetainedIndexes asks the peers for the hole heads of the indexes that a rebuild has retained, and removes the confirmed indexes.
+// It takes the mutex itself.
+func (r *Replica) maintainRetainedIndexes(now time.Time) {
+	if err := r.store.RemoveConfirmedIndexes(); err != nil {
+		r.logger.Debug("cannot remove a retained index yet", "error", err)
+	}
+	headsByIndex := r.store.ListUnconfirmedHeads()
+	if len(headsByIndex) == 0 {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.sessions {
+		if now.Sub(s.retainedQueryTime).Abs() < retainedQueryInterval {
+			continue
+		}
+		s.retainedQueryTime = now
+		for _, heads := range headsByIndex {
+			if len(heads) == 0 || len(s.queries.open) >= maxOpenQueries {
+				continue
+			}
+			refs := heads[:min(len(heads), wire.MaxQueryCount)]
+			s.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs}, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
+				r.store.ConfirmHeads(wire.SelectRefs(refs, answer.Bits))
+				r.requestMaintenance()
+			}))
+		}
+	}
+}
