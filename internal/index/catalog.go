@@ -21,6 +21,8 @@ import (
 
 const (
 	catalogFileName = "CATALOG"
+	// catalogCopyName is absent, or at least as recent as the catalog.
+	catalogCopyName = catalogFileName + ".copy"
 	tableSuffix     = ".sst"
 	// pebbleDirectory is the directory that Pebble sees.
 	pebbleDirectory = "/"
@@ -37,7 +39,7 @@ func IsCorruption(err error) bool { return pebble.IsCorruptionError(err) }
 
 // catalogFS is the file system that Pebble sees. Tables are on disk, and all
 // other files are in memory. Each fsync of the manifest saves it to disk as the
-// catalog, one checksummed file that is replaced atomically.
+// catalog, a checksummed file that is replaced atomically and has a second copy.
 //
 // On a real disk, Pebble ends the process when a write of its manifest fails,
 // cannot open without writing, and takes a damaged manifest for a shorter one.
@@ -79,26 +81,45 @@ func openCatalog(options Options, format pebble.FormatMajorVersion) (*catalogFS,
 			_ = c.disk.Remove(c.getDiskPath(name)) // The next run of that name replaces it.
 		}
 	}
-	if !slices.Contains(names, catalogFileName) {
-		if options.MustExist {
-			return nil, fmt.Errorf("%w: %s is missing", ErrCorrupt, catalogFileName)
-		}
+	if !options.MustExist && !slices.Contains(names, catalogFileName) && !slices.Contains(names, catalogCopyName) {
 		return c, nil
 	}
-	if c.latest, err = fileutil.ReadFile(c.disk, c.getDiskPath(catalogFileName)); fileutil.IsUnreadable(err) {
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	} else if err != nil {
+	if c.latest, err = c.readCatalog(catalogFileName); errors.Is(err, ErrCorrupt) && slices.Contains(names, catalogCopyName) {
+		options.Logger.Warn("the index catalog is damaged; restoring it from its second copy", "error", err)
+		if c.latest, err = c.readCatalog(catalogCopyName); err == nil {
+			err = c.disk.Rename(c.getDiskPath(catalogCopyName), c.getDiskPath(catalogFileName))
+		}
+	}
+	// A killed process may have renamed the catalog without an fsync, and Pebble is about to remove what it does not name.
+	if err == nil {
+		err = fileutil.SyncDirectory(c.disk, c.directory)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if len(c.latest) < crc32.Size || binary.LittleEndian.Uint32(c.latest) != crc32.ChecksumIEEE(c.latest[crc32.Size:]) {
-		return nil, fmt.Errorf("%w: %s fails its checksum", ErrCorrupt, catalogFileName)
+	if copied, _ := c.readCatalog(catalogCopyName); !slices.Equal(copied, c.latest) {
+		_ = c.saveCopy() // A failing disk must not prevent a start, and the next save tries again.
 	}
 	reader := codec.NewReader(c.latest[crc32.Size:])
 	savedFormat, manifestName := pebble.FormatMajorVersion(reader.Uint()), string(reader.Bytes())
-	// A killed process may have renamed the catalog without an fsync, and Pebble is about to remove what it does not name.
-	return c, errors.Join(fileutil.SyncDirectory(c.disk, c.directory),
-		fileutil.WriteFile(c.MemFS, c.PathJoin(pebbleDirectory, manifestName), reader.Rest()),
+	return c, errors.Join(fileutil.WriteFile(c.MemFS, c.PathJoin(pebbleDirectory, manifestName), reader.Rest()),
 		c.setMarker("manifest", manifestName), c.setMarker("format-version", savedFormat.String()))
+}
+
+// readCatalog returns ErrCorrupt if the file name is missing, has a bad sector or fails its checksum.
+func (c *catalogFS) readCatalog(name string) ([]byte, error) {
+	content, err := fileutil.ReadFile(c.disk, c.getDiskPath(name))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%w: %s is missing", ErrCorrupt, name)
+	case fileutil.IsUnreadable(err):
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case err != nil:
+		return nil, err
+	case len(content) < crc32.Size || binary.LittleEndian.Uint32(content) != crc32.ChecksumIEEE(content[crc32.Size:]):
+		return nil, fmt.Errorf("%w: %s fails its checksum", ErrCorrupt, name)
+	}
+	return content, nil
 }
 
 func (c *catalogFS) setMarker(name, value string) error {
@@ -146,6 +167,9 @@ func (c *catalogFS) save() error {
 	// The tables are durable, and their names must be before a catalog refers to them.
 	err := fileutil.SyncDirectory(c.disk, c.directory)
 	if err == nil {
+		err = c.saveCopy()
+	}
+	if err == nil {
 		err = fileutil.WriteFile(c.disk, c.getDiskPath(catalogFileName), c.latest)
 	}
 	c.blocksReads.Store(err != nil && (c.blocksReads.Load() || c.isChangingReads.Load()))
@@ -154,6 +178,19 @@ func (c *catalogFS) save() error {
 	}
 	c.removeTables()
 	return nil
+}
+
+// saveCopy removes a copy that it cannot replace, since an outdated one would undo durable runs. The caller holds mutex.
+func (c *catalogFS) saveCopy() error {
+	path := c.getDiskPath(catalogCopyName)
+	if fileutil.WriteFile(c.disk, path, c.latest) == nil {
+		return nil
+	}
+	_ = c.disk.Remove(path + ".tmp") // It only takes space that the catalog may need.
+	if err := c.disk.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fileutil.SyncDirectory(c.disk, c.directory)
 }
 
 // removeTables keeps in removals the tables that it cannot remove. The caller holds mutex.

@@ -32,9 +32,9 @@ func TestLookupsSeeCommitsAndReleaseTables(t *testing.T) {
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
 		names, err := disk.List("/")
 		if err != nil || time.Now().After(deadline) {
-			t.Fatalf("files = %v (error %v), expected the catalog and one table", names, err)
+			t.Fatalf("files = %v (error %v), expected the catalog, its copy and one table", names, err)
 		}
-		if len(names) == 2 {
+		if len(names) == 3 {
 			break
 		}
 	}

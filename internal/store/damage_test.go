@@ -313,7 +313,9 @@ func TestCorruptIndexIsRebuiltFromTheLog(t *testing.T) {
 		case 1:
 			requireNoError(t, disk.Remove(table))
 		case 2:
-			flipByte(t, disk, "/data/index/CATALOG", random.Int64N(1000))
+			offset := random.Int64N(1000)
+			flipByte(t, disk, "/data/index/CATALOG", offset)
+			flipByte(t, disk, "/data/index/CATALOG.copy", offset)
 		default:
 			flipByte(t, disk, table, 10)
 			if s.open(); !s.isSalvaged() {

@@ -194,7 +194,7 @@ func TestUnreadableCatalogOfAPrunedRelayIsKept(t *testing.T) {
 	requireNoError(t, errors.Join(f.store.flushToIndex(), f.store.WriteHoleRecord([]byte("heads"))))
 	f.store.close()
 	f.store.options.KeepsUnreadableIndex = true
-	disk.failDirectory("/data/index/CATALOG")
+	disk.injectError(errorfs.OpOpen, "/data/index/CATALOG", syscall.EIO)
 	if _, err := Open(f.store.options); !fileutil.IsUnreadable(err) || !strings.HasSuffix(err.Error(), " /data/index.replaced") {
 		t.Fatalf("Open = %v, expected the read error and the marker's path", err)
 	}
@@ -203,7 +203,7 @@ func TestUnreadableCatalogOfAPrunedRelayIsKept(t *testing.T) {
 		t.Fatal("the index was rebuilt, although it is readable again")
 	}
 	f.store.close()
-	disk.failDirectory("/data/index/CATALOG")
+	disk.injectError(errorfs.OpOpen, "/data/index/CATALOG", syscall.EIO)
 	requireNoError(t, fileutil.WriteFile(f.disk, "/data/index.replaced", nil))
 	f.store.open()
 	f.store.requireVersionCount("key1", 1)

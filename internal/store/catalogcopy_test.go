@@ -1,0 +1,41 @@
+package store
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const catalogPath = "/data/index/CATALOG"
+
+func TestPrunedIndexSurvivesDamageToOneCatalogCopy(t *testing.T) {
+	f, disk := newPrunedFixture(t)
+	for i, damage := range []func(){
+		func() { flipByte(t, f.disk, catalogPath, 20) },
+		func() { flipByte(t, f.disk, catalogPath+".copy", 20) },
+		func() { requireNoError(t, f.disk.Remove(catalogPath)) },
+		func() { disk.failDirectory(catalogPath) },
+	} {
+		f.store.close()
+		damage()
+		if f.store.open(); f.store.IsRebuilt() {
+			t.Fatalf("fault %d has caused a rebuild", i)
+		}
+		f.store.requireState(f.history.mergeBlocks(makeSet(f.history.blocks)))
+	}
+}
+
+func TestOutdatedCatalogCopyIsNotUsed(t *testing.T) {
+	f, disk := newPrunedFixture(t)
+	disk.injectError(errorfs.OpFileWrite, catalogPath+".copy", syscall.ENOSPC)
+	f.receive(100)
+	requireNoError(t, f.store.flushToIndex())
+	f.store.close()
+	flipByte(t, f.disk, catalogPath, 20)
+	f.store.options.KeepsUnreadableIndex = true
+	if _, err := Open(f.store.options); err == nil || !strings.Contains(err.Error(), "CATALOG fails its checksum") {
+		t.Fatalf("Open = %v, expected the checksum error of the catalog", err)
+	}
+}
