@@ -208,3 +208,23 @@ func TestUnreadableCatalogOfAPrunedRelayIsKept(t *testing.T) {
 	f.store.open()
 	f.store.requireVersionCount("key1", 1)
 }
+
+func TestErasureOfAReplacedDirectoryContinuesAfterARebuild(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	requireNoError(t, errors.Join(f.disk.MkdirAll("/data/partial", 0o700), fileutil.WriteFile(f.disk, "/data/partial/file", nil)))
+	disk.failDirectory("/data/partial")
+	_, err := f.store.OpenDisposableDirectory("partial")
+	requireNoError(t, errors.Join(err, f.store.rebuildIndex()))
+	var progress Erasure
+	for more := true; more; {
+		more, err = f.store.Erase(t.Context(), &progress)
+		requireNoError(t, err)
+	}
+	if requireNoError(t, f.store.rebuildIndex()); f.store.RetryErasure() {
+		t.Fatal("RetryErasure = true while /data/partial is unreadable")
+	}
+	disk.intercept.Store(nil)
+	if isComplete, paths := f.store.RetryErasure(), f.listFiles("/data/partial"); !isComplete || len(paths) > 0 {
+		t.Fatalf("RetryErasure = %t with the files %v, expected true and none", isComplete, paths)
+	}
+}

@@ -68,6 +68,9 @@ func (s *Store) Erase(ctx context.Context, progress *Erasure) (more bool, err er
 
 // RetryErasure repeats the removals that have failed. It reports whether no file remains that Erase should have removed.
 func (s *Store) RetryErasure() (isComplete bool) {
+	if s.hasUnerasedDirectories.Load() {
+		s.hasUnerasedDirectories.Store(s.eraseReplacedDirectories() != nil)
+	}
 	return s.index.RetryRemovals() && !s.hasUnerasedFiles.Load() && !s.hasUnerasedDirectories.Load() && !s.hasRetainedIndex()
 }
 
