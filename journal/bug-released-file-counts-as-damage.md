@@ -10,6 +10,10 @@ which can need far more room than the file has freed. The tester's log fits that
 
 **Cost.** One more log record and fsync per released file.
 
-**Not fixed.** If not even that record can be written, or the process ends first, the blocks count as damaged until the disk has room.
+**Second fix.** If not even that record could be written, or the process ended first, the blocks still counted as damaged. The store now overwrites the preallocated `index/RELEASED` with the prefix before the removal.
+A start reads it, and the start and each step of maintenance try to commit the hole. Until then, `verify` and the damaged set treat the blocks as pruned, and a backup fails with `ErrDiskFull`, not `ErrDamaged`.
+That costs 2 KiB, and two fsyncs per released file. `TestReleasedFileIsNotDamageBeforeItsHoleIsCommitted` shows it.
+
+**Not fixed.** The overwrite can fail on a copy-on-write file system, or if the heads exceed 2 KiB. The file is removed anyway, since nothing else frees the disk, and a restart before the hole's commit finds damage.
 
 **Tests.** `TestReleasedFileIsPrunedBeforeTheRestOfItsPrefix` fails with the tester's error without the fix. The random run was not repeated.

@@ -12,7 +12,7 @@ import (
 const damageSetting, scrubSetting = "damaged", "scrub"
 
 func (s *Store) addDamage(damage *DamageError) {
-	if s.damage.Add(damage.Positions) {
+	if !s.isInReleasedHole(damage.Positions.First) && s.damage.Add(damage.Positions) {
 		s.options.Logger.Warn("stored blocks are damaged and will be fetched again", "error", damage)
 		s.background.requestMaintenance()
 		s.endCopyDelay() // The log has the only durable copy of a delayed value.
@@ -92,7 +92,7 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 		IsInHole: func(position uint64) bool {
 			s.mutex.RLock()
 			defer s.mutex.RUnlock()
-			return s.frontier.IsInHole(position)
+			return s.frontier.IsInHole(position) || s.isInReleasedHole(position)
 		},
 		IsCollected: func(position uint64) bool {
 			s.LockPositions()

@@ -120,7 +120,7 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 				s.valueCache.Close()
 			}
 		}()
-		err = errors.Join(copiedError, s.loadDamage())
+		err = errors.Join(copiedError, s.loadReleasedPrefix(), s.loadDamage())
 	}
 	if err == nil {
 		err = s.loadUnerasedTime()
@@ -129,7 +129,10 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 		err = s.recoverLog(ctx, loaded.Damage)
 	}
 	if err == nil {
-		_ = s.migrateHorizon() // Maintenance retries it, and reports a failure.
+		// Maintenance retries both, and reports a failure.
+		if s.migrateHorizon() == nil {
+			_ = s.CommitReleasedHole()
+		}
 	}
 	if err != nil {
 		return errors.Join(err, s.writer.Close(), s.index.Close())

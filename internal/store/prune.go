@@ -100,7 +100,7 @@ func (s *Store) Prune(prefix Prefix) (more bool, err error) {
 	if err := s.migrateHorizon(); err != nil {
 		return false, err
 	}
-	_ = s.commitReleasedHole() // The next call tries again, and the hole of prefix includes it.
+	_ = s.CommitReleasedHole() // The next call tries again, and the hole of prefix includes it.
 	if more, err := s.copyValuesBelow(prefix.End); more || err != nil {
 		return more, err
 	}

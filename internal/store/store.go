@@ -170,6 +170,8 @@ type Store struct {
 
 	// obsoleteSegments await their removal. checkpointMutex guards them.
 	obsoleteSegments []uint64
+	// releasedFile is guarded by checkpointMutex.
+	releasedFile sectorFile
 	// discardedTails await their erasure. checkpointMutex guards them.
 	discardedTails []*mergelog.DiscardedTail
 	rebuild        *recovery.Rebuild

@@ -38,6 +38,7 @@ func (r *Replica) maintainLog() (more bool, err error) {
 	r.mutex.Lock()
 	current, space := r.pruning, r.space
 	r.mutex.Unlock()
+	_ = r.store.CommitReleasedHole() // The store has logged a failure, and the next step tries again.
 	var next pruning
 	switch {
 	case r.config.RetentionBytes == 0, defect.IsEnabled(defect.NoPruningWhileStaged) && r.store.View().StagedCount > 0:

@@ -44,7 +44,7 @@ func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 		return false // A step that began before the damage was found may still add a hole.
 	}
 	view := r.store.View()
-	if view.Horizon.End+r.store.CountDamaged() == 0 {
+	if view.Horizon.End+r.store.CountDamaged() == 0 && !r.store.IsReleased(0) {
 		return true
 	}
 	isMerged := make(map[block.Ref]bool)

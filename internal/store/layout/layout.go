@@ -54,6 +54,9 @@ const (
 // HoleHeadsFileName is a file in the directory of an index that has, or is about to have, a hole.
 const HoleHeadsFileName = "HEADS"
 
+// ReleasedFileName is a file in the directory of an index. It describes the log files that were removed before their hole was committed.
+const ReleasedFileName = "RELEASED"
+
 // ListDirectoryNames returns the subdirectories whose content a store may change or remove.
 func ListDirectoryNames() []string {
 	return []string{
