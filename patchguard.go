@@ -2,6 +2,7 @@ package dagkv
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/document"
@@ -52,21 +53,44 @@ func (f *putFinder) findPut(replicaStore *store.Store, key string, live []store.
 	return false, nil
 }
 
-// isPatch reports whether step has a stamp of the time of its block that no stored version which it supersedes has.
+// isPatch reports whether step has the value that a patch at the time of its block makes of the versions that it supersedes.
+// It reports false if one of those is not stored.
 func (w *versionWalk) isPatch(step walkStep) (bool, error) {
-	var written, superseded document.Document
+	var written, base document.Document
 	if isDocument := step.hasBlock && written.Parse(bytes.Clone(step.Value), step.version.Time) == nil; !isDocument {
 		return false, nil
 	}
-	for _, version := range step.supersedes {
-		base, err := w.readVersion(version)
-		if err != nil {
-			return false, err
-		}
-		if superseded.Parse(base.Value, version.Time) == nil {
-			written.ClearKnownTimes(&superseded)
-		}
+	err := w.mergeSuperseded(&base, step)
+	if errors.Is(err, store.ErrPruned) || errors.Is(err, document.ErrNotDocument) || errors.Is(err, document.ErrTooLarge) {
+		return false, nil
 	}
-	// A batch may be dated store.MaxClockLead after its stamps.
-	return int64(written.GetLatestTime()) >= step.writeTime.Add(-store.MaxClockLead).UnixMilli(), nil
+	return err == nil && written.IsPatchOf(&base, uint64(step.writeTime.UnixMilli()), uint64(store.MaxClockLead.Milliseconds())), err
+}
+
+// mergeSuperseded sets merged, which is empty, to the document of the versions that step supersedes.
+func (w *versionWalk) mergeSuperseded(merged *document.Document, step walkStep) error {
+	if len(step.supersedes) == 0 {
+		return nil
+	}
+	entries := make([]store.Entry, 0, len(step.supersedes))
+	for _, version := range slices.Backward(step.supersedes) {
+		entries = append(entries, store.Entry{Version: version})
+	}
+	readStep := func(entry store.Entry) (walkStep, error) {
+		superseded, err := w.readVersion(entry.Version)
+		if err == nil && !superseded.hasContent {
+			err = store.ErrPruned
+		}
+		return superseded, err
+	}
+	winner, err := readStep(entries[0])
+	if err != nil || winner.Deleted {
+		merged.Reset(winner.version.Time)
+		return err
+	}
+	_, err = mergeVersions(merged, bytes.Clone(winner.Value), entries, func(entry store.Entry) (store.Content, error) {
+		loser, err := readStep(entry)
+		return store.Content{Value: loser.Value}, err
+	})
+	return err
 }

@@ -27,6 +27,15 @@ func TestDelayedRemotePatchDoesNotReplaceAPutThatKeptItsStamps(t *testing.T) {
 		_, err := node.Import(t.Context(), yieldOperations([]dagkv.Operation{exported}, nil), 1)
 		requireNoError(t, err)
 	}
+	copyDraft := func(t *testing.T, node *dagkv.Node) {
+		patchDocument(t, node, "draft", `{"note":"newer"}`, nil)
+		record, err := node.Get(t.Context(), "draft")
+		requireNoError(t, err)
+		putValue(t, node, "a", string(record.Value))
+	}
+	putFutureStamp := func(t *testing.T, node *dagkv.Node) {
+		putValue(t, node, "a", `{"status":"newer","added":1,"_dagkv":{"origin":0,"times":{"added":9000000000000}}}`)
+	}
 	for name, test := range map[string]struct {
 		newerWrites      []writeFunc
 		expectedError    error
@@ -35,6 +44,8 @@ func TestDelayedRemotePatchDoesNotReplaceAPutThatKeptItsStamps(t *testing.T) {
 		"put":                     {[]writeFunc{makeStatusPut("newer")}, dagkv.ErrBusy, `{"status":"newer"}`},
 		"put of the same value":   {[]writeFunc{makeStatusPut("open")}, dagkv.ErrBusy, `{"status":"open"}`},
 		"import":                  {[]writeFunc{importExport}, dagkv.ErrBusy, `{"status":"newer","added":1}`},
+		"put of a patched draft":  {[]writeFunc{copyDraft}, dagkv.ErrBusy, `{"note":"newer"}`},
+		"put of a future stamp":   {[]writeFunc{putFutureStamp}, dagkv.ErrBusy, `{"status":"newer","added":1}`},
 		"put before a patch":      {[]writeFunc{makeStatusPut("newer"), patchNote}, dagkv.ErrBusy, `{"status":"newer","note":"newer"}`},
 		"put after a patch":       {[]writeFunc{patchNote, makeStatusPut("newer")}, dagkv.ErrBusy, `{"status":"newer","note":"newer"}`},
 		"patches of other member": {[]writeFunc{patchNote, patchNote}, nil, `{"status":"delayed","note":"newer"}`},

@@ -45,6 +45,9 @@ type member struct {
 	rank  uint32
 }
 
+// getNextTime returns the time that a patch at the time clock gives m.
+func (m *member) getNextTime(clock uint64) uint64 { return min(max(clock, m.time+1), maxTime) }
+
 func compareMembers(a, b *member) int {
 	return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.time, b.time), bytes.Compare(a.value, b.value))
 }
@@ -131,7 +134,7 @@ func (d *Document) Apply(patch *Patch, clock int64) error {
 			current = d.addMember(change)
 		}
 		current.value, current.rank = change.value, change.rank
-		current.time = min(max(uint64(max(clock, 0)), current.time+1), maxTime)
+		current.time = current.getNextTime(uint64(max(clock, 0)))
 	}
 	return nil
 }
@@ -147,21 +150,27 @@ func (d *Document) GetReplacedTime(patch *Patch) uint64 {
 	return replacedTime
 }
 
-// ClearKnownTimes sets the time of each member to 0 unless it is later than in base.
-func (d *Document) ClearKnownTimes(base *Document) {
+// IsPatchOf reports whether Apply at the time clock can have turned base into d, and has dated a member at most maxLead after clock.
+func (d *Document) IsPatchOf(base *Document, clock, maxLead uint64) bool {
+	if d.origin != base.origin || d.originChecksum != base.originChecksum {
+		return false
+	}
+	hasCurrentStamp, commonCount := false, 0
 	for _, current := range d.members.All() {
-		if known := base.findMember(current.name); known != nil && known.time >= current.time {
-			current.time = 0
+		var previous member
+		if found := base.findMember(current.name); found != nil {
+			previous = *found
+			commonCount++
 		}
+		if compareMembers(current, &previous) == 0 {
+			continue
+		}
+		if current.rank < previous.rank || current.time != previous.getNextTime(clock) {
+			return false
+		}
+		hasCurrentStamp = hasCurrentStamp || current.time <= clock+maxLead
 	}
-}
-
-// GetLatestTime returns the greatest time of a member.
-func (d *Document) GetLatestTime() (latestTime uint64) {
-	for _, current := range d.members.All() {
-		latestTime = max(latestTime, current.time)
-	}
-	return latestTime
+	return hasCurrentStamp && commonCount == base.members.count
 }
 
 // EncodeObject returns the JSON object without its stamps.
