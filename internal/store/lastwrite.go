@@ -2,8 +2,12 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
@@ -39,6 +43,9 @@ func (l *lastWriteFile) reserveSector(writer block.Writer, outbox Outbox) error 
 	size := len(l.content)
 	if err := l.writeAt(make([]byte, fileSectorBytes), len(l.entries)*fileSectorBytes); err != nil {
 		l.content = l.content[:size] // A confirmation can free a sector, whose overwrite must need no space.
+		if vfs.IsNoSpaceError(err) || errors.Is(err, syscall.ENOSPC) {
+			err = ErrDiskFull
+		}
 		return fmt.Errorf("extend %s: %w", layout.LastWriteFileName, err)
 	}
 	l.entries = append(l.entries, OutboxEntry{})

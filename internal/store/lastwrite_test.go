@@ -108,8 +108,8 @@ func TestWriteWithoutSpaceForItsLastWriteSectorIsNotSaved(t *testing.T) {
 		return strings.Contains(operation.Path, "LASTWRITE") && (operation.Kind == errorfs.OpCreate || operation.Offset >= info.Size())
 	})
 	f.store.hasClockJumped.Store(true)
-	if err := f.store.Write(makePut("refused", "value")); !errors.Is(err, ErrStorage) {
-		t.Fatalf("Write = %v, expected ErrStorage", err)
+	if err := f.store.Write(makePut("refused", "value")); !errors.Is(err, ErrDiskFull) {
+		t.Fatalf("Write = %v, expected ErrDiskFull", err)
 	}
 	f.store.requireVersionCount("refused", 0)
 	if size := len(f.store.lastWrite.content); int64(size) != info.Size() {
