@@ -34,7 +34,7 @@ func (n *Node) Import(ctx context.Context, operations iter.Seq2[Operation, error
 	if err != nil {
 		return 0, err
 	}
-	im := &importer{node: n, batchSize: batchSize, raceGuard: guard, keys: make(map[string]importedKey)}
+	im := &importer{node: n, batchSize: batchSize, raceGuard: guard, indexes: make(map[string]int)}
 	for operation, readError := range operations {
 		if err = readError; err == nil {
 			err = im.add(ctx, operation)
@@ -56,24 +56,21 @@ type importer struct {
 	raceGuard *store.RaceGuard
 
 	batch                  []Operation
+	indexes                map[string]int
 	batchCount, batchBytes int
 
 	writes []*store.Write
 	// counts[i] is the number of imported operations that writes[i] stands for.
 	counts                 []int
 	groupCount, groupBytes int
-	// keys has those of writes and batch. maxVersionCount is their greatest versionCount.
-	keys            map[string]importedKey
-	maxVersionCount int
+	// keys has the key of each operation of writes.
+	keys []string
 
 	// committed receives the result of the commit in progress, which updates saved.
 	committed chan error
 	saved     int
 	failed    bool
 }
-
-// importedKey locates the last operation on a key in a group, and counts the group's blocks that write the key.
-type importedKey struct{ writeIndex, batchIndex, versionCount int }
 
 func (im *importer) add(ctx context.Context, operation Operation) error {
 	if err := ValidateOperation(operation); err != nil {
@@ -94,11 +91,10 @@ func (im *importer) add(ctx context.Context, operation Operation) error {
 		}
 	}
 	operation.Value = bytes.Clone(operation.Value) // The iterator may reuse its buffer.
-	if key, found := im.keys[operation.Key]; found && key.writeIndex == len(im.writes) {
-		im.batch[key.batchIndex] = operation
+	if index, repeated := im.indexes[operation.Key]; repeated {
+		im.batch[index] = operation
 	} else {
-		im.keys[operation.Key] = importedKey{len(im.writes), len(im.batch), key.versionCount + 1}
-		im.batch, im.maxVersionCount = append(im.batch, operation), max(im.maxVersionCount, key.versionCount+1)
+		im.indexes[operation.Key], im.batch = len(im.batch), append(im.batch, operation)
 	}
 	im.batchCount++
 	im.batchBytes += size
@@ -112,9 +108,11 @@ func (im *importer) endBatch() {
 	write := im.node.makeWrite(im.batch)
 	write.AllowsRepeats = true
 	im.writes, im.counts = append(im.writes, write), append(im.counts, im.batchCount)
+	im.keys = appendLimitedKeys(im.keys, im.batch)
 	im.groupCount += im.batchCount
 	im.groupBytes += im.batchBytes
 	im.batch, im.batchCount, im.batchBytes = im.batch[:0], 0, 0
+	clear(im.indexes)
 }
 
 // commit starts writing the finished batches, once the previous group is saved.
@@ -128,15 +126,10 @@ func (im *importer) commit(ctx context.Context) error {
 	}
 	writes, counts, committed := im.writes, im.counts, make(chan error, 1)
 	im.writes, im.counts, im.groupCount, im.groupBytes, im.committed = nil, nil, 0, 0, committed
-	// The versions of a key are at least 1 ms apart, and readers would take a lead of over store.MaxClockLead for a wrong clock.
-	delay := time.Duration(im.maxVersionCount)*time.Millisecond - store.MaxClockLead/2
-	clear(im.keys)
-	im.maxVersionCount = 0
+	commitTime, release := im.node.reserveVersions(im.keys)
+	im.keys = nil
 	go func() {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		waitForCommitTime(ctx, commitTime)
 		err := im.node.useData(ctx, func() error {
 			err := im.node.writeToStore(ctx, im.raceGuard, writes)
 			for i := 0; i < len(writes) && writes[i].Err == nil; i++ {
@@ -147,6 +140,7 @@ func (im *importer) commit(ctx context.Context) error {
 		for _, write := range writes {
 			time.Sleep(time.Until(write.ReturnTime))
 		}
+		release()
 		committed <- err
 	}()
 	return nil

@@ -52,10 +52,11 @@ type patchBatch struct {
 }
 
 // writePatches writes a valid batch that has at least one patch.
-func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operations []Operation) (*store.Write, error) {
+func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operations []Operation, commitTime time.Time) (*store.Write, error) {
 	batch := &patchBatch{node: n, operations: operations, startTime: time.Now(), putFinder: putFinder{guard: guard}}
 	predecessors, leaveQueue := n.patchQueue.enqueue(operations)
 	defer leaveQueue()
+	waitForCommitTime(ctx, commitTime)
 	for _, done := range predecessors {
 		select {
 		case <-done:

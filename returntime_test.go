@@ -2,6 +2,7 @@ package dagkv_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,6 +62,30 @@ func TestConcurrentPutsOfOneKeyReturnAfterTheirTimes(t *testing.T) {
 	writers.Wait()
 	if lead := getClockLead(t, node, "key"); lead > 0 {
 		t.Errorf("the last put returned %v before the time of the last version", lead)
+	}
+}
+
+func TestConcurrentPutsOfOneKeyBoundItsClockLead(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	putValue(t, node, "key", "first")
+	var writers sync.WaitGroup
+	var remainingCount atomic.Int64
+	remainingCount.Store(1000)
+	for range remainingCount.Load() {
+		writers.Go(func() {
+			defer remainingCount.Add(-1)
+			if _, err := node.Put(t.Context(), "key", []byte("value")); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	var maxLead time.Duration
+	waitUntil(t, "all puts have returned", func() bool {
+		maxLead = max(maxLead, getClockLead(t, node, "key"))
+		return remainingCount.Load() == 0
+	})
+	if writers.Wait(); maxLead > 500*time.Millisecond {
+		t.Errorf("the key was %v ahead of the clock, expected at most 500ms", maxLead)
 	}
 }
 

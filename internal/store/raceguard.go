@@ -43,12 +43,13 @@ func (g *RaceGuard) IsProtected(position, timeMillis uint64) bool {
 }
 
 // checkVersions fails if operation would supersede a protected version among live. g may be nil.
-func (g *RaceGuard) checkVersions(operation *Operation, live []Entry) error {
+func (g *RaceGuard) checkVersions(operation *Operation, live []Entry, limiter *versionLimiter) error {
 	if g == nil || operation.Condition != nil && !g.IsProtectedTime(operation.ReplacedTime) {
 		return nil
 	}
 	for _, entry := range live {
-		if g.IsProtected(entry.Position, entry.Version.Time) && !g.isOwnBlock(entry.Dot) && !time.Now().Before(g.protectedFrom) {
+		if g.IsProtected(entry.Position, entry.Version.Time) && !g.isOwnBlock(entry.Dot) && !time.Now().Before(g.protectedFrom) &&
+			g.IsProtectedTime(limiter.getStartMillis(operation.Key, entry.Version)) {
 			return fmt.Errorf("%w: key %.64q has the newer version %s", ErrNewerVersion, operation.Key, entry.Version)
 		}
 	}
