@@ -121,3 +121,16 @@ func TestWriteWithoutSpaceForItsLastWriteSectorIsNotSaved(t *testing.T) {
 	f.store.requireVersionCount("refused", 0)
 	f.store.requireVersionCount("later", 1)
 }
+
+func TestWriteOfASecondWriterNeedsNoSpaceForItsLastWriteSector(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	f.store.hasClockJumped.Store(true)
+	f.put(10)
+	disk.failIf(func(operation errorfs.Op) bool {
+		return strings.Contains(operation.Path, "LASTWRITE") && (operation.Kind == errorfs.OpCreate || operation.Offset >= sectorFileBytes)
+	})
+	defer disk.intercept.Store(nil)
+	f.store.hasClockJumped.Store(true)
+	requireNoError(t, f.store.Write(makePut("second", "value")))
+	f.store.requireVersionCount("second", 1)
+}
