@@ -81,13 +81,15 @@ func (s *Store) Compare(c *ContextComparison, theirs ContextEntry, maxUnverified
 
 // NeedsProofByHash reports whether a count above the last block of entry confirms nothing. Such a count may be a clone's
 // branch, even on a disk that is known to be restored, unless a peer has that block by hash or this store has merged its successor.
+// The writers of a backup of an earlier format are exempt, since it may lack their last blocks.
 func (s *Store) NeedsProofByHash(entry OutboxEntry) bool {
 	counted, err := s.FindContextEntry(entry.GetWriter())
 	return err != nil || s.needsProofByHash(entry, counted)
 }
 
 func (s *Store) needsProofByHash(entry OutboxEntry, counted ContextEntry) bool {
-	return entry.GetWriter() != 0 && entry.Last.ID != block.ID{} &&
+	_, isRestored := s.restoredWriters.Find(entry.GetWriter())
+	return entry.GetWriter() != 0 && entry.Last.ID != block.ID{} && !isRestored &&
 		counted.Count <= entry.Last.Dot.Sequence && !s.View().Forks.IsAmbiguous(entry.Last.Dot)
 }
 

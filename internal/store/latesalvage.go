@@ -88,7 +88,9 @@ func (s *Store) salvageLateFile(records *mergelog.RecordScanner) error {
 		return err
 	}
 	err = s.restoreLostBlocks(func(restore func(*pack.Pack) error) error {
-		return s.salvageFile(context.Background(), salvagedFile{records: records, salvageNumber: salvageNumber, restoreLost: restore, givenUp: givenUp})
+		return s.salvageFile(context.Background(), salvagedFile{
+			records: records, salvageNumber: salvageNumber, restoreLost: restore, givenUp: givenUp, forkedWriters: make(map[block.Writer]bool),
+		})
 	})
 	return errors.Join(err, s.detectOrphans())
 }

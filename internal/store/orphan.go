@@ -196,6 +196,23 @@ func (s *Store) markOrphanAncestors() error {
 	}
 }
 
+// MarkReplicatedOrphans keeps this device's format 1 blocks in orphans from a reissue if isReplicated says that a peer has them.
+// The outbox cannot count those. The marks are not durable, since a pass over all orphans precedes the reissue in each run.
+func (s *Store) MarkReplicatedOrphans(orphans *pack.Pack, isReplicated []bool) error {
+	if !slices.Contains(isReplicated, true) {
+		return nil
+	}
+	if err := orphans.DecodeKeys(); err != nil {
+		return err
+	}
+	for i := range orphans.Len() {
+		if ref := orphans.GetBlockLink(i).Ref(); isReplicated[i] && ref.Dot.IsLegacy() && s.isOwn(&orphans.Blocks[i]) {
+			s.replicatedOrphans.Store(ref.ID, nil)
+		}
+	}
+	return nil
+}
+
 // recordOwnOrphanIDs keeps the IDs of this device's orphans that a state merge has stood in for, so that it recognises their CIDs offline.
 func (s *Store) recordOwnOrphanIDs() error {
 	for cursor := (OrphanCursor{}); s.View().Horizon.End > 0; {
@@ -242,6 +259,7 @@ func (s *Store) RemoveOrphans() error {
 			err = s.rebuild.RemoveFiles(s.getOrphanFiles())
 		}
 		s.hasOrphans.Store(err != nil)
+		s.replicatedOrphans.Clear()
 		return err
 	})
 }

@@ -198,14 +198,17 @@ func (s *Store) salvageOutbox(entries []OutboxEntry) error {
 	})
 }
 
-// findOutboxEntries returns what a salvaged record says about the outbox. copied are the old log positions of the copy files.
-func (s *Store) findOutboxEntries(record *mergelog.Record, copied []Range) (entries []OutboxEntry) {
-	hasUnreplicated := record.IsLocal || record.Merged != nil && len(copied) > 0 && record.Merged.Range().End > copied[0].First
+// findOutboxEntries returns what a salvaged record says about the outbox.
+func (s *Store) findOutboxEntries(record *mergelog.Record, file salvagedFile) (entries []OutboxEntry) {
+	hasUnreplicated := record.IsLocal || record.Merged != nil && len(file.copied) > 0 && record.Merged.Range().End > file.copied[0].First
 	for _, mutation := range record.Mutations {
 		hasUnreplicated = hasUnreplicated || mutation.Key == keyspace.LocalRanges
 		if mutation.Key == keyspace.Outbox {
 			entries = append(entries, frontier.ReadOutbox(codec.NewReader(mutation.Value))...)
 		}
+	}
+	if !hasUnreplicated && record.Merged != nil && file.records.IsPackFile {
+		return append(entries, s.findContinuedEntries(record.Merged, file.forkedWriters)...)
 	}
 	if !hasUnreplicated || record.Merged == nil {
 		return entries
@@ -217,6 +220,25 @@ func (s *Store) findOutboxEntries(record *mergelog.Record, copied []Range) (entr
 		}
 	}
 	return append(entries, listOutboxEntries(own)...)
+}
+
+// findContinuedEntries returns entries for the blocks of repacked that continue a writer of the outbox, and updates forkedWriters.
+// A repack drops Record.IsLocal, so the segments alone may give an evicted writer an entry whose Last is not its last block.
+func (s *Store) findContinuedEntries(repacked *LogPack, forkedWriters map[block.Writer]bool) []OutboxEntry {
+	s.mutex.RLock()
+	outbox := s.frontier.Replication.Outbox
+	s.mutex.RUnlock()
+	var own []block.Ref
+	for i, dot := range repacked.Dots[repacked.ExternalCount:] {
+		switch entry, found := outbox.Find(dot.Writer); {
+		case !found || dot.IsLegacy() || entry.IsTruncated || forkedWriters[dot.Writer]:
+		case dot == entry.Last.Dot:
+			forkedWriters[dot.Writer] = repacked.GetBlockLink(i).Ref() != entry.Last
+		case dot.Sequence > entry.Last.Dot.Sequence:
+			own = append(own, repacked.GetBlockLink(i).Ref())
+		}
+	}
+	return listOutboxEntries(own)
 }
 
 // listOutboxEntries returns unconfirmed entries that include the blocks of own.

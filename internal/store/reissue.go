@@ -43,6 +43,11 @@ func (s *Store) HasUnmergedWrites() (bool, error) {
 
 // visitOwnOrphans calls visit for each pack of this device's unmerged orphans and of join blocks, decoded.
 func (s *Store) visitOwnOrphans(visit func(own *pack.Pack) error) error {
+	return s.visitOwnOrphansByStatus(false, visit)
+}
+
+// visitOwnOrphansByStatus is visitOwnOrphans, for the merged ones if selectsMerged is set.
+func (s *Store) visitOwnOrphansByStatus(selectsMerged bool, visit func(own *pack.Pack) error) error {
 	for cursor := (OrphanCursor{}); ; {
 		orphans, err := s.ReadOrphans(&cursor)
 		if orphans == nil || err != nil {
@@ -56,7 +61,10 @@ func (s *Store) visitOwnOrphans(visit func(own *pack.Pack) error) error {
 			// If a peer has a block that a hole may hide, that peer's state has brought it.
 			entry, _ := s.View().Replication.Outbox.Find(ref.Dot.Writer)
 			isMerged := status == StatusMerged || status == StatusUnknown && !ref.Dot.IsLegacy() && ref.Dot.Sequence <= entry.Peer.Count
-			return !isMerged && (s.isOwn(&orphans.Blocks[i]) || orphans.Blocks[i].IsJoin())
+			if _, isReplicated := s.replicatedOrphans.Load(ref.ID); isReplicated && status == StatusUnknown {
+				isMerged = true
+			}
+			return isMerged == selectsMerged && (s.isOwn(&orphans.Blocks[i]) || orphans.Blocks[i].IsJoin())
 		})
 		if err = errors.Join(err, lookupError); own != nil && err == nil {
 			if err = own.DecodeValues(); err == nil {
@@ -71,11 +79,15 @@ func (s *Store) visitOwnOrphans(visit func(own *pack.Pack) error) error {
 
 // AssessLoss returns what ReissueOrphans would report if no further block merged: the destroyed
 // blocks of the outbox, and this device's intact writes that are not visible.
-func (s *Store) AssessLoss() (loss Loss, err error) {
+func (s *Store) AssessLoss() (Loss, error) { return s.assessLossExcept(nil) }
+
+// assessLossExcept is AssessLoss without the blocks of the writers in isExcluded.
+func (s *Store) assessLossExcept(isExcluded map[block.Writer]bool) (loss Loss, err error) {
 	unmerged, err := s.listUnmergedEntries()
 	if err != nil {
 		return Loss{}, err
 	}
+	unmerged = slices.DeleteFunc(unmerged, func(entry OutboxEntry) bool { return isExcluded[entry.GetWriter()] })
 	// firstUnmerged has the lowest sequence number of each writer that is not known to be merged.
 	firstUnmerged, isIntact := make(map[block.Writer]uint64), make(map[block.Dot]bool)
 	for _, entry := range unmerged {
@@ -101,7 +113,7 @@ func (s *Store) AssessLoss() (loss Loss, err error) {
 		}
 		for i, dot := range own.Dots[own.ExternalCount:] {
 			isIntact[dot] = true
-			if id := own.GetBlockLink(i).Ref().ID; len(own.Blocks[i].Operations) > 0 && !isCounted[id] {
+			if id := own.GetBlockLink(i).Ref().ID; len(own.Blocks[i].Operations) > 0 && !isCounted[id] && !isExcluded[dot.Writer] {
 				isCounted[id] = true
 				loss.ReissuedCount++
 			}
@@ -136,22 +148,27 @@ func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 	if err != nil {
 		return err
 	}
-	if isAncestorLost && loss.ReissuedCount > 0 && s.hasUnmergedMissing() {
-		loss.LostCount = max(loss.LostCount, 1)
-	}
-	if loss.LostCount > 0 && !defect.IsEnabled(defect.NoLossReport) {
-		if err := s.recordLoss(loss); err != nil {
-			return err
-		}
-		s.options.Logger.Error("damage has destroyed blocks that no peer in reach has", "lost", loss.LostCount)
-	}
-	firstReissued := make(map[block.Writer]uint64)
-	var reissued []block.Dot
-	pass := &reissuePass{superseded: make(recovery.SupersededTimes)}
+	pass, newLoss := &reissuePass{superseded: make(recovery.SupersededTimes)}, loss
 	if loss.ReissuedCount > 0 {
 		if pass.repeated, err = s.findRepeatedOperations(&pass.originals); err != nil {
 			return err
 		}
+		if newLoss, err = s.excludeEarlierReissues(pass, loss); err != nil {
+			return err
+		}
+	}
+	if isAncestorLost && newLoss.ReissuedCount > 0 && s.hasUnmergedMissing() {
+		newLoss.LostCount = max(newLoss.LostCount, 1)
+	}
+	if newLoss.LostCount > 0 && !defect.IsEnabled(defect.NoLossReport) {
+		if err := s.recordLoss(newLoss); err != nil {
+			return err
+		}
+		s.options.Logger.Error("damage has destroyed blocks that no peer in reach has", "lost", newLoss.LostCount)
+	}
+	firstReissued := make(map[block.Writer]uint64)
+	var reissued []block.Dot
+	if loss.ReissuedCount > 0 {
 		if err := s.visitOwnOrphans(func(own *pack.Pack) error {
 			for i, dot := range own.Dots[own.ExternalCount:] {
 				if !own.Blocks[i].IsJoin() {
@@ -259,6 +276,42 @@ func (s *Store) findRepeatedOperations(originals *originalOperations) (map[opera
 	return repeated, nil
 }
 
+// excludeEarlierReissues adds to pass.repeated the operations that a merged orphan repeats, and returns loss without the writers that have no others,
+// whose loss was reported before that reissue. Store format 2 has recorded no truncation, and a hole may hide its reissues from the log.
+func (s *Store) excludeEarlierReissues(pass *reissuePass, loss Loss) (Loss, error) {
+	isRepeated := make(map[uint64]bool)
+	err := s.visitOrphanOperations(true, func(content *block.Block, id operationID, digest uint64) {
+		// Times stop growing at block.MaxTime, and then identify nothing.
+		if found, isOfWriter := pass.originals.findDigest(digest, content.Dot.Writer); found && !isOfWriter && id.time < block.MaxTime {
+			isRepeated[digest] = true
+		}
+	})
+	if len(isRepeated) == 0 || err != nil {
+		return loss, err
+	}
+	isReported := make(map[block.Writer]bool)
+	if err := s.visitOrphanOperations(false, func(content *block.Block, id operationID, digest uint64) {
+		if isRepeated[digest] {
+			pass.repeated[id] = true
+		}
+		areRepeated, found := isReported[content.Dot.Writer]
+		isReported[content.Dot.Writer] = isRepeated[digest] && (areRepeated || !found)
+	}); err != nil {
+		return loss, err
+	}
+	return s.assessLossExcept(isReported)
+}
+
+// visitOrphanOperations calls visit for each operation that visitOwnOrphansByStatus selects, with its result of digestOperation.
+func (s *Store) visitOrphanOperations(selectsMerged bool, visit func(content *block.Block, id operationID, digest uint64)) error {
+	return s.visitOwnOrphansByStatus(selectsMerged, func(own *pack.Pack) error {
+		for i := range own.Blocks {
+			visitDigests(&own.Blocks[i], func(key []byte, time, digest uint64) { visit(&own.Blocks[i], operationID{string(key), time}, digest) })
+		}
+		return nil
+	})
+}
+
 // reissuePass is the state of one series of calls of reissue.
 type reissuePass struct {
 	// repeated and omitted have the operations to skip: those that are committed, and those that a write of an earlier pass had superseded.
@@ -267,10 +320,15 @@ type reissuePass struct {
 	// superseded collects the versions that the originals name and the store lacks. A late salvage may find them.
 	superseded recovery.SupersededTimes
 	originals  originalOperations
+	// blockTimes is the cache of readBlockTime. A pass stays within one generation, so the positions keep their blocks.
+	blockTimes map[uint64]uint64
 }
 
 // reissue commits a local block for each of originals that is not yet repeated. The caller holds commitMutex.
 func (s *Store) reissue(originals []block.Block, pass *reissuePass) error {
+	if pass.blockTimes == nil {
+		pass.blockTimes = make(map[uint64]uint64)
+	}
 	group := &writeGroup{store: s, now: s.options.Now()}
 	if err := s.chooseWriter(group.now); err != nil {
 		return err
@@ -328,7 +386,7 @@ func (s *Store) makeReissuedBlock(original *block.Block, pass *reissuePass) (*bl
 				return nil, err
 			}
 			isOwn := string(written.Author) == s.options.Author || bytes.Equal(written.Author, original.Author)
-			blockTime, err := s.readBlockTime(entry)
+			blockTime, err := s.readBlockTime(entry, pass.blockTimes)
 			if err != nil {
 				return nil, err
 			}

@@ -195,6 +195,10 @@ type Store struct {
 	recordFiles recordFiles
 	// inheritedOutbox is that of the store whose Rebuild has opened this one.
 	inheritedOutbox Outbox
+	// replicatedOrphans has a block.ID key for each block of MarkReplicatedOrphans.
+	replicatedOrphans sync.Map
+	// restoredWriters are the entries from a backup that has not ended its writer. Only start sets it.
+	restoredWriters Outbox
 	copies          copyState
 	hasCopyFiles    atomic.Bool
 	// hasCheckedReplay says that checkpointUncopied has succeeded.

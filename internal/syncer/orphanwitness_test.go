@@ -5,6 +5,8 @@ import (
 	"io"
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/store"
 )
 
 // The neighbour has pruned a format 1 block above the tablet's legacy horizon, so it cannot verify that horizon.
@@ -35,5 +37,30 @@ func TestSalvagedTabletSettlesFormat1OrphansWithoutAVerifiedHorizon(t *testing.T
 	tablet.requireStateOf(neighbour, "key/0", "key/19")
 	if view := tablet.store.View(); view.End != neighbour.store.View().End || view.StagedCount > 0 {
 		t.Errorf("the tablet has %d merged and %d staged blocks, expected %d and 0", view.End, view.StagedCount, neighbour.store.View().End)
+	}
+}
+
+// The neighbour has the tablet's format 1 writes behind its legacy horizon, so only the relay behind it recognises them.
+func TestSalvagedTabletDoesNotReissueFormat1WritesThatARelayHas(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.writeLegacy("pruned", 9)
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	for index := range 10 {
+		relay.writeLegacy(fmt.Sprint("key/", index), 10)
+		tablet.writeLegacy(fmt.Sprint("key/", index), 10)
+	}
+	requireNoError(t, relay.store.Write(&store.Write{Author: "office", Now: network.now, Operations: []store.Operation{{Key: []byte("key/5"), Value: []byte("done")}}}))
+	neighbour := network.addNodeFromState("neighbour", relay)
+	network.connect(neighbour, relay)
+	tablet.author = "writer"
+	tablet.restartWithRebuild()
+	network.connect(tablet, neighbour)
+	tablet.waitUntilReady()
+	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
+	if versions := tablet.listVersions("key/5"); len(versions) != 1 {
+		t.Errorf("the overwritten key has the versions %v, expected one", versions)
 	}
 }

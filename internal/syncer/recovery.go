@@ -196,6 +196,9 @@ func (r *Replica) ingestOrphans(now time.Time) (more bool, err error) {
 		return false, nil
 	}
 	absent := o.absent
+	if err := r.store.MarkReplicatedOrphans(absent, isOnWitness); err != nil {
+		return false, err
+	}
 	unreplicated, err := absent.Select(func(i int) bool { return !isOnWitness[i] })
 	if unreplicated != nil {
 		var result store.IngestResult
@@ -237,7 +240,7 @@ func (r *Replica) askAboutOrphans() (isOnWitness []bool, horizonEnd uint64) {
 		for i := range refs {
 			refs[i] = o.absent.GetBlockLink(i).Ref()
 		}
-		o.witness.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs}, r.makeLockedHandler(o.witness.handleOrphanAnswer))
+		o.witness.sendQuery(&wire.Query{Predicate: wire.PredicateMerged, Refs: refs}, o.witness.makeOrphanHandler(refs))
 	}
 	return nil, 0
 }
@@ -262,7 +265,26 @@ func (r *Replica) findWitness(horizonEnd uint64) (fallback *Session) {
 	return fallback
 }
 
-func (s *Session) handleOrphanAnswer(_ time.Time, m *wire.Answer) {
+// makeOrphanHandler returns the handler of the witness's answer about refs. If a hole may hide one of them from a tablet,
+// it forwards the question to a relay, since an orphan that is neither placed nor known to be on a relay would be reissued.
+func (s *Session) makeOrphanHandler(refs []block.Ref) answerHandler {
+	r := s.replica
+	return r.makeLockedHandler(func(_ time.Time, m *wire.Answer) {
+		if len(m.UnknownBits) == 0 || m.IsRefused || s.peer.IsRelay || r.config.IsRelay {
+			s.handleOrphanAnswer(m)
+			return
+		}
+		query := &wire.Query{Predicate: wire.PredicateOnRelay, Refs: refs, HopLimit: wire.MaxRouteLength}
+		s.sendQuery(query, r.makeLockedHandler(func(_ time.Time, onRelay *wire.Answer) {
+			for i, isOnRelay := range onRelay.Bits {
+				m.Bits[i] = m.Bits[i] || isOnRelay && refs[i].Dot.IsLegacy()
+			}
+			s.handleOrphanAnswer(m)
+		}))
+	})
+}
+
+func (s *Session) handleOrphanAnswer(m *wire.Answer) {
 	if r := s.replica; r.orphans.witness == s {
 		r.orphans.answer = m
 		r.requestMaintenance()

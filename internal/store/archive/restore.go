@@ -3,12 +3,14 @@ package archive
 import (
 	"archive/tar"
 	"bufio"
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -42,7 +44,7 @@ func Restore(directory layout.Directory, input io.Reader) (err error) {
 		err = directory.WriteFormat(layout.MakeFormatText())
 	}
 	if err = errors.Join(err, lock.Close()); err != nil {
-		for _, name := range append(slices.Clone(archivedDirectories), layout.FormatFileName+".tmp", layout.FormatFileName, layout.LockFileName) {
+		for _, name := range append(slices.Clone(archivedDirectories), layout.RestoredFileName, layout.FormatFileName+".tmp", layout.FormatFileName, layout.LockFileName) {
 			err = errors.Join(err, directory.GetChild(name).RemoveAll())
 		}
 	}
@@ -70,7 +72,7 @@ func extractArchive(directory layout.Directory, input *bufio.Reader) error {
 		case header.Typeflag != tar.TypeReg:
 			err = fmt.Errorf("%w: archive entry %.120q is not a regular file", codec.ErrMalformed, header.Name)
 		case isFirst && header.Name == layout.FormatFileName:
-			err = checkFormatEntry(teeEntry(header, archive, digest))
+			err = restoreFormatEntry(directory, teeEntry(header, archive, digest))
 		case !isFirst && header.Name == digestName:
 			text, err := io.ReadAll(io.LimitReader(archive, maxTextBytes))
 			if err == nil && string(text) != fmt.Sprintf("%x\n", digest.Sum(nil)) {
@@ -122,7 +124,8 @@ func extractFile(fileSystem vfs.FS, path string, content io.Reader) error {
 // maxTextBytes limits the entries that are read into memory.
 const maxTextBytes = 256
 
-func checkFormatEntry(entry io.Reader) error {
+// restoreFormatEntry checks the format of the backup, and creates the restored file for an earlier one.
+func restoreFormatEntry(directory layout.Directory, entry io.Reader) error {
 	text, err := io.ReadAll(io.LimitReader(entry, maxTextBytes))
 	if err != nil {
 		return err
@@ -130,5 +133,8 @@ func checkFormatEntry(entry io.Reader) error {
 	if err := layout.CheckFormatText("the backup", text); err != nil {
 		return fmt.Errorf("%w: %w", codec.ErrMalformed, err)
 	}
-	return nil
+	if bytes.Equal(text, layout.MakeFormatText()) {
+		return nil
+	}
+	return errors.Join(extractFile(directory.FS, directory.Join(layout.RestoredFileName), strings.NewReader(layout.UnlistedWritersText)), directory.Sync())
 }

@@ -25,6 +25,9 @@ const reservedFormat = 7
 // RestoringFormat is the content of the format file until a restore is complete.
 const RestoringFormat = "incomplete restore\n"
 
+// UnlistedWritersText is the content of the restored file until the first start.
+const UnlistedWritersText = "unlisted writers\n"
+
 // The entries of a store's directory.
 const (
 	FormatFileName       = "FORMAT"
@@ -35,6 +38,7 @@ const (
 	RollbackFileName     = "ROLLBACK"
 	OutboxFileName       = "OUTBOX"
 	LastWriteFileName    = "LASTWRITE"
+	RestoredFileName     = "RESTORED"
 	RefutedFileName      = "REFUTED"
 	IndexDirectoryName   = "index"
 	LogDirectoryName     = "log"

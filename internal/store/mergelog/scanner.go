@@ -3,6 +3,7 @@ package mergelog
 import (
 	"errors"
 	"math"
+	"path"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,6 +17,8 @@ type RecordScanner struct {
 	Offset int64
 	// IsCopyFile says that the records repeat those of another file.
 	IsCopyFile bool
+	// IsPackFile says that the records are repacked, and so have neither IsLocal nor mutations.
+	IsPackFile bool
 	// DamagedLocal has the last block of each local record before Offset of which an instance has only its header intact.
 	DamagedLocal []block.Ref
 	// ValidLength excludes the records from that offset on, and their copies.
@@ -36,7 +39,10 @@ type copyReference struct {
 // NewScanner opens the file name at its first record.
 func (f Files) NewScanner(name string) (*RecordScanner, error) {
 	file, size, err := f.open(name)
-	return &RecordScanner{Offset: fileHeaderBytes, IsCopyFile: IsCopyFile(name), ValidLength: math.MaxInt64, file: &scannedFile{File: file}, size: size}, err
+	return &RecordScanner{
+		Offset: fileHeaderBytes, IsCopyFile: IsCopyFile(name), IsPackFile: path.Ext(name) == path.Ext(FileID{Kind: PackFile}.GetName()),
+		ValidLength: math.MaxInt64, file: &scannedFile{File: file}, size: size,
+	}, err
 }
 
 // scannedFile records whether a read has met a bad sector.

@@ -1,0 +1,159 @@
+package store
+
+import (
+	"archive/tar"
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/recovery"
+)
+
+// repackAndEvict runs a checkpoint that must repack, and then evicts the current writer from the outbox.
+func (f *sectorFixture) repackAndEvict() {
+	s := f.store
+	requireNoError(f.t, s.Checkpoint())
+	names, err := s.files.List()
+	if slices.Sort(names); err != nil || !strings.HasSuffix(names[0], ".log") || !strings.HasSuffix(names[1], ".pack") {
+		f.t.Fatalf("the log has the files %v and the error %v, expected a segment and a pack file", names, err)
+	}
+	for range 20 {
+		s.reopen()
+		requireNoError(f.t, s.Write(makePut("shift", "started")))
+		s.confirmBelow(s.View().End, true)
+	}
+	requireNoError(f.t, s.Checkpoint())
+}
+
+func TestRebuildFindsTheLastBlockOfAnEvictedWriter(t *testing.T) {
+	f := newSectorFixture(t)
+	s := f.store
+	f.put(10)
+	f.receive(900 << 10)
+	s.confirmBelow(2, true)
+	requireNoError(t, s.Checkpoint())
+	f.put(slices.Repeat([]int{10}, 50)...)
+	s.confirmBelow(s.View().End, true)
+	last := f.history.blocks[len(f.history.blocks)-1].getRef()
+	f.repackAndEvict()
+	requireNoError(t, s.rebuildIndex())
+	if entry, found, err := s.FindOwnEntry(last.Dot.Writer); err != nil || !found || entry.Last != last {
+		t.Errorf("FindOwnEntry = %v, %t, %v, expected the last block %v", entry.Last.Dot, found, err, last.Dot)
+	}
+}
+
+// setArchiveFormat returns the backup in input with formatText as its format.
+func setArchiveFormat(t *testing.T, input io.Reader, formatText string) io.Reader {
+	var output bytes.Buffer
+	reader, writer, digest := tar.NewReader(input), tar.NewWriter(&output), sha256.New()
+	for {
+		header, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			requireNoError(t, writer.Close())
+			return &output
+		}
+		content, readError := io.ReadAll(reader)
+		requireNoError(t, errors.Join(err, readError))
+		switch header.Name {
+		case layout.FormatFileName:
+			content = []byte(formatText)
+		case "SHA256":
+			content = fmt.Appendf(nil, "%x\n", digest.Sum(nil))
+		}
+		fmt.Fprintf(digest, "%q %d\n%s", header.Name, header.Size, content)
+		requireNoError(t, writer.WriteHeader(header))
+		_, err = writer.Write(content)
+		requireNoError(t, err)
+	}
+}
+
+func TestOnlyWritersOfAnEarlierBackupNeedNoProof(t *testing.T) {
+	for _, format := range []int{2, layout.Format} {
+		t.Run(fmt.Sprint(format), func(t *testing.T) {
+			f := newSectorFixture(t)
+			f.put(10)
+			backup, err := f.store.StartBackup()
+			requireNoError(t, err)
+			var content bytes.Buffer
+			requireNoError(t, errors.Join(backup.WriteArchive(&content), backup.Close()))
+			disk := vfs.NewMem()
+			requireNoError(t, Restore(disk, "/data", setArchiveFormat(t, &content, fmt.Sprintf("dagkv store %d\n", format))))
+			s := openTestStore(t, makeTestOptions(disk, 1000))
+			requireNoError(t, s.Write(makePut("key", "value")))
+			for step, next := range []func(){func() {}, s.reopen, func() { requireNoError(t, s.rebuildIndex()) }} {
+				next()
+				outbox := s.View().Replication.Outbox
+				actual, expected := [2]bool{s.NeedsProofByHash(outbox[0]), s.NeedsProofByHash(outbox[1])}, [2]bool{format == layout.Format, true}
+				if actual != expected {
+					t.Errorf("at step %d, NeedsProofByHash of the restored and the new writer = %v, expected %v", step, actual, expected)
+				}
+			}
+		})
+	}
+}
+
+// Store format 2 has reissued the write without a truncation, and a hole hides the reissue from the rebuilt log.
+func TestRebuildDoesNotRepeatAReissueWithoutATruncation(t *testing.T) {
+	f := newSectorFixture(t)
+	s, h := f.store, f.history
+	f.receive(10)
+	requireNoError(t, s.Checkpoint())
+	s.pruneAll()
+	destroyed, original := f.drawValue(100), makePut("key", "open")
+	requireNoError(t, errors.Join(s.Write(makePut("photo", string(destroyed))), s.Write(original)))
+	operation := block.Operation{Key: []byte("key"), Value: []byte("open")}
+	reissued := h.add(t, block.Block{Time: original.Version.Time, Author: []byte(s.options.Author), Operations: []block.Operation{operation}}, h.blocks[1].hash)
+	operation.Value, operation.Supersedes = []byte("done"), []block.Version{reissued.GetVersion(0, &reissued.hash)}
+	h.add(t, block.Block{Time: reissued.Time + 1, Author: []byte("office"), Operations: []block.Operation{operation}}, reissued.hash)
+	s.deliver(h.blocks[2:], 1)
+	s.close()
+	f.destroyEverywhere(destroyed[:32], 0)
+	requireNoError(t, f.disk.RemoveAll("/data/index"))
+	s.open()
+	s.deliver(h.blocks, 1)
+	s.settle()
+	requireNoError(t, s.Checkpoint())
+	s.pruneAll()
+	requireNoError(t, s.ReissueOrphans(true))
+	s.requireVersionCount("key", 1)
+	if hasUnmerged, err := s.HasUnmergedWrites(); s.GetLoss() != (Loss{}) || hasUnmerged || err != nil {
+		t.Errorf("loss = %+v and HasUnmergedWrites = %t, %v, expected no loss and false", s.GetLoss(), hasUnmerged, err)
+	}
+}
+
+func TestReissueReadsThePackOfManyKeysOnce(t *testing.T) {
+	const keyCount = 500
+	f, disk := newSwitchedFixture(t)
+	s := f.store
+	write, original := &Write{Now: testTime}, block.Block{Time: 2, Author: []byte(s.options.Author)}
+	for index := range keyCount {
+		key := fmt.Sprintf("part/%03d", index)
+		write.Operations = append(write.Operations, makePut(key, "listed").Operations...)
+		original.Operations = append(original.Operations, block.Operation{Key: []byte(key), Value: []byte("counted")})
+	}
+	requireNoError(t, errors.Join(s.Write(write), s.flushToIndex()))
+	s.reopen()
+	var readCount atomic.Int64
+	disk.intercept.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, "/data/log") {
+			readCount.Add(1)
+		}
+		return nil
+	}))
+	pass := &reissuePass{superseded: recovery.SupersededTimes{}}
+	requireNoError(t, s.withCommitLock(func() error { return s.reissue([]block.Block{original}, pass) }))
+	if count := readCount.Load(); count > 10 {
+		t.Errorf("the reissue of %d keys has read the log %d times, expected at most 10", keyCount, count)
+	}
+}
