@@ -24,4 +24,4 @@ The case then passed in 8 of 8 runs, with the address on every node. It converge
 
 **Cost.** Up to two more short frames for each relay link that a tablet opens, and one member list to each relay for each new address.
 
-**Not tested.** If the obsolete address is a tablet's seed, `canDial` awaits three failures of that, which may take three requests.
+An obsolete address that is a tablet's seed was [a further bug](bug-obsolete-seed-delays-dial-request.md).

@@ -53,6 +53,8 @@ type addressEntry struct {
 	// hasTimedOut says that the last link went silent, so a redial is not expected to succeed.
 	hasTimedOut bool
 	isConnected bool
+	// isRedialQueued says that the current round of redialLostRelays has yet to dial the address.
+	isRedialQueued bool
 	// dial and extendedDial are the running dials, or nil.
 	dial, extendedDial *Dial
 	// timeoutDoublings gives the connect timeout of the next extended dial.

@@ -54,6 +54,8 @@ type Dial struct {
 	probedLink *Link
 	// isSearch marks a tablet's dial of a relay for which any other relay would do.
 	isSearch bool
+	// isForLostRelay marks a dial of dialQueuedRelay.
+	isForLostRelay bool
 	// handshakeDeadline is zero before StartHandshake.
 	handshakeDeadline time.Time
 }
@@ -76,8 +78,12 @@ func (p *Planner) canDial(entry *addressEntry, now time.Time) bool {
 	if entry.isSeed || entry.isShared || entry.name == "" {
 		return true
 	}
+	failureLimit := seedFailureLimit
+	if p.isLost(entry.name) { // Its seed is dialled only once per slowRedialDelay.
+		failureLimit = 1
+	}
 	return entry.name != p.config.Name && !slices.ContainsFunc(p.book.seeds, func(seed *addressEntry) bool {
-		return seed.name == entry.name && seed.failureCount < seedFailureLimit
+		return seed.name == entry.name && seed.failureCount < failureLimit
 	})
 }
 

@@ -130,10 +130,12 @@ func TestDialRequestNamesALiveRelayAmongStoppedOnes(t *testing.T) {
 	network.runFor(time.Minute)
 	tablet := network.addFollower("tablet")
 	healTabletRoutes()
-	network.requirePeers(tablet, time.Minute, "first", "second", "remote")
+	deadline := network.now.Add(slowRedialDelay) // It precedes the second request.
+	network.requirePeers(tablet, slowRedialDelay, "first", "second", "remote")
+	network.runFor(deadline.Sub(network.now))
 	for _, unreachable := range network.byAddress["first:1"].listUnreachableRelays(network.now) {
 		if entry := tablet.book.entriesByAddress[unreachable.address]; entry == nil || entry.lastDialTime.IsZero() {
-			t.Fatalf("the tablet has not dialled %s within a minute", unreachable.name)
+			t.Fatalf("the tablet has not dialled %s after the first request", unreachable.name)
 		}
 	}
 }
@@ -157,5 +159,51 @@ func TestRelayForwardsATabletsAddressHintOnce(t *testing.T) {
 	third := network.addNode("third", "third:1", "first:1")
 	if network.runFor(time.Minute); third.book.entriesByAddress["remote:1"] != nil {
 		t.Fatal("the unreachable address remote:1 stays in the member lists")
+	}
+}
+
+// addSplitRelays starts count relays that tablets reach, and that "first" knows and cannot reach. It follows splitRelays.
+func (n *testNetwork) addSplitRelays(prefix string, count int) (addresses []string) {
+	for index := range count {
+		name := fmt.Sprint(prefix, index)
+		n.addNode(name, name+":1").config.IsStatic = true
+		n.byAddress["first:1"].learnMember(Member{Name: name, Role: identity.RoleRelay, Address: name + ":1"})
+		addresses = append(addresses, name+":1")
+	}
+	return addresses
+}
+
+func TestDialRequestLimitsItsHandshakesOnASlowLink(t *testing.T) {
+	network := newTestNetwork(t)
+	network.splitRelays()
+	addresses := network.addSplitRelays("split-", 30)
+	tablet := network.addFollower("tablet")
+	network.connectDuration, network.handshakeDuration = time.Second, 2*time.Second
+	for range 2 * time.Minute / stepInterval {
+		network.step()
+		if count := countMatching(tablet.running, func(dial *testDial) bool { return dial.hasConnected && !dial.isCancelled }); count > 2 {
+			t.Fatalf("the tablet runs %d handshakes, expected at most 2", count)
+		}
+	}
+	for _, address := range addresses {
+		if !tablet.book.entriesByAddress[address].isVerified {
+			t.Errorf("the tablet has never connected to %s", address)
+		}
+	}
+}
+
+func TestFirstDialRequestBypassesAnObsoleteSeed(t *testing.T) {
+	for _, isDropped := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDropped=", isDropped), func(t *testing.T) {
+			network := newTestNetwork(t)
+			healTabletRoutes := network.splitRelays()
+			network.runFor(time.Minute)
+			tablet := network.addFollower("tablet")
+			seed := tablet.learnMember(Member{Name: "remote", Role: identity.RoleRelay, Address: "obsolete:1"})
+			seed.isSeed, tablet.book.seeds = true, append(tablet.book.seeds, seed)
+			healTabletRoutes()
+			network.droppedAddresses[seed.address] = isDropped
+			network.requirePeers(tablet, dialRequestInterval+ConnectTimeout+time.Second, "first", "second", "remote")
+		})
 	}
 }

@@ -20,7 +20,7 @@ func (p *Planner) markLost(entry *addressEntry, now time.Time) {
 	p.relays.lossExpiryTimes[entry.name] = now.Add(addressRetention)
 }
 
-// redialLostRelays dials all lost relays together, so that the radio wakes once. A relay
+// redialLostRelays dials all lost relays in one round, so that the radio wakes once. A relay
 // stays lost until the tree has reported on a new link to it, or until its expiry time.
 func (p *Planner) redialLostRelays(relays []*Link, now time.Time) {
 	schedule := &p.relays
@@ -30,9 +30,27 @@ func (p *Planner) redialLostRelays(relays []*Link, now time.Time) {
 		return isBack || !now.Before(expiryTime)
 	})
 	canBridge := slices.ContainsFunc(relays, func(link *Link) bool { return !link.report.IsLocalUploadOnly })
-	if len(schedule.lossExpiryTimes) > 0 && canBridge && p.isDue(schedule.nextLostDialTime, now) {
+	isNewRound := len(schedule.lossExpiryTimes) > 0 && canBridge && p.isDue(schedule.nextLostDialTime, now)
+	if isNewRound {
 		schedule.nextLostDialTime = now.Add(slowRedialDelay)
-		p.dialMatching(now, func(entry *addressEntry) bool { return entry.isRelay() && p.isLost(entry.name) })
+	}
+	for _, entry := range p.book.entries {
+		entry.isRedialQueued = (entry.isRedialQueued || isNewRound) && canBridge && entry.isRelay() && p.isLost(entry.name)
+	}
+	p.dialQueuedRelay(now)
+}
+
+// dialQueuedRelay starts the next dial of the round. The least recently dialled
+// address comes first, since on a slow link a round may not end before the next.
+func (p *Planner) dialQueuedRelay(now time.Time) {
+	queued := p.listDialable(now, func(entry *addressEntry) bool { return entry.isRedialQueued })
+	if len(queued) == 0 || p.countHandshakes(now) >= maxLostRelayHandshakes || !p.isDue(p.relays.nextQueuedDialTime, now) {
+		return
+	}
+	if dial := p.dialEntry(slices.MinFunc(queued, compareDialTimes), now); dial != nil {
+		dial.isForLostRelay, dial.entry.isRedialQueued = true, false
+		p.relays.nextQueuedDialTime = now.Add(relayDialInterval)
+		p.isDue(p.relays.nextQueuedDialTime, now)
 	}
 }
 

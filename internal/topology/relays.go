@@ -37,9 +37,11 @@ type relaySchedule struct {
 	// dialCount counts a tablet's dials since it last had enough relays.
 	dialCount    int
 	lastDialTime time.Time
-	// lossExpiryTimes has the lost relays that the tablet has replaced or was asked to dial, by name. They are dialled at nextLostDialTime.
+	// lossExpiryTimes has the lost relays that the tablet has replaced or was asked to dial, by name. A round of their dials starts at nextLostDialTime.
 	lossExpiryTimes  map[string]time.Time
 	nextLostDialTime time.Time
+	// nextQueuedDialTime spaces the dials within that round.
+	nextQueuedDialTime time.Time
 	// nextDialRequestTime is the earliest time of a relay's next round of dial requests.
 	nextDialRequestTime time.Time
 	// rebalanceCreditTime implements the token bucket in handleRebalance.
@@ -171,8 +173,10 @@ func (p *Planner) chooseRelay(candidates []*addressEntry) *addressEntry {
 	if best != nil {
 		return best
 	}
-	return slices.MinFunc(candidates, func(a, b *addressEntry) int { return a.lastDialTime.Compare(b.lastDialTime) })
+	return slices.MinFunc(candidates, compareDialTimes)
 }
+
+func compareDialTimes(a, b *addressEntry) int { return a.lastDialTime.Compare(b.lastDialTime) }
 
 // updateCapacities compares each relay link with the mean of a fresh member list from upstream.
 func (p *Planner) updateCapacities(upstream *Link, members []Member) {
