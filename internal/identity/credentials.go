@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
@@ -38,7 +39,34 @@ func LoadCredentials(path string) (*Credentials, error) {
 }
 
 func readCredentials(path string) (*Credentials, error) {
-	key, certificates, err := readKeyFile(path)
+	key, data, err := readPrivateKey(path)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := parseCredentials(key, data)
+	if err != nil {
+		if enrolled := recoverEnrolment(key, data); enrolled != nil {
+			return enrolled, nil
+		}
+	}
+	return credentials, err
+}
+
+// recoverEnrolment returns the credentials in data without their damaged renewal, of which
+// the data directory has another copy. It returns nil if the enrolment or the CA is damaged.
+func recoverEnrolment(key ed25519.PrivateKey, data []byte) *Credentials {
+	// A damaged line break must not hide the block that follows it.
+	blocks := decodePEM(bytes.ReplaceAll(data, []byte("-----BEGIN"), []byte("\n-----BEGIN")), pemCertificate)
+	for _, block := range blocks {
+		if credentials, err := parseCredentials(key, encodePEM(pemCertificate, block, blocks[len(blocks)-1])); err == nil {
+			return credentials
+		}
+	}
+	return nil
+}
+
+func parseCredentials(key ed25519.PrivateKey, data []byte) (*Credentials, error) {
+	certificates, err := parseChain(key, data)
 	if err != nil {
 		return nil, err
 	}

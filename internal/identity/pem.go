@@ -66,6 +66,16 @@ func encodeKeyFile(key ed25519.PrivateKey, certificates ...[]byte) ([]byte, erro
 // readKeyFile reads one Ed25519 key and at least one certificate. The first
 // certificate belongs to the key. No error quotes the file's content.
 func readKeyFile(path string) (ed25519.PrivateKey, []*x509.Certificate, error) {
+	key, data, err := readPrivateKey(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	certificates, err := parseChain(key, data)
+	return key, certificates, err
+}
+
+// readPrivateKey returns the key in the file at path, and the file's content.
+func readPrivateKey(path string) (ed25519.PrivateKey, []byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, nil, err
@@ -90,14 +100,19 @@ func readKeyFile(path string) (ed25519.PrivateKey, []*x509.Certificate, error) {
 	if err != nil || !isEd25519 {
 		return nil, nil, errors.New("private key is not a valid Ed25519 key")
 	}
+	return key, data, nil
+}
+
+// parseChain returns the certificates in PEM data, of which the first must belong to key.
+func parseChain(key ed25519.PrivateKey, data []byte) ([]*x509.Certificate, error) {
 	certificates, err := parseCertificates(data)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if !key.Public().(ed25519.PublicKey).Equal(certificates[0].PublicKey) {
-		return nil, nil, errors.New("private key does not match the certificate")
+		return nil, errors.New("private key does not match the certificate")
 	}
-	return key, certificates, nil
+	return certificates, nil
 }
 
 // parseCertificates returns the certificates in PEM data, at least one.
