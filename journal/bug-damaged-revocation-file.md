@@ -8,7 +8,7 @@
 
 **Fix.** There are two copies, and a start takes each entry from either and repairs the other. If the intact entries are smaller than each copy, a revocation is lost, and a relay refuses to start. Entries of another CA are kept, so that a start with the wrong credentials erases nothing.
 
-**Rejected attempts and limits.** At first an invalid entry counted as another CA's if both copies had it, which missed the same damage in both; the file `signer` now decides. Reading the name from a damaged entry was rejected: a flipped bit can turn it into the name of a rightful device. A tablet with damage in both copies starts, since refusing would strand its writes. Before the first start after an upgrade there is one copy, and if its only entry has a flipped bit, that cannot be told from a change of CA.
+**Rejected attempts and limits.** At first an invalid entry counted as another CA's if both copies had it, which missed the same damage in both; the file `signer` now decides. Reading the name from a damaged entry was rejected: a flipped bit can turn it into the name of a rightful device. A tablet with damage in both copies starts, since refusing would strand its writes. Before the first start after an upgrade there is one copy, and a flipped bit in its only entry was [a further bug](bug-upgrade-drops-damaged-revocation.md).
 
 **Cost.** A second file and fsync per revocation. A relay with damage in both copies needs an operator.
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -52,6 +53,27 @@ func (c *Credentials) VerifyRevocation(raw []byte) (Revocation, error) {
 		Time: time.Unix(int64(binary.BigEndian.Uint64(body[1:])), 0),
 		Raw:  bytes.Clone(raw),
 	}, nil
+}
+
+// RepairRevocation returns the valid binary form whose base64 text differs from that of raw in at most one character, or else raw.
+// It checks 64 signatures for each character.
+func (c *Credentials) RepairRevocation(raw []byte) []byte {
+	const alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
+	if len(raw) > revocationHeaderBytes+MaxNameBytes+ed25519.SignatureSize {
+		return raw
+	}
+	text := base64.RawStdEncoding.AppendEncode(nil, raw)
+	for index, original := range text {
+		for _, replacement := range []byte(alphabet) {
+			text[index] = replacement
+			candidate, _ := base64.RawStdEncoding.AppendDecode(nil, text) // Every character is in the alphabet.
+			if _, err := c.VerifyRevocation(candidate); err == nil {
+				return candidate
+			}
+		}
+		text[index] = original
+	}
+	return raw
 }
 
 // ReadRevokedName returns the name in the binary form, without a check of the signature.

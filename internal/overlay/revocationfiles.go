@@ -171,6 +171,7 @@ func (o *Overlay) loadRevocations() error {
 	}
 	files := &o.secretFiles.revocations
 	files.hasOwnSigner = string(signer) == o.config.Credentials.FleetID()
+	repairSingleRevocation(contents, signer, o.config.Credentials)
 	recoveredBytes, isUnanimous, err := o.mergeRevocationCopies(contents, len(paths))
 	if err != nil {
 		return fmt.Errorf("read revocations from %s: %w", o.config.StateDirectory, err)
@@ -196,6 +197,20 @@ func (o *Overlay) loadRevocations() error {
 	files.savedCount = len(o.revocations.ListFrom(0))
 	files.needsRewrite = !isUnanimous || len(contents) < len(revocationFileNames) || !files.hasOwnSigner
 	return nil
+}
+
+// repairSingleRevocation corrects contents if it is one copy with one entry and signer is empty,
+// as earlier releases save it. Nothing else tells damage to that entry from a change of CA.
+func repairSingleRevocation(contents [][]byte, signer []byte, credentials *identity.Credentials) {
+	if len(signer) > 0 || len(contents) != 1 {
+		return
+	}
+	if entries := identity.SplitRevocations(contents[0]); len(entries) == 1 {
+		// A longer file has had further entries, whose loss must stay visible.
+		if repaired := identity.EncodeRevocations(identity.Revocation{Raw: credentials.RepairRevocation(entries[0])}); len(repaired) == len(contents[0]) {
+			contents[0] = repaired
+		}
+	}
 }
 
 func (o *Overlay) readStateFile(path string) ([]byte, error) {
@@ -307,7 +322,8 @@ func countRevocationCopies(contents [][]byte) revocationEntries {
 // ListPreviouslyRevoked returns the names that another CA than that of credentials has revoked, if that CA's revocations are
 // still the saved ones of stateDirectory. Start moves them aside. They cannot be verified, so every readable copy must have an entry.
 func ListPreviouslyRevoked(stateDirectory string, credentials *identity.Credentials) (names []string) {
-	if signer, _ := os.ReadFile(filepath.Join(stateDirectory, signerFileName)); string(signer) == credentials.FleetID() {
+	signer, _ := os.ReadFile(filepath.Join(stateDirectory, signerFileName))
+	if string(signer) == credentials.FleetID() {
 		return nil
 	}
 	var contents [][]byte
@@ -316,6 +332,7 @@ func ListPreviouslyRevoked(stateDirectory string, credentials *identity.Credenti
 			contents = append(contents, content)
 		}
 	}
+	repairSingleRevocation(contents, signer, credentials)
 	entries := countRevocationCopies(contents)
 	for _, raw := range entries.distinct {
 		if _, err := credentials.VerifyRevocation(raw); err == nil {

@@ -54,3 +54,27 @@ func TestRevocationsOfAReplacedDirectoryReturnOnceItIsReadable(t *testing.T) {
 		}
 	}
 }
+
+func TestUpgradeRepairsTheOnlyRevocation(t *testing.T) {
+	t.Parallel()
+	for field, offset := range map[string]int{"format": 0, "name": 10, "signature": 20} {
+		t.Run(field, func(t *testing.T) {
+			fleet := newTestFleet(t)
+			relay := fleet.startNode("relay", identity.RoleRelay)
+			relay.stop(t)
+			raw := identity.SplitRevocations(fleet.revokeNames("stolen"))[0]
+			raw[offset] ^= 3
+			requireNoError(t, removeFile(relay.getStatePath(signerFileName), nil))
+			requireNoError(t, identity.WriteSecret(relay.getStatePath(RevocationFileName), identity.EncodeRevocations(identity.Revocation{Raw: raw})))
+			if names := ListPreviouslyRevoked(relay.settings.StateDirectory, relay.settings.Credentials); len(names) > 0 {
+				t.Errorf("ListPreviouslyRevoked = %q, expected no name from a damaged entry", names)
+			}
+			for index := range 2 {
+				if !relay.start(t).IsRevoked("stolen") {
+					t.Fatalf("the revocation is lost at start %d", index+1)
+				}
+				relay.stop(t)
+			}
+		})
+	}
+}
