@@ -43,3 +43,15 @@ func TestKnownFaultMDNSIgnoresIPv6Networks(t *testing.T) {
 	tablet.SetLocalNetworks([]LocalNetwork{{1, netip.MustParsePrefix("2001:db8::1/64")}})
 	knownfault.ExpectFailure(t, len(tablet.listMDNSNetworks(net.IPv6unspecified)) > 0, "mDNS neither queries nor answers on an IPv6-only network")
 }
+
+func TestKnownFaultUpgradeDropsARevocationWithTwoWrongCharacters(t *testing.T) {
+	t.Parallel()
+	fleet := newTestFleet(t)
+	relay := fleet.startNode("relay", identity.RoleRelay)
+	relay.stop(t)
+	raw := identity.SplitRevocations(fleet.revokeNames("stolen"))[0]
+	raw[20], raw[30] = raw[20]^1, raw[30]^1
+	requireNoError(t, removeFile(relay.getStatePath(signerFileName), nil))
+	requireNoError(t, identity.WriteSecret(relay.getStatePath(RevocationFileName), identity.EncodeRevocations(identity.Revocation{Raw: raw})))
+	knownfault.ExpectFailure(t, relay.start(t).IsRevoked("stolen"), "the relay admits a revoked device")
+}

@@ -55,6 +55,8 @@ type addressEntry struct {
 	isConnected bool
 	// isRedialQueued says that the current round of redialLostRelays has yet to dial the address.
 	isRedialQueued bool
+	// firstRequestTime and lastRequestTime delimit the current series of dial requests for the address. selectionTime is when the tablet last obeyed one.
+	firstRequestTime, lastRequestTime, selectionTime time.Time
 	// dial and extendedDial are the running dials, or nil.
 	dial, extendedDial *Dial
 	// timeoutDoublings gives the connect timeout of the next extended dial.

@@ -18,6 +18,11 @@ const (
 	minRequestedTablets = 4
 	// maxRequestedRelays bounds the members of a request. It covers a whole fleet, since the sender cannot tell a live relay from a stopped one.
 	maxRequestedRelays = maxConcurrentDials
+	// Of the addresses that have been requested for longOutage, a tablet dials this many per request, in turn.
+	// A handshake costs more than a failure, and stopped relays must not delay those that answer.
+	maxOldFailingDials, maxOldAnsweringDials = 4, 2
+	// maxDialRequestGap is the time without a request after which an address counts as newly requested.
+	maxDialRequestGap = 3 * slowRedialDelay
 )
 
 // listUnreachableRelays returns the entries of the relays without a link whose dials have failed for dialRequestInterval.
@@ -62,17 +67,50 @@ func (p *Planner) handleDialRequest(sender *Link, members []Member, now time.Tim
 	if p.isRelay() || p.config.IsStatic || !sender.isRelay() {
 		return
 	}
-	expiryTime := now.Add(slowRedialDelay)
+	var requested []*addressEntry
 	for _, listed := range members[:min(len(members), maxRequestedRelays)] {
 		if listed.Role != identity.RoleRelay || p.linksByName[listed.Name] != nil {
 			continue
 		}
 		listed.Address = resolveAddress(listed.Address, sender.peer.RemoteAddress)
-		known := filterSlice(p.book.entries, func(entry *addressEntry) bool { return entry.name == listed.Name && !entry.isShared })
-		areAllFailing := !slices.ContainsFunc(known, func(entry *addressEntry) bool { return entry.failureCount == 0 })
-		isLearned := (areAllFailing || p.book.entriesByAddress[listed.Address] == nil) && p.learnMember(listed) != nil
-		if (isLearned || len(known) > 0) && expiryTime.After(p.relays.lossExpiryTimes[listed.Name]) {
-			p.relays.lossExpiryTimes[listed.Name], p.relays.nextLostDialTime = expiryTime, now
+		isListed := func(entry *addressEntry) bool { return entry.name == listed.Name && !entry.isShared }
+		areAllFailing := !slices.ContainsFunc(p.book.entries, func(entry *addressEntry) bool { return isListed(entry) && entry.failureCount == 0 })
+		if areAllFailing || p.book.entriesByAddress[listed.Address] == nil {
+			if entry := p.learnMember(listed); entry != nil && entry.isShared && entry.name == listed.Name {
+				requested = append(requested, entry)
+			}
+		}
+		requested = append(requested, filterSlice(p.book.entries, func(entry *addressEntry) bool { return isListed(entry) && !slices.Contains(requested, entry) })...)
+	}
+	expiryTime := now.Add(slowRedialDelay)
+	for _, entry := range selectRequestedDials(requested, now) {
+		if expiryTime.After(p.relays.lossExpiryTimes[entry.name]) {
+			p.relays.lossExpiryTimes[entry.name], p.relays.nextLostDialTime = expiryTime, now
 		}
 	}
+}
+
+// selectRequestedDials records a request for the entries, and returns those to dial. It bounds an idle tablet's traffic in a long outage.
+func selectRequestedDials(requested []*addressEntry, now time.Time) (selected []*addressEntry) {
+	slices.SortStableFunc(requested, func(a, b *addressEntry) int { return a.selectionTime.Compare(b.selectionTime) })
+	var failing, answering []*addressEntry
+	for _, entry := range requested {
+		if now.Sub(entry.lastRequestTime) > maxDialRequestGap {
+			entry.firstRequestTime = now
+		}
+		entry.lastRequestTime = now
+		switch {
+		case now.Sub(entry.firstRequestTime) < longOutage:
+			selected = append(selected, entry)
+		case entry.failureCount > 0:
+			failing = append(failing, entry)
+		default:
+			answering = append(answering, entry)
+		}
+	}
+	selected = slices.Concat(selected, failing[:min(len(failing), maxOldFailingDials)], answering[:min(len(answering), maxOldAnsweringDials)])
+	for _, entry := range selected {
+		entry.selectionTime = now
+	}
+	return selected
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/identity"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 	"github.com/norvane/dagkv/internal/tree"
 )
 
@@ -73,6 +74,15 @@ func TestDialRequestsRotateAmongTheFollowers(t *testing.T) {
 				}
 				if count := countMatching(followers, func(link *Link) bool { return link.outbox.pendingKinds != 0 }); count != expected {
 					t.Fatalf("%d followers have a request after round %d, expected %d", count, round+1, expected)
+				}
+			}
+			// All are due in a late round, which must start with those of the first.
+			lateTime, reversed := network.now.Add(time.Hour), slices.Clone(followers)
+			slices.Reverse(reversed)
+			network.byAddress["first:1"].requestDials(reversed, lateTime)
+			for index, link := range followers {
+				if isAsked := link.dialRequestTime.Equal(lateTime); isAsked != (index < expectedCounts[0]) {
+					t.Fatalf("follower %d has isAsked = %t in the late round, expected only the first %d", index, isAsked, expectedCounts[0])
 				}
 			}
 		})
@@ -206,4 +216,49 @@ func TestFirstDialRequestBypassesAnObsoleteSeed(t *testing.T) {
 			network.requirePeers(tablet, dialRequestInterval+ConnectTimeout+time.Second, "first", "second", "remote")
 		})
 	}
+}
+
+func TestOldDialRequestsShareABudget(t *testing.T) {
+	network := newTestNetwork(t)
+	network.splitRelays()
+	tablet := network.addFollower("tablet")
+	stopped := network.addSplitRelays("stopped-", 9)
+	for _, address := range stopped {
+		network.droppedAddresses[address] = true
+	}
+	addresses := append(network.addSplitRelays("split-", 10), stopped...)
+	network.runFor(longOutage + 2*time.Minute)
+	requireDialsWithin := func(duration time.Duration, addresses []string) {
+		t.Helper()
+		since := network.now
+		network.runFor(duration)
+		for _, address := range addresses {
+			if entry := tablet.book.entriesByAddress[address]; entry == nil || entry.lastDialTime.Before(since) {
+				t.Errorf("the tablet has not dialled %s within %v", address, duration)
+			}
+		}
+	}
+	tablet.dialTimes = nil
+	if requireDialsWithin(10*slowRedialDelay, addresses); len(tablet.dialTimes) > 66 {
+		t.Errorf("the tablet has dialled %d times in 10 rounds, expected at most 66", len(tablet.dialTimes))
+	}
+	requireDialsWithin(time.Minute, network.addSplitRelays("recent-", 10))
+}
+
+func TestKnownFaultOldDialRequestsFindARestoredRouteLate(t *testing.T) {
+	network := newTestNetwork(t)
+	healTabletRoutes := network.splitRelays()
+	tablet := network.addFollower("tablet")
+	for _, address := range network.addSplitRelays("stopped-", 15) {
+		network.droppedAddresses[address] = true
+	}
+	network.runFor(2 * longOutage)
+	for deadline := network.now.Add(longOutage); !tablet.book.entriesByAddress["remote:1"].lastDialTime.Equal(network.now); network.step() {
+		if network.now.After(deadline) {
+			t.Fatalf("the tablet has not dialled remote:1 within %v", longOutage)
+		}
+	}
+	healTabletRoutes()
+	network.runFor(time.Minute)
+	knownfault.ExpectFailure(t, tablet.book.entriesByAddress["remote:1"].isVerified, "the tablet has not reached the relay within a minute")
 }

@@ -117,7 +117,7 @@ func (p *Planner) Reconnect(now time.Time) {
 	}
 	for _, entry := range p.book.entries {
 		entry.clearFailure()
-		entry.nextDialTime, entry.hasTimedOut = time.Time{}, false
+		entry.nextDialTime, entry.lastRequestTime, entry.hasTimedOut = time.Time{}, time.Time{}, false
 	}
 	p.lastLinkTime, p.lastRelayTime, p.relays.dialCount = now, now, 0
 	p.config.Wake()
