@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -62,6 +63,9 @@ type inquiry struct {
 	stagedCursor   uint64
 	unaskedStaged  []block.Ref
 	containsStaged map[block.ID]bool
+	// unplacedCursor and unaskedUnplaced are the same for the unplaced blocks.
+	unplacedCursor  uint64
+	unaskedUnplaced []block.Ref
 }
 
 // Next returns the next step for the current target. isExclusive says that the caller lets no peer's block merge until the
@@ -79,6 +83,7 @@ func (d *Download) Next(ctx context.Context, isExclusive bool) (Step, error) {
 		d.checkForks, d.askAboutEarlierTargets, d.findBase, d.checkBases, d.askAboutOpaquePrefix, d.askAboutLegacy, d.checkPlan, d.fetchContext,
 		func() (*Step, error) { return d.compareContexts(isExclusive) }, d.checkForks, d.checkAdoption,
 		func() (*Step, error) { return d.askAboutStaged(isExclusive) },
+		func() (*Step, error) { return d.askAboutUnplaced(isExclusive) },
 		func() (*Step, error) { return d.fetchRanges(ctx, isExclusive) }, func() (*Step, error) { return d.fetchListedKeys(ctx) },
 	} {
 		step, err := findStep()
@@ -336,36 +341,62 @@ func (d *Download) dropBase() (*Step, error) {
 func (d *Download) askAboutStaged(isExclusive bool) (*Step, error) {
 	view := d.destination.View()
 	target := &d.getPass().Target
-	for isExclusive && target.Legacy.BlockCount+view.Legacy.BlockCount > 0 && view.StagedCount > 0 && len(d.unaskedStaged) < MaxAskedBlocks && len(d.containsStaged) < maxStagedAnswers {
-		cursor := d.stagedCursor
-		staged, err := d.destination.ReadStaged(&cursor)
-		if err != nil {
+	if isExclusive && target.Legacy.BlockCount+view.Legacy.BlockCount > 0 && view.StagedCount > 0 {
+		if err := d.readLegacyRefs(&d.unaskedStaged, &d.stagedCursor, d.destination.ReadStaged); err != nil {
 			return nil, err
 		}
-		if d.stagedCursor = cursor; staged == nil {
+	}
+	return d.askAboutLegacyRefs(&d.unaskedStaged, len(target.LegacyHorizon) == 0), nil
+}
+
+// askAboutUnplaced finds out which unplaced format 1 blocks the target has, so that the export of staged writes omits them.
+// A negative answer says nothing about the earlier hole that may contain the block.
+func (d *Download) askAboutUnplaced(isExclusive bool) (*Step, error) {
+	if isExclusive && d.destination.View().LegacyHorizon.End > 0 {
+		if err := d.readLegacyRefs(&d.unaskedUnplaced, &d.unplacedCursor, d.destination.ReadUnplaced); err != nil {
+			return nil, err
+		}
+	}
+	return d.askAboutLegacyRefs(&d.unaskedUnplaced, false), nil
+}
+
+// readLegacyRefs appends the format 1 blocks and parents of the next results of readPack to unasked, until they fill one question.
+func (d *Download) readLegacyRefs(unasked *[]block.Ref, cursor *uint64, readPack func(cursor *uint64) (*pack.Pack, error)) error {
+	for len(*unasked) < MaxAskedBlocks && len(d.containsStaged) < maxStagedAnswers {
+		nextCursor := *cursor
+		p, err := readPack(&nextCursor)
+		if err != nil {
+			return err
+		}
+		if *cursor = nextCursor; p == nil {
 			break
 		}
-		for i := range staged.Table {
-			if link := staged.GetLink(i); link.Dot.IsLegacy() {
-				d.unaskedStaged = append(d.unaskedStaged, link.Ref())
+		for i := range p.Table {
+			if link := p.GetLink(i); link.Dot.IsLegacy() {
+				*unasked = append(*unasked, link.Ref())
 			}
 		}
 	}
-	if len(d.unaskedStaged) == 0 {
-		return nil, nil
+	return nil
+}
+
+// askAboutLegacyRefs returns nil if unasked is empty. The answers go to containsStaged, the negative ones only if recordsAbsence is set.
+func (d *Download) askAboutLegacyRefs(unasked *[]block.Ref, recordsAbsence bool) *Step {
+	if len(*unasked) == 0 {
+		return nil
 	}
 	d.discardInstallation()
-	return d.ask(d.unaskedStaged[:min(len(d.unaskedStaged), MaxAskedBlocks)], func(isContained []bool) {
+	return d.ask((*unasked)[:min(len(*unasked), MaxAskedBlocks)], func(isContained []bool) {
 		if d.containsStaged == nil {
 			d.containsStaged = make(map[block.ID]bool)
 		}
-		for i, ref := range d.unaskedStaged[:len(isContained)] {
-			if isContained[i] || len(target.LegacyHorizon) == 0 {
+		for i, ref := range (*unasked)[:len(isContained)] {
+			if isContained[i] || recordsAbsence {
 				d.containsStaged[ref.ID] = isContained[i]
 			}
 		}
-		d.unaskedStaged = d.unaskedStaged[len(isContained):]
-	}), nil
+		*unasked = (*unasked)[len(isContained):]
+	})
 }
 
 // findUnfinishedRange returns the next range after the last chunk that is not at the current pass, wrapping around.

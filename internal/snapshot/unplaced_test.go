@@ -103,8 +103,10 @@ func TestUnplacedFormat1BlocksMergeWhenTheirAncestorArrives(t *testing.T) {
 		receiver.ingestBlocks(t, chain[8:]) // No other replica has these.
 		receiver.mergeState(source, true)
 		receiver.finishMaintenance()
+		undecided := buildPack(t, chain[2:4]).Hashes()
 		if origin.ingestBlocks(t, chain[6:8]); arrivesAsState {
 			receiver.mergeState(origin, true)
+			undecided = nil // origin has confirmed that its state contains them.
 		} else {
 			receiver.ingestBlocks(t, chain[6:8])
 		}
@@ -112,7 +114,7 @@ func TestUnplacedFormat1BlocksMergeWhenTheirAncestorArrives(t *testing.T) {
 		for _, r := range []*replica{openReplica(t, "restarted", disk.CrashClone(vfs.CrashCloneCfg{})), receiver} {
 			r.finishMaintenance()
 			requireEqualLines(t, fmt.Sprintf("%s with arrivesAsState = %t", r.name, arrivesAsState), r.describe(), origin.describe())
-			r.requireExported(t, buildPack(t, chain[2:4]).Hashes())
+			r.requireExported(t, undecided)
 		}
 	}
 }
@@ -142,4 +144,21 @@ func TestUnplacedForkedBlockIsStagedAgainAfterAnAdoption(t *testing.T) {
 	receiver.finishMaintenance()
 	requireEqualLines(t, receiver.name, receiver.listVersions(), author.listVersions())
 	receiver.requireExported(t, nil)
+}
+
+func TestLaterSnapshotRemovesTheUnplacedBlocksThatItContains(t *testing.T) {
+	t.Parallel()
+	chain := makeFormat1Chain(t)
+	origin, source, receiver := openReplica(t, "origin", vfs.NewMem()), openReplica(t, "source", vfs.NewMem()), openReplica(t, "receiver", vfs.NewMem())
+	origin.ingestBlocks(t, chain[:6])
+	source.mergeState(origin, true)
+	receiver.ingestBlocks(t, chain[2:4])
+	receiver.ingestBlocks(t, chain[8:]) // No other replica has these.
+	receiver.mergeState(source, true)
+	receiver.finishMaintenance()
+	origin.ingestBlocks(t, chain[6:7])
+	receiver.mergeState(origin, true)
+	receiver.finishMaintenance()
+	requireEqualLines(t, "receiver", receiver.describe(), origin.describe())
+	receiver.requireExported(t, buildPack(t, chain[8:]).Hashes())
 }

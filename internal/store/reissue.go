@@ -416,6 +416,7 @@ func (s *Store) makeReissuedBlock(original *block.Block, pass *reissuePass) (*bl
 }
 
 // DropStaged removes all staged blocks, unplaced blocks and orphans, and returns the number of the first two. It first reissues this device's orphans.
+// It keeps the result of selectOwnWrites.
 func (s *Store) DropStaged() (droppedCount uint64, err error) {
 	droppedCount = s.View().StagedCount
 	if err := s.ReissueOrphans(false); err != nil {
@@ -424,9 +425,10 @@ func (s *Store) DropStaged() (droppedCount uint64, err error) {
 	if err := s.RemoveOrphans(); err != nil {
 		return 0, err
 	}
-	if err := s.withCommitLock(s.dropStaging); err != nil {
+	var staged, unplaced dropCounts
+	if err := s.withCommitLock(func() error { return s.dropStagingExcept(s.makeCountingSelector(&staged)) }); err != nil {
 		return 0, err
 	}
-	unplacedCount, err := s.dropUnplaced()
-	return droppedCount + unplacedCount, errors.Join(err, s.Sync())
+	err = s.dropUnplaced(s.makeCountingSelector(&unplaced))
+	return droppedCount - min(droppedCount, staged.keptCount) + unplaced.totalCount - unplaced.keptCount, errors.Join(err, s.Sync())
 }

@@ -101,21 +101,6 @@ func (s *Store) prepareRestaging(record *mergelog.Record, change *staging.Change
 	return s.prepareIngest(record, change, p, classes, s.options.Now())
 }
 
-// dropStaging is the restaging that follows a state merge, without the ingestion. After
-// a crash, the remaining packs are staged again. The caller holds commitMutex.
-func (s *Store) dropStaging() error {
-	err := s.commit(&mergelog.Record{Mutations: s.frontier.Staging.ListRestagingMutations()}, nil)
-	for err == nil && s.frontier.Staging.IsRestaging() {
-		record := &mergelog.Record{}
-		change := s.frontier.Staging.StartChange(record)
-		if _, err = change.TakeOldPack(s.getStagingReader()); err == nil {
-			change.Finish()
-			err = s.commit(record, nil)
-		}
-	}
-	return err
-}
-
 // CountStagedSkipped returns how many staged blocks snapshots have stood in for since Open.
 func (s *Store) CountStagedSkipped() uint64 { return s.stagedSkippedCount.Load() }
 

@@ -13,13 +13,23 @@ func (s *Store) ReadStagedOrUnplaced(cursor *uint64) (*pack.Pack, error) {
 	return s.getStagingReader().ReadNextOrUnplaced(s.getStagingCounters(), cursor, s.IsStored)
 }
 
-// dropUnplaced removes the unplaced blocks, and returns the number of those that were not stored again.
-func (s *Store) dropUnplaced() (droppedCount uint64, err error) {
-	record, droppedCount, err := s.getStagingReader().MakeUnplacedRemoval(s.getStagingCounters(), s.IsStored)
-	if record == nil {
-		return 0, err
+// ReadUnplaced is ReadStagedOrUnplaced without the staged blocks.
+func (s *Store) ReadUnplaced(cursor *uint64) (*pack.Pack, error) {
+	return s.getStagingReader().ReadNextUnplaced(s.getStagingCounters(), cursor, s.IsStored)
+}
+
+// dropUnplaced removes the unplaced blocks, except for the result of selectKept.
+func (s *Store) dropUnplaced(selectKept staging.BlockSelector) (err error) {
+	for cursor, more := uint64(0), true; more && err == nil; {
+		err = s.withCommitLock(func() error {
+			record, err := s.getStagingReader().MakeUnplacedRemoval(s.frontier.Staging.GetCounters(), &cursor, s.IsStored, selectKept)
+			if more = record != nil; !more {
+				return err
+			}
+			return s.commit(record, nil)
+		})
 	}
-	return droppedCount, s.withCommitLock(func() error { return s.commit(record, nil) })
+	return err
 }
 
 func (s *Store) getPlacementState() staging.PlacementState {

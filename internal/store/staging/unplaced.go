@@ -49,25 +49,37 @@ func (r Reader) readUnplaced(number uint64, isStored func(block.Ref) (bool, erro
 	return absent, true, errors.Join(err, lookupError)
 }
 
-// MakeUnplacedRemoval returns the record that removes all unplaced blocks, or nil if there are none, and the number of those that are not stored.
-func (r Reader) MakeUnplacedRemoval(counters Counters, isStored func(block.Ref) (bool, error)) (record *mergelog.Record, absentCount uint64, err error) {
-	var mutations []mergelog.Mutation
-	for number := range counters.firstPack {
-		absent, found, err := r.readUnplaced(number, isStored)
+// ReadNextUnplaced is ReadNext for the unplaced blocks that have not been stored again.
+func (r Reader) ReadNextUnplaced(counters Counters, cursor *uint64, isStored func(block.Ref) (bool, error)) (*pack.Pack, error) {
+	return readNext(counters, cursor, func(number uint64) (*pack.Pack, error) {
+		p, _, err := r.readUnplaced(number, isStored)
+		return p, err
+	})
+}
+
+// BlockSelector returns some of the blocks of a pack, or nil.
+type BlockSelector func(*pack.Pack) (*pack.Pack, error)
+
+// MakeUnplacedRemoval returns the record that removes the unplaced blocks of the first former pack numbered *cursor or higher,
+// except for the result of selectKept, and advances the cursor. It returns nil at the end.
+func (r Reader) MakeUnplacedRemoval(counters Counters, cursor *uint64, isStored func(block.Ref) (bool, error), selectKept BlockSelector) (*mergelog.Record, error) {
+	for *cursor < counters.firstPack {
+		mutation := mergelog.Mutation{Key: keyspace.MakeUnplacedKey(*cursor)}
+		kept, found, err := r.readUnplaced(*cursor, isStored)
+		if *cursor++; kept != nil && err == nil {
+			kept, err = selectKept(kept)
+		}
 		if err != nil {
-			return nil, 0, err
+			return nil, err
+		}
+		if kept != nil {
+			mutation.Value = append(kept.AppendHeader(nil), kept.Payload...)
 		}
 		if found {
-			mutations = append(mutations, mergelog.Mutation{Key: keyspace.MakeUnplacedKey(number)})
-		}
-		if absent != nil {
-			absentCount += uint64(absent.Len())
+			return &mergelog.Record{Mutations: []mergelog.Mutation{mutation}}, nil
 		}
 	}
-	if len(mutations) > 0 {
-		record = &mergelog.Record{Mutations: mutations}
-	}
-	return record, absentCount, nil
+	return nil, nil //nolint:nilnil // There is nothing to commit.
 }
 
 // PlacementState has the values of a store whose change can show that an unplaced block is new, or that it is merged.
