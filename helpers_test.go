@@ -13,7 +13,16 @@ import (
 )
 
 // testTimeout detects a hang.
-const testTimeout = 2 * time.Minute * timeoutFactor
+const testTimeout = 2 * time.Minute
+
+// getTimeout extends testTimeout for the one test that needs about as much CPU time under the race detector.
+func getTimeout(t *testing.T) time.Duration {
+	t.Helper()
+	if t.Name() == "TestOfflineNodeRebuildsItsIndexAndStaysReady" {
+		return testTimeout * timeoutFactor
+	}
+	return testTimeout
+}
 
 // testFleet opens nodes on loopback. Its first node creates the dataset.
 type testFleet struct {
@@ -65,7 +74,7 @@ func (f *testFleet) openReady(name string, role identity.Role, peers ...*dagkv.N
 
 func newTestContext(t *testing.T) context.Context {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), getTimeout(t))
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -100,7 +109,7 @@ func importChain(t *testing.T, node *dagkv.Node, prefix string, count int) {
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
 	for start := time.Now(); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(start) > testTimeout {
+		if time.Since(start) > getTimeout(t) {
 			t.Fatalf("timed out waiting until %s", description)
 		}
 	}

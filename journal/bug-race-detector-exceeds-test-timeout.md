@@ -7,4 +7,6 @@
 **Cause.** The test takes 6 s without the race detector. With it, a run alone took 136 s and 115 s of CPU time, 38% of that for the stack that Pebble records for each read.
 The failed run left no status, so a stall is not ruled out, but the test has not stalled in any other run.
 
-**Fix.** The root package's timeout is five times as long under the race detector. CI also runs every test without it, with the 2 minutes.
+**Fix.** That test's timeout is five times as long under the race detector. CI also runs it without, with the 2 minutes.
+
+**Failed attempt.** Scaling the timeout of the whole package: a model reviewer found that needlessly loose for the other tests.
