@@ -11,8 +11,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/fileutil"
@@ -189,24 +191,30 @@ func serveAPI(ctx context.Context, node *dagkv.Node, listener net.Listener, data
 	return server.Serve(ctx, listener)
 }
 
+var errUnusableToken = errors.New("the token is not one line of UTF-8 without control characters")
+
 func loadOrCreateToken(dataDirectory string, readFile func(path string) ([]byte, error), logger *slog.Logger) (string, error) {
 	if token := readTokenVariable(); token != "" {
 		return token, nil
 	}
 	path := filepath.Join(dataDirectory, protocol.TokenFile)
 	content, err := readFile(path)
-	if fileutil.IsUnreadable(err) {
+	token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff"))
+	if err == nil && (!utf8.ValidString(token) || !httpguts.ValidHeaderFieldValue(token)) {
+		err = fmt.Errorf("%s: %w", path, errUnusableToken)
+	}
+	if fileutil.IsUnreadable(err) || errors.Is(err, errUnusableToken) {
 		// The node must sync without an operator. The file stays, since the error may pass and clients may have its token.
 		logger.Error("the API token is unreadable, and is replaced by a new one", "error", err)
-		content, err = nil, os.Rename(path, path+".unreadable")
+		token, err = "", os.Rename(path, path+".unreadable")
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	if token := strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff")); token != "" {
+	if token != "" {
 		// A copy of the directory may have widened the mode.
 		return token, os.Chmod(path, 0o600)
 	}
-	token := rand.Text()
+	token = rand.Text()
 	return token, identity.WriteSecret(path, []byte(token+"\n"))
 }

@@ -10,6 +10,19 @@ import (
 	"github.com/norvane/dagkv/internal/httpapi/protocol"
 )
 
+func TestUnusableTokenIsReplaced(t *testing.T) {
+	t.Setenv("DAGKV_TOKEN", "")
+	for content, isUsable := range map[string]bool{"\xc1BCD": false, "\x00\x00\x00\x00": false, "AB\x03D": false, "ABCD": true, "pass phrase \u00e9": true} {
+		directory := t.TempDir()
+		if err := os.WriteFile(filepath.Join(directory, protocol.TokenFile), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if token, err := loadOrCreateToken(directory, os.ReadFile, slog.New(slog.DiscardHandler)); err != nil || (token == content) != isUsable {
+			t.Errorf("the file content %q gives the token %q, %v, expected equality to be %t", content, token, err, isUsable)
+		}
+	}
+}
+
 func TestUnreadableTokenIsReplacedAndKept(t *testing.T) {
 	t.Setenv("DAGKV_TOKEN", "")
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
