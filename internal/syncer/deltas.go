@@ -20,6 +20,8 @@ const (
 	postponedMessageOverhead = 64
 	// maxBacklogRequests limits the round trips for the values of one backlog of postponed packs; see valueBacklog.
 	maxBacklogRequests = 16
+	// maxDiscardedBytes limits the postponed packs that a reconnect may discard to save those round trips.
+	maxDiscardedBytes = 64 << 10
 )
 
 var errManyMissingBases = errors.New("too many postponed packs lack the bases of their edits")
@@ -57,6 +59,10 @@ type deltaSession struct {
 	hasUndecodablePack atomic.Bool
 }
 
+func (d *deltaSession) shouldDiscardBacklog() bool {
+	return d.postponedBytes <= maxDiscardedBytes && d.backlog.isTooSlow(len(d.postponed))
+}
+
 // updateDeltas tells the peer of a change. Staged blocks are no bases, and later blocks descend from them.
 func (s *Session) updateDeltas() {
 	r := s.replica
@@ -89,7 +95,7 @@ func (s *Session) suspendPack(now time.Time, m *Message, cause error) {
 		s.abort(cause)
 		return
 	}
-	if s.deltas.backlog.isTooSlow(len(s.deltas.postponed)) {
+	if s.deltas.shouldDiscardBacklog() {
 		s.abort(errManyMissingBases)
 		return
 	}
@@ -160,7 +166,7 @@ func (s *Session) handleValues(now time.Time, reply *wire.Values) error {
 
 // recordUnresolvedPack runs when the session ends.
 func (s *Session) recordUnresolvedPack() {
-	if d := &s.deltas; d.unresolved != nil && !d.backlog.isTooSlow(len(d.postponed)) {
+	if d := &s.deltas; d.unresolved != nil && !d.shouldDiscardBacklog() {
 		s.replica.deltas.wholeValueEnd = s.replica.store.View().End + uint64(d.unresolved.fragment.Pack.Len())
 	} else if d.unresolved != nil || d.hasUndecodablePack.Load() {
 		s.replica.deltas.wholeValueEnd = s.replica.store.View().End + pack.MaxBlocks

@@ -279,3 +279,16 @@ func TestBacklogWithoutBasesTakesNoRoundTripPerPack(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeBacklogWithoutBasesIsNotDiscarded(t *testing.T) {
+	t.Parallel()
+	for postponedBytes, expected := range map[int]bool{20_000: true, 4 << 20: false} {
+		session := deltaSession{
+			postponed: make([]*Message, 100), postponedBytes: postponedBytes,
+			backlog: valueBacklog{requestCount: maxBacklogRequests, handledCount: maxBacklogRequests},
+		}
+		if actual := session.shouldDiscardBacklog(); actual != expected {
+			t.Errorf("shouldDiscardBacklog = %t for %d postponed bytes, expected %t", actual, postponedBytes, expected)
+		}
+	}
+}
