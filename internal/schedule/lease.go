@@ -260,7 +260,8 @@ func (s *Scheduler) chooseTrial(now time.Time, elapsed time.Duration) *Peer {
 	rate := owner.computeRate(now)
 	isSlow := elapsed >= maxTimeSlice && rate < maxTrialRate
 	found := s.findCandidate(now, func(peer *Peer) bool {
-		isCellularDetour := peer.isUpload && !owner.isUpload
+		// A tablet replaces a relay only if it has been measured as faster, such as before the trial of that relay.
+		isCellularDetour := peer.isUpload && !owner.isUpload && peer.rate == 0
 		return peer.Offer.HasNewBlocks && !isCellularDetour && (isSlow || !s.defersToTree(now, peer)) &&
 			(peer.rate > minSpeedup*rate || peer.rate == 0 && elapsed >= delay)
 	})

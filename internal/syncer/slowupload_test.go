@@ -145,3 +145,18 @@ func TestSlowRelayDoesNotEndAFastUpload(t *testing.T) {
 		})
 	}
 }
+
+// The backlog is too large for claims, so the upload has the lease until the root tries the relay.
+func TestLeaseReturnsToAFastUploadAfterTheTrialOfASlowRelay(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	root, writer := newRelayMesh(network, 2)[0], newBacklogWriter(t, "writer", 3000, 4000)
+	site := network.addNode("site", true)
+	site.copyLog(writer)
+	requireNoError(t, site.store.Sync())
+	network.connect(root, network.addGateway("tablet", writer)).bytesPerStep = 5000
+	network.runUntil(5*time.Second, "the upload starts", func() bool { return root.hasKey("random/0") })
+	link := network.connect(root, site)
+	link.bytesPerStep, link.reportsPartialFrames = 200, true
+	network.runUntil(time.Minute, "the backlog arrives", func() bool { return root.hasKey("random/2999") })
+}
