@@ -77,6 +77,8 @@ type Peer interface {
 	CanResume(now time.Time) bool
 	// IsStateNeeded reports whether the node would request the peer's state if it had no download.
 	IsStateNeeded(now time.Time) bool
+	// CompareWithTarget needs Host.HasTarget.
+	CompareWithTarget(now time.Time) TargetComparison
 	SendOpen()
 	SendClose()
 	Abort(cause error)
@@ -137,6 +139,8 @@ type Client struct {
 	senderHeardAt time.Time
 	// refusedSince is the time of the first refusal since the last chunk of keys, or zero.
 	refusedSince time.Time
+	// deferredSince is when preferTargetHolder first deferred a sender since the last reply of any, or zero.
+	deferredSince time.Time
 	// failures are those of the local disk, and malformed chunks.
 	failures  backoff.Backoff
 	meter     senderMeter
@@ -189,10 +193,13 @@ func (c *Client) Update(now time.Time) (pausesFetches bool) {
 		c.step, c.sender = StepNone, nil
 	}
 	if !c.host.HasTarget() {
-		c.takeovers = takeoverBackoff{}
+		c.takeovers, c.deferredSince = takeoverBackoff{}, time.Time{}
 	}
 	if c.step == StepNone && c.host.AllowsDownload() {
 		if c.sender, pausesFetches = c.chooseSender(now); c.sender != nil {
+			c.sender, pausesFetches = c.preferTargetHolder(now, c.sender)
+		}
+		if c.sender != nil {
 			c.step, c.isExclusive = StepWaiting, c.purpose == PurposeCatchUp && !c.host.ServesTablets()
 		}
 	}
@@ -230,12 +237,18 @@ func (c *Client) chooseSender(now time.Time) (best Peer, isAwaited bool) {
 	case !c.host.HasTarget():
 		return nil, false
 	}
+	best = c.findPreferredPeer(func(peer Peer) bool { return peer.CanResume(now) })
+	return best, best == nil && mayPause && now.Sub(c.refusedSince) < refusalTimeout
+}
+
+// findPreferredPeer returns an accepted peer, the upstream if that is one, or nil.
+func (c *Client) findPreferredPeer(accept func(Peer) bool) (best Peer) {
 	for peer := range c.host.ListPeers() {
-		if peer.CanResume(now) && (best == nil || peer.IsUpstream()) {
+		if accept(peer) && (best == nil || peer.IsUpstream()) {
 			best = peer
 		}
 	}
-	return best, best == nil && mayPause && now.Sub(c.refusedSince) < refusalTimeout
+	return best
 }
 
 // RecordBytes takes a fragment of a chunk, or new bytes of an incomplete frame with a byteCount of 0.
@@ -267,7 +280,7 @@ func (c *Client) FinishWork(now time.Time, next Step) {
 	}
 	// The work may have taken any time, so the timeout starts at the next Update.
 	c.step, c.lastProgress, c.senderName, c.senderHeardAt = next, time.Time{}, c.sender.GetName(), now
-	c.takeovers.lastReplyAt = now
+	c.takeovers.lastReplyAt, c.deferredSince = now, time.Time{}
 }
 
 // RecordKeys ends the sender's backoff. Only keys do: a sender that cannot read a value still sends its context.

@@ -30,6 +30,8 @@ func (p *testPeer) SendOpen()                               {}
 func (p *testPeer) SendClose()                              { p.closeCount++ }
 func (p *testPeer) Abort(error)                             { p.hasFailed = true }
 
+func (p *testPeer) CompareWithTarget(time.Time) TargetComparison { return TargetReached }
+
 func newRelay(bytesPerSecond uint64) *testPeer {
 	return &testPeer{isRelay: true, bytesPerSecond: bytesPerSecond}
 }

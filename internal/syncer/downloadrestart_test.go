@@ -97,3 +97,56 @@ func TestRestartWithSnapshotsOffFetchesBlocks(t *testing.T) {
 		t.Error("the tablet has installed an optional snapshot with SnapshotMinBytes = 0")
 	}
 }
+
+// restoreSender returns a disconnected tablet with a saved download, its sender after that has lost all but
+// its first blocks, and another relay that has the download's target. No relay proposes a snapshot.
+func restoreSender(t *testing.T) (network *testNetwork, restored, other, tablet *testNode) {
+	t.Helper()
+	network = newTestNetwork(t)
+	sender, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	restored, other = network.addNode("relay", true), network.addNode("other", true)
+	sender.write("old", 1)
+	restored.copyLog(sender)
+	for range 4 {
+		sender.write("key", shortBacklogBlocks/4)
+	}
+	other.copyLog(sender)
+	for _, relay := range []*testNode{restored, other} {
+		requireNoError(t, relay.store.Sync())
+		relay.config.SnapshotMinBytes = 1 << 40
+	}
+	sender.config.SnapshotMinBytes = 1
+	link := network.connect(tablet, sender)
+	network.runUntil(time.Minute, "the installation is due", func() bool { return tablet.snapshotClient.GetStep() >= download.StepDraining })
+	link.close(nil)
+	tablet.close()
+	tablet.open()
+	return network, restored, other, tablet
+}
+
+func TestRestoredSenderDoesNotReplaceASavedDownload(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ offlineDuration, otherRelayDelay time.Duration }{{0, 0}, {0, 2 * time.Second}, {time.Minute, 2 * time.Second}} {
+		network, restored, other, tablet := restoreSender(t)
+		network.maintainFor(test.offlineDuration)
+		network.connect(tablet, restored)
+		network.maintainFor(test.otherRelayDelay)
+		if status := finishInterruptedDownload(t, network, other, tablet); !isInstalled(status) || status.BlocksReceived > 0 {
+			t.Errorf("%+v: installed = %t after %d blocks, expected true and 0", test, isInstalled(status), status.BlocksReceived)
+		}
+	}
+}
+
+func TestReconnectsDoNotExtendTheWaitAfterARestoredSender(t *testing.T) {
+	t.Parallel()
+	network, restored, _, tablet := restoreSender(t)
+	for range 4 {
+		link := network.connect(tablet, restored)
+		network.maintainFor(download.SenderReturnTimeout / 2)
+		link.close(nil)
+		network.step()
+	}
+	if !tablet.hasKey("old/0") {
+		t.Errorf("the tablet lacks the state of its only peer after %v", 2*download.SenderReturnTimeout)
+	}
+}

@@ -78,6 +78,19 @@ func (p downloadPeer) CanResume(now time.Time) bool {
 	return p.acceptsSnapshot(now) && p.offer.latest.End > p.replica.store.View().End+minResumeBlocks
 }
 
+func (p downloadPeer) CompareWithTarget(now time.Time) download.TargetComparison {
+	switch {
+	case !p.acceptsSnapshot(now):
+		return download.TargetNotCompared
+	case !p.offer.hasAnnouncement:
+		return download.TargetUnknown
+	case p.offer.latest.End < p.replica.snapshotFiles.targetBlockCount:
+		return download.TargetMissing
+	default:
+		return download.TargetReached
+	}
+}
+
 // requestState makes the peer the sender, unless a download is running.
 func (s *Session) requestState(now time.Time, purpose download.Purpose) {
 	s.replica.snapshotClient.Request(now, s.peer.Name, purpose)

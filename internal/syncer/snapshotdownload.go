@@ -36,6 +36,8 @@ type snapshotFiles struct {
 
 	// resume describes the download's target for the next sender. A write needs both mutexes.
 	resume wire.SnapshotOpen
+	// targetBlockCount is the BlockCount of the target that resume describes, and has the same locking.
+	targetBlockCount uint64
 	// savedBytes is the durable size of download.
 	savedBytes atomic.Int64
 	// permille is the last wire.SnapshotProgress of this download.
@@ -74,6 +76,7 @@ func (f *snapshotFiles) describeTarget() {
 	} else if target := f.download.GetTarget(); target.Digest != f.resume.Digest {
 		newest := target.Heads[max(0, len(target.Heads)-wire.MaxPreferredHeads):]
 		f.resume = wire.SnapshotOpen{Digest: target.Digest, Heads: block.ListRefs(newest)}
+		f.targetBlockCount = target.BlockCount
 	}
 }
 

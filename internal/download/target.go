@@ -1,0 +1,41 @@
+package download
+
+import "time"
+
+// TargetComparison compares the block count that a peer has announced with that of the saved target.
+type TargetComparison uint8
+
+const (
+	// TargetNotCompared is the result for a peer from which the node takes no optional snapshot now.
+	TargetNotCompared TargetComparison = iota
+	// TargetUnknown precedes the peer's first announcement.
+	TargetUnknown
+	// TargetMissing says that the peer has fewer blocks than the target, as after a restore from a backup.
+	TargetMissing
+	// TargetReached says that the peer has at least as many blocks, and so probably has the target.
+	TargetReached
+)
+
+// preferTargetHolder replaces a candidate that lacks the target, and whose older keys would replace the saved ones, with a peer that has it.
+// It waits up to SenderReturnTimeout for such a peer, or for the candidate's announcement. The results are those of chooseSender.
+func (c *Client) preferTargetHolder(now time.Time, candidate Peer) (sender Peer, isAwaited bool) {
+	if !c.host.HasTarget() || c.purpose != PurposeCatchUp || candidate.IsStateNeeded(now) {
+		return candidate, false
+	}
+	switch candidate.CompareWithTarget(now) {
+	case TargetNotCompared, TargetReached:
+		return candidate, false
+	case TargetMissing:
+		if holder := c.findPreferredPeer(func(peer Peer) bool { return peer.CompareWithTarget(now) == TargetReached }); holder != nil {
+			return holder, false
+		}
+	case TargetUnknown:
+	}
+	if c.deferredSince.IsZero() {
+		c.deferredSince = now
+	}
+	if now.Sub(c.deferredSince) < SenderReturnTimeout {
+		return nil, true
+	}
+	return candidate, false
+}
