@@ -75,7 +75,8 @@ func (m *Machine) recordUnansweredRelays(required []*target) {
 			t.unansweredSince = time.Time{}
 		}
 	}
-	hasAnswer := slices.ContainsFunc(required, func(t *target) bool { return t.IsRelay && t.progress != ProgressUnanswered })
+	// Any relay becomes required, with the answer that it has given, if a source relay is lost.
+	hasAnswer := slices.ContainsFunc(m.targets, func(t *target) bool { return t.IsRelay && t.progress != ProgressUnanswered })
 	for _, t := range required {
 		if hasAnswer && t.IsRelay && t.progress == ProgressUnanswered && t.unansweredSince.IsZero() {
 			t.unansweredSince = m.updatedAt

@@ -38,3 +38,23 @@ func TestLateAnswersCauseALimitedNumberOfRounds(t *testing.T) {
 		t.Errorf("phase %v after %d further rounds, expected ready after %d", d.GetPhase(), roundCount, maxLateAnswerRounds)
 	}
 }
+
+// An upload may have moved from the source relay to the other one, which is required only after the loss of the source.
+func TestLossOfAnUnansweredSourceRelayVoidsTheAnswersOfOtherRelays(t *testing.T) {
+	for name, loseSource := range map[string]func(*testDevice){
+		"revoked": func(d *testDevice) { d.revoked = []string{"source"} },
+		"restored": func(d *testDevice) {
+			d.connect(Peer{Name: "source", IsRelay: true, State: StateRecovering}, ProgressReached)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newTestDevice(t, false, Config{Record: Record{Mark: servedMark, SourceRelays: []string{"source"}, IsComplete: true}})
+			d.connectRelay("other", ProgressReached)
+			d.expectAfter(time.Minute, PhaseBarrier, "source")
+			loseSource(d)
+			if d.expectAfter(5*time.Second, PhaseReady); d.requestCounts["other"] != 2 {
+				t.Errorf("ready after %d requests for other, expected 2", d.requestCounts["other"])
+			}
+		})
+	}
+}

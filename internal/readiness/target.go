@@ -81,7 +81,7 @@ type target struct {
 	isRouted bool
 	// repollAt is the earliest time for repollRelays, or zero unless an awaited upload has ended unmerged.
 	repollAt time.Time
-	// unansweredSince is zero unless the device is a required relay without an answer in this round, and another one has had one since then.
+	// unansweredSince is zero unless the device is a required relay without an answer in this round, and any other relay has had one since then.
 	unansweredSince time.Time
 	// isFollowUp says that the current round asks the device only for the sake of repollState.movedUploaders.
 	isFollowUp             bool
