@@ -12,7 +12,7 @@ A probe precedes the second request, so a block that has become readable is fetc
 **Rejected, without an implementation.** Waiting for as long as the holder is connected. One tablet with a destroyed block would then stop every recovery in the fleet.
 
 **Limits.** A holder whose fault outlasts the second request, 30 s after its first report, counts as out of reach; after a reconnect that can be 25 s.
-Refusals by different peers for the same block count together.
+Refusals by different peers for the same block count together. So did refusals that were minutes apart, which was [a bug](bug-expired-refusal-ends-upload-barrier.md).
 
 **Cost.** A replaced disk waits 30 s for a block that is lost for good, instead of 15 s.
 

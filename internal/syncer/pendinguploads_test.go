@@ -333,3 +333,42 @@ func TestPersistentRefusalsEndAnUploadAcrossReconnects(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiredRefusalsDoNotEndAnUpload(t *testing.T) {
+	t.Parallel()
+	for _, firstOutageDuration := range []time.Duration{time.Second, 20 * time.Second} {
+		t.Run(firstOutageDuration.String(), func(t *testing.T) {
+			relay, wiped, holder, uplink := startUploadWithAWithheldBlock(t)
+			network := relay.network
+			wiped.replaceDisk(StateJoining)
+			network.maintainFor(firstOutageDuration)
+			uplink.close(errors.New("cut"))
+			network.maintainFor(3 * time.Minute)
+			uplink = network.connect(relay, holder)
+			network.maintainUntil(time.Minute, "the holder refuses its state", func() bool { return uplink.countSent(&wire.SnapshotRefused{}) > 0 })
+			network.connect(wiped, relay)
+			if network.maintainFor(8 * time.Second); wiped.State() == StateReady {
+				t.Fatalf("the device is ready after one recent refusal, and hasKey(shown/9) = %t", wiped.hasKey("shown/9"))
+			}
+			holder.SetFaults(nil, false)
+			network.maintainUntil(time.Minute, "the device is ready", func() bool { return wiped.State() == StateReady })
+			wiped.expectReadyWithKey("shown/9")
+		})
+	}
+}
+
+func TestLostBlockEndsAnUploadOverShortConnections(t *testing.T) {
+	t.Parallel()
+	for _, offlineDuration := range []time.Duration{5 * time.Second, 14 * time.Second, 30 * time.Second, 70 * time.Second} {
+		relay, wiped, holder, uplink := startUploadWithAWithheldBlock(t)
+		for range 3 {
+			relay.network.maintainFor(3 * time.Second)
+			uplink.close(errors.New("cut"))
+			relay.network.maintainFor(offlineDuration)
+			uplink = relay.network.connect(relay, holder)
+		}
+		if wiped.State() != StateReady {
+			t.Errorf("with offlineDuration = %v the device is %v after 3 connections, expected ready", offlineDuration, wiped.State())
+		}
+	}
+}
