@@ -26,6 +26,8 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 		defer cancel()
 		if err = n.store.CheckFiles(ctx); err == nil {
 			backup, err = n.store.StartBackup()
+		}
+		if err == nil {
 			n.replica.RecordExport()
 		}
 		return err

@@ -31,8 +31,9 @@ func (n *Node) ExportHistory(ctx context.Context, output io.Writer) error {
 	defer release()
 	var traversal *dag.Traversal
 	if err := n.useRun(run, func() (err error) {
-		traversal, err = dag.NewTraversal(n.store, nil)
-		n.replica.RecordExport()
+		if traversal, err = dag.NewTraversal(n.store, nil); err == nil {
+			n.replica.RecordExport()
+		}
 		return err
 	}); err != nil {
 		return err

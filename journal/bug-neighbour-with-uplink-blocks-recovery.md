@@ -16,7 +16,7 @@ The same change closes a gap in the premise that an offline write has not left i
 | Ask the relays again when shared heads are accepted | The relay that sent a block may be revoked or wiped by then, and the device would ignore a connected holder. Each late tablet would also cost a round. |
 | Add only the current heads | A later local write hides the received ones. |
 
-**Limits.** The whole history is awaited above 256 heads or 64 linked ones, and after a failed fsync. [The other limits](bug-offline-writes-of-late-tablets-block-recovery.md) of shared heads remain.
+**Limits.** The whole history is awaited above 256 heads or [64 linked ones](bug-linked-heads-limit-blocks-recovery.md), and after a failed fsync. [The other limits](bug-offline-writes-of-late-tablets-block-recovery.md) of shared heads remain.
 
 **Cost.** Up to 64 references in memory. A first version kept 256, which exceeded the limit that the simulator sets for a list. No change to a format or to the fields of a message.
 

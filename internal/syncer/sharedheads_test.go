@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -124,4 +125,27 @@ func TestKnownFaultOfflineWritesOfARestartedNeighbourAreAwaited(t *testing.T) {
 		neighbour.restartInState(StateReady)
 	})
 	expectFailure(t, !isAwaited, "the tablet waits for writes that it cannot have shown")
+}
+
+func TestKnownFaultOfflineWritesAreAwaitedAboveTheLimitOfLinkedHeads(t *testing.T) {
+	t.Parallel()
+	// Each write links 22 heads that the tablet has.
+	isAwaitedAfterWrites := func(writeCount int) bool {
+		return awaitsDepartedNeighbour(t, nil, func(f splitFleet, neighbour, _ *testNode) {
+			f.receiveAfterOfflineWrites(neighbour, f.near, "unrelated/0")
+			for writeIndex := range writeCount {
+				for headIndex := range 22 {
+					writer := f.addNode(fmt.Sprintf("writer-%d-%d", writeIndex, headIndex), false)
+					writer.write(writer.name, 1)
+					f.near.copyLog(writer)
+					neighbour.copyLog(writer)
+				}
+				neighbour.write("later", 1)
+			}
+		})
+	}
+	if isAwaitedAfterWrites(2) {
+		t.Fatal("the tablet waits after 2 writes, expected readiness below the limit")
+	}
+	expectFailure(t, !isAwaitedAfterWrites(3), "the tablet waits for writes that it cannot have shown")
 }
