@@ -6,8 +6,8 @@
 
 **Fix.** For such a file, `RepairRevocation` tries every replacement of one base64 character, and takes the one whose signature verifies. Damage that breaks the base64 already stopped a relay.
 
-**Failed attempt.** Refusing to start. That also refuses an upgrade with a change of CA in one restart, which `new_ca_revives_recently_revoked_relay` requires.
+**Failed attempts.** The first fix missed damaged padding, which changes the length; a second model tester found that. Refusing to start. That also refuses an upgrade with a change of CA in one restart, which `new_ca_revives_recently_revoked_relay` requires.
 
 **Cost and limits.** Up to 128 signature checks per character, at that one start. Damage that changes several characters and leaves valid base64, in every entry of the file, still passes for another CA.
 
-**Tests.** `TestUpgradeRepairsTheOnlyRevocation`, and the case `upgrade_drops_damaged_revocation`.
+**Tests.** `TestUpgradeRepairsTheOnlyRevocation`, `TestUpgradeRepairsThePaddingOfTheOnlyRevocation`, and the cases `upgrade_drops_damaged_revocation` and `upgrade_drops_revocation_with_damaged_padding`.

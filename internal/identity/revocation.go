@@ -59,8 +59,18 @@ func (c *Credentials) VerifyRevocation(raw []byte) (Revocation, error) {
 // It checks 64 signatures for each character.
 func (c *Credentials) RepairRevocation(raw []byte) []byte {
 	const alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
-	if len(raw) > revocationHeaderBytes+MaxNameBytes+ed25519.SignatureSize {
+	if len(raw) == 0 || len(raw) > revocationHeaderBytes+MaxNameBytes+ed25519.SignatureSize+1 {
 		return raw
+	}
+	// A character that has replaced padding adds a byte, and the reverse removes one.
+	resized := [][]byte{raw[:len(raw)-1]}
+	for last := range 256 {
+		resized = append(resized, append(bytes.Clone(raw), byte(last)))
+	}
+	for _, candidate := range resized {
+		if _, err := c.VerifyRevocation(candidate); err == nil {
+			return candidate
+		}
 	}
 	text := base64.RawStdEncoding.AppendEncode(nil, raw)
 	for index, original := range text {

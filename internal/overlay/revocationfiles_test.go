@@ -78,3 +78,18 @@ func TestUpgradeRepairsTheOnlyRevocation(t *testing.T) {
 		})
 	}
 }
+
+// A character that becomes padding, or the reverse, changes the length of the entry by one byte.
+func TestUpgradeRepairsThePaddingOfTheOnlyRevocation(t *testing.T) {
+	t.Parallel()
+	fleet := newTestFleet(t)
+	credentials := fleet.startNode("relay", identity.RoleRelay).settings.Credentials
+	expected := fleet.revokeNames("stolen1") // This entry has one character of padding.
+	raw := identity.SplitRevocations(expected)[0]
+	for _, damaged := range [][]byte{raw[:len(raw)-1], append(raw, 61)} {
+		contents := [][]byte{identity.EncodeRevocations(identity.Revocation{Raw: damaged})}
+		if repairSingleRevocation(contents, nil, credentials); string(contents[0]) != string(expected) {
+			t.Errorf("an entry of %d bytes is repaired to %q, expected %q", len(damaged), contents[0], expected)
+		}
+	}
+}
