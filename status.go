@@ -47,6 +47,9 @@ func (n *Node) Status() Status {
 		Counters: counters,
 		Peers:    n.describePeers(sync.Peers, view.End), Missing: []MissingBlock{},
 	}
+	if run.store.HasOrphans() {
+		status.UnreplicatedBlocks = replication.CountUnconfirmed()
+	}
 	download, upload := run.replica.GetBacklogs(time.Now())
 	status.LagBytes, status.LagSeconds = download.ByteCount, download.Age.Round(time.Millisecond).Seconds()
 	status.UnreplicatedBytes, status.UnreplicatedSeconds = upload.ByteCount, upload.Age.Round(time.Millisecond).Seconds()
@@ -60,7 +63,7 @@ func (n *Node) Status() Status {
 		status.ReplicatedBlocks = replication.Unreplicated[0].First
 	}
 	if status.UnreplicatedBlocks > replication.CountPositions() {
-		status.ReplicatedBlocks = replication.PeerEnd // The oldest of those writes is pruned, or its withdrawal is pending.
+		status.ReplicatedBlocks = replication.PeerEnd // The oldest of those writes is pruned or unmerged, or its withdrawal is pending.
 	}
 	if errors.Is(context.Cause(run.running), errRebuilding) {
 		status.State = StateRecovering

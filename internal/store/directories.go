@@ -20,7 +20,9 @@ type derivedDirectories struct{ index, values, copies layout.Directory }
 
 func (s *Store) replaceDamagedDirectories() error {
 	names := []string{layout.ValueDirectoryName, layout.BackupDirectoryName}
-	if !s.mayHaveHoles() {
+	// Each start creates this file. Without it, the index is of an earlier release or of a backup, which have no hole record.
+	hasStarted, _ := s.directory.Contains(layout.RefutedFileName)
+	if hasStarted && !s.mayHaveHoles() {
 		names = append(names, layout.IndexDirectoryName)
 	} else if _, _, err := s.OpenRetainedDirectory(layout.IndexDirectoryName, false); err != nil {
 		return fmt.Errorf("the index has this node's only copy of the values of pruned blocks: %w", err)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,7 +38,7 @@ func (s *Store) saveHoleHeads(history History) error {
 	if len(history.Holes) == 0 {
 		return nil
 	}
-	fileSystem, path, content := s.options.FS, s.indexDirectory.Join(layout.HoleHeadsFileName), encodeHoleHeads(history)
+	fileSystem, content := s.options.FS, encodeHoleHeads(history)
 	if bytes.Equal(content, s.savedHoleHeads) {
 		return nil
 	}
@@ -48,11 +50,56 @@ func (s *Store) saveHoleHeads(history History) error {
 	if err != nil && !s.mayHaveHoles() {
 		return fmt.Errorf("create %s: %w", layout.HolesFileName, err)
 	}
-	if fileutil.WriteFile(fileSystem, path, content) == nil {
-		s.savedHoleHeads = content
+	s.unsavedHoleHeads.Store(&content)
+	if s.writeUnsavedHoleHeads() == nil {
 		return nil
 	}
-	return syncCreatedFile(s.indexDirectory, func() (vfs.File, error) { return fileSystem.Create(path, vfs.WriteCategoryUnspecified) })
+	return s.markHoleHeadsUnknown()
+}
+
+// writeUnsavedHoleHeads does nothing unless unsavedHoleHeads is set. The caller holds commitMutex.
+func (s *Store) writeUnsavedHoleHeads() error {
+	content := s.unsavedHoleHeads.Load()
+	if content == nil {
+		return nil
+	}
+	if err := fileutil.WriteFile(s.options.FS, s.indexDirectory.Join(layout.HoleHeadsFileName), *content); err != nil {
+		return err
+	}
+	s.savedHoleHeads = *content
+	s.unsavedHoleHeads.Store(nil)
+	return nil
+}
+
+// RetryHoleHeads repeats a failed write of the heads of the holes, if there is one.
+func (s *Store) RetryHoleHeads() error {
+	if s.unsavedHoleHeads.Load() == nil {
+		return nil
+	}
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	return s.writeUnsavedHoleHeads()
+}
+
+// markHoleHeadsUnknown leaves an empty file, which needs no free data block.
+func (s *Store) markHoleHeadsUnknown() error {
+	return syncCreatedFile(s.indexDirectory, func() (vfs.File, error) {
+		return s.options.FS.Create(s.indexDirectory.Join(layout.HoleHeadsFileName), vfs.WriteCategoryUnspecified)
+	})
+}
+
+// protectUninspectedIndex makes DiscardIndex retain an index of an earlier release or of a backup that no start has loaded, since it may have holes.
+// Each start that loads an index calls repairHoleHeads, and then creates layout.ReleasedFileName.
+func (s *Store) protectUninspectedIndex() error {
+	if s.frontier != nil {
+		return nil
+	}
+	names, err := s.indexDirectory.List()
+	hasTables := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
+	if err != nil || !hasTables || slices.Contains(names, layout.ReleasedFileName) || slices.Contains(names, layout.HoleHeadsFileName) {
+		return err
+	}
+	return s.markHoleHeadsUnknown()
 }
 
 // syncCreatedFile makes the result of create durable in directory.

@@ -149,3 +149,72 @@ func TestKnownFaultValuesOfARetainedIndexAreNotSalvaged(t *testing.T) {
 	requireNoError(t, err)
 	knownfault.ExpectFailure(t, len(live) == 1, "the rebuilt store lacks a key whose tables are intact")
 }
+
+func TestIndexOfAnEarlierReleaseIsRetainedAtItsFirstStart(t *testing.T) {
+	for role, isRelay := range map[string]bool{"tablet": false, "relay": true} {
+		t.Run(role, func(t *testing.T) {
+			f, _ := newPrunedFixture(t)
+			f.store.close()
+			for _, name := range []string{"index/" + layout.HoleHeadsFileName, "index/" + layout.ReleasedFileName, layout.HolesFileName} {
+				requireNoError(t, f.disk.Remove("/data/"+name))
+			}
+			f.flipTables()
+			f.store.options.KeepsUnreadableIndex = isRelay
+			f.store.open()
+			f.requireRetainedIndex(true)
+		})
+	}
+}
+
+func TestLoadedIndexWithoutHolesIsNotRetained(t *testing.T) {
+	f, _ := newSwitchedFixture(t)
+	f.receive(100)
+	requireNoError(t, f.store.flushToIndex())
+	f.store.close()
+	f.flipTables()
+	if f.store.open(); !f.store.IsRebuilt() {
+		t.Fatal("IsRebuilt = false, expected a rebuild")
+	}
+	f.requireRetainedIndex(false)
+}
+
+func TestHoleHeadsAreSavedOnceTheDiskHasSpace(t *testing.T) {
+	f, disk := newPrunedFixture(t)
+	f.receive(100)
+	requireNoError(t, f.store.flushToIndex())
+	disk.injectError(errorfs.OpFileWrite, layout.HoleHeadsFileName, syscall.ENOSPC)
+	f.store.pruneAll()
+	heads := ListRefs(f.store.View().Heads)
+	disk.intercept.Store(nil)
+	requireNoError(t, f.store.RetryHoleHeads())
+	f.store.close()
+	f.flipTables()
+	f.store.open()
+	f.requireRetainedIndex(true)
+	f.store.ConfirmHeads(heads)
+	f.requireRetainedIndex(false)
+}
+
+func TestUnmergedWriteIsUnconfirmedAfterAPrunedRebuild(t *testing.T) {
+	f, _ := newPrunedFixture(t)
+	f.put(100)
+	f.store.close()
+	f.flipTables()
+	f.store.open()
+	if count := f.store.View().Replication.CountUnconfirmed(); count != 1 || !f.store.HasOrphans() {
+		t.Fatalf("CountUnconfirmed = %d and HasOrphans = %t, expected 1 and true", count, f.store.HasOrphans())
+	}
+}
+
+func TestUnreadableIndexOfAnEarlierReleaseIsKept(t *testing.T) {
+	f, disk := newPrunedFixture(t)
+	f.store.close()
+	requireNoError(t, errors.Join(f.disk.Remove("/data/"+layout.HolesFileName), f.disk.Remove("/data/"+layout.RefutedFileName)))
+	disk.failDirectory("/data/index")
+	if _, err := Open(f.store.options); !errors.Is(err, ErrUnreadableDirectory) {
+		t.Fatalf("Open = %v, expected ErrUnreadableDirectory", err)
+	}
+	disk.intercept.Store(nil)
+	f.store.open()
+	f.store.requireVersionCount("key1", 1)
+}

@@ -135,6 +135,8 @@ type Store struct {
 	sweeper staging.Sweeper
 	// savedHoleHeads is the content of layout.HoleHeadsFileName, or nil if that is unknown.
 	savedHoleHeads []byte
+	// unsavedHoleHeads is the content of a failed write of that file, or nil. It changes under commitMutex.
+	unsavedHoleHeads atomic.Pointer[[]byte]
 	// droppedFillEnd is the end of the last hole whose fill was dropped. Filling it again would keep a restaging from ending.
 	droppedFillEnd uint64
 	// decodingCredit is the uncompressed size of the packs that cacheValues may still decode.

@@ -12,6 +12,9 @@ const retainedQueryInterval = 10 * time.Second
 // maintainRetainedIndexes asks the peers for the hole heads of the indexes that a rebuild has retained, and removes the confirmed indexes.
 // It takes the mutex itself.
 func (r *Replica) maintainRetainedIndexes(now time.Time) {
+	if err := r.store.RetryHoleHeads(); err != nil {
+		r.logger.Debug("cannot save the hole heads of the index yet", "error", err)
+	}
 	if err := r.store.RemoveConfirmedIndexes(); err != nil {
 		r.logger.Debug("cannot remove a retained index yet", "error", err)
 	}

@@ -51,6 +51,14 @@ func (r *Replication) CountUnreplicated() uint64 {
 	return min(count, max(sequenceCount, 1))
 }
 
+// CountUnconfirmed is CountUnreplicated, but includes the salvaged writes that have no log position yet.
+func (r *Replication) CountUnconfirmed() (count uint64) {
+	for _, entry := range r.Outbox {
+		count += entry.Last.Dot.Sequence - min(entry.Last.Dot.Sequence, entry.Peer.Count)
+	}
+	return max(count, r.CountUnreplicated())
+}
+
 // IsUnreplicated reports whether position holds a local write that no peer is known to hold.
 func (r *Replication) IsUnreplicated(position uint64) bool {
 	index := r.countRangesBefore(position + 1)
