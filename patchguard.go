@@ -38,11 +38,14 @@ func (f *putFinder) findPut(replicaStore *store.Store, key string, live []store.
 		if err != nil {
 			return false, err
 		}
-		if step.hasBlock && !f.guard.IsProtected(step.position, uint64(step.writeTime.UnixMilli())) {
+		if step.hasBlock && !f.guard.IsProtected(step.position, version.Time) {
 			continue
 		}
-		if isPatch, err := walk.isPatch(step); err != nil || !isPatch {
-			return true, err
+		// A block with an unprotected time can still supersede a protected put, after a delayed commit or with a slow clock.
+		if f.guard.IsProtectedTime(uint64(step.writeTime.UnixMilli())) || !step.hasBlock {
+			if isPatch, err := walk.isPatch(step); err != nil || !isPatch {
+				return true, err
+			}
 		}
 		walk.addPending(step.supersedes)
 	}

@@ -74,3 +74,26 @@ func TestDelayedRemotePatchDoesNotReplaceAPutThatKeptItsStamps(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedRemotePatchFindsAPutBehindAnEarlierPatch(t *testing.T) {
+	fleet := newTestFleet(t)
+	node := fleet.openReady("relay", identity.RoleRelay)
+	peer := fleet.openReady("peer", identity.RoleRelay, node)
+	patchDocument(t, peer, "a", `{"status":"open"}`, nil)
+	waitForConvergence(t, node, peer)
+	earlierContext := delayingContext{t.Context(), sync.OnceFunc(func() {
+		time.Sleep(time.Second) // This is the grace period of a write.
+		record, err := peer.Get(t.Context(), "a")
+		requireNoError(t, err)
+		putValue(t, peer, "a", string(bytes.Replace(record.Value, []byte("open"), []byte("newer"), 1)))
+	})}
+	ctx := delayingContext{remotecall.MarkContext(t.Context()), sync.OnceFunc(func() {
+		_, err := peer.Apply(earlierContext, []dagkv.Operation{{Key: "a", Patch: []byte(`{"note":"earlier"}`)}})
+		requireNoError(t, err)
+		waitForConvergence(t, node, peer)
+	})}
+	if _, err := node.Apply(ctx, []dagkv.Operation{{Key: "a", Patch: []byte(`{"status":"delayed"}`)}}); !errors.Is(err, dagkv.ErrBusy) {
+		t.Errorf("Apply returned %v, expected %v", err, dagkv.ErrBusy)
+	}
+	expectDocument(t, node, "a", `{"status":"newer","note":"earlier"}`, 1, 0)
+}
