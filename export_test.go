@@ -35,3 +35,9 @@ func (n *Node) AcquireWatchSlots() (release func()) {
 		}
 	}
 }
+
+// ReserveVersions delays later writes by 1 ms for each element of keys, as writes in progress do.
+func (n *Node) ReserveVersions(keys []string) (release func()) {
+	_, release = n.reserveVersions(keys)
+	return release
+}

@@ -129,7 +129,7 @@ func (im *importer) commit(ctx context.Context) error {
 	commitTime, release := im.node.reserveVersions(im.keys)
 	im.keys = nil
 	go func() {
-		waitForCommitTime(ctx, commitTime)
+		im.node.waitForCommitTime(ctx, commitTime)
 		err := im.node.useData(ctx, func() error {
 			err := im.node.writeToStore(ctx, im.raceGuard, writes)
 			for i := 0; i < len(writes) && writes[i].Err == nil; i++ {

@@ -56,7 +56,7 @@ func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operati
 	batch := &patchBatch{node: n, operations: operations, startTime: time.Now(), putFinder: putFinder{guard: guard}}
 	predecessors, leaveQueue := n.patchQueue.enqueue(operations)
 	defer leaveQueue()
-	waitForCommitTime(ctx, commitTime)
+	n.waitForCommitTime(ctx, commitTime)
 	for _, done := range predecessors {
 		select {
 		case <-done:
@@ -82,7 +82,7 @@ func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operati
 			return nil, err
 		}
 		batch.isStale = false
-		err = n.commitWrites(ctx, guard, write)
+		err = n.commitLimitedWrite(ctx, guard, write, operations)
 		if !batch.isStale || !errors.Is(err, ErrConditionFailed) {
 			return write, err
 		}

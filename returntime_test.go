@@ -1,6 +1,9 @@
 package dagkv_test
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -110,4 +113,58 @@ func TestRevertKeepsAWriteOverAWrongClockBeforeSince(t *testing.T) {
 	if requireValue(t, node, "meter", "good"); getClockLead(t, node, "meter") <= 0 {
 		t.Error("a write has waited for the wrong clock")
 	}
+}
+
+func TestStalledPutsBoundTheClockLeadAfterANewerVersion(t *testing.T) {
+	const putCount = 1000
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	var stalled, writers sync.WaitGroup
+	var returnedCount atomic.Int64
+	resumed := make(chan struct{})
+	stalled.Add(putCount)
+	for range putCount {
+		writers.Go(func() {
+			defer returnedCount.Add(1)
+			ctx := delayingContext{t.Context(), sync.OnceFunc(func() {
+				stalled.Done()
+				<-resumed
+			})}
+			if _, err := node.Put(ctx, "key", []byte("stalled")); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	stalled.Wait()
+	putValue(t, node, "key", "newer")
+	close(resumed)
+	var maxLead time.Duration
+	waitUntil(t, "all puts have returned", func() bool {
+		maxLead = max(maxLead, getClockLead(t, node, "key"))
+		return returnedCount.Load() == putCount
+	})
+	if writers.Wait(); maxLead > 500*time.Millisecond {
+		t.Errorf("the key was %v ahead of the clock, expected at most 500ms", maxLead)
+	}
+}
+
+func TestCloseEndsTheWaitForACommitTime(t *testing.T) {
+	node := newTestFleet(t).openReady("relay", identity.RoleRelay)
+	defer node.ReserveVersions(slices.Repeat([]string{"key"}, 120000))()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	closeNode := func() { requireNoError(t, node.Close()) }
+	if _, err := node.Put(doneHookContext{ctx, closeNode}, "key", nil); !errors.Is(err, dagkv.ErrClosed) {
+		t.Errorf("Put returned %v, expected %v", err, dagkv.ErrClosed)
+	}
+}
+
+// doneHookContext calls onDone when a call starts to wait for it.
+type doneHookContext struct {
+	context.Context
+	onDone func()
+}
+
+func (c doneHookContext) Done() <-chan struct{} {
+	c.onDone()
+	return c.Context.Done()
 }

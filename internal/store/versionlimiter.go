@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -9,6 +10,12 @@ import (
 
 // maxLocalLead is how far the local writes in progress may date a key ahead. The rest of MaxClockLead is for other nodes' writes and clocks.
 const maxLocalLead = MaxClockLead / 5
+
+// maxCommittedLead replaces maxLocalLead for writes that a pause or a stalled disk has delayed beyond their reservations.
+const maxCommittedLead = MaxClockLead / 2
+
+// ErrVersionRate is a write that would exceed maxCommittedLead. Its caller repeats it with a new reservation.
+var ErrVersionRate = errors.New("local writes of a key exceed one version per millisecond")
 
 // versionLimiter limits each key to one local version per millisecond. The versions of a key are at least 1 ms apart,
 // so faster commits would date it ahead, which other nodes would take for a wrong clock.
@@ -22,6 +29,8 @@ type keyReservations struct {
 	count int
 	// end is the end of the last reserved millisecond.
 	end time.Time
+	// leadEnd is when the clock has made up for the lead that the committed writes with LimitedKeys have added.
+	leadEnd time.Time
 	// lastVersion is that of the last unconditional operation that was dated after its start, lastStartMillis.
 	lastVersion     block.Version
 	lastStartMillis uint64
@@ -81,6 +90,39 @@ func (l *versionLimiter) recordVersions(write *Write) {
 			l.keys[string(operation.Key)] = reserved
 		}
 	}
+}
+
+// recordLeads counts 1 ms for each version that is ahead of the clock, so the lead of a wrong clock delays no write.
+func (l *versionLimiter) recordLeads(write *Write) {
+	if len(write.LimitedKeys) == 0 {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	for i := range write.Operations {
+		operation := &write.Operations[i]
+		if int64(operation.Version.Time) <= now.UnixMilli() {
+			continue
+		}
+		if reserved, found := l.keys[string(operation.Key)]; found {
+			reserved.leadEnd = now.Add(max(reserved.leadEnd.Sub(now), 0) + time.Millisecond)
+			l.keys[string(operation.Key)] = reserved
+		}
+	}
+}
+
+// checkRate returns ErrVersionRate if one of keys has exceeded maxCommittedLead.
+func (l *versionLimiter) checkRate(keys []string) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	maxLeadEnd := time.Now().Add(maxCommittedLead)
+	for _, key := range keys {
+		if l.keys[key].leadEnd.After(maxLeadEnd) {
+			return ErrVersionRate
+		}
+	}
+	return nil
 }
 
 // getStartMillis returns an upper bound for the time at which the write of version began.
