@@ -53,7 +53,7 @@ type patchBatch struct {
 
 // writePatches writes a valid batch that has at least one patch.
 func (n *Node) writePatches(ctx context.Context, guard *store.RaceGuard, operations []Operation, commitTime time.Time) (*store.Write, error) {
-	batch := &patchBatch{node: n, operations: operations, startTime: time.Now(), putFinder: putFinder{guard: guard}}
+	batch := &patchBatch{node: n, operations: operations, startTime: time.Now(), putFinder: putFinder{guard: guard, queue: &n.patchQueue}}
 	predecessors, leaveQueue := n.patchQueue.enqueue(operations)
 	defer leaveQueue()
 	n.waitForCommitTime(ctx, commitTime)
@@ -191,6 +191,8 @@ type patchQueue struct {
 	mutex sync.Mutex
 	// last has, for each key, the channel that its newest batch closes when it leaves.
 	last map[string]chan struct{}
+	// searches has the last putSearch of each key in last. Without it, each batch would read the versions of all its predecessors.
+	searches map[string]putSearch
 }
 
 // enqueue joins the queues of all patched keys at once, so no two batches wait for each other.
@@ -216,6 +218,7 @@ func (q *patchQueue) enqueue(operations []Operation) (predecessors []chan struct
 		for i := range operations {
 			if q.last[operations[i].Key] == done {
 				delete(q.last, operations[i].Key)
+				delete(q.searches, operations[i].Key)
 			}
 		}
 	}

@@ -14,8 +14,41 @@ import (
 // putFinder searches the versions that a RaceGuard protects for one that is not a patch.
 type putFinder struct {
 	guard *store.RaceGuard
+	queue *patchQueue
 	// checked has, for each key, the live versions of the last search that found none. A further attempt of a batch stops at them.
 	checked map[string][]store.Entry
+}
+
+// putSearch is a search from live that found no put which guard protects.
+type putSearch struct {
+	guard *store.RaceGuard
+	live  []store.Entry
+}
+
+// listChecked returns the versions of key at which a search can stop.
+func (f *putFinder) listChecked(key string) []store.Entry {
+	f.queue.mutex.Lock()
+	defer f.queue.mutex.Unlock()
+	if search, found := f.queue.searches[key]; found && search.guard.Covers(f.guard) {
+		return slices.Concat(f.checked[key], search.live)
+	}
+	return f.checked[key]
+}
+
+// recordSearch records that a search from live found no put.
+func (f *putFinder) recordSearch(key string, live []store.Entry) {
+	if f.checked == nil {
+		f.checked = make(map[string][]store.Entry)
+	}
+	f.checked[key] = live
+	f.queue.mutex.Lock()
+	defer f.queue.mutex.Unlock()
+	if f.queue.searches == nil {
+		f.queue.searches = make(map[string]putSearch)
+	}
+	if f.queue.last[key] != nil {
+		f.queue.searches[key] = putSearch{f.guard, live}
+	}
 }
 
 // hasProtectedVersion reports whether findPut has a version to read.
@@ -26,12 +59,13 @@ func (f *putFinder) hasProtectedVersion(live []store.Entry) bool {
 // findPut reports whether a protected version that may not be a patch is among live, or is superseded by them.
 func (f *putFinder) findPut(replicaStore *store.Store, key string, live []store.Entry) (found bool, err error) {
 	var walk versionWalk
+	checked := f.listChecked(key)
 	for walk.start(replicaStore, []byte(key), live); len(walk.pending) > 0; {
 		version := walk.removeNext()
 		if !f.guard.IsProtectedTime(version.Time) {
 			break
 		}
-		if slices.ContainsFunc(f.checked[key], func(entry store.Entry) bool { return entry.Version == version }) {
+		if slices.ContainsFunc(checked, func(entry store.Entry) bool { return entry.Version == version }) {
 			continue
 		}
 		step, err := walk.readVersion(version)
@@ -49,10 +83,7 @@ func (f *putFinder) findPut(replicaStore *store.Store, key string, live []store.
 		}
 		walk.addPending(step.supersedes)
 	}
-	if f.checked == nil {
-		f.checked = make(map[string][]store.Entry)
-	}
-	f.checked[key] = live
+	f.recordSearch(key, live)
 	return false, nil
 }
 

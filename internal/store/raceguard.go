@@ -42,6 +42,11 @@ func (g *RaceGuard) IsProtected(position, timeMillis uint64) bool {
 	return g.IsProtectedTime(timeMillis) && position >= g.startPosition
 }
 
+// Covers reports whether g protects every version that other does.
+func (g *RaceGuard) Covers(other *RaceGuard) bool {
+	return g.startPosition <= other.startPosition && g.protectedFrom.UnixMilli() <= other.protectedFrom.UnixMilli()
+}
+
 // checkVersions fails if operation would supersede a protected version among live. g may be nil.
 func (g *RaceGuard) checkVersions(operation *Operation, live []Entry, limiter *versionLimiter) error {
 	if g == nil || operation.Condition != nil && !g.IsProtectedTime(operation.ReplacedTime) {

@@ -51,3 +51,12 @@ func TestRaceGuardDatesAQueuedPutByItsStart(t *testing.T) {
 		})
 	}
 }
+
+func TestRaceGuardCoversNoEarlierGuard(t *testing.T) {
+	guard := &RaceGuard{startPosition: 2, protectedFrom: time.UnixMilli(2)}
+	for _, earlier := range []*RaceGuard{{startPosition: 1, protectedFrom: time.UnixMilli(2)}, {startPosition: 2, protectedFrom: time.UnixMilli(1)}} {
+		if guard.Covers(earlier) || !earlier.Covers(guard) {
+			t.Errorf("expected only %+v to cover %+v", earlier, guard)
+		}
+	}
+}
