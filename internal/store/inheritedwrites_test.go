@@ -157,3 +157,48 @@ func TestReissueReadsThePackOfManyKeysOnce(t *testing.T) {
 		t.Errorf("the reissue of %d keys has read the log %d times, expected at most 10", keyCount, count)
 	}
 }
+
+// rebuildWithDamagedPack damages the repacked record of last, the last block of an evicted writer, and returns that writer's entry after a rebuild.
+func rebuildWithDamagedPack(t *testing.T, damagesHeader bool) (entry OutboxEntry, last block.Ref) {
+	f := newSectorFixture(t)
+	s := f.store
+	f.put(10)
+	f.receive(900 << 10)
+	s.confirmBelow(2, true)
+	requireNoError(t, s.Checkpoint())
+	f.put(slices.Repeat([]int{10}, 50)...)
+	destroyed := f.drawValue(1000)
+	requireNoError(t, s.Write(makePut("signature", string(destroyed))))
+	s.confirmBelow(s.View().End, true)
+	last = s.View().Replication.Outbox[0].Last
+	f.repackAndEvict()
+	s.close()
+	marker := destroyed[500:524]
+	if damagesHeader {
+		marker = last.ID[:]
+	}
+	f.destroyEverywhere(marker, 0)
+	requireNoError(t, f.disk.RemoveAll("/data/index"))
+	s.open()
+	if isMerged, err := s.IsMerged(last); isMerged || err != nil {
+		t.Fatalf("IsMerged of the destroyed block = %t, %v, expected false", isMerged, err)
+	}
+	entry, found, err := s.FindOwnEntry(last.Dot.Writer)
+	if err != nil || !found || !s.NeedsProofByHash(entry) {
+		t.Fatalf("FindOwnEntry = %v, %t, %v, expected an entry above which a count needs a proof", entry.Last.Dot, found, err)
+	}
+	return entry, last
+}
+
+func TestRebuildFindsTheLastBlockOfAnEvictedWriterInADamagedPack(t *testing.T) {
+	if entry, last := rebuildWithDamagedPack(t, false); entry.Last != last {
+		t.Errorf("the entry ends at %v, expected %v", entry.Last.Dot, last.Dot)
+	}
+}
+
+// A pruned peer's count then exceeds the entry without a proof, which marks a false fork.
+func TestKnownFaultDamagedPackHeaderHidesTheLastBlock(t *testing.T) {
+	if entry, last := rebuildWithDamagedPack(t, true); entry.Last == last {
+		t.Errorf("the entry ends at the last block %v, expected the known fault of an earlier one", last.Dot)
+	}
+}

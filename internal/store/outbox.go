@@ -200,6 +200,9 @@ func (s *Store) salvageOutbox(entries []OutboxEntry) error {
 
 // findOutboxEntries returns what a salvaged record says about the outbox.
 func (s *Store) findOutboxEntries(record *mergelog.Record, file salvagedFile) (entries []OutboxEntry) {
+	if record.DamagedPack != nil {
+		return s.findContinuedEntries(record.DamagedPack, file.forkedWriters)
+	}
 	hasUnreplicated := record.IsLocal || record.Merged != nil && len(file.copied) > 0 && record.Merged.Range().End > file.copied[0].First
 	for _, mutation := range record.Mutations {
 		hasUnreplicated = hasUnreplicated || mutation.Key == keyspace.LocalRanges

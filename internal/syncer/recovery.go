@@ -265,12 +265,12 @@ func (r *Replica) findWitness(horizonEnd uint64) (fallback *Session) {
 	return fallback
 }
 
-// makeOrphanHandler returns the handler of the witness's answer about refs. If a hole may hide one of them from a tablet,
+// makeOrphanHandler returns the handler of the witness's answer about refs. If a hole may hide one of them from the witness,
 // it forwards the question to a relay, since an orphan that is neither placed nor known to be on a relay would be reissued.
 func (s *Session) makeOrphanHandler(refs []block.Ref) answerHandler {
 	r := s.replica
 	return r.makeLockedHandler(func(_ time.Time, m *wire.Answer) {
-		if len(m.UnknownBits) == 0 || m.IsRefused || s.peer.IsRelay || r.config.IsRelay {
+		if len(m.UnknownBits) == 0 || m.IsRefused || r.config.IsRelay && !s.peer.IsRelay {
 			s.handleOrphanAnswer(m)
 			return
 		}

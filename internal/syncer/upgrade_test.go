@@ -59,7 +59,11 @@ func (n *testNode) requireStateOf(other *testNode, keys ...string) {
 
 // addNodeFromState returns a tablet that has the history of source behind its legacy horizon.
 func (n *testNetwork) addNodeFromState(name string, source *testNode) *testNode {
-	pruned, tablet := n.addNode("pruned for "+name, false), n.addNode(name, false)
+	return n.addNodeFromStateWithRole(name, false, source)
+}
+
+func (n *testNetwork) addNodeFromStateWithRole(name string, isRelay bool, source *testNode) *testNode {
+	pruned, tablet := n.addNode("pruned for "+name, false), n.addNode(name, isRelay)
 	pruned.copyLog(source)
 	pruned.pruneLog()
 	end := n.connect(tablet, pruned)

@@ -97,4 +97,6 @@ type Record struct {
 	// HasSalvagedWrites says that Merged is not local, and has earlier writes of this device that no peer has confirmed.
 	HasSalvagedWrites bool
 	Mutations         []Mutation
+	// DamagedPack has the hashes and dots of a repacked record whose payload is damaged. Only a RecordScanner sets it.
+	DamagedPack *Pack
 }

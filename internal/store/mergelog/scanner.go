@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"path"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,6 +30,8 @@ type RecordScanner struct {
 	copies []copyReference
 	// readFrames are the instances of the records that Next has returned.
 	readFrames []byteRange
+	// pending are the next results of Next, in file order.
+	pending []*Record
 }
 
 type copyReference struct {
@@ -61,7 +64,21 @@ func (f *scannedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 func (s *RecordScanner) HasUnreadableBytes() bool { return s.file.hasUnreadableBytes }
 
 // Next returns the next valid record with its links and keys decoded, or nil at the end of the file.
+// For each record of a pack file of which only the header is intact, it returns one with only DamagedPack set.
 func (s *RecordScanner) Next() (*Record, error) {
+	if len(s.pending) == 0 {
+		record, err := s.findValidRecord()
+		if err != nil {
+			return record, err
+		}
+		s.pending = append(s.pending, record)
+	}
+	record := s.pending[0]
+	s.pending = slices.Delete(s.pending, 0, 1)
+	return record, nil
+}
+
+func (s *RecordScanner) findValidRecord() (*Record, error) {
 	for {
 		found, err := s.findRecordFrame()
 		if found == nil && err == nil {
@@ -105,6 +122,13 @@ func (s *RecordScanner) findRecordFrame() (frame, error) {
 
 // inspectDamaged takes an invalid frame at offset. A local record that no crash has torn was acknowledged, so its blocks must be accounted for.
 func (s *RecordScanner) inspectDamaged(damaged frame, offset int64) {
+	if s.IsPackFile && damaged.hasValidHeader(offset) {
+		if record, err := decodeRecord(damaged); err == nil && record.Merged != nil {
+			record.Merged.Payload, record.Merged.Links = nil, nil // Both would retain the frame.
+			s.pending = append(s.pending, &Record{DamagedPack: record.Merged})
+		}
+		return
+	}
 	if !damaged.hasValidHeader(offset) || !hasEverySector(damaged, offset) {
 		return
 	}
