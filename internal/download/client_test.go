@@ -14,6 +14,7 @@ type testPeer struct {
 	bytesPerSecond uint64
 	refusals       Refusals
 	hasFailed      bool
+	lacksTarget    bool
 	closeCount     int
 }
 
@@ -30,7 +31,12 @@ func (p *testPeer) SendOpen()                               {}
 func (p *testPeer) SendClose()                              { p.closeCount++ }
 func (p *testPeer) Abort(error)                             { p.hasFailed = true }
 
-func (p *testPeer) CompareWithTarget(time.Time) TargetComparison { return TargetReached }
+func (p *testPeer) CompareWithTarget(time.Time) TargetComparison {
+	if p.lacksTarget {
+		return TargetMissing
+	}
+	return TargetReached
+}
 
 func newRelay(bytesPerSecond uint64) *testPeer {
 	return &testPeer{isRelay: true, bytesPerSecond: bytesPerSecond}

@@ -32,6 +32,8 @@ type senderMeter struct {
 	hasFullSlice bool
 	// rates has the bytes per second of each sender's last slice.
 	rates map[string]float64
+	// chosenName is the peer to which ReviewSender has last moved the download.
+	chosenName string
 }
 
 // ReviewSender ends the sender's slice if that is due, and moves the download to a peer that was or may be faster.
@@ -61,6 +63,7 @@ func (c *Client) ReviewSender(now time.Time) bool {
 	}
 	c.sender.Abort(errSenderReplaced) // Only that drops the chunks which are queued on its link.
 	c.Leave()
+	m.chosenName = next.GetName()
 	c.Request(now, next.GetName(), c.purpose)
 	return true
 }

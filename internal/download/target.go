@@ -18,8 +18,9 @@ const (
 
 // preferTargetHolder replaces a candidate that lacks the target, and whose older keys would replace the saved ones, with a peer that has it.
 // It waits up to SenderReturnTimeout for such a peer, or for the candidate's announcement. The results are those of chooseSender.
+// It keeps the choice of ReviewSender, since the slow sender may be the only peer that has the target.
 func (c *Client) preferTargetHolder(now time.Time, candidate Peer) (sender Peer, isAwaited bool) {
-	if !c.host.HasTarget() || c.purpose != PurposeCatchUp || candidate.IsStateNeeded(now) {
+	if !c.host.HasTarget() || c.purpose != PurposeCatchUp || candidate.IsStateNeeded(now) || candidate.GetName() == c.meter.chosenName {
 		return candidate, false
 	}
 	switch candidate.CompareWithTarget(now) {

@@ -1,0 +1,13 @@
+# One more block kept a slow snapshot sender
+
+**Found by** a model tester of the [fix for restored senders](bug-restored-sender-discards-download.md), which had caused it.
+
+**Symptom.** A tablet had 1.5 of 8.3 MB after 90 s, although a fast relay was connected. It had converged in 13 s before (`one_more_block_keeps_slow_sender`).
+
+**Cause.** The fast relay had one block fewer than the slow one's target, so `preferTargetHolder` undid the choice of `ReviewSender`, which tries each peer only once.
+
+**Fix.** The peer that `ReviewSender` has chosen is kept, also across its reconnects.
+
+**Test.** `TestSlowSenderIsLeftForARelayBehindItsTarget`.
+
+**Cost.** A slow download can move to a restored relay, whose older state replaces the saved chunks.
