@@ -6,8 +6,10 @@
 
 **Cause.** The decision to reconnect counted round trips, and ignored the bytes that it discarded: up to a send window of 4 MiB, again and again.
 
-**Fix.** The tablet reconnects only if at most 64 KiB are waiting.
+**Fix.** The tablet reconnects only if it discards at most 4 KiB for each round trip that it saves.
+
+**Failed attempt.** A fixed limit of 64 KiB. A model tester showed that a long queue of small packs then stalled again, for over 100 s (`missing_bases_stall_live_edits`).
 
 **Test.** `TestLargeBacklogWithoutBasesIsNotDiscarded`.
 
-**Cost.** A larger backlog takes one round trip for each pack without a base.
+**Cost.** A backlog of larger packs takes one round trip for each pack without a base.

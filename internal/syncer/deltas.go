@@ -20,8 +20,8 @@ const (
 	postponedMessageOverhead = 64
 	// maxBacklogRequests limits the round trips for the values of one backlog of postponed packs; see valueBacklog.
 	maxBacklogRequests = 16
-	// maxDiscardedBytes limits the postponed packs that a reconnect may discard to save those round trips.
-	maxDiscardedBytes = 64 << 10
+	// maxDiscardedBytesPerRequest limits the postponed packs that a reconnect may discard for each round trip that it saves.
+	maxDiscardedBytesPerRequest = 4 << 10
 )
 
 var errManyMissingBases = errors.New("too many postponed packs lack the bases of their edits")
@@ -60,7 +60,8 @@ type deltaSession struct {
 }
 
 func (d *deltaSession) shouldDiscardBacklog() bool {
-	return d.postponedBytes <= maxDiscardedBytes && d.backlog.isTooSlow(len(d.postponed))
+	remainingRequests := len(d.postponed) * d.backlog.requestCount / max(1, d.backlog.handledCount)
+	return d.backlog.isTooSlow(len(d.postponed)) && d.postponedBytes/maxDiscardedBytesPerRequest <= remainingRequests
 }
 
 // updateDeltas tells the peer of a change. Staged blocks are no bases, and later blocks descend from them.

@@ -282,7 +282,7 @@ func TestBacklogWithoutBasesTakesNoRoundTripPerPack(t *testing.T) {
 
 func TestLargeBacklogWithoutBasesIsNotDiscarded(t *testing.T) {
 	t.Parallel()
-	for postponedBytes, expected := range map[int]bool{20_000: true, 4 << 20: false} {
+	for postponedBytes, expected := range map[int]bool{20_000: true, 300_000: true, 4 << 20: false} {
 		session := deltaSession{
 			postponed: make([]*Message, 100), postponedBytes: postponedBytes,
 			backlog: valueBacklog{requestCount: maxBacklogRequests, handledCount: maxBacklogRequests},
