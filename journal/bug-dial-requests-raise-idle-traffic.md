@@ -12,3 +12,6 @@ The two figures fell to 86 to 87 B/s and 371 to 462 B/s, in one run each.
 **Cost.** In a longer outage of more relays, one tablet needs 30 s per four failing addresses, or per two answering ones, to try them all. `TestKnownFaultOldDialRequestsFindARestoredRouteLate` shows that.
 
 **Test.** `TestOldDialRequestsShareABudget`.
+
+**Measured cost.** A model tester cut off six depots that only one tablet reached. They rejoined in 58 to 93 s in five runs, and in 31 s in two runs without the limit.
+The limit stays: the traffic affected every tablet for days.
