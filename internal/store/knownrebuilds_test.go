@@ -1,0 +1,89 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
+)
+
+func TestKnownFaultSecondBackupForgetsTheWritersOfTheSecondRelease(t *testing.T) {
+	createArchive := func(s *testStore) *bytes.Buffer {
+		backup, err := s.StartBackup()
+		requireNoError(t, err)
+		var content bytes.Buffer
+		requireNoError(t, errors.Join(backup.WriteArchive(&content), backup.Close()))
+		return &content
+	}
+	f, firstDisk, secondDisk := newSectorFixture(t), vfs.NewMem(), vfs.NewMem()
+	f.put(10)
+	requireNoError(t, Restore(firstDisk, "/data", setArchiveFormat(t, createArchive(f.store), "dagkv store 2\n")))
+	first := openTestStore(t, makeTestOptions(firstDisk, 1000))
+	if first.NeedsProofByHash(first.View().Replication.Outbox[0]) {
+		t.Fatal("NeedsProofByHash = true after the first restore, expected false")
+	}
+	requireNoError(t, Restore(secondDisk, "/data", createArchive(first)))
+	second := openTestStore(t, makeTestOptions(secondDisk, 2000))
+	knownfault.ExpectFailure(t, !second.NeedsProofByHash(second.View().Replication.Outbox[0]), "the restored writer needs a proof that pruned peers lack")
+}
+
+// Only the creation of one file fails, as it does without a free inode.
+func TestKnownFaultFirstPruneNeedsANewFile(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	f.receive(100)
+	requireNoError(t, f.store.flushToIndex())
+	prefix := Prefix{End: f.store.View().End, Heads: f.store.View().Heads}
+	disk.intercept.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpen && operation.Path == "/data/"+layout.HolesFileName {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	_, pruneError := f.store.Prune(prefix)
+	releaseError := f.store.ReleaseOldestFile(prefix)
+	disk.intercept.Store(nil)
+	f.store.pruneAll()
+	knownfault.ExpectFailure(t, pruneError == nil || releaseError == nil, "the store frees no space")
+}
+
+func TestKnownFaultDamagedIndexPreventsAStartOnAFullDisk(t *testing.T) {
+	f, disk := newPrunedFixture(t)
+	f.put(100)
+	f.store.close()
+	f.flipTables()
+	disk.injectError(errorfs.OpFileWrite, "/data", syscall.ENOSPC)
+	s, err := Open(f.store.options)
+	disk.intercept.Store(nil)
+	if !errors.Is(err, syscall.ENOSPC) {
+		requireNoError(t, err)
+		requireNoError(t, s.Close())
+	}
+	f.store.open()
+	knownfault.ExpectFailure(t, err == nil, "the store does not open")
+}
+
+func TestKnownFaultReleasedFileIsDamageOnAFullCopyOnWriteDisk(t *testing.T) {
+	f, disk := newSwitchedFixture(t)
+	f.receive(100)
+	requireNoError(t, f.store.flushToIndex())
+	prefix := Prefix{End: f.store.View().End, Heads: f.store.View().Heads}
+	f.receive(100)
+	requireNoError(t, f.store.Checkpoint())
+	disk.intercept.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	requireNoError(t, f.store.ReleaseOldestFile(prefix))
+	f.store.reopen()
+	err := f.store.CheckFiles(t.Context())
+	disk.intercept.Store(nil)
+	knownfault.ExpectFailure(t, !errors.Is(err, ErrDamaged) && f.store.CountDamaged() == 0, "the blocks of the released file count as damaged")
+}

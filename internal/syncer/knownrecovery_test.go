@@ -1,0 +1,71 @@
+package syncer
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
+	"github.com/norvane/dagkv/internal/wire"
+)
+
+func TestKnownFaultUploadBacklogOmitsSalvagedWrites(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.write("pruned", 10)
+	uplink := network.connect(tablet, relay)
+	network.maintainFor(10 * time.Second)
+	uplink.close(errors.New("cut"))
+	tablet.pruneLog()
+	tablet.write("offline", 1)
+	network.maintainFor(time.Second)
+	if _, upload := tablet.GetBacklogs(network.now); upload.ByteCount == 0 {
+		t.Fatalf("the upload backlog is %+v before the rebuild, expected the offline write", upload)
+	}
+	tablet.restartWithRebuild()
+	network.maintainFor(time.Second)
+	if count := tablet.store.View().Replication.CountUnconfirmed(); count != 1 {
+		t.Fatalf("CountUnconfirmed = %d, expected 1", count)
+	}
+	_, upload := tablet.GetBacklogs(network.now)
+	knownfault.ExpectFailure(t, upload.ByteCount != 0, "unreplicated_bytes is 0 with the only copy of a write")
+}
+
+func TestKnownFaultTwoBriefRefusalsEndAnUpload(t *testing.T) {
+	t.Parallel()
+	relay, wiped, holder, uplink := startUploadWithAWithheldBlock(t)
+	network := relay.network
+	wiped.replaceDisk(StateJoining)
+	network.maintainFor(time.Second)
+	uplink.close(errors.New("cut"))
+	network.maintainFor(20 * time.Second)
+	uplink = network.connect(relay, holder)
+	network.maintainUntil(time.Minute, "the holder refuses its state", func() bool { return uplink.countSent(&wire.SnapshotRefused{}) > 0 })
+	network.connect(wiped, relay)
+	network.maintainFor(8 * time.Second)
+	knownfault.ExpectFailure(t, wiped.State() != StateReady || wiped.hasKey("shown/9"), "the wiped device is ready without a write that it had shown")
+}
+
+func TestKnownFaultFormat1WritesAreReissuedWhileTheirRelayIsDisconnected(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.writeLegacy("pruned", 9)
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	for index := range 10 {
+		relay.writeLegacy(fmt.Sprint("key/", index), 10)
+		tablet.writeLegacy(fmt.Sprint("key/", index), 10)
+	}
+	requireNoError(t, relay.store.Write(&store.Write{Author: "office", Now: network.now, Operations: []store.Operation{{Key: []byte("key/5"), Value: []byte("done")}}}))
+	witness := network.addNodeFromStateWithRole("witness", true, relay)
+	tablet.author = "writer"
+	tablet.restartWithRebuild()
+	network.connect(tablet, witness)
+	tablet.waitUntilReady()
+	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
+	knownfault.ExpectFailure(t, len(tablet.listVersions("key/5")) < 2, "an overwritten value returns as a conflict")
+}
