@@ -6,8 +6,10 @@
 
 **Cause.** The fast relay had one block fewer than the slow one's target, so `preferTargetHolder` undid the choice of `ReviewSender`, which tries each peer only once.
 
-**Fix.** The peer that `ReviewSender` has chosen is kept, also across its reconnects.
+**Fix.** The peer that `ReviewSender` has chosen is kept, also across its reconnects, if it lacks at most 256 blocks of the target.
 
-**Test.** `TestSlowSenderIsLeftForARelayBehindItsTarget`.
+**Failed attempt.** Keeping it at any distance. A model tester showed that the trial of a stale relay then repeated the whole download (`stale_relay_trial_repeats_download`).
 
-**Cost.** A slow download can move to a restored relay, whose older state replaces the saved chunks.
+**Tests.** `TestSlowSenderIsLeftForARelayBehindItsTarget`, `TestRelayFarBehindTheTargetGetsNoTrial`.
+
+**Cost.** A slow sender that is over 256 blocks ahead of every other relay is kept.

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"testing"
@@ -14,7 +15,7 @@ type testPeer struct {
 	bytesPerSecond uint64
 	refusals       Refusals
 	hasFailed      bool
-	lacksTarget    bool
+	comparison     TargetComparison
 	closeCount     int
 }
 
@@ -32,10 +33,7 @@ func (p *testPeer) SendClose()                              { p.closeCount++ }
 func (p *testPeer) Abort(error)                             { p.hasFailed = true }
 
 func (p *testPeer) CompareWithTarget(time.Time) TargetComparison {
-	if p.lacksTarget {
-		return TargetMissing
-	}
-	return TargetReached
+	return cmp.Or(p.comparison, TargetReached)
 }
 
 func newRelay(bytesPerSecond uint64) *testPeer {

@@ -84,8 +84,10 @@ func (p downloadPeer) CompareWithTarget(now time.Time) download.TargetComparison
 		return download.TargetNotCompared
 	case !p.offer.hasAnnouncement:
 		return download.TargetUnknown
-	case p.offer.latest.End < p.replica.snapshotFiles.targetBlockCount:
+	case p.offer.latest.End+download.MaxNearTargetBlocks < p.replica.snapshotFiles.targetBlockCount:
 		return download.TargetMissing
+	case p.offer.latest.End < p.replica.snapshotFiles.targetBlockCount:
+		return download.TargetNear
 	default:
 		return download.TargetReached
 	}
