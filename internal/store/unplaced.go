@@ -10,7 +10,7 @@ import (
 
 // ReadStagedOrUnplaced is ReadStaged, and also returns the blocks that a state merge has left unplaced and that are not stored again.
 func (s *Store) ReadStagedOrUnplaced(cursor *uint64) (*pack.Pack, error) {
-	return s.getStagingReader().ReadNextOrUnplaced(s.getStagingCounters(), cursor, s.IsStored)
+	return s.getStagingReader().ReadNextOrUnplaced(s.getStagingCounters, cursor, s.IsStored)
 }
 
 // ReadUnplaced is ReadStagedOrUnplaced without the staged blocks.

@@ -19,15 +19,22 @@ func (c *Change) KeepUnplaced(p *pack.Pack) {
 }
 
 // ReadNextOrUnplaced is ReadNext, and also returns the unplaced blocks that have not been stored again.
-func (r Reader) ReadNextOrUnplaced(counters Counters, cursor *uint64, isStored func(block.Ref) (bool, error)) (*pack.Pack, error) {
-	return readNext(counters, cursor, func(number uint64) (*pack.Pack, error) {
+func (r Reader) ReadNextOrUnplaced(getCounters func() Counters, cursor *uint64, isStored func(block.Ref) (bool, error)) (*pack.Pack, error) {
+	readPack := func(number uint64) (*pack.Pack, error) {
 		// One commit replaces a staged pack with its unplaced blocks, so this order cannot miss them.
 		if p, err := r.readUnmerged(number); p != nil || err != nil {
 			return p, err
 		}
 		p, _, err := r.readUnplaced(number, isStored)
 		return p, err
-	})
+	}
+	// A sweep may stage unplaced blocks again during the read, under a new number.
+	for counters := getCounters(); *cursor < counters.nextPack; counters = getCounters() {
+		if p, err := readNext(counters, cursor, readPack); p != nil || err != nil {
+			return p, err
+		}
+	}
+	return nil, nil //nolint:nilnil // The cursor is at the end.
 }
 
 // readUnplaced returns the unplaced blocks of a former pack that are not stored, or nil. found says that it has any, stored or not.
