@@ -132,6 +132,17 @@ func (c *Credentials) IssueRenewal(device *Device, now time.Time) ([]byte, error
 	return encodePEM(pemCertificate, renewal, enrolment.Raw, relay.Raw), nil
 }
 
+// ErrOtherEnrolment reports a valid renewal of other credentials.
+var ErrOtherEnrolment = errors.New("belongs to another enrolment")
+
+// EncodeRenewal returns the renewal in use as IssueRenewal does, or nil if there is none.
+func (c *Credentials) EncodeRenewal() []byte {
+	if chain := c.self.Load().chain; len(chain) > 1 {
+		return encodePEM(pemCertificate, getRawCertificates(chain)...)
+	}
+	return nil
+}
+
 // ApplyRenewal adopts the result of IssueRenewal for later handshakes. It
 // returns false for a renewal that does not extend the expiry time.
 func (c *Credentials) ApplyRenewal(data []byte) (bool, error) {
@@ -146,7 +157,7 @@ func (c *Credentials) ApplyRenewal(data []byte) (bool, error) {
 	for {
 		current := c.self.Load()
 		if !renewed.getEnrolment().Equal(current.getEnrolment()) {
-			return false, fmt.Errorf("renewal of %q belongs to another enrolment", renewed.Name)
+			return false, fmt.Errorf("renewal of %q %w", renewed.Name, ErrOtherEnrolment)
 		}
 		if !c.getExpiryTime(renewed).After(c.getExpiryTime(current)) {
 			return false, nil

@@ -1,13 +1,14 @@
 package overlay
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/transport"
 )
@@ -177,9 +178,10 @@ func (o *Overlay) renewCredentialsFile(renewal []byte) error {
 	return identity.WriteSecret(o.config.CredentialsFile, data)
 }
 
-// loadRenewal skips the renewal of another enrolment, which a copied directory may hold.
+// loadRenewal applies the later of the two saved renewals, and marks the other copy as unsaved.
+// It neither applies nor replaces the renewal of another enrolment, which a copied directory may hold.
 func (o *Overlay) loadRenewal() {
-	renewal, err := os.ReadFile(o.getStatePath(renewalFileName))
+	renewal, err := o.readStateFile(o.getStatePath(renewalFileName))
 	if err == nil {
 		var applied bool
 		if applied, err = o.config.Credentials.ApplyRenewal(renewal); applied {
@@ -188,5 +190,11 @@ func (o *Overlay) loadRenewal() {
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		o.logger.Info("ignoring the saved certificate renewal", "error", err)
+	}
+	if fileutil.IsInconclusive(err) || errors.Is(err, identity.ErrOtherEnrolment) {
+		return
+	}
+	if current := o.config.Credentials.EncodeRenewal(); !bytes.Equal(current, renewal) {
+		o.secretFiles.unsavedRenewal = current
 	}
 }
