@@ -142,7 +142,7 @@ func Open(options Options) (*Node, error) {
 		err = replicaStore.RebuildAtStart(n.closing, err, n.startFirstRun)
 	}
 	if err != nil {
-		return nil, errors.Join(err, replicaStore.Close())
+		return nil, errors.Join(replicaStore.ExplainFullDisk(err), replicaStore.Close())
 	}
 	if err := n.startNetwork(options); err != nil {
 		return nil, errors.Join(err, n.Close())

@@ -8,7 +8,7 @@
 
 **Rejected.** A search for gaps in the log misses a snapshot that no block follows. A refusal would also stop relays with a whole log.
 
-**Cost.** That index stays until an operator deletes it, also if it had no holes, and makes an erasure overdue.
+**Cost.** That index stays until an operator deletes it, and makes an erasure overdue. [A later fix](bug-upgrade-retains-unpruned-index.md) removes one that provably has no holes.
 
 **Second path.** Such a start also replaced an `index/` with unreadable entries, since no `HOLES` existed, and a later one removed it.
 It now refuses unless `REFUTED` exists, which each start of this release creates. A node without holes then needs an operator too.

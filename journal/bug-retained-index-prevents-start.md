@@ -10,5 +10,3 @@
 `cases/retained_index_prevents_start.py` is an expected failure.
 
 **A related report.** A relay that has filled its holes also refuses to start with a damaged index. That is intended: filled blocks are values of the index, so its log is not whole.
-
-A model tester showed that the first start after an upgrade has the same limit on an unpruned node, since it retains any index that it has never loaded (`upgrade_retains_unpruned_index`).

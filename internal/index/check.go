@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // CheckTables checks the checksums of every table from its file, since a read may be answered from the cache.
@@ -49,18 +50,27 @@ func (d *DB) listTableNames() (names []string, err error) {
 	return slices.Compact(names), err
 }
 
-func (d *DB) checkTable(ctx context.Context, name string) error {
-	file, err := d.catalog.openTable(name)
+// openReader returns a reader of the table name, and the file that the reader closes.
+func (c *catalogFS) openReader(ctx context.Context, name string, options sstable.ReaderOptions) (*sstable.Reader, vfs.File, error) {
+	file, err := c.openTable(name)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
 	var reader *sstable.Reader
 	if err == nil {
-		reader, err = sstable.NewReader(ctx, readable, d.options.MakeReaderOptions())
+		reader, err = sstable.NewReader(ctx, readable, options)
 	}
 	if err != nil {
 		_ = file.Close() // It was only read.
+		return nil, nil, err
+	}
+	return reader, file, nil
+}
+
+func (d *DB) checkTable(ctx context.Context, name string) error {
+	reader, file, err := d.catalog.openReader(ctx, name, d.options.MakeReaderOptions())
+	if err != nil {
 		return err
 	}
 	defer func() { _ = reader.Close() }()

@@ -31,6 +31,8 @@ const minCompactionThreshold, compactionThresholdSpread = 14, 27
 // baseLevelBytes is the size above which Pebble compacts the base level, which is the one that receives the runs.
 const baseLevelBytes = 64 << 20
 
+const pebbleFormat = pebble.FormatVirtualSSTables
+
 // Options configures a DB.
 type Options struct {
 	FS         vfs.FS
@@ -85,8 +87,7 @@ func selectSpanPolicy(start []byte) (pebble.SpanPolicy, []byte, error) {
 
 // Open opens or creates the index in options.Directory.
 func Open(options Options) (*DB, error) {
-	const format = pebble.FormatVirtualSSTables
-	catalog, err := openCatalog(options, format)
+	catalog, err := openCatalog(options, pebbleFormat)
 	if err != nil {
 		return nil, fmt.Errorf("open index %s: %w", options.Directory, err)
 	}
@@ -97,7 +98,7 @@ func Open(options Options) (*DB, error) {
 		CacheSize:          options.CacheBytes,
 		DisableWAL:         true,
 		MemTableSize:       64 << 10,
-		FormatMajorVersion: format,
+		FormatMajorVersion: pebbleFormat,
 		// Each ingestion adds a sublevel. Compacting several at once lowers write amplification.
 		// Replicas merge the same writes, so with one threshold every relay would compact at the same moment.
 		L0CompactionThreshold:       minCompactionThreshold + rand.N(compactionThresholdSpread), //nolint:gosec // It is only jitter.

@@ -14,6 +14,7 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/state"
 )
 
 // An index has the only local copy of the effects of the blocks in holes. layout.HoleHeadsFileName tells so without opening the index, and names
@@ -88,7 +89,7 @@ func (s *Store) markHoleHeadsUnknown() error {
 	})
 }
 
-// protectUninspectedIndex makes DiscardIndex retain an index of an earlier release or of a backup that no start has loaded, since it may have holes.
+// protectUninspectedIndex makes DiscardIndex retain an index of an earlier release or of a backup that no start has loaded, if it may have holes.
 // Each start that loads an index calls repairHoleHeads, and then creates layout.ReleasedFileName.
 func (s *Store) protectUninspectedIndex() error {
 	if s.frontier != nil {
@@ -98,6 +99,10 @@ func (s *Store) protectUninspectedIndex() error {
 	hasTables := slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
 	if err != nil || !hasTables || slices.Contains(names, layout.ReleasedFileName) || slices.Contains(names, layout.HoleHeadsFileName) {
 		return err
+	}
+	// A failed read leaves end at 0.
+	if end, _ := s.files.FindGaplessEnd(); end > 0 && state.IsDerivedFromLog(layout.Directory{FS: s.retryFS, Path: s.indexDirectory.Path}, end) {
+		return nil
 	}
 	return s.markHoleHeadsUnknown()
 }

@@ -41,7 +41,7 @@ func Open(options Options) (_ *Store, err error) {
 		_ = links.Current.RemoveAll() // The links of an interrupted backup only take space.
 	}
 	if err := s.start(context.Background()); err != nil {
-		return nil, err
+		return nil, s.ExplainFullDisk(err)
 	}
 	return s, nil
 }

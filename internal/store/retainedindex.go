@@ -2,9 +2,11 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
@@ -83,6 +85,18 @@ func (s *Store) hasRetainedIndex() bool {
 	}
 	directories, err := recovery.ListRetainedIndexes(s.directory)
 	return len(directories) > 0 || err != nil
+}
+
+// ExplainFullDisk adds the path of each retained index to err, if that is a start's failure for lack of space.
+func (s *Store) ExplainFullDisk(err error) error {
+	if !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	directories, _ := recovery.ListRetainedIndexes(s.directory) // A failed listing leaves err as it is.
+	for _, directory := range directories {
+		err = fmt.Errorf("%w; the damaged index %s uses disk space, and may have the last copy of values: free other space, or move it to another disk", err, directory.Path)
+	}
+	return err
 }
 
 // shouldRetainConfirmedIndex reports whether Rebuild keeps the index although peers have confirmed its holes: they may be discarding their own.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
@@ -217,4 +218,77 @@ func TestUnreadableIndexOfAnEarlierReleaseIsKept(t *testing.T) {
 	disk.intercept.Store(nil)
 	f.store.open()
 	f.store.requireVersionCount("key1", 1)
+}
+
+// removeFilesOfThisRelease makes the closed store look like one of an earlier release.
+func (f *sectorFixture) removeFilesOfThisRelease() {
+	for _, name := range []string{"index/" + layout.HoleHeadsFileName, "index/" + layout.ReleasedFileName, layout.HolesFileName} {
+		requireNoError(f.t, f.disk.RemoveAll("/data/"+name))
+	}
+}
+
+func TestIndexOfAnEarlierReleaseIsRemovedOnlyIfItsLogHasEveryValue(t *testing.T) {
+	t.Parallel()
+	histories := map[string]func(*sectorFixture){
+		"whole log": func(*sectorFixture) {},
+		"prune":     func(f *sectorFixture) { f.store.pruneAll() },
+		"released file": func(f *sectorFixture) {
+			requireNoError(f.t, f.store.ReleaseOldestFile(Prefix{End: f.store.View().End, Heads: f.store.View().Heads}))
+		},
+		"snapshot after the last block": func(f *sectorFixture) {
+			operation := block.Operation{Key: []byte("installed"), Value: []byte("value")}
+			f.history.add(f.t, block.Block{Time: 3, Operations: []block.Operation{operation}}, f.history.blocks[len(f.history.blocks)-1].hash)
+			f.store.installPrefix(f.history, len(f.history.blocks))
+		},
+		"destroyed last block": func(f *sectorFixture) {
+			names := f.listFiles("/data/log")
+			f.receive(100)
+			requireNoError(f.t, f.store.flushToIndex())
+			for _, name := range f.listFiles("/data/log") {
+				if !slices.Contains(names, name) {
+					requireNoError(f.t, f.disk.Remove(name))
+				}
+			}
+		},
+	}
+	for historyName, change := range histories {
+		for _, damage := range []string{"catalog", "checkpoint"} {
+			t.Run(historyName+"/"+damage, func(t *testing.T) {
+				f, _ := newSwitchedFixture(t)
+				f.receive(100)
+				requireNoError(t, f.store.flushToIndex())
+				change(f)
+				marker := f.drawValue(32)
+				requireNoError(t, errors.Join(f.store.PutSettings(Setting{Name: "marker", Value: marker}), f.store.Checkpoint()))
+				f.store.close()
+				f.removeFilesOfThisRelease()
+				paths := []string{"/data/index/CATALOG", "/data/index/CATALOG.copy"}
+				if damage == "checkpoint" {
+					paths = f.listFilesWith(marker, "/data/index")
+				}
+				for _, path := range paths {
+					flipByte(t, f.disk, path, 0)
+				}
+				if f.store.open(); !f.store.IsRebuilt() {
+					t.Fatal("IsRebuilt = false, expected a rebuild")
+				}
+				f.requireRetainedIndex(historyName != "whole log")
+			})
+		}
+	}
+}
+
+func TestFullDiskErrorOfAStartNamesTheRetainedIndex(t *testing.T) {
+	f, disk := newPrunedFixture(t)
+	f.store.close()
+	f.flipTables()
+	disk.injectError(errorfs.OpFileWrite, "/data/log", syscall.ENOSPC)
+	for range 2 {
+		if _, err := Open(f.store.options); !errors.Is(err, syscall.ENOSPC) || strings.Count(err.Error(), retainedIndexPath) != 1 {
+			t.Errorf("Open = %v, expected ENOSPC and the path %s", err, retainedIndexPath)
+		}
+	}
+	disk.intercept.Store(nil)
+	f.store.open()
+	f.requireRetainedIndex(true)
 }
