@@ -17,9 +17,7 @@ Three guards prevent a false fork. Both states must be exact. A sample must stil
 
 **Cost.** A fleet that purges now pays for the samples and the overlap like any other, when the purges are shared.
 
-**What remains.** The fork stays hidden if the node with the longer branch has a purge that the other lacks. That is usual for a relay that has purged while the tablet was away.
-It also stays hidden where a guard applies, or while the purges are named by heads that include the branch.
-The time of the newest purged tombstone would close most of that, since no purge explains the absence of a later version. It needs a new field in the store and in the target, and was not built.
+**What remained.** The fork stayed hidden if the node with the longer branch had a purge that the other lacked. That has [its own entry](bug-unshared-purge-hides-fork.md).
 
 **Tests.** `TestSharedPurgeHidesNoFork` fails in all four cases without the fix. `TestPurgeDuringADownloadMarksNoFork` fails without either of the last two guards.
-`TestKnownFaultUnsharedPurgeHidesAFork` is expected to fail. The seed passes: the tablet marks the fork before that merge.
+The seed passes: the tablet marks the fork before that merge.

@@ -23,10 +23,27 @@ The further keys could have made a merge drop a version that it had kept before.
 **Cost.** Only a download with a filter pays, as one from a sender that has pruned the base. With 200,000 keys and 4,000 writers that were all behind, the samples took one scan of 0.22 s of CPU time,
 32 round trips, 258 kB of requests and 479 kB of chunks, in one run. The sender scans its keys once more. The wire format is unchanged; a sender of 10de175 adds the values to the samples.
 
-**What remains.** The fork stays hidden if all compared versions lose to later ones, if the node with the longer branch has [a purge that the other lacks](bug-any-purge-hides-forks.md), or if the sender changes after the samples.
+**The longer branch has evidence too.** Only the shorter branch was compared, so a shorter branch without a winner hid the fork. Samples and overlap now cover the newest versions of both branches up to the lower count.
+The overlap has no values any more, which had been the reason to remove it for lower local counts. Two versions with one dot and different hashes also mark the fork, even if both lose.
+A receiver with the higher count and without the hash now scans its state once and sends samples. One with the lower count receives the versions of four more blocks per writer, without values, while the filter has under 1,024 writers.
+No format changes. Five tests that need a hidden fork had to overwrite more keys to keep it hidden.
+
+## Why the rest stays open
+
+The fork stays hidden if all compared versions of both branches lose to later ones or [could have been purged](bug-unshared-purge-hides-fork.md), or if the sender changes after the samples.
+
+The node with the higher count must then decide, for any lower count, whether a hash belongs to its own branch. Each block has content that its ancestors do not determine, so that takes at least about one bit per pruned block,
+on every node and in every snapshot. No context of bounded size can do it. These options were estimated, and not built:
+
+| Option | Limit |
+|---|---|
+| Pruning keeps a check of each block | It covers no hole from a snapshot, which every new tablet has. With four bytes per block, it adds 86 MB to each tablet per day at 250 writes/s, whatever its retention. |
+| Snapshots carry those checks too | A new tablet downloads 800 MB for 200 million writes, twice the state. |
+| Refuse a merge, or keep its versions, unless hashes prove each count | Pruned nodes without any clone would stop converging, or show false conflicts. |
 
 **Not built.** Only a copy of every version that a state merge drops can repair the rest. Such copies have no end, since a fork can be found at any later time. They would contradict the erasure by age,
 and would all return as conflicts. A delay before the author prunes only moves the limit.
 
-**Tests.** `TestStatesOfTwoPrunedBranchesShowTheirFork` has one case for each rule. `TestKnownFaultWriteIsLostUnderAHiddenFork` has a shorter branch without a winner, and is expected to fail.
+**Tests.** `TestStatesOfTwoPrunedBranchesShowTheirFork` has one case for each rule. `TestBranchWithoutAWinnerLosesNoWrite` is the former expected failure.
+In `TestKnownFaultWriteIsLostUnderAHiddenFork` the shorter branch now has no live version at all, and it is still expected to fail.
 No test clones a real process.

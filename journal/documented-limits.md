@@ -34,7 +34,7 @@ The README names the test of each. The rows without a number were found after th
 | Limit | What still holds | What a fix needs |
 |---|---|---|
 | E9 | A snapshot removes staged format 1 or forked blocks that it cannot place. They stay exportable, and [merge once they prove to be new](bug-unplaced-blocks-never-merge.md). | Asking other peers about them, and counting them in the status. |
-| E10, E11 | Under a fork that no node can see, writes can be lost, or shown without their ancestors. The author now checks counts against its hashes, and a download compares the newest versions, which narrows this. | A hash for every pruned block, or a copy of every dropped version. [Both were rejected](bug-write-lost-under-hidden-fork.md) for their size, which is no proof that no fix exists. |
+| E10, E11 | Under a fork that no node can see, writes can be lost, or shown without their ancestors. The author now checks counts against its hashes, and a download compares the newest versions, which narrows this. | A hash for every pruned block, or a copy of every dropped version. [No state of bounded size](bug-write-lost-under-hidden-fork.md#why-the-rest-stays-open) finds every fork. That is no proof that no other fix exists. |
 | E12, E43 | After a fork or `finish-upgrade`, an inexact node shows false conflicts, and its count may be low. Equal digests then do not imply equal states. | The same. For format 1 the false conflicts have become a refusal, `upgrade_needs_relay`, which is a stall. |
 | E18 | A wiped device reads backwards if other writes make up its block count. | A mark of heads instead of a count. The part of E19 that concerns relays which meet only through tablets is open too. |
 | E19 | Relays that are all restored at once serve before a tablet with newer writes has dialled. | Waiting for every tablet of the backup's device table, so that one absent tablet stops the fleet. |

@@ -313,7 +313,7 @@ func (d *Download) Add(chunk *Chunk) (isLast bool, err error) {
 		isLast, d.getPass().NeedsFilter = true, true
 	case request.IsContext:
 		isLast, err = d.addContext(chunk.context)
-	case request.isForSamples():
+	case request.isForSamples(), request.isForMarkers:
 		isLast, err = d.compareSamples(chunk)
 	default:
 		isLast, err = d.addKeys(chunk)
@@ -360,6 +360,9 @@ func (d *Download) addKeys(chunk *Chunk) (isLast bool, err error) {
 		if err := d.resolveEdits(chunk); err != nil {
 			return false, err
 		}
+	}
+	if err := d.compareHashes(chunk); err != nil {
+		return false, err
 	}
 	finished, err := d.appendChunk(chunk)
 	if err != nil {

@@ -319,13 +319,24 @@ func (r *replica) mergeState(source *replica, isExclusive bool) (versionCount in
 	return storedCount + sampleCount
 }
 
-// mergeStateWithSamples is mergeState with separate counts for the versions of stored chunks and for those that answer samples.
+// mergeStateWithSamples is mergeState with separate counts for the versions of stored chunks and for those that are only compared:
+// the answers to samples, and the overlap without contents.
 func (r *replica) mergeStateWithSamples(source *replica, isExclusive bool) (storedCount, sampleCount int) {
 	r.t.Helper()
 	c := source.openSender().connect(r.startDownload())
+	var filter *Filter
 	c.isExclusive, c.onChunk = isExclusive, func(chunk *Chunk) error {
 		if request := c.download.request; request == nil || !request.isForSamples() {
-			storedCount += len(chunk.Versions)
+			if request != nil && request.Filter != nil {
+				filter = request.Filter
+			}
+			for _, version := range chunk.Versions {
+				if version.Content == nil && filter.isInOverlap(version.Dot) {
+					sampleCount++
+				} else {
+					storedCount++
+				}
+			}
 		} else if sampleCount += len(chunk.Versions); slices.ContainsFunc(chunk.Versions, func(version store.SnapshotVersion) bool {
 			return version.Content != nil || !slices.ContainsFunc(request.Keys, func(key []byte) bool { return string(key) == string(version.Key) })
 		}) {

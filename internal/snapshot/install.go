@@ -27,7 +27,7 @@ func (d *Download) startInstallation() (_ *store.Installation, err error) {
 	if err != nil {
 		return nil, err
 	}
-	isShared, err := d.areLocalPurgesShared()
+	isShared, err := d.areCollectedPurgesShared()
 	if err != nil {
 		installation.Discard()
 		return nil, err

@@ -37,9 +37,12 @@ type Request struct {
 	IsListing bool
 	// NeedsPlain excludes compact chunks.
 	NeedsPlain bool
+
+	// isForMarkers, which is not sent, says that Keys are samples of which the target may have a marker.
+	isForMarkers bool
 }
 
-// isForSamples reports whether r is a result of Download.requestSamples.
+// isForSamples reports whether r is a result of Download.requestSamples that asks for no marker.
 func (r *Request) isForSamples() bool { return r.IsListing && r.Keys != nil }
 
 // allowsSharing reports whether the next chunk depends only on Base, Interval and IsListing.

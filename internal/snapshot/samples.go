@@ -11,8 +11,8 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// A sender that has pruned a writer's blocks accepts a lower count without a hash. The receiver then samples its newest versions of that
-// writer. Without a purge that the receiver lacks, a target that has merged such a version has it or a later one of its key.
+// A replica that has pruned a writer's blocks accepts a lower count without a hash. The receiver then samples its newest versions of that writer
+// that both sides count. Without a collected purge that the receiver lacks, a target that has merged one has it, a later version or a marker of its key.
 // Otherwise it counts another branch.
 
 const (
@@ -28,6 +28,8 @@ type versionSample struct {
 	key     []byte
 	version block.Version
 	dot     block.Dot
+	// needsMarkers says that a target has neither version nor a later one, and has a purge that this replica lacks.
+	needsMarkers bool
 }
 
 // sampling outlasts a change of target, so that short connections to changing senders finish it. A restart repeats it.
@@ -35,18 +37,23 @@ type sampling struct {
 	hasSelectedSamples, hasLimitedValues bool
 	// samples are in key order.
 	samples []versionSample
+	// hashPrefixes has the blocks in the overlap of the sampled writers that have a live local version.
+	hashPrefixes map[block.Dot]uint64
+	// areTargetPurgesShared is the result of compareTargetPurges for the last request.
+	areTargetPurgesShared bool
 }
 
 // requestSamples returns the request for the next samples, or nil if none remains.
 func (d *Download) requestSamples(ctx context.Context) (_ *Step, err error) {
-	if isShared, err := d.areTargetPurgesShared(); !isShared {
-		return nil, err
-	}
 	if !d.hasSelectedSamples {
 		if d.samples, err = d.selectSamples(ctx); err != nil {
 			return nil, err
 		}
 		d.hasSelectedSamples = true
+	}
+	areShared, hasMarkers, err := d.compareTargetPurges()
+	if d.areTargetPurgesShared = areShared; !hasMarkers {
+		return nil, err
 	}
 	if d.policy.SenderAddsValues && !d.hasLimitedValues {
 		d.limitSampledValues()
@@ -54,8 +61,9 @@ func (d *Download) requestSamples(ctx context.Context) (_ *Step, err error) {
 	if len(d.samples) == 0 {
 		return nil, nil
 	}
-	request, size := &Request{IsListing: true, NeedsPlain: d.needsPlain}, 0
-	for i := 0; i < len(d.samples) && size < maxListedBytes; i++ {
+	needsMarkers := d.samples[0].needsMarkers
+	request, size := &Request{IsListing: !needsMarkers, isForMarkers: needsMarkers, NeedsPlain: d.needsPlain}, 0
+	for i := 0; i < len(d.samples) && d.samples[i].needsMarkers == needsMarkers && size < maxListedBytes; i++ {
 		key := d.samples[i].key
 		request.Keys, request.Through, size = append(request.Keys, key), key, size+len(key)+1
 	}
@@ -90,22 +98,18 @@ func (d *Download) measureLocalValues(key []byte) (size int, err error) {
 	return size, err
 }
 
-// selectSamples scans the local state for the newest winners of each writer of which the target counts more blocks.
+// selectSamples scans the local state for the newest winners up to each count of visitUnprovenCounts. It also sets hashPrefixes.
 func (d *Download) selectSamples(ctx context.Context) (samples []versionSample, err error) {
 	samplesByWriter, forks := make(map[block.Writer][]versionSample), d.destination.View().Forks
-	file, err := d.openContext(d.getPass())
-	if err != nil {
-		return nil, err
-	}
-	if err = file.Visit(func(theirs store.ContextEntry) error {
-		mine, err := d.destination.FindContextEntry(theirs.Writer)
-		if mine.Count > 0 && mine.Count < theirs.Count && len(samplesByWriter) < maxFilterWriters {
-			samplesByWriter[theirs.Writer] = nil
+	lowerCounts := make(map[block.Writer]uint64)
+	if err = d.visitUnprovenCounts(func(lower block.Dot, _ bool) {
+		if len(lowerCounts) < maxFilterWriters {
+			lowerCounts[lower.Writer] = lower.Sequence
 		}
-		return err
-	}); err != nil || len(samplesByWriter) == 0 {
+	}); err != nil || len(lowerCounts) == 0 {
 		return nil, err
 	}
+	d.hashPrefixes = make(map[block.Dot]uint64)
 	scanner, err := d.destination.NewScanner(nil, nil)
 	if err != nil {
 		return nil, err
@@ -119,11 +123,17 @@ func (d *Download) selectSamples(ctx context.Context) (samples []versionSample, 
 		if key == nil {
 			break
 		}
+		for _, entry := range live {
+			count := lowerCounts[entry.Dot.Writer]
+			if count > 0 && entry.Dot.Sequence <= count && count < entry.Dot.Sequence+overlapBlockCount && !forks.IsAmbiguous(entry.Dot) {
+				d.hashPrefixes[entry.Dot] = entry.Version.HashPrefix
+			}
+		}
 		winner := live[0]
-		newest, isSampled := samplesByWriter[winner.Dot.Writer]
+		newest, isSampled := samplesByWriter[winner.Dot.Writer], !winner.Dot.IsLegacy() && winner.Dot.Sequence <= lowerCounts[winner.Dot.Writer]
 		index, _ := slices.BinarySearchFunc(newest, winner.Dot, func(sample versionSample, dot block.Dot) int { return dot.Compare(sample.dot) })
 		if isSampled && index < maxSamplesPerWriter && len(key) <= maxSampledKeyBytes && winner.Version.Time < block.MaxTime && !forks.IsAmbiguous(winner.Dot) {
-			newest = slices.Insert(newest[:min(len(newest), maxSamplesPerWriter-1)], index, versionSample{slices.Clone(key), winner.Version, winner.Dot})
+			newest = slices.Insert(newest[:min(len(newest), maxSamplesPerWriter-1)], index, versionSample{key: slices.Clone(key), version: winner.Version, dot: winner.Dot})
 			samplesByWriter[winner.Dot.Writer] = newest
 		}
 	}
@@ -156,16 +166,26 @@ func (d *Download) compareSamples(chunk *Chunk) (isLast bool, err error) {
 		if err != nil {
 			return false, err
 		}
-		if !hasLaterChunk && theirs.Version.Compare(sample.version) < 0 && entry.Covers(sample.dot, sample.version.HashPrefix) {
-			// The sample stays until the fork is durable.
-			if err := d.markSampledFork(sample); err != nil {
-				return false, err
-			}
+		switch isCounted := entry.Covers(sample.dot, sample.version.HashPrefix); {
+		case !isCounted && entry.Count == sample.dot.Sequence:
+			err = d.markFork(sample.dot.Writer)
+		case !isCounted, hasLaterChunk, theirs.Version.Compare(sample.version) >= 0:
+		case d.areTargetPurgesShared, request.isForMarkers:
+			err = d.markSampledFork(sample)
+		default:
+			d.samples[index].needsMarkers = true
+			continue
+		}
+		// The sample stays until the fork is durable.
+		if err != nil {
+			return false, err
 		}
 		d.samples = slices.Delete(d.samples, index, index+1)
 	}
 	if request.After = bytes.Clone(chunk.Through); isLast {
-		d.samples = slices.DeleteFunc(d.samples, func(sample versionSample) bool { return bytes.Compare(sample.key, request.Through) <= 0 })
+		d.samples = slices.DeleteFunc(d.samples, func(sample versionSample) bool {
+			return bytes.Compare(sample.key, request.Through) <= 0 && sample.needsMarkers == request.isForMarkers
+		})
 	}
 	return isLast, nil
 }
@@ -178,5 +198,9 @@ func (d *Download) markSampledFork(sample versionSample) error {
 			return err
 		}
 	}
-	return errors.Join(d.destination.MarkForks(store.Forks{{Writer: sample.dot.Writer}}), d.destination.Sync())
+	return d.markFork(sample.dot.Writer)
+}
+
+func (d *Download) markFork(writer block.Writer) error {
+	return errors.Join(d.destination.MarkForks(store.Forks{{Writer: writer}}), d.destination.Sync())
 }

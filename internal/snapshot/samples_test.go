@@ -44,8 +44,9 @@ func TestOverlapHasNoValues(t *testing.T) {
 		return nil
 	}
 	requireNoError(t, c.run())
-	if ahead.install(c.download); versionCount != overlapBlockCount+1 || contentCount != 1 {
-		t.Errorf("%d versions and %d contents were sent, expected %d and 1", versionCount, contentCount, overlapBlockCount+1)
+	// The samples and the overlap have the same four versions.
+	if ahead.install(c.download); versionCount != 2*overlapBlockCount+1 || contentCount != 1 {
+		t.Errorf("%d versions and %d contents were sent, expected %d and 1", versionCount, contentCount, 2*overlapBlockCount+1)
 	}
 }
 

@@ -3,6 +3,9 @@ package snapshot
 import (
 	"errors"
 	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/store"
 )
 
 // A version is absent on one side because of a purge that both sides merge during the download.
@@ -41,5 +44,48 @@ func TestPurgeDuringADownloadMarksNoFork(t *testing.T) {
 				t.Errorf("the forks are %v, expected none", tablet.View().Forks)
 			}
 		})
+	}
+}
+
+// openPurgedPair returns a pruned replica with a purge and its marker, and one without. Only the latter has a live version
+// of forkedWriter that both count. With isForked the former has never merged that version, and otherwise it has purged it.
+func openPurgedPair(t *testing.T, isForked bool) (purger, other *replica) {
+	purger = openFounder(t, "purger")
+	purger.writeBlock(otherWriter, 1, 1, "common", "common")
+	other = purger.copyPruned("other")
+	other.writeBlock(forkedWriter, 1, 2, "key", "short")
+	if isForked {
+		purger.writeBlock(forkedWriter, 1, 2, "long", "long")
+	} else {
+		purger.pull(other)
+	}
+	purger.writeBlock(forkedWriter, 2, 3, "long", "long")
+	purgedKey := map[bool]string{false: "key", true: "purged"}[isForked]
+	requireNoError(t, purger.Write(&store.Write{Author: purger.name, Now: time.UnixMilli(10), Operations: []store.Operation{{Key: []byte(purgedKey), Deleted: true}}}))
+	purger.purgeAll()
+	other.writeBlock(3*forkedWriter, 1, 4, "later", "later")
+	purger.pruneBelow(purger.View().End)
+	other.pruneBelow(other.View().End)
+	return purger, other
+}
+
+func TestMarkerDistinguishesAPurgeFromAFork(t *testing.T) {
+	t.Parallel()
+	for _, isForked := range []bool{false, true} {
+		for _, isPurgerReceiver := range []bool{false, true} {
+			sender, receiver := openPurgedPair(t, isForked)
+			if isPurgerReceiver {
+				sender, receiver = receiver, sender
+			}
+			d := receiver.startDownload()
+			err := sender.openSender().connect(d).run()
+			if err == nil {
+				_, err = d.Install(t.Context())
+			}
+			if forks := receiver.View().Forks; len(forks) > 0 != isForked || !isForked && (err != nil || receiver.hasValue("short")) {
+				t.Errorf("with isForked = %t and isPurgerReceiver = %t the merge ended with %v, the forks %v and the versions %q",
+					isForked, isPurgerReceiver, err, forks, receiver.listVersions())
+			}
+		}
 	}
 }

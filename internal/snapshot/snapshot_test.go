@@ -30,7 +30,7 @@ func (p *pair) shareBase() {
 func TestStateMergeEqualsMergingEveryBlock(t *testing.T) {
 	t.Parallel()
 	// The other cases must receive no sample.
-	expectedSampleCounts := map[string]int{"pruned sender": 4, "both pruned": 4}
+	expectedSampleCounts := map[string]int{"pruned sender": 8, "both pruned": 8}
 	// Each case returns the most versions that may be sent besides the samples.
 	for name, prepare := range map[string]func(p *pair) int{
 		"empty receiver": func(p *pair) int {

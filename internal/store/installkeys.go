@@ -45,13 +45,15 @@ func (v SnapshotVersion) IsMarker() bool {
 
 // keyMerger is the part of an Installation that prepares the changes of keys.
 type keyMerger struct {
-	// scanner is at nextKey, the first local key after key. It is nil after discard.
+	// scanner is at nextKey, the first local key after key, and includes markers. It is nil after discard.
 	scanner      *Scanner
 	nextKey      []byte
 	nextVersions []Entry
 	// key is the current key. local has its local versions that the peer's have not passed, the lowest last.
 	key   []byte
 	local []Entry
+	// lastMarker is the version of the greatest local marker of key, or zero.
+	lastMarker block.Version
 	// hasRemovals says that a local version of some key is superseded, and hasAdditions that a version of the peer is new.
 	hasRemovals, hasAdditions bool
 	// hasSharedLegacy says that both sides have a format 1 version of key, and hasNewLegacyConflict that
@@ -59,8 +61,8 @@ type keyMerger struct {
 	hasSharedLegacy, hasNewLegacyConflict bool
 	// unexplainedWriter, unless it is 0, wrote a removed version of key that no version of the peer so far can have superseded.
 	unexplainedWriter block.Writer
-	// peerHasAllPurges is set by RecordSharedPurges.
-	peerHasAllPurges bool
+	// peerHasCollectedPurges is set by RecordSharedPurges.
+	peerHasCollectedPurges bool
 
 	states, values   *index.Run
 	indexKey, buffer []byte
@@ -82,6 +84,7 @@ func (in *Installation) startKeys() (err error) {
 	if m.scanner, err = s.NewScanner(nil, nil); err != nil {
 		return err
 	}
+	m.scanner.IncludeMarkers(0)
 	if !in.plan.hasAllLegacy || in.plan.isWhole || in.start.IsInexact() {
 		err = in.readTail()
 	}
@@ -169,12 +172,12 @@ func (in *Installation) isMergedLocally(theirs SnapshotVersion) (bool, error) {
 	return false, err
 }
 
-// RecordSharedPurges says that all versions for Add are live in one exact state, which has every purge that this replica had
-// when StartInstallation returned. No local purge can then have superseded one of them.
-func (in *Installation) RecordSharedPurges() { in.keys.peerHasAllPurges = true }
+// RecordSharedPurges says that all versions for Add are live in one exact state, which has every purge that this replica had collected
+// when StartInstallation returned. A local purge that has superseded one of them then has a marker here.
+func (in *Installation) RecordSharedPurges() { in.keys.peerHasCollectedPurges = true }
 
-// checkSkippedVersion takes a version of the peer that is neither live nor new here. Without a purge that the peer lacks, a replica that has
-// merged its block has a later version of the key. Otherwise the local count stands for another block with that dot.
+// checkSkippedVersion takes a version of the peer that is neither live nor new here. Without a collected purge that the peer lacks, a replica that has
+// merged its block has a later version or marker of the key. Otherwise the local count stands for another block with that dot.
 func (in *Installation) checkSkippedVersion(theirs SnapshotVersion) error {
 	if theirs.Version == (block.Version{}) {
 		return nil
@@ -186,7 +189,8 @@ func (in *Installation) checkSkippedVersion(theirs SnapshotVersion) error {
 	case err != nil:
 	case !wasCounted:
 		in.keys.unexplainedWriter = 0
-	case len(in.keys.local) == 0 && (in.keys.peerHasAllPurges || !in.store.View().Purges.Exist()) && theirs.Version.Time < block.MaxTime:
+	case len(in.keys.local) > 0, in.keys.lastMarker.Compare(theirs.Version) > 0:
+	case (in.keys.peerHasCollectedPurges || !in.store.View().Purges.Exist()) && theirs.Version.Time < block.MaxTime:
 		return in.markFork(theirs.Dot.Writer)
 	}
 	return err
@@ -202,11 +206,22 @@ func (in *Installation) startKey(key []byte) (err error) {
 	if err := in.passKeysBelow(key); err != nil {
 		return err
 	}
-	if m.key, m.hasSharedLegacy = append(m.key[:0], key...), false; bytes.Equal(m.nextKey, key) {
-		m.local = append(m.local, m.nextVersions...)
+	if m.key, m.hasSharedLegacy, m.lastMarker = append(m.key[:0], key...), false, (block.Version{}); bytes.Equal(m.nextKey, key) {
+		m.loadNextVersions()
 		m.nextKey, m.nextVersions, err = m.scanner.Next()
 	}
 	return err
+}
+
+// loadNextVersions copies nextVersions to local and lastMarker.
+func (m *keyMerger) loadNextVersions() {
+	for _, entry := range m.nextVersions {
+		if !entry.Purged {
+			m.local = append(m.local, entry)
+		} else if entry.Version.Compare(m.lastMarker) > 0 {
+			m.lastMarker = entry.Version
+		}
+	}
 }
 
 // passKeysBelow finishes the current key, and passes the local keys below end, or all if that is nil.
@@ -224,7 +239,8 @@ func (in *Installation) passKeysBelow(end []byte) (err error) {
 			break
 		}
 		if in.isListing() {
-			m.key, m.local = append(m.key[:0], m.nextKey...), append(m.local, m.nextVersions...)
+			m.key = append(m.key[:0], m.nextKey...)
+			m.loadNextVersions()
 		} else if stepCount == maxScanSteps {
 			m.scanner.SkipBelow(end)
 		}

@@ -175,15 +175,24 @@ func TestNodeIsBehindWhileItLacksABlockOfAPeersHole(t *testing.T) {
 }
 
 // writeLongBranch writes "key" in the first of five blocks of forkedWriter, and "long" in the others. It returns the version of "key".
-func (n *testNode) writeLongBranch() block.Version {
-	for index, key := range []string{"key", "long", "long", "long", "long"} {
+func (n *testNode) writeLongBranch() block.Version { return n.writeLongBranchOf("key") }
+
+// writeLongBranchOf is writeLongBranch with firstKey in place of "key".
+func (n *testNode) writeLongBranchOf(firstKey string) block.Version {
+	for index, key := range []string{firstKey, "long", "long", "long", "long"} {
 		n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: uint64(index + 1)}, uint64(index+2), key)
 	}
-	return n.listVersions("key")[0]
+	return n.listVersions(firstKey)[0]
 }
 
 // writeHiddenBranch writes a shorter branch than writeLongBranch. After a later write of "key", no state shows their fork.
 func (n *testNode) writeHiddenBranch() {
+	n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 1, "key")
+	n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 2}, 3, "key")
+}
+
+// writeLosingBranch is writeHiddenBranch with a live version in its first block, which loses to that of writeLongBranch.
+func (n *testNode) writeLosingBranch() {
 	n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "long")
 	n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 2}, 3, "key")
 }
@@ -218,6 +227,14 @@ func TestMergeOfTwoPrunedBranchesLosesNoWrite(t *testing.T) {
 	}
 }
 
+// Every version of the shorter branch loses to a later one on the other node. Both nodes have a live version of their first block.
+func TestBranchWithoutAWinnerLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	if !mergePrunedBranches(t, (*testNode).writeLosingBranch) {
+		t.Error("a write that nothing has superseded is not live")
+	}
+}
+
 // Both nodes have pruned their branch, and only the receiver downloads. Each case has one kind of evidence.
 func TestStatesOfTwoPrunedBranchesShowTheirFork(t *testing.T) {
 	t.Parallel()
@@ -235,6 +252,26 @@ func TestStatesOfTwoPrunedBranchesShowTheirFork(t *testing.T) {
 			receiver.writeLongBranch()
 			writeForked(sender, 1, 2, "key")
 			writeForked(sender, 2, 3, "short")
+		},
+		"only the receiver's longer branch has a live version": func(receiver, sender *testNode) {
+			receiver.writeLongBranchOf("unseen")
+			sender.writeHiddenBranch()
+		},
+		"only the sender's longer branch has a live version": func(receiver, sender *testNode) {
+			receiver.writeHiddenBranch()
+			receiver.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 1}, 10, "key")
+			sender.writeLongBranchOf("unseen")
+		},
+		"two losing versions have one dot": func(receiver, sender *testNode) {
+			receiver.writeLosingBranch()
+			receiver.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 1}, 10, "key", "conflict")
+			sender.writeLongBranchOf("conflict")
+		},
+		"a losing version has the dot of the sender's last block": func(receiver, sender *testNode) {
+			for index, key := range []string{"long", "key", "long"} {
+				writeForked(receiver, uint64(index+1), uint64(index+2), key)
+			}
+			sender.writeHiddenBranch()
 		},
 		"the receiver counts the only version that can have superseded its own": func(receiver, sender *testNode) {
 			concurrent := receiver.network.addNode("concurrent", false)

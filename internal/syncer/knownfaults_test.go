@@ -19,7 +19,8 @@ func (n *testNode) markForkedWriter() {
 	requireNoError(n.network.t, errors.Join(n.store.MarkForks(store.Forks{{Writer: forkedWriter}}), n.store.Sync()))
 }
 
-// Every version of the shorter branch loses to a later one on the other node, so the two states could be those of one history.
+// The shorter branch has no live version, and the only one of the longer branch that both nodes count loses to a later one.
+// So the two states could be those of one history.
 func TestKnownFaultWriteIsLostUnderAHiddenFork(t *testing.T) {
 	t.Parallel()
 	isLive := mergePrunedBranches(t, (*testNode).writeHiddenBranch)

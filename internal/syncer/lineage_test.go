@@ -21,6 +21,13 @@ func (n *testNode) writeBranch(name string, count uint64) {
 	}
 }
 
+// writeOverwrittenBranch is writeBranch("long", 5) with the keys of the last block in all blocks. No version of an earlier one stays live to show a fork.
+func (n *testNode) writeOverwrittenBranch() {
+	for index := range uint64(5) {
+		n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: index + 1}, 10+index, addSampleKeys("long/4", "shared")...)
+	}
+}
+
 // addSampleKeys adds the keys that a download samples from a block. A fork stays hidden if the last block of each branch writes them.
 func addSampleKeys(keys ...string) []string { return append(keys, "z/0", "z/1", "z/2", "z/3") }
 
@@ -100,7 +107,7 @@ func TestVersionThatAHiddenForkHasDroppedIsNotTakenForSuperseded(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	tablet, long, short := network.addNode("tablet", false), network.addNode("long", false), network.addNode("short", false)
-	long.writeBranch("long", 5)
+	long.writeOverwrittenBranch()
 	short.writeBranch("short", 2)
 	tablet.copyLog(short)
 	long.pruneLog()
@@ -125,14 +132,14 @@ func TestVersionOfAStoredBlockIsRestoredWhenItsForkIsFound(t *testing.T) {
 	tablet, long, short := network.addNode("tablet", false), network.addNode("long", false), network.addNode("short", false)
 	long.writeBranch("long", 2)
 	for sequence := uint64(3); sequence <= 5; sequence++ {
-		long.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, fmt.Sprint("later/", sequence))
+		long.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, "later")
 	}
 	droppedVersion := long.listVersions("shared")[0]
-	// A live version of the short branch would show the fork.
+	// A live version of the short branch would show the fork, and so would one of the long branch without a later one in the other state.
 	for sequence := uint64(1); sequence <= 3; sequence++ {
 		short.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 9+sequence, "shared")
 	}
-	short.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, "above/0", "shared")
+	short.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, addSampleKeys("above/0", "long/0", "long/1", "shared")...)
 	expectedVersions := []block.Version{droppedVersion, short.listVersions("shared")[0]}
 	tablet.copyLog(long)
 	mergeState := func(receiver, sender *testNode) {
@@ -186,7 +193,7 @@ func TestHeadThatAHiddenForkHasDroppedStays(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	tablet, long, short := network.addNode("tablet", false), network.addNode("long", false), network.addNode("short", false)
-	long.writeBranch("long", 5)
+	long.writeOverwrittenBranch()
 	short.writeBranch("short", 2)
 	head := short.store.View().Heads[0]
 	tablet.copyLog(short)
@@ -212,7 +219,7 @@ func TestBranchThatAHiddenForkHasDroppedSurvivesAnAdoption(t *testing.T) {
 			network := newTestNetwork(t)
 			tablet, long, short := network.addNode("tablet", false), network.addNode("long", false), network.addNode("short", false)
 			relay, expected := network.addNode("relay", true), network.addNode("expected", false)
-			long.writeBranch("long", 5)
+			long.writeOverwrittenBranch()
 			short.writeBranch("short", 2)
 			tablet.copyLog(short)
 			relay.copyLog(long)

@@ -53,9 +53,33 @@ func TestSharedPurgeHidesNoFork(t *testing.T) {
 	}
 }
 
-// The node with the longer branch cannot tell whether a purge that only it has merged has superseded the other's versions.
-func TestKnownFaultUnsharedPurgeHidesAFork(t *testing.T) {
+func TestUnsharedPurgeHidesNoFork(t *testing.T) {
 	t.Parallel()
-	hasBothWrites := mergePurgedBranches(t, true, func(purger, receiver, _ *testNode) { receiver.copyLog(purger) })
-	expectFailure(t, hasBothWrites, "a write that nothing has superseded is not live")
+	for name, distributePurge := range map[string]func(purger, receiver, sender *testNode){
+		"receiver": func(purger, receiver, _ *testNode) { receiver.copyLog(purger) },
+		"sender":   func(purger, _, sender *testNode) { sender.copyLog(purger) },
+	} {
+		for _, hasLongBranch := range []bool{false, true} {
+			if !mergePurgedBranches(t, hasLongBranch, distributePurge) {
+				t.Errorf("with a purge on the %s and hasLongBranch = %t, the receiver lacks a write", name, hasLongBranch)
+			}
+		}
+	}
+}
+
+// The purger's branch has no live version that both nodes count, and the purge could explain the absence of the other branch's.
+func TestKnownFaultCollectedPurgeHidesAFork(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	receiver, sender := network.addNode("receiver", false), network.addNode("sender", false)
+	receiver.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 1000, "short")
+	sender.writeOverwrittenBranch()
+	sender.purgeKey("purged")
+	receiver.pruneLog()
+	sender.pruneLog()
+	network.maintainUntil(time.Minute, "the sender collects the marker", func() bool { return sender.store.View().Purges.CollectedEnd > 0 })
+	sender.disableDownloads()
+	network.connect(receiver, sender)
+	network.maintainUntil(time.Minute, "the receiver takes the sender's state", func() bool { return receiver.hasKey("long/4") })
+	expectFailure(t, receiver.hasKey("short"), "a write that nothing has superseded is not live")
 }
