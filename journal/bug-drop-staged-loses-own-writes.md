@@ -11,14 +11,8 @@ The drop on a full disk keeps nothing, since a peer has confirmed those blocks.
 
 **Rejected without a trial.** Reissuing these blocks. A peer or a hole may have them merged and superseded, and the reissue would then be a false conflict.
 
-**Cost.** Kept blocks stay staged or unplaced until the device writes their keys again. That includes a reissued format 1 block whose key another device has overwritten since. A drop reads the live versions of the keys in own blocks.
+**Cost.** Kept blocks stay unplaced until they merge or the device writes their keys again. That includes a reissued format 1 block whose key another device has overwritten since. A drop reads the live versions of the keys in own blocks.
 
 **Tests.** `TestDropStagedKeepsOwnWritesFromAPeer`, `cases/drop_staged_loses_own_writes.py`.
 
-**Open regressions.** A model tester of this fix found three more. They lose no data, so the fix stays.
-
-- `drop_staged_fills_disk`: each kept pack is written three times, twice without an admission of space.
-- `kept_staged_blocks_delay_convergence`: kept and refetched packs depend on each other block by block, and a sweep merges one block per step.
-- `drop_staged_keeps_imported_writes`: `hasOwnVersion` sees only live versions.
-
-Not tried: refusing the drop while an own write would be kept, or leaving kept blocks unplaced until their parents merge.
+**Regressions.** A model tester of this fix found three: [a full disk](bug-drop-staged-fills-disk.md), [a slow merge](bug-kept-staged-blocks-delay-convergence.md) and [a kept import](bug-drop-staged-keeps-imported-writes.md).

@@ -117,6 +117,9 @@ func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 		}
 	}
 	err := s.commit(record, source)
+	if record.Merged != nil && err == nil {
+		s.sweeper.Unplaced.ObserveMerge(record.Merged.Pack)
+	}
 	if s.isUnplacedPassDue() {
 		s.background.requestMaintenance()
 	}

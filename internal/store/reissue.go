@@ -418,17 +418,20 @@ func (s *Store) makeReissuedBlock(original *block.Block, pass *reissuePass) (*bl
 // DropStaged removes all staged blocks, unplaced blocks and orphans, and returns the number of the first two. It first reissues this device's orphans.
 // It keeps the result of selectOwnWrites.
 func (s *Store) DropStaged() (droppedCount uint64, err error) {
-	droppedCount = s.View().StagedCount
+	totalCount, err := s.countUnplaced()
+	if err != nil {
+		return 0, err
+	}
+	totalCount += s.View().StagedCount
 	if err := s.ReissueOrphans(false); err != nil {
 		return 0, err
 	}
 	if err := s.RemoveOrphans(); err != nil {
 		return 0, err
 	}
-	var staged, unplaced dropCounts
-	if err := s.withCommitLock(func() error { return s.dropStagingExcept(s.makeCountingSelector(&staged)) }); err != nil {
+	if err := s.withCommitLock(s.dropStaging); err != nil {
 		return 0, err
 	}
-	err = s.dropUnplaced(s.makeCountingSelector(&unplaced))
-	return droppedCount - min(droppedCount, staged.keptCount) + unplaced.totalCount - unplaced.keptCount, errors.Join(err, s.Sync())
+	keptCount, err := s.dropUnplaced(s.makeOwnWriteSelector())
+	return totalCount - min(totalCount, keptCount), errors.Join(err, s.Sync())
 }

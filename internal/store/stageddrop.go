@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
@@ -10,10 +12,13 @@ import (
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
-// dropStaging empties the staging area. The result of selectOwnWrites becomes unplaced, so the sweep ingests it again.
+// maxCachedSearches limits the keys for which one drop remembers the result of findOwnTime.
+const maxCachedSearches = 4096
+
+// dropStaging empties the staging area. The result of selectOwnWrites becomes unplaced, and merges once its parents have.
 // The caller holds commitMutex.
 func (s *Store) dropStaging() error {
-	return s.dropStagingExcept(s.selectOwnWrites)
+	return s.dropStagingExcept(func(p *pack.Pack) (*pack.Pack, error) { return s.selectOwnWrites(p, s.hasLiveReplacement) })
 }
 
 // dropStagingExcept is the restaging that follows a state merge, without the ingestion. After
@@ -24,13 +29,7 @@ func (s *Store) dropStagingExcept(selectKept staging.BlockSelector) error {
 	for err == nil && s.frontier.Staging.IsRestaging() {
 		record := &mergelog.Record{}
 		change := s.frontier.Staging.StartChange(record)
-		var p *pack.Pack
-		if p, err = change.TakeOldPack(s.getStagingReader()); p != nil && err == nil && selectKept != nil {
-			if p, err = selectKept(p); p != nil {
-				change.KeepUnplaced(p)
-			}
-		}
-		if err == nil {
+		if err = change.DropOldPack(s.getStagingReader(), selectKept, s.hasRoomToRewrite); err == nil {
 			change.Finish()
 			err = s.commit(record, nil)
 		}
@@ -38,33 +37,37 @@ func (s *Store) dropStagingExcept(selectKept staging.BlockSelector) error {
 	return err
 }
 
-type dropCounts struct{ totalCount, keptCount uint64 }
-
-// makeCountingSelector returns selectOwnWrites, and adds the blocks of its arguments and results to counts.
-func (s *Store) makeCountingSelector(counts *dropCounts) staging.BlockSelector {
-	return func(p *pack.Pack) (*pack.Pack, error) {
-		kept, err := s.selectOwnWrites(p)
-		if counts.totalCount += uint64(p.Len()); kept != nil {
-			counts.keptCount += uint64(kept.Len())
-		}
-		return kept, err
+// hasRoomToRewrite is a staging.RewritePolicy. A rewrite that frees most of a pack may use the reserve. The log and the index each get a copy.
+func (s *Store) hasRoomToRewrite(oldBytes, newBytes int) bool {
+	limit := SpaceLow
+	if newBytes <= oldBytes/8 {
+		limit = SpaceExhausted
 	}
+	return s.requireSpace(2*int64(newBytes), limit) == nil
 }
+
+// replacementCheck reports whether this device has written the key of operation again. time is that of the operation's version.
+type replacementCheck func(operation *block.Operation, time uint64) (bool, error)
 
 // selectOwnWrites returns the blocks of p with a write of this device that it has neither reissued nor replaced, or nil.
 // A wiped or restored device receives such blocks from a peer, so no orphan file has them, and that peer may be gone.
-func (s *Store) selectOwnWrites(p *pack.Pack) (*pack.Pack, error) {
-	if err := p.DecodeKeys(); err != nil {
+func (s *Store) selectOwnWrites(p *pack.Pack, hasReplacement replacementCheck) (*pack.Pack, error) {
+	if err := p.DecodeKeys(); err != nil || !slices.ContainsFunc(p.Blocks, func(content block.Block) bool { return s.isOwn(&content) }) {
 		return nil, err
 	}
+	if err := p.DecodeValues(); err != nil {
+		return nil, err
+	}
+	outbox := s.GetLatestView().Replication.Outbox
 	var lookupError error
 	own, err := p.Select(func(i int) bool {
-		if !s.isOwn(&p.Blocks[i]) || s.isGivenUp(s.frontier.Replication.Outbox, p.GetBlockLink(i).Dot, &lookupError) {
+		content := &p.Blocks[i]
+		if !s.isOwn(content) || s.isGivenUp(outbox, p.GetBlockLink(i).Dot, &lookupError) {
 			return false
 		}
-		for index, operation := range p.Blocks[i].Operations {
-			isReplaced, err := s.hasOwnVersion(operation.Key, p.Blocks[i].GetVersion(index, &block.Hash{}).Time)
-			if lookupError = errors.Join(lookupError, err); !isReplaced && !operation.Purged {
+		for index := range content.Operations {
+			isReplaced, err := hasReplacement(&content.Operations[index], content.GetVersion(index, &block.Hash{}).Time)
+			if lookupError = errors.Join(lookupError, err); !isReplaced && !content.Operations[index].Purged {
 				return true
 			}
 		}
@@ -73,21 +76,100 @@ func (s *Store) selectOwnWrites(p *pack.Pack) (*pack.Pack, error) {
 	return own, errors.Join(err, lookupError)
 }
 
-// hasOwnVersion reports whether key has a live version by this device with a time of at least minTime.
-func (s *Store) hasOwnVersion(key []byte, minTime uint64) (bool, error) {
-	live, err := s.state.FindLatestVersions(&state.Lookup{Key: key})
+// hasLiveReplacement is the replacementCheck for the live versions. The caller holds commitMutex or LockPositions.
+func (s *Store) hasLiveReplacement(operation *block.Operation, time uint64) (bool, error) {
+	live, err := s.state.FindCommittedVersions(operation.Key)
 	if err != nil {
 		return false, err
 	}
 	for _, entry := range live {
-		if entry.Version.Time < minTime {
+		// A write of this run is later than a staged one, also if a slow clock has given it a lower time.
+		isNotOlder, isOfThisRun := entry.Version.Time >= time, !entry.Dot.IsLegacy() && uint64(entry.Dot.Writer) == s.localWriter.Load()
+		if !isNotOlder && !isOfThisRun {
 			continue
 		}
-		if content, err := s.ReadContent(key, entry); err == nil && string(content.Author) == s.options.Author {
-			return true, nil
-		} else if err != nil && !errors.Is(err, ErrDamaged) {
+		content, err := s.ReadContent(operation.Key, entry)
+		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrPruned) {
+			continue
+		} else if err != nil {
 			return false, err
+		}
+		// Times stop growing at block.MaxTime, so only the content tells those versions apart.
+		isEqual := entry.Deleted == operation.Deleted && bytes.Equal(content.Value, operation.Value)
+		if string(content.Author) == s.options.Author && (isNotOlder && time < block.MaxTime || isEqual) {
+			return true, nil
 		}
 	}
 	return false, nil
+}
+
+// makeOwnWriteSelector returns selectOwnWrites for a caller without commitMutex. It also finds a replacement that another device has superseded.
+func (s *Store) makeOwnWriteSelector() staging.BlockSelector {
+	searches := make(map[string]struct{ minTime, ownTime uint64 })
+	hasReplacement := func(operation *block.Operation, time uint64) (bool, error) {
+		s.LockPositions()
+		isReplaced, err := s.hasLiveReplacement(operation, time)
+		s.UnlockPositions()
+		if isReplaced || err != nil || time >= block.MaxTime {
+			return isReplaced, err
+		}
+		search, found := searches[string(operation.Key)]
+		if !found || search.ownTime == 0 && time < search.minTime {
+			if len(searches) >= maxCachedSearches {
+				clear(searches)
+			}
+			search.minTime = time
+			search.ownTime, err = s.findOwnTime(operation.Key, time)
+			searches[string(operation.Key)] = search
+		}
+		return search.ownTime > 0 && search.ownTime >= time, err
+	}
+	return func(p *pack.Pack) (*pack.Pack, error) { return s.selectOwnWrites(p, hasReplacement) }
+}
+
+// findOwnTime returns the greatest time, of at least minTime, of a live or superseded version
+// of key by this device, or 0. It cannot look behind a block that is not stored.
+func (s *Store) findOwnTime(key []byte, minTime uint64) (uint64, error) {
+	live, err := s.state.FindCommittedVersions(key)
+	if err != nil {
+		return 0, err
+	}
+	var pending []block.Version
+	for _, entry := range slices.Backward(live) {
+		pending = append(pending, entry.Version)
+	}
+	// pending ascends, and a version supersedes only lesser ones.
+	for len(pending) > 0 && pending[len(pending)-1].Time >= minTime {
+		version := pending[len(pending)-1]
+		pending = pending[:len(pending)-1]
+		author, supersedes, err := s.readStoredWrite(key, version)
+		if err != nil || author != nil && string(author) == s.options.Author {
+			return version.Time, err
+		}
+		for _, superseded := range supersedes {
+			if index, found := slices.BinarySearchFunc(pending, superseded, block.Version.Compare); !found {
+				pending = slices.Insert(pending, index, superseded)
+			}
+		}
+	}
+	return 0, nil
+}
+
+// readStoredWrite returns the author of a version of key, and the versions that it supersedes, or nothing if its block is pruned or damaged.
+func (s *Store) readStoredWrite(key []byte, version block.Version) (author []byte, supersedes []block.Version, err error) {
+	s.LockPositions()
+	defer s.UnlockPositions()
+	positions, err := s.FindVersionPositions(version)
+	for _, position := range positions {
+		source, err := s.ReadPack(position, mergelog.DecodeValues)
+		if errors.Is(err, ErrDamaged) || errors.Is(err, ErrPruned) {
+			continue
+		} else if err != nil {
+			return nil, nil, err
+		}
+		if operation := state.FindOperation(source, position, KeyVersion{Key: key, Version: version}); operation != nil {
+			return source.Blocks[position-source.First].Author, operation.Supersedes, nil
+		}
+	}
+	return nil, nil, err
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/store/staging"
 )
 
-// ReadStagedOrUnplaced is ReadStaged, and also returns the blocks that a state merge has left unplaced and that are not stored again.
+// ReadStagedOrUnplaced is ReadStaged, and also returns the blocks that a state merge or a drop has left unplaced and that are not stored again.
 func (s *Store) ReadStagedOrUnplaced(cursor *uint64) (*pack.Pack, error) {
 	return s.getStagingReader().ReadNextOrUnplaced(s.getStagingCounters, cursor, s.IsStored)
 }
@@ -18,22 +18,50 @@ func (s *Store) ReadUnplaced(cursor *uint64) (*pack.Pack, error) {
 	return s.getStagingReader().ReadNextUnplaced(s.getStagingCounters(), cursor, s.IsStored)
 }
 
-// dropUnplaced removes the unplaced blocks, except for the result of selectKept.
-func (s *Store) dropUnplaced(selectKept staging.BlockSelector) (err error) {
-	for cursor, more := uint64(0), true; more && err == nil; {
-		err = s.withCommitLock(func() error {
-			record, err := s.getStagingReader().MakeUnplacedRemoval(s.frontier.Staging.GetCounters(), &cursor, s.IsStored, selectKept)
-			if more = record != nil; !more {
+// countUnplaced returns the number of unplaced blocks that are not stored again.
+func (s *Store) countUnplaced() (blockCount uint64, err error) {
+	for cursor := uint64(0); ; {
+		unplaced, found, err := s.getStagingReader().FindUnplaced(s.getStagingCounters(), &cursor, s.IsStored)
+		if !found || err != nil {
+			return blockCount, err
+		}
+		if unplaced.Absent != nil {
+			blockCount += uint64(unplaced.Absent.Len())
+		}
+	}
+}
+
+// dropUnplaced removes the unplaced blocks, except for the results of selectKept, which it counts. selectKept runs without commitMutex.
+func (s *Store) dropUnplaced(selectKept staging.BlockSelector) (keptCount uint64, err error) {
+	for cursor := uint64(0); ; {
+		generation := s.GetLatestView().Generation
+		unplaced, found, err := s.getStagingReader().FindUnplaced(s.getStagingCounters(), &cursor, s.IsStored)
+		kept := unplaced.Absent
+		if kept != nil && err == nil {
+			kept, err = selectKept(kept)
+		}
+		if !found || err != nil {
+			return keptCount, err
+		}
+		if kept != nil {
+			keptCount += uint64(kept.Len())
+		}
+		if err := s.withGeneration(generation, func() error {
+			record, err := s.getStagingReader().MakeUnplacedRemoval(unplaced, kept, s.hasRoomToRewrite)
+			if record == nil {
 				return err
 			}
 			return s.commit(record, nil)
-		})
+		}); err != nil {
+			return 0, err
+		}
 	}
-	return err
 }
 
 func (s *Store) getPlacementState() staging.PlacementState {
-	return staging.PlacementState{LegacyBlockCount: s.frontier.Legacy.BlockCount, Lineage: uint64(s.frontier.Lineage), HorizonEnd: s.frontier.Horizon.End}
+	return staging.PlacementState{
+		LegacyBlockCount: s.frontier.Legacy.BlockCount, Lineage: uint64(s.frontier.Lineage), HorizonEnd: s.frontier.Horizon.End, Generation: s.latest.Generation,
+	}
 }
 
 // isUnplacedPassDue is false on a disk without room for blocks. The caller holds commitMutex.
@@ -51,10 +79,10 @@ func (s *Store) retryUnplaced() error {
 }
 
 // ingestUnplaced omits the blocks that the last snapshot's sender has denied, since that answer says nothing about an earlier hole.
-func (s *Store) ingestUnplaced(unplaced *pack.Pack) error {
+func (s *Store) ingestUnplaced(unplaced staging.UnplacedPack) error {
 	var lookupError error
-	p, err := unplaced.Select(func(i int) bool {
-		denial, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.UnmergedBlock, unplaced.Hashes()[i].ID()))
+	p, err := unplaced.Absent.Select(func(i int) bool {
+		denial, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.UnmergedBlock, unplaced.Absent.Hashes()[i].ID()))
 		lookupError = errors.Join(lookupError, err)
 		return denial == nil
 	})
@@ -62,7 +90,7 @@ func (s *Store) ingestUnplaced(unplaced *pack.Pack) error {
 		return err
 	}
 	if err = p.DecodeKeys(); err == nil {
-		_, err = s.ingest(p, ingestOrigin{}, s.options.Now())
+		_, err = s.ingest(p, ingestOrigin{skipsStaging: unplaced.IsKept}, s.options.Now())
 	}
 	return err
 }

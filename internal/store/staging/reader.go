@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -79,7 +80,7 @@ func (r Reader) FindNewestPack(links []block.Link) (*pack.Pack, error) {
 type packState struct {
 	// firstWaiter is the lowest earlier pack that waits for one of these blocks, or noPack.
 	firstWaiter uint64
-	// merged has one byte per block, or is empty if none is merged.
+	// merged has one byte per block, or is empty if none is merged. A kept pack marks its dropped blocks too.
 	merged []byte
 }
 
@@ -90,6 +91,7 @@ func (s packState) encode() []byte {
 // ReadNext returns the unmerged blocks of the first staged pack numbered *cursor or
 // higher, decoded, and advances the cursor. It returns nil at the end.
 func (r Reader) ReadNext(counters Counters, cursor *uint64) (*pack.Pack, error) {
+	*cursor = max(*cursor, counters.restageCursor) // Lower numbers are kept packs.
 	return readNext(counters, cursor, r.readUnmerged)
 }
 
@@ -130,7 +132,13 @@ func (r Reader) readPack(number uint64) (*pack.Pack, packState, error) {
 	p, err := decodePack(encodedPack)
 	stateReader := codec.NewReader(encodedState)
 	state := packState{firstWaiter: stateReader.Uint(), merged: make([]byte, p.Len())}
-	copy(state.merged, stateReader.Rest())
+	// A concurrent rewrite between the two lookups makes the marks those of another pack.
+	if copy(state.merged, stateReader.Rest()) > 0 && err == nil {
+		var latestState []byte
+		if latestState, err = r.GetValue(keyspace.MakeNumberKey(keyspace.StagedState, number)); err == nil && !bytes.Equal(latestState, encodedState) {
+			return r.readPack(number)
+		}
+	}
 	return p, state, errors.Join(err, stateReader.Err())
 }
 

@@ -28,37 +28,46 @@ func (a *Area) IsRestaging() bool { return a.counters.restageCursor < a.counters
 
 // TakeOldPack removes the next pack from before a state merge, and returns its unmerged blocks, or nil.
 func (c *Change) TakeOldPack(reader Reader) (*pack.Pack, error) {
+	number, p, err := c.unstageOldPack(reader)
+	if p != nil {
+		c.record.Mutations = append(c.record.Mutations, listPackDeletions(number)...)
+	}
+	return p, err
+}
+
+// unstageOldPack is TakeOldPack without the deletion of the pack and of its state.
+func (c *Change) unstageOldPack(reader Reader) (number uint64, _ *pack.Pack, _ error) {
 	for range maxSkippedNumbers {
 		if c.counters.restageCount == 0 || c.counters.restageCursor >= c.counters.firstPack {
 			c.counters.restageCursor, c.counters.restageCount = c.counters.firstPack, 0
 			break
 		}
-		number := c.counters.restageCursor
+		number = c.counters.restageCursor
 		c.counters.restageCursor++
 		p, err := reader.readUnmerged(number)
 		if err != nil {
-			return nil, err
+			return 0, nil, err
 		}
 		if p != nil {
-			return p, c.removeOldPack(reader, number, p)
+			return number, p, c.unstageBlocks(reader, p)
 		}
 	}
-	return nil, nil //nolint:nilnil // The caller commits the cursor alone.
+	return 0, nil, nil // The caller commits the cursor alone.
 }
 
-func (c *Change) removeOldPack(reader Reader, number uint64, p *pack.Pack) error {
-	keys := []string{keyspace.MakeNumberKey(keyspace.StagedState, number), keyspace.MakeNumberKey(keyspace.StagedPack, number)}
+func (c *Change) unstageBlocks(reader Reader, p *pack.Pack) error {
 	for _, hash := range p.Hashes() {
 		// A peer may have sent the block again since the state merge.
 		if isStaged, err := reader.Contains(c.counters, hash.ID()); err != nil {
 			return err
 		} else if !isStaged {
-			keys = append(keys, keyspace.MakeIDKey(keyspace.StagedBlock, hash.ID()))
+			c.record.Mutations = append(c.record.Mutations, mergelog.Mutation{Key: keyspace.MakeIDKey(keyspace.StagedBlock, hash.ID())})
 		}
-	}
-	for _, key := range keys {
-		c.record.Mutations = append(c.record.Mutations, mergelog.Mutation{Key: key})
 	}
 	c.counters.restageCount -= uint64(p.Len())
 	return nil
+}
+
+func listPackDeletions(number uint64) []mergelog.Mutation {
+	return []mergelog.Mutation{{Key: keyspace.MakeNumberKey(keyspace.StagedState, number)}, {Key: keyspace.MakeNumberKey(keyspace.StagedPack, number)}}
 }

@@ -2,6 +2,7 @@ package staging
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
@@ -20,16 +21,19 @@ func (c *Change) KeepUnplaced(p *pack.Pack) {
 
 // ReadNextOrUnplaced is ReadNext, and also returns the unplaced blocks that have not been stored again.
 func (r Reader) ReadNextOrUnplaced(getCounters func() Counters, cursor *uint64, isStored func(block.Ref) (bool, error)) (*pack.Pack, error) {
+	var counters Counters
 	readPack := func(number uint64) (*pack.Pack, error) {
 		// One commit replaces a staged pack with its unplaced blocks, so this order cannot miss them.
-		if p, err := r.readUnmerged(number); p != nil || err != nil {
-			return p, err
+		if number >= counters.restageCursor {
+			if p, err := r.readUnmerged(number); p != nil || err != nil {
+				return p, err
+			}
 		}
-		p, _, err := r.readUnplaced(number, isStored)
-		return p, err
+		unplaced, err := r.readUnplaced(counters, number, isStored)
+		return unplaced.Absent, err
 	}
 	// A sweep may stage unplaced blocks again during the read, under a new number.
-	for counters := getCounters(); *cursor < counters.nextPack; counters = getCounters() {
+	for counters = getCounters(); *cursor < counters.nextPack; counters = getCounters() {
 		if p, err := readNext(counters, cursor, readPack); p != nil || err != nil {
 			return p, err
 		}
@@ -37,99 +41,154 @@ func (r Reader) ReadNextOrUnplaced(getCounters func() Counters, cursor *uint64, 
 	return nil, nil //nolint:nilnil // The cursor is at the end.
 }
 
-// readUnplaced returns the unplaced blocks of a former pack that are not stored, or nil. found says that it has any, stored or not.
-func (r Reader) readUnplaced(number uint64, isStored func(block.Ref) (bool, error)) (absent *pack.Pack, found bool, err error) {
+// UnplacedPack is what remains of a former staged pack.
+type UnplacedPack struct {
+	// Absent has its blocks that are not stored, or is nil.
+	Absent *pack.Pack
+	// IsKept says that it is a kept pack.
+	IsKept bool
+	number uint64
+	// blockCount includes the stored blocks. It is 0 if nothing remains.
+	blockCount int
+}
+
+// readUnplaced returns what remains of the former pack number.
+func (r Reader) readUnplaced(counters Counters, number uint64, isStored func(block.Ref) (bool, error)) (unplaced UnplacedPack, err error) {
+	var p *pack.Pack
 	encoded, err := r.GetValue(keyspace.MakeUnplacedKey(number))
-	if encoded == nil || err != nil {
-		return nil, false, err
+	if encoded != nil && err == nil {
+		p, err = decodePack(encoded)
+	} else if number < counters.restageCursor && err == nil {
+		p, err = r.readUnmerged(number)
 	}
-	p, err := decodePack(encoded)
-	if err != nil {
-		return nil, true, err
+	if p == nil || err != nil {
+		return unplaced, err
 	}
 	var lookupError error
-	absent, err = p.Select(func(i int) bool {
+	absent, err := p.Select(func(i int) bool {
 		isPresent, err := isStored(p.GetBlockLink(i).Ref())
 		lookupError = errors.Join(lookupError, err)
 		return !isPresent
 	})
-	return absent, true, errors.Join(err, lookupError)
+	return UnplacedPack{Absent: absent, IsKept: encoded == nil, number: number, blockCount: p.Len()}, errors.Join(err, lookupError)
 }
 
 // ReadNextUnplaced is ReadNext for the unplaced blocks that have not been stored again.
 func (r Reader) ReadNextUnplaced(counters Counters, cursor *uint64, isStored func(block.Ref) (bool, error)) (*pack.Pack, error) {
 	return readNext(counters, cursor, func(number uint64) (*pack.Pack, error) {
-		p, _, err := r.readUnplaced(number, isStored)
-		return p, err
+		unplaced, err := r.readUnplaced(counters, number, isStored)
+		return unplaced.Absent, err
 	})
 }
 
-// BlockSelector returns some of the blocks of a pack, or nil.
-type BlockSelector func(*pack.Pack) (*pack.Pack, error)
-
-// MakeUnplacedRemoval returns the record that removes the unplaced blocks of the first former pack numbered *cursor or higher,
-// except for the result of selectKept, and advances the cursor. It returns nil at the end.
-func (r Reader) MakeUnplacedRemoval(counters Counters, cursor *uint64, isStored func(block.Ref) (bool, error), selectKept BlockSelector) (*mergelog.Record, error) {
-	for *cursor < counters.firstPack {
-		mutation := mergelog.Mutation{Key: keyspace.MakeUnplacedKey(*cursor)}
-		kept, found, err := r.readUnplaced(*cursor, isStored)
-		if *cursor++; kept != nil && err == nil {
-			kept, err = selectKept(kept)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if kept != nil {
-			mutation.Value = append(kept.AppendHeader(nil), kept.Payload...)
-		}
-		if found {
-			return &mergelog.Record{Mutations: []mergelog.Mutation{mutation}}, nil
-		}
+// FindUnplaced returns the first former pack numbered *cursor or higher of which anything remains, and advances the cursor.
+func (r Reader) FindUnplaced(counters Counters, cursor *uint64, isStored func(block.Ref) (bool, error)) (unplaced UnplacedPack, found bool, err error) {
+	for ; *cursor < counters.restageCursor && !found && err == nil; *cursor++ {
+		unplaced, err = r.readUnplaced(counters, *cursor, isStored)
+		found = unplaced.blockCount > 0
 	}
-	return nil, nil //nolint:nilnil // There is nothing to commit.
+	return unplaced, found, err
+}
+
+// MakeUnplacedRemoval returns the record that removes all blocks but those of kept from unplaced, or nil if it has no others. kept and mayRewrite may be nil.
+func (r Reader) MakeUnplacedRemoval(unplaced UnplacedPack, kept *pack.Pack, mayRewrite RewritePolicy) (record *mergelog.Record, err error) {
+	var mutations []mergelog.Mutation
+	switch key := keyspace.MakeUnplacedKey(unplaced.number); {
+	case unplaced.IsKept:
+		mutations, err = r.listKeptMutations(unplaced.number, kept, mayRewrite)
+	case kept == nil:
+		mutations = []mergelog.Mutation{{Key: key}}
+	case kept.Len() < unplaced.blockCount:
+		mutations = []mergelog.Mutation{{Key: key, Value: append(kept.AppendHeader(nil), kept.Payload...)}}
+	}
+	if len(mutations) > 0 {
+		record = &mergelog.Record{Mutations: mutations}
+	}
+	return record, err
 }
 
 // PlacementState has the values of a store whose change can show that an unplaced block is new, or that it is merged.
-type PlacementState struct{ LegacyBlockCount, Lineage, HorizonEnd uint64 }
+// A new Generation may have discarded the commits of a pass.
+type PlacementState struct{ LegacyBlockCount, Lineage, HorizonEnd, Generation uint64 }
 
-// UnplacedPass visits the unplaced blocks once after each change of the PlacementState. It is not durable, so a start makes a pass too.
+// UnplacedPass visits the unplaced blocks once after each change of the PlacementState, and after
+// the merge of a block that a kept one waits for. It is not durable, so a start makes a pass too.
 type UnplacedPass struct {
 	state PlacementState
 	// The pass has yet to visit the pack numbers from cursor up to end. No number below first has unplaced blocks.
 	first, cursor, end uint64
+	// awaited has the first MaxMissing unmerged parents of the kept blocks that the pass has visited. hasMergedAwaited says that one has merged since.
+	awaited          map[block.Hash]bool
+	hasMergedAwaited bool
+}
+
+// GetFirstNumber returns a pack number below which no unplaced blocks remain.
+func (u *UnplacedPass) GetFirstNumber() uint64 { return u.first }
+
+// ObserveMerge makes another pass due if a kept block waits for a block of merged.
+func (u *UnplacedPass) ObserveMerge(merged *pack.Pack) {
+	if len(u.awaited) > 0 && !u.hasMergedAwaited {
+		u.hasMergedAwaited = slices.ContainsFunc(merged.Hashes(), func(hash block.Hash) bool { return u.awaited[hash] })
+	}
 }
 
 // IsDue reports whether Step has work to do.
 func (u *UnplacedPass) IsDue(counters Counters, state PlacementState) bool {
-	return u.cursor < u.end || u.first < counters.firstPack && (u.state != state || u.end != counters.firstPack)
+	return u.cursor < u.end || u.state.Generation != state.Generation && counters.firstPack > 0 ||
+		u.first < counters.firstPack && (u.state != state || u.end != counters.firstPack || u.hasMergedAwaited)
 }
 
-// Step passes the next former pack's unplaced blocks that are not stored to ingest. If all of them are stored afterwards, it returns
-// the record that removes them. No restaging may be in progress.
-func (u *UnplacedPass) Step(r Reader, counters Counters, state PlacementState, isStored func(block.Ref) (bool, error), ingest func(*pack.Pack) error) (*mergelog.Record, error) {
+// Step passes the next former pack with unplaced blocks that are not stored to ingest. It returns the record that removes
+// the pack if all its blocks are stored afterwards, or the stored ones of a kept pack. No restaging may be in progress.
+func (u *UnplacedPass) Step(r Reader, counters Counters, state PlacementState, isStored func(block.Ref) (bool, error), ingest func(UnplacedPack) error) (*mergelog.Record, error) {
+	if state.Generation != u.state.Generation {
+		*u = UnplacedPass{}
+	}
 	if u.cursor >= u.end {
-		u.state, u.cursor, u.end = state, u.first, counters.firstPack
+		*u = UnplacedPass{state: state, first: u.first, cursor: u.first, end: counters.firstPack, awaited: make(map[block.Hash]bool)}
 	}
 	for limit := min(u.end, u.cursor+maxSkippedNumbers); u.cursor < limit; {
 		number := u.cursor
-		absent, found, err := r.readUnplaced(number, isStored)
-		if absent != nil && err == nil {
-			if err = ingest(absent); err == nil {
-				absent, _, err = r.readUnplaced(number, isStored)
+		unplaced, err := r.readUnplaced(counters, number, isStored)
+		if unplaced.Absent != nil && err == nil {
+			if err = ingest(unplaced); err == nil {
+				unplaced, err = r.readUnplaced(counters, number, isStored)
 			}
+		}
+		if unplaced.Absent != nil && unplaced.IsKept && err == nil {
+			err = u.addAwaited(r, unplaced.Absent)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if u.cursor++; absent != nil {
+		if u.cursor++; unplaced.Absent != nil && !unplaced.IsKept {
 			break
 		}
-		if found {
-			return &mergelog.Record{Mutations: []mergelog.Mutation{{Key: keyspace.MakeUnplacedKey(number)}}}, nil
+		if unplaced.blockCount > 0 {
+			return r.MakeUnplacedRemoval(unplaced, unplaced.Absent, nil)
 		}
 		if u.first == number {
 			u.first++
 		}
 	}
 	return nil, nil //nolint:nilnil // There is nothing to commit.
+}
+
+// addAwaited adds one unmerged parent of each block of kept that has no parent in kept.
+func (u *UnplacedPass) addAwaited(r Reader, kept *pack.Pack) error {
+	for index := 0; index < kept.Len() && len(u.awaited) < MaxMissing; index++ {
+		parents := kept.Parents(index)
+		if slices.ContainsFunc(parents, func(parent uint16) bool { return int(parent) >= kept.ExternalCount }) {
+			continue
+		}
+		for _, parent := range parents {
+			if _, isMerged, err := r.FindParent(kept.GetLink(int(parent)).Ref()); err != nil {
+				return err
+			} else if !isMerged {
+				u.awaited[kept.Table[parent]] = true
+				break
+			}
+		}
+	}
+	return nil
 }

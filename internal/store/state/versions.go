@@ -46,7 +46,7 @@ func (d *DB) VisitValues(versions []KeyVersion, visit func(index int, value []by
 			}
 			readBytes += source.RawSize()
 		}
-		if operation := findOperation(source, located.position, versions[located.index]); operation != nil && !operation.Deleted && !visit(located.index, operation.Value) {
+		if operation := FindOperation(source, located.position, versions[located.index]); operation != nil && !operation.Deleted && !visit(located.index, operation.Value) {
 			break
 		}
 	}
@@ -145,8 +145,8 @@ func (d *DB) readPackOnce(position uint64) *mergelog.Pack {
 	return source
 }
 
-// findOperation returns the operation that wrote version, if that is in the block at position.
-func findOperation(source *mergelog.Pack, position uint64, version KeyVersion) *block.Operation {
+// FindOperation returns the operation that wrote version, if that is in the block at position.
+func FindOperation(source *mergelog.Pack, position uint64, version KeyVersion) *block.Operation {
 	written := &source.Blocks[position-source.First]
 	index, found := slices.BinarySearchFunc(written.Operations, version.Key, func(operation block.Operation, key []byte) int { return bytes.Compare(operation.Key, key) })
 	if !found || written.GetVersion(index, &source.Hashes()[position-source.First]) != version.Version {
@@ -160,7 +160,7 @@ func (d *DB) ListSuperseded(version KeyVersion) (superseded []block.Version, rea
 	for _, located := range d.locateVersions([]KeyVersion{version}, []int{0}) {
 		if source := d.readPackOnce(located.position); source != nil {
 			readBytes += source.RawSize()
-			if operation := findOperation(source, located.position, version); operation != nil {
+			if operation := FindOperation(source, located.position, version); operation != nil {
 				return operation.Supersedes, readBytes
 			}
 		}
