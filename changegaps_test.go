@@ -139,3 +139,25 @@ func TestCursorWithABlockThatNoRelayHasExpires(t *testing.T) {
 		t.Fatalf("Changes = %v, expected a timeout", err)
 	}
 }
+
+func TestWaitForBlockFindsAFilledBlock(t *testing.T) {
+	fleet := newTestFleet(t)
+	fleet.configure = enableSmallSnapshots
+	source := fleet.openReady("source", identity.RoleRelay)
+	requireNoError(t, fleet.openReady("cut-off", identity.RoleRelay, source).Close())
+	written := putValue(t, source, "order", "open")
+	overwriteKeys(t, source, 1, 100, 5000)
+	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, source).Close())
+	tablet := fleet.open("tablet", identity.RoleTablet)
+	relay := fleet.open("cut-off", identity.RoleRelay, tablet)
+	waitForConvergence(t, relay, tablet)
+	if !relay.Status().HistoryIncomplete {
+		t.Fatal("the relay has no hole")
+	}
+	requireNoError(t, relay.Close())
+	relay = fleet.open("cut-off", identity.RoleRelay, source)
+	waitUntil(t, "the history is complete", func() bool { return !relay.Status().HistoryIncomplete })
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	requireNoError(t, relay.WaitForBlock(ctx, written.Block))
+}

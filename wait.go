@@ -47,6 +47,10 @@ func (n *Node) waitForMerge(ctx context.Context, ref block.Ref, key string) erro
 			if isMerged, err := n.store.IsMerged(ref); isMerged || err != nil || len(view.Holes) == 0 {
 				return isMerged, err
 			}
+			// IsMerged knows a block of a hole only by its dot, which a CID lacks.
+			if _, isFilled, err := n.store.FindStoredPosition(ref.ID); isFilled || err != nil {
+				return isFilled, err
+			}
 			return n.hasLiveVersion(key, ref.ID)
 		})
 	})
