@@ -76,6 +76,38 @@ func TestDamagedBlocksAreRepairedFromAPeer(t *testing.T) {
 	}
 }
 
+func TestWatchThatResumesAtDamageIsRefused(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	options := dagkv.WatchOptions{Prefix: "order"}
+	_, err := tablet.Watch(t.Context(), dagkv.WatchOptions{OnStart: func(cursor string) { options.Cursor = cursor }})
+	requireNoError(t, err)
+	large := makeRandomBytes(7, dagkv.MaxValueBytes)
+	putValue(t, relay, "large", string(large))
+	waitForConvergence(t, relay, tablet)
+	requireNoError(t, tablet.Backup(t.Context(), io.Discard)) // It makes a checkpoint.
+	requireNoError(t, tablet.Close())
+	offline := fleet.open("tablet", identity.RoleTablet)
+	fleet.damageLog("tablet", large[5000:5100], 10)
+	putValue(t, offline, "order", "done")
+	if _, err := offline.Watch(t.Context(), options); !errors.Is(err, dagkv.ErrDamaged) {
+		t.Fatalf("Watch = %v, expected ErrDamaged", err)
+	}
+	requireNoError(t, offline.Close())
+
+	tablet = fleet.open("tablet", identity.RoleTablet, relay)
+	waitUntil(t, "the damage is repaired", func() bool { return tablet.Status().DamagedBlocks == 0 })
+	events, err := tablet.Watch(t.Context(), options)
+	requireNoError(t, err)
+	for event, err := range events {
+		if err != nil || event.Key != "order" {
+			t.Fatalf("the first event is %+v, %v, expected the key order", event, err)
+		}
+		break
+	}
+}
+
 func requireRecovering(t *testing.T, node *dagkv.Node) {
 	t.Helper()
 	if _, err := node.Get(t.Context(), "own"); !errors.Is(err, dagkv.ErrNotReady) {

@@ -46,8 +46,10 @@ func (n *Node) Watch(ctx context.Context, options WatchOptions) (iter.Seq2[Event
 	var run *replicaRun
 	if err := n.useData(ctx, func() (err error) {
 		run = n.replicaRun
-		start, err = n.resolveCursor(options.Cursor)
-		return err
+		if start, err = n.resolveCursor(options.Cursor); err != nil || options.Cursor == "" {
+			return err
+		}
+		return n.checkFirstEvent(start, options)
 	}); err != nil {
 		return nil, err
 	}
@@ -102,6 +104,20 @@ func (n *Node) resolveCursor(text string) (watchCursor, error) {
 		return cursor, fmt.Errorf("%w: it is from another replica, or from before a restore, a snapshot, a prune or an edit that a purge has uncovered", ErrCursorExpired)
 	}
 	return cursor, nil
+}
+
+// checkFirstEvent returns ErrDamaged if a watch from start would end with it at once.
+// An HTTP client learns the cause of a failed stream only from the refusal of its last cursor.
+func (n *Node) checkFirstEvent(start watchCursor, options WatchOptions) error {
+	end := n.store.View().End
+	if start.position >= end {
+		return nil
+	}
+	probe := &watcher{node: n, options: options, prefix: []byte(options.Prefix), cursor: start}
+	if _, err := probe.readEvent(end); errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return nil
 }
 
 // watcher reads the merge log as a list of changed keys.
