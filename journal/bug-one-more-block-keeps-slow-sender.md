@@ -12,4 +12,4 @@
 
 **Tests.** `TestSlowSenderIsLeftForARelayBehindItsTarget`, `TestRelayFarBehindTheTargetGetsNoTrial`.
 
-**Cost.** A slow sender that is over 256 blocks ahead of every other relay is kept.
+**Cost.** A slow sender that is over 256 blocks ahead of every other relay was kept. [A later fix](bug-lagging-relay-keeps-slow-sender.md) narrows that.

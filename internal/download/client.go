@@ -91,6 +91,8 @@ type Host interface {
 	ListPeers() iter.Seq[Peer]
 	// HasTarget reports whether an unfinished download exists.
 	HasTarget() bool
+	// GetProgress needs HasTarget.
+	GetProgress() Progress
 	// AllowsDownload is false while a chunk could not be stored.
 	AllowsDownload() bool
 	// ServesTablets holds on a ready relay, which goes on fetching until the installation.

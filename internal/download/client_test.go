@@ -62,6 +62,7 @@ func (h testHost) ListPeers() iter.Seq[Peer] {
 }
 
 func (testHost) HasTarget() bool                  { return false }
+func (testHost) GetProgress() Progress            { return Progress{} }
 func (testHost) AllowsDownload() bool             { return true }
 func (testHost) ServesTablets() bool              { return false }
 func (testHost) IsDrained(time.Time) bool         { return true }

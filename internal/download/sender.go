@@ -16,6 +16,8 @@ const (
 	maxTrialRate = 500_000
 	// minSenderSpeedup keeps a download from alternating between senders that its own link limits.
 	minSenderSpeedup = 2
+	// holderWeight multiplies the rate of senderMeter.holderName, so the download returns to it from a sender that is under 1.5 times as fast.
+	holderWeight = 1.5 * minSenderSpeedup
 	// maxRatedSenders limits senderMeter.rates.
 	maxRatedSenders = 256
 )
@@ -34,6 +36,8 @@ type senderMeter struct {
 	rates map[string]float64
 	// chosenName is the peer to which ReviewSender has last moved the download.
 	chosenName string
+	// holderName is the sender that ReviewSender has left for a TargetPartial peer, until it returns to it. The keys that the other lacks must come from it anyway.
+	holderName string
 }
 
 // ReviewSender ends the sender's slice if that is due, and moves the download to a peer that was or may be faster.
@@ -61,6 +65,11 @@ func (c *Client) ReviewSender(now time.Time) bool {
 	if _, isRated := m.rates[next.GetName()]; !isRated {
 		m.rates[next.GetName()] = 0 // A peer that refuses is not tried again.
 	}
+	if next.GetName() == m.holderName {
+		m.holderName = ""
+	} else if m.holderName == "" && c.compareCandidate(now, next) == TargetPartial {
+		m.holderName = m.senderName
+	}
 	c.sender.Abort(errSenderReplaced) // Only that drops the chunks which are queued on its link.
 	c.Leave()
 	m.chosenName = next.GetName()
@@ -76,9 +85,16 @@ func (c *Client) findFasterSender(now time.Time, rate float64) (best Peer) {
 		if peer.GetName() == c.sender.GetName() || !peer.CanResume(now) && !peer.IsStateNeeded(now) {
 			continue
 		}
+		if comparison := c.compareCandidate(now, peer); comparison == TargetMissing || comparison == TargetPartial && !c.host.GetProgress().isLate(rate) {
+			continue
+		}
 		// All later blocks of a relay wait for its state, so it is tried against any tablet. A tablet is rarely faster than a relay.
 		isPromising := rate < maxTrialRate/10 || rate < maxTrialRate && peer.IsRelay() == isFromRelay || peer.IsRelay() && !isFromRelay
-		switch known, isRated := c.meter.rates[peer.GetName()]; {
+		known, isRated := c.meter.rates[peer.GetName()]
+		if peer.GetName() == c.meter.holderName {
+			known *= holderWeight
+		}
+		switch {
 		case known > bestRate:
 			best, bestRate = peer, known
 		case !isRated && isPromising && (untried == nil || peer.IsRelay() && !untried.IsRelay()):

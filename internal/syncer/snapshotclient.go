@@ -41,6 +41,14 @@ func (h downloadHost) HasTarget() bool      { return h.snapshotFiles.resume.Dige
 func (h downloadHost) AllowsDownload() bool { return h.allowsDownload() }
 func (h downloadHost) ServesTablets() bool  { return h.config.IsRelay && h.State() == StateReady }
 
+func (h downloadHost) GetProgress() download.Progress {
+	f := &h.snapshotFiles
+	return download.Progress{
+		LocalBlockCount: h.store.View().End, TargetBlockCount: f.targetBlockCount,
+		SavedBytes: f.savedBytes.Load(), Fraction: float64(f.permille.Load()) / wire.MaxPermille,
+	}
+}
+
 // IsDrained also waits for the sweep, which would merge staged blocks under an installation.
 func (h downloadHost) IsDrained(now time.Time) bool {
 	return h.scheduler.IsDrained(now) && !h.store.View().IsSweeping
@@ -84,12 +92,8 @@ func (p downloadPeer) CompareWithTarget(now time.Time) download.TargetComparison
 		return download.TargetNotCompared
 	case !p.offer.hasAnnouncement:
 		return download.TargetUnknown
-	case p.offer.latest.End+download.MaxNearTargetBlocks < p.replica.snapshotFiles.targetBlockCount:
-		return download.TargetMissing
-	case p.offer.latest.End < p.replica.snapshotFiles.targetBlockCount:
-		return download.TargetNear
 	default:
-		return download.TargetReached
+		return downloadHost{p.replica}.GetProgress().CompareBlockCount(p.offer.latest.End)
 	}
 }
 

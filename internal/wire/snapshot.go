@@ -53,7 +53,7 @@ type SnapshotResumed struct{ noFields }
 // MaxPermille is the SnapshotProgress of a complete download.
 const MaxPermille = 1000
 
-// SnapshotProgress estimates the part of the sender's state that precedes its next chunk. It is for display only.
+// SnapshotProgress estimates the part of the sender's state that precedes its next chunk. It affects only the status and the choice of a sender.
 type SnapshotProgress struct{ Permille uint64 }
 
 func (m *SnapshotProgress) listFields() []field {
