@@ -36,7 +36,7 @@ type senderMeter struct {
 	rates map[string]float64
 	// chosenName is the peer to which ReviewSender has last moved the download.
 	chosenName string
-	// holderName is the sender that ReviewSender has left for a TargetPartial peer, until it returns to it. The keys that the other lacks must come from it anyway.
+	// holderName is the sender that ReviewSender has left for a peer behind the target, until it returns to it. The keys that the other lacks must come from it anyway.
 	holderName string
 }
 
@@ -67,7 +67,7 @@ func (c *Client) ReviewSender(now time.Time) bool {
 	}
 	if next.GetName() == m.holderName {
 		m.holderName = ""
-	} else if m.holderName == "" && c.compareCandidate(now, next) == TargetPartial {
+	} else if m.holderName == "" && c.compareCandidate(now, next).isTrialConditional() {
 		m.holderName = m.senderName
 	}
 	c.sender.Abort(errSenderReplaced) // Only that drops the chunks which are queued on its link.
@@ -85,7 +85,7 @@ func (c *Client) findFasterSender(now time.Time, rate float64) (best Peer) {
 		if peer.GetName() == c.sender.GetName() || !peer.CanResume(now) && !peer.IsStateNeeded(now) {
 			continue
 		}
-		if comparison := c.compareCandidate(now, peer); comparison == TargetMissing || comparison == TargetPartial && !c.host.GetProgress().isLate(rate) {
+		if comparison := c.compareCandidate(now, peer); comparison == TargetMissing || comparison.isTrialConditional() && !c.host.GetProgress().isLate(rate) {
 			continue
 		}
 		// All later blocks of a relay wait for its state, so it is tried against any tablet. A tablet is rarely faster than a relay.

@@ -24,6 +24,9 @@ const (
 	TargetReached
 )
 
+// isTrialConditional reports whether a peer may replace only a sender that is late, and only if it is clearly faster.
+func (c TargetComparison) isTrialConditional() bool { return c == TargetPartial || c == TargetNear }
+
 // MaxNearTargetBlocks is about a second of the fleet's peak, by which a relay may lag without a fault.
 const MaxNearTargetBlocks = 256
 
@@ -55,9 +58,12 @@ func (p Progress) CompareBlockCount(blockCount uint64) TargetComparison {
 	}
 }
 
-// isLate reports whether the remaining bytes take longer than backoff.ConvergenceTime at rate, in bytes per second.
+// maxRemainingTime lets a download end within backoff.ConvergenceTime after its first slice, with one slice of slack.
+const maxRemainingTime = backoff.ConvergenceTime - 2*SenderSlice
+
+// isLate reports whether the remaining bytes may take maxRemainingTime at rate, in bytes per second. It holds without an estimate.
 func (p Progress) isLate(rate float64) bool {
-	return float64(p.SavedBytes)*(1-p.Fraction) > p.Fraction*rate*backoff.ConvergenceTime.Seconds()
+	return float64(p.SavedBytes)*(1-p.Fraction) >= p.Fraction*rate*maxRemainingTime.Seconds()
 }
 
 // compareCandidate returns TargetNotCompared unless candidate would continue an optional snapshot.

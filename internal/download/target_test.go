@@ -80,7 +80,9 @@ func TestTrialOfARelayThatLacksPartOfTheTarget(t *testing.T) {
 	}{
 		"a late download moves to a fast relay":   {TargetPartial, 1e6, 1e7, []string{"holder", "other"}},
 		"it returns from one with the same rate":  {TargetPartial, 1e6, 1e5, []string{"holder", "other", "holder"}},
-		"a download that ends in time stays":      {TargetPartial, 5e5, 1e7, []string{"holder"}},
+		"a download that ends in time stays":      {TargetPartial, 4e5, 1e7, []string{"holder"}},
+		"it also stays beside a near relay":       {TargetNear, 4e5, 1e5, []string{"holder"}},
+		"a late one returns from a near relay":    {TargetNear, 1e6, 1e5, []string{"holder", "other", "holder"}},
 		"a relay far behind closes no connection": {TargetMissing, 1e6, 1e7, []string{"holder"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -105,5 +107,26 @@ func TestTrialOfARelayThatLacksPartOfTheTarget(t *testing.T) {
 				t.Errorf("the senders were %v, expected %v", names, test.expected)
 			}
 		})
+	}
+}
+
+func TestRelayThatReachesTheTargetLateGetsItsTrial(t *testing.T) {
+	slow := &testPeer{name: "slow", isRelay: true, bytesPerSecond: 20_000}
+	fast := &testPeer{name: "fast", isRelay: true, bytesPerSecond: 1e7, comparison: TargetMissing}
+	now := time.Unix(1000, 0)
+	client := NewClient(now, resumingHost{testHost{slow, fast}}, false)
+	client.Request(now, slow.name, PurposeCatchUp)
+	for second := range 30 {
+		if now, slow.hasFailed = now.Add(time.Second), false; second == 25 {
+			fast.comparison = TargetReached
+		}
+		client.Update(now)
+		if sender, hasSender := client.GetSender().(*testPeer); hasSender {
+			client.RecordBytes(now, sender, sender.bytesPerSecond)
+		}
+		client.ReviewSender(now)
+	}
+	if client.GetSender() != Peer(fast) {
+		t.Errorf("the last sender is %v, expected fast", client.GetSender())
 	}
 }
