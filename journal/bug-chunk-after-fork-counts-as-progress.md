@@ -6,7 +6,7 @@
 
 **Wrong guess.** It looked like seed 323337, but no installed download returned.
 
-**Fix.** A download that precedes a fork is not saved any more. The chunk is still transferred for nothing, since a fork changes the meaning of a context.
+**Fix.** A download that precedes a fork is not saved any more. The chunk is still transferred for nothing, since a fork changes the meaning of a context. [So were all later chunks of its request](bug-fork-discards-rest-of-download.md).
 
 **Cost.** None known.
 

@@ -31,3 +31,19 @@ func TestChunkAfterAForkIsNotReportedAsSaved(t *testing.T) {
 	}
 	network.maintainUntil(time.Minute, "the tablet has the peer's state", func() bool { return tablet.hasKey("long/4") })
 }
+
+func TestForkEndsTheStreamOfOutdatedChunks(t *testing.T) {
+	t.Parallel()
+	f := newSnapshotFleet(t, 500)
+	f.runTabletUntil(time.Minute, "the first keys arrive", func(status Status) bool { return status.SnapshotBytes > 50_000 })
+	f.tablet.markForkedWriter()
+	outdatedChunkCount := 0
+	f.onMessage = func(_ *testEnd, m *Message) {
+		if m.chunk != nil && len(m.chunk.Versions) > 0 && len(f.tablet.snapshotFiles.download.GetTarget().Forks) == 0 {
+			outdatedChunkCount++
+		}
+	}
+	if f.runTabletUntil(5*time.Minute, "the snapshot is installed", isInstalled); outdatedChunkCount > 1 {
+		t.Errorf("%d chunks of the old target arrived after the fork, expected at most 1", outdatedChunkCount)
+	}
+}

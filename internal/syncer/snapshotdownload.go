@@ -24,7 +24,10 @@ const (
 	abandonedDownloadTimeout = time.Hour
 )
 
-var errUnrequestedSnapshot = errors.New("peer sent part of a snapshot that was not requested")
+var (
+	errUnrequestedSnapshot = errors.New("peer sent part of a snapshot that was not requested")
+	errOutdatedTarget      = errors.New("the snapshot download starts again after a fork or a change of lineage")
+)
 
 // snapshotFiles has the chunks of the download, whose steps are those of Replica.snapshotClient.
 type snapshotFiles struct {
@@ -225,11 +228,14 @@ func (s *Session) addChunk(now time.Time, chunk *snapshot.Chunk, isExclusive boo
 	if err == nil && isLast {
 		next, err = s.continueDownload(now, isExclusive)
 	}
+	isRestOutdated := err == nil && !isLast && f.download.IsTargetOutdated()
 	return func() {
 		if len(chunk.Versions) > 0 {
 			s.replica.snapshotClient.RecordKeys()
 		}
-		next()
+		if next(); isRestOutdated {
+			s.abort(errOutdatedTarget) // Only that drops the chunks which are queued on the link.
+		}
 	}, err
 }
 
