@@ -61,6 +61,7 @@ The README names the test of each. The rows without a number were found after th
 | | [Without birth times](rollback-detection.md#without-birth-times), a `chmod` looks like a restore. | The inode's generation number, if Android permits that ioctl. |
 | | A new CA [revives a relay](bug-new-ca-revives-revoked-relay.md) on a node that missed its revocation. | Spreading the old CA's revoked names, which a stolen key could have signed. |
 | | The root's `wait=relay` [does not cross](bug-relay-wait-hangs.md) a tablet of an earlier release. | A confirmation in a message that such a tablet forwards. |
+| | An index rebuild [discards a saved download](bug-rebuild-discards-download.md). | See that entry. |
 | | A slow snapshot sender [is kept](bug-lagging-relay-keeps-slow-sender.md) if the faster relays lack many of its blocks, however small. | See that entry. |
 | | A change of relay [discards a download](bug-restart-discards-download.md) that replaces a short backlog. | Not designed. |
 | | A stalled handshake [lasts 160 s](bug-silent-and-stalled-sockets.md), a relay's holes are unlimited, an import [stops at 16,384 heads](bug-import-with-many-heads.md), and an unreachable block is polled for. | Not designed. |
