@@ -182,8 +182,9 @@ func Resume(fileSystem vfs.FS, directory string, destination *store.Store) (*Dow
 		return nil, fmt.Errorf("%w: the saved download is damaged or has another format", fs.ErrNotExist)
 	}
 	// A crash can come between the installation and the removal of the download.
-	if isObsolete, err := d.IsObsolete(); isObsolete || err != nil {
-		return nil, errors.Join(err, d.closeFiles(nil), fmt.Errorf("%w: the saved download is already merged", fs.ErrNotExist))
+	// A failed lookup keeps the chunks, like one while the node runs. The caller repeats IsObsolete.
+	if isObsolete, _ := d.IsObsolete(); isObsolete {
+		return nil, errors.Join(d.closeFiles(nil), fmt.Errorf("%w: the saved download is already merged", fs.ErrNotExist))
 	}
 	d.isSaved = true
 	return d, nil

@@ -57,7 +57,7 @@ func (r *Replica) getDownloadDirectory() string {
 // resumeDownload opens the saved download, and awaits its sender as after a cut.
 func (r *Replica) resumeDownload(now time.Time) error {
 	saved, err := snapshot.Resume(r.config.FS, r.getDownloadDirectory(), r.store)
-	if errors.Is(err, fs.ErrNotExist) || r.store.IsDamageToPrunedIndex(err) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return r.config.FS.RemoveAll(r.getDownloadDirectory())
 	}
 	if err == nil {
