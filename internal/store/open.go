@@ -75,7 +75,7 @@ func (s *Store) start(ctx context.Context) error {
 		return err
 	}
 	// A measurement may remove cache files, which a caller of GetSpace must not wait for.
-	if s.MeasureSpace(); !s.options.Manual {
+	if s.allocateRebuildReserve(s.MeasureSpace()); !s.options.Manual {
 		s.startBackground()
 	}
 	return nil

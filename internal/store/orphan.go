@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
@@ -43,7 +44,12 @@ type orphanWriter struct {
 	// next is the log position that the blocks in builder would continue at.
 	next   uint64
 	writer mergelog.Writer
+	// move, unless it is nil, makes add write nothing.
+	move *orphanMove
 }
+
+// orphanMove makes a salvaged file itself an orphan file, which needs no free space. Every unmerged block in it is then an orphan.
+type orphanMove struct{ hasOrphans bool }
 
 // add keeps the orphans among the blocks of record.
 func (w *orphanWriter) add(record *mergelog.Record, isRecent bool) error {
@@ -55,12 +61,16 @@ func (w *orphanWriter) add(record *mergelog.Record, isRecent bool) error {
 	}
 	w.next = record.Merged.Range().End
 	for i := range record.Merged.Len() {
-		if content := &record.Merged.Blocks[i]; !isRecent && !record.IsLocal && !content.IsJoin() && string(content.Author) != w.store.options.Author {
+		if content := &record.Merged.Blocks[i]; w.move == nil && !isRecent && !record.IsLocal && !content.IsJoin() && string(content.Author) != w.store.options.Author {
 			continue
 		}
 		_, isMerged, err := w.store.findMerged(record.Merged.GetBlockLink(i).Ref(), 0)
 		if isMerged || w.givenUp.Contains(record.Merged.GetBlockLink(i).Dot) {
 			continue
+		}
+		if w.move != nil {
+			w.move.hasOrphans = true
+			return err
 		}
 		if err = errors.Join(err, record.Merged.Decode()); err == nil &&
 			(w.builder.Len() == MaxOrphanBatch || !w.builder.HasRoom(&record.Merged.Blocks[i], pack.TargetBytes)) {
@@ -81,12 +91,8 @@ func (w *orphanWriter) flush() error {
 	s := w.store
 	built, err := w.builder.Build()
 	if err == nil && !w.writer.IsOpen() {
-		names, listError := s.getOrphanFiles().List()
-		id := mergelog.FileID{Number: w.salvageNumber * orphanFilesPerSalvage, Kind: mergelog.OrphanFile}
-		for slices.Contains(names, id.GetName()) {
-			id.Number++
-		}
-		if err = errors.Join(listError, s.getOrphanFiles().Create()); err == nil {
+		var id mergelog.FileID
+		if id, err = s.prepareOrphanFile(w.salvageNumber); err == nil {
 			w.writer, err = s.getOrphanFiles().CreateFile(id, 0)
 		}
 	}
@@ -101,6 +107,28 @@ func (w *orphanWriter) close() error {
 	return errors.Join(w.flush(), w.writer.Finish())
 }
 
+// prepareOrphanFile creates the directory of the orphans, and returns the next file of a salvage.
+func (s *Store) prepareOrphanFile(salvageNumber uint64) (mergelog.FileID, error) {
+	names, err := s.getOrphanFiles().List()
+	id := mergelog.FileID{Number: salvageNumber * orphanFilesPerSalvage, Kind: mergelog.OrphanFile}
+	for slices.Contains(names, id.GetName()) {
+		id.Number++
+	}
+	return id, errors.Join(err, s.getOrphanFiles().Create())
+}
+
+// planOrphanMove returns nil if the disk has room to stage and copy the blocks of records, or if that file cannot be an orphan file.
+// Without a retained index it does too: the log may then be whole, and the block of a repair file must be staged to merge in this salvage.
+func (s *Store) planOrphanMove(records *mergelog.RecordScanner) (move *orphanMove, err error) {
+	if s.hasRetainedIndex() && s.MeasureSpace().CountBytesAbove(spaceMinimal) < 2*records.GetSize() {
+		var isValid bool
+		if isValid, err = records.IsWhollyValid(); isValid {
+			move = &orphanMove{}
+		}
+	}
+	return move, err
+}
+
 func (s *Store) getOrphanFiles() mergelog.Files {
 	return mergelog.Files{Directory: layout.Directory{FS: s.retryFS, Path: s.directory.Join(layout.OrphanDirectoryName)}}
 }
@@ -108,10 +136,37 @@ func (s *Store) getOrphanFiles() mergelog.Files {
 // HasOrphans reports whether there are orphans, or blocks of the outbox that are not merged. Only a salvage and Open find any.
 func (s *Store) HasOrphans() bool { return s.hasOrphans.Load() }
 
+// HasRoomToStageOrphans reports whether the space stays ample if every orphan is staged, which writes it twice until a checkpoint.
+func (s *Store) HasRoomToStageOrphans() bool {
+	space, files := s.GetSpace(), s.getOrphanFiles()
+	names, _ := files.List() // The next ReadOrphans reports a failure.
+	for _, name := range names {
+		if info, err := s.options.FS.Stat(files.Join(name)); err == nil {
+			space = space.Subtract(2 * info.Size())
+		}
+	}
+	return space.GetLevel() == SpaceAmple
+}
+
+// MergeOrphans is IngestAbove for orphans, but counts those that cannot merge as unplaced instead of staging them.
+func (s *Store) MergeOrphans(verifiedEnd uint64, orphans *pack.Pack, now time.Time) (result IngestResult, err error) {
+	if err := s.AdmitRemoteBytes(int64(len(orphans.Payload)), 0, SpaceCritical); err != nil {
+		return result, err
+	}
+	s.waitForMemtable()
+	err = s.withCommitLock(func() error {
+		result, err = s.ingest(orphans, ingestOrigin{verifiedEnd: verifiedEnd, skipsStaging: true}, now)
+		return err
+	})
+	return result, err
+}
+
 // OrphanCursor is a position among the orphans. The zero value is their start.
 type OrphanCursor struct {
 	fileIndex int
-	offset    int64
+	position  mergelog.ScanPosition
+	// blockIndex is the first block of the next result in the pack at position.
+	blockIndex int
 }
 
 // ReadOrphans returns the next orphans and advances cursor, or returns nil at the end.
@@ -137,22 +192,25 @@ func (s *Store) ReadOrphans(cursor *OrphanCursor) (*pack.Pack, error) {
 func (s *Store) readOrphanRecord(cursor *OrphanCursor) (*pack.Pack, error) {
 	names, err := s.getOrphanFiles().List()
 	for ; err == nil && cursor.fileIndex < len(names); *cursor = (OrphanCursor{fileIndex: cursor.fileIndex + 1}) {
-		records, err := s.getOrphanFiles().NewScanner(names[cursor.fileIndex])
+		found, next, hasUnreadableBytes, err := s.getOrphanFiles().ReadPackAt(names[cursor.fileIndex], cursor.position)
+		if hasUnreadableBytes {
+			s.hasUnreadableOrphans.Store(true)
+		}
 		if err != nil {
 			return nil, err
 		}
-		records.Offset = cursor.offset
-		record, err := records.Next()
-		cursor.offset = records.Offset
-		if records.HasUnreadableBytes() {
-			s.hasUnreadableOrphans.Store(true)
+		if found == nil {
+			continue
 		}
-		if err = errors.Join(err, records.Close()); err != nil {
-			return nil, err
+		// Only a moved log file has packs of more than one batch.
+		first := cursor.blockIndex
+		if cursor.blockIndex += MaxOrphanBatch; cursor.blockIndex >= found.Len() {
+			cursor.position, cursor.blockIndex = next, 0
 		}
-		if record != nil && record.Merged != nil {
-			return record.Merged.Pack, nil
+		if first >= found.Len() {
+			return found.Pack, nil // Damage has destroyed the pack of the last result.
 		}
+		return found.Select(func(i int) bool { return first <= i && i < first+MaxOrphanBatch })
 	}
 	return nil, err
 }

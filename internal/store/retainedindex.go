@@ -4,15 +4,21 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/recovery"
 )
+
+// A start that retains an index frees only recovery.ReserveFileName, and writes about 50 KiB. A small disk has a smaller file.
+const maxRebuildReserveBytes, rebuildReserveDivisor = 256 << 10, 64
 
 // retainedIndex is a discarded index with holes. It stays on disk until peers have confirmed the heads of those holes.
 type retainedIndex struct {
@@ -85,6 +91,23 @@ func (s *Store) hasRetainedIndex() bool {
 	}
 	directories, err := recovery.ListRetainedIndexes(s.directory)
 	return len(directories) > 0 || err != nil
+}
+
+// allocateRebuildReserve writes recovery.ReserveFileName if space has room for it. The next start repeats a failed write.
+func (s *Store) allocateRebuildReserve(space Space) {
+	if space.AvailableBytes == UnlimitedBytes || space.GetLevel() >= SpaceFull {
+		return
+	}
+	path, size := s.indexDirectory.Join(recovery.ReserveFileName), min(maxRebuildReserveBytes, space.ReserveBytes/rebuildReserveDivisor)
+	if info, err := s.options.FS.Stat(path); err == nil && info.Size() >= size {
+		return
+	}
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content) // A file system may compress zeros.
+	if file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+		_, _ = file.Write(content)
+		_ = file.Close()
+	}
 }
 
 // ExplainFullDisk adds the path of each retained index to err, if that is a start's failure for lack of space.

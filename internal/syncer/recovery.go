@@ -202,7 +202,12 @@ func (r *Replica) ingestOrphans(now time.Time) (more bool, err error) {
 	unreplicated, err := absent.Select(func(i int) bool { return !isOnWitness[i] })
 	if unreplicated != nil {
 		var result store.IngestResult
-		result, err = r.store.IngestAbove(horizonEnd, unreplicated, nil, now)
+		if r.shouldPostponeOrphanStaging() {
+			result, err = r.store.MergeOrphans(horizonEnd, unreplicated, now)
+			o.hasIngested = true // A block that this pass has left out may merge in the next one, so it must not be reissued.
+		} else {
+			result, err = r.store.IngestAbove(horizonEnd, unreplicated, nil, now)
+		}
 		// No later pass can place a block that may be in a hole. Like a staged one, it is reissued if it is local.
 		o.hasStaged = o.hasStaged || result.Unplaced > 0
 		o.hasIngested = o.hasIngested || result.Unplaced < unreplicated.Len()
@@ -211,6 +216,14 @@ func (r *Replica) ingestOrphans(now time.Time) (more bool, err error) {
 		o.absent = nil
 	}
 	return err == nil, err
+}
+
+// shouldPostponeOrphanStaging reports whether staged orphans would take space that the catch-up needs. It takes the mutex itself.
+func (r *Replica) shouldPostponeOrphanStaging() bool {
+	r.mutex.Lock()
+	isCatchingUp := r.readiness.machine.GetPhase() < readiness.PhaseRestoringWrites
+	r.mutex.Unlock()
+	return isCatchingUp && !r.store.HasRoomToStageOrphans()
 }
 
 // askAboutOrphans returns nil until a witness has answered.

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,4 +30,32 @@ func TestRetainedIndexIsRemovedOnceAPeerHasItsHoles(t *testing.T) {
 	}
 	relay.copyLog(holder)
 	network.maintainUntil(retainedQueryInterval+time.Second, "the retained index is removed", isRemoved)
+}
+
+func TestRebuildOnAFullDiskLeavesItsSpaceToTheCatchUp(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addAuthor()
+	relay.write("pruned", 50)
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	relay.writeLarge("large", smallReserveBytes/4)
+	tablet.copyLog(relay)
+	tablet.write("offline", 1)
+	expected := tablet.listVersions("offline/0")
+	disk := tablet.moveToSmallDisk()
+	disk.fill(smallReserveBytes / 8)
+	tablet.skipsGenesis = true
+	if tablet.restartWithRebuild(); disk.countFreeBytes() == 0 {
+		t.Fatal("the rebuild has filled the disk")
+	}
+	disk.fill(smallReserveBytes * 3 / 2)
+	if network.maintainFor(5 * time.Second); tablet.store.View().StagedCount > 0 {
+		t.Fatalf("%d orphans are staged before the catch-up, expected none", tablet.store.View().StagedCount)
+	}
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the relay has the offline write", func() bool { return relay.hasKey("offline/0") && !tablet.store.HasOrphans() })
+	if versions := relay.listVersions("offline/0"); !slices.Equal(versions, expected) {
+		t.Errorf("the offline write has the versions %v, expected %v", versions, expected)
+	}
 }

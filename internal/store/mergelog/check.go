@@ -59,7 +59,7 @@ func (f Files) CheckSegments(firstSegment, firstPosition uint64, end LogEnd) err
 	return nil
 }
 
-// CheckFile returns ErrDamaged if a frame of the file name, which has no extents, is invalid and is not a torn tail.
+// CheckFile returns ErrDamaged if a frame of the file name, outside its extents, is invalid and is not a torn tail.
 func (f Files) CheckFile(name string) error {
 	file, size, err := f.open(name)
 	if err != nil {
@@ -82,7 +82,9 @@ func (f Files) CheckFile(name string) error {
 		if err != nil {
 			return err
 		}
-		offset += int64(len(found))
+		if offset += int64(len(found)); found.getKind() == kindExtent {
+			offset = max(offset, found.getOffsetField())
+		}
 	}
 	return nil
 }

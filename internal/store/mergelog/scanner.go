@@ -48,6 +48,47 @@ func (f Files) NewScanner(name string) (*RecordScanner, error) {
 	}, err
 }
 
+// ScanPosition is where a RecordScanner continues. The zero value is the start of a file.
+type ScanPosition struct {
+	offset int64
+	// copies is RecordScanner.copies. It is a pointer so that positions are comparable.
+	copies *[]copyReference
+}
+
+// ReadPackAt returns the first pack in the file name from position on, or nil, and the position after it.
+// hasUnreadableBytes is that of a RecordScanner.
+func (f Files) ReadPackAt(name string, position ScanPosition) (found *Pack, next ScanPosition, hasUnreadableBytes bool, err error) {
+	records, err := f.NewScanner(name)
+	if err != nil {
+		return nil, position, false, err
+	}
+	if position.copies != nil {
+		records.Offset, records.copies = position.offset, slices.Clip(*position.copies)
+	}
+	record, err := records.Next()
+	for record != nil && record.Merged == nil && err == nil {
+		record, err = records.Next()
+	}
+	if record != nil {
+		found = record.Merged
+	}
+	return found, ScanPosition{records.Offset, new(records.copies)}, records.HasUnreadableBytes(), errors.Join(err, records.Close())
+}
+
+// IsWhollyValid reports whether the file of s has no bad sector, and no record or copy that ValidLength excludes. It does not move s.
+func (s *RecordScanner) IsWhollyValid() (bool, error) {
+	records := RecordScanner{Offset: fileHeaderBytes, ValidLength: math.MaxInt64, file: &scannedFile{File: s.file.File}, size: s.size}
+	for {
+		record, err := records.Next()
+		if record == nil || err != nil || records.Offset > s.ValidLength {
+			return record == nil && err == nil && !records.HasUnreadableBytes(), err
+		}
+	}
+}
+
+// GetSize returns the length of the file.
+func (s *RecordScanner) GetSize() int64 { return s.size }
+
 // scannedFile records whether a read has met a bad sector.
 type scannedFile struct {
 	vfs.File

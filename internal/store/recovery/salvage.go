@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"errors"
+	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -156,9 +158,18 @@ func (r *Rebuild) openSalvaged(name string, names []string) (*mergelog.RecordSca
 	return records, nil
 }
 
+// mayBeLinkedInLog reports whether the salvaged file name of size bytes may be a hard link that CutLog has made.
+func (r *Rebuild) mayBeLinkedInLog(name string, size int64) bool {
+	info, err := r.root.FS.Stat(r.log.Join(strings.TrimRight(name, duplicateSuffix)))
+	return !errors.Is(err, fs.ErrNotExist) && (err != nil || info.Size() == size)
+}
+
+// IngestFunc durably ingests a salvaged file. remainingBytes is the size of that file and of those after it, without the copy files.
+// With mayMove, it may return a targetPath to which the file is moved instead of being removed.
+type IngestFunc func(records *mergelog.RecordScanner, remainingBytes int64, mayMove bool) (targetPath string, err error)
+
 // Drain runs PhaseIngest. It passes each salvaged file to ingest, oldest first, and then removes it if it was readable.
-// ingest must make its commits durable. remainingBytes is the size of that file and of those after it, without the copy files.
-func (r *Rebuild) Drain(ingest func(records *mergelog.RecordScanner, remainingBytes int64) error) error {
+func (r *Rebuild) Drain(ingest IngestFunc) error {
 	names, err := r.salvaged.List()
 	if err != nil {
 		return err
@@ -179,12 +190,16 @@ func (r *Rebuild) Drain(ingest func(records *mergelog.RecordScanner, remainingBy
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(ingest(records, remainingBytes[i]), records.Close()); err != nil {
-			return err
-		}
-		if records.HasUnreadableBytes() {
+		targetPath, err := ingest(records, remainingBytes[i], !r.mayBeLinkedInLog(name, records.GetSize()))
+		switch err = errors.Join(err, records.Close()); {
+		case err != nil:
+		case records.HasUnreadableBytes():
 			err = r.keepUnreadable(r.salvaged, name, records.ValidLength)
-		} else {
+		case targetPath != "":
+			if err = r.root.FS.Rename(r.salvaged.Join(name), targetPath); err == nil {
+				err = errors.Join(fileutil.SyncDirectory(r.root.FS, r.root.FS.PathDir(targetPath)), r.salvaged.Sync())
+			}
+		default:
 			err = r.root.FS.Remove(r.salvaged.Join(name)) // Removing each file in turn needs little more space than the log had.
 		}
 		if err != nil {

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/pack"
+)
+
+const quotaDiskBytes = 64 << 20
+
+// quotaDisk refuses each write that starts without a free byte.
+type quotaDisk struct {
+	vfs.FS
+	memory       *vfs.MemFS
+	foreignBytes int64
+}
+
+func newQuotaDisk(memory *vfs.MemFS) *quotaDisk {
+	d := &quotaDisk{memory: memory}
+	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) && d.countFreeBytes() <= 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	return d
+}
+
+func (d *quotaDisk) countBytes(path string) (byteCount int64) {
+	if info, err := d.memory.Stat(path); err == nil && !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := d.memory.List(path) // A removed file has no entries.
+	for _, name := range names {
+		byteCount += d.countBytes(d.PathJoin(path, name))
+	}
+	return byteCount
+}
+
+func (d *quotaDisk) countFreeBytes() int64 {
+	return quotaDiskBytes - d.foreignBytes - d.countBytes("/data")
+}
+
+func (d *quotaDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: quotaDiskBytes, AvailBytes: uint64(max(0, d.countFreeBytes()))}, nil
+}
+
+// newDamagedFullFixture returns a closed, pruned store with a damaged index on a disk without a free byte.
+// Its log has repacked and current records of both origins, whose blocks are the second result.
+func newDamagedFullFixture(t *testing.T) (*sectorFixture, []*testBlock) {
+	f, _ := newPrunedFixture(t)
+	disk, prunedCount := newQuotaDisk(f.disk), len(f.history.blocks)
+	f.store.options.FS, f.store.options.ValueRunBytes = disk, 1<<20
+	f.store.reopen()
+	for _, isCheckpointed := range []bool{true, false} {
+		f.receive(300 << 10)
+		first := len(f.history.blocks)
+		for range 2*MaxOrphanBatch + 1 {
+			operation := block.Operation{Key: fmt.Append(nil, "key", len(f.history.blocks)), Value: []byte("value")}
+			f.history.add(t, block.Block{Time: 2, Operations: []block.Operation{operation}}, f.history.blocks[len(f.history.blocks)-1].hash)
+		}
+		_, err := f.store.Ingest(buildPack(t, f.history.blocks[first:]), nil, testTime)
+		requireNoError(t, errors.Join(err, f.store.Sync()))
+		if f.put(100, 200<<10, 100); isCheckpointed {
+			requireNoError(t, f.store.Checkpoint())
+		}
+	}
+	f.store.close()
+	f.flipTables()
+	disk.foreignBytes = disk.countFreeBytes()
+	return f, f.history.blocks[prunedCount:]
+}
+
+func (s *testStore) requireOrphans(expected []*testBlock) {
+	s.t.Helper()
+	isOrphan := make(map[block.Hash]bool)
+	for cursor := (OrphanCursor{}); ; {
+		orphans, err := s.ReadOrphans(&cursor)
+		if requireNoError(s.t, err); orphans == nil {
+			break
+		}
+		if orphans.Len() > MaxOrphanBatch {
+			s.t.Fatalf("ReadOrphans returned %d blocks, expected at most %d", orphans.Len(), MaxOrphanBatch)
+		}
+		for _, hash := range orphans.Hashes() {
+			isOrphan[hash] = true
+		}
+	}
+	for i, original := range expected {
+		if !isOrphan[original.hash] {
+			s.t.Fatalf("block %d of %d is no orphan", i, len(expected))
+		}
+	}
+}
+
+func TestPrunedStoreRebuildsOnADiskWithoutAFreeByte(t *testing.T) {
+	f, blocks := newDamagedFullFixture(t)
+	f.store.open()
+	f.requireRetainedIndex(true)
+	f.store.requireOrphans(blocks)
+	if count := f.store.View().Replication.CountUnconfirmed(); count != 6 {
+		t.Errorf("CountUnconfirmed = %d, expected 6", count)
+	}
+	requireNoError(t, f.store.checkOrphanFiles())
+}
+
+func TestMovedSegmentKeepsALocalWriteWithOneDamagedInstance(t *testing.T) {
+	f, blocks := newDamagedFullFixture(t)
+	value := blocks[len(blocks)-1].Operations[0].Value
+	path := f.listFilesWith(value, "/data/log")[0]
+	content, err := fileutil.ReadFile(f.disk, path)
+	requireNoError(t, err)
+	flipByte(t, f.disk, path, int64(bytes.LastIndex(content, value)))
+	f.store.open()
+	f.store.requireOrphans(blocks)
+}
+
+func TestPowerLossDuringARebuildOnAFullDiskLosesNoOrphan(t *testing.T) {
+	f, blocks := newDamagedFullFixture(t)
+	var images []*vfs.MemFS
+	options, original := f.store.options, f.store.options.FS.(*quotaDisk)
+	f.store.options.FS = errorfs.Wrap(original, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename || operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, "salvage") {
+			images = append(images, f.disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	}))
+	f.store.open()
+	for _, image := range images {
+		disk := newQuotaDisk(image)
+		disk.foreignBytes, options.FS = min(original.foreignBytes, disk.countFreeBytes()-100<<10), disk
+		s := openTestStore(t, options)
+		s.requireOrphans(blocks)
+		s.close()
+	}
+}
+
+func TestDamagedRecordOfAnOrphanFileDoesNotHideLaterOnes(t *testing.T) {
+	f, _ := newPrunedFixture(t)
+	f.put(pack.TargetBytes, pack.TargetBytes, pack.TargetBytes)
+	f.store.close()
+	f.flipTables()
+	f.store.open()
+	blocks := f.history.blocks[len(f.history.blocks)-3:]
+	path := f.listFiles("/data/orphans")[0]
+	content, err := fileutil.ReadFile(f.disk, path)
+	requireNoError(t, err)
+	flipByte(t, f.disk, path, int64(bytes.Index(content, blocks[0].Operations[0].Value[100:132])))
+	f.store.requireOrphans(blocks[1:])
+}
