@@ -22,6 +22,9 @@ const (
 // versions, so each follows those that it supersedes. They are not part of the state: it serves to rescue them when that
 // block is lost for good. It also yields those that were staged before a snapshot, if the node
 // cannot tell whether the snapshot included them. It works in every state of the node.
+//
+// It ends with the intact versions of each damaged index that the node has kept, in the order of keys and versions.
+// It omits those that the node has merged, and those below a live or staged version of their key.
 func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		release, err := n.readBudget.acquirePackReader()
@@ -30,6 +33,11 @@ func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 			return
 		}
 		defer release()
+		retained, err := n.prepareRetainedWrites()
+		if err != nil {
+			yield(Record{}, err)
+			return
+		}
 		sorter := stagedSorter{node: n, spans: make(map[uint64]stagedSpan)}
 		for more := true; more; more = sorter.hasLimit {
 			if err := sorter.readWindow(ctx); err != nil {
@@ -37,10 +45,13 @@ func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 				return
 			}
 			for _, write := range sorter.window {
-				if !yield(Record{Key: write.key, Value: write.value, Version: Version(write.version.String()), Deleted: write.isDeleted}, nil) {
+				if retained.excludeUpTo(write); !yield(write.makeRecord(), nil) {
 					return
 				}
 			}
+		}
+		if err := retained.yieldAll(ctx, yield); err != nil {
+			yield(Record{}, err)
 		}
 	}
 }
@@ -50,6 +61,10 @@ type stagedWrite struct {
 	key       string
 	value     []byte
 	isDeleted bool
+}
+
+func (w stagedWrite) makeRecord() Record {
+	return Record{Key: w.key, Value: w.value, Version: Version(w.version.String()), Deleted: w.isDeleted}
 }
 
 func (w stagedWrite) getSize() int { return stagedWriteOverhead + len(w.key) + len(w.value) }

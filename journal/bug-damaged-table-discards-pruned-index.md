@@ -18,7 +18,7 @@ A relay refuses to start instead, so that its index and log still match if the f
 
 **Rejected.** `HOLES` as the proof: it lags a prune, and it outlives the index that it describes. Removal once the node is ready again: the documented disk size has no room for a third copy of the state.
 
-**Not fixed.** Nothing reads the values of a retained index. A salvage has not been tried: without the checkpoint and the context, the intact versions are not the merge of a gap-free history.
+**Not fixed.** [Only an export](bug-retained-values-are-not-salvaged.md) reads the values of a retained index: without the checkpoint and the context, the intact versions are not the merge of a gap-free history.
 An index of an earlier release [was protected later](bug-first-start-deletes-pruned-index.md). A running node removes a confirmed index at once if space is low, or if a head is forked or of format 1.
 A node without holes whose log and index are both damaged still rebuilds without a proof for the damaged blocks.
 

@@ -14,7 +14,8 @@ Only a running replica can ask a peer whether a retained index may be removed.
 - The start's own writes, about 50 KiB, use the space of `index/RESERVE`, which an earlier start has written.
 - While the node catches up on a small disk, an orphan pass only merges.
 
-**Wrong guess.** That the rename sufficed. The first orphan pass then staged 22 MiB beside their files, in the space that the retained index had freed, and the snapshot no longer fitted.
+**Wrong guess.** That the rename sufficed. The first orphan pass then staged the blocks beside their files, in the space that the retained index had freed, and the snapshot no longer fitted.
+With 74 MB free, a reserve of 50 MiB and a state of 12 MiB on a link of 1 MB/s, the tablet was stuck without the third change and converged with it. A state of 20 MiB does not fit either way.
 
 **Rejected.** A replica that connects before its salvage would announce an empty outbox, and every step of its start writes to the log.
 The late salvage of `unreadable/` has to copy the device's own blocks, and those are what fills an offline tablet.

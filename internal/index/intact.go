@@ -25,7 +25,6 @@ type IntactIterator struct {
 	// HasSkippedDamage reports whether damage may have hidden an entry so far.
 	HasSkippedDamage bool
 
-	files  *catalogFS
 	prefix []byte
 	// pending are closed, and sorted by their first key. Only the tables that overlap the current key are open.
 	pending, open []*intactTable
@@ -34,6 +33,7 @@ type IntactIterator struct {
 
 // intactTable is a position in one table. key is nil at its end.
 type intactTable struct {
+	files      *catalogFS
 	name       string
 	key, value []byte
 	isDeleted  bool
@@ -43,21 +43,26 @@ type intactTable struct {
 	separators [][]byte
 }
 
-// NewIntactIterator returns an iterator before the first key in directory that starts with prefix. Close returns its error.
-func NewIntactIterator(fileSystem vfs.FS, directory string, prefix []byte) *IntactIterator {
-	i := &IntactIterator{files: &catalogFS{MemFS: vfs.NewMem(), disk: fileSystem, directory: directory, format: pebbleFormat}, prefix: prefix}
-	i.files.damaged.errors = make(map[blockAddress]error)
-	var names []string
-	names, i.err = fileSystem.List(directory)
-	slices.Sort(names)
-	for _, name := range names {
-		if !isTable(name) || isRunTable(name) || i.err != nil {
-			continue
+// NewIntactIterator returns an iterator before the first key that starts with prefix in the tables of all directories. Close returns its error.
+func NewIntactIterator(fileSystem vfs.FS, directories []string, prefix []byte) *IntactIterator {
+	i := &IntactIterator{prefix: prefix}
+	for _, directory := range directories {
+		files := &catalogFS{MemFS: vfs.NewMem(), disk: fileSystem, directory: directory, format: pebbleFormat}
+		files.damaged.errors = make(map[blockAddress]error)
+		names, err := fileSystem.List(directory)
+		if err != nil {
+			i.recordError(err)
 		}
-		table := &intactTable{name: name, key: prefix}
-		i.openTable(table)
-		if table.close(); table.key != nil {
-			i.pending = append(i.pending, table)
+		slices.Sort(names)
+		for _, name := range names {
+			if !isTable(name) || isRunTable(name) || i.err != nil {
+				continue
+			}
+			table := &intactTable{files: files, name: name, key: prefix}
+			i.openTable(table)
+			if table.close(); table.key != nil {
+				i.pending = append(i.pending, table)
+			}
 		}
 	}
 	slices.SortStableFunc(i.pending, compareTableKeys)
@@ -116,7 +121,7 @@ func (i *IntactIterator) recordError(err error) {
 // openTable moves table to its first intact entry from table.key on.
 func (i *IntactIterator) openTable(table *intactTable) {
 	var err error
-	if table.reader, _, err = i.files.openReader(context.Background(), table.name, sstable.ReaderOptions{Comparer: comparer}); err == nil {
+	if table.reader, _, err = table.files.openReader(context.Background(), table.name, sstable.ReaderOptions{Comparer: comparer}); err == nil {
 		table.iterator, err = table.reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	}
 	if err != nil {

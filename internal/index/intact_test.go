@@ -35,7 +35,7 @@ func TestIntactIteratorSkipsOnlyDamagedBlocks(t *testing.T) {
 
 	requireEntries := func(damagedNumbers []int) {
 		t.Helper()
-		entries, count, previous := NewIntactIterator(memory, "/", []byte("s")), 0, -1
+		entries, count, previous := NewIntactIterator(memory, []string{"/"}, []byte("s")), 0, -1
 		for ; entries.Next(); count++ {
 			var number int
 			_, err := fmt.Sscanf(string(entries.Key), "s%d", &number)

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"syscall"
@@ -11,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
@@ -291,4 +295,48 @@ func TestFullDiskErrorOfAStartNamesTheRetainedIndex(t *testing.T) {
 	disk.intercept.Store(nil)
 	f.store.open()
 	f.requireRetainedIndex(true)
+}
+
+func (s *testStore) listNewerRetainedValues() map[string][]byte {
+	paths, err := s.ListDiscardedIndexes()
+	values := make(map[string][]byte)
+	requireNoError(s.t, errors.Join(err, s.VisitRetainedVersions(paths, func(version RetainedVersion) bool {
+		isNewer, err := s.IsNewerThanState(version)
+		if requireNoError(s.t, err); isNewer {
+			values[string(version.Key)] = version.Value
+		}
+		return true
+	})))
+	return values
+}
+
+func TestIntactValuesOfARetainedIndexAreListedUntilTheyAreMerged(t *testing.T) {
+	f, _ := newSwitchedFixture(t)
+	const keyCount, damagedNumber = 9, 5
+	expected := make(map[string][]byte)
+	for number := 1; number <= keyCount; number++ {
+		f.receive(20 << 10) // Each value has its own table block.
+		expected[fmt.Sprint("key", number)] = f.history.blocks[number].Operations[0].Value
+	}
+	requireNoError(t, f.store.flushToIndex())
+	f.store.pruneAll()
+	marker := f.drawValue(32)
+	requireNoError(t, errors.Join(f.store.PutSettings(Setting{Name: "marker", Value: marker}), f.store.Checkpoint()))
+	f.store.close()
+	for _, damaged := range [][]byte{marker, expected[fmt.Sprint("key", damagedNumber)][100:132]} {
+		path := f.listFilesWith(damaged, "/data/index")[0]
+		content, err := fileutil.ReadFile(f.disk, path)
+		requireNoError(t, err)
+		flipByte(t, f.disk, path, int64(bytes.Index(content, damaged)))
+	}
+	delete(expected, fmt.Sprint("key", damagedNumber))
+	f.store.open()
+	f.store.deliver(f.history.blocks[:2], 1)
+	requireNoError(t, f.store.Sync())
+	delete(expected, "key1")
+	requireNoError(t, f.store.Write(makePut("key2", "newer")))
+	delete(expected, "key2")
+	if actual := f.store.listNewerRetainedValues(); !maps.EqualFunc(actual, expected, bytes.Equal) {
+		t.Errorf("the listed keys are %v, expected %v", slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected)))
+	}
 }

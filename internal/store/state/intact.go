@@ -1,6 +1,11 @@
 package state
 
 import (
+	"bytes"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
@@ -13,7 +18,7 @@ func IsDerivedFromLog(directory layout.Directory, end uint64) bool {
 	isRefuted := false
 	// checkKeys reports whether prefix has keys, and all of them are readable.
 	checkKeys := func(prefix string, isForeign func(key, value []byte) bool) (isComplete bool) {
-		entries := index.NewIntactIterator(directory.FS, directory.Path, []byte(prefix))
+		entries := index.NewIntactIterator(directory.FS, []string{directory.Path}, []byte(prefix))
 		for !isRefuted && entries.Next() {
 			isComplete, isRefuted = true, !entries.IsDeleted && isForeign(entries.Key, entries.Value)
 		}
@@ -28,4 +33,40 @@ func IsDerivedFromLog(directory layout.Directory, end uint64) bool {
 		return entry.IsInstalled() || entry.Position >= end
 	})
 	return !isRefuted && (hasAllHistory || hasAllVersions)
+}
+
+// IntactVersion is a version in a closed index. Of its Entry, only Version is set if damage has destroyed the rest.
+type IntactVersion struct {
+	Entry
+	Key, Value []byte
+}
+
+// VisitIntactVersions calls visit, in the order of keys and versions, for each version of the closed indexes in directories whose value
+// is intact and which no intact entry supersedes, until visit returns false. It omits the markers of purges.
+func VisitIntactVersions(fileSystem vfs.FS, directories []string, visit func(IntactVersion) bool) (hasSkippedDamage bool, err error) {
+	entries := index.NewIntactIterator(fileSystem, directories, []byte{keyspace.State})
+	values := index.NewIntactIterator(fileSystem, directories, []byte{keyspace.Value})
+	for hasEntry, hasValue, more := entries.Next(), values.Next(), true; more && (hasEntry || hasValue); {
+		usesEntry := hasEntry && (!hasValue || bytes.Compare(entries.Key[1:], values.Key[1:]) <= 0)
+		usesValue := hasValue && (!usesEntry || bytes.Equal(entries.Key[1:], values.Key[1:]))
+		var version IntactVersion
+		if usesValue {
+			version = IntactVersion{decodeEntry(values.Key, nil), keyspace.AppendUserKey(nil, values.Key), decodeContent(values.Value).Value}
+		}
+		if usesEntry {
+			version.Entry, version.Key = decodeEntry(entries.Key, entries.Value), keyspace.AppendUserKey(nil, entries.Key)
+		}
+		isSuperseded := usesEntry && entries.IsDeleted || usesValue && values.IsDeleted
+		// Without its entry, an empty value may be that of a tombstone.
+		if isIntact := version.Deleted || usesValue && (usesEntry || len(version.Value) > 0); isIntact && !isSuperseded && !version.Purged {
+			more = visit(version)
+		}
+		if usesEntry {
+			hasEntry = entries.Next()
+		}
+		if usesValue {
+			hasValue = values.Next()
+		}
+	}
+	return entries.HasSkippedDamage || values.HasSkippedDamage, errors.Join(entries.Close(), values.Close())
 }
