@@ -7,10 +7,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/signal"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,9 +55,7 @@ and cut, while a work-order load writes to them. A node that is killed stays dow
 			} else if workloadName != "rewrites" {
 				return fmt.Errorf("--workload is %q, expected orders or rewrites", workloadName)
 			}
-			ctx, stopSignals := signal.NotifyContext(command.Context(), syscall.SIGHUP)
-			defer stopSignals()
-			return runDemo(ctx, command.OutOrStdout(), generator, relayCount, tabletCount, duration)
+			return runDemo(command.Context(), command.OutOrStdout(), generator, relayCount, tabletCount, duration)
 		},
 	}
 	command.Flags().IntVar(&relayCount, "relays", 3, "`count` of relays")

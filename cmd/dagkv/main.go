@@ -25,7 +25,11 @@ const (
 func main() { os.Exit(runCommandLine()) }
 
 func runCommandLine() int {
-	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // A handler would undo nohup.
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stopSignals := signal.NotifyContext(context.Background(), signals...)
 	defer stopSignals()
 	// The first signal starts a clean shutdown, and a second one ends the process.
 	context.AfterFunc(ctx, stopSignals)

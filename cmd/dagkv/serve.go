@@ -42,7 +42,7 @@ func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "serve --data DIR --credentials FILE [--listen ADDR] [--api ADDR] [--peer ADDR]...",
 		Short: "Run a node",
-		Long: `Run a node until SIGINT or SIGTERM.
+		Long: `Run a node until SIGINT, SIGTERM or SIGHUP.
 
 The API token is DAGKV_TOKEN, or else a random one in DIR/` + protocol.TokenFile + `. Port 0 selects a
 free port; DIR/` + protocol.EndpointFile + ` has the bound addresses while the node runs.
