@@ -147,6 +147,33 @@ func TestImportFormatsDropNoRecord(t *testing.T) {
 	}
 }
 
+func TestImportOfARefusedBatchWritesNothing(t *testing.T) {
+	const first, second = `{"key":"a","value":"1"}`, `{"key":"b","value":"2"}`
+	large := strings.Repeat(`{"key":"a","value":"`+strings.Repeat("x", 1<<20)+`"},`, protocol.MaxBatchBodyBytes>>20+1)
+	for _, test := range []struct {
+		input, expectedError string
+		expectedLineCount    int
+	}{
+		{`{"operations":[` + first + `],"dry_run":true}`, "no dry run; no operation", 0},
+		{`{"operations":[` + first + `]} {"operations":[` + second + `],"if_absent":true}`, "is a condition", 1},
+		{`{"operations":[` + first + `,7]}`, "the earlier records were saved", 1},
+		{`{"operations":[` + first + `],"comment":"a"} [` + second + `]`, "", 2},
+		{`{"operations":[` + large + first + `],"dry_run":true}`, "the earlier records were saved", protocol.MaxBatchBodyBytes>>20 + 2},
+	} {
+		var lines []byte
+		err := documentFormats["json"].convertToLines(strings.NewReader(test.input), func(input io.Reader) (err error) {
+			lines, err = io.ReadAll(input)
+			return err
+		})
+		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%.120s: got the error %v, expected %q", test.input, err, test.expectedError)
+		}
+		if lineCount := strings.Count(string(lines), "\n"); lineCount != test.expectedLineCount {
+			t.Errorf("%.120s: got %d lines, expected %d", test.input, lineCount, test.expectedLineCount)
+		}
+	}
+}
+
 func TestIdleInputDelaysNoConvertedRecord(t *testing.T) {
 	reader, writer := io.Pipe()
 	defer writer.Close()

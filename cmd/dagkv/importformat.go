@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -69,11 +70,13 @@ func (f documentFormat) convertToLines(input io.Reader, load func(lines io.Reade
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	result := make(chan error, 1)
-	output := bufio.NewWriter(writer)
+	output := &batchWriter{output: bufio.NewWriter(writer)}
 	lines := &deferringWriter{output: output, isDeferring: f.listMember == "kvs"}
 	go func() {
 		defer writer.Close()
-		result <- errors.Join(f.writeLines(bufio.NewReader(protocol.DecodeText(flushingReader{input, output})), lines), output.Flush())
+		// A file of the size of a batch takes one read, so no flush precedes its last member.
+		text := protocol.DecodeText(bufio.NewReaderSize(flushingReader{input, output}, protocol.MaxBatchBodyBytes))
+		result <- errors.Join(f.writeLines(bufio.NewReader(text), lines, output), output.Flush())
 	}()
 	if err := load(reader); err != nil {
 		return fmt.Errorf("%w (each record counts as one line)", err)
@@ -81,6 +84,8 @@ func (f documentFormat) convertToLines(input io.Reader, load func(lines io.Reade
 	switch err := <-result; {
 	case errors.Is(err, errKeysOnly):
 		return errKeysOnly
+	case errors.Is(err, errBatchNotSaved):
+		return err
 	case len(lines.deferred) > 0:
 		return errors.Join(err, errKeysOnly)
 	case err != nil:
@@ -92,7 +97,7 @@ func (f documentFormat) convertToLines(input io.Reader, load func(lines io.Reade
 // flushingReader flushes output before each read of input, so that an idle input delays neither a record nor its error.
 type flushingReader struct {
 	input  io.Reader
-	output *bufio.Writer
+	output *batchWriter
 }
 
 func (r flushingReader) Read(buffer []byte) (int, error) {
@@ -113,20 +118,28 @@ func peekFirstName(input *bufio.Reader) (prefix []byte) {
 	return prefix
 }
 
-func (f documentFormat) writeLines(input *bufio.Reader, lines *deferringWriter) (err error) {
+func (f documentFormat) writeLines(input *bufio.Reader, lines *deferringWriter, batch *batchWriter) (err error) {
 	isEnvelope := f.envelopeStart != nil && f.envelopeStart.Match(peekFirstName(input))
-	decoder, output := jsontext.NewDecoder(input), jsontext.NewEncoder(lines)
 	envelope, identifiers := envelopeState{listMember: f.listMember}, mongoIDTypes{}
+	decoder, output := jsontext.NewDecoder(input), jsontext.NewEncoder(lines)
 	for recordCount := 0; err == nil; {
 		kind, depth := decoder.PeekKind(), decoder.StackDepth()
 		container, length := decoder.StackIndex(depth)
 		isMemberValue := container == '{' && length%2 == 1
 		switch {
 		case isMemberValue:
-			err = envelope.readMemberValue(decoder)
+			if f.listMember == "operations" {
+				err = batch.checkMember(decoder.StackPointer().LastToken())
+			}
+			if err == nil {
+				err = envelope.readMemberValue(decoder)
+			}
 		case container == '{' && kind == '}':
-			err = envelope.readEnd(decoder)
+			err = cmp.Or(envelope.readEnd(decoder), batch.endObject())
 		case container == '{' || kind == ']' || depth == 0 && (kind == '[' || kind == '{' && isEnvelope):
+			if depth == 0 && kind == '{' && f.listMember == "operations" {
+				batch.startObject()
+			}
 			_, err = decoder.ReadToken()
 		default:
 			recordCount++

@@ -69,6 +69,21 @@ func (b *batchDecoder) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// CheckBatchMember refuses a member beside "operations" whose sender expects an effect. Any other is ignored.
+func CheckBatchMember(field string) error {
+	switch {
+	case resemblesCondition([]byte(field)):
+		return fmt.Errorf("field %.80q is a condition, which belongs in an operation", field)
+	case strings.EqualFold(field, "rank") || strings.EqualFold(field, "ranks"):
+		return fmt.Errorf(`field %q belongs in an operation, as "ranks"`, field)
+	case field == "wait" || field == "after":
+		return fmt.Errorf("%q is a query parameter, not a field", field)
+	case dryRunPattern.MatchString(field):
+		return fmt.Errorf("field %q is not supported: a batch has no dry run", field)
+	}
+	return nil
+}
+
 func (b *batchDecoder) decodeBody() error {
 	if err := readDelimiter(b.decoder, '{'); err != nil {
 		return err
@@ -78,18 +93,9 @@ func (b *batchDecoder) decodeBody() error {
 		if err != nil {
 			return err
 		}
-		switch field := name.String(); {
-		case field == "operations":
+		if field := name.String(); field == "operations" {
 			err = b.decodeOperations()
-		case resemblesCondition([]byte(field)):
-			err = fmt.Errorf("field %.80q is a condition, which belongs in an operation", field)
-		case strings.EqualFold(field, "rank") || strings.EqualFold(field, "ranks"):
-			err = fmt.Errorf(`field %q belongs in an operation, as "ranks"`, field)
-		case field == "wait" || field == "after":
-			err = fmt.Errorf("%q is a query parameter, not a field", field)
-		case dryRunPattern.MatchString(field):
-			err = fmt.Errorf("field %q is not supported: a batch has no dry run", field)
-		default:
+		} else if err = CheckBatchMember(field); err == nil {
 			err = b.decoder.SkipValue()
 		}
 		if err != nil {
