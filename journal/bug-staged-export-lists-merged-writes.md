@@ -14,6 +14,6 @@
 
 - Without a later snapshot from a sender that knows those blocks, the export still lists them. Asking a peer outside a download was rejected without a trial:
   it may merge a block between its announcement and its answer, and a false mark would lose that write.
-- The count stays too high. A node that cannot recognize a peer's head in its own hole appends a hole for it, of at least one position, and positions never decrease. No fix was attempted; see `TestKnownFaultFinishUpgradeCountsABlockTwice`.
+- The count that was too high has [its own entry](bug-finish-upgrade-counts-a-block-twice.md).
 
 **Tests.** `TestLaterSnapshotRemovesTheUnplacedBlocksThatItContains`, `cases/staged_export_lists_merged_writes.py`.

@@ -38,6 +38,30 @@ func (s *Store) MarkPruned(ids []block.ID) error {
 	})
 }
 
+// JoinLegacyHeads commits a join block above all heads if one of them has format 1. It does not wait for the fsync.
+//
+// An inexact merge may keep such a head although it has a descendant. A peer that has it below its legacy horizon
+// would take it for a new block, and count it twice. Every peer recognizes the join block by its dot.
+func (s *Store) JoinLegacyHeads() error {
+	return s.withCommitLock(func() error {
+		if !slices.ContainsFunc(s.frontier.Heads, func(head Head) bool { return head.Dot.IsLegacy() }) {
+			return nil
+		}
+		group := &writeGroup{store: s, now: s.options.Now()}
+		if err := errors.Join(s.requireSpace(0, spaceMinimal), s.chooseWriter(group.now)); err != nil {
+			return err
+		}
+		if err := group.joinHeads(); err != nil {
+			return err
+		}
+		group.parents = ListLinks(s.frontier.Heads)
+		if _, err := group.appendBlock(&block.Block{}); err != nil {
+			return err
+		}
+		return group.flush()
+	})
+}
+
 // IsInPrefix reports whether a block is known to be among the first end blocks of the log, which are durable.
 func (s *Store) IsInPrefix(id block.ID, end uint64) (bool, error) {
 	if position, found, err := s.FindPosition(id); found || err != nil {

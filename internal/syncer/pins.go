@@ -148,6 +148,9 @@ func (r *Replica) addPin(request *wire.SnapshotOpen) (*pinnedView, error) {
 	if count := len(server.pins); count > maxPins || count == maxPins && !r.isPinOutdated(server.pins[count-1], request) {
 		return nil, errNoPin
 	}
+	if r.store.View().IsInexact() && r.State() == StateReady {
+		_ = r.store.JoinLegacyHeads() // Without the join block, only the receiver's block count can be too high.
+	}
 	pin, err := r.store.NewPin()
 	if err != nil {
 		return nil, err
