@@ -9,6 +9,11 @@ All 12 also descend from the other missing block, which was lost with a disk, so
 **Failed attempt.** A state merge recorded the format 1 blocks of the sender's witness as merged, so that the relay could have answered. Neither the seed nor a scripted test passed:
 a witness is replaced by the first heads with dots, so it no longer names them.
 
-**What a fix needs.** A question by hash that the relay forwards to its other peers, or the IDs of the format 1 blocks in each snapshot. Taking an unplaced parent for merged could show a write without its ancestor.
+**Fixed in part.** A state merge now records the format 1 heads of the sender's legacy horizon as merged. Unlike the witness, a target keeps naming those. That costs one index key per head, and changes no format.
+It covers a parent that was a head when the sender took its state, such as the last block before an upgrade. It does not cover the ancestors of such a head.
 
-**Test.** `TestKnownFaultMergedFormat1BlockCountsAsMissing` is expected to fail.
+**What a full fix needs.** A question by hash that the relay forwards to its other peers, or the IDs of the format 1 blocks in each snapshot. Taking an unplaced parent for merged could show a write without its ancestor.
+
+If no node in reach knows the parent by hash, only those IDs can help, at 16 B for each block of the first release.
+
+**Tests.** `TestHeadOfASendersLegacyHorizonIsNotMissing` is the former expected failure. `TestKnownFaultMergedFormat1BlockCountsAsMissing` now has an older parent, and is still expected to fail.

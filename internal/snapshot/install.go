@@ -2,18 +2,20 @@ package snapshot
 
 import (
 	"context"
+	"maps"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// describeSnapshot omits the context.
+// describeSnapshot omits the context and ContainsStaged.
 func (d *Download) describeSnapshot(view *store.View) store.Snapshot {
 	target := &d.getPass().Target
 	return store.Snapshot{
 		Genesis: target.Genesis, Heads: target.Heads, BlockCount: target.BlockCount, Legacy: target.Legacy, Lineage: target.Lineage,
 		AllowsInexact: d.policy.AllowsInexact, BaseEnd: d.getCoveredEnd(), HasExactLegacyCount: len(d.getPass().Target.LegacyHorizon) == 0,
 		CoveredWitness: d.coveredWitness,
-		SharedLegacy:   d.describeSharedLegacy(view), ContainsStaged: d.containsStaged, HasWholeContext: len(d.getRequestBase()) == 0,
+		SharedLegacy:   d.describeSharedLegacy(view), HasWholeContext: len(d.getRequestBase()) == 0,
 		Purges: target.Purges, IsListing: d.getPass().IsListing,
 	}
 }
@@ -23,6 +25,7 @@ func (d *Download) startInstallation() (_ *store.Installation, err error) {
 	if snapshot.Context, err = d.openContext(d.getPass()); err != nil {
 		return nil, err
 	}
+	snapshot.ContainsStaged = d.listKnownLegacyBlocks()
 	installation, err := d.destination.StartInstallation(snapshot)
 	if err != nil {
 		return nil, err
@@ -37,6 +40,19 @@ func (d *Download) startInstallation() (_ *store.Installation, err error) {
 		installation.RecordSharedPurges()
 	}
 	return installation, nil
+}
+
+// listKnownLegacyBlocks returns containsStaged with the format 1 heads of the target's legacy horizon.
+// A block that is staged later, here or on a node that takes this state, may have one of those as its parent.
+func (d *Download) listKnownLegacyBlocks() map[block.ID]bool {
+	isContained := make(map[block.ID]bool)
+	maps.Copy(isContained, d.containsStaged)
+	for _, head := range d.getPass().Target.LegacyHorizon {
+		if head.Dot.IsLegacy() {
+			isContained[head.ID] = true
+		}
+	}
+	return isContained
 }
 
 // mergeChunk passes a new chunk to the installation, if one runs alongside the download.

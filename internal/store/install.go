@@ -50,7 +50,7 @@ type Snapshot struct {
 	HasExactLegacyCount bool
 	// SharedLegacy matters if CoveredWitness is not the current one.
 	SharedLegacy SharedLegacy
-	// ContainsStaged says whether the peer has merged a format 1 block that is staged here, or is a parent of one.
+	// ContainsStaged says whether the peer has merged a format 1 block that is staged here, or may be a parent of one.
 	// The restaging drops those that it does not list, unless their parents prove them new.
 	ContainsStaged map[block.ID]bool
 }
