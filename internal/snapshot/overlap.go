@@ -36,7 +36,10 @@ func (d *Download) visitUnprovenCounts(visit func(lower block.Dot, isLocal bool)
 // so that the request still fits into a short connection, and prefers those whose lower count is the target's.
 func (d *Download) addOverlap(filter *Filter) error {
 	var behind []block.Dot
-	limit := max(minFilterWriters-len(filter.Behind), 0)
+	limit := minFilterWriters - len(filter.Behind)
+	if limit <= 0 {
+		return nil
+	}
 	err := d.visitUnprovenCounts(func(lower block.Dot, isLocal bool) {
 		dots := &filter.Overlap
 		if isLocal {
