@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
@@ -65,6 +66,12 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 	repeatedLast := s.repeatLastWrite(record)
 	at, err := s.writer.Write(record, s.syncedOffset.Load())
 	if err != nil {
+		// A write of part of a page reads that page, so a bad sector fails every write at this offset.
+		// A segment without records stays open, so a dead disk causes only one new file.
+		if fileutil.IsUnreadable(err) && s.writer.HasRecords() && s.Sync() == nil {
+			s.closeFailedSegment()
+			_ = s.prepareLog() // The new header excludes the failed record from a replay. The next commit retries a failure.
+		}
 		return s.reportFailure(err)
 	}
 	s.repeatedLast = repeatedLast
@@ -230,6 +237,28 @@ func (s *Store) publish(view *View) {
 	}
 }
 
+// closeFailedSegment ends the open segment before a record whose write has failed. The caller holds commitMutex, and has synced the earlier records.
+func (s *Store) closeFailedSegment() {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	s.discardTail(s.writer.Offset())
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	closed := s.writer
+	_ = closed.Close() // Its records are durable.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writer = closed
+}
+
+// discardTail erases the records of the open segment from validLength on, now or in maintenance. The caller holds checkpointMutex.
+func (s *Store) discardTail(validLength int64) {
+	s.discardedTails = append(s.discardedTails, &mergelog.DiscardedTail{File: s.writer.ID(), ValidLength: validLength})
+	if s.eraseDiscardedTails() != nil {
+		s.background.requestMaintenance() // A bad sector in this segment must not block writes to the next.
+	}
+}
+
 // eraseDiscardedTails keeps the tails whose erasure fails for its next call. The caller holds checkpointMutex.
 func (s *Store) eraseDiscardedTails() (err error) {
 	s.discardedTails = slices.DeleteFunc(s.discardedTails, func(tail *mergelog.DiscardedTail) bool {
@@ -262,10 +291,7 @@ func (s *Store) reloadAfterFailedSync() error {
 		err = fmt.Errorf("the log has only %d of its %d blocks, since files have been deleted: restart the node", loaded.frontier.End, shown)
 	}
 	if err == nil {
-		s.discardedTails = append(s.discardedTails, &mergelog.DiscardedTail{File: s.writer.ID(), ValidLength: s.syncedOffset.Load()})
-		if s.eraseDiscardedTails() != nil {
-			s.background.requestMaintenance() // A bad sector in this segment must not block writes to the next.
-		}
+		s.discardTail(s.syncedOffset.Load())
 		s.mutex.Lock()
 		_ = s.writer.Close() // Its unsynced records are being discarded.
 		s.install(loaded, s.latest.Generation+1)

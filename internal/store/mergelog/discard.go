@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// DiscardedTail is the records of a segment whose fsync has failed. The next segment's header excludes
+// DiscardedTail is the records of a segment whose write or fsync has failed. The next segment's header excludes
 // them, but a crash may precede that header, and a checkpoint or damage may remove it.
 type DiscardedTail struct {
 	File        FileID

@@ -40,8 +40,8 @@ func (s *segmentReplay) applyRecords(target Replayer) error {
 		if err != nil && !isDamage(err) {
 			return err
 		}
-		if err != nil && s.mayBeTorn && !fileutil.IsUnreadable(err) {
-			if isTorn, err := isTornTail(s.file, offset, s.limit); isTorn || err != nil {
+		if err != nil && s.mayBeTorn {
+			if isEnd, err := s.isEndOfLog(offset, err); isEnd || err != nil {
 				return err
 			}
 		}
@@ -60,6 +60,21 @@ func (s *segmentReplay) applyRecords(target Replayer) error {
 		writer.offset = offset
 	}
 	return nil
+}
+
+// isEndOfLog reports whether the last segment ends at offset, where readFrame has returned damage.
+func (s *segmentReplay) isEndOfLog(offset int64, damage error) (bool, error) {
+	if !fileutil.IsUnreadable(damage) {
+		return isTornTail(s.file, offset, s.limit)
+	}
+	if len(s.extents) == 0 {
+		return false, nil // A segment of format 1 has no copy and no seal.
+	}
+	isEnd, err := wasNeverDurable(s.file, offset, s.limit, byteRange{s.copyOffset, s.extents[len(s.extents)-1].end})
+	if isDamage(err) {
+		return false, nil
+	}
+	return isEnd, err
 }
 
 func (s *segmentReplay) applyRecord(target Replayer, found frame, offset int64) error {

@@ -31,6 +31,40 @@ func isTornTail(file io.ReaderAt, offset, limit int64) (bool, error) {
 	return len(tail) < framePrefixBytes || !hasEverySector(tail, offset) && !hasFlippedPrefixBit(tail, offset), nil
 }
 
+// wasNeverDurable reports whether the other sectors of a segment prove that the unreadable bytes at offset have no frame that was ever visible.
+// Such a frame has a copy at the start of unusedExtent, or is an extent frame with its own copy, or is below the seal.
+// Each of those locations must be readable, and unwritten or valid.
+func wasNeverDurable(file io.ReaderAt, offset, limit int64, unusedExtent byteRange) (bool, error) {
+	if isEmpty, err := isUnwritten(file, unusedExtent.start, min(unusedExtent.end-unusedExtent.start, markerBytes)); !isEmpty {
+		return false, err
+	}
+	// If only the end of the prefix is unreadable, its sector is the one for the copy of an extent frame.
+	isEmpty, err := isUnwritten(file, offset, 1)
+	if !isEmpty {
+		isEmpty, err = isUnwritten(file, getExtentStart(offset), markerBytes)
+	}
+	if !isEmpty {
+		return false, err
+	}
+	if hasNoSeal, _ := isUnwritten(file, sealOffset, markerBytes); !hasNoSeal { // readFrame repeats a failed read.
+		if seal, err := readFrame(file, sealOffset, sealOffset+markerBytes); err != nil || seal.getOffsetField() > offset {
+			return false, err
+		}
+	}
+	wasSynced, err := wasSyncedPast(file, offset, limit)
+	return !wasSynced && err == nil, err
+}
+
+// isUnwritten reports whether the size bytes at offset are readable, and are zeros or past the end of file.
+func isUnwritten(file io.ReaderAt, offset, size int64) (bool, error) {
+	data := make([]byte, max(0, size))
+	count, err := file.ReadAt(data, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return false, err
+	}
+	return bytes.Count(data[:count], []byte{0}) == count, nil
+}
+
 // wasSyncedPast reports whether a later valid record was written when the one at offset was already durable.
 func wasSyncedPast(file io.ReaderAt, offset, limit int64) (bool, error) {
 	for next := offset; ; {
