@@ -19,8 +19,8 @@ Peers now send a count of 0 too, and the author keeps asking for its newest conf
 | Correct only the reported count | Rejected: the only copy could still be pruned. |
 | The holders in the checkpoint | Rejected: 10de175 refuses a longer checkpoint. They have an index key of their own. |
 
-**Limits.** No design lets a device learn of a wipe without reaching that peer or hearing of its revocation. Writes of a forked writer, of format 1, or of a writer that
-[the outbox has evicted](outbox.md#evicted-writers) are not withdrawn. The count then is too low, but any later withdrawn write descends from them, and keeps it above 0.
+**Limits.** No design lets a device learn of a wipe without reaching that peer or hearing of its revocation. Writes of a forked writer are not withdrawn.
+Those of format 1 or of an evicted writer are withdrawn [with the last entry of the outbox](bug-withdrawal-omits-evicted-writers.md).
 A peer of 10de175 sends no count of 0, so its wipe shows only once it has one of the writer's blocks again.
 
 **Cost.** One scan of the links in the withdrawn part of the log. One more `Counts` message for a writer that the peer lacks, and the holder's name in each saved confirmation.
@@ -28,4 +28,4 @@ The packs with withdrawn writes are copied whole, which delays checkpoints, and 
 A write counts as unreplicated although a peer out of reach may have it.
 
 **Tests.** `TestWipeOfTheConfirmingPeerMakesWritesUnreplicated`, `TestPrunedWritesOfAWipedRelayAreUnreplicated`, `TestConnectedPeerTakesOverAConfirmationUntilItIsRevoked`,
-`TestLagOfAnotherPeerWithdrawsNoConfirmation`, `TestCopiesOfWithdrawnWritesWaitForFreeSpace`, `TestKnownFaultWithdrawalOmitsEvictedWriters`, `cases/status_trusts_wiped_relay.py`.
+`TestLagOfAnotherPeerWithdrawsNoConfirmation`, `TestCopiesOfWithdrawnWritesWaitForFreeSpace`, `cases/status_trusts_wiped_relay.py`.

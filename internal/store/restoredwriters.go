@@ -22,6 +22,6 @@ func (s *Store) loadRestoredWriters() error {
 		content = encodeOutboxFile(s.View().Replication.Outbox)
 		err = fileutil.WriteFile(s.options.FS, path, content)
 	}
-	s.restoredWriters = decodeOutboxFile(content)
+	s.restoredWriters = append(Outbox{}, decodeOutboxFile(content)...) // It is nil only without the file.
 	return err
 }

@@ -203,6 +203,8 @@ type Store struct {
 	restoredWriters Outbox
 	copies          copyState
 	hasCopyFiles    atomic.Bool
+	// migratedPeerEnd is the last Replication.PeerEnd for which MigrateConfirmation has found no entry to add.
+	migratedPeerEnd atomic.Uint64
 	// hasCheckedReplay says that checkpointUncopied has succeeded.
 	hasCheckedReplay atomic.Bool
 	damage           recovery.DamageSet

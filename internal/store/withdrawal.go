@@ -28,6 +28,12 @@ func (s *Store) WithdrawConfirmation(previous, next OutboxEntry) error {
 	if err = errors.Join(err, s.syncGeneration(generation)); err != nil {
 		return err
 	}
+	s.protectWithdrawnWrites()
+	return nil
+}
+
+// protectWithdrawnWrites follows the durable commit of a withdrawal, and requests the second copies of its blocks.
+func (s *Store) protectWithdrawnWrites() {
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	// A salvage must know the withdrawal before it merges the blocks.
@@ -35,7 +41,6 @@ func (s *Store) WithdrawConfirmation(previous, next OutboxEntry) error {
 	s.copies.end = 0
 	s.hasCheckedReplay.Store(false)
 	s.background.requestMaintenance()
-	return nil
 }
 
 // findWithdrawnRanges returns the log positions of the readable blocks that a peer has confirmed in previous and not in next.
@@ -45,16 +50,20 @@ func (s *Store) findWithdrawnRanges(previous, next OutboxEntry) (ranges []Range,
 	}
 	positions := Range{First: max(next.Positions.First, next.Peer.End), End: next.Positions.End}
 	err = s.visitLogBackward(positions, mergelog.DecodeLinks, func(source *LogPack, index int) bool {
-		dot, position := source.GetBlockLink(index).Dot, source.First+uint64(index)
-		switch last := len(ranges) - 1; {
-		case dot.Writer != next.GetWriter() || dot.Sequence <= next.Peer.Count:
-		case last >= 0 && ranges[last].First == position+1:
-			ranges[last].First--
-		default:
-			ranges = append(ranges, Range{First: position, End: position + 1})
+		if dot := source.GetBlockLink(index).Dot; dot.Writer == next.GetWriter() && dot.Sequence > next.Peer.Count {
+			ranges = prependPosition(ranges, source.First+uint64(index))
 		}
 		return true
 	})
 	slices.Reverse(ranges)
 	return ranges, err
+}
+
+// prependPosition adds position, which is below all of ranges. Those are in reverse log order.
+func prependPosition(ranges []Range, position uint64) []Range {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].First == position+1 {
+		ranges[last].First--
+		return ranges
+	}
+	return append(ranges, Range{First: position, End: position + 1})
 }

@@ -94,7 +94,7 @@ func (s *Session) awaitsHolderCount(now time.Time) bool {
 		return false
 	}
 	outbox := r.applyRefutations(r.store.View()).Outbox
-	index := findNewestConfirmed(outbox)
+	index := outbox.FindNewestConfirmed()
 	if index < 0 {
 		return false
 	}
@@ -118,14 +118,24 @@ func (s *Session) updateHolderCountWait(now time.Time, writer block.Writer) time
 	return duration
 }
 
-// findNewestConfirmed returns the index of the last entry with a confirmed block, or -1. Its holder has the blocks of the earlier entries too.
-func findNewestConfirmed(outbox store.Outbox) int {
-	for index, entry := range slices.Backward(outbox) {
-		if entry.Peer.Count > 0 && entry.Last.ID != (block.ID{}) {
-			return index
+// adoptConfirmations makes the peer of count the holder of the confirmations without one that count covers: of its writer, and of the earlier ones.
+// A revocation could not withdraw them otherwise. The peer's next count retries a failure.
+func (r *Replica) adoptConfirmations(count peerCount) {
+	view := r.store.View()
+	outbox := view.Replication.Outbox
+	index := slices.IndexFunc(outbox, func(entry store.OutboxEntry) bool { return entry.GetWriter() == count.Writer })
+	if count.Count == 0 || r.isRevoked(count.peerName) || view.Forks.IsAmbiguous(block.Dot{Writer: count.Writer, Sequence: count.Count}) {
+		return
+	}
+	for _, entry := range outbox[:index+1] {
+		heldCount := entry.Last.Dot.Sequence
+		if entry.GetWriter() == count.Writer {
+			heldCount = count.Count
+		}
+		if adopted := entry.WithDefaultHolder(count.peerName, count.isRelay, heldCount); adopted != entry && r.store.SaveConfirmation(adopted) != nil {
+			return
 		}
 	}
-	return -1
 }
 
 func (r *Replica) hasRevokedHolder(confirmed store.Confirmation) bool {
@@ -135,7 +145,7 @@ func (r *Replica) hasRevokedHolder(confirmed store.Confirmation) bool {
 // refuteRevokedHolders takes a count of 0 for each revoked holder of the newest confirmation. It needs Replica.mutex.
 func (r *Replica) refuteRevokedHolders(view *store.View) {
 	outbox := r.applyRefutations(view).Outbox
-	if index := findNewestConfirmed(outbox); index >= 0 {
+	if index := outbox.FindNewestConfirmed(); index >= 0 {
 		entry := outbox[index]
 		for _, confirmed := range []store.Confirmation{entry.Peer, entry.Relay} {
 			if r.hasRevokedHolder(confirmed) {
@@ -175,7 +185,11 @@ func (r *Replica) withdrawVoidConfirmations(now time.Time) error {
 	r.mutex.Lock()
 	r.upload.refutations = slices.DeleteFunc(r.upload.refutations, func(count peerCount) bool { return slices.Contains(refutations, count) })
 	r.mutex.Unlock()
-	return r.store.SaveRefutations(nil)
+	err := errors.Join(r.store.SaveRefutations(nil), r.store.WithdrawEarlierWrites())
+	if r.State() == StateReady {
+		err = errors.Join(err, r.store.MigrateConfirmation())
+	}
+	return err
 }
 
 // listPeerCounts returns the latest counts of the connected peers. It needs Replica.mutex.

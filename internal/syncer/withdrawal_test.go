@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -140,7 +141,7 @@ func TestCopiesOfWithdrawnWritesWaitForFreeSpace(t *testing.T) {
 }
 
 // The outbox keeps the last 17 confirmed writers.
-func TestKnownFaultWithdrawalOmitsEvictedWriters(t *testing.T) {
+func TestWithdrawalIncludesEvictedWriters(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
@@ -153,7 +154,66 @@ func TestKnownFaultWithdrawalOmitsEvictedWriters(t *testing.T) {
 	tablet.withholdFrom(1)
 	network.connect(tablet, relay)
 	network.maintainFor(10 * time.Second)
-	tablet.requireUnreplicated(17)
+	tablet.requireUnreplicated(20)
+}
+
+func TestWithdrawalOfEvictedWritersIsDurableAndEnds(t *testing.T) {
+	t.Parallel()
+	for _, isPruned := range []bool{false, true} {
+		network := newTestNetwork(t)
+		relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+		tablet.author = "writer"
+		for range 40 {
+			tablet.restart()
+			tablet.write("key", 2)
+		}
+		restarts := []func(){func() {}, tablet.restart, tablet.restartWithoutIndex}
+		for round := range 2 {
+			tablet.waitForConfirmation(relay)
+			requireNoError(t, tablet.store.Checkpoint())
+			if isPruned && round == 0 {
+				tablet.pruneLog()
+				restarts = restarts[:2]
+			}
+			network.revoked = []string{"relay"}
+			for _, restart := range restarts {
+				restart()
+				network.maintainFor(5 * time.Second)
+				requireNoError(t, tablet.store.Checkpoint())
+				tablet.requireUnreplicated(80)
+				if !isPruned {
+					tablet.requirePrunable(false)
+				}
+			}
+			network.revoked = nil
+		}
+		tablet.waitForConfirmation(relay)
+		requireNoError(t, tablet.store.Checkpoint())
+		tablet.restart()
+		tablet.requireUnreplicated(0)
+	}
+}
+
+// Release 10de175 has saved no holder.
+func TestRevocationWithdrawsAdoptedConfirmations(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	for range 3 {
+		tablet.restart()
+		tablet.write("key", 2)
+	}
+	relay.copyLog(tablet)
+	for _, entry := range tablet.store.View().Replication.Outbox {
+		requireNoError(t, tablet.store.SaveConfirmation(store.ConfirmEntry(entry, true)))
+	}
+	link := network.connect(tablet, relay)
+	network.maintainFor(time.Second)
+	link.close(nil)
+	tablet.requireUnreplicated(0)
+	network.revoked = []string{"relay"}
+	network.maintainFor(5 * time.Second)
+	tablet.requireUnreplicated(7) // The tablet has also written the genesis block.
 }
 
 // restartWithFullDiskSwitch returns a switch that makes all writes to the log, and the creation of any file, fail.

@@ -139,6 +139,8 @@ func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 		f.Replication.join(ReadOutbox(reader)...)
 	case keyspace.Holders:
 		f.Replication.Outbox.readHolders(reader)
+	case keyspace.EarlierWrites:
+		f.Replication.EarlierCount, f.Replication.hasEarlierWithdrawal = reader.Uint(), m.Value != nil
 	case keyspace.WithdrawnRanges:
 		f.Replication.readWithdrawnRanges(reader)
 	default:
@@ -170,9 +172,13 @@ func Load(checkpoint []byte, indexDB *index.DB) (f *Frontier, err error) {
 	}
 	for _, prefix := range []string{
 		keyspace.Forks, keyspace.History, keyspace.Fill, keyspace.Purges, keyspace.Replication, keyspace.Staging,
-		keyspace.Corrections, keyspace.Holders, string(keyspace.Missing), string(keyspace.StagedTip),
+		keyspace.Corrections, keyspace.Holders, keyspace.EarlierWrites, string(keyspace.Missing), string(keyspace.StagedTip),
 	} {
 		if defect.IsEnabled(defect.UnlistedMissingBlock) && prefix == string(keyspace.Missing) {
+			continue
+		}
+		// A checkpoint with an outbox includes the confirmations of store format 2, or their withdrawal.
+		if prefix == keyspace.Replication && len(f.Replication.Outbox) > 0 {
 			continue
 		}
 		err = errors.Join(err, indexDB.Visit([]byte(prefix), func(key, value []byte) error {

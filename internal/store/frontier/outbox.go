@@ -179,6 +179,7 @@ func (o Outbox) Join(entries ...OutboxEntry) Outbox {
 func (r *Replication) join(entries ...OutboxEntry) {
 	outbox := r.Outbox.Join(entries...)
 	r.applyHolderChanges(outbox)
+	r.confirmEarlierWrites(outbox)
 	r.advance(outbox.FindConfirmedEnd(false), outbox.FindConfirmedEnd(true))
 	var peerCount, relayCount, truncatedCount int
 	for index := len(outbox) - 2; index >= 0; index-- {

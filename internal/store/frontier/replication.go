@@ -19,6 +19,9 @@ type Replication struct {
 	RelayEnd uint64
 	// Unreplicated lists the local writes from PeerEnd on, in log order.
 	Unreplicated []mergelog.Range
+	// EarlierCount is the number of unreplicated local writes without an entry in Outbox. It is 0 unless hasEarlierWithdrawal.
+	EarlierCount         uint64
+	hasEarlierWithdrawal bool
 	// evicted has the index mutations for the entries that the current record has removed from Outbox, and for changed holders. Frontier.Apply takes them.
 	evicted []mergelog.Mutation
 }
@@ -35,7 +38,7 @@ func (r *Replication) CountPositions() (count uint64) {
 func (r *Replication) CountUnreplicated() uint64 {
 	count := r.CountPositions()
 	// A joined range overstates the count. The sequence numbers limit it, unless an unconfirmed block has none.
-	var sequenceCount uint64
+	sequenceCount := r.EarlierCount
 	for _, entry := range r.Outbox {
 		if entry.IsConfirmed(false) {
 			continue
@@ -53,6 +56,7 @@ func (r *Replication) CountUnreplicated() uint64 {
 
 // CountUnconfirmed is CountUnreplicated, but includes the salvaged writes that have no log position yet.
 func (r *Replication) CountUnconfirmed() (count uint64) {
+	count = r.EarlierCount
 	for _, entry := range r.Outbox {
 		count += entry.Last.Dot.Sequence - min(entry.Last.Dot.Sequence, entry.Peer.Count)
 	}

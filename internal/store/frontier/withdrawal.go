@@ -32,6 +32,51 @@ func (o Outbox) HasWithdrawal() bool {
 	return slices.ContainsFunc(o, func(e OutboxEntry) bool { return e.Revision > 0 && !e.IsConfirmed(false) })
 }
 
+// FindNewestConfirmed returns the index of the last entry with a confirmed block, or -1. Its holder has the blocks of the earlier entries too.
+func (o Outbox) FindNewestConfirmed() int {
+	for index, entry := range slices.Backward(o) {
+		if entry.Peer.Count > 0 && entry.Last.ID != (block.ID{}) {
+			return index
+		}
+	}
+	return -1
+}
+
+// isFullyWithdrawn reports whether o has lost its last confirmation. That of a truncated entry does not count, since later writers may be evicted.
+func (o Outbox) isFullyWithdrawn() bool {
+	return o.HasWithdrawal() && !slices.ContainsFunc(o, func(e OutboxEntry) bool { return e.Peer.Count > 0 && !e.IsTruncated })
+}
+
+// NeedsEarlierWithdrawal reports whether the outbox has lost its last confirmation, and the writes before its own still count as replicated.
+func (r *Replication) NeedsEarlierWithdrawal() bool {
+	return !r.hasEarlierWithdrawal && r.Outbox.isFullyWithdrawn()
+}
+
+// MakeEarlierWritesMutation returns the mutation that sets Replication.EarlierCount to count, until the next confirmation.
+func MakeEarlierWritesMutation(count uint64) mergelog.Mutation {
+	return mergelog.Mutation{Key: keyspace.EarlierWrites, Value: codec.AppendUints(nil, count)}
+}
+
+// confirmEarlierWrites ends their withdrawal if next, the outbox that is about to replace r.Outbox, has a confirmed block.
+func (r *Replication) confirmEarlierWrites(next Outbox) {
+	if r.hasEarlierWithdrawal && !next.isFullyWithdrawn() {
+		r.EarlierCount, r.hasEarlierWithdrawal = 0, false
+		r.evicted = append(r.evicted, mergelog.Mutation{Key: keyspace.EarlierWrites})
+	}
+}
+
+// WithDefaultHolder returns e with name as the holder of each confirmation of at most count blocks that has none. isRelay is the role of name.
+func (e OutboxEntry) WithDefaultHolder(name string, isRelay bool, count uint64) OutboxEntry {
+	lacksHolder := func(c Confirmation) bool { return c.Holder == "" && c.Count > 0 && c.Count <= count }
+	if lacksHolder(e.Peer) {
+		e.Peer.Holder = name
+	}
+	if isRelay && lacksHolder(e.Relay) {
+		e.Relay.Holder = name
+	}
+	return e
+}
+
 // WithHolder returns e with name as the holder of the confirmations that have risen since previous.
 func (e OutboxEntry) WithHolder(name string, previous OutboxEntry) OutboxEntry {
 	if e.Peer.Count > previous.Peer.Count {

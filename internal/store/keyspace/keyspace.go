@@ -13,6 +13,7 @@ import (
 // mutations; a checkpoint derives Position, Location and State; the value copier writes Value.
 const (
 	Checkpoint      = "ac" // frontier and first unreplayed segment
+	EarlierWrites   = "ae" // the number of withdrawn local writes without an entry in the outbox
 	Forks           = "af" // the forked writers
 	History         = "ah" // the holes of the log
 	Fill            = "al" // + end of a hole: its fill
