@@ -47,9 +47,7 @@ func (n *Node) Status() Status {
 		Counters: counters,
 		Peers:    n.describePeers(sync.Peers, view.End), Missing: []MissingBlock{},
 	}
-	if run.store.HasOrphans() {
-		status.UnreplicatedBlocks = replication.CountUnconfirmed()
-	}
+	status.UnreplicatedBlocks += run.store.CountSalvagedWrites(replication)
 	download, upload := run.replica.GetBacklogs(time.Now())
 	status.LagBytes, status.LagSeconds = download.ByteCount, download.Age.Round(time.Millisecond).Seconds()
 	status.UnreplicatedBytes, status.UnreplicatedSeconds = upload.ByteCount, upload.Age.Round(time.Millisecond).Seconds()

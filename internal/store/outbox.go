@@ -40,6 +40,14 @@ func (s *Store) findOwnEntryIn(outbox Outbox, writer block.Writer) (entry Outbox
 	return entry, found, err
 }
 
+// CountSalvagedWrites returns the unconfirmed local writes that replication.CountUnreplicated omits, since they are not merged after a salvage.
+func (s *Store) CountSalvagedWrites(replication *Replication) uint64 {
+	if !s.HasOrphans() {
+		return 0
+	}
+	return replication.CountUnconfirmed() - replication.CountUnreplicated()
+}
+
 // isGivenUp reports whether the block with dot was reissued or reported as destroyed, also if outbox has evicted its writer.
 // It joins the error of a failed lookup with *lookupError.
 func (s *Store) isGivenUp(outbox Outbox, dot block.Dot, lookupError *error) bool {

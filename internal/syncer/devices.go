@@ -225,7 +225,7 @@ func (s *Session) observeDevice(now time.Time) {
 	}
 	r.devices.table.Observe(now, s.peer.Name, readiness.Condition{
 		Version: s.hello.Release, OwnHealth: health, LastContact: s.getLastReceived(),
-		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: s.countUnsentBlocks(view),
+		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: s.countUnsentBlocks(view) + latest.SalvagedBlocks,
 		Position: readiness.MakePosition(s.hello.RunID, readiness.Durable{State: latest.State, Epoch: latest.Epoch}, latest.End),
 	}, s.fetch.Relation == RelationSubscriber)
 }
@@ -246,7 +246,7 @@ func (r *Replica) observeDevices(now time.Time) uint64 {
 	r.raiseOwnMark()
 	r.devices.table.Observe(now, r.config.Name, readiness.Condition{
 		Version: r.config.Release, OwnHealth: r.devices.health, LastContact: now,
-		SharedCount: view.End, LagBlocks: lagBlocks, UnreplicatedBlocks: r.applyRefutations(view).CountUnreplicated(),
+		SharedCount: view.End, LagBlocks: lagBlocks, UnreplicatedBlocks: r.countUnreplicatedWrites(view),
 		Position: readiness.MakePosition(r.config.RunID, r.readiness.machine.GetCurrent(), view.End),
 	}, false)
 	for _, s := range r.sessions {

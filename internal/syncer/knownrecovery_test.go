@@ -11,29 +11,6 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-func TestKnownFaultUploadBacklogOmitsSalvagedWrites(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	relay.write("pruned", 10)
-	uplink := network.connect(tablet, relay)
-	network.maintainFor(10 * time.Second)
-	uplink.close(errors.New("cut"))
-	tablet.pruneLog()
-	tablet.write("offline", 1)
-	network.maintainFor(time.Second)
-	if _, upload := tablet.GetBacklogs(network.now); upload.ByteCount == 0 {
-		t.Fatalf("the upload backlog is %+v before the rebuild, expected the offline write", upload)
-	}
-	tablet.restartWithRebuild()
-	network.maintainFor(time.Second)
-	if count := tablet.store.View().Replication.CountUnconfirmed(); count != 1 {
-		t.Fatalf("CountUnconfirmed = %d, expected 1", count)
-	}
-	_, upload := tablet.GetBacklogs(network.now)
-	knownfault.ExpectFailure(t, upload.ByteCount != 0, "unreplicated_bytes is 0 with the only copy of a write")
-}
-
 func TestKnownFaultTwoBriefRefusalsEndAnUpload(t *testing.T) {
 	t.Parallel()
 	relay, wiped, holder, uplink := startUploadWithAWithheldBlock(t)

@@ -38,13 +38,13 @@ func (s *Session) sendAnnouncement(now time.Time) {
 		IsFull: r.space.isAnnounced, Lineage: uint64(view.Lineage), LeadsToRelay: s.leadsToRelay(),
 		HasWaited: now.Before(r.gaps.waitedUntil), HasUploads: s.hasUploadsToForward(now),
 	}
-	a.IsProvisional = r.readiness.machine.IsProvisional()
+	a.IsProvisional, a.SalvagedBlocks = r.readiness.machine.IsProvisional(), r.store.CountSalvagedWrites(replication)
 	if s.peer.IsRelay {
 		a.OwnHealth = r.devices.health
 	}
 	sent := &s.offer.sent
 	hasNews := a.Digest != sent.Digest || a.UnreplicatedBlocks != sent.UnreplicatedBlocks || a.UnstoredBlocks != sent.UnstoredBlocks ||
-		a.Lineage != sent.Lineage
+		a.Lineage != sent.Lineage || a.SalvagedBlocks != sent.SalvagedBlocks
 	if (!hasNews || s.hello.IsUploadOnly) && a.State == sent.State && a.Epoch == sent.Epoch && a.OwnHealth == sent.OwnHealth && a.IsFull == sent.IsFull &&
 		a.LeadsToRelay == sent.LeadsToRelay && a.IsProvisional == sent.IsProvisional && a.HasUploads == sent.HasUploads {
 		return

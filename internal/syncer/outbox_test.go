@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -264,5 +265,40 @@ func TestSalvagedRelayWaitsForItsOwnBlocksBehindATabletsGap(t *testing.T) {
 	network.connect(tablet, relay)
 	if relay.waitUntilReady(); !relay.hasKey("destroyed/0") || !relay.hasKey("later/0") {
 		t.Fatal("the relay serves without its acknowledged writes, which the connected tablet has")
+	}
+}
+
+func TestUploadBacklogIncludesSalvagedWrites(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.write("pruned", 10)
+	uplink := network.connect(tablet, relay)
+	network.maintainFor(10 * time.Second)
+	uplink.close(errors.New("cut"))
+	tablet.pruneLog()
+	tablet.write("offline", 1)
+	network.maintainFor(time.Second)
+	if _, upload := tablet.GetBacklogs(network.now); upload.ByteCount == 0 {
+		t.Fatalf("the upload backlog is %+v before the rebuild, expected the offline write", upload)
+	}
+	tablet.restartWithRebuild()
+	network.maintainFor(time.Second)
+	if count := tablet.store.View().Replication.CountUnconfirmed(); count != 1 {
+		t.Fatalf("CountUnconfirmed = %d, expected 1", count)
+	}
+	if _, upload := tablet.GetBacklogs(network.now); upload.ByteCount == 0 {
+		t.Fatal("unreplicated_bytes is 0 with the only copy of a write")
+	}
+	relay.withholdFrom(1)
+	network.connect(tablet, relay)
+	network.maintainFor(2 * time.Second)
+	if report := relay.getReport("tablet"); report.UnreplicatedBlocks != 1 || relay.hasKey("offline/0") {
+		t.Fatalf("the fleet view has %+v, expected 1 unreplicated block that the relay lacks", report)
+	}
+	relay.SetFaults(nil, false)
+	network.maintainUntil(2*time.Minute, "the fleet view has no unreplicated block", func() bool { return relay.getReport("tablet").UnreplicatedBlocks == 0 })
+	if !relay.hasKey("offline/0") {
+		t.Fatal("the relay lacks the salvaged write")
 	}
 }

@@ -85,6 +85,8 @@ type Announce struct {
 	// End counts the merged blocks.
 	End, UnreplicatedBlocks uint64
 	HeadCount               uint64
+	// SalvagedBlocks counts the sender's unreplicated writes that are not merged after a rebuild. End and UnreplicatedBlocks omit them.
+	SalvagedBlocks uint64
 	// Confirmed has, for writers with UnreplicatedBlocks, the count that those blocks follow. Check is not set.
 	Confirmed []Count
 	// Heads are the oldest and the newest heads.
@@ -114,6 +116,7 @@ func (m *Announce) listFields() []field {
 		{3, "end", makeUint(&m.End)},
 		{4, "unreplicated", makeUint(&m.UnreplicatedBlocks)},
 		{30, "confirmed", makeStructs(&m.Confirmed, MaxOutboxWriters)},
+		{31, "salvaged", makeUint(&m.SalvagedBlocks)},
 		{5, "head-count", makeUint(&m.HeadCount)},
 		{6, "heads", makeRefs(&m.Heads, MaxAnnouncedHeads)},
 		{7, "epoch", makeUint(&m.Epoch)},
