@@ -11,7 +11,7 @@ A revocation enters as a count of 0. If the commit fails, maintenance overwrites
 
 **Rejected.** A withdrawn entry in `LASTWRITE` would outrank the log's confirmation even after the relay has received the writes again. A refutation ends with the relay's next count.
 
-**Limits.** A restart forgets an uncommitted withdrawal, until the device reaches that peer again, if it precedes the next step of maintenance, or if the overwrite fails.
+**Limits.** A restart forgets an uncommitted withdrawal, until the device reaches that peer again, if it precedes the next step of maintenance, or if the disk refuses both the overwrite and [the removal](bug-restart-forgets-unsaved-withdrawal.md).
 That needs a full file system that copies on write, or a disk that was already full when a start first tried to allocate the file.
 
 **Cost.** A file of 2 KiB, and its fsync whenever the counts change on a full disk. Until the commit, another peer takes a confirmation over only if it has all blocks of that writer.

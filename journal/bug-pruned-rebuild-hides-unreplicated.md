@@ -8,7 +8,7 @@
 
 **Rejected.** The same count in announcements: peers derive a mark from it and the length of the log, which does not include those writes.
 
-**Not fixed.** The fleet view and `unreplicated_bytes` omit those writes, and no count has unmerged writes of format 1.
+**Not fixed.** No count has unmerged writes of format 1. The fleet view had [the same fault](bug-upload-backlog-omits-salvaged-writes.md).
 
 **Cost.** A destroyed write counts until the node reports it as lost.
 

@@ -1,44 +1,11 @@
 package syncer
 
 import (
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
 	"github.com/norvane/dagkv/internal/wire"
 )
-
-// On a full copy-on-write file system, the overwrite of the file of refutations fails too.
-func TestKnownFaultRestartForgetsAnUnsavedWithdrawal(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	isFull := tablet.restartWithFullDiskSwitch()
-	tablet.fs = errorfs.Wrap(tablet.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, "REFUTED") {
-			return syscall.ENOSPC
-		}
-		return nil
-	}))
-	tablet.restart()
-	tablet.write("key", 20)
-	tablet.waitForConfirmation(relay)
-	requireNoError(t, tablet.store.Checkpoint())
-	isFull.Store(true)
-	relay.replaceDisk(StateReady)
-	tablet.withholdFrom(1)
-	network.connect(tablet, relay)
-	network.maintainFor(3 * time.Second)
-	tablet.requireUnreplicated(20)
-	tablet.close()
-	isFull.Store(false)
-	tablet.open()
-	_, upload := tablet.GetBacklogs(network.now)
-	expectFailure(t, upload.BlockCount == 20, "the only copy of 20 writes counts as replicated after a restart")
-}
 
 // A wiped relay of release 10de175 sends no count of 0.
 func TestKnownFaultWipeOfAnEarlierPeerIsNotNoticed(t *testing.T) {

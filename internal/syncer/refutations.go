@@ -82,6 +82,27 @@ func encodeRefutations(refutations []peerCount) (content []byte) {
 	return content
 }
 
+// loadRefutations returns those of the last run. If the disk has refused them, it returns a count of 0 for every holder, which any peer's count corrects.
+func loadRefutations(replicaStore *store.Store) (refutations []peerCount) {
+	content, isLost := replicaStore.GetRefutations()
+	if !isLost {
+		return decodeRefutations(content)
+	}
+	for _, entry := range replicaStore.View().Replication.Outbox {
+		if entry.Positions.End == 1 {
+			continue // Every peer has the genesis block.
+		}
+		count := store.ContextEntry{Writer: entry.GetWriter()}
+		if entry.Relay.Count > 0 {
+			refutations = append(refutations, peerCount{count, entry.Relay.Holder, true})
+		}
+		if entry.Peer.Count > 0 && (entry.Relay.Count == 0 || entry.Peer.Holder != entry.Relay.Holder) {
+			refutations = append(refutations, peerCount{count, entry.Peer.Holder, false})
+		}
+	}
+	return refutations
+}
+
 func decodeRefutations(content []byte) (refutations []peerCount) {
 	for reader := codec.NewReader(content); reader.Len() > 0; {
 		entry := store.ContextEntry{Writer: block.Writer(reader.Uint()), Count: reader.Uint(), Check: uint32(reader.Uint())}

@@ -193,7 +193,7 @@ func New(now time.Time, config Config) (*Replica, error) {
 	if err := errors.Join(r.loadReadiness(), r.resumeDownload(now), config.FS.RemoveAll(r.getCacheDirectory())); err != nil {
 		return nil, err
 	}
-	r.upload.refutations = decodeRefutations(r.store.GetRefutations())
+	r.upload.refutations = loadRefutations(r.store)
 	r.upload.recordedBytes = r.store.View().LocalBytes // Those of a salvage are of unknown age.
 	r.updateUploadMeter(now, r.store.View())
 	r.saveRecord(now)

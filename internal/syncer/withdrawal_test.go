@@ -380,3 +380,38 @@ func TestPendingWithdrawalRepeatsNoCountRequests(t *testing.T) {
 	}
 	tablet.requireUnreplicated(0)
 }
+
+// On a full copy-on-write file system, the overwrite of the file of refutations fails too.
+func TestRestartKeepsAnUnsavedWithdrawal(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	isFull := tablet.restartWithFullDiskSwitch()
+	tablet.fs = errorfs.Wrap(tablet.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, "REFUTED") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	tablet.restart()
+	tablet.write("key", 20)
+	tablet.waitForConfirmation(relay)
+	requireNoError(t, tablet.store.Checkpoint())
+	isFull.Store(true)
+	relay.replaceDisk(StateReady)
+	tablet.withholdFrom(1)
+	network.connect(tablet, relay)
+	network.maintainFor(3 * time.Second)
+	tablet.requireUnreplicated(20)
+	// The second start precedes any maintenance.
+	for range 2 {
+		tablet.close()
+		isFull.Store(false)
+		tablet.open()
+		tablet.requireUnreplicated(20)
+	}
+	network.maintainFor(time.Second)
+	tablet.waitForConfirmation(relay)
+	tablet.restart()
+	tablet.requireUnreplicated(0)
+}

@@ -55,6 +55,9 @@ const (
 	NetworkDirectoryName = "network"
 )
 
+// RefutedMarkerFileName is an empty file in a store's directory. It says that a start has allocated RefutedFileName.
+const RefutedMarkerFileName = "REFUTED.allocated"
+
 // HoleHeadsFileName is a file in the directory of an index that has, or is about to have, a hole.
 const HoleHeadsFileName = "HEADS"
 
