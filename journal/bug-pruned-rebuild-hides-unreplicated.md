@@ -8,7 +8,7 @@
 
 **Rejected.** The same count in announcements: peers derive a mark from it and the length of the log, which does not include those writes.
 
-**Not fixed.** No count has unmerged writes of format 1. The fleet view had [the same fault](bug-upload-backlog-omits-salvaged-writes.md).
+**Limit.** The unmerged writes of format 1 [count as one](bug-destroyed-format-1-write-is-not-reported.md). The fleet view had [the same fault](bug-upload-backlog-omits-salvaged-writes.md).
 
 **Cost.** A destroyed write counts until the node reports it as lost.
 

@@ -12,6 +12,6 @@
 
 **Cost.** One more query per batch of up to 512 such orphans in each pass.
 
-**Open.** If no relay in reach recognises the blocks either, they are still reissued, which keeps the data.
+**Open.** If no relay in reach recognises the blocks either, those after [the last live one](bug-format-1-writes-are-reissued-without-their-relay.md) are still reissued, which keeps the data.
 
 **Tests.** `TestSalvagedTabletDoesNotReissueFormat1WritesThatARelayHas`, and the case.

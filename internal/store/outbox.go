@@ -45,7 +45,11 @@ func (s *Store) CountSalvagedWrites(replication *Replication) uint64 {
 	if !s.HasOrphans() {
 		return 0
 	}
-	return replication.CountUnconfirmed() - replication.CountUnreplicated()
+	count := replication.CountUnconfirmed()
+	if s.lastLegacyWrite.Load() != nil {
+		count = max(count, 1) // The writes of format 1 have no sequence numbers.
+	}
+	return count - replication.CountUnreplicated()
 }
 
 // isGivenUp reports whether the block with dot was reissued or reported as destroyed, also if outbox has evicted its writer.
@@ -175,7 +179,10 @@ func (s *Store) restoreMissingEntries(ctx context.Context) error {
 	if err = errors.Join(s.salvageOutbox(missing), s.Sync()); err == nil && len(last) > 0 {
 		s.clearLastWrite()
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.loadLastLegacyWrite()
 }
 
 // salvageOutbox joins entries of an earlier log with the outbox.

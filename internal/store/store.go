@@ -205,6 +205,8 @@ type Store struct {
 	hasCopyFiles    atomic.Bool
 	// migratedPeerEnd is the last Replication.PeerEnd for which MigrateConfirmation has found no entry to add.
 	migratedPeerEnd atomic.Uint64
+	// lastLegacyWrite is the content of layout.LastLegacyWriteFileName, or nil.
+	lastLegacyWrite atomic.Pointer[lastLegacyWrite]
 	// hasCheckedReplay says that checkpointUncopied has succeeded.
 	hasCheckedReplay atomic.Bool
 	damage           recovery.DamageSet

@@ -26,7 +26,8 @@ func TestKnownFaultTwoBriefRefusalsEndAnUpload(t *testing.T) {
 	knownfault.ExpectFailure(t, wiped.State() != StateReady || wiped.hasKey("shown/9"), "the wiped device is ready without a write that it had shown")
 }
 
-func TestKnownFaultFormat1WritesAreReissuedWhileTheirRelayIsDisconnected(t *testing.T) {
+// No live version proves the last write.
+func TestKnownFaultOverwrittenLastFormat1WriteIsReissued(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
@@ -37,12 +38,12 @@ func TestKnownFaultFormat1WritesAreReissuedWhileTheirRelayIsDisconnected(t *test
 		relay.writeLegacy(fmt.Sprint("key/", index), 10)
 		tablet.writeLegacy(fmt.Sprint("key/", index), 10)
 	}
-	requireNoError(t, relay.store.Write(&store.Write{Author: "office", Now: network.now, Operations: []store.Operation{{Key: []byte("key/5"), Value: []byte("done")}}}))
+	requireNoError(t, relay.store.Write(&store.Write{Author: "office", Now: network.now, Operations: []store.Operation{{Key: []byte("key/9"), Value: []byte("done")}}}))
 	witness := network.addNodeFromStateWithRole("witness", true, relay)
 	tablet.author = "writer"
 	tablet.restartWithRebuild()
 	network.connect(tablet, witness)
 	tablet.waitUntilReady()
 	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
-	knownfault.ExpectFailure(t, len(tablet.listVersions("key/5")) < 2, "an overwritten value returns as a conflict")
+	knownfault.ExpectFailure(t, len(tablet.listVersions("key/9")) < 2, "an overwritten value returns as a conflict")
 }

@@ -73,16 +73,33 @@ func (r *Replica) abandonRepairs(damage []store.Range) (more bool, err error) {
 	return false, nil
 }
 
+// hasCaughtUpWithRelays reports whether view has all that the relays have. It needs Replica.mutex.
+func (r *Replica) hasCaughtUpWithRelays(view *store.View) bool {
+	phase := r.readiness.machine.GetPhase()
+	// A node that was forced to be ready has skipped the barrier.
+	return phase == readiness.PhaseRestoringWrites || phase == readiness.PhaseReady && slices.ContainsFunc(r.sessions, func(s *Session) bool {
+		return (s.peer.IsRelay || r.config.IsRelay) && s.offer.hasAnnouncement && s.hasMergedLatest(view)
+	})
+}
+
+// settleLastLegacyWrite reports the loss of the last write of format 1 once no relay can supply it. It takes the mutex itself.
+func (r *Replica) settleLastLegacyWrite() {
+	if err := r.store.SettleLastLegacyWrite(func() bool {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return r.hasCaughtUpWithRelays(r.store.View())
+	}); err != nil {
+		r.logger.Debug("cannot settle the last write of format 1 yet", "error", err)
+	}
+}
+
 // settleOutbox reports whether every intact local write is visible, and every destroyed one reported.
 // Once the node has all that the relays have, it gives up the blocks that the other local writes wait for.
 func (r *Replica) settleOutbox(now time.Time) (isSettled bool, err error) {
 	o := &r.orphans
 	r.mutex.Lock()
 	view, phase := r.store.View(), r.readiness.machine.GetPhase()
-	// A node that was forced to be ready has skipped the barrier.
-	hasCaughtUp := phase == readiness.PhaseRestoringWrites || phase == readiness.PhaseReady && slices.ContainsFunc(r.sessions, func(s *Session) bool {
-		return (s.peer.IsRelay || r.config.IsRelay) && s.offer.hasAnnouncement && s.hasMergedLatest(view)
-	})
+	hasCaughtUp := r.hasCaughtUpWithRelays(view)
 	_, knowsRelay := r.devices.table.FindOtherRelay()
 	isDownloading, isOffered := r.isDownloading(), slices.ContainsFunc(r.sessions, (*Session).mayHaveMissingBlock)
 	// An exact state names the forked blocks in the hole, so the orphans can then merge.
@@ -99,6 +116,9 @@ func (r *Replica) settleOutbox(now time.Time) (isSettled bool, err error) {
 	if isDownloading || (isOffered || canBecomeExact) && now.Sub(o.caughtUpAt) < offerGracePeriod {
 		loss, err := r.store.AssessLoss()
 		return err == nil && loss == store.Loss{}, err
+	}
+	if err := r.store.MarkLiveOrphans(); err != nil {
+		return false, err
 	}
 	err = r.store.ReissueOrphans(phase == readiness.PhaseRestoringWrites && knowsRelay && !isOffered)
 	return err == nil, err

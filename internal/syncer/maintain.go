@@ -17,6 +17,7 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 		r.logger.Debug("cannot withdraw a confirmation yet", "error", err)
 	}
 	hasDiskWork := r.maintainDisk(now)
+	r.settleLastLegacyWrite()
 	hasDiskWork = r.server.StepEncoder(ctx) || hasDiskWork
 	r.server.TrimSegments()
 	// This precedes pruning, which could delete the blocks that it reads.

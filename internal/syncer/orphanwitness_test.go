@@ -52,7 +52,7 @@ func TestSalvagedTabletDoesNotReissueFormat1WritesThatARelayHas(t *testing.T) {
 		relay.writeLegacy(fmt.Sprint("key/", index), 10)
 		tablet.writeLegacy(fmt.Sprint("key/", index), 10)
 	}
-	requireNoError(t, relay.store.Write(&store.Write{Author: "office", Now: network.now, Operations: []store.Operation{{Key: []byte("key/5"), Value: []byte("done")}}}))
+	requireNoError(t, relay.store.Write(&store.Write{Author: "office", Now: network.now, Operations: []store.Operation{{Key: []byte("key/9"), Value: []byte("done")}}}))
 	neighbour := network.addNodeFromState("neighbour", relay)
 	network.connect(neighbour, relay)
 	tablet.author = "writer"
@@ -60,7 +60,7 @@ func TestSalvagedTabletDoesNotReissueFormat1WritesThatARelayHas(t *testing.T) {
 	network.connect(tablet, neighbour)
 	tablet.waitUntilReady()
 	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
-	if versions := tablet.listVersions("key/5"); len(versions) != 1 {
+	if versions := tablet.listVersions("key/9"); len(versions) != 1 {
 		t.Errorf("the overwritten key has the versions %v, expected one", versions)
 	}
 }
@@ -78,7 +78,7 @@ func TestPrunedRelayAsksOtherRelaysAboutFormat1Orphans(t *testing.T) {
 			relay.writeLegacy(fmt.Sprint("key/", index), 10)
 			tablet.writeLegacy(fmt.Sprint("key/", index), 10)
 		}
-		requireNoError(t, relay.store.Write(&store.Write{Author: "office", Now: network.now, Operations: []store.Operation{{Key: []byte("key/5"), Value: []byte("done")}}}))
+		requireNoError(t, relay.store.Write(&store.Write{Author: "office", Now: network.now, Operations: []store.Operation{{Key: []byte("key/9"), Value: []byte("done")}}}))
 		witness := network.addNodeFromStateWithRole("witness", true, relay)
 		witness.config.RetentionBytes = unlimitedRetentionBytes // With a limit, it fills no holes.
 		network.connect(witness, relay)
@@ -92,8 +92,32 @@ func TestPrunedRelayAsksOtherRelaysAboutFormat1Orphans(t *testing.T) {
 		network.connect(tablet, witness)
 		tablet.waitUntilReady()
 		network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
-		if versions := tablet.listVersions("key/5"); len(versions) != 1 {
+		if versions := tablet.listVersions("key/9"); len(versions) != 1 {
 			t.Errorf("with hasNeighbour = %t, the overwritten key has the versions %v, expected one", hasNeighbour, versions)
 		}
+	}
+}
+
+func TestLiveVersionKeepsEarlierFormat1WritesFromAReissue(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	relay.writeLegacy("pruned", 9)
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	for index := range 10 {
+		relay.writeLegacy(fmt.Sprint("key/", index), 10)
+		tablet.writeLegacy(fmt.Sprint("key/", index), 10)
+	}
+	requireNoError(t, relay.store.Write(&store.Write{Author: "office", Now: network.now, Operations: []store.Operation{{Key: []byte("key/5"), Value: []byte("done")}}}))
+	witness := network.addNodeFromStateWithRole("witness", true, relay)
+	tablet.writeLegacy("unsent", 11)
+	tablet.author = "writer"
+	tablet.restartWithRebuild()
+	network.connect(tablet, witness)
+	tablet.waitUntilReady()
+	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
+	if versions := tablet.listVersions("key/5"); len(versions) != 1 || !tablet.hasKey("unsent") {
+		t.Errorf("the overwritten key has the versions %v, expected one, and the unsent write", versions)
 	}
 }

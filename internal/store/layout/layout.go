@@ -58,6 +58,9 @@ const (
 // RefutedMarkerFileName is an empty file in a store's directory. It says that a start has allocated RefutedFileName.
 const RefutedMarkerFileName = "REFUTED.allocated"
 
+// LastLegacyWriteFileName is a file in a store's directory. It names the last unconfirmed local write of format 1.
+const LastLegacyWriteFileName = "LASTWRITE1"
+
 // HoleHeadsFileName is a file in the directory of an index that has, or is about to have, a hole.
 const HoleHeadsFileName = "HEADS"
 
