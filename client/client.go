@@ -242,6 +242,12 @@ func readError(response *http.Response) error {
 	return decoded.Error
 }
 
+// newForeignResponseError returns a *url.Error for a proxy's server error. As after a lost connection, the node may have executed the request.
 func newForeignResponseError(response *http.Response) error {
-	return fmt.Errorf("%s answered %q, which is not a dagkv API response", response.Request.URL.Host, response.Status)
+	request := response.Request
+	err := fmt.Errorf("%s answered %q, which is not a dagkv API response", request.URL.Host, response.Status)
+	if response.StatusCode >= http.StatusInternalServerError {
+		return &url.Error{Op: request.Method, URL: request.URL.Redacted(), Err: err}
+	}
+	return err
 }

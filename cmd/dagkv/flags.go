@@ -205,7 +205,7 @@ func (f *writeFlags) applyOperations(ctx context.Context, session *session, oper
 	return session.output.printResult(protocol.NewWriteResponse(result, f.isBatch), "version %s\nblock   %s\nposition %s", result.Version, result.Block, result.Position)
 }
 
-// isOutcomeUnknown reports a request that got no response.
+// isOutcomeUnknown reports a request that got no response from the node.
 func isOutcomeUnknown(err error) bool {
 	_, ok := errors.AsType[*url.Error](err)
 	return ok

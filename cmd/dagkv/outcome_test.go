@@ -1,0 +1,22 @@
+package main
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+)
+
+func TestWriteBehindAFailingProxyMayHaveBeenSaved(t *testing.T) {
+	t.Setenv(tokenVariable, "token")
+	for status, isUnknown := range map[int]bool{http.StatusBadGateway: true, http.StatusGatewayTimeout: true, http.StatusForbidden: false} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, "<html>", status) }))
+		t.Cleanup(proxy.Close)
+		command := newRootCommand()
+		command.SetArgs([]string{"put", "--api", proxy.URL, "key", "value"})
+		err := command.ExecuteContext(t.Context())
+		if err == nil || !strings.Contains(err.Error(), http.StatusText(status)) || strings.Contains(err.Error(), "may have been saved") != isUnknown {
+			t.Errorf("status %d gave the error %v; an unknown outcome is expected: %t", status, err, isUnknown)
+		}
+	}
+}
