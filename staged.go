@@ -39,6 +39,10 @@ func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 			return
 		}
 		sorter := stagedSorter{node: n, spans: make(map[uint64]stagedSpan)}
+		if err := sorter.buildProof(ctx); err != nil {
+			yield(Record{}, err)
+			return
+		}
 		for more := true; more; more = sorter.hasLimit {
 			if err := sorter.readWindow(ctx); err != nil {
 				yield(Record{}, err)
@@ -78,6 +82,8 @@ type stagedSpan struct {
 // stagedSorter reads the staged writes in windows of ascending versions, so that its memory does not grow with their size.
 type stagedSorter struct {
 	node *Node
+	// proof has the blocks to omit.
+	proof store.MergeProof
 	// spans, by the cursor that has read each pack, let a pass skip the packs outside its window.
 	spans map[uint64]stagedSpan
 	// window has the writes above the version after, up to limit if hasLimit. windowBytes is their size.
@@ -85,6 +91,19 @@ type stagedSorter struct {
 	windowBytes  int
 	after, limit block.Version
 	hasLimit     bool
+}
+
+// buildProof completes s.proof.
+func (s *stagedSorter) buildProof(ctx context.Context) (err error) {
+	for more := true; more && err == nil; {
+		err = s.node.useStore(func() (err error) {
+			if err = ctx.Err(); err == nil {
+				more, err = s.node.store.ExtendMergeProof(&s.proof)
+			}
+			return err
+		})
+	}
+	return err
 }
 
 // readWindow replaces window with the next one. A state merge moves packs to higher numbers, so each pass reads to the current end.
@@ -122,9 +141,10 @@ func (s *stagedSorter) overlapsWindow(first, last block.Version) bool {
 
 // addWrites adds the writes of source that belong to the window, and returns the lowest and the highest version of all.
 func (s *stagedSorter) addWrites(source *pack.Pack) (first, last block.Version) {
+	isMerged := s.proof.ListMerged(source)
 	for i, hash := range source.Hashes() {
 		for index, operation := range source.Blocks[i].Operations {
-			if operation.Purged {
+			if operation.Purged || isMerged[i] {
 				continue
 			}
 			version := source.Blocks[i].GetVersion(index, &hash)

@@ -12,7 +12,7 @@
 
 **What remains.**
 
-- Without a later snapshot from a sender that knows those blocks, the export still lists them. Asking a peer outside a download was rejected without a trial:
+- Without a later snapshot from a sender that knows those blocks, the export still lists those that [no live version proves merged](bug-staged-export-lists-ancestors-of-live-writes.md). Asking a peer outside a download was rejected without a trial:
   it may merge a block between its announcement and its answer, and a false mark would lose that write.
 - The count that was too high has [its own entry](bug-finish-upgrade-counts-a-block-twice.md).
 

@@ -162,3 +162,28 @@ func TestLaterSnapshotRemovesTheUnplacedBlocksThatItContains(t *testing.T) {
 	requireEqualLines(t, "receiver", receiver.describe(), origin.describe())
 	receiver.requireExported(t, buildPack(t, chain[8:]).Hashes())
 }
+
+// Only chain[3] has a live version among the unplaced blocks. chain[2] is its parent in another pack, and the state lacks chain[8:].
+func TestLiveVersionProvesThatUnplacedAncestorsAreMerged(t *testing.T) {
+	t.Parallel()
+	chain := makeFormat1Chain(t)
+	origin, source, receiver := openReplica(t, "origin", vfs.NewMem()), openReplica(t, "source", vfs.NewMem()), openReplica(t, "receiver", vfs.NewMem())
+	origin.ingestBlocks(t, chain[:6])
+	source.mergeState(origin, true)
+	for _, blocks := range [][]*oracleBlock{chain[2:3], chain[3:4], chain[8:]} {
+		receiver.ingestBlocks(t, blocks)
+	}
+	receiver.mergeState(source, true)
+	receiver.finishMaintenance()
+	var proof store.MergeProof
+	for more := true; more; {
+		var err error
+		more, err = receiver.ExtendMergeProof(&proof)
+		requireNoError(t, err)
+	}
+	for index, expected := range map[int]bool{2: true, 3: true, 8: false, 9: false} {
+		if isMerged := proof.ListMerged(buildPack(t, chain[index:index+1]))[0]; isMerged != expected {
+			t.Errorf("isMerged = %t for block %d, expected %t", isMerged, index, expected)
+		}
+	}
+}

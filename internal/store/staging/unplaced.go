@@ -29,7 +29,7 @@ func (r Reader) ReadNextOrUnplaced(getCounters func() Counters, cursor *uint64, 
 				return p, err
 			}
 		}
-		unplaced, err := r.readUnplaced(counters, number, isStored)
+		unplaced, err := r.ReadUnplaced(counters, number, isStored)
 		return unplaced.Absent, err
 	}
 	// A sweep may stage unplaced blocks again during the read, under a new number.
@@ -40,6 +40,9 @@ func (r Reader) ReadNextOrUnplaced(getCounters func() Counters, cursor *uint64, 
 	}
 	return nil, nil //nolint:nilnil // The cursor is at the end.
 }
+
+// GetUnplacedEnd returns a pack number above those of all unplaced blocks.
+func (s Counters) GetUnplacedEnd() uint64 { return s.restageCursor }
 
 // UnplacedPack is what remains of a former staged pack.
 type UnplacedPack struct {
@@ -52,8 +55,8 @@ type UnplacedPack struct {
 	blockCount int
 }
 
-// readUnplaced returns what remains of the former pack number.
-func (r Reader) readUnplaced(counters Counters, number uint64, isStored func(block.Ref) (bool, error)) (unplaced UnplacedPack, err error) {
+// ReadUnplaced returns what remains of the former pack number.
+func (r Reader) ReadUnplaced(counters Counters, number uint64, isStored func(block.Ref) (bool, error)) (unplaced UnplacedPack, err error) {
 	var p *pack.Pack
 	encoded, err := r.GetValue(keyspace.MakeUnplacedKey(number))
 	if encoded != nil && err == nil {
@@ -76,7 +79,7 @@ func (r Reader) readUnplaced(counters Counters, number uint64, isStored func(blo
 // ReadNextUnplaced is ReadNext for the unplaced blocks that have not been stored again.
 func (r Reader) ReadNextUnplaced(counters Counters, cursor *uint64, isStored func(block.Ref) (bool, error)) (*pack.Pack, error) {
 	return readNext(counters, cursor, func(number uint64) (*pack.Pack, error) {
-		unplaced, err := r.readUnplaced(counters, number, isStored)
+		unplaced, err := r.ReadUnplaced(counters, number, isStored)
 		return unplaced.Absent, err
 	})
 }
@@ -84,7 +87,7 @@ func (r Reader) ReadNextUnplaced(counters Counters, cursor *uint64, isStored fun
 // FindUnplaced returns the first former pack numbered *cursor or higher of which anything remains, and advances the cursor.
 func (r Reader) FindUnplaced(counters Counters, cursor *uint64, isStored func(block.Ref) (bool, error)) (unplaced UnplacedPack, found bool, err error) {
 	for ; *cursor < counters.restageCursor && !found && err == nil; *cursor++ {
-		unplaced, err = r.readUnplaced(counters, *cursor, isStored)
+		unplaced, err = r.ReadUnplaced(counters, *cursor, isStored)
 		found = unplaced.blockCount > 0
 	}
 	return unplaced, found, err
@@ -149,10 +152,10 @@ func (u *UnplacedPass) Step(r Reader, counters Counters, state PlacementState, i
 	}
 	for limit := min(u.end, u.cursor+maxSkippedNumbers); u.cursor < limit; {
 		number := u.cursor
-		unplaced, err := r.readUnplaced(counters, number, isStored)
+		unplaced, err := r.ReadUnplaced(counters, number, isStored)
 		if unplaced.Absent != nil && err == nil {
 			if err = ingest(unplaced); err == nil {
-				unplaced, err = r.readUnplaced(counters, number, isStored)
+				unplaced, err = r.ReadUnplaced(counters, number, isStored)
 			}
 		}
 		if unplaced.Absent != nil && unplaced.IsKept && err == nil {
