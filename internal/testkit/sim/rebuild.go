@@ -55,7 +55,6 @@ func (p *process) rebuildIndex() {
 	p.replica, p.view, p.hasShownView, p.isRebuildScheduled = nil, nil, false, false
 	if err := p.store.Rebuild(context.Background(), func(rebuilt *store.Store) error {
 		p.store = rebuilt
-		n.forgetDownload() // TransferReadiness may acknowledge the rebuild before startReplica.
 		return errors.Join(stopped.TransferReadiness(rebuilt), p.startReplica())
 	}); err != nil {
 		n.world.failf("%s does not rebuild its index: %w", n.name, err)
