@@ -8,7 +8,8 @@
 
 **Fix.** Before the orphan files are removed, the IDs of their merged local blocks enter the index.
 
-**Also checked.** The IDs of local blocks that were pruned before the rebuild were only in the discarded index, and still need a peer.
+**Still open.** The IDs of local blocks that were pruned before the rebuild were only in the discarded index, and need a peer: `cases/rebuild_forgets_pruned_own_block_ids.py`.
+Copying them from a retained index was not tried. It would miss those in the damaged table, and an ID that is copied before its block has merged again would end a wait too early.
 
 **Cost.** One index entry per such block.
 
