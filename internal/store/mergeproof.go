@@ -39,8 +39,11 @@ func (s *Store) ExtendMergeProof(proof *MergeProof) (more bool, err error) {
 		return false, err
 	}
 	isMerged := proof.markAncestors(p, func(index int) bool {
-		isLive, lookupError := s.hasLiveVersion(p, index)
-		if err = errors.Join(err, lookupError); isLive {
+		isLive, lookupError := s.hasLiveVersion(&p.Blocks[index], &p.Hashes()[index])
+		if !errors.Is(lookupError, ErrDamaged) { // A damaged key proves nothing.
+			err = errors.Join(err, lookupError)
+		}
+		if isLive {
 			proof.merged[p.Hashes()[index]] = true
 		}
 		return isLive
@@ -51,21 +54,6 @@ func (s *Store) ExtendMergeProof(proof *MergeProof) (more bool, err error) {
 		}
 	}
 	return err == nil, err
-}
-
-// hasLiveVersion reports whether the state has a version that block index of p wrote. A damaged key counts as absent.
-func (s *Store) hasLiveVersion(p *pack.Pack, index int) (bool, error) {
-	for i, operation := range p.Blocks[index].Operations {
-		live, err := s.FindVersions(operation.Key)
-		if err != nil && !errors.Is(err, ErrDamaged) {
-			return false, err
-		}
-		version := p.Blocks[index].GetVersion(i, &p.Hashes()[index])
-		if slices.ContainsFunc(live, func(entry Entry) bool { return entry.Version == version }) {
-			return true, nil
-		}
-	}
-	return false, nil
 }
 
 // markAncestors returns which entries of the table of p are proved to be merged. isLive decides the blocks without another proof.
