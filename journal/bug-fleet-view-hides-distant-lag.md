@@ -14,7 +14,7 @@
 | Use the report's own time | Rejected: the relays' clocks differ. |
 | Pass each relay's highest known count on | Rejected: after a loss of blocks, relays would keep it alive among each other. |
 
-**Limit.** The lag is as of the last report, and omits the writes of up to 6 s. A report that took longer than that to arrive overstates it until the next one.
+**Limit.** The lag is as of the last report, [now at most 5 s old](bug-distant-lag-is-stale.md), and omits the writes of up to 6 s. A report that took longer than that to arrive overstates it until the next one.
 
 **Cost.** About six samples per relay.
 

@@ -1,12 +1,25 @@
 package readiness
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A relay reports its lag relative to its own peers, which may all lag. So the count in a report from a relay
 // that is not connected here is also compared with this relay's count at the time of that report.
 
 // maxReportDelay is how old a forwarded report is taken to be, since the relays' clocks differ.
 const maxReportDelay = MaxInFlightAge
+
+// distantReportInterval replaces heartbeatInterval while hasDistantRelay holds, since that relay knows this one's lag only from reports.
+const distantReportInterval = MaxInFlightAge
+
+// hasDistantRelay reports whether a relay is neither connected here, nor revoked, nor reported to be disconnected.
+func (t *Table) hasDistantRelay(now time.Time) bool {
+	return slices.ContainsFunc(t.relays, func(e *entry) bool {
+		return e.direct == nil && (e.Report.Revision == 0 || t.isReportedConnected(now, e)) && !t.isRevoked(e.Name)
+	})
+}
 
 // countSample is the most blocks that this relay or a peer had merged at a time.
 type countSample struct {

@@ -148,8 +148,8 @@ func (t *Table) TakeUpdates(now time.Time) (devices []Device) {
 			}
 		}
 	}
-	if !now.Before(t.nextHeartbeat) {
-		t.nextHeartbeat = now.Add(heartbeatInterval)
+	if !now.Before(t.nextHeartbeat) || !now.Before(t.nextDistantReport) && t.hasDistantRelay(now) {
+		t.nextHeartbeat, t.nextDistantReport = now.Add(heartbeatInterval), now.Add(distantReportInterval)
 		if slices.ContainsFunc(t.relays, func(e *entry) bool { return e.direct == nil && !t.isRevoked(e.Name) }) {
 			t.publish(now, t.byName[t.owner.Name])
 		}
@@ -204,8 +204,24 @@ func (t *Table) orderReports(e *entry, received Report) Report {
 		}
 	case held.Position.precedes(received.Position) && !received.supersedes(held):
 		received.raiseRevision(held.Revision)
+	case received.Revision == held.Revision && received.Reporter == held.Reporter && received.IsConnected != held.IsConnected:
+		return resolveRevisionTie(*held, received)
 	}
 	return received
+}
+
+// resolveRevisionTie returns a disconnected report that supersedes a retraction and an amendment with one revision, which
+// earlier releases produce. The arguments may be in either order. Without an order of positions, it hides no unreplicated block.
+func resolveRevisionTie(retraction, amendment Report) Report {
+	if retraction.IsConnected {
+		retraction, amendment = amendment, retraction
+	}
+	isRetractionFinal := amendment.Position.precedes(retraction.Position) || amendment.Position == retraction.Position && amendment.Position != Position{}
+	if retraction.Position.precedes(amendment.Position) || !isRetractionFinal && amendment.UnreplicatedBlocks > retraction.UnreplicatedBlocks {
+		retraction.Condition = amendment.Condition
+	}
+	retraction.raiseRevision(retraction.Revision)
+	return retraction
 }
 
 // updateDigest covers the fields that are equal on all relays once the updates in flight have arrived.

@@ -34,8 +34,8 @@ type Table struct {
 	// hasNewFact says that a device, a first mark or an epoch has been added since TakeUnsaved.
 	hasNewFact bool
 	// digest is the sum of the digests of the entries.
-	digest                     uint64
-	nextRefresh, nextHeartbeat time.Time
+	digest                                        uint64
+	nextRefresh, nextHeartbeat, nextDistantReport time.Time
 	// fleetCounts are oldest first.
 	fleetCounts []countSample
 }

@@ -1,15 +1,12 @@
 package readiness
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 // Release 10de175 raises the revision of a standby's amendment by 1, which ties with the reporter's retraction.
-func TestKnownFaultStoppedTabletStaysConnectedWithAnEarlierStandby(t *testing.T) {
+func TestStoppedTabletIsDisconnectedWithAnEarlierStandby(t *testing.T) {
 	f := newObservingRelays()
 	source, standby := f.tables[0], f.tables[1]
 	source.Observe(f.now, "tablet", makeCondition(f.now, 0), true)
@@ -25,10 +22,33 @@ func TestKnownFaultStoppedTabletStaysConnectedWithAnEarlierStandby(t *testing.T)
 	if f.runFor(120); f.getReport(0, "tablet").IsConnected {
 		t.Fatal("the reporter lists the tablet as connected")
 	}
-	knownfault.ExpectFailure(t, !f.getReport(2, "tablet").IsConnected, "a third relay lists a stopped tablet as connected")
+	if f.getReport(2, "tablet").IsConnected {
+		t.Error("a third relay lists a stopped tablet as connected")
+	}
 }
 
-func TestKnownFaultLagOfADistantRelayIsThatOfItsLastReport(t *testing.T) {
+// No update is delivered, and the amendment has no position. Only the marks make the digests differ.
+func TestSummariesResolveARevisionTie(t *testing.T) {
+	f := newObservingRelays()
+	source := f.tables[0]
+	source.RaiseMark("tablet", servedMark, 0)
+	source.Observe(f.now, "tablet", makeCondition(f.now, 0), true)
+	f.runFor(1)
+	amendment := f.tables[1].byName["tablet"].Device
+	amendment.Report.Position, amendment.Report.UnreplicatedBlocks = Position{}, 1
+	amendment.Report.Revision++
+	f.deliver(1, amendment)
+	source.RecordDisconnect("tablet")
+	source.TakeUpdates(f.now)
+	f.runFor(10)
+	for relay, table := range f.tables {
+		if report := f.getReport(relay, "tablet"); report.IsConnected || report.UnreplicatedBlocks != 1 || table.GetDigest() != source.GetDigest() {
+			t.Errorf("relay%d reports %+v, expected no connection, 1 unreplicated block and the digest of relay0", relay, report)
+		}
+	}
+}
+
+func TestLagOfADistantRelayRisesBetweenHeartbeats(t *testing.T) {
 	const blocksPerSecond = 250
 	f := newTestRelays(2, func(int, int) bool { return false })
 	near, distant := f.tables[0], f.tables[1]
@@ -46,5 +66,8 @@ func TestKnownFaultLagOfADistantRelayIsThatOfItsLastReport(t *testing.T) {
 	if !report.IsConnected {
 		t.Fatalf("relay0 reports %+v of relay1, expected a connection", report)
 	}
-	knownfault.ExpectFailure(t, report.LagBlocks > 0, fmt.Sprintf("a relay that lacks %d blocks is listed without a lag", lagCount))
+	const maxOmittedCount = 11 * blocksPerSecond
+	if report.LagBlocks > lagCount || report.LagBlocks+maxOmittedCount < lagCount {
+		t.Errorf("LagBlocks = %d, expected %d to %d", report.LagBlocks, lagCount-maxOmittedCount, lagCount)
+	}
 }
