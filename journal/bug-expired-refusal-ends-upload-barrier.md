@@ -14,7 +14,7 @@ A holder of a lost block refuses on each connection, and stops counting after 15
 | Expire them with the connection | Connections of under 10 s would never end the wait for a lost block. |
 | Expire them 60 s after the last report of the block | A pruned block can be reported throughout a long download between two refusals. |
 
-**Limits.** Two short outages within 60 s still count as one.
+**Limits.** Two short outages within 60 s still counted as one, which was [a bug](bug-two-brief-refusals-end-upload-barrier.md).
 
 **Cost.** After 60 s without a refusal, a lost block needs two new ones. A connected holder whose refusals are always over 60 s apart stays awaited.
 

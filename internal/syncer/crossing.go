@@ -171,7 +171,7 @@ func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref, awaitsState b
 	isSettled := func(ref block.Ref) bool {
 		record := r.gaps.records[ref]
 		return record.attempts > 0 && now.Sub(record.since) >= gapSettleTime &&
-			(!awaitsState || record.lastRefusalAt.Sub(record.firstRefusalAt) >= minRefusalDuration)
+			(!awaitsState || record.refusalDuration >= minRefusalDuration)
 	}
 	if !slices.ContainsFunc(g.reported, isSettled) && !slices.ContainsFunc(g.pruned, isSettled) {
 		return false

@@ -1,30 +1,13 @@
 package syncer
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
-	"github.com/norvane/dagkv/internal/wire"
 )
-
-func TestKnownFaultTwoBriefRefusalsEndAnUpload(t *testing.T) {
-	t.Parallel()
-	relay, wiped, holder, uplink := startUploadWithAWithheldBlock(t)
-	network := relay.network
-	wiped.replaceDisk(StateJoining)
-	network.maintainFor(time.Second)
-	uplink.close(errors.New("cut"))
-	network.maintainFor(20 * time.Second)
-	uplink = network.connect(relay, holder)
-	network.maintainUntil(time.Minute, "the holder refuses its state", func() bool { return uplink.countSent(&wire.SnapshotRefused{}) > 0 })
-	network.connect(wiped, relay)
-	network.maintainFor(8 * time.Second)
-	knownfault.ExpectFailure(t, wiped.State() != StateReady || wiped.hasKey("shown/9"), "the wiped device is ready without a write that it had shown")
-}
 
 // No live version proves the last write.
 func TestKnownFaultOverwrittenLastFormat1WriteIsReissued(t *testing.T) {

@@ -357,6 +357,29 @@ func TestExpiredRefusalsDoNotEndAnUpload(t *testing.T) {
 	}
 }
 
+func TestTwoBriefRefusalsDoNotEndAnUpload(t *testing.T) {
+	t.Parallel()
+	for _, offlineDuration := range []time.Duration{10 * time.Second, 20 * time.Second, 50 * time.Second} {
+		t.Run(offlineDuration.String(), func(t *testing.T) {
+			relay, wiped, holder, uplink := startUploadWithAWithheldBlock(t)
+			network := relay.network
+			wiped.replaceDisk(StateJoining)
+			network.maintainFor(time.Second)
+			uplink.close(errors.New("cut"))
+			network.maintainFor(offlineDuration)
+			uplink = network.connect(relay, holder)
+			network.maintainUntil(time.Minute, "the holder refuses its state", func() bool { return uplink.countSent(&wire.SnapshotRefused{}) > 0 })
+			network.connect(wiped, relay)
+			if network.maintainFor(8 * time.Second); wiped.State() == StateReady && !wiped.hasKey("shown/9") {
+				t.Fatal("the wiped device is ready without a write that it had shown")
+			}
+			holder.SetFaults(nil, false)
+			network.maintainUntil(time.Minute, "the device is ready", func() bool { return wiped.State() == StateReady })
+			wiped.expectReadyWithKey("shown/9")
+		})
+	}
+}
+
 func TestLostBlockEndsAnUploadOverShortConnections(t *testing.T) {
 	t.Parallel()
 	for _, offlineDuration := range []time.Duration{5 * time.Second, 14 * time.Second, 30 * time.Second, 70 * time.Second} {
