@@ -155,3 +155,29 @@ func waitForCopiedValue(t *testing.T, dataDirectory string, value []byte) {
 		})
 	})
 }
+
+func TestBackupCarriesALossOnlyToItsOwnDevice(t *testing.T) {
+	fleet := newTestFleet(t)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
+	requireNoError(t, os.WriteFile(filepath.Join(fleet.options["tablet"].DataDirectory, "LOSS"), []byte("lost 2\nreissued 3\n"), 0o600))
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	archive := takeBackup(t, tablet)
+	requireNoError(t, tablet.Close())
+	openWithLoss := func(name string, lostCount, reissuedCount uint64) *dagkv.Node {
+		t.Helper()
+		node := fleet.openReady(name, identity.RoleTablet, relay)
+		if status := node.Status(); status.LostBlocks != lostCount || status.ReissuedBlocks != reissuedCount {
+			t.Fatalf("%s has %d lost and %d reissued blocks, expected %d and %d", name, status.LostBlocks, status.ReissuedBlocks, lostCount, reissuedCount)
+		}
+		return node
+	}
+
+	fleet.restore("tablet", archive)
+	requireNoError(t, openWithLoss("tablet", 2, 3).Close())
+	tablet = openWithLoss("tablet", 2, 3)
+	requireNoError(t, errors.Join(tablet.AcknowledgeLoss(), tablet.Close()))
+	openWithLoss("tablet", 0, 0)
+	fleet.restore("seeded", archive)
+	openWithLoss("seeded", 0, 0)
+}

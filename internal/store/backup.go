@@ -103,7 +103,7 @@ func (s *Store) StartBackup() (*Backup, error) {
 		return errors.Join(err, listError, backup.LinkFiles(layout.OrphanDirectoryName, orphans), backup.LinkIndex(s.index))
 	})
 	if err == nil {
-		err = backup.LinkFiles(layout.LogDirectoryName, names)
+		err = errors.Join(backup.LinkFiles(layout.LogDirectoryName, names), s.attachLoss(backup))
 	}
 	if unlock != nil {
 		unlock()

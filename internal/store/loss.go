@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,6 +21,8 @@ type Loss struct {
 	// ReissuedCount is how many later local writes were written again.
 	ReissuedCount uint64
 }
+
+func (l Loss) encode() []byte { return fmt.Appendf(nil, lossFormat, l.LostCount, l.ReissuedCount) }
 
 // lossReport is in a file of its own, since a rebuild discards the settings.
 type lossReport struct {
@@ -44,13 +47,37 @@ func (s *Store) loadLoss() error {
 	return err
 }
 
+// getArchivedLossName returns the name of the loss file in a backup. It depends on Options.Author, since a backup may seed other devices.
+func (s *Store) getArchivedLossName() string {
+	return fmt.Sprintf("loss-%x", sha256.Sum256([]byte(s.options.Author)))
+}
+
+func (s *Store) attachLoss(backup *Backup) error {
+	if loss := s.GetLoss(); loss != (Loss{}) {
+		return backup.Attach(s.getArchivedLossName(), loss.encode())
+	}
+	return nil
+}
+
+// adoptArchivedLoss turns the restored file of attachLoss into the loss file. The next Open repeats it after a failure.
+func (s *Store) adoptArchivedLoss() {
+	attachments := s.directory.GetChild(layout.NetworkDirectoryName)
+	path := attachments.Join(s.getArchivedLossName())
+	if _, err := s.options.FS.Stat(path); err != nil {
+		return
+	}
+	if err := errors.Join(s.options.FS.Rename(path, s.directory.Join(layout.LossFileName)), s.directory.Sync(), attachments.Sync()); err != nil {
+		s.options.Logger.Warn("cannot restore the backup's report of lost writes; the next start tries again", "error", err)
+	}
+}
+
 // recordLoss takes the maximum, so that a step which a crash repeats counts once.
 func (s *Store) recordLoss(loss Loss) error {
 	s.loss.mutex.Lock()
 	defer s.loss.mutex.Unlock()
 	previous := s.GetLoss()
 	loss = Loss{max(loss.LostCount, previous.LostCount), max(loss.ReissuedCount, previous.ReissuedCount)}
-	if err := fileutil.WriteFile(s.options.FS, s.directory.Join(layout.LossFileName), fmt.Appendf(nil, lossFormat, loss.LostCount, loss.ReissuedCount)); err != nil {
+	if err := fileutil.WriteFile(s.options.FS, s.directory.Join(layout.LossFileName), loss.encode()); err != nil {
 		return fmt.Errorf("%w: record the loss of a write: %w", ErrStorage, err)
 	}
 	s.loss.current.Store(&loss)

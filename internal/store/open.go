@@ -40,6 +40,7 @@ func Open(options Options) (_ *Store, err error) {
 	if links, err := recovery.FindReplaceable(s.directory, layout.BackupDirectoryName); err == nil {
 		_ = links.Current.RemoveAll() // The links of an interrupted backup only take space.
 	}
+	s.adoptArchivedLoss()
 	if err := s.start(context.Background()); err != nil {
 		return nil, s.ExplainFullDisk(err)
 	}
