@@ -226,7 +226,9 @@ func describeAwaitedDevices(status Status) string {
 	const maxNameCount = 10
 	var descriptions []string
 	for _, name := range status.AwaitedDevices[:min(len(status.AwaitedDevices), maxNameCount)] {
-		if uploader := status.AwaitedUploaders[name]; uploader != "" {
+		if slices.Contains(status.AwaitedFailingRelays, name) {
+			name += " (a storage error keeps it from saving uploads)"
+		} else if uploader := status.AwaitedUploaders[name]; uploader != "" {
 			name = "the upload from " + uploader + " to " + name
 		}
 		descriptions = append(descriptions, name)
@@ -239,6 +241,9 @@ func describeAwaitedDevices(status Status) string {
 }
 
 func getAwaitedDevicesAction(status Status) string {
+	if len(status.AwaitedFailingRelays) > 0 {
+		return "Repair or replace the disk of " + status.AwaitedFailingRelays[0] + ", or revoke that relay (dagkv fleet revoke). " + newDeviceAction
+	}
 	if len(status.AwaitedUploaders) < len(status.AwaitedDevices) {
 		return replacedDiskAction
 	}

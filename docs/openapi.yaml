@@ -910,6 +910,7 @@ components:
         waiting_for_relays: {type: boolean, description: "This device's disk was replaced, and a relay that may hold what it had shown has not answered."}
         awaited_devices: {type: array, items: {type: string}, description: "Those relays, and any tablet that the node waits for in the same way."}
         awaited_uploaders: {type: object, additionalProperties: {type: string}, description: "Maps each awaited device that was receiving uploads at its last answer to the tablet with the oldest one. Omitted if empty."}
+        awaited_failing_relays: {type: array, items: {type: string}, description: "The awaited relays that could not save their uploads at their last answer, because of a storage error. Omitted if empty."}
         unrecovered_blocks: {type: integer, description: How many fewer blocks a replaced disk has than this device had shown and its peers held.}
         revoked: {type: boolean, description: A peer has shown this device its signed revocation.}
         snapshot_bytes: {type: integer, description: "Received bytes of the snapshot in progress, or 0."}

@@ -281,6 +281,23 @@ func (m *Machine) GetAwaitedUploaders() (uploaders map[string]string) {
 	return uploaders
 }
 
+// RecordStorageError takes from any answer of the device name whether failing commits keep its UploadCutoff open.
+func (m *Machine) RecordStorageError(name string, hasStorageError bool) {
+	if t := m.targetsByName[name]; t != nil {
+		t.hasStorageError = hasStorageError
+	}
+}
+
+// ListFailingRelays returns the devices of GetAwaitedUploaders whose last answer has reported a storage error.
+func (m *Machine) ListFailingRelays() (names []string) {
+	for _, name := range m.awaited {
+		if t := m.targetsByName[name]; t.UploadCutoff != 0 && t.hasStorageError {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // CountBelowMark estimates how many blocks a replica with mergedCount lacks, of those that it is known to have shown and shared.
 func (m *Machine) CountBelowMark(mergedCount uint64) uint64 {
 	if m.phase == PhaseReady {

@@ -88,6 +88,8 @@ type target struct {
 	unexplainedEndingCount int
 	// hasLeft says that the device is a neighbour, and was absent at the last Update.
 	hasLeft bool
+	// hasStorageError is from the device's last answer, whether or not that was accepted.
+	hasStorageError bool
 }
 
 // isNeighbour reports whether the device is a tablet that has connected, and remembers this one.

@@ -136,13 +136,19 @@ func (r *Replica) getLastEventTime() time.Time {
 	return latest
 }
 
-// uploadReport has the values of wire.Heads.UploadCutoff, HasMergedUploads, Uploader and InterruptedUploads.
+// uploadReport has the values of wire.Heads.UploadCutoff, HasMergedUploads, Uploader, InterruptedUploads, HasStorageError and AwaitedHeads.
 type uploadReport struct {
 	cutoff      uint64
 	isMerged    bool
 	uploader    string
 	interrupted []wire.InterruptedUpload
+
+	hasStorageError bool
+	awaitedHeads    []block.Ref
 }
+
+// mayEndCutoff reports whether an origin that holds a cutoff needs the report.
+func (u uploadReport) mayEndCutoff() bool { return u.cutoff == 0 || u.hasStorageError }
 
 // checkUploads returns the report for the device origin. heldCutoff is that of its last answer. If that is 0, it probes the tablets.
 func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
@@ -162,12 +168,14 @@ func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 			uploader, oldestStart = peerName, start
 		}
 	}
+	var connected []wire.InterruptedUpload
 	for _, s := range r.sessions {
 		if s.repeatUploadProbes(now); heldCutoff == 0 && s.peer.Name != origin {
 			s.sendUploadProbe(now)
 		}
-		if parts := s.listUploadParts(now); len(parts) > 0 && isAwaited(s.peer.Name, parts[0]) {
+		if parts := slices.DeleteFunc(s.listUploadParts(now), func(part uploadPart) bool { return !isAwaited(s.peer.Name, part) }); len(parts) > 0 {
 			addPending(s.peer.Name, parts[0].startedAt)
+			connected = append(connected, describeUpload(s.peer.Name, parts))
 		}
 	}
 	var interrupted []wire.InterruptedUpload
@@ -187,13 +195,34 @@ func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 		}
 		interrupted = append(interrupted, describeUpload(upload.peerName, parts))
 	}
+	hasUntracked := getOffset(r.devices.untrackedUploadEnd) > cutoff
 	switch {
 	case !oldestStart.IsZero():
-		return uploadReport{cutoff: cutoff, uploader: uploader}
-	case heldCutoff == 0 || getOffset(r.devices.untrackedUploadEnd) > cutoff || len(interrupted) > wire.MaxInterruptedUploads:
+		report := uploadReport{cutoff: cutoff, uploader: uploader, hasStorageError: r.config.IsRelay && r.store.WriteError() != nil}
+		if report.hasStorageError && !hasUntracked {
+			// This relay may never merge the uploads, and the origin can receive them from another.
+			report.awaitedHeads = listUploadHeads(append(connected, interrupted...))
+		}
+		return report
+	case heldCutoff == 0 || hasUntracked || len(interrupted) > wire.MaxInterruptedUploads:
 		return uploadReport{}
 	}
 	return uploadReport{isMerged: len(interrupted) == 0, interrupted: interrupted}
+}
+
+// listUploadHeads returns nil unless at most wire.MaxAwaitedHeads heads cover all uploads. A full list of announced heads may be a sample.
+func listUploadHeads(uploads []wire.InterruptedUpload) (heads []block.Ref) {
+	for _, upload := range uploads {
+		for _, ref := range upload.Heads {
+			if !slices.Contains(heads, ref) {
+				heads = append(heads, ref)
+			}
+		}
+		if upload.IsIncomplete || len(upload.Heads) == 0 || len(upload.Heads) >= wire.MaxAnnouncedHeads || len(heads) > wire.MaxAwaitedHeads {
+			return nil
+		}
+	}
+	return heads
 }
 
 // describeUpload returns the last known heads of parts.

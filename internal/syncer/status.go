@@ -50,6 +50,8 @@ type Status struct {
 	IsWaitingForRelays bool
 	// AwaitedUploaders is the result of readiness.Machine.GetAwaitedUploaders.
 	AwaitedUploaders map[string]string
+	// AwaitedFailingRelays is the result of readiness.Machine.ListFailingRelays.
+	AwaitedFailingRelays []string
 	// BlocksBelowMark is how many fewer blocks a replaced disk has than it had shown and shared.
 	BlocksBelowMark uint64
 	Peers           []PeerStatus
@@ -98,6 +100,7 @@ func (r *Replica) Status(maxMissing int) Status {
 	status.IsInstallingSnapshot = r.snapshotClient.GetStep() == download.StepInstalling
 	status.AwaitedDevices, status.BlocksBelowMark = r.readiness.machine.ListAwaited(), r.readiness.machine.CountBelowMark(view.End)
 	status.AwaitedUploaders = r.readiness.machine.GetAwaitedUploaders()
+	status.AwaitedFailingRelays = r.readiness.machine.ListFailingRelays()
 	status.IsWaitingForRelays = slices.ContainsFunc(status.AwaitedDevices, r.devices.table.IsRelay)
 	status.UnmergeablePeers = r.listRefusedPeers()
 	status.IsDiskFull = r.space.isFull

@@ -166,7 +166,7 @@ func (s *Session) handleHeadsRequest(m *wire.HeadsRequest) {
 		case device.Name == r.config.Name:
 			if device.RestoreUploadCutoff(); len(m.Path) == 0 && len(s.device.pendingSlots) > 0 {
 				s.device.deferredRequest = m
-			} else if r.hasBetterTarget(device) || device.UploadCutoff != 0 && s.checkRequestUploads(m).cutoff == 0 {
+			} else if r.hasBetterTarget(device) || device.UploadCutoff != 0 && s.checkRequestUploads(m).mayEndCutoff() {
 				s.sendHeads(m)
 			}
 		case next != nil && next.offer.hasAnnouncement:
@@ -263,6 +263,7 @@ func (s *Session) sendHeads(request *wire.HeadsRequest) {
 		RequestID: request.RequestID, Path: request.Path, Name: r.config.Name, IsRelay: r.config.IsRelay,
 		RunID: r.config.RunID, State: r.State(), IsProvisional: r.readiness.machine.IsProvisional(),
 		HeadCount: len(refs), Digest: view.Digest(), HasMergedUploads: uploads.isMerged, Uploader: uploads.uploader,
+		HasStorageError: uploads.hasStorageError, AwaitedHeads: uploads.awaitedHeads,
 	}
 	part.SetUploadCutoff(uploads.cutoff)
 	for ; len(refs)-part.Offset > wire.MaxHeadsPerFrame; part.Offset += wire.MaxHeadsPerFrame {
@@ -317,6 +318,9 @@ func (s *Session) handleHeads(m *wire.Heads) {
 		Name: m.Name, IsRelay: m.IsRelay, RunID: m.RunID, State: m.State, IsProvisional: m.IsProvisional, IsDirect: m.Name == s.peer.Name,
 		UploadCutoff: m.GetUploadCutoff(), HasMergedUploads: m.HasMergedUploads, Uploader: m.Uploader,
 		Uptime: time.Duration(m.UptimeMilliseconds) * time.Millisecond,
+	}
+	if d.machine.RecordStorageError(m.Name, m.HasStorageError); r.isPartMerged(uploadPart{heads: m.AwaitedHeads}) {
+		answer.UploadCutoff, answer.HasMergedUploads = 0, true
 	}
 	if !d.machine.AcceptsAnswer(answer) || !answer.IsDirect && d.targets.countHeads() > maxPendingHeads {
 		return

@@ -18,6 +18,7 @@ const (
 	MaxRequestedNames     = readiness.MaxRelayCount + readiness.MaxPolledTablets
 	MaxInterruptedUploads = 32
 	MaxSharedHeads        = 256
+	MaxAwaitedHeads       = 256
 )
 
 // InterruptedUpload is a tablet that has disconnected before Heads were merged.
@@ -133,6 +134,10 @@ type Heads struct {
 	OnlineMilliseconds uint64
 	// UptimeMilliseconds is readiness.Answer.Uptime.
 	UptimeMilliseconds uint64
+	// HasStorageError says that UploadCutoff is not 0, and that the device is a relay whose commits fail.
+	// AwaitedHeads, in every part of such an answer, is either empty or covers every upload before UploadCutoff.
+	HasStorageError bool
+	AwaitedHeads    []block.Ref
 }
 
 // SetUploadCutoff also copies a cutoff other than 0 into the Digest of a routed answer, since release 10de175 does not forward UploadCutoff.
@@ -176,6 +181,8 @@ func (m *Heads) listFields() []field {
 		{20, "shared-heads", makeRefs(&m.SharedHeads, MaxSharedHeads)},
 		{21, "online-ms", makeUint(&m.OnlineMilliseconds)},
 		{22, "uptime-ms", makeUint(&m.UptimeMilliseconds)},
+		{23, "storage-error", makeBool(&m.HasStorageError)},
+		{24, "awaited-heads", makeRefs(&m.AwaitedHeads, MaxAwaitedHeads)},
 	}
 }
 
