@@ -60,7 +60,8 @@ The README names the test of each. The rows without a number were found after th
 | | A [failing relay](bug-failing-relay-blocks-wiped-tablet.md) blocks a recovery while its tablets announce only samples of their heads. | See that entry. |
 | | Unrepaired damage [prevents a backup](bug-backup-copies-damage.md). | An archive that names its damaged records. |
 | | [Without birth times](rollback-detection.md#without-birth-times), a `chmod` looks like a restore. | The inode's generation number, if Android permits that ioctl. |
-| | A new CA [revives a relay](bug-new-ca-revives-revoked-relay.md) on a node that missed its revocation. | Spreading the old CA's revoked names, which a stolen key could have signed. |
+| | A new CA [revives a relay](bug-new-ca-revives-revoked-relay.md) on a node that missed its revocation, or is [restored from an earlier backup](bug-old-backup-revives-relay-after-new-ca.md). | Spreading the old CA's revoked names, which a stolen key could have signed. |
+| | `after=CID` needs a peer for an [own block of the first release](bug-after-misses-own-format-1-block.md) behind that release's snapshot. | Not designed: that release deleted the block's ID. |
 | | The root's `wait=relay` [does not cross](bug-relay-wait-hangs.md) a tablet of an earlier release. | A confirmation in a message that such a tablet forwards. |
 | | An index rebuild [discards a saved download](bug-rebuild-discards-download.md). | See that entry. |
 | | A slow snapshot sender [is kept](bug-lagging-relay-keeps-slow-sender.md) if the faster relays lack many of its blocks, however small. | See that entry. |
