@@ -24,10 +24,7 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 	if err := n.useData(ctx, func() (err error) {
 		ctx, cancel := n.deriveContext(ctx)
 		defer cancel()
-		if err = n.store.CheckFiles(ctx); err == nil {
-			backup, err = n.store.StartBackup()
-		}
-		if err == nil {
+		if backup, err = n.store.StartCheckedBackup(ctx); err == nil {
 			n.replica.RecordExport()
 		}
 		return err

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"path"
 	"slices"
 	"sync"
@@ -189,13 +191,15 @@ func TestWriteIntoABadPageCausesNoSalvageAtTheNextStart(t *testing.T) {
 	for putCount := 1; putCount <= 25; putCount++ {
 		t.Run(fmt.Sprint(putCount), func(t *testing.T) {
 			f, disk := newBadPageFixture(t)
+			f.put(700)
+			f.store.writer.LimitPreallocation(256 << 10) // With the limit of a small disk, a new extent precedes each page of records.
 			f.put(slices.Repeat([]int{700}, putCount)...)
-			disk.addBadPage(f.store.writer.ID().GetName(), f.store.writer.Offset()+700)
+			name, badOffset := f.store.writer.ID().GetName(), f.store.writer.Offset()+700
+			disk.addBadPage(name, badOffset)
 			if err := f.store.Write(makePut("failed", string(f.drawValue(700)))); !errors.Is(err, ErrStorage) {
 				t.Fatalf("Write = %v, expected ErrStorage", err)
 			}
-			f.store.reopen()
-			f.requireNothingLost(f.store, "a restart after the failed write")
+			f.requireNothingLost(f.openWithBadPages(name, badOffset), "a power loss after the failed write")
 		})
 	}
 }
@@ -217,4 +221,63 @@ func TestFailingWritesStartOnlyOneSegment(t *testing.T) {
 	f.put(10)
 	f.store.settle()
 	f.requireNothingLost(f.store, "failed writes")
+}
+
+func (f *sectorFixture) restoreBackup(s *testStore) *testStore {
+	backup, err := s.StartCheckedBackup(f.t.Context())
+	requireNoError(f.t, err)
+	var content bytes.Buffer
+	disk := vfs.NewMem()
+	requireNoError(f.t, errors.Join(backup.WriteArchive(&content), backup.Close(), Restore(disk, "/data", &content)))
+	return openTestStore(f.t, makeTestOptions(disk, 1000))
+}
+
+// The writes are in a pack file with a copy file, which a backup omits, in a closed segment, and in the open one.
+func TestBackupWithOneBadPageIsComplete(t *testing.T) {
+	f, _ := newBadPageFixture(t)
+	f.put(10, 700, 6000, 10)
+	requireNoError(t, f.store.Checkpoint())
+	f.put(700, 5000)
+	f.store.reopen()
+	f.put(10, 3000, 700)
+	for _, filePath := range f.listFiles("/data/log") {
+		for offset := int64(0); offset < f.getFileSize(filePath); offset += fileutil.PageBytes {
+			s, fault := f.openWithBadPages(filePath, offset), fmt.Sprintf("a bad page at offset %d of %s", offset, filePath)
+			restored := f.restoreBackup(s)
+			f.requireNothingLost(restored, fault)
+			s.close()
+			restored.close()
+		}
+	}
+}
+
+func TestBackupOmitsABadPageOnlyAfterItsRepair(t *testing.T) {
+	f, disk := newBadPageFixture(t)
+	f.receive(20 << 10)
+	requireNoError(t, f.store.Sync())
+	at, err := f.store.findLocation(1)
+	requireNoError(t, err)
+	disk.addBadPage(at.File.GetName(), at.Offset+10_000)
+	if _, err := f.store.StartCheckedBackup(t.Context()); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("StartCheckedBackup = %v, expected ErrDamaged", err)
+	}
+	f.store.settle()
+	f.store.deliver(f.history.blocks[1:], 1)
+	f.store.settle()
+	f.requireNothingLost(f.restoreBackup(f.store), "a repaired record")
+}
+
+func TestBackupFailsIfAPageBecomesBadAfterItsCheck(t *testing.T) {
+	f, disk := newBadPageFixture(t)
+	f.put(20 << 10)
+	requireNoError(t, f.store.Checkpoint())
+	at, err := f.store.findLocation(1)
+	requireNoError(t, err)
+	disk.addBadPage(at.File.GetName(), at.Offset+5000)
+	backup, err := f.store.StartCheckedBackup(t.Context())
+	requireNoError(t, err)
+	disk.addBadPage(at.File.GetName(), at.Offset+15_000)
+	if err := backup.WriteArchive(io.Discard); !fileutil.IsUnreadable(err) {
+		t.Fatalf("WriteArchive = %v, expected EIO", err)
+	}
 }

@@ -24,6 +24,8 @@ type Backup struct {
 	// openSegment is still growing, and ends here at openLength.
 	openSegment string
 	openLength  int64
+	// replacements has the unreadable pages of the log, by file name.
+	replacements map[string]Pages
 }
 
 // NewBackup returns a backup of the store in source that has no files yet. It keeps its links below linkRoot.
@@ -36,6 +38,9 @@ func NewBackup(source, linkRoot layout.Directory) *Backup {
 func (b *Backup) SetOpenSegment(name string, length int64) {
 	b.openSegment, b.openLength = path.Join(layout.LogDirectoryName, name), length
 }
+
+// SetReplacementPages gives the content of the unreadable pages of the log, by file name. Any other failed read fails the backup.
+func (b *Backup) SetReplacementPages(replacements map[string]Pages) { b.replacements = replacements }
 
 // LinkFiles adds files of one subdirectory of the store.
 func (b *Backup) LinkFiles(directoryName string, names []string) error {
@@ -98,11 +103,14 @@ func (b *Backup) addFile(archive tarWriter, directory, name string) error {
 	if err != nil {
 		return err
 	}
-	size := info.Size()
+	size, content := info.Size(), io.Reader(file)
+	if pages := b.replacements[name]; pages != nil && directory == layout.LogDirectoryName {
+		content = &pageReader{file: file, replacements: pages}
+	}
 	if name = path.Join(directory, name); name == b.openSegment {
 		size = b.openLength
 	}
-	return archive.add(name, file, size)
+	return archive.add(name, content, size)
 }
 
 type tarWriter struct {

@@ -155,6 +155,15 @@ func (r *Reader) readChecked(at Location, size int) (frame, error) {
 	return original, nil
 }
 
+// ReadRecordBytes returns the valid bytes that belong at a location. It calls OnDamage if it has no instance of them.
+func (r *Reader) ReadRecordBytes(at Location) ([]byte, error) {
+	encoded, err := r.readChecked(at, at.Size)
+	if err != nil && r.isCurrentLocation(at) {
+		err = r.ReportDamage(at.Positions, err)
+	}
+	return encoded, err
+}
+
 func (r *Reader) isCurrentLocation(at Location) bool {
 	current, err := r.findLocation(at.Positions.First)
 	return err == nil && current == at
