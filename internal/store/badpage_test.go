@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -254,15 +256,14 @@ func TestBackupWithOneBadPageIsComplete(t *testing.T) {
 func TestBackupOmitsABadPageOnlyAfterItsRepair(t *testing.T) {
 	f, disk := newBadPageFixture(t)
 	f.receive(20 << 10)
-	requireNoError(t, f.store.Sync())
+	requireNoError(t, f.store.Checkpoint())
 	at, err := f.store.findLocation(1)
 	requireNoError(t, err)
 	disk.addBadPage(at.File.GetName(), at.Offset+10_000)
 	if _, err := f.store.StartCheckedBackup(t.Context()); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("StartCheckedBackup = %v, expected ErrDamaged", err)
 	}
-	f.store.settle()
-	f.store.deliver(f.history.blocks[1:], 1)
+	f.store.repairFrom(f.history)
 	f.store.settle()
 	f.requireNothingLost(f.restoreBackup(f.store), "a repaired record")
 }
@@ -280,4 +281,34 @@ func TestBackupFailsIfAPageBecomesBadAfterItsCheck(t *testing.T) {
 	if err := backup.WriteArchive(io.Discard); !fileutil.IsUnreadable(err) {
 		t.Fatalf("WriteArchive = %v, expected EIO", err)
 	}
+}
+
+func TestVerifyReplacesADamagedCopyFile(t *testing.T) {
+	f := newSectorFixture(t)
+	f.put(6000, 10, 3000)
+	requireNoError(t, f.store.Checkpoint())
+	filePath := f.listFiles("/data/copies")[0]
+	original, err := fileutil.ReadFile(f.disk, filePath)
+	requireNoError(t, err)
+	for _, offset := range []int64{1000, -1} {
+		flipByte(t, f.disk, filePath, offset)
+		f.requireNothingLost(f.store, "a damaged copy file")
+		content, err := fileutil.ReadFile(f.disk, filePath)
+		if err != nil || !bytes.Equal(content, original) {
+			t.Fatalf("the copy file is still damaged at offset %d after Verify, error = %v", offset, err)
+		}
+	}
+}
+
+func TestRefusedStartOmitsTheDetailCarrier(t *testing.T) {
+	f, _ := newPrunedFixture(t)
+	f.store.close()
+	var output bytes.Buffer
+	f.store.options.KeepsUnreadableIndex, f.store.options.Logger = true, slog.New(slog.NewTextHandler(&output, nil))
+	f.flipTables()
+	if _, err := Open(f.store.options); err == nil || strings.Contains(err.Error()+output.String(), "detail carrier") || strings.Contains(output.String(), ".go:") {
+		t.Errorf("Open = %v with the log %q, expected an error, and neither a detail carrier nor a stack trace", err, output.String())
+	}
+	f.flipTables()
+	f.store.open()
 }

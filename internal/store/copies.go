@@ -1,9 +1,14 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -53,6 +58,57 @@ func (s *Store) maintainCopies() error {
 		return fmt.Errorf("keep a second copy of the unreplicated writes: %w", err)
 	}
 	return nil
+}
+
+// repairCopyFiles replaces each damaged copy file. Its error matches ErrDamaged if one stays damaged.
+func (s *Store) repairCopyFiles() error {
+	files := mergelog.CopyFiles{Directory: layout.Directory{FS: s.retryFS, Path: s.copies.files.Path}}
+	ranges, err := files.ListRanges()
+	for _, positions := range ranges {
+		isDamaged, checkError := files.IsDamaged(positions)
+		if isDamaged {
+			s.options.Logger.Warn("a copy file is damaged, and is written again", "first", positions.First, "end", positions.End)
+			if cause := s.rewriteCopyFile(positions); cause != nil {
+				checkError = fmt.Errorf("%w: the second copy of log positions %d to %d: %w", ErrDamaged, positions.First, positions.End-1, cause)
+			}
+		}
+		if !errors.Is(checkError, fs.ErrNotExist) { // A confirmation may have removed it since the listing.
+			err = errors.Join(err, checkError)
+		}
+	}
+	if fileutil.IsUnreadable(err) && !errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+// rewriteCopyFile keeps the file of damaged until each of its unreplicated packs has a new copy.
+func (s *Store) rewriteCopyFile(damaged Range) error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	s.mutex.RLock()
+	unreplicated, prunedEnd := s.frontier.Replication.Unreplicated, s.frontier.GetPrunedEnd()
+	s.mutex.RUnlock()
+	c := &s.copies
+	if err := c.load(); err != nil {
+		return err
+	}
+	defer func() { c.isLoaded = false }()
+	c.ranges, c.end = slices.DeleteFunc(c.ranges, func(other Range) bool { return other == damaged }), min(c.end, damaged.First)
+	locations, _, err := s.listUncopied(unreplicated, prunedEnd)
+	if err != nil {
+		return err
+	}
+	locations = slices.DeleteFunc(locations, func(at mergelog.Location) bool { return !damaged.Contains(at.Positions.First) })
+	if len(locations) > 0 {
+		if count, err := s.log.WriteCopies(locations); err != nil || count < len(locations) {
+			return cmp.Or(err, fmt.Errorf("only %d of %d packs were copied", count, len(locations)))
+		}
+		if (Range{First: locations[0].Positions.First, End: locations[len(locations)-1].Positions.End}) == damaged {
+			return nil // The new file has replaced it.
+		}
+	}
+	return c.files.Remove(damaged)
 }
 
 // checkpointUncopied gives copy files to the replayed unreplicated writes that an earlier release has stored once:

@@ -126,7 +126,7 @@ func (s *Store) verifyRecords(result *Verification) error {
 		err = nil
 	}
 	if err == nil {
-		err = s.checkOrphanFiles()
+		err = errors.Join(s.checkOrphanFiles(), s.repairCopyFiles())
 	}
 	if errors.Is(err, ErrDamaged) {
 		result.AddProblem(err)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
@@ -55,7 +56,7 @@ func (s *Store) checkIndexIsDisposable(cause error) error {
 		return nil
 	}
 	return fmt.Errorf("the index has this node's only copy of the values of pruned blocks: %w; to start without it, create the empty file %s%s",
-		cause, s.indexDirectory.Path, recovery.ReplacedSuffix)
+		index.OmitDetailCarrier(cause), s.indexDirectory.Path, recovery.ReplacedSuffix)
 }
 
 func (s *Store) findDerivedDirectories() (derivedDirectories, error) {

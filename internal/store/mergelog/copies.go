@@ -51,6 +51,25 @@ func (c CopyFiles) Remove(positions Range) error {
 	return nil
 }
 
+// IsDamaged reports whether the file of a result of ListRanges has an invalid or unreadable frame. It was complete when it got its name.
+func (c CopyFiles) IsDamaged(positions Range) (bool, error) {
+	file, size, err := Files(c).open(getCopyFileName(positions))
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	for offset := int64(fileHeaderBytes); offset < size; {
+		found, err := readFrame(file, offset, size)
+		if isDamage(err) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+		offset += int64(len(found))
+	}
+	return false, nil
+}
+
 // WriteCopies durably copies the first packs of locations, which are in log order, to one new
 // copy file, and returns their count. The file ends before a damaged pack, since its name stands for the packs that have a copy.
 // If that is the first pack, the count is 0.
