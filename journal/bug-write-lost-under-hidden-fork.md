@@ -25,7 +25,7 @@ The further keys could have made a merge drop a version that it had kept before.
 
 **The longer branch has evidence too.** Only the shorter branch was compared, so a shorter branch without a winner hid the fork. Samples and overlap now cover the newest versions of both branches up to the lower count.
 The overlap has no values any more, which had been the reason to remove it for lower local counts. Two versions with one dot and different hashes also mark the fork, even if both lose.
-A receiver with the higher count and without the hash now scans its state once and sends samples. One with the lower count receives the versions of four more blocks per writer, without values, while the filter has under 1,024 writers.
+A receiver with the higher count and without the hash now scans its state once and sends samples. One with the lower count receives [up to eight keys](bug-overlap-lists-stored-batches.md) of four more blocks per writer, without values, while the filter has under 1,024 writers.
 No format changes. Five tests that need a hidden fork had to overwrite more keys to keep it hidden.
 
 ## Why the rest stays open

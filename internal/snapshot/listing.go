@@ -88,7 +88,7 @@ func (l *layers) isVoided(key []byte, layer int) bool {
 // selectEntries returns the versions and markers of a key that the request needs, or none if it has not changed.
 // Superseding a version writes a new one or a marker, so a key with none outside the base is unchanged.
 func (p *Producer) selectEntries(entries []store.Entry, isInBase func(store.Entry) bool) []store.Entry {
-	isRequested := func(entry store.Entry) bool { return !isInBase(entry) || p.remaining.Filter.isInOverlap(entry.Dot) }
+	isRequested := func(entry store.Entry) bool { return !isInBase(entry) || p.admitOverlapKey(entry.Dot) }
 	switch {
 	case p.remaining.IsListing:
 		return slices.DeleteFunc(entries, func(entry store.Entry) bool { return entry.Purged })

@@ -13,6 +13,21 @@ import (
 // overlapBlockCount is the overlap of one writer. It ends at the lower count, since the branches differ there if they do anywhere.
 const overlapBlockCount = 4
 
+// maxOverlapKeys limits the keys of one block of the overlap that a request gets, since a batch can have thousands.
+const maxOverlapKeys = 8
+
+// admitOverlapKey reports whether a key is sent for its version with dot, which the receiver counts.
+func (p *Producer) admitOverlapKey(dot block.Dot) bool {
+	if !p.remaining.Filter.isInOverlap(dot) || p.overlapKeyCounts[dot] == maxOverlapKeys {
+		return false
+	}
+	if p.overlapKeyCounts == nil {
+		p.overlapKeyCounts = make(map[block.Dot]int)
+	}
+	p.overlapKeyCounts[dot]++
+	return true
+}
+
 // visitUnprovenCounts calls visit with the lower count of each writer whose two counts differ, unless a local hash proves the target's.
 func (d *Download) visitUnprovenCounts(visit func(lower block.Dot, isLocal bool)) error {
 	file, err := d.openContext(d.getPass())

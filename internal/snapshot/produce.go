@@ -36,6 +36,8 @@ type Producer struct {
 	cache *Cache
 	// bases, if set, are those of the request's edits.
 	bases *baseIndex
+	// overlapKeyCounts has the number of keys that admitOverlapKey has admitted for each block.
+	overlapKeyCounts map[block.Dot]int
 }
 
 // pendingChunk waits for a chunk's encoding.

@@ -50,6 +50,33 @@ func TestOverlapHasNoValues(t *testing.T) {
 	}
 }
 
+func TestOverlapOfABatchIsLimited(t *testing.T) {
+	t.Parallel()
+	author := openFounder(t, "author")
+	operations := make([]store.Operation, 1000)
+	for index := range operations {
+		operations[index].Key = fmt.Append(nil, "batch/", index)
+	}
+	requireNoError(t, author.Write(&store.Write{Author: author.name, Operations: operations}))
+	ahead, behind := openReplica(t, "ahead", vfs.NewMem()), openReplica(t, "behind", vfs.NewMem())
+	behind.mergeState(author, true)
+	author.writeRandom(rand.New(rand.NewPCG(1, 0)), 1000, 1)
+	ahead.mergeState(author, true)
+	c, comparedCount := ahead.openSender().connect(behind.startDownload()), 0
+	c.onChunk = func(chunk *Chunk) error {
+		for _, version := range chunk.Versions {
+			if version.Content == nil && !c.download.request.isForSamples() {
+				comparedCount++
+			}
+		}
+		return nil
+	}
+	requireNoError(t, c.run())
+	if behind.install(c.download); comparedCount == 0 || comparedCount > 8 {
+		t.Errorf("the overlap has %d versions, expected 1 to 8", comparedCount)
+	}
+}
+
 func TestLargeValuesAreNotSampledFromAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	for senderAddsValues, expectedKeys := range map[bool]string{false: "[common/0 common/1]", true: "[common/1]"} {
