@@ -13,7 +13,7 @@ It may lack over 256 blocks if that part of the backlog is at most a quarter of 
 
 **Rejected, by reasoning.** A trial at any distance below some rate: a restored relay that connects late would replace nearly all saved chunks.
 
-**Cost.** Block counts do not tell how many keys the missing blocks have changed. If they have changed all, the saved chunks arrive again. A trial of a relay that is no faster costs up to 10 s.
+**Cost.** Block counts do not tell how many keys the missing blocks have changed. If they have changed all, the saved chunks arrive again, [up to a fifth of the download](bug-stale-fast-relay-repeats-download.md). A trial of a relay that is no faster costs up to 10 s.
 
 **What remains.** The slow sender is kept if the other relay lacks more than that, even if those blocks are small. A fix needs the sender's estimate of the difference to the other relay's heads.
 

@@ -85,7 +85,7 @@ func (c *Client) findFasterSender(now time.Time, rate float64) (best Peer) {
 		if peer.GetName() == c.sender.GetName() || !peer.CanResume(now) && !peer.IsStateNeeded(now) {
 			continue
 		}
-		if comparison := c.compareCandidate(now, peer); comparison == TargetMissing || comparison.isTrialConditional() && !c.host.GetProgress().isLate(rate) {
+		if !c.host.GetProgress().allowsTrial(c.compareCandidate(now, peer), rate) {
 			continue
 		}
 		// All later blocks of a relay wait for its state, so it is tried against any tablet. A tablet is rarely faster than a relay.

@@ -66,6 +66,15 @@ func (p Progress) isLate(rate float64) bool {
 	return float64(p.SavedBytes)*(1-p.Fraction) >= p.Fraction*rate*maxRemainingTime.Seconds()
 }
 
+// allowsTrial reports whether a download at rate may move to a peer with comparison.
+// The few blocks that a TargetPartial peer lacks may rewrite every key, so the saved part must be small against the remaining one.
+func (p Progress) allowsTrial(comparison TargetComparison, rate float64) bool {
+	if comparison == TargetMissing || comparison == TargetPartial && minRemainderRatio*p.Fraction > 1-p.Fraction {
+		return false
+	}
+	return !comparison.isTrialConditional() || p.isLate(rate)
+}
+
 // compareCandidate returns TargetNotCompared unless candidate would continue an optional snapshot.
 func (c *Client) compareCandidate(now time.Time, candidate Peer) TargetComparison {
 	if !c.host.HasTarget() || c.purpose != PurposeCatchUp || candidate.IsStateNeeded(now) {

@@ -110,6 +110,26 @@ func TestTrialOfARelayThatLacksPartOfTheTarget(t *testing.T) {
 	}
 }
 
+// advancedHost has received half of its download.
+type advancedHost struct{ resumingHost }
+
+func (advancedHost) GetProgress() Progress { return Progress{SavedBytes: 1e8, Fraction: 0.5} }
+
+func TestAdvancedDownloadDoesNotTryAPartialRelay(t *testing.T) {
+	holder := &testPeer{name: "holder", isRelay: true, bytesPerSecond: 1e5}
+	stale := &testPeer{name: "stale", isRelay: true, bytesPerSecond: 1e7, comparison: TargetPartial}
+	now := time.Unix(1000, 0)
+	client := NewClient(now, advancedHost{resumingHost{testHost{holder, stale}}}, false)
+	client.Request(now, holder.name, PurposeCatchUp)
+	for range 60 {
+		now = now.Add(time.Second)
+		client.Update(now)
+		if client.RecordBytes(now, holder, holder.bytesPerSecond); client.ReviewSender(now) {
+			t.Fatalf("the download has moved to %s, which may replace every saved key", client.GetSenderName())
+		}
+	}
+}
+
 func TestRelayThatReachesTheTargetLateGetsItsTrial(t *testing.T) {
 	slow := &testPeer{name: "slow", isRelay: true, bytesPerSecond: 20_000}
 	fast := &testPeer{name: "fast", isRelay: true, bytesPerSecond: 1e7, comparison: TargetMissing}
