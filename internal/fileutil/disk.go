@@ -9,7 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Disk is the operating system's file system. Unlike vfs.Default, it gives new files mode 0600.
+// Disk is the operating system's file system. Unlike vfs.Default, it gives new files mode 0600,
+// and on Linux a bad sector fails only the reads that include its page.
 var Disk vfs.FS = privateFS{vfs.Default}
 
 // IdentityFileName is an empty file in a data directory, whose ReadIdentity tells clients that directory from its copies.
@@ -19,13 +20,17 @@ type privateFS struct{ vfs.FS }
 
 func (p privateFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	defer RestrictMode(path, 0o600)
-	file, err := p.FS.Create(path, category)
+	file, err := addDirectRetry(p.FS.Create(path, category))
 	return makeStallable(path, file, err)
+}
+
+func (p privateFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	return addDirectRetry(p.FS.Open(path, options...))
 }
 
 func (p privateFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	defer RestrictMode(path, 0o600)
-	file, err := p.FS.OpenReadWrite(path, category, options...)
+	file, err := addDirectRetry(p.FS.OpenReadWrite(path, category, options...))
 	return makeStallable(path, file, err)
 }
 

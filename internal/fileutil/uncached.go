@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// PageBytes is the alignment of an uncached read, and the range that one bad sector makes unreadable.
+// PageBytes is the alignment of an uncached read, and the range that one bad sector makes unreadable in a file of Disk.
 const PageBytes = 4096
 
 // ProbeFile reads the first page of the file at path, on Linux from the device and not from the page cache.
@@ -21,10 +21,15 @@ func ProbeFile(fileSystem vfs.FS, path string) error {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		bypassPageCache(descriptor)
 	}
-	buffer := make([]byte, 2*PageBytes)
-	start := -uintptr(unsafe.Pointer(&buffer[0])) % PageBytes
-	if _, err = file.ReadAt(buffer[start:start+PageBytes], 0); errors.Is(err, io.EOF) {
+	if _, err = file.ReadAt(makeAlignedPage(), 0); errors.Is(err, io.EOF) {
 		return nil
 	}
 	return err
+}
+
+// makeAlignedPage returns PageBytes bytes whose address is a multiple of PageBytes, as O_DIRECT requires.
+func makeAlignedPage() []byte {
+	buffer := make([]byte, 2*PageBytes)
+	start := -uintptr(unsafe.Pointer(&buffer[0])) % PageBytes
+	return buffer[start : start+PageBytes]
 }
