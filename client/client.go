@@ -238,6 +238,10 @@ func readError(response *http.Response) error {
 	if err := json.UnmarshalRead(io.LimitReader(response.Body, maxErrorBodyBytes), &decoded); err != nil || decoded.Error == nil {
 		return newForeignResponseError(response)
 	}
+	// A gateway's own error can have the same members, with a code that dagkv does not use.
+	if decoded.Error.Unwrap() == nil && response.StatusCode > http.StatusInternalServerError {
+		return newForeignResponseError(response)
+	}
 	decoded.Error.StatusCode = response.StatusCode
 	return decoded.Error
 }

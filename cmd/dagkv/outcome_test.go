@@ -9,8 +9,18 @@ import (
 
 func TestWriteBehindAFailingProxyMayHaveBeenSaved(t *testing.T) {
 	t.Setenv(tokenVariable, "token")
-	for status, isUnknown := range map[int]bool{http.StatusBadGateway: true, http.StatusGatewayTimeout: true, http.StatusForbidden: false} {
-		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, "<html>", status) }))
+	for _, test := range []struct {
+		status    int
+		body      string
+		isUnknown bool
+	}{
+		{http.StatusBadGateway, "<html>", true},
+		{http.StatusGatewayTimeout, "<html>", true},
+		{http.StatusGatewayTimeout, `{"error":{"code":"GatewayTimeout","message":"no answer"}}`, true},
+		{http.StatusForbidden, "<html>", false},
+	} {
+		status, isUnknown := test.status, test.isUnknown
+		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { http.Error(writer, test.body, status) }))
 		t.Cleanup(proxy.Close)
 		command := newRootCommand()
 		command.SetArgs([]string{"put", "--api", proxy.URL, "key", "value"})
