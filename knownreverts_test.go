@@ -24,9 +24,26 @@ func putOrderAt(t *testing.T, node *dagkv.Node, value string, clock time.Time) {
 	requireNoError(t, node.ApplyAt([]dagkv.Operation{{Key: "order", Value: []byte(value)}}, clock))
 }
 
+func TestRevertSkipsAReissuedWriteWithARaisedTime(t *testing.T) {
+	for _, lead := range []time.Duration{-time.Hour, 0, 30 * time.Second} {
+		t.Run(lead.String(), func(t *testing.T) {
+			if outcome := revertReissuedWrite(t, time.Now().Add(lead)); outcome != dagkv.RevertAmbiguous {
+				t.Errorf("the outcome is %s after the reissue, expected ambiguous", outcome)
+			}
+		})
+	}
+}
+
+// The writer of this reissue is not created after its time, like that of an earlier release within the hour of the write.
+func TestKnownFaultRevertUndoesAnUnrecognizedReissueWithARaisedTime(t *testing.T) {
+	outcome := revertReissuedWrite(t, time.Now().Add(3*time.Hour))
+	knownfault.ExpectFailure(t, outcome == dagkv.RevertAmbiguous, "a revert undoes a write that may precede Since")
+}
+
 // An earlier release whose clock is before since writes the same block as the second put.
-func TestKnownFaultRevertUndoesAReissuedWriteWithARaisedTime(t *testing.T) {
-	fleet, since := newTestFleet(t), time.Now().Add(-time.Hour)
+func revertReissuedWrite(t *testing.T, since time.Time) dagkv.RevertOutcome {
+	t.Helper()
+	fleet := newTestFleet(t)
 	relay := fleet.openReady("relay", identity.RoleRelay)
 	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
 	offline, lostValue := fleet.open("tablet", identity.RoleTablet), makeRandomBytes(7, 1000)
@@ -40,7 +57,7 @@ func TestKnownFaultRevertUndoesAReissuedWriteWithARaisedTime(t *testing.T) {
 	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
 	waitForConvergence(t, relay, tablet)
 	requireValue(t, relay, "order", "raised")
-	knownfault.ExpectFailure(t, revertOrder(t, relay, "tablet", since) == dagkv.RevertAmbiguous, "a revert undoes a write that may precede Since")
+	return revertOrder(t, relay, "tablet", since)
 }
 
 func TestKnownFaultRevertSkipsAWriteOneMillisecondAfterItsPredecessor(t *testing.T) {

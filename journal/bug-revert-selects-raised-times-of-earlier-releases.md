@@ -14,7 +14,7 @@ if it is of format 2 and at least 60 s after `--since`, or if an earlier block o
 
 **Rejected.** Reporting `pruned`: its remedy, a relay with all history, does not help. Taking the time of the writer's next block as an upper bound: that decides some more keys, but not the last writes of a series, and needs another pass.
 
-**Limit.** A reissue keeps a raised time, but may not name the version that raised it, and then counts as certain.
+**Limit.** A reissue keeps a raised time, but may not name the version that raised it, which has [its own fix](bug-revert-undoes-reissued-write.md).
 
 **Cost.** No block records its release. So a write of this release is skipped too if it is its process's first after `--since`, within 60 s of it, and exactly 1 ms after a version that it supersedes.
 

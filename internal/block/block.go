@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 )
 
@@ -30,6 +31,10 @@ const (
 	// a version at MaxTime, since that key would otherwise be unwritable.
 	MaxTime = 1<<53 - 1
 )
+
+// MaxRaisedMillis is how far the releases caf0db8 and 10de175 raised the time of a block above the clock, to 1 ms after a
+// version that it superseded. The first release had no limit. No block records its release, or whether its time was raised.
+const MaxRaisedMillis = 60_000
 
 // ErrTooLarge marks an exceeded limit. Validate returns it for MaxSupersedes, which a writer cannot check in advance.
 var ErrTooLarge = errors.New("input is too large")
@@ -63,6 +68,13 @@ func (b *Block) IsJoin() bool { return b.Time == 0 && len(b.Author) == 0 && len(
 // GetVersion returns the version that operation index of the block with hash gives to its key.
 func (b *Block) GetVersion(index int, hash *Hash) Version {
 	return NewVersion(max(b.Time, b.Operations[index].Time), hash)
+}
+
+// MayHaveRaisedTime reports whether b.Time is 1 ms after a version that b supersedes, to which earlier releases raised it.
+func (b *Block) MayHaveRaisedTime() bool {
+	return slices.ContainsFunc(b.Operations, func(operation Operation) bool {
+		return len(operation.Supersedes) > 0 && operation.Supersedes[len(operation.Supersedes)-1].Time+1 == b.Time
+	})
 }
 
 // Size returns the sum of key and value sizes.

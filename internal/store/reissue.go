@@ -330,7 +330,7 @@ func (s *Store) reissue(originals []block.Block, pass *reissuePass) error {
 		pass.blockTimes = make(map[uint64]uint64)
 	}
 	group := &writeGroup{store: s, now: s.options.Now()}
-	if err := s.chooseWriter(group.now); err != nil {
+	if err := s.chooseReissueWriter(group.now, originals); err != nil {
 		return err
 	}
 	if err := group.joinHeads(); err != nil {

@@ -22,8 +22,29 @@ func (s *Store) chooseWriter(now time.Time) error {
 	}
 	isLast := entry.Count == last.Dot.Sequence && entry.Covers(last.Dot, last.Hash.ID().HashPrefix())
 	if s.hasClockJumped.Swap(false) || !isLast || last.Dot.Sequence >= s.frontier.Forks.FindLimit(last.Dot.Writer) {
-		s.lastLocal = block.Link{Dot: block.Dot{Writer: block.NewWriter(now, s.options.Random())}}
-		s.localWriter.Store(uint64(s.lastLocal.Dot.Writer))
+		s.drawWriter(now)
+	}
+	return nil
+}
+
+func (s *Store) drawWriter(creationTime time.Time) {
+	s.lastLocal = block.Link{Dot: block.Dot{Writer: block.NewWriter(creationTime, s.options.Random())}}
+	s.localWriter.Store(uint64(s.lastLocal.Dot.Writer))
+}
+
+// chooseReissueWriter is chooseWriter, but its writer is created after each time of originals that may be raised. A revert recognizes
+// the reissues by that, since they may not name the versions that raised those times. It dates no writer after a wrong clock.
+func (s *Store) chooseReissueWriter(now time.Time, originals []block.Block) error {
+	if err := s.chooseWriter(now); err != nil {
+		return err
+	}
+	maxTime := now.UnixMilli() + block.MaxRaisedMillis
+	for i := range originals {
+		original := &originals[i]
+		mayBeRaised := original.MayHaveRaisedTime() || original.Dot.Writer.IsCreatedAfter(original.Time)
+		if mayBeRaised && int64(original.Time) <= maxTime && !s.lastLocal.Dot.Writer.IsCreatedAfter(original.Time) {
+			s.drawWriter(time.UnixMilli(int64(original.Time)).Add(time.Hour))
+		}
 	}
 	return nil
 }
