@@ -6,22 +6,33 @@ import (
 	"slices"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/progress"
 	"github.com/norvane/dagkv/internal/syncer"
 )
 
 // WaitUntilCurrent returns once the health is current, and the blocks that were then in flight have arrived.
 // A peer that is still connected then has every earlier block of this node, whoever wrote it, so the node can be wiped.
+// That includes this device's own staged and kept writes, unless it has written their keys again.
 // While a relay is connected, that peer is a relay. While the node is offline, it waits until ctx ends.
 func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
 		var target catchUpTarget
 		var check *syncer.CopyCheck
+		var unmerged []block.Ref
+		var checkedCount uint64
 		for {
 			tick := run.replica.NextTick()
-			if target.isReached(n.Status()) {
-				if check == nil {
-					check = run.replica.NewCopyCheck()
+			if status := n.Status(); target.isReached(status) {
+				// A drop may have removed blocks of unmerged, which no peer would ever confirm.
+				if count := status.StagedBlocks + status.KeptBlocks; check == nil || len(unmerged) > 0 && count != checkedCount {
+					if err := n.useStore(func() (err error) {
+						unmerged, err = n.store.ListUnmergedOwnWrites(ctx)
+						return err
+					}); err != nil {
+						return err
+					}
+					check, checkedCount = run.replica.NewCopyCheck(unmerged...), count
 				}
 				if check.Poll(time.Now()) {
 					return context.Cause(run.running)

@@ -75,7 +75,7 @@ func (n *Node) Status() Status {
 	status.ErasureOverdue = run.replica.IsErasureOverdue(time.Now())
 	loss := run.store.GetLoss()
 	status.AbandonedBlocks, status.LostBlocks, status.ReissuedBlocks = sync.AbandonedBlocks, loss.LostCount, loss.ReissuedCount
-	status.IndexDamaged = run.store.HasDamagedIndex()
+	status.IndexDamaged, status.KeptBlocks = run.store.HasDamagedIndex(), run.store.GetKeptCount()
 	if view.End > 0 {
 		status.Dataset = BlockID(view.Genesis.String())
 	}

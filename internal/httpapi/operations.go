@@ -28,7 +28,11 @@ func (s *Server) handleWaitUntilCurrent(x *exchange) error {
 		return err
 	}
 	err = s.waitWithTimeout(x, timeout, s.node.WaitUntilCurrent)
-	if health := s.node.Status().Health; errors.Is(err, context.DeadlineExceeded) {
+	if status := s.node.Status(); errors.Is(err, context.DeadlineExceeded) {
+		health := status.Health
+		if health.Code == dagkv.HealthCurrent && status.KeptBlocks+status.StagedBlocks > 0 {
+			return protocol.Errorf(err, "no connected peer has confirmed all blocks of this node within %s: %s", timeout, health.Message)
+		}
 		if health.Code == dagkv.HealthCurrent {
 			return protocol.Errorf(err, "the node was not current within %s: its last blocks are still in flight, to it or to a connected peer", timeout)
 		}

@@ -164,6 +164,8 @@ type Store struct {
 	// writeError is the last storage failure, until a commit succeeds.
 	writeError                      atomic.Pointer[error]
 	mergedCount, stagedSkippedCount atomic.Uint64
+	// keptCount is the result of GetKeptCount.
+	keptCount atomic.Uint64
 	// localWriter is the writer of lastLocal.
 	localWriter atomic.Uint64
 	// observedClock is the Unix time in milliseconds of the last ObserveClock, or 0. hasClockJumped holds until the next write.

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"context"
 	"errors"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/recovery"
 	"github.com/norvane/dagkv/internal/store/staging"
 )
 
@@ -16,6 +19,40 @@ func (s *Store) ReadStagedOrUnplaced(cursor *uint64) (*pack.Pack, error) {
 // ReadUnplaced is ReadStagedOrUnplaced without the staged blocks.
 func (s *Store) ReadUnplaced(cursor *uint64) (*pack.Pack, error) {
 	return s.getStagingReader().ReadNextUnplaced(s.getStagingCounters(), cursor, s.IsStored)
+}
+
+// GetKeptCount returns the number of unplaced blocks that were not stored again at the last pass or drop.
+func (s *Store) GetKeptCount() uint64 { return s.keptCount.Load() }
+
+// ListUnmergedOwnWrites returns the tips, within each pack, of the staged and unplaced blocks that a drop would keep and that
+// no MergeProof covers. A peer that has merged them has every such block. It reads all staged and unplaced packs.
+func (s *Store) ListUnmergedOwnWrites(ctx context.Context) (tips []block.Ref, err error) {
+	var proof MergeProof
+	for more := true; more; {
+		if more, err = s.ExtendMergeProof(&proof); err != nil || ctx.Err() != nil {
+			return nil, errors.Join(err, ctx.Err())
+		}
+	}
+	selectOwnWrites := s.makeOwnWriteSelector()
+	for cursor := uint64(0); ctx.Err() == nil; {
+		p, err := s.ReadStagedOrUnplaced(&cursor)
+		if p == nil || err != nil {
+			return tips, err
+		}
+		isMerged := proof.ListMerged(p)
+		if p, err = p.Select(func(i int) bool { return !isMerged[i] }); p != nil && err == nil {
+			p, err = selectOwnWrites(p)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for i := 0; p != nil && i < p.Len(); i++ {
+			if !p.HasChild[p.ExternalCount+i] {
+				tips = append(tips, p.GetBlockLink(i).Ref())
+			}
+		}
+	}
+	return nil, ctx.Err()
 }
 
 // countUnplaced returns the number of unplaced blocks that are not stored again.
@@ -33,6 +70,14 @@ func (s *Store) countUnplaced() (blockCount uint64, err error) {
 
 // dropUnplaced removes the unplaced blocks, except for the results of selectKept, which it counts. selectKept runs without commitMutex.
 func (s *Store) dropUnplaced(selectKept staging.BlockSelector) (keptCount uint64, err error) {
+	defer func() {
+		s.commitMutex.Lock()
+		defer s.commitMutex.Unlock()
+		if s.sweeper.Unplaced.Restart(); err == nil {
+			s.keptCount.Store(keptCount)
+		}
+		s.background.requestMaintenance()
+	}()
 	for cursor := uint64(0); ; {
 		generation := s.GetLatestView().Generation
 		unplaced, found, err := s.getStagingReader().FindUnplaced(s.getStagingCounters(), &cursor, s.IsStored)
@@ -61,17 +106,21 @@ func (s *Store) dropUnplaced(selectKept staging.BlockSelector) (keptCount uint64
 func (s *Store) getPlacementState() staging.PlacementState {
 	return staging.PlacementState{
 		LegacyBlockCount: s.frontier.Legacy.BlockCount, Lineage: uint64(s.frontier.Lineage), HorizonEnd: s.frontier.Horizon.End, Generation: s.latest.Generation,
+		IsDiskFull: s.GetSpace().GetLevel() >= SpaceCritical,
 	}
 }
 
-// isUnplacedPassDue is false on a disk without room for blocks. The caller holds commitMutex.
+// isUnplacedPassDue is false during a salvage, in which each format 1 block would start a pass. The caller holds commitMutex.
 func (s *Store) isUnplacedPassDue() bool {
-	return s.sweeper.Unplaced.IsDue(s.frontier.Staging.GetCounters(), s.getPlacementState()) && s.GetSpace().GetLevel() < SpaceCritical
+	return s.sweeper.Unplaced.IsDue(s.frontier.Staging.GetCounters(), s.getPlacementState()) && s.rebuild.GetPhase() != recovery.PhaseIngest
 }
 
 // retryUnplaced ingests the unplaced blocks of one former pack again, as if a peer had sent them. The caller holds commitMutex.
 func (s *Store) retryUnplaced() error {
 	record, err := s.sweeper.Unplaced.Step(s.getStagingReader(), s.frontier.Staging.GetCounters(), s.getPlacementState(), s.IsStored, s.ingestUnplaced)
+	if blockCount, isComplete := s.sweeper.Unplaced.GetAbsentCount(); isComplete && err == nil {
+		s.keptCount.Store(blockCount)
+	}
 	if record == nil {
 		return err
 	}

@@ -15,6 +15,8 @@ import (
 type CopyCheck struct {
 	replica *Replica
 	heads   []block.Ref
+	// unmerged are blocks that are not merged here, so no head proves them.
+	unmerged []block.Ref
 	// Replica.mutex guards proofs and their fields.
 	proofs map[*Session]*copyProof
 }
@@ -23,6 +25,8 @@ type CopyCheck struct {
 type copyProof struct {
 	// unconfirmed are the heads that the peer is not known to have merged.
 	unconfirmed []block.Ref
+	// unconfirmedUnmerged is the same for CopyCheck.unmerged.
+	unconfirmedUnmerged []block.Ref
 	// isComplete needs an answer even if unconfirmed is empty, since an idle connection may be half open.
 	isQueryOpen, isComplete bool
 	// After a denial, the next query is due at retryAt, or once the peer announces another digest than deniedDigest.
@@ -30,9 +34,9 @@ type copyProof struct {
 	deniedDigest block.ID
 }
 
-// NewCopyCheck returns a check of the current heads. It needs no cancellation.
-func (r *Replica) NewCopyCheck() *CopyCheck {
-	return &CopyCheck{replica: r, heads: store.ListRefs(r.store.View().Heads), proofs: make(map[*Session]*copyProof)}
+// NewCopyCheck returns a check of the current heads and of unmerged. It needs no cancellation.
+func (r *Replica) NewCopyCheck(unmerged ...block.Ref) *CopyCheck {
+	return &CopyCheck{replica: r, heads: store.ListRefs(r.store.View().Heads), unmerged: unmerged, proofs: make(map[*Session]*copyProof)}
 }
 
 // Poll sends the queries that are due, and reports whether the proof is complete. Call it after each tick.
@@ -53,7 +57,7 @@ func (c *CopyCheck) Poll(now time.Time) bool {
 		}
 		proof := c.proofs[s]
 		if proof == nil {
-			proof = &copyProof{unconfirmed: c.heads}
+			proof = &copyProof{unconfirmed: c.heads, unconfirmedUnmerged: c.unmerged}
 			c.proofs[s] = proof
 		}
 		if proof.isComplete {
@@ -77,14 +81,19 @@ func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyP
 	if digest == view.Digest() {
 		proof.unconfirmed = nil
 	}
-	first := max(0, len(proof.unconfirmed)-maxQueriedHeads)
+	asked := &proof.unconfirmed
+	if len(proof.unconfirmed) == 0 {
+		asked = &proof.unconfirmedUnmerged
+	}
+	first := max(0, len(*asked)-maxQueriedHeads)
 	proof.isQueryOpen = true
 	s.sendForks()
-	query := &wire.Query{Predicate: wire.PredicateMerged, Refs: proof.unconfirmed[first:]}
+	query := &wire.Query{Predicate: wire.PredicateMerged, Refs: (*asked)[first:]}
 	s.sendQuery(query, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
 		proof.isQueryOpen = false
 		if answer.HoldsForAll() {
-			proof.unconfirmed, proof.isComplete = proof.unconfirmed[:first], first == 0
+			*asked = (*asked)[:first]
+			proof.isComplete = len(proof.unconfirmed)+len(proof.unconfirmedUnmerged) == 0
 			sendSignal(r.tickRequests)
 			return
 		}

@@ -112,7 +112,11 @@ func (r Reader) MakeUnplacedRemoval(unplaced UnplacedPack, kept *pack.Pack, mayR
 
 // PlacementState has the values of a store whose change can show that an unplaced block is new, or that it is merged.
 // A new Generation may have discarded the commits of a pass.
-type PlacementState struct{ LegacyBlockCount, Lineage, HorizonEnd, Generation uint64 }
+type PlacementState struct {
+	LegacyBlockCount, Lineage, HorizonEnd, Generation uint64
+	// IsDiskFull makes a pass only count the blocks.
+	IsDiskFull bool
+}
 
 // UnplacedPass visits the unplaced blocks once after each change of the PlacementState, and after
 // the merge of a block that a kept one waits for. It is not durable, so a start makes a pass too.
@@ -123,7 +127,17 @@ type UnplacedPass struct {
 	// awaited has the first MaxMissing unmerged parents of the kept blocks that the pass has visited. hasMergedAwaited says that one has merged since.
 	awaited          map[block.Hash]bool
 	hasMergedAwaited bool
+	// absentCount counts the blocks that the pass has visited and that are not stored.
+	absentCount uint64
 }
+
+// GetAbsentCount returns the number of unplaced blocks that are not stored. It is valid only if isComplete.
+func (u *UnplacedPass) GetAbsentCount() (blockCount uint64, isComplete bool) {
+	return u.absentCount, u.cursor >= u.end
+}
+
+// Restart abandons the pass, and makes another one due.
+func (u *UnplacedPass) Restart() { *u = UnplacedPass{state: u.state, first: u.first} }
 
 // GetFirstNumber returns a pack number below which no unplaced blocks remain.
 func (u *UnplacedPass) GetFirstNumber() uint64 { return u.first }
@@ -153,7 +167,7 @@ func (u *UnplacedPass) Step(r Reader, counters Counters, state PlacementState, i
 	for limit := min(u.end, u.cursor+maxSkippedNumbers); u.cursor < limit; {
 		number := u.cursor
 		unplaced, err := r.ReadUnplaced(counters, number, isStored)
-		if unplaced.Absent != nil && err == nil {
+		if unplaced.Absent != nil && err == nil && !state.IsDiskFull {
 			if err = ingest(unplaced); err == nil {
 				unplaced, err = r.ReadUnplaced(counters, number, isStored)
 			}
@@ -164,7 +178,11 @@ func (u *UnplacedPass) Step(r Reader, counters Counters, state PlacementState, i
 		if err != nil {
 			return nil, err
 		}
-		if u.cursor++; unplaced.Absent != nil && !unplaced.IsKept {
+		if unplaced.Absent != nil {
+			u.absentCount += uint64(unplaced.Absent.Len())
+		}
+		u.state.IsDiskFull = u.state.IsDiskFull || state.IsDiskFull
+		if u.cursor++; unplaced.Absent != nil && !unplaced.IsKept || unplaced.blockCount > 0 && state.IsDiskFull {
 			break
 		}
 		if unplaced.blockCount > 0 {
