@@ -24,7 +24,7 @@ func (n *Node) AddRevocation(data []byte) error {
 	return err
 }
 
-// SpreadRevocation is AddRevocation, and reports whether a peer has confirmed that it holds the revocations.
+// SpreadRevocation is AddRevocation, and reports whether a peer has confirmed that it has saved the revocations.
 // If none has, only this node may know them. It passes them on when it next connects.
 func (n *Node) SpreadRevocation(ctx context.Context, data []byte) (isConfirmed bool, err error) {
 	if err := n.saveRevocation(data); err != nil {

@@ -540,7 +540,7 @@ paths:
               schema:
                 type: object
                 required: [confirmed]
-                properties: {confirmed: {type: boolean, description: A peer has confirmed within 10 s that it holds them too.}}
+                properties: {confirmed: {type: boolean, description: A peer has confirmed within 10 s that it has saved them too.}}
         "400": {$ref: "#/components/responses/Invalid"}
         "401": {$ref: "#/components/responses/Unauthorized"}
         default: {$ref: "#/components/responses/Failure"}

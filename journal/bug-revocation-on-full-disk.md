@@ -8,7 +8,7 @@
 
 **Fix.** `saveSecrets` writes whatever is unsaved, and after a failure runs again every second and at `Close`. The creation of `network/` is now durable too.
 
-**Rejected attempts and limits.** A node that stops while its disk is still full forgets the revocation until a peer resends it.
+**Rejected attempts and limits.** A node that stops while its disk is still full forgot the revocation, which was [a further bug](bug-unsaved-revocation-is-confirmed.md).
 
 **Cost.** None while the disk works.
 

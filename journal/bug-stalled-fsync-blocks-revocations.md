@@ -8,6 +8,6 @@
 
 **Rejected.** Without any wait, a healthy peer would confirm a revocation before it has saved it.
 
-**Cost.** A peer whose save takes over 1 s confirms a revocation that is not yet on its disk, as one with a full disk does. The node that took it from the operator still saves it before it answers.
+**Cost.** A peer whose save takes over 1 s confirmed a revocation that was not yet on its disk, which was [a further bug](bug-unsaved-revocation-is-confirmed.md). The node that took it from the operator still saves it before it answers.
 
 **Tests.** `TestStalledSaveDoesNotBlockLinks`, and the case `stalled_fsync_blocks_second_revocation`.

@@ -13,7 +13,7 @@ const confirmationTimeout = 10 * time.Second
 
 // confirmations records which revocations have left this node. Overlay.mutex guards it.
 type confirmations struct {
-	// names has the revocations that a peer has sent since Start.
+	// names has the revocations that a peer has sent as saved since Start.
 	names map[string]struct{}
 	// changed is closed and replaced when names grows.
 	changed chan struct{}
@@ -35,6 +35,25 @@ func (o *Overlay) recordConfirmations(revocations []identity.Revocation) {
 	}
 }
 
+// getUnsavedBuckets returns a bit for each bucket with a revocation that is not yet in both copies. It takes no mutex of the Overlay.
+func (o *Overlay) getUnsavedBuckets() uint64 {
+	return o.revocations.Summary().Diff(*o.secretFiles.savedSummary.Load())
+}
+
+// confirmSavedRevocations records that the revocations of summary are saved, and resends the buckets that peers have requested too early.
+func (o *Overlay) confirmSavedRevocations(summary identity.RevocationSummary) {
+	if *o.secretFiles.savedSummary.Swap(&summary) == summary {
+		return
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	unsavedBuckets := o.getUnsavedBuckets()
+	for _, link := range o.links {
+		o.enqueueRevocations(link, link.credentials.unconfirmedBuckets&^unsavedBuckets)
+		link.credentials.unconfirmedBuckets &= unsavedBuckets
+	}
+}
+
 // requestConfirmations sends revocations to all peers, also if they are not new, and asks for them back.
 func (o *Overlay) requestConfirmations(revocations []identity.Revocation) {
 	var buckets uint64
@@ -50,7 +69,7 @@ func (o *Overlay) requestConfirmations(revocations []identity.Revocation) {
 	}
 }
 
-// WaitForConfirmation reports whether peers hold all revocations in data, which AddRevocation
+// WaitForConfirmation reports whether peers have saved all revocations in data, which AddRevocation
 // has taken. It waits for up to confirmationTimeout, unless no peer is connected.
 func (o *Overlay) WaitForConfirmation(ctx context.Context, data []byte) bool {
 	unconfirmed, err := o.config.Credentials.DecodeRevocations(data)

@@ -23,7 +23,8 @@ const (
 	kindRevocationDigest credentialKind = iota
 	// kindRevocationSummary answers a different digest.
 	kindRevocationSummary
-	// kindRevocations carries revocations of one bucket.
+	// kindRevocations carries revocations of one bucket. If the sender has not saved that bucket, the first
+	// entry occurs twice: earlier releases ignore the repetition, whereas they would drop a new kind.
 	kindRevocations
 	// kindRenewal carries a renewed certificate from a relay to a tablet.
 	kindRenewal
@@ -44,6 +45,8 @@ type credentialOutbox struct {
 	pendingBuckets uint64
 	// requestedBuckets belongs to kindConfirmationRequest.
 	requestedBuckets uint64
+	// unconfirmedBuckets were unsaved when the peer requested them. They are sent again after the save.
+	unconfirmedBuckets uint64
 }
 
 // takeMessage removes the next pending message. buckets has one bit for kindRevocations, and several for kindConfirmationRequest.
@@ -96,13 +99,13 @@ func (o *Overlay) buildCredentialFrames(link *Link, kind credentialKind, buckets
 		}
 	case kindOwnRevocation:
 		own, _ := o.revocations.Get(o.config.Credentials.Name)
-		return [][]byte{encodeRevocation(own)}
+		return [][]byte{o.encodeRevocation(own)}
 	case kindRevocations:
 		encoded := o.revocations.ListBucket(bits.TrailingZeros64(buckets))
 		own, _ := o.revocations.Get(o.config.Credentials.Name)
 		encoded = slices.DeleteFunc(encoded, func(raw []byte) bool { return bytes.Equal(raw, own.Raw) })
-		for m.revocations = range slices.Chunk(encoded, maxRevocationsPerMessage) {
-			frames = append(frames, encodeCredentials(m))
+		for chunk := range slices.Chunk(encoded, maxRevocationsPerMessage-1) {
+			frames = append(frames, o.encodeRevocationFrame(buckets, chunk))
 		}
 		return frames
 	case kindRenewal:
@@ -112,7 +115,7 @@ func (o *Overlay) buildCredentialFrames(link *Link, kind credentialKind, buckets
 		}
 		// Without that revocation the tablet may prefer its current renewal.
 		if revocation, isRevoked := link.conn.Peer.FindRenewerRevocation(&o.revocations); isRevoked {
-			frames = append(frames, encodeRevocation(revocation))
+			frames = append(frames, o.encodeRevocation(revocation))
 		}
 	}
 	return append(frames, encodeCredentials(m))
@@ -134,13 +137,28 @@ func (o *Overlay) handleCredentialFrame(link *Link, frame []byte) error {
 	case kindRevocationSummary:
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
-		o.enqueueRevocations(link, o.revocations.Summary().Diff(m.summary))
+		buckets := o.revocations.Summary().Diff(m.summary)
+		link.credentials.unconfirmedBuckets |= buckets & o.getUnsavedBuckets()
+		o.enqueueRevocations(link, buckets)
 	case kindRevocations:
 		return o.receiveRevocations(link, m.revocations)
 	case kindRenewal:
 		o.receiveRenewal(link, m.renewal)
 	}
 	return nil
+}
+
+// encodeRevocationFrame takes at least one revocation of the bucket whose bit is bucketMask.
+func (o *Overlay) encodeRevocationFrame(bucketMask uint64, encoded [][]byte) []byte {
+	if o.getUnsavedBuckets()&bucketMask != 0 {
+		encoded = slices.Concat(encoded[:1], encoded)
+	}
+	return encodeCredentials(credentialMessage{kind: kindRevocations, revocations: encoded})
+}
+
+// isMarkedUnsaved reports whether the entries of a kindRevocations frame are unsaved at its sender.
+func isMarkedUnsaved(encoded [][]byte) bool {
+	return len(encoded) > 1 && bytes.Equal(encoded[0], encoded[1])
 }
 
 func encodeCredentials(m credentialMessage) []byte {

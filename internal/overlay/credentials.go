@@ -59,8 +59,16 @@ func (o *Overlay) receiveRevocations(link *Link, encoded [][]byte) error {
 	if err := o.enforceRevocations(revocations, link); err != nil {
 		o.logger.Error("cannot add revocations", "error", err)
 	}
-	o.recordConfirmations(revocations)
+	if !isMarkedUnsaved(encoded) {
+		o.recordConfirmations(revocations)
+	}
 	o.saveReceivedSecrets()
+	if link != nil {
+		// A peer that has sent its own revocation takes the refusal as the confirmation, so that follows the save.
+		o.mutex.Lock()
+		o.refuseIfRevoked(link)
+		o.mutex.Unlock()
+	}
 	name := o.config.Credentials.Name
 	if slices.ContainsFunc(revocations, func(revocation identity.Revocation) bool { return revocation.Name == name }) {
 		return fmt.Errorf("%w: %q is revoked", transport.ErrRejected, name)
@@ -75,11 +83,19 @@ func (o *Overlay) receiveRefusal(frame []byte) {
 	}
 }
 
-func encodeRevocation(revocation identity.Revocation) []byte {
-	return encodeCredentials(credentialMessage{kind: kindRevocations, revocations: [][]byte{revocation.Raw}})
+func (o *Overlay) encodeRevocation(revocation identity.Revocation) []byte {
+	return o.encodeRevocationFrame(1<<identity.GetRevocationBucket(revocation.Name), [][]byte{revocation.Raw})
 }
 
-// enforceRevocations applies revocations and floods the new ones to every link but origin.
+// refuseIfRevoked ends an open link to a revoked device. It needs Overlay.mutex.
+func (o *Overlay) refuseIfRevoked(link *Link) {
+	if revocation, isRevoked := o.revocations.Get(link.PeerName()); isRevoked && link.ctx.Err() == nil {
+		link.conn.Refuse(revocation)
+		link.cancel()
+	}
+}
+
+// enforceRevocations applies revocations and floods the new ones. It leaves the link origin to the caller.
 func (o *Overlay) enforceRevocations(revocations []identity.Revocation, origin *Link) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -95,9 +111,8 @@ func (o *Overlay) enforceRevocations(revocations []identity.Revocation, origin *
 		}
 		o.logger.Info("device revoked", "device", revocation.Name)
 		buckets |= 1 << identity.GetRevocationBucket(revocation.Name)
-		if link := o.links[revocation.Name]; link != nil {
-			link.conn.Refuse(revocation)
-			link.cancel()
+		if link := o.links[revocation.Name]; link != nil && link != origin {
+			o.refuseIfRevoked(link)
 		}
 	}
 	for _, link := range o.links {

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"os"
@@ -22,18 +23,19 @@ func TestKnownFaultTabletForgetsARevocationWithoutAnIntactCopy(t *testing.T) {
 	knownfault.ExpectFailure(t, tablet.start(t).IsRevoked("stolen"), "the tablet admits a revoked device")
 }
 
-// A directory at the path of the first copy fails every save, as a full disk does.
-func TestKnownFaultRestartForgetsAnUnsavedRevocation(t *testing.T) {
+// Directories at the paths of the first copy and the reserve leave nothing on the disk, as a hanging disk does.
+func TestKnownFaultRestartForgetsARevocationAfterEveryWriteFailed(t *testing.T) {
 	t.Parallel()
 	fleet := newTestFleet(t)
 	relay := fleet.startNode("relay", identity.RoleRelay)
-	path := relay.getStatePath(revocationFileNames[0])
-	requireNoError(t, os.MkdirAll(path+"/entry", 0o700))
+	endFault, reservePath := failRevocationSaves(t, relay), relay.getStatePath(reserveFileName)
+	requireNoError(t, errors.Join(os.Remove(reservePath), os.Mkdir(reservePath, 0o700)))
 	if err := relay.AddRevocation(fleet.revokeNames("stolen")); err == nil || !relay.IsRevoked("stolen") {
 		t.Fatalf("AddRevocation = %v and IsRevoked = %t, expected a failed save and true", err, relay.IsRevoked("stolen"))
 	}
-	_ = relay.Close() // Its last save fails too.
-	requireNoError(t, os.RemoveAll(path))
+	relay.stop(t)
+	endFault()
+	requireNoError(t, os.Remove(reservePath))
 	knownfault.ExpectFailure(t, relay.start(t).IsRevoked("stolen"), "the relay admits a revoked device")
 }
 

@@ -122,8 +122,9 @@ func Start(config Config) (*Overlay, error) {
 		confirmations: confirmations{names: map[string]struct{}{}, changed: make(chan struct{})},
 		secretFiles:   secretFiles{retrySignal: make(chan struct{}, 1)},
 	}
+	o.secretFiles.savedSummary.Store(&identity.RevocationSummary{})
 	o.endpoint = transport.NewEndpoint(config.Credentials, &o.revocations, config.now)
-	o.endpoint.EncodeRevocation = encodeRevocation
+	o.endpoint.EncodeRevocation = o.encodeRevocation
 	route := transport.Route{Dial: config.Dial, ProxyURL: config.ProxyURL, TrustedRoots: config.TrustedRoots, Seeds: config.Seeds}
 	if err := o.endpoint.SetRoute(route); err != nil {
 		return nil, err
@@ -135,6 +136,9 @@ func Start(config Config) (*Overlay, error) {
 		return nil, err
 	}
 	if err := o.loadKeptRevocations(); err != nil {
+		return nil, err
+	}
+	if err := o.loadReserve(); err != nil {
 		return nil, err
 	}
 	config.Credentials.SetRevocations(&o.revocations)

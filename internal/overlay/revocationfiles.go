@@ -138,8 +138,11 @@ func (o *Overlay) writeRevocationFiles(write func(path string, data []byte) erro
 }
 
 // appendFile durably extends an existing file.
-func appendFile(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+func appendFile(path string, data []byte) error { return writeExistingFile(path, os.O_APPEND, data) }
+
+// writeExistingFile durably writes data at offset 0, or at the end if flag is os.O_APPEND.
+func writeExistingFile(path string, flag int, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|flag, 0)
 	if err != nil {
 		return err
 	}

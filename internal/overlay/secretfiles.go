@@ -33,6 +33,9 @@ type secretFiles struct {
 	// isFailing says that the last call of saveSecrets has left something unsaved.
 	isFailing   atomic.Bool
 	revocations revocationFiles
+	reserve     revocationReserve
+	// savedSummary describes revocations that both copies hold. It is read without the mutex, and is never nil.
+	savedSummary atomic.Pointer[identity.RevocationSummary]
 	// unsavedRenewal is a renewal that the state directory lacks, unsavedCredentials one that the credentials file lacks.
 	unsavedRenewal, unsavedCredentials []byte
 }
@@ -43,7 +46,16 @@ func (o *Overlay) saveSecrets() error {
 	files.mutex.Lock()
 	defer files.mutex.Unlock()
 	files.drainQueue()
+	summary := o.revocations.Summary()
 	revocationError := o.saveRevocations()
+	if revocationError != nil {
+		revocationError = errors.Join(revocationError, o.appendToReserve())
+	} else {
+		o.confirmSavedRevocations(summary)
+		if o.resetReserve() != nil { // Nothing is unsaved, so this is no failure.
+			sendSignal(files.retrySignal)
+		}
+	}
 	err := errors.Join(revocationError, o.saveRenewal())
 	if err != nil {
 		if !files.isFailing.Load() {
@@ -65,7 +77,7 @@ func (f *secretFiles) drainQueue() {
 	f.queue.renewal, f.queue.done = nil, nil
 }
 
-// saveReceivedSecrets queues a save and waits for it, so that a healthy disk has a revocation before the link confirms it.
+// saveReceivedSecrets queues a save and waits for it, so that a healthy disk confirms a revocation with its first answer.
 // It leaves a failing disk to runSaveRetries, so that it neither ends nor slows a link.
 func (o *Overlay) saveReceivedSecrets() {
 	if o.secretFiles.isFailing.Load() {

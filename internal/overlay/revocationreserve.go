@@ -1,0 +1,95 @@
+package overlay
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/identity"
+)
+
+// reserveFileName holds, as PEM padded with newlines, the revocations that the two copies could not take.
+// It is overwritten in place, which needs no free space unless the file system copies on write.
+const reserveFileName = "reserved-revocations.pem"
+
+// reserveFileBytes has room for 128 revocations with the longest name.
+const reserveFileBytes = 32 << 10
+
+// revocationReserve is the state of reserveFileName. secretFiles.mutex guards it.
+type revocationReserve struct {
+	isAllocated bool
+	// content is the file without its padding. It only grows until the copies have its entries, so a torn write damages no earlier one.
+	content []byte
+	// hasOwnEntry says that content has a revocation of this fleet's CA. A start with other credentials erases nothing.
+	hasOwnEntry bool
+}
+
+// loadReserve adds the valid revocations of reserveFileName.
+func (o *Overlay) loadReserve() error {
+	path := o.getStatePath(reserveFileName)
+	content, err := o.readStateFile(path)
+	if fileutil.IsInconclusive(err) {
+		return fmt.Errorf("read revocations: %w", err)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // The file is nearly always empty, so its damage stops no start.
+		o.logger.Warn("replacing an unreadable file", "file", path, "error", errors.Join(err, o.keepUnreadableFile(path)))
+		return nil
+	}
+	reserve := &o.secretFiles.reserve
+	reserve.isAllocated = len(content) >= reserveFileBytes
+	if content = bytes.TrimRight(content, "\n"); len(content) > 0 {
+		reserve.content = slices.Concat(content, []byte{'\n'})
+	}
+	entries := identity.SplitRevocations(content)
+	err = o.addValidRevocations(entries)
+	reserve.hasOwnEntry = slices.ContainsFunc(entries, func(raw []byte) bool {
+		_, isKnown := o.revocations.Find(raw)
+		return isKnown
+	})
+	return err
+}
+
+// appendToReserve saves as many as fit of the revocations that the copies lack.
+func (o *Overlay) appendToReserve() error {
+	reserve := &o.secretFiles.reserve
+	content := slices.Clip(reserve.content)
+	for _, revocation := range o.revocations.ListFrom(o.secretFiles.revocations.savedCount) {
+		encoded := identity.EncodeRevocations(revocation)
+		if bytes.Contains(content, encoded) {
+			continue
+		}
+		if len(content)+len(encoded) > reserveFileBytes {
+			break
+		}
+		content = append(content, encoded...)
+	}
+	if len(content) == len(reserve.content) {
+		return nil
+	}
+	if err := writeExistingFile(o.getStatePath(reserveFileName), 0, content); err != nil {
+		return err
+	}
+	reserve.content, reserve.hasOwnEntry = content, true
+	return nil
+}
+
+// resetReserve allocates or empties the file. The copies must have all of its entries.
+func (o *Overlay) resetReserve() error {
+	reserve := &o.secretFiles.reserve
+	if reserve.isAllocated && !reserve.hasOwnEntry {
+		return nil
+	}
+	path, padding := o.getStatePath(reserveFileName), bytes.Repeat([]byte{'\n'}, reserveFileBytes)
+	*reserve = revocationReserve{}
+	// A new file needs free space, and replaces one that is missing or has a bad sector.
+	if writeExistingFile(path, 0, padding) != nil {
+		if err := identity.WriteSecret(path, padding); err != nil {
+			return err
+		}
+	}
+	reserve.isAllocated = true
+	return nil
+}
