@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -19,6 +20,8 @@ const (
 	// revocationContext separates these signatures from those of certificates.
 	revocationContext = "dagkv revocation\x00"
 )
+
+const base64Alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
 
 // Revocation is a verified statement of the CA that a name is revoked.
 type Revocation struct {
@@ -58,7 +61,6 @@ func (c *Credentials) VerifyRevocation(raw []byte) (Revocation, error) {
 // RepairRevocation returns the valid binary form whose base64 text differs from that of raw in at most one character, or else raw.
 // It checks 64 signatures for each character.
 func (c *Credentials) RepairRevocation(raw []byte) []byte {
-	const alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
 	if len(raw) == 0 || len(raw) > revocationHeaderBytes+MaxNameBytes+ed25519.SignatureSize+1 {
 		return raw
 	}
@@ -74,7 +76,7 @@ func (c *Credentials) RepairRevocation(raw []byte) []byte {
 	}
 	text := base64.RawStdEncoding.AppendEncode(nil, raw)
 	for index, original := range text {
-		for _, replacement := range []byte(alphabet) {
+		for _, replacement := range []byte(base64Alphabet) {
 			text[index] = replacement
 			candidate, _ := base64.RawStdEncoding.AppendDecode(nil, text) // Every character is in the alphabet.
 			if _, err := c.VerifyRevocation(candidate); err == nil {
@@ -84,6 +86,33 @@ func (c *Credentials) RepairRevocation(raw []byte) []byte {
 		text[index] = original
 	}
 	return raw
+}
+
+// SplitDamagedRevocations is SplitRevocations for RepairRevocation. It also returns an entry with a wrong
+// character in a boundary line, and takes a character outside the base64 alphabet for one inside it.
+func SplitDamagedRevocations(data []byte) (entries [][]byte) {
+	var text []byte
+	for line := range bytes.Lines(data) {
+		if !bytes.Contains(line, []byte("-----")) {
+			text = append(text, bytes.TrimRight(line, "=\n")...)
+			continue
+		}
+		for index, character := range text {
+			if strings.IndexByte(base64Alphabet, character) < 0 {
+				text[index] = base64Alphabet[0]
+			}
+		}
+		if raw, err := base64.RawStdEncoding.AppendDecode(nil, text); err == nil && len(raw) > 0 {
+			entries = append(entries, raw)
+		}
+		text = text[:0]
+	}
+	return entries
+}
+
+// IsNewerThanEnrolment reports whether the unverified binary form has a later time than the enrolment of c.
+func (c *Credentials) IsNewerThanEnrolment(raw []byte) bool {
+	return len(raw) >= revocationHeaderBytes && binary.BigEndian.Uint64(raw[1:]) > uint64(c.self.Load().getEnrolment().NotBefore.Unix())
 }
 
 // ReadRevokedName returns the name in the binary form, without a check of the signature.

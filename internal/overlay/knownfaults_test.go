@@ -11,14 +11,14 @@ import (
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
-func TestKnownFaultTabletForgetsARevocationWithoutAnIntactCopy(t *testing.T) {
+func TestKnownFaultTabletForgetsARevocationThatIsDestroyedInBothCopies(t *testing.T) {
 	t.Parallel()
 	fleet := newTestFleet(t)
 	tablet := fleet.startNode("tablet", identity.RoleTablet)
 	requireNoError(t, tablet.AddRevocation(fleet.revokeNames("stolen")))
 	tablet.stop(t)
 	for _, path := range listRevocationFiles(t, tablet) {
-		flipBit(t, path, 80)
+		editFile(t, path, func(content []byte) []byte { return make([]byte, len(content)) })
 	}
 	knownfault.ExpectFailure(t, tablet.start(t).IsRevoked("stolen"), "the tablet admits a revoked device")
 }
@@ -49,9 +49,9 @@ func TestKnownFaultMDNSIgnoresIPv6Networks(t *testing.T) {
 func TestKnownFaultUpgradeDropsARevocationWithTwoWrongCharacters(t *testing.T) {
 	t.Parallel()
 	fleet := newTestFleet(t)
+	raw := identity.SplitRevocations(fleet.revokeNames("stolen"))[0] // It precedes the relay's enrolment, as one of an earlier CA does.
 	relay := fleet.startNode("relay", identity.RoleRelay)
 	relay.stop(t)
-	raw := identity.SplitRevocations(fleet.revokeNames("stolen"))[0]
 	raw[20], raw[30] = raw[20]^1, raw[30]^1
 	requireNoError(t, removeFile(relay.getStatePath(signerFileName), nil))
 	requireNoError(t, identity.WriteSecret(relay.getStatePath(RevocationFileName), identity.EncodeRevocations(identity.Revocation{Raw: raw})))

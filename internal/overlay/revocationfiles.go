@@ -27,6 +27,9 @@ const foreignFileName = "foreign-revocations.pem"
 // unreadableFilePrefix starts the name of a file of revocations that had a read error. Each start reads it again.
 const unreadableFilePrefix = "unreadable-revocations-"
 
+// maxRepairCount bounds the time of a start, since one repair checks up to 12,000 signatures.
+const maxRepairCount = 4
+
 // revocationFileNames are the two copies, in the order in which they are written. A write of the
 // second starts only after the first is durable, so a crash damages at most one.
 var revocationFileNames = [...]string{"revocations.copy.pem", RevocationFileName}
@@ -175,6 +178,10 @@ func (o *Overlay) loadRevocations() error {
 	files := &o.secretFiles.revocations
 	files.hasOwnSigner = string(signer) == o.config.Credentials.FleetID()
 	repairSingleRevocation(contents, signer, o.config.Credentials)
+	if o.isRelay() && hasDamagedSingleRevocation(contents, signer, o.config.Credentials) {
+		return fmt.Errorf("the revocation in %s is invalid and newer than this relay's enrolment, so this relay could admit a revoked device; "+
+			"delete the file, and unless the fleet has a new CA, repeat \"dagkv fleet revoke\" for each name in revoked.txt", strings.Join(paths, " and "))
+	}
 	recoveredBytes, isUnanimous, err := o.mergeRevocationCopies(contents, len(paths))
 	if err != nil {
 		return fmt.Errorf("read revocations from %s: %w", o.config.StateDirectory, err)
@@ -188,7 +195,10 @@ func (o *Overlay) loadRevocations() error {
 			return fmt.Errorf("the revocations in %s are damaged, so this relay could admit a revoked device; replace them with %s of another node, "+
 				"or delete them and repeat \"dagkv fleet revoke\" for each name in revoked.txt", strings.Join(paths, " and "), RevocationFileName)
 		}
-		o.logger.Error("saved revocations are lost until a peer resends them", "files", paths)
+		if err := o.repairRevocations(contents); err != nil {
+			return err
+		}
+		o.logger.Error("saved revocations are damaged; those beyond repair are lost until a peer resends them", "files", paths)
 	} else if !isUnanimous && len(paths) == len(revocationFileNames) {
 		o.logger.Warn("repairing a copy of the revocations", "files", paths)
 	}
@@ -202,15 +212,49 @@ func (o *Overlay) loadRevocations() error {
 	return nil
 }
 
-// repairSingleRevocation corrects contents if it is one copy with one entry and signer is empty,
-// as earlier releases save it. Nothing else tells damage to that entry from a change of CA.
-func repairSingleRevocation(contents [][]byte, signer []byte, credentials *identity.Credentials) {
-	if len(signer) > 0 || len(contents) != 1 {
-		return
+// repairRevocations adds the entries of contents that have one wrong character. It tries at most maxRepairCount damaged ones.
+func (o *Overlay) repairRevocations(contents [][]byte) error {
+	repairCount := 0
+	for _, content := range contents {
+		for _, raw := range identity.SplitDamagedRevocations(content) {
+			if _, isKnown := o.revocations.Find(raw); isKnown || repairCount == maxRepairCount {
+				continue
+			}
+			if _, err := o.config.Credentials.VerifyRevocation(raw); err != nil {
+				raw, repairCount = o.config.Credentials.RepairRevocation(raw), repairCount+1
+			}
+			if err := o.addValidRevocations([][]byte{raw}); err != nil {
+				return err
+			}
+		}
 	}
-	if entries := identity.SplitRevocations(contents[0]); len(entries) == 1 {
+	return nil
+}
+
+// findSingleRevocation returns the only entry if contents is one copy and signer is empty, as earlier releases save it.
+// No other entry then tells damage from a change of CA.
+func findSingleRevocation(contents [][]byte, signer []byte) (raw []byte, found bool) {
+	if len(signer) == 0 && len(contents) == 1 {
+		if entries := identity.SplitRevocations(contents[0]); len(entries) == 1 {
+			return entries[0], true
+		}
+	}
+	return nil, false
+}
+
+// hasDamagedSingleRevocation reports an invalid entry of findSingleRevocation that is too new
+// for an earlier CA: a change of CA enrols every device again.
+func hasDamagedSingleRevocation(contents [][]byte, signer []byte, credentials *identity.Credentials) bool {
+	raw, found := findSingleRevocation(contents, signer)
+	_, err := credentials.VerifyRevocation(raw)
+	return found && err != nil && credentials.IsNewerThanEnrolment(raw)
+}
+
+// repairSingleRevocation corrects one wrong character in the entry of findSingleRevocation.
+func repairSingleRevocation(contents [][]byte, signer []byte, credentials *identity.Credentials) {
+	if raw, found := findSingleRevocation(contents, signer); found {
 		// A longer file has had further entries, whose loss must stay visible.
-		if repaired := identity.EncodeRevocations(identity.Revocation{Raw: credentials.RepairRevocation(entries[0])}); len(repaired) == len(contents[0]) {
+		if repaired := identity.EncodeRevocations(identity.Revocation{Raw: credentials.RepairRevocation(raw)}); len(repaired) == len(contents[0]) {
 			contents[0] = repaired
 		}
 	}

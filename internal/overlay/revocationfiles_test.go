@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -90,6 +91,56 @@ func TestUpgradeRepairsThePaddingOfTheOnlyRevocation(t *testing.T) {
 		contents := [][]byte{identity.EncodeRevocations(identity.Revocation{Raw: damaged})}
 		if repairSingleRevocation(contents, nil, credentials); string(contents[0]) != string(expected) {
 			t.Errorf("an entry of %d bytes is repaired to %q, expected %q", len(damaged), contents[0], expected)
+		}
+	}
+}
+
+func TestTabletRepairsARevocationWithoutAnIntactCopy(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(content []byte){
+		"flipped bit":    func(content []byte) { content[80] ^= 1 },
+		"invalid base64": func(content []byte) { content[40] ^= 0x80 },
+		"PEM label":      func(content []byte) { content[3] ^= 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fleet := newTestFleet(t)
+			tablet := fleet.startNode("tablet", identity.RoleTablet)
+			requireNoError(t, tablet.AddRevocation(fleet.revokeNames("stolen")))
+			tablet.stop(t)
+			for _, path := range listRevocationFiles(t, tablet) {
+				editFile(t, path, func(content []byte) []byte {
+					damage(content)
+					return content
+				})
+			}
+			for index := range 2 {
+				if !tablet.start(t).IsRevoked("stolen") {
+					t.Fatalf("the tablet admits a revoked device at start %d", index+1)
+				}
+				tablet.stop(t)
+			}
+		})
+	}
+}
+
+func TestUpgradeRefusesAnInvalidRevocationThatIsNewerThanTheEnrolment(t *testing.T) {
+	t.Parallel()
+	for _, role := range []identity.Role{identity.RoleRelay, identity.RoleTablet} {
+		fleet := newTestFleet(t)
+		node := fleet.prepareNode("node", role)
+		node.settings.CredentialsFile = fleet.EnrollAt(t, "node", role, time.Now().Add(-time.Hour))
+		node.start(t).stop(t)
+		raw := identity.SplitRevocations(fleet.revokeNames("stolen"))[0]
+		raw[20], raw[30] = raw[20]^1, raw[30]^1
+		requireNoError(t, identity.WriteSecret(node.getStatePath(RevocationFileName), identity.EncodeRevocations(identity.Revocation{Raw: raw})))
+		for index := range 2 {
+			started, err := Start(node.settings)
+			if err == nil {
+				requireNoError(t, started.Close())
+			}
+			if isRefused := err != nil && strings.Contains(err.Error(), "could admit a revoked device"); isRefused != (role == identity.RoleRelay) {
+				t.Errorf("start %d of the %s returned %v", index+1, role, err)
+			}
 		}
 	}
 }
