@@ -12,7 +12,7 @@ While the node has that file and orphans, it also counts at least one unreplicat
 **Rejected,** by reasoning: the ID in the entry of writer 0. That entry's confirmation is a log position, which a rebuild discards, and earlier releases read the same file.
 
 **Limits.** The count is a lower bound, and follows readiness by up to one step of maintenance. Damage before the first start of this release is not noticed, nor is it if the disk was full at every start.
-If a peer had the write without having confirmed it, and it returns only inside a snapshot, the report is false.
+A write that returned only inside a snapshot [was reported falsely](bug-delivered-format-1-write-is-reported-lost.md).
 
 **Cost.** A file of 20 bytes and one lookup a second until a peer confirms the write.
 

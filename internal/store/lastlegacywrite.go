@@ -66,19 +66,22 @@ func (s *Store) containsOrphan(id block.ID) (bool, error) {
 }
 
 // SettleLastLegacyWrite removes the file once its block is confirmed, or has left the orphans unmerged, which takes a reissue or a peer that has it.
-// If the block is missing and hasCaughtUp reports that the store has all that its relays have, it first records the loss.
-func (s *Store) SettleLastLegacyWrite(hasCaughtUp func() bool) error {
+// If the block is missing, it waits until findOnPeers is final, and first records the loss unless a peer has the block.
+func (s *Store) SettleLastLegacyWrite(findOnPeers func(block.Ref) (isOnPeer, isFinal bool)) error {
 	last := s.lastLegacyWrite.Load()
 	if last == nil {
 		return nil
 	}
 	// This order cannot miss a block that merges in between.
-	isFinal := !s.HasOrphans() && (!last.isMissing || hasCaughtUp())
+	isOnPeer, isFinal := false, !s.HasOrphans()
+	if isFinal && last.isMissing {
+		isOnPeer, isFinal = findOnPeers(block.Ref{ID: last.id})
+	}
 	position, isMerged, err := s.findMerged(block.Ref{ID: last.id}, 0)
 	switch view := s.View(); {
 	case err != nil, !isMerged && !isFinal, isMerged && (position >= view.End || view.Replication.IsUnreplicated(position)):
 		return err
-	case !isMerged && last.isMissing:
+	case !isMerged && last.isMissing && !isOnPeer:
 		if err := s.recordLoss(Loss{LostCount: 1}); err != nil {
 			return err
 		}

@@ -82,17 +82,6 @@ func (r *Replica) hasCaughtUpWithRelays(view *store.View) bool {
 	})
 }
 
-// settleLastLegacyWrite reports the loss of the last write of format 1 once no relay can supply it. It takes the mutex itself.
-func (r *Replica) settleLastLegacyWrite() {
-	if err := r.store.SettleLastLegacyWrite(func() bool {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		return r.hasCaughtUpWithRelays(r.store.View())
-	}); err != nil {
-		r.logger.Debug("cannot settle the last write of format 1 yet", "error", err)
-	}
-}
-
 // settleOutbox reports whether every intact local write is visible, and every destroyed one reported.
 // Once the node has all that the relays have, it gives up the blocks that the other local writes wait for.
 func (r *Replica) settleOutbox(now time.Time) (isSettled bool, err error) {
