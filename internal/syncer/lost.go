@@ -110,6 +110,12 @@ func (r *Replica) settleOutbox(now time.Time) (isSettled bool, err error) {
 		return false, err
 	}
 	err = r.store.ReissueOrphans(phase == readiness.PhaseRestoringWrites && knowsRelay && !isOffered)
+	// A count that arrived while its block was an orphan has confirmed nothing, and a truncated writer gets no later one.
+	if !slices.Equal(view.Replication.Outbox, r.store.View().Replication.Outbox) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.repeatConfirmationRequests(now)
+	}
 	return err == nil, err
 }
 

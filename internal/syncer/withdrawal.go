@@ -219,10 +219,7 @@ func (r *Replica) replaceConfirmation(now time.Time, entry, next store.OutboxEnt
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// A count that has arrived meanwhile was compared with the previous revision.
-	for _, s := range r.sessions {
-		s.confirm.retryAt = now
-	}
-	sendSignal(r.tickRequests)
+	r.repeatConfirmationRequests(now)
 	if next.Peer.Count < entry.Peer.Count {
 		r.pruning, r.eraser.pruned = pruning{}, store.Prefix{}
 		r.logger.Warn("the peer that confirmed local writes has lost them or is revoked; they are unreplicated again",
