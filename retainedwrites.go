@@ -2,11 +2,15 @@ package dagkv
 
 import (
 	"context"
+	"fmt"
 	"hash/maphash"
+	"strings"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
+
+const maxLoggedKeys = 20
 
 // retainedWrites lists the versions of the discarded indexes whose import would overwrite no greater version.
 type retainedWrites struct {
@@ -16,6 +20,9 @@ type retainedWrites struct {
 	// stagedVersions has the greatest listed version of each key, by its hash with seed. It stays empty without paths.
 	stagedVersions map[uint64]block.Version
 	seed           maphash.Seed
+	// These describe the omissions. purgedKeys has up to maxLoggedKeys.
+	olderStagedCount, purgedCount int
+	purgedKeys                    []string
 }
 
 func (n *Node) prepareRetainedWrites() (*retainedWrites, error) {
@@ -27,10 +34,51 @@ func (n *Node) prepareRetainedWrites() (*retainedWrites, error) {
 	})
 }
 
-// excludeUpTo takes the staged writes in ascending order of their versions.
-func (w *retainedWrites) excludeUpTo(staged stagedWrite) {
-	if len(w.paths) > 0 {
-		w.stagedVersions[maphash.String(w.seed, staged.key)] = staged.version
+// admitStaged takes the staged writes in ascending order of their versions, and reports whether to list staged.
+func (w *retainedWrites) admitStaged(staged stagedWrite) (isListed bool, err error) {
+	if len(w.paths) == 0 {
+		return true, nil
+	}
+	w.stagedVersions[maphash.String(w.seed, staged.key)] = staged.version
+	// The dot stays unset, since the context may count another branch of a fork.
+	version := store.RetainedVersion{Entry: store.Entry{Version: staged.version}, Key: []byte(staged.key)}
+	if isListed, err = w.isNewerThanState(version); !isListed {
+		w.olderStagedCount++
+	} else if staged.isLegacy {
+		return w.isUnpurged(version)
+	}
+	return isListed, err
+}
+
+func (w *retainedWrites) isNewerThanState(version store.RetainedVersion) (isNewer bool, err error) {
+	err = w.node.useStore(func() (err error) {
+		isNewer, err = w.node.store.IsNewerThanState(version)
+		return err
+	})
+	return isNewer && err == nil, err
+}
+
+// isUnpurged reports whether no purged tombstone can have superseded version, and otherwise records its omission.
+func (w *retainedWrites) isUnpurged(version store.RetainedVersion) (bool, error) {
+	var mayBePurged bool
+	err := w.node.useStore(func() (err error) {
+		mayBePurged, err = w.node.store.MayBePurged(version)
+		return err
+	})
+	if mayBePurged {
+		if w.purgedCount++; len(w.purgedKeys) < maxLoggedKeys {
+			w.purgedKeys = append(w.purgedKeys, string(version.Key))
+		}
+	}
+	return !mayBePurged && err == nil, err
+}
+
+func (w *retainedWrites) logOmissions() {
+	if w.olderStagedCount > 0 {
+		w.node.logger.Warn("the export omits staged writes whose import would overwrite a greater version", "count", w.olderStagedCount)
+	}
+	if w.purgedCount > 0 {
+		w.node.logger.Warn("the export omits writes whose keys may have been deleted and purged since", "count", w.purgedCount, "first_keys", w.purgedKeys)
 	}
 }
 
@@ -38,16 +86,16 @@ func (w *retainedWrites) excludeUpTo(staged stagedWrite) {
 func (w *retainedWrites) yieldAll(ctx context.Context, yield func(Record, error) bool) (err error) {
 	more := true
 	readError := w.store.VisitRetainedVersions(w.paths, func(version store.RetainedVersion) bool {
-		isNewer := false
+		isListed := false
 		if err = ctx.Err(); err == nil && version.Version.Compare(w.stagedVersions[maphash.Bytes(w.seed, version.Key)]) > 0 {
-			err = w.node.useStore(func() (err error) {
-				isNewer, err = w.node.store.IsNewerThanState(version)
-				return err
-			})
+			isListed, err = w.isNewerThanState(version)
 		}
-		if isNewer {
+		if isListed {
+			isListed, err = w.isUnpurged(version)
+		}
+		if isListed {
 			value := copyValue(version.Entry, store.Content{Value: version.Value})
-			more = yield(stagedWrite{version.Version, string(version.Key), value, version.Deleted}.makeRecord(), nil)
+			more = yield(stagedWrite{version: version.Version, key: string(version.Key), value: value, isDeleted: version.Deleted}.makeRecord(), nil)
 		}
 		return more && err == nil
 	})
@@ -55,4 +103,23 @@ func (w *retainedWrites) yieldAll(ctx context.Context, yield func(Record, error)
 		return err
 	}
 	return readError
+}
+
+// checkRetainedWritesAreMerged returns ErrDamaged if a discarded index, which no backup includes, has a write that the state lacks.
+func (n *Node) checkRetainedWritesAreMerged(ctx context.Context) (err error) {
+	if err := n.useData(ctx, func() error { return nil }); err != nil {
+		return err
+	}
+	retained, readError := n.prepareRetainedWrites()
+	if len(retained.paths) > 0 {
+		readError = retained.yieldAll(ctx, func(Record, error) bool {
+			err = fmt.Errorf("%w: a backup would lack values that are only in %s; save them with dagkv export --staged, and import them",
+				ErrDamaged, strings.Join(retained.paths, ", "))
+			return false
+		})
+	}
+	if readError != nil && ctx.Err() == nil {
+		n.logger.Warn("a discarded index is unreadable, and may have values that the backup lacks", "error", readError)
+	}
+	return err
 }

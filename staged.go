@@ -24,7 +24,8 @@ const (
 // cannot tell whether the snapshot included them. It works in every state of the node.
 //
 // It ends with the intact versions of each damaged index that the node has kept, in the order of keys and versions.
-// It omits those that the node has merged, and those below a live or staged version of their key.
+// It omits those that the node has merged, and those below a live or staged version of their key. While there is such an index,
+// it also omits the staged writes below a live version, and any write that a purged tombstone may have superseded. It logs their numbers.
 func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		release, err := n.readBudget.acquirePackReader()
@@ -38,7 +39,8 @@ func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 			yield(Record{}, err)
 			return
 		}
-		sorter := stagedSorter{node: n, spans: make(map[uint64]stagedSpan)}
+		defer retained.logOmissions()
+		sorter := stagedSorter{node: n, spans: make(map[stagedCursor]stagedSpan), includesUnknownOrphans: len(retained.paths) > 0}
 		if err := sorter.buildProof(ctx); err != nil {
 			yield(Record{}, err)
 			return
@@ -49,7 +51,12 @@ func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 				return
 			}
 			for _, write := range sorter.window {
-				if retained.excludeUpTo(write); !yield(write.makeRecord(), nil) {
+				isListed, err := retained.admitStaged(write)
+				if err != nil {
+					yield(Record{}, err)
+					return
+				}
+				if isListed && !yield(write.makeRecord(), nil) {
 					return
 				}
 			}
@@ -65,6 +72,8 @@ type stagedWrite struct {
 	key       string
 	value     []byte
 	isDeleted bool
+	// isLegacy says that its block has format 1.
+	isLegacy bool
 }
 
 func (w stagedWrite) makeRecord() Record {
@@ -73,10 +82,17 @@ func (w stagedWrite) makeRecord() Record {
 
 func (w stagedWrite) getSize() int { return stagedWriteOverhead + len(w.key) + len(w.value) }
 
+// stagedCursor is a position among the orphans, and then among the staged packs. An orphan may become staged at any time.
+type stagedCursor struct {
+	orphans        store.OrphanCursor
+	hasReadOrphans bool
+	packNumber     uint64
+}
+
 // stagedSpan has the lowest and the highest version of a staged pack, and the cursor after it.
 type stagedSpan struct {
 	first, last block.Version
-	nextCursor  uint64
+	nextCursor  stagedCursor
 }
 
 // stagedSorter reads the staged writes in windows of ascending versions, so that its memory does not grow with their size.
@@ -85,7 +101,9 @@ type stagedSorter struct {
 	// proof has the blocks to omit.
 	proof store.MergeProof
 	// spans, by the cursor that has read each pack, let a pass skip the packs outside its window.
-	spans map[uint64]stagedSpan
+	spans map[stagedCursor]stagedSpan
+	// includesUnknownOrphans adds the orphans that a hole may hide.
+	includesUnknownOrphans bool
 	// window has the writes above the version after, up to limit if hasLimit. windowBytes is their size.
 	window       []stagedWrite
 	windowBytes  int
@@ -109,7 +127,7 @@ func (s *stagedSorter) buildProof(ctx context.Context) (err error) {
 // readWindow replaces window with the next one. A state merge moves packs to higher numbers, so each pass reads to the current end.
 func (s *stagedSorter) readWindow(ctx context.Context) error {
 	s.window, s.windowBytes, s.after, s.hasLimit = nil, 0, s.limit, false
-	for cursor := uint64(0); ; {
+	for cursor := (stagedCursor{}); ; {
 		if span, found := s.spans[cursor]; found && !s.overlapsWindow(span.first, span.last) {
 			cursor = span.nextCursor
 			continue
@@ -118,7 +136,7 @@ func (s *stagedSorter) readWindow(ctx context.Context) error {
 		packCursor := cursor
 		if err := s.node.useStore(func() (err error) {
 			if err = ctx.Err(); err == nil {
-				staged, err = s.node.store.ReadStagedOrUnplaced(&cursor)
+				staged, err = s.readPack(&cursor)
 			}
 			return err
 		}); err != nil {
@@ -133,6 +151,17 @@ func (s *stagedSorter) readWindow(ctx context.Context) error {
 			s.trimWindow()
 		}
 	}
+}
+
+// readPack returns the next pack and advances cursor, or returns nil at the end. A low disk leaves orphans unstaged.
+func (s *stagedSorter) readPack(cursor *stagedCursor) (*pack.Pack, error) {
+	if !cursor.hasReadOrphans {
+		if orphans, err := s.node.store.ReadUnstoredOrphans(&cursor.orphans, s.includesUnknownOrphans); orphans != nil || err != nil {
+			return orphans, err
+		}
+		*cursor = stagedCursor{hasReadOrphans: true}
+	}
+	return s.node.store.ReadStagedOrUnplaced(&cursor.packNumber)
 }
 
 func (s *stagedSorter) overlapsWindow(first, last block.Version) bool {
@@ -156,7 +185,7 @@ func (s *stagedSorter) addWrites(source *pack.Pack) (first, last block.Version) 
 			}
 			if s.overlapsWindow(version, version) {
 				value := copyValue(store.Entry{Deleted: operation.Deleted}, store.Content{Value: operation.Value})
-				write := stagedWrite{version, string(operation.Key), value, operation.Deleted}
+				write := stagedWrite{version, string(operation.Key), value, operation.Deleted, source.GetBlockLink(i).Dot.IsLegacy()}
 				s.window, s.windowBytes = append(s.window, write), s.windowBytes+write.getSize()
 			}
 		}

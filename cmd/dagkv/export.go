@@ -38,6 +38,9 @@ of a conflict: --conflicts saves those versions, and --format car the whole hist
 		case *isStaged && (*format == formatCAR || selection != dagkv.ScanOptions{}):
 			return errors.New("--staged exports all staged writes as JSON Lines; it takes no --format car, --prefix, --start-after or --limit")
 		case *isStaged:
+			if status, err := fetchStatus(ctx, session); err == nil && status.State != dagkv.StateReady {
+				printWarning("the node is %s, so its peers may have newer values and deletes, which an import of this export would overwrite", status.State)
+			}
 			return saveOutput(session.output, path, func(output io.Writer) error { return session.ExportStaged(ctx, output, buildOptions()...) })
 		case *format == formatCAR && selection != dagkv.ScanOptions{}:
 			return errors.New("--format car exports the whole history; it takes no --prefix, --start-after or --limit")

@@ -49,7 +49,11 @@ type orphanWriter struct {
 }
 
 // orphanMove makes a salvaged file itself an orphan file, which needs no free space. Every unmerged block in it is then an orphan.
-type orphanMove struct{ hasOrphans bool }
+type orphanMove struct {
+	hasOrphans bool
+	// skipsMerge says that the log has no room for the blocks that could merge either.
+	skipsMerge bool
+}
 
 // add keeps the orphans among the blocks of record.
 func (w *orphanWriter) add(record *mergelog.Record, isRecent bool) error {
@@ -123,7 +127,7 @@ func (s *Store) planOrphanMove(records *mergelog.RecordScanner) (move *orphanMov
 	if s.hasRetainedIndex() && s.MeasureSpace().CountBytesAbove(spaceMinimal) < 2*records.GetSize() {
 		var isValid bool
 		if isValid, err = records.IsWhollyValid(); isValid {
-			move = &orphanMove{}
+			move = &orphanMove{skipsMerge: s.GetSpace().AvailableBytes < records.GetSize()+maxRebuildReserveBytes}
 		}
 	}
 	return move, err
@@ -149,13 +153,18 @@ func (s *Store) HasRoomToStageOrphans() bool {
 }
 
 // MergeOrphans is IngestAbove for orphans, but counts those that cannot merge as unplaced instead of staging them.
+// It stages a batch with a write of this device and a format 1 block or parent, if that leaves the reserve free:
+// a snapshot names only the format 1 parents of staged blocks, so the write would otherwise be reissued.
 func (s *Store) MergeOrphans(verifiedEnd uint64, orphans *pack.Pack, now time.Time) (result IngestResult, err error) {
-	if err := s.AdmitRemoteBytes(int64(len(orphans.Payload)), 0, SpaceCritical); err != nil {
+	if err := errors.Join(s.AdmitRemoteBytes(int64(len(orphans.Payload)), 0, SpaceCritical), orphans.DecodeKeys()); err != nil {
 		return result, err
 	}
+	needsStaging := slices.ContainsFunc(orphans.Dots, block.Dot.IsLegacy) &&
+		slices.ContainsFunc(orphans.Blocks, func(content block.Block) bool { return s.isOwn(&content) }) &&
+		s.MeasureSpace().Subtract(2*int64(len(orphans.Payload))).GetLevel() < SpaceFull
 	s.waitForMemtable()
 	err = s.withCommitLock(func() error {
-		result, err = s.ingest(orphans, ingestOrigin{verifiedEnd: verifiedEnd, skipsStaging: true}, now)
+		result, err = s.ingest(orphans, ingestOrigin{verifiedEnd: verifiedEnd, skipsStaging: !needsStaging}, now)
 		return err
 	})
 	return result, err
@@ -187,6 +196,29 @@ func (s *Store) ReadOrphans(cursor *OrphanCursor) (*pack.Pack, error) {
 		}
 	}
 	return nil, err
+}
+
+// ReadUnstoredOrphans is ReadOrphans for the decoded orphans that are neither merged nor staged. includesUnknown adds those that a hole may hide.
+func (s *Store) ReadUnstoredOrphans(cursor *OrphanCursor, includesUnknown bool) (*pack.Pack, error) {
+	for {
+		orphans, err := s.ReadOrphans(cursor)
+		if orphans == nil || err != nil {
+			return nil, err
+		}
+		var lookupError error
+		unstored, err := orphans.Select(func(i int) bool {
+			ref := orphans.GetBlockLink(i).Ref()
+			isStored, err := s.IsStored(ref)
+			lookupError = errors.Join(lookupError, err)
+			return !isStored && (includesUnknown || s.View().recognizesBlock(ref.Dot))
+		})
+		if err = errors.Join(err, lookupError); err != nil {
+			return nil, err
+		}
+		if unstored != nil {
+			return unstored, unstored.DecodeValues()
+		}
+	}
 }
 
 func (s *Store) readOrphanRecord(cursor *OrphanCursor) (*pack.Pack, error) {

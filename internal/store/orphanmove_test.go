@@ -158,3 +158,21 @@ func TestDamagedRecordOfAnOrphanFileDoesNotHideLaterOnes(t *testing.T) {
 	flipByte(t, f.disk, path, int64(bytes.Index(content, blocks[0].Operations[0].Value[100:132])))
 	f.store.requireOrphans(blocks[1:])
 }
+
+func TestStoreWithHolesAndAMergeableLogRebuildsOnAFullDisk(t *testing.T) {
+	f, _ := newSwitchedFixture(t)
+	f.receive(600 << 10)
+	blocks := f.history.blocks
+	operation := block.Operation{Key: []byte("installed"), Value: []byte("value")}
+	f.history.add(t, block.Block{Time: 3, Operations: []block.Operation{operation}}, blocks[len(blocks)-1].hash)
+	f.store.installPrefix(f.history, len(f.history.blocks))
+	disk := newQuotaDisk(f.disk)
+	f.store.options.FS, f.store.options.ValueRunBytes = disk, 1<<20
+	f.store.reopen()
+	f.store.close()
+	f.flipTables()
+	disk.foreignBytes = disk.countFreeBytes()
+	f.store.open()
+	f.requireRetainedIndex(true)
+	f.store.requireOrphans(blocks)
+}

@@ -340,3 +340,68 @@ func TestIntactValuesOfARetainedIndexAreListedUntilTheyAreMerged(t *testing.T) {
 		t.Errorf("the listed keys are %v, expected %v", slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected)))
 	}
 }
+
+func TestReissueKeepsRemoteBlocksAboveARetainedIndex(t *testing.T) {
+	f, _ := newPrunedFixture(t)
+	f.receive(100)
+	remote := f.history.blocks[len(f.history.blocks)-1]
+	f.put(100)
+	own := f.history.blocks[len(f.history.blocks)-1]
+	f.store.close()
+	f.flipTables()
+	f.store.open()
+	f.store.deliver(f.history.blocks[:1], 1)
+	requireNoError(t, errors.Join(f.store.Sync(), f.store.ReissueOrphans(true)))
+	f.store.reopen()
+	if exported := f.store.listExported(); !exported[remote.hash] || exported[own.hash] {
+		t.Fatalf("the export has the remote block: %t, and the reissued one: %t; expected only the first", exported[remote.hash], exported[own.hash])
+	}
+	if _, err := f.store.DropStaged(); err != nil || len(f.store.listExported()) > 0 {
+		t.Errorf("DropStaged = %v and leaves %d blocks, expected none", err, len(f.store.listExported()))
+	}
+}
+
+// newPurgedFixture returns a store that has purged key1, and the version that its tombstone had superseded, without the dot.
+func newPurgedFixture(t *testing.T) (*sectorFixture, RetainedVersion) {
+	f, _ := newSwitchedFixture(t)
+	f.receive(100)
+	requireNoError(t, f.store.Sync())
+	live, err := f.store.FindVersions([]byte("key1"))
+	requireNoError(t, err)
+	version := RetainedVersion{Entry: Entry{Version: live[0].Version}, Key: []byte("key1"), HasLostEntry: true}
+	f.store.requireMayBePurged(version, false)
+	for _, isPurge := range []bool{false, true} {
+		request := makePut("key1", "")
+		request.Operations[0] = Operation{Key: version.Key, Deleted: true, Purged: isPurge}
+		requireNoError(t, f.store.Write(request))
+	}
+	return f, version
+}
+
+func (s *testStore) requireMayBePurged(version RetainedVersion, expected bool) {
+	s.t.Helper()
+	if actual, err := s.MayBePurged(version); actual != expected || err != nil {
+		s.t.Fatalf("MayBePurged = %t, %v, expected %t", actual, err, expected)
+	}
+}
+
+func TestRetainedVersionWithoutADotMayBePurgedOnlyIfItMayBeMerged(t *testing.T) {
+	f, merged := newPurgedFixture(t)
+	unmerged := merged
+	unmerged.Version.HashPrefix++
+	f.store.requireMayBePurged(merged, true)
+	f.store.requireMayBePurged(unmerged, false)
+	requireNoError(t, f.store.flushToIndex())
+	f.store.pruneAll()
+	f.store.requireMayBePurged(merged, true)
+}
+
+func TestKnownFaultUnmergedRetainedVersionCountsAsPurged(t *testing.T) {
+	f, version := newPurgedFixture(t)
+	version.Key, version.Version.HashPrefix = []byte("other"), version.Version.HashPrefix+1
+	requireNoError(t, f.store.flushToIndex())
+	f.store.pruneAll()
+	mayBePurged, err := f.store.MayBePurged(version)
+	requireNoError(t, err)
+	knownfault.ExpectFailure(t, !mayBePurged, "the export omits a value that no purge has superseded")
+}

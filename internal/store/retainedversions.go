@@ -33,7 +33,20 @@ func (s *Store) VisitRetainedVersions(paths []string, visit func(RetainedVersion
 	return err
 }
 
-// IsNewerThanState reports whether the store has neither merged the block of version nor a greater version of its key.
+// MayBePurged reports whether a purged tombstone may have superseded version, which has no dot that could tell.
+func (s *Store) MayBePurged(version RetainedVersion) (bool, error) {
+	view := s.View()
+	if !version.Dot.IsLegacy() || !view.Purges.Exist() {
+		return false, nil
+	}
+	// A hole keeps no hash of a block with a dot, or of one below the legacy horizon.
+	if view.LegacyHorizon.End > 0 || version.HasLostEntry && view.Horizon.End > 0 {
+		return true, nil
+	}
+	return s.state.HasHashPrefix(version.Version.HashPrefix)
+}
+
+// IsNewerThanState reports whether the store has neither merged the block of version nor a greater version of its key, except for a purged one.
 func (s *Store) IsNewerThanState(version RetainedVersion) (bool, error) {
 	if isMerged, err := s.CoversDot(version.Dot, version.Version.HashPrefix); isMerged || err != nil {
 		return false, err

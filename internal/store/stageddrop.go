@@ -16,9 +16,35 @@ import (
 const maxCachedSearches = 4096
 
 // dropStaging empties the staging area. The result of selectOwnWrites becomes unplaced, and merges once its parents have.
-// The caller holds commitMutex.
+// With a discarded index so do the blocks of other devices, which continue that index and may be the last copy. The caller holds commitMutex.
 func (s *Store) dropStaging() error {
-	return s.dropStagingExcept(func(p *pack.Pack) (*pack.Pack, error) { return s.selectOwnWrites(p, s.hasLiveReplacement) })
+	paths, listError := s.ListDiscardedIndexes()
+	return s.dropStagingExcept(func(p *pack.Pack) (*pack.Pack, error) {
+		own, err := s.selectOwnWrites(p, s.hasLiveReplacement)
+		if err != nil || len(paths) == 0 && listError == nil {
+			return own, err
+		}
+		return s.selectRemoteBlocksAnd(p, own)
+	})
+}
+
+// selectRemoteBlocksAnd returns the blocks of p that another device has written or that are in own, or nil. own may be nil.
+func (s *Store) selectRemoteBlocksAnd(p, own *pack.Pack) (*pack.Pack, error) {
+	if err := p.DecodeValues(); err != nil {
+		return nil, err
+	}
+	isKept := make(map[block.Hash]bool)
+	if own != nil {
+		for _, hash := range own.Hashes() {
+			isKept[hash] = true
+		}
+	}
+	outbox := s.GetLatestView().Replication.Outbox
+	var lookupError error
+	kept, err := p.Select(func(i int) bool {
+		return isKept[p.Hashes()[i]] || !s.isOwn(&p.Blocks[i]) && !s.isGivenUp(outbox, p.GetBlockLink(i).Dot, &lookupError)
+	})
+	return kept, errors.Join(err, lookupError)
 }
 
 // dropStagingExcept is the restaging that follows a state merge, without the ingestion. After

@@ -12,7 +12,7 @@ import (
 // retainedPrefix and a number name a discarded index that may have the last copy of values.
 const retainedPrefix = layout.IndexDirectoryName + ".retained-"
 
-// ReserveFileName is a file in the directory of an index. It holds the disk space for the start that retains that index.
+// ReserveFileName is a file in the directory of an index. It holds the disk space for the start that discards that index.
 const ReserveFileName = "RESERVE"
 
 // ListRetainedIndexes returns the indexes in root that DiscardIndex has renamed instead of removing them.
@@ -36,7 +36,6 @@ func (r *Rebuild) removeOrRetainIndex(tables layout.Directory) error {
 	if listError != nil {
 		return errors.Join(err, listError)
 	}
-	_ = r.root.FS.Remove(tables.Join(ReserveFileName)) // Without its space, the start may fail on a full disk.
 	number := 1
 	for slices.Contains(names, fmt.Sprint(retainedPrefix, number)) {
 		number++

@@ -19,6 +19,9 @@ const duplicateSuffix = "+"
 // DiscardIndex runs PhaseDiscard, and clears the cause. The index must be closed, and nothing else may use r.
 func (r *Rebuild) DiscardIndex() error {
 	tables, indexError := FindReplaceable(r.root, layout.IndexDirectoryName)
+	if indexError == nil {
+		_ = r.root.FS.Remove(tables.Current.Join(ReserveFileName)) // On a full disk, even the salvage directory needs that space.
+	}
 	copies, copiesError := FindReplaceable(r.root, layout.CopyDirectoryName)
 	names, err := r.log.List()
 	if err = errors.Join(err, indexError, copiesError, r.Require(PhaseDiscard)); err == nil {

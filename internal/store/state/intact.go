@@ -35,10 +35,12 @@ func IsDerivedFromLog(directory layout.Directory, end uint64) bool {
 	return !isRefuted && (hasAllHistory || hasAllVersions)
 }
 
-// IntactVersion is a version in a closed index. Of its Entry, only Version is set if damage has destroyed the rest.
+// IntactVersion is a version in a closed index.
 type IntactVersion struct {
 	Entry
 	Key, Value []byte
+	// HasLostEntry says that damage has destroyed all of Entry but Version.
+	HasLostEntry bool
 }
 
 // VisitIntactVersions calls visit, in the order of keys and versions, for each version of the closed indexes in directories whose value
@@ -51,7 +53,7 @@ func VisitIntactVersions(fileSystem vfs.FS, directories []string, visit func(Int
 		usesValue := hasValue && (!usesEntry || bytes.Equal(entries.Key[1:], values.Key[1:]))
 		var version IntactVersion
 		if usesValue {
-			version = IntactVersion{decodeEntry(values.Key, nil), keyspace.AppendUserKey(nil, values.Key), decodeContent(values.Value).Value}
+			version = IntactVersion{decodeEntry(values.Key, nil), keyspace.AppendUserKey(nil, values.Key), decodeContent(values.Value).Value, !usesEntry}
 		}
 		if usesEntry {
 			version.Entry, version.Key = decodeEntry(entries.Key, entries.Value), keyspace.AppendUserKey(nil, entries.Key)
