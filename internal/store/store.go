@@ -164,6 +164,8 @@ type Store struct {
 	// writeError is the last storage failure, until a commit succeeds.
 	writeError                      atomic.Pointer[error]
 	mergedCount, stagedSkippedCount atomic.Uint64
+	// discardMutex serializes requireIndexDiscard.
+	discardMutex sync.Mutex
 	// keptCount is the result of GetKeptCount.
 	keptCount atomic.Uint64
 	// localWriter is the writer of lastLocal.

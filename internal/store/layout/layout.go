@@ -46,6 +46,8 @@ const (
 	CopyDirectoryName    = "copies"
 	SalvageDirectoryName = "salvage"
 	ValueDirectoryName   = "values"
+	// StagedCopyDirectoryName holds this device's staged and unplaced blocks during a rebuild of the index.
+	StagedCopyDirectoryName = "staged-copy"
 	// UnreadableDirectoryName holds the files that a salvage could not read completely.
 	UnreadableDirectoryName = "unreadable"
 	// BackupDirectoryName holds the hard links of the backups in progress. Opening a store removes it,
@@ -71,7 +73,7 @@ const ReleasedFileName = "RELEASED"
 func ListDirectoryNames() []string {
 	return []string{
 		IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, CopyDirectoryName, SalvageDirectoryName, ValueDirectoryName,
-		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName,
+		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName, StagedCopyDirectoryName,
 	}
 }
 

@@ -31,6 +31,13 @@ func (a *Area) ListRestagingMutations() (mutations []mergelog.Mutation) {
 	return append(mutations, a.StartRestaging().counters.MakeMutation())
 }
 
+// ListKeptPackMutations returns the mutations that add p as a kept pack. a must have no blocks, and must not be restaging.
+func (a *Area) ListKeptPackMutations(p *pack.Pack) []mergelog.Mutation {
+	counters, end := a.counters, a.counters.nextPack+1
+	counters.nextPack, counters.firstPack, counters.restageCursor = end, end, end
+	return append(listRewriteMutations(end-1, p, noPack), counters.MakeMutation())
+}
+
 // DropOldPack removes the next pack from before a restaging, except for the result of selectKept, which may be nil.
 func (c *Change) DropOldPack(reader Reader, selectKept BlockSelector, mayRewrite RewritePolicy) error {
 	number, p, err := c.unstageOldPack(reader)
