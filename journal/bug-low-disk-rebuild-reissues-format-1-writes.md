@@ -9,7 +9,8 @@
 **Fix.** `MergeOrphans` stages a batch with an own write and a format 1 block or parent, if that leaves the reserve free.
 Asking the witness afterwards was rejected: it may have merged a parent that the snapshot lacks.
 
-**Not fixed.** Without that room the writes are still reissued. The same may happen to writes above another tablet's unreplicated format 1 blocks in an earlier batch; that was not run.
+**Not reproduced.** By reading, the writes are still reissued if a snapshot precedes their staging, or if they follow another tablet's unreplicated format 1 blocks in an earlier batch.
+Two runs that started with 2 MB free, and got space just before the reconnect, passed.
 
 **Cost.** Those batches take space from the catch-up.
 
