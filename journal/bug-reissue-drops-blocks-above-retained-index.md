@@ -9,7 +9,7 @@
 **Fix.** While a discarded index exists, `dropStaging` keeps the blocks of other devices in place, as kept packs. `drop-staged` still removes them.
 A kept write can be below a reissued one, and its import would hide that. So the export then omits the staged writes below a live version, and logs their number.
 
-**Rejected without a build.** Keeping those blocks on every node. The descendants of given-up blocks would take space for ever, and the status does not count them.
+**Rejected without a build.** Keeping those blocks on every node. The descendants of given-up blocks would take space for ever.
 
 **Cost.** The blocks keep their space until they merge or are dropped. The export makes one lookup for each staged write, and omits a staged edit that has lost to a live one.
 

@@ -33,7 +33,7 @@ The README names the test of each. The rows without a number were found after th
 
 | Limit | What still holds | What a fix needs |
 |---|---|---|
-| E9 | A snapshot removes staged format 1 or forked blocks that it cannot place. They stay exportable, and [merge once they prove to be new](bug-unplaced-blocks-never-merge.md). | Asking other peers about them, and counting them in the status. |
+| E9 | A snapshot removes staged format 1 or forked blocks that it cannot place. They stay exportable, and [merge once they prove to be new](bug-unplaced-blocks-never-merge.md). | Asking other peers about them. |
 | E10, E11 | Under a fork that no node can see, writes can be lost, or shown without their ancestors. The author now checks counts against its hashes, and a download compares the newest versions, which narrows this. | A hash for every pruned block, or a copy of every dropped version. [No state of bounded size](bug-write-lost-under-hidden-fork.md#why-the-rest-stays-open) finds every fork. That is no proof that no other fix exists. |
 | E12, E43 | After a fork or `finish-upgrade`, an inexact node shows false conflicts, and its count may be low. Equal digests then do not imply equal states. | The same. For format 1 the false conflicts have become a refusal, `upgrade_needs_relay`, which is a stall. |
 | E18 | A wiped device reads backwards if other writes make up its block count. | A mark of heads instead of a count. The part of E19 that concerns relays which meet only through tablets is open too. |
@@ -52,7 +52,7 @@ The README names the test of each. The rows without a number were found after th
 | | An [abandoned HTTP write](bug-abandoned-put-behind-slow-fsync.md) whose close is invisible can overwrite a newer one. | A deadline or a condition from the client, since the node sees an ordinary request. On Windows, a check of the socket. |
 | | A version that an inexact node overwrote [returns as a conflict](bug-overwritten-version-returns-after-adoption.md). | See that entry. |
 | | A mirror that starts with a scan [revives deleted keys](bug-mirror-revives-deleted-keys.md). | A scan that lists tombstones, which such a mirror does not request. |
-| | A purged value returns [on an inexact node](bug-purged-value-returns.md) or [by a reissue](bug-reissue-revives-purged-value.md), and a late edit revives a purged key. | A record of each purged delete, which is the tombstone. |
+| | A purged value returns [on an inexact node](bug-purged-value-returns.md) or [by a reissue](bug-purged-value-returns.md), and a late edit revives a purged key. | A record of each purged delete, which is the tombstone. |
 | | A node forgets a revocation that is [destroyed in both copies](bug-tablet-forgets-damaged-revocation.md) or [was never saved](bug-unsaved-revocation-is-confirmed.md). | A tablet that admits only relays after such damage would strand its writes in a fleet without relays. A disk that takes no write can keep nothing. |
 | | A [failed write](bug-failed-write-stays-on-disk.md) appears if the disk also refuses its erasure. | Not designed: the disk has the same bytes as after a saved write. |
 | | [The probe](bug-read-outage-deletes-writes.md) takes bad first pages for a read outage, and on macOS and Windows an outage for damage. | Probes of further pages, and uncached reads on those systems. |
