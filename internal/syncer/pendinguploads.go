@@ -198,9 +198,9 @@ func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 	hasUntracked := getOffset(r.devices.untrackedUploadEnd) > cutoff
 	switch {
 	case !oldestStart.IsZero():
-		report := uploadReport{cutoff: cutoff, uploader: uploader, hasStorageError: r.config.IsRelay && r.store.WriteError() != nil}
+		report := uploadReport{cutoff: cutoff, uploader: uploader, hasStorageError: r.store.WriteError() != nil}
 		if report.hasStorageError && !hasUntracked {
-			// This relay may never merge the uploads, and the origin can receive them from another.
+			// This node may never merge the uploads, and the origin can receive them from another.
 			report.awaitedHeads = listUploadHeads(append(connected, interrupted...))
 		}
 		return report

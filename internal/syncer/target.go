@@ -319,7 +319,7 @@ func (s *Session) handleHeads(m *wire.Heads) {
 		UploadCutoff: m.GetUploadCutoff(), HasMergedUploads: m.HasMergedUploads, Uploader: m.Uploader,
 		Uptime: time.Duration(m.UptimeMilliseconds) * time.Millisecond,
 	}
-	if d.machine.RecordStorageError(m.Name, m.HasStorageError); r.isPartMerged(uploadPart{heads: m.AwaitedHeads}) {
+	if d.machine.RecordStorageError(m.Name, m.IsRelay && m.HasStorageError); r.isPartMerged(uploadPart{heads: m.AwaitedHeads}) {
 		answer.UploadCutoff, answer.HasMergedUploads = 0, true
 	}
 	if !d.machine.AcceptsAnswer(answer) || !answer.IsDirect && d.targets.countHeads() > maxPendingHeads {

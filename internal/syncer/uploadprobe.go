@@ -85,7 +85,9 @@ func (s *Session) handleUploadProbeAnswer(m *wire.Heads) {
 	if !isRepeated {
 		probe.openCount--
 	}
-	if probe.cutoff != 0 && !m.HasMergedUploads && len(m.InterruptedUploads) == 0 {
+	// A peer with a storage error also answers while its cutoff is unchanged.
+	isSameCutoff := m.HasStorageError && probe.cutoff == m.UploadCutoff && probe.runID == m.RunID
+	if probe.cutoff != 0 && !isSameCutoff && !m.HasMergedUploads && len(m.InterruptedUploads) == 0 {
 		r.recordUntrackedUpload(r.getLastEventTime())
 	}
 	for _, upload := range m.InterruptedUploads {
@@ -96,6 +98,9 @@ func (s *Session) handleUploadProbeAnswer(m *wire.Heads) {
 		r.addInterruptedUpload(interruptedUpload{peerName: upload.Name, parts: parts, expiry: r.getLastEventTime()})
 	}
 	probe.announcedAt, probe.cutoff, probe.runID = s.offer.receivedAt, m.UploadCutoff, m.RunID
+	if r.isPartMerged(uploadPart{heads: m.AwaitedHeads}) {
+		probe.cutoff = 0 // The peer cannot commit its uploads, and this node has them from another.
+	}
 }
 
 // listResumableProbes returns the probes that the peer's next connection repeats.

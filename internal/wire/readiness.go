@@ -134,7 +134,7 @@ type Heads struct {
 	OnlineMilliseconds uint64
 	// UptimeMilliseconds is readiness.Answer.Uptime.
 	UptimeMilliseconds uint64
-	// HasStorageError says that UploadCutoff is not 0, and that the device is a relay whose commits fail.
+	// HasStorageError says that UploadCutoff is not 0, and that the commits of the device fail.
 	// AwaitedHeads, in every part of such an answer, is either empty or covers every upload before UploadCutoff.
 	HasStorageError bool
 	AwaitedHeads    []block.Ref
