@@ -23,6 +23,13 @@ const (
 
 const base64Alphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
 
+const (
+	revocationBeginLine = "-----BEGIN " + pemRevocation + "-----\n"
+	revocationEndLine   = "\n-----END " + pemRevocation + "-----"
+	// pemLineBytes includes the newline.
+	pemLineBytes = 65
+)
+
 // Revocation is a verified statement of the CA that a name is revoked.
 type Revocation struct {
 	Name string
@@ -61,11 +68,11 @@ func (c *Credentials) VerifyRevocation(raw []byte) (Revocation, error) {
 // RepairRevocation returns the valid binary form whose base64 text differs from that of raw in at most one character, or else raw.
 // It checks 64 signatures for each character.
 func (c *Credentials) RepairRevocation(raw []byte) []byte {
-	if len(raw) == 0 || len(raw) > revocationHeaderBytes+MaxNameBytes+ed25519.SignatureSize+1 {
+	if len(raw) < 2 || len(raw) > revocationHeaderBytes+MaxNameBytes+ed25519.SignatureSize+2 {
 		return raw
 	}
-	// A character that has replaced padding adds a byte, and the reverse removes one.
-	resized := [][]byte{raw[:len(raw)-1]}
+	// A character that has replaced padding adds one or two bytes, and the reverse removes one.
+	resized := [][]byte{raw[:len(raw)-1], raw[:len(raw)-2]}
 	for last := range 256 {
 		resized = append(resized, append(bytes.Clone(raw), byte(last)))
 	}
@@ -89,14 +96,15 @@ func (c *Credentials) RepairRevocation(raw []byte) []byte {
 }
 
 // SplitDamagedRevocations is SplitRevocations for RepairRevocation. It also returns an entry with a wrong
-// character in a boundary line, and takes a character outside the base64 alphabet for one inside it.
+// character in a boundary line or for a newline, and takes a character outside the base64 alphabet for one inside it.
 func SplitDamagedRevocations(data []byte) (entries [][]byte) {
 	var text []byte
-	for line := range bytes.Lines(data) {
+	for line := range bytes.Lines(restoreLines(data)) {
 		if !bytes.Contains(line, []byte("-----")) {
-			text = append(text, bytes.TrimRight(line, "=\n")...)
+			text = append(text, bytes.TrimRight(line, "\n")...)
 			continue
 		}
+		text = bytes.TrimSuffix(bytes.TrimSuffix(text, []byte("=")), []byte("="))
 		for index, character := range text {
 			if strings.IndexByte(base64Alphabet, character) < 0 {
 				text[index] = base64Alphabet[0]
@@ -108,6 +116,41 @@ func SplitDamagedRevocations(data []byte) (entries [][]byte) {
 		text = text[:0]
 	}
 	return entries
+}
+
+// restoreLines returns a copy of data in which each entry has the boundary lines and newlines of EncodeRevocations, and no other newlines.
+func restoreLines(data []byte) []byte {
+	data, textOffset := bytes.Clone(data), 0
+	for offset := range data {
+		if hasNearPrefix(data[offset:], revocationBeginLine) {
+			textOffset = offset + copy(data[offset:], revocationBeginLine)
+		} else if hasNearPrefix(data[offset:], revocationEndLine) {
+			copy(data[offset:], revocationEndLine)
+			for index := textOffset; textOffset > 0 && index < offset; index++ {
+				if (index-textOffset+1)%pemLineBytes == 0 {
+					data[index] = '\n'
+				} else if data[index] == '\n' {
+					data[index] = base64Alphabet[0]
+				}
+			}
+			textOffset = 0
+		}
+	}
+	return data
+}
+
+// hasNearPrefix reports whether data starts with prefix, except for at most one wrong character.
+func hasNearPrefix(data []byte, prefix string) bool {
+	if len(data) < len(prefix) {
+		return false
+	}
+	wrongCount := 0
+	for index := 0; index < len(prefix) && wrongCount <= 1; index++ {
+		if data[index] != prefix[index] {
+			wrongCount++
+		}
+	}
+	return wrongCount <= 1
 }
 
 // IsNewerThanEnrolment reports whether the unverified binary form has a later time than the enrolment of c.
