@@ -10,6 +10,6 @@ A reporter that receives an amendment at the position of its own final observati
 
 **Rejected.** A tie-break alone does not repair updates that were lost. With `IsConnected` in the digest, summaries would never match those of an earlier release.
 
-**Cost.** One more record from the reporter in that race. No format change. Relays of earlier releases can still produce the tie, which [this release resolves](bug-earlier-standby-keeps-tablet-connected.md).
+**Cost.** One more record from the reporter in that race. No format change. No release has the bug, and a relay [also resolves such a tie](bug-earlier-standby-keeps-tablet-connected.md) if it meets one.
 
 **Tests.** `TestConcurrentDisconnectsConverge`, and the case `stopped_tablet_stays_current_in_fleet_view`.

@@ -211,7 +211,7 @@ func (t *Table) orderReports(e *entry, received Report) Report {
 }
 
 // resolveRevisionTie returns a disconnected report that supersedes a retraction and an amendment with one revision, which
-// earlier releases produce. The arguments may be in either order. Without an order of positions, it hides no unreplicated block.
+// unreleased builds produced. The arguments may be in either order. Without an order of positions, it hides no unreplicated block.
 func resolveRevisionTie(retraction, amendment Report) Report {
 	if retraction.IsConnected {
 		retraction, amendment = amendment, retraction

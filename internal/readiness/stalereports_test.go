@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Release 10de175 raises the revision of a standby's amendment by 1, which ties with the reporter's retraction.
+// The amendment raises the revision by 1, and so ties with the reporter's retraction. Only unreleased builds, from d3e5c4e until c4436bb, did that.
 func TestStoppedTabletIsDisconnectedWithAnEarlierStandby(t *testing.T) {
 	f := newObservingRelays()
 	source, standby := f.tables[0], f.tables[1]
