@@ -40,16 +40,26 @@ func (o *Overlay) loadReserve() error {
 	}
 	reserve := &o.secretFiles.reserve
 	reserve.isAllocated = len(content) >= reserveFileBytes
-	if content = bytes.TrimRight(content, "\n"); len(content) > 0 {
-		reserve.content = slices.Concat(content, []byte{'\n'})
-	}
 	entries := identity.SplitRevocations(content)
+	reserve.content = trimReservePadding(content, entries)
 	err = o.addValidRevocations(entries)
 	reserve.hasOwnEntry = slices.ContainsFunc(entries, func(raw []byte) bool {
 		_, isKnown := o.revocations.Find(raw)
 		return isKnown
 	})
 	return err
+}
+
+// trimReservePadding cuts content after the last intact one of its entries, so that damaged padding counts as free space.
+func trimReservePadding(content []byte, entries [][]byte) []byte {
+	length := 0
+	for _, raw := range entries {
+		encoded := identity.EncodeRevocations(identity.Revocation{Raw: raw})
+		if offset := bytes.Index(content[length:], encoded); offset >= 0 {
+			length += offset + len(encoded)
+		}
+	}
+	return content[:length]
 }
 
 // appendToReserve saves as many as fit of the revocations that the copies lack.

@@ -71,6 +71,25 @@ func TestRestartKeepsAnUnsavedRevocation(t *testing.T) {
 	}
 }
 
+func TestDamagedPaddingDoesNotFillTheReserve(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []int{0, 100, reserveFileBytes - 100, reserveFileBytes - 1} {
+		fleet := newTestFleet(t)
+		relay := fleet.startNode("relay", identity.RoleRelay)
+		relay.stop(t)
+		flipBit(t, relay.getStatePath(reserveFileName), offset)
+		endFault := failRevocationSaves(t, relay.start(t))
+		if relay.AddRevocation(fleet.revokeNames("stolen")) == nil {
+			t.Fatal("AddRevocation = nil, expected a failed save")
+		}
+		relay.stop(t)
+		endFault()
+		if !relay.start(t).IsRevoked("stolen") {
+			t.Errorf("the relay admits a revoked device after a flipped bit at offset %d", offset)
+		}
+	}
+}
+
 func TestReserveSurvivesRestartsOnAFullDiskAndIsReused(t *testing.T) {
 	t.Parallel()
 	const batchSize = 64 // Two batches fill the reserve.
