@@ -8,6 +8,6 @@
 
 **Failed attempts.** The first fix missed damaged padding, which changes the length; a second model tester found that. Refusing to start. That also refuses an upgrade with a change of CA in one restart, which `new_ca_revives_recently_revoked_relay` requires.
 
-**Cost and limits.** Up to 128 signature checks per character, at that one start. Damage that changes several characters and leaves valid base64, in every entry of the file, passed for another CA, which was [a further bug](bug-upgrade-drops-revocation-beyond-repair.md).
+**Cost and limits.** Up to 128 signature checks per character, at that one start. Damage that changes several characters and leaves valid base64, in every entry of the file, passes for another CA, which is [a further bug](bug-upgrade-drops-revocation-beyond-repair.md).
 
 **Tests.** `TestUpgradeRepairsTheOnlyRevocation`, `TestUpgradeRepairsThePaddingOfTheOnlyRevocation`, and the cases `upgrade_drops_damaged_revocation` and `upgrade_drops_revocation_with_damaged_padding`.

@@ -178,10 +178,6 @@ func (o *Overlay) loadRevocations() error {
 	files := &o.secretFiles.revocations
 	files.hasOwnSigner = string(signer) == o.config.Credentials.FleetID()
 	repairSingleRevocation(contents, signer, o.config.Credentials)
-	if o.isRelay() && hasDamagedSingleRevocation(contents, signer, o.config.Credentials) {
-		return fmt.Errorf("the revocation in %s is invalid and newer than this relay's enrolment, so this relay could admit a revoked device; "+
-			"delete the file, and unless the fleet has a new CA, repeat \"dagkv fleet revoke\" for each name in revoked.txt", strings.Join(paths, " and "))
-	}
 	recoveredBytes, isUnanimous, err := o.mergeRevocationCopies(contents, len(paths))
 	if err != nil {
 		return fmt.Errorf("read revocations from %s: %w", o.config.StateDirectory, err)
@@ -231,30 +227,15 @@ func (o *Overlay) repairRevocations(contents [][]byte) error {
 	return nil
 }
 
-// findSingleRevocation returns the only entry if contents is one copy and signer is empty, as earlier releases save it.
-// No other entry then tells damage from a change of CA.
-func findSingleRevocation(contents [][]byte, signer []byte) (raw []byte, found bool) {
-	if len(signer) == 0 && len(contents) == 1 {
-		if entries := identity.SplitRevocations(contents[0]); len(entries) == 1 {
-			return entries[0], true
-		}
-	}
-	return nil, false
-}
-
-// hasDamagedSingleRevocation reports an invalid entry of findSingleRevocation that is too new
-// for an earlier CA: a change of CA enrols every device again.
-func hasDamagedSingleRevocation(contents [][]byte, signer []byte, credentials *identity.Credentials) bool {
-	raw, found := findSingleRevocation(contents, signer)
-	_, err := credentials.VerifyRevocation(raw)
-	return found && err != nil && credentials.IsNewerThanEnrolment(raw)
-}
-
-// repairSingleRevocation corrects one wrong character in the entry of findSingleRevocation.
+// repairSingleRevocation corrects contents if it is one copy with one entry and signer is empty,
+// as earlier releases save it. Nothing else tells damage to that entry from a change of CA.
 func repairSingleRevocation(contents [][]byte, signer []byte, credentials *identity.Credentials) {
-	if raw, found := findSingleRevocation(contents, signer); found {
+	if len(signer) > 0 || len(contents) != 1 {
+		return
+	}
+	if entries := identity.SplitRevocations(contents[0]); len(entries) == 1 {
 		// A longer file has had further entries, whose loss must stay visible.
-		if repaired := identity.EncodeRevocations(identity.Revocation{Raw: credentials.RepairRevocation(raw)}); len(repaired) == len(contents[0]) {
+		if repaired := identity.EncodeRevocations(identity.Revocation{Raw: credentials.RepairRevocation(entries[0])}); len(repaired) == len(contents[0]) {
 			contents[0] = repaired
 		}
 	}

@@ -123,24 +123,16 @@ func TestTabletRepairsARevocationWithoutAnIntactCopy(t *testing.T) {
 	}
 }
 
-func TestUpgradeRefusesAnInvalidRevocationThatIsNewerThanTheEnrolment(t *testing.T) {
+// A backup and an earlier release have one copy and no signer file.
+func TestRelayStartsWithANewerRevocationOfAnotherAuthority(t *testing.T) {
 	t.Parallel()
-	for _, role := range []identity.Role{identity.RoleRelay, identity.RoleTablet} {
-		fleet := newTestFleet(t)
-		node := fleet.prepareNode("node", role)
-		node.settings.CredentialsFile = fleet.EnrollAt(t, "node", role, time.Now().Add(-time.Hour))
-		node.start(t).stop(t)
-		raw := identity.SplitRevocations(fleet.revokeNames("stolen"))[0]
-		raw[20], raw[30] = raw[20]^1, raw[30]^1
-		requireNoError(t, identity.WriteSecret(node.getStatePath(RevocationFileName), identity.EncodeRevocations(identity.Revocation{Raw: raw})))
-		for index := range 2 {
-			started, err := Start(node.settings)
-			if err == nil {
-				requireNoError(t, started.Close())
-			}
-			if isRefused := err != nil && strings.Contains(err.Error(), "could admit a revoked device"); isRefused != (role == identity.RoleRelay) {
-				t.Errorf("start %d of the %s returned %v", index+1, role, err)
-			}
-		}
+	fleet := newTestFleet(t)
+	relay := fleet.prepareNode("relay", identity.RoleRelay)
+	relay.settings.CredentialsFile = fleet.EnrollAt(t, "relay", identity.RoleRelay, time.Now().Add(-time.Hour))
+	relay.start(t).stop(t)
+	requireNoError(t, removeFile(relay.getStatePath(signerFileName), nil))
+	requireNoError(t, identity.WriteSecret(relay.getStatePath(RevocationFileName), newTestFleet(t).revokeNames("retired")))
+	if relay.start(t).IsRevoked("retired") {
+		t.Error("the relay enforces a revocation of another CA")
 	}
 }
