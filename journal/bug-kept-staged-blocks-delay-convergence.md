@@ -19,6 +19,6 @@ The pass over unplaced blocks merges the kept ones that are ready, and remembers
 | A sweep that merges from several packs in one commit | It changes every sweep, and leaves the limit of missing blocks. |
 
 **Cost.** Kept blocks are fetched again, and count in [`kept_blocks`](bug-until-current-ignores-kept-blocks.md) instead of `staged_blocks`. The pass remembers 16,384 parents; a kept branch beyond those merges at the next pass, as after a start or a snapshot.
-A kept format 1 block is [unplaced](bug-unplaced-blocks-never-merge.md) for a later snapshot, so it merges by itself only if a parent proves it new.
+A kept format 1 block is [unplaced](bug-unplaced-blocks-never-merge.md) for a later snapshot, so [the download asks about it](bug-snapshot-ignores-kept-blocks.md).
 
 **Tests.** `cases/kept_staged_blocks_delay_convergence.py`, `TestKeptBlocksMergeWhenTheirParentsDo`, `TestDropKeepsOwnBlocksUntilTheirParentsMerge`.

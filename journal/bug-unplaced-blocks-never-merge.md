@@ -11,7 +11,7 @@ Nothing looked at them again, although the doubt often ends: a child of a block 
 It skips a block that the last snapshot's sender has denied, since an earlier hole may have it.
 
 **What remains.** If the parent is inside the hole and is none of its heads, the node's data is the same whether or not the hole has the block. The same holds for a forked block on a node that stays inexact.
-A relay with all history could decide the first case, and no query asks it. The block stays exportable; see `TestStagedFormat1BlocksThatTheSenderCannotPlaceStayExportable`.
+A relay with all history could decide the first case, and only [a later snapshot](bug-snapshot-ignores-kept-blocks.md) asks it. The block stays exportable; see `TestStagedFormat1BlocksThatTheSenderCannotPlaceStayExportable`.
 
 **Cost.** After a start, one index lookup for each pack that was staged before the last state merge. While unplaced blocks remain, each of those events reads them again. No format or protocol changes.
 

@@ -8,7 +8,7 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// describeSnapshot omits the context and ContainsStaged.
+// describeSnapshot omits the context, ContainsStaged and DeniedUnplaced.
 func (d *Download) describeSnapshot(view *store.View) store.Snapshot {
 	target := &d.getPass().Target
 	return store.Snapshot{
@@ -25,7 +25,7 @@ func (d *Download) startInstallation() (_ *store.Installation, err error) {
 	if snapshot.Context, err = d.openContext(d.getPass()); err != nil {
 		return nil, err
 	}
-	snapshot.ContainsStaged = d.listKnownLegacyBlocks()
+	snapshot.ContainsStaged, snapshot.DeniedUnplaced = d.listKnownLegacyBlocks(), d.deniedUnplaced
 	installation, err := d.destination.StartInstallation(snapshot)
 	if err != nil {
 		return nil, err

@@ -66,6 +66,8 @@ type inquiry struct {
 	// unplacedCursor and unaskedUnplaced are the same for the unplaced blocks.
 	unplacedCursor  uint64
 	unaskedUnplaced []block.Ref
+	// deniedUnplaced is Snapshot.DeniedUnplaced.
+	deniedUnplaced []block.ID
 }
 
 // Next returns the next step for the current target. isExclusive says that the caller lets no peer's block merge until the
@@ -340,24 +342,31 @@ func (d *Download) dropBase() (*Step, error) {
 // askAboutStaged finds out which staged format 1 blocks the target has. The installation would otherwise drop them all.
 func (d *Download) askAboutStaged(isExclusive bool) (*Step, error) {
 	view := d.destination.View()
-	target := &d.getPass().Target
-	if isExclusive && target.Legacy.BlockCount+view.Legacy.BlockCount > 0 && view.StagedCount > 0 {
+	if isExclusive && d.hasLegacyBlocks(view) && view.StagedCount > 0 {
 		if err := d.readLegacyRefs(&d.unaskedStaged, &d.stagedCursor, d.destination.ReadStaged); err != nil {
 			return nil, err
 		}
 	}
-	return d.askAboutLegacyRefs(&d.unaskedStaged, len(target.LegacyHorizon) == 0), nil
+	return d.askAboutLegacyRefs(&d.unaskedStaged, func(id block.ID) { d.containsStaged[id] = false }), nil
 }
 
-// askAboutUnplaced finds out which unplaced format 1 blocks the target has, so that the export of staged writes omits them.
-// A negative answer says nothing about the earlier hole that may contain the block.
+// hasLegacyBlocks reports whether the target or view has merged a format 1 block.
+func (d *Download) hasLegacyBlocks(view *store.View) bool {
+	return d.getPass().Target.Legacy.BlockCount+view.Legacy.BlockCount > 0
+}
+
+// askAboutUnplaced is askAboutStaged for the unplaced blocks, which include those that a drop has kept.
 func (d *Download) askAboutUnplaced(isExclusive bool) (*Step, error) {
-	if isExclusive && d.destination.View().LegacyHorizon.End > 0 {
+	if view := d.destination.View(); isExclusive && (d.hasLegacyBlocks(view) || view.LegacyHorizon.End > 0) {
 		if err := d.readLegacyRefs(&d.unaskedUnplaced, &d.unplacedCursor, d.destination.ReadUnplaced); err != nil {
 			return nil, err
 		}
 	}
-	return d.askAboutLegacyRefs(&d.unaskedUnplaced, false), nil
+	return d.askAboutLegacyRefs(&d.unaskedUnplaced, func(id block.ID) {
+		if len(d.deniedUnplaced) < maxStagedAnswers {
+			d.deniedUnplaced = append(d.deniedUnplaced, id)
+		}
+	}), nil
 }
 
 // readLegacyRefs appends the format 1 blocks and parents of the next results of readPack to unasked, until they fill one question.
@@ -380,8 +389,9 @@ func (d *Download) readLegacyRefs(unasked *[]block.Ref, cursor *uint64, readPack
 	return nil
 }
 
-// askAboutLegacyRefs returns nil if unasked is empty. The answers go to containsStaged, the negative ones only if recordsAbsence is set.
-func (d *Download) askAboutLegacyRefs(unasked *[]block.Ref, recordsAbsence bool) *Step {
+// askAboutLegacyRefs returns nil if unasked is empty. The positive answers go to containsStaged,
+// and the negative ones to recordDenial, unless the target's legacy horizon may hide the block.
+func (d *Download) askAboutLegacyRefs(unasked *[]block.Ref, recordDenial func(block.ID)) *Step {
 	if len(*unasked) == 0 {
 		return nil
 	}
@@ -391,8 +401,10 @@ func (d *Download) askAboutLegacyRefs(unasked *[]block.Ref, recordsAbsence bool)
 			d.containsStaged = make(map[block.ID]bool)
 		}
 		for i, ref := range (*unasked)[:len(isContained)] {
-			if isContained[i] || recordsAbsence {
-				d.containsStaged[ref.ID] = isContained[i]
+			if isContained[i] {
+				d.containsStaged[ref.ID] = true
+			} else if len(d.getPass().Target.LegacyHorizon) == 0 {
+				recordDenial(ref.ID)
 			}
 		}
 		*unasked = (*unasked)[len(isContained):]

@@ -53,6 +53,8 @@ type Snapshot struct {
 	// ContainsStaged says whether the peer has merged a format 1 block that is staged here, or may be a parent of one.
 	// The restaging drops those that it does not list, unless their parents prove them new.
 	ContainsStaged map[block.ID]bool
+	// DeniedUnplaced has format 1 blocks that the peer has not merged, and that are unplaced here or are parents of such blocks.
+	DeniedUnplaced []block.ID
 }
 
 // SharedLegacy says which local format 1 blocks after the base a peer has merged.
@@ -429,13 +431,13 @@ func (in *Installation) switchTo(next *frontier.Frontier, contexts ...*index.Run
 	run, blocks := s.startSwitchRun(next), s.index.NewRun("snapshot-blocks")
 	s.putLateParents(run, next, in.lateParents)
 	putMutations(run, next.Purges.MakeMutation(), next.Staging.GetCounters().MakeMutation())
-	in.putStagedAnswers(blocks, keyspace.PrunedBlock, true)
+	putIDs(blocks, keyspace.PrunedBlock, in.listStagedAnswers(true), keyspace.Present)
 	for _, prefix := range []byte{keyspace.Missing, keyspace.StagedTip} {
 		blocks.DeleteRange([]byte{prefix}, []byte{prefix + 1})
 	}
 	putLegacyPositions(blocks, in.addedHeads)
 	blocks.DeleteRange([]byte{keyspace.UnmergedBlock}, []byte{keyspace.UnmergedBlock + 1})
-	in.putStagedAnswers(blocks, keyspace.UnmergedBlock, false)
+	in.putDenials(blocks)
 	return s.switchState(next, run, in.keys.values, append(contexts, blocks, in.keys.states)...)
 }
 

@@ -98,11 +98,28 @@ func putLegacyPositions(run *index.Run, heads []Head) {
 	}
 }
 
-// putStagedAnswers adds a key with prefix to run for each block of Snapshot.ContainsStaged that has the answer isContained.
-func (in *Installation) putStagedAnswers(run *index.Run, prefix byte, isContained bool) {
-	for _, id := range slices.SortedFunc(maps.Keys(in.ContainsStaged), keyspace.CompareIDs) {
-		if in.ContainsStaged[id] == isContained {
-			run.Put([]byte(keyspace.MakeIDKey(prefix, id)), keyspace.Present)
-		}
+// completeDenial is the value of a keyspace.UnmergedBlock key whose block is in no hole, including those from before the last state merge.
+var completeDenial = []byte{1}
+
+// putDenials adds the format 1 blocks that the peer has not merged to run. An earlier hole may have an
+// unplaced one all the same, unless all format 1 blocks here are known by hash, or the peer has them all.
+func (in *Installation) putDenials(run *index.Run) {
+	denied, value := in.listStagedAnswers(false), keyspace.Present
+	if in.start.LegacyHorizon.End == 0 || in.plan.peerHasAllLegacy {
+		denied, value = append(denied, in.DeniedUnplaced...), completeDenial
+	}
+	putIDs(run, keyspace.UnmergedBlock, denied, value)
+}
+
+// listStagedAnswers returns the blocks of Snapshot.ContainsStaged that have the answer isContained.
+func (in *Installation) listStagedAnswers(isContained bool) []block.ID {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(in.ContainsStaged)), func(id block.ID) bool { return in.ContainsStaged[id] != isContained })
+}
+
+// putIDs adds a key with prefix and value to run for each of ids, which it reorders.
+func putIDs(run *index.Run, prefix byte, ids []block.ID, value []byte) {
+	slices.SortFunc(ids, keyspace.CompareIDs)
+	for _, id := range slices.Compact(ids) {
+		run.Put([]byte(keyspace.MakeIDKey(prefix, id)), value)
 	}
 }

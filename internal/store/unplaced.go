@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -127,13 +128,13 @@ func (s *Store) retryUnplaced() error {
 	return s.commit(record, nil)
 }
 
-// ingestUnplaced omits the blocks that the last snapshot's sender has denied, since that answer says nothing about an earlier hole.
+// ingestUnplaced omits the blocks that the last snapshot's sender has denied, unless that answer also holds for the earlier holes.
 func (s *Store) ingestUnplaced(unplaced staging.UnplacedPack) error {
 	var lookupError error
 	p, err := unplaced.Absent.Select(func(i int) bool {
 		denial, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.UnmergedBlock, unplaced.Absent.Hashes()[i].ID()))
 		lookupError = errors.Join(lookupError, err)
-		return denial == nil
+		return denial == nil || bytes.Equal(denial, completeDenial)
 	})
 	if err = errors.Join(err, lookupError); p == nil || err != nil {
 		return err
