@@ -18,7 +18,7 @@ The pass over unplaced blocks merges the kept ones that are ready, and remembers
 | Also keep their staged ancestors | Own writes are spread over the whole branch, so the drop would remove almost nothing. |
 | A sweep that merges from several packs in one commit | It changes every sweep, and leaves the limit of missing blocks. |
 
-**Cost.** Kept blocks are fetched again, and count in [`kept_blocks`](bug-until-current-ignores-kept-blocks.md) instead of `staged_blocks`. The pass remembers 16,384 parents; a kept branch beyond those merges at the next pass, as after a start or a snapshot.
+**Cost.** Kept blocks are fetched again, and count in [`kept_blocks`](bug-until-current-ignores-kept-blocks.md) instead of `staged_blocks`. The pass first had [a limit on those parents](bug-kept-block-above-parent-limit-waits.md).
 A kept format 1 block is [unplaced](bug-unplaced-blocks-never-merge.md) for a later snapshot, so [the download asks about it](bug-snapshot-ignores-kept-blocks.md).
 
 **Tests.** `cases/kept_staged_blocks_delay_convergence.py`, `TestKeptBlocksMergeWhenTheirParentsDo`, `TestDropKeepsOwnBlocksUntilTheirParentsMerge`.

@@ -124,8 +124,8 @@ type UnplacedPass struct {
 	state PlacementState
 	// The pass has yet to visit the pack numbers from cursor up to end. No number below first has unplaced blocks.
 	first, cursor, end uint64
-	// awaited has the first MaxMissing unmerged parents of the kept blocks that the pass has visited. hasMergedAwaited says that one has merged since.
-	awaited          map[block.Hash]bool
+	// awaited has unmerged parents of the kept blocks that the pass has visited. hasMergedAwaited says that one has merged since.
+	awaited          hashFilter
 	hasMergedAwaited bool
 	// absentCount counts the blocks that the pass has visited and that are not stored.
 	absentCount uint64
@@ -145,7 +145,7 @@ func (u *UnplacedPass) GetFirstNumber() uint64 { return u.first }
 // ObserveMerge makes another pass due if a kept block waits for a block of merged.
 func (u *UnplacedPass) ObserveMerge(merged *pack.Pack) {
 	if len(u.awaited) > 0 && !u.hasMergedAwaited {
-		u.hasMergedAwaited = slices.ContainsFunc(merged.Hashes(), func(hash block.Hash) bool { return u.awaited[hash] })
+		u.hasMergedAwaited = slices.ContainsFunc(merged.Hashes(), u.awaited.mayContain)
 	}
 }
 
@@ -162,7 +162,7 @@ func (u *UnplacedPass) Step(r Reader, counters Counters, state PlacementState, i
 		*u = UnplacedPass{}
 	}
 	if u.cursor >= u.end {
-		*u = UnplacedPass{state: state, first: u.first, cursor: u.first, end: counters.firstPack, awaited: make(map[block.Hash]bool)}
+		*u = UnplacedPass{state: state, first: u.first, cursor: u.first, end: counters.firstPack}
 	}
 	for limit := min(u.end, u.cursor+maxSkippedNumbers); u.cursor < limit; {
 		number := u.cursor
@@ -197,7 +197,7 @@ func (u *UnplacedPass) Step(r Reader, counters Counters, state PlacementState, i
 
 // addAwaited adds one unmerged parent of each block of kept that has no parent in kept.
 func (u *UnplacedPass) addAwaited(r Reader, kept *pack.Pack) error {
-	for index := 0; index < kept.Len() && len(u.awaited) < MaxMissing; index++ {
+	for index := range kept.Len() {
 		parents := kept.Parents(index)
 		if slices.ContainsFunc(parents, func(parent uint16) bool { return int(parent) >= kept.ExternalCount }) {
 			continue
@@ -206,7 +206,7 @@ func (u *UnplacedPass) addAwaited(r Reader, kept *pack.Pack) error {
 			if _, isMerged, err := r.FindParent(kept.GetLink(int(parent)).Ref()); err != nil {
 				return err
 			} else if !isMerged {
-				u.awaited[kept.Table[parent]] = true
+				u.awaited.add(kept.Table[parent])
 				break
 			}
 		}
