@@ -15,6 +15,6 @@ A read that overlaps a rewrite compares the state again, since old marks on the 
 **Cost.** None in the case: 248 MiB are free afterwards. No key or encoding is new. An earlier release exports a kept pack, and neither merges nor drops it.
 
 **Checked and left.** The automatic drop on a full disk keeps no own block. It needs a connected peer that has merged every staged block, so the node returns to its state before the fetch.
-Unreplicated blocks have their orphan files. It does not remove kept packs.
+Unreplicated blocks have their orphan files. Kept packs have [their own question](bug-kept-blocks-fill-disk.md).
 
 **Tests.** `cases/drop_staged_fills_disk.py`, `TestDropKeepsOwnBlocksUntilTheirParentsMerge`.

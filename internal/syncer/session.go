@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
@@ -94,6 +95,8 @@ type Session struct {
 	repair            repairSession
 	fill              fillSession
 	holeQuery         holeQuery
+	// keptQueries spaces the calls of askAboutKeptTips.
+	keptQueries backoff.Backoff
 	// retainedQueryTime is when maintainRetainedIndexes last asked the peer.
 	retainedQueryTime time.Time
 	// sentForks are the forks that the peer has been told.
