@@ -18,4 +18,8 @@ and one tombstone from a clock that is ahead would disable it for good.
 
 **What remains.** The fork stays hidden if one node has collected a purge that the other lacks, and none of its own compared versions wins. It also stays hidden where a guard of the earlier fix applies.
 
+Seed 370277 fails that way, at 4a49122 and at a5249b7. A tablet that counted 56 blocks of one branch merged the listing of a relay that counted 45 of the other, and each had collected a purge that the other lacked.
+The tablet's only sample of that writer, from block 30, was therefore not requested, and the relay's versions were not checked. The tablet had no live version in the overlap, blocks 42 to 45, so no hashes were compared.
+It dropped the version of block 30, and the other holders took its state. The author of the shorter branch found the fork 2 s later, when no node had that version or stored its block.
+
 **Tests.** `TestUnsharedPurgeHidesNoFork` and `TestMarkerDistinguishesAPurgeFromAFork` fail without the fix. `TestKnownFaultCollectedPurgeHidesAFork` is expected to fail.

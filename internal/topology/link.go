@@ -230,7 +230,10 @@ func (p *Planner) markDisconnecting(link *Link, now time.Time) {
 	link.state = linkDisconnecting
 	for _, entry := range p.book.entries {
 		if entry.name == link.peer.Name {
-			p.book.setNeighbour(entry, false)
+			// A seed that is a tablet stays a neighbour unless link was dialled as a seed: any other link is disconnected as redundant.
+			if !entry.isSeed || link.isSeed() || link.isRelay() {
+				p.book.setNeighbour(entry, false)
+			}
 			// A relay may be dialled again at once, in case the remaining ones fail.
 			if !link.isRelay() {
 				entry.nextDialTime = now.Add(slowRedialDelay / 3)
