@@ -53,7 +53,7 @@ The README names the test of each. The rows without a number were found after th
 | | A version that an inexact node overwrote [returns as a conflict](bug-overwritten-version-returns-after-adoption.md). | See that entry. |
 | | A mirror that starts with a scan [revives deleted keys](bug-mirror-revives-deleted-keys.md). | A scan that lists tombstones, which such a mirror does not request. |
 | | A purged value returns [on an inexact node](bug-purged-value-returns.md) or [by a reissue](bug-purged-value-returns.md), and a late edit revives a purged key. | A record of each purged delete, which is the tombstone. |
-| | A node forgets a revocation that is [destroyed in both copies](bug-tablet-forgets-damaged-revocation.md) or [was never saved](bug-unsaved-revocation-is-confirmed.md), also after [an upgrade on a full disk](bug-upgrade-on-full-disk-forgets-revocation.md). | A tablet that admits only relays after such damage would strand its writes in a fleet without relays. A disk that takes no write can keep nothing. |
+| | A node forgets a revocation that is [destroyed in both copies](bug-tablet-forgets-damaged-revocation.md) or [was never saved](bug-unsaved-revocation-is-confirmed.md), also after [an upgrade on a disk that refuses an empty file](bug-upgrade-on-full-disk-forgets-revocation.md). | A tablet that admits only relays after such damage would strand its writes in a fleet without relays. A disk that takes no write can keep nothing. |
 | | A [failed write](bug-failed-write-stays-on-disk.md) appears if the disk also refuses its erasure. | Not designed: the disk has the same bytes as after a saved write. |
 | | [The probe](bug-read-outage-deletes-writes.md) takes bad first pages for a read outage, and on macOS and Windows an outage for damage. | Probes of further pages, and uncached reads on those systems. |
 | | A recovery waits for [unrelated uploads](bug-unrelated-upload-blocks-recovery.md). | See that entry. |

@@ -27,8 +27,11 @@ type revocationReserve struct {
 	hasOwnEntry bool
 }
 
-// loadReserve adds the valid revocations of reserveFileName.
+// loadReserve adds the valid revocations of reserveFileName and of the marker files.
 func (o *Overlay) loadReserve() error {
+	if err := o.loadMarkers(); err != nil {
+		return err
+	}
 	path := o.getStatePath(reserveFileName)
 	content, err := o.readStateFile(path)
 	if fileutil.IsInconclusive(err) {
@@ -65,6 +68,9 @@ func trimReservePadding(content []byte, entries [][]byte) []byte {
 // appendToReserve saves as many as fit of the revocations that the copies lack.
 func (o *Overlay) appendToReserve() error {
 	reserve := &o.secretFiles.reserve
+	if !reserve.isAllocated {
+		return o.createMarkers()
+	}
 	content := slices.Clip(reserve.content)
 	for _, revocation := range o.revocations.ListFrom(o.secretFiles.revocations.savedCount) {
 		encoded := identity.EncodeRevocations(revocation)

@@ -34,6 +34,8 @@ type secretFiles struct {
 	isFailing   atomic.Bool
 	revocations revocationFiles
 	reserve     revocationReserve
+	// markerNames has the marker files with a revocation of this fleet's CA.
+	markerNames map[string]bool
 	// savedSummary describes revocations that both copies hold. It is read without the mutex, and is never nil.
 	savedSummary atomic.Pointer[identity.RevocationSummary]
 	// unsavedRenewal is a renewal that the state directory lacks, unsavedCredentials one that the credentials file lacks.
@@ -52,7 +54,7 @@ func (o *Overlay) saveSecrets() error {
 		revocationError = errors.Join(revocationError, o.appendToReserve())
 	} else {
 		o.confirmSavedRevocations(summary)
-		if o.resetReserve() != nil { // Nothing is unsaved, so this is no failure.
+		if errors.Join(o.resetReserve(), o.removeMarkers()) != nil { // Nothing is unsaved, so this is no failure.
 			sendSignal(files.retrySignal)
 		}
 	}

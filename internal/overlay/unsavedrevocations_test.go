@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -86,6 +87,32 @@ func TestDamagedPaddingDoesNotFillTheReserve(t *testing.T) {
 		endFault()
 		if !relay.start(t).IsRevoked("stolen") {
 			t.Errorf("the relay admits a revoked device after a flipped bit at offset %d", offset)
+		}
+	}
+}
+
+func TestRestartKeepsAnUnsavedRevocationWithoutAReserve(t *testing.T) {
+	t.Parallel()
+	fleet := newTestFleet(t)
+	relay := fleet.startNode("relay", identity.RoleRelay)
+	name := fmt.Sprintf("%0*d", identity.MaxNameBytes, 0)
+	endFault := failRevocationSaves(t, relay)
+	relay.secretFiles.mutex.Lock()
+	relay.secretFiles.reserve = revocationReserve{} // The state after a first start on a full disk.
+	relay.secretFiles.mutex.Unlock()
+	requireNoError(t, os.Remove(relay.getStatePath(reserveFileName)))
+	if relay.AddRevocation(fleet.revokeNames(name)) == nil {
+		t.Fatal("AddRevocation = nil, expected a failed save")
+	}
+	relay.stop(t)
+	endFault()
+	for index := range 2 {
+		if !relay.start(t).IsRevoked(name) {
+			t.Fatalf("the relay admits a revoked device at start %d", index+1)
+		}
+		relay.stop(t)
+		if paths, err := filepath.Glob(relay.getStatePath("unsaved-*")); err != nil || len(paths) > 0 {
+			t.Fatalf("the marker files after start %d are %v, expected none: %v", index+1, paths, err)
 		}
 	}
 }
