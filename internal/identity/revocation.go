@@ -153,11 +153,6 @@ func hasNearPrefix(data []byte, prefix string) bool {
 	return wrongCount <= 1
 }
 
-// IsNewerThanEnrolment reports whether the unverified binary form has a later time than the enrolment of c.
-func (c *Credentials) IsNewerThanEnrolment(raw []byte) bool {
-	return len(raw) >= revocationHeaderBytes && binary.BigEndian.Uint64(raw[1:]) > uint64(c.self.Load().getEnrolment().NotBefore.Unix())
-}
-
 // ReadRevokedName returns the name in the binary form, without a check of the signature.
 func ReadRevokedName(raw []byte) (string, bool) {
 	if len(raw) <= revocationHeaderBytes+ed25519.SignatureSize {
