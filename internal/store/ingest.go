@@ -71,10 +71,12 @@ type ingestOrigin struct {
 	verifiedEnd uint64
 	// skipsStaging drops the blocks that cannot merge, and counts them as unplaced.
 	skipsStaging bool
+	// mutations are committed atomically with the blocks.
+	mutations []mergelog.Mutation
 }
 
 func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (IngestResult, error) {
-	record := &mergelog.Record{IsLocal: origin.local}
+	record := &mergelog.Record{IsLocal: origin.local, Mutations: slices.Clone(origin.mutations)}
 	change := s.frontier.Staging.StartChange(record)
 	classes, err := s.classify(p, origin.verifiedEnd)
 	if err != nil {

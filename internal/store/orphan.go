@@ -350,6 +350,9 @@ func (s *Store) RemoveOrphans() error {
 		}
 		s.hasOrphans.Store(err != nil)
 		s.replicatedOrphans.Clear()
+		if err == nil {
+			_ = s.removeReissueProgress() // The settings stay true, and the next call deletes them.
+		}
 		return err
 	})
 }

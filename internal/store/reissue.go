@@ -322,12 +322,17 @@ type reissuePass struct {
 	originals  originalOperations
 	// blockTimes is the cache of readBlockTime. A pass stays within one generation, so the positions keep their blocks.
 	blockTimes map[uint64]uint64
+	progress   *reissueProgress
 }
 
 // reissue commits a local block for each of originals that is not yet repeated. The caller holds commitMutex.
 func (s *Store) reissue(originals []block.Block, pass *reissuePass) error {
-	if pass.blockTimes == nil {
-		pass.blockTimes = make(map[uint64]uint64)
+	if pass.progress == nil {
+		progress, err := s.loadReissueProgress()
+		if err != nil {
+			return err
+		}
+		pass.progress, pass.blockTimes = progress, make(map[uint64]uint64)
 	}
 	group := &writeGroup{store: s, now: s.options.Now()}
 	if err := s.chooseReissueWriter(group.now, originals); err != nil {
@@ -349,14 +354,20 @@ func (s *Store) reissue(originals []block.Block, pass *reissuePass) error {
 		if err != nil {
 			return err
 		}
-		if len(content.Operations) == 0 || defect.IsEnabled(defect.NoReissue) {
+		contentID, err := hashOriginal(&group.encoder, &originals[i])
+		if err != nil {
+			return err
+		}
+		if len(content.Operations) == 0 || pass.progress.isReissued[contentID] || defect.IsEnabled(defect.NoReissue) {
 			continue
 		}
 		link, err := group.appendBlock(content)
 		if err != nil {
 			return err
 		}
-		group.parents = []block.Link{link}
+		record := reissueRecord{reissue: link.Ref(), contentID: contentID, time: content.Time}
+		pass.progress.addRecord(record)
+		group.parents, group.reissues = []block.Link{link}, append(group.reissues, record)
 		for _, operation := range content.Operations {
 			uncommittedKeys[string(operation.Key)] = true
 		}
@@ -386,9 +397,11 @@ func (s *Store) makeReissuedBlock(original *block.Block, pass *reissuePass) (*bl
 				return nil, err
 			}
 			isOwn := string(written.Author) == s.options.Author || bytes.Equal(written.Author, original.Author)
-			blockTime, err := s.readBlockTime(entry, pass.blockTimes)
-			if err != nil {
-				return nil, err
+			blockTime, found := pass.progress.blockTimes[entry.Dot]
+			if !found {
+				if blockTime, err = s.readBlockTime(entry, pass.blockTimes); err != nil {
+					return nil, err
+				}
 			}
 			isReissue, isOfWriter := pass.originals.findOriginal(operation.Key, entry, blockTime, written.Value, original.Dot.Writer)
 			isOfWriter = isOwn && (isOfWriter || entry.Dot.Writer == original.Dot.Writer)

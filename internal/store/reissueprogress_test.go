@@ -1,0 +1,83 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// interruptReissue returns a restarted store that has reissued only the first MaxOrphanBatch of writeCount writes, and has pruned those reissues.
+// The index of a write is its value, and getKey returns its key. All writes have the same clock, so a repeated key gets a raised time.
+func interruptReissue(t *testing.T, writeCount int, getKey func(index int) string) *testStore {
+	t.Helper()
+	f, disk := newSwitchedFixture(t)
+	s := f.store
+	f.put(100)
+	var writes []*Write
+	for i := range writeCount {
+		writes = append(writes, makePut(getKey(i), fmt.Sprint(i)))
+	}
+	requireNoError(t, s.Write(writes...))
+	s.close()
+	f.destroyEverywhere(f.history.blocks[1].Operations[0].Value[:32], 0)
+	s.open()
+	firstPosition := s.LatestEnd()
+	var hasFailed atomic.Bool
+	disk.intercept.Store(new(func(operation errorfs.Op) error {
+		if strings.HasPrefix(operation.Path, "/data/orphans") && s.LatestEnd() > firstPosition {
+			hasFailed.Store(true)
+			return syscall.EMFILE
+		}
+		return nil
+	}))
+	err := s.ReissueOrphans(false)
+	disk.intercept.Store(nil)
+	if count := s.LatestEnd() - firstPosition; err == nil || !hasFailed.Load() || count != MaxOrphanBatch {
+		t.Fatalf("ReissueOrphans = %v after %d blocks, expected the injected error after %d", err, count, MaxOrphanBatch)
+	}
+	requireNoError(t, s.Sync())
+	s.pruneAll()
+	if prunedEnd := s.View().GetPrunedEnd(); prunedEnd != s.LatestEnd() {
+		t.Fatalf("the pruned prefix ends at %d, expected %d", prunedEnd, s.LatestEnd())
+	}
+	s.reopen()
+	return s
+}
+
+func TestResumedReissueSkipsPrunedReissues(t *testing.T) {
+	const writeCount = MaxOrphanBatch + 10
+	s := interruptReissue(t, writeCount, func(index int) string { return fmt.Sprint(index) })
+	edit := makePut("0", "edited")
+	edit.Author = "other"
+	requireNoError(t, errors.Join(s.Write(edit), s.ReissueOrphans(false), s.RemoveOrphans()))
+	for i := range writeCount {
+		s.requireVersionCount(fmt.Sprint(i), 1)
+	}
+	names, err := s.ListSettingNames("reissue/")
+	requireNoError(t, err)
+	for _, name := range names {
+		if value, err := s.GetSetting("reissue/" + name); value != nil || err != nil {
+			t.Errorf("the setting %q has %d bytes and the error %v after RemoveOrphans, expected neither", name, len(value), err)
+		}
+	}
+}
+
+func TestResumedReissueSupersedesAPrunedReissueWithARaisedTime(t *testing.T) {
+	const writeCount = MaxOrphanBatch + 10
+	s := interruptReissue(t, writeCount, func(index int) string { return fmt.Sprint(index % 100) })
+	requireNoError(t, s.ReissueOrphans(false))
+	for i := writeCount - 100; i < writeCount; i++ {
+		key := fmt.Sprint(i % 100)
+		s.requireVersionCount(key, 1)
+		live, err := s.FindVersions([]byte(key))
+		requireNoError(t, err)
+		if content, err := s.ReadContent([]byte(key), live[0]); err != nil || string(content.Value) != fmt.Sprint(i) {
+			t.Fatalf("the key %q has the value %q and the error %v, expected %d", key, content.Value, err, i)
+		}
+	}
+}
