@@ -10,4 +10,4 @@ In the two rounds that were read, the relay answered a fetch with the offer of a
 
 **Open.** No fix was tried. Counting heads towards `maxOptionalHoles` would refuse a cheaper snapshot to a tablet whose one hole has many heads. The check is unchanged, so the seed still fails.
 
-**Test.** None but the seed.
+**Test.** `TestKnownFaultHeadsOfOptionalHolesExceedTheIdleLimit` is expected to fail: 32 snapshots with three heads each leave 96 entries.
