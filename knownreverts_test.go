@@ -34,6 +34,27 @@ func TestRevertSkipsAReissuedWriteWithARaisedTime(t *testing.T) {
 	}
 }
 
+func TestRevertUndoesANewWriteAfterAReissue(t *testing.T) {
+	fleet, raisedTime := newTestFleet(t), time.Now().Add(30*time.Second)
+	relay := fleet.openReady("relay", identity.RoleRelay)
+	requireNoError(t, fleet.openReady("tablet", identity.RoleTablet, relay).Close())
+	offline, lostValue := fleet.open("tablet", identity.RoleTablet), makeRandomBytes(7, 1000)
+	requireNoError(t, offline.ApplyAt([]dagkv.Operation{{Key: "meter", Value: lostValue}}, raisedTime.Add(-time.Millisecond)))
+	requireNoError(t, offline.ApplyAt([]dagkv.Operation{{Key: "meter", Value: []byte("raised")}}, raisedTime))
+	requireNoError(t, offline.Close())
+	fleet.damageLog("tablet", lostValue[100:], 10)
+	tablet := fleet.openReady("tablet", identity.RoleTablet, relay)
+	waitForConvergence(t, relay, tablet)
+	requireValue(t, relay, "meter", "raised")
+	_, err := tablet.DropStaged(t.Context()) // It waits for the end of the reissue.
+	requireNoError(t, err)
+	now := time.Now()
+	putOrderAt(t, tablet, "bad", now)
+	if outcome := revertOrder(t, tablet, "tablet", now.Add(-time.Second)); outcome == dagkv.RevertAmbiguous {
+		t.Errorf("the outcome is %s, expected a revert of the new write", outcome)
+	}
+}
+
 // The writer of this reissue is not created after its time, like that of an earlier release within the hour of the write.
 func TestKnownFaultRevertUndoesAnUnrecognizedReissueWithARaisedTime(t *testing.T) {
 	outcome := revertReissuedWrite(t, time.Now().Add(3*time.Hour))

@@ -19,7 +19,7 @@ To reissue such a block within its own hour, the store draws a writer of the nex
 
 **Still open.** An earlier release that reissues within the hour leaves no sign. Nor does a time that is over 60 s ahead, of the clock at the reissue or of `--since`, as the first release could raise it.
 
-**Cost.** A revert also skips, as `ambiguous`, the first 60 s after `--since` of other blocks that precede their writer's hour: other reissues, those of a clock that was set back, and that writer's new writes for up to 61 minutes.
+**Cost.** A revert also skips, as `ambiguous`, the first 60 s after `--since` of other blocks that precede their writer's hour: other reissues, those of a clock that was set back, and new writes [until the reissue has ended](bug-reissue-makes-later-revert-ambiguous.md).
 An earlier `--since` selects them. A reissue may add a writer.
 
 **Tests.** `TestRevertSkipsAReissuedWriteWithARaisedTime`, `cases/revert_undoes_reissued_write_before_since.py`. `TestKnownFaultRevertUndoesAnUnrecognizedReissueWithARaisedTime` shows the rest.

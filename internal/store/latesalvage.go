@@ -173,7 +173,11 @@ func (s *Store) restoreLostBlocks(visitPacks func(restore func(*pack.Pack) error
 	if err := s.rebuild.AddSupersededTimes(pass.superseded); err != nil {
 		return err
 	}
-	return s.rebuild.SaveLostBlocks(lost)
+	if err := s.rebuild.SaveLostBlocks(lost); err != nil {
+		return err
+	}
+	s.retireReissueWriter()
+	return nil
 }
 
 // listLostCandidates returns the blocks that a truncation of each of writers may give up. The outbox may not know a writer's last block.

@@ -187,7 +187,11 @@ func (s *Store) ReissueOrphans(isAncestorLost bool) error {
 	if err := s.giveUpBlocks(unmerged, reissued, pass.superseded, truncate); err != nil || loss.ReissuedCount == 0 {
 		return err
 	}
-	return s.withCommitLock(s.dropStaging)
+	if err := s.withCommitLock(s.dropStaging); err != nil {
+		return err
+	}
+	s.retireReissueWriter()
+	return nil
 }
 
 // hasUnmergedMissing reports whether a missing block is certainly not in a hole.

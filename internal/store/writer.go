@@ -49,6 +49,16 @@ func (s *Store) chooseReissueWriter(now time.Time, originals []block.Block) erro
 	return nil
 }
 
+// retireReissueWriter makes the next write draw a new writer if chooseReissueWriter has drawn one of a later hour, since a revert would
+// take that write for a reissue. It follows only a complete reissue, so that neither batches nor retries fill the outbox with writers.
+func (s *Store) retireReissueWriter() {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if s.lastLocal.Dot.Writer.IsCreatedAfter(uint64(max(0, s.options.Now().UnixMilli()))) {
+		s.lastLocal = block.Link{}
+	}
+}
+
 // ObserveClock makes the next write draw a new writer if the wall clock has jumped since the last call. A virtual machine
 // that was reverted with its memory sees such a jump, and would otherwise repeat dots. A relay calls it at least once a second.
 // A tablet never does, since each sleep would add a writer.
