@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/recovery"
@@ -22,4 +23,13 @@ func TestKnownFaultWriteDuringAReissueCountsAsReissued(t *testing.T) {
 	write.Now = now
 	requireNoError(t, s.Write(write))
 	knownfault.ExpectFailure(t, !write.Dot.Writer.IsCreatedAfter(blockTime), "a revert takes a write between two batches of a reissue for a reissue")
+}
+
+func TestKnownFaultWriteAfterAClockCorrectionCountsAsReissued(t *testing.T) {
+	s := newSectorFixture(t).store
+	first, second := makePut("meter", "ahead"), makePut("order", "new")
+	first.Now, second.Now = testTime.Add(24*time.Hour), testTime
+	requireNoError(t, s.Write(first))
+	requireNoError(t, s.Write(second))
+	knownfault.ExpectFailure(t, !second.Dot.Writer.IsCreatedAfter(uint64(testTime.UnixMilli())), "a revert takes a write after the clock was set back for a reissue")
 }
