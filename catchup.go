@@ -1,6 +1,7 @@
 package dagkv
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -14,6 +15,7 @@ import (
 // WaitUntilCurrent returns once the health is current, and the blocks that were then in flight have arrived.
 // A peer that is still connected then has every earlier block of this node, whoever wrote it, so the node can be wiped.
 // That includes this device's own staged and kept writes, unless it has written their keys again.
+// It fails with ErrDamaged while a discarded index has values that StagedWrites would rescue.
 // While a relay is connected, that peer is a relay. While the node is offline, it waits until ctx ends.
 func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
@@ -35,7 +37,7 @@ func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 					check, checkedCount = run.replica.NewCopyCheck(unmerged...), count
 				}
 				if check.Poll(time.Now()) {
-					return context.Cause(run.running)
+					return cmp.Or(context.Cause(run.running), n.checkRetainedWritesAreMerged(ctx), ctx.Err())
 				}
 			}
 			if err := run.waitFor(ctx, tick); err != nil {

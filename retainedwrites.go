@@ -105,7 +105,7 @@ func (w *retainedWrites) yieldAll(ctx context.Context, yield func(Record, error)
 	return readError
 }
 
-// checkRetainedWritesAreMerged returns ErrDamaged if a discarded index, which no backup includes, has a write that the state lacks.
+// checkRetainedWritesAreMerged returns ErrDamaged if a discarded index, which no backup or peer gets, has a write that the state lacks.
 func (n *Node) checkRetainedWritesAreMerged(ctx context.Context) (err error) {
 	if err := n.useData(ctx, func() error { return nil }); err != nil {
 		return err
@@ -113,7 +113,7 @@ func (n *Node) checkRetainedWritesAreMerged(ctx context.Context) (err error) {
 	retained, readError := n.prepareRetainedWrites()
 	if len(retained.paths) > 0 {
 		readError = retained.yieldAll(ctx, func(Record, error) bool {
-			err = fmt.Errorf("%w: a backup would lack values that are only in %s; save them with dagkv export --staged, and import them",
+			err = fmt.Errorf("%w: some values are only in %s, which no peer or backup gets; save them with dagkv export --staged, and import them",
 				ErrDamaged, strings.Join(retained.paths, ", "))
 			return false
 		})

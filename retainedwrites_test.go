@@ -71,11 +71,15 @@ func TestBackupIsRefusedUntilTheValuesOfARetainedIndexAreImported(t *testing.T) 
 	if err := tablet.Backup(t.Context(), &output); !errors.Is(err, dagkv.ErrDamaged) || output.Len() > 0 {
 		t.Fatalf("Backup = %v after %d bytes, expected ErrDamaged before any output", err, output.Len())
 	}
+	if err := tablet.WaitUntilCurrent(t.Context()); !errors.Is(err, dagkv.ErrDamaged) {
+		t.Fatalf("WaitUntilCurrent = %v, expected ErrDamaged", err)
+	}
 	for record, err := range tablet.StagedWrites(t.Context()) {
 		requireNoError(t, err)
 		putValue(t, tablet, record.Key, "imported")
 	}
 	requireNoError(t, tablet.Backup(t.Context(), &output))
+	requireNoError(t, tablet.WaitUntilCurrent(t.Context()))
 }
 
 func TestKnownFaultExportBeforeTheCatchUpListsSupersededValues(t *testing.T) {
