@@ -151,6 +151,23 @@ func TestReplacedDiskWaitsForAForwardedUpload(t *testing.T) {
 	}
 }
 
+func TestReplacedDiskWaitsForAnUploadAcrossAGatewayRestart(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	gateway := f.addNode("gateway", false)
+	f.connect(gateway, f.near)
+	f.runFor(5 * time.Second)
+	neighbour, _ := f.startUploadOfShownWrites(gateway)
+	f.runFor(2 * time.Second)
+	f.connect(f.tablet, f.near)
+	f.tablet.expectNotReadyFor(3 * time.Second)
+	gateway.restartInState(StateReady)
+	f.connect(gateway, f.near)
+	f.tablet.expectNotReadyFor(10 * time.Second)
+	f.connect(gateway, neighbour).bytesPerStep = 30
+	f.expectTabletReadyWithKey("site/2999")
+}
+
 func TestReconnectsAddNoLaterWritesToAnAwaitedUpload(t *testing.T) {
 	t.Parallel()
 	f := newSplitFleet(t, false)

@@ -90,6 +90,11 @@ func (s *Session) handleUploadProbeAnswer(m *wire.Heads) {
 	if probe.cutoff != 0 && !isSameCutoff && !m.HasMergedUploads && len(m.InterruptedUploads) == 0 {
 		r.recordUntrackedUpload(r.getLastEventTime())
 	}
+	// A new run of the peer knows of no upload until its tablets have reconnected.
+	if probe.cutoff != 0 && probe.runID != 0 && probe.runID != m.RunID {
+		expiry := r.getLastEventTime().Add(readiness.InterruptedUploadTimeout)
+		r.addInterruptedUpload(interruptedUpload{peerName: s.peer.Name, parts: []uploadPart{{startedAt: probe.sentAt}}, expiry: expiry})
+	}
 	for _, upload := range m.InterruptedUploads {
 		parts := []uploadPart{{probe.sentAt, upload.Heads}}
 		if upload.IsIncomplete {
