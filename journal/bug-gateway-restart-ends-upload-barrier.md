@@ -8,6 +8,9 @@
 
 **Fix.** An answer from a new run to an open probe counts as an interrupted upload with unknown heads, which stays pending for the same 15 s.
 
-**Cost and limits.** Such a recovery takes up to 15 s longer. From reading, the wait is shorter if the gateway reconnects again within those 15 s, and absent if it restarts before its first answer to a probe.
+**Cost and limits.** Such a recovery takes up to 15 s longer.
+
+**Still open.** Another model tester made the tablet read backwards with two restarts 5 s apart, and with five restarts in one recovery, since each counts against `maxUnexplainedEndings`: `cases/fifth_gateway_restart_ends_upload_barrier.py`.
+From reading, the wait is also absent if the gateway restarts before its first answer to a probe. Naming the gateway as a moved uploader would lift the limit, but a gateway that keeps crashing would then block the recovery; that was not tried.
 
 **Tests.** `TestReplacedDiskWaitsForAnUploadAcrossAGatewayRestart`, `cases/gateway_restart_ends_upload_barrier.py`.

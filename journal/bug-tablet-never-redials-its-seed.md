@@ -11,7 +11,7 @@ also one for a link that was not dialled as a seed. The seed cannot know that it
 **Fix.** A disconnect clears the flag of a tablet's seed entry only if the link was dialled as a seed. Otherwise the tablet dials the seed after 10 s, and that link stays.
 The same applies to a link that the tablet has dialled at a learned address of its seed, and to an inbound one that it sheds itself.
 
-**Cost.** One more dial. A seed above its degree then sheds that link as before. No message changes, so the seed may run an earlier release.
+**Cost.** One more dial. If the seed's configured address is dead, its tablets keep dialling it: ten made about 133 dials per 20 s, against 40 at 4a49122. A seed above its degree then sheds that link as before. No message changes, so the seed may run an earlier release.
 
 **Tests.** `TestTabletRedialsASeedThatHasClosedItsOwnLink` and the case `tablet_never_redials_its_seed` fail without the fix. The seed converges in 31 s.
 `TestTabletWithARelayDoesNotRedialASeedThatHasDisconnectedIt` guards the shedding.
