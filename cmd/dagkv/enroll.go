@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -120,7 +121,7 @@ func planEnrollments(ctx context.Context, fleet *identity.Fleet, flags *enrollFl
 		foldedNames[strings.ToLower(name)] = true
 		path := flags.outputFile
 		if path == "" {
-			path = filepath.Join(flags.outputDirectory, url.PathEscape(name)+".pem")
+			path = filepath.Join(flags.outputDirectory, makeCredentialsFileName(name))
 		}
 		if err := checkCredentialsPath(path, flags.force); err != nil {
 			return nil, err
@@ -128,6 +129,18 @@ func planEnrollments(ctx context.Context, fleet *identity.Fleet, flags *enrollFl
 		enrollments[i] = enrollment{Name: name, Role: flags.role, File: path}
 	}
 	return enrollments, nil
+}
+
+// windowsDevicePattern matches the file names that Windows takes for a device, whatever their extension.
+var windowsDevicePattern = regexp.MustCompile(`(?i)^(con|prn|aux|nul|com\d|lpt\d|conin\$|conout\$)\.`)
+
+// makeCredentialsFileName percent-encodes name, so that the result is a valid file name on every system.
+func makeCredentialsFileName(name string) string {
+	fileName := strings.ReplaceAll(url.PathEscape(name), ":", "%3A") + ".pem"
+	if windowsDevicePattern.MatchString(fileName) {
+		return fmt.Sprintf("%%%02X%s", fileName[0], fileName[1:])
+	}
+	return fileName
 }
 
 func checkCredentialsPath(path string, force bool) error {
