@@ -7,7 +7,8 @@ It confirmed nothing, but admitted the revoked device until a peer resent the re
 
 **Fix.** While the reserve is not allocated, each unsaved revocation goes into the name of an empty file, which needs no data block. A start reads these names, and the next successful save removes the files.
 
-**Cost and limits.** Up to 128 inodes. The disk needs a free inode and room in the directory, so fewer may fit. Earlier releases ignore the files.
+**Cost and limits.** Up to 128 inodes. The disk needs a free inode and room in the directory, so fewer may fit: a full ext4 cannot extend the directory's block, and kept 31 of 41 revocations with names of 8 or 9 bytes, and 20 of 41 in another test.
+That stays open. Shorter names, or further directories, would only move the limit. Earlier releases ignore the files.
 
 **Rejected without being built.**
 

@@ -42,7 +42,7 @@ type revocationFiles struct {
 	needsRewrite bool
 	// hasOwnSigner says that signerFileName names this fleet's CA.
 	hasOwnSigner bool
-	// unsavedForeign is the next content of foreignFileName, or nil if the copies hold nothing that it lacks.
+	// unsavedForeign is the next content of foreignFileName, or nil if no other file holds an entry that it lacks.
 	unsavedForeign []byte
 }
 
@@ -91,12 +91,12 @@ func (o *Overlay) saveForeignRevocations() error {
 	if err := removeFile(o.getStatePath(signerFileName), nil); err != nil {
 		return err
 	}
-	files.unsavedForeign = nil
+	files.unsavedForeign, files.hasOwnSigner = nil, false
 	return nil
 }
 
 // loadForeignRevocations adds the entries of foreignFileName that this fleet's CA has signed,
-// and prepares that file's next content if added, the entries of another CA in the copies, is not empty.
+// and prepares that file's next content if added, the entries of another CA in other files, is not empty.
 func (o *Overlay) loadForeignRevocations(added []identity.Revocation) error {
 	path := o.getStatePath(foreignFileName)
 	content, err := o.readStateFile(path)
@@ -108,7 +108,7 @@ func (o *Overlay) loadForeignRevocations(added []identity.Revocation) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	entries := countRevocationCopies([][]byte{content, identity.EncodeRevocations(added...)})
+	entries := countRevocationCopies([][]byte{content, o.secretFiles.revocations.unsavedForeign, identity.EncodeRevocations(added...)})
 	var encoded []byte
 	for _, raw := range entries.distinct {
 		encoded = append(encoded, identity.EncodeRevocations(identity.Revocation{Raw: raw})...)
@@ -271,6 +271,10 @@ func (o *Overlay) loadKeptRevocations() error {
 		if err != nil && isCurrent {
 			return fmt.Errorf("list revocation files: %w", err)
 		}
+		markers, _ := listMarkers(directory) // The next start retries the rest.
+		if err := o.addValidRevocations(markers); err != nil {
+			return err
+		}
 		for _, entry := range entries {
 			if isCurrent && !strings.HasPrefix(entry.Name(), unreadableFilePrefix) {
 				continue
@@ -348,7 +352,8 @@ func countRevocationCopies(contents [][]byte) revocationEntries {
 }
 
 // ListPreviouslyRevoked returns the names that another CA than that of credentials has revoked, if that CA's revocations are
-// still the saved ones of stateDirectory. Start moves them aside. They cannot be verified, so every readable copy must have an entry.
+// still the saved ones of stateDirectory. Start moves them aside. They cannot be verified, so every readable copy must have an entry,
+// unless a full disk has left it in the reserve or a marker file.
 func ListPreviouslyRevoked(stateDirectory string, credentials *identity.Credentials) (names []string) {
 	signer, _ := os.ReadFile(filepath.Join(stateDirectory, signerFileName))
 	if string(signer) == credentials.FleetID() {
@@ -367,6 +372,11 @@ func ListPreviouslyRevoked(stateDirectory string, credentials *identity.Credenti
 			return nil
 		}
 		if name, found := identity.ReadRevokedName(raw); found && entries.copyCounts[string(raw)] >= len(contents) {
+			names = append(names, name)
+		}
+	}
+	for _, raw := range listForeignUnsavedEntries(stateDirectory, credentials) {
+		if name, found := identity.ReadRevokedName(raw); found {
 			names = append(names, name)
 		}
 	}

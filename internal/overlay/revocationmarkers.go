@@ -17,34 +17,40 @@ const markerFilePrefix = "unsaved-"
 // maxMarkerCount bounds the inodes that the marker files take.
 const maxMarkerCount = 128
 
-// loadMarkers adds the valid revocations in the names of marker files. It leaves those of another CA.
+// listMarkers returns the unverified binary forms in the names of the marker files of directory. After an error they may be incomplete.
+func listMarkers(directory string) (entries [][]byte, err error) {
+	files, err := os.ReadDir(directory)
+	for _, file := range files {
+		text, isMarker := strings.CutPrefix(file.Name(), markerFilePrefix)
+		if raw, err := base64.RawURLEncoding.Strict().DecodeString(text); isMarker && err == nil {
+			entries = append(entries, raw)
+		}
+	}
+	return entries, err
+}
+
+func getMarkerName(raw []byte) string {
+	return markerFilePrefix + base64.RawURLEncoding.EncodeToString(raw)
+}
+
+// loadMarkers passes the entries of the marker files to addUnsavedEntries.
 func (o *Overlay) loadMarkers() error {
-	entries, err := os.ReadDir(o.config.StateDirectory)
+	entries, err := listMarkers(o.config.StateDirectory)
 	if err != nil {
 		return fmt.Errorf("list revocation files: %w", err)
 	}
 	o.secretFiles.markerNames = map[string]bool{}
-	for _, entry := range entries {
-		text, isMarker := strings.CutPrefix(entry.Name(), markerFilePrefix)
-		raw, err := base64.RawURLEncoding.DecodeString(text)
-		if !isMarker || err != nil {
-			continue
-		}
-		if err := o.addValidRevocations([][]byte{raw}); err != nil {
-			return err
-		}
-		if _, isKnown := o.revocations.Find(raw); isKnown {
-			o.secretFiles.markerNames[entry.Name()] = true
-		}
+	for _, raw := range entries {
+		o.secretFiles.markerNames[getMarkerName(raw)] = true
 	}
-	return nil
+	return o.addUnsavedEntries(entries)
 }
 
 // createMarkers saves as many as fit of the revocations that the copies lack. It needs secretFiles.mutex.
 func (o *Overlay) createMarkers() (err error) {
 	names := o.secretFiles.markerNames
 	for _, revocation := range o.revocations.ListFrom(o.secretFiles.revocations.savedCount) {
-		name := markerFilePrefix + base64.RawURLEncoding.EncodeToString(revocation.Raw)
+		name := getMarkerName(revocation.Raw)
 		if names[name] || len(names) >= maxMarkerCount {
 			continue
 		}
@@ -56,7 +62,7 @@ func (o *Overlay) createMarkers() (err error) {
 	return errors.Join(err, fileutil.SyncDirectory(fileutil.Disk, o.config.StateDirectory))
 }
 
-// removeMarkers needs secretFiles.mutex. The copies must have the revocations of all marker files.
+// removeMarkers needs secretFiles.mutex. The copies or foreignFileName must have the entries of all marker files.
 func (o *Overlay) removeMarkers() error {
 	for name := range o.secretFiles.markerNames {
 		if err := removeFile(o.getStatePath(name), nil); err != nil {

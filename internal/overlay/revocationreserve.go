@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/fileutil"
@@ -23,8 +25,8 @@ type revocationReserve struct {
 	isAllocated bool
 	// content is the file without its padding. It only grows until the copies have its entries, so a torn write damages no earlier one.
 	content []byte
-	// hasOwnEntry says that content has a revocation of this fleet's CA. A start with other credentials erases nothing.
-	hasOwnEntry bool
+	// hasEntry says that the file has a revocation, of any CA.
+	hasEntry bool
 }
 
 // loadReserve adds the valid revocations of reserveFileName and of the marker files.
@@ -44,13 +46,43 @@ func (o *Overlay) loadReserve() error {
 	reserve := &o.secretFiles.reserve
 	reserve.isAllocated = len(content) >= reserveFileBytes
 	entries := identity.SplitRevocations(content)
-	reserve.content = trimReservePadding(content, entries)
-	err = o.addValidRevocations(entries)
-	reserve.hasOwnEntry = slices.ContainsFunc(entries, func(raw []byte) bool {
-		_, isKnown := o.revocations.Find(raw)
-		return isKnown
-	})
-	return err
+	reserve.content, reserve.hasEntry = trimReservePadding(content, entries), len(entries) > 0
+	return o.addUnsavedEntries(entries)
+}
+
+// addUnsavedEntries adds the valid entries of reserveFileName or the marker files. The next save moves the others to
+// foreignFileName, so that a start with other credentials erases nothing, and ListPreviouslyRevoked lists them only once.
+func (o *Overlay) addUnsavedEntries(entries [][]byte) error {
+	if err := o.addValidRevocations(entries); err != nil {
+		return err
+	}
+	var foreign []identity.Revocation
+	for _, raw := range entries {
+		if _, err := o.config.Credentials.VerifyRevocation(raw); err != nil {
+			foreign = append(foreign, identity.Revocation{Raw: raw})
+		}
+	}
+	if len(foreign) == 0 {
+		return nil
+	}
+	o.secretFiles.revocations.needsRewrite = true
+	return o.loadForeignRevocations(foreign)
+}
+
+// listForeignUnsavedEntries returns the entries of reserveFileName and the marker files, unless the CA of credentials has signed one.
+func listForeignUnsavedEntries(stateDirectory string, credentials *identity.Credentials) [][]byte {
+	entries, _ := listMarkers(stateDirectory) // Start reports both errors.
+	content, _ := os.ReadFile(filepath.Join(stateDirectory, reserveFileName))
+	entries = append(entries, identity.SplitRevocations(content)...)
+	for _, raw := range entries {
+		if len(entries) == 1 {
+			raw = credentials.RepairRevocation(raw) // Nothing else tells damage to the only entry from a change of CA.
+		}
+		if _, err := credentials.VerifyRevocation(raw); err == nil {
+			return nil
+		}
+	}
+	return entries
 }
 
 // trimReservePadding cuts content after the last intact one of its entries, so that damaged padding counts as free space.
@@ -88,14 +120,14 @@ func (o *Overlay) appendToReserve() error {
 	if err := writeExistingFile(o.getStatePath(reserveFileName), 0, content); err != nil {
 		return err
 	}
-	reserve.content, reserve.hasOwnEntry = content, true
+	reserve.content, reserve.hasEntry = content, true
 	return nil
 }
 
-// resetReserve allocates or empties the file. The copies must have all of its entries.
+// resetReserve allocates or empties the file. The copies or foreignFileName must have all of its entries.
 func (o *Overlay) resetReserve() error {
 	reserve := &o.secretFiles.reserve
-	if reserve.isAllocated && !reserve.hasOwnEntry {
+	if reserve.isAllocated && !reserve.hasEntry {
 		return nil
 	}
 	path, padding := o.getStatePath(reserveFileName), bytes.Repeat([]byte{'\n'}, reserveFileBytes)

@@ -34,7 +34,7 @@ type secretFiles struct {
 	isFailing   atomic.Bool
 	revocations revocationFiles
 	reserve     revocationReserve
-	// markerNames has the marker files with a revocation of this fleet's CA.
+	// markerNames has the names of the marker files.
 	markerNames map[string]bool
 	// savedSummary describes revocations that both copies hold. It is read without the mutex, and is never nil.
 	savedSummary atomic.Pointer[identity.RevocationSummary]
@@ -80,12 +80,8 @@ func (f *secretFiles) drainQueue() {
 }
 
 // saveReceivedSecrets queues a save and waits for it, so that a healthy disk confirms a revocation with its first answer.
-// It leaves a failing disk to runSaveRetries, so that it neither ends nor slows a link.
+// On a failing disk it writes only the reserve, since a rewrite of the copies for each frame would slow the link.
 func (o *Overlay) saveReceivedSecrets() {
-	if o.secretFiles.isFailing.Load() {
-		sendSignal(o.secretFiles.retrySignal) // A running retry may succeed without the new secrets.
-		return
-	}
 	queue := &o.secretFiles.queue
 	queue.mutex.Lock()
 	if queue.done == nil {
@@ -93,12 +89,26 @@ func (o *Overlay) saveReceivedSecrets() {
 		queue.done = ctx.Done()
 		o.group.Go(func() {
 			defer cancel()
-			_ = o.saveSecrets() // It logs its error.
+			if o.secretFiles.isFailing.Load() {
+				o.saveToReserve()
+			} else {
+				_ = o.saveSecrets() // It logs its error.
+			}
 		})
 	}
 	done := queue.done
 	queue.mutex.Unlock()
 	<-done
+}
+
+// saveToReserve keeps the unsaved revocations, and leaves the copies and the renewal to runSaveRetries.
+func (o *Overlay) saveToReserve() {
+	files := &o.secretFiles
+	files.mutex.Lock()
+	defer files.mutex.Unlock()
+	files.drainQueue()
+	_ = o.appendToReserve() // The retry repeats it.
+	sendSignal(files.retrySignal)
 }
 
 func (o *Overlay) runSaveRetries() {
