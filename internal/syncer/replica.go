@@ -132,8 +132,8 @@ type Replica struct {
 	space          spaceState
 	hints          fetchHints
 	pacers         pacerSet
-	// lastLegacyWrite is used at most once, since the store has at most one such write.
-	lastLegacyWrite legacyWriteInquiry
+	// lastLegacyWrite is nil until the node has caught up. The store has at most one such write.
+	lastLegacyWrite *legacyWriteInquiry
 	// continuationInquiries has at most one inquiry per outbox entry.
 	continuationInquiries map[block.Ref]*continuationInquiry
 
