@@ -13,7 +13,8 @@
 | Rename the file | A rename needs metadata space, for which a removal may use the file system's reserve. |
 | The removal without a marker | The first start after an upgrade or a restore would withdraw every confirmation. |
 
-**Limits.** A kill before the next step of maintenance, or a disk that refuses the removal too, still loses the evidence. The node learns it again from that peer.
+**Limits.** A disk that refuses the removal too still loses the evidence. So did [a kill before the next step of maintenance](bug-kill-forgets-withdrawal.md).
+The node learns it again from that peer.
 
 **Cost.** After such a restart, writes that a peer still has count as unreplicated, and are not pruned, until the node reaches one.
 

@@ -11,7 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/store/layout"
 )
 
-// refutedFile keeps the caller's evidence for the withdrawals that a full disk has kept out of the log.
+// refutedFile keeps the caller's evidence for the withdrawals that are not yet in the log, as on a full disk.
 // A full copy-on-write file system refuses even its overwrite, and accepts its removal. A marker file tells that from a first start.
 type refutedFile struct {
 	sectorFile
@@ -46,7 +46,7 @@ func (s *Store) GetRefutations() (content []byte, isLost bool) {
 	return s.refuted.saved, s.refuted.isRemoved
 }
 
-// SaveRefutations durably stores content, or else that it is lost, and needs no free space. One goroutine calls it and GetRefutations.
+// SaveRefutations durably stores content, or else that it is lost, and needs no free space. The caller serializes it and GetRefutations.
 func (s *Store) SaveRefutations(content []byte) error {
 	f := &s.refuted
 	if bytes.Equal(content, f.saved) && !f.isRemoved {

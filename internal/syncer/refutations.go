@@ -9,7 +9,7 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// A refutation takes effect when it arrives. Its withdrawal reaches the log later, and on a full disk not at all.
+// A refutation takes effect once it is saved in a file of its own. Its withdrawal reaches the log later, and on a full disk not at all.
 
 // GetReplication returns the store's view, and its Replication without the refuted confirmations.
 func (r *Replica) GetReplication() (*store.View, *store.Replication) {
@@ -72,6 +72,34 @@ func (r *Replica) dropUnsavedConfirmations(counts []peerCount) {
 		return !found || known.Join(entry).Peer == known.Peer || r.hasRevokedHolder(entry.Peer) ||
 			slices.ContainsFunc(counts, func(count peerCount) bool { return count.refutes(entry, entry.Peer) })
 	})
+}
+
+// listNewRefutations returns those of counts that withdraw a confirmation of view.
+func listNewRefutations(view *store.View, counts []peerCount) []peerCount {
+	return slices.DeleteFunc(slices.Clone(counts), func(count peerCount) bool {
+		entry, _ := view.Replication.Outbox.Find(count.Writer)
+		return withdrawRefuted(view, entry, []peerCount{count}) == entry
+	})
+}
+
+// saveRefutations durably stores the pending refutations and added. It needs Replica.refutationFileMutex, and takes Replica.mutex itself.
+func (r *Replica) saveRefutations(added []peerCount) error {
+	r.mutex.Lock()
+	refutations := slices.Clone(r.upload.refutations)
+	r.mutex.Unlock()
+	for _, count := range added {
+		if !slices.Contains(refutations, count) {
+			refutations = append(refutations, count)
+		}
+	}
+	return r.store.SaveRefutations(encodeRefutations(refutations))
+}
+
+// savePendingRefutations takes both mutexes itself.
+func (r *Replica) savePendingRefutations() error {
+	r.refutationFileMutex.Lock()
+	defer r.refutationFileMutex.Unlock()
+	return r.saveRefutations(nil)
 }
 
 func encodeRefutations(refutations []peerCount) (content []byte) {

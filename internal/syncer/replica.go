@@ -106,6 +106,9 @@ type Replica struct {
 	purger                            purger
 	maintenanceRequests, tickRequests chan struct{}
 
+	// refutationFileMutex guards the store's saved refutations. It is taken before mutex.
+	refutationFileMutex sync.Mutex
+
 	// mutex guards the fields below and the control state of every session. The store's merge hook takes it, so it is
 	// never held while committing. Its holder uses no socket and no file. It looks blocks up in the index only while the
 	// replica is not ready, awaits a block that a peer could not send, or has refused a peer's state.

@@ -179,13 +179,13 @@ func (r *Replica) withdrawVoidConfirmations(now time.Time) error {
 			continue
 		}
 		if err := r.replaceConfirmation(now, entry, next, refutations); err != nil {
-			return errors.Join(err, r.store.SaveRefutations(encodeRefutations(refutations)))
+			return errors.Join(err, r.savePendingRefutations())
 		}
 	}
 	r.mutex.Lock()
 	r.upload.refutations = slices.DeleteFunc(r.upload.refutations, func(count peerCount) bool { return slices.Contains(refutations, count) })
 	r.mutex.Unlock()
-	err := errors.Join(r.store.SaveRefutations(nil), r.store.WithdrawEarlierWrites())
+	err := errors.Join(r.savePendingRefutations(), r.store.WithdrawEarlierWrites())
 	if r.State() == StateReady {
 		err = errors.Join(err, r.store.MigrateConfirmation())
 	}

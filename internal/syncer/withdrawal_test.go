@@ -415,3 +415,23 @@ func TestRestartKeepsAnUnsavedWithdrawal(t *testing.T) {
 	tablet.restart()
 	tablet.requireUnreplicated(0)
 }
+
+// Maintain may be busy for long, and does not run here.
+func TestRestartBeforeMaintenanceKeepsAWithdrawal(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.write("key", 20)
+	tablet.waitForConfirmation(relay)
+	relay.replaceDisk(StateReady)
+	tablet.withholdFrom(1)
+	network.connect(tablet, relay)
+	network.runUntil(time.Minute, "the tablet has the relay's count", func() bool { return len(tablet.upload.refutations) > 0 })
+	tablet.restart()
+	tablet.requireUnreplicated(20)
+	network.maintainFor(time.Second)
+	tablet.requireUnreplicated(20)
+	tablet.waitForConfirmation(relay)
+	tablet.restart()
+	tablet.requireUnreplicated(0)
+}
