@@ -14,6 +14,7 @@ Two random sequences of operations also stalled on a revoked relay after a chang
 | Peers keep the forgotten names until that device connects, ignore them in other tables, and tell a waiting node | A peer that has not met the newly enrolled relay would end the wait for it, so reads could go backwards. |
 | A restored node drops the relays that it learned under another CA | Existing backups name no CA unless they have a revocation. Relays that are restored together would not wait for each other. |
 | Each record, and each relay name on the wire, carries its CA; peers refute only those of the old one | Safe, but it changes the device table, the fleet record and four messages, and earlier releases drop the field. That is riskier than a stall that an operator can end. |
+| Peers send their forgotten names in the hello, and the receiver drops those records that it has from the old CA | Existing backups do not say which records those are, so it could drop a relay that was enrolled again. A node that first meets an uninformed peer still passes the name on. It also needs removal from a running device table and readiness machine. |
 
 **Workaround.** [Revoke the name](../docs/security.md#a-new-ca) under the new CA.
 

@@ -67,7 +67,7 @@ The README names the test of each. The rows without a number were found after th
 | | An index rebuild [discards a saved download](bug-rebuild-discards-download.md). | See that entry. |
 | | A slow snapshot sender [is kept](bug-lagging-relay-keeps-slow-sender.md) if the faster relays lack many of its blocks, however small. | See that entry. |
 | | A change of relay [discards a download](bug-restart-discards-download.md) that replaces a short backlog. | Not designed. |
-| | A stalled handshake [lasts 160 s](bug-silent-and-stalled-sockets.md), a relay's holes are unlimited, an import [stops at 16,384 heads](bug-import-with-many-heads.md), and an unreachable block is polled for. | Not designed. |
+| | A stalled handshake [lasts 160 s](bug-silent-and-stalled-sockets.md), a relay's holes are unlimited, an import [stops at 16,384 heads](bug-import-with-many-heads.md), and an unreachable block is polled for. | A limit of 10 s on the handshake locks out slow links. The rest is not designed. |
 
 ### Open bugs without a test
 
