@@ -10,7 +10,6 @@
 
 **Cost and limits.** Such a recovery takes up to 15 s longer.
 
-**Still open.** Another model tester made the tablet read backwards with two restarts 5 s apart, and with five restarts in one recovery, since each counts against `maxUnexplainedEndings`: `cases/fifth_gateway_restart_ends_upload_barrier.py`.
-From reading, the wait is also absent if the gateway restarts before its first answer to a probe. Naming the gateway as a moved uploader would lift the limit, but a gateway that keeps crashing would then block the recovery; that was not tried.
+That fix covered only one restart after the gateway's first answer, which was [a bug](bug-repeated-gateway-restarts-end-upload-barrier.md).
 
 **Tests.** `TestReplacedDiskWaitsForAnUploadAcrossAGatewayRestart`, `cases/gateway_restart_ends_upload_barrier.py`.

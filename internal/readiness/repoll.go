@@ -43,6 +43,8 @@ func (m *Machine) scheduleRepoll(t *target, answer Answer, interruptedUploaders 
 		// The new run knows of no upload until its tablets have reconnected.
 		m.scheduleFullRepoll(t, m.updatedAt.Add(InterruptedUploadTimeout))
 	case answer.UploadCutoff != 0 || answer.HasMergedUploads:
+	case answer.HasGatewayRestart:
+		m.scheduleFullRepoll(t, m.updatedAt)
 	case len(interruptedUploaders) > 0:
 		for _, name := range interruptedUploaders {
 			if !t.isFollowUp || m.movedUploaders[name] {

@@ -57,6 +57,8 @@ type Answer struct {
 	UploadCutoff uint64
 	// HasMergedUploads says that the device has merged every upload before the UploadCutoff of its previous answer.
 	HasMergedUploads bool
+	// HasGatewayRestart says that a tablet has restarted while it was forwarding one of those uploads, at least InterruptedUploadTimeout ago.
+	HasGatewayRestart bool
 	// Uploader is the tablet with the oldest upload before UploadCutoff, at the time of the answer.
 	Uploader string
 	// Uptime is the age of the run, or 0 unless the device is a relay that has started within InterruptedUploadTimeout.

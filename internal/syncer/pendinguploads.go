@@ -32,6 +32,10 @@ type interruptedUpload struct {
 	parts  []uploadPart
 	probes []uploadProbe
 	expiry time.Time
+	// gatewayRunID is the tablet's last known run if it was forwarding uploads, or else 0.
+	gatewayRunID uint64
+	// restartedAt is zero unless the entry stands for the uploads to an earlier run of a gateway.
+	restartedAt time.Time
 }
 
 func (r *Replica) isPartMerged(part uploadPart) bool {
@@ -66,6 +70,9 @@ func (s *Session) listUploadParts(now time.Time) (parts []uploadPart) {
 func (s *Session) saveInterruptedUpload(now time.Time) {
 	s.saveSharedView()
 	parts := s.listUploadParts(now)
+	if s.forwardsUploads() {
+		parts = append(parts, uploadPart{startedAt: now})
+	}
 	if len(parts) == 0 {
 		return
 	}
@@ -73,7 +80,11 @@ func (s *Session) saveInterruptedUpload(now time.Time) {
 		parts[maxUploadParts-1].heads = nil
 		parts = parts[:maxUploadParts]
 	}
-	s.replica.addInterruptedUpload(interruptedUpload{s.peer.Name, parts, s.listResumableProbes(), now.Add(readiness.InterruptedUploadTimeout)})
+	upload := interruptedUpload{peerName: s.peer.Name, parts: parts, probes: s.listResumableProbes(), expiry: now.Add(readiness.InterruptedUploadTimeout)}
+	if s.forwardsUploads() || len(upload.probes) > 0 {
+		upload.gatewayRunID = s.hello.RunID
+	}
+	s.replica.addInterruptedUpload(upload)
 }
 
 func (r *Replica) addInterruptedUpload(upload interruptedUpload) {
@@ -98,11 +109,13 @@ func (s *Session) resumeInterruptedUpload(now time.Time) {
 			other.saveInterruptedUpload(now)
 		}
 	}
+	s.recordGatewayRestarts(now)
 	r.carryover.interruptedUploads = slices.DeleteFunc(r.carryover.interruptedUploads, func(upload interruptedUpload) bool {
-		if upload.peerName == s.peer.Name {
+		isResumed := upload.peerName == s.peer.Name && !upload.isRestart()
+		if isResumed {
 			d.resumedParts, d.uploadProbes = append(d.resumedParts, upload.parts...), append(d.uploadProbes, upload.probes...)
 		}
-		return upload.peerName == s.peer.Name
+		return isResumed
 	})
 	for index, part := range d.resumedParts {
 		if part.heads == nil {
@@ -136,12 +149,14 @@ func (r *Replica) getLastEventTime() time.Time {
 	return latest
 }
 
-// uploadReport has the values of wire.Heads.UploadCutoff, HasMergedUploads, Uploader, InterruptedUploads, HasStorageError and AwaitedHeads.
+// uploadReport has the values of wire.Heads.UploadCutoff, HasMergedUploads, Uploader, InterruptedUploads, HasGatewayRestart, HasStorageError and AwaitedHeads.
 type uploadReport struct {
 	cutoff      uint64
 	isMerged    bool
 	uploader    string
 	interrupted []wire.InterruptedUpload
+
+	hasGatewayRestart bool
 
 	hasStorageError bool
 	awaitedHeads    []block.Ref
@@ -179,7 +194,9 @@ func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 		}
 	}
 	var interrupted []wire.InterruptedUpload
-	for _, upload := range r.carryover.interruptedUploads {
+	hasGatewayRestart := false
+	for index := range r.carryover.interruptedUploads {
+		upload := &r.carryover.interruptedUploads[index]
 		if getOffset(upload.expiry) <= cutoff {
 			continue
 		}
@@ -190,8 +207,11 @@ func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 		if now.Before(upload.expiry) {
 			addPending(upload.peerName, parts[0].startedAt)
 		}
-		if len(upload.probes) > 0 {
+		if hasGatewayRestart = hasGatewayRestart || upload.isRestart(); upload.gatewayRunID != 0 {
 			parts = []uploadPart{{}} // No heads of the tablet cover the uploads that it forwards.
+			if heldCutoff == 0 && !upload.isRestart() {
+				upload.deferProbe(now)
+			}
 		}
 		interrupted = append(interrupted, describeUpload(upload.peerName, parts))
 	}
@@ -204,8 +224,8 @@ func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 			report.awaitedHeads = listUploadHeads(append(connected, interrupted...))
 		}
 		return report
-	case heldCutoff == 0 || hasUntracked || len(interrupted) > wire.MaxInterruptedUploads:
-		return uploadReport{}
+	case heldCutoff == 0 || hasUntracked || hasGatewayRestart || len(interrupted) > wire.MaxInterruptedUploads:
+		return uploadReport{hasGatewayRestart: hasGatewayRestart}
 	}
 	return uploadReport{isMerged: len(interrupted) == 0, interrupted: interrupted}
 }

@@ -263,7 +263,7 @@ func (s *Session) sendHeads(request *wire.HeadsRequest) {
 		RequestID: request.RequestID, Path: request.Path, Name: r.config.Name, IsRelay: r.config.IsRelay,
 		RunID: r.config.RunID, State: r.State(), IsProvisional: r.readiness.machine.IsProvisional(),
 		HeadCount: len(refs), Digest: view.Digest(), HasMergedUploads: uploads.isMerged, Uploader: uploads.uploader,
-		HasStorageError: uploads.hasStorageError, AwaitedHeads: uploads.awaitedHeads,
+		HasStorageError: uploads.hasStorageError, AwaitedHeads: uploads.awaitedHeads, HasGatewayRestart: uploads.hasGatewayRestart,
 	}
 	part.SetUploadCutoff(uploads.cutoff)
 	for ; len(refs)-part.Offset > wire.MaxHeadsPerFrame; part.Offset += wire.MaxHeadsPerFrame {
@@ -317,7 +317,7 @@ func (s *Session) handleHeads(m *wire.Heads) {
 	answer := readiness.Answer{
 		Name: m.Name, IsRelay: m.IsRelay, RunID: m.RunID, State: m.State, IsProvisional: m.IsProvisional, IsDirect: m.Name == s.peer.Name,
 		UploadCutoff: m.GetUploadCutoff(), HasMergedUploads: m.HasMergedUploads, Uploader: m.Uploader,
-		Uptime: time.Duration(m.UptimeMilliseconds) * time.Millisecond,
+		Uptime: time.Duration(m.UptimeMilliseconds) * time.Millisecond, HasGatewayRestart: m.HasGatewayRestart,
 	}
 	if d.machine.RecordStorageError(m.Name, m.IsRelay && m.HasStorageError); r.isPartMerged(uploadPart{heads: m.AwaitedHeads}) {
 		answer.UploadCutoff, answer.HasMergedUploads = 0, true

@@ -16,6 +16,8 @@ const (
 	uploadProbeID = 0
 	// maxUploadProbes limits deviceSession.uploadProbes. Past it, the last probe is repeated, and keeps its sentAt.
 	maxUploadProbes = 8
+	// unansweredCutoff is the cutoff of a probe that the peer's next connection sends. Without a runID, the peer answers with a new one.
+	unansweredCutoff = 1
 )
 
 type uploadProbe struct {
@@ -26,6 +28,8 @@ type uploadProbe struct {
 	// cutoff and runID are from the last answer. The request that repeats them, last at repeatedAt, has cutoff as its RequestID.
 	cutoff, runID uint64
 	repeatedAt    time.Time
+	// isDeferred says that the peer was disconnected at sentAt, and has not answered.
+	isDeferred bool
 }
 
 func (p uploadProbe) isOpen() bool { return p.openCount > 0 || p.cutoff != 0 }
@@ -51,6 +55,18 @@ func (s *Session) sendUploadProbe(now time.Time) {
 	}
 	d.uploadProbes[len(d.uploadProbes)-1].openCount++
 	s.queueUploadProbe(uploadProbeID, wire.RequestedDevice{Name: s.peer.Name})
+}
+
+// deferProbe adds a probe for the tablet's next connection, unless that already sends one.
+func (u *interruptedUpload) deferProbe(now time.Time) {
+	switch {
+	case slices.ContainsFunc(u.probes, func(probe uploadProbe) bool { return probe.runID == 0 }):
+	case len(u.probes) < maxUploadProbes:
+		u.probes = append(u.probes, uploadProbe{sentAt: now, cutoff: unansweredCutoff, isDeferred: true})
+	default:
+		last := &u.probes[len(u.probes)-1]
+		*last = uploadProbe{sentAt: last.sentAt, cutoff: unansweredCutoff}
+	}
 }
 
 // repeatUploadProbes asks the peer whether the uploads before the cutoffs of its answers have ended.
@@ -87,22 +103,22 @@ func (s *Session) handleUploadProbeAnswer(m *wire.Heads) {
 	}
 	// A peer with a storage error also answers while its cutoff is unchanged.
 	isSameCutoff := m.HasStorageError && probe.cutoff == m.UploadCutoff && probe.runID == m.RunID
-	if probe.cutoff != 0 && !isSameCutoff && !m.HasMergedUploads && len(m.InterruptedUploads) == 0 {
-		r.recordUntrackedUpload(r.getLastEventTime())
-	}
-	// A new run of the peer knows of no upload until its tablets have reconnected.
-	if probe.cutoff != 0 && probe.runID != 0 && probe.runID != m.RunID {
-		expiry := r.getLastEventTime().Add(readiness.InterruptedUploadTimeout)
-		r.addInterruptedUpload(interruptedUpload{peerName: s.peer.Name, parts: []uploadPart{{startedAt: probe.sentAt}}, expiry: expiry})
+	// A first answer covers the uploads that have left the peer within InterruptedUploadTimeout.
+	now := r.getLastEventTime()
+	isFirstAnswer := probe.cutoff == 0 || probe.isDeferred && now.Sub(probe.sentAt) < readiness.InterruptedUploadTimeout
+	if m.HasGatewayRestart {
+		r.addInterruptedUpload(interruptedUpload{peerName: s.peer.Name, parts: []uploadPart{{startedAt: probe.sentAt}}, expiry: now, restartedAt: now})
+	} else if !isFirstAnswer && !isSameCutoff && !m.HasMergedUploads && len(m.InterruptedUploads) == 0 {
+		r.recordUntrackedUpload(now)
 	}
 	for _, upload := range m.InterruptedUploads {
 		parts := []uploadPart{{probe.sentAt, upload.Heads}}
 		if upload.IsIncomplete {
 			parts = append(parts, uploadPart{startedAt: probe.sentAt})
 		}
-		r.addInterruptedUpload(interruptedUpload{peerName: upload.Name, parts: parts, expiry: r.getLastEventTime()})
+		r.addInterruptedUpload(interruptedUpload{peerName: upload.Name, parts: parts, expiry: now})
 	}
-	probe.announcedAt, probe.cutoff, probe.runID = s.offer.receivedAt, m.UploadCutoff, m.RunID
+	probe.announcedAt, probe.cutoff, probe.runID, probe.isDeferred = s.offer.receivedAt, m.UploadCutoff, m.RunID, false
 	if r.isPartMerged(uploadPart{heads: m.AwaitedHeads}) {
 		probe.cutoff = 0 // The peer cannot commit its uploads, and this node has them from another.
 	}
@@ -112,8 +128,7 @@ func (s *Session) handleUploadProbeAnswer(m *wire.Heads) {
 func (s *Session) listResumableProbes() (probes []uploadProbe) {
 	for _, probe := range s.device.uploadProbes {
 		if probe.openCount > 0 && (probe.cutoff != 0 || s.forwardsUploads()) {
-			// Without a runID, the peer ignores the cutoff and answers with a new one.
-			probe = uploadProbe{sentAt: probe.sentAt, cutoff: 1}
+			probe = uploadProbe{sentAt: probe.sentAt, cutoff: unansweredCutoff}
 		}
 		if probe.cutoff != 0 {
 			probes = append(probes, probe)

@@ -138,6 +138,8 @@ type Heads struct {
 	// AwaitedHeads, in every part of such an answer, is either empty or covers every upload before UploadCutoff.
 	HasStorageError bool
 	AwaitedHeads    []block.Ref
+	// HasGatewayRestart is as in readiness.Answer. InterruptedUploads is then empty.
+	HasGatewayRestart bool
 }
 
 // SetUploadCutoff also copies a cutoff other than 0 into the Digest of a routed answer, since release 10de175 does not forward UploadCutoff.
@@ -183,6 +185,7 @@ func (m *Heads) listFields() []field {
 		{22, "uptime-ms", makeUint(&m.UptimeMilliseconds)},
 		{23, "storage-error", makeBool(&m.HasStorageError)},
 		{24, "awaited-heads", makeRefs(&m.AwaitedHeads, MaxAwaitedHeads)},
+		{25, "gateway-restart", makeBool(&m.HasGatewayRestart)},
 	}
 }
 
