@@ -11,7 +11,7 @@
 
 The versions of [both branches are compared](bug-write-lost-under-hidden-fork.md) now. So a purge that is collected hides only the versions of the node that lacks it, and the other node's still show the fork.
 
-**Not built.** The time of the newest purged tombstone would also bound the collected purges. It is unknown for all purges of an existing store or of a sender of an earlier release,
+**Built [later](bug-collected-purge-hides-later-fork.md).** The time of the newest purged tombstone would also bound the collected purges. It is unknown for all purges of an existing store or of a sender of an earlier release,
 and one tombstone from a clock that is ahead would disable it for good.
 
 **Cost.** Downloads with a filter now send samples and an overlap in a fleet that purges. The purged keys among the samples take a further round trip, with the values of their conflicts. No format changes.
@@ -22,4 +22,4 @@ Seed 370277 fails that way, at 4a49122 and at a5249b7. A tablet that counted 56 
 The tablet's only sample of that writer, from block 30, was therefore not requested, and the relay's versions were not checked. The tablet had no live version in the overlap, blocks 42 to 45, so no hashes were compared.
 It dropped the version of block 30, and the other holders took its state. The author of the shorter branch found the fork 2 s later, when no node had that version or stored its block.
 
-**Tests.** `TestUnsharedPurgeHidesNoFork` and `TestMarkerDistinguishesAPurgeFromAFork` fail without the fix. `TestKnownFaultCollectedPurgeHidesAFork` is expected to fail.
+**Tests.** `TestUnsharedPurgeHidesNoFork` and `TestMarkerDistinguishesAPurgeFromAFork` fail without the fix. `TestKnownFaultCollectedPurgeHidesAnEarlierFork` is expected to fail.

@@ -16,7 +16,7 @@ func (d *Download) describeSnapshot(view *store.View) store.Snapshot {
 		AllowsInexact: d.policy.AllowsInexact, BaseEnd: d.getCoveredEnd(), HasExactLegacyCount: len(d.getPass().Target.LegacyHorizon) == 0,
 		CoveredWitness: d.coveredWitness,
 		SharedLegacy:   d.describeSharedLegacy(view), HasWholeContext: len(d.getRequestBase()) == 0,
-		Purges: target.Purges, IsListing: d.getPass().IsListing,
+		Purges: target.Purges, IsListing: d.getPass().IsListing, IsOneExactState: len(d.progress.Passes) == 1 && d.areStatesExact(),
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Target is the history whose state a snapshot has.
 type Target struct {
-	// Digest names the target. It covers Heads and the fields from Forks on.
+	// Digest names the target. It covers Heads and the fields from Forks on, except Purges.TimeLimit, which an earlier release lacks.
 	Digest     block.ID
 	Genesis    block.Hash
 	Heads      []block.Link
@@ -49,7 +49,11 @@ func (t *Target) EncodeChunk() []byte {
 	for _, head := range t.Heads {
 		encoded = head.Dot.Append(append(encoded, head.Hash[:]...))
 	}
-	return appendDigest(t.appendLastFields(appendRefs(encoded, t.Legacy.Witness)))
+	encoded = t.appendLastFields(appendRefs(encoded, t.Legacy.Witness))
+	if t.Purges.Exist() && t.Purges.TimeLimit > 0 {
+		encoded = codec.AppendUints(encoded, t.Purges.TimeLimit)
+	}
+	return appendDigest(encoded)
 }
 
 func readTarget(reader *codec.Reader) *Target {
@@ -65,6 +69,9 @@ func readTarget(reader *codec.Reader) *Target {
 	t.Legacy.Witness, t.Forks, t.Lineage, t.LegacyHorizon = readRefs(reader), readDots(reader), store.Lineage(reader.Uint()), readRefs(reader)
 	if reader.Len() > 0 {
 		t.Purges = store.PurgeWitnesses{Merged: readRefs(reader), Collected: readRefs(reader)}
+	}
+	if t.Purges.Exist() && reader.Len() > 0 {
+		t.Purges.TimeLimit = reader.Uint()
 	}
 	if len(t.Heads) == 0 || t.BlockCount < uint64(len(t.Heads)) || t.BlockCount > block.MaxTime {
 		reader.Failf("a target of %d blocks has %d heads", t.BlockCount, len(t.Heads))

@@ -34,6 +34,8 @@ type Snapshot struct {
 	Purges     PurgeWitnesses
 	// IsListing says that the snapshot names every live version of the peer. Otherwise this replica has merged Purges.Collected.
 	IsListing bool
+	// IsOneExactState says that all versions for Installation.Add are live in one state, and that both it and the local one are exact.
+	IsOneExactState bool
 	// Lineage is the peer's. If View.NeedsWholeState holds for it, the snapshot has all keys and all context entries.
 	Lineage Lineage
 	// AllowsInexact lets the merge proceed without MergePlan.IsExact. It then keeps each version that it cannot decide.

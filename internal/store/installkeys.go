@@ -190,7 +190,7 @@ func (in *Installation) checkSkippedVersion(theirs SnapshotVersion) error {
 	case !wasCounted:
 		in.keys.unexplainedWriter = 0
 	case len(in.keys.local) > 0, in.keys.lastMarker.Compare(theirs.Version) > 0:
-	case (in.keys.peerHasCollectedPurges || !in.store.View().Purges.Exist()) && theirs.Version.Time < block.MaxTime:
+	case !in.mayLackSuccessor(theirs.Version) && theirs.Version.Time < block.MaxTime:
 		return in.markFork(theirs.Dot.Writer)
 	}
 	return err
@@ -262,7 +262,7 @@ func (in *Installation) passLocalVersion() error {
 	}
 	// A marker or a later version that is not merged here must follow. Otherwise the peer counts another block with this dot.
 	// Times stop growing at block.MaxTime.
-	if !in.isListing() && !in.start.isSuspect(entry.Dot) && entry.Version.Time < block.MaxTime {
+	if !in.mayOmitSuccessor(entry.Version) && !in.start.isSuspect(entry.Dot) && entry.Version.Time < block.MaxTime {
 		m.unexplainedWriter = entry.Dot.Writer
 	}
 	m.indexKey, m.hasRemovals = keyspace.AppendVersionKey(m.indexKey[:0], keyspace.State, m.key, entry.Version), true

@@ -121,6 +121,17 @@ func (in *Installation) isListing() bool {
 	return in.plan.isWhole || in.IsListing && len(in.addedHeads) > 0
 }
 
+// mayOmitSuccessor reports whether the snapshot can have no later version or marker in place of a local version that the peer has superseded.
+func (in *Installation) mayOmitSuccessor(version block.Version) bool {
+	return in.isListing() && (!in.IsOneExactState || in.Purges.MayHaveSuperseded(version))
+}
+
+// mayLackSuccessor is mayOmitSuccessor for the local state and a version of the peer that this replica has superseded.
+func (in *Installation) mayLackSuccessor(version block.Version) bool {
+	purges := in.store.View().Purges
+	return purges.Exist() && !in.keys.peerHasCollectedPurges && (!in.IsOneExactState || purges.MayHaveSuperseded(version))
+}
+
 // addMarker takes a marker of the peer that is not here. After a listing, all markers are void.
 func (in *Installation) addMarker(theirs SnapshotVersion) error {
 	m := &in.keys
@@ -141,11 +152,15 @@ func (in *Installation) addMarker(theirs SnapshotVersion) error {
 func (in *Installation) mergePurges(next *frontier.Frontier) error {
 	hasAll, err := in.store.AreMerged(in.Purges.Merged)
 	// A whole merge may apply a purge that a count of another branch had covered.
-	if err != nil || !in.Purges.Exist() || hasAll && !in.plan.isWhole && !in.IsListing {
+	hasAll = hasAll && !in.plan.isWhole
+	if err != nil || !in.Purges.Exist() || hasAll && !in.IsListing {
 		return err
 	}
-	purges := &next.Purges
-	if next.AddPurges(in.Purges.Merged); in.plan.isWhole {
+	purges, timeLimit := &next.Purges, in.Purges.TimeLimit
+	if hasAll && timeLimit == 0 {
+		timeLimit = purges.TimeLimit
+	}
+	if next.AddPurges(in.Purges.Merged, timeLimit); in.plan.isWhole {
 		purges.Merged = ListRefs(next.Heads) // An adoption may remove a block of the previous witness from the context.
 	}
 	// The new markers have the position start.End, which a collection during the installation may have passed.

@@ -67,19 +67,95 @@ func TestUnsharedPurgeHidesNoFork(t *testing.T) {
 	}
 }
 
-// The purger's branch has no live version that both nodes count, and the purge could explain the absence of the other branch's.
-func TestKnownFaultCollectedPurgeHidesAFork(t *testing.T) {
+// collectPurge purges a tombstone with the time 100, prunes the log, and waits until the marker is collected.
+func (n *testNode) collectPurge() {
+	n.purgeKey("purged")
+	n.pruneLog()
+	n.network.maintainUntil(time.Minute, "the purger collects the marker", func() bool { return n.store.View().Purges.CollectedEnd > 0 })
+}
+
+// mergeCollectedPurge reports whether the write of the shorter branch, at writeTime, is live on the receiver after a state merge.
+// The longer branch has no live version that both nodes count, and only its node has the purge.
+func mergeCollectedPurge(t *testing.T, writeTime uint64, hasLongBranch bool) bool {
+	network := newTestNetwork(t)
+	purger, long, short := network.addNode("purger", false), network.addNode("long", false), network.addNode("short", false)
+	short.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, writeTime, "short")
+	short.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, "later")
+	short.pruneLog()
+	purger.writeOverwrittenBranch()
+	purger.collectPurge()
+	// The time limit must pass through a snapshot and a restart.
+	link := network.connect(long, purger)
+	network.maintainUntil(time.Minute, "the node takes the purger's state", func() bool { return isInstalled(long.Status(0)) })
+	link.close(nil)
+	long.close()
+	long.open()
+	receiver, sender := short, long
+	if hasLongBranch {
+		receiver, sender = long, short
+	}
+	sender.disableDownloads()
+	network.connect(receiver, sender)
+	network.maintainUntil(time.Minute, "the receiver takes the sender's state", func() bool { return receiver.hasKey("long/4") && receiver.hasKey("later") })
+	return receiver.hasKey("short")
+}
+
+// The purger's branch has no live version that both nodes count. The other branch's is later than the purged tombstone.
+func TestCollectedPurgeHidesNoLaterFork(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	receiver, sender := network.addNode("receiver", false), network.addNode("sender", false)
 	receiver.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 1000, "short")
 	sender.writeOverwrittenBranch()
-	sender.purgeKey("purged")
 	receiver.pruneLog()
-	sender.pruneLog()
-	network.maintainUntil(time.Minute, "the sender collects the marker", func() bool { return sender.store.View().Purges.CollectedEnd > 0 })
+	sender.collectPurge()
 	sender.disableDownloads()
 	network.connect(receiver, sender)
 	network.maintainUntil(time.Minute, "the receiver takes the sender's state", func() bool { return receiver.hasKey("long/4") })
-	expectFailure(t, receiver.hasKey("short"), "a write that nothing has superseded is not live")
+	if !receiver.hasKey("short") {
+		t.Error("a write that nothing has superseded is not live")
+	}
+}
+
+func TestPurgeFromASnapshotHidesNoLaterFork(t *testing.T) {
+	t.Parallel()
+	for _, hasLongBranch := range []bool{false, true} {
+		if !mergeCollectedPurge(t, 101, hasLongBranch) {
+			t.Errorf("with hasLongBranch = %t, a write that nothing has superseded is not live", hasLongBranch)
+		}
+	}
+}
+
+// The write precedes the purged tombstone, so the purge could explain its absence.
+func TestKnownFaultCollectedPurgeHidesAnEarlierFork(t *testing.T) {
+	t.Parallel()
+	expectFailure(t, mergeCollectedPurge(t, 50, false), "a write that nothing has superseded is not live")
+}
+
+// The receiver has the purged tombstone itself, which is the latest version that the purge explains.
+func TestPurgedTombstoneMarksNoFork(t *testing.T) {
+	t.Parallel()
+	for _, isReceiverPurger := range []bool{false, true} {
+		network := newTestNetwork(t)
+		purger, holder := network.addNode("purger", false), network.addNode("holder", false)
+		purger.deleteKey("purged")
+		holder.copyLog(purger)
+		holder.writeForeign("later")
+		holder.pruneLog()
+		operations := []store.Operation{{Key: []byte("purged"), Deleted: true, Purged: true}}
+		requireNoError(t, purger.store.Write(&store.Write{Author: purger.name, Now: time.UnixMilli(101), Operations: operations}))
+		purger.pruneLog()
+		network.maintainUntil(time.Minute, "the purger collects the marker", func() bool { return purger.store.View().Purges.CollectedEnd > 0 })
+		receiver, sender := holder, purger
+		if isReceiverPurger {
+			receiver, sender = purger, holder
+		}
+		sender.disableDownloads()
+		network.connect(receiver, sender)
+		network.maintainUntil(time.Minute, "the receiver takes the sender's state", func() bool { return isInstalled(receiver.Status(0)) })
+		if view := receiver.store.View(); len(view.Forks) > 0 || receiver.hasKey("purged") || view.Purges.TimeLimit != 101 {
+			t.Errorf("%s has the forks %v, the time limit %d and hasKey(purged) = %t, expected none, 101 and false",
+				receiver.name, view.Forks, view.Purges.TimeLimit, receiver.hasKey("purged"))
+		}
+	}
 }

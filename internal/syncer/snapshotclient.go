@@ -148,6 +148,7 @@ func (r *Replica) reviewSender(now time.Time) {
 func (s *Session) sendSnapshotOpen(needsTarget bool) {
 	r := s.replica
 	request := r.snapshotFiles.resume
+	request.AcceptsPurgeTime = true
 	r.requestNewView(&request)
 	request.End, request.Partials, request.NeedsTarget = r.store.View().End, r.partials.List(s.peer.Name), needsTarget
 	request.MaxBytes = r.limitState()

@@ -137,6 +137,9 @@ func (s *Session) startTarget(request *wire.SnapshotOpen) error {
 	s.openView, s.isViewResumed = view, request.Digest == view.digest
 	if request.NeedsTarget || request.Digest != view.digest {
 		target := snapshot.NewTarget(view.View)
+		if !request.AcceptsPurgeTime {
+			target.Purges.TimeLimit = 0
+		}
 		s.sender.StartChunk(target.EncodeChunk(), true, request.Partials)
 		return nil
 	}

@@ -23,6 +23,8 @@ type SnapshotOpen struct {
 	MaxBytes uint64
 	// Gaps, if any, are the unreadable blocks that the state would replace. The peer refuses if it can read them all by now.
 	Gaps []block.Ref
+	// AcceptsPurgeTime says that the sender can decode a target with the time limit of its purges.
+	AcceptsPurgeTime bool
 }
 
 func (m *SnapshotOpen) listFields() []field {
@@ -34,6 +36,7 @@ func (m *SnapshotOpen) listFields() []field {
 		{5, "needs-target", makeBool(&m.NeedsTarget)},
 		{8, "gaps", makeRefs(&m.Gaps, MaxPreferredHeads)},
 		{9, "max-bytes", makeUint(&m.MaxBytes)},
+		{10, "accepts-purge-time", makeBool(&m.AcceptsPurgeTime)},
 	}
 }
 

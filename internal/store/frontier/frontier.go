@@ -62,8 +62,8 @@ func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) 
 		if f.End/PrefixHeadsInterval > record.Merged.First/PrefixHeadsInterval {
 			derived = append(derived, mergelog.Mutation{Key: MakePrefixHeadsKey(f.End), Value: EncodePrefixHeads(f.End, f.Heads)})
 		}
-		if purges := listPurges(record.Merged); len(purges) > 0 {
-			f.AddPurges(purges)
+		if purges, timeLimit := listPurges(record.Merged); len(purges) > 0 {
+			f.AddPurges(purges, timeLimit)
 			derived = append(derived, f.Purges.MakeMutation())
 		}
 	}

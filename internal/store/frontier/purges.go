@@ -15,6 +15,9 @@ type PurgeWitnesses struct {
 	Merged []block.Ref
 	// Collected includes every one of those whose marker the replica no longer has.
 	Collected []block.Ref
+	// TimeLimit exceeds the time of every version that a purge of Merged has superseded, directly or through a tombstone.
+	// It is 0 if that is unknown, as for the purges that an earlier release has merged or has sent in a snapshot.
+	TimeLimit uint64
 }
 
 // Purges summarises the merged purges. Views share it, so its slices are replaced, never modified.
@@ -28,14 +31,22 @@ type Purges struct {
 // Exist reports whether the replica has merged a purge. A version may then be superseded although its key has no later one.
 func (w *PurgeWitnesses) Exist() bool { return len(w.Merged) > 0 }
 
+// MayHaveSuperseded reports whether a merged purge can explain that the key of version has neither it nor a later one.
+func (w *PurgeWitnesses) MayHaveSuperseded(version block.Version) bool {
+	return w.Exist() && (w.TimeLimit == 0 || version.Time < w.TimeLimit)
+}
+
 // MakeMutation returns the mutation that stores p.
 func (p *Purges) MakeMutation() mergelog.Mutation {
-	value := codec.AppendUints(nil, p.MergedEnd, p.CollectedEnd)
-	return mergelog.Mutation{Key: keyspace.Purges, Value: appendRefs(appendRefs(value, p.Merged), p.Collected)}
+	value := appendRefs(appendRefs(codec.AppendUints(nil, p.MergedEnd, p.CollectedEnd), p.Merged), p.Collected)
+	return mergelog.Mutation{Key: keyspace.Purges, Value: codec.AppendUints(value, p.TimeLimit)}
 }
 
 func readPurges(reader *codec.Reader) (p Purges) {
 	p.MergedEnd, p.CollectedEnd, p.Merged, p.Collected = reader.Uint(), reader.Uint(), readRefs(reader), readRefs(reader)
+	if reader.Len() > 0 {
+		p.TimeLimit = reader.Uint()
+	}
 	return p
 }
 
@@ -44,7 +55,13 @@ const maxPurgeWitnessWriters = 32
 
 // AddPurges records that f has merged the purges in the history of witness. Purges.Merged keeps the last block of each writer, so that
 // it depends on no concurrent block. It becomes the heads of f if it exceeds maxPurgeWitnessWriters, or has a dot that orders no blocks.
-func (f *Frontier) AddPurges(witness []block.Ref) {
+// timeLimit is their PurgeWitnesses.TimeLimit.
+func (f *Frontier) AddPurges(witness []block.Ref, timeLimit uint64) {
+	if timeLimit == 0 || f.Purges.Exist() && f.Purges.TimeLimit == 0 {
+		f.Purges.TimeLimit = 0
+	} else {
+		f.Purges.TimeLimit = max(f.Purges.TimeLimit, timeLimit)
+	}
 	refs := slices.Concat(f.Purges.Merged, witness)
 	hasUnorderedDot := slices.ContainsFunc(refs, func(ref block.Ref) bool { return ref.Dot.IsLegacy() || f.Forks.IsAmbiguous(ref.Dot) })
 	slices.SortStableFunc(refs, func(a, b block.Ref) int { return b.Dot.Compare(a.Dot) })
@@ -55,11 +72,22 @@ func (f *Frontier) AddPurges(witness []block.Ref) {
 	f.Purges.MergedEnd, f.Purges.Merged = f.End, refs
 }
 
-func listPurges(merged *mergelog.Pack) (refs []block.Ref) {
+// listPurges returns the blocks of merged that have a purge, and their PurgeWitnesses.TimeLimit.
+func listPurges(merged *mergelog.Pack) (refs []block.Ref, timeLimit uint64) {
+	var latestTime uint64
 	for i := range merged.Blocks {
-		if slices.ContainsFunc(merged.Blocks[i].Operations, func(operation block.Operation) bool { return operation.Purged }) {
+		hasPurge := false
+		for j := range merged.Blocks[i].Operations {
+			if operation := &merged.Blocks[i].Operations[j]; operation.Purged {
+				hasPurge = true
+				for _, tombstone := range operation.Supersedes {
+					latestTime = max(latestTime, tombstone.Time)
+				}
+			}
+		}
+		if hasPurge {
 			refs = append(refs, merged.GetBlockLink(i).Ref())
 		}
 	}
-	return refs
+	return refs, latestTime + 1
 }
