@@ -17,6 +17,6 @@ Keeping the reissues from pruning would not cover a snapshot, and would keep the
 
 **Cost.** About 25 bytes in the log and the index and one more hash per reissued block, by calculation.
 
-**Limit.** The settings are absent if an earlier release began the reissue, and a second rebuild of the index can lose them. The log is then the only evidence, as before.
+**Limit.** The settings are absent if an earlier release began the reissue, and a second rebuild of the index [can lose them](bug-rebuild-forgets-reissue-progress.md). The log is then the only evidence, as before.
 
 **Tests.** `TestResumedReissueSkipsPrunedReissues`, `TestResumedReissueSupersedesAPrunedReissueWithARaisedTime`. The script that found the bug depends on when the node prunes, so it is not among the cases.

@@ -84,6 +84,7 @@ func (s *Store) checkpointFrozen() error {
 		return err
 	}
 	s.saveOutbox()
+	s.saveReissueProgress()
 	// A failure must not block writes, so maintenance retries it.
 	if s.maintainCopies() != nil {
 		s.background.requestMaintenance()

@@ -3,17 +3,27 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 // interruptReissue returns a restarted store that has reissued only the first MaxOrphanBatch of writeCount writes, and has pruned those reissues.
 // The index of a write is its value, and getKey returns its key. All writes have the same clock, so a repeated key gets a raised time.
 func interruptReissue(t *testing.T, writeCount int, getKey func(index int) string) *testStore {
+	t.Helper()
+	s, _ := interruptReissueWithBlocks(t, writeCount, getKey)
+	return s
+}
+
+// interruptReissueWithBlocks is interruptReissue, and also returns the pruned blocks.
+func interruptReissueWithBlocks(t *testing.T, writeCount int, getKey func(index int) string) (*testStore, []*testBlock) {
 	t.Helper()
 	f, disk := newSwitchedFixture(t)
 	s := f.store
@@ -41,12 +51,13 @@ func interruptReissue(t *testing.T, writeCount int, getKey func(index int) strin
 		t.Fatalf("ReissueOrphans = %v after %d blocks, expected the injected error after %d", err, count, MaxOrphanBatch)
 	}
 	requireNoError(t, s.Sync())
+	blocks := slices.Concat(f.history.blocks[:1], s.copyLog(f.history, firstPosition))
 	s.pruneAll()
 	if prunedEnd := s.View().GetPrunedEnd(); prunedEnd != s.LatestEnd() {
 		t.Fatalf("the pruned prefix ends at %d, expected %d", prunedEnd, s.LatestEnd())
 	}
 	s.reopen()
-	return s
+	return s, blocks
 }
 
 func TestResumedReissueSkipsPrunedReissues(t *testing.T) {
@@ -80,4 +91,44 @@ func TestResumedReissueSupersedesAPrunedReissueWithARaisedTime(t *testing.T) {
 			t.Fatalf("the key %q has the value %q and the error %v, expected %d", key, content.Value, err, i)
 		}
 	}
+}
+
+// resumeReissueAfterRebuild returns the number of live versions of a key that was reissued and then edited. The store has
+// rebuilt its index before it resumes the reissue, and has the earlier reissues only as state. It has lost removedPaths.
+func resumeReissueAfterRebuild(t *testing.T, removedPaths ...string) (versionCount int) {
+	t.Helper()
+	const writeCount = MaxOrphanBatch + 10
+	s, blocks := interruptReissueWithBlocks(t, writeCount, func(index int) string { return fmt.Sprint(index) })
+	s.close()
+	for _, path := range removedPaths {
+		requireNoError(t, s.options.FS.RemoveAll(path))
+	}
+	s.open()
+	s.deliver(blocks, 100)
+	s.settle()
+	s.pruneAll()
+	edit := makePut("0", "edited")
+	edit.Author = "other"
+	requireNoError(t, errors.Join(s.Write(edit), s.ReissueOrphans(false), s.RemoveOrphans()))
+	for i := 1; i < writeCount; i++ {
+		s.requireVersionCount(fmt.Sprint(i), 1)
+	}
+	if exists, err := s.directory.Contains(reissueProgressFileName); exists || err != nil {
+		t.Errorf("Contains(%q) = %t, %v after RemoveOrphans, expected false", reissueProgressFileName, exists, err)
+	}
+	live, err := s.FindVersions([]byte("0"))
+	requireNoError(t, err)
+	return len(live)
+}
+
+func TestResumedReissueSkipsPrunedReissuesAfterARebuild(t *testing.T) {
+	if versionCount := resumeReissueAfterRebuild(t, "/data/index"); versionCount != 1 {
+		t.Errorf("the edited key has %d live versions, expected 1", versionCount)
+	}
+}
+
+// An earlier release has recorded no progress, and a full disk or damage can leave none outside the index.
+func TestKnownFaultReissueWithoutProgressRepeatsPrunedReissues(t *testing.T) {
+	versionCount := resumeReissueAfterRebuild(t, "/data/index", "/data/"+reissueProgressFileName)
+	knownfault.ExpectFailure(t, versionCount == 1, "a superseded value has returned as a conflict")
 }
