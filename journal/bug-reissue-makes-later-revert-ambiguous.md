@@ -10,8 +10,8 @@
 
 **Rejected, not built.** Making that check at every write, or after a failed reissue too. Writes between the batches or retries of a reissue would then add two writers each time, and the outbox keeps only 16 confirmed entries of each kind.
 
-**Limit.** A write that is made while the reissue runs, or before a failed one is repeated, still has its writer. A revert skips it if it is within 60 s after `--since`.
+**Limit.** A write that was made while the reissue ran, or before a failed one was repeated, still had its writer. [A later fix](bug-corrected-clock-makes-revert-ambiguous.md) makes that check at every write, up to a limit.
 
 **Cost.** One more writer after such a reissue.
 
-**Tests.** `TestRevertUndoesANewWriteAfterAReissue`, `cases/reissue_makes_later_revert_ambiguous.py`. `TestKnownFaultWriteDuringAReissueCountsAsReissued` shows the limit.
+**Tests.** `TestRevertUndoesANewWriteAfterAReissue`, `cases/reissue_makes_later_revert_ambiguous.py`.

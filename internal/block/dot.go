@@ -27,9 +27,12 @@ func NewWriter(now time.Time, random uint64) Writer {
 	return Writer(hour)<<WriterRandomBits | Writer(random&(1<<WriterRandomBits-1))
 }
 
+// GetHour returns the hour of the creation of w, since the Unix epoch.
+func (w Writer) GetHour() uint64 { return uint64(w >> WriterRandomBits) }
+
 // IsCreatedAfter reports whether the hour of w starts after blockTime, in Unix milliseconds. Such a block is a reissue, or its clock was set back.
 func (w Writer) IsCreatedAfter(blockTime uint64) bool {
-	return uint64(w>>WriterRandomBits) > blockTime/uint64(time.Hour.Milliseconds())
+	return w.GetHour() > blockTime/uint64(time.Hour.Milliseconds())
 }
 
 // NewSingleWriter returns the writer under which a context counts one block of a forked writer, whose dot is ambiguous.

@@ -9,9 +9,35 @@ import (
 // maxClockStep is the longest time between two calls of ObserveClock that is not a jump of the clock.
 const maxClockStep = 5 * time.Second
 
-// chooseWriter draws a new writer unless the last block of this run is the last one of its writer here. So a dot
-// is repeated neither after a restart, a restore or a discarded commit, nor once a clone's blocks have arrived.
+// maxWritersPerHour limits the writers that chooseWriter adds while writes alternate with the batches of a reissue.
+// It is below half of the confirmed entries that the outbox keeps, since those include the writers of the reissue.
+const maxWritersPerHour = 6
+
+// chooseWriter is replaceEndedWriter, and also replaces a writer of a later hour than now: that of a reissue,
+// or one from before the clock was set back. A revert would take its next block for a reissue.
 func (s *Store) chooseWriter(now time.Time) error {
+	if err := s.replaceEndedWriter(now); err != nil {
+		return err
+	}
+	if hour := block.NewWriter(now, 0).GetHour(); s.lastLocal.Dot.Writer.GetHour() > hour && s.countWritersOfHour(hour) < maxWritersPerHour {
+		s.drawWriter(now)
+	}
+	return nil
+}
+
+// countWritersOfHour counts only the writers of the outbox. The caller holds commitMutex.
+func (s *Store) countWritersOfHour(hour uint64) (count int) {
+	for _, entry := range s.frontier.Replication.Outbox {
+		if entry.GetWriter().GetHour() == hour {
+			count++
+		}
+	}
+	return count
+}
+
+// replaceEndedWriter draws a new writer unless the last block of this run is the last one of its writer here. So a dot
+// is repeated neither after a restart, a restore or a discarded commit, nor once a clone's blocks have arrived.
+func (s *Store) replaceEndedWriter(now time.Time) error {
 	last := s.lastLocal
 	entry, err := s.FindContextEntry(last.Dot.Writer)
 	if err != nil {
@@ -32,10 +58,10 @@ func (s *Store) drawWriter(creationTime time.Time) {
 	s.localWriter.Store(uint64(s.lastLocal.Dot.Writer))
 }
 
-// chooseReissueWriter is chooseWriter, but its writer is created after each time of originals that may be raised. A revert recognizes
+// chooseReissueWriter is replaceEndedWriter, but its writer is created after each time of originals that may be raised. A revert recognizes
 // the reissues by that, since they may not name the versions that raised those times. It dates no writer after a wrong clock.
 func (s *Store) chooseReissueWriter(now time.Time, originals []block.Block) error {
-	if err := s.chooseWriter(now); err != nil {
+	if err := s.replaceEndedWriter(now); err != nil {
 		return err
 	}
 	maxTime := now.UnixMilli() + block.MaxRaisedMillis
@@ -49,8 +75,8 @@ func (s *Store) chooseReissueWriter(now time.Time, originals []block.Block) erro
 	return nil
 }
 
-// retireReissueWriter makes the next write draw a new writer if chooseReissueWriter has drawn one of a later hour, since a revert would
-// take that write for a reissue. It follows only a complete reissue, so that neither batches nor retries fill the outbox with writers.
+// retireReissueWriter makes the next write draw a new writer if chooseReissueWriter has drawn one of a later hour,
+// even beyond maxWritersPerHour. It follows only a complete reissue, so that neither batches nor retries fill the outbox with writers.
 func (s *Store) retireReissueWriter() {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
