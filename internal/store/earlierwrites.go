@@ -1,13 +1,11 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/frontier"
-	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
@@ -39,7 +37,7 @@ func (s *Store) WithdrawEarlierWrites() error {
 }
 
 // findEarlierWrites returns the log positions of the readable local writes up to the oldest withdrawn writer, and the number of earlier writes.
-// Only its author identifies a write whose writer has no entry in the index either, so count omits such a write once it is pruned.
+// Only its author identifies a write whose writer is not among the evicted ones either, so count omits such a write once it is pruned.
 func (s *Store) findEarlierWrites(replication Replication) (ranges []Range, count uint64, err error) {
 	lastSequences, count, err := s.listOwnWriters(replication.Outbox)
 	if err != nil {
@@ -71,7 +69,7 @@ func (s *Store) hasOwnAuthor(content *block.Block) bool {
 
 // listOwnWriters returns the last sequence number of each writer of outbox and of each evicted writer, and the block count of the evicted ones.
 func (s *Store) listOwnWriters(outbox Outbox) (lastSequences map[block.Writer]uint64, evictedCount uint64, err error) {
-	suffixes, err := s.state.ListKeySuffixes(keyspace.EvictedEntry)
+	writers, _, err := s.listEvictedWriters()
 	if err != nil {
 		return nil, 0, err
 	}
@@ -79,18 +77,13 @@ func (s *Store) listOwnWriters(outbox Outbox) (lastSequences map[block.Writer]ui
 	for _, entry := range outbox {
 		lastSequences[entry.GetWriter()] = entry.Last.Dot.Sequence
 	}
-	for _, suffix := range suffixes {
-		writer := block.Writer(binary.BigEndian.Uint64([]byte(suffix)))
+	for writer, evicted := range writers {
 		if _, isListed := lastSequences[writer]; isListed {
 			continue
 		}
-		entry, _, err := s.findOwnEntryIn(nil, writer)
-		if err != nil {
-			return nil, 0, err
-		}
-		lastSequences[writer] = entry.Last.Dot.Sequence
-		if evictedCount += entry.Last.Dot.Sequence; entry.Last.Dot.Sequence > 0 && entry.Positions.Contains(0) {
-			evictedCount-- // Every peer has the genesis block.
+		lastSequences[writer] = evicted.lastSequence
+		if evictedCount += evicted.lastSequence; evicted.hasGenesis {
+			evictedCount--
 		}
 	}
 	delete(lastSequences, 0)

@@ -30,27 +30,12 @@ func TestKnownFaultWipeOfAnEarlierPeerIsNotNoticed(t *testing.T) {
 	expectFailure(t, upload.BlockCount == 20, "the only copy of 20 writes counts as replicated")
 }
 
-// Only the index has the entries of the evicted writers.
-func TestKnownFaultWithdrawalOmitsPrunedWritesWithoutAnEntry(t *testing.T) {
+// A rebuild under release ca10ffe or an earlier one has left no trace of the evicted writers either.
+func TestKnownFaultWithdrawalOmitsPrunedWritesWithoutTheEvictedFile(t *testing.T) {
 	t.Parallel()
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	tablet.author = "writer"
-	for range 20 {
-		tablet.restart()
-		tablet.write("key", 1)
+	count := countWithdrawnWritesAfterARebuild(t, func(tablet *testNode) { requireNoError(t, tablet.fs.RemoveAll("data/EVICTED")) })
+	if count < 17 {
+		t.Fatalf("the upload backlog has %d blocks, expected at least the 17 of the outbox", count)
 	}
-	tablet.waitForConfirmation(relay)
-	tablet.pruneLog()
-	tablet.restartWithRebuild()
-	link := network.connect(tablet, relay)
-	tablet.waitUntilReady()
-	link.close(nil)
-	network.revoked = []string{"relay"}
-	network.maintainFor(10 * time.Second)
-	_, upload := tablet.GetBacklogs(network.now)
-	if upload.BlockCount < 17 {
-		t.Fatalf("the upload backlog has %d blocks, expected at least the 17 of the outbox", upload.BlockCount)
-	}
-	expectFailure(t, upload.BlockCount == 20, "the only copy of 3 writes counts as replicated")
+	expectFailure(t, count == 21, "the only copy of 3 writes counts as replicated")
 }

@@ -106,6 +106,8 @@ type Replica struct {
 	purger                            purger
 	maintenanceRequests, tickRequests chan struct{}
 
+	// lastEvictionOutbox is the outbox at the last success of saveEvictedWriters. It belongs to Maintain.
+	lastEvictionOutbox store.Outbox
 	// refutationFileMutex guards the store's saved refutations. It is taken before mutex.
 	refutationFileMutex sync.Mutex
 

@@ -185,9 +185,22 @@ func (r *Replica) withdrawVoidConfirmations(now time.Time) error {
 	r.mutex.Lock()
 	r.upload.refutations = slices.DeleteFunc(r.upload.refutations, func(count peerCount) bool { return slices.Contains(refutations, count) })
 	r.mutex.Unlock()
-	err := errors.Join(r.savePendingRefutations(), r.store.WithdrawEarlierWrites())
+	err := errors.Join(r.savePendingRefutations(), r.store.WithdrawEarlierWrites(), r.saveEvictedWriters())
 	if r.State() == StateReady {
 		err = errors.Join(err, r.store.MigrateConfirmation())
+	}
+	return err
+}
+
+// saveEvictedWriters runs in Maintain. It reads the store's files only after the writers of the outbox have changed.
+func (r *Replica) saveEvictedWriters() error {
+	outbox := r.store.View().Replication.Outbox
+	if slices.EqualFunc(outbox, r.lastEvictionOutbox, func(a, b store.OutboxEntry) bool { return a.GetWriter() == b.GetWriter() }) {
+		return nil
+	}
+	err := r.store.SaveEvictedWriters()
+	if err == nil {
+		r.lastEvictionOutbox = outbox
 	}
 	return err
 }

@@ -435,3 +435,41 @@ func TestRestartBeforeMaintenanceKeepsAWithdrawal(t *testing.T) {
 	tablet.restart()
 	tablet.requireUnreplicated(0)
 }
+
+// countWithdrawnWritesAfterARebuild returns the upload backlog of a tablet that has pruned one write of each of 20 runs, rebuilt its index and lost its relay.
+// That includes its genesis block, whose writer the salvage returns to the outbox.
+func countWithdrawnWritesAfterARebuild(t *testing.T, beforeRebuild func(tablet *testNode)) uint64 {
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.author = "writer"
+	for range 20 {
+		tablet.restart()
+		tablet.write("key", 1)
+	}
+	tablet.waitForConfirmation(relay)
+	tablet.pruneLog()
+	beforeRebuild(tablet)
+	tablet.restartWithRebuild()
+	link := network.connect(tablet, relay)
+	tablet.waitUntilReady()
+	link.close(nil)
+	network.revoked = []string{"relay"}
+	network.maintainFor(10 * time.Second)
+	_, upload := tablet.GetBacklogs(network.now)
+	return upload.BlockCount
+}
+
+func TestWithdrawalIncludesPrunedWritesOfEvictedWritersAfterARebuild(t *testing.T) {
+	t.Parallel()
+	// The next start replaces a lost file, and writes the first one after an upgrade.
+	replaceFile := func(tablet *testNode) {
+		requireNoError(t, tablet.fs.RemoveAll("data/EVICTED"))
+		tablet.restart()
+		tablet.network.maintainFor(time.Second)
+	}
+	for _, beforeRebuild := range []func(*testNode){func(*testNode) {}, replaceFile} {
+		if count := countWithdrawnWritesAfterARebuild(t, beforeRebuild); count != 21 {
+			t.Errorf("the upload backlog has %d blocks, expected 20 writes and the genesis block", count)
+		}
+	}
+}
