@@ -15,9 +15,8 @@ Until then its health names the relay's storage error. Earlier releases ignore b
 | Add the uploads' heads to the relay's own | If that tablet left for good, the target would be unreachable without a timeout. |
 | Report the uploads as interrupted | That starts a round of requests to every relay each second, and ends the wait after four rounds if an earlier release forwards the answer. |
 
-**Still open.** An announcement lists at most four heads, so a full list may be a sample and proves nothing. The relay then names no heads, nor while a tablet forwards uploads,
-and only the diagnosis is fixed. That is probably the usual state of a busy fleet. A complete fix needs all heads of each tablet, which the answers to the relay's probes could supply.
+The relay named no heads if a tablet had announced four or more, or forwarded uploads, which was [a bug](bug-failing-disk-blocks-recovery-with-many-heads.md).
 
 **Cost.** Two optional fields in `Heads`, and one in the status. A failing relay sends its heads once for each repeated request.
 
-**Tests.** `TestReplacedDiskPassesAFailingRelayOnlyWithItsUploads`, `cases/failing_relay_blocks_wiped_tablet.py`, `TestKnownFaultFailingRelayBlocksARecoveryWithManyHeads`.
+**Tests.** `TestReplacedDiskPassesAFailingRelayOnlyWithItsUploads`, `cases/failing_relay_blocks_wiped_tablet.py`, `TestFailingRelayDoesNotBlockARecoveryWithManyHeads`.

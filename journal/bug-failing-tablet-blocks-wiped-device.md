@@ -16,9 +16,9 @@ A repeated answer with an unchanged cutoff does not count as the end of an untra
 | Treat the tablet like one with a full disk, which reports no uploads | Its neighbour may hold the only copy of what the wiped device had shown. |
 | Let the relay skip an uploader that is connected to the relay too | An answer names only the oldest uploader, so the others would be skipped with it. |
 
-**Still open.** As with a relay, the tablet names no heads if a neighbour has announced four or more, which is probably usual in a busy fleet, or while it has an open probe of its own.
-The health then names the tablet next to the relay, which may be a healthy one. A tablet whose disk hangs without an error was not tested, nor was a damaged index, which counts as a storage error.
+**Limits.** The tablet named no heads if a neighbour had announced four or more, which was [a bug](bug-failing-disk-blocks-recovery-with-many-heads.md).
+While a device waits, its health names the tablet next to the relay, which may be a healthy one. A tablet whose disk hangs without an error was not tested, nor was a damaged index, which counts as a storage error.
 
 **Cost.** A failing tablet sends its heads once for each repeated probe. Earlier releases ignore the named heads, and keep waiting.
 
-**Tests.** `TestReplacedDiskPassesAFailingTabletOnlyWithItsUploads`, `cases/failing_tablet_blocks_wiped_device.py`, `TestKnownFaultFailingTabletBlocksARecoveryWithManyHeads`.
+**Tests.** `TestReplacedDiskPassesAFailingTabletOnlyWithItsUploads`, `cases/failing_tablet_blocks_wiped_device.py`, `TestFailingTabletDoesNotBlockARecoveryWithManyHeads`.

@@ -57,8 +57,7 @@ The README names the test of each. The rows without a number were found after th
 | | A [failed write](bug-failed-write-stays-on-disk.md) appears if the disk also refuses its erasure. | Not designed: the disk has the same bytes as after a saved write. |
 | | [The probe](bug-read-outage-deletes-writes.md) takes bad first pages for a read outage, and on macOS and Windows an outage for damage. | Probes of further pages, and uncached reads on those systems. |
 | | A recovery waits for [unrelated uploads](bug-unrelated-upload-blocks-recovery.md). | See that entry. |
-| | A [failing relay](bug-failing-relay-blocks-wiped-tablet.md) blocks a recovery while its tablets announce only samples of their heads. | See that entry. |
-| | So does a [failing tablet](bug-failing-tablet-blocks-wiped-device.md) whose neighbours announce only samples. | See that entry. |
+| | A [failing disk](bug-failing-disk-blocks-recovery-with-many-heads.md) blocks a recovery if its tablets have over 2,048 heads, or a failing disk too. | See that entry. |
 | | Unrepaired damage [prevents a backup](bug-backup-copies-damage.md). | An archive that names its damaged records. |
 | | [Without birth times](rollback-detection.md#without-birth-times), a `chmod` looks like a restore. | The inode's generation number, if Android permits that ioctl. |
 | | A new CA [revives a relay](bug-new-ca-revives-revoked-relay.md) on a node that missed its revocation, or is [restored from an earlier backup](bug-old-backup-revives-relay-after-new-ca.md). | Spreading the old CA's revoked names, which a stolen key could have signed. |

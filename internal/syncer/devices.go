@@ -66,6 +66,9 @@ type deviceSession struct {
 	// lastFragmentAt is when the peer last delivered a part of a fetch. uploadProbes are ordered by sentAt.
 	lastFragmentAt time.Time
 	uploadProbes   []uploadProbe
+	uploaderHeads  uploaderHeads
+	// longHeadListSentAt is the time of the last direct answer with more than wire.MaxAwaitedHeads named heads.
+	longHeadListSentAt time.Time
 }
 
 // loadDevices drops the relays of a table that another device saved. The directory may have been prepared by relays that are not

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -53,12 +52,14 @@ func TestReplacedDiskPassesAFailingRelayOnlyWithItsUploads(t *testing.T) {
 	}
 }
 
-func TestKnownFaultFailingRelayBlocksARecoveryWithManyHeads(t *testing.T) {
+func TestFailingRelayDoesNotBlockARecoveryWithManyHeads(t *testing.T) {
 	t.Parallel()
 	f, holder := startFailedUpload(t, 2*wire.MaxAnnouncedHeads)
 	f.connect(f.near, holder)
 	if f.runWithRedials(time.Minute, holder, f.near); f.tablet.store.View().Digest() != holder.store.View().Digest() {
 		t.Fatal("the tablet lacks blocks of the holder")
 	}
-	knownfault.ExpectFailure(t, f.tablet.State() == StateReady, "a tablet with every block waits for a relay that cannot commit")
+	if f.tablet.State() != StateReady {
+		t.Fatal("a tablet with every block waits for a relay that cannot commit")
+	}
 }

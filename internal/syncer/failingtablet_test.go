@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -67,12 +66,14 @@ func TestReplacedDiskPassesAFailingTabletOnlyWithItsUploads(t *testing.T) {
 	}
 }
 
-func TestKnownFaultFailingTabletBlocksARecoveryWithManyHeads(t *testing.T) {
+func TestFailingTabletDoesNotBlockARecoveryWithManyHeads(t *testing.T) {
 	t.Parallel()
 	f := newFailingGatewayFleet(t, 2*wire.MaxAnnouncedHeads, false)
 	f.connect(f.holder, f.relay)
 	if f.runWithRedials(time.Minute, f.holder, f.relay); f.wiped.store.View().Digest() != f.holder.store.View().Digest() {
 		t.Fatal("the tablet lacks blocks of the holder")
 	}
-	knownfault.ExpectFailure(t, f.wiped.State() == StateReady, "a tablet with every block waits for a tablet that cannot commit")
+	if f.wiped.State() != StateReady {
+		t.Fatal("a tablet with every block waits for a tablet that cannot commit")
+	}
 }

@@ -36,6 +36,7 @@ type interruptedUpload struct {
 	gatewayRunID uint64
 	// restartedAt is zero unless the entry stands for the uploads to an earlier run of a gateway.
 	restartedAt time.Time
+	heads       uploaderHeads
 }
 
 func (r *Replica) isPartMerged(part uploadPart) bool {
@@ -81,7 +82,7 @@ func (s *Session) saveInterruptedUpload(now time.Time) {
 		parts = parts[:maxUploadParts]
 	}
 	upload := interruptedUpload{peerName: s.peer.Name, parts: parts, probes: s.listResumableProbes(), expiry: now.Add(readiness.InterruptedUploadTimeout)}
-	if s.forwardsUploads() || len(upload.probes) > 0 {
+	if upload.heads = s.device.uploaderHeads; s.forwardsUploads() || len(upload.probes) > 0 {
 		upload.gatewayRunID = s.hello.RunID
 	}
 	s.replica.addInterruptedUpload(upload)
@@ -114,6 +115,7 @@ func (s *Session) resumeInterruptedUpload(now time.Time) {
 		isResumed := upload.peerName == s.peer.Name && !upload.isRestart()
 		if isResumed {
 			d.resumedParts, d.uploadProbes = append(d.resumedParts, upload.parts...), append(d.uploadProbes, upload.probes...)
+			s.resumeUploaderHeads(upload.heads)
 		}
 		return isResumed
 	})
@@ -149,7 +151,7 @@ func (r *Replica) getLastEventTime() time.Time {
 	return latest
 }
 
-// uploadReport has the values of wire.Heads.UploadCutoff, HasMergedUploads, Uploader, InterruptedUploads, HasGatewayRestart, HasStorageError and AwaitedHeads.
+// uploadReport has the values of wire.Heads.UploadCutoff, HasMergedUploads, Uploader, InterruptedUploads, HasGatewayRestart and HasStorageError.
 type uploadReport struct {
 	cutoff      uint64
 	isMerged    bool
@@ -159,7 +161,8 @@ type uploadReport struct {
 	hasGatewayRestart bool
 
 	hasStorageError bool
-	awaitedHeads    []block.Ref
+	// namedHeads is the argument of wire.Heads.SetNamedHeads.
+	namedHeads []block.Ref
 }
 
 // mayEndCutoff reports whether an origin that holds a cutoff needs the report.
@@ -183,14 +186,17 @@ func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 			uploader, oldestStart = peerName, start
 		}
 	}
-	var connected []wire.InterruptedUpload
+	// covers has an entry for each pending upload if the commits fail.
+	var covers [][]block.Ref
+	hasStorageError, cutoffAt := r.store.WriteError() != nil, r.startedAt.Add(time.Duration(cutoff-1))
 	for _, s := range r.sessions {
 		if s.repeatUploadProbes(now); heldCutoff == 0 && s.peer.Name != origin {
 			s.sendUploadProbe(now)
 		}
 		if parts := slices.DeleteFunc(s.listUploadParts(now), func(part uploadPart) bool { return !isAwaited(s.peer.Name, part) }); len(parts) > 0 {
-			addPending(s.peer.Name, parts[0].startedAt)
-			connected = append(connected, describeUpload(s.peer.Name, parts))
+			if addPending(s.peer.Name, parts[0].startedAt); hasStorageError {
+				covers = append(covers, s.listUploadCover(describeUpload(s.peer.Name, parts), cutoffAt, heldCutoff != 0))
+			}
 		}
 	}
 	var interrupted []wire.InterruptedUpload
@@ -204,45 +210,31 @@ func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 		if len(parts) == 0 {
 			continue
 		}
-		if now.Before(upload.expiry) {
-			addPending(upload.peerName, parts[0].startedAt)
-		}
+		description := describeUpload(upload.peerName, parts)
 		if hasGatewayRestart = hasGatewayRestart || upload.isRestart(); upload.gatewayRunID != 0 {
-			parts = []uploadPart{{}} // No heads of the tablet cover the uploads that it forwards.
+			description = describeUpload(upload.peerName, []uploadPart{{}}) // No heads of the tablet cover the uploads that it forwards.
 			if heldCutoff == 0 && !upload.isRestart() {
 				upload.deferProbe(now)
 			}
 		}
-		interrupted = append(interrupted, describeUpload(upload.peerName, parts))
-	}
-	hasUntracked := getOffset(r.devices.untrackedUploadEnd) > cutoff
-	switch {
-	case !oldestStart.IsZero():
-		report := uploadReport{cutoff: cutoff, uploader: uploader, hasStorageError: r.store.WriteError() != nil}
-		if report.hasStorageError && !hasUntracked {
-			// This node may never merge the uploads, and the origin can receive them from another.
-			report.awaitedHeads = listUploadHeads(append(connected, interrupted...))
+		if !now.Before(upload.expiry) {
+			interrupted = append(interrupted, description)
+		} else if addPending(upload.peerName, parts[0].startedAt); hasStorageError {
+			covers = append(covers, upload.listCover(description, cutoffAt, heldCutoff != 0))
 		}
+	}
+	report := uploadReport{isMerged: len(interrupted) == 0, interrupted: interrupted}
+	if heldCutoff == 0 || getOffset(r.devices.untrackedUploadEnd) > cutoff || hasGatewayRestart || len(interrupted) > wire.MaxInterruptedUploads {
+		report = uploadReport{hasGatewayRestart: hasGatewayRestart}
+	}
+	if oldestStart.IsZero() {
 		return report
-	case heldCutoff == 0 || hasUntracked || hasGatewayRestart || len(interrupted) > wire.MaxInterruptedUploads:
-		return uploadReport{hasGatewayRestart: hasGatewayRestart}
 	}
-	return uploadReport{isMerged: len(interrupted) == 0, interrupted: interrupted}
-}
-
-// listUploadHeads returns nil unless at most wire.MaxAwaitedHeads heads cover all uploads. A full list of announced heads may be a sample.
-func listUploadHeads(uploads []wire.InterruptedUpload) (heads []block.Ref) {
-	for _, upload := range uploads {
-		for _, ref := range upload.Heads {
-			if !slices.Contains(heads, ref) {
-				heads = append(heads, ref)
-			}
-		}
-		if upload.IsIncomplete || len(upload.Heads) == 0 || len(upload.Heads) >= wire.MaxAnnouncedHeads || len(heads) > wire.MaxAwaitedHeads {
-			return nil
-		}
+	if report.namedHeads = joinCovers(covers); report.namedHeads == nil {
+		report = uploadReport{}
 	}
-	return heads
+	report.cutoff, report.uploader, report.hasStorageError = cutoff, uploader, hasStorageError
+	return report
 }
 
 // describeUpload returns the last known heads of parts.

@@ -259,13 +259,15 @@ func (s *Session) sendHeads(request *wire.HeadsRequest) {
 		s.sendAnnouncement(r.lastTick)
 	}
 	table, refs := r.devices.table, store.ListRefs(view.Heads)
+	uploads = s.limitNamedHeads(uploads, request, len(refs))
 	part := wire.Heads{
 		RequestID: request.RequestID, Path: request.Path, Name: r.config.Name, IsRelay: r.config.IsRelay,
 		RunID: r.config.RunID, State: r.State(), IsProvisional: r.readiness.machine.IsProvisional(),
 		HeadCount: len(refs), Digest: view.Digest(), HasMergedUploads: uploads.isMerged, Uploader: uploads.uploader,
-		HasStorageError: uploads.hasStorageError, AwaitedHeads: uploads.awaitedHeads, HasGatewayRestart: uploads.hasGatewayRestart,
+		HasStorageError: uploads.hasStorageError, HasGatewayRestart: uploads.hasGatewayRestart,
 	}
 	part.SetUploadCutoff(uploads.cutoff)
+	part.SetNamedHeads(uploads.namedHeads)
 	for ; len(refs)-part.Offset > wire.MaxHeadsPerFrame; part.Offset += wire.MaxHeadsPerFrame {
 		part.Refs = refs[part.Offset:][:wire.MaxHeadsPerFrame]
 		s.queue(&part)
@@ -310,18 +312,20 @@ func (s *Session) handleHeads(m *wire.Heads) {
 	if r.forwardAnswer(m, &m.Path) {
 		return
 	}
+	if m.RequestID == uploaderHeadsRequestID {
+		s.handleUploaderHeads(m)
+		return
+	}
 	if m.RequestID != d.machine.GetRequestID() {
 		s.handleUploadProbeAnswer(m)
 		return
 	}
 	answer := readiness.Answer{
 		Name: m.Name, IsRelay: m.IsRelay, RunID: m.RunID, State: m.State, IsProvisional: m.IsProvisional, IsDirect: m.Name == s.peer.Name,
-		UploadCutoff: m.GetUploadCutoff(), HasMergedUploads: m.HasMergedUploads, Uploader: m.Uploader,
-		Uptime: time.Duration(m.UptimeMilliseconds) * time.Millisecond, HasGatewayRestart: m.HasGatewayRestart,
+		Uploader: m.Uploader, Uptime: time.Duration(m.UptimeMilliseconds) * time.Millisecond, HasGatewayRestart: m.HasGatewayRestart,
 	}
-	if d.machine.RecordStorageError(m.Name, m.IsRelay && m.HasStorageError); r.isPartMerged(uploadPart{heads: m.AwaitedHeads}) {
-		answer.UploadCutoff, answer.HasMergedUploads = 0, true
-	}
+	answer.UploadCutoff, answer.HasMergedUploads = r.applyNamedHeads(m)
+	d.machine.RecordStorageError(m.Name, m.IsRelay && m.HasStorageError)
 	if !d.machine.AcceptsAnswer(answer) || !answer.IsDirect && d.targets.countHeads() > maxPendingHeads {
 		return
 	}

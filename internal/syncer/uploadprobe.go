@@ -101,27 +101,27 @@ func (s *Session) handleUploadProbeAnswer(m *wire.Heads) {
 	if !isRepeated {
 		probe.openCount--
 	}
-	// A peer with a storage error also answers while its cutoff is unchanged.
-	isSameCutoff := m.HasStorageError && probe.cutoff == m.UploadCutoff && probe.runID == m.RunID
-	// A first answer covers the uploads that have left the peer within InterruptedUploadTimeout.
 	now := r.getLastEventTime()
+	cutoff, hasMergedUploads := r.applyNamedHeads(m)
+	// A first answer covers the uploads that have left the peer within InterruptedUploadTimeout.
 	isFirstAnswer := probe.cutoff == 0 || probe.isDeferred && now.Sub(probe.sentAt) < readiness.InterruptedUploadTimeout
-	if m.HasGatewayRestart {
+	switch {
+	case cutoff != 0 && m.HasStorageError && probe.cutoff == cutoff && probe.runID == m.RunID:
+		// A peer with a storage error also answers while its cutoff is unchanged.
+	case m.HasGatewayRestart:
 		r.addInterruptedUpload(interruptedUpload{peerName: s.peer.Name, parts: []uploadPart{{startedAt: probe.sentAt}}, expiry: now, restartedAt: now})
-	} else if !isFirstAnswer && !isSameCutoff && !m.HasMergedUploads && len(m.InterruptedUploads) == 0 {
+	case len(m.InterruptedUploads) > 0:
+		for _, upload := range m.InterruptedUploads {
+			parts := []uploadPart{{probe.sentAt, upload.Heads}}
+			if upload.IsIncomplete {
+				parts = append(parts, uploadPart{startedAt: probe.sentAt})
+			}
+			r.addInterruptedUpload(interruptedUpload{peerName: upload.Name, parts: parts, expiry: now})
+		}
+	case !isFirstAnswer && !hasMergedUploads:
 		r.recordUntrackedUpload(now)
 	}
-	for _, upload := range m.InterruptedUploads {
-		parts := []uploadPart{{probe.sentAt, upload.Heads}}
-		if upload.IsIncomplete {
-			parts = append(parts, uploadPart{startedAt: probe.sentAt})
-		}
-		r.addInterruptedUpload(interruptedUpload{peerName: upload.Name, parts: parts, expiry: now})
-	}
-	probe.announcedAt, probe.cutoff, probe.runID, probe.isDeferred = s.offer.receivedAt, m.UploadCutoff, m.RunID, false
-	if r.isPartMerged(uploadPart{heads: m.AwaitedHeads}) {
-		probe.cutoff = 0 // The peer cannot commit its uploads, and this node has them from another.
-	}
+	probe.announcedAt, probe.cutoff, probe.runID, probe.isDeferred = s.offer.receivedAt, cutoff, m.RunID, false
 }
 
 // listResumableProbes returns the probes that the peer's next connection repeats.

@@ -19,6 +19,7 @@ const (
 	MaxInterruptedUploads = 32
 	MaxSharedHeads        = 256
 	MaxAwaitedHeads       = 256
+	MaxPendingHeads       = MaxHeadsPerFrame
 )
 
 // InterruptedUpload is a tablet that has disconnected before Heads were merged.
@@ -140,6 +141,18 @@ type Heads struct {
 	AwaitedHeads    []block.Ref
 	// HasGatewayRestart is as in readiness.Answer. InterruptedUploads is then empty.
 	HasGatewayRestart bool
+	// PendingHeads, in every part of an answer with HasStorageError, is either empty or covers the uploads that keep UploadCutoff open.
+	// HasMergedUploads, InterruptedUploads and HasGatewayRestart then describe the end of that cutoff, for a receiver that has merged them.
+	PendingHeads []block.Ref
+}
+
+// SetNamedHeads sets PendingHeads, or AwaitedHeads if that says the same, since release ca10ffe reads only that field. It needs HasMergedUploads.
+func (m *Heads) SetNamedHeads(heads []block.Ref) {
+	if m.HasMergedUploads && len(heads) <= MaxAwaitedHeads {
+		m.AwaitedHeads = heads
+	} else {
+		m.PendingHeads = heads
+	}
 }
 
 // SetUploadCutoff also copies a cutoff other than 0 into the Digest of a routed answer, since release 10de175 does not forward UploadCutoff.
@@ -186,6 +199,7 @@ func (m *Heads) listFields() []field {
 		{23, "storage-error", makeBool(&m.HasStorageError)},
 		{24, "awaited-heads", makeRefs(&m.AwaitedHeads, MaxAwaitedHeads)},
 		{25, "gateway-restart", makeBool(&m.HasGatewayRestart)},
+		{26, "pending-heads", makeRefs(&m.PendingHeads, MaxPendingHeads)},
 	}
 }
 
