@@ -81,6 +81,9 @@ func deriveSyncHealth(status Status, now time.Time) Health {
 		if status.PrunedBlocks > 0 {
 			action = "Connect a peer that has caught up, which a pruned node needs for the rebuild. " + action
 		}
+		if status.DiskFull {
+			action = "Free space on the disk, which the rebuild needs. " + action
+		}
 		return Health{HealthStorageError, SeverityError, status.StorageError, action}
 	case status.StorageError != "":
 		return Health{HealthStorageError, SeverityError, "writes fail: " + status.StorageError,

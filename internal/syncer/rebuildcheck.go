@@ -35,7 +35,7 @@ func (q *holeQuery) coversHoles(view *store.View) bool {
 }
 
 // CanRebuild reports whether the index may be discarded. If the log has holes or is damaged, the
-// index holds state that the log lacks, so the connected peers and recentPeers must have it between them.
+// index holds state that the log lacks, so the connected peers and recentPeers must have it between them, and the disk must have room to fetch it.
 func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 	r.mutex.Lock()
 	isPruning := r.pruning.isApproved
@@ -46,6 +46,9 @@ func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 	view := r.store.View()
 	if view.Horizon.End+r.store.CountDamaged() == 0 && !r.store.IsReleased(0) {
 		return true
+	}
+	if !r.store.HasRoomAfterRebuild() {
+		return false
 	}
 	isMerged := make(map[block.Ref]bool)
 	for _, peer := range slices.Concat(r.Status(0).Peers, recentPeers) {

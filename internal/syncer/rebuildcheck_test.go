@@ -57,6 +57,28 @@ func TestRebuildWaitsForAPeerWithThePrunedBlocks(t *testing.T) {
 	network.runUntil(time.Second, "CanRebuild holds", func() bool { return tablet.CanRebuild() })
 }
 
+func TestRebuildWaitsForRoomToCatchUp(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	tablet, relay := network.addNode("tablet", false), network.addNode("relay", true)
+	disk := tablet.moveToSmallDisk()
+	tablet.write("pruned", 500)
+	relay.copyLog(tablet)
+	tablet.pruneLog()
+	tablet.write("offline", 1)
+	disk.fill(smallReserveBytes / 4)
+	tablet.damageIndex()
+	network.connect(tablet, relay)
+	network.runUntil(5*time.Second, "the relay has the offline write", func() bool { return relay.hasKey("offline/0") })
+	for range 100 {
+		if network.step(); tablet.CanRebuild() {
+			t.Fatal("CanRebuild = true on a disk that would admit no fetch after the rebuild")
+		}
+	}
+	disk.foreignBytes = 0
+	network.runUntil(time.Second, "CanRebuild holds", func() bool { return tablet.CanRebuild() })
+}
+
 func TestRebuildAcceptsPeersThatEachHaveOneHeadOfAHole(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)

@@ -1,0 +1,16 @@
+# A rebuild on a low disk stranded unsent writes
+
+**Found by** a model tester of the storage core.
+
+**Symptom.** A pruned tablet with offline writes and 3 MB of free space met a flipped bit in a table of its index, and then reached its relay. It discarded the index at the relay's first answer, before its upload had ended.
+It then served and uploaded nothing until space was freed. In some runs the salvage took the last byte, and the node did not start again.
+
+**Cause.** `CanRebuild` asked whether the peers had the pruned blocks, and not whether the disk had room to fetch them.
+
+**Fix.** A rebuild that needs a peer waits until a catch-up would be admitted, counting the space that the rebuild frees. The node serves its intact keys and uploads meanwhile, and its health asks for space.
+
+**Rejected.** Waiting for every upload, whatever the space, could block a rebuild for good, since the damage may end each session.
+
+**Cost and limits.** The index is only an estimate of the state's size, so a rebuild that would just have fitted can wait for free space. An unpruned node with an intact log rebuilds at once, as before.
+
+**Tests.** `TestRebuildWaitsForRoomToCatchUp`, `cases/running_rebuild_fills_low_disk.py`.
