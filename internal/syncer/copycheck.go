@@ -10,7 +10,7 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-// CopyCheck proves that a connected peer has merged every block that this replica had at NewCopyCheck, whoever wrote it.
+// CopyCheck proves that a connected peer has merged every block that this replica had at NewCopyCheck, whoever wrote it, and needs none of them again.
 // It uses no saved confirmation, since the peer that gave one may have been wiped, restored or revoked since.
 type CopyCheck struct {
 	replica *Replica
@@ -91,7 +91,7 @@ func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyP
 	query := &wire.Query{Predicate: wire.PredicateMerged, Refs: (*asked)[first:]}
 	s.sendQuery(query, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
 		proof.isQueryOpen = false
-		if answer.HoldsForAll() {
+		if answer.HoldsForAll() && !answer.NeedsBlocks {
 			*asked = (*asked)[:first]
 			proof.isComplete = len(proof.unconfirmed)+len(proof.unconfirmedUnmerged) == 0
 			sendSignal(r.tickRequests)
@@ -103,4 +103,15 @@ func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyP
 			proof.unconfirmed = store.ListRefs(r.store.View().Heads)
 		}
 	}))
+}
+
+// needsMergedBlocks reports whether the peer may have the only intact copy of blocks that this node has merged.
+// A tablet keeps no history, so only a relay is told of a fill, and only until it has refused the missing blocks.
+func (s *Session) needsMergedBlocks() bool {
+	r := s.replica
+	if r.store.CountDamaged() > 0 || r.store.HasDamagedIndex() {
+		return true
+	}
+	return s.peer.IsRelay && r.keepsAllHistory() &&
+		slices.ContainsFunc(r.store.ListIncompleteFills(), func(fill store.Fill) bool { return len(s.listUnrefused(fill.Missing)) > 0 })
 }

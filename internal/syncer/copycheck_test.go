@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/block"
 )
 
 func (n *testNetwork) requireIncompleteCheck(check *CopyCheck, description string) {
@@ -58,4 +60,55 @@ func TestCopyCheckCoversEveryHead(t *testing.T) {
 	relay.copyLog(tablet)
 	relay.write("later", 1)
 	network.runUntil(5*time.Second, "the relay has every head", func() bool { return check.Poll(network.now) })
+}
+
+func TestCopyCheckWaitsForTheRepairOfThePeer(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.writeLarge("report", 200<<10)
+	relay.copyLog(tablet)
+	relay.damageLog(1)
+	if _, err := relay.store.Verify(t.Context()); relay.store.CountDamaged() == 0 {
+		t.Fatalf("CountDamaged = 0 after Verify returned %v", err)
+	}
+	network.connect(tablet, relay)
+	check := tablet.NewCopyCheck()
+	network.requireIncompleteCheck(check, "the relay's copy is damaged")
+	network.maintainUntil(time.Minute, "the repair completes the check", func() bool { return check.Poll(network.now) })
+	if count := relay.store.CountDamaged(); count > 0 {
+		t.Errorf("the check is complete while the relay has %d damaged blocks", count)
+	}
+}
+
+func TestCopyCheckRejectsAPeerWithADamagedIndex(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.write("report", 500)
+	relay.copyLog(tablet)
+	relay.pruneLog()
+	relay.damageIndex()
+	network.connect(tablet, relay)
+	network.requireIncompleteCheck(tablet.NewCopyCheck(), "the relay's rebuild will discard its copy")
+}
+
+func TestCopyCheckOfARelayWaitsForTheFillOfItsPeer(t *testing.T) {
+	t.Parallel()
+	for _, isLost := range []bool{false, true} {
+		network := newTestNetwork(t)
+		relay, successor := network.addNode("relay", true), network.addNode("successor", true)
+		relay.write("history", 2000)
+		requireNoError(t, relay.store.Sync())
+		successor.takeStateOf(relay)
+		if isLost {
+			relay.SetLostBlocks([]block.Hash{relay.readLink(5).Hash})
+		}
+		network.connect(successor, relay)
+		check := relay.NewCopyCheck()
+		network.maintainUntil(time.Minute, "the fill or its refusal completes the check", func() bool { return check.Poll(network.now) })
+		if count := successor.store.View().CountUnstored(); isLost && count != 5 || !isLost && count != 0 {
+			t.Errorf("the check is complete while the successor lacks %d blocks; a block is lost: %t", count, isLost)
+		}
+	}
 }

@@ -127,6 +127,7 @@ func (s *Session) queueMergedAnswer(now time.Time, answer *wire.Answer) {
 	if s.offer.sent.Lineage != uint64(s.replica.store.View().Lineage) {
 		s.sendAnnouncement(now)
 	}
+	answer.NeedsBlocks = s.needsMergedBlocks()
 	s.queue(answer)
 }
 

@@ -77,6 +77,8 @@ type Answer struct {
 	// These say why PredicateReadable does not hold: the block is stored and cannot be read, is merged and not
 	// stored, or may be in a hole that cannot name it. Each is empty if it has no set bit. PredicateMerged has the last one too.
 	UnreadableBits, PrunedBits, UnknownBits []bool
+	// NeedsBlocks, for PredicateMerged, says that the sender may have to fetch merged blocks from the asker: to repair damage, or to fill its history.
+	NeedsBlocks bool
 }
 
 func (m *Answer) listFields() []field {
@@ -87,6 +89,7 @@ func (m *Answer) listFields() []field {
 		{4, "unreadable", makeBits(&m.UnreadableBits, MaxQueryCount)},
 		{5, "pruned", makeBits(&m.PrunedBits, MaxQueryCount)},
 		{6, "unknown", makeBits(&m.UnknownBits, MaxQueryCount)},
+		{7, "needs-blocks", makeBool(&m.NeedsBlocks)},
 	}
 }
 
