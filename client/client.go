@@ -239,7 +239,7 @@ func readError(response *http.Response) error {
 		return newForeignResponseError(response)
 	}
 	// A gateway's own error can have the same members, with a code that dagkv does not use.
-	if decoded.Error.Unwrap() == nil && response.StatusCode > http.StatusInternalServerError {
+	if decoded.Error.Unwrap() == nil && decoded.Error.Code != protocol.CodeInternal && response.StatusCode >= http.StatusInternalServerError {
 		return newForeignResponseError(response)
 	}
 	decoded.Error.StatusCode = response.StatusCode

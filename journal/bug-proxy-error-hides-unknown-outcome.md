@@ -6,7 +6,7 @@
 
 **Cause.** The commands take a `*url.Error` for an unknown outcome, and the client returned one only if no response came.
 
-**Fix.** The client also returns one for a status of 500 or more without a dagkv error in its body. The first fix missed a gateway whose JSON error has the same members, so above 500 the code must be one of dagkv's too.
+**Fix.** The client also returns one for a status of 500 or more without a dagkv error in its body. The first fix missed a gateway whose JSON error has the same members, and the second one such an error with the status 500, so the code must be one of dagkv's too.
 
 **Cost.** None.
 

@@ -120,7 +120,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		s.logger.Warn("disconnected a stalled API client, since other requests were waiting for its memory", "route", matched.pattern, "total", s.evictionCount.Load())
 	}
 	failure := s.describeError(err)
-	if failure.Code == "internal" || failure.Code == "damaged" {
+	if failure.Code == protocol.CodeInternal || failure.Code == "damaged" {
 		s.logger.Error("API request failed", "route", matched.pattern, "error", err)
 	}
 	if isPageRequest(request, matched) {

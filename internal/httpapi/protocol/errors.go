@@ -87,9 +87,12 @@ func (e *Error) Unwrap() error {
 	return nil
 }
 
+// CodeInternal is the Code of an error without a class.
+const CodeInternal = "internal"
+
 // Errorf returns an Error of the class of cause, with a message of its own.
 func Errorf(cause error, format string, arguments ...any) *Error {
-	result := &Error{StatusCode: http.StatusInternalServerError, Code: "internal", Message: fmt.Sprintf(format, arguments...)}
+	result := &Error{StatusCode: http.StatusInternalServerError, Code: CodeInternal, Message: fmt.Sprintf(format, arguments...)}
 	if errors.Is(cause, context.Canceled) {
 		// A client that is still there to read this was interrupted by a shutdown.
 		cause = dagkv.ErrClosed
