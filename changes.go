@@ -171,7 +171,7 @@ var (
 	errCursorBlockLost = fmt.Errorf("%w: it names a block that no relay in reach has", ErrCursorExpired)
 )
 
-// waitForHead waits until head is merged. A relay gives up once the relays in reach lack it too, since its only copy may be destroyed.
+// waitForHead waits until head is merged. It gives up once the relays in reach lack it too, since its only copy may be destroyed.
 func (f *changeFeed) waitForHead(ctx context.Context, head block.Ref) error {
 	for isAbsent := (<-chan struct{})(nil); ; isAbsent = f.run.replica.ProbeRelays(head) {
 		roundContext, cancel := context.WithTimeout(ctx, relayProbeInterval)

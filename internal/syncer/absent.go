@@ -8,36 +8,58 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-// ProbeRelays asks every connected relay about a block that this node lacks. The result is closed if this is a ready relay,
-// and each of them is ready and has not merged the block. A relay that knows other relays and reaches none learns nothing.
+// ProbeRelays asks about a block that this node lacks. The result is closed if wire.PredicateAbsent holds for it.
 func (r *Replica) ProbeRelays(ref block.Ref) (isAbsent <-chan struct{}) {
 	result := make(chan struct{})
-	if !r.config.IsRelay || r.State() != StateReady || r.isStored(ref) {
-		return result
+	r.probeAbsence(ref, func(isAbsent bool) {
+		if isAbsent {
+			close(result)
+		}
+	})
+	return result
+}
+
+// answerAbsence evaluates wire.PredicateAbsent on a relay. It takes the mutex itself.
+func (s *Session) answerAbsence(query *wire.Query) {
+	if len(query.Refs) != 1 {
+		s.queueUnlocked(query.Refuse())
+		return
 	}
+	s.replica.probeAbsence(query.Refs[0], func(isAbsent bool) { s.queue(&wire.Answer{RequestID: query.RequestID, Bits: []bool{isAbsent}}) })
+}
+
+// probeAbsence takes the mutex itself, and calls finish once, under it. This node and each asked peer must be ready and lack the block.
+// A relay asks every connected relay, and learns nothing if it knows others and reaches none. A tablet asks every peer, and needs a relay's result.
+func (r *Replica) probeAbsence(ref block.Ref, finish func(isAbsent bool)) {
+	isAbsent := r.State() == StateReady && !r.isStored(ref) && !r.isMerged(ref)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	relays := slices.DeleteFunc(slices.Clone(r.sessions), func(s *Session) bool { return !s.peer.IsRelay })
+	peers := slices.DeleteFunc(slices.Clone(r.sessions), func(s *Session) bool { return r.config.IsRelay && !s.peer.IsRelay })
+	leadsToRelay := func(s *Session) bool { return s.peer.IsRelay || s == r.upstream }
+	isUnavailable := func(s *Session) bool {
+		return s.hasFailed || !s.offer.hasAnnouncement || s.offer.latest.State != StateReady || len(s.queries.open) >= maxOpenQueries/2
+	}
 	_, hasOtherRelay := r.devices.table.FindOtherRelay()
-	if len(relays) == 0 && hasOtherRelay || slices.ContainsFunc(relays, func(s *Session) bool {
-		return !s.offer.hasAnnouncement || s.offer.latest.State != StateReady || len(s.queries.open) >= maxOpenQueries/2
-	}) {
-		return result
+	isSoleRelay := r.config.IsRelay && !hasOtherRelay
+	isAbsent = isAbsent && (isSoleRelay || slices.ContainsFunc(peers, leadsToRelay)) && !slices.ContainsFunc(peers, isUnavailable)
+	if !isAbsent || len(peers) == 0 {
+		finish(isAbsent)
+		return
 	}
-	remainingCount := len(relays)
-	if remainingCount == 0 {
-		close(result)
+	remainingCount := len(peers)
+	recordResult := func(isAbsentOnPeer bool) {
+		isAbsent = isAbsent && isAbsentOnPeer
+		if remainingCount--; remainingCount == 0 {
+			finish(isAbsent)
+		}
 	}
-	for _, s := range relays {
+	for _, s := range peers {
 		query := &wire.Query{Predicate: wire.PredicateMerged, Refs: []block.Ref{ref}}
+		if !r.config.IsRelay && leadsToRelay(s) {
+			query.Predicate, query.HopLimit = wire.PredicateAbsent, wire.MaxRouteLength
+		}
 		s.sendQuery(query, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
-			if answer.IsRefused || answer.Bits[0] {
-				return
-			}
-			if remainingCount--; remainingCount == 0 {
-				close(result)
-			}
-		}))
+			recordResult(!answer.IsRefused && answer.Bits[0] == (query.Predicate == wire.PredicateAbsent))
+		})).onClose = func() { recordResult(false) }
 	}
-	return result
 }

@@ -27,10 +27,12 @@ const (
 	PredicateInSnapshot
 	// PredicateContinued holds if hashes prove that the block's writer has continued after it. A node without that proof forwards it.
 	PredicateContinued
+	// PredicateAbsent holds for one block that a ready relay and all relays connected to it lack. A tablet forwards it.
+	PredicateAbsent
 )
 
 func (p Predicate) String() string {
-	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot", "continued")
+	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot", "continued", "absent")
 }
 
 // Query asks whether Predicate holds for each of Refs.

@@ -1,0 +1,15 @@
+# A tablet's feed answered 504 for ever to a cursor with a destroyed block
+
+**Found by** a model tester of the clients.
+
+**Symptom.** A consumer read an offline tablet's feed past its own write, and the tablet was restored from an earlier backup. The relay answered 410 to that cursor. The tablet answered 504 for good, so the mirror never started again.
+
+**Cause.** Only a relay asked whether the block of a cursor still exists.
+
+**Fix.** A tablet asks its peers too. Its relay answers the new predicate `absent` with the result of its own probe, and a tablet on the route forwards it.
+
+**Failed attempt.** The first version asked the relay only whether it had merged the block. A tablet of a cut-off relay then answered 410 where it is only behind, and the relay answers 504.
+
+**Cost and limits.** One query per peer every 2 s while such a request waits. An earlier release refuses the predicate, so the tablet answers 504 until its route is upgraded.
+
+**Tests.** `TestProbeOfATabletNeedsTheDenialOfARelay`, `cases/feed_cursor_stuck_on_restored_tablet.py`.
