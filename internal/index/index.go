@@ -136,7 +136,7 @@ func Open(options Options) (*DB, error) {
 		compactions = newScheduler()
 		configuration.EventListener.BackgroundError = func(err error) {
 			if !compactions.hasFailed.Swap(true) {
-				options.Logger.Warn("index maintenance failed and will be retried", "error", err)
+				options.Logger.Warn("index maintenance failed and will be retried", "error", OmitDetailCarrier(err))
 			}
 		}
 		configuration.Experimental.CompactionScheduler = compactions

@@ -51,23 +51,32 @@ func (c CopyFiles) Remove(positions Range) error {
 	return nil
 }
 
-// IsDamaged reports whether the file of a result of ListRanges has an invalid or unreadable frame. It was complete when it got its name.
+// IsDamaged reports whether the file of a result of ListRanges has an invalid or unreadable frame, or ends before its last pack. It was complete when it got its name.
 func (c CopyFiles) IsDamaged(positions Range) (bool, error) {
 	file, size, err := Files(c).open(getCopyFileName(positions))
 	if err != nil {
 		return false, err
 	}
 	defer file.Close()
-	for offset := int64(fileHeaderBytes); offset < size; {
-		found, err := readFrame(file, offset, size)
-		if isDamage(err) {
+	var last frame
+	for offset := int64(fileHeaderBytes); offset < size; offset += int64(len(last)) {
+		if last, err = readFrame(file, offset, size); isDamage(err) {
 			return true, nil
 		} else if err != nil {
 			return false, err
 		}
-		offset += int64(len(found))
 	}
-	return false, nil
+	return last == nil || getCopiedEnd(last) != positions.End, nil
+}
+
+// getCopiedEnd returns the log position after the pack that a checked frame repeats, or 0 if it repeats none.
+func getCopiedEnd(copied frame) uint64 {
+	if original := frame(copied.getPayload()); original.hasValidHeader(copied.getOffsetField()) {
+		if record, err := decodeRecord(original); err == nil && record.Merged != nil {
+			return record.Merged.Range().End
+		}
+	}
+	return 0
 }
 
 // WriteCopies durably copies the first packs of locations, which are in log order, to one new

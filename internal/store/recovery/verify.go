@@ -109,7 +109,7 @@ func (v *Verification) AddProblem(err error) {
 	v.isOutOfDescriptors = v.isOutOfDescriptors || fileutil.IsOutOfDescriptors(err)
 	v.ProblemCount++
 	if len(v.Problems) < maxListedProblems {
-		v.Problems = append(v.Problems, err.Error())
+		v.Problems = append(v.Problems, index.OmitDetailCarrier(err).Error())
 	}
 }
 
