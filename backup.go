@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/identity"
 	"github.com/norvane/dagkv/internal/overlay"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 // Backup writes a consistent copy of the replica as a tar archive, while reads
@@ -80,6 +82,9 @@ func Restore(dataDirectory string, archive io.Reader) error {
 	_, isCorruptGzip := errors.AsType[flate.CorruptInputError](err)
 	switch {
 	case errors.Is(err, store.ErrNotEmpty):
+		if text, _ := fileutil.ReadFile(fileutil.Disk, filepath.Join(dataDirectory, store.FormatFileName)); string(text) == layout.RestoringFormat {
+			return fmt.Errorf("%w: %s has an incomplete restore; unless that is still running, delete the directory and restore again", ErrDirectoryNotEmpty, dataDirectory)
+		}
 		return fmt.Errorf("%w: %s", ErrDirectoryNotEmpty, dataDirectory)
 	case errors.Is(err, codec.ErrMalformed), errors.Is(err, gzip.ErrChecksum), errors.Is(err, gzip.ErrHeader), isCorruptGzip:
 		return fmt.Errorf("%w: %w", ErrInvalid, err)

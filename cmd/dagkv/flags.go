@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"net"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/client"
@@ -118,7 +120,9 @@ func resolveClient(command *cobra.Command, address, dataDirectory string) (*clie
 			return nil, errors.New("--data is empty; expected the node's data directory")
 		}
 	}
-	if token := readTokenVariable(); token != "" {
+	if token, err := readTokenVariable(); err != nil {
+		return nil, err
+	} else if token != "" {
 		return client.New(address, token), nil
 	}
 	// The token of the node in DAGKV_DATA must not go to whatever address --api names.
@@ -130,7 +134,31 @@ func resolveClient(command *cobra.Command, address, dataDirectory string) (*clie
 }
 
 // readTokenVariable trims whitespace, which an HTTP header cannot preserve.
-func readTokenVariable() string { return strings.TrimSpace(os.Getenv(tokenVariable)) }
+func readTokenVariable() (string, error) {
+	token := strings.TrimSpace(os.Getenv(tokenVariable))
+	if !httpguts.ValidHeaderFieldValue(token) {
+		return "", fmt.Errorf("%s: %w", tokenVariable, errUnusableToken)
+	}
+	return token, nil
+}
+
+func checkNotNegative(flagName string, duration time.Duration) error {
+	if duration < 0 {
+		return fmt.Errorf("%s %s is negative; expected a positive duration, or 0 for no limit", flagName, duration)
+	}
+	return nil
+}
+
+// addListFlag adds a repeatable flag whose items are separated by commas or line breaks. pflag's StringSlice drops all lines but the first.
+func addListFlag(flags *pflag.FlagSet, items *[]string, name, usage string) {
+	flags.Func(name, usage, func(value string) error {
+		reader := csv.NewReader(strings.NewReader(strings.ReplaceAll(value, "\r", "\n")))
+		reader.FieldsPerRecord = -1
+		lines, err := reader.ReadAll()
+		*items = append(*items, slices.Concat(lines...)...)
+		return err
+	})
+}
 
 // addReadFlags adds --after and --timeout, and returns a function that builds their options.
 func addReadFlags(command *cobra.Command) func() []client.Option {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -116,16 +117,25 @@ func chooseRevocationTime(ctx context.Context, session *session, isNodeClockTrus
 // revokeDevices sends all names in one request, so that none of those devices can be the peer that confirms it.
 func revokeDevices(ctx context.Context, session *session, fleet *identity.Fleet, names []string, now time.Time) (isConfirmed bool, err error) {
 	var revocations []byte
+	var entryRemovals []func() error
 	for _, name := range names {
-		revocation, err := fleet.RevokeAt(name, now)
+		revocation, removeEntry, err := fleet.RevokeAt(name, now)
 		if err != nil {
 			return false, err
 		}
-		revocations = append(revocations, revocation...)
+		revocations, entryRemovals = append(revocations, revocation...), append(entryRemovals, removeEntry)
 	}
 	if isConfirmed, err = session.SpreadRevocation(ctx, revocations); isOutcomeUnknown(err) {
 		return false, fmt.Errorf("%w; the node may have accepted the revocation of %q, and the command can be repeated", err, names)
 	} else if err != nil {
+		// After any other error, such as a full disk, the node may enforce and spread the revocations.
+		if errors.Is(err, dagkv.ErrInvalid) {
+			for _, removeEntry := range entryRemovals {
+				if removalError := removeEntry(); removalError != nil {
+					printWarning("a refused name stays in revoked.txt: %s", removalError)
+				}
+			}
+		}
 		return false, fmt.Errorf("the node did not accept the revocation of %q: %w", names, err)
 	}
 	for _, name := range names {

@@ -58,7 +58,7 @@ Connections to peers go through the HTTP CONNECT proxy in HTTPS_PROXY, except as
 		"`address` for peer connections; empty accepts none (default "+defaultRelayListenAddress+" on a relay, "+defaultTabletListenAddress+" on a tablet)")
 	set.StringVar(&flags.options.WebSocketListenAddress, "listen-websocket", "", "`address` on which an HTTPS reverse proxy passes the connections of wss:// peers")
 	set.StringVar(&flags.apiAddress, "api", protocol.DefaultAPIAddress, "`address` of the HTTP API")
-	set.StringSliceVar(&flags.options.Peers, "peer", nil, "`address` of a peer, as host:port or wss://HOST/PATH; repeat it, or separate addresses with commas")
+	addListFlag(set, &flags.options.Peers, "peer", "`address` of a peer, as host:port or wss://HOST/PATH; repeat it, or separate addresses with commas or line breaks")
 	set.StringVar(&flags.options.AdvertiseAddress, "advertise", "", "`address` that peers learn (default from --listen)")
 	set.BoolVar(&flags.discovery, "discovery", true, "connect to peers besides those of --peer")
 	set.BoolVar(&flags.mdns, "mdns", true, "find peers on the local network by multicast DNS")
@@ -90,6 +90,9 @@ func runNode(ctx context.Context, flags serveFlags, hasListenAddress bool) error
 	if options.Peers, err = normalizePeerAddresses(options.Peers); err != nil {
 		return err
 	}
+	if err := checkServeInput(options); err != nil {
+		return err
+	}
 	credentials, err := identity.LoadCredentials(options.CredentialsFile)
 	if err != nil {
 		return err
@@ -117,6 +120,15 @@ func runNode(ctx context.Context, flags serveFlags, hasListenAddress bool) error
 		options.Logger.Info("stopped")
 	}
 	return err
+}
+
+// checkServeInput accepts negative byte counts and a negative TombstoneRetention, to which releases have given a meaning.
+func checkServeInput(options dagkv.Options) error {
+	if info, err := os.Stat(options.CredentialsFile); err == nil && info.Mode()&fs.ModeNamedPipe != 0 {
+		return fmt.Errorf("--credentials %s is a pipe; expected a regular file, since a node reads it more than once", options.CredentialsFile)
+	}
+	_, err := readTokenVariable()
+	return errors.Join(err, checkNotNegative("--retention-age", options.RetentionAge))
 }
 
 func listenForAPI(ctx context.Context, address string) (net.Listener, error) {
@@ -194,8 +206,8 @@ func serveAPI(ctx context.Context, node *dagkv.Node, listener net.Listener, data
 var errUnusableToken = errors.New("the token is not one line of UTF-8 without control characters")
 
 func loadOrCreateToken(dataDirectory string, readFile func(path string) ([]byte, error), logger *slog.Logger) (string, error) {
-	if token := readTokenVariable(); token != "" {
-		return token, nil
+	if token, err := readTokenVariable(); token != "" || err != nil {
+		return token, err
 	}
 	path := filepath.Join(dataDirectory, protocol.TokenFile)
 	content, err := readFile(path)

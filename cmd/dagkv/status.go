@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -18,6 +19,8 @@ const (
 	statusPollInterval = 500 * time.Millisecond
 	// statusRequestTimeout distinguishes a paused or hung node from a slow one.
 	statusRequestTimeout = 30 * time.Second
+	// timeoutGracePeriod lets the node's answer to an expired --timeout arrive, since that names the cause.
+	timeoutGracePeriod = 5 * time.Second
 )
 
 func newStatusCommand() *cobra.Command {
@@ -29,12 +32,20 @@ func newStatusCommand() *cobra.Command {
 	verbose := command.Flags().BoolP("verbose", "v", false, "also list the peers and the missing blocks")
 	untilCurrent := command.Flags().Bool("until-current", false, "show progress until the node is current and a connected peer has all its earlier data")
 	timeout := command.Flags().Duration("timeout", 0, "limit on the wait of --until-current; 0 is unlimited")
+	command.PreRunE = func(*cobra.Command, []string) error { return checkNotNegative("--timeout", *timeout) }
 	return newClientCommand(command, func(ctx context.Context, session *session) error {
+		if *untilCurrent && *timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadline(ctx, time.Now().Add(*timeout).Add(timeoutGracePeriod))
+			defer cancel()
+		}
 		status, err := fetchStatus(ctx, session)
 		if err == nil && *untilCurrent {
 			status, err = waitUntilCurrent(ctx, session, status, *timeout)
 		}
-		if err != nil {
+		if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return fmt.Errorf("--timeout %s has passed without an answer; the node may be paused or overloaded", *timeout)
+		} else if err != nil {
 			return err
 		}
 		if session.output.asJSON {

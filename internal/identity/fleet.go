@@ -8,9 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/norvane/dagkv/internal/fileutil"
@@ -113,7 +111,7 @@ func (f *Fleet) EnrollAt(name string, role Role, now time.Time) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := f.appendName(enrolledFile, name); err != nil {
+	if _, err := f.appendName(enrolledFile, name); err != nil {
 		return nil, err
 	}
 	return encodeKeyFile(key, certificate, f.certificate.Raw)
@@ -140,17 +138,20 @@ func IsAuthorityFile(path string) bool {
 // Revoke returns a PEM revocation of every certificate with that name, past
 // and future. It refuses a name that was never enrolled, so that a typing
 // error cannot pass for a revocation.
-func (f *Fleet) Revoke(name string) ([]byte, error) { return f.RevokeAt(name, time.Now()) }
+func (f *Fleet) Revoke(name string) ([]byte, error) {
+	revocation, _, err := f.RevokeAt(name, time.Now())
+	return revocation, err
+}
 
-// RevokeAt is Revoke with an explicit revocation time.
-func (f *Fleet) RevokeAt(name string, now time.Time) ([]byte, error) {
+// RevokeAt is Revoke with an explicit revocation time. removeEntry undoes this call's entry in revoked.txt, for a revocation that no node holds.
+func (f *Fleet) RevokeAt(name string, now time.Time) (revocation []byte, removeEntry func() error, err error) {
 	if err := f.CheckEnrolled(name); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if err := f.appendName(revokedFile, name); err != nil {
-		return nil, err
+	if removeEntry, err = f.appendName(revokedFile, name); err != nil {
+		return nil, nil, err
 	}
-	return EncodeRevocations(signRevocation(f.key, name, now)), nil
+	return EncodeRevocations(signRevocation(f.key, name, now)), removeEntry, nil
 }
 
 // CheckEnrolled returns the error with which Revoke would refuse name.
@@ -185,36 +186,4 @@ func issueCertificate(name string, role Role, publicKey any, now time.Time,
 		return nil, fmt.Errorf("create certificate for %q: %w", name, err)
 	}
 	return certificate, nil
-}
-
-func (f *Fleet) containsName(listFile, name string) (bool, error) {
-	data, err := os.ReadFile(filepath.Join(f.directory, listFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	for line := range strings.Lines(strings.TrimPrefix(string(data), "\ufeff")) {
-		if strings.TrimSpace(line) == name {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// appendName does not sync: the lists only catch operator errors, and no node
-// depends on them.
-func (f *Fleet) appendName(listFile, name string) error {
-	file, err := os.OpenFile(filepath.Join(f.directory, listFile), os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	line := name + "\n"
-	if info, err := file.Stat(); err == nil && info.Size() > 0 {
-		// An editor may have saved the list without a final newline.
-		var last [1]byte
-		if _, err := file.ReadAt(last[:], info.Size()-1); err == nil && last[0] != '\n' {
-			line = "\n" + line
-		}
-	}
-	_, err = file.WriteString(line)
-	return errors.Join(err, file.Close())
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/norvane/dagkv"
 )
@@ -96,6 +97,7 @@ func Errorf(cause error, format string, arguments ...any) *Error {
 	if errors.Is(cause, context.Canceled) {
 		// A client that is still there to read this was interrupted by a shutdown.
 		cause = dagkv.ErrClosed
+		result.Message = strings.ReplaceAll(result.Message, context.Canceled.Error(), "the node is shutting down")
 	}
 	for _, class := range errorClasses {
 		if errors.Is(cause, class.sentinel) {

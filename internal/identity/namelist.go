@@ -1,0 +1,98 @@
+package identity
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"unicode/utf16"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+func (f *Fleet) containsName(listFile, name string) (bool, error) {
+	data, err := os.ReadFile(filepath.Join(f.directory, listFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	decoded, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), data) // Its decoders replace invalid input.
+	// Earlier releases appended UTF-8 lines to a UTF-16 list.
+	return containsLine(decoded, name) || !bytes.Equal(decoded, data) && containsLine(data, name), nil
+}
+
+func containsLine(text []byte, name string) bool {
+	for line := range strings.Lines(strings.ReplaceAll(string(text), "\r", "\n")) {
+		if strings.TrimSpace(line) == name {
+			return true
+		}
+	}
+	return false
+}
+
+// appendName adds a line in the list's encoding. It uses one append and never moves a byte, so concurrent processes need no lock.
+// removeEntry overwrites that line with spaces. Neither syncs: the lists only catch operator errors, and no node depends on them.
+func (f *Fleet) appendName(listFile, name string) (removeEntry func() error, err error) {
+	path := filepath.Join(f.directory, listFile)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	var first, last [2]byte
+	// A short read leaves zeros, which select UTF-8 and a leading newline.
+	_, _ = file.ReadAt(first[:], 0)
+	_, _ = file.ReadAt(last[:], max(0, info.Size()-2))
+	encode := selectListEncoder(string(first[:]), info.Size())
+	var line []byte
+	if newline := encode("\n"); info.Size() > 0 && !bytes.HasSuffix(last[:], newline) {
+		line = newline // An editor may have saved the list without a final newline.
+	}
+	entry := encode(name + "\n")
+	if _, err := file.Write(append(line, entry...)); err != nil {
+		return nil, err
+	}
+	end, err := file.Seek(0, io.SeekCurrent)
+	return func() error {
+		return replaceBytes(path, end-int64(len(entry)), entry, encode(strings.Repeat(" ", len(entry))+"\n"))
+	}, err
+}
+
+// selectListEncoder returns the encoder of the text to append to a list of size bytes that starts with prefix.
+func selectListEncoder(prefix string, size int64) func(text string) []byte {
+	order := map[string]binary.AppendByteOrder{"\xff\xfe": binary.LittleEndian, "\xfe\xff": binary.BigEndian}[prefix]
+	return func(text string) (encoded []byte) {
+		switch {
+		case order == nil:
+			return []byte(text)
+		case size%2 == 1:
+			// The list already ends in UTF-8. An even length keeps its size odd, so that concurrent processes select the same encoder.
+			return []byte(text + strings.Repeat("\n", len(text)%2))
+		}
+		for _, unit := range utf16.Encode([]rune(text)) {
+			encoded = order.AppendUint16(encoded, unit)
+		}
+		return encoded
+	}
+}
+
+// replaceBytes overwrites expected at offset with the end of replacement, unless an editor has changed those bytes.
+func replaceBytes(path string, offset int64, expected, replacement []byte) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	actual := make([]byte, len(expected))
+	if _, err = file.ReadAt(actual, offset); err == nil && bytes.Equal(actual, expected) {
+		_, err = file.WriteAt(replacement[len(replacement)-len(expected):], offset)
+	}
+	return errors.Join(err, file.Close())
+}
