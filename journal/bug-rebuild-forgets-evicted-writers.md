@@ -17,8 +17,9 @@
 Omitting it was tried and undone: `TestRevocationWithdrawsAdoptedConfirmations` expects it, and too high a count is safe.
 
 **Limits.** The writes are still omitted if a rebuild precedes the file: under an earlier release, on a disk that has been full since the eviction, or before the next step of maintenance. So they are if damage destroys both the file and the index.
+After a revocation the count takes about 17 s to become complete, since each step of maintenance withdraws one writer.
 The count is above 0 in each case. Pruned writes of the first two releases have no writer entry at all.
 
 **Cost.** A new optional file of about 12 bytes per run with writes. Each change of the outbox's writers reads it and the evicted entries, and each eviction rewrites it.
 
-**Tests.** `TestWithdrawalIncludesPrunedWritesOfEvictedWritersAfterARebuild`. `TestKnownFaultWithdrawalOmitsPrunedWritesWithoutTheEvictedFile` shows the limit.
+**Tests.** `cases/withdrawal_omits_pruned_runs_after_rebuild.py`, `TestWithdrawalIncludesPrunedWritesOfEvictedWritersAfterARebuild`. `TestKnownFaultWithdrawalOmitsPrunedWritesWithoutTheEvictedFile` shows the limit.
