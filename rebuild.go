@@ -45,7 +45,7 @@ func (n *Node) runRebuilds() {
 	for {
 		run := n.getRun()
 		if run.waitFor(context.Background(), run.store.IndexDamaged()) != nil ||
-			!n.sleep(backoff.takeDelay(time.Now())) || !n.waitUntilRebuildable(run) {
+			!n.sleep(backoff.takeDelay(time.Now())) || !n.waitUntilRebuildFits(run) {
 			return
 		}
 		n.stopRun(run, errRebuilding)
@@ -98,6 +98,21 @@ func (n *Node) waitUntilRebuildable(run *replicaRun) bool {
 		}
 	}
 	return true
+}
+
+// waitUntilRebuildFits is waitUntilRebuildable, and also waits for disk space. Meanwhile the node exports its staged writes.
+func (n *Node) waitUntilRebuildFits(run *replicaRun) bool {
+	for delay := minResumeDelay; n.waitUntilRebuildable(run); delay = min(2*delay, maxResumeDelay) {
+		err := run.store.CheckRoomForRebuild()
+		if err == nil {
+			return true
+		}
+		n.logger.Error("the rebuild of the index waits for disk space", "error", err, "delay", delay)
+		if !n.sleep(delay) {
+			break
+		}
+	}
+	return false
 }
 
 // sleep waits for duration, and reports whether the node is still open.

@@ -12,10 +12,9 @@ Kept blocks that do not fit, or that were counted and have become unreadable, ar
 **Rejected without a trial.** Orphan files: the node would reissue the blocks, and would not serve offline. Staging them again: that is [slow](bug-kept-staged-blocks-delay-convergence.md).
 Replaying the mutations of the log: pruning removes them, and the salvage would have to follow each deletion. A second copy from the drop on: it needs space, and its own erasure.
 
-**Still open.** An index that is discarded without being opened, or whose damage is in the pack itself, loses the blocks. So do staged blocks on a disk without room, or on a node that has orphans.
+**Left open** were a full disk, an index that does not open, and a node with orphans. [A later fix](bug-rebuild-still-discards-staged-blocks.md) covers them, and adds the second copy.
 
 **Cost.** A rebuild reads all staged packs once, and writes the own blocks three times. Own staged blocks become kept ones, which a peer sends again.
 A crash during the restoration can store a pack twice, which `kept_blocks` counts twice.
 
 **Tests.** `cases/rebuild_discards_kept_blocks.py`, `TestRebuildKeepsOwnStagedAndKeptBlocks`.
-Expected failures: `TestKnownFaultIndexThatDoesNotOpenLosesKeptBlocks`, `TestKnownFaultRebuildOnAFullDiskDiscardsKeptBlocks`.

@@ -22,6 +22,8 @@ type IntactIterator struct {
 	// Key, Value and IsDeleted describe the current entry. The slices stay valid after Next.
 	Key, Value []byte
 	IsDeleted  bool
+	// AllValues has the value of Key in each table. It is valid until Next.
+	AllValues [][]byte
 	// HasSkippedDamage reports whether damage may have hidden an entry so far.
 	HasSkippedDamage bool
 
@@ -83,10 +85,10 @@ func (i *IntactIterator) Next() bool {
 		return false
 	}
 	first := slices.MinFunc(i.open, compareTableKeys)
-	i.Key, i.Value, i.IsDeleted = first.key, first.value, false
+	i.Key, i.Value, i.IsDeleted, i.AllValues = first.key, first.value, false, i.AllValues[:0]
 	for _, table := range i.open {
 		if bytes.Equal(table.key, i.Key) {
-			i.IsDeleted = i.IsDeleted || table.isDeleted
+			i.IsDeleted, i.AllValues = i.IsDeleted || table.isDeleted, append(i.AllValues, table.value)
 			i.advanceTable(table, false)
 		}
 	}

@@ -68,6 +68,9 @@ func (s *Store) maintainLog() (swept bool, err error) {
 		}
 		return err
 	})
+	if !swept && err == nil {
+		s.updateKeptCopy()
+	}
 	err = errors.Join(err, s.checkpointUncopied(), s.migrateHorizon(), s.maintainDamage(), s.index.Sync())
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()

@@ -275,10 +275,15 @@ func listOutboxEntries(own []block.Ref) (entries []OutboxEntry) {
 
 // isOwn also recognises the blocks of the outbox that this device has written under an earlier name.
 func (s *Store) isOwn(content *block.Block) bool {
+	return s.isOwnIn(s.View().Replication.Outbox, content)
+}
+
+// isOwnIn is isOwn with outbox in place of that of the open store.
+func (s *Store) isOwnIn(outbox Outbox, content *block.Block) bool {
 	if content.IsJoin() {
 		return false
 	}
-	entry, _ := s.View().Replication.Outbox.Find(content.Dot.Writer)
+	entry, _ := outbox.Find(content.Dot.Writer)
 	return string(content.Author) == s.options.Author || !content.Dot.IsLegacy() && content.Dot.Sequence <= entry.Last.Dot.Sequence
 }
 

@@ -450,5 +450,8 @@ func (s *Store) DropStaged() (droppedCount uint64, err error) {
 		return 0, err
 	}
 	keptCount, err := s.dropUnplaced(s.makeOwnWriteSelector())
-	return totalCount - min(totalCount, keptCount), errors.Join(err, s.Sync())
+	if err = errors.Join(err, s.Sync()); err == nil {
+		s.updateKeptCopy()
+	}
+	return totalCount - min(totalCount, keptCount), err
 }

@@ -95,9 +95,12 @@ func (s *Store) hasRetainedIndex() bool {
 
 // allocateRebuildReserve writes recovery.ReserveFileName if space has room for it. The next start repeats a failed write.
 func (s *Store) allocateRebuildReserve(space Space) {
-	if space.AvailableBytes == UnlimitedBytes || space.GetLevel() >= SpaceFull {
-		return
+	if space.AvailableBytes != UnlimitedBytes && space.GetLevel() < SpaceFull {
+		s.writeRebuildReserve(space)
 	}
+}
+
+func (s *Store) writeRebuildReserve(space Space) {
 	path, size := s.indexDirectory.Join(recovery.ReserveFileName), min(maxRebuildReserveBytes, space.ReserveBytes/rebuildReserveDivisor)
 	if info, err := s.options.FS.Stat(path); err == nil && info.Size() >= size {
 		return

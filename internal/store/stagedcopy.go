@@ -3,88 +3,207 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"syscall"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/recovery"
+	"github.com/norvane/dagkv/internal/store/staging"
 )
 
-// Staged and unplaced blocks are only in the index, and no peer may have those of this device. So a file carries them
+// Staged and unplaced blocks are only in the index, and no peer may have the unplaced ones and those of this device. So a file carries them
 // across a rebuild, after which they are kept packs. They are no orphans, which would be reissued and would delay readiness.
 
-var stagedCopyID = mergelog.FileID{Number: 1, Kind: mergelog.OrphanFile}
+// rebuildStartBytes covers what a rebuild writes before it has freed any space.
+const rebuildStartBytes = 64 << 10
+
+// packVisitor takes a pack whose links and keys are decoded.
+type packVisitor func(*pack.Pack) error
 
 func (s *Store) getStagedCopyFiles() mergelog.Files {
 	return mergelog.Files{Directory: layout.Directory{FS: s.retryFS, Path: s.directory.Join(layout.StagedCopyDirectoryName)}}
 }
 
-// requireIndexDiscard copies this device's staged and unplaced blocks, and then makes recovery.PhaseDiscard due.
+// CheckRoomForRebuild returns ErrDiskFull if Rebuild would fail for lack of room for the staged copy. Unlike that failure, it leaves s usable.
+func (s *Store) CheckRoomForRebuild() error {
+	if s.rebuild.GetPhase() == recovery.PhaseDiscard {
+		return nil
+	}
+	var copyBytes int64
+	// Rebuild reports a failed read.
+	_, _ = s.visitUniquePacks(func(p *pack.Pack) error {
+		copyBytes += int64(len(p.AppendHeader(nil)) + len(p.Payload))
+		return nil
+	})
+	if copyBytes == 0 {
+		return nil
+	}
+	// The restoration writes the copy to the log and to the new index, and a retained index frees no space for that.
+	if len(s.View().Holes) > 0 {
+		copyBytes *= 3
+	}
+	availableBytes := s.MeasureSpace().AvailableBytes
+	if info, err := s.options.FS.Stat(s.indexDirectory.Join(recovery.ReserveFileName)); err == nil {
+		copyBytes -= info.Size()
+	}
+	if neededBytes := copyBytes + rebuildStartBytes; availableBytes < neededBytes {
+		return fmt.Errorf("%w: the copy of the staged and kept blocks needs %d free bytes, and %d are free", ErrDiskFull, neededBytes, availableBytes)
+	}
+	return nil
+}
+
+// requireIndexDiscard copies the result of visitUniquePacks, and then makes recovery.PhaseDiscard due.
 func (s *Store) requireIndexDiscard() error {
 	s.discardMutex.Lock()
 	defer s.discardMutex.Unlock()
 	if s.rebuild.GetPhase() != recovery.PhaseDiscard {
-		if err := s.writeStagedCopy(); err != nil {
-			return fmt.Errorf("copy the staged blocks of this device: %w", err)
+		var hasLostBlocks bool
+		if err := s.writeStagedCopy(func(visit packVisitor) (err error) {
+			hasLostBlocks, err = s.visitUniquePacks(visit)
+			return err
+		}); err != nil {
+			return err
+		}
+		if hasLostBlocks {
+			s.options.Logger.Error("the rebuild of the index discards kept blocks that are unreadable")
+			_ = s.recordLoss(Loss{LostCount: 1}) // A full disk must not prevent the rebuild.
 		}
 	}
 	return s.rebuild.Require(recovery.PhaseDiscard)
 }
 
-// writeStagedCopy skips the packs that are unreadable or do not fit. It records a loss if they have unplaced blocks.
-func (s *Store) writeStagedCopy() (err error) {
-	var writer mergelog.Writer
-	defer func() { err = errors.Join(err, writer.Finish()) }()
-	files, unplacedEnd := s.getStagedCopyFiles(), s.getStagingCounters().GetUnplacedEnd()
-	var unplacedCount, omittedCount uint64
+// copyStagedOfClosedIndex precedes the discard of an index that does not open.
+func (s *Store) copyStagedOfClosedIndex() error {
+	outbox, _, err := s.readOutboxFile()
+	if err != nil {
+		return err
+	}
+	return s.writeStagedCopy(func(visit packVisitor) error {
+		return s.visitIntactOwnPacks(outbox, make(blockIDSet).filterVisited(visit))
+	})
+}
+
+// writeStagedCopy adds a file with the packs of visitPacks, if there are any. The files of an interrupted rebuild stay, since their index may be gone.
+func (s *Store) writeStagedCopy(visitPacks func(packVisitor) error) error {
+	file := packFileWriter{files: s.getStagedCopyFiles(), id: mergelog.FileID{Number: 1, Kind: mergelog.OrphanFile}}
+	names, err := file.files.List()
+	for slices.Contains(names, file.id.GetName()) {
+		file.id.Number++
+	}
+	if err == nil {
+		err = file.finish(visitPacks(file.appendPack))
+	}
+	if errors.Is(err, syscall.ENOSPC) && s.options.FS.Remove(s.indexDirectory.Join(recovery.ReserveFileName)) == nil {
+		if err = file.finish(visitPacks(file.appendPack)); err != nil {
+			s.writeRebuildReserve(s.readSpace())
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("copy the staged and kept blocks, which no peer may have: %w", err)
+	}
+	return nil
+}
+
+// visitUniquePacks visits the unplaced blocks, and this device's staged ones that are no orphans. hasLostBlocks says that unplaced ones are unreadable.
+func (s *Store) visitUniquePacks(visit packVisitor) (hasLostBlocks bool, err error) {
+	unplacedEnd, visited := s.GetUnplacedEnd(), make(blockIDSet)
+	orphans := orphanFilter{store: s, outbox: s.View().Replication.Outbox}
+	visit = visited.filterVisited(visit)
+	var unplacedCount uint64
 	var hasReadError bool
 	for cursor := uint64(0); ; {
 		p, err := s.getStagingReader().ReadNextOrUnplaced(s.getStagingCounters, &cursor, s.isCertainlyStored)
-		isUnplaced := cursor <= unplacedEnd
-		// A staged block may then be an orphan, whose copy would outlive its reissue.
-		if p == nil && err == nil || !isUnplaced && s.HasOrphans() {
-			break
+		if fileutil.IsInconclusive(err) {
+			return false, err
 		}
 		if err != nil {
 			hasReadError = true
 			continue
 		}
-		if isUnplaced {
-			unplacedCount += uint64(p.Len())
+		if p == nil {
+			break
 		}
 		// The state is damaged, so only a later drop looks for replacements. A failed lookup keeps the block.
-		own, _ := s.selectOwnWrites(p, func(*block.Operation, uint64) (bool, error) { return false, nil })
-		if own == nil {
-			continue
+		unique, _ := s.selectOwnWrites(p, denyReplacement)
+		if cursor <= unplacedEnd {
+			unplacedCount += uint64(p.Len())
+			unique, _ = s.selectRemoteBlocksAnd(p, unique)
+		} else if unique != nil {
+			unique, err = orphans.selectOthers(unique)
 		}
-		// The restoration writes the whole file to the log and to the index.
-		if s.MeasureSpace().CountBytesAbove(spaceMinimal) < 2*writer.Offset()+3*int64(len(own.Payload)) {
-			if isUnplaced {
-				omittedCount += uint64(own.Len())
-			}
-			continue
-		}
-		if !writer.IsOpen() {
-			if err = errors.Join(files.Create(), s.directory.Sync()); err == nil {
-				writer, err = files.CreateFile(stagedCopyID, 0)
-			}
-		}
-		if err == nil {
-			_, err = writer.Append(&mergelog.Record{Merged: &LogPack{Pack: own, ExternalPositions: make([]uint64, own.ExternalCount)}})
+		if unique != nil && err == nil {
+			err = visit(unique)
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	if hasReadError && unplacedCount < s.GetKeptCount() {
-		omittedCount++
+	if !hasReadError {
+		return false, nil
 	}
-	if omittedCount > 0 {
-		s.options.Logger.Error("the rebuild of the index discards kept blocks that are unreadable or do not fit on the disk", "blocks", omittedCount)
-		_ = s.recordLoss(Loss{LostCount: omittedCount}) // A full disk must not prevent the rebuild.
+	readCount := len(visited)
+	err = s.visitIntactOwnPacks(orphans.outbox, visit)
+	return unplacedCount+uint64(len(visited)-readCount) < s.GetKeptCount(), err
+}
+
+// visitIntactOwnPacks visits this device's staged and unplaced blocks that are no orphans, without a lookup in the index. It may repeat blocks.
+func (s *Store) visitIntactOwnPacks(outbox Outbox, visit packVisitor) error {
+	orphans := orphanFilter{store: s, outbox: outbox}
+	var visitError error
+	visitOwn := func(p *pack.Pack) error {
+		own, err := p.Select(func(i int) bool {
+			content := &p.Blocks[i]
+			return s.isOwnIn(outbox, content) && !outbox.IsGivenUp(content.Dot) &&
+				slices.ContainsFunc(content.Operations, func(operation block.Operation) bool { return !operation.Purged })
+		})
+		if own != nil && err == nil {
+			own, err = orphans.selectOthers(own)
+		}
+		if own != nil && err == nil {
+			err = visit(own)
+		}
+		visitError = errors.Join(visitError, err)
+		return err
+	}
+	err := errors.Join(
+		visitPackFiles(s.getKeptCopyFiles(), visitOwn),
+		staging.VisitIntactPacks(layout.Directory{FS: s.retryFS, Path: s.indexDirectory.Path}, s.files, visitOwn),
+	)
+	// Damage must not prevent the rebuild.
+	if visitError != nil || fileutil.IsInconclusive(err) {
+		return err
 	}
 	return nil
+}
+
+// orphanFilter leaves out this device's orphans, whose copy would outlive their reissue. It reads their files at its first use.
+type orphanFilter struct {
+	store    *Store
+	outbox   Outbox
+	isOrphan blockIDSet
+}
+
+// selectOthers returns the blocks of own that are in no orphan file, or nil.
+func (f *orphanFilter) selectOthers(own *pack.Pack) (*pack.Pack, error) {
+	if f.isOrphan == nil {
+		f.isOrphan = make(blockIDSet)
+		// An unreadable orphan is copied.
+		if err := visitPackFiles(f.store.getOrphanFiles(), func(orphans *pack.Pack) error {
+			for i, hash := range orphans.Hashes() {
+				if f.store.isOwnIn(f.outbox, &orphans.Blocks[i]) {
+					f.isOrphan[hash.ID()] = true
+				}
+			}
+			return nil
+		}); fileutil.IsInconclusive(err) {
+			return nil, err
+		}
+	}
+	return own.Select(func(i int) bool { return !f.isOrphan[own.Hashes()[i].ID()] })
 }
 
 // isCertainlyStored is IsStored, and false if the lookup fails.
@@ -93,22 +212,15 @@ func (s *Store) isCertainlyStored(ref block.Ref) (bool, error) {
 	return isStored && err == nil, nil
 }
 
-// restoreStagedCopy durably stores the result of writeStagedCopy as kept packs, and removes it. It precedes the first salvaged file.
+// restoreStagedCopy durably stores the results of writeStagedCopy as kept packs, and removes them. It precedes the first salvaged file.
 func (s *Store) restoreStagedCopy() error {
 	files, generation := s.getStagedCopyFiles(), s.View().Generation
-	names, err := files.List()
-	if len(names) == 0 || err != nil {
+	if names, err := files.List(); len(names) == 0 || err != nil {
 		return err
 	}
-	for position := (mergelog.ScanPosition{}); ; {
-		var found *LogPack
-		if found, position, _, err = files.ReadPackAt(names[0], position); found == nil || err != nil {
-			break
-		}
-		if err = s.withGeneration(generation, func() error { return s.addKeptPack(found.Pack) }); err != nil {
-			break
-		}
-	}
+	err := visitPackFiles(files, make(blockIDSet).filterVisited(func(p *pack.Pack) error {
+		return s.withGeneration(generation, func() error { return s.addKeptPack(p) })
+	}))
 	if err = errors.Join(err, s.syncGeneration(generation)); err != nil {
 		return err
 	}

@@ -1,17 +1,21 @@
 package store
 
 import (
-	"fmt"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
@@ -66,35 +70,140 @@ func TestRebuildKeepsOwnStagedAndKeptBlocks(t *testing.T) {
 	})
 }
 
-func TestKnownFaultRebuildOnAFullDiskDiscardsKeptBlocks(t *testing.T) {
+func (s *testStore) requireExported(expected blockSet) {
+	s.t.Helper()
+	requireSet(s.t, "exported", slices.Collect(maps.Keys(s.listExported())), expected)
+	if loss := s.GetLoss(); loss != (Loss{}) {
+		s.t.Fatalf("GetLoss = %+v, expected none", loss)
+	}
+}
+
+func TestRebuildOnAFullDiskKeepsKeptBlocks(t *testing.T) {
 	disk := vfs.NewMem()
 	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
 	s.dropStaged()
 	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1, TotalBytes: 1 << 30})
-	requireNoError(t, s.rebuildIndex())
-	exportedCount := len(s.listExported())
-	if lostCount := int(s.GetLoss().LostCount); lostCount != len(own)-exportedCount {
-		t.Fatalf("LostCount = %d, expected %d", lostCount, len(own)-exportedCount)
+	if err := s.CheckRoomForRebuild(); !errors.Is(err, ErrDiskFull) {
+		t.Fatalf("CheckRoomForRebuild = %v, expected ErrDiskFull", err)
 	}
-	knownfault.ExpectFailure(t, exportedCount == len(own), "the rebuild discards kept blocks")
+	requireNoError(t, s.rebuildIndex())
+	s.requireExported(own)
 }
 
-func TestKnownFaultIndexThatDoesNotOpenLosesKeptBlocks(t *testing.T) {
-	disk := vfs.NewMem()
+func TestRebuildWaitsUntilTheStagedCopyIsWritten(t *testing.T) {
+	disk := newSwitchedDisk(vfs.NewMem())
 	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
-	s.dropStaged()
+	disk.injectError(errorfs.OpFileSync, layout.StagedCopyDirectoryName, syscall.ENOSPC)
+	if err := s.rebuildIndex(); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("Rebuild = %v, expected ENOSPC", err)
+	}
+	disk.intercept.Store(nil)
+	requireNoError(t, s.rebuildIndex())
+	s.requireExported(own)
+}
+
+// reopenWithDamagedTables damages the first block of each table, which has the keys that a start reads, and the first packs.
+func (s *testStore) reopenWithDamagedTables() {
+	s.t.Helper()
 	tables := s.indexDirectory
-	requireNoError(t, s.Checkpoint())
+	requireNoError(s.t, s.Checkpoint())
 	s.close()
 	names, err := tables.List()
-	requireNoError(t, err)
+	requireNoError(s.t, err)
 	for _, name := range names {
 		if strings.HasSuffix(name, ".sst") {
-			flipByte(t, disk, tables.Join(name), 0)
+			flipByte(s.t, tables.FS, tables.Join(name), 0)
 		}
 	}
 	if s.open(); !s.IsRebuilt() {
-		t.Fatal("IsRebuilt = false, expected true")
+		s.t.Fatal("IsRebuilt = false, expected true")
 	}
-	knownfault.ExpectFailure(t, len(s.listExported()) == len(own), fmt.Sprintf("the rebuild discards %d kept blocks", len(own)))
+}
+
+func TestIndexThatDoesNotOpenKeepsKeptBlocks(t *testing.T) {
+	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
+	s.dropStaged()
+	for range 2 {
+		s.reopenWithDamagedTables()
+		s.requireExported(own)
+		s.settle()
+	}
+}
+
+func TestKnownFaultDamagedPackLosesOwnStagedBlocks(t *testing.T) {
+	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
+	s.reopenWithDamagedTables()
+	knownfault.ExpectFailure(t, len(s.listExported()) == len(own), "the damage destroys staged blocks")
+}
+
+func TestKeptCopyIsRemovedOnceItsBlocksMerge(t *testing.T) {
+	s, h, _ := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
+	s.dropStaged()
+	for _, expectsCopy := range []bool{true, false} {
+		if hasCopy, err := s.directory.Contains(layout.KeptCopyDirectoryName); hasCopy != expectsCopy || err != nil {
+			t.Fatalf("hasCopy = %t, %v, expected %t", hasCopy, err, expectsCopy)
+		}
+		s.deliver(h.blocks, 20)
+		s.settle()
+	}
+}
+
+// The packs are in the tables, in the log or in both, and there is no second copy.
+func TestIndexWithoutACatalogKeepsOwnStagedBlocks(t *testing.T) {
+	runSeeds(t, 16, func(t *testing.T, random *rand.Rand) {
+		s, h, own := stageAboveGap(t, random, vfs.NewMem())
+		for _, step := range []func(){
+			func() { requireNoError(t, s.Checkpoint()) }, func() { s.deliver(h.blocks[:8], 3) }, s.dropStaged, func() { requireNoError(t, s.Checkpoint()) },
+		} {
+			if random.IntN(2) == 0 {
+				step()
+			}
+		}
+		s.settle()
+		staged := s.listExported()
+		maps.DeleteFunc(own, func(hash block.Hash, _ bool) bool { return !staged[hash] })
+		tables, keptCopy := s.indexDirectory, s.getKeptCopyFiles()
+		s.close()
+		names, err := tables.List()
+		requireNoError(t, errors.Join(err, keptCopy.RemoveAll()))
+		for _, name := range names {
+			if !strings.HasSuffix(name, ".sst") {
+				requireNoError(t, tables.FS.Remove(tables.Join(name)))
+			}
+		}
+		if s.open(); !s.IsRebuilt() {
+			t.Fatal("IsRebuilt = false, expected true")
+		}
+		s.settle()
+		s.requireExported(own)
+	})
+}
+
+func TestRebuildWithOrphansKeepsOtherOwnStagedBlocks(t *testing.T) {
+	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
+	first, err := s.ReadStaged(new(uint64))
+	requireNoError(t, err)
+	orphans := packFileWriter{files: s.getOrphanFiles(), id: mergelog.FileID{Number: orphanFilesPerSalvage, Kind: mergelog.OrphanFile}}
+	requireNoError(t, orphans.finish(orphans.appendPack(first)))
+	if s.reopen(); !s.HasOrphans() {
+		t.Fatal("HasOrphans = false, expected true")
+	}
+	requireNoError(t, s.rebuildIndex())
+	for _, hash := range first.Hashes() {
+		delete(own, hash)
+	}
+	s.requireExported(own)
+}
+
+// Next to a retained index, the drop after a reissue also keeps the blocks of other devices.
+func TestRebuildKeepsKeptBlocksOfOtherDevices(t *testing.T) {
+	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
+	requireNoError(t, s.directory.GetChild("index.retained-1").Create())
+	requireNoError(t, s.withCommitLock(s.dropStaging))
+	kept := s.listExported()
+	if len(kept) <= len(own) {
+		t.Fatalf("the drop has kept %d blocks, expected more than %d", len(kept), len(own))
+	}
+	requireNoError(t, s.rebuildIndex())
+	s.requireExported(kept)
 }

@@ -166,6 +166,9 @@ type Store struct {
 	mergedCount, stagedSkippedCount atomic.Uint64
 	// discardMutex serializes requireIndexDiscard.
 	discardMutex sync.Mutex
+	// keptCopyVersion is that of the last attempt of updateKeptCopy, or nil. keptCopyMutex guards it and the files.
+	keptCopyVersion *keptCopyVersion
+	keptCopyMutex   sync.Mutex
 	// keptCount is the result of GetKeptCount.
 	keptCount atomic.Uint64
 	// localWriter is the writer of lastLocal.

@@ -46,8 +46,10 @@ const (
 	CopyDirectoryName    = "copies"
 	SalvageDirectoryName = "salvage"
 	ValueDirectoryName   = "values"
-	// StagedCopyDirectoryName holds this device's staged and unplaced blocks during a rebuild of the index.
+	// StagedCopyDirectoryName holds the unplaced blocks and this device's staged ones during a rebuild of the index.
 	StagedCopyDirectoryName = "staged-copy"
+	// KeptCopyDirectoryName holds a second copy of this device's unplaced blocks.
+	KeptCopyDirectoryName = "kept-copy"
 	// UnreadableDirectoryName holds the files that a salvage could not read completely.
 	UnreadableDirectoryName = "unreadable"
 	// BackupDirectoryName holds the hard links of the backups in progress. Opening a store removes it,
@@ -73,7 +75,7 @@ const ReleasedFileName = "RELEASED"
 func ListDirectoryNames() []string {
 	return []string{
 		IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, CopyDirectoryName, SalvageDirectoryName, ValueDirectoryName,
-		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName, StagedCopyDirectoryName,
+		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName, StagedCopyDirectoryName, KeptCopyDirectoryName,
 	}
 }
 
