@@ -10,8 +10,7 @@ an import with a slow clock did not count, and at the maximum time an earlier wr
 **Fix.** The drop follows the superseded versions of the key through the log, down to the time of the staged write. That runs without the commit lock.
 Where the times prove nothing, a live version with equal content counts if it is not older or is from this run.
 
-**What remains.** The search ends at a block that is pruned or came in a snapshot, and at a purged key. The drop then keeps the write, which loses nothing (`TestKnownFaultDropStagedKeepsAWriteWhoseReplacementIsPruned`).
-A mark at the time of the import would need a lookup among the staged keys in every write, and was not tried.
+**What remains.** The search ends at a block that is pruned or came in a snapshot, and at a purged key. [A later fix](bug-imported-kept-blocks-stall-until-current.md) records the import instead.
 
 **Cost.** A drop reads one block for each version that is newer than a kept write of its key.
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 // openAuthorReplica returns an empty replica of the author of makeFormat1Chain.
@@ -90,15 +89,15 @@ func TestDropStagedRemovesAWriteWhoseReplacementIsSuperseded(t *testing.T) {
 	author.requireExported(t, buildPack(t, chain[9:]).Hashes())
 }
 
-func TestKnownFaultDropStagedKeepsAWriteWhoseReplacementIsPruned(t *testing.T) {
+func TestDropStagedRemovesAWriteWhoseReplacementIsPruned(t *testing.T) {
 	t.Parallel()
-	_, author := openDropFixture(t)
+	chain, author := openDropFixture(t)
 	author.writeKey(t, "writer", "1", 1000)
 	author.writeKey(t, "other", "1", 2000)
+	author.writeKey(t, "other", "2", 2000)
 	author.pruneBelow(author.View().End)
-	droppedCount, err := author.DropStaged()
-	requireNoError(t, err)
-	knownfault.ExpectFailure(t, droppedCount == 1, "DropStaged keeps a write that its device has written again")
+	author.requireDropped(t, 1)
+	author.requireExported(t, buildPack(t, chain[9:]).Hashes())
 }
 
 // stageOwnWrite returns a replica that has staged a write of its own author at timeMillis, above a gap.

@@ -152,6 +152,7 @@ func (s *Store) prepareIngest(record *mergelog.Record, change *staging.Change, p
 		externalStates := mergelog.SelectExternals(p, toStage, classes.states)
 		if change.Stage(toStage, func(i int) bool { return externalStates[i] == stateAbsent }, now) {
 			result.Staged = toStage.Len()
+			s.addOwnStagedKeys(toStage)
 		}
 	}
 	return result, nil

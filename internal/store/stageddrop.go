@@ -139,6 +139,9 @@ func (s *Store) makeOwnWriteSelector() staging.BlockSelector {
 		if isReplaced || err != nil || time >= block.MaxTime {
 			return isReplaced, err
 		}
+		if isReplaced, err = s.hasRecordedReplacement(operation, time); isReplaced || err != nil {
+			return isReplaced, err
+		}
 		search, found := searches[string(operation.Key)]
 		if !found || search.ownTime == 0 && time < search.minTime {
 			if len(searches) >= maxCachedSearches {

@@ -169,6 +169,7 @@ type Store struct {
 	// keptCopyVersion is that of the last attempt of updateKeptCopy, or nil. keptCopyMutex guards it and the files.
 	keptCopyVersion *keptCopyVersion
 	keptCopyMutex   sync.Mutex
+	ownStagedKeys   ownStagedKeys
 	// keptCount is the result of GetKeptCount.
 	keptCount atomic.Uint64
 	// localWriter is the writer of lastLocal.

@@ -14,7 +14,11 @@ import (
 
 // ReadStagedOrUnplaced is ReadStaged, and also returns the blocks that a state merge or a drop has left unplaced and that are not stored again.
 func (s *Store) ReadStagedOrUnplaced(cursor *uint64) (*pack.Pack, error) {
-	return s.getStagingReader().ReadNextOrUnplaced(s.getStagingCounters, cursor, s.IsStored)
+	p, err := s.getStagingReader().ReadNextOrUnplaced(s.getStagingCounters, cursor, s.IsStored)
+	if p != nil && err == nil {
+		s.addOwnStagedKeys(p) // An import follows an export.
+	}
+	return p, err
 }
 
 // ReadUnplaced is ReadStagedOrUnplaced without the staged blocks.
@@ -140,6 +144,7 @@ func (s *Store) ingestUnplaced(unplaced staging.UnplacedPack) error {
 		return err
 	}
 	if err = p.DecodeKeys(); err == nil {
+		s.addOwnStagedKeys(p)
 		_, err = s.ingest(p, ingestOrigin{skipsStaging: unplaced.IsKept}, s.options.Now())
 	}
 	return err
