@@ -27,6 +27,17 @@ const (
 // It omits those that the node has merged, and those below a live or staged version of their key. While there is such an index,
 // it also omits the staged writes below a live version, and any write that a purged tombstone may have superseded. It logs their numbers.
 func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
+	return n.StreamStagedWrites(ctx, func(StagedOmissions) {})
+}
+
+// StagedOmissions counts the writes that a listing of StagedWrites has omitted because the node keeps a damaged index.
+type StagedOmissions struct {
+	// OlderCount counts the staged writes below a live version. PurgedCount counts the writes that a purged tombstone may have superseded.
+	OlderCount, PurgedCount int
+}
+
+// StreamStagedWrites is StagedWrites, and calls reportOmissions before each listing that has started ends.
+func (n *Node) StreamStagedWrites(ctx context.Context, reportOmissions func(StagedOmissions)) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		release, err := n.readBudget.acquirePackReader()
 		if err != nil {
@@ -39,7 +50,10 @@ func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
 			yield(Record{}, err)
 			return
 		}
-		defer retained.logOmissions()
+		defer func() {
+			retained.logOmissions()
+			reportOmissions(StagedOmissions{OlderCount: retained.olderStagedCount, PurgedCount: retained.purgedCount})
+		}()
 		sorter := stagedSorter{node: n, spans: make(map[stagedCursor]stagedSpan), includesUnknownOrphans: len(retained.paths) > 0}
 		if err := sorter.buildProof(ctx); err != nil {
 			yield(Record{}, err)

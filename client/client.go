@@ -151,12 +151,14 @@ func withParameter(name, value string) Option {
 type call struct {
 	// onHeader, if set, gets the header of a 200 response to open.
 	onHeader func(http.Header)
-	method   string // The default is GET.
-	path     string
-	query    url.Values
-	options  []Option
-	header   http.Header
-	body     io.Reader
+	// trailer, if set, gets the trailer of that response, which has its values once the body is read.
+	trailer *http.Header
+	method  string // The default is GET.
+	path    string
+	query   url.Values
+	options []Option
+	header  http.Header
+	body    io.Reader
 }
 
 // send returns the response whatever its status.
@@ -203,6 +205,9 @@ func (c *Client) open(ctx context.Context, call call) (io.ReadCloser, error) {
 	}
 	if call.onHeader != nil {
 		call.onHeader(response.Header)
+	}
+	if call.trailer != nil {
+		*call.trailer = response.Trailer
 	}
 	return response.Body, nil
 }
