@@ -14,6 +14,6 @@ It then served and uploaded nothing until space was freed. In some runs the salv
 **Rejected.** Waiting for every upload, whatever the space, could block a rebuild for good, since the damage may end each session.
 
 **Cost and limits.** The index is only an estimate of the state's size, so a rebuild that would just have fitted can wait for free space. An unpruned node with an intact log rebuilds at once, as before.
-An index that does not open is rebuilt at the start, whatever the space. The tester stranded the same backlog that way, and it stays a known issue.
+An index that does not open is rebuilt at the start, whatever the space. The tester stranded the same backlog that way, and it stays a known issue: `cases/unopened_index_strands_offline_backlog.py`, which failed in 8 of 8 runs.
 
 **Tests.** `TestRebuildWaitsForRoomToCatchUp`, `cases/running_rebuild_fills_low_disk.py`, `cases/rebuild_strands_offline_backlog.py`.
