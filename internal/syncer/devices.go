@@ -67,6 +67,8 @@ type deviceSession struct {
 	lastFragmentAt time.Time
 	uploadProbes   []uploadProbe
 	uploaderHeads  uploaderHeads
+	// partialFrameAt is when samplePartialFrame last found the peer in the middle of a frame.
+	partialFrameAt time.Time
 	// longHeadListSentAt is the time of the last direct answer with more than wire.MaxAwaitedHeads named heads.
 	longHeadListSentAt time.Time
 }

@@ -133,7 +133,8 @@ func (s *Session) hasUploadsToForward(now time.Time) bool {
 		return false
 	}
 	isUploading := func(other *Session) bool {
-		return other != s && (other.forwardsUploads() || len(other.listUploadParts(now)) > 0)
+		// The announcement of an upload may be queued behind a partial frame.
+		return other != s && (other.mayProbe() && other.samplePartialFrame(now) || other.forwardsUploads() || len(other.listUploadParts(now)) > 0)
 	}
 	return slices.ContainsFunc(r.sessions, isUploading) ||
 		slices.ContainsFunc(r.carryover.interruptedUploads, func(upload interruptedUpload) bool { return now.Before(upload.expiry) })
@@ -190,6 +191,9 @@ func (r *Replica) checkUploads(origin string, heldCutoff uint64) uploadReport {
 	var covers [][]block.Ref
 	hasStorageError, cutoffAt := r.store.WriteError() != nil, r.startedAt.Add(time.Duration(cutoff-1))
 	for _, s := range r.sessions {
+		if latest := r.sessionsByName[s.peer.Name]; latest != nil && latest != s && latest.offer.hasAnnouncement {
+			continue // resumeInterruptedUpload has passed its uploads and probes to latest.
+		}
 		if s.repeatUploadProbes(now); heldCutoff == 0 && s.peer.Name != origin {
 			s.sendUploadProbe(now)
 		}

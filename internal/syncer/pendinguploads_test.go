@@ -412,3 +412,34 @@ func TestLostBlockEndsAnUploadOverShortConnections(t *testing.T) {
 		}
 	}
 }
+
+// In the first 15 s of the stall, the gateway's last block would make the relay probe it.
+func TestReplacedDiskWaitsForAnAnnouncementThatIsQueuedForAGateway(t *testing.T) {
+	t.Parallel()
+	for _, gatewayCount := range []int{1, 2} {
+		for _, stallDuration := range []time.Duration{2 * time.Second, 20 * time.Second} {
+			t.Run(fmt.Sprint(gatewayCount, " gateways after ", stallDuration), func(t *testing.T) {
+				f := newSplitFleet(t, false)
+				f.connect(f.near, f.far)
+				neighbour := f.near
+				var uplink *testEnd
+				for index := range gatewayCount + 1 {
+					next := f.addNode(fmt.Sprint("hop ", index), false)
+					uplink, neighbour = f.connect(neighbour, next), next
+				}
+				f.runFor(5 * time.Second)
+				neighbour.write("photo", 1)
+				f.runFor(2 * time.Second)
+				stallUpload(uplink)
+				f.tablet.write("site", 20)
+				neighbour.copyLog(f.tablet)
+				f.tablet.replaceDisk(StateJoining)
+				f.runFor(stallDuration)
+				f.connect(f.tablet, f.near)
+				f.tablet.expectNotReadyFor(20 * time.Second)
+				uplink.bytesPerStep, uplink.credit = 0, 0
+				f.expectTabletReadyWithKey("site/19")
+			})
+		}
+	}
+}

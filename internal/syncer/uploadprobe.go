@@ -8,8 +8,8 @@ import (
 	"github.com/norvane/dagkv/internal/wire"
 )
 
-// On a slow uplink, a tablet's announcements are queued behind its blocks. So a relay makes a round trip to each tablet that is
-// sending, and dates the announcements that precede the answer at the start of that round trip. Every release answers a HeadsRequest.
+// On a slow uplink, a tablet's announcements are queued behind its blocks. So a node makes a round trip to each tablet that is
+// sending to it, and dates the announcements that precede the answer at the start of that round trip. Every release answers a HeadsRequest.
 // If the answer has a cutoff, the probe stays open until the uploads to that tablet have ended too.
 const (
 	// uploadProbeID is the RequestID of a probe. That of a readiness machine derives from its RunID, which is not 0.
@@ -18,6 +18,8 @@ const (
 	maxUploadProbes = 8
 	// unansweredCutoff is the cutoff of a probe that the peer's next connection sends. Without a runID, the peer answers with a new one.
 	unansweredCutoff = 1
+	// partialFrameTimeout bridges the pause between two frames on a slow link.
+	partialFrameTimeout = 5 * time.Second
 )
 
 type uploadProbe struct {
@@ -34,17 +36,27 @@ type uploadProbe struct {
 
 func (p uploadProbe) isOpen() bool { return p.openCount > 0 || p.cutoff != 0 }
 
-// forwardsUploads reports whether the peer is receiving uploads for this node. Between tablets only a tree edge counts, so that probes form no cycle.
-func (s *Session) forwardsUploads() bool {
-	return s.offer.latest.HasUploads && (s.replica.config.IsRelay || s.fetch.Relation == RelationSubscriber && s != s.replica.upstream)
+// mayProbe reports whether the peer is a tablet that uploads to this node. Between tablets only a tree edge counts, so that probes form no cycle.
+func (s *Session) mayProbe() bool {
+	return !s.peer.IsRelay && (s.replica.config.IsRelay || s.fetch.Relation == RelationSubscriber && s != s.replica.upstream)
 }
 
-// sendUploadProbe does nothing unless the peer is a tablet that forwards uploads, or is in the middle of a frame or has recently sent blocks to this relay.
+// forwardsUploads reports whether the peer is receiving uploads for this node.
+func (s *Session) forwardsUploads() bool { return s.offer.latest.HasUploads && s.mayProbe() }
+
+// samplePartialFrame reports whether a call within partialFrameTimeout has found the peer in the middle of a frame.
+func (s *Session) samplePartialFrame(now time.Time) bool {
+	if _, isMidFrame := s.driver.Link.GetLastRead(); isMidFrame {
+		s.device.partialFrameAt = now
+	}
+	return now.Sub(s.device.partialFrameAt) < partialFrameTimeout
+}
+
+// sendUploadProbe does nothing unless the peer forwards uploads, is in the middle of a frame or has recently sent blocks.
 func (s *Session) sendUploadProbe(now time.Time) {
-	r, d := s.replica, &s.device
-	_, isMidFrame := s.driver.Link.GetLastRead()
-	isSending := r.config.IsRelay && (isMidFrame || now.Sub(d.lastFragmentAt) < readiness.InterruptedUploadTimeout)
-	if s.peer.IsRelay || !s.offer.hasAnnouncement || !isSending && !s.forwardsUploads() {
+	d := &s.device
+	isSending := s.samplePartialFrame(now) || now.Sub(d.lastFragmentAt) < readiness.InterruptedUploadTimeout
+	if !s.mayProbe() || !s.offer.hasAnnouncement || !isSending && !s.forwardsUploads() {
 		return
 	}
 	d.uploadProbes = slices.DeleteFunc(d.uploadProbes, func(probe uploadProbe) bool {
