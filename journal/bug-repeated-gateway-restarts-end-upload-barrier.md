@@ -21,6 +21,8 @@ If that connection is from another run, a separate record keeps the cutoffs open
 **Cost.** One optional field in `Heads`. A recovery waits up to 15 s for a gateway that has just disconnected or restarted with uploads, and then needs a further round.
 A gateway that restarts with unfinished uploads in every round delays a recovery for as long as it does so. Restarts without uploads extend the wait to at most 60 s.
 
-**Limits.** From reading: a gateway announces an upload up to 1 s after its start, and a restart before that is not noticed. An earlier release drops the new field, so the limit of four rounds applies behind one.
+**Limits.** A gateway announces an upload up to 1 s after its start, and a restart before that is not noticed. An earlier release drops the new field, so the limit of four rounds applies behind one.
+A model tester killed a gateway with a backlog every 10 s, and a wiped tablet was still `joining` after 155 s; release ca10ffe was ready after 32 s. A limit on those rounds would turn that stall into a wrong answer, so there is none.
+`TestKnownFaultRestartBeforeAGatewayAnnouncesAnUpload`, `TestKnownFaultFifthGatewayRestartBehindAnEarlierRelease` and `TestKnownFaultGatewayInARestartLoopBlocksARecovery` show the three.
 
 **Tests.** `TestReplacedDiskWaitsForAnUploadAcrossEveryGatewayRestart`, `TestReplacedDiskWaitsAcrossRestartsOfASecondHopGateway`, `TestRestartsOfAGatewayWithoutUploadsDoNotBlockARecovery`, `cases/fifth_gateway_restart_ends_upload_barrier.py`.

@@ -17,7 +17,7 @@ After an ending that names no tablet, such as a restart or a revocation, the nex
 | Report no heads while a probe is open | Built first. On a link of 100 B/s the probe was open at each of 40 failovers, so no heads were ever known. A later round now takes the last announced ones. |
 
 **Limits.** One device causes at most 4 rounds by answers that name no tablet: through a relay of commit 10de175, from a full disk, or with over 32 interrupted uploads.
-An upload was not awaited if its relay stopped before its first answer, which was [a bug](bug-unanswered-relay-ends-upload-barrier.md). It is not followed if it moves behind another tablet, and that tablet then changes its relay.
+An upload was not awaited if its relay stopped before its first answer, which was [a bug](bug-unanswered-relay-ends-upload-barrier.md). It was not followed if it moved behind another tablet that then left its relay, which was [a bug](bug-second-gateway-outage-ends-upload-barrier.md) too.
 
 **Cost.** One optional field in `Heads`. The revocation of a relay with an open cutoff ends the wait 15 s and one round later.
 

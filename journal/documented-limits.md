@@ -57,6 +57,8 @@ The README names the test of each. The rows without a number were found after th
 | | A [failed write](bug-failed-write-stays-on-disk.md) appears if the disk also refuses its erasure. | Not designed: the disk has the same bytes as after a saved write. |
 | | [The probe](bug-read-outage-deletes-writes.md) takes bad first pages for a read outage, and on macOS and Windows an outage for damage. | Probes of further pages, and uncached reads on those systems. |
 | | A recovery waits for [unrelated uploads](bug-unrelated-upload-blocks-recovery.md). | See that entry. |
+| | A recovery loses an upload after [six gateway outages](bug-second-gateway-outage-ends-upload-barrier.md). | See that entry. |
+| | A [gateway's restart](bug-repeated-gateway-restarts-end-upload-barrier.md) goes unnoticed in an upload's first second, counts only four times behind an earlier release, and blocks a recovery in a loop. | See that entry. |
 | | A [failing disk](bug-failing-disk-blocks-recovery-with-many-heads.md) blocks a recovery if its tablets have over 2,048 heads, or a failing disk too. | See that entry. |
 | | Unrepaired damage [prevents a backup](bug-backup-copies-damage.md). | An archive that names its damaged records. |
 | | [Without birth times](rollback-detection.md#without-birth-times), a `chmod` looks like a restore. | The inode's generation number, if Android permits that ioctl. |

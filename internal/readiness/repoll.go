@@ -1,13 +1,14 @@
 package readiness
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
 
 // An upload that a device has stopped tracking may continue at any relay, also at one that has answered. So the wait for an upload
 // ends only when it is merged, or when a whole round of answers has not met its tablet. Every other ending starts a further round.
-// Only the tablets of the first round can cause one, since in a large fleet some tablet is always leaving with unsent writes.
+// Only the tablets of the first round can cause any number, since in a large fleet some tablet is always leaving with unsent writes.
 
 // maxUnexplainedEndings limits the rounds for a device that ends its cutoffs without naming the interrupted uploads.
 // Every answer that passes through release 10de175 does that.
@@ -15,6 +16,9 @@ const maxUnexplainedEndings = 4
 
 // maxLateAnswerRounds limits the rounds for relays that answer late, since over flaky links some relay does so in every round.
 const maxLateAnswerRounds = 2
+
+// maxOtherUploaderRounds limits the rounds for tablets outside movedUploaders, any of which may have forwarded or copied an awaited upload.
+const maxOtherUploaderRounds = 4
 
 // repollState is the part of recovery that follows uploads from one round to the next.
 type repollState struct {
@@ -25,7 +29,13 @@ type repollState struct {
 	// hasLateAnswer says that scheduleLateAnswerRepoll has scheduled the next round. lateAnswerRoundCount counts such rounds.
 	hasLateAnswer        bool
 	lateAnswerRoundCount int
+	// hasOtherUploader says that a tablet outside movedUploaders has scheduled the next round. otherUploaderRoundCount counts such rounds.
+	hasOtherUploader        bool
+	otherUploaderRoundCount int
 }
+
+// ListMovedUploaders returns the tablets whose awaited uploads have been interrupted, in any order.
+func (m *Machine) ListMovedUploaders() []string { return slices.Collect(maps.Keys(m.movedUploaders)) }
 
 // scheduleRepoll sets t.repollAt if answer ends t.UploadCutoff without an awaited upload, or may omit an upload that has left the relay during this round.
 func (m *Machine) scheduleRepoll(t *target, answer Answer, interruptedUploaders []string) {
@@ -49,6 +59,9 @@ func (m *Machine) scheduleRepoll(t *target, answer Answer, interruptedUploaders 
 		for _, name := range interruptedUploaders {
 			if !t.isFollowUp || m.movedUploaders[name] {
 				m.recordMovedUploader(t, name, m.updatedAt)
+			} else if answer.LacksMovedUploads && m.otherUploaderRoundCount < maxOtherUploaderRounds {
+				m.hasOtherUploader = true
+				t.delayRepoll(m.updatedAt)
 			}
 		}
 	case t.unexplainedEndingCount < maxUnexplainedEndings:
@@ -152,5 +165,8 @@ func (m *Machine) repollRelays(required []*target) {
 	if m.hasLateAnswer {
 		m.lateAnswerRoundCount++
 	}
-	m.hasUnnamedUploaders, m.hasLateAnswer = false, false
+	if m.hasOtherUploader {
+		m.otherUploaderRoundCount++
+	}
+	m.hasUnnamedUploaders, m.hasLateAnswer, m.hasOtherUploader = false, false, false
 }

@@ -59,6 +59,8 @@ type Answer struct {
 	HasMergedUploads bool
 	// HasGatewayRestart says that a tablet has restarted while it was forwarding one of those uploads, at least InterruptedUploadTimeout ago.
 	HasGatewayRestart bool
+	// LacksMovedUploads says that the answer has interrupted uploads, and that this replica may lack history of a tablet in ListMovedUploaders.
+	LacksMovedUploads bool
 	// Uploader is the tablet with the oldest upload before UploadCutoff, at the time of the answer.
 	Uploader string
 	// Uptime is the age of the run, or 0 unless the device is a relay that has started within InterruptedUploadTimeout.

@@ -2,8 +2,13 @@ package syncer
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // gatewayFleet has a holder that uploads, through gateway, what the replaced disk of the tablet had shown. The tablet is not connected.
@@ -135,4 +140,80 @@ func TestReplacedDiskWaitsAcrossRestartsOfASecondHopGateway(t *testing.T) {
 	}
 	f.connect(inner, f.holder)
 	f.expectTabletReadyWithKey("site/2999")
+}
+
+// The gateway announces an upload at most once a second.
+func TestKnownFaultRestartBeforeAGatewayAnnouncesAnUpload(t *testing.T) {
+	t.Parallel()
+	f := gatewayFleet{splitFleet: newSplitFleet(t, false)}
+	f.gateway, f.holder = f.addNode("gateway", false), f.addNode("holder", false)
+	f.tablet.write("site", 3000)
+	f.holder.copyLog(f.tablet)
+	f.tablet.replaceDisk(StateJoining)
+	f.connect(f.near, f.far)
+	f.connect(f.gateway, f.near)
+	f.runFor(20 * time.Second)
+	f.gateway.write("own", 1)
+	f.runUntil(5*time.Second, "the gateway announces its write", func() bool {
+		return f.near.sessionsByName[f.gateway.name].offer.latest.Digest == f.gateway.store.View().Digest()
+	})
+	f.resumeStalledUpload(f.gateway)
+	f.restartGateway(f.gateway)
+	f.connect(f.tablet, f.near)
+	f.runFor(3 * time.Second)
+	f.resumeStalledUpload(f.gateway)
+	f.runFor(time.Minute)
+	knownfault.ExpectFailure(t, f.tablet.State() != StateReady, "the tablet is ready without site/2999 while its holder uploads it")
+}
+
+// A node of an earlier release forwards an answer without Heads.HasGatewayRestart.
+func TestKnownFaultFifthGatewayRestartBehindAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	f := newGatewayFleet(t)
+	f.connect(f.tablet, f.far)
+	slices.Reverse(f.ends) // In this order, a forwarded answer stays in an outbox between two steps.
+	runWithoutField := func(duration time.Duration) {
+		for deadline := f.now.Add(duration); f.now.Before(deadline); f.step() {
+			for _, end := range f.ends {
+				for index, frame := range end.outbox {
+					m, err := wire.Decode(frame)
+					requireNoError(t, err)
+					if heads, isHeads := m.(*wire.Heads); isHeads {
+						heads.HasGatewayRestart = false
+						end.outbox[index] = wire.Encode(heads)
+					}
+				}
+			}
+		}
+	}
+	runWithoutField(3 * time.Second)
+	for index := range 5 {
+		if f.tablet.State() == StateReady {
+			t.Fatalf("the tablet is ready after %d restarts, expected it to wait across 4", index)
+		}
+		f.restartGateway(f.gateway)
+		runWithoutField(3 * time.Second)
+		f.resumeStalledUpload(f.gateway)
+		runWithoutField(40 * time.Second)
+	}
+	knownfault.ExpectFailure(t, f.tablet.State() != StateReady, "the tablet is ready without site/2999 while its holder uploads it")
+}
+
+func TestKnownFaultGatewayInARestartLoopBlocksARecovery(t *testing.T) {
+	t.Parallel()
+	f := newGatewayFleet(t)
+	f.connect(f.tablet, f.near)
+	f.tablet.expectNotReadyFor(3 * time.Second)
+	for index := range 20 {
+		f.restartGateway(f.gateway)
+		uplink := f.connect(f.gateway, f.holder)
+		f.runFor(5 * time.Second)
+		f.holder.write(fmt.Sprint("later ", index), 1)
+		stallUpload(uplink)
+		f.runFor(5 * time.Second)
+	}
+	if !f.tablet.hasKey("site/2999") {
+		t.Fatal("the tablet lacks site/2999, expected all that it had shown")
+	}
+	knownfault.ExpectFailure(t, f.tablet.State() == StateReady, "the tablet waits for writes that were made after its start")
 }

@@ -336,6 +336,7 @@ func (s *Session) handleHeads(m *wire.Heads) {
 		}
 		uploaders := r.listUnmergedUploaders(m.InterruptedUploads)
 		answer.HasMergedUploads = answer.HasMergedUploads || len(m.InterruptedUploads) > 0 && len(uploaders) == 0
+		answer.LacksMovedUploads = len(uploaders) > 0 && slices.ContainsFunc(d.machine.ListMovedUploaders(), r.lacksMovedUpload)
 		d.machine.RecordAnswer(answer, uploaders...)
 		if d.machine.RecordMembers(m.Relays, m.Tablets, m.HasUnnamedTablets); m.HasUnnamedTablets {
 			d.machine.RecordTabletSource(m.Name)
@@ -376,6 +377,11 @@ func (r *Replica) listUnmergedUploaders(uploads []wire.InterruptedUpload) (names
 		}
 	}
 	return names
+}
+
+// lacksMovedUpload is also true if no heads cover the upload of the tablet name, as for one that was forwarding uploads.
+func (r *Replica) lacksMovedUpload(name string) bool {
+	return !r.isPartMerged(uploadPart{heads: r.readiness.targets.movedUploads[name].heads})
 }
 
 func (t *targetSet) countHeads() (count int) {

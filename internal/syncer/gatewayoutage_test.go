@@ -1,0 +1,83 @@
+package syncer
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/norvane/dagkv/internal/testkit/knownfault"
+)
+
+func (f splitFleet) disconnectNode(node *testNode) {
+	for _, end := range f.ends {
+		if end.node == node {
+			end.close(errors.New("cut"))
+		}
+	}
+}
+
+// replaceGateways disconnects outageCount gateways for good, one in each round. After each outage but the last, the holder uploads through a new one.
+// If hasCopy is set, each new gateway has the holder's blocks, and announces them as its own upload.
+func (f gatewayFleet) replaceGateways(outageCount int, hasCopy bool) {
+	gateway := f.gateway
+	f.connect(f.tablet, f.near)
+	f.tablet.expectNotReadyFor(3 * time.Second)
+	for index := range outageCount - 1 {
+		f.disconnectNode(gateway)
+		if gateway = f.addNode(fmt.Sprint("gateway ", index), false); hasCopy {
+			gateway.copyLog(f.holder)
+			gatewayFleet{splitFleet: f.splitFleet, holder: gateway}.resumeStalledUpload(f.near)
+		} else {
+			f.connect(gateway, f.near)
+			f.tablet.expectNotReadyFor(3 * time.Second)
+			f.resumeStalledUpload(gateway)
+		}
+		f.tablet.expectNotReadyFor(25 * time.Second)
+	}
+	f.disconnectNode(gateway)
+	f.resumeStalledUpload(f.far)
+	f.runFor(time.Minute)
+}
+
+func TestReplacedDiskFollowsAnUploadAcrossGatewayOutages(t *testing.T) {
+	t.Parallel()
+	for name, hasCopy := range map[string]bool{"forwarded": false, "copied": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newGatewayFleet(t)
+			f.replaceGateways(5, hasCopy)
+			f.tablet.expectNotReadyFor(time.Second)
+			f.disconnectNode(f.holder)
+			f.connect(f.far, f.holder)
+			f.expectTabletReadyWithKey("site/2999")
+		})
+	}
+}
+
+func TestKnownFaultSixthGatewayOutageEndsTheUploadBarrier(t *testing.T) {
+	t.Parallel()
+	f := newGatewayFleet(t)
+	f.replaceGateways(6, false)
+	knownfault.ExpectFailure(t, f.tablet.State() != StateReady, "the tablet is ready without site/2999 while its holder uploads it")
+}
+
+func TestUploadsAfterTheAwaitedOneCauseNoFurtherRound(t *testing.T) {
+	t.Parallel()
+	f := newSplitFleet(t, false)
+	holder, uplink := f.startUploadOfShownWrites(f.near)
+	f.connect(f.tablet, f.near)
+	f.tablet.expectNotReadyFor(2 * time.Second)
+	// The first interruption precedes the answer to the probe, so only the second one names the holder's heads.
+	uplink = f.moveUpload(uplink, holder, f.far, 2)
+	f.tablet.expectNotReadyFor(20 * time.Second)
+	uplink = f.moveUpload(uplink, holder, f.near, 2)
+	other := gatewayFleet{splitFleet: f, holder: f.addNode("other", false)}
+	other.holder.write("unrelated", 3000)
+	other.resumeStalledUpload(f.far)
+	f.tablet.expectNotReadyFor(25 * time.Second)
+	uplink.bytesPerStep = 0
+	f.disconnectNode(other.holder)
+	other.resumeStalledUpload(f.near)
+	f.expectTabletReadyWithKey("site/2999")
+}
