@@ -25,7 +25,7 @@ const (
 	relayBacklogTimeout = 2 * deliveryTimeout
 	// gapSettleTime is how long a peer must fail to read a block before its target is unreachable. It covers several probes.
 	gapSettleTime = backoff.ConvergenceTime / 20
-	// minRefusalDuration is how long refusals of state must recur before a replaced disk stops waiting. It is below download.MaxRetryDelay.
+	// minRefusalDuration is how long refusals of state must recur before a node stops waiting for it. It is below download.MaxRetryDelay.
 	minRefusalDuration = deliveryTimeout
 )
 
@@ -164,10 +164,11 @@ func getLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time
 
 // isBlockedByGap reports whether, by the peer's own word, only blocks that it cannot send keep its heads from being merged.
 // Each head is stored or is such a block, no peer offers an awaited block, and the peer has refused the state that its holes need.
-// If awaitsState is set, a block that it cannot read needs that refusal too, and the refusals must span minRefusalDuration.
-// A single one proves nothing: the peer also refuses if it can read the block again.
+// If awaitsState is set, a block that it cannot read needs that refusal too. The refusals must span minRefusalDuration.
+// A single one proves nothing: the peer also refuses if it can read the block again, or has lost the view of the download.
 func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref, awaitsState bool) bool {
 	r, g := s.replica, &s.gaps
+	awaitsState = awaitsState || len(g.pruned) > 0
 	isSettled := func(ref block.Ref) bool {
 		record := r.gaps.records[ref]
 		return record.attempts > 0 && now.Sub(record.since) >= gapSettleTime &&
@@ -178,7 +179,7 @@ func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref, awaitsState b
 	}
 	// A state that this node has refused as inexact is in reach, through a relay or an operator's command.
 	hasRefused := s.snapshot.refusals.HasFailed() && r.upgrade.refusals[s.peer.Name] == nil
-	if (awaitsState || len(g.pruned) > 0) && !hasRefused || g.answeredProbeAt.Before(r.gaps.changedAt) || r.store.View().IsSweeping {
+	if awaitsState && !hasRefused || g.answeredProbeAt.Before(r.gaps.changedAt) || r.store.View().IsSweeping {
 		return false
 	}
 	isOffering := func(other *Session) bool { return len(other.gaps.readable) > 0 && len(other.gaps.pruned) == 0 }

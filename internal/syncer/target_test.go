@@ -36,6 +36,28 @@ func TestNewDeviceWaitsForStateThatCrossesAGap(t *testing.T) {
 	}
 }
 
+// A sender also refuses for a transient cause, such as a prune under its view. The next request then succeeds.
+func TestNewDeviceWaitsForAPrunedPeerThatRefusesItsStateOnce(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	withholding, pruned, tablet := network.addNode("withholding", true), network.addNode("pruned", true), network.addNode("tablet", false)
+	withholding.write("order", 10)
+	pruned.copyLog(withholding)
+	pruned.pruneLog()
+	withholding.SetFaults([]block.Hash{withholding.readLink(8).Hash}, false)
+	pruned.withholdsState.Store(true)
+	tablet.replaceDisk(StateJoining)
+	network.connect(tablet, withholding)
+	network.maintainFor(time.Second)
+	end := network.connect(tablet, pruned)
+	network.maintainUntil(30*time.Second, "the pruned relay has refused its state", end.peer.snapshot.refusals.HasFailed)
+	pruned.withholdsState.Store(false)
+	network.maintainUntil(30*time.Second, "the tablet is ready", func() bool { return tablet.State() == StateReady })
+	if !tablet.hasKey("order/9") {
+		t.Error("the tablet is ready without order/9, which the pruned relay can send as state")
+	}
+}
+
 // The neighbour cannot tell whether it has the blocks below the gap, so the tablet must neither guess nor serve without its state.
 func TestNewDeviceCrossesAFormat1GapBehindAPeersLegacyHorizon(t *testing.T) {
 	t.Parallel()
