@@ -6,9 +6,10 @@
 
 **Cause.** Only a relay asked whether the block of a cursor still exists.
 
-**Fix.** A tablet asks its peers too. Its relay answers the new predicate `absent` with the result of its own probe, and a tablet on the route forwards it.
+**Fix.** A tablet asks its peers too. Its relay answers the new predicate `absent` with the result of its own probe, and so does a tablet on the route.
 
-**Failed attempt.** The first version asked the relay only whether it had merged the block. A tablet of a cut-off relay then answered 410 where it is only behind, and the relay answers 504.
+**Failed attempts.** The first version asked the relay only whether it had merged the block. A tablet of a cut-off relay then answered 410 where it is only behind, and the relay answers 504.
+In the second, a tablet on the route only forwarded the query. A model tester got a false 410 for a block that this tablet was still sending: `cases/gateway_hides_feed_cursor_block.py`.
 
 **Cost and limits.** One query per peer every 2 s while such a request waits. An earlier release refuses the predicate, so the tablet answers 504 until its route is upgraded.
 

@@ -11,7 +11,7 @@ import (
 // ProbeRelays asks about a block that this node lacks. The result is closed if wire.PredicateAbsent holds for it.
 func (r *Replica) ProbeRelays(ref block.Ref) (isAbsent <-chan struct{}) {
 	result := make(chan struct{})
-	r.probeAbsence(ref, func(isAbsent bool) {
+	r.probeAbsence(ref, nil, wire.MaxRouteLength, func(isAbsent bool) {
 		if isAbsent {
 			close(result)
 		}
@@ -19,22 +19,24 @@ func (r *Replica) ProbeRelays(ref block.Ref) (isAbsent <-chan struct{}) {
 	return result
 }
 
-// answerAbsence evaluates wire.PredicateAbsent on a relay. It takes the mutex itself.
+// answerAbsence evaluates wire.PredicateAbsent. It takes the mutex itself.
 func (s *Session) answerAbsence(query *wire.Query) {
-	if len(query.Refs) != 1 {
+	if len(query.Refs) != 1 || query.HopLimit == 0 {
 		s.queueUnlocked(query.Refuse())
 		return
 	}
-	s.replica.probeAbsence(query.Refs[0], func(isAbsent bool) { s.queue(&wire.Answer{RequestID: query.RequestID, Bits: []bool{isAbsent}}) })
+	s.replica.probeAbsence(query.Refs[0], s, query.HopLimit-1, func(isAbsent bool) {
+		s.queue(&wire.Answer{RequestID: query.RequestID, Bits: []bool{isAbsent}})
+	})
 }
 
 // probeAbsence takes the mutex itself, and calls finish once, under it. This node and each asked peer must be ready and lack the block.
-// A relay asks every connected relay, and learns nothing if it knows others and reaches none. A tablet asks every peer, and needs a relay's result.
-func (r *Replica) probeAbsence(ref block.Ref, finish func(isAbsent bool)) {
+// A relay asks every connected relay, and learns nothing if it knows others and reaches none. A tablet asks every peer but asker, and needs a relay's result.
+func (r *Replica) probeAbsence(ref block.Ref, asker *Session, hopLimit uint64, finish func(isAbsent bool)) {
 	isAbsent := r.State() == StateReady && !r.isStored(ref) && !r.isMerged(ref)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	peers := slices.DeleteFunc(slices.Clone(r.sessions), func(s *Session) bool { return r.config.IsRelay && !s.peer.IsRelay })
+	peers := slices.DeleteFunc(slices.Clone(r.sessions), func(s *Session) bool { return s == asker || r.config.IsRelay && !s.peer.IsRelay })
 	leadsToRelay := func(s *Session) bool { return s.peer.IsRelay || s == r.upstream }
 	isUnavailable := func(s *Session) bool {
 		return s.hasFailed || !s.offer.hasAnnouncement || s.offer.latest.State != StateReady || len(s.queries.open) >= maxOpenQueries/2
@@ -56,7 +58,7 @@ func (r *Replica) probeAbsence(ref block.Ref, finish func(isAbsent bool)) {
 	for _, s := range peers {
 		query := &wire.Query{Predicate: wire.PredicateMerged, Refs: []block.Ref{ref}}
 		if !r.config.IsRelay && leadsToRelay(s) {
-			query.Predicate, query.HopLimit = wire.PredicateAbsent, wire.MaxRouteLength
+			query.Predicate, query.HopLimit = wire.PredicateAbsent, hopLimit
 		}
 		s.sendQuery(query, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
 			recordResult(!answer.IsRefused && answer.Bits[0] == (query.Predicate == wire.PredicateAbsent))

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/norvane/dagkv/internal/store"
 )
 
 func TestProbeOfATabletNeedsTheDenialOfARelay(t *testing.T) {
@@ -45,4 +47,10 @@ func TestProbeOfATabletNeedsTheDenialOfARelay(t *testing.T) {
 	relay.copyLog(writer)
 	requireAbsence(gateway, false, "its relay has the block")
 	requireAbsence(tablet, false, "the relay behind its gateway has the block")
+
+	writer.write("unsent", 1)
+	gateway.SetFaults(store.ListHashes(writer.store.GetLatestView().Heads), false)
+	gateway.copyLog(writer)
+	ref = writer.store.View().Heads[0].Ref()
+	requireAbsence(tablet, false, "only its gateway has the block")
 }

@@ -110,9 +110,9 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 		s.queueMergedAnswer(now, answer)
 	case query.Predicate == wire.PredicateOnRelay && r.config.IsRelay:
 		s.answerRelayQuery(query)
-	case query.Predicate == wire.PredicateAbsent && r.config.IsRelay:
+	case query.Predicate == wire.PredicateAbsent:
 		s.answerAbsence(query)
-	case query.Predicate == wire.PredicateOnRelay, query.Predicate == wire.PredicateAbsent:
+	case query.Predicate == wire.PredicateOnRelay:
 		s.forwardQuery(query)
 	case query.Predicate == wire.PredicateContinued:
 		s.answerContinuation(query)

@@ -27,7 +27,7 @@ const (
 	PredicateInSnapshot
 	// PredicateContinued holds if hashes prove that the block's writer has continued after it. A node without that proof forwards it.
 	PredicateContinued
-	// PredicateAbsent holds for one block that a ready relay and all relays connected to it lack. A tablet forwards it.
+	// PredicateAbsent holds for one block that a ready relay and all relays connected to it lack, as do the tablets on the route and their peers.
 	PredicateAbsent
 )
 
