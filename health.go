@@ -81,8 +81,8 @@ func deriveSyncHealth(status Status, now time.Time) Health {
 		if status.PrunedBlocks > 0 {
 			action = "Connect a peer that has caught up, which a pruned node needs for the rebuild. " + action
 		}
-		if status.DiskFull {
-			action = "Free space on the disk, which the rebuild needs. " + action
+		if status.DiskFull || status.PrunedBlocks > 0 && status.UnreplicatedBlocks > 0 {
+			action = "Free space on the disk if it is low, since the rebuild waits for room. " + action
 		}
 		return Health{HealthStorageError, SeverityError, status.StorageError, action}
 	case status.StorageError != "":

@@ -9,11 +9,12 @@ It then served and uploaded nothing until space was freed. In some runs the salv
 
 **Fix.** A rebuild that needs a peer waits until a catch-up would be admitted, counting the space that the rebuild frees. The node serves its intact keys and uploads meanwhile, and its health asks for space.
 
-**Failed attempt.** The first fix did not count that the rebuild writes the unreplicated blocks again. A tablet that had filled its own disk with 80 MB of offline writes still stranded them.
+**Failed attempts.** The first fix did not count that the rebuild writes the unreplicated blocks again. A tablet that had filled its own disk with 80 MB of offline writes still stranded them.
+The second subtracted their size. That estimate became true in mid-upload, and stranded the last third on a slower link. So a pruned node with unreplicated writes now rebuilds only with room for twice its log besides the reserve.
 
 **Rejected.** Waiting for every upload, whatever the space, could block a rebuild for good, since the damage may end each session.
 
-**Cost and limits.** The index is only an estimate of the state's size, so a rebuild that would just have fitted can wait for free space. An unpruned node with an intact log rebuilds at once, as before.
+**Cost and limits.** The index is only an estimate of the state's size, so a rebuild that would just have fitted can wait for free space. So does one whose damage ends each upload. An unpruned node with an intact log rebuilds at once, as before.
 An index that does not open is rebuilt at the start, whatever the space. The tester stranded the same backlog that way, and it stays a known issue: `cases/unopened_index_strands_offline_backlog.py`, which failed in 8 of 8 runs.
 
-**Tests.** `TestRebuildWaitsForRoomToCatchUp`, `cases/running_rebuild_fills_low_disk.py`, `cases/rebuild_strands_offline_backlog.py`.
+**Tests.** `TestRebuildWaitsForRoomToCatchUp`, `cases/running_rebuild_fills_low_disk.py`, `cases/rebuild_strands_offline_backlog.py`, `cases/rebuild_strands_end_of_backlog.py`.
