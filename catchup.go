@@ -16,7 +16,7 @@ import (
 // A peer that is still connected then has every earlier block of this node, whoever wrote it, so the node can be wiped.
 // That includes this device's own staged and kept writes, unless it has written their keys again.
 // It fails with ErrDamaged while a discarded index has values that StagedWrites would rescue.
-// While a relay is connected, that peer is a relay. While the node is offline, it waits until ctx ends.
+// If a relay is connected at any time of the check, that peer is a relay. While the node is offline, it waits until ctx ends.
 func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
 		var target catchUpTarget

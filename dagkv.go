@@ -148,6 +148,7 @@ func Open(options Options) (*Node, error) {
 		return nil, errors.Join(err, n.Close())
 	}
 	n.tasks.Go(n.runRebuilds)
+	n.tasks.Go(n.verifySuspectIndex)
 	return n, nil
 }
 

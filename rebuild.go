@@ -68,6 +68,15 @@ func (n *Node) runRebuilds() {
 	}
 }
 
+// verifySuspectIndex finds the damage of an earlier run again, or clears the suspicion.
+func (n *Node) verifySuspectIndex() {
+	for first := n.getRun().store; first.IsIndexSuspect() && !first.HasDamagedIndex(); {
+		if _, err := n.Verify(n.closing); err != nil && !n.sleep(maxResumeDelay) {
+			return
+		}
+	}
+}
+
 // rebuildIndex starts the run that follows stopped.
 func (n *Node) rebuildIndex(stopped *replicaRun) error {
 	return stopped.store.Rebuild(n.closing, func(rebuilt *store.Store) error {

@@ -13,10 +13,15 @@
 **Fix.** The answer has a flag, which denies the check. A node sets it while it knows of damage, and, for a relay that asks, while it fills a hole with blocks that the asker has not refused.
 A repair that every peer refuses is given up after 20 s, or ends in a rebuild.
 
+**Gaps of that fix.** Another model tester passed the check in two more ways:
+
+- A restart of a pruned relay forgot its index damage. The empty file `index/SUSPECT` now makes the next start verify the index, and sets the flag until then. Taking the file for proof would discard an index after a passing fault.
+- A cut of 1 s between the relays let a tablet's answer count. A check now remembers the relays that it has seen, so one that has left for good ends it only by its timeout; a new check accepts a tablet.
+
 **Rejected.** Comparing the announced counts of unstored blocks would wait for ever on a peer with a retention, or on a block that is lost for good.
 
 **Cost and limits.** One optional field. The check waits for any repair or rebuild of the peer, also one that does not concern this node's data, so it does not end while the only peer's disk refuses the repair.
 A peer of an earlier release does not set the flag, and no peer can report damage that it has not found yet.
 
-**Tests.** `TestCopyCheckWaitsForTheRepairOfThePeer`, `TestCopyCheckRejectsAPeerWithADamagedIndex`, `TestCopyCheckOfARelayWaitsForTheFillOfItsPeer`,
-and the cases `until_current_trusts_damaged_relay`, `until_current_trusts_damaged_index` and `until_current_ignores_only_history`.
+**Tests.** `TestCopyCheckWaitsForTheRepairOfThePeer`, `TestCopyCheckRejectsAPeerWithADamagedIndex`, `TestCopyCheckRejectsASuspectIndexUntilItsVerification`, `TestCopyCheckOfARelayWaitsForTheFillOfItsPeer`,
+and the cases `until_current_trusts_damaged_relay`, `until_current_trusts_damaged_index`, `until_current_trusts_restarted_damaged_index`, `until_current_falls_back_to_tablet` and `until_current_ignores_only_history`.

@@ -114,6 +114,9 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 	if s.View().SnapshotCount != view.SnapshotCount {
 		return Verification{}, errors.New("a snapshot was installed during the verification: run it again")
 	}
+	if err == nil {
+		s.clearIndexSuspicion()
+	}
 	return result, err
 }
 

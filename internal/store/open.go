@@ -72,6 +72,9 @@ func (s *Store) start(ctx context.Context) error {
 	if err == nil {
 		err = s.openFiles(ctx)
 	}
+	if err == nil {
+		s.loadIndexSuspicion()
+	}
 	if err != nil {
 		return err
 	}

@@ -190,6 +190,7 @@ type Store struct {
 	// hasClosedFiles is set by Close and Rebuild.
 	hasClosedFiles bool
 	hasOrphans     atomic.Bool
+	isIndexSuspect atomic.Bool
 	// hasUnreadableOrphans says that a read of the orphan files has skipped a bad sector.
 	hasUnreadableOrphans atomic.Bool
 	// disposableNames has the arguments of OpenDisposableDirectory as its keys.

@@ -17,8 +17,10 @@ type CopyCheck struct {
 	heads   []block.Ref
 	// unmerged are blocks that are not merged here, so no head proves them.
 	unmerged []block.Ref
-	// Replica.mutex guards proofs and their fields.
+	// Replica.mutex guards proofs, their fields and relayNames.
 	proofs map[*Session]*copyProof
+	// relayNames are the relays that have been connected at a Poll.
+	relayNames []string
 }
 
 // copyProof is the progress of a CopyCheck on one session.
@@ -40,14 +42,19 @@ func (r *Replica) NewCopyCheck(unmerged ...block.Ref) *CopyCheck {
 }
 
 // Poll sends the queries that are due, and reports whether the proof is complete. Call it after each tick.
-// While a relay is connected only a relay counts, since the operator may retire the other tablets of a site too.
+// Once a relay has been connected only a relay counts, until it is revoked, since the operator may retire the other tablets of a site too.
 func (c *CopyCheck) Poll(now time.Time) bool {
 	r := c.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	maps.DeleteFunc(c.proofs, func(s *Session, _ *copyProof) bool { return s.hasFailed })
 	isUsable := func(s *Session) bool { return !s.hasFailed && !r.isRevoked(s.peer.Name) }
-	hasRelay := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.peer.IsRelay && isUsable(s) })
+	for _, s := range r.sessions {
+		if s.peer.IsRelay && isUsable(s) && !slices.Contains(c.relayNames, s.peer.Name) {
+			c.relayNames = append(c.relayNames, s.peer.Name)
+		}
+	}
+	hasRelay := slices.ContainsFunc(c.relayNames, func(name string) bool { return !r.isRevoked(name) })
 	view := r.store.View()
 	for _, s := range r.sessions {
 		// Heads prove their ancestors only within one lineage: an inexact replica may have merged them without a forked block.
@@ -109,7 +116,7 @@ func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyP
 // A tablet keeps no history, so only a relay is told of a fill, and only until it has refused the missing blocks.
 func (s *Session) needsMergedBlocks() bool {
 	r := s.replica
-	if r.store.CountDamaged() > 0 || r.store.HasDamagedIndex() {
+	if r.store.CountDamaged() > 0 || r.store.HasDamagedIndex() || r.store.IsIndexSuspect() {
 		return true
 	}
 	return s.peer.IsRelay && r.keepsAllHistory() &&

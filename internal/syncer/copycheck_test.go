@@ -39,6 +39,8 @@ func TestCopyCheckNeedsAnswerOfConnectedRelay(t *testing.T) {
 	network.revoked = []string{"neighbour"}
 	relayEnd.close(errors.New("cut"))
 	network.requireIncompleteCheck(check, "the relay has disconnected")
+	network.revoked = nil
+	network.requireIncompleteCheck(check, "only a tablet is left of the peers that the check has seen")
 }
 
 func TestCopyCheckCoversEveryHead(t *testing.T) {
@@ -91,6 +93,28 @@ func TestCopyCheckRejectsAPeerWithADamagedIndex(t *testing.T) {
 	relay.damageIndex()
 	network.connect(tablet, relay)
 	network.requireIncompleteCheck(tablet.NewCopyCheck(), "the relay's rebuild will discard its copy")
+}
+
+func TestCopyCheckRejectsASuspectIndexUntilItsVerification(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.write("report", 500)
+	relay.copyLog(tablet)
+	relay.pruneLog()
+	relay.damageIndex()
+	relay.close()
+	relay.open()
+	network.connect(tablet, relay)
+	check := tablet.NewCopyCheck()
+	network.requireIncompleteCheck(check, "the relay's previous run has found damage")
+	_, err := relay.store.Verify(t.Context())
+	requireNoError(t, err)
+	network.runUntil(5*time.Second, "the intact index completes the check", func() bool { return check.Poll(network.now) })
+	relay.close()
+	if relay.open(); relay.store.IsIndexSuspect() {
+		t.Error("IsIndexSuspect = true after a verification and a restart")
+	}
 }
 
 func TestCopyCheckOfARelayWaitsForTheFillOfItsPeer(t *testing.T) {
