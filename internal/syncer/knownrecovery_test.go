@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
@@ -29,4 +30,25 @@ func TestKnownFaultOverwrittenLastFormat1WriteIsReissued(t *testing.T) {
 	tablet.waitUntilReady()
 	network.maintainUntil(time.Minute, "the tablet has no orphans", func() bool { return !tablet.store.HasOrphans() })
 	knownfault.ExpectFailure(t, len(tablet.listVersions("key/9")) < 2, "an overwritten value returns as a conflict")
+}
+
+// The fork makes every block of the writer in the hole ambiguous, also the one that both branches share.
+func TestKnownFaultRebuiltCloneReissuesAnOverwrittenWrite(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addAuthor()
+	relay.writeForeign("pruned")
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	tablet.write("shared", 1)
+	relay.copyLog(tablet)
+	relay.writeBlock(block.Dot{Writer: tablet.readLink(2).Dot.Writer, Sequence: 2}, 1<<45, "other-branch")
+	tablet.write("own", 1)
+	relay.writeForeign("shared/0")
+	relay.pruneLog()
+	tablet.restartWithRebuild()
+	network.connect(tablet, relay)
+	tablet.waitUntilReady()
+	network.maintainUntil(time.Minute, "the relay has both branches", func() bool { return relay.hasKey("own/0") && !tablet.store.HasOrphans() })
+	knownfault.ExpectFailure(t, relay.countVersions("shared/0") < 2, "an overwritten value returns as a conflict")
 }
