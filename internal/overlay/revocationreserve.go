@@ -69,20 +69,26 @@ func (o *Overlay) addUnsavedEntries(entries [][]byte) error {
 	return o.loadForeignRevocations(foreign)
 }
 
-// listForeignUnsavedEntries returns the entries of reserveFileName and the marker files, unless the CA of credentials has signed one.
+// listForeignUnsavedEntries returns the entries of reserveFileName and the marker files that the CA of credentials has not signed.
+// A disk that stays full across a change of CA has entries of both.
 func listForeignUnsavedEntries(stateDirectory string, credentials *identity.Credentials) [][]byte {
 	entries, _ := listMarkers(stateDirectory) // Start reports both errors.
 	content, _ := os.ReadFile(filepath.Join(stateDirectory, reserveFileName))
 	entries = append(entries, identity.SplitRevocations(content)...)
-	for _, raw := range entries {
-		if len(entries) == 1 {
-			raw = credentials.RepairRevocation(raw) // Nothing else tells damage to the only entry from a change of CA.
-		}
-		if _, err := credentials.VerifyRevocation(raw); err == nil {
-			return nil
-		}
+	isValid := func(raw []byte) bool {
+		_, err := credentials.VerifyRevocation(raw)
+		return err == nil
 	}
-	return entries
+	unverified := slices.DeleteFunc(slices.Clone(entries), isValid)
+	if len(unverified) > 1 && len(unverified) == len(entries) {
+		return unverified
+	}
+	// Nothing but a repair tells damage to the only entry, or to one beside a valid entry, from a change of CA.
+	repairCount := 0
+	return slices.DeleteFunc(unverified, func(raw []byte) bool {
+		repairCount++
+		return repairCount <= maxRepairCount && isValid(credentials.RepairRevocation(raw))
+	})
 }
 
 // trimReservePadding cuts content after the last intact one of its entries, so that damaged padding counts as free space.

@@ -128,3 +128,46 @@ func TestFullDiskKeepsEachReceivedRevocationAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestUnsavedRevocationOfTheNewAuthorityHidesNoEarlierOne(t *testing.T) {
+	t.Parallel()
+	for name, hasReserve := range map[string]bool{"reserve": true, "marker": false} {
+		t.Run(name, func(t *testing.T) {
+			fleet, newFleet := newTestFleet(t), newTestFleet(t)
+			relay := fleet.startNode("relay", identity.RoleRelay)
+			if !hasReserve {
+				removeReserve(t, relay)
+			}
+			stopWithUnsavedRevocation(t, fleet, relay, "retired")
+			added := newFleet.revokeNames("stolen")
+			if hasReserve {
+				editFile(t, relay.getStatePath(reserveFileName), func(content []byte) []byte {
+					copy(content[len(trimReservePadding(content, identity.SplitRevocations(content))):], added)
+					return content
+				})
+			} else {
+				requireNoError(t, os.WriteFile(relay.getStatePath(getMarkerName(identity.SplitRevocations(added)[0])), nil, 0o600))
+			}
+			credentials := identitytest.LoadCredentials(t, newFleet.Enroll(t, "relay", identity.RoleRelay))
+			if names := ListPreviouslyRevoked(relay.settings.StateDirectory, credentials); !slices.Equal(names, []string{"retired"}) {
+				t.Errorf(`ListPreviouslyRevoked = %q, expected only "retired"`, names)
+			}
+		})
+	}
+}
+
+func TestDamagedReserveEntryBesideAValidOneIsNoChangeOfAuthority(t *testing.T) {
+	t.Parallel()
+	fleet := newTestFleet(t)
+	relay := fleet.startNode("relay", identity.RoleRelay)
+	stopWithUnsavedRevocation(t, fleet, relay, "depot-1")
+	editFile(t, relay.getStatePath(reserveFileName), func(content []byte) []byte {
+		raw := identity.SplitRevocations(content)[0]
+		raw[strings.Index(string(raw), "depot-1")+len("depot-")] = '3'
+		copy(content, append(identity.EncodeRevocations(identity.Revocation{Raw: raw}), fleet.revokeNames("stolen")...))
+		return content
+	})
+	if names := ListPreviouslyRevoked(relay.settings.StateDirectory, relay.settings.Credentials); len(names) > 0 {
+		t.Errorf("ListPreviouslyRevoked = %q, expected no name from a damaged entry", names)
+	}
+}
