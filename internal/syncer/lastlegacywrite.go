@@ -63,7 +63,7 @@ func (r *Replica) findLegacyWriteOnPeers(ref block.Ref) (isOnPeer, isFinal bool)
 func (s *Session) sendLegacyWriteQuery(ref block.Ref) {
 	r, inquiry := s.replica, s.replica.lastLegacyWrite
 	query := &wire.Query{Predicate: wire.PredicateMerged, Refs: []block.Ref{ref}}
-	if s.peer.IsRelay || s == r.upstream {
+	if s.peer.IsRelay || s == r.upstream && r.tree.ReachesRelay() {
 		query.Predicate, query.HopLimit = wire.PredicateOnRelay, wire.MaxRouteLength
 	}
 	inquiry.isPending[s] = true
