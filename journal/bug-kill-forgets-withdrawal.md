@@ -12,4 +12,4 @@
 
 **Cost.** Two writes of 2 KiB with an fsync per refuting message, of which one delays that session. A kill just after the peer has regained the blocks can count them as unreplicated until the next connection.
 
-**Test.** `TestRestartBeforeMaintenanceKeepsAWithdrawal`. It closes the replica without a step of maintenance; no case kills a real process in that window.
+**Test.** `TestRestartBeforeMaintenanceKeepsAWithdrawal`. It closes the replica without a step of maintenance. The writes of earlier runs needed [a further fix](bug-kill-omits-earlier-runs.md).

@@ -74,6 +74,35 @@ func (r *Replica) dropUnsavedConfirmations(counts []peerCount) {
 	})
 }
 
+// listPresumedCounts returns a count of 0 for the peer's earlier confirmations if counts shows that it has no block of the newest confirmed writer.
+// The peer's real counts replace them, but take a round trip that a disconnect or a kill can prevent. It takes the mutex itself.
+func (s *Session) listPresumedCounts(counts []peerCount) (presumed []peerCount) {
+	r := s.replica
+	if !slices.ContainsFunc(counts, func(count peerCount) bool { return count.Count == 0 }) {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	view, known := r.store.GetLatestView(), slices.Concat(counts, r.listPeerCounts())
+	outbox := r.applyRefutations(view).Outbox
+	index := outbox.FindNewestConfirmed()
+	if index < 0 || !containsWriter(counts, outbox[index].GetWriter()) {
+		return nil
+	}
+	for ; index >= 0; index = outbox[:index].FindNewestConfirmed() {
+		zero := peerCount{store.ContextEntry{Writer: outbox[index].GetWriter()}, s.peer.Name, s.peer.IsRelay}
+		// A peer with one block of a writer has all blocks of the earlier ones.
+		isHeld := slices.ContainsFunc(known, func(count peerCount) bool { return count.Writer == zero.Writer && count.Count > 0 })
+		if isHeld || withdrawRefuted(view, outbox[index], []peerCount{zero}).Peer.Count > 0 {
+			break
+		}
+		if !containsWriter(counts, zero.Writer) {
+			presumed = append(presumed, zero)
+		}
+	}
+	return presumed
+}
+
 // listNewRefutations returns those of counts that withdraw a confirmation of view.
 func listNewRefutations(view *store.View, counts []peerCount) []peerCount {
 	return slices.DeleteFunc(slices.Clone(counts), func(count peerCount) bool {

@@ -55,8 +55,8 @@ func (r *Replica) verifyCount(entry store.OutboxEntry, count peerCount) (store.O
 	return confirmed.WithHolder(count.peerName, entry), err
 }
 
-// recordCounts keeps the peer's latest count of each writer. Those that refute a confirmation outlast the session. It needs Replica.mutex.
-func (s *Session) recordCounts(counts []peerCount) {
+// recordCounts keeps the peer's latest count of each writer. Those of counts and presumed that refute a confirmation outlast the session. It needs Replica.mutex.
+func (s *Session) recordCounts(counts, presumed []peerCount) {
 	r, outbox := s.replica, s.replica.store.GetLatestView().Replication.Outbox
 	// A pending withdrawal may rely on the count of a writer that is no longer listed.
 	s.confirm.counts = append(slices.DeleteFunc(s.confirm.counts, func(earlier peerCount) bool {
@@ -66,6 +66,7 @@ func (s *Session) recordCounts(counts []peerCount) {
 	if containsWriter(counts, r.carryover.holderCountWaits[s.peer.Name].writer) {
 		delete(r.carryover.holderCountWaits, s.peer.Name)
 	}
+	counts = slices.Concat(counts, presumed)
 	r.dropUnsavedConfirmations(counts)
 	for _, count := range counts {
 		if entry, _ := outbox.Find(count.Writer); r.updateRefutation(entry, count) {

@@ -473,3 +473,32 @@ func TestWithdrawalIncludesPrunedWritesOfEvictedWritersAfterARebuild(t *testing.
 		}
 	}
 }
+
+// The relay is restored to a backup with the writes of the first keptRunCount of 20 runs.
+func TestFirstCountOfAWipedPeerWithdrawsTheWritesOfAllRuns(t *testing.T) {
+	t.Parallel()
+	for _, keptRunCount := range []uint64{0, 10} {
+		network := newTestNetwork(t)
+		relay, backup, tablet := network.addNode("relay", true), network.addNode("backup", true), network.addNode("tablet", false)
+		for run := range uint64(20) {
+			if run == keptRunCount {
+				backup.copyLog(tablet)
+			}
+			tablet.restart()
+			tablet.write("key", 3)
+		}
+		tablet.waitForConfirmation(relay)
+		relay.replaceDisk(StateReady)
+		relay.copyLog(backup)
+		tablet.withholdFrom(relay.store.View().End)
+		network.connect(tablet, relay)
+		network.runUntil(time.Minute, "the tablet has the relay's count", func() bool { return len(tablet.upload.refutations) > 0 })
+		tablet.restart()
+		network.maintainFor(time.Second)
+		tablet.requireUnreplicated(60)
+		tablet.withholdFrom(relay.store.View().End)
+		network.connect(tablet, relay)
+		network.maintainFor(3 * time.Second)
+		tablet.requireUnreplicated(60 - 3*keptRunCount)
+	}
+}
