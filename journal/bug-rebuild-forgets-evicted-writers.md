@@ -13,7 +13,7 @@
 | One total in `OUTBOX` | A salvage can evict a writer a second time, which would count it twice at each rebuild. |
 | Restore the entries to the index | The detection of forks reads them too, and the rebuilt index lacks the hashes that they claim. |
 
-**Wrong guess.** The known fault's test expected 20 blocks, and the fix gives 21. The salvage returns the writer of the genesis block to the outbox, where a revocation counts that block.
+**Wrong guess.** The known fault's test expected 20 blocks, and the fix gives 21. The test's harness writes the genesis block again into the emptied store, so its writer returns to the outbox, where a revocation counts that block.
 Omitting it was tried and undone: `TestRevocationWithdrawsAdoptedConfirmations` expects it, and too high a count is safe.
 
 **Limits.** The writes are still omitted if a rebuild precedes the file: under an earlier release, on a disk that has been full since the eviction, or before the next step of maintenance. So they are if damage destroys both the file and the index.

@@ -49,6 +49,7 @@ The README names the test of each. The rows without a number were found after th
 | E56 | A device with modified software can write under any author, and erase keys through an inflated context. | Signed blocks for the author. For the context, a relay would have to take only blocks from tablets, and could then not be refilled by pruned ones; or a proof for each omitted version. Neither was tried. [A relay's history](../docs/security.md#devices-with-modified-software) restores the keys. |
 | E60 | Without BBR, 1% loss makes a catch-up 12 times as slow. | Congestion control in the process, as with QUIC. |
 | | A peer's wipe [withdraws no confirmation](bug-status-trusts-wiped-peer.md) of a forked writer, nor of a pruned write without an entry. | A holder for those confirmations, and a query by hash. |
+| | After [a rebuild has reordered the outbox](bug-rebuild-reorders-outbox.md), a peer's wipe omits some runs. | A salvage that evicts only once it has all entries, in log order. |
 | | An [abandoned HTTP write](bug-abandoned-put-behind-slow-fsync.md) whose close is invisible can overwrite a newer one. | A deadline or a condition from the client, since the node sees an ordinary request. On Windows, a check of the socket. |
 | | A version that an inexact node overwrote [returns as a conflict](bug-overwritten-version-returns-after-adoption.md). | See that entry. |
 | | A mirror that starts with a scan [revives deleted keys](bug-mirror-revives-deleted-keys.md). | A scan that lists tombstones, which such a mirror does not request. |
