@@ -96,7 +96,7 @@ func (s *Session) listPresumedCounts(counts []peerCount) (presumed []peerCount) 
 		if isHeld || withdrawRefuted(view, outbox[index], []peerCount{zero}).Peer.Count > 0 {
 			break
 		}
-		if !containsWriter(counts, zero.Writer) {
+		if !containsWriter(counts, zero.Writer) && outbox[index].Positions.End != 1 { // Every peer has the genesis block.
 			presumed = append(presumed, zero)
 		}
 	}
