@@ -11,7 +11,9 @@ The clone can neither merge its unconfirmed orphans nor take them for merged, an
 **The message is misleading.** A client had submitted that write, to relay0. `acceptReissue` accepts such a reissue only under the salvaged node's current name.
 With the names of a clone's originals accepted as well, the seed passes. The check is unchanged.
 
+**No regression.** The release ca10ffe fails the seed at the same block, and the scripted test shows the conflict there too.
+
 **Why it is open.** No fix was built. To skip the reissue would lose an acknowledged write whenever the block belongs to the clone's own branch, and the state does not tell the two cases apart.
-A question by hash to a relay that stores the block, as for format 1 orphans, would narrow the bug.
+A question by hash to a relay that stores the block, as for format 1 orphans, would narrow the bug. In this seed the clone's only peer is a pruned tablet.
 
 **Test.** `TestKnownFaultRebuiltCloneReissuesAnOverwrittenWrite`. Without the fork, the same steps leave one version.

@@ -7,3 +7,6 @@ tablet1 reports the loss, and reissues its own 610 writes. It may not reissue th
 
 `awaitsOnlyAbandoned` accepts that on every node but the salvaged one. `awaitsOnlyLostBlocks` accepts it there only if the seed has destroyed a block on purpose.
 Without the condition `n != m.salvage.node`, the seed passes with the same trace digest. A correct check would still reject the salvaged node's own staged blocks.
+
+At the failure, all 512 staged blocks have the author `sibling`. The one missing block, 2317f8, is a write of tablet1 that follows the destroyed one, and that tablet1 has given up for its reissue.
+The release ca10ffe fails the seed in the same check, with 947 staged and 2 missing blocks, so this is no regression.
