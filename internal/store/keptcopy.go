@@ -9,7 +9,7 @@ import (
 )
 
 // Small kept packs share a table block with the keys that a start reads, so the damage that causes a rebuild often destroys them.
-// A file therefore has a second copy of this device's unplaced blocks. Only a rebuild that cannot read all packs uses it.
+// A file therefore has a second copy of this device's unplaced blocks. Only a cut of the log, or a rebuild that cannot read all packs, uses it.
 
 // maxKeptCopyBytes limits the disk space and the time of a rewrite. The copy ends with the pack that reaches it.
 const maxKeptCopyBytes = 4 << 20

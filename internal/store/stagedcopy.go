@@ -16,7 +16,8 @@ import (
 )
 
 // Staged and unplaced blocks are only in the index, and no peer may have the unplaced ones and those of this device. So a file carries them
-// across a rebuild, after which they are kept packs. They are no orphans, which would be reissued and would delay readiness.
+// across a rebuild or a cut of the log, after which they are kept packs.
+// They are no orphans, which would be reissued and would delay readiness.
 
 // rebuildStartBytes covers what a rebuild writes before it has freed any space.
 const rebuildStartBytes = 64 << 10
@@ -87,6 +88,48 @@ func (s *Store) copyStagedOfClosedIndex() error {
 	})
 }
 
+// copyStagedPastDamage precedes a cut of the log. It copies the own blocks that only the records after the replayed ones have staged or kept.
+func (s *Store) copyStagedPastDamage() error {
+	saved, _, err := s.readOutboxFile()
+	if err != nil {
+		return err
+	}
+	// The replay has ended in the segment before that of s.writer.
+	firstSegment := max(s.writer.ID().Number, 1) - 1
+	return s.writeStagedCopy(func(visit packVisitor) error {
+		return s.visitOwnPacks(saved.Join(s.View().Replication.Outbox...), s.filterAbsent(visit), func(visitOwn packVisitor) error {
+			return staging.VisitLoggedPacks(s.files, firstSegment, visitOwn)
+		})
+	})
+}
+
+// filterAbsent returns a visitor that passes each block to visit once, unless it is merged, staged or unplaced. A failed lookup passes the block.
+func (s *Store) filterAbsent(visit packVisitor) packVisitor {
+	var visited blockIDSet
+	return func(p *pack.Pack) error {
+		absent, err := s.selectUnstored(p)
+		if absent == nil || err != nil {
+			return err
+		}
+		if visited == nil {
+			visited = s.listReadableUnplaced()
+		}
+		return visited.filterVisited(visit)(absent)
+	}
+}
+
+func (s *Store) listReadableUnplaced() blockIDSet {
+	unplaced := make(blockIDSet)
+	for cursor := uint64(0); cursor < s.GetUnplacedEnd(); {
+		if p, err := s.ReadUnplaced(&cursor); p != nil && err == nil {
+			for _, hash := range p.Hashes() {
+				unplaced[hash.ID()] = true
+			}
+		}
+	}
+	return unplaced
+}
+
 // writeStagedCopy adds a file with the packs of visitPacks, if there are any. The files of an interrupted rebuild stay, since their index may be gone.
 func (s *Store) writeStagedCopy(visitPacks func(packVisitor) error) error {
 	file := packFileWriter{files: s.getStagedCopyFiles(), id: mergelog.FileID{Number: 1, Kind: mergelog.OrphanFile}}
@@ -152,6 +195,13 @@ func (s *Store) visitUniquePacks(visit packVisitor) (hasLostBlocks bool, err err
 
 // visitIntactOwnPacks visits this device's staged and unplaced blocks that are no orphans, without a lookup in the index. It may repeat blocks.
 func (s *Store) visitIntactOwnPacks(outbox Outbox, visit packVisitor) error {
+	return s.visitOwnPacks(outbox, visit, func(visitOwn packVisitor) error {
+		return staging.VisitIntactPacks(layout.Directory{FS: s.retryFS, Path: s.indexDirectory.Path}, s.files, visitOwn)
+	})
+}
+
+// visitOwnPacks visits this device's blocks that are no orphans, in the second copy of the kept blocks and in the packs of visitPacks.
+func (s *Store) visitOwnPacks(outbox Outbox, visit packVisitor, visitPacks func(packVisitor) error) error {
 	orphans := orphanFilter{store: s, outbox: outbox}
 	var visitError error
 	visitOwn := func(p *pack.Pack) error {
@@ -169,10 +219,10 @@ func (s *Store) visitIntactOwnPacks(outbox Outbox, visit packVisitor) error {
 		visitError = errors.Join(visitError, err)
 		return err
 	}
-	err := errors.Join(
-		visitPackFiles(s.getKeptCopyFiles(), visitOwn),
-		staging.VisitIntactPacks(layout.Directory{FS: s.retryFS, Path: s.indexDirectory.Path}, s.files, visitOwn),
-	)
+	err := visitPackFiles(s.getKeptCopyFiles(), visitOwn)
+	if visitError == nil {
+		err = errors.Join(err, visitPacks(visitOwn))
+	}
 	// Damage must not prevent the rebuild.
 	if visitError != nil || fileutil.IsInconclusive(err) {
 		return err
@@ -212,14 +262,14 @@ func (s *Store) isCertainlyStored(ref block.Ref) (bool, error) {
 	return isStored && err == nil, nil
 }
 
-// restoreStagedCopy durably stores the results of writeStagedCopy as kept packs, and removes them. It precedes the first salvaged file.
+// restoreStagedCopy durably stores the results of writeStagedCopy, and removes them. It precedes the first salvaged file.
 func (s *Store) restoreStagedCopy() error {
 	files, generation := s.getStagedCopyFiles(), s.View().Generation
 	if names, err := files.List(); len(names) == 0 || err != nil {
 		return err
 	}
-	err := visitPackFiles(files, make(blockIDSet).filterVisited(func(p *pack.Pack) error {
-		return s.withGeneration(generation, func() error { return s.addKeptPack(p) })
+	err := visitPackFiles(files, s.filterAbsent(func(p *pack.Pack) error {
+		return s.withGeneration(generation, func() error { return s.restorePack(p) })
 	}))
 	if err = errors.Join(err, s.syncGeneration(generation)); err != nil {
 		return err
@@ -227,12 +277,30 @@ func (s *Store) restoreStagedCopy() error {
 	return s.removeStagedCopy()
 }
 
-// addKeptPack does nothing if blocks are staged: the index is then the one that was copied. The caller holds commitMutex.
-func (s *Store) addKeptPack(p *pack.Pack) error {
-	if area := s.frontier.Staging; area.CountBlocks() == 0 && !area.IsRestaging() {
-		return s.commit(&mergelog.Record{Mutations: area.ListKeptPackMutations(p)}, nil)
+// restorePack adds p as a kept pack. That needs an empty staging area, so it stages p if a cut of the log has left staged blocks,
+// and drops those only if a block of p cannot be staged. The caller holds commitMutex.
+func (s *Store) restorePack(p *pack.Pack) error {
+	if area := s.frontier.Staging; area.CountBlocks() > 0 || area.IsRestaging() {
+		err := s.ingestUnplaced(staging.UnplacedPack{Absent: p})
+		if err == nil {
+			p, err = s.selectUnstored(p)
+		}
+		if p == nil || err != nil {
+			return err
+		}
+		if err := s.dropStaging(); err != nil {
+			return err
+		}
 	}
-	return nil
+	return s.commit(&mergelog.Record{Mutations: s.frontier.Staging.ListKeptPackMutations(p)}, nil)
+}
+
+// selectUnstored returns the blocks of p that are not certainly merged or staged, or nil.
+func (s *Store) selectUnstored(p *pack.Pack) (*pack.Pack, error) {
+	return p.Select(func(i int) bool {
+		isStored, _ := s.isCertainlyStored(p.GetBlockLink(i).Ref())
+		return !isStored
+	})
 }
 
 func (s *Store) removeStagedCopy() error {

@@ -207,3 +207,54 @@ func TestRebuildKeepsKeptBlocksOfOtherDevices(t *testing.T) {
 	requireNoError(t, s.rebuildIndex())
 	s.requireExported(kept)
 }
+
+// The records before the damage leave no block, staged blocks or kept blocks.
+func TestCutOfTheLogKeepsOwnStagedAndKeptBlocks(t *testing.T) {
+	runSeeds(t, 48, func(t *testing.T, random *rand.Rand) {
+		h, disk := generateHistory(t, random, 200), vfs.NewCrashableMem()
+		options := makeTestOptions(disk, 10_000)
+		options.Author = "writer0"
+		s, split := openTestStore(t, options), 10+90*random.IntN(2)
+		stage := func(blocks []*testBlock) {
+			s.deliver(blocks, 1+random.IntN(30))
+			if s.settle(); random.IntN(2) == 0 {
+				s.dropStaged()
+			}
+			if s.settle(); random.IntN(2) == 0 {
+				s.reopen()
+			}
+		}
+		s.deliver(h.blocks[:1], 1)
+		stage(h.blocks[10:split])
+		damagedPosition := s.View().End
+		s.deliver(h.blocks[1:2], 1)
+		stage(h.blocks[split:])
+		expected := s.listExported()
+		s.damagePack(damagedPosition, false)
+		s.close()
+
+		// The recovery itself loses power at a random operation.
+		faulty := &faultyDisk{memory: cloneDurably(t, disk), first: random.Int64N(120), end: 1 << 30}
+		options.FS = faulty.wrap(false)
+		if interrupted, err := Open(options); err == nil {
+			_ = interrupted.Close()
+		}
+		s.options.FS = faulty.losePower()
+		if s.open(); !s.IsRebuilt() {
+			t.Fatal("IsRebuilt = false, expected true")
+		}
+		s.settle()
+		exported, own := s.listExported(), make(blockSet)
+		for index, b := range h.blocks {
+			if own[b.hash] = expected[b.hash] && string(b.Author) == options.Author && len(b.Operations) > 0; own[b.hash] && !exported[b.hash] {
+				t.Fatalf("own block %d is not exported", index)
+			}
+		}
+		if count := s.GetKeptCount() + s.View().StagedCount; count != uint64(len(exported)) {
+			t.Fatalf("%d blocks are kept or staged, expected %d", count, len(exported))
+		}
+		s.deliver(slices.DeleteFunc(slices.Clone(h.blocks), func(b *testBlock) bool { return own[b.hash] }), 20)
+		s.settle()
+		s.requireState(h.mergeBlocks(makeSet(h.blocks)))
+	})
+}

@@ -28,8 +28,17 @@ type intactPacks struct {
 // VisitIntactPacks calls visit for the unmerged blocks of each staged, kept or unplaced pack in the intact table blocks of the index in tables,
 // and in the segments of log. Damage can hide a pack, or the removal of blocks. It changes no file.
 func VisitIntactPacks(tables layout.Directory, log mergelog.Files, visit func(*pack.Pack) error) error {
+	return visitIntactPacks(&tables, log, 0, visit)
+}
+
+// VisitLoggedPacks is VisitIntactPacks for the packs that the segments from firstSegment on have written. It reads no table.
+func VisitLoggedPacks(log mergelog.Files, firstSegment uint64, visit func(*pack.Pack) error) error {
+	return visitIntactPacks(nil, log, firstSegment, visit)
+}
+
+func visitIntactPacks(tables *layout.Directory, log mergelog.Files, firstSegment uint64, visit func(*pack.Pack) error) error {
 	r := intactPacks{log: log, visit: visit, lastRecords: make(map[string]recordAddress), states: make(map[string][]byte)}
-	segments, err := log.ListSegments(0)
+	segments, err := log.ListSegments(firstSegment)
 	if err != nil {
 		return err
 	}
@@ -51,9 +60,11 @@ func VisitIntactPacks(tables layout.Directory, log mergelog.Files, visit func(*p
 	}); err != nil {
 		return err
 	}
-	for _, prefix := range []string{keyspace.UnplacedPack, string(keyspace.StagedPack)} {
-		if err := r.visitTables(tables, prefix); err != nil {
-			return err
+	if tables != nil {
+		for _, prefix := range []string{keyspace.UnplacedPack, string(keyspace.StagedPack)} {
+			if err := r.visitTables(*tables, prefix); err != nil {
+				return err
+			}
 		}
 	}
 	return r.visitMutations(slices.DeleteFunc(segments, func(number uint64) bool { return !hasPacks[number] }), func(address recordAddress, m mergelog.Mutation) error {
