@@ -244,7 +244,8 @@ func readError(response *http.Response) error {
 		return newForeignResponseError(response)
 	}
 	// A gateway's own error can have the same members, with a code that dagkv does not use.
-	if decoded.Error.Unwrap() == nil && decoded.Error.Code != protocol.CodeInternal && response.StatusCode >= http.StatusInternalServerError {
+	if decoded.Error.Unwrap() == nil && (response.StatusCode > http.StatusInternalServerError ||
+		response.StatusCode == http.StatusInternalServerError && decoded.Error.Code != protocol.CodeInternal) {
 		return newForeignResponseError(response)
 	}
 	decoded.Error.StatusCode = response.StatusCode

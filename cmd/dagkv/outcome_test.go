@@ -18,6 +18,7 @@ func TestWriteBehindAFailingProxyMayHaveBeenSaved(t *testing.T) {
 		{http.StatusGatewayTimeout, "<html>", true},
 		{http.StatusGatewayTimeout, `{"error":{"code":"GatewayTimeout","message":"no answer"}}`, true},
 		{http.StatusInternalServerError, `{"error":{"code":"InternalServerError","message":"no answer"}}`, true},
+		{http.StatusBadGateway, `{"error":{"code":"internal","message":"no answer"}}`, true},
 		{http.StatusForbidden, "<html>", false},
 	} {
 		status, isUnknown := test.status, test.isUnknown
