@@ -2,7 +2,8 @@ package store
 
 // HasRoomAfterRebuild reports whether a catch-up would be admitted once a Rebuild has freed all that it can.
 // If not, a rebuilt store that needs blocks from its peers could neither serve nor upload.
-func (s *Store) HasRoomAfterRebuild() bool {
+// isUploadBlocked says that the unreplicated writes cannot leave without a rebuild.
+func (s *Store) HasRoomAfterRebuild(isUploadBlocked bool) bool {
 	space, view := s.MeasureSpace(), s.View()
 	logBytes, _ := s.measureLog() // The rebuild reports a failed listing.
 	if space.Subtract(salvageCopyCount*logBytes).GetLevel() < SpaceFull {
@@ -10,7 +11,7 @@ func (s *Store) HasRoomAfterRebuild() bool {
 	}
 	// An estimate that is too low would strand the unreplicated writes. Only a complete log needs no catch-up before their upload.
 	if view.Replication.CountUnreplicated() > 0 && view.Horizon.End > 0 {
-		return false
+		return isUploadBlocked && space.Subtract(logBytes).GetLevel() < SpaceFull
 	}
 	indexBytes := s.index.MeasureUsage().TotalBytes
 	space.AvailableBytes += indexBytes + s.valueCache.GetSize() + logBytes

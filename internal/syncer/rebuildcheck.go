@@ -39,6 +39,7 @@ func (q *holeQuery) coversHoles(view *store.View) bool {
 func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 	r.mutex.Lock()
 	isPruning := r.pruning.isApproved
+	isUploadBlocked := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.sender.Status().HasFailed })
 	r.mutex.Unlock()
 	if isPruning {
 		return false // A step that began before the damage was found may still add a hole.
@@ -47,7 +48,7 @@ func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 	if view.Horizon.End+r.store.CountDamaged() == 0 && !r.store.IsReleased(0) {
 		return true
 	}
-	if !r.store.HasRoomAfterRebuild() {
+	if !r.store.HasRoomAfterRebuild(isUploadBlocked) {
 		return false
 	}
 	isMerged := make(map[block.Ref]bool)
