@@ -452,6 +452,10 @@ func (s *Store) DropStaged() (droppedCount uint64, err error) {
 	keptCount, err := s.dropUnplaced(s.makeOwnWriteSelector())
 	if err = errors.Join(err, s.Sync()); err == nil {
 		s.updateKeptCopy()
+		// The drop needs no free space, and the rebuild repeats a failed copy.
+		if err := s.refreshStagedCopy(true); err != nil {
+			s.options.Logger.Warn("cannot update the copy of the kept blocks for the due rebuild", "error", err)
+		}
 	}
 	return totalCount - min(totalCount, keptCount), err
 }

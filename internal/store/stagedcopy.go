@@ -29,52 +29,121 @@ func (s *Store) getStagedCopyFiles() mergelog.Files {
 	return mergelog.Files{Directory: layout.Directory{FS: s.retryFS, Path: s.directory.Join(layout.StagedCopyDirectoryName)}}
 }
 
-// CheckRoomForRebuild returns ErrDiskFull if Rebuild would fail for lack of room for the staged copy. Unlike that failure, it leaves s usable.
+// CheckRoomForRebuild returns ErrDiskFull if Rebuild would fail for lack of room for the staged copy, or for the salvage of a whole log.
+// Unlike that failure, it leaves s usable.
 func (s *Store) CheckRoomForRebuild() error {
-	if s.rebuild.GetPhase() == recovery.PhaseDiscard {
-		return nil
-	}
 	var copyBytes int64
 	// Rebuild reports a failed read.
 	_, _ = s.visitUniquePacks(func(p *pack.Pack) error {
 		copyBytes += int64(len(p.AppendHeader(nil)) + len(p.Payload))
 		return nil
 	})
-	if copyBytes == 0 {
-		return nil
+	s.discardMutex.Lock()
+	unwrittenBytes := copyBytes
+	if s.isStagedCopyCurrent() {
+		unwrittenBytes = 0
 	}
-	// The restoration writes the copy to the log and to the new index, and a retained index frees no space for that.
+	s.discardMutex.Unlock()
+	neededBytes := unwrittenBytes
 	if len(s.View().Holes) > 0 {
-		copyBytes *= 3
+		// The restoration writes the copy to the log and to the new index, and a retained index frees no space for that.
+		neededBytes *= 3
+	} else if s.CountDamaged() == 0 {
+		// The copy is removed before the salvage.
+		peakBytes := unwrittenBytes + copyBytes + max(copyBytes, s.estimateSalvageBytes())
+		neededBytes = max(neededBytes, peakBytes-s.index.MeasureUsage().TotalBytes-s.valueCache.GetSize())
+	}
+	if neededBytes == 0 {
+		return nil
 	}
 	availableBytes := s.MeasureSpace().AvailableBytes
 	if info, err := s.options.FS.Stat(s.indexDirectory.Join(recovery.ReserveFileName)); err == nil {
-		copyBytes -= info.Size()
+		neededBytes -= info.Size()
 	}
-	if neededBytes := copyBytes + rebuildStartBytes; availableBytes < neededBytes {
-		return fmt.Errorf("%w: the copy of the staged and kept blocks needs %d free bytes, and %d are free", ErrDiskFull, neededBytes, availableBytes)
+	if neededBytes += rebuildStartBytes; availableBytes < neededBytes {
+		return fmt.Errorf("%w: the rewrite of the log and of the staged and kept blocks needs %d free bytes, and %d are free", ErrDiskFull, neededBytes, availableBytes)
 	}
 	return nil
+}
+
+// estimateSalvageBytes returns how far the salvage of a whole log grows it. It writes each file again before it removes that file,
+// and writes the unreplicated blocks twice before it removes their copy files. Half a file is the margin for the new index.
+func (s *Store) estimateSalvageBytes() int64 {
+	_, largestBytes := measureFiles(s.files.Directory)
+	copiedBytes, _ := measureFiles(s.copies.files.Directory)
+	return largestBytes*3/2 + copiedBytes
+}
+
+// measureFiles omits the files that it cannot list or inspect.
+func measureFiles(directory layout.Directory) (totalBytes, largestBytes int64) {
+	names, _ := directory.List()
+	for _, name := range names {
+		if info, err := directory.FS.Stat(directory.Join(name)); err == nil {
+			totalBytes, largestBytes = totalBytes+info.Size(), max(largestBytes, info.Size())
+		}
+	}
+	return totalBytes, largestBytes
 }
 
 // requireIndexDiscard copies the result of visitUniquePacks, and then makes recovery.PhaseDiscard due.
 func (s *Store) requireIndexDiscard() error {
 	s.discardMutex.Lock()
 	defer s.discardMutex.Unlock()
-	if s.rebuild.GetPhase() != recovery.PhaseDiscard {
-		var hasLostBlocks bool
-		if err := s.writeStagedCopy(func(visit packVisitor) (err error) {
-			hasLostBlocks, err = s.visitUniquePacks(visit)
+	if !s.isStagedCopyCurrent() {
+		if err := s.replaceStagedCopy(); err != nil {
 			return err
-		}); err != nil {
-			return err
-		}
-		if hasLostBlocks {
-			s.options.Logger.Error("the rebuild of the index discards kept blocks that are unreadable")
-			_ = s.recordLoss(Loss{LostCount: 1}) // A full disk must not prevent the rebuild.
 		}
 	}
 	return s.rebuild.Require(recovery.PhaseDiscard)
+}
+
+// isStagedCopyCurrent requires discardMutex.
+func (s *Store) isStagedCopyCurrent() bool {
+	return s.rebuild.GetPhase() == recovery.PhaseDiscard && s.copiedCounters != nil && *s.copiedCounters == s.getStagingCounters()
+}
+
+// refreshStagedCopy updates the copy of a store that has run on after requireIndexDiscard. hasDropped says that a drop may have removed blocks.
+func (s *Store) refreshStagedCopy(hasDropped bool) error {
+	s.discardMutex.Lock()
+	defer s.discardMutex.Unlock()
+	if hasDropped {
+		s.copiedCounters = nil
+	}
+	if s.rebuild.GetPhase() != recovery.PhaseDiscard || s.isStagedCopyCurrent() {
+		return nil
+	}
+	return s.replaceStagedCopy()
+}
+
+// replaceStagedCopy keeps the earlier files if a pack is unreadable, since they may have its last copy. The caller holds discardMutex.
+func (s *Store) replaceStagedCopy() error {
+	files, counters := s.getStagedCopyFiles(), s.getStagingCounters()
+	earlierNames, err := files.List()
+	var result uniquePackResult
+	if err == nil {
+		err = s.writeStagedCopy(func(visit packVisitor) (err error) {
+			result, err = s.visitUniquePacks(visit)
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	if result.hasLostBlocks && s.rebuild.GetPhase() != recovery.PhaseDiscard {
+		s.options.Logger.Error("the rebuild of the index discards kept blocks that are unreadable")
+		_ = s.recordLoss(Loss{LostCount: 1}) // A full disk must not prevent the rebuild.
+	}
+	// The merge or the drop that has removed a block must be durable first.
+	if len(earlierNames) > 0 && !result.hasReadError && s.Sync() == nil {
+		for _, name := range earlierNames {
+			err = errors.Join(err, files.FS.Remove(files.Join(name)))
+		}
+		if err = errors.Join(err, files.Sync()); err != nil {
+			return fmt.Errorf("remove the earlier copy of the staged and kept blocks: %w", err)
+		}
+	}
+	s.copiedCounters = &counters
+	return nil
 }
 
 // copyStagedOfClosedIndex precedes the discard of an index that does not open.
@@ -151,20 +220,22 @@ func (s *Store) writeStagedCopy(visitPacks func(packVisitor) error) error {
 	return nil
 }
 
-// visitUniquePacks visits the unplaced blocks, and this device's staged ones that are no orphans. hasLostBlocks says that unplaced ones are unreadable.
-func (s *Store) visitUniquePacks(visit packVisitor) (hasLostBlocks bool, err error) {
+// uniquePackResult says whether any pack is unreadable, and whether unplaced blocks were therefore not visited.
+type uniquePackResult struct{ hasReadError, hasLostBlocks bool }
+
+// visitUniquePacks visits the unplaced blocks, and this device's staged ones that are no orphans.
+func (s *Store) visitUniquePacks(visit packVisitor) (result uniquePackResult, err error) {
 	unplacedEnd, visited := s.GetUnplacedEnd(), make(blockIDSet)
 	orphans := orphanFilter{store: s, outbox: s.View().Replication.Outbox}
 	visit = visited.filterVisited(visit)
 	var unplacedCount uint64
-	var hasReadError bool
 	for cursor := uint64(0); ; {
 		p, err := s.getStagingReader().ReadNextOrUnplaced(s.getStagingCounters, &cursor, s.isCertainlyStored)
 		if fileutil.IsInconclusive(err) {
-			return false, err
+			return result, err
 		}
 		if err != nil {
-			hasReadError = true
+			result.hasReadError = true
 			continue
 		}
 		if p == nil {
@@ -182,15 +253,16 @@ func (s *Store) visitUniquePacks(visit packVisitor) (hasLostBlocks bool, err err
 			err = visit(unique)
 		}
 		if err != nil {
-			return false, err
+			return result, err
 		}
 	}
-	if !hasReadError {
-		return false, nil
+	if !result.hasReadError {
+		return result, nil
 	}
 	readCount := len(visited)
 	err = s.visitIntactOwnPacks(orphans.outbox, visit)
-	return unplacedCount+uint64(len(visited)-readCount) < s.GetKeptCount(), err
+	result.hasLostBlocks = unplacedCount+uint64(len(visited)-readCount) < s.GetKeptCount()
+	return result, err
 }
 
 // visitIntactOwnPacks visits this device's staged and unplaced blocks that are no orphans, without a lookup in the index. It may repeat blocks.

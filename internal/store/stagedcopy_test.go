@@ -16,6 +16,7 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/recovery"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
@@ -257,4 +258,71 @@ func TestCutOfTheLogKeepsOwnStagedAndKeptBlocks(t *testing.T) {
 		s.settle()
 		s.requireState(h.mergeBlocks(makeSet(h.blocks)))
 	})
+}
+
+// stageDuringRebuildDelay is stageAboveGap for a store that saves damage to its index after half of the blocks.
+func stageDuringRebuildDelay(t *testing.T, disk vfs.FS) (s *testStore, own blockSet) {
+	reference, h, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
+	options := reference.options
+	options.FS = disk
+	s = openTestStore(t, options)
+	s.deliver(h.blocks[:1], 1)
+	s.deliver(h.blocks[10:100], 20)
+	s.reportIndexDamage(index.ErrCorrupt)
+	s.saveIndexDamage()
+	s.deliver(h.blocks[100:], 20)
+	return s, own
+}
+
+func TestDelayedRebuildKeepsBlocksThatWereStagedMeanwhile(t *testing.T) {
+	s, own := stageDuringRebuildDelay(t, vfs.NewMem())
+	requireNoError(t, s.rebuildIndex())
+	s.requireExported(own)
+
+	s, own = stageDuringRebuildDelay(t, vfs.NewMem())
+	s.reopen()
+	s.requireExported(own)
+}
+
+func TestKnownFaultKillBeforeADelayedRebuildLosesStagedBlocks(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s, own := stageDuringRebuildDelay(t, disk)
+	s.options.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+	s.reopen()
+	knownfault.ExpectFailure(t, len(s.listExported()) == len(own), "the copy lacks the blocks that were staged after it")
+}
+
+func TestDelayedRebuildOmitsBlocksThatWereDroppedMeanwhile(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s, h, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
+	s.dropStaged()
+	s.reportIndexDamage(index.ErrCorrupt)
+	s.saveIndexDamage()
+	for _, b := range h.blocks {
+		for i := 0; own[b.hash] && i < len(b.Operations); i++ {
+			write := makePut(string(b.Operations[i].Key), "imported")
+			write.Author = s.options.Author
+			requireNoError(t, s.Write(write))
+		}
+	}
+	s.dropStaged()
+	s.requireExported(blockSet{})
+	s.options.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+	s.reopen()
+	s.requireExported(blockSet{})
+}
+
+func TestRebuildWaitsForRoomForTheLargestLogFile(t *testing.T) {
+	disk, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 1))
+	s := openTestStore(t, makeTestOptions(disk, 10_000))
+	s.deliver(generateHistory(t, random, 200).blocks, 20)
+	s.reportIndexDamage(index.ErrCorrupt)
+	s.saveIndexDamage()
+	_ = disk.Remove(s.indexDirectory.Join(recovery.ReserveFileName))
+	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: rebuildStartBytes, TotalBytes: 1 << 30})
+	if err := s.CheckRoomForRebuild(); !errors.Is(err, ErrDiskFull) {
+		t.Fatalf("CheckRoomForRebuild = %v, expected ErrDiskFull", err)
+	}
+	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(rebuildStartBytes + s.estimateSalvageBytes()), TotalBytes: 1 << 30})
+	requireNoError(t, s.CheckRoomForRebuild())
 }

@@ -164,8 +164,9 @@ type Store struct {
 	// writeError is the last storage failure, until a commit succeeds.
 	writeError                      atomic.Pointer[error]
 	mergedCount, stagedSkippedCount atomic.Uint64
-	// discardMutex serializes requireIndexDiscard.
-	discardMutex sync.Mutex
+	// discardMutex serializes requireIndexDiscard, and guards copiedCounters: those of the staging area at the last staged copy, or nil after a drop.
+	discardMutex   sync.Mutex
+	copiedCounters *staging.Counters
 	// keptCopyVersion is that of the last attempt of updateKeptCopy, or nil. keptCopyMutex guards it and the files.
 	keptCopyVersion *keptCopyVersion
 	keptCopyMutex   sync.Mutex
@@ -277,7 +278,7 @@ func (s *Store) closeFiles() error {
 	s.background.stop()
 	_ = s.maintainDamage() // Otherwise the next run finds the damage again.
 	s.saveIndexDamage()
-	err := s.Sync()
+	err := errors.Join(s.Sync(), s.refreshStagedCopy(false))
 	s.sealLog()
 	s.lastWrite.close()
 	s.valueCache.Close()
