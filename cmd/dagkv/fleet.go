@@ -130,7 +130,7 @@ func revokeDevices(ctx context.Context, session *session, fleet *identity.Fleet,
 	} else if err != nil {
 		// After any other error, such as a full disk, the node may enforce and spread the revocations.
 		if errors.Is(err, dagkv.ErrInvalid) {
-			for _, removeEntry := range entryRemovals {
+			for _, removeEntry := range slices.Backward(entryRemovals) { // Only the last line can be truncated.
 				if removalError := removeEntry(); removalError != nil {
 					printWarning("a refused name stays in revoked.txt: %s", removalError)
 				}

@@ -148,6 +148,8 @@ func (f *Fleet) RevokeAt(name string, now time.Time) (revocation []byte, removeE
 	if err := f.CheckEnrolled(name); err != nil {
 		return nil, nil, err
 	}
+	unlock, _ := f.lockRevokedList()
+	defer unlock()
 	if removeEntry, err = f.appendName(revokedFile, name); err != nil {
 		return nil, nil, err
 	}

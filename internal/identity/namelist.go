@@ -8,11 +8,23 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"syscall"
+	"time"
 	"unicode/utf16"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/norvane/dagkv/internal/fileutil"
+)
+
+const (
+	revokedLockFile = "revoked.lock"
+	listLockTimeout = 5 * time.Second
+
+	errWindowsSharingViolation = syscall.Errno(32)
 )
 
 func (f *Fleet) containsName(listFile, name string) (bool, error) {
@@ -34,8 +46,8 @@ func containsLine(text []byte, name string) bool {
 	return false
 }
 
-// appendName adds a line in the list's encoding. It uses one append and never moves a byte, so concurrent processes need no lock.
-// removeEntry overwrites that line with spaces. Neither syncs: the lists only catch operator errors, and no node depends on them.
+// appendName adds a line in the list's encoding. It uses one append and never moves a byte, so concurrent appends need no lock.
+// removeEntry truncates that line, or overwrites it with spaces if another follows. Neither syncs: the lists only catch operator errors, and no node depends on them.
 func (f *Fleet) appendName(listFile, name string) (removeEntry func() error, err error) {
 	path := filepath.Join(f.directory, listFile)
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
@@ -62,8 +74,24 @@ func (f *Fleet) appendName(listFile, name string) (removeEntry func() error, err
 	}
 	end, err := file.Seek(0, io.SeekCurrent)
 	return func() error {
-		return replaceBytes(path, end-int64(len(entry)), entry, encode(strings.Repeat(" ", len(entry))+"\n"))
+		unlock, isLocked := f.lockRevokedList()
+		defer unlock()
+		return removeBytes(path, end-int64(len(entry)), entry, encode(strings.Repeat(" ", len(entry))+"\n"), isLocked)
 	}, err
+}
+
+// lockRevokedList keeps a truncation from removing a concurrent append. A revocation must also succeed without the lock.
+func (f *Fleet) lockRevokedList() (unlock func(), isLocked bool) {
+	for deadline := time.Now().Add(listLockTimeout); ; time.Sleep(time.Millisecond) {
+		lock, err := fileutil.Disk.Lock(filepath.Join(f.directory, revokedLockFile))
+		if err == nil {
+			return func() { _ = lock.Close() }, true
+		}
+		isHeld := errors.Is(err, syscall.EAGAIN) || runtime.GOOS == "windows" && errors.Is(err, errWindowsSharingViolation)
+		if !isHeld || time.Now().After(deadline) {
+			return func() {}, false
+		}
+	}
 }
 
 // selectListEncoder returns the encoder of the text to append to a list of size bytes that starts with prefix.
@@ -84,15 +112,20 @@ func selectListEncoder(prefix string, size int64) func(text string) []byte {
 	}
 }
 
-// replaceBytes overwrites expected at offset with the end of replacement, unless an editor has changed those bytes.
-func replaceBytes(path string, offset int64, expected, replacement []byte) error {
+// removeBytes truncates the file at offset if mayTruncate and it ends with expected. Otherwise it overwrites expected with
+// the end of replacement. It does neither if an editor has changed those bytes.
+func removeBytes(path string, offset int64, expected, replacement []byte, mayTruncate bool) error {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	actual := make([]byte, len(expected))
 	if _, err = file.ReadAt(actual, offset); err == nil && bytes.Equal(actual, expected) {
-		_, err = file.WriteAt(replacement[len(replacement)-len(expected):], offset)
+		if info, statError := file.Stat(); mayTruncate && statError == nil && info.Size() == offset+int64(len(expected)) {
+			err = file.Truncate(offset)
+		} else {
+			_, err = file.WriteAt(replacement[len(replacement)-len(expected):], offset)
+		}
 	}
 	return errors.Join(err, file.Close())
 }

@@ -1,12 +1,14 @@
 package identity
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 )
@@ -73,5 +75,44 @@ func TestRemovedEntryLeavesTheOtherEntries(t *testing.T) {
 				t.Errorf("%s: containsName(%q) = %t, %v, expected %t", label, name, isListed, err, expected)
 			}
 		}
+	}
+}
+
+func TestRemovedLastEntriesLeaveNoLine(t *testing.T) {
+	fleet := createFleet(t)
+	path := filepath.Join(fleet.directory, revokedFile)
+	requireNoError(t, os.WriteFile(filepath.Join(fleet.directory, enrolledFile), []byte("second\nthird\n"), 0o600))
+	requireNoError(t, os.WriteFile(path, []byte("first\n"), 0o600))
+	_, removeSecond, secondError := fleet.RevokeAt("second", time.Now())
+	_, removeThird, thirdError := fleet.RevokeAt("third", time.Now())
+	requireNoError(t, errors.Join(secondError, thirdError))
+	requireNoError(t, errors.Join(removeThird(), removeSecond()))
+	if content, err := os.ReadFile(path); err != nil || string(content) != "first\n" {
+		t.Errorf("the list is %q, %v, expected only the line \"first\"", content, err)
+	}
+}
+
+func TestRemovedEntryKeepsConcurrentAppends(t *testing.T) {
+	const revocationCount = 500
+	fleet := createFleet(t)
+	requireNoError(t, os.WriteFile(filepath.Join(fleet.directory, enrolledFile), []byte("accepted\nrefused\n"), 0o600))
+	var revocations sync.WaitGroup
+	for _, name := range []string{"accepted", "refused"} {
+		revocations.Go(func() {
+			for range revocationCount {
+				_, removeEntry, err := fleet.RevokeAt(name, time.Now())
+				if err == nil && name == "refused" {
+					err = removeEntry()
+				}
+				if err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	revocations.Wait()
+	content, err := os.ReadFile(filepath.Join(fleet.directory, revokedFile))
+	if count := bytes.Count(content, []byte("accepted\n")); err != nil || count != revocationCount {
+		t.Errorf("the list has %d accepted entries, %v, expected %d", count, err, revocationCount)
 	}
 }
