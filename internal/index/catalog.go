@@ -76,12 +76,15 @@ func openCatalog(options Options, format pebble.FormatMajorVersion) (*catalogFS,
 	if err != nil {
 		return nil, err
 	}
+	mustExist := options.MustExist
 	for _, name := range names {
 		if isRunTable(name) {
 			_ = c.disk.Remove(c.getDiskPath(name)) // The next run of that name replaces it.
+		} else if isTable(name) {
+			mustExist = true // A new index would remove the table, which may have the last copy of values.
 		}
 	}
-	if !options.MustExist && !slices.Contains(names, catalogFileName) && !slices.Contains(names, catalogCopyName) {
+	if !mustExist && !slices.Contains(names, catalogFileName) && !slices.Contains(names, catalogCopyName) {
 		return c, nil
 	}
 	if c.latest, err = c.readCatalog(catalogFileName); errors.Is(err, ErrCorrupt) && slices.Contains(names, catalogCopyName) {

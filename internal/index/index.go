@@ -40,7 +40,7 @@ type Options struct {
 	CacheBytes int64
 	// DisableCompactions removes all background I/O, which makes a simulation repeatable.
 	DisableCompactions bool
-	// MustExist makes a missing index ErrCorrupt.
+	// MustExist makes a missing index ErrCorrupt. Tables without a catalog are always ErrCorrupt.
 	MustExist bool
 	// OnCorruption is called when a table fails a checksum or is missing.
 	OnCorruption func(error)

@@ -39,3 +39,23 @@ func TestOutdatedCatalogCopyIsNotUsed(t *testing.T) {
 		t.Fatalf("Open = %v, expected the checksum error of the catalog", err)
 	}
 }
+
+func TestTablesWithoutCatalogSurviveBesideAnEmptyLog(t *testing.T) {
+	f, _ := newPrunedFixture(t)
+	f.store.close()
+	for _, path := range []string{catalogPath, catalogPath + ".copy", "/data/log", "/data/OUTBOX"} {
+		requireNoError(t, f.disk.RemoveAll(path))
+	}
+	f.store.options.KeepsUnreadableIndex = true
+	opened, err := Open(f.store.options)
+	if err == nil {
+		requireNoError(t, opened.Close())
+	}
+	if err == nil || !strings.Contains(err.Error(), "CATALOG is missing") {
+		t.Errorf("Open = %v, expected the error of the missing catalog", err)
+	}
+	names, err := f.disk.List("/data/index")
+	if err != nil || !strings.Contains(strings.Join(names, " "), ".sst") {
+		t.Errorf("the index directory has %q, %v, expected its tables", names, err)
+	}
+}

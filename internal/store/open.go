@@ -85,6 +85,16 @@ func (s *Store) start(ctx context.Context) error {
 	return nil
 }
 
+// isIndexExpected reports whether a missing index needs a rebuild. Retention may erase every log file, and only a rebuild restores the outbox.
+func (s *Store) isIndexExpected(logNames []string) (bool, error) {
+	// recovery.PhaseIngest follows the removal of the index, and restores the outbox itself.
+	if len(logNames) > 0 || s.rebuild.GetPhase() == recovery.PhaseIngest {
+		return len(logNames) > 0, nil
+	}
+	outbox, _, err := s.readOutboxFile()
+	return len(outbox) > 0, err
+}
+
 func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 	derived, err := s.findDerivedDirectories()
 	if err != nil {
@@ -95,9 +105,13 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 	if err = errors.Join(err, s.loadRetainedIndexes(), s.files.Create(), derived.index.Create()); err != nil {
 		return err
 	}
+	mustExist, err := s.isIndexExpected(logNames)
+	if err != nil {
+		return err
+	}
 	s.index, err = index.Open(index.Options{
 		FS: recovery.MonitorReads(s.retryFS, s.reportIndexDamage), Directory: derived.index.Path, CacheBytes: int64(s.options.CacheBytes),
-		DisableCompactions: s.options.Manual, MustExist: len(logNames) > 0, OnCorruption: s.reportIndexDamage, Logger: s.options.Logger,
+		DisableCompactions: s.options.Manual, MustExist: mustExist, OnCorruption: s.reportIndexDamage, Logger: s.options.Logger,
 	})
 	if err != nil {
 		return err
