@@ -19,8 +19,6 @@ type Status struct {
 	IsActive, IsFollowing bool
 	// The peer has or was sent every block below Cursor.
 	Cursor uint64
-	// HasFailed says that the last fetch has ended with wire.EndFailed.
-	HasFailed bool
 }
 
 // control is the part of a Sender that other goroutines use. The methods in this file are safe
@@ -204,9 +202,8 @@ func (c *control) publishCursor(cursor uint64, isFollowing bool) {
 	c.status.Cursor, c.status.IsFollowing = cursor, isFollowing
 }
 
-func (c *control) publishEnd(reason wire.EndReason) {
+func (c *control) publishEnd() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.status.HasFailed = reason == wire.EndFailed
 	c.status.IsActive, c.status.IsFollowing, c.isStopRequested = false, false, false
 }

@@ -333,7 +333,7 @@ func (d *Sender) endFetch(reason wire.EndReason) {
 		d.publishCursor(f.cursor, false)
 	}
 	d.phase, d.fetch = PhaseIdle, servedFetch{}
-	d.publishEnd(reason)
+	d.publishEnd()
 	d.host.Queue(&wire.End{Reason: reason})
 }
 
