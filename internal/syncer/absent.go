@@ -31,13 +31,18 @@ func (s *Session) answerAbsence(query *wire.Query) {
 }
 
 // probeAbsence takes the mutex itself, and calls finish once, under it. This node and each asked peer must be ready and lack the block.
-// A relay asks every connected relay, and learns nothing if it knows others and reaches none. A tablet asks every peer but asker, and needs a relay's result.
+// A relay asks every connected relay, and for an asker also the tablets that are uploading. It learns nothing if it knows other relays and reaches none.
+// A tablet asks every peer but asker, and needs a relay's result.
 func (r *Replica) probeAbsence(ref block.Ref, asker *Session, hopLimit uint64, finish func(isAbsent bool)) {
 	isAbsent := r.State() == StateReady && !r.isStored(ref) && !r.isMerged(ref)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	peers := slices.DeleteFunc(slices.Clone(r.sessions), func(s *Session) bool { return s == asker || r.config.IsRelay && !s.peer.IsRelay })
-	leadsToRelay := func(s *Session) bool { return s.peer.IsRelay || s == r.upstream }
+	view, now := r.store.View(), r.getLastEventTime()
+	peers := slices.DeleteFunc(slices.Clone(r.sessions), func(s *Session) bool {
+		isUploading := asker != nil && s.offer.hasAnnouncement && (!s.hasMergedLatest(view) || s.isSending(now))
+		return s == asker || r.config.IsRelay && !s.peer.IsRelay && !isUploading
+	})
+	leadsToRelay := func(s *Session) bool { return s.peer.IsRelay || !r.config.IsRelay && s == r.upstream }
 	isUnavailable := func(s *Session) bool {
 		return s.hasFailed || !s.offer.hasAnnouncement || s.offer.latest.State != StateReady || len(s.queries.open) >= maxOpenQueries/2
 	}

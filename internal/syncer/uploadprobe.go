@@ -52,11 +52,15 @@ func (s *Session) samplePartialFrame(now time.Time) bool {
 	return now.Sub(s.device.partialFrameAt) < partialFrameTimeout
 }
 
+// isSending reports whether the peer is in the middle of a frame or has recently sent blocks. Its announcement may then be queued.
+func (s *Session) isSending(now time.Time) bool {
+	return s.samplePartialFrame(now) || now.Sub(s.device.lastFragmentAt) < readiness.InterruptedUploadTimeout
+}
+
 // sendUploadProbe does nothing unless the peer forwards uploads, is in the middle of a frame or has recently sent blocks.
 func (s *Session) sendUploadProbe(now time.Time) {
 	d := &s.device
-	isSending := s.samplePartialFrame(now) || now.Sub(d.lastFragmentAt) < readiness.InterruptedUploadTimeout
-	if !s.mayProbe() || !s.offer.hasAnnouncement || !isSending && !s.forwardsUploads() {
+	if isSending := s.isSending(now); !s.mayProbe() || !s.offer.hasAnnouncement || !isSending && !s.forwardsUploads() {
 		return
 	}
 	d.uploadProbes = slices.DeleteFunc(d.uploadProbes, func(probe uploadProbe) bool {
