@@ -9,7 +9,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/progress"
-	"github.com/norvane/dagkv/internal/syncer"
 )
 
 // WaitUntilCurrent returns once the health is current, and the blocks that were then in flight have arrived.
@@ -20,21 +19,23 @@ import (
 func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
 		var target catchUpTarget
-		var check *syncer.CopyCheck
+		check, isStarted := run.replica.NewCopyCheck(), false
 		var unmerged []block.Ref
 		var checkedCount uint64
 		for {
 			tick := run.replica.NextTick()
+			check.RecordRelays()
 			if status := n.Status(); target.isReached(status) {
 				// A drop may have removed blocks of unmerged, which no peer would ever confirm.
-				if count := status.StagedBlocks + status.KeptBlocks; check == nil || len(unmerged) > 0 && count != checkedCount {
+				if count := status.StagedBlocks + status.KeptBlocks; !isStarted || len(unmerged) > 0 && count != checkedCount {
 					if err := n.useStore(func() (err error) {
 						unmerged, err = n.store.ListUnmergedOwnWrites(ctx)
 						return err
 					}); err != nil {
 						return err
 					}
-					check, checkedCount = run.replica.NewCopyCheck(unmerged...), count
+					check.Restart(unmerged...)
+					isStarted, checkedCount = true, count
 				}
 				if check.Poll(time.Now()) {
 					return cmp.Or(context.Cause(run.running), n.checkRetainedWritesAreMerged(ctx), ctx.Err())

@@ -17,6 +17,7 @@ A repair that every peer refuses is given up after 20 s, or ends in a rebuild.
 
 - A restart of a pruned relay forgot its index damage. The empty file `index/SUSPECT` now makes the next start verify the index, and sets the flag until then. Taking the file for proof would discard an index after a passing fault.
 - A cut of 1 s between the relays let a tablet's answer count. A check now remembers the relays that it has seen, so one that has left for good ends it only by its timeout; a new check accepts a tablet.
+  At first it saw them only once the node was current, and forgot a relay that was cut during the upload.
 
 **Rejected.** Comparing the announced counts of unstored blocks would wait for ever on a peer with a retention, or on a block that is lost for good.
 
@@ -24,4 +25,4 @@ A repair that every peer refuses is given up after 20 s, or ends in a rebuild.
 A peer of an earlier release does not set the flag, and no peer can report damage that it has not found yet.
 
 **Tests.** `TestCopyCheckWaitsForTheRepairOfThePeer`, `TestCopyCheckRejectsAPeerWithADamagedIndex`, `TestCopyCheckRejectsASuspectIndexUntilItsVerification`, `TestCopyCheckOfARelayWaitsForTheFillOfItsPeer`,
-and the cases `until_current_trusts_damaged_relay`, `until_current_trusts_damaged_index`, `until_current_trusts_restarted_damaged_index`, `until_current_falls_back_to_tablet` and `until_current_ignores_only_history`.
+and the cases `until_current_trusts_damaged_relay`, `until_current_trusts_damaged_index`, `until_current_trusts_restarted_damaged_index`, `until_current_falls_back_to_tablet`, `until_current_forgets_relay_of_upload` and `until_current_ignores_only_history`.

@@ -17,9 +17,9 @@ type CopyCheck struct {
 	heads   []block.Ref
 	// unmerged are blocks that are not merged here, so no head proves them.
 	unmerged []block.Ref
-	// Replica.mutex guards proofs, their fields and relayNames.
+	// Replica.mutex guards the fields of each proof.
 	proofs map[*Session]*copyProof
-	// relayNames are the relays that have been connected at a Poll.
+	// relayNames are the relays that have been connected at a RecordRelays.
 	relayNames []string
 }
 
@@ -38,22 +38,37 @@ type copyProof struct {
 
 // NewCopyCheck returns a check of the current heads and of unmerged. It needs no cancellation.
 func (r *Replica) NewCopyCheck(unmerged ...block.Ref) *CopyCheck {
-	return &CopyCheck{replica: r, heads: store.ListRefs(r.store.View().Heads), unmerged: unmerged, proofs: make(map[*Session]*copyProof)}
+	check := &CopyCheck{replica: r}
+	check.Restart(unmerged...)
+	return check
+}
+
+// Restart makes c a check of the current heads and of unmerged. It keeps the relays that c has seen.
+func (c *CopyCheck) Restart(unmerged ...block.Ref) {
+	c.heads, c.unmerged, c.proofs = store.ListRefs(c.replica.store.View().Heads), unmerged, make(map[*Session]*copyProof)
+}
+
+// RecordRelays adds the connected relays to those that c has seen. Poll does so too.
+func (c *CopyCheck) RecordRelays() {
+	r := c.replica
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.sessions {
+		if s.peer.IsRelay && !s.hasFailed && !slices.Contains(c.relayNames, s.peer.Name) {
+			c.relayNames = append(c.relayNames, s.peer.Name)
+		}
+	}
 }
 
 // Poll sends the queries that are due, and reports whether the proof is complete. Call it after each tick.
 // Once a relay has been connected only a relay counts, until it is revoked, since the operator may retire the other tablets of a site too.
 func (c *CopyCheck) Poll(now time.Time) bool {
+	c.RecordRelays()
 	r := c.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	maps.DeleteFunc(c.proofs, func(s *Session, _ *copyProof) bool { return s.hasFailed })
 	isUsable := func(s *Session) bool { return !s.hasFailed && !r.isRevoked(s.peer.Name) }
-	for _, s := range r.sessions {
-		if s.peer.IsRelay && isUsable(s) && !slices.Contains(c.relayNames, s.peer.Name) {
-			c.relayNames = append(c.relayNames, s.peer.Name)
-		}
-	}
 	hasRelay := slices.ContainsFunc(c.relayNames, func(name string) bool { return !r.isRevoked(name) })
 	view := r.store.View()
 	for _, s := range r.sessions {
