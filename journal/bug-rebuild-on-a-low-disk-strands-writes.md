@@ -11,11 +11,12 @@ It then served and uploaded nothing until space was freed. In some runs the salv
 
 **Failed attempts.** The first fix did not count that the rebuild writes the unreplicated blocks again. A tablet that had filled its own disk with 80 MB of offline writes still stranded them.
 The second subtracted their size. That estimate became true in mid-upload, and stranded the last third on a slower link. So a pruned node with unreplicated writes now rebuilds only with room for twice its log besides the reserve.
-That waited for an upload that wide damage had blocked, so after a failed fetch the size of the log suffices.
+That waited for ever if the damage blocked the upload. Detecting a failed fetch missed an upload that just stops. So the second estimate applies again after 20 s with a peer and without a confirmation.
 
 **Rejected.** Waiting for every upload, whatever the space, could block a rebuild for good, since the damage may end each session.
 
-**Cost and limits.** The index is only an estimate of the state's size, so a rebuild that would just have fitted can wait for free space. An unpruned node with an intact log rebuilds at once, as before.
+**Cost and limits.** The index is only an estimate of the state's size, so a rebuild that would just have fitted can wait for free space.
+A link that takes over 20 s for one pack looks like a blocked upload, so the estimate can still strand the end of a backlog there; that follows from the code. An unpruned node with an intact log rebuilds at once, as before.
 An index that does not open is rebuilt at the start, whatever the space. The tester stranded the same backlog that way, and it stays a known issue: `cases/unopened_index_strands_offline_backlog.py`, which failed in 8 of 8 runs.
 
-**Tests.** `TestRebuildWaitsForRoomToCatchUp`, `cases/running_rebuild_fills_low_disk.py`, `cases/rebuild_strands_offline_backlog.py`, `cases/rebuild_strands_end_of_backlog.py`, `cases/rebuild_waits_for_blocked_upload.py`.
+**Tests.** `TestRebuildWaitsForRoomToCatchUp`, `cases/running_rebuild_fills_low_disk.py`, `cases/rebuild_strands_offline_backlog.py`, `cases/rebuild_strands_end_of_backlog.py`, `cases/rebuild_waits_for_blocked_upload.py`, `cases/failing_snapshot_prevents_rebuild.py`.

@@ -39,7 +39,6 @@ func (q *holeQuery) coversHoles(view *store.View) bool {
 func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 	r.mutex.Lock()
 	isPruning := r.pruning.isApproved
-	isUploadBlocked := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.sender.Status().HasFailed })
 	r.mutex.Unlock()
 	if isPruning {
 		return false // A step that began before the damage was found may still add a hole.
@@ -48,11 +47,19 @@ func (r *Replica) CanRebuild(recentPeers ...PeerStatus) bool {
 	if view.Horizon.End+r.store.CountDamaged() == 0 && !r.store.IsReleased(0) {
 		return true
 	}
-	if !r.store.HasRoomAfterRebuild(isUploadBlocked) {
+	if !haveMergedHoles(slices.Concat(r.Status(0).Peers, recentPeers), view) {
 		return false
 	}
+	r.mutex.Lock()
+	isUploadStalled := r.uploadStall.observe(r.getLastEventTime(), view.Replication.PeerEnd)
+	r.mutex.Unlock()
+	return r.store.HasRoomAfterRebuild(isUploadStalled)
+}
+
+// haveMergedHoles reports whether peers have every block in the holes of view between them.
+func haveMergedHoles(peers []PeerStatus, view *store.View) bool {
 	isMerged := make(map[block.Ref]bool)
-	for _, peer := range slices.Concat(r.Status(0).Peers, recentPeers) {
+	for _, peer := range peers {
 		if peer.hasMergedHoles {
 			return true
 		}

@@ -104,6 +104,7 @@ type Replica struct {
 	forecaster                        diskForecaster
 	record                            fleetRecord
 	purger                            purger
+	uploadStall                       uploadStall
 	maintenanceRequests, tickRequests chan struct{}
 
 	// lastEvictionOutbox is the outbox at the last success of saveEvictedWriters. It belongs to Maintain.
