@@ -18,6 +18,7 @@ Those tablets are not added to the followed names. Only the recovering device ch
 | Let a gateway name its holders and their heads | It needs a further field, and still a fallback for a gateway that leaves before it answers. |
 
 **Cost.** Up to four further rounds, each of which waits for the uploads in progress and 15 s for an interrupted one. A large fleet with flaky links will probably use all four in most recoveries; that was not measured.
+With 12 flaky, slow tablets that wrote constantly, a model tester measured 80 to 204 s for late recoveries, and 30 to 112 s at ca10ffe. With flaky gateways, the median rose from 1.3 s to 21 s, over all fixes of this barrier since ca10ffe. The samples were small.
 
 **Still open.** The sixth such outage in one recovery ends the wait, or an earlier one if unrelated tablets have used up the rounds: `TestKnownFaultSixthGatewayOutageEndsTheUploadBarrier`.
 

@@ -16,5 +16,6 @@ No other attempt was made.
 Progress between them does not restart the series. A sender with an unreadable value can send changed keys on every attempt, and a new device would then wait for ever.
 
 **Cost.** If one peer cannot read a block and a pruned peer refuses its state for good, a new device waits about 12 s longer, as computed from the backoff. Without a pruned peer it still waits 3 s.
+A model tester measured 18 s in place of 5.6 s. With connections of 6 s that were 65 s apart, the device was not ready after 200 s. Each was one run.
 
 **Tests.** `TestNewDeviceWaitsForAPrunedPeerThatRefusesItsStateOnce`. `TestNewDeviceWaitsForStateThatCrossesAGap` shows that lasting refusals still end the wait.
