@@ -141,7 +141,7 @@ These seeds fail at 5643c14. Seeds 414521, 411803, 414072, 412490 and 413292 fai
 | 411803 | A relay has every block and is `recovering` at the last check, which has no timeout | Its disk was replaced, and it had caught up. A tablet that remembered the earlier disk first connected 2.3 s before that check, and started another recovery. That ends 0.4 s after the check, and the seed passes if the check waits. |
 | 414072 | I8: four connections of 50 kB between two relays make no progress | Blocks and snapshots are withheld, and each connection lasts about 90 s. The last carries no block: only queries for the withheld blocks, refused snapshots, keepalives, gossip and a fetch with 255 heads. Inferred: nothing could be transferred. The earlier connections were not traced, and the run ends before the checks of convergence. |
 | 412490, 413292 | An idle link carries 628 and 538 B/s, against a limit of 500 | The fleet has converged. Clones have left four relays that are not all connected to each other, so they publish their own records every 5 s (`distantReportInterval`). The summaries of neighbours then differ, and they exchange whole tables. Inferred: that is the excess; bytes were not counted by message. In 412490 a link also reconnects at its byte limit. |
-| 414775 | An idle link carries 1,136 B/s | Not traced, and not run at ca10ffe. It has no clone. |
+| 414775 | An idle link carries 1,136 B/s | Not traced. It has no clone, and fails at ca10ffe too. |
 
 Seed 412604 passes at ca10ffe and 3894c5d, with another schedule. The trace of ca10ffe parts from it at 12.6 s, where a tablet now starts a new writer after a clock fault, and all later faults differ. Inferred: b63a918 starts that writer.
 The refusal is no new kind of failure, since 414521 shows it at ca10ffe. The commits were not bisected.

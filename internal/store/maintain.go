@@ -66,6 +66,7 @@ func (s *Store) maintainLog() (swept bool, err error) {
 		if swept, err = s.sweepStaging(); !swept && err == nil {
 			swept, err = s.removeObsoleteFill()
 		}
+		s.releaseOwnStagedKeys()
 		return err
 	})
 	if !swept && err == nil {

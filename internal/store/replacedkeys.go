@@ -73,13 +73,23 @@ func (s *Store) loadOwnStagedKeys() {
 	})
 }
 
-// listReplacementMutations returns the settings for the local blocks of written. The caller holds commitMutex.
-func (s *Store) listReplacementMutations(written *pack.Pack) (mutations []mergelog.Mutation) {
+// releaseOwnStagedKeys empties the set if no block is staged or kept. The caller holds commitMutex.
+func (s *Store) releaseOwnStagedKeys() {
 	keys := &s.ownStagedKeys
 	keys.mutex.Lock()
 	defer keys.mutex.Unlock()
-	if len(keys.hashes) == 0 || s.frontier.Staging.CountBlocks()+s.GetKeptCount() == 0 && !s.isUnplacedPassDue() {
+	if len(keys.hashes) > 0 && s.frontier.Staging.CountBlocks()+s.GetKeptCount() == 0 && !s.isUnplacedPassDue() {
 		keys.hashes = nil
+	}
+}
+
+// listReplacementMutations returns the settings for the local blocks of written. The caller holds commitMutex.
+func (s *Store) listReplacementMutations(written *pack.Pack) (mutations []mergelog.Mutation) {
+	s.releaseOwnStagedKeys()
+	keys := &s.ownStagedKeys
+	keys.mutex.Lock()
+	defer keys.mutex.Unlock()
+	if len(keys.hashes) == 0 {
 		return nil
 	}
 	for i := range written.Blocks {

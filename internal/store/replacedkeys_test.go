@@ -38,3 +38,14 @@ func TestWriteAfterARestartRecordsTheReplacementOfAStagedKey(t *testing.T) {
 		}
 	}
 }
+
+func TestMaintenanceReleasesTheKeysOfMergedStagedBlocks(t *testing.T) {
+	s, h, _ := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
+	if s.settle(); len(s.ownStagedKeys.hashes) == 0 {
+		t.Fatal("ownStagedKeys is empty while own blocks are staged")
+	}
+	s.deliver(h.blocks[1:10], 1)
+	if s.settle(); len(s.ownStagedKeys.hashes) > 0 {
+		t.Errorf("ownStagedKeys has %d keys without a staged or kept block, expected 0", len(s.ownStagedKeys.hashes))
+	}
+}
