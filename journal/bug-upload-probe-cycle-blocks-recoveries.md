@@ -1,6 +1,6 @@
 # Upload probes form a cycle and block every later recovery
 
-**Open.** Found by a model tester of the upload barrier, on real processes. The figures here are that tester's.
+**Found by** a model tester of the upload barrier, on real processes. The figures here are that tester's.
 
 **Symptom.** Every wiped tablet stays `joining` in an idle, converged and connected fleet, also after a second wipe. No wrong answer was seen.
 
@@ -13,19 +13,10 @@ The three cutoffs await each other: `repeatUploadProbes` ignores the relation, a
 **Regression.** 8d84cad widened the bug to any S that has sent blocks within 15 s or is in the middle of a frame. The case failed 2 of 2 runs there, 0 of 2 at its parent, and 0 of 3 at release ca10ffe.
 That release has the same deadlock if S announces `HasUploads` (1 of 3 runs of a variant). So an undo would only narrow the bug, and would restore the backward read that 8d84cad fixed.
 
-**Attempt, not merged.** Every cycle has an edge that is not a subscriber edge. So `repeatUploadProbes` can end such a probe, and let the origin start a further round:
+**Fix.** Every cycle has an edge that is not a subscriber edge. `repeatUploadProbes` ends a probe whose session has not been such an edge for 15 s, and the origin starts a further round.
 
-```go
-if probe.cutoff != 0 && !s.mayProbe() && now.Sub(probe.sentAt) >= readiness.InterruptedUploadTimeout {
-	probe.cutoff = 0
-	s.replica.recordUntrackedUpload(now)
-}
-```
+**Failed attempt.** The first patch counted the 15 s from the probe's start, so the probe of a long upload would have ended at the first brief change of route.
 
-With it, the case passed 3 of 3 runs (ready after 13 to 14 s), and so did `go test ./internal/syncer -run 'Upload|Gateway|ReplacedDisk|NewDevice'`.
-It was left out for lack of time to run the barrier cases and the simulator: it ends a wait that keeps a wiped device from reading backwards. From reading, two points need a test:
+**Cost and limits.** Such a recovery takes about 15 s longer. From reading, each ending uses one of the origin's `maxUnexplainedEndings`, so the fifth lasting change of route in one recovery can end the barrier early.
 
-- The timeout counts from `sentAt`, not from the loss of the edge, so a probe of a long upload ends at the first brief change of route.
-- The origin's further rounds are limited, so repeated changes of route might end the barrier early.
-
-**Test.** `cases/probe_cycle_blocks_recoveries.py`, an expected failure. Ten further runs on a busy machine all failed at its own assertion, and none in the set-up.
+**Test.** `cases/probe_cycle_blocks_recoveries.py`, which failed 10 of 10 runs without the fix.
