@@ -1,6 +1,6 @@
 # Upload probes form a cycle and block every later recovery
 
-**Found by** a model tester of the upload barrier, on real processes. The figures here are that tester's.
+**Open.** Found by a model tester of the upload barrier, on real processes. The figures here are that tester's.
 
 **Symptom.** Every wiped tablet stays `joining` in an idle, converged and connected fleet, also after a second wipe. No wrong answer was seen.
 
@@ -13,10 +13,9 @@ The three cutoffs await each other: `repeatUploadProbes` ignores the relation, a
 **Regression.** 8d84cad widened the bug to any S that has sent blocks within 15 s or is in the middle of a frame. The case failed 2 of 2 runs there, 0 of 2 at its parent, and 0 of 3 at release ca10ffe.
 That release has the same deadlock if S announces `HasUploads` (1 of 3 runs of a variant). So an undo would only narrow the bug, and would restore the backward read that 8d84cad fixed.
 
-**Fix.** Every cycle has an edge that is not a subscriber edge. `repeatUploadProbes` ends a probe whose session has not been such an edge for 15 s, and the origin starts a further round.
+**Failed attempt.** Every cycle has an edge that is not a subscriber edge. So b9b7680 ended a probe whose session had not been such an edge for 15 s, and let the origin start a further round.
+The case and the barrier cases passed. Another model tester then made a wiped tablet read backwards in 4 of 4 runs, where ca10ffe does not: the forwarding tablet took a shorter route through the wiped tablet itself.
+From reading, the next round misses that route, since `checkUploads` neither probes nor awaits the origin. A wrong answer is worse than this hang, so the commit is undone.
+`cases/route_through_wiped_tablet_ends_upload_barrier.py` guards against it. A fix must also make the recovering device await the uploads that it forwards.
 
-**Failed attempt.** The first patch counted the 15 s from the probe's start, so the probe of a long upload would have ended at the first brief change of route.
-
-**Cost and limits.** Such a recovery takes about 15 s longer. From reading, each ending uses one of the origin's `maxUnexplainedEndings`, so the fifth lasting change of route in one recovery can end the barrier early.
-
-**Test.** `cases/probe_cycle_blocks_recoveries.py`, which failed 10 of 10 runs without the fix.
+**Test.** `cases/probe_cycle_blocks_recoveries.py`, an expected failure. Ten further runs on a busy machine all failed at its own assertion, and none in the set-up.

@@ -32,8 +32,6 @@ type uploadProbe struct {
 	repeatedAt    time.Time
 	// isDeferred says that the peer was disconnected at sentAt, and has not answered.
 	isDeferred bool
-	// edgeLostAt is since when mayProbe has been false for a probe with a cutoff, or zero.
-	edgeLostAt time.Time
 }
 
 func (p uploadProbe) isOpen() bool { return p.openCount > 0 || p.cutoff != 0 }
@@ -88,20 +86,9 @@ func (u *interruptedUpload) deferProbe(now time.Time) {
 }
 
 // repeatUploadProbes asks the peer whether the uploads before the cutoffs of its answers have ended.
-// A probe that outlasts its tree edge may be part of a cycle, so it ends like one whose peer has disconnected. The origin's next round finds the new route.
 func (s *Session) repeatUploadProbes(now time.Time) {
 	for index := range s.device.uploadProbes {
-		probe := &s.device.uploadProbes[index]
-		switch {
-		case probe.cutoff == 0 || s.mayProbe():
-			probe.edgeLostAt = time.Time{}
-		case probe.edgeLostAt.IsZero():
-			probe.edgeLostAt = now
-		case now.Sub(probe.edgeLostAt) >= readiness.InterruptedUploadTimeout:
-			probe.cutoff = 0
-			s.replica.recordUntrackedUpload(now)
-		}
-		if probe.cutoff != 0 && now.Sub(probe.repeatedAt) >= announceInterval/2 {
+		if probe := &s.device.uploadProbes[index]; probe.cutoff != 0 && now.Sub(probe.repeatedAt) >= announceInterval/2 {
 			probe.repeatedAt = now
 			s.queueUploadProbe(probe.cutoff, wire.RequestedDevice{Name: s.peer.Name, AnsweredRunID: probe.runID, UploadCutoff: probe.cutoff})
 		}
