@@ -73,7 +73,7 @@ func (n *Node) Fleet() ([]FleetDevice, error) {
 func deriveDeviceHealth(report *readiness.Report, now time.Time) HealthCode {
 	own := HealthCode(report.Health)
 	switch {
-	case slices.Contains([]HealthCode{HealthStorageError, HealthUpgradeNeedsRelay, HealthJoining, HealthRecovering, HealthDamagedBlocks, HealthLostWrites}, own):
+	case slices.Contains([]HealthCode{HealthStorageError, HealthJoining, HealthRecovering, HealthDamagedBlocks, HealthLostWrites}, own):
 		return own
 	case !report.IsConnected && now.Sub(report.LastContact) < healthGracePeriod:
 		return HealthReconnecting

@@ -17,21 +17,20 @@ type HealthCode string
 // The health codes, from the highest rank to the lowest. A node reports the
 // first one that applies, so that a root cause hides its consequences.
 const (
-	HealthRevoked           HealthCode = "revoked"
-	HealthStorageError      HealthCode = "storage_error"
-	HealthUpgradeNeedsRelay HealthCode = "upgrade_needs_relay"
-	HealthJoining           HealthCode = "joining"
-	HealthRecovering        HealthCode = "recovering"
-	HealthDamagedBlocks     HealthCode = "damaged_blocks"
-	HealthLostWrites        HealthCode = "lost_writes"
-	HealthSyncOff           HealthCode = "sync_off"
-	HealthOffline           HealthCode = "offline"
-	HealthReconnecting      HealthCode = "reconnecting"
-	HealthUploadOnly        HealthCode = "upload_only"
-	HealthMissingBlocks     HealthCode = "missing_blocks"
-	HealthCatchingUp        HealthCode = "catching_up"
-	HealthUploading         HealthCode = "uploading"
-	HealthCurrent           HealthCode = "current"
+	HealthRevoked       HealthCode = "revoked"
+	HealthStorageError  HealthCode = "storage_error"
+	HealthJoining       HealthCode = "joining"
+	HealthRecovering    HealthCode = "recovering"
+	HealthDamagedBlocks HealthCode = "damaged_blocks"
+	HealthLostWrites    HealthCode = "lost_writes"
+	HealthSyncOff       HealthCode = "sync_off"
+	HealthOffline       HealthCode = "offline"
+	HealthReconnecting  HealthCode = "reconnecting"
+	HealthUploadOnly    HealthCode = "upload_only"
+	HealthMissingBlocks HealthCode = "missing_blocks"
+	HealthCatchingUp    HealthCode = "catching_up"
+	HealthUploading     HealthCode = "uploading"
+	HealthCurrent       HealthCode = "current"
 )
 
 // HealthBehindHorizon is never reported.
@@ -92,8 +91,6 @@ func deriveSyncHealth(status Status, now time.Time) Health {
 		return Health{HealthStorageError, SeverityError,
 			fmt.Sprintf("the disk is nearly full (%.1f MB free) and nothing more can be pruned, so this node fetches no blocks", float64(status.DiskAvailableBytes)/1e6),
 			"Free space on the disk, delete keys that are not needed, or set --retention-bytes on a node that keeps all history. The node then resumes by itself."}
-	case len(status.UnmergeablePeers) > 0:
-		return deriveUpgradeHealth(status)
 	case status.State != StateReady:
 		return deriveStartupHealth(status, peers, now)
 	case status.DamagedBlocks > 0:

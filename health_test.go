@@ -57,7 +57,6 @@ func TestDeriveHealthReportsRootCause(t *testing.T) {
 		{Status{State: StateReady, UnreplicatedBlocks: 3}, HealthOffline, SeverityWarning, "3 local writes"},
 		{Status{State: StateReady, Peers: disconnectedFor(time.Hour), Missing: missingFor(time.Hour)}, HealthOffline, SeverityWarning, "relay:7420: connection refused"},
 		{Status{State: StateReady, Peers: disconnectedFor(time.Second)}, HealthReconnecting, SeverityInfo, "stale"},
-		{Status{State: StateReady, Peers: connected, UnmergeablePeers: []string{"tablet-7"}}, HealthUpgradeNeedsRelay, SeverityWarning, "tablet-7"},
 		{Status{State: StateReady, Peers: connected, MissingBlocks: 1, Missing: missingFor(time.Minute)}, HealthMissingBlocks, SeverityWarning, "bafyexample has been unavailable for 1m0s"},
 		{Status{State: StateReady, Peers: connected, MissingBlocks: 1, Missing: missingFor(time.Second)}, HealthCatchingUp, SeverityInfo, "1 missing"},
 		{Status{State: StateReady, Peers: connected, LagBlocks: 9000}, HealthCatchingUp, SeverityInfo, "9000 blocks"},

@@ -22,7 +22,7 @@ func addStorageWarnings(health Health, status Status) Health {
 	}
 	if status.ErasureOverdue {
 		addWarning("values that are older than --retention-age are not erased yet",
-			"Let a relay confirm this device's writes, free disk space, check the disk and the files in unreadable/, or run dagkv finish-upgrade on a relay that keeps format 1 history.")
+			"Let a relay confirm this device's writes, free disk space, or check the disk and the files in unreadable/.")
 	}
 	return health
 }

@@ -42,7 +42,7 @@ func (n *Node) Status() Status {
 		WaitingForRelays: sync.IsWaitingForRelays,
 		DamagedBlocks:    run.store.CountDamaged(), PrunedBlocks: view.CountUnstored(),
 		HistoryIncomplete: view.CountUnstored() > 0, ForkedWriters: len(view.Forks),
-		Inexact: view.IsInexact(), UnmergeablePeers: sync.UnmergeablePeers,
+		Inexact:       view.IsInexact(),
 		SnapshotBytes: sync.SnapshotBytes, SnapshotSuspended: sync.IsSnapshotSuspended, SnapshotInstalling: sync.IsInstallingSnapshot,
 		Counters: counters,
 		Peers:    n.describePeers(sync.Peers, view.End), Missing: []MissingBlock{},

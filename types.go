@@ -225,10 +225,8 @@ type Status struct {
 	HistoryIncomplete bool `json:"history_incomplete"`
 	// ForkedWriters counts the times that a running node of the fleet was found to be cloned, or reverted with its memory.
 	ForkedWriters int `json:"forked_writers"`
-	// Inexact says that superseded versions may show as conflicts, after a fork or Node.FinishUpgrade. It ends at a peer that is exact.
+	// Inexact says that superseded versions may show as conflicts, after a fork. It ends at a peer that is exact.
 	Inexact bool `json:"inexact"`
-	// UnmergeablePeers are the peers that HealthUpgradeNeedsRelay names.
-	UnmergeablePeers []string `json:"unmergeable_peers,omitempty"`
 	// BehindHorizon is always false.
 	//
 	// Deprecated: A node catches up from any peer, whatever that has pruned.

@@ -196,16 +196,6 @@ paths:
           content: {application/json: {schema: {type: object, required: [dropped_blocks], properties: {dropped_blocks: {type: integer}}}}}
         "401": {$ref: "#/components/responses/Unauthorized"}
 
-  /v1/finish-upgrade:
-    post:
-      operationId: finishUpgrade
-      summary: End the health code upgrade_needs_relay, and a relay's wait for devices that have not upgraded
-      responses:
-        "200":
-          description: The peers whose state the node will merge. Superseded versions may remain as conflicts.
-          content: {application/json: {schema: {type: object, required: [peers], properties: {peers: {type: array, items: {type: string}}}}}}
-        "401": {$ref: "#/components/responses/Unauthorized"}
-
   /v1/acknowledge-loss:
     post:
       operationId: acknowledgeLoss
@@ -890,7 +880,7 @@ components:
           properties:
             code:
               type: string
-              enum: [revoked, storage_error, upgrade_needs_relay, joining, recovering, damaged_blocks, lost_writes, sync_off, offline, reconnecting, upload_only, missing_blocks, catching_up, uploading, current]
+              enum: [revoked, storage_error, joining, recovering, damaged_blocks, lost_writes, sync_off, offline, reconnecting, upload_only, missing_blocks, catching_up, uploading, current]
             severity: {type: string, enum: [ok, info, warning, error]}
             message: {type: string}
             action: {type: string}
@@ -904,7 +894,6 @@ components:
         pruned_blocks: {type: integer, description: Merged blocks that were pruned or replaced by a snapshot.}
         history_incomplete: {type: boolean, description: There are such blocks. The state is complete nonetheless.}
         inexact: {type: boolean, description: "Superseded versions may show as conflicts, after a fork or a forced upgrade."}
-        unmergeable_peers: {type: array, items: {type: string}, description: The peers that the health code upgrade_needs_relay names.}
         forked_writers: {type: integer, description: "How often a running node of the fleet was found to be cloned, or reverted with its memory."}
         behind_horizon: {type: boolean, deprecated: true, description: Always false.}
         waiting_for_relays: {type: boolean, description: "This device's disk was replaced, and a relay that may hold what it had shown has not answered."}

@@ -93,7 +93,6 @@ Every flag is also an environment variable: --fault-injection is DAGKV_FAULT_INJ
 		newDropStagedCommand(),
 		newAcknowledgeLossCommand(),
 		newForceReadyCommand(),
-		newFinishUpgradeCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 	)

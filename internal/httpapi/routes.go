@@ -59,7 +59,6 @@ func (s *Server) buildRoutes(faultInjection bool) []route {
 		{"/v1/versions/{key}", accessFull, methods{get: s.handleVersions}, []string{"start_after", "limit"}},
 		{"/v1/conflicts", accessFull, methods{get: s.withStreamLease(s.handleConflicts)}, scanParameters},
 		{"/v1/staged", accessFull, methods{get: s.withMaintenanceSlot(s.handleStaged), http.MethodDelete: s.withMaintenanceSlot(s.handleDropStaged)}, nil},
-		{"/v1/finish-upgrade", accessFull, methods{post: s.handleFinishUpgrade}, nil},
 		{"/v1/acknowledge-loss", accessFull, methods{post: s.handleAcknowledgeLoss}, nil},
 		{"/v1/force-ready", accessFull, methods{post: s.handleForceReady}, nil},
 		{"/v1/batch", accessFull, methods{post: s.handleBatch}, writeParameters},

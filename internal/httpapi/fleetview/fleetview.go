@@ -47,11 +47,10 @@ var descriptions = map[dagkv.Condition]struct {
 
 // faultLabels replaces the label of dagkv.ConditionFault for the health codes that have a plainer name.
 var faultLabels = map[dagkv.HealthCode]string{
-	dagkv.HealthStorageError:      "Disk full or failing",
-	dagkv.HealthDamagedBlocks:     "Damaged data",
-	dagkv.HealthLostWrites:        "Changes were lost",
-	dagkv.HealthUpgradeNeedsRelay: "Needs a relay to finish its upgrade",
-	dagkv.HealthMissingBlocks:     "Stuck on a missing change",
+	dagkv.HealthStorageError:  "Disk full or failing",
+	dagkv.HealthDamagedBlocks: "Damaged data",
+	dagkv.HealthLostWrites:    "Changes were lost",
+	dagkv.HealthMissingBlocks: "Stuck on a missing change",
 }
 
 // AssessDevices returns devices with the descriptions of their conditions, the most urgent first.

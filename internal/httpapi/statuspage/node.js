@@ -23,7 +23,6 @@ const HEALTH_LABELS = {
   sync_off: "Sync is off", upload_only: "Only sending changes",
   current: "Up to date", catching_up: "Updating", uploading: "Sending changes", storage_error: "Disk full or failing",
   damaged_blocks: "Damaged data", lost_writes: "Changes were lost", missing_blocks: "Stuck on a missing change",
-  upgrade_needs_relay: "Needs a relay to finish its upgrade",
 };
 
 /** @type {Sample[]} */
