@@ -3,7 +3,7 @@
 
 A technician edits 10 orders offline, and the back office then deletes them. The mirror starts, as after a 410, and the tablet returns.
 The edits lose to the tombstones on every replica. TEST_CONTROL=1 starts the mirror before the deletes.
-Observed: the scan omits the tombstones, so the mirror has the 10 deleted orders for good. See journal/bug-mirror-revives-deleted-keys.md.
+Observed: the scan omits the tombstones, so the mirror has the 10 deleted orders for good. See journal/bugs/mirror-revives-deleted-keys.md.
 """
 import os, sys
 sys.dont_write_bytecode = True

@@ -2,7 +2,7 @@
 
 The documents of the second release (caf0db8) had 62 limits: places where they promise less than the five guarantees. E1 to E62 number them in the order of the guarantees.
 A model compared each with the documents, the journal and parts of the code at 430ecb3. It ran what the last section lists; the other verdicts come from reading.
-"No fix" means that the reason holds for any design. Everything else that loses data, gives a wrong answer or stalls is an open bug, and is in the README's [known issues](../README.md#known-issues).
+"No fix" means that the reason holds for any design. Everything else that loses data, gives a wrong answer or stalls is an open bug, and is in the [known issues](../docs/known-issues.md).
 
 ## No fix is possible
 
@@ -29,12 +29,12 @@ A model compared each with the documents, the journal and parts of the code at 4
 
 ## Open bugs
 
-The README names the test of each. The rows without a number were found after the second release.
+The known issues name the test of each. The rows without a number were found after the second release.
 
 | Limit | What still holds | What a fix needs |
 |---|---|---|
-| E9 | A snapshot removes staged format 1 or forked blocks that it cannot place. They stay exportable, and [merge once they prove to be new](bug-unplaced-blocks-never-merge.md). | Asking other peers about them. |
-| E10, E11 | Under a fork that no node can see, writes can be lost, or shown without their ancestors. The author now checks counts against its hashes, and a download compares the newest versions, which narrows this. | A hash for every pruned block, or a copy of every dropped version. [No state of bounded size](bug-write-lost-under-hidden-fork.md#why-the-rest-stays-open) finds every fork. That is no proof that no other fix exists. |
+| E9 | A snapshot removes staged format 1 or forked blocks that it cannot place. They stay exportable, and [merge once they prove to be new](bugs/unplaced-blocks-never-merge.md). | Asking other peers about them. |
+| E10, E11 | Under a fork that no node can see, writes can be lost, or shown without their ancestors. The author now checks counts against its hashes, and a download compares the newest versions, which narrows this. | A hash for every pruned block, or a copy of every dropped version. [No state of bounded size](bugs/write-lost-under-hidden-fork.md#why-the-rest-stays-open) finds every fork. That is no proof that no other fix exists. |
 | E12, E43 | After a fork or `finish-upgrade`, an inexact node shows false conflicts, and its count may be low. Equal digests then do not imply equal states. | The same. For format 1 the false conflicts have become a refusal, `upgrade_needs_relay`, which is a stall. |
 | E18 | A wiped device reads backwards if other writes make up its block count. | A mark of heads instead of a count. The part of E19 that concerns relays which meet only through tablets is open too. |
 | E19 | Relays that are all restored at once serve before a tablet with newer writes has dialled. | Waiting for every tablet of the backup's device table, so that one absent tablet stops the fleet. |
@@ -42,34 +42,34 @@ The README names the test of each. The rows without a number were found after th
 | E29, E52 | Overlapping streams, upgrades and a full disk that drops staged blocks deliver blocks twice. [The audit](audit.md#after-stored-segments-and-purges) has failures 3 to 5, still open. | Not designed. |
 | E34 to E38 | Convergence can exceed 60 s although the bytes fit: 26.9 MB took 71 s at 5 Mbit/s, where the link needs 43 s. Dials are up to 20 s apart, a dead idle connection lasts 46 s, and a tablet fetches no blocks during a snapshot. | Less CPU time per key, and shorter timers, which cost battery. |
 | E39 | Repeated rebuilds are up to 6 hours apart. | A rebuild whose cost does not need that backoff. |
-| E40 | A full tablet misses deletions behind about 20 MB of other new values. Freeing deleted values can need 500 MiB, and a killed node does not start on a full btrfs. | A transfer of the deletions alone, [smaller compactions](disk-space.md#runs-that-outgrow-the-free-space), and a start that [rewrites no record](bug-start-on-full-disk-after-failed-write.md). |
+| E40 | A full tablet misses deletions behind about 20 MB of other new values. Freeing deleted values can need 500 MiB, and a killed node does not start on a full btrfs. | A transfer of the deletions alone, [smaller compactions](disk-space.md#runs-that-outgrow-the-free-space), and a start that [rewrites no record](bugs/start-on-full-disk-after-failed-write.md). |
 | E42 | Connections under about 50 kB may make no progress, and the simulator allows three in a row that carry 50 kB. | A discovery whose progress is [on disk](short-connections.md#limits), and repairs likewise. |
 | E53 | This release (`dagkv/4`) does not sync with the first two. | Speaking the earlier protocols too. |
 | E55 | mDNS uses only IPv4. | An IPv6 socket in `internal/overlay`. |
 | E56 | A device with modified software can write under any author, and erase keys through an inflated context. | Signed blocks for the author. For the context, a relay would have to take only blocks from tablets, and could then not be refilled by pruned ones; or a proof for each omitted version. Neither was tried. [A relay's history](../docs/security.md#devices-with-modified-software) restores the keys. |
 | E60 | Without BBR, 1% loss makes a catch-up 12 times as slow. | Congestion control in the process, as with QUIC. |
-| | A peer's wipe [withdraws no confirmation](bug-status-trusts-wiped-peer.md) of a forked writer, nor of a pruned write without an entry. | A holder for those confirmations, and a query by hash. |
-| | After [a rebuild has reordered the outbox](bug-rebuild-reorders-outbox.md), a peer's wipe omits some runs. | A salvage that evicts only once it has all entries, in log order. |
-| | An [abandoned HTTP write](bug-abandoned-put-behind-slow-fsync.md) whose close is invisible can overwrite a newer one. | A deadline or a condition from the client, since the node sees an ordinary request. On Windows, a check of the socket. |
-| | A version that an inexact node overwrote [returns as a conflict](bug-overwritten-version-returns-after-adoption.md). | See that entry. |
-| | A mirror that starts with a scan [revives deleted keys](bug-mirror-revives-deleted-keys.md). | A scan that lists tombstones, which such a mirror does not request. |
-| | A purged value returns [on an inexact node](bug-purged-value-returns.md) or [by a reissue](bug-purged-value-returns.md), and a late edit revives a purged key. | A record of each purged delete, which is the tombstone. |
-| | A node forgets a revocation that is [destroyed in both copies](bug-tablet-forgets-damaged-revocation.md) or [was never saved](bug-unsaved-revocation-is-confirmed.md), also after [an upgrade on a disk that refuses an empty file](bug-upgrade-on-full-disk-forgets-revocation.md). | A tablet that admits only relays after such damage would strand its writes in a fleet without relays. A disk that takes no write can keep nothing. |
-| | A [failed write](bug-failed-write-stays-on-disk.md) appears if the disk also refuses its erasure. | Not designed: the disk has the same bytes as after a saved write. |
-| | [The probe](bug-read-outage-deletes-writes.md) takes bad first pages for a read outage, and on macOS and Windows an outage for damage. | Probes of further pages, and uncached reads on those systems. |
-| | A recovery waits for [unrelated uploads](bug-unrelated-upload-blocks-recovery.md). | See that entry. |
-| | A recovery loses an upload after [six gateway outages](bug-second-gateway-outage-ends-upload-barrier.md). | See that entry. |
-| | A [gateway's restart](bug-repeated-gateway-restarts-end-upload-barrier.md) goes unnoticed in an upload's first second, counts only four times behind an earlier release, and blocks a recovery in a loop. | See that entry. |
-| | A [failing disk](bug-failing-disk-blocks-recovery-with-many-heads.md) blocks a recovery if its tablets have over 2,048 heads, or a failing disk too. | See that entry. |
-| | Unrepaired damage [prevents a backup](bug-backup-copies-damage.md). | An archive that names its damaged records. |
+| | A peer's wipe [withdraws no confirmation](bugs/status-trusts-wiped-peer.md) of a forked writer, nor of a pruned write without an entry. | A holder for those confirmations, and a query by hash. |
+| | After [a rebuild has reordered the outbox](bugs/rebuild-reorders-outbox.md), a peer's wipe omits some runs. | A salvage that evicts only once it has all entries, in log order. |
+| | An [abandoned HTTP write](bugs/abandoned-put-behind-slow-fsync.md) whose close is invisible can overwrite a newer one. | A deadline or a condition from the client, since the node sees an ordinary request. On Windows, a check of the socket. |
+| | A version that an inexact node overwrote [returns as a conflict](bugs/overwritten-version-returns-after-adoption.md). | See that entry. |
+| | A mirror that starts with a scan [revives deleted keys](bugs/mirror-revives-deleted-keys.md). | A scan that lists tombstones, which such a mirror does not request. |
+| | A purged value returns [on an inexact node](bugs/purged-value-returns.md) or [by a reissue](bugs/purged-value-returns.md), and a late edit revives a purged key. | A record of each purged delete, which is the tombstone. |
+| | A node forgets a revocation that is [destroyed in both copies](bugs/tablet-forgets-damaged-revocation.md) or [was never saved](bugs/unsaved-revocation-is-confirmed.md), also after [an upgrade on a disk that refuses an empty file](bugs/upgrade-on-full-disk-forgets-revocation.md). | A tablet that admits only relays after such damage would strand its writes in a fleet without relays. A disk that takes no write can keep nothing. |
+| | A [failed write](bugs/failed-write-stays-on-disk.md) appears if the disk also refuses its erasure. | Not designed: the disk has the same bytes as after a saved write. |
+| | [The probe](bugs/read-outage-deletes-writes.md) takes bad first pages for a read outage, and on macOS and Windows an outage for damage. | Probes of further pages, and uncached reads on those systems. |
+| | A recovery waits for [unrelated uploads](bugs/unrelated-upload-blocks-recovery.md). | See that entry. |
+| | A recovery loses an upload after [six gateway outages](bugs/second-gateway-outage-ends-upload-barrier.md). | See that entry. |
+| | A [gateway's restart](bugs/repeated-gateway-restarts-end-upload-barrier.md) goes unnoticed in an upload's first second, counts only four times behind an earlier release, and blocks a recovery in a loop. | See that entry. |
+| | A [failing disk](bugs/failing-disk-blocks-recovery-with-many-heads.md) blocks a recovery if its tablets have over 2,048 heads, or a failing disk too. | See that entry. |
+| | Unrepaired damage [prevents a backup](bugs/backup-copies-damage.md). | An archive that names its damaged records. |
 | | [Without birth times](rollback-detection.md#without-birth-times), a `chmod` looks like a restore. | The inode's generation number, if Android permits that ioctl. |
-| | A new CA [revives a relay](bug-new-ca-revives-revoked-relay.md) on a node that missed its revocation, or is [restored from an earlier backup](bug-old-backup-revives-relay-after-new-ca.md). | Spreading the old CA's revoked names, which a stolen key could have signed. |
-| | `after=CID` needs a peer for an [own block of the first release](bug-after-misses-own-format-1-block.md) behind that release's snapshot. | Not designed: that release deleted the block's ID. |
-| | The root's `wait=relay` [does not cross](bug-relay-wait-hangs.md) a tablet of an earlier release. | A confirmation in a message that such a tablet forwards. |
-| | An index rebuild [discards a saved download](bug-rebuild-discards-download.md). | See that entry. |
-| | A slow snapshot sender [is kept](bug-lagging-relay-keeps-slow-sender.md) if the faster relays lack many of its blocks, however small. | See that entry. |
-| | A change of relay [discards a download](bug-restart-discards-download.md) that replaces a short backlog. | Not designed. |
-| | A stalled handshake [lasts 160 s](bug-silent-and-stalled-sockets.md), a relay's holes are unlimited, an import [stops at 16,384 heads](bug-import-with-many-heads.md), and an unreachable block is polled for. | A limit of 10 s on the handshake locks out slow links. The rest is not designed. |
+| | A new CA [revives a relay](bugs/new-ca-revives-revoked-relay.md) on a node that missed its revocation, or is [restored from an earlier backup](bugs/old-backup-revives-relay-after-new-ca.md). | Spreading the old CA's revoked names, which a stolen key could have signed. |
+| | `after=CID` needs a peer for an [own block of the first release](bugs/after-misses-own-format-1-block.md) behind that release's snapshot. | Not designed: that release deleted the block's ID. |
+| | The root's `wait=relay` [does not cross](bugs/relay-wait-hangs.md) a tablet of an earlier release. | A confirmation in a message that such a tablet forwards. |
+| | An index rebuild [discards a saved download](bugs/rebuild-discards-download.md). | See that entry. |
+| | A slow snapshot sender [is kept](bugs/lagging-relay-keeps-slow-sender.md) if the faster relays lack many of its blocks, however small. | See that entry. |
+| | A change of relay [discards a download](bugs/restart-discards-download.md) that replaces a short backlog. | Not designed. |
+| | A stalled handshake [lasts 160 s](bugs/silent-and-stalled-sockets.md), a relay's holes are unlimited, an import [stops at 16,384 heads](bugs/import-with-many-heads.md), and an unreachable block is polled for. | A limit of 10 s on the handshake locks out slow links. The rest is not designed. |
 
 ### Open bugs without a test
 
@@ -104,7 +104,7 @@ E58 and E59 are costs in memory and disk. E61 and E62 are gaps in the tests: no 
 ## Stalls that the simulator found
 
 These failed in development builds before 0d5ee6e. All of them pass at 430ecb3, but a change to the protocol renumbers the seeds, and no fix is recorded, so they count as open.
-Of the seeds 190,001 to 200,000, three failed then, and two did not finish within five minutes. The third failure [is fixed](bug-current-under-hidden-fork.md). "Inferred" causes come from reading a trace.
+Of the seeds 190,001 to 200,000, three failed then, and two did not finish within five minutes. The third failure [is fixed](bugs/current-under-hidden-fork.md). "Inferred" causes come from reading a trace.
 
 | Failure | Cause | Needs a clone | Seeds |
 |---|---|---|---|
@@ -114,21 +114,21 @@ Of the seeds 190,001 to 200,000, three failed then, and two did not finish withi
 | A salvaged relay stays `recovering` | No peer can vouch for its format 1 writes, since the only one has pruned them. | No | 181467 |
 | Connections of 50 kB make no progress | Inferred: while routes change, equal nodes with hundreds of heads list them in each fetch. | No | 186694 |
 | A tablet does not converge | Inferred: its disk cannot hold the state twice, which an installation needs. | No | 153231 |
-| The simulation does not finish | A node retries failing disk operations every millisecond. [One cause](bug-failed-abandonment-spins.md) is fixed; these seeds were not traced. | | 197460, 197532 |
+| The simulation does not finish | A node retries failing disk operations every millisecond. [One cause](bugs/failed-abandonment-spins.md) is fixed; these seeds were not traced. | | 197460, 197532 |
 
 These seeds fail at 3ffd04e.
 
 | Seed | Failure | Cause |
 |---|---|---|
-| 324535 | No node has a live version | [Fixed](bug-any-purge-hides-forks.md) for purges that both nodes have. |
-| 329155 | I12: a tablet is `current` without four announced blocks | [Fixed](bug-restored-branch-has-no-age.md). |
-| 329400 | I6: a session has 78 postponed messages | [Fixed](bug-missing-bases-stall-stream.md). |
-| 323619 | I16: after 60 s, a relay has not filled 461 blocks of its holes from a tablet | [Fixed](bug-fill-sends-one-block-per-request.md). |
-| 323806 | I11: a new tablet stays `joining`, with every block of its two ready relays | It waits for a final answer from a third relay, which stays `recovering` and provisional on a full disk. It saw both other relays recover, so `hasCaughtUp` counts neither as an independent peer. That is [fixed](bug-new-tablet-waits-for-full-relay.md). |
-| 322997 | A tablet has 12 staged and 2 missing blocks, and has merged one of those two | [Open](bug-merged-format-1-block-counts-as-missing.md). |
-| 323337 | I5: a relay discards 4,169 bytes of a snapshot, and has merged nothing | It had installed that download 15 s earlier, and resumed it after two power losses, without fetching a chunk. Inferred: `Download.Discard` does not sync the removal, and `IsObsolete` is false, since the target of the download's first sender is not merged. [Fixed since](bug-installed-download-is-resumed.md). |
+| 324535 | No node has a live version | [Fixed](bugs/any-purge-hides-forks.md) for purges that both nodes have. |
+| 329155 | I12: a tablet is `current` without four announced blocks | [Fixed](bugs/restored-branch-has-no-age.md). |
+| 329400 | I6: a session has 78 postponed messages | [Fixed](bugs/missing-bases-stall-stream.md). |
+| 323619 | I16: after 60 s, a relay has not filled 461 blocks of its holes from a tablet | [Fixed](bugs/fill-sends-one-block-per-request.md). |
+| 323806 | I11: a new tablet stays `joining`, with every block of its two ready relays | It waits for a final answer from a third relay, which stays `recovering` and provisional on a full disk. It saw both other relays recover, so `hasCaughtUp` counts neither as an independent peer. That is [fixed](bugs/new-tablet-waits-for-full-relay.md). |
+| 322997 | A tablet has 12 staged and 2 missing blocks, and has merged one of those two | [Open](bugs/merged-format-1-block-counts-as-missing.md). |
+| 323337 | I5: a relay discards 4,169 bytes of a snapshot, and has merged nothing | It had installed that download 15 s earlier, and resumed it after two power losses, without fetching a chunk. Inferred: `Download.Discard` does not sync the removal, and `IsObsolete` is false, since the target of the download's first sender is not merged. [Fixed since](bugs/installed-download-is-resumed.md). |
 
-Seed 327183 reported a chunk as saved after a fork had made it unusable, which [is fixed](bug-chunk-after-fork-counts-as-progress.md).
+Seed 327183 reported a chunk as saved after a fork had made it unusable, which [is fixed](bugs/chunk-after-fork-counts-as-progress.md).
 
 In all, 14 of the seeds 320,001 to 330,000 fail at 3ffd04e. Six of them pass with the two corrected checks of c149f85 alone, and the other eight are those above.
 

@@ -24,7 +24,7 @@ steps over markers as it does over tombstones. On the wire a marker is a tombsto
 
 **The collected purges are named by the heads of a log prefix,** not by a count per writer. A relay draws a writer at each start and each backup, so a count per purging writer would grow without a bound, and it is part of
 every target. Heads stay few, and a receiver checks them with the lookup that it has for the witness of format 1. The price is a listing for a receiver that has all those purges and lacks another block of the prefix.
-The merged purges [were later named](bug-any-purge-hides-forks.md) by the last one of each writer, up to 32 writers.
+The merged purges [were later named](bugs/any-purge-hides-forks.md) by the last one of each writer, up to 32 writers.
 
 **A listing has no markers, and an empty receiver always takes one.** A new tablet then pays for the live state and the retained tombstones only. It cannot name older purges afterwards, so it lists to its own peers that lack one.
 

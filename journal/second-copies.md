@@ -46,7 +46,7 @@ An offline import writes its data four times: twice to the segment, to the pack 
 ## Limits
 
 - If a copy file cannot be written, as on a full disk, its packs have one copy until maintenance succeeds.
-- The scrub does not read copies, and `verify` reads only [those in `copies/`](bug-verify-skips-copy-files.md). Any other damaged one is noticed only if its original fails too.
+- The scrub does not read copies, and `verify` reads only [those in `copies/`](bugs/verify-skips-copy-files.md). Any other damaged one is noticed only if its original fails too.
 - A damaged large record from a peer still needs that peer. Until then the local writes above it are staged.
 
 ## Salvaged writes had one copy

@@ -1,0 +1,84 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their numbers, what failed, and the choice. A file describes the code at the time of its decision; [docs/](../docs/architecture.md) describes it today.
+[bugs/](bugs/) has one report for each bug, with its symptom, cause, fix and tests. The open ones are the [known issues](../docs/known-issues.md).
+
+## Blocks and storage
+
+- [Dots, contexts and holes](format-2.md)
+- [What dots cost a catch-up](dot-costs.md)
+- [The index's tables](storage-layout.md)
+- [Staging whole packs](staging.md)
+- [Reading a base, and copying values late](value-cache.md)
+- [Scans that skip dead keys](skip-ranges.md)
+- [Local calls](local-calls.md)
+- [A memory budget for readers](read-budget.md)
+
+## Sync
+
+- [Finding and scheduling what a peer lacks](sync-protocol.md)
+- [One rule for gaps and senders](gaps.md)
+- [Catch-up speed](catch-up-speed.md)
+- [Work that short connections repeat](short-connections.md)
+- [Streams that overlap on a tablet](overlapping-streams.md)
+- [Bounding the control plane](control-plane.md)
+- [A relay under overload](overload.md)
+- [The structure of the sync code](structure.md)
+
+## Encoding
+
+- [Edits on the wire](delta-encoding.md)
+- [One coder for edits](edit-coder.md)
+- [Stored segments](stored-segments.md)
+- [Fewer bytes in a state transfer](state-encoding.md)
+
+## Snapshots and pruning
+
+- [Snapshots as a difference from a pinned view](snapshots.md)
+- [The state merge](state-merge.md)
+- [Exact state merges](exact-merges.md)
+- [Filling holes](filled-holes.md)
+- [Purges](purges.md)
+- [Retention by age, erasure, and the disk forecast](erasure.md)
+
+## Damage and recovery
+
+- [Damaged and full disks](damage.md)
+- [Disks that never fill for good](disk-space.md)
+- [The only copy of a write](second-copies.md)
+- [Which of my writes has nobody else?](outbox.md)
+- [A block that nobody has](lost-blocks.md)
+- [When may a replaced disk serve?](replaced-disks.md)
+- [Detecting a rollback without a peer](rollback-detection.md)
+
+## The network
+
+- [Membership: which connections exist](membership.md)
+- [A spanning tree between relays, not a mesh](dissemination.md)
+- [A tree that no stalled tablet or slow relay can disturb](tree-stability.md)
+- [Failover from a slow root](failover.md)
+- [What failed only at 1,000 nodes](fleet-tuning.md)
+- [Liveness: slow links, idle links and dead connections](liveness.md)
+- [Real links](real-links.md)
+- [Proxies and load balancers](proxies.md)
+- [Credentials: handshake size, renewal and revocation](credentials.md)
+
+## Interfaces
+
+- [The HTTP API and the CLI](http-api.md)
+- [Documents](documents.md)
+- [Naming a write on a replica without history](positions.md)
+- [The change feed, key history and revert](change-feed.md)
+- [The fleet view](fleet-view.md)
+
+## Testing and measuring
+
+- [A deterministic simulator](simulator.md)
+- [Checking the promises from outside](checker.md)
+- [Auditing the promises](audit.md)
+- [Faults found by use and by reading](review.md)
+- [Changes to checkers and fault tests](test-changes.md)
+- [The limits in the documents](documented-limits.md)
+- [How catch-up is benchmarked](benchmark-method.md)
+- [The baseline](baseline.md)
+- [The first release's figures](first-release-figures.md)

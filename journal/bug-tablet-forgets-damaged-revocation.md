@@ -1,21 +1,0 @@
-# A tablet forgot a revocation with a flipped bit in both copies
-
-**Found by** a model, as a limit of [the second copy](bug-damaged-revocation-file.md). The tablet started and admitted the revoked device. It is fixed in part.
-
-**Cause.** A start took only intact entries, and then rewrote both copies.
-
-**Fix.** When no copy is intact, a tablet tries every replacement of one character in the damaged entries, and keeps what the CA's signature confirms.
-It also reads an entry with invalid base64 or a damaged boundary line, and since [a later fix](bug-damaged-newline-drops-revocation.md) a damaged newline. A relay still refuses to start, since it has an operator.
-
-**Cost.** Up to 12,000 signature checks for each of four entries, at that one start.
-
-**Still open.** An entry with more damage in both copies is lost until a peer resends it. These designs were rejected without being built:
-
-- Refusing to start, or admitting only relays, strands the unsent writes in a fleet without relays. The forgotten device may also be a relay.
-- Withholding data until a peer has sent its revocations protects nothing: the revoked device is such a peer, and reports none. Waiting for two peers strands a tablet that has one.
-- A saved digest of the revocations lets the tablet recognize a complete set. If it was the only holder, no peer ever has that set, and it never uploads.
-- The name in a damaged entry may be that of a rightful device, and of the tablet's only peer.
-
-The tablet then knows as much as one that was offline during the revocation, and that one must sync too.
-
-**Tests.** `TestTabletRepairsARevocationWithoutAnIntactCopy`. `TestKnownFaultTabletForgetsARevocationThatIsDestroyedInBothCopies` shows the rest.

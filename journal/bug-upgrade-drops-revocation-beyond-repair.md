@@ -1,19 +1,0 @@
-# An upgrade dropped a revocation with two wrong characters
-
-**Found by** a model, as a limit of [the repair of one character](bug-upgrade-drops-damaged-revocation.md). The upgraded relay admitted the revoked device. It is open.
-
-**Cause.** Earlier releases save nothing that names the CA of their revocations, so a single invalid entry counted as another CA's.
-
-**Failed attempt (5fd08f4).** A change of CA enrols every device again, so the old CA's revocations are normally older than the enrolment. A relay whose single invalid entry was newer refused to start.
-
-That also [refused intact data](bug-restore-after-new-ca-refuses-start.md), and was undone.
-
-**Still open.** These designs were rejected without being built:
-
-- Repairing two characters takes about 22 million signature checks, and each upgrade with a change of CA would pay for all of them.
-- The CA's certificate has no creation time, and an Ed25519 signature does not reveal its public key.
-- A restore or a copy resets the file's modification time.
-- Enforcing the unverified name locks out a device that the new CA has enrolled under it, or one that a damaged name matches.
-- Refusing a tablet's start strands its writes.
-
-**Test.** `TestKnownFaultUpgradeDropsARevocationWithTwoWrongCharacters`.
