@@ -1,4 +1,4 @@
-// Package knownfault marks the tests that show the known issues of README.md.
+// Package knownfault marks the tests that show the bugs of docs/known-issues.md.
 package knownfault
 
 import "testing"
