@@ -69,6 +69,7 @@ func WriteFile(fs vfs.FS, path string, content []byte) error {
 		err = fs.Rename(path+".tmp", path)
 	}
 	if err != nil {
+		_ = fs.Remove(path + ".tmp") // Its partial content would take the last free space.
 		return err
 	}
 	return SyncDirectory(fs, fs.PathDir(path))
