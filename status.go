@@ -12,6 +12,7 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/syncer"
 	"github.com/norvane/dagkv/internal/transport"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 const (
@@ -156,7 +157,7 @@ func classifyRefusal(err error) Refusal {
 		return RefusalPeerCertificate
 	case errors.Is(err, transport.ErrRejected):
 		return RefusalOwnCertificate
-	case errors.Is(err, transport.ErrProtocolMismatch):
+	case errors.Is(err, transport.ErrProtocolMismatch), errors.Is(err, wire.ErrRevisionMismatch):
 		return RefusalProtocol
 	case errors.Is(err, transport.ErrNotDagkv):
 		return RefusalNotDagkv

@@ -8,7 +8,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"strings"
 	"time"
 	"weak"
 
@@ -26,15 +25,13 @@ type watchCursor struct {
 }
 
 const (
-	watchCursorFormat = "%x-%d-%d"
-	// watchPurgesFormat follows it. A cursor of an earlier release lacks it.
-	watchPurgesFormat = ".%d-%d"
+	watchCursorFormat = "%x-%d-%d.%d-%d"
 	// watchProgressInterval is the least time between two calls of WatchOptions.OnProgress.
 	watchProgressInterval = time.Second
 )
 
 func (c watchCursor) String() string {
-	return fmt.Sprintf(watchCursorFormat+watchPurgesFormat, c.timeline, c.position, c.operation, c.purges.firstPosition, c.purges.maxTime)
+	return fmt.Sprintf(watchCursorFormat, c.timeline, c.position, c.operation, c.purges.firstPosition, c.purges.maxTime)
 }
 
 // Watch yields the current winner of each key whose winner changes after Watch returns,
@@ -88,17 +85,10 @@ func (n *Node) resolveCursor(text string) (watchCursor, error) {
 		return present, nil
 	}
 	var cursor watchCursor
-	fullText, tracksPurges := text, strings.Contains(text, ".")
-	if !tracksPurges {
-		fullText += fmt.Sprintf(watchPurgesFormat, 0, 0)
-	}
-	_, err := fmt.Sscanf(fullText, watchCursorFormat+watchPurgesFormat,
+	_, err := fmt.Sscanf(text, watchCursorFormat,
 		&cursor.timeline, &cursor.position, &cursor.operation, &cursor.purges.firstPosition, &cursor.purges.maxTime)
-	if err != nil || cursor.String() != fullText || cursor.operation < 0 {
+	if err != nil || cursor.String() != text || cursor.operation < 0 {
 		return cursor, fmt.Errorf("%w: %.64q is not a watch cursor", ErrInvalid, text)
-	}
-	if !tracksPurges && view.Purges.Exist() {
-		return cursor, fmt.Errorf("%w: it is from an earlier release, and does not record the purges that the watch has passed", ErrCursorExpired)
 	}
 	if cursor.timeline != present.timeline || cursor.position > present.position || cursor.position < view.Horizon.End {
 		return cursor, fmt.Errorf("%w: it is from another replica, or from before a restore, a snapshot, a prune or an edit that a purge has uncovered", ErrCursorExpired)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"strings"
 	"testing"
 
 	"github.com/norvane/dagkv"
@@ -90,28 +89,5 @@ func TestLastEventCursorIsRefusedOnceAPurgeHasEndedItsWatch(t *testing.T) {
 			_, err = relay.Watch(t.Context(), dagkv.WatchOptions{Cursor: last.Cursor, Prefix: "other"})
 			requireNoError(t, err)
 		})
-	}
-}
-
-func TestWatchCursorOfAnEarlierReleaseExpiresAfterAPurge(t *testing.T) {
-	relay, _, _ := openPurgingNodes(t)
-	var cursor string
-	_, err := relay.Watch(t.Context(), dagkv.WatchOptions{OnStart: func(start string) { cursor = start }})
-	requireNoError(t, err)
-	putValue(t, relay, "order", "open")
-	earlierCursor, _, _ := strings.Cut(cursor, ".")
-	if event, err := readWatchEvent(t, relay, &earlierCursor); err != nil || event.Key != "order" {
-		t.Fatalf("the watch gives %+v, %v without a purge, expected key order", event, err)
-	}
-	deleteKey(t, relay, "order")
-	waitForPurge(t, relay, "order")
-
-	_, err = relay.Watch(t.Context(), dagkv.WatchOptions{OnStart: func(start string) { cursor = start }})
-	requireNoError(t, err)
-	_, err = relay.Watch(t.Context(), dagkv.WatchOptions{Cursor: cursor})
-	requireNoError(t, err)
-	earlierCursor, _, _ = strings.Cut(cursor, ".")
-	if _, err := relay.Watch(t.Context(), dagkv.WatchOptions{Cursor: earlierCursor}); !errors.Is(err, dagkv.ErrCursorExpired) {
-		t.Fatalf("Watch with cursor %s gives %v, expected ErrCursorExpired", earlierCursor, err)
 	}
 }

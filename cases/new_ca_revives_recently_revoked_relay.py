@@ -45,4 +45,4 @@ def check_change_of_ca(prefix: str, first_binary: str) -> list[str]:
 
 
 set_up()
-finish_check(check_change_of_ca("killed", BINARY) + check_change_of_ca("upgraded", build_release("10de175")))
+finish_check(check_change_of_ca("killed", BINARY) + check_change_of_ca("upgraded", build_release("caf0db8")))

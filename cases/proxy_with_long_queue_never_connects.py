@@ -3,7 +3,7 @@
 
 The proxy connects to the relay before it answers the tablet, so the ClientHello reaches the relay one round trip after the accept.
 Observed: the relay closes each socket after 10 s, and the tablet never connects.
-TEST_CONTROL=1 uses a round trip of 9 s. RELAY_RELEASE names an earlier release for the relay. Needs root, for a network namespace.
+TEST_CONTROL=1 uses a round trip of 9 s. Needs root, for a network namespace.
 """
 import os, sys
 sys.dont_write_bytecode = True
@@ -26,8 +26,7 @@ class RemoteProxy(ConnectProxy):
 
 set_up()
 link = PacketLink()
-release = os.environ.get("RELAY_RELEASE")
-relay = start_node("relay", "relay", initialize=True, flags=["--log-level", "debug"], binary=build_release(release) if release else BINARY)
+relay = start_node("relay", "relay", initialize=True, flags=["--log-level", "debug"])
 proxy = RemoteProxy(relay, "field:secret")
 link.server_ports.add(proxy.port)
 ENVIRONMENT["HTTPS_PROXY"] = f"http://field:secret@{REMOTE_HOST}:{proxy.port}"

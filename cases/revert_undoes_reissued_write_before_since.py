@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An offline tablet of release 10de175 writes one key 50,000 times, which raises the times of the blocks. The second last block is destroyed,
+"""An offline tablet of release caf0db8 writes one key 50,000 times, which raises the times of the blocks. The second last block is destroyed,
 so the upgraded tablet reissues the last, a batch with a second key. A revert from after that batch must keep that key. TEST_CONTROL=1 leaves out the damage."""
 import datetime
 import os, sys
@@ -8,9 +8,9 @@ sys.path.insert(0, os.path.join(os.path.dirname(__file__), "lib"))
 from faults import *
 
 IS_CONTROL = os.environ.get("TEST_CONTROL") == "1"
-relay = start_relays(1)[0]
+relay = start_relays(1, binary=build_release("caf0db8"))[0]
 link = Link(relay)
-tablet = Node("tablet", peers=[link], binary=build_release("10de175"))
+tablet = Node("tablet", peers=[link], binary=build_release("caf0db8"))
 tablet.import_chain({"key": "meter", "value": str(index)} for index in range(50_000))
 wait_for_convergence([relay, tablet])
 link.set_enabled(False)
@@ -23,7 +23,9 @@ stop_node(tablet)
 if not IS_CONTROL:
     while damage_marker(tablet, lost_value[1000:1032]):
         pass
-tablet.binary = BINARY
+stop_node(relay)
+relay.binary = tablet.binary = BINARY
+relay.start()
 link.set_enabled(True)
 tablet.start()
 require(poll_until(lambda: relay.send("GET", "/v1/kv/meter")[1] == b"last", 120) is not None, "set-up: the last write has not reached the relay")

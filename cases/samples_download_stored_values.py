@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""Two pruned tablets that differ in five small writes must converge within 60 s at 1 Mbit/s, and must not download again the photos that both have,
-also if the tablet that is ahead runs release 10de175.
+"""Two pruned tablets that differ in five small writes must converge within 60 s at 1 Mbit/s, and must not download again the photos that both have.
 
 Four writers each put four photos, and one small value during a partition. TEST_CONTROL=1 adds four small writes after the photos.
 """
@@ -23,7 +22,7 @@ writers = [relay] + [Node(f"writer-{index}", peers=[relay]) for index in range(3
 relay_link = Link(relay)
 other_relay = Node("other-relay", "relay", peers=[relay_link])
 stale_link, current_link = Link(other_relay), Link(relay)
-current = Node("current", peers=[current_link], flags=RETENTION_FLAGS, binary=build_release("10de175"))
+current = Node("current", peers=[current_link], flags=RETENTION_FLAGS)
 site_link = Link(current, 125_000)
 site_link.set_enabled(False)
 stale = Node("stale", peers=[stale_link, site_link], flags=RETENTION_FLAGS)

@@ -15,14 +15,18 @@ def fill_disk():
             filler.write(bytes(1 << 20))
 
 
-central_relay, = start_relays(1)
+old_binary = build_release("caf0db8")
+central_relay, = start_relays(1, binary=old_binary)
 mount_point = mount_tmpfs("depot-disk", 200)
 filler_path = f"{mount_point}/filler"
-depot_relay = Node("depot", "relay", peers=[central_relay], data_directory=f"{mount_point}/data", binary=build_release("4a49122"))
-tablet = Node("tablet", peers=[depot_relay])
+depot_relay = Node("depot", "relay", peers=[central_relay], data_directory=f"{mount_point}/data", binary=old_binary)
+tablet = Node("tablet", peers=[depot_relay], binary=old_binary)
 wait_for_convergence([central_relay, depot_relay, tablet])
 stop_node(tablet)
 stop_node(depot_relay)
+stop_node(central_relay)
+central_relay.binary = tablet.binary = BINARY
+central_relay.start()
 if not IS_CONTROL:
     fill_disk()
 depot_relay.binary = BINARY

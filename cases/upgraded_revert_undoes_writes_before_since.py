@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A relay of release 10de175 imports 40,000 readings of one key, which raises the times of their blocks, and later writes a faulty value to another key.
+"""A relay of release caf0db8 imports 40,000 readings of one key, which raises the times of their blocks, and later writes a faulty value to another key.
 After the upgrade, a revert from just before the faulty write must keep the last reading. TEST_CONTROL=1 writes with this release."""
 import datetime
 import os, sys
@@ -9,7 +9,7 @@ from faults import *
 
 READING_COUNT = 40000
 set_up()
-relay = Node("relay", "relay", initialize=True, binary=BINARY if os.environ.get("TEST_CONTROL") == "1" else build_release("10de175"))
+relay = Node("relay", "relay", initialize=True, binary=BINARY if os.environ.get("TEST_CONTROL") == "1" else build_release("caf0db8"))
 relay.import_chain({"key": "meter", "value": str(index + 1)} for index in range(READING_COUNT))
 time.sleep(1.1)
 since = datetime.datetime.now(datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%SZ")

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/identity"
 )
 
@@ -23,8 +24,7 @@ const (
 	kindRevocationDigest credentialKind = iota
 	// kindRevocationSummary answers a different digest.
 	kindRevocationSummary
-	// kindRevocations carries revocations of one bucket. If the sender has not saved that bucket, the first
-	// entry occurs twice: earlier releases ignore the repetition, whereas they would drop a new kind.
+	// kindRevocations carries revocations of one bucket.
 	kindRevocations
 	// kindRenewal carries a renewed certificate from a relay to a tablet.
 	kindRenewal
@@ -79,7 +79,9 @@ type credentialMessage struct {
 	digest      identity.RevocationDigest
 	summary     identity.RevocationSummary
 	revocations [][]byte
-	renewal     []byte
+	// isUnsaved says that the sender has not saved the bucket of revocations, so the frame confirms nothing.
+	isUnsaved bool
+	renewal   []byte
 }
 
 // buildCredentialFrames runs without Overlay.mutex. It returns no frame for a renewal that is not due.
@@ -104,7 +106,7 @@ func (o *Overlay) buildCredentialFrames(link *Link, kind credentialKind, buckets
 		encoded := o.revocations.ListBucket(bits.TrailingZeros64(buckets))
 		own, _ := o.revocations.Get(o.config.Credentials.Name)
 		encoded = slices.DeleteFunc(encoded, func(raw []byte) bool { return bytes.Equal(raw, own.Raw) })
-		for chunk := range slices.Chunk(encoded, maxRevocationsPerMessage-1) {
+		for chunk := range slices.Chunk(encoded, maxRevocationsPerMessage) {
 			frames = append(frames, o.encodeRevocationFrame(buckets, chunk))
 		}
 		return frames
@@ -141,7 +143,7 @@ func (o *Overlay) handleCredentialFrame(link *Link, frame []byte) error {
 		link.credentials.unconfirmedBuckets |= buckets & o.getUnsavedBuckets()
 		o.enqueueRevocations(link, buckets)
 	case kindRevocations:
-		return o.receiveRevocations(link, m.revocations)
+		return o.receiveRevocations(link, m)
 	case kindRenewal:
 		o.receiveRenewal(link, m.renewal)
 	}
@@ -150,15 +152,7 @@ func (o *Overlay) handleCredentialFrame(link *Link, frame []byte) error {
 
 // encodeRevocationFrame takes at least one revocation of the bucket whose bit is bucketMask.
 func (o *Overlay) encodeRevocationFrame(bucketMask uint64, encoded [][]byte) []byte {
-	if o.getUnsavedBuckets()&bucketMask != 0 {
-		encoded = slices.Concat(encoded[:1], encoded)
-	}
-	return encodeCredentials(credentialMessage{kind: kindRevocations, revocations: encoded})
-}
-
-// isMarkedUnsaved reports whether the entries of a kindRevocations frame are unsaved at its sender.
-func isMarkedUnsaved(encoded [][]byte) bool {
-	return len(encoded) > 1 && bytes.Equal(encoded[0], encoded[1])
+	return encodeCredentials(credentialMessage{kind: kindRevocations, revocations: encoded, isUnsaved: o.getUnsavedBuckets()&bucketMask != 0})
 }
 
 func encodeCredentials(m credentialMessage) []byte {
@@ -171,6 +165,7 @@ func encodeCredentials(m credentialMessage) []byte {
 			frame = append(frame, digest[:]...)
 		}
 	case kindRevocations:
+		frame = codec.AppendBool(frame, m.isUnsaved)
 		for _, raw := range m.revocations { // A verified revocation has at most 255 bytes.
 			frame = append(append(frame, byte(len(raw))), raw...)
 		}
@@ -191,6 +186,9 @@ func decodeCredentials(frame []byte) (m credentialMessage, err error) {
 			isValid = isValid && input.CopyBytes(m.summary[index][:])
 		}
 	case kindRevocations:
+		var flag uint8
+		isValid = isValid && input.ReadUint8(&flag) && flag <= 1
+		m.isUnsaved = flag == 1
 		for isValid && !input.Empty() {
 			var raw cryptobyte.String
 			isValid = input.ReadUint8LengthPrefixed(&raw) && len(m.revocations) < maxRevocationsPerMessage

@@ -44,9 +44,9 @@ func (o *Overlay) IsRevoked(name string) bool {
 // ListRevocations returns the known revocations, newest first.
 func (o *Overlay) ListRevocations() []identity.Revocation { return o.revocations.List() }
 
-func (o *Overlay) receiveRevocations(link *Link, encoded [][]byte) error {
-	revocations := make([]identity.Revocation, len(encoded))
-	for index, raw := range encoded {
+func (o *Overlay) receiveRevocations(link *Link, m credentialMessage) error {
+	revocations := make([]identity.Revocation, len(m.revocations))
+	for index, raw := range m.revocations {
 		var isKnown bool
 		if revocations[index], isKnown = o.revocations.Find(raw); isKnown {
 			continue
@@ -59,7 +59,7 @@ func (o *Overlay) receiveRevocations(link *Link, encoded [][]byte) error {
 	if err := o.enforceRevocations(revocations, link); err != nil {
 		o.logger.Error("cannot add revocations", "error", err)
 	}
-	if !isMarkedUnsaved(encoded) {
+	if !m.isUnsaved {
 		o.recordConfirmations(revocations)
 	}
 	o.saveReceivedSecrets()
@@ -79,7 +79,7 @@ func (o *Overlay) receiveRevocations(link *Link, encoded [][]byte) error {
 // receiveRefusal takes the only frame of a node that has dialled this one and found it revoked.
 func (o *Overlay) receiveRefusal(frame []byte) {
 	if m, err := decodeCredentials(frame); err == nil && m.kind == kindRevocations {
-		o.logger.Debug("a peer has refused this device", "error", o.receiveRevocations(nil, m.revocations))
+		o.logger.Debug("a peer has refused this device", "error", o.receiveRevocations(nil, m))
 	}
 }
 

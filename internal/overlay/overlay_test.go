@@ -141,13 +141,13 @@ func TestStartRejectsInvalidAddresses(t *testing.T) {
 	}
 }
 
-// These encodings change only together with transport.Protocol.
+// These encodings change only together with wire.Revision.
 func TestCredentialEncodingsAreUnchanged(t *testing.T) {
 	t.Parallel()
 	for expected, sample := range map[string]credentialMessage{
 		"0007" + strings.Repeat("00", len(identity.RevocationDigest{})-1): {kind: kindRevocationDigest, digest: identity.RevocationDigest{7}},
 		"0107" + strings.Repeat("00", 64*8-1):                             {kind: kindRevocationSummary, summary: identity.RevocationSummary{{7}}},
-		"020161026263":                                                    {kind: kindRevocations, revocations: [][]byte{[]byte("a"), []byte("bc")}},
+		"02010161026263":                                                  {kind: kindRevocations, revocations: [][]byte{[]byte("a"), []byte("bc")}, isUnsaved: true},
 		"0361":                                                            {kind: kindRenewal, renewal: []byte("a")},
 	} {
 		frame := encodeCredentials(sample)

@@ -109,7 +109,7 @@ func TestFullDiskKeepsEachReceivedRevocationAtOnce(t *testing.T) {
 			failRevocationSaves(t, relay)
 			for index, name := range []string{"first", "second", "third"} {
 				startTime := time.Now()
-				requireNoError(t, relay.receiveRevocations(nil, identity.SplitRevocations(fleet.revokeNames(name))))
+				requireNoError(t, relay.receiveRevocations(nil, credentialMessage{revocations: identity.SplitRevocations(fleet.revokeNames(name))}))
 				hasTimedOut := time.Since(startTime) >= saveWaitTimeout
 				countSaved := func() int {
 					reserved, _ := os.ReadFile(relay.getStatePath(reserveFileName))

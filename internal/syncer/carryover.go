@@ -19,8 +19,6 @@ type carryover struct {
 	closedUpload       closedUpload
 	lastUpload         lastUpload
 	deliveryWait       deliveryWait
-	// holderCountWaits has at most one entry per relay, by name.
-	holderCountWaits map[string]holderCountWait
 	// window is the send window of the last session that changed it, which spares its peer the slow start.
 	window         uint64
 	windowPeerName string

@@ -60,7 +60,7 @@ func TestWorkPerEventDoesNotGrowWithSessions(t *testing.T) {
 				return relay.AddSession(network.now, Peer{Name: name}, driver)
 			}
 			for index := range sessionCount {
-				requireNoError(t, addSession(fmt.Sprint("tablet-", index)).Handle(network.now, &Message{control: &wire.Hello{}}))
+				requireNoError(t, addSession(fmt.Sprint("tablet-", index)).Handle(network.now, &Message{control: &wire.Hello{Revision: wire.Revision}}))
 			}
 			visitCount = 0
 			for range eventCount {
@@ -231,7 +231,7 @@ func runWithHungDisk(t *testing.T, request, expectedReply wire.Message) {
 	defer group.Wait()
 	defer cancel()
 	connection := &scriptedConnection{incoming: make(chan wire.Message, 4), closed: ctx.Done(), sentKinds: make(chan byte)}
-	connection.incoming <- &wire.Hello{}
+	connection.incoming <- &wire.Hello{Revision: wire.Revision}
 	connection.incoming <- &wire.Route{Path: []uint64{1 << 63}, IsSubscribed: true}
 	connection.incoming <- &wire.Ping{Number: 1}
 	group.Go(func() { _, _ = relay.Serve(ctx, Peer{Name: "other", IsRelay: true}, connection) })

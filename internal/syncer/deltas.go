@@ -67,7 +67,7 @@ func (d *deltaSession) shouldDiscardBacklog() bool {
 // updateDeltas tells the peer of a change. Staged blocks are no bases, and later blocks descend from them.
 func (s *Session) updateDeltas() {
 	r := s.replica
-	if r.config.IsRelay || !s.peer.IsRelay {
+	if r.config.IsRelay || !s.peer.IsRelay || !s.hasCapability(wire.CapabilityEdits) {
 		return
 	}
 	view := r.store.View()

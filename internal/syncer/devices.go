@@ -182,7 +182,7 @@ func (s *Session) makeHello(version1Mark readiness.Mark) *wire.Hello {
 		s.device.sentMark = version1Mark
 	}
 	hello := &wire.Hello{Genesis: r.getDataset(), RunID: r.config.RunID, StartCount: r.readiness.startCount, Mark: wire.Mark{Mark: s.device.sentMark}}
-	hello.IsUploadOnly = r.isUploadOnly
+	hello.Revision, hello.Capabilities, hello.IsUploadOnly = wire.Revision, s.capabilities, r.isUploadOnly
 	if s.peer.IsRelay {
 		hello.Release, hello.HasMetNoRelay = r.config.Release, !r.config.IsRelay && !r.devices.table.HasRelayMark()
 	}

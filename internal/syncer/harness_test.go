@@ -220,8 +220,12 @@ func (e *testEnd) receiveFrame(frame []byte) {
 	}
 }
 
+// receive gives each hello the revision and the capabilities of this build.
 func (e *testEnd) receive(messages ...wire.Message) {
 	for _, m := range messages {
+		if hello, isHello := m.(*wire.Hello); isHello {
+			hello.Revision, hello.Capabilities = wire.Revision, wire.ListCapabilities()
+		}
 		e.receiveFrame(wire.Encode(m))
 	}
 }

@@ -30,7 +30,7 @@ func (h senderHost) GetConditions(now time.Time, phase transfer.Phase, cursor ui
 	s, r := h.Session, h.replica
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s.delay.isDeferred = phase == transfer.PhaseIdle && (s.awaitsUpload(now) || s.awaitsPreviousUpstream(now) || s.awaitsTreeDelivery(now) || s.awaitsHolderCount(now))
+	s.delay.isDeferred = phase == transfer.PhaseIdle && (s.awaitsUpload(now) || s.awaitsPreviousUpstream(now) || s.awaitsTreeDelivery(now) || s.awaitsHolderCount())
 	if phase > transfer.PhaseStarting {
 		s.sendForks()
 		s.recordUpload(phase)

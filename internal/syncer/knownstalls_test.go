@@ -8,7 +8,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
-	"github.com/norvane/dagkv/internal/wire"
 )
 
 // These tests show known issues of README.md that stall a node or exceed a limit. A failed set-up is still an error.
@@ -79,31 +78,6 @@ func receivesDeletionsOnAFullDisk(t *testing.T, newValueCount int) bool {
 	live, err := tablet.store.FindVersions([]byte("random/0"))
 	requireNoError(t, err)
 	return live[0].Deleted
-}
-
-// A tablet of release 10de175 forwards the query only upstream. The test drops it on its way to the other relay.
-func TestKnownFaultRelayWaitDoesNotCrossAnEarlierTablet(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	tablet := network.addNode("tablet", false)
-	ends := []*testEnd{network.connect(tablet, network.addNode("relay-1", true)), network.connect(tablet, network.addNode("relay-2", true))}
-	network.runFor(10 * time.Second)
-	slices.SortFunc(ends, func(a, b *testEnd) int { return len(a.node.tree.GetRoute().Path) - len(b.node.tree.GetRoute().Path) })
-	root, other, downstreamEnd := ends[0].node, ends[1].node, ends[1].peer
-	downstreamEnd.holdsFrame = func(frame []byte) bool {
-		m, err := wire.Decode(frame)
-		requireNoError(t, err)
-		if query, isQuery := m.(*wire.Query); isQuery && query.Predicate == wire.PredicateOnRelay {
-			downstreamEnd.sent[0] = wire.Encode(&wire.Keepalive{})
-			downstreamEnd.receive(&wire.Answer{RequestID: query.RequestID, Bits: make([]bool, len(query.Refs))})
-		}
-		return false
-	}
-	ref, isRelayed := root.awaitNewWrite()
-	if network.runFor(time.Minute); !other.isMerged(ref) || downstreamEnd.isClosed {
-		t.Fatal("expected the other relay to have the write and its connection")
-	}
-	expectFailure(t, *isRelayed, "the wait does not end although another relay has the write")
 }
 
 func TestKnownFaultRelayHasNoLimitOnHoles(t *testing.T) {

@@ -34,6 +34,9 @@ func (s *Session) sendQuery(query *wire.Query, onAnswer answerHandler) *openQuer
 	if query.Wait {
 		t.open = slices.DeleteFunc(t.open, func(other openQuery) bool { return other.Wait && other.Predicate == query.Predicate })
 	}
+	if config := &s.replica.config; config.IsRelay && query.Predicate == wire.PredicateOnRelay {
+		query.Origin = config.Name
+	}
 	t.lastRequestID++
 	query.RequestID, t.open = t.lastRequestID, append(t.open, openQuery{Query: query, onAnswer: onAnswer})
 	s.queue(query)
@@ -146,7 +149,7 @@ func (s *Session) forwardQuery(query *wire.Query) {
 		s.queue(refusal)
 		return
 	}
-	forwarded := &wire.Query{Predicate: query.Predicate, Refs: query.Refs, HopLimit: query.HopLimit - 1}
+	forwarded := &wire.Query{Predicate: query.Predicate, Refs: query.Refs, HopLimit: query.HopLimit - 1, Origin: query.Origin}
 	next.sendForks()
 	next.sendQuery(forwarded, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
 		s.queue(&wire.Answer{RequestID: query.RequestID, IsRefused: answer.IsRefused, Bits: answer.Bits})

@@ -109,27 +109,17 @@ func (r *Replica) chooseRelayBranch() *Session {
 	return branches[r.relayQueries.forwardedCount%len(branches)]
 }
 
-// answerRelayQuery runs on a relay, and takes the mutex itself. A changing tree may forward the relay's own query back to it,
-// so it denies each block of a query that it has open. A field for the origin would not pass the tablets of earlier releases.
+// answerRelayQuery runs on a relay, and takes the mutex itself. It refuses its own query, which a changing tree may forward back to it.
 func (s *Session) answerRelayQuery(query *wire.Query) {
 	r := s.replica
+	if query.Origin == r.config.Name {
+		s.queueUnlocked(query.Refuse())
+		return
+	}
 	answer := query.Evaluate(r.isMerged)
 	unknown := query.Evaluate(func(ref block.Ref) bool { return query.HopLimit > 0 && ref.Dot.IsLegacy() && r.isMergeUnknown(ref) })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isAsked := make(map[block.Ref]bool)
-	for _, other := range r.sessions {
-		for _, open := range other.queries.open {
-			if open.Predicate == wire.PredicateOnRelay {
-				for _, ref := range open.Refs {
-					isAsked[ref] = true
-				}
-			}
-		}
-	}
-	for index, ref := range query.Refs {
-		answer.Bits[index] = answer.Bits[index] && !isAsked[ref]
-	}
 	s.completeRelayAnswer(query, answer, wire.SelectRefs(query.Refs, unknown.Bits))
 }
 

@@ -44,9 +44,24 @@ func TestRelayDoesNotAnswerItsOwnQuery(t *testing.T) {
 	relay := newTestNetwork(t).addNode("relay", true)
 	own, _ := relay.awaitNewWrite()
 	asked, forwarder := relay.addEnd(Peer{Name: "asked"}), addScriptedPeer(relay)
-	asked.sendQuery(&wire.Query{Predicate: wire.PredicateOnRelay, Refs: []block.Ref{own}}, nil)
-	forwarder.receive(&wire.Query{RequestID: 1, Predicate: wire.PredicateOnRelay, Refs: []block.Ref{own, relay.readLink(0).Ref()}})
-	expectAnswers(t, forwarder, wire.Answer{RequestID: 1, Bits: []bool{false, true}})
+	query := &wire.Query{Predicate: wire.PredicateOnRelay, Refs: []block.Ref{own}}
+	asked.sendQuery(query, nil)
+	forwarder.receive(query, &wire.Query{RequestID: 2, Predicate: wire.PredicateOnRelay, Refs: query.Refs, Origin: "other-relay"})
+	expectAnswers(t, forwarder, wire.Answer{RequestID: 1, IsRefused: true}, wire.Answer{RequestID: 2, Bits: []bool{true}})
+}
+
+func TestForwardedRelayQueryKeepsItsOrigin(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	network.connect(tablet, relay)
+	network.runFor(10 * time.Second)
+	asker, refs := addScriptedPeer(tablet), []block.Ref{relay.readLink(0).Ref()}
+	for index, origin := range []string{"relay", "other-relay"} {
+		asker.receive(&wire.Query{RequestID: uint64(index + 1), Predicate: wire.PredicateOnRelay, Refs: refs, HopLimit: 1, Origin: origin})
+	}
+	network.runFor(time.Second)
+	expectAnswers(t, asker, wire.Answer{RequestID: 1, IsRefused: true}, wire.Answer{RequestID: 2, Bits: []bool{true}})
 }
 
 // After a rebuild, the outbox may have nothing left to confirm for a block that a state merge stands in for.

@@ -24,6 +24,7 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/tree"
+	"github.com/norvane/dagkv/internal/wire"
 )
 
 // checkInterval paces timeouts, offers and scheduling.
@@ -74,7 +75,13 @@ type Config struct {
 	SegmentBlocks uint64
 	// UsesAllEdits uses edits however little they save, for simulation.
 	UsesAllEdits bool
-	Logger       *slog.Logger
+	// OmittedCapabilities makes the node act like a build without them, for simulation.
+	OmittedCapabilities []wire.Capability
+	Logger              *slog.Logger
+}
+
+func (c *Config) listCapabilities() []wire.Capability {
+	return slices.DeleteFunc(wire.ListCapabilities(), func(capability wire.Capability) bool { return slices.Contains(c.OmittedCapabilities, capability) })
 }
 
 // Replica is the sync state of one node.

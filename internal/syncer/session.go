@@ -71,8 +71,11 @@ type Session struct {
 	hasFailed   bool
 	hasHello    bool
 	hello       wire.Hello
-	edge        *tree.Edge
-	sentReport  tree.Report
+	// capabilities are those that both ends have. Before the peer's hello they are this node's, so that
+	// the first fetch need not wait for it. A node therefore ignores a request for a capability that it lacks.
+	capabilities []wire.Capability
+	edge         *tree.Edge
+	sentReport   tree.Report
 	// hasFollowed says that the peer's stream has been live since the peer became the upstream.
 	hasFollowed bool
 	// lastPartialRead is the last read that recordPartialFrame has counted.
@@ -109,7 +112,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	if driver.Link == nil {
 		driver.Link = FrameLink{}
 	}
-	s := &Session{replica: r, peer: peer, driver: driver}
+	s := &Session{replica: r, peer: peer, driver: driver, capabilities: r.config.listCapabilities()}
 	s.sender, s.receiver = r.server.NewSender(senderHost{s}, peer.Name, peer.IsRelay), r.server.NewReceiver(r.partials, &r.dictionaries, peer.Name)
 	s.sender.SetHandshakeRoundTrip(driver.Link.GetHandshakeRoundTrip())
 	s.recordReceived(now)
@@ -125,9 +128,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s.restoreWindow()
 	s.restoreRefusals()
 	s.delayUnplacedFetch(now)
-	hello := s.makeHello(version1Mark)
-	hello.OmitsComparedValues = true
-	s.queue(hello)
+	s.queue(s.makeHello(version1Mark))
 	s.sendSourceRelays(r.record.current.SourceRelays)
 	s.sendForks()
 	s.askAboutHoles()
@@ -169,6 +170,11 @@ func (s *Session) Close(now time.Time) {
 	} else {
 		r.requestSchedule(now)
 	}
+}
+
+// hasCapability reports whether both ends have capability.
+func (s *Session) hasCapability(capability wire.Capability) bool {
+	return slices.Contains(s.capabilities, capability)
 }
 
 // queue adds a control message. Control messages overtake the fragments that are not yet sent.
@@ -314,6 +320,9 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 func (s *Session) handleControl(now time.Time, message wire.Message) (changed bool, err error) {
 	switch m := message.(type) {
 	case *wire.Hello:
+		if s.capabilities, err = m.Negotiate(s.capabilities); err != nil {
+			return false, err
+		}
 		s.hasHello, s.hello = true, *m
 		if err = s.checkDataset(); err == nil {
 			s.recordHello()
@@ -378,7 +387,9 @@ func (s *Session) handleSendControl(now time.Time, message wire.Message) error {
 	case *wire.Credit:
 		return s.sender.HandleCredit(now, m)
 	case *wire.Deltas:
-		s.sender.HandleDeltas(m)
+		if s.hasCapability(wire.CapabilityEdits) {
+			s.sender.HandleDeltas(m)
+		}
 	case *wire.ValueRequest:
 		return s.sender.HandleValueRequest(m)
 	case *wire.Stop:

@@ -49,7 +49,6 @@ func (s *Session) getMergePolicy() snapshot.Policy {
 	return snapshot.Policy{
 		AllowsInexact:    slices.Contains(r.upgrade.forcedNames, s.peer.Name),
 		RequiresAdoption: r.snapshotClient.GetPurpose() == download.PurposeExactness,
-		SenderAddsValues: !s.hello.OmitsComparedValues,
 	}
 }
 

@@ -12,18 +12,6 @@ import (
 // A confirmation is void once its holder counts fewer blocks than it has confirmed, or is revoked. Another connected peer that has
 // the blocks then becomes their holder, and otherwise they are unreplicated again. A lower count of any other peer is only lag.
 
-// holderCountTimeout, plus a round trip, ends the wait of awaitsHolderCount. A peer of an earlier release sends no count of 0.
-const holderCountTimeout = 5 * time.Second
-
-// holderCountWait is the wait of awaitsHolderCount for one relay's count of writer. Its duration is summed
-// over connections until that count arrives, or else those shorter than holderCountTimeout would upload nothing.
-type holderCountWait struct {
-	writer block.Writer
-	// duration is the sum up to updatedAt.
-	duration  time.Duration
-	updatedAt time.Time
-}
-
 // peerCount is a peer's count of one writer of this device.
 type peerCount struct {
 	store.ContextEntry
@@ -63,9 +51,6 @@ func (s *Session) recordCounts(counts, presumed []peerCount) {
 		_, found := outbox.Find(earlier.Writer)
 		return !found || containsWriter(counts, earlier.Writer)
 	}), counts...)
-	if containsWriter(counts, r.carryover.holderCountWaits[s.peer.Name].writer) {
-		delete(r.carryover.holderCountWaits, s.peer.Name)
-	}
 	counts = slices.Concat(counts, presumed)
 	r.dropUnsavedConfirmations(counts)
 	for _, count := range counts {
@@ -89,7 +74,7 @@ func (r *Replica) updateRefutation(entry store.OutboxEntry, count peerCount) boo
 
 // awaitsHolderCount reports whether a relay's request must wait for its count of the newest writer that it has confirmed.
 // The announcement of a withdrawal would otherwise queue behind the upload, and the fleet view would show no unreplicated write meanwhile.
-func (s *Session) awaitsHolderCount(now time.Time) bool {
+func (s *Session) awaitsHolderCount() bool {
 	r := s.replica
 	if !s.peer.IsRelay || s.lag.firstReceivedAt.IsZero() || !s.sender.Status().IsActive {
 		return false
@@ -101,22 +86,7 @@ func (s *Session) awaitsHolderCount(now time.Time) bool {
 	}
 	writer := outbox[index].GetWriter()
 	isHolder := peerCount{store.ContextEntry{Writer: writer}, s.peer.Name, true}.refutesEntry(outbox[index])
-	return isHolder && !containsWriter(s.confirm.counts, writer) && s.updateHolderCountWait(now, writer) < holderCountTimeout+s.edge.GetRoundTrip()
-}
-
-// updateHolderCountWait returns how long the peer's connections have lacked its count of writer. It needs Replica.mutex.
-func (s *Session) updateHolderCountWait(now time.Time, writer block.Writer) time.Duration {
-	c := &s.replica.carryover
-	if c.holderCountWaits == nil {
-		c.holderCountWaits = map[string]holderCountWait{}
-	}
-	wait := c.holderCountWaits[s.peer.Name]
-	if wait.writer != writer {
-		wait = holderCountWait{}
-	}
-	duration := wait.duration + now.Sub(getLatest(wait.updatedAt, s.lag.firstReceivedAt)).Abs()
-	c.holderCountWaits[s.peer.Name] = holderCountWait{writer, duration, now}
-	return duration
+	return isHolder && !containsWriter(s.confirm.counts, writer)
 }
 
 // adoptConfirmations makes the peer of count the holder of the confirmations without one that count covers: of its writer, and of the earlier ones.

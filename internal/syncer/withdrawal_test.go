@@ -194,7 +194,7 @@ func TestWithdrawalOfEvictedWritersIsDurableAndEnds(t *testing.T) {
 	}
 }
 
-// Release 10de175 has saved no holder.
+// The second release has saved no holder.
 func TestRevocationWithdrawsAdoptedConfirmations(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
@@ -325,35 +325,6 @@ func TestWithdrawalIsAnnouncedBeforeTheUpload(t *testing.T) {
 		}
 	}
 	network.runUntil(3*time.Second, "the upload has started", func() bool { return network.onMessage == nil })
-}
-
-// A wiped relay of release 10de175 sends no count of 0.
-func TestWaitForTheHolderCountEndsOverShortConnections(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	tablet.write("key", 2)
-	tablet.waitForConfirmation(relay)
-	relay.replaceDisk(StateReady)
-	for index := range 4 {
-		relayEnd := network.connect(tablet, relay)
-		relayEnd.holdsFrame = func(frame []byte) bool {
-			isCounts := frame[0] == wire.GetKind(&wire.Counts{})
-			if isCounts {
-				relayEnd.sent = relayEnd.sent[1:]
-			}
-			return isCounts
-		}
-		network.runFor(holderCountTimeout / 2)
-		relayEnd.close(errUploadCut)
-		if index < 2 && relay.hasKey("key/0") {
-			t.Fatalf("connection %d has uploaded before the connected time reached holderCountTimeout", index)
-		}
-		network.runFor(holderCountTimeout)
-	}
-	if !relay.hasKey("key/0") {
-		t.Fatal("four connections have uploaded no write")
-	}
 }
 
 func TestPendingWithdrawalRepeatsNoCountRequests(t *testing.T) {

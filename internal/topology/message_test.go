@@ -11,7 +11,7 @@ import (
 
 var sampleStatus = status{tabletCount: 3, followerCount: 4, isFollowing: true}
 
-// These encodings change only together with transport.Protocol.
+// These encodings change only together with wire.Revision.
 var sampleMessages = map[string]message{
 	"00 00000001 00000002 01 03613a31 0162 0003 0004 02": {kind: kindHello, hello: hello{1, 2, true, "a:1", "b"}, status: sampleStatus},
 	"01 0162":         {kind: kindAlias, alias: "b"},

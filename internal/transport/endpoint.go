@@ -19,8 +19,8 @@ import (
 )
 
 // Protocol is the ALPN name of the peer protocol. A receiver skips unknown lanes, kinds
-// and fields, so additions keep the name.
-const Protocol = protocolPrefix + "4"
+// and fields, and an optional feature is a wire.Capability, so additions keep the name.
+const Protocol = protocolPrefix + "5"
 
 const protocolPrefix = "dagkv/"
 

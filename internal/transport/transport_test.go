@@ -191,7 +191,7 @@ func TestOutdatedClientIsToldToUpgradeAndIsIdentified(t *testing.T) {
 	fleet := identitytest.NewFleet(t)
 	address, failures := startEchoServer(t, createEndpoint(t, fleet, "relay", identity.RoleRelay))
 	client := createEndpoint(t, fleet, "tablet", identity.RoleTablet)
-	client.protocols = []string{"dagkv/2"}
+	client.protocols = []string{"dagkv/4"}
 	var names []string
 	mismatchCount := 0
 	for range outdatedIdentificationPeriod {

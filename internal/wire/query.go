@@ -46,6 +46,8 @@ type Query struct {
 	HopLimit uint64
 	// Digest, if set, stands for heads above the first of Refs that are too many to list.
 	Digest block.ID
+	// Origin is the name of the relay that has asked PredicateOnRelay, if it was a relay.
+	Origin string
 }
 
 func (m *Query) listFields() []field {
@@ -56,6 +58,7 @@ func (m *Query) listFields() []field {
 		{4, "wait", makeBool(&m.Wait)},
 		{5, "hop-limit", makeBoundedUint(&m.HopLimit, MaxRouteLength)},
 		{6, "digest", makeID(&m.Digest)},
+		{7, "origin", makeText(&m.Origin)},
 	}
 }
 

@@ -16,38 +16,6 @@ const (
 	maxRouteCost = 256
 )
 
-// Hello is the first message in each direction.
-type Hello struct {
-	RunID uint64
-	// StartCount is the number of blocks that the sender had merged when RunID started.
-	StartCount uint64
-	// Mark is the sender's mark of the receiver.
-	Mark Mark
-	// Release is the sender's version of dagkv. Only a relay is told.
-	Release string
-	// IsUploadOnly says that the sender fetches nothing on this connection, and needs no announcement of new blocks.
-	IsUploadOnly bool
-	// Genesis is zero if the sender has no blocks, and has begun to join no dataset.
-	Genesis block.ID
-	// HasMetNoRelay says that the sender is a tablet that has seen no relay serve its dataset. Only a relay is told.
-	HasMetNoRelay bool
-	// OmitsComparedValues says that the sender answers the samples and the overlap of a snapshot request, both without values.
-	OmitsComparedValues bool
-}
-
-func (m *Hello) listFields() []field {
-	return []field{
-		{1, "run", makeUint(&m.RunID)},
-		{2, "start-count", makeUint(&m.StartCount)},
-		{3, "mark", structValue{fields: m.Mark.listFields()}},
-		{4, "genesis", makeID(&m.Genesis)},
-		{5, "release", makeText(&m.Release)},
-		{10, "upload-only", makeBool(&m.IsUploadOnly)},
-		{14, "met-no-relay", makeBool(&m.HasMetNoRelay)},
-		{19, "omits-compared-values", makeBool(&m.OmitsComparedValues)},
-	}
-}
-
 // Keepalive is sent on a connection that is otherwise idle.
 type Keepalive struct{ noFields }
 

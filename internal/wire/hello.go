@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// Revision tells apart the builds of one transport.Protocol that cannot sync. Raise it with each
+// incompatible change on any lane. Once a revision is released, a new feature is a Capability instead.
+const Revision = 1
+
+// ErrRevisionMismatch ends a connection with a peer that has another Revision.
+var ErrRevisionMismatch = errors.New("peer has another revision of the protocol")
+
+// Capability names an optional feature. A connection uses it only if both ends list it. A number is never reused.
+type Capability uint64
+
+// CapabilityEdits lets a relay send a tablet compact packs, whose values are edits of the versions that they supersede.
+const CapabilityEdits Capability = 1
+
+// maxCapabilities limits Hello.Capabilities.
+const maxCapabilities = 256
+
+// ListCapabilities returns the capabilities of this build.
+func ListCapabilities() []Capability { return []Capability{CapabilityEdits} }
+
+// Hello is the first message in each direction.
+type Hello struct {
+	// Revision is the sender's value of that constant.
+	Revision uint64
+	// Capabilities are those that the sender has. The receiver ignores an unknown one.
+	Capabilities []Capability
+	RunID        uint64
+	// StartCount is the number of blocks that the sender had merged when RunID started.
+	StartCount uint64
+	// Mark is the sender's mark of the receiver.
+	Mark Mark
+	// Release is the sender's version of dagkv. Only a relay is told.
+	Release string
+	// IsUploadOnly says that the sender fetches nothing on this connection, and needs no announcement of new blocks.
+	IsUploadOnly bool
+	// Genesis is zero if the sender has no blocks, and has begun to join no dataset.
+	Genesis block.ID
+	// HasMetNoRelay says that the sender is a tablet that has seen no relay serve its dataset. Only a relay is told.
+	HasMetNoRelay bool
+}
+
+func (m *Hello) listFields() []field {
+	return []field{
+		{1, "run", makeUint(&m.RunID)},
+		{2, "start-count", makeUint(&m.StartCount)},
+		{3, "mark", structValue{fields: m.Mark.listFields()}},
+		{4, "genesis", makeID(&m.Genesis)},
+		{5, "release", makeText(&m.Release)},
+		{6, "revision", makeUint(&m.Revision)},
+		{7, "capabilities", makeList(&m.Capabilities, maxCapabilities, makeUint[Capability])},
+		{10, "upload-only", makeBool(&m.IsUploadOnly)},
+		{14, "met-no-relay", makeBool(&m.HasMetNoRelay)},
+	}
+}
+
+// Negotiate returns the capabilities that both the sender and own have, or ErrRevisionMismatch.
+func (m *Hello) Negotiate(own []Capability) ([]Capability, error) {
+	if m.Revision != Revision {
+		olderNode := "this node"
+		if m.Revision < Revision {
+			olderNode = "the peer"
+		}
+		return nil, fmt.Errorf("%w: it has %d, and this node has %d; upgrade %s", ErrRevisionMismatch, m.Revision, Revision, olderNode)
+	}
+	return slices.DeleteFunc(slices.Clone(own), func(c Capability) bool { return !slices.Contains(m.Capabilities, c) }), nil
+}
