@@ -10,7 +10,7 @@ import (
 )
 
 // The key spaces of the index. Commits change those up to StagedBlock, and those of fills, as
-// mutations; a checkpoint derives Position, Location and State; the value copier writes Value.
+// mutations; a checkpoint derives Position, Location, State and Names; the value copier writes Value.
 const (
 	Checkpoint      = "ac" // frontier and first unreplayed segment
 	EarlierWrites   = "ae" // the number of withdrawn local writes without an entry in the outbox
@@ -47,6 +47,7 @@ const (
 	FilledBucket  = 'n'                   // + position in a fill / 256: the ranges of the packs there
 	Location      = 'p'                   // + last position of a pack: location
 	State         = index.VersionedPrefix // + key + version: Entry
+	Names         = 't'                   // + key + name of a superseded version, or floor
 	Value         = index.ValuePrefix     // + key + version: author and value
 
 	ValueEnd = "w" // log position up to which values are copied

@@ -41,7 +41,7 @@ func (d *DB) ReadCheckpoint() (Checkpoint, error) {
 // Its packs are now at locations, and its segments from firstObsolete on are no longer needed.
 func (d *DB) WriteCheckpoint(locations []mergelog.Location, firstObsolete uint64) error {
 	table := d.GetFrozen()
-	run, stateRun := d.index.NewRun("checkpoint"), d.index.NewRun("checkpoint-state")
+	run, stateRun, namesRun := d.index.NewRun("checkpoint"), d.index.NewRun("checkpoint-state"), d.index.NewRun("checkpoint-names")
 	// A catch-up waits for checkpoints, so the two large tables use a core each and overlap their fsyncs.
 	var group sync.WaitGroup
 	group.Go(func() { d.writeState(stateRun, table) })
@@ -51,8 +51,9 @@ func (d *DB) WriteCheckpoint(locations []mergelog.Location, firstObsolete uint64
 	Checkpoint{table.endSegment, firstObsolete, table.frontier}.PutInto(run)
 	writeMutations(run, table)
 	WriteLocations(run, locations)
+	d.writeNames(namesRun, table)
 	group.Wait()
-	if err := run.Commit(stateRun); err != nil {
+	if err := run.Commit(stateRun, namesRun); err != nil {
 		return err
 	}
 	d.updateSkipLists()
@@ -134,6 +135,17 @@ func (d *DB) writeState(run *index.Run, table *Memtable) {
 				}
 			}
 		}
+	}
+}
+
+// writeNames adds the names of the versions that the blocks of table supersede.
+func (d *DB) writeNames(run *index.Run, table *Memtable) {
+	order, keys := d.sortKeys(&table.state)
+	writer, set := NameWriter{Run: run}, NameSet{}
+	for _, keyIndex := range order {
+		set.Names = table.appendNames(set.Names[:0], int(keyIndex), math.MaxUint64)
+		set.sortNames()
+		writer.Put(keys.getKey(keyIndex), set)
 	}
 }
 

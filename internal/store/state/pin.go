@@ -22,7 +22,7 @@ type Pin struct {
 	tables []*Memtable
 	mutex  sync.Mutex
 	// state is nil once the pin is closed. values spares a late scan the log reads for versions superseded since.
-	state, values, context *index.Iterator
+	state, values, context, names *index.Iterator
 	// recentContext has the entries of the memtables, which override those of context, in ascending order.
 	recentContext []causal.Entry
 }
@@ -32,11 +32,12 @@ func (d *DB) NewPin(end uint64) (*Pin, error) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	p := &Pin{db: d, end: end, tables: []*Memtable{d.active, d.frozen}}
-	var stateError, valuesError, contextError error
+	var stateError, valuesError, contextError, namesError error
 	p.state, stateError = d.index.NewIterator([]byte{keyspace.State})
 	p.values, valuesError = d.index.NewIterator([]byte{keyspace.Value})
 	p.context, contextError = d.index.NewIterator([]byte(causal.Merged))
-	if err := errors.Join(stateError, valuesError, contextError); err != nil {
+	p.names, namesError = d.index.NewIterator([]byte{keyspace.Names})
+	if err := errors.Join(stateError, valuesError, contextError, namesError); err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
 	for _, table := range p.tables {
@@ -108,16 +109,30 @@ func (p *Pin) NewScanner(startAfter []byte) (*Scanner, error) {
 	return scanner, nil
 }
 
+// NewNameReader returns a reader of the pinned names. It outlives the pin.
+func (p *Pin) NewNameReader() (*NameReader, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.state == nil {
+		return nil, errReleased
+	}
+	iterator, err := p.names.Clone(pebble.CloneOptions{})
+	if err != nil {
+		return nil, err
+	}
+	return &NameReader{db: p.db, end: p.end, tables: p.tables, iterator: iterator}, nil
+}
+
 // Close releases the view. It is idempotent.
 func (p *Pin) Close() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var err error
-	for _, iterator := range []*index.Iterator{p.state, p.values, p.context} {
+	for _, iterator := range []*index.Iterator{p.state, p.values, p.context, p.names} {
 		if iterator != nil {
 			err = errors.Join(err, iterator.Close())
 		}
 	}
-	p.state, p.values, p.context = nil, nil, nil
+	p.state, p.values, p.context, p.names = nil, nil, nil, nil
 	return err
 }

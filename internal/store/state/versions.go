@@ -27,6 +27,13 @@ func (d *DB) FindCommittedVersions(key []byte) ([]Entry, error) {
 	return d.findVersions(key, func() uint64 { return math.MaxUint64 }, noMarkers)
 }
 
+// FindCommittedEntries is FindEntries including the commits that are not yet durable.
+func (d *DB) FindCommittedEntries(key []byte) ([]Entry, error) {
+	d.acquireReadSlot()
+	defer d.releaseReadSlot()
+	return d.findVersions(key, func() uint64 { return math.MaxUint64 }, 0)
+}
+
 // VisitValues calls visit, in any order, with the index and the value of each of versions that it can read, until visit
 // returns false. A superseded value is there until the log is pruned. It reads the value cache, then the index in key order,
 // and then each log pack once. It returns the uncompressed size of those packs.

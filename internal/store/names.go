@@ -1,0 +1,79 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/store/state"
+)
+
+// These types of package state describe superseded versions.
+type (
+	// Name identifies a superseded version among those of its key.
+	Name = state.Name
+	// NameSet is the names and the floor of one key.
+	NameSet = state.NameSet
+	// NameReader reads the names of one view.
+	NameReader = state.NameReader
+)
+
+// MakeName returns the name of version.
+func MakeName(version block.Version) Name { return state.MakeName(version) }
+
+// KeyNames is a NameSet with its key.
+type KeyNames struct {
+	Key []byte
+	NameSet
+}
+
+// PutNames durably adds names and raises floors, in one atomic ingestion. It is idempotent. The elements of sets and their
+// names may have any order and may repeat. It reorders sets, and one goroutine at a time may call it.
+func (s *Store) PutNames(sets []KeyNames) error {
+	if len(sets) == 0 {
+		return nil
+	}
+	slices.SortFunc(sets, func(a, b KeyNames) int { return bytes.Compare(a.Key, b.Key) })
+	writer := state.NameWriter{Run: s.index.NewRun("names")}
+	var joined NameSet
+	for i, set := range sets {
+		joined.Names = append(joined.Names, set.Names...)
+		if joined.RaiseFloor(set.Floor); i+1 == len(sets) || !bytes.Equal(sets[i+1].Key, set.Key) {
+			slices.SortFunc(joined.Names, Name.Compare)
+			writer.Put(set.Key, NameSet{Names: slices.Compact(joined.Names), Floor: joined.Floor})
+			joined = NameSet{Names: joined.Names[:0]}
+		}
+	}
+	if err := writer.Run.Commit(); err != nil {
+		return err
+	}
+	return s.syncIndex()
+}
+
+// IsSuperseded reports whether the latest commit has superseded a version of key: it is not live, and is named or implied by
+// hasForgotten. origin is the dot of the block that wrote it. A zero origin is decided by the name alone.
+// The result is exact while the caller excludes commits, as it does under commitMutex.
+func (s *Store) IsSuperseded(key []byte, version block.Version, origin block.Dot) (_ bool, err error) {
+	entries, err := s.state.FindCommittedEntries(key)
+	if err != nil || slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Version == version }) {
+		return false, err
+	}
+	names, err := s.state.NewNameReader()
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, names.Close()) }()
+	if isNamed := names.IsNamed(key, version); isNamed || origin.IsLegacy() {
+		return isNamed, nil
+	}
+	counted, err := s.FindContextEntry(origin.Writer)
+	purges := s.GetLatestView().Purges
+	local := joinSide{
+		entries: entries, purges: purges.PurgeWitnesses, hasUnsharedCollectedPurge: len(purges.Collected) > 0,
+		findFloor:  func() Name { return names.FindFloor(key) },
+		countsDot:  func(dot block.Dot) bool { return dot.Sequence <= counted.Count },
+		isUnshared: func(Entry) bool { return true },
+	}
+	return local.hasForgotten(version, origin), err
+}

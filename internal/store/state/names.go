@@ -1,0 +1,232 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// KeptNameCount is how many of the newest names of a key a replica keeps when it forgets names, and sends in a snapshot.
+const KeptNameCount = 16
+
+// Name identifies a superseded version among those of its key. The zero Name precedes that of every version.
+type Name struct {
+	Time uint64
+	// Check is the first 4 bytes of the version's hash prefix.
+	Check uint32
+}
+
+// MakeName returns the name of version.
+func MakeName(version block.Version) Name {
+	return Name{version.Time, uint32(version.HashPrefix >> 32)}
+}
+
+// Compare orders names like their versions.
+func (n Name) Compare(other Name) int {
+	return cmp.Or(cmp.Compare(n.Time, other.Time), cmp.Compare(n.Check, other.Check))
+}
+
+// NameSet describes the superseded versions of one key.
+type NameSet struct {
+	// Names ascend.
+	Names []Name
+	// Floor is the greatest name that may be missing from Names, or zero.
+	Floor Name
+}
+
+// Contains reports whether s names version.
+func (s *NameSet) Contains(version block.Version) bool {
+	_, found := slices.BinarySearchFunc(s.Names, MakeName(version), Name.Compare)
+	return found
+}
+
+// RaiseFloor sets Floor to floor if that is greater.
+func (s *NameSet) RaiseFloor(floor Name) {
+	if floor.Compare(s.Floor) > 0 {
+		s.Floor = floor
+	}
+}
+
+// sortNames restores the order of Names, and removes duplicates.
+func (s *NameSet) sortNames() {
+	slices.SortFunc(s.Names, Name.Compare)
+	s.Names = slices.Compact(s.Names)
+}
+
+// A key of keyspace.Names has no value, so every write of one is blind, and the floor of a key is the greatest stored one.
+// Its suffix is a name whose first byte, which no time uses, is the kind. So the floors of a key precede its names.
+const (
+	kindFloor, kindName = 0, 1
+	nameBytes           = 12
+	kindShift           = 56
+)
+
+func appendNameKey(buffer, key []byte, kind uint64, name Name) []byte {
+	buffer = keyspace.AppendKeyName(buffer, keyspace.Names, key)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, kind<<kindShift|name.Time), name.Check)
+}
+
+func decodeNameKey(indexKey []byte) (kind uint64, name Name) {
+	suffix := indexKey[len(indexKey)-nameBytes:]
+	time := binary.BigEndian.Uint64(suffix)
+	return time >> kindShift, Name{time & (1<<kindShift - 1), binary.BigEndian.Uint32(suffix[8:])}
+}
+
+// NameWriter adds names and floors to a run.
+type NameWriter struct {
+	Run      *index.Run
+	indexKey []byte
+}
+
+// Put joins set with what the index has for key. The keys of successive calls ascend.
+func (w *NameWriter) Put(key []byte, set NameSet) {
+	if set.Floor != (Name{}) {
+		w.putKey(key, kindFloor, set.Floor, keyspace.Present)
+	}
+	for _, name := range set.Names {
+		w.putKey(key, kindName, name, keyspace.Present)
+	}
+}
+
+func (w *NameWriter) putKey(key []byte, kind uint64, name Name, value []byte) {
+	w.indexKey = appendNameKey(w.indexKey[:0], key, kind, name)
+	w.Run.Put(w.indexKey, value)
+}
+
+// appendNames appends the names of the versions of key index that the blocks below log position end have superseded.
+func (m *Memtable) appendNames(names []Name, index int, end uint64) []Name {
+	if index < 0 || end <= m.base {
+		return names
+	}
+	limit, chains := end-m.base, m.state.chains.getElement(uint32(index))
+	for link := chains.live; link != 0; link = m.state.getEntry(link).next {
+		if entry := m.state.getEntry(link); entry.removal && uint64(entry.offset) < limit {
+			names = append(names, MakeName(entry.version))
+		}
+	}
+	for link := chains.dead; link != 0; link = m.state.getEntry(link).next {
+		if entry := m.state.getEntry(link); uint64(entry.supersededAt) < limit {
+			names = append(names, MakeName(entry.version))
+		}
+	}
+	return names
+}
+
+// NameReader reads the names of one view. It is fastest for ascending keys, and is not safe for concurrent use.
+// After a failed read its results are incomplete, so the caller checks GetError before it uses them.
+type NameReader struct {
+	db       *DB
+	end      uint64
+	tables   []*Memtable
+	iterator *index.Iterator
+	err      error
+	// recent has the names of key in tables, and prefix starts its keys in the index.
+	key, prefix, indexKey []byte
+	recent, newest        NameSet
+}
+
+// NewNameReader returns a reader of the latest commit, for a caller that excludes commits.
+func (d *DB) NewNameReader() (*NameReader, error) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	iterator, err := d.index.NewIterator([]byte{keyspace.Names})
+	if err != nil {
+		return nil, err
+	}
+	return &NameReader{db: d, end: math.MaxUint64, tables: []*Memtable{d.active, d.frozen}, iterator: iterator}, nil
+}
+
+func (r *NameReader) selectKey(key []byte) {
+	if bytes.Equal(key, r.key) {
+		return
+	}
+	r.key, r.prefix, r.recent.Names = append(r.key[:0], key...), keyspace.AppendKeyName(r.prefix[:0], keyspace.Names, key), r.recent.Names[:0]
+	keyHash := hashKey(key)
+	r.db.mutex.RLock()
+	for _, table := range r.tables {
+		if table != nil {
+			r.recent.Names = table.appendNames(r.recent.Names, table.state.findKey(key, keyHash), r.end)
+		}
+	}
+	r.db.mutex.RUnlock()
+	r.recent.sortNames()
+}
+
+// isAtKey takes the result of a move of the iterator, and reports whether that has reached an entry of the selected key.
+func (r *NameReader) isAtKey(isValid bool) bool {
+	if !isValid && r.err == nil {
+		r.err = r.iterator.Error() // The next seek would clear it.
+	}
+	return isValid && bytes.HasPrefix(r.iterator.Key(), r.prefix)
+}
+
+// IsNamed reports whether the view has the name of a version of key.
+func (r *NameReader) IsNamed(key []byte, version block.Version) bool {
+	if r.selectKey(key); r.recent.Contains(version) {
+		return true
+	}
+	r.indexKey = appendNameKey(r.indexKey[:0], key, kindName, MakeName(version))
+	return r.isAtKey(r.iterator.SeekGE(r.indexKey)) && bytes.Equal(r.iterator.Key(), r.indexKey)
+}
+
+// FindFloor returns the floor of key. It leaves the iterator at the key's first name, if there is one.
+func (r *NameReader) FindFloor(key []byte) (floor Name) {
+	r.selectKey(key)
+	for isValid := r.iterator.SeekGE(r.prefix); r.isAtKey(isValid); isValid = r.iterator.Next() {
+		kind, name := decodeNameKey(r.iterator.Key())
+		if kind != kindFloor {
+			break
+		}
+		floor = name
+	}
+	return floor
+}
+
+// ReadNewest returns the newest KeptNameCount names of key, and a floor that covers the others. The result is valid until the next call.
+func (r *NameReader) ReadNewest(key []byte) NameSet {
+	// A replica that never prunes has any number of names of a key, and a backward step costs several forward ones.
+	const maxForwardSteps = 8 * KeptNameCount
+	set := &r.newest
+	set.Floor = r.FindFloor(key)
+	set.Names = append(set.Names[:0], r.recent.Names[max(0, len(r.recent.Names)-KeptNameCount-1):]...)
+	readNames := func(isValid bool, move func() bool, maxCount int) (isComplete bool) {
+		for ; r.isAtKey(isValid) && maxCount > 0; isValid, maxCount = move(), maxCount-1 {
+			_, name := decodeNameKey(r.iterator.Key())
+			set.Names = append(set.Names, name)
+		}
+		return maxCount > 0
+	}
+	if !readNames(r.iterator.Valid(), r.iterator.Next, maxForwardSteps) {
+		r.indexKey = appendNameKey(r.indexKey[:0], key, kindName+1, Name{})
+		readNames(r.iterator.SeekLT(r.indexKey), r.iterator.Prev, KeptNameCount+1)
+	}
+	set.sortNames()
+	newest := *set
+	if excessCount := len(set.Names) - KeptNameCount; excessCount > 0 {
+		newest.RaiseFloor(set.Names[excessCount-1])
+		newest.Names = set.Names[excessCount:]
+	}
+	return newest
+}
+
+// GetError returns the first failed read.
+func (r *NameReader) GetError() error {
+	if r.err != nil {
+		return fmt.Errorf("%w: read the names of superseded versions: %w", mergelog.ErrDamaged, r.err)
+	}
+	return nil
+}
+
+// Close releases the view, and returns GetError.
+func (r *NameReader) Close() error {
+	r.err = cmp.Or(r.err, r.iterator.Close())
+	return r.GetError()
+}
