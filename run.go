@@ -42,7 +42,7 @@ func (n *Node) startRun(replicaStore *store.Store, earlierCounters Counters) err
 		retentionBytes = syncer.DefaultRetentionBytes
 	}
 	replica, err := syncer.New(time.Now(), syncer.Config{
-		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore,
+		Name: n.credentials.Name, IsRelay: isRelay, Store: replicaStore, Signer: n.credentials,
 		FleetID: n.credentials.FleetID(), IsRevoked: n.isRevoked, GetHealth: n.newHealthReporter(replicaStore), Release: GetRelease(),
 		PreviouslyRevoked: overlay.ListPreviouslyRevoked(n.directories.network, n.credentials),
 		FS:                fileutil.Disk, Directory: n.directories.partial,

@@ -27,6 +27,8 @@ const (
 	MaxParents = 256
 	// MaxSupersedes limits the superseded versions of all operations together.
 	MaxSupersedes = 1 << 17
+	// MaxProofBytes limits Block.Proof.
+	MaxProofBytes = 4 << 10
 	// MaxTime keeps times exact in JSON numbers. Times saturate there: an operation at MaxTime may supersede
 	// a version at MaxTime, since that key would otherwise be unwritable.
 	MaxTime = 1<<53 - 1
@@ -60,6 +62,8 @@ type Block struct {
 	Author []byte
 	// Operations are in ascending key order, one per key.
 	Operations []Operation
+	// Proof has a relay's signature of the purges among Operations; see package purgeproof.
+	Proof []byte
 }
 
 // IsJoin reports whether the block only links its parents.
@@ -97,6 +101,8 @@ func (b *Block) Validate() error {
 		return fmt.Errorf("block author is not UTF-8 of at most %d bytes", MaxAuthorBytes)
 	case len(b.Operations) > MaxOperations:
 		return fmt.Errorf("block has %d operations, limit %d", len(b.Operations), MaxOperations)
+	case len(b.Proof) > MaxProofBytes || len(b.Proof) > 0 && (len(b.Operations) == 0 || !b.Operations[0].Purged):
+		return fmt.Errorf("block has a proof of %d bytes, which exceeds the limit %d or precedes no purge", len(b.Proof), MaxProofBytes)
 	case b.Size() > MaxBytes:
 		return fmt.Errorf("block has %d bytes, limit %d", b.Size(), MaxBytes)
 	}

@@ -9,16 +9,20 @@ import (
 )
 
 // MaxEncodedBytes bounds the canonical bytes of a valid block.
-const MaxEncodedBytes = MaxBytes + MaxOperations*56 + MaxSupersedes*(VersionBytes+1) + MaxParents*linkBytes + 1<<10
+const MaxEncodedBytes = MaxBytes + MaxOperations*56 + MaxSupersedes*(VersionBytes+1) + MaxParents*linkBytes + MaxProofBytes + 1<<10
 
 // Decode parses the canonical bytes of a valid block, and rejects every other
 // input. The block aliases canonical. Errors match codec.ErrMalformed.
 func Decode(canonical []byte) (*Block, []Hash, error) {
 	d, b := decoder{codec.NewReader(canonical)}, &Block{}
-	isJoin := d.readHead(majorMap, 7) <= 4
+	isJoin := d.readHead(majorMap, 8) <= 4
 	if !isJoin {
 		d.expectText("\x64time")
 		b.Time = d.readHead(majorUint, MaxTime)
+		if bytes.HasPrefix(canonical[len(canonical)-d.Len():], []byte(proofField)) {
+			d.expectText(proofField)
+			b.Proof = d.readString(majorBytes, MaxProofBytes)
+		}
 		d.expectText("\x66author")
 		b.Author = d.readString(majorText, MaxAuthorBytes)
 	}

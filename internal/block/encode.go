@@ -24,6 +24,8 @@ const linkPrefix = "\xd8\x2a\x58\x25\x00" + cidPrefix
 // writerField is the key "writer" and the head of a byte string of 8 bytes.
 const writerField = "\x66writer\x48"
 
+const proofField = "\x65proof"
+
 const linkBytes = len(linkPrefix) + len(Hash{})
 
 // Encoder produces canonical bytes in a reused buffer. The zero value is ready to use.
@@ -58,10 +60,16 @@ func (e *Encoder) appendCanonical(out []byte, b *Block, table []Hash, parents []
 	if !b.Dot.IsLegacy() {
 		fieldCount, format = 4, Format
 	}
+	if len(b.Proof) > 0 {
+		fieldCount++
+	}
 	if b.IsJoin() {
 		out = append(out, majorMap|fieldCount)
 	} else {
 		out = appendHead(append(append(out, majorMap|(fieldCount+3)), "\x64time"...), majorUint, b.Time)
+		if len(b.Proof) > 0 {
+			out = appendString(append(out, proofField...), majorBytes, b.Proof)
+		}
 		out = appendString(append(out, "\x66author"...), majorText, b.Author)
 	}
 	out = appendHead(append(out, "\x66format"...), majorUint, format)

@@ -114,7 +114,7 @@ func (b *Builder) appendBlock(hash block.Hash, content *block.Block) {
 	b.parentEnds = append(b.parentEnds, uint32(len(b.parents)))
 	b.columns.appendBlock(content)
 	b.supersedesCount += countSupersedes(content)
-	b.rawBytes += content.Size()
+	b.rawBytes += content.Size() + len(content.Proof)
 }
 
 func countSupersedes(content *block.Block) int {

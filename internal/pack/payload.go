@@ -28,16 +28,17 @@ const (
 	// The columns from here on are omitted if all the rest are empty. Per operation with its own time: its index in the pack, and that time.
 	columnOperationTime
 	columnPurgeGap // per purge: the number of other operations since the previous one
+	columnProof    // per block with a proof: its index in the pack, and the proof
 	columnCount
 )
 
 // columns is an uncompressed payload under construction.
 type columns struct {
-	numbers                         [columnCount][]byte
-	authors, keys, values, prefixes []byte
-	operationCount, purgeEnd        int
-	lastTime                        uint64
-	lastAuthor                      []byte
+	numbers                              [columnCount][]byte
+	authors, keys, values, prefixes      []byte
+	blockCount, operationCount, purgeEnd int
+	lastTime                             uint64
+	lastAuthor                           []byte
 }
 
 func (c *columns) appendNumber(column, value int) {
@@ -54,6 +55,10 @@ func (c *columns) appendBlock(b *block.Block) {
 		c.authors = append(c.authors, b.Author...)
 		c.lastAuthor = c.authors[len(c.authors)-len(b.Author):]
 	}
+	if len(b.Proof) > 0 {
+		c.numbers[columnProof] = codec.AppendBytes(codec.AppendUints(c.numbers[columnProof], uint64(c.blockCount)), b.Proof)
+	}
+	c.blockCount++
 	c.appendNumber(columnOperationCount, len(b.Operations))
 	for i := range b.Operations {
 		operation := &b.Operations[i]
@@ -118,7 +123,7 @@ func (p *Pack) encodeSupersedes() error {
 func (c *columns) encodeInto(p *Pack, appendSection func(buffer, raw []byte) []byte) error {
 	numbers := codec.AppendUints(nil, uint64(c.operationCount), uint64(len(c.authors)))
 	for i, column := range c.numbers {
-		if i < columnOperationTime || len(column)+len(c.numbers[columnPurgeGap]) > 0 {
+		if i < columnOperationTime || slices.ContainsFunc(c.numbers[i:], func(rest []byte) bool { return len(rest) > 0 }) {
 			numbers = codec.AppendBytes(numbers, column)
 		}
 	}
@@ -199,6 +204,13 @@ func (p *Pack) parseKeys(numbers, names, prefixes []byte) error {
 	}
 	versions := make([]block.Version, len(prefixes)/8)
 	blocks, valueSizes := make([]block.Block, p.Len()), make([]uint32, 0, len(operations))
+	for proofs := &column[columnProof]; proofs.Len() > 0; {
+		if index, proof := proofs.Count(len(blocks)), proofs.Bytes(); index < len(blocks) {
+			blocks[index].Proof = proof
+		} else {
+			proofs.Failf("a proof follows the last of %d blocks", len(blocks))
+		}
+	}
 	var previous block.Block
 	for index := range blocks {
 		b := &blocks[index]

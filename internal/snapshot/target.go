@@ -5,6 +5,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/purgeproof"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -51,7 +52,7 @@ func (t *Target) EncodeChunk() []byte {
 	}
 	encoded = t.appendLastFields(appendRefs(encoded, t.Legacy.Witness))
 	if t.Purges.Exist() && t.Purges.TimeLimit > 0 {
-		encoded = codec.AppendUints(encoded, t.Purges.TimeLimit)
+		encoded = t.Purges.Claims.Append(codec.AppendUints(encoded, t.Purges.TimeLimit))
 	}
 	return appendDigest(encoded)
 }
@@ -71,7 +72,7 @@ func readTarget(reader *codec.Reader) *Target {
 		t.Purges = store.PurgeWitnesses{Merged: readRefs(reader), Collected: readRefs(reader)}
 	}
 	if t.Purges.Exist() && reader.Len() > 0 {
-		t.Purges.TimeLimit = reader.Uint()
+		t.Purges.TimeLimit, t.Purges.Claims = reader.Uint(), purgeproof.ReadClaims(reader)
 	}
 	if len(t.Heads) == 0 || t.BlockCount < uint64(len(t.Heads)) || t.BlockCount > block.MaxTime {
 		reader.Failf("a target of %d blocks has %d heads", t.BlockCount, len(t.Heads))

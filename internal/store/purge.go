@@ -163,6 +163,7 @@ func (in *Installation) mergePurges(next *frontier.Frontier) error {
 	if next.AddPurges(in.Purges.Merged, timeLimit); in.plan.isWhole {
 		purges.Merged = ListRefs(next.Heads) // An adoption may remove a block of the previous witness from the context.
 	}
+	purges.Claims = purges.Claims.Add(in.Purges.Claims...)
 	// The new markers have the position start.End, which a collection during the installation may have passed.
 	if in.IsListing || purges.CollectedEnd > in.start.End {
 		purges.CollectedEnd, purges.Collected = purges.MergedEnd, purges.Merged

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/purgeproof/purgeprooftest"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
@@ -144,6 +145,7 @@ func (n *testNode) open(settings ...store.Setting) {
 	n.Replica, err = New(n.network.now, Config{
 		Name: n.name, IsRelay: n.isRelay, Store: replicaStore, FS: n.fs, Directory: "transfers", SegmentDirectory: segmentDirectory,
 		RunID: uint64(n.network.now.UnixNano()), Synchronous: true, SnapshotMinBytes: snapshotMinBytes,
+		Signer:    purgeprooftest.Signer{IsRelay: n.isRelay},
 		IsRevoked: func(name string) bool { return slices.Contains(n.network.revoked, name) },
 	})
 	requireNoError(t, err)

@@ -191,7 +191,7 @@ func (r *Replica) purgeTombstones(now time.Time, matureEnd uint64) (more bool, e
 	}
 	operations, lastKey, err := r.store.FindPurges(p.lastKey, p.end)
 	if err == nil && len(operations) > 0 {
-		err = r.store.Write(&store.Write{Author: r.config.Name, Now: now, Operations: operations})
+		err = r.store.Write(&store.Write{Author: r.config.Name, Now: now, Operations: operations, PurgeSigner: r.config.Signer})
 	}
 	if errors.Is(err, store.ErrConditionFailed) {
 		return true, nil // A key has been written since the scan.

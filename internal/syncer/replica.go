@@ -19,6 +19,7 @@ import (
 	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/purgeproof"
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/store"
@@ -65,6 +66,8 @@ type Config struct {
 	RetentionAge time.Duration
 	// TombstoneRetention is the age at which a relay purges a tombstone. At 0 it never does.
 	TombstoneRetention time.Duration
+	// Signer signs the purges of a relay, and verifies those that a tablet forwards.
+	Signer purgeproof.Signer
 	// IsPurgerPaused may be nil. It is for simulation.
 	IsPurgerPaused func() bool
 	// Synchronous reads blocks and writes log records without goroutines or timeouts, for simulation.

@@ -64,6 +64,7 @@ func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) 
 		}
 		if purges, timeLimit := listPurges(record.Merged); len(purges) > 0 {
 			f.AddPurges(purges, timeLimit)
+			f.Purges.addClaims(record.Merged)
 			derived = append(derived, f.Purges.MakeMutation())
 		}
 	}

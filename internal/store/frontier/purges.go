@@ -5,6 +5,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/purgeproof"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
@@ -18,6 +19,8 @@ type PurgeWitnesses struct {
 	// TimeLimit exceeds the time of every version that a purge of Merged has superseded, directly or through a tombstone.
 	// It is 0 if that is unknown, as for the purges that an earlier release has merged or has sent in a snapshot.
 	TimeLimit uint64
+	// Claims prove the purges of Merged to a peer.
+	Claims purgeproof.Claims
 }
 
 // Purges summarises the merged purges. Views share it, so its slices are replaced, never modified.
@@ -39,13 +42,20 @@ func (w *PurgeWitnesses) MayHaveSuperseded(version block.Version) bool {
 // MakeMutation returns the mutation that stores p.
 func (p *Purges) MakeMutation() mergelog.Mutation {
 	value := appendRefs(appendRefs(codec.AppendUints(nil, p.MergedEnd, p.CollectedEnd), p.Merged), p.Collected)
-	return mergelog.Mutation{Key: keyspace.Purges, Value: codec.AppendUints(value, p.TimeLimit)}
+	return mergelog.Mutation{Key: keyspace.Purges, Value: p.Claims.Append(codec.AppendUints(value, p.TimeLimit))}
 }
 
 func readPurges(reader *codec.Reader) (p Purges) {
 	p.MergedEnd, p.CollectedEnd, p.Merged, p.Collected = reader.Uint(), reader.Uint(), readRefs(reader), readRefs(reader)
 	if reader.Len() > 0 {
 		p.TimeLimit = reader.Uint()
+	}
+	if reader.Len() > 0 {
+		p.Claims = purgeproof.ReadClaims(reader)
+		return p
+	}
+	for _, ref := range p.Merged { // The third release has stored no claims.
+		p.Claims = p.Claims.Add(purgeproof.Claim{Dot: ref.Dot, TimeLimit: p.TimeLimit})
 	}
 	return p
 }
@@ -90,4 +100,13 @@ func listPurges(merged *mergelog.Pack) (refs []block.Ref, timeLimit uint64) {
 		}
 	}
 	return refs, latestTime + 1
+}
+
+// addClaims records the claims of the purge blocks of merged.
+func (p *Purges) addClaims(merged *mergelog.Pack) {
+	for i := range merged.Blocks {
+		if purgeproof.IsPurge(&merged.Blocks[i]) {
+			p.Claims = p.Claims.Add(purgeproof.ReadBlockClaim(&merged.Blocks[i]))
+		}
+	}
 }

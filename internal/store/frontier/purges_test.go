@@ -12,7 +12,7 @@ func TestUnknownPurgeTimeLimitStaysUnknown(t *testing.T) {
 		"snapshot of an earlier release": func(f *Frontier) { f.AddPurges(witness, 0) },
 		"index of an earlier release": func(f *Frontier) {
 			mutation := f.Purges.MakeMutation()
-			mutation.Value = mutation.Value[:len(mutation.Value)-1] // The limit 100 takes one byte.
+			mutation.Value = mutation.Value[:len(mutation.Value)-2] // The limit 100 and the count of claims take one byte each.
 			f.ApplyMutation(mutation)
 		},
 	} {
