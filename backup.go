@@ -20,16 +20,16 @@ import (
 
 // Backup writes a consistent copy of the replica as a tar archive, while reads
 // and writes go on. It has every write that returned before the call, the revocations, and no secrets.
-// It fails with ErrDamaged, before any output, while the node has damage that it has not repaired,
-// or a discarded index with values that StagedWrites would rescue.
+// It fails with ErrDamaged, before any output, while the node has damage that it has not repaired.
 func (n *Node) Backup(ctx context.Context, output io.Writer) error {
-	if err := n.checkRetainedWritesAreMerged(ctx); err != nil {
-		return err
-	}
 	var backup *store.Backup
 	if err := n.useData(ctx, func() (err error) {
 		ctx, cancel := n.deriveContext(ctx)
 		defer cancel()
+		// The backup omits a discarded index.
+		if err := n.store.CarryDiscardedIndexes(ctx); err != nil {
+			return err
+		}
 		if backup, err = n.store.StartCheckedBackup(ctx); err == nil {
 			n.replica.RecordExport()
 		}

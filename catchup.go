@@ -13,8 +13,7 @@ import (
 
 // WaitUntilCurrent returns once the health is current, and the blocks that were then in flight have arrived.
 // A peer that is still connected then has every earlier block of this node, whoever wrote it, so the node can be wiped.
-// That includes this device's own staged and kept writes, unless it has written their keys again.
-// It fails with ErrDamaged while a discarded index has values that StagedWrites would rescue.
+// That includes this device's own staged writes, and the intact values of a discarded index.
 // If a relay is connected at any time of the check, that peer is a relay. While the node is offline, it waits until ctx ends.
 func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 	return n.waitAcrossRuns(ctx, func(run *replicaRun) error {
@@ -25,11 +24,11 @@ func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 		for {
 			tick := run.replica.NextTick()
 			check.RecordRelays()
-			if status := n.Status(); target.isReached(status) {
+			if isCarried, status := !run.store.HasUncarriedIndex(), n.Status(); isCarried && target.isReached(status) {
 				// A drop may have removed blocks of unmerged, which no peer would ever confirm.
-				if count := status.StagedBlocks + status.KeptBlocks; !isStarted || len(unmerged) > 0 && count != checkedCount {
+				if count := status.StagedBlocks; !isStarted || len(unmerged) > 0 && count != checkedCount {
 					if err := n.useStore(func() (err error) {
-						unmerged, err = n.store.ListUnmergedOwnWrites(ctx)
+						unmerged, err = n.store.ListStagedOwnWrites(ctx)
 						return err
 					}); err != nil {
 						return err
@@ -38,7 +37,7 @@ func (n *Node) WaitUntilCurrent(ctx context.Context) error {
 					isStarted, checkedCount = true, count
 				}
 				if check.Poll(time.Now()) {
-					return cmp.Or(context.Cause(run.running), n.checkRetainedWritesAreMerged(ctx), ctx.Err())
+					return cmp.Or(context.Cause(run.running), ctx.Err())
 				}
 			}
 			if err := run.waitFor(ctx, tick); err != nil {

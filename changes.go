@@ -259,7 +259,7 @@ func (f *changeFeed) streamPack(visit dag.Visit) error {
 		if f.isAtLimit() {
 			return nil
 		}
-		change, err := f.makeChange(&source.Blocks[index], &source.Hashes()[index])
+		change, err := f.makeChange(source, index)
 		if err != nil {
 			return err
 		}
@@ -287,10 +287,20 @@ func (f *changeFeed) yieldCursor() error {
 	return nil
 }
 
-func (f *changeFeed) makeChange(content *block.Block, hash *block.Hash) (change Change, err error) {
+// makeChange omits the operations of a carrier whose versions this replica had before.
+func (f *changeFeed) makeChange(source *store.LogPack, index int) (change Change, err error) {
+	content, hash, isNew := &source.Blocks[index], &source.Hashes()[index], func(int) bool { return true }
+	if content.IsCarrier() {
+		if err := f.node.useRun(f.run, func() (err error) {
+			isNew, err = f.run.store.ListNewOperations(source, index)
+			return err
+		}); err != nil {
+			return change, err
+		}
+	}
 	for i := range content.Operations {
 		operation := &content.Operations[i]
-		if operation.Purged || !bytes.HasPrefix(operation.Key, f.prefix) {
+		if operation.Purged || !isNew(i) || !bytes.HasPrefix(operation.Key, f.prefix) {
 			continue
 		}
 		converted := ChangeOperation{

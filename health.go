@@ -125,7 +125,6 @@ func deriveSyncHealth(status Status, now time.Time) Health {
 	if isAbandoned(status) {
 		message += "; no peer offers the ancestors of " + formatCount(status.StagedBlocks, "staged block") + " (dagkv export --staged, dagkv drop-staged)"
 	}
-	message += describeKeptBlocks(status)
 	if status.Role == string(identity.RoleRelay) && status.PrunedBlocks > 0 {
 		message += "; this relay has every value, but its history lacks " + formatCount(status.PrunedBlocks, "block")
 	}
@@ -297,20 +296,12 @@ func describeSnapshot(status Status) string {
 	return fmt.Sprintf("downloading a snapshot instead of about %s, %.1f MB received", formatCount(status.LagBlocks, "block"), megabytes)
 }
 
-// describeWaitingWrites returns the end of a message, or "" without unreplicated writes and kept blocks.
+// describeWaitingWrites returns the end of a message, or "" without unreplicated writes.
 func describeWaitingWrites(status Status) string {
 	if status.UnreplicatedBlocks == 0 {
-		return describeKeptBlocks(status)
-	}
-	return "; " + describeUnreplicatedBlocks(status) + describeKeptBlocks(status)
-}
-
-// describeKeptBlocks returns the end of a message, or "" without kept blocks.
-func describeKeptBlocks(status Status) string {
-	if status.KeptBlocks == 0 {
 		return ""
 	}
-	return "; this node may have the only copy of " + formatCount(status.KeptBlocks, "kept block") + " (dagkv export --staged)"
+	return "; " + describeUnreplicatedBlocks(status)
 }
 
 func describeUnreplicatedBlocks(status Status) string {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -34,6 +33,9 @@ func (n *Node) ImportHistory(ctx context.Context, input io.Reader) (int, error) 
 	}
 	defer im.dots.Close()
 	err := im.importFile(ctx, input)
+	if im.savedCount > 0 {
+		err = errors.Join(err, n.useStore(func() error { return errors.Join(n.store.JoinDotlessHeads(), n.store.Sync()) }))
+	}
 	if errors.Is(err, codec.ErrMalformed) && !errors.Is(err, ErrDamaged) || errors.Is(err, store.ErrForeignDataset) {
 		err = fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -54,8 +56,8 @@ type historyImporter struct {
 	table map[block.Hash]tableEntry
 	// hashPrefixes has the blocks in builder.
 	hashPrefixes map[uint64]bool
-	// unplacedTips are the skipped format 1 blocks without a child so far. They may be below the
-	// legacy horizon, where the store knows no hashes. A merged descendant proves that they are.
+	// unplacedTips are the skipped blocks with the zero dot that have no child so far. A hole may contain them,
+	// and a merged descendant proves that it does.
 	unplacedTips map[block.Hash]bool
 	savedCount   int
 }
@@ -124,11 +126,12 @@ func (im *historyImporter) placeBlock(link block.Link, parents []block.Hash, con
 		if isMerged, err := im.node.store.IsMerged(link.Ref()); isMerged || err != nil || link.Hash == view.Genesis {
 			return err
 		}
-		if link.Dot.IsLegacy() && view.LegacyHorizon.End > 0 && len(parents) > 0 {
-			if isAbove, err := im.isAboveHorizon(parents, view.LegacyHorizon); !isAbove {
-				im.unplacedTips[link.Hash] = true
-				return err
-			}
+		if link.Dot.IsLegacy() && len(parents) > 0 {
+			im.unplacedTips[link.Hash] = true
+			return nil
+		}
+		if link.Dot.IsLegacy() {
+			return fmt.Errorf("%w: %s is a second genesis block", store.ErrForeignDataset, link.Hash)
 		}
 	}
 	links := make([]block.Link, len(parents))
@@ -148,14 +151,18 @@ func (im *historyImporter) placeBlock(link block.Link, parents []block.Hash, con
 	}
 	im.builder.Add(link.Hash, links, content)
 	im.hashPrefixes[link.Hash.ID().HashPrefix()] = true
+	if content.IsCarrier() {
+		im.hashPrefixes[content.Origin.HashPrefix] = true
+	}
 	im.table[link.Hash] = tableEntry{link.Dot, true}
 	return nil
 }
 
 // checkSuperseded refuses a block that supersedes a version which is not merged before it. Replicas that got the version later
-// would keep it, and the others would not. A node with holes or staged blocks cannot tell whether the version exists.
+// would keep it, and the others would not. A node with holes or staged blocks cannot tell whether the version exists,
+// and a carrier may supersede a version that is lost.
 func (im *historyImporter) checkSuperseded(content *block.Block) error {
-	if view := im.node.store.View(); len(view.Holes) > 0 || view.StagedCount > 0 {
+	if view := im.node.store.View(); len(view.Holes) > 0 || view.StagedCount > 0 || content.IsCarrier() {
 		return nil
 	}
 	for _, operation := range content.Operations {
@@ -163,7 +170,7 @@ func (im *historyImporter) checkSuperseded(content *block.Block) error {
 			if im.hashPrefixes[version.HashPrefix] {
 				continue
 			}
-			if positions, err := im.node.store.FindVersionPositions(version); err != nil {
+			if positions, err := im.node.store.FindVersionPositions(operation.Key, version); err != nil {
 				return err
 			} else if len(positions) == 0 {
 				return fmt.Errorf("%w: it supersedes version %s of key %.64q, which is not among its ancestors", ErrInvalid, version, operation.Key)
@@ -171,20 +178,6 @@ func (im *historyImporter) checkSuperseded(content *block.Block) error {
 		}
 	}
 	return nil
-}
-
-// isAboveHorizon reports whether a child of parents is certainly outside horizon, which is closed under ancestors.
-func (im *historyImporter) isAboveHorizon(parents []block.Hash, horizon store.Prefix) (bool, error) {
-	for _, parent := range parents {
-		position, found, err := im.node.store.FindPosition(parent.ID())
-		if err != nil {
-			return false, err
-		}
-		if im.table[parent].isInBuilder || found && position >= horizon.End || slices.Contains(store.ListHashes(horizon.Heads), parent) {
-			return true, nil
-		}
-	}
-	return false, nil
 }
 
 // findStored returns the dot of a block that is in builder, staged or merged.
@@ -207,9 +200,6 @@ func (im *historyImporter) findStored(hash block.Hash) (dot block.Dot, isStored 
 }
 
 func (im *historyImporter) describeAbsentParent(parent block.Hash) error {
-	if _, isInFile, _ := im.dots.Find(parent.ID()); isInFile && im.node.store.View().LegacyHorizon.End > 0 {
-		return errUnplacedBlocks
-	}
 	err := fmt.Errorf("%w: parent %s is neither stored nor earlier in the file", ErrInvalid, parent)
 	if len(im.node.store.View().Holes) > 0 {
 		return fmt.Errorf("%w; this node's history is incomplete, so the file must also have the parents that it has pruned", err)
@@ -235,9 +225,7 @@ func (im *historyImporter) saveBlocks(ctx context.Context) error {
 		if err = errors.Join(err, im.node.store.Sync()); err != nil {
 			return err
 		}
-		if im.savedCount += result.Merged + result.Staged; result.Unplaced > 0 {
-			return errUnplacedBlocks // A snapshot has moved the legacy horizon meanwhile.
-		}
+		im.savedCount += result.Merged + result.Staged
 		return nil
 	})
 }

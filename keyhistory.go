@@ -180,7 +180,7 @@ func (w *versionWalk) readVersion(version block.Version) (step walkStep, err err
 	step.writeTime = step.Time
 	w.store.LockPositions()
 	defer w.store.UnlockPositions()
-	positions, err := w.store.FindVersionPositions(version)
+	positions, err := w.store.FindVersionPositions(w.key, version)
 	if err != nil {
 		return step, err
 	}
@@ -243,7 +243,7 @@ func (w *versionWalk) isUnstored(version block.Version) (bool, error) {
 	if !w.mayLackBlocks() {
 		return false, nil
 	}
-	positions, err := w.store.FindVersionPositions(version)
+	positions, err := w.store.FindVersionPositions(w.key, version)
 	if err != nil {
 		return false, err
 	}
@@ -253,6 +253,10 @@ func (w *versionWalk) isUnstored(version block.Version) (bool, error) {
 			continue
 		}
 		if err != nil || link.Hash.ID().HashPrefix() == version.HashPrefix {
+			return false, err
+		}
+		var carried walkStep
+		if err := w.readBlock(position, version, &carried); carried.hasBlock || err != nil && !errors.Is(err, store.ErrPruned) {
 			return false, err
 		}
 	}

@@ -8,8 +8,8 @@ func (n *Node) AcknowledgeLoss() error {
 }
 
 // DropStaged removes all blocks whose writes StagedWrites yields, and returns their number. A block that
-// a peer has merged is fetched again. This device's own writes among them are not lost: those of a salvage are written again as new blocks,
-// and those that a peer has sent remain in StagedWrites until they merge, or until this device has written their keys again.
+// a peer has merged is fetched again. This device's own writes among them are not lost: it first repeats them in carrier blocks,
+// which makes them visible.
 func (n *Node) DropStaged(ctx context.Context) (droppedCount uint64, err error) {
 	err = n.useData(ctx, func() error {
 		droppedCount, err = n.store.DropStaged()

@@ -20,24 +20,8 @@ const (
 
 // StagedWrites yields the writes that are stored here but hidden behind a missing block, in ascending order of their
 // versions, so each follows those that it supersedes. They are not part of the state: it serves to rescue them when that
-// block is lost for good. It also yields those that were staged before a snapshot, if the node
-// cannot tell whether the snapshot included them. It works in every state of the node.
-//
-// It ends with the intact versions of each damaged index that the node has kept, in the order of keys and versions.
-// It omits those that the node has merged, and those below a live or staged version of their key. While there is such an index,
-// it also omits the staged writes below a live version, and any write that a purged tombstone may have superseded. It logs their numbers.
+// block is lost for good. It works in every state of the node.
 func (n *Node) StagedWrites(ctx context.Context) iter.Seq2[Record, error] {
-	return n.StreamStagedWrites(ctx, func(StagedOmissions) {})
-}
-
-// StagedOmissions counts the writes that a listing of StagedWrites has omitted because the node keeps a damaged index.
-type StagedOmissions struct {
-	// OlderCount counts the staged writes below a live version. PurgedCount counts the writes that a purged tombstone may have superseded.
-	OlderCount, PurgedCount int
-}
-
-// StreamStagedWrites is StagedWrites, and calls reportOmissions before each listing that has started ends.
-func (n *Node) StreamStagedWrites(ctx context.Context, reportOmissions func(StagedOmissions)) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		release, err := n.readBudget.acquirePackReader()
 		if err != nil {
@@ -45,38 +29,17 @@ func (n *Node) StreamStagedWrites(ctx context.Context, reportOmissions func(Stag
 			return
 		}
 		defer release()
-		retained, err := n.prepareRetainedWrites()
-		if err != nil {
-			yield(Record{}, err)
-			return
-		}
-		defer func() {
-			retained.logOmissions()
-			reportOmissions(StagedOmissions{OlderCount: retained.olderStagedCount, PurgedCount: retained.purgedCount})
-		}()
-		sorter := stagedSorter{node: n, spans: make(map[stagedCursor]stagedSpan), includesUnknownOrphans: len(retained.paths) > 0}
-		if err := sorter.buildProof(ctx); err != nil {
-			yield(Record{}, err)
-			return
-		}
+		sorter := stagedSorter{node: n, spans: make(map[stagedCursor]stagedSpan)}
 		for more := true; more; more = sorter.hasLimit {
 			if err := sorter.readWindow(ctx); err != nil {
 				yield(Record{}, err)
 				return
 			}
 			for _, write := range sorter.window {
-				isListed, err := retained.admitStaged(write)
-				if err != nil {
-					yield(Record{}, err)
-					return
-				}
-				if isListed && !yield(write.makeRecord(), nil) {
+				if !yield(write.makeRecord(), nil) {
 					return
 				}
 			}
-		}
-		if err := retained.yieldAll(ctx, yield); err != nil {
-			yield(Record{}, err)
 		}
 	}
 }
@@ -86,8 +49,6 @@ type stagedWrite struct {
 	key       string
 	value     []byte
 	isDeleted bool
-	// isLegacy says that its block has format 1.
-	isLegacy bool
 }
 
 func (w stagedWrite) makeRecord() Record {
@@ -112,30 +73,13 @@ type stagedSpan struct {
 // stagedSorter reads the staged writes in windows of ascending versions, so that its memory does not grow with their size.
 type stagedSorter struct {
 	node *Node
-	// proof has the blocks to omit.
-	proof store.MergeProof
 	// spans, by the cursor that has read each pack, let a pass skip the packs outside its window.
 	spans map[stagedCursor]stagedSpan
-	// includesUnknownOrphans adds the orphans that a hole may hide.
-	includesUnknownOrphans bool
 	// window has the writes above the version after, up to limit if hasLimit. windowBytes is their size.
 	window       []stagedWrite
 	windowBytes  int
 	after, limit block.Version
 	hasLimit     bool
-}
-
-// buildProof completes s.proof.
-func (s *stagedSorter) buildProof(ctx context.Context) (err error) {
-	for more := true; more && err == nil; {
-		err = s.node.useStore(func() (err error) {
-			if err = ctx.Err(); err == nil {
-				more, err = s.node.store.ExtendMergeProof(&s.proof)
-			}
-			return err
-		})
-	}
-	return err
 }
 
 // readWindow replaces window with the next one. A state merge moves packs to higher numbers, so each pass reads to the current end.
@@ -170,12 +114,12 @@ func (s *stagedSorter) readWindow(ctx context.Context) error {
 // readPack returns the next pack and advances cursor, or returns nil at the end. A low disk leaves orphans unstaged.
 func (s *stagedSorter) readPack(cursor *stagedCursor) (*pack.Pack, error) {
 	if !cursor.hasReadOrphans {
-		if orphans, err := s.node.store.ReadUnstoredOrphans(&cursor.orphans, s.includesUnknownOrphans); orphans != nil || err != nil {
+		if orphans, err := s.node.store.ReadUnstoredOrphans(&cursor.orphans); orphans != nil || err != nil {
 			return orphans, err
 		}
 		*cursor = stagedCursor{hasReadOrphans: true}
 	}
-	return s.node.store.ReadStagedOrUnplaced(&cursor.packNumber)
+	return s.node.store.ReadStaged(&cursor.packNumber)
 }
 
 func (s *stagedSorter) overlapsWindow(first, last block.Version) bool {
@@ -184,10 +128,9 @@ func (s *stagedSorter) overlapsWindow(first, last block.Version) bool {
 
 // addWrites adds the writes of source that belong to the window, and returns the lowest and the highest version of all.
 func (s *stagedSorter) addWrites(source *pack.Pack) (first, last block.Version) {
-	isMerged := s.proof.ListMerged(source)
 	for i, hash := range source.Hashes() {
 		for index, operation := range source.Blocks[i].Operations {
-			if operation.Purged || isMerged[i] {
+			if operation.Purged {
 				continue
 			}
 			version := source.Blocks[i].GetVersion(index, &hash)
@@ -199,7 +142,7 @@ func (s *stagedSorter) addWrites(source *pack.Pack) (first, last block.Version) 
 			}
 			if s.overlapsWindow(version, version) {
 				value := copyValue(store.Entry{Deleted: operation.Deleted}, store.Content{Value: operation.Value})
-				write := stagedWrite{version, string(operation.Key), value, operation.Deleted, source.GetBlockLink(i).Dot.IsLegacy()}
+				write := stagedWrite{version, string(operation.Key), value, operation.Deleted}
 				s.window, s.windowBytes = append(s.window, write), s.windowBytes+write.getSize()
 			}
 		}

@@ -76,7 +76,7 @@ func (n *Node) Status() Status {
 	status.ErasureOverdue = run.replica.IsErasureOverdue(time.Now())
 	loss := run.store.GetLoss()
 	status.AbandonedBlocks, status.LostBlocks, status.ReissuedBlocks = sync.AbandonedBlocks, loss.LostCount, loss.ReissuedCount
-	status.IndexDamaged, status.KeptBlocks = run.store.HasDamagedIndex(), run.store.GetKeptCount()
+	status.IndexDamaged = run.store.HasDamagedIndex()
 	if view.End > 0 {
 		status.Dataset = BlockID(view.Genesis.String())
 	}

@@ -213,8 +213,6 @@ type Status struct {
 	DamagedBlocks uint64 `json:"damaged_blocks"`
 	// AbandonedBlocks counts those of MissingBlocks that have waited for 10 minutes, and that no connected peer has.
 	AbandonedBlocks uint64 `json:"abandoned_blocks"`
-	// KeptBlocks counts the formerly staged blocks that Node.DropStaged or a snapshot has kept, and that are not known to be merged.
-	KeptBlocks uint64 `json:"kept_blocks"`
 	// LostBlocks is a lower bound of the blocks that damage destroyed here, and that no peer in reach had.
 	// ReissuedBlocks counts the later local writes, which were written again. Node.AcknowledgeLoss resets both.
 	LostBlocks     uint64 `json:"lost_blocks"`

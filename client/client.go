@@ -151,14 +151,12 @@ func withParameter(name, value string) Option {
 type call struct {
 	// onHeader, if set, gets the header of a 200 response to open.
 	onHeader func(http.Header)
-	// trailer, if set, gets the trailer of that response, which has its values once the body is read.
-	trailer *http.Header
-	method  string // The default is GET.
-	path    string
-	query   url.Values
-	options []Option
-	header  http.Header
-	body    io.Reader
+	method   string // The default is GET.
+	path     string
+	query    url.Values
+	options  []Option
+	header   http.Header
+	body     io.Reader
 }
 
 // send returns the response whatever its status.
@@ -205,9 +203,6 @@ func (c *Client) open(ctx context.Context, call call) (io.ReadCloser, error) {
 	}
 	if call.onHeader != nil {
 		call.onHeader(response.Header)
-	}
-	if call.trailer != nil {
-		*call.trailer = response.Trailer
 	}
 	return response.Body, nil
 }

@@ -49,18 +49,7 @@ func (c *Client) Export(ctx context.Context, selection dagkv.ScanOptions, output
 
 // ExportStaged writes the result of dagkv.Node.StagedWrites to output, in the format of Export.
 func (c *Client) ExportStaged(ctx context.Context, output io.Writer, options ...Option) error {
-	_, err := c.ExportStagedWithOmissions(ctx, output, options...)
-	return err
-}
-
-// ExportStagedWithOmissions is ExportStaged, and returns what the node has omitted.
-// The counts are 0 from a node of an earlier release, and through a proxy that removes HTTP trailers.
-func (c *Client) ExportStagedWithOmissions(ctx context.Context, output io.Writer, options ...Option) (omissions dagkv.StagedOmissions, err error) {
-	var trailer http.Header
-	err = c.download(ctx, call{path: "/v1/staged", options: options, trailer: &trailer}, output)
-	omissions.OlderCount, _ = strconv.Atoi(trailer.Get(protocol.OmittedOlderTrailer))
-	omissions.PurgedCount, _ = strconv.Atoi(trailer.Get(protocol.OmittedPurgedTrailer))
-	return omissions, err
+	return c.download(ctx, call{path: "/v1/staged", options: options}, output)
 }
 
 func buildScanCall(path string, selection dagkv.ScanOptions, options []Option) call {

@@ -41,7 +41,7 @@ of a conflict: --conflicts saves those versions, and --format car the whole hist
 			if status, err := fetchStatus(ctx, session); err == nil && status.State != dagkv.StateReady {
 				printWarning("the node is %s, so its peers may have newer values and deletes, which an import of this export would overwrite", status.State)
 			}
-			return saveOutput(session.output, path, func(output io.Writer) error { return exportStaged(ctx, session, output, buildOptions()) })
+			return saveOutput(session.output, path, func(output io.Writer) error { return session.ExportStaged(ctx, output, buildOptions()...) })
 		case *format == formatCAR && selection != dagkv.ScanOptions{}:
 			return errors.New("--format car exports the whole history; it takes no --prefix, --start-after or --limit")
 		case *format == formatCAR:
@@ -52,17 +52,6 @@ of a conflict: --conflicts saves those versions, and --format car the whole hist
 		}
 		return saveOutput(session.output, path, func(output io.Writer) error { return session.Export(ctx, selection, output, buildOptions()...) })
 	})
-}
-
-func exportStaged(ctx context.Context, session *session, output io.Writer, options []client.Option) error {
-	omissions, err := session.ExportStagedWithOmissions(ctx, output, options...)
-	if omissions.OlderCount > 0 {
-		printWarning("the export omits staged writes whose import would overwrite a greater version: %d", omissions.OlderCount)
-	}
-	if omissions.PurgedCount > 0 {
-		printWarning("the export omits writes whose keys may have been deleted and purged since: %d; the node's log names some, and the retained index may have their only copy", omissions.PurgedCount)
-	}
-	return err
 }
 
 // exportConflicts writes each key's winner last, so that an import of the output keeps that value.

@@ -64,14 +64,21 @@ type Block struct {
 	Operations []Operation
 	// Proof has a relay's signature of the purges among Operations; see package purgeproof.
 	Proof []byte
+	// Origin is set in a carrier block.
+	Origin *Origin
 }
 
 // IsJoin reports whether the block only links its parents.
 func (b *Block) IsJoin() bool { return b.Time == 0 && len(b.Author) == 0 && len(b.Operations) == 0 }
 
 // GetVersion returns the version that operation index of the block with hash gives to its key.
+// For a carrier that is the version of the original, and hash may be nil.
 func (b *Block) GetVersion(index int, hash *Hash) Version {
-	return NewVersion(max(b.Time, b.Operations[index].Time), hash)
+	time := max(b.Time, b.Operations[index].Time)
+	if b.IsCarrier() {
+		return Version{time, b.Origin.HashPrefix}
+	}
+	return NewVersion(time, hash)
 }
 
 // MayHaveRaisedTime reports whether b.Time is 1 ms after a version that b supersedes, to which earlier releases raised it.
@@ -95,6 +102,8 @@ func (b *Block) Validate() error {
 	switch {
 	case !b.Dot.IsValid():
 		return fmt.Errorf("block dot %s is invalid", b.Dot)
+	case b.IsCarrier() && !b.isValidCarrier():
+		return fmt.Errorf("carrier %s has no dot, no operation, a purge, or the invalid origin %s", b.Dot, b.Origin.Dot)
 	case b.Time > MaxTime:
 		return fmt.Errorf("block time %d exceeds %d", b.Time, uint64(MaxTime))
 	case len(b.Author) > MaxAuthorBytes || !utf8.Valid(b.Author):

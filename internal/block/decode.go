@@ -31,6 +31,12 @@ func Decode(canonical []byte) (*Block, []Hash, error) {
 	switch format {
 	case LegacyFormat:
 	case Format:
+		if bytes.HasPrefix(canonical[len(canonical)-d.Len():], []byte(originField)) {
+			var origin [OriginBytes]byte
+			d.expectText(originField)
+			d.Fill(origin[:])
+			b.Origin = DecodeOrigin(&origin)
+		}
 		var writer [8]byte
 		d.expectText(writerField)
 		d.Fill(writer[:])

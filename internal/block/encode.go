@@ -26,6 +26,9 @@ const writerField = "\x66writer\x48"
 
 const proofField = "\x65proof"
 
+// originField is the key "origin" and the head of a byte string of OriginBytes.
+const originField = "\x66origin\x58\x18"
+
 const linkBytes = len(linkPrefix) + len(Hash{})
 
 // Encoder produces canonical bytes in a reused buffer. The zero value is ready to use.
@@ -63,6 +66,9 @@ func (e *Encoder) appendCanonical(out []byte, b *Block, table []Hash, parents []
 	if len(b.Proof) > 0 {
 		fieldCount++
 	}
+	if b.IsCarrier() {
+		fieldCount++
+	}
 	if b.IsJoin() {
 		out = append(out, majorMap|fieldCount)
 	} else {
@@ -73,6 +79,9 @@ func (e *Encoder) appendCanonical(out []byte, b *Block, table []Hash, parents []
 		out = appendString(append(out, "\x66author"...), majorText, b.Author)
 	}
 	out = appendHead(append(out, "\x66format"...), majorUint, format)
+	if b.IsCarrier() {
+		out = b.Origin.Append(append(out, originField...))
+	}
 	if format == Format {
 		out = binary.BigEndian.AppendUint64(append(out, writerField...), uint64(b.Dot.Writer))
 	}

@@ -40,10 +40,7 @@ func (p *Plan) classify(window store.Range) (undecided []uint64, err error) {
 		for index := range isAbsent {
 			isAbsent[index] = p.absent.Contains(source.GetPosition(uint16(index)))
 		}
-		// A denied format 1 block may be behind the peer's legacy horizon, and have a child that the peer recognises.
-		impliesAbsence := func(parent uint16) bool {
-			return isAbsent[parent] && (len(p.legacyHorizon) == 0 || !source.Dots[parent].IsLegacy())
-		}
+		impliesAbsence := func(parent uint16) bool { return isAbsent[parent] }
 		for ; position < min(window.End, source.Range().End); position++ {
 			index := int(position - source.First)
 			switch {

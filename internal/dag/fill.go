@@ -36,7 +36,7 @@ func newFillLog(outer Log, fill store.Fill) *fillLog {
 // newFillPlan starts the plan for the blocks of fill.
 func (p *Plan) newFillPlan(fill store.Fill) (*Plan, error) {
 	log := newFillLog(p.log, fill)
-	request := Request{Have: p.unknownHave, LegacyHorizon: p.legacyHorizon}
+	request := Request{Have: p.unknownHave}
 	for _, ref := range p.missingRefs {
 		if _, found, err := log.FindPosition(ref.ID); err != nil {
 			return nil, err

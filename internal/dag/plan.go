@@ -48,11 +48,6 @@ type Request struct {
 	Digest block.ID
 	// Missing are the parents of stored blocks that are not stored.
 	Missing []block.Ref
-	// Pruned, if set, include the format 1 blocks that the peer has merged and can no longer recognise. They are never sent or asked about.
-	Pruned *Ancestors
-	// LegacyHorizon are merged blocks whose ancestors include all such blocks. It matters only without Pruned.
-	// The peer may then have a descendant of a format 1 block that it denies.
-	LegacyHorizon []block.Ref
 }
 
 // Step is the next thing to do. If all fields are empty, call Next again.
@@ -75,8 +70,6 @@ type Plan struct {
 	exact bool
 	// isComplete is Request.Complete.
 	isComplete bool
-	// legacyHorizon is Request.LegacyHorizon, or nil with Request.Pruned.
-	legacyHorizon []block.Ref
 	// Everything below cursor is stored by the peer, or was returned in a Step.
 	cursor uint64
 
@@ -109,17 +102,6 @@ func NewPlan(log Log, request Request) (*Plan, error) {
 		log: log, view: log.View(), exact: request.Complete, isComplete: request.Complete, unknownHave: request.Have, unknownMissing: request.Missing,
 		stored: roaring64.New(), unvisited: roaring64.New(), absent: roaring64.New(), missing: roaring64.New(), confirmed: roaring64.New(),
 		missingRefs: request.Missing,
-	}
-	if request.Pruned != nil {
-		p.cursor, p.stored = request.Pruned.floor, request.Pruned.others.Clone()
-	} else {
-		p.legacyHorizon = request.LegacyHorizon
-	}
-	// The part of the horizon that this log has settles its ancestors, which the peer would deny.
-	for _, ref := range p.legacyHorizon {
-		if _, err := p.resolveHave(ref.ID); err != nil {
-			return p, err
-		}
 	}
 	if !request.Complete && request.Digest == p.view.Digest() {
 		for _, head := range p.view.Heads {

@@ -57,6 +57,7 @@ const (
 	NoWholeState           Name = "no-whole-state"           // An inexact node does not take the state of a preferred lineage.
 	SpreadWrongClock       Name = "spread-wrong-clock"       // One key's future time becomes that of its whole batch.
 	NoReissue              Name = "no-reissue"               // The writes above a destroyed one are dropped.
+	BlindCarrier           Name = "blind-carrier"            // A carrier adds its versions even if they are superseded.
 	NoLossReport           Name = "no-loss-report"           // A destroyed write is not reported.
 	NoListing              Name = "no-listing"               // A receiver that lacks a collected purge requests only a difference.
 	NoMarkers              Name = "no-markers"               // A state merge stores no marker of a purge.

@@ -30,7 +30,7 @@ func (s *Server) handleWaitUntilCurrent(x *exchange) error {
 	err = s.waitWithTimeout(x, timeout, s.node.WaitUntilCurrent)
 	if status := s.node.Status(); errors.Is(err, context.DeadlineExceeded) {
 		health := status.Health
-		if health.Code == dagkv.HealthCurrent && status.KeptBlocks+status.StagedBlocks > 0 {
+		if health.Code == dagkv.HealthCurrent && status.StagedBlocks > 0 {
 			return protocol.Errorf(err, "no connected peer has confirmed all blocks of this node within %s: %s", timeout, health.Message)
 		}
 		if health.Code == dagkv.HealthCurrent {

@@ -140,16 +140,7 @@ func (s *Server) handleScan(x *exchange) error { return streamScan(x, s.node.Sca
 func (s *Server) handleConflicts(x *exchange) error { return streamScan(x, s.node.Conflicts) }
 
 func (s *Server) handleStaged(x *exchange) error {
-	var omissions dagkv.StagedOmissions
-	x.Header()["Trailer"] = []string{protocol.OmittedOlderTrailer, protocol.OmittedPurgedTrailer}
-	err := streamRecords(x, s.node.StreamStagedWrites(x.request.Context(), func(counted dagkv.StagedOmissions) { omissions = counted }))
-	if err == nil {
-		x.Header().Set(protocol.OmittedOlderTrailer, strconv.Itoa(omissions.OlderCount))
-		x.Header().Set(protocol.OmittedPurgedTrailer, strconv.Itoa(omissions.PurgedCount))
-	} else {
-		x.Header().Del("Trailer")
-	}
-	return err
+	return streamRecords(x, s.node.StagedWrites(x.request.Context()))
 }
 
 func streamScan(x *exchange, scan func(context.Context, dagkv.ScanOptions) iter.Seq2[dagkv.Record, error]) error {

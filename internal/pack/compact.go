@@ -71,8 +71,8 @@ func NewEdited(p *Pack, edits [][]Edit) *Edited {
 	for index, b := range e.blocks {
 		for i, edit := range edits[index] {
 			value, operation := editedValue{edit: edit.Instructions, hasBase: edit.BaseNumber > 0}, &b.Operations[i]
-			if operation.Purged {
-				return nil // The compact form has no field for it.
+			if operation.Purged || b.IsCarrier() {
+				return nil // The compact form has no field for either.
 			}
 			if value.hasBase {
 				value.selector = GetSelector(operation.Supersedes[edit.BaseNumber-1])

@@ -29,6 +29,7 @@ const (
 	columnOperationTime
 	columnPurgeGap // per purge: the number of other operations since the previous one
 	columnProof    // per block with a proof: its index in the pack, and the proof
+	columnOrigin   // per carrier: its index in the pack, and its origin
 	columnCount
 )
 
@@ -57,6 +58,9 @@ func (c *columns) appendBlock(b *block.Block) {
 	}
 	if len(b.Proof) > 0 {
 		c.numbers[columnProof] = codec.AppendBytes(codec.AppendUints(c.numbers[columnProof], uint64(c.blockCount)), b.Proof)
+	}
+	if b.IsCarrier() {
+		c.numbers[columnOrigin] = b.Origin.Append(codec.AppendUints(c.numbers[columnOrigin], uint64(c.blockCount)))
 	}
 	c.blockCount++
 	c.appendNumber(columnOperationCount, len(b.Operations))
@@ -209,6 +213,13 @@ func (p *Pack) parseKeys(numbers, names, prefixes []byte) error {
 			blocks[index].Proof = proof
 		} else {
 			proofs.Failf("a proof follows the last of %d blocks", len(blocks))
+		}
+	}
+	for origins := &column[columnOrigin]; origins.Len() > 0; {
+		var origin [block.OriginBytes]byte
+		index := origins.Count(len(blocks) - 1)
+		if origins.Fill(origin[:]); origins.Err() == nil {
+			blocks[index].Origin = block.DecodeOrigin(&origin)
 		}
 	}
 	var previous block.Block

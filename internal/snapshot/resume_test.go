@@ -83,24 +83,6 @@ func TestPartialKeyContinuesAfterItsBlocksHaveMerged(t *testing.T) {
 	requireEqualLines(t, "receiver", receiver.describe(), source.describe())
 }
 
-func TestStagedFormat1BlocksThatTheSenderLacksStayStaged(t *testing.T) {
-	t.Parallel()
-	chain := makeFormat1Chain(t)
-	source, receiver := openReplica(t, "source", vfs.NewMem()), openReplica(t, "receiver", vfs.NewMem())
-	source.ingestBlocks(t, chain[:6])
-	receiver.ingestBlocks(t, chain[:1])
-	receiver.ingestBlocks(t, chain[2:4])
-	receiver.ingestBlocks(t, chain[8:])
-	receiver.mergeState(source, true)
-	if receiver.finishMaintenance(); receiver.View().StagedCount != 2 || receiver.View().MissingCount != 1 {
-		t.Fatalf("%d blocks are staged and %d missing, expected the last 2 and their parent", receiver.View().StagedCount, receiver.View().MissingCount)
-	}
-	source.ingestBlocks(t, chain[6:])
-	receiver.ingestBlocks(t, chain[6:8])
-	receiver.finishMaintenance()
-	requireEqualLines(t, "receiver", receiver.describe(), source.describe())
-}
-
 func TestBadSectorInADownloadIsDamage(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"chunks", "context"} {

@@ -85,7 +85,6 @@ func (d *Download) Next(ctx context.Context, isExclusive bool) (Step, error) {
 		d.checkForks, d.askAboutEarlierTargets, d.findBase, d.checkBases, d.askAboutOpaquePrefix, d.askAboutLegacy, d.checkPlan, d.fetchContext,
 		func() (*Step, error) { return d.compareContexts(isExclusive) }, d.checkForks, d.checkAdoption,
 		func() (*Step, error) { return d.askAboutStaged(isExclusive) },
-		func() (*Step, error) { return d.askAboutUnplaced(isExclusive) },
 		func() (*Step, error) { return d.fetchRanges(ctx, isExclusive) }, func() (*Step, error) { return d.fetchListedKeys(ctx) },
 	} {
 		step, err := findStep()
@@ -353,20 +352,6 @@ func (d *Download) askAboutStaged(isExclusive bool) (*Step, error) {
 // hasLegacyBlocks reports whether the target or view has merged a format 1 block.
 func (d *Download) hasLegacyBlocks(view *store.View) bool {
 	return d.getPass().Target.Legacy.BlockCount+view.Legacy.BlockCount > 0
-}
-
-// askAboutUnplaced is askAboutStaged for the unplaced blocks, which include those that a drop has kept.
-func (d *Download) askAboutUnplaced(isExclusive bool) (*Step, error) {
-	if view := d.destination.View(); isExclusive && (d.hasLegacyBlocks(view) || view.LegacyHorizon.End > 0) {
-		if err := d.readLegacyRefs(&d.unaskedUnplaced, &d.unplacedCursor, d.destination.ReadUnplaced); err != nil {
-			return nil, err
-		}
-	}
-	return d.askAboutLegacyRefs(&d.unaskedUnplaced, func(id block.ID) {
-		if len(d.deniedUnplaced) < maxStagedAnswers {
-			d.deniedUnplaced = append(d.deniedUnplaced, id)
-		}
-	}), nil
 }
 
 // readLegacyRefs appends the format 1 blocks and parents of the next results of readPack to unasked, until they fill one question.

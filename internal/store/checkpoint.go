@@ -84,7 +84,6 @@ func (s *Store) checkpointFrozen() error {
 		return err
 	}
 	s.saveOutbox()
-	s.saveReissueProgress()
 	// A failure must not block writes, so maintenance retries it.
 	if s.maintainCopies() != nil {
 		s.background.requestMaintenance()

@@ -80,8 +80,7 @@ func (s *Store) removeStoredCopies(progress *Erasure) (more bool, err error) {
 		if more, err = s.removeObsoleteFill(); more || err != nil {
 			return err
 		}
-		// A pack stays staged or kept as long as one of its blocks does.
-		progress.stagedCursor = max(progress.stagedCursor, s.sweeper.Unplaced.GetFirstNumber())
+		// A pack stays staged as long as one of its blocks does.
 		record, hasMorePacks, err := s.getStagingReader().MakeTrim(s.frontier.Staging.GetCounters(), &progress.stagedCursor)
 		if more = hasMorePacks; record != nil {
 			return s.commit(record, nil)

@@ -113,7 +113,7 @@ func TestErasureZeroesTheSalvagedRecordsOfAnUnreadableFile(t *testing.T) {
 		return isLogOrOutbox(path, offset) && (offset == at.Offset || offset == at.CopyOffset)
 	})
 	requireNoError(t, s.rebuildIndex())
-	requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans()))
+	requireNoError(t, errors.Join(s.CarryOrphans(false), s.RemoveOrphans()))
 	// The errors are at no page boundary, and so must also fail the read of the first page.
 	disk.injectReadErrors(func(path string, offset int64) bool {
 		return isLogOrOutbox(path, offset) && (offset == 0 || offset == at.Offset || offset == at.CopyOffset)

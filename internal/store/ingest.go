@@ -14,11 +14,9 @@ import (
 )
 
 // IngestResult counts what became of the blocks of a pack. Blocks that are in
-// none of the counts were dropped because the staging area is at its limits.
+// none of the counts were dropped instead of being staged.
 type IngestResult struct {
 	Merged, Staged, Duplicates int
-	// Unplaced were dropped since they may be in a hole: format 1 blocks, and those of a forked writer.
-	Unplaced int
 }
 
 // blockState classifies one table entry of a pack that is being ingested.
@@ -40,45 +38,39 @@ type classification struct {
 	childless []bool
 	// allMerged holds while every entry so far is merged or will be.
 	allMerged bool
-	// unplaced are the ascending indexes of the blocks that may be in a hole. ingest appends those that it does not stage.
-	unplaced []int
 }
 
 // Ingest stores the new blocks of p in one commit: it merges those whose parents
 // are all merged, and stages the others. p must have verified hashes. The commit
 // becomes durable and visible with the next Sync. source goes to the merge hook.
 func (s *Store) Ingest(p *pack.Pack, source any, now time.Time) (IngestResult, error) {
-	return s.IngestAbove(0, p, source, now)
+	return s.ingestRemote(p, ingestOrigin{source: source}, now)
 }
 
-// IngestAbove is Ingest for a pack that has no format 1 block below the legacy horizon that ended at verifiedEnd.
-func (s *Store) IngestAbove(verifiedEnd uint64, p *pack.Pack, source any, now time.Time) (result IngestResult, err error) {
+func (s *Store) ingestRemote(p *pack.Pack, origin ingestOrigin, now time.Time) (result IngestResult, err error) {
 	if err := s.AdmitRemoteBytes(int64(len(p.Payload)), 0, SpaceCritical); err != nil {
 		return result, err
 	}
 	s.waitForMemtable()
 	p.YieldIfLarge()
 	err = s.withCommitLock(func() error {
-		result, err = s.ingest(p, ingestOrigin{source: source, verifiedEnd: verifiedEnd}, now)
+		result, err = s.ingest(p, origin, now)
 		return err
 	})
 	return result, err
 }
 
 type ingestOrigin struct {
-	source      any
-	local       bool
-	verifiedEnd uint64
-	// skipsStaging drops the blocks that cannot merge, and counts them as unplaced.
+	source any
+	local  bool
+	// skipsStaging drops the blocks that cannot merge.
 	skipsStaging bool
-	// mutations are committed atomically with the blocks.
-	mutations []mergelog.Mutation
 }
 
 func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (IngestResult, error) {
-	record := &mergelog.Record{IsLocal: origin.local, Mutations: slices.Clone(origin.mutations)}
+	record := &mergelog.Record{IsLocal: origin.local}
 	change := s.frontier.Staging.StartChange(record)
-	classes, err := s.classify(p, origin.verifiedEnd)
+	classes, err := s.classify(p)
 	if err != nil {
 		return IngestResult{}, err
 	}
@@ -91,7 +83,7 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 	}
 	for i, state := range classes.states {
 		if origin.skipsStaging && state == stateToStage {
-			classes.states[i], classes.unplaced = stateAbsent, append(classes.unplaced, i)
+			classes.states[i] = stateAbsent
 		}
 	}
 	result, err := s.prepareIngest(record, &change, p, classes, now)
@@ -117,15 +109,11 @@ func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 		if err := s.markForksOf(record.Merged.Pack); err != nil {
 			return err
 		}
+		if err := s.addCarryOutcomes(record); err != nil {
+			return err
+		}
 	}
-	err := s.commit(record, source)
-	if record.Merged != nil && err == nil {
-		s.sweeper.Unplaced.ObserveMerge(record.Merged.Pack)
-	}
-	if s.isUnplacedPassDue() {
-		s.background.requestMaintenance()
-	}
-	return err
+	return s.commit(record, source)
 }
 
 // prepareIngest adds the merging and staging of the new blocks of p to record and change.
@@ -140,26 +128,26 @@ func (s *Store) prepareIngest(record *mergelog.Record, change *staging.Change, p
 	if err != nil {
 		return result, err
 	}
-	result.Unplaced, result.Duplicates = len(classes.unplaced), p.Len()-len(classes.unplaced)
+	for _, state := range states {
+		if state == stateMerged || state == stateStaged {
+			result.Duplicates++
+		}
+	}
 	if toMerge != nil {
 		record.Merged = &LogPack{Pack: toMerge, First: s.frontier.End, ExternalPositions: mergelog.SelectExternals(p, toMerge, classes.positions)}
 		change.Merge(toMerge)
 		result.Merged = toMerge.Len()
-		result.Duplicates -= toMerge.Len()
 	}
 	if toStage != nil {
-		result.Duplicates -= toStage.Len()
 		externalStates := mergelog.SelectExternals(p, toStage, classes.states)
 		if change.Stage(toStage, func(i int) bool { return externalStates[i] == stateAbsent }, now) {
 			result.Staged = toStage.Len()
-			s.addOwnStagedKeys(toStage)
 		}
 	}
 	return result, nil
 }
 
-func (s *Store) classify(p *pack.Pack, verifiedEnd uint64) (*classification, error) {
-	isUnverified := verifiedEnd != s.frontier.LegacyHorizon.End
+func (s *Store) classify(p *pack.Pack) (*classification, error) {
 	classes := &classification{
 		states: make([]blockState, len(p.Table)), positions: make([]uint64, len(p.Table)), childless: make([]bool, len(p.Table)), allMerged: true,
 	}
@@ -169,7 +157,7 @@ func (s *Store) classify(p *pack.Pack, verifiedEnd uint64) (*classification, err
 		if i < p.ExternalCount {
 			err = s.classifyExternal(classes, p, i)
 		} else {
-			err = s.classifyBlock(classes, p, i, isUnverified)
+			err = s.classifyBlock(classes, p, i)
 		}
 		if err != nil {
 			return nil, err
@@ -215,7 +203,7 @@ func (s *Store) findState(id block.ID, isMerged bool) (blockState, error) {
 
 // classifyBlock is the exact duplicate check that blind merges need. It reads
 // the index only for a block without a new or recent parent.
-func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex int, isUnverified bool) error {
+func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex int) error {
 	mergeable, isNew, minPosition := true, false, uint64(0)
 	for _, parent := range p.Parents(tableIndex - p.ExternalCount) {
 		if isNew = isNew || classes.childless[parent]; isNew && classes.allMerged {
@@ -225,19 +213,15 @@ func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex 
 		mergeable = mergeable && (state == stateMerged || state == stateToMerge)
 		minPosition = max(minPosition, classes.positions[parent])
 	}
-	ref, state, isUnplaced := p.GetLink(tableIndex).Ref(), stateAbsent, false
+	ref, state := p.GetLink(tableIndex).Ref(), stateAbsent
 	if !isNew && (!defect.IsEnabled(defect.NoDuplicateCheck) || !mergeable || minPosition == 0) {
 		var isMerged bool
 		var err error
-		// A parent in a hole may look absent, if it has no dot.
 		if mergeable || len(s.frontier.Holes) > 0 {
-			classes.positions[tableIndex], isMerged, err = s.findMerged(ref, minPosition)
+			classes.positions[tableIndex], isMerged, err = s.findCovered(ref, minPosition)
 		}
 		if err == nil {
 			state, err = s.findState(ref.ID, isMerged)
-		}
-		if err == nil && state == stateAbsent {
-			isUnplaced, err = s.isUnplaced(ref, minPosition, isUnverified && ref.Dot.IsLegacy() && !s.isAboveLegacyHorizon(classes, p, tableIndex))
 		}
 		if err != nil {
 			return err
@@ -245,8 +229,6 @@ func (s *Store) classifyBlock(classes *classification, p *pack.Pack, tableIndex 
 	}
 	switch {
 	case state != stateAbsent:
-	case isUnplaced:
-		classes.unplaced = append(classes.unplaced, tableIndex-p.ExternalCount)
 	case mergeable:
 		state = stateToMerge
 	default:

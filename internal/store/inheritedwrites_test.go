@@ -9,15 +9,12 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/layout"
-	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
 // repackAndEvict runs a checkpoint that must repack, and then evicts the current writer from the outbox.
@@ -125,36 +122,10 @@ func TestRebuildDoesNotRepeatAReissueWithoutATruncation(t *testing.T) {
 	s.settle()
 	requireNoError(t, s.Checkpoint())
 	s.pruneAll()
-	requireNoError(t, s.ReissueOrphans(true))
+	requireNoError(t, s.CarryOrphans(true))
 	s.requireVersionCount("key", 1)
 	if hasUnmerged, err := s.HasUnmergedWrites(); s.GetLoss() != (Loss{}) || hasUnmerged || err != nil {
 		t.Errorf("loss = %+v and HasUnmergedWrites = %t, %v, expected no loss and false", s.GetLoss(), hasUnmerged, err)
-	}
-}
-
-func TestReissueReadsThePackOfManyKeysOnce(t *testing.T) {
-	const keyCount = 500
-	f, disk := newSwitchedFixture(t)
-	s := f.store
-	write, original := &Write{Now: testTime}, block.Block{Time: 2, Author: []byte(s.options.Author)}
-	for index := range keyCount {
-		key := fmt.Sprintf("part/%03d", index)
-		write.Operations = append(write.Operations, makePut(key, "listed").Operations...)
-		original.Operations = append(original.Operations, block.Operation{Key: []byte(key), Value: []byte("counted")})
-	}
-	requireNoError(t, errors.Join(s.Write(write), s.flushToIndex()))
-	s.reopen()
-	var readCount atomic.Int64
-	disk.intercept.Store(new(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, "/data/log") {
-			readCount.Add(1)
-		}
-		return nil
-	}))
-	pass := &reissuePass{superseded: recovery.SupersededTimes{}}
-	requireNoError(t, s.withCommitLock(func() error { return s.reissue([]block.Block{original}, pass) }))
-	if count := readCount.Load(); count > 10 {
-		t.Errorf("the reissue of %d keys has read the log %d times, expected at most 10", keyCount, count)
 	}
 }
 

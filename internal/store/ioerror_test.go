@@ -184,10 +184,10 @@ func TestReissueIsRepeatedAfterAFailedBackgroundFsync(t *testing.T) {
 		}
 		return nil
 	}))
-	if err := s.ReissueOrphans(false); !hasFailed.Load() || !errors.Is(err, ErrStorage) {
-		t.Errorf("ReissueOrphans = %v and fsync failed = %t, expected ErrStorage and true", err, hasFailed.Load())
+	if err := s.CarryOrphans(false); !hasFailed.Load() || !errors.Is(err, ErrStorage) {
+		t.Errorf("CarryOrphans = %v and fsync failed = %t, expected ErrStorage and true", err, hasFailed.Load())
 	}
-	requireNoError(t, s.ReissueOrphans(false))
+	requireNoError(t, s.CarryOrphans(false))
 	for i := range MaxOrphanBatch + 1 {
 		s.requireVersionCount(fmt.Sprint(i), 1)
 	}
@@ -198,7 +198,7 @@ func TestRenamedDeviceReissuesItsWrites(t *testing.T) {
 	f.writeAboveDestroyedBlock(2)
 	f.store.options.Author = "renamed"
 	f.store.open()
-	requireNoError(t, f.store.ReissueOrphans(false))
+	requireNoError(t, f.store.CarryOrphans(false))
 	f.store.requireVersionCount("1", 1)
 	if loss, expected := f.store.GetLoss(), (Loss{LostCount: 1, ReissuedCount: 2}); loss != expected {
 		t.Fatalf("loss = %+v, expected %+v", loss, expected)
@@ -214,7 +214,7 @@ func TestMissingLastSegmentIsReported(t *testing.T) {
 	if f.store.open(); !f.store.HasOrphans() {
 		t.Fatal("HasOrphans = false without the last segment")
 	}
-	requireNoError(t, f.store.ReissueOrphans(false))
+	requireNoError(t, f.store.CarryOrphans(false))
 	if f.store.reopen(); f.store.GetLoss().LostCount != 3 || f.store.HasOrphans() {
 		t.Fatalf("loss = %+v and HasOrphans = %t, expected 3 lost blocks and false", f.store.GetLoss(), f.store.HasOrphans())
 	}

@@ -38,7 +38,7 @@ func TestLossOfTheLastWritesAfterAKillIsReported(t *testing.T) {
 			if !s.HasOrphans() || !s.IsRebuilt() {
 				t.Fatalf("HasOrphans = %t and IsRebuilt = %t, expected both, so that the node recovers", s.HasOrphans(), s.IsRebuilt())
 			}
-			requireNoError(t, errors.Join(s.AcknowledgeRebuild(Setting{Name: "any"}), s.ReissueOrphans(false)))
+			requireNoError(t, errors.Join(s.AcknowledgeRebuild(Setting{Name: "any"}), s.CarryOrphans(false)))
 			if s.reopen(); s.GetLoss().LostCount != test.lostCount || s.HasOrphans() || s.IsRebuilt() {
 				t.Fatalf("loss = %+v, HasOrphans = %t and IsRebuilt = %t, expected %d lost blocks and neither", s.GetLoss(), s.HasOrphans(), s.IsRebuilt(), test.lostCount)
 			}
@@ -72,7 +72,7 @@ func TestLossOfTheLastWritesOfSeveralWritersIsReported(t *testing.T) {
 	f.disk = cloneDurably(t, f.disk)
 	requireNoError(t, f.disk.Remove(f.store.files.GetPath(last.File)))
 	s := openTestStore(t, makeTestOptions(f.disk, 1000))
-	requireNoError(t, errors.Join(s.AcknowledgeRebuild(Setting{Name: "any"}), s.ReissueOrphans(false)))
+	requireNoError(t, errors.Join(s.AcknowledgeRebuild(Setting{Name: "any"}), s.CarryOrphans(false)))
 	if s.GetLoss().LostCount != 2*writerCount {
 		t.Fatalf("loss = %+v, expected %d lost blocks", s.GetLoss(), 2*writerCount)
 	}

@@ -13,13 +13,13 @@ import (
 	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
-// A bad sector must not block a device, so ReissueOrphans also gives up the blocks that it cannot read.
-// A late salvage ingests the kept files as they become readable, and reissues those blocks.
+// A bad sector must not block a device, so CarryOrphans also gives up the blocks that it cannot read.
+// A late salvage ingests the kept files as they become readable, and carries those blocks.
 
 // salvageUnreadable ingests the files that an earlier salvage could not read, if more of them has become readable.
 func (s *Store) salvageUnreadable() error {
-	s.reissueMutex.Lock()
-	defer s.reissueMutex.Unlock()
+	s.carryMutex.Lock()
+	defer s.carryMutex.Unlock()
 	if err := s.rebuild.DrainUnreadable(s.salvageLateFile, false); err != nil {
 		return err
 	}
@@ -35,8 +35,8 @@ func (s *Store) salvageUnreadable() error {
 
 // eraseUnreadable zeroes the salvaged records in the kept files. Their other records may be the only copy of a write, and so remain.
 func (s *Store) eraseUnreadable() {
-	s.reissueMutex.Lock()
-	defer s.reissueMutex.Unlock()
+	s.carryMutex.Lock()
+	defer s.carryMutex.Unlock()
 	if err := s.rebuild.DrainUnreadable(s.salvageLateFile, true); err != nil {
 		s.options.Logger.Warn("cannot erase the files with read errors; the next erasure retries", "error", err)
 	}
@@ -69,7 +69,7 @@ func (s *Store) GetUnerasedTime() time.Time {
 	return time.Time{}
 }
 
-// salvageLateFile durably ingests records. The caller holds reissueMutex.
+// salvageLateFile durably ingests records. The caller holds carryMutex.
 func (s *Store) salvageLateFile(records *mergelog.RecordScanner) error {
 	salvageNumber, err := s.findNextSalvageNumber()
 	if err != nil {
@@ -79,7 +79,7 @@ func (s *Store) salvageLateFile(records *mergelog.RecordScanner) error {
 	if err != nil {
 		return err
 	}
-	// The file may add local orphans that no reissue has seen.
+	// The file may add local orphans that CarryOrphans has not seen.
 	reissued, err := s.GetSetting(reissuedSetting)
 	if reissued != nil {
 		err = s.PutSettings(Setting{Name: reissuedSetting})
@@ -95,10 +95,10 @@ func (s *Store) salvageLateFile(records *mergelog.RecordScanner) error {
 	return errors.Join(err, s.detectOrphans())
 }
 
-// restoreLostOrphans reissues the lost blocks that were unreadable in the orphan files, and are readable now.
+// restoreLostOrphans carries the lost blocks that were unreadable in the orphan files, and are readable now.
 func (s *Store) restoreLostOrphans() error {
-	s.reissueMutex.Lock()
-	defer s.reissueMutex.Unlock()
+	s.carryMutex.Lock()
+	defer s.carryMutex.Unlock()
 	if lost, err := s.rebuild.ListLostBlocks(); len(lost) == 0 || err != nil {
 		return err
 	}
@@ -115,7 +115,7 @@ func (s *Store) restoreLostOrphans() error {
 	})
 }
 
-// restoreLostBlocks durably reissues the lost blocks in the packs that visitPacks passes to restore. The caller holds reissueMutex.
+// restoreLostBlocks durably carries the lost blocks in the packs that visitPacks passes to restore. The caller holds carryMutex.
 func (s *Store) restoreLostBlocks(visitPacks func(restore func(*pack.Pack) error) error) error {
 	generation, restoredCount := s.View().Generation, 0
 	lost, err := s.rebuild.ListLostBlocks()
@@ -126,21 +126,7 @@ func (s *Store) restoreLostBlocks(visitPacks func(restore func(*pack.Pack) error
 	if err != nil {
 		return err
 	}
-	pass := &reissuePass{superseded: make(recovery.SupersededTimes)}
-	if pass.omitted, err = s.rebuild.ListSupersededTimes(); err != nil {
-		return err
-	}
 	err = visitPacks(func(source *pack.Pack) error {
-		// An earlier pass has reissued the blocks that were readable then.
-		for i := range source.Len() {
-			if !givenUp.Contains(source.GetBlockLink(i).Dot) {
-				continue
-			}
-			if err := source.DecodeValues(); err != nil {
-				return err
-			}
-			pass.originals.addBlock(&source.Blocks[i])
-		}
 		var lookupError error
 		originals, err := source.Select(func(i int) bool {
 			ref := source.GetBlockLink(i).Ref()
@@ -154,14 +140,11 @@ func (s *Store) restoreLostBlocks(visitPacks func(restore func(*pack.Pack) error
 		if err = errors.Join(err, lookupError); originals == nil || err != nil {
 			return err
 		}
-		if err := originals.DecodeValues(); err != nil {
-			return err
-		}
 		for _, dot := range originals.Dots[originals.ExternalCount:] {
 			lost.Remove(dot)
 		}
 		restoredCount += originals.Len()
-		return s.withGeneration(generation, func() error { return s.reissue(originals.Blocks, pass) })
+		return s.carryPack(originals, generation)
 	})
 	if err != nil || restoredCount == 0 {
 		return err
@@ -170,14 +153,7 @@ func (s *Store) restoreLostBlocks(visitPacks func(restore func(*pack.Pack) error
 		return err
 	}
 	s.options.Logger.Warn("local writes that were reported as lost have become readable, and were written again", "reissued", restoredCount)
-	if err := s.rebuild.AddSupersededTimes(pass.superseded); err != nil {
-		return err
-	}
-	if err := s.rebuild.SaveLostBlocks(lost); err != nil {
-		return err
-	}
-	s.retireReissueWriter()
-	return nil
+	return s.rebuild.SaveLostBlocks(lost)
 }
 
 // listLostCandidates returns the blocks that a truncation of each of writers may give up. The outbox may not know a writer's last block.
@@ -195,14 +171,14 @@ func (s *Store) listLostCandidates(writers map[block.Writer]bool) (lost recovery
 	return lost
 }
 
-// giveUpBlocks calls truncate, which truncates the unmerged entries and the writers of reissued. If a file with read errors may hold
-// blocks of those writers, it saves what a late salvage needs: the lost blocks, superseded, and the truncations. The caller holds reissueMutex.
-func (s *Store) giveUpBlocks(unmerged []OutboxEntry, reissued []block.Dot, superseded recovery.SupersededTimes, truncate func() error) error {
+// giveUpBlocks calls truncate, which truncates the unmerged entries and the writers of carried. If a file with read errors may hold
+// blocks of those writers, it saves what a late salvage needs: the lost blocks and the truncations. The caller holds carryMutex.
+func (s *Store) giveUpBlocks(unmerged []OutboxEntry, carried []block.Dot, truncate func() error) error {
 	hasFiles, err := s.rebuild.HasUnreadableFiles()
 	if err != nil {
 		return err
 	}
-	if !hasFiles && !s.hasUnreadableOrphans.Load() || len(unmerged)+len(reissued) == 0 {
+	if !hasFiles && !s.hasUnreadableOrphans.Load() || len(unmerged)+len(carried) == 0 {
 		return truncate()
 	}
 	saved, err := s.rebuild.ListLostBlocks()
@@ -213,14 +189,14 @@ func (s *Store) giveUpBlocks(unmerged []OutboxEntry, reissued []block.Dot, super
 	for _, entry := range unmerged {
 		writers[entry.GetWriter()] = true
 	}
-	for _, dot := range reissued {
+	for _, dot := range carried {
 		writers[dot.Writer] = true
 	}
 	lost := slices.Concat(saved, s.listLostCandidates(writers))
-	for _, dot := range reissued {
+	for _, dot := range carried {
 		lost.Remove(dot)
 	}
-	if err := errors.Join(s.rebuild.AddSupersededTimes(superseded), s.rebuild.SaveLostBlocks(lost)); err != nil {
+	if err := s.rebuild.SaveLostBlocks(lost); err != nil {
 		return err
 	}
 	if err := truncate(); err != nil {

@@ -51,7 +51,7 @@ func TestLateSalvageReissuesWritesThatWereReportedAsLost(t *testing.T) {
 	f.put(100, 100)
 	disk.injectReadErrors(isLogOrOutbox)
 	requireNoError(t, s.rebuildIndex())
-	requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans(), s.Scrub(testTime)))
+	requireNoError(t, errors.Join(s.CarryOrphans(false), s.RemoveOrphans(), s.Scrub(testTime)))
 	if loss := s.GetLoss(); loss.LostCount != 2 {
 		t.Fatalf("loss = %+v, expected the 2 blocks in the outbox of the previous store", loss)
 	}
@@ -75,7 +75,7 @@ func TestLateSalvageRepeatsNoReissuedWrite(t *testing.T) {
 		return isLogOrOutbox(path, offset) && (offset == at.Offset || offset == at.CopyOffset)
 	})
 	requireNoError(t, s.rebuildIndex())
-	requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans()))
+	requireNoError(t, errors.Join(s.CarryOrphans(false), s.RemoveOrphans()))
 	lost, err := s.rebuild.ListLostBlocks()
 	requireNoError(t, err)
 	for position, expected := range map[int]bool{1: true, 2: false, 3: false} {
@@ -108,7 +108,7 @@ func TestWritesInUnreadableOrphanFilesAreReissuedLater(t *testing.T) {
 	f.writeAboveDestroyedBlock(2)
 	s.open()
 	disk.injectError(errorfs.OpFileReadAt, "/data/orphans", syscall.EIO)
-	requireNoError(t, s.ReissueOrphans(false))
+	requireNoError(t, s.CarryOrphans(false))
 	disk.intercept.Store(nil)
 	requireNoError(t, s.RemoveOrphans())
 	for i := range 2 {
@@ -128,7 +128,7 @@ func TestLateSalvageAfterAReissueKeepsItsOrphansVisible(t *testing.T) {
 	disk.injectError(errorfs.OpFileReadAt, "/data/salvage/0000000002.log", syscall.EIO)
 	s.open()
 	requireNoError(t, s.PutSettings(Setting{Name: reissuedSetting, Value: []byte{1}}))
-	requireNoError(t, errors.Join(s.Scrub(testTime.Add(time.Hour)), s.ReissueOrphans(false)))
+	requireNoError(t, errors.Join(s.Scrub(testTime.Add(time.Hour)), s.CarryOrphans(false)))
 	s.requireVersionCount("key2", 1)
 }
 
@@ -161,7 +161,7 @@ func TestLateSalvageOmitsAWriteThatTheDeviceHadSuperseded(t *testing.T) {
 	requireNoError(t, s.Write(makePut("edited", "final")))
 	disk.makeBlockUnreadable(s, 1)
 	requireNoError(t, s.rebuildIndex())
-	requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans()))
+	requireNoError(t, errors.Join(s.CarryOrphans(false), s.RemoveOrphans()))
 	s.overwriteByPeer("edited")
 	s.requireVersionCount("other", 0)
 	disk.intercept.Store(nil)
@@ -179,7 +179,7 @@ func TestKeptFileIsNotReissuedAgainAfterItsWriterIsEvicted(t *testing.T) {
 			writer := f.history.blocks[1].Dot.Writer
 			disk.makeBlockUnreadable(s, 1)
 			requireNoError(t, s.rebuildIndex())
-			requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans(), s.AcknowledgeLoss(), s.AcknowledgeRebuild()))
+			requireNoError(t, errors.Join(s.CarryOrphans(false), s.RemoveOrphans(), s.AcknowledgeLoss(), s.AcknowledgeRebuild()))
 			var later []OutboxEntry
 			for i := range block.Writer(20) {
 				later = append(later, OutboxEntry{Last: block.Ref{Dot: block.Dot{Writer: 1<<40 + i}}, IsTruncated: true})
@@ -205,7 +205,7 @@ func TestReissuedCountIgnoresRepeatedOrphans(t *testing.T) {
 	f.put(100, 100, 100)
 	disk.makeBlockUnreadable(s, 1)
 	requireNoError(t, s.rebuildIndex())
-	requireNoError(t, errors.Join(s.Scrub(testTime), s.ReissueOrphans(false)))
+	requireNoError(t, errors.Join(s.Scrub(testTime), s.CarryOrphans(false)))
 	if loss, expected := s.GetLoss(), (Loss{LostCount: 1, ReissuedCount: 2}); loss != expected {
 		t.Fatalf("loss = %+v, expected %+v", loss, expected)
 	}

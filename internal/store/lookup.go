@@ -41,14 +41,12 @@ func (s *Store) findMerged(ref block.Ref, minPosition uint64) (position uint64, 
 	return unknownPosition, found, err
 }
 
-// isUnplaced reports whether a block that findMerged has not found must be dropped, since it may be in a hole all the same. The caller holds commitMutex.
-func (s *Store) isUnplaced(ref block.Ref, minPosition uint64, mayBeBelowLegacyHorizon bool) (bool, error) {
-	if mayBeBelowLegacyHorizon {
-		value, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.UnmergedBlock, ref.ID))
-		return value == nil, err
+// findCovered is findMerged for a block whose dot is known, unlike that of a CID. A hole covers every block with the zero dot.
+func (s *Store) findCovered(ref block.Ref, minPosition uint64) (position uint64, found bool, err error) {
+	if position, found, err = s.findMerged(ref, minPosition); found || err != nil || !ref.Dot.IsLegacy() {
+		return position, found, err
 	}
-	// An ambiguous block has no name if it entered a hole before its fork was known, which has made the store inexact.
-	return minPosition < s.frontier.Horizon.End && s.frontier.IsInexact() && s.frontier.Forks.IsAmbiguous(ref.Dot), nil
+	return unknownPosition, s.GetLatestView().CoversZeroDot(), nil
 }
 
 // FindPosition returns the log position of a block that is merged, durable and known by hash. It may be in a hole.
@@ -75,7 +73,7 @@ const (
 	StatusUnmerged MergeStatus = iota
 	// StatusMerged is certain, and the block is durable.
 	StatusMerged
-	// StatusUnknown is a block that a hole may contain without a name: one of format 1, or of a forked writer.
+	// StatusUnknown is a block that a hole may contain, and whose dot is zero or unknown.
 	StatusUnknown
 )
 
@@ -86,21 +84,19 @@ func (s *Store) FindMergeStatus(ref block.Ref) (MergeStatus, error) {
 	} else if isMerged {
 		return StatusMerged, nil
 	}
-	if !s.View().recognizesBlock(ref.Dot) {
-		if isStored, err := s.IsStored(ref); !isStored {
-			return StatusUnknown, err
-		}
+	if ref.Dot.IsLegacy() && s.View().CoversZeroDot() {
+		return StatusUnknown, nil
 	}
 	return StatusUnmerged, nil
 }
 
-// IsStored reports whether a block is merged or staged, durably or not.
+// IsStored reports whether a block is merged, covered by a hole or staged, durably or not. Ingest drops such a block.
 func (s *Store) IsStored(ref block.Ref) (bool, error) {
 	// Blocks only move from staging to the log, so this order cannot miss one.
 	if staged, err := s.isStaged(ref.ID); staged || err != nil {
 		return staged, err
 	}
-	_, merged, err := s.findMerged(ref, 0)
+	_, merged, err := s.findCovered(ref, 0)
 	return merged, err
 }
 

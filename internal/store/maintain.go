@@ -66,12 +66,8 @@ func (s *Store) maintainLog() (swept bool, err error) {
 		if swept, err = s.sweepStaging(); !swept && err == nil {
 			swept, err = s.removeObsoleteFill()
 		}
-		s.releaseOwnStagedKeys()
 		return err
 	})
-	if !swept && err == nil {
-		s.updateKeptCopy()
-	}
 	err = errors.Join(err, s.checkpointUncopied(), s.migrateHorizon(), s.maintainDamage(), s.index.Sync())
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()

@@ -16,7 +16,7 @@ func TestReissueKeepsAWriteThatALaterOneHasNotSeen(t *testing.T) {
 			requireNoError(t, s.rebuildIndex())
 			later := makePut("key", "later")
 			later.Now = testTime.Add(clockOffset)
-			requireNoError(t, errors.Join(s.Write(later), s.ReissueOrphans(false)))
+			requireNoError(t, errors.Join(s.Write(later), s.CarryOrphans(false)))
 			s.requireVersionCount("key", 2)
 		})
 	}
@@ -43,7 +43,7 @@ func requireLateSalvageKeepsWrite(t *testing.T, later *Write) {
 	requireNoError(t, errors.Join(s.Write(makePut("key", "first draft"), makePut("key", "second draft")), s.Write(makePut("other", "value"))))
 	disk.makeBlockUnreadable(s, 2)
 	requireNoError(t, s.rebuildIndex())
-	requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans()))
+	requireNoError(t, errors.Join(s.CarryOrphans(false), s.RemoveOrphans()))
 	if live, err := s.FindVersions([]byte("key")); err != nil || len(live) != 1 || live[0].Version != ahead.Version {
 		t.Fatalf("the key has the versions %v and the error %v, expected the loss of both drafts", live, err)
 	}
@@ -67,7 +67,7 @@ func TestLateSalvageSupersedesTheReissueOfItsPredecessor(t *testing.T) {
 	}
 	disk.injectReadErrors(func(path string, offset int64) bool { return isLogOrOutbox(path, offset) && unreadableOffsets[offset] })
 	requireNoError(t, s.rebuildIndex())
-	requireNoError(t, errors.Join(s.ReissueOrphans(false), s.RemoveOrphans()))
+	requireNoError(t, errors.Join(s.CarryOrphans(false), s.RemoveOrphans()))
 	s.requireVersionCount("ancestor", 0)
 	disk.intercept.Store(nil)
 	requireNoError(t, s.Scrub(testTime.Add(time.Hour)))

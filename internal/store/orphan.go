@@ -152,22 +152,9 @@ func (s *Store) HasRoomToStageOrphans() bool {
 	return space.GetLevel() == SpaceAmple
 }
 
-// MergeOrphans is IngestAbove for orphans, but counts those that cannot merge as unplaced instead of staging them.
-// It stages a batch with a write of this device and a format 1 block or parent, if that leaves the reserve free:
-// a snapshot names only the format 1 parents of staged blocks, so the write would otherwise be reissued.
-func (s *Store) MergeOrphans(verifiedEnd uint64, orphans *pack.Pack, now time.Time) (result IngestResult, err error) {
-	if err := errors.Join(s.AdmitRemoteBytes(int64(len(orphans.Payload)), 0, SpaceCritical), orphans.DecodeKeys()); err != nil {
-		return result, err
-	}
-	needsStaging := slices.ContainsFunc(orphans.Dots, block.Dot.IsLegacy) &&
-		slices.ContainsFunc(orphans.Blocks, func(content block.Block) bool { return s.isOwn(&content) }) &&
-		s.MeasureSpace().Subtract(2*int64(len(orphans.Payload))).GetLevel() < SpaceFull
-	s.waitForMemtable()
-	err = s.withCommitLock(func() error {
-		result, err = s.ingest(orphans, ingestOrigin{verifiedEnd: verifiedEnd, skipsStaging: !needsStaging}, now)
-		return err
-	})
-	return result, err
+// MergeOrphans is Ingest for orphans, but drops those that cannot merge instead of staging them.
+func (s *Store) MergeOrphans(orphans *pack.Pack, now time.Time) (result IngestResult, err error) {
+	return s.ingestRemote(orphans, ingestOrigin{skipsStaging: true}, now)
 }
 
 // OrphanCursor is a position among the orphans. The zero value is their start.
@@ -186,10 +173,14 @@ func (s *Store) ReadOrphans(cursor *OrphanCursor) (*pack.Pack, error) {
 		if p, err = s.readOrphanRecord(cursor); p == nil {
 			return nil, err
 		}
-		outbox := s.View().Replication.Outbox
+		view := s.View()
 		var lookupError error
 		p, err = p.Select(func(i int) bool {
-			return !s.isGivenUp(outbox, p.GetBlockLink(i).Dot, &lookupError) && (reissued == nil || !s.isOwn(&p.Blocks[i]) && !p.Blocks[i].IsJoin())
+			content := &p.Blocks[i]
+			if !s.isOwn(content) && content.Dot.IsLegacy() && view.CoversZeroDot() {
+				return false // It can never merge, and its author carries it.
+			}
+			return !s.isGivenUp(view.Replication.Outbox, content.Dot, &lookupError) && (reissued == nil || !s.isOwn(content) && !content.IsJoin())
 		})
 		if err = errors.Join(err, lookupError); p != nil && err == nil {
 			return p, nil
@@ -198,8 +189,8 @@ func (s *Store) ReadOrphans(cursor *OrphanCursor) (*pack.Pack, error) {
 	return nil, err
 }
 
-// ReadUnstoredOrphans is ReadOrphans for the decoded orphans that are neither merged nor staged. includesUnknown adds those that a hole may hide.
-func (s *Store) ReadUnstoredOrphans(cursor *OrphanCursor, includesUnknown bool) (*pack.Pack, error) {
+// ReadUnstoredOrphans is ReadOrphans for the decoded orphans that are neither merged nor staged.
+func (s *Store) ReadUnstoredOrphans(cursor *OrphanCursor) (*pack.Pack, error) {
 	for {
 		orphans, err := s.ReadOrphans(cursor)
 		if orphans == nil || err != nil {
@@ -207,10 +198,9 @@ func (s *Store) ReadUnstoredOrphans(cursor *OrphanCursor, includesUnknown bool) 
 		}
 		var lookupError error
 		unstored, err := orphans.Select(func(i int) bool {
-			ref := orphans.GetBlockLink(i).Ref()
-			isStored, err := s.IsStored(ref)
+			isStored, err := s.IsStored(orphans.GetBlockLink(i).Ref())
 			lookupError = errors.Join(lookupError, err)
-			return !isStored && (includesUnknown || s.View().recognizesBlock(ref.Dot))
+			return !isStored
 		})
 		if err = errors.Join(err, lookupError); err != nil {
 			return nil, err
@@ -247,62 +237,6 @@ func (s *Store) readOrphanRecord(cursor *OrphanCursor) (*pack.Pack, error) {
 	return nil, err
 }
 
-// markOrphanAncestors marks as merged this device's format 1 orphans that precede one of its merged writes, which linked the whole log.
-// A hole cannot name them, so they would otherwise be reissued. The orphans of another salvage were not in that log.
-func (s *Store) markOrphanAncestors() error {
-	names, err := s.getOrphanFiles().List()
-	if err != nil || s.View().Horizon.End == 0 {
-		return err
-	}
-	var ids []block.ID
-	var salvageNumber uint64
-	for cursor := (OrphanCursor{}); ; {
-		orphans, err := s.ReadOrphans(&cursor)
-		if orphans == nil || err != nil {
-			return err
-		}
-		if number := parseSalvageNumber(names[cursor.fileIndex]); number != salvageNumber {
-			ids, salvageNumber = nil, number
-		}
-		for i := range orphans.Len() {
-			ref := orphans.GetBlockLink(i).Ref()
-			if salvageNumber == 0 || !s.isOwn(&orphans.Blocks[i]) || !ref.Dot.IsLegacy() && len(ids) == 0 {
-				continue
-			}
-			switch status, err := s.FindMergeStatus(ref); {
-			case err != nil:
-				return err
-			case ref.Dot.IsLegacy() && status == StatusUnknown:
-				ids = append(ids, ref.ID)
-			case status == StatusMerged:
-				for batch := range slices.Chunk(ids, MaxOrphanBatch) {
-					if err := s.MarkPruned(batch); err != nil {
-						return err
-					}
-				}
-				ids = nil
-			}
-		}
-	}
-}
-
-// MarkReplicatedOrphans keeps this device's format 1 blocks in orphans from a reissue if isReplicated says that a peer has them.
-// The outbox cannot count those. The marks are not durable, since a pass over all orphans precedes the reissue in each run.
-func (s *Store) MarkReplicatedOrphans(orphans *pack.Pack, isReplicated []bool) error {
-	if !slices.Contains(isReplicated, true) {
-		return nil
-	}
-	if err := orphans.DecodeKeys(); err != nil {
-		return err
-	}
-	for i := range orphans.Len() {
-		if ref := orphans.GetBlockLink(i).Ref(); isReplicated[i] && ref.Dot.IsLegacy() && s.isOwn(&orphans.Blocks[i]) {
-			s.replicatedOrphans.Store(ref.ID, nil)
-		}
-	}
-	return nil
-}
-
 // recordOwnOrphanIDs keeps the IDs of this device's orphans that a state merge has stood in for, so that it recognises their CIDs offline.
 func (s *Store) recordOwnOrphanIDs() error {
 	for cursor := (OrphanCursor{}); s.View().Horizon.End > 0; {
@@ -329,8 +263,8 @@ func (s *Store) recordOwnOrphanIDs() error {
 	return nil
 }
 
-// RemoveOrphans is called once no orphan needs its file. It first empties the staging area if that has the original of a reissued
-// block, which would wait for ever. A crash in ReissueOrphans leaves those, and so does a salvage that reads them before their truncation.
+// RemoveOrphans is called once no orphan needs its file. It first empties the staging area if that has the original of a carried
+// block, which would wait for ever. A crash in CarryOrphans leaves those, and so does a salvage that reads them before their truncation.
 func (s *Store) RemoveOrphans() error {
 	if err := errors.Join(s.recordOwnOrphanIDs(), s.restoreLostOrphans()); err != nil {
 		return err
@@ -343,16 +277,12 @@ func (s *Store) RemoveOrphans() error {
 	}
 	return s.withCommitLock(func() (err error) {
 		if hasOriginals {
-			err = s.dropStaging()
+			err = s.carryAndDropStaging()
 		}
 		if err = errors.Join(err, s.Sync()); err == nil {
 			err = s.rebuild.RemoveFiles(s.getOrphanFiles())
 		}
 		s.hasOrphans.Store(err != nil)
-		s.replicatedOrphans.Clear()
-		if err == nil {
-			_ = s.removeReissueProgress() // The settings stay true, and the next call deletes them.
-		}
 		return err
 	})
 }

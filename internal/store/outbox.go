@@ -45,14 +45,10 @@ func (s *Store) CountSalvagedWrites(replication *Replication) uint64 {
 	if !s.HasOrphans() {
 		return 0
 	}
-	count := replication.CountUnconfirmed()
-	if s.lastLegacyWrite.Load() != nil {
-		count = max(count, 1) // The writes of format 1 have no sequence numbers.
-	}
-	return count - replication.CountUnreplicated()
+	return replication.CountUnconfirmed() - replication.CountUnreplicated()
 }
 
-// isGivenUp reports whether the block with dot was reissued or reported as destroyed, also if outbox has evicted its writer.
+// isGivenUp reports whether the block with dot was carried or reported as destroyed, also if outbox has evicted its writer.
 // It joins the error of a failed lookup with *lookupError.
 func (s *Store) isGivenUp(outbox Outbox, dot block.Dot, lookupError *error) bool {
 	entry, _, err := s.findOwnEntryIn(outbox, dot.Writer)
@@ -179,10 +175,7 @@ func (s *Store) restoreMissingEntries(ctx context.Context) error {
 	if err = errors.Join(s.salvageOutbox(missing), s.Sync()); err == nil && len(last) > 0 {
 		s.clearLastWrite()
 	}
-	if err != nil {
-		return err
-	}
-	return s.loadLastLegacyWrite()
+	return err
 }
 
 // salvageOutbox joins entries of an earlier log with the outbox.

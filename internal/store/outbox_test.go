@@ -15,7 +15,6 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/causal"
-	"github.com/norvane/dagkv/internal/store/recovery"
 )
 
 // confirmBelow confirms the local block at position end - 1, as the count of a peer does.
@@ -116,7 +115,7 @@ func TestDestroyedLastWriteIsReported(t *testing.T) {
 			s.close()
 			requireNoError(t, f.disk.RemoveAll("/data/index"))
 			s.open()
-			requireNoError(t, s.ReissueOrphans(false))
+			requireNoError(t, s.CarryOrphans(false))
 			// A checkpoint joins the records, so the damage costs the whole pack, of which a relay has one block.
 			expected := Loss{LostCount: min(2, 4-s.View().End)}
 			if hasUnmerged, err := s.HasUnmergedWrites(); s.GetLoss() != expected || expected.LostCount == 0 || hasUnmerged || err != nil {
@@ -139,7 +138,7 @@ func TestDestroyedWriteIsReportedAfterTheRecordsOfItsSalvageAreDestroyed(t *test
 	id := destroyed.hash.ID()
 	f.destroyEverywhere(id[:], 0)
 	s := openTestStore(t, makeTestOptions(f.disk, 1000))
-	requireNoError(t, s.ReissueOrphans(false))
+	requireNoError(t, s.CarryOrphans(false))
 	if expected := (Loss{LostCount: 1}); s.GetLoss() != expected {
 		t.Fatalf("loss = %+v, expected %+v", s.GetLoss(), expected)
 	}
@@ -158,7 +157,7 @@ func TestDestroyedWriteIsReportedBesideTheBranchOfAClone(t *testing.T) {
 	s := openTestStore(t, options)
 	twin := f.history.addKeyedBlock(t, destroyed.Dot, "twin", parent.hash)
 	s.deliver([]*testBlock{twin, f.history.addKeyedBlock(t, f.history.blocks[3].Dot, "child", twin.hash)}, 2)
-	requireNoError(t, s.ReissueOrphans(false))
+	requireNoError(t, s.CarryOrphans(false))
 	if expected := (Loss{LostCount: 1, ReissuedCount: 2}); s.GetLoss() != expected {
 		t.Fatalf("loss = %+v, expected %+v", s.GetLoss(), expected)
 	}
@@ -216,7 +215,7 @@ func TestOriginalsOfReissuedWritesLeaveStagingWithTheOrphans(t *testing.T) {
 	requireNoError(t, f.disk.RemoveAll("/data/index"))
 	s := openTestStore(t, makeTestOptions(f.disk, 1000))
 	original, err := s.ReadOrphans(&OrphanCursor{})
-	requireNoError(t, errors.Join(err, s.ReissueOrphans(false)))
+	requireNoError(t, errors.Join(err, s.CarryOrphans(false)))
 	result, err := s.Ingest(original, nil, time.Time{})
 	if requireNoError(t, errors.Join(err, s.Sync())); result.Staged != 1 {
 		t.Fatalf("Ingest of the original = %+v, expected one staged block", result)
@@ -239,7 +238,7 @@ func TestResumedReissueDoesNotReviveASupersededWrite(t *testing.T) {
 	requireNoError(t, f.disk.RemoveAll("/data/index"))
 	s := openTestStore(t, makeTestOptions(f.disk, 1000))
 	requireNoError(t, s.visitOwnOrphans(func(own *pack.Pack) error {
-		return s.withCommitLock(func() error { return s.reissue(own.Blocks, &reissuePass{superseded: recovery.SupersededTimes{}}) })
+		return s.carryPack(own, s.View().Generation)
 	}))
 	requireNoError(t, s.Sync())
 	if live, err := s.FindVersions([]byte("key")); err != nil || len(live) != 1 {
@@ -247,7 +246,7 @@ func TestResumedReissueDoesNotReviveASupersededWrite(t *testing.T) {
 	}
 	foreign := makePut("key", "foreign")
 	foreign.Author = "other"
-	requireNoError(t, errors.Join(s.Write(foreign), s.ReissueOrphans(false), s.Sync()))
+	requireNoError(t, errors.Join(s.Write(foreign), s.CarryOrphans(false), s.Sync()))
 	if live, err := s.FindVersions([]byte("key")); err != nil || len(live) != 1 {
 		t.Errorf("versions after the second attempt = %v, %v, expected only the later write", live, err)
 	}

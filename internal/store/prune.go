@@ -12,6 +12,7 @@ import (
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/state"
 )
 
 // maxCleanupBlocks bounds the memory of one cleanup run.
@@ -189,6 +190,7 @@ func (s *Store) forgetHashes(end uint64, ids []block.ID, unstored map[block.Writ
 		run.Put([]byte(keyspace.MakeIDKey(keyspace.Position, id)), nil)
 	}
 	run.DeleteRange([]byte{keyspace.HoleIndex}, []byte(keyspace.MakeNumberKey(keyspace.HoleIndex, end)))
+	run.DeleteRange([]byte(keyspace.CarryOutcomes), []byte(state.MakeOutcomeKey(end)))
 	run.DeleteRange([]byte{keyspace.Location}, []byte(keyspace.MakeNumberKey(keyspace.Location, end)))
 	return run.Commit()
 }

@@ -16,11 +16,17 @@ func (s *Store) UnlockPositions() { s.switchMutex.RUnlock() }
 // FindVersions returns the live versions of key in the newest view, the winner first.
 func (s *Store) FindVersions(key []byte) ([]Entry, error) { return s.state.FindVersions(key) }
 
-// FindVersionPositions returns the positions of the blocks that may have written version, which need not be live. They may be in holes.
-func (s *Store) FindVersionPositions(version block.Version) ([]uint64, error) {
+// FindVersionPositions returns the positions of the blocks that may have written or carried a version of key, which need not be live.
+// They may be in holes.
+func (s *Store) FindVersionPositions(key []byte, version block.Version) ([]uint64, error) {
 	positions, err := s.state.FindPositionsByCheck(uint32(version.HashPrefix >> 32))
 	if err != nil {
 		return nil, err
+	}
+	if position, isCarried, err := s.state.FindCarrierPosition(key, version); err != nil {
+		return nil, err
+	} else if isCarried && position < s.View().End {
+		positions = append(positions, position)
 	}
 	position, isFilled, err := s.FindFilledPosition(version)
 	if isFilled {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,7 +21,7 @@ import (
 // A start that retains an index frees only recovery.ReserveFileName, and writes about 50 KiB. A small disk has a smaller file.
 const maxRebuildReserveBytes, rebuildReserveDivisor = 256 << 10, 64
 
-// retainedIndex is a discarded index with holes. It stays on disk until peers have confirmed the heads of those holes.
+// retainedIndex is a discarded index with holes. It stays on disk until peers have confirmed the heads of those holes, or the carriers of its versions.
 type retainedIndex struct {
 	directory        layout.Directory
 	hasUnknownHeads  bool
@@ -30,11 +31,24 @@ type retainedIndex struct {
 type retainedIndexes struct {
 	mutex   sync.Mutex
 	indexes []*retainedIndex
+	// isUncarried is the result of HasUncarriedIndex.
+	isUncarried atomic.Bool
+}
+
+// replaceHeads makes every index wait for the confirmation of heads alone.
+func (r *retainedIndexes) replaceHeads(heads []block.Ref) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, retained := range r.indexes {
+		retained.hasUnknownHeads, retained.unconfirmedHeads = false, slices.Clone(heads)
+	}
 }
 
 func (s *Store) loadRetainedIndexes() error {
 	directories, err := recovery.ListRetainedIndexes(s.directory)
+	discarded, listError := s.ListDiscardedIndexes()
 	s.retained.indexes = nil
+	s.retained.isUncarried.Store(len(discarded) > 0 || listError != nil)
 	for _, directory := range directories {
 		content, readError := fileutil.ReadFile(s.retryFS, directory.Join(layout.HoleHeadsFileName))
 		heads, isValid := decodeHoleHeads(content)
@@ -71,6 +85,10 @@ func (s *Store) RemoveConfirmedIndexes() error {
 		return retained.hasUnknownHeads || len(retained.unconfirmedHeads) > 0
 	})
 	s.retained.mutex.Unlock()
+	if len(confirmed) > 0 {
+		s.carryMutex.Lock()
+		defer s.carryMutex.Unlock()
+	}
 	for _, retained := range confirmed {
 		// The heads go first, so that the next start finishes an interrupted removal without a peer.
 		_ = s.options.FS.Remove(retained.directory.Join(layout.HoleHeadsFileName))

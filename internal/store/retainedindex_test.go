@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"syscall"
@@ -297,20 +296,7 @@ func TestFullDiskErrorOfAStartNamesTheRetainedIndex(t *testing.T) {
 	f.requireRetainedIndex(true)
 }
 
-func (s *testStore) listNewerRetainedValues() map[string][]byte {
-	paths, err := s.ListDiscardedIndexes()
-	values := make(map[string][]byte)
-	requireNoError(s.t, errors.Join(err, s.VisitRetainedVersions(paths, func(version RetainedVersion) bool {
-		isNewer, err := s.IsNewerThanState(version)
-		if requireNoError(s.t, err); isNewer {
-			values[string(version.Key)] = version.Value
-		}
-		return true
-	})))
-	return values
-}
-
-func TestIntactValuesOfARetainedIndexAreListedUntilTheyAreMerged(t *testing.T) {
+func TestIntactValuesOfARetainedIndexAreCarried(t *testing.T) {
 	f, _ := newSwitchedFixture(t)
 	const keyCount, damagedNumber = 9, 5
 	expected := make(map[string][]byte)
@@ -333,15 +319,31 @@ func TestIntactValuesOfARetainedIndexAreListedUntilTheyAreMerged(t *testing.T) {
 	f.store.open()
 	f.store.deliver(f.history.blocks[:2], 1)
 	requireNoError(t, f.store.Sync())
-	delete(expected, "key1")
 	requireNoError(t, f.store.Write(makePut("key2", "newer")))
-	delete(expected, "key2")
-	if actual := f.store.listNewerRetainedValues(); !maps.EqualFunc(actual, expected, bytes.Equal) {
-		t.Errorf("the listed keys are %v, expected %v", slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected)))
+	requireNoError(t, f.store.CarryDiscardedIndexes(t.Context()))
+	for key, value := range expected {
+		live, err := f.store.FindVersions([]byte(key))
+		if requireNoError(t, err); len(live) == 0 {
+			t.Fatalf("key %q has no version", key)
+		}
+		if content, err := f.store.ReadContent([]byte(key), live[len(live)-1]); !bytes.Equal(content.Value, value) || err != nil {
+			t.Errorf("the oldest version of key %q has %d bytes and the error %v, expected the retained value", key, len(content.Value), err)
+		}
 	}
+	f.store.requireVersionCount("key1", 1)
+	f.store.requireVersionCount("key2", 2)
+	end := f.store.View().End
+	f.store.reopen()
+	if requireNoError(t, f.store.CarryDiscardedIndexes(t.Context())); f.store.View().End != end {
+		t.Errorf("the log ends at %d after a second call, expected %d", f.store.View().End, end)
+	}
+	// The damaged value may become readable, so the index waits for the confirmation of its own heads.
+	f.store.ConfirmHeads(ListRefs(f.store.View().Heads))
+	requireNoError(t, f.store.RemoveConfirmedIndexes())
+	f.requireRetainedIndex(true)
 }
 
-func TestReissueKeepsRemoteBlocksAboveARetainedIndex(t *testing.T) {
+func TestRemoteBlocksAboveARetainedIndexAreCarried(t *testing.T) {
 	f, _ := newPrunedFixture(t)
 	f.receive(100)
 	remote := f.history.blocks[len(f.history.blocks)-1]
@@ -351,57 +353,7 @@ func TestReissueKeepsRemoteBlocksAboveARetainedIndex(t *testing.T) {
 	f.flipTables()
 	f.store.open()
 	f.store.deliver(f.history.blocks[:1], 1)
-	requireNoError(t, errors.Join(f.store.Sync(), f.store.ReissueOrphans(true)))
+	requireNoError(t, errors.Join(f.store.Sync(), f.store.CarryOrphans(true)))
 	f.store.reopen()
-	if exported := f.store.listExported(); !exported[remote.hash] || exported[own.hash] {
-		t.Fatalf("the export has the remote block: %t, and the reissued one: %t; expected only the first", exported[remote.hash], exported[own.hash])
-	}
-	if _, err := f.store.DropStaged(); err != nil || len(f.store.listExported()) > 0 {
-		t.Errorf("DropStaged = %v and leaves %d blocks, expected none", err, len(f.store.listExported()))
-	}
-}
-
-// newPurgedFixture returns a store that has purged key1, and the version that its tombstone had superseded, without the dot.
-func newPurgedFixture(t *testing.T) (*sectorFixture, RetainedVersion) {
-	f, _ := newSwitchedFixture(t)
-	f.receive(100)
-	requireNoError(t, f.store.Sync())
-	live, err := f.store.FindVersions([]byte("key1"))
-	requireNoError(t, err)
-	version := RetainedVersion{Entry: Entry{Version: live[0].Version}, Key: []byte("key1"), HasLostEntry: true}
-	f.store.requireMayBePurged(version, false)
-	for _, isPurge := range []bool{false, true} {
-		request := makePut("key1", "")
-		request.Operations[0] = Operation{Key: version.Key, Deleted: true, Purged: isPurge}
-		requireNoError(t, f.store.Write(request))
-	}
-	return f, version
-}
-
-func (s *testStore) requireMayBePurged(version RetainedVersion, expected bool) {
-	s.t.Helper()
-	if actual, err := s.MayBePurged(version); actual != expected || err != nil {
-		s.t.Fatalf("MayBePurged = %t, %v, expected %t", actual, err, expected)
-	}
-}
-
-func TestRetainedVersionWithoutADotMayBePurgedOnlyIfItMayBeMerged(t *testing.T) {
-	f, merged := newPurgedFixture(t)
-	unmerged := merged
-	unmerged.Version.HashPrefix++
-	f.store.requireMayBePurged(merged, true)
-	f.store.requireMayBePurged(unmerged, false)
-	requireNoError(t, f.store.flushToIndex())
-	f.store.pruneAll()
-	f.store.requireMayBePurged(merged, true)
-}
-
-func TestKnownFaultUnmergedRetainedVersionCountsAsPurged(t *testing.T) {
-	f, version := newPurgedFixture(t)
-	version.Key, version.Version.HashPrefix = []byte("other"), version.Version.HashPrefix+1
-	requireNoError(t, f.store.flushToIndex())
-	f.store.pruneAll()
-	mayBePurged, err := f.store.MayBePurged(version)
-	requireNoError(t, err)
-	knownfault.ExpectFailure(t, !mayBePurged, "the export omits a value that no purge has superseded")
+	f.store.requireCarried(f.history, blockSet{remote.hash: true, own.hash: true})
 }

@@ -159,7 +159,7 @@ func (s *Store) readSpace() Space {
 func (s *Store) publishSpace(space Space) Space {
 	if previous := s.space.latest.Swap(&space); previous != nil && previous.GetLevel() > space.GetLevel() {
 		s.background.requestValueCopy()
-		s.background.requestMaintenance() // The pass over the unplaced blocks waits for space.
+		s.background.requestMaintenance() // The sweep waits for space.
 	}
 	return space
 }

@@ -15,9 +15,8 @@ import (
 	"github.com/norvane/dagkv/internal/store/staging"
 )
 
-// Staged and unplaced blocks are only in the index, and no peer may have the unplaced ones and those of this device. So a file carries them
-// across a rebuild or a cut of the log, after which they are kept packs.
-// They are no orphans, which would be reissued and would delay readiness.
+// Staged blocks are only in the index, and no peer may have those of this device. So a file keeps them
+// across a rebuild or a cut of the log, after which they are orphans.
 
 // rebuildStartBytes covers what a rebuild writes before it has freed any space.
 const rebuildStartBytes = 64 << 10
@@ -45,12 +44,8 @@ func (s *Store) CheckRoomForRebuild() error {
 	}
 	s.discardMutex.Unlock()
 	neededBytes := unwrittenBytes
-	if len(s.View().Holes) > 0 {
-		// The restoration writes the copy to the log and to the new index, and a retained index frees no space for that.
-		neededBytes *= 3
-	} else if s.CountDamaged() == 0 {
-		// The copy is removed before the salvage.
-		peakBytes := unwrittenBytes + copyBytes + max(copyBytes, s.estimateSalvageBytes())
+	if len(s.View().Holes) == 0 && s.CountDamaged() == 0 {
+		peakBytes := unwrittenBytes + s.estimateSalvageBytes()
 		neededBytes = max(neededBytes, peakBytes-s.index.MeasureUsage().TotalBytes-s.valueCache.GetSize())
 	}
 	if neededBytes == 0 {
@@ -61,7 +56,7 @@ func (s *Store) CheckRoomForRebuild() error {
 		neededBytes -= info.Size()
 	}
 	if neededBytes += rebuildStartBytes; availableBytes < neededBytes {
-		return fmt.Errorf("%w: the rewrite of the log and of the staged and kept blocks needs %d free bytes, and %d are free", ErrDiskFull, neededBytes, availableBytes)
+		return fmt.Errorf("%w: the rewrite of the log and of the staged blocks needs %d free bytes, and %d are free", ErrDiskFull, neededBytes, availableBytes)
 	}
 	return nil
 }
@@ -119,27 +114,23 @@ func (s *Store) refreshStagedCopy(hasDropped bool) error {
 func (s *Store) replaceStagedCopy() error {
 	files, counters := s.getStagedCopyFiles(), s.getStagingCounters()
 	earlierNames, err := files.List()
-	var result uniquePackResult
+	var hasReadError bool
 	if err == nil {
 		err = s.writeStagedCopy(func(visit packVisitor) (err error) {
-			result, err = s.visitUniquePacks(visit)
+			hasReadError, err = s.visitUniquePacks(visit)
 			return err
 		})
 	}
 	if err != nil {
 		return err
 	}
-	if result.hasLostBlocks && s.rebuild.GetPhase() != recovery.PhaseDiscard {
-		s.options.Logger.Error("the rebuild of the index discards kept blocks that are unreadable")
-		_ = s.recordLoss(Loss{LostCount: 1}) // A full disk must not prevent the rebuild.
-	}
 	// The merge or the drop that has removed a block must be durable first.
-	if len(earlierNames) > 0 && !result.hasReadError && s.Sync() == nil {
+	if len(earlierNames) > 0 && !hasReadError && s.Sync() == nil {
 		for _, name := range earlierNames {
 			err = errors.Join(err, files.FS.Remove(files.Join(name)))
 		}
 		if err = errors.Join(err, files.Sync()); err != nil {
-			return fmt.Errorf("remove the earlier copy of the staged and kept blocks: %w", err)
+			return fmt.Errorf("remove the earlier copy of the staged blocks: %w", err)
 		}
 	}
 	s.copiedCounters = &counters
@@ -157,7 +148,7 @@ func (s *Store) copyStagedOfClosedIndex() error {
 	})
 }
 
-// copyStagedPastDamage precedes a cut of the log. It copies the own blocks that only the records after the replayed ones have staged or kept.
+// copyStagedPastDamage precedes a cut of the log. It copies the own blocks that only the records after the replayed ones have staged.
 func (s *Store) copyStagedPastDamage() error {
 	saved, _, err := s.readOutboxFile()
 	if err != nil {
@@ -172,31 +163,16 @@ func (s *Store) copyStagedPastDamage() error {
 	})
 }
 
-// filterAbsent returns a visitor that passes each block to visit once, unless it is merged, staged or unplaced. A failed lookup passes the block.
+// filterAbsent returns a visitor that passes each block to visit once, unless it is merged or staged. A failed lookup passes the block.
 func (s *Store) filterAbsent(visit packVisitor) packVisitor {
-	var visited blockIDSet
+	visit = make(blockIDSet).filterVisited(visit)
 	return func(p *pack.Pack) error {
 		absent, err := s.selectUnstored(p)
 		if absent == nil || err != nil {
 			return err
 		}
-		if visited == nil {
-			visited = s.listReadableUnplaced()
-		}
-		return visited.filterVisited(visit)(absent)
+		return visit(absent)
 	}
-}
-
-func (s *Store) listReadableUnplaced() blockIDSet {
-	unplaced := make(blockIDSet)
-	for cursor := uint64(0); cursor < s.GetUnplacedEnd(); {
-		if p, err := s.ReadUnplaced(&cursor); p != nil && err == nil {
-			for _, hash := range p.Hashes() {
-				unplaced[hash.ID()] = true
-			}
-		}
-	}
-	return unplaced
 }
 
 // writeStagedCopy adds a file with the packs of visitPacks, if there are any. The files of an interrupted rebuild stay, since their index may be gone.
@@ -215,64 +191,52 @@ func (s *Store) writeStagedCopy(visitPacks func(packVisitor) error) error {
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("copy the staged and kept blocks, which no peer may have: %w", err)
+		return fmt.Errorf("copy the staged blocks, which no peer may have: %w", err)
 	}
 	return nil
 }
 
-// uniquePackResult says whether any pack is unreadable, and whether unplaced blocks were therefore not visited.
-type uniquePackResult struct{ hasReadError, hasLostBlocks bool }
-
-// visitUniquePacks visits the unplaced blocks, and this device's staged ones that are no orphans.
-func (s *Store) visitUniquePacks(visit packVisitor) (result uniquePackResult, err error) {
-	unplacedEnd, visited := s.GetUnplacedEnd(), make(blockIDSet)
+// visitUniquePacks visits this device's staged blocks that are no orphans, and reports whether any staged pack is unreadable.
+func (s *Store) visitUniquePacks(visit packVisitor) (hasReadError bool, err error) {
 	orphans := orphanFilter{store: s, outbox: s.View().Replication.Outbox}
-	visit = visited.filterVisited(visit)
-	var unplacedCount uint64
+	visit = make(blockIDSet).filterVisited(visit)
 	for cursor := uint64(0); ; {
-		p, err := s.getStagingReader().ReadNextOrUnplaced(s.getStagingCounters, &cursor, s.isCertainlyStored)
+		p, err := s.ReadStaged(&cursor)
 		if fileutil.IsInconclusive(err) {
-			return result, err
+			return hasReadError, err
 		}
 		if err != nil {
-			result.hasReadError = true
+			hasReadError = true
 			continue
 		}
 		if p == nil {
 			break
 		}
-		// The state is damaged, so only a later drop looks for replacements. A failed lookup keeps the block.
-		unique, _ := s.selectOwnWrites(p, denyReplacement)
-		if cursor <= unplacedEnd {
-			unplacedCount += uint64(p.Len())
-			unique, _ = s.selectRemoteBlocksAnd(p, unique)
-		} else if unique != nil {
+		unique, _ := s.selectOwnWrites(p) // A failed lookup keeps the block.
+		if unique != nil {
 			unique, err = orphans.selectOthers(unique)
 		}
 		if unique != nil && err == nil {
 			err = visit(unique)
 		}
 		if err != nil {
-			return result, err
+			return hasReadError, err
 		}
 	}
-	if !result.hasReadError {
-		return result, nil
+	if !hasReadError {
+		return false, nil
 	}
-	readCount := len(visited)
-	err = s.visitIntactOwnPacks(orphans.outbox, visit)
-	result.hasLostBlocks = unplacedCount+uint64(len(visited)-readCount) < s.GetKeptCount()
-	return result, err
+	return true, s.visitIntactOwnPacks(orphans.outbox, visit)
 }
 
-// visitIntactOwnPacks visits this device's staged and unplaced blocks that are no orphans, without a lookup in the index. It may repeat blocks.
+// visitIntactOwnPacks visits this device's staged blocks that are no orphans, without a lookup in the index. It may repeat blocks.
 func (s *Store) visitIntactOwnPacks(outbox Outbox, visit packVisitor) error {
 	return s.visitOwnPacks(outbox, visit, func(visitOwn packVisitor) error {
 		return staging.VisitIntactPacks(layout.Directory{FS: s.retryFS, Path: s.indexDirectory.Path}, s.files, visitOwn)
 	})
 }
 
-// visitOwnPacks visits this device's blocks that are no orphans, in the second copy of the kept blocks and in the packs of visitPacks.
+// visitOwnPacks visits this device's blocks that are no orphans, in the packs of visitPacks.
 func (s *Store) visitOwnPacks(outbox Outbox, visit packVisitor, visitPacks func(packVisitor) error) error {
 	orphans := orphanFilter{store: s, outbox: outbox}
 	var visitError error
@@ -291,10 +255,7 @@ func (s *Store) visitOwnPacks(outbox Outbox, visit packVisitor, visitPacks func(
 		visitError = errors.Join(visitError, err)
 		return err
 	}
-	err := visitPackFiles(s.getKeptCopyFiles(), visitOwn)
-	if visitError == nil {
-		err = errors.Join(err, visitPacks(visitOwn))
-	}
+	err := visitPacks(visitOwn)
 	// Damage must not prevent the rebuild.
 	if visitError != nil || fileutil.IsInconclusive(err) {
 		return err
@@ -302,7 +263,7 @@ func (s *Store) visitOwnPacks(outbox Outbox, visit packVisitor, visitPacks func(
 	return nil
 }
 
-// orphanFilter leaves out this device's orphans, whose copy would outlive their reissue. It reads their files at its first use.
+// orphanFilter leaves out this device's orphans, whose copy would outlive their carriers. It reads their files at its first use.
 type orphanFilter struct {
 	store    *Store
 	outbox   Outbox
@@ -328,50 +289,31 @@ func (f *orphanFilter) selectOthers(own *pack.Pack) (*pack.Pack, error) {
 	return own.Select(func(i int) bool { return !f.isOrphan[own.Hashes()[i].ID()] })
 }
 
-// isCertainlyStored is IsStored, and false if the lookup fails.
-func (s *Store) isCertainlyStored(ref block.Ref) (bool, error) {
-	isStored, err := s.IsStored(ref)
-	return isStored && err == nil, nil
-}
-
-// restoreStagedCopy durably stores the results of writeStagedCopy, and removes them. It precedes the first salvaged file.
+// restoreStagedCopy turns the results of writeStagedCopy into orphan files, which needs no free space.
 func (s *Store) restoreStagedCopy() error {
-	files, generation := s.getStagedCopyFiles(), s.View().Generation
-	if names, err := files.List(); len(names) == 0 || err != nil {
+	files := s.getStagedCopyFiles()
+	names, err := files.List()
+	if len(names) == 0 || err != nil {
 		return err
 	}
-	err := visitPackFiles(files, s.filterAbsent(func(p *pack.Pack) error {
-		return s.withGeneration(generation, func() error { return s.restorePack(p) })
-	}))
-	if err = errors.Join(err, s.syncGeneration(generation)); err != nil {
+	salvageNumber, err := s.findNextSalvageNumber()
+	for i := 0; i < len(names) && err == nil; i++ {
+		var id mergelog.FileID
+		if id, err = s.prepareOrphanFile(salvageNumber); err == nil {
+			err = s.options.FS.Rename(files.Join(names[i]), s.getOrphanFiles().GetPath(id))
+		}
+	}
+	if err = errors.Join(err, s.getOrphanFiles().Sync()); err != nil {
 		return err
 	}
 	return s.removeStagedCopy()
 }
 
-// restorePack adds p as a kept pack. That needs an empty staging area, so it stages p if a cut of the log has left staged blocks,
-// and drops those only if a block of p cannot be staged. The caller holds commitMutex.
-func (s *Store) restorePack(p *pack.Pack) error {
-	if area := s.frontier.Staging; area.CountBlocks() > 0 || area.IsRestaging() {
-		err := s.ingestUnplaced(staging.UnplacedPack{Absent: p})
-		if err == nil {
-			p, err = s.selectUnstored(p)
-		}
-		if p == nil || err != nil {
-			return err
-		}
-		if err := s.dropStaging(); err != nil {
-			return err
-		}
-	}
-	return s.commit(&mergelog.Record{Mutations: s.frontier.Staging.ListKeptPackMutations(p)}, nil)
-}
-
 // selectUnstored returns the blocks of p that are not certainly merged or staged, or nil.
 func (s *Store) selectUnstored(p *pack.Pack) (*pack.Pack, error) {
 	return p.Select(func(i int) bool {
-		isStored, _ := s.isCertainlyStored(p.GetBlockLink(i).Ref())
-		return !isStored
+		isStored, err := s.IsStored(p.GetBlockLink(i).Ref())
+		return !isStored || err != nil || p.GetBlockLink(i).Dot.IsLegacy()
 	})
 }
 

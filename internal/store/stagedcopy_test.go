@@ -38,18 +38,29 @@ func stageAboveGap(t *testing.T, random *rand.Rand, disk vfs.FS) (s *testStore, 
 	return s, h, own
 }
 
+// ingestOrphans does what the syncer's pass over the orphans does.
+func (s *testStore) ingestOrphans() {
+	s.t.Helper()
+	for cursor := (OrphanCursor{}); ; {
+		orphans, err := s.ReadOrphans(&cursor)
+		if requireNoError(s.t, err); orphans == nil {
+			s.settle()
+			return
+		}
+		_, err = s.Ingest(orphans, nil, testTime)
+		requireNoError(s.t, err)
+	}
+}
+
 func (s *testStore) dropStaged() {
 	s.t.Helper()
 	_, err := s.DropStaged()
 	requireNoError(s.t, err)
 }
 
-func TestRebuildKeepsOwnStagedAndKeptBlocks(t *testing.T) {
+func TestRebuildKeepsOwnStagedBlocks(t *testing.T) {
 	runSeeds(t, 16, func(t *testing.T, random *rand.Rand) {
 		s, h, own := stageAboveGap(t, random, vfs.NewMem())
-		if random.IntN(2) == 0 {
-			s.dropStaged()
-		}
 		for range 2 {
 			if s.reportIndexDamage(index.ErrCorrupt); random.IntN(2) == 0 {
 				requireNoError(t, s.rebuildIndex())
@@ -59,15 +70,13 @@ func TestRebuildKeepsOwnStagedAndKeptBlocks(t *testing.T) {
 			s.settle()
 			requireSet(t, "exported", slices.Collect(maps.Keys(s.listExported())), own)
 			hasCopy, err := s.directory.Contains(layout.StagedCopyDirectoryName)
-			if requireNoError(t, err); hasCopy || s.HasOrphans() || s.GetKeptCount() != uint64(len(own)) {
-				t.Fatalf("hasCopy = %t, HasOrphans = %t, GetKeptCount = %d, expected false, false, %d", hasCopy, s.HasOrphans(), s.GetKeptCount(), len(own))
+			if requireNoError(t, err); hasCopy || !s.HasOrphans() {
+				t.Fatalf("hasCopy = %t, HasOrphans = %t, expected false, true", hasCopy, s.HasOrphans())
 			}
 		}
 		s.deliver(slices.DeleteFunc(slices.Clone(h.blocks), func(b *testBlock) bool { return own[b.hash] }), 20)
-		s.settle()
-		if s.requireState(h.mergeBlocks(makeSet(h.blocks))); s.GetKeptCount() != 0 {
-			t.Fatalf("GetKeptCount = %d after the merge, expected 0", s.GetKeptCount())
-		}
+		s.ingestOrphans()
+		s.requireState(h.mergeBlocks(makeSet(h.blocks)))
 	})
 }
 
@@ -79,10 +88,9 @@ func (s *testStore) requireExported(expected blockSet) {
 	}
 }
 
-func TestRebuildOnAFullDiskKeepsKeptBlocks(t *testing.T) {
+func TestRebuildOnAFullDiskKeepsOwnStagedBlocks(t *testing.T) {
 	disk := vfs.NewMem()
 	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
-	s.dropStaged()
 	disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1, TotalBytes: 1 << 30})
 	if err := s.CheckRoomForRebuild(); !errors.Is(err, ErrDiskFull) {
 		t.Fatalf("CheckRoomForRebuild = %v, expected ErrDiskFull", err)
@@ -121,12 +129,12 @@ func (s *testStore) reopenWithDamagedTables() {
 	}
 }
 
-func TestIndexThatDoesNotOpenKeepsKeptBlocks(t *testing.T) {
-	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
+func TestIndexThatDoesNotOpenKeepsTheWritesOfADrop(t *testing.T) {
+	s, h, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
 	s.dropStaged()
 	for range 2 {
 		s.reopenWithDamagedTables()
-		s.requireExported(own)
+		s.requireCarried(h, own)
 		s.settle()
 	}
 }
@@ -137,24 +145,12 @@ func TestKnownFaultDamagedPackLosesOwnStagedBlocks(t *testing.T) {
 	knownfault.ExpectFailure(t, len(s.listExported()) == len(own), "the damage destroys staged blocks")
 }
 
-func TestKeptCopyIsRemovedOnceItsBlocksMerge(t *testing.T) {
-	s, h, _ := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
-	s.dropStaged()
-	for _, expectsCopy := range []bool{true, false} {
-		if hasCopy, err := s.directory.Contains(layout.KeptCopyDirectoryName); hasCopy != expectsCopy || err != nil {
-			t.Fatalf("hasCopy = %t, %v, expected %t", hasCopy, err, expectsCopy)
-		}
-		s.deliver(h.blocks, 20)
-		s.settle()
-	}
-}
-
-// The packs are in the tables, in the log or in both, and there is no second copy.
+// The packs are in the tables, in the log or in both.
 func TestIndexWithoutACatalogKeepsOwnStagedBlocks(t *testing.T) {
 	runSeeds(t, 16, func(t *testing.T, random *rand.Rand) {
 		s, h, own := stageAboveGap(t, random, vfs.NewMem())
 		for _, step := range []func(){
-			func() { requireNoError(t, s.Checkpoint()) }, func() { s.deliver(h.blocks[:8], 3) }, s.dropStaged, func() { requireNoError(t, s.Checkpoint()) },
+			func() { requireNoError(t, s.Checkpoint()) }, func() { s.deliver(h.blocks[:8], 3) }, func() { requireNoError(t, s.Checkpoint()) },
 		} {
 			if random.IntN(2) == 0 {
 				step()
@@ -163,10 +159,10 @@ func TestIndexWithoutACatalogKeepsOwnStagedBlocks(t *testing.T) {
 		s.settle()
 		staged := s.listExported()
 		maps.DeleteFunc(own, func(hash block.Hash, _ bool) bool { return !staged[hash] })
-		tables, keptCopy := s.indexDirectory, s.getKeptCopyFiles()
+		tables := s.indexDirectory
 		s.close()
 		names, err := tables.List()
-		requireNoError(t, errors.Join(err, keptCopy.RemoveAll()))
+		requireNoError(t, err)
 		for _, name := range names {
 			if !strings.HasSuffix(name, ".sst") {
 				requireNoError(t, tables.FS.Remove(tables.Join(name)))
@@ -191,26 +187,13 @@ func TestRebuildWithOrphansKeepsOtherOwnStagedBlocks(t *testing.T) {
 	}
 	requireNoError(t, s.rebuildIndex())
 	for _, hash := range first.Hashes() {
-		delete(own, hash)
+		own[hash] = true
 	}
 	s.requireExported(own)
 }
 
-// Next to a retained index, the drop after a reissue also keeps the blocks of other devices.
-func TestRebuildKeepsKeptBlocksOfOtherDevices(t *testing.T) {
-	s, _, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), vfs.NewMem())
-	requireNoError(t, s.directory.GetChild("index.retained-1").Create())
-	requireNoError(t, s.withCommitLock(s.dropStaging))
-	kept := s.listExported()
-	if len(kept) <= len(own) {
-		t.Fatalf("the drop has kept %d blocks, expected more than %d", len(kept), len(own))
-	}
-	requireNoError(t, s.rebuildIndex())
-	s.requireExported(kept)
-}
-
-// The records before the damage leave no block, staged blocks or kept blocks.
-func TestCutOfTheLogKeepsOwnStagedAndKeptBlocks(t *testing.T) {
+// The records before the damage leave no block, or staged blocks.
+func TestCutOfTheLogKeepsOwnStagedBlocks(t *testing.T) {
 	runSeeds(t, 48, func(t *testing.T, random *rand.Rand) {
 		h, disk := generateHistory(t, random, 200), vfs.NewCrashableMem()
 		options := makeTestOptions(disk, 10_000)
@@ -218,9 +201,6 @@ func TestCutOfTheLogKeepsOwnStagedAndKeptBlocks(t *testing.T) {
 		s, split := openTestStore(t, options), 10+90*random.IntN(2)
 		stage := func(blocks []*testBlock) {
 			s.deliver(blocks, 1+random.IntN(30))
-			if s.settle(); random.IntN(2) == 0 {
-				s.dropStaged()
-			}
 			if s.settle(); random.IntN(2) == 0 {
 				s.reopen()
 			}
@@ -251,11 +231,8 @@ func TestCutOfTheLogKeepsOwnStagedAndKeptBlocks(t *testing.T) {
 				t.Fatalf("own block %d is not exported", index)
 			}
 		}
-		if count := s.GetKeptCount() + s.View().StagedCount; count != uint64(len(exported)) {
-			t.Fatalf("%d blocks are kept or staged, expected %d", count, len(exported))
-		}
 		s.deliver(slices.DeleteFunc(slices.Clone(h.blocks), func(b *testBlock) bool { return own[b.hash] }), 20)
-		s.settle()
+		s.ingestOrphans()
 		s.requireState(h.mergeBlocks(makeSet(h.blocks)))
 	})
 }
@@ -295,21 +272,13 @@ func TestKnownFaultKillBeforeADelayedRebuildLosesStagedBlocks(t *testing.T) {
 func TestDelayedRebuildOmitsBlocksThatWereDroppedMeanwhile(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s, h, own := stageAboveGap(t, rand.New(rand.NewPCG(1, 1)), disk)
-	s.dropStaged()
 	s.reportIndexDamage(index.ErrCorrupt)
 	s.saveIndexDamage()
-	for _, b := range h.blocks {
-		for i := 0; own[b.hash] && i < len(b.Operations); i++ {
-			write := makePut(string(b.Operations[i].Key), "imported")
-			write.Author = s.options.Author
-			requireNoError(t, s.Write(write))
-		}
-	}
 	s.dropStaged()
-	s.requireExported(blockSet{})
 	s.options.FS = disk.CrashClone(vfs.CrashCloneCfg{})
 	s.reopen()
 	s.requireExported(blockSet{})
+	s.requireCarried(h, own)
 }
 
 func TestRebuildWaitsForRoomForTheLargestLogFile(t *testing.T) {

@@ -1,21 +1,24 @@
 package store
 
 import (
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/state"
 )
 
+// listExported returns the staged blocks, and the orphans that are not merged.
 func (s *testStore) listExported() blockSet {
 	s.t.Helper()
-	exported := make(blockSet)
-	for cursor := uint64(0); ; {
-		p, err := s.ReadStagedOrUnplaced(&cursor)
+	exported, stagedCursor, orphanCursor := make(blockSet), uint64(0), OrphanCursor{}
+	for {
+		p, err := s.ReadStaged(&stagedCursor)
+		if p == nil && err == nil {
+			p, err = s.ReadUnstoredOrphans(&orphanCursor)
+		}
 		if requireNoError(s.t, err); p == nil {
 			return exported
 		}
@@ -25,52 +28,34 @@ func (s *testStore) listExported() blockSet {
 	}
 }
 
-// The drop rewrites packs on an ample disk, and only marks their dropped blocks on a full one.
-func TestDropKeepsOwnBlocksUntilTheirParentsMerge(t *testing.T) {
-	runSeeds(t, 24, func(t *testing.T, random *rand.Rand) {
-		h, disk := generateHistory(t, random, 200), vfs.NewMem()
-		options := makeTestOptions(disk, 500)
-		options.Author = "writer0"
-		s := openTestStore(t, options)
-		s.deliver(h.blocks[:1], 1)
-		chunks := slices.Collect(slices.Chunk(h.blocks[10:], 1+random.IntN(30)))
-		random.Shuffle(len(chunks), func(i, j int) { chunks[i], chunks[j] = chunks[j], chunks[i] })
-		for _, chunk := range chunks {
-			s.deliver(chunk, len(chunk))
-		}
-		s.settle()
-		staged, kept := s.listExported(), make(blockSet)
-		var others []*testBlock
-		for _, b := range h.blocks {
-			if staged[b.hash] && string(b.Author) == options.Author && len(b.Operations) > 0 {
-				kept[b.hash] = true
-			} else {
-				others = append(others, b)
+// requireCarried checks that each version of blocks is live or superseded.
+func (s *testStore) requireCarried(h *history, blocks blockSet) {
+	s.t.Helper()
+	for _, b := range h.blocks {
+		for i := 0; blocks[b.hash] && i < len(b.Operations); i++ {
+			if outcome, _, err := s.findCarryOutcome(b.MakeCarrier(&b.hash), i); outcome == state.OutcomeAdded || err != nil {
+				s.t.Fatalf("key %q of block %s has the outcome %d, %v, expected a live or superseded version", b.Operations[i].Key, b.hash, outcome, err)
 			}
 		}
+	}
+}
+
+func TestDropCarriesOwnWrites(t *testing.T) {
+	runSeeds(t, 24, func(t *testing.T, random *rand.Rand) {
+		s, h, own := stageAboveGap(t, random, vfs.NewMem())
+		stagedCount := len(s.listExported())
+		if droppedCount, err := s.DropStaged(); int(droppedCount) != stagedCount || err != nil {
+			t.Fatalf("DropStaged = %d, %v, expected %d", droppedCount, err, stagedCount)
+		}
 		if random.IntN(2) == 0 {
-			disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1, TotalBytes: 1 << 30})
-			s.MeasureSpace()
-		}
-		if droppedCount, err := s.DropStaged(); int(droppedCount) != len(staged)-len(kept) || err != nil {
-			t.Fatalf("DropStaged = %d, %v, expected %d of %d blocks", droppedCount, err, len(staged)-len(kept), len(staged))
-		}
-		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40})
-		if s.MeasureSpace(); random.IntN(2) == 0 {
 			s.reopen()
 		}
 		s.settle()
-		requireSet(t, "exported", slices.Collect(maps.Keys(s.listExported())), kept)
-		if s.eraseLog(); s.countIndexedBlocks(keyspace.StagedPack) != len(kept) {
-			t.Fatalf("the staged packs have %d blocks after an erasure, expected %d", s.countIndexedBlocks(keyspace.StagedPack), len(kept))
-		}
-		for chunk := range slices.Chunk(others, 1+random.IntN(30)) {
-			s.deliver(chunk, len(chunk))
-			s.settle()
-		}
-		s.requireState(h.mergeBlocks(makeSet(h.blocks)))
-		if requireNoError(t, s.Checkpoint()); s.countIndexedBlocks(keyspace.StagedPack) != 0 {
-			t.Fatalf("the staged packs have %d blocks after the merge, expected 0", s.countIndexedBlocks(keyspace.StagedPack))
+		s.requireExported(blockSet{})
+		s.requireCarried(h, own)
+		if requireNoError(t, s.Checkpoint()); s.countIndexedBlocks(keyspace.StagedPack) != 0 || s.View().Replication.CountUnreplicated() == 0 {
+			t.Fatalf("the staged packs have %d blocks, and %d blocks are unreplicated, expected only the latter",
+				s.countIndexedBlocks(keyspace.StagedPack), s.View().Replication.CountUnreplicated())
 		}
 	})
 }

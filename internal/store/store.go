@@ -167,12 +167,6 @@ type Store struct {
 	// discardMutex serializes requireIndexDiscard, and guards copiedCounters: those of the staging area at the last staged copy, or nil after a drop.
 	discardMutex   sync.Mutex
 	copiedCounters *staging.Counters
-	// keptCopyVersion is that of the last attempt of updateKeptCopy, or nil. keptCopyMutex guards it and the files.
-	keptCopyVersion *keptCopyVersion
-	keptCopyMutex   sync.Mutex
-	ownStagedKeys   ownStagedKeys
-	// keptCount is the result of GetKeptCount.
-	keptCount atomic.Uint64
 	// localWriter is the writer of lastLocal.
 	localWriter atomic.Uint64
 	// observedClock is the Unix time in milliseconds of the last ObserveClock, or 0. hasClockJumped holds until the next write.
@@ -207,16 +201,12 @@ type Store struct {
 	recordFiles recordFiles
 	// inheritedOutbox is that of the store whose Rebuild has opened this one.
 	inheritedOutbox Outbox
-	// replicatedOrphans has a block.ID key for each block of MarkReplicatedOrphans.
-	replicatedOrphans sync.Map
 	// restoredWriters are the entries from a backup that has not ended its writer. Only start sets it.
 	restoredWriters Outbox
 	copies          copyState
 	hasCopyFiles    atomic.Bool
 	// migratedPeerEnd is the last Replication.PeerEnd for which MigrateConfirmation has found no entry to add.
 	migratedPeerEnd atomic.Uint64
-	// lastLegacyWrite is the content of layout.LastLegacyWriteFileName, or nil.
-	lastLegacyWrite atomic.Pointer[lastLegacyWrite]
 	// hasCheckedReplay says that checkpointUncopied has succeeded.
 	hasCheckedReplay atomic.Bool
 	damage           recovery.DamageSet
@@ -224,8 +214,8 @@ type Store struct {
 	holeRereads      recovery.RereadSchedule
 	space            spaceState
 	loss             lossReport
-	// reissueMutex is taken before commitMutex.
-	reissueMutex sync.Mutex
+	// carryMutex is taken before commitMutex.
+	carryMutex sync.Mutex
 
 	writes     writeQueue
 	lastWrite  lastWriteFile

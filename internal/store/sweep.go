@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
@@ -13,7 +12,7 @@ import (
 )
 
 func (s *Store) getStagingReader() staging.Reader {
-	return staging.Reader{GetValue: s.state.GetLatest, FindParent: func(ref block.Ref) (uint64, bool, error) { return s.findMerged(ref, 0) }}
+	return staging.Reader{GetValue: s.state.GetLatest, FindParent: func(ref block.Ref) (uint64, bool, error) { return s.findCovered(ref, 0) }}
 }
 
 // sweepStaging examines one staged pack, and merges its ready blocks. It reports false if no sweep is due. The caller holds commitMutex.
@@ -27,10 +26,7 @@ func (s *Store) sweepStaging() (isDue bool, err error) {
 func (s *Store) sweepPack() (bool, error) {
 	area := s.frontier.Staging
 	if !area.IsSweepDue() {
-		if !s.isUnplacedPassDue() {
-			return false, nil
-		}
-		return true, s.retryUnplaced()
+		return false, nil
 	}
 	if area.IsRestaging() {
 		if hasFilled, err := s.fillFromStaging(); hasFilled || err != nil {
@@ -64,41 +60,32 @@ func (s *Store) restagePack() error {
 	p, err := change.TakeOldPack(s.getStagingReader())
 	var result IngestResult
 	if p != nil && err == nil {
-		result, err = s.prepareRestaging(record, &change, p)
+		// A commit of carriers outdates change, so the next step takes the pack again.
+		if carriedCount, err := s.carryDotless(p); carriedCount > 0 || err != nil {
+			return err
+		}
+		var classes *classification
+		if classes, err = s.classify(p); err == nil {
+			result, err = s.prepareIngest(record, &change, p, classes, s.options.Now())
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("ingest a staged pack after a snapshot: %w", err)
 	}
 	change.Finish()
 	if err = s.commitMerge(record, nil); err == nil {
-		s.stagedSkippedCount.Add(uint64(result.Duplicates + result.Unplaced))
-		if result.Unplaced > 0 {
-			s.options.Logger.Warn("staged blocks may be part of a snapshot, and merge only once they prove to be new; the export of staged writes has them", "blocks", result.Unplaced)
-		}
+		s.stagedSkippedCount.Add(uint64(result.Duplicates))
 	}
 	return err
 }
 
-// prepareRestaging is prepareIngest for the pack that change has taken. It keeps the unplaced blocks, since no peer may have them.
-func (s *Store) prepareRestaging(record *mergelog.Record, change *staging.Change, p *pack.Pack) (IngestResult, error) {
-	if err := p.DecodeKeys(); err != nil {
-		return IngestResult{}, err
-	}
-	classes, err := s.classify(p, 0)
+// carryDotless decodes the keys of p, and carries the blocks that a hole covers by their zero dot alone. No peer may have them.
+func (s *Store) carryDotless(p *pack.Pack) (carriedCount int, err error) {
+	carriers, err := listCarriers(p, func(i int) bool { return p.Blocks[i].Dot.IsLegacy() && s.frontier.CoversZeroDot() })
 	if err != nil {
-		return IngestResult{}, err
+		return 0, err
 	}
-	unplaced, err := p.Select(func(i int) bool {
-		_, found := slices.BinarySearch(classes.unplaced, i)
-		return found
-	})
-	if err != nil {
-		return IngestResult{}, err
-	}
-	if unplaced != nil {
-		change.KeepUnplaced(unplaced)
-	}
-	return s.prepareIngest(record, change, p, classes, s.options.Now())
+	return s.carryUnmerged(carriers)
 }
 
 // CountStagedSkipped returns how many staged blocks snapshots have stood in for since Open.

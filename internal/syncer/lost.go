@@ -8,7 +8,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
-	"github.com/norvane/dagkv/internal/store/frontier"
 )
 
 const (
@@ -91,10 +90,6 @@ func (r *Replica) settleOutbox(now time.Time) (isSettled bool, err error) {
 	hasCaughtUp := r.hasCaughtUpWithRelays(view)
 	_, knowsRelay := r.devices.table.FindOtherRelay()
 	isDownloading, isOffered := r.isDownloading(), slices.ContainsFunc(r.sessions, (*Session).mayHaveMissingBlock)
-	// An exact state names the forked blocks in the hole, so the orphans can then merge.
-	canBecomeExact := view.IsInexact() && slices.ContainsFunc(r.sessions, func(s *Session) bool {
-		return s.offer.hasAnnouncement && s.offer.latest.End > 0 && s.getLineage() == frontier.Exact
-	})
 	r.mutex.Unlock()
 	if !hasCaughtUp || view.IsSweeping {
 		return false, nil
@@ -102,14 +97,11 @@ func (r *Replica) settleOutbox(now time.Time) (isSettled bool, err error) {
 	if o.caughtUpAt.IsZero() {
 		o.caughtUpAt = now
 	}
-	if isDownloading || (isOffered || canBecomeExact) && now.Sub(o.caughtUpAt) < offerGracePeriod {
+	if isDownloading || isOffered && now.Sub(o.caughtUpAt) < offerGracePeriod {
 		loss, err := r.store.AssessLoss()
 		return err == nil && loss == store.Loss{}, err
 	}
-	if err := r.store.MarkLiveOrphans(); err != nil {
-		return false, err
-	}
-	err = r.store.ReissueOrphans(phase == readiness.PhaseRestoringWrites && knowsRelay && !isOffered)
+	err = r.store.CarryOrphans(phase == readiness.PhaseRestoringWrites && knowsRelay && !isOffered)
 	// A count that arrived while its block was an orphan has confirmed nothing, and a truncated writer gets no later one.
 	if !slices.Equal(view.Replication.Outbox, r.store.View().Replication.Outbox) {
 		r.mutex.Lock()

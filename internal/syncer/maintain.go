@@ -12,12 +12,11 @@ import (
 func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	r.saveRecord(now)
 	r.releaseIdlePins(now)
-	r.maintainRetainedIndexes(now)
+	r.maintainRetainedIndexes(ctx, now)
 	if err := r.withdrawVoidConfirmations(now); err != nil {
 		r.logger.Debug("cannot withdraw a confirmation yet", "error", err)
 	}
 	hasDiskWork := r.maintainDisk(now)
-	r.settleLastLegacyWrite()
 	hasDiskWork = r.server.StepEncoder(ctx) || hasDiskWork
 	r.server.TrimSegments()
 	// This precedes pruning, which could delete the blocks that it reads.

@@ -118,8 +118,5 @@ func (s *Session) evaluateOffer(now time.Time) {
 }
 
 func (s *Session) listNewHeads(a *announcement) []block.Ref {
-	r := s.replica
-	return slices.DeleteFunc(a.listUnstoredHeads(), func(ref block.Ref) bool {
-		return slices.Contains(s.gaps.reported, ref) || r.isProbablyBehindLegacyHorizon(&a.Announce, ref)
-	})
+	return slices.DeleteFunc(a.listUnstoredHeads(), func(ref block.Ref) bool { return slices.Contains(s.gaps.reported, ref) })
 }

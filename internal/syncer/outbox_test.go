@@ -183,7 +183,7 @@ func TestReissueIsDurableTogetherWithTheTruncation(t *testing.T) {
 	tablet.damageLog(1)
 	tablet.restartWithRebuild()
 	images = nil
-	requireNoError(t, tablet.store.ReissueOrphans(false))
+	requireNoError(t, tablet.store.CarryOrphans(false))
 	for _, image := range append(images, disk.CrashClone(vfs.CrashCloneCfg{})) {
 		tablet.close()
 		tablet.fs = image

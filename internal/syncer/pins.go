@@ -149,7 +149,7 @@ func (r *Replica) addPin(request *wire.SnapshotOpen) (*pinnedView, error) {
 		return nil, errNoPin
 	}
 	if r.store.View().IsInexact() && r.State() == StateReady {
-		_ = r.store.JoinLegacyHeads() // Without the join block, only the receiver's block count can be too high.
+		_ = r.store.JoinDotlessHeads() // Without the join block, only the receiver's block count can be too high.
 	}
 	pin, err := r.store.NewPin()
 	if err != nil {

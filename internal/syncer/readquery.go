@@ -2,7 +2,6 @@ package syncer
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
@@ -64,22 +63,6 @@ func (r *Replica) answerProbe(query *wire.Query) *wire.Answer {
 		}
 	}
 	return answer
-}
-
-// identifyBlocks tells the peer about those of refs that it knows without a dot, and cannot look up in its holes.
-func (s *Session) identifyBlocks(refs []block.Ref) {
-	var identified []block.Ref
-	for _, ref := range refs {
-		if !ref.Dot.IsLegacy() {
-			continue
-		}
-		if ref, found := s.sender.Identify(ref.ID); found {
-			identified = append(identified, ref)
-		}
-	}
-	for batch := range slices.Chunk(identified, wire.MaxGapCount) {
-		s.queueUnlocked(&wire.Pruned{Refs: batch})
-	}
 }
 
 func (r *Replica) isMergeUnknown(ref block.Ref) bool {

@@ -117,37 +117,7 @@ func (s *Session) answerRelayQuery(query *wire.Query) {
 		return
 	}
 	answer := query.Evaluate(r.isMerged)
-	unknown := query.Evaluate(func(ref block.Ref) bool { return query.HopLimit > 0 && ref.Dot.IsLegacy() && r.isMergeUnknown(ref) })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s.completeRelayAnswer(query, answer, wire.SelectRefs(query.Refs, unknown.Bits))
-}
-
-// completeRelayAnswer queues answer once each connected relay has answered about unknown, the format 1 blocks of query
-// that this relay's legacy horizon may hide, or has disconnected. The hop limit of 0 keeps those relays from asking further.
-func (s *Session) completeRelayAnswer(query *wire.Query, answer *wire.Answer, unknown []block.Ref) {
-	r, pendingCount := s.replica, 1
-	finishQuery := func() {
-		if pendingCount--; pendingCount == 0 {
-			s.queue(answer)
-		}
-	}
-	defer finishQuery()
-	if len(unknown) == 0 {
-		return
-	}
-	onAnswer := r.makeLockedHandler(func(_ time.Time, forwarded *wire.Answer) {
-		saved := wire.SelectRefs(unknown, forwarded.Bits)
-		for index, ref := range query.Refs {
-			answer.Bits[index] = answer.Bits[index] || slices.Contains(saved, ref)
-		}
-		finishQuery()
-	})
-	for _, other := range r.sessions {
-		if other != s && other.peer.IsRelay && other.offer.hasAnnouncement && !other.hasFailed &&
-			!r.isRevoked(other.peer.Name) && len(other.queries.open) < maxOpenQueries {
-			pendingCount++
-			other.sendQuery(&wire.Query{Predicate: wire.PredicateOnRelay, Refs: unknown}, onAnswer).onClose = finishQuery
-		}
-	}
+	s.queue(answer)
 }

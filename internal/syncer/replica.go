@@ -148,8 +148,6 @@ type Replica struct {
 	space          spaceState
 	hints          fetchHints
 	pacers         pacerSet
-	// lastLegacyWrite is nil until the node has caught up. The store has at most one such write.
-	lastLegacyWrite *legacyWriteInquiry
 	// continuationInquiries has at most one inquiry per outbox entry.
 	continuationInquiries map[block.Ref]*continuationInquiry
 
@@ -379,7 +377,6 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 		if s.fetch.Phase() != schedule.PhaseIdle {
 			s.updateDeltas()
 		}
-		s.checkLegacyHorizon()
 		s.askAboutHoles()
 		s.endRefusalBackoff(now)
 	}

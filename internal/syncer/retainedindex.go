@@ -1,8 +1,10 @@
 package syncer
 
 import (
+	"context"
 	"time"
 
+	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -10,13 +12,21 @@ import (
 const retainedQueryInterval = 10 * time.Second
 
 // maintainRetainedIndexes asks the peers for the hole heads of the indexes that a rebuild has retained, and removes the confirmed indexes.
-// It takes the mutex itself.
-func (r *Replica) maintainRetainedIndexes(now time.Time) {
+// Once the replica has caught up, it carries the versions of the others. It takes the mutex itself.
+func (r *Replica) maintainRetainedIndexes(ctx context.Context, now time.Time) {
 	if err := r.store.RetryHoleHeads(); err != nil {
 		r.logger.Debug("cannot save the hole heads of the index yet", "error", err)
 	}
 	if err := r.store.RemoveConfirmedIndexes(); err != nil {
 		r.logger.Debug("cannot remove a retained index yet", "error", err)
+	}
+	r.mutex.Lock()
+	hasCaughtUp := r.readiness.machine.GetPhase() >= readiness.PhaseRestoringWrites
+	r.mutex.Unlock()
+	if hasCaughtUp && r.store.View().End > 0 {
+		if err := r.store.CarryDiscardedIndexes(ctx); err != nil {
+			r.logger.Debug("cannot carry the versions of a discarded index yet", "error", err)
+		}
 	}
 	headsByIndex := r.store.ListUnconfirmedHeads()
 	if len(headsByIndex) == 0 {

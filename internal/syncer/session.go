@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/norvane/dagkv/internal/backoff"
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
@@ -93,13 +92,10 @@ type Session struct {
 	deliveries        deliveryCounter
 	device            deviceSession
 	lag               lagState
-	legacy            legacyHorizonState
 	snapshot          snapshotSession
 	repair            repairSession
 	fill              fillSession
 	holeQuery         holeQuery
-	// keptQueries spaces the calls of askAboutKeptTips.
-	keptQueries backoff.Backoff
 	// retainedQueryTime is when maintainRetainedIndexes last asked the peer.
 	retainedQueryTime time.Time
 	// sentForks are the forks that the peer has been told.
@@ -127,7 +123,6 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s.receiver.WaitCount = &s.fetch.QueuedFragmentCount
 	s.restoreWindow()
 	s.restoreRefusals()
-	s.delayUnplacedFetch(now)
 	s.queue(s.makeHello(version1Mark))
 	s.sendSourceRelays(r.record.current.SourceRelays)
 	s.sendForks()

@@ -32,21 +32,6 @@ func TestFinishedDiscoveryIsNotRepeatedDuringTheOppositeCatchUp(t *testing.T) {
 	}
 }
 
-// A legacy horizon of 750 heads takes 19 kB, and the witness is no shorter.
-func TestEqualHeadsVerifyALargeLegacyHorizonByDigest(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	source := network.addNode("source", false)
-	source.addHeads(750)
-	first, second := network.addNodeFromState("first", source), network.addNodeFromState("second", source)
-	end := network.connect(first, second)
-	end.remainingBytes, end.peer.remainingBytes = 10_000, 10_000
-	network.runFor(3 * time.Second)
-	if isVerified := end.legacy.isVerified || end.peer.legacy.isVerified; end.isClosed || !isVerified {
-		t.Errorf("isClosed = %t and isVerified = %t, expected a verified horizon within 10,000 bytes", end.isClosed, isVerified)
-	}
-}
-
 // A fork in the receiver's hole makes the sender plan blocks that the receiver counts as merged. The test shortens Have for that effect.
 func TestShortConnectionsDoNotRepeatDuplicatePacksDuringADownload(t *testing.T) {
 	t.Parallel()

@@ -122,7 +122,7 @@ func (r *Replica) acceptsOptionalState() bool {
 
 func (s *Session) canSendSnapshot(now time.Time) bool {
 	r := s.replica
-	return !s.hasFailed && !r.isUploadOnly && s.snapshot.refusals.IsDue(now) && r.snapshotClient.IsDue(now) && !s.isRefusalCertain() &&
+	return !s.hasFailed && !r.isUploadOnly && s.snapshot.refusals.IsDue(now) && r.snapshotClient.IsDue(now) &&
 		!r.snapshotClient.DelaysTakeover(now, s.peer.Name, s.edge.GetConnectTime())
 }
 

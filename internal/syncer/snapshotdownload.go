@@ -339,7 +339,7 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 
 func (r *Replica) finishDownload(now time.Time) {
 	r.upgrade.endRefusal(r.snapshotClient.GetSenderName())
-	r.upgrade.unplacedNames, r.carryover.refusalsPeerName = nil, ""
+	r.carryover.refusalsPeerName = ""
 	r.snapshotClient.Finish()
 	r.recordStateMerge(now)
 	r.orphans.isSettled = false

@@ -34,7 +34,6 @@ type spaceState struct {
 	// hasStateLimit says that the open snapshot has a wire.SnapshotOpen.MaxBytes.
 	hasStateLimit bool
 	stagedDrop    stagedDrop
-	keptDrop      keptDrop
 	// hasFinishedPruning says that no file remains of a pruning before the start.
 	hasFinishedPruning bool
 }
@@ -73,14 +72,12 @@ func (r *Replica) updateSpace(now time.Time) (hasChanged bool) {
 	state.isAnnounced = state.isFull || state.suspendsFetches && now.Sub(state.suspendedAt) >= pauseAnnouncementDelay
 	if wasSuspended && !state.suspendsFetches {
 		r.snapshotClient.ResetBackoffs()
-		state.keptDrop = keptDrop{}
 	}
 	if wasAnnounced && !state.suspendsFetches {
 		r.tree.RenewRank(now)
 		r.logger.Info("the disk has room again; fetching resumes", "available_bytes", r.store.GetSpace().AvailableBytes)
 	}
 	if state.isFull {
-		r.askAboutKeptBlocks(now)
 		r.askAboutStagedBlocks(now)
 		r.requestStateForSpace(now)
 	}
@@ -105,7 +102,7 @@ func (r *Replica) maintainSpace(ctx context.Context, now time.Time) (more bool) 
 		steps = slices.Insert(steps, 0, r.finishPruning)
 	}
 	if state.suspendsFetches {
-		steps = append(steps, func() (bool, error) { return r.store.ReleaseSegments(r.getMinFreedBytes(state)) }, r.dropKeptBlocks, r.dropStagedBlocks)
+		steps = append(steps, func() (bool, error) { return r.store.ReleaseSegments(r.getMinFreedBytes(state)) }, r.dropStagedBlocks)
 	}
 	for _, step := range append(steps, r.store.FindSkipRanges) {
 		var err error

@@ -121,7 +121,7 @@ func (r *Replica) updateTree(now time.Time) {
 			s.driver.Wake() // GetConditions holds back the live blocks of a standby.
 		}
 		s.fetch.Link = schedule.Link{
-			Relation: edge.GetRelation(), IsEligible: edge.HasRoute() && !s.hasFailed && !r.isUploadOnly && !s.wouldRepeatFetch(now) && !s.awaitsResumedUpload(now),
+			Relation: edge.GetRelation(), IsEligible: edge.HasRoute() && !s.hasFailed && !r.isUploadOnly && !s.awaitsResumedUpload(now),
 			SharesRoot: edge.SharesRoot() || edge.HasLeftUpstream(), CellularHopCount: edge.CountCellularHops(),
 			RoundTrip: edge.GetRoundTrip(), ReplyDelay: edge.GetReplyDelay(now), Silence: now.Sub(edge.LastReceived),
 			IsSilent: liveness != tree.LivenessResponsive, IsLost: liveness == tree.LivenessSuspect || edge.IsLagging(),

@@ -26,8 +26,6 @@ type upgradeState struct {
 	refusals map[string]*stateRefusal
 	// forcedNames are the peers whose next state is merged even if it is inexact.
 	forcedNames []string
-	// unplacedNames are the peers whose blocks the store has dropped since the last state merge.
-	unplacedNames []string
 	// needsNewView says that the last target was refused. The sender must not resume its view.
 	needsNewView bool
 }
@@ -71,21 +69,6 @@ func (s *Session) handleRefusedTarget(now time.Time, refusal snapshot.Refusal) {
 
 func (s *Session) getDigests() [2]block.ID {
 	return [2]block.ID{s.replica.store.View().Digest(), s.offer.latest.Digest}
-}
-
-// isRefusalCertain reports whether the peer's state would be refused again, since neither node has merged anything.
-func (s *Session) isRefusalCertain() bool {
-	u := &s.replica.upgrade
-	refusal := u.refusals[s.peer.Name]
-	return refusal != nil && refusal.isRepeated && refusal.digests == s.getDigests() && !slices.Contains(u.forcedNames, s.peer.Name)
-}
-
-// wouldRepeatFetch reports whether a fetch would end like the last one, at the legacy horizon or at a hole whose state is refused.
-// Each attempt lists the heads of both nodes. One per backoff.ConvergenceTime remains, since a fill changes no digest.
-func (s *Session) wouldRepeatFetch(now time.Time) bool {
-	reason := s.legacy.endReason
-	return (reason == wire.EndLegacyHorizon || reason == wire.EndPruned && s.isRefusalCertain()) &&
-		s.legacy.digests == s.getDigests() && now.Sub(s.fetch.StartedAt()) < backoff.ConvergenceTime
 }
 
 // requestNewView makes open ask for a view with the local heads, if the last one was refused or the merge needs them.

@@ -37,7 +37,7 @@ func (r *Replica) listUnidentified() (refs []block.Ref) {
 	}
 	addRefs := func(candidates ...block.Ref) {
 		for _, ref := range candidates {
-			if ref.Dot.IsLegacy() && len(refs) < maxAwaitedBlocks && !slices.Contains(refs, ref) && !r.isStored(ref) {
+			if ref.Dot.IsLegacy() && len(refs) < maxAwaitedBlocks && !slices.Contains(refs, ref) && !r.isMerged(ref) {
 				refs = append(refs, ref)
 			}
 		}

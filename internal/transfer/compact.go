@@ -226,7 +226,6 @@ func (d *Sender) sendCompactPack(p compactPack, positions []store.Range, peerHas
 	d.fetch.packer.skipTo(positions[len(positions)-1].End)
 	d.fetch.partialPush = store.Range{}
 	d.recordCompactPack(positions)
-	d.reportPrunedParents(p.table)
 	d.current = newOutgoing(d.encoder.AppendCompactHeader(nil, p.table, p.Compact, p.groupIndex, peerHasDictionary), p.Payload, false, nil)
 }
 

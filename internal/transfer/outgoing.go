@@ -96,7 +96,6 @@ func (d *Sender) buildPack() (built *pack.Shared, hasGaps bool, err error) {
 }
 
 func (d *Sender) encodePack(built *pack.Shared, partials []wire.Partial) *outgoingPack {
-	d.reportPrunedParents(built.Pack)
 	if built.IsPartial {
 		built = d.server.cache.sampler.ShareByBlock(built.Pack)
 	}
@@ -118,7 +117,6 @@ func (d *Sender) encodeReferencedPack(p *pack.Pack, positions store.Range) *outg
 	if referenced == nil {
 		return nil
 	}
-	d.reportPrunedParents(p)
 	return newOutgoing(d.encoder.AppendReferencedHeader(nil, p, positions.First, referenced), referenced.Payload, false, nil)
 }
 

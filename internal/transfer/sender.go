@@ -83,8 +83,6 @@ type Sender struct {
 	// lastDiscovery is the progress of the last plan, or nil after a short discovery. isPlanDone says that the plan reached its end.
 	lastDiscovery *dag.Progress
 	isPlanDone    bool
-	// legacyPruned is the history behind the peer's legacy horizon, or nil.
-	legacyPruned *dag.Ancestors
 
 	phase Phase
 	fetch servedFetch
@@ -210,12 +208,8 @@ func (d *Sender) pushLive(conditions Conditions, needsClaim bool) error {
 
 func (d *Sender) startPlan(now time.Time) (err error) {
 	f, log := &d.fetch, d.server.config.Store
-	if err := d.resolveLegacyHorizon(); err != nil {
-		return err
-	}
 	f.plan, err = dag.NewPlan(log, dag.Request{
 		Have: f.request.Have, Complete: f.request.IsComplete, Digest: f.request.Digest, Missing: f.request.Missing,
-		Pruned: d.legacyPruned, LegacyHorizon: f.request.LegacyHorizon,
 	})
 	if err != nil {
 		return err
@@ -319,8 +313,6 @@ func (d *Sender) failFetch(cause error) {
 		d.host.Queue(&wire.Gaps{Refs: d.fetch.plan.ListLackingHoleHeads(wire.MaxPreferredHeads), IsPruned: true})
 	case errors.Is(cause, store.ErrPruned):
 		reason = wire.EndDone // The log was pruned under the plan, and the next one sees the hole.
-	case errors.Is(cause, errBehindLegacyHorizon):
-		reason = wire.EndLegacyHorizon
 	default:
 		d.logger.Warn("cannot serve a fetch", "error", cause)
 	}

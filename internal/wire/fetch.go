@@ -17,7 +17,6 @@ const (
 	MaxDictionaryCount = 16
 	MaxValueRefs       = 1024
 	MaxRepairIDs       = 128
-	MaxHorizonHeads    = 1024
 )
 
 // Fetch requests the blocks that its sender lacks. The peer replies with packs, Gaps and
@@ -35,12 +34,6 @@ type Fetch struct {
 	// Missing are the parents of stored blocks that are not stored.
 	Missing  []block.Ref
 	Partials []Partial
-	// LegacyHorizon are the heads of the history, of LegacyHorizonEnd blocks, whose format 1 blocks the sender cannot recognise.
-	// If only LegacyHorizonEnd is set, the heads that Digest names replace them.
-	LegacyHorizon    []block.Ref
-	LegacyHorizonEnd uint64
-	// RequiresLegacyHorizon refuses the fetch unless the receiver can verify that horizon, since the sender would drop its blocks.
-	RequiresLegacyHorizon bool
 	// AcceptsSnapshot allows EndSnapshot.
 	AcceptsSnapshot bool
 }
@@ -53,9 +46,6 @@ func (m *Fetch) listFields() []field {
 		{4, "have", makeIDs(&m.Have, MaxHaveCount)},
 		{5, "missing", makeRefs(&m.Missing, MaxMissingCount)},
 		{6, "partials", makeStructs(&m.Partials, MaxPartialCount)},
-		{7, "legacy-horizon", makeRefs(&m.LegacyHorizon, MaxHorizonHeads)},
-		{8, "legacy-horizon-end", makeUint(&m.LegacyHorizonEnd)},
-		{17, "requires-legacy-horizon", makeBool(&m.RequiresLegacyHorizon)},
 		{9, "accepts-snapshot", makeBool(&m.AcceptsSnapshot)},
 		{10, "digest", makeID(&m.Digest)},
 	}
@@ -147,12 +137,10 @@ const (
 	EndSnapshot
 	// EndPruned means that the receiver lacks blocks which the sender has only as state.
 	EndPruned
-	// EndLegacyHorizon means that the sender cannot tell which of its blocks are behind the receiver's legacy horizon.
-	EndLegacyHorizon
 )
 
 func (r EndReason) String() string {
-	return getEnumName(r, "done", "deferred", "failed", "snapshot", "pruned", "legacy-horizon")
+	return getEnumName(r, "done", "deferred", "failed", "snapshot", "pruned")
 }
 
 func getEnumName[T ~uint8](value T, names ...string) string {
@@ -169,14 +157,12 @@ func (m *End) listFields() []field { return []field{{1, "reason", makeUint(&m.Re
 
 // Pruned tells the receiver about blocks that it knows without a dot, and cannot look up if they are in a hole.
 type Pruned struct {
-	// IsHorizonVerified says that the sender has the legacy horizon of the fetch, and sends nothing from behind it.
-	IsHorizonVerified bool
-	// Refs are format 1 blocks behind that horizon, and format 2 blocks that the receiver has asked about by ID alone.
+	// Refs are blocks that the receiver has asked about by ID alone.
 	Refs []block.Ref
 }
 
 func (m *Pruned) listFields() []field {
-	return []field{{1, "verified", makeBool(&m.IsHorizonVerified)}, {2, "refs", makeRefs(&m.Refs, MaxGapCount)}}
+	return []field{{2, "refs", makeRefs(&m.Refs, MaxGapCount)}}
 }
 
 // Repair is a fetch by ID, of blocks that the sender has merged and cannot read. IDs are in topological

@@ -27,10 +27,6 @@ const (
 	ConflictsHeader = "Dagkv-Conflicts"
 	// CursorHeader is the cursor of the start of a watch.
 	CursorHeader = "Dagkv-Cursor"
-	// OmittedOlderTrailer carries StagedOmissions.OlderCount.
-	OmittedOlderTrailer = "Dagkv-Omitted-Older"
-	// OmittedPurgedTrailer carries StagedOmissions.PurgedCount.
-	OmittedPurgedTrailer = "Dagkv-Omitted-Purged"
 	// ViewTokenParameter carries the view token in the URL of the status page.
 	ViewTokenParameter = "view"
 )

@@ -74,6 +74,10 @@ func (h *History) IsInHole(position uint64) bool {
 	return hole.Contains(position)
 }
 
+// CoversZeroDot reports whether every block with the zero dot counts as merged. No context can tell whether a hole has such a block,
+// so a replica with a hole gets their versions only as state, or from carriers.
+func (h *History) CoversZeroDot() bool { return h.Horizon.End > 0 }
+
 // GetPrunedEnd returns the end of the hole that starts the log, or 0.
 func (h *History) GetPrunedEnd() uint64 {
 	if hole, _ := h.FindNextHole(0); hole.First == 0 {

@@ -9,7 +9,7 @@ import (
 	"github.com/norvane/dagkv/internal/index"
 )
 
-// The key spaces of the index. Commits change those up to StagedBlock, and those of fills, as
+// The key spaces of the index. Commits change those up to StagedBlock, and those of fills and carriers, as
 // mutations; a checkpoint derives Position, Location, State and Names; the value copier writes Value.
 const (
 	Checkpoint      = "ac" // frontier and first unreplayed segment
@@ -39,16 +39,18 @@ const (
 	StagedPack  = 'g' // + staged pack number: the pack
 	StagedBlock = 'h' // + block ID: its staged pack
 
-	Position      = 'i'                   // + block ID: log position
-	FilledBlock   = 'j'                   // + hash prefix: the position in a fill, and the rest of the block ID
-	UnmergedBlock = 'k'                   // + block ID: a staged format 1 block that is known not to be below the legacy horizon
-	FilledPack    = 'l'                   // + first position in a fill: the pack
-	HoleIndex     = 'm'                   // + stamp of a hole + writer: the writer's count before the hole
-	FilledBucket  = 'n'                   // + position in a fill / 256: the ranges of the packs there
-	Location      = 'p'                   // + last position of a pack: location
-	State         = index.VersionedPrefix // + key + version: Entry
-	Names         = 't'                   // + key + name of a superseded version, or floor
-	Value         = index.ValuePrefix     // + key + version: author and value
+	Position       = 'i'                   // + block ID: log position
+	FilledBlock    = 'j'                   // + hash prefix: the position in a fill, and the rest of the block ID
+	UnmergedBlock  = 'k'                   // + block ID: a staged format 1 block that is known not to be below the legacy horizon
+	FilledPack     = 'l'                   // + first position in a fill: the pack
+	HoleIndex      = 'm'                   // + stamp of a hole + writer: the writer's count before the hole
+	FilledBucket   = 'n'                   // + position in a fill / 256: the ranges of the packs there
+	CarryOutcomes  = "oa"                  // + position of a carrier: what its merge did with each version
+	CarriedVersion = "ob"                  // + version + hash of the key: the position of the carrier that added it
+	Location       = 'p'                   // + last position of a pack: location
+	State          = index.VersionedPrefix // + key + version: Entry
+	Names          = 't'                   // + key + name of a superseded version, or floor
+	Value          = index.ValuePrefix     // + key + version: author and value
 
 	ValueEnd = "w" // log position up to which values are copied
 )

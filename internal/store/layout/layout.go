@@ -46,10 +46,8 @@ const (
 	CopyDirectoryName    = "copies"
 	SalvageDirectoryName = "salvage"
 	ValueDirectoryName   = "values"
-	// StagedCopyDirectoryName holds the unplaced blocks and this device's staged ones during a rebuild of the index.
+	// StagedCopyDirectoryName holds this device's staged blocks during a rebuild of the index.
 	StagedCopyDirectoryName = "staged-copy"
-	// KeptCopyDirectoryName holds a second copy of this device's unplaced blocks.
-	KeptCopyDirectoryName = "kept-copy"
 	// UnreadableDirectoryName holds the files that a salvage could not read completely.
 	UnreadableDirectoryName = "unreadable"
 	// BackupDirectoryName holds the hard links of the backups in progress. Opening a store removes it,
@@ -62,9 +60,6 @@ const (
 // RefutedMarkerFileName is an empty file in a store's directory. It says that a start has allocated RefutedFileName.
 const RefutedMarkerFileName = "REFUTED.allocated"
 
-// LastLegacyWriteFileName is a file in a store's directory. It names the last unconfirmed local write of format 1.
-const LastLegacyWriteFileName = "LASTWRITE1"
-
 // HoleHeadsFileName is a file in the directory of an index that has, or is about to have, a hole.
 const HoleHeadsFileName = "HEADS"
 
@@ -75,7 +70,7 @@ const ReleasedFileName = "RELEASED"
 func ListDirectoryNames() []string {
 	return []string{
 		IndexDirectoryName, LogDirectoryName, OrphanDirectoryName, CopyDirectoryName, SalvageDirectoryName, ValueDirectoryName,
-		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName, StagedCopyDirectoryName, KeptCopyDirectoryName,
+		UnreadableDirectoryName, BackupDirectoryName, NetworkDirectoryName, StagedCopyDirectoryName,
 	}
 }
 

@@ -17,7 +17,7 @@ func (r DotRange) contains(dot block.Dot) bool {
 	return dot.Writer == r.Writer && r.First <= dot.Sequence && dot.Sequence <= r.Last
 }
 
-// LostBlocks covers the local blocks that were given up without a reissue, and that a file with read errors may still hold.
+// LostBlocks covers the local blocks that were given up without a carrier, and that a file with read errors may still hold.
 type LostBlocks []DotRange
 
 // Contains reports whether a range of l has dot.
@@ -75,7 +75,7 @@ func (r *Rebuild) SaveLostBlocks(lost LostBlocks) error {
 // ListGivenUpBlocks returns the union of the arguments of AddGivenUpBlocks.
 func (r *Rebuild) ListGivenUpBlocks() (LostBlocks, error) { return r.listDotRanges(givenUpFileFormat) }
 
-// AddGivenUpBlocks durably saves ranges of blocks that were reissued or reported as lost.
+// AddGivenUpBlocks durably saves ranges of blocks that were carried or reported as lost.
 func (r *Rebuild) AddGivenUpBlocks(ranges LostBlocks) error {
 	return r.createMarkers(ranges.listFileNames(givenUpFileFormat, nil))
 }

@@ -3,7 +3,6 @@ package recovery
 import (
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"slices"
 	"strings"
 
@@ -13,10 +12,9 @@ import (
 // A marker is an empty file in layout.UnreadableDirectoryName whose name says something about the kept files.
 // A name stays readable when reads of files fail, and survives a rebuild of the index.
 const (
-	lostFileFormat       = "lost-%x-%d-%d"
-	givenUpFileFormat    = "givenup-%x-%d-%d"
-	supersededFileFormat = "superseded-%x-%d"
-	unerasedFileFormat   = "unerased-%d"
+	lostFileFormat     = "lost-%x-%d-%d"
+	givenUpFileFormat  = "givenup-%x-%d-%d"
+	unerasedFileFormat = "unerased-%d"
 )
 
 // listNames returns the kept files and the markers.
@@ -92,47 +90,4 @@ func (r *Rebuild) RemoveUnerasedTime() error {
 		return err
 	}
 	return r.removeMarkers([]string{fmt.Sprintf(unerasedFileFormat, unixNanoseconds)})
-}
-
-// SupersededTimes maps the hash of a key to the latest time of a version that a reissued write had superseded, and that the store lacked.
-type SupersededTimes map[uint64]uint64
-
-func hashKey(key []byte) uint64 {
-	hash := fnv.New64a()
-	hash.Write(key)
-	return hash.Sum64()
-}
-
-// Add includes the versions of key up to versionTime.
-func (t SupersededTimes) Add(key []byte, versionTime uint64) {
-	t[hashKey(key)] = max(t[hashKey(key)], versionTime)
-}
-
-// Contains reports whether t includes the version of key with versionTime.
-func (t SupersededTimes) Contains(key []byte, versionTime uint64) bool {
-	latest, found := t[hashKey(key)]
-	return found && versionTime <= latest
-}
-
-// ListSupersededTimes returns the union of the arguments of AddSupersededTimes.
-func (r *Rebuild) ListSupersededTimes() (SupersededTimes, error) {
-	names, err := r.listNames()
-	times := make(SupersededTimes)
-	for _, name := range names {
-		var keyHash, versionTime uint64
-		if _, err := fmt.Sscanf(name, supersededFileFormat, &keyHash, &versionTime); err == nil {
-			times[keyHash] = max(times[keyHash], versionTime)
-		}
-	}
-	return times, err
-}
-
-// AddSupersededTimes durably saves times.
-func (r *Rebuild) AddSupersededTimes(times SupersededTimes) error {
-	var names []string
-	for keyHash, versionTime := range times {
-		names = append(names, fmt.Sprintf(supersededFileFormat, keyHash, versionTime))
-	}
-	slices.Sort(names)
-	return r.createMarkers(names)
 }

@@ -259,7 +259,8 @@ func (v *verifier) checkOperation(content *block.Block, written state.Entry) err
 		return err
 	}
 	isAbsent := len(live) == 0 || live[0].Version.Compare(written.Version) < 0 && live[0].Version.Time != block.MaxTime
-	if isAbsent && !v.source.IsCollected(written.Position) {
+	// The marker that made a carried version obsolete may have been collected before the carrier merged.
+	if isAbsent && !content.IsCarrier() && !v.source.IsCollected(written.Position) {
 		return errors.New("the state has neither this version nor a later version or marker")
 	}
 	for _, entry := range live {
@@ -277,7 +278,13 @@ func (v *verifier) checkOperation(content *block.Block, written state.Entry) err
 		if entry.Version != written.Version {
 			continue
 		}
-		if entry != written {
+		// A carrier and its original write the same version, and the later one replaces the entry.
+		isRepeated := entry.Dot != written.Dot && (content.IsCarrier() || entry.Position > written.Position)
+		// The migration removes a dot that two blocks had.
+		if entry.Dot.IsLegacy() {
+			entry.Dot = written.Dot
+		}
+		if entry != written && !isRepeated {
 			return fmt.Errorf("the state has the entry %+v, expected %+v", entry, written)
 		}
 		copied, err := v.source.Index.Get(keyspace.AppendVersionKey(nil, keyspace.Value, operation.Key, entry.Version))

@@ -80,7 +80,7 @@ func (r Reader) FindNewestPack(links []block.Link) (*pack.Pack, error) {
 type packState struct {
 	// firstWaiter is the lowest earlier pack that waits for one of these blocks, or noPack.
 	firstWaiter uint64
-	// merged has one byte per block, or is empty if none is merged. A kept pack marks its dropped blocks too.
+	// merged has one byte per block, or is empty if none is merged.
 	merged []byte
 }
 
@@ -91,13 +91,9 @@ func (s packState) encode() []byte {
 // ReadNext returns the unmerged blocks of the first staged pack numbered *cursor or
 // higher, decoded, and advances the cursor. It returns nil at the end.
 func (r Reader) ReadNext(counters Counters, cursor *uint64) (*pack.Pack, error) {
-	*cursor = max(*cursor, counters.restageCursor) // Lower numbers are kept packs.
-	return readNext(counters, cursor, r.readUnmerged)
-}
-
-func readNext(counters Counters, cursor *uint64, read func(number uint64) (*pack.Pack, error)) (*pack.Pack, error) {
+	*cursor = max(*cursor, counters.restageCursor)
 	for *cursor < counters.nextPack {
-		p, err := read(*cursor)
+		p, err := r.readUnmerged(*cursor)
 		*cursor++
 		if err != nil {
 			return nil, err

@@ -1,6 +1,10 @@
 package staging
 
 import (
+	"maps"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -23,36 +27,39 @@ func (a *Area) StartRestaging() *Area {
 	return next
 }
 
+// ListRestagingMutations returns the mutations that turn a into the result of StartRestaging.
+func (a *Area) ListRestagingMutations() (mutations []mergelog.Mutation) {
+	for _, hash := range slices.SortedFunc(maps.Keys(a.missing), block.CompareHashes) {
+		mutations = append(mutations, mergelog.Mutation{Key: keyspace.MakeBytesKey(keyspace.Missing, hash[:])})
+	}
+	for _, hash := range slices.SortedFunc(maps.Keys(a.tips), block.CompareHashes) {
+		mutations = append(mutations, mergelog.Mutation{Key: keyspace.MakeBytesKey(keyspace.StagedTip, hash[:])})
+	}
+	return append(mutations, a.StartRestaging().counters.MakeMutation())
+}
+
 // IsRestaging reports whether packs from before a state merge remain.
 func (a *Area) IsRestaging() bool { return a.counters.restageCursor < a.counters.firstPack }
 
 // TakeOldPack removes the next pack from before a state merge, and returns its unmerged blocks, or nil.
 func (c *Change) TakeOldPack(reader Reader) (*pack.Pack, error) {
-	number, p, err := c.unstageOldPack(reader)
-	if p != nil {
-		c.record.Mutations = append(c.record.Mutations, listPackDeletions(number)...)
-	}
-	return p, err
-}
-
-// unstageOldPack is TakeOldPack without the deletion of the pack and of its state.
-func (c *Change) unstageOldPack(reader Reader) (number uint64, _ *pack.Pack, _ error) {
 	for range maxSkippedNumbers {
 		if c.counters.restageCount == 0 || c.counters.restageCursor >= c.counters.firstPack {
 			c.counters.restageCursor, c.counters.restageCount = c.counters.firstPack, 0
 			break
 		}
-		number = c.counters.restageCursor
+		number := c.counters.restageCursor
 		c.counters.restageCursor++
 		p, err := reader.readUnmerged(number)
 		if err != nil {
-			return 0, nil, err
+			return nil, err
 		}
 		if p != nil {
-			return number, p, c.unstageBlocks(reader, p)
+			c.record.Mutations = append(c.record.Mutations, listPackDeletions(number)...)
+			return p, c.unstageBlocks(reader, p)
 		}
 	}
-	return 0, nil, nil // The caller commits the cursor alone.
+	return nil, nil //nolint:nilnil // The caller commits the cursor alone.
 }
 
 func (c *Change) unstageBlocks(reader Reader, p *pack.Pack) error {

@@ -12,9 +12,6 @@ import (
 
 // Sweeper finds the staged blocks that are ready to merge. It is not safe for concurrent use.
 type Sweeper struct {
-	// Unplaced is the pass that follows the sweep.
-	Unplaced UnplacedPass
-
 	// followed has the packs that Step has examined ahead of the cursor since the log reached followedEnd.
 	followed    map[uint64]bool
 	followedEnd uint64

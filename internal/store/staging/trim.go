@@ -9,13 +9,14 @@ import (
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
-// MakeTrim returns the record that removes the merged or dropped blocks from the next staged or kept pack that has any, or nil.
+// MakeTrim returns the record that removes the merged blocks from the next staged pack that has any, or nil.
 // It examines up to maxSkippedNumbers packs from *cursor on, and advances the cursor. more is false after the last pack.
 func (r Reader) MakeTrim(counters Counters, cursor *uint64) (record *mergelog.Record, more bool, err error) {
-	packEnd := counters.nextPack
 	if counters.blockCount == 0 {
-		packEnd = counters.restageCursor
+		return nil, false, nil
 	}
+	packEnd := counters.nextPack
+	*cursor = max(*cursor, counters.restageCursor)
 	for end := min(packEnd, *cursor+maxSkippedNumbers); *cursor < end; *cursor++ {
 		encoded, err := r.GetValue(keyspace.MakeNumberKey(keyspace.StagedState, *cursor))
 		if err != nil {

@@ -38,22 +38,27 @@ func IsDerivedFromLog(directory layout.Directory, end uint64) bool {
 // IntactVersion is a version in a closed index.
 type IntactVersion struct {
 	Entry
-	Key, Value []byte
+	Content
+	Key []byte
+	// Names has the newest intact names of Key. It is valid only during the visit.
+	Names NameSet
 	// HasLostEntry says that damage has destroyed all of Entry but Version.
 	HasLostEntry bool
 }
 
 // VisitIntactVersions calls visit, in the order of keys and versions, for each version of the closed indexes in directories whose value
-// is intact and which no intact entry supersedes, until visit returns false. It omits the markers of purges.
+// is intact and which no intact entry or name supersedes, until visit returns false. It omits the markers of purges.
 func VisitIntactVersions(fileSystem vfs.FS, directories []string, visit func(IntactVersion) bool) (hasSkippedDamage bool, err error) {
 	entries := index.NewIntactIterator(fileSystem, directories, []byte{keyspace.State})
 	values := index.NewIntactIterator(fileSystem, directories, []byte{keyspace.Value})
+	names := intactNames{iterator: index.NewIntactIterator(fileSystem, directories, []byte{keyspace.Names})}
+	names.isValid = names.iterator.Next()
 	for hasEntry, hasValue, more := entries.Next(), values.Next(), true; more && (hasEntry || hasValue); {
 		usesEntry := hasEntry && (!hasValue || bytes.Compare(entries.Key[1:], values.Key[1:]) <= 0)
 		usesValue := hasValue && (!usesEntry || bytes.Equal(entries.Key[1:], values.Key[1:]))
 		var version IntactVersion
 		if usesValue {
-			version = IntactVersion{decodeEntry(values.Key, nil), keyspace.AppendUserKey(nil, values.Key), decodeContent(values.Value).Value, !usesEntry}
+			version = IntactVersion{Entry: decodeEntry(values.Key, nil), Content: decodeContent(values.Value), Key: keyspace.AppendUserKey(nil, values.Key), HasLostEntry: !usesEntry}
 		}
 		if usesEntry {
 			version.Entry, version.Key = decodeEntry(entries.Key, entries.Value), keyspace.AppendUserKey(nil, entries.Key)
@@ -61,7 +66,9 @@ func VisitIntactVersions(fileSystem vfs.FS, directories []string, visit func(Int
 		isSuperseded := usesEntry && entries.IsDeleted || usesValue && values.IsDeleted
 		// Without its entry, an empty value may be that of a tombstone.
 		if isIntact := version.Deleted || usesValue && (usesEntry || len(version.Value) > 0); isIntact && !isSuperseded && !version.Purged {
-			more = visit(version)
+			if version.Names = names.read(version.Key); !version.Names.Contains(version.Version) {
+				more = visit(version)
+			}
 		}
 		if usesEntry {
 			hasEntry = entries.Next()
@@ -70,5 +77,31 @@ func VisitIntactVersions(fileSystem vfs.FS, directories []string, visit func(Int
 			hasValue = values.Next()
 		}
 	}
-	return entries.HasSkippedDamage || values.HasSkippedDamage, errors.Join(entries.Close(), values.Close())
+	return entries.HasSkippedDamage || values.HasSkippedDamage, errors.Join(entries.Close(), values.Close(), names.iterator.Close())
+}
+
+// intactNames reads the intact names of ascending keys.
+type intactNames struct {
+	iterator *index.IntactIterator
+	isValid  bool
+	// set has the names of the key with prefix.
+	prefix []byte
+	set    NameSet
+}
+
+// maxIntactNames limits the memory of intactNames.
+const maxIntactNames = 1 << 16
+
+func (n *intactNames) read(key []byte) NameSet {
+	prefix := keyspace.AppendKeyName(nil, keyspace.Names, key)
+	if bytes.Equal(prefix, n.prefix) {
+		return n.set
+	}
+	n.prefix, n.set.Names = prefix, n.set.Names[:0]
+	for ; n.isValid && (bytes.Compare(n.iterator.Key, prefix) < 0 || bytes.HasPrefix(n.iterator.Key, prefix)); n.isValid = n.iterator.Next() {
+		if kind, name := decodeNameKey(n.iterator.Key); kind == kindName && bytes.HasPrefix(n.iterator.Key, prefix) {
+			n.set.Names = append(n.set.Names[max(0, len(n.set.Names)+1-maxIntactNames):], name)
+		}
+	}
+	return n.set
 }

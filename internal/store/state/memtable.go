@@ -104,7 +104,6 @@ func (m *Memtable) IsEmpty() bool { return m.recordCount == 0 }
 // Apply adds a record under the known forks, and the mutations that are derived from it. For the memtable of a DB, use DB.Apply.
 func (m *Memtable) Apply(record *mergelog.Record, at mergelog.Location, forks causal.Forks, derived []mergelog.Mutation) {
 	if record.Merged != nil {
-		m.applyMerge(record.Merged, at)
 		m.countBlocks(record.Merged, forks)
 	}
 	for _, change := range derived {
@@ -112,6 +111,9 @@ func (m *Memtable) Apply(record *mergelog.Record, at mergelog.Location, forks ca
 	}
 	for _, change := range record.Mutations {
 		m.applyMutation(change.Key, bytes.Clone(change.Value))
+	}
+	if record.Merged != nil {
+		m.applyMerge(record.Merged, at) // It reads the outcomes of carriers from the mutations.
 	}
 	m.recordCount++
 	m.logBytes += at.Size
@@ -149,9 +151,15 @@ func (m *Memtable) applyMerge(merged *mergelog.Pack, at mergelog.Location) {
 		isRecent := func(prefix uint64) bool {
 			return m.hashSlots.find(hashCheck(prefix), func(index int) bool { return index <= offset && m.hashBlock(index) == prefix }) >= 0
 		}
+		var outcomes CarryOutcomes
+		if content.IsCarrier() {
+			outcomes, m.state.hasCarrier = m.mutations[MakeOutcomeKey(merged.First+uint64(i))], true
+		}
 		for j := range content.Operations {
-			version := content.GetVersion(j, m.getHash(offset))
-			m.state.apply(&content.Operations[j], keyHashes[j], memtableEntry{version: version, offset: uint32(offset), operation: uint16(j)}, isRecent)
+			entry := memtableEntry{version: content.GetVersion(j, m.getHash(offset)), offset: uint32(offset), operation: uint16(j)}
+			if isObsolete := outcomes.Get(j) == OutcomeObsolete; !isObsolete || len(content.Operations[j].Supersedes) > 0 {
+				m.state.apply(&content.Operations[j], keyHashes[j], entry, isObsolete, isRecent)
+			}
 		}
 		keyHashes = keyHashes[len(content.Operations):]
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"hash/maphash"
 	"math"
 	"slices"
@@ -24,6 +25,8 @@ type stateTable struct {
 	deletionCount int64
 	keyHashes     []uint64
 	isInChain     []bool
+	// hasCarrier says that a version may have several entries, here and in the index.
+	hasCarrier bool
 	// overwritten marks the keys that have no live version from before this memtable. It is a hint that replay does not restore.
 	overwritten []bool
 
@@ -70,9 +73,9 @@ func (t *stateTable) hashKeys(blocks []block.Block) []uint64 {
 	return t.keyHashes
 }
 
-// apply merges one operation without reading older state. isRecent reports
-// whether the block with a hash prefix is in this memtable.
-func (t *stateTable) apply(operation *block.Operation, keyHash uint64, entry memtableEntry, isRecent func(hashPrefix uint64) bool) {
+// apply merges one operation without reading older state. isObsolete omits its own version.
+// isRecent reports whether the block with a hash prefix is in this memtable.
+func (t *stateTable) apply(operation *block.Operation, keyHash uint64, entry memtableEntry, isObsolete bool, isRecent func(hashPrefix uint64) bool) {
 	index := t.findKey(operation.Key, keyHash)
 	if index < 0 {
 		index = t.chains.length
@@ -85,12 +88,14 @@ func (t *stateTable) apply(operation *block.Operation, keyHash uint64, entry mem
 	isInChain := t.supersede(chains, operation.Supersedes, entry.offset)
 	for i, version := range operation.Supersedes {
 		// A recent version that is not live was superseded by a concurrent write already.
-		if !isInChain[i] && !isRecent(version.HashPrefix) {
+		if !isInChain[i] && (t.hasCarrier || !isRecent(version.HashPrefix)) {
 			t.push(chains, memtableEntry{version: version, offset: entry.offset, removal: true})
 		}
 	}
-	entry.deleted, entry.purged = operation.Deleted, operation.Purged
-	t.push(chains, entry)
+	if !isObsolete {
+		entry.deleted, entry.purged = operation.Deleted, operation.Purged
+		t.push(chains, entry)
+	}
 	for t.entryKeys.length < t.entries.length {
 		t.entryKeys.appendElement(uint32(index))
 	}
@@ -105,19 +110,20 @@ func (t *stateTable) push(chains *versionChains, entry memtableEntry) {
 	chains.live = uint32(t.entries.length)
 }
 
-// supersede reports, for each of the ascending versions, whether the live chain has an entry or a removal for it. The result is
-// valid until the next call. It walks the chain once, since both it and versions grow with the lag of a hot key's writers.
+// supersede reports, for each of the ascending versions, whether the live chain has an entry or a removal for it. With hasCarrier,
+// only a removal counts. The result is valid until the next call. It walks the chain once, since both it and versions grow with the lag of a hot key's writers.
 func (t *stateTable) supersede(chains *versionChains, versions []block.Version, offset uint32) []bool {
 	t.isInChain = append(t.isInChain[:0], make([]bool, len(versions))...)
 	for link, remainingCount := &chains.live, len(versions); *link != 0 && remainingCount > 0; {
 		entry := t.getEntry(*link)
 		index, isListed := slices.BinarySearchFunc(versions, entry.version, block.Version.Compare)
-		if isListed && !t.isInChain[index] {
-			if t.isInChain[index], remainingCount = true, remainingCount-1; !entry.removal {
-				*link, entry.next, chains.dead = entry.next, chains.dead, *link
-				entry.supersededAt = offset
-				continue
-			}
+		if isListed && !t.isInChain[index] && (entry.removal || !t.hasCarrier) {
+			t.isInChain[index], remainingCount = true, remainingCount-1
+		}
+		if isListed && !entry.removal {
+			*link, entry.next, chains.dead = entry.next, chains.dead, *link
+			entry.supersededAt = offset
+			continue
 		}
 		link = &entry.next
 	}
@@ -161,7 +167,7 @@ func (m *Memtable) collectEntry(changes *keyChanges, entry *memtableEntry, dot b
 const noMarkers = math.MaxUint64
 
 // resolve returns the live versions and the markers from log position firstMarker on, the greatest first.
-// added may repeat a version, since the index can already contain a frozen memtable.
+// added may repeat a version, since the index can already contain a frozen memtable, and a carrier repeats one.
 func (c *keyChanges) resolve(firstMarker uint64) []Entry {
 	c.added = slices.DeleteFunc(c.added, func(entry Entry) bool { return entry.Purged && entry.Position < firstMarker })
 	if len(c.added)+len(c.removed) <= 1 {
@@ -172,7 +178,7 @@ func (c *keyChanges) resolve(firstMarker uint64) []Entry {
 		_, removed := slices.BinarySearchFunc(c.removed, entry.Version, block.Version.Compare)
 		return removed
 	})
-	slices.SortFunc(live, func(a, b Entry) int { return b.Version.Compare(a.Version) })
+	slices.SortFunc(live, func(a, b Entry) int { return cmp.Or(b.Version.Compare(a.Version), cmp.Compare(b.Position, a.Position)) })
 	return slices.CompactFunc(live, func(a, b Entry) bool { return a.Version == b.Version })
 }
 

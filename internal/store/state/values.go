@@ -69,7 +69,7 @@ func (r *valueRun) getKey(index uint32) []byte {
 }
 
 // addBlock leaves out the content of each operation that live, which may be nil, knows to be superseded.
-func (r *valueRun) addBlock(content *block.Block, hash *block.Hash, position uint64, live *liveSet) {
+func (r *valueRun) addBlock(content *block.Block, hash *block.Hash, position uint64, live *liveSet, outcomes CarryOutcomes) {
 	for i := range content.Operations {
 		operation, offset := &content.Operations[i], len(r.data)
 		r.data = append(r.data, operation.Key...)
@@ -78,7 +78,7 @@ func (r *valueRun) addBlock(content *block.Block, hash *block.Hash, position uin
 			r.data = Content{Author: content.Author, Value: operation.Value}.AppendValue(r.data)
 			contentSize = uint32(len(r.data)-offset) - keySize
 		}
-		if !operation.Purged {
+		if !operation.Purged && outcomes.Get(i) != OutcomeObsolete {
 			r.changes = append(r.changes, valueChange{content.GetVersion(i, hash), uint32(offset), keySize, contentSize})
 		}
 		for _, superseded := range operation.Supersedes {
@@ -213,7 +213,11 @@ func (d *DB) collectValueChanges(start, end uint64) (position uint64, err error)
 		}
 		for scannedBytes += source.RawSize(); position < min(end, source.Range().End); position++ {
 			content := &source.Blocks[position-source.First]
-			run.addBlock(content, &source.Hashes()[position-source.First], position, live)
+			outcomes, err := d.ReadCarryOutcomes(content, position)
+			if err != nil {
+				return 0, err
+			}
+			run.addBlock(content, &source.Hashes()[position-source.First], position, live, outcomes)
 		}
 	}
 	return position, nil

@@ -108,6 +108,9 @@ type locatedVersion struct {
 func (d *DB) locateVersions(versions []KeyVersion, indexes []int) (located []locatedVersion) {
 	indexes = slices.DeleteFunc(indexes, func(index int) bool {
 		position, found := d.findRecentPosition(versions[index].Version.HashPrefix)
+		if !found {
+			position, found, _ = d.FindCarrierPosition(versions[index].Key, versions[index].Version) // A value that cannot be read is skipped.
+		}
 		if found {
 			located = append(located, locatedVersion{index, position})
 		}

@@ -1,0 +1,52 @@
+package block
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// Origin names the block whose operations a carrier block repeats. Those operations keep their versions.
+type Origin struct {
+	HashPrefix uint64
+	// Dot is zero if the original has format 1, or if damage has destroyed its dot.
+	Dot Dot
+}
+
+// OriginBytes is the size of an encoded Origin.
+const OriginBytes = 24
+
+// Append appends the hash prefix, the writer and the sequence number, each as 8 bytes.
+func (o *Origin) Append(buffer []byte) []byte {
+	for _, number := range []uint64{o.HashPrefix, uint64(o.Dot.Writer), o.Dot.Sequence} {
+		buffer = binary.BigEndian.AppendUint64(buffer, number)
+	}
+	return buffer
+}
+
+// DecodeOrigin reverses Origin.Append.
+func DecodeOrigin(encoded *[OriginBytes]byte) *Origin {
+	order := binary.BigEndian
+	return &Origin{order.Uint64(encoded[:]), Dot{Writer(order.Uint64(encoded[8:])), order.Uint64(encoded[16:])}}
+}
+
+// IsCarrier reports whether b repeats the operations of another block under their original versions.
+func (b *Block) IsCarrier() bool { return b.Origin != nil }
+
+// MakeCarrier returns a carrier of b, which has hash, without a dot. It omits purges, and returns nil if no operation remains.
+// The carrier of a carrier has the same Origin.
+func (b *Block) MakeCarrier(hash *Hash) *Block {
+	carrier := &Block{Time: b.Time, Author: b.Author, Origin: b.Origin}
+	carrier.Operations = slices.DeleteFunc(slices.Clone(b.Operations), func(operation Operation) bool { return operation.Purged })
+	if len(carrier.Operations) == 0 {
+		return nil
+	}
+	if carrier.Origin == nil {
+		carrier.Origin = &Origin{hash.ID().HashPrefix(), b.Dot}
+	}
+	return carrier
+}
+
+func (b *Block) isValidCarrier() bool {
+	return !b.Dot.IsLegacy() && b.Origin.Dot.IsValid() && len(b.Operations) > 0 &&
+		!slices.ContainsFunc(b.Operations, func(operation Operation) bool { return operation.Purged })
+}
