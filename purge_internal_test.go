@@ -22,6 +22,15 @@ func (n *Node) PurgeTombstones() (err error) {
 	return n.store.Write(write)
 }
 
+// CollectMarkers makes the markers of all merged purges void.
+func (n *Node) CollectMarkers() error {
+	prefix, err := n.store.ReadPrefix(n.store.View().End)
+	if err != nil {
+		return err
+	}
+	return n.store.CollectMarkers(prefix)
+}
+
 // PruneLog prunes all blocks.
 func (n *Node) PruneLog() error {
 	prefix, err := n.store.ReadPrefix(n.store.View().End)

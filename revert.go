@@ -69,7 +69,6 @@ func (n *Node) Revert(ctx context.Context, options RevertOptions) iter.Seq2[Reve
 		r := &reverter{node: n, run: n.getRun(), options: options, prefix: []byte(options.Prefix), isListed: make(map[string]bool)}
 		r.chains, r.purges = make(map[string]writeChain), make(map[string][]keyPurge)
 		r.followedPurges, r.ancestry.bitIndexes = make(map[string]*big.Int), make(map[uint64]int)
-		r.hasReliableTimes = make(map[block.Writer]bool)
 		r.checkCanceled = func() error { return cmp.Or(ctx.Err(), context.Cause(r.run.running)) }
 		if err := r.revertKeys(ctx, yield); err != nil {
 			yield(RevertResult{}, err)
@@ -107,9 +106,8 @@ type reverter struct {
 	ancestry       purgeAncestry
 	// isPlanOutdated says that gapEnd, purges or followedPurges has changed since the batch was planned.
 	isPlanOutdated bool
-	// ambiguousPositions are the selected blocks that may have been written before Since. hasReliableTimes has the writers with no further such block.
+	// ambiguousPositions are the selected blocks that may have been written before Since.
 	ambiguousPositions roaring64.Bitmap
-	hasReliableTimes   map[block.Writer]bool
 	// unselectedEnd is the log position of the author's last stored block before its selected ones. No earlier hole has a selected block.
 	unselectedEnd uint64
 }
@@ -165,6 +163,8 @@ func (r *reverter) isSelected(author string, at time.Time) bool {
 	return author == r.options.Author && !at.Before(r.options.Since.Truncate(time.Millisecond))
 }
 
+func (r *reverter) getSinceMillis() uint64 { return uint64(max(r.options.Since.UnixMilli(), 0)) }
+
 func (r *reverter) addKey(key []byte, isFirstOfBlock bool) error {
 	if !bytes.HasPrefix(key, r.prefix) || r.isListed[string(key)] {
 		return nil
@@ -198,6 +198,14 @@ func (r *reverter) listKeys(ctx context.Context) error {
 	r.hasUnreportedGap = slices.ContainsFunc(r.incompleteFills, func(fill store.Fill) bool {
 		return r.unselectedEnd < fill.Hole.End && hasPurgeFrom(view, fill.Hole.First)
 	})
+	if r.hasUnreportedGap {
+		if err := r.node.useRun(r.run, func() (err error) {
+			r.hasUnreportedGap, err = mayHavePurged(r.run.store, r.prefix, false, r.getSinceMillis())
+			return err
+		}); err != nil {
+			return err
+		}
+	}
 	if len(r.keys) == 0 {
 		return nil
 	}
@@ -239,11 +247,14 @@ func (r *reverter) listBlockKeys(source *store.LogPack, blockIndex int, isSelect
 	if string(content.Author) != r.options.Author {
 		return nil
 	}
-	if r.checkBlockTime(content, position, isSelected); !isSelected {
+	if !isSelected {
 		if len(r.keys) == 0 && !store.IsFilledPosition(position) {
 			r.unselectedEnd = position
 		}
 		return nil
+	}
+	if r.mayPrecedeSince(content) {
+		r.ambiguousPositions.Add(position)
 	}
 	listedCount := len(r.keys)
 	for index := range content.Operations {
@@ -431,8 +442,11 @@ func (r *reverter) planKey(key []byte) (RevertOutcome, *store.Operation, error) 
 		}
 	}
 	if len(operation.Kept) == len(live) {
-		if isRevertible, err := walk.hasRevertibleTombstone(); !isRevertible || err != nil {
-			return RevertEdited, nil, err
+		if isRevertible, err := walk.hasRevertibleTombstone(); err != nil {
+			return "", nil, err
+		} else if !isRevertible {
+			outcome, err := walk.classifyLaterWrite(winner)
+			return outcome, nil, err
 		}
 	}
 	target, err := walk.findTarget()

@@ -162,3 +162,18 @@ func TestRevertRestoresEveryPatchThatTheSelectedWriteHadMerged(t *testing.T) {
 		expectDocument(t, relay, key, `{"status":"completed","priority":"urgent"}`, 1, 0)
 	}
 }
+
+// revertOrder returns the outcome for the key "order".
+func revertOrder(t *testing.T, node *dagkv.Node, author string, since time.Time) dagkv.RevertOutcome {
+	t.Helper()
+	results := collectAll(t, node.Revert(t.Context(), dagkv.RevertOptions{Author: author, Since: since, Prefix: "order"}))
+	if len(results) != 1 {
+		t.Fatalf("the revert of %s has the results %v, expected one", author, results)
+	}
+	return results[0].Outcome
+}
+
+func putOrderAt(t *testing.T, node *dagkv.Node, value string, clock time.Time) {
+	t.Helper()
+	requireNoError(t, node.ApplyAt([]dagkv.Operation{{Key: "order", Value: []byte(value)}}, clock))
+}

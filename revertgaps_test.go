@@ -80,7 +80,7 @@ func TestRevertReportsAHoleThatIsFilledDuringIt(t *testing.T) {
 					putAndPurgeOrder(t, source)
 				default:
 					putOrderAt(t, source, "original", since.Add(-time.Millisecond))
-					putOrderAt(t, source, "raised", since)
+					requireNoError(t, source.PutAsEarlierRelease(t.Context(), since, false, "raised", "order"))
 					expected = dagkv.RevertAmbiguous
 				}
 			})

@@ -1,6 +1,7 @@
 package dagkv
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/big"
@@ -131,4 +132,63 @@ func (r *reverter) updatePurges(ctx context.Context) error {
 		return err
 	}
 	return r.visitBlocks(ctx, r.trackPurges)
+}
+
+// mayHavePurged reports whether a merged purge may have superseded a version from minTime on, of a key with prefix, or of prefix itself if isWholeKey.
+// Until the markers are collected, they name each purged key, also if the purge is not stored.
+func mayHavePurged(replicaStore *store.Store, prefix []byte, isWholeKey bool, minTime uint64) (_ bool, err error) {
+	if purges := replicaStore.View().Purges; !purges.MayHaveSuperseded(block.Version{Time: minTime}) {
+		return false, nil
+	}
+	scanner, err := replicaStore.NewScanner(prefix, nil)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, scanner.Close()) }()
+	scanner.IncludeMarkers(0)
+	for replicaStore.View().Purges.CollectedEnd == 0 {
+		key, entries, err := scanner.Next()
+		if key == nil || err != nil || isWholeKey && len(key) > len(prefix) {
+			return false, err
+		}
+		if slices.ContainsFunc(entries, func(entry store.Entry) bool { return entry.Purged }) {
+			break
+		}
+	}
+	return true, nil
+}
+
+// mayLackPurge reports whether an unstored block after position may have purged a version of the walk's key from minTime on.
+func (w *revertWalk) mayLackPurge(position, minTime uint64) (bool, error) {
+	if !mayLackPurge(w.walk.store.View(), position) {
+		return false, nil
+	}
+	return mayHavePurged(w.walk.store, w.walk.key, true, minTime)
+}
+
+// classifyLaterWrite returns the outcome for a key whose selected writes are all superseded. It ends the walk.
+//
+// Without the purge, an earlier revert would have kept a tombstone that lost against the restored version. No block tells such a revert
+// from an edit. But a winner that repeats a version which won against the tombstone, and did not follow it, is as without that delete.
+func (w *revertWalk) classifyLaterWrite(winner walkStep) (RevertOutcome, error) {
+	if len(w.followedTombstones) == 0 || !winner.hasBlock {
+		return RevertEdited, nil
+	}
+	newest, value := slices.MaxFunc(w.followedTombstones, block.Version.Compare), bytes.Clone(winner.Value)
+	for w.walk.pending = slices.Clone(winner.supersedes); len(w.walk.pending) > 0; {
+		version := w.walk.removeNext()
+		if version.Compare(newest) <= 0 {
+			break
+		}
+		step, err := w.readVersion(version)
+		if err != nil {
+			return "", err
+		}
+		isConcurrent := step.hasBlock && !w.ancestry.descendants.Contains(step.position) && !w.isSelected(step.Author, step.writeTime)
+		if isConcurrent && step.Deleted == winner.Deleted && bytes.Equal(step.Value, value) {
+			return RevertUnchanged, nil
+		}
+		w.walk.addPending(step.supersedes)
+	}
+	return RevertEdited, nil
 }

@@ -185,3 +185,61 @@ func compareReverts(t *testing.T, seed uint64) {
 		t.Error("the depot has restored no key, although it stores all selected blocks")
 	}
 }
+
+func TestRevertOfAPurgedDeleteAfterAnotherRevertIsNoEdit(t *testing.T) {
+	for name, isPurged := range map[string]bool{"with the tombstone": false, "after its purge": true} {
+		t.Run(name, func(t *testing.T) {
+			fleet, start := newTestFleet(t), time.Now().Add(-time.Hour)
+			nodes := openOfflineNodes(t, fleet)
+			relay, left, right := nodes[0], nodes[1], nodes[2]
+			putOrderAt(t, relay, "original", start)
+			copyHistory(t, relay, left)
+			requireNoError(t, left.ApplyAt([]dagkv.Operation{{Key: "order", Delete: true}}, start.Add(time.Second)))
+			putOrderAt(t, right, "good", start.Add(2*time.Second))
+			putOrderAt(t, right, "bad", start.Add(3*time.Second))
+			if copyHistory(t, left, relay); isPurged {
+				requireNoError(t, relay.PurgeTombstones())
+				waitForPurge(t, relay, "order")
+			}
+			copyHistory(t, right, relay)
+			if outcome := revertOrder(t, relay, "right", start.Add(3*time.Second)); outcome != dagkv.RevertRestored {
+				t.Fatalf("the outcome of the first revert is %s, expected restored", outcome)
+			}
+			expected := map[bool]dagkv.RevertOutcome{false: dagkv.RevertRestored, true: dagkv.RevertUnchanged}[isPurged]
+			if outcome := revertOrder(t, relay, "left", start); outcome != expected {
+				t.Errorf("the outcome is %s, expected %s", outcome, expected)
+			}
+			requireValue(t, relay, "order", "good")
+		})
+	}
+}
+
+func TestRevertAfterAPrunedPurgeSkipsOnlyKeysThatItMayConcern(t *testing.T) {
+	for name, test := range map[string]struct {
+		purgedKey   string
+		isCollected bool
+		// sinceOffset is relative to the purged delete.
+		sinceOffset time.Duration
+		expected    dagkv.RevertOutcome
+	}{
+		"another key":                    {"unrelated", false, -time.Hour, dagkv.RevertDeleted},
+		"the same key":                   {"order", false, -time.Hour, dagkv.RevertPruned},
+		"an unknown key":                 {"unrelated", true, -time.Hour, dagkv.RevertPruned},
+		"an unknown key, before --since": {"unrelated", true, time.Second, dagkv.RevertDeleted},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes, deleteTime := openOfflineNodes(t, newTestFleet(t)), time.Now().Add(-time.Minute)
+			relay, faulty := nodes[0], nodes[1]
+			requireNoError(t, relay.ApplyAt([]dagkv.Operation{{Key: test.purgedKey, Delete: true}}, deleteTime))
+			requireNoError(t, relay.PurgeTombstones())
+			if copyHistory(t, relay, faulty); test.isCollected {
+				requireNoError(t, faulty.CollectMarkers())
+			}
+			requireNoError(t, faulty.PruneLog())
+			putValue(t, faulty, "order", "bad")
+			if outcome := revertOrder(t, faulty, "left", deleteTime.Add(test.sinceOffset)); outcome != test.expected {
+				t.Errorf("the outcome is %s, expected %s", outcome, test.expected)
+			}
+		})
+	}
+}

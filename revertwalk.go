@@ -2,6 +2,7 @@ package dagkv
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -21,6 +22,8 @@ type revertWalk struct {
 	candidates map[block.Version]bool
 	// hasPurgedCandidate says that the walk has started with a tombstone that a purge has removed.
 	hasPurgedCandidate bool
+	// followedTombstones are the purged ones that may be selected, and that an unselected write has followed.
+	followedTombstones []block.Version
 	// hasSelected says that a selected candidate has been passed.
 	hasSelected bool
 	// hasMissingBlock says that a version has been passed without its block, so it may supersede any later candidate.
@@ -31,8 +34,9 @@ type revertWalk struct {
 // unless an unselected write has followed the purge. The others only supersede.
 func (r *reverter) startWalk(key []byte, live []store.Entry) (*revertWalk, error) {
 	w := &revertWalk{reverter: r, candidates: make(map[block.Version]bool)}
-	if r.walk.start(r.node.store, key, live); mayLackPurge(r.walk.store.View(), r.unselectedEnd) {
-		return nil, errHistoryPruned // The purge may have removed a selected tombstone, which no later write names.
+	r.walk.start(r.node.store, key, live)
+	if mayLack, err := w.mayLackPurge(r.unselectedEnd, r.getSinceMillis()); mayLack || err != nil {
+		return nil, cmp.Or(err, errHistoryPruned) // The purge may have removed a selected tombstone, which no later write names.
 	}
 	for _, purge := range r.purges[string(key)] {
 		mayBeSelected := false
@@ -46,6 +50,8 @@ func (r *reverter) startWalk(key []byte, live []store.Entry) (*revertWalk, error
 		for _, version := range purge.tombstones {
 			if mayBeSelected && !r.isSupersededAfterPurge(key, version) {
 				w.candidates[version], w.hasPurgedCandidate = true, true
+			} else if mayBeSelected {
+				w.followedTombstones = append(w.followedTombstones, version)
 			}
 		}
 		r.walk.addPending(purge.tombstones)
@@ -78,7 +84,11 @@ func (w *revertWalk) findNext() (next *walkStep, isCertain bool, err error) {
 			w.addCandidates(w.getChainBases(w.walk.key, version, step.supersedes))
 			continue
 		}
-		isCertain = !w.hasMissingBlock && !mayLackPurge(w.walk.store.View(), step.position) || w.walk.isLive(version)
+		mayLackPurge, err := w.mayLackPurge(step.position, version.Time)
+		if err != nil {
+			return nil, false, err
+		}
+		isCertain = !w.hasMissingBlock && !mayLackPurge || w.walk.isLive(version)
 		w.hasMissingBlock = w.hasMissingBlock || !step.hasBlock
 		w.walk.addPending(step.supersedes)
 		for _, superseded := range step.supersedes {

@@ -69,6 +69,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Documents](documents.md)
 - [Naming a write on a replica without history](positions.md)
 - [The change feed, key history and revert](change-feed.md)
+- [What a revert knows about times and purges](revert-facts.md)
 - [The fleet view](fleet-view.md)
 
 ## Testing and measuring

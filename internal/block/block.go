@@ -35,7 +35,7 @@ const (
 )
 
 // MaxRaisedMillis is how far the releases caf0db8 and 10de175 raised the time of a block above the clock, to 1 ms after a
-// version that it superseded. The first release had no limit. No block records its release, or whether its time was raised.
+// version that it superseded. The first release had no limit. No block of theirs records whether its time was raised.
 const MaxRaisedMillis = 60_000
 
 // ErrTooLarge marks an exceeded limit. Validate returns it for MaxSupersedes, which a writer cannot check in advance.

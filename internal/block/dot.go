@@ -11,7 +11,7 @@ import (
 
 // Writer names one run of one device, whose blocks form a chain.
 //
-// Bit 63 is clear, the next 23 bits are the hour of its creation, and the rest is random. So new writers sort last.
+// Bit 63 is clear, bit 62 is HasUnraisedTimes, the next 22 bits are the hour of its creation, and the rest is random. So new writers sort last.
 // With bit 63 set, it is the single writer of one block; see NewSingleWriter.
 type Writer uint64
 
@@ -19,20 +19,21 @@ const (
 	// WriterRandomBits is the size of the random part of a Writer.
 	WriterRandomBits = 40
 	singleWriterBit  = 1 << 63
+	unraisedTimesBit = 1 << 62
 )
 
 // NewWriter returns a writer that is created at now.
 func NewWriter(now time.Time, random uint64) Writer {
-	hour := min(max(now.Unix()/3600, 1), singleWriterBit>>WriterRandomBits-1)
+	hour := min(max(now.Unix()/3600, 1), unraisedTimesBit>>WriterRandomBits-1)
 	return Writer(hour)<<WriterRandomBits | Writer(random&(1<<WriterRandomBits-1))
 }
 
-// GetHour returns the hour of the creation of w, since the Unix epoch.
-func (w Writer) GetHour() uint64 { return uint64(w >> WriterRandomBits) }
+// MarkUnraisedTimes returns a writer for which HasUnraisedTimes is true.
+func (w Writer) MarkUnraisedTimes() Writer { return w | unraisedTimesBit }
 
-// IsCreatedAfter reports whether the hour of w starts after blockTime, in Unix milliseconds. Such a block is a reissue, or its clock was set back.
-func (w Writer) IsCreatedAfter(blockTime uint64) bool {
-	return w.GetHour() > blockTime/uint64(time.Hour.Milliseconds())
+// HasUnraisedTimes reports whether the Time of each block of w is that of its clock. It is false for the writers of earlier releases; see MaxRaisedMillis.
+func (w Writer) HasUnraisedTimes() bool {
+	return w&(singleWriterBit|unraisedTimesBit) == unraisedTimesBit
 }
 
 // NewSingleWriter returns the writer under which a context counts one block of a forked writer, whose dot is ambiguous.

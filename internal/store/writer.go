@@ -28,7 +28,7 @@ func (s *Store) chooseWriter(now time.Time) error {
 }
 
 func (s *Store) drawWriter(creationTime time.Time) {
-	s.lastLocal = block.Link{Dot: block.Dot{Writer: block.NewWriter(creationTime, s.options.Random())}}
+	s.lastLocal = block.Link{Dot: block.Dot{Writer: block.NewWriter(creationTime, s.options.Random()).MarkUnraisedTimes()}}
 	s.localWriter.Store(uint64(s.lastLocal.Dot.Writer))
 }
 
