@@ -38,15 +38,14 @@ func (n *Node) Status() Status {
 		Name: n.credentials.Name, Role: string(n.credentials.Role), State: State(run.replica.State().String()),
 		CertificateExpiryTime: n.CertificateExpiryTime().UTC(),
 		HeadCount:             len(view.Heads), HeadsDigest: hex.EncodeToString(digest[:]),
-		MergedBlocks: view.End, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
+		MergedBlocks: view.BlockCount, StagedBlocks: view.StagedCount, MissingBlocks: uint64(view.MissingCount),
 		UnreplicatedBlocks: replication.CountUnreplicated(), LagBlocks: sync.LagBlocks,
 		WaitingForRelays: sync.IsWaitingForRelays,
 		DamagedBlocks:    run.store.CountDamaged(), PrunedBlocks: view.CountUnstored(),
-		HistoryIncomplete: view.CountUnstored() > 0, ForkedWriters: len(view.Forks),
-		Inexact:       view.IsInexact(),
-		SnapshotBytes: sync.SnapshotBytes, SnapshotSuspended: sync.IsSnapshotSuspended, SnapshotInstalling: sync.IsInstallingSnapshot,
+		HistoryIncomplete: view.CountUnstored() > 0,
+		SnapshotBytes:     sync.SnapshotBytes, SnapshotSuspended: sync.IsSnapshotSuspended, SnapshotInstalling: sync.IsInstallingSnapshot,
 		Counters: counters,
-		Peers:    n.describePeers(sync.Peers, view.End), Missing: []MissingBlock{},
+		Peers:    n.describePeers(sync.Peers, view.BlockCount), Missing: []MissingBlock{},
 	}
 	status.UnreplicatedBlocks += run.store.CountSalvagedWrites(replication)
 	download, upload := run.replica.GetBacklogs(time.Now())
@@ -64,6 +63,7 @@ func (n *Node) Status() Status {
 	if status.UnreplicatedBlocks > replication.CountPositions() {
 		status.ReplicatedBlocks = replication.PeerEnd // The oldest of those writes is pruned or unmerged, or its withdrawal is pending.
 	}
+	status.ReplicatedBlocks = view.BlockCount - min(view.BlockCount, view.End-min(view.End, status.ReplicatedBlocks)) // It was a log position.
 	if errors.Is(context.Cause(run.running), errRebuilding) {
 		status.State = StateRecovering
 	}

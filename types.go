@@ -221,10 +221,6 @@ type Status struct {
 	PrunedBlocks uint64 `json:"pruned_blocks"`
 	// HistoryIncomplete says that there are such blocks. The state is complete nonetheless, but ExportHistory fails.
 	HistoryIncomplete bool `json:"history_incomplete"`
-	// ForkedWriters counts the times that a running node of the fleet was found to be cloned, or reverted with its memory.
-	ForkedWriters int `json:"forked_writers"`
-	// Inexact says that superseded versions may show as conflicts, after a fork. It ends at a peer that is exact.
-	Inexact bool `json:"inexact"`
 	// BehindHorizon is always false.
 	//
 	// Deprecated: A node catches up from any peer, whatever that has pruned.

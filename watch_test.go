@@ -58,9 +58,8 @@ func TestWatchExpiresAtAMergeThatOnlyRemovesVersions(t *testing.T) {
 	options := dagkv.WatchOptions{Conflicts: true, OnStart: func(start string) { cursor = start }}
 	events, err := relay.Watch(newTestContext(t), options)
 	requireNoError(t, err)
-	skippedCount, err := dagkv.MergeEmptyState(relay)
-	if requireNoError(t, err); skippedCount != 0 || len(scanAll(t, relay, dagkv.ScanOptions{})) != 0 {
-		t.Fatalf("the merge added %d blocks or kept the key, expected only a removal", skippedCount)
+	if requireNoError(t, dagkv.RemoveWinner(relay, "key")); len(scanAll(t, relay, dagkv.ScanOptions{})) != 0 {
+		t.Fatal("the key has a version, expected its removal")
 	}
 	if _, err := relay.Watch(t.Context(), dagkv.WatchOptions{Cursor: cursor}); !errors.Is(err, dagkv.ErrCursorExpired) {
 		t.Fatalf("Watch from the earlier cursor gave %v, expected ErrCursorExpired", err)

@@ -120,9 +120,6 @@ func printStatusDetails(output io.Writer, status dagkv.Status) error {
 	printRow("Heads", fmt.Sprintf("%d, digest %s", status.HeadCount, status.HeadsDigest))
 	printRow("Blocks", fmt.Sprintf("%d merged, %d pruned, %d staged, %d missing, %d damaged, %d unreplicated",
 		status.MergedBlocks, status.PrunedBlocks, status.StagedBlocks, status.MissingBlocks, status.DamagedBlocks, status.UnreplicatedBlocks))
-	if status.ForkedWriters > 0 {
-		printRow("Forked writers", fmt.Sprintf("%d; a running node was cloned or reverted", status.ForkedWriters))
-	}
 	printRow("Sync", fmt.Sprintf("%s, about %d packets in the last minute", status.SyncMode, status.PacketsPerMinute))
 	if len(status.Peers) > 0 {
 		printRow()

@@ -167,12 +167,8 @@ func requireMergedFixture(t *testing.T, fixtures string) {
 	}
 	replicaStore, err := store.Open(store.Options{Directory: copyDirectory(t, filepath.Join(fixtures, "merged")), Manual: true})
 	requireNoError(t, err)
-	if view := replicaStore.View(); replicaStore.IsRebuilt() || len(view.Forks) != 1 || len(view.Holes) != 1 || view.Holes[0].First != 6 || view.End != 313 {
-		t.Errorf("view = %+v, expected 313 blocks, one fork, and one hole after 6 stored blocks", view)
-	}
-	// Version 2 did not record whether the hole has blocks of the forked writer.
-	if !replicaStore.View().IsInexact() {
-		t.Error("the store is exact, expected that it takes the state of an exact peer")
+	if view := replicaStore.View(); replicaStore.IsRebuilt() || len(view.Holes) != 1 || view.Holes[0].First != 6 || view.End != 313 {
+		t.Errorf("view = %+v, expected 313 blocks, and one hole after 6 stored blocks", view)
 	}
 	requireNoError(t, replicaStore.Close())
 }

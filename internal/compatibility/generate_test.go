@@ -111,7 +111,7 @@ func (w writer) mergeState(source writer) {
 	pin, err := source.NewPin()
 	requireNoError(w.t, err)
 	view := pin.View
-	installation, err := w.StartInstallation(store.Snapshot{Genesis: view.Genesis, Heads: store.ListLinks(view.Heads), BlockCount: view.End, Context: pinnedContext{pin}})
+	installation, err := w.StartInstallation(store.Snapshot{Genesis: view.Genesis, Heads: store.ListLinks(view.Heads), Context: pinnedContext{pin}})
 	requireNoError(w.t, err)
 	for _, key := range slices.Sorted(slices.Values(listKeys())) {
 		live, err := source.FindVersions([]byte(key))

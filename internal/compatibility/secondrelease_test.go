@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"errors"
+	"io/fs"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -36,14 +37,14 @@ func TestStoreThatTheSecondReleaseLeftInexactIsRepaired(t *testing.T) {
 		t.Cleanup(func() { requireNoError(t, node.Close()) })
 		return node
 	}
-	if offline := openNode(t, copySecondRelease(t, "inexact")); !offline.Status().Inexact || strings.Count(describeKey(t, offline, "order"), "\n") != 2 {
-		t.Fatalf("Inexact = %t with the versions\n%sexpected true and two", offline.Status().Inexact, describeKey(t, offline, "order"))
+	if offline := openNode(t, copySecondRelease(t, "inexact")); strings.Count(describeKey(t, offline, "order"), "\n") != 2 {
+		t.Fatalf("the versions are\n%sexpected two", describeKey(t, offline, "order"))
 	}
 	relay := open("exact", identity.RoleRelay)
 	tablet := open("inexact", identity.RoleTablet, relay.Address())
-	for deadline := time.Now().Add(time.Minute); tablet.Status().Inexact; time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); strings.Count(describeKey(t, tablet, "order"), "\n") > 1; time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("the tablet is still inexact: %+v", tablet.Status())
+			t.Fatalf("the tablet still has the superseded version: %+v", tablet.Status())
 		}
 	}
 	keys := []string{"order", "other"}
@@ -52,20 +53,11 @@ func TestStoreThatTheSecondReleaseLeftInexactIsRepaired(t *testing.T) {
 	}
 }
 
-func TestDownloadOfTheSecondReleaseResumes(t *testing.T) {
-	const savedBytes = 1849
-	sender, err := store.Open(store.Options{Directory: copySecondRelease(t, "sender"), Manual: true})
-	requireNoError(t, err)
+func TestDownloadOfTheSecondReleaseStartsAgain(t *testing.T) {
 	receiver, err := store.Open(store.Options{Directory: copySecondRelease(t, "receiver"), Manual: true})
 	requireNoError(t, err)
-	download, err := snapshot.Resume(vfs.Default, copySecondRelease(t, "download"), receiver)
-	requireNoError(t, err)
-	if download.Size() != savedBytes || download.GetTarget().Digest != snapshot.NewTarget(sender.View()).Digest {
-		t.Errorf("the download has %d bytes for the target %+v, expected %d for the sender's view", download.Size(), download.GetTarget(), savedBytes)
+	if _, err := snapshot.Resume(vfs.Default, copySecondRelease(t, "download"), receiver); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("Resume = %v, expected fs.ErrNotExist", err)
 	}
-	step, err := download.Next(t.Context(), true)
-	if requireNoError(t, err); step.Request == nil || len(step.Request.After) == 0 {
-		t.Errorf("the next step is %+v, expected a request for the keys after the saved ones", step)
-	}
-	requireNoError(t, errors.Join(download.Close(), receiver.Close(), sender.Close()))
+	requireNoError(t, receiver.Close())
 }

@@ -54,7 +54,6 @@ func (s *server) mergeState(t *testing.T, g *graph, members []bool) {
 	for index, isMember := range members {
 		if isMember {
 			context[g.dots[index].Writer] = causal.NewEntry(g.dots[index], g.hashes[index].ID().HashPrefix(), 0)
-			snapshot.BlockCount++
 		}
 	}
 	for _, id := range g.describeClient(members, len(members)).Have {
@@ -62,8 +61,8 @@ func (s *server) mergeState(t *testing.T, g *graph, members []bool) {
 	}
 	installation, err := s.StartInstallation(snapshot)
 	requireNoError(t, err)
-	skippedCount, err := installation.Commit()
-	if requireNoError(t, err); skippedCount != uint64(len(s.appendOrder(members))) {
+	result, err := installation.Commit()
+	if requireNoError(t, err); result.SkippedCount != uint64(len(s.appendOrder(members))) {
 		t.Fatalf("the log ends at position %d after a state merge, expected %d", s.View().End, len(s.order))
 	}
 }

@@ -46,7 +46,6 @@ func TestTraversalFindsAPrunedParentOfTheSamePackInALaterFill(t *testing.T) {
 	parent := child - 1
 	branch := g.add(t, parent)
 	s.mergeState(t, g, g.findAncestors(tip, branch))
-	requireNoError(t, s.MarkForks(store.Forks{{Writer: g.dots[parent].Writer}}))
 	storedCount, err := s.FillHole(s.View().Holes[1].Range, g.buildPack(t, parent, branch))
 	if requireNoError(t, errors.Join(err, s.Sync())); storedCount != 2 {
 		t.Fatalf("FillHole stored %d blocks, expected 2", storedCount)
@@ -84,7 +83,6 @@ func TestTraversalListsALogBlockBeforeItsFilledChild(t *testing.T) {
 				s.order = append(s.order, indexes...)
 			}
 			s.mergeState(t, g, g.findAncestors(counted, child, branch))
-			requireNoError(t, s.MarkForks(store.Forks{{Writer: 7}}))
 			storedCount, err := s.FillHole(s.View().Holes[1].Range, g.buildPack(t, forked, branch))
 			if requireNoError(t, errors.Join(err, s.Sync())); storedCount != 2 {
 				t.Fatalf("FillHole stored %d blocks, expected 2", storedCount)
@@ -129,7 +127,6 @@ func TestTraversalListsAFilledBlockOnceAfterItIsMerged(t *testing.T) {
 	s, members := openServer(t, random, g, g.findAncestors(genesis)), g.findAncestors(counted)
 	members[child] = true
 	s.mergeState(t, g, members)
-	requireNoError(t, s.MarkForks(store.Forks{{Writer: 7}}))
 	storedCount, err := s.FillHole(s.View().Holes[0].Range, g.buildPack(t, late, forked, child))
 	if requireNoError(t, errors.Join(err, s.Sync())); storedCount != 3 {
 		t.Fatalf("FillHole stored %d blocks, expected 3", storedCount)
@@ -152,44 +149,5 @@ func (s *server) requireFill(t *testing.T, g *graph, holeIndex int, indexes ...i
 	storedCount, err := s.FillHole(s.View().Holes[holeIndex].Range, g.buildPack(t, indexes...))
 	if requireNoError(t, errors.Join(err, s.Sync())); storedCount != len(indexes) {
 		t.Fatalf("FillHole stored %d of the blocks %v, expected all", storedCount, indexes)
-	}
-}
-
-// A store merges a block above a hidden branch, and takes no whole state after the fork is known.
-func TestHistoryIsIncompleteWithoutALateParent(t *testing.T) {
-	const genesis, first, counted, parent, forked, child = 0, 1, 2, 3, 4, 5
-	g := &graph{}
-	g.add(t)
-	g.addWithDot(t, block.Dot{Writer: 7, Sequence: 1}, genesis)
-	g.addWithDot(t, block.Dot{Writer: 7, Sequence: 2}, first)
-	g.addWithDot(t, block.Dot{Writer: 8, Sequence: 1}, genesis)
-	g.addWithDot(t, block.Dot{Writer: 7, Sequence: 1}, parent)
-	g.addWithDot(t, block.Dot{Writer: 9, Sequence: 1}, forked)
-	s := openServer(t, rand.New(rand.NewPCG(1, 1)), g, g.findAncestors(genesis))
-	s.mergeState(t, g, g.findAncestors(counted))
-	s.requireFill(t, g, 0, first, counted)
-	result, err := s.Ingest(g.buildPack(t, child), nil, time.Time{})
-	if requireNoError(t, errors.Join(err, s.Sync())); result.Merged != 1 {
-		t.Fatalf("Ingest = %+v, expected the count of the other branch to cover the parent", result)
-	}
-	requireNoError(t, errors.Join(s.RecordLateParents(), s.MarkForks(store.Forks{{Writer: 7}}), s.Sync()))
-	lineage := s.View().Lineage
-
-	requireNoError(t, errors.Join(s.RecordLateParents(), s.RecordLateParents()))
-	view := s.View()
-	if view.CountUnstored() == 0 || len(view.Holes) != 2 || view.Lineage == lineage {
-		t.Fatalf("%d blocks are unstored in %d holes with lineage %x, expected at least 1 in 2 holes and another lineage than %x",
-			view.CountUnstored(), len(view.Holes), view.Lineage, lineage)
-	}
-	traversal, err := dag.NewTraversal(s.Store, block.ListRefs(g.listLinks([]int{counted, child})))
-	if requireNoError(t, err); !traversal.HasIncompleteHole() {
-		t.Error("HasIncompleteHole = false for a reader that has passed the child, expected true")
-	}
-
-	s.requireFill(t, g, 1, parent, forked)
-	requireNoError(t, s.RecordLateParents())
-	history, expected := s.listHistory(t, g), []int{genesis, first, counted, parent, forked, child}
-	if !slices.Equal(history, expected) || s.View().CountUnstored() != 0 {
-		t.Errorf("the history is %v with %d unstored blocks, expected %v and 0", history, s.View().CountUnstored(), expected)
 	}
 }

@@ -58,9 +58,6 @@ func (c *ColumnCoder) CodeEdit(edit Edit, hasBase bool, unixMilliseconds uint64)
 		edit = edit[:0]
 	}
 	c.times.startValue(int64(unixMilliseconds))
-	if c.legacy != nil {
-		return c.legacy.appendEdit(edit, hasBase)
-	}
 	c.lastText, c.lastRepeat = 0, 0
 	current := &c.shapes[toBit(hasBase)]
 	for reader := codec.NewReader(edit); c.err == nil; {

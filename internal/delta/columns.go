@@ -36,8 +36,6 @@ type ColumnCoder struct {
 	// lastText identifies the previous text of the value, and lastRepeat does if that was one of its column's first.
 	lastText, lastRepeat uint32
 	scratch              []byte
-	// legacy is set only by NewLegacyColumnDecoder.
-	legacy *legacyDecoder
 }
 
 // NewColumnEncoder is Dictionary.NewEncoder for one frame of about a megabyte, without a dictionary.

@@ -190,9 +190,6 @@ func (c *ColumnCoder) codeText(l *column, text []byte) ([]byte, int) {
 // CodeText codes any byte string that may repeat, such as an author. The result must not be modified.
 // Equal texts of one field mostly get an equal number, which can predict other items. It is 0 for a long text.
 func (c *ColumnCoder) CodeText(field Field, text []byte) (_ []byte, number uint32) {
-	if c.legacy != nil {
-		return c.legacy.decodeName(field)
-	}
 	return c.codeName(c.findColumn(field), 0, text)
 }
 

@@ -58,8 +58,8 @@ const (
 	PurposeCatchUp Purpose = iota
 	// PurposeGap replaces a block that the sender cannot read. Its disk may fail for the state too, which must not stop the fetches.
 	PurposeGap
-	// PurposeExactness corrects an inexact state. Blocks are fetched meanwhile, so that the merge leaves no hole.
-	PurposeExactness
+	// PurposeVerification compares the state with that of one peer. Blocks are fetched meanwhile.
+	PurposeVerification
 )
 
 // Peer is one connection. Its values must be comparable.

@@ -146,14 +146,14 @@ func (resumingHost) HasTarget() bool { return true }
 func TestRequestDoesNotReplaceAnAwaitedSender(t *testing.T) {
 	first, second, now := &testPeer{name: "a"}, &testPeer{name: "b"}, time.Unix(1000, 0)
 	client := NewClient(now, resumingHost{testHost{first, second}}, false)
-	client.Request(now, "a", PurposeExactness)
+	client.Request(now, "a", PurposeVerification)
 	client.Update(now)
 	first.hasFailed = true
 	client.Update(now)
-	if client.Request(now, "b", PurposeExactness); client.GetSenderName() != "a" {
+	if client.Request(now, "b", PurposeVerification); client.GetSenderName() != "a" {
 		t.Errorf("the sender is %q right after the cut, expected a", client.GetSenderName())
 	}
-	if client.Request(now.Add(SenderReturnTimeout), "b", PurposeExactness); client.GetSenderName() != "b" {
+	if client.Request(now.Add(SenderReturnTimeout), "b", PurposeVerification); client.GetSenderName() != "b" {
 		t.Errorf("the sender is %q after SenderReturnTimeout, expected b", client.GetSenderName())
 	}
 }

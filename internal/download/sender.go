@@ -55,7 +55,7 @@ func (c *Client) ReviewSender(now time.Time) bool {
 		m.rates[m.senderName] = float64(m.byteCount) / elapsed.Seconds()
 		m.start, m.byteCount, m.hasFullSlice = now, 0, true
 	}
-	if !m.hasFullSlice || !c.step.awaitsReply() || c.purpose == PurposeExactness {
+	if !m.hasFullSlice || !c.step.awaitsReply() || c.purpose == PurposeVerification {
 		return false
 	}
 	next := c.findFasterSender(now, m.rates[m.senderName])

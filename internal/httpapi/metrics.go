@@ -101,7 +101,6 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	emit("missing_blocks", "Known blocks that are not stored.", float64(status.MissingBlocks), nil)
 	emit("damaged_blocks", "Stored blocks that failed a checksum.", float64(status.DamagedBlocks), nil)
 	emit("pruned_blocks", "Merged blocks that were pruned or replaced by a snapshot.", float64(status.PrunedBlocks), nil)
-	emit("forked_writers", "Running nodes of the fleet that were found to be cloned or reverted.", float64(status.ForkedWriters), nil)
 	emit("snapshot_bytes", "Received bytes of the snapshot in progress, or 0.", float64(status.SnapshotBytes), nil)
 	emit("blocks_skipped_total", "Blocks that snapshots stood in for since the start.", float64(status.Counters.BlocksSkipped), nil)
 	emit("index_rebuilds_total", "Rebuilds of a damaged index since the start.", float64(status.Counters.IndexRebuilds), nil)

@@ -39,8 +39,8 @@ type Cache struct {
 type cachedChunk struct {
 	Interval
 	// floor follows the last position whose version or content the chunk omits. A receiver must have the log below it.
-	floor     uint64
-	isListing bool
+	floor        uint64
+	omitsMarkers bool
 	// bases is set if the chunk may have edits of them.
 	bases   *baseIndex
 	samples []origin

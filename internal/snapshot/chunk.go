@@ -3,7 +3,7 @@
 // The sender builds nothing in advance. It pins a view, the target, and streams first the context entries and
 // then the keys that changed since a base that the receiver names. The receiver records which target each key range
 // has reached. If it has to go on with another target, from any sender, it fetches the remaining ranges and then only
-// what differs in the finished ones, so a download never starts over.
+// what differs in the finished ones, so a download never starts over. Range digests then verify that no key was omitted.
 package snapshot
 
 import (
@@ -22,7 +22,7 @@ import (
 )
 
 // Format is the version of the chunk encoding and of a download's directory.
-const Format = 2
+const Format = 3
 
 // Limits of one chunk.
 const (
@@ -39,8 +39,7 @@ const (
 	kindTarget
 	// kindNeedsFilter is the whole reply to a request of keys without a filter, if the sender cannot tell all ancestors of its base.
 	kindNeedsFilter
-	// kindLegacyCompactKeys is the second release's compact chunk, which has no checksum. It occurs only in a saved download.
-	kindLegacyCompactKeys
+	kindDigests
 	// kindCompactKeys is kindKeys in fewer bytes; see compact.go.
 	kindCompactKeys
 )
@@ -55,6 +54,10 @@ const (
 	columnAuthor             // per version with content
 	columnValueSize          // per version with content
 	columnValue              // per version with content
+	columnNameInfo           // per version: the number of names, and flags
+	columnNameTime           // per name and floor, the newest first: difference to the previous time
+	columnNameCheck          // per name and floor
+	columnOrigin             // per carried version
 	columnCount
 )
 
@@ -72,12 +75,14 @@ func (i *Interval) contains(key []byte) bool {
 	return bytes.Compare(key, i.After) > 0 && (len(i.Through) == 0 || bytes.Compare(key, i.Through) <= 0)
 }
 
-// Chunk is one part of a snapshot: its target, some of its context, or some of its keys. Its encoding ends with its SHA-256.
+// Chunk is one part of a snapshot: its target, or some of its context, keys or digests. Its encoding ends with its SHA-256.
 type Chunk struct {
 	// Target is set if the chunk is the answer to an opening.
 	Target      *Target
 	context     *contextChunk
 	needsFilter bool
+	// digests, if any, cover Interval.
+	digests []store.RangeDigest
 
 	// A chunk of keys has every changed key of Interval. If isPartial, the first versions of one more key
 	// follow those, and Through, which may then equal After, is the key before it.
@@ -154,10 +159,11 @@ func (b *chunkBuilder) addVersion(version store.SnapshotVersion) {
 	b.columns[columnVersionInfo] = append(b.columns[columnVersionInfo], flags)
 	b.columns[columnTime] = binary.AppendVarint(b.columns[columnTime], int64(version.Version.Time-b.last.Time))
 	b.columns[columnHashPrefix] = binary.BigEndian.AppendUint64(b.columns[columnHashPrefix], version.Version.HashPrefix)
+	b.addNames(version)
 	b.last, b.dots = version.Version, append(b.dots, version.Dot)
 }
 
-func (b *chunkBuilder) encode() []byte { return appendDigest(b.encodeBody()) }
+func (b *chunkBuilder) encode() []byte { return appendDigest(b.appendNameColumns(b.encodeBody())) }
 
 // encodeBody uses the compact form where that is allowed, and smaller.
 func (b *chunkBuilder) encodeBody() []byte {
@@ -186,7 +192,7 @@ func (b *chunkBuilder) appendPlainBody(encoded []byte) []byte {
 		kind = kindPartialKeys
 	}
 	encoded = b.appendHeader(encoded, kind)
-	for _, column := range b.columns {
+	for _, column := range b.columns[:columnNameInfo] {
 		encoded = pack.AppendCompressed(encoded, column)
 	}
 	return appendDotColumns(encoded, b.dots)
@@ -224,8 +230,12 @@ func decodeBody(body []byte) (*Chunk, error) {
 	}
 	var err error
 	switch kind := reader.Count(kindCompactKeys); kind {
-	case kindCompactKeys, kindLegacyCompactKeys:
-		err = chunk.readCompactKeys(reader, kind == kindLegacyCompactKeys)
+	case kindCompactKeys:
+		if err = chunk.readCompactKeys(reader); err == nil {
+			err = chunk.readNameColumns(reader)
+		}
+	case kindDigests:
+		chunk.readDigests(reader)
 	case kindTarget:
 		chunk.Target = readTarget(reader)
 	case kindNeedsFilter:
@@ -234,7 +244,9 @@ func decodeBody(body []byte) (*Chunk, error) {
 		chunk.context = readContextChunk(reader)
 	default:
 		chunk.isPartial = kind == kindPartialKeys
-		err = chunk.readKeys(reader)
+		if err = chunk.readKeys(reader); err == nil {
+			err = chunk.readNameColumns(reader)
+		}
 	}
 	if err = errors.Join(err, reader.Finish()); err != nil {
 		return nil, err
@@ -250,11 +262,7 @@ func (c *Chunk) readHeader(reader *codec.Reader) {
 func (c *Chunk) readKeys(reader *codec.Reader) (err error) {
 	c.readHeader(reader)
 	var columns [columnCount]codec.Reader
-	remaining := maxChunkRawBytes
-	for i := range columns {
-		raw := pack.ReadCompressed(reader, remaining)
-		columns[i], remaining = *codec.NewReader(raw), remaining-len(raw)
-	}
+	readColumns(reader, columns[:columnNameInfo])
 	dots := make([]block.Dot, len(c.Versions))
 	readDotColumns(reader, dots)
 	if reader.Err() != nil {
@@ -267,6 +275,14 @@ func (c *Chunk) readKeys(reader *codec.Reader) (err error) {
 		err = errors.Join(err, columns[i].Finish())
 	}
 	return errors.Join(err, c.checkInterval())
+}
+
+func readColumns(reader *codec.Reader, columns []codec.Reader) {
+	remaining := maxChunkRawBytes
+	for i := range columns {
+		raw := pack.ReadCompressed(reader, remaining)
+		columns[i], remaining = *codec.NewReader(raw), remaining-len(raw)
+	}
 }
 
 func readKey(reader *codec.Reader) []byte { return reader.Next(reader.Count(block.MaxKeyBytes)) }

@@ -20,6 +20,8 @@ func makeChunks() (chunks [][]byte) {
 		builder := chunkBuilder{interval: Interval{After: []byte("a"), Through: []byte(through)}, isPartial: through == "b"}
 		builder.addVersion(store.SnapshotVersion{Key: []byte("key"), Version: block.Version{Time: 1, HashPrefix: 2}})
 		builder.addVersion(store.SnapshotVersion{Key: []byte("key"), Version: block.Version{Time: 3}, Dot: dot, Content: &store.Content{Author: []byte("a"), Value: make([]byte, 500)}})
+		names := &store.NameSet{Names: []store.Name{{Time: 2, Check: 5}, {Time: 3}}, Floor: store.Name{Time: 1, Check: 4}}
+		builder.addVersion(store.SnapshotVersion{Key: []byte("key"), Version: block.Version{Time: 4}, Dot: dot, Origin: block.Dot{Writer: 3 << 50, Sequence: 1}, Names: names})
 		chunks = append(chunks, builder.encode())
 	}
 	compact := chunkBuilder{isCompact: true}
@@ -32,8 +34,8 @@ func makeChunks() (chunks [][]byte) {
 	}
 	chunks = append(chunks, appendDigest(compact.encodeCompact()))
 	context := contextChunk{through: lastWriter, entries: []store.ContextEntry{{Writer: dot.Writer, Count: 7, Check: 9}}}
-	target := Target{Heads: []block.Link{{Dot: dot}}, BlockCount: 9, Legacy: store.Legacy{BlockCount: 2, Witness: []block.Ref{{}}}, Forks: store.Forks{dot}}
-	return append(chunks, context.encode(), target.EncodeChunk(), appendDigest([]byte{Format, kindNeedsFilter}))
+	target := Target{Heads: []block.Link{{Dot: dot}}, BlockCount: 9}
+	return append(chunks, context.encode(), encodeDigests([]byte("a"), []store.RangeDigest{{Through: []byte("m"), Sum: 1}, {Sum: 2}}), target.EncodeChunk(), appendDigest([]byte{Format, kindNeedsFilter}))
 }
 
 func TestDecodeChunkRejectsEveryChangedByte(t *testing.T) {
@@ -84,7 +86,8 @@ func FuzzDecodeRequest(f *testing.F) {
 	for _, request := range []Request{
 		{Base: []block.Ref{{Dot: dot}}, IsContext: true, AfterWriter: 3, ThroughWriter: 9},
 		{Interval: Interval{[]byte("a"), []byte("z")}, SkipThrough: block.Version{Time: 1}, Keys: [][]byte{[]byte("b"), []byte("c")}},
-		{Filter: &Filter{Behind: []block.Dot{dot}, End: lastWriter, HasLegacy: true}},
+		{Filter: &Filter{Behind: []block.Dot{dot}, End: lastWriter}},
+		{Keys: [][]byte{[]byte("b")}, HeldNames: [][]store.Name{{{Time: 1, Check: 2}}}, OmitsMarkers: true},
 	} {
 		f.Add(request.Encode())
 	}

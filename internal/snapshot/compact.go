@@ -214,13 +214,9 @@ func (v *valueEdit) apply(differ *delta.Differ, base []byte) (value []byte, isCo
 }
 
 // readCompactKeys leaves the values that have a base empty, and lists them in c.edits.
-func (c *Chunk) readCompactKeys(reader *codec.Reader, isLegacy bool) error {
+func (c *Chunk) readCompactKeys(reader *codec.Reader) error {
 	c.readHeader(reader)
-	newDecoder := delta.NewColumnDecoder
-	if isLegacy {
-		newDecoder = delta.NewLegacyColumnDecoder
-	}
-	coder := versionCoder{ColumnCoder: newDecoder(reader.Bytes(), maxCompactBytes), lastDots: make(map[uint32]block.Dot)}
+	coder := versionCoder{ColumnCoder: delta.NewColumnDecoder(reader.Bytes(), maxCompactBytes), lastDots: make(map[uint32]block.Dot)}
 	var differ delta.Differ
 	var value valueEdit
 	var buffer []byte
@@ -242,11 +238,9 @@ func (c *Chunk) readCompactKeys(reader *codec.Reader, isLegacy bool) error {
 		}
 	}
 	var checksum [8]byte
-	if !isLegacy {
-		reader.Fill(checksum[:])
-	}
+	reader.Fill(checksum[:])
 	_, err := coder.Finish()
-	if err == nil && !isLegacy && binary.BigEndian.Uint64(checksum[:]) != coder.checksum {
+	if err == nil && binary.BigEndian.Uint64(checksum[:]) != coder.checksum {
 		err = fmt.Errorf("%w: the versions of a compact chunk have checksum %x, expected %x", codec.ErrMalformed, coder.checksum, checksum)
 	}
 	if err != nil {

@@ -46,22 +46,28 @@ func appendAt(file vfs.File, data []byte, offset int64) error {
 // progress is the durable description of a download.
 type progress struct {
 	Format int
-	// Forks are those under which the chunks were requested.
-	Forks store.Forks
+	// IsVerification says that the download takes only the keys that its verification finds. Its targets are merged here.
+	IsVerification bool
 	// Passes are the current target, last, and the earlier ones that are still referred to.
 	Passes []*pass
 	// Ranges partition the keys.
 	Ranges []keyRange
 	layers
-	// NeedsCheck says that chunks may be stale, and NeedsLegacyCheck that any format 1 version may be; see findStaleKeys.
-	NeedsCheck, NeedsLegacyCheck bool
+	// NeedsCheck says that chunks may be stale; see findStaleKeys.
+	NeedsCheck bool
 	// ListedThrough is the last key that this search is done with.
 	ListedThrough []byte
-	// IsWhole is store.View.NeedsWholeState for the lineage that all targets share. No request then has the local base.
-	IsWhole bool
-	// HasInexactTarget is set only by the second release, whose inexact chunks have no lineage and cannot be used.
-	HasInexactTarget bool `json:",omitempty"`
-	ReceivedBytes    int64
+	// OmitsMarkers and HasEarlierTargets are those of store.Snapshot. Neither is cleared.
+	OmitsMarkers, HasEarlierTargets bool
+	// IsUnproven says that no hash proves that this replica has what the chunks omit.
+	IsUnproven bool
+	// IsBaseUnsure says that the sender may count the heads of the base without having all of it. The download then needs its whole context.
+	IsBaseUnsure bool
+	// The verification has passed the keys up to VerifiedThrough, or all if IsVerified. It began when the log had VerifiedEnd blocks.
+	VerifiedThrough []byte
+	IsVerified      bool
+	VerifiedEnd     uint64
+	ReceivedBytes   int64
 	// LastNumber numbers passes and files.
 	LastNumber int
 	// SenderName is the peer with which the download continues after a restart, or empty.
@@ -94,9 +100,8 @@ type pass struct {
 	ContextThrough           block.Writer
 	// NeedsFilter says that the sender could not tell all ancestors of a base.
 	NeedsFilter bool
-	// IsListing is the result of needsListing, and RepeatsListing has that of isListingDue for each earlier pass.
-	IsListing      bool
-	RepeatsListing map[int]bool
+	// HasWholeContext says that the context file also has the entries of Base.
+	HasWholeContext bool
 }
 
 // getContextEnd returns the writer up to which the context file has every entry that differs from that of Base.
@@ -125,9 +130,11 @@ type Download struct {
 	hasNewFile bool
 	contexts   map[int]*contextFile
 
-	policy Policy
 	inquiry
-	sampling
+	// verifier is nil until the verification has begun with the current target.
+	verifier *verifier
+	// resumedEnd is the length of the log at Resume.
+	resumedEnd uint64
 	// request is being answered, unless it is nil.
 	request *Request
 	// listedKeys are still to be requested whole.
@@ -157,11 +164,25 @@ func Start(fileSystem vfs.FS, directory string, destination *store.Store) (*Down
 	return d, nil
 }
 
+// StartVerification begins a download that only compares destination with a peer's state, and takes the keys that differ.
+// The caller gives it only targets whose heads destination has merged.
+func StartVerification(fileSystem vfs.FS, directory string, destination *store.Store) (*Download, error) {
+	d, err := Start(fileSystem, directory, destination)
+	if err == nil {
+		d.progress.IsVerification = true
+	}
+	return d, err
+}
+
+// IsVerification reports whether d is a result of StartVerification.
+func (d *Download) IsVerification() bool { return d.progress.IsVerification }
+
 // reset forgets all chunks.
 func (d *Download) reset() {
 	d.discardInstallation()
-	d.progress = progress{Format: Format, Forks: d.destination.View().Forks, Ranges: []keyRange{{}}, LastNumber: d.progress.LastNumber}
-	d.progress.ChunksFile, d.sampling, d.isSaved = d.allocateNumber(), sampling{}, false
+	d.progress = progress{Format: Format, IsVerification: d.progress.IsVerification, Ranges: []keyRange{{}}, LastNumber: d.progress.LastNumber}
+	d.progress.ChunksFile = d.allocateNumber()
+	d.restartVerification()
 }
 
 func (d *Download) allocateNumber() int {
@@ -177,8 +198,7 @@ func Resume(fileSystem vfs.FS, directory string, destination *store.Store) (*Dow
 		return nil, err
 	}
 	d := newDownload(fileSystem, directory, destination)
-	if body, isIntact := cutDigest(content); !isIntact || json.Unmarshal(body, &d.progress) != nil || d.progress.Format != Format ||
-		d.progress.HasInexactTarget {
+	if body, isIntact := cutDigest(content); !isIntact || json.Unmarshal(body, &d.progress) != nil || d.progress.Format != Format {
 		return nil, fmt.Errorf("%w: the saved download is damaged or has another format", fs.ErrNotExist)
 	}
 	// A crash can come between the installation and the removal of the download.
@@ -186,14 +206,13 @@ func Resume(fileSystem vfs.FS, directory string, destination *store.Store) (*Dow
 	if isObsolete, _ := d.IsObsolete(); isObsolete {
 		return nil, errors.Join(d.closeFiles(nil), fmt.Errorf("%w: the saved download is already merged", fs.ErrNotExist))
 	}
-	d.isSaved = true
+	d.isSaved, d.resumedEnd = true, destination.View().End
 	return d, nil
 }
 
 // IsObsolete reports whether the destination has merged all that the download's chunks could add.
-// An inexact destination also needs the state of a preferred lineage.
 func (d *Download) IsObsolete() (bool, error) {
-	if len(d.progress.Passes) > 0 && d.GetTarget().Lineage.IsPreferredTo(d.destination.View().Lineage) {
+	if d.progress.IsVerification {
 		return false, nil
 	}
 	passes := d.progress.Passes
@@ -244,31 +263,23 @@ func (d *Download) setTarget(target *Target) error {
 	}
 	d.abandonStep()
 	// The base may include blocks that a peer has sent and that are not yet durable.
-	if err := errors.Join(d.destination.MarkForks(target.Forks), d.destination.Sync()); err != nil {
+	if err := d.destination.Sync(); err != nil {
 		return err
 	}
-	// A fork changes which versions this replica has, so the chunks may omit some that it needs.
-	// The chunks of two lineages do not describe one state.
-	view := d.destination.View()
-	isWhole := view.NeedsWholeState(target.Lineage)
-	if d.PrecedesFork() ||
-		len(d.progress.Passes) > 0 && (d.GetTarget().Lineage != target.Lineage || isWhole && !d.progress.IsWhole) {
-		d.reset()
-	}
-	if len(d.progress.Passes) == 0 {
-		d.progress.IsWhole = isWhole
-	}
-	if len(d.progress.Passes) > 0 && d.GetTarget().Digest == target.Digest {
+	p := &d.progress
+	if len(p.Passes) > 0 && d.GetTarget().Digest == target.Digest {
 		return nil
 	}
-	isListing, err := d.needsListing(target)
-	if err != nil {
+	if p.IsVerification && d.hasKeys() {
+		d.reset() // No difference brings its keys up to date.
+	}
+	if err := d.comparePurges(target); err != nil {
 		return err
 	}
 	d.discardInstallation()
-	p := &d.progress
+	p.HasEarlierTargets = p.HasEarlierTargets || d.hasKeys()
 	next := &pass{Number: d.allocateNumber(), Target: *target, Contains: make(map[int]bool), ContextFile: d.allocateNumber(), BaseEnd: d.destination.View().End}
-	if next.IsListing = isListing; len(p.Passes) > 0 && (d.getPass().HasBase || len(p.Passes) > 1) {
+	if next.HasWholeContext = p.IsBaseUnsure; len(p.Passes) > 0 && (d.getPass().HasBase || len(p.Passes) > 1) {
 		next.BaseEnd, next.Base = d.getPass().BaseEnd, d.getPass().Base
 	}
 	// A pass that no range refers to is of use only as the base of the next context.
@@ -287,9 +298,27 @@ func (d *Download) setTarget(target *Target) error {
 	d.dropPartialKey()
 	kept = append(kept, next)
 	p.Passes, p.ListedThrough = kept, nil
-	d.inquiry, d.listedKeys, d.isSaved = inquiry{}, nil, false
+	d.inquiry, d.verifier, d.listedKeys, d.isSaved = inquiry{}, nil, nil, false
 	return nil
 }
+
+// comparePurges decides whether the download uses markers. A difference shows a purge only through its marker, so a receiver that may
+// lack a purge whose marker the sender has collected takes none, and finds the purged keys by the verification. An empty one needs none.
+func (d *Download) comparePurges(target *Target) error {
+	p := &d.progress
+	hasCollected, err := d.destination.AreMerged(target.Purges.Collected)
+	if err != nil || !p.OmitsMarkers && (!target.Purges.Exist() || hasCollected && d.destination.View().End > 0) {
+		return err
+	}
+	if hasOtherPurges := !slices.Equal(target.Purges.Merged, d.GetTarget().Purges.Merged); hasOtherPurges || !p.OmitsMarkers {
+		p.OmitsMarkers, p.IsUnproven = true, p.IsUnproven || d.hasKeys()
+		d.restartVerification()
+	}
+	return nil
+}
+
+// hasKeys reports whether the download has stored a chunk of keys.
+func (d *Download) hasKeys() bool { return len(d.progress.Layers) > 0 || d.progress.Partial.Size > 0 }
 
 // abandonStep forgets a step that a connection has left unfinished.
 func (d *Download) abandonStep() {
@@ -306,7 +335,7 @@ func (d *Download) Add(chunk *Chunk) (isLast bool, err error) {
 		return true, d.setTarget(chunk.Target)
 	case chunk.coderError != nil:
 		d.needsPlain, err = true, chunk.coderError
-	case request == nil || request.IsContext != (chunk.context != nil):
+	case request == nil || request.IsContext != (chunk.context != nil) || request.IsDigests != (chunk.digests != nil):
 		return false, errUnrequested
 	case chunk.needsFilter && (d.getPass().NeedsFilter || len(request.Base) == 0):
 		return false, errUnrequested
@@ -314,8 +343,8 @@ func (d *Download) Add(chunk *Chunk) (isLast bool, err error) {
 		isLast, d.getPass().NeedsFilter = true, true
 	case request.IsContext:
 		isLast, err = d.addContext(chunk.context)
-	case request.isForSamples(), request.isForMarkers:
-		isLast, err = d.compareSamples(chunk)
+	case request.IsDigests, request.IsListing:
+		isLast, err = d.addVerification(chunk)
 	default:
 		isLast, err = d.addKeys(chunk)
 	}
@@ -354,16 +383,13 @@ func (d *Download) addKeys(chunk *Chunk) (isLast bool, err error) {
 	isInside := isLast || chunk.isPartial && request.contains(chunk.Versions[len(chunk.Versions)-1].Key) || !chunk.isPartial && request.contains(chunk.Through)
 	continuesKey := p.Partial.Size == 0 || len(chunk.Versions) > 0 && bytes.Equal(chunk.Versions[0].Key, p.Partial.Key) && chunk.Versions[0].Version.Compare(p.Partial.Version) > 0
 	if !bytes.Equal(chunk.After, request.After) || !isInside || !continuesKey {
-		d.dropPartialKey() // Two inexact senders of one target may have different versions of the key.
+		d.dropPartialKey() // After a clone, two senders of one target may have different versions of the key.
 		return false, errUnrequested
 	}
 	if len(chunk.edits) > 0 {
 		if err := d.resolveEdits(chunk); err != nil {
 			return false, err
 		}
-	}
-	if err := d.compareHashes(chunk); err != nil {
-		return false, err
 	}
 	finished, err := d.appendChunk(chunk)
 	if err != nil {
@@ -374,9 +400,6 @@ func (d *Download) addKeys(chunk *Chunk) (isLast bool, err error) {
 	case chunk.isPartial:
 	case request.Keys != nil:
 		d.listedKeys, p.ListedThrough = slices.DeleteFunc(d.listedKeys, finished.contains), finished.Through
-	case request.IsListing:
-		p.recordListing(finished)
-		d.finishInterval(finished)
 	default:
 		d.finishInterval(finished)
 	}
@@ -435,8 +458,9 @@ func (d *Download) openContext(p *pass) (*contextFile, error) {
 }
 
 // Save makes the chunks so far durable, and then removes the files that the download no longer needs.
+// A verification is not saved, since it starts again at the cost of one scan.
 func (d *Download) Save() error {
-	if d.isSaved {
+	if d.isSaved || d.progress.IsVerification {
 		return nil
 	}
 	body, err := json.Marshal(&d.progress)

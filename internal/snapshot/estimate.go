@@ -39,10 +39,10 @@ func IsCheaper(source *store.Store, backlog store.Range, minBytes int64, estimat
 	return err == nil && sentBytes >= minBytes && sampleLiveFraction(source, backlog, totalBytes) < maxLiveFraction
 }
 
-// Fits reports whether a snapshot for a peer with peerEnd blocks is estimated to take at most maxBytes. It does not count the versions of holes.
-func Fits(source *store.Store, peerEnd, maxBytes uint64) bool {
-	end := source.View().End
-	backlog := store.Range{First: min(peerEnd, end), End: end}
+// Fits reports whether a snapshot for a peer with peerCount blocks is estimated to take at most maxBytes. It does not count the versions of holes.
+func Fits(source *store.Store, peerCount, maxBytes uint64) bool {
+	view := source.View()
+	backlog := store.Range{First: view.End - min(view.End, view.BlockCount-min(view.BlockCount, peerCount)), End: view.End}
 	totalBytes, err := sumPackSizes(source, backlog)
 	return err == nil && (uint64(totalBytes) <= maxBytes || sampleLiveFraction(source, backlog, totalBytes)*float64(totalBytes) <= float64(maxBytes))
 }

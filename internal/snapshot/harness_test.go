@@ -19,6 +19,7 @@ import (
 
 const (
 	testChunkBytes    = 400
+	testRangeKeys     = 8
 	downloadDirectory = "download"
 )
 
@@ -43,7 +44,7 @@ func openReplica(t testing.TB, name string, fs *vfs.MemFS) *replica {
 
 func openReplicaThrough(t testing.TB, name string, fs *vfs.MemFS, wrapper vfs.FS) *replica {
 	t.Helper()
-	opened, err := store.Open(store.Options{FS: wrapper, Directory: "data", Manual: true, MemtableEntries: 400, ValueRunBytes: 8 << 10})
+	opened, err := store.Open(store.Options{FS: wrapper, Directory: "data", Manual: true, MemtableEntries: 400, ValueRunBytes: 8 << 10, DigestRangeKeys: testRangeKeys})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, opened.Close()) })
 	return &replica{opened, t, name, fs}
@@ -145,7 +146,7 @@ func (r *replica) listVersions() (lines []string) {
 // describe lists everything observable: heads, block count, and each live version.
 func (r *replica) describe() []string {
 	r.t.Helper()
-	return append(r.listVersions(), fmt.Sprint("digest ", r.View().Digest(), " blocks ", r.View().End))
+	return append(r.listVersions(), fmt.Sprint("digest ", r.View().Digest(), " blocks ", r.View().BlockCount))
 }
 
 // subtract returns the lines of a that b lacks.
@@ -184,8 +185,8 @@ func (s *sender) close() error { return errors.Join(s.pin.Close(), s.cache.Close
 
 var (
 	errDisconnected = errors.New("the connection has ended")
+	errUnchanged    = errors.New("the verification has found no difference")
 	errReopen       = errors.New("the download needs a new target")
-	errNoAdoption   = errors.New("the target lacks the opaque prefix")
 )
 
 // connection drives a Download as the syncer does, through the encodings of its messages.
@@ -224,10 +225,8 @@ func (c *connection) runSteps() error {
 			return err
 		case step.NeedsReopening:
 			return errReopen
-		case step.Refusal == RefusalInexact:
-			return store.ErrInexactMerge
-		case step.Refusal == RefusalNoAdoption:
-			return errNoAdoption
+		case step.Unchanged != nil:
+			return errUnchanged
 		case step.Request != nil:
 			err = c.serveRequest(step.Request.Encode())
 		default:
@@ -305,46 +304,69 @@ func (r *replica) startDownload() *Download {
 	return d
 }
 
-func (r *replica) install(d *Download) (skippedCount uint64) {
+func (r *replica) install(d *Download) store.InstallResult {
 	r.t.Helper()
-	skippedCount, err := d.Install(context.Background())
+	result, err := d.Install(context.Background())
 	requireNoError(r.t, errors.Join(err, d.Discard()))
-	return skippedCount
+	return result
 }
 
 // mergeState takes the state of source in one connection, and returns the number of versions that arrived.
 func (r *replica) mergeState(source *replica, isExclusive bool) (versionCount int) {
 	r.t.Helper()
-	storedCount, sampleCount := r.mergeStateWithSamples(source, isExclusive)
-	return storedCount + sampleCount
-}
-
-// mergeStateWithSamples is mergeState with separate counts for the versions of stored chunks and for those that are only compared:
-// the answers to samples, and the overlap without contents.
-func (r *replica) mergeStateWithSamples(source *replica, isExclusive bool) (storedCount, sampleCount int) {
-	r.t.Helper()
 	c := source.openSender().connect(r.startDownload())
-	var filter *Filter
 	c.isExclusive, c.onChunk = isExclusive, func(chunk *Chunk) error {
-		if request := c.download.request; request == nil || !request.isForSamples() {
-			if request != nil && request.Filter != nil {
-				filter = request.Filter
-			}
-			for _, version := range chunk.Versions {
-				if version.Content == nil && filter.isInOverlap(version.Dot) {
-					sampleCount++
-				} else {
-					storedCount++
-				}
-			}
-		} else if sampleCount += len(chunk.Versions); slices.ContainsFunc(chunk.Versions, func(version store.SnapshotVersion) bool {
-			return version.Content != nil || !slices.ContainsFunc(request.Keys, func(key []byte) bool { return string(key) == string(version.Key) })
-		}) {
-			r.t.Errorf("the samples %q are answered with %v, expected only their versions without contents", request.Keys, chunk.Versions)
-		}
+		versionCount += len(chunk.Versions)
 		return nil
 	}
 	requireNoError(r.t, c.run())
 	r.install(c.download)
-	return storedCount, sampleCount
+	return versionCount
+}
+
+// verifyState runs a verification with source, whose heads r has merged. It returns the result and the bytes in both directions.
+func (r *replica) verifyState(source *replica) (result store.InstallResult, size int) {
+	r.t.Helper()
+	d, err := StartVerification(r.fs, downloadDirectory, r.Store)
+	requireNoError(r.t, err)
+	c := source.openSender().connect(d)
+	c.onMessage = func(messageSize int) error {
+		size += messageSize
+		return nil
+	}
+	c.isExclusive, c.onChunk = true, func(chunk *Chunk) error { return c.onMessage(len(chunk.encoded)) }
+	if err = c.run(); errors.Is(err, errUnchanged) {
+		requireNoError(r.t, d.Discard())
+		return result, size
+	}
+	requireNoError(r.t, err)
+	return r.install(d), size
+}
+
+// forgetSuperseded drops the void markers and the oldest names of every key.
+func (r *replica) forgetSuperseded() {
+	r.t.Helper()
+	lastKey, err := r.ForgetSuperseded(nil)
+	for err == nil && lastKey != nil {
+		lastKey, err = r.ForgetSuperseded(lastKey)
+	}
+	requireNoError(r.t, err)
+}
+
+// scanState returns the state digest, and removes the versions that have merged after their names.
+func (r *replica) scanState() uint64 {
+	r.t.Helper()
+	pin, err := r.NewPin()
+	requireNoError(r.t, err)
+	defer pin.Close()
+	for {
+		digest, isComplete, err := pin.ComputeStateDigest()
+		if requireNoError(r.t, err); !isComplete {
+			continue
+		}
+		if len(digest.Named) > 0 {
+			requireNoError(r.t, r.RemoveNamedVersions(digest.Named))
+		}
+		return digest.Sum
+	}
 }

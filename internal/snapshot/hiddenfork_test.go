@@ -59,12 +59,12 @@ func openBranches(t *testing.T) (short, long *replica) {
 	long.pull(short)
 	short.writeBlock(otherWriter, 2, 2, "key", "ancestor")
 	short.writeBlock(forkedWriter, 1, 3, "branch", "short")
-	const longCount = maxSamplesPerWriter + 3
+	const overwrittenCount, longCount = 4, 7
 	for sequence := uint64(1); sequence <= longCount; sequence++ {
 		long.writeBlock(forkedWriter, sequence, 10+sequence, "key", "long")
 	}
-	// The longer branch has a later version of each key that the shorter one samples, so the fork stays hidden.
-	for index := range uint64(maxSamplesPerWriter) {
+	// The longer branch has a later version of each key that the shorter one has written last.
+	for index := range uint64(overwrittenCount) {
 		short.writeBlock(forkedWriter, 2+index, 4, fmt.Sprint("sample/", index), "earlier")
 		long.writeBlock(forkedWriter, longCount+1+index, 20, fmt.Sprint("sample/", index), "later")
 	}
@@ -85,28 +85,15 @@ func TestContextEntryOverridesTheBase(t *testing.T) {
 }
 
 // The first merge drops the head of the shorter branch, and the next prune forgets that head.
-func TestAdoptionKeepsAVersionThatTheExactPeerLacks(t *testing.T) {
+func TestMergeKeepsTheVersionsOfABranchThatThePeerLacks(t *testing.T) {
 	t.Parallel()
 	short, long := openBranches(t)
 	tablet := short.copyPruned("tablet")
 	tablet.mergeState(long.copyPruned("sender"), true)
 	tablet.pruneBelow(tablet.View().End)
-	for _, r := range []*replica{tablet, long} {
-		requireNoError(t, errors.Join(r.MarkForks(store.Forks{{Writer: forkedWriter}}), r.Sync()))
+	if tablet.verifyState(long); !tablet.hasValue("ancestor") || !tablet.hasValue("short") {
+		t.Fatalf("the versions are %q, expected those of both branches", tablet.listVersions())
 	}
-	c := long.openSender().connect(tablet.startDownload())
-	c.download.SetPolicy(Policy{RequiresAdoption: true})
-	if err := c.run(); !errors.Is(err, errNoAdoption) {
-		t.Errorf("the download for an adoption ended with %v, expected errNoAdoption", err)
-	}
-	requireNoError(t, c.download.Discard())
-	if tablet.mergeState(long, true); !tablet.hasValue("ancestor") || !tablet.hasValue("short") || !tablet.View().IsInexact() {
-		t.Fatalf("the versions are %q and IsInexact = %t, expected those of both branches and true", tablet.listVersions(), tablet.View().IsInexact())
-	}
-
 	long.pull(short)
-	if tablet.mergeState(long, true); tablet.View().IsInexact() {
-		t.Error("the tablet is inexact after the merge of an exact state with both branches")
-	}
 	requireEqualLines(t, tablet.name, tablet.listVersions(), long.listVersions())
 }

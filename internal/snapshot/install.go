@@ -2,58 +2,44 @@ package snapshot
 
 import (
 	"context"
-	"maps"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// describeSnapshot omits the context, ContainsStaged and DeniedUnplaced.
-func (d *Download) describeSnapshot(view *store.View) store.Snapshot {
-	target := &d.getPass().Target
+func (d *Download) describeSnapshot() (store.Snapshot, error) {
+	p := d.getPass()
+	file, err := d.openContext(p)
 	return store.Snapshot{
-		Genesis: target.Genesis, Heads: target.Heads, BlockCount: target.BlockCount, Legacy: target.Legacy, Lineage: target.Lineage,
-		AllowsInexact: d.policy.AllowsInexact, BaseEnd: d.getCoveredEnd(), HasExactLegacyCount: len(d.getPass().Target.LegacyHorizon) == 0,
-		CoveredWitness: d.coveredWitness,
-		SharedLegacy:   d.describeSharedLegacy(view), HasWholeContext: len(d.getRequestBase()) == 0,
-		Purges: target.Purges, IsListing: d.getPass().IsListing, IsOneExactState: len(d.progress.Passes) == 1 && d.areStatesExact(),
-	}
+		Genesis: p.Target.Genesis, Heads: p.Target.Heads, Purges: p.Target.Purges,
+		OmitsMarkers: d.progress.OmitsMarkers, HasEarlierTargets: d.progress.HasEarlierTargets,
+		BaseEnd: p.BaseEnd, SharedHeads: d.sharedHeads, Context: file, HasWholeContext: len(p.getContextBase()) == 0,
+	}, err
 }
 
-func (d *Download) startInstallation() (_ *store.Installation, err error) {
-	snapshot := d.describeSnapshot(d.destination.View())
-	if snapshot.Context, err = d.openContext(d.getPass()); err != nil {
-		return nil, err
-	}
-	snapshot.ContainsStaged, snapshot.DeniedUnplaced = d.listKnownLegacyBlocks(), d.deniedUnplaced
-	installation, err := d.destination.StartInstallation(snapshot)
+func (d *Download) startInstallation() (*store.Installation, error) {
+	snapshot, err := d.describeSnapshot()
 	if err != nil {
 		return nil, err
 	}
-	isShared, err := d.areCollectedPurgesShared()
-	if err != nil {
-		installation.Discard()
-		return nil, err
-	}
-	// The chunks of an earlier target keep a purged version if the current target has collected its marker.
-	if isShared && len(d.progress.Passes) == 1 {
-		installation.RecordSharedPurges()
-	}
-	return installation, nil
+	return d.destination.StartInstallation(snapshot)
 }
 
-// listKnownLegacyBlocks returns containsStaged with the format 1 heads of the target's legacy horizon.
-// A block that is staged later, here or on a node that takes this state, may have one of those as its parent.
-func (d *Download) listKnownLegacyBlocks() map[block.ID]bool {
-	isContained := make(map[block.ID]bool)
-	maps.Copy(isContained, d.containsStaged)
-	for _, head := range d.getPass().Target.LegacyHorizon {
-		if head.Dot.IsLegacy() {
-			isContained[head.ID] = true
-		}
+// makeLastStep returns the step of a complete download.
+func (d *Download) makeLastStep() (Step, error) {
+	if !d.progress.IsVerification || d.hasKeys() || d.gainedCount > 0 {
+		return Step{IsComplete: true}, nil
 	}
-	return isContained
+	snapshot, err := d.describeSnapshot()
+	view := d.destination.View()
+	if err != nil || len(snapshot.ListRivalHeads(view.Heads)) > 0 {
+		return Step{IsComplete: true}, err
+	}
+	isCountLower := snapshot.BaseEnd == view.End && d.GetTarget().BlockCount < view.BlockCount
+	return Step{Unchanged: &store.InstallResult{PeerDiffers: isCountLower || snapshot.LacksLocalHead(view.Heads)}}, nil
 }
+
+// GetBaseEnd returns the length of a prefix of the local log that the target of a complete download includes.
+func (d *Download) GetBaseEnd() uint64 { return d.getPass().BaseEnd }
 
 // mergeChunk passes a new chunk to the installation, if one runs alongside the download.
 func (d *Download) mergeChunk(chunk *Chunk) {
@@ -74,15 +60,12 @@ func (d *Download) discardInstallation() {
 	}
 }
 
-// Install merges a complete download into the destination, and returns the number of blocks that it stood in for.
+// Install merges a complete download into the destination.
 // No peer's block may have merged since the exclusive Next that completed it.
 // After store.ErrSnapshotOutdated or a storage failure, the download goes on with Next.
-func (d *Download) Install(ctx context.Context) (skippedCount uint64, err error) {
+func (d *Download) Install(ctx context.Context) (_ store.InstallResult, err error) {
 	defer d.discardInstallation()
 	if d.installation == nil {
-		if d.IsTargetOutdated() {
-			return 0, store.ErrSnapshotOutdated
-		}
 		d.installation, err = d.startInstallation()
 		if err == nil && d.destination.HasMergedRemoteFrom(d.comparedEnd) {
 			err = store.ErrSnapshotOutdated
@@ -91,7 +74,7 @@ func (d *Download) Install(ctx context.Context) (skippedCount uint64, err error)
 			err = d.visitVersions(ctx, func(version store.SnapshotVersion) (bool, error) { return true, d.installation.Add(version) })
 		}
 		if err != nil {
-			return 0, err
+			return store.InstallResult{}, err
 		}
 	}
 	return d.installation.Commit()

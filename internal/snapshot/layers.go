@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -23,7 +24,6 @@ type layers struct {
 	// Cursor is the end of the last complete chunk. It is empty after the last key.
 	Cursor  []byte
 	Partial partialKey
-	Listed  []listedInterval
 }
 
 // partialKey describes the chunks after the last layer that end within the versions of Key. They join a layer with its last version.
@@ -114,7 +114,7 @@ func (d *Download) compactLayers() error {
 		err = flush()
 	}
 	if err == nil {
-		d.progress.ChunksFile, d.progress.Layers, d.progress.Listed = number, []int64{size}, nil
+		d.progress.ChunksFile, d.progress.Layers = number, []int64{size}
 	}
 	return err
 }
@@ -163,46 +163,58 @@ func (l *layerReader) skipBelow(bound store.SnapshotVersion) (*store.SnapshotVer
 	}
 }
 
-// visitVersions calls visit for each key's versions in the newest layer that has the key, until it returns false.
-// A version's content comes from any layer that has it.
-func (d *Download) visitVersions(ctx context.Context, visit func(store.SnapshotVersion) (bool, error)) error {
-	file, err := d.openFile(d.progress.ChunksFile)
-	if err != nil {
-		return err
-	}
-	readers, offset := make([]layerReader, len(d.progress.Layers)), int64(0)
-	for i, size := range d.progress.Layers {
-		readers[i].file, offset = io.NewSectionReader(file, offset, size), offset+size
-	}
-	// bound follows every version of the last key that was visited.
-	for bound := (store.SnapshotVersion{}); ctx.Err() == nil; bound.Version.Time = block.MaxTime + 1 {
-		newest := -1
-		var key []byte
-		for i := range readers {
-			next, err := readers[i].skipBelow(bound)
-			if err != nil {
-				return err
-			}
-			if next != nil && (key == nil || bytes.Compare(next.Key, key) <= 0) {
-				newest, key = i, next.Key
-			}
-		}
-		if key == nil {
-			return nil
-		}
-		if bound.Key = key; d.progress.isVoided(key, newest) {
-			continue
-		}
-		if more, err := visitKey(readers[:newest+1], key, visit); !more || err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
+// layerCursor iterates over the keys of the layers as they were when it was opened. The newest layer that has a key has its versions.
+type layerCursor struct {
+	fileNumber int
+	readers    []layerReader
+	// key is the result of findKeyAfter, and newest the index of its layer.
+	key    []byte
+	newest int
 }
 
-// visitKey visits the versions of key in the last of readers.
-func visitKey(readers []layerReader, key []byte, visit func(store.SnapshotVersion) (bool, error)) (more bool, err error) {
-	newest, older := &readers[len(readers)-1], readers[:len(readers)-1]
+func (d *Download) openLayers() (*layerCursor, error) {
+	cursor := &layerCursor{fileNumber: d.progress.ChunksFile, readers: make([]layerReader, len(d.progress.Layers))}
+	var offset int64
+	for i, size := range d.progress.Layers {
+		file, err := d.openFile(cursor.fileNumber)
+		if err != nil {
+			return nil, err
+		}
+		cursor.readers[i].file, offset = io.NewSectionReader(file, offset, size), offset+size
+	}
+	return cursor, nil
+}
+
+// findKeyAfter returns the first key after after, or nil. The arguments of successive calls do not descend.
+func (c *layerCursor) findKeyAfter(after []byte) ([]byte, error) {
+	c.key = nil
+	for i := range c.readers {
+		next, err := c.readers[i].skipBelow(store.SnapshotVersion{Key: after, Version: block.Version{Time: block.MaxTime + 1}})
+		if err != nil {
+			return nil, err
+		}
+		if next != nil && (c.key == nil || bytes.Compare(next.Key, c.key) <= 0) {
+			c.key, c.newest = next.Key, i
+		}
+	}
+	return c.key, nil
+}
+
+// visitVersions calls visit for the versions of each key, until it returns false.
+func (d *Download) visitVersions(ctx context.Context, visit func(store.SnapshotVersion) (bool, error)) error {
+	cursor, err := d.openLayers()
+	for more := true; more && err == nil && ctx.Err() == nil; {
+		if _, err = cursor.findKeyAfter(cursor.key); cursor.key == nil || err != nil {
+			break
+		}
+		more, err = cursor.visitKey(visit)
+	}
+	return cmp.Or(err, ctx.Err())
+}
+
+// visitKey visits the versions of the current key. A version's content comes from any layer that has it.
+func (c *layerCursor) visitKey(visit func(store.SnapshotVersion) (bool, error)) (more bool, err error) {
+	newest, older, key := &c.readers[c.newest], c.readers[:c.newest], c.key
 	for more = true; more && err == nil && len(newest.versions) > 0 && bytes.Equal(newest.versions[0].Key, key); {
 		version := newest.versions[0]
 		for i := 0; i < len(older) && version.Content == nil; i++ {

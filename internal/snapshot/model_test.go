@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"crypto/sha512"
 	"errors"
 	"flag"
@@ -25,7 +26,7 @@ var (
 	seedCount = flag.Uint64("seeds", 48, "the number of seeds of TestModel")
 )
 
-// TestModel is the executable model of format 2. It applies random steps to real stores, and compares each with an oracle that has the whole DAG.
+// TestModel is the executable model of the merge. It applies random steps to real stores, and compares each with an oracle that has the whole DAG.
 func TestModel(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
@@ -75,14 +76,8 @@ type model struct {
 	random   *rand.Rand
 	members  []*member
 	keyCount int
-	// Without both, every replica must equal the oracle at all times.
-	hasLegacy, hasClones bool
-	// hasOverrides lets an operator force merges at any time, and not only once the replicas have stalled.
-	hasOverrides, hasUsedOverride bool
-	// hiddenForks are those of which a replica has taken one branch for the other. No replica is told of them.
-	hiddenForks store.Forks
-	// hasHadInexact says that some replica has been inexact.
-	hasHadInexact bool
+	// Without these, every replica must equal the oracle at all times. No replica and no check is told where they take effect.
+	hasLegacy, hasClones, hasInflation bool
 	// sharesChunks lets requests use the sender's cache, which may send more than they need.
 	sharesChunks bool
 	hasEdits     bool
@@ -95,26 +90,35 @@ type model struct {
 type member struct {
 	*replica
 	disk *faultyDisk
-	// merged is the history that the store was last seen to have. delivered has every block that it was given.
-	merged, delivered *blockSet
+	observation
 	// installing, if set, is a target that the next check may find merged, as a whole.
 	installing *blockSet
-	// downloaded is the union of the targets whose chunks that installation may have.
-	downloaded *blockSet
 	// lastLocal is the last block that this process has written. isCloned says that it is the last one of the process that this one is a clone of.
 	lastLocal *oracleBlock
 	isCloned  bool
-	// wasMisled says that model.mayBeMisled held at the last check.
-	wasMisled bool
 	backup    *diskImage
 	// senders are the open pins of the store.
 	senders  []*sender
 	transfer *transfer
 }
 
-type diskImage struct {
-	fs                *vfs.MemFS
+// observation is what the checks know about the content of a disk. Its fields are replaced, never modified.
+type observation struct {
+	// merged is the history of the heads that the store was last seen to have. delivered has every block that it was given.
 	merged, delivered *blockSet
+	// logged has the blocks that it has merged one by one.
+	logged *blockSet
+	// winners has the greatest version of each key at the last check.
+	winners map[string]block.Version
+}
+
+type diskImage struct {
+	fs *vfs.MemFS
+	observation
+}
+
+func makeEmptyImage() *diskImage {
+	return &diskImage{vfs.NewCrashableMem(), observation{merged: &blockSet{}, delivered: &blockSet{}, logged: &blockSet{}}}
 }
 
 // faultyDisk counts down the write operations until the disk is full or loses power.
@@ -150,12 +154,12 @@ func newModel(t *testing.T, seed uint64, hasEdits bool) *model {
 	random := rand.New(rand.NewPCG(seed, 0))
 	m := &model{
 		oracle: oracle{t: t, byHash: make(map[block.Hash]*oracleBlock)}, random: random, keyCount: 4 << random.IntN(5),
-		hasLegacy: seed&1 != 0, hasClones: seed&2 != 0, sharesChunks: seed&4 != 0 || hasEdits, hasEdits: hasEdits,
-		hasOverrides: seed&9 == 9, hasPurges: seed%3 != 0,
+		hasLegacy: seed&9 == 1, hasClones: seed&2 != 0, sharesChunks: seed&4 != 0 || hasEdits, hasEdits: hasEdits,
+		hasInflation: seed&9 == 9, hasPurges: seed%3 != 0,
 	}
 	for index := range 3 + random.IntN(2) {
 		m.members = append(m.members, &member{replica: &replica{t: t, name: fmt.Sprint("replica-", index)}})
-		m.restart(m.members[index], &diskImage{vfs.NewCrashableMem(), &blockSet{}, &blockSet{}})
+		m.restart(m.members[index], makeEmptyImage())
 	}
 	founder := m.members[0]
 	if !m.hasLegacy {
@@ -183,7 +187,7 @@ func (m *model) close() {
 		for _, r := range m.members {
 			if r.Store != nil {
 				view := r.View()
-				m.t.Logf("%s: %d blocks, forks %v, heads %s, lineage %x", r.name, view.End, view.Forks, formatHeads(view.Heads), view.Lineage)
+				m.t.Logf("%s: %d blocks at %d positions, heads %s", r.name, view.BlockCount, view.End, formatHeads(view.Heads))
 				for _, hole := range view.Holes {
 					m.t.Logf("  hole %v, stamp %d, heads %s", hole.Range, hole.Stamp, formatHeads(hole.Heads))
 				}
@@ -224,8 +228,9 @@ func (m *model) runStep() {
 		m.write(r, 300) // Past frontier.PrefixHeadsInterval, so that the log has prefixes besides the whole.
 	case choice < 32 && m.random.IntN(4) == 0:
 		m.addManyHeads(r)
-	case choice < 35 && m.hasLegacy:
-		m.writeLegacy(r)
+	case choice < 35:
+		m.logf("%s scans its state", r.name)
+		m.checkStateDigest(r)
 	case choice < 52:
 		m.sendBlocks(r, peer, []int{0, 0, 10, 50}[m.random.IntN(4)])
 	case choice < 82:
@@ -241,8 +246,8 @@ func (m *model) runStep() {
 		m.restart(r, m.takeImage(r))
 	case choice < 94:
 		m.logf("%s is backed up", r.name)
-		// An image of a running writer may mark a fork, which only the seeds with clones allow. A backup ends the writer.
-		if !m.hasClones || len(m.blocks)%2 == 0 {
+		// A backup ends the writer, and an image of a running node does not.
+		if len(m.blocks)%2 == 0 {
 			backup, err := r.StartBackup()
 			requireNoError(m.t, err)
 			requireNoError(m.t, backup.Close())
@@ -251,10 +256,10 @@ func (m *model) runStep() {
 		r.backup = m.takeImage(r)
 	case choice < 96 && r.backup != nil:
 		m.logf("%s is restored", r.name)
-		m.restart(r, &diskImage{r.backup.fs.CrashClone(vfs.CrashCloneCfg{}), r.backup.merged, r.backup.delivered})
+		m.restart(r, &diskImage{r.backup.fs.CrashClone(vfs.CrashCloneCfg{}), r.backup.observation})
 	case choice < 97:
 		m.logf("%s gets an empty disk", r.name)
-		m.restart(r, &diskImage{vfs.NewCrashableMem(), &blockSet{}, &blockSet{}})
+		m.restart(r, makeEmptyImage())
 	case m.hasClones && peer.lastLocal != nil:
 		m.logf("%s becomes a clone of the running %s at %s", r.name, peer.name, peer.lastLocal.Dot)
 		m.restart(r, m.takeImage(peer))
@@ -263,7 +268,7 @@ func (m *model) runStep() {
 }
 
 func (m *model) takeImage(r *member) *diskImage {
-	return &diskImage{r.disk.takeImage(), r.merged, r.delivered}
+	return &diskImage{r.disk.takeImage(), r.observation}
 }
 
 func (m *model) stop(r *member) {
@@ -284,12 +289,13 @@ func (m *model) stop(r *member) {
 
 func (m *model) restart(r *member, image *diskImage) {
 	m.stop(r)
-	r.disk, r.fs, r.merged, r.delivered = &faultyDisk{memory: image.fs}, image.fs, image.merged, image.delivered
+	r.disk, r.fs, r.observation = &faultyDisk{memory: image.fs}, image.fs, image.observation
 	r.disk.unsyncedPercent.Store(50 * m.random.Int64N(3))
 	r.disk.imageSeed.Store(m.random.Int64())
 	var err error
 	r.Store, err = store.Open(store.Options{
 		FS: r.getFS(), Directory: "data", Manual: true, MemtableEntries: 100 << m.random.IntN(6), ValueRunBytes: 8 << 10, CacheBytes: 1 << 20, Random: m.random.Uint64,
+		DigestRangeKeys: 1 << m.random.IntN(5),
 	})
 	requireNoError(m.t, err)
 	m.resumeTransfer(r)
@@ -326,7 +332,7 @@ func (m *model) write(r *member, count int) {
 	}
 	m.logf("%s writes %d blocks", r.name, count)
 	for ; count > 0 && m.canWriteAsClone(r); count -= 1 + count/8 {
-		r.lastLocal = m.makeBlock(r.merged, block.Dot{Writer: r.lastLocal.Dot.Writer, Sequence: r.lastLocal.Dot.Sequence + 1}, m.makeWrite(r))
+		r.lastLocal = m.makeBlock(r, block.Dot{Writer: r.lastLocal.Dot.Writer, Sequence: r.lastLocal.Dot.Sequence + 1}, m.makeWrite(r))
 		m.deliver(r, []*oracleBlock{r.lastLocal})
 	}
 	var writes []*store.Write
@@ -343,8 +349,9 @@ func (m *model) canWriteAsClone(r *member) bool {
 	if !r.isCloned || len(r.View().Heads) > block.MaxParents {
 		return false
 	}
-	last := r.lastLocal.Dot
-	return m.countWriters(r.merged)[last.Writer] == last.Sequence && last.Sequence < r.View().Forks.FindLimit(last.Writer)
+	entry, err := r.FindContextEntry(r.lastLocal.Dot.Writer)
+	requireNoError(m.t, err)
+	return entry.Count == r.lastLocal.Dot.Sequence
 }
 
 func (m *model) writeLocally(r *member, writes ...*store.Write) {
@@ -358,11 +365,11 @@ func (m *model) writeLocally(r *member, writes ...*store.Write) {
 	m.check(r)
 }
 
-// writeLegacy adds a format 1 block, as before the upgrade or by an import.
+// writeLegacy adds a format 1 block, as before the upgrade.
 func (m *model) writeLegacy(r *member) {
 	if view := r.View(); view.End > 0 && len(view.Heads) <= block.MaxParents {
 		m.logf("%s writes a format 1 block", r.name)
-		m.deliver(r, []*oracleBlock{m.makeBlock(r.merged, block.Dot{}, m.makeWrite(r))})
+		m.deliver(r, []*oracleBlock{m.makeBlock(r, block.Dot{}, m.makeWrite(r))})
 	}
 }
 
@@ -372,7 +379,7 @@ func (m *model) addManyHeads(r *member) {
 		return
 	}
 	m.logf("%s receives many heads", r.name)
-	first := m.makeBlock(r.merged, block.Dot{Writer: block.NewWriter(time.Time{}, m.random.Uint64()), Sequence: 1}, m.makeWrite(r))
+	first := m.makeBlock(r, block.Dot{Writer: block.NewWriter(time.Time{}, m.random.Uint64()), Sequence: 1}, m.makeWrite(r))
 	blocks := []*oracleBlock{first}
 	for range block.MaxParents + m.random.IntN(2*block.MaxParents) {
 		content := block.Block{Dot: block.Dot{Writer: block.NewWriter(time.Time{}, m.random.Uint64()), Sequence: 1}}
@@ -390,7 +397,6 @@ func (m *model) sendBlocks(r, peer *member, lossPercent int) {
 		return m.random.IntN(100) < lossPercent || r.merged.contains(b) && m.random.IntN(10) > 0
 	})
 	m.logf("%s receives %d blocks from %s", r.name, len(blocks), peer.name)
-	requireNoError(m.t, errors.Join(r.MarkForks(peer.View().Forks), r.Sync()))
 	m.deliver(r, blocks)
 }
 
@@ -399,17 +405,12 @@ func (m *model) deliver(r *member, blocks []*oracleBlock) {
 	for part := range slices.Chunk(blocks, 1+len(blocks)/8+m.random.IntN(8)) {
 		_, err := r.Ingest(buildPack(m.t, part), nil, time.Time{})
 		requireNoError(m.t, errors.Join(err, r.Sync()))
-		// A later part may mark a fork that this one has merged above.
-		m.recordHiddenForks(r, m.findViewHistory(r.View()))
 	}
 	m.check(r)
 }
 
 // purge lets any replica purge, as several relays may.
 func (m *model) purge(r *member) {
-	if r.View().IsInexact() {
-		return
-	}
 	operations, _, err := r.FindPurges(nil, m.random.Uint64N(4*r.View().End+1))
 	if requireNoError(m.t, err); len(operations) > 0 {
 		m.logf("%s purges %d keys", r.name, len(operations))
@@ -422,7 +423,7 @@ func (m *model) collectMarkers(r *member) {
 	requireNoError(m.t, err)
 	m.logf("%s collects the markers below %d", r.name, prefix.End)
 	if err = r.CollectMarkers(prefix); err == nil && m.random.IntN(2) == 0 {
-		_, err = r.RemoveMarkers(nil)
+		r.forgetSuperseded()
 	}
 	requireNoError(m.t, err)
 	m.check(r)
@@ -431,75 +432,72 @@ func (m *model) collectMarkers(r *member) {
 func (m *model) prune(r *member) {
 	position := m.random.Uint64N(2*r.View().End + 1)
 	m.logf("%s prunes below %d", r.name, position)
-	r.pruneBelow(position)
+	if r.pruneBelow(position); m.random.IntN(4) > 0 {
+		r.forgetSuperseded()
+	}
 	m.check(r)
 }
 
-// converge syncs the neighbours of a chain, without any further write, until nothing changes. An operator forces a merge only when refusals remain.
+// converge syncs the neighbours of a chain, without any further write, until nothing changes.
 func (m *model) converge() {
 	m.logf("the replicas converge")
-	var policy Policy
+	var shown []string
+	for _, r := range m.members {
+		shown = append(shown, r.listVersions()...)
+	}
 	for roundCount := 0; roundCount < 6*len(m.members); {
-		before, isRefused := m.describeViews(), false
-		previousBlockCount, previousSnapshotCount := m.countMerges()
+		before, previousSnapshotCount := m.describeViews(), m.countSnapshots()
 		for index := 1; index < len(m.members); index++ {
-			isRefused = m.sync(m.members[index], m.members[index-1], policy) || isRefused
-			isRefused = m.sync(m.members[index-1], m.members[index], policy) || isRefused
+			m.sync(m.members[index], m.members[index-1])
+			m.sync(m.members[index-1], m.members[index])
 		}
-		isStalled := m.describeViews() == before
-		if isStalled && !isRefused {
-			m.checkAgreement()
+		if m.describeViews() == before {
+			m.checkFinalState(shown)
 			return
 		}
-		policy.AllowsInexact = isStalled
 		// Staged blocks are not served, so replicas that fill each other's gaps need rounds for each gap. A block merges only once, so those end.
-		if blockCount, snapshotCount := m.countMerges(); blockCount <= previousBlockCount || snapshotCount != previousSnapshotCount {
+		if m.countSnapshots() != previousSnapshotCount {
 			roundCount++
 		}
 	}
 	m.t.Fatal("the replicas do not stop merging states")
 }
 
-func (m *model) countMerges() (blockCount, snapshotCount uint64) {
+func (m *model) countSnapshots() (snapshotCount uint64) {
 	for _, r := range m.members {
-		blockCount, snapshotCount = blockCount+r.View().End, snapshotCount+r.View().SnapshotCount
+		snapshotCount += r.View().SnapshotCount
 	}
-	return blockCount, snapshotCount
+	return snapshotCount
 }
 
 func (m *model) describeViews() (text string) {
 	for _, r := range m.members {
 		view := r.View()
-		text += fmt.Sprintln(view.Digest(), view.End, view.Forks, view.Lineage, view.StagedCount)
+		text += fmt.Sprintln(view.Digest(), view.End, view.SnapshotCount, view.StagedCount)
 	}
 	return text
 }
 
-// checkAgreement requires one state.
-// The exception is the keys of a hidden fork that no replica has found, which takes the author's own check.
-func (m *model) checkAgreement() {
-	first := m.members[0]
-	for _, r := range m.members[1:] {
-		if !first.View().Forks.Includes(m.hiddenForks) {
-			actual, expected := m.dropDoubtfulKeys(r.listVersions()), m.dropDoubtfulKeys(first.listVersions())
-			requireEqualLines(m.t, r.name+", compared with the first replica,", actual, expected)
-			continue
-		}
-		requireEqualLines(m.t, r.name+", compared with the first replica,", r.listVersions(), first.listVersions())
-		if view := r.View(); view.Digest() != first.View().Digest() || view.Lineage != first.View().Lineage {
-			m.t.Fatalf("%s and %s have equal states, and differ in their heads or lineages", r.name, first.name)
-		}
+// sync follows the syncer: blocks first, state if a head of peer is still not merged, and otherwise a verification.
+func (m *model) sync(r, peer *member) {
+	m.sendBlocks(r, peer, 0)
+	if m.checkStateDigest(r); peer.View().End > 0 {
+		m.finishTransfer(r, peer)
 	}
 }
 
-// sync follows the syncer: blocks first, and state only if a head of peer is still not merged, or if its lineage is preferred.
-func (m *model) sync(r, peer *member, policy Policy) (isRefused bool) {
-	m.sendBlocks(r, peer, 0)
-	requireNoError(m.t, r.RestoreForkedVersions())
-	hasHeads, err := r.AreMerged(store.ListRefs(peer.View().Heads))
-	if requireNoError(m.t, err); peer.View().End == 0 || hasHeads && !peer.View().Lineage.IsPreferredTo(r.View().Lineage) {
-		return false
+// makeBlock returns the block with dot that the store of r would write.
+func (m *model) makeBlock(r *member, dot block.Dot, write *store.Write) *oracleBlock {
+	content := block.Block{Dot: dot, Time: uint64(write.Now.UnixMilli()), Author: []byte(write.Author)}
+	for _, source := range write.Operations {
+		operation := block.Operation{Key: source.Key, Value: source.Value, Deleted: source.Deleted}
+		live, err := r.FindVersions(source.Key)
+		requireNoError(m.t, err)
+		for _, entry := range slices.Backward(live) {
+			operation.Supersedes, content.Time = append(operation.Supersedes, entry.Version), max(content.Time, entry.Version.Time+1)
+		}
+		content.Operations = append(content.Operations, operation)
 	}
-	policy.RequiresAdoption = hasHeads
-	return errors.Is(m.finishTransfer(r, peer, policy), store.ErrInexactMerge)
+	slices.SortFunc(content.Operations, func(a, b block.Operation) int { return bytes.Compare(a.Key, b.Key) })
+	return m.add(content, m.findBlocks(store.ListHashes(r.View().Heads)))
 }

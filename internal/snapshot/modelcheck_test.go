@@ -2,43 +2,42 @@ package snapshot
 
 import (
 	"slices"
-	"strings"
+	"testing"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
+	"github.com/norvane/dagkv/internal/store/state"
 )
+
+// hasFalseCounts reports whether a context may count a block that its store has not merged.
+func (m *model) hasFalseCounts() bool { return m.hasLegacy || m.hasClones || m.hasInflation }
 
 // check finishes the deferred work of r, and compares all that it shows with the oracle.
 func (m *model) check(r *member) {
 	r.finishMaintenance()
 	view := r.View()
 	merged := m.findViewHistory(view)
-	m.recordHiddenForks(r, merged)
-	if m.hasHadInexact = m.hasHadInexact || view.IsInexact(); view.IsInexact() && len(view.Forks) == 0 && !m.hasUsedOverride {
-		m.t.Fatalf("%s is inexact without a fork or a forced merge", r.name)
-	}
-	if isMisled := m.mayBeMisled(r); isMisled || r.wasMisled {
-		if !merged.unite(m.findDoubtfulBlocks()).includes(r.merged) {
-			m.t.Fatalf("%s has lost merged blocks outside the branches of the hidden forks", r.name)
-		}
-		if r.merged, r.wasMisled = merged, isMisled; isMisled {
-			r.installing = nil
-			m.checkState(r, view)
-			return
-		}
-		if !merged.includes(makeSet(m.readLog(r.Store, 0))) {
-			m.t.Fatalf("%s stores blocks that are not ancestors of its heads, and so will never merge them again", r.name)
-		}
-	}
 	if r.installing != nil && merged.includes(r.installing) {
 		r.merged = r.merged.unite(r.installing)
 	}
-	r.installing = nil
-	m.checkHistory(r, merged)
-	r.merged = merged
-	m.checkHeads(r, view)
-	m.checkState(r, view)
-	m.checkContext(r, view)
+	r.installing, r.logged = nil, r.logged.unite(makeSet(m.readLog(r.Store, 0)))
+	isExact := !m.hasFalseCounts() || len(view.Holes) == 0 && view.CorrectionCount == 0
+	if isExact {
+		m.checkHistory(r, merged)
+	}
+	if r.merged = merged; isExact {
+		m.checkHeads(r, view)
+		requireEqualLines(m.t, r.name, r.listVersions(), formatVersions(m.listVersions(merged), func(v oracleVersion) bool { return v.isLive }))
+	} else if invented := subtract(r.listVersions(), formatVersions(m.listVersions(makeSet(m.blocks)), nil)); len(invented) > 0 {
+		m.t.Fatalf("%s has the versions %q, which no block has written", r.name, invented)
+	}
+	pin, err := r.NewPin()
+	requireNoError(m.t, err)
+	defer pin.Close()
+	m.checkContext(r, pin)
+	previous := r.winners
+	r.winners = readWinners(m.t, pin)
+	m.requireWinners(r, previous)
 	if len(m.steps)%16 == 0 {
 		result, err := r.Verify(m.t.Context())
 		if requireNoError(m.t, err); result.ProblemCount > 0 {
@@ -47,63 +46,98 @@ func (m *model) check(r *member) {
 	}
 }
 
-// recordHiddenForks finds the forks of which r has seen both branches without marking them.
-// That takes a count in place of hashes, and so a hole.
-func (m *model) recordHiddenForks(r *member, merged *blockSet) {
-	if !m.hasClones {
-		return
-	}
-	seen := merged.unite(r.merged)
-	if r.installing != nil {
-		seen = seen.unite(r.installing, r.downloaded)
-	}
-	for _, fork := range m.findForks(seen) {
-		if r.View().Forks.Includes(store.Forks{fork}) {
-			continue
+// formatVersions returns the sorted lines of the versions for which isSelected holds, or of all if it is nil.
+func formatVersions(versions []oracleVersion, isSelected func(oracleVersion) bool) (lines []string) {
+	for _, v := range versions {
+		if isSelected == nil || isSelected(v) {
+			lines = append(lines, v.format())
 		}
-		if len(r.View().Holes) == 0 && r.installing == nil {
-			m.t.Fatalf("%s stores all its blocks, and has not marked the fork after %s", r.name, fork)
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+func readWinners(t testing.TB, pin *store.Pin) map[string]block.Version {
+	scanner, err := pin.NewScanner(nil)
+	requireNoError(t, err)
+	defer scanner.Close()
+	for winners := make(map[string]block.Version); ; {
+		key, live, err := scanner.Next()
+		if requireNoError(t, err); key == nil {
+			return winners
 		}
-		m.logf("the fork after %s is hidden from %s", fork, r.name)
-		m.hiddenForks = m.hiddenForks.Add(fork)
+		winners[string(key)] = live[0].Version
 	}
 }
 
-// mayBeMisled reports whether the state of r may take one branch of a hidden fork for the other.
-// That ends once r knows the fork and is exact.
-func (m *model) mayBeMisled(r *member) bool {
-	view := r.View()
-	return len(m.hiddenForks) > 0 && (view.IsInexact() || len(view.Holes) > 0 && !view.Forks.Includes(m.hiddenForks))
-}
-
-// findDoubtfulBlocks returns the blocks that a misled replica may lack, or show the effects of, against its heads. They are
-// the branches of the hidden forks, and the ancestors that a branch has and the start of another one lacks.
-func (m *model) findDoubtfulBlocks() *blockSet {
-	doubtful := &blockSet{}
-	for _, fork := range m.hiddenForks {
-		branches, common := &blockSet{}, makeSet(m.blocks)
-		for _, b := range m.blocks {
-			if b.Dot.Writer == fork.Writer && b.Dot.Sequence > fork.Sequence {
-				branches, common = branches.unite(b.history), common.subtract(common.subtract(b.history))
+// findPurgeLimit returns the time of the newest tombstone that any block has purged, or 0.
+func (m *model) findPurgeLimit() (limit uint64) {
+	for _, b := range m.blocks {
+		for _, operation := range b.Operations {
+			if operation.Purged {
+				limit = max(limit, operation.Supersedes[len(operation.Supersedes)-1].Time)
 			}
 		}
-		doubtful = doubtful.unite(branches.subtract(common))
 	}
-	return doubtful
+	return limit
 }
 
-// dropDoubtfulKeys removes the results of formatVersion for the keys that the blocks of findDoubtfulBlocks write.
-func (m *model) dropDoubtfulKeys(lines []string) []string {
-	isDoubtful := make(map[string]bool)
-	for _, v := range m.listVersions(m.findDoubtfulBlocks()) {
-		isDoubtful[strings.Fields(v.format())[0]] = true
+// requireWinners requires that no key of r has a lesser winner than in expected, unless a purged tombstone is at least as new.
+func (m *model) requireWinners(r *member, expected map[string]block.Version) {
+	for key, version := range expected {
+		if r.winners[key].Compare(version) < 0 && version.Time > m.findPurgeLimit() {
+			m.t.Fatalf("key %q of %s has the winner %s, expected at least %s", key, r.name, r.winners[key], version)
+		}
 	}
-	return slices.DeleteFunc(lines, func(line string) bool { return isDoubtful[strings.Fields(line)[0]] })
 }
 
-// isSuspect reports whether a context may fail to name b.
-func isSuspect(view *store.View, b *oracleBlock) bool {
-	return b.Dot.IsLegacy() || view.Forks.IsAmbiguous(b.Dot)
+// checkStateDigest requires that the cached range digests of r add up to the hashes of its live versions.
+func (m *model) checkStateDigest(r *member) {
+	actual, expected := r.scanState(), uint64(0)
+	for key := range r.winners {
+		live, err := r.FindVersions([]byte(key))
+		requireNoError(m.t, err)
+		for _, entry := range live {
+			expected += store.HashVersion([]byte(key), entry.Version)
+		}
+	}
+	if m.check(r); actual != expected {
+		m.t.Fatalf("the state digest of %s is %x, expected %x", r.name, actual, expected)
+	}
+}
+
+// checkFinalState requires one state, which has every version that a replica has merged or shown and no block has superseded,
+// and no version that a merged block has superseded. It allows the limits of docs/guarantees.md for the doubtful blocks.
+func (m *model) checkFinalState(shown []string) {
+	first, logged := m.members[0], &blockSet{}
+	for _, r := range m.members {
+		requireEqualLines(m.t, r.name+", compared with the first replica,", r.describe(), first.describe())
+		logged = logged.unite(r.logged)
+	}
+	all, doubtful, purgeLimit := m.listVersions(makeSet(m.blocks)), m.findDoubtfulBlocks(), m.findPurgeLimit()
+	isSuperseded, superseded := make(map[versionID]bool), make(map[string][]block.Version)
+	for _, v := range all {
+		for _, version := range v.operation.Supersedes {
+			id := versionID{v.key, version}
+			if _, isListed := isSuperseded[id]; !isListed {
+				superseded[v.key] = append(superseded[v.key], version)
+			}
+			isSuperseded[id] = isSuperseded[id] || logged.contains(v.origin)
+		}
+	}
+	actual := first.listVersions()
+	for _, v := range all {
+		_, isShown := slices.BinarySearch(actual, v.format())
+		isLost := !isShown && v.isLive && (logged.contains(v.origin) || slices.Contains(shown, v.format()))
+		if !isLost && (!isShown || !isSuperseded[v.versionID]) {
+			continue
+		}
+		later := slices.DeleteFunc(slices.Clone(superseded[v.key]), func(other block.Version) bool { return other.Compare(v.version) <= 0 })
+		isBeyondNames := len(later) >= state.KeptNameCount && first.winners[v.key].Compare(v.version) > 0
+		if !m.hasInflation && !doubtful.contains(v.origin) || !isBeyondNames && v.version.Time > purgeLimit {
+			m.t.Fatalf("isLost = %t and isShown = %t for version %s, which has %d later superseded versions", isLost, isShown, v.format(), len(later))
+		}
+	}
 }
 
 func (m *model) checkHistory(r *member, merged *blockSet) {
@@ -111,16 +145,6 @@ func (m *model) checkHistory(r *member, merged *blockSet) {
 	mergeable := m.findMergeable(available)
 	if !merged.includes(r.merged) || !mergeable.includes(merged) {
 		m.t.Fatalf("%s has lost merged blocks, or merged some above a gap", r.name)
-	}
-	if forks := m.findForks(merged); !view.Forks.Includes(forks) || !m.hasClones && len(view.Forks) > 0 {
-		m.t.Fatalf("%s has the forks %v, expected %v", r.name, view.Forks, forks)
-	}
-	// A replica that was inexact may have counted a head or a version of an earlier hole as a block.
-	if count := uint64(len(slices.Collect(m.iterate(merged)))); view.End < count && !view.IsInexact() || view.End > count && !m.hasHadInexact {
-		m.t.Fatalf("%s counts %d merged blocks, expected %d", r.name, view.End, count)
-	}
-	if (m.hasLegacy || m.hasClones) && len(view.Holes) > 0 {
-		return // It may have dropped blocks that it could not tell from those of a hole.
 	}
 	mergedCount, stagedCount := len(slices.Collect(m.iterate(mergeable))), len(slices.Collect(m.iterate(available.subtract(mergeable))))
 	if !merged.includes(mergeable) || view.End != uint64(mergedCount) || view.StagedCount != uint64(stagedCount) || (stagedCount == 0) != (view.MissingCount == 0) {
@@ -132,55 +156,34 @@ func (m *model) checkHistory(r *member, merged *blockSet) {
 func (m *model) checkHeads(r *member, view *store.View) {
 	expected, heads := makeSet(m.listHeads(r.merged)), m.findBlocks(store.ListHashes(view.Heads))
 	for index, head := range heads {
-		if !expected.contains(head) && (!view.IsInexact() || !isSuspect(view, head)) || slices.Index(heads, head) != index {
+		if !expected.contains(head) || slices.Index(heads, head) != index {
 			m.t.Fatalf("%s has the head %s, which has a merged child or is repeated", r.name, head.Dot)
 		}
 	}
 }
 
-// checkState requires every live version. Only an inexact replica may have a superseded one, and only of a suspect block.
-func (m *model) checkState(r *member, view *store.View) {
-	actual := r.listVersions()
-	var expected []string
-	for _, v := range m.listVersions(r.merged) {
-		if v.isLive || view.IsInexact() && isSuspect(view, v.origin) && slices.Contains(actual, v.format()) {
-			expected = append(expected, v.format())
-		}
-	}
-	if slices.Sort(expected); m.mayBeMisled(r) {
-		actual, expected = m.dropDoubtfulKeys(actual), m.dropDoubtfulKeys(expected)
-	}
-	requireEqualLines(m.t, r.name, actual, expected)
-}
-
-func (m *model) checkContext(r *member, view *store.View) {
-	pin, err := r.NewPin()
-	requireNoError(m.t, err)
-	defer pin.Close()
-	expected, isNamed := m.countWriters(r.merged), make(map[block.Writer]bool)
-	for b := range m.iterate(r.merged) {
-		isNamed[block.NewSingleWriter(b.link.Hash.ID().HashPrefix())] = true
-	}
+func (m *model) checkContext(r *member, pin *store.Pin) {
+	expected, blockCount := m.countWriters(r.merged), uint64(0)
 	requireNoError(m.t, pin.VisitContext(0, func(entry store.ContextEntry) bool {
-		limit := view.Forks.FindLimit(entry.Writer)
-		if !isNamed[entry.Writer] && min(entry.Count, limit) != min(expected[entry.Writer], limit) || entry.Writer.IsSingle() && !isNamed[entry.Writer] {
+		if blockCount += entry.Count; entry.Count != expected[entry.Writer] && !m.hasFalseCounts() {
 			m.t.Errorf("%s has the context entry %+v, expected the count %d", r.name, entry, expected[entry.Writer])
 		}
 		delete(expected, entry.Writer)
 		return true
 	}))
-	for writer := range expected {
-		if view.Forks.FindLimit(writer) > 0 {
-			m.t.Fatalf("the context of %s lacks writer %x", r.name, writer)
-		}
+	if blockCount != pin.View.BlockCount {
+		m.t.Fatalf("%s has the BlockCount %d, expected the sum %d of its context", r.name, pin.View.BlockCount, blockCount)
+	}
+	if m.hasFalseCounts() {
+		return
+	}
+	if len(expected) > 0 {
+		m.t.Fatalf("the context of %s lacks the counts %v", r.name, expected)
 	}
 	for range min(8, len(m.blocks)) {
 		b := m.blocks[m.random.IntN(len(m.blocks))]
-		if !view.Forks.Includes(m.findForks(r.merged.unite(b.history))) {
-			continue
-		}
 		isMerged, err := r.IsMerged(b.link.Ref())
-		if requireNoError(m.t, err); isMerged != r.merged.contains(b) && (isMerged || !b.Dot.IsLegacy() && !view.IsInexact()) {
+		if requireNoError(m.t, err); isMerged != r.merged.contains(b) {
 			m.t.Fatalf("IsMerged of block %s is %v on %s", b.Dot, isMerged, r.name)
 		}
 	}

@@ -41,7 +41,10 @@ func (m *model) advanceTransfer(r, peer *member) {
 		return
 	}
 	c := m.connect(r, peer, m.random.IntN(2) == 0)
-	c.download.SetPolicy(Policy{AllowsInexact: m.hasOverrides && m.random.IntN(4) == 0})
+	if m.hasInflation && m.random.IntN(6) == 0 {
+		m.logf("the context is inflated")
+		c.inflateContext(1 + m.random.Uint64N(5))
+	}
 	c.remainingChunks = []int{1, 3, 10, math.MaxInt}[m.random.IntN(4)]
 	messageCount := m.random.IntN(40)
 	c.onMessage = func(int) error {
@@ -58,7 +61,7 @@ func (m *model) advanceTransfer(r, peer *member) {
 		m.logf("%s will lose power", r.name)
 		r.disk.untilPowerLoss.Store(1 + m.random.Int64N(80))
 	}
-	before := diskImage{merged: r.merged, delivered: r.delivered}
+	before := diskImage{observation: r.observation}
 	_ = m.runConnection(r, c) // It has checked the error.
 	if before.fs = r.disk.image.Load(); before.fs != nil {
 		r.installing = m.findViewHistory(c.pin.View)
@@ -75,10 +78,8 @@ func (m *model) pruneDuringTransfer() {
 	if m.write(peer, []int{1, 4, 300}[m.random.IntN(3)]); peer.View().End == 0 {
 		return
 	}
-	policy := Policy{AllowsInexact: m.hasOverrides}
 	runExclusively := func(chunkCount int) error {
 		c := m.connect(r, peer, true)
-		c.download.SetPolicy(policy)
 		c.isExclusive, c.remainingChunks = true, chunkCount
 		return m.runConnection(r, c)
 	}
@@ -91,14 +92,14 @@ func (m *model) pruneDuringTransfer() {
 			m.collectMarkers(r)
 		}
 		if m.random.IntN(4) > 0 {
-			m.sync(third, r, policy)
+			m.sync(third, r)
 			m.confirmWrites(r, third)
 		}
 		m.prune(r)
 	}
 	if runExclusively(math.MaxInt) == nil && third.View().End > 0 {
 		m.write(third, 1+m.random.IntN(4))
-		_ = m.finishTransfer(r, third, policy) // It has checked the error.
+		m.finishTransfer(r, third)
 	}
 }
 
@@ -112,42 +113,43 @@ func (m *model) confirmWrites(r, peer *member) {
 	}
 }
 
-// finishTransfer returns nil once r has installed the state of peer, or the error of a refusal.
-func (m *model) finishTransfer(r, peer *member, policy Policy) error {
-	// Each side may know a fork that the other lacks, and their contexts may show another.
-	for range 6 {
-		c := m.connect(r, peer, false)
-		c.download.SetPolicy(policy)
-		if err := m.runConnection(r, c); err == nil || isRefusal(err) {
-			return err
+// finishTransfer returns once r has installed or verified the state of peer.
+func (m *model) finishTransfer(r, peer *member) {
+	for range 3 {
+		if m.runConnection(r, m.connect(r, peer, false)) == nil {
+			return
 		}
 	}
 	m.t.Fatalf("%s cannot finish a download from %s", r.name, peer.name)
-	return nil
-}
-
-func isRefusal(err error) bool {
-	return errors.Is(err, store.ErrInexactMerge) || errors.Is(err, errNoAdoption)
 }
 
 func (m *model) connect(r, peer *member, prefersLastSender bool) *connection {
-	if r.transfer == nil {
-		d, err := Start(r.getFS(), downloadDirectory, r.Store)
-		requireNoError(m.t, err)
-		r.transfer = &transfer{download: d, received: make(map[string][]store.SnapshotVersion)}
-	}
 	t := r.transfer
-	isReused := prefersLastSender && t.peer != nil && slices.Contains(t.peer.senders, t.sender)
+	isReused := t != nil && prefersLastSender && t.peer != nil && slices.Contains(t.peer.senders, t.sender)
+	var source *sender
 	if isReused {
-		peer = t.peer
-	}
-	if !isReused || !t.sender.pin.View.Forks.Includes(r.View().Forks) {
-		requireNoError(m.t, errors.Join(peer.MarkForks(r.View().Forks), peer.Sync()))
+		peer, source = t.peer, t.sender
+	} else {
 		pin, err := peer.NewPin()
 		requireNoError(m.t, err)
-		t.peer, t.sender = peer, &sender{peer.Store, pin, NewCache(vfs.NewMem(), "cache", testChunkBytes)}
-		peer.senders = append(peer.senders, t.sender)
+		source = &sender{peer.Store, pin, NewCache(vfs.NewMem(), "cache", testChunkBytes)}
+		peer.senders = append(peer.senders, source)
 	}
+	hasHeads, err := r.AreMerged(store.ListRefs(source.pin.View.Heads))
+	if requireNoError(m.t, err); t != nil && hasHeads != t.download.IsVerification() {
+		requireNoError(m.t, t.download.Discard())
+		t = nil
+	}
+	if t == nil {
+		start := Start
+		if hasHeads {
+			start = StartVerification
+		}
+		d, err := start(r.getFS(), downloadDirectory, r.Store)
+		requireNoError(m.t, err)
+		t = &transfer{download: d, received: make(map[string][]store.SnapshotVersion)}
+	}
+	r.transfer, t.peer, t.sender = t, peer, source
 	c := t.sender.connect(t.download)
 	c.isExclusive, c.onChunk = m.random.IntN(2) == 0, func(chunk *Chunk) error { return m.checkChunk(t, chunk) }
 	if !m.sharesChunks {
@@ -156,28 +158,18 @@ func (m *model) connect(r, peer *member, prefersLastSender bool) *connection {
 	if m.hasEdits {
 		c.isPlain = m.random.IntN(8) == 0
 	}
-	m.logf("%s takes state from %s: isReused %v, isExclusive %v", r.name, peer.name, isReused, c.isExclusive)
+	m.logf("%s takes state from %s: isReused %v, isExclusive %v, isVerification %v", r.name, peer.name, isReused, c.isExclusive, hasHeads)
 	return c
 }
 
 // runConnection returns nil if it has installed the download.
 func (m *model) runConnection(r *member, c *connection) error {
 	target := m.findViewHistory(c.pin.View)
-	m.hasUsedOverride = m.hasUsedOverride || c.download.policy.AllowsInexact
 	maps.DeleteFunc(r.transfer.received, func(_ string, versions []store.SnapshotVersion) bool {
 		return slices.ContainsFunc(versions, func(version store.SnapshotVersion) bool {
 			return !slices.ContainsFunc(m.blocks, func(b *oracleBlock) bool { return b.Dot == version.Dot && target.contains(b) })
 		})
 	})
-	if !c.download.hasKeys() || r.downloaded == nil {
-		r.downloaded = &blockSet{}
-	}
-	r.downloaded = r.downloaded.unite(target)
-	for _, p := range c.download.progress.Passes {
-		for _, head := range p.Target.Heads {
-			r.downloaded = r.downloaded.unite(m.byHash[head.Hash].history)
-		}
-	}
 	err := c.run()
 	if err == nil && m.random.IntN(4) == 0 && c.remainingChunks < 100 {
 		err = errDisconnected
@@ -188,8 +180,12 @@ func (m *model) runConnection(r *member, c *connection) error {
 	}
 	if err == nil {
 		r.installing = target
-		m.recordHiddenForks(r, r.merged)
-		_, err = c.download.Install(context.Background())
+		var result store.InstallResult
+		if result, err = c.download.Install(context.Background()); !m.hasFalseCounts() && (result.HasRepaired || result.PeerDiffers || result.HasSkippedVersion) {
+			m.t.Fatalf("Install of %s = %+v, expected no difference without a fault", r.name, result)
+		}
+	} else if errors.Is(err, errUnchanged) {
+		err = nil
 	} else if m.random.IntN(4) > 0 {
 		err = errors.Join(err, c.download.Save())
 	}
@@ -208,16 +204,14 @@ func (m *model) runConnection(r *member, c *connection) error {
 	if errors.Is(err, store.ErrPruned) && c.pin.View.GetPrunedEnd() < c.source.View().GetPrunedEnd() {
 		r.transfer.sender, err = nil, errDisconnected
 	}
-	if errors.Is(err, store.ErrInexactMerge) && (!m.hasLegacy || len(r.View().Holes)+len(c.source.View().Holes) == 0) {
-		m.t.Fatalf("%s refuses a merge, and neither side has format 1 blocks in a hole", r.name)
-	}
 	// The syncer discards such a download. A filter of one branch of a hidden fork has covered a version of the other.
-	lacksContent := errors.Is(err, store.ErrMissingContent) && !r.View().Forks.Includes(m.hiddenForks)
-	isExpected := isRefusal(err) || lacksContent || errors.Is(err, errDisconnected) || errors.Is(err, errReopen) ||
+	lacksContent := errors.Is(err, store.ErrMissingContent) && m.hasFalseCounts()
+	isExpected := lacksContent || errors.Is(err, errDisconnected) || errors.Is(err, errReopen) ||
 		errors.Is(err, store.ErrSnapshotOutdated)
 	if err != nil && !isExpected && (!r.transfer.hasFilledDisk || !errors.Is(err, syscall.ENOSPC)) {
 		m.t.Fatal(err)
 	}
+	isVerified := err == nil && c.download.progress.IsVerified
 	if err == nil || lacksContent {
 		requireNoError(m.t, c.download.Discard())
 		r.transfer = nil
@@ -225,10 +219,10 @@ func (m *model) runConnection(r *member, c *connection) error {
 		clear(r.transfer.received) // The last chunk may not have been stored.
 	}
 	m.check(r)
-	if m.mayBeMisled(r) {
-		target = target.subtract(m.findDoubtfulBlocks())
+	if isVerified {
+		m.requireWinners(r, readWinners(m.t, c.pin))
 	}
-	if err == nil && !r.merged.includes(target) {
+	if err == nil && !m.hasFalseCounts() && !r.merged.includes(target) {
 		m.t.Fatalf("%s lacks blocks of the target that it has installed", r.name)
 	}
 	return err
@@ -236,7 +230,7 @@ func (m *model) runConnection(r *member, c *connection) error {
 
 // checkChunk requires that no key arrives twice with the same versions, unless it is listed.
 func (m *model) checkChunk(t *transfer, chunk *Chunk) error {
-	if m.sharesChunks || m.hasLegacy || m.hasClones || chunk.Target != nil || t.download.request.Keys != nil {
+	if m.sharesChunks || m.hasFalseCounts() || chunk.Target != nil || t.download.request.Keys != nil || t.download.request.IsListing {
 		return nil
 	}
 	keys := make(map[string][]store.SnapshotVersion)
@@ -250,9 +244,6 @@ func (m *model) checkChunk(t *transfer, chunk *Chunk) error {
 		return nil
 	}
 	for key, versions := range keys {
-		if t.repeatsListing(versions[0].Key) {
-			continue
-		}
 		if slices.EqualFunc(versions, t.received[key], func(a, b store.SnapshotVersion) bool { return a.Version == b.Version }) && !t.isUndescribed(versions) {
 			live, _ := t.sender.source.FindVersions([]byte(key))
 			return fmt.Errorf("key %q arrived again without a change: the sender has %+v, and the request is %+v", key, live, t.download.request)
@@ -260,13 +251,6 @@ func (m *model) checkChunk(t *transfer, chunk *Chunk) error {
 	}
 	maps.Copy(t.received, keys)
 	return nil
-}
-
-// repeatsListing reports whether the range of key is listed again, since its target and the current one differ in purges without a marker.
-func (t *transfer) repeatsListing(key []byte) bool {
-	d := t.download
-	index := slices.IndexFunc(d.progress.Ranges, func(r keyRange) bool { return r.contains(key) })
-	return d.request.IsListing && d.getPass().RepeatsListing[d.progress.Ranges[index].Pass]
 }
 
 // isUndescribed reports whether a filter cannot cover one of versions. An earlier target's count
@@ -279,4 +263,14 @@ func (t *transfer) isUndescribed(versions []store.SnapshotVersion) bool {
 		mine, _ := d.destination.FindContextEntry(version.Dot.Writer)
 		return entry.Count == 0 && mine.Count >= version.Dot.Sequence
 	})
+}
+
+// inflateContext makes the sender count excessCount further blocks of each writer that it sends.
+func (c *connection) inflateContext(excessCount uint64) {
+	c.onChunk = func(chunk *Chunk) error {
+		for i := 0; chunk.context != nil && i < len(chunk.context.entries); i++ {
+			chunk.context.entries[i].Count += excessCount
+		}
+		return nil
+	}
 }

@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"bytes"
 	"iter"
 	"math/big"
 	"slices"
@@ -184,34 +183,25 @@ func (o *oracle) listVersions(history *blockSet) (versions []oracleVersion) {
 	return versions
 }
 
-// makeBlock returns the block that a store with history would write for operations.
-func (o *oracle) makeBlock(history *blockSet, dot block.Dot, write *store.Write) *oracleBlock {
-	content := block.Block{Dot: dot, Time: uint64(write.Now.UnixMilli()), Author: []byte(write.Author)}
-	versions := o.listVersions(history)
-	for _, source := range write.Operations {
-		operation := block.Operation{Key: source.Key, Value: source.Value, Deleted: source.Deleted}
-		for _, v := range versions {
-			if v.isLive && v.key == string(source.Key) {
-				operation.Supersedes, content.Time = append(operation.Supersedes, v.version), max(content.Time, v.version.Time+1)
+// findDoubtfulBlocks returns the blocks that a count may cover although they are not merged: those with the zero dot,
+// the branches of each writer that has given one dot to two blocks, and the ancestors that only some of its branches have.
+func (o *oracle) findDoubtfulBlocks() *blockSet {
+	doubtful, isUsed := &blockSet{}, make(map[block.Dot]bool)
+	for _, repeated := range o.blocks {
+		if repeated.Dot.IsLegacy() {
+			doubtful = doubtful.unite(makeSet([]*oracleBlock{repeated}))
+		} else if isUsed[repeated.Dot] {
+			branches, common := &blockSet{}, makeSet(o.blocks)
+			for _, b := range o.blocks {
+				if b.Dot.Writer == repeated.Dot.Writer && b.Dot.Sequence >= repeated.Dot.Sequence {
+					branches, common = branches.unite(b.history), common.subtract(common.subtract(b.history))
+				}
 			}
+			doubtful = doubtful.unite(branches.subtract(common))
 		}
-		slices.SortFunc(operation.Supersedes, block.Version.Compare)
-		content.Operations = append(content.Operations, operation)
+		isUsed[repeated.Dot] = true
 	}
-	slices.SortFunc(content.Operations, func(a, b block.Operation) int { return bytes.Compare(a.Key, b.Key) })
-	return o.add(content, o.listHeads(history))
-}
-
-// findForks returns the last unambiguous dot of each writer that has given one dot to two blocks of set.
-func (o *oracle) findForks(set *blockSet) (forks store.Forks) {
-	isUsed := make(map[block.Dot]bool)
-	for b := range o.iterate(set) {
-		if isUsed[b.Dot] && !b.Dot.IsLegacy() {
-			forks = forks.Add(block.Dot{Writer: b.Dot.Writer, Sequence: b.Dot.Sequence - 1})
-		}
-		isUsed[b.Dot] = true
-	}
-	return forks
+	return doubtful
 }
 
 // countWriters returns the highest sequence number of each writer in set.

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync"
 
@@ -17,15 +18,16 @@ import (
 const maxScannedKeys = 64 << 10
 
 // Producer streams one request from a pinned view. A version that it cannot read
-// fails the request, since the receiver would take its absence for its removal.
+// fails the request, since the receiver would count its block without having it.
 type Producer struct {
 	source *store.Store
 	pin    *store.Pin
 	base   *dag.Ancestors
 	// remaining is the request without the chunks that have been started.
 	remaining Request
-	// scanner, if set, has passed the keys up to scannedKey.
+	// scanner, if set, has passed the keys up to scannedKey. names is set with it.
 	scanner    *store.Scanner
+	names      *store.NameReader
 	scannedKey []byte
 	// queue has the chunks that are started and not yet returned. isScanned says that the last is among them.
 	queue     []pendingChunk
@@ -36,8 +38,8 @@ type Producer struct {
 	cache *Cache
 	// bases, if set, are those of the request's edits.
 	bases *baseIndex
-	// overlapKeyCounts has the number of keys that admitOverlapKey has admitted for each block.
-	overlapKeyCounts map[block.Dot]int
+	// sentNames is the result of readNames.
+	sentNames store.NameSet
 }
 
 // pendingChunk waits for a chunk's encoding.
@@ -50,7 +52,7 @@ func NewProducer(source *store.Store, pin *store.Pin, cache *Cache, request Requ
 		return nil, err
 	}
 	p := &Producer{source: source, pin: pin, cache: cache, base: base, remaining: request}
-	if request.AcceptsEdits && !request.IsListing && base.IsExact && request.Filter == nil && !request.NeedsPlain {
+	if request.AcceptsEdits && !request.OmitsMarkers && base.IsExact && request.Filter == nil && !request.NeedsPlain {
 		p.bases = cache.findBaseIndex(source, base.Floor(), pin.View.End)
 	}
 	return p, nil
@@ -70,6 +72,10 @@ func (p *Producer) Next(sizeLimit, readAheadCount int) (encoded []byte, isLast b
 	sizeLimit = min(sizeLimit, p.cache.chunkBytes)
 	if p.remaining.IsContext {
 		return p.scanContext(sizeLimit)
+	}
+	if p.remaining.IsDigests {
+		digests, err := p.pin.ReadRangeDigests(p.remaining.After, maxDigestRanges)
+		return encodeDigests(p.remaining.After, digests), true, err
 	}
 	if r := &p.remaining; !p.base.IsExact && len(r.Base) > 0 && r.Filter == nil {
 		return appendDigest(codec.AppendUints(nil, Format, kindNeedsFilter)), true, nil
@@ -110,11 +116,26 @@ func (p *Producer) scanContext(sizeLimit int) (encoded []byte, isLast bool, err 
 }
 
 func (p *Producer) isInBase(entry store.Entry) bool {
-	if p.remaining.Keys != nil {
-		return p.remaining.IsListing
+	return p.remaining.Keys == nil && (p.base.Contains(entry.Position) || p.remaining.Filter.covers(entry.Dot))
+}
+
+// selectEntries returns the versions and markers of a key that the request needs, or none if it has not changed.
+// Superseding a version writes a new one or a marker, so a key with none outside the base is unchanged.
+func (p *Producer) selectEntries(key []byte, entries []store.Entry, isInBase func(store.Entry) bool) []store.Entry {
+	r := &p.remaining
+	isUnchanged := func() bool {
+		return r.SkipThrough == block.Version{} && !slices.ContainsFunc(entries, func(entry store.Entry) bool { return !isInBase(entry) })
 	}
-	// A filter follows from the target's context, which may not name an ambiguous block.
-	return p.base.Contains(entry.Position) || !p.pin.View.Forks.IsAmbiguous(entry.Dot) && p.remaining.Filter.covers(entry.Dot)
+	if isUnchanged() {
+		return nil
+	}
+	entries, _ = store.RemoveNamed(entries, func(version block.Version) bool { return p.names.IsNamed(key, version) })
+	if r.OmitsMarkers || r.IsListing {
+		if entries = slices.DeleteFunc(entries, func(entry store.Entry) bool { return entry.Purged }); isUnchanged() {
+			return nil
+		}
+	}
+	return entries
 }
 
 // startOwnChunk returns the chunk at the start of interval, and the interval of its complete keys.
@@ -157,14 +178,36 @@ func startEncoding(builder *chunkBuilder, encode func() []byte) (interval Interv
 }
 
 func (p *Producer) seekScanner(after []byte) (err error) {
-	if p.scanner == nil || !bytes.Equal(p.scannedKey, after) {
-		p.closeScanner()
-		p.scannedKey = append(p.scannedKey[:0], after...)
-		if p.scanner, err = p.pin.NewScanner(after); err == nil {
-			p.scanner.IncludeMarkers(p.pin.View.Purges.CollectedEnd)
-		}
+	if p.scanner != nil && bytes.Equal(p.scannedKey, after) {
+		return nil
 	}
-	return err
+	p.closeScanner()
+	if p.names, err = p.pin.NewNameReader(); err != nil {
+		return err
+	}
+	if p.scanner, err = p.pin.NewScanner(after); err != nil {
+		return errors.Join(err, p.names.Close())
+	}
+	p.scannedKey = append(p.scannedKey[:0], after...)
+	p.scanner.IncludeMarkers(p.pin.View.Purges.CollectedEnd)
+	return nil
+}
+
+// readNextKey seeks to the next listed key, if there are any.
+func (p *Producer) readNextKey() ([]byte, []store.Entry, error) {
+	if rest := p.listRemainingKeys(); len(rest) > 0 {
+		p.scanner.SkipBelow(rest[0])
+	}
+	return p.scanner.Next()
+}
+
+// listRemainingKeys returns the listed keys after scannedKey.
+func (p *Producer) listRemainingKeys() [][]byte {
+	first, found := slices.BinarySearchFunc(p.remaining.Keys, p.scannedKey, bytes.Compare)
+	if found {
+		first++
+	}
+	return p.remaining.Keys[first:]
 }
 
 // scanChunk collects the changed keys at the start of interval. bases may be nil.
@@ -182,14 +225,15 @@ func (p *Producer) scanChunk(interval Interval, sizeLimit int, isOmitted func(st
 		return isInBase
 	}
 	for scanned := 1; ; scanned++ {
-		key, live, err := p.scanner.Next()
+		key, live, err := p.readNextKey()
 		if err != nil || key == nil || !interval.contains(key) {
 			p.addAbsentKeys(builder, nil)
 			p.closeScanner()
 			return builder, err
 		}
 		isFull, continuesKey := scanned >= maxScannedKeys, p.remaining.SkipThrough != block.Version{}
-		if live = p.selectEntries(live, isInBase); p.addAbsentKeys(builder, key) && len(live) > 0 {
+		isRequested := p.addAbsentKeys(builder, key)
+		if live = p.selectEntries(key, live, isInBase); isRequested && (len(live) > 0 || p.remaining.Keys != nil) {
 			first := len(builder.dots)
 			if err := p.addKey(builder, key, live, sizeLimit, isInBase); err != nil {
 				return nil, err
@@ -213,36 +257,40 @@ func (p *Producer) scanChunk(interval Interval, sizeLimit int, isOmitted func(st
 
 // addAbsentKeys adds the listed keys before key, or all if that is nil, without versions. It reports whether key may be sent.
 func (p *Producer) addAbsentKeys(builder *chunkBuilder, key []byte) bool {
-	listed := p.remaining.Keys
-	first, found := slices.BinarySearchFunc(listed, p.scannedKey, bytes.Compare)
-	if found {
-		first++
-	}
-	for _, listedKey := range listed[first:] {
+	for _, listedKey := range p.listRemainingKeys() {
 		if comparison := bytes.Compare(listedKey, key); key != nil && comparison >= 0 {
 			return comparison == 0
 		}
 		builder.addVersion(store.SnapshotVersion{Key: listedKey})
 		p.scannedKey = append(p.scannedKey[:0], listedKey...)
 	}
-	return listed == nil
+	return p.remaining.Keys == nil
 }
 
 // addKey makes the chunk partial if the versions of key alone fill it.
 func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry, sizeLimit int, isInBase func(store.Entry) bool) error {
+	if p.remaining.IsListing || len(live) == 0 {
+		listKey(builder, key, live)
+		return p.names.GetError()
+	}
+	var held []store.Name
+	if index, found := slices.BinarySearchFunc(p.remaining.Keys, key, bytes.Compare); found && p.remaining.HeldNames != nil {
+		held = p.remaining.HeldNames[index]
+	}
 	startSize, startCount := builder.computeSize(), len(builder.dots)
-	for _, entry := range slices.Backward(live) {
+	for index, entry := range slices.Backward(live) {
 		if entry.Version.Compare(p.remaining.SkipThrough) <= 0 {
 			continue
 		}
 		if builder.computeSize()-startSize >= sizeLimit || len(builder.dots)-startCount >= maxChunkVersions/2 {
 			builder.isPartial = true
-			return nil
+			break
 		}
-		version := store.SnapshotVersion{Key: key, Version: entry.Version, Dot: entry.Dot, Deleted: entry.Deleted}
-		if entry.Purged {
-			version = store.MakeSnapshotMarker(key, entry)
-		} else if !isInBase(entry) {
+		version := store.MakeSnapshotVersion(key, entry)
+		if index == 0 {
+			version.Names = p.readNames(key, held)
+		}
+		if !entry.Purged && !isInBase(entry) && !slices.Contains(held, store.MakeName(entry.Version)) {
 			content, err := p.scanner.ReadContent(entry)
 			if err != nil {
 				return err
@@ -256,12 +304,24 @@ func (p *Producer) addKey(builder *chunkBuilder, key []byte, live []store.Entry,
 		}
 		builder.addVersion(version)
 	}
-	return nil
+	return p.names.GetError()
+}
+
+// listKey adds only the versions of key, or the zero version if it has none. A listing has no partial key,
+// so a version that no replica has stands for over maxListedVersions. The receiver then requests the key whole.
+func listKey(builder *chunkBuilder, key []byte, live []store.Entry) {
+	const maxListedVersions = 4096
+	if len(live) == 0 || len(live) > maxListedVersions {
+		live = []store.Entry{{Version: block.Version{HashPrefix: uint64(len(live))}}}
+	}
+	for _, entry := range slices.Backward(live) {
+		builder.addVersion(store.SnapshotVersion{Key: key, Version: entry.Version})
+	}
 }
 
 func (p *Producer) closeScanner() {
 	if p.scanner != nil {
-		_ = p.scanner.Close() // A failed read has been reported, or repeated from the log.
+		_, _ = p.scanner.Close(), p.names.Close() // A failed read has been reported, or repeated from the log.
 		p.scanner = nil
 	}
 }

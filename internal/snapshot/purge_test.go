@@ -39,8 +39,7 @@ func (r *replica) collectAll() {
 	r.t.Helper()
 	prefix, err := r.ReadPrefix(r.View().End)
 	requireNoError(r.t, errors.Join(err, r.CollectMarkers(prefix)))
-	_, err = r.RemoveMarkers(nil)
-	requireNoError(r.t, err)
+	r.forgetSuperseded()
 }
 
 func (r *replica) clone(name string) *replica {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/store"
 )
 
 // These limits keep a request within one message.
@@ -29,25 +30,24 @@ type Request struct {
 	SkipThrough block.Version
 	// Filter, if set, adds to Base.
 	Filter *Filter
-	// Keys, if any, are the only keys to send, in ascending order. They are sent whole, changed or not. With IsListing their contents may be omitted.
+	// Keys, if any, are the only keys to send, in ascending order. They are sent whole, changed or not.
 	Keys [][]byte
+	// HeldNames has, for each of Keys, the names of the receiver's versions. The sender omits their contents, and says which it has superseded.
+	HeldNames [][]store.Name
 	// AcceptsEdits says that the receiver's store has the values that were live at Base, unless it has superseded them.
 	AcceptsEdits bool
-	// IsListing asks for every live version of Interval, changed or not, and for no marker; see listing.go.
-	IsListing bool
+	// IsListing asks for the live versions of Interval or Keys, changed or not, and for nothing else about them.
+	// IsDigests asks for one chunk of range digests after After. See verify.go.
+	IsListing, IsDigests bool
+	// OmitsMarkers excludes the markers of purges.
+	OmitsMarkers bool
 	// NeedsPlain excludes compact chunks.
 	NeedsPlain bool
-
-	// isForMarkers, which is not sent, says that Keys are samples of which the target may have a marker.
-	isForMarkers bool
 }
 
-// isForSamples reports whether r is a result of Download.requestSamples that asks for no marker.
-func (r *Request) isForSamples() bool { return r.IsListing && r.Keys != nil }
-
-// allowsSharing reports whether the next chunk depends only on Base, Interval and IsListing.
+// allowsSharing reports whether the next chunk depends only on Base, Interval and OmitsMarkers.
 func (r *Request) allowsSharing() bool {
-	return r.Filter == nil && r.Keys == nil && !r.NeedsPlain && r.SkipThrough == block.Version{}
+	return r.Filter == nil && r.Keys == nil && !r.IsListing && !r.NeedsPlain && r.SkipThrough == block.Version{}
 }
 
 // Filter describes a history by its difference to the target's context. It serves
@@ -56,58 +56,27 @@ type Filter struct {
 	// Behind has the history's count of each writer below End in which it is behind the target.
 	Behind []block.Dot
 	// Of the writers from End on, nothing is known.
-	End       block.Writer
-	HasLegacy bool
-	// Overlap has, in writer order, counts above which the covered versions are sent anyway, without their contents; see overlap.go.
-	Overlap []block.Dot
+	End block.Writer
 }
 
-// The number that precedes an encoded filter. Earlier releases read it as a boolean.
-const (
-	filterAbsent = iota
-	filterWithoutOverlap
-	filterWithOverlap
-)
-
 func appendFilter(buffer []byte, f *Filter) []byte {
-	switch {
-	case f == nil:
-		return append(buffer, filterAbsent)
-	case len(f.Overlap) == 0:
-		buffer = append(buffer, filterWithoutOverlap)
-	default:
-		buffer = appendDots(append(buffer, filterWithOverlap), f.Overlap)
+	if buffer = codec.AppendBool(buffer, f != nil); f == nil {
+		return buffer
 	}
-	return codec.AppendBool(codec.AppendUints(appendDots(buffer, f.Behind), uint64(f.End)), f.HasLegacy)
+	return codec.AppendUints(appendDots(buffer, f.Behind), uint64(f.End))
 }
 
 func readFilter(reader *codec.Reader) *Filter {
-	f := &Filter{}
-	switch reader.Count(filterWithOverlap) {
-	case filterAbsent:
+	if !reader.Bool() {
 		return nil
-	case filterWithOverlap:
-		f.Overlap = readDots(reader)
 	}
-	f.Behind, f.End, f.HasLegacy = readDots(reader), block.Writer(reader.Uint()), reader.Bool()
-	return f
+	return &Filter{readDots(reader), block.Writer(reader.Uint())}
 }
 
-func (f *Filter) isInOverlap(dot block.Dot) bool {
-	if f == nil {
-		return false
-	}
-	index, _ := slices.BinarySearchFunc(f.Overlap, block.Dot{Writer: dot.Writer}, block.Dot.Compare)
-	return index < len(f.Overlap) && f.Overlap[index].Writer == dot.Writer && dot.Sequence > f.Overlap[index].Sequence
-}
-
-// covers takes a dot of the target that is not ambiguous.
+// covers takes a dot of the target. It holds for the zero dot.
 func (f *Filter) covers(dot block.Dot) bool {
 	if f == nil {
 		return false
-	}
-	if dot.IsLegacy() {
-		return f.HasLegacy
 	}
 	index, _ := slices.BinarySearchFunc(f.Behind, block.Dot{Writer: dot.Writer}, block.Dot.Compare)
 	return dot.Writer < f.End && (index == len(f.Behind) || f.Behind[index].Writer != dot.Writer || dot.Sequence <= f.Behind[index].Sequence)
@@ -118,9 +87,18 @@ func (r *Request) Encode() []byte {
 	encoded := codec.AppendUints(codec.AppendBool(appendRefs(nil, r.Base), r.IsContext), uint64(r.AfterWriter), uint64(r.ThroughWriter))
 	encoded = r.SkipThrough.Append(codec.AppendBytes(codec.AppendBytes(encoded, r.After), r.Through))
 	encoded = codec.AppendBool(codec.AppendBool(codec.AppendBool(encoded, r.AcceptsEdits), r.IsListing), r.NeedsPlain)
-	encoded = appendFilter(encoded, r.Filter)
-	for _, key := range r.Keys {
-		encoded = codec.AppendBytes(encoded, key)
+	encoded = appendFilter(codec.AppendBool(codec.AppendBool(encoded, r.IsDigests), r.OmitsMarkers), r.Filter)
+	encoded = codec.AppendBool(encoded, r.HeldNames != nil)
+	previous := r.After
+	for i, key := range r.Keys {
+		shared := countSharedBytes(key, previous)
+		if encoded, previous = codec.AppendBytes(codec.AppendUints(encoded, uint64(shared)), key[shared:]), key; r.HeldNames == nil {
+			continue
+		}
+		encoded = codec.AppendUints(encoded, uint64(len(r.HeldNames[i])))
+		for _, name := range r.HeldNames[i] {
+			encoded = codec.AppendUints(encoded, name.Time, uint64(name.Check))
+		}
 	}
 	return encoded
 }
@@ -133,13 +111,24 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	var version [block.VersionBytes]byte
 	reader.Fill(version[:])
 	r.SkipThrough, r.AcceptsEdits, r.IsListing, r.NeedsPlain = block.DecodeVersion(version[:]), reader.Bool(), reader.Bool(), reader.Bool()
-	r.Filter = readFilter(reader)
-	for previous := r.After; reader.Len() > 0; {
-		key := readKey(reader)
+	r.IsDigests, r.OmitsMarkers, r.Filter = reader.Bool(), reader.Bool(), readFilter(reader)
+	hasHeldNames := reader.Bool()
+	for previous, size := r.After, 0; reader.Len() > 0; {
+		shared := reader.Count(len(previous))
+		key := slices.Concat(previous[:shared], reader.Next(reader.Count(block.MaxKeyBytes-shared)))
+		if size += len(key); size > maxListedBytes+block.MaxKeyBytes {
+			reader.Failf("the listed keys exceed %d bytes", maxListedBytes)
+		}
 		if !r.contains(key) || bytes.Compare(key, previous) <= 0 {
 			reader.Failf("listed key %q is out of order", key)
 		}
-		r.Keys, previous = append(r.Keys, key), key
+		if r.Keys, previous = append(r.Keys, key), key; hasHeldNames {
+			held := make([]store.Name, reader.Count(maxHeldNames))
+			for i := range held {
+				held[i] = store.Name{Time: min(reader.Uint(), block.MaxTime), Check: uint32(reader.Uint())}
+			}
+			r.HeldNames = append(r.HeldNames, held)
+		}
 	}
 	if len(r.Through) > 0 && !r.contains(r.Through) {
 		reader.Failf("the interval after key %q is empty", r.After)

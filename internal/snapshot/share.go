@@ -35,7 +35,7 @@ func sampleOrigins(origins []origin) (samples []origin) {
 
 // isSuitable reports whether chunk has all that the request needs of its interval, and little else.
 func (p *Producer) isSuitable(chunk *cachedChunk) bool {
-	if chunk.floor > p.base.Floor() || chunk.isListing != p.remaining.IsListing || chunk.bases != nil && chunk.bases != p.bases {
+	if chunk.floor > p.base.Floor() || chunk.omitsMarkers != p.remaining.OmitsMarkers || chunk.bases != nil && chunk.bases != p.bases {
 		return false
 	}
 	excessCount := 0
@@ -112,7 +112,7 @@ func (p *Producer) findChunk(interval Interval) (*cachedChunk, Interval) {
 }
 
 func (p *Producer) describeChunk(builder *chunkBuilder) *cachedChunk {
-	chunk := &cachedChunk{floor: builder.floor, isListing: p.remaining.IsListing, samples: sampleOrigins(builder.origins)}
+	chunk := &cachedChunk{floor: builder.floor, omitsMarkers: p.remaining.OmitsMarkers, samples: sampleOrigins(builder.origins)}
 	chunk.Interval = Interval{slices.Clone(builder.interval.After), slices.Clone(builder.interval.Through)}
 	if len(builder.bases) > 0 {
 		chunk.bases = p.bases

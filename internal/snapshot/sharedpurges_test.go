@@ -9,10 +9,10 @@ import (
 )
 
 // A version is absent on one side because of a purge that both sides merge during the download.
-func TestPurgeDuringADownloadMarksNoFork(t *testing.T) {
+func TestPurgeDuringADownloadRevivesNoVersion(t *testing.T) {
 	t.Parallel()
 	for name, isCutDue := range map[string]func(*Download) bool{
-		"selected samples": func(d *Download) bool { return len(d.samples) > 0 },
+		"compared context": func(d *Download) bool { return d.isCompared },
 		"stored keys":      (*Download).hasKeys,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -40,8 +40,11 @@ func TestPurgeDuringADownloadMarksNoFork(t *testing.T) {
 			tablet.pull(relay)
 			relay.writeKeys(purgeTestKeyCount-1, false, 400)
 			requireNoError(t, relay.openSender().connect(d).run())
-			if tablet.install(d); len(tablet.View().Forks) > 0 {
-				t.Errorf("the forks are %v, expected none", tablet.View().Forks)
+			tablet.install(d)
+			relay.mergeState(tablet, true)
+			requireEqualLines(t, "tablet", tablet.describe(), relay.describe())
+			if lines := tablet.listVersions(); len(lines) != 3 {
+				t.Errorf("the versions are %q, expected the two last writes and the concurrent edit", lines)
 			}
 		})
 	}
@@ -77,14 +80,9 @@ func TestMarkerDistinguishesAPurgeFromAFork(t *testing.T) {
 			if isPurgerReceiver {
 				sender, receiver = receiver, sender
 			}
-			d := receiver.startDownload()
-			err := sender.openSender().connect(d).run()
-			if err == nil {
-				_, err = d.Install(t.Context())
-			}
-			if forks := receiver.View().Forks; len(forks) > 0 != isForked || !isForked && (err != nil || receiver.hasValue("short")) {
-				t.Errorf("with isForked = %t and isPurgerReceiver = %t the merge ended with %v, the forks %v and the versions %q",
-					isForked, isPurgerReceiver, err, forks, receiver.listVersions())
+			receiver.mergeState(sender, true)
+			if receiver.verifyState(sender); receiver.hasValue("short") != isForked {
+				t.Errorf("with isForked = %t and isPurgerReceiver = %t the versions are %q", isForked, isPurgerReceiver, receiver.listVersions())
 			}
 		}
 	}

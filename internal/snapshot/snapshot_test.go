@@ -29,9 +29,7 @@ func (p *pair) shareBase() {
 
 func TestStateMergeEqualsMergingEveryBlock(t *testing.T) {
 	t.Parallel()
-	// The other cases must receive no sample.
-	expectedSampleCounts := map[string]int{"pruned sender": 8, "both pruned": 8}
-	// Each case returns the most versions that may be sent besides the samples.
+	// Each case returns the most versions that may be sent.
 	for name, prepare := range map[string]func(p *pair) int{
 		"empty receiver": func(p *pair) int {
 			p.write(p.sender, 300)
@@ -92,11 +90,7 @@ func TestStateMergeEqualsMergingEveryBlock(t *testing.T) {
 				t.Parallel()
 				p := &pair{openFounder(t, "sender"), openReplica(t, "receiver", vfs.NewCrashableMem()), openReplica(t, "reference", vfs.NewMem()), rand.New(rand.NewPCG(1, 0))}
 				limit := prepare(p)
-				count, sampleCount := p.receiver.mergeStateWithSamples(p.sender, isExclusive)
-				if sampleCount != expectedSampleCounts[name] {
-					t.Errorf("%d versions were sent as samples, expected %d", sampleCount, expectedSampleCounts[name])
-				}
-				if count > limit {
+				if count := p.receiver.mergeState(p.sender, isExclusive); count > limit {
 					t.Errorf("%d versions were sent, expected at most %d", count, limit)
 				}
 				for _, installed := range []*replica{openReplica(t, "restarted", p.receiver.fs.CrashClone(vfs.CrashCloneCfg{})), p.receiver} {

@@ -10,16 +10,12 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
-	"github.com/norvane/dagkv/internal/defect"
-	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store"
 )
 
 const (
 	// MaxAskedBlocks keeps one question within a short connection.
 	MaxAskedBlocks = 512
-	// maxStagedAnswers limits the staged format 1 blocks that the sender is asked about.
-	maxStagedAnswers = 128 << 10
 	// maxUnfilteredBytes is how much of the log after the base a request may leave undescribed, and so may be
 	// sent again. A request without a filter shares the sender's cache.
 	maxUnfilteredBytes = 1 << 20
@@ -33,10 +29,10 @@ type Step struct {
 	Ask []block.Ref
 	// Request goes to the sender, and its chunks to Add.
 	Request *Request
-	// NeedsReopening says that this replica knows forks that the target lacks. The driver sends them, and opens a snapshot again.
+	// NeedsReopening says that the download has no target. The driver opens a snapshot again.
 	NeedsReopening bool
-	// Refusal says that the target cannot be merged. The driver leaves the sender, and later opens a new view.
-	Refusal Refusal
+	// Unchanged ends a verification that has nothing to install.
+	Unchanged *store.InstallResult
 	// IsComplete says that Install is next.
 	IsComplete bool
 }
@@ -50,24 +46,14 @@ type inquiry struct {
 	confirmedCount int
 	// rejectedBaseCount is the number of log prefixes that the target does not include.
 	rejectedBaseCount int
-	hasAskedWitnesses map[int]bool
-	// The local context has been compared up to log position comparedEnd, if isCompared. unverified are the questions that remain.
+	// The local history has been compared with the target up to log position comparedEnd, if isCompared.
 	isCompared  bool
 	comparedEnd uint64
-	unverified  []store.UnverifiedBlock
-	forks       store.Forks
-
-	sharedHistory
-
-	// stagedCursor follows the staged packs that have been read, and unaskedStaged has the rest of their format 1 blocks.
-	stagedCursor   uint64
-	unaskedStaged  []block.Ref
-	containsStaged map[block.ID]bool
-	// unplacedCursor and unaskedUnplaced are the same for the unplaced blocks.
-	unplacedCursor  uint64
-	unaskedUnplaced []block.Ref
-	// deniedUnplaced is Snapshot.DeniedUnplaced.
-	deniedUnplaced []block.ID
+	// gainedCount is the number of blocks that only the target counts.
+	gainedCount uint64
+	// sharedHeads is store.Snapshot.SharedHeads, once unaskedHeads is empty.
+	sharedHeads  map[block.Hash]bool
+	unaskedHeads []block.Link
 }
 
 // Next returns the next step for the current target. isExclusive says that the caller lets no peer's block merge until the
@@ -82,10 +68,10 @@ func (d *Download) Next(ctx context.Context, isExclusive bool) (Step, error) {
 	}
 	generation := d.destination.View().Generation
 	for _, findStep := range []func() (*Step, error){
-		d.checkForks, d.askAboutEarlierTargets, d.findBase, d.checkBases, d.askAboutOpaquePrefix, d.askAboutLegacy, d.checkPlan, d.fetchContext,
-		func() (*Step, error) { return d.compareContexts(isExclusive) }, d.checkForks, d.checkAdoption,
-		func() (*Step, error) { return d.askAboutStaged(isExclusive) },
-		func() (*Step, error) { return d.fetchRanges(ctx, isExclusive) }, func() (*Step, error) { return d.fetchListedKeys(ctx) },
+		d.askAboutEarlierTargets, d.findBase, d.fetchContext,
+		func() (*Step, error) { return d.compareHistories(isExclusive) },
+		func() (*Step, error) { return d.fetchRanges(isExclusive) },
+		func() (*Step, error) { return d.fetchListedKeys(ctx) }, d.verifyKeys,
 	} {
 		step, err := findStep()
 		if err != nil {
@@ -105,7 +91,7 @@ func (d *Download) Next(ctx context.Context, isExclusive bool) (Step, error) {
 		d.request = &request
 		return *step, nil
 	}
-	return Step{IsComplete: true}, nil
+	return d.makeLastStep()
 }
 
 // Answer records, for each block of the last Step.Ask, whether the target contains it.
@@ -138,51 +124,21 @@ func (d *Download) askAll(refs []block.Ref, onResult func(containsAll bool)) *St
 	})
 }
 
-func (d *Download) checkForks() (*Step, error) {
-	if err := errors.Join(d.destination.MarkForks(d.forks), d.destination.Sync()); err != nil {
-		return nil, err
-	}
-	if d.IsTargetOutdated() {
-		return &Step{NeedsReopening: true}, nil
-	}
-	return nil, nil
-}
-
-// IsTargetOutdated reports whether this replica has marked a fork or changed its lineage since the target arrived.
-func (d *Download) IsTargetOutdated() bool {
-	view, target := d.destination.View(), &d.getPass().Target
-	return !target.Forks.Includes(view.Forks) || view.NeedsWholeState(target.Lineage) && !d.progress.IsWhole
-}
-
-// PrecedesFork reports whether this replica has marked a fork since the download began. The next target then discards all chunks.
-func (d *Download) PrecedesFork() bool {
-	return !d.progress.Forks.Includes(d.destination.View().Forks)
-}
-
-// getRequestBase returns the heads of the history that the sender may omit.
-func (d *Download) getRequestBase() []block.Ref {
-	if d.progress.IsWhole {
+// getContextBase returns the heads of the history whose context entries the sender may omit.
+func (p *pass) getContextBase() []block.Ref {
+	if p.HasWholeContext {
 		return nil
 	}
-	return d.getPass().Base
+	return p.Base
 }
 
 // askAboutEarlierTargets finds out which finished ranges may hold versions that the target lacks.
 func (d *Download) askAboutEarlierTargets() (*Step, error) {
 	current, p := d.getPass(), &d.progress
 	for _, earlier := range p.Passes[:len(p.Passes)-1] {
-		isContained, isKnown := current.Contains[earlier.Number]
-		if !isKnown {
+		if _, isKnown := current.Contains[earlier.Number]; !isKnown {
 			return d.askAll(block.ListRefs(earlier.Target.Heads), func(containsAll bool) {
 				current.Contains[earlier.Number], p.NeedsCheck = containsAll, p.NeedsCheck || !containsAll && len(p.Layers) > 0
-			}), nil
-		}
-		if witness := earlier.Target.Legacy.Witness; !isContained && len(witness) > 0 && !d.hasAskedWitnesses[earlier.Number] {
-			return d.askAll(witness, func(containsAll bool) {
-				if d.hasAskedWitnesses == nil {
-					d.hasAskedWitnesses = make(map[int]bool)
-				}
-				d.hasAskedWitnesses[earlier.Number], p.NeedsLegacyCheck = true, p.NeedsLegacyCheck || !containsAll
 			}), nil
 		}
 	}
@@ -214,18 +170,6 @@ func (d *Download) findBase() (*Step, error) {
 	return nil, nil
 }
 
-// checkBases restarts a download whose base ends inside a state merge, as one that an earlier release has saved may.
-// The heads of such a base do not lead to the installed versions, although their log position is below its end.
-func (d *Download) checkBases() (*Step, error) {
-	view := d.destination.View()
-	isSplit := func(p *pass) bool { return p.HasBase && view.SplitsStateMerge(p.BaseEnd) }
-	if !slices.ContainsFunc(d.progress.Passes, isSplit) || defect.IsEnabled(defect.UnprovenBase) {
-		return nil, nil
-	}
-	d.reset()
-	return &Step{NeedsReopening: true}, nil
-}
-
 // shortenBase steps back exponentially. It stops at the end of the last hole, and at the first write that no peer has confirmed.
 func (d *Download) shortenBase() {
 	p, view := d.getPass(), d.destination.View()
@@ -249,15 +193,20 @@ func (d *Download) isUsableAsBase(earlier *pass) bool {
 // fetchContext first brings the entries that an earlier pass has received up to date, and then requests the rest.
 func (d *Download) fetchContext() (*Step, error) {
 	p := d.getPass()
+	if d.progress.IsBaseUnsure && len(p.getContextBase()) > 0 {
+		d.discardInstallation()
+		p.HasWholeContext, p.ContextFile, p.ContextBase, p.ContextCount, p.ContextThrough = true, d.allocateNumber(), 0, 0, 0
+		d.isCompared, d.isSaved = false, false
+	}
 	if p.ContextThrough == 0 {
 		var end block.Writer
 		for _, earlier := range d.progress.Passes {
-			if earlier.getContextEnd() >= max(end, 1) && earlier.BaseEnd == p.BaseEnd && d.isUsableAsBase(earlier) {
+			if earlier.getContextEnd() >= max(end, 1) && earlier.BaseEnd == p.BaseEnd && earlier.HasWholeContext == p.HasWholeContext && d.isUsableAsBase(earlier) {
 				p.ContextBase, end = earlier.Number, earlier.getContextEnd()
 			}
 		}
 	}
-	request := &Request{Base: d.getRequestBase(), IsContext: true, AfterWriter: p.ContextThrough, ThroughWriter: lastWriter}
+	request := &Request{Base: p.getContextBase(), IsContext: true, AfterWriter: p.ContextThrough, ThroughWriter: lastWriter}
 	if p.ContextBase != 0 {
 		earlier := d.findPass(p.ContextBase)
 		if p.ContextThrough < earlier.ContextThrough {
@@ -289,111 +238,74 @@ func (d *Download) combineContexts() error {
 	return err
 }
 
-// compareContexts looks for forks, under which a dot would not mean the same block on both sides.
-func (d *Download) compareContexts(isExclusive bool) (*Step, error) {
-	if p := d.getPass(); !d.isCompared || isExclusive && d.destination.HasMergedRemoteFrom(d.comparedEnd) {
+// compareHistories compares the target with the local context and heads, at first and once no more blocks can merge.
+func (d *Download) compareHistories(isExclusive bool) (*Step, error) {
+	if !d.isCompared || isExclusive && d.destination.HasMergedRemoteFrom(d.comparedEnd) {
 		d.discardInstallation()
-		view := d.destination.View()
-		end, comparison := view.End, store.ContextComparison{Forks: d.forks, Unverified: d.unverified, First: max(p.BaseEnd, d.comparedEnd)}
-		file, err := d.openContext(p)
-		if err == nil && (end > 0 || len(view.Replication.Outbox) > 0) {
-			err = file.Visit(func(entry store.ContextEntry) error {
-				return d.destination.Compare(&comparison, entry, maxFilterWriters)
-			})
-		}
-		snapshot, isBaseConfirmed := d.describeSnapshot(view), true
-		if snapshot.Context = file; err == nil {
-			isBaseConfirmed, err = d.destination.CompareLog(&comparison, view, &snapshot)
-		}
-		if err != nil {
+		view, p := d.destination.View(), &d.progress
+		if err := errors.Join(d.countGainedBlocks(view), d.selectAskedHeads(view)); err != nil {
 			return nil, err
 		}
-		if !isBaseConfirmed {
-			return d.dropBase()
+		// The target may have purged what those blocks have written.
+		if p.OmitsMarkers && (p.VerifiedEnd < d.resumedEnd || d.destination.HasMergedRemoteFrom(p.VerifiedEnd)) {
+			d.restartVerification()
 		}
-		d.isCompared, d.comparedEnd, d.unverified, d.forks = true, end, comparison.Unverified, comparison.Forks
+		d.isCompared, d.comparedEnd = true, view.End
+		if !p.IsBaseUnsure && d.GetTarget().BlockCount > view.BlockCount+d.gainedCount && len(d.getPass().Base) > 0 {
+			p.IsBaseUnsure, p.IsUnproven = true, true
+			return d.fetchContext()
+		}
 	}
-	if len(d.unverified) == 0 {
+	if len(d.unaskedHeads) == 0 {
 		return nil, nil
 	}
-	refs := make([]block.Ref, min(len(d.unverified), MaxAskedBlocks))
-	for i := range refs {
-		refs[i] = d.unverified[i].Ref
-	}
-	return d.ask(refs, func(isContained []bool) {
-		for i, unverified := range d.unverified[:len(isContained)] {
-			if !isContained[i] {
-				d.forks = d.forks.Add(block.Dot{Writer: unverified.Writer})
-			}
+	return d.ask(block.ListRefs(d.unaskedHeads), func(isContained []bool) {
+		for i, head := range d.unaskedHeads {
+			d.sharedHeads[head.Hash] = isContained[i]
 		}
-		d.unverified = d.unverified[len(isContained):]
+		d.unaskedHeads = nil
 	}), nil
 }
 
-// dropBase requests the whole context, which then decides each version with a dot.
-func (d *Download) dropBase() (*Step, error) {
-	p := d.getPass()
-	*p = pass{Number: p.Number, Target: p.Target, Contains: p.Contains, IsListing: p.IsListing, HasBase: true, ContextFile: d.allocateNumber()}
-	d.inquiry, d.isSaved = inquiry{}, false
-	return d.fetchContext()
-}
-
-// askAboutStaged finds out which staged format 1 blocks the target has. The installation would otherwise drop them all.
-func (d *Download) askAboutStaged(isExclusive bool) (*Step, error) {
-	view := d.destination.View()
-	if isExclusive && d.hasLegacyBlocks(view) && view.StagedCount > 0 {
-		if err := d.readLegacyRefs(&d.unaskedStaged, &d.stagedCursor, d.destination.ReadStaged); err != nil {
-			return nil, err
-		}
+func (d *Download) countGainedBlocks(view *store.View) error {
+	if d.gainedCount = 0; view.End == 0 {
+		d.gainedCount = d.GetTarget().BlockCount
+		return nil
 	}
-	return d.askAboutLegacyRefs(&d.unaskedStaged, func(id block.ID) { d.containsStaged[id] = false }), nil
+	file, err := d.openContext(d.getPass())
+	if err != nil {
+		return err
+	}
+	return file.Visit(func(theirs store.ContextEntry) error {
+		mine, err := d.destination.FindContextEntry(theirs.Writer)
+		d.gainedCount += theirs.Count - min(theirs.Count, mine.Count)
+		return err
+	})
 }
 
-// hasLegacyBlocks reports whether the target or view has merged a format 1 block.
-func (d *Download) hasLegacyBlocks(view *store.View) bool {
-	return d.getPass().Target.Legacy.BlockCount+view.Legacy.BlockCount > 0
-}
-
-// readLegacyRefs appends the format 1 blocks and parents of the next results of readPack to unasked, until they fill one question.
-func (d *Download) readLegacyRefs(unasked *[]block.Ref, cursor *uint64, readPack func(cursor *uint64) (*pack.Pack, error)) error {
-	for len(*unasked) < MaxAskedBlocks && len(d.containsStaged) < maxStagedAnswers {
-		nextCursor := *cursor
-		p, err := readPack(&nextCursor)
-		if err != nil {
+// selectAskedHeads finds the heads of view after the base that the target counts. A sender that has its blocks by hash may
+// lack such a head all the same, if a clone has repeated its dot. So the newest of them are asked about.
+func (d *Download) selectAskedHeads(view *store.View) error {
+	d.sharedHeads, d.unaskedHeads = make(map[block.Hash]bool), nil
+	peer, err := d.describeSnapshot()
+	if err != nil {
+		return err
+	}
+	for _, link := range peer.Heads {
+		d.sharedHeads[link.Hash] = true
+	}
+	for _, head := range slices.Backward(view.Heads) {
+		if head.Position < peer.BaseEnd || d.sharedHeads[head.Hash] {
+			continue
+		}
+		if d.sharedHeads[head.Hash], err = peer.CountsBlock(head.Dot, head.Position); err != nil {
 			return err
 		}
-		if *cursor = nextCursor; p == nil {
-			break
-		}
-		for i := range p.Table {
-			if link := p.GetLink(i); link.Dot.IsLegacy() {
-				*unasked = append(*unasked, link.Ref())
-			}
+		if d.sharedHeads[head.Hash] && len(d.unaskedHeads) < MaxAskedBlocks {
+			d.unaskedHeads = append(d.unaskedHeads, head.Link)
 		}
 	}
 	return nil
-}
-
-// askAboutLegacyRefs returns nil if unasked is empty. The positive answers go to containsStaged,
-// and the negative ones to recordDenial, unless the target's legacy horizon may hide the block.
-func (d *Download) askAboutLegacyRefs(unasked *[]block.Ref, recordDenial func(block.ID)) *Step {
-	if len(*unasked) == 0 {
-		return nil
-	}
-	d.discardInstallation()
-	return d.ask((*unasked)[:min(len(*unasked), MaxAskedBlocks)], func(isContained []bool) {
-		if d.containsStaged == nil {
-			d.containsStaged = make(map[block.ID]bool)
-		}
-		for i, ref := range (*unasked)[:len(isContained)] {
-			if isContained[i] {
-				d.containsStaged[ref.ID] = true
-			} else if len(d.getPass().Target.LegacyHorizon) == 0 {
-				recordDenial(ref.ID)
-			}
-		}
-		*unasked = (*unasked)[len(isContained):]
-	})
 }
 
 // findUnfinishedRange returns the next range after the last chunk that is not at the current pass, wrapping around.
@@ -405,51 +317,39 @@ func (d *Download) findUnfinishedRange() (keyRange, bool) {
 	return unfinished[max(0, slices.IndexFunc(unfinished, func(r keyRange) bool { return bytes.Compare(r.After, d.progress.Cursor) >= 0 }))], true
 }
 
-func (d *Download) fetchRanges(ctx context.Context, isExclusive bool) (*Step, error) {
+func (d *Download) fetchRanges(isExclusive bool) (*Step, error) {
 	next, found := d.findUnfinishedRange()
-	if !found {
+	if !found || d.progress.IsVerification {
 		return nil, nil
 	}
-	p, view := d.getPass(), d.destination.View()
-	isEmpty, isWhole := !d.hasKeys(), d.progress.IsWhole
-	if isEmpty && !isWhole {
+	p, view, isEmpty := d.getPass(), d.destination.View(), !d.hasKeys()
+	if isEmpty {
 		if isMerged, err := d.destination.AreMerged(block.ListRefs(p.Target.Heads)); err != nil {
 			return nil, err
 		} else if isMerged {
-			d.progress.Ranges, p.IsListing, d.isSaved = []keyRange{{Pass: p.Number}}, false, false
+			d.progress.Ranges, d.isSaved = []keyRange{{Pass: p.Number}}, false
 			return nil, nil
 		}
 	}
-	request := &Request{Base: d.getRequestBase(), Interval: next.Interval, NeedsPlain: d.needsPlain}
-	request.AcceptsEdits = next.Pass == 0 && p.BaseEnd > 0 && !isWhole
+	request := &Request{Base: p.Base, Interval: next.Interval, NeedsPlain: d.needsPlain, OmitsMarkers: d.progress.OmitsMarkers}
+	request.AcceptsEdits = next.Pass == 0 && p.BaseEnd > 0
 	var tailBytes int
 	if err := d.destination.VisitPackSizes(store.Range{First: p.BaseEnd, End: view.End}, func(_ store.Range, size int) { tailBytes += size }); err != nil {
 		return nil, err
 	}
-	needsFilter := tailBytes > maxUnfilteredBytes || view.Horizon.End > p.BaseEnd
-	findEntry, covers := d.destination.FindContextEntry, d.destination.AreMerged
+	needsFilter, findEntry := tailBytes > maxUnfilteredBytes || view.Horizon.End > p.BaseEnd, d.destination.FindContextEntry
 	if next.Pass != 0 {
 		// The range must be refreshed against exactly its old target. A key that it lists would otherwise lack a version that only this replica had.
 		earlier := d.findPass(next.Pass)
 		findEntry = func(writer block.Writer) (store.ContextEntry, error) { return d.findTargetEntry(earlier, writer) }
-		covers = func(refs []block.Ref) (bool, error) { return d.isInTarget(earlier, refs) }
 		if needsFilter = !d.isUsableAsBase(earlier); !needsFilter {
 			request.Base = block.ListRefs(earlier.Target.Heads)
 		}
 	}
 	var err error
-	if request.IsListing, err = d.isListingDue(next.Pass); err != nil {
-		return nil, err
-	}
-	if (needsFilter || p.NeedsFilter) && (view.End > 0 && !isWhole || next.Pass != 0) {
-		if next.Pass == 0 {
-			if step, err := d.requestSamples(ctx); step != nil || err != nil {
-				return step, err
-			}
-		}
-		if request.Filter, err = d.makeFilter(findEntry, covers); err == nil && next.Pass == 0 && !d.policy.SenderAddsValues {
-			err = d.addOverlap(request.Filter)
-		}
+	if (needsFilter || p.NeedsFilter) && (view.End > 0 || next.Pass != 0) {
+		d.progress.IsUnproven = true
+		request.Filter, err = d.makeFilter(findEntry)
 	}
 	// The keys that a check requests would follow greater ones.
 	if err == nil && isExclusive && d.installation == nil && isEmpty && !d.progress.NeedsCheck {
@@ -466,7 +366,7 @@ func (d *Download) findTargetEntry(p *pass, writer block.Writer) (store.ContextE
 		return store.ContextEntry{}, err
 	}
 	entry, err := file.Find(writer)
-	if entry.Count > 0 || err != nil {
+	if entry.Count > 0 || err != nil || p.HasWholeContext {
 		return entry, err
 	}
 	// The target has no block of writer outside the base.
@@ -476,32 +376,14 @@ func (d *Download) findTargetEntry(p *pass, writer block.Writer) (store.ContextE
 	return entry, nil
 }
 
-// isInTarget reports whether the target of an earlier pass is known to contain refs.
-func (d *Download) isInTarget(earlier *pass, refs []block.Ref) (bool, error) {
-	for _, ref := range refs {
-		dot := earlier.Target.Forks.Resolve(ref.Dot, ref.ID.HashPrefix())
-		entry, err := d.findTargetEntry(earlier, dot.Writer)
-		if err != nil {
-			return false, err
-		}
-		if !entry.Covers(dot, ref.ID.HashPrefix()) && !slices.Contains(earlier.Target.Legacy.Witness, ref) {
-			if position, found, err := d.destination.FindPosition(ref.ID); !found || position >= earlier.BaseEnd {
-				return false, err
-			}
-		}
-	}
-	return true, nil
-}
-
-// makeFilter describes the history whose context and coverage the two functions give.
-func (d *Download) makeFilter(findEntry func(block.Writer) (store.ContextEntry, error), covers func([]block.Ref) (bool, error)) (*Filter, error) {
+// makeFilter describes the history whose context findEntry gives.
+func (d *Download) makeFilter(findEntry func(block.Writer) (store.ContextEntry, error)) (*Filter, error) {
 	p, errFull := d.getPass(), errors.New("the filter is full")
-	hasLegacy, coverError := covers(p.Target.Legacy.Witness)
 	file, err := d.openContext(p)
-	if err = errors.Join(err, coverError); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	filter := &Filter{End: lastWriter, HasLegacy: hasLegacy}
+	filter := &Filter{End: lastWriter}
 	err = file.Visit(func(theirs store.ContextEntry) error {
 		mine, err := findEntry(theirs.Writer)
 		if err != nil || mine.Count >= theirs.Count {

@@ -11,33 +11,25 @@ import (
 
 // Target is the history whose state a snapshot has.
 type Target struct {
-	// Digest names the target. It covers Heads and the fields from Forks on, except Purges.TimeLimit, which an earlier release lacks.
-	Digest     block.ID
-	Genesis    block.Hash
-	Heads      []block.Link
+	// Digest names the target. It covers Heads, BlockCount and the witnesses of Purges.
+	Digest  block.ID
+	Genesis block.Hash
+	Heads   []block.Link
+	// BlockCount is the sum of the context.
 	BlockCount uint64
-	Legacy     store.Legacy
-	Forks      store.Forks
-	Lineage    store.Lineage
-	// LegacyHorizon are the heads of the history in which the sender may deny a format 1 block that it has merged.
-	LegacyHorizon []block.Ref
-	Purges        store.PurgeWitnesses
+	Purges     store.PurgeWitnesses
 }
 
 // NewTarget returns the target of a pinned view.
 func NewTarget(view *store.View) Target {
-	t := Target{
-		Genesis: view.Genesis, Heads: store.ListLinks(view.Heads), BlockCount: view.End, Legacy: view.Legacy,
-		Forks: view.Forks, Lineage: view.Lineage, LegacyHorizon: store.ListRefs(view.LegacyHorizon.Heads), Purges: view.Purges.PurgeWitnesses,
-	}
+	t := Target{Genesis: view.Genesis, Heads: store.ListLinks(view.Heads), BlockCount: view.BlockCount, Purges: view.Purges.PurgeWitnesses}
 	headsDigest := view.Digest()
 	t.Digest = block.Hash(sha256.Sum256(t.appendLastFields(headsDigest[:]))).ID()
 	return t
 }
 
 func (t *Target) appendLastFields(buffer []byte) []byte {
-	buffer = appendRefs(codec.AppendUints(appendDots(buffer, t.Forks), uint64(t.Lineage)), t.LegacyHorizon)
-	if !t.Purges.Exist() {
+	if buffer = codec.AppendUints(buffer, t.BlockCount); !t.Purges.Exist() {
 		return buffer
 	}
 	return appendRefs(appendRefs(buffer, t.Purges.Merged), t.Purges.Collected)
@@ -46,11 +38,11 @@ func (t *Target) appendLastFields(buffer []byte) []byte {
 // EncodeChunk returns t as a chunk, since any number of heads must get through a short connection.
 func (t *Target) EncodeChunk() []byte {
 	encoded := append(append(codec.AppendUints(nil, Format, kindTarget), t.Digest[:]...), t.Genesis[:]...)
-	encoded = codec.AppendUints(encoded, t.BlockCount, t.Legacy.BlockCount, uint64(len(t.Heads)))
+	encoded = codec.AppendUints(encoded, uint64(len(t.Heads)))
 	for _, head := range t.Heads {
 		encoded = head.Dot.Append(append(encoded, head.Hash[:]...))
 	}
-	encoded = t.appendLastFields(appendRefs(encoded, t.Legacy.Witness))
+	encoded = t.appendLastFields(encoded)
 	if t.Purges.Exist() && t.Purges.TimeLimit > 0 {
 		encoded = t.Purges.Claims.Append(codec.AppendUints(encoded, t.Purges.TimeLimit))
 	}
@@ -61,20 +53,18 @@ func readTarget(reader *codec.Reader) *Target {
 	t := &Target{}
 	reader.Fill(t.Digest[:])
 	reader.Fill(t.Genesis[:])
-	t.BlockCount, t.Legacy.BlockCount = reader.Uint(), reader.Uint()
 	t.Heads = make([]block.Link, reader.Count(reader.Len()/len(block.Hash{})))
 	for i := range t.Heads {
 		reader.Fill(t.Heads[i].Hash[:])
 		t.Heads[i].Dot = block.ReadDot(reader)
 	}
-	t.Legacy.Witness, t.Forks, t.Lineage, t.LegacyHorizon = readRefs(reader), readDots(reader), store.Lineage(reader.Uint()), readRefs(reader)
-	if reader.Len() > 0 {
+	if t.BlockCount = reader.Uint(); reader.Len() > 0 {
 		t.Purges = store.PurgeWitnesses{Merged: readRefs(reader), Collected: readRefs(reader)}
 	}
 	if t.Purges.Exist() && reader.Len() > 0 {
 		t.Purges.TimeLimit, t.Purges.Claims = reader.Uint(), purgeproof.ReadClaims(reader)
 	}
-	if len(t.Heads) == 0 || t.BlockCount < uint64(len(t.Heads)) || t.BlockCount > block.MaxTime {
+	if len(t.Heads) == 0 || t.BlockCount > block.MaxTime {
 		reader.Failf("a target of %d blocks has %d heads", t.BlockCount, len(t.Heads))
 	}
 	return t

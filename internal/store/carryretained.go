@@ -124,7 +124,7 @@ func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, e
 	}
 	operation := block.Operation{Key: version.Key, Value: bytes.Clone(version.Value), Deleted: version.Deleted}
 	for _, entry := range slices.Backward(live) {
-		if entry.Version.Time < version.Version.Time && version.Names.Contains(entry.Version) {
+		if entry.Version.Time < version.Version.Time && version.Names.Contains(MakeName(entry.Version)) {
 			operation.Supersedes = append(operation.Supersedes, entry.Version)
 		}
 	}

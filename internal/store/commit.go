@@ -91,7 +91,7 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 	}
 	s.mutex.Lock()
 	previousHeads := s.frontier.Heads
-	s.state.Apply(record, at, s.frontier.Forks, s.frontier.Apply(record))
+	s.state.Apply(record, at, s.frontier.Apply(record))
 	s.writer.Advance(at)
 	s.latest = s.makeView(s.latest.Generation)
 	if record.Merged != nil {
@@ -115,6 +115,8 @@ func (s *Store) commit(record *mergelog.Record, source any) error {
 func (s *Store) makeView(generation uint64) *View {
 	view := &View{
 		End:             s.frontier.End,
+		BlockCount:      s.frontier.End + uint64(s.frontier.CountOffset),
+		IrregularCount:  s.irregularCount,
 		Heads:           s.frontier.Heads,
 		Genesis:         s.frontier.Genesis,
 		StagedCount:     s.frontier.Staging.CountBlocks(),
@@ -124,7 +126,6 @@ func (s *Store) makeView(generation uint64) *View {
 		Replication:     s.frontier.Replication,
 		History:         s.frontier.History,
 		Fills:           s.frontier.Fills,
-		Forks:           s.frontier.Forks,
 		Legacy:          s.frontier.Legacy,
 		Purges:          s.frontier.Purges,
 		SnapshotCount:   s.snapshotCount,

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"errors"
-
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store/frontier"
 )
@@ -15,20 +13,13 @@ func (s *Store) FindWriterCount(writer block.Writer) (ContextEntry, error) {
 }
 
 // VerifyCount compares a peer's count of one writer of the outbox with the blocks that this device has written. It returns the entry
-// with what that count confirms, which is nothing unless this device has the counted block. It durably marks a fork that the count proves.
+// with what that count confirms, which is nothing unless this device has the counted block.
 func (s *Store) VerifyCount(entry OutboxEntry, remote ContextEntry, byRelay bool) (OutboxEntry, error) {
-	var comparison ContextComparison
-	if err := s.Compare(&comparison, remote, 0); err != nil {
-		return entry, err
-	}
-	if len(comparison.Forks) > 0 {
-		return entry, errors.Join(s.MarkForks(comparison.Forks), s.Sync())
-	}
 	last := entry.Last
 	switch {
-	case s.View().Forks.IsAmbiguous(last.Dot), remote.Count > last.Dot.Sequence, remote.Count <= entry.GetConfirmation(byRelay).Count:
+	case remote.Count > last.Dot.Sequence, remote.Count <= entry.GetConfirmation(byRelay).Count:
 		return entry, nil
-	case remote.Covers(last.Dot, last.ID.HashPrefix()):
+	case remote.EndsWith(last):
 		return ConfirmEntry(entry, byRelay), nil
 	}
 	position, found, err := s.findLastBlockByHash(remote)

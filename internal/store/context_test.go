@@ -57,8 +57,8 @@ func (s *testStore) requireContext(h *history, merged blockSet) {
 		pinned[entry.Writer] = entry
 		return true
 	}))
-	if !maps.Equal(pinned, expected) || len(s.View().Forks) > 0 {
-		s.t.Fatalf("context = %v with the forks %v, expected %v", pinned, s.View().Forks, expected)
+	if !maps.Equal(pinned, expected) {
+		s.t.Fatalf("context = %v, expected %v", pinned, expected)
 	}
 }
 

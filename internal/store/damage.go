@@ -87,7 +87,7 @@ func (s *Store) Verify(ctx context.Context) (Verification, error) {
 	}
 	view := s.View()
 	result, err := recovery.Verify(ctx, recovery.VerifySource{
-		Log: s.log, State: s.state, Index: s.index, End: view.End, Heads: view.Heads, History: view.History, Forks: view.Forks,
+		Log: s.log, State: s.state, Index: s.index, End: view.End, Heads: view.Heads, History: view.History,
 		FindPosition: s.findPosition, NewScanner: s.NewScanner,
 		IsInHole: func(position uint64) bool {
 			s.mutex.RLock()

@@ -108,7 +108,7 @@ func (s *Store) MigrateConfirmation() error {
 	}
 	index := int(end - 1 - source.First)
 	last := source.GetBlockLink(index).Ref()
-	if last.Dot.IsLegacy() || view.Forks.IsAmbiguous(last.Dot) || !s.hasOwnAuthor(&source.Blocks[index]) {
+	if last.Dot.IsLegacy() || !s.hasOwnAuthor(&source.Blocks[index]) {
 		s.migratedPeerEnd.Store(end)
 		return nil
 	}

@@ -42,7 +42,7 @@ func (v *View) CountUnstored() (count uint64) {
 	for _, hole := range v.Holes {
 		holeCount := v.Fills.CountUnstored(hole)
 		if holeCount == 0 && count > 0 {
-			// The rest of its length is blocks behind an earlier hole, which a whole state merge has counted late.
+			// The rest of its length is blocks behind an earlier hole, which a state merge has counted late.
 			holeCount = hole.Len() - min(hole.Len(), v.Fills.FindFill(hole).Positions.Len())
 		}
 		count += holeCount
@@ -169,8 +169,8 @@ func (s *Store) readFilledPack(position uint64, level DecodeLevel) (*LogPack, er
 func (s *Store) FindParentPosition(source *LogPack, tableIndex uint16) (position uint64, found bool, err error) {
 	view := s.View()
 	position = source.GetPosition(tableIndex)
-	// A fill follows hashes, so under a fork it may take a block that the state lacks. That block is merged later, and the log has it too.
-	mayBeInLog := IsFilledPosition(position) && (len(view.Forks) > 0 || view.IsInexact())
+	// A fill follows hashes, so after a clone it may take a block that the state lacks. That block is merged later, and the log has it too.
+	mayBeInLog := IsFilledPosition(position) && view.End != view.BlockCount
 	if position != unknownPosition && !view.IsUnstored(position) && !mayBeInLog {
 		return position, true, nil
 	}

@@ -15,7 +15,7 @@ import (
 // A state merge records, under the Stamp of its hole, what the hole's heads cannot tell: at which count each
 // writer's blocks enter the hole, and the heads of the log prefix that ends with it. Other holes have no such keys.
 
-// holePrefixSuffix takes the position of the writer in the key of the prefix. No unambiguous dot has that writer.
+// holePrefixSuffix takes the position of the writer in the key of the prefix. No dot has that writer.
 const holePrefixSuffix = math.MaxUint64
 
 func makeHoleKey(stamp uint64, writer block.Writer) string {
@@ -24,15 +24,8 @@ func makeHoleKey(stamp uint64, writer block.Writer) string {
 
 // putHoleStart records that the installation's hole has the blocks of writer above count. An empty log needs no such key.
 func (in *Installation) putHoleStart(run *index.Run, writer block.Writer, count uint64) {
-	if in.start.End > 0 && !writer.IsSingle() {
+	if in.start.End > 0 {
 		run.Put([]byte(makeHoleKey(in.start.End, writer)), codec.AppendUints(nil, count))
-	}
-}
-
-// putHoleLegacy records that the installation's hole may have format 1 blocks, under the writer of their zero dot. It precedes putHoleStart.
-func (in *Installation) putHoleLegacy(run *index.Run) {
-	if !in.plan.hasAllLegacy || in.plan.isWhole {
-		in.putHoleStart(run, 0, 0)
 	}
 }
 
@@ -57,7 +50,7 @@ func (s *Store) ReadHolePrefixHeads(hole Hole) ([]uint64, error) {
 // findOwningHole returns the index of the hole that has a merged, unstored block, which is known not to be in any later hole.
 // If the dot cannot tell, it returns the last hole that may have the block, and isCertain is false.
 func (s *Store) findOwningHole(holes []Hole, dot block.Dot) (holeIndex int, isCertain bool, err error) {
-	if s.frontier.Forks.IsAmbiguous(dot) {
+	if dot.IsLegacy() {
 		return len(holes) - 1, len(holes) == 1, nil
 	}
 	for i, hole := range slices.Backward(holes[1:]) {
@@ -66,8 +59,8 @@ func (s *Store) findOwningHole(holes []Hole, dot block.Dot) (holeIndex int, isCe
 			return i + 1, false, err
 		}
 		value, err := s.state.GetLatest(makeHoleKey(hole.Stamp, dot.Writer))
-		if err != nil || value != nil && (dot.IsLegacy() || dot.Sequence > codec.NewReader(value).Uint()) {
-			return i + 1, !dot.IsLegacy(), err
+		if err != nil || value != nil && dot.Sequence > codec.NewReader(value).Uint() {
+			return i + 1, true, err
 		}
 	}
 	return 0, true, nil

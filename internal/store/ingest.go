@@ -1,9 +1,7 @@
 package store
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -74,13 +72,6 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 	if err != nil {
 		return IngestResult{}, err
 	}
-	if slices.ContainsFunc(classes.states[p.ExternalCount:], func(state blockState) bool { return state != stateToMerge }) {
-		if err := s.markCountedForks(p); errors.Is(err, errForkMarked) {
-			return s.ingest(p, origin, now)
-		} else if err != nil {
-			return IngestResult{}, err
-		}
-	}
 	for i, state := range classes.states {
 		if origin.skipsStaging && state == stateToStage {
 			classes.states[i] = stateAbsent
@@ -94,19 +85,16 @@ func (s *Store) ingest(p *pack.Pack, origin ingestOrigin, now time.Time) (Ingest
 	if defect.IsEnabled(defect.DropPacksDuringGap) && s.frontier.Staging.CountMissing() > 0 && len(record.Mutations) == 0 && !origin.local {
 		return result, nil
 	}
-	if err = s.commitMerge(record, origin.source); errors.Is(err, errForkMarked) {
-		return s.ingest(p, origin, now)
-	}
-	return result, err
+	return result, s.commitMerge(record, origin.source)
 }
 
-// commitMerge is commit for a record that may merge blocks. After errForkMarked, the caller prepares the record again.
+// commitMerge is commit for a record that may merge blocks.
 func (s *Store) commitMerge(record *mergelog.Record, source any) error {
 	if record.Merged != nil {
 		if !record.IsLocal && source == nil {
 			record.HasSalvagedWrites = s.markUnlistedBlocks(record) || s.hasUnconfirmedWrite(record.Merged)
 		}
-		if err := s.markForksOf(record.Merged.Pack); err != nil {
+		if err := s.countBlocks(record); err != nil {
 			return err
 		}
 		if err := s.addCarryOutcomes(record); err != nil {

@@ -1,10 +1,15 @@
 package store
 
 import (
+	"math"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 )
+
+// noPosition is the log position of a block that is known only by its dot.
+const noPosition = math.MaxUint64
 
 // joinSide is what one replica has of a key, for a version that only another replica, the holder, has.
 type joinSide struct {
@@ -14,10 +19,10 @@ type joinSide struct {
 	// hasUnsharedCollectedPurge says that the holder lacks a purge whose marker this side does not have.
 	hasUnsharedCollectedPurge bool
 	findFloor                 func() Name
-	// countsDot reports whether this side's context counts a dot that is not zero.
-	countsDot func(block.Dot) bool
-	// isUnshared reports whether the holder's context lacks the dot of one of entries.
-	isUnshared func(Entry) bool
+	// countsBlock reports whether this side's context counts the block with dot, at a local log position. It holds for the zero dot.
+	countsBlock func(dot block.Dot, position uint64) bool
+	// holder is nil if it has no context.
+	holder *joinSide
 }
 
 // mayFollow reports whether the operation with version later can have superseded version. Times stop growing at block.MaxTime.
@@ -25,13 +30,37 @@ func mayFollow(later, version block.Version) bool {
 	return later.Compare(version) > 0 || later.Time == block.MaxTime && later != version
 }
 
-// hasForgotten reports whether this side must have superseded the version with dot, although it may lack its name.
-// This is the only inference from absence. It needs a count of the dot, and a successor or a purge that the holder has not merged.
-func (s *joinSide) hasForgotten(version block.Version, dot block.Dot) bool {
-	isPurgeable := s.purges.MayHaveSuperseded(version)
-	isSuccessor := func(entry Entry) bool {
-		return mayFollow(entry.Version, version) &&
-			(entry.Purged && isPurgeable || !dot.IsLegacy() && MakeName(version).Compare(s.findFloor()) <= 0) && s.isUnshared(entry)
+// isUnshared reports whether the holder has not merged one of entries.
+func (s *joinSide) isUnshared(entry Entry) bool {
+	return s.holder == nil || !s.holder.countsBlock(entry.Dot, entry.Position)
+}
+
+// hasForgotten reports whether this side must have superseded held, a version that it lacks, although it may not have its name.
+// This is the only inference from absence. It needs a count of either dot, and a successor or a purge that the holder has not merged.
+func (s *joinSide) hasForgotten(held Entry) bool {
+	isPurgeable := s.purges.MayHaveSuperseded(held.Version)
+	isLater := func(entry Entry) bool { return mayFollow(entry.Version, held.Version) }
+	isBelowFloor := slices.ContainsFunc(s.entries, isLater) && MakeName(held.Version).Compare(s.findFloor()) <= 0
+	isImplied := func(dot block.Dot, position uint64) bool {
+		isSuccessor := func(entry Entry) bool {
+			return isLater(entry) && (entry.Purged && isPurgeable || isBelowFloor && !dot.IsLegacy()) && s.isUnshared(entry)
+		}
+		hasCause := s.hasUnsharedCollectedPurge && isPurgeable || slices.ContainsFunc(s.entries, isSuccessor)
+		return (hasCause || defect.IsEnabled(defect.AbsenceDeletes)) && s.countsBlock(dot, position)
 	}
-	return (s.hasUnsharedCollectedPurge && isPurgeable || slices.ContainsFunc(s.entries, isSuccessor)) && (dot.IsLegacy() || s.countsDot(dot))
+	return defect.IsEnabled(defect.DropConcurrentVersions) && s.holder != nil && !held.IsInstalled() ||
+		isImplied(held.Dot, held.Position) || !held.Origin.IsLegacy() && isImplied(held.Origin, noPosition)
+}
+
+// selectValidNames returns the part of a peer's set that lies below greatest, the greatest entry of its key. So no name removes a winner.
+func selectValidNames(set NameSet, greatest block.Version) NameSet {
+	limit := MakeName(greatest)
+	isInvalid := func(name Name) bool { return name == limit || name.Compare(limit) > 0 && limit.Time < block.MaxTime }
+	if slices.ContainsFunc(set.Names, isInvalid) {
+		set.Names = slices.DeleteFunc(slices.Clone(set.Names), isInvalid)
+	}
+	if isInvalid(set.Floor) {
+		set.Floor = limit
+	}
+	return set
 }

@@ -28,7 +28,7 @@ func (s *Store) findMerged(ref block.Ref, minPosition uint64) (position uint64, 
 	// Pruning adds to the unstored context as it removes hashes, so this order cannot miss a block.
 	position, found, err = s.findPosition(ref.ID, minPosition)
 	s.mutex.RLock()
-	horizonEnd, forks := s.frontier.Horizon.End, s.frontier.Forks
+	horizonEnd := s.frontier.Horizon.End
 	s.mutex.RUnlock()
 	if found || err != nil || minPosition >= horizonEnd || defect.IsEnabled(defect.ForgetPrunedBlocks) {
 		return position, found, err
@@ -37,7 +37,7 @@ func (s *Store) findMerged(ref block.Ref, minPosition uint64) (position uint64, 
 		value, err := s.state.GetLatest(keyspace.MakeIDKey(keyspace.PrunedBlock, ref.ID))
 		return unknownPosition, value != nil, err
 	}
-	found, err = s.isCounted(causal.Unstored, forks.Resolve(ref.Dot, ref.ID.HashPrefix()), ref.ID.HashPrefix())
+	found, err = s.isCounted(causal.Unstored, ref.Dot)
 	return unknownPosition, found, err
 }
 
@@ -126,10 +126,7 @@ func (s *Store) FindWitness(id block.ID) []block.Ref {
 	if link, err := s.ReadLink(position); err == nil && link.Hash.ID() == id && !link.Dot.IsLegacy() {
 		return []block.Ref{link.Ref()}
 	}
-	switch {
-	case len(view.Forks) > 0:
-		return nil // An inexact peer may have merged the heads without a forked block.
-	case position < view.Horizon.End:
+	if position < view.Horizon.End {
 		return ListRefs(view.Horizon.Heads)
 	}
 	return ListRefs(view.Heads)
@@ -137,4 +134,9 @@ func (s *Store) FindWitness(id block.ID) []block.Ref {
 
 func (s *Store) isStaged(id block.ID) (bool, error) {
 	return s.getStagingReader().Contains(s.getStagingCounters(), id)
+}
+
+// recognizesBlock reports whether the store would know the block with dot if it had merged it.
+func (v *View) recognizesBlock(dot block.Dot) bool {
+	return !dot.IsLegacy() || v.LegacyHorizon.End == 0
 }

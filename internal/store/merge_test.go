@@ -189,8 +189,8 @@ func (s *testStore) requireWriterChains(blocks []*testBlock) {
 				own[writer] = max(own[writer], count)
 			}
 		}
-		if dots[b.Dot] || own[b.Dot.Writer]+1 != b.Dot.Sequence || len(s.View().Forks) > 0 {
-			s.t.Fatalf("dot %s is repeated or follows sequence number %d, with the forks %v", b.Dot, own[b.Dot.Writer], s.View().Forks)
+		if dots[b.Dot] || own[b.Dot.Writer]+1 != b.Dot.Sequence {
+			s.t.Fatalf("dot %s is repeated or follows sequence number %d", b.Dot, own[b.Dot.Writer])
 		}
 		own[b.Dot.Writer], counts[b.hash], dots[b.Dot] = b.Dot.Sequence, own, true
 	}

@@ -22,6 +22,11 @@ type (
 // MakeName returns the name of version.
 func MakeName(version block.Version) Name { return state.MakeName(version) }
 
+// RemoveNamed is state.RemoveNamed.
+func RemoveNamed(entries []Entry, isNamed func(block.Version) bool) (kept []Entry, removed []block.Version) {
+	return state.RemoveNamed(entries, isNamed)
+}
+
 // KeyNames is a NameSet with its key.
 type KeyNames struct {
 	Key []byte
@@ -71,9 +76,8 @@ func (s *Store) IsSuperseded(key []byte, version block.Version, origin block.Dot
 	purges := s.GetLatestView().Purges
 	local := joinSide{
 		entries: entries, purges: purges.PurgeWitnesses, hasUnsharedCollectedPurge: len(purges.Collected) > 0,
-		findFloor:  func() Name { return names.FindFloor(key) },
-		countsDot:  func(dot block.Dot) bool { return dot.Sequence <= counted.Count },
-		isUnshared: func(Entry) bool { return true },
+		findFloor:   func() Name { return names.FindFloor(key) },
+		countsBlock: func(dot block.Dot, _ uint64) bool { return counted.Covers(dot) },
 	}
-	return local.hasForgotten(version, origin), err
+	return local.hasForgotten(Entry{Version: version, Dot: origin}), err
 }

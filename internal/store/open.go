@@ -124,7 +124,7 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 	s.valueCache = valuecache.New(derived.values, valueRunsPerCache*s.options.ValueRunBytes)
 	s.state = state.New(s.index, s.log, s.valueCache, state.Options{
 		GetVisibleEnd: func() uint64 { return s.View().End }, OnSkip: s.background.requestMaintenance,
-		ValueRunBytes: s.options.ValueRunBytes, IsSequential: s.options.Manual,
+		ValueRunBytes: s.options.ValueRunBytes, DigestRangeKeys: s.options.DigestRangeKeys, IsSequential: s.options.Manual,
 		LogReadCount: s.options.CacheBytes / cacheBytesPerLogRead,
 	})
 	loaded, err := s.load(0)

@@ -35,32 +35,45 @@ func (s *Store) NewPin() (*Pin, error) {
 	return &Pin{pin, view, s}, nil
 }
 
-// Contains reports whether a block is part of the pinned history. If ref.RequiresHash holds, it is continuesBlock.
+// Contains reports whether a block is part of the pinned history. The zero dot always is, unless its hash is known and later.
 func (p *Pin) Contains(ref block.Ref) (bool, error) {
-	if ref.RequiresHash() {
-		return p.store.continuesBlock(ref, p.View.End)
-	}
-	// A format 1 genesis block cannot be looked up behind the legacy horizon.
-	if ref.ID == p.View.Genesis.ID() {
-		return true, nil
-	}
 	position, found, err := p.store.findMerged(ref, 0)
-	if entry, isShort := parseShortRef(ref); isShort && !found && err == nil {
-		position, found, err = p.store.findLastBlock(entry)
-	}
 	switch {
-	case !found || err != nil || position >= p.View.End:
+	case err != nil || !found && !ref.Dot.IsLegacy() || position >= p.View.End:
 		return false, err
-	case position != unknownPosition:
+	case position != unknownPosition || ref.Dot.IsLegacy():
 		return true, nil
-	case ref.Dot.IsLegacy():
-		// A later state merge may have brought the block.
-		return p.store.View().LegacyHorizon.End <= p.View.End, nil
 	}
-	dot, isCovered := p.View.Forks.Resolve(ref.Dot, ref.ID.HashPrefix()), false
-	err = p.VisitContext(dot.Writer, func(entry causal.Entry) bool {
-		isCovered = entry.Writer == dot.Writer && entry.Covers(dot, ref.ID.HashPrefix())
+	isCovered := false
+	err = p.VisitContext(ref.Dot.Writer, func(entry causal.Entry) bool {
+		isCovered = entry.Writer == ref.Dot.Writer && entry.Covers(ref.Dot)
 		return false
 	})
 	return isCovered, err
 }
+
+// keyReader reads the entries and the names of one view.
+type keyReader struct {
+	view    *View
+	scanner *Scanner
+	names   *NameReader
+}
+
+// newKeyReader starts at the first key after startAfter, in the latest commit.
+func (s *Store) newKeyReader(startAfter []byte) (*keyReader, error) {
+	pin, err := s.NewPin()
+	if err != nil {
+		return nil, err
+	}
+	defer pin.Close() //nolint:errcheck // Only the clones of its iterators read.
+	reader := &keyReader{view: pin.View}
+	if reader.scanner, err = pin.NewScanner(startAfter); err != nil {
+		return nil, err
+	}
+	if reader.names, err = pin.NewNameReader(); err != nil {
+		return nil, errors.Join(err, reader.scanner.Close())
+	}
+	return reader, nil
+}
+
+func (r *keyReader) close() error { return errors.Join(r.scanner.Close(), r.names.Close()) }

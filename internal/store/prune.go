@@ -147,8 +147,9 @@ func (s *Store) cleanPruned() (more bool, err error) {
 		if source, err := s.log.ReadAt(at, mergelog.DecodeKeys); err == nil {
 			for i := range source.Len() {
 				if ref := source.GetBlockLink(i).Ref(); !ref.Dot.IsLegacy() {
-					dot := view.Forks.Resolve(ref.Dot, ref.ID.HashPrefix())
-					unstored[dot.Writer] = causal.NewEntry(dot, ref.ID.HashPrefix(), unknownPosition)
+					if !unstored[ref.Dot.Writer].Covers(ref.Dot) {
+						unstored[ref.Dot.Writer] = causal.NewEntry(ref.Dot, ref.ID.HashPrefix(), unknownPosition)
+					}
 					// The device's own entries stay too, so that it can wait for its writes by CID offline, and verify a count.
 					_, isInOutbox := view.Replication.Outbox.Find(ref.Dot.Writer)
 					if author := source.Blocks[i].Author; !isInOutbox && (len(author) == 0 || string(author) != s.options.Author) {

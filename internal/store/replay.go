@@ -26,7 +26,7 @@ func (l *loadedState) StartSegment(number uint64) {
 func (l *loadedState) GetEnd() uint64 { return l.frontier.End }
 
 func (l *loadedState) Apply(record *mergelog.Record, at mergelog.Location) {
-	l.active.Apply(record, at, l.frontier.Forks, l.frontier.Apply(record))
+	l.active.Apply(record, at, l.frontier.Apply(record))
 }
 
 // newLoadedState returns the state at a checkpoint whose replay starts at firstSegment.

@@ -30,7 +30,7 @@ func (c testContext) Visit(visit func(ContextEntry) error) (err error) {
 // prepareSnapshot returns the installation of contained, a set of format 2 blocks that is closed under ancestors.
 func (s *testStore) prepareSnapshot(h *history, contained blockSet) *Installation {
 	context, heads, dots := make(testContext), h.findTips(contained), make(map[uint64]block.Dot)
-	snapshot := Snapshot{Genesis: h.blocks[0].hash, BlockCount: uint64(len(contained)), Context: context}
+	snapshot := Snapshot{Genesis: h.blocks[0].hash, Context: context}
 	for _, b := range h.blocks {
 		if hashPrefix := b.hash.ID().HashPrefix(); contained[b.hash] {
 			context[b.Dot.Writer], dots[hashPrefix] = causal.NewEntry(b.Dot, hashPrefix, 0), b.Dot
@@ -45,7 +45,11 @@ func (s *testStore) prepareSnapshot(h *history, contained blockSet) *Installatio
 	for _, key := range slices.Sorted(maps.Keys(state)) {
 		for _, v := range slices.Backward(state[key]) {
 			content := &Content{Author: []byte(v.author), Value: []byte(v.value)}
-			requireNoError(s.t, installation.Add(SnapshotVersion{[]byte(key), v.version, dots[v.version.HashPrefix], v.deleted, content}))
+			version := SnapshotVersion{Key: []byte(key), Version: v.version, Dot: dots[v.version.HashPrefix], Deleted: v.deleted, Content: content}
+			if v.version == state[key][0].version {
+				version.Names = h.listNames(contained, key)
+			}
+			requireNoError(s.t, installation.Add(version))
 		}
 	}
 	return installation
@@ -116,19 +120,16 @@ func TestInstallRefusesBlocksMergedAfterItsStart(t *testing.T) {
 	s.requireStored(h, makeSet(slices.Concat(h.blocks[:2], h.blocks[90:])))
 }
 
-// A download prepares its installation while the chunks arrive, so RestoreForkedVersions can run before the commit.
-// That installation has not seen the restored versions, and would keep the superseded ones under the peer's exact lineage.
-func TestInstallRefusesVersionsRestoredAfterItsStart(t *testing.T) {
-	h := newHistory(t).extend(t, rand.New(rand.NewPCG(1, 0)), 100)
-	s := openTestStore(t, makeTestOptions(vfs.NewMem(), 0))
-	s.deliver(h.blocks[:20], 5)
-	_, err := s.prepareSnapshot(h, makeSet(h.blocks[:60])).Commit()
-	requireNoError(t, errors.Join(err, s.MarkForks(Forks{{Writer: h.blocks[19].Dot.Writer}}), s.Sync()))
-	installation, lineage := s.prepareSnapshot(h, makeSet(h.blocks)), s.View().Lineage
-	if requireNoError(t, s.RestoreForkedVersions()); s.View().Lineage == lineage {
-		t.Fatalf("the lineage is still %x, expected RestoreForkedVersions to draw another", lineage)
+// listNames returns the names of the versions of key that the blocks of contained have superseded.
+func (h *history) listNames(contained blockSet, key string) *NameSet {
+	var names []Name
+	for _, b := range h.blocks {
+		for _, operation := range b.Operations {
+			for i := 0; contained[b.hash] && string(operation.Key) == key && i < len(operation.Supersedes); i++ {
+				names = append(names, MakeName(operation.Supersedes[i]))
+			}
+		}
 	}
-	if _, err := installation.Commit(); !errors.Is(err, ErrSnapshotOutdated) || !s.View().IsInexact() {
-		t.Fatalf("Commit = %v with lineage %x, expected ErrSnapshotOutdated and an inexact lineage", err, s.View().Lineage)
-	}
+	slices.SortFunc(names, Name.Compare)
+	return &NameSet{Names: slices.Compact(names)}
 }

@@ -151,7 +151,7 @@ func (s *Store) shouldRetainConfirmedIndex() bool {
 		return true // No hole has the released blocks, so no peer was asked for them.
 	}
 	heads, isValid := decodeHoleHeads(s.savedHoleHeads)
-	if !isValid || slices.ContainsFunc(heads, func(head block.Ref) bool { return head.Dot.IsLegacy() || view.Forks.IsAmbiguous(head.Dot) }) {
+	if !isValid || slices.ContainsFunc(heads, func(head block.Ref) bool { return head.Dot.IsLegacy() }) {
 		return false
 	}
 	logBytes, _ := s.measureLog() // The rebuild reports a failed listing.

@@ -49,6 +49,8 @@ type Options struct {
 	MemtableEntries int
 	// ValueRunBytes is the amount of values that one run copies from the log to the index.
 	ValueRunBytes int
+	// DigestRangeKeys is the number of keys that one range digest covers.
+	DigestRangeKeys int
 	// CacheBytes is the size of the index cache. The pack cache has a third of it, or LiveCacheBytes if that is more.
 	CacheBytes int
 	// LiveCacheBytes is the size up to which commits, as opposed to reads, grow the pack cache.
@@ -71,6 +73,9 @@ func (o *Options) applyDefaults() {
 	}
 	if o.ValueRunBytes == 0 {
 		o.ValueRunBytes = 12 << 20
+	}
+	if o.DigestRangeKeys == 0 {
+		o.DigestRangeKeys = 1024
 	}
 	if o.CacheBytes == 0 {
 		o.CacheBytes = 6 << 20
@@ -128,8 +133,8 @@ type Store struct {
 	latest    *View
 	writer    mergelog.Writer
 	mergeHook MergeHook
-	// remoteEnd follows the last block from a peer. snapshotCount is View.SnapshotCount.
-	remoteEnd, snapshotCount uint64
+	// remoteEnd follows the last block from a peer. The counts are those of View.
+	remoteEnd, snapshotCount, irregularCount uint64
 
 	// These are guarded by commitMutex.
 	sweeper staging.Sweeper
@@ -149,11 +154,6 @@ type Store struct {
 	repeatedLast block.Ref
 	// isSyncImminent says that the committer calls fsync itself, which spares it a handoff to the background goroutine.
 	isSyncImminent bool
-
-	// restoredForks are the forks at the last RestoreForkedVersions, whose caller owns the field.
-	restoredForks Forks
-	// completeForks are the forks for which RecordLateParents has found no late parent. Its caller owns the field.
-	completeForks Forks
 
 	// syncError is a failed fsync. It blocks commits until reload has discarded the unsynced ones. mutex guards it.
 	syncError error
@@ -217,10 +217,11 @@ type Store struct {
 	// carryMutex is taken before commitMutex.
 	carryMutex sync.Mutex
 
-	writes     writeQueue
-	lastWrite  lastWriteFile
-	refuted    refutedFile
-	background background
+	writes       writeQueue
+	lastWrite    lastWriteFile
+	refuted      refutedFile
+	verification verificationCache
+	background   background
 }
 
 // SetMergeHook installs hook for all later merges.

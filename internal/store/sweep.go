@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/norvane/dagkv/internal/block"
@@ -16,14 +15,7 @@ func (s *Store) getStagingReader() staging.Reader {
 }
 
 // sweepStaging examines one staged pack, and merges its ready blocks. It reports false if no sweep is due. The caller holds commitMutex.
-func (s *Store) sweepStaging() (isDue bool, err error) {
-	if isDue, err = s.sweepPack(); errors.Is(err, errForkMarked) {
-		return true, nil
-	}
-	return isDue, err
-}
-
-func (s *Store) sweepPack() (bool, error) {
+func (s *Store) sweepStaging() (bool, error) {
 	area := s.frontier.Staging
 	if !area.IsSweepDue() {
 		return false, nil

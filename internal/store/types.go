@@ -40,14 +40,10 @@ type (
 	Hole = frontier.Hole
 	// History says which merged blocks the log does not store.
 	History = frontier.History
-	// Lineage says which replicas have the same state for the same blocks.
-	Lineage = frontier.Lineage
 	// Legacy summarises the merged blocks of format 1.
 	Legacy = frontier.Legacy
 	// ContextEntry counts the merged blocks of one writer.
 	ContextEntry = causal.Entry
-	// Forks lists the writers that have given one dot to two blocks.
-	Forks = causal.Forks
 	// Replication says how far peers have confirmed local writes.
 	Replication = frontier.Replication
 	// Outbox names the blocks of this device that no relay has confirmed.

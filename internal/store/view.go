@@ -12,8 +12,10 @@ import (
 
 // View is the immutable summary of a replica after one commit.
 type View struct {
-	// End is the number of merged blocks, which hold log positions 0 to End - 1.
+	// End is the length of the log, which has the positions 0 to End - 1.
 	End uint64
+	// BlockCount is the sum of the context. Replicas compare it, since End differs between them after a clone or a repair.
+	BlockCount uint64
 	// Heads are in log order.
 	Heads []Head
 	// Genesis is the zero hash until the first block is merged.
@@ -23,7 +25,6 @@ type View struct {
 	Replication  Replication
 	History
 	Fills  frontier.Fills
-	Forks  Forks
 	Legacy Legacy
 	Purges Purges
 	// MergedBytes is the uncompressed size of the blocks merged since Open. LocalBytes is the part that was written here.
@@ -32,8 +33,10 @@ type View struct {
 	IsSweeping bool
 	// IsRestaging says that the sweep has yet to ingest blocks that were staged before a state merge. Tips omits them.
 	IsRestaging bool
-	// SnapshotCount is the number of snapshots installed since Open. Each has added a hole, or corrected an inexact state.
+	// SnapshotCount is the number of snapshots installed since Open. Each has added a hole, or removed versions.
 	SnapshotCount uint64
+	// IrregularCount is the number of commits since Open with a block that does not continue its writer's count.
+	IrregularCount uint64
 	// CorrectionCount is the durable number of state changes that no log position records.
 	CorrectionCount uint64
 	// Generation changes when unsynced commits are discarded. Positions at or
@@ -51,7 +54,7 @@ type View struct {
 // Superseded is closed when a newer view is published.
 func (v *View) Superseded() <-chan struct{} { return v.superseded }
 
-// Digest is equal on two replicas exactly when their merged histories are.
+// Digest covers the heads.
 func (v *View) Digest() block.ID {
 	v.digestOnce.Do(func() {
 		hasher := sha256.New()

@@ -20,8 +20,7 @@ func (s *Store) chooseWriter(now time.Time) error {
 	if s.observedClock.Load() != 0 {
 		s.ObserveClock()
 	}
-	isLast := entry.Count == last.Dot.Sequence && entry.Covers(last.Dot, last.Hash.ID().HashPrefix())
-	if s.hasClockJumped.Swap(false) || !isLast || last.Dot.Sequence >= s.frontier.Forks.FindLimit(last.Dot.Writer) {
+	if s.hasClockJumped.Swap(false) || !entry.EndsWith(last.Ref()) || last.Dot.Sequence == block.MaxSequence {
 		s.drawWriter(now)
 	}
 	return nil

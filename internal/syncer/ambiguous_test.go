@@ -8,7 +8,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/store"
-	"github.com/norvane/dagkv/internal/wire"
 )
 
 // These tests combine another fault with a format 1 or forked block, which a node cannot look up in its hole.
@@ -74,82 +73,4 @@ func TestLargeLegacyHorizonCrossesShortConnections(t *testing.T) {
 			network.syncThroughCuts(first, second)
 		})
 	}
-}
-
-// The witness of both tablets is a block of a forked writer, which neither can look up in its hole.
-func TestEqualWitnessesProveSharedFormat1Blocks(t *testing.T) {
-	network := newTestNetwork(t)
-	source := network.addNode("source", false)
-	source.writeLegacy("legacy", 5)
-	source.writeBranch("branch", 1)
-	source.write("later", 1)
-	first, second := network.addNodeFromState("first", source), network.addNodeFromState("second", source)
-	for _, tablet := range []*testNode{first, second} {
-		tablet.writeBlock(block.Dot{Writer: forkedWriter * block.Writer(len(tablet.name)), Sequence: 1}, 30, tablet.name)
-		tablet.write(tablet.name, 1)
-		tablet.pruneLog()
-		requireNoError(t, errors.Join(tablet.store.MarkForks(store.Forks{{Writer: forkedWriter}}), tablet.store.Sync()))
-	}
-	network.connect(first, second)
-	network.maintainFor(time.Minute)
-	first.requireStateOf(second, "legacy", "first", "second")
-}
-
-// The witness of second is a block of a forked writer, which first cannot look up in its hole. Second has the witness of first.
-func TestEqualCountsProveSharedFormat1Blocks(t *testing.T) {
-	network := newTestNetwork(t)
-	source, second := network.addNode("source", false), network.addNode("second", false)
-	source.writeLegacy("legacy", 5)
-	second.copyLog(source)
-	second.writeBranch("branch", 1)
-	source.write("later", 1)
-	source.copyLog(second)
-	second.copyLog(source)
-	first := network.addNodeFromState("first", source)
-	for _, tablet := range []*testNode{first, second} {
-		tablet.writeBlock(block.Dot{Writer: forkedWriter * block.Writer(len(tablet.name)), Sequence: 1}, 30, tablet.name)
-		tablet.write(tablet.name, 1)
-		tablet.pruneLog()
-		requireNoError(t, errors.Join(tablet.store.MarkForks(store.Forks{{Writer: forkedWriter}}), tablet.store.Sync()))
-	}
-	network.connect(first, second)
-	network.maintainFor(time.Minute)
-	first.requireStateOf(second, "legacy", "first", "second")
-}
-
-// The sender of the tablet's download never answers its opening, and each connection to the other branch ends within that branch.
-func TestShortConnectionsDoNotRepeatUnplacedBlocksWhileADownloadOpens(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	tablet, long, short := network.addNode("tablet", false), network.addNode("long", true), network.addNode("short", false)
-	long.writeBranch("long", 140)
-	short.writeBranch("short", 130)
-	short.writeRandom(100, 1<<10)
-	tablet.copyLog(long)
-	tablet.pruneLog()
-	for _, node := range []*testNode{tablet, long, short} {
-		requireNoError(t, errors.Join(node.store.MarkForks(store.Forks{{Writer: forkedWriter}}), node.store.Sync()))
-	}
-	stalled := network.connect(tablet, long)
-	network.onMessage = func(receiver *testEnd, _ *Message) {
-		if receiver == stalled && stalled.peer.countSent(&wire.SnapshotOpen{}) > 0 {
-			stalled.bytesPerStep = -1
-		}
-	}
-	network.runUntil(5*time.Second, "the tablet opens a download", func() bool { return stalled.bytesPerStep < 0 })
-	var receivedCounts []uint64
-	for range 5 {
-		end := network.connect(tablet, short)
-		end.remainingBytes = 50_000
-		network.runFor(300 * time.Millisecond)
-		end.close(errors.New("cut"))
-		receivedCounts = append(receivedCounts, tablet.totals.blocksReceived.Load())
-	}
-	if receivedCounts[0] == 0 || receivedCounts[4] != receivedCounts[0] {
-		t.Errorf("the totals of received blocks are %v, expected blocks on the first connection only", receivedCounts)
-	}
-	stalled.close(errors.New("cut"))
-	network.connect(tablet, short)
-	network.maintainFor(time.Minute)
-	tablet.requireStateOf(short, "shared", "short/129", "long/139", "random/99")
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/dag"
-	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/transfer"
 )
@@ -22,16 +21,6 @@ type carryover struct {
 	// window is the send window of the last session that changed it, which spares its peer the slow start.
 	window         uint64
 	windowPeerName string
-	// refusals is the backoff of the last peer whose lineage could not be adopted, until a state is merged.
-	// Each attempt lists the local heads, and a short connection would repeat that at once.
-	refusals         download.Refusals
-	refusalsPeerName string
-}
-
-func (s *Session) restoreRefusals() {
-	if c := &s.replica.carryover; c.refusalsPeerName == s.peer.Name {
-		s.snapshot.refusals = c.refusals
-	}
 }
 
 func (s *Session) saveWindow() {

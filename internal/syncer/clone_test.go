@@ -112,7 +112,7 @@ func TestAuthorFindsAForkOfAnEvictedWriter(t *testing.T) {
 }
 
 // The original writes on after the backup, and the only peer prunes all of that. No node could prove that a writer has continued.
-func TestRestoredBackupIsNoFork(t *testing.T) {
+func TestRestoredBackupIsConfirmed(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
@@ -132,9 +132,7 @@ func TestRestoredBackupIsNoFork(t *testing.T) {
 	network.connect(tablet, relay)
 	network.converge(time.Minute, "after/2")
 	network.maintainUntil(time.Minute, "the tablet's writes are confirmed", func() bool { return tablet.countUnreplicated() == 0 })
-	if forks := tablet.store.View().Forks; len(forks) > 0 {
-		t.Errorf("forks = %v, expected none", forks)
-	}
+	requireSnapshotCount(t, relay, 0)
 }
 
 // The salvaged outbox takes the clone's blocks, which merge last, for its own.

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/norvane/dagkv/internal/block"
 )
 
 // copyFromRemovedNode gives each of receivers the blocks that write adds to a node that then leaves the network.
@@ -24,33 +22,6 @@ func writeContinuation(original *testNode) {
 	original.writeForeign("key/0")
 }
 
-// No peer has met the image, so none reports the rollback. The relay has the hashes, and withholds the blocks and its state.
-func TestAnotherPeerProvesThatAnImageHasNotForked(t *testing.T) {
-	t.Parallel()
-	for _, isDirect := range []bool{true, false} {
-		network := newTestNetwork(t)
-		relay, sender, image := network.addNode("relay", true), network.addNode("sender", false), network.addAuthor()
-		image.writeAsClone("key", 2)
-		network.copyFromRemovedNode(writeContinuation, relay, sender)
-		sender.pruneLog()
-		relay.SetFaults([]block.Hash{relay.readLink(3).Hash}, true)
-		image.restart()
-		if network.connect(image, sender); isDirect {
-			network.connect(image, relay)
-		} else {
-			network.connect(sender, relay)
-		}
-		network.converge(time.Minute, "key/4")
-		for _, node := range network.nodes {
-			if forks, count := node.store.View().Forks, node.countVersions("key/0"); len(forks) > 0 || count != 1 {
-				t.Errorf("isDirect=%t: %s has the forks %v and %d versions of key/0, expected none and 1", isDirect, node.name, forks, count)
-			}
-		}
-		requireSnapshotCount(t, image, 1)
-		requireSnapshotCount(t, sender, 0)
-	}
-}
-
 // The relay has the author's last block by hash, or counts more blocks of its writer. Neither alone proves a continuation.
 func TestCloneKeepsItsWriteWithoutAProofOfContinuation(t *testing.T) {
 	t.Parallel()
@@ -65,10 +36,6 @@ func TestCloneKeepsItsWriteWithoutAProofOfContinuation(t *testing.T) {
 		} else {
 			relay.copyLog(author)
 		}
-		last := author.readLink(1).Ref()
-		if isProven, err := relay.store.HasSuccessorByHash(last); isProven || err != nil {
-			t.Fatalf("hasOtherBranch=%t: HasSuccessorByHash = %t, %v, expected false", hasOtherBranch, isProven, err)
-		}
 		sender.pruneLog()
 		relay.pruneLog()
 		author.restart()
@@ -82,8 +49,8 @@ func TestCloneKeepsItsWriteWithoutAProofOfContinuation(t *testing.T) {
 	}
 }
 
-// Without any peer that has the hashes, an image looks like the clone of TestRestartedCloneKeepsAWriteThatLosesToALaterVersion.
-func TestImageWithoutAProofMarksAForkAndConverges(t *testing.T) {
+// No peer has the hashes that would tell the image from a clone. The name of its version shows that the original has superseded it.
+func TestImageOfARunningNodeConvergesWithoutAConflict(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	sender, image := network.addNode("sender", false), network.addAuthor()
@@ -93,7 +60,9 @@ func TestImageWithoutAProofMarksAForkAndConverges(t *testing.T) {
 	image.restart()
 	network.connect(image, sender)
 	network.converge(time.Minute, "key/4")
-	if forks := image.store.View().Forks; len(forks) != 1 {
-		t.Errorf("forks = %v, expected one", forks)
+	network.maintainFor(time.Minute)
+	if image.requireStateOf(sender, "key/0", "key/1", "key/4"); image.countVersions("key/0") != 1 {
+		t.Errorf("key/0 has the versions %v, expected 1", image.listVersions("key/0"))
 	}
+	requireSnapshotCount(t, sender, 0)
 }

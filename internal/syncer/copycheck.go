@@ -72,8 +72,8 @@ func (c *CopyCheck) Poll(now time.Time) bool {
 	hasRelay := slices.ContainsFunc(c.relayNames, func(name string) bool { return !r.isRevoked(name) })
 	view := r.store.View()
 	for _, s := range r.sessions {
-		// Heads prove their ancestors only within one lineage: an inexact replica may have merged them without a forked block.
-		if !isUsable(s) || hasRelay && !s.peer.IsRelay || !s.offer.hasAnnouncement || s.getLineage() != view.Lineage {
+		// Heads prove their ancestors only if no count has covered a clone's block.
+		if !isUsable(s) || hasRelay && !s.peer.IsRelay || !s.offer.hasAnnouncement || s.hasOtherState(view) {
 			delete(c.proofs, s)
 			continue
 		}
@@ -109,7 +109,6 @@ func (s *Session) requestCopyProof(now time.Time, view *store.View, proof *copyP
 	}
 	first := max(0, len(*asked)-maxQueriedHeads)
 	proof.isQueryOpen = true
-	s.sendForks()
 	query := &wire.Query{Predicate: wire.PredicateMerged, Refs: (*asked)[first:]}
 	s.sendQuery(query, r.makeLockedHandler(func(now time.Time, answer *wire.Answer) {
 		proof.isQueryOpen = false

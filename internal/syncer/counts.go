@@ -71,7 +71,7 @@ func (s *Session) announceCounts(now time.Time, view *store.View) {
 func (s *Session) readCounts(now time.Time) {
 	r, c := s.replica, &s.counts
 	r.mutex.Lock()
-	isDue, writers, awaited, lineage := c.isReadDue, c.outbox.Writers, c.awaited, s.getLineage()
+	isDue, writers, awaited := c.isReadDue, c.outbox.Writers, c.awaited
 	c.isReadDue = false
 	r.mutex.Unlock()
 	if !isDue {
@@ -86,10 +86,10 @@ func (s *Session) readCounts(now time.Time) {
 			entries = append(entries, entry)
 		}
 	}
-	isMerged := awaited != nil && r.hasQueriedBlock(awaited, lineage)
+	isMerged := awaited != nil && r.hasQueriedBlock(awaited)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if s.sendForks(); isMerged && c.awaited == awaited {
+	if isMerged && c.awaited == awaited {
 		c.awaited = nil
 		s.queue(&wire.Answer{RequestID: awaited.RequestID, Bits: slices.Repeat([]bool{true}, len(awaited.Refs))})
 	}
@@ -100,8 +100,7 @@ func (s *Session) readCounts(now time.Time) {
 }
 
 // hasQueriedBlock reports whether the first block of query is merged. The others, if any, are heads above it.
-// They prove it only within one lineage: an inexact replica may have merged them without a forked block.
-func (r *Replica) hasQueriedBlock(query *wire.Query, authorLineage store.Lineage) bool {
+func (r *Replica) hasQueriedBlock(query *wire.Query) bool {
 	refs := query.Refs
 	if len(refs) == 0 {
 		return true
@@ -112,7 +111,7 @@ func (r *Replica) hasQueriedBlock(query *wire.Query, authorLineage store.Lineage
 		return isKnownByHash
 	}
 	view := r.store.View()
-	return r.isMerged(refs[0]) || authorLineage == view.Lineage && (len(refs) > 1 && r.areMerged(refs[1:]) || query.Digest == view.Digest())
+	return r.isMerged(refs[0]) || len(refs) > 1 && r.areMerged(refs[1:]) || query.Digest == view.Digest()
 }
 
 func (s *Session) sendPendingCounts(view *store.View) {

@@ -148,7 +148,7 @@ func (s *Session) hasBacklog(deadline time.Time) bool {
 	if s.hasRelayBacklog() && !s.lag.unmerged[0].receivedAt.After(getLatest(deadline, s.lag.firstReceivedAt)) {
 		return true
 	}
-	return s.offer.latest.End > s.replica.store.View().End+maxUpstreamLagBlocks
+	return s.offer.latest.End > s.replica.store.View().BlockCount+maxUpstreamLagBlocks
 }
 
 func (s *Session) isBetweenRelays() bool { return s.peer.IsRelay && s.replica.config.IsRelay }
@@ -177,9 +177,7 @@ func (s *Session) isBlockedByGap(now time.Time, heads []block.Ref, awaitsState b
 	if !slices.ContainsFunc(g.reported, isSettled) && !slices.ContainsFunc(g.pruned, isSettled) {
 		return false
 	}
-	// A state that this node has refused as inexact is in reach, through a relay or an operator's command.
-	hasRefused := s.snapshot.refusals.HasFailed() && r.upgrade.refusals[s.peer.Name] == nil
-	if awaitsState && !hasRefused || g.answeredProbeAt.Before(r.gaps.changedAt) || r.store.View().IsSweeping {
+	if awaitsState && !s.snapshot.refusals.HasFailed() || g.answeredProbeAt.Before(r.gaps.changedAt) || r.store.View().IsSweeping {
 		return false
 	}
 	isOffering := func(other *Session) bool { return len(other.gaps.readable) > 0 && len(other.gaps.pruned) == 0 }

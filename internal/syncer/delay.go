@@ -22,7 +22,7 @@ const (
 func (s *Session) hasOfflineWrites(now time.Time) bool {
 	r, latest := s.replica, &s.offer.latest
 	return s.fetch.IsUpload() && now.Sub(s.fetch.StartedAt()) < maxUploadWait &&
-		latest.UnreplicatedBlocks > 0 && latest.End+maxUpstreamLagBlocks < r.store.View().End
+		latest.UnreplicatedBlocks > 0 && latest.End+maxUpstreamLagBlocks < r.store.View().BlockCount
 }
 
 // awaitsUpload reports whether the peer's request must wait. Uploads then have the

@@ -10,7 +10,7 @@ import (
 // slowPeerDelay exceeds the age of a sound peer's latest announcement under load.
 const slowPeerDelay = 2 * announceInterval
 
-// endHistory has samples of View.End, oldest first. Only the first is older than slowPeerDelay.
+// endHistory has samples of View.BlockCount, oldest first. Only the first is older than slowPeerDelay.
 type endHistory []endSample
 
 type endSample struct {
@@ -39,7 +39,7 @@ func (s *Session) describeDelivery(now time.Time) tree.Delivery {
 	isCaughtUp := isLive || s.hasFollowed && !offer.IsFarAhead
 	delivery := tree.Delivery{
 		IsStreamDrained: isCaughtUp && s.fetch.QueuedFragmentCount.Load() == 0 && !s.edge.IsMidFrame,
-		LeadBlocks:      int64(s.offer.latest.End) - int64(s.replica.store.View().End), IsSlow: s.isSlow(),
+		LeadBlocks:      int64(s.offer.latest.End) - int64(s.replica.store.View().BlockCount), IsSlow: s.isSlow(),
 		IsAnnouncing: now.Sub(s.offer.receivedAt) <= announceInterval+checkInterval,
 	}
 	if offer.HasNewBlocks && !offer.FillsGap {

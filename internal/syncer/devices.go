@@ -168,7 +168,7 @@ func makeMark(runID, epoch, mergedCount, unreplicatedCount uint64) readiness.Mar
 // raiseOwnMark makes the disk itself remember that this device has served data.
 func (r *Replica) raiseOwnMark() {
 	if view, current := r.store.View(), r.readiness.machine.GetCurrent(); current.State == StateReady {
-		mark := makeMark(r.config.RunID, current.Epoch, view.End, view.Replication.CountUnreplicated())
+		mark := makeMark(r.config.RunID, current.Epoch, view.BlockCount, view.Replication.CountUnreplicated())
 		r.devices.table.RaiseMark(r.config.Name, mark, r.readiness.startCount)
 	}
 }
@@ -230,7 +230,7 @@ func (s *Session) observeDevice(now time.Time) {
 	}
 	r.devices.table.Observe(now, s.peer.Name, readiness.Condition{
 		Version: s.hello.Release, OwnHealth: health, LastContact: s.getLastReceived(),
-		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: s.countUnsentBlocks(view) + latest.SalvagedBlocks,
+		SharedCount: sharedCount, LagBlocks: view.BlockCount - sharedCount, UnreplicatedBlocks: s.countUnsentBlocks(view) + latest.SalvagedBlocks,
 		Position: readiness.MakePosition(s.hello.RunID, readiness.Durable{State: latest.State, Epoch: latest.Epoch}, latest.End),
 	}, s.fetch.Relation == RelationSubscriber)
 }
@@ -251,13 +251,13 @@ func (r *Replica) observeDevices(now time.Time) uint64 {
 	r.raiseOwnMark()
 	r.devices.table.Observe(now, r.config.Name, readiness.Condition{
 		Version: r.config.Release, OwnHealth: r.devices.health, LastContact: now,
-		SharedCount: view.End, LagBlocks: lagBlocks, UnreplicatedBlocks: r.countUnreplicatedWrites(view),
-		Position: readiness.MakePosition(r.config.RunID, r.readiness.machine.GetCurrent(), view.End),
+		SharedCount: view.BlockCount, LagBlocks: lagBlocks, UnreplicatedBlocks: r.countUnreplicatedWrites(view),
+		Position: readiness.MakePosition(r.config.RunID, r.readiness.machine.GetCurrent(), view.BlockCount),
 	}, false)
 	for _, s := range r.sessions {
 		s.observeDevice(now)
 	}
-	return view.End + lagBlocks
+	return view.BlockCount + lagBlocks
 }
 
 // ListFleet returns every device that this relay knows, sorted by name.

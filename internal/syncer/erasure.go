@@ -213,9 +213,6 @@ func (r *Replica) eraseExpired(ctx context.Context, now time.Time) (more bool, e
 func (r *Replica) pruneBelow(end uint64) (hasPruned bool, err error) {
 	e := &r.eraser
 	if e.pruned.End == 0 {
-		if isKept, err := r.keepsLegacyHistory(); isKept || err != nil {
-			return false, err
-		}
 		if e.pruned, err = r.store.ProposePruneBelow(end); e.pruned.End == 0 {
 			return false, err
 		}

@@ -76,7 +76,6 @@ func TestRelayFillsLateAncestors(t *testing.T) {
 				source.write("later", 1)
 			}
 			requireNoError(t, source.store.Sync())
-			requireNoError(t, relay.store.MarkForks(source.store.View().Forks))
 			relay.takeStateOf(source)
 			relay.close()
 			relay.open()

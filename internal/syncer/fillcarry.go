@@ -44,7 +44,7 @@ func (s *Session) startCarrying(heads []block.Link, blockCount uint64) {
 	r := s.replica
 	if r.fill.carried = (carriedBlocks{}); len(heads) > 0 {
 		r.fill.carried = carriedBlocks{senderName: s.peer.Name, missing: heads}
-		r.fill.carried.remainingCount = blockCount - min(blockCount, r.store.View().End)
+		r.fill.carried.remainingCount = blockCount - min(blockCount, r.store.View().BlockCount)
 	}
 }
 

@@ -62,7 +62,7 @@ func (r *Replica) chooseSalvagedState() (store.Setting, error) {
 	}
 	// A relay has lost its device table too, and must get the marks of the tablets from the other relays.
 	needsDevices := r.config.IsRelay && len(record.SourceRelays) > 0
-	if r.store.IsRebuiltWhole() && r.store.View().End >= record.Mark.MergedCount && r.areMerged(r.readHoleRecord()) && !needsDevices {
+	if r.store.IsRebuiltWhole() && r.store.View().BlockCount >= record.Mark.MergedCount && r.areMerged(r.readHoleRecord()) && !needsDevices {
 		return makeStateSetting(readiness.Durable{State: StateReady, Epoch: record.Mark.Epoch}, r.config.RunID), nil
 	}
 	// A further rebuild must not take the salvaged log for the one that was served.

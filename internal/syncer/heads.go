@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -19,10 +18,8 @@ type announcement struct {
 
 // headStatus is the result of one lookup. It is replaced, never modified.
 type headStatus struct {
-	unstored []block.Ref
-	// areMerged was true under forks. A count of one branch may have covered the heads of another, so a new fork voids it.
+	unstored  []block.Ref
 	areMerged bool
-	forks     store.Forks
 }
 
 // newAnnouncement returns an announcement whose heads count as absent until the first lookup.
@@ -39,10 +36,7 @@ func (a *announcement) listUnstoredHeads() []block.Ref {
 	return slices.Clone(a.status.Load().unstored)
 }
 
-func (a *announcement) areHeadsMerged(view *store.View) bool {
-	status := a.status.Load()
-	return status.areMerged && status.forks.Includes(view.Forks)
-}
+func (a *announcement) areHeadsMerged() bool { return a.status.Load().areMerged }
 
 // hasUnlistedHeads reports whether a.Heads is only a sample of the heads.
 func hasUnlistedHeads(a *announcement) bool { return a.HeadCount > uint64(len(a.Heads)) }
@@ -77,7 +71,7 @@ func (r *Replica) lookUpHeads(list func() []announcement) {
 	r.mutex.Unlock()
 	for index := range announcements {
 		a, view := &announcements[index], r.store.View()
-		status := &headStatus{areMerged: true, forks: view.Forks}
+		status := &headStatus{areMerged: true}
 		if a.Digest != view.Digest() {
 			status.unstored = slices.DeleteFunc(slices.Clone(a.Heads), r.isStored)
 			status.areMerged = len(status.unstored) == 0 && r.areMerged(a.Heads)

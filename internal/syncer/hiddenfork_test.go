@@ -1,7 +1,6 @@
 package syncer
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -21,7 +20,7 @@ func TestHiddenForkDropsNoVersionOfAnotherWriter(t *testing.T) {
 			peer.copyLog(tablet)
 		}
 		tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 2}, 2, "shared")
-		tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, addSampleKeys("short")...)
+		tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, addCommonKeys("short")...)
 		peer.writeBranch("long", 5)
 		peer.write("later", 1)
 		peer.pruneLog()
@@ -35,27 +34,28 @@ func TestHiddenForkDropsNoVersionOfAnotherWriter(t *testing.T) {
 
 // If the state merge dropped the tablet's head, the next write would supersede a version without descending from its block.
 // A node that merges that write first would then keep the version, and one that merges it second would not.
-func TestStateMergeFindsAForkAboveABlockThatThePeerLacks(t *testing.T) {
+func TestStateMergeKeepsABranchAboveABlockThatThePeerLacks(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	tablet, peer, relay := network.addNode("tablet", false), network.addNode("peer", false), network.addNode("relay", true)
 	tablet.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 2, "below/0")
-	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, addSampleKeys("short")...)
+	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 3, addCommonKeys("short")...)
 	for sequence := uint64(1); sequence <= 5; sequence++ {
-		peer.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, addSampleKeys("long")...)
+		peer.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, addCommonKeys("long")...)
 	}
 	peer.write("later", 1)
 	relay.copyLog(peer)
 	peer.pruneLog()
 	network.connect(tablet, peer)
 	network.maintainUntil(time.Minute, "the tablet has the long branch", func() bool { return tablet.hasKey("long") })
-	if forks := tablet.store.View().Forks; len(forks) != 1 || forks[0].Writer != forkedWriter || !tablet.hasKey("short") {
-		t.Errorf("the tablet knows the forks %v and hasKey(short) = %t, expected the forked writer and true", forks, tablet.hasKey("short"))
+	if !tablet.hasKey("short") {
+		t.Error("the tablet lacks the write of the short branch")
 	}
 	tablet.write("below", 1)
 	relay.copyLog(tablet)
 	network.connect(tablet, relay)
 	network.maintainUntil(time.Minute, "the relay has the short branch", func() bool { return relay.hasKey("short") })
+	network.maintainFor(time.Minute)
 	if versions := relay.listVersions("below/0"); len(versions) != 1 {
 		t.Errorf("the relay has the versions %v, expected only the tablet's last write", versions)
 	}
@@ -91,40 +91,24 @@ func verifyLowerCount(t *testing.T, isRebuilt bool) {
 	})
 }
 
-// The rebuilt tablet takes an inexact state, whose hole may contain its forked writes. Only an exact state shows that it does not.
-func TestForkedOrphansAreReissuedOnlyWithoutAnExactPeer(t *testing.T) {
+// The rebuilt tablet takes a state whose count of the other branch covers its own writes.
+func TestForkedOrphansSurviveARebuild(t *testing.T) {
 	t.Parallel()
-	for _, hasExactPeer := range []bool{true, false} {
-		network := newTestNetwork(t)
-		relay, exact, tablet := network.addNode("relay", true), network.addNode("exact", false), network.addAuthor()
-		relay.writeForeign("parent")
-		tablet.copyLog(relay)
-		tablet.pruneLog()
-		tablet.writeAsClone("own", 3)
-		original := tablet.readLink(tablet.store.View().End - 1)
-		relay.receiveOtherBranch()
-		exact.copyLog(relay)
-		relay.pruneLog()
-		for _, node := range network.nodes {
-			requireNoError(t, errors.Join(node.store.MarkForks(store.Forks{{Writer: original.Dot.Writer}}), node.store.Sync()))
-		}
-		tablet.restartWithoutIndex()
-		tablet.orphans.nextPass = network.now.Add(time.Hour)
-		network.connect(tablet, relay)
-		network.maintainUntil(time.Minute, "the tablet has the relay's state", func() bool { return tablet.hasKey("other-branch/4") })
-		if hasExactPeer {
-			// The backoff after a failed download delays the adoption.
-			tablet.snapshotClient.RecordFailure(network.now)
-			network.connect(tablet, exact)
-			network.runFor(100 * time.Millisecond)
-		}
-		tablet.orphans.nextPass = time.Time{}
-		tablet.waitUntilReady()
-		tablet.requireLoss(store.Loss{})
-		if isMerged := tablet.isMerged(original.Ref()); isMerged != hasExactPeer || tablet.countVersions("own/2") != 1 {
-			t.Errorf("with hasExactPeer = %t the original has isMerged = %t, and its key has %d versions, expected 1",
-				hasExactPeer, isMerged, tablet.countVersions("own/2"))
-		}
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addAuthor()
+	relay.writeForeign("parent")
+	tablet.copyLog(relay)
+	tablet.pruneLog()
+	tablet.writeAsClone("own", 3)
+	relay.receiveOtherBranch()
+	relay.pruneLog()
+	tablet.restartWithoutIndex()
+	network.connect(tablet, relay)
+	tablet.waitUntilReady()
+	network.maintainFor(time.Minute)
+	tablet.requireLoss(store.Loss{})
+	if relay.requireStateOf(tablet, "own/0", "own/2", "other-branch/4"); tablet.countVersions("own/2") != 1 {
+		t.Errorf("own/2 has %d versions, expected 1", tablet.countVersions("own/2"))
 	}
 }
 
@@ -138,11 +122,10 @@ func TestEarlierVersionOfAPeerShowsAFork(t *testing.T) {
 	for sequence := uint64(1); sequence <= 10; sequence++ {
 		peer.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 10+sequence, "long", "shared")
 	}
-	// The last blocks of the tablet lose to those of the peer, so neither the samples nor the overlap show the fork.
 	for sequence := uint64(2); sequence <= 6; sequence++ {
-		tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 100+sequence, addSampleKeys()...)
+		tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, 100+sequence, addCommonKeys()...)
 	}
-	peer.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 11}, 200, addSampleKeys()...)
+	peer.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 11}, 200, addCommonKeys()...)
 	tablet.pruneLog()
 	peer.pruneLog()
 	network.connect(tablet, peer)
@@ -166,8 +149,8 @@ func TestNodeIsBehindWhileItLacksABlockOfAPeersHole(t *testing.T) {
 	network.maintainUntil(time.Minute, "a fetch ends at the hole", func() bool { return len(relay.gaps.records) > 0 })
 	relay.writeBranch("long", 5)
 	relay.pruneLog()
-	if network.maintainFor(2 * readiness.MaxInFlightAge); relay.hasKey("below") || len(relay.store.View().Forks) > 0 {
-		t.Fatal("the relay has the tablet's state or knows the fork, expected neither")
+	if network.maintainFor(2 * readiness.MaxInFlightAge); relay.hasKey("below") {
+		t.Fatal("the relay has the tablet's state, expected that downloads are disabled")
 	}
 	if download, _ := relay.GetBacklogs(network.now); download.IsInFlight() {
 		t.Errorf("the relay has the backlog %+v, expected one beyond the bounds of current", download)
@@ -198,7 +181,6 @@ func (n *testNode) writeLosingBranch() {
 }
 
 // mergePrunedBranches reports whether a write of the longer branch stays live. The relay and the tablet have each pruned one branch.
-// The last node that stores the longer one prunes it before it learns of the fork.
 func mergePrunedBranches(t *testing.T, writeShortBranch func(tablet *testNode)) (isLive bool) {
 	network := newTestNetwork(t)
 	author, relay, tablet := network.addNode("author", false), network.addNode("relay", true), network.addNode("tablet", false)
@@ -214,7 +196,6 @@ func mergePrunedBranches(t *testing.T, writeShortBranch func(tablet *testNode)) 
 	network.connect(author, relay)
 	network.maintainUntil(time.Minute, "the author takes the relay's state", func() bool { return isInstalled(author.Status(0)) })
 	author.pruneLog()
-	author.markForkedWriter()
 	network.connect(tablet, relay)
 	network.maintainFor(time.Minute)
 	return slices.Contains(relay.listVersions("key"), version)
@@ -235,8 +216,16 @@ func TestBranchWithoutAWinnerLosesNoWrite(t *testing.T) {
 	}
 }
 
-// Both nodes have pruned their branch, and only the receiver downloads. Each case has one kind of evidence.
-func TestStatesOfTwoPrunedBranchesShowTheirFork(t *testing.T) {
+// The shorter branch has no live version, and the only one of the longer branch that both nodes count loses to a later one.
+func TestNoWriteIsLostUnderAHiddenFork(t *testing.T) {
+	t.Parallel()
+	if !mergePrunedBranches(t, (*testNode).writeHiddenBranch) {
+		t.Error("a write that nothing has superseded is not live")
+	}
+}
+
+// Both nodes have pruned their branch, and only the receiver downloads. It must reach the state of a node that merges every block.
+func TestStatesOfTwoPrunedBranchesJoinLikeTheirBlocks(t *testing.T) {
 	t.Parallel()
 	writeForked := func(n *testNode, sequence, timeMillis uint64, key string) {
 		n.writeBlock(block.Dot{Writer: forkedWriter, Sequence: sequence}, timeMillis, key)
@@ -289,19 +278,25 @@ func TestStatesOfTwoPrunedBranchesShowTheirFork(t *testing.T) {
 			receiver, sender := network.addNode("receiver", false), network.addNode("sender", false)
 			writeBranches(receiver, sender)
 			sender.writeBlock(block.Dot{Writer: 2 * forkedWriter, Sequence: 1}, 20, "key")
+			expected := network.addNode("expected", false)
+			expected.copyLog(receiver)
+			expected.copyLog(sender)
 			receiver.pruneLog()
 			sender.pruneLog()
 			sender.disableDownloads()
 			network.connect(receiver, sender)
 			network.maintainUntil(time.Minute, "the receiver takes the sender's state", func() bool { return isInstalled(receiver.Status(0)) })
-			if forks := receiver.store.View().Forks; !slices.Equal(forks, store.Forks{{Writer: forkedWriter}}) {
-				t.Errorf("the forks are %v, expected only the forked writer", forks)
+			network.maintainFor(time.Minute)
+			for _, key := range []string{"key", "long", "short", "unseen", "conflict"} {
+				if versions := receiver.listVersions(key); !slices.Equal(versions, expected.listVersions(key)) {
+					t.Errorf("key %q has the versions %v, expected %v", key, versions, expected.listVersions(key))
+				}
 			}
 		})
 	}
 }
 
-// The samples show the fork, so the state merge keeps the head of the short branch, and the write descends from all that it supersedes.
+// The write may supersede versions without descending from their blocks.
 func TestWriteAfterAMergeOfPrunedBranchesLeavesNoConflict(t *testing.T) {
 	t.Parallel()
 	keys := []string{"below", "shared", "short/0", "short/1"}
@@ -322,7 +317,6 @@ func TestWriteAfterAMergeOfPrunedBranchesLeavesNoConflict(t *testing.T) {
 	network.maintainUntil(time.Minute, "the tablet has the long branch", func() bool { return tablet.hasKey("long/4") })
 	link.close(nil)
 	tablet.pruneLog()
-	relay.markForkedWriter()
 	network.connect(tablet, relay)
 	network.maintainFor(time.Minute)
 	tablet.writeBlock(block.Dot{Writer: 3 * forkedWriter, Sequence: 1}, 20, keys...)

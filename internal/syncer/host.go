@@ -32,7 +32,6 @@ func (h senderHost) GetConditions(now time.Time, phase transfer.Phase, cursor ui
 	defer r.mutex.Unlock()
 	s.delay.isDeferred = phase == transfer.PhaseIdle && (s.awaitsUpload(now) || s.awaitsPreviousUpstream(now) || s.awaitsTreeDelivery(now) || s.awaitsHolderCount())
 	if phase > transfer.PhaseStarting {
-		s.sendForks()
 		s.recordUpload(phase)
 	}
 	pacer := r.getPacer(s)

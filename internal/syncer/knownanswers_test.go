@@ -1,7 +1,6 @@
 package syncer
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -40,20 +39,6 @@ func TestKnownFaultInflatedContextErasesAKey(t *testing.T) {
 	network.connect(tablet, modified)
 	network.maintainFor(time.Minute)
 	expectFailure(t, tablet.hasKey("erased"), "a key that no block has deleted has no version")
-}
-
-func TestKnownFaultEqualDigestsHideFalseConflictsAfterFinishUpgrade(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, behind, ahead := startUpgradedSite(network)
-	relay.copyLog(behind)
-	relay.copyLog(ahead)
-	_, err := behind.FinishUpgrade()
-	requireNoError(t, err)
-	network.maintainUntil(time.Minute, "the tablet has the relay's heads", func() bool {
-		return behind.hasKey("later") && behind.store.View().Digest() == relay.store.View().Digest()
-	})
-	expectFailure(t, slices.Equal(behind.listVersions("key"), relay.listVersions("key")), "an inexact node shows a superseded version as a conflict")
 }
 
 // The relay has pruned a longer branch of the cloned writer, so it takes the parent of the tablet's write for merged.

@@ -123,7 +123,7 @@ func TestRelayThatTrailsATabletStillConfirms(t *testing.T) {
 }
 
 // The tablet has the relay's heads, but not the branch below one of them.
-func TestInexactNodeIsNotCurrentBesideAnExactOne(t *testing.T) {
+func TestNodeIsNotCurrentWithAnotherStateDigest(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	tablet, long, short := startHiddenFork(network)
@@ -131,8 +131,9 @@ func TestInexactNodeIsNotCurrentBesideAnExactOne(t *testing.T) {
 	relay.copyLog(long)
 	relay.copyLog(short)
 	network.connect(relay, tablet)
-	network.runUntil(time.Second, "the tablet knows the fork", func() bool {
-		return tablet.store.View().IsInexact() && tablet.sessions[0].offer.hasAnnouncement
+	network.maintainUntil(time.Minute, "the tablet is not current", func() bool {
+		download, _ := tablet.GetBacklogs(network.now)
+		return len(tablet.sessions) > 0 && tablet.sessions[0].offer.hasAnnouncement && !download.IsInFlight()
 	})
 	network.maintainUntil(time.Minute, "the tablet is current", func() bool {
 		download, _ := tablet.GetBacklogs(network.now)
@@ -140,49 +141,6 @@ func TestInexactNodeIsNotCurrentBesideAnExactOne(t *testing.T) {
 	})
 	if !tablet.hasKey("short/0") {
 		t.Error("the tablet is current without the short branch")
-	}
-}
-
-func TestForkVoidsTheAnnouncementsThatACountHasCovered(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	tablet, short := network.addNode("tablet", false), network.addNode("short", false)
-	tablet.writeBranch("long", 5)
-	tablet.pruneLog()
-	short.writeBranch("short", 2)
-	view := short.store.View()
-	announcement := wire.Announce{Digest: view.Digest(), State: StateReady, End: view.End, HeadCount: 1, Heads: store.ListRefs(view.Heads)}
-	end := addScriptedPeer(tablet)
-	end.hello.IsUploadOnly = true // The lineages are then not compared, so only the head shows what the tablet lacks.
-	end.receive(&announcement)
-	for range 6 {
-		network.runFor(time.Second)
-		end.receive(&wire.Keepalive{})
-	}
-	expectCurrent := func(expected bool) {
-		t.Helper()
-		if download, _ := tablet.GetBacklogs(network.now); download.IsInFlight() != expected || end.err != nil {
-			t.Fatalf("the backlog is %+v and the error is %v, expected in flight: %t", download, end.err, expected)
-		}
-	}
-	expectCurrent(true)
-	end.receive(&wire.Forks{Dots: store.Forks{{Writer: forkedWriter}}})
-	expectCurrent(false)
-	network.runFor(time.Second)
-	expectCurrent(false)
-}
-
-// The peer's lineage is the lowest, but its state may have the branch that the tablet lacks.
-func TestInexactNodeIsCurrentOnlyWithThePeersLineage(t *testing.T) {
-	t.Parallel()
-	tablet, _, _ := startHiddenFork(newTestNetwork(t))
-	requireNoError(t, errors.Join(tablet.store.MarkForks(store.Forks{{Writer: forkedWriter}}), tablet.store.Sync()))
-	view, end := tablet.store.View(), addScriptedPeer(tablet)
-	for _, lineage := range []store.Lineage{1, view.Lineage} {
-		end.receive(&wire.Announce{Digest: view.Digest(), State: StateReady, End: view.End, Lineage: uint64(lineage)})
-		if download, _ := tablet.GetBacklogs(tablet.network.now); download.IsInFlight() != (lineage == view.Lineage) {
-			t.Errorf("the backlog is %+v with the lineages %x and %x, expected it in flight only if they are equal", download, view.Lineage, lineage)
-		}
 	}
 }
 
@@ -227,34 +185,6 @@ func TestGapThatIsReportedAfterAMergedSampleCountsAsBacklog(t *testing.T) {
 		end.updateLag()
 		if download, _ := relay.GetBacklogs(network.now.Add(time.Minute)); download.Age != time.Minute {
 			t.Errorf("with isPruned=%t the backlog is %+v, expected the age of the announcement", isPruned, download)
-		}
-	}
-}
-
-// The peer drops its branch in a state merge before either node knows the fork, and later restores it.
-func TestRestoredBranchHasTheAgeOfItsFirstAnnouncement(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	tablet, short := network.addNode("tablet", false), network.addNode("short", false)
-	tablet.writeBranch("long", 5)
-	tablet.pruneLog()
-	short.writeBranch("short", 2)
-	end := addScriptedPeer(tablet)
-	end.hello.IsUploadOnly = true // The lineages are then not compared, as on a node that is exact again.
-	announceView := func(view *store.View, lineage uint64) {
-		end.receive(&wire.Announce{Digest: view.Digest(), State: StateReady, End: view.End, HeadCount: 1, Heads: store.ListRefs(view.Heads), Lineage: lineage})
-	}
-	announceView(short.store.View(), 0)
-	for range 6 {
-		network.runFor(time.Second)
-		end.receive(&wire.Keepalive{})
-	}
-	announceView(tablet.store.View(), 0)
-	end.receive(&wire.Forks{Dots: store.Forks{{Writer: forkedWriter}}})
-	for index, source := range []*testNode{tablet, short} {
-		announceView(source.store.View(), uint64(index+1))
-		if download, _ := tablet.GetBacklogs(network.now); download.IsInFlight() != (source == tablet) || end.err != nil {
-			t.Errorf("with the heads of %s the backlog is %+v and the error is %v, expected in flight: %t", source.name, download, end.err, source == tablet)
 		}
 	}
 }

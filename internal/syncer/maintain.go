@@ -12,6 +12,7 @@ import (
 func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	r.saveRecord(now)
 	r.releaseIdlePins(now)
+	r.maintainVerificationRecord(now)
 	r.maintainRetainedIndexes(ctx, now)
 	if err := r.withdrawVoidConfirmations(now); err != nil {
 		r.logger.Debug("cannot withdraw a confirmation yet", "error", err)
@@ -19,13 +20,6 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 	hasDiskWork := r.maintainDisk(now)
 	hasDiskWork = r.server.StepEncoder(ctx) || hasDiskWork
 	r.server.TrimSegments()
-	// This precedes pruning, which could delete the blocks that it reads.
-	if err := r.store.RestoreForkedVersions(); err != nil {
-		r.logger.Debug("cannot restore the versions of a forked writer yet", "error", err)
-	}
-	if err := r.store.RecordLateParents(); err != nil {
-		r.logger.Debug("cannot record the missing blocks of a forked writer yet", "error", err)
-	}
 	r.mutex.Lock()
 	step := r.snapshotClient.GetStep()
 	r.mutex.Unlock()
@@ -40,7 +34,9 @@ func (r *Replica) Maintain(ctx context.Context, now time.Time) (more bool) {
 		r.discardUnneededDownload(now)
 	}
 	hasSpaceWork := r.maintainSpace(ctx, now)
-	return r.maintainPurges(now) || hasSpaceWork || hasDiskWork
+	hasDiskWork = r.maintainPurges(now) || hasDiskWork
+	hasDiskWork = r.forgetSuperseded() || hasDiskWork
+	return r.maintainStateDigest(now) || hasSpaceWork || hasDiskWork
 }
 
 // MaintenanceRequests signals that Maintain has work before its next second.

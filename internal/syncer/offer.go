@@ -33,9 +33,9 @@ func (s *Session) sendAnnouncement(now time.Time) {
 	r, view := s.replica, s.replica.store.View()
 	replication := r.applyRefutations(view)
 	a := wire.Announce{
-		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.End, MergedBytes: view.MergedBytes,
+		Digest: view.Digest(), State: r.State(), Epoch: r.readiness.machine.GetCurrent().Epoch, End: view.BlockCount, MergedBytes: view.MergedBytes,
 		UnreplicatedBlocks: replication.CountUnreplicated(), HeadCount: uint64(len(view.Heads)), UnstoredBlocks: view.CountUnstored(),
-		IsFull: r.space.isAnnounced, Lineage: uint64(view.Lineage), LeadsToRelay: s.leadsToRelay(),
+		IsFull: r.space.isAnnounced, StateDigest: s.getAnnouncedStateDigest(view), LeadsToRelay: s.leadsToRelay(),
 		HasWaited: now.Before(r.gaps.waitedUntil), HasUploads: s.hasUploadsToForward(now),
 	}
 	a.IsProvisional, a.SalvagedBlocks = r.readiness.machine.IsProvisional(), r.store.CountSalvagedWrites(replication)
@@ -44,7 +44,7 @@ func (s *Session) sendAnnouncement(now time.Time) {
 	}
 	sent := &s.offer.sent
 	hasNews := a.Digest != sent.Digest || a.UnreplicatedBlocks != sent.UnreplicatedBlocks || a.UnstoredBlocks != sent.UnstoredBlocks ||
-		a.Lineage != sent.Lineage || a.SalvagedBlocks != sent.SalvagedBlocks
+		a.End != sent.End || a.StateDigest != sent.StateDigest || a.SalvagedBlocks != sent.SalvagedBlocks
 	if (!hasNews || s.hello.IsUploadOnly) && a.State == sent.State && a.Epoch == sent.Epoch && a.OwnHealth == sent.OwnHealth && a.IsFull == sent.IsFull &&
 		a.LeadsToRelay == sent.LeadsToRelay && a.IsProvisional == sent.IsProvisional && a.HasUploads == sent.HasUploads {
 		return
@@ -114,7 +114,7 @@ func (s *Session) evaluateOffer(now time.Time) {
 	// A shared fetch brings the peer's own writes without a claim. A relay's backlog of those may come from its tablets too.
 	hasOwnBacklog := offer.latest.UnreplicatedBlocks >= minRelayBacklogBlocks && s.isNewRelayConnection()
 	s.fetch.Offer.IsFarAhead = len(offer.newRefs) > 0 &&
-		(hasOwnBacklog || offer.latest.End > view.End+offer.latest.UnreplicatedBlocks+wire.MaxQueryCount)
+		(hasOwnBacklog || offer.latest.End > view.BlockCount+offer.latest.UnreplicatedBlocks+wire.MaxQueryCount)
 }
 
 func (s *Session) listNewHeads(a *announcement) []block.Ref {

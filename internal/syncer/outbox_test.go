@@ -105,13 +105,13 @@ func TestForkedWritesInAStateAreNotReissued(t *testing.T) {
 	network.maintainFor(time.Second)
 	link.close(nil)
 	network.connect(tablet, relay)
-	network.runUntil(time.Second, "the tablet knows the fork", func() bool { return len(tablet.store.View().Forks) > 0 })
+	network.runFor(time.Second)
 	tablet.orphans.nextPass = time.Time{}
 	tablet.waitUntilReady()
 	network.maintainFor(5 * time.Second)
 	tablet.requireLoss(store.Loss{})
 	live, err := tablet.store.FindVersions([]byte("own/0"))
-	if view := tablet.store.View(); err != nil || len(live) != 1 || !tablet.hasKey("own/4") || len(view.Forks) != 1 {
+	if view := tablet.store.View(); err != nil || len(live) != 1 || !tablet.hasKey("own/4") {
 		t.Fatalf("own/0 has the versions %v, %v in the view %+v, expected only the relay's", live, err, view)
 	}
 }
@@ -231,11 +231,8 @@ func TestUnnamedBlockIsConfirmedByEqualHeads(t *testing.T) {
 	view := tablet.store.View()
 	for digest, expected := range map[block.ID]bool{view.Digest(): true, makeUnknownRef(2).ID: false} {
 		query := &wire.Query{Refs: []block.Ref{makeUnknownRef(1)}, Digest: digest}
-		if actual := tablet.hasQueriedBlock(query, view.Lineage); actual != expected {
+		if actual := tablet.hasQueriedBlock(query); actual != expected {
 			t.Errorf("hasQueriedBlock = %t, expected %t", actual, expected)
-		}
-		if tablet.hasQueriedBlock(query, view.Lineage.MakeSuccessor(1)) {
-			t.Error("equal heads confirmed the block of another lineage")
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (r *Replica) isPartMerged(part uploadPart) bool {
 // listUploadParts returns what this node has yet to merge from the peer, ordered by startedAt.
 func (s *Session) listUploadParts(now time.Time) (parts []uploadPart) {
 	r, d := s.replica, &s.device
-	if s.peer.IsRelay || r.upgrade.refusals[s.peer.Name] != nil {
+	if s.peer.IsRelay {
 		return nil
 	}
 	if s.hasMergedLatest(r.store.View()) || s.lag.unmerged[0].receivedAt.After(s.lag.firstReceivedAt) {

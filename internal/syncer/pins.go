@@ -65,9 +65,9 @@ func (v *pinnedView) containsAll(refs []block.Ref) bool {
 	})
 }
 
-// isUsable reports whether a request may get v. A receiver that knows a fork cannot use a view from before it.
-func (v *pinnedView) isUsable(current *store.View) bool {
-	return !v.isUnreadable && !v.isEvicted.Load() && v.View.Forks.Includes(current.Forks)
+// isUsable reports whether a request may get v.
+func (v *pinnedView) isUsable() bool {
+	return !v.isUnreadable && !v.isEvicted.Load()
 }
 
 // acquirePin returns a view for request. The caller passes it to releasePin.
@@ -103,7 +103,7 @@ func (r *Replica) markPinUnreadable(view *pinnedView) {
 func (r *Replica) findPin(request *wire.SnapshotOpen) (found *pinnedView, isSuitable bool) {
 	current := r.store.View()
 	for _, view := range r.snapshotServer.pins {
-		if !view.isUsable(current) {
+		if !view.isUsable() {
 			continue
 		}
 		// The estimate for a limit is of the latest state. An older view may still have the values whose deletion made that fit.
@@ -117,16 +117,19 @@ func (r *Replica) findPin(request *wire.SnapshotOpen) (found *pinnedView, isSuit
 	if found == nil || found.View.SnapshotCount != current.SnapshotCount || found.View.End == current.End {
 		return found, found != nil && found.View.SnapshotCount == current.SnapshotCount
 	}
+	if request.IsVerification {
+		return found, found.View.IrregularCount == current.IrregularCount && current.End-found.View.End <= maxVerificationLag && found.containsAll(request.Heads)
+	}
 	// A shared view must cover every hole, and nearly all that the receiver lacks.
-	end := found.View.End
-	return found, end >= current.Horizon.End && current.End-end <= min(maxSharedPinLag, (end-min(end, request.End))/32) && found.containsAll(request.Heads)
+	end, count := found.View.End, found.View.BlockCount
+	return found, end >= current.Horizon.End && current.End-end <= min(maxSharedPinLag, (count-min(count, request.End))/32) && found.containsAll(request.Heads)
 }
 
 // isPinOutdated reports whether only a new view can serve request: blocks cannot bring a receiver from view to the current state,
 // or view lacks heads of the request that are merged here.
 func (r *Replica) isPinOutdated(view *pinnedView, request *wire.SnapshotOpen) bool {
 	current := r.store.View()
-	return !view.isUsable(current) || view.View.SnapshotCount != current.SnapshotCount || view.View.End < current.Horizon.End ||
+	return !view.isUsable() || view.View.SnapshotCount != current.SnapshotCount || view.View.End < current.Horizon.End ||
 		view.View.End < current.End && !view.containsAll(request.Heads) && r.areMerged(request.Heads)
 }
 
@@ -147,9 +150,6 @@ func (r *Replica) addPin(request *wire.SnapshotOpen) (*pinnedView, error) {
 	}
 	if count := len(server.pins); count > maxPins || count == maxPins && !r.isPinOutdated(server.pins[count-1], request) {
 		return nil, errNoPin
-	}
-	if r.store.View().IsInexact() && r.State() == StateReady {
-		_ = r.store.JoinDotlessHeads() // Without the join block, only the receiver's block count can be too high.
 	}
 	pin, err := r.store.NewPin()
 	if err != nil {

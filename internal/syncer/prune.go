@@ -97,8 +97,8 @@ func (r *Replica) proposePrefix(space spaceState, minLevel store.SpaceLevel, bud
 			return prefix, err
 		}
 	}
-	if isKept, err := r.keepsLegacyHistory(); isKept || err != nil || budgetBytes >= unlimitedRetentionBytes {
-		return store.Prefix{}, err
+	if budgetBytes >= unlimitedRetentionBytes {
+		return store.Prefix{}, nil
 	}
 	return r.store.ProposePrune(budgetBytes)
 }

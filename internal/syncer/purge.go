@@ -58,9 +58,6 @@ type purger struct {
 	// The last complete round had purgedEnd, and the next one waits until restsUntil.
 	purgedEnd  uint64
 	restsUntil time.Time
-	// The index has no void marker below log position removedEnd. A scan for those below removalEnd has passed lastMarkerKey.
-	removedEnd, removalEnd uint64
-	lastMarkerKey          []byte
 }
 
 // maintainPurges does one step of purging or of collecting markers, and reports whether there is more.
@@ -74,9 +71,9 @@ func (r *Replica) maintainPurges(now time.Time) (more bool) {
 		matureEnd, err = r.advanceLogAge(now)
 	}
 	if err == nil {
-		more, err = r.collectMarkers(max(matureEnd, r.store.View().GetPrunedEnd()))
+		err = r.collectMarkers(max(matureEnd, r.store.View().GetPrunedEnd()))
 	}
-	if err == nil && !more && r.config.TombstoneRetention > 0 {
+	if err == nil && r.config.TombstoneRetention > 0 {
 		more, err = r.purgeTombstones(now, matureEnd)
 	}
 	if err != nil {
@@ -138,31 +135,16 @@ func decodeLogAge(encoded []byte, timeline uint64) logAge {
 	return age
 }
 
-// collectMarkers does one step of collecting the markers below log position end.
-func (r *Replica) collectMarkers(end uint64) (more bool, err error) {
-	p, purges := &r.purger, r.store.View().Purges
-	if p.removalEnd == p.removedEnd {
-		if purges.CollectedEnd < min(end, purges.MergedEnd) {
-			prefix, err := r.store.ReadPrefix(end)
-			if err == nil {
-				err = r.store.CollectMarkers(prefix)
-			}
-			if err != nil {
-				return false, err
-			}
-		}
-		if p.removalEnd = r.store.View().Purges.CollectedEnd; p.removalEnd == p.removedEnd {
-			return false, nil
-		}
+// collectMarkers collects the markers below log position end. forgetSuperseded then removes them.
+func (r *Replica) collectMarkers(end uint64) error {
+	if purges := r.store.View().Purges; purges.CollectedEnd >= min(end, purges.MergedEnd) {
+		return nil
 	}
-	lastKey, err := r.store.RemoveMarkers(p.lastMarkerKey)
+	prefix, err := r.store.ReadPrefix(end)
 	if err != nil {
-		return false, err
+		return err
 	}
-	if p.lastMarkerKey = lastKey; lastKey == nil {
-		p.removedEnd = p.removalEnd
-	}
-	return true, nil
+	return r.store.CollectMarkers(prefix)
 }
 
 // purgeTombstones does one step of a round that purges the tombstones below matureEnd.
@@ -220,12 +202,12 @@ func (r *Replica) checkPurgeBarrier(barrier time.Time) (isRoot, hasPassed bool) 
 	})
 }
 
-// mayPurge reports whether this relay is current and exact. An inexact one may lack a live version beside a tombstone.
+// mayPurge reports whether this relay is current.
 func (r *Replica) mayPurge(now time.Time) bool {
 	if r.config.IsPurgerPaused != nil && r.config.IsPurgerPaused() {
 		return false
 	}
 	download, _ := r.GetBacklogs(now)
 	view := r.store.View()
-	return download.IsInFlight() && !view.IsInexact() && !view.IsSweeping && r.store.GetSpace().GetLevel() < store.SpaceFull
+	return download.IsInFlight() && !view.IsSweeping && r.store.GetSpace().GetLevel() < store.SpaceFull
 }

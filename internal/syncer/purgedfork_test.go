@@ -36,6 +36,7 @@ func mergePurgedBranches(t *testing.T, hasLongBranch bool, distributePurge func(
 	sender.disableDownloads()
 	network.connect(receiver, sender)
 	network.maintainUntil(time.Minute, "the receiver takes the sender's state", func() bool { return receiver.hasKey("later") })
+	network.maintainFor(10 * time.Second)
 	return receiver.hasKey("short") && slices.Contains(receiver.listVersions("key"), version)
 }
 
@@ -97,6 +98,7 @@ func mergeCollectedPurge(t *testing.T, writeTime uint64, hasLongBranch bool) boo
 	sender.disableDownloads()
 	network.connect(receiver, sender)
 	network.maintainUntil(time.Minute, "the receiver takes the sender's state", func() bool { return receiver.hasKey("long/4") && receiver.hasKey("later") })
+	network.maintainFor(10 * time.Second)
 	return receiver.hasKey("short")
 }
 
@@ -133,7 +135,7 @@ func TestKnownFaultCollectedPurgeHidesAnEarlierFork(t *testing.T) {
 }
 
 // The receiver has the purged tombstone itself, which is the latest version that the purge explains.
-func TestPurgedTombstoneMarksNoFork(t *testing.T) {
+func TestPurgedTombstoneIsRemovedByAStateMerge(t *testing.T) {
 	t.Parallel()
 	for _, isReceiverPurger := range []bool{false, true} {
 		network := newTestNetwork(t)
@@ -153,9 +155,30 @@ func TestPurgedTombstoneMarksNoFork(t *testing.T) {
 		sender.disableDownloads()
 		network.connect(receiver, sender)
 		network.maintainUntil(time.Minute, "the receiver takes the sender's state", func() bool { return isInstalled(receiver.Status(0)) })
-		if view := receiver.store.View(); len(view.Forks) > 0 || receiver.hasKey("purged") || view.Purges.TimeLimit != 101 {
-			t.Errorf("%s has the forks %v, the time limit %d and hasKey(purged) = %t, expected none, 101 and false",
-				receiver.name, view.Forks, view.Purges.TimeLimit, receiver.hasKey("purged"))
+		if view := receiver.store.View(); receiver.hasKey("purged") || view.Purges.TimeLimit != 101 {
+			t.Errorf("%s has the time limit %d and hasKey(purged) = %t, expected 101 and false",
+				receiver.name, view.Purges.TimeLimit, receiver.hasKey("purged"))
 		}
+	}
+}
+
+// The tablet stores the write, and has its delete and its purge only as state.
+func TestPurgedValueStaysAbsentAfterAFork(t *testing.T) {
+	t.Parallel()
+	network := newTestNetwork(t)
+	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
+	tablet.writeBlock(block.Dot{Writer: forkedWriter, Sequence: 1}, 2, "deleted")
+	relay.copyLog(tablet)
+	relay.deleteKey("deleted")
+	network.runPurgers(testTombstoneRetention + time.Minute)
+	relay.pruneLog()
+	link := network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the tablet takes the purge", func() bool { return !tablet.hasKey("deleted") })
+	link.close(nil)
+	clone := network.addNode("clone", false)
+	clone.writeBranch("short", 2)
+	network.connect(tablet, clone)
+	if network.maintainFor(time.Minute); tablet.hasKey("deleted") || !tablet.hasKey("short/1") {
+		t.Error("the tablet has the purged key again, or lacks the other branch")
 	}
 }

@@ -110,28 +110,23 @@ func (s *Session) handleQuery(now time.Time, query *wire.Query) error {
 		if unknown := query.Evaluate(r.isMergeUnknown).Bits; slices.Contains(unknown, true) {
 			answer.UnknownBits = unknown
 		}
-		s.queueMergedAnswer(now, answer)
+		s.queueMergedAnswer(answer)
 	case query.Predicate == wire.PredicateOnRelay && r.config.IsRelay:
 		s.answerRelayQuery(query)
 	case query.Predicate == wire.PredicateAbsent:
 		s.answerAbsence(query)
 	case query.Predicate == wire.PredicateOnRelay:
 		s.forwardQuery(query)
-	case query.Predicate == wire.PredicateContinued:
-		s.answerContinuation(query)
 	default:
 		s.queueUnlocked(query.Refuse())
 	}
 	return nil
 }
 
-// queueMergedAnswer first announces a new lineage, such as the asker's forks may have caused. It takes the mutex itself.
-func (s *Session) queueMergedAnswer(now time.Time, answer *wire.Answer) {
+// queueMergedAnswer takes the mutex itself.
+func (s *Session) queueMergedAnswer(answer *wire.Answer) {
 	s.replica.mutex.Lock()
 	defer s.replica.mutex.Unlock()
-	if s.offer.sent.Lineage != uint64(s.replica.store.View().Lineage) {
-		s.sendAnnouncement(now)
-	}
 	answer.NeedsBlocks = s.needsMergedBlocks()
 	s.queue(answer)
 }
@@ -150,7 +145,6 @@ func (s *Session) forwardQuery(query *wire.Query) {
 		return
 	}
 	forwarded := &wire.Query{Predicate: query.Predicate, Refs: query.Refs, HopLimit: query.HopLimit - 1, Origin: query.Origin}
-	next.sendForks()
 	next.sendQuery(forwarded, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
 		s.queue(&wire.Answer{RequestID: query.RequestID, IsRefused: answer.IsRefused, Bits: answer.Bits})
 	})).onClose = func() { s.queue(refusal) }

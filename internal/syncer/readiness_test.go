@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/wire"
@@ -186,30 +185,6 @@ func TestSalvagedDeviceShowsItsOwnWritesBeforeItServes(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestTargetThatAHoleHidesIsReplacedByLaterHeads(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	source, tablet := network.addNode("source", true), network.addNode("tablet", false)
-	source.write("order", 10)
-	hidden, head := source.readLink(5).Ref(), source.readLink(10).Ref()
-	tablet.replaceDisk(StateJoining)
-	tablet.copyLog(source)
-	tablet.pruneLog()
-	requireNoError(t, tablet.store.MarkForks([]block.Dot{{Writer: hidden.Dot.Writer, Sequence: 1}}))
-
-	// The relay has caught up since its first answer, so it has nothing to send that would name the hidden block.
-	relay := tablet.addEnd(Peer{Name: "relay", IsRelay: true})
-	relay.receive(makeGreeting("relay", 1, false, head)[:2]...)
-	for index, ref := range []block.Ref{hidden, head} {
-		network.runUntil(time.Second, "the tablet requests the heads", func() bool { return relay.countSent(&wire.HeadsRequest{}) > index })
-		relay.receive(&wire.Heads{
-			RequestID: tablet.readiness.machine.GetRequestID(), Name: "relay", IsRelay: true, RunID: relay.hello.RunID,
-			State: StateReady, HeadCount: 1, Refs: []block.Ref{ref},
-		})
-	}
-	network.runUntil(time.Second, "the tablet is ready", func() bool { return tablet.State() == StateReady })
 }
 
 func TestForceReadyEndsTheWaitOfARunningReplica(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -162,24 +161,4 @@ func TestRebuildTakesNoCountAsProofOfPrunedFormat1Blocks(t *testing.T) {
 	}
 	network.connect(tablet, holder)
 	network.runUntil(time.Second, "CanRebuild holds", func() bool { return tablet.CanRebuild() })
-}
-
-// The peer sends its forks first, and the tablet cannot save them without its index.
-func TestUnsavedForkDoesNotEndTheSessionBeforeTheAnswerAboutHoles(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	tablet, relay := network.addNode("tablet", false), network.addNode("relay", true)
-	// A start does not read the middle of so long a context.
-	for number := range block.Writer(1000) {
-		relay.writeBlock(block.Dot{Writer: (number + 1) * forkedWriter, Sequence: 1}, 2+uint64(number), "pruned")
-	}
-	tablet.copyLog(relay)
-	tablet.pruneLog()
-	requireNoError(t, errors.Join(relay.store.MarkForks(store.Forks{{Writer: 500 * forkedWriter}}), relay.store.Sync()))
-	tablet.damageIndex().Store(true)
-	if err := tablet.store.MarkForks(relay.store.View().Forks); err == nil || !tablet.store.HasDamagedIndex() {
-		t.Fatalf("MarkForks = %v, expected a damaged index", err)
-	}
-	network.connect(tablet, relay)
-	network.maintainUntil(time.Minute, "the tablet may rebuild its index", func() bool { return tablet.CanRebuild() })
 }

@@ -29,13 +29,13 @@ func (r *Replica) applyRefutations(view *store.View) *store.Replication {
 	replication, counts := view.Replication, append(r.listPeerCounts(), refutations...)
 	replication.Outbox = slices.Clone(replication.Outbox)
 	for index, entry := range replication.Outbox {
-		next := withdrawRefuted(view, entry, refutations)
+		next := withdrawRefuted(entry, refutations)
 		if next == entry || !entry.HasLastBlock {
 			continue
 		}
 		for _, count := range counts {
 			// Without a read, only the last block can be verified. A refutation is a part of what was verified earlier.
-			isVerified := slices.Contains(refutations, count) || count.Count == entry.Last.Dot.Sequence && count.Covers(entry.Last.Dot, entry.Last.ID.HashPrefix())
+			isVerified := slices.Contains(refutations, count) || count.EndsWith(entry.Last)
 			if count.Writer == entry.GetWriter() && isVerified && !r.isRevoked(count.peerName) {
 				next = next.Confirm(store.Confirmation{Count: count.Count}, count.isRelay).WithHolder(count.peerName, next)
 			}
@@ -93,7 +93,7 @@ func (s *Session) listPresumedCounts(counts []peerCount) (presumed []peerCount) 
 		zero := peerCount{store.ContextEntry{Writer: outbox[index].GetWriter()}, s.peer.Name, s.peer.IsRelay}
 		// A peer with one block of a writer has all blocks of the earlier ones.
 		isHeld := slices.ContainsFunc(known, func(count peerCount) bool { return count.Writer == zero.Writer && count.Count > 0 })
-		if isHeld || withdrawRefuted(view, outbox[index], []peerCount{zero}).Peer.Count > 0 {
+		if isHeld || withdrawRefuted(outbox[index], []peerCount{zero}).Peer.Count > 0 {
 			break
 		}
 		if !containsWriter(counts, zero.Writer) && outbox[index].Positions.End != 1 { // Every peer has the genesis block.
@@ -107,7 +107,7 @@ func (s *Session) listPresumedCounts(counts []peerCount) (presumed []peerCount) 
 func listNewRefutations(view *store.View, counts []peerCount) []peerCount {
 	return slices.DeleteFunc(slices.Clone(counts), func(count peerCount) bool {
 		entry, _ := view.Replication.Outbox.Find(count.Writer)
-		return withdrawRefuted(view, entry, []peerCount{count}) == entry
+		return withdrawRefuted(entry, []peerCount{count}) == entry
 	})
 }
 

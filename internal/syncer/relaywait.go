@@ -79,7 +79,6 @@ func (s *Session) sendRelayQuery(query *wire.Query) {
 	if len(s.queries.open) >= maxOpenQueries {
 		return
 	}
-	s.sendForks()
 	s.sendQuery(query, r.makeLockedHandler(func(_ time.Time, answer *wire.Answer) {
 		if query.Predicate == wire.PredicateMerged && !s.peer.IsRelay && !r.isSoleRelay() {
 			return // The tablet has named another relay since.

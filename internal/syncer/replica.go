@@ -114,6 +114,8 @@ type Replica struct {
 	forecaster                        diskForecaster
 	record                            fleetRecord
 	purger                            purger
+	forgetter                         forgetter
+	digester                          stateDigester
 	uploadStall                       uploadStall
 	maintenanceRequests, tickRequests chan struct{}
 
@@ -124,7 +126,7 @@ type Replica struct {
 
 	// mutex guards the fields below and the control state of every session. The store's merge hook takes it, so it is
 	// never held while committing. Its holder uses no socket and no file. It looks blocks up in the index only while the
-	// replica is not ready, awaits a block that a peer could not send, or has refused a peer's state.
+	// replica is not ready or awaits a block that a peer could not send.
 	mutex    sync.Mutex
 	sessions []*Session
 	// sessionsByName has the newest session of each peer.
@@ -144,12 +146,10 @@ type Replica struct {
 	waiters        []*blockWaiter
 	relayQueries   relayQueryState
 	pruning        pruning
-	upgrade        upgradeState
+	verifier       verifier
 	space          spaceState
 	hints          fetchHints
 	pacers         pacerSet
-	// continuationInquiries has at most one inquiry per outbox entry.
-	continuationInquiries map[block.Ref]*continuationInquiry
 
 	tree         *tree.Tree
 	endHistory   endHistory
@@ -178,6 +178,8 @@ func New(now time.Time, config Config) (*Replica, error) {
 		config: config, store: config.Store, logger: config.Logger,
 		eraser:              eraser{removals: removals},
 		startedAt:           now,
+		verifier:            verifier{peers: make(map[string]*peerVerification)},
+		forgetter:           forgetter{prunedEnd: config.Store.View().GetPrunedEnd()},
 		totals:              totals{initialSnapshotCount: config.Store.View().SnapshotCount},
 		scheduler:           schedule.New(config.IsRelay),
 		sessionsByName:      make(map[string]*Session),
@@ -239,6 +241,7 @@ func (r *Replica) SetLostBlocks(lost []block.Hash) {
 // Close releases the store. All sessions must be closed.
 func (r *Replica) Close() {
 	r.server.Close()
+	_ = r.digester.closePin() // A pin only reads.
 	r.closePins(func(*pinnedView) bool { return true })
 	if saved := r.snapshotFiles.download; saved != nil {
 		_ = saved.Close() // It resumes from the last successful save.
@@ -310,7 +313,6 @@ func (r *Replica) tickSessions(now time.Time) (next time.Time, isCheckDue bool) 
 	}
 	r.abortStaleSessions(view)
 	for _, s := range r.sessions {
-		s.sendForks()
 		s.requestConfirmation(now, view)
 		s.announceCounts(now, view)
 	}
@@ -385,8 +387,7 @@ func (r *Replica) runPeriodicChecks(now time.Time) {
 	}
 	r.checkGaps(now)
 	r.reviewSender(now)
-	r.requestPreferredState(now)
-	r.updateRefusals(now)
+	r.updateVerification(now)
 	r.adaptUploadInterval(now)
 	r.askAboutPruning(now)
 	r.updateFill(now)

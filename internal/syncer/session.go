@@ -11,7 +11,6 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/snapshot"
-	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/transfer"
 	"github.com/norvane/dagkv/internal/tree"
 	"github.com/norvane/dagkv/internal/wire"
@@ -59,8 +58,6 @@ type Session struct {
 	// isViewResumed says that the peer had the target of openView before it opened that.
 	isViewResumed bool
 	receiver      *transfer.Receiver
-	// unsavedForks are the peer's forks that the disk has refused. Handle owns them.
-	unsavedForks []block.Dot
 	// lastReceived and lastActivity are offsets from Replica.startedAt, so that a change of the wall clock cannot end a session.
 	lastReceived, lastActivity atomic.Int64
 
@@ -98,9 +95,7 @@ type Session struct {
 	holeQuery         holeQuery
 	// retainedQueryTime is when maintainRetainedIndexes last asked the peer.
 	retainedQueryTime time.Time
-	// sentForks are the forks that the peer has been told.
-	sentForks store.Forks
-	deltas    deltaSession
+	deltas            deltaSession
 }
 
 // AddSession starts the protocol on a new connection.
@@ -122,10 +117,8 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s.fetch = r.scheduler.AddPeer(peer.IsRelay)
 	s.receiver.WaitCount = &s.fetch.QueuedFragmentCount
 	s.restoreWindow()
-	s.restoreRefusals()
 	s.queue(s.makeHello(version1Mark))
 	s.sendSourceRelays(r.record.current.SourceRelays)
-	s.sendForks()
 	s.askAboutHoles()
 	s.queueEdgeMessages()
 	s.sendAnnouncement(now)
@@ -269,11 +262,6 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 		message = decoded
 		s.deltas.undecodedCount.Add(-1)
 	}
-	if len(s.unsavedForks) > 0 {
-		if isRefused, err := s.checkForks(message); isRefused || err != nil {
-			return err
-		}
-	}
 	// These handlers use the disk, so they take the mutex themselves.
 	switch m := message.control.(type) {
 	case nil:
@@ -291,8 +279,6 @@ func (s *Session) Handle(now time.Time, message *Message) error {
 		return s.handlePruned(m)
 	case *wire.SnapshotResumed:
 		return s.handleSnapshotResumed(now)
-	case *wire.Forks:
-		return s.handleForks(m)
 	case *wire.Answer:
 		return s.handleAnswer(now, m)
 	case *wire.Hello, *wire.Mark, *wire.SourceRelays:
@@ -366,6 +352,8 @@ func (s *Session) handleControl(now time.Time, message wire.Message) (changed bo
 		err = s.recordRepairReply(nil)
 	case *wire.SnapshotOpen, *wire.SnapshotRequest, *wire.SnapshotClose:
 		err = s.handleSnapshotRequest(now, m)
+	case *wire.VerifyRequest:
+		s.replica.verifier.getPeer(s.peer.Name).requestCount++
 	case *wire.SnapshotRefused:
 		return true, s.handleSnapshotRefusal(now)
 	case *wire.Working, *wire.Gaps:

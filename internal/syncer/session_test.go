@@ -190,7 +190,7 @@ func FuzzSession(f *testing.F) {
 		encodeAll(&wire.Repair{IDs: []block.ID{genesis.Hash.ID(), genesis.Hash.ID()}}, &wire.Query{Predicate: wire.PredicateReadable, Refs: ids, Wait: true}),
 		encodeAll(&wire.SnapshotOpen{Heads: ids[:1]}, &wire.SnapshotRequest{Request: new(snapshot.Request).Encode()}, &wire.Credit{ByteCount: 1}),
 		{wire.Encode(&wire.End{Reason: wire.EndPruned}), makePackStart(0, len(target), target...)},
-		encodeAll(&wire.Forks{Dots: []block.Dot{{Writer: genesis.Dot.Writer}}}),
+		encodeAll(&wire.VerifyRequest{}),
 	}
 	for kind := range byte(40) {
 		sequences = append(sequences, [][]byte{{kind}}, [][]byte{append([]byte{kind}, wire.Encode(&wire.Gaps{Refs: ids})[1:]...)})

@@ -51,7 +51,7 @@ func TestShortConnectionsDoNotRepeatDuplicatePacksDuringADownload(t *testing.T) 
 			receiver.snapshot.request = nil // The download stays open.
 		case *wire.Announce:
 			if receiver.node == tablet && tablet.snapshotClient.GetSenderName() == "" {
-				receiver.requestState(network.now, download.PurposeExactness)
+				receiver.requestState(network.now, download.PurposeVerification)
 			}
 		}
 	}

@@ -37,14 +37,31 @@ func (h downloadHost) ListPeers() iter.Seq[download.Peer] {
 	}
 }
 
-func (h downloadHost) HasTarget() bool      { return h.snapshotFiles.resume.Digest != block.ID{} }
 func (h downloadHost) AllowsDownload() bool { return h.allowsDownload() }
 func (h downloadHost) ServesTablets() bool  { return h.config.IsRelay && h.State() == StateReady }
+
+// HasTarget is false for the download of a verification once another state is needed.
+func (h downloadHost) HasTarget() bool {
+	f := &h.snapshotFiles
+	return f.resume.Digest != block.ID{} && (f.verifiedName != "") == h.isVerifying()
+}
+
+func (r *Replica) isVerifying() bool {
+	return r.snapshotClient.GetPurpose() == download.PurposeVerification
+}
+
+// getVerifiedName returns the snapshotFiles.verifiedName of a download from the peer for the current purpose.
+func (s *Session) getVerifiedName() string {
+	if s.replica.isVerifying() {
+		return s.peer.Name
+	}
+	return ""
+}
 
 func (h downloadHost) GetProgress() download.Progress {
 	f := &h.snapshotFiles
 	return download.Progress{
-		LocalBlockCount: h.store.View().End, TargetBlockCount: f.targetBlockCount,
+		LocalBlockCount: h.store.View().BlockCount, TargetBlockCount: f.targetBlockCount,
 		SavedBytes: f.savedBytes.Load(), Fraction: float64(f.permille.Load()) / wire.MaxPermille,
 	}
 }
@@ -83,7 +100,7 @@ func (p downloadPeer) GetReplyTimeout(now time.Time) time.Duration {
 // CanResume holds only between a tablet and a relay.
 // A relay prefers blocks from any other peer, and a tablet prefers them to another tablet's state.
 func (p downloadPeer) CanResume(now time.Time) bool {
-	return p.acceptsSnapshot(now) && p.offer.latest.End > p.replica.store.View().End+minResumeBlocks
+	return !p.replica.isVerifying() && p.acceptsSnapshot(now) && p.offer.latest.End > p.replica.store.View().BlockCount+minResumeBlocks
 }
 
 func (p downloadPeer) CompareWithTarget(now time.Time) download.TargetComparison {
@@ -147,21 +164,25 @@ func (r *Replica) reviewSender(now time.Time) {
 
 func (s *Session) sendSnapshotOpen(needsTarget bool) {
 	r := s.replica
-	request := r.snapshotFiles.resume
-	request.AcceptsPurgeTime = true
-	r.requestNewView(&request)
-	request.End, request.Partials, request.NeedsTarget = r.store.View().End, r.partials.List(s.peer.Name), needsTarget
-	request.MaxBytes = r.limitState()
+	var request wire.SnapshotOpen
+	if r.snapshotFiles.verifiedName == s.getVerifiedName() {
+		request = r.snapshotFiles.resume
+	}
+	request.End, request.Partials, request.NeedsTarget = r.store.View().BlockCount, r.partials.List(s.peer.Name), needsTarget
+	if request.IsVerification = r.isVerifying(); !request.IsVerification {
+		request.MaxBytes = r.limitState()
+	} else if request.Digest == (block.ID{}) && s.offer.latest.StateDigest != 0 {
+		request.Heads = s.offer.latest.Heads // Nothing is in flight, so the latest view costs no wait.
+	}
 	gaps := r.listReplacedGaps()
 	request.Gaps = gaps[:min(len(gaps), wire.MaxPreferredHeads)]
-	s.sendForks()
 	s.queue(&request)
 }
 
 // listReplacedGaps returns the unreadable blocks that are the only reason for a download which has not begun, or nil.
 // The sender refuses the download if it can read them again, and the receiver if another peer has delivered them.
 func (r *Replica) listReplacedGaps() []block.Ref {
-	if r.snapshotClient.GetPurpose() != download.PurposeGap || r.snapshotFiles.resume.Digest != (block.ID{}) {
+	if r.snapshotClient.GetPurpose() != download.PurposeGap || (downloadHost{r}).HasTarget() {
 		return nil
 	}
 	return r.gaps.unreadable

@@ -3,7 +3,6 @@ package syncer
 import (
 	"errors"
 	"fmt"
-	"io"
 	"reflect"
 	"slices"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/download"
-	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/wire"
 )
 
@@ -303,23 +301,5 @@ func TestCheaperSnapshotsLeaveALimitedNumberOfHoles(t *testing.T) {
 	}
 	if holeCount := len(tablet.store.View().Holes); holeCount != maxOptionalHoles {
 		t.Errorf("the tablet has %d holes, expected %d", holeCount, maxOptionalHoles)
-	}
-}
-
-func TestBackoffAfterAFailedAdoptionOutlastsTheConnection(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	for range 8 {
-		end := network.connect(tablet, relay)
-		network.runUntil(download.MaxRetryDelay+time.Second, "the relay may be asked", func() bool { return end.peer.canSendSnapshot(network.now) })
-		end.peer.requestState(network.now, download.PurposeExactness)
-		tablet.updateDownload(network.now)
-		end.peer.handleRefusedTarget(network.now, snapshot.RefusalNoAdoption)
-		end.close(io.EOF)
-	}
-	end := network.connect(tablet, relay)
-	if network.runFor(download.MaxRetryDelay / 2); end.peer.canSendSnapshot(network.now) {
-		t.Errorf("the relay may be asked again after %v, expected a delay of %v", download.MaxRetryDelay/2, download.MaxRetryDelay)
 	}
 }

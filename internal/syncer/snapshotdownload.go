@@ -24,23 +24,21 @@ const (
 	abandonedDownloadTimeout = time.Hour
 )
 
-var (
-	errUnrequestedSnapshot = errors.New("peer sent part of a snapshot that was not requested")
-	errOutdatedTarget      = errors.New("the snapshot download starts again after a fork or a change of lineage")
-)
+var errUnrequestedSnapshot = errors.New("peer sent part of a snapshot that was not requested")
 
 // snapshotFiles has the chunks of the download, whose steps are those of Replica.snapshotClient.
 type snapshotFiles struct {
 	// mutex guards the next fields, since the download's methods do I/O. It is taken before Replica.mutex.
 	mutex    sync.Mutex
 	download *snapshot.Download
-	policy   snapshot.Policy
 	savedAt  time.Time
 
 	// resume describes the download's target for the next sender. A write needs both mutexes.
 	resume wire.SnapshotOpen
 	// targetBlockCount is the BlockCount of the target that resume describes, and has the same locking.
 	targetBlockCount uint64
+	// verifiedName is the peer of a download that is a verification, or empty. It has the same locking.
+	verifiedName string
 	// savedBytes is the durable size of download.
 	savedBytes atomic.Int64
 	// permille is the last wire.SnapshotProgress of this download.
@@ -75,7 +73,7 @@ func (r *Replica) resumeDownload(now time.Time) error {
 // describeTarget needs both mutexes.
 func (f *snapshotFiles) describeTarget() {
 	if f.download == nil {
-		f.resume = wire.SnapshotOpen{}
+		f.resume, f.verifiedName = wire.SnapshotOpen{}, ""
 	} else if target := f.download.GetTarget(); target.Digest != f.resume.Digest {
 		newest := target.Heads[max(0, len(target.Heads)-wire.MaxPreferredHeads):]
 		f.resume = wire.SnapshotOpen{Digest: target.Digest, Heads: block.ListRefs(newest)}
@@ -83,13 +81,9 @@ func (f *snapshotFiles) describeTarget() {
 	}
 }
 
-// save does nothing for chunks that no target can use, so that savedBytes counts only progress.
 func (f *snapshotFiles) save(now time.Time) error {
-	if f.download.PrecedesFork() {
-		return nil
-	}
 	err := f.download.Save()
-	if err == nil {
+	if err == nil && !f.download.IsVerification() {
 		f.savedAt = now
 		f.savedBytes.Store(f.download.Size())
 	}
@@ -113,7 +107,6 @@ func (s *Session) advanceDownload(now time.Time, expectedStep download.Step, wor
 	defer f.mutex.Unlock()
 	r.mutex.Lock()
 	isExclusive, isExpected := r.snapshotClient.StartWork(downloadPeer{s}, expectedStep)
-	f.policy = s.getMergePolicy()
 	senderName := s.getSenderNameToSave()
 	r.mutex.Unlock()
 	if !isExpected {
@@ -181,18 +174,20 @@ func (s *Session) handleSnapshotFragment(now time.Time, chunk *snapshot.Chunk, b
 func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bool) (_ transition, err error) {
 	r, f := s.replica, &s.replica.snapshotFiles
 	r.mutex.Lock()
-	gaps := r.listReplacedGaps()
+	gaps, verifiedName := r.listReplacedGaps(), s.getVerifiedName()
 	r.mutex.Unlock()
 	areGapsFilled := len(gaps) > 0 && !slices.ContainsFunc(gaps, func(ref block.Ref) bool { return !r.isStored(ref) })
-	if areGapsFilled || !chunk.Target.Lineage.IsPreferredTo(r.store.View().Lineage) && r.areMerged(block.ListRefs(chunk.Target.Heads)) {
+	switch isMerged := r.areMerged(block.ListRefs(chunk.Target.Heads)); {
+	case verifiedName != "" && !isMerged:
+		return r.snapshotClient.Leave, nil // Its last blocks are in flight, and the next attempt gets the same view.
+	case verifiedName == "" && (isMerged || areGapsFilled):
 		// The blocks have arrived meanwhile, or the sender has no room for a newer view.
 		return func() { r.snapshotClient.RejectSender(now) }, nil
 	}
-	if f.download == nil {
-		if f.download, err = snapshot.Start(r.config.FS, r.getDownloadDirectory(), r.store); err != nil {
+	if f.download == nil || f.verifiedName != verifiedName {
+		if err := s.startDownload(verifiedName, chunk.Target); err != nil {
 			return nil, err
 		}
-		r.logger.Info("downloading a snapshot", "peer", s.peer.Name, "merged_blocks", r.store.View().End, "peer_blocks", chunk.Target.BlockCount)
 	}
 	hasDiverged := f.download.HasDivergentTargets()
 	if _, err := f.download.Add(chunk); err != nil {
@@ -203,6 +198,20 @@ func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bo
 		r.snapshotClient.RecordTarget(hasDiverged)
 		next()
 	}, err
+}
+
+// startDownload replaces the download, which can only be a verification. It takes Replica.mutex itself.
+func (s *Session) startDownload(verifiedName string, target *snapshot.Target) (err error) {
+	r, f, start := s.replica, &s.replica.snapshotFiles, snapshot.StartVerification
+	if f.discard(); verifiedName == "" {
+		start = snapshot.Start
+		r.logger.Info("downloading a snapshot", "peer", s.peer.Name, "merged_blocks", r.store.View().BlockCount, "peer_blocks", target.BlockCount)
+	}
+	f.download, err = start(r.config.FS, r.getDownloadDirectory(), r.store)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	f.verifiedName = verifiedName
+	return err
 }
 
 func (s *Session) handleSnapshotResumed(now time.Time) error {
@@ -228,34 +237,33 @@ func (s *Session) addChunk(now time.Time, chunk *snapshot.Chunk, isExclusive boo
 	if err == nil && isLast {
 		next, err = s.continueDownload(now, isExclusive)
 	}
-	isRestOutdated := err == nil && !isLast && f.download.IsTargetOutdated()
 	return func() {
 		if len(chunk.Versions) > 0 {
 			s.replica.snapshotClient.RecordKeys()
 		}
-		if next(); isRestOutdated {
-			s.abort(errOutdatedTarget) // Only that drops the chunks which are queued on the link.
-		}
+		next()
 	}, err
 }
 
 // continueDownload takes the download's next step.
 func (s *Session) continueDownload(now time.Time, isExclusive bool) (transition, error) {
 	r, f := s.replica, &s.replica.snapshotFiles
-	f.download.SetPolicy(f.policy)
 	step, err := f.download.Next(context.Background(), isExclusive)
 	target := f.download.GetTarget()
 	var carriedHeads []block.Link
 	if step.IsComplete {
 		carriedHeads = s.listCarriedHeads(target.Heads)
 	}
-	if step.Refusal != 0 && f.download.Size() == 0 {
+	var baseEnd uint64
+	if step.Unchanged != nil {
+		baseEnd = f.download.GetBaseEnd()
 		f.discard()
 	}
 	return func() {
-		switch r.upgrade.needsNewView = false; {
-		case step.Refusal != 0:
-			s.handleRefusedTarget(now, step.Refusal)
+		switch {
+		case step.Unchanged != nil:
+			r.snapshotClient.Leave()
+			r.finishVerification(now, s.peer.Name, baseEnd, *step.Unchanged)
 		case step.IsComplete:
 			if r.snapshotClient.FinishWork(now, download.StepDraining); isExclusive {
 				s.startCarrying(carriedHeads, target.BlockCount)
@@ -268,17 +276,15 @@ func (s *Session) continueDownload(now time.Time, isExclusive bool) (transition,
 			s.queue(&wire.SnapshotRequest{Request: step.Request.Encode(), Partials: r.partials.List(s.peer.Name)})
 		default:
 			r.snapshotClient.FinishWork(now, download.StepAsking)
-			s.sendQuery(&wire.Query{Predicate: wire.PredicateInSnapshot, Refs: step.Ask}, func(now time.Time, answer *wire.Answer) error {
-				return s.handleSnapshotAnswer(now, step.Ask, answer)
-			})
+			s.sendQuery(&wire.Query{Predicate: wire.PredicateInSnapshot, Refs: step.Ask}, s.handleSnapshotAnswer)
 		}
 	}, err
 }
 
-func (s *Session) handleSnapshotAnswer(now time.Time, refs []block.Ref, answer *wire.Answer) error {
+func (s *Session) handleSnapshotAnswer(now time.Time, answer *wire.Answer) error {
 	r := s.replica
 	return s.advanceDownload(now, download.StepAsking, func(isExclusive bool) (transition, error) {
-		if answer.IsRefused || !r.addContinuationProofs(refs, answer.Bits) {
+		if answer.IsRefused {
 			return func() { r.snapshotClient.RejectSender(now) }, nil
 		}
 		if err := r.snapshotFiles.download.Answer(answer.Bits); err != nil {
@@ -310,12 +316,19 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	f := &r.snapshotFiles
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	snapshotCount := r.store.View().SnapshotCount
-	skippedCount, err := f.download.Install(ctx)
-	r.storeCarriedBlocks(skippedCount)
+	snapshotCount, baseEnd := r.store.View().SnapshotCount, f.download.GetBaseEnd()
+	// Without the record, the next verification is that of the next day or of equal heads.
+	if !f.download.IsVerified() {
+		_ = r.store.RequireVerification()
+	}
+	result, err := f.download.Install(ctx)
+	if (result.HasSkippedVersion || result.PeerDiffers) && !f.download.IsVerification() {
+		_ = r.store.RequireVerification()
+	}
+	r.storeCarriedBlocks(result.SkippedCount)
 	if r.store.View().SnapshotCount > snapshotCount {
-		r.logger.Info("installed a snapshot", "merged_blocks", r.store.View().End, "downloaded_bytes", f.download.Size())
-		r.totals.blocksSkipped.Add(skippedCount)
+		r.logger.Info("installed a snapshot", "merged_blocks", r.store.View().BlockCount, "downloaded_bytes", f.download.Size())
+		r.totals.blocksSkipped.Add(result.SkippedCount)
 	}
 	if err == nil || errors.Is(err, snapshot.ErrDamaged) || errors.Is(err, codec.ErrMalformed) || errors.Is(err, store.ErrMissingContent) {
 		f.discard()
@@ -326,11 +339,10 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 	f.describeTarget()
 	switch {
 	case err == nil:
+		r.finishVerification(now, r.snapshotClient.GetSenderName(), baseEnd, result)
 		r.finishDownload(now)
-	case errors.Is(err, store.ErrSnapshotOutdated) && !f.download.IsTargetOutdated():
+	case errors.Is(err, store.ErrSnapshotOutdated):
 		r.snapshotClient.RetryExclusively(now)
-	case errors.Is(err, store.ErrSnapshotOutdated), errors.Is(err, store.ErrInexactMerge):
-		r.snapshotClient.Retry(now)
 	default:
 		r.recordDownloadFailure(now, err)
 	}
@@ -338,8 +350,6 @@ func (r *Replica) installSnapshot(ctx context.Context, now time.Time) {
 }
 
 func (r *Replica) finishDownload(now time.Time) {
-	r.upgrade.endRefusal(r.snapshotClient.GetSenderName())
-	r.carryover.refusalsPeerName = ""
 	r.snapshotClient.Finish()
 	r.recordStateMerge(now)
 	r.orphans.isSettled = false
@@ -371,7 +381,7 @@ func (r *Replica) discardUnneededDownload(now time.Time) {
 	isIdle := !r.isDownloading()
 	isUnneeded := isIdle && (isObsolete || isAbandoned)
 	if isUnneeded {
-		f.resume = wire.SnapshotOpen{}
+		f.resume, f.verifiedName = wire.SnapshotOpen{}, ""
 		r.snapshotClient.Leave()
 	}
 	r.mutex.Unlock()

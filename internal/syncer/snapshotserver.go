@@ -137,16 +137,12 @@ func (s *Session) startTarget(request *wire.SnapshotOpen) error {
 	s.openView, s.isViewResumed = view, request.Digest == view.digest
 	if request.NeedsTarget || request.Digest != view.digest {
 		target := snapshot.NewTarget(view.View)
-		if !request.AcceptsPurgeTime {
-			target.Purges.TimeLimit = 0
-		}
 		s.sender.StartChunk(target.EncodeChunk(), true, request.Partials)
 		return nil
 	}
 	// A target of thousands of heads would not fit into a short connection each time.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s.sendForks()
 	s.queue(&wire.SnapshotResumed{})
 	return nil
 }

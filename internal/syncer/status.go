@@ -56,8 +56,6 @@ type Status struct {
 	BlocksBelowMark uint64
 	Peers           []PeerStatus
 	Missing         []MissingStatus
-	// UnmergeablePeers are the peers whose state this node needs, and cannot merge exactly.
-	UnmergeablePeers []string
 	// AbandonedBlocks counts the missing blocks that no peer has offered for a long time.
 	AbandonedBlocks uint64
 }
@@ -98,11 +96,10 @@ func (r *Replica) Status(maxMissing int) Status {
 	defer r.mutex.Unlock()
 	status.IsSnapshotSuspended = status.SnapshotBytes > 0 && !r.isDownloading() && !r.snapshotClient.AwaitsSender(r.nextCheck)
 	status.IsInstallingSnapshot = r.snapshotClient.GetStep() == download.StepInstalling
-	status.AwaitedDevices, status.BlocksBelowMark = r.readiness.machine.ListAwaited(), r.readiness.machine.CountBelowMark(view.End)
+	status.AwaitedDevices, status.BlocksBelowMark = r.readiness.machine.ListAwaited(), r.readiness.machine.CountBelowMark(view.BlockCount)
 	status.AwaitedUploaders = r.readiness.machine.GetAwaitedUploaders()
 	status.AwaitedFailingRelays = r.readiness.machine.ListFailingRelays()
 	status.IsWaitingForRelays = slices.ContainsFunc(status.AwaitedDevices, r.devices.table.IsRelay)
-	status.UnmergeablePeers = r.listRefusedPeers()
 	status.IsDiskFull = r.space.isFull
 	status.LagBlocks = r.countLagBlocks(view)
 	for _, s := range r.sessions {
@@ -123,7 +120,7 @@ func (s *Session) describePeer(view *store.View) PeerStatus {
 	sharedCount := s.countSharedBlocks(view)
 	return PeerStatus{
 		Peer: s.peer, HasAnnounced: s.offer.hasAnnouncement, Relation: s.fetch.Relation, RoundTrip: s.edge.GetRoundTrip(), LastContact: s.getLastReceived(),
-		SharedCount: sharedCount, LagBlocks: view.End - sharedCount, UnreplicatedBlocks: s.countUnsentBlocks(view) + s.offer.latest.SalvagedBlocks,
+		SharedCount: sharedCount, LagBlocks: view.BlockCount - sharedCount, UnreplicatedBlocks: s.countUnsentBlocks(view) + s.offer.latest.SalvagedBlocks,
 		HasHoleAnswer: s.holeQuery.hasAnswer, hasMergedHoles: s.hasMergedHoles(view), mergedHoleHeads: s.holeQuery.mergedHeads,
 	}
 }

@@ -33,9 +33,6 @@ type targetHeads struct {
 	digest block.ID
 	// unmerged loses its first element when that is merged.
 	unmerged []block.Ref
-	// counted are the merged heads that only a count covered, under forks. A new fork may show that count to be another branch's.
-	counted []block.Ref
-	forks   store.Forks
 }
 
 // listTargetHeads returns at most limit unmerged heads of each target.
@@ -51,13 +48,7 @@ func (r *Replica) reportTargetProgress(now time.Time) {
 	targets := r.readiness.targets.complete
 	for _, name := range slices.Sorted(maps.Keys(targets)) {
 		target := targets[name]
-		if forks := r.store.View().Forks; !target.forks.Includes(forks) {
-			target.unmerged, target.counted, target.forks = append(target.counted, target.unmerged...), nil, forks
-		}
 		for len(target.unmerged) > 0 && r.isMerged(target.unmerged[0]) {
-			if _, isKnownByHash, _ := r.store.FindPosition(target.unmerged[0].ID); !isKnownByHash {
-				target.counted = append(target.counted, target.unmerged[0])
-			}
 			target.unmerged = target.unmerged[1:]
 		}
 		progress := readiness.ProgressFetching

@@ -79,11 +79,6 @@ func TestNewDeviceCrossesAFormat1GapBehindAPeersLegacyHorizon(t *testing.T) {
 	network.connect(tablet, withholding)
 	network.maintainFor(time.Second)
 	network.connect(tablet, neighbour)
-	if network.maintainFor(30 * time.Second); tablet.State() == StateReady || len(tablet.Status(0).UnmergeablePeers) != 1 {
-		t.Fatalf("the tablet is %v and cannot merge %q, expected that it waits for a relay", tablet.State(), tablet.Status(0).UnmergeablePeers)
-	}
-	_, err := tablet.FinishUpgrade()
-	requireNoError(t, err)
 	network.maintainUntil(30*time.Second, "the tablet is ready", func() bool { return tablet.State() == StateReady })
 	if !tablet.hasKey("later/1") {
 		t.Error("the tablet is ready without the key above the gap")

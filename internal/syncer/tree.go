@@ -66,7 +66,7 @@ func (s *Session) setEdgeInput() {
 		LastActivity: r.startedAt.Add(time.Duration(s.lastActivity.Load())), IsUploadOnly: s.hello.IsUploadOnly, IsFull: s.offer.latest.IsFull,
 		IsFetching: phase != schedule.PhaseIdle || isDownloading, IsCatchingUp: s.fetch.IsExclusive(), NeedsPing: s.fetch.NeedsPing(),
 		AwaitsReply: phase != schedule.PhaseIdle && phase != schedule.PhaseFollowing || isDownloading,
-		IsBehind:    s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().End,
+		IsBehind:    s.offer.latest.End+maxUpstreamLagBlocks < r.store.View().BlockCount,
 		Load:        s.driver.Link.GetLoad(),
 	}
 }
@@ -152,7 +152,7 @@ func (r *Replica) logUpstream() {
 
 // checkLiveness sends the pings and keepalives that are due, and ends the sessions that have timed out.
 func (r *Replica) checkLiveness(now time.Time) {
-	r.endHistory.addSample(now, r.store.View().End)
+	r.endHistory.addSample(now, r.store.View().BlockCount)
 	for _, s := range r.sessions {
 		// The reader may be waiting for this node's store, and then reads nothing.
 		if s.fetch.QueuedFragmentCount.Load() > 0 {

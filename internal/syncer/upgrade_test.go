@@ -9,7 +9,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
-	"github.com/norvane/dagkv/internal/snapshot"
 	"github.com/norvane/dagkv/internal/store"
 	"github.com/norvane/dagkv/internal/wire"
 )
@@ -44,20 +43,25 @@ func (n *testNode) writeBlock(dot block.Dot, time uint64, keys ...string) {
 // writeLegacy is writeBlock for a block of format 1.
 func (n *testNode) writeLegacy(key string, time uint64) { n.writeBlock(block.Dot{}, time, key) }
 
-// requireStateOf requires the heads of other, and its versions of keys, which exist.
-func (n *testNode) requireStateOf(other *testNode, keys ...string) {
+// requireVersionsOf requires the versions that other has of keys, which exist.
+func (n *testNode) requireVersionsOf(other *testNode, keys ...string) {
 	n.network.t.Helper()
 	for _, key := range keys {
 		if actual, expected := n.listVersions(key), other.listVersions(key); !slices.Equal(actual, expected) || len(actual) == 0 {
 			n.network.t.Errorf("%s has the versions %v of key %q, and %s has %v", n.name, actual, key, other.name, expected)
 		}
 	}
-	if n.store.View().Digest() != other.store.View().Digest() {
+}
+
+// requireStateOf is requireVersionsOf, and also requires the heads of other.
+func (n *testNode) requireStateOf(other *testNode, keys ...string) {
+	n.network.t.Helper()
+	if n.requireVersionsOf(other, keys...); n.store.View().Digest() != other.store.View().Digest() {
 		n.network.t.Errorf("%s and %s have different heads", n.name, other.name)
 	}
 }
 
-// addNodeFromState returns a tablet that has the history of source behind its legacy horizon.
+// addNodeFromState returns a tablet that has the history of source in a hole.
 func (n *testNetwork) addNodeFromState(name string, source *testNode) *testNode {
 	return n.addNodeFromStateWithRole(name, false, source)
 }
@@ -67,109 +71,9 @@ func (n *testNetwork) addNodeFromStateWithRole(name string, isRelay bool, source
 	pruned.copyLog(source)
 	pruned.pruneLog()
 	end := n.connect(tablet, pruned)
-	n.maintainUntil(time.Minute, name+" has the state", func() bool { return tablet.store.View().LegacyHorizon.End > 0 })
+	n.maintainUntil(time.Minute, name+" has the state", func() bool { return isInstalled(tablet.Status(0)) })
 	end.close(errors.New("the tablet has left"))
 	return tablet
-}
-
-// startUpgradedSite returns a relay with all history, and two connected tablets that have taken its state at different times.
-// Only ahead has the block that supersedes the first version of "key". Each has a format 1 block that the other lacks.
-func startUpgradedSite(network *testNetwork) (relay, behind, ahead *testNode) {
-	relay = network.addNode("relay", true)
-	relay.writeLegacy("key", 10)
-	behind = network.addNodeFromState("behind", relay)
-	relay.writeLegacy("key", 11)
-	relay.writeLegacy("later", 12)
-	ahead = network.addNodeFromState("ahead", relay)
-	behind.writeLegacy("unsent", 13)
-	ahead.write("upgraded", 1)
-	network.connect(behind, ahead)
-	network.maintainFor(30 * time.Second)
-	if peers := behind.Status(0).UnmergeablePeers; !slices.Equal(peers, []string{"ahead"}) || behind.hasKey("later") {
-		network.t.Fatalf("the tablet that is behind cannot merge %q, expected that it refuses the state of the other", peers)
-	}
-	return relay, behind, ahead
-}
-
-func TestTabletsWaitForARelayInsteadOfAnInexactMerge(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, behind, ahead := startUpgradedSite(network)
-	network.connect(behind, relay)
-	network.maintainFor(time.Minute)
-	for _, tablet := range []*testNode{behind, ahead} {
-		tablet.requireStateOf(relay, "key", "later", "unsent", "upgraded/0")
-		view, peers := tablet.store.View(), tablet.Status(0).UnmergeablePeers
-		if view.IsInexact() || view.End != relay.store.View().End || len(peers) > 0 {
-			t.Errorf("%s has lineage %x and %d blocks, and cannot merge %q, expected 0, %d and none",
-				tablet.name, view.Lineage, view.End, peers, relay.store.View().End)
-		}
-	}
-}
-
-func TestForcedMergeIsRepairedByAnExactPeer(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, behind, ahead := startUpgradedSite(network)
-	relay.copyLog(behind)
-	if peers, err := behind.FinishUpgrade(); !slices.Equal(peers, []string{"ahead"}) || err != nil {
-		t.Fatalf("FinishUpgrade = %q, %v, expected the other tablet", peers, err)
-	}
-	network.maintainFor(time.Minute)
-	ahead.requireStateOf(behind, "key", "later", "unsent", "upgraded/0")
-	if view := behind.store.View(); !view.IsInexact() || len(behind.Status(0).UnmergeablePeers) > 0 {
-		t.Errorf("the tablet has lineage %x and cannot merge %q, expected an inexact merge",
-			view.Lineage, behind.Status(0).UnmergeablePeers)
-	}
-
-	network.connect(ahead, relay)
-	network.maintainFor(time.Minute)
-	for _, tablet := range []*testNode{behind, ahead} {
-		if tablet.requireStateOf(relay, "key"); tablet.store.View().IsInexact() || len(tablet.listVersions("key")) != 1 {
-			t.Errorf("%s has lineage %x and the versions %v, expected 0 and one",
-				tablet.name, tablet.store.View().Lineage, tablet.listVersions("key"))
-		}
-	}
-}
-
-// The peer's format 1 blocks may be behind the tablet's legacy horizon, which the peer lacks.
-func TestRefusedPeerSendsNeitherBlocksNorStateAgain(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	source, peer := network.addNode("source", false), network.addNode("peer", false)
-	source.writeLegacy("shared", 10)
-	peer.copyLog(source)
-	source.writeLegacy("only there", 11)
-	tablet := network.addNodeFromState("tablet", source)
-	peer.writeLegacy("unplaced", 12)
-	peer.write("above", 1)
-	tablet.writeLegacy("unsent", 12)
-	tablet.pruneLog()
-	end := network.connect(peer, tablet)
-	network.maintainFor(time.Minute)
-	receivedCount, openCount := tablet.Counters().BlocksReceived, end.countSent(&wire.SnapshotOpen{})
-	network.maintainFor(time.Minute)
-	if peers := tablet.Status(0).UnmergeablePeers; len(peers) != 1 || tablet.hasKey("unplaced") {
-		t.Fatalf("the tablet cannot merge %q, expected that it refuses the blocks and the state of the peer", peers)
-	}
-	if tablet.Counters().BlocksReceived > receivedCount || end.countSent(&wire.SnapshotOpen{}) > openCount {
-		t.Errorf("the tablet has received %d more blocks and opened %d more snapshots, expected none",
-			tablet.Counters().BlocksReceived-receivedCount, end.countSent(&wire.SnapshotOpen{})-openCount)
-	}
-}
-
-func TestFetchThatNeedsARefusedStateIsRarelyRepeated(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, behind, ahead := startUpgradedSite(network)
-	network.maintainFor(time.Minute)
-	countFetches := func() uint64 { return behind.Counters().WalksStarted + ahead.Counters().WalksStarted }
-	startCount := countFetches()
-	if network.maintainFor(2 * time.Minute); countFetches()-startCount > 4 {
-		t.Errorf("the tablets started %d fetches in 2 minutes, expected at most 4", countFetches()-startCount)
-	}
-	network.connect(behind, relay)
-	network.maintainUntil(20*time.Second, "the tablets converge", func() bool { return ahead.hasKey("unsent") && behind.hasKey("upgraded/0") })
 }
 
 // The tablet cannot say which of the relay's blocks it has. The relay derives that from the tablet's legacy horizon.
@@ -186,38 +90,8 @@ func TestRelayMergesTheStateOfATabletThatLacksFormat1Blocks(t *testing.T) {
 	network.connect(tablet, relay)
 	network.maintainFor(time.Minute)
 	tablet.requireStateOf(relay, "key", "later")
-	if view := relay.store.View(); view.IsInexact() || view.End != 5 || len(relay.listVersions("key")) != 1 {
-		t.Errorf("the relay has lineage %x, %d blocks and the versions %v, expected 0, 5 and one",
-			view.Lineage, view.End, relay.listVersions("key"))
-	}
-}
-
-func TestRelayKeepsFormat1HistoryUntilEveryKnownDeviceHasUpgraded(t *testing.T) {
-	t.Parallel()
-	for _, isForced := range []bool{false, true} {
-		t.Run(fmt.Sprint("isForced=", isForced), func(t *testing.T) {
-			network := newTestNetwork(t)
-			relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-			for index := range 600 {
-				relay.writeLegacy(fmt.Sprint("key/", index), 10)
-			}
-			requireNoError(t, relay.store.PutSettings(store.Setting{Name: version1CounterPrefix + "tablet", Value: []byte{1, 1}}))
-			requireNoError(t, errors.Join(relay.store.Sync(), relay.store.Checkpoint()))
-			relay.close()
-			relay.open()
-			relay.config.RetentionBytes = 1
-			network.connect(network.addNode("upgraded", false), relay)
-			if network.maintainFor(10 * time.Second); relay.store.View().GetPrunedEnd() > 0 {
-				t.Fatal("the relay has pruned before the tablet has upgraded")
-			}
-			if isForced {
-				_, err := relay.FinishUpgrade()
-				requireNoError(t, err)
-			} else {
-				network.connect(tablet, relay)
-			}
-			network.maintainUntil(time.Minute, "the relay prunes", func() bool { return relay.store.View().GetPrunedEnd() > 0 })
-		})
+	if versions := relay.listVersions("key"); len(versions) != 1 {
+		t.Errorf("the relay has the versions %v, expected one", versions)
 	}
 }
 
@@ -243,25 +117,7 @@ func TestDiscoverySendsNoDescendantOfAnUnrecognizedBlock(t *testing.T) {
 	}
 }
 
-// A count that is too low would keep the tablet from ever being current while the fleet writes.
-func TestStateMergeCountsUnsentFormat1Blocks(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay, tablet := network.addNode("relay", true), network.addNode("tablet", false)
-	for index := range 20 {
-		relay.writeLegacy(fmt.Sprint("relay/", index), 10)
-		tablet.writeLegacy(fmt.Sprint("tablet/", index), 10)
-	}
-	relay.pruneLog()
-	relay.scheduler.PauseUntil(network.now.Add(time.Hour))
-	network.connect(tablet, relay)
-	network.maintainUntil(time.Minute, "the tablet has the relay's state", func() bool { return tablet.hasKey("relay/19") })
-	if end := tablet.store.View().End; end != 41 {
-		t.Errorf("the tablet counts %d merged blocks, expected 41", end)
-	}
-}
-
-func TestForcedMergeDoesNotReviveAVersionWhoseBlockIsKnown(t *testing.T) {
+func TestStateMergeDoesNotReviveAVersionWhoseBlockIsKnown(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	relay, stale := network.addNode("relay", true), network.addNode("stale", false)
@@ -273,9 +129,6 @@ func TestForcedMergeDoesNotReviveAVersionWhoseBlockIsKnown(t *testing.T) {
 	relay.pruneLog()
 	stale.disableDownloads()
 	network.connect(stale, relay)
-	network.maintainUntil(time.Minute, "the relay refuses the state", func() bool { return len(relay.Status(0).UnmergeablePeers) > 0 })
-	_, err := relay.FinishUpgrade()
-	requireNoError(t, err)
 	network.maintainUntil(time.Minute, "the relay has the state", func() bool { return relay.hasKey("other") })
 	live, err := relay.store.FindVersions([]byte("key"))
 	if requireNoError(t, err); len(live) != 1 {
@@ -305,30 +158,4 @@ func TestFilledFormat1ParentIsReportedAsBehindTheHorizon(t *testing.T) {
 	end.close(errors.New("cut"))
 	network.connect(tablet, relay)
 	network.maintainUntil(time.Minute, "the tablet has the branch", func() bool { return tablet.hasKey("branch/0") })
-}
-
-func TestRefusalDoesNotAskAboutEveryFormat1Block(t *testing.T) {
-	t.Parallel()
-	network := newTestNetwork(t)
-	relay := network.addNode("relay", true)
-	for index := range 2 * snapshot.MaxAskedBlocks {
-		relay.writeLegacy(fmt.Sprint("key/", index), 10)
-	}
-	behind := network.addNode("behind", false)
-	behind.copyLog(relay)
-	behind.writeLegacy("unsent", 11)
-	behind.write("upgraded", 1)
-	relay.writeLegacy("later", 12)
-	ahead := network.addNodeFromState("ahead", relay)
-	askedCount := 0
-	network.onMessage = func(receiver *testEnd, m *Message) {
-		if query, isQuery := m.control.(*wire.Query); isQuery && receiver.node == ahead && query.Predicate == wire.PredicateInSnapshot {
-			askedCount += len(query.Refs)
-		}
-	}
-	network.connect(behind, ahead)
-	network.maintainUntil(time.Minute, "the state is refused", func() bool { return len(behind.Status(0).UnmergeablePeers) > 0 })
-	if askedCount > 64 {
-		t.Errorf("the refusal has taken questions about %d blocks, limit 64", askedCount)
-	}
 }

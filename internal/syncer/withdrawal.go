@@ -95,7 +95,7 @@ func (r *Replica) adoptConfirmations(count peerCount) {
 	view := r.store.View()
 	outbox := view.Replication.Outbox
 	index := slices.IndexFunc(outbox, func(entry store.OutboxEntry) bool { return entry.GetWriter() == count.Writer })
-	if count.Count == 0 || r.isRevoked(count.peerName) || view.Forks.IsAmbiguous(block.Dot{Writer: count.Writer, Sequence: count.Count}) {
+	if count.Count == 0 || r.isRevoked(count.peerName) {
 		return
 	}
 	for _, entry := range outbox[:index+1] {
@@ -127,9 +127,9 @@ func (r *Replica) refuteRevokedHolders(view *store.View) {
 }
 
 // withdrawRefuted returns the next revision of entry without its refuted confirmations, or entry if none can be withdrawn.
-func withdrawRefuted(view *store.View, entry store.OutboxEntry, refutations []peerCount) store.OutboxEntry {
-	// A count says nothing about a forked writer, and none could confirm a last block without an ID again.
-	if view.Forks.IsAmbiguous(entry.Last.Dot) || entry.Last.ID == (block.ID{}) {
+func withdrawRefuted(entry store.OutboxEntry, refutations []peerCount) store.OutboxEntry {
+	// No count could confirm a last block without an ID again.
+	if entry.Last.ID == (block.ID{}) {
 		return entry
 	}
 	return entry.Withdraw(func(confirmed store.Confirmation) bool {
@@ -145,7 +145,7 @@ func (r *Replica) withdrawVoidConfirmations(now time.Time) error {
 	refutations := slices.Clone(r.upload.refutations)
 	r.mutex.Unlock()
 	for _, entry := range view.Replication.Outbox {
-		next := withdrawRefuted(view, entry, refutations)
+		next := withdrawRefuted(entry, refutations)
 		if next == entry || !entry.HasLastBlock && !r.isMerged(entry.Last) {
 			continue
 		}

@@ -25,14 +25,12 @@ const (
 	PredicateOnRelay
 	// PredicateInSnapshot holds if the open snapshot contains the block.
 	PredicateInSnapshot
-	// PredicateContinued holds if hashes prove that the block's writer has continued after it. A node without that proof forwards it.
-	PredicateContinued
 	// PredicateAbsent holds for one block that a ready relay and all relays connected to it lack, as do the tablets on the route and their peers.
 	PredicateAbsent
 )
 
 func (p Predicate) String() string {
-	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot", "continued", "absent")
+	return getEnumName(p, "none", "stored", "claim", "readable", "merged", "on-relay", "in-snapshot", "absent")
 }
 
 // Query asks whether Predicate holds for each of Refs.

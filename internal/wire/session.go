@@ -50,7 +50,7 @@ type Announce struct {
 	IsProvisional bool
 	// Epoch is as in readiness.Mark.
 	Epoch uint64
-	// End counts the merged blocks.
+	// End counts the merged blocks, as the sum of the context.
 	End, UnreplicatedBlocks uint64
 	HeadCount               uint64
 	// SalvagedBlocks counts the sender's unreplicated writes that are not merged after a rebuild. End and UnreplicatedBlocks omit them.
@@ -61,8 +61,8 @@ type Announce struct {
 	Heads []block.Ref
 	// UnstoredBlocks counts the merged blocks that the sender has only as state.
 	UnstoredBlocks uint64
-	// Lineage is store.View.Lineage, which is 0 for an exact state.
-	Lineage uint64
+	// StateDigest covers the live versions. It is 0 unless the connection is an edge of the tree, and the state has not changed for a while.
+	StateDigest uint64
 	// MergedBytes is the size of the blocks that the sender has merged in this run.
 	MergedBytes uint64
 	// HasWaited says that the sender's last hole is recent, and replaces blocks that no peer delivered within a grace period.
@@ -94,7 +94,7 @@ func (m *Announce) listFields() []field {
 		{15, "provisional", makeBool(&m.IsProvisional)},
 		{20, "unstored", makeUint(&m.UnstoredBlocks)},
 		{21, "waited", makeBool(&m.HasWaited)},
-		{23, "lineage", makeUint(&m.Lineage)},
+		{24, "state-digest", makeUint(&m.StateDigest)},
 		{25, "full", makeBool(&m.IsFull)},
 		{10, "leads-to-relay", makeBool(&m.LeadsToRelay)},
 		{14, "uploads", makeBool(&m.HasUploads)},

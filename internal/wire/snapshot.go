@@ -2,11 +2,8 @@ package wire
 
 import "github.com/norvane/dagkv/internal/block"
 
-// Limits of the messages in this file.
-const (
-	MaxPreferredHeads = 32
-	MaxForksPerFrame  = 4096
-)
+// MaxPreferredHeads limits the lists of SnapshotOpen.
+const MaxPreferredHeads = 32
 
 // SnapshotOpen asks the peer to pin a view. The reply is a chunk that describes it, the target, or else SnapshotResumed or SnapshotRefused.
 type SnapshotOpen struct {
@@ -23,8 +20,8 @@ type SnapshotOpen struct {
 	MaxBytes uint64
 	// Gaps, if any, are the unreadable blocks that the state would replace. The peer refuses if it can read them all by now.
 	Gaps []block.Ref
-	// AcceptsPurgeTime says that the sender can decode a target with the time limit of its purges.
-	AcceptsPurgeTime bool
+	// IsVerification says that the sender has merged the peer's blocks, and needs only a recent view that contains Heads.
+	IsVerification bool
 }
 
 func (m *SnapshotOpen) listFields() []field {
@@ -36,7 +33,7 @@ func (m *SnapshotOpen) listFields() []field {
 		{5, "needs-target", makeBool(&m.NeedsTarget)},
 		{8, "gaps", makeRefs(&m.Gaps, MaxPreferredHeads)},
 		{9, "max-bytes", makeUint(&m.MaxBytes)},
-		{10, "accepts-purge-time", makeBool(&m.AcceptsPurgeTime)},
+		{11, "verification", makeBool(&m.IsVerification)},
 	}
 }
 
@@ -69,10 +66,5 @@ type SnapshotRefused struct{ noFields }
 // SnapshotClose releases the open snapshot.
 type SnapshotClose struct{ noFields }
 
-// Forks lists writers that have repeated a dot, each with its last unambiguous sequence number.
-// It precedes the packs and the snapshot messages that are sent after the sender has learned of them.
-type Forks struct{ Dots []block.Dot }
-
-func (m *Forks) listFields() []field {
-	return []field{{1, "dots", makeList(&m.Dots, MaxForksPerFrame, makeDot)}}
-}
+// VerifyRequest says that the sender may have versions that the receiver counts and lacks. The receiver then verifies its state with the sender.
+type VerifyRequest struct{ noFields }

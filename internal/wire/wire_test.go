@@ -123,7 +123,7 @@ func TestMalformedFramesAreRefused(t *testing.T) {
 		"wire type 2, expected 0":       {GetKind(&Ping{}), 1<<3 | 2, 0},
 		"exceeds the remaining 1":       {GetKind(&Gaps{}), 1<<3 | 2, 1, 0},
 		"a dot is missing":              append([]byte{GetKind(&Gaps{}), 1<<3 | 2, 16}, make([]byte, 16)...),
-		"is invalid":                    Encode(&Forks{Dots: []block.Dot{{Writer: block.NewSingleWriter(1), Sequence: 1}}}),
+		"is invalid":                    Encode(&Gaps{Refs: []block.Ref{{Dot: block.Dot{Writer: block.NewSingleWriter(1), Sequence: 1}}}}),
 		"list exceeds limit 256":        slices.Concat(fullGaps, fullGaps[1:]),
 		"number 3 exceeds limit 2":      Encode(&Announce{State: readiness.StateReady + 1}),
 		"number 11 exceeds limit 10":    Encode(&PackStart{PayloadSize: 10, Digest: block.ID{1}, Offset: 11}),

@@ -124,7 +124,7 @@ func (f Fills) CountUnstored(hole Hole) uint64 {
 	if index, found := f.search(hole.End); found && f[index].Hole == hole.Range {
 		return f[index].CountUnstored()
 	}
-	if len(hole.Heads) == 0 {
+	if len(hole.Heads) == 0 && !hole.HasLateAncestors {
 		return 0
 	}
 	return hole.Len()

@@ -2,6 +2,7 @@
 package frontier
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/index"
-	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/staging"
@@ -24,24 +24,22 @@ const PrefixHeadsInterval = 256
 //
 // Stored blocks are the ancestors of Heads and of the tips of Staging, not passing through a missing block.
 type Frontier struct {
-	// End is the number of merged blocks.
-	End     uint64
-	Genesis block.Hash
+	// End is the length of the log. CountOffset is the sum of the context less End.
+	End         uint64
+	CountOffset int64
+	Genesis     block.Hash
 	// Heads are in log order. The slice is replaced, never modified, since views share it.
 	Heads       []Head
 	Replication Replication
 	History
 	Fills   Fills
-	Forks   causal.Forks
 	Legacy  Legacy
 	Purges  Purges
 	Staging *staging.Area
-	// CorrectionCount counts the state merges and restorations of versions that have left End as it was.
+	// CorrectionCount counts the changes of the state that have left End as it was.
 	CorrectionCount uint64
 	// HasVersion1Horizon says that History was last stored by version 1 of the store.
 	HasVersion1Horizon bool
-	// hasVersion2History says that History was last stored without a Lineage.
-	hasVersion2History bool
 	// holeHeads has the position of each head of a hole.
 	holeHeads map[block.ID]uint64
 }
@@ -73,6 +71,11 @@ func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) 
 	}
 	derived, f.Replication.evicted = append(derived, f.Replication.evicted...), nil
 	return derived
+}
+
+// MakeCountOffsetMutation returns the mutation that stores Frontier.CountOffset.
+func MakeCountOffsetMutation(offset int64) mergelog.Mutation {
+	return mergelog.Mutation{Key: keyspace.CountOffset, Value: binary.AppendVarint(nil, offset)}
 }
 
 // MakePrefixHeadsKey returns the index key of the heads of the log prefix that ends near position.
@@ -127,9 +130,8 @@ func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 	switch m.Key {
 	case keyspace.History:
 		f.readHistory(reader)
-	case keyspace.Forks:
-		f.Forks = causal.ReadForks(reader)
-		f.deriveVersion2Lineage(false)
+	case keyspace.CountOffset:
+		f.CountOffset = reader.Int()
 	case keyspace.Purges:
 		f.Purges = readPurges(reader)
 	case keyspace.Corrections:
@@ -172,7 +174,7 @@ func Load(checkpoint []byte, indexDB *index.DB) (f *Frontier, err error) {
 		err = reader.Finish()
 	}
 	for _, prefix := range []string{
-		keyspace.Forks, keyspace.History, keyspace.Fill, keyspace.Purges, keyspace.Replication, keyspace.Staging,
+		keyspace.CountOffset, keyspace.History, keyspace.Fill, keyspace.Purges, keyspace.Replication, keyspace.Staging,
 		keyspace.Corrections, keyspace.Holders, keyspace.EarlierWrites, string(keyspace.Missing), string(keyspace.StagedTip),
 	} {
 		if defect.IsEnabled(defect.UnlistedMissingBlock) && prefix == string(keyspace.Missing) {

@@ -33,8 +33,8 @@ type Hole struct {
 	// Stamp, at most First, is the log position of the versions and context entries that a state merge installed.
 	// A prefix that ends after Stamp and before End would seem to include them, so no such prefix is ever used.
 	Stamp uint64
-	// HasLateAncestors says that the hole may have ancestors of earlier blocks of the log. A whole state
-	// merge, or maintenance, adds them to a replica that had taken one branch of a fork for the other.
+	// HasLateAncestors says that the hole may have ancestors of earlier blocks of the log. A state merge
+	// adds their versions to a replica whose context had counted other blocks in their place.
 	HasLateAncestors bool
 }
 
@@ -54,9 +54,6 @@ type History struct {
 	LegacyHorizon Prefix
 	// HasStaleLegacyHorizon says that a head of LegacyHorizon may have a child in that prefix.
 	HasStaleLegacyHorizon bool
-	Lineage               Lineage
-	// InexactPrefix was the whole log when Lineage was set. It is empty for an exact state.
-	InexactPrefix Prefix
 }
 
 // FindNextHole returns the first hole that ends after position.
@@ -108,6 +105,9 @@ func (h History) Prune(prefix Prefix) History {
 	return h
 }
 
+// unusedHistoryBytes is the size of the zero values of a flag, a number and a prefix. Store formats 2 and 3 have a lineage there.
+const unusedHistoryBytes = 4
+
 // MakeMutation returns the mutation that stores h. Version 1 of the value ends after the hashes of the horizon.
 func (h *History) MakeMutation() mergelog.Mutation {
 	value := appendHeadDots(appendHeadHashes(codec.AppendUints(nil, h.Horizon.End), h.Horizon.Heads), h.Horizon.Heads)
@@ -115,8 +115,7 @@ func (h *History) MakeMutation() mergelog.Mutation {
 	for _, hole := range h.Holes {
 		value = appendHeads(codec.AppendUints(value, hole.Stamp, hole.First, hole.End), hole.Heads)
 	}
-	value = codec.AppendBool(codec.AppendBool(value, h.HasStaleLegacyHorizon), h.IsInexact())
-	value = appendHeads(codec.AppendUints(value, uint64(h.Lineage), h.InexactPrefix.End), h.InexactPrefix.Heads)
+	value = append(codec.AppendBool(value, h.HasStaleLegacyHorizon), make([]byte, unusedHistoryBytes)...)
 	if slices.ContainsFunc(h.Holes, func(hole Hole) bool { return hole.HasLateAncestors }) {
 		for _, hole := range h.Holes {
 			value = codec.AppendBool(value, hole.HasLateAncestors)
@@ -127,8 +126,7 @@ func (h *History) MakeMutation() mergelog.Mutation {
 
 func (f *Frontier) readHistory(reader *codec.Reader) {
 	h := History{Horizon: Prefix{reader.Uint(), readHeadHashes(reader)}}
-	f.HasVersion1Horizon, f.hasVersion2History = reader.Len() == 0, false
-	isFlaggedInexact := false
+	f.HasVersion1Horizon = reader.Len() == 0
 	if f.HasVersion1Horizon {
 		h = h.Prune(h.Horizon)
 		h.LegacyHorizon = h.Horizon
@@ -138,16 +136,15 @@ func (f *Frontier) readHistory(reader *codec.Reader) {
 		for range reader.Count(reader.Len()) {
 			h.Holes = append(h.Holes, Hole{Stamp: reader.Uint(), Range: mergelog.Range{First: reader.Uint(), End: reader.Uint()}, Heads: readHeads(reader)})
 		}
-		h.HasStaleLegacyHorizon, isFlaggedInexact = reader.Bool(), reader.Bool()
-		if f.hasVersion2History = reader.Len() == 0; !f.hasVersion2History {
-			h.Lineage, h.InexactPrefix = Lineage(reader.Uint()), Prefix{reader.Uint(), readHeads(reader)}
+		h.HasStaleLegacyHorizon, _ = reader.Bool(), reader.Bool()
+		if reader.Len() > 0 { // Version 2 ends here.
+			_, _ = reader.Uint(), ReadPrefix(reader)
 		}
 		for i := 0; i < len(h.Holes) && reader.Len() > 0; i++ {
 			h.Holes[i].HasLateAncestors = reader.Bool()
 		}
 	}
 	f.History, f.holeHeads = h, make(map[block.ID]uint64)
-	f.deriveVersion2Lineage(isFlaggedInexact)
 	for _, hole := range h.Holes {
 		for _, head := range hole.Heads {
 			f.holeHeads[head.Hash.ID()] = head.Position

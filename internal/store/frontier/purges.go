@@ -73,7 +73,7 @@ func (f *Frontier) AddPurges(witness []block.Ref, timeLimit uint64) {
 		f.Purges.TimeLimit = max(f.Purges.TimeLimit, timeLimit)
 	}
 	refs := slices.Concat(f.Purges.Merged, witness)
-	hasUnorderedDot := slices.ContainsFunc(refs, func(ref block.Ref) bool { return ref.Dot.IsLegacy() || f.Forks.IsAmbiguous(ref.Dot) })
+	hasUnorderedDot := slices.ContainsFunc(refs, func(ref block.Ref) bool { return ref.Dot.IsLegacy() })
 	slices.SortStableFunc(refs, func(a, b block.Ref) int { return b.Dot.Compare(a.Dot) })
 	refs = slices.CompactFunc(refs, func(a, b block.Ref) bool { return a.Dot.Writer == b.Dot.Writer })
 	if hasUnorderedDot || len(refs) > maxPurgeWitnessWriters {

@@ -13,8 +13,9 @@ import (
 // mutations; a checkpoint derives Position, Location, State and Names; the value copier writes Value.
 const (
 	Checkpoint      = "ac" // frontier and first unreplayed segment
+	CountOffset     = "ad" // the sum of the context less the length of the log
 	EarlierWrites   = "ae" // the number of withdrawn local writes without an entry in the outbox
-	Forks           = "af" // the forked writers
+	Forks           = "af" // the forked writers, up to store format 3
 	History         = "ah" // the holes of the log
 	Fill            = "al" // + end of a hole: its fill
 	WithdrawnRanges = "an" // local writes whose confirmation one record withdraws; only a replay reads it

@@ -15,7 +15,6 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/pack"
-	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -40,11 +39,10 @@ type VerifySource struct {
 	Log   *mergelog.Reader
 	State *state.DB
 	Index *index.DB
-	// End, Heads, History and Forks are those of the view.
+	// End, Heads and History are those of the view.
 	End     uint64
 	Heads   []frontier.Head
 	History frontier.History
-	Forks   causal.Forks
 	// IsInHole uses the latest holes, durable or not.
 	IsInHole func(position uint64) bool
 	// IsCollected reports whether the marker of a purge after position may be gone, by the latest commit.
@@ -113,26 +111,7 @@ func (v *Verification) AddProblem(err error) {
 	}
 }
 
-// isSuspect reports whether an inexact state merge may have kept the block with dot as a head, or one of its superseded versions.
-func (v *verifier) isSuspect(dot block.Dot) bool {
-	return dot.IsLegacy() || v.source.Forks.IsAmbiguous(dot)
-}
-
 func (v *verifier) checkHeads() error {
-	recorded := roaring64.New()
-	for _, head := range v.source.Heads {
-		recorded.Add(head.Position)
-		// A whole merge may have taken such a head from its peer again, without adding a hole.
-		if v.isSuspect(head.Dot) && (head.Position < v.source.History.Horizon.End || v.source.History.IsInexact()) {
-			v.heads.Add(head.Position)
-		}
-	}
-	// A later state merge may have removed such a head without adding a hole.
-	for _, head := range v.source.History.Horizon.Heads {
-		if v.isSuspect(head.Dot) && !recorded.Contains(head.Position) {
-			v.heads.Remove(head.Position)
-		}
-	}
 	if !slices.EqualFunc(v.heads.ToArray(), v.source.Heads, func(position uint64, head frontier.Head) bool { return position == head.Position }) {
 		return errors.New("the recorded heads are not the blocks without a child")
 	}
@@ -179,6 +158,9 @@ func (v *verifier) checkPackAt(position uint64) uint64 {
 			written := state.Entry{
 				Version: content.GetVersion(i, &source.Hashes()[index]), Dot: content.Dot, Position: position, Operation: uint16(i),
 				Deleted: content.Operations[i].Deleted, Purged: content.Operations[i].Purged,
+			}
+			if content.IsCarrier() {
+				written.Origin = content.Origin.Dot
 			}
 			if err := v.checkOperation(content, written); err != nil {
 				v.AddProblem(fmt.Errorf("key %.64q of block %s: %w", content.Operations[i].Key, source.Hashes()[index], err))
@@ -240,13 +222,12 @@ func (v *verifier) checkPosition(hash block.Hash, expected uint64) error {
 	return fmt.Errorf("the index does not have block %s at log position %d", hash, expected)
 }
 
-// checkContext skips the blocks of a forked writer, which the context need not name.
 func (v *verifier) checkContext(link block.Link) error {
-	if link.Dot.IsLegacy() || v.source.Forks.FindLimit(link.Dot.Writer) < block.MaxSequence {
+	if link.Dot.IsLegacy() {
 		return nil
 	}
 	entry, err := v.source.State.FindContextEntry(link.Dot.Writer)
-	if err != nil || entry.Covers(link.Dot, link.Hash.ID().HashPrefix()) {
+	if err != nil || entry.Covers(link.Dot) {
 		return err
 	}
 	return fmt.Errorf("the context does not count block %s with the dot %s", link.Hash, link.Dot)
@@ -264,18 +245,11 @@ func (v *verifier) checkOperation(content *block.Block, written state.Entry) err
 		return errors.New("the state has neither this version nor a later version or marker")
 	}
 	for _, entry := range live {
-		// An inexact state may have a superseded version, and a whole merge may have restored a version of a stored block.
-		if entry.IsInstalled() && (entry.Purged || v.source.History.IsInexact() || entry.Version == written.Version && v.source.Forks.IsAmbiguous(entry.Dot)) {
-			continue
-		}
-		// RestoreForkedVersions cannot read a superseding block that is damaged, and a repair makes that block readable again.
-		// It restores only the versions of blocks below the horizon.
-		isBelowHorizon := entry.Position < v.source.History.Horizon.End
-		mayBeRestored := isBelowHorizon && v.source.History.IsInexact() && v.source.Forks.IsAmbiguous(entry.Dot)
-		if !mayBeRestored && slices.Contains(operation.Supersedes, entry.Version) {
+		// A version that arrives after its name is live until the next digest scan.
+		if entry.Position < written.Position && slices.Contains(operation.Supersedes, entry.Version) {
 			return fmt.Errorf("the state has the superseded version %s", entry.Version)
 		}
-		if entry.Version != written.Version {
+		if entry.Version != written.Version || entry.IsInstalled() {
 			continue
 		}
 		// A carrier and its original write the same version, and the later one replaces the entry.

@@ -25,14 +25,13 @@ func (t *contextTable) put(entry causal.Entry) {
 	}
 }
 
-// countBlocks adds the blocks of merged to the context. That needs no read, since each is its writer's last.
-func (m *Memtable) countBlocks(merged *mergelog.Pack, forks causal.Forks) {
+// countBlocks adds the blocks of merged to the context. That needs no read: the record has a mutation if one is not its writer's greatest.
+func (m *Memtable) countBlocks(merged *mergelog.Pack) {
 	dots := merged.Dots[merged.ExternalCount:]
 	for i, dot := range dots {
-		isOverwritten := len(forks) == 0 && i+1 < len(dots) && dots[i+1].Writer == dot.Writer
+		isOverwritten := i+1 < len(dots) && dots[i+1].Writer == dot.Writer
 		if !dot.IsLegacy() && !isOverwritten {
 			hashPrefix := merged.Hashes()[i].ID().HashPrefix()
-			dot = forks.Resolve(dot, hashPrefix)
 			m.context.put(causal.NewEntry(dot, hashPrefix, merged.First+uint64(i)))
 		}
 	}
@@ -65,13 +64,12 @@ func (d *DB) FindContextEntry(writer block.Writer) (causal.Entry, error) {
 	return d.readContextEntry(writer)
 }
 
-// FindCount is the Count of FindContextEntry for the caller of Apply, who needs no lock.
-func (d *DB) FindCount(writer block.Writer) (uint64, error) {
+// FindLatestEntry is FindContextEntry for the caller of Apply, who needs no lock.
+func (d *DB) FindLatestEntry(writer block.Writer) (causal.Entry, error) {
 	if entry := d.active.findRecentEntry(writer); entry != nil {
-		return entry.Count, nil
+		return *entry, nil
 	}
-	entry, err := d.readContextEntry(writer)
-	return entry.Count, err
+	return d.readContextEntry(writer)
 }
 
 // writeMutations adds the mutations, the context and the block positions of table to run, in key order.

@@ -13,11 +13,12 @@ const InstalledOperation = math.MaxUint16
 
 // Entry is one live version of a key, and the operation that wrote it.
 type Entry struct {
-	Version   block.Version
-	Dot       block.Dot
-	Position  uint64
-	Operation uint16
-	Deleted   bool
+	Version block.Version
+	// Dot is that of the block that brought the version. If that is a carrier, Origin is the dot of the original.
+	Dot, Origin block.Dot
+	Position    uint64
+	Operation   uint16
+	Deleted     bool
 	// Purged, which implies Deleted, makes the entry the marker of a purge. It has no content, and no read shows it.
 	Purged bool
 }
@@ -41,14 +42,17 @@ func (e Entry) AppendValue(buffer []byte) []byte {
 	if e.Dot.IsLegacy() {
 		return buffer
 	}
-	return e.Dot.Append(buffer)
+	if buffer = e.Dot.Append(buffer); e.Origin.IsLegacy() {
+		return buffer
+	}
+	return e.Origin.Append(buffer)
 }
 
 func decodeEntry(versionKey, value []byte) Entry {
 	reader := codec.NewReader(value)
 	position, operation := reader.Uint(), reader.Uint()
 	version := block.DecodeVersion(versionKey[len(versionKey)-block.VersionBytes:])
-	return Entry{version, block.ReadDot(reader), position, uint16(operation >> 1), operation&1 == 1, operation&purgedBit != 0}
+	return Entry{version, block.ReadDot(reader), block.ReadDot(reader), position, uint16(operation >> 1), operation&1 == 1, operation&purgedBit != 0}
 }
 
 // Content is what a version wrote. Its slices must not be modified.

@@ -66,7 +66,7 @@ func VisitIntactVersions(fileSystem vfs.FS, directories []string, visit func(Int
 		isSuperseded := usesEntry && entries.IsDeleted || usesValue && values.IsDeleted
 		// Without its entry, an empty value may be that of a tombstone.
 		if isIntact := version.Deleted || usesValue && (usesEntry || len(version.Value) > 0); isIntact && !isSuperseded && !version.Purged {
-			if version.Names = names.read(version.Key); !version.Names.Contains(version.Version) {
+			if version.Names = names.read(version.Key); !version.Names.Contains(MakeName(version.Version)) {
 				more = visit(version)
 			}
 		}

@@ -29,9 +29,11 @@ const minCatchUpPackBlocks, catchUpSlotCapacity = 512, 128 << 10
 // so a reader can use it at any earlier log position.
 type Memtable struct {
 	// Element i of hashes and dots is the block at log position base + i.
-	base      uint64
-	hashes    pagedList[block.Hash]
-	dots      pagedList[block.Dot]
+	base   uint64
+	hashes pagedList[block.Hash]
+	dots   pagedList[block.Dot]
+	// origins has the dot of the original of each carrier, by its index in dots.
+	origins   map[uint32]block.Dot
 	hashSlots slotTable
 	state     stateTable
 	locations []mergelog.Location
@@ -49,7 +51,7 @@ type Memtable struct {
 
 // NewMemtable returns an empty memtable for the records from firstSegment and log position base on.
 func NewMemtable(base, firstSegment uint64) *Memtable {
-	return &Memtable{base: base, firstSegment: firstSegment, mutations: make(map[string][]byte)}
+	return &Memtable{base: base, firstSegment: firstSegment, mutations: make(map[string][]byte), origins: make(map[uint32]block.Dot)}
 }
 
 // reserveSlots grows the hash tables of m at once, where applyMerge would do it
@@ -101,10 +103,10 @@ func (m *Memtable) GetLogBytes() int { return m.logBytes }
 // IsEmpty reports whether m has no record.
 func (m *Memtable) IsEmpty() bool { return m.recordCount == 0 }
 
-// Apply adds a record under the known forks, and the mutations that are derived from it. For the memtable of a DB, use DB.Apply.
-func (m *Memtable) Apply(record *mergelog.Record, at mergelog.Location, forks causal.Forks, derived []mergelog.Mutation) {
+// Apply adds a record, and the mutations that are derived from it. For the memtable of a DB, use DB.Apply.
+func (m *Memtable) Apply(record *mergelog.Record, at mergelog.Location, derived []mergelog.Mutation) {
 	if record.Merged != nil {
-		m.countBlocks(record.Merged, forks)
+		m.countBlocks(record.Merged)
 	}
 	for _, change := range derived {
 		m.applyMutation(change.Key, change.Value)
@@ -154,6 +156,7 @@ func (m *Memtable) applyMerge(merged *mergelog.Pack, at mergelog.Location) {
 		var outcomes CarryOutcomes
 		if content.IsCarrier() {
 			outcomes, m.state.hasCarrier = m.mutations[MakeOutcomeKey(merged.First+uint64(i))], true
+			m.origins[uint32(offset)] = content.Origin.Dot
 		}
 		for j := range content.Operations {
 			entry := memtableEntry{version: content.GetVersion(j, m.getHash(offset)), offset: uint32(offset), operation: uint16(j)}

@@ -12,7 +12,7 @@ func countRecordsUntilDue(initialUsage float64, recordBytes int, jitter float64)
 	table := NewMemtable(0, 0)
 	table.logBytes = int(initialUsage * maxMemtableLogBytes)
 	for ; !table.IsFull(maxEntries) && !table.IsDueEarly(maxEntries, jitter); recordCount++ {
-		table.Apply(&mergelog.Record{}, mergelog.Location{Size: recordBytes}, nil, nil)
+		table.Apply(&mergelog.Record{}, mergelog.Location{Size: recordBytes}, nil)
 	}
 	return recordCount
 }

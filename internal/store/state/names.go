@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/defect"
 	"github.com/norvane/dagkv/internal/index"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
@@ -42,9 +43,9 @@ type NameSet struct {
 	Floor Name
 }
 
-// Contains reports whether s names version.
-func (s *NameSet) Contains(version block.Version) bool {
-	_, found := slices.BinarySearchFunc(s.Names, MakeName(version), Name.Compare)
+// Contains reports whether s has name.
+func (s *NameSet) Contains(name Name) bool {
+	_, found := slices.BinarySearchFunc(s.Names, name, Name.Compare)
 	return found
 }
 
@@ -59,6 +60,23 @@ func (s *NameSet) RaiseFloor(floor Name) {
 func (s *NameSet) sortNames() {
 	slices.SortFunc(s.Names, Name.Compare)
 	s.Names = slices.Compact(s.Names)
+}
+
+// RemoveNamed removes, in place, the versions for which isNamed holds from entries, which descend. A name is valid only below
+// the greatest entry, so that one stays. At block.MaxTime, where a successor may be less, the greatest unnamed one does.
+func RemoveNamed(entries []Entry, isNamed func(block.Version) bool) (kept []Entry, removed []block.Version) {
+	if len(entries) < 2 {
+		return entries, nil
+	}
+	winner := entries[max(0, slices.IndexFunc(entries, func(entry Entry) bool { return entry.Version.Time == block.MaxTime && !isNamed(entry.Version) }))]
+	kept = slices.DeleteFunc(entries, func(entry Entry) bool {
+		isRemoved := entry.Version != winner.Version && !entry.Purged && isNamed(entry.Version)
+		if isRemoved {
+			removed = append(removed, entry.Version)
+		}
+		return isRemoved
+	})
+	return kept, removed
 }
 
 // A key of keyspace.Names has no value, so every write of one is blind, and the floor of a key is the greatest stored one.
@@ -103,7 +121,7 @@ func (w *NameWriter) putKey(key []byte, kind uint64, name Name, value []byte) {
 
 // appendNames appends the names of the versions of key index that the blocks below log position end have superseded.
 func (m *Memtable) appendNames(names []Name, index int, end uint64) []Name {
-	if index < 0 || end <= m.base {
+	if index < 0 || end <= m.base || defect.IsEnabled(defect.NoNames) {
 		return names
 	}
 	limit, chains := end-m.base, m.state.chains.getElement(uint32(index))
@@ -170,10 +188,15 @@ func (r *NameReader) isAtKey(isValid bool) bool {
 
 // IsNamed reports whether the view has the name of a version of key.
 func (r *NameReader) IsNamed(key []byte, version block.Version) bool {
-	if r.selectKey(key); r.recent.Contains(version) {
+	return r.Contains(key, MakeName(version))
+}
+
+// Contains reports whether the view has name for key.
+func (r *NameReader) Contains(key []byte, name Name) bool {
+	if r.selectKey(key); r.recent.Contains(name) {
 		return true
 	}
-	r.indexKey = appendNameKey(r.indexKey[:0], key, kindName, MakeName(version))
+	r.indexKey = appendNameKey(r.indexKey[:0], key, kindName, name)
 	return r.isAtKey(r.iterator.SeekGE(r.indexKey)) && bytes.Equal(r.iterator.Key(), r.indexKey)
 }
 

@@ -17,10 +17,12 @@ import (
 // Pin keeps the state of one view readable. It references
 // the memtables and index files of that moment.
 type Pin struct {
-	db     *DB
-	end    uint64
-	tables []*Memtable
-	mutex  sync.Mutex
+	db *DB
+	// generation is DB.generation at end.
+	end, generation uint64
+	digests         digestScan
+	tables          []*Memtable
+	mutex           sync.Mutex
 	// state is nil once the pin is closed. values spares a late scan the log reads for versions superseded since.
 	state, values, context, names *index.Iterator
 	// recentContext has the entries of the memtables, which override those of context, in ascending order.
@@ -31,7 +33,7 @@ type Pin struct {
 func (d *DB) NewPin(end uint64) (*Pin, error) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	p := &Pin{db: d, end: end, tables: []*Memtable{d.active, d.frozen}}
+	p := &Pin{db: d, end: end, generation: d.generation, tables: []*Memtable{d.active, d.frozen}}
 	var stateError, valuesError, contextError, namesError error
 	p.state, stateError = d.index.NewIterator([]byte{keyspace.State})
 	p.values, valuesError = d.index.NewIterator([]byte{keyspace.Value})

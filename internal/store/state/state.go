@@ -9,9 +9,9 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/norvane/dagkv/internal/index"
-	"github.com/norvane/dagkv/internal/store/causal"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/valuecache"
 )
@@ -26,6 +26,8 @@ type Options struct {
 	ValueRunBytes int
 	// LogReadCount limits the concurrent reads of values from the log, each of which may decode a pack of 8 MiB.
 	LogReadCount int
+	// DigestRangeKeys is the number of keys in a RangeDigest.
+	DigestRangeKeys int
 	// IsSequential keeps the order of file operations repeatable.
 	IsSequential bool
 }
@@ -45,6 +47,7 @@ type DB struct {
 	values     valueCopier
 	skipLists  [filterCount]skipList
 	skipSearch skipSearch
+	digests    atomic.Pointer[digestCache]
 
 	// mutex guards these fields and the content of active.
 	mutex sync.RWMutex
@@ -84,14 +87,14 @@ func (d *DB) Reserve(merged *mergelog.Pack) {
 }
 
 // Apply is Memtable.Apply for the active memtable.
-func (d *DB) Apply(record *mergelog.Record, at mergelog.Location, forks causal.Forks, derived []mergelog.Mutation) {
+func (d *DB) Apply(record *mergelog.Record, at mergelog.Location, derived []mergelog.Mutation) {
 	d.values.pendingBytes.Add(int64(at.RawSize))
 	if record.Merged != nil {
 		d.values.deletions.addPack(record.Merged)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.active.Apply(record, at, forks, derived)
+	d.active.Apply(record, at, derived)
 	d.skipSearch.deletionCount.Add(d.active.state.deletionCount)
 	d.active.state.deletionCount = 0
 }

@@ -159,7 +159,7 @@ func (m *Memtable) collectEntry(changes *keyChanges, entry *memtableEntry, dot b
 	if entry.removal {
 		changes.removed = append(changes.removed, entry.version)
 	} else {
-		changes.added = append(changes.added, Entry{entry.version, dot, m.base + uint64(entry.offset), entry.operation, entry.deleted, entry.purged})
+		changes.added = append(changes.added, Entry{entry.version, dot, m.origins[entry.offset], m.base + uint64(entry.offset), entry.operation, entry.deleted, entry.purged})
 	}
 }
 

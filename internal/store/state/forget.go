@@ -1,0 +1,61 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+)
+
+// FindKeyAfter returns the first key after key that has a name or a floor in the index, or nil.
+func (r *NameReader) FindKeyAfter(key []byte) []byte {
+	// 0x01 sorts after the terminator of key, and before every longer key.
+	r.indexKey = append(keyspace.AppendKeyPrefix(r.indexKey[:0], keyspace.Names, key), 1)
+	if isValid := r.iterator.SeekGE(r.indexKey); !isValid {
+		r.isAtKey(isValid)
+		return nil
+	}
+	next := bytes.Clone(r.iterator.Key()[1 : len(r.iterator.Key())-nameBytes-1])
+	for i := range next {
+		next[i]--
+	}
+	return next
+}
+
+// Forget removes all but the newest KeptNameCount names of key, and raises its floor to the greatest removed one. It keeps the names
+// of entries, which the key has in the view of names. Without any entry it removes the floor too. It returns the number of changes.
+func (w *NameWriter) Forget(names *NameReader, key []byte, entries []Entry) (changeCount int) {
+	newest := names.ReadNewest(key)
+	if len(entries) > 0 && newest.Floor == (Name{}) {
+		return 0
+	}
+	// The new floor is at least every stored one, so this order is that of the index.
+	isValid := names.iterator.SeekGE(names.prefix)
+	isFloorStored := false
+	for ; names.isAtKey(isValid); isValid = names.iterator.Next() {
+		kind, floor := decodeNameKey(names.iterator.Key())
+		if kind != kindFloor {
+			break
+		}
+		if isFloorStored = len(entries) > 0 && floor == newest.Floor; !isFloorStored {
+			w.putKey(key, kindFloor, floor, nil)
+			changeCount++
+		}
+	}
+	if len(entries) > 0 && !isFloorStored && !defect.IsEnabled(defect.NoFloor) {
+		w.putKey(key, kindFloor, newest.Floor, keyspace.Present)
+		changeCount++
+	}
+	for ; names.isAtKey(isValid); isValid = names.iterator.Next() {
+		_, name := decodeNameKey(names.iterator.Key())
+		if len(entries) > 0 && name.Compare(newest.Names[0]) >= 0 {
+			break
+		}
+		if !slices.ContainsFunc(entries, func(entry Entry) bool { return MakeName(entry.Version) == name }) {
+			w.putKey(key, kindName, name, nil)
+			changeCount++
+		}
+	}
+	return changeCount
+}
