@@ -23,7 +23,7 @@ func (s *scenario) registerDevices() {
 	for _, n := range s.nodes {
 		n.start()
 	}
-	s.runUntilConverged(s.compareReplicas)
+	s.runUntil(convergenceTimeout, s.compareReplicas)
 	s.runFor(registrationTime)
 	for _, n := range s.nodes {
 		n.isRegistered = true

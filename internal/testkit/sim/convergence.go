@@ -8,7 +8,6 @@ import (
 	"github.com/bits-and-blooms/bitset"
 
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -35,6 +34,7 @@ func (s *scenario) endFaults() (elapsed time.Duration) {
 		n.setPause(0)
 		if n.start(); n.process != nil {
 			n.process.faults.crashCountdown = 0
+			n.process.schedule(0, n.checkAll) // It records the versions that must survive.
 		}
 	}
 	// A repair may need a peer that is cut off, or a withheld block in the same pack.
@@ -55,12 +55,12 @@ func (s *scenario) endFaults() (elapsed time.Duration) {
 	for _, n := range s.nodes {
 		n.setWithheld(nil)
 	}
-	elapsed = max(elapsed, s.runUntilConverged(s.compareReplicas))
+	elapsed = max(elapsed, s.runUntil(convergenceTimeout, s.compareReplicas))
 	s.checkPurging()
 	s.runUntil(convergenceTimeout, s.compareHistories)
 	s.checkIdleTraffic()
 	s.runUntil(0, s.compareReplicas)
-	s.checkRetention()
+	s.runUntil(convergenceTimeout, s.compareRetention)
 	s.checkLimits(true)
 	for _, n := range s.nodes {
 		if n.observed.isDamaged = false; s.err == nil {
@@ -68,6 +68,7 @@ func (s *scenario) endFaults() (elapsed time.Duration) {
 			n.checkTraversal()
 		}
 	}
+	s.runUntil(0, s.compareFinalState)
 	return elapsed
 }
 
@@ -84,12 +85,21 @@ func (s *scenario) convergePairs(affected *bitset.BitSet) time.Duration {
 		}
 	}
 	elapsed := s.runUntil(convergenceTimeout, func() error {
-		for _, l := range s.links {
+		excused := affected.Union(s.findDoubtfulBlocksOfFleet())
+		links := slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.isDown || !l.isExpected() })
+		for _, l := range links {
 			for side, n := range l.ends {
 				peer := l.ends[1-side]
-				if lacking := s.model.describeDifference(peer.observed.visible.Difference(affected), n.observed.visible); lacking != "" && !l.isDown &&
-					l.isExpected() && !n.needsRelayFor(peer) && !peer.needsRelayFor(n) {
+				if lacking := s.model.describeDifference(peer.observed.visible.Difference(excused), n.observed.visible); lacking != "" {
 					return fmt.Errorf("I9: %s is connected to %s, and lacks %s", n.name, peer.name, lacking)
+				}
+			}
+		}
+		for _, l := range links {
+			// A node that is not ready shows no state.
+			if affected.None() && l.ends[0].isReady() && l.ends[1].isReady() {
+				if err := s.model.compareStates(l.ends[0], l.ends[1]); err != nil {
+					return fmt.Errorf("I9: %w", err)
 				}
 			}
 		}
@@ -130,9 +140,9 @@ func (s *scenario) convergeAroundGaps(withheld []block.Hash) time.Duration {
 		s.writeBlocks(n, 1, 100)
 	}
 	affected := s.model.findDescendants(withheld)
-	elapsed := s.runUntilConverged(func() error { return s.compareUnaffected(affected) })
+	elapsed := s.runUntil(convergenceTimeout, func() error { return s.compareUnaffected(affected) })
 	s.checkIdleTraffic()
-	s.checkRetention()
+	s.runUntil(convergenceTimeout, s.compareRetention)
 	if s.drawBool(0.3) {
 		s.logf("the withheld blocks are lost")
 		s.counts[countLostBlock]++
@@ -140,7 +150,7 @@ func (s *scenario) convergeAroundGaps(withheld []block.Hash) time.Duration {
 		for _, n := range s.nodes {
 			n.setWithheld(n.withheld)
 		}
-		s.runUntilConverged(func() error {
+		s.runUntil(convergenceTimeout, func() error {
 			if err := s.compareReplicas(); err != nil {
 				return fmt.Errorf("I9: while blocks are lost: %w", err)
 			}
@@ -161,9 +171,14 @@ func (s *scenario) findSurvivingBlocks() *bitset.BitSet {
 	return surviving
 }
 
+// findDoubtfulBlocksOfFleet returns the blocks whose writes may spread only as state, since a node may have dropped their heads.
+func (s *scenario) findDoubtfulBlocksOfFleet() *bitset.BitSet {
+	return s.model.getDoubtfulBlocks(s.model.hasUsedCounts)
+}
+
 // compareUnaffected requires that every node gets each block outside affected, and that a new device is ready with those.
 func (s *scenario) compareUnaffected(affected *bitset.BitSet) error {
-	expected := s.findSurvivingBlocks().Difference(affected)
+	expected := s.findSurvivingBlocks().Difference(affected).Difference(s.findDoubtfulBlocksOfFleet())
 	for _, n := range s.nodes {
 		if lacking := s.model.describeDifference(expected, n.observed.visible); lacking != "" {
 			return fmt.Errorf("I7: while blocks are withheld, %s lacks unrelated ones: %s", n.name, lacking)
@@ -192,14 +207,14 @@ func (s *scenario) awaitsOnlyLostBlocks(n *node, surviving *bitset.BitSet) bool 
 }
 
 func (s *scenario) compareReplicas() error {
-	expected := s.findSurvivingBlocks()
+	expected := s.findSurvivingBlocks().Difference(s.findDoubtfulBlocksOfFleet())
 	for _, n := range s.nodes {
 		if lacking := s.model.describeDifference(expected, n.observed.visible); lacking != "" {
 			return fmt.Errorf("no convergence: %s lacks %s", n.name, lacking)
 		}
 	}
 	for _, n := range s.nodes {
-		if err := n.compareReissues(); err != nil {
+		if err := n.compareCarriedWrites(); err != nil {
 			return err
 		}
 		if n.observed.isDamaged {
@@ -216,64 +231,13 @@ func (s *scenario) compareReplicas() error {
 			return fmt.Errorf("%s has every block, and still %d staged and %d missing", n.name, view.StagedCount, view.MissingCount)
 		}
 	}
-	return s.compareLineages()
-}
-
-// checkRetention checks I11 for pruning: whatever its peers have or lack, a node keeps no more blocks than fit its budget.
-// A relay keeps its format 1 history for a device that lacks some of it, so the operator ends that wait after the timeout.
-func (s *scenario) checkRetention() {
-	deadline, hasRunCommand := s.now+convergenceTimeout, false
-	s.runUntil(convergenceTimeout, func() error {
-		err := s.compareRetention()
-		if err == nil || s.now < deadline {
-			return err
-		}
-		for _, n := range s.nodes {
-			if n.compareRetention() == nil {
-				continue
-			}
-			if !n.holdsLegacyHistoryForPeer() && !n.holdsLegacyHistoryForUnreportedDevice() {
-				return n.compareRetention()
-			}
-			s.logf("%s: is told to finish its upgrade, and so to prune", n.name)
-			peerNames, _ := n.process.replica.FinishUpgrade() // It fails only on a full disk, and the check then times out.
-			s.model.hasForcedUpgrade, hasRunCommand = s.model.hasForcedUpgrade || len(peerNames) > 0, true
-		}
-		return nil
-	})
-	if hasRunCommand {
-		s.runUntil(convergenceTimeout, s.compareRetention)
+	if err := s.model.compareStates(s.nodes[0], s.nodes[1:]...); err != nil {
+		return fmt.Errorf("no convergence: %w", err)
 	}
+	return nil
 }
 
-// holdsLegacyHistoryForPeer reports whether n is an unpruned relay with a format 1 block that, by the model, another node lacks.
-func (n *node) holdsLegacyHistoryForPeer() bool {
-	return n.isRelay && n.process.view.GetPrunedEnd() == 0 && slices.ContainsFunc(n.world.model.blocks, func(b *modelBlock) bool {
-		return b.Dot.IsLegacy() && n.observed.visible.Test(b.index) &&
-			slices.ContainsFunc(n.world.nodes, func(other *node) bool { return !other.observed.visible.Test(b.index) })
-	})
-}
-
-// holdsLegacyHistoryForUnreportedDevice reports whether n is an unpruned relay whose last report of some device lacks format 1 blocks,
-// and which can get no newer one. Only relays forward reports, so n cannot tell that device from one that has been offline since.
-func (n *node) holdsLegacyHistoryForUnreportedDevice() bool {
-	if !n.isRelay || n.process.view.GetPrunedEnd() > 0 {
-		return false
-	}
-	reported := []*node{n}
-	for i := 0; i < len(reported); i++ {
-		for _, l := range reported[i].links {
-			if peer := l.ends[1-l.getSide(reported[i])]; reported[i].isRelay && l.isExpected() && !slices.Contains(reported, peer) {
-				reported = append(reported, peer)
-			}
-		}
-	}
-	return slices.ContainsFunc(n.process.replica.ListFleet(n.process.getTime()), func(device readiness.Device) bool {
-		return device.Report.Revision > 0 && device.Report.SharedCount < n.process.view.Legacy.BlockCount &&
-			!slices.ContainsFunc(reported, func(other *node) bool { return other.name == device.Name })
-	})
-}
-
+// compareRetention checks I11 for pruning: whatever its peers have or lack, a node keeps no more blocks than fit its budget.
 func (s *scenario) compareRetention() error {
 	for _, n := range s.nodes {
 		if err := n.compareRetention(); err != nil {

@@ -27,8 +27,9 @@ const (
 	countAllRelayDisksLoss  = "all relay disks replaced at once"
 	countRevertedMachine    = "machine reverted with its memory"
 	countClonedMachine      = "machine cloned with its memory"
-	countFork               = "fork detected"
-	countHiddenFork         = "fork hidden from a node that has a hole"
+	countForgedBlock        = "forged block"
+	countVerification       = "state merge without a new block"
+	countCarrier            = "carrier block"
 	countLastingFullDisk    = "full disk that outlasts the other faults"
 	countSmallDiskPrune     = "prune on a small disk"
 	countDestroyedWrite     = "destroyed unreplicated write"
@@ -48,8 +49,8 @@ const (
 	countListing            = "snapshot with a listing"
 )
 
-// countForcedUpgrade counts the commands of an operator. No seed needs to reach it.
-const countForcedUpgrade = "forced upgrade"
+// These count the uses of the limits in faultmodel.go. No seed needs to reach them.
+const countLostVersion, countRevivedVersion = "version lost under a limit", "version revived under a limit"
 
 // countPairFormat takes the nodeKinds of two neighbours that must converge without the rest of the fleet.
 const countPairFormat = "pair of %s and %s"
@@ -60,7 +61,7 @@ var nodeKinds = []string{"tablet", "pruned tablet", "relay", "pruned relay"}
 func listCountNames() []string {
 	names := []string{
 		countCrashAtOperation, countCrashAtStart, countDiskError, countCorruption, countSalvage, countTabletDiskLoss,
-		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countFork, countHiddenFork, countLostBlock, countDestroyedWrite, countLastingFullDisk, countSmallDiskPrune,
+		countRelayDiskLoss, countAllRelayDisksLoss, countRevertedMachine, countClonedMachine, countForgedBlock, countVerification, countCarrier, countLostBlock, countDestroyedWrite, countLastingFullDisk, countSmallDiskPrune,
 		countPlannedConnection, countRollback, countLongPartition, countDetectedRollback, countByteLimitCut, countStaging, countPrune, countSnapshot,
 		countFilledHole, countSegmentCorruption,
 		countCorruptedCopies, countCacheCorruption, countDownloadCorruption, countReadError, countRebuild, countCompactPack, countMissingBase,
@@ -93,8 +94,9 @@ func (n *node) countChanges(previous, view *store.View) {
 		if w.counts[countSnapshot]++; previous.End > 0 && view.Purges.CollectedEnd > previous.End {
 			w.counts[countListing]++
 		}
-	case len(view.Forks) > len(previous.Forks):
-		w.counts[countFork]++
+		if view.Digest() == previous.Digest() {
+			w.counts[countVerification]++
+		}
 	case view.GetPrunedEnd() > previous.GetPrunedEnd():
 		w.counts[countPrune]++
 		if n.hasSmallDisk {

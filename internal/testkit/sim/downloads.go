@@ -31,7 +31,7 @@ func (s *scenario) pruneDuringDownloads() {
 	for _, n := range s.nodes {
 		n.start()
 	}
-	s.runUntilConverged(s.compareReplicas)
+	s.runUntil(convergenceTimeout, s.compareReplicas)
 	setDown := func(l *link, isDown bool) {
 		if l.isDown = isDown; isDown {
 			l.cut(false)

@@ -56,6 +56,7 @@ var faults = []fault{
 	{name: "all relay disks", maxCount: 1, inject: (*scenario).replaceAllRelays},
 	{name: "machine snapshot", maxCount: 1, inject: (*scenario).revertMachine},
 	{name: "machine clone", maxCount: 1, inject: (*scenario).cloneMachine},
+	{name: "inflated context", maxCount: 1, inject: (*scenario).inflateContext},
 }
 
 func (s *scenario) drawNode() *node { return drawElement(s.world, s.nodes...) }

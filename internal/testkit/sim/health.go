@@ -65,12 +65,7 @@ func (e *endpoint) checkDownloadLag(overdue *bitset.BitSet) {
 	if overdue == nil {
 		return
 	}
-	// A node that knows the fork must not be current while it lacks a branch, unless the peer too has lost that branch since.
-	excused := n.findDoubtfulBlocks()
-	if n.process.view.Forks.Includes(n.world.model.hiddenForks) {
-		excused.InPlaceDifference(peer.observed.visible)
-	}
-	if lacking := n.world.model.describeDifference(overdue.Difference(excused), n.observed.visible); lacking != "" {
+	if lacking := n.world.model.describeDifference(overdue.Difference(n.findDoubtfulBlocks()), n.observed.visible); lacking != "" {
 		n.world.failf("I12: %s is current, and lacks what %s announced over %v ago: %s", n.name, peer.name, maxCurrentLagAge, lacking)
 	}
 }
@@ -83,10 +78,7 @@ type acknowledgedWrite struct {
 }
 
 func (n *node) dropReplicatedWrites() {
-	w, observed := n.world, &n.observed
-	observed.unreplicatedWrites = slices.DeleteFunc(observed.unreplicatedWrites, func(write acknowledgedWrite) bool {
-		return slices.ContainsFunc(w.nodes, func(other *node) bool { return other != n && other.observed.everVisible.Test(write.block.index) })
-	})
+	n.observed.unreplicatedWrites = slices.DeleteFunc(n.observed.unreplicatedWrites, func(write acknowledgedWrite) bool { return n.isReplicated(write.block) })
 }
 
 func (n *node) checkUploadLag() {

@@ -154,9 +154,8 @@ func (s *scenario) buildLegacyBranch(n *node, target *store.Store, blockCount in
 		for _, operation := range operations {
 			key := string(operation.Key)
 			if written[key] == nil {
-				for _, live := range slices.Backward(s.model.findLiveWrites(key, history)) {
-					written[key] = append(written[key], live.findOperation(key).Version)
-				}
+				written[key] = s.model.getKey(key).listLive(history)
+				slices.Reverse(written[key])
 			}
 			for _, version := range written[key] {
 				content.Time = max(content.Time, version.Time+1)

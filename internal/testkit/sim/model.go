@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/bits-and-blooms/bitset"
@@ -14,34 +11,29 @@ import (
 	"github.com/norvane/dagkv/internal/store"
 )
 
-// model is the whole history of a simulation. It shares no merge code with the
-// store and ignores Supersedes: a write is live in a set of blocks if no other
-// write of its key in that set descends from it. misledwrite.go has the one exception.
+// model is the whole history of a simulation. It shares no merge code with the store. It checks that each block supersedes
+// exactly the versions that are live among its ancestors, and then derives every state from those relations.
 type model struct {
 	// blocks is in topological order. A set of blocks is a bitset of these indexes.
 	blocks []*modelBlock
 	byHash map[block.Hash]*modelBlock
-	// writers lists the blocks that write each key.
-	writers map[string][]*modelBlock
-	// submitted has what clients asked to write, by the hash that the store gave it.
-	submitted map[block.Hash]submission
-	byDot     map[block.Dot]*modelBlock
-	// unacknowledged are the writes that failed or met a crash, oldest first. A salvage may reissue one that no node has shown.
-	// Their history is what their node showed before them.
+	byDot  map[block.Dot]*modelBlock
+	keys   map[string]*modelKey
+	// submitted has what clients asked to write, by the hash prefix that the store gave it.
+	submitted map[uint64]submission
+	// unacknowledged are the writes that failed or met a crash, oldest first. A salvage may carry one that no node has shown.
 	unacknowledged []*modelBlock
-	// forks has the last dot before each machine snapshot. Later ones of that writer may repeat.
-	forks []block.Dot
-	// twins are the blocks that do repeat a dot. hiddenForks are those of their forks that some node may have overlooked.
-	twins       []twinBlocks
-	hiddenForks store.Forks
-	// uncheckedWrites are the blocks that checkUnseenWrites has yet to check.
-	uncheckedWrites []*modelBlock
-	// undecidableWriters may be marked as forked without a clone, and falselyForkedWriters have been; see falsefork.go.
-	undecidableWriters, falselyForkedWriters []block.Writer
-	// everInexactNodes has the index of each node that has been inexact. hasForcedUpgrade says that an operator has allowed that.
-	everInexactNodes bitset.BitSet
-	hasForcedUpgrade bool
-	salvage          salvage
+	// forkableWriters are those that a fault has cloned or forged.
+	forkableWriters []block.Writer
+	// doubtful has the results of recordDoubtfulBlocks. hasUsedCounts says that some node could have been misled about them.
+	doubtful      bitset.BitSet
+	hasUsedCounts bool
+	// The first fixtureBlockCount blocks are those that the first release wrote.
+	fixtureBlockCount uint
+	carrierCount      int
+	purges            []*modelBlock
+	lostVersions      []lostVersion
+	salvage           salvage
 }
 
 type submission struct {
@@ -50,9 +42,10 @@ type submission struct {
 	operations []store.Operation
 	// clockMillis is the time of the writer's clock.
 	clockMillis uint64
-	shown       *shownVersions
-	// hasFailed says that the client got an error. A salvage may still find the block in the log.
-	hasFailed bool
+	// shown has the live versions that the store has passed to the condition of each operation. It is nil unless a client wrote the block.
+	shown map[string][]block.Version
+	// usesCounts is that of the writer's store.
+	usesCounts bool
 }
 
 type modelBlock struct {
@@ -62,25 +55,24 @@ type modelBlock struct {
 	parents []*modelBlock
 	// history is the block and its ancestors.
 	history *bitset.BitSet
-	// superseded is set for a purge or a reissued block, which supersedes only these versions of its ancestors.
-	superseded map[string][]block.Version
-	// unseenByKey has the live writes among its ancestors that its node did not show.
-	unseenByKey map[string][]*modelBlock
-	// isRecorded says that recordPurges has seen the block.
-	isRecorded bool
+	// hasOrigin says that the block repeats the operations of another one.
+	hasOrigin bool
+	purgeRecord
 }
 
 func newModel() *model {
 	return &model{
-		byHash: make(map[block.Hash]*modelBlock), writers: make(map[string][]*modelBlock), submitted: make(map[block.Hash]submission),
-		byDot: make(map[block.Dot]*modelBlock),
+		byHash: make(map[block.Hash]*modelBlock), byDot: make(map[block.Dot]*modelBlock),
+		keys: make(map[string]*modelKey), submitted: make(map[uint64]submission),
 	}
 }
 
 func (b *modelBlock) String() string { return fmt.Sprintf("%x", b.Hash[:3]) }
 
-func (b *modelBlock) findOperation(key string) store.Operation {
-	return b.operations[slices.IndexFunc(b.operations, func(operation store.Operation) bool { return string(operation.Key) == key })]
+func (b *modelBlock) isCarrier() bool { return b.hasOrigin }
+
+func (s *submission) findOperation(key string) store.Operation {
+	return s.operations[slices.IndexFunc(s.operations, func(operation store.Operation) bool { return string(operation.Key) == key })]
 }
 
 // findBlock returns the model of a merged block. It takes the links of a new one from the log of its writer.
@@ -108,17 +100,8 @@ func (m *model) addFromLog(log *store.Store, source *store.LogPack, index int) e
 	if m.byHash[hash] != nil {
 		return nil
 	}
-	added := &modelBlock{submission: m.submitted[hash], Link: source.GetBlockLink(index), history: &bitset.BitSet{}}
-	if operations := source.Blocks[index].Operations; len(operations) > 0 && operations[0].Purged {
-		added.acceptPurge(&source.Blocks[index])
-	} else if _, isSubmitted := m.submitted[hash]; !isSubmitted && len(operations) > 0 {
-		if err := m.acceptReissue(log, added, &source.Blocks[index]); err != nil {
-			return err
-		}
-	}
-	if len(added.operations) != len(source.Blocks[index].Operations) {
-		return fmt.Errorf("block %v has %d operations, and a client submitted %d", added, len(source.Blocks[index].Operations), len(added.operations))
-	}
+	content := &source.Blocks[index]
+	added := &modelBlock{submission: m.submitted[hash.ID().HashPrefix()], Link: source.GetBlockLink(index), history: &bitset.BitSet{}}
 	for _, tableIndex := range source.Parents(index) {
 		parent, err := m.findBlock(log, source.Table[tableIndex], source.GetPosition(tableIndex))
 		if err != nil {
@@ -127,47 +110,48 @@ func (m *model) addFromLog(log *store.Store, source *store.LogPack, index int) e
 		added.parents = append(added.parents, parent)
 		added.history.InPlaceUnion(parent.history)
 	}
-	if m.findUnseenWrites(added); added.isPurge() {
-		if err := m.checkPurge(added); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(m.checkTimes(added), m.checkDot(added)); err != nil {
-		return err
-	}
-	for _, operation := range added.operations {
-		m.writers[string(operation.Key)] = append(m.writers[string(operation.Key)], added)
-	}
-	if other := m.byDot[added.Dot]; other != nil && !added.Dot.IsLegacy() {
-		m.twins = append(m.twins, twinBlocks{other, added})
-	}
-	m.byDot[added.Dot] = added
 	added.index = uint(len(m.blocks))
 	added.history.Set(added.index)
-	m.blocks, m.byHash[hash] = append(m.blocks, added), added
+	m.recordDoubtfulBlocks(added)
+	var err error
+	switch {
+	case content.IsCarrier():
+		err = m.acceptCarrier(added, content)
+	case len(content.Operations) > 0 && content.Operations[0].Purged:
+		err = m.acceptPurge(log, added, content)
+	default:
+		err = m.checkWrite(added, content)
+	}
+	if err = errors.Join(err, m.checkDot(added)); err != nil {
+		return err
+	}
+	m.addOperations(added, content)
+	m.blocks, m.byHash[hash], m.byDot[added.Dot] = append(m.blocks, added), added, added
 	return nil
 }
 
-// checkTimes requires that each operation is later than the versions that it supersedes, and that one key's wrong time does not spread to another.
-func (m *model) checkTimes(added *modelBlock) error {
-	if added.superseded != nil {
-		return nil // It has the times of its original.
+// checkWrite requires that each operation of a client supersedes what it was shown, and that this is the state of its ancestors.
+// It must be later than those versions, and one key's wrong time must not spread to another.
+func (m *model) checkWrite(added *modelBlock, content *block.Block) error {
+	if len(added.operations) != len(content.Operations) {
+		return fmt.Errorf("block %v has %d operations, and a client submitted %d", added, len(content.Operations), len(added.operations))
 	}
-	for _, operation := range added.operations {
-		minTime := uint64(0)
-		if key := string(operation.Key); len(added.unseenByKey[key]) > 0 {
-			if shown := added.shown.entriesByKey[key]; len(shown) > 0 {
-				minTime = shown[0].Version.Time + 1
-			}
-		} else if seen := m.findLiveWrites(key, added.history); len(seen) > 0 {
-			minTime = seen[0].findOperation(key).Version.Time + 1
+	for _, stored := range content.Operations {
+		key, superseded := string(stored.Key), slices.Clone(stored.Supersedes)
+		slices.Reverse(superseded)
+		if added.shown != nil && !slices.Equal(superseded, added.shown[key]) {
+			return fmt.Errorf("block %v supersedes the versions %v of key %q, and its client was shown %v", added, superseded, key, added.shown[key])
 		}
-		if winner := m.findInexactWinner(added, string(operation.Key)); winner != nil {
-			minTime = max(minTime, winner.Version.Time+1)
+		if err := m.compareVersions(m.getKey(key), superseded, evidence{added.history, m.getDoubtfulBlocks(added.usesCounts)}); err != nil {
+			return fmt.Errorf("the writer of block %v reads key %q: %w", added, key, err)
+		}
+		minTime := uint64(0)
+		if len(superseded) > 0 {
+			minTime = superseded[0].Time + 1
 		}
 		maxTime := max(minTime, added.clockMillis, 1) // No block has the time 0.
-		if time := operation.Version.Time; time < minTime || time > maxTime && !added.Dot.IsLegacy() {
-			return fmt.Errorf("block %v writes key %q at time %d, expected %d to %d", added, operation.Key, time, minTime, maxTime)
+		if time := added.findOperation(key).Version.Time; time < minTime || time > maxTime && !added.Dot.IsLegacy() {
+			return fmt.Errorf("block %v writes key %q at time %d, expected %d to %d", added, key, time, minTime, maxTime)
 		}
 	}
 	return nil
@@ -175,7 +159,7 @@ func (m *model) checkTimes(added *modelBlock) error {
 
 // checkDot requires what makes a context exact (I10): a dot names one block, which descends from its writer's previous one.
 func (m *model) checkDot(added *modelBlock) error {
-	if added.Dot.IsLegacy() || m.isCloned(added.Dot.Writer) {
+	if added.Dot.IsLegacy() || m.isForkable(added.Dot.Writer) {
 		return nil
 	}
 	if other := m.byDot[added.Dot]; other != nil {
@@ -186,11 +170,6 @@ func (m *model) checkDot(added *modelBlock) error {
 		return fmt.Errorf("I10: block %v with dot %v does not descend from its writer's previous block", added, added.Dot)
 	}
 	return nil
-}
-
-// isAmbiguous reports whether the dot of b may not name it.
-func (m *model) isAmbiguous(b *modelBlock) bool {
-	return b.Dot.IsLegacy() || m.isCloned(b.Dot.Writer) || slices.Contains(m.falselyForkedWriters, b.Dot.Writer)
 }
 
 // sampleBlocks returns every block of a short history, and about 256 of a long one.
@@ -207,10 +186,10 @@ func (m *model) submitContent(hash block.Hash, content *block.Block) {
 	for _, operation := range content.Operations {
 		added.operations = append(added.operations, store.Operation{
 			Key: slices.Clone(operation.Key), Value: slices.Clone(operation.Value), Deleted: operation.Deleted,
-			Version: block.Version{Time: content.Time, HashPrefix: binary.BigEndian.Uint64(hash[:])},
+			Version: block.Version{Time: content.Time, HashPrefix: hash.ID().HashPrefix()},
 		})
 	}
-	m.submitted[hash] = added
+	m.submitted[hash.ID().HashPrefix()] = added
 }
 
 // importLog adds all blocks of an unpruned store that no client of this simulation wrote.
@@ -226,6 +205,7 @@ func (m *model) importLog(log *store.Store) error {
 		position = source.Range().End
 	}
 	_, err := m.findHistory(log, log.View().Heads)
+	m.fixtureBlockCount = uint(len(m.blocks))
 	return err
 }
 
@@ -240,35 +220,6 @@ func (m *model) findHistory(log *store.Store, heads []store.Head) (*bitset.BitSe
 		history.InPlaceUnion(known.history)
 	}
 	return history, nil
-}
-
-// findLiveWrites returns the live writes of key in history, the winner first.
-func (m *model) findLiveWrites(key string, history *bitset.BitSet) []*modelBlock {
-	var live, superseding []*modelBlock
-	var named []block.Version
-	for _, writer := range slices.Backward(m.writers[key]) {
-		if !history.Test(writer.index) || slices.ContainsFunc(superseding, func(later *modelBlock) bool { return later.supersedes(key, writer) }) {
-			continue
-		}
-		if !writer.isPurge() && !slices.Contains(named, writer.findOperation(key).Version) {
-			live = append(live, writer)
-		}
-		if writer.superseded == nil {
-			superseding = append(superseding, writer)
-		}
-		named = append(named, writer.superseded[key]...)
-	}
-	slices.SortFunc(live, func(a, b *modelBlock) int {
-		return cmp.Or(cmp.Compare(b.findOperation(key).Version.Time, a.findOperation(key).Version.Time), block.CompareHashes(b.Hash, a.Hash))
-	})
-	return live
-}
-
-// listKeys returns the keys that history writes, in order.
-func (m *model) listKeys(history *bitset.BitSet) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.writers)), func(key string) bool {
-		return !slices.ContainsFunc(m.writers[key], func(writer *modelBlock) bool { return history.Test(writer.index) })
-	})
 }
 
 // describeDifference names the blocks of expected that actual lacks. It returns "" if there are none.

@@ -362,7 +362,6 @@ func (e *endpoint) handleFrame(frame []byte, announced *bitset.BitSet) error {
 		e.recordAnnouncement(announced)
 		e.peer.process.node.observeSnapshotOpen(frame)
 		e.checkRollback()
-		e.recordUndecidableForks(frame)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,51 +20,55 @@ func (s *scenario) enablePurges() {
 	}
 }
 
-func (b *modelBlock) isPurge() bool { return len(b.operations) > 0 && b.operations[0].Purged }
-
-// acceptPurge sets the submission of a block that a relay has written by itself.
-func (b *modelBlock) acceptPurge(content *block.Block) {
-	b.author, b.clockMillis, b.superseded = string(content.Author), content.Time, make(map[string][]block.Version)
-	for index, operation := range content.Operations {
-		key := slices.Clone(operation.Key)
-		b.operations = append(b.operations, store.Operation{Key: key, Deleted: true, Purged: true, Version: content.GetVersion(index, &b.Hash)})
-		b.superseded[string(key)] = slices.Clone(operation.Supersedes)
-	}
+// purgeRecord is the part of a modelBlock that only a purge has.
+type purgeRecord struct {
+	// purgeTimeLimit exceeds the time of each tombstone that the block purges.
+	purgeTimeLimit uint64
+	// purger is set once it has shown the block. purgerState is its state at that time, once the run has doubtful blocks or may get them.
+	purger           *node
+	purgerDiskNumber int
+	purgerState      map[string][]store.Entry
 }
 
-// checkPurge requires that a purge supersedes only tombstones among its ancestors, and all live versions of its keys. A hidden
-// fork may have kept one of those from the purger, if a doubtful block has written or superseded it.
-// The caller has not yet added the block to its own history.
-func (m *model) checkPurge(added *modelBlock) error {
-	doubtful := m.findBlocksOfHiddenForks()
-	for _, operation := range added.operations {
-		key := string(operation.Key)
-		for _, version := range added.superseded[key] {
-			if !slices.ContainsFunc(m.writers[key], func(writer *modelBlock) bool {
-				written := writer.findOperation(key)
-				return written.Version == version && written.Deleted && !written.Purged && added.history.Test(writer.index)
-			}) {
-				return fmt.Errorf("purge: block %v supersedes version %v of key %q, which is no tombstone of an ancestor", added, version, key)
-			}
+func (b *modelBlock) isPurge() bool { return len(b.operations) > 0 && b.operations[0].Purged }
+
+// acceptPurge sets the submission of a block that a relay has written by itself. It must supersede only tombstones, and all live versions of its keys.
+func (m *model) acceptPurge(log *store.Store, added *modelBlock, content *block.Block) error {
+	added.author = string(content.Author)
+	for index, operation := range content.Operations {
+		key, superseded := m.getKey(string(operation.Key)), slices.Clone(operation.Supersedes)
+		added.operations = append(added.operations, store.Operation{Key: []byte(key.name), Deleted: true, Purged: true, Version: content.GetVersion(index, &added.Hash)})
+		slices.Reverse(superseded)
+		if err := m.compareVersions(key, superseded, evidence{added.history, m.getDoubtfulBlocks(usesCounts(log.View()))}); err != nil {
+			return fmt.Errorf("purge: the writer of block %v reads key %q: %w", added, key.name, err)
 		}
-		for _, live := range m.findLiveWrites(key, added.history) {
-			isCause := func(writer *modelBlock) bool { return doubtful.Test(writer.index) && writer.history.Test(live.index) }
-			if !slices.Contains(added.superseded[key], live.findOperation(key).Version) && !slices.ContainsFunc(m.writers[key], isCause) {
-				return fmt.Errorf("purge: block %v purges key %q without the live version of block %v", added, key, live)
+		for _, version := range superseded {
+			if !key.byVersion[version].operation.Deleted {
+				return fmt.Errorf("purge: block %v supersedes version %v of key %q, which is no tombstone", added, version, key.name)
 			}
 		}
 	}
+	m.purges = append(m.purges, added)
 	return nil
+}
+
+// mayBeLostTo reports whether purge can remove v from every node. Its purger must have lacked v, or have lost its disk since.
+func (v *modelVersion) mayBeLostTo(purge *modelBlock) bool {
+	n := purge.purger
+	return v.isBelowPurge(purge) && (n == nil || n.diskNumber != purge.purgerDiskNumber || n == n.world.model.salvage.node ||
+		!slices.Contains(listVersions(purge.purgerState[v.key.name]), v.Version))
 }
 
 // recordPurges treats the purges that n has written, among the blocks that it has just shown, as its acknowledged writes.
 func (n *node) recordPurges(added []uint) {
 	for _, index := range added {
 		b := n.world.model.blocks[index]
-		if !b.isPurge() || b.author != n.name || b.isRecorded {
+		if !b.isPurge() || b.author != n.name || b.purger != nil {
 			continue
 		}
-		b.isRecorded = true
+		if b.purger, b.purgerDiskNumber = n, n.diskNumber; len(n.world.model.forkableWriters) > 0 || !n.world.model.areHeadsSufficient() {
+			b.purgerState, _ = n.readState() // After a failure, the purger counts as lacking every version.
+		}
 		n.world.counts[countPurge]++
 		if position, found, _ := n.process.store.FindPosition(b.Hash.ID()); found {
 			n.observed.unreplicatedWrites = append(n.observed.unreplicatedWrites, acknowledgedWrite{b, position, n.world.now})
@@ -71,21 +76,20 @@ func (n *node) recordPurges(added []uint) {
 	}
 }
 
-// checkPurging resumes the purgers of a fleet that has converged. If it is exact, they must purge every key that has only tombstones.
+// checkPurging resumes the purgers of a fleet that has converged. They must purge every key that has only tombstones.
 func (s *scenario) checkPurging() {
-	if s.err != nil || !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.tombstoneRetention > 0 }) ||
-		slices.ContainsFunc(s.nodes, func(n *node) bool { return n.process.view.IsInexact() || n.mayBeMisled() }) {
+	if s.err != nil || !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.tombstoneRetention > 0 }) {
 		return
 	}
 	s.isPurging = true
 	s.runUntil(convergenceTimeout, func() error {
-		// A purger skips the tombstones of a forked writer. After a rebuild, it may learn an earlier fork from its peers.
-		forks := s.nodes[0].process.store.View().Forks
-		surviving := s.findSurvivingBlocks()
-		for _, key := range s.model.listKeys(surviving) {
-			live := s.model.findLiveWrites(key, surviving)
-			if len(live) > 0 && !slices.ContainsFunc(live, func(b *modelBlock) bool { return !b.findOperation(key).Deleted || forks.IsAmbiguous(b.Dot) }) {
-				return fmt.Errorf("purge: key %q still has the tombstone of block %v", key, live[0])
+		state, err := s.nodes[0].readState()
+		if err != nil {
+			return err
+		}
+		for _, key := range slices.Sorted(maps.Keys(state)) {
+			if !slices.ContainsFunc(state[key], func(entry store.Entry) bool { return !entry.Deleted }) {
+				return fmt.Errorf("purge: key %q still has the tombstone %v", key, state[key][0].Version)
 			}
 		}
 		return s.compareReplicas()

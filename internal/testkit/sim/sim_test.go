@@ -78,6 +78,9 @@ func TestSeeds(t *testing.T) {
 			t.Logf("%d seeds, %d blocks, %d received, %d duplicates; convergence p50 %v, p99 %v, max %v", len(times), total.BlockCount,
 				total.BlocksReceived, total.BlocksDuplicate, times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
 		}
+		for _, name := range []string{countLostVersion, countRevivedVersion} {
+			t.Logf("%8d %s", total.Counts[name], name)
+		}
 		for _, name := range listCountNames() {
 			if t.Logf("%8d %s", total.Counts[name], name); total.Counts[name] == 0 && len(times) >= minCoveringSeedCount {
 				t.Errorf("none of %d seeds reached %q", len(times), name)

@@ -77,7 +77,7 @@ func (n *node) isFilled() bool { return n.foreignBytes > 0 }
 // becomes ready beside a ready one, and prunes. No node refetches what it cannot store.
 func (s *scenario) convergeAroundFullDisks(affected *bitset.BitSet) time.Duration {
 	s.counts[countLastingFullDisk]++
-	elapsed := s.runUntilConverged(func() error {
+	elapsed := s.runUntil(convergenceTimeout, func() error {
 		for _, n := range slices.DeleteFunc(slices.Clone(s.nodes), (*node).isFilled) {
 			for _, l := range n.links {
 				peer := l.ends[1-l.getSide(n)]

@@ -57,22 +57,24 @@ func (s *scenario) writeBlocks(n *node, blockCount, valueBytes int) {
 	if !n.isReady() || s.now < n.pausedUntil {
 		return
 	}
-	writes, shown := make([]*store.Write, blockCount), make([]*shownVersions, blockCount)
+	writes, shown := make([]*store.Write, blockCount), make([]map[string][]block.Version, blockCount)
 	for i := range writes {
 		writes[i] = &store.Write{Author: n.name, Now: s.getTime().Add(n.clockOffset), Operations: s.drawOperations(valueBytes)}
-		shown[i] = n.recordShownVersions(writes[i])
+		shown[i] = recordShownVersions(writes[i])
 	}
 	p, seen := n.process, n.observed.visible
 	var err error
 	p.execute(func() {
+		hasUsedCounts := n.observed.usesCounts || usesCounts(p.store.GetLatestView())
 		err = p.store.Write(writes...)
 		// A write that fails or is not acknowledged may still take effect.
 		for i, write := range writes {
 			clockMillis := uint64(max(0, write.Now.UnixMilli()))
-			s.model.submitted[write.Hash] = submission{n.name, write.Operations, clockMillis, shown[i], write.Err != nil}
+			submitted := submission{n.name, write.Operations, clockMillis, shown[i], hasUsedCounts}
+			s.model.submitted[write.Hash.ID().HashPrefix()] = submitted
 			if write.Err != nil || p.hasCrashed {
 				s.model.unacknowledged = append(s.model.unacknowledged, &modelBlock{
-					submission: s.model.submitted[write.Hash], Link: block.Link{Hash: write.Hash}, index: math.MaxInt32, history: seen,
+					submission: submitted, Link: block.Link{Hash: write.Hash}, index: math.MaxInt32, history: seen,
 				})
 			}
 		}
@@ -86,12 +88,28 @@ func (s *scenario) writeBlocks(n *node, blockCount, valueBytes int) {
 	}
 	for _, write := range writes {
 		written := s.model.byHash[write.Hash]
-		if write.Err == nil && (written == nil || !n.observed.visible.Test(written.index) || !written.history.IsSuperSet(seen)) {
+		if write.Err == nil && (written == nil || !n.observed.visible.Test(written.index) || !written.history.IsSuperSet(seen.Difference(n.findDoubtfulBlocks()))) {
 			s.failf("%s acknowledged block %x, which is not visible or does not link all that was visible", n.name, write.Hash[:3])
 		} else if write.Err == nil {
 			n.observed.unreplicatedWrites = append(n.observed.unreplicatedWrites, acknowledgedWrite{written, write.Position, s.now})
+			for _, operation := range write.Operations {
+				n.observed.shown.addVersion(s.model.getKey(string(operation.Key)).getVersion(operation.Version))
+			}
 		}
 	}
+}
+
+// recordShownVersions returns a map in which the conditions of write record the versions that they see.
+func recordShownVersions(write *store.Write) map[string][]block.Version {
+	shown := make(map[string][]block.Version)
+	for i := range write.Operations {
+		key := string(write.Operations[i].Key)
+		write.Operations[i].Condition = func(live []store.Entry) bool {
+			shown[key] = listVersions(live)
+			return true
+		}
+	}
+	return shown
 }
 
 // addSiblings gives a node more heads than one block can link, as hundreds of offline devices would.
@@ -115,13 +133,18 @@ func (s *scenario) addSiblings(n *node) {
 		s.siblingCount++
 		s.model.submitContent(hash, content)
 	}
+	s.injectBlocks(n, &builder)
+}
+
+// injectBlocks gives n blocks that no node of the simulation has written.
+func (s *scenario) injectBlocks(n *node, builder *pack.Builder) {
 	p := n.process
 	p.execute(func() {
 		built, err := builder.Build()
 		if err == nil {
 			_, err = p.store.Ingest(built, nil, s.getTime())
 		}
-		s.logf("%s: gets sibling heads: %v", n.name, errors.Join(err, p.store.Sync()))
+		s.logf("%s: gets %d foreign blocks: %v", n.name, builder.Len(), errors.Join(err, p.store.Sync()))
 	})
 }
 

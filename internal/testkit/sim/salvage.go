@@ -21,14 +21,14 @@ type salvage struct {
 	recoverable *bitset.BitSet
 	// destroyed is the block of destroyWrite, or nil.
 	destroyed *modelBlock
-	// invisible are the intact writes that the node has had to reissue.
+	// invisible are the intact writes that the node has had to carry.
 	invisible       []*modelBlock
 	hasReportedLoss bool
-	// abandoned are the destroyed and the reissued blocks that checkOwnWrites has accepted.
+	// abandoned are the destroyed and the carried blocks that checkOwnWrites has accepted.
 	abandoned bitset.BitSet
 }
 
-// destroyWrite damages both copies of a write that no peer has, which may be the last. Only that write may be lost: the node must reissue the later ones.
+// destroyWrite damages both copies of a write that no peer has, which may be the last. Only that write may be lost: the node must carry the later ones.
 func (s *scenario) destroyWrite() {
 	const markerBytes = 32
 	n := s.chooseDamagedNode()
@@ -89,21 +89,26 @@ func (s *salvage) countUnrecoverable(blocks *bitset.BitSet) uint {
 	return blocks.DifferenceCardinality(s.recoverable.Union(s.node.observed.visible))
 }
 
-// showsWrite reports whether n shows each operation of original, or a version by its author that is not older. A purge is never reissued.
+// showsWrite reports whether n has the writes of original. A purge is never carried.
 func (n *node) showsWrite(original *modelBlock) bool {
-	return original.isPurge() || !slices.ContainsFunc(original.operations, func(operation store.Operation) bool {
-		key := string(operation.Key)
-		return !slices.ContainsFunc(n.world.model.writers[key], func(writer *modelBlock) bool {
-			isNotOlder := writer.findOperation(key).Version.Time >= operation.Version.Time
-			return n.observed.visible.Test(writer.index) && writer.author == original.author && isNotOlder && !writer.isPurge()
-		})
-	})
+	return original.isPurge() || n.hasWritesOf(original, n.observed.visible)
 }
 
-// showsTwin reports whether n shows another block with the dot of original.
-func (n *node) showsTwin(original *modelBlock) bool {
-	return slices.ContainsFunc(n.world.model.twins, func(twins twinBlocks) bool {
-		return twins[0].Dot == original.Dot && twins.countIn(n.observed.visible) > 0
+// hasWritesOf reports whether history, which is that of n, carries or supersedes each version of original.
+// A doubtful version needs no block in history, so a read decides for it.
+func (n *node) hasWritesOf(original *modelBlock, history *bitset.BitSet) bool {
+	m := n.world.model
+	return !slices.ContainsFunc(original.operations, func(operation store.Operation) bool {
+		v := m.getKey(string(operation.Key)).byVersion[operation.Version]
+		if v != nil && (containsAny(history, v.adders) || containsAny(history, v.superseders) || n.observed.shown.ever[v]) {
+			return false
+		}
+		if n.process == nil || n.process.store == nil || !n.findDoubtfulBlocks().Test(original.index) {
+			return true
+		}
+		live, err := n.process.store.FindVersions(operation.Key)
+		shown := listVersions(live)
+		return err != nil || v != nil && !slices.Contains(shown, v.Version) && (len(v.superseders) == 0 || len(shown) > 0 && shown[0].Compare(v.Version) < 0)
 	})
 }
 
@@ -132,7 +137,7 @@ func (n *node) checkOwnWrites() {
 		switch {
 		case observed.visible.Test(write.block.index):
 		case observed.copyDamage.isDestroyed[write.block.Hash] && (write.block == salvage.destroyed || !n.showsWrite(write.block)):
-			if missingCount++; n.showsTwin(write.block) {
+			if missingCount++; w.model.doubtful.Test(write.block.index) {
 				replacedCount++
 			}
 		case n.showsWrite(write.block):
@@ -145,9 +150,8 @@ func (n *node) checkOwnWrites() {
 		if b.author != n.name || observed.visible.Test(b.index) || n.showsWrite(b) {
 			continue
 		}
-		// A count can cover a block of a forked writer that is not visible, which is then stored without being staged.
-		isMerged, _ := n.process.store.IsMerged(b.Ref())
-		if isStored, _ := n.process.store.IsStored(b.Ref()); isStored && (!isMerged || !w.model.isAmbiguous(b)) {
+		// A count can cover a doubtful block that is not visible, which is then stored without being staged.
+		if isStored, _ := n.process.store.IsStored(b.Ref()); isStored && !n.findDoubtfulBlocks().Test(b.index) {
 			w.failf("own writes: %s serves while its block %v is staged", n.name, b)
 		}
 	}
@@ -160,7 +164,7 @@ func (n *node) checkOwnWrites() {
 		w.failf("loss report: %s reports %d lost blocks, and every block that it had shown is recoverable", n.name, loss.LostCount)
 	}
 	salvage.hasReportedLoss = loss.LostCount > 0
-	// No node can get the blocks that were destroyed or reissued, or their descendants.
+	// No node can get the blocks that were destroyed or carried, or their descendants.
 	abandoned := &bitset.BitSet{}
 	observed.unreplicatedWrites = slices.DeleteFunc(observed.unreplicatedWrites, func(write acknowledgedWrite) bool {
 		return abandoned.SetTo(write.block.index, !observed.visible.Test(write.block.index)).Test(write.block.index)
@@ -183,62 +187,31 @@ func (n *node) awaitsOnlyAbandoned() bool {
 	})
 }
 
-// acceptReissue sets the submission of a block that no client wrote, if it repeats operations of a block that the salvaged node cannot merge.
-// It may supersede only its author's versions and the original's ancestors.
-func (m *model) acceptReissue(log *store.Store, added *modelBlock, content *block.Block) error {
-	added.author, added.clockMillis, added.superseded = string(content.Author), content.Time, make(map[string][]block.Version)
+// acceptCarrier sets the submission of a block that repeats operations of a client's write. It may supersede only versions
+// that the original supersedes, or that are superseded already.
+func (m *model) acceptCarrier(added *modelBlock, content *block.Block) error {
+	added.author, added.hasOrigin = string(content.Author), true
+	m.carrierCount++
 	for index, operation := range content.Operations {
-		key, version := string(operation.Key), content.GetVersion(index, &added.Hash)
-		var original *modelBlock
-		for _, writer := range slices.Concat(m.unacknowledged, m.writers[key]) {
-			if writer.author == added.author && slices.ContainsFunc(writer.operations, func(other store.Operation) bool {
-				return string(other.Key) == key && other.Version.Time == version.Time
-			}) {
-				original = writer
+		key, version := m.getKey(string(operation.Key)), content.GetVersion(index, &added.Hash)
+		original := m.submitted[version.HashPrefix]
+		if original.author != added.author || !slices.ContainsFunc(original.operations, func(other store.Operation) bool {
+			return string(other.Key) == key.name && other.Version == version
+		}) {
+			return fmt.Errorf("carrier: block %v has version %v of key %q by %q, which no client has submitted", added, version, key.name, added.author)
+		}
+		for _, superseded := range operation.Supersedes {
+			if known := key.byVersion[superseded]; (known == nil || len(known.superseders) == 0) && !slices.Contains(original.shown[key.name], superseded) {
+				return fmt.Errorf("carrier: block %v supersedes version %v of key %q, which is concurrent with its original", added, superseded, key.name)
 			}
 		}
-		if original == nil || m.salvage.node == nil || m.salvage.node.name != added.author {
-			return fmt.Errorf("block %v writes key %q, and no client has submitted that", added, key)
-		}
-		if m.salvage.countUnrecoverable(original.history.Clone().Clear(original.index)) == 0 && !m.hasUnnamedAncestor(log, original) {
-			return fmt.Errorf("block %v reissues %v, whose ancestors are all recoverable", added, original)
-		}
-		for _, writer := range m.writers[key] {
-			if slices.Contains(operation.Supersedes, writer.findOperation(key).Version) && writer.author != added.author && !original.history.Test(writer.index) {
-				return fmt.Errorf("block %v reissues %v, and supersedes the concurrent block %v", added, original, writer)
-			}
-		}
-		// Reads compare the value with the original's.
-		repeated := original.findOperation(key)
-		repeated.Version = version
-		added.operations, added.superseded[key] = append(added.operations, repeated), slices.Clone(operation.Supersedes)
+		added.operations = append(added.operations, original.findOperation(key.name)) // Reads compare the value with the original's.
 	}
 	return nil
 }
 
-// hasUnnamedAncestor reports whether original, or an unmerged block that it waits for, is of a forked writer while log is inexact and has a hole.
-// That hole may contain the block without a name, so log can neither merge it nor take it for merged, whoever sends it.
-func (m *model) hasUnnamedAncestor(log *store.Store, original *modelBlock) bool {
-	view, visited := log.View(), &bitset.BitSet{}
-	for pending := []*modelBlock{original}; view.IsInexact() && len(view.Holes) > 0 && len(pending) > 0; pending = pending[1:] {
-		b := pending[0]
-		if visited.Test(b.index) {
-			continue
-		}
-		visited.Set(b.index)
-		if isMerged, err := log.IsMerged(b.Ref()); isMerged || err != nil {
-			continue
-		}
-		if !b.Dot.IsLegacy() && m.isAmbiguous(b) && view.Forks.IsAmbiguous(b.Dot) {
-			return true
-		}
-		pending = append(pending, b.parents...)
-	}
-	return false
-}
-
-// compareReissues requires that n shows each write above a destroyed or unreachable block.
-func (n *node) compareReissues() error {
+// compareCarriedWrites requires that n shows each write above a destroyed or unreachable block.
+func (n *node) compareCarriedWrites() error {
 	for _, original := range n.world.model.salvage.invisible {
 		if !n.showsWrite(original) {
 			return fmt.Errorf("I11: %s lacks a write of block %v, whose parent was destroyed", n.name, original)
