@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Sync
 
+- [A revision and capabilities instead of bridges](protocol-revisions.md)
 - [Finding and scheduling what a peer lacks](sync-protocol.md)
 - [One rule for gaps and senders](gaps.md)
 - [Catch-up speed](catch-up-speed.md)
@@ -39,6 +40,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Exact state merges](exact-merges.md)
 - [Filling holes](filled-holes.md)
 - [Purges](purges.md)
+- [Purges need a relay's signature](purge-signatures.md)
 - [Retention by age, erasure, and the disk forecast](erasure.md)
 
 ## Damage and recovery
