@@ -144,6 +144,5 @@ func TestRestorationKeepsAnUnseenWriteOfAPurgedKey(t *testing.T) {
 	link = network.connect(author, relay)
 	network.maintainUntil(time.Minute, "the author takes the purge", func() bool { return !author.hasKey("key") })
 	link.close(nil)
-	author.markForkedWriter()
 	network.maintainUntil(time.Minute, "the author restores its write", func() bool { return slices.Contains(author.listVersions("key"), unseenVersion) })
 }

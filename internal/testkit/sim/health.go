@@ -58,7 +58,7 @@ func (b *announcementBounds) findOverdueHistory(now time.Duration) *bitset.BitSe
 func (e *endpoint) checkDownloadLag(overdue *bitset.BitSet) {
 	n, peer := e.process.node, e.peer.process.node
 	// A lag is a difference of block counts, so it has the errors that checkCount has allowed on these two nodes.
-	maxCount := max(n.observed.visible.Count(), uint(n.process.view.End)) + peer.observed.maxUncountedBlocks + maxCurrentLagBlocks
+	maxCount := max(n.observed.visible.Count(), uint(n.process.view.BlockCount)) + peer.observed.maxUncountedBlocks + maxCurrentLagBlocks
 	if received := e.announcements.received; received != nil && received.DifferenceCardinality(n.findDoubtfulBlocks()) > maxCount {
 		n.world.failf("I12: %s is current with %d blocks, and %s has announced %d", n.name, n.observed.visible.Count(), peer.name, received.Count())
 	}

@@ -4,9 +4,7 @@ import (
 	"reflect"
 	"strings"
 
-	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/pack"
-	"github.com/norvane/dagkv/internal/store"
 )
 
 // The I6 check finds every slice and map of a replica and its store by reflection, so that a new queue needs no hook.
@@ -161,16 +159,9 @@ func (c *limitChecker) visitStruct(value reflect.Value, name string) {
 	}
 }
 
-// checkPinnedContext checks the context entries of two memtables. The last commit of each is a pack, or names the blocks of a fork.
+// checkPinnedContext checks the context entries of two memtables. The last commit of each is a pack.
 func (c *limitChecker) checkPinnedContext(entries reflect.Value) {
-	writerCount, filledCount := 0, c.node.storeOptions.MemtableEntries*5/4
-	for i := range entries.Len() {
-		if !block.Writer(entries.Index(i).FieldByName("Writer").Uint()).IsSingle() {
-			writerCount++
-		}
-	}
-	c.checkSize("state.Pin", writerCount, 2*(filledCount+pack.MaxBlocks))
-	c.checkSize("state.Pin with forked blocks", entries.Len(), 2*(filledCount+store.MaxNamedBlocks))
+	c.checkSize("state.Pin", entries.Len(), 2*(c.node.storeOptions.MemtableEntries*5/4+pack.MaxBlocks))
 }
 
 // checkWindow runs after each send. The last fragment may end past the window, and a window may shrink below what is in flight.
