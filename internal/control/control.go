@@ -6,7 +6,6 @@
 package control
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,6 +30,8 @@ type File struct {
 	replicas  [2]replica
 	// lastNumber is the highest number that a copy may have. A failed save uses one up.
 	lastNumber uint64
+	// savedNumber is the number of content.
+	savedNumber uint64
 
 	// mutex guards the rest, and is never held during I/O.
 	mutex   sync.Mutex
@@ -63,7 +64,7 @@ func Open(fileSystem vfs.FS, directory, name string, spareBytes int) (*File, err
 		}
 	}
 	f.content, f.lastNumber, f.isLost = newest.content, newest.number, isPresent && newest.number == 0
-	if f.isLost {
+	if f.savedNumber = newest.number; f.isLost {
 		return f, nil // The files stay as they are, so that the next start reports the loss again.
 	}
 	currentCount := 0
@@ -105,6 +106,10 @@ func (f *File) IsLost() bool {
 func (f *File) Save(content []byte) error {
 	f.saveMutex.Lock()
 	defer f.saveMutex.Unlock()
+	return f.save(content)
+}
+
+func (f *File) save(content []byte) error {
 	f.lastNumber++
 	encoded := recordCopy{f.lastNumber, content}.encode()
 	first, second := &f.replicas[0], &f.replicas[1]
@@ -119,7 +124,7 @@ func (f *File) Save(content []byte) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.content, f.isLost = bytes.Clone(content), false
+	f.content, f.isLost, f.savedNumber = encoded[headerBytes:], false, f.lastNumber
 	return nil
 }
 
@@ -135,12 +140,12 @@ func (f *File) writeReplica(target *replica, encoded []byte, mayOverwrite bool) 
 	if needsGrowth || !tryOverwrite() {
 		err := fileutil.MakeDirectory(f.fileSystem, f.directory)
 		if err == nil {
-			err = target.replace(f.fileSystem, encoded, 2*f.spareBytes)
+			err = target.replace(f.fileSystem, encoded, 2*f.spareBytes+len(encoded)/2)
 		}
 		if err != nil && (!needsGrowth || !tryOverwrite()) {
 			return fmt.Errorf("save control file %s: %w", target.path, err)
 		}
 	}
-	target.isIntact = true
+	target.isIntact, target.written = true, encoded
 	return nil
 }

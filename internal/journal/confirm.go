@@ -1,0 +1,214 @@
+package journal
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+// Peer identifies the holder of a confirmation. Earlier releases have saved some without a Name.
+type Peer struct {
+	Name    string
+	IsRelay bool
+}
+
+// Confirmation says that Peer has durably merged the blocks up to Number, or carriers for them.
+type Confirmation struct {
+	Peer
+	Number uint64
+}
+
+// Count is a peer's last merged block of a writer. Check is the first four bytes of its hash.
+type Count struct {
+	Last  block.Dot
+	Check uint32
+}
+
+// Progress is immutable.
+type Progress struct {
+	// Last is the newest block, and LastNumber its number.
+	Last       block.Ref
+	LastNumber uint64
+	// PeerNumber is the highest confirmation, and RelayNumber the highest of a relay.
+	PeerNumber, RelayNumber uint64
+	// UnreplicatedCount is the number of blocks above PeerNumber, and UnrelayedCount that above RelayNumber. Both omit carried runs.
+	UnreplicatedCount, UnrelayedCount uint64
+	Loss                              Loss
+}
+
+// GetProgress takes no lock.
+func (j *Journal) GetProgress() *Progress { return j.progress.Load() }
+
+// updateProgress needs mutex.
+func (j *Journal) updateProgress() {
+	progress := &Progress{LastNumber: j.getLastNumber(), Loss: j.loss}
+	if len(j.runs) > 0 {
+		progress.Last = j.runs[len(j.runs)-1].Last
+	}
+	for _, confirmed := range j.confirmations {
+		if progress.PeerNumber = max(progress.PeerNumber, confirmed.Number); confirmed.IsRelay {
+			progress.RelayNumber = max(progress.RelayNumber, confirmed.Number)
+		}
+	}
+	progress.UnreplicatedCount, progress.UnrelayedCount = j.countAbove(progress.PeerNumber), j.countAbove(progress.RelayNumber)
+	j.progress.Store(progress)
+}
+
+func (j *Journal) countAbove(number uint64) uint64 {
+	count := j.getLastNumber() - number
+	for _, run := range slices.Backward(j.runs) {
+		if run.GetEnd() <= number {
+			break
+		}
+		if run.CarriedEnd > 0 {
+			count -= run.GetEnd() - max(run.Base, number)
+		}
+	}
+	return count
+}
+
+// IsConfirmed reports whether a peer has the block with dot, or a carrier for it. With byRelay, that peer must be a relay.
+// isOwn is the result of IsOwn.
+func (j *Journal) IsConfirmed(dot block.Dot, byRelay bool) (isConfirmed, isOwn bool) {
+	run, found := j.FindRun(dot.Writer)
+	if !found || dot.Sequence > run.Last.Dot.Sequence {
+		return false, false
+	}
+	progress := j.GetProgress()
+	number := progress.PeerNumber
+	if byRelay {
+		number = progress.RelayNumber
+	}
+	// A number beyond a carried run says nothing about it until it reaches the carriers.
+	return number >= run.Base+dot.Sequence && (number <= run.GetEnd() || number >= run.CarriedEnd), true
+}
+
+// GetConfirmedNumber returns the confirmation of peer, or else that of an unnamed holder of its role, or 0.
+func (j *Journal) GetConfirmedNumber(peer Peer) uint64 {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return max(j.confirmations[peer.getKey()].Number, j.confirmations[Peer{IsRelay: peer.IsRelay}.getKey()].Number)
+}
+
+func (p Peer) getKey() string {
+	if p.Name == "" && p.IsRelay {
+		return " " // No device has that name.
+	}
+	return p.Name
+}
+
+// getAnchor returns the number up to which a count of peer needs no hash: it has proved those blocks, or the journal no longer keeps them for it.
+// It needs mutex.
+func (j *Journal) getAnchor(peer Peer) uint64 {
+	progress := j.GetProgress()
+	return max(j.confirmations[peer.getKey()].Number, progress.RelayNumber, min(j.removedEnd, progress.PeerNumber))
+}
+
+// ListWriters returns at most limit writers whose counts Confirm needs from peer. The first is that of the anchor, whose count shows a loss.
+// The last is the newest, so that its next write needs no message.
+func (j *Journal) ListWriters(peer Peer, limit int) (writers []block.Writer) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	for index := j.findRunOfNumber(j.getAnchor(peer)); 0 <= index && index < len(j.runs); index++ {
+		if run := j.runs[index]; len(writers) == 0 || index == len(j.runs)-1 || run.CarriedEnd == 0 && len(writers) < limit-1 {
+			writers = append(writers, run.GetWriter())
+		}
+	}
+	return writers
+}
+
+// Confirm replaces the confirmation of peer with the longest prefix that counts prove, and ignores counts without the first of ListWriters.
+// If a count stands for a block that this device has not written, as after a clone, it returns the blocks that need carriers and MarkCarried.
+//
+// A lower confirmation is durable before GetProgress shows it. A higher one survives a kill, and may not survive a power loss.
+func (j *Journal) Confirm(peer Peer, counts []Count) (unverifiable Span, err error) {
+	j.confirmationMutex.Lock()
+	defer j.confirmationMutex.Unlock()
+	j.mutex.Lock()
+	anchor, removedEnd := j.getAnchor(peer), j.removedEnd
+	runs := slices.Clone(j.runs[max(0, j.findRunOfNumber(anchor)):])
+	j.mutex.Unlock()
+	var number uint64
+	for index, run := range runs {
+		countIndex := slices.IndexFunc(counts, func(count Count) bool { return count.Last.Writer == run.GetWriter() })
+		if countIndex < 0 && index == 0 {
+			return Span{}, nil
+		}
+		var count Count
+		if countIndex >= 0 {
+			count = counts[countIndex]
+		}
+		counted := min(run.Base+count.Last.Sequence, run.GetEnd())
+		if count.Last.Sequence > 0 && run.Base < anchor {
+			number = min(counted, anchor)
+		}
+		if run.CarriedEnd > 0 {
+			continue
+		}
+		if count.Last.Sequence == 0 {
+			break
+		}
+		if counted > anchor {
+			ref, err := j.FindRef(counted)
+			if err != nil {
+				return Span{}, err
+			}
+			hasID := ref.ID != block.ID{}
+			if !hasID && counted > removedEnd {
+				break // The block is destroyed, and a later count may name one that is not.
+			}
+			if hasID && (ref.Dot != count.Last || uint32(ref.ID.HashPrefix()>>32) != count.Check) {
+				unverifiable = Span{run.GetWriter(), max(j.GetProgress().RelayNumber, run.Base) - run.Base + 1, run.Last.Dot.Sequence}
+				break
+			}
+		}
+		if number = counted; counted < run.GetEnd() {
+			break
+		}
+	}
+	unnamed := Peer{IsRelay: peer.IsRelay}
+	return unverifiable, j.changeConfirmations(func(next map[string]Confirmation) {
+		// The holder of an unnamed confirmation may be this peer.
+		delete(next, unnamed.getKey())
+		if next[peer.getKey()] = (Confirmation{peer, number}); number == 0 {
+			delete(next, peer.getKey())
+		}
+	})
+}
+
+// RemoveHolders deletes the confirmations of the peers for which isRevoked holds. It also retries a save that has failed.
+func (j *Journal) RemoveHolders(isRevoked func(name string) bool) error {
+	j.confirmationMutex.Lock()
+	defer j.confirmationMutex.Unlock()
+	return j.changeConfirmations(func(next map[string]Confirmation) {
+		maps.DeleteFunc(next, func(_ string, confirmed Confirmation) bool { return confirmed.Name != "" && isRevoked(confirmed.Name) })
+	})
+}
+
+// Adopt durably enters the runs and confirmations of an earlier store format, unless the journal has a run.
+// The runs are numbered from the Base of the first one. ListMissing has their blocks until a Restore.
+func (j *Journal) Adopt(runs []Run, confirmations []Confirmation) error {
+	j.confirmationMutex.Lock()
+	defer j.confirmationMutex.Unlock()
+	if len(runs) == 0 || j.GetProgress().LastNumber > 0 {
+		return nil
+	}
+	j.mutex.Lock()
+	j.runs = runs
+	for _, confirmed := range confirmations {
+		if confirmed.Number > j.confirmations[confirmed.getKey()].Number {
+			j.confirmations[confirmed.getKey()], j.removedEnd = confirmed, max(j.removedEnd, confirmed.Number)
+		}
+	}
+	content := j.encodeConfirmations()
+	j.updateProgress()
+	j.mutex.Unlock()
+	// The confirmations come first, since a start adopts nothing once it finds the runs.
+	if err := j.confirmationFile.save(content); err != nil {
+		return err
+	}
+	j.fileMutex.Lock()
+	defer j.fileMutex.Unlock()
+	return j.saveRecord()
+}
