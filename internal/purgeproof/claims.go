@@ -37,6 +37,14 @@ func (c *Claim) covers(earlier *Claim) bool {
 	return c.Dot != earlier.Dot && c.TimeLimit >= earlier.TimeLimit && (isNotOlder(c.Dot) || slices.ContainsFunc(c.Covered, isNotOlder))
 }
 
+// ListDots returns the dot of each claim.
+func (c Claims) ListDots() (dots []block.Dot) {
+	for i := range c {
+		dots = append(dots, c[i].Dot)
+	}
+	return dots
+}
+
 // GetTimeLimit returns a time that exceeds that of every purged tombstone, or 0 without a claim.
 func (c Claims) GetTimeLimit() (timeLimit uint64) {
 	for i := range c {

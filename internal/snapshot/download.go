@@ -306,11 +306,11 @@ func (d *Download) setTarget(target *Target) error {
 // lack a purge whose marker the sender has collected takes none, and finds the purged keys by the verification. An empty one needs none.
 func (d *Download) comparePurges(target *Target) error {
 	p := &d.progress
-	hasCollected, err := d.destination.AreMerged(target.Purges.Collected)
+	hasCollected, err := d.destination.CoversDots(target.Purges.Collected...)
 	if err != nil || !p.OmitsMarkers && (!target.Purges.Exist() || hasCollected && d.destination.View().End > 0) {
 		return err
 	}
-	if hasOtherPurges := !slices.Equal(target.Purges.Merged, d.GetTarget().Purges.Merged); hasOtherPurges || !p.OmitsMarkers {
+	if hasOtherPurges := !slices.Equal(target.Purges.Claims.ListDots(), d.GetTarget().Purges.Claims.ListDots()); hasOtherPurges || !p.OmitsMarkers {
 		p.OmitsMarkers, p.IsUnproven = true, p.IsUnproven || d.hasKeys()
 		d.restartVerification()
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
-	"github.com/norvane/dagkv/internal/purgeproof"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -29,10 +28,7 @@ func NewTarget(view *store.View) Target {
 }
 
 func (t *Target) appendLastFields(buffer []byte) []byte {
-	if buffer = codec.AppendUints(buffer, t.BlockCount); !t.Purges.Exist() {
-		return buffer
-	}
-	return appendRefs(appendRefs(buffer, t.Purges.Merged), t.Purges.Collected)
+	return t.Purges.Append(codec.AppendUints(buffer, t.BlockCount))
 }
 
 // EncodeChunk returns t as a chunk, since any number of heads must get through a short connection.
@@ -42,11 +38,7 @@ func (t *Target) EncodeChunk() []byte {
 	for _, head := range t.Heads {
 		encoded = head.Dot.Append(append(encoded, head.Hash[:]...))
 	}
-	encoded = t.appendLastFields(encoded)
-	if t.Purges.Exist() && t.Purges.TimeLimit > 0 {
-		encoded = t.Purges.Claims.Append(codec.AppendUints(encoded, t.Purges.TimeLimit))
-	}
-	return appendDigest(encoded)
+	return appendDigest(t.appendLastFields(encoded))
 }
 
 func readTarget(reader *codec.Reader) *Target {
@@ -58,12 +50,7 @@ func readTarget(reader *codec.Reader) *Target {
 		reader.Fill(t.Heads[i].Hash[:])
 		t.Heads[i].Dot = block.ReadDot(reader)
 	}
-	if t.BlockCount = reader.Uint(); reader.Len() > 0 {
-		t.Purges = store.PurgeWitnesses{Merged: readRefs(reader), Collected: readRefs(reader)}
-	}
-	if t.Purges.Exist() && reader.Len() > 0 {
-		t.Purges.TimeLimit, t.Purges.Claims = reader.Uint(), purgeproof.ReadClaims(reader)
-	}
+	t.BlockCount, t.Purges = reader.Uint(), store.ReadPurgeWitnesses(reader)
 	if len(t.Heads) == 0 || t.BlockCount > block.MaxTime {
 		reader.Failf("a target of %d blocks has %d heads", t.BlockCount, len(t.Heads))
 	}

@@ -43,7 +43,7 @@ func (s *joinSide) hasForgotten(held Entry) bool {
 	isBelowFloor := slices.ContainsFunc(s.entries, isLater) && MakeName(held.Version).Compare(s.findFloor()) <= 0
 	isImplied := func(dot block.Dot, position uint64) bool {
 		isSuccessor := func(entry Entry) bool {
-			return isLater(entry) && (entry.Purged && isPurgeable || isBelowFloor && !dot.IsLegacy()) && s.isUnshared(entry)
+			return isLater(entry) && (entry.Purged && isPurgeable || !entry.Purged && isBelowFloor && !dot.IsLegacy()) && s.isUnshared(entry)
 		}
 		hasCause := s.hasUnsharedCollectedPurge && isPurgeable || slices.ContainsFunc(s.entries, isSuccessor)
 		return (hasCause || defect.IsEnabled(defect.AbsenceDeletes)) && s.countsBlock(dot, position)

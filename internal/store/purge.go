@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/defect"
+	"github.com/norvane/dagkv/internal/purgeproof"
 	"github.com/norvane/dagkv/internal/store/frontier"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
@@ -69,47 +71,86 @@ func (s *Store) CollectMarkers(prefix Prefix) error {
 		if purges.CollectedEnd >= min(purges.MergedEnd, prefix.End) || !s.frontier.IsUsablePrefixEnd(prefix.End) {
 			return nil
 		}
-		if purges.CollectedEnd, purges.Collected = prefix.End, ListRefs(prefix.Heads); prefix.End >= purges.MergedEnd {
-			purges.CollectedEnd, purges.Collected = purges.MergedEnd, purges.Merged
+		purges.CollectedEnd, purges.Collected = prefix.End, nil
+		for _, head := range prefix.Heads {
+			purges.Collected = append(purges.Collected, head.Dot)
+		}
+		if prefix.End >= purges.MergedEnd {
+			purges.CollectAll()
 		}
 		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{purges.MakeMutation()}}, nil)
 	})
 	return errors.Join(err, s.Sync())
 }
 
+// ReadPurgeWitnesses is frontier.ReadPurgeWitnesses.
+func ReadPurgeWitnesses(reader *codec.Reader) PurgeWitnesses {
+	return frontier.ReadPurgeWitnesses(reader)
+}
+
+// CoversDots reports whether the context counts each of dots. It counts the zero dot.
+func (s *Store) CoversDots(dots ...block.Dot) (bool, error) {
+	for _, dot := range dots {
+		if isCounted, err := s.CoversDot(dot); !isCounted && !dot.IsLegacy() {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// SelectNewClaims returns those of a peer's claims that the context does not count. Only they can remove a version here.
+func (s *Store) SelectNewClaims(claims purgeproof.Claims) (selected purgeproof.Claims, err error) {
+	for _, claim := range claims {
+		isCounted, err := s.CoversDots(claim.Dot)
+		if err != nil {
+			return nil, err
+		}
+		if !isCounted {
+			selected = append(selected, claim)
+		}
+	}
+	return selected, nil
+}
+
 // comparePurges finds out, for each side of the join, whether the other one lacks a purge whose marker it does not have.
-func (in *Installation) comparePurges(local Purges) error {
+func (in *Installation) comparePurges(local Purges) (err error) {
 	m := &in.keys
-	isShared := func(witness []block.Ref, end uint64) bool {
-		return !slices.ContainsFunc(witness, func(ref block.Ref) bool { return !m.remote.countsBlock(ref.Dot, end-1) })
+	isShared := func(witness []block.Dot, end uint64) bool {
+		return !slices.ContainsFunc(witness, func(dot block.Dot) bool { return !m.remote.countsBlock(dot, end-1) })
 	}
 	m.local.hasUnsharedCollectedPurge = len(local.Collected) > 0 &&
-		(in.HasEarlierTargets || !isShared(local.Collected, local.CollectedEnd) && !isShared(local.Merged, local.MergedEnd))
-	hasAll, err := in.store.AreMerged(in.Purges.Merged)
-	m.remote.hasUnsharedCollectedPurge = in.OmitsMarkers && !hasAll
+		(in.HasEarlierTargets || !isShared(local.Collected, local.CollectedEnd) && !isShared(local.Claims.ListDots(), local.MergedEnd))
+	m.remote.purges.Claims, err = in.store.SelectNewClaims(in.Purges.Claims)
+	m.remote.hasUnsharedCollectedPurge = in.OmitsMarkers && m.remote.purges.Exist()
 	return cmp.Or(err, m.lookupError)
 }
 
 // acceptsMarker reports whether a marker of the peer takes part in the join. One of a purge that is merged here has had its effect.
 func (in *Installation) acceptsMarker(marker Entry) bool {
-	return !in.OmitsMarkers && !in.keys.local.countsBlock(marker.Dot, marker.Position) && !defect.IsEnabled(defect.NoMarkers)
+	m := &in.keys
+	return !in.OmitsMarkers && m.remote.purges.Exist() && !m.local.countsBlock(marker.Dot, marker.Position) && !defect.IsEnabled(defect.NoMarkers)
+}
+
+// dropUnprovenNames keeps the peer's names that a version of joined or a claimed purge can have superseded. A marker alone proves nothing.
+func (m *keyMerger) dropUnprovenNames(joined []Entry) {
+	if len(joined) == 0 || !joined[0].Purged {
+		return
+	}
+	limit := block.Version{Time: max(m.local.purges.Claims.GetTimeLimit(), m.remote.purges.Claims.GetTimeLimit())}
+	if index := slices.IndexFunc(joined, func(entry Entry) bool { return !entry.Purged }); index >= 0 && joined[index].Version.Compare(limit) > 0 {
+		limit = joined[index].Version
+	}
+	m.remoteNames = selectValidNames(m.remoteNames, limit)
 }
 
 // mergePurges brings the summary in next, which has the merged heads, up to date.
-func (in *Installation) mergePurges(next *frontier.Frontier) error {
-	hasAll, err := in.store.AreMerged(in.Purges.Merged)
-	if err != nil || !in.Purges.Exist() || hasAll && !in.OmitsMarkers {
-		return err
+func (in *Installation) mergePurges(next *frontier.Frontier) {
+	added := in.keys.remote.purges.Claims
+	if len(added) == 0 {
+		return
 	}
-	purges, timeLimit := &next.Purges, in.Purges.TimeLimit
-	if hasAll && timeLimit == 0 {
-		timeLimit = purges.TimeLimit
-	}
-	next.AddPurges(in.Purges.Merged, timeLimit)
-	purges.Claims = purges.Claims.Add(in.Purges.Claims...)
 	// The new markers have the position start.End, which a collection during the installation may have passed.
-	if in.OmitsMarkers || purges.CollectedEnd > in.start.End {
-		purges.CollectedEnd, purges.Collected = purges.MergedEnd, purges.Merged
+	if next.AddPurges(added); in.OmitsMarkers || next.Purges.CollectedEnd > in.start.End {
+		next.Purges.CollectAll()
 	}
-	return nil
 }

@@ -168,7 +168,7 @@ func (r *Replica) purgeTombstones(now time.Time, matureEnd uint64) (more bool, e
 		p.end, p.barrier, p.lastKey = matureEnd, now.Add(announceInterval), nil
 		return false, nil
 	}
-	if !hasPassedBarrier || now.Before(p.barrier) {
+	if !hasPassedBarrier || now.Before(p.barrier) || !r.hasVerifiedRelays(p.end) {
 		return false, nil
 	}
 	operations, lastKey, err := r.store.FindPurges(p.lastKey, p.end)
@@ -200,6 +200,20 @@ func (r *Replica) checkPurgeBarrier(barrier time.Time) (isRoot, hasPassed bool) 
 	return r.upstream == nil, !slices.ContainsFunc(r.sessions, func(s *Session) bool {
 		return !s.hasMergedLatest(view) && !s.lag.unmerged[0].receivedAt.After(barrier)
 	})
+}
+
+// hasVerifiedRelays reports whether this relay has compared its state with each connected relay since its log reached end, and otherwise
+// schedules that. A purge removes each older version that a node counts and the purger lacks, as it may after a clone.
+func (r *Replica) hasVerifiedRelays(end uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	hasVerifiedAll := true
+	for _, s := range r.sessions {
+		if s.peer.IsRelay && !r.hasVerified(s.peer.Name, end) {
+			hasVerifiedAll = false
+		}
+	}
+	return hasVerifiedAll
 }
 
 // mayPurge reports whether this relay is current.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/purgeproof/purgeprooftest"
 	"github.com/norvane/dagkv/internal/store"
 )
 
@@ -13,7 +14,7 @@ import (
 func (n *testNode) purgeKey(key string) {
 	n.deleteKey(key)
 	operations := []store.Operation{{Key: []byte(key), Deleted: true, Purged: true}}
-	requireNoError(n.network.t, n.store.Write(&store.Write{Author: n.name, Now: time.UnixMilli(101), Operations: operations}))
+	requireNoError(n.network.t, n.store.Write(&store.Write{Author: n.name, Now: time.UnixMilli(101), Operations: operations, PurgeSigner: purgeprooftest.Signer{IsRelay: true}}))
 }
 
 // mergePurgedBranches reports whether the receiver has the writes of both branches of a fork after it has merged the sender's state.
@@ -155,9 +156,9 @@ func TestPurgedTombstoneIsRemovedByAStateMerge(t *testing.T) {
 		sender.disableDownloads()
 		network.connect(receiver, sender)
 		network.maintainUntil(time.Minute, "the receiver takes the sender's state", func() bool { return isInstalled(receiver.Status(0)) })
-		if view := receiver.store.View(); receiver.hasKey("purged") || view.Purges.TimeLimit != 101 {
+		if view := receiver.store.View(); receiver.hasKey("purged") || view.Purges.Claims.GetTimeLimit() != 101 {
 			t.Errorf("%s has the time limit %d and hasKey(purged) = %t, expected 101 and false",
-				receiver.name, view.Purges.TimeLimit, receiver.hasKey("purged"))
+				receiver.name, view.Purges.Claims.GetTimeLimit(), receiver.hasKey("purged"))
 		}
 	}
 }

@@ -25,6 +25,20 @@ func (s *Session) verifyPurgeBlocks(received *pack.Pack) error {
 	return nil
 }
 
+// verifyPurgeClaims is verifyPurgeBlocks for the target of a snapshot. An installation ignores the claims that are counted here.
+func (s *Session) verifyPurgeClaims(claims purgeproof.Claims) error {
+	if !s.requiresPurgeProofs() {
+		return nil
+	}
+	claims, err := s.replica.store.SelectNewClaims(claims)
+	for _, claim := range claims {
+		if err := s.verifyPurgeClaim(claim); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
 func (s *Session) verifyPurgeClaim(claim purgeproof.Claim) error {
 	if err := claim.Verify(s.replica.config.Signer); err != nil {
 		return fmt.Errorf("%w; this node takes such a purge only from a relay", err)

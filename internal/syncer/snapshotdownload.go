@@ -184,6 +184,9 @@ func (s *Session) addTarget(now time.Time, chunk *snapshot.Chunk, isExclusive bo
 		// The blocks have arrived meanwhile, or the sender has no room for a newer view.
 		return func() { r.snapshotClient.RejectSender(now) }, nil
 	}
+	if err := s.verifyPurgeClaims(chunk.Target.Purges.Claims); err != nil {
+		return nil, err
+	}
 	if f.download == nil || f.verifiedName != verifiedName {
 		if err := s.startDownload(verifiedName, chunk.Target); err != nil {
 			return nil, err

@@ -60,9 +60,8 @@ func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) 
 		if f.End/PrefixHeadsInterval > record.Merged.First/PrefixHeadsInterval {
 			derived = append(derived, mergelog.Mutation{Key: MakePrefixHeadsKey(f.End), Value: EncodePrefixHeads(f.End, f.Heads)})
 		}
-		if purges, timeLimit := listPurges(record.Merged); len(purges) > 0 {
-			f.AddPurges(purges, timeLimit)
-			f.Purges.addClaims(record.Merged)
+		if claims := listClaims(record.Merged); len(claims) > 0 {
+			f.AddPurges(claims)
 			derived = append(derived, f.Purges.MakeMutation())
 		}
 	}

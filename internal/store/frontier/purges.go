@@ -1,8 +1,6 @@
 package frontier
 
 import (
-	"slices"
-
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 	"github.com/norvane/dagkv/internal/purgeproof"
@@ -10,17 +8,12 @@ import (
 	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
-// PurgeWitnesses names two histories by their heads. Each list is empty until there is such a purge.
+// PurgeWitnesses names two histories. Each list is empty until there is such a purge.
 type PurgeWitnesses struct {
-	// Merged includes every purge that a replica has merged.
-	Merged []block.Ref
-	// Collected includes every one of those whose marker the replica no longer has.
-	Collected []block.Ref
-	// TimeLimit exceeds the time of every version that a purge of Merged has superseded, directly or through a tombstone.
-	// It is 0 if that is unknown, as for the purges that an earlier release has merged or has sent in a snapshot.
-	TimeLimit uint64
-	// Claims prove the purges of Merged to a peer.
+	// Claims stand for every purge that a replica has merged.
 	Claims purgeproof.Claims
+	// Collected are the heads of a history with every one of those whose marker the replica no longer has.
+	Collected []block.Dot
 }
 
 // Purges summarises the merged purges. Views share it, so its slices are replaced, never modified.
@@ -32,81 +25,68 @@ type Purges struct {
 }
 
 // Exist reports whether the replica has merged a purge. A version may then be superseded although its key has no later one.
-func (w *PurgeWitnesses) Exist() bool { return len(w.Merged) > 0 }
+func (w *PurgeWitnesses) Exist() bool { return len(w.Claims) > 0 }
 
 // MayHaveSuperseded reports whether a merged purge can explain that the key of version has neither it nor a later one.
 func (w *PurgeWitnesses) MayHaveSuperseded(version block.Version) bool {
-	return w.Exist() && (w.TimeLimit == 0 || version.Time < w.TimeLimit)
+	return version.Time < w.Claims.GetTimeLimit()
 }
+
+// Append appends the encoding that ReadPurgeWitnesses reads.
+func (w *PurgeWitnesses) Append(buffer []byte) []byte {
+	buffer = codec.AppendUints(w.Claims.Append(buffer), uint64(len(w.Collected)))
+	for _, dot := range w.Collected {
+		buffer = dot.Append(buffer)
+	}
+	return buffer
+}
+
+// ReadPurgeWitnesses reverses PurgeWitnesses.Append.
+func ReadPurgeWitnesses(reader *codec.Reader) (w PurgeWitnesses) {
+	w.Claims = purgeproof.ReadClaims(reader)
+	for range reader.Count(reader.Len()) {
+		w.Collected = append(w.Collected, block.ReadDot(reader))
+	}
+	return w
+}
+
+// CollectAll makes every marker void.
+func (p *Purges) CollectAll() { p.CollectedEnd, p.Collected = p.MergedEnd, p.Claims.ListDots() }
 
 // MakeMutation returns the mutation that stores p.
 func (p *Purges) MakeMutation() mergelog.Mutation {
-	value := appendRefs(appendRefs(codec.AppendUints(nil, p.MergedEnd, p.CollectedEnd), p.Merged), p.Collected)
-	return mergelog.Mutation{Key: keyspace.Purges, Value: p.Claims.Append(codec.AppendUints(value, p.TimeLimit))}
+	return mergelog.Mutation{Key: keyspace.Purges, Value: p.Append(codec.AppendUints(nil, p.MergedEnd, p.CollectedEnd, 0))}
 }
 
+// readPurges also reads the value of the third release, which has blocks in place of the 0, and no claims.
 func readPurges(reader *codec.Reader) (p Purges) {
-	p.MergedEnd, p.CollectedEnd, p.Merged, p.Collected = reader.Uint(), reader.Uint(), readRefs(reader), readRefs(reader)
-	if reader.Len() > 0 {
-		p.TimeLimit = reader.Uint()
-	}
-	if reader.Len() > 0 {
-		p.Claims = purgeproof.ReadClaims(reader)
+	p.MergedEnd, p.CollectedEnd = reader.Uint(), reader.Uint()
+	merged := readRefs(reader)
+	if len(merged) == 0 {
+		p.PurgeWitnesses = ReadPurgeWitnesses(reader)
 		return p
 	}
-	for _, ref := range p.Merged { // The third release has stored no claims.
-		p.Claims = p.Claims.Add(purgeproof.Claim{Dot: ref.Dot, TimeLimit: p.TimeLimit})
+	for _, ref := range readRefs(reader) {
+		p.Collected = append(p.Collected, ref.Dot)
+	}
+	timeLimit := reader.Uint()
+	for _, ref := range merged {
+		p.Claims = p.Claims.Add(purgeproof.Claim{Dot: ref.Dot, TimeLimit: timeLimit})
 	}
 	return p
 }
 
-// maxPurgeWitnessWriters limits a witness that consists of purges instead of heads.
-const maxPurgeWitnessWriters = 32
-
-// AddPurges records that f has merged the purges in the history of witness. Purges.Merged keeps the last block of each writer, so that
-// it depends on no concurrent block. It becomes the heads of f if it exceeds maxPurgeWitnessWriters, or has a dot that orders no blocks.
-// timeLimit is their PurgeWitnesses.TimeLimit.
-func (f *Frontier) AddPurges(witness []block.Ref, timeLimit uint64) {
-	if timeLimit == 0 || f.Purges.Exist() && f.Purges.TimeLimit == 0 {
-		f.Purges.TimeLimit = 0
-	} else {
-		f.Purges.TimeLimit = max(f.Purges.TimeLimit, timeLimit)
-	}
-	refs := slices.Concat(f.Purges.Merged, witness)
-	hasUnorderedDot := slices.ContainsFunc(refs, func(ref block.Ref) bool { return ref.Dot.IsLegacy() })
-	slices.SortStableFunc(refs, func(a, b block.Ref) int { return b.Dot.Compare(a.Dot) })
-	refs = slices.CompactFunc(refs, func(a, b block.Ref) bool { return a.Dot.Writer == b.Dot.Writer })
-	if hasUnorderedDot || len(refs) > maxPurgeWitnessWriters {
-		refs = ListRefs(f.Heads)
-	}
-	f.Purges.MergedEnd, f.Purges.Merged = f.End, refs
+// AddPurges records that f has merged the purges of claims.
+func (f *Frontier) AddPurges(claims purgeproof.Claims) {
+	f.Purges.MergedEnd, f.Purges.Claims = f.End, f.Purges.Claims.Add(claims...)
 }
 
-// listPurges returns the blocks of merged that have a purge, and their PurgeWitnesses.TimeLimit.
-func listPurges(merged *mergelog.Pack) (refs []block.Ref, timeLimit uint64) {
-	var latestTime uint64
-	for i := range merged.Blocks {
-		hasPurge := false
-		for j := range merged.Blocks[i].Operations {
-			if operation := &merged.Blocks[i].Operations[j]; operation.Purged {
-				hasPurge = true
-				for _, tombstone := range operation.Supersedes {
-					latestTime = max(latestTime, tombstone.Time)
-				}
-			}
-		}
-		if hasPurge {
-			refs = append(refs, merged.GetBlockLink(i).Ref())
-		}
-	}
-	return refs, latestTime + 1
-}
-
-// addClaims records the claims of the purge blocks of merged.
-func (p *Purges) addClaims(merged *mergelog.Pack) {
+// listClaims returns the claims of the purge blocks of merged.
+func listClaims(merged *mergelog.Pack) (claims purgeproof.Claims) {
 	for i := range merged.Blocks {
 		if purgeproof.IsPurge(&merged.Blocks[i]) {
-			p.Claims = p.Claims.Add(purgeproof.ReadBlockClaim(&merged.Blocks[i]))
+			claims = claims.Add(purgeproof.ReadBlockClaim(&merged.Blocks[i]))
 		}
 	}
+	return claims
 }

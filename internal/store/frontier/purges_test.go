@@ -1,29 +1,27 @@
 package frontier
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/codec"
+	"github.com/norvane/dagkv/internal/purgeproof"
+	"github.com/norvane/dagkv/internal/store/keyspace"
+	"github.com/norvane/dagkv/internal/store/mergelog"
 )
 
-func TestUnknownPurgeTimeLimitStaysUnknown(t *testing.T) {
-	witness, version := []block.Ref{{Dot: block.Dot{Writer: 1, Sequence: 1}}}, block.Version{Time: 1000}
-	for name, forgetLimit := range map[string]func(*Frontier){
-		"snapshot of an earlier release": func(f *Frontier) { f.AddPurges(witness, 0) },
-		"index of an earlier release": func(f *Frontier) {
-			mutation := f.Purges.MakeMutation()
-			mutation.Value = mutation.Value[:len(mutation.Value)-2] // The limit 100 and the count of claims take one byte each.
-			f.ApplyMutation(mutation)
-		},
-	} {
+func TestPurgesOfTheThirdReleaseBecomeUnsignedClaims(t *testing.T) {
+	merged, collected := block.Dot{Writer: 1, Sequence: 9}, block.Dot{Writer: 1, Sequence: 4}
+	stored := appendRefs(appendRefs(codec.AppendUints(nil, 20, 10), []block.Ref{{Dot: merged}}), []block.Ref{{Dot: collected}})
+	expected := Purges{PurgeWitnesses{purgeproof.Claims{{Dot: merged, TimeLimit: 100}}, []block.Dot{collected}}, 20, 10}
+	for _, mutation := range []mergelog.Mutation{{Key: keyspace.Purges, Value: codec.AppendUints(stored, 100)}, expected.MakeMutation()} {
 		f := New()
-		f.AddPurges(witness, 100)
-		if f.AddPurges(witness, 50); f.Purges.TimeLimit != 100 || f.Purges.MayHaveSuperseded(version) {
-			t.Fatalf("TimeLimit = %d, expected 100, which excludes version %v", f.Purges.TimeLimit, version)
+		if f.ApplyMutation(mutation); !reflect.DeepEqual(f.Purges, expected) {
+			t.Errorf("%x decodes as %+v, expected %+v", mutation.Value, f.Purges, expected)
 		}
-		forgetLimit(f)
-		if f.AddPurges(witness, 200); !f.Purges.MayHaveSuperseded(version) {
-			t.Errorf("%s: TimeLimit = %d, expected 0", name, f.Purges.TimeLimit)
-		}
+	}
+	if !expected.MayHaveSuperseded(block.Version{Time: 99}) || expected.MayHaveSuperseded(block.Version{Time: 100}) {
+		t.Error("MayHaveSuperseded does not end at the time limit 100")
 	}
 }

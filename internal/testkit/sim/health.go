@@ -85,6 +85,6 @@ func (n *node) checkUploadLag() {
 	w, observed := n.world, &n.observed
 	n.dropReplicatedWrites()
 	if writes := observed.unreplicatedWrites; len(writes) > maxCurrentLagBlocks || len(writes) > 0 && w.now-writes[0].at > maxCurrentLagAge+healthCheckInterval {
-		w.failf("I12: %s is current, and no other node has %d of its writes, the oldest from %v ago", n.name, len(writes), w.now-writes[0].at)
+		w.failf("I12: %s is current, and no other node has %d of its writes, the oldest, %v, from %v ago", n.name, len(writes), writes[0].block, w.now-writes[0].at)
 	}
 }

@@ -104,7 +104,7 @@ func (e evidence) mayHaveAny(blocks []*modelBlock) bool {
 // compareVersions requires that shown, the winner first, are the live versions of k. Without doubtful blocks or carriers it allows no difference.
 func (m *model) compareVersions(k *modelKey, shown []block.Version, e evidence) error {
 	describe := func(problem string, version block.Version) error {
-		return fmt.Errorf("it has versions %v, expected %v: %v %s", shown, k.listLive(e.history), version, problem)
+		return fmt.Errorf("it has versions %v, expected %v: %v %s", shown, k.listLive(e.history), k.getVersion(version).describe(e), problem)
 	}
 	for index, version := range shown {
 		switch known := k.byVersion[version]; {
@@ -122,6 +122,24 @@ func (m *model) compareVersions(k *modelKey, shown []block.Version, e evidence) 
 		}
 	}
 	return nil
+}
+
+// describe names the blocks that add and supersede v. It marks those outside the history of e with "-", and the doubtful ones with "?".
+func (v *modelVersion) describe(e evidence) string {
+	listBlocks := func(blocks []*modelBlock) (names []string) {
+		for _, b := range blocks {
+			name := fmt.Sprintf("%v@%v", b, b.Dot)
+			if !e.history.Test(b.index) {
+				name += "-"
+			}
+			if e.doubtful.Test(b.index) {
+				name += "?"
+			}
+			names = append(names, name)
+		}
+		return names
+	}
+	return fmt.Sprintf("%v (added by %v, superseded by %v)", v.Version, listBlocks(v.adders), listBlocks(v.superseders))
 }
 
 // compareContent requires that entry and content are what a client has submitted for v.
