@@ -83,7 +83,7 @@ func TestRestoreRejectsInvalidArchives(t *testing.T) {
 	}
 	archives := map[string][]byte{
 		"altered":      bytes.Replace(valid, []byte("recognisable"), []byte("RECOGNISABLE"), 1),
-		"newer format": bytes.Replace(valid, []byte("dagkv store 3"), []byte("dagkv store 9"), 1),
+		"newer format": bytes.Replace(valid, []byte("dagkv store 4"), []byte("dagkv store 9"), 1),
 		"text":         bytes.Repeat([]byte("text\n"), 1000),
 		"corrupt gzip": []byte("\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\x00\xff\xff"),
 		"parent path":  appendEntry(tar.Header{Name: "log/../../escaped"}),

@@ -55,7 +55,7 @@ func TestMixedFormatsRoundTrip(t *testing.T) {
 	exported := exportHistory(t, relay)
 	fleet.configure = func(options *dagkv.Options) { options.ForceReady = true }
 	tablet := fleet.open("tablet", identity.RoleTablet)
-	importHistory(t, tablet, exported, 10)
+	importHistory(t, tablet, exported, 13) // A join block follows each chain.
 	requireNoError(t, tablet.WaitUntilReady(newTestContext(t)))
 	requireSameState(t, relay, tablet)
 	requireVerified(t, tablet)
@@ -101,11 +101,11 @@ func TestImportHistoryAfterASnapshot(t *testing.T) {
 			requireSameState(t, relay, tablet)
 			requireVerified(t, tablet)
 
-			// Only a replica that knows all its format 1 blocks by hash can tell that this one is new.
+			// Only a replica without a hole can tell that this block is new.
 			file, _ := encodeLegacyChain(t, anchor.Block, time.Now(), []byte("old"), "d")
 			importHistory(t, relay, file, 1)
 			count, err := tablet.ImportHistory(t.Context(), bytes.NewReader(exportHistory(t, relay)))
-			if errors.Is(err, dagkv.ErrInvalid) != hasLegacyBlocks || (count == 0) != hasLegacyBlocks || tablet.Status().StagedBlocks > 0 {
+			if !errors.Is(err, dagkv.ErrInvalid) || count != 0 || tablet.Status().StagedBlocks > 0 {
 				t.Fatalf("ImportHistory of a format 1 block = %d, %v", count, err)
 			}
 		})

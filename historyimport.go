@@ -34,7 +34,7 @@ func (n *Node) ImportHistory(ctx context.Context, input io.Reader) (int, error) 
 	defer im.dots.Close()
 	err := im.importFile(ctx, input)
 	if im.savedCount > 0 {
-		err = errors.Join(err, n.useStore(func() error { return errors.Join(n.store.JoinDotlessHeads(), n.store.Sync()) }))
+		err = errors.Join(err, n.useStore(func() error { return n.store.JoinDotlessHeads() }))
 	}
 	if errors.Is(err, codec.ErrMalformed) && !errors.Is(err, ErrDamaged) || errors.Is(err, store.ErrForeignDataset) {
 		err = fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -111,9 +111,6 @@ func (im *historyImporter) addBlock(ctx context.Context, hash block.Hash, canoni
 		}
 	}
 	link := block.Link{Hash: hash, Dot: content.Dot}
-	for _, parent := range parents {
-		delete(im.unplacedTips, parent)
-	}
 	if err := errors.Join(ctx.Err(), im.node.useStore(func() error { return im.placeBlock(link, parents, content) })); err != nil {
 		return err
 	}
@@ -122,6 +119,11 @@ func (im *historyImporter) addBlock(ctx context.Context, hash block.Hash, canoni
 
 // placeBlock adds a block to builder, unless it is merged or may be so.
 func (im *historyImporter) placeBlock(link block.Link, parents []block.Hash, content *block.Block) error {
+	hasUnplacedParent := false
+	for _, parent := range parents {
+		hasUnplacedParent = hasUnplacedParent || im.unplacedTips[parent]
+		delete(im.unplacedTips, parent)
+	}
 	if view := im.node.store.View(); len(view.Holes) > 0 {
 		if isMerged, err := im.node.store.IsMerged(link.Ref()); isMerged || err != nil || link.Hash == view.Genesis {
 			return err
@@ -133,6 +135,9 @@ func (im *historyImporter) placeBlock(link block.Link, parents []block.Hash, con
 		if link.Dot.IsLegacy() {
 			return fmt.Errorf("%w: %s is a second genesis block", store.ErrForeignDataset, link.Hash)
 		}
+	}
+	if hasUnplacedParent {
+		return errUnplacedBlocks
 	}
 	links := make([]block.Link, len(parents))
 	for i, parent := range parents {

@@ -257,9 +257,13 @@ func (r *reverter) listBlockKeys(source *store.LogPack, blockIndex int, isSelect
 		r.ambiguousPositions.Add(position)
 	}
 	listedCount := len(r.keys)
+	isNew, err := r.run.store.ListNewOperations(source, blockIndex)
+	if err != nil {
+		return err
+	}
 	for index := range content.Operations {
 		operation := &content.Operations[index]
-		if operation.Purged {
+		if operation.Purged || !isNew(index) {
 			continue
 		}
 		if r.isListed[string(operation.Key)] && !r.ambiguousPositions.Contains(position) {

@@ -80,7 +80,7 @@ func (n *Node) Status() Status {
 	if view.End > 0 {
 		status.Dataset = BlockID(view.Genesis.String())
 	}
-	if err := run.store.WriteError(); err != nil {
+	if err := cmp.Or(run.store.WriteError(), run.store.GetMigrationError()); err != nil {
 		status.StorageError = err.Error()
 	}
 	for _, missing := range sync.Missing {

@@ -917,7 +917,6 @@ components:
         sync_mode: {type: string, enum: [full, upload_only, "off"]}
         packets_per_minute: {type: integer, description: "An estimate of the dials and the packets with data, in both directions, of the last minute."}
         abandoned_blocks: {type: integer}
-        kept_blocks: {type: integer, description: "Formerly staged blocks that a drop or a snapshot has kept, and that are not known to be merged."}
         lost_blocks: {type: integer, description: A lower bound of the destroyed blocks that no peer in reach had.}
         reissued_blocks: {type: integer}
         index_damaged: {type: boolean}

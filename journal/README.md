@@ -9,6 +9,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [What dots cost a catch-up](dot-costs.md)
 - [The index's tables](storage-layout.md)
 - [Staging whole packs](staging.md)
+- [Carrier blocks](carrier-blocks.md)
+- [The migration to store format 4](migration.md)
 - [Reading a base, and copying values late](value-cache.md)
 - [Scans that skip dead keys](skip-ranges.md)
 - [Local calls](local-calls.md)

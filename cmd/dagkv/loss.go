@@ -27,7 +27,7 @@ func newDropStagedCommand() *cobra.Command {
 		Use:   "drop-staged",
 		Short: "Remove the blocks that wait for a missing block",
 		Long: "Remove the blocks that wait for a missing block. \"dagkv export --staged\" saves their writes beforehand.\n" +
-			"A block that a peer has merged is fetched again, and this device's own writes are kept.",
+			"A block that a peer has merged is fetched again, and this device's own writes become visible.",
 		Args: requireArguments(0, 0),
 	}
 	return newClientCommand(command, func(ctx context.Context, session *session) error {

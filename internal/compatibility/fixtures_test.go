@@ -118,7 +118,7 @@ func requireRelayFixture(t *testing.T, node *dagkv.Node, fixtures string) {
 }
 
 func listFixtureVersions() []string {
-	versions := []string{secondRelease}
+	versions := []string{secondRelease, thirdRelease}
 	for format := 1; format <= store.Format; format++ {
 		versions = append(versions, "v"+strconv.Itoa(format))
 	}
@@ -153,7 +153,7 @@ func TestFixtures(t *testing.T) {
 }
 
 func TestFixtureWithAForkAndAHole(t *testing.T) {
-	for _, version := range []string{"v2", secondRelease} {
+	for _, version := range []string{"v2", secondRelease, thirdRelease} {
 		t.Run(version, func(t *testing.T) { requireMergedFixture(t, filepath.Join("testdata", version)) })
 	}
 }

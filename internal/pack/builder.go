@@ -199,3 +199,22 @@ func (p *Pack) Select(include func(index int) bool) (*Pack, error) {
 	}
 	return builder.Build()
 }
+
+// ListCarriers returns a carrier for each block of p that has a write, and for which include is true. include may be nil.
+func (p *Pack) ListCarriers(include func(index int) bool) (carriers []*block.Block, err error) {
+	if err := p.DecodeKeys(); err != nil {
+		return nil, err
+	}
+	for i := range p.Blocks {
+		if include != nil && !include(i) {
+			continue
+		}
+		if err := p.DecodeValues(); err != nil {
+			return nil, err
+		}
+		if carrier := p.Blocks[i].MakeCarrier(&p.Hashes()[i]); carrier != nil {
+			carriers = append(carriers, carrier)
+		}
+	}
+	return carriers, nil
+}

@@ -39,7 +39,7 @@ func (s *Store) AbandonRepair(damaged Range) (more bool, err error) {
 	if err := s.searchFilledParents(&search, view, view.AddHole(damaged.First, prefix), damaged.First); err != nil {
 		return false, err
 	}
-	err = s.withCommitLock(func() error {
+	err = s.addHole(func() error {
 		if s.frontier.IsInHole(damaged.End-1) || !s.frontier.IsUsablePrefixEnd(prefix.End) {
 			return nil
 		}

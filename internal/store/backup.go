@@ -19,6 +19,9 @@ import (
 // CheckFiles checks the checksums of the log and the index on disk, since a backup copies their bytes.
 // It restores a damaged record that has a second copy, and reports any other damage for repair.
 func (s *Store) CheckFiles(ctx context.Context) error {
+	if err := s.GetMigrationError(); err != nil {
+		return err
+	}
 	if s.isInReleasedHole(s.View().GetPrunedEnd()) {
 		return fmt.Errorf("%w: the removal of a pruned log file is not committed yet", ErrDiskFull)
 	}

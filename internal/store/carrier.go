@@ -1,20 +1,16 @@
 package store
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/defect"
-	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/mergelog"
 	"github.com/norvane/dagkv/internal/store/state"
 )
 
 // A carrier block repeats the operations of a block that cannot reach the peers as itself, under their original versions.
 // Its merge skips each version that is superseded, so writing one again is harmless, and no caller records its progress.
-
-var errNoHistory = errors.New("the store has no merged block that a carrier could follow")
 
 // carriedVersion identifies a version of a key.
 type carriedVersion struct {
@@ -89,25 +85,6 @@ func (s *Store) changesState(carrier *block.Block) (bool, error) {
 	return false, nil
 }
 
-// listCarriers returns a carrier for each block of p that has a write, and for which include is true. include may be nil.
-func listCarriers(p *pack.Pack, include func(index int) bool) (carriers []*block.Block, err error) {
-	if err := p.DecodeKeys(); err != nil {
-		return nil, err
-	}
-	for i := range p.Blocks {
-		if include != nil && !include(i) {
-			continue
-		}
-		if err := p.DecodeValues(); err != nil {
-			return nil, err
-		}
-		if carrier := p.Blocks[i].MakeCarrier(&p.Hashes()[i]); carrier != nil {
-			carriers = append(carriers, carrier)
-		}
-	}
-	return carriers, nil
-}
-
 // carryUnmerged commits those of carriers that change the state, and returns their number. The caller holds commitMutex.
 func (s *Store) carryUnmerged(carriers []*block.Block) (carriedCount int, err error) {
 	var selected []*block.Block
@@ -136,9 +113,6 @@ func (s *Store) commitAboveHeads(contents ...*block.Block) error {
 	if len(contents) == 0 {
 		return nil
 	}
-	if len(s.frontier.Heads) == 0 {
-		return errNoHistory
-	}
 	group := &writeGroup{store: s, now: s.options.Now()}
 	if err := s.chooseWriter(group.now); err != nil {
 		return err
@@ -155,17 +129,6 @@ func (s *Store) commitAboveHeads(contents ...*block.Block) error {
 		group.parents = []block.Link{link}
 	}
 	return group.flush()
-}
-
-// JoinDotlessHeads commits a join block above all heads if one of them has the zero dot. A replica with a hole merges no such
-// block, so its heads could never equal these. It does not wait for the fsync.
-func (s *Store) JoinDotlessHeads() error {
-	return s.withCommitLock(func() error {
-		if !slices.ContainsFunc(s.frontier.Heads, func(head Head) bool { return head.Dot.IsLegacy() }) {
-			return nil
-		}
-		return s.commitAboveHeads(&block.Block{})
-	})
 }
 
 // ListNewOperations returns, for each operation of block index of source, whether this replica has first learnt

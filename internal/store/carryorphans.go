@@ -11,6 +11,7 @@ import (
 	"github.com/norvane/dagkv/internal/pack"
 	"github.com/norvane/dagkv/internal/store/keyspace"
 	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/migration"
 )
 
 // reissuedSetting is present while the orphan files have local blocks that are carried, and so are no orphans any more.
@@ -38,8 +39,18 @@ func (s *Store) HasUnmergedWrites() (bool, error) {
 	return len(unmerged) > 0, err
 }
 
-// visitOwnOrphans calls visit for each pack of this device's unmerged orphans and of join blocks, decoded.
+// needsCarrier reports whether CarryOrphans gives up an orphan that is not merged: this device's own, a join block, or one that can never merge.
+func (s *Store) needsCarrier(content *block.Block) bool {
+	return s.isOwn(content) || content.IsJoin() || content.Dot.IsLegacy() && s.View().CoversZeroDot()
+}
+
+// visitOwnOrphans calls visit for each pack of the unmerged orphans for which needsCarrier holds, decoded.
 func (s *Store) visitOwnOrphans(visit func(own *pack.Pack) error) error {
+	return s.visitOwnOrphansByStatus(false, visit)
+}
+
+// visitOwnOrphansByStatus is visitOwnOrphans, for the merged ones if selectsMerged is set.
+func (s *Store) visitOwnOrphansByStatus(selectsMerged bool, visit func(own *pack.Pack) error) error {
 	for cursor := (OrphanCursor{}); ; {
 		orphans, err := s.ReadOrphans(&cursor)
 		if orphans == nil || err != nil {
@@ -49,7 +60,7 @@ func (s *Store) visitOwnOrphans(visit func(own *pack.Pack) error) error {
 		own, err := orphans.Select(func(i int) bool {
 			isMerged, err := s.IsMerged(orphans.GetBlockLink(i).Ref())
 			lookupError = errors.Join(lookupError, err)
-			return !isMerged && (s.isOwn(&orphans.Blocks[i]) || orphans.Blocks[i].IsJoin())
+			return isMerged == selectsMerged && s.needsCarrier(&orphans.Blocks[i])
 		})
 		if err = errors.Join(err, lookupError); own != nil && err == nil {
 			if err = own.DecodeValues(); err == nil {
@@ -117,7 +128,7 @@ func (s *Store) AssessLoss() (loss Loss, err error) {
 func (s *Store) CarryOrphans(isAncestorLost bool) error {
 	s.carryMutex.Lock()
 	defer s.carryMutex.Unlock()
-	if err := s.Sync(); err != nil {
+	if err := errors.Join(s.Sync(), s.truncateReissuedWriters()); err != nil {
 		return err
 	}
 	generation := s.View().Generation
@@ -161,9 +172,34 @@ func (s *Store) CarryOrphans(isAncestorLost bool) error {
 	return s.withCommitLock(s.carryAndDropStaging)
 }
 
+// truncateReissuedWriters gives up the unmerged blocks of each writer that an earlier format has reissued, and whose loss it has reported.
+func (s *Store) truncateReissuedWriters() error {
+	unmerged, err := s.listUnmergedEntries()
+	if len(unmerged) == 0 || err != nil {
+		return err
+	}
+	reissues, isReissued := make(migration.Reissues), make(map[block.Writer]bool)
+	for _, selectsMerged := range []bool{true, false} {
+		if err := s.visitOwnOrphansByStatus(selectsMerged, func(own *pack.Pack) error {
+			for i := range own.Blocks {
+				content := &own.Blocks[i]
+				if areReissued, found := isReissued[content.Dot.Writer]; selectsMerged {
+					reissues.Add(content)
+				} else if !content.IsJoin() {
+					isReissued[content.Dot.Writer] = (areReissued || !found) && reissues.Repeat(content)
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return s.truncateOutbox(slices.DeleteFunc(unmerged, func(entry OutboxEntry) bool { return !isReissued[entry.GetWriter()] }), nil, s.View().Generation)
+}
+
 // carryPack is carryUnmerged for the salvaged local blocks of own, in generation.
 func (s *Store) carryPack(own *pack.Pack, generation uint64) error {
-	carriers, err := listCarriers(own, nil)
+	carriers, err := own.ListCarriers(nil)
 	if err != nil {
 		return err
 	}

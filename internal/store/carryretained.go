@@ -122,14 +122,11 @@ func (s *Store) makeVersionCarrier(version state.IntactVersion) (*block.Block, e
 		version.Dot.IsLegacy() && len(live) == 0 && s.View().Purges.MayHaveSuperseded(version.Version) {
 		return nil, nil //nolint:nilnil // See the comment.
 	}
-	operation := block.Operation{Key: version.Key, Value: bytes.Clone(version.Value), Deleted: version.Deleted}
+	carrier := makeEntryCarrier(version.Key, version.Entry, Content{Author: bytes.Clone(version.Author), Value: bytes.Clone(version.Value)})
 	for _, entry := range slices.Backward(live) {
 		if entry.Version.Time < version.Version.Time && version.Names.Contains(MakeName(entry.Version)) {
-			operation.Supersedes = append(operation.Supersedes, entry.Version)
+			carrier.Operations[0].Supersedes = append(carrier.Operations[0].Supersedes, entry.Version)
 		}
 	}
-	return &block.Block{
-		Time: version.Version.Time, Author: bytes.Clone(version.Author), Operations: []block.Operation{operation},
-		Origin: &block.Origin{HashPrefix: version.Version.HashPrefix, Dot: version.Dot},
-	}, nil
+	return carrier, nil
 }

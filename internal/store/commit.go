@@ -126,7 +126,7 @@ func (s *Store) makeView(generation uint64) *View {
 		Replication:     s.frontier.Replication,
 		History:         s.frontier.History,
 		Fills:           s.frontier.Fills,
-		Legacy:          s.frontier.Legacy,
+		HasDotless:      s.frontier.HasDotless,
 		Purges:          s.frontier.Purges,
 		SnapshotCount:   s.snapshotCount,
 		CorrectionCount: s.frontier.CorrectionCount,

@@ -13,20 +13,34 @@ func (s *Store) FindWriterCount(writer block.Writer) (ContextEntry, error) {
 }
 
 // VerifyCount compares a peer's count of one writer of the outbox with the blocks that this device has written. It returns the entry
-// with what that count confirms, which is nothing unless this device has the counted block.
+// with what that count confirms, which is nothing unless this device has the counted block. If the count stands for
+// another block, it durably carries the unconfirmed ones, and from then on only FindLastCarrier confirms the writer.
 func (s *Store) VerifyCount(entry OutboxEntry, remote ContextEntry, byRelay bool) (OutboxEntry, error) {
-	last := entry.Last
-	switch {
-	case remote.Count > last.Dot.Sequence, remote.Count <= entry.GetConfirmation(byRelay).Count:
+	last, confirmedCount := entry.Last, entry.GetConfirmation(byRelay).Count
+	if remote.Count <= confirmedCount || entry.IsConfirmed(byRelay) {
 		return entry, nil
-	case remote.EndsWith(last):
+	}
+	if _, isUnverifiable := s.carriedWriters.Load(last.Dot.Writer); isUnverifiable {
+		return entry, s.carryWriter(last.Dot.Writer, confirmedCount+1)
+	}
+	if remote.EndsWith(last) {
 		return ConfirmEntry(entry, byRelay), nil
 	}
-	position, found, err := s.findLastBlockByHash(remote)
-	if !found {
-		return entry, err
+	if remote.Count < last.Dot.Sequence {
+		position, found, err := s.findLastBlockByHash(remote)
+		if found {
+			return entry.Confirm(frontier.Confirmation{Count: remote.Count, End: position + 1}, byRelay), nil
+		}
+		// After a salvage, a state merge may have stood in for the counted block.
+		if err != nil || remote.Count > entry.HashedCount {
+			return entry, err
+		}
 	}
-	return entry.Confirm(frontier.Confirmation{Count: remote.Count, End: position + 1}, byRelay), nil
+	// A salvage carries the blocks that are not merged, and may have missed the last blocks of the writer.
+	if !entry.HasLastBlock && (s.HasOrphans() || remote.Count != last.Dot.Sequence) {
+		return entry, nil
+	}
+	return entry, s.carryWriter(last.Dot.Writer, confirmedCount+1)
 }
 
 // ConfirmEntry returns entry for a peer that has its last block.

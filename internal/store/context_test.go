@@ -160,7 +160,10 @@ func (c *contextScenario) runStep() {
 		c.ingest()
 		c.crash()
 	case 5:
-		c.prune()
+		// A store with a hole merges no block of format 1.
+		if c.history.legacyCount == 0 || c.View().End > uint64(c.history.legacyCount) && c.View().BlockCount+uint64(c.history.legacyCount) == c.View().End {
+			c.prune()
+		}
 	case 6:
 		if c.history.legacyCount == 0 {
 			contained := c.history.findAncestors(c.history.blocks[c.random.IntN(len(c.history.blocks))].hash)

@@ -82,7 +82,7 @@ func (s *Store) Scrub(now time.Time) error {
 
 // Verify checks the log and the fills as of the call, and the index against it.
 func (s *Store) Verify(ctx context.Context) (Verification, error) {
-	if err := s.migrateHorizon(); err != nil {
+	if err := s.GetMigrationError(); err != nil {
 		return Verification{}, err
 	}
 	view := s.View()

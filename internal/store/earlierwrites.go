@@ -97,9 +97,8 @@ func (s *Store) MigrateConfirmation() error {
 	replication := &view.Replication
 	end := replication.PeerEnd
 	hasPendingRanges := func(entry OutboxEntry) bool { return entry.GetWriter() == 0 && !entry.IsConfirmed(false) }
-	// The writers of a restored backup may have further blocks, and an entry would take those for a fork.
 	if end <= 1 || end == s.migratedPeerEnd.Load() || replication.Outbox.FindNewestConfirmed() >= 0 || replication.Outbox.HasWithdrawal() ||
-		slices.ContainsFunc(replication.Outbox, hasPendingRanges) || s.restoredWriters != nil || view.IsInHole(end-1) {
+		slices.ContainsFunc(replication.Outbox, hasPendingRanges) || view.IsInHole(end-1) {
 		return nil
 	}
 	source, err := s.ReadPack(end-1, mergelog.DecodeKeys)

@@ -1,20 +1,12 @@
 package store
 
 import (
-	"archive/tar"
-	"bytes"
-	"crypto/sha256"
 	"errors"
-	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/norvane/dagkv/internal/block"
-	"github.com/norvane/dagkv/internal/store/layout"
 )
 
 // repackAndEvict runs a checkpoint that must repack, and then evicts the current writer from the outbox.
@@ -47,56 +39,6 @@ func TestRebuildFindsTheLastBlockOfAnEvictedWriter(t *testing.T) {
 	requireNoError(t, s.rebuildIndex())
 	if entry, found, err := s.FindOwnEntry(last.Dot.Writer); err != nil || !found || entry.Last != last {
 		t.Errorf("FindOwnEntry = %v, %t, %v, expected the last block %v", entry.Last.Dot, found, err, last.Dot)
-	}
-}
-
-// setArchiveFormat returns the backup in input with formatText as its format.
-func setArchiveFormat(t *testing.T, input io.Reader, formatText string) io.Reader {
-	var output bytes.Buffer
-	reader, writer, digest := tar.NewReader(input), tar.NewWriter(&output), sha256.New()
-	for {
-		header, err := reader.Next()
-		if errors.Is(err, io.EOF) {
-			requireNoError(t, writer.Close())
-			return &output
-		}
-		content, readError := io.ReadAll(reader)
-		requireNoError(t, errors.Join(err, readError))
-		switch header.Name {
-		case layout.FormatFileName:
-			content = []byte(formatText)
-		case "SHA256":
-			content = fmt.Appendf(nil, "%x\n", digest.Sum(nil))
-		}
-		fmt.Fprintf(digest, "%q %d\n%s", header.Name, header.Size, content)
-		requireNoError(t, writer.WriteHeader(header))
-		_, err = writer.Write(content)
-		requireNoError(t, err)
-	}
-}
-
-func TestOnlyWritersOfAnEarlierBackupNeedNoProof(t *testing.T) {
-	for _, format := range []int{2, layout.Format} {
-		t.Run(fmt.Sprint(format), func(t *testing.T) {
-			f := newSectorFixture(t)
-			f.put(10)
-			backup, err := f.store.StartBackup()
-			requireNoError(t, err)
-			var content bytes.Buffer
-			requireNoError(t, errors.Join(backup.WriteArchive(&content), backup.Close()))
-			disk := vfs.NewMem()
-			requireNoError(t, Restore(disk, "/data", setArchiveFormat(t, &content, fmt.Sprintf("dagkv store %d\n", format))))
-			s := openTestStore(t, makeTestOptions(disk, 1000))
-			requireNoError(t, s.Write(makePut("key", "value")))
-			for step, next := range []func(){func() {}, s.reopen, func() { requireNoError(t, s.rebuildIndex()) }} {
-				next()
-				outbox := s.View().Replication.Outbox
-				actual, expected := [2]bool{s.NeedsProofByHash(outbox[0]), s.NeedsProofByHash(outbox[1])}, [2]bool{format == layout.Format, true}
-				if actual != expected {
-					t.Errorf("at step %d, NeedsProofByHash of the restored and the new writer = %v, expected %v", step, actual, expected)
-				}
-			}
-		})
 	}
 }
 

@@ -1,37 +1,15 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/norvane/dagkv/internal/store/layout"
 	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
-
-func TestKnownFaultSecondBackupForgetsTheWritersOfTheSecondRelease(t *testing.T) {
-	createArchive := func(s *testStore) *bytes.Buffer {
-		backup, err := s.StartBackup()
-		requireNoError(t, err)
-		var content bytes.Buffer
-		requireNoError(t, errors.Join(backup.WriteArchive(&content), backup.Close()))
-		return &content
-	}
-	f, firstDisk, secondDisk := newSectorFixture(t), vfs.NewMem(), vfs.NewMem()
-	f.put(10)
-	requireNoError(t, Restore(firstDisk, "/data", setArchiveFormat(t, createArchive(f.store), "dagkv store 2\n")))
-	first := openTestStore(t, makeTestOptions(firstDisk, 1000))
-	if first.NeedsProofByHash(first.View().Replication.Outbox[0]) {
-		t.Fatal("NeedsProofByHash = true after the first restore, expected false")
-	}
-	requireNoError(t, Restore(secondDisk, "/data", createArchive(first)))
-	second := openTestStore(t, makeTestOptions(secondDisk, 2000))
-	knownfault.ExpectFailure(t, !second.NeedsProofByHash(second.View().Replication.Outbox[0]), "the restored writer needs a proof that pruned peers lack")
-}
 
 // Only the creation of one file fails, as it does without a free inode.
 func TestKnownFaultFirstPruneNeedsANewFile(t *testing.T) {

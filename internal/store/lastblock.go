@@ -7,11 +7,9 @@ import (
 
 // NeedsProofByHash reports whether a count above the last block of entry confirms nothing. Such a count may be a clone's
 // branch, even on a disk that is known to be restored, unless a peer has that block by hash or this store has merged its successor.
-// The writers of a backup of an earlier format are exempt, since it may lack their last blocks.
 func (s *Store) NeedsProofByHash(entry OutboxEntry) bool {
 	counted, err := s.FindContextEntry(entry.GetWriter())
-	_, isRestored := s.restoredWriters.Find(entry.GetWriter())
-	return err != nil || entry.GetWriter() != 0 && entry.Last.ID != block.ID{} && !isRestored && counted.Count <= entry.Last.Dot.Sequence
+	return err != nil || entry.GetWriter() != 0 && entry.Last.ID != block.ID{} && counted.Count <= entry.Last.Dot.Sequence
 }
 
 // findLastBlockByHash returns the position of the last block of an entry of another context, if the index has its hash.

@@ -135,8 +135,3 @@ func (s *Store) FindWitness(id block.ID) []block.Ref {
 func (s *Store) isStaged(id block.ID) (bool, error) {
 	return s.getStagingReader().Contains(s.getStagingCounters(), id)
 }
-
-// recognizesBlock reports whether the store would know the block with dot if it had merged it.
-func (v *View) recognizesBlock(dot block.Dot) bool {
-	return !dot.IsLegacy() || v.LegacyHorizon.End == 0
-}

@@ -49,11 +49,18 @@ func (b *background) stop() {
 // Maintain does one step of deferred work, and reports whether there was any.
 func (s *Store) Maintain() (bool, error) {
 	s.saveIndexDamage()
-	worked, err := s.maintainLog()
+	worked, err := s.maintainLogAndFormat(context.Background())
 	if worked || err != nil || !s.isValueCopyDue() {
 		return worked, err
 	}
 	return true, s.state.CopyValues()
+}
+
+func (s *Store) maintainLogAndFormat(ctx context.Context) (swept bool, err error) {
+	if swept, err = s.maintainLog(); swept || err != nil {
+		return swept, err
+	}
+	return false, s.retryMigration(ctx)
 }
 
 // maintainLog recovers from a failed fsync, checkpoints, sweeps one staged or obsolete filled pack,
@@ -68,7 +75,7 @@ func (s *Store) maintainLog() (swept bool, err error) {
 		}
 		return err
 	})
-	err = errors.Join(err, s.checkpointUncopied(), s.migrateHorizon(), s.maintainDamage(), s.index.Sync())
+	err = errors.Join(err, s.checkpointUncopied(), s.maintainDamage(), s.index.Sync())
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
 	// A lasting failure must not pace a sweep.
@@ -99,7 +106,7 @@ func (s *Store) startBackground() {
 		}
 		return false, err
 	})
-	s.startLoop(ctx, s.background.maintenanceRequests, s.maintainLog)
+	s.startLoop(ctx, s.background.maintenanceRequests, func() (bool, error) { return s.maintainLogAndFormat(ctx) })
 	s.background.group.Go(func() {
 		select {
 		case <-ctx.Done():

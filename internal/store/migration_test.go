@@ -5,7 +5,6 @@ import (
 	"maps"
 	"os"
 	"path"
-	"slices"
 	"strings"
 	"testing"
 
@@ -46,6 +45,9 @@ type replicaContent struct {
 
 func (s *testStore) readContent() replicaContent {
 	s.t.Helper()
+	if s.GetMigrationError() == nil {
+		s.settle()
+	}
 	scanner, err := s.NewScanner(nil, nil)
 	requireNoError(s.t, err)
 	content := replicaContent{state: make(modelState), view: s.View()}
@@ -54,17 +56,17 @@ func (s *testStore) readContent() replicaContent {
 	return content
 }
 
-// requireContent allows for one later write, of the key "new".
+// requireContent allows for one later write, of the key "new", and for repeated carriers. An unfinished migration has not carried the staged blocks.
 func (s *testStore) requireContent(expected replicaContent) (hasWrite bool) {
 	s.t.Helper()
-	actual := s.readContent()
+	actual, isMigrated := s.readContent(), s.GetMigrationError() == nil
 	_, hasWrite = actual.state["new"]
-	maps.DeleteFunc(actual.state, func(key string, _ []modelVersion) bool { return key == "new" })
-	requireEqualStates(s.t, actual.state, expected.state)
-	writeCount := actual.view.End - expected.view.End
-	if s.IsRebuilt() || hasWrite != (writeCount == 1) || !hasWrite && !slices.Equal(actual.view.Heads, expected.view.Heads) ||
-		actual.view.StagedCount != expected.view.StagedCount || actual.view.Legacy.BlockCount != expected.view.End ||
-		actual.view.Replication.CountUnreplicated() != expected.view.Replication.CountUnreplicated()+writeCount {
+	expectedState := maps.Clone(expected.state)
+	delete(actual.state, "new")
+	maps.DeleteFunc(expectedState, func(key string, _ []modelVersion) bool { return !isMigrated && strings.HasPrefix(key, "staged/") })
+	requireEqualStates(s.t, actual.state, expectedState)
+	if s.IsRebuilt() || isMigrated && (len(actual.view.Heads) != 1 || actual.view.Heads[0].Dot.IsLegacy() || actual.view.StagedCount != expected.view.StagedCount ||
+		actual.view.HasDotless != expected.view.HasDotless || actual.view.Replication.CountUnreplicated() < expected.view.Replication.CountUnreplicated()) {
 		s.t.Fatalf("view = %+v with IsRebuilt = %t, expected %+v", actual.view, s.IsRebuilt(), expected.view)
 	}
 	return hasWrite
@@ -111,30 +113,10 @@ func TestVersion1OpensOnAFullDisk(t *testing.T) {
 		disk.intercept.Store(nil)
 		requireNoError(t, s.Write(makePut("new", "value")))
 		requireNoError(t, s.Checkpoint())
-		if s.settle(); s.frontier.HasVersion1Horizon {
+		if s.settle(); s.GetMigrationError() != nil {
 			t.Fatal("maintenance has not completed the migration")
 		}
 		s.requireContent(expected)
-		s.requireVerified()
-	})
-}
-
-// Version 1 removed the hashes of pruned blocks, and format 1 has no dots, so a migrated store must keep every later one.
-func TestPruningAfterAMigrationKeepsTheBlocksKnown(t *testing.T) {
-	runVersion1Fixtures(t, func(t *testing.T, loadDisk func() *vfs.MemFS, expected replicaContent) {
-		s := openTestStore(t, makeTestOptions(loadDisk(), 1000))
-		known := ListRefs(s.View().Horizon.Heads)
-		for position := s.View().Horizon.End; position < s.View().End; position++ {
-			link, err := s.ReadLink(position)
-			requireNoError(t, err)
-			known = append(known, link.Ref())
-		}
-		requireNoError(t, s.Write(makePut("new", "value")))
-		s.pruneAll()
-		s.reopen()
-		if areMerged, err := s.AreMerged(known); err != nil || !areMerged || s.View().GetPrunedEnd() != expected.view.End+1 {
-			t.Fatalf("AreMerged = %t, %v with %d pruned blocks, expected true and %d", areMerged, err, s.View().GetPrunedEnd(), expected.view.End+1)
-		}
 		s.requireVerified()
 	})
 }
@@ -160,5 +142,25 @@ func TestUnreplicatedWritesOfVersion1GetASecondCopy(t *testing.T) {
 		if len(damaged) == 0 && strings.HasSuffix(t.Name(), "snapshot") {
 			t.Fatal("the fixture has no unreplicated write")
 		}
+	})
+}
+
+func TestPrunedStoreMergesNoBlockOfVersion1Again(t *testing.T) {
+	runVersion1Fixtures(t, func(t *testing.T, loadDisk func() *vfs.MemFS, expected replicaContent) {
+		s, source := openTestStore(t, makeTestOptions(loadDisk(), 1000)), openTestStore(t, makeTestOptions(loadDisk(), 1000))
+		requireNoError(t, s.Write(makePut("new", "value")))
+		s.pruneAll()
+		s.reopen()
+		for position := source.View().Horizon.End; position < source.View().End; {
+			p, err := source.ReadPack(position, DecodeValues)
+			requireNoError(t, err)
+			if position = p.Range().End; !p.Blocks[0].Dot.IsLegacy() {
+				break
+			}
+			if result, err := s.Ingest(p.Pack, nil, testTime); err != nil || result != (IngestResult{Duplicates: p.Len()}) {
+				t.Fatalf("Ingest = %+v, %v, expected %d duplicates", result, err, p.Len())
+			}
+		}
+		s.requireVerified()
 	})
 }

@@ -34,9 +34,11 @@ func Open(options Options) (_ *Store, err error) {
 			err = errors.Join(err, s.lock.Close())
 		}
 	}()
-	if err := (layout.Directory{FS: s.retryFS, Path: options.Directory}).CheckFormat(); err != nil {
+	needsMigration, err := layout.Directory{FS: s.retryFS, Path: options.Directory}.CheckFormat()
+	if err != nil {
 		return nil, err
 	}
+	s.migration.isDue.Store(needsMigration)
 	if links, err := recovery.FindReplaceable(s.directory, layout.BackupDirectoryName); err == nil {
 		_ = links.Current.RemoveAll() // The links of an interrupted backup only take space.
 	}
@@ -77,6 +79,9 @@ func (s *Store) start(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if err := s.migrate(ctx); err != nil {
+		s.options.Logger.Error("cannot upgrade the data directory yet; free disk space", "error", err)
 	}
 	// A measurement may remove cache files, which a caller of GetSpace must not wait for.
 	if s.allocateRebuildReserve(s.MeasureSpace()); !s.options.Manual {
@@ -147,10 +152,7 @@ func (s *Store) openIndexAndLog(ctx context.Context) (err error) {
 		err = s.recoverLog(ctx, loaded.Damage)
 	}
 	if err == nil {
-		// Maintenance retries both, and reports a failure.
-		if s.migrateHorizon() == nil {
-			_ = s.CommitReleasedHole()
-		}
+		_ = s.CommitReleasedHole() // Maintenance retries it, and reports a failure.
 	}
 	if err != nil {
 		return errors.Join(err, s.writer.Close(), s.index.Close())

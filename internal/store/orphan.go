@@ -177,10 +177,7 @@ func (s *Store) ReadOrphans(cursor *OrphanCursor) (*pack.Pack, error) {
 		var lookupError error
 		p, err = p.Select(func(i int) bool {
 			content := &p.Blocks[i]
-			if !s.isOwn(content) && content.Dot.IsLegacy() && view.CoversZeroDot() {
-				return false // It can never merge, and its author carries it.
-			}
-			return !s.isGivenUp(view.Replication.Outbox, content.Dot, &lookupError) && (reissued == nil || !s.isOwn(content) && !content.IsJoin())
+			return !s.isGivenUp(view.Replication.Outbox, content.Dot, &lookupError) && (reissued == nil || !s.needsCarrier(content))
 		})
 		if err = errors.Join(err, lookupError); p != nil && err == nil {
 			return p, nil
@@ -237,26 +234,34 @@ func (s *Store) readOrphanRecord(cursor *OrphanCursor) (*pack.Pack, error) {
 	return nil, err
 }
 
-// recordOwnOrphanIDs keeps the IDs of this device's orphans that a state merge has stood in for, so that it recognises their CIDs offline.
-func (s *Store) recordOwnOrphanIDs() error {
+// settleCoveredOrphans takes this device's orphans that a state merge has stood in for. A count may have covered the block of a clone instead,
+// so it carries those whose versions the store lacks. It keeps their IDs, so that it recognises their CIDs offline.
+func (s *Store) settleCoveredOrphans() error {
+	generation := s.View().Generation
 	for cursor := (OrphanCursor{}); s.View().Horizon.End > 0; {
 		orphans, err := s.readOrphanRecord(&cursor)
 		if orphans == nil || err != nil {
-			return err
+			return errors.Join(err, s.syncGeneration(generation))
 		}
-		var ids []block.ID
-		for i := range orphans.Len() {
-			ref := orphans.GetBlockLink(i).Ref()
+		var lookupError error
+		covered, err := orphans.Select(func(i int) bool {
 			if !s.isOwn(&orphans.Blocks[i]) {
-				continue
+				return false
 			}
-			if isMerged, err := s.IsMerged(ref); err != nil {
-				return err
-			} else if isMerged {
-				ids = append(ids, ref.ID)
+			position, isMerged, err := s.findMerged(orphans.GetBlockLink(i).Ref(), 0)
+			lookupError = errors.Join(lookupError, err)
+			return isMerged && position == unknownPosition
+		})
+		if err = errors.Join(err, lookupError); covered != nil && err == nil {
+			var ids []block.ID
+			for _, hash := range covered.Hashes() {
+				ids = append(ids, hash.ID())
+			}
+			if err = s.carryPack(covered, generation); err == nil {
+				err = s.MarkPruned(ids)
 			}
 		}
-		if err := s.MarkPruned(ids); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -266,7 +271,7 @@ func (s *Store) recordOwnOrphanIDs() error {
 // RemoveOrphans is called once no orphan needs its file. It first empties the staging area if that has the original of a carried
 // block, which would wait for ever. A crash in CarryOrphans leaves those, and so does a salvage that reads them before their truncation.
 func (s *Store) RemoveOrphans() error {
-	if err := errors.Join(s.recordOwnOrphanIDs(), s.restoreLostOrphans()); err != nil {
+	if err := errors.Join(s.settleCoveredOrphans(), s.restoreLostOrphans()); err != nil {
 		return err
 	}
 	outbox := s.View().Replication.Outbox

@@ -38,21 +38,6 @@ func (w *packFileWriter) finish(cause error) error {
 	return err
 }
 
-// visitPackFiles visits the valid packs of all files.
-func visitPackFiles(files mergelog.Files, visit packVisitor) error {
-	names, err := files.List()
-	for _, name := range names {
-		for position := (mergelog.ScanPosition{}); err == nil; {
-			var found *LogPack
-			if found, position, _, err = files.ReadPackAt(name, position); found == nil || err != nil {
-				break
-			}
-			err = visit(found.Pack)
-		}
-	}
-	return err
-}
-
 type blockIDSet map[block.ID]bool
 
 // filterVisited returns a visitor that passes to visit only the blocks that are not in set, and adds them.

@@ -17,9 +17,6 @@ type Pin struct {
 
 // NewPin pins the latest commit, and returns once that is durable. The caller closes the pin before the store.
 func (s *Store) NewPin() (*Pin, error) {
-	if err := s.migrateHorizon(); err != nil {
-		return nil, err
-	}
 	s.LockPositions()
 	s.mutex.RLock()
 	view := s.latest

@@ -98,7 +98,7 @@ func (s *Store) ProposePrune(budgetBytes int64) (Prefix, error) {
 // Prune does one step of removing the blocks of prefix, a result of ProposePrune or
 // ReadPrefix. The state keeps their effects. It reports whether it must be called again.
 func (s *Store) Prune(prefix Prefix) (more bool, err error) {
-	if err := s.migrateHorizon(); err != nil {
+	if err := s.checkPositionsAreMigrated(); err != nil {
 		return false, err
 	}
 	_ = s.CommitReleasedHole() // The next call tries again, and the hole of prefix includes it.
@@ -115,7 +115,7 @@ func (s *Store) Prune(prefix Prefix) (more bool, err error) {
 }
 
 func (s *Store) commitPrunedPrefix(prefix Prefix) error {
-	return s.withCommitLock(func() error {
+	return s.addHole(func() error {
 		if prefix.End <= s.frontier.GetPrunedEnd() || !s.frontier.IsUsablePrefixEnd(prefix.End) {
 			return nil
 		}

@@ -15,7 +15,6 @@ import (
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
 	"github.com/norvane/dagkv/internal/store/layout"
-	"github.com/norvane/dagkv/internal/testkit/knownfault"
 )
 
 const retainedIndexPath = "/data/index.retained-1"
@@ -140,7 +139,7 @@ func TestRebuildRetainsAPrunedIndexUntilASecondConfirmation(t *testing.T) {
 	f.requireRetainedIndex(false)
 }
 
-func TestKnownFaultValuesOfARetainedIndexAreNotSalvaged(t *testing.T) {
+func TestValuesOfARetainedIndexAreSalvaged(t *testing.T) {
 	f, _ := newPrunedFixture(t)
 	marker := f.drawValue(32)
 	requireNoError(t, errors.Join(f.store.PutSettings(Setting{Name: "marker", Value: marker}), f.store.Checkpoint()))
@@ -149,9 +148,14 @@ func TestKnownFaultValuesOfARetainedIndexAreNotSalvaged(t *testing.T) {
 	flipByte(t, f.disk, f.listFilesWith(marker, "/data/index")[0], 0)
 	f.store.open()
 	f.requireRetainedIndex(true)
-	live, err := f.store.FindVersions([]byte("key1"))
-	requireNoError(t, err)
-	knownfault.ExpectFailure(t, len(live) == 1, "the rebuilt store lacks a key whose tables are intact")
+	f.store.deliver(f.history.blocks[:1], 1)
+	requireNoError(t, errors.Join(f.store.Sync(), f.store.CarryDiscardedIndexes(t.Context())))
+	f.store.requireVersionCount("key1", 1)
+	requireNoError(t, f.store.RemoveConfirmedIndexes())
+	f.requireRetainedIndex(true)
+	f.store.ConfirmHeads(ListRefs(f.store.View().Heads))
+	requireNoError(t, f.store.RemoveConfirmedIndexes())
+	f.requireRetainedIndex(false)
 }
 
 func TestIndexOfAnEarlierReleaseIsRetainedAtItsFirstStart(t *testing.T) {

@@ -275,7 +275,7 @@ func (f *orphanFilter) selectOthers(own *pack.Pack) (*pack.Pack, error) {
 	if f.isOrphan == nil {
 		f.isOrphan = make(blockIDSet)
 		// An unreadable orphan is copied.
-		if err := visitPackFiles(f.store.getOrphanFiles(), func(orphans *pack.Pack) error {
+		if err := f.store.getOrphanFiles().VisitPacks(func(orphans *pack.Pack) error {
 			for i, hash := range orphans.Hashes() {
 				if f.store.isOwnIn(f.outbox, &orphans.Blocks[i]) {
 					f.isOrphan[hash.ID()] = true

@@ -42,7 +42,7 @@ func (s *Store) carryAndDropStaging() error {
 			return s.dropStaging()
 		}
 		var lookupError error
-		carriers, err := listCarriers(p, func(i int) bool {
+		carriers, err := p.ListCarriers(func(i int) bool {
 			return s.isOwnWrite(&p.Blocks[i], &lookupError) || (len(paths) > 0 || listError != nil) && !s.isOwn(&p.Blocks[i])
 		})
 		if err = errors.Join(err, lookupError); err == nil {

@@ -10,7 +10,7 @@
 //
 // This package orders commits, fsyncs and checkpoints. Its subpackages hold the parts: mergelog the files,
 // state the memtables and reads, frontier, causal and staging the sync position, recovery the handling of damage,
-// valuecache the recent values, archive the backups, and layout and keyspace the names on disk.
+// valuecache the recent values, archive the backups, migration the earlier formats, and layout and keyspace the names on disk.
 package store
 
 import (
@@ -43,6 +43,8 @@ type Options struct {
 	Directory string
 	// Author is the name under which this device writes. A salvage keeps its unmerged blocks as orphans.
 	Author string
+	// IsRelay tells a migration that the writes of this device are on a relay already.
+	IsRelay bool
 	// Manual starts no goroutines. The caller then calls Sync and Maintain.
 	Manual bool
 	// MemtableEntries limits one memtable, and with it the replay at start-up.
@@ -201,8 +203,6 @@ type Store struct {
 	recordFiles recordFiles
 	// inheritedOutbox is that of the store whose Rebuild has opened this one.
 	inheritedOutbox Outbox
-	// restoredWriters are the entries from a backup that has not ended its writer. Only start sets it.
-	restoredWriters Outbox
 	copies          copyState
 	hasCopyFiles    atomic.Bool
 	// migratedPeerEnd is the last Replication.PeerEnd for which MigrateConfirmation has found no entry to add.
@@ -217,11 +217,13 @@ type Store struct {
 	// carryMutex is taken before commitMutex.
 	carryMutex sync.Mutex
 
-	writes       writeQueue
-	lastWrite    lastWriteFile
-	refuted      refutedFile
-	verification verificationCache
-	background   background
+	migration      migrationState
+	carriedWriters carriedWriters
+	writes         writeQueue
+	lastWrite      lastWriteFile
+	refuted        refutedFile
+	verification   verificationCache
+	background     background
 }
 
 // SetMergeHook installs hook for all later merges.

@@ -71,15 +71,6 @@ func (s *Store) restagePack() error {
 	return err
 }
 
-// carryDotless decodes the keys of p, and carries the blocks that a hole covers by their zero dot alone. No peer may have them.
-func (s *Store) carryDotless(p *pack.Pack) (carriedCount int, err error) {
-	carriers, err := listCarriers(p, func(i int) bool { return p.Blocks[i].Dot.IsLegacy() && s.frontier.CoversZeroDot() })
-	if err != nil {
-		return 0, err
-	}
-	return s.carryUnmerged(carriers)
-}
-
 // CountStagedSkipped returns how many staged blocks snapshots have stood in for since Open.
 func (s *Store) CountStagedSkipped() uint64 { return s.stagedSkippedCount.Load() }
 

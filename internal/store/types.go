@@ -40,8 +40,6 @@ type (
 	Hole = frontier.Hole
 	// History says which merged blocks the log does not store.
 	History = frontier.History
-	// Legacy summarises the merged blocks of format 1.
-	Legacy = frontier.Legacy
 	// ContextEntry counts the merged blocks of one writer.
 	ContextEntry = causal.Entry
 	// Replication says how far peers have confirmed local writes.

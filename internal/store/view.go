@@ -24,9 +24,10 @@ type View struct {
 	MissingCount int
 	Replication  Replication
 	History
-	Fills  frontier.Fills
-	Legacy Legacy
-	Purges Purges
+	Fills frontier.Fills
+	// HasDotless is that of the frontier.
+	HasDotless bool
+	Purges     Purges
 	// MergedBytes is the uncompressed size of the blocks merged since Open. LocalBytes is the part that was written here.
 	MergedBytes, LocalBytes uint64
 	// IsSweeping says that staged blocks may be ready to merge.

@@ -54,23 +54,3 @@ func TestFormat1TargetInAHoleStaysReachableAfterACut(t *testing.T) {
 	tablet.waitUntilReady()
 	tablet.requireStateOf(holder, "key/9", "later/1")
 }
-
-// A legacy horizon of 705 heads takes 18 kB of each Fetch, unless the witness replaces it.
-// The questions about 1,000 heads fill a connection, so the next one must resume them.
-func TestLargeLegacyHorizonCrossesShortConnections(t *testing.T) {
-	t.Parallel()
-	for _, headCount := range []int{705, 1000, 1536} {
-		t.Run(fmt.Sprint("headCount=", headCount), func(t *testing.T) {
-			network := newTestNetwork(t)
-			source := network.addNode("source", false)
-			source.addHeads(headCount)
-			first, second := network.addNodeFromState("first", source), network.addNodeFromState("second", source)
-			if count := len(first.store.View().LegacyHorizon.Heads); count != headCount {
-				t.Fatalf("the legacy horizon has %d heads, expected %d", count, headCount)
-			}
-			first.write("first", 1)
-			second.write("second", 1)
-			network.syncThroughCuts(first, second)
-		})
-	}
-}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/norvane/dagkv/internal/dag"
+	"github.com/norvane/dagkv/internal/download"
 	"github.com/norvane/dagkv/internal/schedule"
 	"github.com/norvane/dagkv/internal/transfer"
 )
@@ -21,6 +22,8 @@ type carryover struct {
 	// window is the send window of the last session that changed it, which spares its peer the slow start.
 	window         uint64
 	windowPeerName string
+	// duplicateSenderName is the sender of a state whose fetch has brought only merged blocks, as the next one would.
+	duplicateSenderName string
 }
 
 func (s *Session) saveWindow() {
@@ -32,6 +35,14 @@ func (s *Session) saveWindow() {
 func (s *Session) restoreWindow() {
 	if c := &s.replica.carryover; c.windowPeerName == s.peer.Name {
 		s.sender.SetWindow(c.window)
+	}
+}
+
+// delayDuplicateFetch keeps a new connection from carrying those blocks again while the state is downloaded.
+func (s *Session) delayDuplicateFetch(now time.Time) {
+	r := s.replica
+	if r.carryover.duplicateSenderName == s.peer.Name && (r.isDownloading() || r.snapshotClient.GetSenderName() == s.peer.Name) {
+		s.fetch.DelayUntil(now.Add(download.SenderReturnTimeout))
 	}
 }
 

@@ -36,7 +36,7 @@ func (s *Session) identifyBlocks(refs []block.Ref) {
 // handlePruned runs without Replica.mutex. A verified state has the writes of each block without a dot that a relay stores.
 func (s *Session) handlePruned(m *wire.Pruned) error {
 	r := s.replica
-	coversZeroDot := s.peer.IsRelay && r.store.View().CoversZeroDot()
+	coversZeroDot := s.peer.IsRelay && r.store.View().CoversZeroDot() && !r.store.View().MayLackDotlessVersions()
 	var ids []block.ID
 	for _, ref := range m.Refs {
 		if ref.Dot.IsLegacy() && coversZeroDot || r.isInHole(ref) {

@@ -140,7 +140,9 @@ func (r *Replica) endOrphanPass(now time.Time) (err error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	o.isSettled = isSettled
+	if o.isSettled = isSettled; !r.store.HasOrphans() {
+		r.repeatConfirmationRequests(now) // A count that names another block has confirmed nothing so far.
+	}
 	o.cursor, o.hasStaged, o.hasIngested = store.OrphanCursor{}, false, false
 	return err
 }

@@ -71,7 +71,7 @@ func TestSalvagedTabletSettlesFormat1OrphansThroughATablet(t *testing.T) {
 	tablet.orphans.nextPass = network.now.Add(2 * blockGracePeriod)
 	network.connect(tablet, neighbour)
 	network.maintainUntil(time.Minute, "the tablet is ready without orphans", func() bool { return tablet.State() == StateReady && !tablet.store.HasOrphans() })
-	if !tablet.hasKey("key/19") || tablet.store.View().LegacyHorizon.End == 0 {
+	if !tablet.hasKey("key/19") || tablet.store.View().Horizon.End == 0 {
 		t.Errorf("the tablet has the view %+v, expected every key behind a legacy horizon", tablet.store.View())
 	}
 }

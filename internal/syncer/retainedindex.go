@@ -12,7 +12,7 @@ import (
 const retainedQueryInterval = 10 * time.Second
 
 // maintainRetainedIndexes asks the peers for the hole heads of the indexes that a rebuild has retained, and removes the confirmed indexes.
-// Once the replica has caught up, it carries the versions of the others. It takes the mutex itself.
+// Once the replica has caught up and has settled its orphans, it carries the versions of the others. It takes the mutex itself.
 func (r *Replica) maintainRetainedIndexes(ctx context.Context, now time.Time) {
 	if err := r.store.RetryHoleHeads(); err != nil {
 		r.logger.Debug("cannot save the hole heads of the index yet", "error", err)
@@ -21,7 +21,7 @@ func (r *Replica) maintainRetainedIndexes(ctx context.Context, now time.Time) {
 		r.logger.Debug("cannot remove a retained index yet", "error", err)
 	}
 	r.mutex.Lock()
-	hasCaughtUp := r.readiness.machine.GetPhase() >= readiness.PhaseRestoringWrites
+	hasCaughtUp := r.readiness.machine.GetPhase() >= readiness.PhaseRestoringWrites && (r.orphans.isSettled || !r.store.HasOrphans())
 	r.mutex.Unlock()
 	if hasCaughtUp && r.store.View().End > 0 {
 		if err := r.store.CarryDiscardedIndexes(ctx); err != nil {

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,7 +9,7 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 )
 
-func TestRetainedIndexIsRemovedOnceAPeerHasItsHoles(t *testing.T) {
+func TestRetainedIndexIsRemovedOnceAPeerHasItsValues(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	tablet, relay, holder := network.addNode("tablet", false), network.addNode("relay", true), network.addNode("holder", false)
@@ -24,12 +25,17 @@ func TestRetainedIndexIsRemovedOnceAPeerHasItsHoles(t *testing.T) {
 		_, err := tablet.fs.Stat("data/index.retained-1")
 		return err != nil
 	}
-	network.connect(tablet, relay)
 	if network.maintainFor(3 * retainedQueryInterval); isRemoved() {
-		t.Fatal("the index is removed, although no peer has its pruned blocks")
+		t.Fatal("the index is removed, although no peer has its values")
 	}
-	relay.copyLog(holder)
-	network.maintainUntil(retainedQueryInterval+time.Second, "the retained index is removed", isRemoved)
+	network.connect(tablet, relay)
+	network.maintainUntil(time.Minute, "the retained index is removed", isRemoved)
+	for index := range 50 {
+		key := fmt.Sprint("pruned/", index)
+		if actual, expected := relay.listVersions(key), holder.listVersions(key); !slices.Equal(actual, expected) {
+			t.Fatalf("the relay has the versions %v of key %q when the index is removed, expected %v", actual, key, expected)
+		}
+	}
 }
 
 func TestRebuildOnAFullDiskLeavesItsSpaceToTheCatchUp(t *testing.T) {

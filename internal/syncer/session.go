@@ -117,6 +117,7 @@ func (r *Replica) AddSession(now time.Time, peer Peer, driver Driver) *Session {
 	s.fetch = r.scheduler.AddPeer(peer.IsRelay)
 	s.receiver.WaitCount = &s.fetch.QueuedFragmentCount
 	s.restoreWindow()
+	s.delayDuplicateFetch(now)
 	s.queue(s.makeHello(version1Mark))
 	s.sendSourceRelays(r.record.current.SourceRelays)
 	s.askAboutHoles()
@@ -396,6 +397,10 @@ func (r *Replica) getDataset() block.ID {
 
 func (s *Session) checkDataset() error {
 	r := s.replica
+	// The rebuild of a damaged index, which the migration then awaits, needs the answers of peers.
+	if err := r.store.GetMigrationError(); err != nil && !r.store.HasDamagedIndex() {
+		return err
+	}
 	switch dataset := r.getDataset(); {
 	case s.hello.Genesis == block.ID{} || s.hello.Genesis == dataset:
 	case r.store.View().End > 0:

@@ -53,6 +53,8 @@ type verifier struct {
 	restsUntil time.Time
 	// irregularCount is the View.IrregularCount that the subscribers have been told of.
 	irregularCount uint64
+	// hasVerifiedRelay says that a verification with a relay has ended in this run.
+	hasVerifiedRelay bool
 }
 
 type peerVerification struct {
@@ -127,7 +129,7 @@ func (s *Session) mayLackVersions(view *store.View) bool {
 		peer = *known
 	}
 	isLeftToPeer := s.replica.config.IsRelay && !s.peer.IsRelay && s.offer.latest.End <= view.BlockCount
-	return peer.requestCount > peer.servedCount || s.hasOtherState(view) && !isLeftToPeer && s.compareStates(view) != peer.compared
+	return s.awaitsDotlessVerification() || peer.requestCount > peer.servedCount || s.hasOtherState(view) && !isLeftToPeer && s.compareStates(view) != peer.compared
 }
 
 // isVerificationDue reports whether the store's record asks for a verification with any peer.
@@ -202,6 +204,9 @@ func (r *Replica) recordVerification(now time.Time, name string, end uint64, att
 	v := &r.verifier
 	peer := v.getPeer(name)
 	peer.last, peer.compared, peer.servedCount = Verification{now, max(end, peer.last.End)}, attempt.compared, attempt.requestCount
+	if s := r.sessionsByName[name]; s != nil && s.peer.IsRelay && s.offer.latest.State == StateReady && r.store.View().CoversZeroDot() {
+		v.hasVerifiedRelay = true
+	}
 	if r.isVerificationDue(now) {
 		v.unsaved = &attempt.record
 	}
@@ -209,6 +214,7 @@ func (r *Replica) recordVerification(now time.Time, name string, end uint64, att
 
 // finishVerification takes the result of any complete download from senderName, whose target has the local log up to baseEnd.
 func (r *Replica) finishVerification(now time.Time, senderName string, baseEnd uint64, result store.InstallResult) {
+	r.carryover.duplicateSenderName = ""
 	v, isRequestAnswered := &r.verifier, false
 	if r.snapshotClient.GetPurpose() == download.PurposeVerification {
 		// Two nodes that cannot repair each other must not ask each other for ever.
@@ -235,11 +241,14 @@ func (r *Replica) finishVerification(now time.Time, senderName string, baseEnd u
 func (r *Replica) maintainVerificationRecord(now time.Time) {
 	v := &r.verifier
 	r.mutex.Lock()
-	unsaved := v.unsaved
+	unsaved, hasVerifiedRelay := v.unsaved, v.hasVerifiedRelay
 	r.mutex.Unlock()
 	var saveError error
 	if unsaved != nil {
 		saveError = r.store.RecordVerification(*unsaved, now) // The record in memory changes in any case.
+	}
+	if hasVerifiedRelay && r.store.View().MayLackDotlessVersions() {
+		saveError = cmp.Or(saveError, r.store.RecordDotlessVerification())
 	}
 	record, err := r.store.ReadVerificationRecord()
 	if err := cmp.Or(err, saveError); err != nil {

@@ -3,14 +3,12 @@ package archive
 import (
 	"archive/tar"
 	"bufio"
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -37,14 +35,15 @@ func Restore(directory layout.Directory, input io.Reader) (err error) {
 	if err != nil {
 		return err
 	}
+	var formatText []byte
 	if err = directory.WriteFormat([]byte(layout.RestoringFormat)); err == nil {
-		err = extractArchive(directory, bufio.NewReaderSize(input, bufferBytes))
+		err = extractArchive(directory, bufio.NewReaderSize(input, bufferBytes), &formatText)
 	}
 	if err == nil {
-		err = directory.WriteFormat(layout.MakeFormatText())
+		err = directory.WriteFormat(formatText)
 	}
 	if err = errors.Join(err, lock.Close()); err != nil {
-		for _, name := range append(slices.Clone(archivedDirectories), layout.RestoredFileName, layout.FormatFileName+".tmp", layout.FormatFileName, layout.LockFileName) {
+		for _, name := range append(slices.Clone(archivedDirectories), layout.FormatFileName+".tmp", layout.FormatFileName, layout.LockFileName) {
 			err = errors.Join(err, directory.GetChild(name).RemoveAll())
 		}
 	}
@@ -54,7 +53,8 @@ func Restore(directory layout.Directory, input io.Reader) (err error) {
 	return err
 }
 
-func extractArchive(directory layout.Directory, input *bufio.Reader) error {
+// extractArchive sets *formatText to the result of readFormatEntry.
+func extractArchive(directory layout.Directory, input *bufio.Reader, formatText *[]byte) error {
 	for _, name := range archivedDirectories {
 		if err := directory.GetChild(name).Create(); err != nil {
 			return err
@@ -72,7 +72,7 @@ func extractArchive(directory layout.Directory, input *bufio.Reader) error {
 		case header.Typeflag != tar.TypeReg:
 			err = fmt.Errorf("%w: archive entry %.120q is not a regular file", codec.ErrMalformed, header.Name)
 		case isFirst && header.Name == layout.FormatFileName:
-			err = restoreFormatEntry(directory, teeEntry(header, archive, digest))
+			*formatText, err = readFormatEntry(teeEntry(header, archive, digest))
 		case !isFirst && header.Name == digestName:
 			text, err := io.ReadAll(io.LimitReader(archive, maxTextBytes))
 			if err == nil && string(text) != fmt.Sprintf("%x\n", digest.Sum(nil)) {
@@ -124,17 +124,16 @@ func extractFile(fileSystem vfs.FS, path string, content io.Reader) error {
 // maxTextBytes limits the entries that are read into memory.
 const maxTextBytes = 256
 
-// restoreFormatEntry checks the format of the backup, and creates the restored file for an earlier one.
-func restoreFormatEntry(directory layout.Directory, entry io.Reader) error {
+// readFormatEntry returns the content of the format file for the restored backup.
+func readFormatEntry(entry io.Reader) ([]byte, error) {
 	text, err := io.ReadAll(io.LimitReader(entry, maxTextBytes))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := layout.CheckFormatText("the backup", text); err != nil {
-		return fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+	if needsMigration, err := layout.CheckFormatText("the backup", text); err != nil {
+		return nil, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+	} else if needsMigration {
+		return layout.MakeMigratingFormatText(), nil
 	}
-	if bytes.Equal(text, layout.MakeFormatText()) {
-		return nil
-	}
-	return errors.Join(extractFile(directory.FS, directory.Join(layout.RestoredFileName), strings.NewReader(layout.UnlistedWritersText)), directory.Sync())
+	return text, nil
 }

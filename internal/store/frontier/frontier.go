@@ -32,10 +32,11 @@ type Frontier struct {
 	Heads       []Head
 	Replication Replication
 	History
-	Fills   Fills
-	Legacy  Legacy
-	Purges  Purges
-	Staging *staging.Area
+	Fills Fills
+	// HasDotless says that the dataset has blocks with the zero dot, and that no verification with a relay has followed the first hole.
+	HasDotless bool
+	Purges     Purges
+	Staging    *staging.Area
 	// CorrectionCount counts the changes of the state that have left End as it was.
 	CorrectionCount uint64
 	// HasVersion1Horizon says that History was last stored by version 1 of the store.
@@ -56,6 +57,9 @@ func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) 
 		}
 	}
 	if record.Merged != nil {
+		if f.End == 0 && record.Merged.GetBlockLink(0).Dot.IsLegacy() {
+			f.HasDotless, derived = true, append(derived, MakeDotlessMutation(true))
+		}
 		f.applyMerge(record.Merged, record.IsLocal)
 		if f.End/PrefixHeadsInterval > record.Merged.First/PrefixHeadsInterval {
 			derived = append(derived, mergelog.Mutation{Key: MakePrefixHeadsKey(f.End), Value: EncodePrefixHeads(f.End, f.Heads)})
@@ -75,6 +79,11 @@ func (f *Frontier) Apply(record *mergelog.Record) (derived []mergelog.Mutation) 
 // MakeCountOffsetMutation returns the mutation that stores Frontier.CountOffset.
 func MakeCountOffsetMutation(offset int64) mergelog.Mutation {
 	return mergelog.Mutation{Key: keyspace.CountOffset, Value: binary.AppendVarint(nil, offset)}
+}
+
+// MakeDotlessMutation returns the mutation that stores Frontier.HasDotless.
+func MakeDotlessMutation(hasDotless bool) mergelog.Mutation {
+	return mergelog.Mutation{Key: keyspace.Dotless, Value: codec.AppendBool(nil, hasDotless)}
 }
 
 // MakePrefixHeadsKey returns the index key of the heads of the log prefix that ends near position.
@@ -119,7 +128,6 @@ func (f *Frontier) applyMerge(merged *mergelog.Pack, isLocal bool) {
 		}
 	}
 	f.Heads, f.End = heads, merged.Range().End
-	f.Legacy.applyMerge(merged, heads)
 	f.Replication.applyMerge(merged, isLocal)
 }
 
@@ -131,6 +139,8 @@ func (f *Frontier) ApplyMutation(m mergelog.Mutation) {
 		f.readHistory(reader)
 	case keyspace.CountOffset:
 		f.CountOffset = reader.Int()
+	case keyspace.Dotless:
+		f.HasDotless = reader.Bool()
 	case keyspace.Purges:
 		f.Purges = readPurges(reader)
 	case keyspace.Corrections:
@@ -160,7 +170,7 @@ func (f *Frontier) AppendCheckpoint(buffer []byte) []byte {
 	for _, positions := range f.Replication.Unreplicated {
 		buffer = codec.AppendUints(buffer, positions.First, positions.End)
 	}
-	buffer = f.Legacy.append(appendHeadDots(buffer, f.Heads))
+	buffer = append(appendHeadDots(buffer, f.Heads), 0, 0) // Formats 2 and 3 have a count and a list of blocks here.
 	return f.Replication.Outbox.appendEntries(codec.AppendUints(buffer, f.Replication.PeerEnd, f.Replication.RelayEnd))
 }
 
@@ -173,7 +183,7 @@ func Load(checkpoint []byte, indexDB *index.DB) (f *Frontier, err error) {
 		err = reader.Finish()
 	}
 	for _, prefix := range []string{
-		keyspace.CountOffset, keyspace.History, keyspace.Fill, keyspace.Purges, keyspace.Replication, keyspace.Staging,
+		keyspace.CountOffset, keyspace.History, keyspace.Dotless, keyspace.Fill, keyspace.Purges, keyspace.Replication, keyspace.Staging,
 		keyspace.Corrections, keyspace.Holders, keyspace.EarlierWrites, string(keyspace.Missing), string(keyspace.StagedTip),
 	} {
 		if defect.IsEnabled(defect.UnlistedMissingBlock) && prefix == string(keyspace.Missing) {
@@ -200,12 +210,11 @@ func (f *Frontier) readCheckpoint(reader *codec.Reader) {
 	for range reader.Count(reader.Len()) {
 		f.Replication.Unreplicated = append(f.Replication.Unreplicated, mergelog.Range{First: reader.Uint(), End: reader.Uint()})
 	}
-	if reader.Len() == 0 { // Version 1 ends here, and all its blocks have format 1.
-		f.Legacy = Legacy{f.End, ListRefs(f.Heads)}
+	if reader.Len() == 0 { // Version 1 ends here.
 		return
 	}
 	readHeadDots(reader, f.Heads)
-	f.Legacy = readLegacy(reader)
+	_, _ = reader.Uint(), readRefs(reader)
 	if reader.Len() > 0 { // Version 2 ends here.
 		f.Replication.PeerEnd, f.Replication.RelayEnd, f.Replication.Outbox = reader.Uint(), reader.Uint(), ReadOutbox(reader)
 	}

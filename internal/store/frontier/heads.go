@@ -1,8 +1,6 @@
 package frontier
 
 import (
-	"slices"
-
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/codec"
 )
@@ -33,10 +31,6 @@ func ListLinks(heads []Head) []block.Link {
 
 // ListRefs returns the ID and the dot of each head.
 func ListRefs(heads []Head) []block.Ref { return block.ListRefs(ListLinks(heads)) }
-
-func hasLegacyHead(heads []Head) bool {
-	return slices.ContainsFunc(heads, func(head Head) bool { return head.Dot.IsLegacy() })
-}
 
 // Version 1 of the store has no dots, so they follow the positions and hashes as a list of their own.
 
@@ -78,4 +72,21 @@ func readHeadDots(reader *codec.Reader, heads []Head) {
 	for i := range heads {
 		heads[i].Dot = block.ReadDot(reader)
 	}
+}
+
+func appendRefs(buffer []byte, refs []block.Ref) []byte {
+	buffer = codec.AppendUints(buffer, uint64(len(refs)))
+	for _, ref := range refs {
+		buffer = ref.Dot.Append(append(buffer, ref.ID[:]...))
+	}
+	return buffer
+}
+
+func readRefs(reader *codec.Reader) []block.Ref {
+	refs := make([]block.Ref, reader.Count(reader.Len()))
+	for i := range refs {
+		reader.Fill(refs[i].ID[:])
+		refs[i].Dot = block.ReadDot(reader)
+	}
+	return refs
 }

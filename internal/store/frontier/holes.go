@@ -50,10 +50,6 @@ type History struct {
 	Holes []Hole
 	// Horizon is the prefix that ends with the last hole.
 	Horizon Prefix
-	// LegacyHorizon is the prefix whose format 1 blocks may be unknown by hash. They have no dot either.
-	LegacyHorizon Prefix
-	// HasStaleLegacyHorizon says that a head of LegacyHorizon may have a child in that prefix.
-	HasStaleLegacyHorizon bool
 }
 
 // FindNextHole returns the first hole that ends after position.
@@ -105,17 +101,18 @@ func (h History) Prune(prefix Prefix) History {
 	return h
 }
 
-// unusedHistoryBytes is the size of the zero values of a flag, a number and a prefix. Store formats 2 and 3 have a lineage there.
-const unusedHistoryBytes = 4
+// unusedHistoryBytes is the size of the zero values of two flags, a number and a prefix. Store formats 2 and 3 have values
+// there, and in the prefix after the horizon, which the records of a replay may still have.
+const unusedHistoryBytes = 5
 
 // MakeMutation returns the mutation that stores h. Version 1 of the value ends after the hashes of the horizon.
 func (h *History) MakeMutation() mergelog.Mutation {
 	value := appendHeadDots(appendHeadHashes(codec.AppendUints(nil, h.Horizon.End), h.Horizon.Heads), h.Horizon.Heads)
-	value = codec.AppendUints(appendHeads(codec.AppendUints(value, h.LegacyHorizon.End), h.LegacyHorizon.Heads), uint64(len(h.Holes)))
+	value = codec.AppendUints(Prefix{}.Append(value), uint64(len(h.Holes)))
 	for _, hole := range h.Holes {
 		value = appendHeads(codec.AppendUints(value, hole.Stamp, hole.First, hole.End), hole.Heads)
 	}
-	value = append(codec.AppendBool(value, h.HasStaleLegacyHorizon), make([]byte, unusedHistoryBytes)...)
+	value = append(value, make([]byte, unusedHistoryBytes)...)
 	if slices.ContainsFunc(h.Holes, func(hole Hole) bool { return hole.HasLateAncestors }) {
 		for _, hole := range h.Holes {
 			value = codec.AppendBool(value, hole.HasLateAncestors)
@@ -129,14 +126,13 @@ func (f *Frontier) readHistory(reader *codec.Reader) {
 	f.HasVersion1Horizon = reader.Len() == 0
 	if f.HasVersion1Horizon {
 		h = h.Prune(h.Horizon)
-		h.LegacyHorizon = h.Horizon
 	} else {
 		readHeadDots(reader, h.Horizon.Heads)
-		h.LegacyHorizon = Prefix{reader.Uint(), readHeads(reader)}
+		_ = ReadPrefix(reader)
 		for range reader.Count(reader.Len()) {
 			h.Holes = append(h.Holes, Hole{Stamp: reader.Uint(), Range: mergelog.Range{First: reader.Uint(), End: reader.Uint()}, Heads: readHeads(reader)})
 		}
-		h.HasStaleLegacyHorizon, _ = reader.Bool(), reader.Bool()
+		_, _ = reader.Bool(), reader.Bool()
 		if reader.Len() > 0 { // Version 2 ends here.
 			_, _ = reader.Uint(), ReadPrefix(reader)
 		}

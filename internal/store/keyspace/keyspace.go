@@ -15,8 +15,9 @@ const (
 	Checkpoint      = "ac" // frontier and first unreplayed segment
 	CountOffset     = "ad" // the sum of the context less the length of the log
 	EarlierWrites   = "ae" // the number of withdrawn local writes without an entry in the outbox
-	Forks           = "af" // the forked writers, up to store format 3
+	Migration       = "ag" // the progress of the migration from an earlier format
 	History         = "ah" // the holes of the log
+	Dotless         = "ai" // whether the state may lack versions of blocks with the zero dot
 	Fill            = "al" // + end of a hole: its fill
 	WithdrawnRanges = "an" // local writes whose confirmation one record withdraws; only a replay reads it
 	Outbox          = "ao" // changed entries of the outbox; only a replay and a salvage read it
@@ -26,13 +27,13 @@ const (
 	Staging         = "as" // staging counters
 	Corrections     = "at" // the number of state changes that added no log position
 	LocalRanges     = "au" // salvaged local writes of one record; only a replay reads it
-	UnplacedPack    = "av" // + staged pack number: its blocks that a state merge may have stood in for
+	UnplacedPack    = "av" // + staged pack number: its blocks that store format 3 has kept; the migration removes them
 	EvictedEntry    = "aw" // + writer: its entry when the outbox evicted it
 	Context         = "ax" // + writer: its merged blocks
 	UnstoredContext = "ay" // + writer: its merged blocks that are not known by hash
 	Setting         = "az" // + name: an opaque value of the caller
 
-	PrunedBlock = 'b' // + block ID: a format 1 block below the legacy horizon, or a salvaged local block in a hole
+	PrunedBlock = 'b' // + block ID: a block in a hole that a peer has identified, or a salvaged local one
 	Missing     = 'c' // + hash: the first staged pack that waits for it
 	PrefixHeads = 'd' // + interval number: the heads of a log prefix
 	StagedTip   = 'e' // + hash
@@ -42,7 +43,6 @@ const (
 
 	Position       = 'i'                   // + block ID: log position
 	FilledBlock    = 'j'                   // + hash prefix: the position in a fill, and the rest of the block ID
-	UnmergedBlock  = 'k'                   // + block ID: a staged format 1 block that is known not to be below the legacy horizon
 	FilledPack     = 'l'                   // + first position in a fill: the pack
 	HoleIndex      = 'm'                   // + stamp of a hole + writer: the writer's count before the hole
 	FilledBucket   = 'n'                   // + position in a fill / 256: the ranges of the packs there

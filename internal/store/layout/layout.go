@@ -2,7 +2,6 @@
 package layout
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -15,19 +14,6 @@ import (
 	"github.com/norvane/dagkv/internal/fileutil"
 )
 
-// Format is the version of the directory layout, the log records and the index keys.
-// Each format only adds to the earlier ones, whose files stay as they are.
-const Format = 3
-
-// reservedFormat must never be used, since one flipped bit turns the text of format 3 into it.
-const reservedFormat = 7
-
-// RestoringFormat is the content of the format file until a restore is complete.
-const RestoringFormat = "incomplete restore\n"
-
-// UnlistedWritersText is the content of the restored file until the first start.
-const UnlistedWritersText = "unlisted writers\n"
-
 // The entries of a store's directory.
 const (
 	FormatFileName       = "FORMAT"
@@ -38,7 +24,6 @@ const (
 	RollbackFileName     = "ROLLBACK"
 	OutboxFileName       = "OUTBOX"
 	LastWriteFileName    = "LASTWRITE"
-	RestoredFileName     = "RESTORED"
 	RefutedFileName      = "REFUTED"
 	IndexDirectoryName   = "index"
 	LogDirectoryName     = "log"
@@ -130,60 +115,4 @@ func (d Directory) Lock() (lock io.Closer, err error) {
 		return nil, fmt.Errorf("lock %s, which another process may have open: %w", d.Path, err)
 	}
 	return lock, nil
-}
-
-// MakeFormatText returns the content of the format file.
-func MakeFormatText() []byte { return formatVersion(Format) }
-
-func formatVersion(version int) []byte { return fmt.Appendf(nil, "dagkv store %d\n", version) }
-
-// CheckFormatText returns an error that names subject unless this release reads the format that text names.
-func CheckFormatText(subject string, text []byte) error {
-	if bytes.Equal(text, MakeFormatText()) || bytes.Equal(text, formatVersion(1)) || bytes.Equal(text, formatVersion(2)) {
-		return nil
-	}
-	return fmt.Errorf("%s has format %.40q, and this release reads up to %q: upgrade dagkv", subject, bytes.TrimSpace(text), bytes.TrimSpace(MakeFormatText()))
-}
-
-// WriteFormat atomically replaces the content of the format file.
-func (d Directory) WriteFormat(text []byte) error {
-	return fileutil.WriteFile(d.FS, d.Join(FormatFileName), text)
-}
-
-// isFormatDamaged reports whether the format file, of which text is the readable part, is neither valid nor of a later format nor as long as RestoringFormat.
-func (d Directory) isFormatDamaged(text []byte) bool {
-	var version int
-	_, err := fmt.Sscanf(string(text), "dagkv store %d", &version)
-	if isLater := err == nil && version > Format && version != reservedFormat; isLater || CheckFormatText(d.Path, text) == nil {
-		return false
-	}
-	info, err := d.FS.Stat(d.Join(FormatFileName))
-	return err == nil && info.Size() <= int64(len(MakeFormatText()))
-}
-
-// CheckFormat refuses a format that this release cannot read, and otherwise makes the format file name Format.
-func (d Directory) CheckFormat() error {
-	text, err := fileutil.ReadFile(d.FS, d.Join(FormatFileName))
-	switch {
-	case errors.Is(err, fs.ErrNotExist), (err == nil || fileutil.IsUnreadable(err)) && d.isFormatDamaged(text):
-		return d.WriteFormat(MakeFormatText())
-	case err != nil:
-		return err
-	case string(text) == RestoringFormat:
-		return fmt.Errorf("%s holds an interrupted restore: delete the directory and restore again", d.Path)
-	case bytes.Equal(text, MakeFormatText()):
-		return nil
-	}
-	if err := CheckFormatText(d.Path, text); err != nil {
-		return err
-	}
-	// The texts have the same length, so this is atomic and also succeeds on a full disk.
-	file, err := d.FS.OpenReadWrite(d.Join(FormatFileName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if _, err = file.WriteAt(MakeFormatText(), 0); err == nil {
-		err = file.Sync()
-	}
-	return errors.Join(err, file.Close())
 }

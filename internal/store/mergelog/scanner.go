@@ -10,6 +10,7 @@ import (
 
 	"github.com/norvane/dagkv/internal/block"
 	"github.com/norvane/dagkv/internal/fileutil"
+	"github.com/norvane/dagkv/internal/pack"
 )
 
 // RecordScanner finds the records of one file. It skips damaged bytes, and takes a record from its copy if it must.
@@ -232,3 +233,18 @@ func (f Files) zeroRanges(name string, ranges []byteRange) error {
 
 // Close closes the file.
 func (s *RecordScanner) Close() error { return s.file.Close() }
+
+// VisitPacks visits the valid packs of all files.
+func (f Files) VisitPacks(visit func(*pack.Pack) error) error {
+	names, err := f.List()
+	for _, name := range names {
+		for position := (ScanPosition{}); err == nil; {
+			var found *Pack
+			if found, position, _, err = f.ReadPackAt(name, position); found == nil || err != nil {
+				break
+			}
+			err = visit(found.Pack)
+		}
+	}
+	return err
+}

@@ -162,6 +162,9 @@ func (v *verifier) checkPackAt(position uint64) uint64 {
 			if content.IsCarrier() {
 				written.Origin = content.Origin.Dot
 			}
+			if content.IsCarrier() {
+				written.Origin = content.Origin.Dot
+			}
 			if err := v.checkOperation(content, written); err != nil {
 				v.AddProblem(fmt.Errorf("key %.64q of block %s: %w", content.Operations[i].Key, source.Hashes()[index], err))
 			}
@@ -253,7 +256,7 @@ func (v *verifier) checkOperation(content *block.Block, written state.Entry) err
 			continue
 		}
 		// A carrier and its original write the same version, and the later one replaces the entry.
-		isRepeated := entry.Dot != written.Dot && (content.IsCarrier() || entry.Position > written.Position)
+		isRepeated := entry.Dot != written.Dot && (content.IsCarrier() || entry.Position > written.Position && !entry.Dot.IsLegacy())
 		// The migration removes a dot that two blocks had.
 		if entry.Dot.IsLegacy() {
 			entry.Dot = written.Dot

@@ -78,3 +78,28 @@ func (c *Change) unstageBlocks(reader Reader, p *pack.Pack) error {
 func listPackDeletions(number uint64) []mergelog.Mutation {
 	return []mergelog.Mutation{{Key: keyspace.MakeNumberKey(keyspace.StagedState, number)}, {Key: keyspace.MakeNumberKey(keyspace.StagedPack, number)}}
 }
+
+// GetFirstNumber returns a pack number below which no pack is staged.
+func (s Counters) GetFirstNumber() uint64 { return s.restageCursor }
+
+// CopyCounters returns an area with the counters of a, and without its tips and missing blocks.
+func (a *Area) CopyCounters() *Area {
+	copied := NewArea()
+	copied.counters = a.counters
+	return copied
+}
+
+// ReadFormerPack returns the blocks that store format 3 has kept under a number below GetFirstNumber, or nil, and the mutations that remove them.
+func (r Reader) ReadFormerPack(number uint64) (p *pack.Pack, deletions []mergelog.Mutation, err error) {
+	key := keyspace.MakeUnplacedKey(number)
+	encoded, err := r.GetValue(key)
+	if encoded != nil && err == nil {
+		p, err = decodePack(encoded)
+	} else if err == nil {
+		p, err = r.readUnmerged(number)
+	}
+	if p == nil || err != nil {
+		return nil, nil, err
+	}
+	return p, append(listPackDeletions(number), mergelog.Mutation{Key: key}), nil
+}

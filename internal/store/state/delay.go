@@ -116,7 +116,7 @@ func (d *DB) buildLiveSet(positions mergelog.Range) liveSet {
 	live.bits = make([]byte, max(1, d.options.ValueRunBytes/runBytesPerLiveByte))
 	valid, remainingCount := iterator.First(), maxEntriesPerBlock*positions.Len()
 	for ; valid && remainingCount > 0 && len(iterator.Value()) > 0; valid, remainingCount = iterator.Next(), remainingCount-1 {
-		if entry := decodeEntry(iterator.Key(), iterator.Value()); positions.Contains(entry.Position) {
+		if entry := DecodeEntry(iterator.Key(), iterator.Value()); positions.Contains(entry.Position) {
 			index, mask := live.locateBit(entry.Position, int(entry.Operation))
 			live.bits[index] |= mask
 		}

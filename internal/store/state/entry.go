@@ -48,7 +48,8 @@ func (e Entry) AppendValue(buffer []byte) []byte {
 	return e.Origin.Append(buffer)
 }
 
-func decodeEntry(versionKey, value []byte) Entry {
+// DecodeEntry reverses AppendValue for the version of versionKey.
+func DecodeEntry(versionKey, value []byte) Entry {
 	reader := codec.NewReader(value)
 	position, operation := reader.Uint(), reader.Uint()
 	version := block.DecodeVersion(versionKey[len(versionKey)-block.VersionBytes:])

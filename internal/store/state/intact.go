@@ -29,7 +29,7 @@ func IsDerivedFromLog(directory layout.Directory, end uint64) bool {
 	// A state merge of the first release does not mark its versions.
 	checkKeys(keyspace.ValueEnd, func(_, value []byte) bool { return codec.NewReader(value).Uint() > end })
 	hasAllVersions := checkKeys(string(keyspace.State), func(key, value []byte) bool {
-		entry := decodeEntry(key, value)
+		entry := DecodeEntry(key, value)
 		return entry.IsInstalled() || entry.Position >= end
 	})
 	return !isRefuted && (hasAllHistory || hasAllVersions)
@@ -58,10 +58,10 @@ func VisitIntactVersions(fileSystem vfs.FS, directories []string, visit func(Int
 		usesValue := hasValue && (!usesEntry || bytes.Equal(entries.Key[1:], values.Key[1:]))
 		var version IntactVersion
 		if usesValue {
-			version = IntactVersion{Entry: decodeEntry(values.Key, nil), Content: decodeContent(values.Value), Key: keyspace.AppendUserKey(nil, values.Key), HasLostEntry: !usesEntry}
+			version = IntactVersion{Entry: DecodeEntry(values.Key, nil), Content: decodeContent(values.Value), Key: keyspace.AppendUserKey(nil, values.Key), HasLostEntry: !usesEntry}
 		}
 		if usesEntry {
-			version.Entry, version.Key = decodeEntry(entries.Key, entries.Value), keyspace.AppendUserKey(nil, entries.Key)
+			version.Entry, version.Key = DecodeEntry(entries.Key, entries.Value), keyspace.AppendUserKey(nil, entries.Key)
 		}
 		isSuperseded := usesEntry && entries.IsDeleted || usesValue && values.IsDeleted
 		// Without its entry, an empty value may be that of a tombstone.

@@ -66,7 +66,7 @@ func (c *keyChanges) collectFromTables(tables [2]*Memtable, key []byte, end uint
 // appendIndexedVersions appends the versions under name, a result of keyspace.AppendKeyName.
 func appendIndexedVersions(entries []Entry, iterator *index.Iterator, name []byte) []Entry {
 	for valid := iterator.SeekPrefixGE(name); valid; valid = iterator.Next() {
-		entries = append(entries, decodeEntry(iterator.Key(), iterator.Value()))
+		entries = append(entries, DecodeEntry(iterator.Key(), iterator.Value()))
 	}
 	return entries
 }

@@ -163,7 +163,7 @@ func (c *Scanner) SkipBelow(key []byte) {
 func (c *Scanner) collectVersions() []Entry {
 	c.changes.added, c.changes.removed = c.changes.added[:0], c.changes.removed[:0]
 	for bytes.Equal(c.stateKey, c.key) {
-		c.changes.added = append(c.changes.added, decodeEntry(c.state.Key(), c.state.Value()))
+		c.changes.added = append(c.changes.added, DecodeEntry(c.state.Key(), c.state.Value()))
 		c.loadStateKey(c.state.Next())
 	}
 	for i := range c.tables {

@@ -49,6 +49,8 @@ type valueRun struct {
 	data []byte
 	// deletions are the indexes of the changes that remove a value without replacing it.
 	deletions []uint32
+	// hasCarrier says that the index may already have a version that the run writes.
+	hasCarrier bool
 }
 
 // valueChange writes a version's content, or removes it if contentSize is 0. With deadContentSize it only cancels that removal.
@@ -70,6 +72,7 @@ func (r *valueRun) getKey(index uint32) []byte {
 
 // addBlock leaves out the content of each operation that live, which may be nil, knows to be superseded.
 func (r *valueRun) addBlock(content *block.Block, hash *block.Hash, position uint64, live *liveSet, outcomes CarryOutcomes) {
+	r.hasCarrier = r.hasCarrier || content.IsCarrier()
 	for i := range content.Operations {
 		operation, offset := &content.Operations[i], len(r.data)
 		r.data = append(r.data, operation.Key...)
@@ -110,7 +113,7 @@ func (r *valueRun) writeTo(run *index.Run) {
 			key = keyspace.AppendVersionKey(key[:0], keyspace.Value, userKey, first.version)
 			if first.contentSize > 0 && first.contentSize != deadContentSize {
 				run.Put(key, r.data[first.offset+first.keySize:][:first.contentSize])
-			} else if rest[count-1].contentSize == 0 {
+			} else if rest[count-1].contentSize == 0 || first.contentSize == 0 && r.hasCarrier {
 				run.Put(key, nil)
 			}
 			rest = rest[count:]
@@ -190,7 +193,7 @@ func (d *DB) collectValueChanges(start, end uint64) (position uint64, err error)
 	const typicalBlockBytes = 400
 	run, expectedBytes := &d.values.run, int(min((end-start)*typicalBlockBytes, uint64(d.options.ValueRunBytes)))
 	run.changes, run.data = slices.Grow(run.changes[:0], expectedBytes/typicalBlockBytes), slices.Grow(run.data[:0], expectedBytes)
-	run.deletions = run.deletions[:0]
+	run.deletions, run.hasCarrier = run.deletions[:0], false
 	scannedBytes := 0
 	for position = start; position < end && max(run.getSize(), scannedBytes/maxScannedRuns) < d.options.ValueRunBytes; {
 		live := d.prepareLiveSet(position)

@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/internal/block"
@@ -41,6 +43,7 @@ func importKeyVersions(t testing.TB, node *dagkv.Node, keys []string, firstUnixM
 	var encoder block.Encoder
 	for i, value := range values {
 		content := &block.Block{Time: firstUnixMilliseconds + uint64(i), Author: fmt.Append(nil, "author-", i)}
+		content.Dot = block.Dot{Writer: block.NewWriter(time.Now(), rand.Uint64()), Sequence: 1}
 		for _, key := range keys {
 			content.Operations = append(content.Operations, block.Operation{Key: []byte(key), Value: value})
 		}

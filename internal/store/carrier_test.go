@@ -1,0 +1,95 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/norvane/dagkv/internal/block"
+)
+
+func (s *testStore) carryBlocks(blocks ...*testBlock) {
+	s.t.Helper()
+	var carriers []*block.Block
+	for _, b := range blocks {
+		if carrier := b.MakeCarrier(&b.hash); carrier != nil {
+			carriers = append(carriers, carrier)
+		}
+	}
+	requireNoError(s.t, s.commitDurably(func() error { return s.commitAboveHeads(carriers...) }))
+}
+
+// The carriers come in any order and repeat, and some repeat blocks that have merged as themselves.
+func TestCarriersGiveTheStateOfTheirOriginals(t *testing.T) {
+	runSeeds(t, 48, func(t *testing.T, random *rand.Rand) {
+		h := generateHistory(t, random, 120)
+		s := openTestStore(t, makeTestOptions(vfs.NewMem(), 50+random.IntN(2000)))
+		s.deliver(h.blocks[:1+random.IntN(len(h.blocks))], 10)
+		carried := slices.Concat(h.blocks, h.blocks[:random.IntN(len(h.blocks))])
+		if random.IntN(4) > 0 {
+			random.Shuffle(len(carried), func(i, j int) { carried[i], carried[j] = carried[j], carried[i] })
+		}
+		for chunk := range slices.Chunk(carried, 1+random.IntN(40)) {
+			switch s.carryBlocks(chunk...); random.IntN(8) {
+			case 0:
+				s.reopen()
+			case 1:
+				requireNoError(t, s.flushToIndex())
+			}
+		}
+		expected := h.mergeBlocks(makeSet(h.blocks))
+		s.requireState(expected)
+		if result, err := s.Verify(t.Context()); err != nil || result.ProblemCount > 0 {
+			t.Fatalf("Verify = %+v, %v, expected no problem", result, err)
+		}
+		requireNoError(t, s.flushToIndex())
+		s.pruneAll()
+		s.reopen()
+		s.requireState(expected)
+		if valueCount, versionCount := s.countIndexKeys('v'), s.countIndexKeys('s'); valueCount != versionCount {
+			t.Errorf("the index has %d values for %d live versions", valueCount, versionCount)
+		}
+	})
+}
+
+func (s *testStore) countIndexKeys(prefix byte) (count int) {
+	s.t.Helper()
+	requireNoError(s.t, s.index.Visit([]byte{prefix}, func(_, _ []byte) error {
+		count++
+		return nil
+	}))
+	return count
+}
+
+func TestUnverifiableCountConfirmsNothingAndCarriesTheWrites(t *testing.T) {
+	for _, count := range []uint64{2, 4, 9} {
+		for _, isPruned := range []bool{false, true} {
+			s := openTestStore(t, makeTestOptions(vfs.NewMem(), 1000))
+			requireNoError(t, s.Write(&Write{Now: testTime}))
+			writes := []*Write{makePut("a", "1"), makePut("b", "2"), makePut("c", "3")}
+			if requireNoError(t, errors.Join(s.Write(writes...), s.flushToIndex())); isPruned {
+				s.pruneAll()
+			}
+			entry := s.View().Replication.Outbox[0]
+			for _, remote := range []ContextEntry{{Count: count, Check: 1}, {Count: 4, Check: uint32(entry.Last.ID.HashPrefix() >> 32)}} {
+				remote.Writer = entry.GetWriter()
+				if confirmed, err := s.VerifyCount(entry, remote, true); confirmed != entry || err != nil {
+					t.Fatalf("VerifyCount(%+v) = %+v, %v, expected no confirmation", remote, confirmed, err)
+				}
+			}
+			last, found := s.FindLastCarrier(entry.GetWriter())
+			if !found || last.Dot.Writer == entry.GetWriter() || last.Dot.Sequence != uint64(len(writes))+1 {
+				t.Fatalf("FindLastCarrier = %v, %t, expected the block after %d carriers of a new writer", last, found, len(writes))
+			}
+			for _, write := range writes {
+				live, err := s.FindVersions(write.Operations[0].Key)
+				if err != nil || len(live) != 1 || live[0].Version != write.Version || live[0].Dot.Writer != last.Dot.Writer || live[0].Origin != write.Dot {
+					t.Errorf("FindVersions = %+v, %v, expected the version %s from a carrier of %s", live, err, write.Version, write.Dot)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/frontier"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+)
+
+// A block of format 1 has the zero dot, which no context counts. A store without a hole knows all its blocks by hash, and merges such
+// a block like any other. A hole covers the zero dot, so a store with one gets those versions from a verification, or from carriers.
+
+// JoinDotlessHeads durably commits a join block above all heads if one of them has the zero dot. A replica with a hole merges
+// no such block, so its heads could never equal these.
+func (s *Store) JoinDotlessHeads() error {
+	return s.commitDurably(func() error {
+		if !slices.ContainsFunc(s.frontier.Heads, func(head Head) bool { return head.Dot.IsLegacy() }) {
+			return nil
+		}
+		return s.commitAboveHeads(&block.Block{})
+	})
+}
+
+// MayLackDotlessVersions reports whether the state needs a verification with a relay, since a hole covers blocks with the zero dot that it may lack.
+func (v *View) MayLackDotlessVersions() bool { return v.HasDotless && v.CoversZeroDot() }
+
+// RecordDotlessVerification ends MayLackDotlessVersions with the next Sync.
+func (s *Store) RecordDotlessVerification() error {
+	return s.withCommitLock(func() error {
+		return s.commit(&mergelog.Record{Mutations: []mergelog.Mutation{frontier.MakeDotlessMutation(false)}}, nil)
+	})
+}
+
+// restageForHole has the staged blocks ingested again, if they may be or wait for blocks that a hole now covers by their zero dot.
+// The caller holds commitMutex.
+func (s *Store) restageForHole() error {
+	if !s.latest.MayLackDotlessVersions() || s.frontier.Staging.CountBlocks() == 0 {
+		return nil
+	}
+	return s.commit(&mergelog.Record{Mutations: s.frontier.Staging.ListRestagingMutations()}, nil)
+}
+
+// addHole is withCommitLock for a change that may make the first hole.
+func (s *Store) addHole(change func() error) error {
+	return s.withCommitLock(func() error {
+		hadHole := s.frontier.CoversZeroDot()
+		if err := change(); err != nil || hadHole {
+			return err
+		}
+		return s.restageForHole()
+	})
+}
+
+// carryDotless decodes the keys of p, and carries the blocks that a hole covers by their zero dot alone. No peer may have them.
+// The caller holds commitMutex.
+func (s *Store) carryDotless(p *pack.Pack) (carriedCount int, err error) {
+	carriers, err := p.ListCarriers(func(i int) bool { return p.Blocks[i].Dot.IsLegacy() && s.frontier.CoversZeroDot() })
+	if err != nil {
+		return 0, err
+	}
+	return s.carryUnmerged(carriers)
+}

@@ -1,0 +1,149 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/norvane/dagkv/internal/block"
+	"github.com/norvane/dagkv/internal/index"
+	"github.com/norvane/dagkv/internal/pack"
+	"github.com/norvane/dagkv/internal/store/frontier"
+	"github.com/norvane/dagkv/internal/store/layout"
+	"github.com/norvane/dagkv/internal/store/mergelog"
+	"github.com/norvane/dagkv/internal/store/migration"
+)
+
+// migrationState says whether the format file names an unfinished migration.
+type migrationState struct {
+	// mutex is taken before commitMutex.
+	mutex sync.Mutex
+	isDue atomic.Bool
+	// failure is the error of the last attempt.
+	failure atomic.Pointer[error]
+}
+
+// GetMigrationError returns why the migration from an earlier format is unfinished, or nil. The store then serves reads and local writes,
+// and must not exchange blocks or state. Maintenance repeats the migration.
+func (s *Store) GetMigrationError() error {
+	if err := s.migration.failure.Load(); err != nil && s.migration.isDue.Load() {
+		return *err
+	}
+	return nil
+}
+
+// migrate finishes the migration if it is due.
+func (s *Store) migrate(ctx context.Context) error {
+	s.migration.mutex.Lock()
+	defer s.migration.mutex.Unlock()
+	if !s.migration.isDue.Load() {
+		return nil
+	}
+	start, directory := time.Now(), layout.Directory{FS: s.retryFS, Path: s.options.Directory}
+	if s.migration.failure.Load() == nil {
+		s.options.Logger.Info("upgrading the data directory to the format of this release", "blocks", s.View().End)
+	}
+	run := migration.Migration{
+		Store: migratedStore{s}, Index: s.index, State: s.state, Directory: directory, Author: s.options.Author, IsRelay: s.options.IsRelay,
+	}
+	err := run.Run(ctx)
+	if err == nil {
+		err = directory.OverwriteFormat(layout.MakeFormatText())
+	}
+	if err != nil {
+		err = fmt.Errorf("%w: the upgrade of the data directory is unfinished, so this node does not sync: %w", ErrStorage, err)
+		s.migration.failure.Store(&err)
+		s.background.requestMaintenance()
+		return err
+	}
+	s.migration.isDue.Store(false)
+	s.options.Logger.Info("the data directory is upgraded", "duration", time.Since(start))
+	return nil
+}
+
+// retryMigration leaves the reserve of a full disk to pruning.
+func (s *Store) retryMigration(ctx context.Context) error {
+	if !s.migration.isDue.Load() || s.HasDamagedIndex() {
+		return nil
+	}
+	if s.MeasureSpace().GetLevel() >= SpaceFull {
+		return s.GetMigrationError()
+	}
+	return s.migrate(ctx)
+}
+
+// migratedStore is a migration.Store.
+type migratedStore struct{ *Store }
+
+func (s migratedStore) GetFrontier() frontier.Frontier {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	f := *s.frontier
+	f.Staging = f.Staging.CopyCounters()
+	return f
+}
+
+func (s migratedStore) Commit(mutations ...mergelog.Mutation) error {
+	return s.commitDurably(func() error { return s.commit(&mergelog.Record{Mutations: mutations}, nil) })
+}
+
+// commitDurably runs change under commitMutex, and returns once its commits are durable.
+func (s *Store) commitDurably(change func() error) error {
+	return s.withCommitLock(func() error {
+		if err := change(); err != nil {
+			return err
+		}
+		return s.Sync()
+	})
+}
+
+func (s migratedStore) WriteIndex(write func(*index.Run) error) error {
+	return s.withCommitLock(func() error {
+		if err := s.checkpointActive(); err != nil {
+			return err
+		}
+		run := s.index.NewRun("migration")
+		defer run.Discard()
+		err := write(run)
+		if err == nil {
+			err = run.Commit()
+		}
+		return errors.Join(err, s.syncIndex())
+	})
+}
+
+func (s migratedStore) CommitCarriers(carriers []*block.Block, isForced bool) error {
+	return s.commitDurably(func() error {
+		if isForced {
+			return s.commitAboveHeads(carriers...)
+		}
+		_, err := s.carryUnmerged(carriers)
+		return err
+	})
+}
+
+func (s migratedStore) Stage(p *pack.Pack) error {
+	return s.commitDurably(func() error {
+		err := p.DecodeKeys()
+		if err == nil {
+			_, err = s.ingest(p, ingestOrigin{}, s.options.Now())
+		}
+		return err
+	})
+}
+
+// checkPositionsAreMigrated fails while live versions may have the positions of pruned blocks, which a new hole would hide from the migration.
+func (s *Store) checkPositionsAreMigrated() error {
+	if !s.migration.isDue.Load() || !(migratedStore{s}).GetFrontier().HasVersion1Horizon {
+		return nil
+	}
+	if err := s.migrate(context.Background()); (migratedStore{s}).GetFrontier().HasVersion1Horizon {
+		return err
+	}
+	return nil
+}
+
+func (s migratedStore) RestageForHole() error { return s.commitDurably(s.restageForHole) }
