@@ -82,3 +82,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [How catch-up is benchmarked](benchmark-method.md)
 - [The baseline](baseline.md)
 - [The first release's figures](first-release-figures.md)
+- [Figures of earlier builds, side by side](earlier-figures.md)
