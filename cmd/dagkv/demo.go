@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/norvane/dagkv"
-	"github.com/norvane/dagkv/internal/testkit/fleet/network"
+	"github.com/norvane/dagkv/internal/testkit/linkproxy"
 	"github.com/norvane/dagkv/internal/workload"
 )
 
@@ -127,7 +127,7 @@ func (f *demoFleet) runRound(ctx context.Context, duration time.Duration) error 
 	}
 	progress := time.NewTicker(time.Second)
 	defer progress.Stop()
-	for start := time.Now(); time.Since(start) < demoTimeout; network.Sleep(ctx, demoPollInterval) {
+	for start := time.Now(); time.Since(start) < demoTimeout; linkproxy.Sleep(ctx, demoPollInterval) {
 		if err := f.pollNodes(ctx); err != nil {
 			return err
 		}

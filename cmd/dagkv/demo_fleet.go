@@ -4,17 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/norvane/dagkv"
 	"github.com/norvane/dagkv/client"
 	"github.com/norvane/dagkv/internal/identity"
-	"github.com/norvane/dagkv/internal/testkit/fleet/network"
 	"github.com/norvane/dagkv/internal/testkit/linkproxy"
 	"github.com/norvane/dagkv/internal/testkit/nodeprocess"
 	"github.com/norvane/dagkv/internal/workload"
@@ -41,7 +38,6 @@ type demoFleet struct {
 	// nodes holds the relays and then the tablets.
 	nodes, tablets []*demoNode
 	proxies        []*linkproxy.Proxy
-	links          []*network.Link
 	generator      *workload.Generator
 	writeCount     atomic.Int64
 }
@@ -66,7 +62,7 @@ func (f *demoFleet) start(ctx context.Context, relayCount, tabletCount int) erro
 	for index := range tabletCount {
 		var linkAddresses []string
 		for offset := range min(relayCount, demoRelaysPerTablet) {
-			address, err := f.startLink(relayAddresses[(index+offset)%relayCount])
+			address, err := f.startLink(ctx, relayAddresses[(index+offset)%relayCount])
 			if err != nil {
 				return err
 			}
@@ -131,32 +127,14 @@ func (f *demoFleet) startNode(authority *identity.Fleet, role identity.Role, num
 	return node, node.Start()
 }
 
-// startLink returns the address of a new unreliable link to relayAddress.
-func (f *demoFleet) startLink(relayAddress string) (string, error) {
-	proxy, err := linkproxy.Listen("127.0.0.1:0", relayAddress, linkproxy.Settings{})
-	if err != nil {
-		return "", err
-	}
-	link := network.NewLink(proxy, rand.NewPCG(rand.Uint64(), 0))
-	link.Configure(network.LinkSettings{
-		RoundTrip:         60*time.Millisecond + rand.N(140*time.Millisecond),
-		MegabitsPerSecond: 5,
-		StallInterval:     12 * time.Second,
-		StallDuration:     1500 * time.Millisecond,
-		CutInterval:       12 * time.Second,
-	})
-	f.proxies, f.links = append(f.proxies, proxy), append(f.links, link)
-	return proxy.Address(), nil
-}
-
 // close kills the nodes, since their data is about to be removed.
 func (f *demoFleet) close() error {
 	for _, node := range f.nodes {
 		node.Kill()
 		node.client.Close()
 	}
-	for _, link := range f.links {
-		link.Close()
+	for _, proxy := range f.proxies {
+		_ = proxy.Close() // Only closing a listener twice fails.
 	}
 	return os.RemoveAll(f.directory)
 }

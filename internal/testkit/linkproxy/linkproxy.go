@@ -234,6 +234,18 @@ func (p *Proxy) waitWhileStalled(ctx context.Context) (*state, bool) {
 	}
 }
 
+// Stall holds all traffic, and returns after duration or when ctx has ended.
+func (p *Proxy) Stall(ctx context.Context, duration time.Duration) {
+	p.UpdateSettings(func(settings *Settings) { settings.Stall = true })
+	Sleep(ctx, duration)
+	p.UpdateSettings(func(settings *Settings) { settings.Stall = false })
+}
+
+// Sleep waits for duration, and returns false if ctx has ended.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	return sleepUntil(ctx, time.Now().Add(duration)) && ctx.Err() == nil
+}
+
 // sleepUntil returns false if ctx ends before deadline.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {
 	duration := time.Until(deadline)

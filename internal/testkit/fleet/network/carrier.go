@@ -31,9 +31,7 @@ func (c proxyCarrier) applySettings(settings LinkSettings) {
 }
 
 func (c proxyCarrier) stall(ctx context.Context, duration time.Duration) {
-	c.UpdateSettings(func(settings *linkproxy.Settings) { settings.Stall = true })
-	Sleep(ctx, duration)
-	c.UpdateSettings(func(settings *linkproxy.Settings) { settings.Stall = false })
+	c.Stall(ctx, duration)
 }
 
 func (c proxyCarrier) drop() {

@@ -99,9 +99,5 @@ func (l *Link) repeatFault(ctx context.Context, meanInterval time.Duration, inje
 
 // Sleep waits for duration, and returns false if ctx has ended.
 func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return linkproxy.Sleep(ctx, duration)
 }
