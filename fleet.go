@@ -1,8 +1,6 @@
 package dagkv
 
 import (
-	"reflect"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -10,8 +8,6 @@ import (
 	"github.com/norvane/dagkv/internal/readiness"
 	"github.com/norvane/dagkv/internal/store"
 )
-
-const unknownRelease = "(devel)"
 
 // FleetDevice is what the relays know of one device. Its JSON form is a line of GET /v1/fleet.
 type FleetDevice struct {
@@ -111,18 +107,4 @@ func (n *Node) newHealthReporter(replicaStore *store.Store) func(now time.Time) 
 		own.IsBlocked = now.Sub(lastUnblockedTime) >= healthGracePeriod
 		return own
 	}
-}
-
-// GetRelease returns the version of the dagkv module in this program, or "(devel)" if the build does not record it.
-func GetRelease() string {
-	info, found := debug.ReadBuildInfo()
-	if !found {
-		return unknownRelease
-	}
-	for _, module := range append(info.Deps, &info.Main) {
-		if module.Path == reflect.TypeFor[Node]().PkgPath() && module.Version != "" {
-			return module.Version[:min(len(module.Version), readiness.MaxTextBytes)]
-		}
-	}
-	return unknownRelease
 }
